@@ -534,7 +534,7 @@ type GetStatusResponse struct {
 	// False while the replica answers no client: at the recovery gate, or with a
 	// log that it has reason to doubt.
 	Open bool `protobuf:"varint,5,opt,name=open,proto3" json:"open,omitempty"`
-	// If it is not open, why not, in words for its keeper.
+	// If it is not open, or too few replicas can sign, the reason, in words for its keeper.
 	WhyNotServing string `protobuf:"bytes,30,opt,name=why_not_serving,json=whyNotServing,proto3" json:"why_not_serving,omitempty"`
 	// Every replica's present address.
 	Addresses     []string `protobuf:"bytes,6,rep,name=addresses,proto3" json:"addresses,omitempty"`

@@ -269,6 +269,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [Two of a poll's own gateways could fill its members' disks](quota-taken-over.md)
 - [A quote raced with its own call to a slow gateway](quote-raced-with-a-slow-gateway.md)
 - [An operator with a full disk said that it was ready](ready-with-a-full-disk.md)
+- [With a majority up but fewer than Q, the followers said "ready"](ready-with-too-few-signers.md)
 - [A write that was made was reported as refused, on the word of gateways](refusal-on-a-gateways-word.md)
 - [A leader's early stamps had every replica refuse a write, which it then committed](refused-by-early-stamps.md)
 - [The refusal of a read was taken for the refusal of the write that it was to prove](refused-proof-taken-for-refused-write.md)

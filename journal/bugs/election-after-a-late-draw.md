@@ -9,6 +9,9 @@
 **Fix tried.** No draw in the last 2.5 s after an outage. That saved no poll: it failed the same ones undrawn, which the checker excuses, and some more. Of 5,018 polls with long faults, 3,898 were complete without it and 3,897 with it.
 On real processes it denied a draw to a poll that had 1.9 s left. So it is undone but for the last second, in which a key leaves no time to vote.
 
+**Why no other.** The close is in the organiser's signed request, and in every client. A paused leader cannot be told from a slow one at once, so some draw is always too late to outlast an election.
+Only to draw nothing in the last 5 s would keep the letter of the promise, and it would do so by failing more polls.
+
 **Cost.** From edition 2 such a poll fails undrawn at its close, names nobody, and is refunded. That second is what the checker used to excuse, and it now excuses no drawn poll.
 
 **Test.** `STRICT=1 go test ./internal/lab/sim -run TestBugAnElectionTakes`, which is expected to fail. `go test ./internal/protocol/rules -run TestAnOutageLeavesAPollUndrawn` has the last second.

@@ -9,4 +9,4 @@ With the last sync of `transfer` made to fail, it exited with 1, and run again i
 
 **Cost.** If that sync fails and the power is then cut, the next identical transfer is taken for the earlier one, and says so.
 
-**Test.** `go test ./internal/cli -run 'TestAGatewayThatLiesOnceAPollIsPaidForCostsNoSecond|TestATransferThatIsForgottenDoesNotFail'`
+**Test.** `go test ./internal/cli -run 'TestAGatewayThatLiesOnceAPollIsPaidForCostsNoSecond|TestATransferThatIsForgottenDoesNotFail'`. [The fourth review](review-4-ledger.md) saw the second fail without the fix.

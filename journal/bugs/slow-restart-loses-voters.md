@@ -13,6 +13,7 @@ Three real replicas, from their start until one is ready, with each sync delayed
 
 What is left is about 14 syncs in a row: nine of Pebble's, one of `PROMISES`, and two each for the vote and the first entry. Each must follow the one before, or is Pebble's to order.
 A disk on which those outlast G makes [an outage that outlasts the seal](outage-that-outlasts-the-seal.md), so that much is still open.
+Fewer syncs would only move that bound: a vote, an entry and a floor must each be durable before a receipt is given, one after another, and the deadline is hard.
 
 **Cost.** After a split vote, the next campaign is later by as long as the vote took to write, and at most 0.8 s.
 

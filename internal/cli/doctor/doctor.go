@@ -122,7 +122,7 @@ func status(ctx context.Context, check string, server *ledgerclient.Client) Find
 		return ill(check, "it needs a current certificate for this name, with the whole chain; name a private authority in SSL_CERT_FILE", "bad certificate: %v", err)
 	case err != nil:
 		return ill(check, "check the address, that it is running, and that no firewall is in the way", "unreachable: %v", err)
-	case !status.Open && status.WhyNotServing != "":
+	case status.WhyNotServing != "":
 		return ill(check, "start all the replicas; if this lasts, look it up in the runbook", "not serving: %.400q", status.WhyNotServing)
 	case !status.Open:
 		return ill(check, "it opens once it has heard from the other replicas: start them all", "still recovering")

@@ -442,3 +442,23 @@ func TestSettingsThatWereMadeAreAcceptedAgainAfterLaterOnes(t *testing.T) {
 	_, err := c.settled(c.amendment(1, second))
 	wantRefusal(t, "a rival for the first number", err, api.Reason_REASON_TOO_LATE)
 }
+
+// A floor that was replaced under a running replica would not keep what that signs next.
+func TestAReplicaThatStartsDuringAResetKeepsItsFloor(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, nil)
+	c.pay(1)
+	c.stopAll()
+	_, plan := c.planReset(false)
+	stopped := must(OpenStopped(c.genesis, c.path(1, "keys"), t.TempDir(), slog.New(slog.DiscardHandler)))
+	c.start(1)
+	eventually(t, "the replica runs", func() bool { return c.status(1).GetReplica() == 2 })
+
+	_, applyErr := stopped.Apply(plan, Consent{})
+	_, reportErr := stopped.Report(false)
+	for _, err := range []error{applyErr, reportErr} {
+		if !strings.Contains(fmt.Sprint(err), "is a replica running with it?") {
+			t.Errorf("a step of the reset ended with %v", err)
+		}
+	}
+}

@@ -19,6 +19,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/node/ledger/cosign"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/floor"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
@@ -294,4 +295,27 @@ func TestBugALiarStopsItsPeersWithACheckpointOfALostLog(t *testing.T) {
 			t.Fatalf("an honest replica has stopped: %s", why)
 		}
 	}
+}
+
+// A majority is left, so the followers have a leader, and can read.
+func TestNoReplicaIsReadyWithFewerThanQUp(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5, func(g *genesis.Genesis) { g.Signers = 4 })
+	c.pay(1)
+	leader := c.settle()
+	ready := func() (count float64) {
+		for i := range 3 {
+			count += c.metric((leader+i)%5, "ready")
+		}
+		return count
+	}
+	c.replicas[(leader+3)%5].stop()
+	eventually(t, "four of five are enough", func() bool { return ready() == 3 })
+	c.replicas[(leader+4)%5].stop()
+	eventually(t, "none is ready, and a follower says why", func() bool {
+		status := c.status((leader + 1) % 5)
+		return ready() == 0 && strings.Contains(status.GetWhyNotServing(), "fewer than 4 replicas")
+	})
+	c.start((leader + 4) % 5)
+	eventually(t, "they are ready again", func() bool { return ready() == 3 })
 }

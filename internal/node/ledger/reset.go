@@ -91,6 +91,11 @@ func (s *Stopped) readFloor() (reset.Head, floor.Refusals, error) {
 // Report signs the replica's floor. One that is missing or damaged counts as restored.
 // To start the replica again withdraws the report.
 func (s *Stopped) Report(restored bool) (reset.Report, error) {
+	unlock, err := lockKeys(s.keysDir)
+	if err != nil {
+		return reset.Report{}, err
+	}
+	defer unlock()
 	head, refusals, err := s.readFloor()
 	if err != nil {
 		return reset.Report{}, err
@@ -137,6 +142,11 @@ func proveFloors(db pebble.Reader, plan *reset.Plan) error {
 
 // Apply readies the folders to start as a plan says. If it is cut short, do it again.
 func (s *Stopped) Apply(plan reset.Plan, consent Consent) (reset.Verdict, error) {
+	unlock, err := lockKeys(s.keysDir)
+	if err != nil {
+		return reset.Verdict{}, err
+	}
+	defer unlock()
 	verdict, err := plan.Judge(s.genesis)
 	if err != nil {
 		return verdict, err

@@ -76,7 +76,7 @@ type Status struct {
 	// Damaged is set while part of the database is unreadable. The replica serves with
 	// the rest, and stops with ErrDamaged once the others can do without it.
 	Damaged bool
-	// TooFewSigners is set while so many replicas say that they cannot sign that no write is taken.
+	// TooFewSigners is set while so many replicas are down, or say that they cannot sign, that no write is taken.
 	TooFewSigners bool
 	// Scrubs counts the readings of the whole data folder by this process.
 	Scrubs uint64

@@ -158,6 +158,7 @@ type Status struct {
 	Refused     uint64        // how many of its peers' messages it has refused
 	RoundTrip   time.Duration // to the nearest peer, or zero if none is heard
 	CacheBytes  uint64        // of the log's entries that are in memory
-	// TooFewSigners is set if the members that say they cannot sign leave too few that could.
+	// TooFewSigners is set if the members that say they cannot sign leave too few that could,
+	// or if too few answer both this follower and its leader.
 	TooFewSigners bool
 }

@@ -117,7 +117,11 @@ func (n *Node) enoughCanSign() bool {
 // SetAstray says whether the application has found its state to be wrong, and so signs nothing.
 func (n *Node) SetAstray(astray bool) { n.astray = astray }
 
+// tooFewSigners takes a peer that is silent for one that is down only if the leader lacks signers too.
 func (n *Node) tooFewSigners() bool {
+	if n.leader >= 0 && n.members[n.leader].lacksSigners && !n.hears(n.cfg.Signers) {
+		return true
+	}
 	could := n.cfg.Members
 	for peer := range n.peers {
 		if m := n.members[peer]; n.awake < m.openUntil && m.cannotSign {

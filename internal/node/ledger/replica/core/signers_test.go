@@ -395,3 +395,16 @@ func TestOverloadEverywhereMakesNoElectionStorm(t *testing.T) {
 		}
 	}
 }
+
+func TestFollowersKnowWhenTooFewSignersAreUp(t *testing.T) {
+	size{5, 7}.scenario(t, func(w *world) {
+		leader := w.leader()
+		for down := 1; down <= 3; down++ {
+			w.past(leader, down).crash()
+			w.run(2 * time.Second)
+			if status := w.past(leader, 4).node.Status(); status.TooFewSigners != (down == 3) {
+				violated("with %d down: %+v", down, status)
+			}
+		}
+	})
+}
