@@ -197,6 +197,10 @@ func submitProposalCommand() *cobra.Command {
 		if err := c.Amend(ctx, amendment); err != nil {
 			return err
 		}
+		// They are made, so a read that fails is no failure of this command.
+		if now, err := c.Settings(ctx); err == nil && now.Number > p.Number {
+			return api.Refuse(api.Reason_REASON_TOO_LATE, "settings number %d were made earlier, and number %d has replaced them since; nothing has changed now", p.Number, now.Number)
+		}
 		return s.print(settingsView{client.Settings{Number: p.Number, Settings: p.Settings}})
 	})
 }

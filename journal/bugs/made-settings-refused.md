@@ -8,6 +8,7 @@ So did `settings submit` when it was run again. Once that write had expired it w
 **Cause.** The rules took a write that they did not remember for settings that were never made. But any write may carry the same settings.
 
 **Fix.** Settings with an old number are always looked up in the index of what was made, as expired ones were. Only the answer changes, and no state, so it needs no edition.
+`settings submit` still exits with 3 for those, since they are not in force, but says that they were made, and what has replaced them.
 
 **Cost.** A replica whose index is not yet whole signs no such refusal.
 

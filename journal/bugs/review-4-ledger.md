@@ -23,6 +23,6 @@ By somebody who wrote none of the fixes that [the last](review-3-break-replica.m
 **Changed tests,** which nobody else has checked. `TestAReplicaThatCannotHearTheSurvivingGatewayLeavesTheSealToOthers` now wants its seal 1.5 s sooner. `TestAnAmendmentThatWasMadeIsNeverRefusedForGood` had demanded [a false refusal](made-settings-refused.md).
 Two former expected failures keep their cases, and have more.
 
-**Runs.** RUNS
+**Runs.** 12,000 new harsh seeds, before these fixes. Two failed, each by a late end with a replica that lies, which is [more than is promised](../../docs/simulation.md#what-is-checked).
 
 **Not tried.** The gateway's reads by the best of Q, a rush, real power cuts, and a ledger with replicas of version 2.0.
