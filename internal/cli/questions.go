@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/spf13/pflag"
@@ -54,9 +55,13 @@ func (p *pollFlags) flaggedQuestion(flags *pflag.FlagSet) plan.Question {
 // questions returns the file's questions, or else the one from the flags.
 func (p *pollFlags) questions(flags *pflag.FlagSet) ([]*api.Question, error) {
 	plans, byFlags := p.Questions, p.hasFlaggedQuestion()
+	ofAQuestion := []string{"question", "min", "max", "score", "optional", "variance", "ties"}
+	stray := slices.IndexFunc(ofAQuestion, flags.Changed)
 	switch {
 	case len(plans) > 0 && byFlags:
 		return nil, usagef("give the questions either in the file or with --option, not both")
+	case len(plans) > 0 && stray >= 0:
+		return nil, usagef("describe the questions either in the file or with flags such as --%s, not both", ofAQuestion[stray])
 	case len(plans) == 0 && !byFlags:
 		return nil, usagef("the poll has no question: give --option for each choice, or a file")
 	case byFlags:

@@ -67,6 +67,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [Counted ballots that were sent again could put a false warning on a result](counted-ballots-turned-away.md)
 - [A crash just after a snapshot was installed deleted that snapshot](crash-after-install-deletes-snapshot.md)
 - [A crash at a savepoint hid from a replica that its state was wrong](crash-forgets-a-draft.md)
+- [A daily limit left twenty voters out of every reminder](daily-limit-cost-twenty-voters.md)
 - [A member went on signing with a key that its next start would give up](damaged-key-file-called-secure.md)
 - [With twenty dead addresses in a roll, `poll invite` run again sent nothing](dead-addresses-stop-the-invitations.md)
 - [A leader that could not hear its peers stopped the ledger for up to about 3 s](deaf-leader-stops-the-ledger.md)
@@ -264,6 +265,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [After a power cut the gate dropped confirmed entries, and a second history was signed](promises-not-synced.md)
 - [`settings propose` and `ledger reset` wrote over any file, even a key](proposal-over-a-key.md)
 - [A leader that heard only proposals took itself for deaf](proposals-taken-for-silence.md)
+- [`poll create FILE --max 2` paid for a poll that ignored the flag](question-flags-ignored-beside-a-file.md)
 - [A gateway that trickled held the second verifier for a minute at each call](quick-check-held-by-a-trickle.md)
 - [On a slow link, a liar's quick "no" beat an honest gateway's answer](quick-no-beat-a-slow-download.md)
 - [Two of a poll's own gateways could fill its members' disks](quota-taken-over.md)
@@ -293,6 +295,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [A replica counted a blob as held that it could not read](restart-forgets-a-damaged-blob.md)
 - [After a gateway's restart, an organiser with no seat could fill its line again](restart-forgets-used-up-numbers.md)
 - [A gateway that had just restarted reported every member as out of reach](restarted-gateway-reports-everybody.md)
+- [A restore dropped the voters added since, if the backup had a recalled voter](restore-dropped-voters-beside-a-recalled-one.md)
 - [A restore forgot the links that had been replaced since the backup](restore-forgot-replacements.md)
 - [After a restore two voters could get one link, and one voter two](restored-console-links.md)
 - [After the retention, no command could show a result](result-gone-with-its-proofs.md)

@@ -128,22 +128,32 @@ func takeBackup(tx *sql.Tx) error {
 // passKey is the same for two records of a poll if they make the same links.
 func (p *Poll) passKey() string { return fmt.Sprint(p.ID, p.Number, p.Registrar) }
 
-// spareHolders returns the voters who were added or given a new link after their poll's launch, by
-// its passKey. A restore keeps them, since the network cannot tell who has those numbers, or at what address.
-func spareHolders(s source) (map[string][]Voter, error) {
-	polls, err := queryPolls(s, "")
-	holders := map[string][]Voter{}
-	for _, p := range polls {
-		if err == nil && p.job.Spec() != nil {
-			holders[p.passKey()], err = queryVoters(s, p.ID, "AND v.serial >= ?", p.job.Spec().GetRollSize())
-		}
-	}
-	return holders, err
+// holders are the voters who were added or given a new link after their poll's launch, and those whom that desk had recalled.
+type holders struct {
+	voters   []Voter
+	recalled roll.Roll
 }
 
-func keepHolders(tx *sql.Tx, p *Poll, holders []Voter) error {
-	for _, v := range holders {
-		if len(p.Recalled) == 0 { // else they may be the same people, who would then count twice
+// spareHolders returns them by their poll's passKey.
+// A restore keeps them, since the network cannot tell who has those numbers, or at what address.
+func spareHolders(s source) (map[string]holders, error) {
+	polls, err := queryPolls(s, "")
+	all := map[string]holders{}
+	for _, p := range polls {
+		if err == nil && p.job.Spec() != nil {
+			h := holders{recalled: p.Recalled}
+			h.voters, err = queryVoters(s, p.ID, "AND v.serial >= ?", p.job.Spec().GetRollSize())
+			all[p.passKey()] = h
+		}
+	}
+	return all, err
+}
+
+func keepHolders(tx *sql.Tx, p *Poll, h holders) error {
+	// A voter whom only the backup has recalled may be one of the holders, under another name, and would then count twice.
+	mayBeRecalled := slices.ContainsFunc(p.Recalled, func(v roll.Voter) bool { return !slices.Contains(h.recalled, v) })
+	for _, v := range h.voters {
+		if !mayBeRecalled {
 			if err := insertVoters(tx, p.ID, v.ID, roll.Roll{v.Voter}, []uint32{v.Serial}); err != nil {
 				return err
 			}

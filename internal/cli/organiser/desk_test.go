@@ -46,6 +46,7 @@ func TestDesk(t *testing.T) {
 		"one voter's message goes before the roll's":   oneBeforeMany,
 		"many refusals pause the mail":                 dailyLimit,
 		"dead addresses keep nobody from their link":   deadAddresses,
+		"a daily limit keeps nobody from a reminder":   limitedReminder,
 		"what fell due while shut is done":             dueWhileShut,
 		"a second desk and a bad backup are kept away": keptAway,
 	} {

@@ -195,6 +195,26 @@ func dailyLimit(o *office) {
 	}
 }
 
+// The addresses that it took to notice the limit are good ones.
+func limitedReminder(o *office) {
+	o.open()
+	var full atomic.Bool
+	o.mailbox(func(mailbox.Message) error {
+		if full.Load() {
+			return &smtp.SMTPError{Code: 550, Message: "daily limit"}
+		}
+		return nil
+	})
+	full.Store(true)
+	o.must(o.Remind(o.id, time.Now()))
+	o.await(func(s Status) bool { return s.Paused })
+	full.Store(false)
+	o.must(o.Pause(o.id, false))
+	if s := o.await(func(s Status) bool { return s.Messages["waiting"] == 0 }); s.Messages["sent"] != 30 {
+		o.Errorf("going on left %v", s.Messages)
+	}
+}
+
 // More addresses are dead than would pause the sending if they were refused in a row, as they are when all are tried again.
 func deadAddresses(o *office) {
 	o.open()

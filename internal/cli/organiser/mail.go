@@ -117,7 +117,14 @@ func (d *Desk) Invite(id string) error {
 
 // Pause stops a poll's messages, or lets them go on.
 func (d *Desk) Pause(id string, paused bool) error {
-	return d.set(id, func(p *Poll) { p.Paused, p.MailTrouble = paused, "" })
+	return d.change(id, func(tx *sql.Tx, p *Poll) error {
+		p.Paused, p.MailTrouble = paused, ""
+		if paused {
+			return nil
+		}
+		_, err := tx.Exec("UPDATE messages SET state = 'waiting', tries = 0, detail = '' WHERE poll = ? AND state = 'failed' AND time_ms = ?", id, refusedBefore)
+		return err
+	})
 }
 
 // Resend queues one voter's invitation again, with the same link.

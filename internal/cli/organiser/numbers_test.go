@@ -225,7 +225,9 @@ func TestADeskFromAnOldBackupAddsNobodyUntilItIsToldWhoWasAdded(t *testing.T) {
 	o.must(restored.Recall(t.Context(), o.id, x))
 	o.refused(restored.Recall(t.Context(), o.id, y), "knows of every voter")
 	o.refused(restored.AddVoter(t.Context(), o.id, x), "a voter already")
+	restore := restored.backUp()
 	o.must(restored.AddVoter(t.Context(), o.id, y))
+	restore() // which keeps the voter who was added since
 	o.must(o.vote(o.link(30)))
 	o.must(o.vote(restored.link(31)))
 	if public, err := o.witnessedRoll(t.Context(), o.id); public.Size != 32 {

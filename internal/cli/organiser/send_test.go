@@ -1,6 +1,7 @@
 package organiser
 
 import (
+	"database/sql"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -69,6 +70,26 @@ func TestBugOneMessageHoldsUpAllTheMail(t *testing.T) {
 	status := o.await(func(s Status) bool { return s.Messages["sent"] == 29 || tries.Load() >= 5 })
 	if sent := len(box.Messages()) - 1; sent != 29 {
 		t.Errorf("one message has been tried %d times, and %d of the other 29 are sent. The console says %q", tries.Load(), sent, status.MailTrouble)
+	}
+}
+
+// Or "poll remind" would only ever try to finish that reminder.
+func TestAMessageThatAlwaysEndsTheSessionKeepsNoReminderUnfinished(t *testing.T) {
+	t.Parallel()
+	o, _ := newLoneOffice(t)
+	o.open()
+	o.stop()
+	o.must(o.change(o.id, func(tx *sql.Tx, p *Poll) error {
+		_, err := queue(tx, p.ID, reminder, "v.id = 5")
+		return err
+	}))
+	var m waiting
+	o.must(o.db.QueryRow("SELECT id FROM messages").Scan(&m.id))
+	for tries, want := range []bool{true, true, true, false} {
+		if got, err := o.IsReminding(o.id); got != want || err != nil {
+			t.Errorf("after %d tries: %t, %v", tries, got, err)
+		}
+		o.must((&sender{Desk: o.Desk}).postpone(m, "hung up", time.Now()))
 	}
 }
 
