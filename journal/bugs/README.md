@@ -196,6 +196,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [A gateway could cut the last milestones out of a failed poll](milestones-cut-out.md)
 - [One misread of a sound file destroyed a confirmed piece, or condemned a key](misread-destroys-a-piece.md)
 - [A note that was never logged made every read of its poll ask every replica](missing-note-held-reads-up.md)
+- [A caller that wanted no proof paid for it twice](proof-charged-twice.md)
 - [The module took one gateway under two names for two witnesses](module-counted-one-gateway-twice.md)
 - [Gateways offered the ledger more batches than it could take](more-batches-than-the-ledger-takes.md)
 - [A liar could have a replica with a new disk sign for a write that it had refused](new-disk-undoes-a-refusal.md)
@@ -205,6 +206,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [The alert for no quorum lapsed after a week with no replica](no-quorum-alert-lapses.md)
 - [The alert for no quorum did not fire when every replica was down](no-quorum-alert-silent.md)
 - [An overload left no time for the tallies of polls that it held open](no-time-kept-for-tallies.md)
+- [A copy that had been counted could have a line given up](counted-copy-gives-a-line-up.md)
 - [A request's nonce that was used again could make replicas disagree](nonce-stored-and-deleted.md)
 - [A lying replica can keep a gateway's note back](note-kept-back.md)
 - [The count of voters left in line was lost on its way to results and audits](notes-lost-on-the-way.md)
@@ -281,6 +283,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [A lost register, made again from a sorted roll, gave each voter another's pass](register-from-a-sorted-roll.md)
 - [A `poll remind` that was cut short, run again, reminded some voters twice](reminded-twice.md)
 - [A repair that was once told "gone" was put off for half an hour](repair-put-off-by-gone.md)
+- [A poll with lost ballots kept its other pieces past its retention](pieces-outlive-their-retention.md)
 - [One replica could stop a wiped member's repair](repair-stopped-by-one-replica.md)
 - [Pages and watchers made a gateway ask every replica, again and again](repeated-reads-asked-every-replica.md)
 - [A reset that was cut short and run again destroyed the database that it had set aside](repeated-reset-destroys-copy.md)
@@ -396,6 +399,7 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [Breaking the third fixes: the gateway, its holds and the seal](review-3-break-gateway.md)
 - [Breaking the third review's fixes: the rules, and what a gateway relays](review-3-break-ledger.md)
 - [Breaking the third round's fixes: the operator, and the checker's strictness](review-3-break-operator.md)
+- [Fourth review: the early release, and the third round's fixes of the gateway and the operator](review-4-gateway.md)
 - [Breaking the third round's fixes: the gate, elections and the store](review-3-break-replica.md)
 - [Third review: the clients, the audits and the pages](review-3-clients.md)
 - [Third review: the command line, the console and the runbook](review-3-console.md)

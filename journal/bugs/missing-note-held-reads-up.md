@@ -6,7 +6,7 @@ With two replicas of five hung and Q at four, a proved record was held back unti
 **Cause.** [The cure for a note that is kept back](note-kept-back.md) doubted every such record, and waited for Q as long as for any call. A gateway that has died may never log its note.
 
 **Fix.** A note is missed only by a caller that wants the proof and names no stage up to voting. A record that lacks nothing else is passed on after 5 s.
-A caller without `withProof` is now charged for the proof that the gateway fetched.
+A caller without `withProof` pays for the proof that the gateway fetched, [as it always had](proof-charged-twice.md).
 
 **Cost.** If every honest replica takes 5 s longer than a liar, the count of voters left in line can show as not known. Clients then ask a second gateway.
 

@@ -8,7 +8,7 @@
 Its release counts those whom it leaves, and the poll is marked as cut short. That helps, but [does not end the bug](overload-fails-polls.md#with-early-release).
 
 A review by another mended three faults in it: the first edition took the new field in a report, a line that was given up still held the seal by its tickets, and polls with a day to spare could get others pressed.
-It also had a line given up that only waited for the ledger, or because other polls had stalled. Only lines that wait for processors count now; nobody has attacked that change.
+It also had a line given up that only waited for the ledger, or because other polls had stalled. Only lines that wait for processors count now; [a later review](review-4-gateway.md) mended one fault in that.
 
 **Cost.** In such an overload about a fifth more voters in line are lost. They are told `NotCounted`. A release has a new signed field, so version 2.0 cannot audit a poll that had one.
 

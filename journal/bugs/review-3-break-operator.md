@@ -3,7 +3,7 @@
 **Attacked,** by reading and by tests with failing system calls: the piece store's scan and its appending, the mending and erasing of keys, `keys/closes`, the confirming of an overload, `AtWatch`, the fetch of a poll's key, and the repair's retries.
 
 **Mended.** [A sound key that its mending destroyed](mending-destroys-a-key.md), [pieces that a bad sector hid](bad-sector-hides-its-neighbours.md), and [an overload that was known late](overload-known-late.md).
-**Left.** A poll whose ballots are really gone is now checked only at the retry's pace, so its other pieces can outlive their retention by half an hour.
+**Left.** A poll whose ballots are really gone is now checked only at the retry's pace, so its other pieces can outlive their retention by half an hour. That has [since been mended](pieces-outlive-their-retention.md).
 
 **The operator's changed tests.** `TestNoReplicaHasTwoTurnsRunningWhateverItSaysOfItsLoad` is as strict, and has one more case.
 `TestBugAMemberThatHasWaitedForAMinuteReturnsLate` was narrowed to a member with a note of its poll. [The rest](member-late-after-a-long-wait.md) is an expected failure again.

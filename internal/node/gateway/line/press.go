@@ -51,7 +51,10 @@ func (l *lane) pressedBy(now time.Time, replica int) int {
 
 // isBehind reports whether a poll is held by ballots that wait for this gateway's processors, and not only for members or the ledger.
 func (l *lane) isBehind() bool {
-	return l.closed && !l.released && !l.ended && !l.mayRelease() && (!l.dueSince.IsZero() || len(l.copies) > 0)
+	if !l.closed || l.released || l.ended || l.mayRelease() {
+		return false
+	}
+	return !l.dueSince.IsZero() || slices.ContainsFunc(l.copies, func(b *Ballot) bool { return b.state == standby })
 }
 
 // batchesToCome is how many more batches all closed polls will have by this one's last seal, at their pace since its close.

@@ -135,3 +135,19 @@ func TestALineThatIsGivenUpListsNoTickets(t *testing.T) {
 	b.castWithTicket(5)
 	b.expect()
 }
+
+// Its one ballot is with the ledger, and a copy that stood by has just been counted through another gateway.
+func TestBugACopyThatWasCountedHasALineGivenUp(t *testing.T) {
+	b := newBench(t, Config{Capacity: 10_000, Workers: 1, Witnesses: 2})
+	b.cast(1)
+	b.drain()
+	b.certify(b.last())
+	b.until(59 * time.Second)
+	b.Starved(b.now, true)
+	b.admit(1, &Ballot{Serial: 2, Weight: 1, Digest: digest(2, 0), Copy: true})
+	b.until(63 * time.Second)
+	b.LookedUp(b.now, 1, b.logged([]uint32{2}), nil)
+	if got := b.press(0, 1); got != nil {
+		t.Errorf("nothing waits for its processors, and it released %v", got)
+	}
+}

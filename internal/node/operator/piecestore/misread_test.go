@@ -180,3 +180,37 @@ func TestBugABadSectorHidesASoundPieceAfterIt(t *testing.T) {
 		}
 	}
 }
+
+// A shortDisk has room for only so many bytes of a file.
+type shortDisk struct {
+	*os.File
+	room int64
+}
+
+func (d shortDisk) WriteAt(data []byte, offset int64) (int, error) {
+	fits := min(int64(len(data)), max(0, d.room-offset))
+	n, err := d.File.WriteAt(data[:fits], offset)
+	if err == nil && n < len(data) {
+		err = syscall.ENOSPC
+	}
+	return n, err
+}
+
+func TestAnAppendThatFailsIsTakenBack(t *testing.T) {
+	s, p := open(t, t.TempDir()), piece(1)
+	put(t, s, piece(0))
+	size := s.Size(job)
+	for _, room := range []int64{1, headerOf(p).size(), headerOf(p).size() + 1} {
+		err := s.use(job, 0, func(j *jobFile) error {
+			return j.file.write(shortDisk{j.file.File, size + room}, headerOf(p), p.Data)
+		})
+		if err == nil || s.Size(job) != size {
+			t.Errorf("with room for %d bytes, %d were left in the file: %v", room, s.Size(job)-size, err)
+		}
+	}
+	put(t, s, p)
+	s.Forget(job)
+	if got := held(t, s, 2); len(got) != 2 {
+		t.Errorf("it holds the pieces %v", got)
+	}
+}
