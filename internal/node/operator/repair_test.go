@@ -13,6 +13,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/pieces"
 	"github.com/quorumglass/quorumglass/internal/net/stream"
 	"github.com/quorumglass/quorumglass/internal/node/operator"
@@ -245,4 +246,28 @@ func TestBugARepairThatWasOnceToldGoneIsPutOff(t *testing.T) {
 	})
 	n.check(os.Rename(file+".away", file))
 	n.eventually("it had its piece again", func() bool { return p.hasAllPieces(wiped) })
+}
+
+// After seven failures the next check would be at least 64 s off.
+func TestARepairFollowsALongOutageWithinThirtySeconds(t *testing.T) {
+	bugtest.Heavy(t)
+	for name, out := range map[string]func(*testPoll) *devnet.Node{
+		"of the other signer": func(p *testPoll) *devnet.Node { return p.members[1] },
+		"of the ledger":       func(p *testPoll) *devnet.Node { return p.Ledgers[0] },
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := start(t, devnet.Config{}, 2)
+			p := n.open(2, 2, time.Hour, patience)
+			p.vote(1, 1)
+			wiped, down := p.members[0], out(p)
+			down.Kill()
+			n.restart(n.wipe, wiped)
+			time.Sleep(130 * time.Second)
+			n.check(down.Start())
+			time.Sleep(30 * time.Second)
+			if len(n.files(wiped)) == 0 {
+				t.Error("it has no piece yet")
+			}
+		})
+	}
 }

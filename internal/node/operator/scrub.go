@@ -33,21 +33,21 @@ const (
 type visitor func(*api.Batch, piecestore.Piece)
 
 // scrub reads every piece that this operator should hold, rebuilds those that
-// fail, and returns how many it could not. If a leaver awaits the outcome, the
-// log must prove that these are all of the job's batches.
-func (r *repairer) scrub(ctx context.Context, job *api.Job, d duty, awaited bool) (missing int, err error) {
+// fail, and returns how many it could not, and some that no gateway could give. If a leaver
+// awaits the outcome, the log must prove that these are all of the job's batches.
+func (r *repairer) scrub(ctx context.Context, job *api.Job, d duty, awaited bool) (missing int, stuck []*api.Batch, err error) {
 	if d.final {
 		r.store.Forget(job.Id)
 	}
 	sound, lacking, err := r.inspect(ctx, job, d)
 	if err != nil {
-		return 0, err
+		return 0, nil, err
 	}
 	switch {
 	case awaited:
-		missing, err = r.mend(ctx, job, d, provedWhole, sound)
+		missing, stuck, err = r.mend(ctx, job, d, provedWhole, sound)
 	case lacking:
-		missing, err = r.mend(ctx, job, d, provedEach, sound)
+		missing, stuck, err = r.mend(ctx, job, d, provedEach, sound)
 	}
 	listed := func(batch piecestore.BatchID) bool {
 		_, ok := sound[batch]
@@ -57,7 +57,7 @@ func (r *repairer) scrub(ctx context.Context, job *api.Job, d duty, awaited bool
 	if err == nil && missing == 0 && d.final && r.store.WorthPruning(job.Id, listed) {
 		err = r.prune(ctx, job)
 	}
-	return missing, err
+	return missing, stuck, err
 }
 
 // inspect says of each batch that one replica lists whether its piece is wanted and sound, and
@@ -80,10 +80,11 @@ func (r *repairer) inspect(ctx context.Context, job *api.Job, d duty) (sound map
 
 // mend rebuilds the pieces that are not sound, for a seat and batches that are more than one
 // replica's word. Pieces that are said to be gone are missing, but no error: another replica would not help.
-func (r *repairer) mend(ctx context.Context, job *api.Job, d duty, list listing, sound map[piecestore.BatchID]bool) (missing int, err error) {
+func (r *repairer) mend(ctx context.Context, job *api.Job, d duty, list listing, sound map[piecestore.BatchID]bool) (missing int, stuck []*api.Batch, err error) {
 	if err := r.confirmSeat(ctx, job.Id, d.seat); err != nil {
-		return 0, err
+		return 0, nil, err
 	}
+	var unfetched stuckBatches
 	var failed atomic.Int64
 	var rebuilds errgroup.Group
 	rebuilds.SetLimit(parallelRebuilds)
@@ -92,7 +93,7 @@ func (r *repairer) mend(ctx context.Context, job *api.Job, d duty, list listing,
 			return
 		}
 		rebuilds.Go(func() error {
-			err := r.rebuild(ctx, job.Id, d, batch, piece)
+			err := r.rebuild(ctx, job.Id, d, batch, piece, &unfetched)
 			if err != nil {
 				failed.Add(1)
 			}
@@ -107,7 +108,7 @@ func (r *repairer) mend(ctx context.Context, job *api.Job, d duty, list listing,
 	if missing > 0 && rebuildErr == nil {
 		r.log.Error("too few members have pieces to rebuild some batches from", "job", job.Id, "batches", missing)
 	}
-	return missing, errors.Join(err, rebuildErr)
+	return missing, unfetched.batches, errors.Join(err, rebuildErr)
 }
 
 // prune drops the batches that were signed and never accepted.
@@ -211,37 +212,43 @@ func (r *repairer) page(ctx context.Context, job uint64, from uint32, proved boo
 func (r *repairer) isSound(ctx context.Context, job uint64, d duty, batch *api.Batch, id piecestore.BatchID) bool {
 	sound, size := false, 0
 	r.store.Read(job, id, func(piece []byte) {
-		sound, size = pieces.Check(batch.Certificate.PiecesRoot, d.members, d.seat, piece), len(piece)
+		sound, size = d.isPieceOf(batch, piece), len(piece)
 	})
 	r.reading.WaitN(ctx, size) // fails only with ctx, and then so does all that follows
 	return sound
 }
 
 // rebuild makes a seat's piece the one that is served for its batch.
-func (r *repairer) rebuild(ctx context.Context, job uint64, d duty, batch *api.Batch, piece piecestore.Piece) (err error) {
-	isTrue := func(data []byte) bool { return pieces.Check(batch.Certificate.PiecesRoot, d.members, d.seat, data) }
+func (r *repairer) rebuild(ctx context.Context, job uint64, d duty, batch *api.Batch, piece piecestore.Piece, stuck *stuckBatches) (err error) {
 	earlier := r.store.Earlier(job, piece.Batch)
-	if i := slices.IndexFunc(earlier, isTrue); i >= 0 {
+	if i := slices.IndexFunc(earlier, func(data []byte) bool { return d.isPieceOf(batch, data) }); i >= 0 {
 		piece.Data = earlier[i]
 	} else {
-		piece.Data, err = r.askGateways(ctx, &api.RebuildRequest{Job: job, Batch: batch.Number, Seat: uint32(d.seat)}, isTrue)
+		piece.Data, err = r.askGateways(ctx, job, d, batch)
 	}
-	if err == nil {
-		err = r.keep(job, piece)
+	if err != nil {
+		stuck.add(batch)
+		return err
 	}
-	if err == nil {
-		r.metrics.repaired.Inc()
+	if err := r.keep(job, piece); err != nil {
+		return err
 	}
-	return err
+	r.metrics.repaired.Inc()
+	return nil
+}
+
+func (d duty) isPieceOf(batch *api.Batch, data []byte) bool {
+	return pieces.Check(batch.Certificate.PiecesRoot, d.members, d.seat, data)
 }
 
 // askGateways has a gateway make a piece from those of the others.
-func (r *repairer) askGateways(ctx context.Context, request *api.RebuildRequest, isTrue func([]byte) bool) ([]byte, error) {
+func (r *repairer) askGateways(ctx context.Context, job uint64, d duty, batch *api.Batch) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, rebuildTimeout)
 	defer cancel()
 	gateways := r.links.homes()
 	for len(gateways) == 0 && sleep.For(ctx, retryPause) == nil {
 		gateways = r.links.homes()
 	}
-	return stream.AskAny(ctx, gateways, stream.Rebuild, request, func(reply []byte, _ error) bool { return isTrue(reply) })
+	request := &api.RebuildRequest{Job: job, Batch: batch.Number, Seat: uint32(d.seat)}
+	return stream.AskAny(ctx, gateways, stream.Rebuild, request, func(reply []byte, _ error) bool { return d.isPieceOf(batch, reply) })
 }
