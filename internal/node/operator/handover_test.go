@@ -283,3 +283,27 @@ func TestBugALeaversUnitDoesNotRejoinAtBoot(t *testing.T) {
 	n.check(node.Start())
 	n.eventually("it rejoined by hand, and a boot would start it", func() bool { return !n.record(node).Left && wouldStart() })
 }
+
+// The polls outlast an epoch, so each has a key file. Those are erased only a moment after the epoch keys.
+func TestBugAnOperatorThatLeftWhileItWasOffRejoins(t *testing.T) {
+	const polls = 8
+	n := start(t, devnet.Config{FoundFlags: quickHeartbeats}, 3, "--epoch", "5s")
+	for range polls {
+		n.open(3, 2, 2*briefly, patience)
+	}
+	for _, node := range n.Operators {
+		n.eventually("it had some polls' keys", func() bool {
+			files, _ := filepath.Glob(filepath.Join(node.KeysDir, "poll-*.key"))
+			return len(files) >= polls/2
+		})
+		n.askToLeave(node)
+	}
+	for _, node := range n.Operators {
+		node.Stop()
+	}
+	for _, node := range n.Operators {
+		n.eventually("it left", func() bool { return n.record(node).Left })
+		n.check(node.Start())
+		n.seeOff(node)
+	}
+}

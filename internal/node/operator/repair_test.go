@@ -271,3 +271,12 @@ func TestARepairFollowsALongOutageWithinThirtySeconds(t *testing.T) {
 		})
 	}
 }
+
+// The poll is open, and its next check half an hour off.
+func TestBugADataFolderThatIsLostUnderARunningOperatorIsNotRepaired(t *testing.T) {
+	n := start(t, devnet.Config{}, 2)
+	p := n.open(2, 2, time.Hour, patience)
+	p.vote(1, 1)
+	n.wipe(p.members[0])
+	n.eventually("it had its piece again", func() bool { return len(n.files(p.members[0])) > 0 })
+}

@@ -38,6 +38,7 @@ func (s *Store) use(job uint64, flags int, do func(*jobFile) error) error {
 		j.close()
 	}
 	if j.file == nil {
+		s.compare(job)
 		f, err := openFile(s.path(job), flags)
 		if errors.Is(err, fs.ErrNotExist) && flags&os.O_CREATE == 0 {
 			return ErrNotFound
@@ -46,6 +47,7 @@ func (s *Store) use(job uint64, flags int, do func(*jobFile) error) error {
 			return err
 		}
 		j.file = f
+		s.lengths.raise(job, f.end)
 	}
 	return do(j)
 }

@@ -78,6 +78,7 @@ type Store struct {
 	dir       string
 	syncSlots chan struct{}
 	buffers   sync.Pool
+	lengths   lengths
 
 	mu   sync.Mutex
 	jobs map[uint64]*jobFile
@@ -98,6 +99,7 @@ func Open(dir string) (*Store, error) {
 		return nil, err
 	}
 	s := &Store{dir: dir, syncSlots: make(chan struct{}, maxSyncs), jobs: make(map[uint64]*jobFile)}
+	s.lengths.synced, s.lengths.lost = map[uint64]int64{}, map[uint64]bool{}
 	s.buffers.New = func() any { return new([]byte) }
 	return s, nil
 }
@@ -130,8 +132,10 @@ func (s *Store) Put(job uint64, p Piece) error {
 	})
 	if err != nil {
 		s.abandon(job, written)
+		return err
 	}
-	return err
+	s.lengths.raise(job, written.synced.Load())
+	return nil
 }
 
 // Get returns a batch's latest piece, or fails with [ErrNotFound] or [ErrDamaged].
@@ -201,6 +205,8 @@ func (s *Store) Prune(job uint64, keep func(BatchID) bool) error {
 			return nil
 		}
 		defer j.close()
+		s.lengths.forget(job)
+		defer func() { s.lengths.raise(job, s.Size(job)) }()
 		if size == 0 {
 			return os.Remove(s.path(job))
 		}
@@ -217,6 +223,7 @@ func (s *Store) Remove(job uint64) error {
 	j := s.lock(job)
 	defer s.unlock(job, j)
 	j.close()
+	s.lengths.forget(job)
 	if err := os.Remove(s.path(job)); !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
