@@ -65,11 +65,13 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [A counted ballot was refused as `Gone`, and the page said that none was counted](counted-ballot-refused-as-gone.md)
 - [A counted ballot was refused as over weight](counted-ballot-refused-as-over-weight.md)
 - [Counted ballots that were sent again could put a false warning on a result](counted-ballots-turned-away.md)
+- [A copy that had been counted could have a line given up](counted-copy-gives-a-line-up.md)
 - [A crash just after a snapshot was installed deleted that snapshot](crash-after-install-deletes-snapshot.md)
 - [A crash at a savepoint hid from a replica that its state was wrong](crash-forgets-a-draft.md)
 - [A daily limit left twenty voters out of every reminder](daily-limit-cost-twenty-voters.md)
 - [A member went on signing with a key that its next start would give up](damaged-key-file-called-secure.md)
 - [With twenty dead addresses in a roll, `poll invite` run again sent nothing](dead-addresses-stop-the-invitations.md)
+- [A data folder that was lost under a running operator went unnoticed for half an hour](data-lost-while-running.md)
 - [A leader that could not hear its peers stopped the ledger for up to about 3 s](deaf-leader-stops-the-ledger.md)
 - [A replica that could not hear the surviving gateway sealed over its tickets](deaf-replica-seals-over-tickets.md)
 - [Wordless polls stopped every watch, list and repair](dense-polls.md)
@@ -162,6 +164,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [Late ballots crowded those in line out of every look-up](late-ballots-crowd-look-ups.md)
 - [With one of two gateways down, the console launched nothing](launch-with-one-gateway-down.md)
 - [An operator that had left rejoined at the next boot](leaver-rejoins-at-boot.md)
+- [An operator that left while it was off registered again at its next start](leaver-that-was-off-rejoins.md)
 - [A liar could still have a live operator marked away](liar-has-two-heartbeats-running.md)
 - [A liar that kept a gateway's watch could hide a new poll](liar-hides-a-poll.md)
 - [One replica could hide new settings from a gateway](liar-hides-settings-from-a-gateway.md)
@@ -196,7 +199,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [A gateway could cut the last milestones out of a failed poll](milestones-cut-out.md)
 - [One misread of a sound file destroyed a confirmed piece, or condemned a key](misread-destroys-a-piece.md)
 - [A note that was never logged made every read of its poll ask every replica](missing-note-held-reads-up.md)
-- [A caller that wanted no proof paid for it twice](proof-charged-twice.md)
+- [A poll with lost ballots kept its other pieces past its retention](pieces-outlive-their-retention.md)
 - [The module took one gateway under two names for two witnesses](module-counted-one-gateway-twice.md)
 - [Gateways offered the ledger more batches than it could take](more-batches-than-the-ledger-takes.md)
 - [A liar could have a replica with a new disk sign for a write that it had refused](new-disk-undoes-a-refusal.md)
@@ -206,7 +209,6 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [The alert for no quorum lapsed after a week with no replica](no-quorum-alert-lapses.md)
 - [The alert for no quorum did not fire when every replica was down](no-quorum-alert-silent.md)
 - [An overload left no time for the tallies of polls that it held open](no-time-kept-for-tallies.md)
-- [A copy that had been counted could have a line given up](counted-copy-gives-a-line-up.md)
 - [A request's nonce that was used again could make replicas disagree](nonce-stored-and-deleted.md)
 - [A lying replica can keep a gateway's note back](note-kept-back.md)
 - [The count of voters left in line was lost on its way to results and audits](notes-lost-on-the-way.md)
@@ -265,6 +267,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [Polls that were sealed together all missed their deadline](polls-sealed-together-all-miss.md)
 - [A power cut during a start could leave a database that does not open](power-cut-keeps-the-marker-alone.md)
 - [After a power cut the gate dropped confirmed entries, and a second history was signed](promises-not-synced.md)
+- [A caller that wanted no proof paid for it twice](proof-charged-twice.md)
 - [`settings propose` and `ledger reset` wrote over any file, even a key](proposal-over-a-key.md)
 - [A leader that heard only proposals took itself for deaf](proposals-taken-for-silence.md)
 - [`poll create FILE --max 2` paid for a poll that ignored the flag](question-flags-ignored-beside-a-file.md)
@@ -283,7 +286,6 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [A lost register, made again from a sorted roll, gave each voter another's pass](register-from-a-sorted-roll.md)
 - [A `poll remind` that was cut short, run again, reminded some voters twice](reminded-twice.md)
 - [A repair that was once told "gone" was put off for half an hour](repair-put-off-by-gone.md)
-- [A poll with lost ballots kept its other pieces past its retention](pieces-outlive-their-retention.md)
 - [One replica could stop a wiped member's repair](repair-stopped-by-one-replica.md)
 - [Pages and watchers made a gateway ask every replica, again and again](repeated-reads-asked-every-replica.md)
 - [A reset that was cut short and run again destroyed the database that it had set aside](repeated-reset-destroys-copy.md)
@@ -321,6 +323,8 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [A poll's key file stayed on the disk if its sync had failed](secret-left-after-a-failed-sync.md)
 - [Tests passed in CI by being skipped](skips-in-ci.md)
 - [A member that slept through a poll never stood in for it](sleeper-never-stands-in.md)
+- [A batch that took over 30 s to reach its members was sent again for ever](slow-batch-sent-for-ever.md)
+- [A piece that took over 15 s to upload could never be read](slow-piece-never-read.md)
 - [One organiser's slow poll could keep a gateway's whole window at a close](slow-poll-keeps-the-window.md)
 - [A voter who was slow, or had left, was lost with their gateway](slow-voter-lost-with-a-gateway.md)
 - [A starved replica never finished the beginning of a resumed watch](slow-watch-starts-over.md)
@@ -334,6 +338,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [One replica that stopped applying held dealings for 5 s, and members were blamed](stopped-replica-holds-dealings.md)
 - [A stranger kept a gateway from learning of new polls](stranger-hides-new-polls.md)
 - [Strangers could take the places of a replica's batches](strangers-fill-the-intake.md)
+- [A repair that had failed for a while slept as long again, and ballots were then lost](stuck-repair-sleeps-on.md)
 - [A ledger that had no time for its callers blamed the members](swamped-ledger-blames-members.md)
 - [A swamped ledger excused a dead committee](swamped-ledger-excuses-a-committee.md)
 - [A swept epoch key sank every later poll that drew its owner](swept-epoch-key.md)

@@ -8,7 +8,7 @@ lock its stake again, for a week at least.
 **Fix.** It writes `keys/left` as it exits, and the unit does not start while that is there. An operator that is started by hand rejoins as
 before, and removes the file.
 
-**Cost.** To rejoin under the unit, remove the file. A crash between erasing the last key and writing it still leads to a rejoining.
+**Cost.** To rejoin under the unit, remove the file. A crash between erasing the last key and writing it led to a rejoining, [until later](leaver-that-was-off-rejoins.md).
 
 **Test.** `go test ./internal/node/operator -run TestBugALeaversUnitDoesNotRejoinAtBoot`, which reads the unit's condition. It was not run
 under systemd.

@@ -105,6 +105,8 @@ func every(ctx context.Context, period time.Duration, do func()) {
 // turns shares the link among the attempts at one question. An attempt gives way
 // only to older ones, so a gateway cannot keep the link by starting afresh.
 type turns struct {
+	slowStart time.Duration
+
 	mu        sync.Mutex
 	attempts  []*turn // oldest first
 	nextTrial time.Time
@@ -194,7 +196,7 @@ func (all *turns) mayTry(t *turn, notBefore time.Time) bool {
 
 // watch returns the context of one try, which ends if it stalls or fails its trial.
 func (all *turns) watch(ctx context.Context, t *turn) (context.Context, context.CancelFunc) {
-	ctx, stop := WithStallTimeout(ctx, attemptTimeout)
+	ctx, stop := WithStallTimeout(ctx, attemptTimeout+all.slowStart)
 	ctx, cancel := context.WithCancelCause(ctx)
 	all.mu.Lock()
 	t.flow = flowOf(ctx)

@@ -15,6 +15,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/lab/slowlink"
+	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
 const resultSize = 1_544_000
@@ -333,4 +334,18 @@ func TestALiarsNoDoesNotBeatADownloadOnALinkThatIsMisjudged(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A gateway sends no byte of a batch until it has gathered it, perhaps from members on slow links.
+func TestAGatewayHasTimeToGatherALargeBatch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
+		defer cancel()
+		gathers := func(ctx context.Context, _ *gateway) (int, error) { return 1, sleep.For(ctx, 2*time.Minute) }
+		_, err := ask(ctx, connectTo(new(Client), honest), question[int]{put: gathers, slowStart: 64 * gatherPerBallot})
+		if err != nil {
+			t.Error(err)
+		}
+		time.Sleep(time.Minute)
+	})
 }

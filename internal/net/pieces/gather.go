@@ -17,9 +17,16 @@ import (
 const (
 	// hedgeDelay is how long Gather waits for a piece before it asks one more operator.
 	hedgeDelay = 150 * time.Millisecond
-	// fetchTimeout is how long a silent operator can keep Gather from giving up.
-	fetchTimeout = 15 * time.Second
+	// An operator has leastPatience, and patiencePerBallot for each ballot's worth of its piece.
+	// That lets it send the four pieces that it may be asked for at once through a link of half a megabit.
+	leastPatience, patiencePerBallot = 15 * time.Second, 2 * time.Second
 )
+
+// Patience is how long a silent operator can keep Gather from giving up on a batch of so
+// many ballots. It is longest for a threshold of 1, when each piece is the whole batch.
+func Patience(ballots, threshold int) time.Duration {
+	return leastPatience + patiencePerBallot*time.Duration(min(ballots, ballot.MaxBatch)/Needed(threshold))
+}
 
 // A Fetch asks one operator for its piece. An error with the reason NotFound or
 // Gone means that it has none; any other, that it could not be asked.
@@ -51,7 +58,7 @@ func (r *Gatherer) Gather(ctx context.Context, job *api.Job, keepers records.Kee
 	needed, held, unreachable := Needed(threshold), map[int][]byte{}, 0
 	ask := func(ctx context.Context, i int) ([]byte, error) {
 		r.doubted.Store(string(sources[i].operator), true) // until it gives a true piece
-		ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+		ctx, cancel := context.WithTimeout(ctx, Patience(len(certificate.GetEntries()), threshold))
 		defer cancel()
 		return fetch(ctx, sources[i].operator)
 	}

@@ -281,3 +281,22 @@ func BenchmarkAppend(b *testing.B) {
 		})
 	}
 }
+
+// Each piece is a whole batch, and has three others ahead of it on a link of half a megabit.
+func TestBugAPieceOnASlowLinkIsNeverRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(5, 3, ballot.MaxBatch, 33_000, 1, 2, 3)
+		_, err := f.gather(new(Gatherer), func(ctx context.Context, member int) ([]byte, error) {
+			piece := f.piece(member)
+			select {
+			case <-time.After(4 * time.Duration(len(piece)) * time.Second / 62_500):
+				return piece, nil
+			case <-ctx.Done():
+				return nil, ctx.Err()
+			}
+		})
+		if err != nil {
+			t.Error(err)
+		}
+	})
+}

@@ -284,26 +284,17 @@ func TestBugALeaversUnitDoesNotRejoinAtBoot(t *testing.T) {
 	n.eventually("it rejoined by hand, and a boot would start it", func() bool { return !n.record(node).Left && wouldStart() })
 }
 
-// The polls outlast an epoch, so each has a key file. Those are erased only a moment after the epoch keys.
+// A poll's key is erased only some time after the epoch keys. Here that is never, until the test removes it.
 func TestBugAnOperatorThatLeftWhileItWasOffRejoins(t *testing.T) {
-	const polls = 8
-	n := start(t, devnet.Config{FoundFlags: quickHeartbeats}, 3, "--epoch", "5s")
-	for range polls {
-		n.open(3, 2, 2*briefly, patience)
-	}
-	for _, node := range n.Operators {
-		n.eventually("it had some polls' keys", func() bool {
-			files, _ := filepath.Glob(filepath.Join(node.KeysDir, "poll-*.key"))
-			return len(files) >= polls/2
-		})
-		n.askToLeave(node)
-	}
-	for _, node := range n.Operators {
-		node.Stop()
-	}
-	for _, node := range n.Operators {
-		n.eventually("it left", func() bool { return n.record(node).Left })
-		n.check(node.Start())
-		n.seeOff(node)
-	}
+	n := start(t, devnet.Config{FoundFlags: quickHeartbeats}, 1)
+	node := n.Operators[0]
+	node.Stop()
+	n.askToLeave(node)
+	n.eventually("it left", func() bool { return n.record(node).Left })
+	pollKey := filepath.Join(node.KeysDir, "poll-999.key")
+	n.check(os.WriteFile(pollKey, nil, 0o600))
+	n.check(node.Start())
+	n.eventually("it erased its epoch key", func() bool { return n.logged(node, "erased an epoch key") })
+	n.restart(func(*devnet.Node) { os.Remove(pollKey) }, node)
+	n.seeOff(node)
 }

@@ -248,22 +248,26 @@ func TestBugARepairThatWasOnceToldGoneIsPutOff(t *testing.T) {
 	n.eventually("it had its piece again", func() bool { return p.hasAllPieces(wiped) })
 }
 
-// After seven failures the next check would be at least 64 s off.
+// By the end of the outage, checks that had only slowed down would be one or two minutes apart.
 func TestARepairFollowsALongOutageWithinThirtySeconds(t *testing.T) {
 	bugtest.Heavy(t)
-	for name, out := range map[string]func(*testPoll) *devnet.Node{
-		"of the other signer": func(p *testPoll) *devnet.Node { return p.members[1] },
-		"of the ledger":       func(p *testPoll) *devnet.Node { return p.Ledgers[0] },
+	for name, out := range map[string]func(*testPoll) []*devnet.Node{
+		"of the other signer":       func(p *testPoll) []*devnet.Node { return p.members[1:] },
+		"of too many for Q to read": func(p *testPoll) []*devnet.Node { return p.Ledgers[3:] },
 	} {
 		t.Run(name, func(t *testing.T) {
-			n := start(t, devnet.Config{}, 2)
+			n := start(t, devnet.Config{Ledgers: 5}, 2)
 			p := n.open(2, 2, time.Hour, patience)
 			p.vote(1, 1)
 			wiped, down := p.members[0], out(p)
-			down.Kill()
+			for _, node := range down {
+				node.Kill()
+			}
 			n.restart(n.wipe, wiped)
-			time.Sleep(130 * time.Second)
-			n.check(down.Start())
+			time.Sleep(150 * time.Second)
+			for _, node := range down {
+				n.check(node.Start())
+			}
 			time.Sleep(30 * time.Second)
 			if len(n.files(wiped)) == 0 {
 				t.Error("it has no piece yet")

@@ -20,7 +20,7 @@ import (
 const (
 	// parallelRebuilds is how many of one job's pieces are asked for at once.
 	parallelRebuilds = 8
-	// rebuildTimeout outlasts a gateway's own wait for silent members.
+	// rebuildTimeout comes on top of a gateway's own wait for the members, and the piece's way back.
 	rebuildTimeout = time.Minute
 	// batchesPerPage keeps the largest batches, with their proofs, well within one message.
 	batchesPerPage = 250
@@ -243,7 +243,7 @@ func (d duty) isPieceOf(batch *api.Batch, data []byte) bool {
 
 // askGateways has a gateway make a piece from those of the others.
 func (r *repairer) askGateways(ctx context.Context, job uint64, d duty, batch *api.Batch) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, rebuildTimeout)
+	ctx, cancel := context.WithTimeout(ctx, rebuildTimeout+2*pieces.Patience(len(batch.Certificate.Entries), 1))
 	defer cancel()
 	gateways := r.links.homes()
 	for len(gateways) == 0 && sleep.For(ctx, retryPause) == nil {
