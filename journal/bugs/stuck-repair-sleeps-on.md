@@ -1,6 +1,7 @@
 # A repair that had failed for a while slept as long again, and ballots were then lost
 
 **Showed.** On real processes. Three signers of a batch came back on empty disks while a fourth was down for three minutes. 42 s after its return they still lacked the batch, and three more lost disks then lost it for good. A repair is promised within 30 s.
+After 100 to 160 s in which fewer than Q replicas ran, it took 48 s once, and over 80 s twice.
 
 **Found by** the tester of ballots, in the fourth session.
 

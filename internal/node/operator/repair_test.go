@@ -256,7 +256,7 @@ func TestARepairFollowsALongOutageWithinThirtySeconds(t *testing.T) {
 		"of too many for Q to read": func(p *testPoll) []*devnet.Node { return p.Ledgers[3:] },
 	} {
 		t.Run(name, func(t *testing.T) {
-			n := start(t, devnet.Config{Ledgers: 5}, 2)
+			n := start(t, devnet.Config{Ledgers: 5, FoundFlags: []string{"--signers", "4"}}, 2)
 			p := n.open(2, 2, time.Hour, patience)
 			p.vote(1, 1)
 			wiped, down := p.members[0], out(p)
