@@ -436,3 +436,18 @@ Somebody who wrote none of them read these, and broke the product to try the fir
 | the trial `upgrade` | As strict. One crash of one replica is kept for the trial, which fails unless it comes and says why |
 | `client.TestFromRequestToResult`, and the CLI's scripts | Stricter. Every old figure is still compared, and no line of a script went |
 | the checker's sum, with Borda, ties and no answer | The same for the old kinds, by reading and by a second script's sums |
+
+## Three tests of real processes that CI plays more loosely than version 2.0
+
+Somebody who wrote none of them compared each with 0762436. None is as strict in CI, where the old limits failed on crowded cores. Each old limit is now held, as it was, by `make test-trials`.
+
+| Test | Old limit | In CI | Held exactly by | In CI's simulation |
+|---|---|---|---|---|
+| `threshold` | five members do their part in 2 s, at the toy profile, alone | 6 s | `TestWholeTrials`. It had only the standard profile, and now has the old command too | `TestLimitsWithOneMemberTooFew` has the 2 s, but not the real drivers |
+| `upgrade` | the edition begins before 45 s, at the toy profile | 90 s | the same. With no `--spare` the workload is the old one | `TestLimitsInARollingRestart` bounds keys, receipts and tallies, but no restart and no change of edition |
+| `TestRunbook` | a poll every 0.6 s whatever became of the last, and no fault waits; a minute for a blank replica and for the poll across the outage; 6 s of processor time for each replica | the load and the faults wait for a network that is 3 s behind; five minutes; up to 9 s | **nothing did.** `TestRunbookAtFullPace` now has all of them, with the extra polls that `TestRunbook` has gained | the rolling restart, at a poll every 0.9 s, and with no replacement |
+
+The three passed once each on three cores of a busy machine, the last with 109 polls and at most 1.05 s for a replica. No product was broken to try them.
+`make test-trials` is not in CI, so a real driver that is slow by less than CI's limits shows only when somebody runs it.
+
+In the same session `TestAudit` lost an excuse, and wants both verifiers to give one verdict on a record with a field left out. Its cases of zip files want a named verdict, where they wanted only a pass or not.

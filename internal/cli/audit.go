@@ -144,7 +144,7 @@ func (s *session) explainOutlived(lacking error, job *api.Job) error {
 	if err != nil || !client.Outlived(g, job) {
 		return lacking
 	}
-	return api.Refuse(api.Reason_REASON_GONE, "poll %d ended on %s, and its ballots and proofs have outlived the network's retention; nobody is at fault for that",
+	return api.Refuse(api.Reason_REASON_GONE, "poll %d ended on %s, and its ballots and proofs have outlived the network's retention",
 		job.GetId(), localTime(ledgerTime(job.GetFinal().GetTimeMs())))
 }
 

@@ -51,6 +51,9 @@ so, and checks only the log.`,
 		}
 		if asCSV {
 			s.warn(`the ballots were taken on the word of members %s; "quorumglass audit %d" checks them`, memberNumbers(result.Signers), id)
+			if result.Unproved {
+				s.warn("the proofs have outlived the network's retention, so these figures are only the signed log's word")
+			}
 			v := newResultView(result)
 			v.writeShutOut(s.notes)
 			return v.writeCSV(s.out)

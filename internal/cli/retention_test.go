@@ -27,6 +27,9 @@ func TestAResultOutlastsItsProofs(t *testing.T) {
 	if report := s.run("results 1 --html"); !strings.Contains(report, "<dd>Against</dd>") || strings.Contains(report, "proofs show") || strings.Contains(shown, "proofs show") {
 		t.Errorf("the result is wrong, or claims proofs that are gone:\n%s\n%s", shown, report)
 	}
+	if table := s.run("results 1 --csv"); !strings.Contains(table, "retention") {
+		t.Errorf("the CSV comes with no warning:\n%s", table)
+	}
 	s.refused(exitUnavailable, "retention", "audit 1")
 	s.refused(exitUnavailable, "retention", "export 1")
 }

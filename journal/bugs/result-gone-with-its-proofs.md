@@ -6,7 +6,7 @@
 
 **Cause.** A result was given only with the proofs of its shares, which go with the ballots.
 
-**Fix.** If they are said to be gone, and the poll's end is as long ago as the retention by the reader's own clock, the result is the signed log's. It is marked `unproved`, and says in every form what was not checked. `audit` and `export` still exit with 4, and name the retention.
+**Fix.** If they are said to be gone, and the poll's end is as long ago as the retention by the reader's own clock, the result is the signed log's. It is marked `unproved`, and `results` says in every form what was not checked. `audit` and `export` still exit with 4, and name the retention.
 
 **Cost.** Such a result rests on Q replicas. Gateways cannot bring that about early.
 
