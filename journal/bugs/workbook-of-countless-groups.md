@@ -7,7 +7,7 @@
 **Cause.** The bound on a workbook counts its cells and voters, and not its groups, each of which is in two maps and two lists.
 
 **Fix.** A roll with over 10,000 groups is refused, with the advice to check the column. Those two now take 148 and 158 MiB.
-The most that we could make a fresh console take is 208 MiB, with 184,000 rows, 9,999 groups and 49,000 faults. Each figure is one run, of an upload and three readings.
+The most that we could make a fresh console take is 211 MiB, with 145,000 long names and surnames. Each figure is one run, of an upload and three readings.
 
 **Cost.** None: a poll has at most 256 groups. What a console holds for its other polls comes on top.
 
