@@ -17,6 +17,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [A replica that restarts forgets which voters are missing](restart-forgets-named-voters.md)
 - [Polls that stood still held another poll to a few places in a gateway's line](still-polls-shorten-a-line.md)
 - [A restarted member that has waited over a minute for the ledger comes back late](member-late-after-a-long-wait.md)
+- [A batch that was accepted long after its signer lost it was not repaired](batch-accepted-after-its-loss.md)
 - [Replicas that stop applying can have the members of a short window blamed](lag-blames-a-short-window.md)
 - [With a gateway down, the seal of a poll with a long window was overdue](seal-overdue-for-tickets.md)
 - [A gateway that kept restarting held the seal](flapping-gateway-holds-the-seal.md)

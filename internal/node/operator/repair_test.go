@@ -284,3 +284,55 @@ func TestBugADataFolderThatIsLostUnderARunningOperatorIsNotRepaired(t *testing.T
 	n.wipe(p.members[0])
 	n.eventually("it had its piece again", func() bool { return len(n.files(p.members[0])) > 0 })
 }
+
+// loseWhileItWaits has the first of two members sign a batch, lose its piece, and see the batch accepted 15 s later.
+func (p *testPoll) loseWhileItWaits(lose func(*devnet.Node)) {
+	signer, paused := p.members[0], p.members[1]
+	before := p.stored(signer)
+	paused.Signal(syscall.SIGSTOP)
+	data, cast := p.ballot(p.votes), make(chan error, 1)
+	go func() {
+		_, err := p.client.Cast(p.ctx, data)
+		cast <- err
+	}()
+	p.eventually("it stored its piece", func() bool { return p.stored(signer) > before })
+	time.Sleep(2 * time.Second)
+	lose(signer)
+	time.Sleep(15 * time.Second)
+	paused.Signal(syscall.SIGCONT)
+	p.check(<-cast)
+}
+
+func (n *network) stored(node *devnet.Node) (bytes int64) {
+	for _, path := range n.files(node) {
+		if info, err := os.Stat(path); err == nil {
+			bytes += info.Size()
+		}
+	}
+	return bytes
+}
+
+func TestBugABatchThatIsAcceptedLongAfterItsSignerLostItIsNotRepaired(t *testing.T) {
+	n := start(t, devnet.Config{}, 2)
+	p := n.open(2, 2, time.Hour, patience)
+	p.loseWhileItWaits(func(node *devnet.Node) { n.restart(n.wipe, node) })
+	n.eventually("it had its piece again", func() bool { return n.stored(p.members[0]) > 0 })
+}
+
+func TestBugACopyOfADiskThatLacksOnlyAWaitingBatchIsRepairedLate(t *testing.T) {
+	bugtest.Heavy(t)
+	if bugtest.Open(t) {
+		return
+	}
+	n := start(t, devnet.Config{}, 2)
+	p := n.open(2, 2, time.Hour, patience)
+	p.vote(1, 1)
+	file, before := n.files(p.members[0])[0], n.stored(p.members[0])
+	p.loseWhileItWaits(func(node *devnet.Node) {
+		n.restart(func(*devnet.Node) { n.check(os.Truncate(file, before)) }, node)
+	})
+	time.Sleep(30 * time.Second)
+	if n.stored(p.members[0]) == before {
+		t.Error("30 s after the receipt, its signer has not rebuilt the piece")
+	}
+}

@@ -33,31 +33,32 @@ const (
 type visitor func(*api.Batch, piecestore.Piece)
 
 // scrub reads every piece that this operator should hold, rebuilds those that
-// fail, and returns how many it could not, and some that no gateway could give. If a leaver
-// awaits the outcome, the log must prove that these are all of the job's batches.
-func (r *repairer) scrub(ctx context.Context, job *api.Job, d duty, awaited bool) (missing int, stuck []*api.Batch, err error) {
+// fail, and notes in found what it could not. If a leaver awaits the outcome, the
+// log must prove that these are all of the job's batches.
+func (r *repairer) scrub(ctx context.Context, job *api.Job, found *findings, awaited bool) error {
+	d := found.duty
 	if d.final {
 		r.store.Forget(job.Id)
 	}
 	sound, lacking, err := r.inspect(ctx, job, d)
 	if err != nil {
-		return 0, nil, err
+		return err
 	}
 	switch {
 	case awaited:
-		missing, stuck, err = r.mend(ctx, job, d, provedWhole, sound)
+		err = r.mend(ctx, job, found, provedWhole, sound)
 	case lacking:
-		missing, stuck, err = r.mend(ctx, job, d, provedEach, sound)
+		err = r.mend(ctx, job, found, provedEach, sound)
 	}
 	listed := func(batch piecestore.BatchID) bool {
 		_, ok := sound[batch]
 		return ok
 	}
 	// While a piece is missing, what looks like waste may be that piece, misread.
-	if err == nil && missing == 0 && d.final && r.store.WorthPruning(job.Id, listed) {
+	if err == nil && found.missing == 0 && d.final && r.store.WorthPruning(job.Id, listed) {
 		err = r.prune(ctx, job)
 	}
-	return missing, stuck, err
+	return err
 }
 
 // inspect says of each batch that one replica lists whether its piece is wanted and sound, and
@@ -80,18 +81,20 @@ func (r *repairer) inspect(ctx context.Context, job *api.Job, d duty) (sound map
 
 // mend rebuilds the pieces that are not sound, for a seat and batches that are more than one
 // replica's word. Pieces that are said to be gone are missing, but no error: another replica would not help.
-func (r *repairer) mend(ctx context.Context, job *api.Job, d duty, list listing, sound map[piecestore.BatchID]bool) (missing int, stuck []*api.Batch, err error) {
+func (r *repairer) mend(ctx context.Context, job *api.Job, found *findings, list listing, sound map[piecestore.BatchID]bool) error {
+	d := found.duty
 	if err := r.confirmSeat(ctx, job.Id, d.seat); err != nil {
-		return 0, nil, err
+		return err
 	}
 	var unfetched stuckBatches
 	var failed atomic.Int64
 	var rebuilds errgroup.Group
 	rebuilds.SetLimit(parallelRebuilds)
-	err = r.eachBatch(ctx, job, list, func(batch *api.Batch, piece piecestore.Piece) {
+	err := r.eachBatch(ctx, job, list, func(batch *api.Batch, piece piecestore.Piece) {
 		if sound[piece.Batch] || !d.covers(batch) || r.isSound(ctx, job.Id, d, batch, piece.Batch) {
 			return
 		}
+		found.lostSome = found.lostSome || pieces.Signed(batch.Certificate, d.seat)
 		rebuilds.Go(func() error {
 			err := r.rebuild(ctx, job.Id, d, batch, piece, &unfetched)
 			if err != nil {
@@ -104,11 +107,11 @@ func (r *repairer) mend(ctx context.Context, job *api.Job, d duty, list listing,
 		})
 	})
 	rebuildErr := rebuilds.Wait()
-	missing = int(failed.Load())
-	if missing > 0 && rebuildErr == nil {
-		r.log.Error("too few members have pieces to rebuild some batches from", "job", job.Id, "batches", missing)
+	found.missing, found.stuck = int(failed.Load()), unfetched.batches
+	if found.missing > 0 && rebuildErr == nil {
+		r.log.Error("too few members have pieces to rebuild some batches from", "job", job.Id, "batches", found.missing)
 	}
-	return missing, unfetched.batches, errors.Join(err, rebuildErr)
+	return errors.Join(err, rebuildErr)
 }
 
 // prune drops the batches that were signed and never accepted.
@@ -132,12 +135,16 @@ const (
 
 // eachBatch visits a job's accepted batches.
 func (r *repairer) eachBatch(ctx context.Context, job *api.Job, list listing, visit visitor) error {
+	return r.eachBatchFrom(ctx, job, list, 0, visit)
+}
+
+func (r *repairer) eachBatchFrom(ctx context.Context, job *api.Job, list listing, first uint32, visit visitor) error {
 	job, count, err := r.countBatches(ctx, job, list)
 	if err != nil {
 		return err
 	}
 	patience := listingPatience + time.Duration(count)*patiencePerBatch
-	for next := uint32(0); next < count; {
+	for next := first; next < count; {
 		if patience < 0 {
 			return api.Refuse(api.Reason_REASON_UNAVAILABLE, "the ledger is too slow to list the job's batches")
 		}

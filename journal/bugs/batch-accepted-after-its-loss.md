@@ -1,0 +1,17 @@
+# A batch that was accepted long after its signer lost it was not repaired
+
+**Showed.** On real processes. A batch waited for its last signature while three signers came back on empty disks. It was accepted 15 s later, and 45 s after that they still lacked it. Three more lost disks then lost a ballot that had a receipt.
+
+**Found by** the tester of ballots, in the fourth session.
+
+**Cause.** A member checked an open poll once more, 10 s after its start, and then every half hour. But a gateway keeps a signature for as long as its batch waits.
+
+**Fix.** A member that may have lost something of an open poll looks at its new batches every 10 to 20 s, until the poll ends. That is one which began with no pieces at all while the poll was voting,
+one whose file has shrunk or is damaged, and one that lacked a piece which it had signed for.
+
+**Cost.** One small call to the ledger at that pace for each such poll, and each new piece is read back once.
+
+**Still open, in part.** A disk that is put back to a copy which lacks only batches that are still waiting shows no loss. If those wait over 10 s, they are repaired with the next round, or when the poll ends. So are any that a lying replica hides.
+To follow every open poll after every start would mend that, but by arithmetic costs the ledger 1,600 calls a second for days after 2,000 operators upgrade.
+
+**Test.** `go test ./internal/node/operator -run LongAfterItsSignerLostIt`. `TestBugACopyOfADiskThatLacksOnlyAWaitingBatchIsRepairedLate` is expected to fail.
