@@ -113,8 +113,9 @@ func (w *world) command(args ...string) *exec.Cmd {
 }
 
 // cli runs the quorumglass command, and returns its output and exit code.
-func (w *world) cli(args ...string) (string, int) {
-	cmd := w.command(args...)
+func (w *world) cli(args ...string) (string, int) { return output(w.command(args...)) }
+
+func output(cmd *exec.Cmd) (string, int) {
 	out, _ := cmd.CombinedOutput()
 	return strings.TrimSpace(string(out)), cmd.ProcessState.ExitCode()
 }

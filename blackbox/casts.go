@@ -116,14 +116,19 @@ func (b *booth) voteByCommand(c Cast, pass string, a [][]int, killAfter int64) {
 	defer os.RemoveAll(dir)
 	args := []string{"vote", pass, string(rune('a' + a[0][0])), fmt.Sprint(a[1][0], ",", a[1][1]), fmt.Sprint(a[2][0]), "--save-in", dir, "--json", "--timeout", "90s"}
 	c.Path, c.Sent = "command", now()
-	first := b.command(args...)
+	command := b.command
+	if *from != "" && killAfter%2 == 0 { // clients are upgraded last
+		command = b.oldCommand
+		b.count("votes with the older build")
+	}
+	first := command(args...)
 	must(0, first.Start())
 	nap(killAfter)
 	first.Process.Kill()
 	first.Wait()
-	says, code := b.cli(args...)
+	says, code := output(command(args...))
 	for code == notKnownYet && now() < c.Sent+90_000 {
-		says, code = b.cli(args...)
+		says, code = output(command(args...))
 	}
 	ballots, receipts := must(filepath.Glob(dir+"/*.ballot")), must(filepath.Glob(dir+"/*.receipt.json"))
 	var receipt api.Receipt

@@ -266,16 +266,28 @@ func (c *checker) finality(p *Poll) {
 
 var unavailablePart = regexp.MustCompile(`\w+ unavailable `)
 
-// audit accepts "unavailable" only of ballots, and only if over three members' disks were missing at once, or with t < 6 any. One that has left counts as none.
 func (c *checker) audit(p *Poll) {
-	excused, lacksBallots := false, p.Audit == 4 && slices.Equal(unavailablePart.FindAllString(p.AuditSays, -1), []string{"ballots unavailable "})
-	for at := p.Job.Requested.TimeMs; lacksBallots && !excused && at < p.AuditAt; at += 100 {
+	c.verdict(p, "the audit", p.Audit, p.AuditAt, p.AuditSays)
+	for _, r := range p.Reports {
+		if r.Command == "audit" {
+			c.verdict(p, r.name()+", before three disks were taken,", r.Exit, r.At, r.Says)
+		}
+	}
+}
+
+// verdict accepts "unavailable" only of ballots, and only if over three members' disks were missing at once, or with t < 6 any.
+// One that has left counts as none, and so does one that was lost before the poll had a key.
+func (c *checker) verdict(p *Poll, name string, exit int, done int64, says string) {
+	excused, lacksBallots := false, exit == 4 && slices.Equal(unavailablePart.FindAllString(says, -1), []string{"ballots unavailable "})
+	for at := p.Job.Requested.TimeMs; lacksBallots && !excused && at < done; at += 100 {
 		missing := slices.DeleteFunc(c.members(p), func(m string) bool {
-			return !slices.ContainsFunc(c.spans[m], func(s *Span) bool { return s.Kind == "disk" && s.From <= at && at < s.To+repairTime })
+			return !slices.ContainsFunc(c.spans[m], func(s *Span) bool {
+				return s.Kind == "disk" && s.To > p.Job.Keyed.GetTimeMs() && s.From <= at && at < s.To+repairTime
+			})
 		})
 		excused = len(missing) > 3 || (p.T < 6 && len(missing) > 0)
 	}
-	if promise := map[int]string{4: "P30", 6: "P31"}[p.Audit]; p.Audit != 0 && !excused {
-		c.fail("%s: the audit of job %d (%d of %d) exits with %d: %.900s", cmp.Or(promise, "P16"), p.ID, p.T, p.N, p.Audit, p.AuditSays)
+	if promise := map[int]string{4: "P30", 6: "P31"}[exit]; exit != 0 && !excused {
+		c.fail("%s: %s of job %d (%d of %d) exits with %d: %.900s", cmp.Or(promise, "P16"), name, p.ID, p.T, p.N, exit, says)
 	}
 }

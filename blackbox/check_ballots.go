@@ -115,9 +115,7 @@ func (c *checker) line(p *Poll, lost []*Cast) {
 		default:
 			c.tally["not counted, in line by plain HTTP"]++
 		}
-		if told {
-			inLine++
-		}
+		inLine++ // or owed a receipt
 		if promise != "" {
 			c.tally["not counted, "+promise[:3]]++
 			found[promise] = append(found[promise], fmt.Sprintf("serial %d (%s) %d ms early, %s", cast.Serial, cast.Path, early, cast.Outcome))
@@ -126,12 +124,30 @@ func (c *checker) line(p *Poll, lost []*Cast) {
 	for promise, list := range found {
 		c.fail(promise+" (%d of %d, sealed at %+d ms) under %s: %s", p.ID, len(list), p.T, p.N, sealed-p.Close, c.context(p.Close), strings.Join(list[:min(2, len(list))], "; "))
 	}
-	if p.Job.Stage == api.Stage_STAGE_COMPLETE && p.Result.Err == "" && len(p.Result.ShutOut) == 0 && (inLine > 0 || p.Job.Sealed.CutShort) {
-		c.fail("P22: job %d shut out %d ballots that were in line, and its result has no warning, under %s", p.ID, inLine, c.context(p.Close))
+	if p.Job.Stage == api.Stage_STAGE_COMPLETE {
+		c.warning(p, inLine)
 	}
 	disturbed := slices.ContainsFunc(slices.Concat(c.Replicas, c.Gateways, c.members(p)), func(n string) bool { return c.faulty(n, p.Job.Requested.TimeMs-3000, sealed) })
 	if p.Job.Sealed.GetCutShort() && !disturbed {
 		c.fail("P21: job %d was cut short with no fault, under %s", p.ID, c.context(p.Close))
+	}
+}
+
+// warning checks that a result says if voters may have been shut out, however it is read: P22.
+func (c *checker) warning(p *Poll, lost int) {
+	restarted := len(p.Job.Requested.Gateways) == len(c.Gateways) && slices.ContainsFunc(c.Gateways, func(g string) bool {
+		return g != c.Liar && slices.ContainsFunc(c.spans[g], func(s *Span) bool {
+			return s.Kind == "dead" && s.From >= c.Upgraded && s.To > p.Job.Keyed.TimeMs+slack && s.To < p.Close
+		})
+	})
+	warns := len(p.Result.ShutOut) > 0
+	if p.Result.Err == "" && !warns && (lost > 0 || p.Job.Sealed.CutShort || restarted) {
+		c.fail("P22: job %d shut out %d ballots (a gateway restarted: %v), and its result has no warning, under %s", p.ID, lost, restarted, c.context(p.Close))
+	}
+	for _, r := range p.Reports {
+		if !r.Old && r.Exit == 0 && p.Result.Err == "" && r.Warns != warns {
+			c.fail("P22: of job %d, the Go client warns: %v, but %s: %v", p.ID, warns, r.name(), r.Warns)
+		}
 	}
 }
 
@@ -229,6 +245,8 @@ func (c *checker) refusals(p *Poll, b *box, cast *Cast, name string) {
 		case b.listed[cast.Digest] != nil:
 			c.fail("P18: %s was both counted and refused, by %s as %s at %+d ms, under %s", name, r.Gateway, r.Says, r.At-p.Close, c.context(r.At))
 		case cast.Bad && slices.Contains([]string{"BadSignature", "BadProof", "Malformed"}, r.Says):
+		case r.Says == "TooLate" && p.Job.Sealed != nil && c.hadInLine(cast, r):
+			c.fail("P19: %s was in line, and was then refused by %s as TooLate at %+d ms, under %s", name, r.Gateway, r.At-p.Close, c.context(r.At))
 		case (r.Says == "TooLate" || r.Says == "NotCounted") && over:
 		case r.Says == "AlreadyVoted" && b.counted[cast.Serial] != "", r.Says == "Revoked" && b.revoked[cast.Serial]:
 		case r.Says == "OverWeight" && b.weight+cast.Weight > p.MaxWeight:
@@ -239,6 +257,16 @@ func (c *checker) refusals(p *Poll, b *box, cast *Cast, name string) {
 	if cast.Outcome == "NotCounted" && slices.ContainsFunc(cast.Refusals, func(r Word) bool { return r.Says == "Revoked" }) {
 		c.tally["revoked, and told NotCounted"]++
 	}
+}
+
+// hadInLine is true if whoever refused a ballot knew that it had been in line: the product's client, or a gateway that has run ever since it said so.
+func (c *checker) hadInLine(cast *Cast, refusal Word) bool {
+	return slices.ContainsFunc(cast.InLine, func(w Word) bool {
+		if refusal.Gateway == "the client" {
+			return !strings.HasPrefix(cast.Path, "curl")
+		}
+		return w.Gateway == refusal.Gateway && w.At <= refusal.At && w.At >= c.Upgraded && !c.faulty(w.Gateway, cast.Sent, refusal.At, "dead")
+	})
 }
 
 // receipts checks every answer to a voter, and returns the sum of the votes that have receipts.
@@ -288,6 +316,13 @@ func (c *checker) receipts(p *Poll, b *box, casts []*Cast) []uint64 {
 func (c *checker) result(p *Poll, b *box, tally []uint64) {
 	// docs/cryptography.md, "Groups".
 	order, hidden := []int{0, 1, 2}[:p.Groups], 0
+	totals := make([][]int64, 1+p.Groups)
+	for i := range totals {
+		t := tally[counters*i:]
+		for _, total := range []uint64{t[0], t[1], t[2], t[3], t[5] + 2*t[6], t[8] + 2*t[9], t[10]} {
+			totals[i] = append(totals[i], int64(total))
+		}
+	}
 	slices.SortStableFunc(order, func(x, y int) int { return b.groups[x] - b.groups[y] })
 	for _, g := range order {
 		if b.groups[g] >= p.GroupMin && (hidden == 0 || hidden >= p.GroupMin) {
@@ -296,11 +331,19 @@ func (c *checker) result(p *Poll, b *box, tally []uint64) {
 		hidden += b.groups[g]
 		c.tally["groups withheld"]++
 		clear(tally[counters*(1+g):][:counters])
+		totals[1+g] = nil
 	}
 	if !slices.Equal(tally, p.Job.Final.Counts) {
 		c.fail("P2: job %d's tally is %v, and its acknowledged ballots add up to %v", p.ID, p.Job.Final.Counts, tally)
 	}
 	if r := p.Result; r.Err != "" || fmt.Sprint(r.Picks) != fmt.Sprint(tally[:4]) {
 		c.fail("P2: job %d's result from the Go client is %v %s, and not %v", p.ID, r.Picks, r.Err, tally[:4])
+	} else if r.Totals != nil && fmt.Sprint(r.Totals) != fmt.Sprint(totals) {
+		c.fail("P2: job %d's totals from the Go client are %v, and not %v", p.ID, r.Totals, totals)
+	}
+	for _, r := range p.Reports {
+		if r.Command == "results" && fmt.Sprint(r.Totals) != fmt.Sprint(totals) {
+			c.fail("P2: job %d's totals from %s are %v %.300s, and not %v", p.ID, r.name(), r.Totals, r.Says, totals)
+		}
 	}
 }

@@ -137,7 +137,7 @@ func (c *checker) sealedInTime(p *Poll, from, until int64) {
 func (c *checker) undrawn(p *Poll, name string, from int64) {
 	if len(slices.DeleteFunc(slices.Collect(maps.Values(c.Operators)), func(o string) bool {
 		return c.during(from-40_000, from, func(at int64) bool { return !c.sure(o, at) }) > 15_000 || slices.ContainsFunc(c.Strikes, func(s *Strike) bool {
-			return strings.HasPrefix(s.Name, "leave") && slices.Contains(s.Nodes, o)
+			return strings.HasPrefix(s.Name, "leave") && s.From <= p.Job.Final.TimeMs && slices.Contains(s.Nodes, o)
 		})
 	})) >= p.N {
 		c.fail("P4: %s", name)

@@ -27,13 +27,13 @@ const (
 	memoryBound  = 2 << 20 // KiB, of a replica or a gateway: docs/limits.md
 )
 
-// flood has a stranger, at an address of its own, make costly and useless calls without a pause. That excuses nothing, so it begins no span.
+// flood has strangers, each at an address of its own, make costly and useless calls without a pause. That excuses nothing, so it begins no span.
 func flood(s *strike, n *node) (heal func()) {
-	dialer := &net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(s.subnet + ".250")}}
-	stranger := &http.Client{Transport: &http.Transport{DialContext: dialer.DialContext, MaxIdleConnsPerHost: floodCallers, TLSClientConfig: &tls.Config{InsecureSkipVerify: true}}}
 	ctx, cancel := context.WithCancel(context.Background())
 	var group sync.WaitGroup
 	for caller := range floodCallers {
+		dialer := &net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(fmt.Sprint(s.subnet, ".", 250-caller%*strangers))}}
+		stranger := &http.Client{Transport: &http.Transport{DialContext: dialer.DialContext, TLSClientConfig: &tls.Config{InsecureSkipVerify: true}}}
 		group.Go(func() {
 			for ctx.Err() == nil {
 				s.pester(ctx, stranger, n, caller)

@@ -76,6 +76,17 @@ type Poll struct {
 	AuditAt               int64
 	AuditSays             string
 	Result                *Result // from the public Go client
+	Reports               []Report
+}
+
+// A Report is what the command "results" or "audit" said of a poll after the faults, before three more disks were taken.
+type Report struct {
+	Command, Says string
+	Old           bool // it was of the older build
+	Exit          int
+	At            int64
+	Warns         bool      // that voters may have been shut out
+	Totals        [][]int64 // as in a Result
 }
 
 type Relayed struct {
@@ -86,6 +97,7 @@ type Relayed struct {
 type Result struct {
 	Err     string
 	Picks   []int64
+	Totals  [][]int64 // of all three questions: everyone's, and then each group's, or nil if it is withheld
 	ShutOut []string
 }
 

@@ -62,6 +62,7 @@ var (
 	module       = flag.String("module", "", "the folder of the JavaScript module: some voters use it, in Node")
 	pages        = flag.Bool("pages", false, "some voters use the voting page, in Chromium")
 	slowLinks    = flag.Bool("slow-links", false, "some early voters' links slow to 64 kbit/s, and a result is read at 400")
+	strangers    = flag.Int("strangers", 1, "how many addresses a flood comes from, up to 24")
 	keep         = flag.Bool("keep", false, "leave the nodes' folders behind")
 )
 

@@ -143,7 +143,7 @@ func (n *node) spawn() {
 		n.life.Unlock()
 		close(exited)
 		if unbidden {
-			if words := n.lastWords(); (!n.mayExit.Load() && !strings.Contains(words, "file too large")) || strings.HasPrefix(words, "panic") {
+			if words := n.lastWords(); (!n.mayExit.Load() && (n.role != "ledger" || !strings.Contains(words, "file too large"))) || strings.HasPrefix(words, "panic") {
 				n.alarm("P39: %s stopped unbidden (%v): %s", n.name, cmd.ProcessState, words)
 			}
 			nap(2000)

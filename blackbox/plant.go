@@ -160,6 +160,26 @@ var lies = []struct {
 		h.Edition, h.LastOldNode = 1, h.Calm
 		addLeaf(h, &api.Event{Kind: &api.Event_Edition{Edition: &api.Edition{Number: 2, TimeMs: h.Began}}})
 	}},
+	{"an edition that no open poll crossed", "both before and after", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		h.Edition = 1
+		addLeaf(h, &api.Event{Kind: &api.Event_Edition{Edition: &api.Edition{Number: 2, TimeMs: h.Calm}}})
+	}},
+	{"the client's last total changed", "totals from the Go client", func(h *History, p *Poll, c *Cast, t *Transfer) { p.Result.Totals[0][6]++ }},
+	{"the command's last total changed", "totals from results", func(h *History, p *Poll, c *Cast, t *Transfer) { p.Reports[0].Totals[0][6]++ }},
+	{"a warning that the commands leave out", "the Go client warns", func(h *History, p *Poll, c *Cast, t *Transfer) { p.Result.ShutOut = []string{"x"} }},
+	{"a gateway restarted with no warning", "restarted: true", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		h.Spans = []*Span{{c.First, "dead", p.Close - 900, p.Close - 800}}
+	}},
+	{"a ballot in line told TooLate", "was in line, and was then refused", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		h.Casts = append(h.Casts, &Cast{Job: p.ID, Serial: c.Serial, Path: "client", Done: p.Close, InLine: []Word{{c.First, "", p.Close - 90}}, Outcome: "TooLate"})
+	}},
+	{"ballots lost, and blamed on disks that went before the key", "P30", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		h.Spans, p.Audit, p.AuditSays = nil, 4, "ballots unavailable in 2 batches"
+		for _, name := range h.Operators {
+			h.Spans = append(h.Spans, &Span{name, "disk", h.Began - 2, h.Began - 1})
+		}
+	}},
+	{"an audit that fails with every disk there", "before three disks", func(h *History, p *Poll, c *Cast, t *Transfer) { p.Reports[1].Exit = 4 }},
 	{"ballots lost", "P30", func(h *History, p *Poll, c *Cast, t *Transfer) { h.Spans, p.Audit = nil, 4 }},
 	{"a small committee's ballots lost with no fault", "P30", func(h *History, p *Poll, c *Cast, t *Transfer) {
 		h.Spans, p.T, p.Audit, p.AuditSays = nil, 3, 4, "ballots unavailable in 2 batches"

@@ -34,6 +34,8 @@ var questions = []*api.Question{
 	{Text: "number", Kind: api.Question_KIND_NUMBER, Max: 9},
 }
 
+var groups = []string{"north", "south", "west"}
+
 func pick[T any](rng *rand.Rand, from ...T) T { return from[rng.IntN(len(from))] }
 
 // plans has several polls close at each round's instant. The "target" is the one whose members and first gateway are struck.
@@ -161,7 +163,7 @@ func (p *plan) spec() *api.JobSpec {
 	}
 	if p.Groups > 0 {
 		p.GroupMin = min(p.GroupMin, int(spec.MaxVoters))
-		spec.Groups, spec.GroupMinimum = []string{"north", "south", "west"}, uint32(p.GroupMin)
+		spec.Groups, spec.GroupMinimum = groups, uint32(p.GroupMin)
 	}
 	return spec
 }

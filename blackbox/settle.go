@@ -28,6 +28,7 @@ func (w *world) settle(script []*plan, bank *sync.WaitGroup) {
 	}
 	w.calm.Store(true)
 	w.record(func() { w.Calm = now() })
+	ended := w.endedEpochs()
 	bank.Wait()
 	w.locks["settings"].Lock() // the last change has been settled
 	if n := ready(w.servers, 30_000); n != nil {
@@ -37,11 +38,12 @@ func (w *world) settle(script []*plan, bank *sync.WaitGroup) {
 
 	w.awaitLeavers()
 	w.readFinals(polls, "after the faults")
+	each(polls, 4, w.report)
 	w.auditAll(polls)
 	if *slowLinks {
 		w.readSlowly(polls)
 	}
-	w.erased()
+	w.erased(ended)
 	w.secretsInLogs()
 
 	w.replicaReformed.Store(true)
@@ -88,8 +90,24 @@ func (w *world) node(name string) *node {
 	return w.all[slices.IndexFunc(w.all, func(n *node) bool { return n.name == name })]
 }
 
-// erased waits until no operator keeps the secret of a poll, all of which have ended, and one that has left keeps no lattice key at all.
-func (w *world) erased() {
+func exists(file string) bool {
+	_, err := os.Stat(file)
+	return err == nil
+}
+
+// endedEpochs lists all of each operator's epoch keys but the newest.
+func (w *world) endedEpochs() map[*node][]string {
+	ended := map[*node][]string{}
+	for _, n := range w.operators {
+		files := must(filepath.Glob(n.path("keys/epoch-*.key")))
+		slices.SortStableFunc(files, func(a, b string) int { return len(a) - len(b) })
+		ended[n] = files[:max(0, len(files)-1)]
+	}
+	return ended
+}
+
+// erased waits until no operator keeps the secret of a poll, all of which have ended, or the key of an epoch that had, and one that has left keeps no lattice key at all.
+func (w *world) erased(ended map[*node][]string) {
 	for _, n := range w.operators {
 		pattern := "keys/poll-*"
 		if n.left.Load() {
@@ -101,6 +119,14 @@ func (w *world) erased() {
 		}
 		if len(files) > 0 {
 			w.alarm("P44: 45 s after the last poll ended, %s still has %s", n.name, filepath.Base(files[0]))
+		}
+		for _, file := range ended[n] {
+			for exists(file) && now() < w.Calm+45_000 {
+				nap(200)
+			}
+			if exists(file) {
+				w.alarm("P44: 45 s after the last poll ended, %s still has %s, of an epoch that had ended", n.name, filepath.Base(file))
+			}
 		}
 	}
 }
@@ -193,7 +219,7 @@ func (w *world) auditAll(polls []*Poll) {
 		if r, err := network.Result(ctx, uint64(p.ID)); err != nil {
 			p.Result = &Result{Err: err.Error()}
 		} else {
-			p.Result = &Result{Picks: r.Questions[0].Totals, ShutOut: r.ShutOut}
+			p.Result = &Result{Picks: r.Questions[0].Totals, Totals: totalsOf(r, p.Groups), ShutOut: r.ShutOut}
 		}
 	})
 	heal()

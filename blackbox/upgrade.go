@@ -119,10 +119,15 @@ func (u *user) upgradeToo() {
 }
 
 func (u *user) command(args ...string) *exec.Cmd {
-	cmd := u.world.command(args...)
 	if u.isOld {
-		cmd.Path = filepath.Join(*from, "quorumglass")
+		return u.oldCommand(args...)
 	}
+	return u.world.command(args...)
+}
+
+func (w *world) oldCommand(args ...string) *exec.Cmd {
+	cmd := w.command(args...)
+	cmd.Path = filepath.Join(*from, "quorumglass")
 	return cmd
 }
 

@@ -1,0 +1,84 @@
+//go:build linux
+
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"os/exec"
+	"strings"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/client"
+)
+
+func (r Report) name() string {
+	if r.Old {
+		return "the older build's " + r.Command
+	}
+	return r.Command
+}
+
+// report reads a poll with the commands, and in an upgrade with the older build's too, since clients are upgraded last.
+func (w *world) report(p *Poll) {
+	var stage api.Stage
+	w.record(func() { stage = p.Job.GetStage() })
+	ask := func(command func(...string) *exec.Cmd, old bool, name string, flags ...string) {
+		says, code := output(command(append([]string{name, fmt.Sprint(p.ID), "--timeout", "20s"}, flags...)...))
+		r := Report{Command: name, Old: old, Exit: code, At: now(), Warns: strings.Contains(says, "may have been shut out")}
+		if code != 0 {
+			r.Says = strings.Join(strings.Fields(says), " ")
+		} else if name == "results" {
+			r.Totals, r.Warns = printedTotals(says)
+		}
+		w.record(func() { p.Reports = append(p.Reports, r) })
+	}
+	for _, old := range []bool{false, true} {
+		command := w.command
+		if old && *from == "" {
+			break
+		} else if old {
+			command = w.oldCommand
+		}
+		if stage == api.Stage_STAGE_COMPLETE {
+			ask(command, old, "results", "--json")
+		}
+		ask(command, old, "audit")
+	}
+}
+
+func totalsOf(r *client.Result, groupCount int) [][]int64 {
+	tallies := []client.Tally{r.Tally}
+	for _, name := range groups[:groupCount] {
+		tallies = append(tallies, r.Groups[name])
+	}
+	totals := make([][]int64, len(tallies))
+	for i, t := range tallies {
+		for _, q := range t.Questions {
+			totals[i] = append(totals[i], q.Totals...)
+		}
+	}
+	return totals
+}
+
+func printedTotals(text string) (totals [][]int64, warns bool) {
+	type tally struct {
+		Questions []struct{ Options []struct{ Total int64 } }
+	}
+	var printed struct {
+		tally
+		Groups  []tally
+		ShutOut any `json:"shut_out"`
+	}
+	json.NewDecoder(strings.NewReader(text[max(0, strings.Index(text, "{")):])).Decode(&printed)
+	for _, t := range append([]tally{printed.tally}, printed.Groups...) {
+		var all []int64
+		for _, q := range t.Questions {
+			for _, o := range q.Options {
+				all = append(all, o.Total)
+			}
+		}
+		totals = append(totals, all)
+	}
+	return totals, printed.ShutOut != nil
+}
