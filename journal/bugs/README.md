@@ -19,6 +19,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [A restarted member that has waited over a minute for the ledger comes back late](member-late-after-a-long-wait.md)
 - [A batch that was accepted long after its signer lost it was not repaired](batch-accepted-after-its-loss.md)
 - [Replicas that stop applying can have the members of a short window blamed](lag-blames-a-short-window.md)
+- [One revocation or enlargement could get two final answers](registrars-write-answered-twice.md)
 - [With a gateway down, the seal of a poll with a long window was overdue](seal-overdue-for-tickets.md)
 - [A gateway that kept restarting held the seal](flapping-gateway-holds-the-seal.md)
 - [Starved replicas seal late when a gateway falls silent after the close](starved-replicas-seal-late.md)

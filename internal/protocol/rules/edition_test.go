@@ -204,3 +204,42 @@ func TestBugTheFirstEditionDoesNotSettleARaceForSpareNumbers(t *testing.T) {
 		}
 	}
 }
+
+func TestARefusalOfARegistrarsWriteKeepsItsReasonOnceThePollHasEnded(t *testing.T) {
+	w := newWorld(t, newGenesis(bfv.Toy, 4))
+	spec := w.spec()
+	spec.RollSize = spec.MaxVoters - 2
+	id := w.must(w.request("alice", spec)).Job
+	enlarge := func(who string, size uint32) *rulespb.Command {
+		return w.write(keyOf(who), &api.Write{Action: &api.Write_Enlarge{Enlarge: &api.Enlarge{Job: id, RollSize: size}}})
+	}
+	first := map[*rulespb.Command]api.Reason{}
+	for _, command := range []*rulespb.Command{
+		enlarge("alice", spec.MaxVoters), enlarge("registrar", spec.MaxVoters+1),
+		w.revoke("alice", id, []uint64{1}), w.revoke("registrar", id, nil), w.revoke("registrar", id, []uint64{uint64(spec.MaxVoters)}),
+	} {
+		first[command] = api.ReasonOf(w.submit(command, 0).Err)
+	}
+	record := w.state.Job(id)
+	for command, want := range first {
+		if _, err := rules.AnswerFinal(record, command.GetWrite(), false); api.ReasonOf(err) != want || !rules.Lasts(err) {
+			t.Errorf("it was refused as %v, and now gets %v", want, err)
+		}
+	}
+}
+
+// Such a refusal is not remembered, and the same write is later judged by what others have done.
+func TestBugARefusedRevocationIsAnsweredAsDoneOnceAnotherHasDoneIt(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	w := newWorld(t, newGenesis(bfv.Toy, 4))
+	id := w.must(w.request("alice", w.spec())).Job
+	replace := w.revoke("registrar", id, []uint64{1})
+	replace.GetWrite().Write.GetRevoke().Replaces = true
+	refusal := w.submit(replace, 0).Err
+	w.must(w.revoke("registrar", id, []uint64{1, 2}))
+	if again := w.submit(replace, 0).Err; api.ReasonOf(again) != api.ReasonOf(refusal) {
+		t.Errorf("it got %v, and then %v", refusal, again)
+	}
+}

@@ -13,16 +13,13 @@ func (s *State) planEnlarge(signer []byte, enlarge *api.Enlarge, now int64) (pla
 	if err != nil {
 		return plan{}, err
 	}
-	spec, size := j.record.Spec(), enlarge.RollSize
-	most := spec.MaxVoters - j.record.Replaced
-	switch {
-	case !bytes.Equal(signer, spec.Registrar):
-		return refuse(api.Reason_REASON_NOT_ALLOWED, "only its registrar may enlarge the roll of job %d", enlarge.Job)
-	case size <= j.record.RollSize():
+	size := enlarge.RollSize
+	switch reached, err := judgeEnlarge(j.record, signer, enlarge); {
+	case err != nil:
+		return plan{}, err
+	case reached:
 		return done(enlarge.Job), nil
-	case size > most:
-		return refuse(api.Reason_REASON_INVALID_JOB, "job %d has serials for %d voters, not %d", enlarge.Job, most, size)
-	case now >= spec.ClosesMs:
+	case now >= j.record.Spec().ClosesMs:
 		return refuse(api.Reason_REASON_TOO_LATE, "job %d has closed, and its roll can no longer grow", enlarge.Job)
 	}
 	return will(enlarge.Job, func() {
@@ -31,4 +28,19 @@ func (s *State) planEnlarge(signer []byte, enlarge *api.Enlarge, now int64) (pla
 		enlarged := &api.Enlarged{TimeMs: s.step.now, RollSize: size, NumbersUsed: s.numbersUsed(record)}
 		s.log(&api.Event{Job: record.Id, Kind: &api.Event_Enlarged{Enlarged: enlarged}})
 	}), nil
+}
+
+// judgeEnlarge needs only the record, so that it can answer for a final job too.
+func judgeEnlarge(record *api.Job, signer []byte, enlarge *api.Enlarge) (reached bool, err error) {
+	spec, size := record.Spec(), enlarge.RollSize
+	most := spec.MaxVoters - record.Replaced
+	switch {
+	case !bytes.Equal(signer, spec.Registrar):
+		return false, api.Refuse(api.Reason_REASON_NOT_ALLOWED, "only its registrar may enlarge the roll of job %d", enlarge.Job)
+	case size <= record.RollSize():
+		return true, nil
+	case size > most:
+		return false, api.Refuse(api.Reason_REASON_INVALID_JOB, "job %d has serials for %d voters, not %d", enlarge.Job, most, size)
+	}
+	return false, nil
 }

@@ -16,13 +16,8 @@ func (s *State) planRevoke(signer []byte, revoke *api.Revoke, now int64) (plan, 
 		return plan{}, err
 	}
 	spec := j.record.Spec()
-	switch {
-	case !bytes.Equal(signer, spec.Registrar):
-		return refuse(api.Reason_REASON_NOT_ALLOWED, "only its registrar may revoke a pass of job %d", revoke.Job)
-	case len(revoke.Serials) == 0 || len(revoke.Serials) > MaxRevoked:
-		return refuse(api.Reason_REASON_MALFORMED, "a write revokes 1 to %d serials", MaxRevoked)
-	case slices.Max(revoke.Serials) >= spec.MaxVoters:
-		return refuse(api.Reason_REASON_INELIGIBLE, "the serials of job %d end at %d", revoke.Job, spec.MaxVoters-1)
+	if err := checkRevoke(spec, signer, revoke); err != nil {
+		return plan{}, err
 	}
 	serials := slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(revoke.Serials))), j.revoked.has)
 	voted := slices.DeleteFunc(slices.Clone(serials), func(serial uint32) bool { return !j.serials.has(serial) })
@@ -41,6 +36,19 @@ func (s *State) planRevoke(signer []byte, revoke *api.Revoke, now int64) (plan, 
 		return refuse(api.Reason_REASON_INVALID_JOB, "job %d has too few spare serials left to replace these", revoke.Job)
 	}
 	return will(revoke.Job, func() { s.revoke(j, serials, revoke.Replaces) }), nil
+}
+
+// checkRevoke needs only the request, so that it gives the same answer for a final job.
+func checkRevoke(spec *api.JobSpec, signer []byte, revoke *api.Revoke) error {
+	switch {
+	case !bytes.Equal(signer, spec.Registrar):
+		return api.Refuse(api.Reason_REASON_NOT_ALLOWED, "only its registrar may revoke a pass of job %d", revoke.Job)
+	case len(revoke.Serials) == 0 || len(revoke.Serials) > MaxRevoked:
+		return api.Refuse(api.Reason_REASON_MALFORMED, "a write revokes 1 to %d serials", MaxRevoked)
+	case slices.Max(revoke.Serials) >= spec.MaxVoters:
+		return api.Refuse(api.Reason_REASON_INELIGIBLE, "the serials of job %d end at %d", revoke.Job, spec.MaxVoters-1)
+	}
+	return nil
 }
 
 func (s *State) revoke(j *openJob, serials []uint32, replaces bool) {
