@@ -23,6 +23,10 @@ By somebody who wrote none of the fixes that [the last](review-3-break-replica.m
 **Changed tests,** which nobody else has checked. `TestAReplicaThatCannotHearTheSurvivingGatewayLeavesTheSealToOthers` now wants its seal 1.5 s sooner. `TestAnAmendmentThatWasMadeIsNeverRefusedForGood` had demanded [a false refusal](made-settings-refused.md).
 Two former expected failures keep their cases, and have more.
 
-**Runs.** 12,000 new harsh seeds, before these fixes. Two failed, each by a late end with a replica that lies, which is [more than is promised](../../docs/simulation.md#what-is-checked).
+**Runs,** from new seeds and with these fixes: 10,000 plain and 32,000 harsh. None gave a wrong tally or lost a ballot that was owed a receipt. Nine failed, and each of those fails without the fixes too:
+- Six have a replica that lies, which [may stop a poll](../../docs/simulation.md#what-is-checked). Three ended late (harsh 51001647, 51004398, 53019792), and three failed with members live (53010428, 53012596, 53016165).
+  In 53012596 members took about 5 s to send a share again that had not been logged. That was not followed further.
+- Harsh 53000937 blamed members who had under 2 s for a key, with four replicas of seven lagging: [what is left](lag-blames-a-short-window.md) of that bug.
+- Plain 52009982 and harsh 53019815 kept a replica at its gate for 2.07 s, where the simulation allows 2 s. The first had an election on slow links, and the second a hung disk. The checker found no promise broken.
 
 **Not tried.** The gateway's reads by the best of Q, a rush, real power cuts, and a ledger with replicas of version 2.0.
