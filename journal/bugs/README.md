@@ -185,6 +185,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [To the second verifier, its only gateway's false slices made an honest poll faulty](lone-gateway-framed-a-member.md)
 - [A lone replica that was cut off blamed every member](lone-replica-blames-everybody.md)
 - [A lone replica that was cut off sealed a poll on every line](lone-replica-sealed-on-every-line.md)
+- [A watch that had missed much could never resume through a gateway](long-catch-up-never-ends.md)
 - [A member that had been lied to kept its seat for minutes](long-faults.md)
 - [After a long outage the ledger never got its quorum back](long-outage-never-ends.md)
 - [A replica that replayed a long log said that its disk hung](long-replay-taken-for-a-hung-disk.md)

@@ -202,3 +202,30 @@ func TestOneReplicaCannotEndAWatchOrMakeItSkipNews(t *testing.T) {
 		t.Errorf("when all refuse: %v", err)
 	}
 }
+
+func TestAPacedWatchPausesOnlyWhereItCanResume(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, replica := scriptedClient(func(ctx context.Context, watch int32, send func(*api.WatchJobsResponse)) {
+			for _, revision := range []int32{watch, watch, watch + 1, 99} {
+				send(&api.WatchJobsResponse{Revision: uint64(revision)})
+			}
+			<-ctx.Done()
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), 90*time.Second)
+		defer cancel()
+		var got []uint64
+		handle := func(response *api.WatchJobsResponse) error {
+			got = append(got, response.Revision)
+			return nil
+		}
+		c.WatchPaced(ctx, &api.WatchJobsRequest{AfterRevision: 1}, handle, func() <-chan struct{} {
+			read := make(chan struct{})
+			time.AfterFunc(time.Minute, func() { close(read) })
+			return read
+		})
+		synctest.Wait()
+		if want := []uint64{1, 1, 2, 2, 2, 3}; !slices.Equal(got, want) || replica.probes.Load() > 0 {
+			t.Errorf("it showed %v, want %v, and sent %d probes", got, want, replica.probes.Load())
+		}
+	})
+}

@@ -22,6 +22,8 @@ const (
 	perWaiting = 32 << 10
 	// perWatchedID is several times what an id costs a replica, which serves many gateways.
 	perWatchedID = 1 << 10
+	// mostUnread is how far a watch fetches ahead of its reader.
+	mostUnread = 4 * mib
 	// perResponse is what a watch's response holds besides its bytes, while it waits for its reader.
 	perResponse = 512
 

@@ -20,51 +20,85 @@ func (r relay) WatchJobs(ctx context.Context, request *api.WatchJobsRequest, str
 	if err := limit.Reserve(ctx, perWatchedID*len(request.Ids)); err != nil {
 		return err
 	}
-	return ahead(ctx, stream.Send, func(ctx context.Context, handle func(*api.WatchJobsResponse) error) error {
-		return r.watched.Watch(ctx, request, handle)
+	return ahead(ctx, stream.Send, func(ctx context.Context, unread *unread) error {
+		return r.watched.WatchPaced(ctx, request, unread.add, unread.tooMuch)
 	})
 }
 
-// ahead passes a watch's responses to send, without ever keeping the watch waiting. All watches
-// share a connection to the replica, so a few that were not read would fill its window and
+// ahead passes a watch's responses to send, without ever keeping the watch's stream waiting. All
+// watches share a connection to the replica, so a few that were not read would fill its window and
 // silence the rest. What waits here is charged to its reader, who is evicted if that is too much.
-func ahead(ctx context.Context, send func(*api.WatchJobsResponse) error, watch func(context.Context, func(*api.WatchJobsResponse) error) error) error {
-	var (
-		mu      sync.Mutex
-		waiting []*api.WatchJobsResponse
-		ended   error
-	)
-	cost := func(response *api.WatchJobsResponse) int { return proto.Size(response) + perResponse }
-	more := make(chan struct{}, 1)
+func ahead(ctx context.Context, send func(*api.WatchJobsResponse) error, watch func(context.Context, *unread) error) error {
+	var ended error
 	var watching sync.WaitGroup
 	defer watching.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	u := &unread{ctx: ctx, more: make(chan struct{}, 1)}
 	watching.Go(func() {
-		defer close(more)
-		ended = watch(ctx, func(response *api.WatchJobsResponse) error {
-			if err := limit.Reserve(ctx, cost(response)); err != nil {
-				return err
-			}
-			mu.Lock()
-			defer mu.Unlock()
-			waiting = append(waiting, response)
-			sleep.Wake(more)
-			return nil
-		})
+		defer close(u.more)
+		ended = watch(ctx, u)
 	})
-	for range more {
-		mu.Lock()
-		responses := waiting
-		waiting = nil
-		mu.Unlock()
-		for i, response := range responses {
+	for range u.more {
+		for response := u.take(); response != nil; response = u.take() {
 			if err := send(response); err != nil {
 				return err
 			}
-			limit.Unreserve(ctx, cost(response))
-			responses[i] = nil
+			limit.Unreserve(ctx, costOf(response))
 		}
 	}
 	return ended
+}
+
+// unread holds the responses that wait for one watch's reader.
+type unread struct {
+	ctx  context.Context
+	more chan struct{}
+
+	mu      sync.Mutex
+	waiting []*api.WatchJobsResponse
+	size    int
+	// emptied, if set, is closed when the last has been taken.
+	emptied chan struct{}
+}
+
+func costOf(response *api.WatchJobsResponse) int { return proto.Size(response) + perResponse }
+
+func (u *unread) add(response *api.WatchJobsResponse) error {
+	cost := costOf(response)
+	if err := limit.Reserve(u.ctx, cost); err != nil {
+		return err
+	}
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.waiting, u.size = append(u.waiting, response), u.size+cost
+	sleep.Wake(u.more)
+	return nil
+}
+
+// take returns the oldest response, or nil.
+func (u *unread) take() *api.WatchJobsResponse {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if len(u.waiting) == 0 {
+		return nil
+	}
+	response := u.waiting[0]
+	u.waiting[0] = nil
+	u.waiting, u.size = u.waiting[1:], u.size-costOf(response)
+	if len(u.waiting) == 0 && u.emptied != nil {
+		close(u.emptied)
+		u.emptied = nil
+	}
+	return response
+}
+
+// tooMuch returns nil, unless the reader is so far behind that no more should be fetched until the channel is closed.
+func (u *unread) tooMuch() <-chan struct{} {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.size > mostUnread && u.emptied == nil {
+		u.emptied = make(chan struct{})
+	}
+	return u.emptied
 }

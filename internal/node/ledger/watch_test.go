@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"io"
 	"maps"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -255,8 +256,11 @@ func TestASlowReplicaKeepsItsReaderAndStopsWhenThatHasLeft(t *testing.T) {
 	const polls = 5
 	c := newCluster(t, 1, nil)
 	c.register(3)
+	var ended []uint64
 	for range polls {
-		c.accept(c.request(c.spec(time.Now().Add(time.Hour))).cancel(c.treasury))
+		p := c.request(c.spec(time.Now().Add(time.Hour)))
+		c.accept(p.cancel(c.treasury))
+		ended = append(ended, must(c.client.GetJob(c.ctx, &api.GetJobRequest{Id: p.job.Id})).Job.Revision)
 	}
 	n, _ := c.takeOver(0)
 	for _, leavesAfter := range []int{2, polls} {
@@ -264,7 +268,7 @@ func TestASlowReplicaKeepsItsReaderAndStopsWhenThatHasLeft(t *testing.T) {
 		s := &watchStream{node: n, request: &api.WatchJobsRequest{AfterRevision: 1}, sent: 1, caughtUp: true}
 		s.write = func(response *api.WatchJobsResponse) error {
 			sent += len(response.Updates)
-			if len(response.Updates) > 1 || (sent < polls && (response.Synced || response.Revision != 1)) {
+			if len(response.Updates) > 1 || (sent < polls && (response.Synced || response.Revision >= ended[sent])) {
 				t.Errorf("%d polls came at once, up to poll %d, at revision %d", len(response.Updates), sent, response.Revision)
 			}
 			if sent >= leavesAfter {
@@ -274,6 +278,45 @@ func TestASlowReplicaKeepsItsReaderAndStopsWhenThatHasLeft(t *testing.T) {
 		}
 		if err := s.follow(t.Context()); err != io.ErrClosedPipe || sent != leavesAfter || len(s.chunk) > 0 {
 			t.Errorf("for a reader that left after %d polls it read %d, and ended with %v", leavesAfter, sent+len(s.chunk), err)
+		}
+	}
+}
+
+// Each stream breaks after two polls. They end in another order than they began in, and some stay open.
+func TestAWatchThatBreaksWhileCatchingUpGetsFurtherEachTime(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, nil)
+	c.register(3)
+	want := map[uint64]api.Stage{}
+	for range 3 {
+		spec := c.spec(time.Now().Add(time.Hour))
+		first, second, open := c.request(spec), c.request(spec), c.request(spec)
+		c.accept(second.cancel(c.treasury))
+		c.accept(first.cancel(c.treasury))
+		want[first.job.Id], want[second.job.Id], want[open.job.Id] = api.Stage_STAGE_FAILED, api.Stage_STAGE_FAILED, api.Stage_STAGE_KEYGEN
+	}
+	n, _ := c.takeOver(0)
+	for name, ids := range map[string][]uint64{"all polls": nil, "named polls": slices.Collect(maps.Keys(want))} {
+		got, after, synced := map[uint64]api.Stage{}, uint64(1), false
+		for range len(want) {
+			var sent int
+			s := &watchStream{node: n, request: &api.WatchJobsRequest{Ids: ids}, sent: after, caughtUp: true}
+			s.write = func(response *api.WatchJobsResponse) error {
+				for _, update := range response.Updates {
+					got[update.Job.Id] = update.Job.Stage
+				}
+				after, synced, sent = response.Revision, response.Synced, sent+len(response.Updates)
+				if sent >= 2 || synced {
+					return io.ErrClosedPipe
+				}
+				return nil
+			}
+			if err := s.follow(t.Context()); err != io.ErrClosedPipe {
+				t.Fatal(err)
+			}
+		}
+		if !synced || !maps.Equal(got, want) {
+			t.Errorf("after a stream for each poll, a watch of %s has %v, want %v; synced: %v", name, got, want, synced)
 		}
 	}
 }
