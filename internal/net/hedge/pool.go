@@ -22,8 +22,9 @@ import (
 // BaseURL is what to give Connect clients that use a Pool.
 const BaseURL = "http://pool"
 
-// maxWait bounds a call whose context has no deadline.
-const maxWait = time.Minute
+// A call whose context has no deadline has maxWait, and as long again from each stride
+// of an answer, since one that was asked for anew would be no quicker. longestCall bounds it all.
+const maxWait, longestCall = time.Minute, 10 * time.Minute
 
 // Server is one member of a pool.
 type Server struct {
@@ -190,9 +191,10 @@ func (p *Pool) Do(request *http.Request) (response *http.Response, err error) {
 	if err != nil {
 		return nil, err
 	}
+	moved := func() error { return nil }
 	if _, bounded := ctx.Deadline(); !bounded {
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, maxWait)
+		ctx, moved, cancel = whileMoving(ctx)
 		defer cancel()
 	}
 	// Attempts may outlast this call, after which the request is its caller's again.
@@ -201,7 +203,7 @@ func (p *Pool) Do(request *http.Request) (response *http.Response, err error) {
 	err = Run(ctx, Call[*http.Response]{
 		Peers: p.inTurn(ctx), Health: p.Health, Patience: p.hedgeAfter, Haste: haste, Insist: r.insist,
 		Ask: func(ctx context.Context, i int) (*http.Response, error) {
-			return p.attempt(i, original.Clone(ctx), body)
+			return p.attempt(i, original.Clone(ctx), body, moved)
 		},
 		Weigh: func(server int, answer *http.Response, err error) Verdict {
 			if err != nil {
@@ -214,13 +216,31 @@ func (p *Pool) Do(request *http.Request) (response *http.Response, err error) {
 		},
 	})
 	if err != nil {
+		if context.Cause(ctx) == context.DeadlineExceeded {
+			err = context.DeadlineExceeded
+		}
 		return nil, fmt.Errorf("%w (last: %v)", err, lastErr)
 	}
 	return response, nil
 }
 
+// whileMoving returns a context that ends when moved has not been called for maxWait, or after longestCall.
+func whileMoving(parent context.Context) (ctx context.Context, moved func() error, cancel context.CancelFunc) {
+	ctx, end := context.WithCancelCause(parent)
+	last := time.Now().Add(longestCall)
+	timer := time.AfterFunc(maxWait, func() { end(context.DeadlineExceeded) })
+	moved = func() error {
+		timer.Reset(min(maxWait, time.Until(last)))
+		return nil
+	}
+	return ctx, moved, func() {
+		timer.Stop()
+		end(nil)
+	}
+}
+
 // attempt reads the whole response, since a server can stall halfway through one.
-func (p *Pool) attempt(i int, request *http.Request, body []byte) (*http.Response, error) {
+func (p *Pool) attempt(i int, request *http.Request, body []byte, moved func() error) (*http.Response, error) {
 	request.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(body)), nil }
 	request.Body, request.ContentLength = http.NoBody, int64(len(body))
 	if len(body) > 0 {
@@ -233,7 +253,7 @@ func (p *Pool) attempt(i int, request *http.Request, body []byte) (*http.Respons
 	if err != nil {
 		return nil, err
 	}
-	answer, err := readAll(request.Context(), response.Body, response.ContentLength)
+	answer, err := readAll(request.Context(), limit.Strides(response.Body, moved), response.ContentLength)
 	if err != nil {
 		return nil, err
 	}

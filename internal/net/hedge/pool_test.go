@@ -414,3 +414,39 @@ func TestABlockedServerIsPassedOver(t *testing.T) {
 		}
 	})
 }
+
+// A slowServer sends an answer of some size at so many bytes a second.
+type slowServer struct{ size, rate int }
+
+func (s slowServer) RoundTrip(r *http.Request) (*http.Response, error) {
+	body, writer := io.Pipe()
+	go func() {
+		for sent := 0; sent < s.size && r.Context().Err() == nil; sent += s.rate {
+			time.Sleep(time.Second)
+			writer.Write(make([]byte, s.rate))
+		}
+		writer.CloseWithError(r.Context().Err())
+	}()
+	return &http.Response{StatusCode: http.StatusOK, ContentLength: -1, Body: body}, nil
+}
+
+func TestACallEndsForBeingSlowAndNotForBeingLong(t *testing.T) {
+	for _, test := range []struct {
+		server slowServer
+		takes  time.Duration
+		err    error
+	}{
+		{slowServer{2_000_000, 10_000}, 200 * time.Second, nil},
+		{slowServer{2_000_000, 1000}, maxWait, context.DeadlineExceeded},
+		{slowServer{2_000_000, 2000}, longestCall, context.DeadlineExceeded},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			pool := New(Config{Servers: []Server{{URL: "http://server", Client: &http.Client{Transport: test.server}}}})
+			began := time.Now()
+			if _, err := get(t.Context(), pool, "/"); !errors.Is(err, test.err) || time.Since(began) != test.takes {
+				t.Errorf("%+v: it ended after %v with %v", test.server, time.Since(began), err)
+			}
+			time.Sleep(time.Minute)
+		})
+	}
+}

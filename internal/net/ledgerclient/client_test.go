@@ -2,12 +2,15 @@ package ledgerclient
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"slices"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"connectrpc.com/connect"
@@ -16,6 +19,8 @@ import (
 	"github.com/quorumglass/quorumglass/api/apiconnect"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
 var network = genesis.New("test", "toy")
@@ -228,5 +233,43 @@ func TestOneRefusalMovesAClientOffALeaderThatIsCutOff(t *testing.T) {
 	})
 	if err != errMoved || c.Pool.Order(ctx)[0] != 1 {
 		t.Errorf("the watch ended with %v, and the order is %v", err, c.Pool.Order(ctx))
+	}
+}
+
+// A farReplica is a replica at the far end of a link on which each write takes some time.
+type farReplica struct {
+	apiconnect.UnimplementedLedgerServiceHandler
+	takes time.Duration
+}
+
+func (s farReplica) RoundTrip(request *http.Request) (*http.Response, error) {
+	_, handler := apiconnect.NewLedgerServiceHandler(s)
+	response := httptest.NewRecorder()
+	handler.ServeHTTP(response, request)
+	return response.Result(), request.Context().Err()
+}
+
+func (s farReplica) GetStatus(context.Context, *api.GetStatusRequest) (*api.GetStatusResponse, error) {
+	id := network.ID()
+	return &api.GetStatusResponse{Network: id[:], Replica: 1, Leader: 1, Open: true, TimeMs: time.Now().UnixMilli()}, nil
+}
+
+func (s farReplica) Submit(ctx context.Context, request *api.SubmitRequest) (*api.SubmitResponse, error) {
+	w, err := records.OpenWrite(request.Write, network.ID())
+	if life := time.Until(time.UnixMilli(w.GetExpiresMs())); err != nil || life > records.MaxLifetime || life < s.takes {
+		return nil, fmt.Errorf("the write would live for %v (%v)", life, err)
+	}
+	return new(api.SubmitResponse), sleep.For(ctx, s.takes)
+}
+
+func TestASlowWriteGoesOnUntilItsDeadline(t *testing.T) {
+	for takes, window := range map[time.Duration]time.Duration{80 * time.Second: time.Second, 3 * time.Minute: 4 * time.Minute, 7 * time.Minute: time.Hour} {
+		synctest.Test(t, func(t *testing.T) {
+			c := new(Client).connect(network, []hedge.Server{{URL: "http://replica", Client: &http.Client{Transport: farReplica{takes: takes}}}}, time.Second)
+			_, key, _ := ed25519.GenerateKey(nil)
+			if _, err := c.WriteBy(t.Context(), time.Now().Add(window), key, &api.Write{Action: &api.Write_Deal{Deal: new(api.Deal)}}, nil); err != nil {
+				t.Errorf("a write that takes %v, in a window of %v: %v", takes, window, err)
+			}
+		})
 	}
 }

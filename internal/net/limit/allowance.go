@@ -21,7 +21,7 @@ const (
 	// Bulky is the deposit of a request whose reply may be megabytes.
 	Bulky = 256 << 10
 
-	// transferTime is how long a body, or a stride of a reply, may take. It suits a phone on a poor connection.
+	// transferTime is how long a stride of a body or a reply may take. It suits a phone on a poor connection.
 	transferTime = time.Minute
 	stride       = 64 << 10
 	// maxRefusing bounds the refusals that wait to be read.
@@ -270,6 +270,27 @@ func readAll(body io.Reader, length int64, most int, believe bool, charge func(b
 		return nil, tooLarge(most)
 	}
 	return data, nil
+}
+
+// Strides returns a body that calls moved after each 64 KiB. Whoever then moves a deadline
+// ends a transfer for being slow and not for being long.
+func Strides(body io.ReadCloser, moved func() error) io.ReadCloser {
+	return &strides{ReadCloser: body, moved: moved}
+}
+
+type strides struct {
+	io.ReadCloser
+	moved func() error
+	read  int // of the present stride
+}
+
+func (s *strides) Read(p []byte) (int, error) {
+	n, err := s.ReadCloser.Read(p[:min(len(p), stride-s.read)]) // HTTP/1.1 may wait until p is full
+	s.read = (s.read + n) % stride
+	if err == nil && n > 0 && s.read == 0 {
+		err = s.moved()
+	}
+	return n, err
 }
 
 func tooLarge(most int) error {

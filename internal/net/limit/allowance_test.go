@@ -144,6 +144,29 @@ func TestAReplyEndsForBeingSlowAndNotForBeingLong(t *testing.T) {
 	})
 }
 
+// A slowBody gives so many bytes each second, for ever.
+type slowBody int
+
+func (b slowBody) Read(p []byte) (int, error) {
+	n := min(len(p), int(b))
+	time.Sleep(time.Duration(n) * time.Second / time.Duration(b))
+	return n, nil
+}
+
+func TestABodyEndsForBeingSlowAndNotForBeingLong(t *testing.T) {
+	bothProtocols(t, func(t *testing.T, h2 bool) {
+		const size = 1 << 20
+		s := newSite(t, 16<<20)
+		for body, arrives := range map[slowBody]bool{2000: true, 500: false} {
+			response, err := post(t.Context(), s.client(1, h2), io.LimitReader(body, size), size, 0)
+			if (err == nil && response.StatusCode == http.StatusOK) != arrives {
+				t.Errorf("at %d bytes a second: %v, %v", body, response, err)
+			}
+		}
+		s.wantEmptyAfterDeadlines(t)
+	})
+}
+
 func TestStalledBodiesLeaveRoom(t *testing.T) {
 	bothProtocols(t, func(t *testing.T, h2 bool) {
 		const share, dealing = 100 << 10, 500 << 10

@@ -98,18 +98,27 @@ func (t *ticket) read(r *http.Request, most int) ([]byte, error) {
 	if r.ContentLength == 0 {
 		return nil, nil
 	}
-	t.controller.SetReadDeadline(time.Now().Add(transferTime))
-	if err := t.ended(); err != nil {
-		return nil, err // the deadline that ended it may just have been replaced
+	if err := t.allowStride(); err != nil {
+		return nil, err
 	}
 	// A declared length is believed only while there is room to spare, so that
 	// declaring much and sending nothing can never fill a budget.
 	memory := t.allowance.Memory
-	body, err := readAll(r.Body, r.ContentLength, most, memory.Used() < memory.size/4, t.grow)
+	body, err := readAll(Strides(r.Body, t.allowStride), r.ContentLength, most, memory.Used() < memory.size/4, t.grow)
 	if r.ProtoMajor == 1 && err == nil {
 		t.controller.SetReadDeadline(time.Time{}) // or it would end the request too
 	}
 	return body, err
+}
+
+// allowStride gives the body time for one more stride, unless the request has been ended.
+func (t *ticket) allowStride() error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.refusal == nil {
+		t.controller.SetReadDeadline(time.Now().Add(transferTime))
+	}
+	return t.refusal
 }
 
 func (t *ticket) take(bytes int) error {

@@ -196,7 +196,8 @@ func (w *worker) deal(ctx context.Context, task seat.Action) error {
 	if err != nil {
 		return err
 	}
-	_, err = w.write(ctx, &api.Write{Action: &api.Write_Deal{Deal: &api.Deal{Job: w.id, Hash: hash[:]}}}, dealing)
+	deal := &api.Write{Action: &api.Write_Deal{Deal: &api.Deal{Job: w.id, Hash: hash[:]}}}
+	_, err = persist(ctx, func() (*api.Outcome, error) { return w.ledger.WriteBy(ctx, task.Deadline, w.identity, deal, dealing) })
 	return err
 }
 
