@@ -167,6 +167,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [With one of two gateways down, the console launched nothing](launch-with-one-gateway-down.md)
 - [An operator that had left rejoined at the next boot](leaver-rejoins-at-boot.md)
 - [An operator that left while it was off registered again at its next start](leaver-that-was-off-rejoins.md)
+- [A leaver waited for seats that nobody could fill](leaver-waits-for-dead-seats.md)
 - [A liar could still have a live operator marked away](liar-has-two-heartbeats-running.md)
 - [A liar that kept a gateway's watch could hide a new poll](liar-hides-a-poll.md)
 - [One replica could hide new settings from a gateway](liar-hides-settings-from-a-gateway.md)
@@ -328,6 +329,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [A member that slept through a poll never stood in for it](sleeper-never-stands-in.md)
 - [A batch that took over 30 s to reach its members was sent again for ever](slow-batch-sent-for-ever.md)
 - [A piece that took over 15 s to upload could never be read](slow-piece-never-read.md)
+- [A dealing that took over a minute to upload was never accepted](slow-dealing-sent-for-ever.md)
 - [One organiser's slow poll could keep a gateway's whole window at a close](slow-poll-keeps-the-window.md)
 - [A voter who was slow, or had left, was lost with their gateway](slow-voter-lost-with-a-gateway.md)
 - [A starved replica never finished the beginning of a resumed watch](slow-watch-starts-over.md)

@@ -119,6 +119,22 @@ func TestALeaverWaitsForAnHeirThatWorks(t *testing.T) {
 	p.expectBallots()
 }
 
+// Nobody can fill the dead member's seat, so the poll will never have t keepers.
+func TestALeaverDoesNotWaitForASeatThatNobodyCanFill(t *testing.T) {
+	n := start(t, devnet.Config{FoundFlags: quickHeartbeats}, 4)
+	p := n.open(3, 3, briefly, patience)
+	p.vote(1, 2)
+	p.expectTally()
+	p.members[2].Kill()
+	n.askToLeave(p.members[0])
+	n.seeOff(p.members[0])
+	if keepers := p.wholeKeepers(); len(keepers) != 2 {
+		t.Errorf("it left %d keepers, where there could be 2", len(keepers))
+	}
+	p.members[1].Kill()
+	p.expectBallots() // from the heir alone
+}
+
 func TestWithNoHeirALeaverStaysUntilTheRetentionEnds(t *testing.T) {
 	const retention = 10 * time.Second
 	n := start(t, devnet.Config{Retention: retention, FoundFlags: quickHeartbeats}, 2)
