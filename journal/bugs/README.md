@@ -325,6 +325,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [The second verifier passed requests that the ledger must refuse](second-verifier-passes-a-request.md)
 - [A poll's secret stayed on the disk after a slow clock was set right](secret-kept-after-the-clock-is-set.md)
 - [A poll's key file stayed on the disk if its sync had failed](secret-left-after-a-failed-sync.md)
+- [After a reset with loss, operators kept the secrets of lost polls and epochs](secrets-of-a-lost-log.md)
 - [Tests passed in CI by being skipped](skips-in-ci.md)
 - [A member that slept through a poll never stood in for it](sleeper-never-stands-in.md)
 - [A batch that took over 30 s to reach its members was sent again for ever](slow-batch-sent-for-ever.md)

@@ -6,11 +6,16 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/api/apiconnect"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
 	"github.com/quorumglass/quorumglass/internal/net/client"
@@ -44,9 +49,8 @@ func TestAResetThatLeavesABareMajorityStopsThoseWhoSawTheLostLog(t *testing.T) {
 
 // resetWithLoss resets three replicas to an old copy, and has them started.
 func resetWithLoss(t *testing.T, startLedgers func(*network)) {
-	binary, dir := devnettest.Binary(t), t.TempDir()
-	n := start(t, devnet.Config{Binary: binary, Ledgers: 3}, 2)
-	gateway, source := n.Gateways[0], n.Ledgers[0]
+	n := start(t, devnet.Config{Ledgers: 3}, 2)
+	gateway := n.Gateways[0]
 	gateway.ExpectCrash()
 	// Everybody has a new client, so that nothing is remembered on their side.
 	fresh := func() *client.Client {
@@ -82,24 +86,48 @@ func resetWithLoss(t *testing.T, startLedgers func(*network)) {
 		}
 		return poll.Job.Spec().GetTitle(), err
 	}
-	reset := func(node *devnet.Node, args ...string) {
-		cmd := exec.Command(binary, append([]string{"ledger", "reset", "--genesis", n.GenesisPath, "--keys", node.KeysDir, "--data", node.DataDir}, args...)...)
-		cmd.Dir = dir
-		if out, err := cmd.CombinedOutput(); err != nil {
-			t.Fatalf("reset %v: %v\n%s", args, err, out)
-		}
-	}
 
-	old := filepath.Join(dir, "old")
-	n.restart(func(*devnet.Node) { n.check(os.CopyFS(old, os.DirFS(source.DataDir))) }, source)
+	old := n.copyLedger()
 	lost := request("Lunch?", "soup", "salad")
 	_, err := vote(lost, 0)
 	n.check(err)
 
-	plan := []string{"plan", "plan.json"}
 	for _, node := range n.Operators {
 		node.Stop() // which saves the head of its log
 	}
+	n.resetTo(old)
+	startLedgers(n)
+	// The copy has no open poll, so the operators may forget the lost log at once.
+	n.restart(func(node *devnet.Node) { n.check(os.RemoveAll(filepath.Join(node.KeysDir, "log-head"))) }, n.Operators...)
+	n.check(n.AwaitLedger(n.ctx, 2))
+	n.eventually("the gateway stopped", func() bool { return gateway.Pid() == 0 })
+	gateway.TakeCrash()
+	n.check(gateway.Start())
+
+	id := request("Strike?", "no", "yes")
+	if title, err := vote(id, 1); title != "Strike?" || err != nil {
+		t.Errorf("a voter in the new poll %d, \"Strike?\", was shown %q, and casting ended with: %v", id, title, err)
+	}
+}
+
+// copyLedger returns a copy of the first replica's data folder.
+func (n *network) copyLedger() string {
+	old := filepath.Join(n.t.TempDir(), "old")
+	n.restart(func(source *devnet.Node) { n.check(os.CopyFS(old, os.DirFS(source.DataDir))) }, n.Ledgers[0])
+	return old
+}
+
+// resetTo loses every replica's data, and resets them to a copy. It does not start them.
+func (n *network) resetTo(old string) {
+	binary, dir, source := devnettest.Binary(n.t), n.t.TempDir(), n.Ledgers[0]
+	reset := func(node *devnet.Node, args ...string) {
+		cmd := exec.Command(binary, append([]string{"ledger", "reset", "--genesis", n.GenesisPath, "--keys", node.KeysDir, "--data", node.DataDir}, args...)...)
+		cmd.Dir = dir
+		if out, err := cmd.CombinedOutput(); err != nil {
+			n.t.Fatalf("reset %v: %v\n%s", args, err, out)
+		}
+	}
+	plan := []string{"plan", "plan.json"}
 	for i, node := range n.Ledgers {
 		node.Kill()
 		n.wipe(node)
@@ -113,16 +141,88 @@ func resetWithLoss(t *testing.T, startLedgers func(*network)) {
 	for _, node := range n.Ledgers {
 		reset(node, "apply", "plan.json", "--accept-loss")
 	}
-	startLedgers(n)
-	// The copy has no open poll, so the operators may forget the lost log at once.
-	n.restart(func(node *devnet.Node) { n.check(os.RemoveAll(filepath.Join(node.KeysDir, "log-head"))) }, n.Operators...)
-	n.check(n.AwaitLedger(n.ctx, 2))
-	n.eventually("the gateway stopped", func() bool { return gateway.Pid() == 0 })
-	gateway.TakeCrash()
-	n.check(gateway.Start())
+}
 
-	id := request("Strike?", "no", "yes")
-	if title, err := vote(id, 1); title != "Strike?" || err != nil {
-		t.Errorf("a voter in the new poll %d, \"Strike?\", was shown %q, and casting ended with: %v", id, title, err)
+func TestWhatAResetLostIsErasedAndNothingElse(t *testing.T) {
+	n := start(t, devnet.Config{}, 2, "--epoch", "1s")
+	outlast := func() *testPoll {
+		p := n.open(2, 2, time.Hour, patience)
+		for i, member := range p.members {
+			pinned := p.job().Drawn.Committee[i].Key.Epoch
+			n.eventually("the poll outlasted its epoch", func() bool { return n.ring(member).Epochs()[0] > pinned })
+		}
+		return p
 	}
+	kept := outlast()
+	// A rotation that was sent twice across the copy would be refused, and the reset would wait for it to expire.
+	var old string
+	n.restart(func(*devnet.Node) {
+		n.restart(func(*devnet.Node) { old = n.copyLedger() }, n.Operators[1])
+	}, n.Operators[0])
+	outlast()
+	registered := map[*devnet.Node]uint64{}
+	for _, node := range n.Operators {
+		node.Stop()
+		registered[node] = n.record(node).Key.Epoch
+		// It had made its next key, and that is the one that it will offer.
+		ring := n.ring(node)
+		_, err := ring.Generate(ring.Latest()+1, time.Now())
+		n.check(err)
+		n.check(os.RemoveAll(filepath.Join(node.KeysDir, "log-head")))
+	}
+	n.Gateways[0].Kill()
+	n.resetTo(old)
+	n.restart(func(*devnet.Node) {}, slices.Concat(n.Ledgers, n.Operators)...)
+
+	for node, epoch := range registered {
+		n.eventually("the lost epoch and the lost poll were erased", func() bool {
+			ring := n.ring(node)
+			return ring.Key(epoch) == nil && len(ring.Polls()) < 2
+		})
+		if polls := n.ring(node).Polls(); !slices.Equal(polls, []uint64{kept.id}) {
+			t.Fatalf("poll %d is still open, and a member keeps the secrets of %v", kept.id, polls)
+		}
+	}
+}
+
+// An amnesiac knows of no poll, and may say that it has been reset.
+type amnesiac struct {
+	relay
+	wasReset func() bool
+}
+
+func (a amnesiac) GetJob(context.Context, *api.GetJobRequest) (*api.GetJobResponse, error) {
+	return nil, api.Refuse(api.Reason_REASON_NOT_FOUND, "there is no such job")
+}
+
+func (a amnesiac) WatchJobs(ctx context.Context, request *api.WatchJobsRequest, out *connect.ServerStream[api.WatchJobsResponse]) error {
+	return a.relay.WatchJobs(ctx, &api.WatchJobsRequest{Ids: []uint64{99}, KeepaliveMs: request.KeepaliveMs}, out)
+}
+
+func (a amnesiac) GetCheckpoint(ctx context.Context, request *api.GetCheckpointRequest) (*api.GetCheckpointResponse, error) {
+	response, err := a.relay.GetCheckpoint(ctx, request)
+	if err == nil && request.ResetWithinMs > 0 {
+		response.WasReset = a.wasReset()
+	}
+	return response, err
+}
+
+func TestAPollIsLostOnlyIfQReplicasHaveBeenReset(t *testing.T) {
+	n := start(t, devnet.Config{Ledgers: 3}, 2, "--epoch", "1s")
+	member := n.open(2, 2, time.Hour, patience).members[0]
+	n.eventually("the poll's secret was kept", func() bool { return len(n.ring(member).Polls()) == 1 })
+	var reset, claims atomic.Int32
+	reset.Store(1)
+	n.serveAll(func(number int32, truth relay) apiconnect.LedgerServiceHandler {
+		return amnesiac{truth, func() bool { return number <= reset.Load() && claims.Add(1) > 0 }}
+	})
+	*n.flags = append(*n.flags, "--epoch", "1s")
+	n.restart(func(*devnet.Node) {}, member)
+	gone := func() bool { return len(n.ring(member).Polls()) == 0 }
+	n.eventually("one replica had claimed a reset many times", func() bool { return claims.Load() > 8 || gone() })
+	if gone() {
+		t.Fatal("the secret was erased on one replica's word")
+	}
+	reset.Store(2)
+	n.eventually("the secret was erased on the word of two", gone)
 }
