@@ -55,8 +55,8 @@ type Allowance struct {
 func (a *Allowance) Refused() uint64 { return a.refused.Load() }
 
 // AwaitTurn waits as long as a caller's request would for its turn, or until ctx ends.
-func (a *Allowance) AwaitTurn(ctx context.Context, caller Caller) error {
-	return a.Queue.wait(ctx, a, caller)
+func (a *Allowance) AwaitTurn(ctx context.Context, caller Caller, rank uint64) error {
+	return a.Queue.wait(ctx, a, caller, rank)
 }
 
 // A Route is one kind of request.
@@ -68,6 +68,8 @@ type Route struct {
 	Deposit int
 	// Urgent requests wait for no turn.
 	Urgent bool
+	// Requests with a Rank wait only for those of a lower or equal one, and for the turns that are kept for the rest.
+	Rank uint64
 	// Serve is given the whole body, and may keep it.
 	Serve func(w http.ResponseWriter, r *http.Request, body []byte)
 }

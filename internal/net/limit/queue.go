@@ -5,6 +5,8 @@ import (
 	"context"
 	"runtime"
 	"runtime/metrics"
+	"slices"
+	"sort"
 	"sync"
 	"time"
 )
@@ -15,10 +17,12 @@ const (
 	crowdPerProcessor, leastCrowd = 4, 32
 	// lookEvery is how often a queue that is not empty looks whether the crowd has thinned.
 	lookEvery = 500 * time.Microsecond
+	// Ranked requests leave one turn in so many to the others.
+	unrankedEvery = 3
 )
 
 // A Queue keeps requests waiting while the process is crowded. Allowances take turns,
-// and so do the callers of each. Its length is bounded by their memory.
+// and so do the callers of each. Requests with a rank go by that instead. Its length is bounded by their memory.
 //
 // The runtime has no priorities. If every request is let in, a message between
 // replicas queues behind thousands at each of the dozen goroutines that it passes
@@ -32,7 +36,14 @@ type Queue struct {
 	places  int // what is left of the last look
 	waiting int
 	turns   turns
+	ranked  []rankedCall // the lowest first
+	served  int
 	looking bool
+}
+
+type rankedCall struct {
+	rank   uint64
+	called chan struct{}
 }
 
 // NewQueue returns a queue for this process's processors.
@@ -62,15 +73,15 @@ func (q *Queue) Admit(ctx context.Context, conn *Conn) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	conn.OnClose(cancel)
-	return q.wait(ctx, nil, Remote(conn.RemoteAddr().String()))
+	return q.wait(ctx, nil, Remote(conn.RemoteAddr().String()), 0)
 }
 
 // wait returns when it is the caller's turn, or ctx has ended. The nil Queue has no wait.
-func (q *Queue) wait(ctx context.Context, allowance *Allowance, caller Caller) error {
+func (q *Queue) wait(ctx context.Context, allowance *Allowance, caller Caller, rank uint64) error {
 	if q == nil {
 		return nil
 	}
-	called := q.join(allowance, caller)
+	called := q.join(allowance, caller, rank)
 	if called == nil {
 		return nil
 	}
@@ -80,7 +91,10 @@ func (q *Queue) wait(ctx context.Context, allowance *Allowance, caller Caller) e
 	case <-ctx.Done():
 		q.mu.Lock()
 		defer q.mu.Unlock()
-		if q.turns.remove(allowance, caller, called) {
+		if i := slices.Index(q.ranked, rankedCall{rank, called}); i >= 0 {
+			q.ranked = slices.Delete(q.ranked, i, i+1)
+			q.waiting--
+		} else if q.turns.remove(allowance, caller, called) {
 			q.waiting--
 		}
 		return ctx.Err()
@@ -88,7 +102,7 @@ func (q *Queue) wait(ctx context.Context, allowance *Allowance, caller Caller) e
 }
 
 // join returns nil if there is no need to wait.
-func (q *Queue) join(allowance *Allowance, caller Caller) chan struct{} {
+func (q *Queue) join(allowance *Allowance, caller Caller, rank uint64) chan struct{} {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if !q.looking {
@@ -103,9 +117,25 @@ func (q *Queue) join(allowance *Allowance, caller Caller) chan struct{} {
 		go q.look()
 	}
 	called := make(chan struct{})
-	q.turns.push(allowance, caller, called)
+	if rank == 0 {
+		q.turns.push(allowance, caller, called)
+	} else {
+		at := sort.Search(len(q.ranked), func(i int) bool { return q.ranked[i].rank > rank })
+		q.ranked = slices.Insert(q.ranked, at, rankedCall{rank, called})
+	}
 	q.waiting++
 	return called
+}
+
+// next removes the request whose turn it is. One must be waiting.
+func (q *Queue) next() chan struct{} {
+	q.served++
+	if len(q.ranked) == 0 || (len(q.ranked) < q.waiting && q.served%unrankedEvery == 0) {
+		return q.turns.pop().(chan struct{})
+	}
+	first := q.ranked[0]
+	q.ranked = q.ranked[1:]
+	return first.called
 }
 
 func (q *Queue) look() {
@@ -114,7 +144,7 @@ func (q *Queue) look() {
 		q.mu.Lock()
 		// At least one, so that a crowd of the process's own shuts nobody out for good.
 		for q.places = max(q.room(), 1); q.places > 0 && q.waiting > 0; q.places-- {
-			close(q.turns.pop().(chan struct{}))
+			close(q.next())
 			q.waiting--
 		}
 		looking = q.waiting > 0

@@ -182,7 +182,7 @@ func TestAllowancesTakeTurnsAndSoDoTheirCallers(t *testing.T) {
 		served := make(chan string, 10)
 		join := func(ctx context.Context, a *Allowance, caller int, name string) {
 			go func() {
-				if q.wait(ctx, a, at(caller)) == nil {
+				if q.wait(ctx, a, at(caller), 0) == nil {
 					served <- name
 				}
 			}()
@@ -211,13 +211,36 @@ func TestAllowancesTakeTurnsAndSoDoTheirCallers(t *testing.T) {
 	})
 }
 
+func TestRankedRequestsGoInOrderAndLeaveTurnsToTheRest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q, a := &Queue{room: func() int { return 0 }}, new(Allowance)
+		served := make(chan uint64, 10)
+		for caller, rank := range []uint64{0, 0, 3, 2, 1, 3, 1, 2, 4} {
+			go func() {
+				q.wait(t.Context(), a, at(caller), rank)
+				served <- rank
+			}()
+			synctest.Wait()
+		}
+		var order []uint64
+		for range 9 {
+			order = append(order, <-served)
+		}
+		if want := []uint64{1, 1, 0, 2, 2, 0, 3, 3, 4}; !slices.Equal(order, want) {
+			t.Errorf("served %v, want %v", order, want)
+		}
+	})
+}
+
 func TestARequestThatIsGivenUpLeavesTheQueue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := &Queue{room: func() int { return 0 }}
 		ctx, cancel := context.WithTimeout(t.Context(), lookEvery/2)
 		defer cancel()
-		if err := q.wait(ctx, new(Allowance), at(1)); err == nil || q.Waiting() != 0 {
-			t.Errorf("it got %v, and %d are still waiting", err, q.Waiting())
+		for rank := range uint64(2) {
+			if err := q.wait(ctx, new(Allowance), at(1), rank); err == nil || q.Waiting() != 0 {
+				t.Errorf("it got %v, and %d are still waiting", err, q.Waiting())
+			}
 		}
 		time.Sleep(lookEvery)
 	})

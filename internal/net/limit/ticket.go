@@ -69,7 +69,7 @@ func (t *ticket) serve(r *http.Request, route Route) error {
 	// The body is read before any wait, since HTTP/2 would hold it meanwhile at nobody's charge.
 	body, err := t.read(r, route.MaxBody)
 	if err == nil && !route.Urgent {
-		err = t.allowance.Queue.wait(r.Context(), t.allowance, t.caller)
+		err = t.allowance.Queue.wait(r.Context(), t.allowance, t.caller, route.Rank)
 	}
 	if err != nil {
 		return err

@@ -149,7 +149,11 @@ func (n *node) runErrands(ctx context.Context) {
 // runErrand waits for all that a member's share waits for, but for its own proof: a turn at the
 // door, a processor, and a quorum.
 func (n *node) runErrand(ctx context.Context) {
-	n.limits.workers.AwaitTurn(ctx, limit.Key(nil))
+	var door sync.WaitGroup
+	for _, rank := range []uint64{0, n.limits.order.Last()} { // as a dealing, and as the last poll's share
+		door.Go(func() { n.limits.workers.AwaitTurn(ctx, limit.Key(nil), rank) })
+	}
+	door.Wait()
 	n.pool.Do(ctx, sched.Urgent, func() error { return nil })
 	for n.barrier(ctx) != nil && ctx.Err() == nil {
 		sleep.For(ctx, touchInterval)
