@@ -78,7 +78,17 @@ Two hours earlier, on a faster machine and with no early release, six runs made 
 With the nodes on three cores, and no early release, eight runs completed 0 to 13 polls; five of them had the late anchors. Three runs at once on one machine were as bad, or did not end.
 In a profile on three cores, over a thousand calls stood at each replica's door after the seal, and gateways still spent a quarter to over a third of the processors on uploads.
 
-**Left to try.**
-- *Let the door serve members poll by poll.* A share takes up to three calls, and each waits behind those of all other polls. A caller must not be able to jump the queue by naming an early poll.
-- *Leave late uploads unread while tallies run.* Voters then upload again, so their policy would have to change too.
-- *The ballots in line.* No build came near saving them. Reading uploads takes a third of the four cores in the surge, and batches get a quarter after the close.
+## The last two tries
+
+Both were tried on the workload of 336 polls, in builds made for the trial. The machine was so slow that five runs of the twelve did not end. The rest, as *anchors: polls complete*:
+
+| Trial | Runs |
+|---|---|
+| neither | 771: 86, 1,170: 229 |
+| the door serves members poll by poll | 787: 246, 882: 200 |
+| a gateway leaves uploads unread for 22 s once it has given a line up | 176: 49, 888: 157 |
+| both | 833: 180 |
+
+The first [was kept](shares-wait-behind-every-poll.md). The second showed no gain on top of it, and would keep from a voter what had become of their ballot, so it was not.
+
+**Given up.** No build came near saving the ballots in line. Reading uploads takes a third of the four cores in the surge, and batches get a quarter after the close. We know of nothing more to try but speed, and [a capacity](../../docs/settings.md#capacity).
