@@ -382,6 +382,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [The console dropped voters whom it took for a title or for headings](voter-taken-for-a-title.md)
 - [Those who had voted were reminded that they had not](voters-told-they-had-not-voted.md)
 - [A waiting `poll remind` sent revoked links, missed votes, and hung later commands if it was killed](waiting-reminder.md)
+- [An operator on a slow link never got its watch begun](watch-never-begins-on-a-slow-link.md)
 - [A weight of 1,200 was read as 1](weight-with-a-comma.md)
 - [The second verifier passed a group's weight with no ballot](weight-with-no-ballot.md)
 - [A starved gateway sent all its lines at the close](whole-line-sets-out-at-the-close.md)

@@ -27,7 +27,11 @@ func (h held) Do(request *http.Request) (*http.Response, error) {
 			return nil, ctx.Err()
 		}
 	}
-	return h.client.Pool.Do(request)
+	response, err := h.client.Pool.Do(request)
+	if o, watching := ctx.Value(openingKey{}).(*opening); watching && err == nil {
+		response.Body = openingBody{response.Body, o}
+	}
+	return response, err
 }
 
 // sitOut returns a replica that is serving, once there is one, or hurried holds, or ctx ends. If none

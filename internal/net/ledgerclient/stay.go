@@ -24,6 +24,8 @@ type stay struct {
 	leave  func()
 	// A watch that is not loyal leaves at the first doubt. Those are few.
 	loyal bool
+	// opening is how the stream's beginning is coming along.
+	opening *opening
 }
 
 // heedProbes leaves a server that fails a probe.
@@ -60,7 +62,7 @@ func (s stay) doubt(ctx context.Context, lasts func() bool, better func(context.
 	for began := time.Now(); ctx.Err() == nil && lasts(); {
 		back := pool.Back()
 		leaves := !s.loyal || time.Since(began) > longestDoubt || better(ctx)
-		if leaves && ctx.Err() == nil && lasts() {
+		if leaves && ctx.Err() == nil && lasts() && !s.opening.crawls() {
 			s.leave()
 			return
 		}

@@ -1,6 +1,7 @@
 package ledgerclient
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -15,8 +16,10 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/api/apiconnect"
+	"github.com/quorumglass/quorumglass/internal/lab/slowlink"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
+	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
 // A scripted replica is reached with no network, so that it can run in simulated time.
@@ -228,4 +231,39 @@ func TestAPacedWatchPausesOnlyWhereItCanResume(t *testing.T) {
 			t.Errorf("it showed %v, want %v, and sent %d probes", got, want, replica.probes.Load())
 		}
 	})
+}
+
+// A first response of 200 KB takes 10 s at the slow rate. A replica that stops in it is left all the same.
+func TestAWatchStaysWhileItsBeginningComesSlowly(t *testing.T) {
+	for _, test := range []struct {
+		name           string
+		bytesPerSecond int
+		stops          bool
+		leftWithin     time.Duration
+	}{
+		{"a slow link", 20_000, false, 0},
+		{"a slow link, and a replica that stops", 20_000, true, 16 * time.Second},
+		{"a fast link, and a replica that stops", 20_000_000, true, 3100 * time.Millisecond},
+		{"a crawl with no end", 2000, false, longestCrawl + 5*time.Second},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			replica := scripted{watches: new(atomic.Int32), probes: new(atomic.Int32)}
+			replica.play = func(ctx context.Context, _ int32, send func(*api.WatchJobsResponse)) {
+				send(&api.WatchJobsResponse{Updates: []*api.WatchJobsResponse_Update{{Total: make([]byte, 200_000)}}})
+				if test.bytesPerSecond == 2000 {
+					send(&api.WatchJobsResponse{Updates: []*api.WatchJobsResponse_Update{{Total: make([]byte, 200_000)}}})
+				}
+				for !test.stops && sleep.For(ctx, time.Second) == nil {
+					send(&api.WatchJobsResponse{Revision: 1, Synced: true})
+				}
+				<-ctx.Done()
+			}
+			link := &http.Client{Transport: slowlink.New(test.bytesPerSecond, replica)}
+			c := new(Client).connect(network, []hedge.Server{{URL: "http://replica", Client: link}}, time.Second)
+			watchFor(t, c, cmp.Or(test.leftWithin, time.Minute), new(api.WatchJobsRequest))
+			if left := replica.watches.Load() > 1; left != (test.leftWithin > 0) {
+				t.Errorf("%s: it began %d streams", test.name, replica.watches.Load())
+			}
+		})
+	}
 }
