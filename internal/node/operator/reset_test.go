@@ -211,18 +211,22 @@ func TestAPollIsLostOnlyIfQReplicasHaveBeenReset(t *testing.T) {
 	n := start(t, devnet.Config{Ledgers: 3}, 2, "--epoch", "1s")
 	member := n.open(2, 2, time.Hour, patience).members[0]
 	n.eventually("the poll's secret was kept", func() bool { return len(n.ring(member).Polls()) == 1 })
-	var reset, claims atomic.Int32
-	reset.Store(1)
+	var liar firstAsked
+	var asked atomic.Int32
+	var all atomic.Bool
 	n.serveAll(func(number int32, truth relay) apiconnect.LedgerServiceHandler {
-		return amnesiac{truth, func() bool { return number <= reset.Load() && claims.Add(1) > 0 }}
+		return amnesiac{truth, func() bool {
+			asked.Add(1)
+			return liar.is(number) || all.Load()
+		}}
 	})
 	*n.flags = append(*n.flags, "--epoch", "1s")
 	n.restart(func(*devnet.Node) {}, member)
 	gone := func() bool { return len(n.ring(member).Polls()) == 0 }
-	n.eventually("one replica had claimed a reset many times", func() bool { return claims.Load() > 8 || gone() })
+	n.eventually("the replicas had been asked many times", func() bool { return asked.Load() > 16 || gone() })
 	if gone() {
 		t.Fatal("the secret was erased on one replica's word")
 	}
-	reset.Store(2)
-	n.eventually("the secret was erased on the word of two", gone)
+	all.Store(true)
+	n.eventually("the secret was erased on the word of all", gone)
 }
