@@ -209,8 +209,10 @@ func (a amnesiac) GetCheckpoint(ctx context.Context, request *api.GetCheckpointR
 
 func TestAPollIsLostOnlyIfQReplicasHaveBeenReset(t *testing.T) {
 	n := start(t, devnet.Config{Ledgers: 3}, 2, "--epoch", "1s")
-	member := n.open(2, 2, time.Hour, patience).members[0]
-	n.eventually("the poll's secret was kept", func() bool { return len(n.ring(member).Polls()) == 1 })
+	p := n.open(2, 2, time.Hour, patience)
+	member, pinned := p.members[0], p.job().Drawn.Committee[0].Key.Epoch
+	// The poll's file is listed before it is whole.
+	n.eventually("the poll outlasted its epoch", func() bool { return n.ring(member).Epochs()[0] > pinned })
 	var liar firstAsked
 	var asked atomic.Int32
 	var all atomic.Bool
