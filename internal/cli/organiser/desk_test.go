@@ -6,6 +6,7 @@ import (
 	"flag"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
@@ -21,6 +22,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/cli/plan"
 	"github.com/quorumglass/quorumglass/internal/cli/post"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/rpc"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
@@ -63,6 +65,8 @@ type office struct {
 	*Desk
 	id        string
 	deaf, cut atomic.Bool
+	// gone, if set, names a call that the network refuses for good.
+	gone atomic.Pointer[string]
 	// lost is called for each reply that is lost.
 	lost context.CancelFunc
 	stop func()
@@ -71,6 +75,11 @@ type office struct {
 func (o *office) RoundTrip(r *http.Request) (*http.Response, error) {
 	if o.cut.Load() {
 		return nil, errors.New("the wire is cut")
+	}
+	if call := o.gone.Load(); call != nil && strings.HasSuffix(r.URL.Path, *call) {
+		refusal := httptest.NewRecorder()
+		rpc.Refuse(refusal, r, api.Refuse(api.Reason_REASON_GONE, "it has been dropped"))
+		return refusal.Result(), nil
 	}
 	response, err := http.DefaultTransport.RoundTrip(r)
 	if err == nil && o.deaf.Load() && strings.HasSuffix(r.URL.Path, "/Submit") {

@@ -1,0 +1,189 @@
+package organiser
+
+import (
+	"archive/zip"
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/audit"
+	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/rpc"
+	"github.com/quorumglass/quorumglass/internal/sys/durable"
+)
+
+// An archive may have what the network has since dropped, so a file is replaced only by one of the same poll that has
+// all its parts. That goes by the files themselves: what the desk has noted of them may be from a backup,
+// and a poll's number may be another's after a reset.
+
+// These are of an archive's layout, which docs/auditors.md has.
+const pollFile, proofFile, checkpointFile, unavailableSuffix = "poll.json", "proof.json", "checkpoint.json", ".unavailable"
+
+// saveArchive adds what the network has to what was saved before.
+func (d *Desk) saveArchive(ctx context.Context, c *client.Client, p *Poll, archive *Archive) error {
+	dir := filepath.Join(filepath.Dir(d.config.Path), "archives")
+	if err := durable.MkdirAll(dir); err != nil {
+		return err
+	}
+	stem := filepath.Join(dir, fmt.Sprintf("poll-%d-%.4x", p.Number, c.Genesis().ID()))
+	fetched, joined := stem+".zip.part", stem+".zip.joined"
+	defer os.Remove(fetched)
+	defer os.Remove(joined)
+	err := writeSynced(fetched, func(w io.Writer) error {
+		_, err := audit.Export(ctx, c, p.Number, w, audit.Options{})
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	fresh, err := d.openArchive(fetched, p)
+	if err != nil {
+		return err
+	}
+	defer fresh.Close()
+	path, earlier, err := d.placeArchive(stem, p)
+	if err != nil {
+		return err
+	}
+	best, parts := fetched, fresh.File
+	if earlier != nil {
+		defer earlier.Close()
+		if path == archive.Path && !archive.Stale && archive.Missing == countMissing(earlier.File) && len(partsBeyond(fresh, earlier)) == 0 {
+			return nil
+		}
+		if kept := partsBeyond(earlier, fresh); len(kept) > 0 {
+			best, parts = joined, joinParts(fresh.File, kept)
+			err = writeSynced(joined, func(w io.Writer) error { return writeParts(w, parts) })
+		}
+		earlier.Close() // Windows renames no file that is open
+	}
+	fresh.Close()
+	if err != nil {
+		return err
+	}
+	if err := os.Rename(best, path); err != nil {
+		return err
+	}
+	archive.Path, archive.Missing, archive.Audit, archive.Stale = path, countMissing(parts), "", false
+	return durable.SyncDir(dir)
+}
+
+// placeArchive returns the first name that is free or has this poll's archive, and what was saved before, if anything.
+func (d *Desk) placeArchive(stem string, p *Poll) (path string, earlier *zip.ReadCloser, err error) {
+	path = stem + ".zip"
+	for n := 2; ; n++ {
+		_, err := os.Lstat(path)
+		if errors.Is(err, fs.ErrNotExist) {
+			earlier, _ = d.openArchive(p.Archive.Path, p) // which a backup may have in another folder
+			return path, earlier, nil
+		}
+		if err != nil {
+			return "", nil, err
+		}
+		if earlier, err := d.openArchive(path, p); err == nil {
+			return path, earlier, nil
+		}
+		path = fmt.Sprintf("%s-%d.zip", stem, n)
+	}
+}
+
+// openArchive refuses that of another poll.
+func (d *Desk) openArchive(path string, p *Poll) (*zip.ReadCloser, error) {
+	archive, err := zip.OpenReader(path)
+	if err != nil {
+		return nil, err
+	}
+	job, err := recordIn(archive)
+	if err == nil {
+		err = d.checkSameEnd(p, job)
+	}
+	if err != nil {
+		archive.Close()
+		return nil, err
+	}
+	return archive, nil
+}
+
+func recordIn(archive fs.FS) (*api.Job, error) {
+	file, err := archive.Open(pollFile)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	text, err := io.ReadAll(io.LimitReader(file, rpc.MaxMessageSize))
+	if err != nil {
+		return nil, err
+	}
+	job := new(api.Job)
+	return job, api.FromJSON(text, job)
+}
+
+func isMissing(part *zip.File) bool { return strings.HasSuffix(part.Name, unavailableSuffix) }
+
+func countMissing(parts []*zip.File) (n int) {
+	for _, part := range parts {
+		if isMissing(part) {
+			n++
+		}
+	}
+	return n
+}
+
+// partsBeyond returns those that one archive has, and the other lacks.
+func partsBeyond(one, other *zip.ReadCloser) (parts []*zip.File) {
+	has := map[string]bool{}
+	for _, part := range other.File {
+		has[part.Name] = true
+	}
+	for _, part := range one.File {
+		if part.Name == checkpointFile && !has[part.Name] {
+			has[proofFile] = false // it extends the checkpoint of its own archive's proof
+		}
+	}
+	for _, part := range one.File {
+		if !has[part.Name] && !isMissing(part) {
+			parts = append(parts, part)
+		}
+	}
+	return parts
+}
+
+// joinParts puts those that are kept in the place of their namesakes, and of the marks that stand for them.
+func joinParts(fresh, kept []*zip.File) (parts []*zip.File) {
+	isKept := map[string]bool{}
+	for _, part := range kept {
+		isKept[part.Name] = true
+	}
+	for _, part := range fresh {
+		if !isKept[strings.TrimSuffix(part.Name, unavailableSuffix)] {
+			parts = append(parts, part)
+		}
+	}
+	return append(parts, kept...)
+}
+
+func writeParts(w io.Writer, parts []*zip.File) error {
+	archive := zip.NewWriter(w)
+	for _, part := range parts {
+		if err := archive.Copy(part); err != nil {
+			return err
+		}
+	}
+	return archive.Close()
+}
+
+func writeSynced(path string, write func(io.Writer) error) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	buffered := bufio.NewWriterSize(file, 1<<20)
+	return errors.Join(write(buffered), buffered.Flush(), file.Sync(), file.Close())
+}

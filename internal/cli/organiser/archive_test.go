@@ -1,0 +1,123 @@
+package organiser
+
+import (
+	"archive/zip"
+	"bytes"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/quorumglass/quorumglass/audit"
+)
+
+// archived runs each office's poll to its end, with one ballot, and leaves the desks stopped.
+func archived(offices ...*office) {
+	for _, o := range offices {
+		o.must(o.SaveDraft(o.id, draft("25s")))
+		o.open()
+		o.must(o.vote(o.link(0)))
+	}
+	for _, o := range offices {
+		o.await(func(s Status) bool { return s.Archive.Audit == audit.OK })
+		o.stop()
+	}
+}
+
+func (o *office) poll() *Poll {
+	p, err := getPoll(o.db, o.id)
+	o.must(err)
+	return p
+}
+
+func (o *office) contentsOf(path string) []byte {
+	data, err := os.ReadFile(path)
+	o.must(err)
+	return data
+}
+
+// keepFrom has the desk carry on from an earlier record of a poll's archive, as after a restore.
+func (o *office) keepFrom(earlier Archive) Archive {
+	o.must(o.set(o.id, func(p *Poll) { p.Archive = earlier }))
+	for range 2 { // it saves, and then audits
+		o.keep(o.Context(), o.poll())
+	}
+	return o.poll().Archive
+}
+
+// without writes an archive again, with the parts that end so marked as unavailable.
+func (o *office) without(archive []byte, ending string) []byte {
+	from, err := zip.NewReader(bytes.NewReader(archive), int64(len(archive)))
+	o.must(err)
+	var data bytes.Buffer
+	to := zip.NewWriter(&data)
+	for _, file := range from.File {
+		if strings.HasSuffix(file.Name, ending) {
+			_, err = to.Create(file.Name + ".unavailable")
+		} else {
+			err = to.Copy(file)
+		}
+		o.must(err)
+	}
+	o.must(to.Close())
+	return data.Bytes()
+}
+
+func TestAnArchiveIsNeverLostToAnother(t *testing.T) {
+	t.Parallel()
+	o, _ := newLoneOffice(t)
+	other, _ := newLoneOffice(t)
+	archived(o, other)
+	path := o.poll().Archive.Path
+	whole := o.contentsOf(path)
+
+	// The network has dropped something by now, and the backup is from when more than that was lacking.
+	for _, call := range []string{"GetBallots", "GetCheckpoint"} {
+		o.gone.Store(&call)
+		for _, earlier := range []Archive{{}, {Path: path, Missing: 99, Audit: audit.Unavailable}, {Path: path, Stale: true, Audit: audit.OK}} {
+			o.must(os.WriteFile(path, whole, 0o600))
+			if got := o.keepFrom(earlier); got.Path != path || got.Missing > 0 || got.Stale || got.Audit != audit.OK {
+				t.Errorf("without %s, a whole archive that was noted as %+v became %+v", call, earlier, got)
+			}
+		}
+	}
+
+	// Each has what the other lacks.
+	o.gone.Store(new("GetBallots"))
+	o.must(os.WriteFile(path, o.without(whole, ".dealing"), 0o600))
+	if got := o.keepFrom(Archive{Path: path, Missing: 99, Audit: audit.Unavailable}); got.Missing > 0 || got.Audit != audit.OK {
+		t.Errorf("two halves made %+v", got)
+	}
+	o.gone.Store(nil)
+
+	// Another poll had this number before a reset, and left its archive.
+	lost := other.contentsOf(other.poll().Archive.Path)
+	for _, there := range [][]byte{lost, lost[:len(lost)/2]} {
+		o.must(os.WriteFile(path, there, 0o600))
+		if got := o.keepFrom(Archive{}); got.Path == path || got.Audit != audit.OK || !bytes.Equal(o.contentsOf(path), there) {
+			t.Errorf("the other poll's archive was replaced, or taken for this one's: %+v", got)
+		}
+	}
+
+	// It is this poll that was lost, and the network has the other under its number.
+	o.must(os.WriteFile(path, whole, 0o600))
+	o.config.Client = other.config.Client
+	for _, hasResult := range []bool{true, false} {
+		o.must(o.set(o.id, func(p *Poll) { p.HasResult = hasResult }))
+		got := o.keepFrom(Archive{Path: path, Missing: 1, Audit: audit.Unavailable})
+		if got.Path != path || o.poll().HasResult != hasResult || !strings.Contains(got.Trouble, "network's poll 1") || !bytes.Equal(o.contentsOf(path), whole) {
+			t.Errorf("the other poll was taken for this one: %+v", got)
+		}
+	}
+}
+
+func TestALostPollsCancelSparesTheNextOfItsNumber(t *testing.T) {
+	t.Parallel()
+	o, _ := newLoneOffice(t)
+	o.open()
+	o.stop()
+	lost := o.poll()
+	lost.ID, lost.Registrar = "lost", make([]byte, len(lost.Registrar))
+	o.must(putPoll(o.db, lost))
+	o.refused(o.Cancel(t.Context(), lost.ID), "does not take links")
+	o.must(o.vote(o.link(0)))
+}
