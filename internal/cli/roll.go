@@ -85,6 +85,9 @@ func (r *rollSource) read() (rollView, error) {
 	if err != nil {
 		return rollView{}, r.refusal(err, " (--email-column, --name-column, --weight-column, --group-column, --no-header)")
 	}
+	if err := sheet.SpreadGroups(layout.Group); err != nil {
+		return rollView{}, r.refusal(err, "")
+	}
 	voters, err := sheet.Read(layout)
 	var skipped []int
 	if problems, ok := errors.AsType[roll.Problems](err); ok && r.SkipBadRows {

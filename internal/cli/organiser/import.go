@@ -216,6 +216,9 @@ func faultOf(layout roll.Layout) string {
 
 func (r Reading) mend(sheet *roll.Sheet) error {
 	const mostAdded = 1 << 20 // cells, since a short row is filled out to the column that is changed
+	if sheet.SpreadGroups(r.Layout.Group) != nil {
+		return Problem("This workbook is too large. Save it as CSV, with a group in every row.")
+	}
 	width, added := len(sheet.Rows[0].Cells), 0
 	spellings := map[string]string{}
 	for i := range sheet.Rows {

@@ -21,6 +21,9 @@ func read(text string, choice roll.Choice) (roll.Roll, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := sheet.SpreadGroups(layout.Group); err != nil {
+		return nil, err
+	}
 	return sheet.Read(layout)
 }
 

@@ -42,6 +42,10 @@ type Sheet struct {
 	Rows []Row
 	// Encoding and Separator say how text was read. They are empty for a workbook.
 	Encoding, Separator string
+
+	// merged has a workbook's cells that span rows, and kept is what it has used of maxKept.
+	merged []span
+	kept   int
 }
 
 // A Row has cells without spaces at their ends, and with single spaces within.

@@ -92,6 +92,10 @@ func readWorkbook(data []byte) (*Sheet, error) {
 	if err := eachElement(archive, name, "row", book.addRow); err != nil {
 		return nil, err
 	}
+	if err := eachElement(archive, name, "mergeCell", book.addMerged); err != nil {
+		return nil, err
+	}
+	book.sheet.kept = book.kept
 	book.sheet.widenFirst()
 	return book.sheet, nil
 }
@@ -243,13 +247,17 @@ func readPart(archive *zip.Reader, name string, into any) error {
 	return xml.NewDecoder(io.LimitReader(part, 4*maxItem)).Decode(into)
 }
 
+func columnOf(letters string) (column int) {
+	for _, letter := range letters {
+		column = min(26*column+int(letter-'A'+1), maxColumns+1)
+	}
+	return column
+}
+
 // placeCells puts each cell in its column, since a workbook leaves out empty ones.
 func placeCells(stored []workbookCell, shared []string) (cells []string, err error) {
 	for _, cell := range stored {
-		column := 0
-		for _, letter := range strings.TrimRight(cell.Place, "0123456789") {
-			column = min(26*column+int(letter-'A'+1), maxColumns+1)
-		}
+		column := columnOf(strings.TrimRight(cell.Place, "0123456789"))
 		text := unescape(cell.Value)
 		switch cell.Type {
 		case "inlineStr":

@@ -116,6 +116,23 @@ func TestAWorkbooksEscapesAreNoPartOfAnAddress(t *testing.T) {
 	}
 }
 
+func TestAMergedCellGivesItsGroupToAllItsRows(t *testing.T) {
+	sheet := "<w><sheetData>"
+	for _, row := range []string{"name,email,group", "Ann,a@x.org,North", "Bo", "Cy", "Di", "Ed,,South", "Fay"} {
+		sheet += "<row><c><v>" + strings.ReplaceAll(row, ",", "</v></c><c><v>") + "</v></c></row>"
+	}
+	sheet += `</sheetData><mergeCells><mergeCell ref="C6:C7"/><mergeCell ref="B2:B3"/><mergeCell ref="C2:C4"/></mergeCells></w>`
+	voters, err := read(string(workbookOf("<s/>", sheet)), roll.Choice{})
+	if got := describe(voters); got != "2|Ann|a@x.org|1|North / 3|Bo||1|North / 4|Cy||1|North / 5|Di||1| / 6|Ed||1|South / 7|Fay||1|South" {
+		t.Errorf("got %q and %v", got, err)
+	}
+
+	vast, err := roll.Parse(workbookOf("<s/>", `<w><row><c r="IV1"><v>g</v></c></row>`+strings.Repeat("<row><c><v>1</v></c></row>", 20_000)+`<mergeCell ref="IV1:IV99999"/></w>`))
+	if err != nil || vast.SpreadGroups(256) == nil {
+		t.Errorf("one merged cell may take any memory: %v", err)
+	}
+}
+
 func workbookOf(shared, sheet string, otherParts ...string) []byte {
 	var data bytes.Buffer
 	archive := zip.NewWriter(&data)
