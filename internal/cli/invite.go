@@ -203,6 +203,7 @@ func (v testedView) writeText(w io.Writer) {
 func remindCommand() *cobra.Command {
 	var o outreach
 	var at string
+	var anew bool
 	cmd := &cobra.Command{
 		Use:   "remind POLL",
 		Short: "Send their link again to those who have not voted",
@@ -212,6 +213,10 @@ If it is cut short, run it again: it finishes that reminder, and begins no other
 	}
 	o.addMailFlags(cmd, cmd.Flags())
 	cmd.Flags().StringVar(&at, "at", "0s", "wait until this `time`, such as 2d or \"2030-05-01 09:00\"")
+	// Gets past a message that never goes; there is no gain to measure. Off, because a server that was only down
+	// looks the same, and all would be reminded twice. Turn it on if one message fails at every run
+	// (journal/bugs/reminder-repeated-after-three-tries.md).
+	cmd.Flags().BoolVar(&anew, "anew", false, "begin a new reminder, even if an earlier one is unfinished")
 	return o.bareCommand(cmd, func(ctx context.Context, s *session, poll string) error {
 		due, err := plan.ParseTime(at, time.Now())
 		if err != nil {
@@ -219,7 +224,7 @@ If it is cut short, run it again: it finishes that reminder, and begins no other
 		}
 		var isSet bool
 		err = o.withDesk(ctx, s, poll, func(desk *lentDesk) (err error) {
-			isSet, err = o.remindOrSet(ctx, s, desk, due)
+			isSet, err = o.remindOrSet(ctx, s, desk, due, anew)
 			return err
 		})
 		if err != nil || !isSet {
@@ -249,12 +254,13 @@ func (o *outreach) remind(ctx context.Context, s *session, desk *lentDesk, due t
 	if err := o.setReminder(desk, due); err != nil {
 		return err
 	}
-	return sendOn(ctx, s, desk)
+	return sendOn(ctx, s, desk, true)
 }
 
 // remindOrSet sets a reminder that is not due yet. It begins none while one is unfinished, since this is then most likely the same command again.
-func (o *outreach) remindOrSet(ctx context.Context, s *session, desk *lentDesk, due time.Time) (isSet bool, err error) {
+func (o *outreach) remindOrSet(ctx context.Context, s *session, desk *lentDesk, due time.Time, anew bool) (isSet bool, err error) {
 	unfinished, err := desk.IsReminding(desk.id)
+	unfinished = unfinished && !anew
 	switch {
 	case err != nil:
 		return false, err
@@ -263,19 +269,21 @@ func (o *outreach) remindOrSet(ctx context.Context, s *session, desk *lentDesk, 
 	case !unfinished:
 		return false, o.remind(ctx, s, desk, due)
 	}
-	s.warn("an earlier reminder was cut short, so this only finishes it, and at once; for a new reminder, run this again afterwards")
+	s.warn("an earlier reminder was cut short, so this only finishes it, and at once; for a new reminder, run this again afterwards, or with --anew")
 	if err := o.rewordReminder(desk); err != nil {
 		return false, err
 	}
-	return false, sendOn(ctx, s, desk)
+	return false, sendOn(ctx, s, desk, false)
 }
 
-// sendOn is sendAll after any pause.
-func sendOn(ctx context.Context, s *session, desk *lentDesk) error {
+// sendOn is sendAll after any pause, for a reminder that this run may have begun.
+func sendOn(ctx context.Context, s *session, desk *lentDesk, begun bool) error {
 	if err := desk.Pause(desk.id, false); err != nil {
 		return err
 	}
-	return sendAll(ctx, s, desk)
+	start := time.Now()
+	err := sendAll(ctx, s, desk)
+	return cmp.Or(err, desk.KeepLastRefusals(desk.id, start, begun))
 }
 
 // whenDue calls do at a time by the wall clock, and again for as long as the desk is in use or the network is out of reach.

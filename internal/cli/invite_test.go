@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -157,6 +158,43 @@ func testAReminderThatIsCutShort(t *testing.T, remind string) {
 		output := s.run(remind)
 		if first, later := len(box.Messages()), len(s.box.Messages()); first != 1 || later != want {
 			t.Fatalf("%d messages went at first, and %d since, not 1 and %d:\n%s", first, later, want, output)
+		}
+	}
+}
+
+func TestAReminderThatEndsInRefusalsIsFinishedByTheNextRun(t *testing.T) {
+	t.Parallel()
+	s := newShell(t)
+	var room atomic.Int32
+	box, err := mailbox.Start(func(mailbox.Message) error {
+		if room.Add(-1) < 0 {
+			return &smtp.SMTPError{Code: 550, Message: "daily limit"}
+		}
+		return nil
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer box.Close()
+	s.run(createPoll)
+	for day, test := range []struct {
+		flags       string
+		room, total int
+		fails       bool
+	}{
+		{"", 1, 1, true},
+		{"", 1, 2, true},
+		{"", 9, 3, false},
+		{"", 2, 5, true},
+		{"", 0, 5, true},  // the last address may be dead,
+		{"", 9, 7, false}, // so it holds up no more reminders
+		{"", 1, 8, true},
+		{"--anew", 9, 10, false},
+	} {
+		room.Store(int32(test.room))
+		said, err := s.try(fmt.Sprintf("poll remind 1 --smtp-port %d %s", box.Port, test.flags))
+		if total := len(box.Messages()); total != test.total || (err != nil) != test.fails {
+			t.Fatalf("day %d: %d messages have gone, and not %d: %v, %s", day, total, test.total, err, said)
 		}
 	}
 }

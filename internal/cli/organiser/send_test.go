@@ -74,7 +74,7 @@ func TestBugOneMessageHoldsUpAllTheMail(t *testing.T) {
 }
 
 // Or "poll remind" would only ever try to finish that reminder.
-func TestAMessageThatAlwaysEndsTheSessionKeepsNoReminderUnfinished(t *testing.T) {
+func TestAReminderIsUnfinishedHoweverOftenTheServerHangsUp(t *testing.T) {
 	t.Parallel()
 	o, _ := newLoneOffice(t)
 	o.open()
@@ -85,8 +85,8 @@ func TestAMessageThatAlwaysEndsTheSessionKeepsNoReminderUnfinished(t *testing.T)
 	}))
 	var m waiting
 	o.must(o.db.QueryRow("SELECT id FROM messages").Scan(&m.id))
-	for tries, want := range []bool{true, true, true, false} {
-		if got, err := o.IsReminding(o.id); got != want || err != nil {
+	for tries := range 2 * maxTries {
+		if got, err := o.IsReminding(o.id); !got || err != nil {
 			t.Errorf("after %d tries: %t, %v", tries, got, err)
 		}
 		o.must((&sender{Desk: o.Desk}).postpone(m, "hung up", time.Now()))
