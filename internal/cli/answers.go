@@ -108,9 +108,11 @@ func (q questionView) parseValue(text string) (int, error) {
 		return 0, fmt.Errorf("%q is the label of one step and the number of another: write %q or %q", text, spell(q.Min+step, q.Labels), spell(value, q.Labels))
 	case labelled && isShared(q.Labels, text):
 		return 0, fmt.Errorf("%q is the label of several steps: write the number, such as %q", text, spell(q.Min+step, q.Labels))
+	case labelled && q.Optional && strings.EqualFold(text, blankAnswer):
+		return 0, fmt.Errorf("%q is the label of a step, and also means no answer: write %q or %q", text, spell(q.Min+step, q.Labels), spellBlank(q.Labels))
 	case labelled:
 		return q.Min + step, nil
-	case q.Optional && strings.EqualFold(text, blankAnswer):
+	case q.Optional && strings.EqualFold(strings.TrimLeft(text, "#"), blankAnswer):
 		return client.NoAnswer, nil
 	case err != nil && q.Labels != nil:
 		return 0, fmt.Errorf("%q is neither a number nor one of the scale's labels", text)
@@ -141,6 +143,15 @@ func isShared(names []string, text string) bool {
 func spell(number int, names []string) string {
 	text := fmt.Sprint("#", number)
 	for slices.Contains(names, text) {
+		text = "#" + text
+	}
+	return text
+}
+
+// spellBlank is spell for no answer.
+func spellBlank(labels []string) string {
+	text := "#" + blankAnswer
+	for indexOf(labels, text) >= 0 {
 		text = "#" + text
 	}
 	return text

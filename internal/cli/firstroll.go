@@ -7,7 +7,9 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"fmt"
+	"slices"
 
+	"github.com/quorumglass/quorumglass/internal/cli/organiser"
 	"github.com/quorumglass/quorumglass/internal/cli/roll"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 )
@@ -36,17 +38,29 @@ func rollNonce(registrar ed25519.PrivateKey, salt [saltEnd]byte, voters roll.Rol
 	return nonce
 }
 
-// checkFirstRoll refuses voters who are not those that a poll began with, in their order.
+// checkFirstRoll refuses voters who are not those that a poll began with, in their order, and returns them as they were then.
 // The request of another program, or of version 2.0, has no check, and then the organiser's word is all there is.
-func checkFirstRoll(ctx context.Context, c *client.Client, registrar ed25519.PrivateKey, poll uint64, voters roll.Roll) error {
+func checkFirstRoll(ctx context.Context, c *client.Client, registrar ed25519.PrivateKey, poll uint64, voters roll.Roll) (roll.Roll, error) {
 	logged, err := c.RequestNonce(ctx, poll)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	made := rollNonce(registrar, [saltEnd]byte(logged[:]), voters)
 	if made == logged || [markEnd]byte(made[:]) != [markEnd]byte(logged[:]) {
-		return nil
+		return voters, nil
 	}
-	return withHint(usagef("this is not the roll that poll %d began with, so its voters would get each other's passes", poll),
+	if plain := withoutEscapes(voters); rollNonce(registrar, [saltEnd]byte(logged[:]), plain) == logged {
+		return plain, nil
+	}
+	return nil, withHint(usagef("this is not the roll that poll %d began with, so its voters would get each other's passes", poll),
 		"give the same voters in the same order, with the same weights and groups; the poll's first file of passes will do as --roll")
+}
+
+// withoutEscapes is for voters who were read from a file of passes, where "+65" has an apostrophe before it.
+func withoutEscapes(voters roll.Roll) roll.Roll {
+	plain := slices.Clone(voters)
+	for i, v := range plain {
+		plain[i].Name, plain[i].Email, plain[i].Group = organiser.Uncell(v.Name), organiser.Uncell(v.Email), organiser.Uncell(v.Group)
+	}
+	return plain
 }

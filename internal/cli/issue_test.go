@@ -330,3 +330,29 @@ func TestIssueDoesNotGuess(t *testing.T) {
 	s.run("poll issue 1 --roll late.csv --weight-column Shares")
 	s.refused(exitUsage, "--address", "poll issue 1 --voters 1 --address dee@example.org")
 }
+
+func TestALatecomerToAPollOfEqualVotesGetsNoWeightUnasked(t *testing.T) {
+	t.Parallel()
+	s := newShell(t)
+	s.write("members.csv", "name,weight\nAnn,4\nBob,5\nCy,6\n")
+	s.run(createPoll + "--weight-column none --spare 20")
+	s.write("late.csv", "name,weight\nDee,9\n")
+	s.refused(exitUsage, "--weight-column none", "poll issue 1 --roll late.csv")
+	if said := s.run("poll issue 1 --roll late.csv --weight-column none"); !strings.Contains(said, "each of weight 1") {
+		t.Error(said)
+	}
+	s.write("late.csv", "name,weight\nEve,9\n")
+	if said := s.run("poll issue 1 --roll late.csv --weight-column 2"); !strings.Contains(said, "weighing 9") {
+		t.Error(said)
+	}
+}
+
+func TestAFileOfPassesMakesTheRegisterAgainThoughItsCellsAreEscaped(t *testing.T) {
+	t.Parallel()
+	s := newShell(t)
+	s.write("members.csv", "name,group\n+6591230001,-30\n+6591230002,-30\n+6591230003,+65\n")
+	s.run(createPoll)
+	os.Remove(newRegister(s.network.Genesis, 1, s.dir).path)
+	s.run("poll issue 1 --first 0 --roll poll-1-credentials.csv --credentials again.csv")
+	s.run("poll issue 1 --replace +6591230003")
+}

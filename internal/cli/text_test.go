@@ -133,6 +133,19 @@ func TestADoubtfulAnswersHintCanBeFollowed(t *testing.T) {
 	}
 }
 
+func TestNoneIsNotGuessedWhereItIsAlsoALabel(t *testing.T) {
+	scale := &api.Question{Kind: api.Question_KIND_SCALE, Max: 2, Labels: []string{"None", "Some", "Much"}, Optional: true}
+	q := newQuestionViews(&api.JobSpec{Questions: []*api.Question{scale}})[0]
+	if got, err := q.parseAnswer("none"); err == nil || !strings.Contains(err.Error(), `"#0" or "#none"`) {
+		t.Errorf("got %v, %v", got, err)
+	}
+	for text, want := range map[string]int{"#0": 0, "#none": client.NoAnswer} {
+		if got, err := q.parseAnswer(text); err != nil || got[0] != want {
+			t.Errorf("%s: got %v, %v", text, got, err)
+		}
+	}
+}
+
 func TestRanges(t *testing.T) {
 	if got := ranges([]uint32{0, 1, 2, 5, 7, 8}); got != "0-2, 5, 7-8" {
 		t.Errorf("got %q", got)

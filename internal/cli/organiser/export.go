@@ -18,6 +18,11 @@ var formula = regexp.MustCompile(`(^|[;\t\r\n])([ "]*[=+\-@])`)
 // Cell keeps a spreadsheet from taking a stranger's text for a formula.
 func Cell(text string) string { return formula.ReplaceAllString(text, "$1'$2") }
 
+var escaped = regexp.MustCompile(`(^|[;\t\r\n])'([ "]*[=+\-@])`)
+
+// Uncell undoes [Cell].
+func Uncell(text string) string { return escaped.ReplaceAllString(text, "$1$2") }
+
 // WriteVoters writes CSV that says who has voted, and what became of their messages. It has no links.
 func WriteVoters(w io.Writer, voters []Voter) error {
 	rows := [][]string{{"number", "name", "email", "weight", "group", "voted", "message", "state", "detail"}}
