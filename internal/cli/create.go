@@ -125,12 +125,13 @@ func (cr *creation) sign(ctx context.Context, s *session, c *client.Client, key 
 	ctx, cancel := s.limit(ctx)
 	defer cancel()
 	nonce := newRollNonce(cr.issuer.key, list.Roll)
-	if cr.issuer.registrarPath == "" { // one that is named may also sign in a program of the organiser's
-		registrar, err := c.NewRegistrar(ctx, cr.issuer.key, nonce)
-		if err != nil {
-			return nil, err
-		}
-		spec.Registrar = keyfile.Public(registrar)
+	registrar, err := c.NewRegistrar(ctx, cr.issuer.key, nonce)
+	if err != nil {
+		return nil, err
+	}
+	spec.Registrar = keyfile.Public(registrar)
+	if cr.issuer.registrarPath != "" && !registrar.Equal(cr.issuer.key) {
+		s.warn("the ledger has been reset, so this poll's registrar is derived from %s; a program that signs its passes needs the libraries of version 2.1 or later", cr.issuer.registrarPath)
 	}
 	return c.SignRequestWith(ctx, key, spec, nonce)
 }
@@ -142,12 +143,18 @@ func (cr *creation) deliver(ctx context.Context, s *session, c *client.Client, p
 	if err != nil {
 		return err
 	}
+	if err := checkNotOver(ctx, s, c, payment, id); err != nil {
+		return err
+	}
 	spec := write.GetRequest()
 	cr.issuer.registrar, err = client.RegistrarIn(spec, write.GetNonce(), cr.issuer.key)
 	if err != nil {
 		return err
 	}
 	issued, err := cr.issue(ctx, s, c, spec, id, list, payment.resumed)
+	if errors.Is(err, errLostPasses) {
+		return withHint(err, `no passes were written; "quorumglass poll cancel %d", and create the poll again with a new key as --registrar`, id)
+	}
 	if err != nil {
 		return withHint(err, "poll %d is paid for; mend that, or name another file with --credentials, and run the command again: it writes the passes, and does not pay twice", id)
 	}
@@ -170,6 +177,46 @@ func (cr *creation) deliver(ctx context.Context, s *session, c *client.Client, p
 	return cmp.Or(err, payment.forget())
 }
 
+// checkNotOver forgets an earlier run's poll that has closed since: the same command may now be meant for the next one.
+func checkNotOver(ctx context.Context, s *session, c *client.Client, payment *payment, id uint64) error {
+	if !payment.resumed {
+		return nil
+	}
+	ctx, cancel := s.limit(ctx)
+	defer cancel()
+	job, err := c.Job(ctx, id)
+	if err != nil {
+		return withHint(err, "poll %d is paid for; run this command again, which does not pay twice", id)
+	}
+	if job.GetStage() <= api.Stage_STAGE_VOTING {
+		return nil
+	}
+	if err := payment.forget(); err != nil {
+		return err
+	}
+	return withHint(api.Refuse(api.Reason_REASON_TOO_LATE, "an earlier run of this command made poll %d, which is over, and this run has made none", id),
+		`"quorumglass poll show %d" says how it went; to pay for a new poll, run this command again`, id)
+}
+
+var errLostPasses = errors.New("the passes of a poll that a reset has lost could count in this one")
+
+// checkOwnNumber looks for signs that an earlier poll had the same number and registrar.
+func (cr *creation) checkOwnNumber(ctx context.Context, s *session, c *client.Client, there *register, list rollView, resumed bool) error {
+	switch {
+	case len(there.Voters) > 0 && !(resumed && there.beginsAs(list.Roll)):
+		return fmt.Errorf("%s is of an earlier poll %d, so %w", there.path, there.Poll, errLostPasses)
+	case len(there.Voters) > 0 || !resumed || !cr.issuer.registrar.Equal(cr.issuer.key):
+		return nil
+	}
+	ctx, cancel := s.limit(ctx)
+	defer cancel()
+	wasReset, err := c.WasReset(ctx)
+	if err != nil || !wasReset {
+		return err
+	}
+	return fmt.Errorf("the ledger has been reset since the request for poll %d was signed, so %w", there.Poll, errLostPasses)
+}
+
 // issue keeps a register that an earlier run wrote, since it may have grown.
 func (cr *creation) issue(ctx context.Context, s *session, c *client.Client, spec *api.JobSpec, id uint64, list rollView, resumed bool) (issuedView, error) {
 	register := cr.issuer.newRegister(c.Genesis(), id, filepath.Dir(cr.issuer.path))
@@ -178,7 +225,10 @@ func (cr *creation) issue(ctx context.Context, s *session, c *client.Client, spe
 		return issuedView{}, err
 	}
 	defer unlock()
-	if !resumed || len(register.Voters) < len(list.Roll) {
+	if err := cr.checkOwnNumber(ctx, s, c, register, list, resumed); err != nil {
+		return issuedView{}, err
+	}
+	if len(register.Voters) < len(list.Roll) {
 		register = cr.issuer.newRegister(c.Genesis(), id, filepath.Dir(cr.issuer.path))
 		register.Voters = list.Roll
 	}

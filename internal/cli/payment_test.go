@@ -189,3 +189,14 @@ func TestATransferThatIsForgottenDoesNotFail(t *testing.T) {
 		t.Errorf("the command would fail, and pay twice when it is run again: %v", err)
 	}
 }
+
+func TestACreateThatIsRunAgainAfterItsPollSaysSo(t *testing.T) {
+	t.Parallel()
+	s := newShell(t)
+	s.killedOnceSent(createPoll)
+	s.run("poll cancel 1")
+	s.refused(exitRefused, "poll 1, which is over", createPoll)
+	if said := s.run(createPoll); !strings.Contains(said, "Poll 2 is open") {
+		t.Error(said)
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"strconv"
 	"time"
 
@@ -19,12 +20,18 @@ import (
 // A receipt's file holds an api.Receipt as JSON.
 const receiptExtension = ".receipt.json"
 
-func saveReceipt(path string, receipt *api.Receipt) error {
+// saveReceipt returns the file's path. It spares the receipt of another ballot, which may be
+// of another network, or all that is left of a poll that had this number before a reset.
+func saveReceipt(dir string, receipt *api.Receipt) (string, error) {
 	text, err := api.ToJSON(receipt, "  ")
 	if err != nil {
-		return err
+		return "", err
 	}
-	return durable.WriteFile(path, append(text, '\n'), 0o644)
+	name := filepath.Join(dir, ballotName(receipt.GetJob(), receipt.GetSerial()))
+	if there, err := loadReceipt(name + receiptExtension); err == nil && !bytes.Equal(there.GetBallotDigest(), receipt.GetBallotDigest()) {
+		name += fmt.Sprintf("-%.4x", receipt.GetBallotDigest())
+	}
+	return name + receiptExtension, durable.WriteFile(name+receiptExtension, append(text, '\n'), 0o644)
 }
 
 func loadReceipt(path string) (*api.Receipt, error) {
@@ -132,8 +139,8 @@ func getReceipt(ctx context.Context, s *session, c *client.Client, args []string
 	if err != nil {
 		return err
 	}
-	v.File = ballotName(id, v.Serial) + receiptExtension
-	if err := saveReceipt(v.File, receipt); err != nil {
+	v.File, err = saveReceipt(".", receipt)
+	if err != nil {
 		return err
 	}
 	return s.print(v)

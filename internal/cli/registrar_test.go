@@ -10,6 +10,8 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -17,7 +19,9 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	public "github.com/quorumglass/quorumglass/client"
+	"github.com/quorumglass/quorumglass/internal/cli/roll"
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
+	"github.com/quorumglass/quorumglass/internal/net/client"
 )
 
 // afterAReset returns a gateway by which the ledger says that it has been reset.
@@ -98,4 +102,70 @@ func TestAfterAResetTheGoClientsPollsHaveRegistrarsOfTheirOwn(t *testing.T) {
 	}
 	s.refused(exitRefused, "Ineligible", "vote "+s.lostPass(1)+" For")
 	s.run("vote " + links[0] + " For")
+}
+
+func TestAfterAResetANamedRegistrarIsDerivedToo(t *testing.T) {
+	t.Parallel()
+	s := newShell(t)
+	named := "--registrar " + s.network.TreasuryPath
+	s.run(createPoll + named + " --gateway " + s.afterAReset())
+	s.refused(exitRefused, "Ineligible", "vote "+s.lostPass(1)+" For")
+	s.run("poll issue 1 --replace bob@example.org --credentials bob.csv " + named)
+	s.run("vote " + s.pass("bob.csv") + " For")
+}
+
+func TestOneGatewayOfTwoHidesNoReset(t *testing.T) {
+	t.Parallel()
+	s := newShell(t)
+	telling, denying := s.afterAReset(), s.network.GatewayURLs()[0]
+	for _, gateways := range slices.Repeat([][]string{{telling, denying}, {denying, telling}}, 5) {
+		c, err := client.New(client.Config{Genesis: s.network.Genesis, Gateways: gateways})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer c.Close()
+		if wasReset, err := c.WasReset(t.Context()); err != nil || !wasReset {
+			t.Errorf("got %t, %v", wasReset, err)
+		}
+	}
+}
+
+func TestACreateWritesNoPassesThatALostPollMayShare(t *testing.T) {
+	t.Parallel()
+	s := newShell(t)
+	lost := newRegister(s.network.Genesis, 1, s.dir)
+	lost.Voters = roll.Roll{{Name: "W", Weight: 1}, {Name: "X", Weight: 1}, {Name: "Y", Weight: 1}, {Name: "Z", Weight: 1}}
+	if err := lost.save(); err != nil {
+		t.Fatal(err)
+	}
+	before, _ := os.ReadFile(lost.path)
+	for range 2 { // nobody tells of the reset, and the second run takes up the first one's request
+		s.refused(exitError, "poll cancel 1", createPoll)
+	}
+	if after, _ := os.ReadFile(lost.path); !bytes.Equal(before, after) {
+		t.Error("the lost poll's register was replaced")
+	}
+	s.run("poll cancel 1")
+	s.refused(exitRefused, "poll 1, which is over", createPoll)
+
+	// This request is signed before the reset and made after it, and the lost poll's register is elsewhere.
+	s.killedBeforeSending(createPoll)
+	s.refused(exitError, "poll cancel 2", createPoll+"--gateway "+s.afterAReset())
+	if passes, _ := filepath.Glob(filepath.Join(s.dir, "*credentials*")); len(passes) > 0 {
+		t.Errorf("it wrote %v", passes)
+	}
+}
+
+func TestAReceiptReplacesNoOtherBallots(t *testing.T) {
+	t.Parallel()
+	s := newShell(t)
+	s.run(createPoll)
+	lost := `{"job": "1", "ballotDigest": "` + strings.Repeat("ab", 32) + `"}`
+	s.write("poll-1-serial-0.receipt.json", lost)
+	s.run("vote " + s.pass("poll-1-credentials.csv") + " For")
+	s.run("receipt get 1 0")
+	there, _ := os.ReadFile(filepath.Join(s.dir, "poll-1-serial-0.receipt.json"))
+	if all, _ := filepath.Glob(filepath.Join(s.dir, "*.receipt.json")); string(there) != lost || len(all) != 2 {
+		t.Errorf("the receipts are %v, and the first is now %.40q", all, there)
+	}
 }

@@ -215,8 +215,9 @@ func (b *booth) cast(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	v.Answers, v.File = answers, b.path(receiptExtension)
-	if err := saveReceipt(v.File, receipt); err != nil {
+	v.Answers = answers
+	v.File, err = saveReceipt(b.dir, receipt)
+	if err != nil {
 		return withHint(err, `the ballot was counted; "quorumglass receipt get %d %d" fetches its receipt`, v.Poll, v.Serial)
 	}
 	os.Remove(b.path(ticketsExtension)) // the receipt shows more

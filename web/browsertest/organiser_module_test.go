@@ -49,6 +49,25 @@ func TestBugAGatewayPassesOffAnOlderPollToTheModule(t *testing.T) {
 	}
 }
 
+// Only one of the two gateways tells of the reset.
+func TestAfterAResetTheModulesPollsHaveRegistrarsOfTheirOwn(t *testing.T) {
+	n := startNetwork(t, "toy", 3, 2)
+	passes := strings.Fields(n.organise(t, n.gateway, false, fmt.Sprintf(`
+		const honest = fetch;
+		globalThis.fetch = (url, options) => url.startsWith(%q) && url.endsWith("/GetCheckpoint") ? Response.json({ wasReset: true }) : honest(url, options);
+		console.log((await organiser.createPoll(plan)).issue(0).pass, (await organiser.poll(1)).issue(1).pass);`, n.GatewayURLs()[1]+"/")))
+	poll, err := n.client.Open(t.Context(), 1)
+	must(t, err)
+	registrar, err := n.client.RegistrarOf(t.Context(), poll.Job, n.Treasury)
+	must(t, err)
+	if registrar.Equal(n.Treasury) {
+		t.Error("the poll takes the passes of one that had its number")
+	}
+	for _, pass := range passes {
+		n.cli(t, "vote", pass, "For", "--save-in", t.TempDir())
+	}
+}
+
 func TestTheModulePaysOnNobodysWord(t *testing.T) {
 	n := startNetwork(t, "toy", 3, 1)
 	want := func(t *testing.T, got, want string) {

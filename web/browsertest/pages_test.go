@@ -54,6 +54,7 @@ func TestPages(t *testing.T) {
 		{"VoteByKeyboard", w.voteByKeyboard},
 		{"LoseTheConnection", w.loseTheConnection},
 		{"VoteTwice", w.voteTwice},
+		{"AfterALostPoll", w.afterALostPoll},
 		{"TwoTabs", w.twoTabs},
 		{"Challenge", w.challenge},
 		{"SlowStart", w.slowStart},

@@ -2,19 +2,25 @@ package browsertest
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"encoding/base64"
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
+	"google.golang.org/protobuf/proto"
 
+	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/protocol/checkpoint/checkpointtest"
+	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
 // The most that it may take to get from a link to the form.
@@ -292,5 +298,41 @@ func (w *world) challenge(t *testing.T) {
 	must(t, json.Unmarshal(text, &opened))
 	if fresh == challenged || bytes.Contains(line.everythingSent(), []byte(opened.Ballot[:1000])) {
 		t.Error("the challenged ballot was sent")
+	}
+}
+
+// The device has a receipt or a ballot from a poll that had this one's number, before a reset with loss.
+func (w *world) afterALostPoll(t *testing.T) {
+	id := w.openPoll.Job.Id
+	receipt, err := w.client.Receipt(t.Context(), w.briefPoll.Job.Id, 30) // which was counted before this poll was requested
+	must(t, err)
+	event := new(api.Event)
+	must(t, proto.Unmarshal(receipt.Proof.Leaves[0].Data, event))
+	event.Job = id
+	leaf, err := proto.Marshal(event)
+	must(t, err)
+	var keys []ed25519.PrivateKey
+	for _, replica := range w.Ledgers {
+		key, err := keyfile.Read(filepath.Join(replica.KeysDir, "identity.key"))
+		must(t, err)
+		keys = append(keys, key)
+	}
+	lost := new(checkpointtest.Log)
+	lost.Append(leaf)
+	receipt.Job, receipt.Proof = id, lost.Prove(checkpointtest.Sign(w.Genesis, lost.Head(), keys...), 0)
+	_, err = client.CheckReceipt(w.Genesis, receipt)
+	must(t, err)
+
+	pass := w.pass(w.openPoll, 30)
+	ballot, err := w.openPoll.Make(pass, []client.Answer{{0}, {0}, {1, 1}})
+	must(t, err)
+	ballot.Data[100] ^= 1 // in the registrar's signature
+	for _, kept := range []map[string]any{{"receipt": string(asJSON(receipt))}, {"ballot": ballot.Data}} {
+		line := w.phone(t)
+		page := line.open(phone, "/vote")
+		page.await("main[data-screen]", "")
+		text, _ := json.Marshal(kept)
+		evaluate[chromedp.Void](page, fmt.Sprintf(`localStorage.setItem("quorumglass/%x/%d/30", %q)`, w.Genesis.ID(), id, text))
+		line.booth(pass).awaitScreen("questions")
 	}
 }

@@ -1,7 +1,8 @@
 // Creates polls and issues passes. organiser.d.ts documents it. A voter's page needs none of this.
 
-import { concat, equal, fromHex, toBase64, toHex, utf8 } from "./bytes.js";
+import { concat, equal, fromBase64, fromHex, toBase64, toHex, utf8 } from "./bytes.js";
 import { issuePass } from "./crypto/ballot.js";
+import { sha256 } from "./crypto/chain.js";
 import { kinds } from "./crypto/question.js";
 import { getPublicKey } from "./crypto/signature.js";
 import { encode } from "./log/encode.js";
@@ -79,8 +80,16 @@ class Organiser {
   async signPoll(plan, options) {
     const { evidence, gateways, keys, link } = this.#network;
     await checkClock(this.#network, options);
-    const { settings } = await read(gateways, link, (call) => this.#settingsFrom(call), { ...options, keys });
-    return JSON.stringify(signWrite(this.#secret, evidence.id, { request: this.#specOf(plan, settings) }));
+    const [{ settings }, wasReset] = await Promise.all([read(gateways, link, (call) => this.#settingsFrom(call), { ...options, keys }), this.#wasReset(options)]);
+    const nonce = crypto.getRandomValues(new Uint8Array(16));
+    const registrar = toHex(getPublicKey(wasReset ? deriveRegistrar(this.#secret, nonce) : this.#secret));
+    return JSON.stringify(signWrite(this.#secret, evidence.id, { request: { ...this.#specOf(plan, settings), registrar } }, nonce));
+  }
+
+  /** A reset has no proof, and a false word of one does little harm, so it is enough that either of two gateways tells of it. */
+  #wasReset(options) {
+    const ask = async (call) => (await call("GetCheckpoint", { resetWithinMs: String(Number.MAX_SAFE_INTEGER) }))?.wasReset === true;
+    return readBest(this.#network, ask, (a, b) => a - b, options);
   }
 
   async submitPoll(request, options) {
@@ -98,38 +107,46 @@ class Organiser {
       if (!isSame || nonce !== write.nonce || expiresMs !== write.expiresMs) throw new Refusal("FalseAnswer", `poll ${id} is not the one that was asked for`);
       return record;
     }, options);
-    return this.#issuerOf(record);
+    return this.#issuerOf(record, write.nonce);
   }
 
   async poll(id, options) {
     const { gateways, keys, link } = this.#network;
-    const record = await read(gateways, link, (call) => this.#record(call, id), { ...options, keys });
-    if (record.requested.spec.registrar !== this.#key) throw new Refusal("NotAllowed", `this key does not issue the passes of poll ${id}`);
-    return this.#issuerOf(record);
+    const { record, nonce } = await read(gateways, link, (call) => this.#request(call, id), { ...options, keys });
+    return this.#issuerOf(record, nonce);
   }
 
   #specOf(plan, settings) {
     return { ...withDefaults(plan, settings), questions: plan.questions.map(withApiKind), registrar: this.#key };
   }
 
-  async #record(call, id) {
+  async #request(call, id) {
     const response = await call("GetJob", { id, withProof: true, atLeast: "STAGE_DRAWING" });
-    return checked(() => this.#network.evidence.record(id, response));
+    const { evidence } = this.#network;
+    return checked(() => ({ record: evidence.record(id, response), nonce: evidence.requestWrite(response)?.nonce }));
   }
 
-  #issuerOf({ id, requested }) {
-    const { maxVoters, maxWeight, groups = [] } = requested.spec;
+  #issuerOf({ id, requested }, nonce = "") {
+    const { maxVoters, maxWeight, groups = [], registrar } = requested.spec;
+    const secret = [this.#secret, deriveRegistrar(this.#secret, fromBase64(nonce))].find((secret) => toHex(getPublicKey(secret)) === registrar);
+    if (!secret) throw new Refusal("NotAllowed", `this key does not issue the passes of poll ${id}`);
     const issue = (serial, { weight = 1, group } = {}) => {
       const isWithin = (least, value, most) => Number.isInteger(value) && least <= value && value <= most;
       if (!isWithin(0, serial, maxVoters - 1)) throw new RangeError(`the poll's voter numbers run from 0 to ${maxVoters - 1}`);
       if (!isWithin(1, weight, Number(maxWeight))) throw new RangeError(`a weight in this poll is 1 to ${maxWeight}`);
       if (groups.length > 0 ? !groups.includes(group) : group !== undefined) throw new RangeError(`the poll's groups are ${JSON.stringify(groups)}`);
       const terms = { poll: id, serial, weight, group: Math.max(groups.indexOf(group), 0) };
-      const pass = issuePass(this.#secret, fromHex(this.#network.evidence.id), terms);
+      const pass = issuePass(secret, fromHex(this.#network.evidence.id), terms);
       return { pass, ...linksOf(urlsOf(requested), terms, pass) };
     };
     return { id, voterNumbers: maxVoters, issue };
   }
+}
+
+/** A reset with loss gives polls' numbers out again, so from then on each poll has a registrar of its own. It is an HMAC; see docs/api.md. */
+function deriveRegistrar(secret, nonce) {
+  const padded = (pad) => Uint8Array.from({ length: 64 }, (_, i) => (secret[i] ?? 0) ^ pad);
+  return sha256(concat(padded(0x5c), sha256(concat(padded(0x36), utf8(`quorumglass/v2/request-registrar\n${toHex(nonce)}\n`)))));
 }
 
 /** The links name every gateway between them, and so do the second links of any one gateway's voters. */

@@ -108,6 +108,11 @@ export interface Poll {
 
   /** Checks that the poll was open and that its organiser issued the pass. It sends nothing. */
   checkPass(pass: string): Voter;
+  /**
+   * Whether a sealed ballot or a receipt that you have kept is of this poll. After a reset of the
+   * network with loss, it may be of an earlier one that had the same number. It sends nothing.
+   */
+  owns(kept: string | Receipt): boolean;
   /** Optional: call it while the voter reads, and makeBallot is quicker and more even in its time. It sends nothing. */
   warmUp(): Promise<void>;
   /** Encrypts and proves one answer for each question. It sends nothing. */

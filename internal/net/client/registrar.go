@@ -20,12 +20,23 @@ import (
 // ErrNotRegistrar means that a key cannot sign a poll's passes.
 var ErrNotRegistrar = errors.New("this key is not the registrar")
 
-// NewRegistrar returns the registrar for a request that will have this nonce. That there has been no reset is one replica's word.
-func (c *Client) NewRegistrar(ctx context.Context, key ed25519.PrivateKey, nonce Nonce) (ed25519.PrivateKey, error) {
-	wasReset, err := read(ctx, c, func(ctx context.Context, g *gateway) (bool, error) {
-		response, err := g.ledger.GetCheckpoint(ctx, &api.GetCheckpointRequest{ResetWithinMs: math.MaxInt64})
-		return response.GetWasReset(), err
+// WasReset reports whether the ledger has ever been reset. That has no proof, and
+// a false word of it does little harm, so it is enough that either of two gateways says so.
+func (c *Client) WasReset(ctx context.Context) (bool, error) {
+	return ask(ctx, c, question[bool]{
+		put: func(ctx context.Context, g *gateway) (bool, error) {
+			response, err := g.ledger.GetCheckpoint(ctx, &api.GetCheckpointRequest{ResetWithinMs: math.MaxInt64})
+			return response.GetWasReset(), err
+		},
+		doubt: always[bool],
+		merge: func(a, b bool) bool { return a || b },
+		mild:  true,
 	})
+}
+
+// NewRegistrar returns the registrar for a request that will have this nonce.
+func (c *Client) NewRegistrar(ctx context.Context, key ed25519.PrivateKey, nonce Nonce) (ed25519.PrivateKey, error) {
+	wasReset, err := c.WasReset(ctx)
 	if err != nil || !wasReset {
 		return key, err
 	}

@@ -103,3 +103,31 @@ func TestABareMajorityStopsAGatewayOnlyAfterAReset(t *testing.T) {
 		}
 	}
 }
+
+// Any three of the four include one that knows of it, and the one that does not has the longest log.
+func TestNoOneReplicaHidesAResetFromAnOrganiser(t *testing.T) {
+	signing := genesis.New("test", "toy")
+	keys := checkpointtest.Enrol(signing, 3, 4)
+	log := new(checkpointtest.Log)
+	var replicas []http.Handler
+	for i := range 4 {
+		log.Append(fmt.Append(nil, i))
+		signed := checkpointtest.Sign(signing, log.Head(), keys...)
+		replicas = append(replicas, connect.NewUnaryHandlerSimple(apiconnect.LedgerServiceGetCheckpointProcedure,
+			func(_ context.Context, request *api.GetCheckpointRequest) (*api.GetCheckpointResponse, error) {
+				return &api.GetCheckpointResponse{Checkpoint: signed, WasReset: i < 3 && request.ResetWithinMs > 0}, nil
+			}))
+	}
+	g := standIns(t, 3, replicas...)
+	network, err := evidence.NewNetwork(signing)
+	if err != nil {
+		t.Fatal(err)
+	}
+	g.network = network
+	for turn := range 8 {
+		request := &api.GetCheckpointRequest{ResetWithinMs: int64(turn / 4)}
+		if response, err := (relay{gateway: g}).GetCheckpoint(t.Context(), request); err != nil || response.WasReset != (request.ResetWithinMs > 0) {
+			t.Errorf("%v: got %t, %v", request, response.GetWasReset(), err)
+		}
+	}
+}

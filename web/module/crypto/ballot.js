@@ -7,7 +7,7 @@ import { getPublicKey, isSignedBy, sign } from "./signature.js";
 
 const termsSize = 24;
 const signedSize = termsSize + 32;
-const credentialSize = signedSize + 64;
+export const credentialSize = signedSize + 64;
 const headerSize = credentialSize + 2;
 export const signatureSize = 64;
 

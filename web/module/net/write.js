@@ -44,9 +44,8 @@ async function dateAt(gateway) {
 }
 
 /** Returns a SignedWrite, as the API's JSON has it. */
-export function signWrite(secret, network, action) {
-  const nonce = toBase64(crypto.getRandomValues(new Uint8Array(16)));
-  const write = encode("Write", { network, nonce, expiresMs: Date.now() + writeLifetimeMs, ...action });
+export function signWrite(secret, network, action, nonce) {
+  const write = encode("Write", { network, nonce: toBase64(nonce), expiresMs: Date.now() + writeLifetimeMs, ...action });
   if (write.length > largestWrite) throw new Refusal("TooLarge", `the write has ${write.length} bytes; the limit is ${largestWrite}`);
   return { signer: toHex(getPublicKey(secret)), write: toBase64(write), signature: toBase64(sign(concat(utf8("quorumglass write v1\n"), write), secret)) };
 }
