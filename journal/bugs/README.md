@@ -57,6 +57,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [Commands exited with 0 when no mail had gone, or their result was not written](commands-exited-0-on-failure.md)
 - [`transfer` and `poll create` paid again when they were run again](commands-paid-twice.md)
 - [`export`, `devnet` and `genesis fetch` failed when they were run again, or with a gateway down](commands-that-could-not-be-run-again.md)
+- [The console could replace an archive with a poorer one, or with another poll's](console-replaced-an-archive.md)
 - [The console's report and archive never got a gateway's late count of its line](console-report-late-warning.md)
 - [The console still rounded totals beyond 2^53](console-rounded-large-totals.md)
 - [The account's key and the mail password were in a file that every user could read](console-secrets-readable.md)
@@ -70,6 +71,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [A copy that had been counted could have a line given up](counted-copy-gives-a-line-up.md)
 - [A crash just after a snapshot was installed deleted that snapshot](crash-after-install-deletes-snapshot.md)
 - [A crash at a savepoint hid from a replica that its state was wrong](crash-forgets-a-draft.md)
+- [`poll create`, run again, said that a poll was open which had ended](create-run-again-after-its-poll.md)
 - [A daily limit left twenty voters out of every reminder](daily-limit-cost-twenty-voters.md)
 - [A member went on signing with a key that its next start would give up](damaged-key-file-called-secure.md)
 - [With twenty dead addresses in a roll, `poll invite` run again sent nothing](dead-addresses-stop-the-invitations.md)
@@ -91,6 +93,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [One replica could stop a repair with a list that never ends](endless-list-of-batches.md)
 - [With a replica of version 2.0, no voter could be added, and each try spoilt the roll](enlargement-with-no-leaf.md)
 - [One replica kept members' old epoch keys on their disks](epoch-keys-kept-by-one-replica.md)
+- [A file of passes could not make the register again if a name began with `+`](escaped-passes-were-no-roll.md)
 - [Four more calls cost a replica work that nobody paid for](every-procedure.md)
 - [Every read of an open poll with its proof went to every replica](every-read-asked-every-replica.md)
 - [One write was refused as `Expired`, and later as `TooLate`](expired-and-then-too-late.md)
@@ -164,6 +167,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [A replica's late answer could pass a probe, and draw a watch away](late-answer-passed-a-probe.md)
 - [A ballot that was late at several gateways was uploaded again to all of them](late-ballot-uploaded-everywhere.md)
 - [Late ballots crowded those in line out of every look-up](late-ballots-crowd-look-ups.md)
+- [A latecomer got nine votes in a poll of one member, one vote](latecomer-weighed-in-an-equal-poll.md)
 - [With one of two gateways down, the console launched nothing](launch-with-one-gateway-down.md)
 - [An operator that had left rejoined at the next boot](leaver-rejoins-at-boot.md)
 - [An operator that left while it was off registered again at its next start](leaver-that-was-off-rejoins.md)
@@ -191,6 +195,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [After a long outage the ledger never got its quorum back](long-outage-never-ends.md)
 - [A replica that replayed a long log said that its disk hung](long-replay-taken-for-a-hung-disk.md)
 - [A poll whose members had lost their keys was shown as safe](lost-keys-not-shown.md)
+- [A lost poll's receipt was taken for the next poll's, or replaced by it](lost-polls-receipt-taken-for-the-next.md)
 - [Behind 256 held polls, a lost release was never sent again](lost-release-never-sent-again.md)
 - [A leader that lost its snapshot never got another](lost-snapshot-never-replaced.md)
 - [A transfer or request that was made was refused as Expired](made-and-called-expired.md)
@@ -199,10 +204,12 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [After a power cut, members came back seconds after the ledger, and ballots in line were lost](members-slow-after-a-power-cut.md)
 - [Members that sank every poll were never set aside](members-that-sink-polls.md)
 - [Mending a key file on a failing disk destroyed a sound key](mending-destroys-a-key.md)
+- [Voters under a workbook's merged cell lost their group](merged-group-cell.md)
 - [A message that was put off by a fast clock waited for as long as that was off](message-waits-out-a-fast-clock.md)
 - [A gateway could cut the last milestones out of a failed poll](milestones-cut-out.md)
 - [One misread of a sound file destroyed a confirmed piece, or condemned a key](misread-destroys-a-piece.md)
 - [A note that was never logged made every read of its poll ask every replica](missing-note-held-reads-up.md)
+- [`vote` took `none` for a step called None](none-as-a-label.md)
 - [A poll with lost ballots kept its other pieces past its retention](pieces-outlive-their-retention.md)
 - [The module took one gateway under two names for two witnesses](module-counted-one-gateway-twice.md)
 - [Gateways offered the ledger more batches than it could take](more-batches-than-the-ledger-takes.md)
@@ -213,6 +220,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [The alert for no quorum lapsed after a week with no replica](no-quorum-alert-lapses.md)
 - [The alert for no quorum did not fire when every replica was down](no-quorum-alert-silent.md)
 - [An overload left no time for the tallies of polls that it held open](no-time-kept-for-tallies.md)
+- [`poll remind`, run again, still reminded voters twice](reminder-repeated-after-three-tries.md)
 - [At a crowded replica, each call of a share waited behind those of every other poll](shares-wait-behind-every-poll.md)
 - [A request's nonce that was used again could make replicas disagree](nonce-stored-and-deleted.md)
 - [A lying replica can keep a gateway's note back](note-kept-back.md)
@@ -423,6 +431,7 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [Third review: the checker and the simulation](review-3-sim.md)
 - [Fourth review: the replica, the rules and the holds](review-4-ledger.md)
 - [Fourth review: the clients, the commands and the console](review-4-clients.md)
+- [Fourth review: leads in the clients](review-4-leads-clients.md)
 - [Review: tickets, and the seal's wait for them](review-casting.md)
 - [Review: the clients' reads and writes, the audit and the second verifier](review-client.md)
 - [Review: the console and the command line](review-console.md)

@@ -7,8 +7,8 @@
 **Cause.** They stayed marked as refused, and a reminder passes over such addresses.
 
 **Fix.** The messages that cause a pause are tried once more when sending goes on, after the others, and their reminder counts as unfinished until then.
-A message at which the server has hung up three times no longer does: it would have kept `poll remind` from ever beginning another.
+[A later fix](reminder-repeated-after-three-tries.md) covers fewer than twenty, and a message that never goes.
 
 **Cost.** If the limit still holds at that try, they stay refused. The command then exits with 1, and says that `poll invite` tries them again.
 
-**Test.** `go test ./internal/cli/organiser -run 'TestDesk/a_daily'`, and `-run TestAMessageThatAlwaysEndsTheSession`. Both fail without the fix.
+**Test.** `go test ./internal/cli/organiser -run 'TestDesk/a_daily'`, which fails without the fix.

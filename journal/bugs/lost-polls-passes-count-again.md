@@ -6,13 +6,23 @@
 
 **Cause.** A pass names the network, a poll's number and a voter number, under the registrar's signature. A reset with loss gives numbers out again, and `poll create` and the libraries take the account's key as every poll's registrar. The console has always had one for each poll.
 
-**Fix, in part.** `poll create` and Go's `Create` ask whether the ledger has ever been reset. If so, the registrar is derived from the key and the request's nonce, and later commands work it out again from the log.
-Such a poll's register has the registrar in its name, so the lost poll's is neither replaced nor taken for it. Networks that have had no reset keep the documented default, on which programs that sign passes may rely.
+**Fix, in part.** `poll create`, Go's `Create` and the JavaScript organiser ask whether the ledger has ever been reset. If so, the registrar is [derived](../../docs/api.md#writes) from the key, or from that of `--registrar`, and the request's nonce. Later calls work it out again from the log.
+Such a poll's register has the registrar in its name. Either of two gateways' word for a reset is enough, and a gateway gives it if any of the Q replicas that it hears does.
 
-**Still open** with `--registrar`, in the JavaScript organiser and in version 2.0, and if the one replica that is asked denies the reset or was replaced since. Only numbers that are never given out twice would close that.
+A second tester got past that with a request that was signed before the reset and made after it. The new poll even took over the lost one's register, and so its voters.
+Now `poll create` writes no passes, and says to cancel, if it finds another poll's register under that name, or if it takes up an earlier run's request across a reset and has no register.
+
+**Still open**
+- for a request that version 2.0 or an organiser's own code makes;
+- for one that is signed before the reset and made after it, within its five minutes, by a library, or by one run of `poll create` that has not got the lost register;
+- if the only gateway that answers lies, or is of version 2.0, or if all the replicas that it hears have been replaced since or lie.
+
+Numbers that are never given out twice would close all three, but the ledger has no command by which a reset could skip them, and one needs a new edition of the rules.
+Deriving always would close the last two. It was weighed and left out: on every network, with no fault at all, version 2.0's commands and libraries could then issue no pass for a new poll, and nor could a program that signs with the key as the manual describes.
 The runbook says to have organisers change their keys.
 
-**Cost.** One more read in `poll create`, `invite`, `remind` and `voters`. After a reset, or on a liar's word that there was one, only this version's commands and Go's `Roll` can issue such a poll's passes; others refuse.
+**Cost.** One more read in `invite`, `remind` and `voters`, and one at two gateways for each new poll, which waits some seconds for one that is down. After a reset, or on a liar's word that there was one, only this version's commands and libraries can issue a new poll's passes; others refuse.
+A `poll create` that is run again across a reset may cost the charge of a poll that is cancelled.
 
-**Test.** `go test ./internal/cli -run TestAfterAReset`: both fail without the fix. They are told of the reset by a proxy; the tester's run with a real one passes too.
+**Test.** `go test ./internal/cli ./web/browsertest ./internal/node/gateway -run 'TestAfterAReset|HidesNoReset|HidesAReset|ALostPollMayShare'`: all fail without the fix. They are told of the reset by a proxy; the testers' runs have a real one.
 What is left is `TestBugAResetWithLossGivesAPollsNumberOutAgain`, which is expected to fail.

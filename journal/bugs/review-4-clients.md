@@ -14,7 +14,6 @@ By somebody who had written none of the fixes that [the third](review-3-break-cl
 
 **Large totals in the console** had a test of one function only. [The new one](console-rounded-large-totals.md) goes from the saved result to the page's call.
 
-**Left as it is.** `poll issue` takes a newcomer's weight from their file, even if the poll's other voters all have 1; it says what they weigh, and the poll's cap on weight holds.
-A CSV roll of a million voters still takes over 256 MiB. By reading, voters under a workbook's merged cell of a group go to "(no group)", and an address that begins with `+` gets an apostrophe in a file for a mail merge.
+**Left as it is.** A CSV roll of a million voters still takes over 256 MiB. [The other leads](review-4-leads-clients.md) were followed up.
 
 **Not checked by a second reader:** this session's own fixes, of which [the registrar after a reset](lost-polls-passes-count-again.md) derives a key, and [a result past its retention](result-gone-with-its-proofs.md) rests on the log alone.
