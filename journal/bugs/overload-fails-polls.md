@@ -92,3 +92,16 @@ Both were tried on the workload of 336 polls, in builds made for the trial. The 
 The first [was kept](shares-wait-behind-every-poll.md). The second showed no gain on top of it, and would keep from a voter what had become of their ballot, so it was not.
 
 **Given up.** No build came near saving the ballots in line. Reading uploads takes a third of the four cores in the surge, and batches get a quarter after the close. We know of nothing more to try but speed, and [a capacity](../../docs/settings.md#capacity).
+
+## The other rushes, with all of that
+
+0762436 and fdfc92e0 were run in turn, each with its own lab, `rush-tight` on one half of that machine and `rush-7` on the other. Steal was at most 0.8%.
+
+| | Build | Passed | Lost (owed) | Worst tally, s | Median receipt, s | Worst receipt, s |
+|---|---|--:|---|---|---|---|
+| `rush-tight` | version 2 | 2 of 3 | 4,875 (3,602), 115 (0), 132 (0) | 23.3, 11.8, 11.0 | 1.5, 0.5, 0.4 | none, 16.8, 15.6 |
+| | mended | 3 of 3 | 207 (0), 3 (0), 1 (0) | 14.5, 11.7, 14.9 | 2.3, 1.5, 3.4 | 22.5, 20.7, 21.4 |
+| `rush-7` | version 2 | 3 of 3 | 47 (0), 7 (0), 0 | 5.7, 3.2, 3.5 | 0.26, 0.13, 0.13 | 4.6, 1.7, 1.8 |
+| | mended | 3 of 3 | 0, 9 (0), 2 (0) | 4.9, 4.9, 7.5 | 0.16, 0.15, 0.15 | 10.7, 8.6, 9.7 |
+
+So the fixes cost time here: the slowest receipts of `rush-7` take several times as long. We did not find which fix does that.
