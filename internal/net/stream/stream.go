@@ -23,9 +23,9 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 )
 
-// frameTimeout is how long a frame may take once it has begun. It lets a full
-// batch through a link of half a megabit.
-const frameTimeout = time.Minute
+// A frame that has begun has frameTimeout for each frameStride of its body, or part of one. That is
+// 70 kbit/s, so full batches from seven gateways at once pass a link of half a megabit.
+const frameTimeout, frameStride = time.Minute, 512 << 10
 
 var (
 	errClosed   = errors.New("it was closed")
@@ -58,6 +58,8 @@ type Stream struct {
 	// A frame that carries ballots or a piece waits in bulky, and lets those in brief pass.
 	brief, bulky []*frame
 	writing      bool
+	// writeBy is the writer's own, and is when all that it has written must have left.
+	writeBy time.Time
 }
 
 func newStream(conn *tls.Conn, wire *socket, peer ed25519.PublicKey) *Stream {

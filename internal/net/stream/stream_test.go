@@ -44,6 +44,19 @@ type lossyConn struct {
 	net.Conn
 	world *world
 	dead  atomic.Bool
+	// perByte is how long it takes to send one.
+	perByte atomic.Int64
+}
+
+func (c *lossyConn) Write(p []byte) (sent int, err error) {
+	for part := range slices.Chunk(p, 8<<10) {
+		time.Sleep(time.Duration(c.perByte.Load()) * time.Duration(len(part)))
+		n, err := c.Conn.Write(part)
+		if sent += n; err != nil {
+			return sent, err
+		}
+	}
+	return sent, nil
 }
 
 func (c *lossyConn) Read(p []byte) (int, error) {
@@ -198,6 +211,21 @@ func TestAGatewayThatBreaksTheRulesLosesItsStream(t *testing.T) {
 					t.Error("the member kept the stream")
 				}
 			})
+		})
+	}
+}
+
+// A member's link is shared by all its gateways, and each may have a full batch for it.
+func TestAFrameEndsForBeingSlowAndNotForBeingLong(t *testing.T) {
+	for bitsPerSecond, passes := range map[time.Duration]bool{500_000 / 7: true, 50_000: false} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t)
+			_, s := w.link(Idle, Handlers{Certify: echoJob})
+			w.change(func() { w.conns[0].perByte.Store(int64(8 * time.Second / bitsPerSecond)) })
+			if _, err := s.Certify(t.Context(), 1, [][]byte{make([]byte, 64*34_000)}); (err == nil) != passes {
+				t.Errorf("at %d bit/s: %v", bitsPerSecond, err)
+			}
+			time.Sleep(time.Minute)
 		})
 	}
 }

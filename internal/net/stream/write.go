@@ -71,7 +71,13 @@ func (s *Stream) drain() {
 }
 
 func (s *Stream) write(frames ...*frame) error {
-	s.socket.SetWriteDeadline(time.Now().Add(frameTimeout))
+	// The kernel takes and frees megabytes at a time, so a writer cannot see each stride leave.
+	// It may also still hold most of the frames before these. Only the last can be bulky.
+	strides := time.Duration(1 + frames[len(frames)-1].length/frameStride)
+	if deadline := time.Now().Add(strides * frameTimeout); deadline.After(s.writeBy) {
+		s.writeBy = deadline
+	}
+	s.socket.SetWriteDeadline(s.writeBy)
 	defer s.socket.SetWriteDeadline(time.Time{})
 	// Most writes are one ping or signature, and fit in one record.
 	if f := frames[0]; len(frames) == 1 && f.length <= maxRefusal {
