@@ -1715,8 +1715,10 @@ type WatchJobsResponse struct {
 	Head   *LogHead `protobuf:"bytes,4,opt,name=head,proto3" json:"head,omitempty"`
 	TimeMs int64    `protobuf:"varint,5,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	// As in GetStatusResponse.
-	Swamped       bool `protobuf:"varint,6,opt,name=swamped,proto3" json:"swamped,omitempty"`
-	Rush          bool `protobuf:"varint,7,opt,name=rush,proto3" json:"rush,omitempty"`
+	Swamped bool `protobuf:"varint,6,opt,name=swamped,proto3" json:"swamped,omitempty"`
+	Rush    bool `protobuf:"varint,7,opt,name=rush,proto3" json:"rush,omitempty"`
+	// As in GetStatusResponse, but only if they differ from what this stream last said, or at first from the genesis.
+	Addresses     []string `protobuf:"bytes,8,rep,name=addresses,proto3" json:"addresses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1798,6 +1800,13 @@ func (x *WatchJobsResponse) GetRush() bool {
 		return x.Rush
 	}
 	return false
+}
+
+func (x *WatchJobsResponse) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
 }
 
 type AwaitNeedRequest struct {
@@ -2967,7 +2976,7 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"\fkeepalive_ms\x18\x06 \x01(\rR\vkeepaliveMs\x12\x1d\n" +
 	"\n" +
 	"with_proof\x18\a \x01(\bR\twithProof\x12\x14\n" +
-	"\x05brief\x18\b \x01(\bR\x05brief\"\xf6\x02\n" +
+	"\x05brief\x18\b \x01(\bR\x05brief\"\x94\x03\n" +
 	"\x11WatchJobsResponse\x12B\n" +
 	"\aupdates\x18\x01 \x03(\v2(.quorumglass.v1.WatchJobsResponse.UpdateR\aupdates\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x16\n" +
@@ -2975,7 +2984,8 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"\x04head\x18\x04 \x01(\v2\x17.quorumglass.v1.LogHeadR\x04head\x12\x17\n" +
 	"\atime_ms\x18\x05 \x01(\x03R\x06timeMs\x12\x18\n" +
 	"\aswamped\x18\x06 \x01(\bR\aswamped\x12\x12\n" +
-	"\x04rush\x18\a \x01(\bR\x04rush\x1au\n" +
+	"\x04rush\x18\a \x01(\bR\x04rush\x12\x1c\n" +
+	"\taddresses\x18\b \x03(\tR\taddresses\x1au\n" +
 	"\x06Update\x12%\n" +
 	"\x03job\x18\x01 \x01(\v2\x13.quorumglass.v1.JobR\x03job\x12\x14\n" +
 	"\x05total\x18\x02 \x01(\fR\x05total\x12.\n" +

@@ -2,11 +2,17 @@ package ledger
 
 import (
 	"context"
+	"net"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/cli/devnet"
+	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
+	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
 )
 
 // opens reports whether some replicas all say that they are open, within the limit.
@@ -75,4 +81,50 @@ func TestBugALiarsAddressBreaksGetStatusForGood(t *testing.T) {
 			t.Errorf("with the liar barred and gone, replica %d: %v", i+1, err)
 		}
 	}
+}
+
+// An idle operator has a watch, and seldom asks anything.
+func TestAWatchFollowsReplicasThatAllMove(t *testing.T) {
+	if testing.Short() {
+		t.Skip("starts processes")
+	}
+	t.Parallel()
+	network := devnettest.Start(t, devnet.Config{Ledgers: 3})
+	w := newWorld(t, network.Genesis, network.Treasury)
+	idle := ledgerclient.New(network.Genesis, ledgerclient.Options{})
+	defer idle.Close()
+	var told atomic.Pointer[api.WatchJobsResponse]
+	var streams atomic.Int64
+	go idle.Stand(t.Context(), &api.WatchJobsRequest{KeepaliveMs: 200}, func(response *api.WatchJobsResponse, first bool) error {
+		if first {
+			streams.Add(1)
+		}
+		if response.Addresses != nil {
+			told.Store(response)
+		}
+		return nil
+	})
+	eventually(t, "the watch begins", func() bool { return streams.Load() > 0 })
+
+	for _, node := range network.Ledgers[:2] {
+		w.settle()
+		node.Kill()
+		host, _, _ := net.SplitHostPort(node.Address)
+		node.Address = must(devnet.FreePorts(host, 20000+100*node.Index)(node))
+		if err := node.Start(); err != nil {
+			t.Fatal(err)
+		}
+		eventually(t, "the watch tells of the move", func() bool {
+			addresses := told.Load().GetAddresses()
+			return addresses != nil && addresses[node.Index] == node.Address
+		})
+	}
+	w.settle()
+	network.Ledgers[2].Kill()
+	eventually(t, "the watcher reads from a replica that has moved", func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		_, err := idle.GetSettings(ctx, new(api.GetSettingsRequest))
+		return err == nil
+	})
 }

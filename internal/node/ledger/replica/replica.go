@@ -222,6 +222,9 @@ func (r *Replica) Status() Status {
 	return status
 }
 
+// Addresses returns where the members are now. It costs far less than Status.
+func (r *Replica) Addresses() []string { return r.network.Addresses() }
+
 // PutBlob returns once data is durable on this replica and on a majority. To
 // keep it, propose a command whose Apply calls Tx.KeepBlob. The caller must not
 // modify data afterward.
