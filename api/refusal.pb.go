@@ -56,7 +56,7 @@ const (
 	Reason_REASON_ALREADY_VOTED Reason = 20
 	// The ballot would take the job past its cap on total weight.
 	Reason_REASON_OVER_WEIGHT Reason = 21
-	// The ballot was in line at the close, but could not be counted by the seal.
+	// The ballot came in time, but found the line full, or could not be counted by the seal.
 	Reason_REASON_NOT_COUNTED Reason = 22
 	// The registrar has withdrawn this pass.
 	Reason_REASON_REVOKED Reason = 23
