@@ -6,16 +6,43 @@ package operator
 
 import (
 	"context"
+	"os"
+	"path/filepath"
+	"strconv"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/pieces"
 	"github.com/quorumglass/quorumglass/internal/node/operator/piecestore"
+	"github.com/quorumglass/quorumglass/internal/sys/durable"
 	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
 // predatesEmptyFolder reports whether the poll took ballots before this process began with no pieces at all.
 func (r *repairer) predatesEmptyFolder(job *api.Job) bool {
 	return r.beganEmpty && job.Keyed != nil && job.Keyed.TimeMs < r.ledger.TimeAt(r.peers.started).UnixMilli()
+}
+
+// lossFile is in the data folder, and has the highest number of an open poll that the member has lost
+// something of. Once the pieces have been rebuilt, nothing else would tell that to the next process.
+const lossFile = "lost"
+
+// notedLoss returns that number, or zero.
+func (r *repairer) notedLoss() uint64 {
+	text, _ := os.ReadFile(filepath.Join(r.config.DataDir, lossFile))
+	job, _ := strconv.ParseUint(string(text), 10, 64)
+	return job
+}
+
+func (r *repairer) noteLoss(job uint64) {
+	r.noting.Lock()
+	defer r.noting.Unlock()
+	if job <= r.notedLoss() {
+		return
+	}
+	err := durable.WriteFile(filepath.Join(r.config.DataDir, lossFile), strconv.AppendUint(nil, job, 10), 0o600)
+	if err != nil {
+		r.log.Warn("cannot note that pieces were lost", "job", job, "error", err)
+	}
 }
 
 // lookOut has a job checked once the ledger lists a batch beyond the duty's that this member signed and lacks.

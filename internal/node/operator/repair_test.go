@@ -254,6 +254,7 @@ func TestARepairFollowsALongOutageWithinThirtySeconds(t *testing.T) {
 	for name, out := range map[string]func(*testPoll) []*devnet.Node{
 		"of the other signer":       func(p *testPoll) []*devnet.Node { return p.members[1:] },
 		"of too many for Q to read": func(p *testPoll) []*devnet.Node { return p.Ledgers[3:] },
+		"of the whole ledger":       func(p *testPoll) []*devnet.Node { return p.Ledgers },
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := start(t, devnet.Config{Ledgers: 5, FoundFlags: []string{"--signers", "4"}}, 2)
@@ -265,6 +266,17 @@ func TestARepairFollowsALongOutageWithinThirtySeconds(t *testing.T) {
 			}
 			n.restart(n.wipe, wiped)
 			time.Sleep(150 * time.Second)
+			if down[0].Kind == devnet.Operator {
+				// Right after the seventh failure or a later one, the next check is at least 64 s off.
+				failures := func() int {
+					log, _ := os.ReadFile(wiped.LogPath)
+					return strings.Count(string(log), "cannot yet repair")
+				}
+				enough := max(failures()+1, 7)
+				if !within(5*time.Minute, func() bool { return failures() >= enough }) {
+					t.Fatalf("only %d checks have failed", failures())
+				}
+			}
 			for _, node := range down {
 				n.check(node.Start())
 			}
@@ -317,6 +329,22 @@ func TestBugABatchThatIsAcceptedLongAfterItsSignerLostItIsNotRepaired(t *testing
 	p := n.open(2, 2, time.Hour, patience)
 	p.loseWhileItWaits(func(node *devnet.Node) { n.restart(n.wipe, node) })
 	n.eventually("it had its piece again", func() bool { return n.stored(p.members[0]) > 0 })
+}
+
+// By the second restart it has rebuilt a piece, so its folder shows no loss.
+func TestAMemberRemembersItsLossAcrossARestart(t *testing.T) {
+	n := start(t, devnet.Config{}, 3)
+	p := n.open(3, 3, time.Hour, patience)
+	p.vote(1, 1)
+	signer := p.members[0]
+	first := p.stored(signer)
+	p.loseWhileItWaits(func(*devnet.Node) {
+		n.restart(n.wipe, signer)
+		n.eventually("it rebuilt the first piece", func() bool { return p.stored(signer) >= first })
+		within(10*time.Second, func() bool { _, err := os.Stat(filepath.Join(signer.DataDir, "lost")); return err == nil })
+		n.restart(func(*devnet.Node) {}, signer)
+	})
+	n.eventually("it had both pieces", func() bool { return p.hasAllPieces(signer) })
 }
 
 func TestBugACopyOfADiskThatLacksOnlyAWaitingBatchIsRepairedLate(t *testing.T) {
