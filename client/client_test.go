@@ -24,6 +24,12 @@ func TestFromRequestToResult(t *testing.T) {
 	network, err := client.Connect(running.GenesisPath, running.GatewayURLs()...)
 	must(err)
 	options := []string{"a", "b"}
+	hopeless := client.Poll{
+		Questions: []client.Question{{Options: options}}, Voters: make([]client.Voter, 3), MinBallots: 5, Closes: time.Now().Add(time.Hour), Committee: 3,
+	}
+	if _, _, err := network.Create(t.Context(), running.Treasury, hopeless); client.Reason(err) != "InvalidJob" {
+		t.Errorf("a poll that needs more ballots than it can have gets %v", err)
+	}
 	number, links, err := network.Create(t.Context(), running.Treasury, client.Poll{
 		Questions: []client.Question{
 			{Options: options},

@@ -106,12 +106,25 @@ func (p Poll) spec(key ed25519.PrivateKey) *api.JobSpec {
 	return spec
 }
 
+// checkTurnout refuses a poll that could only fail. The ledger would take it, and keep the charge.
+func (n *Network) checkTurnout(spec *api.JobSpec) error {
+	spec = inner.WithDefaults(n.client().Genesis(), spec)
+	if spec.MinBallots > spec.MaxVoters {
+		return api.Refuse(api.Reason_REASON_INVALID_JOB, "the poll could only fail: it needs %d ballots (MinBallots), and has room for %d voters", spec.MinBallots, spec.MaxVoters)
+	}
+	return nil
+}
+
 func (v Voter) weight() uint64 { return max(v.Weight, 1) }
 
 // Price is what [Network.Create] would now take from the account. The network's charge, which is part of it, has
 // no proof: unless two gateways agree on it, it is the highest that any one gives. Only the true charge is ever taken.
 func (n *Network) Price(ctx context.Context, key ed25519.PrivateKey, poll Poll) (uint64, error) {
-	quote, err := n.client().Quote(ctx, poll.spec(key))
+	spec := poll.spec(key)
+	if err := n.checkTurnout(spec); err != nil {
+		return 0, err
+	}
+	quote, err := n.client().Quote(ctx, spec)
 	if err != nil {
 		return 0, err
 	}
@@ -127,6 +140,9 @@ func (n *Network) Create(ctx context.Context, key ed25519.PrivateKey, poll Poll)
 	spec := poll.spec(key)
 	if spec.Groups != nil && slices.ContainsFunc(poll.Voters, func(v Voter) bool { return v.Group == "" }) {
 		return 0, nil, errors.New("some voters have a group, and some have none")
+	}
+	if err := n.checkTurnout(spec); err != nil {
+		return 0, nil, err
 	}
 	number, err = n.client().RequestAsRegistrar(ctx, key, spec)
 	if err != nil {

@@ -104,7 +104,11 @@ func proposeCommand() *cobra.Command {
 				flag.Value.Set(given.Value.String()) // it has been parsed once
 			}
 		})
+		known := slices.Concat(c.Genesis().Gateways, next.Gateways)
 		if next.Gateways, err = changeGateways(next.Gateways, added, dropped); err != nil {
+			return err
+		}
+		if err := checkNoneMoves(known, next.Gateways[len(next.Gateways)-len(added):]); err != nil {
 			return err
 		}
 		if err := next.Check(); err != nil {
@@ -142,6 +146,18 @@ func changeGateways(gateways []genesis.Gateway, added, dropped []string) ([]gene
 	}
 	more, err := parseGateways(added)
 	return append(gateways, more...), err
+}
+
+// checkNoneMoves refuses a known key at a new address. A gateway takes members at only
+// one, which is that in the genesis if it is listed there, and open polls keep the old one.
+func checkNoneMoves(known, added []genesis.Gateway) error {
+	for _, gateway := range added {
+		at := slices.IndexFunc(known, func(g genesis.Gateway) bool { return bytes.Equal(g.Key, gateway.Key) })
+		if at >= 0 && known[at].Address != gateway.Address {
+			return usagef("--add-gateway: the gateway with this key takes members only at %s; one that moves to %s needs a new key", known[at].Address, gateway.Address)
+		}
+	}
+	return nil
 }
 
 func signProposalCommand() *cobra.Command {

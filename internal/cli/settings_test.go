@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -34,4 +35,14 @@ func TestSettings(t *testing.T) {
 	if _, err := apply("\nlisen = x\n"); err == nil || !strings.Contains(err.Error(), "node.conf:2") {
 		t.Errorf("a misspelt setting gave %v", err)
 	}
+}
+
+// Members would dial the new address, and the gateway would turn them all away.
+func TestAGatewayCannotBeMovedUnderItsKey(t *testing.T) {
+	t.Parallel()
+	s := newShell(t)
+	old := s.network.Genesis.Gateways[0]
+	replace := fmt.Sprintf("settings propose change.json --drop-gateway %s --add-gateway %x,https://new.example.org,", old.URL, []byte(old.Key))
+	s.refused(exitUsage, "needs a new key", replace+"new.example.org:7402")
+	s.run(replace + old.Address)
 }

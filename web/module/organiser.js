@@ -117,7 +117,10 @@ class Organiser {
   }
 
   #specOf(plan, settings) {
-    return { ...withDefaults(plan, settings), questions: plan.questions.map(withApiKind), registrar: this.#key };
+    const spec = withDefaults(plan, settings);
+    // The ledger would take such a poll, and keep the charge.
+    if (Number(spec.minBallots) > Number(spec.maxVoters)) throw new RangeError(`the poll could only fail: it needs ${spec.minBallots} ballots (minBallots), and has room for ${spec.maxVoters} voters`);
+    return { ...spec, questions: plan.questions.map(withApiKind), registrar: this.#key };
   }
 
   async #request(call, id) {

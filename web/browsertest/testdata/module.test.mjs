@@ -73,6 +73,7 @@ test("an app creates a poll, and a pass that it issues votes", async () => {
   const plan = { title: "Shirts", questions, groups: ["x", "y"], rollSize: 30, maxWeight: 2 ** 40, closesMs: Date.now() + 600_000, committee: 5, threshold: 3, fee: 1000 };
   const price = await organiser.quote(plan);
   assert.deepEqual(price, { fee: 0, maxCharge: 1 });
+  await assert.rejects(organiser.createPoll({ ...plan, ...price, minBallots: 34 }), /could only fail/);
   const created = await organiser.createPoll({ ...plan, ...price });
   const { pass, link } = (await organiser.poll(created.id)).issue(32, { weight: 2 ** 39, group: "y" });
   assert.equal(link, `${gateway}/vote#${pass}`);
