@@ -18,6 +18,8 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [Polls that stood still held another poll to a few places in a gateway's line](still-polls-shorten-a-line.md)
 - [A restarted member that has waited over a minute for the ledger comes back late](member-late-after-a-long-wait.md)
 - [A batch that was accepted long after its signer lost it was not repaired](batch-accepted-after-its-loss.md)
+- [A member that has lost thousands of pieces takes minutes to rebuild them](large-repair-takes-minutes.md)
+- [On a slow uplink, shares wait behind other polls' dealings](shares-behind-dealings.md)
 - [Replicas that stop applying can have the members of a short window blamed](lag-blames-a-short-window.md)
 - [One revocation or enlargement could get two final answers](registrars-write-answered-twice.md)
 - [With a gateway down, the seal of a poll with a long window was overdue](seal-overdue-for-tickets.md)
@@ -25,6 +27,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [Starved replicas seal late when a gateway falls silent after the close](starved-replicas-seal-late.md)
 - [A replica waits 3 s at its gate for a peer that has just failed](gate-waits-for-a-failed-peer.md)
 - [Two limits on a receipt are missed by up to a fifth of a second](receipts-past-their-limits.md)
+- [A watch that had missed much could never resume through a gateway](long-catch-up-never-ends.md)
 - [Ballots in line are lost to an outage that lasts until the close + G](outage-that-outlasts-the-seal.md)
 - [A replica that restarts while another is down may wait for it](restart-while-another-is-down.md)
 - [After a reset with loss, a liar can stop its peers with a checkpoint of the lost log](checkpoint-of-a-lost-log.md)
@@ -114,11 +117,14 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [A name could put a formula in an export, and a long one spoil a message](formula-after-a-semicolon.md)
 - [A founding could not be started again as the runbook said](founding-cannot-start-again.md)
 - [A kill in `found join` could leave a copy of the seed that the founding erases](founding-seed-left-behind.md)
+- [Full batches from several gateways never passed one slow link](full-batches-share-a-link.md)
 - [With a full disk one voter was mailed again and again, and nothing was shown](full-disk-repeats-a-message.md)
+- [A voter who came in time to a full line was told `TooLate`](full-line-called-late.md)
 - [A gateway closed polls by its own wrong clock, for good](gateway-closes-by-its-own-clock.md)
 - [A gateway died with its line, and the result gave no warning](gateway-failed-and-no-warning.md)
 - [A gateway with two names was its own witness](gateway-is-its-own-witness.md)
 - [One gateway's failure at the close lost the voters in its line](gateway-lost-its-line.md)
+- [The settings could move a gateway to an address at which it takes no members](gateway-moved-under-its-key.md)
 - [After a reset with loss, gateways showed voters a lost poll](gateway-shows-a-lost-poll.md)
 - [Go's `Vote`, called again after its deadline, said AlreadyVoted](go-vote-lost-its-ballot.md)
 - [One flipped bit made a replica run on half a state](half-a-state.md)
@@ -190,7 +196,6 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [To the second verifier, its only gateway's false slices made an honest poll faulty](lone-gateway-framed-a-member.md)
 - [A lone replica that was cut off blamed every member](lone-replica-blames-everybody.md)
 - [A lone replica that was cut off sealed a poll on every line](lone-replica-sealed-on-every-line.md)
-- [A watch that had missed much could never resume through a gateway](long-catch-up-never-ends.md)
 - [A member that had been lied to kept its seat for minutes](long-faults.md)
 - [After a long outage the ledger never got its quorum back](long-outage-never-ends.md)
 - [A replica that replayed a long log said that its disk hung](long-replay-taken-for-a-hung-disk.md)
@@ -207,9 +212,11 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [Voters under a workbook's merged cell lost their group](merged-group-cell.md)
 - [A message that was put off by a fast clock waited for as long as that was off](message-waits-out-a-fast-clock.md)
 - [A gateway could cut the last milestones out of a failed poll](milestones-cut-out.md)
+- [A poll that needed more ballots than it had voters was paid for](minimum-above-the-roll.md)
 - [One misread of a sound file destroyed a confirmed piece, or condemned a key](misread-destroys-a-piece.md)
 - [A note that was never logged made every read of its poll ask every replica](missing-note-held-reads-up.md)
 - [`vote` took `none` for a step called None](none-as-a-label.md)
+- [Operators were left behind for good when all the replicas moved](operators-left-behind-by-a-move.md)
 - [A poll with lost ballots kept its other pieces past its retention](pieces-outlive-their-retention.md)
 - [The module took one gateway under two names for two witnesses](module-counted-one-gateway-twice.md)
 - [Gateways offered the ledger more batches than it could take](more-batches-than-the-ledger-takes.md)
@@ -338,6 +345,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [Tests passed in CI by being skipped](skips-in-ci.md)
 - [A member that slept through a poll never stood in for it](sleeper-never-stands-in.md)
 - [A batch that took over 30 s to reach its members was sent again for ever](slow-batch-sent-for-ever.md)
+- [A slow dealing was uploaded to every replica at once](slow-dealing-sent-to-all.md)
 - [A piece that took over 15 s to upload could never be read](slow-piece-never-read.md)
 - [A dealing that took over a minute to upload was never accepted](slow-dealing-sent-for-ever.md)
 - [One organiser's slow poll could keep a gateway's whole window at a close](slow-poll-keeps-the-window.md)
@@ -431,6 +439,7 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [Third review: the checker and the simulation](review-3-sim.md)
 - [Fourth review: the replica, the rules and the holds](review-4-ledger.md)
 - [Fourth review: the clients, the commands and the console](review-4-clients.md)
+- [Fourth session: testers' leads about the nodes, and what came of each](review-4-leads-nodes.md)
 - [Fourth review: leads in the clients](review-4-leads-clients.md)
 - [Review: tickets, and the seal's wait for them](review-casting.md)
 - [Review: the clients' reads and writes, the audit and the second verifier](review-client.md)

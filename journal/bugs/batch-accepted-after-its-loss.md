@@ -8,10 +8,11 @@
 
 **Fix.** A member that may have lost something of an open poll looks at its new batches every 10 to 20 s, until the poll ends. That is one which began with no pieces at all while the poll was voting,
 one whose file has shrunk or is damaged, and one that lacked a piece which it had signed for.
+The tester b-operator found that a second restart forgot this, so the highest such poll's number is noted in the data folder. After a start, open polls up to that one are followed.
 
 **Cost.** One small call to the ledger at that pace for each such poll, and each new piece is read back once.
 
 **Still open, in part.** A disk that is put back to a copy which lacks only batches that are still waiting shows no loss. If those wait over 10 s, they are repaired with the next round, or when the poll ends. So are any that a lying replica hides.
 To follow every open poll after every start would mend that, but by arithmetic costs the ledger 1,600 calls a second for days after 2,000 operators upgrade.
 
-**Test.** `go test ./internal/node/operator -run LongAfterItsSignerLostIt`. `TestBugACopyOfADiskThatLacksOnlyAWaitingBatchIsRepairedLate` is expected to fail.
+**Test.** `go test ./internal/node/operator -run 'LongAfterItsSignerLostIt|RemembersItsLoss'`. `TestBugACopyOfADiskThatLacksOnlyAWaitingBatchIsRepairedLate` is expected to fail.

@@ -8,6 +8,6 @@
 
 **Fix.** A call lasts for as long as its batch lacks signatures, up to five minutes. A stream loses no call without breaking, so a second sending gains nothing. One that is no longer needed still ends at 30 s.
 
-**Cost.** A member that hangs is shunned for a failure later than it was. A frame must still pass within a minute, so a full batch needs about 300 kbit/s, and the largest half a megabit. The manual now says so.
+**Cost.** A member that hangs is shunned for a failure later than it was. A frame still had to pass within a minute, which [was mended next](full-batches-share-a-link.md).
 
 **Test.** `go test ./internal/node/gateway -run TestBugABatchOnASlowLinkIsSentAgainForEver`.

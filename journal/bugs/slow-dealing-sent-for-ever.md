@@ -10,7 +10,7 @@ Downloads had the same fault: a call with no deadline, such as a member's for it
 
 **Fix.** A body has a minute for each 64 KiB, as a reply already had. So has the answer to a call with no deadline, up to ten minutes. A dealing's write lives until the key window ends, up to eight minutes.
 
-**Left.** No write may live over ten minutes, so a dealing must arrive within seven and a half. By arithmetic that is 27 kbit/s at 6 of 11, and 68 kbit/s at 17 of 32.
+**Left.** No write may live over ten minutes, so a dealing must arrive within seven and a half. By arithmetic that is 8 kbit/s at 6 of 11 for each of [its copies](slow-dealing-sent-to-all.md). The 77 s above were three of them.
 
 **Cost.** A stranger that sends 64 KiB a minute can keep a long body coming. It is charged for the memory and evicted as before. A server that trickles an answer, when no other answers, holds a call for ten minutes and not one.
 

@@ -13,6 +13,6 @@ The same member was then ready in 7 s, and its link quiet after a minute.
 **Left.** With 100 open polls it knew them all after 65 to 75 s. But the checks of its pieces at a start then filled the link. In one run it moved to another replica twice, and three minutes on it was still often "not ready".
 
 **Cost.** A server that trickles can hold a watch that is beginning for two minutes. It could already hold one for good with keepalives, but an operator then went on with its heartbeats.
-One that stops within a slow beginning is left after up to 5 s.
+One that stops within a slow beginning is left after up to 7 s.
 
 **Test.** `go test ./internal/net/ledgerclient -run TestAWatchStaysWhileItsBeginningComesSlowly`

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"io"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 )
@@ -318,5 +320,68 @@ func TestAWatchThatBreaksWhileCatchingUpGetsFurtherEachTime(t *testing.T) {
 		if !synced || !maps.Equal(got, want) {
 			t.Errorf("after a stream for each poll, a watch of %s has %v, want %v; synced: %v", name, got, want, synced)
 		}
+	}
+}
+
+// endTogether returns a node on which some polls have timed out in one entry, and so have one revision.
+// They are five, unless the machine is too slow to request them all in time.
+func endTogether(t *testing.T) (n *node, polls int) {
+	c := newCluster(t, 1, nil)
+	c.register(3)
+	spec := c.spec(time.Now().Add(10 * time.Second))
+	for range 5 {
+		c.submit(c.signed(c.treasury, &api.Write{Action: &api.Write_Request{Request: spec}}, nil))
+	}
+	eventually(t, "the polls have ended", func() bool {
+		status := c.status(0)
+		polls = int(status.GetJobs())
+		return status.GetOpen() && status.OpenJobs == 0
+	})
+	n, _ = c.takeOver(0)
+	return n, polls
+}
+
+// breakAfter reads a stream until it is synced or has brought so many polls, and returns where to resume.
+func breakAfter(t *testing.T, n *node, polls int, after uint64, got map[uint64]bool) uint64 {
+	s := &watchStream{node: n, request: new(api.WatchJobsRequest), sent: after, caughtUp: true}
+	s.write = func(response *api.WatchJobsResponse) error {
+		for _, update := range response.Updates {
+			got[update.Job.Id] = true
+		}
+		after, polls = response.Revision, polls-len(response.Updates)
+		if polls <= 0 || response.Synced {
+			return io.ErrClosedPipe
+		}
+		return nil
+	}
+	if err := s.follow(t.Context()); err != io.ErrClosedPipe {
+		t.Fatal(err)
+	}
+	return after
+}
+
+func TestAWatchThatBreaksWithinAnEntrySkipsNoneOfItsPolls(t *testing.T) {
+	t.Parallel()
+	n, polls := endTogether(t)
+	got := map[uint64]bool{}
+	breakAfter(t, n, math.MaxInt, breakAfter(t, n, 2, 1, got), got)
+	if len(got) < polls {
+		t.Errorf("it has %d of %d polls", len(got), polls)
+	}
+}
+
+// Two polls stand for the 96 MiB at which a gateway evicts its reader.
+func TestBugAWatchThatBreaksWithinAnEntryGetsNoFurther(t *testing.T) {
+	t.Parallel()
+	if bugtest.Open(t) {
+		return
+	}
+	n, polls := endTogether(t)
+	got, after := map[uint64]bool{}, uint64(1)
+	for range 5 {
+		after = breakAfter(t, n, 2, after, got)
+	}
+	if len(got) < polls {
+		t.Errorf("after five streams it has %d of %d polls", len(got), polls)
 	}
 }
