@@ -56,6 +56,7 @@ type Options struct {
 	Progress func(done, total int)
 	// Timeout is how long any one part of the poll may fail to come. One that is
 	// coming, however slow the link, is waited for. The default is 45 seconds.
+	// A batch has 2 seconds more for each ballot, in which a gateway gathers it.
 	Timeout time.Duration
 	// MemberWait is how long to wait, for all batches together, when too many of
 	// the members who keep the ballots are down. The default is Timeout.
