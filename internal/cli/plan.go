@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -114,6 +115,9 @@ func (p *pollFlags) decode(text []byte) error {
 	if err := strict.Decode(new(pollFlags)); err != nil {
 		return err
 	}
+	if err := checkNoMore(strict); err != nil {
+		return err
+	}
 	var tree yaml.Node
 	if err := yaml.Unmarshal(text, &tree); err != nil {
 		return err
@@ -124,18 +128,38 @@ func (p *pollFlags) decode(text []byte) error {
 	return tree.Decode(p)
 }
 
+// checkNoMore refuses anything after a line of three dashes, which would not be read.
+func checkNoMore(file *yaml.Decoder) error {
+	for {
+		var rest any
+		switch err := file.Decode(&rest); {
+		case errors.Is(err, io.EOF):
+			return nil
+		case err != nil:
+			return err
+		case rest != nil:
+			return errors.New("it has a second document, after a line of ---; a file is one poll, with all its questions in one list")
+		}
+	}
+}
+
+// shownKeys have the texts that voters read.
+var shownKeys = []string{"title", "description", "organiser", "contact", "text"}
+
 var leadingZero = regexp.MustCompile(`^[-+]?0[\d_]`)
 
 // keepAsWritten makes text of what YAML would change in silence: it leaves Null out of a list, and reads
 // 10.000 as 10 and 010 as 8. Where a number is wanted, such a text is then refused.
 func keepAsWritten(parent *yaml.Node) error {
-	for _, node := range parent.Content {
+	for i, node := range parent.Content {
 		tag := node.ShortTag()
 		isDropped := tag == "!!null" && parent.Kind == yaml.SequenceNode
 		if isDropped && node.Value == "" {
 			return fmt.Errorf("line %d: an item of this list is empty; put one that begins with # in quotes", node.Line)
 		}
-		if isDropped || tag == "!!float" || (tag == "!!int" && leadingZero.MatchString(node.Value)) {
+		isShown := parent.Kind == yaml.MappingNode && i%2 == 1 && slices.Contains(shownKeys, parent.Content[i-1].Value)
+		isCapitalised := tag == "!!null" && strings.HasPrefix(node.Value, "N") // programs write null or ~ for no value
+		if isDropped || (isShown && isCapitalised) || tag == "!!float" || (tag == "!!int" && leadingZero.MatchString(node.Value)) {
 			node.Tag = "!!str"
 		}
 		if err := keepAsWritten(node); err != nil {
