@@ -17,6 +17,7 @@ export function resultTab({ poll: { id }, path, latest }) {
     return h("div.columns",
       h("div.stack",
         poll.archive.audit === "faulty" && notice("bad", "Do not publish this result", `The audit found a fault. Keep the archive, and tell whoever runs the network. ${poll.archive.finding}`),
+        result.unproved && notice("warn", "These figures come without proofs", "The console was not running while the network kept those. The figures, here and in the CSV, are the signed public record's word."),
         answersCard(result), breakdown(result, view, () => page.refresh())),
       h("div.stack",
         auditCard(poll.archive, result),

@@ -2,12 +2,23 @@
 
 import { connect } from "../../module/quorumglass.js";
 import { h, notice } from "../common/dom.js";
+import { ask } from "./live.js";
 
 /** A call that fails after this is not made again. One that is only slow runs on. */
 const retryForMs = 45_000;
 
 const refuse = (why) => ({ verdict: () => notice("bad", "This result is refused", `Do not rely on these figures. ${why}`) });
 const unfinished = (why) => ({ verdict: () => notice("warn", "The check could not be finished", `This says nothing of the result. Please try again. (${why})`) });
+
+const outlived = {
+  verdict: () => notice("warn", "The proofs can no longer be checked here",
+    "These figures are the ones in the network's signed public record. It no longer keeps their proofs. Ask the organiser for the poll's archive, with which anyone can audit it."),
+};
+
+async function hasOutlived(endedMs) {
+  const genesis = JSON.parse((await ask("GetGenesis", { brief: true })).genesis);
+  return Date.now() >= endedMs + genesis.retention_ms;
+}
 
 function plainly(details) {
   return notice("good", "Your browser's check has passed",
@@ -22,7 +33,7 @@ function plainly(details) {
 }
 
 /** Checks the very result that the page shows. Returns {verdict}, which draws what was found; and if all is well, a {plainVerdict} for the public and the {proven} result. */
-export async function check(id, shown) {
+export async function check(id, shown, endedMs) {
   const figuresOf = ({ shut_out: _, ...figures }) => JSON.stringify(figures);
   try {
     const [began, trying] = [performance.now(), new AbortController()];
@@ -36,7 +47,7 @@ export async function check(id, shown) {
     const report = await quickCheck({ gateways: [location.origin], networkId: network.id, poll: id });
     const [wrong] = [...report.findings, ...report.falseAnswers];
     if (wrong) return refuse(`The check found: ${wrong.fault} (${wrong.detail}).`);
-    if (report.verdict !== "ok") return unfinished(report.checks.find(({ verdict }) => verdict !== "ok").detail);
+    if (report.verdict !== "ok") return (await hasOutlived(endedMs)) ? outlived : unfinished(report.checks.find(({ verdict }) => verdict !== "ok").detail);
 
     // The module's first claim is that the figures are the decryption of the total, which is now checked.
     const trusted = proven.trusted.slice(1);

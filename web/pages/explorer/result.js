@@ -18,7 +18,7 @@ export function resultCard(job, view, draw) {
     if (view.verdict === checking) return;
     view.verdict = checking;
     draw();
-    Object.assign(view, await check(Number(location.pathname.split("/").pop()), result));
+    Object.assign(view, await check(Number(location.pathname.split("/").pop()), result, Number(job.final.timeMs)));
     draw();
   };
   const actions = h("div.actions",

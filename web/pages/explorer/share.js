@@ -47,7 +47,7 @@ function outcome(job, view, draw) {
     if (view.verdict === checking) return;
     Object.assign(view, { verdict: checking, plainVerdict: undefined });
     draw();
-    Object.assign(view, await check(Number(location.pathname.split("/").pop()), result));
+    Object.assign(view, await check(Number(location.pathname.split("/").pop()), result, Number(job.final.timeMs)));
     draw();
   };
   return [
