@@ -6,7 +6,7 @@
 
 **Cause.** [The fix before](daily-limit-cost-twenty-voters.md) took a message that had three tries for one that never goes. Refusals counted as a limit only if there were twenty.
 
-**Fix.** A reminder with a waiting message is unfinished again, however often that was tried. Only the organiser can tell that one never goes, so `--anew` begins another.
+**Fix.** A reminder with a waiting message is unfinished again, however often that was tried. Only the organiser can tell that one never goes, so `--anew` begins another. A reminder that is due is queued before an earlier one's messages go, so that nobody gets both at once.
 The refusals that a run ends with are tried again by the next, for as long as each run gets some message through.
 
 **Cost.** If the last address is dead, one run only tries that again, says so, and exits with 1. The console is as it was: it lists fewer than twenty refusals as failed, to be sent again by hand.

@@ -41,7 +41,7 @@ func TestBugAMessageWaitsForAsLongAsTheClockWasFast(t *testing.T) {
 	o.stop()
 	o.must(o.Invite(o.id))
 	s := sender{Desk: o.Desk}
-	m, err := s.nextMessage(o.id)
+	m, err := s.nextMessage(o.poll())
 	o.must(err)
 	o.must(s.postpone(m, "The connection to the mail server broke.", time.Now().Add(200*time.Second)))
 
