@@ -151,7 +151,7 @@ func (cr *creation) deliver(ctx context.Context, s *session, c *client.Client, p
 	if err != nil {
 		return err
 	}
-	issued, err := cr.issue(ctx, s, c, spec, id, list, payment.resumed)
+	issued, err := cr.issue(ctx, s, c, write, id, list, payment.resumed)
 	if errors.Is(err, errLostPasses) {
 		return withHint(err, `no passes were written; "quorumglass poll cancel %d", and create the poll again with a new key as --registrar`, id)
 	}
@@ -201,11 +201,13 @@ func checkNotOver(ctx context.Context, s *session, c *client.Client, payment *pa
 var errLostPasses = errors.New("the passes of a poll that a reset has lost could count in this one")
 
 // checkOwnNumber looks for signs that an earlier poll had the same number and registrar.
-func (cr *creation) checkOwnNumber(ctx context.Context, s *session, c *client.Client, there *register, list rollView, resumed bool) error {
+func (cr *creation) checkOwnNumber(ctx context.Context, s *session, c *client.Client, there *register, request string, list rollView, resumed bool) error {
 	switch {
-	case len(there.Voters) > 0 && !(resumed && there.beginsAs(list.Roll)):
+	case there.Request == request:
+		return nil
+	case there.Request != "", len(there.Voters) > 0 && !(resumed && there.beginsAs(list.Roll)):
 		return fmt.Errorf("%s is of an earlier poll %d, so %w", there.path, there.Poll, errLostPasses)
-	case len(there.Voters) > 0 || !resumed || !cr.issuer.registrar.Equal(cr.issuer.key):
+	case !resumed || !cr.issuer.registrar.Equal(cr.issuer.key):
 		return nil
 	}
 	ctx, cancel := s.limit(ctx)
@@ -218,21 +220,23 @@ func (cr *creation) checkOwnNumber(ctx context.Context, s *session, c *client.Cl
 }
 
 // issue keeps a register that an earlier run wrote, since it may have grown.
-func (cr *creation) issue(ctx context.Context, s *session, c *client.Client, spec *api.JobSpec, id uint64, list rollView, resumed bool) (issuedView, error) {
+func (cr *creation) issue(ctx context.Context, s *session, c *client.Client, write *api.Write, id uint64, list rollView, resumed bool) (issuedView, error) {
+	request := fmt.Sprintf("%x", write.GetNonce())
 	register := cr.issuer.newRegister(c.Genesis(), id, filepath.Dir(cr.issuer.path))
 	unlock, err := register.open(ctx, "")
 	if err != nil {
 		return issuedView{}, err
 	}
 	defer unlock()
-	if err := cr.checkOwnNumber(ctx, s, c, register, list, resumed); err != nil {
+	if err := cr.checkOwnNumber(ctx, s, c, register, request, list, resumed); err != nil {
 		return issuedView{}, err
 	}
 	if len(register.Voters) < len(list.Roll) {
 		register = cr.issuer.newRegister(c.Genesis(), id, filepath.Dir(cr.issuer.path))
 		register.Voters = list.Roll
 	}
-	return cr.issuer.issue(ctx, s, c, spec, register, 0, list)
+	register.Request = request
+	return cr.issuer.issue(ctx, s, c, write.GetRequest(), register, 0, list)
 }
 
 // check refuses a poll that could only fail.

@@ -169,3 +169,19 @@ func TestAReceiptReplacesNoOtherBallots(t *testing.T) {
 		t.Errorf("the receipts are %v, and the first is now %.40q", all, there)
 	}
 }
+
+func TestALostPollsRegisterIsNotTakenForThatOfTheSameRoll(t *testing.T) {
+	t.Parallel()
+	s := newShell(t)
+	s.run(createPoll)
+	lost := newRegister(s.network.Genesis, 1, s.dir)
+	if err := lost.load(""); err != nil {
+		t.Fatal(err)
+	}
+	lost.Poll, lost.path = 2, newRegister(s.network.Genesis, 2, s.dir).path
+	if err := lost.save(); err != nil {
+		t.Fatal(err)
+	}
+	s.killedBeforeSending(createPoll)
+	s.refused(exitError, "poll cancel 2", createPoll)
+}
