@@ -29,6 +29,7 @@ Each of these is now checked, and none showed a bug. There are 71 planted lies, 
 | 3f2b535a | 60611 | 17 runs of the script, with the stricter checker: 497 polls, 19,926 ballots, 105 faults | 16 passed. `misuse` as before |
 | ba7c2e8e | 60621 to 60627 | crashes; disks; gateways; cuts; an upgrade; a lying gateway; floods from 24 addresses | passed |
 | ba7c2e8e | 0, 60628 | `short-3`; `misuse` with no other fault | as before |
+| 8b8d65e5 | 64201 | **the whole script**, with the upgrade: 39 runs, 1,077 polls, 46,124 ballots, 214 faults, 26 minutes | 37 runs passed. [Eight violations](#the-last-whole-run), all of known issues |
 
 ## What was found
 
@@ -37,11 +38,37 @@ Nothing that was not known. No run gave a wrong tally, lost an acknowledged ball
 1. **P10, P22: a gateway that [releases falsely](bugs/false-release-leaves-no-mark.md) drops the last second's voters, with no warning.** One or two ballots, in each of three runs.
 2. **P21: a gateway that holds a poll on purpose has it marked as cut short.** SECURITY.md allows that, and a liar is a fault, but the checker does not count it as one. It was left so.
 3. **P34: three replicas stop if [one restarts while another is down](bugs/restart-while-another-is-down.md).**
-4. **P10: ballots in line are lost to [an outage that outlasts the seal](bugs/outage-that-outlasts-the-seal.md),** or that ends in its last 2 s. The checker excuses these: 474 in the whole run. Two of them were lost to [starved nodes](bugs/overload-fails-polls.md) instead.
+4. **P10: ballots in line are lost to [an outage that outlasts the seal](bugs/outage-that-outlasts-the-seal.md),** or that ends in its last 2 s. The checker excuses these: 474 in the first whole run. Two of them were lost to [starved nodes](bugs/overload-fails-polls.md) instead.
+
+## The last whole run
+
+A second tester, who wrote neither the product nor the checker, ran 8b8d65e5 once, on nine shared cores. All 71 planted lies were caught. No run gave a wrong tally, lost an acknowledged ballot, or moved money wrongly.
+
+| Run | Violation | Known as |
+|---|---|---|
+| `misuse` | P10 and P22: poll 6 lost four ballots, with no warning. They reached an honest gateway after the seal | 1 |
+| `misuse` | P22: poll 15 lost one, likewise | 1 |
+| `misuse` | P10 and P22: poll 27 lost one, which reached an honest gateway 29 ms before the seal | 1 |
+| `misuse` | P10 and P22: poll 30 lost two, which an honest gateway had in line for 3 s before the seal, while members were down | 1 |
+| `short-3` | P34: two of three replicas ran, and logged nothing for 22 s | 3 |
+
+All eight ballots went first to the liar, in the last 0.7 s. Polls 27 and 30 show that the issue was wider than the README then said. A ballot that is in line only by a ticket does not hold its poll
+unless a gateway is seen to have failed, and the liar had released. Such a word carries no ticket, so by the code the command does not tell its voter "in line".
+
+The checker also excused 719 ballots in line while the network was out (4), 48 of them in `starve`; five that were in line at one gateway by plain HTTP; and five audits that lacked ballots after lost disks.
+
+## Are the checkers looser?
+
+The same tester read every change to `blackbox/` and `internal/lab/check` from 0639d260 to 8b8d65e5. Neither now excuses anything, in a run that it already had, that it did not excuse before.
+
+- `internal/lab/check` has lost the excuse for a late draw, and narrowed those for a liar's hold, a betrayed ballot and a stay at the gate.
+- The new excuses of `blackbox/` apply only to its new runs. In `misuse`, a poll that the liar holds may be sealed as late as the close + G. In `lying-peer`, the ledger counts as out at every close, so that run says nothing of deadlines or of ballots in line.
+- Its observers now ask seven things in turn where they asked five, so each is sampled less often.
+- The simulation's own limit on a stay at the gate is new too. It was 1.5 s at first, and is now 2 s, or [5 s if a peer fails](bugs/gate-waits-for-a-failed-peer.md).
 
 ## The promises
 
-This says what these runs showed. Other testers broke more, on slow links and with other workloads: see [the list of bugs](bugs/README.md). The whole script has not been run on any build after 3f2b535a.
+This says what these runs showed. Other testers broke more, on slow links and with other workloads: see [the list of bugs](bugs/README.md). The whole script has not been run on any build after 8b8d65e5.
 
 | | |
 |---|---|
