@@ -20,6 +20,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [A batch that was accepted long after its signer lost it was not repaired](batch-accepted-after-its-loss.md)
 - [A member that has lost thousands of pieces takes minutes to rebuild them](large-repair-takes-minutes.md)
 - [On a slow uplink, shares wait behind other polls' dealings](shares-behind-dealings.md)
+- [A slow dealing is uploaded to every replica at once](slow-dealing-sent-to-all.md)
 - [Replicas that stop applying can have the members of a short window blamed](lag-blames-a-short-window.md)
 - [One revocation or enlargement could get two final answers](registrars-write-answered-twice.md)
 - [With a gateway down, the seal of a poll with a long window was overdue](seal-overdue-for-tickets.md)
@@ -28,6 +29,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [A replica waits 3 s at its gate for a peer that has just failed](gate-waits-for-a-failed-peer.md)
 - [Two limits on a receipt are missed by up to a fifth of a second](receipts-past-their-limits.md)
 - [A watch that had missed much could never resume through a gateway](long-catch-up-never-ends.md)
+- [A console that runs across a reset with loss does not finish a launch](console-across-a-reset.md)
 - [Ballots in line are lost to an outage that lasts until the close + G](outage-that-outlasts-the-seal.md)
 - [A replica that restarts while another is down may wait for it](restart-while-another-is-down.md)
 - [After a reset with loss, a liar can stop its peers with a checkpoint of the lost log](checkpoint-of-a-lost-log.md)
@@ -345,7 +347,6 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [Tests passed in CI by being skipped](skips-in-ci.md)
 - [A member that slept through a poll never stood in for it](sleeper-never-stands-in.md)
 - [A batch that took over 30 s to reach its members was sent again for ever](slow-batch-sent-for-ever.md)
-- [A slow dealing was uploaded to every replica at once](slow-dealing-sent-to-all.md)
 - [A piece that took over 15 s to upload could never be read](slow-piece-never-read.md)
 - [A dealing that took over a minute to upload was never accepted](slow-dealing-sent-for-ever.md)
 - [One organiser's slow poll could keep a gateway's whole window at a close](slow-poll-keeps-the-window.md)

@@ -1,4 +1,6 @@
-# A slow dealing was uploaded to every replica at once
+# A slow dealing is uploaded to every replica at once
+
+**Open.** A fix was built, attacked and undone.
 
 **Showed.** With seven replicas and uplinks of 160 kbit/s, no dealing was accepted in a key window of two minutes, and `KeyGenTimeout` named all eleven members. One copy, of 465 KB, takes 24 s.
 
@@ -6,11 +8,10 @@
 
 **Cause.** A replica's probe waits behind the upload, so it looks paused, and the next is asked. The copies share the link and all end together.
 
-**Fix.** No further replica is asked while n − Q + 1 have asked for the body and not answered. One of so many is sound, or the ledger could take no write. A replica that is dead or paused beforehand never asks, and does not count.
-The same case then had its key within 100 s. The simulation has no bandwidth, and is unchanged.
+**Tried** (6435ae94). No further replica was asked while n − Q + 1 had asked for the body and not answered. The same case then had its key within 100 s.
+But the tester b2-nodes slowed only the members' paths to two replicas of three, to 16 kbit/s. Those two kept the places, and a poll that had had its key in 3 s failed, naming live members.
+It also found that one copy which failed let all the waiting ones go.
 
-**Left.** A member cannot tell its own slow link from a replica that pauses, so a dealing still goes three times at 5 of 7, and twice at 2 of 3. Downloads are not limited.
+**Left to try.** Let one more copy go at once if that replica's probe is quick, which it is not behind a full uplink; and let the waiting ones go one at a time.
 
-**Cost.** If n − Q + 1 replicas are all cut off from one member in the middle of its upload, it waits until a connection fails, which takes up to 30 s.
-
-**Test.** `go test ./internal/net/hedge -run AsCopies`
+**Test.** `STRICT=1 go test ./internal/net/hedge -run TestBugASlowUploadGoes`, which is expected to fail. `TestPathsThatTrickleKeepNoUploadFromAQuickOne` has the case that the fix broke.

@@ -200,19 +200,10 @@ func (p *Pool) Do(request *http.Request) (response *http.Response, err error) {
 	// Attempts may outlast this call, after which the request is its caller's again.
 	original, lastErr := request.Clone(ctx), errors.New("no answer")
 	haste, _ := ctx.Value(hasteKey{}).(time.Duration)
-	copies := newCopies(ctx, len(body))
 	err = Run(ctx, Call[*http.Response]{
 		Peers: p.inTurn(ctx), Health: p.Health, Patience: p.hedgeAfter, Haste: haste, Insist: r.insist,
 		Ask: func(ctx context.Context, i int) (*http.Response, error) {
-			sent, err := copies.admit(ctx)
-			if err != nil {
-				return nil, err
-			}
-			response, err := p.attempt(i, original.Clone(ctx), body, sent, moved)
-			if err != nil { // an answer ends the call, and must not set more copies going
-				sent.end()
-			}
-			return response, err
+			return p.attempt(i, original.Clone(ctx), body, moved)
 		},
 		Weigh: func(server int, answer *http.Response, err error) Verdict {
 			if err != nil {
@@ -249,8 +240,8 @@ func whileMoving(parent context.Context) (ctx context.Context, moved func() erro
 }
 
 // attempt reads the whole response, since a server can stall halfway through one.
-func (p *Pool) attempt(i int, request *http.Request, body []byte, sent *oneCopy, moved func() error) (*http.Response, error) {
-	request.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(sent.track(bytes.NewReader(body))), nil }
+func (p *Pool) attempt(i int, request *http.Request, body []byte, moved func() error) (*http.Response, error) {
+	request.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(body)), nil }
 	request.Body, request.ContentLength = http.NoBody, int64(len(body))
 	if len(body) > 0 {
 		request.Body, _ = request.GetBody()
