@@ -20,6 +20,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [A batch that was accepted long after its signer lost it was not repaired](batch-accepted-after-its-loss.md)
 - [A member that has lost thousands of pieces takes minutes to rebuild them](large-repair-takes-minutes.md)
 - [On a slow uplink, shares wait behind other polls' dealings](shares-behind-dealings.md)
+- [Members on slow links lose voters in line when some of them fail](slow-members-and-faults.md)
 - [A slow dealing is uploaded to every replica at once](slow-dealing-sent-to-all.md)
 - [Replicas that stop applying can have the members of a short window blamed](lag-blames-a-short-window.md)
 - [One revocation or enlargement could get two final answers](registrars-write-answered-twice.md)

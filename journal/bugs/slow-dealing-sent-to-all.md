@@ -10,7 +10,7 @@
 
 **Tried** (6435ae94). No further replica was asked while n − Q + 1 had asked for the body and not answered. The same case then had its key within 100 s.
 But the tester b2-nodes slowed only the members' paths to two replicas of three, to 16 kbit/s. Those two kept the places, and a poll that had had its key in 3 s failed, naming live members.
-It also found that one copy which failed let all the waiting ones go.
+It also found that one copy which failed let all the waiting ones go. With the fix undone, that poll had its key in 3 s again.
 
 **Left to try.** Let one more copy go at once if that replica's probe is quick, which it is not behind a full uplink; and let the waiting ones go one at a time.
 
