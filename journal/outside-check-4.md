@@ -76,3 +76,12 @@ This says what these runs showed. Other testers broke more, on slow links and wi
 | Held | P1, P2, P4 to P9, P11, P12, P14 to P20, P23 to P33, P35 to P40, P43; P21 but for 2 |
 | Held in the part that is checked | P3 (no attack), P13 (few voters), P41 (one lying replica, or one lying gateway), P42 (24 addresses), P44 (keys and passes) |
 | Not checked | a lying operator or committee, liars that collude or can fork, a gateway that lies to members (P3, P41) |
+
+## The whole check on 1a238a8d
+
+A third tester ran it with seed 71137 and the upgrade from 2.0: 37 of 39 runs passed, with 1,077 polls, 46,799 ballots and 218 faults. All 71 planted lies were caught.
+`short-3` broke P34, as before. `misuse` showed P21 twice, for polls that the lying gateway held, as above. One of those results names the honest gateways too as not having released it; that was not traced.
+The checker excused 471 ballots that were in line while the network was out, two audits and two timeouts. After that build only 47334ea7 changed the product: it undid one fix.
+
+The same tester held the JavaScript's derivation of a registrar to another HMAC on 20,020 inputs, and to Go's after a real reset.
+Only `poll create` compares a register's nonce. If its hint to cancel is ignored, `poll voters` lists the lost poll's voters; by reading, `poll issue` and `poll invite` would use them too.
