@@ -206,7 +206,7 @@ func (cr *creation) checkOwnNumber(ctx context.Context, s *session, c *client.Cl
 	case there.Request == request:
 		return nil
 	case there.Request != "", len(there.Voters) > 0 && !(resumed && there.beginsAs(list.Roll)):
-		return fmt.Errorf("%s is of an earlier poll %d, so %w", there.path, there.Poll, errLostPasses)
+		return there.ofALostPoll()
 	case !resumed || !cr.issuer.registrar.Equal(cr.issuer.key):
 		return nil
 	}

@@ -28,6 +28,8 @@ type issuer struct {
 	registrarPath, path string
 	// key is the organiser's. So is registrar, unless the poll has one of its own, which is derived from that.
 	key, registrar ed25519.PrivateKey
+	// request is the nonce of the poll's request, if findRegistrar has found one in the log.
+	request string
 	// sites serve the voting page.
 	sites []string
 }
@@ -60,8 +62,15 @@ func (i *issuer) readKey(s *session) (err error) {
 }
 
 // findRegistrar comes after readKey.
-func (i *issuer) findRegistrar(ctx context.Context, c *client.Client, job *api.Job) (err error) {
-	i.registrar, err = c.RegistrarOf(ctx, job, i.key)
+func (i *issuer) findRegistrar(ctx context.Context, c *client.Client, job *api.Job) error {
+	nonce, err := c.RequestNonce(ctx, job.GetId())
+	if err != nil {
+		return err
+	}
+	if nonce != (client.Nonce{}) {
+		i.request = fmt.Sprintf("%x", nonce[:])
+	}
+	i.registrar, err = client.RegistrarIn(job.Spec(), nonce[:], i.key)
 	if errors.Is(err, client.ErrNotRegistrar) {
 		return usagef("poll %d's registrar is %x; name its key file with --registrar", job.GetId(), job.Spec().GetRegistrar())
 	}
@@ -71,6 +80,7 @@ func (i *issuer) findRegistrar(ctx context.Context, c *client.Client, job *api.J
 // newRegister keeps a poll that has a registrar of its own apart from one that had its number before a reset.
 func (i *issuer) newRegister(g *client.Genesis, id uint64, dir string) *register {
 	r := newRegister(g, id, dir)
+	r.Request, r.logged = i.request, i.request
 	if !i.registrar.Equal(i.key) {
 		r.Registrar = fmt.Sprintf("%x", keyfile.Public(i.registrar))
 		r.path = fmt.Sprintf("%s-%.8s.json", strings.TrimSuffix(r.path, ".json"), r.Registrar)

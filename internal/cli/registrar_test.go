@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -184,4 +185,42 @@ func TestALostPollsRegisterIsNotTakenForThatOfTheSameRoll(t *testing.T) {
 	}
 	s.killedBeforeSending(createPoll)
 	s.refused(exitError, "poll cancel 2", createPoll)
+}
+
+// The new poll has the lost one's number and registrar, as it does if a program of version 2.0 asks for it.
+func TestNoCommandUsesALostPollsRegister(t *testing.T) {
+	t.Parallel()
+	s := newShell(t)
+	s.run(createPoll)
+	s.run(createPoll)
+	lost, next := newRegister(s.network.Genesis, 1, s.dir), newRegister(s.network.Genesis, 2, s.dir)
+	if err := cmp.Or(lost.load(""), next.load("")); err != nil {
+		t.Fatal(err)
+	}
+	own := lost.Request
+	lost.Request = next.Request
+	if err := lost.save(); err != nil {
+		t.Fatal(err)
+	}
+	before, _ := os.ReadFile(lost.path)
+	for _, command := range []string{"voters 1", "invite 1", "remind 1", "issue 1 --replace bob@example.org", "issue 1 --voters 1", "issue 1 --first 0 --roll members.csv"} {
+		s.refused(exitError, "poll cancel 1", "poll "+command)
+	}
+	if after, _ := os.ReadFile(lost.path); !bytes.Equal(before, after) {
+		t.Error("the lost poll's register was changed")
+	}
+
+	// One that is made again knows its request too.
+	os.Remove(lost.path)
+	s.run("poll issue 1 --first 0 --roll members.csv --credentials again.csv")
+	if err := lost.load(""); err != nil || lost.Request != own {
+		t.Errorf("it is of request %q, want %s: %v", lost.Request, own, err)
+	}
+
+	// Version 2.0's names none, and is taken as it is.
+	lost.Request = ""
+	if err := lost.save(); err != nil {
+		t.Fatal(err)
+	}
+	s.run("poll voters 1")
 }

@@ -12,6 +12,8 @@ Such a poll's register has the registrar in its name. Either of two gateways' wo
 A second tester got past that with a request that was signed before the reset and made after it. The new poll even took over the lost one's register, and so its voters.
 Now `poll create` writes no passes, and says to cancel, if it finds another poll's register under that name, or if it takes up an earlier run's request across a reset and has no register of that request.
 A third tester showed that the same roll is no sign of the same poll, so a register now has its request's nonce.
+Only `poll create` looked at that, so `poll voters`, `issue`, `invite` and `remind` still took a lost poll's register for the new poll's. Now loading a register compares it with the nonce in the log, and the file of messages goes by the poll's closing time too.
+A register that version 2.0 wrote last has no nonce, and is taken as it is.
 
 **Still open**
 - for a request that version 2.0 or an organiser's own code makes;
@@ -22,8 +24,8 @@ Numbers that are never given out twice would close all three, but the ledger has
 Deriving always would close the last two. It was weighed and left out: on every network, with no fault at all, version 2.0's commands and libraries could then issue no pass for a new poll, and nor could a program that signs with the key as the manual describes.
 The runbook says to have organisers change their keys.
 
-**Cost.** One more read in `invite`, `remind` and `voters`, and one at two gateways for each new poll, which waits some seconds for one that is down. After a reset, or on a liar's word that there was one, only this version's commands and libraries can issue a new poll's passes; others refuse.
+**Cost.** Two more reads in `invite`, `remind` and `voters`, one in `issue`, and one at two gateways for each new poll, which waits some seconds for one that is down. After a reset, or on a liar's word that there was one, only this version's commands and libraries can issue a new poll's passes; others refuse.
 A `poll create` that is run again across a reset may cost the charge of a poll that is cancelled.
 
-**Test.** `go test ./internal/cli ./web/browsertest ./internal/node/gateway -run 'TestAfterAReset|HidesNoReset|HidesAReset|ALostPollMayShare|OfTheSameRoll'`: all fail without the fix. They are told of the reset by a proxy; the testers' runs have a real one.
+**Test.** `go test ./internal/cli/... ./web/browsertest ./internal/node/gateway -run 'TestAfterAReset|HidesNoReset|HidesAReset|ALostPollMayShare|OfTheSameRoll|UsesALostPolls|OfItsRegistrar'`: all fail without the fix. They are told of the reset by a proxy; the testers' runs have a real one.
 What is left is `TestBugAResetWithLossGivesAPollsNumberOutAgain`, which is expected to fail.

@@ -11,7 +11,7 @@ It spoils an address that begins so, and a telephone number, for a program that 
 | What | Why the next poll of that number does no harm to it |
 |---|---|
 | files of passes, `export`'s archive | The commands never replace them. |
-| the register, and the file of messages beside it | After a reset their names have the poll's own registrar. Otherwise `poll create` [stops at the lost poll's register](lost-polls-passes-count-again.md). |
+| the register, and the file of messages beside it | After a reset their names have the poll's own registrar. Otherwise each command [stops at the lost poll's register](lost-polls-passes-count-again.md). |
 | `vote`'s kept ballot and its tickets | They are sent only with the very pass that made the ballot. With another, the command stops. |
 | the console's rolls, results and messages | They are filed under its own id for the poll. |
 | the page's draft of answers | It lasts only as long as its tab. A new link that is opened in that very tab would begin with it, and the voter reviews all answers before casting. |

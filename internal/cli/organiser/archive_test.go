@@ -121,3 +121,16 @@ func TestALostPollsCancelSparesTheNextOfItsNumber(t *testing.T) {
 	o.refused(o.Cancel(t.Context(), lost.ID), "does not take links")
 	o.must(o.vote(o.link(0)))
 }
+
+// The command line's polls can share a registrar. Its file would then say that the lost poll's voters have been invited, and have voted.
+func TestALostPollIsNotTakenForTheNextOfItsRegistrar(t *testing.T) {
+	t.Parallel()
+	o, _ := newLoneOffice(t)
+	o.open()
+	o.stop()
+	o.must(o.set(o.id, func(p *Poll) {
+		p.job.Spec().ClosesMs--
+		o.must(p.setJob(p.job))
+	}))
+	o.refused(o.Refresh(t.Context(), o.id), "is now another")
+}
