@@ -1,6 +1,6 @@
 # One revocation or enlargement could get two final answers
 
-**Partly mended.**
+**Mended, but for a write that has expired.**
 
 **Showed.** The same bytes were refused with Q signatures as `NotAllowed` or `InvalidJob`, and as `TooLate` once the poll had ended. A revocation that was refused for lack of a spare number was answered as done, once another had withdrawn the same pass.
 No state changed wrongly.
@@ -11,9 +11,12 @@ No state changed wrongly.
 
 **Fix.** An ended poll has the same checks of the signer, of the list of numbers and of the roll's room. Only the answer changes, so it needs no edition.
 
-**What is left.** A revocation that was refused as `AlreadyVoted`, or for lack of a spare number, is `TooLate` after the close. And any such write is answered as done once another has done the same; it still has no effect of its own.
-To remember those refusals would change the replicas' state, and so takes a new edition. That was not built.
+From edition 2, a registrar's revocation that is refused as `AlreadyVoted`, for lack of a spare number, or for its repeats goes through the log, and the refusal is remembered until the write expires.
+The voter numbers of an `AlreadyVoted` are not stored, since a thousand would make each answer 4 KB. They are worked out again while the poll is open.
 
-**Cost.** None.
+**What is left.** An expired revocation is answered as done if its passes are withdrawn, though it was refused in its time. It then looks just like one that found its work done and was told so, which leaves no leaf.
+Only to remember one of the two kinds for good would tell them apart, and nothing bounds how many a registrar sends.
 
-**Test.** `go test ./internal/protocol/rules -run KeepsItsReason`, which fails without the fix. `TestBugARefusedRevocationIsAnsweredAsDoneOnceAnotherHasDoneIt` is expected to fail.
+**Cost.** Such a refusal takes an entry, and counts against its signer's [ration](../../docs/limits.md#a-replica). It is a change to edition 2, so replicas of earlier builds of version 2.1 must not run beside this one.
+
+**Test.** `go test ./internal/protocol/rules -run 'KeepsItsReason|OnceAnotherHasDoneIt|KeepsItsAnswer'`, which fail without the fixes. `TestBugARefusedRevocationIsAnsweredAsDoneOnceItHasExpired` is expected to fail.

@@ -2,6 +2,7 @@ package rules_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -228,8 +229,57 @@ func TestARefusalOfARegistrarsWriteKeepsItsReasonOnceThePollHasEnded(t *testing.
 	}
 }
 
-// Such a refusal is not remembered, and the same write is later judged by what others have done.
 func TestBugARefusedRevocationIsAnsweredAsDoneOnceAnotherHasDoneIt(t *testing.T) {
+	w := newWorld(t, newGenesis(bfv.Toy, 4))
+	id := w.must(w.request("alice", w.spec())).Job
+	replace := w.revoke("registrar", id, []uint64{1})
+	replace.GetWrite().Write.GetRevoke().Replaces = true
+	refusal := w.submit(replace, 0).Err
+	w.must(w.revoke("registrar", id, []uint64{1, 2}))
+	if again := w.submit(replace, 0).Err; api.ReasonOf(again) != api.ReasonOf(refusal) {
+		t.Errorf("it got %v, and then %v", refusal, again)
+	}
+}
+
+func TestARefusedRevocationKeepsItsAnswerThroughTheClose(t *testing.T) {
+	w := newWorkplace(t)
+	job := w.drawn(func(*api.JobSpec) {})
+	w.dealBy(job, "op1", "op2", "op3")
+	w.must(w.batch(job.Id, job.Spec(), []uint64{0}, nil, []uint64{1, 2, 3, 4}))
+	revoke := func(serials ...uint64) *rulespb.Command {
+		command := w.revoke("registrar", job.Id, serials)
+		command.GetWrite().Write.ExpiresMs = job.Spec().ClosesMs + time.Minute.Milliseconds()
+		return command
+	}
+	w.now = time.UnixMilli(job.Spec().ClosesMs).Add(-time.Second)
+	voted, repeats := revoke(1, 0), revoke(2, 2, 2)
+	for _, wait := range []time.Duration{0, 0, 2 * time.Second} {
+		w.now = w.now.Add(wait)
+		err := w.submit(voted, 0).Err
+		if api.ReasonOf(err) != api.Reason_REASON_ALREADY_VOTED || !rules.Lasts(err) {
+			t.Fatalf("at %v, revoking a pass that has voted got %v", w.now, err)
+		}
+		if refusal, _ := errors.AsType[*api.Refusal](err); wait == 0 && !slices.Equal(refusal.Serials, []uint32{0}) {
+			t.Errorf("while the poll is open, the refusal names %v", refusal.Serials)
+		}
+		if err := w.submit(repeats, 0).Err; api.ReasonOf(err) != api.Reason_REASON_MALFORMED || !rules.Lasts(err) {
+			t.Errorf("at %v, a list of repeats got %v", w.now, err)
+		}
+		w.submit(revoke(2), 0)
+	}
+}
+
+// Version 2.0 keeps no such refusal, and the replicas' states must not differ.
+func TestTheFirstEditionRemembersNoRefusedRevocation(t *testing.T) {
+	w := oldWorld(t)
+	id := w.must(w.request("alice", w.spec())).Job
+	if _, err := w.state.Check(w.revoke("registrar", id, []uint64{2, 2, 2}), nil, w.now); api.ReasonOf(err) != api.Reason_REASON_MALFORMED {
+		t.Errorf("it would be logged, or got %v", err)
+	}
+}
+
+// Once it has expired its refusal is forgotten, and it looks like a write that found its work done, and was told so.
+func TestBugARefusedRevocationIsAnsweredAsDoneOnceItHasExpired(t *testing.T) {
 	if bugtest.Open(t) {
 		return
 	}
@@ -239,7 +289,8 @@ func TestBugARefusedRevocationIsAnsweredAsDoneOnceAnotherHasDoneIt(t *testing.T)
 	replace.GetWrite().Write.GetRevoke().Replaces = true
 	refusal := w.submit(replace, 0).Err
 	w.must(w.revoke("registrar", id, []uint64{1, 2}))
-	if again := w.submit(replace, 0).Err; api.ReasonOf(again) != api.ReasonOf(refusal) {
-		t.Errorf("it got %v, and then %v", refusal, again)
+	w.now = w.now.Add(records.MaxLifetime)
+	if w.submit(replace, 0).Err == nil {
+		t.Errorf("it got %v, and is now answered as done", refusal)
 	}
 }

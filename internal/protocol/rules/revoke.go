@@ -20,7 +20,7 @@ func (s *State) planRevoke(signer []byte, revoke *api.Revoke, now int64) (plan, 
 		return plan{}, err
 	}
 	serials := slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(revoke.Serials))), j.revoked.has)
-	voted := slices.DeleteFunc(slices.Clone(serials), func(serial uint32) bool { return !j.serials.has(serial) })
+	voted := j.votedAmong(serials)
 	switch {
 	case len(serials) == 0:
 		return done(revoke.Job), nil
@@ -29,13 +29,39 @@ func (s *State) planRevoke(signer []byte, revoke *api.Revoke, now int64) (plan, 
 	case len(voted) > 0:
 		refusal := api.Refuse(api.Reason_REASON_ALREADY_VOTED, "a pass that has voted in job %d cannot be revoked", revoke.Job)
 		refusal.Serials = voted
-		return plan{}, refusal
+		return plan{}, overtakable{refusal}
 	case len(revoke.Serials) > 2*len(serials): // the leaf keeps the list as it was signed
-		return refuse(api.Reason_REASON_MALFORMED, "over half of these serials are repeats, or revoked already")
+		return plan{}, overtakable{api.Refuse(api.Reason_REASON_MALFORMED, "over half of these serials are repeats, or revoked already")}
 	case revoke.Replaces && int(s.numbersUsed(j.record))+len(serials) > int(spec.MaxVoters):
-		return refuse(api.Reason_REASON_INVALID_JOB, "job %d has too few spare serials left to replace these", revoke.Job)
+		return plan{}, overtakable{api.Refuse(api.Reason_REASON_INVALID_JOB, "job %d has too few spare serials left to replace these", revoke.Job)}
 	}
 	return will(revoke.Job, func() { s.revoke(j, serials, revoke.Replaces) }), nil
+}
+
+// votedAmong lists, in order, those of some serials that have voted and are not revoked.
+func (j *openJob) votedAmong(serials []uint32) []uint32 {
+	return slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(serials))), func(serial uint32) bool {
+		return j.revoked.has(serial) || !j.serials.has(serial)
+	})
+}
+
+// An overtakable refusal of a revocation would not be given again: the poll closes, or other
+// writes revoke the same passes. So it is remembered, though its signer may have no money.
+// Only a poll's registrar can get one, and the poll has been paid for.
+type overtakable struct{ *api.Refusal }
+
+func (e overtakable) Unwrap() error { return e.Refusal }
+
+// withVoted adds the serials to a refusal that was remembered without them, if the job is still open.
+func (s *State) withVoted(refusal *api.Refusal, revoke *api.Revoke) *api.Refusal {
+	if revoke == nil || refusal.Reason != api.Reason_REASON_ALREADY_VOTED {
+		return refusal
+	}
+	j, err := s.find(revoke.Job)
+	if err != nil {
+		return refusal
+	}
+	return &api.Refusal{Reason: refusal.Reason, Message: refusal.Message, Serials: j.votedAmong(revoke.Serials)}
 }
 
 // checkRevoke needs only the request, so that it gives the same answer for a final job.
