@@ -8,7 +8,7 @@
 
 **Fix.** A member that may have lost something of an open poll looks at its new batches every 10 to 20 s, until the poll ends. That is one which began with no pieces at all while the poll was voting,
 one whose file has shrunk or is damaged, and one that lacked a piece which it had signed for.
-The tester b-operator found that a second restart forgot this, so the highest such poll's number is noted in the data folder. After a start, open polls up to that one are followed.
+The tester b-operator found that a second restart forgot this, so the highest such poll's number is noted in the data folder. That is done before any piece is rebuilt: at first it followed the check, and a kill in between forgot the loss. After a start, open polls up to that one are followed.
 
 **Cost.** One small call to the ledger at that pace for each such poll, and each new piece is read back once.
 

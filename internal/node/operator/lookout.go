@@ -22,6 +22,9 @@ func (r *repairer) predatesEmptyFolder(job *api.Job) bool {
 	return r.beganEmpty && job.Keyed != nil && job.Keyed.TimeMs < r.ledger.TimeAt(r.peers.started).UnixMilli()
 }
 
+// watchful reports whether the ledger may yet accept a batch whose piece the member has lost.
+func (f findings) watchful() bool { return f.lostSome && f.duty.seat != 0 && !f.duty.final }
+
 // lossFile is in the data folder, and has the highest number of an open poll that the member has lost
 // something of. Once the pieces have been rebuilt, nothing else would tell that to the next process.
 const lossFile = "lost"
@@ -33,7 +36,10 @@ func (r *repairer) notedLoss() uint64 {
 	return job
 }
 
-func (r *repairer) noteLoss(job uint64) {
+func (r *repairer) noteLoss(job uint64, found findings) {
+	if !found.watchful() {
+		return
+	}
 	r.noting.Lock()
 	defer r.noting.Unlock()
 	if job <= r.notedLoss() {

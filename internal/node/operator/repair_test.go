@@ -340,8 +340,14 @@ func TestAMemberRemembersItsLossAcrossARestart(t *testing.T) {
 	first := p.stored(signer)
 	p.loseWhileItWaits(func(*devnet.Node) {
 		n.restart(n.wipe, signer)
-		n.eventually("it rebuilt the first piece", func() bool { return p.stored(signer) >= first })
-		within(10*time.Second, func() bool { _, err := os.Stat(filepath.Join(signer.DataDir, "lost")); return err == nil })
+		for began := time.Now(); p.stored(signer) < first; time.Sleep(100 * time.Microsecond) {
+			if time.Since(began) > patience {
+				t.Fatal("it never rebuilt the first piece")
+			}
+		}
+		if _, err := os.Stat(filepath.Join(signer.DataDir, "lost")); err != nil {
+			t.Errorf("it has its piece again, and would forget its loss if it were killed now: %v", err)
+		}
 		n.restart(func(*devnet.Node) {}, signer)
 	})
 	n.eventually("it had both pieces", func() bool { return p.hasAllPieces(signer) })

@@ -94,7 +94,10 @@ func (r *repairer) mend(ctx context.Context, job *api.Job, found *findings, list
 		if sound[piece.Batch] || !d.covers(batch) || r.isSound(ctx, job.Id, d, batch, piece.Batch) {
 			return
 		}
-		found.lostSome = found.lostSome || pieces.Signed(batch.Certificate, d.seat)
+		if !found.lostSome && pieces.Signed(batch.Certificate, d.seat) {
+			found.lostSome = true
+			r.noteLoss(job.Id, *found) // before the piece is back, and nothing shows the loss
+		}
 		rebuilds.Go(func() error {
 			err := r.rebuild(ctx, job.Id, d, batch, piece, &unfetched)
 			if err != nil {
