@@ -27,13 +27,14 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [With a gateway down, the seal of a poll with a long window was overdue](seal-overdue-for-tickets.md)
 - [A gateway that kept restarting held the seal](flapping-gateway-holds-the-seal.md)
 - [Starved replicas seal late when a gateway falls silent after the close](starved-replicas-seal-late.md)
-- [A replica waits 3 s at its gate for a peer that has just failed](gate-waits-for-a-failed-peer.md)
+- [A replica waited 3 s at its gate for a peer that had just failed](gate-waits-for-a-failed-peer.md)
 - [Two limits on a receipt are missed by up to a fifth of a second](receipts-past-their-limits.md)
 - [A watch that had missed much could never resume through a gateway](long-catch-up-never-ends.md)
 - [A console that runs across a reset with loss does not finish a launch](console-across-a-reset.md)
 - [Ballots in line are lost to an outage that lasts until the close + G](outage-that-outlasts-the-seal.md)
 - [A replica that restarts while another is down may wait for it](restart-while-another-is-down.md)
 - [After a reset with loss, a liar can stop its peers with a checkpoint of the lost log](checkpoint-of-a-lost-log.md)
+- [A liar and a replica that is down keep a restarted gateway from learning the time](liar-hides-the-time.md)
 - [The ledger's own delay can excuse members who really were absent](dead-committee-is-excused.md)
 - [A lone replica that outlives every gateway and member blames nobody](lone-replica-outlives-everybody.md)
 - [In edition 1, a race of two registers can leave a voter with no pass](registers-race-in-edition-1.md)
@@ -360,6 +361,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [During an upgrade, a snapshot that broke once began again from nothing](snapshot-from-version-two.md)
 - [A final poll's notes were read stale](stale-notes.md)
 - [A good ballot was refused on an answer from before it came](stale-search-refuses-a-ballot.md)
+- [A share that a replica dropped late in its window was sent again too late](share-dropped-late-in-its-window.md)
 - [One replica that stopped applying held dealings for 5 s, and members were blamed](stopped-replica-holds-dealings.md)
 - [A stranger kept a gateway from learning of new polls](stranger-hides-new-polls.md)
 - [Strangers could take the places of a replica's batches](strangers-fill-the-intake.md)
@@ -449,6 +451,7 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [Checks that were made easier, and what became of each](review-excuses.md)
 - [Review of the gateway's fixes, by somebody who did not write them](review-gateway.md)
 - [What the ledger must do, and the test that shows each](review-ledger-demands.md)
+- [Fifth review: the simulation's failed seeds, and leads about the ledger](review-5-ledger.md)
 - [Review of the operator's fixes](review-operator.md)
 - [Review of the fixes to the replica, cosigning, the floor and the reset](review-replica.md)
 - [Review: final refusals, the second edition, blame, and the charging of reads](review-rules.md)

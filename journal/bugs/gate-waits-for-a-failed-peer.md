@@ -1,13 +1,24 @@
-# A replica waits 3 s at its gate for a peer that has just failed (open)
+# A replica waited 3 s at its gate for a peer that had just failed
+
+**Mended. An election on slow links is still open.**
 
 **Showed.** In the simulation, once it timed every stay at the gate: about two schedules in 10,000, such as seed 34001549. A replica returned, and another failed within a few round trips.
-The first stayed shut for 3 to 4 s. Where it was needed for a quorum, the ledger stood still for that long.
+The first stayed shut for 3 to 4 s. Where it was needed for a quorum, the ledger stood still for that long. Harsh seed 53019815 had a peer whose disk had hung before.
 
-**Cause.** It copies the log from one peer, and blobs from all that have answered it. If one of those fails meanwhile, the gate begins again only after 3 s with no progress.
+**Found by** [the third review of the simulation](review-3-sim.md).
 
-**Fix.** Open. The gate could give up on a peer that is silent for 0.7 s, as an election does. But a chunk of the log that is slow to arrive keeps the pings behind it, so on a slow link the gate would begin
-again for ever. That is worse than 3 s. To heed a closed connection would help only after a kill, and a copy of blobs cannot be called off.
+**Cause.** It copies the log from one peer, and blobs from all that have answered it. If one of those failed, the gate began again only after 3 s with no progress.
 
-**Cost.** None so far. The simulation bounds such a stay at 5 s. The checker still takes the replica for a voter, so a schedule fails if this breaks a promise.
+**Fix.** Two steps, each to a state that the gate could reach before, so its argument is the same.
 
-**Test.** `STRICT=1 go test ./internal/lab/sim -run TestBugAPeerThatFailsKeeps`, which is expected to fail.
+- If a peer that it is copying from is silent for 0.7 s, and enough others are open for a marker, it begins again. It does so once in a process's life: on a thin link the pings wait behind a chunk of the log, and it would begin again for ever.
+- When a marker lets it by, a copy of blobs that includes a peer which has not answered is called off, and its report is ignored. The blobs are then copied from those that did answer, as they are to a blank disk.
+
+**Cost.** On a thin link, one needless new start, which keeps what has been copied. A second peer that fails later in the same stay is waited for as before.
+
+The simulation now allows every stay 2 s, where it allowed 5 s if a peer failed. It cannot go back to its first 1.5 s: see below.
+
+**What is left.** A replica that returns as the leader is lost needs an election, which takes a second, and then about six round trips. With 80 ms and slow links that was 2.07 s in seed 52009982, and with 160 ms and slow links it is up to 3 s.
+Nothing there waits in vain. To copy the log and the blobs at once would save a blank disk one round trip, and only move the limit.
+
+**Test.** `go test ./internal/lab/sim -run 'TestBugAPeerThatFailsKeeps|TestAPeerWhoseDiskHangs'`, which fail without the fix. `TestBugAnElectionOnSlowLinksKeepsAReplicaAtTheGate` is expected to fail.

@@ -14,4 +14,6 @@ and was seen to fail up to 0.2 s after its limit, when the gateway woke. That sc
 **What is left.** A gateway that is out across the close, and back for some milliseconds, is heard and has not yet released. To count the 4.5 s from the close would let a gateway
 that is only as starved as the replicas lapse with its voters in line, which is worse.
 
-**Test.** `go test ./internal/lab/sim -run TestBugStarvedReplicasSealLate`. The first is unchanged, and the one that ends in `Twice` is expected to fail.
+The 4.5 s also begin anew when a replica has been without a leader (harsh seed 53019792), since it cannot tell that from its own cut. And a gateway that restarts just before they end adds the wait for its voters (seed 62001395).
+
+**Test.** `go test ./internal/lab/sim -run TestBugStarvedReplicasSealLate`. The first is unchanged, and the other three are expected to fail.

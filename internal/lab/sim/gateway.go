@@ -44,6 +44,8 @@ type gateway struct {
 	cameInTime map[string]bool
 	// showedTicket has the voters who came to it afterwards, with a ticket.
 	showedTicket map[pass]bool
+	// hadPlace has the voters who got into its line, and as false those who only found it full.
+	hadPlace map[pass]bool
 	// hoard has the ballots that a dishonest gateway may use again.
 	hoard []*vote
 }
@@ -69,6 +71,7 @@ func bootGateway(p *process) {
 		lines:   line.New(line.Config{Capacity: w.Line, Workers: 1}),
 		streams: make([]*member, len(w.members)), unsent: make([][]*api.KeepHoldsRequest_Released, len(w.replicas)),
 		answered: make([]time.Time, len(w.replicas)), cameInTime: map[string]bool{}, showedTicket: map[pass]bool{},
+		hadPlace: map[pass]bool{},
 	}
 	w.gateways[p.index] = g
 	g.alarm = alarm{in: p, ring: func() { g.step(g.lines.Tick) }}

@@ -48,22 +48,14 @@ func (r *replica) noteShut() {
 }
 
 // checkGates demands that the recovery gate keeps no replica for long once it could pass, even if the
-// ledger can do without it. The time that it may wait for a peer that fails excuses no missing quorum.
+// ledger can do without it.
 func (w *world) checkGates(judgement *check.Judgement) {
-	const tripsAndElection, failedPeer = 2.0, 3.0
+	const tripsAndElection = 2.0
 	for _, r := range w.restarted {
-		longest := tripsAndElection
-		if slices.ContainsFunc(w.history.Faults, r.losesPeerAtGate) {
-			longest += failedPeer
-		}
-		if kept := judgement.KeptAtGate(r.name, r.shut); kept > longest {
+		if kept := judgement.KeptAtGate(r.name, r.shut); kept > tripsAndElection {
 			w.violate("the gate: %s could have passed it, and was kept for %.2f s", r.name, kept)
 		}
 	}
-}
-
-func (r *replica) losesPeerAtGate(f history.Fault) bool {
-	return slices.Contains(f.AtGate, r.name) && f.From >= r.w.clock.Of(bigBang.Add(r.started)) && f.From < r.shut.To
 }
 
 // checkCharges demands that polls cost what was quoted. There are too few here for the price to double.
@@ -242,8 +234,13 @@ func (w *world) checkAnswer(g *gateway, a line.Answer) {
 	}
 	for _, event := range eventsAt(w.log, v.poll.leaves) {
 		holds := event.GetSealed().GetHolds()
-		if len(holds) > 0 && holds[g.index].Release != nil && !w.revoked(v.vote) && !w.doesNotFit(v.vote) {
+		if len(holds) == 0 || holds[g.index].Release == nil || w.revoked(v.vote) || w.doesNotFit(v.vote) {
+			continue
+		}
+		if hadPlace, came := g.hadPlace[pass{v.poll.job, v.Serial}]; hadPlace || !came {
 			w.violate("sealing: poll %d has the release of %s, where voter %d was in line", v.poll.Index, g.name, v.Serial)
+		} else if holds[g.index].Release.TurnedAway == 0 {
+			w.violate("sealing: %s had no place for voter %d of poll %d, and its release does not say so", g.name, v.Serial, v.poll.Index)
 		}
 	}
 }

@@ -90,6 +90,9 @@ func (g *gateway) admit(now time.Time, timely bool, v *vote, sent sending, place
 	b, err := g.lines.Admit(now, v.poll.job, timely, &line.Ballot{
 		Serial: v.Serial, Weight: v.Weight, Digest: v.Digest, Copy: sent.isCopy, Ticket: sent.hasTicket && !timely, Tag: &place{vote: v},
 	})
+	if voter, placed := (pass{v.poll.job, v.Serial}), err == nil && b.InLine(); placed || api.ReasonOf(err) == api.Reason_REASON_OVERLOADED {
+		g.hadPlace[voter] = g.hadPlace[voter] || placed
+	}
 	if err != nil {
 		reply(nil, err)
 		return

@@ -77,6 +77,7 @@ type replica struct {
 	writes            []core.Write
 	applies           []core.Apply
 	writing, applying bool
+	callOffBlobs      func()
 	proposals         map[uint64]func(rules.Result)
 	reads             map[uint64]func(error)
 
@@ -182,6 +183,9 @@ func (r *replica) step(event func()) {
 	}
 	r.write(out.Writes)
 	r.apply(out.Applies)
+	if out.CallOffBlobs && r.callOffBlobs != nil {
+		r.after(0, r.callOffBlobs)
+	}
 	if out.BlobsFrom != nil {
 		r.copyBlobs(out.BlobsFrom)
 	}
@@ -307,6 +311,7 @@ func (r *replica) copyBlobs(from []int) {
 			r.step(func() { r.node.BlobsCopied(boots) })
 		}
 	}
+	r.callOffBlobs = func() { end(errBroken) }
 	r.after(0, func() { end(nil) })
 	r.after(patience, func() {
 		if silent := slices.IndexFunc(from, func(peer int) bool { _, ok := boots[peer]; return !ok }); silent >= 0 {

@@ -319,9 +319,6 @@ func TestAReplicaThatHasJustStoppedApplyingKeepsNoPollShut(t *testing.T) {
 
 // A replica returns, and another loses its power between answering it and listing its blobs.
 func TestBugAPeerThatFailsKeepsAReplicaAtTheGateForThreeSeconds(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
 	for seed := range uint64(10) {
 		s := Quiet(seed, 4, 5, 80, 40)
 		s.Faults = []Fault{
@@ -330,6 +327,61 @@ func TestBugAPeerThatFailsKeepsAReplicaAtTheGateForThreeSeconds(t *testing.T) {
 		}
 		if took := receiptWait(3)(Run(s, nil).Polls[0]); took > 2.5 {
 			t.Errorf("%va receipt took %.2f s from the return", s, took)
+		}
+	}
+}
+
+// A wiped replica returns just after the leader has lost its power, and the others' links then turn slow.
+func TestBugAnElectionOnSlowLinksKeepsAReplicaAtTheGate(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	for seed := range uint64(40) {
+		s := Quiet(seed, 3, 5, 160, 2)
+		s.Faults = []Fault{
+			{At: 4, For: 8, Do: PowerCut, Whom: Leader, Count: 1},
+			{At: 4.02, For: 0.05, Do: Wipe, Whom: Replicas, Count: 1},
+			{At: 4.1, For: 4, Do: SlowLink, Whom: Replicas, Count: 4},
+		}
+		passes(t, s)
+	}
+}
+
+// The peer answers the handshake, and neither the poll nor the request for its blobs.
+func TestAPeerWhoseDiskHangsKeepsNoReplicaAtTheGate(t *testing.T) {
+	s := DrawHarsh(53019815)
+	s.Faults[1].For = 10
+	passes(t, s)
+}
+
+// Members restart with 8 s of their window left, and a replica says that it has logged shares which it has not.
+func TestAShareThatIsDroppedLateInItsWindowIsSentAgainInTime(t *testing.T) {
+	for _, seed := range []uint64{53012596, 53010428} {
+		passes(t, DrawHarsh(seed))
+	}
+}
+
+// Two replicas must agree on the time before a gateway that has restarted serves. Here one is cut off, and another lies.
+func TestBugALiarAndACutKeepARestartedGatewayFromLearningTheTime(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	for seed := range uint64(40) {
+		s := Quiet(seed, 2, 3, 10, 2)
+		s.Lie, s.Workload.Polls[0].MinBallots = AnswersFalsely, 5
+		s.Faults = []Fault{{At: 5, For: 15, Do: Cut, Whom: Replicas, Count: 1}, {At: 5.8, For: 0.5, Do: Kill, Whom: FirstGateway, Count: 1}}
+		passes(t, s)
+	}
+}
+
+// The members are paused until the close, so the line stays full. The gateway releases the poll, and tells those who got no place NotCounted.
+func TestVotersWhoFoundTheLineFullAreInTheRelease(t *testing.T) {
+	for seed := range uint64(10) {
+		s := Quiet(seed, 2, 3, 40, 24)
+		s.Line, s.Workload.Network.Gateways, s.Workload.Polls[0].Arrival = 2, 1, workload.Surge
+		s.Faults = []Fault{{At: 5.1, For: 0.9, Do: Pause, Whom: Members, Count: 5}}
+		if casts := passes(t, s).Polls[0].Casts; !slices.ContainsFunc(casts, func(c history.Cast) bool { return c.Refusal == "NotCounted" }) {
+			t.Errorf("%vnobody was shut out", s)
 		}
 	}
 }

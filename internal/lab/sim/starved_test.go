@@ -38,3 +38,32 @@ func TestBugStarvedReplicasSealLateAfterAGatewayFallsSilentTwice(t *testing.T) {
 		passes(t, s)
 	}
 }
+
+// A gateway is out across the close. The leader stops applying and hands over, and the replicas count the silence anew.
+func TestBugStarvedReplicasSealLateAfterAChangeOfLeader(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	for seed := range uint64(20) {
+		s := Quiet(seed, 4, 5, 40, 2)
+		s.Workload.Polls[0].MinBallots, s.Workload.Network.Gateways = 5, 1
+		s.Faults = []Fault{
+			{At: 4.3, For: 20, Do: Lag, Whom: Leader, Count: 1},
+			{At: 4.6, For: 12, Do: PowerCut, Whom: FirstGateway, Count: 1},
+			{At: 5, For: 20, Do: Starve, Whom: Replicas, Count: 2},
+		}
+		passes(t, s)
+	}
+}
+
+// The gateway restarts just before its hold would have lapsed, and the seal then waits for its voters.
+func TestBugStarvedReplicasSealLateAfterAGatewayRestarts(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	for seed := range uint64(60) {
+		s := Draw(62001395)
+		s.Seed += seed
+		passes(t, s)
+	}
+}

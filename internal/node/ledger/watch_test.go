@@ -12,11 +12,13 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/watch"
 )
 
 // A reader follows one stream, and checks that it never goes back. Like any client,
@@ -320,6 +322,35 @@ func TestAWatchThatBreaksWhileCatchingUpGetsFurtherEachTime(t *testing.T) {
 		if !synced || !maps.Equal(got, want) {
 			t.Errorf("after a stream for each poll, a watch of %s has %v, want %v; synced: %v", name, got, want, synced)
 		}
+	}
+}
+
+// The reader's last replica put a poll off until the turn of its latest record, and the stream broke
+// before that. This replica lags, so it has yet to apply that record, which only brings a new turnout.
+func TestAWatchResumedAtAReplicaThatLagsGetsAPollThatWasPutOff(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, nil)
+	c.register(3)
+	id := c.request(c.spec(time.Now().Add(time.Hour))).job.Id
+	n, stop := c.takeOver(0)
+	stop() // the test publishes in its place
+	hub := n.state.Hub()
+	position, latest := hub.Position(), proto.CloneOf(hub.Open(id).Job)
+	s := &watchStream{node: n, request: new(api.WatchJobsRequest), sent: position.Revision, keepalive: time.Second, spoke: time.Now()}
+	position.Revision++
+	latest.Revision, latest.Turnout = position.Revision, &api.Turnout{Ballots: 1}
+	s.write = func(response *api.WatchJobsResponse) error {
+		if response.Revision < latest.Revision {
+			hub.Publish(position, []watch.Update{{Job: latest}})
+			return nil
+		}
+		if len(response.Updates) == 0 {
+			t.Error("the stream went past the poll, whose stage its reader never had")
+		}
+		return io.ErrClosedPipe
+	}
+	if err := s.follow(t.Context()); err != io.ErrClosedPipe {
+		t.Fatal(err)
 	}
 }
 

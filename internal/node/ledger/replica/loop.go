@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"errors"
 	"sync"
 	"sync/atomic"
@@ -29,6 +30,7 @@ type loop struct {
 	// Callers who are waiting, by the id that the Node gave them.
 	proposals, reads map[uint64]chan<- answer
 
+	callOffBlobs context.CancelFunc
 	snapshotsOut atomic.Int32
 	reportAt     time.Duration
 
@@ -178,8 +180,16 @@ func (l *loop) carryOut(out core.Output) {
 	if out.Snapshot != nil {
 		l.tasks.Go(func() { l.report(l.fetchSnapshot(*out.Snapshot)) })
 	}
+	if out.CallOffBlobs && l.callOffBlobs != nil {
+		l.callOffBlobs()
+	}
 	if out.BlobsFrom != nil {
-		l.tasks.Go(func() { l.report(l.fetchBlobs(out.BlobsFrom)) })
+		ctx, cancel := context.WithCancel(l.r.ctx)
+		l.callOffBlobs = cancel
+		l.tasks.Go(func() {
+			defer cancel()
+			l.report(l.fetchBlobs(ctx, out.BlobsFrom))
+		})
 	}
 	for _, failed := range out.Failed {
 		finish(l.proposals, failed.ID, answer{err: failed.Err})

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"fmt"
 	"time"
 
@@ -71,9 +72,9 @@ func (r *Replica) execute(entries []Entry, through core.Progress) ([]any, error)
 	return results, nil
 }
 
-func (l *loop) fetchBlobs(from []int) event {
+func (l *loop) fetchBlobs(ctx context.Context, from []int) event {
 	start := time.Now()
-	boots, err := l.r.network.Throughout(from, func() error { return l.r.blobs.CopyFrom(l.r.ctx, from) })
+	boots, err := l.r.network.Throughout(from, func() error { return l.r.blobs.CopyFrom(ctx, from) })
 	if err != nil {
 		return l.fetchFailed(err)
 	}

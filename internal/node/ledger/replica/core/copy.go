@@ -62,6 +62,28 @@ func (n *Node) copyBlobs(answers []*peerpb.Status) {
 	}
 }
 
+// callOffSurplusCopy is for a gate that a marker has let by. A copy that began before the
+// poll's end may be waiting for a peer that never answered. Those that did are enough.
+func (n *Node) callOffSurplusCopy() {
+	absent := func(peer int) bool { return n.gate.answers[peer] == nil }
+	if n.blobsFor != nil && slices.ContainsFunc(n.blobsFor.witnesses, absent) {
+		n.blobsFor, n.out.CallOffBlobs = new(gate), true // whatever is reported is now nobody's
+	}
+}
+
+// waitsInVain reports whether the gate is copying from a peer that has fallen silent,
+// though enough others are open to let this replica in by a marker.
+func (n *Node) waitsInVain() bool {
+	g := n.gate
+	if g.stage != copyingLog && g.stage != awaitingBlobs {
+		return false
+	}
+	silent := func(peer int) bool { return n.now.Mono-n.heardAt[peer] > loyalty }
+	forLog := n.log.last.Behind(g.target) && silent(g.source)
+	forBlobs := n.blobsFor != nil && slices.ContainsFunc(n.blobsFor.witnesses, silent)
+	return (forLog || forBlobs) && len(slices.DeleteFunc(n.answering(), silent)) >= n.majority()
+}
+
 func (n *Node) awaitBlobs() {
 	g := n.gate
 	if !g.hasBlobs {

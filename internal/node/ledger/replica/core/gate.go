@@ -85,6 +85,12 @@ func (n *Node) startPoll(s stage) {
 // tickGate does whatever the current stage is due or free to do.
 func (n *Node) tickGate() {
 	g := n.gate
+	if !n.gaveUpEarly && n.waitsInVain() {
+		n.gaveUpEarly = true
+		n.startGate()
+		n.gate.since -= markerAfter // the silent one has had its time to answer
+		return
+	}
 	switch g.stage {
 	case firstPoll, secondPoll:
 		if n.now.Mono >= g.retryAt {
@@ -207,6 +213,7 @@ func (n *Node) receiveStatus(from int, status *peerpb.Status) {
 			n.awaitLongerLog(position(status.GetLast()))
 		default:
 			g.term, g.target, g.source = status.GetTerm(), position(status.GetLast()), from
+			n.callOffSurplusCopy()
 			n.copyFrom(n.log.last.Index)
 		}
 	case status.GetId() != g.request || n.ignores(from):

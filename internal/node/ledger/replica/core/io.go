@@ -128,8 +128,10 @@ type Output struct {
 	// BlobsFrom names peers all of whose blobs are to be made durable here. It
 	// is reported with BlobsCopied or FetchFailed, before any further fetch.
 	BlobsFrom []int
-	Failed    []Outcome // proposals that will not be seen in an Apply
-	Reads     []Outcome
+	// CallOffBlobs asks that an earlier Output's BlobsFrom end soon. It is reported all the same.
+	CallOffBlobs bool
+	Failed       []Outcome // proposals that will not be seen in an Apply
+	Reads        []Outcome
 	// Rebuild says that a Damaged or Condemned replica can be spared, and should start again on an empty database.
 	Rebuild bool
 	// Fatal means that the Node must not be used again.

@@ -1,0 +1,20 @@
+# Fifth review: the simulation's failed seeds, and leads about the ledger
+
+**The nine seeds** of [the fourth review](review-4-ledger.md).
+
+| Seeds | Cause | Outcome |
+|---|---|---|
+| harsh 53012596, 53010428 | A liar dropped shares late in a window | [Mended](share-dropped-late-in-its-window.md) |
+| harsh 53016165 | A liar dropped dealings in the 1.5 s of a late draw | Passes with the same fix. So short a window [can still be lost](election-after-a-late-draw.md) |
+| harsh 53019815 | The gate waited for the blobs of a peer whose disk had hung | [Mended](gate-waits-for-a-failed-peer.md) |
+| 52009982 | An election, and then the gate's round trips, on slow links | [Open](gate-waits-for-a-failed-peer.md) |
+| harsh 51001647, 51004398 | A liar and a cut kept the time from a gateway | [Open](liar-hides-the-time.md) |
+| harsh 53019792 | Starved replicas, and a change of leader. Its liar had no part | [Open](starved-replicas-seal-late.md) |
+| harsh 53000937 | Three replicas of seven stopped applying, with 1.6 s left for a key | [Open](lag-blames-a-short-window.md) |
+
+**Leads.**
+- *A resumed watch at a replica that lags* now has a test, which fails if the watch passes over small changes before it has caught up.
+- *A member noted its loss only after its check.* True, and [mended](batch-accepted-after-its-loss.md). The test used to wait for the note, and now demands it as soon as the piece is back.
+- *The simulation's judge took a voter who [found the line full](full-line-called-late.md) for one who was left in it.* True; no drawn schedule fills a line. For such a voter, and no other, it now demands that the release says that somebody was turned away.
+
+**Changed tests,** which nobody else has checked: those two, the gate's limit (stricter), and the seat's scenario `liar`.
