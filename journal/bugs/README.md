@@ -28,6 +28,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [A gateway that kept restarting held the seal](flapping-gateway-holds-the-seal.md)
 - [Starved replicas seal late when a gateway falls silent after the close](starved-replicas-seal-late.md)
 - [A replica waited 3 s at its gate for a peer that had just failed](gate-waits-for-a-failed-peer.md)
+- [The balance of a busy account cannot be read](busy-balance-unavailable.md)
 - [Two limits on a receipt are missed by up to a fifth of a second](receipts-past-their-limits.md)
 - [A watch that had missed much could never resume through a gateway](long-catch-up-never-ends.md)
 - [A console that runs across a reset with loss does not finish a launch](console-across-a-reset.md)
@@ -363,6 +364,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [A good ballot was refused on an answer from before it came](stale-search-refuses-a-ballot.md)
 - [A share that a replica dropped late in its window was sent again too late](share-dropped-late-in-its-window.md)
 - [One replica that stopped applying held dealings for 5 s, and members were blamed](stopped-replica-holds-dealings.md)
+- [A replica on a thin link never caught up](thin-link-never-catches-up.md)
 - [A stranger kept a gateway from learning of new polls](stranger-hides-new-polls.md)
 - [Strangers could take the places of a replica's batches](strangers-fill-the-intake.md)
 - [A repair that had failed for a while slept as long again, and ballots were then lost](stuck-repair-sleeps-on.md)

@@ -14,11 +14,14 @@ The first stayed shut for 3 to 4 s. Where it was needed for a quorum, the ledger
 - If a peer that it is copying from is silent for 0.7 s, and enough others are open for a marker, it begins again. It does so once in a process's life: on a thin link the pings wait behind a chunk of the log, and it would begin again for ever.
 - When a marker lets it by, a copy of blobs that includes a peer which has not answered is called off, and its report is ignored. The blobs are then copied from those that did answer, as they are to a blank disk.
 
+With real replicas, one that restarted while a peer's blobs hung served after 0.4 s, and after 15 s if the copy was not called off.
+
 **Cost.** On a thin link, one needless new start, which keeps what has been copied. A second peer that fails later in the same stay is waited for as before.
 
 The simulation now allows every stay 2 s, where it allowed 5 s if a peer failed. It cannot go back to its first 1.5 s: see below.
 
 **What is left.** A replica that returns as the leader is lost needs an election, which takes a second, and then about six round trips. With 80 ms and slow links that was 2.07 s in seed 52009982, and with 160 ms and slow links it is up to 3 s.
+With two of the three voters starved, whose timers slow down on purpose, it was 3.5 s in seed 7087749.
 Nothing there waits in vain. To copy the log and the blobs at once would save a blank disk one round trip, and only move the limit.
 
 **Test.** `go test ./internal/lab/sim -run 'TestBugAPeerThatFailsKeeps|TestAPeerWhoseDiskHangs'`, which fail without the fix. `TestBugAnElectionOnSlowLinksKeepsAReplicaAtTheGate` is expected to fail.

@@ -12,12 +12,14 @@ import (
 	"net/http/httputil"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/api/apiconnect"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 	"github.com/quorumglass/quorumglass/internal/net/transport"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
@@ -208,6 +210,27 @@ func TestWhatClientsActOnIsNoOneReplicasWord(t *testing.T) {
 		if operator.GetOperator().GetStake() != truth || err != nil || settings.Proof != nil {
 			t.Errorf("the operator is %v, and the settings are %v, %v", operator, settings, err)
 		}
+	}
+}
+
+// A payee is a replica of a ledger on which an account is paid between any two reads.
+type payee struct {
+	bookkeeper
+	balance *atomic.Uint64
+}
+
+func (s payee) GetAccount(context.Context, *api.GetAccountRequest) (*api.GetAccountResponse, error) {
+	return &api.GetAccountResponse{Balance: s.balance.Add(1)}, nil
+}
+
+func TestBugTheBalanceOfABusyAccountCannotBeRead(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	_, handler := apiconnect.NewLedgerServiceHandler(payee{balance: new(atomic.Uint64)}, rpc.HandlerOptions())
+	public := apiconnect.NewLedgerServiceClient(http.DefaultClient, publicURL(t, history.at(standIns(t, 2, handler, handler, handler))), rpc.ClientOptions())
+	if _, err := public.GetAccount(t.Context(), new(api.GetAccountRequest)); err != nil {
+		t.Errorf("every replica answered truly, and the gateway says %v", err)
 	}
 }
 

@@ -43,6 +43,14 @@ func (n *Node) copyLog() {
 	}
 }
 
+// Arriving reports that more of a peer's long message has come in. If that may be the chunk that
+// the gate is waiting for, to ask again would only put another copy ahead of the next one.
+func (n *Node) Arriving(peer int) {
+	if g := n.gate; g != nil && g.stage == copyingLog && peer == g.source {
+		g.since, g.retryAt, n.heardAt[peer] = n.now.Mono, n.now.Mono+answerTimeout/2, n.now.Mono
+	}
+}
+
 // copyBlobs restores this replica's share of every blob's majority, from the
 // processes that gave these answers. Without it, one lost disk after another
 // would wear the copies away. It does nothing while a copy is under way.

@@ -45,9 +45,14 @@ func appendFrame(buffer []byte, m core.Message) ([]byte, error) {
 	return buffer, nil
 }
 
+// framePiece is how much of a long frame counts as progress.
+const framePiece = 16 << 10
+
 type frameReader struct {
 	r      io.Reader
 	buffer []byte
+	// midway, if set, is called after each piece of a frame but its last. An error ends the reading.
+	midway func() error
 }
 
 func (f *frameReader) next() (m core.Message, err error) {
@@ -60,7 +65,7 @@ func (f *frameReader) next() (m core.Message, err error) {
 		return m, fmt.Errorf("%w: %d bytes", errFrame, size)
 	}
 	f.buffer = slices.Grow(f.buffer[:0], int(size))[:size]
-	if _, err := io.ReadFull(f.r, f.buffer); err != nil {
+	if err := f.fill(); err != nil {
 		return m, err
 	}
 	switch header[0] {
@@ -72,6 +77,20 @@ func (f *frameReader) next() (m core.Message, err error) {
 		return m, unmarshal(f.buffer, m.Control)
 	}
 	return m, fmt.Errorf("%w: kind %d", errFrame, header[0])
+}
+
+func (f *frameReader) fill() error {
+	rest := f.buffer
+	for ; f.midway != nil && len(rest) > framePiece; rest = rest[framePiece:] {
+		if _, err := io.ReadFull(f.r, rest[:framePiece]); err != nil {
+			return err
+		}
+		if err := f.midway(); err != nil {
+			return err
+		}
+	}
+	_, err := io.ReadFull(f.r, rest)
+	return err
 }
 
 func unmarshal(data []byte, m proto.Message) error {
@@ -125,12 +144,22 @@ func payloadSize(m core.Message) int {
 func (o *outbox) add(m core.Message) {
 	size := payloadSize(m)
 	o.mu.Lock()
-	if o.bytes < bulkyLimit || size == 0 && o.bytes < outboxLimit {
+	hasRoom := o.bytes < bulkyLimit || (size == 0 && o.bytes < outboxLimit)
+	if hasRoom && (size < encodeBytes || !o.holdsCopyOf(m.Raft)) {
 		o.queue = append(o.queue, m)
 		o.bytes += size + messageOverhead
 	}
 	o.mu.Unlock()
 	sleep.Wake(o.added)
+}
+
+// holdsCopyOf reports whether the same entries are waiting already. Raft repeats them for each heartbeat
+// that a follower answers before it has them, and one that wakes up answers many at once.
+func (o *outbox) holdsCopyOf(m *raftpb.Message) bool {
+	return m != nil && slices.ContainsFunc(o.queue, func(waiting core.Message) bool {
+		w := waiting.Raft
+		return w.GetTerm() == m.GetTerm() && w.GetIndex() == m.GetIndex() && len(w.GetEntries()) == len(m.Entries)
+	})
 }
 
 func (o *outbox) take() (m core.Message, ok bool) {

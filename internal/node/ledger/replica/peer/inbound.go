@@ -11,7 +11,8 @@ import (
 )
 
 const (
-	receiptInterval = 250 * time.Millisecond
+	receiptInterval  = 250 * time.Millisecond
+	arrivingInterval = 100 * time.Millisecond
 	// tenure is how long after its last message a process keeps its identity
 	// from a newcomer, unless its stream ends first.
 	tenure     = 1500 * time.Millisecond
@@ -118,21 +119,37 @@ func (n *Network) serveStream(w http.ResponseWriter, r *http.Request) {
 	n.book.learn(from, addresses)
 	n.links[from].called(process, addresses[from])
 
-	frames := frameReader{r: body}
 	var receiptAt time.Time
+	receipt := func(now time.Time) error {
+		if now.Sub(receiptAt) < receiptInterval {
+			return nil
+		}
+		receiptAt = now
+		if _, err := w.Write([]byte{0}); err != nil {
+			return err
+		}
+		return control.Flush()
+	}
+	// On a thin link a whole frame can take longer than either end would wait.
+	var toldAt time.Time
+	frames := frameReader{r: body, midway: func() error {
+		now := time.Now()
+		if now.Sub(toldAt) >= arrivingInterval {
+			toldAt = now
+			n.cfg.Arriving(from)
+		}
+		return receipt(now)
+	}}
 	for {
 		m, err := frames.next()
 		now := time.Now()
 		if err != nil || !in.hear(r.Body, now) {
 			return
 		}
-		m.From, m.To = from, n.cfg.Self
+		m.From, m.To, toldAt = from, n.cfg.Self, now
 		n.cfg.Receive(m)
-		if now.Sub(receiptAt) >= receiptInterval {
-			receiptAt = now
-			if _, err := w.Write([]byte{0}); err != nil || control.Flush() != nil {
-				return
-			}
+		if receipt(now) != nil {
+			return
 		}
 	}
 }

@@ -59,6 +59,8 @@ type Config struct {
 	Save func(addresses []string)
 	// Receive is given each peer's messages. It may block to slow them down.
 	Receive func(core.Message)
+	// Arriving is told, now and then, that a peer's long message is still coming in.
+	Arriving func(peer int)
 	// Connected is told when a process of a peer accepts this one's stream.
 	Connected func(peer int, boot uint64)
 	// Disconnected is told when a peer's stream ends.

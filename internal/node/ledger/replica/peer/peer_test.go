@@ -46,9 +46,9 @@ func TestOneProcessPerIdentity(t *testing.T) {
 
 func TestOutboxOfAStalledPeerIsBounded(t *testing.T) {
 	o := newOutbox(t.Context())
-	bulky := core.Message{Raft: &raftpb.Message{Entries: []*raftpb.Entry{{Data: make([]byte, 1<<20)}}}}
-	for range 1000 {
-		o.add(bulky)
+	entries := []*raftpb.Entry{{Data: make([]byte, 1<<20)}}
+	for index := range uint64(1000) {
+		o.add(core.Message{Raft: &raftpb.Message{Index: &index, Entries: entries}})
 	}
 	full := len(o.queue)
 	for range 100_000 {
@@ -56,6 +56,20 @@ func TestOutboxOfAStalledPeerIsBounded(t *testing.T) {
 	}
 	if full > bulkyLimit>>20 || len(o.queue) == full || o.bytes > outboxLimit+messageOverhead {
 		t.Errorf("it took %d bulky and %d small messages, %d bytes", full, len(o.queue)-full, o.bytes)
+	}
+}
+
+func TestAnOutboxHoldsOneCopyOfALongAppend(t *testing.T) {
+	o := newOutbox(t.Context())
+	long := core.Message{Raft: &raftpb.Message{Entries: []*raftpb.Entry{{Data: make([]byte, 1<<20)}}}}
+	o.add(long)
+	o.add(long)
+	if _, taken := o.take(); !taken || len(o.queue) > 0 {
+		t.Errorf("it had %d copies", len(o.queue)+1)
+	}
+	o.add(long) // the first may have been lost on its way
+	if len(o.queue) == 0 {
+		t.Error("it would not send them again")
 	}
 }
 
