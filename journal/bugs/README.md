@@ -20,7 +20,6 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [A batch that was accepted long after its signer lost it was not repaired](batch-accepted-after-its-loss.md)
 - [A member that has lost thousands of pieces takes minutes to rebuild them](large-repair-takes-minutes.md)
 - [On a slow uplink, shares wait behind other polls' dealings](shares-behind-dealings.md)
-- [Members on slow links lose voters in line when some of them fail](slow-members-and-faults.md)
 - [A slow dealing is uploaded to every replica at once](slow-dealing-sent-to-all.md)
 - [Replicas that stop applying can have the members of a short window blamed](lag-blames-a-short-window.md)
 - [One revocation or enlargement could get two final answers](registrars-write-answered-twice.md)
@@ -211,6 +210,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [A transfer or request that was made was refused as Expired](made-and-called-expired.md)
 - [Settings that had been made were refused for good, once later ones were in force](made-settings-refused.md)
 - [`poll invite` went by an earlier register of the same name](mail-went-by-an-earlier-register.md)
+- [A voter with a mark who found its own poll's line full was not waited for](marked-voter-not-waited-for.md)
 - [After a power cut, members came back seconds after the ledger, and ballots in line were lost](members-slow-after-a-power-cut.md)
 - [Members that sank every poll were never set aside](members-that-sink-polls.md)
 - [Mending a key file on a failing disk destroyed a sound key](mending-destroys-a-key.md)
@@ -350,6 +350,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [Tests passed in CI by being skipped](skips-in-ci.md)
 - [A member that slept through a poll never stood in for it](sleeper-never-stands-in.md)
 - [A batch that took over 30 s to reach its members was sent again for ever](slow-batch-sent-for-ever.md)
+- [Members on slow links lost voters in line when some of them failed](slow-members-and-faults.md)
 - [A piece that took over 15 s to upload could never be read](slow-piece-never-read.md)
 - [A dealing that took over a minute to upload was never accepted](slow-dealing-sent-for-ever.md)
 - [One organiser's slow poll could keep a gateway's whole window at a close](slow-poll-keeps-the-window.md)
@@ -360,6 +361,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [A small roll could still take gigabytes](small-roll-took-gigabytes.md)
 - [The state in a snapshot did not resume](snapshot-does-not-resume.md)
 - [During an upgrade, a snapshot that broke once began again from nothing](snapshot-from-version-two.md)
+- [After a committee's outage, a gateway waited as long again before it asked a spare](spares-wait-out-an-outage.md)
 - [A final poll's notes were read stale](stale-notes.md)
 - [A good ballot was refused on an answer from before it came](stale-search-refuses-a-ballot.md)
 - [A share that a replica dropped late in its window was sent again too late](share-dropped-late-in-its-window.md)

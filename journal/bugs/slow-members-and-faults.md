@@ -1,10 +1,26 @@
-# Members on slow links lose voters in line when some of them fail
-
-**Open.** No fix has been tried, and it has no test yet.
+# Members on slow links lost voters in line when some of them failed
 
 **Showed.** A poll of 3 of 5 had three gateways and a surge of 300 voters, and each member one link of 500 kbit/s. After 25 s one member was restarted, one was paused for 80 s, and one lost its link.
-121 and 122 voters got `NotCounted`, in two runs of 8d47fdf6; on fdfc92e0 it was 225. With no fault none did, but the last receipt took about 280 s.
+121 and 122 voters got `NotCounted`, in two runs of 8d47fdf6, and 21 in one of e0b4910e. With no fault none did, but the last receipt took about 280 s.
 
 **Found by** the tester b2-nodes.
 
-**Cause.** Not established. The links of the live members stayed full, and carried 23 MB for 10 MB of ballots. A guess is that several gateways send the same ballots, and that batches which clash go again whole.
+**Cause,** from a trace of every call. A gateway ends a voter's wait after 30 s, and the voter goes on to the next, so soon all three had every ballot. Each sent all that it had at once, in the same order, in full batches.
+Those took minutes, in queues from which nothing can be called back. A batch that another gateway had half counted meanwhile was thrown away, and its rest sent again. And [a spare was asked minutes late](spares-wait-out-an-outage.md).
+
+**Fix,** in `line/slow.go`. A lane keeps about ten seconds of work with its members, by the pace of its last batch, and at least 16 ballots. The rest waits in line.
+If the members take a second or more, each of a poll's gateways begins with another part of the voter numbers. A lane always sends enough to finish its part by the seal, in case the wait is not of its making.
+A poll's only gateway does none of this, and nor does one that is overloaded with 64 polls or more.
+
+| In the test's model: 300 voters within 3 s, 3 of 5, with the faults | Lost | The last receipt |
+|---|--:|--:|
+| before | 53 | |
+| now | 0 | 222 s |
+| the least that the links allow | | about 160 s |
+
+Copies that go newest first did as well until the model's voters went from gateway to gateway, as real ones do. An order drawn by lot took about 290 s.
+
+**Cost.** A poll's first batch at a gateway has at most 16 ballots, so a surge on a quiet lane takes one or two rounds of the members to reach full batches. While members are slow, voters are not served in the order of their arrival.
+Links can still be too slow for a surge: 500 such voters need them for three quarters of the time that there is, and the model then loses up to 62. That is [an overload](overload-fails-polls.md).
+
+**Test.** `go test ./internal/node/gateway/line -run 'SlowLinks|QuickMembers|NotOfItsMaking|LastSignature'`. The simulation has no sizes of messages, so the first has a model of its own.

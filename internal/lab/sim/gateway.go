@@ -308,8 +308,9 @@ func (g *gateway) open(now time.Time, p *heldPoll, record *api.Job) {
 		ID: p.id, Members: int(spec.Committee), Threshold: int(spec.Threshold),
 		Closes: time.UnixMilli(spec.ClosesMs), SealsBy: time.UnixMilli(records.SealsBy(spec)), MaxWeight: spec.MaxWeight,
 		MinBallots: int(spec.MinBallots),
-		KeptUntil:  time.UnixMilli(cmp.Or(record.Final.GetTimeMs(), spec.ClosesMs)).Add(g.w.genesis.Retention()),
-		Restarted:  seal.Restarted(record, g.servingSince(p).UnixMilli()),
+		Place:      records.GatewayIndex(record.Requested.Gateways, g.key), Gateways: len(record.Requested.Gateways),
+		KeptUntil: time.UnixMilli(cmp.Or(record.Final.GetTimeMs(), spec.ClosesMs)).Add(g.w.genesis.Retention()),
+		Restarted: seal.Restarted(record, g.servingSince(p).UnixMilli()),
 	}, early)
 	for operator, m := range g.streams {
 		if number := record.MemberNumber(g.w.operators[operator]); number > 0 {

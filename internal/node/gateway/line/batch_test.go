@@ -71,3 +71,38 @@ func TestOneReplicasWordThrowsAwayNoCertificate(t *testing.T) {
 		}
 	}
 }
+
+// A committee of 6 of 11 is paused, and six come back. In the worst order, each spare but the last is one that has not.
+func TestBugSparesWaitAsLongAgainAsACommitteeWasOut(t *testing.T) {
+	for _, c := range []struct{ outage, sealsBy, within time.Duration }{
+		{24 * time.Second, 34 * time.Second, 6 * time.Second},
+		{24 * time.Second, 27 * time.Second, 2500 * time.Millisecond},
+		{10 * time.Minute, time.Hour, 6 * time.Second},
+	} {
+		b := &bench{T: t, Lines: New(roomy), now: epoch}
+		b.Open(b.now, Poll{ID: 1, Members: 11, Threshold: 6, Closes: epoch.Add(4 * time.Second), SealsBy: epoch.Add(c.sealsBy), MaxWeight: 1000}, nil)
+		for member := 1; member <= 11; member++ {
+			b.Member(b.now, 1, member, true)
+		}
+		b.cast(1)
+		b.drain()
+		batch, asked := b.last(), 0
+		b.prepared(batch)
+		for at := c.outage; at <= c.outage+c.within; at += 10 * time.Millisecond {
+			b.until(at)
+			for _, action := range b.Actions() {
+				ask, ok := action.(Ask)
+				if !ok {
+					continue
+				}
+				asked++
+				if asked <= 5 || asked == 11 {
+					b.Signed(b.now, batch, ask.Member, nil)
+				}
+			}
+		}
+		if batch.LacksSignatures() {
+			t.Errorf("%v after an outage of %v, with the seal at %v, only %d members have been asked", c.within, c.outage, c.sealsBy, asked)
+		}
+	}
+}

@@ -12,6 +12,8 @@ type committee struct {
 	turn  int
 	// typical is a moving average of how long members take to sign.
 	typical time.Duration
+	// latest is that of the newest batch that they have certified.
+	latest passage
 }
 
 type seat struct {
@@ -74,6 +76,12 @@ func (c *committee) answered(now time.Time, member, ballots int, took time.Durat
 		c.typical += (min(took, slow) - c.typical) / 8
 	}
 	s.behind = s.behind && s.load > 0
+}
+
+func (c *committee) passed(p passage) {
+	if !p.began.Before(c.latest.began) {
+		c.latest = p
+	}
 }
 
 func (c *committee) connected() (n int) {

@@ -175,3 +175,25 @@ func TestAVoterWithAMarkWhoHasLeftIsCountedInTheRelease(t *testing.T) {
 		t.Error("it is in line for a poll that has been released")
 	}
 }
+
+// Those who have come back before it fill the poll's own share of the line.
+func TestBugAMarkedVoterWhoFindsItsOwnPollsLineFullIsNotWaitedFor(t *testing.T) {
+	b := newBench(t, Config{Capacity: 2, Workers: 1})
+	b.lane(1).SealsBy = epoch.Add(time.Hour)
+	b.until(time.Minute - 1)
+	b.cast(1)
+	b.drain()
+	batch, marked := b.last(), Ballot{Serial: 7, Weight: 1, Digest: digest(7, 0)}
+	b.lane(1).turnAway(7)
+	b.lane(1).mark(b.now, &marked)
+	b.until(time.Minute + 2*returnWithin)
+	if _, err := b.admit(1, new(marked)); api.ReasonOf(err) != api.Reason_REASON_OVERLOADED {
+		t.Fatalf("with the line full it got %v", err)
+	}
+	b.certify(batch)
+	b.Submitted(b.now, batch, b.logged([]uint32{1}), nil)
+	b.until(time.Minute + 2*returnWithin + slow)
+	if again, err := b.admit(1, new(marked)); err != nil || !again.InLine() {
+		t.Errorf("a second later it is not in time (%v), after %q", err, b.drain())
+	}
+}
