@@ -99,19 +99,19 @@ func dial(ctx context.Context, network, address string) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &gatheringConn{Conn: &probedConn{Conn: conn}}, nil
+	return &gatheringConn{Conn: &probedConn{watchedConn: &watchedConn{TCPConn: conn.(*net.TCPConn)}}}, nil
 }
 
 // A probedConn has the kernel probe the other machine until the server first answers. That tells one that
 // is slow from one that has gone. A caller that waits for a handshake sends nothing, so nothing else would.
 type probedConn struct {
-	net.Conn
+	*watchedConn
 	answered sync.Once
 }
 
 func (c *probedConn) Read(p []byte) (int, error) {
-	defer c.answered.Do(func() { c.Conn.(*net.TCPConn).SetKeepAlive(false) })
-	return c.Conn.Read(p)
+	defer c.answered.Do(func() { c.SetKeepAlive(false) })
+	return c.watchedConn.Read(p)
 }
 
 // NewServer returns a server with this project's limits. With an identity it
