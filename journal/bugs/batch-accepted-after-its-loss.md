@@ -10,9 +10,11 @@
 one whose file has shrunk or is damaged, and one that lacked a piece which it had signed for.
 The tester b-operator found that a second restart forgot this, so the highest such poll's number is noted in the data folder. That is done before any piece is rebuilt: at first it followed the check, and a kill in between forgot the loss. After a start, open polls up to that one are followed.
 
-**Cost.** One small call to the ledger at that pace for each such poll, and each new piece is read back once.
+A disk that is put back to a copy which lacks only waiting batches shows no loss. But its member has dialled the gateway anew. So once such a batch is accepted, the gateway sends it again to each signer whose stream is not the one that it signed over.
+To follow every open poll after every start would, by arithmetic, cost the ledger 1,600 calls a second for days after 2,000 operators upgrade.
 
-**Still open, in part.** A disk that is put back to a copy which lacks only batches that are still waiting shows no loss. If those wait over 10 s, they are repaired with the next round, or when the poll ends. So are any that a lying replica hides.
-To follow every open poll after every start would mend that, but by arithmetic costs the ledger 1,600 calls a second for days after 2,000 operators upgrade.
+**Cost.** One small call to the ledger at that pace for each such poll, and each new piece is read back once. A signer whose stream breaks is sent its waiting batches a second time.
 
-**Test.** `go test ./internal/node/operator -run 'LongAfterItsSignerLostIt|RemembersItsLoss'`. `TestBugACopyOfADiskThatLacksOnlyAWaitingBatchIsRepairedLate` is expected to fail.
+**Left,** by reading. The gateway tries once, for 30 s. If it fails just then, or cannot reach a member that is running on such a copy, the piece is rebuilt with the next round, or when the poll ends.
+
+**Test.** `go test ./internal/node/operator -run 'LongAfterItsSignerLostIt|RemembersItsLoss|ACopyOfADisk'`
