@@ -28,6 +28,35 @@ func Rank(operator []byte, gateways []*api.Gateway) []*api.Gateway {
 	return slices.SortedFunc(slices.Values(gateways), func(a, b *api.Gateway) int { return bytes.Compare(place(a), place(b)) })
 }
 
+// PulseEvery is how often a [Pulse] should be taken. A gateway that hangs is then noticed within three times that.
+const PulseEvery = 5 * time.Second
+
+// A Pulse tells whether a gateway's process still answers. Its kernel keeps an idle stream alive though it hangs.
+type Pulse struct {
+	stream   *Stream
+	taken    time.Time
+	received int64
+	pinged   bool
+	silent   bool
+}
+
+// Silent reports whether a stream, which may be nil, has brought nothing since it was pinged. It pings one that has been quiet.
+func (p *Pulse) Silent(s *Stream, now time.Time) bool {
+	if s != p.stream {
+		*p = Pulse{stream: s}
+	}
+	if s == nil || now.Sub(p.taken) < PulseEvery {
+		return p.silent
+	}
+	received := s.socket.received.Load()
+	quiet := received == p.received
+	if quiet && !p.pinged {
+		s.ping()
+	}
+	p.taken, p.received, p.silent, p.pinged = now, received, quiet && p.pinged, quiet
+	return p.silent
+}
+
 // gatewayPatience is how long one gateway is waited for before the next is asked too.
 const gatewayPatience = time.Second
 

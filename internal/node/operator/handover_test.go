@@ -314,3 +314,18 @@ func TestBugAnOperatorThatLeftWhileItWasOffRejoins(t *testing.T) {
 	n.restart(func(*devnet.Node) { os.Remove(pollKey) }, node)
 	n.seeOff(node)
 }
+
+func TestBugALeaverThatCannotPayForItsHandOverDoesNotSaySo(t *testing.T) {
+	n := start(t, devnet.Config{Priced: true, FoundFlags: slices.Concat(quickHeartbeats, []string{"--seat-fee=0", "--voter-fee=0"})}, 3)
+	p := n.open(3, 2, briefly, patience)
+	p.vote(1, 1)
+	p.expectTally()
+	leaver := p.members[0]
+	identity, err := keyfile.Read(filepath.Join(leaver.KeysDir, operator.IdentityFile))
+	n.check(err)
+	balance, err := n.client.Balance(n.ctx, keyfile.Public(identity))
+	n.check(err)
+	n.check(n.client.Transfer(n.ctx, identity, keyfile.Public(n.Treasury), balance-n.Genesis.WriteCharge))
+	n.askToLeave(leaver)
+	n.eventually("it said what it lacks", func() bool { return n.logged(leaver, "fund this operator's account") })
+}

@@ -52,6 +52,7 @@ type link struct {
 	stop func()
 	// failing is what the log last said of it.
 	failing bool
+	pulse   stream.Pulse
 }
 
 func newLinks(n *node) *links {
@@ -196,9 +197,12 @@ func (l *links) needs() (needs map[endpoint]stream.Need, next time.Duration) {
 			break
 		}
 		needs[endpointOf(gateway)] = stream.Idle
-		if link := l.running[endpointOf(gateway)]; link == nil || link.Failure() == nil {
+		if link := l.running[endpointOf(gateway)]; link == nil || l.answers(link) {
 			answering++
 		}
+	}
+	if l.keeping && l.hasSpareHomes() {
+		next = stream.PulseEvery
 	}
 	for _, poll := range l.polls {
 		need := stream.Closing
@@ -213,6 +217,13 @@ func (l *links) needs() (needs map[endpoint]stream.Need, next time.Duration) {
 		}
 	}
 	return needs, next
+}
+
+func (l *links) hasSpareHomes() bool { return len(l.network) > stream.Homes }
+
+// answers pings a gateway only if there is another to turn to.
+func (l *links) answers(link *link) bool {
+	return link.Failure() == nil && !(l.hasSpareHomes() && link.pulse.Silent(link.Stream(), time.Now()))
 }
 
 // report logs a link's failure, and its recovery, once each.

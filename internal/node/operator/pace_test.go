@@ -20,9 +20,6 @@ import (
 // Voters who come one by one make a batch each. Six polls only make them sooner than one would.
 func TestBugAMemberThatLostThousandsOfPiecesIsRepairedLate(t *testing.T) {
 	bugtest.Heavy(t)
-	if bugtest.Open(t) {
-		return
-	}
 	n := start(t, devnet.Config{}, 2)
 	const voters = 300
 	var voting errgroup.Group
@@ -41,6 +38,8 @@ func TestBugAMemberThatLostThousandsOfPiecesIsRepairedLate(t *testing.T) {
 	wiped := n.Operators[0]
 	had := n.stored(wiped)
 	n.restart(n.wipe, wiped)
+	began := time.Now()
+	defer func() { t.Log("it took", time.Since(began)) }()
 	if !within(30*time.Second, func() bool { return n.stored(wiped) >= had*99/100 }) {
 		t.Errorf("after 30 s it has %d%% of its %d pieces again", 100*n.stored(wiped)/had, 6*voters)
 	}

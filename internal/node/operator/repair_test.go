@@ -1,6 +1,7 @@
 package operator_test
 
 import (
+	"bytes"
 	"context"
 	"crypto/ed25519"
 	"os"
@@ -14,6 +15,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
+	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/net/pieces"
 	"github.com/quorumglass/quorumglass/internal/net/stream"
 	"github.com/quorumglass/quorumglass/internal/node/operator"
@@ -354,10 +356,6 @@ func TestAMemberRemembersItsLossAcrossARestart(t *testing.T) {
 }
 
 func TestBugACopyOfADiskThatLacksOnlyAWaitingBatchIsRepairedLate(t *testing.T) {
-	bugtest.Heavy(t)
-	if bugtest.Open(t) {
-		return
-	}
 	n := start(t, devnet.Config{}, 2)
 	p := n.open(2, 2, time.Hour, patience)
 	p.vote(1, 1)
@@ -365,8 +363,37 @@ func TestBugACopyOfADiskThatLacksOnlyAWaitingBatchIsRepairedLate(t *testing.T) {
 	p.loseWhileItWaits(func(node *devnet.Node) {
 		n.restart(func(*devnet.Node) { n.check(os.Truncate(file, before)) }, node)
 	})
-	time.Sleep(30 * time.Second)
-	if n.stored(p.members[0]) == before {
-		t.Error("30 s after the receipt, its signer has not rebuilt the piece")
+	n.eventually("it had both pieces", func() bool { return p.hasAllPieces(p.members[0]) })
+}
+
+// A paused process's kernel keeps its connections alive.
+func TestBugAnOperatorStaysWithGatewaysThatHang(t *testing.T) {
+	n := start(t, devnet.Config{Gateways: 3}, 2)
+	p := n.open(2, 2, briefly, patience)
+	p.vote(1, 1)
+	p.expectTally()
+	p.members[1].Kill()
+	order := stream.Rank(p.members[0].Identity, p.job().Requested.Gateways)
+	var third *client.Client
+	for i, node := range n.Gateways {
+		if bytes.Equal(node.Identity, order[stream.Homes].Key) {
+			var err error
+			third, err = client.New(client.Config{Genesis: n.Genesis, Gateways: n.GatewayURLs()[i : i+1]})
+			n.check(err)
+			defer third.Close()
+		}
 	}
+	time.Sleep(2 * time.Second) // it has seen the poll end, and left the third
+	for _, node := range n.Gateways {
+		if !bytes.Equal(node.Identity, order[stream.Homes].Key) {
+			node.Signal(syscall.SIGSTOP)
+			defer node.Signal(syscall.SIGCONT)
+		}
+	}
+	n.eventually("its piece could be read through the third gateway", func() bool {
+		ctx, cancel := context.WithTimeout(n.ctx, 5*time.Second)
+		defer cancel()
+		_, err := third.Ballots(ctx, p.id, p.batches()[0])
+		return err == nil
+	})
 }
