@@ -80,7 +80,7 @@ This says what these runs showed. Other testers broke more, on slow links and wi
 ## The whole check on 1a238a8d
 
 A third tester ran it with seed 71137 and the upgrade from 2.0: 37 of 39 runs passed, with 1,077 polls, 46,799 ballots and 218 faults. All 71 planted lies were caught.
-`short-3` broke P34, as before. `misuse` showed P21 twice, for polls that the lying gateway held, as above. One of those results names the honest gateways too as not having released it; that was not traced.
+`short-3` broke P34, as before. `misuse` showed P21 twice, for polls that the lying gateway held, as above. One of those results names the honest gateways too as not having released it; [that has since been traced](bugs/seal-lacks-releases.md).
 The checker excused 471 ballots that were in line while the network was out, two audits and two timeouts. After that build only 47334ea7 changed the product: it undid one fix.
 
 The same tester held the JavaScript's derivation of a registrar to another HMAC on 20,020 inputs, and to Go's after a real reset.

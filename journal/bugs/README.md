@@ -17,11 +17,11 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [A replica that restarts forgets which voters are missing](restart-forgets-named-voters.md)
 - [Polls that stood still held another poll to a few places in a gateway's line](still-polls-shorten-a-line.md)
 - [A restarted member that has waited over a minute for the ledger comes back late](member-late-after-a-long-wait.md)
-- [A batch that was accepted long after its signer lost it was not repaired](batch-accepted-after-its-loss.md)
 - [A member that has lost thousands of pieces takes minutes to rebuild them](large-repair-takes-minutes.md)
 - [On a slow uplink, shares wait behind other polls' dealings](shares-behind-dealings.md)
 - [A slow dealing is uploaded to every replica at once](slow-dealing-sent-to-all.md)
 - [Replicas that stop applying can have the members of a short window blamed](lag-blames-a-short-window.md)
+- [A seal that waited for tickets names gateways that had released the poll](seal-lacks-releases.md)
 - [One revocation or enlargement could get two final answers](registrars-write-answered-twice.md)
 - [With a gateway down, the seal of a poll with a long window was overdue](seal-overdue-for-tickets.md)
 - [A gateway that kept restarting held the seal](flapping-gateway-holds-the-seal.md)
@@ -54,10 +54,12 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [One unreadable sector cost a member all its pieces of a poll, and was never mended](bad-sector-costs-a-file.md)
 - [A bad sector hid the sound pieces that began just after it](bad-sector-hides-its-neighbours.md)
 - [A ballot never got through a link that had slowed](ballot-never-through-a-slow-link.md)
+- [A batch that was accepted long after its signer lost it was not repaired](batch-accepted-after-its-loss.md)
 - [A gateway went on sending batches that no member would sign](batches-after-the-last-moment.md)
 - [A flood of batches put off the erasure of an epoch key](batches-put-an-erasure-off.md)
 - [A network sold more batches than its ledger could take](batches-sold-without-bound.md)
 - [One replica's answer kept a poll shut after the liar had gone](cached-answer-keeps-a-poll-shut.md)
+- [After a cut, calls waited for TCP's backoff, and voters in line were lost](calls-wait-for-tcp-backoff.md)
 - [A gateway gave up a certificate on one replica's word](certificate-given-up-on-a-word.md)
 - [One gateway could give the module a charge that no request can hold](charge-that-is-no-amount.md)
 - [After an outage a batch could clash three times before it was counted](clashes-after-an-outage.md)
@@ -179,6 +181,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [Late ballots crowded those in line out of every look-up](late-ballots-crowd-look-ups.md)
 - [A latecomer got nine votes in a poll of one member, one vote](latecomer-weighed-in-an-equal-poll.md)
 - [With one of two gateways down, the console launched nothing](launch-with-one-gateway-down.md)
+- [A leaver that could not pay for its hand-over did not say so](leaver-cannot-pay.md)
 - [An operator that had left rejoined at the next boot](leaver-rejoins-at-boot.md)
 - [An operator that left while it was off registered again at its next start](leaver-that-was-off-rejoins.md)
 - [A leaver waited for seats that nobody could fill](leaver-waits-for-dead-seats.md)
@@ -221,6 +224,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [One misread of a sound file destroyed a confirmed piece, or condemned a key](misread-destroys-a-piece.md)
 - [A note that was never logged made every read of its poll ask every replica](missing-note-held-reads-up.md)
 - [`vote` took `none` for a step called None](none-as-a-label.md)
+- [An operator stayed with gateways that hung, so its pieces could not be read](operator-stays-with-hung-gateways.md)
 - [Operators were left behind for good when all the replicas moved](operators-left-behind-by-a-move.md)
 - [A poll with lost ballots kept its other pieces past its retention](pieces-outlive-their-retention.md)
 - [The module took one gateway under two names for two witnesses](module-counted-one-gateway-twice.md)

@@ -9,4 +9,4 @@
 **Tried,** one run each. Sending a dealing to [fewer replicas at once](slow-dealing-sent-to-all.md) made it 66 s, and was undone. Keeping the kernel's queue short (`TCP_NOTSENT_LOWAT`, 32 KiB) made it 50 s, but by then only one of the eight had its key,
 where all had had theirs after 37 s. That was left out. A cure needs one queue for all of an operator's uploads, by deadline, that still passes a paused replica within a second.
 
-**Test.** `HEAVY=1 go test ./internal/node/operator -run TestBugSharesWaitBehindOtherPollsDealingsOnASlowUplink` is expected to fail.
+**Test.** `HEAVY=1 go test ./internal/node/operator -run TestBugSharesWaitBehindOtherPollsDealingsOnASlowUplink` is expected to fail. So is its small twin, `TestBugAnUrgentCallWaitsBehindUploadsThatHaveTime` in `internal/net/hedge`.

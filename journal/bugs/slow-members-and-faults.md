@@ -20,6 +20,8 @@ A poll's only gateway does none of this, and nor does one that is overloaded wit
 
 Copies that go newest first did as well until the model's voters went from gateway to gateway, as real ones do. An order drawn by lot took about 290 s.
 
+The tester's case then lost nobody, and had its last receipt within 235 s.
+
 **Cost.** A poll's first batch at a gateway has at most 16 ballots, so a surge on a quiet lane takes one or two rounds of the members to reach full batches. While members are slow, voters are not served in the order of their arrival.
 Links can still be too slow for a surge: 500 such voters need them for three quarters of the time that there is, and the model then loses up to 62. That is [an overload](overload-fails-polls.md).
 

@@ -140,3 +140,17 @@ func TestBugReplicasThatAllRestartForgetWhoIsMissing(t *testing.T) {
 		t.Errorf("a slow voter with a ticket is on the way, and the seal came at %s", sealed)
 	}
 }
+
+// The first gateway lists tickets until time runs out. The second has restarted, and released the poll at once.
+func TestBugTheLogLacksTheReleaseOfAGatewayThatHeldNothing(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	r := newTrio()
+	r.record()
+	r.ticketed = []uint64{r.job.Id}
+	failures["released"](r)
+	if r.run(closes+30*time.Second) == "nothing" {
+		t.Error("the seal will lack the second gateway's release, and have that of the first")
+	}
+}
