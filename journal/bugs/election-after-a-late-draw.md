@@ -9,6 +9,9 @@
 **Fix tried.** No draw in the last 2.5 s after an outage. That saved no poll: it failed the same ones undrawn, which the checker excuses, and some more. Of 5,018 polls with long faults, 3,898 were complete without it and 3,897 with it.
 On real processes it denied a draw to a poll that had 1.9 s left. So it is undone but for the last second, in which a key leaves no time to vote.
 
+**Also tried.** An election after 0.4 s of silence in place of 0.8. That seed then passes, but of 300 draws of its schedule 247 still broke a promise, against all 300. Of 400 runs that pause the leader after a late draw, 261 got a key against 191.
+So it only moves the limit, and it would depose any leader that stalls for 0.4 s. It was not kept.
+
 **Why no other.** The close is in the organiser's signed request, and in every client. A paused leader cannot be told from a slow one at once, so some draw is always too late to outlast an election.
 Only to draw nothing in the last 5 s would keep the letter of the promise, and it would do so by failing more polls.
 

@@ -8,6 +8,8 @@ After a reset that loses something, the one that it replaced may be the only rec
 **Fix.** An `apply` that comes to its end notes the plan and the replica's last start, in `keys/applied-plan`. The same plan is refused once there has been another start.
 One that was cut short, or whose replica has not run since, may be applied again as before.
 
+An `apply` that was killed before that note looks like one that was cut short earlier. So a database that has reached the plan's term is set aside as `db.since-reset`, and the old one stays.
+
 **Cost.** One more small file.
 
-**Test.** `go test ./internal/node/ledger -run TestAPlanIsNotAppliedAgainOnceItsReplicaHasRun`.
+**Test.** `go test ./internal/node/ledger -run TestAPlanIsNotAppliedAgainOnceItsReplicaHasRun`, and `TestAResetThatIsRepeatedAfterAStartKeepsTheOldDatabase` in `replica/store`.

@@ -16,5 +16,6 @@
 - *A resumed watch at a replica that lags* now has a test, which fails if the watch passes over small changes before it has caught up.
 - *A member noted its loss only after its check.* True, and [mended](batch-accepted-after-its-loss.md). The test used to wait for the note, and now demands it as soon as the piece is back.
 - *The simulation's judge took a voter who [found the line full](full-line-called-late.md) for one who was left in it.* True; no drawn schedule fills a line. For such a voter, and no other, it now demands that the release says that somebody was turned away.
+- *A plan that is applied again after a kill and a start* no longer [costs the old database](plan-applied-after-a-start.md).
 
 **Changed tests,** which nobody else has checked: those two, the gate's limit (stricter), and the seat's scenario `liar`.

@@ -140,7 +140,11 @@ func Reset(cfg Config, vote core.Vote, owed core.Position) error {
 	if err := s.db.Close(); err != nil {
 		return errors.Join(err, s.lock.Close())
 	}
-	if state.Last.Index > 0 {
+	switch {
+	case state.Last.Index == 0:
+	case state.Vote.Term >= vote.Term: // it has run since a reset, perhaps this very one
+		s.setAside(sinceResetName)
+	default:
 		s.setAside(beforeResetName)
 	}
 	if _, err := s.replace(vote, owed); err != nil {

@@ -241,6 +241,34 @@ func TestBugAResetThatIsCutShortAndRepeatedKeepsTheOldDatabase(t *testing.T) {
 	t.Fatal("the replica's own database is gone")
 }
 
+// The first was killed before it could note its plan, and the replica was started all the same.
+func TestAResetThatIsRepeatedAfterAStartKeepsTheOldDatabase(t *testing.T) {
+	fs, vote, owed := vfs.NewMem(), core.Vote{Term: 1 << 20}, core.Position{Term: 1, Index: 3}
+	for _, value := range []string{"old", "new"} {
+		s, _ := mustOpen(t, config(fs, "data"))
+		fill(s, value, core.Position{Term: 1, Index: 8})
+		if value == "new" {
+			s.Write([]core.Write{{Vote: &vote}})
+		}
+		s.Close()
+		if err := Reset(replaceable(fs, "data"), vote, owed); err != nil {
+			t.Fatal(err)
+		}
+	}
+	s, _ := mustOpen(t, replaceable(fs, "data"))
+	defer s.Close()
+	for name, value := range map[string]string{beforeResetName: "old", sinceResetName: "new"} {
+		db, err := s.openReadOnly(name)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if !holds(db, []byte(value+"1"), []byte(value)) {
+			t.Errorf("%s is not the %s database", name, value)
+		}
+		db.Close()
+	}
+}
+
 // The power fails at each operation of a reset in turn, and the reset is then done again.
 func TestAResetKeepsTheOldDatabaseThroughAPowerCut(t *testing.T) {
 	fs := vfs.NewCrashableMem()
