@@ -30,6 +30,11 @@ func TestAResultOutlastsItsProofs(t *testing.T) {
 	if table := s.run("results 1 --csv"); !strings.Contains(table, "retention") {
 		t.Errorf("the CSV comes with no warning:\n%s", table)
 	}
+	for range 2 { // the second reads the last batch again
+		if voters := s.run("poll voters 1"); !strings.Contains(voters, "1 of 3") {
+			t.Errorf("who has voted is kept for good, but it says:\n%s", voters)
+		}
+	}
 	s.refused(exitUnavailable, "retention", "audit 1")
 	s.refused(exitUnavailable, "retention", "export 1")
 }

@@ -30,7 +30,6 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [The balance of a busy account cannot be read](busy-balance-unavailable.md)
 - [Two limits on a receipt are missed by up to a fifth of a second](receipts-past-their-limits.md)
 - [A watch that had missed much could never resume through a gateway](long-catch-up-never-ends.md)
-- [A console that runs across a reset with loss does not finish a launch](console-across-a-reset.md)
 - [Ballots in line are lost to an outage that lasts until the close + G](outage-that-outlasts-the-seal.md)
 - [A replica that restarts while another is down may wait for it](restart-while-another-is-down.md)
 - [After a reset with loss, a liar can stop its peers with a checkpoint of the lost log](checkpoint-of-a-lost-log.md)
@@ -207,6 +206,8 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [After a long outage the ledger never got its quorum back](long-outage-never-ends.md)
 - [A replica that replayed a long log said that its disk hung](long-replay-taken-for-a-hung-disk.md)
 - [A poll whose members had lost their keys was shown as safe](lost-keys-not-shown.md)
+- [A console that ran across a reset with loss did not finish a launch](console-across-a-reset.md)
+- [After a reset had lost ballots, the console and `poll voters` were wrong about who had voted](lost-ballots-stayed-marked.md)
 - [A lost poll's receipt was taken for the next poll's, or replaced by it](lost-polls-receipt-taken-for-the-next.md)
 - [Behind 256 held polls, a lost release was never sent again](lost-release-never-sent-again.md)
 - [A leader that lost its snapshot never got another](lost-snapshot-never-replaced.md)

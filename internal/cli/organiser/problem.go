@@ -24,6 +24,8 @@ func problemf(format string, args ...any) error { return Problem(fmt.Sprintf(for
 
 const unreachable = "The network cannot be reached. Check your connection; nothing has been lost."
 
+const forked = "The network has shown two records that contradict each other. If that lasts, tell whoever runs it."
+
 var refusals = map[api.Reason]string{
 	api.Reason_REASON_UNAVAILABLE:        unreachable,
 	api.Reason_REASON_OVERLOADED:         "The network is busy. Try again in a moment; nothing has been lost.",
@@ -56,9 +58,13 @@ func Explain(err error) string {
 		return sentence(rows[0].String()) + " " + sentence(rows[0].Fix)
 	case isClock:
 		return sentence(clock.Error())
+	case isUnsettled && errors.Is(err, client.ErrFork):
+		return forked + " So this may or may not have been done; nothing is paid twice."
+	case errors.Is(err, client.ErrFork):
+		return forked
 	case isUnsettled:
 		return "The network has not answered, so this may or may not have been done. Check your connection; nothing is paid twice."
-	case errors.Is(err, client.ErrFork), errors.Is(err, client.ErrFalseAnswer):
+	case errors.Is(err, client.ErrFalseAnswer):
 		return "The network gave an answer that it cannot prove, so it was not believed. If this lasts, tell whoever runs the network."
 	case errors.Is(err, client.ErrNoWitness):
 		return "Only one of the network's gateways answers, and this takes the word of two. Try again later; nothing has been lost. If this lasts, tell whoever runs the network."

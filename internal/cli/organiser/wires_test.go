@@ -82,6 +82,7 @@ func altering[T any, M interface {
 		change(message)
 		body, _ = proto.Marshal(message)
 		response.Body, response.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
+		response.Header.Del("Content-Length")
 		return response, nil
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"time"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
@@ -23,9 +24,14 @@ var ErrNotRegistrar = errors.New("this key is not the registrar")
 // WasReset reports whether the ledger has ever been reset. That has no proof, and
 // a false word of it does little harm, so it is enough that either of two gateways says so.
 func (c *Client) WasReset(ctx context.Context) (bool, error) {
+	return c.WasResetWithin(ctx, math.MaxInt64)
+}
+
+// WasResetWithin is [Client.WasReset] for so much of the past.
+func (c *Client) WasResetWithin(ctx context.Context, span time.Duration) (bool, error) {
 	return ask(ctx, c, question[bool]{
 		put: func(ctx context.Context, g *gateway) (bool, error) {
-			response, err := g.ledger.GetCheckpoint(ctx, &api.GetCheckpointRequest{ResetWithinMs: math.MaxInt64})
+			response, err := g.ledger.GetCheckpoint(ctx, &api.GetCheckpointRequest{ResetWithinMs: span.Milliseconds()})
 			return response.GetWasReset(), err
 		},
 		doubt: always[bool],

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/sha256"
 	"crypto/ed25519"
 	"errors"
 	"slices"
@@ -50,20 +51,31 @@ func (c *Client) Revocations(ctx context.Context, id uint64, batch *api.Batch) (
 	})
 }
 
-// Voted returns the voter numbers that the log shows to have been counted, in some
-// of a poll's batches from the one numbered from. Call it again with next, until next is from.
-func (c *Client) Voted(ctx context.Context, id uint64, from uint32) (serials []uint32, next uint32, err error) {
+// A VotedPage has the voter numbers that the log shows to have been counted in some of a poll's batches.
+type VotedPage struct {
+	Serials []uint32
+	// Next is the number of the batch that follows them.
+	Next uint32
+	// First and Last are digests of two of the batches, which tell them from those that a reset has lost. They are nil if there is no batch.
+	First, Last []byte
+}
+
+// Voted reads some batches, from the one numbered from. Call it again with Next, until that is from.
+func (c *Client) Voted(ctx context.Context, id uint64, from uint32) (VotedPage, error) {
 	proof, err := c.Batches(ctx, id, from, 0)
 	if err != nil || proof == nil {
-		return nil, from, err
+		return VotedPage{Next: from}, err
 	}
+	leaves := proof.GetLeaves()
+	first, last := sha256.Sum256(leaves[0].GetData()), sha256.Sum256(leaves[len(leaves)-1].GetData())
+	page := VotedPage{Next: from + uint32(len(leaves)), First: first[:], Last: last[:]}
 	events, err := c.network.Events(proof)
 	for _, event := range events {
 		for _, entry := range records.Counted(event.GetBatch()) {
-			serials = append(serials, entry.GetSerial())
+			page.Serials = append(page.Serials, entry.GetSerial())
 		}
 	}
-	return serials, from + uint32(len(events)), err
+	return page, err
 }
 
 // IsRevoked reports whether a pass has been withdrawn. A yes is proved, and a no is the word of two gateways.
