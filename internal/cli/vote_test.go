@@ -1,8 +1,14 @@
 package cli
 
 import (
+	"cmp"
+	"encoding/json"
+	"os"
 	"slices"
+	"strings"
 	"testing"
+
+	"github.com/quorumglass/quorumglass/api"
 )
 
 // Only two are sent, so one that came back as several would crowd the honest one out.
@@ -11,5 +17,22 @@ func TestALiarsTicketIsSavedAsOne(t *testing.T) {
 	b.keepTickets(tickets)
 	if kept := b.keptTickets(); !slices.Equal(kept, tickets) {
 		t.Errorf("got %q", kept)
+	}
+}
+
+// NotCounted is also the answer if a gateway's line was full, with every node up.
+func TestAVoterWhoIsNotCountedIsToldOfNoOutage(t *testing.T) {
+	if hint := refusalHints[api.Reason_REASON_NOT_COUNTED]; strings.Contains(hint, "down") {
+		t.Errorf("the hint is %q", hint)
+	}
+	for language, down := range map[string]string{"en": "down", "fr": "panne", "pt": "em baixo", "de": "ausgefallen", "es": "caída", "ar": "معطل"} {
+		var words map[string]any
+		text, err := os.ReadFile("../../web/pages/words/" + language + ".json")
+		if err := cmp.Or(err, json.Unmarshal(text, &words)); err != nil {
+			t.Fatal(err)
+		}
+		if said := words["refused.NotCounted.text"].(string); strings.Contains(said, down) {
+			t.Errorf("the page says %q", said)
+		}
 	}
 }

@@ -16,4 +16,4 @@ It spoils an address that begins so, and a telephone number, for a program that 
 | the console's rolls, results and messages | They are filed under its own id for the poll. |
 | the page's draft of answers | It lasts only as long as its tab. A new link that is opened in that very tab would begin with it, and the voter reviews all answers before casting. |
 
-**Left as it is.** If a reset loses a ballot and not its poll, the page on that device goes on showing the receipt, and offers no second try. [The runbook](../../docs/runbook.md#reset-the-network) says that such receipts are void.
+If a reset lost a ballot and not its poll, the page on that device went on showing the receipt. That is [mended now](lost-ballot-shown-as-counted.md).

@@ -55,6 +55,7 @@ func TestPages(t *testing.T) {
 		{"LoseTheConnection", w.loseTheConnection},
 		{"VoteTwice", w.voteTwice},
 		{"AfterALostPoll", w.afterALostPoll},
+		{"AfterALostBallot", w.afterALostBallot},
 		{"TwoTabs", w.twoTabs},
 		{"Challenge", w.challenge},
 		{"SlowStart", w.slowStart},

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
@@ -301,14 +302,15 @@ func (w *world) challenge(t *testing.T) {
 	}
 }
 
-// The device has a receipt or a ballot from a poll that had this one's number, before a reset with loss.
-func (w *world) afterALostPoll(t *testing.T) {
+// lostReceipt is for the open poll, in a log that a reset has lost. Unless that changes it, its batch is older than the poll.
+func (w *world) lostReceipt(t *testing.T, serial uint32, change func(*api.Batch)) string {
 	id := w.openPoll.Job.Id
-	receipt, err := w.client.Receipt(t.Context(), w.briefPoll.Job.Id, 30) // which was counted before this poll was requested
+	receipt, err := w.client.Receipt(t.Context(), w.briefPoll.Job.Id, serial)
 	must(t, err)
 	event := new(api.Event)
 	must(t, proto.Unmarshal(receipt.Proof.Leaves[0].Data, event))
 	event.Job = id
+	change(event.GetBatch())
 	leaf, err := proto.Marshal(event)
 	must(t, err)
 	var keys []ed25519.PrivateKey
@@ -322,17 +324,52 @@ func (w *world) afterALostPoll(t *testing.T) {
 	receipt.Job, receipt.Proof = id, lost.Prove(checkpointtest.Sign(w.Genesis, lost.Head(), keys...), 0)
 	_, err = client.CheckReceipt(w.Genesis, receipt)
 	must(t, err)
+	return string(asJSON(receipt))
+}
 
+// phoneThatKeeps has something in the drawer of one of the open poll's voters.
+func (w *world) phoneThatKeeps(t *testing.T, serial uint32, kept map[string]any) *device {
+	line := w.phone(t)
+	page := line.open(phone, "/vote")
+	page.await("main[data-screen]", "")
+	text, _ := json.Marshal(kept)
+	evaluate[chromedp.Void](page, fmt.Sprintf(`localStorage.setItem("quorumglass/%x/%d/%d", %q)`, w.Genesis.ID(), w.openPoll.Job.Id, serial, text))
+	return line
+}
+
+// The device has the receipt of a ballot that a reset has lost. The poll is still there.
+func (w *world) afterALostBallot(t *testing.T) {
+	pass := w.pass(w.openPoll, 31)
+	kept := map[string]any{"receipt": w.lostReceipt(t, 31, func(batch *api.Batch) { batch.TimeMs = time.Now().UnixMilli() })}
+	tellOfReset := func(func() []byte) []byte { return asJSON(&api.GetCheckpointResponse{WasReset: true}) }
+	line := w.phoneThatKeeps(t, 31, kept)
+	line.booth(pass).awaitScreen("counted") // with no reset, no gateway's "not found" outweighs a receipt
+
+	line.set("GetCheckpoint", tellOfReset)
+	page := line.booth(pass)
+	page.awaitScreen("lost")
+	page.inspect("lost")
+	w.cli(t, "receipt", "check", page.download("#save", fmt.Sprintf("poll-%d-serial-31.receipt.json", pass.Job)))
+	page.click("#again")
+	page.awaitScreen("questions")
+	page.answer()
+	fingerprint := page.encrypt()
+	page.cast()
+	page.wantReceipt("counted", fingerprint)
+	line.booth(pass).wantReceipt("counted", fingerprint)
+
+	other := w.phoneThatKeeps(t, 31, kept)
+	other.set("GetCheckpoint", tellOfReset)
+	other.booth(pass).wantReceipt("used", fingerprint)
+}
+
+// The device has a receipt or a ballot from a poll that had this one's number, before a reset with loss.
+func (w *world) afterALostPoll(t *testing.T) {
 	pass := w.pass(w.openPoll, 30)
 	ballot, err := w.openPoll.Make(pass, []client.Answer{{0}, {0}, {1, 1}})
 	must(t, err)
 	ballot.Data[100] ^= 1 // in the registrar's signature
-	for _, kept := range []map[string]any{{"receipt": string(asJSON(receipt))}, {"ballot": ballot.Data}} {
-		line := w.phone(t)
-		page := line.open(phone, "/vote")
-		page.await("main[data-screen]", "")
-		text, _ := json.Marshal(kept)
-		evaluate[chromedp.Void](page, fmt.Sprintf(`localStorage.setItem("quorumglass/%x/%d/30", %q)`, w.Genesis.ID(), id, text))
-		line.booth(pass).awaitScreen("questions")
+	for _, kept := range []map[string]any{{"receipt": w.lostReceipt(t, 30, func(*api.Batch) {})}, {"ballot": ballot.Data}} {
+		w.phoneThatKeeps(t, 30, kept).booth(pass).awaitScreen("questions")
 	}
 }

@@ -65,6 +65,11 @@ export interface Network {
   findReceipt(poll: number, serial: number, options?: Retrying & { firstWord?: boolean }): Promise<Receipt | null>;
   /** Checks a receipt's file, offline. */
   checkReceipt(file: string): Receipt;
+  /**
+   * Returns a receipt that you have kept, unless a gateway says that the network has been reset, which
+   * can lose ballots. Then it is findReceipt: null means that the ballot is lost, and its pass can vote again.
+   */
+  currentReceipt(kept: Receipt, options?: Retrying): Promise<Receipt | null>;
   /** Returns a result that is in the signed log. It checks nothing more: see Result.trusted. */
   result(id: number, options?: Retrying): Promise<Result>;
   /** Optional: in a browser, begins to fetch the prover. */

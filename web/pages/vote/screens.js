@@ -108,9 +108,11 @@ export function sending(poll, state, { isSaved, isEarlier }) {
   ]);
 }
 
+const saveReceipt = (poll, { serial, file }) => download(`poll-${poll.id}-serial-${serial}.receipt.json`, "application/json", file);
+
 /** The kind is "counted", "found" or "used". */
 export function receipt(kind, poll, { serial, countedMs, fingerprint: hex, file }) {
-  const save = () => download(`poll-${poll.id}-serial-${serial}.receipt.json`, "application/json", file);
+  const save = () => saveReceipt(poll, { serial, file });
   const address = location.origin + addressOf({ poll: poll.id, serial });
   show(kind, () => [
     { above: kind !== "used" && h("div.seal"), heading: say(kind), lead: say(kind === "used" ? "used.text" : "counted.text") },
@@ -122,6 +124,16 @@ export function receipt(kind, poll, { serial, countedMs, fingerprint: hex, file 
     h("button.wide", { id: "save", onclick: save }, say("receipt.save")),
     pollLink(poll.id, "receipt.follow"),
     folded(say("details"), fingerprint(hex, say("receipt.fingerprint")), h("p.muted.small", say("receipt.address"), " ", h("a", { href: address, dir: "ltr" }, address))),
+  ]);
+}
+
+/** For a receipt whose ballot a reset has lost. */
+export function lost(poll, kept, voteAgain) {
+  show("lost", () => [
+    { above: eyebrow(titleOf(poll)), heading: say("lost"), lead: say("lost.text") },
+    (poll.organiser || poll.contact) && facts(...organiserOf(poll)),
+    h("button.wide", { id: "save", onclick: () => saveReceipt(poll, kept) }, say("receipt.save")),
+    voteAgain && h("button.primary", { id: "again", onclick: voteAgain }, say("lost.again")),
   ]);
 }
 
