@@ -98,3 +98,11 @@ func (j *Job) Spec() *JobSpec { return j.GetRequested().GetSpec() }
 func (j *Job) RollSize() uint32 {
 	return cmp.Or(j.GetFinal().GetRoll().GetSize(), j.GetRoll().GetSize(), j.Spec().GetRollSize(), j.Spec().GetMaxVoters())
 }
+
+// LastIDAfter returns the part's last id if it is of the revision after this one, and otherwise 0.
+func (p *WatchPart) LastIDAfter(revision uint64) uint64 {
+	if revision == 0 || p.GetRevision() != revision+1 {
+		return 0
+	}
+	return p.GetLastId()
+}

@@ -2,8 +2,8 @@ package client
 
 import (
 	"context"
-	"crypto/sha256"
 	"crypto/ed25519"
+	"crypto/sha256"
 	"errors"
 	"slices"
 

@@ -233,6 +233,54 @@ func TestAPacedWatchPausesOnlyWhereItCanResume(t *testing.T) {
 	})
 }
 
+// An entry replica has ended five polls at revision 9, and sends one in each response.
+type entry struct {
+	fake
+	streams atomic.Int32
+}
+
+func (s *entry) WatchJobs(_ context.Context, request *api.WatchJobsRequest, stream *connect.ServerStream[api.WatchJobsResponse]) error {
+	s.streams.Add(1)
+	for id := request.AfterPart.LastIDAfter(request.AfterRevision) + 1; id <= 5; id++ {
+		updates := []*api.WatchJobsResponse_Update{{Job: &api.Job{Id: id, Revision: 9}}}
+		stream.Send(&api.WatchJobsResponse{Updates: updates, Revision: 8, Part: &api.WatchPart{Revision: 9, LastId: id}})
+	}
+	return stream.Send(&api.WatchJobsResponse{Revision: 9, Synced: true})
+}
+
+func TestAPacedWatchPausesAndResumesWithinAnEntry(t *testing.T) {
+	var got []uint64
+	replica, errSynced, read := new(entry), errors.New("synced"), make(chan struct{})
+	close(read)
+	handle := func(response *api.WatchJobsResponse) error {
+		if response.Synced {
+			return errSynced
+		}
+		got = append(got, response.Updates[0].Job.Id)
+		return nil
+	}
+	err := clientOf(t, replica).WatchPaced(t.Context(), &api.WatchJobsRequest{AfterRevision: 1}, handle, func() <-chan struct{} { return read })
+	if err != errSynced || !slices.Equal(got, []uint64{1, 2, 3, 4, 5}) || replica.streams.Load() < 6 {
+		t.Errorf("it showed %v in %d streams, and ended with %v", got, replica.streams.Load(), err)
+	}
+}
+
+// Only a route dials an address that it is told of.
+func TestAWatcherOfGatewaysFollowsNoAddress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, gateway := scriptedClient(func(ctx context.Context, _ int32, send func(*api.WatchJobsResponse)) {
+			for sleep.For(ctx, time.Second) == nil {
+				send(&api.WatchJobsResponse{Synced: true, Addresses: slices.Repeat([]string{"127.0.0.1:1"}, len(network.Replicas))})
+			}
+		})
+		c := ViaGateways(network, []string{"http://gateway"}, &http.Client{Transport: gateway})
+		watchFor(t, c, time.Minute, new(api.WatchJobsRequest))
+		if len(c.routes) > 0 || gateway.watches.Load() != 1 {
+			t.Errorf("it has %d routes, and began %d streams", len(c.routes), gateway.watches.Load())
+		}
+	})
+}
+
 // A first response of 200 KB takes 10 s at the slow rate. A replica that stops in it is left all the same.
 func TestAWatchStaysWhileItsBeginningComesSlowly(t *testing.T) {
 	for _, test := range []struct {

@@ -255,7 +255,7 @@ func TestCostlyReadsAreChargedAndWaitTheirTurn(t *testing.T) {
 		"a revocation sent again":     {asking(n.Submit, revocation), rules.MaxRevoked * perKey},
 		"a watch from the beginning": {func(ctx context.Context) error {
 			s := &watchStream{node: n, keepalive: time.Hour, spoke: time.Now(), request: &api.WatchJobsRequest{Operator: nobody}, position: n.state.Hub().Position()}
-			return s.finalSince(ctx, 1, func(uint64) error { return nil })
+			return s.finalSince(ctx, 1, 0, func(uint64) error { return nil })
 		}, ended * perKey},
 	} {
 		brief, cancel := context.WithTimeout(c.ctx, 200*time.Millisecond)

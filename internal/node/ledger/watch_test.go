@@ -15,7 +15,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/watch"
@@ -372,14 +371,15 @@ func endTogether(t *testing.T) (n *node, polls int) {
 	return n, polls
 }
 
-// breakAfter reads a stream until it is synced or has brought so many polls, and returns where to resume.
-func breakAfter(t *testing.T, n *node, polls int, after uint64, got map[uint64]bool) uint64 {
-	s := &watchStream{node: n, request: new(api.WatchJobsRequest), sent: after, caughtUp: true}
+// breakAfter reads a stream until it is synced or has brought so many polls, and moves the request on to where it resumes.
+func breakAfter(t *testing.T, n *node, polls int, request *api.WatchJobsRequest, got map[uint64]bool) {
+	s := &watchStream{node: n, request: request, sent: request.AfterRevision, part: request.AfterPart, caughtUp: true}
 	s.write = func(response *api.WatchJobsResponse) error {
 		for _, update := range response.Updates {
 			got[update.Job.Id] = true
 		}
-		after, polls = response.Revision, polls-len(response.Updates)
+		request.AfterRevision, request.AfterPart = response.Revision, cmp.Or(response.Part, request.AfterPart)
+		polls -= len(response.Updates)
 		if polls <= 0 || response.Synced {
 			return io.ErrClosedPipe
 		}
@@ -388,31 +388,40 @@ func breakAfter(t *testing.T, n *node, polls int, after uint64, got map[uint64]b
 	if err := s.follow(t.Context()); err != io.ErrClosedPipe {
 		t.Fatal(err)
 	}
-	return after
 }
 
 func TestAWatchThatBreaksWithinAnEntrySkipsNoneOfItsPolls(t *testing.T) {
 	t.Parallel()
 	n, polls := endTogether(t)
-	got := map[uint64]bool{}
-	breakAfter(t, n, math.MaxInt, breakAfter(t, n, 2, 1, got), got)
-	if len(got) < polls {
-		t.Errorf("it has %d of %d polls", len(got), polls)
+	for name, change := range map[string]func(*api.WatchJobsRequest){
+		"with its part":    func(*api.WatchJobsRequest) {},
+		"as version 2.0's": func(r *api.WatchJobsRequest) { r.AfterPart = nil },
+		// A gateway of version 2.0 may pass on its reader's part long after it has moved the revision.
+		"with an old part": func(r *api.WatchJobsRequest) {
+			r.AfterPart = &api.WatchPart{Revision: r.AfterRevision, LastId: math.MaxUint64}
+		},
+	} {
+		got, request := map[uint64]bool{}, &api.WatchJobsRequest{AfterRevision: 1}
+		breakAfter(t, n, 2, request, got)
+		change(request)
+		breakAfter(t, n, math.MaxInt, request, got)
+		if len(got) < polls {
+			t.Errorf("a reader that resumes %s has %d of %d polls", name, len(got), polls)
+		}
 	}
 }
 
-// Two polls stand for the 96 MiB at which a gateway evicts its reader.
-func TestBugAWatchThatBreaksWithinAnEntryGetsNoFurther(t *testing.T) {
+// One poll stands for the 96 MiB at which a gateway evicts its reader.
+func TestAWatchThatBreaksWithinAnEntryGetsFurther(t *testing.T) {
 	t.Parallel()
-	if bugtest.Open(t) {
-		return
-	}
 	n, polls := endTogether(t)
-	got, after := map[uint64]bool{}, uint64(1)
-	for range 5 {
-		after = breakAfter(t, n, 2, after, got)
-	}
-	if len(got) < polls {
-		t.Errorf("after five streams it has %d of %d polls", len(got), polls)
+	for _, ids := range [][]uint64{nil, {5, 4, 3, 2, 1}} {
+		got, request := map[uint64]bool{}, &api.WatchJobsRequest{AfterRevision: 1, Ids: ids}
+		for range 5 {
+			breakAfter(t, n, 1, request, got)
+		}
+		if len(got) < polls {
+			t.Errorf("after five streams a watch of %v has %d of %d polls", ids, len(got), polls)
+		}
 	}
 }
