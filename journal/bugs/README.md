@@ -210,6 +210,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [After a reset had lost ballots, the console and `poll voters` were wrong about who had voted](lost-ballots-stayed-marked.md)
 - [The page showed a ballot that a reset had lost as counted, and offered no second try](lost-ballot-shown-as-counted.md)
 - [A voter who found the line full was told that the network had been down](not-counted-blamed-an-outage.md)
+- [A gateway's late count took the proofs from the console's saved result](late-count-unproved-a-result.md)
 - [A lost poll's receipt was taken for the next poll's, or replaced by it](lost-polls-receipt-taken-for-the-next.md)
 - [Behind 256 held polls, a lost release was never sent again](lost-release-never-sent-again.md)
 - [A leader that lost its snapshot never got another](lost-snapshot-never-replaced.md)

@@ -1,28 +1,35 @@
 package browsertest
 
 import (
+	"encoding/hex"
+	"errors"
 	"fmt"
+	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
+	"github.com/quorumglass/quorumglass/internal/cli/organiser"
+	"github.com/quorumglass/quorumglass/internal/cli/plan"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 )
 
-func TestTheExplorerSaysWhenTheProofsHaveOutlivedTheRetention(t *testing.T) {
+func TestTheExplorerAndTheConsoleSayWhenTheProofsHaveOutlivedTheRetention(t *testing.T) {
 	if testing.Short() {
 		t.Skip("the race detector has nothing to see in a browser")
 	}
 	t.Parallel()
 	browser := startBrowser(t)
-	n := &network{Network: devnettest.Start(t, devnet.Config{Gateways: 1, Stakes: devnet.EqualStakes(5), Retention: 5 * time.Second})}
+	n := &network{binary: devnettest.Binary(t)}
+	n.Network = devnettest.Start(t, devnet.Config{Binary: n.binary, Gateways: 1, Stakes: devnet.EqualStakes(5), Retention: 5 * time.Second})
 	var err error
 	n.client, err = client.New(client.Config{Genesis: n.Genesis, Gateways: n.GatewayURLs()})
 	must(t, err)
 	defer n.client.Close()
-	poll := n.open(t, townMeeting(briefly))
-	n.voteInTownMeeting(t, poll)
+	o := &office{browser: browser, network: n, dir: t.TempDir(), tab: &tab{t: t}}
+	id, poll := o.launchAndShut()
 	for giveUp := time.Now().Add(briefly + 5*time.Minute); ; time.Sleep(time.Second) {
 		result, err := n.client.Result(t.Context(), poll.Job.Id)
 		if err == nil && result.Unproved {
@@ -35,4 +42,41 @@ func TestTheExplorerSaysWhenTheProofsHaveOutlivedTheRetention(t *testing.T) {
 	page := browser.open(t, desktop, fmt.Sprintf("%s/polls/%d", n.GatewayURLs()[0], poll.Job.Id))
 	page.click("#verify")
 	page.await("#verdict", "no longer keeps")
+
+	o.startConsole()
+	o.visit("#/poll/" + id + "/result")
+	o.await("main .notice.warn", "These figures come without proofs")
+	if text := o.text("main"); strings.Contains(text, "Proofs show") || !strings.Contains(text, "1 of 2 voted") {
+		t.Errorf("the console says: %s", text)
+	}
+}
+
+// launchAndShut leaves a brief poll with one ballot in the folder of a console that does not run.
+func (o *office) launchAndShut() (id string, poll *client.Poll) {
+	t, ctx := o.t, o.t.Context()
+	desk, err := organiser.Open(organiser.Config{Path: filepath.Join(o.dir, "console.sqlite")})
+	must(t, err)
+	defer desk.Close()
+	must(t, desk.Join(ctx, o.GatewayURLs()[0], fmt.Sprintf("%x", o.Genesis.ID())))
+	joined, err := desk.Network()
+	must(t, err)
+	account, err := hex.DecodeString(joined.Account)
+	must(t, err)
+	must(t, o.client.Transfer(ctx, o.Treasury, account, 100_000))
+	id, err = desk.NewDraft(plan.Poll{Closes: briefly.String(), Committee: 3, MinBallots: 1, Questions: []plan.Question{{Text: "Which?", Options: []string{"a", "b"}}}})
+	must(t, err)
+	must(t, desk.Import(id, "list.txt", []byte("ann@example.org\nbob@example.org\n")))
+	must(t, desk.Launch(ctx, id, 100_000))
+	poll, err = o.client.Open(ctx, 1)
+	must(t, err)
+	for desk.Refresh(ctx, id) == nil {
+		if link, err := desk.Link(id, 0); err == nil {
+			o.castWith(poll, link, []client.Answer{{0}})
+			return id, poll
+		} else if errors.Is(err, organiser.ErrClosed) {
+			break
+		}
+	}
+	t.Fatal("the console gave no link")
+	return "", nil
 }

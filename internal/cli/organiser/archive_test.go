@@ -3,11 +3,14 @@ package organiser
 import (
 	"archive/zip"
 	"bytes"
+	"encoding/json"
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/quorumglass/quorumglass/audit"
+	"github.com/quorumglass/quorumglass/internal/net/client"
 )
 
 // archived runs each office's poll to its end, with one ballot, and leaves the desks stopped.
@@ -133,4 +136,40 @@ func TestALostPollIsNotTakenForTheNextOfItsRegistrar(t *testing.T) {
 		o.must(p.setJob(p.job))
 	}))
 	o.refused(o.Refresh(t.Context(), o.id), "is now another")
+}
+
+// The console was shut when a gateway logged its count, and is opened after the retention.
+func TestALateCountTakesNoProofFromASavedResult(t *testing.T) {
+	t.Parallel()
+	o, network := newLoneOffice(t)
+	o.config.Render = func(r *client.Result) (map[string][]byte, error) {
+		text, err := json.Marshal(map[string]any{"unproved": r.Unproved, "trusted": r.Trusted, "counts": r.Counts})
+		return map[string][]byte{"json": text}, err
+	}
+	archived(o)
+	saved := func() string {
+		text, err := o.Result(o.id, "json")
+		o.must(err)
+		return string(text)
+	}
+	proved, archive := saved(), o.poll().Archive
+	o.gone.Store(new("GetSlices"))
+	afterTheRetention := func(change func(*Poll)) {
+		o.must(o.set(o.id, change))
+		visitAtAnotherTime(t, o, network, network.Genesis.Retention()+time.Hour, (*Desk).keep)
+	}
+	lackACount := func(p *Poll) { p.Notes = -1 }
+
+	afterTheRetention(lackACount)
+	if p := o.poll(); p.Notes != 0 || saved() != proved || p.Archive != archive {
+		t.Errorf("with %d counts, the result is %s and the archive %+v", p.Notes, saved(), p.Archive)
+	}
+
+	// Nor does it give one to a result that never had any.
+	afterTheRetention(func(p *Poll) { p.HasResult = false })
+	unproved := saved()
+	afterTheRetention(lackACount)
+	if !strings.Contains(unproved, `"unproved":true`) || saved() != unproved || o.poll().Notes != 0 {
+		t.Errorf("the result was %s, and is %s", unproved, saved())
+	}
 }

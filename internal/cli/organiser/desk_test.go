@@ -73,6 +73,10 @@ type office struct {
 }
 
 func (o *office) RoundTrip(r *http.Request) (*http.Response, error) {
+	return o.through(http.DefaultTransport, r)
+}
+
+func (o *office) through(transport http.RoundTripper, r *http.Request) (*http.Response, error) {
 	if o.cut.Load() {
 		return nil, errors.New("the wire is cut")
 	}
@@ -81,7 +85,7 @@ func (o *office) RoundTrip(r *http.Request) (*http.Response, error) {
 		rpc.Refuse(refusal, r, api.Refuse(api.Reason_REASON_GONE, "it has been dropped"))
 		return refusal.Result(), nil
 	}
-	response, err := http.DefaultTransport.RoundTrip(r)
+	response, err := transport.RoundTrip(r)
 	if err == nil && o.deaf.Load() && strings.HasSuffix(r.URL.Path, "/Submit") {
 		response.Body.Close()
 		o.lost()

@@ -2,6 +2,7 @@ package organiser
 
 import (
 	"bytes"
+	"context"
 	"io"
 	"log"
 	"net/http"
@@ -97,13 +98,18 @@ func slow(r *http.Request) (*http.Response, error) {
 
 // withClockOff shuts the desk, has it look at the poll once on a computer whose clock is off, and opens it with the right time.
 func withClockOff(t *testing.T, o *office, network *devnet.Network, by time.Duration) {
+	visitAtAnotherTime(t, o, network, by, (*Desk).tend)
+}
+
+func visitAtAnotherTime(t *testing.T, o *office, network *devnet.Network, by time.Duration, visit func(*Desk, context.Context, *Poll)) {
 	o.stop()
 	o.must(o.Close())
 	config, wrong := o.config, time.Now().Add(by)
 	synctest.Test(t, func(t *testing.T) {
 		time.Sleep(time.Until(wrong))
 		var err error
-		web := &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
+		transport := &http.Transport{DisableKeepAlives: true}
+		web := &http.Client{Transport: wire(func(r *http.Request) (*http.Response, error) { return o.through(transport, r) })}
 		config.Client, err = client.New(client.Config{Genesis: network.Genesis, Gateways: network.GatewayURLs(), HTTPClient: web})
 		o.must(err)
 		d, err := Open(config)
@@ -111,7 +117,7 @@ func withClockOff(t *testing.T, o *office, network *devnet.Network, by time.Dura
 		defer d.Close()
 		p, err := getPoll(d.db, o.id)
 		o.must(err)
-		d.tend(t.Context(), p)
+		visit(d, t.Context(), p)
 	})
 	var err error
 	o.Desk, err = Open(o.config)
