@@ -854,6 +854,7 @@ type Revoke struct {
 	Serials []uint32               `protobuf:"varint,2,rep,packed,name=serials,proto3" json:"serials,omitempty"`
 	// Each of these voters is to get a spare serial, so the write is refused as InvalidJob
 	// if too few are left. Before edition 2 a write with this field is not taken.
+	// A nonce that begins with "replaces" says the same from edition 2, and is better: version 2.0's audit can check that write.
 	Replaces      bool `protobuf:"varint,3,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

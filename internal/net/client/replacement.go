@@ -34,31 +34,17 @@ func (c *Client) NumberForReplacing(ctx context.Context, job *api.Job, old, plan
 // RevokeToReplace is [Client.Revoke] for a pass whose voter is to get a spare number. If another
 // copy of the registrar has taken the last, the pass stays good, and the error is [ErrOvertaken].
 func (c *Client) RevokeToReplace(ctx context.Context, registrar ed25519.PrivateKey, job *api.Job, old uint32) error {
-	revoke := &api.Revoke{Job: job.GetId(), Serials: []uint32{old}}
+	nonce := records.NewNonce()
 	if job.Spec().GetRollSize() > 0 {
-		edition, err := c.edition(ctx)
-		if err != nil {
-			return err
-		}
-		revoke.Replaces = edition > 1
+		nonce = records.NewReplacingNonce()
 	}
-	signed, err := c.Sign(ctx, registrar, &api.Write{Action: &api.Write_Revoke{Revoke: revoke}})
+	revoke := &api.Revoke{Job: job.GetId(), Serials: []uint32{old}}
+	signed, err := c.sign(ctx, registrar, nonce, &api.Write{Action: &api.Write_Revoke{Revoke: revoke}})
 	if err != nil {
 		return err
 	}
 	_, err = c.Settle(ctx, signed)
 	return orOvertaken(err)
-}
-
-// edition is that of the rules in force. Only a network that began in the first has to be asked.
-func (c *Client) edition(ctx context.Context) (uint32, error) {
-	if c.genesis.Edition > 1 {
-		return c.genesis.Edition, nil
-	}
-	return read(ctx, c, func(ctx context.Context, g *gateway) (uint32, error) {
-		status, err := g.ledger.GetStatus(ctx, new(api.GetStatusRequest))
-		return status.GetEdition(), err
-	})
 }
 
 // NumberOfRevocation returns the voter number that revoking the pass old has paid for. That is

@@ -46,6 +46,22 @@ func NewNonce() (nonce Nonce) {
 	return nonce
 }
 
+// replacingMark begins the nonce of a revocation that replaces. It says what [api.Revoke.Replaces]
+// does, in a way that version 2.0 passes over: its audit takes a field that it does not know for a forgery.
+const replacingMark = "replaces"
+
+// NewReplacingNonce returns one for a revocation whose voters are to get spare numbers.
+func NewReplacingNonce() Nonce {
+	nonce := NewNonce()
+	copy(nonce[:], replacingMark)
+	return nonce
+}
+
+// Replaces reports whether a revocation says, in either way, that its voters are to get spare numbers.
+func Replaces(w *api.Write) bool {
+	return w.GetRevoke().GetReplaces() || bytes.HasPrefix(w.GetNonce(), []byte(replacingMark))
+}
+
 // SignWriteWith is [SignWrite] with a nonce of the caller's.
 func SignWriteWith(key ed25519.PrivateKey, network [32]byte, expires time.Time, nonce Nonce, w *api.Write) (*api.SignedWrite, error) {
 	w.Network = network[:]

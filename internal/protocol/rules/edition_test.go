@@ -189,6 +189,25 @@ func TestARevocationThatReplacesTakesASpareSerialOrIsNotMade(t *testing.T) {
 	w.must(w.revoke("registrar", id, []uint64{3})) // a stolen pass can still be withdrawn
 }
 
+func TestANonceCanSayThatARevocationReplaces(t *testing.T) {
+	w := oldWorld(t)
+	spec := w.spec()
+	spec.RollSize = spec.MaxVoters - 1
+	replace := func(id, serial uint64) error {
+		command, nonce := w.revoke("registrar", id, []uint64{serial}), records.NewReplacingNonce()
+		command.GetWrite().Write.Nonce = nonce[:]
+		return w.submit(command, 0).Err
+	}
+	first, second := w.must(w.request("alice", spec)).Job, w.must(w.request("alice", spec)).Job
+	if err := errors.Join(replace(first, 1), replace(first, 2)); err != nil {
+		t.Errorf("the first edition must take no notice, as version 2.0 takes none: %v", err)
+	}
+	w.upgrade()
+	if one, two := replace(second, 1), replace(second, 2); one != nil || api.ReasonOf(two) != api.Reason_REASON_INVALID_JOB {
+		t.Errorf("two for the last spare serial got %v and %v", one, two)
+	}
+}
+
 // Two copies of a register each replace a pass. The first edition must make of that just what version 2.0 does.
 func TestBugTheFirstEditionDoesNotSettleARaceForSpareNumbers(t *testing.T) {
 	if bugtest.Open(t) {

@@ -10,7 +10,7 @@ import (
 // MaxRevoked is the most serials in one write, which keeps its leaf small.
 const MaxRevoked = 1000
 
-func (s *State) planRevoke(signer []byte, revoke *api.Revoke, now int64) (plan, error) {
+func (s *State) planRevoke(signer []byte, revoke *api.Revoke, replaces bool, now int64) (plan, error) {
 	j, err := s.find(revoke.GetJob())
 	if err != nil {
 		return plan{}, err
@@ -32,10 +32,10 @@ func (s *State) planRevoke(signer []byte, revoke *api.Revoke, now int64) (plan, 
 		return plan{}, overtakable{refusal}
 	case len(revoke.Serials) > 2*len(serials): // the leaf keeps the list as it was signed
 		return plan{}, overtakable{api.Refuse(api.Reason_REASON_MALFORMED, "over half of these serials are repeats, or revoked already")}
-	case revoke.Replaces && int(s.numbersUsed(j.record))+len(serials) > int(spec.MaxVoters):
+	case replaces && int(s.numbersUsed(j.record))+len(serials) > int(spec.MaxVoters):
 		return plan{}, overtakable{api.Refuse(api.Reason_REASON_INVALID_JOB, "job %d has too few spare serials left to replace these", revoke.Job)}
 	}
-	return will(revoke.Job, func() { s.revoke(j, serials, revoke.Replaces) }), nil
+	return will(revoke.Job, func() { s.revoke(j, serials, replaces) }), nil
 }
 
 // votedAmong lists, in order, those of some serials that have voted and are not revoked.
