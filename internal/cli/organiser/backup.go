@@ -121,6 +121,9 @@ func takeBackup(tx *sql.Tx) error {
 			p.MailTrouble = "This poll comes from a backup, which does not know what was sent or replaced after it was made. Going on may repeat some messages."
 		}
 		err = errors.Join(err, keepHolders(tx, p, holders[p.passKey()]), putPoll(tx, p))
+		if p.Stage() == Voting { // the backup has no message for those holders
+			err = errors.Join(err, queueInvitations(tx, p))
+		}
 	}
 	return err
 }

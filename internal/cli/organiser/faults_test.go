@@ -300,3 +300,56 @@ func keptAway(o *office) {
 	}
 	o.await(func(s Status) bool { return s.Reading.File == "list.txt" })
 }
+
+// Version 2.0's audit takes a field that it does not know for a forgery.
+func readableRevocation(o *office) {
+	o.open()
+	o.must(o.Replace(o.Context(), o.id, 5, address(5)))
+	c, revocations := o.config.Client, 0
+	for from := uint64(0); revocations == 0; {
+		proof, err := c.Leaves(o.Context(), from)
+		o.must(err)
+		from += uint64(len(proof.GetLeaves()))
+		for _, leaf := range proof.GetLeaves() {
+			event := new(api.Event)
+			o.must(proto.Unmarshal(leaf.GetData(), event))
+			if event.GetRevoked() == nil || event.GetJob() != o.poll().Number {
+				continue
+			}
+			revocations++
+			if w, err := records.ActionOf(event.GetSigned()[0]); err != nil || w.GetRevoke().GetReplaces() {
+				o.Errorf("the leaf has %v, %v", w, err)
+			}
+		}
+	}
+}
+
+func editedAfterARestore(o *office) {
+	restore := o.backUp()
+	o.open()
+	if notice := o.poll().Notice; notice != "" {
+		o.Errorf("a plain launch says %q", notice)
+	}
+	restore()
+	o.must(o.SaveDraft(o.id, draft("2h")))
+	o.must(o.Launch(o.Context(), o.id, funds))
+	if notice := o.await(isOpen).Notice; !strings.Contains(notice, "launched already") {
+		o.Errorf("it took the earlier poll, and says %q", notice)
+	}
+}
+
+func invitedAfterARestore(o *office) {
+	o.open()
+	o.mailbox(func(mailbox.Message) error { return nil })
+	o.must(o.Invite(o.id))
+	o.must(o.Pause(o.id, true))
+	restore := o.backUp()
+	o.must(o.AddVoter(o.Context(), o.id, roll.Voter{Email: "late@example.org", Weight: 1}))
+	o.must(o.Replace(o.Context(), o.id, 5, address(5)))
+	restore()
+	var waiting int
+	o.must(o.db.QueryRow("SELECT count(*) FROM messages WHERE state = 'waiting' AND serial >= 30").Scan(&waiting))
+	if waiting != 2 {
+		o.Errorf("%d of the two new links have an invitation waiting", waiting)
+	}
+}
