@@ -12,7 +12,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/client"
 )
 
-// blankAnswer picks nothing, or gives no answer, unless an option or a label has that very name.
+// blankAnswer picks nothing, or gives no answer, unless an option or a label has that very name. Then it takes a # before it.
 const blankAnswer = "none"
 
 // parseAnswers reads one argument for each question.
@@ -31,7 +31,10 @@ func parseAnswers(questions []questionView, args []string) ([]client.Answer, err
 }
 
 func (q questionView) parseAnswer(text string) (client.Answer, error) {
-	switch {
+	mayBeBlank := (q.rule.Kind == question.Pick && q.Min == 0) || (q.rule.Ranks() && q.Ties)
+	switch named := indexOf(q.Options, text); {
+	case mayBeBlank && named >= 0 && strings.EqualFold(text, blankAnswer):
+		return nil, fmt.Errorf("%q is the name of an option, and also means a blank answer: write %q or %q", text, spell(named+1, q.Options), spellBlank(q.Options))
 	case q.rule.Ranks():
 		return q.parseRanking(text)
 	case q.rule.Kind != question.Pick && len(q.Options) == 1: // a label may hold a comma
@@ -46,7 +49,7 @@ func (q questionView) parseAnswer(text string) (client.Answer, error) {
 }
 
 func (q questionView) isBlank(text string) bool {
-	return strings.EqualFold(text, blankAnswer) && indexOf(q.Options, text) < 0
+	return strings.EqualFold(strings.TrimLeft(text, "#"), blankAnswer) && indexOf(q.Options, text) < 0
 }
 
 func parseList(text, separator string, parse func(string) (int, error)) (values client.Answer, err error) {

@@ -146,6 +146,24 @@ func TestNoneIsNotGuessedWhereItIsAlsoALabel(t *testing.T) {
 	}
 }
 
+func TestNoneIsNotGuessedWhereItIsAlsoAnOption(t *testing.T) {
+	options := []string{"Ada", "None"}
+	views := newQuestionViews(&api.JobSpec{Questions: []*api.Question{
+		{Options: options, Max: 1}, {Options: options, Kind: api.Question_KIND_RANKING, Ties: true}, {Options: options, Min: 1, Max: 1},
+	}})
+	for i, blank := range []client.Answer{{}, {client.NoAnswer, client.NoAnswer}} {
+		if got, err := views[i].parseAnswer("none"); err == nil || !strings.Contains(err.Error(), `"#2" or "#none"`) {
+			t.Errorf("question %d: got %v, %v", i+1, got, err)
+		}
+		if got, err := views[i].parseAnswer("#none"); err != nil || !slices.Equal(got, blank) {
+			t.Errorf("question %d: #none is %v, %v", i+1, got, err)
+		}
+	}
+	if got, err := views[2].parseAnswer("none"); err != nil || !slices.Equal(got, client.Answer{1}) {
+		t.Errorf("where no answer is blank, got %v, %v", got, err)
+	}
+}
+
 func TestRanges(t *testing.T) {
 	if got := ranges([]uint32{0, 1, 2, 5, 7, 8}); got != "0-2, 5, 7-8" {
 		t.Errorf("got %q", got)

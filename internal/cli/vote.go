@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -110,6 +111,9 @@ func (b *booth) networkGateways() (urls []string) {
 
 const ticketsExtension = ".tickets"
 
+// endWait is how long a refusal waits to hear that the poll was cancelled.
+const endWait = 5 * time.Second
+
 func (b *booth) path(extension string) string {
 	return filepath.Join(b.dir, ballotName(b.pass.Job, b.pass.Serial)+extension)
 }
@@ -202,12 +206,26 @@ func (b *booth) keepTickets(tickets []string) {
 	}
 }
 
+// wasCancelled looks behind a refusal. Gateways take a cancelled poll's ballots for some seconds more, and refuse them as they would after a seal.
+func (b *booth) wasCancelled(ctx context.Context, refusal error) bool {
+	if reason := api.ReasonOf(refusal); reason != api.Reason_REASON_NOT_COUNTED && reason != api.Reason_REASON_TOO_LATE {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, endWait)
+	defer cancel()
+	job, _ := b.client.Job(ctx, b.pass.Job) // without it the refusal stands as it is
+	return job.GetFinal().GetFailure() == api.Failure_FAILURE_CANCELLED
+}
+
 func (b *booth) cast(ctx context.Context) error {
 	data, answers, err := b.keptBallot(ctx)
 	if err != nil {
 		return err
 	}
 	receipt, err := b.send(ctx, data)
+	if b.wasCancelled(ctx, err) {
+		return withHint(err, "its organiser has cancelled the poll")
+	}
 	if err != nil {
 		return hintIfUnanswered(err, "the ballot may have been counted, or may yet be lost; run the same command again, now, until there is a receipt")
 	}

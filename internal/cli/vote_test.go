@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/client"
 )
 
 // Only two are sent, so one that came back as several would crowd the honest one out.
@@ -35,4 +36,28 @@ func TestAVoterWhoIsNotCountedIsToldOfNoOutage(t *testing.T) {
 			t.Errorf("the page says %q", said)
 		}
 	}
+}
+
+func TestAVoterIsToldThatThePollWasCancelled(t *testing.T) {
+	t.Parallel()
+	s := newShell(t)
+	s.run(createPoll)
+	c, err := client.New(client.Config{Genesis: s.network.Genesis, Gateways: s.network.GatewayURLs()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	text := s.pass("poll-1-credentials.csv")
+	pass, _ := client.ParsePass(text)
+	poll, err := c.Open(t.Context(), 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	ballot, err := poll.Make(pass, []client.Answer{{0}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.write("poll-1-serial-0.ballot", string(ballot.Data))
+	s.run("poll cancel 1")
+	s.refused(exitRefused, "cancelled the poll", "vote "+text+" For")
 }

@@ -62,6 +62,7 @@ func unescape(text string) string {
 type workbookCell struct {
 	Place  string   `xml:"r,attr"`
 	Type   string   `xml:"t,attr"`
+	Style  string   `xml:"s,attr"`
 	Value  string   `xml:"v"`
 	Inline richText `xml:"is"`
 }
@@ -84,7 +85,7 @@ func readWorkbook(data []byte) (*Sheet, error) {
 	if err != nil {
 		return nil, err
 	}
-	book := workbook{sheet: new(Sheet)}
+	book := workbook{sheet: new(Sheet), dates: readDates(archive)}
 	err = eachElement(archive, "xl/sharedStrings.xml", "si", book.addShared)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
@@ -125,6 +126,7 @@ func (f *rationedFile) ReadAt(p []byte, offset int64) (int, error) {
 type workbook struct {
 	sheet         *Sheet
 	shared        []string
+	dates         dates
 	lastRow, kept int
 }
 
@@ -150,7 +152,7 @@ func (w *workbook) addShared(stored richText) error {
 }
 
 func (w *workbook) addRow(row workbookRow) error {
-	cells, err := placeCells(row.Cells, w.shared)
+	cells, err := placeCells(row.Cells, w.shared, w.dates)
 	if err != nil {
 		return err
 	}
@@ -255,11 +257,14 @@ func columnOf(letters string) (column int) {
 }
 
 // placeCells puts each cell in its column, since a workbook leaves out empty ones.
-func placeCells(stored []workbookCell, shared []string) (cells []string, err error) {
+func placeCells(stored []workbookCell, shared []string, dates dates) (cells []string, err error) {
 	for _, cell := range stored {
 		column := columnOf(strings.TrimRight(cell.Place, "0123456789"))
 		text := unescape(cell.Value)
 		switch cell.Type {
+		case "", "n":
+			style, _ := strconv.Atoi(cell.Style) // with none it has the first
+			text = dates.show(text, style)
 		case "inlineStr":
 			text = cell.Inline.String()
 		case "s":

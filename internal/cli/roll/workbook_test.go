@@ -133,7 +133,24 @@ func TestAMergedCellGivesItsGroupToAllItsRows(t *testing.T) {
 	}
 }
 
+func TestAWorkbooksDateIsNoWeight(t *testing.T) {
+	const styles = `<s><numFmts><numFmt numFmtId="164" formatCode="dd\.\ mmm"/><numFmt numFmtId="165" formatCode="[Red]0\ &quot;shares&quot;;General"/></numFmts>
+		<cellStyleXfs><xf numFmtId="14"/></cellStyleXfs>
+		<cellXfs><xf numFmtId="0"/><xf numFmtId="16"/><xf numFmtId="164"/><xf numFmtId="165"/><xf numFmtId="3"/></cellXfs></s>`
+	for style, isDate := range []bool{false, true, true, false, false, false} {
+		sheet := fmt.Sprintf(`<w><row><c><v>name</v></c><c><v>weight</v></c></row><row><c><v>Ann</v></c><c s="%d"><v>46389</v></c></row></w>`, style)
+		voters, err := read(string(styledWorkbookOf(styles, "<s/>", sheet)), roll.Choice{})
+		if refused := err != nil && strings.Contains(err.Error(), "2027-01-02"); refused != isDate || (!isDate && describe(voters) != "2|Ann||46389|") {
+			t.Errorf("style %d: got %q and %v", style, describe(voters), err)
+		}
+	}
+}
+
 func workbookOf(shared, sheet string, otherParts ...string) []byte {
+	return styledWorkbookOf("<s/>", shared, sheet, otherParts...)
+}
+
+func styledWorkbookOf(styles, shared, sheet string, otherParts ...string) []byte {
 	var data bytes.Buffer
 	archive := zip.NewWriter(&data)
 	for _, name := range otherParts {
@@ -143,6 +160,7 @@ func workbookOf(shared, sheet string, otherParts ...string) []byte {
 		"xl/workbook.xml":            `<w><sheets><sheet id="1"/></sheets></w>`,
 		"xl/_rels/workbook.xml.rels": `<r><Relationship Id="1" Target="s.xml"/></r>`,
 		"xl/sharedStrings.xml":       shared,
+		"xl/styles.xml":              styles,
 		"xl/s.xml":                   sheet,
 	} {
 		file, _ := archive.Create(name)

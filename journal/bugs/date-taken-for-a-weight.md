@@ -1,0 +1,13 @@
+# A workbook's date was taken for a weight
+
+**Showed.** A spreadsheet makes a date of a typed `1/2`. `roll check` gave that voter the weight 46,389, and passed the roll. The same sheet as CSV was refused. The workbook was written by hand in that form.
+
+**Found by** the tester u-clients (its fourth find).
+
+**Cause.** A date is kept as a count of days, and the cell's style was not read.
+
+**Fix.** A number in a style that shows a date or a time is read as that date, such as `2027-01-02`, which is no weight.
+
+**Cost.** A name or a group that is a date now reads as one, and not as its count of days. Only the first 2 MiB of a workbook's styles are read.
+
+**Test.** `go test ./internal/cli/roll -run TestAWorkbooksDateIsNoWeight` fails without the fix.
