@@ -217,6 +217,14 @@ func (o *office) importRoll() {
 }
 
 func (o *office) launch() {
+	o.click("#tab-write", "#more")
+	o.fill("poll-spare", "5000000000")
+	o.await("#outcome", "could not be saved")
+	o.click("#tab-launch")
+	o.await("main .notice", "Your last change to a draft could not be saved")
+	o.click("#tab-write")
+	o.fill("poll-title", "Harbour district: spring ballot")
+
 	o.click("#tab-launch", "#launch")
 	o.await("#outcome", "your account holds 0")
 	account, err := keyfile.ParsePublic(o.text("#account"))

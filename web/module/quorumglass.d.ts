@@ -245,6 +245,8 @@ export class Refusal extends Error {
   readonly isLoneWord?: true;
   /** With a lone word on a ballot: what each gateway that refused it said. */
   readonly reasons?: Reason[];
+  /** With PollFailed from result: why, as in Poll.failure. */
+  readonly failure?: string;
   /** With AlreadyVoted: the receipt of the ballot that counts. */
   readonly receipt?: Receipt;
 }

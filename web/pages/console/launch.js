@@ -6,10 +6,12 @@ import { card } from "../explorer/parts.js";
 import { api, get, Problem } from "./api.js";
 import { button, live, reload } from "./controls.js";
 import { fundingCard } from "./settings.js";
+import { allSaved } from "./saving.js";
 
 export async function launchTab({ home, poll, path }) {
   let review;
   try {
+    await allSaved();
     review = await get(`${path}/review`);
   } catch (error) {
     if (!(error instanceof Problem)) throw error;

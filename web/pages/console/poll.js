@@ -9,7 +9,7 @@ import { invitationsTab } from "./invitations.js";
 import { launchTab } from "./launch.js";
 import { stagePill, titleOf } from "./polls.js";
 import { resultTab } from "./result.js";
-import { saved } from "./saving.js";
+import { allSaved } from "./saving.js";
 import { turnoutTab } from "./turnout.js";
 import { votersTab } from "./voters.js";
 import { writeTab } from "./write.js";
@@ -76,12 +76,12 @@ function stateOf(poll) {
 
 function actions({ id, stage }, path) {
   const preview = async () => {
-    await saved();
+    await allSaved();
     await get(`${path}/preview`); // which says what is wrong, if anything is
     dialog("As a voter sees it", h("iframe", { title: "The voting page", src: await ticket(`${id}/preview`) }));
   };
   const duplicate = async () => {
-    await saved();
+    await allSaved();
     go(`poll/${await api("POST", `${path}/copy`)}`);
   };
   const remove = () => confirm("Delete this poll?", "Its voters and messages are removed from this computer. A saved archive, and what is public, stay.", "Delete", async () => {
