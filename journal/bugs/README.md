@@ -30,6 +30,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [The balance of a busy account cannot be read](busy-balance-unavailable.md)
 - [Two limits on a receipt are missed by up to a fifth of a second](receipts-past-their-limits.md)
 - [A watch that had missed much could never resume through a gateway](long-catch-up-never-ends.md)
+- [A watch that is open across a reset misses the end of the polls that the outage failed](watch-across-a-reset.md)
 - [Ballots in line are lost to an outage that lasts until the close + G](outage-that-outlasts-the-seal.md)
 - [A replica that restarts while another is down may wait for it](restart-while-another-is-down.md)
 - [After a reset with loss, a liar can stop its peers with a checkpoint of the lost log](checkpoint-of-a-lost-log.md)
@@ -211,6 +212,12 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [The page showed a ballot that a reset had lost as counted, and offered no second try](lost-ballot-shown-as-counted.md)
 - [A voter who found the line full was told that the network had been down](not-counted-blamed-an-outage.md)
 - [A gateway's late count took the proofs from the console's saved result](late-count-unproved-a-result.md)
+- [One replaced link made version 2.0's audit call an honest poll faulty](old-audit-faulted-a-replacement.md)
+- [After a restore, launching an edited draft gave the earlier poll without a word](restored-draft-took-a-poll-silently.md)
+- [A restore kept new links, and dropped their invitations](restore-dropped-invitations.md)
+- [A workbook's date was taken for a weight](date-taken-for-a-weight.md)
+- [The console launched an older draft than the editor showed](unsaved-draft-was-launched.md)
+- [A voter of a cancelled poll was told that the network had failed to count them](cancelled-poll-blamed-the-network.md)
 - [A lost poll's receipt was taken for the next poll's, or replaced by it](lost-polls-receipt-taken-for-the-next.md)
 - [Behind 256 held polls, a lost release was never sent again](lost-release-never-sent-again.md)
 - [A leader that lost its snapshot never got another](lost-snapshot-never-replaced.md)

@@ -12,12 +12,14 @@ stream, and resumes when the reader has caught up. It does so only where the rev
 
 An open poll is sent in the turn of its latest record, which a replica that lags may not have yet. So a resumed watch is sent every change until its replica has caught up.
 
-**Left.** A watch with no `afterRevision` has nothing to resume from, and a gateway holds all that it begins with. By reading, that fails at 96 MiB, or 3,400 open polls with the longest texts. `afterRevision: 1` gets round that.
+Polls that ended in one entry have one revision, so at first no stream could resume among them. The tester b-ledger had 5,400 polls of 28 KB time out together, and a reader at 40 Mbit/s never got past them.
+Now they go in order of number, and each response has a second cursor, `part`, which a request gives back as `afterPart`. It names its own revision, so an old gateway that passes on a stale one makes nobody skip a poll.
+A new gateway uses it by itself, so old readers gain too. With an old gateway or replica it is as before.
 
-**Still open.** Polls that ended in one entry have one revision, so no stream can resume among them. The tester b-ledger had 5,400 polls of 28 KB time out together, and a reader at 40 Mbit/s never got past them.
-A cure needs a second cursor in the API, and was not tried. `TestBugAWatchThatBreaksWithinAnEntryGetsNoFurther` is expected to fail.
+**Still open.** A watch with no `afterRevision` has nothing to resume from, and a gateway holds all that it begins with. With 5,400 open polls of 28 KB it was refused as `Overloaded`; the limit is 96 MiB, or some 3,400 of those. `afterRevision: 1` got all of them.
+A cure needs a third cursor, for the revision at which the watch began, and was not tried. `TestBugANewWatchHoldsAllThatItBeginsWith` is expected to fail.
 
-**Cost.** A slow reader costs a replica the start of a watch for each 4 MiB. A final poll that a watch names is read twice. A watch no longer begins in order of number, which was never promised.
+**Cost.** Two fields in the API. A slow reader costs a replica the start of a watch for each 4 MiB. A final poll that a watch names is read twice. A watch no longer begins in order of number, which was never promised.
 `TestASlowReplicaKeepsItsReaderAndStopsWhenThatHasLeft` demanded that the revision stand still, and now that it stay below that of each poll yet to be sent.
 
-**Test.** `go test ./internal/node/ledger ./internal/node/gateway ./internal/net/ledgerclient -run 'GetsFurtherEachTime|SkipsNoneOfItsPolls|OnlySoFarAhead|APacedWatch'`
+**Test.** `go test ./internal/node/ledger ./internal/node/gateway ./internal/net/ledgerclient -run 'GetsFurther|SkipsNoneOfItsPolls|OnlySoFarAhead|APacedWatch'`

@@ -17,3 +17,5 @@ It spoils an address that begins so, and a telephone number, for a program that 
 | the page's draft of answers | It lasts only as long as its tab. A new link that is opened in that very tab would begin with it, and the voter reviews all answers before casting. |
 
 If a reset lost a ballot and not its poll, the page on that device went on showing the receipt. That is [mended now](lost-ballot-shown-as-counted.md).
+
+**Addresses in a lying gateway's keepalives** make nobody dial. Only a client of the replicas has routes that follow an address, and no client of gateways has any: `TestAWatcherOfGatewaysFollowsNoAddress`.

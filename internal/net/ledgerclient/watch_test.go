@@ -16,6 +16,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/api/apiconnect"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/lab/slowlink"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
@@ -262,6 +263,55 @@ func TestAPacedWatchPausesAndResumesWithinAnEntry(t *testing.T) {
 	err := clientOf(t, replica).WatchPaced(t.Context(), &api.WatchJobsRequest{AfterRevision: 1}, handle, func() <-chan struct{} { return read })
 	if err != errSynced || !slices.Equal(got, []uint64{1, 2, 3, 4, 5}) || replica.streams.Load() < 6 {
 		t.Errorf("it showed %v in %d streams, and ended with %v", got, replica.streams.Load(), err)
+	}
+}
+
+// A gateway has 96 MiB for all its watches.
+func TestBugANewWatchHoldsAllThatItBeginsWith(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		var sent atomic.Int32
+		c, _ := scriptedClient(func(ctx context.Context, _ int32, send func(*api.WatchJobsResponse)) {
+			for ctx.Err() == nil {
+				updates := []*api.WatchJobsResponse_Update{{Job: &api.Job{Id: uint64(sent.Add(1)), Revision: 9}, Total: make([]byte, 1<<20)}}
+				send(&api.WatchJobsResponse{Updates: updates, Synced: sent.Load() > 100})
+			}
+		})
+		first := func(*api.WatchJobsResponse) error { return io.EOF }
+		c.WatchPaced(t.Context(), new(api.WatchJobsRequest), first, func() <-chan struct{} { return nil })
+		synctest.Wait()
+		if sent.Load() > 96 {
+			t.Errorf("it held %d MiB before it showed any", sent.Load())
+		}
+	})
+}
+
+// A reset from a copy that has every leaf can still take the revision back, since idle entries have none.
+func TestAWatchGetsTheEndOfItsPollsAcrossAReset(t *testing.T) {
+	var wasReset atomic.Bool
+	serve := func(after uint64) (*api.WatchJobsResponse, error) {
+		job, revision := &api.Job{Id: 1, Revision: 50, Stage: api.Stage_STAGE_VOTING}, uint64(300)
+		if wasReset.Swap(true) {
+			job, revision = &api.Job{Id: 1, Revision: 101, Stage: api.Stage_STAGE_FAILED}, 140
+		}
+		response := &api.WatchJobsResponse{Revision: revision, Synced: true}
+		if after < job.Revision && (after > 0 || !job.Stage.Final()) {
+			response.Updates = []*api.WatchJobsResponse_Update{{Job: job}}
+		}
+		return response, nil
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	err := clientOf(t, &answering{serve: serve}).WatchPaced(ctx, new(api.WatchJobsRequest), func(response *api.WatchJobsResponse) error {
+		if len(response.Updates) > 0 && response.Updates[0].Job.Stage.Final() {
+			return io.EOF
+		}
+		return nil
+	}, func() <-chan struct{} { return nil })
+	if err != io.EOF {
+		t.Errorf("it never showed the poll's end: %v", err)
 	}
 }
 

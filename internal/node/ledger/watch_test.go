@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/watch"
@@ -423,5 +424,19 @@ func TestAWatchThatBreaksWithinAnEntryGetsFurther(t *testing.T) {
 		if len(got) < polls {
 			t.Errorf("after five streams a watch of %v has %d of %d polls", ids, len(got), polls)
 		}
+	}
+}
+
+// The reader's revision is of the log before a reset, from a copy that lacked some idle entries.
+func TestBugAWatchThatResumesAcrossAResetSkipsPollsThatHaveEnded(t *testing.T) {
+	t.Parallel()
+	if bugtest.Open(t) {
+		return
+	}
+	n, polls := endTogether(t)
+	got := map[uint64]bool{}
+	breakAfter(t, n, math.MaxInt, &api.WatchJobsRequest{AfterRevision: 1 << 30}, got)
+	if len(got) < polls {
+		t.Errorf("it is synced, and has %d of %d polls", len(got), polls)
 	}
 }
