@@ -82,7 +82,8 @@ func TestParseAnswer(t *testing.T) {
 		{numbers, "2", nil},
 		{numbers, "#2", client.Answer{1}},
 		{numbers, "3", client.Answer{2}},
-		{numbers, "none", client.Answer{3}},
+		{numbers, "none", nil}, // which is also a blank answer
+		{numbers, "#4", client.Answer{3}},
 		{marked, "#1", nil},
 		{marked, "#2", nil},
 		{marked, "1", client.Answer{0}},
