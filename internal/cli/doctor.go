@@ -52,8 +52,8 @@ user, and with its --config file or its --genesis, --keys and --data.`,
 		return nil
 	})
 	flags := cmd.Flags()
-	flags.StringVar(&config.KeysDir, "keys", "", "a replica's or an operator's keys `folder`")
-	flags.StringVar(&config.DataDir, "data", "", "its data `folder`")
+	flags.StringVar(&config.KeysDir, "keys", "", "the node's keys `folder`")
+	flags.StringVar(&config.DataDir, "data", "", "a replica's or an operator's data `folder`")
 	flags.StringSliceVar(&config.Ledgers, "ledgers", nil, ledgersHelp)
 	flags.StringVar(&config.CertFile, "tls-cert", "", "a gateway's certificate `file`")
 	flags.StringVar(&config.KeyFile, "tls-key", "", "the certificate's key `file`")

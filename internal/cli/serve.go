@@ -116,7 +116,7 @@ polls that name that key, which is all of them if the network names it.`,
 	flags.StringSliceVar(&config.Ledgers, "ledgers", nil, ledgersHelp)
 	flags.StringVar(&keys, "keys", "keys", "the `folder` that holds identity.key")
 	flags.StringVar(&members, "listen-members", ":7402", "the `address` that members dial")
-	flags.StringVar(&config.Advertise, "advertise", "", "for a poll's own gateway: the `address` for members that its request lists")
+	flags.StringVar(&config.Advertise, "advertise", "", "for a gateway that is not in the genesis: the `address` for members that the settings or a poll list")
 	// HTTPS keeps the pages from being changed on their way. Off, because it needs the site's own certificate.
 	// Turn it on for a public gateway, unless a reverse proxy does it. Not measured, and no journal entry.
 	flags.StringVar(&config.CertFile, "tls-cert", "", "serve HTTPS with this certificate `file`, read again when it is renewed")

@@ -89,6 +89,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [A replica that could not hear the surviving gateway sealed over its tickets](deaf-replica-seals-over-tickets.md)
 - [Wordless polls stopped every watch, list and repair](dense-polls.md)
 - [`doctor` found a clock right that it had compared with itself](doctor-passed-a-clock-on-its-own-word.md)
+- [`doctor` told a new gateway to fund an operator](doctor-takes-a-gateway-for-an-operator.md)
 - [Over real connections a slow download seemed to stand still, and eight starved one another](download-seemed-to-stand-still.md)
 - [A network that was slow to make keys stopped making them altogether](draws-swamp-a-slow-network.md)
 - [Any number of draws could take the same room](draws-take-the-same-room.md)
@@ -117,6 +118,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [A fast clock dropped all invitations, for good](fast-clock-dropped-mail.md)
 - [A replica that could open few files hung up on its peers, and did not say why](few-files-cut-peers-off.md)
 - [A gateway could plant a finding in an export](finding-planted-in-an-export.md)
+- [`ReplicaFaulty` missed the first of five kinds of fault](first-fault-raises-no-alert.md)
 - [One flipped bit lowered the floor, without a word](flipped-bit-lowers-floor.md)
 - [After a restart, the floor could forget the entry that a signed refusal rests on](floor-entry-falls.md)
 - [A plan trusted the floor of a replica that had run on, and said that nothing was lost](floor-of-a-replica-that-ran-on.md)
@@ -404,6 +406,9 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - ["Try again" lost a ballot that the browser could not save](try-again-lost-an-unsaved-ballot.md)
 - [A voter who was turned out of the lobby could put a false warning on a result](turned-out-voter-not-looked-up.md)
 - [Voters whom other polls kept out until after the close were lost](kept-out-until-after-the-close.md)
+- [Nodes that had followed a lost change of settings ignored the next](lost-settings-are-followed.md)
+- [A network with no gateway sold polls in which nobody could vote](poll-with-no-gateway.md)
+- [A replica that had been replaced knew of no reset](replaced-replica-forgets-a-reset.md)
 - [Two copies of one console that added a voter at once gave both the same link](two-consoles-at-once.md)
 - [Two `poll issue` commands at once gave two members the same pass](two-issues-at-once.md)
 - [Two copies of a console that launched one draft at once both paid](two-launches-at-once.md)

@@ -9,7 +9,7 @@ those that it keeps in the past are Q.
 Q replicas must each show another log of that length, or say that they have been through a reset since the caller saw its log. `reset apply` notes its time in `keys/last-reset`, and the two
 compare ages, so their clocks need not agree. An honest replica that is only behind says neither, and one of the Q is honest. Until then an operator waits, and does no work.
 
-**Cost.** Two fields in `GetCheckpoint`. If a reset leaves only Q running, and one of them has lost that file or had its clock set forward, a gateway exits only once the new log is as long as the lost one.
+**Cost.** Two fields in `GetCheckpoint`. If a reset leaves only Q running, and one of them has lost that file ([and cannot learn it again](replaced-replica-forgets-a-reset.md)) or had its clock set forward, a gateway exits only once the new log is as long as the lost one.
 A liar that does fork the log still stops those who see both sides, as it should.
 
 **Test.** `go test ./internal/node/gateway -run 'TestBugALiarAndAReplicaThatItKeepsBehindStopAGateway|TestABareMajorityStopsAGatewayOnlyAfterAReset'`, and on real processes

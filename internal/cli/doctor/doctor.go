@@ -36,7 +36,7 @@ type Config struct {
 	Dialer   transport.Dialer
 	Ledgers  []string
 	Gateways []string
-	// KeysDir and DataDir are a replica's or an operator's folders.
+	// KeysDir is any node's folder, and DataDir a replica's or an operator's.
 	KeysDir, DataDir string
 	// CertFile and KeyFile are a gateway's.
 	CertFile, KeyFile string
@@ -121,7 +121,7 @@ func status(ctx context.Context, check string, server *ledgerclient.Client) Find
 	case errors.As(err, new(*tls.CertificateVerificationError)):
 		return ill(check, "it needs a current certificate for this name, with the whole chain; name a private authority in SSL_CERT_FILE", "bad certificate: %v", err)
 	case err != nil:
-		return ill(check, "check the address, that it is running, and that no firewall is in the way", "unreachable: %v", err)
+		return ill(check, "check the address, that it is running, and that no firewall is in the way; if every replica has moved, list them in --ledgers", "unreachable: %v", err)
 	case status.WhyNotServing != "":
 		return ill(check, "start all the replicas; if this lasts, look it up in the runbook", "not serving: %.400q", status.WhyNotServing)
 	case !status.Open:
@@ -176,8 +176,11 @@ func (e examination) identity(ctx context.Context) []Finding {
 
 	response, err := e.ledger.GetOperator(ctx, &api.GetOperatorRequest{Identity: public})
 	switch operator := response.GetOperator(); {
+	case api.ReasonOf(err) == api.Reason_REASON_NOT_FOUND && e.DataDir == "": // a gateway has none
+		advice := "the keepers add a gateway with `settings propose --add-gateway`, unless it is only a poll's own; an operator needs its stake in this account"
+		return []Finding{ill("identity", advice, "no operator, nor a gateway of the network's settings, has the key %x", public)}
 	case api.ReasonOf(err) == api.Reason_REASON_NOT_FOUND:
-		return []Finding{ill("identity", "fund this account with the stake, then start the operator", "%x is not a registered operator", public)}
+		return []Finding{ill("identity", "fund this account with the stake, then start the operator", "no registered operator has the key %x", public)}
 	case err != nil:
 		return []Finding{ill("identity", "try again when the replicas are well", "cannot look it up: %v", err)}
 	case operator.Left:

@@ -3,6 +3,7 @@ package doctor_test
 import (
 	"errors"
 	"net/http/httptest"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -14,11 +15,16 @@ import (
 	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
 	"github.com/quorumglass/quorumglass/internal/cli/doctor"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/floor"
+	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
 func TestExamine(t *testing.T) {
 	network := devnettest.Start(t, devnet.Config{Gateways: 1, Stakes: devnet.EqualStakes(1)})
 	operator := network.Operators[0]
+	unlisted := t.TempDir()
+	if _, err := keyfile.Generate(filepath.Join(unlisted, "identity.key")); err != nil {
+		t.Fatal(err)
+	}
 	impostor := httptest.NewUnstartedServer(nil)
 	impostor.EnableHTTP2 = true
 	impostor.StartTLS()
@@ -34,6 +40,8 @@ func TestExamine(t *testing.T) {
 		{"replica 1: wrong genesis", func(c *doctor.Config) { c.Genesis.Name = "another" }},
 		{"disk /proc: full disk", func(c *doctor.Config) { c.DataDir = "/proc" }}, // which has no free blocks
 		{"certificate: unusable", func(c *doctor.Config) { c.CertFile = network.GenesisPath }},
+		{"identity: no operator, nor a gateway", func(c *doctor.Config) { c.KeysDir = unlisted }},
+		{"identity: no registered operator", func(c *doctor.Config) { c.KeysDir, c.DataDir = unlisted, unlisted }},
 		{"stream 1: unreachable", func(*doctor.Config) { network.Gateways[0].Kill() }},
 	} {
 		config := doctor.Config{Genesis: new(*network.Genesis), Gateways: network.GatewayURLs(), KeysDir: operator.KeysDir, Now: time.Now}

@@ -22,9 +22,10 @@ func (g *gateway) followSettings() {
 		if g.settingsHint.Load() <= number && time.Since(asked) < settingsEvery {
 			continue
 		}
-		settings, err := g.fetchSettings(try)
+		settings, proof, err := g.fetchSettings(try)
 		asked, try = time.Now(), try+1
 		if err == nil && settings.Number > number {
+			g.noteProof(proof) // a reset that loses these gives their number out again
 			number = settings.Number
 			g.reader.SetNetwork(records.Gateways(settings.Gateways, nil))
 			g.log.Info("the network's settings have changed", "number", number, "gateways", len(settings.Gateways))
@@ -32,12 +33,13 @@ func (g *gateway) followSettings() {
 	}
 }
 
-func (g *gateway) fetchSettings(try uint64) (evidence.Settings, error) {
+func (g *gateway) fetchSettings(try uint64) (evidence.Settings, *api.LogProof, error) {
 	ctx, cancel := context.WithTimeout(hedge.Prefer(g.ctx, try), callTimeout)
 	defer cancel()
 	response, err := g.ledger.GetSettings(ctx, new(api.GetSettingsRequest))
 	if err != nil {
-		return evidence.Settings{}, err
+		return evidence.Settings{}, nil, err
 	}
-	return g.network.Settings(response.Proof)
+	settings, err := g.network.Settings(response.Proof)
+	return settings, response.Proof, err
 }

@@ -123,7 +123,7 @@ func (n *node) askPeers(ctx context.Context, w *rulespb.Write, attachment []byte
 			go n.cancelIfSettled(ctx, w, cancel)
 			return false
 		case !n.checker.Holds(statement, attestation):
-			n.refuseFrom(peer, "attestation", errNotItsSignature)
+			n.refuseFrom(peer, faultyAttestation, errNotItsSignature)
 			return false
 		}
 		mu.Lock()
@@ -168,7 +168,7 @@ func (n *node) attestForPeer(ctx context.Context, from int, question []byte, has
 		err = api.Refuse(api.Reason_REASON_MALFORMED, "the write does not name this blob")
 	}
 	if err != nil {
-		n.refuseFrom(from, "write to attest", err)
+		n.refuseFrom(from, faultyWrite, err)
 		return nil
 	}
 	w := openedWrite(signed, write)

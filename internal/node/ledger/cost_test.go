@@ -237,6 +237,7 @@ func TestCostlyReadsAreChargedAndWaitTheirTurn(t *testing.T) {
 		<-taken
 	}
 
+	spec.Gateways = []*api.Gateway{{Key: keyfile.Public(newKey()), Url: "https://g", Address: "g:1"}} // or it has no price
 	if owed, err := meter(c.ctx, 0, asking(n.SubmitBatch, counted)); err != nil || owed < 2*perCheck {
 		t.Errorf("an old batch was charged %d (%v)", owed, err)
 	}

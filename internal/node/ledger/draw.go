@@ -32,7 +32,7 @@ type heardParts struct {
 func (n *node) hearParts(from int, data []byte) {
 	parts, err := drawing.Decode(data)
 	if err != nil {
-		n.refuseFrom(from, "beacon part", err)
+		n.refuseFrom(from, faultyPart, err)
 		return
 	}
 	select {
@@ -96,7 +96,7 @@ func (d *drawer) step(ctx context.Context) (again <-chan struct{}) {
 	}
 	worked, liars := d.table.Combine()
 	for _, replica := range liars {
-		d.refuseFrom(replica, "beacon part", errFalsePart)
+		d.refuseFrom(replica, faultyPart, errFalsePart)
 	}
 	if d.leads() {
 		d.proposeDraws(ctx, waiting)

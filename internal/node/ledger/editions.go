@@ -50,7 +50,7 @@ func (u *upgrader) hear(from int, data []byte) {
 	if len(report.Attestations) > 0 {
 		attestation = report.Attestations[0]
 		if int(attestation.Replica) != from+1 || !u.checker.Holds(u.checker.EditionStatement(report.Number), attestation) {
-			u.refuseFrom(from, "edition", errNotItsSignature)
+			u.refuseFrom(from, faultyEdition, errNotItsSignature)
 			return
 		}
 	}

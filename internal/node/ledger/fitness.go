@@ -106,7 +106,7 @@ func (n *node) vouch(ctx context.Context) error {
 	head, c := n.head(), n.cosigning
 	if err := c.core.CheckFloor(c.firstFloor, head); err != nil {
 		n.standing.offFloor.Store(&err)
-		n.refuseFrom(n.replica.Status().Self, "signatures", err)
+		n.refuseFrom(n.replica.Status().Self, faultySignatures, err)
 		return n.unfit()
 	}
 	n.standing.offFloor.Store(nil)

@@ -108,7 +108,7 @@ func (n *node) proposeAway(ctx context.Context, own *rulespb.Silence) {
 	for from, silence := range n.silences.Take() {
 		switch {
 		case int(silence.Attestation.GetReplica()) != from+1 || !n.checker.Holds(n.checker.SilenceStatement(silence), silence.Attestation):
-			n.refuseFrom(from, "silence", errNotItsSignature)
+			n.refuseFrom(from, faultySilence, errNotItsSignature)
 		case silence.UntilMs >= own.UntilMs-slack && silence.UntilMs <= own.UntilMs+slack:
 			silences = append(silences, silence)
 		}

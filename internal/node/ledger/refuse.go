@@ -13,19 +13,42 @@ import (
 // refusalLogs keeps a replica that sends nothing but faults from filling the log.
 type refusalLogs struct{ bySource sync.Map }
 
-// expectRefusals starts some counts at zero, so that an alert sees the first rise.
-func (n *node) expectRefusals(kinds ...string) {
+// A faultKind is what a replica sent that no honest one would.
+type faultKind int
+
+const (
+	faultySignatures faultKind = iota
+	faultyPart
+	faultyAttestation
+	faultyWrite
+	faultySilence
+	faultySpell
+	faultyEdition
+)
+
+// faultNames label the counts.
+var faultNames = [...]string{
+	faultySignatures:  "signatures",
+	faultyPart:        "beacon part",
+	faultyAttestation: "attestation",
+	faultyWrite:       "write to attest",
+	faultySilence:     "silence",
+	faultySpell:       "spell",
+	faultyEdition:     "edition",
+}
+
+// expectRefusals starts every count at zero, so that an alert sees the first rise.
+func (n *node) expectRefusals() {
 	for replica := range n.genesis.Replicas {
-		for _, what := range kinds {
+		for _, what := range faultNames {
 			n.metrics.peerRefusals.WithLabelValues(strconv.Itoa(replica+1), what)
 		}
 	}
 }
 
-// refuseFrom counts and logs something that a replica sent, and that no honest
-// replica would. What it is, in a word or two, labels the count.
-func (n *node) refuseFrom(replica int, what string, why error) {
-	sender := strconv.Itoa(replica + 1)
+// refuseFrom counts and logs a replica's fault.
+func (n *node) refuseFrom(replica int, kind faultKind, why error) {
+	sender, what := strconv.Itoa(replica+1), faultNames[kind]
 	n.metrics.peerRefusals.WithLabelValues(sender, what).Inc()
 	sometimes, _ := n.refusalLogs.bySource.LoadOrStore(sender+what, &rate.Sometimes{Interval: core.ComplainEvery})
 	sometimes.(*rate.Sometimes).Do(func() {

@@ -71,7 +71,7 @@ func (n *node) hearSpell(from int, data []byte) {
 		return
 	}
 	if int(spell.Attestation.GetReplica()) != from+1 || !n.checker.Holds(n.checker.SpellStatement(spell), spell.Attestation) {
-		n.refuseFrom(from, "spell", errNotItsSignature)
+		n.refuseFrom(from, faultySpell, errNotItsSignature)
 		return
 	}
 	n.spells.put(from, spell)

@@ -43,7 +43,7 @@ type withdrawing struct {
 func (n *node) openWithdrawing(keysDir string) {
 	w := &withdrawing{keysDir: keysDir, changed: make(chan struct{}, 1)}
 	err := errors.Join(noteStart(keysDir), readNote(keysDir, ownFloorsFile, &w.own), readNote(keysDir, withdrawnFloorsFile, &w.heard),
-		readNote(keysDir, lastResetFile, &n.lastReset))
+		readNote(keysDir, lastResetFile, &n.lastReset.at))
 	if err != nil {
 		n.log.Warn("could not keep the notes for a reset", "error", err)
 	}

@@ -110,6 +110,26 @@ func resetWithLoss(t *testing.T, startLedgers func(*network)) {
 	}
 }
 
+// The next change would have the lost one's number, and they would never follow it.
+func TestThoseWhoFollowedAChangeOfSettingsStopIfAResetLosesIt(t *testing.T) {
+	n := start(t, devnet.Config{FoundFlags: []string{"--away-after=15s"}}, 1)
+	operator, gateway := n.Operators[0], n.Gateways[0]
+	operator.ExpectCrash()
+	gateway.ExpectCrash()
+	old := n.copyLedger()
+	n.check(n.AwaitLedger(n.ctx, 1))
+	settings := n.Genesis.Settings
+	settings.SeatFee++
+	n.check(n.client.Amend(n.ctx, devnettest.FirstAmendment(t, n.Network, settings)))
+	n.eventually("both followed the change", func() bool {
+		return n.logged(operator, "settings have changed") && n.logged(gateway, "settings have changed")
+	})
+	n.resetTo(old)
+	n.restart(func(*devnet.Node) {}, n.Ledgers...)
+	n.expectExit(operator, "contradicts")
+	n.expectExit(gateway, "has lost events")
+}
+
 // copyLedger returns a copy of the first replica's data folder.
 func (n *network) copyLedger() string {
 	old := filepath.Join(n.t.TempDir(), "old")

@@ -9,16 +9,16 @@ import (
 	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
 )
 
-func (n *node) fetchSettings(ctx context.Context) (evidence.Settings, error) {
+func (n *node) fetchSettings(ctx context.Context) (evidence.Settings, *api.LogProof, error) {
 	response, err := n.ledger.GetSettings(ctx, new(api.GetSettingsRequest))
 	if err != nil {
-		return evidence.Settings{}, err
+		return evidence.Settings{}, nil, err
 	}
 	settings, err := n.network.Settings(response.Proof)
 	if err != nil {
-		return evidence.Settings{}, n.refuseProof("the settings", err)
+		return evidence.Settings{}, nil, n.refuseProof("the settings", err)
 	}
-	return settings, nil
+	return settings, response.Proof, nil
 }
 
 // firstStake returns the stake to register with.
@@ -28,7 +28,7 @@ func (m *membership) firstStake(ctx context.Context) (uint64, error) {
 	}
 	// A proof does not show that settings are the latest.
 	return ledgerclient.Agreed(ctx, m.ledger, func(ctx context.Context) (uint64, error) {
-		settings, err := m.fetchSettings(ctx)
+		settings, _, err := m.fetchSettings(ctx)
 		return settings.MinStake, err
 	}, func(stake uint64) uint64 { return stake })
 }
@@ -43,10 +43,15 @@ func (m *membership) followSettings(ctx context.Context, hinted uint64, interval
 	}
 	ctx, cancel := context.WithTimeout(ctx, interval/4)
 	defer cancel()
-	settings, err := m.fetchSettings(ctx)
-	if err == nil && settings.Number > m.settings {
-		m.settings = settings.Number
-		m.links.setNetwork(settings.Gateways)
-		m.log.Info("the network's settings have changed", "number", settings.Number, "gateways", len(settings.Gateways))
+	settings, proof, err := m.fetchSettings(ctx)
+	if err != nil || settings.Number <= m.settings {
+		return
 	}
+	// A reset that loses these gives their number out again, and so must stop this operator.
+	if err := m.noteCheckpoint(proof); err != nil {
+		return
+	}
+	m.settings = settings.Number
+	m.links.setNetwork(settings.Gateways)
+	m.log.Info("the network's settings have changed", "number", settings.Number, "gateways", len(settings.Gateways))
 }

@@ -60,6 +60,7 @@ func TestAPollKeepsTheGatewaysThatItBeganWith(t *testing.T) {
 func TestFillingTheNetworkIsUnaffordable(t *testing.T) {
 	g := newGenesis(bfv.Standard, 0)
 	g.Settings, g.Accounts[0].Balance = genesis.Recommended(), 100_000_000
+	g.Gateways = networkGateways("gw")
 	c := &commands{profile: bfv.Standard, now: epoch}
 	state := newDisk(t).restore(g)
 	for revision := uint64(1); ; revision++ {
@@ -76,6 +77,16 @@ func TestFillingTheNetworkIsUnaffordable(t *testing.T) {
 			return
 		}
 	}
+}
+
+func TestAPollWithNoGatewayGetsNoQuote(t *testing.T) {
+	w := newWorld(t, newGenesis(bfv.Toy, 0))
+	spec := w.spec()
+	_, err := w.state.Quote(spec, w.now)
+	w.require(api.ReasonOf(err) == api.Reason_REASON_INVALID_JOB, "got %v", err)
+	spec.Gateways = records.Gateways(networkGateways("own"), nil)
+	_, err = w.state.Quote(spec, w.now)
+	w.require(err == nil, "with one of its own: %v", err)
 }
 
 func TestBookedRoomRaisesTheChargeUntilItIsFree(t *testing.T) {
