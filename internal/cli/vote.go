@@ -223,6 +223,9 @@ func (b *booth) cast(ctx context.Context) error {
 		return err
 	}
 	receipt, err := b.send(ctx, data)
+	if reason := api.ReasonOf(err); answers == nil && (reason == api.Reason_REASON_BAD_PROOF || reason == api.Reason_REASON_BAD_SIGNATURE) {
+		return withHint(err, "%s is damaged, or for a key that a reset of the network has lost; move it away, and vote again", b.path(".ballot"))
+	}
 	if b.wasCancelled(ctx, err) {
 		return withHint(err, "its organiser has cancelled the poll")
 	}

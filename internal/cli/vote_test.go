@@ -38,7 +38,7 @@ func TestAVoterWhoIsNotCountedIsToldOfNoOutage(t *testing.T) {
 	}
 }
 
-func TestAVoterIsToldThatThePollWasCancelled(t *testing.T) {
+func TestAVoterIsToldWhyAKeptBallotIsRefused(t *testing.T) {
 	t.Parallel()
 	s := newShell(t)
 	s.run(createPoll)
@@ -57,6 +57,11 @@ func TestAVoterIsToldThatThePollWasCancelled(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	spoilt := slices.Clone(ballot.Data)
+	spoilt[len(spoilt)/2] ^= 1
+	s.write("poll-1-serial-0.ballot", string(spoilt))
+	s.refused(exitRefused, "move it away", "vote "+text+" For")
+
 	s.write("poll-1-serial-0.ballot", string(ballot.Data))
 	s.run("poll cancel 1")
 	s.refused(exitRefused, "cancelled the poll", "vote "+text+" For")

@@ -10,4 +10,4 @@
 
 **Cost.** Those two refusals come one read later, or 5 s at most.
 
-**Test.** `go test ./web/browsertest ./internal/cli -run 'TestPages/FailedPoll|TestAVoterIsToldThatThePollWasCancelled'`. Both fail without the fix.
+**Test.** `go test ./web/browsertest ./internal/cli -run 'TestPages/FailedPoll|TestAVoterIsToldWhy'`. Both fail without the fix.
