@@ -39,6 +39,12 @@ func (f *fixture) testOtherSpellings(t *testing.T) {
 			"a reset, as a liar says":   respelt("checkpoint.json", `\{`, `{"wasReset": true,`),
 			"another network's genesis": respelt("genesis.json", `"draw_window_ms":\s*`, `"draw_window_ms": 1`),
 			"no revocations to be had":  added(batchFile(0, "revoked.json.unavailable"), ""),
+			"an early release, as version 2.0 exports it": func(g *forgery) {
+				release := g.releaseEarly()
+				g.resign()
+				release.LeftInLine = 0
+				g.writeJSON("poll.json", g.job)
+			},
 		},
 		"refused": {
 			"a checkpoint of another network": respelt("proof.json", `quorumglass/[0-9a-f]{64}`, "quorumglass/"+strings.Repeat("0", 64)),
@@ -53,6 +59,12 @@ func (f *fixture) testOtherSpellings(t *testing.T) {
 			"half a letter":                    respelt("poll.json", `"a"`, `"\ud800"`),
 		},
 		"faulty": {
+			"an early release with another count": func(g *forgery) {
+				release := g.releaseEarly()
+				g.resign()
+				release.LeftInLine = 1
+				g.writeJSON("poll.json", g.job)
+			},
 			"two checkpoints":            respelt("proof.json", `\{`, `{"checkpoint": "",`),
 			"a remark in a proof":        respelt(batchFile(0, "proof.json"), `\{`, `{"remark": "",`),
 			"a space in base64":          respelt("proof.json", `"data":\s*"`, `"data": " `),

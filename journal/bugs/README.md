@@ -39,6 +39,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [A lone replica that outlives every gateway and member blames nobody](lone-replica-outlives-everybody.md)
 - [In edition 1, a race of two registers can leave a voter with no pass](registers-race-in-edition-1.md)
 - [A voter whom a liar strung along asked the log only once](log-was-asked-only-once.md)
+- [Version 2.0's audit faults a poll that was released with voters in line](version-2.0-faults-an-early-release.md)
 
 ## Mended
 

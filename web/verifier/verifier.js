@@ -6,7 +6,7 @@ import { checkDraw } from "./audit/draw.js";
 import { checkFee } from "./audit/fee.js";
 import { Poll } from "./audit/poll.js";
 import { checkReceipt } from "./audit/receipt.js";
-import { checkLog } from "./audit/record.js";
+import { checkLog, restoreLeftInLine } from "./audit/record.js";
 import { Finding, Report, requiring } from "./audit/report.js";
 import { checkRules, checkShape } from "./audit/rules.js";
 import { checkSeal, shutOut } from "./audit/seal.js";
@@ -55,6 +55,7 @@ export async function quickCheck({ gateways, genesis, networkId, poll, signal })
 
 async function audit(network, log, record, source, { quick, receipt }) {
   const poll = new Poll(network, log, record, source);
+  await restoreLeftInLine(poll);
   const report = new Report();
   const run = (name, check) => report.check(name, () => check(poll, report));
 
