@@ -250,6 +250,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [The alert for no quorum lapsed after a week with no replica](no-quorum-alert-lapses.md)
 - [The alert for no quorum did not fire when every replica was down](no-quorum-alert-silent.md)
 - [An overload left no time for the tallies of polls that it held open](no-time-kept-for-tallies.md)
+- [Rebuilds that waited for one hung member held up the repair of other polls](rebuilds-wait-for-a-hung-member.md)
 - [`poll remind`, run again, still reminded voters twice](reminder-repeated-after-three-tries.md)
 - [At a crowded replica, each call of a share waited behind those of every other poll](shares-wait-behind-every-poll.md)
 - [A request's nonce that was used again could make replicas disagree](nonce-stored-and-deleted.md)

@@ -27,6 +27,9 @@ import (
 // 70 kbit/s, so full batches from seven gateways at once pass a link of half a megabit.
 const frameTimeout, frameStride = time.Minute, 512 << 10
 
+// A call is unheeded if it is given up after so long, with next to nothing received meanwhile.
+const unheededAfter = 10 * time.Second
+
 var (
 	errClosed   = errors.New("it was closed")
 	errHoarding = errors.New("it held room that others needed, and was slow to use it")
@@ -55,6 +58,8 @@ type Stream struct {
 	lastNumber uint32
 	serving    map[uint32]context.CancelFunc
 	charged    [methods]int
+	// unheeded is set from when a call is given up for the other end's silence, until one of its method is answered.
+	unheeded [methods]bool
 	// A frame that carries ballots or a piece waits in bulky, and lets those in brief pass.
 	brief, bulky []*frame
 	writing      bool
@@ -111,19 +116,49 @@ func (s *Stream) Call(ctx context.Context, method Method, parts ...[]byte) ([]by
 	defer cancel()
 	defer context.AfterFunc(s.ctx, cancel)()
 
+	began, received := time.Now(), s.socket.received.Load()
+	var a *asking
 	if s.room[method].Acquire(ctx, int64(charge(call.header))) == nil {
-		a := s.ask(call)
+		a = s.ask(call)
 		select {
 		case got := <-a.answer:
 			return got.body, got.err
 		case <-ctx.Done():
-			s.withdraw(a)
 		}
+	}
+	if time.Since(began) >= unheededAfter && s.socket.received.Load()-received < maxGreeting {
+		s.setUnheeded(method, true)
+	}
+	if a != nil {
+		s.withdraw(a)
 	}
 	if s.ctx.Err() != nil {
 		return nil, s.broken()
 	}
 	return nil, api.Refuse(api.Reason_REASON_UNAVAILABLE, "%.4x… has not answered: %v", []byte(s.peer), ctx.Err())
+}
+
+func (s *Stream) setUnheeded(method Method, unheeded bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.unheeded[method] = unheeded
+}
+
+// Ignores reports whether a call of some method has waited in vain, and the other end has answered none
+// since, though it has some. One that is only slow keeps sending, and one that was paused answers when it wakes.
+func (s *Stream) Ignores(method Method) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.unheeded[method] {
+		return false
+	}
+	for _, a := range s.asked {
+		if a.call.method == method {
+			return true
+		}
+	}
+	s.unheeded[method] = false // no answer can come to clear it
+	return false
 }
 
 func (s *Stream) ask(call *frame) *asking {
