@@ -27,6 +27,10 @@ const protocol = "quorumglass-stream/1"
 // greetTimeout is how long it may take to open a stream.
 const greetTimeout = 10 * time.Second
 
+// mostResends take 13 s, and the kernel's next would come as long after. An operator
+// learns that the gateway has closed a stream with its next keepalive, so sooner would gain nothing.
+const mostResends = 6
+
 // ErrPrivate means that an address leads into the dialler's own machine or network.
 var ErrPrivate = errors.New("the address is private, and the network's genesis allows only public ones")
 
@@ -60,7 +64,7 @@ func (d *Dialer) dial(ctx context.Context, gateway *api.Gateway, connected func(
 	}
 	config := transport.ClientTLS(gateway.GetKey(), nil)
 	config.Certificates, config.NextProtos = []tls.Certificate{d.identity}, []string{protocol}
-	w := &socket{Conn: conn, proxied: d.proxy != nil}
+	w := &socket{Conn: transport.CloseWhenCut(conn, mostResends), proxied: d.proxy != nil}
 	connected(w)
 	secured := tls.Client(w, config)
 	err = secured.HandshakeContext(ctx)
@@ -140,6 +144,16 @@ func (d *Dialer) check(address string) error {
 		return fmt.Errorf("%s: %w", address, ErrPrivate)
 	}
 	return nil
+}
+
+// Listen has a gateway give up the streams that a cut has lasted too long for, as an operator does.
+func Listen(listener net.Listener) net.Listener { return watchedListener{listener} }
+
+type watchedListener struct{ net.Listener }
+
+func (l watchedListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	return transport.CloseWhenCut(conn, mostResends), err
 }
 
 // An Acceptor is the gateway's end of opening a stream.

@@ -19,7 +19,9 @@ func (w *socket) delivered() bool {
 // probeOften has the kernel do the pinging, which wakes no process, or has it stop. It
 // ends the connection if the other machine is silent. It reports whether that works.
 func (w *socket) probeOften(often bool) bool {
-	conn, ok := w.Conn.(*net.TCPConn)
+	conn, ok := w.Conn.(interface {
+		SetKeepAliveConfig(net.KeepAliveConfig) error
+	})
 	if !ok || w.proxied {
 		return false
 	}

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// mostResends in a row take 3 s on a quick path, and longer on a slow one.
-	mostResends = 4
+	// callResends in a row take 3 s on a quick path, and longer on a slow one.
+	callResends = 4
 	// lookAfter is the time between looks at a connection, while anything that it has sent is unacknowledged.
 	lookAfter = 500 * time.Millisecond
 )
@@ -20,8 +20,17 @@ const (
 // A watchedConn closes itself once its path loses all that is sent. An idle one has no timer.
 type watchedConn struct {
 	*net.TCPConn
-	watching atomic.Bool
-	writing  atomic.Int32
+	mostResends int
+	watching    atomic.Bool
+	writing     atomic.Int32
+}
+
+// CloseWhenCut has a TCP connection closed once the same data has been sent again so many times in a row.
+func CloseWhenCut(conn net.Conn, resends int) net.Conn {
+	if tcp, ok := conn.(*net.TCPConn); ok {
+		return &watchedConn{TCPConn: tcp, mostResends: resends}
+	}
+	return conn
 }
 
 func (c *watchedConn) Write(p []byte) (int, error) {
@@ -41,7 +50,7 @@ func (c *watchedConn) look() {
 	c.watching.Store(false)
 	writing := c.writing.Load() > 0
 	switch pending, resends := unacknowledged(c.TCPConn); {
-	case resends >= mostResends:
+	case resends >= c.mostResends:
 		c.SetLinger(0)
 		c.Close()
 	case pending || writing:

@@ -99,7 +99,7 @@ func dial(ctx context.Context, network, address string) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &gatheringConn{Conn: &probedConn{watchedConn: &watchedConn{TCPConn: conn.(*net.TCPConn)}}}, nil
+	return &gatheringConn{Conn: &probedConn{watchedConn: &watchedConn{TCPConn: conn.(*net.TCPConn), mostResends: callResends}}}, nil
 }
 
 // A probedConn has the kernel probe the other machine until the server first answers. That tells one that

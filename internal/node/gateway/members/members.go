@@ -83,7 +83,7 @@ func New(config Config) *Hub {
 // Serve takes streams until ctx ends, and then closes them and the listener. The
 // handlers get only the calls of keys that are known.
 func (h *Hub) Serve(ctx context.Context, listener net.Listener, handlers stream.Handlers) {
-	listener = limit.Listen(listener, h.config.Strangers)
+	listener = limit.Listen(stream.Listen(listener), h.config.Strangers)
 	var guests sync.WaitGroup
 	defer guests.Wait()
 	defer context.AfterFunc(ctx, func() { listener.Close() })()

@@ -26,6 +26,10 @@ type fixture struct {
 
 // start serves a hub that has room for few strangers, and knows one operator.
 func start(t *testing.T) *fixture {
+	return startWith(t, func(l net.Listener) net.Listener { return l })
+}
+
+func startWith(t *testing.T, wrap func(net.Listener) net.Listener) *fixture {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -45,7 +49,7 @@ func start(t *testing.T) *fixture {
 			}
 		},
 	})
-	go f.Serve(t.Context(), listener, stream.Handlers{stream.Rebuild: func(_ context.Context, call *stream.Call) error { return call.Reply(nil) }})
+	go f.Serve(t.Context(), wrap(listener), stream.Handlers{stream.Rebuild: func(_ context.Context, call *stream.Call) error { return call.Reply(nil) }})
 	return f
 }
 
