@@ -20,6 +20,7 @@ type screen struct {
 	Stage     string
 	Number    int64
 	Unlisted  int `json:"unlisted_voters"`
+	Untold    []struct{ Number int64 }
 	Messages  map[string]int
 	Reminders []struct{ Done bool }
 	voters    []listedVoter
@@ -129,6 +130,7 @@ func (p *campaign) list(email string, wasAdded bool) {
 		if slices.ContainsFunc(s.voters, func(v listedVoter) bool { return v.Email == email }) {
 			return true, ""
 		}
+		p.tell(s)
 		button := "/voters"
 		if wasAdded && s.Unlisted > 0 {
 			button = "/recall"
@@ -136,6 +138,13 @@ func (p *campaign) list(email string, wasAdded bool) {
 		problem := p.press(p.path+button, fields{"email": email, "weight": 1})
 		return problem == "" || strings.Contains(problem, "is a voter already"), problem
 	})
+}
+
+// tell answers the console if it asks where new links went. No errand changes an address.
+func (p *campaign) tell(s screen) {
+	for _, untold := range s.Untold {
+		p.ask("POST", p.path+"/untold", fields{"Number": untold.Number}, nil)
+	}
 }
 
 func (p *campaign) replace(voter int) {

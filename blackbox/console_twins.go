@@ -59,6 +59,7 @@ func voterUnion(copies ...*campaign) (emails []string) {
 
 // recall tells a copy whom the other has added. It refuses those that it knows.
 func (p *campaign) recall(emails []string) {
+	p.tell(p.look())
 	for _, email := range emails {
 		if strings.HasPrefix(email, "late") {
 			p.ask("POST", p.path+"/recall", fields{"email": email, "weight": 1}, nil)

@@ -97,7 +97,20 @@ func (o *outreach) withDesk(ctx context.Context, s *session, poll string, use fu
 	if err := desk.Refresh(ctx, lent.id); err != nil {
 		return err
 	}
+	if err := lent.warnIfBehind(s); err != nil {
+		return err
+	}
 	return use(lent)
+}
+
+func (d *lentDesk) warnIfBehind(s *session) error {
+	voters, err := d.Voters(d.id, "all", "")
+	revoked := slices.DeleteFunc(voters, func(v organiser.Voter) bool { return !v.Revoked })
+	if len(revoked) > 0 {
+		s.warn(`%s lists %s whose pass has been revoked since, so they get no link from it, and it cannot tell if they have voted; name the latest register with --register, or see "poll issue --recall"`,
+			d.register.path, count(len(revoked), "voter"))
+	}
+	return err
 }
 
 func (o *outreach) findRegistrar(ctx context.Context, s *session, c *client.Client, poll uint64) error {
@@ -420,8 +433,8 @@ func (v turnoutView) writeText(w io.Writer) {
 		table(w, func(w io.Writer) {
 			fmt.Fprintln(w, "NAME\tEMAIL\tGROUP\tVOTED\tLATEST MESSAGE")
 			for _, voter := range v.listed {
-				m, voted := voter.Message, map[bool]string{true: "yes", false: "no"}[voter.Voted]
-				fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s %s %s\n", plain(voter.Name), plain(voter.Email), plain(voter.Group), voted, m.Kind, m.State, plain(m.Detail))
+				m := voter.Message
+				fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s %s %s\n", plain(voter.Name), plain(voter.Email), plain(voter.Group), voter.HasVoted(), m.Kind, m.State, plain(m.Detail))
 			}
 		})
 		fmt.Fprintln(w)

@@ -309,6 +309,7 @@ func TestARegisterThatIsOvertakenGivesOutTheNumberThatItPaidFor(t *testing.T) {
 		s.run(issue)
 		s.run("vote " + s.pass(mine) + " For")
 		s.run("vote " + s.pass(theirs) + " For")
+		s.run(fmt.Sprintf("poll issue 1 --recall --replace %d", i+1)) // or this copy would add nobody
 	}
 }
 

@@ -345,6 +345,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [After a gateway's restart, an organiser with no seat could fill its line again](restart-forgets-used-up-numbers.md)
 - [A gateway that had just restarted reported every member as out of reach](restarted-gateway-reports-everybody.md)
 - [A restore dropped the voters added since, if the backup had a recalled voter](restore-dropped-voters-beside-a-recalled-one.md)
+- [A register or console that had missed a replacement gave that member a second pass](missed-replacement-gave-a-second-pass.md)
 - [A restore forgot the links that had been replaced since the backup](restore-forgot-replacements.md)
 - [After a restore two voters could get one link, and one voter two](restored-console-links.md)
 - [After the retention, no command could show a result](result-gone-with-its-proofs.md)

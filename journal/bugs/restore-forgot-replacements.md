@@ -7,7 +7,7 @@ added as a new voter, with a second link. For the voter it had only the revoked 
 
 **Fix.** It keeps every voter who holds a spare number, with that number and their address.
 
-**Cost.** None. A console on another computer still cannot know the corrected address.
+**Cost.** None. A console on another computer cannot know the corrected address, and [asks for it](missed-replacement-gave-a-second-pass.md).
 
 **Test.** Two tests needed a desk that does not know of a replacement. They now restore on another desk, and check what they did before:
 `TestDesk/a_restored_desk_gives_nobody_two_links` and `TestBugOneGatewayGivesAnAddedVoterAnothersLink`.

@@ -296,7 +296,7 @@ func (o *office) publish() {
 	public.inspect("shared")
 }
 
-// backUp ends on another computer, which does not know of the last voter who was added to the open poll.
+// backUp ends on another computer, which does not know of the last voter who was added to the open poll, or of the last replacement.
 func (o *office) backUp(open string) {
 	o.visit("#/settings")
 	o.await("#balance", "")
@@ -305,6 +305,10 @@ func (o *office) backUp(open string) {
 	o.visit(open + "/voters")
 	o.addVoter("Add a voter", "after@example.org")
 	o.await("#outcome", "is added")
+	o.click("#voter-20")
+	o.fill("replace-email", "moved@example.org")
+	o.click("#replace")
+	o.await("#outcome", "The old link can no longer vote")
 	o.kill()
 	o.dir = o.t.TempDir()
 	o.startConsole()
@@ -328,6 +332,14 @@ func (o *office) addVoter(title, email string) {
 func (o *office) recall(open string) {
 	o.visit(open + "/voters")
 	// The dialog asks once the console has heard from the network.
+	eventually(func() bool {
+		o.click("#add-voter")
+		o.await("dialog[open] #new-email", "")
+		defer o.click("#close")
+		return strings.Contains(o.text("dialog"), "The old link was that of")
+	})
+	o.addVoter("Where did the new link go?", "moved@example.org")
+	o.await("#outcome", "That is noted")
 	eventually(func() bool {
 		o.click("#add-voter")
 		o.await("dialog[open]", "Email address")

@@ -49,6 +49,11 @@ func taking[T any](do func(call, T) error) endpoint {
 	}
 }
 
+type aboutUntold struct {
+	Number uint32
+	Email  string
+}
+
 type aboutVoter struct {
 	Voter uint32
 	Email string
@@ -95,6 +100,7 @@ func (c *Console) api() http.Handler {
 		"GET /api/polls/{poll}/voters":   c.voters,
 		"POST /api/polls/{poll}/voters":  taking(func(r call, v roll.Voter) error { return d.AddVoter(r.ctx, r.poll, v) }),
 		"POST /api/polls/{poll}/recall":  taking(func(r call, v roll.Voter) error { return d.Recall(r.ctx, r.poll, v) }),
+		"POST /api/polls/{poll}/untold":  taking(func(r call, a aboutUntold) error { return d.RecallReplacement(r.poll, a.Number, a.Email) }),
 		"POST /api/polls/{poll}/resend":  taking(func(r call, a aboutVoter) error { return d.Resend(r.poll, a.Voter) }),
 		"POST /api/polls/{poll}/replace": taking(func(r call, a aboutVoter) error { return d.Replace(r.ctx, r.poll, a.Voter, a.Email) }),
 		"GET /api/polls/{poll}/link":     c.link,

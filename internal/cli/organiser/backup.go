@@ -135,6 +135,7 @@ func (p *Poll) passKey() string { return fmt.Sprint(p.ID, p.Number, p.Registrar)
 type holders struct {
 	voters   []Voter
 	recalled roll.Roll
+	replaced []uint32
 }
 
 // spareHolders returns them by their poll's passKey.
@@ -144,7 +145,7 @@ func spareHolders(s source) (map[string]holders, error) {
 	all := map[string]holders{}
 	for _, p := range polls {
 		if err == nil && p.job.Spec() != nil {
-			h := holders{recalled: p.Recalled}
+			h := holders{recalled: p.Recalled, replaced: p.Replaced}
 			h.voters, err = queryVoters(s, p.ID, "AND v.serial >= ?", p.job.Spec().GetRollSize())
 			all[p.passKey()] = h
 		}
@@ -155,6 +156,9 @@ func spareHolders(s source) (map[string]holders, error) {
 func keepHolders(tx *sql.Tx, p *Poll, h holders) error {
 	// A voter whom only the backup has recalled may be one of the holders, under another name, and would then count twice.
 	mayBeRecalled := slices.ContainsFunc(p.Recalled, func(v roll.Voter) bool { return !slices.Contains(h.recalled, v) })
+	if !mayBeRecalled {
+		p.Replaced = union(p.Replaced, h.replaced)
+	}
 	for _, v := range h.voters {
 		if !mayBeRecalled {
 			if err := insertVoters(tx, p.ID, v.ID, roll.Roll{v.Voter}, []uint32{v.Serial}); err != nil {

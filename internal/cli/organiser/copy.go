@@ -49,12 +49,12 @@ func (p *Poll) knowsEveryLink(voters []Voter) bool {
 	for _, v := range voters {
 		last = max(last, v.Serial)
 	}
-	return p.unlisted(voters, public) == 0 && public.Size+public.Revoked <= last+1+uint32(len(p.Recalled))
+	return p.checkWhole(voters, public) == nil && len(p.Reached) == 0 && public.Size+public.Revoked <= last+1+uint32(len(p.Recalled)+len(p.Told))
 }
 
 // hasOutgrownItsFile reports whether a voter was added, or a link replaced and so perhaps an address corrected.
 func (p *Poll) hasOutgrownItsFile(voters []Voter) bool {
-	return len(p.Recalled) > 0 || slices.ContainsFunc(voters, func(v Voter) bool { return int(v.Serial) >= len(voters) || v.ID >= p.job.Spec().GetRollSize() })
+	return len(p.Recalled)+len(p.Told) > 0 || slices.ContainsFunc(voters, func(v Voter) bool { return int(v.Serial) >= len(voters) || v.ID >= p.job.Spec().GetRollSize() })
 }
 
 // asFile writes voters as CSV, and says how to read that. It has groups if the file before had.

@@ -27,7 +27,7 @@ func Uncell(text string) string { return escaped.ReplaceAllString(text, "$1$2") 
 func WriteVoters(w io.Writer, voters []Voter) error {
 	rows := [][]string{{"number", "name", "email", "weight", "group", "voted", "message", "state", "detail"}}
 	for _, v := range voters {
-		rows = append(rows, append(v.cells(), map[bool]string{true: "yes", false: "no"}[v.Voted], v.Message.Kind, v.Message.State, Cell(v.Message.Detail)))
+		rows = append(rows, append(v.cells(), v.HasVoted(), v.Message.Kind, v.Message.State, Cell(v.Message.Detail)))
 	}
 	return csv.NewWriter(w).WriteAll(rows)
 }
@@ -39,6 +39,10 @@ func (v Voter) cells() []string {
 // WriteLinks writes CSV for a mail merge.
 func (d *Desk) WriteLinks(w io.Writer, id string, voters []Voter) error {
 	i, err := d.issuer(id)
+	if err != nil {
+		return err
+	}
+	voters, err = i.withLinks(voters)
 	if err != nil {
 		return err
 	}
@@ -56,6 +60,10 @@ var lettersHTML string
 // WriteLetters writes an HTML document to print, with a page for each voter.
 func (d *Desk) WriteLetters(w io.Writer, id string, voters []Voter) error {
 	i, err := d.issuer(id)
+	if err != nil {
+		return err
+	}
+	voters, err = i.withLinks(voters)
 	if err != nil {
 		return err
 	}

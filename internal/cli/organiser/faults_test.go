@@ -109,6 +109,8 @@ func restoredVoters(o *office) {
 	replaced := o.link(5)
 	o = restored
 	o.refused(o.Replace(o.Context(), o.id, 5, address(5)), "vote twice")
+	o.refused(o.AddVoter(o.Context(), o.id, roll.Voter{Name: "Late", Weight: 1}), "where the new links went")
+	o.must(o.RecallReplacement(o.id, o.await(isOpen).Untold[0].Number, ""))
 	o.must(o.AddVoter(o.Context(), o.id, roll.Voter{Name: "Late", Weight: 1}))
 	o.must(o.vote(replaced))
 	o.must(o.vote(o.link(31)))

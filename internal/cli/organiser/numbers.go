@@ -42,10 +42,11 @@ func (d *Desk) witnessedRoll(ctx context.Context, id string) (client.Roll, error
 		return client.Roll{}, err
 	}
 	public, err := i.client.Roll(ctx, i.Number)
-	if err == nil {
-		d.witnessed.Store(id, public)
+	if err != nil {
+		return public, err
 	}
-	return public, err
+	d.witnessed.Store(id, public)
+	return public, d.readRevoked(ctx, i.client, id, public.Revoked, true)
 }
 
 // bestRoll is the last that was witnessed, if any was.
@@ -159,13 +160,13 @@ func (d *Desk) AddVoter(ctx context.Context, id string, v roll.Voter) error {
 		if err != nil {
 			return err
 		}
-		if p.unlisted(voters, public) > 0 {
-			return errUnlisted
+		if err := p.checkWhole(voters, public); err != nil {
+			return err
 		}
 		v, err = p.admit(v, voters)
 		before := serial - public.Revoked
 		p.Adding, p.Notice = &addition{Voter: v, Serial: serial, Claim: client.Enlargement{Poll: p.Number, Before: before, Size: before + 1}}, ""
-		return err
+		return cmp.Or(err, p.checkNotReached(v))
 	})
 	if err != nil {
 		return err
@@ -223,6 +224,9 @@ func (d *Desk) Recall(ctx context.Context, id string, v roll.Voter) error {
 		return err
 	}
 	return d.changeVoters(id, func(p *Poll, voters []Voter) error {
+		if len(p.untold(voters)) > 0 { // or a voter with a new address could be taken for one who was added
+			return errUntold
+		}
 		if p.unlisted(voters, public) == 0 {
 			return Problem("This console knows of every voter already. To add one, open “Add a voter” again.")
 		}

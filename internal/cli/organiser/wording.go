@@ -113,6 +113,9 @@ func (d *Desk) Link(id string, voter uint32) (string, error) {
 	if err != nil {
 		return "", err
 	}
+	if i.isRevoked(v.Serial) {
+		return "", errRevoked
+	}
 	link, _ := i.links(v)
 	return link, nil
 }

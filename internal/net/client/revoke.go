@@ -97,3 +97,46 @@ func (c *Client) IsRevoked(ctx context.Context, id uint64, serial uint32) (bool,
 		doubt: func(revoked bool) bool { return !revoked },
 	})
 }
+
+// RevokedAmong returns, in order, those of some serials that the log shows to be revoked.
+// A gateway that shows fewer than atLeast is passed over. Serials that have voted make it slower.
+func (c *Client) RevokedAmong(ctx context.Context, id uint64, serials []uint32, atLeast uint32) ([]uint32, error) {
+	return read(ctx, c, func(ctx context.Context, g *gateway) (revoked []uint32, err error) {
+		for asked := range slices.Chunk(serials, mostFateSerials) {
+			found, err := c.revokedFrom(ctx, g, id, asked)
+			if err != nil {
+				return nil, err
+			}
+			revoked = append(revoked, found...)
+		}
+		revoked = slices.Compact(slices.Sorted(slices.Values(revoked)))
+		if len(revoked) < int(atLeast) {
+			return nil, api.Refuse(api.Reason_REASON_UNAVAILABLE, "it shows only %d of the %d revoked passes", len(revoked), atLeast)
+		}
+		return revoked, nil
+	})
+}
+
+// mostFateSerials is what one GetFates takes.
+const mostFateSerials = 4096
+
+// revokedFrom asks until an answer tells of no more of the serials, since each has only so many leaves.
+func (c *Client) revokedFrom(ctx context.Context, g *gateway, id uint64, serials []uint32) (revoked []uint32, err error) {
+	for len(serials) > 0 {
+		response, err := g.ledger.GetFates(ctx, &api.GetFatesRequest{Job: id, Serials: serials})
+		if err != nil {
+			return nil, err
+		}
+		fates, err := c.network.Fates(id, response.GetProof(), response.GetSerials())
+		if err != nil {
+			return nil, falseAnswer(err)
+		}
+		revoked = append(revoked, fates.Revoked...)
+		spent := fates.Spent(serials)
+		if len(spent) == 0 {
+			break
+		}
+		serials = slices.DeleteFunc(slices.Clone(serials), func(serial uint32) bool { return slices.Contains(spent, serial) })
+	}
+	return revoked, nil
+}

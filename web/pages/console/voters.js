@@ -9,7 +9,8 @@ import { button, closeDialog, copy, dialog, editing, form, live } from "./contro
 const selections = { all: "Everyone", "not-voted": "Not voted", voted: "Voted", failed: "Mail refused", "no-address": "No address" };
 const states = { waiting: ["busy", "waiting"], sent: ["good", "sent"], failed: ["bad", "refused"], dropped: ["plain", "not sent"] };
 
-function delivery({ email, message }) {
+function delivery({ email, message, revoked }) {
+  if (revoked) return h("span.muted", "Another copy of this console replaced their link");
   if (!message) return h("span.muted", email ? "Nothing sent" : "No address");
   const [tone, word] = states[message.state];
   const when = message.state === "sent" && date(message.time_ms);
@@ -28,7 +29,7 @@ export function votersTab({ poll, path, latest, detail }) {
   const list = live(async () => {
     const { total, page, first, voters } = await get(`${path}/voters`, view);
     const last = first + voters.length;
-    const mend = (voter) => !voter.voted && button(`voter-${voter.id}`, ".slight", ["Resend or replace…", labelOf(voter)], () => voterDialog(voter, poll.id, path, latest));
+    const mend = (voter) => !voter.voted && !voter.revoked && button(`voter-${voter.id}`, ".slight", ["Resend or replace…", labelOf(voter)], () => voterDialog(voter, poll.id, path, latest));
     return [
       h("div.filters", { role: "group", "aria-label": "Which voters" }, Object.entries(selections).map(([selection, name]) =>
         h("button", { id: `only-${selection}`, onclick: change({ selection, page: 0 }), "aria-pressed": String(selection === view.selection) }, name))),
@@ -36,7 +37,7 @@ export function votersTab({ poll, path, latest, detail }) {
         ["Voter", ({ name, email }) => h("div.who", h("strong", quoted(name || email)), name && email && h("span", quoted(email))), ".voter-column"],
         poll.groups && ["Group", ({ group }) => quoted(group ?? ""), ".wide.group-column"],
         poll.weighted && ["Weight", ({ weight }) => number(weight), ".wide"],
-        ["Vote", ({ voted }) => (voted ? h("span.pill.good", "Voted") : h("span.pill.plain", "Not voted"))],
+        ["Vote", ({ voted, revoked }) => (voted ? h("span.pill.good", "Voted") : h("span.pill.plain", revoked ? "Not known" : "Not voted"))],
         ["Latest message", delivery],
         open && [h("span.unseen", "Their link"), mend, ".end"],
       ].filter(Boolean), voters, "Nobody.")),
@@ -54,7 +55,24 @@ export function votersTab({ poll, path, latest, detail }) {
 
 const next = ({ inviting }, email) => (inviting && email ? "Their invitation is on its way." : "Find them in the list to hand over their link.");
 
+function untoldDialog(untold, path) {
+  const [first] = untold;
+  const asked = { number: first.number, email: "" };
+  const tell = async () => {
+    await api("POST", `${path}/untold`, asked);
+    closeDialog();
+    return "That is noted. Open “Add a voter” again to go on.";
+  };
+  dialog("Where did the new link go?", form("add", "Note it", tell,
+    h("p.small", `The network has ${count(untold.length, "replaced link")} that this console does not know of, as after a restore. ` +
+      "So that nobody gets two links, restore a later backup, or say here where each new link went. Then you can add voters."),
+    h("p", first.holder ? ["The old link was that of ", quoted(first.holder), "."] : `The old link, number ${first.number}, had itself been given out since the backup.`),
+    editing(asked, "new").text("email", "The new link was sent to", "Leave it empty if the address stayed the same, or if no new link was made."),
+  ));
+}
+
 function addDialog(poll, path) {
+  if (poll.untold) return untoldDialog(poll.untold, path);
   const voter = { weight: 1, group: poll.groups?.[0].group };
   const edit = editing(voter, "new");
   const add = async () => {
@@ -70,7 +88,7 @@ function addDialog(poll, path) {
   const unlisted = poll.unlisted_voters;
   dialog(unlisted ? "Who was added before?" : "Add a voter", form("add", unlisted ? "They have a link" : "Add", unlisted ? recall : add,
     unlisted && h("p.small", `The network has ${count(unlisted, "voter")} whom this console does not know of, as after a restore. ` +
-      "So that nobody gets two links, restore a later backup, or name each of them here. Then you can add others."),
+      "So that nobody gets two links, restore a later backup, or name each of them here, at the address that they have now. Then you can add others."),
     edit.text("name", "Name"),
     edit.text("email", "Email address", !unlisted && "Leave it empty to send a letter."),
     poll.groups && edit.choice("group", "Group", poll.groups.map(({ group }) => [group, group])),

@@ -1,0 +1,80 @@
+package organiser
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/cli/roll"
+)
+
+func (o *office) add(email string) error {
+	return o.AddVoter(o.Context(), o.id, roll.Voter{Email: email, Weight: 1})
+}
+
+func openWithSpares(o *office) {
+	written := draft("1h")
+	written.Spare = new(uint32(10))
+	o.must(o.SaveDraft(o.id, written))
+	o.open()
+	o.stop()
+}
+
+func TestADeskThatMissedReplacementsAddsNobodyUntilItIsToldWhereTheLinksWent(t *testing.T) {
+	t.Parallel()
+	o, _ := newLoneOffice(t)
+	openWithSpares(o)
+	restored := o.elsewhere()
+	old, err := getVoter(o.db, o.id, 5)
+	o.must(err)
+	o.must(o.Replace(t.Context(), o.id, 5, "second@example.org"))
+	o.must(o.Replace(t.Context(), o.id, 5, "third@example.org"))
+
+	const asks = "where the new links went"
+	o.refused(restored.add("third@example.org"), asks)
+	o.refused(restored.Replace(t.Context(), o.id, 6, "third@example.org"), asks)
+	_, err = restored.Link(o.id, 5)
+	o.refused(err, "has been revoked")
+	if status, _ := restored.Status(o.id); !slices.Equal(status.Untold, []Untold{{old.Serial, address(5)}, {30, ""}}) {
+		t.Errorf("the page asks about %v", status.Untold)
+	}
+	o.refused(restored.RecallReplacement(o.id, 31, ""), "knows of that link")
+	o.must(restored.RecallReplacement(o.id, old.Serial, "second@example.org"))
+	o.refused(restored.add("third@example.org"), asks)
+	o.must(restored.RecallReplacement(o.id, 30, "third@example.org"))
+	o.refused(restored.add("second@example.org"), "a voter already")
+	o.refused(restored.add("third@example.org"), "a voter already")
+	o.must(restored.add("late@example.org"))
+	o.must(o.vote(restored.link(32)))
+	o.must(o.vote(o.link(5)))
+}
+
+func TestADeskAsksNothingAboutItsOwnReplacements(t *testing.T) {
+	t.Parallel()
+	o, _ := newLoneOffice(t)
+	openWithSpares(o)
+	restore := o.backUp()
+	o.must(o.Replace(t.Context(), o.id, 5, address(5)))
+	o.must(o.Replace(t.Context(), o.id, 5, address(5)))
+	o.must(o.add("x@example.org"))
+	restore()
+	o.must(o.add("y@example.org"))
+
+	o.must(o.Replace(t.Context(), o.id, 6, address(6)))
+	o.must(o.Replace(t.Context(), o.id, 32, "x@example.org"))
+	o.must(o.set(o.id, func(p *Poll) { p.Replaced = p.Replaced[:len(p.Replaced)-2] })) // as version 2.0 leaves it
+	o.must(o.add("z@example.org"))
+}
+
+func TestOneGatewayCannotHideAReplacementFromARestoredDesk(t *testing.T) {
+	t.Parallel()
+	o, network := newLoneOffice(t)
+	openWithSpares(o)
+	desks := []*office{o.elsewhere(), o.elsewhere()}
+	o.must(o.Replace(t.Context(), o.id, 5, "right@example.org"))
+	hides := altering("GetFates", func(r *api.GetFatesResponse) { r.Proof = nil })
+	for i, wires := range [][2]wire{{hides, slow}, {slow, hides}} {
+		withLiar(desks[i], network, network.GatewayURLs(), wires[0], wires[1])
+		o.refused(desks[i].add("right@example.org"), "where the new links went")
+	}
+}

@@ -1,0 +1,24 @@
+# A register or console that had missed a replacement gave that member a second pass
+
+**Showed.** A pass was replaced for a corrected address, and voted. The register was lost and made again, or the console restored on another computer.
+It then added the corrected address as a new voter, and both ballots were counted. It also showed the member as not having voted, mailed the revoked link to the wrong address, and refused `--recall`.
+
+**Found by** the tester u-clients (find 6).
+
+**Cause.** Both judged whether they were up to date by the size of the roll. A replacement leaves that as it is.
+
+**Fix.** Both must also account for each number that the log has revoked. Two gateways give the count, and the log proves the numbers. Until then they add nobody and change no address.
+The organiser says where each new pass went, with `--recall --replace` or in **Add a voter**; "nowhere new" is an answer, so another program's revocation shuts nothing for good.
+No link is mailed or exported for a revoked number, and its holder's vote is shown as not known.
+
+**Cost.** One question for each missed revocation. A console of version 2.0 kept no list, so it is asked once too for each further replacement of one voter's link.
+A desk reads the fates of the numbers that have not voted once after each revocation. The register and the console's record have new optional fields.
+The outside check's organiser now answers the question.
+
+**Left.** The answers are the organiser's word. Two copies that are in use at the same moment, one adding an address while the other moves a voter to it, can both pass the check.
+A poll that began with no roll is not checked, since no register of it can show that it is the latest.
+
+**Test.**
+
+    go test ./internal/cli -run 'TestARegisterThatMissed|TestARegisterAsksAbout'
+    go test ./internal/cli/organiser -run 'TestADeskThatMissed|TestADeskAsksNothing|TestOneGatewayCannotHideAReplacement'
