@@ -127,6 +127,7 @@ type rollView struct {
 	Ignored     []string     `json:"ignored_columns"`
 	Skipped     []int        `json:"skipped_rows,omitempty"`
 	NoAddress   int          `json:"without_address"`
+	MayBeTotals roll.Roll    `json:"may_be_totals,omitempty"`
 	Distinctive int          `json:"distinctive_weights"`
 	Groups      []roll.Group `json:"groups,omitempty"`
 	Roll        roll.Roll    `json:"roll"`
@@ -135,7 +136,7 @@ type rollView struct {
 func newRollView(file string, sheet *roll.Sheet, layout roll.Layout, voters roll.Roll) rollView {
 	v := rollView{
 		File: file, Voters: len(voters), TotalWeight: voters.Weight(), Encoding: sheet.Encoding, Separator: sheet.Separator,
-		Columns: layout, Ignored: []string{}, Distinctive: voters.Distinctive(), Groups: voters.Groups(), Roll: voters,
+		Columns: layout, Ignored: []string{}, Distinctive: voters.Distinctive(), MayBeTotals: voters.MayBeTotals(), Groups: voters.Groups(), Roll: voters,
 	}
 	for i, cell := range sheet.Rows[0].Cells {
 		if !layout.Header {
@@ -176,6 +177,10 @@ func (v rollView) writeSummary(w io.Writer) {
 		fmt.Fprintf(w, "%s has %s, each of weight 1.\n", v.File, count(v.Voters, "voter"))
 	} else {
 		fmt.Fprintf(w, "%s has %s, weighing %d in all.\n", v.File, count(v.Voters, "voter"), v.TotalWeight)
+	}
+	if len(v.MayBeTotals) > 0 {
+		first := v.MayBeTotals[0]
+		fmt.Fprintf(w, "Taken for a voter, but may be totals: %s, such as row %d, %.100q, with weight %d. Check that before you send out passes.\n", count(len(v.MayBeTotals), "row"), first.Row, first.Name, first.Weight)
 	}
 	if v.Distinctive > 0 {
 		fmt.Fprintf(w, "With a weight that nobody else has: %s. Weights are public, so the totals may show how they voted; --round-weights makes that harder.\n", count(v.Distinctive, "voter"))

@@ -282,6 +282,10 @@ func (in *Import) sumUp(groupMinimum int) {
 			in.NoAddress++
 		}
 	}
+	if doubtful := in.roll.MayBeTotals(); len(doubtful) > 0 {
+		in.Warnings = append(in.Warnings, fmt.Sprintf("Rows that are taken for voters, but may be totals: %d, such as row %d, “%.100s”. If so, delete them from the file, and choose it again.",
+			len(doubtful), doubtful[0].Row, doubtful[0].Name))
+	}
 	if n := in.roll.Distinctive(); n > 0 {
 		in.Warnings = append(in.Warnings, fmt.Sprintf("Voters with a weight that nobody else has: %d. "+
 			"Weights are public, so the totals may show how they voted. Rounding the weights makes that harder.", n))

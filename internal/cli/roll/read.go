@@ -1,6 +1,7 @@
 package roll
 
 import (
+	"math"
 	"net/mail"
 	"regexp"
 	"slices"
@@ -46,8 +47,9 @@ func (s *Sheet) Read(layout Layout) (Roll, error) {
 type reading struct {
 	sheet    *Sheet
 	layout   Layout
-	ragged   bool // the voters' rows differ in length
-	shortest int  // and this is the least
+	ragged   bool   // the voters' rows differ in length
+	shortest int    // and this is the least
+	above    uint64 // the weight of the rows so far
 	problems Problems
 	rowOf    map[string]int   // by a voter's key
 	groups   map[string]Voter // each group's first voter, by its folded name
@@ -68,6 +70,11 @@ func (r *reading) voter(row Row) Voter {
 	r.checkIdentity(v)
 	if r.layout.Weight != 0 {
 		v.Weight = r.weight(v.Row, row.Cell(r.layout.Weight))
+	}
+	if isTotals(v, r.above) {
+		r.problems.add(v.Row, "delete the row; if it is a voter, give them an address or another name", "%q looks like a row of totals", v.Name)
+	} else {
+		r.above = min(r.above+v.Weight, math.MaxInt64)
 	}
 	if earlier, ok := r.groups[fold(v.Group)]; !ok {
 		r.groups[fold(v.Group)] = v
@@ -103,15 +110,11 @@ func (v Voter) Checked() (Voter, error) {
 	return read[0], nil
 }
 
-var totalsRow = regexp.MustCompile(`(?i)^((grand |sub)?totals?|sum):?$`)
-
 func (r *reading) checkIdentity(v Voter) {
 	earlier, repeated := r.rowOf[v.Key()]
 	switch {
 	case v.Key() == "":
 		r.problems.add(v.Row, "fill it in, or delete the row", "it has no address and no name")
-	case v.Email == "" && totalsRow.MatchString(v.Name):
-		r.problems.add(v.Row, "delete the row, or give this voter a fuller name", "%q looks like a row of totals", v.Name)
 	case roleOf(v.Label()) != "":
 		r.problems.add(v.Row, "delete the row", "%q looks like a heading", v.Label())
 	case v.Email != "" && !isAddress(v.Email):

@@ -113,6 +113,7 @@ var refused = []struct {
 	{text: "name,weight\nAnn,1,000\n", rows: []int{2}, says: "3 cells"},
 	{text: "name\nBig,10\n", rows: []int{2}, says: "2 cells"},
 	{text: "name,weight\nAnn,2\nTotal,2\n,2\nName,1\n", rows: []int{3, 4, 5}, says: "totals"},
+	{text: "name,weight\nAnn,2\nBob,3\nTotal shares,9\nSumme:,9\nSous-total,9\nTotal for 2030,5\n", rows: []int{4, 5, 6, 7}, says: "totals"},
 	{text: "name,group\nAnn,North\nBob,north\n", rows: []int{3}, says: `"North" in row 2`},
 	{text: "name\n\"A\nnn\"\n\"Bob\nCy\n", rows: []int{3}, says: "quote"},
 	{text: "email\nzo\xeb@x.org\n", rows: []int{2}, says: "a guess"},
@@ -132,6 +133,21 @@ func TestNothingIsGuessed(t *testing.T) {
 		}
 		if !slices.Equal(rows, test.rows) || !strings.Contains(err.Error(), test.says) {
 			t.Errorf("%q gave %q and %+v, want %q in rows %v", test.text, describe(voters), []roll.Problem(problems), test.says, test.rows)
+		}
+	}
+}
+
+func TestARowThatMayBeTotalsIsPointedOut(t *testing.T) {
+	for text, want := range map[string]int{
+		"name,weight\nAnn,2\nTotal Energies,7\nBob,3\n":    1,
+		"name,weight\nAnn,2\nBob,3\nI alt,5\n":             1,
+		"name,weight\nAnn,2\nBob,2\n":                      0,
+		"name,weight\nAnn,2\nBob,3\nCy,5\nSumner,1\n":      0,
+		"name,email,weight\nA,,2\nB,,3\nTotal,t@x.org,5\n": 0,
+	} {
+		voters, err := read(text, roll.Choice{})
+		if got := voters.MayBeTotals(); err != nil || len(got) != want {
+			t.Errorf("%q gave %v and %v, want %d", text, got, err, want)
 		}
 	}
 }
