@@ -136,7 +136,7 @@ func (d *lentDesk) followRegister() error {
 		return err
 	}
 	d.seen = now
-	d.id, err = d.Adopt(d.register.Poll, d.register.current())
+	d.id, err = d.Adopt(d.register.Poll, d.register.current(), d.register.Renewed...)
 	return err
 }
 

@@ -198,3 +198,22 @@ func TestAReminderThatEndsInRefusalsIsFinishedByTheNextRun(t *testing.T) {
 		}
 	}
 }
+
+func TestTheInvitationOfAReplacedPassSaysThatItIsNew(t *testing.T) {
+	t.Parallel()
+	s := newShell(t)
+	s.run(createPoll + "--spare 2")
+	s.write("dee.csv", "email,group\ndee@example.org,South\n")
+	s.run("poll issue 1 --roll dee.csv")
+	s.run("poll issue 1 --replace ann@example.org --address right@example.org")
+	s.run("poll invite 1")
+	sent := s.box.Messages()
+	if len(sent) != 4 {
+		t.Errorf("%d of 4 were invited", len(sent))
+	}
+	for _, m := range sent {
+		if strings.Contains(m.Body, "has a new link") != (m.To == "right@example.org") {
+			t.Errorf("%s was sent:\n%s", m.To, m.Body)
+		}
+	}
+}

@@ -149,7 +149,7 @@ func (r *register) take(u *issuing) {
 	copy(r.Voters[u.First:], u.Voters)
 	if u.Replaces != nil {
 		r.Revoking = slices.DeleteFunc(r.Revoking, func(serial uint32) bool { return serial == *u.Replaces })
-		r.Revoked = append(r.Revoked, *u.Replaces)
+		r.Revoked, r.Renewed = append(r.Revoked, *u.Replaces), append(r.Renewed, u.First)
 	}
 	u.Entered = true
 }

@@ -346,6 +346,9 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [A gateway that had just restarted reported every member as out of reach](restarted-gateway-reports-everybody.md)
 - [A restore dropped the voters added since, if the backup had a recalled voter](restore-dropped-voters-beside-a-recalled-one.md)
 - [A register or console that had missed a replacement gave that member a second pass](missed-replacement-gave-a-second-pass.md)
+- [A row of totals got a pass](totals-row-got-a-pass.md)
+- [`poll invite` did not say that a replaced link was new](invite-did-not-say-new-link.md)
+- [After a restore, a new message could have an old one's Message-ID](message-ids-repeated.md)
 - [A restore forgot the links that had been replaced since the backup](restore-forgot-replacements.md)
 - [After a restore two voters could get one link, and one voter two](restored-console-links.md)
 - [After the retention, no command could show a result](result-gone-with-its-proofs.md)

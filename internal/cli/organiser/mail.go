@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"database/sql"
 	"net/mail"
+	"time"
 
 	"github.com/quorumglass/quorumglass/internal/cli/post"
 	"github.com/quorumglass/quorumglass/internal/cli/roll"
@@ -167,6 +168,9 @@ func queueReminders(tx *sql.Tx, poll string) (int64, error) {
 
 // queue adds a message for the voters v who have an address, have not voted, and meet a condition, in which m is their latest message.
 func queue(tx *sql.Tx, poll, kind, condition string, args ...any) (int64, error) {
+	if err := skipUsedIDs(tx); err != nil {
+		return 0, err
+	}
 	result, err := tx.Exec(`INSERT INTO messages (kind, poll, voter, serial)
 		SELECT ?, v.poll, v.id, v.serial FROM voters v LEFT JOIN messages m ON m.id = (`+latestMessage+`)
 		WHERE v.poll = ? AND v.email != '' AND NOT v.voted AND `+condition+` ORDER BY v.id`, append([]any{kind, poll}, args...)...)
@@ -174,4 +178,15 @@ func queue(tx *sql.Tx, poll, kind, condition string, args ...any) (int64, error)
 		return 0, err
 	}
 	return result.RowsAffected()
+}
+
+// skipUsedIDs moves the messages' ids on to the time. A Message-ID is made from one, and a mailbox drops what it takes
+// for a repeat. A desk that was restored, or made anew, would otherwise give an old message's id to a new one.
+func skipUsedIDs(tx *sql.Tx) error {
+	_, err := tx.Exec("INSERT INTO sqlite_sequence SELECT 'messages', 0 WHERE NOT EXISTS (SELECT 1 FROM sqlite_sequence WHERE name = 'messages')")
+	if err != nil {
+		return err
+	}
+	_, err = tx.Exec("UPDATE sqlite_sequence SET seq = max(seq, ?) WHERE name = 'messages'", time.Now().UnixMicro())
+	return err
 }

@@ -137,3 +137,29 @@ func TestAFullDiskRepeatsNoMessageAndIsShown(t *testing.T) {
 		t.Errorf("%d messages have gone to 30 voters", sent)
 	}
 }
+
+// A mailbox drops a message whose ID it has seen.
+func TestAMessageAfterARestoreHasAnIDOfItsOwn(t *testing.T) {
+	t.Parallel()
+	o, _ := newLoneOffice(t)
+	o.open()
+	o.stop()
+	resend := func(desk *office) string {
+		o.must(desk.Resend(o.id, 5))
+		i, err := desk.issuer(o.id)
+		o.must(err)
+		m, err := (&sender{Desk: desk.Desk}).nextMessage(i.Poll)
+		o.must(err)
+		v, err := getVoter(desk.db, o.id, 5)
+		o.must(err)
+		return i.message(m.id, m.kind, v).ID
+	}
+	restored := o.elsewhere()
+	first := resend(o)
+	if resend(restored) == first {
+		t.Error("a message that was asked for after the restore has the ID of an earlier one")
+	}
+	if resend(o) != first {
+		t.Error("a message that is still waiting has changed its ID")
+	}
+}

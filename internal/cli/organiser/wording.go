@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"html"
 	"net/mail"
+	"slices"
 	"strings"
 
 	"github.com/quorumglass/quorumglass/internal/cli/post"
@@ -127,7 +128,7 @@ func (i *issuer) message(number int64, kind string, v Voter) post.Message {
 	if kind == reminder {
 		text = i.Wording.Reminder
 	}
-	if replaced := v.Serial != v.ID && v.Serial >= i.job.Spec().GetRollSize(); replaced {
+	if replaced := v.Serial != v.ID && v.Serial >= i.job.Spec().GetRollSize(); replaced || slices.Contains(i.Renewed, v.Serial) {
 		text.Body = "This message has a new link. If you had an earlier one, it can no longer vote.\n\n" + text.Body
 	}
 	link, second := i.links(v)
