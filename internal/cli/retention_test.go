@@ -5,8 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
+	"github.com/quorumglass/quorumglass/internal/net/client"
 )
 
 func TestAResultOutlastsItsProofs(t *testing.T) {
@@ -16,6 +18,18 @@ func TestAResultOutlastsItsProofs(t *testing.T) {
 	s.env = envOf(s.network, s.binary)
 	s.run("poll create --option For --option Against --voters 3 --min-ballots 1 --committee 3 --closes " + closes)
 	s.run("vote " + s.pass("poll-1-credentials.csv") + " Against")
+	c, err := client.New(client.Config{Genesis: s.network.Genesis, Gateways: s.network.GatewayURLs()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	revocation, err := c.Sign(t.Context(), s.network.Treasury, &api.Write{Action: &api.Write_Revoke{Revoke: &api.Revoke{Job: 1, Serials: []uint32{2}}}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := c.Settle(t.Context(), revocation); err != nil {
+		t.Fatal(err)
+	}
 
 	var shown string
 	for giveUp := time.Now().Add(5 * time.Minute); !strings.Contains(shown, "only that the signed log has"); time.Sleep(time.Second) {
@@ -37,4 +51,7 @@ func TestAResultOutlastsItsProofs(t *testing.T) {
 	}
 	s.refused(exitUnavailable, "retention", "audit 1")
 	s.refused(exitUnavailable, "retention", "export 1")
+	if _, err := c.Settle(t.Context(), revocation); err != nil {
+		t.Errorf("a revocation that was made is now %v", err)
+	}
 }

@@ -221,6 +221,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [A workbook's date was taken for a weight](date-taken-for-a-weight.md)
 - [The console launched an older draft than the editor showed](unsaved-draft-was-launched.md)
 - [A voter of a cancelled poll was told that the network had failed to count them](cancelled-poll-blamed-the-network.md)
+- [After the retention, the Go client could never settle a revocation that was made](revocation-unsettled-after-the-retention.md)
 - [A lost poll's receipt was taken for the next poll's, or replaced by it](lost-polls-receipt-taken-for-the-next.md)
 - [Behind 256 held polls, a lost release was never sent again](lost-release-never-sent-again.md)
 - [A leader that lost its snapshot never got another](lost-snapshot-never-replaced.md)

@@ -182,7 +182,10 @@ func (c *Client) prove(ctx context.Context, g *gateway, w openWrite, outcome *ap
 	case *api.Write_Cancel:
 		return true, c.proveCancel(ctx, g, action.Cancel.GetJob())
 	case *api.Write_Revoke:
-		return true, c.proveRevoke(ctx, g, action.Revoke)
+		err := c.proveRevoke(ctx, g, action.Revoke)
+		if api.ReasonOf(err) != api.Reason_REASON_GONE || !c.isOutlivedAt(ctx, g, action.Revoke.GetJob()) {
+			return true, err
+		}
 	case *api.Write_Enlarge:
 		if outcome.GetLeaf() != 0 {
 			return true, c.proveEnlarge(ctx, g, w, outcome.GetLeaf())
@@ -273,6 +276,12 @@ func (c *Client) proveRevoke(ctx context.Context, g *gateway, revoke *api.Revoke
 		return errNotLogged
 	}
 	return nil
+}
+
+// isOutlivedAt reports whether a gateway proves that a poll is past its retention. Before that, Gone is no reason to do without a proof.
+func (c *Client) isOutlivedAt(ctx context.Context, g *gateway, id uint64) bool {
+	job, err := c.jobFrom(ctx, g, &api.GetJobRequest{Id: id, AtLeast: api.Stage_STAGE_COMPLETE})
+	return err == nil && Outlived(c.genesis, job.Record)
 }
 
 // proveAmend can prove only the last amendment. An earlier number may have gone to a rival.
