@@ -24,4 +24,4 @@ The fix does nothing before the first seal, so the anchors show only how fast ea
 
 **Cost.** While shares are waiting, batches, dealings and readers have a third of a crowded replica's turns. That was not measured apart.
 
-**Test.** `go test ./internal/net/limit -run TestRankedRequests`, and `go test ./internal/node/ledger/backlog -run TestMembersAreRanked`. The simulation has no door.
+**Test.** `go test ./internal/net/limit -run TestRankedRequests`, and `go test ./internal/node/ledger/backlog -run TestMembersAreRanked`. The first fails if the queue ignores ranks. Neither covers the line in which a replica gives the rank, and the simulation has no door.

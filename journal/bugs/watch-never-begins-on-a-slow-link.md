@@ -11,6 +11,7 @@ left it for another, and began again. A probe is no help, since it waits behind 
 The same member was then ready in 7 s, and its link quiet after a minute.
 
 **Left.** With 100 open polls it knew them all after 65 to 75 s. But the checks of its pieces at a start then filled the link. In one run it moved to another replica twice, and three minutes on it was still often "not ready".
+That ends by itself. In a later run, two members at 160 kbit/s were ready for good after about four minutes, and two at the half megabit that the manual asks for after 20 and 60 s. None downloaded over 4.7 MB.
 
 **Cost.** A server that trickles can hold a watch that is beginning for two minutes. It could already hold one for good with keepalives, but an operator then went on with its heartbeats.
 One that stops within a slow beginning is left after up to 7 s.
