@@ -7,7 +7,8 @@
 **Cause.** A date is kept as a count of days, and the cell's style was not read.
 
 **Fix.** A number in a style that shows a date or a time is read as that date, such as `2027-01-02`, which is no weight.
+The tester v-clients then kept that reader busy for hours with one format of many open brackets, and had `#,##0 Stk` taken for a date. A format is now read in one pass, up to 1,024 bytes, and one with digits is no date.
 
 **Cost.** A name or a group that is a date now reads as one, and not as its count of days. Only the first 2 MiB of a workbook's styles are read.
 
-**Test.** `go test ./internal/cli/roll -run TestAWorkbooksDateIsNoWeight` fails without the fix.
+**Test.** `go test ./internal/cli/roll -run 'DateIsNoWeight|OddFormats'`. Both fail without their fixes.

@@ -16,13 +16,16 @@ type dates struct {
 	dayZero time.Time
 }
 
-// maxFormats is far more than a spreadsheet allows.
-const maxFormats = 4096
+// These are far more formats, and bytes of one, than a spreadsheet allows.
+const maxFormats, maxCode = 4096, 1024
 
 var (
 	// formatsText is what a number's format shows as it is, and its colours and conditions.
-	formatsText = regexp.MustCompile(`"[^"]*"|\[[^\]]*\]|[\\_*].|(?i:general|standard)`)
+	// A bracket's text has no other in it, or each that is not closed would be read to the end.
+	formatsText = regexp.MustCompile(`"[^"]*"|\[[^\[\]]*\]|[\\_*].|(?i:general|standa+rd)`)
 	dateField   = regexp.MustCompile(`(?i)[dmyhs]`)
+	// digit is in no date, except for parts of a second.
+	digit = regexp.MustCompile(`[#?]|(^|[^.,0])0`)
 )
 
 // readDates takes a workbook whose styles cannot be read to have none.
@@ -47,7 +50,8 @@ func readDates(archive *zip.Reader) dates {
 	readPart(archive, "xl/styles.xml", &styles) // what came before a fault, or before the limit, is right
 	own := map[int]bool{}
 	for _, f := range styles.Formats[:min(len(styles.Formats), maxFormats)] {
-		own[f.ID] = dateField.MatchString(formatsText.ReplaceAllString(f.Code, ""))
+		fields := formatsText.ReplaceAllString(f.Code[:min(len(f.Code), maxCode)], "")
+		own[f.ID] = dateField.MatchString(fields) && !digit.MatchString(fields)
 	}
 	for _, f := range styles.Cells {
 		isDate, isOwn := own[f.ID]

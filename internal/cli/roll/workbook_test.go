@@ -146,6 +146,17 @@ func TestAWorkbooksDateIsNoWeight(t *testing.T) {
 	}
 }
 
+// The first took hours, so the test would end only at its timeout.
+func TestOddFormatsOfNumbersAreNoDates(t *testing.T) {
+	for _, code := range []string{strings.Repeat("[_a", 600_000), "#,##0 Stk", "0 m"} {
+		styles := `<s><numFmts><numFmt numFmtId="164" formatCode="` + code + `"/></numFmts><cellXfs><xf numFmtId="164"/></cellXfs></s>`
+		voters, err := read(string(styledWorkbookOf(styles, "<s/>", `<w><row><c><v>name</v></c><c><v>weight</v></c></row><row><c><v>Ann</v></c><c><v>7</v></c></row></w>`)), roll.Choice{})
+		if got := describe(voters); got != "2|Ann||7|" {
+			t.Errorf("%.12s: got %q and %v", code, got, err)
+		}
+	}
+}
+
 func workbookOf(shared, sheet string, otherParts ...string) []byte {
 	return styledWorkbookOf("<s/>", shared, sheet, otherParts...)
 }
