@@ -412,6 +412,19 @@ func TestAWatchThatBreaksWithinAnEntrySkipsNoneOfItsPolls(t *testing.T) {
 	}
 }
 
+func TestAWatchLeavesOutThePartThatItsReaderHas(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, nil)
+	c.register(3)
+	spec := c.spec(time.Now().Add(time.Hour))
+	first, second := c.request(spec), c.request(spec)
+	c.accept(first.cancel(c.treasury))
+	c.accept(second.cancel(c.treasury))
+	had := c.watch(0, &api.WatchJobsRequest{AfterRevision: 1}).latest[first.job.Id].Job
+	request := &api.WatchJobsRequest{AfterRevision: had.Revision - 1, AfterPart: &api.WatchPart{Revision: had.Revision, LastId: had.Id}}
+	c.watch(0, request).want("a watch after a part", map[uint64]api.Stage{second.job.Id: api.Stage_STAGE_FAILED})
+}
+
 // One poll stands for the 96 MiB at which a gateway evicts its reader.
 func TestAWatchThatBreaksWithinAnEntryGetsFurther(t *testing.T) {
 	t.Parallel()
