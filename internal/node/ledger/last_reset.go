@@ -16,9 +16,14 @@ import (
 
 const (
 	// A note on resetTopic is the time of the last reset, in nanoseconds since 1970.
-	resetTopic     = "reset"
-	tellResetEvery = time.Second
+	resetTopic = "reset"
+	// A replica that has been replaced can be ready in a third of a second, and its keeper then stops the next.
+	tellResetEvery = 50 * time.Millisecond
 )
+
+// longAgo stands for a reset of which only a few peers have told. It answers a client, which asks whether there
+// has ever been one and believes any one replica. It is too old to make an operator erase, or a gateway stop.
+var longAgo = time.Unix(1, 0).UTC()
 
 type lastReset struct {
 	mu sync.Mutex
@@ -46,6 +51,9 @@ func (r *lastReset) learn(k int) (at time.Time, isNew bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	heard := slices.SortedFunc(slices.Values(r.heard[:]), time.Time.Compare)
+	if r.at.IsZero() && !heard[len(heard)-1].IsZero() {
+		r.at, isNew = longAgo, true
+	}
 	if vouched := heard[len(heard)-k]; vouched.After(r.at) && vouched.Before(time.Now()) {
 		r.at, isNew = vouched, true
 	}
