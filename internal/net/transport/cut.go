@@ -6,6 +6,7 @@ package transport
 
 import (
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -15,6 +16,8 @@ const (
 	callResends = 4
 	// lookAfter is the time between looks at a connection, while anything that it has sent is unacknowledged.
 	lookAfter = 500 * time.Millisecond
+	// longestWait is for a connection that was in the middle of a slow upload.
+	longestWait = 30 * time.Second
 )
 
 // A watchedConn closes itself once its path loses all that is sent. An idle one has no timer.
@@ -23,9 +26,14 @@ type watchedConn struct {
 	mostResends int
 	watching    atomic.Bool
 	writing     atomic.Int32
+	written     atomic.Uint64
+
+	mu     sync.Mutex
+	upload upload
 }
 
-// CloseWhenCut has a TCP connection closed once the same data has been sent again so many times in a row.
+// CloseWhenCut has a TCP connection closed once the same data has been sent again so many times in a row,
+// unless that would throw away more than it saves.
 func CloseWhenCut(conn net.Conn, resends int) net.Conn {
 	if tcp, ok := conn.(*net.TCPConn); ok {
 		return &watchedConn{TCPConn: tcp, mostResends: resends}
@@ -36,6 +44,7 @@ func CloseWhenCut(conn net.Conn, resends int) net.Conn {
 func (c *watchedConn) Write(p []byte) (int, error) {
 	c.writing.Add(1)
 	defer c.writing.Add(-1)
+	c.written.Add(uint64(len(p)))
 	c.watch()
 	return c.TCPConn.Write(p)
 }
@@ -49,11 +58,41 @@ func (c *watchedConn) watch() {
 func (c *watchedConn) look() {
 	c.watching.Store(false)
 	writing := c.writing.Load() > 0
-	switch pending, resends := unacknowledged(c.TCPConn); {
-	case resends >= c.mostResends:
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	state := stateOf(c.TCPConn)
+	worthWaiting := c.upload.note(time.Now(), c.written.Load(), state.acknowledged)
+	switch {
+	case state.resends >= c.mostResends && !worthWaiting:
 		c.SetLinger(0)
 		c.Close()
-	case pending || writing:
+	case state.pending || writing:
 		c.watch()
 	}
+}
+
+// A sendState is what the kernel knows of a connection's way out.
+type sendState struct {
+	// pending is set if the other machine has not acknowledged all, and resends is how often in a row that has been sent again.
+	pending      bool
+	resends      int
+	acknowledged uint64 // bytes
+}
+
+// An upload is a time in which a connection has never caught up with what was written. A quick one does between any two looks.
+type upload struct {
+	began, moved          time.Time
+	written, acknowledged uint64
+}
+
+// note reports whether the connection has stood still for less time than its upload had taken, which a close would throw away.
+func (u *upload) note(now time.Time, written, acknowledged uint64) (worthWaiting bool) {
+	if acknowledged >= u.written {
+		u.began = now
+	}
+	if acknowledged > u.acknowledged {
+		u.moved = now
+	}
+	u.written, u.acknowledged = written, acknowledged
+	return now.Sub(u.moved) < min(u.moved.Sub(u.began), longestWait)
 }

@@ -6,18 +6,17 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// unacknowledged reports whether an open connection has data that the other machine has
-// not acknowledged, and how often in a row the kernel has sent that again for want of an answer.
-func unacknowledged(conn *net.TCPConn) (pending bool, resends int) {
+// stateOf returns the zero state for a connection that is closed.
+func stateOf(conn *net.TCPConn) (state sendState) {
 	raw, err := conn.SyscallConn()
 	if err != nil {
-		return false, 0
+		return state
 	}
 	raw.Control(func(fd uintptr) {
 		info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
-		if err == nil && (info.Unacked > 0 || info.Notsent_bytes > 0) {
-			pending, resends = true, int(info.Retransmits)
+		if err == nil {
+			state = sendState{info.Unacked > 0 || info.Notsent_bytes > 0, int(info.Retransmits), info.Bytes_acked}
 		}
 	})
-	return pending, resends
+	return state
 }

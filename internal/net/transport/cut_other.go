@@ -4,4 +4,4 @@ package transport
 
 import "net"
 
-func unacknowledged(*net.TCPConn) (pending bool, resends int) { return false, 0 }
+func stateOf(*net.TCPConn) sendState { return sendState{} }
