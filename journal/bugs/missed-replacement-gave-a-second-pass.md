@@ -18,7 +18,9 @@ The outside check's organiser now answers the question.
 **Left.** The answers are the organiser's word. Two copies that are in use at the same moment, one adding an address while the other moves a voter to it, can both pass the check.
 A poll that began with no roll is not checked, since no register of it can show that it is the latest.
 
+At first a desk never forgot a revocation that a reset had lost (the tester v-clients). It now reads them anew if two gateways count fewer. It does not notice if as many others have been made before it looks, and nor does a register.
+
 **Test.**
 
     go test ./internal/cli -run 'TestARegisterThatMissed|TestARegisterAsksAbout'
-    go test ./internal/cli/organiser -run 'TestADeskThatMissed|TestADeskAsksNothing|TestOneGatewayCannotHideAReplacement'
+    go test ./internal/cli/organiser -run 'TestADeskThatMissed|TestADeskAsksNothing|TestADeskForgets|TestOneGatewayCannotHideAReplacement'

@@ -14,7 +14,7 @@ import (
 // would take that address for a newcomer's. So it must be able to account for each number that the log has revoked.
 
 const (
-	errUntold = Problem("Links have been replaced that this console does not know of, as after a restore, so it cannot tell who has a link already. " +
+	errUntold = Problem("Links have been replaced that this console does not know of, as after a restore or an upgrade, so it cannot tell who has a link already. " +
 		"Restore a later backup, or open “Add a voter” again and say where the new links went.")
 	errRevoked = Problem("This link has been revoked, and only the copy that replaced it has the new one.")
 )
@@ -29,8 +29,21 @@ type Untold struct {
 // readRevoked brings a poll's revoked numbers up to a count. If that is sure, it fails unless it can.
 func (d *Desk) readRevoked(ctx context.Context, c *client.Client, id string, count uint32, sure bool) error {
 	p, err := getPoll(d.db, id)
-	if err != nil || len(p.Revocations) >= int(count) || p.hasClosed() {
+	if err != nil || p.hasClosed() {
 		return err
+	}
+	// A reset can lose revocations. None is forgotten on one gateway's word, and no refresh waits long for a second.
+	if len(p.Revocations) > int(count) && !sure {
+		brief, cancel := context.WithTimeout(ctx, patience/4)
+		defer cancel()
+		public, err := c.Roll(brief, p.Number)
+		if err != nil {
+			return nil
+		}
+		count, sure = public.Revoked, true
+	}
+	if len(p.Revocations) == int(count) {
+		return nil
 	}
 	voted, err := list(d.db, func(serial *uint32) []any { return []any{serial} }, "SELECT serial FROM voters WHERE poll = ? AND voted ORDER BY serial", id)
 	if err != nil {
@@ -49,7 +62,8 @@ func (d *Desk) readRevoked(ctx context.Context, c *client.Client, id string, cou
 	if err != nil {
 		return err
 	}
-	return d.set(id, func(p *Poll) { p.Revocations = union(p.Revocations, revoked) })
+	isLost := func(serial uint32) bool { return sure && p.isRevoked(serial) && !slices.Contains(revoked, serial) }
+	return d.set(id, func(now *Poll) { now.Revocations = union(slices.DeleteFunc(now.Revocations, isLost), revoked) })
 }
 
 func union(a, b []uint32) []uint32 {

@@ -78,3 +78,15 @@ func TestOneGatewayCannotHideAReplacementFromARestoredDesk(t *testing.T) {
 		o.refused(desks[i].add("right@example.org"), "where the new links went")
 	}
 }
+
+// The desk's record is as a reset with loss leaves it.
+func TestADeskForgetsARevocationThatTheLogHasLost(t *testing.T) {
+	t.Parallel()
+	o, _ := newLoneOffice(t)
+	openWithSpares(o)
+	v, err := getVoter(o.db, o.id, 5)
+	o.must(err)
+	o.must(o.set(o.id, func(p *Poll) { p.Revocations = []uint32{v.Serial} }))
+	o.must(o.add("late@example.org"))
+	o.must(o.vote(o.link(5)))
+}

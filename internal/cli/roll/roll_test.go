@@ -141,6 +141,8 @@ func TestARowThatMayBeTotalsIsPointedOut(t *testing.T) {
 	for text, want := range map[string]int{
 		"name,weight\nAnn,2\nTotal Energies,7\nBob,3\n":    1,
 		"name,weight\nAnn,2\nBob,3\nI alt,5\n":             1,
+		"name\nAnn\nBob\nSuma\nSoma De\n":                  2,
+		"name,weight\nSuma,5\n":                            1,
 		"name,weight\nAnn,2\nBob,2\n":                      0,
 		"name,weight\nAnn,2\nBob,3\nCy,5\nSumner,1\n":      0,
 		"name,email,weight\nA,,2\nB,,3\nTotal,t@x.org,5\n": 0,

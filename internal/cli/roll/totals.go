@@ -1,6 +1,7 @@
 package roll
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -9,6 +10,7 @@ import (
 // A row of totals would get a pass that weighs as much as everybody's. It has no address, so only its label and its weight give it away.
 
 var (
+	plainTotals = regexp.MustCompile(`(?i)^((grand |sub)?totals?|sum):?$`)
 	totalsWords = strings.Fields(`total totals subtotal subtotals sum summe gesamt gesamtsumme zwischensumme insgesamt
 		totale totali totaal subtotaal totaux somme suma soma summa totalt yhteensä razem celkem összesen toplam итого всего 合計 合计 总计`)
 	// These say what was added up.
@@ -33,7 +35,8 @@ func isTotals(v Voter, above uint64) bool {
 		return false
 	}
 	hasWord, nothingElse := readLabel(v.Name)
-	return hasWord && (nothingElse || (above > 1 && v.Weight == above))
+	mayAddUp := v.Weight > 1 && above > 1 // Suma and Soma are also names
+	return plainTotals.MatchString(v.Name) || (hasWord && mayAddUp && (nothingElse || v.Weight == above))
 }
 
 // MayBeTotals returns the voters whom the organiser should look at. "Total Energies" may as well be a

@@ -64,7 +64,7 @@ function untoldDialog(untold, path) {
     return "That is noted. Open “Add a voter” again to go on.";
   };
   dialog("Where did the new link go?", form("add", "Note it", tell,
-    h("p.small", `The network has ${count(untold.length, "replaced link")} that this console does not know of, as after a restore. ` +
+    h("p.small", `The network has ${count(untold.length, "replaced link")} that this console does not know of, as after a restore or an upgrade. ` +
       "So that nobody gets two links, restore a later backup, or say here where each new link went. Then you can add voters."),
     h("p", first.holder ? ["The old link was that of ", quoted(first.holder), "."] : `The old link, number ${first.number}, had itself been given out since the backup.`),
     editing(asked, "new").text("email", "The new link was sent to", "Leave it empty if the address stayed the same, or if no new link was made."),
