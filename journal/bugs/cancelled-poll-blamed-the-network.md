@@ -11,3 +11,4 @@
 **Cost.** Those two refusals come one read later, or 5 s at most.
 
 **Test.** `go test ./web/browsertest ./internal/cli -run 'TestPages/FailedPoll|TestAVoterIsToldWhy'`. Both fail without the fix.
+One case of `TestOddDevicesAndOneLiar` ends its poll by cancelling it. It wanted "This poll has closed", and now wants the cancellation, within the same two minutes.

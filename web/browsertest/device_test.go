@@ -3,7 +3,6 @@ package browsertest
 import (
 	"fmt"
 	"net/http"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -70,9 +69,7 @@ func TestOddDevicesAndOneLiar(t *testing.T) {
 		page.answer()
 		page.encrypt()
 		page.cast()
-		if screen, text := awaitEnd(page, 2*time.Minute); screen != "refused" || !strings.Contains(text, "This poll has closed") {
-			t.Errorf("the page says: %s", text)
-		}
+		page.await("main[data-screen=failed]", "cancelled it")
 	})
 
 	t.Run("a fast clock closes no poll", func(t *testing.T) {
