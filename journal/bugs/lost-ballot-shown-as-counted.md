@@ -6,10 +6,11 @@
 
 **Cause.** The page checked a kept receipt only offline, and the replicas had signed the lost log.
 
-**Fix.** It asks whether the network has ever been reset, and if so looks the receipt up; the module has that as `currentReceipt`. If there is none, by the seal or the word of two gateways, the page says that the ballot is lost, offers the receipt's file,
+**Fix.** It asks whether the network has ever been reset, and if so looks the receipt up; the module has that as `currentReceipt`. If there is none, by the word of two gateways or of the only one, the page says that the ballot is lost, offers the receipt's file,
 and lets the voter vote again while the poll is open. While it cannot learn either, the receipt stands. `vote` sends its kept ballot again and takes the answer. If the reset has lost the poll's key too, that is `BadProof` at every run, and the hint now says to move the file away. `receipt check` is offline by design.
+At first one gateway's proof of the poll's end was enough. The tester v-clients replayed that of a lost poll, and the page called a counted ballot lost.
 
-**Cost.** A kept receipt is shown one round trip later, or after a second at most. On a network that has been reset, a gateway learns when a voter looks at it. A page that is not opened again learns nothing, so organisers must still tell their voters.
+**Cost.** A kept receipt is shown one round trip later, or after a second at most. On a network that has been reset, a gateway learns when a voter looks at it. A lying gateway can still replay the lost receipt, or deny the reset, and the page then says "counted" as before. A page that is not opened again learns nothing, so organisers must still tell their voters.
 No native speaker has read the new translations.
 
 **Test.** `go test ./web/browsertest -run TestPages/AfterALostBallot` fails without the fix. So does `go test ./internal/cli -run TestAVoterIsToldWhy`, for the hint. The first is told of the reset by a proxy.

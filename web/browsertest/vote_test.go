@@ -348,6 +348,9 @@ func (w *world) afterALostBallot(t *testing.T) {
 	line.set("GetCheckpoint", tellOfReset)
 	page := line.booth(pass)
 	page.awaitScreen("lost")
+	if len(line.sent("GetFates")) > 0 {
+		t.Error("it would take one gateway's proof, which may be of the lost log")
+	}
 	page.inspect("lost")
 	w.cli(t, "receipt", "check", page.download("#save", fmt.Sprintf("poll-%d-serial-31.receipt.json", pass.Job)))
 	page.click("#again")

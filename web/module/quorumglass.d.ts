@@ -67,7 +67,8 @@ export interface Network {
   checkReceipt(file: string): Receipt;
   /**
    * Returns a receipt that you have kept, unless a gateway says that the network has been reset, which
-   * can lose ballots. Then it is findReceipt: null means that the ballot is lost, and its pass can vote again.
+   * can lose ballots. Then it looks the receipt up: null means that the ballot is lost, and its pass can vote again.
+   * That takes two gateways, if there are two; with one's word it throws Unavailable.
    */
   currentReceipt(kept: Receipt, options?: Retrying): Promise<Receipt | null>;
   /** Returns a result that is in the signed log. It checks nothing more: see Result.trusted. */
