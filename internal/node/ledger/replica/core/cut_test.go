@@ -162,3 +162,43 @@ func TestALeaderThatHearsOnlyProposalsIsNotDeaf(t *testing.T) {
 		}
 	})
 }
+
+// The leader's link queues every message for 1.5 s, and loses none. The other two have a good link to each other.
+func TestALeaderWhoseLinkIsJammedIsReplaced(t *testing.T) {
+	scenario(t, 3, func(w *world) {
+		jammed := w.leader().id
+		began := w.now
+		w.intercept = func(m Message) bool {
+			if m.From != jammed && m.To != jammed {
+				return false
+			}
+			w.after(min((w.now-began)/2, 1500*time.Millisecond), func() { w.carry(m) })
+			return true
+		}
+		w.run(8 * time.Second)
+		if !w.machines[(jammed+1)%3].commit(time.Second) {
+			violated("after 8 s, a command still takes over a second; replica %d leads", w.leader().id+1)
+		}
+	})
+}
+
+// Nobody could do better, or the jam is between the leader and one follower.
+func TestAJamThatNoElectionWouldMendCausesNone(t *testing.T) {
+	for _, everywhere := range []bool{false, true} {
+		scenario(t, 3, func(w *world) {
+			leader, began := w.leader(), w.now
+			term := leader.node.vote.Term
+			w.intercept = func(m Message) bool {
+				if !everywhere && !between(m, leader.id, (leader.id+1)%3) {
+					return false
+				}
+				w.after(min((w.now-began)/8, 700*time.Millisecond), func() { w.carry(m) })
+				return true
+			}
+			w.run(20 * time.Second)
+			if !w.machines[(leader.id+1)%3].commit(10*time.Second) || leader.node.vote.Term != term {
+				violated("everywhere: %v; the term went from %d to %d", everywhere, term, leader.node.vote.Term)
+			}
+		})
+	}
+}
