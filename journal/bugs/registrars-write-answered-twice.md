@@ -16,6 +16,7 @@ The voter numbers of an `AlreadyVoted` are not stored, since a thousand would ma
 
 **What is left.** An expired revocation is answered as done if its passes are withdrawn, though it was refused in its time. It then looks just like one that found its work done and was told so, which leaves no leaf.
 Only to remember one of the two kinds for good would tell them apart, and nothing bounds how many a registrar sends.
+The same goes for an enlargement, a cancellation or an amendment that was refused as `Expired`, once another write has done the same. The tester of the core showed the last two.
 
 **Cost.** Such a refusal takes an entry, and counts against its signer's [ration](../../docs/limits.md#a-replica). It is a change to edition 2, so replicas of earlier builds of version 2.1 must not run beside this one.
 

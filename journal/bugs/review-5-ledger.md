@@ -12,6 +12,9 @@
 | harsh 53019792 | Starved replicas, and a change of leader. Its liar had no part | [Open](starved-replicas-seal-late.md) |
 | harsh 53000937 | Three replicas of seven stopped applying, with 1.6 s left for a key | [Open](lag-blames-a-short-window.md) |
 
+**New seeds,** with the fixes of the gate and the seat: 1 failed of 40,000 plain, and 4 of 45,000 harsh. None gave a wrong tally. 62001395 is [starved replicas](starved-replicas-seal-late.md), and harsh 64012815 [the gate](gate-waits-for-a-failed-peer.md) at 2.01 s.
+The other three fail without those fixes too. In 64004219 a cut held back [a gateway's "in line"](slow-ticket.md) until after the seal, and two ballots were lost. 64022939 is [a lone replica](lone-replica-outlives-everybody.md), and 64026891 a liar in [a key window of 1.6 s](lag-blames-a-short-window.md).
+
 **Leads.**
 - *A resumed watch at a replica that lags* now has a test, which fails if the watch passes over small changes before it has caught up.
 - *A member noted its loss only after its check.* True, and [mended](batch-accepted-after-its-loss.md). The test used to wait for the note, and now demands it as soon as the piece is back.
