@@ -347,6 +347,18 @@ func TestBugAnElectionOnSlowLinksKeepsAReplicaAtTheGate(t *testing.T) {
 	}
 }
 
+// A wiped replica has had every answer, and a peer loses its power before the log or the blobs have come.
+func TestAPeerThatFailsAfterThePollsKeepsNoReplicaAtTheGate(t *testing.T) {
+	for seed := range uint64(24) {
+		s := Quiet(seed, 3, 5, 80, 2)
+		s.Faults = []Fault{
+			{At: 2, For: 1, Do: Wipe, Whom: Replicas, Count: 1, Number: 4},
+			{At: 3.16 + 0.02*float64(seed/2), For: 8, Do: PowerCut, Whom: Replicas, Count: 1, Number: []int{2, 5}[seed%2]},
+		}
+		passes(t, s)
+	}
+}
+
 // The peer answers the handshake, and neither the poll nor the request for its blobs.
 func TestAPeerWhoseDiskHangsKeepsNoReplicaAtTheGate(t *testing.T) {
 	s := DrawHarsh(53019815)

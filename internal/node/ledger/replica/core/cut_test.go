@@ -3,6 +3,8 @@ package core
 import (
 	"testing"
 	"time"
+
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 )
 
 // streamLife is how long package peer bears with a stream that is not read.
@@ -163,18 +165,22 @@ func TestALeaderThatHearsOnlyProposalsIsNotDeaf(t *testing.T) {
 	})
 }
 
-// The leader's link queues every message for 1.5 s, and loses none. The other two have a good link to each other.
+// jamLinks has a queue build up on a member's link, until every message waits 1.5 s. None is lost.
+func jamLinks(w *world, member int) {
+	began := w.now
+	w.intercept = func(m Message) bool {
+		if m.From != member && m.To != member {
+			return false
+		}
+		w.after(min((w.now-began)/2, 1500*time.Millisecond), func() { w.carry(m) })
+		return true
+	}
+}
+
 func TestALeaderWhoseLinkIsJammedIsReplaced(t *testing.T) {
 	scenario(t, 3, func(w *world) {
 		jammed := w.leader().id
-		began := w.now
-		w.intercept = func(m Message) bool {
-			if m.From != jammed && m.To != jammed {
-				return false
-			}
-			w.after(min((w.now-began)/2, 1500*time.Millisecond), func() { w.carry(m) })
-			return true
-		}
+		jamLinks(w, jammed)
 		w.run(8 * time.Second)
 		if !w.machines[(jammed+1)%3].commit(time.Second) {
 			violated("after 8 s, a command still takes over a second; replica %d leads", w.leader().id+1)
@@ -201,4 +207,18 @@ func TestAJamThatNoElectionWouldMendCausesNone(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A leader that is cut off is replaced in about a second.
+func TestBugAJammedLeaderKeepsTheLeadForSeconds(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	scenario(t, 3, func(w *world) {
+		leader := w.leader()
+		jamLinks(w, leader.id)
+		if !w.runUntil(2*time.Second, func() bool { return w.leader() != leader }) {
+			violated("it still leads")
+		}
+	})
 }

@@ -42,7 +42,7 @@ func (n *Node) shuns(peer int) bool {
 		*s = shunning{peer, n.vote.Term, n.now.Mono + shunFor}
 		n.cfg.Logger.Warn("the leader answers far more slowly than the others; seeking another", "leader", peer+1)
 	}
-	return peer == s.leader && s.term == n.vote.Term && n.now.Mono < s.until
+	return peer == s.leader && s.term == n.vote.Term && n.now.Mono < s.until && n.members[peer].jam != jam{}
 }
 
 // isJammed is false unless the others who answer quickly are enough to sign.
