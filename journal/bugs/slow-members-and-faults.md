@@ -22,7 +22,10 @@ Copies that go newest first did as well until the model's voters went from gatew
 
 The tester's case then lost nobody, and had its last receipt within 235 s.
 
-**Cost.** A poll's first batch at a gateway has at most 16 ballots, so a surge on a quiet lane takes one or two rounds of the members to reach full batches. While members are slow, voters are not served in the order of their arrival.
+**That caused a bug,** which the tester v-nodes found. With five members at 3 Mbit/s, six at 500 kbit/s and no fault, 41 and 68 of 200 voters were lost where none had been. The quick members now signed at once, so the slow one seemed late,
+and every batch went to all six. While ballots wait in line, a member is now counted on for twice the time of its own last signature, up to 20 s. That case then lost nobody, and ended 43 s after the close, where it had taken 46 and 60 s.
+
+**Cost.** A slow member that fails can hold a batch for those 20 s. A poll's first batch at a gateway has at most 16 ballots, so a surge on a quiet lane takes one or two rounds of the members to reach full batches. While members are slow, voters are not served in the order of their arrival.
 Links can still be too slow for a surge: 500 such voters need them for three quarters of the time that there is, and the model then loses up to 62. That is [an overload](overload-fails-polls.md).
 
-**Test.** `go test ./internal/node/gateway/line -run 'SlowLinks|QuickMembers|NotOfItsMaking|LastSignature'`. The simulation has no sizes of messages, so the first has a model of its own.
+**Test.** `go test ./internal/node/gateway/line -run 'SlowLinks|AllTheSlowOnes|QuickMembers|NotOfItsMaking|LastSignature'`. The simulation has no sizes of messages, so the first has a model of its own.

@@ -19,6 +19,8 @@ type committee struct {
 type seat struct {
 	connected bool
 	load      int // ballots sent and not yet answered
+	// took is how long its last signature did.
+	took time.Duration
 	// behind is set while a batch that the others have signed is still with this member.
 	behind   bool
 	failedAt time.Time // zero once it has signed again
@@ -66,6 +68,9 @@ func (c *committee) order(now time.Time) []int {
 func (c *committee) answered(now time.Time, member, ballots int, took time.Duration, err error) {
 	s := &c.seats[member-1]
 	s.load -= ballots
+	if err == nil {
+		s.took = took
+	}
 	switch {
 	case err != nil:
 		s.failedAt = now

@@ -19,6 +19,8 @@ type surge struct {
 	voters             int
 	arriveWithin       time.Duration
 	kbits              int
+	// The members with even numbers have quickKbits instead, if that is set. No member then fails.
+	quickKbits int
 	// firstIsCutOff leaves the first gateway with its voters and no members.
 	firstIsCutOff bool
 
@@ -99,6 +101,10 @@ func (s *surge) cast(g int, serial uint32, isCopy bool) {
 
 // carry moves a step's bytes over one member's link.
 func (s *surge) carry(seat int, sinceFaults time.Duration) {
+	kbits := s.kbits
+	if s.quickKbits > 0 {
+		kbits, sinceFaults = []int{s.kbits, s.quickKbits}[seat%2], -1
+	}
 	out := sinceFaults >= 0 && (seat == 0 || (seat == 1 && sinceFaults < 80*time.Second))
 	restarts := seat == 2 && sinceFaults == 0
 	var busy []int
@@ -109,7 +115,7 @@ func (s *surge) carry(seat int, sinceFaults time.Duration) {
 		}
 	}
 	for _, g := range busy {
-		f, share := s.streams[seat][g][0], s.kbits*int(surgeStep/time.Millisecond)/8/len(busy)
+		f, share := s.streams[seat][g][0], kbits*int(surgeStep/time.Millisecond)/8/len(busy)
 		f.left -= share
 		if f.left > 0 {
 			continue
@@ -184,6 +190,19 @@ func TestMembersOnSlowLinksTakeASurgeThoughSomeFail(t *testing.T) {
 				if lost, took := s.run(); lost > 0 || took > 270*time.Second {
 					t.Errorf("%d members, voters within %v, the first gateway cut off: %t: %d were lost after %v", members, within, cutOff, lost, took)
 				}
+			}
+		}
+	}
+}
+
+// Each batch needs only one of the six slow members. If all get the same batches, it takes at least as long as one link would: 163 s.
+func TestQuickMembersDoNotHaveEveryBatchSentToAllTheSlowOnes(t *testing.T) {
+	for _, quick := range []int{3000, 100_000} {
+		for _, within := range []time.Duration{3 * time.Second, 25 * time.Second} {
+			s := surge{members: 11, threshold: 6, voters: 300, arriveWithin: within, kbits: 500, quickKbits: quick}
+			lost, took := s.run()
+			if lost > 0 || took > 160*time.Second {
+				t.Errorf("%d kbit/s, voters within %v: %d were lost after %v", quick, within, lost, took)
 			}
 		}
 	}
