@@ -14,9 +14,9 @@ After a cut of six members for 115 s, the gateways' ends of their streams waited
 Both ends of a member's stream do the same after six times, which is 13 s. Once the cut is over, the member's next keepalive finds the stream gone, and it dials anew. The second case then counted all ten, those who had waited 13 s after the cut.
 
 **The first fix caused a bug,** which the tester v-nodes found. A cut of 8 s threw away dealings that had been uploading for 27 s at half a megabit, and the poll failed as `KeyGenTimeout`.
-So a connection that was behind with its sending is now kept for as long again as it had been, up to 30 s. That case then had its key after 42 and 45 s, as before the fix.
+So a connection that had been behind with its sending for 2 s is now kept for 30 s, as it used to be. To keep it only as long as its upload had taken was not enough: a cut of 16 s still failed the poll. Both cases now have their key within 47 s.
 
-**Cost.** A cut of over 3 s now costs a handshake, and an upload that had taken less time than the cut. A connection that is kept waits for the kernel, as it used to. A busy connection is looked at twice a second. An idle connection whose link suddenly queues for over 3 s may be closed too.
+**Cost.** A cut of over 3 s now costs a handshake, and an upload that had taken under 2 s. A connection that is kept waits for the kernel, as it used to. A busy connection is looked at twice a second. An idle connection whose link suddenly queues for over 3 s may be closed too.
 It works only on Linux, and not for a cut beyond a `--proxy`.
 
 **Test.** `go test ./internal/net/transport -run 'BackedOff|DoesNotRead|ACutConnection'`, and `go test ./internal/node/gateway/members -run OutlastsACut`

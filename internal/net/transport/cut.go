@@ -16,8 +16,8 @@ const (
 	callResends = 4
 	// lookAfter is the time between looks at a connection, while anything that it has sent is unacknowledged.
 	lookAfter = 500 * time.Millisecond
-	// longestWait is for a connection that was in the middle of a slow upload.
-	longestWait = 30 * time.Second
+	// A connection whose upload has gone on for slowUpload is kept for longestWait, which outlasts the kernel's seventh resend.
+	slowUpload, longestWait = 2 * time.Second, 30 * time.Second
 )
 
 // A watchedConn closes itself once its path loses all that is sent. An idle one has no timer.
@@ -33,7 +33,7 @@ type watchedConn struct {
 }
 
 // CloseWhenCut has a TCP connection closed once the same data has been sent again so many times in a row,
-// unless that would throw away more than it saves.
+// but not at once in the middle of a slow upload.
 func CloseWhenCut(conn net.Conn, resends int) net.Conn {
 	if tcp, ok := conn.(*net.TCPConn); ok {
 		return &watchedConn{TCPConn: tcp, mostResends: resends}
@@ -85,7 +85,7 @@ type upload struct {
 	written, acknowledged uint64
 }
 
-// note reports whether the connection has stood still for less time than its upload had taken, which a close would throw away.
+// note reports whether a close would throw away a slow upload that may yet go on.
 func (u *upload) note(now time.Time, written, acknowledged uint64) (worthWaiting bool) {
 	if acknowledged >= u.written {
 		u.began = now
@@ -94,5 +94,5 @@ func (u *upload) note(now time.Time, written, acknowledged uint64) (worthWaiting
 		u.moved = now
 	}
 	u.written, u.acknowledged = written, acknowledged
-	return now.Sub(u.moved) < min(u.moved.Sub(u.began), longestWait)
+	return u.moved.Sub(u.began) >= slowUpload && now.Sub(u.moved) < longestWait
 }

@@ -6,13 +6,13 @@ import (
 )
 
 // Each connection sends for some time, and is then cut.
-func TestACutConnectionIsKeptForAsLongAsItsUploadHadTaken(t *testing.T) {
+func TestACutConnectionIsKeptOnlyForASlowUpload(t *testing.T) {
 	for name, c := range map[string]struct {
 		lag          uint64 // of the acknowledgements, in looks
 		sends, waits time.Duration
 	}{
 		"a busy one on a quick link": {1, time.Hour, 0},
-		"a slow upload":              {5, 20 * time.Second, 20 * time.Second},
+		"a slow upload":              {5, 5 * time.Second, longestWait},
 		"one that is always behind":  {5, time.Hour, longestWait},
 	} {
 		var u upload
