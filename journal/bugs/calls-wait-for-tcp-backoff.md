@@ -19,4 +19,4 @@ So a connection that had been behind with its sending for 2 s is now kept for 30
 **Cost.** A cut of over 3 s now costs a handshake, and an upload that had taken under 2 s. A connection that is kept waits for the kernel, as it used to. A busy connection is looked at twice a second. An idle connection whose link suddenly queues for over 3 s may be closed too.
 It works only on Linux, and not for a cut beyond a `--proxy`.
 
-**Test.** `go test ./internal/net/transport -run 'BackedOff|DoesNotRead|ACutConnection'`, and `go test ./internal/node/gateway/members -run OutlastsACut`
+**Test.** `go test ./internal/net/transport -run 'BackedOff|DoesNotRead|ACutConnection'`, `go test ./internal/node/gateway/members -run OutlastsACut` for the gateway's end of a stream, and `go test ./internal/net/stream -run BackedOff` for the operator's.

@@ -67,12 +67,50 @@ func TestTheKernelFindsADeadStreamNearAClose(t *testing.T) {
 		return s
 	}
 
-	first := accept()
+	cut(t, accept())
+	accept()
+}
+
+// The operator's socket drops all that comes, so it never hears that its ping has arrived. Its kernel would try for a quarter of an hour.
+func TestAnOperatorGivesUpAStreamThatACutHasBackedOff(t *testing.T) {
+	t.Parallel()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	key, identity := newKey()
+	_, member := newKey()
+	go func() {
+		if conn, err := listener.Accept(); err == nil {
+			defer conn.Close()
+			NewAcceptor(identity).Accept(conn)
+			<-t.Context().Done()
+		}
+	}()
+	s, err := NewDialer(member, nil, true).Dial(t.Context(), &api.Gateway{Key: key, Address: listener.Addr().String()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.Close()
+	ended := make(chan error, 1)
+	go func() { ended <- s.Serve(nil) }()
+
+	cut(t, s)
+	s.Hello("")
+	select {
+	case <-ended:
+	case <-time.After(100 * time.Second):
+		t.Error("the operator still waits on the stream")
+	}
+}
+
+// cut has one end of a stream drop every packet that comes.
+func cut(t *testing.T, s *Stream) {
 	dropAll := &unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
-	if !first.socket.control(func(fd int) bool {
+	if !s.socket.control(func(fd int) bool {
 		return unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, dropAll) == nil
 	}) {
 		bugtest.Lack(t, "socket filters")
 	}
-	accept()
 }
