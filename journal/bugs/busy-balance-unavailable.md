@@ -11,4 +11,6 @@
 **Not mended.** The median of their answers would always be there, but a liar could then make it a sum that the account never held. That trades a wait for a wrong answer.
 The cure is to ask all for the balance at one revision, for which replicas would have to keep accounts' recent changes. That was not built.
 
+**Cost.** None, since nothing has changed.
+
 **Test.** `STRICT=1 go test ./internal/node/gateway -run TestBugTheBalanceOfABusy`, which is expected to fail.

@@ -11,4 +11,6 @@
 **Why no fix.** On one replica's word it could call voters late who are in time. On its own clock it could too, which is why it asks. And that liar is needed for a quorum, so it [can stop the network](../../SECURITY.md#who-must-collude) anyway.
 Bar it, and bring the other back.
 
+**Cost.** None, since nothing has changed.
+
 **Test.** `STRICT=1 go test ./internal/lab/sim -run TestBugALiarAndACut`, which is expected to fail.

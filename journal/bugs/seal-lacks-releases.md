@@ -12,4 +12,6 @@
 A gateway can release first and list tickets afterwards, and then only another's release can be kept back. And if replicas chose which to keep back, two that chose differently would seal the poll between them, over voters in line.
 A cure needs a new edition of the rules, in which the wait for tickets is in the log.
 
+**Cost.** None: only the result's words have changed.
+
 **Test.** `TestBugTheLogLacksTheReleaseOfAGatewayThatHeldNothing`, in `internal/node/ledger/holds`, is expected to fail.
