@@ -7,7 +7,9 @@ One file for each: how it showed, what caused it, the fix and its cost, and the 
 These are the README's [known issues](../../README.md#known-issues), in its order.
 
 - [After a reset with loss, the passes of a lost poll counted in the next](lost-polls-passes-count-again.md)
+- [The page showed a ballot that a reset had lost as counted, and offered no second try](lost-ballot-shown-as-counted.md)
 - [Nodes that are short of processors fail polls whose ballots they acknowledged](overload-fails-polls.md)
+- [Members on slow links lost voters in line when some of them failed](slow-members-and-faults.md)
 - [A gateway that releases falsely leaves the result unmarked](false-release-leaves-no-mark.md)
 - [Replicas that restart together can take over 2 s to serve, and voters in line are lost](slow-restart-loses-voters.md)
 - [Shares were put off in a rush that was no overload](shares-put-off-without-an-overload.md)
@@ -21,6 +23,9 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [A member that has lost thousands of pieces takes minutes to rebuild them](large-repair-takes-minutes.md)
 - [On a slow uplink, shares wait behind other polls' dealings](shares-behind-dealings.md)
 - [A slow dealing is uploaded to every replica at once](slow-dealing-sent-to-all.md)
+- [A replica that had been replaced knew of no reset](replaced-replica-forgets-a-reset.md)
+- [A proposal that version 2.0 writes takes `batch-capacity` away](version-2.0-drops-batch-capacity.md)
+- [A network with no gateway sold polls in which nobody could vote](poll-with-no-gateway.md)
 - [Replicas that stop applying can have the members of a short window blamed](lag-blames-a-short-window.md)
 - [A seal that waited for tickets names gateways that had released the poll](seal-lacks-releases.md)
 - [One revocation or enlargement could get two final answers](registrars-write-answered-twice.md)
@@ -213,7 +218,6 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [A poll whose members had lost their keys was shown as safe](lost-keys-not-shown.md)
 - [A console that ran across a reset with loss did not finish a launch](console-across-a-reset.md)
 - [After a reset had lost ballots, the console and `poll voters` were wrong about who had voted](lost-ballots-stayed-marked.md)
-- [The page showed a ballot that a reset had lost as counted, and offered no second try](lost-ballot-shown-as-counted.md)
 - [A voter who found the line full was told that the network had been down](not-counted-blamed-an-outage.md)
 - [A gateway's late count took the proofs from the console's saved result](late-count-unproved-a-result.md)
 - [One replaced link made version 2.0's audit call an honest poll faulty](old-audit-faulted-a-replacement.md)
@@ -375,7 +379,6 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [Tests passed in CI by being skipped](skips-in-ci.md)
 - [A member that slept through a poll never stood in for it](sleeper-never-stands-in.md)
 - [A batch that took over 30 s to reach its members was sent again for ever](slow-batch-sent-for-ever.md)
-- [Members on slow links lost voters in line when some of them failed](slow-members-and-faults.md)
 - [A piece that took over 15 s to upload could never be read](slow-piece-never-read.md)
 - [A dealing that took over a minute to upload was never accepted](slow-dealing-sent-for-ever.md)
 - [One organiser's slow poll could keep a gateway's whole window at a close](slow-poll-keeps-the-window.md)
@@ -415,8 +418,6 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [A voter who was turned out of the lobby could put a false warning on a result](turned-out-voter-not-looked-up.md)
 - [Voters whom other polls kept out until after the close were lost](kept-out-until-after-the-close.md)
 - [Nodes that had followed a lost change of settings ignored the next](lost-settings-are-followed.md)
-- [A network with no gateway sold polls in which nobody could vote](poll-with-no-gateway.md)
-- [A replica that had been replaced knew of no reset](replaced-replica-forgets-a-reset.md)
 - [Two copies of one console that added a voter at once gave both the same link](two-consoles-at-once.md)
 - [Two `poll issue` commands at once gave two members the same pass](two-issues-at-once.md)
 - [Two copies of a console that launched one draft at once both paid](two-launches-at-once.md)

@@ -14,3 +14,4 @@ At first one gateway's proof of the poll's end was enough. The tester v-clients 
 No native speaker has read the new translations.
 
 **Test.** `go test ./web/browsertest -run TestPages/AfterALostBallot` fails without the fix. So does `go test ./internal/cli -run TestAVoterIsToldWhy`, for the hint. The first is told of the reset by a proxy.
+Open: `TestBugALiarHasALostBallotShownAsCounted` in web/moduletest, which shows both lies in the call that the page makes.

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `go test ./internal/protocol/rules -run TestAPollWithNoGatewayGetsNoQuote`
+**Test.** `go test ./internal/protocol/rules -run TestAPollWithNoGatewayGetsNoQuote`. Open: `TestBugARequestWithNoGatewayIsCharged`, in the same package.

@@ -17,4 +17,4 @@ So the note goes every 50 ms, and one peer's word is kept too, as a reset in 197
 **Cost.** Twenty notes of 8 bytes a second between replicas, once a network has been reset. Version 2.0 ignores them.
 One lying replica can make a network say for good that it has been reset, where before it could while it ran. New polls then get derived registrars, whose passes version 2.0 cannot issue.
 
-**Test.** `go test ./internal/node/ledger -run 'TestAReplacedReplicaLearnsOfAReset|TestOneReplicaKeepsAResetFromBeingForgotten'`
+**Test.** `go test ./internal/node/ledger -run 'TestAReplacedReplicaLearnsOfAReset|TestOneReplicaKeepsAResetFromBeingForgotten'`. Open: `TestBugAReplicaLearnsTheTimeOfAResetOnlyFromKPeers`, in the same package.

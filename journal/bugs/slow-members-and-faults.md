@@ -26,6 +26,6 @@ The tester's case then lost nobody, and had its last receipt within 235 s.
 and every batch went to all six. While ballots wait in line, a member is now counted on for twice the time of its own last signature, up to 20 s. That case then lost nobody, and ended 43 s after the close, where it had taken 46 and 60 s.
 
 **Cost.** A slow member that fails can hold a batch for those 20 s. A poll's first batch at a gateway has at most 16 ballots, so a surge on a quiet lane takes one or two rounds of the members to reach full batches. While members are slow, voters are not served in the order of their arrival.
-Links can still be too slow for a surge: 500 such voters need them for three quarters of the time that there is, and the model then loses up to 62. That is [an overload](overload-fails-polls.md).
+Links can still be too slow for a surge: 500 such voters need them for three quarters of the time that there is, and the model then loses 105, 68 and 12, as they come within 0.5, 3 and 20 s. Before a slow member was given its own time, it lost 34, 62 and 24. That is [an overload](overload-fails-polls.md).
 
-**Test.** `go test ./internal/node/gateway/line -run 'SlowLinks|AllTheSlowOnes|QuickMembers|NotOfItsMaking|LastSignature'`. The simulation has no sizes of messages, so the first has a model of its own.
+**Test.** `go test ./internal/node/gateway/line -run 'SlowLinks|AllTheSlowOnes|QuickMembers|NotOfItsMaking|LastSignature'`. The simulation has no sizes of messages, so the first has a model of its own. Open: `TestBugMembersOnSlowLinksLoseVotersOfALargerSurge`, in the same model.

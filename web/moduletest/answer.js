@@ -10,6 +10,7 @@ import { enums, messages } from "../module/log/schema.js";
 import { decode } from "../module/log/wire.js";
 import { outcomeOf } from "../module/outcome.js";
 import { makeBallot } from "../module/prover/vote.js";
+import { connect } from "../module/quorumglass.js";
 import { shutOutOf, shutOutSentences } from "../module/seal.js";
 
 const shapeOf = ({ Kind, Options, Min, Max, Optional, Variance, Ties }) =>
@@ -21,6 +22,10 @@ const methods = {
   signature: ({ Key, Message, Signature }) => isSignedBy(fromBase64(Key), fromBase64(Message), fromBase64(Signature)),
   receipt: ({ genesis, receipt }) => new Evidence(genesis).receipt(receipt).fingerprint,
   receiptFile: ({ genesis, receipt }) => new Evidence(genesis).receipt(receipt).file,
+  async currentReceipt({ genesis, gateways, receipt }) {
+    const network = await connect({ genesis, gateways });
+    return (await network.currentReceipt(network.checkReceipt(JSON.stringify(receipt)))) ? "counted" : "lost";
+  },
   stage: ({ genesis, proof }) => new Evidence(genesis).record(1, { proof }).stage,
   isLegal: ({ question, answer }) => Boolean(isLegal(shapeOf(question), answer)),
   outcome: ({ question, counts, weight }) => outcomeOf(shapeOf(question), counts, weight),
@@ -41,12 +46,12 @@ const methods = {
   },
 };
 
-function attempt(given) {
+async function attempt(given) {
   try {
-    return { value: methods[process.argv[2]](given) };
+    return { value: await methods[process.argv[2]](given) };
   } catch (error) {
     return { error: String(error) };
   }
 }
 
-console.log(JSON.stringify(JSON.parse(readFileSync(0)).map(attempt)));
+console.log(JSON.stringify(await Promise.all(JSON.parse(readFileSync(0)).map(attempt))));

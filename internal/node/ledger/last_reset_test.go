@@ -1,12 +1,14 @@
 package ledger
 
 import (
+	"encoding/binary"
 	"errors"
 	"math"
 	"testing"
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
 )
 
@@ -53,5 +55,19 @@ func TestOneReplicaKeepsAResetFromBeingForgotten(t *testing.T) {
 				t.Errorf("within %d ms, replica %d says %t", within, i+1, response.WasReset)
 			}
 		}
+	}
+}
+
+// Two of three have lost their notes, and k is two. An operator erases a lost key only if Q replicas say that they were reset since it was made.
+func TestBugAReplicaLearnsTheTimeOfAResetOnlyFromKPeers(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	note := func(at time.Time) []byte { return binary.BigEndian.AppendUint64(nil, uint64(at.UnixNano())) }
+	var r lastReset
+	r.hear(0, note(time.Now().Add(-time.Hour)))
+	r.hear(1, note(longAgo))
+	if at, _ := r.learn(2); !r.within((2 * time.Hour).Milliseconds()) {
+		t.Errorf("it takes a reset of an hour ago for one of %v", at)
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
 )
 
@@ -190,6 +191,21 @@ func TestMembersOnSlowLinksTakeASurgeThoughSomeFail(t *testing.T) {
 				if lost, took := s.run(); lost > 0 || took > 270*time.Second {
 					t.Errorf("%d members, voters within %v, the first gateway cut off: %t: %d were lost after %v", members, within, cutOff, lost, took)
 				}
+			}
+		}
+	}
+}
+
+// These ballots would take a link 272 s of the 360.
+func TestBugMembersOnSlowLinksLoseVotersOfALargerSurge(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	for _, members := range []int{5, 11} {
+		for _, within := range []time.Duration{500 * time.Millisecond, 3 * time.Second, 20 * time.Second} {
+			s := surge{members: members, threshold: members/2 + 1, voters: 500, arriveWithin: within, kbits: 500}
+			if lost, _ := s.run(); lost > 0 {
+				t.Errorf("%d members, voters within %v: %d were lost", members, within, lost)
 			}
 		}
 	}
