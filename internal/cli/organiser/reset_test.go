@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
@@ -90,7 +91,7 @@ func TestWhoHasVotedIsReadAgainAfterAResetHasLostBallots(t *testing.T) {
 	want := func(voters ...uint32) {
 		t.Helper()
 		var got []uint32
-		for range 100 { // a gateway may be behind
+		for began := time.Now(); time.Since(began) < time.Minute; time.Sleep(20 * time.Millisecond) { // a gateway may be behind
 			o.must(o.Refresh(t.Context(), o.id))
 			var err error
 			got, err = list(o.db, func(id *uint32) []any { return []any{id} }, "SELECT id FROM voters WHERE voted ORDER BY id")

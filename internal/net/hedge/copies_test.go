@@ -56,3 +56,8 @@ func TestBugASlowUploadGoesToEveryServerAtOnce(t *testing.T) {
 		}
 	})
 }
+
+// Whatever mends that must not break this.
+func TestPathsThatTrickleKeepNoUploadFromAQuickOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) { upload(t, time.Hour, time.Hour, time.Hour, 0) })
+}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
+	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/net/pieces"
@@ -355,6 +356,34 @@ func TestAMemberRemembersItsLossAcrossARestart(t *testing.T) {
 	n.eventually("it had both pieces", func() bool { return p.hasAllPieces(signer) })
 }
 
+// The test is the gateway, and like one of version 2.0 it sends no batch again. So the member must look out for it.
+func TestAMemberLooksOutForALostBatchThatNoGatewaySendsAgain(t *testing.T) {
+	n := start(t, devnet.Config{Gateways: 2}, 3)
+	p := n.open(3, 3, time.Hour, patience)
+	p.vote(1, 1)
+	signer, ballots := p.members[0], [][]byte{p.ballot(1)}
+	first := p.stored(signer)
+	verified, err := p.Crypto().Verify(ballots[0])
+	n.check(err)
+	batch, sum, err := p.Crypto().NewBatch([]*ballot.Ballot{verified})
+	n.check(err)
+	batch.PiecesRoot = pieces.Root(ballots, 3, 3)
+	var signatures []ballot.Signature
+	for i, member := range p.members {
+		signature, err := p.ready(member).Certify(n.ctx, p.id, ballots)
+		n.check(err)
+		signatures = append(signatures, ballot.Signature{Member: i + 1, Bytes: signature})
+	}
+
+	n.restart(n.wipe, signer)
+	n.eventually("it rebuilt the first piece", func() bool { return p.stored(signer) >= first })
+	n.restart(func(*devnet.Node) {}, signer)
+	time.Sleep(15 * time.Second) // for the check that it makes at its start
+	_, err = n.ledger.SubmitBatch(n.ctx, &api.SubmitBatchRequest{Job: p.id, Certificate: records.Certificate(batch, signatures), Sum: sum.Bytes()})
+	n.check(err)
+	n.eventually("it had both pieces", func() bool { return len(p.batches()) == 2 && p.hasAllPieces(signer) })
+}
+
 func TestBugACopyOfADiskThatLacksOnlyAWaitingBatchIsRepairedLate(t *testing.T) {
 	n := start(t, devnet.Config{}, 2)
 	p := n.open(2, 2, time.Hour, patience)
@@ -373,6 +402,7 @@ func TestBugAnOperatorStaysWithGatewaysThatHang(t *testing.T) {
 	p.vote(1, 1)
 	p.expectTally()
 	p.members[1].Kill()
+	batch := p.batches()[0]
 	order := stream.Rank(p.members[0].Identity, p.job().Requested.Gateways)
 	var third *client.Client
 	for i, node := range n.Gateways {
@@ -393,7 +423,7 @@ func TestBugAnOperatorStaysWithGatewaysThatHang(t *testing.T) {
 	n.eventually("its piece could be read through the third gateway", func() bool {
 		ctx, cancel := context.WithTimeout(n.ctx, 5*time.Second)
 		defer cancel()
-		_, err := third.Ballots(ctx, p.id, p.batches()[0])
+		_, err := third.Ballots(ctx, p.id, batch)
 		return err == nil
 	})
 }

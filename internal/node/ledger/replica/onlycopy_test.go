@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -248,7 +249,10 @@ func TestBugACrashAfterInstallingDeletesTheSnapshot(t *testing.T) {
 	c.stop(2)
 	c.outrun(0, 1)
 	sound := c.configs[2]
+	var disk sync.RWMutex // which is locked to hold it still
 	c.configs[2].FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		disk.RLock()
+		defer disk.RUnlock()
 		if op.Kind == errorfs.OpRename && strings.HasSuffix(op.Path, "snapshot.incoming") {
 			return syscall.EIO // which stops the process there and then
 		}
@@ -260,9 +264,16 @@ func TestBugACrashAfterInstallingDeletesTheSnapshot(t *testing.T) {
 	case <-time.After(time.Minute):
 		t.Fatal("it took no snapshot")
 	}
-	// The stopped process has kept its locks, so the restart is on a copy.
-	dir := t.TempDir() + "/data"
-	if err := os.CopyFS(dir, os.DirFS(sound.Dir)); err != nil {
+	// The stopped process has kept its locks, so the restart is on a copy. Its database
+	// would go on compacting, and a deletion that has begun can still spoil one try.
+	var dir string
+	disk.Lock()
+	err := persist(func() error {
+		dir = t.TempDir() + "/data"
+		return os.CopyFS(dir, os.DirFS(sound.Dir))
+	})
+	disk.Unlock()
+	if err != nil {
 		t.Fatal(err)
 	}
 	if _, err := os.Stat(filepath.Join(dir, "snapshot.incoming")); err != nil {
