@@ -14,10 +14,15 @@ import (
 // A register can be behind the network in two ways: by voters who were added, and by passes that were replaced,
 // perhaps for another address. Either way somebody has a pass at an address that it does not know.
 
-// findUntold asks the network which numbers it has revoked, if that is more than the register has.
+// findUntold asks the network which numbers it has revoked, unless the register has them all.
 func (r *register) findUntold(ctx context.Context, c *client.Client, job *api.Job, public client.Roll) error {
-	if !hasRoll(job) || int(public.Revoked) <= len(r.Revoked) {
+	if !hasRoll(job) || public.Revoked == 0 {
 		return nil
+	}
+	standing, err := c.RevokedAmong(ctx, r.Poll, r.Revoked, 0) // a reset may have lost some
+	standing = slices.DeleteFunc(standing, func(serial uint32) bool { return !slices.Contains(r.Revoked, serial) })
+	if err != nil || len(standing) >= int(public.Revoked) {
+		return err
 	}
 	all := make([]uint32, job.Spec().GetMaxVoters())
 	for i := range all {

@@ -4,6 +4,8 @@ import (
 	"os"
 	"strings"
 	"testing"
+
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 )
 
 func TestARegisterThatMissedAReplacementAddsNobodyUntilItIsToldWhereThePassWent(t *testing.T) {
@@ -57,4 +59,40 @@ func TestARegisterAsksAboutANumberThatWasGivenOutAndRevokedWithoutIt(t *testing.
 	s.refused(exitUsage, "another voter's address", "poll issue 1 --replace ann@example.org --address dee@example.org")
 	s.run("poll issue 1 --voters 1 --group South --credentials late.csv")
 	s.run("vote " + s.pass("late.csv") + " For")
+}
+
+// The register is as a reset leaves it that has lost a revocation of Cy's pass.
+func TestARegisterSeesARevocationThatHasTakenALostOnesPlace(t *testing.T) {
+	t.Parallel()
+	s := newShell(t)
+	s.run(createPoll + "--spare 5")
+	r := newRegister(s.network.Genesis, 1, s.dir)
+	if err := r.load(""); err != nil {
+		t.Fatal(err)
+	}
+	s.run("poll issue 1 --replace bob@example.org --address right@example.org")
+	r.Revoked, r.Recalled = []uint32{2}, r.Voters[2:]
+	if err := r.save(); err != nil {
+		t.Fatal(err)
+	}
+	s.write("bob.csv", "email,group\nright@example.org,North\n")
+	s.refused(exitUsage, `--recall --replace "#1"`, "poll issue 1 --roll bob.csv")
+}
+
+func TestBugAnOldRegisterOfAPollWithNoRollGivesAVoterASecondPass(t *testing.T) {
+	t.Parallel()
+	if bugtest.Open(t) {
+		return
+	}
+	s := newShell(t)
+	s.run("poll create --option For --option Against --spare 5 --closes 3h")
+	s.write("wrong.csv", "email\nwrong@example.org\n")
+	s.write("right.csv", "email\nright@example.org\n")
+	s.run("poll issue 1 --first 0 --roll wrong.csv")
+	restore := s.backUpRegister()
+	s.run("poll issue 1 --first 1 --replace wrong@example.org --address right@example.org")
+	restore()
+	if said, err := s.try("poll issue 1 --first 2 --roll right.csv"); err == nil {
+		t.Errorf("one address has two passes:\n%s", said)
+	}
 }

@@ -7,6 +7,7 @@ One file for each: how it showed, what caused it, the fix and its cost, and the 
 These are the README's [known issues](../../README.md#known-issues), in its order.
 
 - [After a reset with loss, the passes of a lost poll counted in the next](lost-polls-passes-count-again.md)
+- [A member can have a second pass that no register or console sees](second-pass-that-no-register-sees.md)
 - [The page showed a ballot that a reset had lost as counted, and offered no second try](lost-ballot-shown-as-counted.md)
 - [Nodes that are short of processors fail polls whose ballots they acknowledged](overload-fails-polls.md)
 - [Members on slow links lost voters in line when some of them failed](slow-members-and-faults.md)

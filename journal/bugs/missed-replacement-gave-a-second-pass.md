@@ -11,16 +11,15 @@ It then added the corrected address as a new voter, and both ballots were counte
 The organiser says where each new pass went, with `--recall --replace` or in **Add a voter**; "nowhere new" is an answer, so another program's revocation shuts nothing for good.
 No link is mailed or exported for a revoked number, and its holder's vote is shown as not known.
 
-**Cost.** One question for each missed revocation. A console of version 2.0 kept no list, so it is asked once too for each further replacement of one voter's link.
+**Cost.** One question for each missed revocation. A console of version 2.0 kept no list, so it was asked too about each further replacement of one voter's link (the tester v-clients). Now a console that has every live link asks nothing.
 A desk reads the fates of the numbers that have not voted once after each revocation. The register and the console's record have new optional fields.
 The outside check's organiser now answers the question.
 
-**Left.** The answers are the organiser's word. Two copies that are in use at the same moment, one adding an address while the other moves a voter to it, can both pass the check.
-A poll that began with no roll is not checked, since no register of it can show that it is the latest.
+**Left.** The answers are the organiser's word. Three ways to a second pass [are open](second-pass-that-no-register-sees.md).
 
-At first a desk never forgot a revocation that a reset had lost (the tester v-clients). It now reads them anew if two gateways count fewer. It does not notice if as many others have been made before it looks, and nor does a register.
+At first a desk never forgot a revocation that a reset had lost (the tester v-clients). It now reads them anew if two gateways count fewer. Neither it nor a register noticed if as many others had been made before it looked. So both now ask whether the revocations that they know of still stand, before each addition or replacement. That costs one more read in a poll that has any.
 
 **Test.**
 
-    go test ./internal/cli -run 'TestARegisterThatMissed|TestARegisterAsksAbout'
-    go test ./internal/cli/organiser -run 'TestADeskThatMissed|TestADeskAsksNothing|TestADeskForgets|TestOneGatewayCannotHideAReplacement'
+    go test ./internal/cli -run 'TestARegisterThatMissed|TestARegisterAsksAbout|TestARegisterSees'
+    go test ./internal/cli/organiser -run 'TestADeskThatMissed|TestADeskAsksNothing|TestADeskForgets|TestADeskSees|TestOneGatewayCannotHideAReplacement'

@@ -224,7 +224,7 @@ func (d *Desk) Recall(ctx context.Context, id string, v roll.Voter) error {
 		return err
 	}
 	return d.changeVoters(id, func(p *Poll, voters []Voter) error {
-		if len(p.untold(voters)) > 0 { // or a voter with a new address could be taken for one who was added
+		if len(p.untold(voters, public)) > 0 { // or a voter with a new address could be taken for one who was added
 			return errUntold
 		}
 		if p.unlisted(voters, public) == 0 {

@@ -43,7 +43,13 @@ func (d *Desk) readRevoked(ctx context.Context, c *client.Client, id string, cou
 		count, sure = public.Revoked, true
 	}
 	if len(p.Revocations) == int(count) {
-		return nil
+		if !sure {
+			return nil
+		}
+		standing, err := c.RevokedAmong(ctx, p.Number, p.Revocations, 0) // others may have taken the place of lost ones
+		if err != nil || slices.Equal(standing, p.Revocations) {
+			return err
+		}
 	}
 	voted, err := list(d.db, func(serial *uint32) []any { return []any{serial} }, "SELECT serial FROM voters WHERE poll = ? AND voted ORDER BY serial", id)
 	if err != nil {
@@ -76,7 +82,7 @@ func (p *Poll) isRevoked(serial uint32) bool {
 }
 
 // untold returns the revoked numbers that the desk cannot account for.
-func (p *Poll) untold(voters []Voter) (all []Untold) {
+func (p *Poll) untold(voters []Voter, public client.Roll) (all []Untold) {
 	known, holders := slices.Concat(p.Replaced, p.Told), map[uint32]string{}
 	if p.Replacing != nil {
 		known = append(known, p.Replacing.From)
@@ -92,6 +98,11 @@ func (p *Poll) untold(voters []Voter) (all []Untold) {
 			holders[v.Serial] = v.Label()
 		}
 	}
+	// A desk that has every live link has missed nothing, whoever had a revoked number in between.
+	hasAll := len(voters) == int(public.Size) && len(holders) == 0
+	if hasAll {
+		return nil
+	}
 	slices.Sort(known)
 	for _, serial := range p.Revocations {
 		holder, held := holders[serial]
@@ -105,7 +116,7 @@ func (p *Poll) untold(voters []Voter) (all []Untold) {
 // checkWhole refuses a desk that cannot tell who has a link already.
 func (p *Poll) checkWhole(voters []Voter, public client.Roll) error {
 	switch {
-	case len(p.untold(voters)) > 0:
+	case len(p.untold(voters, public)) > 0:
 		return errUntold
 	case p.unlisted(voters, public) > 0:
 		return errUnlisted
@@ -138,7 +149,7 @@ func (d *Desk) RecallReplacement(id string, number uint32, email string) error {
 		if err != nil {
 			return err
 		}
-		if !slices.ContainsFunc(p.untold(voters), func(u Untold) bool { return u.Number == number }) {
+		if !slices.ContainsFunc(p.untold(voters, d.bestRoll(p)), func(u Untold) bool { return u.Number == number }) {
 			return Problem("This console knows of that link already. Open “Add a voter” again.")
 		}
 		p.Told = append(p.Told, number)

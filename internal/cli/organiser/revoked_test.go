@@ -6,6 +6,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/cli/roll"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 )
 
 func (o *office) add(email string) error {
@@ -64,6 +65,8 @@ func TestADeskAsksNothingAboutItsOwnReplacements(t *testing.T) {
 	o.must(o.Replace(t.Context(), o.id, 32, "x@example.org"))
 	o.must(o.set(o.id, func(p *Poll) { p.Replaced = p.Replaced[:len(p.Replaced)-2] })) // as version 2.0 leaves it
 	o.must(o.add("z@example.org"))
+	o.must(o.set(o.id, func(p *Poll) { p.Replaced = nil })) // and now nobody's id is the number between voter 5's first and last
+	o.must(o.add("last@example.org"))
 }
 
 func TestOneGatewayCannotHideAReplacementFromARestoredDesk(t *testing.T) {
@@ -89,4 +92,58 @@ func TestADeskForgetsARevocationThatTheLogHasLost(t *testing.T) {
 	o.must(o.set(o.id, func(p *Poll) { p.Revocations = []uint32{v.Serial} }))
 	o.must(o.add("late@example.org"))
 	o.must(o.vote(o.link(5)))
+}
+
+func TestADeskSeesARevocationThatHasTakenALostOnesPlace(t *testing.T) {
+	t.Parallel()
+	o, _ := newLoneOffice(t)
+	openWithSpares(o)
+	o.must(o.elsewhere().Replace(t.Context(), o.id, 6, "right@example.org"))
+	v, err := getVoter(o.db, o.id, 5)
+	o.must(err)
+	o.must(o.set(o.id, func(p *Poll) { p.Revocations, p.Told = []uint32{v.Serial}, []uint32{v.Serial} }))
+	o.refused(o.add("right@example.org"), "where the new links went")
+}
+
+// The desk's record is as a reset leaves it that has lost the replacement of voter 5's link.
+func TestBugAVoterWhoseRevocationIsLostHasTwoLinks(t *testing.T) {
+	t.Parallel()
+	if bugtest.Open(t) {
+		return
+	}
+	o, _ := newLoneOffice(t)
+	openWithSpares(o)
+	old := o.link(5)
+	v, err := getVoter(o.db, o.id, 5)
+	o.must(err)
+	o.must(o.set(o.id, func(p *Poll) { p.Revocations, p.Replaced = []uint32{v.Serial}, []uint32{v.Serial} }))
+	_, err = o.db.Exec("UPDATE voters SET serial = 30 WHERE poll = ? AND id = 5", o.id)
+	o.must(err)
+	o.must(o.Refresh(t.Context(), o.id))
+	o.must(o.vote(o.link(5)))
+	if o.vote(old) == nil {
+		t.Error("both of one voter's links have voted")
+	}
+}
+
+func TestBugTwoDesksAtOnceGiveOneAddressTwoLinks(t *testing.T) {
+	t.Parallel()
+	if bugtest.Open(t) {
+		return
+	}
+	o, _ := newLoneOffice(t)
+	openWithSpares(o)
+	other := o.elsewhere()
+	public, err := o.witnessedRoll(t.Context(), o.id)
+	o.must(err)
+	o.must(o.changeVoters(o.id, func(p *Poll, voters []Voter) (err error) { // the first half of Replace
+		p.Replacing, err = p.planReplacement(5, "right@example.org", voters, public)
+		return err
+	}))
+	o.must(other.add("right@example.org"))
+	refusal, err := o.settleReplacement(t.Context(), o.id)
+	o.must(err)
+	if refusal == nil && o.vote(o.link(5)) == nil && o.vote(other.link(30)) == nil {
+		t.Error("two links for one address have voted")
+	}
 }

@@ -2,6 +2,7 @@ package roll
 
 import (
 	"archive/zip"
+	"io/fs"
 	"regexp"
 	"strconv"
 	"time"
@@ -14,6 +15,8 @@ import (
 type dates struct {
 	styles  []bool
 	dayZero time.Time
+	// cut says that the workbook has more styles than could be read.
+	cut bool
 }
 
 // These are far more formats, and bytes of one, than a spreadsheet allows.
@@ -48,6 +51,8 @@ func readDates(archive *zip.Reader) dates {
 		d.dayZero = time.Date(1904, 1, 1, 0, 0, 0, 0, time.UTC)
 	}
 	readPart(archive, "xl/styles.xml", &styles) // what came before a fault, or before the limit, is right
+	part, err := fs.Stat(archive, "xl/styles.xml")
+	d.cut = err == nil && part.Size() > 4*maxItem
 	own := map[int]bool{}
 	for _, f := range styles.Formats[:min(len(styles.Formats), maxFormats)] {
 		fields := formatsText.ReplaceAllString(f.Code[:min(len(f.Code), maxCode)], "")

@@ -263,7 +263,10 @@ func placeCells(stored []workbookCell, shared []string, dates dates) (cells []st
 		text := unescape(cell.Value)
 		switch cell.Type {
 		case "", "n":
-			style, _ := strconv.Atoi(cell.Style) // with none it has the first
+			style, _ := strconv.Atoi(cell.Style)                       // with none it has the first
+			if dates.cut && style >= len(dates.styles) && text != "" { // it may be a date
+				return nil, errWorkbook
+			}
 			text = dates.show(text, style)
 		case "inlineStr":
 			text = cell.Inline.String()

@@ -146,6 +146,17 @@ func TestAWorkbooksDateIsNoWeight(t *testing.T) {
 	}
 }
 
+func TestANumberWhoseStyleIsBeyondTheLimitIsNotGuessedAt(t *testing.T) {
+	styles := `<s><cellXfs>` + strings.Repeat(`<xf numFmtId="0"/>`, 120_000) + `<xf numFmtId="14"/></cellXfs></s>`
+	for style, want := range map[int]string{0: "2|Ann||46389|", 120_000: ""} {
+		sheet := fmt.Sprintf(`<w><row><c><v>name</v></c><c><v>weight</v></c></row><row><c><v>Ann</v></c><c s="%d"><v>46389</v></c></row></w>`, style)
+		voters, err := read(string(styledWorkbookOf(styles, "<s/>", sheet)), roll.Choice{})
+		if got := describe(voters); got != want || (err != nil) != (want == "") {
+			t.Errorf("style %d: got %q and %v", style, got, err)
+		}
+	}
+}
+
 // The first took hours, so the test would end only at its timeout.
 func TestOddFormatsOfNumbersAreNoDates(t *testing.T) {
 	for _, code := range []string{strings.Repeat("[_a", 600_000), "#,##0 Stk", "0 m"} {

@@ -1,0 +1,22 @@
+# A member can have a second pass that no register or console sees (open)
+
+**Showed.** In three tests. Each pass is counted once, but one member has two.
+
+1. A reset with loss takes back a revocation. The old link votes again, and so does the new one. The test sets the console's record as such a reset leaves it; it resets no network.
+2. Two copies of a console are in use at once. One adds an address after the other has checked it, and before that has moved a voter to it. Both links vote. By reading, registers do the same.
+3. In a poll that began with no roll, an old copy of the register issues a pass to an address that the latest has given one.
+
+**Found by** reading the fix of [a missed replacement](missed-replacement-gave-a-second-pass.md).
+
+**Cause.** The network knows numbers, and no addresses. (1) Nothing makes a lost revocation again. Nor does the network then count the new number as used, so another copy can give it out too.
+(2) A revocation is made whatever the roll has become since the check. (3) The network does not count such a poll's numbers, so no register can show that it is the latest.
+
+**Fix.** None was tried: they were seen in the last hour of the round. (1) A register or console could revoke again what it has replaced and the log lacks, though the old pass may vote first.
+(2) A revocation could name the size of the roll that it expects, which changes the ledger's rules. (3) Missed revocations could be asked about as in other polls, but missed additions leave no trace.
+
+**Cost.** None. Use one copy, the latest. After a reset with loss, hold a poll again if passes were replaced in the lost time and its result could turn on them.
+
+**Test.** These are expected to fail.
+
+    STRICT=1 go test ./internal/cli/organiser -run 'TestBugAVoterWhoseRevocationIsLost|TestBugTwoDesksAtOnce'
+    STRICT=1 go test ./internal/cli -run TestBugAnOldRegisterOfAPollWithNoRollGivesAVoter
