@@ -487,6 +487,7 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [What the ledger must do, and the test that shows each](review-ledger-demands.md)
 - [Fifth review: the simulation's failed seeds, and leads about the ledger](review-5-ledger.md)
 - [Fifth review: the gate's last two changes, by somebody who did not write them](review-5-gate.md)
+- [Fifth review: a jammed leader, a reset on one peer's word, and revocations](review-5-jam.md)
 - [Fifth review: the tests that were changed, by somebody who did not change them](review-5-tests.md)
 - [Review of the operator's fixes](review-operator.md)
 - [Review of the fixes to the replica, cosigning, the floor and the reset](review-replica.md)
