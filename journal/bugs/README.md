@@ -15,7 +15,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [Replicas that restart together can take over 2 s to serve, and voters in line are lost](slow-restart-loses-voters.md)
 - [Shares were put off in a rush that was no overload](shares-put-off-without-an-overload.md)
 - [An election takes the key window of a late draw](election-after-a-late-draw.md)
-- [A leader whose link was jammed kept the lead](jammed-leader-keeps-the-lead.md)
+- [A leader whose link is jammed keeps the lead](jammed-leader-keeps-the-lead.md)
 - [A voter whose ticket is slow to come can be lost with its gateway](slow-ticket.md)
 - [A gateway that was cut off from the replicas named nobody, and lost its slow voters](cut-off-gateway-names-nobody.md)
 - [A replica that restarts forgets which voters are missing](restart-forgets-named-voters.md)

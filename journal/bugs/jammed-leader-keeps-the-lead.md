@@ -1,6 +1,6 @@
-# A leader whose link was jammed kept the lead
+# A leader whose link is jammed keeps the lead
 
-**Mended in part.**
+**Open.** A fix was tried, and undone.
 
 **Showed.** On real processes. The leader's link dropped to 2 Mbit/s shortly before a close, while other polls made keys. The log stood still for 5 to 9 s, though the other two replicas had good links.
 With windows of 10 s, 13 and 6 ballots in line were `NotCounted`.
@@ -9,16 +9,10 @@ With windows of 10 s, 13 and 6 ballots in line were `NotCounted`.
 
 **Cause.** Enough of its messages trickled through, seconds late, that no follower campaigned and it heard enough of them. Nothing looked at how late they were.
 
-**Fix.** A follower drops its leader's raft messages if that one's pongs have all taken over a second for 1.5 s, while enough others to sign answer within 0.3 s. To raft that is a cut, so an election follows.
-It ends after 4 s, or at a quick pong. If no election came of it, that follower does not try again for ten minutes.
+**Tried** (83c88b4e). A follower dropped its leader's raft messages for 4 s, if that one's pongs had all taken over a second for 1.5 s while enough others to sign answered within 0.3 s. To raft that is a cut, so an election followed.
+The tester's script then passed four runs of five for its author, and one of four for [the next tester](review-5-jam.md). The build before passed two of three.
 
-A first version went by the lack of a quick pong, and so held an election after every long stall or cut. Three tests of the core caught it.
+**Why it was undone.** It caused a worse bug, which the tester w-ledger found. A follower cannot know whether the others would vote. If one went on dropping messages while the third replica failed, the ledger lost the leader that it had,
+and at those round trips no election ended. A cure would have to be the leader's own hand-over, which needs a measure of its link that an overload does not trip.
 
-With the fix, the tester's script lost no ballot in five runs, and passed four; the other broke P4 twice, which was not followed further. The build before passed two of three, and broke P17 in the third.
-That is too few runs to show more than the core's test does.
-
-**Cost.** A leader that is so short of processors that it answers a second late is replaced too; no rush was run with this. A follower whose own path to the leader is jammed loses up to 4 s of messages, once.
-
-**What is left.** It takes 3 to 4 s from the jam to the election, which a short window may not have. To judge sooner would depose leaders that only stall.
-
-**Test.** `go test ./internal/node/ledger/replica/core -run Jam`. The first fails without the fix. `TestBugAJammedLeaderKeepsTheLeadForSeconds` is expected to fail.
+**Test.** `go test ./internal/node/ledger/replica/core -run 'Jam|SlowFollower'`. `TestBugAJammedLeaderKeepsTheLeadForSeconds` is expected to fail. `TestASlowFollowerKeepsItsLeaderWhenTheOtherFails` fails with the fix that was undone.

@@ -137,7 +137,6 @@ func (n *Node) receivePong(from int, pong *peerpb.Pong) {
 		return
 	}
 	n.heardPong(from, pong)
-	n.noteRoundTrip(from, time.Duration(received-sent))
 	if sent > received || sent < received-int64(maxRoundTrip) || pong.GetWall() < 0 {
 		return
 	}

@@ -177,17 +177,6 @@ func jamLinks(w *world, member int) {
 	}
 }
 
-func TestALeaderWhoseLinkIsJammedIsReplaced(t *testing.T) {
-	scenario(t, 3, func(w *world) {
-		jammed := w.leader().id
-		jamLinks(w, jammed)
-		w.run(8 * time.Second)
-		if !w.machines[(jammed+1)%3].commit(time.Second) {
-			violated("after 8 s, a command still takes over a second; replica %d leads", w.leader().id+1)
-		}
-	})
-}
-
 // Nobody could do better, or the jam is between the leader and one follower.
 func TestAJamThatNoElectionWouldMendCausesNone(t *testing.T) {
 	for _, everywhere := range []bool{false, true} {
@@ -204,6 +193,27 @@ func TestAJamThatNoElectionWouldMendCausesNone(t *testing.T) {
 			w.run(20 * time.Second)
 			if !w.machines[(leader.id+1)%3].commit(10*time.Second) || leader.node.vote.Term != term {
 				violated("everywhere: %v; the term went from %d to %d", everywhere, term, leader.node.vote.Term)
+			}
+		})
+	}
+}
+
+// No election ends at these round trips, so the leader and its slow follower must keep to each other once the third has gone.
+func TestASlowFollowerKeepsItsLeaderWhenTheOtherFails(t *testing.T) {
+	for gone := time.Second; gone < 12*time.Second; gone += time.Second {
+		scenario(t, 3, func(w *world) {
+			leader, began := w.leader(), w.now
+			slow, third := (leader.id+1)%3, (leader.id+2)%3
+			w.intercept = func(m Message) bool {
+				if between(m, leader.id, slow) {
+					w.after(min((w.now-began)/8, 700*time.Millisecond), func() { w.carry(m) })
+					return true
+				}
+				return (m.From == third || m.To == third) && w.now-began >= gone
+			}
+			w.run(gone + time.Second)
+			if !leader.commit(4 * time.Second) {
+				violated("the third went after %v, and nothing is committed", gone)
 			}
 		})
 	}
