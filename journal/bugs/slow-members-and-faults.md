@@ -25,7 +25,10 @@ The tester's case then lost nobody, and had its last receipt within 235 s.
 **That caused a bug,** which the tester v-nodes found. With five members at 3 Mbit/s, six at 500 kbit/s and no fault, 41 and 68 of 200 voters were lost where none had been. The quick members now signed at once, so the slow one seemed late,
 and every batch went to all six. While ballots wait in line, a member is now counted on for twice the time of its own last signature, up to 20 s. That case then lost nobody, and ended 43 s after the close, where it had taken 46 and 60 s.
 
-**Cost.** A slow member that fails can hold a batch for those 20 s. A poll's first batch at a gateway has at most 16 ballots, so a surge on a quiet lane takes one or two rounds of the members to reach full batches. While members are slow, voters are not served in the order of their arrival.
+**Two more,** which the tester w-links found. Each lost one ballot of a surge that was posted to one gateway. A member that had been paused once, and then hung, held a batch for 20 s while the spares were idle. Its extra time now ends when nobody waits in line.
+(To take the lesser of its last two times made the mixed committee too slow again.) And a surge's last ballot waited a whole round of the members, though the seal was nearer than that. Nothing is now kept back within a round and ten seconds of the seal.
+
+**Cost.** While ballots wait in line, a slow member that fails can hold a batch for those 20 s. A poll's first batch at a gateway has at most 16 ballots, so a surge on a quiet lane takes one or two rounds of the members to reach full batches. While members are slow, voters are not served in the order of their arrival.
 Links can still be too slow for a surge: 500 such voters need them for three quarters of the time that there is, and the model then loses 105, 68 and 12, as they come within 0.5, 3 and 20 s. Before a slow member was given its own time, it lost 34, 62 and 24. That is [an overload](overload-fails-polls.md).
 
-**Test.** `go test ./internal/node/gateway/line -run 'SlowLinks|AllTheSlowOnes|QuickMembers|NotOfItsMaking|LastSignature'`. The simulation has no sizes of messages, so the first has a model of its own. Open: `TestBugMembersOnSlowLinksLoseVotersOfALargerSurge`, in the same model.
+**Test.** `go test ./internal/node/gateway/line -run 'SlowLinks|AllTheSlowOnes|QuickMembers|NotOfItsMaking|LastSignature|KeptBackJust|OnlyWhileOthers'`. The simulation has no sizes of messages, so the first has a model of its own. Open: `TestBugMembersOnSlowLinksLoseVotersOfALargerSurge`, in the same model.

@@ -78,8 +78,12 @@ func (l *lane) allowance(now time.Time) int {
 	}
 	// The wait may be none of this lane's making, so it is never kept from what it needs to finish its part.
 	round := max(latest.took, pending.took)
+	spare := l.SealsBy.Sub(now) - round - backlog
+	if spare <= 0 {
+		return ballot.MaxBatch
+	}
 	ownPart := max(float64(l.countedHere+1)/float64(l.seenCounted+1), 1/float64(l.Gateways))
-	needed := ownPart * float64(len(l.queue)) * round.Seconds() / max(l.SealsBy.Sub(now)-round-backlog, pause).Seconds()
+	needed := ownPart * float64(len(l.queue)) * round.Seconds() / max(spare, pause).Seconds()
 	switch {
 	case l.withMembers(now) >= max(most, int(needed)):
 		return 0

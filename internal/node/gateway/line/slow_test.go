@@ -298,3 +298,45 @@ func TestABatchThatWaitsForItsLastSignatureHoldsUpNoOthers(t *testing.T) {
 		t.Error("nothing more has been sent")
 	}
 }
+
+// The members' round is over half of the time until the seal, so no ballot can wait for a second one.
+func TestNoBallotIsKeptBackJustBeforeTheSeal(t *testing.T) {
+	b := shared(t, 1)
+	b.lanes[0].Closes, b.lanes[0].SealsBy = epoch.Add(4*time.Second), epoch.Add(9*time.Second)
+	batches, _ := b.sent()
+	b.until(3 * time.Second)
+	b.signAll(batches)
+	b.sent()
+	b.until(3900 * time.Millisecond)
+	for serial := range uint32(60) {
+		b.cast(1 + serial)
+		b.sent()
+	}
+	b.until(4200 * time.Millisecond)
+	b.sent()
+	if b.lanes[0].allowance(b.now) == 0 {
+		t.Error("a further ballot would wait for those before it")
+	}
+}
+
+// A member's last signature met a pause of 10 s, and now it hangs. One ballot waits for a moment, and then none does.
+func TestASlowMemberIsWaitedForOnlyWhileOthersAreInLine(t *testing.T) {
+	b := shared(t, 1)
+	batches, _ := b.sent()
+	batch, asked := batches[0], []int{}
+	for seat, at := range batch.asked {
+		if !at.IsZero() {
+			asked = append(asked, seat)
+		}
+	}
+	b.lanes[0].committee.seats[asked[0]].took = 10 * time.Second
+	b.cast(1)
+	b.Signed(b.now, batch, asked[1]+1, nil)
+	for step := range time.Duration(30) {
+		b.until(step * 100 * time.Millisecond)
+		b.sent()
+	}
+	if spare := 3 - asked[0] - asked[1]; batch.asked[spare].IsZero() {
+		t.Error("after 3 s the spare has not been asked")
+	}
+}
