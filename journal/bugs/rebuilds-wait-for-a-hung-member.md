@@ -9,6 +9,6 @@
 **Fix.** Once an operator has sent next to nothing while a call for a piece waited 10 s or more, the gateway says at once that it is unavailable, until it answers one. The same goes for a gateway that relays.
 The same case then had all its pieces within 20 s, and lost nothing.
 
-**Cost.** The first 15 s are still lost. A member of whose reads one hangs is asked for no other piece until that ends.
+**Cost.** The first 15 s are still lost. A member of whose reads one hangs is asked for no other piece until that ends. An audit gives up on paused members after 28 s, where it waited 45 s, and must then be run again.
 
 **Test.** `go test ./internal/node/gateway/members -run AnOperatorThatHangs`
