@@ -1,6 +1,6 @@
 # The lab's runs of version 2.1
 
-Every run is here, once each unless it says otherwise. All had four cores or fewer of a shared machine, whose load was over 200 on 32 when it was looked at, and whose disk was often busy.
+These are the early runs; [the last](last-runs.md) are apart. Every early run is here, once each unless it says otherwise. All had four cores or fewer of a shared machine, whose load was over 200 on 32 when it was looked at, and whose disk was often busy.
 Some had a compiler or another small network beside them. The builds were made while the fixes were still landing: A is 2378546, B is cb60dd3 and C is 522ecf6.
 
 ## The new attacks, against version 2.0

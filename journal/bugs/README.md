@@ -34,6 +34,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [A gateway that kept restarting held the seal](flapping-gateway-holds-the-seal.md)
 - [Starved replicas seal late when a gateway falls silent after the close](starved-replicas-seal-late.md)
 - [A replica waited 3 s at its gate for a peer that had just failed](gate-waits-for-a-failed-peer.md)
+- [A gateway that restarts waits 2 s for a replica that is cut off](restarted-gateway-waits-for-a-cut-replica.md)
 - [The balance of a busy account cannot be read](busy-balance-unavailable.md)
 - [Two limits on a receipt are missed by up to a fifth of a second](receipts-past-their-limits.md)
 - [A watch that had missed much could never resume through a gateway](long-catch-up-never-ends.md)

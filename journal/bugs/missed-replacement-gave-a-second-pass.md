@@ -11,7 +11,7 @@ It then added the corrected address as a new voter, and both ballots were counte
 The organiser says where each new pass went, with `--recall --replace` or in **Add a voter**; "nowhere new" is an answer, so another program's revocation shuts nothing for good.
 No link is mailed or exported for a revoked number, and its holder's vote is shown as not known.
 
-**Cost.** One question for each missed revocation. A console of version 2.0 kept no list, so it was asked too about each further replacement of one voter's link (the tester v-clients). Now a console that has every live link asks nothing.
+**Cost.** One question for each missed revocation. A console of version 2.0 kept no list, so it was asked too about each further replacement of one voter's link (the tester v-clients). Now a console that has every live link asks nothing, [until it has added a voter](second-pass-that-no-register-sees.md#needless-questions).
 A desk reads the fates of the numbers that have not voted once after each revocation. The register and the console's record have new optional fields.
 The outside check's organiser now answers the question.
 

@@ -3,6 +3,7 @@
 **Showed.** In three tests. Each pass is counted once, but one member has two.
 
 1. A reset with loss takes back a revocation. The old link votes again, and so does the new one. The test sets the console's record as such a reset leaves it; it resets no network.
+   The tester x-last also showed on real processes that if another copy then replaces the same link for a new address, the first takes that revocation for its own, and adds the address again.
 2. Two copies of a console are in use at once. One adds an address after the other has checked it, and before that has moved a voter to it. Both links vote. By reading, registers do the same.
 3. In a poll that began with no roll, an old copy of the register issues a pass to an address that the latest has given one.
 
@@ -18,5 +19,14 @@
 
 **Test.** These are expected to fail.
 
-    STRICT=1 go test ./internal/cli/organiser -run 'TestBugAVoterWhoseRevocationIsLost|TestBugTwoDesksAtOnce'
+    STRICT=1 go test ./internal/cli/organiser -run 'TestBugAVoterWhoseRevocationIsLost|TestBugALostReplacementThat|TestBugTwoDesksAtOnce'
     STRICT=1 go test ./internal/cli -run TestBugAnOldRegisterOfAPollWithNoRollGivesAVoter
+
+## Needless questions
+
+The tester x-last found both on real processes, after the last change to the product. No fix was tried.
+
+- After a reset has lost a replacement, the console's next addition skips the number that the replacement had used, and so enlarges the roll by two. It then asks who the other voter is. Naming a made-up one lets it go on.
+- A console that version 2.0 left with a link replaced twice asks about it after each addition, since its status compares the voters with the roll as it was witnessed before that addition.
+
+`STRICT=1 go test ./internal/cli/organiser -run 'TestBugALostReplacementPuts|TestBugAnUpgradedDesk'`

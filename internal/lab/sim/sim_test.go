@@ -347,6 +347,14 @@ func TestBugAnElectionOnSlowLinksKeepsAReplicaAtTheGate(t *testing.T) {
 	}
 }
 
+// Every gateway comes back empty just before a close, while the leader is cut off. The poll has too few ballots.
+func TestBugGatewaysThatRestartWhileAReplicaIsCutOffPutOffAFailure(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	passes(t, Draw(9092747))
+}
+
 // A wiped replica has had every answer, and a peer loses its power before the log or the blobs have come.
 func TestAPeerThatFailsAfterThePollsKeepsNoReplicaAtTheGate(t *testing.T) {
 	for seed := range uint64(24) {
