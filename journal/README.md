@@ -102,6 +102,7 @@ before this repository and is not in it.
 | [outside-check-3](outside-check-3.md) | the third, with upgrades, rival settings, two consoles and liars that use their keys |
 | [outside-check-4](outside-check-4.md) | the fourth, with what the checker had left out |
 | [outside-check-5](outside-check-5.md) | the fifth, with slow links and disks, long windows, and power cuts that take names |
+| [outside-check-6](outside-check-6.md) | the sixth, of the final build |
 | [last-runs](last-runs.md) | the runs of the last session: the rushes against version 2.0, the siege, the workloads, the soak and the simulation |
 | [lab-runs-of-version-2-1](lab-runs-of-version-2-1.md) | the new attacks against both versions, and every run of the siege, the workloads and the trials |
 | [bugs](bugs.md) | a line for each bug that testing found |
