@@ -24,7 +24,8 @@ On a quiet machine, with two workloads at a time, each on 16 cores. The builds r
 | `rush-follower` | 0762436, e750ed01 | pass | 240 each | 48, 47 (0) | 2.0, 2.3 | 2.0, 2.0 |
 
 These come from two machines, one for 0762436 and e750ed01 and one for the other two. e750ed01 still had [a fix that was then undone](bugs/jammed-leader-keeps-the-lead.md).
-`rush-4` got worse in the order of the builds. One run of each cannot tell that from chance, since e0b4910e's kin had completed anything from 26 to 293 polls.
+`rush-4` swings widely. On yet another machine e0b4910e completed 145 polls and lost 8,165 owed ballots, and c24ab9dc completed 300 and lost 3,711; both passed `whale` beside it.
+Two more runs of each, beside `combiners` and `gateway-dies`, were cut off after 250 s on a busy host, with no result.
 
 On a third machine, 0762436 and e0b4910e each ran `rush-20`, `rush-80`, `line`, `rush-leader`, `full-poll` and `rush-follower` once. Every poll completed, and no owed ballot was lost. The checker's verdicts were not kept.
 
@@ -35,9 +36,13 @@ On a third machine, 0762436 and e0b4910e each ran `rush-20`, `rush-80`, `line`, 
 | `make test-trials`: the whole `siege` with its raids and checks of time, `dishonest-replica`, `threshold`, `upgrade` and the runbook at full pace | e750ed01 | 10 | passes |
 | `anchors`, `backlog`, `deadlines-80`, `deadlines-200`, `disks`, `gateway-at-close`, `gateways-hung`, `kinds`, both `mixed`, `power-cuts`, `quiet`, `replica-at-close`, `split-at-close`, `storm`, `survey` | e0b4910e | 6 | all pass |
 | Seven of those, and the ten small trials | 97ab6448 | 4 | all pass |
-| `make test` | 327e1252 | 2 | passes, in 36 minutes |
+| Those sixteen workloads, `smoke`, and the ten small trials | c24ab9dc | 5 or 8 | all pass |
+| The soak | c24ab9dc | 5 | breaks no promise in 3,000 polls and 610 faults, but **[fails its test for leaks](bugs/replicas-grow-in-the-soak.md)** |
+| `make test` | 327e1252, c24ab9dc | 2 | passes, in 36 and 45 minutes |
 | 100,000 schedules from seed 7,000,001 | e0b4910e | | one fails, at [the gate](bugs/gate-waits-for-a-failed-peer.md) |
 | 200,000 schedules from seed 9,000,001 | c24ab9dc | | four fail, each only by a limit on time |
 
 Of those four, 9149559, 9160274 and 9189365 kept a replica at [the gate](bugs/gate-waits-for-a-failed-peer.md) for 2.3 to 4.5 s, with a lost leader and other faults. They pass on e0b4910e, whose judge allowed 5 s there.
 In 9092747 [a failure was seen late](bugs/restarted-gateway-waits-for-a-cut-replica.md).
+
+Of the large workloads, only `rush`, `full-poll`, `whale` and `rush-4` have a result on c24ab9dc. `combiners` and `gateway-dies` have none on a quiet machine; on four cores the second failed, with the builds from before and after the session's first fixes.

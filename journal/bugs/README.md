@@ -39,6 +39,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [Two limits on a receipt are missed by up to a fifth of a second](receipts-past-their-limits.md)
 - [A watch that had missed much could never resume through a gateway](long-catch-up-never-ends.md)
 - [A watch that is open across a reset misses the end of the polls that the outage failed](watch-across-a-reset.md)
+- [Replicas grow faster than the soak allows](replicas-grow-in-the-soak.md)
 - [Ballots in line are lost to an outage that lasts until the close + G](outage-that-outlasts-the-seal.md)
 - [A replica that restarts while another is down may wait for it](restart-while-another-is-down.md)
 - [After a reset with loss, a liar can stop its peers with a checkpoint of the lost log](checkpoint-of-a-lost-log.md)
