@@ -16,6 +16,7 @@ var layers = [][]string{
 	{"cmd", "blackbox", "examples", "deploy", "web/browsertest", "web/moduletest"},
 	{"internal/lab", "workloads"},
 	{"internal/cli"},
+	{"internal/organiser"},
 	{"audit"},
 	{"client"},
 	{"internal/node"},
@@ -25,6 +26,7 @@ var layers = [][]string{
 	{"internal/protocol"},
 	{"api"},
 	{"internal/crypto"},
+	{"internal/count"},
 }
 
 // servesHTTP is the one package that stands above its folder's layer.

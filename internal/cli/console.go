@@ -11,9 +11,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/quorumglass/quorumglass/internal/cli/console"
-	"github.com/quorumglass/quorumglass/internal/cli/organiser"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/organiser"
+	"github.com/quorumglass/quorumglass/internal/organiser/console"
 	"github.com/quorumglass/quorumglass/internal/sys/durable"
 )
 

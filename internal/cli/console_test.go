@@ -11,10 +11,10 @@ import (
 	"testing"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/cli/console"
-	"github.com/quorumglass/quorumglass/internal/cli/organiser"
-	"github.com/quorumglass/quorumglass/internal/cli/plan"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/organiser"
+	"github.com/quorumglass/quorumglass/internal/organiser/console"
+	"github.com/quorumglass/quorumglass/internal/organiser/plan"
 )
 
 // The result is saved as the console saves it, and read as a browser reads it: a number in JSON becomes a float.

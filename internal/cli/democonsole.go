@@ -10,13 +10,13 @@ import (
 	"path/filepath"
 	"strings"
 
-	"github.com/quorumglass/quorumglass/internal/cli/console"
 	"github.com/quorumglass/quorumglass/internal/cli/mailbox"
-	"github.com/quorumglass/quorumglass/internal/cli/organiser"
-	"github.com/quorumglass/quorumglass/internal/cli/plan"
-	"github.com/quorumglass/quorumglass/internal/cli/post"
 	"github.com/quorumglass/quorumglass/internal/crypto/question/questiontest"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/organiser"
+	"github.com/quorumglass/quorumglass/internal/organiser/console"
+	"github.com/quorumglass/quorumglass/internal/organiser/plan"
+	"github.com/quorumglass/quorumglass/internal/organiser/post"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )

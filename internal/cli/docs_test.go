@@ -13,7 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
-	"github.com/quorumglass/quorumglass/internal/cli/plan"
+	"github.com/quorumglass/quorumglass/internal/organiser/plan"
 )
 
 // The documents' commands are tested as they stand in the Markdown. A file's

@@ -9,9 +9,9 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/quorumglass/quorumglass/internal/cli/organiser"
-	"github.com/quorumglass/quorumglass/internal/cli/roll"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/organiser"
+	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 )
 
 // A lost register can be made again from the poll's first roll, but a roll in another order would give

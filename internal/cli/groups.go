@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/cli/roll"
+	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 )
 
 // checkGroups refuses voters whom the poll has no group for.

@@ -18,10 +18,10 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/cli/organiser"
-	"github.com/quorumglass/quorumglass/internal/cli/plan"
-	"github.com/quorumglass/quorumglass/internal/cli/post"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/organiser"
+	"github.com/quorumglass/quorumglass/internal/organiser/plan"
+	"github.com/quorumglass/quorumglass/internal/organiser/post"
 	"github.com/quorumglass/quorumglass/internal/sys/durable"
 )
 

@@ -10,8 +10,8 @@ import (
 	"slices"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/cli/roll"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 )
 
 // An issuing is the giving out of spare voter numbers. It is saved in the register before the

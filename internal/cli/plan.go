@@ -15,8 +15,8 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/cli/plan"
-	"github.com/quorumglass/quorumglass/internal/cli/roll"
+	"github.com/quorumglass/quorumglass/internal/organiser/plan"
+	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 )
 
 const thresholdHelp = "how many members it takes to decrypt (default a bare majority)"

@@ -7,8 +7,8 @@ import (
 	"slices"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/cli/roll"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 )
 
 // A register can be behind the network in two ways: by voters who were added, and by passes that were replaced,

@@ -20,9 +20,9 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	public "github.com/quorumglass/quorumglass/client"
-	"github.com/quorumglass/quorumglass/internal/cli/roll"
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 )
 
 // afterAReset returns a gateway by which the ledger says that it has been reset.

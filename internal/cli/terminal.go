@@ -13,7 +13,7 @@ import (
 	"github.com/schollz/progressbar/v3"
 	"golang.org/x/term"
 
-	"github.com/quorumglass/quorumglass/internal/cli/organiser"
+	"github.com/quorumglass/quorumglass/internal/organiser"
 )
 
 // plain makes a stranger's text safe to show. Control characters could command

@@ -12,4 +12,4 @@ The message was that of any write which is not settled.
 **Cost.** A reset has no proof. So replicas that fork, or a gateway that helps them, can have a console forget the fork by claiming one, as any restart of it did before.
 A program that keeps one Go client across such a reset must still make a new one on `ErrFork`.
 
-**Test.** `go test ./internal/cli/organiser -run 'OutlivesAReset|MeetsAFork'`. Both fail without the fix. They are told of the reset by a proxy; the tester's script has a real one, and its poll now opens.
+**Test.** `go test ./internal/organiser -run 'OutlivesAReset|MeetsAFork'`. Both fail without the fix. They are told of the reset by a proxy; the tester's script has a real one, and its poll now opens.

@@ -12,4 +12,4 @@ A result, an archive and a cancellation all check the poll's registrar first.
 
 **Cost.** Joining two archives writes the file a second time, so it needs room for three copies. One more read before a cancellation.
 
-**Test.** `go test ./internal/cli/organiser -run 'TestAnArchiveIsNeverLostToAnother|TestALostPollsCancel'`. Each case fails without the fix. A second network stands in for the reset.
+**Test.** `go test ./internal/organiser -run 'TestAnArchiveIsNeverLostToAnother|TestALostPollsCancel'`. Each case fails without the fix. A second network stands in for the reset.

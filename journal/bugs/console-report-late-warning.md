@@ -14,4 +14,4 @@ proofs.
 
 **Test.** It now waits for the outcome in place of 20 s, and checks the archive too.
 
-    go test ./internal/cli/organiser -run 'TestBugTheConsolesReportNeverGetsTheWarningOfVotersLeftInLine'
+    go test ./internal/organiser -run 'TestBugTheConsolesReportNeverGetsTheWarningOfVotersLeftInLine'

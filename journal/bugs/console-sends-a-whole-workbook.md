@@ -10,4 +10,4 @@ A later attack still took it to 349 MiB with 13 KB: 49,000 faults, each quoting 
 
 **Cost.** In a very long list of rows that are left out, the later ones show only their numbers.
 
-**Test.** `go test ./internal/cli/organiser -run TestAFilesLongCellsAreNotAllSentToThePage`, which fails without the fix.
+**Test.** `go test ./internal/organiser -run TestAFilesLongCellsAreNotAllSentToThePage`, which fails without the fix.

@@ -11,4 +11,4 @@
 
 **Cost.** If the limit still holds at that try, they stay refused. The command then exits with 1, and says that `poll invite` tries them again.
 
-**Test.** `go test ./internal/cli/organiser -run 'TestDesk/a_daily'`, which fails without the fix.
+**Test.** `go test ./internal/organiser -run 'TestDesk/a_daily'`, which fails without the fix.

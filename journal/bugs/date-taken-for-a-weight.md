@@ -11,4 +11,4 @@ The tester v-clients then kept that reader busy for hours with one format of man
 
 **Cost.** A name or a group that is a date now reads as one, and not as its count of days. Only the first 2 MiB of a workbook's styles are read. A number in a style beyond them was still taken for a weight, as reading the fix showed. Such a workbook is now refused as too large, and must be saved as CSV.
 
-**Test.** `go test ./internal/cli/roll -run 'DateIsNoWeight|OddFormats|StyleIsBeyond'`. All fail without their fixes.
+**Test.** `go test ./internal/organiser/roll -run 'DateIsNoWeight|OddFormats|StyleIsBeyond'`. All fail without their fixes.

@@ -10,4 +10,4 @@
 
 **Cost.** Under a real limit, all such messages are tried, and fail again.
 
-**Test.** `go test ./internal/cli/organiser -run TestDesk/dead`, which fails without the fix.
+**Test.** `go test ./internal/organiser -run TestDesk/dead`, which fails without the fix.

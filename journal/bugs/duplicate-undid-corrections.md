@@ -10,4 +10,4 @@
 
 **Test.** It no longer takes a warning for a cure.
 
-    go test ./internal/cli/organiser -run 'TestBugOrganiserDuplicateUndoesCorrections'
+    go test ./internal/organiser -run 'TestBugOrganiserDuplicateUndoesCorrections'

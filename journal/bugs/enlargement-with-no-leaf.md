@@ -9,4 +9,4 @@ had a voter whom it did not know of, which stops every later addition. `poll iss
 
 **Cost.** In that case, the leaves that the network has logged since the write was signed, up to that one.
 
-**Test.** `go test ./internal/cli/organiser -run TestAVoterIsAddedThoughTheLedgerNamesNoLeaf`
+**Test.** `go test ./internal/organiser -run TestAVoterIsAddedThoughTheLedgerNamesNoLeaf`

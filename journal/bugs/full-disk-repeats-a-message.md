@@ -8,4 +8,4 @@
 
 **Cost.** None. A restart meanwhile repeats that one message, as after a crash.
 
-**Test.** `go test ./internal/cli/organiser -run TestAFullDiskRepeatsNoMessageAndIsShown`
+**Test.** `go test ./internal/organiser -run TestAFullDiskRepeatsNoMessageAndIsShown`

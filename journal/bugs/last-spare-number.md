@@ -11,4 +11,4 @@ They have since [gone over to saying it in the nonce](old-audit-faulted-a-replac
 
 **Cost.** A field in a signed format, which the second verifier reads too. Until a network has gone over to edition 2 the race is as it was.
 
-**Test.** `go test ./internal/cli/organiser ./internal/protocol/rules -run 'TestBugTheLoserOfARace|TestAnAdditionThatLoses|TestARevocationThatReplaces'`
+**Test.** `go test ./internal/organiser ./internal/protocol/rules -run 'TestBugTheLoserOfARace|TestAnAdditionThatLoses|TestARevocationThatReplaces'`

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `go test ./internal/cli/organiser -run TestALateCountTakesNoProof` fails without the fix. The warning on a result that never had proofs is in `go test ./web/browsertest -run SayWhenTheProofs`.
+**Test.** `go test ./internal/organiser -run TestALateCountTakesNoProof` fails without the fix. The warning on a result that never had proofs is in `go test ./web/browsertest -run SayWhenTheProofs`.

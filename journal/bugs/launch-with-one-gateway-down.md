@@ -10,4 +10,4 @@ for them a look that gets no answer stops nothing. For any other draft it says t
 
 **Cost.** Such a launch takes up to 15 s longer. For two consoles that launch at the same moment, see [two launches](two-launches-at-once.md).
 
-**Test.** `go test ./internal/cli/organiser -run TestANewDraftIsLaunchedWithOneGatewayDown`
+**Test.** `go test ./internal/organiser -run TestANewDraftIsLaunchedWithOneGatewayDown`

@@ -8,4 +8,4 @@
 
 **Cost.** With a liar, a launch that cannot be paid for is refused by the ledger, a moment later.
 
-**Test.** `go test ./internal/cli/organiser -run 'TestOneGatewaysWordOnMoneyBlocksNoLaunch|TestALowChargeTakesNoMoreThanWasAgreed'`. The first fails without the fix.
+**Test.** `go test ./internal/organiser -run 'TestOneGatewaysWordOnMoneyBlocksNoLaunch|TestALowChargeTakesNoMoreThanWasAgreed'`. The first fails without the fix.

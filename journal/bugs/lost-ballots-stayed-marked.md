@@ -10,4 +10,4 @@
 
 **Cost.** One more read at each refresh of a poll that has ballots. The console no longer follows a poll that it has seen to its end, so what it shows of that is of the lost log.
 
-**Test.** `go test ./internal/cli/organiser -run TestWhoHasVotedIsReadAgain` fails without the fix.
+**Test.** `go test ./internal/organiser -run TestWhoHasVotedIsReadAgain` fails without the fix.

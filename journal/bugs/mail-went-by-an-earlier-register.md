@@ -9,4 +9,4 @@ That happens when a reset has lost a poll, and the next gets its number.
 
 **Cost.** After an older copy of the register has been used, those whom it lacks may be invited once more, with the same link.
 
-**Test.** `go test ./internal/cli/organiser -run TestANumberThatIsNowAnothersIsNotMailedToItsOldVoter`
+**Test.** `go test ./internal/organiser -run TestANumberThatIsNowAnothersIsNotMailedToItsOldVoter`

@@ -10,4 +10,4 @@
 
 **Cost.** A workbook's sheet is read twice. The filled cells count towards its bound on memory.
 
-**Test.** `go test ./internal/cli/roll -run TestAMergedCell`, which fails without the fix.
+**Test.** `go test ./internal/organiser/roll -run TestAMergedCell`, which fails without the fix.

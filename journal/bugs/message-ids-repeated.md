@@ -13,4 +13,4 @@ It takes the same link and kind of message, so it could hit "Send it again" and 
 
 **Test.**
 
-    go test ./internal/cli/organiser -run TestAMessageAfterARestoreHasAnIDOfItsOwn
+    go test ./internal/organiser -run TestAMessageAfterARestoreHasAnIDOfItsOwn

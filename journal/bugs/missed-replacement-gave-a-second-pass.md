@@ -22,4 +22,4 @@ At first a desk never forgot a revocation that a reset had lost (the tester v-cl
 **Test.**
 
     go test ./internal/cli -run 'TestARegisterThatMissed|TestARegisterAsksAbout|TestARegisterSees'
-    go test ./internal/cli/organiser -run 'TestADeskThatMissed|TestADeskAsksNothing|TestADeskForgets|TestADeskSees|TestOneGatewayCannotHideAReplacement'
+    go test ./internal/organiser -run 'TestADeskThatMissed|TestADeskAsksNothing|TestADeskForgets|TestADeskSees|TestOneGatewayCannotHideAReplacement'

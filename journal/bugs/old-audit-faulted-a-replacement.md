@@ -11,4 +11,4 @@
 **Cost.** A change to edition 2, which no release has had. Such a nonce has 64 random bits.
 By reading, version 2.0's audit also faults the seal of a poll that a gateway [released with voters in line](../../docs/sealing.md#in-an-overload). That count must be signed, so the changelog and the auditors' guide say to upgrade first.
 
-**Test.** `go test ./internal/protocol/rules ./internal/cli/organiser -run 'TestANonceCanSay|TestDesk/version_2.0'`. Both fail without the fix.
+**Test.** `go test ./internal/protocol/rules ./internal/organiser -run 'TestANonceCanSay|TestDesk/version_2.0'`. Both fail without the fix.

@@ -9,4 +9,4 @@ naming a single gateway in `--gateway` takes its word.
 
 **Cost.** None. Adding and replacing still wait for a second gateway.
 
-**Test.** `go test ./internal/cli/organiser -run TestWithOneGatewayDownTheOrganiserIsToldSo`
+**Test.** `go test ./internal/organiser -run TestWithOneGatewayDownTheOrganiserIsToldSo`

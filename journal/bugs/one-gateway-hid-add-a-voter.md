@@ -10,4 +10,4 @@ the dialog again.
 
 **Cost.** A liar still costs the organiser one refused try after each start of the console.
 
-**Test.** `go test ./internal/cli/organiser -run TestOneGatewaysRollDoesNotKeepThePageFromAdding`
+**Test.** `go test ./internal/organiser -run TestOneGatewaysRollDoesNotKeepThePageFromAdding`

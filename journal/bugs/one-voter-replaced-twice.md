@@ -9,4 +9,4 @@ Its own revocation changed nothing and was answered "done", and the count was no
 
 **Cost.** None.
 
-**Test.** `go test ./internal/cli/organiser -run TestTwoConsolesThatReplaceOneVotersLinkGiveOneVote`, which fails without the fix.
+**Test.** `go test ./internal/organiser -run TestTwoConsolesThatReplaceOneVotersLinkGiveOneVote`, which fails without the fix.

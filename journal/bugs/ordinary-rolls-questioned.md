@@ -12,4 +12,4 @@ The second came with [the fix of titles](voter-taken-for-a-title.md), which look
 
 **Test.** Both fail without the fix:
 
-    go test ./internal/cli/roll ./internal/cli/organiser -run 'TestATitleMayHaveAComma|TestHeadingsWithASurnameAreNotQuestioned'
+    go test ./internal/organiser/roll ./internal/organiser -run 'TestATitleMayHaveAComma|TestHeadingsWithASurnameAreNotQuestioned'

@@ -11,4 +11,4 @@ The refusals that a run ends with are tried again by the next, for as long as ea
 
 **Cost.** If the last address is dead, one run only tries that again, says so, and exits with 1. The console is as it was: it lists fewer than twenty refusals as failed, to be sent again by hand.
 
-**Test.** `go test ./internal/cli -run TestAReminderThatEndsInRefusals` and `go test ./internal/cli/organiser -run TestAReminderIsUnfinished`. Both fail without the fix.
+**Test.** `go test ./internal/cli -run TestAReminderThatEndsInRefusals` and `go test ./internal/organiser -run TestAReminderIsUnfinished`. Both fail without the fix.

@@ -10,4 +10,4 @@ one planned.
 
 **Cost.** One more read from two gateways. For a copy that gives out a number at the same moment, see [two replacements](two-replacements-at-once.md).
 
-**Test.** `go test ./internal/cli ./internal/cli/organiser -run TestAReplacementThatWasOvertakenUnsentTakesTheNextNumber`
+**Test.** `go test ./internal/cli ./internal/organiser -run TestAReplacementThatWasOvertakenUnsentTakesTheNextNumber`

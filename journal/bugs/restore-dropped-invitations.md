@@ -10,4 +10,4 @@
 
 **Cost.** A link that had been mailed is mailed again, as the restore warns.
 
-**Test.** `go test ./internal/cli/organiser -run 'TestDesk/a_restore_keeps'` fails without the fix.
+**Test.** `go test ./internal/organiser -run 'TestDesk/a_restore_keeps'` fails without the fix.

@@ -10,4 +10,4 @@
 
 **Cost.** None. With another computer's backup, which has recalled others, the console still asks who was added.
 
-**Test.** `go test ./internal/cli/organiser -run TestADeskFromAnOldBackupAddsNobodyUntilItIsToldWhoWasAdded`, which fails without the fix.
+**Test.** `go test ./internal/organiser -run TestADeskFromAnOldBackupAddsNobodyUntilItIsToldWhoWasAdded`, which fails without the fix.

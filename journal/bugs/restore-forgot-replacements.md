@@ -12,4 +12,4 @@ added as a new voter, with a second link. For the voter it had only the revoked 
 **Test.** Two tests needed a desk that does not know of a replacement. They now restore on another desk, and check what they did before:
 `TestDesk/a_restored_desk_gives_nobody_two_links` and `TestBugOneGatewayGivesAnAddedVoterAnothersLink`.
 
-    go test ./internal/cli/organiser -run TestARestoreKeepsTheLinksThatWereReplacedSince
+    go test ./internal/organiser -run TestARestoreKeepsTheLinksThatWereReplacedSince

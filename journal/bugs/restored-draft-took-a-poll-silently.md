@@ -10,4 +10,4 @@
 
 **Cost.** The notice comes even if nothing was changed.
 
-**Test.** `go test ./internal/cli/organiser -run 'TestDesk/a_restored_draft_says'` fails without the fix.
+**Test.** `go test ./internal/organiser -run 'TestDesk/a_restored_draft_says'` fails without the fix.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `go test ./internal/cli/roll -run 'TestAWeightWithACommaIsRefusedInTheFirstRowToo|TestAWorkbooksEscapes|TestLeavingOutAWorkbooks'`
+**Test.** `go test ./internal/organiser/roll -run 'TestAWeightWithACommaIsRefusedInTheFirstRowToo|TestAWorkbooksEscapes|TestLeavingOutAWorkbooks'`

@@ -19,7 +19,7 @@
 
 **Test.** These are expected to fail.
 
-    STRICT=1 go test ./internal/cli/organiser -run 'TestBugAVoterWhoseRevocationIsLost|TestBugALostReplacementThat|TestBugTwoDesksAtOnce'
+    STRICT=1 go test ./internal/organiser -run 'TestBugAVoterWhoseRevocationIsLost|TestBugALostReplacementThat|TestBugTwoDesksAtOnce'
     STRICT=1 go test ./internal/cli -run TestBugAnOldRegisterOfAPollWithNoRollGivesAVoter
 
 ## Needless questions
@@ -29,4 +29,4 @@ The tester x-last found both on real processes, after the last change to the pro
 - After a reset has lost a replacement, the console's next addition skips the number that the replacement had used, and so enlarges the roll by two. It then asks who the other voter is. Naming a made-up one lets it go on.
 - A console that version 2.0 left with a link replaced twice asks about it after each addition, since its status compares the voters with the roll as it was witnessed before that addition.
 
-`STRICT=1 go test ./internal/cli/organiser -run 'TestBugALostReplacementPuts|TestBugAnUpgradedDesk'`
+`STRICT=1 go test ./internal/organiser -run 'TestBugALostReplacementPuts|TestBugAnUpgradedDesk'`

@@ -11,4 +11,4 @@ And `roll check` took 1.3 GiB for a CSV file of 16 MiB with a letter in each row
 
 **Test.** Both fail without the fix:
 
-    go test ./internal/cli/organiser ./internal/cli/roll -run 'TestShortRowsAreNotFilledOutToAFarColumn|TestTextThatIsLargerThanAnyRollIsRefused'
+    go test ./internal/organiser ./internal/organiser/roll -run 'TestShortRowsAreNotFilledOutToAFarColumn|TestTextThatIsLargerThanAnyRollIsRefused'

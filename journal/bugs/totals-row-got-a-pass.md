@@ -14,4 +14,4 @@ A row with a label in another language is not noticed if it is a subtotal, or if
 
 **Test.**
 
-    go test ./internal/cli/roll -run 'TestNothingIsGuessed|TestARowThatMayBeTotals'
+    go test ./internal/organiser/roll -run 'TestNothingIsGuessed|TestARowThatMayBeTotals'

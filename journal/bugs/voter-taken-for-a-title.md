@@ -9,4 +9,4 @@ That warning was headed "This could expose a vote", which it could not.
 
 **Cost.** A draft that relied on this shows its title as a row, to be left out.
 
-**Test.** `go test ./internal/cli/organiser -run TestNoVoterIsTakenForATitleOrForHeadings`
+**Test.** `go test ./internal/organiser -run TestNoVoterIsTakenForATitleOrForHeadings`

@@ -11,4 +11,4 @@ The most that we could make a fresh console take is 211 MiB, with 145,000 long n
 
 **Cost.** None: a poll has at most 256 groups. What a console holds for its other polls comes on top.
 
-**Test.** `go test ./internal/cli/roll -run TestAColumnWithFarTooManyGroupsIsRefused`, which fails without the fix.
+**Test.** `go test ./internal/organiser/roll -run TestAColumnWithFarTooManyGroupsIsRefused`, which fails without the fix.

@@ -9,4 +9,4 @@ The two parts that are read whole may have 2 MiB, and not 4: filled with attribu
 
 **Cost.** A workbook whose list of sheets and names has over 2 MiB must be saved as CSV.
 
-**Test.** `go test ./internal/cli/roll -run TestHostileWorkbooks`, which fails without the fix.
+**Test.** `go test ./internal/organiser/roll -run TestHostileWorkbooks`, which fails without the fix.

@@ -11,4 +11,4 @@ The bound on cells now counts a row's voter, and the copies of a long text.
 
 **Cost.** A workbook can have about 200,000 rows of four short cells, where it was twice that. The error says to save it as CSV.
 
-**Test.** `go test ./internal/cli/roll -run 'TestAWorkbookWithAVastListOfParts|TestAWorkbooksProblems'`.
+**Test.** `go test ./internal/organiser/roll -run 'TestAWorkbookWithAVastListOfParts|TestAWorkbooksProblems'`.

@@ -11,9 +11,9 @@ import (
 
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
-	"github.com/quorumglass/quorumglass/internal/cli/organiser"
-	"github.com/quorumglass/quorumglass/internal/cli/plan"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/organiser"
+	"github.com/quorumglass/quorumglass/internal/organiser/plan"
 )
 
 func TestTheExplorerAndTheConsoleSayWhenTheProofsHaveOutlivedTheRetention(t *testing.T) {

@@ -1,0 +1,188 @@
+package console
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"regexp"
+	"strconv"
+	"time"
+
+	"github.com/quorumglass/quorumglass/internal/organiser"
+	"github.com/quorumglass/quorumglass/internal/organiser/plan"
+	"github.com/quorumglass/quorumglass/internal/organiser/roll"
+)
+
+const votersPerPage = 25
+
+// A call is one request of the page. It outlives the request, so that closing a tab cuts nothing short.
+type call struct {
+	*http.Request
+	ctx  context.Context
+	poll string
+}
+
+// An endpoint's value is sent as JSON, and its error as {"problem": sentences}.
+type endpoint func(call) (any, error)
+
+func (e endpoint) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	value, err := e(call{r, context.WithoutCancel(r.Context()), r.PathValue("poll")})
+	w.Header().Set("Content-Type", "application/json")
+	if err != nil {
+		w.WriteHeader(http.StatusUnprocessableEntity)
+		value = map[string]string{"problem": organiser.Explain(err)}
+	}
+	json.NewEncoder(w).Encode(value) // it fails only if the browser has gone
+}
+
+// taking makes an endpoint that has a JSON body and no value.
+func taking[T any](do func(call, T) error) endpoint {
+	return func(r call) (any, error) {
+		var body T
+		if json.NewDecoder(io.LimitReader(r.Body, maxJSON)).Decode(&body) != nil {
+			return nil, organiser.Problem("That could not be saved. Check that each number is a whole number, and not below zero.")
+		}
+		return nil, do(r, body)
+	}
+}
+
+type aboutUntold struct {
+	Number uint32
+	Email  string
+}
+
+type aboutVoter struct {
+	Voter uint32
+	Email string
+}
+
+type aboutReminder struct {
+	DueMs int64 `json:"due_ms"`
+}
+
+func (c *Console) api() http.Handler {
+	d, mux := c.desk, http.NewServeMux()
+	for pattern, e := range map[string]endpoint{
+		"GET /api/home":     c.home,
+		"GET /api/look-up":  func(r call) (any, error) { return organiser.LookUp(r.ctx, r.FormValue("address")) },
+		"POST /api/join":    taking(func(r call, to struct{ Address, ID string }) error { return d.Join(r.ctx, to.Address, to.ID) }),
+		"GET /api/balance":  func(r call) (any, error) { return d.Balance(r.Context()) },
+		"GET /api/mail":     func(call) (any, error) { return d.Mail() },
+		"PUT /api/mail":     taking(func(_ call, m organiser.Mail) error { return d.SetMail(m) }),
+		"POST /api/restore": func(r call) (any, error) { return d.Restore(io.LimitReader(r.Body, maxBackup)) },
+		"GET /api/ticket":   c.newTicket,
+
+		"POST /api/polls":                 c.newDraft,
+		"GET /api/polls/{poll}":           func(r call) (any, error) { return d.Status(r.poll) },
+		"DELETE /api/polls/{poll}":        func(r call) (any, error) { return nil, d.Delete(r.poll) },
+		"DELETE /api/polls/{poll}/notice": func(r call) (any, error) { return nil, d.Dismiss(r.poll) },
+		"POST /api/polls/{poll}/copy":     func(r call) (any, error) { return d.Copy(r.poll) },
+		"PUT /api/polls/{poll}/plan":      taking(func(r call, p plan.Poll) error { return d.SaveDraft(r.poll, p) }),
+		"GET /api/polls/{poll}/preview":   func(r call) (any, error) { return d.Preview(r.poll) },
+		"PUT /api/polls/{poll}/roll":      c.importRoll,
+		"POST /api/polls/{poll}/sample":   c.importSample,
+		"GET /api/polls/{poll}/roll":      func(r call) (any, error) { return d.ReadRoll(r.poll) },
+		"PUT /api/polls/{poll}/reading":   taking(func(r call, how organiser.Reading) error { return d.SetReading(r.poll, how) }),
+		"GET /api/polls/{poll}/review":    func(r call) (any, error) { return d.Review(r.Context(), r.poll) },
+		"POST /api/polls/{poll}/launch":   taking(func(r call, price uint64) error { return d.Launch(r.ctx, r.poll, price) }),
+		"POST /api/polls/{poll}/cancel":   func(r call) (any, error) { return nil, d.Cancel(r.ctx, r.poll) },
+
+		"PUT /api/polls/{poll}/wording":      taking(func(r call, w organiser.Wording) error { return d.SetWording(r.poll, w) }),
+		"POST /api/polls/{poll}/test":        taking(func(r call, to string) error { return d.SendTest(r.ctx, r.poll, to) }),
+		"POST /api/polls/{poll}/invite":      func(r call) (any, error) { return nil, d.Invite(r.poll) },
+		"PUT /api/polls/{poll}/paused":       taking(func(r call, paused bool) error { return d.Pause(r.poll, paused) }),
+		"POST /api/polls/{poll}/reminders":   taking(func(r call, a aboutReminder) error { return d.Remind(r.poll, time.UnixMilli(a.DueMs)) }),
+		"DELETE /api/polls/{poll}/reminders": taking(func(r call, a aboutReminder) error { return d.DropReminder(r.poll, a.DueMs) }),
+
+		"GET /api/polls/{poll}/voters":   c.voters,
+		"POST /api/polls/{poll}/voters":  taking(func(r call, v roll.Voter) error { return d.AddVoter(r.ctx, r.poll, v) }),
+		"POST /api/polls/{poll}/recall":  taking(func(r call, v roll.Voter) error { return d.Recall(r.ctx, r.poll, v) }),
+		"POST /api/polls/{poll}/untold":  taking(func(r call, a aboutUntold) error { return d.RecallReplacement(r.poll, a.Number, a.Email) }),
+		"POST /api/polls/{poll}/resend":  taking(func(r call, a aboutVoter) error { return d.Resend(r.poll, a.Voter) }),
+		"POST /api/polls/{poll}/replace": taking(func(r call, a aboutVoter) error { return d.Replace(r.ctx, r.poll, a.Voter, a.Email) }),
+		"GET /api/polls/{poll}/link":     c.link,
+		"GET /api/polls/{poll}/result":   c.result,
+	} {
+		mux.Handle(pattern, e)
+	}
+	return mux
+}
+
+func (c *Console) home(call) (any, error) {
+	network, err := c.desk.Network()
+	if err != nil {
+		return nil, err
+	}
+	polls, err := c.desk.List()
+	return map[string]any{"network": network, "polls": polls, "demo": c.demo}, err
+}
+
+func (c *Console) newTicket(r call) (any, error) {
+	file, err := url.Parse("/files/" + r.FormValue("file"))
+	if err != nil {
+		return nil, err
+	}
+	return c.ticket(file.EscapedPath(), file.Query(), time.Now().Add(ticketLife)), nil
+}
+
+func (c *Console) newDraft(call) (any, error) {
+	draft := plan.Poll{Closes: "7d", Questions: []plan.Question{{Kind: "pick"}}}
+	if c.demo != nil {
+		draft.Closes = c.demo.Closes
+	}
+	return c.desk.NewDraft(draft)
+}
+
+func (c *Console) importRoll(r call) (any, error) {
+	content, err := io.ReadAll(io.LimitReader(r.Body, maxRoll+1))
+	if err != nil || len(content) > maxRoll {
+		return nil, organiser.Problem("This file is too large. Save only the voters' sheet, as CSV.")
+	}
+	return nil, c.desk.Import(r.poll, r.URL.Query().Get("name"), content)
+}
+
+func (c *Console) importSample(r call) (any, error) {
+	if c.demo == nil {
+		return nil, organiser.Problem("Only the demo has a sample file.")
+	}
+	return nil, c.desk.Import(r.poll, "members.csv", c.demo.Roll)
+}
+
+func (c *Console) voters(r call) (any, error) {
+	voters, err := c.desk.Voters(r.poll, r.FormValue("selection"), r.FormValue("search"))
+	page, _ := strconv.Atoi(r.FormValue("page"))
+	page = max(0, min(page, (len(voters)-1)/votersPerPage))
+	first := page * votersPerPage
+	return map[string]any{"total": len(voters), "page": page, "first": first, "voters": voters[first:min(first+votersPerPage, len(voters))]}, err
+}
+
+func (c *Console) link(r call) (any, error) {
+	voter, err := strconv.ParseUint(r.FormValue("voter"), 10, 32)
+	if err != nil {
+		return nil, err
+	}
+	return c.desk.Link(r.poll, uint32(voter))
+}
+
+func (c *Console) result(r call) (any, error) {
+	result, err := c.desk.Result(r.poll, "json")
+	return json.RawMessage(withExactTotals(result)), err
+}
+
+// longTotal cannot match within a text, where its quotes would be escaped.
+var longTotal = regexp.MustCompile(`"total":(-?\d{16,})`)
+
+// withExactTotals gives the page a total that JavaScript would round as its digits, as the module does.
+func withExactTotals(result []byte) []byte {
+	const largestExact = 1<<53 - 1
+	return longTotal.ReplaceAllFunc(result, func(field []byte) []byte {
+		total, _ := strconv.ParseInt(string(field[len(`"total":`):]), 10, 64) // it was written from one
+		if max(total, -total) <= largestExact {
+			return field
+		}
+		return fmt.Appendf(nil, `"total":"%d"`, total)
+	})
+}

@@ -1,0 +1,139 @@
+// Package console serves the organiser's web app to a browser on the same computer.
+//
+// Other sites in that browser, and other users of that computer, can send it requests
+// too. So every request for data needs a token that is new at each start. The page
+// takes it from the fragment of its first address and sends it in a header. It is
+// never a cookie, which the browser would add to other sites' requests and hand to
+// every other port of this computer.
+package console
+
+import (
+	"context"
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/url"
+	"strconv"
+	"time"
+
+	"github.com/quorumglass/quorumglass/internal/organiser"
+	"github.com/quorumglass/quorumglass/web"
+)
+
+const (
+	// ticketLife is how long an address from [Console.ticket] opens its file.
+	ticketLife = 5 * time.Minute
+	maxJSON    = 8 << 20
+	maxRoll    = 64 << 20
+	maxBackup  = 2 << 30
+)
+
+// Demo is what the console offers on the demo's network.
+type Demo struct {
+	// Mailbox is the page that shows all the mail that is sent.
+	Mailbox string `json:"mailbox"`
+	// Closes is when a new poll closes, and Roll a file of voters to try.
+	Closes string `json:"-"`
+	Roll   []byte `json:"-"`
+}
+
+// A Console listens on loopback only.
+type Console struct {
+	desk     *organiser.Desk
+	demo     *Demo
+	token    string
+	listener net.Listener
+}
+
+// Listen takes any free port if port is 0. Demo may be nil.
+func Listen(desk *organiser.Desk, port int, demo *Demo) (*Console, error) {
+	listener, err := net.Listen("tcp", net.JoinHostPort("127.0.0.1", strconv.Itoa(port)))
+	if err != nil {
+		return nil, err
+	}
+	return &Console{desk: desk, demo: demo, token: rand.Text(), listener: listener}, nil
+}
+
+// URL logs in whoever opens it.
+func (c *Console) URL() string { return fmt.Sprintf("http://%s/#token=%s", c.listener.Addr(), c.token) }
+
+// NewServer is for a page that only this computer can reach.
+func NewServer(handler http.Handler) *http.Server {
+	return &http.Server{Handler: handler, ReadHeaderTimeout: 10 * time.Second}
+}
+
+// Serve also runs the desk, until ctx ends.
+func (c *Console) Serve(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	server := NewServer(c.handler())
+	served := make(chan error, 1)
+	go func() {
+		served <- server.Serve(c.listener)
+		cancel()
+	}()
+	c.desk.Run(ctx)
+	server.Close()
+	if err := <-served; !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+func (c *Console) handler() http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("GET /{$}", web.Console())
+	mux.Handle("GET "+web.StaticPath, web.Static())
+	mux.Handle("/api/", guard(c.hasToken, c.api()))
+	mux.Handle("GET /files/", guard(c.hasTicket, c.files()))
+	_, port, _ := net.SplitHostPort(c.listener.Addr().String())
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		// A site whose name has been pointed at 127.0.0.1 still sends its own name.
+		if r.Host != "127.0.0.1:"+port && r.Host != "localhost:"+port {
+			http.Error(w, "Open the address that the console printed.", http.StatusMisdirectedRequest)
+			return
+		}
+		mux.ServeHTTP(w, r)
+	})
+}
+
+func guard(allowed func(*http.Request) bool, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		header := w.Header()
+		header.Set("Cache-Control", "no-store")
+		header.Set("X-Content-Type-Options", "nosniff")
+		header.Set("Referrer-Policy", "no-referrer")
+		header.Set("Cross-Origin-Resource-Policy", "same-origin")
+		header.Set("Content-Security-Policy", "default-src 'none'; style-src 'unsafe-inline'; img-src data:; frame-ancestors 'self'")
+		site := r.Header.Get("Sec-Fetch-Site")
+		if site == "cross-site" || site == "same-site" || !allowed(r) {
+			http.Error(w, "This address has expired. Open it again from the console.", http.StatusUnauthorized)
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+func (c *Console) hasToken(r *http.Request) bool {
+	return hmac.Equal([]byte(r.Header.Get("Authorization")), []byte("Bearer "+c.token))
+}
+
+// ticket returns an address that opens one file for a short while. A download, a
+// frame or a new tab cannot send a header, and the token must stay out of the history.
+func (c *Console) ticket(path string, query url.Values, expires time.Time) string {
+	query.Del("ticket")
+	query.Set("expires", strconv.FormatInt(expires.Unix(), 10))
+	address := path + "?" + query.Encode()
+	mac := hmac.New(sha256.New, []byte(c.token))
+	mac.Write([]byte(address))
+	return fmt.Sprintf("%s&ticket=%x", address, mac.Sum(nil))
+}
+
+func (c *Console) hasTicket(r *http.Request) bool {
+	seconds, _ := strconv.ParseInt(r.URL.Query().Get("expires"), 10, 64) // or 0, which is past
+	expires := time.Unix(seconds, 0)
+	return time.Now().Before(expires) && hmac.Equal([]byte(r.RequestURI), []byte(c.ticket(r.URL.EscapedPath(), r.URL.Query(), expires)))
+}

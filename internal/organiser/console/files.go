@@ -1,0 +1,117 @@
+package console
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/quorumglass/quorumglass/internal/organiser"
+	"github.com/quorumglass/quorumglass/web"
+)
+
+// A file writes nothing before it knows that it can write all, unless the disk fails.
+type file func(w http.ResponseWriter, r *http.Request, poll string) error
+
+func (f file) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if err := f(w, r, r.PathValue("poll")); err != nil {
+		w.Header().Del("Content-Disposition")
+		http.Error(w, organiser.Explain(err), http.StatusUnprocessableEntity)
+	}
+}
+
+func (c *Console) files() http.Handler {
+	mux := http.NewServeMux()
+	for pattern, f := range map[string]file{
+		"/files/backup":              c.backup,
+		"/files/{poll}/preview":      c.preview,
+		"/files/{poll}/archive":      c.archive,
+		"/files/{poll}/result/{ext}": c.resultFile,
+		"/files/{poll}/voters/{as}":  c.votersFile,
+	} {
+		mux.Handle(pattern, f)
+	}
+	return mux
+}
+
+// saveAs makes the browser save a file. The page's link may give it a better name.
+func saveAs(w http.ResponseWriter, name string) {
+	w.Header().Set("Content-Type", "application/octet-stream")
+	w.Header().Set("Content-Disposition", fmt.Sprintf("attachment; filename=%q", name))
+}
+
+func (c *Console) backup(w http.ResponseWriter, _ *http.Request, _ string) error {
+	saveAs(w, "quorumglass-backup-"+time.Now().Format(time.DateOnly)+".sqlite")
+	return c.desk.Backup(w)
+}
+
+func (c *Console) preview(w http.ResponseWriter, r *http.Request, poll string) error {
+	spec, err := c.desk.Preview(poll)
+	if err == nil {
+		web.ServePreview(w, r, spec)
+	}
+	return err
+}
+
+func (c *Console) archive(w http.ResponseWriter, r *http.Request, poll string) error {
+	status, err := c.desk.Status(poll)
+	if err != nil {
+		return err
+	}
+	if !strings.HasSuffix(status.Archive.Path, ".zip") {
+		return organiser.Problem("The archive has not been saved yet.")
+	}
+	saveAs(w, fmt.Sprintf("poll-%d.zip", status.Number))
+	http.ServeFile(w, r, status.Archive.Path)
+	return nil
+}
+
+// excelMark tells Excel that a CSV file is in UTF-8.
+const excelMark = "\ufeff"
+
+func (c *Console) resultFile(w http.ResponseWriter, r *http.Request, poll string) error {
+	status, err := c.desk.Status(poll)
+	if err != nil {
+		return err
+	}
+	content, err := c.desk.Result(poll, r.PathValue("ext"))
+	if err != nil {
+		return err
+	}
+	if r.PathValue("ext") == "csv" {
+		saveAs(w, fmt.Sprintf("poll-%d-result.csv", status.Number))
+		io.WriteString(w, excelMark)
+	}
+	_, err = w.Write(content)
+	return err
+}
+
+func (c *Console) votersFile(w http.ResponseWriter, r *http.Request, poll string) error {
+	status, err := c.desk.Status(poll)
+	if err != nil {
+		return err
+	}
+	voters, err := c.desk.Voters(poll, r.FormValue("selection"), r.FormValue("search"))
+	if err != nil {
+		return err
+	}
+	if one := r.FormValue("voter"); one != "" {
+		voters = slices.DeleteFunc(voters, func(v organiser.Voter) bool { return fmt.Sprint(v.ID) != one })
+	}
+	switch as := r.PathValue("as"); {
+	case as == "list":
+		saveAs(w, fmt.Sprintf("poll-%d-voters.csv", status.Number))
+		io.WriteString(w, excelMark)
+		return organiser.WriteVoters(w, voters)
+	case status.Stage != organiser.Voting:
+		return organiser.Problem("Links can be had only while the poll is open.")
+	case as == "letters":
+		w.Header().Set("Content-Type", "text/html; charset=utf-8")
+		return c.desk.WriteLetters(w, poll, voters)
+	}
+	saveAs(w, fmt.Sprintf("poll-%d-links.csv", status.Number))
+	io.WriteString(w, excelMark)
+	return c.desk.WriteLinks(w, poll, voters)
+}

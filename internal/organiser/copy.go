@@ -1,0 +1,76 @@
+package organiser
+
+import (
+	"bytes"
+	"database/sql"
+	"encoding/csv"
+	"fmt"
+	"slices"
+
+	"github.com/quorumglass/quorumglass/internal/organiser/plan"
+	"github.com/quorumglass/quorumglass/internal/organiser/roll"
+)
+
+// Copy makes a draft with a poll's questions, wording and voters.
+func (d *Desk) Copy(id string) (string, error) {
+	copied := newPoll(plan.Poll{})
+	d.newDrafts.Store(copied.ID, nil)
+	return copied.ID, d.transact(func(tx *sql.Tx) error {
+		p, err := getPoll(tx, id)
+		if err != nil {
+			return err
+		}
+		voters, err := queryVoters(tx, id, "")
+		if err != nil {
+			return err
+		}
+		file, err := getFile(tx, id, rollFile)
+		if err != nil {
+			return err
+		}
+		copied.Plan, copied.Reading, copied.Wording = p.Plan, p.Reading, p.Wording
+		copied.Plan.Title += " (copy)"
+		if p.job.Spec() != nil && !p.knowsEveryLink(voters) {
+			copied.Notice = "In the poll that this is a copy of, voters were added or links replaced that this console does not know of. Check the list of voters before you launch."
+		}
+		if p.hasOutgrownItsFile(voters) {
+			file, copied.Reading = asFile(p.members(voters), p.Reading.Layout)
+		}
+		if err := putPoll(tx, copied); err != nil || file == nil {
+			return err
+		}
+		return putFile(tx, copied.ID, rollFile, file)
+	})
+}
+
+// knowsEveryLink is false if the network has counted more than this desk has given out, as after a restore.
+func (p *Poll) knowsEveryLink(voters []Voter) bool {
+	public, last := p.shownRoll(), uint32(0)
+	for _, v := range voters {
+		last = max(last, v.Serial)
+	}
+	return p.checkWhole(voters, public) == nil && len(p.Reached) == 0 && public.Size+public.Revoked <= last+1+uint32(len(p.Recalled)+len(p.Told))
+}
+
+// hasOutgrownItsFile reports whether a voter was added, or a link replaced and so perhaps an address corrected.
+func (p *Poll) hasOutgrownItsFile(voters []Voter) bool {
+	return len(p.Recalled)+len(p.Told) > 0 || slices.ContainsFunc(voters, func(v Voter) bool { return int(v.Serial) >= len(voters) || v.ID >= p.job.Spec().GetRollSize() })
+}
+
+// asFile writes voters as CSV, and says how to read that. It has groups if the file before had.
+func asFile(voters roll.Roll, before roll.Layout) ([]byte, Reading) {
+	rows := [][]string{{"email", "name", "weight", "group"}}
+	for _, v := range voters {
+		rows = append(rows, []string{v.Email, v.Name, fmt.Sprint(v.Weight), v.Group})
+	}
+	var file bytes.Buffer
+	csv.NewWriter(&file).WriteAll(rows) // a buffer cannot fail
+	layout := roll.Layout{Header: true, Email: 1, Name: 2}
+	if voters.Weight() != uint64(len(voters)) {
+		layout.Weight = 3
+	}
+	if before.Group != 0 {
+		layout.Group = 4
+	}
+	return file.Bytes(), Reading{File: "voters as corrected.csv", Layout: layout}
+}

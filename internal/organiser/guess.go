@@ -1,0 +1,46 @@
+package organiser
+
+import (
+	"regexp"
+	"strings"
+
+	"github.com/quorumglass/quorumglass/internal/organiser/roll"
+)
+
+// The console guesses further than the command line would, since the organiser
+// sees the columns before anything is issued. It never guesses at weights or groups.
+var (
+	nameHeading    = regexp.MustCompile(`(?i)name`)
+	likelyHeading  = regexp.MustCompile(`(?i)name\b|\b(e-?)?mail|address`)
+	surnameHeading = regexp.MustCompile(`(?i)^(sur|last|family).?name$`)
+)
+
+func guessReading(file string, sheet *roll.Sheet) Reading {
+	layout, _ := sheet.Layout(roll.Choice{}) // it returns what it found even so
+	if sheet.HasUnclearTop() {
+		top := strings.Join(sheet.Rows[0].Cells, " ")
+		layout.Header = likelyHeading.MatchString(top) && !strings.Contains(top, "@")
+	}
+	surname := 0
+	for i, heading := range sheet.Rows[0].Cells {
+		column, addresses := i+1, 0
+		for _, row := range sheet.Rows {
+			if strings.Contains(row.Cell(column), "@") {
+				addresses++
+			}
+		}
+		switch {
+		case layout.Uses(column):
+		case layout.Email == 0 && 2*addresses >= len(sheet.Rows):
+			layout.Email = column
+		case layout.Header && surnameHeading.MatchString(heading):
+			surname = column
+		case layout.Header && layout.Name == 0 && nameHeading.MatchString(heading):
+			layout.Name = column
+		}
+	}
+	if layout.Name == 0 {
+		layout.Name, surname = surname, 0
+	}
+	return Reading{File: file, Layout: layout, Surname: surname, JoinGroups: true}
+}

@@ -1,0 +1,303 @@
+package organiser
+
+import (
+	"cmp"
+	"database/sql"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/quorumglass/quorumglass/internal/organiser/roll"
+)
+
+// rollFile names the imported file, which is kept as it came.
+const rollFile = "roll"
+
+// A Reading is how the organiser wants an imported file to be read. Rows and columns count from 1.
+type Reading struct {
+	File   string      `json:"file"`
+	Layout roll.Layout `json:"layout"`
+	// Surname is a column to add to the name, or 0.
+	Surname int `json:"surname"`
+	// Regroup moves all the voters of one group to another.
+	Regroup map[string]string `json:"regroup"`
+	// Mended has new cells, by row and column.
+	Mended  map[int]map[int]string `json:"mended"`
+	LeftOut []int                  `json:"left_out"`
+	// JoinGroups takes groups that differ only in capitals for one.
+	JoinGroups bool `json:"join_groups"`
+	// RoundWeights is a number of significant digits, or 0.
+	RoundWeights uint8 `json:"round_weights"`
+}
+
+// Import gives a draft its file of voters, and guesses its columns. A file that cannot be read changes nothing.
+func (d *Desk) Import(id, name string, content []byte) error {
+	sheet, err := roll.Parse(content)
+	if err != nil {
+		return err
+	}
+	sheet.DropTitles()
+	if len(sheet.Rows) == 0 {
+		return Problem("This file is empty. It needs one voter in each row.")
+	}
+	return d.changeIn(Draft, id, func(tx *sql.Tx, p *Poll) error {
+		p.Reading = guessReading(name, sheet)
+		return putFile(tx, id, rollFile, content)
+	})
+}
+
+// SetReading changes how a draft's file is read.
+func (d *Desk) SetReading(id string, reading Reading) error {
+	return d.changeIn(Draft, id, func(_ *sql.Tx, p *Poll) error {
+		p.Reading = reading
+		return nil
+	})
+}
+
+// An Import is a file as its reading makes it.
+type Import struct {
+	// Top has the file's first rows, to choose columns by.
+	Top []roll.Row `json:"top"`
+	// Voters counts the rows that have no fault.
+	Voters    int          `json:"voters"`
+	NoAddress int          `json:"no_address"`
+	Weight    uint64       `json:"weight"`
+	Groups    []roll.Group `json:"groups"`
+	// Faults must all be mended or left out before the launch.
+	Faults   []Fault    `json:"faults"`
+	LeftOut  []roll.Row `json:"left_out"`
+	Warnings []string   `json:"warnings"`
+
+	roll roll.Roll
+}
+
+// A Fault is a row that cannot be taken as it stands. Its row is numbered 0 if the fault is the whole file's.
+type Fault struct {
+	Row    roll.Row `json:"row"`
+	What   string   `json:"what"`
+	Repeat bool     `json:"repeat"`
+}
+
+// ReadRoll is for showing, and so cuts what is too long. It returns nil if the poll has no file yet.
+func (d *Desk) ReadRoll(id string) (*Import, error) {
+	p, err := getPoll(d.db, id)
+	if err != nil {
+		return nil, err
+	}
+	in, err := readRoll(d.db, p)
+	if in != nil {
+		in.abridge()
+	}
+	return in, err
+}
+
+// abridge bounds what is sent to the page, since a small workbook can repeat a long text in every cell.
+func (in *Import) abridge() {
+	const mostGroups = 1000
+	var top, repeats, others, leftOut excerpt
+	for i := range in.Top {
+		top.add(&in.Top[i])
+	}
+	for i, fault := range in.Faults {
+		if fault.Repeat {
+			repeats.addFault(&in.Faults[i])
+		} else {
+			others.addFault(&in.Faults[i])
+		}
+	}
+	for i := range in.LeftOut {
+		leftOut.add(&in.LeftOut[i])
+	}
+	in.Groups = in.Groups[:min(len(in.Groups), mostGroups)]
+	for i, group := range in.Groups {
+		in.Groups[i].Name = startOf(group.Name)
+	}
+}
+
+// An excerpt counts the bytes of one list of rows. Those that come once it is full keep only their numbers.
+type excerpt int
+
+const fullExcerpt = 1 << 20
+
+func (e *excerpt) addFault(fault *Fault) {
+	if *e > fullExcerpt && fault.Row.Number != 0 {
+		fault.What = ""
+	}
+	e.add(&fault.Row)
+	*e += excerpt(len(fault.What))
+}
+
+func (e *excerpt) add(row *roll.Row) {
+	if *e > fullExcerpt {
+		row.Cells = []string{}
+	}
+	for i, cell := range row.Cells {
+		row.Cells[i] = startOf(cell)
+		*e += excerpt(len(row.Cells[i]) + 1)
+	}
+}
+
+func startOf(text string) string {
+	const mostLetters = 300
+	if utf8.RuneCountInString(text) <= mostLetters {
+		return text
+	}
+	return fmt.Sprintf("%.*s…", mostLetters, text)
+}
+
+func readRoll(s source, p *Poll) (*Import, error) {
+	const shown = 5
+	content, err := getFile(s, p.ID, rollFile)
+	if err != nil || content == nil {
+		return nil, err
+	}
+	sheet, err := roll.Parse(content)
+	if err != nil {
+		return nil, err
+	}
+	layout := p.Reading.Layout
+	if layout.Header { // or else what looks like a title may be a voter
+		sheet.DropTitles()
+	}
+	in := new(Import)
+	for _, row := range sheet.Rows[:min(shown, len(sheet.Rows))] {
+		in.Top = append(in.Top, roll.Row{Number: row.Number, Cells: slices.Clone(row.Cells)})
+	}
+	if what := faultOf(layout); what != "" {
+		in.Faults = []Fault{{What: what}}
+		return in, nil
+	}
+	if err := p.Reading.mend(sheet); err != nil {
+		in.Faults = []Fault{{What: Explain(err)}}
+		return in, nil
+	}
+	top := sheet.Rows[0].Number
+	in.LeftOut = sheet.Take(p.Reading.LeftOut)
+	if len(sheet.Rows) > 0 && sheet.Rows[0].Number != top && mayHaveAddress(sheet.Rows[0]) { // it is the headings that were left out
+		layout.Header = false
+	}
+	if sheet.HasUnclearTop() {
+		in.Warnings = append(in.Warnings, topWarning(sheet.Rows[0], layout))
+	}
+	in.roll, err = sheet.Read(layout)
+	if problems, ok := errors.AsType[roll.Problems](err); ok {
+		in.Faults = takeFaults(sheet, problems)
+		in.roll, _ = sheet.Read(layout) // with none left, the faults say why
+	}
+	if p.Reading.RoundWeights > 0 {
+		in.roll = in.roll.Rounded(int(p.Reading.RoundWeights))
+	}
+	in.sumUp(cmp.Or(int(p.Plan.GroupMinimum), defaultGroupMinimum))
+	return in, nil
+}
+
+func mayHaveAddress(row roll.Row) bool { return strings.Contains(strings.Join(row.Cells, ""), "@") }
+
+func topWarning(top roll.Row, layout roll.Layout) string {
+	taken := "a voter"
+	if layout.Header {
+		taken = "headings, and gets no link"
+	}
+	return fmt.Sprintf("The first row, “%.100s”, is taken for %s. If that is wrong, change “The first row has headings”.", strings.Join(top.Cells, ", "), taken)
+}
+
+func faultOf(layout roll.Layout) string {
+	used := slices.DeleteFunc([]int{layout.Email, layout.Name, layout.Weight, layout.Group}, func(column int) bool { return column <= 0 })
+	switch {
+	case layout.Email <= 0 && layout.Name <= 0:
+		return "Choose the column that has the addresses, or the one that has the names."
+	case len(slices.Compact(slices.Sorted(slices.Values(used)))) < len(used):
+		return "One column is chosen twice. Choose each only once."
+	}
+	return ""
+}
+
+func (r Reading) mend(sheet *roll.Sheet) error {
+	const mostAdded = 1 << 20 // cells, since a short row is filled out to the column that is changed
+	if sheet.SpreadGroups(r.Layout.Group) != nil {
+		return Problem("This workbook is too large. Save it as CSV, with a group in every row.")
+	}
+	width, added := len(sheet.Rows[0].Cells), 0
+	spellings := map[string]string{}
+	for i := range sheet.Rows {
+		row := &sheet.Rows[i]
+		had, isVoter := len(row.Cells), i > 0 || !r.Layout.Header
+		if isVoter && r.Layout.Name > 0 && r.Layout.Name <= width && r.Surname != r.Layout.Name {
+			row.Set(r.Layout.Name, row.Cell(r.Layout.Name)+" "+row.Cell(r.Surname))
+		}
+		for column, text := range r.Mended[row.Number] {
+			if column >= 1 && column <= width {
+				row.Set(column, text)
+			}
+		}
+		if len(r.Mended[row.Number]) > 0 { // the organiser has said what the row holds
+			row.DropEmptyBeyond(width)
+		}
+		group := row.Cell(r.Layout.Group)
+		if r.JoinGroups && group != "" && isVoter {
+			folded := strings.ToLower(group)
+			spellings[folded] = cmp.Or(spellings[folded], group)
+			row.Set(r.Layout.Group, spellings[folded])
+		}
+		if to, moved := r.Regroup[row.Cell(r.Layout.Group)]; moved && r.Layout.Group > 0 && r.Layout.Group <= width {
+			row.Set(r.Layout.Group, to)
+		}
+		added += max(0, len(row.Cells)-had)
+		if added > mostAdded {
+			return Problem("Too many rows end long before the columns that are chosen. Choose others, or delete the columns that are not needed.")
+		}
+	}
+	return nil
+}
+
+// takeFaults removes the rows that have problems, and returns one fault for each.
+func takeFaults(sheet *roll.Sheet, problems roll.Problems) (faults []Fault) {
+	problems = slices.CompactFunc(problems, func(a, b roll.Problem) bool { return a.Row == b.Row })
+	var numbers []int
+	for _, problem := range problems {
+		numbers = append(numbers, problem.Row)
+		faults = append(faults, Fault{What: sentence(problem.What), Repeat: problem.Repeat})
+		if problem.Row == 0 {
+			faults[len(faults)-1].What = "This file cannot be used: " + problem.What + ". " + sentence(problem.Fix)
+		}
+		if problem.Repeat {
+			faults[len(faults)-1].What = problem.What + "." // it begins with an address
+		}
+	}
+	for i, row := range sheet.Take(numbers) {
+		faults[i].Row = row
+	}
+	return faults
+}
+
+// defaultGroupMinimum is client.WithDefaults's.
+const defaultGroupMinimum = 20
+
+func (in *Import) sumUp(groupMinimum int) {
+	in.Voters, in.Weight, in.Groups = len(in.roll), in.roll.Weight(), in.roll.Groups()
+	for _, v := range in.roll {
+		if v.Email == "" {
+			in.NoAddress++
+		}
+	}
+	if doubtful := in.roll.MayBeTotals(); len(doubtful) > 0 {
+		in.Warnings = append(in.Warnings, fmt.Sprintf("Rows that are taken for voters, but may be totals: %d, such as row %d, “%.100s”. If so, delete them from the file, and choose it again.",
+			len(doubtful), doubtful[0].Row, doubtful[0].Name))
+	}
+	if n := in.roll.Distinctive(); n > 0 {
+		in.Warnings = append(in.Warnings, fmt.Sprintf("Voters with a weight that nobody else has: %d. "+
+			"Weights are public, so the totals may show how they voted. Rounding the weights makes that harder.", n))
+	}
+	var small []string
+	for _, group := range in.Groups {
+		if group.Voters < groupMinimum {
+			small = append(small, cmp.Or(group.Name, roll.NoGroup))
+		}
+	}
+	if len(small) > 0 {
+		in.Warnings = append(in.Warnings, fmt.Sprintf("These groups have fewer than %d voters: %.300s. They will get no result of their own, though their votes count in everyone's. "+
+			"The next smallest group may lose its result too. Merging small groups avoids that.", groupMinimum, strings.Join(small, ", ")))
+	}
+}

@@ -1,0 +1,231 @@
+package organiser
+
+import (
+	"crypto/rand"
+	"database/sql"
+	"encoding/json"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/organiser/plan"
+	"github.com/quorumglass/quorumglass/internal/organiser/roll"
+)
+
+// A Stage is how far a poll has come, in an organiser's words.
+type Stage string
+
+const (
+	Draft     Stage = "draft"
+	Launching Stage = "launching" // the request is written down, and its fate is unknown
+	Opening   Stage = "opening"
+	Voting    Stage = "open"
+	Counting  Stage = "counting"
+	Complete  Stage = "complete"
+	Failed    Stage = "failed"
+)
+
+// A Poll is one row of the table of polls.
+type Poll struct {
+	Public
+	// Request is kept while the poll is launching.
+	Request []byte `json:"request,omitempty"`
+	// Registrar is the seed of the key that signs the passes.
+	Registrar []byte `json:"registrar,omitempty"`
+	// Record is the latest api.Job, and Batches is how many of its batches the voters' table reflects.
+	Record  []byte `json:"record,omitempty"`
+	Batches uint32 `json:"batches,omitempty"`
+	// LastBatch is a digest of the last of those, unless version 2.0 read it.
+	LastBatch []byte `json:"last_batch,omitempty"`
+	// Replacing is the replacement of a link that is under way.
+	Replacing *replacement `json:"replacing,omitempty"`
+	// Adding is the addition of a voter that is under way.
+	Adding *addition `json:"adding,omitempty"`
+	// Recalled are voters who got their links from a desk whose file is lost.
+	Recalled roll.Roll `json:"recalled,omitempty"`
+	// Revocations are the voter numbers that the log is known to have revoked, in order. This desk has Replaced some,
+	// and has been Told where the new links of others went: to their holders' present addresses, or to one of Reached.
+	Revocations []uint32 `json:"revocations,omitempty"`
+	Replaced    []uint32 `json:"replaced,omitempty"`
+	Told        []uint32 `json:"told,omitempty"`
+	Reached     []string `json:"reached,omitempty"`
+	// Renewed are the numbers that replaced others, in a poll of the command line. Its voters' ids do not show that.
+	Renewed []uint32 `json:"renewed,omitempty"`
+	// Notes is how many gateways' late counts of their lines the saved result has.
+	Notes int `json:"notes,omitempty"`
+
+	job *api.Job
+}
+
+// Public is the part of a [Poll] that may be shown.
+type Public struct {
+	ID string `json:"id"`
+	// Number is the network's, once the poll is launched.
+	Number  uint64    `json:"number,omitempty"`
+	Plan    plan.Poll `json:"plan"`
+	Reading Reading   `json:"reading"`
+	Wording Wording   `json:"wording"`
+
+	// Inviting says that each voter with an address is to have an invitation.
+	Inviting  bool       `json:"inviting"`
+	Paused    bool       `json:"paused"`
+	Reminders []Reminder `json:"reminders"`
+	HasResult bool       `json:"has_result"`
+	Archive   Archive    `json:"archive"`
+
+	// These say what is being tried again, or why something was given up.
+	Trouble     string `json:"trouble,omitempty"`
+	MailTrouble string `json:"mail_trouble,omitempty"`
+	Notice      string `json:"notice,omitempty"`
+}
+
+// Stage goes by what was last heard from the network, and by the clock.
+func (p *Poll) Stage() Stage {
+	switch stage := p.job.GetStage(); {
+	case p.Request != nil:
+		return Launching
+	case p.Number == 0:
+		return Draft
+	case stage == api.Stage_STAGE_FAILED:
+		return Failed
+	case stage == api.Stage_STAGE_COMPLETE:
+		return Complete
+	case stage < api.Stage_STAGE_VOTING:
+		return Opening
+	case stage == api.Stage_STAGE_VOTING && time.Now().Before(p.closes()):
+		return Voting
+	}
+	return Counting
+}
+
+// hasClosed goes by the log alone. What cannot be undone must not go by this computer's clock.
+func (p *Poll) hasClosed() bool { return p.job.GetStage() > api.Stage_STAGE_VOTING }
+
+func (p *Poll) closes() time.Time { return time.UnixMilli(p.job.Spec().GetClosesMs()) }
+
+func (p *Poll) setJob(job *api.Job) (err error) {
+	p.job = job
+	p.Record, err = proto.Marshal(job)
+	return err
+}
+
+// need refuses a poll that is in another stage.
+func (p *Poll) need(stage Stage) error {
+	switch now := p.Stage(); {
+	case now == stage:
+		return nil
+	case stage == Draft:
+		return Problem("This poll has been launched, so it cannot be changed. You can duplicate it.")
+	case now == Draft || now == Launching || now == Opening:
+		return Problem("This poll is not open yet.")
+	}
+	return ErrClosed
+}
+
+// ErrClosed is the answer to what can be done only while a poll is open.
+const ErrClosed = Problem("This poll has closed.")
+
+func queryPolls(s source, condition string, args ...any) (polls []*Poll, err error) {
+	texts, err := list(s, func(text *[]byte) []any { return []any{text} }, "SELECT record FROM polls "+condition, args...)
+	for _, text := range texts {
+		p := &Poll{job: new(api.Job)}
+		if err := json.Unmarshal(text, p); err != nil {
+			return nil, err
+		}
+		if err := proto.Unmarshal(p.Record, p.job); err != nil {
+			return nil, err
+		}
+		polls = append(polls, p)
+	}
+	return polls, err
+}
+
+func (d *Desk) polls() ([]*Poll, error) { return queryPolls(d.db, "ORDER BY rowid DESC") }
+
+func getPoll(s source, id string) (*Poll, error) {
+	polls, err := queryPolls(s, "WHERE id = ?", id)
+	if err != nil {
+		return nil, err
+	}
+	if len(polls) == 0 {
+		return nil, Problem("There is no such poll here. It may have been deleted.")
+	}
+	return polls[0], nil
+}
+
+func putPoll(s source, p *Poll) error {
+	// SQLite writes nothing if the row is the same.
+	return putJSON(s, "INSERT INTO polls VALUES (?, ?) ON CONFLICT DO UPDATE SET record = excluded.record", p.ID, p)
+}
+
+// change edits a poll and its rows in other tables, all or nothing.
+func (d *Desk) change(id string, edit func(*sql.Tx, *Poll) error) error {
+	return d.transact(func(tx *sql.Tx) error {
+		p, err := getPoll(tx, id)
+		if err != nil {
+			return err
+		}
+		if err := edit(tx, p); err != nil {
+			return err
+		}
+		return putPoll(tx, p)
+	})
+}
+
+// changeIn is change for a poll that must be in one stage.
+func (d *Desk) changeIn(stage Stage, id string, edit func(*sql.Tx, *Poll) error) error {
+	return d.change(id, func(tx *sql.Tx, p *Poll) error {
+		if err := p.need(stage); err != nil {
+			return err
+		}
+		return edit(tx, p)
+	})
+}
+
+// set is change for an edit that cannot fail.
+func (d *Desk) set(id string, edit func(*Poll)) error {
+	return d.change(id, func(_ *sql.Tx, p *Poll) error {
+		edit(p)
+		return nil
+	})
+}
+
+func newPoll(written plan.Poll) *Poll {
+	return &Poll{Public: Public{ID: strings.ToLower(rand.Text()), Plan: written, Wording: DefaultWording}}
+}
+
+// NewDraft returns the new poll's id.
+func (d *Desk) NewDraft(written plan.Poll) (string, error) {
+	p := newPoll(written)
+	d.newDrafts.Store(p.ID, nil)
+	return p.ID, putPoll(d.db, p)
+}
+
+// SaveDraft takes a plan however unfinished it is.
+func (d *Desk) SaveDraft(id string, written plan.Poll) error {
+	return d.changeIn(Draft, id, func(_ *sql.Tx, p *Poll) error {
+		p.Plan = written
+		return nil
+	})
+}
+
+// Dismiss clears a poll's notice.
+func (d *Desk) Dismiss(id string) error { return d.set(id, func(p *Poll) { p.Notice = "" }) }
+
+// Delete forgets a poll and its voters. One that is under way is refused, since its key would be lost.
+func (d *Desk) Delete(id string) error {
+	return d.transact(func(tx *sql.Tx) error {
+		p, err := getPoll(tx, id)
+		if err != nil {
+			return err
+		}
+		if !slices.Contains([]Stage{Draft, Complete, Failed}, p.Stage()) {
+			return Problem("A poll cannot be deleted while it is under way.")
+		}
+		_, err = tx.Exec("DELETE FROM polls WHERE id = ?", id)
+		return err
+	})
+}

@@ -1,0 +1,179 @@
+package organiser
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/organiser/plan"
+	"github.com/quorumglass/quorumglass/internal/organiser/roll"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
+)
+
+// A proposal is a draft that the network would take.
+type proposal struct {
+	spec      *api.JobSpec
+	voters    roll.Roll
+	registrar ed25519.PrivateKey
+	warnings  []string
+}
+
+// request returns the request for a draft's questions and these voters.
+func (p *Poll) request(g *client.Genesis, voters roll.Roll, registrar ed25519.PublicKey) (*api.JobSpec, error) {
+	written := p.Plan
+	written.Committee = cmp.Or(written.Committee, plan.DefaultCommittee)
+	if len(voters.GroupNames()) == 0 {
+		written.GroupMinimum = 0
+	}
+	if len(written.Questions) == 0 {
+		return nil, Problem("The poll has no question yet.")
+	}
+	for i, q := range written.Questions {
+		if strings.TrimSpace(q.Text) == "" || slices.Contains(q.Options, "") {
+			return nil, problemf("Question %d needs its text, and a text for each option.", i+1)
+		}
+	}
+	questions, err := plan.Questions(written.Questions)
+	if err != nil {
+		return nil, Problem(sentence(err.Error()))
+	}
+	spec, err := written.Spec(questions, voters, registrar)
+	if err != nil {
+		return nil, Problem("Choose when voting closes.")
+	}
+	spec = client.WithDefaults(g, spec)
+	if err := plan.CheckSize(g.Profile, spec); err != nil {
+		return nil, err
+	}
+	spec.KeygenWindowMs, spec.DecryptWindowMs = 0, 0 // the quote fills them in, from the network's present settings
+	return spec, nil
+}
+
+// Preview returns a draft as the voting page takes it. It needs no roll.
+func (d *Desk) Preview(id string) (*api.JobSpec, error) {
+	c, key, err := d.account()
+	if err != nil {
+		return nil, err
+	}
+	p, err := getPoll(d.db, id)
+	if err != nil {
+		return nil, err
+	}
+	if spec := p.job.Spec(); spec != nil {
+		return spec, nil
+	}
+	return p.request(c.Genesis(), roll.Roll{{Weight: 1}}, keyfile.Public(key))
+}
+
+func propose(s source, p *Poll, g *client.Genesis, account ed25519.PrivateKey) (*proposal, error) {
+	in, err := readRoll(s, p)
+	switch {
+	case err != nil:
+		return nil, err
+	case in == nil:
+		return nil, Problem("The poll has no voters yet. Import a file of them.")
+	case len(in.Faults) > 0:
+		return nil, Problem("Some rows of the voters' file need your attention. Mend them, or leave them out.")
+	}
+	registrar := deriveRegistrar(account, p.ID, in.roll)
+	spec, err := p.request(g, in.roll, keyfile.Public(registrar))
+	if err != nil {
+		return nil, err
+	}
+	switch open := time.Until(time.UnixMilli(spec.ClosesMs)); {
+	case open <= 0:
+		return nil, Problem("The closing time has passed. Choose a later one.")
+	case open > records.MaxDuration:
+		return nil, problemf("A poll can stay open for %.0f days at most. Choose an earlier closing time.", records.MaxDuration.Hours()/24)
+	case spec.RollSize < spec.MinBallots:
+		return nil, problemf("The result is opened only if %d people vote, and the poll has %d voters. Add voters, or lower that number under More settings.", spec.MinBallots, spec.RollSize)
+	}
+	return &proposal{spec, in.roll, registrar, in.Warnings}, nil
+}
+
+// deriveRegistrar gives a draft the same key at every attempt, even from an old backup,
+// so that its poll can be known on the network by that key. Another roll gets
+// another key, since the same voter number would mean somebody else.
+func deriveRegistrar(account ed25519.PrivateKey, id string, voters roll.Roll) ed25519.PrivateKey {
+	mac := hmac.New(sha256.New, account.Seed())
+	fmt.Fprintf(mac, "quorumglass/v2/registrar\n%s\n", id)
+	json.NewEncoder(mac).Encode(voters) // neither can fail
+	return ed25519.NewKeyFromSeed(mac.Sum(nil))
+}
+
+// nonce is the same at every attempt, so that the ledger takes only one request, though two copies of the desk each send theirs.
+func (p *proposal) nonce() client.Nonce {
+	digest := sha256.Sum256(append(p.registrar.Seed(), "nonce"...))
+	return client.Nonce(digest[:])
+}
+
+// serials shuffles the voter numbers. Which numbers have voted is public, and in the
+// roll's order they would tell anyone with a members' list who has. The key decides, so every attempt agrees.
+func (p *proposal) serials() []uint32 {
+	serials, lots := make([]uint32, len(p.voters)), make([][sha256.Size]byte, len(p.voters))
+	for i := range serials {
+		serials[i], lots[i] = uint32(i), sha256.Sum256(fmt.Appendf(p.registrar.Seed(), "order %d", i))
+	}
+	slices.SortFunc(serials, func(a, b uint32) int { return bytes.Compare(lots[a][:], lots[b][:]) })
+	return serials
+}
+
+// A Review is what to know before launching.
+type Review struct {
+	Voters       uint32   `json:"voters"`
+	Spare        uint32   `json:"spare"`
+	Groups       []string `json:"groups"`
+	MinBallots   uint32   `json:"min_ballots"`
+	GroupMinimum uint32   `json:"group_minimum"`
+	Warnings     []string `json:"warnings"`
+	ClosesMs     int64    `json:"closes_ms"`
+	Price        uint64   `json:"price"`
+	// LeastPrice is below Price if gateways differ. The true one is taken.
+	LeastPrice uint64 `json:"least_price"`
+	// Refundable is the part of the price that comes back if the poll fails.
+	Refundable uint64 `json:"refundable"`
+	Odds       string `json:"odds"`
+}
+
+// maxPageNumber is the most that a page can send back exactly.
+const maxPageNumber = 1<<53 - 1
+
+// Review returns the first thing that stands in the way of a launch, if anything does.
+func (d *Desk) Review(ctx context.Context, id string) (*Review, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	c, key, err := d.account()
+	if err != nil {
+		return nil, err
+	}
+	p, err := getPoll(d.db, id)
+	if err != nil {
+		return nil, err
+	}
+	proposed, err := propose(d.db, p, c.Genesis(), key)
+	if err != nil {
+		return nil, err
+	}
+	quote, err := c.Quote(ctx, proposed.spec)
+	if err != nil {
+		return nil, err
+	}
+	spec := quote.Spec
+	return &Review{
+		Voters: spec.RollSize, Spare: spec.MaxVoters - spec.RollSize, Groups: spec.Groups, MinBallots: spec.MinBallots,
+		GroupMinimum: spec.GroupMinimum, Warnings: proposed.warnings,
+		ClosesMs: spec.ClosesMs, Price: min(quote.Total(), max(quote.LeastTotal(), maxPageNumber)), LeastPrice: quote.LeastTotal(),
+		Refundable: quote.Fee, Odds: plan.Odds(spec),
+	}, nil
+}

@@ -1,0 +1,220 @@
+package organiser
+
+import (
+	"context"
+	"database/sql"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/quorumglass/quorumglass/internal/organiser/post"
+)
+
+const (
+	// perConnection is within what mail servers take on one connection.
+	perConnection = 50
+	// A deferred message waits one deferral longer each time, and fails after maxTries.
+	maxTries = 8
+	// maxRefusals in a row are more likely a daily limit than bad addresses.
+	maxRefusals = 20
+	// refusedBefore is the time_ms of a message that failed and is tried again. It then goes after the others. Its refusal does not
+	// count towards maxRefusals, since dead addresses that were spread over a roll are now all in a row.
+	// One that still stands as failed with this time_ms was among those that paused the sending, and is tried again when that goes on.
+	refusedBefore = 2
+	// A reminder says "you have not voted", so it goes only this soon after that was last checked.
+	freshFor = 30 * time.Second
+)
+
+// A sender works through the waiting messages. It marks one as sent only after the mail server
+// has taken it, so a crash can repeat that one message, with the same link, and can lose none.
+type sender struct {
+	*Desk
+	connection *post.Connection
+	server     post.Server
+	carried    int
+	// refusals has the ids of the messages that have been refused in a row.
+	refusals []int64
+	outage   time.Duration
+	// unmarked is the ID of a message that the server has taken, and that the disk would not let us mark.
+	unmarked string
+}
+
+func (d *Desk) send(ctx context.Context) {
+	s := sender{Desk: d}
+	defer s.hangUp()
+	for ctx.Err() == nil {
+		began := time.Now()
+		wait := s.step(ctx) - time.Since(began)
+		if wait > patience || s.carried >= perConnection {
+			s.hangUp()
+		}
+		rest(ctx, wait)
+	}
+}
+
+func (s *sender) hangUp() {
+	if s.connection != nil {
+		s.connection.Close()
+	}
+	s.connection, s.carried = nil, 0
+}
+
+// step sends one message, if any is due, and returns how long after its start the next may go.
+func (s *sender) step(ctx context.Context) time.Duration {
+	settings, _ := s.mail(s.db) // if the disk fails, so does every page
+	const earliest = "(SELECT min(time_ms) FROM messages WHERE poll = polls.id AND state = 'waiting')"
+	polls, _ := queryPolls(s.db, "WHERE "+earliest+" IS NOT NULL ORDER BY "+earliest+", rowid")
+	for _, p := range polls {
+		if !settings.Tested || p.Paused || p.Stage() != Voting {
+			continue
+		}
+		next, err := s.nextMessage(p)
+		if errors.Is(err, sql.ErrNoRows) {
+			continue
+		}
+		if err == nil {
+			err = s.handle(ctx, settings.Server, p, next)
+		}
+		if err == nil {
+			s.outage = 0
+			s.unsavedTrouble.Delete(p.ID)
+			return time.Minute / time.Duration(max(settings.PerMinute, 1))
+		}
+		s.hangUp()
+		if ctx.Err() == nil {
+			s.report(p.ID, Explain(err))
+		}
+		s.outage = min(max(2*s.outage, pace), longPatience)
+		return s.outage
+	}
+	s.hangUp()
+	return pace
+}
+
+func (s *sender) report(poll, trouble string) {
+	s.unsavedTrouble.Delete(poll)
+	if s.set(poll, func(p *Poll) { p.MailTrouble = trouble }) != nil {
+		s.unsavedTrouble.Store(poll, trouble)
+	}
+}
+
+type waiting struct {
+	id            int64
+	voter, serial uint32
+	kind          string
+	tries         int
+	failedBefore  bool
+}
+
+// nextMessage takes a time that is further off than its tries allow for the work of a wrong clock, and so as due.
+func (s *sender) nextMessage(p *Poll) (m waiting, err error) {
+	now := time.Now()
+	// A reminder that is due is queued first. It passes over those who have a message waiting, who would otherwise get two at once.
+	isDue := func(r Reminder) bool { return !r.Done && r.DueMs <= now.UnixMilli() }
+	mayRemind := s.refreshed.within(p.ID, freshFor) && !slices.ContainsFunc(p.Reminders, isDue)
+	err = s.db.QueryRow(`SELECT id, voter, serial, kind, tries, time_ms = ? FROM messages
+		WHERE poll = ? AND state = 'waiting' AND (time_ms <= ? OR time_ms > ? + min(tries, ?) * ?) AND (kind != ? OR ?) ORDER BY time_ms, id LIMIT 1`,
+		refusedBefore, p.ID, now.UnixMilli(), now.UnixMilli(), maxTries, deferral.Milliseconds(), reminder, mayRemind).Scan(&m.id, &m.voter, &m.serial, &m.kind, &m.tries, &m.failedBefore)
+	return m, err
+}
+
+// handle returns an error only if the message is not known to be to blame, and is still waiting.
+func (s *sender) handle(ctx context.Context, server post.Server, p *Poll, m waiting) error {
+	v, err := getVoter(s.db, p.ID, m.voter)
+	switch {
+	case err != nil:
+		return err
+	case v.Voted:
+		return s.mark(p, m, "dropped", "They had voted already.", time.Now())
+	case v.Serial != m.serial:
+		return s.mark(p, m, "dropped", "The link was replaced.", time.Now())
+	case p.isRevoked(v.Serial):
+		return s.mark(p, m, "dropped", string(errRevoked), time.Now())
+	}
+	i, err := s.issuer(p.ID)
+	if err != nil {
+		return err
+	}
+	message := i.message(m.id, m.kind, v)
+	if message.ID != s.unmarked {
+		err = s.deliver(ctx, server, message)
+	}
+	failure, _ := errors.AsType[*post.Error](err)
+	switch {
+	case failure == nil:
+		s.refusals, s.unmarked = nil, ""
+		err := s.mark(p, m, "sent", "", time.Now())
+		if err != nil {
+			s.unmarked = message.ID
+		}
+		return err
+	case failure.Blame == post.Outage && s.connection != nil:
+		// It may be this message that ends the session, so the others go first. It is never given up for that.
+		return errors.Join(failure, s.postpone(m, failure.Text, time.Now()))
+	case failure.Blame == post.Outage:
+		return failure
+	case failure.Blame == post.Settings:
+		return errors.Join(failure, s.setTested(server, false))
+	}
+	s.hangUp()
+	return s.refused(p, m, failure)
+}
+
+func (s *sender) deliver(ctx context.Context, server post.Server, m post.Message) (err error) {
+	if s.server != server {
+		s.hangUp()
+	}
+	if s.connection == nil {
+		s.server = server
+		s.connection, err = server.Dial(ctx)
+		if err != nil {
+			return err
+		}
+	}
+	s.carried++
+	return s.connection.Send(ctx, m)
+}
+
+func (s *sender) refused(p *Poll, m waiting, failure *post.Error) error {
+	state, when := "failed", time.Now()
+	if failure.Blame == post.Deferred && m.tries+1 < maxTries {
+		state, when = "waiting", when.Add(time.Duration(m.tries+1)*deferral)
+	}
+	err := s.mark(p, m, state, failure.Text, when)
+	if !m.failedBefore {
+		s.refusals = append(s.refusals, m.id)
+	}
+	if err != nil || len(s.refusals) < maxRefusals {
+		return err
+	}
+	refusals := s.refusals
+	s.refusals = nil
+	return s.change(p.ID, func(tx *sql.Tx, p *Poll) error {
+		p.Paused = true
+		p.MailTrouble = "Many messages in a row were refused, so sending is paused. Your provider may have a daily limit. " + failure.Text
+		for _, id := range refusals {
+			if _, err := tx.Exec("UPDATE messages SET time_ms = ? WHERE id = ? AND state = 'failed'", refusedBefore, id); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func (s *sender) postpone(m waiting, detail string, now time.Time) error {
+	until := now.Add(time.Duration(min(m.tries, maxTries-1)) * deferral)
+	if m.tries == 0 { // just after those that have had no try, whatever the clock says
+		until = time.UnixMilli(1)
+	}
+	_, err := s.db.Exec("UPDATE messages SET detail = ?, time_ms = ?, tries = tries + 1 WHERE id = ? AND state = 'waiting'", detail, until.UnixMilli(), m.id)
+	return err
+}
+
+func (s *sender) mark(p *Poll, m waiting, state, detail string, when time.Time) error {
+	_, err := s.db.Exec("UPDATE messages SET state = ?, detail = ?, time_ms = ?, tries = tries + 1 WHERE id = ? AND poll = ? AND serial = ?",
+		state, detail, when.UnixMilli(), m.id, p.ID, m.serial)
+	if err != nil || p.MailTrouble == "" {
+		return err
+	}
+	return s.set(p.ID, func(p *Poll) { p.MailTrouble = "" })
+}

@@ -1,0 +1,125 @@
+package organiser
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/quorumglass/quorumglass/internal/organiser/roll"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+)
+
+// A Status is all that may be shown of a poll. It needs no network.
+type Status struct {
+	Public
+	Stage    Stage  `json:"stage"`
+	Title    string `json:"title"`
+	ClosesMs int64  `json:"closes_ms,omitempty"`
+	// Page is the public page, for sharing.
+	Page string `json:"page,omitempty"`
+	// Failure says why the poll failed, and Danger that it may.
+	Failure string `json:"failure,omitempty"`
+	Danger  string `json:"danger,omitempty"`
+
+	Turnout
+	Groups       []Turnout `json:"groups,omitempty"`
+	MinBallots   uint32    `json:"min_ballots,omitempty"`
+	GroupMinimum uint32    `json:"group_minimum,omitempty"`
+	Weighted     bool      `json:"weighted"`
+	Spare        uint32    `json:"spare"`
+	Revoked      uint32    `json:"revoked"`
+	// Unlisted is how many were added whom the desk does not know of. Until [Desk.Recall] has them, no more can be.
+	Unlisted int `json:"unlisted_voters,omitempty"`
+	// Untold holds up additions too, until [Desk.RecallReplacement] has had each.
+	Untold []Untold `json:"untold,omitempty"`
+	// Messages counts the voters by the state of their latest message. It has "no-address" and "none" too.
+	Messages map[string]int `json:"messages,omitempty"`
+	// Unsent counts those whose latest message was still waiting when the poll closed.
+	Unsent int `json:"-"`
+}
+
+// HasMailToSend reports whether a message is waiting, or a reminder is yet to fall due.
+func (s Status) HasMailToSend() bool {
+	return s.Messages["waiting"] > 0 || slices.ContainsFunc(s.Reminders, func(r Reminder) bool { return !r.Done })
+}
+
+// Turnout is everyone's, or a group's.
+type Turnout struct {
+	Group  string `json:"group,omitempty"`
+	Voters int    `json:"voters"`
+	Voted  int    `json:"voted"`
+}
+
+var dangers = map[records.Danger]string{
+	records.AtRisk: "Several of the computers that guard this poll's key have lost their part. If more do, the votes cannot be counted.",
+	records.Doomed: "Too many of the computers that guard this poll's key have lost their part, so the votes cannot be counted. Duplicate the poll, and launch the copy.",
+}
+
+func (p *Poll) summary() Status {
+	job, spec := p.job, p.job.Spec()
+	s := Status{
+		Public: p.Public, Stage: p.Stage(), Title: cmp.Or(spec.GetTitle(), p.Plan.Title), ClosesMs: spec.GetClosesMs(),
+		Failure: failures[job.GetFinal().GetFailure()], Danger: dangers[records.DangerOf(job)],
+		Turnout:    Turnout{Voters: int(job.RollSize()), Voted: int(job.GetTurnout().GetBallots())},
+		MinBallots: spec.GetMinBallots(), GroupMinimum: spec.GetGroupMinimum(), Revoked: job.GetRoll().GetRevoked(),
+	}
+	if sites := p.sites(); len(sites) > 0 {
+		s.Page = fmt.Sprintf("%s/results/%d", sites[0], p.Number)
+	}
+	return s
+}
+
+// List returns every poll, the newest first, without its groups and messages.
+func (d *Desk) List() ([]Status, error) {
+	polls, err := d.polls()
+	all := make([]Status, len(polls))
+	for i, p := range polls {
+		all[i] = p.summary()
+	}
+	return all, err
+}
+
+// Status returns one poll in full.
+func (d *Desk) Status(id string) (Status, error) {
+	p, err := getPoll(d.db, id)
+	if err != nil {
+		return Status{}, err
+	}
+	s := p.summary()
+	if trouble, ok := d.unsavedTrouble.Load(id); ok {
+		s.MailTrouble = trouble.(string)
+	}
+	voters, err := queryVoters(d.db, id, "")
+	s.Voters, s.Messages = len(voters)+len(p.Recalled), map[string]int{}
+	names := p.job.Spec().GetGroups()
+	for _, name := range names {
+		s.Groups = append(s.Groups, Turnout{Group: name})
+	}
+	for i, ballots := range p.job.GetTurnout().GetGroups() {
+		if i < len(names) {
+			s.Groups[i].Voted = int(ballots)
+		}
+	}
+	for _, v := range voters {
+		if place := slices.Index(names, cmp.Or(v.Group, roll.NoGroup)); place >= 0 {
+			s.Groups[place].Voters++
+		}
+		state := cmp.Or(v.Message.State, "none")
+		if v.Email == "" {
+			state = "no-address"
+		}
+		s.Messages[state]++
+		if v.Message.Detail == closedFirst {
+			s.Unsent++
+		}
+		s.Weighted = s.Weighted || v.Weight != 1
+	}
+	if p.Stage() == Voting {
+		public := d.bestRoll(p)
+		s.Unlisted, s.Untold = p.unlisted(voters, public), p.untold(voters, public)
+	}
+	if next, full := freeSerial(p, voters, p.shownRoll()); full == nil {
+		s.Spare = p.job.Spec().GetMaxVoters() - next
+	}
+	return s, err
+}
