@@ -30,11 +30,11 @@ func randomQuestion(random *rand.Rand) question.Question {
 		case question.Ranking, question.Borda:
 			q.Ties = flip()
 		}
-		for try := 0; try < 100 && question.Check([]question.Question{q}) != nil; try++ {
+		for try := 0; try < 100 && question.CheckV2([]question.Question{q}) != nil; try++ {
 			q.Max = 1 + random.IntN(1<<random.IntN(30))
 			q.Min = random.IntN(q.Max+1) * random.IntN(2)
 		}
-		if question.Check([]question.Question{q}) == nil {
+		if question.CheckV2([]question.Question{q}) == nil {
 			return q
 		}
 	}

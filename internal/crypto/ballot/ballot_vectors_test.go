@@ -67,7 +67,7 @@ func describeJob(job *bfv.Job) jobVector {
 		v.Members = append(v.Members, memberVector{hexBytes(m.Identity), hexOf(m.KeyDigest)})
 	}
 	for _, q := range p.Questions {
-		v.Questions = append(v.Questions, questionVector(q))
+		v.Questions = append(v.Questions, questionVector{q.Kind, q.Options, q.Min, q.Max, q.Optional, q.Variance, q.Ties})
 	}
 	return v
 }

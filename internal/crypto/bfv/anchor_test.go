@@ -183,7 +183,7 @@ func TestEveryJobsAnchorsFitTheProofTable(t *testing.T) {
 	bothProfiles(t, func(t *testing.T, profile Profile) {
 		for threshold := MinMembers; threshold <= MaxMembers; threshold++ {
 			for k := 1; k <= profile.MaxSlots(); k++ {
-				p := must(NewParams(Spec{profile, threshold, threshold, 1, 1, 0, []question.Question{{Options: k, Max: k}}}))
+				p := must(NewParams(Spec{Profile: profile, Members: threshold, Threshold: threshold, MaxBallots: 1, MaxWeight: 1, Questions: []question.Question{{Options: k, Max: k}}}))
 				share := proof.MaxSize(profile.proofs(), p.openingLen())
 				if p.MaxAnchorSize() == p.AnchorBodySize() || share == 0 || share > p.MaxShareProofSize() || 2*k > profile.Degree() {
 					t.Fatalf("t = %d, k = %d: an anchor of %d trits, and its share of %d", threshold, k, p.anchorWitnessLen(), p.openingLen())

@@ -9,7 +9,7 @@ import (
 
 // benchCommittee is the reference job: 6 of 10, 16 counters, 50,000 ballots.
 func benchCommittee() *committee {
-	return newCommittee(Spec{Standard, 10, 6, 50000, 50000, 0, []question.Question{{Options: 16, Min: 1, Max: 1}}})
+	return newCommittee(Spec{Profile: Standard, Members: 10, Threshold: 6, MaxBallots: 50000, MaxWeight: 50000, Questions: []question.Question{{Options: 16, Min: 1, Max: 1}}})
 }
 
 func TestMessageSizes(t *testing.T) {

@@ -58,3 +58,18 @@ func (p *Params) checkCiphertext(c *Ciphertext) error {
 	}
 	return nil
 }
+
+// A HashedCiphertext is an encoded ciphertext with its digest. A ballot's signature and
+// its proof both need that, and so it is worked out once.
+type HashedCiphertext struct {
+	data   []byte
+	digest Digest
+}
+
+// HashCiphertext hashes any bytes as a ciphertext of this version. It refers to data.
+func (v Version) HashCiphertext(data []byte) HashedCiphertext {
+	return HashedCiphertext{data: data, digest: chainOf(v.label("ciphertext"), data).Digest()}
+}
+
+// Digest is the ciphertext's digest.
+func (h HashedCiphertext) Digest() Digest { return h.digest }

@@ -16,11 +16,15 @@ type TooLargeError struct {
 	// Largest is the index of the question that takes the most room. Options and Max are what it could have.
 	Largest, Options, Max int
 	Groups                int
+	// Breakdowns is how many of the first breakdowns that the job uses fit.
+	Breakdowns int
 	// Ungrouped says that the job fits without groups.
 	Ungrouped bool
 	Weight    uint64
 	// Ballots is a number of voters that fits, at the same weight each.
 	Ballots uint32
+	// Narrow says that the job fits a ballot, and that the figures are for [Params.CheckNarrow].
+	Narrow bool
 }
 
 func (e *TooLargeError) Error() string {
@@ -35,52 +39,88 @@ func (e *TooLargeError) Error() string {
 	offer(e.Options > 0, "%d options in question %d", e.Options, e.Largest+1)
 	offer(e.Max > 0, "a maximum of %d in question %d", e.Max, e.Largest+1)
 	offer(e.Groups > 0, "%d groups", e.Groups)
-	offer(e.Groups == 0 && e.Ungrouped, "no groups")
+	offer(e.Breakdowns == 1, "only the first breakdown")
+	offer(e.Breakdowns > 1, "only the first %d breakdowns", e.Breakdowns)
+	offer(e.Groups == 0 && e.Breakdowns == 0 && e.Ungrouped, "no groups")
 	offer(e.Ballots > 0, "%d voters", e.Ballots)
 	offer(e.Weight > 0, "a total weight of %d", e.Weight)
-	if len(ways) == 0 {
-		return fmt.Sprintf("%v; split it into several polls, and make question %d smaller", ErrTooLarge, e.Largest+1)
+	reason := ErrTooLarge.Error()
+	if e.Narrow {
+		reason = "the poll would decrypt more than is safe on a network that one replica can fork"
 	}
-	return fmt.Sprintf("%v; it would fit with %s", ErrTooLarge, strings.Join(ways, ", or with "))
+	if len(ways) == 0 {
+		return fmt.Sprintf("%v; split it into several polls, and make question %d smaller", reason, e.Largest+1)
+	}
+	return fmt.Sprintf("%v; it would fit with %s", reason, strings.Join(ways, ", or with "))
 }
 
 func (e *TooLargeError) Unwrap() error { return ErrTooLarge }
 
-func tooLarge(spec Spec) *TooLargeError {
-	room := func(q question.Question) int {
-		size := question.SizeOf(q)
-		return 64*size.Counters + size.Bits + size.Trits // a ballot holds 64 trits for each counter
-	}
-	q := slices.MaxFunc(spec.Questions, func(a, b question.Question) int { return room(a) - room(b) })
-	e := &TooLargeError{Largest: slices.Index(spec.Questions, q)}
+// NarrowSlots is the most slots of which a second decryption does not give the key away.
+const NarrowSlots = 256
 
-	e.Questions = int(spec.mostThatFit(1, uint64(len(spec.Questions)), func(s *Spec, n uint64) { s.Questions = s.Questions[:n] }))
-	e.Options = int(spec.mostThatFit(2, uint64(q.Options), func(s *Spec, n uint64) {
-		smaller := &s.Questions[e.Largest]
-		smaller.Options = int(n)
-		if q.Kind == question.Pick {
-			smaller.Min, smaller.Max = min(q.Min, int(n)), min(q.Max, int(n))
-		}
-	}))
-	if q.Kind != question.Pick {
-		e.Max = int(spec.mostThatFit(uint64(q.Min+1), uint64(q.Max), func(s *Spec, n uint64) { s.Questions[e.Largest].Max = int(n) }))
+// CheckNarrow refuses, with a [*TooLargeError], a job that can decrypt more than [NarrowSlots].
+// It is for a network in which one replica can fork the log, and so cause a second decryption.
+func (p *Params) CheckNarrow() error {
+	if p.Decrypted <= NarrowSlots {
+		return nil
 	}
-	e.Groups = int(spec.mostThatFit(2, uint64(spec.Groups), func(s *Spec, n uint64) { s.Groups = int(n) }))
-	e.Ungrouped = spec.mostThatFit(1, 2, func(s *Spec, _ uint64) { s.Groups = 0 }) == 1
-
-	each := max(1, spec.MaxWeight/uint64(spec.MaxBallots))
-	e.Ballots = uint32(spec.mostThatFit(1, uint64(spec.MaxBallots), func(s *Spec, n uint64) { s.MaxBallots, s.MaxWeight = uint32(n), n*each }))
-	e.Weight = spec.mostThatFit(uint64(spec.MaxBallots), spec.MaxWeight, func(s *Spec, n uint64) { s.MaxWeight = n })
+	e := tooLarge(p.Spec, NarrowSlots)
+	e.Narrow = true
 	return e
 }
 
-// mostThatFit bisects for a number from least, and below asked, that fits when one more does not. It is 0 if least does not fit.
-func (s Spec) mostThatFit(least, asked uint64, change func(*Spec, uint64)) uint64 {
+// A fitting looks for a smaller job that is admitted, and decrypts at most so many slots.
+type fitting struct {
+	asked         Spec
+	mostDecrypted int
+}
+
+func tooLarge(spec Spec, mostDecrypted int) *TooLargeError {
+	f, e := fitting{spec, mostDecrypted}, &TooLargeError{Largest: spec.largestQuestion()}
+	q := spec.Questions[e.Largest]
+
+	e.Questions = int(f.most(1, uint64(len(spec.Questions)), func(s *Spec, n uint64) { s.Questions = s.Questions[:n] }))
+	e.Options = int(f.most(2, uint64(q.Options), func(s *Spec, n uint64) { s.Questions[e.Largest] = q.FirstOptions(int(n)) }))
+	if q.Kind != question.Pick {
+		e.Max = int(f.most(uint64(q.Min+1), uint64(q.Max), func(s *Spec, n uint64) { s.Questions[e.Largest].Max = int(n) }))
+	}
+	breakdowns, _ := spec.usedBreakdowns()
+	e.Groups = int(f.most(2, uint64(spec.Groups), func(s *Spec, n uint64) { s.Groups = int(n) }))
+	e.Breakdowns = int(f.most(1, uint64(breakdowns), (*Spec).useFirstBreakdowns))
+	e.Ungrouped = f.most(1, 2, func(s *Spec, _ uint64) { s.Groups, s.Breakdowns = 0, nil }) == 1
+
+	each := max(1, spec.MaxWeight/uint64(spec.MaxBallots))
+	e.Ballots = uint32(f.most(1, uint64(spec.MaxBallots), func(s *Spec, n uint64) { s.MaxBallots, s.MaxWeight = uint32(n), n*each }))
+	e.Weight = f.most(uint64(spec.MaxBallots), spec.MaxWeight, func(s *Spec, n uint64) { s.MaxWeight = n })
+	return e
+}
+
+// largestQuestion is the index of the first question that takes the most room.
+func (s Spec) largestQuestion() int {
+	rooms, powerSlots := make([]int64, len(s.Questions)), PowerSlots*s.powers()
+	for i, q := range s.Questions {
+		size := question.SizeOf(q)
+		if q.Kind == question.STV {
+			size.Counters = powerSlots
+		}
+		rooms[i] = 64*int64(size.Counters) + int64(size.Bits) + int64(size.Trits) // a ballot holds up to 64 trits for each slot
+	}
+	return slices.Index(rooms, slices.Max(rooms))
+}
+
+func (s *Spec) useFirstBreakdowns(n uint64) {
+	s.Breakdowns = slices.DeleteFunc(slices.Clone(s.Breakdowns), func(b Breakdown) bool { return !b.Used })[:n]
+}
+
+// most bisects for a number from least, and below asked, that fits when one more does not. It is 0 if least does not fit.
+func (f fitting) most(least, asked uint64, change func(*Spec, uint64)) uint64 {
 	fits := func(n uint64) bool {
-		changed := s
-		changed.Questions = slices.Clone(s.Questions)
+		changed := f.asked
+		changed.Questions = slices.Clone(changed.Questions)
 		change(&changed, n)
-		return admit(changed) != nil
+		p := admit(changed)
+		return p != nil && p.Decrypted <= f.mostDecrypted
 	}
 	if least >= asked || !fits(least) {
 		return 0

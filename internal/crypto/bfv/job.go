@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/quorumglass/quorumglass/internal/crypto/question"
 	"github.com/quorumglass/quorumglass/internal/crypto/transcript"
 )
 
@@ -35,7 +36,9 @@ func NewJob(network, id [32]byte, params *Params, members []Member) (*Job, error
 	}
 	j := &Job{network: network, params: params, members: slices.Clone(members)}
 	j.digest = jobDigest(network, id, params, members)
-	j.a = sync.OnceValue(func() publicPoly { return drawPublicPoly(params.Profile, chainOf(labelA, j.digest[:])) })
+	j.a = sync.OnceValue(func() publicPoly {
+		return drawPublicPoly(params.Profile, chainOf(params.Version.label("polynomial-a"), j.digest[:]))
+	})
 	polys := polysOf(params.Profile, network)
 	j.g, j.h = polys.g, polys.h
 	return j, nil
@@ -62,8 +65,8 @@ func checkMembers(params *Params, members []Member) error {
 
 // jobDigest takes all of the spec, and so fixes every question's rule and every counter's slots.
 func jobDigest(network, id [32]byte, params *Params, members []Member) Digest {
-	state := transcript.New(labelJob)
-	state.AbsorbUint(version)
+	state := transcript.New(params.Version.label("job"))
+	state.AbsorbUint(uint64(params.Version))
 	state.Absorb(network[:])
 	state.AbsorbString(params.Profile.String())
 	state.Absorb(id[:])
@@ -71,11 +74,16 @@ func jobDigest(network, id [32]byte, params *Params, members []Member) Digest {
 	state.AbsorbUint(uint64(params.Threshold))
 	state.AbsorbUint(uint64(params.MaxBallots))
 	state.AbsorbUint(params.MaxWeight)
-	state.AbsorbUint(uint64(params.Groups))
-	state.AbsorbUint(uint64(len(params.Questions)))
+	if params.Version == V3 {
+		absorbTerms(&state, params.Spec)
+	} else {
+		absorbInts(&state, params.Groups)
+	}
+	absorbInts(&state, len(params.Questions))
 	for _, q := range params.Questions {
-		for _, number := range []int{int(q.Kind), q.Options, q.Min, q.Max, flag(q.Optional), flag(q.Variance), flag(q.Ties)} {
-			state.AbsorbUint(uint64(number))
+		absorbInts(&state, int(q.Kind), q.Options, q.Min, q.Max, flag(q.Optional), flag(q.Variance), flag(q.Ties))
+		if params.Version == V3 {
+			absorbLimits(&state, q)
 		}
 	}
 	for _, m := range members {
@@ -83,6 +91,41 @@ func jobDigest(network, id [32]byte, params *Params, members []Member) Digest {
 		state.Absorb(m.KeyDigest[:])
 	}
 	return state.Digest()
+}
+
+// absorbTerms absorbs who may vote, how their ballots count, and what may be disclosed.
+func absorbTerms(state *transcript.Chain, s Spec) {
+	state.AbsorbUint(s.Roll)
+	absorbInts(state, len(s.Breakdowns))
+	for _, b := range s.Breakdowns {
+		absorbInts(state, b.Groups, flag(b.Used))
+	}
+	for _, minimum := range []uint64{uint64(s.GroupMin), uint64(s.CellMin), uint64(s.MinBallots), s.MinWeight} {
+		state.AbsorbUint(minimum)
+	}
+	absorbInts(state, flag(s.IgnoreWeights), int(s.Changes))
+	state.Absorb(s.LockKey[:])
+}
+
+// absorbLimits absorbs the fields that only version 3's questions have. Each list follows its length.
+func absorbLimits(state *transcript.Chain, q question.Question) {
+	absorbList := func(list []int) {
+		absorbInts(state, len(list))
+		absorbInts(state, list...)
+	}
+	absorbList(q.Points)
+	absorbList(q.Costs)
+	absorbInts(state, q.MaxCost, len(q.Categories))
+	for _, c := range q.Categories {
+		absorbList(c.Options)
+		absorbInts(state, c.Min, c.Max, c.MaxCost)
+	}
+}
+
+func absorbInts(state *transcript.Chain, numbers ...int) {
+	for _, number := range numbers {
+		state.AbsorbUint(uint64(number))
+	}
 }
 
 func flag(set bool) int {

@@ -15,7 +15,7 @@ import (
 )
 
 func sizedSpec(profile Profile, voters uint32, t, k int) Spec {
-	return Spec{profile, t, t, voters, uint64(voters), 0, []question.Question{{Options: k, Max: 1}}}
+	return Spec{Profile: profile, Members: t, Threshold: t, MaxBallots: voters, MaxWeight: uint64(voters), Questions: []question.Question{{Options: k, Max: 1}}}
 }
 
 // mostBallotsIn returns the most voters of weight 1 for whom each of the spec's counters takes so many slots.
@@ -71,33 +71,33 @@ func TestKnownParameters(t *testing.T) {
 func TestAdmissionFollowsTheSpecification(t *testing.T) {
 	upTo := func(bits int) uint64 { return 1 + rand.Uint64N(1<<(1+rand.IntN(bits))) }
 	for range 2000 {
-		spec := Spec{Standard, 32, 17 + rand.IntN(16), uint32(upTo(24)), upTo(30), 2 * rand.IntN(4), nil}
+		spec := Spec{Profile: Standard, Members: 32, Threshold: 17 + rand.IntN(16), MaxBallots: uint32(upTo(24)), MaxWeight: upTo(30), Groups: 2 * rand.IntN(4)}
 		want := &Params{Spec: spec}
 		for range upTo(5) {
 			q := question.Question{Kind: question.Number, Options: 1, Max: int(upTo(20))}
 			spec.Questions, want.counters = append(spec.Questions, q), append(want.counters, newCounter(spec.MaxWeight*uint64(q.Max), 1))
 		}
-		for want.Slots = want.CountsLen(); want.Slots <= 256; {
+		for want.CounterSlots = want.CountsLen(); want.CounterSlots <= 256; {
 			least := slices.MinFunc(want.counters, func(a, b counter) int { return cmp.Compare(a.room, b.room) }).room
-			want.Beta = want.smudgingFor(least)
+			want.Beta = want.smudgingFor(least, spec.MaxBallots)
 			if want.hidesKey(want.Beta) {
 				break
 			}
 			for i, c := range want.counters {
 				if c.room == least {
-					want.counters[i], want.Slots = newCounter(c.most, c.slots+1), want.Slots+want.blocks()
+					want.counters[i], want.CounterSlots = newCounter(c.most, c.slots+1), want.CounterSlots+want.blocks()
 				}
 			}
 		}
 		got := admit(spec)
-		if (got == nil) != (want.Slots > 256) || (got != nil && (got.Beta != want.Beta || !slices.Equal(got.counters, want.counters))) {
+		if (got == nil) != (want.CounterSlots > 256) || (got != nil && (got.Beta != want.Beta || !slices.Equal(got.counters, want.counters))) {
 			t.Fatalf("%+v: got %+v, want %+v", spec, got, want)
 		}
 	}
 }
 
 func TestOnlyCountersThatNeedSlotsGetThem(t *testing.T) {
-	p := must(NewParams(Spec{Standard, 10, 6, 50000, 50000, 2, []question.Question{{Kind: question.Number, Options: 1, Max: 200_000, Variance: true, Optional: true}}}))
+	p := must(NewParams(Spec{Profile: Standard, Members: 10, Threshold: 6, MaxBallots: 50000, MaxWeight: 50000, Groups: 2, Questions: []question.Question{{Kind: question.Number, Options: 1, Max: 200_000, Variance: true, Optional: true}}}))
 	if got := []int{p.counters[0].slots, p.counters[1].slots, p.counters[2].slots, p.Slots}; !slices.Equal(got, []int{2, 3, 1, 18}) {
 		t.Errorf("the sum, the squares, the answers and the whole have %v slots", got)
 	}
@@ -105,7 +105,9 @@ func TestOnlyCountersThatNeedSlotsGetThem(t *testing.T) {
 
 func TestRefusalSaysWhatWouldFit(t *testing.T) {
 	type q = question.Question
-	ask := func(groups int, questions ...q) Spec { return Spec{Standard, 10, 6, 50000, 50000, groups, questions} }
+	ask := func(groups int, questions ...q) Spec {
+		return Spec{Profile: Standard, Members: 10, Threshold: 6, MaxBallots: 50000, MaxWeight: 50000, Groups: groups, Questions: questions}
+	}
 	heavy := ask(0, q{Options: 2, Max: 1})
 	heavy.MaxWeight = math.MaxUint64
 	for want, spec := range map[string]Spec{
@@ -141,7 +143,7 @@ func TestInvalidSpecs(t *testing.T) {
 		_, err := NewParams(spec)
 		wantError(t, name, err, ErrInvalidJob)
 	}
-	_, err := NewParams(Spec{Toy, 3, 2, 1, 1, 0, []question.Question{{Options: math.MaxInt}, {Options: math.MaxInt}, {Options: 3}}})
+	_, err := NewParams(Spec{Profile: Toy, Members: 3, Threshold: 2, MaxBallots: 1, MaxWeight: 1, Questions: []question.Question{{Options: math.MaxInt}, {Options: math.MaxInt}, {Options: 3}}})
 	wantError(t, "options whose sum wraps", err, question.ErrInvalid)
 }
 
@@ -151,7 +153,7 @@ func TestLargestStatements(t *testing.T) {
 		largest := 0
 		for threshold := MaxMembers/2 + 1; threshold <= MaxMembers; threshold++ {
 			k := profile.MaxSlots()
-			p := must(NewParams(Spec{profile, MaxMembers, threshold, 1, 1, 0, []question.Question{{Options: k, Max: k}}}))
+			p := must(NewParams(Spec{Profile: profile, Members: MaxMembers, Threshold: threshold, MaxBallots: 1, MaxWeight: 1, Questions: []question.Question{{Options: k, Max: k}}}))
 			largest = max(largest, p.dealingWitnessLen(), p.anchorWitnessLen(), p.checkedLen())
 		}
 		if largest != want {
@@ -234,7 +236,7 @@ func TestInvalidCommittees(t *testing.T) {
 
 // BenchmarkRefusal is about the most work that a request can ask of a replica: many counters, all different.
 func BenchmarkRefusal(b *testing.B) {
-	spec := Spec{Standard, 32, 32, 1 << 20, 1 << 30, 0, nil}
+	spec := Spec{Profile: Standard, Members: 32, Threshold: 32, MaxBallots: 1 << 20, MaxWeight: 1 << 30}
 	for i := range 100 {
 		spec.Questions = append(spec.Questions, question.Question{Kind: question.Number, Options: 1, Max: 1000 + 9000*i})
 	}

@@ -179,7 +179,7 @@ func (c *committee) voteEntries(v Voter, ciphertext []byte, x ref) (z ref) {
 // checkVoteTranspose checks ⟨Bᵀr, x⟩ + ⟨r, c⟩ = ⟨r, z⟩ at a random r, for a random x and for zero.
 func (c *committee) checkVoteTranspose(t *testing.T, v Voter, ciphertext *Ciphertext) {
 	t.Helper()
-	statement := c.voteStatement(c.key, v, ciphertext, ciphertext.Bytes())
+	statement := c.voteStatement(c.key, v, ciphertext, c.params.Version.HashCiphertext(ciphertext.Bytes()).digest)
 	r, transposed := randomRef(statement.Checked), make(ref, statement.Committed)
 	constant := statement.Transpose(transposed, slices.Clone(r))
 	for _, x := range []ref{randomRef(len(transposed)), make(ref, len(transposed))} {
@@ -338,7 +338,7 @@ func TestTransposesMatchTheSpecification(t *testing.T) {
 	bothProfiles(t, func(t *testing.T, profile Profile) {
 		widest := testSpec(profile, 2, 2)
 		widest.Questions = []question.Question{{Options: profile.MaxSlots() - 1, Min: 2, Max: 9}, {Options: 1, Max: 1}}
-		grouped := Spec{profile, 2, 2, 100, 1 << 30, 2, []question.Question{questiontest.EveryKind[6], questiontest.EveryKind[9], questiontest.EveryKind[12]}}
+		grouped := Spec{Profile: profile, Members: 2, Threshold: 2, MaxBallots: 100, MaxWeight: 1 << 30, Groups: 2, Questions: []question.Question{questiontest.EveryKind[6], questiontest.EveryKind[9], questiontest.EveryKind[12]}}
 		for _, spec := range []Spec{testSpec(profile, 10, 6), widest, grouped} {
 			voter, withheld := Voter{Weight: 12345}, []uint32(nil)
 			if spec.Groups > 0 {

@@ -121,7 +121,7 @@ func TestProverMakesOneShare(t *testing.T) {
 }
 
 func TestSharesOmitAndBindTheWithheldGroups(t *testing.T) {
-	c := newCommittee(Spec{Toy, 3, 2, 100, 100, 3, testQuestions})
+	c := newCommittee(Spec{Profile: Toy, Members: 3, Threshold: 2, MaxBallots: 100, MaxWeight: 100, Groups: 3, Questions: testQuestions})
 	p, withheld := c.params, []uint32{0, 2}
 	total, block := c.verifiedVote(t, Voter{Weight: 1}, testAnswers), p.Slots/4
 	anchored, anchor := c.anchoredProver(1)

@@ -28,7 +28,7 @@ func (p *Params) MaxDealingSize() int {
 
 // MaxVoteProofSize bounds the proof that [Job.EncryptVote] makes.
 func (p *Params) MaxVoteProofSize() int {
-	return shortproof.MaxSize(p.Profile.voteProofs(), p.committedLen(), p.checkedLen())
+	return shortproof.MaxSize(p.voteProofs(), p.committedLen(), p.checkedLen())
 }
 
 // AnchorBodySize is the exact size of an anchor without its proof.

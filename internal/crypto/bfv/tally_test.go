@@ -75,7 +75,7 @@ func TestEveryKindTalliesByGroup(t *testing.T) {
 	bothProfiles(t, func(t *testing.T, profile Profile) {
 		for _, q := range questiontest.EveryKind {
 			const ballots, heavy = 9, 1 << 36
-			c := newCommittee(Spec{profile, 3, 2, ballots, heavy + ballots - 1, 3, []question.Question{q}})
+			c := newCommittee(Spec{Profile: profile, Members: 3, Threshold: 2, MaxBallots: ballots, MaxWeight: heavy + ballots - 1, Groups: 3, Questions: []question.Question{q}})
 			p, withheld := c.params, []uint32{1}
 			total, blocks := must(NewCiphertext(profile, p.Slots)), slices.Repeat([]ref{make(ref, len(p.counters))}, 4)
 			for i := range uint32(ballots) {
@@ -107,7 +107,7 @@ func TestTheLargestQuestionsTally(t *testing.T) {
 		{Kind: question.Budget, Options: 16, Max: question.MaxValue},
 		{Kind: question.Quadratic, Options: 16, Max: question.MaxCredits},
 	} {
-		testOnePoll(t, Spec{Standard, 3, 2, 50000, 50000, 0, []question.Question{q}})
+		testOnePoll(t, Spec{Profile: Standard, Members: 3, Threshold: 2, MaxBallots: 50000, MaxWeight: 50000, Questions: []question.Question{q}})
 	}
 }
 

@@ -59,7 +59,7 @@ func TestTimingOfBallots(t *testing.T) {
 	})
 
 	total := c.vote(randomVote(p))
-	statement := c.voteStatement(c.key, testVoter, total, total.Bytes())
+	statement := c.voteStatement(c.key, testVoter, total, total.Digest())
 	bfvtest.NoLeak(t, "proof, zero or random trits", func(class int) func() {
 		z, random := elementsOf(zeroOrRandom(class, statement.Checked)), transcript.Secret()
 		return func() { shortproof.Prove(shortproof.Standard, statement, z[:statement.Committed], z, random) }

@@ -20,7 +20,7 @@ type Question struct {
 	// or points; its votes for, less those against; or, in a ranking, its Borda
 	// score, which is a point for each other option that a voter placed below it.
 	Totals []int64
-	// Blank is the weight that picked nothing. The tally shows it only if at most one may be picked.
+	// Blank is the weight that picked nothing. The tally shows it only if the pick is optional, or of at most one.
 	Blank uint64
 	// Values describes each option of a scale, a number or a budget.
 	Values []Values
@@ -61,8 +61,13 @@ func Read(questions []question.Question, counts []uint64, weight uint64) ([]Ques
 }
 
 func read(q question.Question, counts []uint64, weight uint64) (o Question) {
-	if q.Kind == question.Ranking {
+	switch {
+	case q.Kind == question.Ranking:
 		return readRanking(q, counts, weight)
+	case q.Kind == question.STV:
+		return o // it has rankings, and no counts
+	case q.Kind == question.Pick && q.Optional:
+		counts, o.Blank = counts[:q.Options], weight-min(weight, counts[q.Options])
 	}
 	for option := range slices.Chunk(counts, len(counts)/q.Options) {
 		total := option[0]

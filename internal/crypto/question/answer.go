@@ -13,6 +13,7 @@ import (
 //	Budget           its points
 //	Quadratic        its votes, below zero if against
 //	Ranking, Borda   its place, from 1; with Ties, places may repeat, and NoAnswer is below them all
+//	STV, or Points   its place, or NoAnswer; the places given run from 1 with no gap or repeat
 type Answer []int
 
 // NoAnswer stands for an option that the voter passed over.
@@ -43,6 +44,9 @@ func (q Question) CheckAnswer(answer Answer) error {
 	}
 	if len(answer) != q.Options {
 		return fmt.Errorf("takes %d values, not %d", q.Options, len(answer))
+	}
+	if q.ranksTop() {
+		return q.checkTop(answer)
 	}
 	switch q.Kind {
 	case Scale, Number:
@@ -75,35 +79,21 @@ func between(least, most int) string {
 	return fmt.Sprintf("between %d and %d", least, most)
 }
 
-func (q Question) checkPicks(picks Answer) error {
-	switch {
-	case len(picks) < q.Min || len(picks) > q.Max:
-		return fmt.Errorf("takes %d to %d picks, not %d", q.Min, q.Max, len(picks))
-	case !allWithin(picks, 0, q.Options-1, false):
-		return fmt.Errorf("has only %d options", q.Options)
-	case repeats(picks):
-		return fmt.Errorf("takes each of its %d options at most once", q.Options)
-	}
-	return nil
-}
-
 // Least returns a legal answer that says as little as the question allows.
 func (q Question) Least() Answer {
+	if q.Kind == Pick {
+		return q.leastPicks()
+	}
 	answer := make(Answer, q.Options)
 	for i := range answer {
 		switch {
-		case q.Kind == Pick:
-			answer[i] = i
-		case q.Optional || q.Ties:
+		case q.Optional || q.Ties || (q.ranksTop() && i >= q.Min):
 			answer[i] = NoAnswer
 		case q.Ranks():
 			answer[i] = i + 1
 		case q.Kind != Budget || i == 0:
 			answer[i] = q.Min
 		}
-	}
-	if q.Kind == Pick {
-		return answer[:q.Min]
 	}
 	return answer
 }

@@ -88,16 +88,20 @@ func TestRulesAdmitExactlyTheLegalAnswers(t *testing.T) {
 }
 
 func TestKnownNumbersOfAnswers(t *testing.T) {
-	for q, want := range map[Question]int{
-		{Kind: question.Ranking, Options: 5}:                        120,
-		{Kind: question.Ranking, Options: 4, Ties: true}:            75,
-		{Kind: question.Quadratic, Options: 2, Max: 5}:              21,
-		{Kind: question.Budget, Options: 3, Min: 4, Max: 4}:         15,
-		{Kind: question.Pick, Options: 4, Min: 1, Max: 2}:           10,
-		{Kind: question.Scale, Options: 2, Max: 2, Optional: true}:  16,
-		{Kind: question.Number, Options: 1, Min: 3, Max: 9}:         7,
-		{Kind: question.Number, Options: 1, Max: 1, Optional: true}: 3,
+	for _, test := range []struct {
+		q    Question
+		want int
+	}{
+		{Question{Kind: question.Ranking, Options: 5}, 120},
+		{Question{Kind: question.Ranking, Options: 4, Ties: true}, 75},
+		{Question{Kind: question.Quadratic, Options: 2, Max: 5}, 21},
+		{Question{Kind: question.Budget, Options: 3, Min: 4, Max: 4}, 15},
+		{Question{Kind: question.Pick, Options: 4, Min: 1, Max: 2}, 10},
+		{Question{Kind: question.Scale, Options: 2, Max: 2, Optional: true}, 16},
+		{Question{Kind: question.Number, Options: 1, Min: 3, Max: 9}, 7},
+		{Question{Kind: question.Number, Options: 1, Max: 1, Optional: true}, 3},
 	} {
+		q, want := test.q, test.want
 		outcomes := map[string]bool{}
 		for _, answer := range legalAnswers(q) {
 			outcomes[fmt.Sprint(questiontest.Counters(q, answer))] = true
@@ -109,11 +113,11 @@ func TestKnownNumbersOfAnswers(t *testing.T) {
 }
 
 var largest = []Question{
-	{Kind: question.Pick, Options: question.MaxOptions, Max: question.MaxOptions},
+	{Kind: question.Pick, Options: 256, Max: 256},
 	{Kind: question.Scale, Options: 3, Max: question.MaxScale},
 	{Kind: question.Number, Options: 3, Min: 7, Max: question.MaxValue, Variance: true, Optional: true},
-	{Kind: question.Budget, Options: question.MaxOptions, Max: question.MaxValue},
-	{Kind: question.Quadratic, Options: question.MaxOptions, Max: question.MaxCredits},
+	{Kind: question.Budget, Options: 256, Max: question.MaxValue},
+	{Kind: question.Quadratic, Options: 256, Max: question.MaxCredits},
 	{Kind: question.Borda, Options: 20, Ties: true},
 }
 
@@ -155,7 +159,7 @@ func TestNoFormCanWrapAround(t *testing.T) {
 }
 
 func TestInvalidQuestions(t *testing.T) {
-	if err := question.Check(slices.Concat(questiontest.EveryKind, largest)); err != nil {
+	if err := question.CheckV2(slices.Concat(questiontest.EveryKind, largest)); err != nil {
 		t.Error(err)
 	}
 	for name, q := range map[string]Question{
@@ -178,11 +182,11 @@ func TestInvalidQuestions(t *testing.T) {
 		"a ranking of one":       {Kind: question.Ranking, Options: 1},
 		"a ranking with a range": {Kind: question.Borda, Options: 3, Max: 1},
 	} {
-		if err := question.Check([]Question{q}); !errors.Is(err, question.ErrInvalid) {
+		if err := question.CheckV2([]Question{q}); !errors.Is(err, question.ErrInvalid) {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
-	if question.Check(nil) == nil || question.Check(slices.Repeat(questiontest.EveryKind[:1], 257)) == nil {
+	if question.CheckV2(nil) == nil || question.CheckV2(slices.Repeat(questiontest.EveryKind[:1], 257)) == nil {
 		t.Error("a poll may have no questions, or 257")
 	}
 }

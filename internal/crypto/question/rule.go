@@ -12,6 +12,8 @@ type Rule struct {
 	Trits []Form
 	// Counters are those of every question in turn.
 	Counters []Form
+	// Ranking is the answer to the STV question, if there is one, as a number that [Question.Preferences] reads.
+	Ranking Form
 }
 
 // A Form is a constant plus multiples of some bits.
@@ -58,7 +60,7 @@ func RuleOf(questions []Question) *Rule {
 	for _, q := range questions {
 		b.add(q, q.Least())
 	}
-	return &Rule{Bits: len(b.vote), Trits: b.trits, Counters: b.counters}
+	return &Rule{Bits: len(b.vote), Trits: b.trits, Counters: b.counters, Ranking: b.ranking}
 }
 
 // A builder writes a rule and a vote side by side, so that the two cannot
@@ -66,6 +68,7 @@ func RuleOf(questions []Question) *Rule {
 type builder struct {
 	vote            Vote
 	trits, counters []Form
+	ranking         Form
 }
 
 // bit adds a bit, which is value in this vote.
@@ -102,6 +105,10 @@ func (b *builder) number(value int64, most int) (f Form) {
 }
 
 func (b *builder) add(q Question, answer Answer) {
+	if q.ranksTop() {
+		b.addTop(q, answer)
+		return
+	}
 	switch q.Kind {
 	case Pick:
 		b.addPick(q, answer)
@@ -122,24 +129,15 @@ func (b *builder) add(q Question, answer Answer) {
 	}
 }
 
-func (b *builder) addPick(q Question, picks Answer) {
-	var total Form
-	for option := range q.Options {
-		var picked int64
-		for _, pick := range picks {
-			picked |= equal(int64(pick), int64(option))
-		}
-		bit := b.bit(picked)
-		b.count(bit)
-		total.add(1, bit)
-	}
-	b.requireBetween(total, q.Min, q.Max)
+func (b *builder) requireBetween(f Form, least, most int) {
+	b.requireBetweenIf(constant(1), f, least, most)
 }
 
-// requireBetween adds a slack that tops f up to most.
-func (b *builder) requireBetween(f Form, least, most int) {
-	slack := b.number(int64(most)-f.Of(b.vote), most-least)
-	b.requireEqual(f.plus(1, slack), int64(most))
+// requireBetweenIf adds a slack that tops f up to most. Where the bit gate is not set, it has f, which is never negative, be zero.
+func (b *builder) requireBetweenIf(gate, f Form, least, most int) {
+	excess := f.plus(-int64(most), gate)
+	slack := b.number(-excess.Of(b.vote), most-least)
+	b.requireEqual(excess.plus(1, slack), 0)
 }
 
 func (b *builder) addRating(q Question, value int64) {

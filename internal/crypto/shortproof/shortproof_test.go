@@ -73,7 +73,7 @@ func (s system) prove(t testing.TB, profile Profile, x vector) []byte {
 
 func TestTrueStatementsOfEverySizeHold(t *testing.T) {
 	sizes := [][2]int{{1, 2}, {2, 3}, {5, 4}, {40, 255}, {300, 256}, {300, 257}, {2176, 4258}, {2304, 4096},
-		{2305, 4097}, {3072, 8191}, {3073, 8193}, {MaxChecked, MaxChecked}}
+		{2305, 4097}, {3072, 8191}, {3073, 8193}, {MaxCheckedV2, MaxChecked}}
 	for _, profile := range []Profile{Standard, Toy} {
 		for _, size := range sizes {
 			s, x := randomSystem(size[0], size[1])

@@ -45,7 +45,7 @@ func Params(profile bfv.Profile, spec *api.JobSpec) (*bfv.Params, error) {
 		return nil, err
 	}
 	questions := Questions(spec)
-	if err := question.Check(questions); err != nil {
+	if err := question.CheckV2(questions); err != nil {
 		return nil, Refusal(err)
 	}
 	if err := cmp.Or(checkLabels(spec), checkGroups(spec)); err != nil {
