@@ -79,7 +79,7 @@ func newWorld(t *testing.T) *world {
 	_, member := newKey()
 	w := &world{t: t, gateway: &api.Gateway{Key: public, Address: "g.example.org:1"}, dialer: NewDialer(member, nil, false), accepted: make(chan *Stream, 100)}
 	acceptor := NewAcceptor(private)
-	w.dialer.testingOnlyConnect = func(ctx context.Context) (net.Conn, error) {
+	w.dialer.Network = func(ctx context.Context, _ string) (net.Conn, error) {
 		near, far := net.Pipe()
 		conn := &lossyConn{Conn: far, world: w}
 		w.mu.Lock()

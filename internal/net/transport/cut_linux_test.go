@@ -76,7 +76,7 @@ func TestAConnectionOutlastsAServerThatDoesNotRead(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer listener.Close()
-	conn, err := dial(t.Context(), "tcp", listener.Addr().String())
+	conn, err := Dialer{}.dial(t.Context(), "tcp", listener.Addr().String())
 	if err != nil {
 		t.Fatal(err)
 	}

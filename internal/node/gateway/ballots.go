@@ -40,6 +40,7 @@ func (g *gateway) serveMembers(config Config, changed func(operator ed25519.Publ
 		Strangers: g.limits.dialling, Members: g.limits.members,
 	})
 	dialer := stream.NewDialer(config.Identity, config.Proxy, g.genesis.AllowPrivate)
+	dialer.Network = config.Network
 	g.reader = members.NewReader(g.members, agreedLedger{g}, network, dialer, stream.Handlers{stream.NameVoters: g.nameForFellow})
 	promauto.With(config.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "quorumglass_gateway_streams", Help: "Streams that operators and other gateways have open to this one.",

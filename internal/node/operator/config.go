@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/quorumglass/quorumglass/internal/net/transport"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 )
 
@@ -38,6 +39,8 @@ type Config struct {
 	// Both are off by default: see their flags in internal/cli.
 	Proxy            *url.URL
 	DirectToGateways bool
+	// Network, if set, takes the place of TCP for the connections that the node opens.
+	Network transport.Network
 
 	// Epoch is how long one lattice key is offered to new jobs.
 	Epoch time.Duration

@@ -60,9 +60,11 @@ func newLinks(n *node) *links {
 	if n.config.DirectToGateways {
 		proxy = nil
 	}
+	dialer := stream.NewDialer(n.identity, proxy, n.config.Genesis.AllowPrivate)
+	dialer.Network = n.config.Network
 	return &links{
 		node:    n,
-		dialer:  stream.NewDialer(n.identity, proxy, n.config.Genesis.AllowPrivate),
+		dialer:  dialer,
 		network: stream.Rank(n.public, records.Gateways(n.config.Genesis.Gateways, nil)),
 		wake:    make(chan struct{}, 1),
 		budget:  stream.NewBudget(ownGatewaysRoom),
