@@ -1,0 +1,177 @@
+package bubble
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/quorumglass/quorumglass/internal/lab/memnet"
+	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
+)
+
+// A Node is one machine, over all of its restarts.
+type Node struct {
+	// Index counts the nodes of one kind from 0, and Name from 1.
+	Index            int
+	Name             string
+	KeysDir, DataDir string
+	Host             *memnet.Host
+
+	network *Network
+	program Program
+	log     lastLines
+	process atomic.Pointer[Process] // nil while it is stopped
+}
+
+// A Program runs a node until ctx ends. Its listeners and connections are closed for it.
+type Program func(ctx context.Context, p *Process) error
+
+// A Process is one run of a node, and has what that node's configuration needs.
+type Process struct {
+	*Node
+	Log     *slog.Logger
+	Metrics *prometheus.Registry
+
+	online       context.Context
+	unplug, stop context.CancelFunc
+	ended        chan struct{}
+	ready        atomic.Pointer[func() error]
+}
+
+// Dial is the node's transport.Network. Goroutines that outlive the process cannot use it.
+func (p *Process) Dial(ctx context.Context, address string) (net.Conn, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(p.online, cancel)()
+	return p.Host.Dial(ctx, address)
+}
+
+// SetReady takes the check that [Node.Ready] makes.
+func (p *Process) SetReady(check func() error) { p.ready.Store(&check) }
+
+// Add adds a stopped node of any kind, on a machine of its own. It does not make its folders.
+func (n *Network) Add(kind string, index int, program Program) *Node {
+	name := nodeName(kind, index)
+	node := &Node{
+		Index: index, Name: name, KeysDir: filepath.Join(n.Dir, name, "keys"), DataDir: filepath.Join(n.Dir, name, "data"),
+		Host: n.Net.NewHost(), network: n, program: program,
+	}
+	n.nodes = append(n.nodes, node)
+	return node
+}
+
+// Identity reads the node's key.
+func (n *Node) Identity() (ed25519.PrivateKey, error) {
+	return keyfile.Read(identityPath(n.network.Dir, n.Name))
+}
+
+// Start starts the node, unless it is running. It does not wait until it is ready.
+func (n *Node) Start() {
+	p := &Process{Node: n, Log: slog.New(slog.NewTextHandler(&n.log, nil)), Metrics: prometheus.NewRegistry(), ended: make(chan struct{})}
+	var ctx context.Context
+	ctx, p.stop = context.WithCancel(context.Background())
+	p.online, p.unplug = context.WithCancel(context.Background())
+	if !n.process.CompareAndSwap(nil, p) {
+		return
+	}
+	go func() {
+		defer close(p.ended)
+		err := n.program(ctx, p)
+		// A node that is killed loses its listener, and may say so.
+		if killed := p.online.Err() != nil; !killed && (ctx.Err() == nil || (err != nil && !errors.Is(err, context.Canceled))) {
+			n.network.t.Errorf("%s ended: %v", n.Name, err)
+		}
+		p.sever()
+		n.process.Store(nil)
+	}()
+}
+
+func (p *Process) sever() {
+	p.unplug()
+	p.Host.Reset()
+	p.stop()
+}
+
+// Stop asks the node to shut down, and waits until it has.
+func (n *Node) Stop() {
+	if p := n.process.Load(); p != nil {
+		p.stop()
+		<-p.ended
+	}
+}
+
+// Kill is a crash as others see it: the node's connections close, and it says nothing more.
+// But goroutines cannot be killed, so it still closes its files in good order.
+func (n *Node) Kill() {
+	if p := n.process.Load(); p != nil {
+		p.sever()
+		<-p.ended
+	}
+}
+
+// Restart kills the node and starts it again.
+func (n *Node) Restart() {
+	n.Kill()
+	n.Start()
+}
+
+// Wipe kills the node and deletes its data folder. It keeps its keys.
+func (n *Node) Wipe() {
+	n.network.t.Helper()
+	n.Kill()
+	n.network.check(os.RemoveAll(n.DataDir))
+}
+
+// Cut parts the node from everybody, even over a restart, until [Node.Heal].
+func (n *Node) Cut() { n.network.Net.Cut(n.Host) }
+
+// Heal undoes [Node.Cut].
+func (n *Node) Heal() { n.network.Net.Heal(n.Host) }
+
+// Ready is the node's own check of whether it can serve.
+func (n *Node) Ready() error {
+	p := n.process.Load()
+	if p == nil || p.ready.Load() == nil {
+		return fmt.Errorf("%s has not started", n.Name)
+	}
+	if err := (*p.ready.Load())(); err != nil {
+		return fmt.Errorf("%s is not ready: %w", n.Name, err)
+	}
+	return nil
+}
+
+// AwaitReady waits for [Node.Ready].
+func (n *Node) AwaitReady() {
+	n.network.t.Helper()
+	n.network.Await(func(context.Context) error { return n.Ready() })
+}
+
+// lastLines keeps the end of a log. Each write is a line.
+type lastLines struct {
+	mu    sync.Mutex
+	lines []string
+}
+
+func (l *lastLines) Write(line []byte) (int, error) {
+	const most = 20
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.lines = append(l.lines[max(0, len(l.lines)+1-most):], string(line))
+	return len(line), nil
+}
+
+func (l *lastLines) tail() string {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return strings.Join(l.lines, "")
+}
