@@ -122,6 +122,20 @@ func TestColumnSums(t *testing.T) {
 	}
 }
 
+func TestCombineTakesAnyNumberOfRows(t *testing.T) {
+	for _, rows := range []int{maxProducts + 1, 2 * maxProducts, 5000} {
+		for _, m := range testMatrices(rows, 19) {
+			weights, combined := column(m, 0), randomVector(m.Cols)
+			Combine(combined, weights, m)
+			for j, got := range combined {
+				if got != bigDot(weights, column(m, j)) {
+					t.Fatalf("%d rows: column %d is wrong", rows, j)
+				}
+			}
+		}
+	}
+}
+
 func TestDots(t *testing.T) {
 	for n, cols := range append(testLengths(), 20000) {
 		aRows, bRows := 1+n%9, 1+n/9

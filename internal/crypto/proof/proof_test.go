@@ -123,7 +123,7 @@ func TestMisuseIsNamed(t *testing.T) {
 	if _, err := Commit(0, e.witness); !errors.Is(err, ErrProfile) {
 		t.Errorf("Commit with no profile: %v", err)
 	}
-	if err := Verify(3, e.statement(), nil); !errors.Is(err, ErrProfile) {
+	if err := Verify(99, e.statement(), nil); !errors.Is(err, ErrProfile) {
 		t.Errorf("Verify with an unknown profile: %v", err)
 	}
 	for _, n := range []int{0, 99, 65537} {

@@ -21,8 +21,11 @@ func product(powers ...int64) *big.Int {
 // TestSoundnessBounds confirms the three inequalities that the soundness
 // argument needs of each row of the table.
 func TestSoundnessBounds(t *testing.T) {
-	securityBits := map[Profile]int64{Standard: 128, Toy: 32}
-	agreement := map[Profile][]int64{Standard: {762, 2183, 4261}, Toy: {209, 390}}
+	securityBits := map[Profile]int64{Standard: 128, Toy: 32, StandardShare: 128, StandardDealing: 128, ToyUncapped: 32}
+	agreement := map[Profile][]int64{
+		Standard: {762, 2183, 4261}, Toy: {209, 390},
+		StandardShare: {2229, 3057, 4248}, StandardDealing: {3026, 5944}, ToyUncapped: {209, 390},
+	}
 	for profile, rows := range table {
 		for i, p := range rows {
 			kappa, Y := securityBits[profile], agreement[profile][i]
