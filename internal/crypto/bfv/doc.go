@@ -8,11 +8,15 @@
 //	dealing       Job.Deal                 Job.VerifyDealing
 //	job key       SumKey, Params.SumSlices
 //	vote          Job.EncryptVote          Job.VerifyVote
-//	share         Job.PrepareShare         Job.NewShareVerifier
-//	anchor        Job.PrepareAnchoredShare ShareVerifier.VerifyAnchor
+//	opening       Job.Open                 Job.ResumeShare
+//	total         Params.NewTotal          Params.ParseTotal
+//	share         ShareProver.Answer       ShareVerifier.VerifyAnswer
+//	release       Job.Release              Job.VerifyRelease
 //	result        Params.Tally
 //
 // Names follow docs/cryptography.md, so that the two can be read together.
+// The job's [Version] selects the scheme. What only version 2 has, such as
+// anchors, is in the files v2_*.go, and never changes.
 // Members are numbered from 1. Every message is a byte string with one valid
 // encoding, whose layout follows from the job and never from the message.
 // Unless a type says otherwise it is immutable and safe for concurrent use,
@@ -42,6 +46,8 @@ var (
 	ErrIllegalVote = errors.New("bfv: illegal vote")
 	// ErrThreshold reports dealings or shares that are not those of exactly t members.
 	ErrThreshold = errors.New("bfv: not a threshold of members")
+	// ErrLocked reports a tally of a locked job without the pad of its release.
+	ErrLocked = errors.New("bfv: the result is locked")
 	// ErrShareSpent reports a second use of a [ShareProver].
 	ErrShareSpent = errors.New("bfv: share was already made")
 )

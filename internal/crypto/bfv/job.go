@@ -26,6 +26,8 @@ type Job struct {
 	// a carries the job key, and is drawn on first use. The others are those of [networkPolys].
 	a, g func() publicPoly
 	h    func() *[4]publicPoly
+
+	polys *networkPolys
 }
 
 // NewJob fixes a job, whose id must be unique in the network. members[0] is
@@ -39,8 +41,8 @@ func NewJob(network, id [32]byte, params *Params, members []Member) (*Job, error
 	j.a = sync.OnceValue(func() publicPoly {
 		return drawPublicPoly(params.Profile, chainOf(params.Version.label("polynomial-a"), j.digest[:]))
 	})
-	polys := polysOf(params.Profile, network)
-	j.g, j.h = polys.g, polys.h
+	j.polys = polysOf(params.Profile, network)
+	j.g, j.h = j.polys.g, j.polys.h
 	return j, nil
 }
 

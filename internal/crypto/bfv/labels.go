@@ -8,8 +8,6 @@ const (
 	labelOperatorSecret = "quorumglass/v2/operator-secret"
 	labelOperatorKey    = "quorumglass/v2/operator-key"
 	labelKey            = "quorumglass/v2/job-key"
-	labelDealingProof   = "quorumglass/v2/dealing-proof"
-	labelShareProof     = "quorumglass/v2/share-proof"
 
 	labelH                  = "quorumglass/v2/polynomial-h"
 	labelAnchorProof        = "quorumglass/v2/anchor-proof"

@@ -98,35 +98,6 @@ func sumProducts(dst vector, first term, rest ...term) {
 	field.InvNTT(dst)
 }
 
-// A triple is an operator's key P, or its secret z.
-type triple [3]nttPoly
-
-// nttTriple transforms three polynomials that lie end to end.
-func (r ring) nttTriple(v vector) (t triple) {
-	for c := range t {
-		t[c] = r.ntt(take(&v, r.degree))
-	}
-	return t
-}
-
-// addLoHi adds lo(p, v) and hi(p, v) to two vectors of N + k entries. The
-// third product serves both, k coefficients each.
-func (r ring) addLoHi(lo, hi vector, p triple, v nttPoly) {
-	n, k := r.degree, len(lo)-r.degree
-	field.AddVec(lo[:n], lo[:n], r.product(p[0], v))
-	field.AddVec(hi[:n], hi[:n], r.product(p[1], v))
-	tails := r.product(p[2], v)
-	field.AddVec(lo[n:], lo[n:], tails[:k])
-	field.AddVec(hi[n:], hi[n:], tails[k:2*k])
-}
-
-// splitLoHi is the transpose of the way addLoHi cuts up its three products:
-// given weights on lo and hi, it returns the weights on each product.
-func (r ring) splitLoHi(lo, hi vector) triple {
-	n := r.degree
-	return triple{r.ntt(lo[:n]), r.ntt(hi[:n]), r.ntt(lo[n:], hi[n:])}
-}
-
 // unpack decodes n elements, and says in its error what they were meant to be.
 func (r ring) unpack(what string, n int, data []byte) (vector, error) {
 	v := r.Vector(n)

@@ -7,107 +7,95 @@ import (
 	"github.com/quorumglass/quorumglass/internal/crypto/proof"
 )
 
-// A keyShareSource is some equations that leave a witness one value, and a key
-// share x that is an affine function of that witness. A member's slice is one,
-// and its anchor another.
-type keyShareSource struct {
-	witnessLen, equations int
-	// transpose turns weights on the equations, and on x, into weights on the
-	// witness. It returns the weighted sum of the right-hand sides, with the
-	// constant part of x moved there. It may overwrite onX.
-	transpose func(r ring, dst, weights, onX vector) field.Element
+// valueOf returns d_j, with no proof: each sum's c1·x_s over its range, end to end, plus
+// x_E entry by entry. So each slot has a smudging value of its own. Two values from
+// one key share cancel those, and whoever publishes them gives the key share away.
+func (s *keyShare) valueOf(pool *field.Pool, total *Total) []byte {
+	if total.v2 != nil {
+		return s.decrypt(pool, total.v2.sum, total.v2.withheld)
+	}
+	r := ring{pool.Get(), s.params.Profile.Degree()}
+	defer r.Release()
+	xs, product, d := r.ntt(s.x[:r.degree]), r.Vector(r.degree), r.Vector(total.slots)[:0]
+	for i, c1 := range total.c1() {
+		sumProducts(product, term{c1.forward, xs})
+		d = append(d, total.ranges[i].of(product)...)
+	}
+	field.AddVec(d, d, s.x[r.degree:][:len(d)])
+	return field.AppendPacked(nil, d)
 }
 
-// statement is that of a share: the source's equations, and then
+// shareWitness is the shape of a share's witness: the digit planes of r‖e2‖e3‖e5 and the head of e1.
+func (l sliceLayout) shareWitness() proof.Statement {
+	digits := l.openingDigits()
+	return proof.Statement{WitnessLen: digits.count * l.provedLen(), Places: digits.places()}
+}
+
+// earlyStatement is as much of a share's statement as is known before the close.
+func (v *ShareVerifier) earlyStatement() proof.Statement {
+	statement := v.sealer.shareWitness()
+	statement.Chain = v.state
+	return statement
+}
+
+// A shareSystem is, in order, the head of A1, A4, A3, and
 //
-//	[c1·x_s] + x_E = d_j
+//	(each sum's c1·x_s over its range) + x_E = d_j
 //
-// where c1 is the total's. In a withheld slot it is 0 = d_j instead. It lives as long as r.
-func (v *ShareVerifier) statement(r ring, total *Ciphertext, withheld []uint32, value []byte) (proof.Statement, error) {
-	p := v.job.params
-	d, valueErr := r.unpack("a share's value", p.Slots, value)
-	source, sourceErr := v.source(r)
-	if err := errors.Join(p.checkCiphertext(total), p.checkWithheld(withheld), valueErr, sourceErr); err != nil {
+// where x is A2 less the mask.
+type shareSystem struct {
+	*sealer
+	lines sliceLines
+	total *Total
+	value vector
+}
+
+// statementOf is that of a share of a total that fits the job. It lives as long as r.
+func (v *ShareVerifier) statementOf(r ring, total *Total, value []byte) (proof.Statement, error) {
+	if total.v2 != nil {
+		return v.statement(r, total.v2.sum, total.v2.withheld, value)
+	}
+	s := v.sealer
+	d, valueErr := r.unpack("a share's value", total.slots, value)
+	slice, sliceErr := r.unpack("a slice", s.sliceLen(), v.slice)
+	if err := errors.Join(valueErr, sliceErr); err != nil {
 		return proof.Statement{}, err
 	}
-	totalC1 := transpose(r.ntt(total.c1()))
+	system := &shareSystem{s, s.cutLines(slice), total, d}
 
-	state := v.state
-	state.AbsorbVector(total.elements)
-	state.AbsorbUint(uint64(len(withheld)))
-	for _, group := range withheld {
-		state.AbsorbUint(uint64(group))
+	statement := v.earlyStatement()
+	statement.Late = [][]byte{total.digest[:], value}
+	statement.Equations = s.headLen() + s.a4Len() + s.a3Len() + total.slots
+	statement.Transpose = func(dst, weights vector) field.Element {
+		r := r.another()
+		defer r.Release()
+		return system.transposeAll(r, dst, weights)
 	}
-	state.Absorb(value)
-	return proof.Statement{
-		WitnessLen: source.witnessLen,
-		Equations:  source.equations + p.Slots,
-		Chain:      state,
-		Transpose: func(dst, weights vector) field.Element {
-			r := r.another()
-			defer r.Release()
-			onSource, onValue := take(&weights, source.equations), weights
-			sum := field.Dot(onValue, d)
-			p.withhold(onValue, withheld)
-			onX := r.Vector(p.width())
-			sumProducts(onX[:r.degree], term{totalC1, r.ntt(onValue)})
-			copy(onX[r.degree:], onValue)
-			return field.Add(source.transpose(r, dst, onSource, onX), sum)
-		},
-	}, nil
+	return statement, nil
 }
 
-func (v *ShareVerifier) source(r ring) (keyShareSource, error) {
-	if v.anchor != nil {
-		return v.job.anchorSource(r, v.anchor)
+func (s *shareSystem) transposeAll(r ring, dst, weights vector) field.Element {
+	on := sliceLines{a1: take(&weights, s.headLen()), a4: take(&weights, s.a4Len()), a3: take(&weights, s.a3Len()), a2: r.Vector(s.a2Len())}
+	sum := field.Dot(weights, s.value)
+
+	// The mask has the negative of x's weights.
+	field.NegVec(weights, weights)
+	onKey, onSum, rest := r.Vector(s.degree), r.Vector(s.degree), weights
+	for i, c1 := range s.total.c1() {
+		clear(onSum)
+		rest = rest[copy(s.total.ranges[i].of(onSum), rest):]
+		field.NTT(onSum)
+		field.MulAddVec(onKey, c1.transposed, onSum)
 	}
-	return v.job.sliceSource(r, v.key, v.slice)
-}
+	copy(on.a2, onKey)
+	field.InvNTT(on.a2[:s.degree])
+	copy(on.a2[s.degree:], weights)
 
-// A shareWitness names the parts of the witness that opens a slice, or of a vector of weights on it.
-type shareWitness[T any] struct {
-	z, f   []T // three polynomials each
-	v2, v3 []T // their digits
-}
-
-func (p *Params) shareWitnessLen() int {
-	return 6*p.Profile.Degree() + 2*p.sliceNoiseDigits().count*p.width()
-}
-
-func cutShareWitness[T any](p *Params, v []T) shareWitness[T] {
-	secret, noise := 3*p.Profile.Degree(), p.sliceNoiseDigits().count*p.width()
-	return shareWitness[T]{z: take(&v, secret), f: take(&v, secret), v2: take(&v, noise), v3: take(&v, noise)}
-}
-
-// sliceSource has x = C2 + lo(z, C1) - v2, and in order the equations
-//
-//	f_c - g·z_c = P_c                   for c = 1, 2, 3
-//	shift·x - hi(z, C1) + v3 = C3
-func (j *Job) sliceSource(r ring, operatorKey *OperatorKey, data []byte) (keyShareSource, error) {
-	p := j.params
-	key, keyErr := operatorKey.unpack(r)
-	s, sliceErr := p.unpackSlice(r, data)
-	if err := errors.Join(keyErr, sliceErr); err != nil {
-		return keyShareSource{}, err
+	terms := []term{{s.ofA2[0].transposed, onKey}}
+	if ranges := s.total.ranges; len(ranges) == 1 && ranges[0].From == 0 {
+		terms = append(terms, term{s.ofA2[1].transposed, onSum}) // the same weights, so an NTT is spared
+	} else {
+		terms = r.appendTransposed(terms, s.ofA2[1:], weights)
 	}
-	sliceC1 := transpose(r.ntt(s.c1))
-
-	source := keyShareSource{witnessLen: p.shareWitnessLen(), equations: len(key) + p.width()}
-	source.transpose = func(r ring, dst, weights, onX vector) field.Element {
-		w := cutShareWitness(p, dst)
-		onKey, onC3 := take(&weights, len(key)), weights
-		field.ScaleAddVec(onX, onC3, shift)
-
-		copy(w.f, onKey)
-		noiseDigits := p.sliceNoiseDigits()
-		noiseDigits.spread(w.v2, r.negated(onX))
-		noiseDigits.spread(w.v3, onC3)
-
-		onProduct, onGz := r.splitLoHi(onX, r.negated(onC3)), r.nttTriple(r.negated(onKey))
-		for c := range onProduct {
-			sumProducts(take(&w.z, r.degree), term{sliceC1, onProduct[c]}, term{j.g().transposed, onGz[c]})
-		}
-		return field.Add(field.Dot(onKey, key), field.Sub(field.Dot(onC3, s.c3), field.Dot(onX, s.c2)))
-	}
-	return source, nil
+	return field.Add(sum, s.transpose(r, s.cutOpening(dst), on, s.lines, terms))
 }

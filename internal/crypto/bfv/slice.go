@@ -6,52 +6,54 @@ import (
 	"github.com/quorumglass/quorumglass/internal/crypto/field"
 )
 
-// A slice carries a Shamir share x, which may be any elements at all, to one
-// member. C2 holds x and C3 holds shift·x, each with small noise; the member
-// cancels x between the two, reads off the noise, and so gets x exactly.
-type slice struct {
-	c1, c2, c3 vector
+// Seats is the number of slices in a dealing: one for each member, and then one for the lock, if there is one.
+func (p *Params) Seats() int { return p.Members + flag(p.Locked()) }
+
+func (p *Params) checkSeat(seat int) error {
+	if seat == p.Seats() {
+		return nil
+	}
+	return p.checkMember(seat)
 }
 
-const (
-	shiftBits = 25
-	shift     = 1 << shiftBits
-)
-
-func (p *Params) cutSlice(v vector) slice {
-	return slice{c1: take(&v, p.Profile.Degree()), c2: take(&v, p.width()), c3: take(&v, p.width())}
+// sliceLen is the number of elements in a summed slice.
+func (p *Params) sliceLen() int {
+	if p.Version == V2 {
+		return p.Profile.Degree() + 2*p.width()
+	}
+	return p.layout().sliceLen()
 }
 
-func (p *Params) unpackSlice(r ring, data []byte) (slice, error) {
-	v, err := r.unpack("a slice", p.sliceLen(), data)
-	return p.cutSlice(v), err
-}
+// sharedLen is N + K′, the length of a key share.
+func (p *Params) sharedLen() int { return p.Profile.Degree() + p.Smudged }
 
-// isSentC2 reports whether a dealing has the member's C2. That of the first t - 1 is zero.
-func (p *Params) isSentC2(member int) bool { return member >= p.Threshold }
+// isSentShare reports whether a dealing has the seat's masked share: A2, or in
+// version 2 C2. That of the first t - 1 members is zero, and so is the lock's.
+func (p *Params) isSentShare(seat int) bool { return p.Threshold <= seat && seat <= p.Members }
 
-// dealtLen is the number of elements in the member's slice of one dealing.
-func (p *Params) dealtLen(member int) int {
-	if p.isSentC2(member) {
+// dealtLen is the number of elements in the seat's slice of one dealing.
+func (p *Params) dealtLen(seat int) int {
+	if p.isSentShare(seat) {
 		return p.sliceLen()
 	}
-	return p.sliceLen() - p.width()
+	return p.sliceLen() - p.sharedLen()
 }
 
-// unpackDealt decodes the member's slice of one dealing into C1‖C2‖C3.
-func (p *Params) unpackDealt(dst vector, member int, data []byte) error {
-	err := unpack("a slice", dst[:p.dealtLen(member)], data)
-	if s := p.cutSlice(dst); !p.isSentC2(member) {
-		copy(s.c3, s.c2)
-		clear(s.c2)
+// unpackDealt decodes the seat's slice of one dealing, with zeros for what is not sent.
+func (p *Params) unpackDealt(dst vector, seat int, data []byte) error {
+	sent := p.dealtLen(seat)
+	clear(dst[sent:])
+	err := unpack("a slice", dst[:sent], data)
+	if p.Version == V2 && !p.isSentShare(seat) {
+		p.insertC2(dst)
 	}
 	return err
 }
 
-// SumSlices adds t verified dealings into one slice for each member. Entry 0
-// of the result is for member 1.
+// SumSlices adds t verified dealings into one slice for each of the [Params.Seats].
+// Entry 0 of the result is for member 1.
 func (p *Params) SumSlices(dealings [][]byte) ([][]byte, error) {
-	sums := make([][]byte, p.Members)
+	sums := make([][]byte, p.Seats())
 	for i := range sums {
 		var err error
 		if sums[i], err = p.SumSlice(dealings, i+1); err != nil {
@@ -61,13 +63,10 @@ func (p *Params) SumSlices(dealings [][]byte) ([][]byte, error) {
 	return sums, nil
 }
 
-// SumSlice is [Params.SumSlices] for one member.
-func (p *Params) SumSlice(dealings [][]byte, member int) ([]byte, error) {
-	if err := p.checkMember(member); err != nil {
+// SumSlice is [Params.SumSlices] for one seat.
+func (p *Params) SumSlice(dealings [][]byte, seat int) ([]byte, error) {
+	if err := p.checkSum(seat, len(dealings)); err != nil {
 		return nil, err
-	}
-	if len(dealings) != p.Threshold {
-		return nil, fmt.Errorf("%w: %d dealings, and a key takes %d", ErrThreshold, len(dealings), p.Threshold)
 	}
 	terms := make([][]byte, len(dealings))
 	for i, dealing := range dealings {
@@ -75,18 +74,32 @@ func (p *Params) SumSlice(dealings [][]byte, member int) ([]byte, error) {
 		if err != nil {
 			return nil, err
 		}
-		terms[i] = parts.Slices[member-1]
+		terms[i] = parts.Slices[seat-1]
 	}
-	return p.AddSlices(member, terms)
+	return p.AddSlices(seat, terms)
 }
 
-// AddSlices adds up one member's slices of the dealings. The sum always has its C2.
-func (p *Params) AddSlices(member int, dealt [][]byte) ([]byte, error) {
+func (p *Params) checkSum(seat, dealings int) error {
+	if err := p.checkSeat(seat); err != nil {
+		return err
+	}
+	if dealings != p.Threshold {
+		return fmt.Errorf("%w: %d dealings, and a key takes %d", ErrThreshold, dealings, p.Threshold)
+	}
+	return nil
+}
+
+// AddSlices adds up one seat's slices of the dealings, of which version 3 takes
+// exactly t. The sum has every line, even one that the dealings leave out.
+func (p *Params) AddSlices(seat int, dealt [][]byte) ([]byte, error) {
+	if err := p.checkSum(seat, len(dealt)); err != nil && p.Version != V2 {
+		return nil, err
+	}
 	r := newRing(p.Profile)
 	defer r.Release()
 	sum, next := r.Vector(p.sliceLen()), r.Vector(p.sliceLen())
 	for _, data := range dealt {
-		if err := p.unpackDealt(next, member, data); err != nil {
+		if err := p.unpackDealt(next, seat, data); err != nil {
 			return nil, err
 		}
 		field.AddVec(sum, sum, next)
@@ -98,56 +111,6 @@ func (p *Params) AddSlices(member int, dealt [][]byte) ([]byte, error) {
 type keyShare struct {
 	params *Params
 	x      vector // x_s‖x_E
-}
-
-// openSlice decrypts a member's slice, and writes the witness of its share.
-func (p *Params) openSlice(secret *OperatorSecret, data []byte, witness []int8) (*keyShare, error) {
-	if secret.profile != p.Profile {
-		return nil, fmt.Errorf("%w: a %v secret for a %v job", ErrWrongKey, secret.profile, p.Profile)
-	}
-	r := newRing(p.Profile)
-	defer r.Release()
-	s, err := p.unpackSlice(r, data)
-	if err != nil {
-		return nil, err
-	}
-	secret.derive(witness[:6*r.degree])
-	w := cutShareWitness(p, witness)
-	y2, y3 := s.c2, s.c3
-	r.addLoHi(y2, y3, r.nttTriple(r.fromTrits(w.z)), r.ntt(s.c1))
-
-	noise := make([]int64, 2*p.width())
-	defer clear(noise)
-	v2, v3 := noise[:p.width()], noise[p.width():]
-	x := make(vector, p.width())
-	for i := range x {
-		// x cancels, which leaves shift·v2 - v3. The right shift is a floor.
-		delta := field.Centered(field.Sub(field.Mul(shift, y2[i]), y3[i]))
-		v2[i] = (delta + shift/2) >> shiftBits
-		v3[i] = shift*v2[i] - delta
-		x[i] = field.Sub(y2[i], field.FromInt(v2[i]))
-	}
-	noiseDigits := p.sliceNoiseDigits()
-	if !noiseDigits.covers(noise) {
-		clear(x)
-		return nil, fmt.Errorf("%w: the slice is not a sum of dealings to it", ErrWrongKey)
-	}
-	noiseDigits.split(w.v2, v2)
-	noiseDigits.split(w.v3, v3)
-	return &keyShare{params: p, x: x}, nil
-}
-
-// decrypt returns d_j = [c1·x_s] + x_E, the value of a share of c, with no
-// proof. c must be of the key share's job. Two values from one key share
-// cancel its smudging, so whoever publishes them gives the key share away.
-func (s *keyShare) decrypt(pool *field.Pool, c *Ciphertext, withheld []uint32) []byte {
-	r := ring{pool.Get(), s.params.Profile.Degree()}
-	defer r.Release()
-	xs, xE := s.x[:r.degree], s.x[r.degree:]
-	d := r.product(r.ntt(c.c1()), r.ntt(xs))[:len(xE)]
-	field.AddVec(d, d, xE)
-	s.params.withhold(d, withheld)
-	return field.AppendPacked(nil, d)
 }
 
 // String leaves out the secret, so that it cannot leak through a log line.

@@ -1,11 +1,6 @@
 package bfv
 
-import (
-	"fmt"
-	"slices"
-
-	"github.com/quorumglass/quorumglass/internal/crypto/field"
-)
+import "fmt"
 
 // A MemberValue is the value of one member's share.
 type MemberValue struct {
@@ -32,25 +27,9 @@ func (p *Params) Tally(c0 []byte, withheld []uint32, shares []MemberValue) ([]ui
 
 // interpolate is [Params.Tally] for any number of values. From fewer than t it returns noise.
 func (p *Params) interpolate(c0 []byte, shares []MemberValue) ([]uint64, error) {
-	var members []int
-	for _, share := range shares {
-		if err := p.checkMember(share.Member); err != nil {
-			return nil, err
-		}
-		if slices.Contains(members, share.Member) {
-			return nil, fmt.Errorf("%w: two shares of member %d", ErrThreshold, share.Member)
-		}
-		members = append(members, share.Member)
-	}
-	sum, value := make(vector, p.Slots), make(vector, p.Slots)
-	if err := unpack("the total's c0", sum, c0); err != nil {
+	sum, err := p.addShares(p.Slots, c0, shares)
+	if err != nil {
 		return nil, err
-	}
-	for i, weight := range lagrangeAt(0, members) {
-		if err := unpack("a share's value", value, shares[i].Value); err != nil {
-			return nil, err
-		}
-		field.ScaleAddVec(sum, value, weight)
 	}
 	return p.round(sum), nil
 }

@@ -7,9 +7,8 @@ import (
 
 // A dealingWitness names the parts of a dealing's witness, or of a vector of weights on it.
 type dealingWitness[T any] struct {
-	s, e     []T
-	smudging []T // the digits of E
-	slices   []sliceWitness[T]
+	dealerSecret[T]
+	slices []sliceWitness[T]
 }
 
 // A sliceWitness is the randomness of one member's slice.
@@ -17,14 +16,9 @@ type sliceWitness[T any] struct {
 	r, e1, e2, e3 []T
 }
 
-func (p *Params) dealingWitnessLen() int {
-	n := p.Profile.Degree()
-	return 2*n + p.smudgingDigits().count*p.Slots + p.Members*(2*n+2*p.width())
-}
-
 func cutDealingWitness[T any](p *Params, v []T) dealingWitness[T] {
 	n, width := p.Profile.Degree(), p.width()
-	w := dealingWitness[T]{s: take(&v, n), e: take(&v, n), smudging: take(&v, p.smudgingDigits().count*p.Slots)}
+	w := dealingWitness[T]{dealerSecret: takeDealerSecret(p, &v)}
 	for range p.Members {
 		w.slices = append(w.slices, sliceWitness[T]{r: take(&v, n), e1: take(&v, n), e2: take(&v, width), e3: take(&v, width)})
 	}
@@ -67,14 +61,10 @@ func (j *Job) dealingStatement(r ring, dealer int, recipients []triple, body []b
 			transpose(poly)
 		}
 	}
-
-	state := chainOf(labelDealingProof, j.digest[:])
-	state.AbsorbUint(uint64(dealer))
-	state.Absorb(body)
 	return proof.Statement{
 		WitnessLen: p.dealingWitnessLen(),
 		Equations:  r.degree + p.Members*(r.degree+p.width()) + eq.parity.Cols*p.width(),
-		Chain:      state,
+		Chain:      j.dealingChain(dealer, body),
 		Transpose:  eq.transpose,
 	}, nil
 }
@@ -93,9 +83,7 @@ func (eq *dealingEquations) transpose(dst, weights vector) field.Element {
 
 	onX := r.Vector(p.width())
 	field.Combine(onX, eq.parity.Row(0), onParity)
-	field.SubVec(w.s, onX[:r.degree], r.product(eq.job.a().transposed, r.ntt(onKeyPart)))
-	copy(w.e, onKeyPart)
-	p.smudgingDigits().spread(w.smudging, onX[r.degree:])
+	eq.job.transposeSecret(r, w.dealerSecret, onKeyPart, onX)
 	sum := field.Dot(onKeyPart, eq.keyPart)
 
 	for i := range eq.slices {

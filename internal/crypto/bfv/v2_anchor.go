@@ -37,6 +37,9 @@ func (j *Job) Anchor(keyDigest Digest, member int, secret *OperatorSecret, slice
 
 func (j *Job) anchor(keyDigest Digest, member int, secret *OperatorSecret, slice []byte, openingFor func(bound Digest) *Opening) (_ *Opening, err error) {
 	p := j.params
+	if err := p.requireV2("anchors"); err != nil {
+		return nil, err
+	}
 	verifier, err := j.NewShareVerifier(keyDigest, member, secret.Public(), slice)
 	if err != nil {
 		return nil, err
@@ -70,7 +73,7 @@ func (j *Job) anchor(keyDigest Digest, member int, secret *OperatorSecret, slice
 	if err != nil {
 		return nil, err
 	}
-	opening.anchor = slices.Concat(body, proved)
+	opening.rest = slices.Concat(body, proved)
 	return opening, nil
 }
 
@@ -87,7 +90,7 @@ func (v *ShareVerifier) VerifyAnchor(anchor []byte) (*ShareVerifier, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := profile.verify("anchor", statement, proved); err != nil {
+	if err := verify("anchor", profile.proofs(), statement, proved); err != nil {
 		return nil, err
 	}
 	return v.anchoredTo(body), nil
@@ -104,6 +107,9 @@ func (v *ShareVerifier) TrustAnchor(anchor []byte) (*ShareVerifier, error) {
 }
 
 func (v *ShareVerifier) splitAnchor(anchor []byte) (body, proved []byte, err error) {
+	if err := v.job.params.requireV2("anchors"); err != nil {
+		return nil, nil, err
+	}
 	size := v.job.params.AnchorBodySize()
 	switch {
 	case v.anchor != nil:
@@ -159,4 +165,23 @@ func (j *Job) commitTo(s *keyShare, opening []int8) []byte {
 	field.AddVec(a.a3, tails[k:2*k], o.e3)
 	field.ScaleAddVec(a.a3, s.x[n:], shift)
 	return field.AppendPacked(nil, body)
+}
+
+// AnchorBodySize is the exact size of an anchor without its proof.
+func (p *Params) AnchorBodySize() int { return field.PackedLen(p.anchorBodyLen()) }
+
+// MaxAnchorSize bounds an anchor with its proof. It is 0 in version 3, which has none.
+func (p *Params) MaxAnchorSize() int {
+	if p.Version != V2 {
+		return 0
+	}
+	return p.AnchorBodySize() + proof.MaxSize(p.Profile.proofs(), p.anchorWitnessLen())
+}
+
+// requireV2 guards what only version 2 has.
+func (p *Params) requireV2(what string) error {
+	if p.Version != V2 {
+		return fmt.Errorf("%w: a version %d job has no %s", ErrInvalidJob, p.Version, what)
+	}
+	return nil
 }
