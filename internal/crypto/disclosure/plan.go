@@ -50,7 +50,7 @@ type Plan struct {
 //
 // cells yields cells of the roll, reduced or not, each with a number of ballots, as maps.All
 // does. They may come in any order and may repeat, and must add up to voters. If the poll
-// uses no breakdown they are not read, and may be nil.
+// uses no breakdown they are not read. Nil yields none.
 func NewPlan(policy Policy, voters uint32, cells iter.Seq2[uint32, uint32]) (*Plan, error) {
 	if err := policy.Check(); err != nil {
 		return nil, err
@@ -81,6 +81,9 @@ func NewPlan(policy Policy, voters uint32, cells iter.Seq2[uint32, uint32]) (*Pl
 
 // tabulate counts ballots by the breakdowns that the poll uses.
 func tabulate(policy Policy, voters uint32, cells iter.Seq2[uint32, uint32]) (table, error) {
+	if cells == nil {
+		cells = func(func(uint32, uint32) bool) {}
+	}
 	counts := newTable(policy.used())
 	var all uint64
 	for cell, ballots := range cells {
