@@ -24,7 +24,7 @@ func TestBallotNamesItself(t *testing.T) {
 	if must(Peek(data)) != pass.Credential {
 		t.Error("Peek found another credential")
 	}
-	for _, at := range []int{0, CredentialSize, headerSize, len(data) / 2, len(data) - 65, len(data) - 1} {
+	for _, at := range []int{0, CredentialSize, headerSizeV2, len(data) / 2, len(data) - 65, len(data) - 1} {
 		if Digest(flipped(data, at)) == Digest(data) {
 			t.Errorf("the digest ignores byte %d", at)
 		}
@@ -85,7 +85,7 @@ func TestBadBallots(t *testing.T) {
 		"oversized":              {slices.Concat(data, data), ErrMalformed},
 		"an element beyond q":    {Seal(pass, bytes.Repeat([]byte{0xff}, len(illegal)), parts.Proof), ErrMalformed},
 		"signed by another":      {Seal(thief, parts.Ciphertext, parts.Proof), ErrBadSignature},
-		"a changed ciphertext":   {flipped(data, headerSize), ErrBadSignature},
+		"a changed ciphertext":   {flipped(data, headerSizeV2), ErrBadSignature},
 		"a changed length":       {flipped(data, CredentialSize), ErrMalformed},
 		"a changed proof":        {flipped(data, len(data)-ed25519.SignatureSize-1), ErrBadSignature},
 		"an illegal vote":        {Seal(pass, illegal, parts.Proof), ErrBadProof},

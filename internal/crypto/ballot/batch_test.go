@@ -68,7 +68,7 @@ func TestInvalidBatches(t *testing.T) {
 	one := e.verified(0, 1, testAnswers)
 	var many []*Ballot
 	for serial := range uint32(MaxBatch + 1) {
-		many = append(many, &Ballot{Entry{Serial: serial, Weight: 1}, one.Ciphertext})
+		many = append(many, &Ballot{Entry: Entry{Serial: serial, Weight: 1}, Ciphertext: one.Ciphertext})
 	}
 	for name, test := range map[string]struct {
 		ballots []*Ballot
@@ -78,7 +78,7 @@ func TestInvalidBatches(t *testing.T) {
 		"empty":          {nil, ErrInvalidBatch},
 		"one too many":   {many, ErrInvalidBatch},
 		"a serial twice": {[]*Ballot{one, many[1], many[0]}, ErrInvalidBatch},
-		"no weight":      {[]*Ballot{{Entry{}, one.Ciphertext}}, ErrInvalidBatch},
+		"no weight":      {[]*Ballot{{Entry: Entry{}, Ciphertext: one.Ciphertext}}, ErrInvalidBatch},
 	} {
 		_, _, err := e.NewBatch(test.ballots)
 		wantError(t, name, err, test.want)

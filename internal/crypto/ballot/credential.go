@@ -1,6 +1,7 @@
 package ballot
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/hmac"
 	"crypto/rand"
@@ -8,31 +9,37 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"fmt"
+	"strings"
 
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 )
 
-const (
-	termsSize = 8 + 4 + 4 + 8
-	// CredentialSize is the size of an encoded [Credential].
-	CredentialSize = termsSize + ed25519.PublicKeySize + ed25519.SignatureSize
-
-	credentialLabel = "quorumglass/v2/credential\n"
-	// passPrefix versions the text of a pass. It also keeps the text from
-	// starting with "-", which shells and spreadsheets would act on.
-	passPrefix = "qg2"
-)
-
-// Terms say where and how a credential counts. They are public. They name the
-// job by number, so a credential can be issued before the draw.
+// Terms say where and how a credential counts. They are public. They name a roll, or
+// in version 2 a job, by its number, so a credential can be issued before any draw.
 type Terms struct {
-	Job    uint64
-	Serial uint32 // below the job's number of voters
-	Group  uint32 // an index into the job's groups, or 0 if it has none
-	Weight uint64 // at least 1
+	// Roll makes the terms version 3's. They then name no poll, and Job is 0.
+	Roll uint64
+	Job  uint64
+	// Serial is the voter's number. Its Generation rises when their pass is replaced, and is 0 in version 2.
+	Serial, Generation uint32
+	Group              uint32 // the voter's cell in the roll, or their group in the job; 0 if there are none
+	Weight             uint64 // at least 1
 }
 
-// A Credential is the registrar's word that the holder of a key may vote once.
+// Version is that of the polls in which the terms count.
+func (c Terms) Version() bfv.Version { return c.format().version }
+
+// RollID is the id of the terms' roll. A job of version 2 is its own roll.
+func (c Terms) RollID() uint64 { return cmp.Or(c.Roll, c.Job) }
+
+func (c Terms) format() *format {
+	if c.Roll == 0 {
+		return formatV2
+	}
+	return formatV3
+}
+
+// A Credential is the registrar's word that the holder of a key may vote.
 type Credential struct {
 	Terms
 	Voter     [ed25519.PublicKeySize]byte
@@ -47,43 +54,55 @@ func Issue(registrar ed25519.PrivateKey, network [32]byte, terms Terms, voter [e
 }
 
 func (c Terms) appendTo(b []byte) []byte {
-	b = binary.LittleEndian.AppendUint64(b, c.Job)
+	b = binary.LittleEndian.AppendUint64(b, c.RollID())
 	b = binary.LittleEndian.AppendUint32(b, c.Serial)
+	if c.Version() == bfv.V3 {
+		b = binary.LittleEndian.AppendUint32(b, c.Generation)
+	}
 	b = binary.LittleEndian.AppendUint32(b, c.Group)
 	return binary.LittleEndian.AppendUint64(b, c.Weight)
 }
 
 func (c Credential) signedMessage(network [32]byte) []byte {
-	message := append([]byte(credentialLabel), network[:]...)
+	message := append(c.format().signingLabel("credential"), network[:]...)
 	return append(c.appendTo(message), c.Voter[:]...)
 }
 
 // Bytes is the credential's encoding.
 func (c Credential) Bytes() []byte {
-	b := c.appendTo(make([]byte, 0, CredentialSize))
+	b := c.appendTo(make([]byte, 0, credentialSizeV3))
 	return append(append(b, c.Voter[:]...), c.Signature[:]...)
 }
 
-// AsVoter is what the proof of the holder's vote is made for.
+// AsVoter is what the proof of the holder's vote is made for in version 2. [Header.AsVoter] serves both versions.
 func (c Credential) AsVoter() bfv.Voter {
 	return bfv.Voter{Credential: c.Bytes(), Weight: c.Weight, Group: c.Group}
 }
 
-// ParseCredential decodes a credential. It does not check the signature.
+// ParseCredential decodes a credential of either version. It does not check the signature.
 func ParseCredential(data []byte) (Credential, error) {
-	if len(data) != CredentialSize {
-		return Credential{}, fmt.Errorf("%w: a credential has %d bytes, not %d", ErrMalformed, CredentialSize, len(data))
+	if len(data) == credentialSizeV3 {
+		return formatV3.parseCredential(data)
 	}
-	return Credential{
-		Terms: Terms{
-			Job:    binary.LittleEndian.Uint64(data),
-			Serial: binary.LittleEndian.Uint32(data[8:]),
-			Group:  binary.LittleEndian.Uint32(data[12:]),
-			Weight: binary.LittleEndian.Uint64(data[16:]),
-		},
-		Voter:     [ed25519.PublicKeySize]byte(data[termsSize:]),
-		Signature: [ed25519.SignatureSize]byte(data[termsSize+ed25519.PublicKeySize:]),
-	}, nil
+	return formatV2.parseCredential(data)
+}
+
+func (f *format) parseCredential(data []byte) (c Credential, err error) {
+	if len(data) != f.credentialSize {
+		return c, fmt.Errorf("%w: a credential has %d bytes, not %d", ErrMalformed, f.credentialSize, len(data))
+	}
+	r := reader(data)
+	if f == formatV3 {
+		c.Roll, c.Serial, c.Generation = r.uint64(), r.uint32(), r.uint32()
+	} else {
+		c.Job, c.Serial = r.uint64(), r.uint32()
+	}
+	c.Group, c.Weight = r.uint32(), r.uint64()
+	r.fill(c.Voter[:], c.Signature[:])
+	if c.format() != f {
+		return Credential{}, fmt.Errorf("%w: a credential names no roll", ErrMalformed)
+	}
+	return c, nil
 }
 
 // A Pass is all that a voter needs: a credential and the secret of its key.
@@ -104,7 +123,7 @@ func IssuePass(registrar ed25519.PrivateKey, network [32]byte, terms Terms) Pass
 // DerivePass is [IssuePass] with a voter's key that only the registrar can work out, and can work out again.
 func DerivePass(registrar ed25519.PrivateKey, network [32]byte, terms Terms) Pass {
 	mac := hmac.New(sha256.New, registrar.Seed())
-	mac.Write(terms.appendTo(append([]byte("quorumglass/v2/pass-seed\n"), network[:]...)))
+	mac.Write(terms.appendTo(append(terms.format().signingLabel("pass-seed"), network[:]...)))
 	p := Pass{Seed: [ed25519.SeedSize]byte(mac.Sum(nil))}
 	p.Credential = Issue(registrar, network, terms, p.publicKey())
 	return p
@@ -116,28 +135,37 @@ func (p Pass) publicKey() [ed25519.PublicKeySize]byte {
 	return [ed25519.PublicKeySize]byte(p.privateKey().Public().(ed25519.PublicKey))
 }
 
-// Text encodes the pass, secret included, in 163 characters that are safe in
+// Text encodes the pass, secret included, in 169 characters (163 in version 2) that are safe in
 // URLs and CSV files. The seed takes the place of the key that it derives.
 func (p Pass) Text() string {
 	withSeed := p.Credential
 	withSeed.Voter = p.Seed
-	return passPrefix + base64.RawURLEncoding.EncodeToString(withSeed.Bytes())
+	return p.format().passPrefix + base64.RawURLEncoding.EncodeToString(withSeed.Bytes())
 }
 
 // String leaves out the secret, so that a pass cannot leak through a log line.
-func (p Pass) String() string { return fmt.Sprintf("pass %d of job %d", p.Serial, p.Job) }
+func (p Pass) String() string {
+	if p.Version() == bfv.V3 {
+		return fmt.Sprintf("pass %d of roll %d", p.Serial, p.Roll)
+	}
+	return fmt.Sprintf("pass %d of job %d", p.Serial, p.Job)
+}
 
 // ParsePass decodes the result of [Pass.Text]. It does not check the signature.
 func ParsePass(text string) (Pass, error) {
-	length := len(passPrefix) + base64.RawURLEncoding.EncodedLen(CredentialSize)
-	if len(text) != length || text[:len(passPrefix)] != passPrefix {
-		return Pass{}, fmt.Errorf("%w: a credential is %d characters that begin with %q", ErrMalformed, length, passPrefix)
+	f := formatV2
+	if strings.HasPrefix(text, formatV3.passPrefix) {
+		f = formatV3
 	}
-	data, err := base64.RawURLEncoding.Strict().DecodeString(text[len(passPrefix):])
+	encoded, ok := strings.CutPrefix(text, f.passPrefix)
+	if length := len(f.passPrefix) + base64.RawURLEncoding.EncodedLen(f.credentialSize); !ok || len(text) != length {
+		return Pass{}, fmt.Errorf("%w: a credential is %d characters that begin with %q", ErrMalformed, length, f.passPrefix)
+	}
+	data, err := base64.RawURLEncoding.Strict().DecodeString(encoded)
 	if err != nil {
 		return Pass{}, fmt.Errorf("%w: credential: %v", ErrMalformed, err)
 	}
-	withSeed, err := ParseCredential(data)
+	withSeed, err := f.parseCredential(data)
 	if err != nil {
 		return Pass{}, err
 	}

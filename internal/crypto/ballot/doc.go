@@ -1,6 +1,15 @@
-// Package ballot is what voters and committee members exchange: the registrar's
-// credentials, encrypted ballots, and batches of ballots with the certificates
-// that let the ledger add them unseen.
+// Package ballot is what voters send: the registrar's credentials, and signed,
+// encrypted ballots. For version 2 it also has batches of ballots, with the
+// certificates that let the ledger add them unseen.
+//
+// A ballot has three encodings, which all give the same [Row]:
+//
+//	whole  header ‖ ciphertext ‖ proof ‖ parent ‖ signature
+//	stub   header ‖ the ciphertext's digest ‖ the proof's hash ‖ parent ‖ signature
+//	bare   stub ‖ ciphertext
+//
+// Only a change has a parent: the stub of the ballot that it replaces, less that
+// one's own parent. Each encoding says its version, so only checking it takes a job.
 package ballot
 
 import "errors"
@@ -13,6 +22,8 @@ var (
 	ErrMalformed = errors.New("ballot: malformed")
 	// ErrBadSignature reports a ballot that the credential's holder did not sign.
 	ErrBadSignature = errors.New("ballot: not signed by the credential's holder")
+	// ErrBadChange reports a turn or a change key that the poll does not allow, or a change that does not follow its parent.
+	ErrBadChange = errors.New("ballot: the vote cannot be changed that way")
 	// ErrBadProof reports a ballot that does not prove its vote legal.
 	ErrBadProof = errors.New("ballot: vote is not proved legal")
 	// ErrWrongOpening reports a ballot that does not hold the vote claimed for it.

@@ -15,7 +15,7 @@ func TestVerifyEachBlamesOnlyOffenders(t *testing.T) {
 		good(1),
 		flipped(good(2), CredentialSize-2),
 		good(3),
-		flipped(good(4), headerSize),
+		flipped(good(4), headerSizeV2),
 		good(testVoters),
 		Seal(testPass(6, 1), parts.Ciphertext, flipped(parts.Proof, 0)),
 		good(7),

@@ -85,10 +85,9 @@ func tooLarge(spec Spec, mostDecrypted int) *TooLargeError {
 	if q.Kind != question.Pick {
 		e.Max = int(f.most(uint64(q.Min+1), uint64(q.Max), func(s *Spec, n uint64) { s.Questions[e.Largest].Max = int(n) }))
 	}
-	breakdowns, _ := spec.usedBreakdowns()
 	e.Groups = int(f.most(2, uint64(spec.Groups), func(s *Spec, n uint64) { s.Groups = int(n) }))
-	e.Breakdowns = int(f.most(1, uint64(breakdowns), (*Spec).useFirstBreakdowns))
-	e.Ungrouped = f.most(1, 2, func(s *Spec, _ uint64) { s.Groups, s.Breakdowns = 0, nil }) == 1
+	e.Breakdowns = int(f.most(1, uint64(len(spec.Uses)), func(s *Spec, n uint64) { s.Uses = s.Uses[:n] }))
+	e.Ungrouped = f.most(1, 2, func(s *Spec, _ uint64) { s.Groups, s.Uses = 0, nil }) == 1
 
 	each := max(1, spec.MaxWeight/uint64(spec.MaxBallots))
 	e.Ballots = uint32(f.most(1, uint64(spec.MaxBallots), func(s *Spec, n uint64) { s.MaxBallots, s.MaxWeight = uint32(n), n*each }))
@@ -107,10 +106,6 @@ func (s Spec) largestQuestion() int {
 		rooms[i] = 64*int64(size.Counters) + int64(size.Bits) + int64(size.Trits) // a ballot holds up to 64 trits for each slot
 	}
 	return slices.Index(rooms, slices.Max(rooms))
-}
-
-func (s *Spec) useFirstBreakdowns(n uint64) {
-	s.Breakdowns = slices.DeleteFunc(slices.Clone(s.Breakdowns), func(b Breakdown) bool { return !b.Used })[:n]
 }
 
 // most bisects for a number from least, and below asked, that fits when one more does not. It is 0 if least does not fit.

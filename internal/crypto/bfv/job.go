@@ -98,10 +98,8 @@ func jobDigest(network, id [32]byte, params *Params, members []Member) Digest {
 // absorbTerms absorbs who may vote, how their ballots count, and what may be disclosed.
 func absorbTerms(state *transcript.Chain, s Spec) {
 	state.AbsorbUint(s.Roll)
-	absorbInts(state, len(s.Breakdowns))
-	for _, b := range s.Breakdowns {
-		absorbInts(state, b.Groups, flag(b.Used))
-	}
+	absorbList(state, s.Breakdowns)
+	absorbList(state, s.Uses)
 	for _, minimum := range []uint64{uint64(s.GroupMin), uint64(s.CellMin), uint64(s.MinBallots), s.MinWeight} {
 		state.AbsorbUint(minimum)
 	}
@@ -109,22 +107,23 @@ func absorbTerms(state *transcript.Chain, s Spec) {
 	state.Absorb(s.LockKey[:])
 }
 
-// absorbLimits absorbs the fields that only version 3's questions have. Each list follows its length.
+// absorbLimits absorbs the fields that only version 3's questions have.
 func absorbLimits(state *transcript.Chain, q question.Question) {
-	absorbList := func(list []int) {
-		absorbInts(state, len(list))
-		absorbInts(state, list...)
-	}
-	absorbList(q.Points)
-	absorbList(q.Costs)
+	absorbList(state, q.Points)
+	absorbList(state, q.Costs)
 	absorbInts(state, q.MaxCost, len(q.Categories))
 	for _, c := range q.Categories {
-		absorbList(c.Options)
+		absorbList(state, c.Options)
 		absorbInts(state, c.Min, c.Max, c.MaxCost)
 	}
 }
 
-func absorbInts(state *transcript.Chain, numbers ...int) {
+func absorbList[T int | uint32](state *transcript.Chain, list []T) {
+	absorbInts(state, len(list))
+	absorbInts(state, list...)
+}
+
+func absorbInts[T int | uint32](state *transcript.Chain, numbers ...T) {
 	for _, number := range numbers {
 		state.AbsorbUint(uint64(number))
 	}

@@ -18,7 +18,7 @@ func panelSpec(profile Profile, n, t, options, groups int) Spec {
 		Questions: []question.Question{{Options: options, Min: 1, Max: 1}},
 	}
 	if groups > 0 {
-		spec.Breakdowns, spec.GroupMin, spec.CellMin = []Breakdown{{Groups: groups, Used: true}}, 1, 1
+		spec.Breakdowns, spec.Uses, spec.GroupMin, spec.CellMin = []uint32{uint32(groups)}, []uint32{0}, 2, 1
 	}
 	return spec
 }
