@@ -55,12 +55,14 @@ func FuzzCiphertext(f *testing.F) {
 
 func FuzzDealing(f *testing.F) {
 	c := fuzzCommittee()
-	bfvtest.Fuzz(f, c.dealings[0], func(data []byte) ([]byte, error) {
-		if _, err := c.params.SumSlices([][]byte{data, c.dealings[1]}); err != nil {
-			return nil, err
-		}
-		return c.dealings[0], c.VerifyDealing(1, c.keys, data)
-	}, ErrMalformed, ErrBadProof)
+	bfvtest.Fuzz(f, c.dealings[0], c.decodeDealing, ErrMalformed, ErrBadProof)
+}
+
+func (c *committee) decodeDealing(data []byte) ([]byte, error) {
+	if _, err := c.params.SumSlices([][]byte{data, c.dealings[1]}); err != nil {
+		return nil, err
+	}
+	return c.dealings[0], c.VerifyDealing(1, c.keys, data)
 }
 
 func FuzzSlice(f *testing.F) {
