@@ -8,6 +8,7 @@ import (
 	"math/big"
 	"slices"
 
+	"github.com/quorumglass/quorumglass/internal/count"
 	"github.com/quorumglass/quorumglass/internal/crypto/question"
 )
 
@@ -85,7 +86,7 @@ func read(q question.Question, counts []uint64, weight uint64) (o Question) {
 	}
 	switch {
 	case q.Kind == question.Borda:
-		o.Places = placesBy(q.Options, func(a, b int) bool { return o.Totals[a] > o.Totals[b] })
+		o.Places = count.Places(o.Totals)
 	case q.Kind == question.Pick && q.Min == 0 && q.Max == 1:
 		o.Blank = weight - min(weight, sum(counts))
 	}

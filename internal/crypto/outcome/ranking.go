@@ -1,6 +1,9 @@
 package outcome
 
-import "github.com/quorumglass/quorumglass/internal/crypto/question"
+import (
+	"github.com/quorumglass/quorumglass/internal/count"
+	"github.com/quorumglass/quorumglass/internal/crypto/question"
+)
 
 func readRanking(q question.Question, counts []uint64, weight uint64) (o Question) {
 	o.Beats = square(q.Options)
@@ -15,43 +18,8 @@ func readRanking(q question.Question, counts []uint64, weight uint64) (o Questio
 		}
 		o.Totals = append(o.Totals, int64(sum(row)))
 	}
-	o.Places = schulze(o.Beats)
+	o.Places = count.Schulze(o.Beats)
 	return o
-}
-
-// schulze places a above b if the strongest path of victories from a to b is
-// stronger than any back. A victory is as strong as its winning votes, and a path as its weakest victory.
-func schulze(beats [][]uint64) []int {
-	strongest := square(len(beats))
-	for a, row := range beats {
-		for b, votes := range row {
-			if votes > beats[b][a] {
-				strongest[a][b] = votes
-			}
-		}
-	}
-	for via := range beats {
-		for a := range beats {
-			for b := range beats {
-				strongest[a][b] = max(strongest[a][b], min(strongest[a][via], strongest[via][b]))
-			}
-		}
-	}
-	return placesBy(len(beats), func(a, b int) bool { return strongest[a][b] > strongest[b][a] })
-}
-
-// placesBy gives each option one more than the number of those above it. above must have no cycle.
-func placesBy(options int, above func(a, b int) bool) []int {
-	places := make([]int, options)
-	for b := range places {
-		places[b] = 1
-		for a := range places {
-			if above(a, b) {
-				places[b]++
-			}
-		}
-	}
-	return places
 }
 
 // Winners lists the options of a ranking that are in first place.

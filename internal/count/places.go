@@ -1,0 +1,85 @@
+package count
+
+import (
+	"cmp"
+	"fmt"
+	"math/bits"
+)
+
+// Most gives the seats to the options with the highest totals. Winners come by falling total.
+func Most(totals []int64, seats int, lot Lot) Decision { return First(Places(totals), seats, lot) }
+
+// First gives the seats to the options with the first places. Winners come by place.
+func First(places []int, seats int, lot Lot) (d Decision) {
+	for _, level := range tiers(len(places), func(a, b int) int { return cmp.Compare(places[a], places[b]) }) {
+		switch left := seats - len(d.Winners); {
+		case left <= 0:
+			return d
+		case len(level) > left && len(lot) == 0:
+			d.Tied = level
+			return d
+		case len(level) > left:
+			level, d.ByLot = lot.sorted(level)[:left], true
+		}
+		d.Winners = append(d.Winners, level...)
+	}
+	return d
+}
+
+// Places returns each option's place by falling total, from 1. Options that tie share a place.
+func Places(totals []int64) []int {
+	return placesBy(len(totals), func(a, b int) bool { return totals[a] > totals[b] })
+}
+
+// Schulze returns each option's place, from 1, where beats[a][b] is the weight that ranked a above b.
+// It places a above b if the strongest path of victories from a to b is stronger than any back.
+// A victory is as strong as its winning votes, and a path as its weakest victory.
+func Schulze(beats [][]uint64) []int {
+	strongest := make([][]uint64, len(beats))
+	for a, row := range beats {
+		strongest[a] = make([]uint64, len(beats))
+		for b, votes := range row {
+			if votes > beats[b][a] {
+				strongest[a][b] = votes
+			}
+		}
+	}
+	for via := range beats {
+		for a := range beats {
+			for b := range beats {
+				strongest[a][b] = max(strongest[a][b], min(strongest[a][via], strongest[via][b]))
+			}
+		}
+	}
+	return placesBy(len(beats), func(a, b int) bool { return strongest[a][b] > strongest[b][a] })
+}
+
+// placesBy gives each option one more than the number of those above it. above must have no cycle.
+func placesBy(options int, above func(a, b int) bool) []int {
+	places := make([]int, options)
+	for b := range places {
+		places[b] = 1 + len(where(options, func(a int) bool { return above(a, b) }))
+	}
+	return places
+}
+
+// Borda returns each option's total, where a ballot gives points[i] to the option at index i of its ranking.
+func Borda(options int, points []uint64, ballots []Ballot) ([]int64, error) {
+	if err := checkBallots(options, ballots); err != nil {
+		return nil, err
+	}
+	totals := make([]int64, options)
+	for i, ballot := range ballots {
+		if len(ballot.Ranking) > len(points) {
+			return nil, fmt.Errorf("ballot %d ranks %d candidates, and only %d get points", i+1, len(ballot.Ranking), len(points))
+		}
+		for rank, option := range ballot.Ranking {
+			high, score := bits.Mul64(points[rank], ballot.Weight)
+			if high != 0 || score > uint64(MaxTotal-totals[option]) {
+				return nil, ErrTooLarge
+			}
+			totals[option] += int64(score)
+		}
+	}
+	return totals, nil
+}
