@@ -1,0 +1,194 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	counting "github.com/quorumglass/quorumglass/internal/count"
+	"github.com/quorumglass/quorumglass/internal/count/blt"
+)
+
+func countCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "count FILE.blt...",
+		Short: "Count ranked ballots by single transferable vote; this needs no network",
+		Long: `Count the ranked ballots in a BLT file by single transferable vote. With one seat
+that is instant runoff. Several files with the same candidates are counted as one.
+
+A tie that decides a seat is reported, and is broken only if you give --lot.`,
+		Args: cobra.MinimumNArgs(1),
+	}
+	rule := cmd.Flags().String("rule", string(counting.Scottish), "scottish or meek")
+	lot := cmd.Flags().BytesHex("lot", nil, "break ties by this seed, in `hex`, which nobody may have chosen to suit them")
+	var seats optionalCount
+	cmd.Flags().Var(&seats, "seats", "how many seats to fill (default what the file says)")
+	return userCommand(cmd, func(_ context.Context, s *session, paths []string) error {
+		file, err := readBLTs(paths, seats)
+		if err != nil {
+			return err
+		}
+		result, err := file.Count(counting.Rule(*rule), *lot)
+		if err != nil {
+			return usageError{err}
+		}
+		return s.print(newCountView(file, *rule, result))
+	})
+}
+
+func readBLTs(paths []string, seats optionalCount) (all *blt.File, err error) {
+	var seen []os.FileInfo
+	for _, path := range paths {
+		info, err := os.Stat(path)
+		if err != nil {
+			return nil, err
+		}
+		if slices.ContainsFunc(seen, func(other os.FileInfo) bool { return os.SameFile(info, other) }) {
+			return nil, usagef("%s is given twice, which would count its ballots twice", path)
+		}
+		seen = append(seen, info)
+		data, err := os.ReadFile(path)
+		if err != nil {
+			return nil, err
+		}
+		file, err := blt.Parse(data)
+		if err != nil {
+			return nil, usagef("%s: %w", path, err)
+		}
+		if seats.Given {
+			file.Seats = int(seats.Number)
+		}
+		if all == nil {
+			all = file
+		} else if err := all.Add(file); err != nil {
+			return nil, usagef("%s is not of the same election as %s: %w", path, paths[0], err)
+		}
+	}
+	return all, nil
+}
+
+// A countView numbers candidates from 1, as their file does.
+type countView struct {
+	Title       string             `json:"title"`
+	Rule        string             `json:"rule"`
+	Candidates  []string           `json:"candidates"`
+	Withdrawn   []int              `json:"withdrawn,omitempty"`
+	Seats       int                `json:"seats"`
+	Ballots     uint64             `json:"ballots"`
+	Blank       uint64             `json:"blank"`
+	Quota       json.Number        `json:"quota"`
+	Winners     []int              `json:"winners"`
+	Tied        []int              `json:"tied,omitempty"`
+	ByLot       bool               `json:"by_lot,omitempty"`
+	TooManyTies bool               `json:"too_many_ties,omitempty"`
+	Stages      [][]counting.Votes `json:"stages"`
+
+	stages []counting.Stage
+}
+
+func newCountView(file *blt.File, rule string, r counting.Result) countView {
+	v := countView{
+		Title: file.Title, Rule: rule, Candidates: file.Names, Withdrawn: fromOne(file.Withdrawn), Seats: file.Seats,
+		Ballots: r.Valid, Blank: r.Blank, Quota: json.Number(shortVotes(r.Stages[len(r.Stages)-1].Quota)),
+		Winners: fromOne(r.Winners), Tied: fromOne(r.Tied), ByLot: r.ByLot, TooManyTies: r.TooManyTies, stages: r.Stages,
+	}
+	for _, stage := range r.Stages {
+		v.Stages = append(v.Stages, stage.Totals)
+	}
+	return v
+}
+
+func fromOne(options []int) []int {
+	numbers := make([]int, len(options))
+	for i, option := range options {
+		numbers[i] = option + 1
+	}
+	return numbers
+}
+
+func shortVotes(v counting.Votes) string {
+	return strings.TrimSuffix(strings.TrimRight(v.String(), "0"), ".")
+}
+
+func (v countView) names(numbers ...int) string {
+	var names []string
+	for _, number := range numbers {
+		names = append(names, plain(v.Candidates[number-1]))
+	}
+	return strings.Join(names, "; ")
+}
+
+func (v countView) writeText(w io.Writer) {
+	if v.Title != "" {
+		fmt.Fprintf(w, "%s\n\n", plain(v.Title))
+	}
+	table(w, func(w io.Writer) {
+		list := func(label string, numbers []int) {
+			if len(numbers) > 0 {
+				fmt.Fprintf(w, "%s\t%s\n", label, v.names(numbers...))
+			}
+		}
+		list("Elected", v.Winners)
+		list("Tied for "+count(v.Seats-len(v.Winners), "seat"), v.Tied)
+		list("Withdrawn", v.Withdrawn)
+		fmt.Fprintf(w, "Seats\t%d\nRule\t%s\nBallots\t%d valid, %d blank\nQuota\t%s\n", v.Seats, v.Rule, v.Ballots, v.Blank, v.Quota)
+	})
+	fmt.Fprintln(w)
+	for i, stage := range v.stages {
+		fmt.Fprintf(w, "Stage %d: %s\n", i+1, v.describe(stage))
+	}
+	const stagesAcross = 5
+	for from := 0; from < len(v.stages); from += stagesAcross {
+		fmt.Fprintln(w)
+		table(w, func(w io.Writer) { v.writeStages(w, from, min(from+stagesAcross, len(v.stages))) })
+	}
+	switch {
+	case v.TooManyTies:
+		fmt.Fprintln(w, "\nThe count stops here: there are too many ties to tell which of them decide a seat. --lot breaks them.")
+	case len(v.Tied) > 0:
+		fmt.Fprintln(w, "\nThe count stops here, at a tie that decides a seat. --lot breaks it.")
+	case v.ByLot:
+		fmt.Fprintln(w, "\nA tie was broken by lot.")
+	}
+}
+
+func (v countView) describe(stage counting.Stage) (text string) {
+	switch stage.Step {
+	case counting.FirstPreferences:
+		text = "first preferences"
+	case counting.Surplus:
+		text = "the surplus of " + v.names(stage.Option+1)
+	case counting.Surpluses:
+		text = "the surpluses"
+	case counting.Exclusion:
+		text = v.names(stage.Option+1) + " is excluded"
+	}
+	if len(stage.Elected) > 0 {
+		text += ". Elected: " + v.names(fromOne(stage.Elected)...)
+	}
+	return text
+}
+
+func (v countView) writeStages(w io.Writer, from, to int) {
+	// No total has more digits than the ballots, so this width lines the points up.
+	_, decimals, _ := strings.Cut(v.stages[0].Quota.String(), ".")
+	width := max(len(fmt.Sprint(v.Ballots, ".", decimals)), len(fmt.Sprint("Stage ", to)))
+	row := func(label string, value func(stage int) any) {
+		fmt.Fprint(w, label)
+		for stage := from; stage < to; stage++ {
+			fmt.Fprintf(w, "\t%*v", width, value(stage))
+		}
+		fmt.Fprintln(w)
+	}
+	row("", func(stage int) any { return fmt.Sprint("Stage ", stage+1) })
+	for option := range v.Candidates {
+		row(v.names(option+1), func(stage int) any { return v.Stages[stage][option] })
+	}
+	row("(quota)", func(stage int) any { return v.stages[stage].Quota })
+}
