@@ -17,6 +17,7 @@ package limit
 import (
 	"crypto/ed25519"
 	"net/netip"
+	"strings"
 )
 
 // A Caller is whoever is charged.
@@ -43,4 +44,21 @@ func Address(address netip.Addr) Caller {
 func Remote(hostPort string) Caller {
 	address, _ := netip.ParseAddrPort(hostPort)
 	return Address(address.Addr())
+}
+
+// Forwarded returns the client that a reverse proxy names, as "IP" or "IP:port", in the lines of a header
+// such as X-Forwarded-For. If it names none, the caller is the proxy itself, at remote.
+func Forwarded(lines []string, remote string) Caller {
+	if len(lines) > 0 {
+		// Only the last entry is the proxy's word; the client may have written the rest.
+		last := lines[len(lines)-1]
+		entry := strings.TrimSpace(last[strings.LastIndex(last, ",")+1:])
+		if address, err := netip.ParseAddr(entry); err == nil {
+			return Address(address)
+		}
+		if withPort, err := netip.ParseAddrPort(entry); err == nil {
+			return Address(withPort.Addr())
+		}
+	}
+	return Remote(remote)
 }

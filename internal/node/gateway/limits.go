@@ -2,8 +2,6 @@ package gateway
 
 import (
 	"net/http"
-	"net/netip"
-	"strings"
 
 	"github.com/quorumglass/quorumglass/internal/net/limit"
 	"github.com/quorumglass/quorumglass/internal/node/gateway/members"
@@ -99,12 +97,5 @@ func (l *limits) charge(allowance *limit.Allowance, route limit.Route) http.Hand
 }
 
 func (l *limits) client(r *http.Request) limit.Caller {
-	if values := r.Header.Values(l.header); len(values) > 0 {
-		// Only the last is the proxy's word; the client may have written the rest.
-		last := values[len(values)-1]
-		if address, err := netip.ParseAddr(strings.TrimSpace(last[strings.LastIndex(last, ",")+1:])); err == nil {
-			return limit.Address(address)
-		}
-	}
-	return limit.Remote(r.RemoteAddr)
+	return limit.Forwarded(r.Header.Values(l.header), r.RemoteAddr)
 }
