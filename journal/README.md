@@ -19,6 +19,8 @@ before this repository and is not in it.
 
 | The ledger | |
 |---|---|
+| [counting-rules](counting-rules.md) | who wins: which ties matter, exact arithmetic, and checks against real elections |
+| [founding-defaults](founding-defaults.md) | the signers, capacities and HTTPS that a new network gets |
 | [rules-state-machine](rules-state-machine.md) | what the rules keep, and how they are checked |
 | [replica-engine](replica-engine.md) | driving raft from a core with no I/O |
 | [recovery-gate](recovery-gate.md) | coming back with an old or empty disk |

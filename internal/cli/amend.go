@@ -105,7 +105,7 @@ func proposeCommand() *cobra.Command {
 			}
 		})
 		known := slices.Concat(c.Genesis().Gateways, next.Gateways)
-		if next.Gateways, err = changeGateways(next.Gateways, added, dropped); err != nil {
+		if next.Gateways, err = changeGateways(next.Gateways, added, dropped, c.Genesis().AllowPrivate); err != nil {
 			return err
 		}
 		if err := checkNoneMoves(known, next.Gateways[len(next.Gateways)-len(added):]); err != nil {
@@ -135,7 +135,7 @@ func checkReplaceable(path string, g *genesis.Genesis, next uint64) error {
 	return checkAbsent(path)
 }
 
-func changeGateways(gateways []genesis.Gateway, added, dropped []string) ([]genesis.Gateway, error) {
+func changeGateways(gateways []genesis.Gateway, added, dropped []string, allowPrivate bool) ([]genesis.Gateway, error) {
 	gateways = slices.Clone(gateways)
 	for _, url := range dropped {
 		at := slices.IndexFunc(gateways, func(g genesis.Gateway) bool { return g.URL == url })
@@ -144,7 +144,7 @@ func changeGateways(gateways []genesis.Gateway, added, dropped []string) ([]gene
 		}
 		gateways = slices.Delete(gateways, at, at+1)
 	}
-	more, err := parseGateways(added)
+	more, err := parseGateways(added, allowPrivate)
 	return append(gateways, more...), err
 }
 

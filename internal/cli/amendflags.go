@@ -18,9 +18,8 @@ func addSettingsFlags(flags *pflag.FlagSet, s *genesis.Settings) {
 	number(&s.MinStake, "min-stake", "the least that an operator may stake")
 	flags.Var((*millis)(&s.StakeDelayMs), "stake-delay", "how long a leaving operator waits for its stake")
 	// The capacities refuse a poll that the network could not serve, before it is paid for. With none, the ledger
-	// collapsed at some 3,000 batches a second; the gain itself was not measured. They are off, at 0, because the
-	// right figures depend on the machines. Set both on any real network, as the runbook does (journal/prices.md,
-	// journal/bugs/batches-sold-without-bound.md).
+	// collapsed at some 3,000 batches a second; the gain itself was not measured. The right figures depend on
+	// the machines (journal/founding-defaults.md, journal/bugs/batches-sold-without-bound.md).
 	number(&s.Capacity, "capacity", "the ballots a second that the network can take at a close; 0 is unlimited")
 	number(&s.BatchCapacity, "batch-capacity", "the batches a second that the ledger can take; 0 is unlimited")
 	number(&s.SeatFee, "seat-fee", "the least fee for each member and day")

@@ -16,6 +16,11 @@ import (
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
+// The default capacities sell what a network is designed for, and little more: 300 polls of 50,000 voters, with a
+// tenth spare, that close together. The rules reckon those at 55,000 ballots and up to 6,875 batches a second
+// (journal/founding-defaults.md).
+const defaultCapacity, defaultBatchCapacity = 60_000, 7_500
+
 func foundCommand() *cobra.Command {
 	plan := planningCommand(&cobra.Command{
 		Use:   "plan FOLDER --replica ADDRESS... --fund KEY=AMOUNT...",
@@ -39,7 +44,12 @@ itself, since that would look just like the loss of everything.`
 	return found
 }
 
-func planNetwork(w io.Writer, folder string, g *genesis.Genesis, replicas []string) error {
+func planNetwork(w io.Writer, folder string, g *genesis.Genesis, replicas []string) (err error) {
+	if g.Signers == 0 {
+		if g.Signers, err = safeSigners(len(replicas)); err != nil {
+			return err
+		}
+	}
 	if err := ledger.Plan(folder, g, replicas); err != nil {
 		return err
 	}
@@ -50,6 +60,16 @@ func planNetwork(w io.Writer, folder string, g *genesis.Genesis, replicas []stri
 	return nil
 }
 
+// safeSigners is more than two thirds of the keepers, so that no one of them can fork the ledger.
+func safeSigners(keepers int) (int, error) {
+	if keepers == 3 {
+		return 0, withHint(usagef("three keepers must choose: with --signers 2 any one of them can fork the ledger, and with --signers 3 it stops while any one is down"),
+			"four keepers have neither fault")
+	}
+	return 2*keepers/3 + 1, nil
+}
+
+// foundAlone leaves the signers at a majority by default. One party holds every key, so more would only let fewer be down.
 func foundAlone(w io.Writer, folder string, g *genesis.Genesis, replicas []string) error {
 	if err := ledger.Found(folder, g, replicas); err != nil {
 		return err
@@ -65,6 +85,7 @@ func foundAlone(w io.Writer, folder string, g *genesis.Genesis, replicas []strin
 func planningCommand(cmd *cobra.Command, run func(w io.Writer, folder string, g *genesis.Genesis, replicas []string) error) *cobra.Command {
 	g := genesis.New("quorumglass", "standard")
 	g.Settings = genesis.Recommended()
+	g.Capacity, g.BatchCapacity = defaultCapacity, defaultBatchCapacity
 	var replicas, gateways, funds []string
 	var retention, awayAfter time.Duration
 	cmd.Args = cobra.ExactArgs(1)
@@ -76,7 +97,7 @@ func planningCommand(cmd *cobra.Command, run func(w io.Writer, folder string, g 
 		if g.Accounts, err = parseFunds(funds); err != nil {
 			return err
 		}
-		if g.Gateways, err = parseGateways(gateways); err != nil {
+		if g.Gateways, err = parseGateways(gateways, g.AllowPrivate); err != nil {
 			return err
 		}
 		return run(cmd.OutOrStdout(), args[0], g, replicas)
@@ -85,12 +106,12 @@ func planningCommand(cmd *cobra.Command, run func(w io.Writer, folder string, g 
 	flags.StringVar(&g.Name, "name", g.Name, "the network's name")
 	flags.StringVar(&g.Profile, "profile", g.Profile, "standard, or toy, which is insecure")
 	flags.StringSliceVar(&replicas, "replica", nil, "a replica's host:port; give 1 to 7")
-	flags.IntVar(&g.Signers, "signers", 0, "how many replicas must agree; a majority by default")
-	flags.StringArrayVar(&gateways, "gateway", nil, "a gateway, as `KEY,URL,ADDRESS`: its public key, its URL for voters, and its host:port for members")
+	flags.IntVar(&g.Signers, "signers", 0, "how many replicas must agree (default more than two thirds for a plan, and a majority if founded alone)")
+	flags.StringArrayVar(&gateways, "gateway", nil, "a gateway, as `KEY,URL,ADDRESS`: its public key, its https URL for voters, and its host:port for members")
 	// Lets a network run on one machine or a private network; there is no gain to measure. Off, because a poll's
 	// organiser names its gateways, and could have members dial their own inner hosts. Turn it on only for such a
 	// network (journal/members-dial-out.md).
-	flags.BoolVar(&g.AllowPrivate, "allow-private", false, "let members dial gateways at loopback and private addresses")
+	flags.BoolVar(&g.AllowPrivate, "allow-private", false, "let members dial gateways at loopback and private addresses, and gateways have http URLs")
 	flags.StringSliceVar(&funds, "fund", nil, "an opening balance, as `KEY=AMOUNT`")
 	addSettingsFlags(flags, &g.Settings)
 	flags.DurationVar(&awayAfter, "away-after", genesis.DefaultAwayAfter, "how long an operator may be silent before it is left out of draws")
@@ -113,7 +134,7 @@ func checkReplicas(addresses []string) error {
 	return nil
 }
 
-func parseGateways(texts []string) ([]genesis.Gateway, error) {
+func parseGateways(texts []string, allowPrivate bool) ([]genesis.Gateway, error) {
 	var gateways []genesis.Gateway
 	for _, text := range texts {
 		parts := strings.Split(text, ",")
@@ -123,6 +144,10 @@ func parseGateways(texts []string) ([]genesis.Gateway, error) {
 		key, err := keyfile.ParsePublic(parts[0])
 		if err != nil {
 			return nil, fmt.Errorf("--gateway: %w", err)
+		}
+		if !allowPrivate && !strings.HasPrefix(parts[1], "https://") {
+			return nil, withHint(usagef("the gateway's URL %s must begin with https://, or anyone on the way could change the voting page", parts[1]),
+				"only a network founded with --allow-private may do without")
 		}
 		gateways = append(gateways, genesis.Gateway{Key: genesis.Hex(key), URL: strings.TrimSuffix(parts[1], "/"), Address: parts[2]})
 	}

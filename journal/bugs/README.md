@@ -52,6 +52,8 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 
 ## Mended
 
+- [Behind a stock proxy, clients chose their addresses or counted as one](proxy-lets-clients-choose-addresses.md)
+- [A network founded with the defaults could be forked by one keeper](unsafe-founding-defaults.md)
 - [A gateway that had been out of reach blamed live members](absent-gateway-blames-members.md)
 - [A revocation or enlargement that took effect was refused when it was sent again](accepted-revocation-refused.md)
 - [A gateway changed an answer that another of its calls was still reading](agreed-roll-raced.md)

@@ -166,7 +166,10 @@ func (n *Network) found(config Config) ([]*Node, error) {
 			args = append(args, fmt.Sprintf("--fund=%x=%d", []byte(node.Identity), node.Stake+pocketMoney))
 		}
 	}
-	if output, err := exec.Command(config.Binary, append(args, config.FoundFlags...)...).CombinedOutput(); err != nil {
+	found := exec.Command(config.Binary, append(args, config.FoundFlags...)...)
+	// Workloads overload a network on purpose. These are not flags, since a test of an upgrade founds with a build that lacks one.
+	found.Env = append(found.Environ(), "QUORUMGLASS_CAPACITY=0", "QUORUMGLASS_BATCH_CAPACITY=0")
+	if output, err := found.CombinedOutput(); err != nil {
 		return nil, fmt.Errorf("%w: %s", err, bytes.TrimSpace(output))
 	}
 	return nodes, nil
