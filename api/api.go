@@ -94,9 +94,49 @@ func (j *Job) CanDecrypt() int { return len(j.GetDrawn().GetCommittee()) - len(j
 // Spec returns what the job's requester asked for.
 func (j *Job) Spec() *JobSpec { return j.GetRequested().GetSpec() }
 
+// ClosesMs returns the job's close, as its moves have left it.
+func (j *Job) ClosesMs() int64 {
+	if moves := j.GetMoves(); len(moves) > 0 {
+		return moves[len(moves)-1].GetClosesMs()
+	}
+	return j.Spec().GetClosesMs()
+}
+
+// EndsMs returns when the job is final at the latest, unless its close is moved.
+func (j *Job) EndsMs() int64 { return j.ClosesMs() + j.Spec().GetDecryptWindowMs() }
+
+// CloseRange returns the earliest and the latest close that a request allows.
+func (s *JobSpec) CloseRange() (earliestMs, latestMs int64) {
+	return cmp.Or(s.GetEarliestCloseMs(), s.GetClosesMs()), cmp.Or(s.GetLatestCloseMs(), s.GetClosesMs())
+}
+
+// GroupNames returns the groups by which a job gives results, in the order of its turnout and counts.
+func (s *JobSpec) GroupNames() []string {
+	names := slices.Clip(s.GetGroups())
+	for _, used := range s.GetUsedBreakdowns() {
+		if uint64(used) < uint64(len(s.Breakdowns)) {
+			names = append(names, s.Breakdowns[used].GetGroups()...)
+		}
+	}
+	return names
+}
+
+// Boxed reports whether the job's ballots go to boxes, as all do from edition 3 on.
+func (j *Job) Boxed() bool { return j.Spec().GetVersion() != 0 || j.GetCarried() != nil }
+
+// RollID returns the roll that the job's passes name.
+func (j *Job) RollID() uint64 { return cmp.Or(j.Spec().GetRoll(), j.GetId()) }
+
+// Warns reports whether voters who came in time may have been shut out.
+func (s *Sealed) Warns() bool { return s.GetCutShort() || len(s.GetTroubles()) > 0 }
+
 // RollSize returns how many voters the job's roll has, which turnout is a part of.
 func (j *Job) RollSize() uint32 {
-	return cmp.Or(j.GetFinal().GetRoll().GetSize(), j.GetRoll().GetSize(), j.Spec().GetRollSize(), j.Spec().GetMaxVoters())
+	size := cmp.Or(j.GetFinal().GetRoll().GetSize(), j.GetRoll().GetSize())
+	if spec := j.Spec(); spec.GetRoll() == 0 && !spec.GetRollBeginsEmpty() {
+		return cmp.Or(size, spec.GetRollSize(), spec.GetMaxVoters())
+	}
+	return size
 }
 
 // LastIDAfter returns the part's last id if it is of the revision after this one, and otherwise 0.

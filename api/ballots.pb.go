@@ -94,9 +94,11 @@ func (x *CastResponse) GetLate() bool {
 }
 
 type GetBallotsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
-	Batch         uint32                 `protobuf:"varint,2,opt,name=batch,proto3" json:"batch,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Job   uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	Batch uint32                 `protobuf:"varint,2,opt,name=batch,proto3" json:"batch,omitempty"`
+	// If set, the ballots of up to 64 of the job's rows are wanted instead, from its boxes.
+	Rows          []*Row `protobuf:"bytes,100,rep,name=rows,proto3" json:"rows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -145,9 +147,16 @@ func (x *GetBallotsRequest) GetBatch() uint32 {
 	return 0
 }
 
+func (x *GetBallotsRequest) GetRows() []*Row {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
 type GetBallotsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// In the order of the certificate's entries.
+	// In the order of the certificate's entries, or of the rows.
 	Ballots       [][]byte `protobuf:"bytes,1,rep,name=ballots,proto3" json:"ballots,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -406,15 +415,16 @@ var File_quorumglass_v1_ballots_proto protoreflect.FileDescriptor
 
 const file_quorumglass_v1_ballots_proto_rawDesc = "" +
 	"\n" +
-	"\x1cquorumglass/v1/ballots.proto\x12\x0equorumglass.v1\x1a\x1cquorumglass/v1/records.proto\x1a\x1cquorumglass/v1/refusal.proto\"\xa1\x01\n" +
+	"\x1cquorumglass/v1/ballots.proto\x12\x0equorumglass.v1\x1a\x1cquorumglass/v1/records.proto\x1a\x1cquorumglass/v1/refusal.proto\x1a\x19quorumglass/v1/rows.proto\"\xa1\x01\n" +
 	"\fCastResponse\x121\n" +
 	"\areceipt\x18\x01 \x01(\v2\x17.quorumglass.v1.ReceiptR\areceipt\x121\n" +
 	"\arefusal\x18\x02 \x01(\v2\x17.quorumglass.v1.RefusalR\arefusal\x12\x17\n" +
 	"\ain_line\x18\x03 \x01(\bR\x06inLine\x12\x12\n" +
-	"\x04late\x18\x04 \x01(\bR\x04late\";\n" +
+	"\x04late\x18\x04 \x01(\bR\x04late\"d\n" +
 	"\x11GetBallotsRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x14\n" +
-	"\x05batch\x18\x02 \x01(\rR\x05batch\".\n" +
+	"\x05batch\x18\x02 \x01(\rR\x05batch\x12'\n" +
+	"\x04rows\x18d \x03(\v2\x13.quorumglass.v1.RowR\x04rows\".\n" +
 	"\x12GetBallotsResponse\x12\x18\n" +
 	"\aballots\x18\x01 \x03(\fR\aballots\")\n" +
 	"\x11GetGenesisRequest\x12\x14\n" +
@@ -458,19 +468,21 @@ var file_quorumglass_v1_ballots_proto_goTypes = []any{
 	(*RebuildRequest)(nil),     // 6: quorumglass.v1.RebuildRequest
 	(*Receipt)(nil),            // 7: quorumglass.v1.Receipt
 	(*Refusal)(nil),            // 8: quorumglass.v1.Refusal
+	(*Row)(nil),                // 9: quorumglass.v1.Row
 }
 var file_quorumglass_v1_ballots_proto_depIdxs = []int32{
 	7, // 0: quorumglass.v1.CastResponse.receipt:type_name -> quorumglass.v1.Receipt
 	8, // 1: quorumglass.v1.CastResponse.refusal:type_name -> quorumglass.v1.Refusal
-	1, // 2: quorumglass.v1.GatewayService.GetBallots:input_type -> quorumglass.v1.GetBallotsRequest
-	3, // 3: quorumglass.v1.GatewayService.GetGenesis:input_type -> quorumglass.v1.GetGenesisRequest
-	2, // 4: quorumglass.v1.GatewayService.GetBallots:output_type -> quorumglass.v1.GetBallotsResponse
-	4, // 5: quorumglass.v1.GatewayService.GetGenesis:output_type -> quorumglass.v1.GetGenesisResponse
-	4, // [4:6] is the sub-list for method output_type
-	2, // [2:4] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	9, // 2: quorumglass.v1.GetBallotsRequest.rows:type_name -> quorumglass.v1.Row
+	1, // 3: quorumglass.v1.GatewayService.GetBallots:input_type -> quorumglass.v1.GetBallotsRequest
+	3, // 4: quorumglass.v1.GatewayService.GetGenesis:input_type -> quorumglass.v1.GetGenesisRequest
+	2, // 5: quorumglass.v1.GatewayService.GetBallots:output_type -> quorumglass.v1.GetBallotsResponse
+	4, // 6: quorumglass.v1.GatewayService.GetGenesis:output_type -> quorumglass.v1.GetGenesisResponse
+	5, // [5:7] is the sub-list for method output_type
+	3, // [3:5] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_quorumglass_v1_ballots_proto_init() }
@@ -480,6 +492,7 @@ func file_quorumglass_v1_ballots_proto_init() {
 	}
 	file_quorumglass_v1_records_proto_init()
 	file_quorumglass_v1_refusal_proto_init()
+	file_quorumglass_v1_rows_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

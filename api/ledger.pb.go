@@ -383,7 +383,12 @@ type GetFatesResponse struct {
 	// to 200; the job's latest batch; and its seal and its end, if it has them.
 	Proof *LogProof `protobuf:"bytes,1,opt,name=proof,proto3" json:"proof,omitempty"`
 	// Once the job is sealed: the counted serials, as GetJobResponse has them.
-	Serials       []byte `protobuf:"bytes,2,opt,name=serials,proto3" json:"serials,omitempty"`
+	Serials []byte `protobuf:"bytes,2,opt,name=serials,proto3" json:"serials,omitempty"`
+	// From edition 3, in place of those: the last row of each serial that has one, with its
+	// leaf in the proof. The proof also has the last RollChanged that raised each serial.
+	Rows []*RowProof `protobuf:"bytes,100,rep,name=rows,proto3" json:"rows,omitempty"`
+	// And once the job is sealed, for each serial: that its next turn was not taken.
+	Turns         []*TurnProof `protobuf:"bytes,101,rep,name=turns,proto3" json:"turns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -428,6 +433,20 @@ func (x *GetFatesResponse) GetProof() *LogProof {
 func (x *GetFatesResponse) GetSerials() []byte {
 	if x != nil {
 		return x.Serials
+	}
+	return nil
+}
+
+func (x *GetFatesResponse) GetRows() []*RowProof {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
+func (x *GetFatesResponse) GetTurns() []*TurnProof {
+	if x != nil {
+		return x.Turns
 	}
 	return nil
 }
@@ -2127,17 +2146,239 @@ func (x *ListBatchesResponse) GetProof() *LogProof {
 	return nil
 }
 
+type ListRowsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Job   uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	// The previous page's next, or zero for the first page.
+	FromLeaf      uint64 `protobuf:"varint,2,opt,name=from_leaf,json=fromLeaf,proto3" json:"from_leaf,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListRowsRequest) Reset() {
+	*x = ListRowsRequest{}
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListRowsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListRowsRequest) ProtoMessage() {}
+
+func (x *ListRowsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListRowsRequest.ProtoReflect.Descriptor instead.
+func (*ListRowsRequest) Descriptor() ([]byte, []int) {
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *ListRowsRequest) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *ListRowsRequest) GetFromLeaf() uint64 {
+	if x != nil {
+		return x.FromLeaf
+	}
+	return 0
+}
+
+type ListRowsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The job's rows in the order in which they were taken, and their leaves.
+	Rows  []*RowProof `protobuf:"bytes,1,rep,name=rows,proto3" json:"rows,omitempty"`
+	Proof *LogProof   `protobuf:"bytes,2,opt,name=proof,proto3" json:"proof,omitempty"`
+	// Zero on the last page.
+	Next          uint64 `protobuf:"varint,3,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListRowsResponse) Reset() {
+	*x = ListRowsResponse{}
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListRowsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListRowsResponse) ProtoMessage() {}
+
+func (x *ListRowsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListRowsResponse.ProtoReflect.Descriptor instead.
+func (*ListRowsResponse) Descriptor() ([]byte, []int) {
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *ListRowsResponse) GetRows() []*RowProof {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
+func (x *ListRowsResponse) GetProof() *LogProof {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
+}
+
+func (x *ListRowsResponse) GetNext() uint64 {
+	if x != nil {
+		return x.Next
+	}
+	return 0
+}
+
+type GetRollRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Prove the changes after this revision, or as many of the first as fit.
+	AfterRevision uint64 `protobuf:"varint,2,opt,name=after_revision,json=afterRevision,proto3" json:"after_revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetRollRequest) Reset() {
+	*x = GetRollRequest{}
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetRollRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetRollRequest) ProtoMessage() {}
+
+func (x *GetRollRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetRollRequest.ProtoReflect.Descriptor instead.
+func (*GetRollRequest) Descriptor() ([]byte, []int) {
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *GetRollRequest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *GetRollRequest) GetAfterRevision() uint64 {
+	if x != nil {
+		return x.AfterRevision
+	}
+	return 0
+}
+
+type GetRollResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Roll  *VoterRoll             `protobuf:"bytes,1,opt,name=roll,proto3" json:"roll,omitempty"`
+	// The leaf that made the roll, and then those changes.
+	Proof         *LogProof `protobuf:"bytes,2,opt,name=proof,proto3" json:"proof,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetRollResponse) Reset() {
+	*x = GetRollResponse{}
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetRollResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetRollResponse) ProtoMessage() {}
+
+func (x *GetRollResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetRollResponse.ProtoReflect.Descriptor instead.
+func (*GetRollResponse) Descriptor() ([]byte, []int) {
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *GetRollResponse) GetRoll() *VoterRoll {
+	if x != nil {
+		return x.Roll
+	}
+	return nil
+}
+
+func (x *GetRollResponse) GetProof() *LogProof {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
+}
+
 type GetReceiptRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
 	Serial        uint32                 `protobuf:"varint,2,opt,name=serial,proto3" json:"serial,omitempty"`
+	Turn          uint32                 `protobuf:"varint,100,opt,name=turn,proto3" json:"turn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetReceiptRequest) Reset() {
 	*x = GetReceiptRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[31]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2149,7 +2390,7 @@ func (x *GetReceiptRequest) String() string {
 func (*GetReceiptRequest) ProtoMessage() {}
 
 func (x *GetReceiptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[31]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2162,7 +2403,7 @@ func (x *GetReceiptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReceiptRequest.ProtoReflect.Descriptor instead.
 func (*GetReceiptRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetReceiptRequest) GetJob() uint64 {
@@ -2179,6 +2420,13 @@ func (x *GetReceiptRequest) GetSerial() uint32 {
 	return 0
 }
 
+func (x *GetReceiptRequest) GetTurn() uint32 {
+	if x != nil {
+		return x.Turn
+	}
+	return 0
+}
+
 type GetReceiptResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Receipt       *Receipt               `protobuf:"bytes,1,opt,name=receipt,proto3" json:"receipt,omitempty"`
@@ -2188,7 +2436,7 @@ type GetReceiptResponse struct {
 
 func (x *GetReceiptResponse) Reset() {
 	*x = GetReceiptResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[32]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2200,7 +2448,7 @@ func (x *GetReceiptResponse) String() string {
 func (*GetReceiptResponse) ProtoMessage() {}
 
 func (x *GetReceiptResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[32]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2213,7 +2461,7 @@ func (x *GetReceiptResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReceiptResponse.ProtoReflect.Descriptor instead.
 func (*GetReceiptResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetReceiptResponse) GetReceipt() *Receipt {
@@ -2233,7 +2481,7 @@ type GetBlobsRequest struct {
 
 func (x *GetBlobsRequest) Reset() {
 	*x = GetBlobsRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[33]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2245,7 +2493,7 @@ func (x *GetBlobsRequest) String() string {
 func (*GetBlobsRequest) ProtoMessage() {}
 
 func (x *GetBlobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[33]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2258,7 +2506,7 @@ func (x *GetBlobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlobsRequest.ProtoReflect.Descriptor instead.
 func (*GetBlobsRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetBlobsRequest) GetHashes() [][]byte {
@@ -2277,7 +2525,7 @@ type GetBlobsResponse struct {
 
 func (x *GetBlobsResponse) Reset() {
 	*x = GetBlobsResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[34]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2289,7 +2537,7 @@ func (x *GetBlobsResponse) String() string {
 func (*GetBlobsResponse) ProtoMessage() {}
 
 func (x *GetBlobsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[34]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2302,7 +2550,7 @@ func (x *GetBlobsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlobsResponse.ProtoReflect.Descriptor instead.
 func (*GetBlobsResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetBlobsResponse) GetBlobs() [][]byte {
@@ -2325,7 +2573,7 @@ type GetSlicesRequest struct {
 
 func (x *GetSlicesRequest) Reset() {
 	*x = GetSlicesRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[35]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2337,7 +2585,7 @@ func (x *GetSlicesRequest) String() string {
 func (*GetSlicesRequest) ProtoMessage() {}
 
 func (x *GetSlicesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[35]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2350,7 +2598,7 @@ func (x *GetSlicesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSlicesRequest.ProtoReflect.Descriptor instead.
 func (*GetSlicesRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetSlicesRequest) GetJob() uint64 {
@@ -2385,7 +2633,7 @@ type GetSlicesResponse struct {
 
 func (x *GetSlicesResponse) Reset() {
 	*x = GetSlicesResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[36]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2397,7 +2645,7 @@ func (x *GetSlicesResponse) String() string {
 func (*GetSlicesResponse) ProtoMessage() {}
 
 func (x *GetSlicesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[36]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2410,7 +2658,7 @@ func (x *GetSlicesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSlicesResponse.ProtoReflect.Descriptor instead.
 func (*GetSlicesResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *GetSlicesResponse) GetSlices() [][]byte {
@@ -2439,7 +2687,7 @@ type DealtSlice struct {
 
 func (x *DealtSlice) Reset() {
 	*x = DealtSlice{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[37]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2451,7 +2699,7 @@ func (x *DealtSlice) String() string {
 func (*DealtSlice) ProtoMessage() {}
 
 func (x *DealtSlice) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[37]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2464,7 +2712,7 @@ func (x *DealtSlice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DealtSlice.ProtoReflect.Descriptor instead.
 func (*DealtSlice) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *DealtSlice) GetSlice() []byte {
@@ -2496,7 +2744,7 @@ type GetCheckpointRequest struct {
 
 func (x *GetCheckpointRequest) Reset() {
 	*x = GetCheckpointRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[38]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2508,7 +2756,7 @@ func (x *GetCheckpointRequest) String() string {
 func (*GetCheckpointRequest) ProtoMessage() {}
 
 func (x *GetCheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[38]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2521,7 +2769,7 @@ func (x *GetCheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCheckpointRequest.ProtoReflect.Descriptor instead.
 func (*GetCheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *GetCheckpointRequest) GetSinceSize() uint64 {
@@ -2561,7 +2809,7 @@ type GetCheckpointResponse struct {
 
 func (x *GetCheckpointResponse) Reset() {
 	*x = GetCheckpointResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[39]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2573,7 +2821,7 @@ func (x *GetCheckpointResponse) String() string {
 func (*GetCheckpointResponse) ProtoMessage() {}
 
 func (x *GetCheckpointResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[39]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2586,7 +2834,7 @@ func (x *GetCheckpointResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCheckpointResponse.ProtoReflect.Descriptor instead.
 func (*GetCheckpointResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GetCheckpointResponse) GetCheckpoint() string {
@@ -2627,7 +2875,7 @@ type GetLeavesRequest struct {
 
 func (x *GetLeavesRequest) Reset() {
 	*x = GetLeavesRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[40]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2639,7 +2887,7 @@ func (x *GetLeavesRequest) String() string {
 func (*GetLeavesRequest) ProtoMessage() {}
 
 func (x *GetLeavesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[40]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2652,7 +2900,7 @@ func (x *GetLeavesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLeavesRequest.ProtoReflect.Descriptor instead.
 func (*GetLeavesRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *GetLeavesRequest) GetFrom() uint64 {
@@ -2678,7 +2926,7 @@ type GetLeavesResponse struct {
 
 func (x *GetLeavesResponse) Reset() {
 	*x = GetLeavesResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[41]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2690,7 +2938,7 @@ func (x *GetLeavesResponse) String() string {
 func (*GetLeavesResponse) ProtoMessage() {}
 
 func (x *GetLeavesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[41]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2703,7 +2951,7 @@ func (x *GetLeavesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLeavesResponse.ProtoReflect.Descriptor instead.
 func (*GetLeavesResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{41}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *GetLeavesResponse) GetProof() *LogProof {
@@ -2728,7 +2976,7 @@ type KeepHoldsRequest_Released struct {
 
 func (x *KeepHoldsRequest_Released) Reset() {
 	*x = KeepHoldsRequest_Released{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[42]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2740,7 +2988,7 @@ func (x *KeepHoldsRequest_Released) String() string {
 func (*KeepHoldsRequest_Released) ProtoMessage() {}
 
 func (x *KeepHoldsRequest_Released) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[42]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2799,7 +3047,7 @@ type KeepHoldsRequest_Line struct {
 
 func (x *KeepHoldsRequest_Line) Reset() {
 	*x = KeepHoldsRequest_Line{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[43]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2811,7 +3059,7 @@ func (x *KeepHoldsRequest_Line) String() string {
 func (*KeepHoldsRequest_Line) ProtoMessage() {}
 
 func (x *KeepHoldsRequest_Line) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[43]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2860,7 +3108,7 @@ type WatchJobsResponse_Update struct {
 
 func (x *WatchJobsResponse_Update) Reset() {
 	*x = WatchJobsResponse_Update{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[44]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2872,7 +3120,7 @@ func (x *WatchJobsResponse_Update) String() string {
 func (*WatchJobsResponse_Update) ProtoMessage() {}
 
 func (x *WatchJobsResponse_Update) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[44]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2913,7 +3161,7 @@ var File_quorumglass_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x1bquorumglass/v1/ledger.proto\x12\x0equorumglass.v1\x1a\x1cquorumglass/v1/records.proto\x1a\x1cquorumglass/v1/refusal.proto\x1a\x1bquorumglass/v1/writes.proto\"b\n" +
+	"\x1bquorumglass/v1/ledger.proto\x12\x0equorumglass.v1\x1a\x1cquorumglass/v1/records.proto\x1a\x1cquorumglass/v1/refusal.proto\x1a\x1aquorumglass/v1/rolls.proto\x1a\x19quorumglass/v1/rows.proto\x1a\x1bquorumglass/v1/writes.proto\"b\n" +
 	"\rSubmitRequest\x121\n" +
 	"\x05write\x18\x01 \x01(\v2\x1b.quorumglass.v1.SignedWriteR\x05write\x12\x1e\n" +
 	"\n" +
@@ -2946,10 +3194,12 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"\apressed\x18\x02 \x03(\x04R\apressed\"=\n" +
 	"\x0fGetFatesRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
-	"\aserials\x18\x02 \x03(\rR\aserials\"\\\n" +
+	"\aserials\x18\x02 \x03(\rR\aserials\"\xbb\x01\n" +
 	"\x10GetFatesResponse\x12.\n" +
 	"\x05proof\x18\x01 \x01(\v2\x18.quorumglass.v1.LogProofR\x05proof\x12\x18\n" +
-	"\aserials\x18\x02 \x01(\fR\aserials\"f\n" +
+	"\aserials\x18\x02 \x01(\fR\aserials\x12,\n" +
+	"\x04rows\x18d \x03(\v2\x18.quorumglass.v1.RowProofR\x04rows\x12/\n" +
+	"\x05turns\x18e \x03(\v2\x19.quorumglass.v1.TurnProofR\x05turns\"f\n" +
 	"\x13SubmitBatchResponse\x12.\n" +
 	"\x05proof\x18\x01 \x01(\v2\x18.quorumglass.v1.LogProofR\x05proof\x12\x1f\n" +
 	"\vleader_busy\x18\x02 \x01(\bR\n" +
@@ -3084,10 +3334,24 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"with_proof\x18\x04 \x01(\bR\twithProof\"v\n" +
 	"\x13ListBatchesResponse\x12/\n" +
 	"\abatches\x18\x01 \x03(\v2\x15.quorumglass.v1.BatchR\abatches\x12.\n" +
-	"\x05proof\x18\x02 \x01(\v2\x18.quorumglass.v1.LogProofR\x05proof\"=\n" +
+	"\x05proof\x18\x02 \x01(\v2\x18.quorumglass.v1.LogProofR\x05proof\"@\n" +
+	"\x0fListRowsRequest\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x1b\n" +
+	"\tfrom_leaf\x18\x02 \x01(\x04R\bfromLeaf\"\x84\x01\n" +
+	"\x10ListRowsResponse\x12,\n" +
+	"\x04rows\x18\x01 \x03(\v2\x18.quorumglass.v1.RowProofR\x04rows\x12.\n" +
+	"\x05proof\x18\x02 \x01(\v2\x18.quorumglass.v1.LogProofR\x05proof\x12\x12\n" +
+	"\x04next\x18\x03 \x01(\x04R\x04next\"G\n" +
+	"\x0eGetRollRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
+	"\x0eafter_revision\x18\x02 \x01(\x04R\rafterRevision\"p\n" +
+	"\x0fGetRollResponse\x12-\n" +
+	"\x04roll\x18\x01 \x01(\v2\x19.quorumglass.v1.VoterRollR\x04roll\x12.\n" +
+	"\x05proof\x18\x02 \x01(\v2\x18.quorumglass.v1.LogProofR\x05proof\"Q\n" +
 	"\x11GetReceiptRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x16\n" +
-	"\x06serial\x18\x02 \x01(\rR\x06serial\"G\n" +
+	"\x06serial\x18\x02 \x01(\rR\x06serial\x12\x12\n" +
+	"\x04turn\x18d \x01(\rR\x04turn\"G\n" +
 	"\x12GetReceiptResponse\x121\n" +
 	"\areceipt\x18\x01 \x01(\v2\x17.quorumglass.v1.ReceiptR\areceipt\")\n" +
 	"\x0fGetBlobsRequest\x12\x16\n" +
@@ -3160,7 +3424,7 @@ func file_quorumglass_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_quorumglass_v1_ledger_proto_rawDescData
 }
 
-var file_quorumglass_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_quorumglass_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_quorumglass_v1_ledger_proto_goTypes = []any{
 	(*SubmitRequest)(nil),             // 0: quorumglass.v1.SubmitRequest
 	(*SubmitResponse)(nil),            // 1: quorumglass.v1.SubmitResponse
@@ -3193,114 +3457,127 @@ var file_quorumglass_v1_ledger_proto_goTypes = []any{
 	(*AwaitNeedResponse)(nil),         // 28: quorumglass.v1.AwaitNeedResponse
 	(*ListBatchesRequest)(nil),        // 29: quorumglass.v1.ListBatchesRequest
 	(*ListBatchesResponse)(nil),       // 30: quorumglass.v1.ListBatchesResponse
-	(*GetReceiptRequest)(nil),         // 31: quorumglass.v1.GetReceiptRequest
-	(*GetReceiptResponse)(nil),        // 32: quorumglass.v1.GetReceiptResponse
-	(*GetBlobsRequest)(nil),           // 33: quorumglass.v1.GetBlobsRequest
-	(*GetBlobsResponse)(nil),          // 34: quorumglass.v1.GetBlobsResponse
-	(*GetSlicesRequest)(nil),          // 35: quorumglass.v1.GetSlicesRequest
-	(*GetSlicesResponse)(nil),         // 36: quorumglass.v1.GetSlicesResponse
-	(*DealtSlice)(nil),                // 37: quorumglass.v1.DealtSlice
-	(*GetCheckpointRequest)(nil),      // 38: quorumglass.v1.GetCheckpointRequest
-	(*GetCheckpointResponse)(nil),     // 39: quorumglass.v1.GetCheckpointResponse
-	(*GetLeavesRequest)(nil),          // 40: quorumglass.v1.GetLeavesRequest
-	(*GetLeavesResponse)(nil),         // 41: quorumglass.v1.GetLeavesResponse
-	(*KeepHoldsRequest_Released)(nil), // 42: quorumglass.v1.KeepHoldsRequest.Released
-	(*KeepHoldsRequest_Line)(nil),     // 43: quorumglass.v1.KeepHoldsRequest.Line
-	(*WatchJobsResponse_Update)(nil),  // 44: quorumglass.v1.WatchJobsResponse.Update
-	(*SignedWrite)(nil),               // 45: quorumglass.v1.SignedWrite
-	(*Outcome)(nil),                   // 46: quorumglass.v1.Outcome
-	(*Certificate)(nil),               // 47: quorumglass.v1.Certificate
-	(*LogProof)(nil),                  // 48: quorumglass.v1.LogProof
-	(*LogHead)(nil),                   // 49: quorumglass.v1.LogHead
-	(*Refusal_Signature)(nil),         // 50: quorumglass.v1.Refusal.Signature
-	(*JobSpec)(nil),                   // 51: quorumglass.v1.JobSpec
-	(*Operator)(nil),                  // 52: quorumglass.v1.Operator
-	(Stage)(0),                        // 53: quorumglass.v1.Stage
-	(*Job)(nil),                       // 54: quorumglass.v1.Job
-	(*Keeper)(nil),                    // 55: quorumglass.v1.Keeper
-	(*Batch)(nil),                     // 56: quorumglass.v1.Batch
-	(*Receipt)(nil),                   // 57: quorumglass.v1.Receipt
-	(*Release)(nil),                   // 58: quorumglass.v1.Release
+	(*ListRowsRequest)(nil),           // 31: quorumglass.v1.ListRowsRequest
+	(*ListRowsResponse)(nil),          // 32: quorumglass.v1.ListRowsResponse
+	(*GetRollRequest)(nil),            // 33: quorumglass.v1.GetRollRequest
+	(*GetRollResponse)(nil),           // 34: quorumglass.v1.GetRollResponse
+	(*GetReceiptRequest)(nil),         // 35: quorumglass.v1.GetReceiptRequest
+	(*GetReceiptResponse)(nil),        // 36: quorumglass.v1.GetReceiptResponse
+	(*GetBlobsRequest)(nil),           // 37: quorumglass.v1.GetBlobsRequest
+	(*GetBlobsResponse)(nil),          // 38: quorumglass.v1.GetBlobsResponse
+	(*GetSlicesRequest)(nil),          // 39: quorumglass.v1.GetSlicesRequest
+	(*GetSlicesResponse)(nil),         // 40: quorumglass.v1.GetSlicesResponse
+	(*DealtSlice)(nil),                // 41: quorumglass.v1.DealtSlice
+	(*GetCheckpointRequest)(nil),      // 42: quorumglass.v1.GetCheckpointRequest
+	(*GetCheckpointResponse)(nil),     // 43: quorumglass.v1.GetCheckpointResponse
+	(*GetLeavesRequest)(nil),          // 44: quorumglass.v1.GetLeavesRequest
+	(*GetLeavesResponse)(nil),         // 45: quorumglass.v1.GetLeavesResponse
+	(*KeepHoldsRequest_Released)(nil), // 46: quorumglass.v1.KeepHoldsRequest.Released
+	(*KeepHoldsRequest_Line)(nil),     // 47: quorumglass.v1.KeepHoldsRequest.Line
+	(*WatchJobsResponse_Update)(nil),  // 48: quorumglass.v1.WatchJobsResponse.Update
+	(*SignedWrite)(nil),               // 49: quorumglass.v1.SignedWrite
+	(*Outcome)(nil),                   // 50: quorumglass.v1.Outcome
+	(*Certificate)(nil),               // 51: quorumglass.v1.Certificate
+	(*LogProof)(nil),                  // 52: quorumglass.v1.LogProof
+	(*RowProof)(nil),                  // 53: quorumglass.v1.RowProof
+	(*TurnProof)(nil),                 // 54: quorumglass.v1.TurnProof
+	(*LogHead)(nil),                   // 55: quorumglass.v1.LogHead
+	(*Refusal_Signature)(nil),         // 56: quorumglass.v1.Refusal.Signature
+	(*JobSpec)(nil),                   // 57: quorumglass.v1.JobSpec
+	(*Operator)(nil),                  // 58: quorumglass.v1.Operator
+	(Stage)(0),                        // 59: quorumglass.v1.Stage
+	(*Job)(nil),                       // 60: quorumglass.v1.Job
+	(*Keeper)(nil),                    // 61: quorumglass.v1.Keeper
+	(*Batch)(nil),                     // 62: quorumglass.v1.Batch
+	(*VoterRoll)(nil),                 // 63: quorumglass.v1.VoterRoll
+	(*Receipt)(nil),                   // 64: quorumglass.v1.Receipt
+	(*Release)(nil),                   // 65: quorumglass.v1.Release
 }
 var file_quorumglass_v1_ledger_proto_depIdxs = []int32{
-	45, // 0: quorumglass.v1.SubmitRequest.write:type_name -> quorumglass.v1.SignedWrite
-	46, // 1: quorumglass.v1.SubmitResponse.outcome:type_name -> quorumglass.v1.Outcome
-	47, // 2: quorumglass.v1.SubmitBatchRequest.certificate:type_name -> quorumglass.v1.Certificate
-	42, // 3: quorumglass.v1.KeepHoldsRequest.released:type_name -> quorumglass.v1.KeepHoldsRequest.Released
-	43, // 4: quorumglass.v1.KeepHoldsRequest.lines:type_name -> quorumglass.v1.KeepHoldsRequest.Line
-	48, // 5: quorumglass.v1.GetFatesResponse.proof:type_name -> quorumglass.v1.LogProof
-	48, // 6: quorumglass.v1.SubmitBatchResponse.proof:type_name -> quorumglass.v1.LogProof
-	49, // 7: quorumglass.v1.GetStatusResponse.head:type_name -> quorumglass.v1.LogHead
-	48, // 8: quorumglass.v1.GetSettingsResponse.proof:type_name -> quorumglass.v1.LogProof
-	50, // 9: quorumglass.v1.GetSettingsResponse.signatures:type_name -> quorumglass.v1.Refusal.Signature
-	51, // 10: quorumglass.v1.GetQuoteRequest.spec:type_name -> quorumglass.v1.JobSpec
-	52, // 11: quorumglass.v1.GetOperatorResponse.operator:type_name -> quorumglass.v1.Operator
-	48, // 12: quorumglass.v1.GetOperatorResponse.proof:type_name -> quorumglass.v1.LogProof
-	52, // 13: quorumglass.v1.ListOperatorsResponse.operators:type_name -> quorumglass.v1.Operator
-	53, // 14: quorumglass.v1.GetJobRequest.at_least:type_name -> quorumglass.v1.Stage
-	54, // 15: quorumglass.v1.GetJobResponse.job:type_name -> quorumglass.v1.Job
-	48, // 16: quorumglass.v1.GetJobResponse.proof:type_name -> quorumglass.v1.LogProof
-	48, // 17: quorumglass.v1.GetJobResponse.notes:type_name -> quorumglass.v1.LogProof
-	55, // 18: quorumglass.v1.GetJobResponse.keepers:type_name -> quorumglass.v1.Keeper
-	54, // 19: quorumglass.v1.ListJobsResponse.jobs:type_name -> quorumglass.v1.Job
-	25, // 20: quorumglass.v1.WatchJobsRequest.after_part:type_name -> quorumglass.v1.WatchPart
-	44, // 21: quorumglass.v1.WatchJobsResponse.updates:type_name -> quorumglass.v1.WatchJobsResponse.Update
-	49, // 22: quorumglass.v1.WatchJobsResponse.head:type_name -> quorumglass.v1.LogHead
-	25, // 23: quorumglass.v1.WatchJobsResponse.part:type_name -> quorumglass.v1.WatchPart
-	53, // 24: quorumglass.v1.AwaitNeedRequest.stage:type_name -> quorumglass.v1.Stage
-	56, // 25: quorumglass.v1.ListBatchesResponse.batches:type_name -> quorumglass.v1.Batch
-	48, // 26: quorumglass.v1.ListBatchesResponse.proof:type_name -> quorumglass.v1.LogProof
-	57, // 27: quorumglass.v1.GetReceiptResponse.receipt:type_name -> quorumglass.v1.Receipt
-	37, // 28: quorumglass.v1.GetSlicesResponse.dealt:type_name -> quorumglass.v1.DealtSlice
-	48, // 29: quorumglass.v1.GetLeavesResponse.proof:type_name -> quorumglass.v1.LogProof
-	58, // 30: quorumglass.v1.KeepHoldsRequest.Released.release:type_name -> quorumglass.v1.Release
-	54, // 31: quorumglass.v1.WatchJobsResponse.Update.job:type_name -> quorumglass.v1.Job
-	48, // 32: quorumglass.v1.WatchJobsResponse.Update.proof:type_name -> quorumglass.v1.LogProof
-	0,  // 33: quorumglass.v1.LedgerService.Submit:input_type -> quorumglass.v1.SubmitRequest
-	2,  // 34: quorumglass.v1.LedgerService.SubmitBatch:input_type -> quorumglass.v1.SubmitBatchRequest
-	3,  // 35: quorumglass.v1.LedgerService.KeepHolds:input_type -> quorumglass.v1.KeepHoldsRequest
-	8,  // 36: quorumglass.v1.LedgerService.GetStatus:input_type -> quorumglass.v1.GetStatusRequest
-	10, // 37: quorumglass.v1.LedgerService.GetSettings:input_type -> quorumglass.v1.GetSettingsRequest
-	12, // 38: quorumglass.v1.LedgerService.GetQuote:input_type -> quorumglass.v1.GetQuoteRequest
-	14, // 39: quorumglass.v1.LedgerService.GetAccount:input_type -> quorumglass.v1.GetAccountRequest
-	16, // 40: quorumglass.v1.LedgerService.GetOperator:input_type -> quorumglass.v1.GetOperatorRequest
-	18, // 41: quorumglass.v1.LedgerService.ListOperators:input_type -> quorumglass.v1.ListOperatorsRequest
-	20, // 42: quorumglass.v1.LedgerService.GetJob:input_type -> quorumglass.v1.GetJobRequest
-	22, // 43: quorumglass.v1.LedgerService.ListJobs:input_type -> quorumglass.v1.ListJobsRequest
-	24, // 44: quorumglass.v1.LedgerService.WatchJobs:input_type -> quorumglass.v1.WatchJobsRequest
-	27, // 45: quorumglass.v1.LedgerService.AwaitNeed:input_type -> quorumglass.v1.AwaitNeedRequest
-	29, // 46: quorumglass.v1.LedgerService.ListBatches:input_type -> quorumglass.v1.ListBatchesRequest
-	31, // 47: quorumglass.v1.LedgerService.GetReceipt:input_type -> quorumglass.v1.GetReceiptRequest
-	5,  // 48: quorumglass.v1.LedgerService.GetFates:input_type -> quorumglass.v1.GetFatesRequest
-	33, // 49: quorumglass.v1.LedgerService.GetBlobs:input_type -> quorumglass.v1.GetBlobsRequest
-	35, // 50: quorumglass.v1.LedgerService.GetSlices:input_type -> quorumglass.v1.GetSlicesRequest
-	38, // 51: quorumglass.v1.LedgerService.GetCheckpoint:input_type -> quorumglass.v1.GetCheckpointRequest
-	40, // 52: quorumglass.v1.LedgerService.GetLeaves:input_type -> quorumglass.v1.GetLeavesRequest
-	1,  // 53: quorumglass.v1.LedgerService.Submit:output_type -> quorumglass.v1.SubmitResponse
-	7,  // 54: quorumglass.v1.LedgerService.SubmitBatch:output_type -> quorumglass.v1.SubmitBatchResponse
-	4,  // 55: quorumglass.v1.LedgerService.KeepHolds:output_type -> quorumglass.v1.KeepHoldsResponse
-	9,  // 56: quorumglass.v1.LedgerService.GetStatus:output_type -> quorumglass.v1.GetStatusResponse
-	11, // 57: quorumglass.v1.LedgerService.GetSettings:output_type -> quorumglass.v1.GetSettingsResponse
-	13, // 58: quorumglass.v1.LedgerService.GetQuote:output_type -> quorumglass.v1.GetQuoteResponse
-	15, // 59: quorumglass.v1.LedgerService.GetAccount:output_type -> quorumglass.v1.GetAccountResponse
-	17, // 60: quorumglass.v1.LedgerService.GetOperator:output_type -> quorumglass.v1.GetOperatorResponse
-	19, // 61: quorumglass.v1.LedgerService.ListOperators:output_type -> quorumglass.v1.ListOperatorsResponse
-	21, // 62: quorumglass.v1.LedgerService.GetJob:output_type -> quorumglass.v1.GetJobResponse
-	23, // 63: quorumglass.v1.LedgerService.ListJobs:output_type -> quorumglass.v1.ListJobsResponse
-	26, // 64: quorumglass.v1.LedgerService.WatchJobs:output_type -> quorumglass.v1.WatchJobsResponse
-	28, // 65: quorumglass.v1.LedgerService.AwaitNeed:output_type -> quorumglass.v1.AwaitNeedResponse
-	30, // 66: quorumglass.v1.LedgerService.ListBatches:output_type -> quorumglass.v1.ListBatchesResponse
-	32, // 67: quorumglass.v1.LedgerService.GetReceipt:output_type -> quorumglass.v1.GetReceiptResponse
-	6,  // 68: quorumglass.v1.LedgerService.GetFates:output_type -> quorumglass.v1.GetFatesResponse
-	34, // 69: quorumglass.v1.LedgerService.GetBlobs:output_type -> quorumglass.v1.GetBlobsResponse
-	36, // 70: quorumglass.v1.LedgerService.GetSlices:output_type -> quorumglass.v1.GetSlicesResponse
-	39, // 71: quorumglass.v1.LedgerService.GetCheckpoint:output_type -> quorumglass.v1.GetCheckpointResponse
-	41, // 72: quorumglass.v1.LedgerService.GetLeaves:output_type -> quorumglass.v1.GetLeavesResponse
-	53, // [53:73] is the sub-list for method output_type
-	33, // [33:53] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	49, // 0: quorumglass.v1.SubmitRequest.write:type_name -> quorumglass.v1.SignedWrite
+	50, // 1: quorumglass.v1.SubmitResponse.outcome:type_name -> quorumglass.v1.Outcome
+	51, // 2: quorumglass.v1.SubmitBatchRequest.certificate:type_name -> quorumglass.v1.Certificate
+	46, // 3: quorumglass.v1.KeepHoldsRequest.released:type_name -> quorumglass.v1.KeepHoldsRequest.Released
+	47, // 4: quorumglass.v1.KeepHoldsRequest.lines:type_name -> quorumglass.v1.KeepHoldsRequest.Line
+	52, // 5: quorumglass.v1.GetFatesResponse.proof:type_name -> quorumglass.v1.LogProof
+	53, // 6: quorumglass.v1.GetFatesResponse.rows:type_name -> quorumglass.v1.RowProof
+	54, // 7: quorumglass.v1.GetFatesResponse.turns:type_name -> quorumglass.v1.TurnProof
+	52, // 8: quorumglass.v1.SubmitBatchResponse.proof:type_name -> quorumglass.v1.LogProof
+	55, // 9: quorumglass.v1.GetStatusResponse.head:type_name -> quorumglass.v1.LogHead
+	52, // 10: quorumglass.v1.GetSettingsResponse.proof:type_name -> quorumglass.v1.LogProof
+	56, // 11: quorumglass.v1.GetSettingsResponse.signatures:type_name -> quorumglass.v1.Refusal.Signature
+	57, // 12: quorumglass.v1.GetQuoteRequest.spec:type_name -> quorumglass.v1.JobSpec
+	58, // 13: quorumglass.v1.GetOperatorResponse.operator:type_name -> quorumglass.v1.Operator
+	52, // 14: quorumglass.v1.GetOperatorResponse.proof:type_name -> quorumglass.v1.LogProof
+	58, // 15: quorumglass.v1.ListOperatorsResponse.operators:type_name -> quorumglass.v1.Operator
+	59, // 16: quorumglass.v1.GetJobRequest.at_least:type_name -> quorumglass.v1.Stage
+	60, // 17: quorumglass.v1.GetJobResponse.job:type_name -> quorumglass.v1.Job
+	52, // 18: quorumglass.v1.GetJobResponse.proof:type_name -> quorumglass.v1.LogProof
+	52, // 19: quorumglass.v1.GetJobResponse.notes:type_name -> quorumglass.v1.LogProof
+	61, // 20: quorumglass.v1.GetJobResponse.keepers:type_name -> quorumglass.v1.Keeper
+	60, // 21: quorumglass.v1.ListJobsResponse.jobs:type_name -> quorumglass.v1.Job
+	25, // 22: quorumglass.v1.WatchJobsRequest.after_part:type_name -> quorumglass.v1.WatchPart
+	48, // 23: quorumglass.v1.WatchJobsResponse.updates:type_name -> quorumglass.v1.WatchJobsResponse.Update
+	55, // 24: quorumglass.v1.WatchJobsResponse.head:type_name -> quorumglass.v1.LogHead
+	25, // 25: quorumglass.v1.WatchJobsResponse.part:type_name -> quorumglass.v1.WatchPart
+	59, // 26: quorumglass.v1.AwaitNeedRequest.stage:type_name -> quorumglass.v1.Stage
+	62, // 27: quorumglass.v1.ListBatchesResponse.batches:type_name -> quorumglass.v1.Batch
+	52, // 28: quorumglass.v1.ListBatchesResponse.proof:type_name -> quorumglass.v1.LogProof
+	53, // 29: quorumglass.v1.ListRowsResponse.rows:type_name -> quorumglass.v1.RowProof
+	52, // 30: quorumglass.v1.ListRowsResponse.proof:type_name -> quorumglass.v1.LogProof
+	63, // 31: quorumglass.v1.GetRollResponse.roll:type_name -> quorumglass.v1.VoterRoll
+	52, // 32: quorumglass.v1.GetRollResponse.proof:type_name -> quorumglass.v1.LogProof
+	64, // 33: quorumglass.v1.GetReceiptResponse.receipt:type_name -> quorumglass.v1.Receipt
+	41, // 34: quorumglass.v1.GetSlicesResponse.dealt:type_name -> quorumglass.v1.DealtSlice
+	52, // 35: quorumglass.v1.GetLeavesResponse.proof:type_name -> quorumglass.v1.LogProof
+	65, // 36: quorumglass.v1.KeepHoldsRequest.Released.release:type_name -> quorumglass.v1.Release
+	60, // 37: quorumglass.v1.WatchJobsResponse.Update.job:type_name -> quorumglass.v1.Job
+	52, // 38: quorumglass.v1.WatchJobsResponse.Update.proof:type_name -> quorumglass.v1.LogProof
+	0,  // 39: quorumglass.v1.LedgerService.Submit:input_type -> quorumglass.v1.SubmitRequest
+	2,  // 40: quorumglass.v1.LedgerService.SubmitBatch:input_type -> quorumglass.v1.SubmitBatchRequest
+	3,  // 41: quorumglass.v1.LedgerService.KeepHolds:input_type -> quorumglass.v1.KeepHoldsRequest
+	8,  // 42: quorumglass.v1.LedgerService.GetStatus:input_type -> quorumglass.v1.GetStatusRequest
+	10, // 43: quorumglass.v1.LedgerService.GetSettings:input_type -> quorumglass.v1.GetSettingsRequest
+	12, // 44: quorumglass.v1.LedgerService.GetQuote:input_type -> quorumglass.v1.GetQuoteRequest
+	14, // 45: quorumglass.v1.LedgerService.GetAccount:input_type -> quorumglass.v1.GetAccountRequest
+	16, // 46: quorumglass.v1.LedgerService.GetOperator:input_type -> quorumglass.v1.GetOperatorRequest
+	18, // 47: quorumglass.v1.LedgerService.ListOperators:input_type -> quorumglass.v1.ListOperatorsRequest
+	20, // 48: quorumglass.v1.LedgerService.GetJob:input_type -> quorumglass.v1.GetJobRequest
+	22, // 49: quorumglass.v1.LedgerService.ListJobs:input_type -> quorumglass.v1.ListJobsRequest
+	24, // 50: quorumglass.v1.LedgerService.WatchJobs:input_type -> quorumglass.v1.WatchJobsRequest
+	27, // 51: quorumglass.v1.LedgerService.AwaitNeed:input_type -> quorumglass.v1.AwaitNeedRequest
+	29, // 52: quorumglass.v1.LedgerService.ListBatches:input_type -> quorumglass.v1.ListBatchesRequest
+	35, // 53: quorumglass.v1.LedgerService.GetReceipt:input_type -> quorumglass.v1.GetReceiptRequest
+	5,  // 54: quorumglass.v1.LedgerService.GetFates:input_type -> quorumglass.v1.GetFatesRequest
+	37, // 55: quorumglass.v1.LedgerService.GetBlobs:input_type -> quorumglass.v1.GetBlobsRequest
+	39, // 56: quorumglass.v1.LedgerService.GetSlices:input_type -> quorumglass.v1.GetSlicesRequest
+	42, // 57: quorumglass.v1.LedgerService.GetCheckpoint:input_type -> quorumglass.v1.GetCheckpointRequest
+	44, // 58: quorumglass.v1.LedgerService.GetLeaves:input_type -> quorumglass.v1.GetLeavesRequest
+	1,  // 59: quorumglass.v1.LedgerService.Submit:output_type -> quorumglass.v1.SubmitResponse
+	7,  // 60: quorumglass.v1.LedgerService.SubmitBatch:output_type -> quorumglass.v1.SubmitBatchResponse
+	4,  // 61: quorumglass.v1.LedgerService.KeepHolds:output_type -> quorumglass.v1.KeepHoldsResponse
+	9,  // 62: quorumglass.v1.LedgerService.GetStatus:output_type -> quorumglass.v1.GetStatusResponse
+	11, // 63: quorumglass.v1.LedgerService.GetSettings:output_type -> quorumglass.v1.GetSettingsResponse
+	13, // 64: quorumglass.v1.LedgerService.GetQuote:output_type -> quorumglass.v1.GetQuoteResponse
+	15, // 65: quorumglass.v1.LedgerService.GetAccount:output_type -> quorumglass.v1.GetAccountResponse
+	17, // 66: quorumglass.v1.LedgerService.GetOperator:output_type -> quorumglass.v1.GetOperatorResponse
+	19, // 67: quorumglass.v1.LedgerService.ListOperators:output_type -> quorumglass.v1.ListOperatorsResponse
+	21, // 68: quorumglass.v1.LedgerService.GetJob:output_type -> quorumglass.v1.GetJobResponse
+	23, // 69: quorumglass.v1.LedgerService.ListJobs:output_type -> quorumglass.v1.ListJobsResponse
+	26, // 70: quorumglass.v1.LedgerService.WatchJobs:output_type -> quorumglass.v1.WatchJobsResponse
+	28, // 71: quorumglass.v1.LedgerService.AwaitNeed:output_type -> quorumglass.v1.AwaitNeedResponse
+	30, // 72: quorumglass.v1.LedgerService.ListBatches:output_type -> quorumglass.v1.ListBatchesResponse
+	36, // 73: quorumglass.v1.LedgerService.GetReceipt:output_type -> quorumglass.v1.GetReceiptResponse
+	6,  // 74: quorumglass.v1.LedgerService.GetFates:output_type -> quorumglass.v1.GetFatesResponse
+	38, // 75: quorumglass.v1.LedgerService.GetBlobs:output_type -> quorumglass.v1.GetBlobsResponse
+	40, // 76: quorumglass.v1.LedgerService.GetSlices:output_type -> quorumglass.v1.GetSlicesResponse
+	43, // 77: quorumglass.v1.LedgerService.GetCheckpoint:output_type -> quorumglass.v1.GetCheckpointResponse
+	45, // 78: quorumglass.v1.LedgerService.GetLeaves:output_type -> quorumglass.v1.GetLeavesResponse
+	59, // [59:79] is the sub-list for method output_type
+	39, // [39:59] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_quorumglass_v1_ledger_proto_init() }
@@ -3310,6 +3587,8 @@ func file_quorumglass_v1_ledger_proto_init() {
 	}
 	file_quorumglass_v1_records_proto_init()
 	file_quorumglass_v1_refusal_proto_init()
+	file_quorumglass_v1_rolls_proto_init()
+	file_quorumglass_v1_rows_proto_init()
 	file_quorumglass_v1_writes_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3317,7 +3596,7 @@ func file_quorumglass_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorumglass_v1_ledger_proto_rawDesc), len(file_quorumglass_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   45,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -98,6 +98,8 @@ const (
 	Failure_FAILURE_LEDGER_UNAVAILABLE   Failure = 7
 	// Too few ballots, and too few members within the gateways' reach to take any.
 	Failure_FAILURE_COMMITTEE_UNREACHABLE Failure = 8
+	// The job was open at a reset with loss.
+	Failure_FAILURE_LEDGER_RESET Failure = 9
 )
 
 // Enum value maps for Failure.
@@ -112,6 +114,7 @@ var (
 		6: "FAILURE_CANCELLED",
 		7: "FAILURE_LEDGER_UNAVAILABLE",
 		8: "FAILURE_COMMITTEE_UNREACHABLE",
+		9: "FAILURE_LEDGER_RESET",
 	}
 	Failure_value = map[string]int32{
 		"FAILURE_UNSPECIFIED":           0,
@@ -123,6 +126,7 @@ var (
 		"FAILURE_CANCELLED":             6,
 		"FAILURE_LEDGER_UNAVAILABLE":    7,
 		"FAILURE_COMMITTEE_UNREACHABLE": 8,
+		"FAILURE_LEDGER_RESET":          9,
 	}
 )
 
@@ -170,6 +174,10 @@ const (
 	Question_KIND_RANKING Question_Kind = 5
 	// The same, but only each option's Borda score is counted.
 	Question_KIND_BORDA Question_Kind = 6
+	// From version 3. The voter ranks min to max options, and whole rankings are opened.
+	Question_KIND_STV Question_Kind = 7
+	// From version 3. The voter picks one of three options: for, against and abstain.
+	Question_KIND_MOTION Question_Kind = 8
 )
 
 // Enum value maps for Question_Kind.
@@ -182,6 +190,8 @@ var (
 		4: "KIND_QUADRATIC",
 		5: "KIND_RANKING",
 		6: "KIND_BORDA",
+		7: "KIND_STV",
+		8: "KIND_MOTION",
 	}
 	Question_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED": 0,
@@ -191,6 +201,8 @@ var (
 		"KIND_QUADRATIC":   4,
 		"KIND_RANKING":     5,
 		"KIND_BORDA":       6,
+		"KIND_STV":         7,
+		"KIND_MOTION":      8,
 	}
 )
 
@@ -219,6 +231,53 @@ func (x Question_Kind) Number() protoreflect.EnumNumber {
 // Deprecated: Use Question_Kind.Descriptor instead.
 func (Question_Kind) EnumDescriptor() ([]byte, []int) {
 	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{4, 0}
+}
+
+type Question_Rule int32
+
+const (
+	// The Scottish rule.
+	Question_RULE_UNSPECIFIED Question_Rule = 0
+	Question_RULE_MEEK        Question_Rule = 1
+)
+
+// Enum value maps for Question_Rule.
+var (
+	Question_Rule_name = map[int32]string{
+		0: "RULE_UNSPECIFIED",
+		1: "RULE_MEEK",
+	}
+	Question_Rule_value = map[string]int32{
+		"RULE_UNSPECIFIED": 0,
+		"RULE_MEEK":        1,
+	}
+)
+
+func (x Question_Rule) Enum() *Question_Rule {
+	p := new(Question_Rule)
+	*p = x
+	return p
+}
+
+func (x Question_Rule) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Question_Rule) Descriptor() protoreflect.EnumDescriptor {
+	return file_quorumglass_v1_records_proto_enumTypes[3].Descriptor()
+}
+
+func (Question_Rule) Type() protoreflect.EnumType {
+	return &file_quorumglass_v1_records_proto_enumTypes[3]
+}
+
+func (x Question_Rule) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Question_Rule.Descriptor instead.
+func (Question_Rule) EnumDescriptor() ([]byte, []int) {
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{4, 1}
 }
 
 // Job is all that the ledger knows of one poll, bulky data aside. Its
@@ -259,7 +318,15 @@ type Job struct {
 	// Between the close and the seal: the releases so far, if the seal is overdue.
 	Holds []*Hold `protobuf:"bytes,19,rep,name=holds,proto3" json:"holds,omitempty"`
 	// The spare serials that have gone to revocations which said that they replace.
-	Replaced      uint32 `protobuf:"varint,20,opt,name=replaced,proto3" json:"replaced,omitempty"`
+	Replaced uint32 `protobuf:"varint,20,opt,name=replaced,proto3" json:"replaced,omitempty"`
+	// Milestones, between keyed and sealed.
+	Moves []*Moved `protobuf:"bytes,100,rep,name=moves,proto3" json:"moves,omitempty"`
+	// The members that have stored their opened slices, and so need their epoch keys no more.
+	Stored []uint32 `protobuf:"varint,101,rep,packed,name=stored,proto3" json:"stored,omitempty"`
+	// A milestone, after the payment.
+	Unlocked *Unlocked `protobuf:"bytes,102,opt,name=unlocked,proto3" json:"unlocked,omitempty"`
+	// A milestone, at any place before sealed.
+	Carried       *Carried `protobuf:"bytes,103,opt,name=carried,proto3" json:"carried,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -448,12 +515,42 @@ func (x *Job) GetReplaced() uint32 {
 	return 0
 }
 
+func (x *Job) GetMoves() []*Moved {
+	if x != nil {
+		return x.Moves
+	}
+	return nil
+}
+
+func (x *Job) GetStored() []uint32 {
+	if x != nil {
+		return x.Stored
+	}
+	return nil
+}
+
+func (x *Job) GetUnlocked() *Unlocked {
+	if x != nil {
+		return x.Unlocked
+	}
+	return nil
+}
+
+func (x *Job) GetCarried() *Carried {
+	if x != nil {
+		return x.Carried
+	}
+	return nil
+}
+
 // Roll is how many may vote, as the registrar last said.
 type Roll struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Size  uint32                 `protobuf:"varint,1,opt,name=size,proto3" json:"size,omitempty"`
 	// How many serials the registrar has revoked.
-	Revoked       uint32 `protobuf:"varint,2,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	Revoked uint32 `protobuf:"varint,2,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	// From version 3: that of the job's VoterRoll. A standing roll's later changes do not show after the close.
+	Revision      uint64 `protobuf:"varint,100,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -498,6 +595,13 @@ func (x *Roll) GetSize() uint32 {
 func (x *Roll) GetRevoked() uint32 {
 	if x != nil {
 		return x.Revoked
+	}
+	return 0
+}
+
+func (x *Roll) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
 	}
 	return 0
 }
@@ -606,7 +710,42 @@ type JobSpec struct {
 	// Leave the poll out of the explorer's list. That does not make it secret.
 	Unlisted bool `protobuf:"varint,23,opt,name=unlisted,proto3" json:"unlisted,omitempty"`
 	// The request is refused if the network would charge more than this. Zero accepts any charge.
-	MaxCharge     uint64 `protobuf:"varint,50,opt,name=max_charge,json=maxCharge,proto3" json:"max_charge,omitempty"`
+	MaxCharge uint64 `protobuf:"varint,50,opt,name=max_charge,json=maxCharge,proto3" json:"max_charge,omitempty"`
+	// That of the job's cryptography and passes. From edition 3 it must be 3; before, it is
+	// unset and means 2, and so are the fields below.
+	Version uint32 `protobuf:"varint,100,opt,name=version,proto3" json:"version,omitempty"`
+	// A standing roll, and its present revision. The registrar and the breakdowns must be the
+	// roll's, and roll_size unset. Without one, the job gets a roll of its own.
+	Roll         uint64 `protobuf:"varint,101,opt,name=roll,proto3" json:"roll,omitempty"`
+	RollRevision uint64 `protobuf:"varint,102,opt,name=roll_revision,json=rollRevision,proto3" json:"roll_revision,omitempty"`
+	// For a roll of its own: as in VoterRoll. One that begins empty has no roll_size.
+	ListDigest      []byte `protobuf:"bytes,103,opt,name=list_digest,json=listDigest,proto3" json:"list_digest,omitempty"`
+	RollBeginsEmpty bool   `protobuf:"varint,104,opt,name=roll_begins_empty,json=rollBeginsEmpty,proto3" json:"roll_begins_empty,omitempty"`
+	// All the roll's breakdowns, in place of groups. Results are given by those whose indexes
+	// are in used_breakdowns. The job's groups are then theirs, end to end in that order.
+	Breakdowns     []*Breakdown `protobuf:"bytes,105,rep,name=breakdowns,proto3" json:"breakdowns,omitempty"`
+	UsedBreakdowns []uint32     `protobuf:"varint,106,rep,packed,name=used_breakdowns,json=usedBreakdowns,proto3" json:"used_breakdowns,omitempty"`
+	// From 1 to group_minimum, if a breakdown is used: see docs/disclosure.md.
+	CellMinimum uint32 `protobuf:"varint,107,opt,name=cell_minimum,json=cellMinimum,proto3" json:"cell_minimum,omitempty"`
+	// Every ballot counts 1, whatever the weight in its pass.
+	Unweighted bool `protobuf:"varint,108,opt,name=unweighted,proto3" json:"unweighted,omitempty"`
+	// The close may be moved within these. Zero means closes_ms.
+	EarliestCloseMs int64 `protobuf:"varint,109,opt,name=earliest_close_ms,json=earliestCloseMs,proto3" json:"earliest_close_ms,omitempty"`
+	LatestCloseMs   int64 `protobuf:"varint,110,opt,name=latest_close_ms,json=latestCloseMs,proto3" json:"latest_close_ms,omitempty"`
+	// How often each voter may change their vote.
+	Changes uint32 `protobuf:"varint,111,opt,name=changes,proto3" json:"changes,omitempty"`
+	// If set, only the holder of this key's secret can read the result, until an Unlock.
+	LockKey []byte `protobuf:"bytes,112,opt,name=lock_key,json=lockKey,proto3" json:"lock_key,omitempty"`
+	// The ledger does not act on the rest. With less weight than the quorum, nobody wins.
+	Quorum uint64 `protobuf:"varint,113,opt,name=quorum,proto3" json:"quorum,omitempty"`
+	// A tie that decides a place is broken by lot, from the draw's beacon.
+	TiesByLot bool `protobuf:"varint,114,opt,name=ties_by_lot,json=tiesByLot,proto3" json:"ties_by_lot,omitempty"`
+	// Weights, the quorum and weighted counts are in units of 10 to the minus this.
+	WeightDecimals uint32 `protobuf:"varint,115,opt,name=weight_decimals,json=weightDecimals,proto3" json:"weight_decimals,omitempty"`
+	// The organiser knows that the weights may show how people voted.
+	VotesMayShow bool `protobuf:"varint,116,opt,name=votes_may_show,json=votesMayShow,proto3" json:"votes_may_show,omitempty"`
+	// The hash of a Details, which is attached to the request.
+	DetailsHash   []byte `protobuf:"bytes,117,opt,name=details_hash,json=detailsHash,proto3" json:"details_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -809,6 +948,132 @@ func (x *JobSpec) GetMaxCharge() uint64 {
 	return 0
 }
 
+func (x *JobSpec) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *JobSpec) GetRoll() uint64 {
+	if x != nil {
+		return x.Roll
+	}
+	return 0
+}
+
+func (x *JobSpec) GetRollRevision() uint64 {
+	if x != nil {
+		return x.RollRevision
+	}
+	return 0
+}
+
+func (x *JobSpec) GetListDigest() []byte {
+	if x != nil {
+		return x.ListDigest
+	}
+	return nil
+}
+
+func (x *JobSpec) GetRollBeginsEmpty() bool {
+	if x != nil {
+		return x.RollBeginsEmpty
+	}
+	return false
+}
+
+func (x *JobSpec) GetBreakdowns() []*Breakdown {
+	if x != nil {
+		return x.Breakdowns
+	}
+	return nil
+}
+
+func (x *JobSpec) GetUsedBreakdowns() []uint32 {
+	if x != nil {
+		return x.UsedBreakdowns
+	}
+	return nil
+}
+
+func (x *JobSpec) GetCellMinimum() uint32 {
+	if x != nil {
+		return x.CellMinimum
+	}
+	return 0
+}
+
+func (x *JobSpec) GetUnweighted() bool {
+	if x != nil {
+		return x.Unweighted
+	}
+	return false
+}
+
+func (x *JobSpec) GetEarliestCloseMs() int64 {
+	if x != nil {
+		return x.EarliestCloseMs
+	}
+	return 0
+}
+
+func (x *JobSpec) GetLatestCloseMs() int64 {
+	if x != nil {
+		return x.LatestCloseMs
+	}
+	return 0
+}
+
+func (x *JobSpec) GetChanges() uint32 {
+	if x != nil {
+		return x.Changes
+	}
+	return 0
+}
+
+func (x *JobSpec) GetLockKey() []byte {
+	if x != nil {
+		return x.LockKey
+	}
+	return nil
+}
+
+func (x *JobSpec) GetQuorum() uint64 {
+	if x != nil {
+		return x.Quorum
+	}
+	return 0
+}
+
+func (x *JobSpec) GetTiesByLot() bool {
+	if x != nil {
+		return x.TiesByLot
+	}
+	return false
+}
+
+func (x *JobSpec) GetWeightDecimals() uint32 {
+	if x != nil {
+		return x.WeightDecimals
+	}
+	return 0
+}
+
+func (x *JobSpec) GetVotesMayShow() bool {
+	if x != nil {
+		return x.VotesMayShow
+	}
+	return false
+}
+
+func (x *JobSpec) GetDetailsHash() []byte {
+	if x != nil {
+		return x.DetailsHash
+	}
+	return nil
+}
+
 // Question is a question as people see it. docs/cryptography.md says what
 // counters each kind takes. Fields that a kind does not use must be unset.
 type Question struct {
@@ -827,7 +1092,20 @@ type Question struct {
 	// A number counts squares too.
 	Variance bool `protobuf:"varint,9,opt,name=variance,proto3" json:"variance,omitempty"`
 	// A ranking allows ties, and options left unranked.
-	Ties          bool `protobuf:"varint,10,opt,name=ties,proto3" json:"ties,omitempty"`
+	Ties bool `protobuf:"varint,10,opt,name=ties,proto3" json:"ties,omitempty"`
+	// The rest is from version 3. Each option's cost, if any has one.
+	Costs []uint64 `protobuf:"varint,100,rep,packed,name=costs,proto3" json:"costs,omitempty"`
+	// A pick's options may cost no more than this in all. Zero is no limit.
+	MaxCost    uint64               `protobuf:"varint,101,opt,name=max_cost,json=maxCost,proto3" json:"max_cost,omitempty"`
+	Categories []*Question_Category `protobuf:"bytes,102,rep,name=categories,proto3" json:"categories,omitempty"`
+	// A Borda count's points for each place. The voter then ranks from min options to as many as there are places.
+	Points []uint32 `protobuf:"varint,103,rep,packed,name=points,proto3" json:"points,omitempty"`
+	// These decide the winners, as docs/counting.md says, and no ballot depends on them.
+	Seats uint32 `protobuf:"varint,104,opt,name=seats,proto3" json:"seats,omitempty"`
+	Funds uint64 `protobuf:"varint,105,opt,name=funds,proto3" json:"funds,omitempty"`
+	// Unset, a motion needs over half.
+	Majority      *Question_Majority `protobuf:"bytes,106,opt,name=majority,proto3" json:"majority,omitempty"`
+	Rule          Question_Rule      `protobuf:"varint,107,opt,name=rule,proto3,enum=quorumglass.v1.Question_Rule" json:"rule,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -932,6 +1210,108 @@ func (x *Question) GetTies() bool {
 	return false
 }
 
+func (x *Question) GetCosts() []uint64 {
+	if x != nil {
+		return x.Costs
+	}
+	return nil
+}
+
+func (x *Question) GetMaxCost() uint64 {
+	if x != nil {
+		return x.MaxCost
+	}
+	return 0
+}
+
+func (x *Question) GetCategories() []*Question_Category {
+	if x != nil {
+		return x.Categories
+	}
+	return nil
+}
+
+func (x *Question) GetPoints() []uint32 {
+	if x != nil {
+		return x.Points
+	}
+	return nil
+}
+
+func (x *Question) GetSeats() uint32 {
+	if x != nil {
+		return x.Seats
+	}
+	return 0
+}
+
+func (x *Question) GetFunds() uint64 {
+	if x != nil {
+		return x.Funds
+	}
+	return 0
+}
+
+func (x *Question) GetMajority() *Question_Majority {
+	if x != nil {
+		return x.Majority
+	}
+	return nil
+}
+
+func (x *Question) GetRule() Question_Rule {
+	if x != nil {
+		return x.Rule
+	}
+	return Question_RULE_UNSPECIFIED
+}
+
+// Details has what a job's record has no room for.
+type Details struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In rising order of question and option.
+	Options       []*Details_Option `protobuf:"bytes,1,rep,name=options,proto3" json:"options,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Details) Reset() {
+	*x = Details{}
+	mi := &file_quorumglass_v1_records_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Details) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Details) ProtoMessage() {}
+
+func (x *Details) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_v1_records_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Details.ProtoReflect.Descriptor instead.
+func (*Details) Descriptor() ([]byte, []int) {
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Details) GetOptions() []*Details_Option {
+	if x != nil {
+		return x.Options
+	}
+	return nil
+}
+
 type Requested struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	TimeMs    int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
@@ -942,15 +1322,18 @@ type Requested struct {
 	Digest []byte `protobuf:"bytes,4,opt,name=digest,proto3" json:"digest,omitempty"`
 	// Names the Registry that the committee is drawn from.
 	RegistryHash []byte `protobuf:"bytes,5,opt,name=registry_hash,json=registryHash,proto3" json:"registry_hash,omitempty"`
-	// The poll's gateways, for good: the network's at this time, and then its own.
-	Gateways      []*Gateway `protobuf:"bytes,6,rep,name=gateways,proto3" json:"gateways,omitempty"`
+	// The network's gateways at this time, and then the poll's own. Before edition 3 they
+	// are its gateways for good. From then on the network's are those of the present settings.
+	Gateways []*Gateway `protobuf:"bytes,6,rep,name=gateways,proto3" json:"gateways,omitempty"`
+	// The shard whose boxes keep its ballots, as an index into the settings' list.
+	Shard         uint32 `protobuf:"varint,100,opt,name=shard,proto3" json:"shard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Requested) Reset() {
 	*x = Requested{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[5]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -962,7 +1345,7 @@ func (x *Requested) String() string {
 func (*Requested) ProtoMessage() {}
 
 func (x *Requested) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[5]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -975,7 +1358,7 @@ func (x *Requested) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Requested.ProtoReflect.Descriptor instead.
 func (*Requested) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{5}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Requested) GetTimeMs() int64 {
@@ -1020,6 +1403,13 @@ func (x *Requested) GetGateways() []*Gateway {
 	return nil
 }
 
+func (x *Requested) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
 // Registry lists the operators as they stood at a request, ordered by key.
 type Registry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1030,7 +1420,7 @@ type Registry struct {
 
 func (x *Registry) Reset() {
 	*x = Registry{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[6]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1042,7 +1432,7 @@ func (x *Registry) String() string {
 func (*Registry) ProtoMessage() {}
 
 func (x *Registry) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[6]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1055,7 +1445,7 @@ func (x *Registry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Registry.ProtoReflect.Descriptor instead.
 func (*Registry) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{6}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Registry) GetEntries() []*Registry_Entry {
@@ -1077,7 +1467,7 @@ type Drawn struct {
 
 func (x *Drawn) Reset() {
 	*x = Drawn{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[7]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1089,7 +1479,7 @@ func (x *Drawn) String() string {
 func (*Drawn) ProtoMessage() {}
 
 func (x *Drawn) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[7]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1102,7 +1492,7 @@ func (x *Drawn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drawn.ProtoReflect.Descriptor instead.
 func (*Drawn) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{7}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Drawn) GetTimeMs() int64 {
@@ -1143,7 +1533,7 @@ type Beacon struct {
 
 func (x *Beacon) Reset() {
 	*x = Beacon{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[8]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1155,7 +1545,7 @@ func (x *Beacon) String() string {
 func (*Beacon) ProtoMessage() {}
 
 func (x *Beacon) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[8]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1168,7 +1558,7 @@ func (x *Beacon) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Beacon.ProtoReflect.Descriptor instead.
 func (*Beacon) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{8}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Beacon) GetSignature() []byte {
@@ -1188,7 +1578,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[9]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1200,7 +1590,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[9]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1213,7 +1603,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{9}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Member) GetOperator() []byte {
@@ -1242,7 +1632,7 @@ type EpochKey struct {
 
 func (x *EpochKey) Reset() {
 	*x = EpochKey{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[10]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1254,7 +1644,7 @@ func (x *EpochKey) String() string {
 func (*EpochKey) ProtoMessage() {}
 
 func (x *EpochKey) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[10]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1267,7 +1657,7 @@ func (x *EpochKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochKey.ProtoReflect.Descriptor instead.
 func (*EpochKey) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{10}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *EpochKey) GetEpoch() uint64 {
@@ -1305,7 +1695,7 @@ type Dealing struct {
 
 func (x *Dealing) Reset() {
 	*x = Dealing{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[11]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1317,7 +1707,7 @@ func (x *Dealing) String() string {
 func (*Dealing) ProtoMessage() {}
 
 func (x *Dealing) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[11]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1330,7 +1720,7 @@ func (x *Dealing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dealing.ProtoReflect.Descriptor instead.
 func (*Dealing) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{11}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Dealing) GetMember() uint32 {
@@ -1372,7 +1762,7 @@ type Keyed struct {
 
 func (x *Keyed) Reset() {
 	*x = Keyed{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[12]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1384,7 +1774,7 @@ func (x *Keyed) String() string {
 func (*Keyed) ProtoMessage() {}
 
 func (x *Keyed) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[12]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1397,7 +1787,7 @@ func (x *Keyed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keyed.ProtoReflect.Descriptor instead.
 func (*Keyed) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{12}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Keyed) GetTimeMs() int64 {
@@ -1431,14 +1821,17 @@ type Turnout struct {
 	// And their weight.
 	GroupWeights []uint64 `protobuf:"varint,5,rep,packed,name=group_weights,json=groupWeights,proto3" json:"group_weights,omitempty"`
 	// The ballots that were counted at or after the close.
-	AfterClose    uint32 `protobuf:"varint,9,opt,name=after_close,json=afterClose,proto3" json:"after_close,omitempty"`
+	AfterClose uint32 `protobuf:"varint,9,opt,name=after_close,json=afterClose,proto3" json:"after_close,omitempty"`
+	// The rows that were taken, and their chain's digest. The fields above leave out changes of vote.
+	Rows          uint64 `protobuf:"varint,100,opt,name=rows,proto3" json:"rows,omitempty"`
+	RowsDigest    []byte `protobuf:"bytes,101,opt,name=rows_digest,json=rowsDigest,proto3" json:"rows_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Turnout) Reset() {
 	*x = Turnout{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[13]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1450,7 +1843,7 @@ func (x *Turnout) String() string {
 func (*Turnout) ProtoMessage() {}
 
 func (x *Turnout) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[13]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1463,7 +1856,7 @@ func (x *Turnout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Turnout.ProtoReflect.Descriptor instead.
 func (*Turnout) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{13}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Turnout) GetBallots() uint32 {
@@ -1508,6 +1901,20 @@ func (x *Turnout) GetAfterClose() uint32 {
 	return 0
 }
 
+func (x *Turnout) GetRows() uint64 {
+	if x != nil {
+		return x.Rows
+	}
+	return 0
+}
+
+func (x *Turnout) GetRowsDigest() []byte {
+	if x != nil {
+		return x.RowsDigest
+	}
+	return nil
+}
+
 // Certificate says that a threshold of members verified and stored a batch of
 // ballots, and that they add up to a given sum.
 type Certificate struct {
@@ -1523,7 +1930,7 @@ type Certificate struct {
 
 func (x *Certificate) Reset() {
 	*x = Certificate{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[14]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1535,7 +1942,7 @@ func (x *Certificate) String() string {
 func (*Certificate) ProtoMessage() {}
 
 func (x *Certificate) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[14]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1548,7 +1955,7 @@ func (x *Certificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Certificate.ProtoReflect.Descriptor instead.
 func (*Certificate) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{14}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Certificate) GetEntries() []*Certificate_Entry {
@@ -1597,7 +2004,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[15]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1609,7 +2016,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[15]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1622,7 +2029,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{15}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Batch) GetTimeMs() int64 {
@@ -1674,7 +2081,7 @@ type Revoked struct {
 
 func (x *Revoked) Reset() {
 	*x = Revoked{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[16]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1686,7 +2093,7 @@ func (x *Revoked) String() string {
 func (*Revoked) ProtoMessage() {}
 
 func (x *Revoked) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[16]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1699,7 +2106,7 @@ func (x *Revoked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revoked.ProtoReflect.Descriptor instead.
 func (*Revoked) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{16}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Revoked) GetTimeMs() int64 {
@@ -1736,7 +2143,7 @@ type Enlarged struct {
 
 func (x *Enlarged) Reset() {
 	*x = Enlarged{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[17]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1748,7 +2155,7 @@ func (x *Enlarged) String() string {
 func (*Enlarged) ProtoMessage() {}
 
 func (x *Enlarged) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[17]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1761,7 +2168,7 @@ func (x *Enlarged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enlarged.ProtoReflect.Descriptor instead.
 func (*Enlarged) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{17}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Enlarged) GetTimeMs() int64 {
@@ -1805,7 +2212,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[18]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1817,7 +2224,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[18]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1830,7 +2237,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{18}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Release) GetTurnedAway() uint32 {
@@ -1883,7 +2290,7 @@ type Lapse struct {
 
 func (x *Lapse) Reset() {
 	*x = Lapse{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[19]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1895,7 +2302,7 @@ func (x *Lapse) String() string {
 func (*Lapse) ProtoMessage() {}
 
 func (x *Lapse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[19]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1908,7 +2315,7 @@ func (x *Lapse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lapse.ProtoReflect.Descriptor instead.
 func (*Lapse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{19}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Lapse) GetReplica() uint32 {
@@ -1954,7 +2361,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[20]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1966,7 +2373,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[20]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1979,7 +2386,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{20}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Hold) GetRelease() *Release {
@@ -2003,23 +2410,147 @@ func (x *Hold) GetReport() *Release {
 	return nil
 }
 
-// Sealed ends the taking of ballots. Closed or Final follows in the same entry.
+// Carried records that edition 3 began before a job of version 2 was sealed. It keeps its passes and
+// its cryptography, and its later ballots go to shard 0. Its draw and its key are due by its close.
+type Carried struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TimeMs        int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Carried) Reset() {
+	*x = Carried{}
+	mi := &file_quorumglass_v1_records_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Carried) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Carried) ProtoMessage() {}
+
+func (x *Carried) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_v1_records_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Carried.ProtoReflect.Descriptor instead.
+func (*Carried) Descriptor() ([]byte, []int) {
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *Carried) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+// Moved records that the requester moved the close.
+type Moved struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	TimeMs int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// A job's moves are numbered from 1.
+	Number        uint32 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	ClosesMs      int64  `protobuf:"varint,3,opt,name=closes_ms,json=closesMs,proto3" json:"closes_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Moved) Reset() {
+	*x = Moved{}
+	mi := &file_quorumglass_v1_records_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Moved) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Moved) ProtoMessage() {}
+
+func (x *Moved) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_v1_records_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Moved.ProtoReflect.Descriptor instead.
+func (*Moved) Descriptor() ([]byte, []int) {
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *Moved) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *Moved) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Moved) GetClosesMs() int64 {
+	if x != nil {
+		return x.ClosesMs
+	}
+	return 0
+}
+
+// Sealed ends the taking of ballots. Before edition 3, Closed or Final follows in the same
+// entry. From then on it has no holds or serials_hash, and Closed waits for the boxes.
 type Sealed struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	TimeMs int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	// One for each of the job's gateways, in their order.
 	Holds []*Hold `protobuf:"bytes,2,rep,name=holds,proto3" json:"holds,omitempty"`
-	// Voters who came in time may have been shut out.
+	// Voters who came in time may have been shut out. From edition 3 it is set only if
+	// time ran out, and any trouble means the same.
 	CutShort bool `protobuf:"varint,3,opt,name=cut_short,json=cutShort,proto3" json:"cut_short,omitempty"`
 	// The SHA-256 of the counted serials, as GetJobResponse has them.
-	SerialsHash   []byte `protobuf:"bytes,4,opt,name=serials_hash,json=serialsHash,proto3" json:"serials_hash,omitempty"`
+	SerialsHash []byte `protobuf:"bytes,4,opt,name=serials_hash,json=serialsHash,proto3" json:"serials_hash,omitempty"`
+	// It fixes the rows.
+	Turnout *Turnout `protobuf:"bytes,100,opt,name=turnout,proto3" json:"turnout,omitempty"`
+	// The root of the turns that were taken: see TurnProof.
+	TurnsRoot []byte `protobuf:"bytes,101,opt,name=turns_root,json=turnsRoot,proto3" json:"turns_root,omitempty"`
+	// Names the sums that may be decrypted, and withheld the groups that have none.
+	PlanDigest []byte     `protobuf:"bytes,102,opt,name=plan_digest,json=planDigest,proto3" json:"plan_digest,omitempty"`
+	Withheld   []uint32   `protobuf:"varint,103,rep,packed,name=withheld,proto3" json:"withheld,omitempty"`
+	Troubles   []*Trouble `protobuf:"bytes,104,rep,name=troubles,proto3" json:"troubles,omitempty"`
+	// How often the close was moved.
+	Moves uint32 `protobuf:"varint,105,opt,name=moves,proto3" json:"moves,omitempty"`
+	// For a job that took batches before edition 3: the digest of their sum, which boxes add to the rows'.
+	FrozenDigest []byte `protobuf:"bytes,106,opt,name=frozen_digest,json=frozenDigest,proto3" json:"frozen_digest,omitempty"`
+	// The revision of the job's roll.
+	RollRevision  uint64 `protobuf:"varint,107,opt,name=roll_revision,json=rollRevision,proto3" json:"roll_revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Sealed) Reset() {
 	*x = Sealed{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[21]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2031,7 +2562,7 @@ func (x *Sealed) String() string {
 func (*Sealed) ProtoMessage() {}
 
 func (x *Sealed) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[21]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2044,7 +2575,7 @@ func (x *Sealed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sealed.ProtoReflect.Descriptor instead.
 func (*Sealed) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{21}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Sealed) GetTimeMs() int64 {
@@ -2075,6 +2606,62 @@ func (x *Sealed) GetSerialsHash() []byte {
 	return nil
 }
 
+func (x *Sealed) GetTurnout() *Turnout {
+	if x != nil {
+		return x.Turnout
+	}
+	return nil
+}
+
+func (x *Sealed) GetTurnsRoot() []byte {
+	if x != nil {
+		return x.TurnsRoot
+	}
+	return nil
+}
+
+func (x *Sealed) GetPlanDigest() []byte {
+	if x != nil {
+		return x.PlanDigest
+	}
+	return nil
+}
+
+func (x *Sealed) GetWithheld() []uint32 {
+	if x != nil {
+		return x.Withheld
+	}
+	return nil
+}
+
+func (x *Sealed) GetTroubles() []*Trouble {
+	if x != nil {
+		return x.Troubles
+	}
+	return nil
+}
+
+func (x *Sealed) GetMoves() uint32 {
+	if x != nil {
+		return x.Moves
+	}
+	return 0
+}
+
+func (x *Sealed) GetFrozenDigest() []byte {
+	if x != nil {
+		return x.FrozenDigest
+	}
+	return nil
+}
+
+func (x *Sealed) GetRollRevision() uint64 {
+	if x != nil {
+		return x.RollRevision
+	}
+	return 0
+}
+
 // LeftInLine is a gateway's count of the valid ballots that it had in line at a
 // seal. It is a note beside the job's record, and no part of it.
 type LeftInLine struct {
@@ -2089,7 +2676,7 @@ type LeftInLine struct {
 
 func (x *LeftInLine) Reset() {
 	*x = LeftInLine{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[22]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2101,7 +2688,7 @@ func (x *LeftInLine) String() string {
 func (*LeftInLine) ProtoMessage() {}
 
 func (x *LeftInLine) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[22]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2114,7 +2701,7 @@ func (x *LeftInLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeftInLine.ProtoReflect.Descriptor instead.
 func (*LeftInLine) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{22}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LeftInLine) GetTimeMs() int64 {
@@ -2148,14 +2735,18 @@ type Closed struct {
 	// The short half of the total, which with t shares gives the counts.
 	TotalC0 []byte `protobuf:"bytes,4,opt,name=total_c0,json=totalC0,proto3" json:"total_c0,omitempty"`
 	// The groups whose counts are not decrypted, by rising index.
-	Withheld      []uint32 `protobuf:"varint,5,rep,packed,name=withheld,proto3" json:"withheld,omitempty"`
+	Withheld []uint32 `protobuf:"varint,5,rep,packed,name=withheld,proto3" json:"withheld,omitempty"`
+	// Set if the total has several sums. It is then this blob, which is kept for good.
+	TotalHash []byte `protobuf:"bytes,100,opt,name=total_hash,json=totalHash,proto3" json:"total_hash,omitempty"`
+	// From version 3: with this and the seal, total_c0 gives total_digest.
+	TotalC1Digest []byte `protobuf:"bytes,101,opt,name=total_c1_digest,json=totalC1Digest,proto3" json:"total_c1_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Closed) Reset() {
 	*x = Closed{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[23]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2167,7 +2758,7 @@ func (x *Closed) String() string {
 func (*Closed) ProtoMessage() {}
 
 func (x *Closed) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[23]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2180,7 +2771,7 @@ func (x *Closed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Closed.ProtoReflect.Descriptor instead.
 func (*Closed) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{23}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Closed) GetTimeMs() int64 {
@@ -2218,6 +2809,20 @@ func (x *Closed) GetWithheld() []uint32 {
 	return nil
 }
 
+func (x *Closed) GetTotalHash() []byte {
+	if x != nil {
+		return x.TotalHash
+	}
+	return nil
+}
+
+func (x *Closed) GetTotalC1Digest() []byte {
+	if x != nil {
+		return x.TotalC1Digest
+	}
+	return nil
+}
+
 // Anchor names a member's commitment to its key share, proved during the voting.
 // A share that rests on one is far quicker to prove, and needs no epoch key.
 type Anchor struct {
@@ -2230,7 +2835,7 @@ type Anchor struct {
 
 func (x *Anchor) Reset() {
 	*x = Anchor{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[24]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2242,7 +2847,7 @@ func (x *Anchor) String() string {
 func (*Anchor) ProtoMessage() {}
 
 func (x *Anchor) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[24]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2255,7 +2860,7 @@ func (x *Anchor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Anchor.ProtoReflect.Descriptor instead.
 func (*Anchor) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{24}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Anchor) GetMember() uint32 {
@@ -2283,7 +2888,7 @@ type Lost struct {
 
 func (x *Lost) Reset() {
 	*x = Lost{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[25]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2295,7 +2900,7 @@ func (x *Lost) String() string {
 func (*Lost) ProtoMessage() {}
 
 func (x *Lost) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[25]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2308,7 +2913,7 @@ func (x *Lost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lost.ProtoReflect.Descriptor instead.
 func (*Lost) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{25}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Lost) GetTimeMs() int64 {
@@ -2333,8 +2938,8 @@ type Freed struct {
 	TimeMs   int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	Operator []byte                 `protobuf:"bytes,2,opt,name=operator,proto3" json:"operator,omitempty"`
 	Epoch    uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// The open jobs that pinned the key, with the operator's anchors. A long list
-	// is spread over several leaves, and each of them gives its whole length.
+	// The open jobs that pinned the key, with the operator's anchors, or no hash if it has
+	// stored its slice. A long list is spread over several leaves, and each of them gives its whole length.
 	Anchors       []*Freed_Anchored `protobuf:"bytes,4,rep,name=anchors,proto3" json:"anchors,omitempty"`
 	AnchorsInAll  uint32            `protobuf:"varint,5,opt,name=anchors_in_all,json=anchorsInAll,proto3" json:"anchors_in_all,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2343,7 +2948,7 @@ type Freed struct {
 
 func (x *Freed) Reset() {
 	*x = Freed{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[26]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2355,7 +2960,7 @@ func (x *Freed) String() string {
 func (*Freed) ProtoMessage() {}
 
 func (x *Freed) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[26]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2368,7 +2973,7 @@ func (x *Freed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Freed.ProtoReflect.Descriptor instead.
 func (*Freed) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{26}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Freed) GetTimeMs() int64 {
@@ -2413,14 +3018,16 @@ type Share struct {
 	ProofHash []byte                 `protobuf:"bytes,3,opt,name=proof_hash,json=proofHash,proto3" json:"proof_hash,omitempty"`
 	TimeMs    int64                  `protobuf:"varint,4,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	// The anchor that the proof rests on, if any. Both must then be checked.
-	AnchorHash    []byte `protobuf:"bytes,5,opt,name=anchor_hash,json=anchorHash,proto3" json:"anchor_hash,omitempty"`
+	AnchorHash []byte `protobuf:"bytes,5,opt,name=anchor_hash,json=anchorHash,proto3" json:"anchor_hash,omitempty"`
+	// In a job that can decrypt over 2,048 slots, the value is this blob instead, kept for good.
+	ValueHash     []byte `protobuf:"bytes,100,opt,name=value_hash,json=valueHash,proto3" json:"value_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[27]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2432,7 +3039,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[27]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2445,7 +3052,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{27}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Share) GetMember() uint32 {
@@ -2483,6 +3090,13 @@ func (x *Share) GetAnchorHash() []byte {
 	return nil
 }
 
+func (x *Share) GetValueHash() []byte {
+	if x != nil {
+		return x.ValueHash
+	}
+	return nil
+}
+
 type Final struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	TimeMs int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
@@ -2507,7 +3121,7 @@ type Final struct {
 
 func (x *Final) Reset() {
 	*x = Final{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[28]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2519,7 +3133,7 @@ func (x *Final) String() string {
 func (*Final) ProtoMessage() {}
 
 func (x *Final) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[28]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2532,7 +3146,7 @@ func (x *Final) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Final.ProtoReflect.Descriptor instead.
 func (*Final) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{28}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Final) GetTimeMs() int64 {
@@ -2598,6 +3212,67 @@ func (x *Final) GetRoll() *Roll {
 	return nil
 }
 
+// Unlocked records the release of a locked result. Both blobs are kept for good.
+type Unlocked struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TimeMs        int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	ReleaseHash   []byte                 `protobuf:"bytes,2,opt,name=release_hash,json=releaseHash,proto3" json:"release_hash,omitempty"`
+	PadHash       []byte                 `protobuf:"bytes,3,opt,name=pad_hash,json=padHash,proto3" json:"pad_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Unlocked) Reset() {
+	*x = Unlocked{}
+	mi := &file_quorumglass_v1_records_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Unlocked) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Unlocked) ProtoMessage() {}
+
+func (x *Unlocked) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_v1_records_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Unlocked.ProtoReflect.Descriptor instead.
+func (*Unlocked) Descriptor() ([]byte, []int) {
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *Unlocked) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *Unlocked) GetReleaseHash() []byte {
+	if x != nil {
+		return x.ReleaseHash
+	}
+	return nil
+}
+
+func (x *Unlocked) GetPadHash() []byte {
+	if x != nil {
+		return x.PadHash
+	}
+	return nil
+}
+
 // Payment says where a job's fee went: to members, or back to the requester.
 type Payment struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2609,7 +3284,7 @@ type Payment struct {
 
 func (x *Payment) Reset() {
 	*x = Payment{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[29]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2621,7 +3296,7 @@ func (x *Payment) String() string {
 func (*Payment) ProtoMessage() {}
 
 func (x *Payment) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[29]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2634,7 +3309,7 @@ func (x *Payment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payment.ProtoReflect.Descriptor instead.
 func (*Payment) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{29}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Payment) GetPayouts() []*Payment_Payout {
@@ -2669,6 +3344,9 @@ type Event struct {
 	//	*Event_Enlarged
 	//	*Event_LeftInLine
 	//	*Event_Lost
+	//	*Event_Moved
+	//	*Event_Unlocked
+	//	*Event_Carried
 	//	*Event_Freed
 	//	*Event_Transferred
 	//	*Event_Operator
@@ -2677,6 +3355,10 @@ type Event struct {
 	//	*Event_Amended
 	//	*Event_Edition
 	//	*Event_SetAside
+	//	*Event_Bundled
+	//	*Event_RollMade
+	//	*Event_RollChanged
+	//	*Event_Era
 	Kind isEvent_Kind `protobuf_oneof:"kind"`
 	// What the write behind this leaf was charged, if anything.
 	Charge *Charge `protobuf:"bytes,53,opt,name=charge,proto3" json:"charge,omitempty"`
@@ -2688,7 +3370,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[30]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2700,7 +3382,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[30]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2713,7 +3395,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{30}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Event) GetJob() uint64 {
@@ -2838,6 +3520,33 @@ func (x *Event) GetLost() *Lost {
 	return nil
 }
 
+func (x *Event) GetMoved() *Moved {
+	if x != nil {
+		if x, ok := x.Kind.(*Event_Moved); ok {
+			return x.Moved
+		}
+	}
+	return nil
+}
+
+func (x *Event) GetUnlocked() *Unlocked {
+	if x != nil {
+		if x, ok := x.Kind.(*Event_Unlocked); ok {
+			return x.Unlocked
+		}
+	}
+	return nil
+}
+
+func (x *Event) GetCarried() *Carried {
+	if x != nil {
+		if x, ok := x.Kind.(*Event_Carried); ok {
+			return x.Carried
+		}
+	}
+	return nil
+}
+
 func (x *Event) GetFreed() *Freed {
 	if x != nil {
 		if x, ok := x.Kind.(*Event_Freed); ok {
@@ -2910,6 +3619,42 @@ func (x *Event) GetSetAside() *SetAside {
 	return nil
 }
 
+func (x *Event) GetBundled() *Bundled {
+	if x != nil {
+		if x, ok := x.Kind.(*Event_Bundled); ok {
+			return x.Bundled
+		}
+	}
+	return nil
+}
+
+func (x *Event) GetRollMade() *RollMade {
+	if x != nil {
+		if x, ok := x.Kind.(*Event_RollMade); ok {
+			return x.RollMade
+		}
+	}
+	return nil
+}
+
+func (x *Event) GetRollChanged() *RollChanged {
+	if x != nil {
+		if x, ok := x.Kind.(*Event_RollChanged); ok {
+			return x.RollChanged
+		}
+	}
+	return nil
+}
+
+func (x *Event) GetEra() *Era {
+	if x != nil {
+		if x, ok := x.Kind.(*Event_Era); ok {
+			return x.Era
+		}
+	}
+	return nil
+}
+
 func (x *Event) GetCharge() *Charge {
 	if x != nil {
 		return x.Charge
@@ -2976,6 +3721,18 @@ type Event_Lost struct {
 	Lost *Lost `protobuf:"bytes,25,opt,name=lost,proto3,oneof"`
 }
 
+type Event_Moved struct {
+	Moved *Moved `protobuf:"bytes,100,opt,name=moved,proto3,oneof"`
+}
+
+type Event_Unlocked struct {
+	Unlocked *Unlocked `protobuf:"bytes,101,opt,name=unlocked,proto3,oneof"`
+}
+
+type Event_Carried struct {
+	Carried *Carried `protobuf:"bytes,106,opt,name=carried,proto3,oneof"`
+}
+
 type Event_Freed struct {
 	// These belong to no job.
 	Freed *Freed `protobuf:"bytes,26,opt,name=freed,proto3,oneof"`
@@ -3009,6 +3766,22 @@ type Event_SetAside struct {
 	SetAside *SetAside `protobuf:"bytes,52,opt,name=set_aside,json=setAside,proto3,oneof"`
 }
 
+type Event_Bundled struct {
+	Bundled *Bundled `protobuf:"bytes,102,opt,name=bundled,proto3,oneof"`
+}
+
+type Event_RollMade struct {
+	RollMade *RollMade `protobuf:"bytes,103,opt,name=roll_made,json=rollMade,proto3,oneof"`
+}
+
+type Event_RollChanged struct {
+	RollChanged *RollChanged `protobuf:"bytes,104,opt,name=roll_changed,json=rollChanged,proto3,oneof"`
+}
+
+type Event_Era struct {
+	Era *Era `protobuf:"bytes,105,opt,name=era,proto3,oneof"`
+}
+
 func (*Event_Requested) isEvent_Kind() {}
 
 func (*Event_Drawn) isEvent_Kind() {}
@@ -3033,6 +3806,12 @@ func (*Event_LeftInLine) isEvent_Kind() {}
 
 func (*Event_Lost) isEvent_Kind() {}
 
+func (*Event_Moved) isEvent_Kind() {}
+
+func (*Event_Unlocked) isEvent_Kind() {}
+
+func (*Event_Carried) isEvent_Kind() {}
+
 func (*Event_Freed) isEvent_Kind() {}
 
 func (*Event_Transferred) isEvent_Kind() {}
@@ -3049,18 +3828,28 @@ func (*Event_Edition) isEvent_Kind() {}
 
 func (*Event_SetAside) isEvent_Kind() {}
 
-// Charge is money that is burnt, and never refunded.
+func (*Event_Bundled) isEvent_Kind() {}
+
+func (*Event_RollMade) isEvent_Kind() {}
+
+func (*Event_RollChanged) isEvent_Kind() {}
+
+func (*Event_Era) isEvent_Kind() {}
+
+// Charge is money that is never refunded. What the keepers do not get is burnt.
 type Charge struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Account       []byte                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
-	Amount        uint64                 `protobuf:"varint,2,opt,name=amount,proto3" json:"amount,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Account []byte                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
+	Amount  uint64                 `protobuf:"varint,2,opt,name=amount,proto3" json:"amount,omitempty"`
+	// So much of the amount goes to the account of each replica's keeper.
+	EachKeeper    uint64 `protobuf:"varint,100,opt,name=each_keeper,json=eachKeeper,proto3" json:"each_keeper,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Charge) Reset() {
 	*x = Charge{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[31]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3072,7 +3861,7 @@ func (x *Charge) String() string {
 func (*Charge) ProtoMessage() {}
 
 func (x *Charge) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[31]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3085,7 +3874,7 @@ func (x *Charge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Charge.ProtoReflect.Descriptor instead.
 func (*Charge) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{31}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Charge) GetAccount() []byte {
@@ -3098,6 +3887,13 @@ func (x *Charge) GetAccount() []byte {
 func (x *Charge) GetAmount() uint64 {
 	if x != nil {
 		return x.Amount
+	}
+	return 0
+}
+
+func (x *Charge) GetEachKeeper() uint64 {
+	if x != nil {
+		return x.EachKeeper
 	}
 	return 0
 }
@@ -3116,7 +3912,7 @@ type Amendment struct {
 
 func (x *Amendment) Reset() {
 	*x = Amendment{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[32]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3128,7 +3924,7 @@ func (x *Amendment) String() string {
 func (*Amendment) ProtoMessage() {}
 
 func (x *Amendment) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[32]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3141,7 +3937,7 @@ func (x *Amendment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Amendment.ProtoReflect.Descriptor instead.
 func (*Amendment) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{32}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Amendment) GetNumber() uint64 {
@@ -3176,7 +3972,7 @@ type Edition struct {
 
 func (x *Edition) Reset() {
 	*x = Edition{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[33]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3188,7 +3984,7 @@ func (x *Edition) String() string {
 func (*Edition) ProtoMessage() {}
 
 func (x *Edition) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[33]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3201,7 +3997,7 @@ func (x *Edition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edition.ProtoReflect.Descriptor instead.
 func (*Edition) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{33}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Edition) GetTimeMs() int64 {
@@ -3230,7 +4026,7 @@ type SetAside struct {
 
 func (x *SetAside) Reset() {
 	*x = SetAside{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[34]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3242,7 +4038,7 @@ func (x *SetAside) String() string {
 func (*SetAside) ProtoMessage() {}
 
 func (x *SetAside) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[34]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3255,7 +4051,7 @@ func (x *SetAside) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAside.ProtoReflect.Descriptor instead.
 func (*SetAside) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{34}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *SetAside) GetOperator() []byte {
@@ -3280,15 +4076,16 @@ type Signed struct {
 	Signature []byte                 `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
 	// These two are left out of a request, a dealing, a share and a result. The
 	// action is an encoded Write with nothing else set.
-	Signer        []byte `protobuf:"bytes,4,opt,name=signer,proto3" json:"signer,omitempty"`
-	Action        []byte `protobuf:"bytes,5,opt,name=action,proto3" json:"action,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Signer           []byte `protobuf:"bytes,4,opt,name=signer,proto3" json:"signer,omitempty"`
+	Action           []byte `protobuf:"bytes,5,opt,name=action,proto3" json:"action,omitempty"`
+	Countersignature []byte `protobuf:"bytes,100,opt,name=countersignature,proto3" json:"countersignature,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Signed) Reset() {
 	*x = Signed{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[35]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3300,7 +4097,7 @@ func (x *Signed) String() string {
 func (*Signed) ProtoMessage() {}
 
 func (x *Signed) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[35]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3313,7 +4110,7 @@ func (x *Signed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signed.ProtoReflect.Descriptor instead.
 func (*Signed) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{35}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Signed) GetNonce() []byte {
@@ -3351,6 +4148,13 @@ func (x *Signed) GetAction() []byte {
 	return nil
 }
 
+func (x *Signed) GetCountersignature() []byte {
+	if x != nil {
+		return x.Countersignature
+	}
+	return nil
+}
+
 type Transferred struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	From   []byte                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
@@ -3365,7 +4169,7 @@ type Transferred struct {
 
 func (x *Transferred) Reset() {
 	*x = Transferred{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[36]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3377,7 +4181,7 @@ func (x *Transferred) String() string {
 func (*Transferred) ProtoMessage() {}
 
 func (x *Transferred) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[36]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3390,7 +4194,7 @@ func (x *Transferred) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transferred.ProtoReflect.Descriptor instead.
 func (*Transferred) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{36}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Transferred) GetFrom() []byte {
@@ -3453,13 +4257,17 @@ type Operator struct {
 	StakedUntilMs int64 `protobuf:"varint,54,opt,name=staked_until_ms,json=stakedUntilMs,proto3" json:"staked_until_ms,omitempty"`
 	// When its schedule of free rotations has caught up with those that it has made.
 	RotationsDueMs int64 `protobuf:"varint,55,opt,name=rotations_due_ms,json=rotationsDueMs,proto3" json:"rotations_due_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// When it was last marked away.
+	AwaySinceMs int64 `protobuf:"varint,100,opt,name=away_since_ms,json=awaySinceMs,proto3" json:"away_since_ms,omitempty"`
+	// It has been away for days, and is in no registry until it is back.
+	Dormant       bool `protobuf:"varint,101,opt,name=dormant,proto3" json:"dormant,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Operator) Reset() {
 	*x = Operator{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[37]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3471,7 +4279,7 @@ func (x *Operator) String() string {
 func (*Operator) ProtoMessage() {}
 
 func (x *Operator) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[37]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3484,7 +4292,7 @@ func (x *Operator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operator.ProtoReflect.Descriptor instead.
 func (*Operator) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{37}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Operator) GetIdentity() []byte {
@@ -3620,6 +4428,20 @@ func (x *Operator) GetRotationsDueMs() int64 {
 	return 0
 }
 
+func (x *Operator) GetAwaySinceMs() int64 {
+	if x != nil {
+		return x.AwaySinceMs
+	}
+	return 0
+}
+
+func (x *Operator) GetDormant() bool {
+	if x != nil {
+		return x.Dormant
+	}
+	return false
+}
+
 // Keeper is an operator that was asked to keep one seat's piece of every batch of a final job.
 type Keeper struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -3635,7 +4457,7 @@ type Keeper struct {
 
 func (x *Keeper) Reset() {
 	*x = Keeper{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[38]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3647,7 +4469,7 @@ func (x *Keeper) String() string {
 func (*Keeper) ProtoMessage() {}
 
 func (x *Keeper) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[38]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3660,7 +4482,7 @@ func (x *Keeper) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keeper.ProtoReflect.Descriptor instead.
 func (*Keeper) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{38}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Keeper) GetSeat() uint32 {
@@ -3703,7 +4525,7 @@ type Custody struct {
 
 func (x *Custody) Reset() {
 	*x = Custody{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[39]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3715,7 +4537,7 @@ func (x *Custody) String() string {
 func (*Custody) ProtoMessage() {}
 
 func (x *Custody) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[39]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3728,7 +4550,7 @@ func (x *Custody) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Custody.ProtoReflect.Descriptor instead.
 func (*Custody) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{39}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Custody) GetJob() uint64 {
@@ -3763,7 +4585,7 @@ type Relieved struct {
 
 func (x *Relieved) Reset() {
 	*x = Relieved{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[40]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3775,7 +4597,7 @@ func (x *Relieved) String() string {
 func (*Relieved) ProtoMessage() {}
 
 func (x *Relieved) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[40]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3788,7 +4610,7 @@ func (x *Relieved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relieved.ProtoReflect.Descriptor instead.
 func (*Relieved) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{40}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Relieved) GetOperator() []byte {
@@ -3816,7 +4638,7 @@ type LogHead struct {
 
 func (x *LogHead) Reset() {
 	*x = LogHead{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[41]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3828,7 +4650,7 @@ func (x *LogHead) String() string {
 func (*LogHead) ProtoMessage() {}
 
 func (x *LogHead) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[41]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3841,7 +4663,7 @@ func (x *LogHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogHead.ProtoReflect.Descriptor instead.
 func (*LogHead) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{41}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *LogHead) GetSize() uint64 {
@@ -3870,7 +4692,7 @@ type LogProof struct {
 
 func (x *LogProof) Reset() {
 	*x = LogProof{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[42]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3882,7 +4704,7 @@ func (x *LogProof) String() string {
 func (*LogProof) ProtoMessage() {}
 
 func (x *LogProof) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[42]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3895,7 +4717,7 @@ func (x *LogProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogProof.ProtoReflect.Descriptor instead.
 func (*LogProof) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{42}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *LogProof) GetCheckpoint() string {
@@ -3913,21 +4735,23 @@ func (x *LogProof) GetLeaves() []*LogProof_Leaf {
 }
 
 // Receipt shows that a ballot was counted. Its proof has one leaf, the ballot's
-// batch. That leaf is the same however often and wherever the receipt is asked
+// batch or bundle. That leaf is the same however often and wherever the receipt is asked
 // for. Its checkpoint and path may differ, so compare receipts by their leaves.
 type Receipt struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
-	Serial        uint32                 `protobuf:"varint,2,opt,name=serial,proto3" json:"serial,omitempty"`
-	BallotDigest  []byte                 `protobuf:"bytes,3,opt,name=ballot_digest,json=ballotDigest,proto3" json:"ballot_digest,omitempty"`
-	Proof         *LogProof              `protobuf:"bytes,4,opt,name=proof,proto3" json:"proof,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Job          uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	Serial       uint32                 `protobuf:"varint,2,opt,name=serial,proto3" json:"serial,omitempty"`
+	BallotDigest []byte                 `protobuf:"bytes,3,opt,name=ballot_digest,json=ballotDigest,proto3" json:"ballot_digest,omitempty"`
+	Proof        *LogProof              `protobuf:"bytes,4,opt,name=proof,proto3" json:"proof,omitempty"`
+	// Set if the leaf is a bundle's.
+	Row           *RowProof `protobuf:"bytes,100,opt,name=row,proto3" json:"row,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[43]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3939,7 +4763,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[43]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3952,7 +4776,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{43}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Receipt) GetJob() uint64 {
@@ -3983,6 +4807,213 @@ func (x *Receipt) GetProof() *LogProof {
 	return nil
 }
 
+func (x *Receipt) GetRow() *RowProof {
+	if x != nil {
+		return x.Row
+	}
+	return nil
+}
+
+// Category limits a voter's picks among some options. No option is in two.
+type Question_Category struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// By rising index.
+	Options []uint32 `protobuf:"varint,2,rep,packed,name=options,proto3" json:"options,omitempty"`
+	Min     uint32   `protobuf:"varint,3,opt,name=min,proto3" json:"min,omitempty"`
+	// For these two, zero is no limit.
+	Max           uint32 `protobuf:"varint,4,opt,name=max,proto3" json:"max,omitempty"`
+	MaxCost       uint64 `protobuf:"varint,5,opt,name=max_cost,json=maxCost,proto3" json:"max_cost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Question_Category) Reset() {
+	*x = Question_Category{}
+	mi := &file_quorumglass_v1_records_proto_msgTypes[48]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Question_Category) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Question_Category) ProtoMessage() {}
+
+func (x *Question_Category) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_v1_records_proto_msgTypes[48]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Question_Category.ProtoReflect.Descriptor instead.
+func (*Question_Category) Descriptor() ([]byte, []int) {
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{4, 0}
+}
+
+func (x *Question_Category) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Question_Category) GetOptions() []uint32 {
+	if x != nil {
+		return x.Options
+	}
+	return nil
+}
+
+func (x *Question_Category) GetMin() uint32 {
+	if x != nil {
+		return x.Min
+	}
+	return 0
+}
+
+func (x *Question_Category) GetMax() uint32 {
+	if x != nil {
+		return x.Max
+	}
+	return 0
+}
+
+func (x *Question_Category) GetMaxCost() uint64 {
+	if x != nil {
+		return x.MaxCost
+	}
+	return 0
+}
+
+// Majority is the least part of the votes for and against that carries a motion.
+type Question_Majority struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Numerator     uint32                 `protobuf:"varint,1,opt,name=numerator,proto3" json:"numerator,omitempty"`
+	Denominator   uint32                 `protobuf:"varint,2,opt,name=denominator,proto3" json:"denominator,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Question_Majority) Reset() {
+	*x = Question_Majority{}
+	mi := &file_quorumglass_v1_records_proto_msgTypes[49]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Question_Majority) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Question_Majority) ProtoMessage() {}
+
+func (x *Question_Majority) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_v1_records_proto_msgTypes[49]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Question_Majority.ProtoReflect.Descriptor instead.
+func (*Question_Majority) Descriptor() ([]byte, []int) {
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{4, 1}
+}
+
+func (x *Question_Majority) GetNumerator() uint32 {
+	if x != nil {
+		return x.Numerator
+	}
+	return 0
+}
+
+func (x *Question_Majority) GetDenominator() uint32 {
+	if x != nil {
+		return x.Denominator
+	}
+	return 0
+}
+
+type Details_Option struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Question      uint32                 `protobuf:"varint,1,opt,name=question,proto3" json:"question,omitempty"`
+	Option        uint32                 `protobuf:"varint,2,opt,name=option,proto3" json:"option,omitempty"`
+	Description   string                 `protobuf:"bytes,3,opt,name=description,proto3" json:"description,omitempty"`
+	Link          string                 `protobuf:"bytes,4,opt,name=link,proto3" json:"link,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Details_Option) Reset() {
+	*x = Details_Option{}
+	mi := &file_quorumglass_v1_records_proto_msgTypes[50]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Details_Option) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Details_Option) ProtoMessage() {}
+
+func (x *Details_Option) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_v1_records_proto_msgTypes[50]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Details_Option.ProtoReflect.Descriptor instead.
+func (*Details_Option) Descriptor() ([]byte, []int) {
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{5, 0}
+}
+
+func (x *Details_Option) GetQuestion() uint32 {
+	if x != nil {
+		return x.Question
+	}
+	return 0
+}
+
+func (x *Details_Option) GetOption() uint32 {
+	if x != nil {
+		return x.Option
+	}
+	return 0
+}
+
+func (x *Details_Option) GetDescription() string {
+	if x != nil {
+		return x.Description
+	}
+	return ""
+}
+
+func (x *Details_Option) GetLink() string {
+	if x != nil {
+		return x.Link
+	}
+	return ""
+}
+
 type Registry_Entry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Operator      []byte                 `protobuf:"bytes,1,opt,name=operator,proto3" json:"operator,omitempty"`
@@ -3994,7 +5025,7 @@ type Registry_Entry struct {
 
 func (x *Registry_Entry) Reset() {
 	*x = Registry_Entry{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[44]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4006,7 +5037,7 @@ func (x *Registry_Entry) String() string {
 func (*Registry_Entry) ProtoMessage() {}
 
 func (x *Registry_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[44]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4019,7 +5050,7 @@ func (x *Registry_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Registry_Entry.ProtoReflect.Descriptor instead.
 func (*Registry_Entry) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{6, 0}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{7, 0}
 }
 
 func (x *Registry_Entry) GetOperator() []byte {
@@ -4058,7 +5089,7 @@ type Certificate_Entry struct {
 
 func (x *Certificate_Entry) Reset() {
 	*x = Certificate_Entry{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[45]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4070,7 +5101,7 @@ func (x *Certificate_Entry) String() string {
 func (*Certificate_Entry) ProtoMessage() {}
 
 func (x *Certificate_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[45]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4083,7 +5114,7 @@ func (x *Certificate_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Certificate_Entry.ProtoReflect.Descriptor instead.
 func (*Certificate_Entry) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{14, 0}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{15, 0}
 }
 
 func (x *Certificate_Entry) GetSerial() uint32 {
@@ -4131,7 +5162,7 @@ type Certificate_Signature struct {
 
 func (x *Certificate_Signature) Reset() {
 	*x = Certificate_Signature{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[46]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4143,7 +5174,7 @@ func (x *Certificate_Signature) String() string {
 func (*Certificate_Signature) ProtoMessage() {}
 
 func (x *Certificate_Signature) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[46]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4156,7 +5187,7 @@ func (x *Certificate_Signature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Certificate_Signature.ProtoReflect.Descriptor instead.
 func (*Certificate_Signature) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{14, 1}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{15, 1}
 }
 
 func (x *Certificate_Signature) GetMember() uint32 {
@@ -4183,7 +5214,7 @@ type Freed_Anchored struct {
 
 func (x *Freed_Anchored) Reset() {
 	*x = Freed_Anchored{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[47]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4195,7 +5226,7 @@ func (x *Freed_Anchored) String() string {
 func (*Freed_Anchored) ProtoMessage() {}
 
 func (x *Freed_Anchored) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[47]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4208,7 +5239,7 @@ func (x *Freed_Anchored) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Freed_Anchored.ProtoReflect.Descriptor instead.
 func (*Freed_Anchored) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{26, 0}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{29, 0}
 }
 
 func (x *Freed_Anchored) GetJob() uint64 {
@@ -4235,7 +5266,7 @@ type Payment_Payout struct {
 
 func (x *Payment_Payout) Reset() {
 	*x = Payment_Payout{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[48]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4247,7 +5278,7 @@ func (x *Payment_Payout) String() string {
 func (*Payment_Payout) ProtoMessage() {}
 
 func (x *Payment_Payout) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[48]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4260,7 +5291,7 @@ func (x *Payment_Payout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payment_Payout.ProtoReflect.Descriptor instead.
 func (*Payment_Payout) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{29, 0}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{33, 0}
 }
 
 func (x *Payment_Payout) GetAccount() []byte {
@@ -4288,7 +5319,7 @@ type Amendment_Signature struct {
 
 func (x *Amendment_Signature) Reset() {
 	*x = Amendment_Signature{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[49]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4300,7 +5331,7 @@ func (x *Amendment_Signature) String() string {
 func (*Amendment_Signature) ProtoMessage() {}
 
 func (x *Amendment_Signature) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[49]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4313,7 +5344,7 @@ func (x *Amendment_Signature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Amendment_Signature.ProtoReflect.Descriptor instead.
 func (*Amendment_Signature) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{32, 0}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{36, 0}
 }
 
 func (x *Amendment_Signature) GetReplica() uint32 {
@@ -4343,7 +5374,7 @@ type LogProof_Leaf struct {
 
 func (x *LogProof_Leaf) Reset() {
 	*x = LogProof_Leaf{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[50]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4355,7 +5386,7 @@ func (x *LogProof_Leaf) String() string {
 func (*LogProof_Leaf) ProtoMessage() {}
 
 func (x *LogProof_Leaf) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[50]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4368,7 +5399,7 @@ func (x *LogProof_Leaf) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogProof_Leaf.ProtoReflect.Descriptor instead.
 func (*LogProof_Leaf) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{42, 0}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{46, 0}
 }
 
 func (x *LogProof_Leaf) GetIndex() uint64 {
@@ -4396,7 +5427,7 @@ var File_quorumglass_v1_records_proto protoreflect.FileDescriptor
 
 const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\n" +
-	"\x1cquorumglass/v1/records.proto\x12\x0equorumglass.v1\"\x90\a\n" +
+	"\x1cquorumglass/v1/records.proto\x12\x0equorumglass.v1\x1a\x19quorumglass/v1/eras.proto\x1a\x1aquorumglass/v1/rolls.proto\x1a\x19quorumglass/v1/rows.proto\"\xbe\b\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12+\n" +
@@ -4421,14 +5452,19 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\x04roll\x18\x12 \x01(\v2\x14.quorumglass.v1.RollR\x04roll\x12.\n" +
 	"\x06signed\x18\x1e \x03(\v2\x16.quorumglass.v1.SignedR\x06signed\x12*\n" +
 	"\x05holds\x18\x13 \x03(\v2\x14.quorumglass.v1.HoldR\x05holds\x12\x1a\n" +
-	"\breplaced\x18\x14 \x01(\rR\breplaced\"4\n" +
+	"\breplaced\x18\x14 \x01(\rR\breplaced\x12+\n" +
+	"\x05moves\x18d \x03(\v2\x15.quorumglass.v1.MovedR\x05moves\x12\x16\n" +
+	"\x06stored\x18e \x03(\rR\x06stored\x124\n" +
+	"\bunlocked\x18f \x01(\v2\x18.quorumglass.v1.UnlockedR\bunlocked\x121\n" +
+	"\acarried\x18g \x01(\v2\x17.quorumglass.v1.CarriedR\acarried\"P\n" +
 	"\x04Roll\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\rR\x04size\x12\x18\n" +
-	"\arevoked\x18\x02 \x01(\rR\arevoked\"G\n" +
+	"\arevoked\x18\x02 \x01(\rR\arevoked\x12\x1a\n" +
+	"\brevision\x18d \x01(\x04R\brevision\"G\n" +
 	"\aGateway\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x18\n" +
-	"\aaddress\x18\x03 \x01(\tR\aaddress\"\x8d\x06\n" +
+	"\aaddress\x18\x03 \x01(\tR\aaddress\"\x87\v\n" +
 	"\aJobSpec\x12\x14\n" +
 	"\x05title\x18\x01 \x01(\tR\x05title\x126\n" +
 	"\tquestions\x18\x02 \x03(\v2\x18.quorumglass.v1.QuestionR\tquestions\x12\x1c\n" +
@@ -4459,7 +5495,30 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\ashuffle\x18\x16 \x01(\bR\ashuffle\x12\x1a\n" +
 	"\bunlisted\x18\x17 \x01(\bR\bunlisted\x12\x1d\n" +
 	"\n" +
-	"max_charge\x182 \x01(\x04R\tmaxCharge\"\x9c\x03\n" +
+	"max_charge\x182 \x01(\x04R\tmaxCharge\x12\x18\n" +
+	"\aversion\x18d \x01(\rR\aversion\x12\x12\n" +
+	"\x04roll\x18e \x01(\x04R\x04roll\x12#\n" +
+	"\rroll_revision\x18f \x01(\x04R\frollRevision\x12\x1f\n" +
+	"\vlist_digest\x18g \x01(\fR\n" +
+	"listDigest\x12*\n" +
+	"\x11roll_begins_empty\x18h \x01(\bR\x0frollBeginsEmpty\x129\n" +
+	"\n" +
+	"breakdowns\x18i \x03(\v2\x19.quorumglass.v1.BreakdownR\n" +
+	"breakdowns\x12'\n" +
+	"\x0fused_breakdowns\x18j \x03(\rR\x0eusedBreakdowns\x12!\n" +
+	"\fcell_minimum\x18k \x01(\rR\vcellMinimum\x12\x1e\n" +
+	"\n" +
+	"unweighted\x18l \x01(\bR\n" +
+	"unweighted\x12*\n" +
+	"\x11earliest_close_ms\x18m \x01(\x03R\x0fearliestCloseMs\x12&\n" +
+	"\x0flatest_close_ms\x18n \x01(\x03R\rlatestCloseMs\x12\x18\n" +
+	"\achanges\x18o \x01(\rR\achanges\x12\x19\n" +
+	"\block_key\x18p \x01(\fR\alockKey\x12\x16\n" +
+	"\x06quorum\x18q \x01(\x04R\x06quorum\x12\x1e\n" +
+	"\vties_by_lot\x18r \x01(\bR\ttiesByLot\x12'\n" +
+	"\x0fweight_decimals\x18s \x01(\rR\x0eweightDecimals\x12$\n" +
+	"\x0evotes_may_show\x18t \x01(\bR\fvotesMayShow\x12!\n" +
+	"\fdetails_hash\x18u \x01(\fR\vdetailsHash\"\xd7\a\n" +
 	"\bQuestion\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12\x18\n" +
 	"\aoptions\x18\x02 \x03(\tR\aoptions\x12\x10\n" +
@@ -4471,7 +5530,26 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\boptional\x18\b \x01(\bR\boptional\x12\x1a\n" +
 	"\bvariance\x18\t \x01(\bR\bvariance\x12\x12\n" +
 	"\x04ties\x18\n" +
-	" \x01(\bR\x04ties\"\x84\x01\n" +
+	" \x01(\bR\x04ties\x12\x14\n" +
+	"\x05costs\x18d \x03(\x04R\x05costs\x12\x19\n" +
+	"\bmax_cost\x18e \x01(\x04R\amaxCost\x12A\n" +
+	"\n" +
+	"categories\x18f \x03(\v2!.quorumglass.v1.Question.CategoryR\n" +
+	"categories\x12\x16\n" +
+	"\x06points\x18g \x03(\rR\x06points\x12\x14\n" +
+	"\x05seats\x18h \x01(\rR\x05seats\x12\x14\n" +
+	"\x05funds\x18i \x01(\x04R\x05funds\x12=\n" +
+	"\bmajority\x18j \x01(\v2!.quorumglass.v1.Question.MajorityR\bmajority\x121\n" +
+	"\x04rule\x18k \x01(\x0e2\x1d.quorumglass.v1.Question.RuleR\x04rule\x1aw\n" +
+	"\bCategory\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\aoptions\x18\x02 \x03(\rR\aoptions\x12\x10\n" +
+	"\x03min\x18\x03 \x01(\rR\x03min\x12\x10\n" +
+	"\x03max\x18\x04 \x01(\rR\x03max\x12\x19\n" +
+	"\bmax_cost\x18\x05 \x01(\x04R\amaxCost\x1aJ\n" +
+	"\bMajority\x12\x1c\n" +
+	"\tnumerator\x18\x01 \x01(\rR\tnumerator\x12 \n" +
+	"\vdenominator\x18\x02 \x01(\rR\vdenominator\"\xa3\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -4481,14 +5559,27 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\x0eKIND_QUADRATIC\x10\x04\x12\x10\n" +
 	"\fKIND_RANKING\x10\x05\x12\x0e\n" +
 	"\n" +
-	"KIND_BORDA\x10\x06\"\xe1\x01\n" +
+	"KIND_BORDA\x10\x06\x12\f\n" +
+	"\bKIND_STV\x10\a\x12\x0f\n" +
+	"\vKIND_MOTION\x10\b\"+\n" +
+	"\x04Rule\x12\x14\n" +
+	"\x10RULE_UNSPECIFIED\x10\x00\x12\r\n" +
+	"\tRULE_MEEK\x10\x01\"\xb7\x01\n" +
+	"\aDetails\x128\n" +
+	"\aoptions\x18\x01 \x03(\v2\x1e.quorumglass.v1.Details.OptionR\aoptions\x1ar\n" +
+	"\x06Option\x12\x1a\n" +
+	"\bquestion\x18\x01 \x01(\rR\bquestion\x12\x16\n" +
+	"\x06option\x18\x02 \x01(\rR\x06option\x12 \n" +
+	"\vdescription\x18\x03 \x01(\tR\vdescription\x12\x12\n" +
+	"\x04link\x18\x04 \x01(\tR\x04link\"\xf7\x01\n" +
 	"\tRequested\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x1c\n" +
 	"\trequester\x18\x02 \x01(\fR\trequester\x12+\n" +
 	"\x04spec\x18\x03 \x01(\v2\x17.quorumglass.v1.JobSpecR\x04spec\x12\x16\n" +
 	"\x06digest\x18\x04 \x01(\fR\x06digest\x12#\n" +
 	"\rregistry_hash\x18\x05 \x01(\fR\fregistryHash\x123\n" +
-	"\bgateways\x18\x06 \x03(\v2\x17.quorumglass.v1.GatewayR\bgateways\"\x93\x01\n" +
+	"\bgateways\x18\x06 \x03(\v2\x17.quorumglass.v1.GatewayR\bgateways\x12\x14\n" +
+	"\x05shard\x18d \x01(\rR\x05shard\"\x93\x01\n" +
 	"\bRegistry\x128\n" +
 	"\aentries\x18\x01 \x03(\v2\x1e.quorumglass.v1.Registry.EntryR\aentries\x1aM\n" +
 	"\x05Entry\x12\x1a\n" +
@@ -4520,7 +5611,7 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x1d\n" +
 	"\n" +
 	"key_digest\x18\x02 \x01(\fR\tkeyDigest\x123\n" +
-	"\bdealings\x18\x03 \x03(\v2\x17.quorumglass.v1.DealingR\bdealings\"\xb3\x01\n" +
+	"\bdealings\x18\x03 \x03(\v2\x17.quorumglass.v1.DealingR\bdealings\"\xe8\x01\n" +
 	"\aTurnout\x12\x18\n" +
 	"\aballots\x18\x01 \x01(\rR\aballots\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\x04R\x06weight\x12\x18\n" +
@@ -4528,7 +5619,10 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\x06groups\x18\x04 \x03(\rR\x06groups\x12#\n" +
 	"\rgroup_weights\x18\x05 \x03(\x04R\fgroupWeights\x12\x1f\n" +
 	"\vafter_close\x18\t \x01(\rR\n" +
-	"afterClose\"\xb6\x03\n" +
+	"afterClose\x12\x12\n" +
+	"\x04rows\x18d \x01(\x04R\x04rows\x12\x1f\n" +
+	"\vrows_digest\x18e \x01(\fR\n" +
+	"rowsDigest\"\xb6\x03\n" +
 	"\vCertificate\x12;\n" +
 	"\aentries\x18\x01 \x03(\v2!.quorumglass.v1.Certificate.EntryR\aentries\x12\x1d\n" +
 	"\n" +
@@ -4577,23 +5671,42 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\x04Hold\x121\n" +
 	"\arelease\x18\x01 \x01(\v2\x17.quorumglass.v1.ReleaseR\arelease\x12-\n" +
 	"\x06lapses\x18\x02 \x03(\v2\x15.quorumglass.v1.LapseR\x06lapses\x12/\n" +
-	"\x06report\x18\x03 \x01(\v2\x17.quorumglass.v1.ReleaseR\x06report\"\x8d\x01\n" +
+	"\x06report\x18\x03 \x01(\v2\x17.quorumglass.v1.ReleaseR\x06report\"\"\n" +
+	"\aCarried\x12\x17\n" +
+	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\"U\n" +
+	"\x05Moved\x12\x17\n" +
+	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\rR\x06number\x12\x1b\n" +
+	"\tcloses_ms\x18\x03 \x01(\x03R\bclosesMs\"\xb1\x03\n" +
 	"\x06Sealed\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12*\n" +
 	"\x05holds\x18\x02 \x03(\v2\x14.quorumglass.v1.HoldR\x05holds\x12\x1b\n" +
 	"\tcut_short\x18\x03 \x01(\bR\bcutShort\x12!\n" +
-	"\fserials_hash\x18\x04 \x01(\fR\vserialsHash\"Y\n" +
+	"\fserials_hash\x18\x04 \x01(\fR\vserialsHash\x121\n" +
+	"\aturnout\x18d \x01(\v2\x17.quorumglass.v1.TurnoutR\aturnout\x12\x1d\n" +
+	"\n" +
+	"turns_root\x18e \x01(\fR\tturnsRoot\x12\x1f\n" +
+	"\vplan_digest\x18f \x01(\fR\n" +
+	"planDigest\x12\x1a\n" +
+	"\bwithheld\x18g \x03(\rR\bwithheld\x123\n" +
+	"\btroubles\x18h \x03(\v2\x17.quorumglass.v1.TroubleR\btroubles\x12\x14\n" +
+	"\x05moves\x18i \x01(\rR\x05moves\x12#\n" +
+	"\rfrozen_digest\x18j \x01(\fR\ffrozenDigest\x12#\n" +
+	"\rroll_revision\x18k \x01(\x04R\frollRevision\"Y\n" +
 	"\n" +
 	"LeftInLine\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x18\n" +
 	"\agateway\x18\x02 \x01(\rR\agateway\x12\x18\n" +
-	"\aballots\x18\x03 \x01(\rR\aballots\"\xae\x01\n" +
+	"\aballots\x18\x03 \x01(\rR\aballots\"\xf5\x01\n" +
 	"\x06Closed\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x121\n" +
 	"\aturnout\x18\x02 \x01(\v2\x17.quorumglass.v1.TurnoutR\aturnout\x12!\n" +
 	"\ftotal_digest\x18\x03 \x01(\fR\vtotalDigest\x12\x19\n" +
 	"\btotal_c0\x18\x04 \x01(\fR\atotalC0\x12\x1a\n" +
-	"\bwithheld\x18\x05 \x03(\rR\bwithheld\"4\n" +
+	"\bwithheld\x18\x05 \x03(\rR\bwithheld\x12\x1d\n" +
+	"\n" +
+	"total_hash\x18d \x01(\fR\ttotalHash\x12&\n" +
+	"\x0ftotal_c1_digest\x18e \x01(\fR\rtotalC1Digest\"4\n" +
 	"\x06Anchor\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\"7\n" +
@@ -4608,7 +5721,7 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\x0eanchors_in_all\x18\x05 \x01(\rR\fanchorsInAll\x1a0\n" +
 	"\bAnchored\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x12\n" +
-	"\x04hash\x18\x02 \x01(\fR\x04hash\"\x8e\x01\n" +
+	"\x04hash\x18\x02 \x01(\fR\x04hash\"\xad\x01\n" +
 	"\x05Share\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1d\n" +
@@ -4616,7 +5729,9 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"proof_hash\x18\x03 \x01(\fR\tproofHash\x12\x17\n" +
 	"\atime_ms\x18\x04 \x01(\x03R\x06timeMs\x12\x1f\n" +
 	"\vanchor_hash\x18\x05 \x01(\fR\n" +
-	"anchorHash\"\xd4\x02\n" +
+	"anchorHash\x12\x1d\n" +
+	"\n" +
+	"value_hash\x18d \x01(\fR\tvalueHash\"\xd4\x02\n" +
 	"\x05Final\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x121\n" +
 	"\afailure\x18\x02 \x01(\x0e2\x17.quorumglass.v1.FailureR\afailure\x12\x16\n" +
@@ -4626,13 +5741,17 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\tpublisher\x18\x06 \x01(\fR\tpublisher\x121\n" +
 	"\aturnout\x18\a \x01(\v2\x17.quorumglass.v1.TurnoutR\aturnout\x12%\n" +
 	"\x0ebatches_signed\x18\x0e \x03(\rR\rbatchesSigned\x12(\n" +
-	"\x04roll\x18\x0f \x01(\v2\x14.quorumglass.v1.RollR\x04roll\"\x97\x01\n" +
+	"\x04roll\x18\x0f \x01(\v2\x14.quorumglass.v1.RollR\x04roll\"a\n" +
+	"\bUnlocked\x12\x17\n" +
+	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12!\n" +
+	"\frelease_hash\x18\x02 \x01(\fR\vreleaseHash\x12\x19\n" +
+	"\bpad_hash\x18\x03 \x01(\fR\apadHash\"\x97\x01\n" +
 	"\aPayment\x128\n" +
 	"\apayouts\x18\x01 \x03(\v2\x1e.quorumglass.v1.Payment.PayoutR\apayouts\x12\x16\n" +
 	"\x06refund\x18\x02 \x01(\x04R\x06refund\x1a:\n" +
 	"\x06Payout\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\fR\aaccount\x12\x16\n" +
-	"\x06amount\x18\x02 \x01(\x04R\x06amount\"\xa4\t\n" +
+	"\x06amount\x18\x02 \x01(\x04R\x06amount\"\x99\f\n" +
 	"\x05Event\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x129\n" +
 	"\trequested\x18\x02 \x01(\v2\x19.quorumglass.v1.RequestedH\x00R\trequested\x12-\n" +
@@ -4648,6 +5767,9 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\fleft_in_line\x18\x0e \x01(\v2\x1a.quorumglass.v1.LeftInLineH\x00R\n" +
 	"leftInLine\x12*\n" +
 	"\x04lost\x18\x19 \x01(\v2\x14.quorumglass.v1.LostH\x00R\x04lost\x12-\n" +
+	"\x05moved\x18d \x01(\v2\x15.quorumglass.v1.MovedH\x00R\x05moved\x126\n" +
+	"\bunlocked\x18e \x01(\v2\x18.quorumglass.v1.UnlockedH\x00R\bunlocked\x123\n" +
+	"\acarried\x18j \x01(\v2\x17.quorumglass.v1.CarriedH\x00R\acarried\x12-\n" +
 	"\x05freed\x18\x1a \x01(\v2\x15.quorumglass.v1.FreedH\x00R\x05freed\x12?\n" +
 	"\vtransferred\x18\t \x01(\v2\x1b.quorumglass.v1.TransferredH\x00R\vtransferred\x126\n" +
 	"\boperator\x18\n" +
@@ -4656,13 +5778,19 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\brelieved\x18) \x01(\v2\x18.quorumglass.v1.RelievedH\x00R\brelieved\x125\n" +
 	"\aamended\x182 \x01(\v2\x19.quorumglass.v1.AmendmentH\x00R\aamended\x123\n" +
 	"\aedition\x183 \x01(\v2\x17.quorumglass.v1.EditionH\x00R\aedition\x127\n" +
-	"\tset_aside\x184 \x01(\v2\x18.quorumglass.v1.SetAsideH\x00R\bsetAside\x12.\n" +
+	"\tset_aside\x184 \x01(\v2\x18.quorumglass.v1.SetAsideH\x00R\bsetAside\x123\n" +
+	"\abundled\x18f \x01(\v2\x17.quorumglass.v1.BundledH\x00R\abundled\x127\n" +
+	"\troll_made\x18g \x01(\v2\x18.quorumglass.v1.RollMadeH\x00R\brollMade\x12@\n" +
+	"\froll_changed\x18h \x01(\v2\x1b.quorumglass.v1.RollChangedH\x00R\vrollChanged\x12'\n" +
+	"\x03era\x18i \x01(\v2\x13.quorumglass.v1.EraH\x00R\x03era\x12.\n" +
 	"\x06charge\x185 \x01(\v2\x16.quorumglass.v1.ChargeR\x06charge\x12.\n" +
 	"\x06signed\x18\x1e \x03(\v2\x16.quorumglass.v1.SignedR\x06signedB\x06\n" +
-	"\x04kind\":\n" +
+	"\x04kind\"[\n" +
 	"\x06Charge\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\fR\aaccount\x12\x16\n" +
-	"\x06amount\x18\x02 \x01(\x04R\x06amount\"\xc9\x01\n" +
+	"\x06amount\x18\x02 \x01(\x04R\x06amount\x12\x1f\n" +
+	"\veach_keeper\x18d \x01(\x04R\n" +
+	"eachKeeper\"\xc9\x01\n" +
 	"\tAmendment\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1a\n" +
 	"\bsettings\x18\x02 \x01(\tR\bsettings\x12C\n" +
@@ -4677,19 +5805,20 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\x06number\x18\x02 \x01(\rR\x06number\"A\n" +
 	"\bSetAside\x12\x1a\n" +
 	"\boperator\x18\x01 \x01(\fR\boperator\x12\x19\n" +
-	"\buntil_ms\x18\x02 \x01(\x03R\auntilMs\"\x8b\x01\n" +
+	"\buntil_ms\x18\x02 \x01(\x03R\auntilMs\"\xb7\x01\n" +
 	"\x06Signed\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\fR\x05nonce\x12\x1d\n" +
 	"\n" +
 	"expires_ms\x18\x02 \x01(\x03R\texpiresMs\x12\x1c\n" +
 	"\tsignature\x18\x03 \x01(\fR\tsignature\x12\x16\n" +
 	"\x06signer\x18\x04 \x01(\fR\x06signer\x12\x16\n" +
-	"\x06action\x18\x05 \x01(\fR\x06action\"d\n" +
+	"\x06action\x18\x05 \x01(\fR\x06action\x12*\n" +
+	"\x10countersignature\x18d \x01(\fR\x10countersignature\"d\n" +
 	"\vTransferred\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\fR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\fR\x02to\x12\x16\n" +
 	"\x06amount\x18\x03 \x01(\x04R\x06amount\x12\x19\n" +
-	"\bwrite_id\x18\x04 \x01(\fR\awriteId\"\xee\x04\n" +
+	"\bwrite_id\x18\x04 \x01(\fR\awriteId\"\xac\x05\n" +
 	"\bOperator\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\fR\bidentity\x12\x14\n" +
 	"\x05stake\x18\x03 \x01(\x04R\x05stake\x12*\n" +
@@ -4713,7 +5842,9 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\tworked_ms\x184 \x01(\x03R\bworkedMs\x12$\n" +
 	"\x0easide_until_ms\x185 \x01(\x03R\fasideUntilMs\x12&\n" +
 	"\x0fstaked_until_ms\x186 \x01(\x03R\rstakedUntilMs\x12(\n" +
-	"\x10rotations_due_ms\x187 \x01(\x03R\x0erotationsDueMs\"b\n" +
+	"\x10rotations_due_ms\x187 \x01(\x03R\x0erotationsDueMs\x12\"\n" +
+	"\raway_since_ms\x18d \x01(\x03R\vawaySinceMs\x12\x18\n" +
+	"\adormant\x18e \x01(\bR\adormant\"b\n" +
 	"\x06Keeper\x12\x12\n" +
 	"\x04seat\x18\x01 \x01(\rR\x04seat\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\fR\boperator\x12\x12\n" +
@@ -4737,12 +5868,13 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\x04Leaf\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x12\n" +
-	"\x04path\x18\x03 \x03(\fR\x04path\"\x88\x01\n" +
+	"\x04path\x18\x03 \x03(\fR\x04path\"\xb4\x01\n" +
 	"\aReceipt\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\rR\x06serial\x12#\n" +
 	"\rballot_digest\x18\x03 \x01(\fR\fballotDigest\x12.\n" +
-	"\x05proof\x18\x04 \x01(\v2\x18.quorumglass.v1.LogProofR\x05proof*\xa7\x01\n" +
+	"\x05proof\x18\x04 \x01(\v2\x18.quorumglass.v1.LogProofR\x05proof\x12*\n" +
+	"\x03row\x18d \x01(\v2\x18.quorumglass.v1.RowProofR\x03row*\xa7\x01\n" +
 	"\x05Stage\x12\x15\n" +
 	"\x11STAGE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSTAGE_DRAWING\x10\x01\x12\x10\n" +
@@ -4751,7 +5883,7 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\x10STAGE_DECRYPTING\x10\x04\x12\x14\n" +
 	"\x10STAGE_PUBLISHING\x10\x05\x12\x12\n" +
 	"\x0eSTAGE_COMPLETE\x10\x06\x12\x10\n" +
-	"\fSTAGE_FAILED\x10\a*\x97\x02\n" +
+	"\fSTAGE_FAILED\x10\a*\xb1\x02\n" +
 	"\aFailure\x12\x17\n" +
 	"\x13FAILURE_UNSPECIFIED\x10\x00\x12\x1e\n" +
 	"\x1aFAILURE_RANDOMNESS_TIMEOUT\x10\x01\x12 \n" +
@@ -4761,7 +5893,8 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\x1aFAILURE_DECRYPTION_TIMEOUT\x10\x05\x12\x15\n" +
 	"\x11FAILURE_CANCELLED\x10\x06\x12\x1e\n" +
 	"\x1aFAILURE_LEDGER_UNAVAILABLE\x10\a\x12!\n" +
-	"\x1dFAILURE_COMMITTEE_UNREACHABLE\x10\bB(Z&github.com/quorumglass/quorumglass/apib\x06proto3"
+	"\x1dFAILURE_COMMITTEE_UNREACHABLE\x10\b\x12\x18\n" +
+	"\x14FAILURE_LEDGER_RESET\x10\tB(Z&github.com/quorumglass/quorumglass/apib\x06proto3"
 
 var (
 	file_quorumglass_v1_records_proto_rawDescOnce sync.Once
@@ -4775,136 +5908,169 @@ func file_quorumglass_v1_records_proto_rawDescGZIP() []byte {
 	return file_quorumglass_v1_records_proto_rawDescData
 }
 
-var file_quorumglass_v1_records_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_quorumglass_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
+var file_quorumglass_v1_records_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_quorumglass_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
 var file_quorumglass_v1_records_proto_goTypes = []any{
 	(Stage)(0),                    // 0: quorumglass.v1.Stage
 	(Failure)(0),                  // 1: quorumglass.v1.Failure
 	(Question_Kind)(0),            // 2: quorumglass.v1.Question.Kind
-	(*Job)(nil),                   // 3: quorumglass.v1.Job
-	(*Roll)(nil),                  // 4: quorumglass.v1.Roll
-	(*Gateway)(nil),               // 5: quorumglass.v1.Gateway
-	(*JobSpec)(nil),               // 6: quorumglass.v1.JobSpec
-	(*Question)(nil),              // 7: quorumglass.v1.Question
-	(*Requested)(nil),             // 8: quorumglass.v1.Requested
-	(*Registry)(nil),              // 9: quorumglass.v1.Registry
-	(*Drawn)(nil),                 // 10: quorumglass.v1.Drawn
-	(*Beacon)(nil),                // 11: quorumglass.v1.Beacon
-	(*Member)(nil),                // 12: quorumglass.v1.Member
-	(*EpochKey)(nil),              // 13: quorumglass.v1.EpochKey
-	(*Dealing)(nil),               // 14: quorumglass.v1.Dealing
-	(*Keyed)(nil),                 // 15: quorumglass.v1.Keyed
-	(*Turnout)(nil),               // 16: quorumglass.v1.Turnout
-	(*Certificate)(nil),           // 17: quorumglass.v1.Certificate
-	(*Batch)(nil),                 // 18: quorumglass.v1.Batch
-	(*Revoked)(nil),               // 19: quorumglass.v1.Revoked
-	(*Enlarged)(nil),              // 20: quorumglass.v1.Enlarged
-	(*Release)(nil),               // 21: quorumglass.v1.Release
-	(*Lapse)(nil),                 // 22: quorumglass.v1.Lapse
-	(*Hold)(nil),                  // 23: quorumglass.v1.Hold
-	(*Sealed)(nil),                // 24: quorumglass.v1.Sealed
-	(*LeftInLine)(nil),            // 25: quorumglass.v1.LeftInLine
-	(*Closed)(nil),                // 26: quorumglass.v1.Closed
-	(*Anchor)(nil),                // 27: quorumglass.v1.Anchor
-	(*Lost)(nil),                  // 28: quorumglass.v1.Lost
-	(*Freed)(nil),                 // 29: quorumglass.v1.Freed
-	(*Share)(nil),                 // 30: quorumglass.v1.Share
-	(*Final)(nil),                 // 31: quorumglass.v1.Final
-	(*Payment)(nil),               // 32: quorumglass.v1.Payment
-	(*Event)(nil),                 // 33: quorumglass.v1.Event
-	(*Charge)(nil),                // 34: quorumglass.v1.Charge
-	(*Amendment)(nil),             // 35: quorumglass.v1.Amendment
-	(*Edition)(nil),               // 36: quorumglass.v1.Edition
-	(*SetAside)(nil),              // 37: quorumglass.v1.SetAside
-	(*Signed)(nil),                // 38: quorumglass.v1.Signed
-	(*Transferred)(nil),           // 39: quorumglass.v1.Transferred
-	(*Operator)(nil),              // 40: quorumglass.v1.Operator
-	(*Keeper)(nil),                // 41: quorumglass.v1.Keeper
-	(*Custody)(nil),               // 42: quorumglass.v1.Custody
-	(*Relieved)(nil),              // 43: quorumglass.v1.Relieved
-	(*LogHead)(nil),               // 44: quorumglass.v1.LogHead
-	(*LogProof)(nil),              // 45: quorumglass.v1.LogProof
-	(*Receipt)(nil),               // 46: quorumglass.v1.Receipt
-	(*Registry_Entry)(nil),        // 47: quorumglass.v1.Registry.Entry
-	(*Certificate_Entry)(nil),     // 48: quorumglass.v1.Certificate.Entry
-	(*Certificate_Signature)(nil), // 49: quorumglass.v1.Certificate.Signature
-	(*Freed_Anchored)(nil),        // 50: quorumglass.v1.Freed.Anchored
-	(*Payment_Payout)(nil),        // 51: quorumglass.v1.Payment.Payout
-	(*Amendment_Signature)(nil),   // 52: quorumglass.v1.Amendment.Signature
-	(*LogProof_Leaf)(nil),         // 53: quorumglass.v1.LogProof.Leaf
+	(Question_Rule)(0),            // 3: quorumglass.v1.Question.Rule
+	(*Job)(nil),                   // 4: quorumglass.v1.Job
+	(*Roll)(nil),                  // 5: quorumglass.v1.Roll
+	(*Gateway)(nil),               // 6: quorumglass.v1.Gateway
+	(*JobSpec)(nil),               // 7: quorumglass.v1.JobSpec
+	(*Question)(nil),              // 8: quorumglass.v1.Question
+	(*Details)(nil),               // 9: quorumglass.v1.Details
+	(*Requested)(nil),             // 10: quorumglass.v1.Requested
+	(*Registry)(nil),              // 11: quorumglass.v1.Registry
+	(*Drawn)(nil),                 // 12: quorumglass.v1.Drawn
+	(*Beacon)(nil),                // 13: quorumglass.v1.Beacon
+	(*Member)(nil),                // 14: quorumglass.v1.Member
+	(*EpochKey)(nil),              // 15: quorumglass.v1.EpochKey
+	(*Dealing)(nil),               // 16: quorumglass.v1.Dealing
+	(*Keyed)(nil),                 // 17: quorumglass.v1.Keyed
+	(*Turnout)(nil),               // 18: quorumglass.v1.Turnout
+	(*Certificate)(nil),           // 19: quorumglass.v1.Certificate
+	(*Batch)(nil),                 // 20: quorumglass.v1.Batch
+	(*Revoked)(nil),               // 21: quorumglass.v1.Revoked
+	(*Enlarged)(nil),              // 22: quorumglass.v1.Enlarged
+	(*Release)(nil),               // 23: quorumglass.v1.Release
+	(*Lapse)(nil),                 // 24: quorumglass.v1.Lapse
+	(*Hold)(nil),                  // 25: quorumglass.v1.Hold
+	(*Carried)(nil),               // 26: quorumglass.v1.Carried
+	(*Moved)(nil),                 // 27: quorumglass.v1.Moved
+	(*Sealed)(nil),                // 28: quorumglass.v1.Sealed
+	(*LeftInLine)(nil),            // 29: quorumglass.v1.LeftInLine
+	(*Closed)(nil),                // 30: quorumglass.v1.Closed
+	(*Anchor)(nil),                // 31: quorumglass.v1.Anchor
+	(*Lost)(nil),                  // 32: quorumglass.v1.Lost
+	(*Freed)(nil),                 // 33: quorumglass.v1.Freed
+	(*Share)(nil),                 // 34: quorumglass.v1.Share
+	(*Final)(nil),                 // 35: quorumglass.v1.Final
+	(*Unlocked)(nil),              // 36: quorumglass.v1.Unlocked
+	(*Payment)(nil),               // 37: quorumglass.v1.Payment
+	(*Event)(nil),                 // 38: quorumglass.v1.Event
+	(*Charge)(nil),                // 39: quorumglass.v1.Charge
+	(*Amendment)(nil),             // 40: quorumglass.v1.Amendment
+	(*Edition)(nil),               // 41: quorumglass.v1.Edition
+	(*SetAside)(nil),              // 42: quorumglass.v1.SetAside
+	(*Signed)(nil),                // 43: quorumglass.v1.Signed
+	(*Transferred)(nil),           // 44: quorumglass.v1.Transferred
+	(*Operator)(nil),              // 45: quorumglass.v1.Operator
+	(*Keeper)(nil),                // 46: quorumglass.v1.Keeper
+	(*Custody)(nil),               // 47: quorumglass.v1.Custody
+	(*Relieved)(nil),              // 48: quorumglass.v1.Relieved
+	(*LogHead)(nil),               // 49: quorumglass.v1.LogHead
+	(*LogProof)(nil),              // 50: quorumglass.v1.LogProof
+	(*Receipt)(nil),               // 51: quorumglass.v1.Receipt
+	(*Question_Category)(nil),     // 52: quorumglass.v1.Question.Category
+	(*Question_Majority)(nil),     // 53: quorumglass.v1.Question.Majority
+	(*Details_Option)(nil),        // 54: quorumglass.v1.Details.Option
+	(*Registry_Entry)(nil),        // 55: quorumglass.v1.Registry.Entry
+	(*Certificate_Entry)(nil),     // 56: quorumglass.v1.Certificate.Entry
+	(*Certificate_Signature)(nil), // 57: quorumglass.v1.Certificate.Signature
+	(*Freed_Anchored)(nil),        // 58: quorumglass.v1.Freed.Anchored
+	(*Payment_Payout)(nil),        // 59: quorumglass.v1.Payment.Payout
+	(*Amendment_Signature)(nil),   // 60: quorumglass.v1.Amendment.Signature
+	(*LogProof_Leaf)(nil),         // 61: quorumglass.v1.LogProof.Leaf
+	(*Breakdown)(nil),             // 62: quorumglass.v1.Breakdown
+	(*Trouble)(nil),               // 63: quorumglass.v1.Trouble
+	(*Bundled)(nil),               // 64: quorumglass.v1.Bundled
+	(*RollMade)(nil),              // 65: quorumglass.v1.RollMade
+	(*RollChanged)(nil),           // 66: quorumglass.v1.RollChanged
+	(*Era)(nil),                   // 67: quorumglass.v1.Era
+	(*RowProof)(nil),              // 68: quorumglass.v1.RowProof
 }
 var file_quorumglass_v1_records_proto_depIdxs = []int32{
 	0,  // 0: quorumglass.v1.Job.stage:type_name -> quorumglass.v1.Stage
-	8,  // 1: quorumglass.v1.Job.requested:type_name -> quorumglass.v1.Requested
-	10, // 2: quorumglass.v1.Job.drawn:type_name -> quorumglass.v1.Drawn
-	15, // 3: quorumglass.v1.Job.keyed:type_name -> quorumglass.v1.Keyed
-	26, // 4: quorumglass.v1.Job.closed:type_name -> quorumglass.v1.Closed
-	31, // 5: quorumglass.v1.Job.final:type_name -> quorumglass.v1.Final
-	32, // 6: quorumglass.v1.Job.payment:type_name -> quorumglass.v1.Payment
-	14, // 7: quorumglass.v1.Job.dealings:type_name -> quorumglass.v1.Dealing
-	30, // 8: quorumglass.v1.Job.shares:type_name -> quorumglass.v1.Share
-	16, // 9: quorumglass.v1.Job.turnout:type_name -> quorumglass.v1.Turnout
-	27, // 10: quorumglass.v1.Job.anchors:type_name -> quorumglass.v1.Anchor
-	24, // 11: quorumglass.v1.Job.sealed:type_name -> quorumglass.v1.Sealed
-	4,  // 12: quorumglass.v1.Job.roll:type_name -> quorumglass.v1.Roll
-	38, // 13: quorumglass.v1.Job.signed:type_name -> quorumglass.v1.Signed
-	23, // 14: quorumglass.v1.Job.holds:type_name -> quorumglass.v1.Hold
-	7,  // 15: quorumglass.v1.JobSpec.questions:type_name -> quorumglass.v1.Question
-	5,  // 16: quorumglass.v1.JobSpec.gateways:type_name -> quorumglass.v1.Gateway
-	2,  // 17: quorumglass.v1.Question.kind:type_name -> quorumglass.v1.Question.Kind
-	6,  // 18: quorumglass.v1.Requested.spec:type_name -> quorumglass.v1.JobSpec
-	5,  // 19: quorumglass.v1.Requested.gateways:type_name -> quorumglass.v1.Gateway
-	47, // 20: quorumglass.v1.Registry.entries:type_name -> quorumglass.v1.Registry.Entry
-	11, // 21: quorumglass.v1.Drawn.beacon:type_name -> quorumglass.v1.Beacon
-	12, // 22: quorumglass.v1.Drawn.committee:type_name -> quorumglass.v1.Member
-	13, // 23: quorumglass.v1.Member.key:type_name -> quorumglass.v1.EpochKey
-	14, // 24: quorumglass.v1.Keyed.dealings:type_name -> quorumglass.v1.Dealing
-	48, // 25: quorumglass.v1.Certificate.entries:type_name -> quorumglass.v1.Certificate.Entry
-	49, // 26: quorumglass.v1.Certificate.signatures:type_name -> quorumglass.v1.Certificate.Signature
-	17, // 27: quorumglass.v1.Batch.certificate:type_name -> quorumglass.v1.Certificate
-	21, // 28: quorumglass.v1.Hold.release:type_name -> quorumglass.v1.Release
-	22, // 29: quorumglass.v1.Hold.lapses:type_name -> quorumglass.v1.Lapse
-	21, // 30: quorumglass.v1.Hold.report:type_name -> quorumglass.v1.Release
-	23, // 31: quorumglass.v1.Sealed.holds:type_name -> quorumglass.v1.Hold
-	16, // 32: quorumglass.v1.Closed.turnout:type_name -> quorumglass.v1.Turnout
-	50, // 33: quorumglass.v1.Freed.anchors:type_name -> quorumglass.v1.Freed.Anchored
-	1,  // 34: quorumglass.v1.Final.failure:type_name -> quorumglass.v1.Failure
-	30, // 35: quorumglass.v1.Final.shares:type_name -> quorumglass.v1.Share
-	16, // 36: quorumglass.v1.Final.turnout:type_name -> quorumglass.v1.Turnout
-	4,  // 37: quorumglass.v1.Final.roll:type_name -> quorumglass.v1.Roll
-	51, // 38: quorumglass.v1.Payment.payouts:type_name -> quorumglass.v1.Payment.Payout
-	8,  // 39: quorumglass.v1.Event.requested:type_name -> quorumglass.v1.Requested
-	10, // 40: quorumglass.v1.Event.drawn:type_name -> quorumglass.v1.Drawn
-	15, // 41: quorumglass.v1.Event.keyed:type_name -> quorumglass.v1.Keyed
-	18, // 42: quorumglass.v1.Event.batch:type_name -> quorumglass.v1.Batch
-	26, // 43: quorumglass.v1.Event.closed:type_name -> quorumglass.v1.Closed
-	31, // 44: quorumglass.v1.Event.final:type_name -> quorumglass.v1.Final
-	32, // 45: quorumglass.v1.Event.payment:type_name -> quorumglass.v1.Payment
-	24, // 46: quorumglass.v1.Event.sealed:type_name -> quorumglass.v1.Sealed
-	19, // 47: quorumglass.v1.Event.revoked:type_name -> quorumglass.v1.Revoked
-	20, // 48: quorumglass.v1.Event.enlarged:type_name -> quorumglass.v1.Enlarged
-	25, // 49: quorumglass.v1.Event.left_in_line:type_name -> quorumglass.v1.LeftInLine
-	28, // 50: quorumglass.v1.Event.lost:type_name -> quorumglass.v1.Lost
-	29, // 51: quorumglass.v1.Event.freed:type_name -> quorumglass.v1.Freed
-	39, // 52: quorumglass.v1.Event.transferred:type_name -> quorumglass.v1.Transferred
-	40, // 53: quorumglass.v1.Event.operator:type_name -> quorumglass.v1.Operator
-	42, // 54: quorumglass.v1.Event.custody:type_name -> quorumglass.v1.Custody
-	43, // 55: quorumglass.v1.Event.relieved:type_name -> quorumglass.v1.Relieved
-	35, // 56: quorumglass.v1.Event.amended:type_name -> quorumglass.v1.Amendment
-	36, // 57: quorumglass.v1.Event.edition:type_name -> quorumglass.v1.Edition
-	37, // 58: quorumglass.v1.Event.set_aside:type_name -> quorumglass.v1.SetAside
-	34, // 59: quorumglass.v1.Event.charge:type_name -> quorumglass.v1.Charge
-	38, // 60: quorumglass.v1.Event.signed:type_name -> quorumglass.v1.Signed
-	52, // 61: quorumglass.v1.Amendment.signatures:type_name -> quorumglass.v1.Amendment.Signature
-	13, // 62: quorumglass.v1.Operator.key:type_name -> quorumglass.v1.EpochKey
-	38, // 63: quorumglass.v1.Operator.key_signed:type_name -> quorumglass.v1.Signed
-	53, // 64: quorumglass.v1.LogProof.leaves:type_name -> quorumglass.v1.LogProof.Leaf
-	45, // 65: quorumglass.v1.Receipt.proof:type_name -> quorumglass.v1.LogProof
-	66, // [66:66] is the sub-list for method output_type
-	66, // [66:66] is the sub-list for method input_type
-	66, // [66:66] is the sub-list for extension type_name
-	66, // [66:66] is the sub-list for extension extendee
-	0,  // [0:66] is the sub-list for field type_name
+	10, // 1: quorumglass.v1.Job.requested:type_name -> quorumglass.v1.Requested
+	12, // 2: quorumglass.v1.Job.drawn:type_name -> quorumglass.v1.Drawn
+	17, // 3: quorumglass.v1.Job.keyed:type_name -> quorumglass.v1.Keyed
+	30, // 4: quorumglass.v1.Job.closed:type_name -> quorumglass.v1.Closed
+	35, // 5: quorumglass.v1.Job.final:type_name -> quorumglass.v1.Final
+	37, // 6: quorumglass.v1.Job.payment:type_name -> quorumglass.v1.Payment
+	16, // 7: quorumglass.v1.Job.dealings:type_name -> quorumglass.v1.Dealing
+	34, // 8: quorumglass.v1.Job.shares:type_name -> quorumglass.v1.Share
+	18, // 9: quorumglass.v1.Job.turnout:type_name -> quorumglass.v1.Turnout
+	31, // 10: quorumglass.v1.Job.anchors:type_name -> quorumglass.v1.Anchor
+	28, // 11: quorumglass.v1.Job.sealed:type_name -> quorumglass.v1.Sealed
+	5,  // 12: quorumglass.v1.Job.roll:type_name -> quorumglass.v1.Roll
+	43, // 13: quorumglass.v1.Job.signed:type_name -> quorumglass.v1.Signed
+	25, // 14: quorumglass.v1.Job.holds:type_name -> quorumglass.v1.Hold
+	27, // 15: quorumglass.v1.Job.moves:type_name -> quorumglass.v1.Moved
+	36, // 16: quorumglass.v1.Job.unlocked:type_name -> quorumglass.v1.Unlocked
+	26, // 17: quorumglass.v1.Job.carried:type_name -> quorumglass.v1.Carried
+	8,  // 18: quorumglass.v1.JobSpec.questions:type_name -> quorumglass.v1.Question
+	6,  // 19: quorumglass.v1.JobSpec.gateways:type_name -> quorumglass.v1.Gateway
+	62, // 20: quorumglass.v1.JobSpec.breakdowns:type_name -> quorumglass.v1.Breakdown
+	2,  // 21: quorumglass.v1.Question.kind:type_name -> quorumglass.v1.Question.Kind
+	52, // 22: quorumglass.v1.Question.categories:type_name -> quorumglass.v1.Question.Category
+	53, // 23: quorumglass.v1.Question.majority:type_name -> quorumglass.v1.Question.Majority
+	3,  // 24: quorumglass.v1.Question.rule:type_name -> quorumglass.v1.Question.Rule
+	54, // 25: quorumglass.v1.Details.options:type_name -> quorumglass.v1.Details.Option
+	7,  // 26: quorumglass.v1.Requested.spec:type_name -> quorumglass.v1.JobSpec
+	6,  // 27: quorumglass.v1.Requested.gateways:type_name -> quorumglass.v1.Gateway
+	55, // 28: quorumglass.v1.Registry.entries:type_name -> quorumglass.v1.Registry.Entry
+	13, // 29: quorumglass.v1.Drawn.beacon:type_name -> quorumglass.v1.Beacon
+	14, // 30: quorumglass.v1.Drawn.committee:type_name -> quorumglass.v1.Member
+	15, // 31: quorumglass.v1.Member.key:type_name -> quorumglass.v1.EpochKey
+	16, // 32: quorumglass.v1.Keyed.dealings:type_name -> quorumglass.v1.Dealing
+	56, // 33: quorumglass.v1.Certificate.entries:type_name -> quorumglass.v1.Certificate.Entry
+	57, // 34: quorumglass.v1.Certificate.signatures:type_name -> quorumglass.v1.Certificate.Signature
+	19, // 35: quorumglass.v1.Batch.certificate:type_name -> quorumglass.v1.Certificate
+	23, // 36: quorumglass.v1.Hold.release:type_name -> quorumglass.v1.Release
+	24, // 37: quorumglass.v1.Hold.lapses:type_name -> quorumglass.v1.Lapse
+	23, // 38: quorumglass.v1.Hold.report:type_name -> quorumglass.v1.Release
+	25, // 39: quorumglass.v1.Sealed.holds:type_name -> quorumglass.v1.Hold
+	18, // 40: quorumglass.v1.Sealed.turnout:type_name -> quorumglass.v1.Turnout
+	63, // 41: quorumglass.v1.Sealed.troubles:type_name -> quorumglass.v1.Trouble
+	18, // 42: quorumglass.v1.Closed.turnout:type_name -> quorumglass.v1.Turnout
+	58, // 43: quorumglass.v1.Freed.anchors:type_name -> quorumglass.v1.Freed.Anchored
+	1,  // 44: quorumglass.v1.Final.failure:type_name -> quorumglass.v1.Failure
+	34, // 45: quorumglass.v1.Final.shares:type_name -> quorumglass.v1.Share
+	18, // 46: quorumglass.v1.Final.turnout:type_name -> quorumglass.v1.Turnout
+	5,  // 47: quorumglass.v1.Final.roll:type_name -> quorumglass.v1.Roll
+	59, // 48: quorumglass.v1.Payment.payouts:type_name -> quorumglass.v1.Payment.Payout
+	10, // 49: quorumglass.v1.Event.requested:type_name -> quorumglass.v1.Requested
+	12, // 50: quorumglass.v1.Event.drawn:type_name -> quorumglass.v1.Drawn
+	17, // 51: quorumglass.v1.Event.keyed:type_name -> quorumglass.v1.Keyed
+	20, // 52: quorumglass.v1.Event.batch:type_name -> quorumglass.v1.Batch
+	30, // 53: quorumglass.v1.Event.closed:type_name -> quorumglass.v1.Closed
+	35, // 54: quorumglass.v1.Event.final:type_name -> quorumglass.v1.Final
+	37, // 55: quorumglass.v1.Event.payment:type_name -> quorumglass.v1.Payment
+	28, // 56: quorumglass.v1.Event.sealed:type_name -> quorumglass.v1.Sealed
+	21, // 57: quorumglass.v1.Event.revoked:type_name -> quorumglass.v1.Revoked
+	22, // 58: quorumglass.v1.Event.enlarged:type_name -> quorumglass.v1.Enlarged
+	29, // 59: quorumglass.v1.Event.left_in_line:type_name -> quorumglass.v1.LeftInLine
+	32, // 60: quorumglass.v1.Event.lost:type_name -> quorumglass.v1.Lost
+	27, // 61: quorumglass.v1.Event.moved:type_name -> quorumglass.v1.Moved
+	36, // 62: quorumglass.v1.Event.unlocked:type_name -> quorumglass.v1.Unlocked
+	26, // 63: quorumglass.v1.Event.carried:type_name -> quorumglass.v1.Carried
+	33, // 64: quorumglass.v1.Event.freed:type_name -> quorumglass.v1.Freed
+	44, // 65: quorumglass.v1.Event.transferred:type_name -> quorumglass.v1.Transferred
+	45, // 66: quorumglass.v1.Event.operator:type_name -> quorumglass.v1.Operator
+	47, // 67: quorumglass.v1.Event.custody:type_name -> quorumglass.v1.Custody
+	48, // 68: quorumglass.v1.Event.relieved:type_name -> quorumglass.v1.Relieved
+	40, // 69: quorumglass.v1.Event.amended:type_name -> quorumglass.v1.Amendment
+	41, // 70: quorumglass.v1.Event.edition:type_name -> quorumglass.v1.Edition
+	42, // 71: quorumglass.v1.Event.set_aside:type_name -> quorumglass.v1.SetAside
+	64, // 72: quorumglass.v1.Event.bundled:type_name -> quorumglass.v1.Bundled
+	65, // 73: quorumglass.v1.Event.roll_made:type_name -> quorumglass.v1.RollMade
+	66, // 74: quorumglass.v1.Event.roll_changed:type_name -> quorumglass.v1.RollChanged
+	67, // 75: quorumglass.v1.Event.era:type_name -> quorumglass.v1.Era
+	39, // 76: quorumglass.v1.Event.charge:type_name -> quorumglass.v1.Charge
+	43, // 77: quorumglass.v1.Event.signed:type_name -> quorumglass.v1.Signed
+	60, // 78: quorumglass.v1.Amendment.signatures:type_name -> quorumglass.v1.Amendment.Signature
+	15, // 79: quorumglass.v1.Operator.key:type_name -> quorumglass.v1.EpochKey
+	43, // 80: quorumglass.v1.Operator.key_signed:type_name -> quorumglass.v1.Signed
+	61, // 81: quorumglass.v1.LogProof.leaves:type_name -> quorumglass.v1.LogProof.Leaf
+	50, // 82: quorumglass.v1.Receipt.proof:type_name -> quorumglass.v1.LogProof
+	68, // 83: quorumglass.v1.Receipt.row:type_name -> quorumglass.v1.RowProof
+	84, // [84:84] is the sub-list for method output_type
+	84, // [84:84] is the sub-list for method input_type
+	84, // [84:84] is the sub-list for extension type_name
+	84, // [84:84] is the sub-list for extension extendee
+	0,  // [0:84] is the sub-list for field type_name
 }
 
 func init() { file_quorumglass_v1_records_proto_init() }
@@ -4912,7 +6078,10 @@ func file_quorumglass_v1_records_proto_init() {
 	if File_quorumglass_v1_records_proto != nil {
 		return
 	}
-	file_quorumglass_v1_records_proto_msgTypes[30].OneofWrappers = []any{
+	file_quorumglass_v1_eras_proto_init()
+	file_quorumglass_v1_rolls_proto_init()
+	file_quorumglass_v1_rows_proto_init()
+	file_quorumglass_v1_records_proto_msgTypes[34].OneofWrappers = []any{
 		(*Event_Requested)(nil),
 		(*Event_Drawn)(nil),
 		(*Event_Keyed)(nil),
@@ -4925,6 +6094,9 @@ func file_quorumglass_v1_records_proto_init() {
 		(*Event_Enlarged)(nil),
 		(*Event_LeftInLine)(nil),
 		(*Event_Lost)(nil),
+		(*Event_Moved)(nil),
+		(*Event_Unlocked)(nil),
+		(*Event_Carried)(nil),
 		(*Event_Freed)(nil),
 		(*Event_Transferred)(nil),
 		(*Event_Operator)(nil),
@@ -4933,14 +6105,18 @@ func file_quorumglass_v1_records_proto_init() {
 		(*Event_Amended)(nil),
 		(*Event_Edition)(nil),
 		(*Event_SetAside)(nil),
+		(*Event_Bundled)(nil),
+		(*Event_RollMade)(nil),
+		(*Event_RollChanged)(nil),
+		(*Event_Era)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorumglass_v1_records_proto_rawDesc), len(file_quorumglass_v1_records_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   51,
+			NumEnums:      4,
+			NumMessages:   58,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

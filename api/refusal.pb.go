@@ -64,6 +64,8 @@ const (
 	Reason_REASON_UNDERPAID Reason = 24
 	// The network has no room for this poll. The message says which limit that is, and when it will have.
 	Reason_REASON_NETWORK_FULL Reason = 25
+	// The roll, or the job's close, has changed since the sender read it. Read it again.
+	Reason_REASON_STALE Reason = 26
 )
 
 // Enum value maps for Reason.
@@ -95,6 +97,7 @@ var (
 		23: "REASON_REVOKED",
 		24: "REASON_UNDERPAID",
 		25: "REASON_NETWORK_FULL",
+		26: "REASON_STALE",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":        0,
@@ -123,6 +126,7 @@ var (
 		"REASON_REVOKED":            23,
 		"REASON_UNDERPAID":          24,
 		"REASON_NETWORK_FULL":       25,
+		"REASON_STALE":              26,
 	}
 )
 
@@ -294,7 +298,7 @@ const file_quorumglass_v1_refusal_proto_rawDesc = "" +
 	"signatures\x1aC\n" +
 	"\tSignature\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\rR\areplica\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature*\xe9\x04\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature*\xfb\x04\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12REASON_UNAVAILABLE\x10\x01\x12\x15\n" +
@@ -322,7 +326,8 @@ const file_quorumglass_v1_refusal_proto_rawDesc = "" +
 	"\x12REASON_NOT_COUNTED\x10\x16\x12\x12\n" +
 	"\x0eREASON_REVOKED\x10\x17\x12\x14\n" +
 	"\x10REASON_UNDERPAID\x10\x18\x12\x17\n" +
-	"\x13REASON_NETWORK_FULL\x10\x19B(Z&github.com/quorumglass/quorumglass/apib\x06proto3"
+	"\x13REASON_NETWORK_FULL\x10\x19\x12\x10\n" +
+	"\fREASON_STALE\x10\x1aB(Z&github.com/quorumglass/quorumglass/apib\x06proto3"
 
 var (
 	file_quorumglass_v1_refusal_proto_rawDescOnce sync.Once

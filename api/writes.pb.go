@@ -95,6 +95,9 @@ type Write struct {
 	Nonce []byte `protobuf:"bytes,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// At most ten minutes ahead of ledger time.
 	ExpiresMs int64 `protobuf:"varint,3,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"`
+	// The registrar's signature of the rest, as docs/formats-3.md says. A ChangeRoll, or a request
+	// that names a standing roll, has one unless the registrar is its signer. No other write has.
+	Countersignature []byte `protobuf:"bytes,100,opt,name=countersignature,proto3" json:"countersignature,omitempty"`
 	// Types that are valid to be assigned to Action:
 	//
 	//	*Write_Transfer
@@ -116,6 +119,11 @@ type Write struct {
 	//	*Write_Keep
 	//	*Write_HandedOver
 	//	*Write_Amend
+	//	*Write_MakeRoll
+	//	*Write_ChangeRoll
+	//	*Write_Move
+	//	*Write_NoteStored
+	//	*Write_Unlock
 	Action        isWrite_Action `protobuf_oneof:"action"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -170,6 +178,13 @@ func (x *Write) GetExpiresMs() int64 {
 		return x.ExpiresMs
 	}
 	return 0
+}
+
+func (x *Write) GetCountersignature() []byte {
+	if x != nil {
+		return x.Countersignature
+	}
+	return nil
 }
 
 func (x *Write) GetAction() isWrite_Action {
@@ -350,6 +365,51 @@ func (x *Write) GetAmend() *Amendment {
 	return nil
 }
 
+func (x *Write) GetMakeRoll() *MakeRoll {
+	if x != nil {
+		if x, ok := x.Action.(*Write_MakeRoll); ok {
+			return x.MakeRoll
+		}
+	}
+	return nil
+}
+
+func (x *Write) GetChangeRoll() *ChangeRoll {
+	if x != nil {
+		if x, ok := x.Action.(*Write_ChangeRoll); ok {
+			return x.ChangeRoll
+		}
+	}
+	return nil
+}
+
+func (x *Write) GetMove() *Move {
+	if x != nil {
+		if x, ok := x.Action.(*Write_Move); ok {
+			return x.Move
+		}
+	}
+	return nil
+}
+
+func (x *Write) GetNoteStored() *NoteStored {
+	if x != nil {
+		if x, ok := x.Action.(*Write_NoteStored); ok {
+			return x.NoteStored
+		}
+	}
+	return nil
+}
+
+func (x *Write) GetUnlock() *Unlock {
+	if x != nil {
+		if x, ok := x.Action.(*Write_Unlock); ok {
+			return x.Unlock
+		}
+	}
+	return nil
+}
+
 type isWrite_Action interface {
 	isWrite_Action()
 }
@@ -431,6 +491,26 @@ type Write_Amend struct {
 	Amend *Amendment `protobuf:"bytes,50,opt,name=amend,proto3,oneof"`
 }
 
+type Write_MakeRoll struct {
+	MakeRoll *MakeRoll `protobuf:"bytes,101,opt,name=make_roll,json=makeRoll,proto3,oneof"`
+}
+
+type Write_ChangeRoll struct {
+	ChangeRoll *ChangeRoll `protobuf:"bytes,102,opt,name=change_roll,json=changeRoll,proto3,oneof"`
+}
+
+type Write_Move struct {
+	Move *Move `protobuf:"bytes,103,opt,name=move,proto3,oneof"`
+}
+
+type Write_NoteStored struct {
+	NoteStored *NoteStored `protobuf:"bytes,104,opt,name=note_stored,json=noteStored,proto3,oneof"`
+}
+
+type Write_Unlock struct {
+	Unlock *Unlock `protobuf:"bytes,105,opt,name=unlock,proto3,oneof"`
+}
+
 func (*Write_Transfer) isWrite_Action() {}
 
 func (*Write_Register) isWrite_Action() {}
@@ -468,6 +548,16 @@ func (*Write_Keep) isWrite_Action() {}
 func (*Write_HandedOver) isWrite_Action() {}
 
 func (*Write_Amend) isWrite_Action() {}
+
+func (*Write_MakeRoll) isWrite_Action() {}
+
+func (*Write_ChangeRoll) isWrite_Action() {}
+
+func (*Write_Move) isWrite_Action() {}
+
+func (*Write_NoteStored) isWrite_Action() {}
+
+func (*Write_Unlock) isWrite_Action() {}
 
 type Transfer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -846,6 +936,175 @@ func (x *Cancel) GetJob() uint64 {
 	return 0
 }
 
+// Move is signed by a job's requester, once the job has its key and before it closes.
+// The new close must be at least 3 s ahead, and within the request's range.
+type Move struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Job   uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	// One more than the job's last move.
+	Number        uint32 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	ClosesMs      int64  `protobuf:"varint,3,opt,name=closes_ms,json=closesMs,proto3" json:"closes_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Move) Reset() {
+	*x = Move{}
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Move) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Move) ProtoMessage() {}
+
+func (x *Move) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Move.ProtoReflect.Descriptor instead.
+func (*Move) Descriptor() ([]byte, []int) {
+	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Move) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *Move) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Move) GetClosesMs() int64 {
+	if x != nil {
+		return x.ClosesMs
+	}
+	return 0
+}
+
+// NoteStored is a member's word that it has opened and synced its slice.
+type NoteStored struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NoteStored) Reset() {
+	*x = NoteStored{}
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NoteStored) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NoteStored) ProtoMessage() {}
+
+func (x *NoteStored) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NoteStored.ProtoReflect.Descriptor instead.
+func (*NoteStored) Descriptor() ([]byte, []int) {
+	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *NoteStored) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+// Unlock has the release of a locked job attached. Anybody may send it, within the retention.
+type Unlock struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	ReleaseHash   []byte                 `protobuf:"bytes,2,opt,name=release_hash,json=releaseHash,proto3" json:"release_hash,omitempty"`
+	PadHash       []byte                 `protobuf:"bytes,3,opt,name=pad_hash,json=padHash,proto3" json:"pad_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Unlock) Reset() {
+	*x = Unlock{}
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Unlock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Unlock) ProtoMessage() {}
+
+func (x *Unlock) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Unlock.ProtoReflect.Descriptor instead.
+func (*Unlock) Descriptor() ([]byte, []int) {
+	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Unlock) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *Unlock) GetReleaseHash() []byte {
+	if x != nil {
+		return x.ReleaseHash
+	}
+	return nil
+}
+
+func (x *Unlock) GetPadHash() []byte {
+	if x != nil {
+		return x.PadHash
+	}
+	return nil
+}
+
 // Revoke is signed by a job's registrar, before the close. It is refused whole
 // if one of the serials has voted, or if some are new but under half.
 type Revoke struct {
@@ -862,7 +1121,7 @@ type Revoke struct {
 
 func (x *Revoke) Reset() {
 	*x = Revoke{}
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[10]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -874,7 +1133,7 @@ func (x *Revoke) String() string {
 func (*Revoke) ProtoMessage() {}
 
 func (x *Revoke) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[10]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -887,7 +1146,7 @@ func (x *Revoke) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revoke.ProtoReflect.Descriptor instead.
 func (*Revoke) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{10}
+	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Revoke) GetJob() uint64 {
@@ -923,7 +1182,7 @@ type Enlarge struct {
 
 func (x *Enlarge) Reset() {
 	*x = Enlarge{}
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[11]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -935,7 +1194,7 @@ func (x *Enlarge) String() string {
 func (*Enlarge) ProtoMessage() {}
 
 func (x *Enlarge) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[11]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -948,7 +1207,7 @@ func (x *Enlarge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enlarge.ProtoReflect.Descriptor instead.
 func (*Enlarge) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{11}
+	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Enlarge) GetJob() uint64 {
@@ -977,7 +1236,7 @@ type CountLine struct {
 
 func (x *CountLine) Reset() {
 	*x = CountLine{}
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[12]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -989,7 +1248,7 @@ func (x *CountLine) String() string {
 func (*CountLine) ProtoMessage() {}
 
 func (x *CountLine) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[12]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1002,7 +1261,7 @@ func (x *CountLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountLine.ProtoReflect.Descriptor instead.
 func (*CountLine) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{12}
+	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CountLine) GetJob() uint64 {
@@ -1030,7 +1289,7 @@ type Deal struct {
 
 func (x *Deal) Reset() {
 	*x = Deal{}
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[13]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1042,7 +1301,7 @@ func (x *Deal) String() string {
 func (*Deal) ProtoMessage() {}
 
 func (x *Deal) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[13]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1055,7 +1314,7 @@ func (x *Deal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deal.ProtoReflect.Descriptor instead.
 func (*Deal) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{13}
+	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Deal) GetJob() uint64 {
@@ -1083,7 +1342,7 @@ type SetAnchor struct {
 
 func (x *SetAnchor) Reset() {
 	*x = SetAnchor{}
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[14]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1095,7 +1354,7 @@ func (x *SetAnchor) String() string {
 func (*SetAnchor) ProtoMessage() {}
 
 func (x *SetAnchor) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[14]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1108,7 +1367,7 @@ func (x *SetAnchor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAnchor.ProtoReflect.Descriptor instead.
 func (*SetAnchor) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{14}
+	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SetAnchor) GetJob() uint64 {
@@ -1136,7 +1395,7 @@ type ReportLoss struct {
 
 func (x *ReportLoss) Reset() {
 	*x = ReportLoss{}
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[15]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1148,7 +1407,7 @@ func (x *ReportLoss) String() string {
 func (*ReportLoss) ProtoMessage() {}
 
 func (x *ReportLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[15]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1161,7 +1420,7 @@ func (x *ReportLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLoss.ProtoReflect.Descriptor instead.
 func (*ReportLoss) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{15}
+	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReportLoss) GetJob() uint64 {
@@ -1178,14 +1437,16 @@ type GiveShare struct {
 	Value     []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
 	ProofHash []byte                 `protobuf:"bytes,3,opt,name=proof_hash,json=proofHash,proto3" json:"proof_hash,omitempty"`
 	// The member's anchor, if the proof rests on it.
-	AnchorHash    []byte `protobuf:"bytes,4,opt,name=anchor_hash,json=anchorHash,proto3" json:"anchor_hash,omitempty"`
+	AnchorHash []byte `protobuf:"bytes,4,opt,name=anchor_hash,json=anchorHash,proto3" json:"anchor_hash,omitempty"`
+	// As in Share.
+	ValueHash     []byte `protobuf:"bytes,100,opt,name=value_hash,json=valueHash,proto3" json:"value_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GiveShare) Reset() {
 	*x = GiveShare{}
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[16]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1197,7 +1458,7 @@ func (x *GiveShare) String() string {
 func (*GiveShare) ProtoMessage() {}
 
 func (x *GiveShare) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[16]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1210,7 +1471,7 @@ func (x *GiveShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GiveShare.ProtoReflect.Descriptor instead.
 func (*GiveShare) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{16}
+	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GiveShare) GetJob() uint64 {
@@ -1241,6 +1502,13 @@ func (x *GiveShare) GetAnchorHash() []byte {
 	return nil
 }
 
+func (x *GiveShare) GetValueHash() []byte {
+	if x != nil {
+		return x.ValueHash
+	}
+	return nil
+}
+
 // Publish offers a result; anyone may. A right result for a job that is already
 // complete is not refused: it is answered with the same Final and already_final.
 type Publish struct {
@@ -1253,7 +1521,7 @@ type Publish struct {
 
 func (x *Publish) Reset() {
 	*x = Publish{}
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[17]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1265,7 +1533,7 @@ func (x *Publish) String() string {
 func (*Publish) ProtoMessage() {}
 
 func (x *Publish) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[17]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1278,7 +1546,7 @@ func (x *Publish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Publish.ProtoReflect.Descriptor instead.
 func (*Publish) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{17}
+	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Publish) GetJob() uint64 {
@@ -1307,7 +1575,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[18]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1319,7 +1587,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[18]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1332,7 +1600,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{18}
+	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Heartbeat) GetLatestEdition() uint32 {
@@ -1345,7 +1613,7 @@ func (x *Heartbeat) GetLatestEdition() uint32 {
 // Outcome is what an accepted write did.
 type Outcome struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The job that was made or changed, if any.
+	// The job or the roll that was made or changed, if any.
 	Job uint64 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
 	// For Publish.
 	Final        *Final `protobuf:"bytes,2,opt,name=final,proto3" json:"final,omitempty"`
@@ -1366,7 +1634,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[19]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1378,7 +1646,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[19]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1391,7 +1659,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{19}
+	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Outcome) GetJob() uint64 {
@@ -1454,16 +1722,17 @@ var File_quorumglass_v1_writes_proto protoreflect.FileDescriptor
 
 const file_quorumglass_v1_writes_proto_rawDesc = "" +
 	"\n" +
-	"\x1bquorumglass/v1/writes.proto\x12\x0equorumglass.v1\x1a\x1cquorumglass/v1/records.proto\"Y\n" +
+	"\x1bquorumglass/v1/writes.proto\x12\x0equorumglass.v1\x1a\x1cquorumglass/v1/records.proto\x1a\x1aquorumglass/v1/rolls.proto\"Y\n" +
 	"\vSignedWrite\x12\x16\n" +
 	"\x06signer\x18\x01 \x01(\fR\x06signer\x12\x14\n" +
 	"\x05write\x18\x02 \x01(\fR\x05write\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xe1\b\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xa2\v\n" +
 	"\x05Write\x12\x18\n" +
 	"\anetwork\x18\x01 \x01(\fR\anetwork\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\fR\x05nonce\x12\x1d\n" +
 	"\n" +
-	"expires_ms\x18\x03 \x01(\x03R\texpiresMs\x126\n" +
+	"expires_ms\x18\x03 \x01(\x03R\texpiresMs\x12*\n" +
+	"\x10countersignature\x18d \x01(\fR\x10countersignature\x126\n" +
 	"\btransfer\x18\x04 \x01(\v2\x18.quorumglass.v1.TransferH\x00R\btransfer\x126\n" +
 	"\bregister\x18\x05 \x01(\v2\x18.quorumglass.v1.RegisterH\x00R\bregister\x120\n" +
 	"\x06rotate\x18\x06 \x01(\v2\x16.quorumglass.v1.RotateH\x00R\x06rotate\x12-\n" +
@@ -1488,7 +1757,14 @@ const file_quorumglass_v1_writes_proto_rawDesc = "" +
 	"\x04keep\x18) \x01(\v2\x14.quorumglass.v1.KeepH\x00R\x04keep\x12=\n" +
 	"\vhanded_over\x18* \x01(\v2\x1a.quorumglass.v1.HandedOverH\x00R\n" +
 	"handedOver\x121\n" +
-	"\x05amend\x182 \x01(\v2\x19.quorumglass.v1.AmendmentH\x00R\x05amendB\b\n" +
+	"\x05amend\x182 \x01(\v2\x19.quorumglass.v1.AmendmentH\x00R\x05amend\x127\n" +
+	"\tmake_roll\x18e \x01(\v2\x18.quorumglass.v1.MakeRollH\x00R\bmakeRoll\x12=\n" +
+	"\vchange_roll\x18f \x01(\v2\x1a.quorumglass.v1.ChangeRollH\x00R\n" +
+	"changeRoll\x12*\n" +
+	"\x04move\x18g \x01(\v2\x14.quorumglass.v1.MoveH\x00R\x04move\x12=\n" +
+	"\vnote_stored\x18h \x01(\v2\x1a.quorumglass.v1.NoteStoredH\x00R\n" +
+	"noteStored\x120\n" +
+	"\x06unlock\x18i \x01(\v2\x16.quorumglass.v1.UnlockH\x00R\x06unlockB\b\n" +
 	"\x06action\"2\n" +
 	"\bTransfer\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\fR\x02to\x12\x16\n" +
@@ -1508,7 +1784,18 @@ const file_quorumglass_v1_writes_proto_rawDesc = "" +
 	"HandedOver\x12$\n" +
 	"\x0ekeeps_until_ms\x18\x01 \x01(\x03R\fkeepsUntilMs\"\x1a\n" +
 	"\x06Cancel\x12\x10\n" +
-	"\x03job\x18\x01 \x01(\x04R\x03job\"P\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\"M\n" +
+	"\x04Move\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\rR\x06number\x12\x1b\n" +
+	"\tcloses_ms\x18\x03 \x01(\x03R\bclosesMs\"\x1e\n" +
+	"\n" +
+	"NoteStored\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\"X\n" +
+	"\x06Unlock\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\x12!\n" +
+	"\frelease_hash\x18\x02 \x01(\fR\vreleaseHash\x12\x19\n" +
+	"\bpad_hash\x18\x03 \x01(\fR\apadHash\"P\n" +
 	"\x06Revoke\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aserials\x18\x02 \x03(\rR\aserials\x12\x1a\n" +
@@ -1527,14 +1814,16 @@ const file_quorumglass_v1_writes_proto_rawDesc = "" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\"\x1e\n" +
 	"\n" +
 	"ReportLoss\x12\x10\n" +
-	"\x03job\x18\x01 \x01(\x04R\x03job\"s\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\"\x92\x01\n" +
 	"\tGiveShare\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1d\n" +
 	"\n" +
 	"proof_hash\x18\x03 \x01(\fR\tproofHash\x12\x1f\n" +
 	"\vanchor_hash\x18\x04 \x01(\fR\n" +
-	"anchorHash\"3\n" +
+	"anchorHash\x12\x1d\n" +
+	"\n" +
+	"value_hash\x18d \x01(\fR\tvalueHash\"3\n" +
 	"\aPublish\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x16\n" +
 	"\x06counts\x18\x02 \x03(\x04R\x06counts\"2\n" +
@@ -1562,7 +1851,7 @@ func file_quorumglass_v1_writes_proto_rawDescGZIP() []byte {
 	return file_quorumglass_v1_writes_proto_rawDescData
 }
 
-var file_quorumglass_v1_writes_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_quorumglass_v1_writes_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_quorumglass_v1_writes_proto_goTypes = []any{
 	(*SignedWrite)(nil), // 0: quorumglass.v1.SignedWrite
 	(*Write)(nil),       // 1: quorumglass.v1.Write
@@ -1574,49 +1863,59 @@ var file_quorumglass_v1_writes_proto_goTypes = []any{
 	(*Keep)(nil),        // 7: quorumglass.v1.Keep
 	(*HandedOver)(nil),  // 8: quorumglass.v1.HandedOver
 	(*Cancel)(nil),      // 9: quorumglass.v1.Cancel
-	(*Revoke)(nil),      // 10: quorumglass.v1.Revoke
-	(*Enlarge)(nil),     // 11: quorumglass.v1.Enlarge
-	(*CountLine)(nil),   // 12: quorumglass.v1.CountLine
-	(*Deal)(nil),        // 13: quorumglass.v1.Deal
-	(*SetAnchor)(nil),   // 14: quorumglass.v1.SetAnchor
-	(*ReportLoss)(nil),  // 15: quorumglass.v1.ReportLoss
-	(*GiveShare)(nil),   // 16: quorumglass.v1.GiveShare
-	(*Publish)(nil),     // 17: quorumglass.v1.Publish
-	(*Heartbeat)(nil),   // 18: quorumglass.v1.Heartbeat
-	(*Outcome)(nil),     // 19: quorumglass.v1.Outcome
-	(*JobSpec)(nil),     // 20: quorumglass.v1.JobSpec
-	(*Amendment)(nil),   // 21: quorumglass.v1.Amendment
-	(*EpochKey)(nil),    // 22: quorumglass.v1.EpochKey
-	(*Final)(nil),       // 23: quorumglass.v1.Final
+	(*Move)(nil),        // 10: quorumglass.v1.Move
+	(*NoteStored)(nil),  // 11: quorumglass.v1.NoteStored
+	(*Unlock)(nil),      // 12: quorumglass.v1.Unlock
+	(*Revoke)(nil),      // 13: quorumglass.v1.Revoke
+	(*Enlarge)(nil),     // 14: quorumglass.v1.Enlarge
+	(*CountLine)(nil),   // 15: quorumglass.v1.CountLine
+	(*Deal)(nil),        // 16: quorumglass.v1.Deal
+	(*SetAnchor)(nil),   // 17: quorumglass.v1.SetAnchor
+	(*ReportLoss)(nil),  // 18: quorumglass.v1.ReportLoss
+	(*GiveShare)(nil),   // 19: quorumglass.v1.GiveShare
+	(*Publish)(nil),     // 20: quorumglass.v1.Publish
+	(*Heartbeat)(nil),   // 21: quorumglass.v1.Heartbeat
+	(*Outcome)(nil),     // 22: quorumglass.v1.Outcome
+	(*JobSpec)(nil),     // 23: quorumglass.v1.JobSpec
+	(*Amendment)(nil),   // 24: quorumglass.v1.Amendment
+	(*MakeRoll)(nil),    // 25: quorumglass.v1.MakeRoll
+	(*ChangeRoll)(nil),  // 26: quorumglass.v1.ChangeRoll
+	(*EpochKey)(nil),    // 27: quorumglass.v1.EpochKey
+	(*Final)(nil),       // 28: quorumglass.v1.Final
 }
 var file_quorumglass_v1_writes_proto_depIdxs = []int32{
 	2,  // 0: quorumglass.v1.Write.transfer:type_name -> quorumglass.v1.Transfer
 	3,  // 1: quorumglass.v1.Write.register:type_name -> quorumglass.v1.Register
 	4,  // 2: quorumglass.v1.Write.rotate:type_name -> quorumglass.v1.Rotate
 	5,  // 3: quorumglass.v1.Write.leave:type_name -> quorumglass.v1.Leave
-	20, // 4: quorumglass.v1.Write.request:type_name -> quorumglass.v1.JobSpec
+	23, // 4: quorumglass.v1.Write.request:type_name -> quorumglass.v1.JobSpec
 	9,  // 5: quorumglass.v1.Write.cancel:type_name -> quorumglass.v1.Cancel
-	13, // 6: quorumglass.v1.Write.deal:type_name -> quorumglass.v1.Deal
-	16, // 7: quorumglass.v1.Write.give_share:type_name -> quorumglass.v1.GiveShare
-	17, // 8: quorumglass.v1.Write.publish:type_name -> quorumglass.v1.Publish
-	18, // 9: quorumglass.v1.Write.heartbeat:type_name -> quorumglass.v1.Heartbeat
-	14, // 10: quorumglass.v1.Write.set_anchor:type_name -> quorumglass.v1.SetAnchor
-	15, // 11: quorumglass.v1.Write.report_loss:type_name -> quorumglass.v1.ReportLoss
-	10, // 12: quorumglass.v1.Write.revoke:type_name -> quorumglass.v1.Revoke
-	11, // 13: quorumglass.v1.Write.enlarge:type_name -> quorumglass.v1.Enlarge
-	12, // 14: quorumglass.v1.Write.count_line:type_name -> quorumglass.v1.CountLine
+	16, // 6: quorumglass.v1.Write.deal:type_name -> quorumglass.v1.Deal
+	19, // 7: quorumglass.v1.Write.give_share:type_name -> quorumglass.v1.GiveShare
+	20, // 8: quorumglass.v1.Write.publish:type_name -> quorumglass.v1.Publish
+	21, // 9: quorumglass.v1.Write.heartbeat:type_name -> quorumglass.v1.Heartbeat
+	17, // 10: quorumglass.v1.Write.set_anchor:type_name -> quorumglass.v1.SetAnchor
+	18, // 11: quorumglass.v1.Write.report_loss:type_name -> quorumglass.v1.ReportLoss
+	13, // 12: quorumglass.v1.Write.revoke:type_name -> quorumglass.v1.Revoke
+	14, // 13: quorumglass.v1.Write.enlarge:type_name -> quorumglass.v1.Enlarge
+	15, // 14: quorumglass.v1.Write.count_line:type_name -> quorumglass.v1.CountLine
 	6,  // 15: quorumglass.v1.Write.entrust:type_name -> quorumglass.v1.Entrust
 	7,  // 16: quorumglass.v1.Write.keep:type_name -> quorumglass.v1.Keep
 	8,  // 17: quorumglass.v1.Write.handed_over:type_name -> quorumglass.v1.HandedOver
-	21, // 18: quorumglass.v1.Write.amend:type_name -> quorumglass.v1.Amendment
-	22, // 19: quorumglass.v1.Register.key:type_name -> quorumglass.v1.EpochKey
-	22, // 20: quorumglass.v1.Rotate.key:type_name -> quorumglass.v1.EpochKey
-	23, // 21: quorumglass.v1.Outcome.final:type_name -> quorumglass.v1.Final
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	24, // 18: quorumglass.v1.Write.amend:type_name -> quorumglass.v1.Amendment
+	25, // 19: quorumglass.v1.Write.make_roll:type_name -> quorumglass.v1.MakeRoll
+	26, // 20: quorumglass.v1.Write.change_roll:type_name -> quorumglass.v1.ChangeRoll
+	10, // 21: quorumglass.v1.Write.move:type_name -> quorumglass.v1.Move
+	11, // 22: quorumglass.v1.Write.note_stored:type_name -> quorumglass.v1.NoteStored
+	12, // 23: quorumglass.v1.Write.unlock:type_name -> quorumglass.v1.Unlock
+	27, // 24: quorumglass.v1.Register.key:type_name -> quorumglass.v1.EpochKey
+	27, // 25: quorumglass.v1.Rotate.key:type_name -> quorumglass.v1.EpochKey
+	28, // 26: quorumglass.v1.Outcome.final:type_name -> quorumglass.v1.Final
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_quorumglass_v1_writes_proto_init() }
@@ -1625,6 +1924,7 @@ func file_quorumglass_v1_writes_proto_init() {
 		return
 	}
 	file_quorumglass_v1_records_proto_init()
+	file_quorumglass_v1_rolls_proto_init()
 	file_quorumglass_v1_writes_proto_msgTypes[1].OneofWrappers = []any{
 		(*Write_Transfer)(nil),
 		(*Write_Register)(nil),
@@ -1645,6 +1945,11 @@ func file_quorumglass_v1_writes_proto_init() {
 		(*Write_Keep)(nil),
 		(*Write_HandedOver)(nil),
 		(*Write_Amend)(nil),
+		(*Write_MakeRoll)(nil),
+		(*Write_ChangeRoll)(nil),
+		(*Write_Move)(nil),
+		(*Write_NoteStored)(nil),
+		(*Write_Unlock)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1652,7 +1957,7 @@ func file_quorumglass_v1_writes_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorumglass_v1_writes_proto_rawDesc), len(file_quorumglass_v1_writes_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

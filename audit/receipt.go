@@ -33,11 +33,11 @@ func (e *examination) startSearch(receipt *api.Receipt) error {
 	case receipt.GetJob() != e.record.GetId():
 		return fmt.Errorf("%w: it is for poll %d, and this is poll %d", ErrBadReceipt, receipt.GetJob(), e.record.GetId())
 	}
-	batch, err := e.network.Receipt(receipt)
+	shown, err := e.network.Receipt(receipt)
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrBadReceipt, err)
 	}
-	e.search.receipt, e.search.number = receipt, batch.GetNumber()
+	e.search.receipt, e.search.number = receipt, shown.Batch.GetNumber()
 	return nil
 }
 

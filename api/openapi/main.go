@@ -11,6 +11,9 @@ import (
 	"google.golang.org/protobuf/types/pluginpb"
 )
 
+// nodesOnly has the services that no gateway passes on to the public.
+const nodesOnly = "quorumglass/v1/intake.proto"
+
 // betweenNodes are the calls that only gateways and operators have a use for.
 var betweenNodes = []string{"SubmitBatch", "KeepHolds", "AwaitNeed"}
 
@@ -38,6 +41,9 @@ func describe(files []*protogen.File) object {
 			if message.Desc.Name() == "CastResponse" { // no call names it
 				types.message(message)
 			}
+		}
+		if file.Desc.Path() == nodesOnly {
+			continue
 		}
 		for _, service := range file.Services {
 			for _, method := range service.Methods {

@@ -58,7 +58,7 @@ type receiptView struct {
 
 // newReceiptView checks the receipt, offline.
 func newReceiptView(g *client.Genesis, receipt *api.Receipt) (receiptView, error) {
-	batch, err := client.CheckReceipt(g, receipt)
+	shown, err := client.CheckReceipt(g, receipt)
 	if err != nil {
 		return receiptView{}, withHint(checkError{err}, "either the receipt was changed, or --genesis is the file of another network")
 	}
@@ -66,8 +66,8 @@ func newReceiptView(g *client.Genesis, receipt *api.Receipt) (receiptView, error
 		Poll:         receipt.GetJob(),
 		Serial:       receipt.GetSerial(),
 		BallotDigest: receipt.GetBallotDigest(),
-		Batch:        batch.GetNumber(),
-		Counted:      ledgerTime(batch.GetTimeMs()),
+		Batch:        shown.Batch.GetNumber(),
+		Counted:      ledgerTime(shown.TimeMs),
 	}, nil
 }
 

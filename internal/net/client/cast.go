@@ -122,8 +122,8 @@ func (c *Client) checkReceiptOf(receipt *api.Receipt, id uint64, serial uint32) 
 }
 
 // CheckReceipt checks, offline, that the network's log counts a receipt's
-// ballot, and returns the batch in which it was counted.
-func CheckReceipt(g *Genesis, receipt *api.Receipt) (*api.Batch, error) {
+// ballot, and returns when and how it was counted.
+func CheckReceipt(g *Genesis, receipt *api.Receipt) (*evidence.Acknowledgement, error) {
 	network, err := evidence.NewNetwork(g)
 	if err != nil {
 		return nil, err

@@ -67,7 +67,8 @@ func (u *upgrader) run(ctx context.Context) {
 			u.log.Info("following an edition of the rules", "edition", inForce, "latest", rules.LatestEdition)
 		}
 		// Only a replica that is sound again after its upgrade speaks for it.
-		if inForce >= rules.LatestEdition || u.ready() != nil {
+		// No node can yet carry a running network into edition 3.
+		if inForce >= rules.LatestEdition || inForce+1 == rules.ThirdEdition || u.ready() != nil {
 			return
 		}
 		command := u.report(inForce + 1)

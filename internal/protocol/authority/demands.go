@@ -37,6 +37,12 @@ func (c *Checker) demandsOf(command *rulespb.Command, jobs Jobs) ([]demand, erro
 		return c.demandsOfWrite(kind.Write, jobs)
 	case *rulespb.Command_Batch:
 		return demandsOfBatch(kind.Batch, jobs)
+	case *rulespb.Command_Bundle:
+		return c.demandsOfBundle(kind.Bundle, jobs)
+	case *rulespb.Command_Beats:
+		return c.demandsOfBeats(kind.Beats)
+	case *rulespb.Command_Total:
+		return c.demandsOfTotal(kind.Total, jobs)
 	case *rulespb.Command_Draw:
 		return nil, c.checkDraw(kind.Draw, jobs)
 	case *rulespb.Command_Seal:
@@ -69,6 +75,13 @@ func findOpen(jobs Jobs, id uint64) (*api.Job, error) {
 
 func (c *Checker) demandsOfWrite(w *rulespb.Write, jobs Jobs) ([]demand, error) {
 	author := demand{claim: records.WriteClaim(w.Signed), reason: api.Reason_REASON_BAD_SIGNATURE, signer: "the write's author"}
+	registrar, err := records.CountersignatureClaims(w.Signer, w.Write)
+	switch {
+	case err != nil:
+		return nil, err
+	case registrar != nil:
+		return []demand{author, {claim: registrar[0], reason: api.Reason_REASON_BAD_SIGNATURE, signer: "the roll's registrar"}}, nil
+	}
 	if amendment := w.Write.GetAmend(); amendment != nil {
 		return c.demandsOfKeepers(amendment)
 	}
@@ -77,7 +90,6 @@ func (c *Checker) demandsOfWrite(w *rulespb.Write, jobs Jobs) ([]demand, error) 
 	}
 	var job *api.Job
 	if id, named := records.ContributionJob(w.Write); named {
-		var err error
 		job, err = findOpen(jobs, id)
 		switch {
 		case err != nil:

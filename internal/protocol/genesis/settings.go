@@ -51,6 +51,14 @@ type Settings struct {
 	DoublingPolls     uint64 `json:"doubling_polls"`
 	DoublingLedgerGiB uint64 `json:"doubling_ledger_gib"`
 	DoublingMemberGiB uint64 `json:"doubling_member_gib"`
+
+	// These two are from edition 3, and are left out unless they are set.
+	// With no Shards there is one, inside the replicas.
+	Shards []Shard `json:"shards,omitempty"`
+	// AllowWidePolls lets a poll decrypt over 256 slots even if one replica could fork the log.
+	// It gains wide ballots, cross-tabs and ranked counts on networks of one party. It is off since
+	// a fork can then expose every ballot; turn it on if all replicas have one keeper (journal/edition-3.md).
+	AllowWidePolls bool `json:"allow_wide_polls,omitempty"`
 }
 
 // Nominal returns settings for trials, where a poll costs one coin and the rest is free.

@@ -64,7 +64,10 @@ func over(a, b uint64) uint64 {
 func days(ms int64) uint64 { return over(uint64(max(ms, 1)), uint64(DayMs)) }
 
 // EndsBy returns when a poll is final at the latest.
-func EndsBy(spec *api.JobSpec) int64 { return spec.GetClosesMs() + spec.GetDecryptWindowMs() }
+func EndsBy(spec *api.JobSpec) int64 {
+	_, latest := spec.CloseRange()
+	return latest + spec.GetDecryptWindowMs()
+}
 
 // LeastFee never rises as time passes, so a quote for it stays good.
 func LeastFee(s genesis.Settings, spec *api.JobSpec, nowMs int64) uint64 {
@@ -79,7 +82,7 @@ func NewAccount(s genesis.Settings, accounts int) uint64 {
 	return times(s.WriteCharge, 1<<min(accounts>>18, 63))
 }
 
-// Room is bytes on each replica's disk, and on all the members' together.
+// Room is bytes on each replica's disk, and on those of all who keep its ballots: members, or from edition 3 boxes.
 type Room struct{ Ledger, Members uint64 }
 
 // Plus returns the two rooms together.
@@ -107,12 +110,18 @@ type Load struct {
 	Booked Room
 }
 
-// Charge returns what is burnt for a poll that holds some room for some time.
+const mib, month = 1 << 20, 30
+
+// BallotCharge is the part of [Charge] that is for the ballots' room, before any doubling. From
+// edition 3 it goes to the keepers. Doublings do not, or keepers would gain by filling the network.
+func BallotCharge(s genesis.Settings, room Room, holdsMs int64) uint64 {
+	return over(times(s.MemberCharge, over(room.Members, mib)*days(holdsMs)), 1024*month)
+}
+
+// Charge returns what is paid for a poll that holds some room for some time.
 func Charge(s genesis.Settings, room Room, holdsMs int64, load Load) uint64 {
-	const mib, month = 1 << 20, 30
 	ledger := over(times(s.LedgerCharge, over(room.Ledger, mib)*days(holdsMs)), month)
-	members := over(times(s.MemberCharge, over(room.Members, mib)*days(holdsMs)), 1024*month)
-	charge := Add(s.DrawCharge, Add(ledger, members))
+	charge := Add(s.DrawCharge, Add(ledger, BallotCharge(s, room, holdsMs)))
 
 	load.Booked = load.Booked.Plus(room) // or one vast poll would pay an empty network's price
 	return times(charge, 1<<min(load.doublings(s), 63))

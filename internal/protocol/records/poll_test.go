@@ -87,7 +87,13 @@ func TestParams(t *testing.T) {
 
 // This goes by reflection so that it fails when a field is added and not absorbed.
 func TestRequestDigestCoversEveryField(t *testing.T) {
+	t.Run("version 2", func(t *testing.T) { testRequestDigest(t, 0, 100) })
+	t.Run("version 3", func(t *testing.T) { testRequestDigest(t, records.Version, math.MaxInt32) })
+}
+
+func testRequestDigest(t *testing.T, version uint32, fieldsBelow protoreflect.FieldNumber) {
 	requested := &api.Requested{Spec: newSpec(), Gateways: []*api.Gateway{{}}}
+	requested.Spec.Version = version
 	requested.Spec.Groups, requested.Spec.Gateways = []string{"north"}, []*api.Gateway{{}}
 	requested.Spec.Questions[1].Labels = []string{"poor"}
 	seen := map[[32]byte]string{network.RequestDigest(1, requested): "nothing"}
@@ -102,7 +108,7 @@ func TestRequestDigestCoversEveryField(t *testing.T) {
 	for _, m := range []protoreflect.Message{requested.ProtoReflect(), requested.Spec.ProtoReflect(), requested.Spec.Questions[1].ProtoReflect(),
 		requested.Gateways[0].ProtoReflect(), requested.Spec.Gateways[0].ProtoReflect()} {
 		for i := range m.Descriptor().Fields().Len() {
-			if field := m.Descriptor().Fields().Get(i); field.Name() != "digest" && field.Message() == nil {
+			if field := m.Descriptor().Fields().Get(i); field.Name() != "digest" && field.Message() == nil && field.Number() < fieldsBelow {
 				change(m, field)
 				expectNew(string(field.FullName()), network.RequestDigest(1, requested))
 			}
@@ -111,11 +117,7 @@ func TestRequestDigestCoversEveryField(t *testing.T) {
 }
 
 func change(m protoreflect.Message, field protoreflect.FieldDescriptor) {
-	if field.IsList() {
-		m.Mutable(field).List().Set(0, protoreflect.ValueOf("changed"))
-		return
-	}
-	m.Set(field, protoreflect.ValueOf(map[protoreflect.Kind]any{
+	value := protoreflect.ValueOf(map[protoreflect.Kind]any{
 		protoreflect.StringKind: "changed",
 		protoreflect.BytesKind:  []byte("changed"),
 		protoreflect.Uint32Kind: uint32(77),
@@ -123,7 +125,15 @@ func change(m protoreflect.Message, field protoreflect.FieldDescriptor) {
 		protoreflect.BoolKind:   true,
 		protoreflect.EnumKind:   protoreflect.EnumNumber(5),
 		protoreflect.Int64Kind:  int64(77),
-	}[field.Kind()]))
+	}[field.Kind()])
+	switch {
+	case !field.IsList():
+		m.Set(field, value)
+	case m.Has(field):
+		m.Mutable(field).List().Set(0, value)
+	default:
+		m.Mutable(field).List().Append(value)
+	}
 }
 
 // A change to this answer would part every past job from its digest.

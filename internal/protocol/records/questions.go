@@ -12,14 +12,15 @@ func Questions(spec *api.JobSpec) []question.Question {
 	questions := make([]question.Question, len(spec.GetQuestions()))
 	for i, q := range spec.GetQuestions() {
 		questions[i] = Question(q)
+		if q.GetKind() == api.Question_KIND_MOTION && spec.Version != 0 {
+			questions[i].Kind = question.Pick
+		}
 	}
 	return questions
 }
 
 // Question is one of [Questions].
 func Question(q *api.Question) question.Question {
-	// An int may have only 32 bits.
-	small := func(x uint32) int { return int(min(x, math.MaxInt32)) }
 	plain := question.Question{
 		Kind:     question.Kind(min(uint32(q.GetKind()), math.MaxUint8)),
 		Options:  len(q.GetOptions()),
@@ -32,7 +33,32 @@ func Question(q *api.Question) question.Question {
 	if plain.Kind == question.Scale || plain.Kind == question.Number {
 		plain.Options = max(plain.Options, 1)
 	}
+	for _, points := range q.GetPoints() {
+		plain.Points = append(plain.Points, small(points))
+	}
+	limitPicks(&plain, q)
 	return plain
+}
+
+// small keeps a number within an int, which may have only 32 bits. No valid one is changed.
+func small[N uint32 | uint64](x N) int { return int(min(x, math.MaxInt32)) }
+
+// limitPicks leaves the costs out unless they limit a ballot: they may only say what can be funded.
+func limitPicks(plain *question.Question, q *api.Question) {
+	plain.MaxCost = small(q.GetMaxCost())
+	costly := plain.MaxCost != 0
+	for _, c := range q.GetCategories() {
+		category := question.Category{Min: small(c.GetMin()), Max: small(c.GetMax()), MaxCost: small(c.GetMaxCost())}
+		for _, option := range c.GetOptions() {
+			category.Options = append(category.Options, small(option))
+		}
+		plain.Categories, costly = append(plain.Categories, category), costly || category.MaxCost != 0
+	}
+	if costly {
+		for _, cost := range q.GetCosts() {
+			plain.Costs = append(plain.Costs, small(cost))
+		}
+	}
 }
 
 func checkLabels(spec *api.JobSpec) error {

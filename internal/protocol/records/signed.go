@@ -8,7 +8,7 @@ import (
 // Abridge returns a signed write as a leaf keeps it. Of a request, a dealing, a
 // share or a result, the leaf has the author and the action already.
 func Abridge(signer []byte, w *api.Write, signature []byte) *api.Signed {
-	signed := &api.Signed{Nonce: w.GetNonce(), ExpiresMs: w.GetExpiresMs(), Signature: signature}
+	signed := &api.Signed{Nonce: w.GetNonce(), ExpiresMs: w.GetExpiresMs(), Signature: signature, Countersignature: w.GetCountersignature()}
 	switch w.GetAction().(type) {
 	case *api.Write_Request, *api.Write_Deal, *api.Write_GiveShare, *api.Write_Publish:
 	default:
@@ -41,6 +41,7 @@ func CheckSigned(network [32]byte, signer []byte, w *api.Write, signed *api.Sign
 // Unabridge returns the signed write of w's action, from what a leaf keeps of it.
 func Unabridge(network [32]byte, signer []byte, w *api.Write, signed *api.Signed) (*api.SignedWrite, error) {
 	whole := &api.Write{Network: network[:], Nonce: signed.GetNonce(), ExpiresMs: signed.GetExpiresMs(), Action: w.GetAction()}
+	whole.Countersignature = signed.GetCountersignature()
 	encoded, err := encodeWrite(nil, whole)
 	return &api.SignedWrite{Signer: signer, Write: encoded, Signature: signed.GetSignature()}, err
 }

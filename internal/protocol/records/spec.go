@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/ed25519"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 	"unicode"
@@ -40,8 +41,21 @@ const requestLabel = "quorumglass/v2/request"
 
 // Params checks all of a request that does not depend on the ledger's state or
 // time, and returns the job's parameters. It refuses as InvalidJob.
+//
+// They give every size and tally. Only those of [ParamsOf] give the job digest too.
 func Params(profile bfv.Profile, spec *api.JobSpec) (*bfv.Params, error) {
-	if err := checkLimits(spec); err != nil {
+	return ParamsOf(profile, 0, spec)
+}
+
+// ParamsOf is [Params] for the job that has this number.
+func ParamsOf(profile bfv.Profile, id uint64, spec *api.JobSpec) (*bfv.Params, error) {
+	if spec.GetVersion() != 0 {
+		return paramsV3(profile, id, spec)
+	}
+	if NeedsBoxEdition(spec) {
+		return nil, invalid("the request uses a field of version 3, and does not name that version")
+	}
+	if err := checkLimits(spec, MaxVoters); err != nil {
 		return nil, err
 	}
 	questions := Questions(spec)
@@ -69,13 +83,13 @@ func Params(profile bfv.Profile, spec *api.JobSpec) (*bfv.Params, error) {
 	return params, Refusal(err)
 }
 
-func checkLimits(spec *api.JobSpec) error {
+func checkLimits(spec *api.JobSpec, maxVoters uint32) error {
 	fits := func(ms int64) bool { return ms >= MinWindow.Milliseconds() && ms <= MaxWindow.Milliseconds() }
 	switch {
 	case len(spec.GetRegistrar()) != ed25519.PublicKeySize:
 		return invalid("the registrar is not an Ed25519 public key")
-	case spec.MaxVoters < 1 || spec.MaxVoters > MaxVoters:
-		return invalid("a poll has 1 to %d voters, not %d", MaxVoters, spec.MaxVoters)
+	case spec.MaxVoters < 1 || spec.MaxVoters > maxVoters:
+		return invalid("a poll has 1 to %d voters, not %d", maxVoters, spec.MaxVoters)
 	case spec.RollSize > spec.MaxVoters:
 		return invalid("the roll has %d voters, and there are serials for %d", spec.RollSize, spec.MaxVoters)
 	case spec.MinWeight > spec.MaxWeight:
@@ -98,7 +112,7 @@ func checkTexts(spec *api.JobSpec) error {
 	if err := checkLines(spec.Description); err != nil {
 		return invalid("the description %v", err)
 	}
-	for _, name := range append([]string{spec.Organiser, spec.Contact}, spec.Groups...) {
+	for _, name := range slices.Concat([]string{spec.Organiser, spec.Contact}, spec.Groups, namesV3(spec)) {
 		if err := checkText(name, MaxOption); err != nil {
 			return invalid("the organiser, the contact and each group's name: one %v", err)
 		}
@@ -152,6 +166,9 @@ func checkText(text string, limit int) error {
 // but the digest itself. It goes field by field because a message has no one encoding.
 func (n Network) RequestDigest(id uint64, requested *api.Requested) [32]byte {
 	spec := requested.GetSpec()
+	if spec.GetVersion() != 0 {
+		return n.requestDigestV3(id, requested)
+	}
 	state := transcript.New(requestLabel)
 	absorb := func(numbers ...uint64) {
 		for _, number := range numbers {

@@ -141,7 +141,7 @@ func DecodeWrite(signed *api.SignedWrite, network [32]byte) (*api.Write, error) 
 
 // keysNamed returns the keys that a write gives money or a part to.
 func keysNamed(w *api.Write) [][]byte {
-	keys := [][]byte{w.GetTransfer().GetTo(), w.GetRequest().GetRegistrar()}
+	keys := [][]byte{w.GetTransfer().GetTo(), w.GetRequest().GetRegistrar(), w.GetMakeRoll().GetRegistrar()}
 	for _, gateway := range w.GetRequest().GetGateways() {
 		keys = append(keys, gateway.GetKey())
 	}

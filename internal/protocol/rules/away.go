@@ -7,18 +7,20 @@ import (
 
 // planHeartbeat has something to do only for an operator that is away, or whose time
 // aside is over. Nothing else makes one present again.
-func (s *State) planHeartbeat(identity []byte, now int64) (plan, error) {
+func (s *State) planHeartbeat(identity []byte, heartbeat *api.Heartbeat, now int64) (plan, error) {
 	op, err := s.registered(identity)
 	switch {
 	case err != nil:
 		return plan{}, err
+	case s.edition >= ThirdEdition && heartbeat.GetLatestEdition() < ThirdEdition:
+		return refuse(api.Reason_REASON_MALFORMED, "the network follows edition %d of the rules; upgrade this operator", s.edition)
 	case !op.Away && op.AsideUntilMs != 0 && op.AsideUntilMs <= now:
 		return will(0, func() { s.setAside(copyOperator(op), 0) }), nil
 	case !op.Away:
 		return done(0), nil
 	}
 	return will(0, func() {
-		s.amend(op, func(op *api.Operator) { op.Away, op.PresentSinceMs = false, s.step.now })
+		s.amend(op, func(op *api.Operator) { op.Away, op.Dormant, op.PresentSinceMs = false, false, s.step.now })
 	}), nil
 }
 
@@ -34,7 +36,12 @@ func (s *State) planAway(away *rulespb.Away, now int64) (plan, error) {
 	}
 	return will(0, func() {
 		for _, identity := range Attested(s.withoutReturns(away.GetSilences()), s.genesis.Attesters()) {
-			s.amend(s.Operator(identity), func(op *api.Operator) { op.Away = true })
+			s.amend(s.Operator(identity), func(op *api.Operator) {
+				op.Away = true
+				if s.edition >= ThirdEdition {
+					op.AwaySinceMs = s.step.now
+				}
+			})
 		}
 	}), nil
 }

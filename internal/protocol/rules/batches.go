@@ -37,7 +37,7 @@ func batchesOf(spec *api.JobSpec, requested int64, gateways int) []change {
 // checkBatches refuses a job that would at some time take the ledger past its capacity.
 func (s *State) checkBatches(spec *api.JobSpec, now int64) error {
 	capacity := s.settings.BatchCapacity
-	if capacity == 0 {
+	if capacity == 0 || s.edition >= ThirdEdition {
 		return nil
 	}
 	changes := batchesOf(spec, now, len(records.Gateways(s.settings.Gateways, spec)))

@@ -3,6 +3,7 @@ package rules
 import (
 	"bytes"
 	"cmp"
+	"iter"
 	"maps"
 	"slices"
 
@@ -17,6 +18,9 @@ type Changes struct {
 	Accounts  []Account
 	Operators []*api.Operator
 	Jobs      []Record
+	Rolls     []*api.VoterRoll
+	// Runs are by gateway. One with no run is to be deleted.
+	Runs []*rulespb.Runs
 	// Answers are to be stored, and after that Forgotten ones deleted.
 	Answers, Forgotten []*rulespb.Answer
 	// Unreleased are to be stored in this order, by job. One with no keys is to be deleted.
@@ -45,6 +49,18 @@ type Record struct {
 	Sum []byte
 	// Serials marks who has voted, and Revoked who may not.
 	Serials, Revoked []byte
+
+	// TurnoutOnly is set, in [Changes], if nothing of the job has changed but its turnout and its revision.
+	TurnoutOnly bool
+	// Rows yields, in [Saved] and in any order, those that a job has taken. It is read only if the job is
+	// not sealed, and only for each one's serial, turn and cell. The same message may be yielded each time.
+	Rows iter.Seq[*api.Row]
+}
+
+// A Roll is a roll's record, and the last generation that its leaves give each serial.
+type Roll struct {
+	Record      *api.VoterRoll
+	Generations []*api.Generation
 }
 
 // A Registry is an encoded api.Registry and its SHA-256.
@@ -78,6 +94,7 @@ type changeSet struct {
 	amended             *rulespb.Amended
 	accounts, operators []key
 	jobs                map[*openJob]parts
+	rolls               map[uint64]*roll
 	answers, forgotten  []*rulespb.Answer
 	registries          []Registry
 	unreleased          []*rulespb.Unreleased
@@ -85,14 +102,23 @@ type changeSet struct {
 }
 
 // parts picks among a job's bulky parts.
-type parts struct{ key, ballots, revoked bool }
+type parts struct{ key, ballots, revoked, turnoutOnly bool }
 
 func (c *changeSet) markJob(j *openJob, more parts) {
 	if c.jobs == nil {
 		c.jobs = make(map[*openJob]parts)
 	}
-	marked := c.jobs[j]
-	c.jobs[j] = parts{key: marked.key || more.key, ballots: marked.ballots || more.ballots, revoked: marked.revoked || more.revoked}
+	if marked, ok := c.jobs[j]; ok {
+		more = parts{marked.key || more.key, marked.ballots || more.ballots, marked.revoked || more.revoked, marked.turnoutOnly && more.turnoutOnly}
+	}
+	c.jobs[j] = more
+}
+
+func (c *changeSet) markRoll(r *roll) {
+	if c.rolls == nil {
+		c.rolls = make(map[uint64]*roll)
+	}
+	c.rolls[r.record.Id] = r
 }
 
 func (c *changeSet) markRegistry(registry Registry) {
@@ -114,6 +140,10 @@ func (s *State) TakeChanges() Changes {
 		Unreleased: set.unreleased,
 		Keep:       set.keep,
 		Release:    set.release,
+		Runs:       s.runs.takeChanges(),
+	}
+	for _, id := range slices.Sorted(maps.Keys(set.rolls)) {
+		changes.Rolls = append(changes.Rolls, set.rolls[id].record)
 	}
 	if set.counters {
 		changes.Counters = s.counters()
@@ -137,7 +167,7 @@ func (s *State) TakeChanges() Changes {
 
 func (s *State) counters() *rulespb.Counters {
 	counters := &rulespb.Counters{Jobs: s.jobCount, Leaves: s.leafCount, Burnt: s.burnt, Bookings: s.bookings, Edition: s.edition}
-	counters.SecondEditionMs = s.secondEditionMs
+	counters.SecondEditionMs, counters.Bundles = s.secondEditionMs, s.bundleCount
 	for _, j := range s.agenda {
 		if j.lostMs != 0 {
 			counters.Losses = append(counters.Losses, &rulespb.Counters_Loss{Job: j.record.Id, Ms: j.lostMs})

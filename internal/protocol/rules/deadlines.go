@@ -66,6 +66,7 @@ func (s *State) chargeOutage(ms int64) {
 	if ms <= 0 {
 		return
 	}
+	s.runs.allowFor(ms, s.step.now)
 	for _, j := range s.agenda {
 		from, until := j.window()
 		overlap := min(until, s.step.now) - max(from, s.step.now-ms)
@@ -83,7 +84,7 @@ func (s *State) lostToTheSeal(j *openJob) int64 {
 	if s.edition < SecondEdition || j.record.Stage != api.Stage_STAGE_DECRYPTING {
 		return 0
 	}
-	return (j.record.Sealed.TimeMs - j.record.Spec().ClosesMs) / 2
+	return (j.record.Sealed.TimeMs - j.record.ClosesMs()) / 2
 }
 
 // chargeSpell books as an outage a time in which the log went on, but callers could not get through.
@@ -115,14 +116,14 @@ func commonTo(spells []*rulespb.Spell, now int64) (since, until int64) {
 // window returns the span in which the job next needs the ledger to be there.
 // While voting that is already the decryption's, since an outage may hide the close.
 func (j *openJob) window() (from, until int64) {
-	record, spec := j.record, j.record.Spec()
+	record := j.record
 	switch {
 	case record.Stage == api.Stage_STAGE_DRAWING || j.squeezed():
 		return record.Requested.TimeMs, record.DeadlineMs
 	case record.Stage == api.Stage_STAGE_KEYGEN:
 		return record.Drawn.TimeMs, record.DeadlineMs
 	}
-	return spec.ClosesMs, spec.ClosesMs + spec.DecryptWindowMs
+	return record.ClosesMs(), record.EndsMs()
 }
 
 // squeezed reports whether the close cuts the key window short. Then what an

@@ -35,6 +35,8 @@ func judgeEnlarge(record *api.Job, signer []byte, enlarge *api.Enlarge) (reached
 	spec, size := record.Spec(), enlarge.RollSize
 	most := spec.MaxVoters - record.Replaced
 	switch {
+	case spec.Version != 0:
+		return false, errHasRoll(enlarge.Job)
 	case !bytes.Equal(signer, spec.Registrar):
 		return false, api.Refuse(api.Reason_REASON_NOT_ALLOWED, "only its registrar may enlarge the roll of job %d", enlarge.Job)
 	case size <= record.RollSize():

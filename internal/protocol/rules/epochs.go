@@ -18,7 +18,7 @@ const anchorsPerLeaf = 1024
 
 // pins reports whether an open job still needs a member's epoch key.
 func pins(record *api.Job, member uint32) bool {
-	return record.AnchorOf(int(member)) == nil && !record.HasLost(int(member))
+	return record.AnchorOf(int(member)) == nil && !record.HasLost(int(member)) && !slices.Contains(record.Stored, member)
 }
 
 // unpin is called when a job that pinned a member's epoch key has just ceased to.
@@ -63,6 +63,42 @@ func freedLeaves(identity []byte, epoch uint64, anchors []*api.Freed_Anchored, n
 		leaves = append(leaves, &api.Freed{TimeMs: now, Operator: identity, Epoch: epoch, Anchors: part, AnchorsInAll: uint32(len(anchors))})
 	}
 	return leaves
+}
+
+func (s *State) planStored(signer []byte, note *api.NoteStored) (plan, error) {
+	j, err := s.find(note.GetJob())
+	if err != nil {
+		return plan{}, err
+	}
+	member, repeated, err := judgeStored(j.record, signer)
+	switch {
+	case err != nil:
+		return plan{}, err
+	case repeated:
+		return done(note.Job), nil
+	}
+	return will(note.Job, func() {
+		pinned := pins(j.record, member)
+		record := s.edit(j)
+		record.Stored = append(record.Stored, member)
+		if pinned {
+			s.unpin(record, member)
+		}
+	}), nil
+}
+
+// judgeStored needs only the record, so that it can answer for a final job too.
+func judgeStored(record *api.Job, signer []byte) (member uint32, repeated bool, err error) {
+	member, err = seatOf(record, signer)
+	switch {
+	case err != nil:
+		return 0, false, err
+	case record.Spec().Version == 0:
+		return 0, false, api.Refuse(api.Reason_REASON_NOT_ALLOWED, "job %d is of version 2, where only an anchor frees a key", record.Id)
+	case slices.Contains(record.Stored, member):
+		return member, true, nil
+	}
+	return member, false, checkStage(record, api.Stage_STAGE_VOTING, "notes")
 }
 
 func (s *State) planLoss(signer []byte, report *api.ReportLoss) (plan, error) {

@@ -83,7 +83,12 @@ func (s *State) addDealing(j *openJob, dealing *api.Dealing, w *rulespb.Write) e
 	record.Keyed = &api.Keyed{TimeMs: s.step.now, KeyDigest: digest[:], Dealings: record.Dealings}
 	s.logMilestone(j, &api.Event{Kind: &api.Event_Keyed{Keyed: record.Keyed}, Signed: takeSignatures(record)})
 	s.advance(j, api.Stage_STAGE_VOTING, record.Spec().ClosesMs)
-	j.serials = newSerialSet(record.Spec().MaxVoters)
+	if j.params.Version == bfv.V2 {
+		j.serials = newSerialSet(record.Spec().MaxVoters)
+	}
+	if record.Boxed() {
+		j.awaitRows()
+	}
 	j.lostMs = 0
 	return nil
 }

@@ -38,8 +38,8 @@ type UnlessLoggedError struct {
 func (e *UnlessLoggedError) Error() string { return e.Refusal.Error() }
 func (e *UnlessLoggedError) Unwrap() error { return e.Refusal }
 
-// Made returns the name and the outcome of the transfer, request, enlargement or
-// amendment that logged a leaf. For any other leaf the outcome is nil.
+// Made returns the name and the outcome of the transfer, request, enlargement, amendment, roll,
+// change to a roll or move that logged a leaf. For any other leaf the outcome is nil.
 func Made(network [32]byte, event *api.Event, leaf uint64) (name [32]byte, outcome *api.Outcome, err error) {
 	switch kind := event.Kind.(type) {
 	case *api.Event_Transferred:
@@ -54,17 +54,26 @@ func Made(network [32]byte, event *api.Event, leaf uint64) (name [32]byte, outco
 		enlarge := &api.Enlarge{Job: event.Job, RollSize: kind.Enlarged.RollSize}
 		name, err = writeBehind(network, event, nil, &api.Write{Action: &api.Write_Enlarge{Enlarge: enlarge}})
 		return name, &api.Outcome{Job: event.Job, Leaf: leaf}, err
+	case *api.Event_RollMade, *api.Event_RollChanged, *api.Event_Moved:
+		name, err = writeBehind(network, event, nil, nil)
+		return name, &api.Outcome{Job: max(event.Job, event.GetRollMade().GetRoll().GetId(), event.GetRollChanged().GetRoll()), Leaf: leaf}, err
 	}
 	return name, nil, nil
 }
 
-// writeBehind returns the id of the one write that logged a leaf. The signer is nil if the signature has it.
+// writeBehind returns the id of the one write that logged a leaf. The signer and the action are nil if the signature has them.
 func writeBehind(network [32]byte, event *api.Event, signer []byte, action *api.Write) ([32]byte, error) {
 	if len(event.Signed) != 1 {
 		return hash{}, errors.New("a write's leaf lacks its signature")
 	}
 	if signer == nil {
 		signer = event.Signed[0].Signer
+	}
+	if action == nil {
+		var err error
+		if action, err = records.ActionOf(event.Signed[0]); err != nil {
+			return hash{}, err
+		}
 	}
 	signed, err := records.Unabridge(network, signer, action, event.Signed[0])
 	return records.WriteID(signed), err
@@ -80,7 +89,7 @@ func amendmentName(network [32]byte, amendment *api.Amendment) [32]byte {
 func (s *State) planExpired(w *rulespb.Write, now int64) (plan, error) {
 	expired := api.Refuse(api.Reason_REASON_EXPIRED, "the write expired at %s, and ledger time is %s", clock(w.Write.GetExpiresMs()), clock(now))
 	switch action := w.Write.GetAction().(type) {
-	case *api.Write_Transfer, *api.Write_Request:
+	case *api.Write_Transfer, *api.Write_Request, *api.Write_MakeRoll, *api.Write_ChangeRoll, *api.Write_Move:
 		return plan{}, &UnlessLoggedError{Name: hash(w.Id), Refusal: expired}
 	case *api.Write_Amend:
 		return plan{}, &UnlessLoggedError{Name: amendmentName(s.network.ID, action.Amend), Refusal: expired}

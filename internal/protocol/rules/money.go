@@ -32,11 +32,17 @@ func (s *State) checkFunds(account []byte, amount uint64, purpose string) error 
 	return nil
 }
 
-// burn takes a charge, and notes it in the leaf of the write that it is for.
-func (s *State) burn(account []byte, amount uint64, leaf *api.Event) {
+// burn takes a charge, pays the keepers their part, and notes it in the leaf of the write that it is for.
+func (s *State) burn(account []byte, amount, eachKeeper uint64, leaf *api.Event) {
 	s.debit(account, amount)
 	s.burnt += amount
-	leaf.Charge = &api.Charge{Account: account, Amount: amount}
+	leaf.Charge = &api.Charge{Account: account, Amount: amount, EachKeeper: eachKeeper}
+	if eachKeeper > 0 {
+		for _, replica := range s.genesis.Replicas {
+			s.credit(replica.Keeper, eachKeeper)
+			s.burnt -= eachKeeper
+		}
+	}
 }
 
 // charging adds at least the write charge to a plan that spends some money besides. Without
@@ -96,7 +102,8 @@ func (s *State) settle(record *api.Job) *api.Payment {
 
 // Split says where a final job's fee goes. If the job failed, it all goes back.
 // Otherwise a third is for the dealings, a third for the signatures on batches
-// and a third for the shares, each divided evenly over that kind of work.
+// and a third for the shares, each divided evenly over that kind of work. With no
+// batches, as from edition 3, it goes in halves.
 //
 // An auditor may call it on any record, however ill-formed.
 func Split(record *api.Job) *api.Payment {
@@ -136,6 +143,9 @@ func workDone(record *api.Job) (work []uint64, total uint64) {
 	for i, signed := range record.GetBatchesSigned() {
 		signatures += uint64(signed)
 		add(uint32(i+1), uint64(signed)*uint64(record.Spec().GetThreshold()))
+	}
+	if record.Boxed() {
+		signatures = max(signatures, 1)
 	}
 	for _, dealing := range record.GetKeyed().GetDealings() {
 		add(dealing.GetMember(), signatures)

@@ -42,6 +42,14 @@ func (s *State) Record(id uint64) (Record, bool) {
 	return j.export(parts{key: true, ballots: true, revoked: true}), true
 }
 
+// Roll returns a standing roll, or that of an open job, or nil.
+func (s *State) Roll(id uint64) *api.VoterRoll {
+	if r, ok := s.rolls.byID[id]; ok {
+		return r.record
+	}
+	return nil
+}
+
 // OpenJobs returns the open jobs, oldest first.
 func (s *State) OpenJobs() []*api.Job { return oldestFirst(s.open) }
 

@@ -21,6 +21,8 @@ type Saved struct {
 	Jobs       []Record          // the open ones
 	Answers    []*rulespb.Answer
 	Unreleased []*rulespb.Unreleased
+	Rolls      []Roll // the standing ones, and those of open jobs
+	Runs       []*rulespb.Runs
 	// Registries must include those of the jobs that are drawing.
 	Registries []Registry
 }
@@ -42,6 +44,10 @@ func Restore(g *genesis.Genesis, saved Saved) (*State, error) {
 		answers:   newAnswers(),
 		open:      make(map[uint64]*openJob),
 		drawing:   make(map[uint64]*openJob),
+		closing:   make(map[uint64]*openJob),
+		served:    make(map[key]map[uint64]*openJob),
+		rolls:     rolls{byID: make(map[uint64]*roll)},
+		runs:      newRuns(saved.Runs),
 		roster:    roster{idleLeavers: make(map[key]struct{})},
 	}
 	if saved.Counters == nil {
@@ -54,7 +60,7 @@ func Restore(g *genesis.Genesis, saved Saved) (*State, error) {
 
 	s.jobCount, s.leafCount, s.burnt = saved.Counters.Jobs, saved.Counters.Leaves, saved.Counters.Burnt
 	s.edition, s.bookings, s.amended = saved.Counters.Edition, saved.Counters.Bookings, saved.Amended
-	s.secondEditionMs = saved.Counters.SecondEditionMs
+	s.secondEditionMs, s.bundleCount = saved.Counters.SecondEditionMs, saved.Counters.Bundles
 	if err := s.Halted(); err != nil {
 		return nil, err
 	}
@@ -77,6 +83,9 @@ func Restore(g *genesis.Genesis, saved Saved) (*State, error) {
 		s.answers.add(answer)
 	}
 	s.unreleased = slices.SortedFunc(slices.Values(saved.Unreleased), func(a, b *rulespb.Unreleased) int { return cmp.Compare(a.ExpiresMs, b.ExpiresMs) })
+	for _, r := range saved.Rolls {
+		s.rolls.raise(s.rolls.add(r.Record), r.Generations)
+	}
 	if err := s.restoreJobs(saved); err != nil {
 		return nil, err
 	}
@@ -111,11 +120,17 @@ func (s *State) restoreJob(record Record) (*openJob, error) {
 	if stage.Final() {
 		return nil, fmt.Errorf("it is %s", stage.Name())
 	}
-	params, err := records.Params(s.network.Profile, record.Job.Spec())
+	params, err := records.ParamsOf(s.network.Profile, record.Job.GetId(), record.Job.Spec())
 	if err != nil {
 		return nil, err
 	}
 	j := &openJob{record: record.Job, params: params}
+	if params.Version == bfv.V3 && !s.rolls.join(j) {
+		return nil, fmt.Errorf("its roll, %d, was not saved", j.record.RollID())
+	}
+	if closed := j.record.Closed; j.record.Boxed() && closed != nil && closed.TotalHash == nil {
+		j.total = record.Sum
+	}
 	if len(j.record.Dealings) > 0 {
 		if _, err := bfv.ParseKey(params.Profile, record.Key); err != nil {
 			return nil, err
@@ -136,15 +151,38 @@ func (s *State) restoreJob(record Record) (*openJob, error) {
 	}
 	switch stage {
 	case api.Stage_STAGE_VOTING:
-		j.serials = newSerialSet(j.record.Spec().MaxVoters)
-		copy(j.serials, record.Serials)
-		if marked, counted := j.serials.count(), j.record.Turnout.GetBallots(); marked != counted {
-			return nil, fmt.Errorf("it has %d serials for %d ballots", marked, counted)
-		}
+		err = j.restoreVoters(record)
 	case api.Stage_STAGE_PUBLISHING:
 		j.counts, err = records.Tally(params, j.record.Closed, j.record.Shares)
 	}
 	return j, err
+}
+
+func (j *openJob) restoreVoters(record Record) error {
+	if j.params.Version == bfv.V2 {
+		j.serials = newSerialSet(j.record.Spec().MaxVoters)
+		copy(j.serials, record.Serials)
+	}
+	if j.record.Sealed != nil {
+		return nil
+	}
+	voters, rows := j.serials.count(), uint64(0)
+	if j.record.Boxed() {
+		j.awaitRows()
+	}
+	if j.record.Turnout.GetRows() > 0 && record.Rows != nil {
+		for row := range record.Rows {
+			j.turns.Add(row.Serial, row.Turn)
+			if rows++; row.Turn == 0 {
+				j.census.AddVoter(row.Cell)
+				voters++
+			}
+		}
+	}
+	if turnout := j.record.Turnout; voters != turnout.GetBallots() || rows != turnout.GetRows() {
+		return fmt.Errorf("it has %d serials for %d ballots, and %d rows for %d", voters, turnout.GetBallots(), rows, turnout.GetRows())
+	}
+	return nil
 }
 
 // restoreRegistry parses each registry once, however many jobs name it.

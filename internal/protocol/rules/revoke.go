@@ -41,7 +41,7 @@ func (s *State) planRevoke(signer []byte, revoke *api.Revoke, replaces bool, now
 // votedAmong lists, in order, those of some serials that have voted and are not revoked.
 func (j *openJob) votedAmong(serials []uint32) []uint32 {
 	return slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(serials))), func(serial uint32) bool {
-		return j.revoked.has(serial) || !j.serials.has(serial)
+		return j.revoked.has(serial) || !(j.serials.has(serial) || j.turns.Has(serial, 0))
 	})
 }
 
@@ -67,6 +67,8 @@ func (s *State) withVoted(refusal *api.Refusal, revoke *api.Revoke) *api.Refusal
 // checkRevoke needs only the request, so that it gives the same answer for a final job.
 func checkRevoke(spec *api.JobSpec, signer []byte, revoke *api.Revoke) error {
 	switch {
+	case spec.Version != 0:
+		return errHasRoll(revoke.Job)
 	case !bytes.Equal(signer, spec.Registrar):
 		return api.Refuse(api.Reason_REASON_NOT_ALLOWED, "only its registrar may revoke a pass of job %d", revoke.Job)
 	case len(revoke.Serials) == 0 || len(revoke.Serials) > MaxRevoked:
@@ -75,6 +77,10 @@ func checkRevoke(spec *api.JobSpec, signer []byte, revoke *api.Revoke) error {
 		return api.Refuse(api.Reason_REASON_INELIGIBLE, "the serials of job %d end at %d", revoke.Job, spec.MaxVoters-1)
 	}
 	return nil
+}
+
+func errHasRoll(job uint64) error {
+	return api.Refuse(api.Reason_REASON_NOT_ALLOWED, "job %d is of version 3, so its voters change with ChangeRoll", job)
 }
 
 func (s *State) revoke(j *openJob, serials []uint32, replaces bool) {

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"google.golang.org/protobuf/proto"
 
@@ -19,12 +20,15 @@ type roster struct {
 	// entries is the registry that a request would get now.
 	entries []*api.Registry_Entry
 	// frozen is a copy of entries that requests share until entries change.
-	frozen *frozenRegistry
+	// Quotes make it too, and may run side by side.
+	frozen atomic.Pointer[frozenRegistry]
 
 	// idleLeavers are leaving and sit on no committee.
 	idleLeavers map[key]struct{}
 	// Before nextExpiryMs, none of them is freed by the end of a retention.
 	nextExpiryMs int64
+	// Before nextDormantMs, nobody has been away for long enough to leave the registry.
+	nextDormantMs int64
 }
 
 type frozenRegistry struct {
@@ -46,7 +50,7 @@ func (r *roster) update(old, op *api.Operator) {
 	if was == is && (!is || (old.Stake == op.Stake && countsAsAway(old) == countsAsAway(op))) {
 		return
 	}
-	r.frozen = nil
+	r.frozen.Store(nil)
 	at, _ := records.FindEntry(r.entries, op.Identity)
 	entry := &api.Registry_Entry{Operator: op.Identity, Stake: op.Stake, Away: countsAsAway(op)}
 	switch {
@@ -59,7 +63,7 @@ func (r *roster) update(old, op *api.Operator) {
 	}
 }
 
-func isListed(op *api.Operator) bool { return isRegistered(op) && !op.Leaving }
+func isListed(op *api.Operator) bool { return isRegistered(op) && !op.Leaving && !op.Dormant }
 
 func countsAsAway(op *api.Operator) bool { return op.Away || op.AsideUntilMs != 0 }
 
@@ -74,10 +78,10 @@ func (r *roster) tally(op *api.Operator, by int) {
 
 // freeze returns the registry as it stands.
 func (r *roster) freeze() *frozenRegistry {
-	if r.frozen == nil {
-		r.frozen = freeze(slices.Clone(r.entries))
+	if r.frozen.Load() == nil {
+		r.frozen.Store(freeze(slices.Clone(r.entries)))
 	}
-	return r.frozen
+	return r.frozen.Load()
 }
 
 func freeze(entries []*api.Registry_Entry) *frozenRegistry {

@@ -13,14 +13,15 @@ func (s *State) Settings() genesis.Settings { return s.settings }
 func (s *State) Amended() *rulespb.Amended { return s.amended }
 
 // planAmend takes amendments in the order of their numbers, so none can be replayed.
-// Open jobs keep the gateways and the prices with which they were requested.
+// Open jobs keep the prices with which they were requested, and before edition 3 the gateways.
 func (s *State) planAmend(w *rulespb.Write, amendment *api.Amendment) (plan, error) {
 	settings, err := genesis.ParseSettings(amendment.GetSettings())
 	last, number := s.amended.GetNumber(), amendment.GetNumber()
 	switch {
 	case err != nil:
 		return refuse(api.Reason_REASON_MALFORMED, "%v", err)
-	case settings.Text() != amendment.Settings || (settings.BatchCapacity != 0 && s.edition < SecondEdition):
+	case settings.Text() != amendment.Settings || (settings.BatchCapacity != 0 && s.edition < SecondEdition),
+		settings.NeedsBoxEdition() && s.edition < ThirdEdition:
 		return refuse(api.Reason_REASON_MALFORMED, "the settings are not in their one encoding, or have one that this edition does not know")
 	case number == last && amendment.Settings == s.amended.GetSettings():
 		return plan{outcome: &api.Outcome{Leaf: s.amended.Leaf}}, nil
@@ -29,6 +30,9 @@ func (s *State) planAmend(w *rulespb.Write, amendment *api.Amendment) (plan, err
 		return plan{}, &UnlessLoggedError{Name: amendmentName(s.network.ID, amendment), Refusal: late}
 	case number > last+1:
 		return refuse(api.Reason_REASON_TOO_EARLY, "these are settings number %d, and the next is %d", number, last+1)
+	}
+	if err := s.checkSuccession(settings); err != nil {
+		return plan{}, err
 	}
 	p := done(0)
 	p.commit = func() error {

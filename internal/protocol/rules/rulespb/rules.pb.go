@@ -39,6 +39,10 @@ type Command struct {
 	//	*Command_Edition
 	//	*Command_Unheard
 	//	*Command_Swamped
+	//	*Command_Bundle
+	//	*Command_Beats
+	//	*Command_Total
+	//	*Command_Charter
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -153,6 +157,42 @@ func (x *Command) GetSwamped() *Swamped {
 	return nil
 }
 
+func (x *Command) GetBundle() *api.Bundle {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Bundle); ok {
+			return x.Bundle
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetBeats() *Beats {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Beats); ok {
+			return x.Beats
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetTotal() *Total {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Total); ok {
+			return x.Total
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetCharter() *Charter {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Charter); ok {
+			return x.Charter
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -189,6 +229,23 @@ type Command_Swamped struct {
 	Swamped *Swamped `protobuf:"bytes,52,opt,name=swamped,proto3,oneof"`
 }
 
+type Command_Bundle struct {
+	// Checked: the signatures of its gateway and of Q boxes of its shard.
+	Bundle *api.Bundle `protobuf:"bytes,100,opt,name=bundle,proto3,oneof"`
+}
+
+type Command_Beats struct {
+	Beats *Beats `protobuf:"bytes,101,opt,name=beats,proto3,oneof"`
+}
+
+type Command_Total struct {
+	Total *Total `protobuf:"bytes,102,opt,name=total,proto3,oneof"`
+}
+
+type Command_Charter struct {
+	Charter *Charter `protobuf:"bytes,103,opt,name=charter,proto3,oneof"`
+}
+
 func (*Command_Write) isCommand_Kind() {}
 
 func (*Command_Batch) isCommand_Kind() {}
@@ -204,6 +261,256 @@ func (*Command_Edition) isCommand_Kind() {}
 func (*Command_Unheard) isCommand_Kind() {}
 
 func (*Command_Swamped) isCommand_Kind() {}
+
+func (*Command_Bundle) isCommand_Kind() {}
+
+func (*Command_Beats) isCommand_Kind() {}
+
+func (*Command_Total) isCommand_Kind() {}
+
+func (*Command_Charter) isCommand_Kind() {}
+
+// Beats has at most 64. Checked: each one's signature.
+type Beats struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Beats         []*api.Beat            `protobuf:"bytes,1,rep,name=beats,proto3" json:"beats,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Beats) Reset() {
+	*x = Beats{}
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Beats) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Beats) ProtoMessage() {}
+
+func (x *Beats) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Beats.ProtoReflect.Descriptor instead.
+func (*Beats) Descriptor() ([]byte, []int) {
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Beats) GetBeats() []*api.Beat {
+	if x != nil {
+		return x.Beats
+	}
+	return nil
+}
+
+// Total commits a sealed job's total. Checked: the signatures of Q boxes of the job's
+// shard, and that the total has its hash, or else k replicas' word that they hold it.
+type Total struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Summed *api.Summed            `protobuf:"bytes,1,opt,name=summed,proto3" json:"summed,omitempty"`
+	// Exactly Q, by rising keeper.
+	Signatures []*api.BoxSignature `protobuf:"bytes,2,rep,name=signatures,proto3" json:"signatures,omitempty"`
+	// A total of one sum is here. One of several is a blob.
+	Total         []byte         `protobuf:"bytes,3,opt,name=total,proto3" json:"total,omitempty"`
+	Attestations  []*Attestation `protobuf:"bytes,4,rep,name=attestations,proto3" json:"attestations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Total) Reset() {
+	*x = Total{}
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Total) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Total) ProtoMessage() {}
+
+func (x *Total) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Total.ProtoReflect.Descriptor instead.
+func (*Total) Descriptor() ([]byte, []int) {
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Total) GetSummed() *api.Summed {
+	if x != nil {
+		return x.Summed
+	}
+	return nil
+}
+
+func (x *Total) GetSignatures() []*api.BoxSignature {
+	if x != nil {
+		return x.Signatures
+	}
+	return nil
+}
+
+func (x *Total) GetTotal() []byte {
+	if x != nil {
+		return x.Total
+	}
+	return nil
+}
+
+func (x *Total) GetAttestations() []*Attestation {
+	if x != nil {
+		return x.Attestations
+	}
+	return nil
+}
+
+// Charter begins an era. A handover has the word of each new replica that it is ready.
+type Charter struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Era           *api.Era               `protobuf:"bytes,1,opt,name=era,proto3" json:"era,omitempty"`
+	Ready         []*Charter_Ready       `protobuf:"bytes,2,rep,name=ready,proto3" json:"ready,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Charter) Reset() {
+	*x = Charter{}
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Charter) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Charter) ProtoMessage() {}
+
+func (x *Charter) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Charter.ProtoReflect.Descriptor instead.
+func (*Charter) Descriptor() ([]byte, []int) {
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Charter) GetEra() *api.Era {
+	if x != nil {
+		return x.Era
+	}
+	return nil
+}
+
+func (x *Charter) GetReady() []*Charter_Ready {
+	if x != nil {
+		return x.Ready
+	}
+	return nil
+}
+
+// Runs is what the rules remember of one gateway's beats.
+type Runs struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Gateway []byte                 `protobuf:"bytes,1,opt,name=gateway,proto3" json:"gateway,omitempty"`
+	// Oldest first.
+	Runs []*Runs_Run `protobuf:"bytes,2,rep,name=runs,proto3" json:"runs,omitempty"`
+	// Since when it has always had a live run, and lost none but those that still show above.
+	SteadySinceMs int64 `protobuf:"varint,3,opt,name=steady_since_ms,json=steadySinceMs,proto3" json:"steady_since_ms,omitempty"`
+	// When it last found each gateway's URL failing.
+	Unreachable   []*Runs_Unreachable `protobuf:"bytes,4,rep,name=unreachable,proto3" json:"unreachable,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Runs) Reset() {
+	*x = Runs{}
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Runs) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Runs) ProtoMessage() {}
+
+func (x *Runs) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Runs.ProtoReflect.Descriptor instead.
+func (*Runs) Descriptor() ([]byte, []int) {
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Runs) GetGateway() []byte {
+	if x != nil {
+		return x.Gateway
+	}
+	return nil
+}
+
+func (x *Runs) GetRuns() []*Runs_Run {
+	if x != nil {
+		return x.Runs
+	}
+	return nil
+}
+
+func (x *Runs) GetSteadySinceMs() int64 {
+	if x != nil {
+		return x.SteadySinceMs
+	}
+	return 0
+}
+
+func (x *Runs) GetUnreachable() []*Runs_Unreachable {
+	if x != nil {
+		return x.Unreachable
+	}
+	return nil
+}
 
 // Write carries a signed write. Checked: its signature and network and, if it has
 // an attachment, k replicas' attestations.
@@ -226,7 +533,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[1]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -238,7 +545,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[1]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -251,7 +558,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{1}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Write) GetSigned() *api.SignedWrite {
@@ -315,7 +622,7 @@ type Attestation struct {
 
 func (x *Attestation) Reset() {
 	*x = Attestation{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[2]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -327,7 +634,7 @@ func (x *Attestation) String() string {
 func (*Attestation) ProtoMessage() {}
 
 func (x *Attestation) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[2]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -340,7 +647,7 @@ func (x *Attestation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attestation.ProtoReflect.Descriptor instead.
 func (*Attestation) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{2}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Attestation) GetReplica() uint32 {
@@ -372,7 +679,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[3]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -384,7 +691,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[3]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -397,7 +704,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{3}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Batch) GetJob() uint64 {
@@ -439,7 +746,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[4]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -451,7 +758,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[4]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -464,7 +771,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{4}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Seal) GetJobs() []*Seal_Job {
@@ -486,7 +793,7 @@ type Lapses struct {
 
 func (x *Lapses) Reset() {
 	*x = Lapses{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[5]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -498,7 +805,7 @@ func (x *Lapses) String() string {
 func (*Lapses) ProtoMessage() {}
 
 func (x *Lapses) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[5]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -511,7 +818,7 @@ func (x *Lapses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lapses.ProtoReflect.Descriptor instead.
 func (*Lapses) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{5}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Lapses) GetEntries() []*Lapses_Entry {
@@ -542,7 +849,7 @@ type Unreleased struct {
 
 func (x *Unreleased) Reset() {
 	*x = Unreleased{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[6]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -554,7 +861,7 @@ func (x *Unreleased) String() string {
 func (*Unreleased) ProtoMessage() {}
 
 func (x *Unreleased) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[6]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -567,7 +874,7 @@ func (x *Unreleased) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unreleased.ProtoReflect.Descriptor instead.
 func (*Unreleased) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{6}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Unreleased) GetJob() uint64 {
@@ -602,7 +909,7 @@ type Draw struct {
 
 func (x *Draw) Reset() {
 	*x = Draw{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[7]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -614,7 +921,7 @@ func (x *Draw) String() string {
 func (*Draw) ProtoMessage() {}
 
 func (x *Draw) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[7]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -627,7 +934,7 @@ func (x *Draw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Draw.ProtoReflect.Descriptor instead.
 func (*Draw) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{7}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Draw) GetEntries() []*Draw_Entry {
@@ -648,7 +955,7 @@ type Away struct {
 
 func (x *Away) Reset() {
 	*x = Away{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[8]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -660,7 +967,7 @@ func (x *Away) String() string {
 func (*Away) ProtoMessage() {}
 
 func (x *Away) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[8]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -673,7 +980,7 @@ func (x *Away) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Away.ProtoReflect.Descriptor instead.
 func (*Away) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{8}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Away) GetSilences() []*Silence {
@@ -696,7 +1003,7 @@ type Silence struct {
 
 func (x *Silence) Reset() {
 	*x = Silence{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[9]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -708,7 +1015,7 @@ func (x *Silence) String() string {
 func (*Silence) ProtoMessage() {}
 
 func (x *Silence) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[9]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -721,7 +1028,7 @@ func (x *Silence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Silence.ProtoReflect.Descriptor instead.
 func (*Silence) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{9}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Silence) GetUntilMs() int64 {
@@ -756,7 +1063,7 @@ type Unheard struct {
 
 func (x *Unheard) Reset() {
 	*x = Unheard{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[10]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -768,7 +1075,7 @@ func (x *Unheard) String() string {
 func (*Unheard) ProtoMessage() {}
 
 func (x *Unheard) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[10]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -781,7 +1088,7 @@ func (x *Unheard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unheard.ProtoReflect.Descriptor instead.
 func (*Unheard) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{10}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Unheard) GetSinceMs() int64 {
@@ -802,7 +1109,7 @@ type Swamped struct {
 
 func (x *Swamped) Reset() {
 	*x = Swamped{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[11]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -814,7 +1121,7 @@ func (x *Swamped) String() string {
 func (*Swamped) ProtoMessage() {}
 
 func (x *Swamped) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[11]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -827,7 +1134,7 @@ func (x *Swamped) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Swamped.ProtoReflect.Descriptor instead.
 func (*Swamped) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{11}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Swamped) GetSpells() []*Spell {
@@ -849,7 +1156,7 @@ type Spell struct {
 
 func (x *Spell) Reset() {
 	*x = Spell{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[12]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -861,7 +1168,7 @@ func (x *Spell) String() string {
 func (*Spell) ProtoMessage() {}
 
 func (x *Spell) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[12]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -874,7 +1181,7 @@ func (x *Spell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Spell.ProtoReflect.Descriptor instead.
 func (*Spell) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{12}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Spell) GetSinceMs() int64 {
@@ -909,7 +1216,7 @@ type Edition struct {
 
 func (x *Edition) Reset() {
 	*x = Edition{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[13]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -921,7 +1228,7 @@ func (x *Edition) String() string {
 func (*Edition) ProtoMessage() {}
 
 func (x *Edition) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[13]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -934,7 +1241,7 @@ func (x *Edition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edition.ProtoReflect.Descriptor instead.
 func (*Edition) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{13}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Edition) GetNumber() uint32 {
@@ -963,7 +1270,7 @@ type Amended struct {
 
 func (x *Amended) Reset() {
 	*x = Amended{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[14]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -975,7 +1282,7 @@ func (x *Amended) String() string {
 func (*Amended) ProtoMessage() {}
 
 func (x *Amended) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[14]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -988,7 +1295,7 @@ func (x *Amended) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Amended.ProtoReflect.Descriptor instead.
 func (*Amended) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{14}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Amended) GetNumber() uint64 {
@@ -1024,13 +1331,15 @@ type Counters struct {
 	Edition  uint32              `protobuf:"varint,51,opt,name=edition,proto3" json:"edition,omitempty"`
 	// When the second edition began, unless the network did so in it.
 	SecondEditionMs int64 `protobuf:"varint,52,opt,name=second_edition_ms,json=secondEditionMs,proto3" json:"second_edition_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The Bundled leaves so far.
+	Bundles       uint64 `protobuf:"varint,100,opt,name=bundles,proto3" json:"bundles,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[15]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1042,7 +1351,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[15]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1055,7 +1364,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{15}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Counters) GetJobs() uint64 {
@@ -1107,6 +1416,13 @@ func (x *Counters) GetSecondEditionMs() int64 {
 	return 0
 }
 
+func (x *Counters) GetBundles() uint64 {
+	if x != nil {
+		return x.Bundles
+	}
+	return 0
+}
+
 // Answer is what a write was told, kept until the write expires.
 type Answer struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1122,7 +1438,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[16]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1134,7 +1450,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[16]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1147,7 +1463,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{16}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Answer) GetId() []byte {
@@ -1185,6 +1501,164 @@ func (x *Answer) GetSigner() []byte {
 	return nil
 }
 
+type Charter_Ready struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TimeMs        int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	Attestation   *Attestation           `protobuf:"bytes,2,opt,name=attestation,proto3" json:"attestation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Charter_Ready) Reset() {
+	*x = Charter_Ready{}
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Charter_Ready) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Charter_Ready) ProtoMessage() {}
+
+func (x *Charter_Ready) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Charter_Ready.ProtoReflect.Descriptor instead.
+func (*Charter_Ready) Descriptor() ([]byte, []int) {
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{3, 0}
+}
+
+func (x *Charter_Ready) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *Charter_Ready) GetAttestation() *Attestation {
+	if x != nil {
+		return x.Attestation
+	}
+	return nil
+}
+
+type Runs_Run struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its latest, less the key and the signature.
+	Beat *api.Beat `protobuf:"bytes,1,opt,name=beat,proto3" json:"beat,omitempty"`
+	// It is live before this time, and forgotten 30 s after it.
+	LiveUntilMs   int64 `protobuf:"varint,2,opt,name=live_until_ms,json=liveUntilMs,proto3" json:"live_until_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Runs_Run) Reset() {
+	*x = Runs_Run{}
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Runs_Run) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Runs_Run) ProtoMessage() {}
+
+func (x *Runs_Run) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Runs_Run.ProtoReflect.Descriptor instead.
+func (*Runs_Run) Descriptor() ([]byte, []int) {
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{4, 0}
+}
+
+func (x *Runs_Run) GetBeat() *api.Beat {
+	if x != nil {
+		return x.Beat
+	}
+	return nil
+}
+
+func (x *Runs_Run) GetLiveUntilMs() int64 {
+	if x != nil {
+		return x.LiveUntilMs
+	}
+	return 0
+}
+
+type Runs_Unreachable struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Gateway       []byte                 `protobuf:"bytes,1,opt,name=gateway,proto3" json:"gateway,omitempty"`
+	TimeMs        int64                  `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Runs_Unreachable) Reset() {
+	*x = Runs_Unreachable{}
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Runs_Unreachable) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Runs_Unreachable) ProtoMessage() {}
+
+func (x *Runs_Unreachable) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Runs_Unreachable.ProtoReflect.Descriptor instead.
+func (*Runs_Unreachable) Descriptor() ([]byte, []int) {
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{4, 1}
+}
+
+func (x *Runs_Unreachable) GetGateway() []byte {
+	if x != nil {
+		return x.Gateway
+	}
+	return nil
+}
+
+func (x *Runs_Unreachable) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
 type Seal_Job struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Job   uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
@@ -1196,7 +1670,7 @@ type Seal_Job struct {
 
 func (x *Seal_Job) Reset() {
 	*x = Seal_Job{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[17]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1208,7 +1682,7 @@ func (x *Seal_Job) String() string {
 func (*Seal_Job) ProtoMessage() {}
 
 func (x *Seal_Job) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[17]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1221,7 +1695,7 @@ func (x *Seal_Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal_Job.ProtoReflect.Descriptor instead.
 func (*Seal_Job) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{4, 0}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{8, 0}
 }
 
 func (x *Seal_Job) GetJob() uint64 {
@@ -1248,7 +1722,7 @@ type Lapses_Entry struct {
 
 func (x *Lapses_Entry) Reset() {
 	*x = Lapses_Entry{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[18]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1260,7 +1734,7 @@ func (x *Lapses_Entry) String() string {
 func (*Lapses_Entry) ProtoMessage() {}
 
 func (x *Lapses_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[18]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1273,7 +1747,7 @@ func (x *Lapses_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lapses_Entry.ProtoReflect.Descriptor instead.
 func (*Lapses_Entry) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{5, 0}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{9, 0}
 }
 
 func (x *Lapses_Entry) GetGateway() []byte {
@@ -1300,7 +1774,7 @@ type Draw_Entry struct {
 
 func (x *Draw_Entry) Reset() {
 	*x = Draw_Entry{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[19]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1312,7 +1786,7 @@ func (x *Draw_Entry) String() string {
 func (*Draw_Entry) ProtoMessage() {}
 
 func (x *Draw_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[19]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1325,7 +1799,7 @@ func (x *Draw_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Draw_Entry.ProtoReflect.Descriptor instead.
 func (*Draw_Entry) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{7, 0}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{11, 0}
 }
 
 func (x *Draw_Entry) GetJob() uint64 {
@@ -1353,7 +1827,7 @@ type Counters_Loss struct {
 
 func (x *Counters_Loss) Reset() {
 	*x = Counters_Loss{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[20]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1365,7 +1839,7 @@ func (x *Counters_Loss) String() string {
 func (*Counters_Loss) ProtoMessage() {}
 
 func (x *Counters_Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[20]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1378,7 +1852,7 @@ func (x *Counters_Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters_Loss.ProtoReflect.Descriptor instead.
 func (*Counters_Loss) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{15, 0}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{19, 0}
 }
 
 func (x *Counters_Loss) GetJob() uint64 {
@@ -1407,7 +1881,7 @@ type Counters_Booking struct {
 
 func (x *Counters_Booking) Reset() {
 	*x = Counters_Booking{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[21]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1419,7 +1893,7 @@ func (x *Counters_Booking) String() string {
 func (*Counters_Booking) ProtoMessage() {}
 
 func (x *Counters_Booking) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[21]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1432,7 +1906,7 @@ func (x *Counters_Booking) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters_Booking.ProtoReflect.Descriptor instead.
 func (*Counters_Booking) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{15, 1}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{19, 1}
 }
 
 func (x *Counters_Booking) GetDay() int64 {
@@ -1460,7 +1934,7 @@ var File_quorumglass_rules_v1_rules_proto protoreflect.FileDescriptor
 
 const file_quorumglass_rules_v1_rules_proto_rawDesc = "" +
 	"\n" +
-	" quorumglass/rules/v1/rules.proto\x12\x14quorumglass.rules.v1\x1a\x1cquorumglass/v1/records.proto\x1a\x1cquorumglass/v1/refusal.proto\x1a\x1bquorumglass/v1/writes.proto\"\xc2\x03\n" +
+	" quorumglass/rules/v1/rules.proto\x12\x14quorumglass.rules.v1\x1a\x19quorumglass/v1/eras.proto\x1a\x1bquorumglass/v1/intake.proto\x1a\x1cquorumglass/v1/records.proto\x1a\x1cquorumglass/v1/refusal.proto\x1a\x1bquorumglass/v1/writes.proto\"\x99\x05\n" +
 	"\aCommand\x123\n" +
 	"\x05write\x18\x01 \x01(\v2\x1b.quorumglass.rules.v1.WriteH\x00R\x05write\x123\n" +
 	"\x05batch\x18\x02 \x01(\v2\x1b.quorumglass.rules.v1.BatchH\x00R\x05batch\x120\n" +
@@ -1469,8 +1943,38 @@ const file_quorumglass_rules_v1_rules_proto_rawDesc = "" +
 	"\x04away\x18\x04 \x01(\v2\x1a.quorumglass.rules.v1.AwayH\x00R\x04away\x129\n" +
 	"\aedition\x182 \x01(\v2\x1d.quorumglass.rules.v1.EditionH\x00R\aedition\x129\n" +
 	"\aunheard\x183 \x01(\v2\x1d.quorumglass.rules.v1.UnheardH\x00R\aunheard\x129\n" +
-	"\aswamped\x184 \x01(\v2\x1d.quorumglass.rules.v1.SwampedH\x00R\aswampedB\x06\n" +
-	"\x04kind\"\x94\x02\n" +
+	"\aswamped\x184 \x01(\v2\x1d.quorumglass.rules.v1.SwampedH\x00R\aswamped\x120\n" +
+	"\x06bundle\x18d \x01(\v2\x16.quorumglass.v1.BundleH\x00R\x06bundle\x123\n" +
+	"\x05beats\x18e \x01(\v2\x1b.quorumglass.rules.v1.BeatsH\x00R\x05beats\x123\n" +
+	"\x05total\x18f \x01(\v2\x1b.quorumglass.rules.v1.TotalH\x00R\x05total\x129\n" +
+	"\acharter\x18g \x01(\v2\x1d.quorumglass.rules.v1.CharterH\x00R\acharterB\x06\n" +
+	"\x04kind\"3\n" +
+	"\x05Beats\x12*\n" +
+	"\x05beats\x18\x01 \x03(\v2\x14.quorumglass.v1.BeatR\x05beats\"\xd2\x01\n" +
+	"\x05Total\x12.\n" +
+	"\x06summed\x18\x01 \x01(\v2\x16.quorumglass.v1.SummedR\x06summed\x12<\n" +
+	"\n" +
+	"signatures\x18\x02 \x03(\v2\x1c.quorumglass.v1.BoxSignatureR\n" +
+	"signatures\x12\x14\n" +
+	"\x05total\x18\x03 \x01(\fR\x05total\x12E\n" +
+	"\fattestations\x18\x04 \x03(\v2!.quorumglass.rules.v1.AttestationR\fattestations\"\xd2\x01\n" +
+	"\aCharter\x12%\n" +
+	"\x03era\x18\x01 \x01(\v2\x13.quorumglass.v1.EraR\x03era\x129\n" +
+	"\x05ready\x18\x02 \x03(\v2#.quorumglass.rules.v1.Charter.ReadyR\x05ready\x1ae\n" +
+	"\x05Ready\x12\x17\n" +
+	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12C\n" +
+	"\vattestation\x18\x02 \x01(\v2!.quorumglass.rules.v1.AttestationR\vattestation\"\xdd\x02\n" +
+	"\x04Runs\x12\x18\n" +
+	"\agateway\x18\x01 \x01(\fR\agateway\x122\n" +
+	"\x04runs\x18\x02 \x03(\v2\x1e.quorumglass.rules.v1.Runs.RunR\x04runs\x12&\n" +
+	"\x0fsteady_since_ms\x18\x03 \x01(\x03R\rsteadySinceMs\x12H\n" +
+	"\vunreachable\x18\x04 \x03(\v2&.quorumglass.rules.v1.Runs.UnreachableR\vunreachable\x1aS\n" +
+	"\x03Run\x12(\n" +
+	"\x04beat\x18\x01 \x01(\v2\x14.quorumglass.v1.BeatR\x04beat\x12\"\n" +
+	"\rlive_until_ms\x18\x02 \x01(\x03R\vliveUntilMs\x1a@\n" +
+	"\vUnreachable\x12\x18\n" +
+	"\agateway\x18\x01 \x01(\fR\agateway\x12\x17\n" +
+	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"\x94\x02\n" +
 	"\x05Write\x123\n" +
 	"\x06signed\x18\x06 \x01(\v2\x1b.quorumglass.v1.SignedWriteR\x06signed\x12\x19\n" +
 	"\bkey_part\x18\x04 \x01(\fR\akeyPart\x12\x1f\n" +
@@ -1530,7 +2034,7 @@ const file_quorumglass_rules_v1_rules_proto_rawDesc = "" +
 	"\aAmended\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1a\n" +
 	"\bsettings\x18\x02 \x01(\tR\bsettings\x12\x12\n" +
-	"\x04leaf\x18\x03 \x01(\x04R\x04leaf\"\xa0\x03\n" +
+	"\x04leaf\x18\x03 \x01(\x04R\x04leaf\"\xba\x03\n" +
 	"\bCounters\x12\x12\n" +
 	"\x04jobs\x18\x01 \x01(\x04R\x04jobs\x12\x16\n" +
 	"\x06leaves\x18\x02 \x01(\x04R\x06leaves\x12\x14\n" +
@@ -1538,7 +2042,8 @@ const file_quorumglass_rules_v1_rules_proto_rawDesc = "" +
 	"\x06losses\x18\x04 \x03(\v2#.quorumglass.rules.v1.Counters.LossR\x06losses\x12B\n" +
 	"\bbookings\x182 \x03(\v2&.quorumglass.rules.v1.Counters.BookingR\bbookings\x12\x18\n" +
 	"\aedition\x183 \x01(\rR\aedition\x12*\n" +
-	"\x11second_edition_ms\x184 \x01(\x03R\x0fsecondEditionMs\x1a(\n" +
+	"\x11second_edition_ms\x184 \x01(\x03R\x0fsecondEditionMs\x12\x18\n" +
+	"\abundles\x18d \x01(\x04R\abundles\x1a(\n" +
 	"\x04Loss\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x0e\n" +
 	"\x02ms\x18\x02 \x01(\x03R\x02ms\x1aa\n" +
@@ -1566,72 +2071,98 @@ func file_quorumglass_rules_v1_rules_proto_rawDescGZIP() []byte {
 	return file_quorumglass_rules_v1_rules_proto_rawDescData
 }
 
-var file_quorumglass_rules_v1_rules_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_quorumglass_rules_v1_rules_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_quorumglass_rules_v1_rules_proto_goTypes = []any{
 	(*Command)(nil),          // 0: quorumglass.rules.v1.Command
-	(*Write)(nil),            // 1: quorumglass.rules.v1.Write
-	(*Attestation)(nil),      // 2: quorumglass.rules.v1.Attestation
-	(*Batch)(nil),            // 3: quorumglass.rules.v1.Batch
-	(*Seal)(nil),             // 4: quorumglass.rules.v1.Seal
-	(*Lapses)(nil),           // 5: quorumglass.rules.v1.Lapses
-	(*Unreleased)(nil),       // 6: quorumglass.rules.v1.Unreleased
-	(*Draw)(nil),             // 7: quorumglass.rules.v1.Draw
-	(*Away)(nil),             // 8: quorumglass.rules.v1.Away
-	(*Silence)(nil),          // 9: quorumglass.rules.v1.Silence
-	(*Unheard)(nil),          // 10: quorumglass.rules.v1.Unheard
-	(*Swamped)(nil),          // 11: quorumglass.rules.v1.Swamped
-	(*Spell)(nil),            // 12: quorumglass.rules.v1.Spell
-	(*Edition)(nil),          // 13: quorumglass.rules.v1.Edition
-	(*Amended)(nil),          // 14: quorumglass.rules.v1.Amended
-	(*Counters)(nil),         // 15: quorumglass.rules.v1.Counters
-	(*Answer)(nil),           // 16: quorumglass.rules.v1.Answer
-	(*Seal_Job)(nil),         // 17: quorumglass.rules.v1.Seal.Job
-	(*Lapses_Entry)(nil),     // 18: quorumglass.rules.v1.Lapses.Entry
-	(*Draw_Entry)(nil),       // 19: quorumglass.rules.v1.Draw.Entry
-	(*Counters_Loss)(nil),    // 20: quorumglass.rules.v1.Counters.Loss
-	(*Counters_Booking)(nil), // 21: quorumglass.rules.v1.Counters.Booking
-	(*api.SignedWrite)(nil),  // 22: quorumglass.v1.SignedWrite
-	(*api.Write)(nil),        // 23: quorumglass.v1.Write
-	(*api.Certificate)(nil),  // 24: quorumglass.v1.Certificate
-	(*api.Outcome)(nil),      // 25: quorumglass.v1.Outcome
-	(*api.Refusal)(nil),      // 26: quorumglass.v1.Refusal
-	(*api.Hold)(nil),         // 27: quorumglass.v1.Hold
-	(*api.Lapse)(nil),        // 28: quorumglass.v1.Lapse
-	(*api.Beacon)(nil),       // 29: quorumglass.v1.Beacon
+	(*Beats)(nil),            // 1: quorumglass.rules.v1.Beats
+	(*Total)(nil),            // 2: quorumglass.rules.v1.Total
+	(*Charter)(nil),          // 3: quorumglass.rules.v1.Charter
+	(*Runs)(nil),             // 4: quorumglass.rules.v1.Runs
+	(*Write)(nil),            // 5: quorumglass.rules.v1.Write
+	(*Attestation)(nil),      // 6: quorumglass.rules.v1.Attestation
+	(*Batch)(nil),            // 7: quorumglass.rules.v1.Batch
+	(*Seal)(nil),             // 8: quorumglass.rules.v1.Seal
+	(*Lapses)(nil),           // 9: quorumglass.rules.v1.Lapses
+	(*Unreleased)(nil),       // 10: quorumglass.rules.v1.Unreleased
+	(*Draw)(nil),             // 11: quorumglass.rules.v1.Draw
+	(*Away)(nil),             // 12: quorumglass.rules.v1.Away
+	(*Silence)(nil),          // 13: quorumglass.rules.v1.Silence
+	(*Unheard)(nil),          // 14: quorumglass.rules.v1.Unheard
+	(*Swamped)(nil),          // 15: quorumglass.rules.v1.Swamped
+	(*Spell)(nil),            // 16: quorumglass.rules.v1.Spell
+	(*Edition)(nil),          // 17: quorumglass.rules.v1.Edition
+	(*Amended)(nil),          // 18: quorumglass.rules.v1.Amended
+	(*Counters)(nil),         // 19: quorumglass.rules.v1.Counters
+	(*Answer)(nil),           // 20: quorumglass.rules.v1.Answer
+	(*Charter_Ready)(nil),    // 21: quorumglass.rules.v1.Charter.Ready
+	(*Runs_Run)(nil),         // 22: quorumglass.rules.v1.Runs.Run
+	(*Runs_Unreachable)(nil), // 23: quorumglass.rules.v1.Runs.Unreachable
+	(*Seal_Job)(nil),         // 24: quorumglass.rules.v1.Seal.Job
+	(*Lapses_Entry)(nil),     // 25: quorumglass.rules.v1.Lapses.Entry
+	(*Draw_Entry)(nil),       // 26: quorumglass.rules.v1.Draw.Entry
+	(*Counters_Loss)(nil),    // 27: quorumglass.rules.v1.Counters.Loss
+	(*Counters_Booking)(nil), // 28: quorumglass.rules.v1.Counters.Booking
+	(*api.Bundle)(nil),       // 29: quorumglass.v1.Bundle
+	(*api.Beat)(nil),         // 30: quorumglass.v1.Beat
+	(*api.Summed)(nil),       // 31: quorumglass.v1.Summed
+	(*api.BoxSignature)(nil), // 32: quorumglass.v1.BoxSignature
+	(*api.Era)(nil),          // 33: quorumglass.v1.Era
+	(*api.SignedWrite)(nil),  // 34: quorumglass.v1.SignedWrite
+	(*api.Write)(nil),        // 35: quorumglass.v1.Write
+	(*api.Certificate)(nil),  // 36: quorumglass.v1.Certificate
+	(*api.Outcome)(nil),      // 37: quorumglass.v1.Outcome
+	(*api.Refusal)(nil),      // 38: quorumglass.v1.Refusal
+	(*api.Hold)(nil),         // 39: quorumglass.v1.Hold
+	(*api.Lapse)(nil),        // 40: quorumglass.v1.Lapse
+	(*api.Beacon)(nil),       // 41: quorumglass.v1.Beacon
 }
 var file_quorumglass_rules_v1_rules_proto_depIdxs = []int32{
-	1,  // 0: quorumglass.rules.v1.Command.write:type_name -> quorumglass.rules.v1.Write
-	3,  // 1: quorumglass.rules.v1.Command.batch:type_name -> quorumglass.rules.v1.Batch
-	4,  // 2: quorumglass.rules.v1.Command.seal:type_name -> quorumglass.rules.v1.Seal
-	7,  // 3: quorumglass.rules.v1.Command.draw:type_name -> quorumglass.rules.v1.Draw
-	8,  // 4: quorumglass.rules.v1.Command.away:type_name -> quorumglass.rules.v1.Away
-	13, // 5: quorumglass.rules.v1.Command.edition:type_name -> quorumglass.rules.v1.Edition
-	10, // 6: quorumglass.rules.v1.Command.unheard:type_name -> quorumglass.rules.v1.Unheard
-	11, // 7: quorumglass.rules.v1.Command.swamped:type_name -> quorumglass.rules.v1.Swamped
-	22, // 8: quorumglass.rules.v1.Write.signed:type_name -> quorumglass.v1.SignedWrite
-	2,  // 9: quorumglass.rules.v1.Write.attestations:type_name -> quorumglass.rules.v1.Attestation
-	23, // 10: quorumglass.rules.v1.Write.write:type_name -> quorumglass.v1.Write
-	24, // 11: quorumglass.rules.v1.Batch.certificate:type_name -> quorumglass.v1.Certificate
-	17, // 12: quorumglass.rules.v1.Seal.jobs:type_name -> quorumglass.rules.v1.Seal.Job
-	18, // 13: quorumglass.rules.v1.Lapses.entries:type_name -> quorumglass.rules.v1.Lapses.Entry
-	19, // 14: quorumglass.rules.v1.Draw.entries:type_name -> quorumglass.rules.v1.Draw.Entry
-	9,  // 15: quorumglass.rules.v1.Away.silences:type_name -> quorumglass.rules.v1.Silence
-	2,  // 16: quorumglass.rules.v1.Silence.attestation:type_name -> quorumglass.rules.v1.Attestation
-	12, // 17: quorumglass.rules.v1.Swamped.spells:type_name -> quorumglass.rules.v1.Spell
-	2,  // 18: quorumglass.rules.v1.Spell.attestation:type_name -> quorumglass.rules.v1.Attestation
-	2,  // 19: quorumglass.rules.v1.Edition.attestations:type_name -> quorumglass.rules.v1.Attestation
-	20, // 20: quorumglass.rules.v1.Counters.losses:type_name -> quorumglass.rules.v1.Counters.Loss
-	21, // 21: quorumglass.rules.v1.Counters.bookings:type_name -> quorumglass.rules.v1.Counters.Booking
-	25, // 22: quorumglass.rules.v1.Answer.outcome:type_name -> quorumglass.v1.Outcome
-	26, // 23: quorumglass.rules.v1.Answer.refusal:type_name -> quorumglass.v1.Refusal
-	27, // 24: quorumglass.rules.v1.Seal.Job.holds:type_name -> quorumglass.v1.Hold
-	28, // 25: quorumglass.rules.v1.Lapses.Entry.lapse:type_name -> quorumglass.v1.Lapse
-	29, // 26: quorumglass.rules.v1.Draw.Entry.beacon:type_name -> quorumglass.v1.Beacon
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	5,  // 0: quorumglass.rules.v1.Command.write:type_name -> quorumglass.rules.v1.Write
+	7,  // 1: quorumglass.rules.v1.Command.batch:type_name -> quorumglass.rules.v1.Batch
+	8,  // 2: quorumglass.rules.v1.Command.seal:type_name -> quorumglass.rules.v1.Seal
+	11, // 3: quorumglass.rules.v1.Command.draw:type_name -> quorumglass.rules.v1.Draw
+	12, // 4: quorumglass.rules.v1.Command.away:type_name -> quorumglass.rules.v1.Away
+	17, // 5: quorumglass.rules.v1.Command.edition:type_name -> quorumglass.rules.v1.Edition
+	14, // 6: quorumglass.rules.v1.Command.unheard:type_name -> quorumglass.rules.v1.Unheard
+	15, // 7: quorumglass.rules.v1.Command.swamped:type_name -> quorumglass.rules.v1.Swamped
+	29, // 8: quorumglass.rules.v1.Command.bundle:type_name -> quorumglass.v1.Bundle
+	1,  // 9: quorumglass.rules.v1.Command.beats:type_name -> quorumglass.rules.v1.Beats
+	2,  // 10: quorumglass.rules.v1.Command.total:type_name -> quorumglass.rules.v1.Total
+	3,  // 11: quorumglass.rules.v1.Command.charter:type_name -> quorumglass.rules.v1.Charter
+	30, // 12: quorumglass.rules.v1.Beats.beats:type_name -> quorumglass.v1.Beat
+	31, // 13: quorumglass.rules.v1.Total.summed:type_name -> quorumglass.v1.Summed
+	32, // 14: quorumglass.rules.v1.Total.signatures:type_name -> quorumglass.v1.BoxSignature
+	6,  // 15: quorumglass.rules.v1.Total.attestations:type_name -> quorumglass.rules.v1.Attestation
+	33, // 16: quorumglass.rules.v1.Charter.era:type_name -> quorumglass.v1.Era
+	21, // 17: quorumglass.rules.v1.Charter.ready:type_name -> quorumglass.rules.v1.Charter.Ready
+	22, // 18: quorumglass.rules.v1.Runs.runs:type_name -> quorumglass.rules.v1.Runs.Run
+	23, // 19: quorumglass.rules.v1.Runs.unreachable:type_name -> quorumglass.rules.v1.Runs.Unreachable
+	34, // 20: quorumglass.rules.v1.Write.signed:type_name -> quorumglass.v1.SignedWrite
+	6,  // 21: quorumglass.rules.v1.Write.attestations:type_name -> quorumglass.rules.v1.Attestation
+	35, // 22: quorumglass.rules.v1.Write.write:type_name -> quorumglass.v1.Write
+	36, // 23: quorumglass.rules.v1.Batch.certificate:type_name -> quorumglass.v1.Certificate
+	24, // 24: quorumglass.rules.v1.Seal.jobs:type_name -> quorumglass.rules.v1.Seal.Job
+	25, // 25: quorumglass.rules.v1.Lapses.entries:type_name -> quorumglass.rules.v1.Lapses.Entry
+	26, // 26: quorumglass.rules.v1.Draw.entries:type_name -> quorumglass.rules.v1.Draw.Entry
+	13, // 27: quorumglass.rules.v1.Away.silences:type_name -> quorumglass.rules.v1.Silence
+	6,  // 28: quorumglass.rules.v1.Silence.attestation:type_name -> quorumglass.rules.v1.Attestation
+	16, // 29: quorumglass.rules.v1.Swamped.spells:type_name -> quorumglass.rules.v1.Spell
+	6,  // 30: quorumglass.rules.v1.Spell.attestation:type_name -> quorumglass.rules.v1.Attestation
+	6,  // 31: quorumglass.rules.v1.Edition.attestations:type_name -> quorumglass.rules.v1.Attestation
+	27, // 32: quorumglass.rules.v1.Counters.losses:type_name -> quorumglass.rules.v1.Counters.Loss
+	28, // 33: quorumglass.rules.v1.Counters.bookings:type_name -> quorumglass.rules.v1.Counters.Booking
+	37, // 34: quorumglass.rules.v1.Answer.outcome:type_name -> quorumglass.v1.Outcome
+	38, // 35: quorumglass.rules.v1.Answer.refusal:type_name -> quorumglass.v1.Refusal
+	6,  // 36: quorumglass.rules.v1.Charter.Ready.attestation:type_name -> quorumglass.rules.v1.Attestation
+	30, // 37: quorumglass.rules.v1.Runs.Run.beat:type_name -> quorumglass.v1.Beat
+	39, // 38: quorumglass.rules.v1.Seal.Job.holds:type_name -> quorumglass.v1.Hold
+	40, // 39: quorumglass.rules.v1.Lapses.Entry.lapse:type_name -> quorumglass.v1.Lapse
+	41, // 40: quorumglass.rules.v1.Draw.Entry.beacon:type_name -> quorumglass.v1.Beacon
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_quorumglass_rules_v1_rules_proto_init() }
@@ -1648,6 +2179,10 @@ func file_quorumglass_rules_v1_rules_proto_init() {
 		(*Command_Edition)(nil),
 		(*Command_Unheard)(nil),
 		(*Command_Swamped)(nil),
+		(*Command_Bundle)(nil),
+		(*Command_Beats)(nil),
+		(*Command_Total)(nil),
+		(*Command_Charter)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1655,7 +2190,7 @@ func file_quorumglass_rules_v1_rules_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorumglass_rules_v1_rules_proto_rawDesc), len(file_quorumglass_rules_v1_rules_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

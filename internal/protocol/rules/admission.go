@@ -1,0 +1,65 @@
+package rules
+
+import (
+	"cmp"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+)
+
+// inlineSlots is the most whose total and shares a job's record can hold.
+const inlineSlots = 2048
+
+// checkServable refuses, from edition 3, a request that the network could take and then not serve.
+func (s *State) checkServable(spec *api.JobSpec, params *bfv.Params) error {
+	const invalid = api.Reason_REASON_INVALID_JOB
+	switch {
+	case spec.Version != records.Version:
+		return Lasting(api.Refuse(invalid, "this network takes only polls of version %d; upgrade the program that asks", records.Version))
+	case params.Decrypted > inlineSlots || params.Locked() || params.Ranked() || len(spec.DetailsHash) > 0:
+		return api.Refuse(invalid, "this ledger does not run polls with a lock, transferable votes, options' details, or over %d slots to decrypt", inlineSlots)
+	case params.Decrypted > bfv.NarrowSlots && !s.allowsWide(s.settings):
+		return records.Refusal(params.CheckNarrow())
+	}
+	return cmp.Or(s.checkGateways(spec), s.checkStandingRoll(spec), s.checkCommittee(spec))
+}
+
+func (s *State) checkGateways(spec *api.JobSpec) error {
+	if len(s.settings.Gateways)+len(spec.Gateways) == 0 {
+		return api.Refuse(api.Reason_REASON_INVALID_JOB, "the network has no gateway and the poll none of its own, so nobody could vote; the keepers must add one")
+	}
+	return nil
+}
+
+func (s *State) allowsWide(settings genesis.Settings) bool {
+	return settings.AllowWidePolls || 2*s.genesis.Signers-len(s.genesis.Replicas) > 1
+}
+
+// checkSuccession refuses settings that cannot follow those in force.
+func (s *State) checkSuccession(next genesis.Settings) error {
+	if err := cmp.Or(s.genesis.Roster().CheckShards(next.Shards), next.CheckFollows(s.settings)); err != nil {
+		return api.Refuse(api.Reason_REASON_MALFORMED, "%v", err)
+	}
+	if s.allowsWide(next) {
+		return nil
+	}
+	for _, j := range s.agenda {
+		if j.params.Version == bfv.V3 && j.params.Decrypted > bfv.NarrowSlots {
+			return api.Refuse(api.Reason_REASON_TOO_EARLY, "job %d is open, and needs allow-wide-polls", j.record.Id)
+		}
+	}
+	return nil
+}
+
+// leastBooked returns the shard whose open polls can bring the fewest ballots, or the first such.
+func (s *State) leastBooked() uint32 {
+	least := -1
+	for number, shard := range s.settings.AllShards() {
+		if !shard.Closed && (least < 0 || s.shardBallots[number] < s.shardBallots[least]) {
+			least = number
+		}
+	}
+	return uint32(least)
+}

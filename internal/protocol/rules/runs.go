@@ -1,0 +1,173 @@
+package rules
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/intake"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
+)
+
+// maxRuns is how many of one gateway's are remembered.
+const maxRuns = 4
+
+// runs remembers the gateways' beats. Each start of a gateway is a run.
+type runs struct {
+	byGateway map[key]*rulespb.Runs // each is replaced, never changed
+	changed   map[key]struct{}
+	// nextForgetMs is no later than when the next run is to be forgotten.
+	nextForgetMs int64
+}
+
+func newRuns(saved []*rulespb.Runs) runs {
+	r := runs{byGateway: make(map[key]*rulespb.Runs), changed: make(map[key]struct{})}
+	for _, record := range saved {
+		r.byGateway[key(record.Gateway)] = record
+	}
+	return r
+}
+
+// edit gives a gateway a new record, whose lists may be changed until the entry ends.
+func (r *runs) edit(gateway []byte) *rulespb.Runs {
+	old := r.byGateway[key(gateway)]
+	record := &rulespb.Runs{Gateway: gateway, Runs: slices.Clone(old.GetRuns()), SteadySinceMs: old.GetSteadySinceMs(), Unreachable: slices.Clone(old.GetUnreachable())}
+	r.byGateway[key(gateway)], r.changed[key(gateway)] = record, struct{}{}
+	return record
+}
+
+// takeChanges returns the records that have changed. One with no run is to be deleted.
+func (r *runs) takeChanges() (changed []*rulespb.Runs) {
+	for _, gateway := range distinct(slices.Collect(maps.Keys(r.changed))) {
+		changed = append(changed, cmp.Or(r.byGateway[gateway], &rulespb.Runs{Gateway: gateway[:]}))
+	}
+	clear(r.changed)
+	return changed
+}
+
+func placeOfRun(record *rulespb.Runs, id uint64) int {
+	return slices.IndexFunc(record.GetRuns(), func(run *rulespb.Runs_Run) bool { return run.Beat.Run == id })
+}
+
+func hasLiveRun(record *rulespb.Runs, now int64) bool {
+	return slices.ContainsFunc(record.GetRuns(), func(run *rulespb.Runs_Run) bool { return now < run.LiveUntilMs })
+}
+
+// isNews reports whether a beat is fresh, and later than its run's last. A run is remembered
+// for longer than a beat stays fresh, so no beat counts twice.
+func (r *runs) isNews(beat *api.Beat, now int64) bool {
+	if beat.TimeMs <= now-intake.V.Milliseconds() || beat.TimeMs > now+intake.W.Milliseconds() {
+		return false
+	}
+	record := r.byGateway[key(beat.Gateway)]
+	at := placeOfRun(record, beat.Run)
+	return at < 0 || beat.TimeMs > record.Runs[at].Beat.TimeMs
+}
+
+func (r *runs) hear(beat *api.Beat, unreachable [][]byte, now int64) {
+	record := r.edit(beat.Gateway)
+	kept := &api.Beat{Run: beat.Run, TimeMs: beat.TimeMs, LogRead: beat.LogRead, Polls: beat.Polls}
+	run := &rulespb.Runs_Run{Beat: kept, LiveUntilMs: now + intake.W.Milliseconds()}
+	at := placeOfRun(record, beat.Run)
+	if !hasLiveRun(record, now) || (at >= 0 && record.Runs[at].LiveUntilMs <= now) {
+		record.SteadySinceMs = now
+	}
+	if at >= 0 {
+		record.Runs[at] = run
+	} else if record.Runs = append(record.Runs, run); len(record.Runs) > maxRuns {
+		dropRun(record, 0, now)
+	}
+	for _, gateway := range unreachable {
+		record.Unreachable = slices.DeleteFunc(record.Unreachable, func(u *rulespb.Runs_Unreachable) bool {
+			return bytes.Equal(u.Gateway, gateway) || u.TimeMs < now-troubleMemoryMs
+		})
+		record.Unreachable = append(record.Unreachable, &rulespb.Runs_Unreachable{Gateway: gateway, TimeMs: now})
+	}
+}
+
+// dropRun keeps of a run only the time at which it was lost.
+func dropRun(record *rulespb.Runs, at int, now int64) {
+	record.SteadySinceMs = max(record.SteadySinceMs, min(record.Runs[at].LiveUntilMs, now))
+	record.Runs = slices.Delete(record.Runs, at, at+1)
+}
+
+// allowFor keeps an outage that has just ended from counting against the runs that were live when it began.
+func (r *runs) allowFor(outageMs, now int64) {
+	for _, old := range r.byGateway {
+		record := r.edit(old.Gateway)
+		for i, run := range record.Runs {
+			if now-outageMs < run.LiveUntilMs {
+				record.Runs[i] = &rulespb.Runs_Run{Beat: run.Beat, LiveUntilMs: run.LiveUntilMs + outageMs}
+			}
+		}
+	}
+}
+
+func (r *runs) forget(now int64) {
+	if now < r.nextForgetMs {
+		return
+	}
+	memory := intake.V.Milliseconds()
+	r.nextForgetMs = now + memory // any run that is heard from now on lasts longer
+	for gateway, record := range r.byGateway {
+		for at, run := range slices.Backward(record.Runs) {
+			if due := run.LiveUntilMs + memory; now < due {
+				r.nextForgetMs = min(r.nextForgetMs, due)
+			} else {
+				dropRun(r.edit(record.Gateway), at, now)
+			}
+		}
+		if len(r.byGateway[gateway].Runs) == 0 {
+			delete(r.byGateway, gateway)
+		}
+	}
+}
+
+// steadyFor returns for how long a gateway has been live without a break.
+func (r *runs) steadyFor(gateway []byte, now int64) int64 {
+	if record := r.byGateway[key(gateway)]; hasLiveRun(record, now) {
+		return now - record.SteadySinceMs
+	}
+	return 0
+}
+
+// countsOf returns what a beat says of a job, or nil.
+func countsOf(beat *api.Beat, job uint64) *api.Beat_Poll {
+	at, found := slices.BinarySearchFunc(beat.Polls, job, func(p *api.Beat_Poll, job uint64) int { return cmp.Compare(p.Job, job) })
+	if !found {
+		return nil
+	}
+	return beat.Polls[at]
+}
+
+// haveCleared reports whether no live run of a gateway can still await a voter of a closed job.
+func (r *runs) haveCleared(gateway []byte, j *openJob, now int64) bool {
+	return !slices.ContainsFunc(r.byGateway[key(gateway)].GetRuns(), func(run *rulespb.Runs_Run) bool {
+		beat := run.Beat
+		return now < run.LiveUntilMs && (beat.TimeMs < j.record.ClosesMs() || j.movedSince(beat.LogRead) || countsOf(beat, j.record.Id).GetAwaited() > 0)
+	})
+}
+
+// trouble says why a gateway may have shut out voters of a job since some time, or returns nil.
+func (r *runs) trouble(gateway *api.Gateway, all []*api.Gateway, job uint64, since, now int64) *api.Trouble {
+	record := r.byGateway[key(gateway.Key)]
+	trouble := &api.Trouble{Gateway: gateway.Key, Url: gateway.Url, Absent: !hasLiveRun(record, now) || record.SteadySinceMs > since}
+	for _, run := range record.GetRuns() {
+		trouble.Absent = trouble.Absent || (since < run.LiveUntilMs && run.LiveUntilMs <= now)
+		counts := countsOf(run.Beat, job)
+		trouble.GivenUp += min(counts.GetGivenUp(), math.MaxUint32-trouble.GivenUp)
+		trouble.Awaited += min(counts.GetAwaited(), math.MaxUint32-trouble.Awaited)
+	}
+	for _, witness := range all {
+		for _, failed := range r.byGateway[key(witness.Key)].GetUnreachable() {
+			trouble.Unreachable = trouble.Unreachable || (failed.TimeMs > since && bytes.Equal(failed.Gateway, gateway.Key))
+		}
+	}
+	if !trouble.Absent && !trouble.Unreachable && trouble.GivenUp == 0 && trouble.Awaited == 0 {
+		return nil
+	}
+	return trouble
+}

@@ -1,0 +1,48 @@
+package rules
+
+import (
+	"bytes"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
+)
+
+// planTotal commits the first total that Q boxes have signed, once and for good.
+func (s *State) planTotal(total *rulespb.Total) (plan, error) {
+	summed := total.GetSummed()
+	j, err := s.find(summed.GetJob())
+	switch {
+	case err != nil:
+		return plan{}, err
+	case !isHash(summed.TotalDigest) || !isHash(summed.TotalHash):
+		return refuse(api.Reason_REASON_MALFORMED, "the total lacks its digest or its hash")
+	case j.record.Sealed == nil:
+		return refuse(api.Reason_REASON_TOO_EARLY, "job %d is not sealed", summed.Job)
+	case j.record.Closed == nil:
+		return will(summed.Job, func() { s.commitTotal(j, total) }), nil
+	case !bytes.Equal(j.record.Closed.TotalDigest, summed.TotalDigest):
+		return refuse(api.Reason_REASON_DUPLICATE, "job %d has another total", summed.Job)
+	}
+	return done(summed.Job), nil
+}
+
+func (s *State) commitTotal(j *openJob, total *rulespb.Total) {
+	record, summed := s.edit(j), total.Summed
+	record.Closed = &api.Closed{
+		TimeMs: s.step.now, Turnout: record.Turnout, Withheld: record.Sealed.Withheld,
+		TotalDigest: summed.TotalDigest, TotalC0: summed.TotalC0, TotalC1Digest: summed.TotalC1Digest,
+	}
+	if len(total.Total) > 0 {
+		j.total = total.Total
+		s.changed.markJob(j, parts{ballots: true})
+	} else {
+		// [Blobs] does not list this reference, so it never ends.
+		record.Closed.TotalHash = summed.TotalHash
+		s.changed.keep = append(s.changed.keep, hash(summed.TotalHash))
+	}
+	s.logMilestone(j, &api.Event{Kind: &api.Event_Closed{Closed: record.Closed}})
+	s.advance(j, api.Stage_STAGE_DECRYPTING, record.EndsMs())
+
+	// The wait for the boxes is the ledger's time, and never the members'.
+	j.lostMs = max(j.lostMs, s.lostToTheSeal(j)+s.step.now-record.Sealed.TimeMs)
+}
