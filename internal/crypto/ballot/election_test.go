@@ -1,10 +1,12 @@
 package ballot
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 
@@ -73,7 +75,7 @@ func drawSpec(spec bfv.Spec) *election {
 	for member := 1; member <= spec.Members; member++ {
 		identity, seed := signingKey("identity", member), seedOf("operator", member)
 		secret := must(bfv.NewOperatorSecret(spec.Profile, testNetwork, seed[:]))
-		key := secret.Public()
+		key := secret.PublicFor(cmp.Or(spec.Version, bfv.V2))
 		e.identities, e.secrets, e.keys = append(e.identities, identity), append(e.secrets, secret), append(e.keys, key)
 		members = append(members, bfv.Member{Identity: identity.Public().(ed25519.PublicKey), KeyDigest: key.Digest()})
 	}
@@ -91,12 +93,15 @@ func newElection(profile bfv.Profile, n, t int, questions []question.Question) *
 	return e
 }
 
-func (e *election) deal() {
-	var dealings [][]byte
+// deal has the first t members deal, and returns their dealings.
+func (e *election) deal() map[int][]byte {
+	dealings := map[int][]byte{}
 	for dealer := 1; dealer <= e.Job.Params().Threshold; dealer++ {
-		dealings = append(dealings, must(e.Job.Deal(dealer, e.keys)))
+		dealing := must(e.Job.Deal(dealer, e.keys))
+		dealings[dealer] = must(dealing, e.Job.VerifyDealing(dealer, e.keys, dealing))
 	}
-	e.accept(dealings)
+	e.accept(slices.Collect(maps.Values(dealings)))
+	return dealings
 }
 
 func toyElection() *election { return newElection(bfv.Toy, 5, 3, testQuestions) }

@@ -44,6 +44,8 @@ var (
 	ErrWrongKey = errors.New("bfv: wrong operator key")
 	// ErrIllegalVote reports a weight, a group or counts that the job does not have.
 	ErrIllegalVote = errors.New("bfv: illegal vote")
+	// ErrFalseSum reports a total that no legal ballots add up to.
+	ErrFalseSum = errors.New("bfv: not a sum of legal ballots")
 	// ErrThreshold reports dealings or shares that are not those of exactly t members.
 	ErrThreshold = errors.New("bfv: not a threshold of members")
 	// ErrLocked reports a tally of a locked job without the pad of its release.

@@ -53,7 +53,7 @@ func testWorstCase(t *testing.T, spec Spec, sign int8) {
 		noise.u[0] = push
 		copy(noise.e1, noise.u)
 		fill(noise.e0, push)
-		ballot := c.encrypt(c.key, p.countsOf(voter, vote), noise)
+		ballot := c.encrypt(c.key, p.valuesOf(voter, vote), noise)
 		if err := c.proveVote(voter, ballot, p.voteTrits(r, noise, vote)); err != nil {
 			t.Fatalf("the worst ballot is legal, but was refused: %v", err)
 		}

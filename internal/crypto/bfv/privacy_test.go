@@ -145,3 +145,9 @@ func TestStockLattigoDecryptsTheTotal(t *testing.T) {
 		}
 	})
 }
+
+// interpolate is [Params.Tally] for any number of values. From fewer than t it returns noise.
+func (p *Params) interpolate(c0 []byte, shares []MemberValue) ([]uint64, error) {
+	sum, err := p.addShares(p.Slots, c0, shares)
+	return p.round(sum), err
+}

@@ -73,14 +73,17 @@ func (c counter) decode(y vector) uint64 {
 	return value.Div(value, step).Uint64()
 }
 
-// eachSlot gives every slot in order, with the index of its count in a tally and the Δ·Pⁱ that multiplies it.
-func (p *Params) eachSlot(visit func(slot, count int, scale field.Element)) {
+// eachSlot gives every slot in order, with the index of its value in a ballot and the Δ·Pⁱ that multiplies it.
+func (p *Params) eachSlot(visit func(slot, value int, scale field.Element)) {
 	slot := 0
-	for count := range p.CountsLen() {
-		c := p.counters[count%len(p.counters)]
+	for value := range p.valuesLen() {
+		c := &powerSum
+		if value < p.ballotCounts() {
+			c = &p.counters[value%len(p.counters)]
+		}
 		scale := c.delta
 		for range c.slots {
-			visit(slot, count, scale)
+			visit(slot, value, scale)
 			slot, scale = slot+1, field.Mul(scale, c.base%field.Q)
 		}
 	}
@@ -89,14 +92,14 @@ func (p *Params) eachSlot(visit func(slot, count int, scale field.Element)) {
 // checkWithheld refuses a list that is not of the job's groups, in rising order.
 func (p *Params) checkWithheld(withheld []uint32) error {
 	for i, group := range withheld {
-		if uint64(group) >= uint64(p.Groups) || (i > 0 && group <= withheld[i-1]) {
-			return fmt.Errorf("%w: groups %v cannot be withheld from a job of %d", ErrMalformed, withheld, p.Groups)
+		if uint64(group) >= uint64(p.tallyGroups()) || (i > 0 && group <= withheld[i-1]) {
+			return fmt.Errorf("%w: groups %v cannot be withheld from a job of %d", ErrMalformed, withheld, p.tallyGroups())
 		}
 	}
 	return nil
 }
 
-// withhold clears the withheld groups' blocks of v, which has an entry for each slot or for each count.
+// withhold clears the withheld groups' blocks of v, which has an entry for each slot or count of version 2.
 func (p *Params) withhold(v []uint64, withheld []uint32) {
 	size := len(v) / p.blocks()
 	for _, group := range withheld {
