@@ -3,6 +3,7 @@ package rules_test
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -70,6 +71,15 @@ func (d *disk) store(c rules.Changes) {
 			delete(d.rows, row{"unreleased", fmt.Sprint(u.Job)})
 		}
 	}
+	for _, roll := range c.Rolls {
+		d.rows[row{"roll", fmt.Sprint(roll.Id)}] = marshal(roll)
+	}
+	for _, runs := range c.Runs {
+		d.rows[row{"runs", string(runs.Gateway)}] = marshal(runs)
+		if len(runs.Runs) == 0 {
+			delete(d.rows, row{"runs", string(runs.Gateway)})
+		}
+	}
 	for _, registry := range c.Registries {
 		d.rows[row{"registry", string(registry.Hash[:])}] = string(registry.Data)
 	}
@@ -83,8 +93,30 @@ func (d *disk) store(c rules.Changes) {
 	}
 }
 
+// index keeps what a ledger takes from an entry's leaves. Joined encodings decode as one message.
+func (d *disk) index(result rules.Result) rules.Result {
+	for _, taken := range result.Rows {
+		d.rows[row{"rows", fmt.Sprint(taken.Job)}] += marshal(&api.Bundle{Rows: []*api.Row{taken}})
+	}
+	for _, event := range result.Events {
+		if changed := event.GetRollChanged(); changed != nil {
+			d.rows[row{"generations", fmt.Sprint(changed.Roll)}] += marshal(changed)
+		}
+	}
+	return result
+}
+
+func (d *disk) taken(id uint64) []*api.Row {
+	return unmarshal(string(d.part("rows", id)), new(api.Bundle)).Rows
+}
+
 func (d *disk) storeJob(record rules.Record) {
 	id := fmt.Sprint(record.Job.Id)
+	if record.TurnoutOnly {
+		stored := d.job(record.Job.Id)
+		stored.Turnout, stored.Revision = record.Job.Turnout, record.Job.Revision
+		record.Job = stored
+	}
 	d.rows[row{"job", id}] = marshal(record.Job)
 	for table, part := range map[string][]byte{"key": record.Key, "sum": record.Sum, "serials": record.Serials, "revoked": record.Revoked} {
 		if part != nil {
@@ -125,11 +157,19 @@ func (d *disk) saved() rules.Saved {
 			saved.Answers = append(saved.Answers, unmarshal(data, new(rulespb.Answer)))
 		case "unreleased":
 			saved.Unreleased = append(saved.Unreleased, unmarshal(data, new(rulespb.Unreleased)))
+		case "runs":
+			saved.Runs = append(saved.Runs, unmarshal(data, new(rulespb.Runs)))
+		case "roll":
+			if roll := unmarshal(data, new(api.VoterRoll)); roll.Standing || !d.job(roll.Id).Stage.Final() {
+				raised := unmarshal(string(d.part("generations", roll.Id)), new(api.RollChanged))
+				saved.Rolls = append(saved.Rolls, rules.Roll{Record: roll, Generations: raised.Generations})
+			}
 		case "registry":
 			saved.Registries = append(saved.Registries, rules.Registry{Hash: [32]byte([]byte(at.key)), Data: []byte(data)})
 		case "job":
 			if j := unmarshal(data, new(api.Job)); !j.Stage.Final() {
 				record := rules.Record{Job: j, Key: d.part("key", j.Id), Sum: d.part("sum", j.Id), Serials: d.part("serials", j.Id), Revoked: d.part("revoked", j.Id)}
+				record.Rows = slices.Values(d.taken(j.Id))
 				saved.Jobs = append(saved.Jobs, record)
 			}
 		}

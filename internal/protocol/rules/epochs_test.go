@@ -66,7 +66,7 @@ func (w *world) checkEpochs(saved rules.Saved) {
 			if j.HasLost(i + 1) {
 				continue
 			}
-			needed[key] = needed[key] || anchor == nil
+			needed[key] = needed[key] || (anchor == nil && !slices.Contains(j.Stored, uint32(i+1)))
 			named := slices.ContainsFunc(freed[key].GetAnchors(), func(a *api.Freed_Anchored) bool {
 				return a.Job == j.Id && bytes.Equal(a.Hash, anchor)
 			})

@@ -79,15 +79,23 @@ func (w *world) checkJob(j, before *api.Job) {
 				Requested: event.GetRequested(), Drawn: event.GetDrawn(), Keyed: event.GetKeyed(),
 				Sealed: event.GetSealed(), Closed: event.GetClosed(), Final: event.GetFinal(), Payment: event.GetPayment(),
 			}
+			if milestone.Carried = event.GetCarried(); event.GetMoved() != nil {
+				milestone.Moves = []*api.Moved{event.GetMoved()}
+			}
 			size := proto.Size(logged)
 			proto.Merge(logged, milestone)
 			w.require(proto.Size(logged) == size+proto.Size(milestone), "job %d logged a milestone twice", j.Id)
 		}
 	}
 	milestones := &api.Job{Requested: j.Requested, Drawn: j.Drawn, Keyed: j.Keyed, Sealed: j.Sealed, Closed: j.Closed, Final: j.Final, Payment: j.Payment}
+	milestones.Carried, milestones.Moves = j.Carried, j.Moves
 	w.require(slices.Equal(leaves, j.Leaves) && proto.Equal(logged, milestones), "job %d is not as the log has it", j.Id)
 
-	w.checkBallots(j)
+	if j.Boxed() {
+		w.checkRows(j)
+	} else {
+		w.checkBallots(j)
+	}
 	w.checkAnchors(j, before)
 	if j.Keyed != nil {
 		network, _ := records.NewNetwork(w.genesis)
@@ -188,6 +196,9 @@ func (w *world) checkMoney(saved rules.Saved) {
 	}
 	for _, event := range w.log {
 		want[string(event.Charge.GetAccount())] -= event.Charge.GetAmount()
+		for _, replica := range w.genesis.Replicas {
+			want[string(replica.Keeper)] += event.Charge.GetEachKeeper()
+		}
 		switch kind := event.Kind.(type) {
 		case *api.Event_Transferred:
 			want[string(kind.Transferred.From)] -= kind.Transferred.Amount

@@ -84,7 +84,7 @@ func (c *commands) leave(operator string) *rulespb.Command {
 }
 
 func (c *commands) heartbeat(operator string) *rulespb.Command {
-	command := c.write(keyOf(operator), &api.Write{Action: &api.Write_Heartbeat{Heartbeat: &api.Heartbeat{}}})
+	command := c.write(keyOf(operator), &api.Write{Action: &api.Write_Heartbeat{Heartbeat: &api.Heartbeat{LatestEdition: rules.LatestEdition}}})
 	command.GetWrite().Write.ExpiresMs = c.now.Add(10 * time.Second).UnixMilli()
 	return command
 }
@@ -299,7 +299,7 @@ func (w *world) apply(command *rulespb.Command, outage time.Duration) rules.Resu
 	deadlineDue := len(w.state.OpenJobs()) > 0 && !w.state.NextDeadline().After(w.now)
 	checked, checkErr := w.state.Check(command, entry.Former, w.now)
 
-	result := w.state.Apply(entry)
+	result := w.disk.index(w.state.Apply(entry))
 	changes := w.state.TakeChanges()
 	w.disk.store(changes)
 	if result.FirstLeaf != uint64(len(w.log)) {
@@ -318,7 +318,7 @@ func (w *world) apply(command *rulespb.Command, outage time.Duration) rules.Resu
 	}
 
 	reloaded := w.reloadDisk.restore(w.genesis)
-	w.same("a restored replica", reloaded.Apply(entry), result)
+	w.same("a restored replica", w.reloadDisk.index(reloaded.Apply(entry)), result)
 	w.reloadDisk.store(reloaded.TakeChanges())
 	w.disk.mustEqual(w.reloadDisk, "a restored replica")
 	if reloaded.Stats() != w.state.Stats() || !reloaded.NextDeadline().Equal(w.state.NextDeadline()) {
@@ -326,7 +326,7 @@ func (w *world) apply(command *rulespb.Command, outage time.Duration) rules.Resu
 	}
 
 	entry.Former = w.lazyDisk.operator(rules.FormerOf(command))
-	w.same("a lazy replica", w.lazy.Apply(entry), result)
+	w.same("a lazy replica", w.lazyDisk.index(w.lazy.Apply(entry)), result)
 	if w.revision%7 == 0 {
 		w.lazyDisk.store(w.lazy.TakeChanges())
 		w.disk.mustEqual(w.lazyDisk, "a lazy replica")
@@ -410,6 +410,9 @@ func (w *world) votes(id uint64) []uint64 {
 				counts[entry.Serial%options] += entry.Weight
 			}
 		}
+	}
+	for option, weight := range countRows(w.disk.taken(id)) {
+		counts[option] += weight
 	}
 	return counts
 }
