@@ -22,6 +22,7 @@ before this repository and is not in it.
 | [counting-rules](counting-rules.md) | who wins: which ties matter, exact arithmetic, and checks against real elections |
 | [founding-defaults](founding-defaults.md) | the signers, capacities and HTTPS that a new network gets |
 | [rules-state-machine](rules-state-machine.md) | what the rules keep, and how they are checked |
+| [edition-3](edition-3.md) | ballots in keepers' boxes, the seal by beats, and rolls on the ledger |
 | [replica-engine](replica-engine.md) | driving raft from a core with no I/O |
 | [recovery-gate](recovery-gate.md) | coming back with an old or empty disk |
 | [coming-back](coming-back.md) | how soon the network serves again after an outage |

@@ -142,7 +142,7 @@ func (s *State) restoreJob(record Record) (*openJob, error) {
 			return nil, err
 		}
 	}
-	if revoked := j.record.Roll.GetRevoked(); revoked > 0 {
+	if revoked := j.record.Roll.GetRevoked(); revoked > 0 && params.Version == bfv.V2 {
 		j.revoked = newSerialSet(j.record.Spec().MaxVoters)
 		copy(j.revoked, record.Revoked)
 		if marked := j.revoked.count(); marked != revoked {
