@@ -38,7 +38,6 @@ One ballot in a rare cell can cost a poll a whole breakdown.
    A limit on occupied cells would admit more polls, but could only be enforced by turning voters away.
 3. **Two verifiers could differ.** The text did not say which digit of a cell is lowest; whose order "first to last" is; whether c and the bridges see pools and unused breakdowns;
    whether "connect" allows a path; how a voter number is hashed (the prototype used decimal text); or whether a ranked poll with no counters has a sum for everyone. Each now has a vector.
-   We first let each poll order its breakdowns. But the job digest binds only which are used, so the order is the roll's.
 
 ## What held
 

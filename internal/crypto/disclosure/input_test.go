@@ -24,7 +24,6 @@ func TestBadInputIsRefused(t *testing.T) {
 		"no cell 6":               errorOf(roll.Unpack(6)),
 		"no breakdown 2":          Policy{Roll: roll, Uses: []uint32{2}}.Check(),
 		"used twice":              Policy{Roll: roll, Uses: []uint32{1, 1}}.Check(),
-		"the roll's order":        Policy{Roll: roll, Uses: []uint32{1, 0}}.Check(),
 		"and no breakdowns":       Policy{Roll: roll, CellMinimum: 1}.Check(),
 		"ranked question":         Policy{Roll: roll, Uses: []uint32{0}, Ranked: true}.Check(),
 		"at least 2":              errorOf(NewPlan(usingAll(roll, 1, 1), 0, nil)),
@@ -50,7 +49,7 @@ func TestTheLimitsAreAllowed(t *testing.T) {
 	for _, p := range []Policy{
 		usingAll(Breakdowns{MaxGroups}, 2, 2),
 		usingAll(slices.Repeat(Breakdowns{4}, 8), 2, 1),
-		{Roll: slices.Repeat(Breakdowns{8}, 8), Uses: []uint32{0, 2, 3, 5, 7}, GroupMinimum: 3, CellMinimum: DefaultCellMinimum(3)},
+		{Roll: slices.Repeat(Breakdowns{8}, 8), Uses: []uint32{7, 0, 3, 2, 5}, GroupMinimum: 3, CellMinimum: DefaultCellMinimum(3)},
 	} {
 		checkTable(t, p, map[uint32]uint32{0: 1 << 31, p.Roll.Cells() - 1: 1<<31 - 1}, 2)
 	}

@@ -104,7 +104,7 @@ func tabulate(policy Policy, voters uint32, cells iter.Seq2[uint32, uint32]) (ta
 }
 
 // Sums returns the sums in the order of the total: everyone's, and then the precincts or
-// the released groups. Groups go by breakdown, and then by index.
+// the released groups. Groups go by the poll's order of breakdowns, and then by index.
 func (p *Plan) Sums() []Sum { return slices.Clone(p.sums) }
 
 // Withheld returns the other groups of the breakdowns that the poll uses, in the same order.

@@ -3,6 +3,7 @@ package disclosure
 import (
 	"errors"
 	"fmt"
+	"slices"
 )
 
 // MaxCells is the most cells that the breakdowns used by one poll may make. It bounds
@@ -12,8 +13,8 @@ const MaxCells = 1 << 16
 // A Policy is what a poll's request fixes about the sums that may be decrypted.
 type Policy struct {
 	Roll Breakdowns
-	// Uses lists the roll's breakdowns that the poll uses, by rising index.
-	// Where two cannot both be shown, the later one's groups are withheld.
+	// Uses lists the roll's breakdowns that the poll uses, by index. The order matters:
+	// where two cannot both be shown, the later one's groups are withheld.
 	Uses []uint32
 	// GroupMinimum is the fewest ballots that a linear combination of sums may cover, and
 	// CellMinimum the fewest that go into just the same sums. Both are 0 if Uses is empty.
@@ -34,8 +35,8 @@ func (p Policy) Check() error {
 		if breakdown >= uint32(len(p.Roll)) {
 			return fmt.Errorf("there is no breakdown %d: the roll has %d", breakdown, len(p.Roll))
 		}
-		if i > 0 && breakdown <= p.Uses[i-1] {
-			return fmt.Errorf("breakdown %d is used twice, or out of the roll's order", breakdown)
+		if slices.Contains(p.Uses[:i], breakdown) {
+			return fmt.Errorf("breakdown %d is used twice", breakdown)
 		}
 	}
 	switch cells := p.used().Cells(); {
@@ -66,7 +67,7 @@ func (p Policy) Reduce(cell uint32) uint32 {
 	return reduced
 }
 
-// used returns the poll's own breakdowns.
+// used returns the poll's own breakdowns, in its order.
 func (p Policy) used() Breakdowns {
 	used := make(Breakdowns, len(p.Uses))
 	for i, breakdown := range p.Uses {

@@ -162,7 +162,6 @@ func TestRandomTables(t *testing.T) {
 		for _, b := range random.Perm(len(p.Roll))[random.IntN(len(p.Roll)):] {
 			p.Uses = append(p.Uses, uint32(b))
 		}
-		slices.Sort(p.Uses)
 		for p.used().Cells() > MaxCells {
 			p.Uses = p.Uses[1:]
 		}
