@@ -32,6 +32,18 @@ type questionVector struct {
 	Optional bool          `json:"optional"`
 	Variance bool          `json:"variance"`
 	Ties     bool          `json:"ties"`
+
+	Points     []int            `json:"points,omitempty"`
+	Costs      []int            `json:"costs,omitempty"`
+	MaxCost    int              `json:"max_cost,omitempty"`
+	Categories []categoryVector `json:"categories,omitempty"`
+}
+
+type categoryVector struct {
+	Options []int `json:"options"`
+	Min     int   `json:"min"`
+	Max     int   `json:"max"`
+	MaxCost int   `json:"max_cost"`
 }
 
 type memberVector struct {
@@ -67,7 +79,11 @@ func describeJob(job *bfv.Job) jobVector {
 		v.Members = append(v.Members, memberVector{hexBytes(m.Identity), hexOf(m.KeyDigest)})
 	}
 	for _, q := range p.Questions {
-		v.Questions = append(v.Questions, questionVector{q.Kind, q.Options, q.Min, q.Max, q.Optional, q.Variance, q.Ties})
+		var categories []categoryVector
+		for _, c := range q.Categories {
+			categories = append(categories, categoryVector(c))
+		}
+		v.Questions = append(v.Questions, questionVector{q.Kind, q.Options, q.Min, q.Max, q.Optional, q.Variance, q.Ties, q.Points, q.Costs, q.MaxCost, categories})
 	}
 	return v
 }
@@ -89,17 +105,21 @@ type ballotVector struct {
 	BallotDigest     hexBytes `json:"ballot_digest"`
 }
 
-var vectorPolls = []struct {
+type vectorPoll struct {
 	name string
 	spec bfv.Spec
-}{
+}
+
+var vectorPolls = []vectorPoll{
 	{"toy-pick", vectorSpec(bfv.Toy, 100, 100, 0, questiontest.EveryKind[0])},
 	{"toy-every-kind", vectorSpec(bfv.Toy, 100, 100, 0, questiontest.EveryKind...)},
 	{"toy-groups-and-weights", vectorSpec(bfv.Toy, 1000, 1<<40, 3, questiontest.EveryKind[1], questiontest.EveryKind[6])},
-	// These three take one row each of the short proof's table.
+	// These four take every row of the short proof's table.
 	{"standard-pick", vectorSpec(bfv.Standard, 50000, 50000, 0, benchQuestions...)},
 	{"standard-every-kind", vectorSpec(bfv.Standard, 50000, 50000, 0, questiontest.EveryKind...)},
 	{"standard-groups-and-weights", vectorSpec(bfv.Standard, 1_000_000, 1<<50, 4, question.Question{Kind: question.Ranking, Options: 4})},
+	// This has all 256 slots, and all 16,384 entries of z. Version 3 would prove it with another row.
+	{"standard-largest", vectorSpec(bfv.Standard, 50, 50, 0, question.Question{Kind: question.Number, Options: 256, Max: 1<<20 - 1})},
 }
 
 func vectorSpec(profile bfv.Profile, ballots uint32, weight uint64, groups int, questions ...question.Question) bfv.Spec {
@@ -117,35 +137,38 @@ func vectorKey(profile bfv.Profile) []byte {
 // would still verify, so every prover must give these very bytes.
 func TestBallotVectors(t *testing.T) {
 	var all []ballotVector
-	pin := func(name string, data []byte) {
-		if !bytes.Equal(vectors("").read(t, name, func() []byte { return data }), data) {
-			t.Errorf("%s has changed", name)
-		}
-	}
 	for _, poll := range vectorPolls {
-		e, spec := drawSpec(poll.spec), poll.spec
-		e.Key = must(bfv.ParseKey(spec.Profile, vectorKey(spec.Profile)))
-		pass, seed := groupPass(42, spec.MaxWeight/3, uint32(spec.Groups/2)), seedOf(poll.name)
-		v := ballotVector{
-			Name: poll.name, Job: describeJob(e.Job), Pass: pass.Text(), Seed: seed[:], KeyDigest: hexOf(e.Key.Digest()),
-			KeyFile: fmt.Sprintf("ballots/%v-key.bin", spec.Profile), BallotFile: "ballots/" + poll.name + ".bin",
-		}
-		random := rand.New(rand.NewChaCha8(seed))
-		for _, q := range spec.Questions {
-			v.Answers = append(v.Answers, questiontest.Random(random, q))
-		}
-		for _, bit := range must(question.Encode(spec.Questions, v.Answers)) {
-			v.Bits += fmt.Sprint(bit)
-		}
-		v.Counts = must(e.Job.Params().Counts(pass.AsVoter(), v.Answers))
-
-		ciphertext, proof, err := e.Job.EncryptVote(e.Key, pass.AsVoter(), v.Answers, seed)
-		data := must(Seal(pass, ciphertext, proof), err)
-		verified := must(e.Verify(data))
-		v.CiphertextDigest, v.BallotDigest = hexOf(verified.CiphertextDigest), hexOf(verified.Digest)
-		pin(v.KeyFile, e.Key.Bytes())
-		pin(v.BallotFile, data)
+		e, pass := keyed(poll.spec), groupPass(42, poll.spec.MaxWeight/3, uint32(poll.spec.Groups/2))
+		v, _ := e.pinBallot(t, "ballots", poll.name, pass, e.firstDraft(pass))
 		all = append(all, v)
 	}
-	pin("ballots.json", append(must(json.MarshalIndent(all, "", " ")), '\n'))
+	pin(t, "ballots.json", append(must(json.MarshalIndent(all, "", " ")), '\n'))
+}
+
+func pin(t *testing.T, name string, data []byte) {
+	if !bytes.Equal(vectors("").read(t, name, func() []byte { return data }), data) {
+		t.Errorf("%s has changed", name)
+	}
+}
+
+// pinBallot fills a draft with the answers and the seed that follow from its name.
+func (e *election) pinBallot(t *testing.T, folder, name string, pass Pass, d draft) (ballotVector, Stub) {
+	params, seed, voter := e.Job.Params(), seedOf(name), d.header.AsVoter()
+	v := ballotVector{
+		Name: name, Job: describeJob(e.Job), Pass: pass.Text(), Seed: seed[:], KeyDigest: hexOf(e.Key.Digest()),
+		KeyFile: fmt.Sprintf("ballots/%v-key.bin", params.Profile), BallotFile: folder + "/" + name + ".bin",
+		Answers: randomAnswers(rand.New(rand.NewChaCha8(seed)), params.Questions),
+	}
+	for _, bit := range must(question.Encode(params.Questions, v.Answers)) {
+		v.Bits += fmt.Sprint(bit)
+	}
+	v.Counts = must(params.Counts(voter, v.Answers))
+
+	ciphertext, proof, err := e.Job.EncryptVote(e.Key, voter, v.Answers, seed)
+	data := must(d.seal(ciphertext, proof), err)
+	verified := must(e.Verify(data))
+	v.CiphertextDigest, v.BallotDigest = hexOf(verified.CiphertextDigest), hexOf(verified.Digest)
+	pin(t, v.KeyFile, e.Key.Bytes())
+	pin(t, v.BallotFile, data)
+	return v, verified.Stub
 }

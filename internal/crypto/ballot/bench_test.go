@@ -1,6 +1,7 @@
 package ballot
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -101,5 +102,64 @@ func BenchmarkKinds(b *testing.B) {
 			b.ReportMetric(float64(len(median)), "bytes")
 			b.ReportMetric(float64(e.Job.Params().Slots), "slots")
 		})
+	}
+}
+
+// costedBallots are polls at 11 of 21, with the size in KB that their ballots are meant to keep to.
+func costedBallots(visit func(name string, e *election, pass Pass, answers []question.Answer, kilobytes int)) {
+	pick := func(options int) question.Question { return question.Question{Options: options, Min: 1, Max: 1} }
+	for _, poll := range []struct {
+		name      string
+		voters    uint32
+		asked     question.Question
+		kilobytes int
+	}{
+		{"16 options", 50000, pick(16), 34},
+		{"594 slots", 50000, pick(297), 53},
+		{"2,048 slots", 20000, pick(2048), 87},
+		{"13 of 14 ranked", 20000, question.Question{Kind: question.STV, Options: 14, Max: 13}, 53},
+		{"9 of 40 ranked", 5000, question.Question{Kind: question.STV, Options: 40, Max: 9}, 53},
+		{"13 of 14 ranked by 30", 30, question.Question{Kind: question.STV, Options: 14, Max: 13}, 38},
+	} {
+		spec := onRoll(vectorSpec(bfv.Standard, poll.voters, uint64(poll.voters), 0, poll.asked))
+		spec.Members, spec.Threshold = 21, 11
+		visit(poll.name, keyed(spec), rollPass(1, 1, 0), randomAnswers(rand.New(rand.NewPCG(1, 1)), spec.Questions), poll.kilobytes)
+	}
+}
+
+// The bound is for the longest Merkle path. The usual one is 500 to 700 bytes shorter.
+func TestRollBallotSizes(t *testing.T) {
+	costedBallots(func(name string, e *election, pass Pass, answers []question.Answer, kilobytes int) {
+		data, bound := e.cast(pass, answers), MaxSize(e.Job.Params())
+		if must(e.Verify(data)); len(data) > bound || bound >= 1000*kilobytes+500 {
+			t.Errorf("%s: a ballot has %d bytes and at most %d, want %d KB", name, len(data), bound, kilobytes)
+		}
+	})
+}
+
+// BenchmarkRollBallots matches BenchmarkMakeBallot and BenchmarkVerifyBallot, for version 3.
+func BenchmarkRollBallots(b *testing.B) {
+	costedBallots(func(name string, e *election, pass Pass, answers []question.Answer, _ int) {
+		b.Run(name+"/make", func(b *testing.B) {
+			size := 0
+			for b.Loop() {
+				size += len(e.cast(pass, answers))
+			}
+			b.ReportMetric(float64(size/b.N), "bytes")
+		})
+		b.Run(name+"/verify", func(b *testing.B) {
+			data := e.cast(pass, answers)
+			for b.Loop() {
+				must(e.Verify(data))
+			}
+		})
+	})
+}
+
+func BenchmarkCheckStub(b *testing.B) {
+	e := keyed(rollSpec())
+	stub := must(StubOf(e.cast(rollPass(1, 1, 0), testAnswers))).Bytes()
+	for b.Loop() {
+		must(e.CheckStub(stub))
 	}
 }

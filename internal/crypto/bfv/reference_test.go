@@ -142,7 +142,12 @@ type system func(w ref) []equation
 func (c *committee) voteEntries(v Voter, ciphertext []byte, x ref) (z ref) {
 	p, rule := c.params, question.RuleOf(c.params.Questions)
 	n, k, public := p.Profile.Degree(), p.Slots, refOfBytes(ciphertext)
-	z = slices.Clone(x)
+	x, powers := x[:len(x)-p.Powers], x[len(x)-p.Powers:]
+	z, _ = cubesAsWritten(powers)
+	z = append(z, x...)
+	if p.IgnoreWeights {
+		v.Weight = 1
+	}
 	u, low := x.next(n), public[n:]
 	for place := uint64(3); place <= 2187; place *= 3 {
 		low = low.minus(x.next(k).scaled(place))
@@ -168,10 +173,17 @@ func (c *committee) voteEntries(v Voter, ciphertext []byte, x ref) (z ref) {
 			}
 		}
 	}
+	for _, power := range powers {
+		m = append(m, ref{1, 1 << 17, 1 << 34}.scaled(power)...)
+	}
 	z = slices.Concat(z, public[:n].minus(coefficientsOf(c.a()).times(u)), low.minus(refOfBytes(c.key.Bytes()).times(u)[:k]).minus(m))
 	z = append(z, bits.minus(slices.Repeat(ref{1}, len(bits)))...)
 	for _, f := range rule.Trits {
 		z = append(z, valueOf(f))
+	}
+	if len(powers) > 0 {
+		gap := powers[0] + q - valueOf(rule.Ranking)
+		z = append(z, (gap+1)%q, (gap-1)%q)
 	}
 	return z
 }

@@ -46,6 +46,12 @@ func TestEveryKind(t *testing.T) {
 	}{
 		"a choice with blanks": {question.Question{Options: 2, Max: 1}, []cast{{3, a{1}}, {2, a{}}}, Question{Totals: []int64{0, 3}, Blank: 2}},
 		"approval":             {question.Question{Options: 2, Max: 2}, []cast{{3, a{0, 1}}, {9, a{}}}, Question{Totals: []int64{3, 3}}},
+		"two, or abstain":      {question.Question{Options: 2, Min: 2, Max: 2, Optional: true}, []cast{{3, a{0, 1}}, {9, a{}}}, Question{Totals: []int64{3, 3}, Blank: 9}},
+		"transferable votes":   {question.Question{Kind: question.STV, Options: 2, Max: 2}, []cast{{1, a{2, 1}}}, Question{}},
+		"points": {
+			question.Question{Kind: question.Borda, Options: 3, Points: []int{5, 1}}, []cast{{3, a{1, 2, none}}, {2, a{none, none, 1}}},
+			Question{Totals: []int64{15, 3, 10}, Places: []int{1, 3, 2}},
+		},
 		"a scale": {
 			question.Question{Kind: question.Scale, Options: 2, Min: 1, Max: 4, Optional: true},
 			[]cast{{2, a{1, none}}, {2, a{4, none}}, {7, a{none, none}}},

@@ -54,7 +54,7 @@ func legalAnswers(q Question) (legal []Answer) {
 // what some legal answer does, and every legal answer must have one. So there is
 // no cycle of three, no R + 1, no false product bit and no overspent budget.
 func TestRulesAdmitExactlyTheLegalAnswers(t *testing.T) {
-	questions := append(slices.Clone(questiontest.EveryKind),
+	questions := append(slices.Concat(questiontest.EveryKind, questiontest.EveryNewKind), Question{Kind: question.STV, Options: 3, Max: 3},
 		Question{Kind: question.Pick, Options: 3, Max: 1}, Question{Kind: question.Ranking, Options: 5}, Question{Kind: question.Ranking, Options: 4, Ties: true})
 	for most := 1; most <= 17; most++ {
 		questions = append(questions, Question{Kind: question.Number, Options: 1, Max: most, Variance: true})
@@ -67,7 +67,7 @@ func TestRulesAdmitExactlyTheLegalAnswers(t *testing.T) {
 			if err != nil || slices.Max(vote) > 1 || !obeys(rule, vote) || !slices.Equal(countersOf(rule, vote), counters) {
 				t.Fatalf("%+v: %v became %v (%v)", q, answer, vote, err)
 			}
-			want[fmt.Sprint(counters)] = true
+			want[fmt.Sprint(counters, rule.Ranking.Of(vote))] = true
 		}
 		vote, largest := make(question.Vote, rule.Bits), make([]uint64, len(rule.Counters))
 		for setting := range uint64(1) << rule.Bits {
@@ -75,7 +75,7 @@ func TestRulesAdmitExactlyTheLegalAnswers(t *testing.T) {
 				vote[i] = (setting >> i) & 1
 			}
 			if obeys(rule, vote) {
-				got[fmt.Sprint(countersOf(rule, vote))] = true
+				got[fmt.Sprint(countersOf(rule, vote), rule.Ranking.Of(vote))] = true
 				for i, x := range countersOf(rule, vote) {
 					largest[i] = max(largest[i], x)
 				}
@@ -98,6 +98,10 @@ func TestKnownNumbersOfAnswers(t *testing.T) {
 		{Question{Kind: question.Budget, Options: 3, Min: 4, Max: 4}, 15},
 		{Question{Kind: question.Pick, Options: 4, Min: 1, Max: 2}, 10},
 		{Question{Kind: question.Scale, Options: 2, Max: 2, Optional: true}, 16},
+		{Question{Kind: question.Pick, Options: 4, Min: 2, Max: 2, Optional: true}, 7},
+		{Question{Kind: question.Pick, Options: 3, Max: 3, Costs: []int{1, 2, 3}, MaxCost: 3}, 5},
+		{Question{Kind: question.Borda, Options: 4, Points: []int{2, 1}}, 17},
+		{Question{Kind: question.Borda, Options: 4, Min: 2, Points: []int{3, 2, 1}}, 36},
 		{Question{Kind: question.Number, Options: 1, Min: 3, Max: 9}, 7},
 		{Question{Kind: question.Number, Options: 1, Max: 1, Optional: true}, 3},
 	} {
@@ -122,7 +126,7 @@ var largest = []Question{
 }
 
 func TestManyQuestionsTogether(t *testing.T) {
-	questions, random := slices.Concat(questiontest.EveryKind, largest), rand.New(rand.NewPCG(1, 2))
+	questions, random := slices.Concat(questiontest.EveryKind, questiontest.EveryNewKind, largest), rand.New(rand.NewPCG(1, 2))
 	rule := question.RuleOf(questions)
 	if got := (question.Size{Bits: rule.Bits, Trits: len(rule.Trits), Counters: len(rule.Counters)}); got != question.SizeOf(questions...) {
 		t.Errorf("the rule has %+v, and is said to have %+v", got, question.SizeOf(questions...))
@@ -147,15 +151,20 @@ func TestManyQuestionsTogether(t *testing.T) {
 // A proof checks forms modulo q. That is the same as checking them in the
 // integers only if none can reach q/2.
 func TestNoFormCanWrapAround(t *testing.T) {
-	for _, f := range question.RuleOf(largest).Trits {
+	if reach := largestReach(largest); reach >= field.Q/2 {
+		t.Fatalf("a form reaches %g", reach)
+	}
+}
+
+func largestReach(questions []Question) (most float64) {
+	for _, f := range question.RuleOf(questions).Trits {
 		reach := math.Abs(float64(f.Constant))
 		for _, term := range f.Terms {
 			reach += math.Abs(float64(term.Times))
 		}
-		if reach >= field.Q/2 {
-			t.Fatalf("a form reaches %g", reach)
-		}
+		most = max(most, reach)
 	}
+	return most
 }
 
 func TestInvalidQuestions(t *testing.T) {

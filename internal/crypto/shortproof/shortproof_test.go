@@ -15,6 +15,7 @@ import (
 type system struct {
 	committed int
 	rows      []row
+	defects   []row // y, for the entries that are cubed
 }
 
 type row struct {
@@ -30,9 +31,9 @@ func (s system) apply(x vector) (z vector) {
 	return z
 }
 
-func (s system) statement() Statement {
-	transpose := func(dst, weights vector) (sum field.Element) {
-		for i, r := range s.rows {
+func transposeOf(rows []row) func(dst, weights vector) field.Element {
+	return func(dst, weights vector) (sum field.Element) {
+		for i, r := range rows {
 			for k, at := range r.at {
 				dst[at] = field.Add(dst[at], field.Mul(weights[i], r.weights[k]))
 			}
@@ -40,7 +41,13 @@ func (s system) statement() Statement {
 		}
 		return sum
 	}
-	return Statement{Committed: s.committed, Checked: len(s.rows), Chain: transcript.New("test"), Transpose: transpose}
+}
+
+func (s system) statement() Statement {
+	return Statement{
+		Committed: s.committed, Checked: len(s.rows), Chain: transcript.New("test"), Transpose: transposeOf(s.rows),
+		Cubes: len(s.defects), TransposeCubes: transposeOf(s.defects),
+	}
 }
 
 func uniform(n int) vector {
@@ -73,7 +80,7 @@ func (s system) prove(t testing.TB, profile Profile, x vector) []byte {
 
 func TestTrueStatementsOfEverySizeHold(t *testing.T) {
 	sizes := [][2]int{{1, 2}, {2, 3}, {5, 4}, {40, 255}, {300, 256}, {300, 257}, {2176, 4258}, {2304, 4096},
-		{2305, 4097}, {3072, 8191}, {3073, 8193}, {MaxCheckedV2, MaxChecked}}
+		{2305, 4097}, {3072, 8191}, {3073, 8193}, {6145, 16385}, {14337, 32769}, {MaxChecked, MaxChecked}}
 	for _, profile := range []Profile{Standard, Toy} {
 		for _, size := range sizes {
 			s, x := randomSystem(size[0], size[1])
@@ -98,6 +105,9 @@ func TestStatementsThatDoNotFitAreRefused(t *testing.T) {
 	if _, err := Prove(Standard, s.statement(), x[1:], s.apply(x), transcript.Secret()); !errors.Is(err, ErrSize) {
 		t.Errorf("a short x: %v", err)
 	}
+	if MaxSize(StandardV2, 1, MaxCheckedV2) == 0 || MaxSize(StandardV2, 1, MaxCheckedV2+1) != 0 {
+		t.Error("version 2's limit has moved")
+	}
 	if err := Verify(0, s.statement(), nil); !errors.Is(err, ErrProfile) {
 		t.Errorf("no profile: %v", err)
 	}
@@ -106,8 +116,8 @@ func TestStatementsThatDoNotFitAreRefused(t *testing.T) {
 // A prover that forgot a mask would still verify, so it is held to the schoolbook one.
 func TestTheProverMatchesTheSchoolbook(t *testing.T) {
 	for profile, rows := range table {
-		for _, p := range rows {
-			s, x := randomSystem(150, 301)
+		for i, p := range rows {
+			s, x := cubedSystem(150, 301, i%2*50)
 			shape, seed := p.shape(150, 301), [32]byte{byte(profile)}
 			got := prove(shape, s.statement(), x, s.apply(x), transcript.Expand(seed))
 			if !bytes.Equal(got, forge(shape, s, x, cheat{}, transcript.Expand(seed))) {
@@ -134,7 +144,7 @@ func TestEqTableMatchesTheSchoolbook(t *testing.T) {
 func TestEveryEntryIsChecked(t *testing.T) {
 	s, x := randomSystem(20, 67)
 	for i := range s.rows {
-		bad := system{s.committed, slices.Clone(s.rows)}
+		bad := system{committed: s.committed, rows: slices.Clone(s.rows)}
 		bad.rows[i].constant = field.Add(s.rows[i].constant, field.Sub(2, s.apply(x)[i]))
 		if Verify(Toy, bad.statement(), bad.prove(t, Toy, x)) == nil {
 			t.Errorf("entry %d may be 2", i)

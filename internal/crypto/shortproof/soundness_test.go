@@ -24,7 +24,7 @@ func meetsBounds(p parameters, securityBits int) bool {
 }
 
 func TestSoundnessBounds(t *testing.T) {
-	for profile, bits := range map[Profile]int{Standard: 128, Toy: 32} {
+	for profile, bits := range map[Profile]int{Standard: 128, Toy: 32, StandardV2: 128, ToyV2: 32} {
 		for _, p := range table[profile] {
 			if !meetsBounds(p, bits) || p.polyLen() > blockLen {
 				t.Errorf("%+v falls short", p)
