@@ -1,0 +1,126 @@
+// Package recordings holds whole networks as earlier versions left them on disk, for
+// the tests that today's build opens them. testdata/record.sh makes them.
+//
+// Each has four replicas of which three must sign, two gateways, three operators, and these polls:
+//
+//	complete    with groups and weights
+//	too few     failed at its seal
+//	no key      failed for lack of a dealing
+//	cancelled   by the treasury
+//	drawing     requested in the network's last milliseconds
+//	keygen      has two dealings of three
+//	voting      with groups, weights, revocations and an enlargement, and no anchor
+//	anchored    voting; its epoch has ended, so all have anchored
+//	closing     voting, and so near its close that two have anchored
+//	busy        voting; if the network was killed, ballots were on their way
+//	unsealed    closed, and held by its gateways
+//	decrypting  has two shares of three
+//	publishing  has its shares
+//
+// Those that were killed have a signed snapshot, which holds open polls. The others have none.
+// The profile is the toy one, and the keys guard nothing.
+package recordings
+
+import (
+	"archive/tar"
+	"embed"
+	"encoding/json"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/quorumglass/quorumglass/internal/lab/bubble"
+)
+
+const suffix = ".tar.zst"
+
+//go:embed testdata/*.tar.zst
+var packed embed.FS
+
+// Names lists the recordings. Each is named for its version, its edition, and how it ended.
+func Names() (names []string) {
+	entries, _ := packed.ReadDir("testdata")
+	for _, entry := range entries {
+		names = append(names, strings.TrimSuffix(entry.Name(), suffix))
+	}
+	return names
+}
+
+// A Recording is a test's own copy of one, laid out as by package devnet.
+type Recording struct {
+	Dir string
+	Manifest
+}
+
+// Unpack copies a recording into a folder that lasts as long as the test.
+func Unpack(t testing.TB, name string) *Recording {
+	t.Helper()
+	r := &Recording{Dir: t.TempDir()}
+	if err := unpack(name, r.Dir); err != nil {
+		t.Fatal(err)
+	}
+	if err := json.Unmarshal(r.Read(t, ManifestFile), &r.Manifest); err != nil {
+		t.Fatal(err)
+	}
+	return r
+}
+
+// Read returns a file that the manifest names.
+func (r *Recording) Read(t testing.TB, name string) []byte {
+	t.Helper()
+	data, err := os.ReadFile(filepath.Join(r.Dir, name))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return data
+}
+
+// Config resumes the network a second after it stopped. By the real clock its polls closed long ago.
+func (r *Recording) Config() bubble.Config {
+	return bubble.Config{Dir: r.Dir, Time: r.Stopped.Add(time.Second)}
+}
+
+func unpack(name, dir string) error {
+	file, err := packed.Open("testdata/" + name + suffix)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	plain, err := zstd.NewReader(file)
+	if err != nil {
+		return err
+	}
+	defer plain.Close()
+	for archive := tar.NewReader(plain); err == nil; {
+		err = unpackNext(archive, dir)
+	}
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return err
+}
+
+func unpackNext(archive *tar.Reader, dir string) error {
+	header, err := archive.Next()
+	if err != nil {
+		return err
+	}
+	path, mode := filepath.Join(dir, header.Name), header.FileInfo().Mode()
+	if mode.IsDir() {
+		return os.MkdirAll(path, mode.Perm())
+	}
+	data, err := io.ReadAll(archive)
+	if err != nil {
+		return err
+	}
+	if err := os.WriteFile(path, data, mode.Perm()); err != nil {
+		return err
+	}
+	return os.Chtimes(path, header.ModTime, header.ModTime) // operators go by their files' ages
+}
