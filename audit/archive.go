@@ -23,6 +23,7 @@ import (
 
 // The layout of an archive, which docs/auditors.md describes for its readers.
 const (
+	formatFile     = "format"
 	genesisFile    = "genesis.json"
 	pollFile       = "poll.json"
 	proofFile      = "proof.json" // beside poll.json, and in each batch's folder
@@ -127,6 +128,9 @@ func isOfRecord(name string) bool {
 
 func (a archiveSource) record(context.Context) (folder, error) {
 	if err := checkZipNames(a.FS); err != nil {
+		return nil, err
+	}
+	if err := a.checkFormat(); err != nil {
 		return nil, err
 	}
 	entries, err := fs.ReadDir(a, ".")

@@ -327,6 +327,7 @@ func TestAudit(t *testing.T) {
 	t.Run("members out of reach", f.testMembersOutOfReach)
 	t.Run("every field", f.testEveryField)
 	t.Run("other spellings", f.testOtherSpellings)
+	t.Run("other formats", f.testOtherFormatsAreRefused)
 	t.Run("other zip files", f.testOtherZipFiles)
 	t.Run("the second verifier agrees", f.testTheSecondVerifierAgrees)
 	t.Run("members down", f.testMembersDown)
@@ -335,7 +336,7 @@ func TestAudit(t *testing.T) {
 
 func (f *fixture) testNoFileMayBeLeftOut(t *testing.T) {
 	for name := range f.forge().files {
-		if name == "genesis.json" || name == "poll.json" {
+		if name == "genesis.json" || name == "poll.json" || name == "format" { // version 2 wrote no format
 			continue
 		}
 		g := f.forge()
