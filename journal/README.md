@@ -97,6 +97,7 @@ before this repository and is not in it.
 | [speed-after-sealing](speed-after-sealing.md) | what sealing and cosigning cost, what was won back, and what stands in the way of the rest |
 | [small-machines](small-machines.md) | how many cores `disks` needs, and what fed its collapse on fewer |
 | [ci](ci.md) | running the tests side by side |
+| [real-nodes-on-simulated-time](real-nodes-on-simulated-time.md) | whole polls in one process, recordings of earlier versions, and the quick tests |
 | [changed-tests](changed-tests.md) | fault tests that were changed, and whether they are as strict |
 | [last-check](last-check.md) | the promises, checked after the last fixes; 35 of 40 runs passed, and no answer was wrong |
 | [newcomer](newcomer.md) | six tasks in the console with only the README, and what got in the way |
