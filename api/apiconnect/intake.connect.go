@@ -58,6 +58,7 @@ const (
 type IntakeServiceClient interface {
 	// SubmitBundle returns once the bundle is applied. It is safe to repeat.
 	SubmitBundle(context.Context, *api.SubmitBundleRequest) (*api.SubmitBundleResponse, error)
+	// SubmitBeat returns once the beat is checked and on its way. It may yet be lost.
 	SubmitBeat(context.Context, *api.SubmitBeatRequest) (*api.SubmitBeatResponse, error)
 	// SubmitTotal returns once the job has a total, or needs none.
 	SubmitTotal(context.Context, *api.SubmitTotalRequest) (*api.SubmitTotalResponse, error)
@@ -147,6 +148,7 @@ func (c *intakeServiceClient) FollowLog(ctx context.Context, req *api.FollowLogR
 type IntakeServiceHandler interface {
 	// SubmitBundle returns once the bundle is applied. It is safe to repeat.
 	SubmitBundle(context.Context, *api.SubmitBundleRequest) (*api.SubmitBundleResponse, error)
+	// SubmitBeat returns once the beat is checked and on its way. It may yet be lost.
 	SubmitBeat(context.Context, *api.SubmitBeatRequest) (*api.SubmitBeatResponse, error)
 	// SubmitTotal returns once the job has a total, or needs none.
 	SubmitTotal(context.Context, *api.SubmitTotalRequest) (*api.SubmitTotalResponse, error)

@@ -1,0 +1,176 @@
+// Package follow reads the cosigned log as it grows, for gateways and boxes. It believes
+// no replica: it checks all that one sends, and leaves one that is silent, lags or lies.
+package follow
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/hedge"
+	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
+	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
+	"github.com/quorumglass/quorumglass/internal/sys/sleep"
+)
+
+// Config describes a follower. The first two fields must be set.
+type Config struct {
+	// Ledger must talk to the replicas themselves.
+	Ledger  *ledgerclient.Client
+	Network *evidence.Network
+	// Patience is for how long a replica may be silent, or behind another. The default is a second.
+	Patience time.Duration
+	// CacheBytes bounds the polls' keys that are kept. The default is 128 MiB.
+	CacheBytes int
+	Log        *slog.Logger
+}
+
+// mostDoublings bounds how far patience grows while no replica gets a response through, as on a slow link.
+const mostDoublings = 3
+
+var (
+	errSilent   = errors.New("it is silent")
+	errLags     = errors.New("another has more of the signed log")
+	errOtherLog = errors.New("its signed log does not begin with what was read")
+)
+
+// A Follower is safe for concurrent use.
+type Follower struct {
+	cfg  Config
+	jobs *jobs
+	read atomic.Pointer[ledgerclient.SeenLog]
+}
+
+// New returns a follower that awaits [Follower.Run].
+func New(cfg Config) *Follower {
+	cfg.Patience, cfg.CacheBytes = cmp.Or(cfg.Patience, time.Second), cmp.Or(cfg.CacheBytes, 128<<20)
+	cfg.Log = cmp.Or(cfg.Log, slog.Default())
+	f := &Follower{cfg: cfg, jobs: newJobs(cfg)}
+	f.read.Store(new(ledgerclient.SeenLog))
+	return f
+}
+
+// Read returns how many of the log's leaves have been handled, or were skipped at the start.
+func (f *Follower) Read() uint64 { return uint64(f.read.Load().N) }
+
+// Latest returns a cosigned log that has all that Q replicas had signed when it was called. Its errors may pass.
+func (f *Follower) Latest(ctx context.Context) (tlog.Tree, error) {
+	var mu sync.Mutex
+	var longest tlog.Tree
+	ask := func(ctx context.Context) (bool, error) {
+		tree, err := f.checkpoint(ctx)
+		mu.Lock()
+		defer mu.Unlock()
+		if tree.N > longest.N {
+			longest = tree
+		}
+		return true, err
+	}
+	_, err := ledgerclient.Agreed(ctx, f.cfg.Ledger, ask, func(answered bool) bool { return answered })
+	mu.Lock()
+	defer mu.Unlock()
+	return longest, err
+}
+
+func (f *Follower) checkpoint(ctx context.Context) (tlog.Tree, error) {
+	response, err := f.cfg.Ledger.GetCheckpoint(ctx, new(api.GetCheckpointRequest))
+	if err != nil {
+		return tlog.Tree{}, err
+	}
+	return f.cfg.Network.Checkpoint(response.Checkpoint)
+}
+
+// Run gives handle every leaf after from, once and in order. From is zero, or from [Follower.Latest], or some run's
+// After; with no Hash it is just an index. A slow handler only slows the stream. Call Run once.
+//
+// It returns when ctx ends, when handle fails, or with [ledgerclient.ErrLogLost].
+func (f *Follower) Run(ctx context.Context, from tlog.Tree, handle func(*evidence.Run) error) error {
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	f.read.Store(&ledgerclient.SeenLog{Tree: from, At: time.Now()})
+	deliver := func(run *evidence.Run) error {
+		defer f.jobs.retire(f.jobs.advance(run))
+		if err := handle(run); err != nil {
+			stop(err)
+			return err
+		}
+		f.read.Store(&ledgerclient.SeenLog{Tree: run.After, At: time.Now()})
+		return nil
+	}
+
+	pool := f.cfg.Ledger.Pool
+	// Strictly in turn: a liar passes every probe, and may be the only one that does.
+	for replica, failures := pool.Order(ctx)[0], 0; ctx.Err() == nil; replica = (replica + 1) % pool.Len() {
+		rounds := min(failures/pool.Len(), mostDoublings)
+		heard, err := f.stay(ctx, replica, f.cfg.Patience<<rounds, deliver)
+		f.cfg.Log.Debug("no longer following the log at a replica", "replica", replica+1, "why", err)
+		if failures++; heard {
+			failures = 0
+		}
+		if read := f.read.Load(); read.Hash != (tlog.Hash{}) && (errors.Is(err, errOtherLog) || api.ReasonOf(err) == api.Reason_REASON_NOT_FOUND) {
+			if err := f.checkKept(ctx, *read); errors.Is(err, ledgerclient.ErrLogLost) {
+				return err
+			}
+		}
+		sleep.For(ctx, pool.Backoff(hedge.LeastPause<<rounds))
+	}
+	return context.Cause(ctx)
+}
+
+// checkKept is brief, since a liar can bring it about.
+func (f *Follower) checkKept(ctx context.Context, read ledgerclient.SeenLog) error {
+	ctx, cancel := context.WithTimeout(ctx, f.cfg.Ledger.Pool.Allow(f.cfg.Patience))
+	defer cancel()
+	_, err := f.cfg.Ledger.Kept(ctx, f.cfg.Network, read)
+	return err
+}
+
+// stay follows one replica for as long as it serves well, and reports whether it ever did.
+func (f *Follower) stay(ctx context.Context, replica int, patience time.Duration, deliver func(*evidence.Run) error) (heard bool, err error) {
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	ctx, leave := context.WithCancelCause(ctx)
+	defer leave(nil)
+	var waits stopwatch
+	watching.Go(func() { leave(f.awaitLag(ctx, replica, &waits)) })
+
+	pool := f.cfg.Ledger.Pool
+	silence := time.AfterFunc(pool.Allow(patience), func() { leave(errSilent) })
+	defer silence.Stop()
+	waits.start()
+	err = f.cfg.Ledger.StreamLog(ctx, replica, f.Read(), func(response *api.FollowLogResponse) error {
+		// The handler's time is not the replica's fault.
+		silence.Stop()
+		waits.stop()
+		err := f.take(response, deliver)
+		heard = heard || err == nil
+		waits.start()
+		silence.Reset(pool.Allow(patience))
+		return err
+	})
+	return heard, cmp.Or(context.Cause(ctx), err)
+}
+
+func (f *Follower) take(response *api.FollowLogResponse, deliver func(*evidence.Run) error) error {
+	if response.Proof == nil {
+		return nil
+	}
+	run, err := f.cfg.Network.Run(response)
+	switch read := f.read.Load(); {
+	case err != nil:
+		return err
+	case run.Before.N != read.N:
+		return fmt.Errorf("it sent event %d in place of %d", run.Before.N, read.N)
+	case read.N > 0 && read.Hash != tlog.Hash{} && run.Before.Hash != read.Hash:
+		return errOtherLog
+	}
+	return deliver(run)
+}

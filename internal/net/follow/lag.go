@@ -1,0 +1,68 @@
+package follow
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/quorumglass/quorumglass/internal/net/hedge"
+	"github.com/quorumglass/quorumglass/internal/sys/sleep"
+)
+
+// awaitLag returns once the followed replica is shown to keep leaves back, or ctx ends. No
+// stream can show that by itself, so the other replicas are asked in turn how long the log is.
+func (f *Follower) awaitLag(ctx context.Context, followed int, waits *stopwatch) error {
+	pool := f.cfg.Ledger.Pool
+	for turn := 0; sleep.For(ctx, f.cfg.Patience) == nil; turn++ {
+		if pool.Len() == 1 {
+			continue
+		}
+		signed := f.signedAt(ctx, (followed+1+turn%(pool.Len()-1))%pool.Len())
+		for began := waits.total(); f.Read() < signed && sleep.For(ctx, f.cfg.Patience/4) == nil; {
+			if f.Read() < signed && waits.total()-began >= pool.Allow(f.cfg.Patience/2) {
+				return errLags
+			}
+		}
+	}
+	return ctx.Err()
+}
+
+// signedAt returns the size of a replica's cosigned log, or zero if it shows nothing that is unread.
+// Its status is only its word, but costs little, and keeps the client's leader and time fresh.
+func (f *Follower) signedAt(ctx context.Context, replica int) uint64 {
+	ctx, cancel := context.WithTimeout(hedge.Pin(ctx, replica), f.cfg.Patience)
+	defer cancel()
+	if status, _ := f.cfg.Ledger.Status(ctx); status.GetHead().GetSize() <= f.Read() {
+		return 0
+	}
+	tree, _ := f.checkpoint(ctx) // one that fails has no length
+	return uint64(tree.N)
+}
+
+// A stopwatch adds up the time spent waiting for a stream.
+type stopwatch struct {
+	mu    sync.Mutex
+	sum   time.Duration
+	since time.Time // zero while it is stopped
+}
+
+func (s *stopwatch) start() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.since = time.Now()
+}
+
+func (s *stopwatch) stop() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.sum, s.since = s.sum+time.Since(s.since), time.Time{}
+}
+
+func (s *stopwatch) total() time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.since.IsZero() {
+		return s.sum
+	}
+	return s.sum + time.Since(s.since)
+}

@@ -1,0 +1,146 @@
+package ledgerclient
+
+// The calls of gateways and boxes. A replica may lie about having taken any of
+// them, so a caller goes by the log, and never by the answer.
+
+import (
+	"cmp"
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/api/apiconnect"
+	"github.com/quorumglass/quorumglass/internal/net/hedge"
+	"github.com/quorumglass/quorumglass/internal/net/rpc"
+	"github.com/quorumglass/quorumglass/internal/sys/sleep"
+)
+
+const (
+	// beatLife is for how long a beat is worth sending, and how lately its replica must have been heard.
+	beatLife = time.Second
+	// One beat in so many goes round the replicas. So one that falsely claims to lead, and drops beats, cannot end a run.
+	beatDetour = 4
+)
+
+type intake struct {
+	service  apiconnect.IntakeServiceClient
+	replicas []contact
+	beats    atomic.Uint64
+}
+
+// A contact is when a replica was last heard to be serving.
+type contact struct{ last atomic.Pointer[time.Time] }
+
+func (c *contact) note() { c.last.Store(new(time.Now())) }
+
+func (c *contact) fresh() bool {
+	last := c.last.Load()
+	return last != nil && time.Since(*last) < beatLife
+}
+
+// fromLeader returns the replica that comes so many after the one that was last said to lead.
+func (c *Client) fromLeader(ctx context.Context, steps int) int {
+	if c.leader.Load() == nil {
+		c.findLeader(ctx)
+	}
+	if leader := c.leader.Load(); leader != nil {
+		steps += *leader
+	}
+	return steps % c.Pool.Len()
+}
+
+// SendBundle submits a bundle until some replica answers, and returns its word on each row. A first
+// try, numbered 0, begins at the leader. If the log does not bear the answer out, the next try begins elsewhere.
+func (c *Client) SendBundle(ctx context.Context, bundle *api.Bundle, try int) ([]api.Reason, error) {
+	ctx = hedge.Hasten(hedge.Prefer(ctx, uint64(c.fromLeader(ctx, try))), sealPatience)
+	response, err := c.intake.service.SubmitBundle(ctx, &api.SubmitBundleRequest{Bundle: bundle})
+	if err == nil && len(response.Verdicts) != len(bundle.GetRows()) {
+		return nil, api.Refuse(api.Reason_REASON_UNAVAILABLE, "the replica gave %d verdicts on %d rows", len(response.Verdicts), len(bundle.GetRows()))
+	}
+	return response.GetVerdicts(), err
+}
+
+// SendBeat gives a beat to one replica that has been heard within a second, and returns within a second. Do not
+// wait for it before the next beat, or send it again. One with news, such as a cleared poll, is logged at once.
+func (c *Client) SendBeat(ctx context.Context, beat *api.Beat, news bool) error {
+	ctx, cancel := context.WithTimeout(ctx, beatLife)
+	defer cancel()
+	steps := 0
+	if number, others := c.intake.beats.Add(1), uint64(c.Pool.Len()-1); !news && number%beatDetour == 0 && others > 0 {
+		steps = 1 + int(number/beatDetour%others)
+	}
+	var last error = api.Refuse(api.Reason_REASON_UNAVAILABLE, "no replica took the beat in time")
+	hedge.Run(ctx, hedge.Call[struct{}]{ // its error says less than the last replica's
+		Peers: c.Pool.From(uint64(c.fromLeader(ctx, steps))), Health: c.Pool.Health, Patience: beatLife / 2,
+		Ask: func(ctx context.Context, replica int) (struct{}, error) {
+			return struct{}{}, c.beatThrough(ctx, replica, &api.SubmitBeatRequest{Beat: beat, News: news})
+		},
+		Weigh: func(_ int, _ struct{}, err error) hedge.Verdict {
+			if last = err; api.ReasonOf(err).Retryable() {
+				return hedge.Retry
+			}
+			return hedge.Done
+		},
+	})
+	return last
+}
+
+// beatThrough keeps beats out of a paused replica's sockets, from where they would be logged late.
+func (c *Client) beatThrough(ctx context.Context, replica int, request *api.SubmitBeatRequest) error {
+	ctx, contact := hedge.Pin(ctx, replica), &c.intake.replicas[replica]
+	if !contact.fresh() {
+		if err := c.probe(ctx); err != nil {
+			return rpc.Refusal(err)
+		}
+	}
+	_, err := c.intake.service.SubmitBeat(ctx, request)
+	if err == nil {
+		contact.note()
+	}
+	return err
+}
+
+// OfferTotal offers a box's signed total until ctx ends, which its caller must see to once the log shows the job
+// closed or final. Q boxes must meet at one replica. So it goes to the leader, and after a second to all the others
+// too. It returns a refusal that trying again would not cure, if there was one.
+func (c *Client) OfferTotal(ctx context.Context, request *api.SubmitTotalRequest) error {
+	var offers sync.WaitGroup
+	refusals, leader := make([]error, c.Pool.Len()), c.fromLeader(ctx, 0)
+	for replica := range refusals {
+		offers.Go(func() {
+			if replica != leader {
+				sleep.For(ctx, c.Pool.Allow(sealPatience))
+			}
+			for pause := hedge.LeastPause; ctx.Err() == nil; pause = min(4*pause, surveyPatience) {
+				_, err := c.intake.service.SubmitTotal(hedge.Pin(ctx, replica), request)
+				if !api.ReasonOf(err).Retryable() {
+					refusals[replica], pause = err, surveyPatience
+				}
+				sleep.For(ctx, c.Pool.Backoff(pause))
+			}
+		})
+	}
+	offers.Wait()
+	return cmp.Or(refusals...)
+}
+
+// StreamLog gives handle all that one replica sends of the log, unchecked, until either fails. Package follow checks it.
+func (c *Client) StreamLog(ctx context.Context, replica int, from uint64, handle func(*api.FollowLogResponse) error) error {
+	ctx, cancel := context.WithCancel(hedge.Pin(ctx, replica))
+	defer cancel()
+	stream, err := c.intake.service.FollowLog(ctx, &api.FollowLogRequest{From: from})
+	if err != nil {
+		return rpc.Refusal(err)
+	}
+	defer stream.Close()
+	defer cancel() // first, or Close would wait to drain the stream
+	for stream.Receive() {
+		c.intake.replicas[replica].note()
+		if err := handle(stream.Msg()); err != nil {
+			return err
+		}
+	}
+	return rpc.Refusal(stream.Err())
+}
