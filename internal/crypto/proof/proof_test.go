@@ -78,6 +78,8 @@ func TestHonestProofsVerify(t *testing.T) {
 	sizes := map[Profile][]int{
 		Toy:      {1, 63, 64, 65, 1025, 4096, 4097, 45184, 65536},
 		Standard: {1, 4300, 8192, 8193, 131072, 131073, 524288},
+		// The last has more rows than one call of a kernel can add up.
+		StandardShare: {32768, 32769, 131073}, StandardDealing: {1, 524289}, ToyUncapped: {4096, 200000},
 	}
 	for profile, lengths := range sizes {
 		for _, n := range lengths {
