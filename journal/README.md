@@ -14,6 +14,7 @@ before this repository and is not in it.
 | [vector-instructions](vector-instructions.md) | AVX-512 and AVX2 for the field and the hash |
 | [cryptography-review](cryptography-review.md) | an adversarial review of the scheme, and of anchors |
 | [cryptography-review-2](cryptography-review-2.md) | the same for the short proof, slots, groups, clashes, openings and the beacon |
+| [folded-slices](folded-slices.md) | version 3's slices, shares, totals and lock: doing without anchors |
 | [draw-and-beacon](draw-and-beacon.md) | the draw and its randomness |
 | [threshold-beacon](threshold-beacon.md) | a beacon that no replica holds, and a founding with no trusted machine |
 
