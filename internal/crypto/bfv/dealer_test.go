@@ -65,7 +65,11 @@ func TestEachFaultInADealingIsRefused(t *testing.T) {
 	}
 	try("honest", 1, dealerCheat{})
 	try("E = β", 1, dealerCheat{both: func(w secret, _ sliceOpening) { fill(w.smudging, 1) }})
-	for _, at := range []int{0, -1} {
+	entries := []int{-1, 0} // the last and the first
+	if testing.Short() {
+		entries = entries[:1]
+	}
+	for _, at := range entries {
 		two := func(v vector) { v[(at+len(v))%len(v)] = 2 }
 		try("a 2 in s", 1, dealerCheat{both: func(w secret, _ sliceOpening) { two(w.s) }}, "trits")
 		try("a 2 in e", 1, dealerCheat{both: func(w secret, _ sliceOpening) { two(w.e) }}, "trits")
