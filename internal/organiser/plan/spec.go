@@ -45,15 +45,18 @@ func CheckSize(profileName string, spec *api.JobSpec) error {
 	return err
 }
 
-// Odds says how safe a poll's committee is against a faction with a tenth of the stake.
+// Odds says how safe a poll's committee is against a faction with a tenth of the stake, and against its members' going for good.
 func Odds(spec *api.JobSpec) string {
 	n, t := int(spec.GetCommittee()), int(spec.GetThreshold())
 	chances, err := sortition.OddsOf(n, t, 0.1)
 	if err != nil {
 		return ""
 	}
+	worse, _ := sortition.OddsOf(n, t, 0.2) // it has just taken n and t
 	return fmt.Sprintf("The key is split among %d computers drawn by lot, and it takes %d of them to open anything. "+
-		"Someone who ran a tenth of the network would have %s of being able to read the votes.", n, t, oneChanceIn(1/chances.Captured))
+		"Someone who ran a tenth of the network would have %s of being able to read the votes. "+
+		"If fewer than %[2]d are left at the close, the votes can never be counted. That has %[4]s if a tenth of the network's computers go for good during the poll, and %[5]s if a fifth do.",
+		n, t, oneChanceIn(1/chances.Captured), oneChanceIn(1/chances.LacksThreshold), oneChanceIn(1/worse.LacksThreshold))
 }
 
 func oneChanceIn(n float64) string {
