@@ -19,9 +19,13 @@ func (c *console) remind(e *Errand) {
 	p.list(e.newVoter(), false)
 	p.mailAll()
 	p.voteAs(0, 2)
-	due := now() + 4000
+	var due int64
 	p.until("set a reminder", func(s screen) (bool, string) {
-		return len(s.Reminders) > 0, p.press(p.path+"/reminders", fields{"due_ms": due})
+		if len(s.Reminders) > 0 {
+			return true, ""
+		}
+		due = now() + 4000 // anew at each try, since a time that has passed is refused
+		return false, p.press(p.path+"/reminders", fields{"due_ms": due})
 	})
 	c.kill()
 	p.voteAs(3, 4+c.rng.IntN(len(e.Voters)-4))

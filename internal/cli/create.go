@@ -324,23 +324,28 @@ func (v createdView) writeText(w io.Writer) {
 func cancelCommand() *cobra.Command {
 	return pollCommandWith(&cobra.Command{
 		Use:   "cancel POLL",
-		Short: "Cancel a poll that has no ballot yet, and get its fee back",
+		Short: "Cancel a poll that has no ballot yet, and get back its fee, but not its charge",
 	}, func(ctx context.Context, s *session, c *client.Client, id uint64) error {
 		key, err := s.key()
+		if err != nil {
+			return err
+		}
+		job, err := c.AnyRecord(ctx, id)
 		if err != nil {
 			return err
 		}
 		if err := c.Cancel(ctx, key, id); err != nil {
 			return err
 		}
-		return s.print(cancelledView{id})
+		return s.print(cancelledView{id, job.Spec().GetFee()})
 	})
 }
 
 type cancelledView struct {
-	Poll uint64 `json:"cancelled"`
+	Poll   uint64 `json:"cancelled"`
+	Refund uint64 `json:"refund"`
 }
 
 func (v cancelledView) writeText(w io.Writer) {
-	fmt.Fprintf(w, "Poll %d is cancelled, and its fee refunded.\n", v.Poll)
+	fmt.Fprintf(w, "Poll %d is cancelled. Its fee of %s is refunded, and its charge is not.\n", v.Poll, count(v.Refund, "coin"))
 }

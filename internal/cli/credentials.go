@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
-	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
@@ -18,6 +17,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/organiser"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 	"github.com/quorumglass/quorumglass/internal/sys/durable"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
@@ -120,21 +120,20 @@ func (i *issuer) issue(ctx context.Context, s *session, c *client.Client, spec *
 	i.findSites(ctx, s, c, id)
 	report, clear := s.progress("Issuing")
 	defer clear()
-	var text bytes.Buffer
-	rows := csv.NewWriter(&text)
 	header := []string{"serial", "name", "weight", "credential", "link", "second_link"}
 	if slices.ContainsFunc(voters, func(v roll.Voter) bool { return v.Email != "" || v.Group != "" }) {
 		header = append(header, "email", "group")
 	}
-	rows.Write(header)
+	rows := [][]string{header}
 	for n, v := range voters {
 		group, _ := v.GroupIn(spec.GetGroups())
 		pass := c.DerivePass(i.registrar, id, first+uint32(n), v.Weight, group)
 		link, second := client.Links(i.sites, pass)
-		rows.Write([]string{fmt.Sprint(pass.Serial), cell(v.Name), fmt.Sprint(v.Weight), pass.Text(), link, second, cell(v.Email), cell(v.Group)}[:len(header)])
+		rows = append(rows, []string{fmt.Sprint(pass.Serial), cell(v.Name), fmt.Sprint(v.Weight), pass.Text(), link, second, cell(v.Email), cell(v.Group)}[:len(header)])
 		report(n+1, len(voters))
 	}
-	rows.Flush()
+	var text bytes.Buffer
+	organiser.WriteCSV(&text, rows) // a buffer cannot fail
 	issued.File = cmp.Or(i.path, fmt.Sprintf("poll-%d-credentials.csv", id))
 	if there, _ := os.ReadFile(issued.File); bytes.Equal(there, text.Bytes()) { // from a run that was cut short
 		return issued, nil

@@ -129,7 +129,8 @@ func judge(err error) verdict {
 		v.Code, v.Hint = exitCheckFailed, "check that --genesis is this network's file; if it is, use another gateway"
 	case pollFailed:
 		failure := failed.Job.GetFinal().GetFailure()
-		v.Code, v.Reason, v.Hint = exitPollFailed, failure.Name(), failureHints[failure]+"; the fee was refunded"
+		v.Code, v.Reason, v.Hint = exitPollFailed, failure.Name(), failureHints[failure]
+		v.Hint += fmt.Sprintf("; the fee was refunded (%s), but not the charge", count(failed.Job.Spec().GetFee(), "coin"))
 	case errors.Is(err, client.ErrNoWitness):
 		v.Code, v.Reason = exitUnavailable, reason.Name()
 		v.Hint = "try again when a second gateway is up; or give --gateway only one, if you trust it"

@@ -231,13 +231,14 @@ If it is cut short, run it again: it finishes that reminder, and begins no other
 	// (journal/bugs/reminder-repeated-after-three-tries.md).
 	cmd.Flags().BoolVar(&anew, "anew", false, "begin a new reminder, even if an earlier one is unfinished")
 	return o.bareCommand(cmd, func(ctx context.Context, s *session, poll string) error {
-		due, err := plan.ParseTime(at, time.Now())
+		now := time.Now()
+		due, err := plan.ParseTime(at, now)
 		if err != nil {
 			return usageError{err}
 		}
 		var isSet bool
 		err = o.withDesk(ctx, s, poll, func(desk *lentDesk) (err error) {
-			isSet, err = o.remindOrSet(ctx, s, desk, due, anew)
+			isSet, err = o.remindOrSet(ctx, s, desk, due, now, anew)
 			return err
 		})
 		if err != nil || !isSet {
@@ -271,12 +272,14 @@ func (o *outreach) remind(ctx context.Context, s *session, desk *lentDesk, due t
 }
 
 // remindOrSet sets a reminder that is not due yet. It begins none while one is unfinished, since this is then most likely the same command again.
-func (o *outreach) remindOrSet(ctx context.Context, s *session, desk *lentDesk, due time.Time, anew bool) (isSet bool, err error) {
+func (o *outreach) remindOrSet(ctx context.Context, s *session, desk *lentDesk, due, asked time.Time, anew bool) (isSet bool, err error) {
 	unfinished, err := desk.IsReminding(desk.id)
 	unfinished = unfinished && !anew
-	switch {
+	switch past := organiser.CheckReminderTime(due, asked); {
 	case err != nil:
 		return false, err
+	case !unfinished && past != nil:
+		return false, usageError{past}
 	case !unfinished && time.Until(due) > 0:
 		return true, o.setReminder(desk, due)
 	case !unfinished:
@@ -341,7 +344,7 @@ func sendAll(ctx context.Context, s *session, desk *lentDesk) error {
 			return err
 		case status.MailTrouble != "":
 			clear()
-			return withHint(organiser.Problem(status.MailTrouble), `nobody is lost: "poll invite" goes on from here`)
+			return withHint(organiser.Problem(status.MailTrouble), "nobody is lost: the same command goes on from here")
 		case !status.HasMailToSend():
 			clear()
 			return cmp.Or(s.print(turnoutView{status: status}), checkAllSent(before, status))
@@ -449,7 +452,7 @@ func (v turnoutView) writeText(w io.Writer) {
 	fmt.Fprintf(w, "Messages: %d sent, %d waiting, %d failed. Voters without an address: %d.\n", m["sent"], m["waiting"], m["failed"], m["no-address"])
 	for _, r := range s.Reminders {
 		if r.Done && !r.Missed {
-			fmt.Fprintf(w, "The reminder of %s was for %s.\n", localTime(time.UnixMilli(r.DueMs)), count(int(r.Messages), "voter"))
+			fmt.Fprintf(w, "The reminder of %s was for %s.\n", localTime(time.UnixMilli(cmp.Or(r.QueuedMs, r.DueMs))), count(int(r.Messages), "voter"))
 		}
 	}
 }

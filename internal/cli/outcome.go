@@ -189,30 +189,3 @@ func (q questionResult) writeMatrix(w io.Writer, columns []string, entry func(op
 		}
 	})
 }
-
-// The column of counts lists a scale's steps from the lowest, or a ranking's row of the pairwise matrix.
-var csvHeader = []string{"question", "option", "total", "mean", "median", "variance", "answered", "place", "counts", "group"}
-
-func (g groupResult) csvRows() (rows [][]string) {
-	if g.Withheld {
-		return [][]string{{1: "(withheld)", 9: cell(g.Group)}}
-	}
-	for _, q := range g.Questions {
-		for _, o := range q.rows() {
-			place, counts := "", strings.Trim(fmt.Sprint(slices.Concat(o.Counts, o.Beats)), "[]")
-			if o.Place > 0 {
-				place = fmt.Sprint(o.Place)
-			}
-			rows = append(rows, []string{cell(q.Text), cell(o.Option), fmt.Sprint(o.Total),
-				ifAny(o.Mean), ifAny(o.Median), ifAny(o.Variance), ifAny(o.Answered), place, counts, cell(g.Group)})
-		}
-	}
-	return rows
-}
-
-func ifAny[T any](value *T) string {
-	if value == nil {
-		return ""
-	}
-	return fmt.Sprint(*value)
-}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
 func pollCommand() *cobra.Command {
@@ -63,7 +64,15 @@ func showCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return s.print(newPollView(job))
+		v := newPollView(job)
+		if records.NeedsMembers(job) {
+			if away, err := c.Away(ctx, job); err == nil {
+				v.setAway(job, away)
+			} else {
+				s.warn("it is not known which members are present: %v", err)
+			}
+		}
+		return s.print(v)
 	})
 }
 

@@ -39,13 +39,15 @@ func TestShowWarnsBeforeTooFewMembersCanDecrypt(t *testing.T) {
 		job.Drawn.Committee = append(job.Drawn.Committee, &api.Member{Operator: make([]byte, 32)})
 	}
 	for lost, want := range map[int]string{
-		1: "10 of 11 can still decrypt; it takes 6",
+		1: "10 of 11 are present with their keys; it takes 6",
 		3: "Warning: 3 members can no longer decrypt. The poll will fail if it loses 3 more members.",
 		6: "Warning: 6 members can no longer decrypt, which leaves too few.",
 	} {
 		job.Lost = []uint32{1, 2, 3, 4, 5, 6}[:lost]
 		var text strings.Builder
-		newPollView(job).writeText(&text)
+		v := newPollView(job)
+		v.setAway(job, []uint32{1}) // which has lost its key too, and counts once
+		v.writeText(&text)
 		if got := text.String(); !strings.Contains(got, want) || strings.Contains(got, "Warning") != (lost > 1) {
 			t.Errorf("with %d lost, want %q in:\n%s", lost, want, got)
 		}

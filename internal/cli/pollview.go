@@ -40,6 +40,9 @@ func summarize(job *api.Job) summary {
 }
 
 func (s summary) state() string {
+	if s.Failure == api.Failure_FAILURE_CANCELLED.Name() {
+		return s.Failure
+	}
 	if s.Failure != "" {
 		return s.Stage + " (" + s.Failure + ")"
 	}
@@ -64,8 +67,11 @@ type pollView struct {
 	GroupMinimum    uint32         `json:"group_minimum,omitempty"`
 	Questions       []questionView `json:"questions"`
 	Committee       []memberView   `json:"committee"`
-	CanDecrypt      int            `json:"can_decrypt"`
-	Warning         string         `json:"warning,omitempty"`
+	// CanDecrypt counts the members that have not reported their keys lost, and Present those of
+	// them that are not away. It is nil if that is not known, or the poll no longer needs them.
+	CanDecrypt int    `json:"can_decrypt"`
+	Present    *int   `json:"present,omitempty"`
+	Warning    string `json:"warning,omitempty"`
 
 	explanation string
 }
@@ -77,6 +83,7 @@ type memberView struct {
 	Batches  uint32   `json:"batches_signed"`
 	Shared   bool     `json:"gave_share"`
 	Absent   bool     `json:"absent"`
+	Away     bool     `json:"away"`
 	LostKey  bool     `json:"lost_key"`
 	Paid     uint64   `json:"paid"`
 }
@@ -100,7 +107,7 @@ func newPollView(job *api.Job) pollView {
 		Questions:       newQuestionViews(spec),
 		Committee:       []memberView{},
 		CanDecrypt:      job.CanDecrypt(),
-		Warning:         describeDanger(job),
+		Warning:         describeDanger(records.PresenceOf(job, nil)),
 		explanation:     describeProgress(job),
 	}
 	for _, name := range spec.GetGroups() {
@@ -113,6 +120,15 @@ func newPollView(job *api.Job) pollView {
 		v.Committee = append(v.Committee, newMemberView(job, i))
 	}
 	return v
+}
+
+// setAway adds what the ledger says of the members' operators, which is not in the poll's own record.
+func (v *pollView) setAway(job *api.Job, away []uint32) {
+	presence := records.PresenceOf(job, away)
+	v.Present, v.Warning = &presence.Present, describeDanger(presence)
+	for _, member := range away {
+		v.Committee[member-1].Away = true
+	}
 }
 
 func newMemberView(job *api.Job, index int) memberView {
@@ -150,8 +166,8 @@ func (v pollView) writeText(w io.Writer) {
 		}
 		fmt.Fprintf(w, "Ballots\t%d of %d, weighing %d; it takes %d to decrypt\n", v.Ballots, v.Voters, v.Weight, v.MinBallots)
 		fmt.Fprintf(w, "Spare\t%s\n", count(v.Spare, "voter number"))
-		if len(v.Committee) > 0 && v.Ended.IsZero() {
-			fmt.Fprintf(w, "Members\t%d of %d can still decrypt; it takes %d\n", v.CanDecrypt, len(v.Committee), v.Threshold)
+		if v.Present != nil {
+			fmt.Fprintf(w, "Members\t%d of %d are present with their keys; it takes %d to decrypt\n", *v.Present, len(v.Committee), v.Threshold)
 		}
 		if v.Groups != nil {
 			fmt.Fprintf(w, "Groups\t%s; each needs %d ballots for results of its own\n", strings.Join(v.Groups, ", "), v.GroupMinimum)
@@ -175,11 +191,24 @@ func (v pollView) writeText(w io.Writer) {
 	})
 }
 
-func describeDanger(job *api.Job) string {
-	lost, spare := count(uint32(len(job.GetLost())), "member"), job.CanDecrypt()-int(job.Spec().GetThreshold())
-	switch records.DangerOf(job) {
+func describeDanger(p records.Presence) string {
+	lost := count(p.Lost, "member")
+	var causes []string
+	if p.Lost > 0 {
+		causes = append(causes, lost+" can no longer decrypt")
+	}
+	if p.Away == 1 {
+		causes = append(causes, "1 member is away")
+	} else if p.Away > 1 {
+		causes = append(causes, fmt.Sprintf("%d members are away", p.Away))
+	}
+	missing := strings.Join(causes, " and ")
+	switch p.Danger {
 	case records.AtRisk:
-		return fmt.Sprintf("%s can no longer decrypt. The poll will fail if it loses %s.", lost, count(uint32(spare+1), "more member"))
+		return fmt.Sprintf("%s. The poll will fail if it loses %s. Tell whoever runs the network.", missing, count(p.Present-p.Threshold+1, "more member"))
+	case records.TooFewPresent:
+		return fmt.Sprintf("%s, which leaves too few to take ballots or to decrypt. The poll will fail unless it gets %s back, with the same keys folder: tell whoever runs the network now.",
+			missing, count(p.Threshold-p.Present, "member"))
 	case records.Doomed:
 		return fmt.Sprintf("%s can no longer decrypt, which leaves too few. The poll takes no more ballots and will fail: open a new one.", lost)
 	}
@@ -191,7 +220,7 @@ func (v pollView) describeFee() string {
 	case v.Ended.IsZero():
 		return fmt.Sprintf("%d, held until the poll ends", v.Fee)
 	case v.Failure != "":
-		return fmt.Sprintf("%d, refunded", v.Refund)
+		return fmt.Sprintf("%d, refunded; the charge is not", v.Refund)
 	}
 	return fmt.Sprintf("%d, paid to the committee", v.Fee)
 }
@@ -209,6 +238,9 @@ func (m memberView) work() string {
 	}
 	if m.LostKey {
 		done = append(done, "lost its key")
+	}
+	if m.Away {
+		done = append(done, "away now")
 	}
 	if m.Absent {
 		done = append(done, "missed the deadline")

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"encoding/csv"
 	"fmt"
 	"io"
 
@@ -163,12 +162,4 @@ func (v resultView) writeShutOut(w io.Writer) {
 			fmt.Fprintf(w, "The narrowest margin between two options of %q is %d.\n", q.Text, margin)
 		}
 	}
-}
-
-func (v resultView) writeCSV(w io.Writer) error {
-	rows := append([][]string{csvHeader}, groupResult{Questions: v.Questions}.csvRows()...)
-	for _, g := range v.Groups {
-		rows = append(rows, g.csvRows()...)
-	}
-	return csv.NewWriter(w).WriteAll(rows)
 }

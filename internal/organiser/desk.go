@@ -67,6 +67,7 @@ type Desk struct {
 	witnessed sync.Map
 	// unsavedTrouble has a poll's MailTrouble while the disk will not take that.
 	unsavedTrouble sync.Map
+	lookout        lookout
 
 	mu     sync.Mutex
 	client *client.Client
@@ -127,6 +128,7 @@ func (d *Desk) Run(ctx context.Context) {
 	var work sync.WaitGroup
 	work.Go(func() { d.visit(ctx, d.tend) })
 	work.Go(func() { d.visit(ctx, d.keep) })
+	work.Go(func() { d.visit(ctx, d.watchCommittee) })
 	work.Go(func() { d.send(ctx) })
 	work.Go(func() {
 		for ; ctx.Err() == nil; rest(ctx, pace) {

@@ -8,6 +8,8 @@ import (
 	"html/template"
 	"io"
 	"regexp"
+	"strings"
+	"unicode"
 
 	"github.com/skip2/go-qrcode"
 )
@@ -23,13 +25,28 @@ var escaped = regexp.MustCompile(`(^|[;\t\r\n])'([ "]*[=+\-@])`)
 // Uncell undoes [Cell].
 func Uncell(text string) string { return escaped.ReplaceAllString(text, "$1$2") }
 
+// ByteOrderMark tells Excel that a CSV file is in UTF-8. Without it, Excel garbles all that is not ASCII.
+const ByteOrderMark = "\ufeff"
+
+// WriteCSV writes rows that Excel reads rightly. Scripts read them too, and not all expect a byte-order mark, so plain ASCII gets none.
+func WriteCSV(w io.Writer, rows [][]string) error {
+	var table strings.Builder
+	csv.NewWriter(&table).WriteAll(rows) // a builder cannot fail
+	text := table.String()
+	if strings.ContainsFunc(text, func(r rune) bool { return r > unicode.MaxASCII }) {
+		text = ByteOrderMark + text
+	}
+	_, err := io.WriteString(w, text)
+	return err
+}
+
 // WriteVoters writes CSV that says who has voted, and what became of their messages. It has no links.
 func WriteVoters(w io.Writer, voters []Voter) error {
 	rows := [][]string{{"number", "name", "email", "weight", "group", "voted", "message", "state", "detail"}}
 	for _, v := range voters {
 		rows = append(rows, append(v.cells(), v.HasVoted(), v.Message.Kind, v.Message.State, Cell(v.Message.Detail)))
 	}
-	return csv.NewWriter(w).WriteAll(rows)
+	return WriteCSV(w, rows)
 }
 
 func (v Voter) cells() []string {
@@ -51,7 +68,7 @@ func (d *Desk) WriteLinks(w io.Writer, id string, voters []Voter) error {
 		link, second := i.links(v)
 		rows = append(rows, append(v.cells(), link, second))
 	}
-	return csv.NewWriter(w).WriteAll(rows)
+	return WriteCSV(w, rows)
 }
 
 //go:embed letters.html

@@ -187,9 +187,19 @@ type Reminder struct {
 	Done     bool  `json:"done"`
 	Missed   bool  `json:"missed"`
 	Messages int64 `json:"messages"`
+	// QueuedMs is later than DueMs if the desk was shut then.
+	QueuedMs int64 `json:"queued_ms,omitempty"`
 }
 
-// Remind sets a reminder. One whose time has passed goes at once.
+// CheckReminderTime refuses a time that has passed when somebody asks for it, since a slip in a date would mail everyone at once.
+func CheckReminderTime(due, now time.Time) error {
+	if due.Before(now) {
+		return Problem("That time has passed. Choose a later one, or remind them now.")
+	}
+	return nil
+}
+
+// Remind sets a reminder. One whose time has come goes at once.
 func (d *Desk) Remind(id string, due time.Time) error {
 	return d.changeIn(Voting, id, func(_ *sql.Tx, p *Poll) error {
 		if !due.Before(p.closes()) {
@@ -251,7 +261,7 @@ func queueWhatIsDue(tx *sql.Tx, p *Poll) error {
 			if err != nil {
 				return err
 			}
-			r.Done, r.Messages = true, queued
+			r.Done, r.Messages, r.QueuedMs = true, queued, time.Now().UnixMilli()
 		}
 	}
 	if !closed {

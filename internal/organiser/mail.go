@@ -131,7 +131,16 @@ func (d *Desk) Pause(id string, paused bool) error {
 // Resend queues one voter's invitation again, with the same link.
 func (d *Desk) Resend(id string, voter uint32) error {
 	return d.changeIn(Voting, id, func(tx *sql.Tx, _ *Poll) error {
-		_, err := queue(tx, id, invitation, "v.id = ? AND ifnull(m.state, '') != 'waiting'", voter)
+		v, err := getVoter(tx, id, voter)
+		switch {
+		case err != nil:
+			return err
+		case v.Voted:
+			return Problem("They have voted, so nothing was sent.")
+		case v.Email == "":
+			return Problem("They have no address, so nothing was sent.")
+		}
+		_, err = queue(tx, id, invitation, "v.id = ? AND ifnull(m.state, '') != 'waiting'", voter)
 		if err != nil {
 			return err
 		}
@@ -153,11 +162,20 @@ func hurry(tx *sql.Tx, poll string, voter uint32) error {
 	return err
 }
 
+// neverInvited holds if there is no message m, or its link has had no invitation. It takes that kind as its argument.
+const neverInvited = "NOT EXISTS (SELECT 1 FROM messages INDEXED BY messages_by_voter WHERE poll = m.poll AND voter = m.voter AND serial = m.serial AND kind = ?)"
+
 func queueInvitations(tx *sql.Tx, p *Poll) error {
 	if !p.Inviting {
 		return nil
 	}
-	_, err := queue(tx, p.ID, invitation, "m.id IS NULL")
+	// A reminder is no invitation, but one that is still waiting gives way, so that nobody gets both at once.
+	_, err := tx.Exec(`UPDATE messages AS m SET state = 'dropped', detail = 'An invitation took its place.'
+		WHERE poll = ? AND state = 'waiting' AND `+neverInvited, p.ID, invitation)
+	if err != nil {
+		return err
+	}
+	_, err = queue(tx, p.ID, invitation, neverInvited, invitation)
 	return err
 }
 

@@ -163,3 +163,21 @@ func TestAMessageAfterARestoreHasAnIDOfItsOwn(t *testing.T) {
 		t.Error("a message that is still waiting has changed its ID")
 	}
 }
+
+func TestAWaitingReminderGivesWayToAFirstInvitation(t *testing.T) {
+	t.Parallel()
+	o, _ := newLoneOffice(t)
+	o.open()
+	box := o.mailbox(func(mailbox.Message) error { return nil })
+	o.must(o.Pause(o.id, true))
+	o.must(o.Remind(o.id, time.Now()))
+	o.await(func(s Status) bool { return s.Progress == Progress{ToInvite: 30, Reminding: 30} })
+	o.must(o.vote(o.link(0)))
+	o.await(func(s Status) bool { return s.Progress == Progress{ToInvite: 29, Reminding: 29, NotNeeded: 1} })
+
+	o.must(o.Invite(o.id))
+	status := o.await(func(s Status) bool { return s.Messages["waiting"] == 0 })
+	if sent := len(box.Messages()) - 1; sent != 29 || status.Progress != (Progress{Reached: 29, Invited: 29, NotNeeded: 1}) {
+		t.Errorf("%d messages went to 29 voters, and the progress is %+v", sent, status.Progress)
+	}
+}

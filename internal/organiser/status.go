@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
@@ -18,8 +19,13 @@ type Status struct {
 	// Page is the public page, for sharing.
 	Page string `json:"page,omitempty"`
 	// Failure says why the poll failed, and Danger that it may.
-	Failure string `json:"failure,omitempty"`
-	Danger  string `json:"danger,omitempty"`
+	Failure   string `json:"failure,omitempty"`
+	Danger    string `json:"danger,omitempty"`
+	Cancelled bool   `json:"cancelled,omitempty"`
+	// Presence is nil unless it is known, and the poll still needs its committee.
+	Presence *records.Presence `json:"presence,omitempty"`
+	// Fee is the part of the price that comes back if the poll has no result.
+	Fee uint64 `json:"fee,string"`
 
 	Turnout
 	Groups       []Turnout `json:"groups,omitempty"`
@@ -34,6 +40,7 @@ type Status struct {
 	Untold []Untold `json:"untold,omitempty"`
 	// Messages counts the voters by the state of their latest message. It has "no-address" and "none" too.
 	Messages map[string]int `json:"messages,omitempty"`
+	Progress Progress       `json:"progress"`
 	// Unsent counts those whose latest message was still waiting when the poll closed.
 	Unsent int `json:"-"`
 }
@@ -50,16 +57,11 @@ type Turnout struct {
 	Voted  int    `json:"voted"`
 }
 
-var dangers = map[records.Danger]string{
-	records.AtRisk: "Several of the computers that guard this poll's key have lost their part. If more do, the votes cannot be counted.",
-	records.Doomed: "Too many of the computers that guard this poll's key have lost their part, so the votes cannot be counted. Duplicate the poll, and launch the copy.",
-}
-
 func (p *Poll) summary() Status {
 	job, spec := p.job, p.job.Spec()
 	s := Status{
 		Public: p.Public, Stage: p.Stage(), Title: cmp.Or(spec.GetTitle(), p.Plan.Title), ClosesMs: spec.GetClosesMs(),
-		Failure: failures[job.GetFinal().GetFailure()], Danger: dangers[records.DangerOf(job)],
+		Failure: failures[job.GetFinal().GetFailure()], Cancelled: job.GetFinal().GetFailure() == api.Failure_FAILURE_CANCELLED, Fee: spec.GetFee(),
 		Turnout:    Turnout{Voters: int(job.RollSize()), Voted: int(job.GetTurnout().GetBallots())},
 		MinBallots: spec.GetMinBallots(), GroupMinimum: spec.GetGroupMinimum(), Revoked: job.GetRoll().GetRevoked(),
 	}
@@ -75,6 +77,7 @@ func (d *Desk) List() ([]Status, error) {
 	all := make([]Status, len(polls))
 	for i, p := range polls {
 		all[i] = p.summary()
+		all[i].Presence, all[i].Danger = d.lookout.report(p)
 	}
 	return all, err
 }
@@ -86,6 +89,10 @@ func (d *Desk) Status(id string) (Status, error) {
 		return Status{}, err
 	}
 	s := p.summary()
+	s.Presence, s.Danger = d.lookout.report(p)
+	if s.Progress, err = progressOf(d.db, id); err != nil {
+		return Status{}, err
+	}
 	if trouble, ok := d.unsavedTrouble.Load(id); ok {
 		s.MailTrouble = trouble.(string)
 	}

@@ -452,6 +452,13 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [A write that was refused for a fast clock was made later](write-dated-by-a-wrong-clock.md)
 - [A pass that had been written was written again for the next voter](written-pass-written-again.md)
 - [A poll's file lost an option called Null](yaml-dropped-an-option.md)
+- [A headline named a winner that the question did not](headline-named-a-false-winner.md)
+- [A double tap ranked two candidates](double-tap-ranked-two.md)
+- [A draft in two tabs lost one tab's questions](second-tab-overwrote-a-draft.md)
+- [The console told of mail that never went](console-told-of-mail-that-never-went.md)
+- [Cancelling seemed to promise the whole price back](cancelling-promised-too-much.md)
+- [Members that were switched off were shown as able to decrypt](absent-members-shown-as-able.md)
+- [CSV had no byte-order mark, and a ranking's figures no labels](csv-garbled-and-unlabelled.md)
 
 ## Reviews of the fixes
 

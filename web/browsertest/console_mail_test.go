@@ -123,7 +123,7 @@ func (o *office) remind() {
 	o.click("#tab-invitations", "#remind-later", "#set-reminder")
 	o.await("#reminders", "to come")
 	o.click("#remind", "#confirm")
-	o.await("#reminders", "to 4,897 voters")
+	o.await("#reminders", "queued for 4,897 voters")
 	o.awaitMail(before + others)
 	reminded := o.mail.received("Reminder")
 	for _, voter := range []string{member(0), member(1), member(2), "right@example.org", "late@example.org"} {

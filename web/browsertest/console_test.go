@@ -273,7 +273,7 @@ func (o *office) publish() {
 	o.await("#answers", "A library")
 	o.await("#archive-state", "Saved")
 	o.await("#audit-state", "Passed")
-	wantAll(o.t, o.text("main"), "48 of 4,926 voted", "50.0%, ahead by 12 votes")
+	wantAll(o.t, o.text("main"), "48 of 4,926 voted", "A library: 24 votes\nA market hall: 12 votes")
 	o.inspect("console-result")
 	o.click(".filters button:nth-child(3)")
 	o.await(".filters [aria-pressed=true]", "South bank")

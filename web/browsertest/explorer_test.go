@@ -51,11 +51,11 @@ func (w *world) explore(t *testing.T) {
 		t.Errorf("%d members are shown to have answered, not %d", dealt, spec.Threshold)
 	}
 	page.inspect("live-poll")
-	page.await("main", fmt.Sprintf("%d can still decrypt", spec.Committee))
+	page.await("main", fmt.Sprintf("%d are present", spec.Committee))
 	line.set("GetJob", tamperWithJob(func(r *api.GetJobResponse) { r.Job.Lost = []uint32{1} }))
 	page.await("main", "1 member can no longer decrypt")
 	line.set("GetJob", nil)
-	page.await("main", fmt.Sprintf("%d can still decrypt", spec.Committee)) // the warning's going redraws the links
+	page.await("main", fmt.Sprintf("%d are present", spec.Committee)) // the warning's going redraws the links
 	page.click("a.operator")
 	page.await("tbody", spec.Title)
 	page.await(".card", "Key epoch")
@@ -86,7 +86,7 @@ func (w *world) verifyAResult(t *testing.T) {
 		page.inspect("result")
 	}
 	wantAll(t, page.text("main"), "A market hall660.0%", "1,000 paid to")
-	wantAll(t, page.text("main"), "The top answer leads by 4 votes", "Released")
+	wantAll(t, page.text("main"), "A market hall6", "Released")
 	w.wantTheCommandsFiles(page, id)
 }
 
@@ -94,7 +94,7 @@ func (n *network) wantTheCommandsFiles(page *tab, id string) {
 	t := page.t
 	csv, err := os.ReadFile(page.download("#csv", "poll-"+id+"-result.csv"))
 	must(t, err)
-	if diff := cmp.Diff(n.cli(t, "results", id, "--csv"), string(csv)); diff != "" {
+	if diff := cmp.Diff("\ufeff"+n.cli(t, "results", id, "--csv"), string(csv)); diff != "" {
 		t.Errorf("the CSV is not the command's:\n%s", diff)
 	}
 	text, err := os.ReadFile(page.download("#json", "poll-"+id+"-result.json"))

@@ -31,8 +31,12 @@ type network struct {
 }
 
 func startNetwork(t testing.TB, profile string, operators, gateways int) *network {
-	n := &network{binary: devnettest.Binary(t)}
-	n.Network = devnettest.Start(t, devnet.Config{Binary: n.binary, Profile: profile, Ledgers: 3, Gateways: gateways, Stakes: devnet.EqualStakes(operators)})
+	return startNetworkOf(t, devnet.Config{Profile: profile, Ledgers: 3, Gateways: gateways, Stakes: devnet.EqualStakes(operators)})
+}
+
+func startNetworkOf(t testing.TB, config devnet.Config) *network {
+	config.Binary = devnettest.Binary(t)
+	n := &network{binary: config.Binary, Network: devnettest.Start(t, config)}
 	n.gateway = n.GatewayURLs()[0]
 	var err error
 	n.client, err = client.New(client.Config{Genesis: n.Genesis, Gateways: n.GatewayURLs()})

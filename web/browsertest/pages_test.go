@@ -66,6 +66,7 @@ func TestPages(t *testing.T) {
 		{"Languages", w.languages},
 		{"Preview", w.preview},
 		{"Survey", w.survey},
+		{"DoubleTaps", w.doubleTaps},
 		{"BadLinks", w.badLinks},
 		{"LyingGateway", w.lyingGateway},
 		{"HostileText", w.hostileText},

@@ -167,7 +167,7 @@ func (w *world) failedPoll(t *testing.T) {
 	must(t, w.client.Cancel(t.Context(), w.Treasury, poll.Job.Id))
 	voter.cast()
 	voter.await("main[data-screen=failed]", "cancelled it")
-	page.await(".notice", "This poll failed: Cancelled")
+	page.await(".notice", "This poll was cancelled")
 	page.await(".card", "1,000 refunded to the organiser")
 	page.inspect("failed-poll")
 	w.phone(t).booth(w.pass(poll, 0)).await("main[data-screen=failed]", "cancelled it")

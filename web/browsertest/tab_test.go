@@ -199,6 +199,7 @@ func (page *tab) click(selectors ...string) {
 	page.t.Helper()
 	for _, selector := range selectors {
 		page.await(selector, "")
+		page.lookAgain()
 		evaluate[chromedp.Void](page, fmt.Sprintf("document.querySelector(%q).scrollIntoView({block: 'center'})", selector)) // clear of the dock
 		page.do(chromedp.Click(chromedp.CSS(selector)))
 	}

@@ -70,31 +70,31 @@ func (c *Console) api() http.Handler {
 		"GET /api/look-up":  func(r call) (any, error) { return organiser.LookUp(r.ctx, r.FormValue("address")) },
 		"POST /api/join":    taking(func(r call, to struct{ Address, ID string }) error { return d.Join(r.ctx, to.Address, to.ID) }),
 		"GET /api/balance":  func(r call) (any, error) { return d.Balance(r.Context()) },
-		"GET /api/mail":     func(call) (any, error) { return d.Mail() },
-		"PUT /api/mail":     taking(func(_ call, m organiser.Mail) error { return d.SetMail(m) }),
+		"GET /api/mail":     showing(c.readMail),
+		"PUT /api/mail":     c.saver.over("mail", c.readMail, taking(func(_ call, m organiser.Mail) error { return d.SetMail(m) })),
 		"POST /api/restore": func(r call) (any, error) { return d.Restore(io.LimitReader(r.Body, maxBackup)) },
 		"GET /api/ticket":   c.newTicket,
 
 		"POST /api/polls":                 c.newDraft,
-		"GET /api/polls/{poll}":           func(r call) (any, error) { return d.Status(r.poll) },
+		"GET /api/polls/{poll}":           showing(c.readPoll),
 		"DELETE /api/polls/{poll}":        func(r call) (any, error) { return nil, d.Delete(r.poll) },
 		"DELETE /api/polls/{poll}/notice": func(r call) (any, error) { return nil, d.Dismiss(r.poll) },
 		"POST /api/polls/{poll}/copy":     func(r call) (any, error) { return d.Copy(r.poll) },
-		"PUT /api/polls/{poll}/plan":      taking(func(r call, p plan.Poll) error { return d.SaveDraft(r.poll, p) }),
+		"PUT /api/polls/{poll}/plan":      c.saver.over("plan", c.readPoll, taking(func(r call, p plan.Poll) error { return d.SaveDraft(r.poll, p) })),
 		"GET /api/polls/{poll}/preview":   func(r call) (any, error) { return d.Preview(r.poll) },
 		"PUT /api/polls/{poll}/roll":      c.importRoll,
 		"POST /api/polls/{poll}/sample":   c.importSample,
 		"GET /api/polls/{poll}/roll":      func(r call) (any, error) { return d.ReadRoll(r.poll) },
-		"PUT /api/polls/{poll}/reading":   taking(func(r call, how organiser.Reading) error { return d.SetReading(r.poll, how) }),
+		"PUT /api/polls/{poll}/reading":   c.saver.over("reading", c.readPoll, taking(func(r call, how organiser.Reading) error { return d.SetReading(r.poll, how) })),
 		"GET /api/polls/{poll}/review":    func(r call) (any, error) { return d.Review(r.Context(), r.poll) },
 		"POST /api/polls/{poll}/launch":   taking(func(r call, price uint64) error { return d.Launch(r.ctx, r.poll, price) }),
 		"POST /api/polls/{poll}/cancel":   func(r call) (any, error) { return nil, d.Cancel(r.ctx, r.poll) },
 
-		"PUT /api/polls/{poll}/wording":      taking(func(r call, w organiser.Wording) error { return d.SetWording(r.poll, w) }),
+		"PUT /api/polls/{poll}/wording":      c.saver.over("wording", c.readPoll, taking(func(r call, w organiser.Wording) error { return d.SetWording(r.poll, w) })),
 		"POST /api/polls/{poll}/test":        taking(func(r call, to string) error { return d.SendTest(r.ctx, r.poll, to) }),
 		"POST /api/polls/{poll}/invite":      func(r call) (any, error) { return nil, d.Invite(r.poll) },
 		"PUT /api/polls/{poll}/paused":       taking(func(r call, paused bool) error { return d.Pause(r.poll, paused) }),
-		"POST /api/polls/{poll}/reminders":   taking(func(r call, a aboutReminder) error { return d.Remind(r.poll, time.UnixMilli(a.DueMs)) }),
+		"POST /api/polls/{poll}/reminders":   taking(c.remind),
 		"DELETE /api/polls/{poll}/reminders": taking(func(r call, a aboutReminder) error { return d.DropReminder(r.poll, a.DueMs) }),
 
 		"GET /api/polls/{poll}/voters":   c.voters,
@@ -118,6 +118,22 @@ func (c *Console) home(call) (any, error) {
 	}
 	polls, err := c.desk.List()
 	return map[string]any{"network": network, "polls": polls, "demo": c.demo}, err
+}
+
+// A newReminder with no time is for now.
+type newReminder struct {
+	DueMs *int64 `json:"due_ms"`
+}
+
+func (c *Console) remind(r call, asked newReminder) error {
+	if asked.DueMs == nil {
+		return c.desk.Remind(r.poll, time.Now())
+	}
+	due := time.UnixMilli(*asked.DueMs)
+	if err := organiser.CheckReminderTime(due, time.Now()); err != nil {
+		return err
+	}
+	return c.desk.Remind(r.poll, due)
 }
 
 func (c *Console) newTicket(r call) (any, error) {

@@ -43,6 +43,7 @@ type Demo struct {
 
 // A Console listens on loopback only.
 type Console struct {
+	saver    saver
 	desk     *organiser.Desk
 	demo     *Demo
 	token    string

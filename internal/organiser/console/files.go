@@ -1,6 +1,7 @@
 package console
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 	"net/http"
@@ -68,9 +69,6 @@ func (c *Console) archive(w http.ResponseWriter, r *http.Request, poll string) e
 	return nil
 }
 
-// excelMark tells Excel that a CSV file is in UTF-8.
-const excelMark = "\ufeff"
-
 func (c *Console) resultFile(w http.ResponseWriter, r *http.Request, poll string) error {
 	status, err := c.desk.Status(poll)
 	if err != nil {
@@ -82,7 +80,9 @@ func (c *Console) resultFile(w http.ResponseWriter, r *http.Request, poll string
 	}
 	if r.PathValue("ext") == "csv" {
 		saveAs(w, fmt.Sprintf("poll-%d-result.csv", status.Number))
-		io.WriteString(w, excelMark)
+		if !bytes.HasPrefix(content, []byte(organiser.ByteOrderMark)) { // version 2 saved every result without one
+			io.WriteString(w, organiser.ByteOrderMark)
+		}
 	}
 	_, err = w.Write(content)
 	return err
@@ -103,7 +103,6 @@ func (c *Console) votersFile(w http.ResponseWriter, r *http.Request, poll string
 	switch as := r.PathValue("as"); {
 	case as == "list":
 		saveAs(w, fmt.Sprintf("poll-%d-voters.csv", status.Number))
-		io.WriteString(w, excelMark)
 		return organiser.WriteVoters(w, voters)
 	case status.Stage != organiser.Voting:
 		return organiser.Problem("Links can be had only while the poll is open.")
@@ -112,6 +111,5 @@ func (c *Console) votersFile(w http.ResponseWriter, r *http.Request, poll string
 		return c.desk.WriteLetters(w, poll, voters)
 	}
 	saveAs(w, fmt.Sprintf("poll-%d-links.csv", status.Number))
-	io.WriteString(w, excelMark)
 	return c.desk.WriteLinks(w, poll, voters)
 }

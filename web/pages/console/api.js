@@ -28,6 +28,12 @@ export async function api(method, path, body) {
 
 export const get = (path, query) => api("GET", query ? `${path}?${new URLSearchParams(query)}` : path);
 
+/** Saves a form, unless another tab has since this one read it. Versions came with what was read, and are brought up to date. */
+export async function saveOver(versions, path, value) {
+  const name = path.split("/").pop();
+  versions[name] = await api("PUT", `${path}?version=${versions[name]}`, value);
+}
+
 /** An address that opens a file for the next few minutes. */
 export const ticket = (file, query) => get("ticket", { file: query ? `${file}?${new URLSearchParams(query)}` : file });
 

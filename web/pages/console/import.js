@@ -3,7 +3,7 @@
 import { fill, h, notice, quoted } from "../common/dom.js";
 import { count, number } from "../explorer/format.js";
 import { card, table, tiles } from "../explorer/parts.js";
-import { api, get } from "./api.js";
+import { api, get, saveOver } from "./api.js";
 import { attempt, button, editing, filePicker, reload, report } from "./controls.js";
 
 const shownRows = 50;
@@ -31,7 +31,7 @@ function chooser({ home, path }, again) {
 }
 
 export async function importTab(context) {
-  const { poll: { id, reading }, path } = context;
+  const { poll: { id, reading, versions }, path } = context;
   const first = await get(`${path}/roll`);
   if (!first) return chooser(context);
   reading.mended ??= {};
@@ -47,7 +47,7 @@ export async function importTab(context) {
   };
   let applying = Promise.resolve();
   const apply = () => (applying = applying.then(async () => {
-    await api("PUT", `${path}/reading`, reading);
+    await saveOver(versions, `${path}/reading`, reading);
     draw(await get(`${path}/roll`));
   }).catch(report));
   const columns = [[0, "None"], ...first.top[0].Cells.map((cell, i) => [i + 1, cell ? `${i + 1}: ${cell.slice(0, 30)}` : `Column ${i + 1}`])];

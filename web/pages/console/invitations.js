@@ -3,7 +3,7 @@
 import { h, notice } from "../common/dom.js";
 import { count, date, duration, number } from "../explorer/format.js";
 import { bar, card } from "../explorer/parts.js";
-import { api, get, openTab, save } from "./api.js";
+import { api, get, openTab, save, saveOver } from "./api.js";
 import { button, closeDialog, confirm, dialog, editing, form, live, localInput, zone } from "./controls.js";
 import { mailFields } from "./settings.js";
 
@@ -11,14 +11,14 @@ export async function invitationsTab({ home, poll, path, latest }) {
   const mail = await get("mail");
   const test = { to: home.demo && "you@example.org" };
   const sendTest = async () => {
-    await api("PUT", "mail", mail);
+    await saveOver(mail.versions, "mail", mail);
     await api("POST", `${path}/test`, test.to);
     return `The test message was sent. Check that it arrived${home.demo ? " in the demo mailbox" : ""}, and then send the invitations.`;
   };
   const sending = async () => sendingState(await latest(), await get("mail"), path);
   return h("div.columns",
     h("div.stack",
-      card("1. Send yourself a test", button("wording", ".slight", "Edit the messages", () => wordingDialog(poll.wording, path)),
+      card("1. Send yourself a test", button("wording", ".slight", "Edit the messages", () => wordingDialog(poll, path)),
         form("send-test", "Send a test message", sendTest,
           h("details", { open: !mail.host || (!mail.tested && !home.demo) }, h("summary", "Mail server"), h("div.stack", mailFields(mail))),
           editing(test, "test").text("to", "Your own address", "The test's link cannot vote. It opens the poll's public page.", { type: "email", required: true }))),
@@ -41,21 +41,30 @@ export async function invitationsTab({ home, poll, path, latest }) {
   );
 }
 
-function sendingState({ id, inviting, paused, voters, messages, closes_ms }, mail, path) {
-  const { sent = 0, waiting = 0, failed = 0, dropped = 0, "no-address": unaddressed = 0 } = messages;
+/** Ends a sentence that says that mail is waiting, with the reason if it is held. */
+export function whyWaiting({ paused, mail_trouble }, mail) {
+  if (paused) return ", because sending is paused.";
+  if (!mail.tested) return " until a test message has gone through.";
+  return mail_trouble ? ", because mail is held up." : " to be sent.";
+}
+
+function sendingState({ id, inviting, paused, voters, messages, progress, closes_ms }, mail, path) {
+  const { failed = 0, "no-address": unaddressed = 0 } = messages;
+  const { invited: sent, inviting: waiting, not_needed: dropped, to_invite: uninvited } = progress;
   const addressed = voters - unaddressed;
   const takes = (n) => `about ${duration(Math.max(1000, Math.round((60_000 * n) / mail.per_minute)))}`;
-  const unsent = inviting ? waiting : addressed;
+  const unsent = inviting ? waiting : uninvited;
   const tooSlow = (60_000 * unsent) / mail.per_minute > closes_ms - Date.now()
     && notice("warn", "At this rate the poll closes before everyone has a link.", "Raise “Messages a minute” under Mail server, if your provider allows it, or use the mail merge.");
   const invite = () => api("POST", `${path}/invite`);
   const resume = paused && button("resume", ".primary", "Go on sending", () => api("PUT", `${path}/paused`, false));
+  const pause = !paused && messages.waiting > 0 && button("pause", "", "Pause", () => api("PUT", `${path}/paused`, true));
   if (!inviting) {
     const ask = () => confirm("Send the invitations?", `They come from ${mail.from}. You can pause, but not take back what has gone.`, "Send them", invite);
     return [
-      h("p", `${count(addressed, "voter has", "voters have")} an address. At ${number(mail.per_minute)} a minute, sending takes ${takes(addressed)}. If the console is stopped, it goes on at its next start.`),
+      h("p", `${count(uninvited, "voter has", "voters have")} an address and no vote yet. At ${number(mail.per_minute)} a minute, sending takes ${takes(uninvited)}. If the console is stopped, it goes on at its next start.`),
       tooSlow,
-      h("div.actions", resume, button("invite", mail.tested ? ".primary" : "", `Send ${count(addressed, "invitation")}`, mail.tested ? ask : invite)),
+      h("div.actions", resume, pause, button("invite", mail.tested ? ".primary" : "", `Send ${count(uninvited, "invitation")}`, mail.tested ? ask : invite)),
     ];
   }
   const held = paused || !mail.tested;
@@ -63,42 +72,43 @@ function sendingState({ id, inviting, paused, voters, messages, closes_ms }, mai
     h("div.stack.tight",
       h("p", { id: "sent" }, h("span.figure", number(sent)), h("span.muted", ` of ${number(addressed)} sent`, waiting > 0 && `, ${number(waiting)} waiting`, waiting > 0 && !held && ` (${takes(waiting)})`,
         dropped > 0 && `, ${number(dropped)} not needed`)),
-      bar(addressed - waiting, addressed, ".tall")),
+      bar(sent + dropped, addressed, ".tall")),
     tooSlow,
     waiting > 0 && !mail.tested && notice("warn", "Sending waits until a test message has gone through."),
     failed > 0 && notice("warn", `${count(failed, "message was", "messages were")} refused.`, h("a", { href: `#/poll/${id}/voters/failed` }, "The list of voters"), " says why, and lets you correct an address."),
     h("p.muted.small", "“Sent” means that your mail server took the message. If it bounces later, the notice goes to the sender's inbox."),
     h("div.actions",
-      resume,
-      !paused && waiting > 0 && button("pause", "", "Pause", () => api("PUT", `${path}/paused`, true)),
+      resume, pause,
       failed > 0 && button("retry", "", "Try the refused ones again", invite)),
   ];
 }
 
-function reminders({ inviting, reminders, voters, voted, closes_ms }, mail, path) {
+function reminders(poll, mail, path) {
+  const { inviting, reminders, voters, voted, closes_ms, progress: { reminding } } = poll;
   if (!inviting && !mail.tested) return h("p.muted", "Send a test message first.");
   const set = (due_ms) => api("POST", `${path}/reminders`, { due_ms });
-  const now = () => confirm("Send a reminder now?", `${count(voters - voted, "voter has", "voters have")} not voted. Each who has an address gets their link again.`, "Send the reminder", () => set(Date.now()));
+  const now = () => confirm("Send a reminder now?", `${count(voters - voted, "voter has", "voters have")} not voted. Each who has an address gets their link again.`, "Send the reminder", () => set());
   const later = () => {
     const when = { at: localInput((Date.now() + closes_ms) / 2) };
     dialog("Remind them later", form("set-reminder", "Set the reminder", () => set(new Date(when.at).getTime()).then(closeDialog),
       editing(when, "reminder").text("at", "Date and time", `In your time zone, ${zone}. If the console is not running then, the reminder goes at its next start.`, { type: "datetime-local", required: true })));
   };
-  const row = ({ due_ms, done, missed, messages }) => h("div.actions.spread-out",
-    h("span", date(due_ms), h("span.muted", " · ", missed ? "the poll closed first" : done ? `to ${count(messages, "voter")}` : "to come")),
+  const row = ({ due_ms, queued_ms, done, missed, messages }) => h("div.actions.spread-out",
+    h("span", date(queued_ms ?? due_ms), h("span.muted", " · ", missed ? "the poll closed first" : done ? `queued for ${count(messages, "voter")}` : "to come")),
     !done && button(null, ".slight", ["Call off", date(due_ms)], () => api("DELETE", `${path}/reminders`, { due_ms })));
   return [
     h("div.actions", button("remind", "", "Remind them now", now), button("remind-later", "", "At a set time…", later)),
-    reminders?.length > 0 && h("div.stack.tight", { id: "reminders" }, reminders.map(row)),
+    reminders?.length > 0 && h("div.stack.tight", { id: "reminders" }, reminders.map(row),
+      reminding > 0 && h("p.small", `${count(reminding, "reminder is", "reminders are")} waiting${whyWaiting(poll, mail)}`)),
   ];
 }
 
-function wordingDialog(wording, path) {
+function wordingDialog({ wording, versions }, path) {
   const fields = (kind, name) => {
     const edit = editing(wording[kind], kind);
     return [edit.text("subject", `${name}: subject`), edit.prose("body", `${name}: text`, null, 6)];
   };
-  dialog("The messages", form("save-wording", "Save", () => api("PUT", `${path}/wording`, wording).then(closeDialog),
+  dialog("The messages", form("save-wording", "Save", () => saveOver(versions, `${path}/wording`, wording).then(closeDialog),
     h("p.muted.small", "These are filled in for each voter: {name}, {link}, {second_link}, {title}, {organiser}, {contact} and {closes}."),
     fields("invitation", "Invitation"), fields("reminder", "Reminder")));
 }

@@ -41,7 +41,7 @@ export async function launchTab({ home, poll, path }) {
     h("div.stack",
       card("Price", null, live(async () => h("p", { id: "price" },
         `This poll costs ${upTo}`, h("strong", count(price, "coin")), `, of which ${number(refundable)} comes back if it has no result. Your account holds ${number(await get("balance"))}.`))),
-      card("Secrecy", null, h("p", odds)),
+      card("Secrecy and safety", null, h("p", odds)),
     ),
   );
 }

@@ -1,6 +1,7 @@
 // Each address after the # is a page: an async function that returns what goes in the main element.
 
 import { fill, h, notice } from "../common/dom.js";
+import { dropStrayTaps } from "../common/taps.js";
 import { get, logIn, Problem } from "./api.js";
 import { closeDialog, say, settled } from "./controls.js";
 import { pollsPage } from "./polls.js";
@@ -48,5 +49,6 @@ async function show() {
   title.focus();
 }
 
+dropStrayTaps();
 addEventListener("hashchange", show);
 show();

@@ -1,7 +1,7 @@
 // What all the pages of one poll have: its heading, its warnings and its tabs.
 
 import { h, notice } from "../common/dom.js";
-import { date, duration } from "../explorer/format.js";
+import { count, date, duration } from "../explorer/format.js";
 import { api, get, ticket } from "./api.js";
 import { button, confirm, dialog, go, live, reload } from "./controls.js";
 import { importTab } from "./import.js";
@@ -60,21 +60,25 @@ export async function pollPage(home, id, wanted, detail) {
   ];
 }
 
+const presenceOf = ({ present, members, threshold }) =>
+  `${present} of the ${count(members, "computer")} guarding its key ${present === 1 ? "is" : "are"} present. Counting takes ${threshold}.`;
+
 function stateOf(poll) {
   const left = poll.closes_ms - Date.now();
   const when = poll.stage === "open" ? `Closes ${date(poll.closes_ms)}, in ${duration(Math.max(left, 1000))}` : left < 0 && `Closed ${date(poll.closes_ms)}`;
   return [
     h("p.state", { id: "state" }, stagePill(poll), when && h("span.muted", when)),
     waits[poll.stage] && notice("busy", ...waits[poll.stage]),
-    poll.failure && notice("bad", "This poll has no result", poll.failure, " Its fee was refunded."),
-    poll.danger && notice("bad", poll.danger),
+    poll.presence && h("p.muted.small", { id: "presence" }, presenceOf(poll.presence)),
+    poll.failure && notice(poll.cancelled ? "warn" : "bad", "This poll has no result", poll.failure, ` Its fee of ${count(poll.fee, "coin")} was refunded. The network's charge was not.`),
+    poll.danger && notice("bad", "This poll is at risk", poll.danger),
     poll.trouble && notice("warn", poll.trouble, "The console keeps trying."),
     poll.mail_trouble && notice("warn", "Mail is held up", poll.mail_trouble, " Nobody is lost: their messages are waiting."),
     poll.notice && notice("warn", poll.notice, button("dismiss", "", "Dismiss", () => api("DELETE", `polls/${poll.id}/notice`))),
   ];
 }
 
-function actions({ id, stage }, path) {
+function actions({ id, stage, fee }, path) {
   const preview = async () => {
     await allSaved();
     await get(`${path}/preview`); // which says what is wrong, if anything is
@@ -88,7 +92,8 @@ function actions({ id, stage }, path) {
     await api("DELETE", path);
     go("");
   });
-  const cancel = () => confirm("Cancel this poll?", "Every link stops working, and the fee is refunded. That is possible only until somebody votes.", "Cancel the poll", () => api("POST", `${path}/cancel`));
+  const refund = `You get back its fee of ${count(fee, "coin")}, but not the rest of the price, which was the network's charge.`;
+  const cancel = () => confirm("Cancel this poll?", `Every link stops working. ${refund} You can cancel only until somebody votes.`, "Cancel the poll", () => api("POST", `${path}/cancel`));
   return h("div.actions",
     button("preview", "", "Preview", preview),
     button("copy", "", "Duplicate", duplicate),

@@ -17,8 +17,9 @@ const stages = {
   failed: ["bad", "No result"],
 };
 
-export function stagePill({ stage }) {
-  return h(`span.pill.${stages[stage][0]}`, stages[stage][1]);
+export function stagePill({ stage, cancelled }) {
+  const [tone, label] = cancelled ? ["plain", "Cancelled"] : stages[stage];
+  return h(`span.pill.${tone}`, label);
 }
 
 export const titleOf = ({ title }) => quoted(title || "Untitled poll");
@@ -38,7 +39,7 @@ function pollList({ polls }) {
   const turnout = ({ voted, voters }) => voters > 0 && h("div.turnout", bar(voted, voters), h("span", number(voted), h("span.muted", ` of ${number(voters)}`)));
   return h("section.card", table("Your polls", [
     ["Poll", (poll) => h("a.row-link", { href: `#/poll/${poll.id}` }, titleOf(poll))],
-    ["State", stagePill, ".stage"],
+    ["State", (poll) => (poll.danger ? h("span.pill.bad", "At risk") : stagePill(poll)), ".stage"],
     ["Turnout", turnout, ".wide.turnout-column"],
     ["Closes", ({ closes_ms }) => closes_ms && date(closes_ms), ".wide.end.when"],
   ], polls));

@@ -9,16 +9,17 @@ import { button, copy, live } from "./controls.js";
 
 export function resultTab({ poll: { id }, path, latest }) {
   const view = {};
-  let result;
+  let result, spec;
   const page = live(async () => {
     const poll = await latest();
     if (!poll.has_result) return notice(poll.archive.trouble ? "warn" : "busy", "Checking the result's proofs", poll.archive.trouble ?? "This takes a few seconds.");
     result ??= await get(`${path}/result`);
+    spec ??= await get(`${path}/preview`);
     return h("div.columns",
       h("div.stack",
         poll.archive.audit === "faulty" && notice("bad", "Do not publish this result", `The audit found a fault. Keep the archive, and tell whoever runs the network. ${poll.archive.finding}`),
         result.unproved && notice("warn", "These figures come without proofs", "The console was not running while the network kept those. The figures, here and in the CSV, are the signed public record's word."),
-        answersCard(result), breakdown(result, view, () => page.refresh())),
+        answersCard(result, spec.questions), breakdown(result, view, () => page.refresh())),
       h("div.stack",
         auditCard(poll.archive, result),
         card("Publish", null,

@@ -3,7 +3,7 @@
 import { facts, fill, h, notice, quoted } from "../common/dom.js";
 import { duration, number } from "../explorer/format.js";
 import { card, heading } from "../explorer/parts.js";
-import { api, get, save } from "./api.js";
+import { api, get, save, saveOver } from "./api.js";
 import { button, confirm, copy, editing, filePicker, form, go, live, reload } from "./controls.js";
 
 export function joinPage() {
@@ -72,7 +72,7 @@ function restoreButton() {
 export async function settingsPage({ network }) {
   const mail = await get("mail");
   const saveMail = async () => {
-    await api("PUT", "mail", mail);
+    await saveOver(mail.versions, "mail", mail);
     return "The mail settings are saved.";
   };
   const moved = { id: network.id };

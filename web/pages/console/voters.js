@@ -5,6 +5,7 @@ import { count, date, number } from "../explorer/format.js";
 import { card, pager, searchBox, table } from "../explorer/parts.js";
 import { api, get, openTab, save } from "./api.js";
 import { button, closeDialog, copy, dialog, editing, form, live } from "./controls.js";
+import { whyWaiting } from "./invitations.js";
 
 const selections = { all: "Everyone", "not-voted": "Not voted", voted: "Voted", failed: "Mail refused", "no-address": "No address" };
 const states = { waiting: ["busy", "waiting"], sent: ["good", "sent"], failed: ["bad", "refused"], dropped: ["plain", "not sent"] };
@@ -53,7 +54,11 @@ export function votersTab({ poll, path, latest, detail }) {
   );
 }
 
-const next = ({ inviting }, email) => (inviting && email ? "Their invitation is on its way." : "Find them in the list to hand over their link.");
+/** Says how a voter gets a new link. */
+async function next(path, email) {
+  const poll = await get(path);
+  return poll.inviting && email ? `Their invitation is waiting${whyWaiting(poll, await get("mail"))}` : "Find them in the list to hand over their link.";
+}
 
 function untoldDialog(untold, path) {
   const [first] = untold;
@@ -78,7 +83,7 @@ function addDialog(poll, path) {
   const add = async () => {
     await api("POST", `${path}/voters`, voter);
     closeDialog();
-    return `${labelOf(voter)} is added. ${next(poll, voter.email)}`;
+    return `${labelOf(voter)} is added. ${await next(path, voter.email)}`;
   };
   const recall = async () => {
     await api("POST", `${path}/recall`, voter);
@@ -101,12 +106,12 @@ function voterDialog(voter, id, path, latest) {
   const resend = async () => {
     await api("POST", `${path}/resend`, asked);
     closeDialog();
-    return "The same link is being sent again.";
+    return `A message with the same link is waiting${whyWaiting(await latest(), await get("mail"))}`;
   };
   const replace = async () => {
     await api("POST", `${path}/replace`, asked);
     closeDialog();
-    return `The old link can no longer vote. ${next(await latest(), asked.email)}`;
+    return `The old link can no longer vote. ${await next(path, asked.email)}`;
   };
   dialog(`The link of ${labelOf(voter)}`,
     h("h3", "Have they mislaid it?"),

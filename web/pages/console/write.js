@@ -2,7 +2,7 @@
 
 import { fill, h } from "../common/dom.js";
 import { card } from "../explorer/parts.js";
-import { api } from "./api.js";
+import { saveOver } from "./api.js";
 import { button, editing, localInput, zone } from "./controls.js";
 import { saveSoon } from "./saving.js";
 
@@ -82,10 +82,10 @@ function closingFields(plan, changed) {
   return [edit.choice("after", "Voting closes", choices, "This cannot be changed after the launch."), day];
 }
 
-export function writeTab({ poll: { id, plan }, path }) {
+export function writeTab({ poll: { id, plan, versions }, path }) {
   const changed = () => {
     fill(document.querySelector("h1"), plan.title || "Untitled poll");
-    saveSoon(() => api("PUT", `${path}/plan`, plan));
+    saveSoon(() => saveOver(versions, `${path}/plan`, plan));
   };
   const edit = editing(plan, "poll", changed);
   const questions = (plan.questions ??= []);

@@ -6,7 +6,8 @@ import { count, decimal, number, percent } from "./format.js";
 import { bar } from "./parts.js";
 
 /** The options, and then the blank votes as if they were one. */
-export function rowsOf({ options, blank }) {
+export function rowsOf(question) {
+  const { options, blank } = question;
   return blank === undefined ? options : [...options, { option: "(blank)", total: blank, isBlank: true }];
 }
 
@@ -21,13 +22,12 @@ export function chart(question, weight) {
   return h("div.question.stack", h("div", h("h3", quoted(question.text || "Question")), h("p.muted.small", note)), contents);
 }
 
-/** describe(row) returns [figure, note, part of the whole]. The leaders' bars are the bright ones. */
+/** describe(row) returns [figure, note, part of the whole]. Only a ranking has winners, so only there are other options' bars dimmed. */
 function bars(question, describe, rows = rowsOf(question)) {
-  const isBest = (row) => question.options.every(({ total }) => BigInt(total) <= BigInt(row.total));
   return h("ul.chart", rows.map((row) => {
     const [figure, note, part] = describe(row);
-    const leads = row.place ? row.place === 1 : !row.isBlank && isBest(row);
-    return line(row, figure, note, bar(part, 1, leads ? ".tall" : ".tall.quiet"));
+    const isDim = row.isBlank || row.place > 1;
+    return line(row, figure, note, bar(part, 1, isDim ? ".tall.quiet" : ".tall"));
   }));
 }
 
@@ -48,9 +48,7 @@ function spreadOf({ answered, median, variance }, weight) {
 const meanOf = ({ mean }) => (mean === undefined ? "–" : decimal(mean));
 
 function pick(question, weight) {
-  const [first, second] = question.options.map(({ total }) => total).sort((a, b) => b - a);
-  const note = second !== undefined && (first === second ? "The top two are tied." : `The top answer leads by ${count(first - second, "vote")}.`);
-  return [note, bars(question, ({ total }) => [percent(total, weight), number(total), total / (weight || 1)])];
+  return ["Each one's votes, as a part of all who voted.", bars(question, ({ total }) => [percent(total, weight), number(total), total / (weight || 1)])];
 }
 
 function scale({ options, steps }, weight) {

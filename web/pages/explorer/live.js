@@ -13,7 +13,7 @@ export function ask(method, request) {
 }
 
 /** How long a lying replica can hold a page at a stage that has passed. */
-const latestEveryMs = 30_000;
+export const latestEveryMs = 30_000;
 
 /** Returns a function that fetches a poll's record. The latest costs a call to every replica, so most reads name the stage that is shown. */
 export function readerOf(id) {

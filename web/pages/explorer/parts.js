@@ -4,7 +4,7 @@ import { nameOf, rollSizeOf } from "../../module/records.js";
 import { h, quoted } from "../common/dom.js";
 import { number } from "./format.js";
 import { since, until } from "./live.js";
-import { titleOf } from "./words.js";
+import { isCancelled, titleOf } from "./words.js";
 
 export const stages = {
   Drawing: { label: "Drawing", tone: "warn", deadline: "Draw due" },
@@ -17,7 +17,7 @@ export const stages = {
 };
 
 export function stagePill(job) {
-  const { label, tone } = stages[nameOf(job.stage)];
+  const { label, tone } = isCancelled(job) ? { label: "Cancelled", tone: "plain" } : stages[nameOf(job.stage)];
   return h(`span.pill.${tone}`, label);
 }
 

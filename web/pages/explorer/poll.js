@@ -6,13 +6,14 @@ import { nameOf, questionsOf, rollSizeOf } from "../../module/records.js";
 import { holdsOf, shutOutOf } from "../../module/seal.js";
 import { facts, h, notice, patch, quoted } from "../common/dom.js";
 import { instruction } from "../form/form.js";
-import { committeeCard, lossNotice } from "./committee.js";
+import { committeeCard } from "./committee.js";
 import { count, date, duration, hex, number, percent, timeOfDay } from "./format.js";
 import { ask, keepFresh, readerOf, status } from "./live.js";
 import { bar, card, deadlineOf, stagePill } from "./parts.js";
+import { awayReader, presenceNotice } from "./presence.js";
 import { resultCard } from "./result.js";
 import { sealCard, shutOutNotice } from "./seal.js";
-import { explainFailure, titleOf } from "./words.js";
+import { explainFailure, isCancelled, titleOf } from "./words.js";
 
 /** How long after a poll's end its page looks for its gateways' notes. */
 const notesWaitMs = 60_000;
@@ -20,10 +21,12 @@ const notesWaitMs = 60_000;
 export function pollPage(main, id) {
   const view = {};
   const read = readerOf(id);
+  const awayIn = awayReader();
   let ledger;
   keepFresh(main, 1000, async () => {
     ledger ??= await status();
     const job = await read();
+    job.away = awayIn(job);
     if (job.sealed?.holds?.some(({ release }) => !release)) job.notes = await notesOn(id);
     const draw = () => patch(main, pollView(job, view, draw));
     document.title = `${titleOf(job.id, job.requested.spec.title)} · Quorumglass`;
@@ -53,9 +56,9 @@ function pollView(job, view, draw) {
     h("section.card", h("h2.unseen", "Timeline"), timeline(job)),
     h("div.columns",
       h("div.stack",
-        failure && notice("bad", `This poll failed: ${failure}`, explainFailure(failure), " Its fee was refunded."),
+        failure && failureNotice(job, failure),
         failure && job.sealed && shutOutNotice(shutOutOf(job)),
-        lossNotice(job),
+        presenceNotice(job),
         job.final && !failure ? resultCard(job, view, draw) : questionsCard(job),
         job.sealed && sealCard(job),
         committeeCard(job),
@@ -63,6 +66,11 @@ function pollView(job, view, draw) {
       h("div.stack", turnoutCard(job), feeCard(job), recordCard(job)),
     ),
   ];
+}
+
+function failureNotice(job, failure) {
+  const [tone, title] = isCancelled(job) ? ["warn", "This poll was cancelled"] : ["bad", `This poll failed: ${failure}`];
+  return notice(tone, title, explainFailure(failure), ` Its fee of ${count(job.requested.spec.fee, "coin")} was refunded. The network's charge was not.`);
 }
 
 function timeline(job) {
@@ -83,7 +91,7 @@ function timeline(job) {
   return h("ol.timeline", steps.map(([milestone, reached, note, pending, progress], i) => {
     if (milestone) return step("done", reached, timeOfDay(milestone.timeMs), note());
     if (i !== current) return step("ahead", pending, job.final ? "Not reached" : "To come");
-    return job.final ? step("stopped", pending, timeOfDay(job.final.timeMs), "Failed here") : step("now", pending, "Under way", progress);
+    return job.final ? step("stopped", pending, timeOfDay(job.final.timeMs), isCancelled(job) ? "Cancelled here" : "Failed here") : step("now", pending, "Under way", progress);
   }));
 }
 

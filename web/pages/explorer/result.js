@@ -2,8 +2,9 @@
 
 import { resultOf } from "../../module/result.js";
 import { download, h, notice, quoted } from "../common/dom.js";
-import { chart, rowsOf } from "./charts.js";
+import { chart } from "./charts.js";
 import { check } from "./check.js";
+import { csvOf } from "./csv.js";
 import { number } from "./format.js";
 import { card } from "./parts.js";
 import { shutOutNotice } from "./seal.js";
@@ -54,23 +55,4 @@ export function groupChoice(result, view, draw) {
     choice("Everyone", result, undefined),
     result.groups.map((group, i) => choice(quoted(group.group), group, i)),
   );
-}
-
-/** Where one could begin. In many countries a spreadsheet splits CSV at semicolons, even within quotes. */
-const formula = /(^|[;\t\r\n])([ "]*[=+\-@])/g;
-
-/** The same rows as "quorumglass results --csv". */
-function csvOf(result) {
-  const cell = (value = "") => {
-    const text = typeof value === "string" ? value.replace(formula, "$1'$2") : String(value);
-    return /[",]|^\s/.test(text) ? `"${text.replaceAll('"', '""')}"` : text;
-  };
-  const rowsOfGroup = ({ group, withheld, questions }) => {
-    if (withheld) return [["", "(withheld)", ...Array(7).fill(""), group]];
-    return questions.flatMap((question) => rowsOf(question).map(({ option, total, mean, median, variance, answered, place, counts, beats }) =>
-      [question.text, option, total, mean, median, variance, answered, place, (counts ?? beats)?.join(" "), group],
-    ));
-  };
-  const header = ["question", "option", "total", "mean", "median", "variance", "answered", "place", "counts", "group"];
-  return [header, ...[result, ...(result.groups ?? [])].flatMap(rowsOfGroup)].map((row) => `${row.map(cell).join(",")}\n`).join("");
 }

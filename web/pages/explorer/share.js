@@ -51,7 +51,7 @@ function outcome(job, view, draw) {
     draw();
   };
   return [
-    answersCard(result),
+    answersCard(result, job.requested.spec.questions),
     breakdown(result, view, draw),
     card("Is this right?", h("button.primary", { id: "verify", onclick }, "Verify in this browser"),
       !view.verdict && h("p.muted.small", "The count comes with proofs. Your own browser can check them in a few seconds."),

@@ -4,6 +4,8 @@ export function titleOf(id, title) {
   return title || `Poll ${id}`;
 }
 
+export const isCancelled = (job) => job.final?.failure === "FAILURE_CANCELLED";
+
 const failures = {
   RandomnessTimeout: "The public randomness for drawing its committee did not arrive in time.",
   NotEnoughOperators: "The network had too few operators to form its committee.",

@@ -1,4 +1,5 @@
 import { connect, readPass, Refusal } from "../../module/quorumglass.js";
+import { dropStrayTaps } from "../common/taps.js";
 import { Booth } from "./booth.js";
 import { startFrame } from "./frame.js";
 import { preview } from "./preview.js";
@@ -7,6 +8,8 @@ import { addressOf, Drawer, forgetPass, readAddress } from "./storage.js";
 
 // The page came from the gateway, so it may as well bring the genesis, and save a request.
 const given = JSON.parse(document.getElementById("given").textContent);
+
+dropStrayTaps();
 
 async function start() {
   const { voter, pass } = readAddress();

@@ -1,0 +1,92 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/quorumglass/quorumglass/internal/organiser"
+)
+
+// The column of counts lists a scale's steps from the lowest, or a ranking's row of the pairwise matrix, for programs.
+// For people, each of those figures also has a labelled column after these.
+var csvHeader = []string{"question", "option", "total", "mean", "median", "variance", "answered", "place", "counts", "group"}
+
+// A resultSheet gains a column for each label, as that is first used.
+type resultSheet struct {
+	labels []string
+	rows   []resultRow
+}
+
+type resultRow struct {
+	cells    []string
+	labelled map[string]string
+}
+
+func (v resultView) writeCSV(w io.Writer) error {
+	var sheet resultSheet
+	sheet.addGroup(groupResult{Questions: v.Questions})
+	for _, g := range v.Groups {
+		sheet.addGroup(g)
+	}
+	rows := [][]string{slices.Concat(csvHeader, sheet.labels)}
+	for _, row := range sheet.rows {
+		for _, label := range sheet.labels {
+			row.cells = append(row.cells, row.labelled[label])
+		}
+		rows = append(rows, row.cells)
+	}
+	return organiser.WriteCSV(w, rows)
+}
+
+func (s *resultSheet) addGroup(g groupResult) {
+	if g.Withheld {
+		s.rows = append(s.rows, resultRow{cells: []string{1: "(withheld)", 9: cell(g.Group)}})
+		return
+	}
+	for _, q := range g.Questions {
+		for i, o := range q.rows() {
+			place, counts := "", strings.Trim(fmt.Sprint(slices.Concat(o.Counts, o.Beats)), "[]")
+			if o.Place > 0 {
+				place = fmt.Sprint(o.Place)
+			}
+			cells := []string{cell(q.Text), cell(o.Option), fmt.Sprint(o.Total),
+				ifAny(o.Mean), ifAny(o.Median), ifAny(o.Variance), ifAny(o.Answered), place, counts, cell(g.Group)}
+			s.rows = append(s.rows, resultRow{cells, s.label(q, i, o)})
+		}
+	}
+}
+
+// label names the figures of a question's option that the fixed columns do not explain.
+func (s *resultSheet) label(q questionResult, option int, o optionResult) map[string]string {
+	labelled := map[string]string{}
+	add := func(label string, figure any) {
+		label = cell(label)
+		labelled[label] = fmt.Sprint(figure)
+		if !slices.Contains(s.labels, label) {
+			s.labels = append(s.labels, label)
+		}
+	}
+	if o.Place > 0 {
+		add("Borda points", o.Total)
+	}
+	for step, weight := range o.Counts {
+		add("gave "+q.Steps[step], weight)
+	}
+	for other, weight := range o.Beats {
+		var figure any = weight
+		if other == option {
+			figure = ""
+		}
+		add(fmt.Sprintf("above option %d (%s)", other+1, q.Options[other].Option), figure)
+	}
+	return labelled
+}
+
+func ifAny[T any](value *T) string {
+	if value == nil {
+		return ""
+	}
+	return fmt.Sprint(*value)
+}

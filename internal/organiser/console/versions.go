@@ -1,0 +1,76 @@
+package console
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"sync"
+
+	"github.com/quorumglass/quorumglass/internal/organiser"
+)
+
+// A page saves a form whole, so one that was loaded earlier would undo what another tab has saved since.
+// Each such thing is therefore read with its version, and saved only over that version.
+
+const errChangedElsewhere = organiser.Problem("Your change was not saved, because this was changed in another tab or window. " +
+	"Copy what you want to keep, and reload this page to see the latest.")
+
+// versions has a digest of each thing that can be saved, by name.
+type versions map[string]string
+
+func versionOf(value any) string {
+	digest := sha256.New()
+	json.NewEncoder(digest).Encode(value) // it is stored as JSON, so this cannot fail
+	return fmt.Sprintf("%x", digest.Sum(nil))
+}
+
+func (c *Console) readPoll(r call) (any, versions, error) {
+	s, err := c.desk.Status(r.poll)
+	v := versions{"plan": versionOf(s.Plan), "reading": versionOf(s.Reading), "wording": versionOf(s.Wording)}
+	return struct {
+		organiser.Status
+		Versions versions `json:"versions"`
+	}{s, v}, v, err
+}
+
+func (c *Console) readMail(call) (any, versions, error) {
+	m, err := c.desk.Mail()
+	v := versions{"mail": versionOf([]any{m.Server, m.PerMinute})} // the rest is not the page's to change
+	return struct {
+		organiser.Mail
+		Versions versions `json:"versions"`
+	}{m, v}, v, err
+}
+
+// A reader returns what a page is sent, and the versions in that.
+type reader func(call) (any, versions, error)
+
+func showing(read reader) endpoint {
+	return func(r call) (any, error) {
+		value, _, err := read(r)
+		return value, err
+	}
+}
+
+// A saver lets one save go at a time, so that none comes between another's check and its write.
+type saver struct{ mu sync.Mutex }
+
+// over makes an endpoint that refuses a call that names an older version, and otherwise saves and returns the new one.
+func (s *saver) over(name string, read reader, save endpoint) endpoint {
+	return func(r call) (any, error) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		_, stored, err := read(r)
+		if err != nil {
+			return nil, err
+		}
+		if seen := r.URL.Query().Get("version"); seen != "" && seen != stored[name] {
+			return nil, errChangedElsewhere
+		}
+		if _, err := save(r); err != nil {
+			return nil, err
+		}
+		_, stored, err = read(r)
+		return stored[name], err
+	}
+}

@@ -1,0 +1,215 @@
+package browsertest
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+
+	"github.com/quorumglass/quorumglass/internal/cli/devnet"
+	"github.com/quorumglass/quorumglass/internal/cli/mailbox"
+	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
+)
+
+// newSmallOffice returns a console with money, at the first page of a draft for five voters and a committee of three.
+func newSmallOffice(t *testing.T, config devnet.Config) *office {
+	if testing.Short() {
+		t.Skip("the console is a process of its own, where the race detector does not look")
+	}
+	t.Parallel()
+	config.Gateways, config.Stakes = 1, devnet.EqualStakes(3)
+	o := &office{browser: startBrowser(t), network: startNetworkOf(t, config), dir: t.TempDir(), tab: &tab{t: t}}
+	o.startConsole()
+	o.fill("network-address", o.gateway)
+	o.click("#look-up", "#join")
+	o.await("#balance", "0 coins")
+	account, err := keyfile.ParsePublic(o.text("#account"))
+	must(t, err)
+	must(t, o.client.Transfer(t.Context(), o.Treasury, account, 50_000))
+	o.click("#new-poll", "#more")
+	o.fill("poll-title", "The ferry", "poll-committee", "3", "poll-spare", "3", "q0-text", "Keep it?", "q0-options", "Yes\nNo")
+	roll := filepath.Join(t.TempDir(), "members.csv")
+	must(t, os.WriteFile(roll, []byte(strings.Join([]string{"email", member(0), member(1), member(2), member(3), member(4)}, "\n")), 0o600))
+	o.click("#tab-import")
+	o.upload("file", roll)
+	o.await("#import", "Next: launch")
+	o.click("#tab-write")
+	o.await("#q0-options", "Yes")
+	return o
+}
+
+func (o *office) launchAsItIs() {
+	o.click("#tab-launch", "#launch")
+	o.await("#tab-invitations", "")
+}
+
+// inspectAtBothWidths is for a tab of the desktop's width.
+func (page *tab) inspectAtBothWidths(name string) {
+	page.t.Helper()
+	for _, width := range []int64{phone, desktop} {
+		page.do(chromedp.EmulateViewport(width, 800))
+		page.inspect(name)
+	}
+}
+
+func TestASecondTabOverwritesNothingUnseen(t *testing.T) {
+	o := newSmallOffice(t, devnet.Config{})
+	another := func() *tab { return o.browser.open(t, desktop, evaluate[string](o.tab, "location.href")) }
+	const refused = "changed in another tab"
+
+	stale := another()
+	stale.await("#q0-options", "Yes")
+	o.click("#add-question")
+	o.fill("q1-text", "In winter too?", "q1-options", "Always\nNever")
+	o.click("#tab-import") // which waits until that is saved
+	o.await("#import", "Next: launch")
+	stale.fill("poll-title", "The old ferry")
+	stale.await("#outcome", refused)
+	stale.inspectAtBothWidths("console-second-tab")
+
+	stale = another()
+	stale.await("#import", "Next: launch")
+	o.click("#column-header")
+	o.await("#import", "1 row to mend")
+	stale.fill("column-email", "0")
+	stale.await("#outcome", refused)
+	o.click("#column-header")
+	o.await("#import", "Next: launch")
+	o.click("#tab-write")
+	o.await("#q1-options", "Always")
+
+	o.launchAsItIs()
+	stale = another()
+	stale.click("#wording")
+	o.click("#wording")
+	o.fill("invitation-subject", "Please vote")
+	o.click("#save-wording")
+	o.await("body:not(:has(dialog))", "")
+	stale.fill("reminder-subject", "Please do")
+	stale.click("#save-wording")
+	stale.await("dialog", refused)
+
+	o.visit("#/settings")
+	stale = another()
+	stale.fill("mail-from", "polls@example.org", "mail-host", "localhost")
+	o.fill("mail-from", "polls@example.org", "mail-host", "127.0.0.1")
+	o.click("#save-mail")
+	o.await("#outcome", "are saved")
+	stale.click("#save-mail")
+	stale.await("#outcome", refused)
+}
+
+func TestTheConsoleTellsOnlyOfMailThatWent(t *testing.T) {
+	o := newSmallOffice(t, devnet.Config{})
+	box, err := mailbox.Start(func(mailbox.Message) error { return nil })
+	must(t, err)
+	defer box.Close()
+	received := func(subject string) (all []mailbox.Message) {
+		for _, m := range box.Messages() {
+			if strings.HasPrefix(m.Subject, subject) {
+				all = append(all, m)
+			}
+		}
+		return all
+	}
+	o.launchAsItIs()
+	o.fill("mail-from", "polls@example.org", "mail-host", "127.0.0.1", "mail-port", fmt.Sprint(box.Port), "mail-per_minute", "6000", "test-to", "clerk@example.org")
+	o.click("#send-test", "#remind", "#confirm")
+	if !eventually(func() bool { return len(received("Reminder")) == 5 }) {
+		t.Fatalf("%d of 5 were reminded", len(received("Reminder")))
+	}
+	o.await("#invite", "Send 5 invitations")
+	o.click("#invite", "#confirm")
+	o.await("#sent", "5 of 5 sent")
+	if invited := received("Your vote"); len(invited) != 5 {
+		t.Fatalf("the page says that 5 invitations were sent, and %d came", len(invited))
+	}
+
+	o.click("#remind-later")
+	o.fill("reminder-at", "2020-01-01T09:00")
+	o.click("#set-reminder")
+	o.await("dialog", "That time has passed")
+	o.click("#close")
+
+	// The page has this button only while mail is waiting, which here is for no time at all.
+	const pause = `fetch("/api/polls/" + location.hash.split("/")[2] + "/paused", {method: "PUT", body: "true", headers: {Authorization: "Bearer " + localStorage.token}}).then(r => r.ok)`
+	if !evaluate[bool](o.tab, pause) {
+		t.Fatal("sending could not be paused")
+	}
+	o.await("#resume", "")
+	o.click("#remind", "#confirm")
+	o.await("#reminders", "5 reminders are waiting, because sending is paused")
+	o.await("#sent", "5 of 5 sent")
+	o.inspectAtBothWidths("console-paused")
+	o.click("#tab-turnout")
+	o.await(".tiles .card", "Reached by email5")
+	o.click("#tab-voters")
+	o.addVoter("Add a voter", "late@example.org")
+	o.await("#outcome", "Their invitation is waiting, because sending is paused")
+
+	poll, err := o.client.Open(t.Context(), 1)
+	must(t, err)
+	o.click("#voter-0")
+	o.castWith(poll, received("Your vote")[0].Link(), []client.Answer{{0}})
+	o.await("main tr .pill.good", "Voted")
+	o.click("#resend")
+	o.await("dialog", "They have voted, so nothing was sent")
+}
+
+func TestCancellingNamesWhatComesBack(t *testing.T) {
+	o := newSmallOffice(t, devnet.Config{Priced: true})
+	o.launchAsItIs()
+	job, err := o.client.Job(t.Context(), 1)
+	must(t, err)
+	balance := func() uint64 {
+		coins, err := o.client.Balance(t.Context(), job.Requested.Requester)
+		must(t, err)
+		return coins
+	}
+	before := balance()
+	o.click("#cancel")
+	o.await("dialog", "Every link stops working")
+	promised := regexp.MustCompile(`[\d,]+ coins`).FindString(o.text("dialog"))
+	o.inspectAtBothWidths("console-cancel")
+	o.click("#confirm")
+	o.await("#delete", "")
+	refund := fmt.Sprint(balance()-before, " coins")
+	if strings.ReplaceAll(promised, ",", "") != refund {
+		t.Fatalf("the dialog promised %q, and %s came back", promised, refund)
+	}
+	o.await("#state", "Cancelled")
+	o.await("main .notice", promised)
+	o.inspectAtBothWidths("console-cancelled")
+
+	explorer := o.browser.open(t, desktop, o.gateway+"/polls/1")
+	explorer.await(".state .pill", "Cancelled")
+	explorer.await(".notice", promised)
+	explorer.inspectAtBothWidths("cancelled-poll")
+	for _, text := range []string{explorer.text("main"), o.cli(t, "poll", "list"), o.cli(t, "poll", "show", "1")} {
+		if strings.Contains(strings.ToLower(text), "failed") {
+			t.Errorf("a cancelled poll is called failed:\n%s", text)
+		}
+	}
+}
+
+func TestThePagesWarnOfMembersThatAreAway(t *testing.T) {
+	o := newSmallOffice(t, devnet.Config{FoundFlags: []string{"--away-after=8s"}})
+	o.launchAsItIs()
+	explorer := o.browser.open(t, desktop, o.gateway+"/polls/1")
+	explorer.await("main", "3 are present")
+	o.await("#presence", "3 of the 3")
+
+	o.Operators[0].Stop()
+	explorer.await(".notice.warn", "2 of 3 members are present")
+	explorer.await("tbody .mark", "Away")
+	o.await("main .notice", "If fewer than 2 are left")
+	explorer.inspectAtBothWidths("poll-at-risk")
+	o.inspectAtBothWidths("console-at-risk")
+	o.visit("#/")
+	o.await("main tr", "At risk")
+}

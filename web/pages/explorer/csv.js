@@ -1,0 +1,57 @@
+// A result for a spreadsheet, with the same rows as "quorumglass results --csv".
+
+import { rowsOf } from "./charts.js";
+
+/** @typedef {import("../../module/quorumglass.js").QuestionResult} Question */
+/** @typedef {Question["options"][number]} Option */
+/** @typedef {{group?: string, withheld?: boolean, questions?: Question[]}} Group */
+/** @typedef {string | number | undefined} Cell */
+
+const header = ["question", "option", "total", "mean", "median", "variance", "answered", "place", "counts", "group"];
+
+/** Tells Excel that the file is in UTF-8. */
+const byteOrderMark = "\ufeff";
+
+/** Where one could begin. In many countries a spreadsheet splits CSV at semicolons, even within quotes. */
+const formula = /(^|[;\t\r\n])([ "]*[=+\-@])/g;
+
+/** @param {Group & {groups?: Group[]}} result */
+export function csvOf(result) {
+  const rows = [result, ...(result.groups ?? [])].flatMap(rowsOfGroup);
+  const labels = [...new Set(rows.flatMap(({ labelled }) => [...labelled.keys()]))];
+  const table = [[...header, ...labels], ...rows.map(({ cells, labelled }) => [...cells, ...labels.map((label) => labelled.get(label))])];
+  return byteOrderMark + table.map((row) => `${row.map(cell).join(",")}\n`).join("");
+}
+
+/**
+ * @param {Group} group
+ * @returns {{cells: Cell[], labelled: Map<string, Cell>}[]}
+ */
+function rowsOfGroup({ group, withheld, questions = [] }) {
+  if (withheld) return [{ cells: ["", "(withheld)", ...Array(7).fill(""), group], labelled: new Map() }];
+  return questions.flatMap((question) => /** @type {Option[]} */ (rowsOf(question)).map((row, i) => {
+    const { option, total, mean, median, variance, answered, place, counts, beats } = row;
+    return { cells: [question.text, option, total, mean, median, variance, answered, place, (counts ?? beats)?.join(" "), group], labelled: label(question, row, i) };
+  }));
+}
+
+/**
+ * Names the figures of an option that the fixed columns do not explain.
+ * @param {Question} question
+ * @param {Option} option
+ * @param {number} own its index
+ */
+function label({ options, steps = [] }, { total, place, counts, beats }, own) {
+  /** @type {Map<string, Cell>} */
+  const labelled = new Map();
+  if (place) labelled.set("Borda points", total);
+  counts?.forEach((weight, step) => labelled.set(`gave ${steps[step]}`, weight));
+  beats?.forEach((weight, other) => labelled.set(`above option ${other + 1} (${options[other].option})`, other === own ? "" : weight));
+  return labelled;
+}
+
+/** @param {Cell} value */
+function cell(value = "") {
+  const text = typeof value === "string" ? value.replace(formula, "$1'$2") : String(value);
+  return /[",\r\n]|^\s/.test(text) ? `"${text.replaceAll('"', '""')}"` : text;
+}
