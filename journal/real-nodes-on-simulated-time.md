@@ -55,7 +55,7 @@ proofs in the ledger. The recorder now makes transfers until there is one. No re
 
 `-short` is what CI's race step runs, so it must go on starting networks. A list of quick packages would miss new ones, and the gateway's and ledger's unit tests.
 So `lab/quick` reads each package's tests and leaves out those that lead to a process. We guessed that this would do. It took 238 s on four cores, with three packages stopped at 100 s:
-the ledger's clusters and the tests of the kernel's timers wait in real time within one process. `slow.txt` names those.
+the ledger's clusters and the tests of the kernel's timers wait in real time within one process. `slow.txt` names those. With most of its lines, 1,242 tests took 91 s on four cores, compiling included, and the slowest package 34 s.
 
 ## The archive's format
 
