@@ -52,7 +52,7 @@ type pass struct {
 
 // newLedger returns a network's state once its operators have registered.
 func newLedger(w *world) *ledger {
-	founded := rules.Saved{Counters: &rulespb.Counters{Edition: rules.LatestEdition}}
+	founded := rules.Saved{Counters: &rulespb.Counters{Edition: rules.SecondEdition}}
 	for _, account := range w.genesis.Accounts {
 		founded.Accounts = append(founded.Accounts, rules.Account{Key: [32]byte(account.Key), Balance: account.Balance})
 	}
