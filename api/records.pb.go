@@ -98,8 +98,6 @@ const (
 	Failure_FAILURE_LEDGER_UNAVAILABLE   Failure = 7
 	// Too few ballots, and too few members within the gateways' reach to take any.
 	Failure_FAILURE_COMMITTEE_UNREACHABLE Failure = 8
-	// The job was open at a reset with loss.
-	Failure_FAILURE_LEDGER_RESET Failure = 9
 )
 
 // Enum value maps for Failure.
@@ -114,7 +112,6 @@ var (
 		6: "FAILURE_CANCELLED",
 		7: "FAILURE_LEDGER_UNAVAILABLE",
 		8: "FAILURE_COMMITTEE_UNREACHABLE",
-		9: "FAILURE_LEDGER_RESET",
 	}
 	Failure_value = map[string]int32{
 		"FAILURE_UNSPECIFIED":           0,
@@ -126,7 +123,6 @@ var (
 		"FAILURE_CANCELLED":             6,
 		"FAILURE_LEDGER_UNAVAILABLE":    7,
 		"FAILURE_COMMITTEE_UNREACHABLE": 8,
-		"FAILURE_LEDGER_RESET":          9,
 	}
 )
 
@@ -5883,7 +5879,7 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\x10STAGE_DECRYPTING\x10\x04\x12\x14\n" +
 	"\x10STAGE_PUBLISHING\x10\x05\x12\x12\n" +
 	"\x0eSTAGE_COMPLETE\x10\x06\x12\x10\n" +
-	"\fSTAGE_FAILED\x10\a*\xb1\x02\n" +
+	"\fSTAGE_FAILED\x10\a*\x97\x02\n" +
 	"\aFailure\x12\x17\n" +
 	"\x13FAILURE_UNSPECIFIED\x10\x00\x12\x1e\n" +
 	"\x1aFAILURE_RANDOMNESS_TIMEOUT\x10\x01\x12 \n" +
@@ -5893,8 +5889,7 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\x1aFAILURE_DECRYPTION_TIMEOUT\x10\x05\x12\x15\n" +
 	"\x11FAILURE_CANCELLED\x10\x06\x12\x1e\n" +
 	"\x1aFAILURE_LEDGER_UNAVAILABLE\x10\a\x12!\n" +
-	"\x1dFAILURE_COMMITTEE_UNREACHABLE\x10\b\x12\x18\n" +
-	"\x14FAILURE_LEDGER_RESET\x10\tB(Z&github.com/quorumglass/quorumglass/apib\x06proto3"
+	"\x1dFAILURE_COMMITTEE_UNREACHABLE\x10\bB(Z&github.com/quorumglass/quorumglass/apib\x06proto3"
 
 var (
 	file_quorumglass_v1_records_proto_rawDescOnce sync.Once

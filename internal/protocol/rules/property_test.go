@@ -28,7 +28,6 @@ func TestRandomEntriesReachEveryEnd(t *testing.T) {
 	for failure := range api.Failure_name {
 		missing[api.Failure(failure).Name()] = true
 	}
-	delete(missing, api.Failure_FAILURE_LEDGER_RESET.Name()) // no edition has it yet
 	histories := rapid.Custom(playRandomly)
 	for seed := 0; len(missing) > 0; seed++ {
 		if seed == 300 {

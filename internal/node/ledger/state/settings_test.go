@@ -56,7 +56,8 @@ func TestAnEditionThatCannotBeRunStoresNothing(t *testing.T) {
 	s := newScript(t)
 	before := s.machine.dump()
 	var entries []replica.Entry
-	for i, command := range []*rulespb.Command{s.transfer("alice"), s.edition(rules.LatestEdition+1, rules.LatestEdition+1, 1, 2, 3, 4), s.transfer("op1")} {
+	begin := func(edition uint32) *rulespb.Command { return s.edition(edition, edition, 1, 2, 3, 4) }
+	for i, command := range []*rulespb.Command{s.transfer("alice"), begin(rules.LatestEdition), begin(rules.LatestEdition + 1), s.transfer("op1")} {
 		entries = append(entries, replica.Entry{Index: uint64(2 + i), Time: s.now, Command: must(authority.Encode(command))})
 	}
 	tx := &replica.Tx{Batch: s.machine.store.NewIndexedBatch()}
