@@ -162,7 +162,7 @@ func (n *Network) Create(ctx context.Context, key ed25519.PrivateKey, poll Poll)
 	return number, links, nil
 }
 
-// Cancel ends a poll in which nobody has voted, and has its fee refunded.
+// Cancel ends a poll in which nobody has voted, and has its fee refunded, but not its charge.
 func (n *Network) Cancel(ctx context.Context, key ed25519.PrivateKey, number uint64) error {
 	return n.client().Cancel(ctx, key, number)
 }

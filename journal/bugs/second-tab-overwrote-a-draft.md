@@ -4,7 +4,7 @@
 
 **Cause.** A page saves the whole plan, as it loaded it. So it does with the roll's columns, the messages and the mail settings.
 
-**Fix.** Each of the four is read with a digest, and saved only over that. The tab that is out of date keeps what was typed, and says that it is not saved. A digest needs nothing stored, and also notices a restore.
+**Fix.** Each of the four is read with a digest, and saved only over that. So is a new file of voters, which replaces the columns. The tab that is out of date keeps what was typed, and says that it is not saved. A digest needs nothing stored, and also notices a restore.
 Merging was turned down: questions have no identity but their place, so two edits of the list cannot be merged safely.
 
 **Cost.** The refused change must be typed again after a reload.

@@ -82,7 +82,7 @@ func (c *Console) api() http.Handler {
 		"POST /api/polls/{poll}/copy":     func(r call) (any, error) { return d.Copy(r.poll) },
 		"PUT /api/polls/{poll}/plan":      c.saver.over("plan", c.readPoll, taking(func(r call, p plan.Poll) error { return d.SaveDraft(r.poll, p) })),
 		"GET /api/polls/{poll}/preview":   func(r call) (any, error) { return d.Preview(r.poll) },
-		"PUT /api/polls/{poll}/roll":      c.importRoll,
+		"PUT /api/polls/{poll}/roll":      c.saver.over("reading", c.readPoll, c.importRoll),
 		"POST /api/polls/{poll}/sample":   c.importSample,
 		"GET /api/polls/{poll}/roll":      func(r call) (any, error) { return d.ReadRoll(r.poll) },
 		"PUT /api/polls/{poll}/reading":   c.saver.over("reading", c.readPoll, taking(func(r call, how organiser.Reading) error { return d.SetReading(r.poll, how) })),

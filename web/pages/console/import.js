@@ -8,9 +8,9 @@ import { attempt, button, editing, filePicker, reload, report } from "./controls
 
 const shownRows = 50;
 
-function chooser({ home, path }, again) {
+function chooser({ home, poll, path }, again) {
   const upload = async (file) => {
-    await api("PUT", `${path}/roll?name=${encodeURIComponent(file.name)}`, file);
+    await api("PUT", `${path}/roll?name=${encodeURIComponent(file.name)}&version=${poll.versions.reading}`, file);
     reload();
   };
   const picker = filePicker("file", again ? "" : ".primary", again ? "Choose another file…" : "Choose a file…", ".csv,.tsv,.txt,.xlsx", upload);

@@ -16,11 +16,14 @@ import (
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
+func smallRoll(t *testing.T) string {
+	path := filepath.Join(t.TempDir(), "members.csv")
+	must(t, os.WriteFile(path, []byte(strings.Join([]string{"email", member(0), member(1), member(2), member(3), member(4)}, "\n")), 0o600))
+	return path
+}
+
 // newSmallOffice returns a console with money, at the first page of a draft for five voters and a committee of three.
 func newSmallOffice(t *testing.T, config devnet.Config) *office {
-	if testing.Short() {
-		t.Skip("the console is a process of its own, where the race detector does not look")
-	}
 	t.Parallel()
 	config.Gateways, config.Stakes = 1, devnet.EqualStakes(3)
 	o := &office{browser: startBrowser(t), network: startNetworkOf(t, config), dir: t.TempDir(), tab: &tab{t: t}}
@@ -33,10 +36,8 @@ func newSmallOffice(t *testing.T, config devnet.Config) *office {
 	must(t, o.client.Transfer(t.Context(), o.Treasury, account, 50_000))
 	o.click("#new-poll", "#more")
 	o.fill("poll-title", "The ferry", "poll-committee", "3", "poll-spare", "3", "q0-text", "Keep it?", "q0-options", "Yes\nNo")
-	roll := filepath.Join(t.TempDir(), "members.csv")
-	must(t, os.WriteFile(roll, []byte(strings.Join([]string{"email", member(0), member(1), member(2), member(3), member(4)}, "\n")), 0o600))
 	o.click("#tab-import")
-	o.upload("file", roll)
+	o.upload("file", smallRoll(t))
 	o.await("#import", "Next: launch")
 	o.click("#tab-write")
 	o.await("#q0-options", "Yes")
@@ -77,6 +78,9 @@ func TestASecondTabOverwritesNothingUnseen(t *testing.T) {
 	o.click("#column-header")
 	o.await("#import", "1 row to mend")
 	stale.fill("column-email", "0")
+	stale.await("#outcome", refused)
+	stale.click("#outcome button")
+	stale.upload("file", smallRoll(t))
 	stale.await("#outcome", refused)
 	o.click("#column-header")
 	o.await("#import", "Next: launch")
