@@ -30,6 +30,11 @@ func TestFromRequestToResult(t *testing.T) {
 	if _, _, err := network.Create(t.Context(), running.Treasury, hopeless); client.Reason(err) != "InvalidJob" {
 		t.Errorf("a poll that needs more ballots than it can have gets %v", err)
 	}
+	revealing := hopeless
+	revealing.Voters = append(make([]client.Voter, 5), client.Voter{Weight: 2})
+	if _, _, err := network.Create(t.Context(), running.Treasury, revealing); client.Reason(err) != "InvalidJob" {
+		t.Errorf("a poll whose weights give a vote away gets %v", err)
+	}
 	number, links, err := network.Create(t.Context(), running.Treasury, client.Poll{
 		Questions: []client.Question{
 			{Options: options},
@@ -42,7 +47,7 @@ func TestFromRequestToResult(t *testing.T) {
 			{Kind: client.Borda, Options: []string{"a", "b", "c"}, Ties: true},
 		},
 		Voters: []client.Voter{{Group: "North"}, {Group: "North"}, {Weight: 2, Group: "South"}},
-		Closes: time.Now().Add(20 * time.Second), Committee: 3,
+		Closes: time.Now().Add(20 * time.Second), Committee: 3, VotesMayShow: true,
 	})
 	must(err)
 	answers := func(i int) [][]int {

@@ -61,7 +61,8 @@ type Poll struct {
 	Closes                                 time.Time
 	// Committee is how many operators share the key, of whom a majority can open the total. Zero means 11.
 	Committee uint32
-	// MinBallots is the fewest that are ever decrypted. Zero means a twentieth of the voters, from 3 to 100.
+	// MinBallots is the fewest that are ever decrypted. Zero means
+	// ten, or half of a roll under 20 but at least 3, or a twentieth of one over 200 up to 100.
 	MinBallots uint32
 	// GroupMinimum is the fewest ballots that give a group a tally of its own. Zero means 20.
 	GroupMinimum uint32
@@ -72,6 +73,10 @@ type Poll struct {
 	// It is off because it hides nothing from those who look; set it for a trial. Not measured, and no journal
 	// entry.
 	Unlisted bool
+	// VotesMayShow admits a weight that fewer than five voters of a group have. It is off because weights are
+	// public, so the totals may show how those voters voted; set it if the poll's rules need such weights
+	// (journal/safe-defaults.md).
+	VotesMayShow bool
 }
 
 func (p Poll) spec(key ed25519.PrivateKey) *api.JobSpec {
@@ -106,8 +111,15 @@ func (p Poll) spec(key ed25519.PrivateKey) *api.JobSpec {
 	return spec
 }
 
-// checkTurnout refuses a poll that could only fail. The ledger would take it, and keep the charge.
-func (n *Network) checkTurnout(spec *api.JobSpec) error {
+// check refuses a poll that could give votes away, or only fail. The ledger would take it, and keep the charge.
+func (n *Network) check(poll Poll, spec *api.JobSpec) error {
+	crowds := inner.Crowds{}
+	for _, v := range poll.Voters {
+		crowds[inner.Crowd{Group: v.Group, Weight: v.weight()}]++
+	}
+	if err := inner.RefuseExposed(crowds.Exposed()); err != nil && !poll.VotesMayShow {
+		return api.Refuse(api.Reason_REASON_INVALID_JOB, "%v; round the weights, or set VotesMayShow", err)
+	}
 	spec = inner.WithDefaults(n.client().Genesis(), spec)
 	if spec.MinBallots > spec.MaxVoters {
 		return api.Refuse(api.Reason_REASON_INVALID_JOB, "the poll could only fail: it needs %d ballots (MinBallots), and has room for %d voters", spec.MinBallots, spec.MaxVoters)
@@ -121,7 +133,7 @@ func (v Voter) weight() uint64 { return max(v.Weight, 1) }
 // no proof: unless two gateways agree on it, it is the highest that any one gives. Only the true charge is ever taken.
 func (n *Network) Price(ctx context.Context, key ed25519.PrivateKey, poll Poll) (uint64, error) {
 	spec := poll.spec(key)
-	if err := n.checkTurnout(spec); err != nil {
+	if err := n.check(poll, spec); err != nil {
 		return 0, err
 	}
 	quote, err := n.client().Quote(ctx, spec)
@@ -141,7 +153,7 @@ func (n *Network) Create(ctx context.Context, key ed25519.PrivateKey, poll Poll)
 	if spec.Groups != nil && slices.ContainsFunc(poll.Voters, func(v Voter) bool { return v.Group == "" }) {
 		return 0, nil, errors.New("some voters have a group, and some have none")
 	}
-	if err := n.checkTurnout(spec); err != nil {
+	if err := n.check(poll, spec); err != nil {
 		return 0, nil, err
 	}
 	number, err = n.client().RequestAsRegistrar(ctx, key, spec)

@@ -14,7 +14,8 @@ import (
 // A Roll makes and revokes one poll's links. It is safe for concurrent use.
 //
 // It keeps no list of voters. It is for the caller to give each voter number to one person,
-// and always with the same weight and group. Only one ballot counts for each number.
+// and always with the same weight and group. Only one ballot counts for each number. Nor can it tell
+// whether an added voter's weight is rare enough to give their vote away; see [Poll.VotesMayShow].
 type Roll struct {
 	client   *inner.Client
 	key      ed25519.PrivateKey

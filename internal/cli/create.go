@@ -85,7 +85,7 @@ func (cr *creation) run(ctx context.Context, s *session, flags *pflag.FlagSet) e
 		return err
 	}
 	if cr.onlyQuote {
-		_, err := cr.quote(ctx, s, c, spec)
+		_, err := cr.quote(ctx, s, c, spec, list)
 		return err
 	}
 	payment, err := cr.beginPayment(ctx, s, c, key, spec, list)
@@ -117,11 +117,10 @@ func (cr *creation) sign(ctx context.Context, s *session, c *client.Client, key 
 	if err := cr.issuer.checkFile(); err != nil {
 		return nil, err
 	}
-	spec, err := cr.quote(ctx, s, c, spec)
+	spec, err := cr.quote(ctx, s, c, spec, list)
 	if err != nil {
 		return nil, err
 	}
-	s.warnOfSmallGroups(spec, list.Roll)
 	ctx, cancel := s.limit(ctx)
 	defer cancel()
 	nonce := newRollNonce(cr.issuer.key, list.Roll)
@@ -252,9 +251,12 @@ func (cr *creation) check(g *client.Genesis, spec *api.JobSpec) error {
 }
 
 // quote says what a poll will cost, and returns a spec that pays no more.
-func (cr *creation) quote(ctx context.Context, s *session, c *client.Client, spec *api.JobSpec) (*api.JobSpec, error) {
+func (cr *creation) quote(ctx context.Context, s *session, c *client.Client, spec *api.JobSpec, list rollView) (*api.JobSpec, error) {
 	if err := cr.check(c.Genesis(), spec); err != nil {
 		return nil, err
+	}
+	if err := cr.plan.CheckWeights(list.Roll); err != nil {
+		return nil, withHint(usageError{err}, "make the weights alike, as with --round-weights 1; or give --votes-may-show, and the voting page tells the voters")
 	}
 	s.warnIfToy(c.Genesis())
 	ctx, cancel := s.limit(ctx)
@@ -263,6 +265,7 @@ func (cr *creation) quote(ctx context.Context, s *session, c *client.Client, spe
 	if err != nil {
 		return nil, err
 	}
+	s.warnOfSmallGroups(quote.Spec, list.Roll)
 	v := quoteView{Fee: quote.Fee, Charge: quote.Charge, Total: quote.Total()}
 	if cr.onlyQuote {
 		v.Odds = plan.Odds(quote.Spec)

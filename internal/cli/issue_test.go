@@ -317,7 +317,7 @@ func TestIssueDoesNotGuess(t *testing.T) {
 	t.Parallel()
 	s := newShell(t)
 	s.write("members.csv", "name,Shares\n1,10\n2,20\n3,30\n")
-	s.run(createPoll + "--weight-column Shares --spare 4")
+	s.run(createPoll + "--weight-column Shares --votes-may-show --spare 4")
 
 	// Member 2 has voter number 1. They would be sent member 3's new pass, and keep their own.
 	s.refused(exitUsage, `"#1"`, "poll issue 1 --replace 2")
@@ -343,7 +343,7 @@ func TestALatecomerToAPollOfEqualVotesGetsNoWeightUnasked(t *testing.T) {
 		t.Error(said)
 	}
 	s.write("late.csv", "name,weight\nEve,9\n")
-	if said := s.run("poll issue 1 --roll late.csv --weight-column 2"); !strings.Contains(said, "weighing 9") {
+	if said := s.run("poll issue 1 --roll late.csv --weight-column 2 --votes-may-show"); !strings.Contains(said, "weighing 9") {
 		t.Error(said)
 	}
 }

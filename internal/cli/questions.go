@@ -26,7 +26,9 @@ func addQuestionFlags(flags *pflag.FlagSet, p *plan.Question) {
 	// Lets voters leave a question out. Off, so that a mean is of all who voted. Turn it on if some cannot answer.
 	// Its gain was not measured (journal/slots-and-questions.md).
 	flags.BoolVar(&p.Optional, "optional", false, `let a scale or a number be answered with "none"`)
-	p.Variance = flags.Bool("variance", true, "give a number's variance as well as its mean")
+	// Shows how widely the numbers are spread. Off, because among few voters the total and the variance give
+	// their numbers away. Turn it on if the spread matters, and many will vote (journal/safe-defaults.md).
+	flags.BoolVar(&p.Variance, "variance", false, "give a number's variance as well as its mean")
 	// Lets voters rank options alike. Off, because it takes twice the slots: 16 options with ties make a ballot of
 	// 41 KB, as 23 do without (journal/slots-and-questions.md). Turn it on if voters may not know every option.
 	// Its gain was not measured.
@@ -44,9 +46,6 @@ func (p *pollFlags) flaggedQuestion(flags *pflag.FlagSet) plan.Question {
 	}
 	if !flags.Changed("max") {
 		q.Max = nil
-	}
-	if !flags.Changed("variance") {
-		q.Variance = nil
 	}
 	q.Text = cmp.Or(q.Text, p.Title)
 	return q

@@ -28,6 +28,8 @@ type rollSource struct {
 	RoundWeights uint8  `yaml:"round-weights,omitempty"`
 	NoHeader     bool   `yaml:"no-header,omitempty"`
 	SkipBadRows  bool   `yaml:"skip-bad-rows,omitempty"`
+
+	roll.Decisions `yaml:",inline"`
 }
 
 func (r *rollSource) addFlags(flags *pflag.FlagSet) {
@@ -51,6 +53,27 @@ func (r *rollSource) addColumnFlags(flags *pflag.FlagSet) {
 	// Starts a poll without mending the roll; there is no gain to measure. Off, because those members get no vote.
 	// Turn it on once "roll check" has shown who they are (journal/rolls.md).
 	flags.BoolVar(&r.SkipBadRows, "skip-bad-rows", false, `leave out the rows that "roll check" finds fault with, such as repeated and bad addresses`)
+	// Each of these settles a doubt; there is no gain to measure. They are off, because a wrong answer changes who
+	// votes. Give one when a refusal names it, having looked at the file (journal/rolls.md).
+	flags.TextVar(&r.HiddenRows, "hidden-rows", roll.Verdict(""), "whether to `keep|skip` the rows that a workbook hides")
+	flags.BoolVar(&r.FirstSheet, "first-sheet", false, "a workbook's other sheets have no voters")
+	flags.BoolVar(&r.NoTotals, "no-totals", false, "the rows that may be totals are voters")
+	flags.BoolVar(&r.GroupsAsWritten, "groups-as-written", false, "each spelling of a group's name is a group of its own")
+}
+
+func addVotesMayShowFlag(flags *pflag.FlagSet, given *bool) {
+	// Admits weights as they are. Off, because 16 votes of 16 were read from such a poll's public data. Turn it on
+	// if the poll's rules need exact weights, and allow open votes (journal/safe-defaults.md).
+	flags.BoolVar(given, "votes-may-show", false, "admit weights that fewer than five of a group have, though the totals may show how they voted")
+}
+
+// settling says how to decide each doubt.
+var settling = map[roll.Doubt]string{
+	roll.OtherSheets:   "put all the voters in the first sheet, and give --first-sheet",
+	roll.HiddenRows:    "give --hidden-rows skip to leave such rows out, or --hidden-rows keep if they are voters",
+	roll.UnreadNumbers: "name the column of weights with --weight-column, or give --weight-column none for a weight of 1",
+	roll.MayBeTotals:   "delete any row of totals, and give --no-totals if those that are left are voters",
+	roll.SimilarGroups: "write the name in one way, or give --groups-as-written if they are two groups",
 }
 
 func (r *rollSource) load() (rollView, error) {
@@ -88,8 +111,12 @@ func (r *rollSource) read() (rollView, error) {
 	if err := sheet.SpreadGroups(layout.Group); err != nil {
 		return rollView{}, r.refusal(err, "")
 	}
+	var hidden, skipped []int
+	if r.HiddenRows == roll.Skip {
+		hidden = sheet.Hidden(layout)
+		sheet.Take(hidden)
+	}
 	voters, err := sheet.Read(layout)
-	var skipped []int
 	if problems, ok := errors.AsType[roll.Problems](err); ok && r.SkipBadRows {
 		for _, problem := range problems {
 			skipped = append(skipped, problem.Row)
@@ -97,8 +124,12 @@ func (r *rollSource) read() (rollView, error) {
 		sheet.Take(skipped)
 		voters, err = sheet.Read(layout)
 	}
-	if err != nil {
-		return rollView{}, r.refusal(err, "")
+	if !r.GroupsAsWritten {
+		voters = voters.JoinGroups()
+	}
+	problems, _ := errors.AsType[roll.Problems](err)
+	if problems = append(problems, r.doubts(sheet, layout, voters)...); len(problems) > 0 {
+		return rollView{}, r.refusal(problems, "")
 	}
 	if len(voters) > records.MaxVoters {
 		return rollView{}, usagef("%s has %d voters, and a poll has at most %d", r.Roll, len(voters), records.MaxVoters)
@@ -107,8 +138,18 @@ func (r *rollSource) read() (rollView, error) {
 		voters = voters.Rounded(int(r.RoundWeights))
 	}
 	v := newRollView(r.Roll, sheet, layout, voters)
-	v.Skipped = slices.Compact(skipped)
+	v.Skipped, v.Hidden = slices.Compact(skipped), hidden
 	return v, nil
+}
+
+func (r *rollSource) doubts(sheet *roll.Sheet, layout roll.Layout, voters roll.Roll) roll.Problems {
+	decided := r.Decisions
+	decided.WeightChosen = r.WeightColumn != ""
+	doubts := sheet.Doubts(layout, voters, decided)
+	for i, doubt := range doubts {
+		doubts[i].Fix = settling[doubt.Doubt]
+	}
+	return doubts
 }
 
 // refusal gives the first problem and its remedy. "roll check" lists the others.
@@ -126,6 +167,7 @@ type rollView struct {
 	Columns     roll.Layout  `json:"columns"`
 	Ignored     []string     `json:"ignored_columns"`
 	Skipped     []int        `json:"skipped_rows,omitempty"`
+	Hidden      []int        `json:"skipped_hidden_rows,omitempty"`
 	NoAddress   int          `json:"without_address"`
 	MayBeTotals roll.Roll    `json:"may_be_totals,omitempty"`
 	Distinctive int          `json:"distinctive_weights"`
@@ -157,9 +199,9 @@ func newRollView(file string, sheet *roll.Sheet, layout roll.Layout, voters roll
 func (v rollView) writeText(w io.Writer) {
 	const shown = 20
 	table(w, func(w io.Writer) {
-		fmt.Fprintln(w, "NUMBER\tROW\tNAME\tEMAIL\tWEIGHT\tGROUP")
-		for serial, voter := range v.Roll[:min(v.Voters, shown)] {
-			fmt.Fprintf(w, "%d\t%d\t%s\t%s\t%d\t%s\n", serial, voter.Row, plain(voter.Name), plain(voter.Email), voter.Weight, plain(voter.Group))
+		fmt.Fprintln(w, "ROW\tNAME\tEMAIL\tWEIGHT\tGROUP")
+		for _, voter := range v.Roll[:min(v.Voters, shown)] {
+			fmt.Fprintf(w, "%d\t%s\t%s\t%d\t%s\n", voter.Row, plain(voter.Name), plain(voter.Email), voter.Weight, plain(voter.Group))
 		}
 	})
 	if v.Voters > shown {
@@ -183,10 +225,13 @@ func (v rollView) writeSummary(w io.Writer) {
 		fmt.Fprintf(w, "Taken for a voter, but may be totals: %s, such as row %d, %.100q, with weight %d. Check that before you send out passes.\n", count(len(v.MayBeTotals), "row"), first.Row, first.Name, first.Weight)
 	}
 	if v.Distinctive > 0 {
-		fmt.Fprintf(w, "With a weight that nobody else has: %s. Weights are public, so the totals may show how they voted; --round-weights makes that harder.\n", count(v.Distinctive, "voter"))
+		fmt.Fprintf(w, "With a weight that fewer than five of their group have: %s. Weights are public, so the totals may show how they voted. A poll needs --votes-may-show, unless --round-weights mends that.\n", count(v.Distinctive, "voter"))
 	}
 	if len(v.Skipped) > 0 {
 		fmt.Fprintf(w, "Left out, and given no pass: %s, which \"roll check\" lists without --skip-bad-rows.\n", count(len(v.Skipped), "row"))
+	}
+	if len(v.Hidden) > 0 {
+		fmt.Fprintf(w, "Hidden, and given no pass: %s.\n", count(len(v.Hidden), "row"))
 	}
 	if len(v.Ignored) > 0 {
 		fmt.Fprintf(w, "Columns that are not read: %s.\n", plain(strings.Join(v.Ignored, ", ")))
@@ -220,7 +265,10 @@ func rollCommand() *cobra.Command {
 A roll is an XLSX workbook, or CSV with commas, semicolons or tabs. Its header names the columns
 email, name, weight and group, in any order and case; it needs one of the first two.
 Other columns are ignored, unless a flag chooses them. Without a weight column,
-every voter has weight 1.`,
+every voter has weight 1.
+
+What could be read in two ways is refused until a flag decides it, such as a column
+of numbers that is not read, or rows that a filter hides. Each refusal names its flag.`,
 		Args: cobra.ExactArgs(1),
 	}
 	source.addColumnFlags(check.Flags())

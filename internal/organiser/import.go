@@ -5,6 +5,7 @@ import (
 	"database/sql"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -26,10 +27,12 @@ type Reading struct {
 	// Mended has new cells, by row and column.
 	Mended  map[int]map[int]string `json:"mended"`
 	LeftOut []int                  `json:"left_out"`
-	// JoinGroups takes groups that differ only in capitals for one.
-	JoinGroups bool `json:"join_groups"`
 	// RoundWeights is a number of significant digits, or 0.
 	RoundWeights uint8 `json:"round_weights"`
+
+	roll.Decisions
+	// HeaderChosen says that Layout.Header is the organiser's choice, and no guess.
+	HeaderChosen bool `json:"header_chosen,omitempty"`
 }
 
 // Import gives a draft its file of voters, and guesses its columns. A file that cannot be read changes nothing.
@@ -69,6 +72,10 @@ type Import struct {
 	Faults   []Fault    `json:"faults"`
 	LeftOut  []roll.Row `json:"left_out"`
 	Warnings []string   `json:"warnings"`
+	// Doubts must all be settled before the launch.
+	Doubts roll.Problems `json:"doubts"`
+	// Distinctive counts the voters whose weights may give their votes away.
+	Distinctive int `json:"distinctive"`
 
 	roll roll.Roll
 }
@@ -178,14 +185,19 @@ func readRoll(s source, p *Poll) (*Import, error) {
 	if len(sheet.Rows) > 0 && sheet.Rows[0].Number != top && mayHaveAddress(sheet.Rows[0]) { // it is the headings that were left out
 		layout.Header = false
 	}
-	if sheet.HasUnclearTop() {
-		in.Warnings = append(in.Warnings, topWarning(sheet.Rows[0], layout))
+	if p.Reading.HiddenRows == roll.Skip {
+		in.LeftOut = append(in.LeftOut, sheet.Take(sheet.Hidden(layout))...)
+	}
+	if sheet.HasUnclearTop() && !p.Reading.HeaderChosen {
+		in.Doubts = append(in.Doubts, topDoubt(sheet.Rows[0], layout))
 	}
 	in.roll, err = sheet.Read(layout)
 	if problems, ok := errors.AsType[roll.Problems](err); ok {
 		in.Faults = takeFaults(sheet, problems)
 		in.roll, _ = sheet.Read(layout) // with none left, the faults say why
 	}
+	in.roll = p.Reading.regroup(in.roll)
+	in.Doubts = append(in.Doubts, sheet.Doubts(layout, in.roll, p.Reading.Decisions)...)
 	if p.Reading.RoundWeights > 0 {
 		in.roll = in.roll.Rounded(int(p.Reading.RoundWeights))
 	}
@@ -195,12 +207,36 @@ func readRoll(s source, p *Poll) (*Import, error) {
 
 func mayHaveAddress(row roll.Row) bool { return strings.Contains(strings.Join(row.Cells, ""), "@") }
 
-func topWarning(top roll.Row, layout roll.Layout) string {
+// unclearTop is a doubt of the console alone. The command line does not guess at a header.
+const unclearTop roll.Doubt = "unclear_top"
+
+func topDoubt(top roll.Row, layout roll.Layout) roll.Problem {
 	taken := "a voter"
 	if layout.Header {
 		taken = "headings, and gets no link"
 	}
-	return fmt.Sprintf("The first row, “%.100s”, is taken for %s. If that is wrong, change “The first row has headings”.", strings.Join(top.Cells, ", "), taken)
+	return roll.Problem{Doubt: unclearTop, Row: top.Number, What: fmt.Sprintf("“%.100s” is taken for %s", strings.Join(top.Cells, ", "), taken)}
+}
+
+// regroup makes the organiser's merges, and then joins spellings. A merge takes every spelling of its group,
+// since the one that is shown can change as rows are left out.
+func (r Reading) regroup(voters roll.Roll) roll.Roll {
+	merged, to := slices.Sorted(maps.Keys(r.Regroup)), map[string]string{}
+	for _, group := range voters.Groups() {
+		if i, ok := (roll.Voter{Group: group.Name}).GroupIn(merged); ok && len(merged) > 0 && !r.GroupsAsWritten {
+			to[group.Name] = r.Regroup[merged[i]]
+		}
+	}
+	maps.Copy(to, r.Regroup)
+	for i, v := range voters {
+		if name, moved := to[v.Group]; moved && r.Layout.Group > 0 {
+			voters[i].Group = name
+		}
+	}
+	if r.GroupsAsWritten {
+		return voters
+	}
+	return voters.JoinGroups()
 }
 
 func faultOf(layout roll.Layout) string {
@@ -220,7 +256,6 @@ func (r Reading) mend(sheet *roll.Sheet) error {
 		return Problem("This workbook is too large. Save it as CSV, with a group in every row.")
 	}
 	width, added := len(sheet.Rows[0].Cells), 0
-	spellings := map[string]string{}
 	for i := range sheet.Rows {
 		row := &sheet.Rows[i]
 		had, isVoter := len(row.Cells), i > 0 || !r.Layout.Header
@@ -234,15 +269,6 @@ func (r Reading) mend(sheet *roll.Sheet) error {
 		}
 		if len(r.Mended[row.Number]) > 0 { // the organiser has said what the row holds
 			row.DropEmptyBeyond(width)
-		}
-		group := row.Cell(r.Layout.Group)
-		if r.JoinGroups && group != "" && isVoter {
-			folded := strings.ToLower(group)
-			spellings[folded] = cmp.Or(spellings[folded], group)
-			row.Set(r.Layout.Group, spellings[folded])
-		}
-		if to, moved := r.Regroup[row.Cell(r.Layout.Group)]; moved && r.Layout.Group > 0 && r.Layout.Group <= width {
-			row.Set(r.Layout.Group, to)
 		}
 		added += max(0, len(row.Cells)-had)
 		if added > mostAdded {
@@ -282,14 +308,7 @@ func (in *Import) sumUp(groupMinimum int) {
 			in.NoAddress++
 		}
 	}
-	if doubtful := in.roll.MayBeTotals(); len(doubtful) > 0 {
-		in.Warnings = append(in.Warnings, fmt.Sprintf("Rows that are taken for voters, but may be totals: %d, such as row %d, “%.100s”. If so, delete them from the file, and choose it again.",
-			len(doubtful), doubtful[0].Row, doubtful[0].Name))
-	}
-	if n := in.roll.Distinctive(); n > 0 {
-		in.Warnings = append(in.Warnings, fmt.Sprintf("Voters with a weight that nobody else has: %d. "+
-			"Weights are public, so the totals may show how they voted. Rounding the weights makes that harder.", n))
-	}
+	in.Distinctive = in.roll.Distinctive()
 	var small []string
 	for _, group := range in.Groups {
 		if group.Voters < groupMinimum {

@@ -1,12 +1,18 @@
 package organiser
 
 import (
+	"archive/zip"
+	"bytes"
+	"crypto/ed25519"
 	"encoding/json"
+	"fmt"
+	"io"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 )
 
@@ -80,8 +86,8 @@ func TestBugOrganiserImportDropsTheFirstVoter(t *testing.T) {
 			o.must(o.Import(id, "list.csv", []byte(file)))
 			in, err := o.ReadRoll(id)
 			o.must(err)
-			if in.Voters < 3 && len(in.Faults)+len(in.LeftOut)+len(in.Warnings) == 0 {
-				t.Errorf("of 3 rows, %d are voters; there is no fault, warning or row left out: %v", in.Voters, in.roll)
+			if in.Voters < 3 && len(in.Faults)+len(in.LeftOut)+len(in.Doubts) == 0 {
+				t.Errorf("of 3 rows, %d are voters; there is no fault, doubt or row left out: %v", in.Voters, in.roll)
 			}
 		})
 	}
@@ -128,7 +134,7 @@ func imported(t *testing.T, file string) *Import {
 
 func TestHeadingsWithASurnameAreNotQuestioned(t *testing.T) {
 	t.Parallel()
-	if in := imported(t, "Name,Surname,Contact\nAnn,Lee,ann@example.org\n"); in.Voters != 1 || in.roll[0].Name != "Ann Lee" || in.Warnings != nil {
+	if in := imported(t, "Name,Surname,Contact\nAnn,Lee,ann@example.org\n"); in.Voters != 1 || in.roll[0].Name != "Ann Lee" || in.Doubts != nil {
 		t.Errorf("got %+v", in)
 	}
 }
@@ -139,5 +145,58 @@ func TestShortRowsAreNotFilledOutToAFarColumn(t *testing.T) {
 	in := imported(t, "Surname"+strings.Repeat(",", 2000)+"Name\n"+strings.Repeat("a\n", 2000))
 	if len(in.Faults) != 1 || in.Faults[0].Row.Number != 0 {
 		t.Errorf("there are %d faults", len(in.Faults))
+	}
+}
+
+// filteredWorkbook has four members with shares, of whom a filter hides the last.
+func filteredWorkbook() []byte {
+	sheet := ""
+	for i, row := range []string{"Name,Shares,Group", "Ann,5,North", "Bob,2,north.", "Cy,1,South", "Di,9,South"} {
+		sheet += fmt.Sprintf(`<row hidden="%t"><c><v>%s</v></c></row>`, i == 4, strings.ReplaceAll(row, ",", "</v></c><c><v>"))
+	}
+	var data bytes.Buffer
+	archive := zip.NewWriter(&data)
+	for name, content := range map[string]string{
+		"xl/workbook.xml":            `<w><sheets><sheet id="1"/></sheets></w>`,
+		"xl/_rels/workbook.xml.rels": `<r><Relationship Id="1" Target="s.xml"/></r>`,
+		"xl/s.xml":                   "<w>" + sheet + "</w>",
+	} {
+		file, _ := archive.Create(name)
+		io.WriteString(file, content)
+	}
+	archive.Close()
+	return data.Bytes()
+}
+
+func TestNoDraftIsLaunchedWhileItsRollIsInDoubt(t *testing.T) {
+	t.Parallel()
+	o := &office{T: t}
+	var err error
+	o.Desk, err = Open(Config{Path: filepath.Join(t.TempDir(), "desk.sqlite")})
+	o.must(err)
+	defer o.Close()
+	id, err := o.NewDraft(draft("1h"))
+	o.must(err)
+	o.must(o.Import(id, "members.xlsx", filteredWorkbook()))
+	p, err := getPoll(o.db, id)
+	o.must(err)
+	try := func() (*proposal, error) {
+		return propose(o.db, p, &client.Genesis{Profile: "toy"}, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
+	}
+	refused := func(words string) {
+		t.Helper()
+		_, err := try()
+		o.refused(err, words)
+	}
+	refused("Row 5: it is hidden")
+	p.Reading.HiddenRows = roll.Skip
+	refused(`"Shares", has numbers`)
+	p.Reading.Layout.Weight = 2
+	refused("votes may show")
+	p.Plan.VotesMayShow = true
+	proposed, err := try()
+	o.must(err)
+	if want := []roll.Group{{Name: "North", Voters: 2, Weight: 7}, {Name: "South", Voters: 1, Weight: 1}}; !slices.Equal(proposed.voters.Groups(), want) {
+		t.Errorf("got %v", proposed.voters)
 	}
 }

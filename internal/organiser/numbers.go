@@ -164,6 +164,9 @@ func (d *Desk) AddVoter(ctx context.Context, id string, v roll.Voter) error {
 			return err
 		}
 		v, err = p.admit(v, voters)
+		if err == nil && !p.Plan.VotesMayShow && p.members(voters).ExposedBy(roll.Roll{v}) {
+			return Problem("Weights are public, and fewer than five in this voter's group would have this one. Give another, or tick “Their vote may show”.")
+		}
 		before := serial - public.Revoked
 		p.Adding, p.Notice = &addition{Voter: v, Serial: serial, Claim: client.Enlargement{Poll: p.Number, Before: before, Size: before + 1}}, ""
 		return cmp.Or(err, p.checkNotReached(v))

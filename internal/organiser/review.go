@@ -85,6 +85,11 @@ func propose(s source, p *Poll, g *client.Genesis, account ed25519.PrivateKey) (
 		return nil, Problem("The poll has no voters yet. Import a file of them.")
 	case len(in.Faults) > 0:
 		return nil, Problem("Some rows of the voters' file need your attention. Mend them, or leave them out.")
+	case len(in.Doubts) > 0:
+		return nil, problemf("The voters' file can be read in more than one way. %s Decide that under Voters.", sentence(in.Doubts[0].String()))
+	}
+	if err := p.Plan.CheckWeights(in.roll); err != nil {
+		return nil, problemf("%s Under Voters, round the weights, or accept that votes may show.", sentence(err.Error()))
 	}
 	registrar := deriveRegistrar(account, p.ID, in.roll)
 	spec, err := p.request(g, in.roll, keyfile.Public(registrar))
@@ -137,8 +142,10 @@ type Review struct {
 	MinBallots   uint32   `json:"min_ballots"`
 	GroupMinimum uint32   `json:"group_minimum"`
 	Warnings     []string `json:"warnings"`
-	ClosesMs     int64    `json:"closes_ms"`
-	Price        uint64   `json:"price"`
+	// Distinctive counts the voters whose votes may show.
+	Distinctive int    `json:"distinctive"`
+	ClosesMs    int64  `json:"closes_ms"`
+	Price       uint64 `json:"price"`
 	// LeastPrice is below Price if gateways differ. The true one is taken.
 	LeastPrice uint64 `json:"least_price"`
 	// Refundable is the part of the price that comes back if the poll fails.
@@ -172,8 +179,13 @@ func (d *Desk) Review(ctx context.Context, id string) (*Review, error) {
 	spec := quote.Spec
 	return &Review{
 		Voters: spec.RollSize, Spare: spec.MaxVoters - spec.RollSize, Groups: spec.Groups, MinBallots: spec.MinBallots,
-		GroupMinimum: spec.GroupMinimum, Warnings: proposed.warnings,
+		GroupMinimum: spec.GroupMinimum, Warnings: proposed.warnings, Distinctive: proposed.voters.Distinctive(),
 		ClosesMs: spec.ClosesMs, Price: min(quote.Total(), max(quote.LeastTotal(), maxPageNumber)), LeastPrice: quote.LeastTotal(),
 		Refundable: quote.Fee, Odds: plan.Odds(spec),
 	}, nil
+}
+
+// AcceptThatVotesMayShow lets a poll that is open take voters of any weight.
+func (d *Desk) AcceptThatVotesMayShow(id string) error {
+	return d.set(id, func(p *Poll) { p.Plan.VotesMayShow = true })
 }

@@ -214,6 +214,11 @@ func (o *office) importRoll() {
 	o.await("#import", "50 rows left out")
 	o.click("#leave-out-faults")
 	o.await("#import", "74 rows left out")
+	o.await("#import", `"Member no.", has numbers that may be weights`)
+	o.click("#decide-weight_chosen-true")
+	o.await("#undecide", "Undo")
+	o.click("#decide-header_chosen-true")
+	o.await("#import", "Next: launch")
 }
 
 func (o *office) launch() {

@@ -50,7 +50,14 @@ export interface Plan {
   maxVoters?: number;
   /** The cap on the sum of all ballots' weights. By default it is maxVoters, so raise it if there are weights. */
   maxWeight?: number;
-  /** With fewer ballots, nothing is decrypted. By default a twentieth of the roll, from 3 to 100. */
+  /**
+   * The roll's weights and groups, which are only checked, and not sent. If maxWeight is above maxVoters, the plan is
+   * refused without them. It is refused too if they differ, and fewer than five voters of a group have some weight.
+   */
+  voters?: { weight?: number; group?: string }[];
+  /** Does without that check. Weights are public, so the totals may then show how those with rare ones voted. */
+  votesMayShow?: boolean;
+  /** With fewer ballots, nothing is decrypted. By default ten, or half of a roll under 20 but at least 3, or a twentieth of one over 200 up to 100. */
   minBallots?: number;
   minWeight?: number;
   groups?: string[];

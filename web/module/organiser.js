@@ -15,6 +15,7 @@ import { checked, Refusal } from "./refusal.js";
 const minuteMs = 60_000;
 const dayMs = 24 * 60 * minuteMs;
 const mostVoters = 2 ** 20;
+const leastHolders = 5;
 
 const between = (least, value, most) => Math.min(Math.max(least, value), most);
 
@@ -116,8 +117,9 @@ class Organiser {
     return this.#issuerOf(record, nonce);
   }
 
-  #specOf(plan, settings) {
+  #specOf({ voters, votesMayShow, ...plan }, settings) {
     const spec = withDefaults(plan, settings);
+    if (votesMayShow !== true) checkWeights(spec, voters);
     // The ledger would take such a poll, and keep the charge.
     if (Number(spec.minBallots) > Number(spec.maxVoters)) throw new RangeError(`the poll could only fail: it needs ${spec.minBallots} ballots (minBallots), and has room for ${spec.maxVoters} voters`);
     return { ...spec, questions: plan.questions.map(withApiKind), registrar: this.#key };
@@ -170,6 +172,22 @@ function withApiKind({ kind = "pick", ...question }) {
   return kind === "pick" ? question : { ...question, kind: kind[0].toUpperCase() + kind.slice(1) };
 }
 
+/**
+ * Refuses weights by which votes could be worked out from the totals, as the Go client does.
+ * @param {{ rollSize: number, maxVoters: number, maxWeight: number }} spec
+ * @param {{ weight?: number, group?: string }[]} [voters]
+ */
+function checkWeights({ rollSize, maxVoters, maxWeight }, voters) {
+  if (!voters && Number(maxWeight) <= Number(maxVoters)) return;
+  if (voters?.length !== Number(rollSize)) throw new RangeError("weights are public, and rare ones may show votes: list the whole roll as voters, or set votesMayShow");
+  const crowds = new Map();
+  for (const { weight = 1, group = "" } of voters) crowds.set(`${weight} ${group}`, (crowds.get(`${weight} ${group}`) ?? 0) + 1);
+  const exposed = [...crowds.values()].filter((size) => size < leastHolders).reduce((sum, size) => sum + size, 0);
+  if (exposed > 0 && new Set(voters.map(({ weight = 1 }) => weight)).size > 1) {
+    throw new RangeError(`weights are public, so the totals may show the votes of ${exposed} on the roll: fewer than ${leastHolders} in their group have their weight; round the weights, or set votesMayShow`);
+  }
+}
+
 /** The same defaults as the Go client's. */
 function withDefaults(plan, { min_window_ms: leastWindowMs }) {
   const { rollSize, closesMs, groups = [] } = plan;
@@ -179,7 +197,7 @@ function withDefaults(plan, { min_window_ms: leastWindowMs }) {
   const defaults = {
     maxVoters,
     maxWeight: maxVoters,
-    minBallots: between(3, Math.ceil(rollSize / 20), 100),
+    minBallots: Math.max(between(3, Math.ceil(rollSize / 2), 10), Math.min(Math.ceil(rollSize / 20), 100)),
     groupMinimum: groups.length > 0 ? 20 : 0,
     keygenWindowMs: Math.max(minuteMs, leastWindowMs),
     decryptWindowMs: Math.max(decryptMinutes * minuteMs, leastWindowMs),

@@ -104,6 +104,8 @@ export interface Poll {
   readonly closesMs: number;
   readonly committee: number;
   readonly threshold: number;
+  /** Its cap on weight is above one for each voter number. Weights are public, so tell voters that a rare one may show their vote. */
+  readonly isWeighted: boolean;
   /** The URLs that take its ballots. */
   readonly gateways: string[];
   /** How many consecutive voter numbers try the same gateway first. */

@@ -19,7 +19,8 @@ export function questionsOf(spec) {
 export function describe(spec) {
   const { title = "", description = "", organiser = "", contact = "", shuffle = false, groups = [], committee, threshold } = spec;
   const [opensMs, closesMs] = [spec.opensMs, spec.closesMs].map((ms) => Number(ms ?? 0));
-  return { title, description, organiser, contact, questions: questionsOf(spec), shuffle, groups, opensMs, closesMs, committee, threshold };
+  const isWeighted = Number(spec.maxWeight) > Number(spec.maxVoters);
+  return { title, description, organiser, contact, questions: questionsOf(spec), shuffle, groups, opensMs, closesMs, committee, threshold, isWeighted };
 }
 
 /** How many voters the roll has, which turnout is a part of. Spare voter numbers are not among them. */

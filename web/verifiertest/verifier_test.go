@@ -63,7 +63,7 @@ shuffle: true
 questions:
   - {text: Pick, options: [A, B, C], min: 0, max: 2}
   - {text: Scale, labels: [Poor, Fair, Good], optional: true}
-  - {text: Number, kind: number, min: 3, max: 40, optional: true}
+  - {text: Number, kind: number, min: 3, max: 40, optional: true, variance: true}
   - {text: Budget, kind: budget, options: [A, B], max: 10}
   - {text: Quadratic, kind: quadratic, options: [A, B], max: 5}
   - {text: Ties, kind: ranking, options: [A, B, C], ties: true}
@@ -219,7 +219,7 @@ func (s *site) voteInTime() bool {
 	must(0, os.WriteFile(filepath.Join(s.dir, "roll.csv"), []byte(groups), 0o600))
 	const timeToCast, tooLate = 10 * time.Second, 75
 	castBy := time.Now().Add(s.window - timeToCast)
-	for _, args := range []string{"poll.yaml --voters 3", plain + "--roll roll.csv --group-minimum 2 --fee 1001", plain + "--voters 5"} {
+	for _, args := range []string{"poll.yaml --voters 3", plain + "--roll roll.csv --votes-may-show --group-minimum 2 --fee 1001", plain + "--voters 5"} {
 		s.succeed(s.binary, creation(s.window, args)...)
 	}
 	a, b := [][]int{{0}}, [][]int{{1}}

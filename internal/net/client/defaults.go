@@ -14,7 +14,8 @@ import (
 // what was left at zero:
 //
 //   - MaxVoters is RollSize and its [Spare], and MaxWeight is then one for each.
-//   - MinBallots is a twentieth of the roll, from 3 to 100. For no minimum, give 1.
+//   - MinBallots is ten, or half of a roll under 20 but at least 3, or a twentieth of one over 200 up to 100.
+//     For no minimum, give 1.
 //   - GroupMinimum is 20, if there are Groups.
 //   - The key window is a minute.
 //   - The decryption window is half the time until the close, from 10 minutes to 12 hours.
@@ -28,8 +29,9 @@ func WithDefaults(g *Genesis, spec *api.JobSpec) *api.JobSpec {
 
 	// A gateway that drops all ballots but its target's and its accomplices' learns
 	// the target's vote. The minimum is how many accomplices that takes.
-	twentieth := (uint64(cmp.Or(filled.RollSize, filled.MaxVoters)) + 19) / 20
-	filled.MinBallots = cmp.Or(filled.MinBallots, uint32(min(max(twentieth, 3), 100)))
+	voters := uint64(cmp.Or(filled.RollSize, filled.MaxVoters))
+	half, twentieth := (voters+1)/2, (voters+19)/20
+	filled.MinBallots = cmp.Or(filled.MinBallots, uint32(max(3, min(half, 10), min(twentieth, 100))))
 
 	if len(filled.Groups) > 0 {
 		filled.GroupMinimum = cmp.Or(filled.GroupMinimum, 20)

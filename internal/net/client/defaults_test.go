@@ -15,7 +15,11 @@ func TestDefaultsFollowTheRollAndTheLength(t *testing.T) {
 		open, decrypting       time.Duration
 	}{
 		{5, 6, 3, time.Minute, 10 * time.Minute},
-		{61, 68, 4, time.Hour, 30 * time.Minute},
+		{2, 3, 3, time.Minute, 10 * time.Minute},
+		{7, 8, 4, time.Minute, 10 * time.Minute},
+		{18, 20, 9, time.Minute, 10 * time.Minute},
+		{201, 222, 11, time.Minute, 10 * time.Minute},
+		{61, 68, 10, time.Hour, 30 * time.Minute},
 		{1000, 1100, 50, 8 * time.Hour, 4 * time.Hour},
 		{50_000, 55_000, 100, 7 * 24 * time.Hour, 12 * time.Hour},
 		{1 << 20, 1 << 20, 100, 0, 10 * time.Minute},

@@ -98,7 +98,7 @@ func (c *Console) api() http.Handler {
 		"DELETE /api/polls/{poll}/reminders": taking(func(r call, a aboutReminder) error { return d.DropReminder(r.poll, a.DueMs) }),
 
 		"GET /api/polls/{poll}/voters":   c.voters,
-		"POST /api/polls/{poll}/voters":  taking(func(r call, v roll.Voter) error { return d.AddVoter(r.ctx, r.poll, v) }),
+		"POST /api/polls/{poll}/voters":  taking(c.addVoter),
 		"POST /api/polls/{poll}/recall":  taking(func(r call, v roll.Voter) error { return d.Recall(r.ctx, r.poll, v) }),
 		"POST /api/polls/{poll}/untold":  taking(func(r call, a aboutUntold) error { return d.RecallReplacement(r.poll, a.Number, a.Email) }),
 		"POST /api/polls/{poll}/resend":  taking(func(r call, a aboutVoter) error { return d.Resend(r.poll, a.Voter) }),
@@ -158,6 +158,20 @@ func (c *Console) importRoll(r call) (any, error) {
 		return nil, organiser.Problem("This file is too large. Save only the voters' sheet, as CSV.")
 	}
 	return nil, c.desk.Import(r.poll, r.URL.Query().Get("name"), content)
+}
+
+type newcomer struct {
+	roll.Voter
+	VotesMayShow bool `json:"votes_may_show"`
+}
+
+func (c *Console) addVoter(r call, v newcomer) error {
+	if v.VotesMayShow {
+		if err := c.desk.AcceptThatVotesMayShow(r.poll); err != nil {
+			return err
+		}
+	}
+	return c.desk.AddVoter(r.ctx, r.poll, v.Voter)
 }
 
 func (c *Console) importSample(r call) (any, error) {

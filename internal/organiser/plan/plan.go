@@ -47,6 +47,16 @@ type Poll struct {
 	Fee           uint64        `yaml:"fee,omitempty" json:"fee,omitempty"`
 	KeyWindow     time.Duration `yaml:"key-window,omitempty" json:"key_window,omitempty"`
 	DecryptWindow time.Duration `yaml:"decrypt-window,omitempty" json:"decrypt_window,omitempty"`
+	// VotesMayShow admits the weights that [Poll.CheckWeights] refuses.
+	VotesMayShow bool `yaml:"votes-may-show,omitempty" json:"votes_may_show,omitempty"`
+}
+
+// CheckWeights refuses voters whose votes could be worked out from the totals.
+func (p *Poll) CheckWeights(voters roll.Roll) error {
+	if p.VotesMayShow {
+		return nil
+	}
+	return client.RefuseExposed(voters.Distinctive())
 }
 
 // Spec returns the request for a poll of these questions, whose first passes go to voters.

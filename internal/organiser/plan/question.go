@@ -19,13 +19,13 @@ type Question struct {
 	Description string   `yaml:"description,omitempty" json:"description,omitempty"`
 	Kind        string   `yaml:"kind,omitempty" json:"kind,omitempty"`
 	Options     []string `yaml:"options,omitempty" json:"options,omitempty"`
-	// Min, Max and Variance are nil if unset, which is not the same as zero.
+	// Min and Max are nil if unset, which is not the same as zero.
 	Min      *uint32  `yaml:"min,omitempty" json:"min,omitempty"`
 	Max      *uint32  `yaml:"max,omitempty" json:"max,omitempty"`
 	Score    uint32   `yaml:"score,omitempty" json:"score,omitempty"`
 	Labels   []string `yaml:"labels,omitempty" json:"labels,omitempty"`
 	Optional bool     `yaml:"optional,omitempty" json:"optional,omitempty"`
-	Variance *bool    `yaml:"variance,omitempty" json:"variance,omitempty"`
+	Variance bool     `yaml:"variance,omitempty" json:"variance,omitempty"`
 	Ties     bool     `yaml:"ties,omitempty" json:"ties,omitempty"`
 }
 
@@ -57,7 +57,7 @@ func (p Question) question() (*api.Question, error) {
 	}
 	q := &api.Question{
 		Text: p.Text, Description: strings.TrimSpace(p.Description), Kind: api.Question_Kind(kind), Options: p.Options, Labels: p.Labels,
-		Optional: p.Optional, Variance: or(p.Variance, name == "number"), Ties: p.Ties,
+		Optional: p.Optional, Variance: p.Variance, Ties: p.Ties,
 	}
 	switch {
 	case name == "pick":

@@ -20,15 +20,12 @@ func Copy(spec *api.JobSpec, closes string) Poll {
 		p.Threshold = spec.GetThreshold()
 	}
 	for _, q := range spec.GetQuestions() {
-		copied := Question{Text: q.Text, Description: q.Description, Kind: "unknown", Options: q.Options, Labels: q.Labels, Optional: q.Optional, Ties: q.Ties}
+		copied := Question{Text: q.Text, Description: q.Description, Kind: "unknown", Options: q.Options, Labels: q.Labels, Optional: q.Optional, Variance: q.Variance, Ties: q.Ties}
 		if int(q.Kind) < len(Kinds) {
 			copied.Kind = Kinds[q.Kind]
 		}
 		if !records.Question(q).Ranks() {
 			copied.Min, copied.Max = &q.Min, &q.Max
-		}
-		if copied.Kind == "number" {
-			copied.Variance = &q.Variance
 		}
 		p.Questions = append(p.Questions, copied)
 	}

@@ -27,5 +27,8 @@ func (v Voter) GroupIn(names []string) (group uint32, ok bool) {
 		return 0, true
 	}
 	index := slices.Index(names, cmp.Or(v.Group, NoGroup))
+	if index < 0 { // a latecomer's roll may spell it otherwise
+		index = slices.IndexFunc(names, func(name string) bool { return groupKey(name) == groupKey(v.Group) })
+	}
 	return uint32(index), index >= 0
 }

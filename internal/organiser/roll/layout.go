@@ -4,6 +4,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"golang.org/x/text/width"
 )
 
 // A Layout says what each column of a sheet is for. Columns are numbered from 1,
@@ -35,9 +37,11 @@ type Choice struct {
 
 const nameColumns = "begin with a row of headings, out of email, name, weight and group; or choose the columns"
 
+var withoutJoints = strings.NewReplacer("-", "", "_", "", " ", "")
+
 // roleOf returns what a heading says that its column is for, if anything.
 func roleOf(heading string) string {
-	switch plain := strings.NewReplacer("-", "", "_", "", " ", "").Replace(strings.ToLower(heading)); plain {
+	switch plain := strings.TrimRight(withoutJoints.Replace(strings.ToLower(width.Fold.String(heading))), ".:*"); plain {
 	case "email", "emailaddress":
 		return "email"
 	case "name", "fullname":
@@ -46,6 +50,29 @@ func roleOf(heading string) string {
 		return plain
 	}
 	return ""
+}
+
+// namesVoters reports whether a cell is the heading of the names or of the addresses.
+func namesVoters(cell string) bool {
+	return slices.Contains([]string{"email", "name"}, roleOf(tidy(cell)))
+}
+
+// nearTop is how many rows are searched for headings that are not in the first.
+const nearTop = 20
+
+// unclearTop is the refusal of a sheet whose first row has no heading.
+func (s *Sheet) unclearTop() error {
+	first := s.Rows[0].Number
+	for _, row := range s.Rows[:min(len(s.Rows), nearTop)] {
+		if slices.ContainsFunc(row.Cells, namesVoters) {
+			return refuse(first, "delete the rows above the headings, or move them below if they are voters",
+				"the headings seem to be in row %d, and there is no telling whether this is a title or a voter", row.Number)
+		}
+	}
+	if s.rival != "" {
+		return refuse(0, "move the sheet of voters to the front", "only the first sheet is read, which has no headings; the voters may be in the sheet %q", s.rival)
+	}
+	return refuse(first, nameColumns+", and say if there is no header", "there is no telling whether this is a header or a voter")
 }
 
 // HasUnclearTop reports whether the first row has neither an address nor a known heading, so that it could be a voter or a header.
@@ -71,7 +98,7 @@ func (s *Sheet) Layout(choice Choice) (Layout, error) {
 	if layout.Header && !slices.ContainsFunc(headings, func(heading string) bool {
 		return roleOf(heading) != "" || slices.ContainsFunc(chosen, func(c string) bool { return isHeading(c, heading) })
 	}) {
-		return layout, refuse(first.Number, nameColumns+", and say if there is no header", "there is no telling whether this is a header or a voter")
+		return layout, s.unclearTop()
 	}
 
 	var problems Problems

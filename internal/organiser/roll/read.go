@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"strings"
 	"unicode"
+
+	"golang.org/x/text/width"
 )
 
 // maxProblems is far more than anybody would mend, and bounds their memory.
@@ -16,16 +18,21 @@ const maxProblems = 50_000
 // maxGroups is far more than anybody would merge into the few that a poll can have, and bounds their memory.
 const maxGroups = 10_000
 
+// body returns the rows below the header.
+func (s *Sheet) body(layout Layout) []Row {
+	if layout.Header && len(s.Rows) > 0 {
+		return s.Rows[1:]
+	}
+	return s.Rows
+}
+
 // Read returns the sheet's voters, or every problem of every row.
 func (s *Sheet) Read(layout Layout) (Roll, error) {
-	rows := s.Rows
-	if layout.Header && len(rows) > 0 {
-		rows = rows[1:]
-	}
+	rows := s.body(layout)
 	if len(rows) == 0 {
 		return nil, refuse(0, "list one voter in each row", "it has no voters")
 	}
-	r := reading{sheet: s, layout: layout, rowOf: map[string]int{}, groups: map[string]Voter{}}
+	r := reading{sheet: s, layout: layout, rowOf: map[string]int{}, groups: map[string]bool{}}
 	r.ragged = slices.ContainsFunc(rows, func(row Row) bool { return len(row.Cells) != len(rows[0].Cells) })
 	r.shortest = len(slices.MinFunc(rows, func(a, b Row) int { return len(a.Cells) - len(b.Cells) }).Cells)
 	voters := make(Roll, len(rows))
@@ -51,8 +58,8 @@ type reading struct {
 	shortest int    // and this is the least
 	above    uint64 // the weight of the rows so far
 	problems Problems
-	rowOf    map[string]int   // by a voter's key
-	groups   map[string]Voter // each group's first voter, by its folded name
+	rowOf    map[string]int // by a voter's key
+	groups   map[string]bool
 }
 
 func (r *reading) voter(row Row) Voter {
@@ -67,6 +74,9 @@ func (r *reading) voter(row Row) Voter {
 		r.problems.add(v.Row, "write the weight with no comma, or give every column a heading", "the weight could be %s or %[1]s,%s", row.Cell(r.layout.Weight), row.Cell(r.layout.Weight+1))
 		return v
 	}
+	if !r.checkCells(row) {
+		return v
+	}
 	r.checkIdentity(v)
 	if r.layout.Weight != 0 {
 		v.Weight = r.weight(v.Row, row.Cell(r.layout.Weight))
@@ -76,11 +86,7 @@ func (r *reading) voter(row Row) Voter {
 	} else {
 		r.above = min(r.above+v.Weight, math.MaxInt64)
 	}
-	if earlier, ok := r.groups[fold(v.Group)]; !ok {
-		r.groups[fold(v.Group)] = v
-	} else if earlier.Group != v.Group {
-		r.problems.add(v.Row, "write a group's name in one way", "the group is %q here, and %q in row %d", v.Group, earlier.Group, earlier.Row)
-	}
+	r.groups[v.Group] = true
 	return v
 }
 
@@ -115,6 +121,8 @@ func (r *reading) checkIdentity(v Voter) {
 	switch {
 	case v.Key() == "":
 		r.problems.add(v.Row, "fill it in, or delete the row", "it has no address and no name")
+	case v.Email == "" && !strings.ContainsFunc(v.Name, func(c rune) bool { return unicode.In(c, unicode.L, unicode.N, unicode.So) }):
+		r.problems.add(v.Row, "fill it in, or delete the row", "it has no address, and %q is no name", v.Name)
 	case roleOf(v.Label()) != "":
 		r.problems.add(v.Row, "delete the row", "%q looks like a heading", v.Label())
 	case v.Email != "" && !isAddress(v.Email):
@@ -148,9 +156,26 @@ var (
 	// thousandsOrDecimals is twelve hundred in one country, and 1.2 in the next.
 	thousandsOrDecimals = regexp.MustCompile(`^[1-9]\d{0,2}[.,]\d{3}$`)
 	notDigits           = regexp.MustCompile(`\D`)
+	scientific          = regexp.MustCompile(`^(\d)(?:[.,](\d+))?[eE]\+?(\d{1,2})$`)
 )
 
+// inDigits rewrites full-width digits, and a whole number such as 1.200E+03 that shows every one of its digits.
+func inDigits(text string) string {
+	text = width.Fold.String(text)
+	match := scientific.FindStringSubmatch(text)
+	if match == nil {
+		return text
+	}
+	decimals := match[2]
+	power, _ := strconv.Atoi(match[3]) // it is two digits at most
+	if power > len(decimals) || strings.Trim(decimals[power:], "0") != "" {
+		return text
+	}
+	return match[1] + decimals[:power]
+}
+
 func (r *reading) weight(row int, text string) uint64 {
+	text = inDigits(text)
 	match := wholeNumber.FindStringSubmatch(text)
 	switch {
 	case text == "":
@@ -158,6 +183,9 @@ func (r *reading) weight(row int, text string) uint64 {
 		return 0
 	case thousandsOrDecimals.MatchString(text):
 		r.problems.add(row, "format the column as whole numbers, with no thousands separator", "the weight %q could be thousands or decimals", text)
+		return 0
+	case scientific.MatchString(text):
+		r.problems.add(row, "format the column as whole numbers, and save it again", "the weight %q has lost digits, or is not a whole number", text)
 		return 0
 	case match == nil:
 		r.problems.add(row, "write it in digits alone; for fractions, multiply all the weights by 10 or 100", "the weight %q is not a whole number", text)

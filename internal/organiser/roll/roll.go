@@ -3,7 +3,8 @@
 // It takes three steps, so that a person can be shown each: [Parse] or [NewSheet]
 // gives the cells, [Sheet.Layout] finds the columns, and [Sheet.Read] gives the
 // voters. Whatever could change who votes, or with what weight, is never
-// guessed: it is refused with [Problems]. The package does no I/O.
+// guessed: it is refused with [Problems], or is one of [Sheet.Doubts], which the
+// organiser must settle. The package does no I/O.
 package roll
 
 import (
@@ -90,6 +91,8 @@ type Problem struct {
 	Fix  string `json:"fix"`
 	// Repeat says that the row's voter is in an earlier row too.
 	Repeat bool `json:"-"`
+	// Doubt is set if the roll may be right as it stands.
+	Doubt Doubt `json:"doubt,omitempty"`
 }
 
 func (p Problem) String() string {
@@ -99,7 +102,7 @@ func (p Problem) String() string {
 	return fmt.Sprintf("row %d: %s", p.Row, p.What)
 }
 
-// Problems is the type of every error of this package. It is in order of rows.
+// Problems is the type of every error of this package. It is in order of rows, but for doubts.
 type Problems []Problem
 
 func (p Problems) Error() string {

@@ -24,7 +24,9 @@ func read(text string, choice roll.Choice) (roll.Roll, error) {
 	if err := sheet.SpreadGroups(layout.Group); err != nil {
 		return nil, err
 	}
-	return sheet.Read(layout)
+	voters, err := sheet.Read(layout)
+	sheet.Doubts(layout, voters.JoinGroups(), roll.Decisions{}) // for the fuzz targets to reach
+	return voters, err
 }
 
 func describe(voters roll.Roll) string {
@@ -102,7 +104,7 @@ var refused = []struct {
 	{text: "name\nAnn Lee\nann  lee\n", rows: []int{3}, says: "also in row 2"},
 	{text: "Big,10\nSmall,1\n", rows: []int{1}, says: "header or a voter"},
 	{text: "Big,2\nSmall,1\n", choice: roll.Choice{Name: "1", Weight: "2"}, rows: []int{1}, says: "header or a voter"},
-	{text: "Members 2030\nname\nAnn\n", rows: []int{1}, says: "header or a voter"},
+	{text: "Members 2030\nname\nAnn\n", rows: []int{1}, says: "headings seem to be in row 2"},
 	{text: "a@x.org,10\nb@x.org,1\n", rows: []int{1}, says: "which column"},
 	{text: "Member,weight\nAnn,1\n", rows: []int{1}, says: "which column"},
 	{text: "name,email;weight\n", rows: []int{1}, says: "separates"},
@@ -115,7 +117,8 @@ var refused = []struct {
 	{text: "name,weight\nAnn,2\nTotal,2\n,2\nName,1\n", rows: []int{3, 4, 5}, says: "totals"},
 	{text: "name,weight\nAnn,2\nBob,3\nTotal shares,9\nSumme:,9\nSous-total,9\nTotal for 2030,5\n", rows: []int{4, 5, 6, 7}, says: "totals"},
 	{text: "name,weight\nAnn,2\nBob,3\nSuma,5\n", rows: []int{4}, says: "totals"},
-	{text: "name,group\nAnn,North\nBob,north\n", rows: []int{3}, says: `"North" in row 2`},
+	{text: "name\nAnn\n---\n", rows: []int{3}, says: "is no name"},
+	{text: "name,weight\nAnn,1.23E+11\nBob,1.25E+01\n", rows: []int{2, 3}, says: "lost digits"},
 	{text: "name\n\"A\nnn\"\n\"Bob\nCy\n", rows: []int{3}, says: "quote"},
 	{text: "email\nzo\xeb@x.org\n", rows: []int{2}, says: "a guess"},
 	{text: "PK\x03\x04", rows: []int{0}, says: "workbook"},

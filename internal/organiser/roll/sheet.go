@@ -46,6 +46,8 @@ type Sheet struct {
 	// merged has a workbook's cells that span rows, and kept is what it has used of maxKept.
 	merged []span
 	kept   int
+	// rival names another sheet of the workbook that may have voters.
+	rival string
 }
 
 // A Row has cells without spaces at their ends, and with single spaces within.
@@ -53,6 +55,8 @@ type Row struct {
 	// Number counts from 1, empty rows included.
 	Number int
 	Cells  []string
+
+	hidden bool
 }
 
 // Cell takes a column's number from 1, and gives nothing for one that is not there.
@@ -129,7 +133,8 @@ func (s *Sheet) DropTitles() {
 		if strings.Contains(text, "@") { // a voter
 			return
 		}
-		if first := slices.IndexFunc(row.Cells, isFilled); !slices.ContainsFunc(row.Cells[first+1:], isFilled) {
+		// What stands above a lone column of names may be one of them. Above addresses it cannot be.
+		if first := slices.IndexFunc(row.Cells, isFilled); !slices.ContainsFunc(row.Cells[first+1:], isFilled) && roleOf(row.Cells[first]) != "email" {
 			continue
 		}
 		if strings.Contains(text, "name") || strings.Contains(text, "mail") {
@@ -240,7 +245,7 @@ func findSeparator(text string) (byte, error) {
 	}
 	switch {
 	case len(splitting) == 0:
-		return ',', nil
+		return separatorBelowTitle(text), nil
 	case len(splitting) == 1:
 		return splitting[0], nil
 	case len(telling) == 1:
@@ -256,12 +261,25 @@ func findSeparator(text string) (byte, error) {
 		"both %q and %q could be what separates the cells", splitting[0], splitting[1])
 }
 
+// separatorBelowTitle is for text whose first row is one cell. It goes by the first row of headings.
+func separatorBelowTitle(text string) byte {
+	best, headings := separators[0], nearTop
+	for _, separator := range []byte(separators) {
+		split(text, separator, func(number int, cells []string) bool {
+			if number < headings && slices.ContainsFunc(cells, namesVoters) {
+				best, headings = separator, number
+			}
+			return number < headings
+		})
+	}
+	return best
+}
+
 // addressFollows reports whether a row soon after this one, which may be a title, has a cell that is just an address.
 func addressFollows(text string, separator byte, row int) (found bool) {
-	const soon = 20
 	split(text, separator, func(number int, cells []string) bool {
 		found = number > row && slices.ContainsFunc(cells, func(cell string) bool { return isAddress(tidy(cell)) })
-		return !found && number < row+soon
+		return !found && number < row+nearTop
 	})
 	return found
 }

@@ -1,23 +1,31 @@
 package roll
 
 import (
+	"fmt"
 	"math"
 	"slices"
+
+	"github.com/quorumglass/quorumglass/internal/net/client"
 )
 
-// Distinctive counts the voters whose weight nobody else has. Weights are public,
+// Distinctive counts the voters whose weight too few of their group have. Weights are public,
 // and a total of distinctive ones can often be taken apart again.
-func (r Roll) Distinctive() (voters int) {
-	holders := map[uint64]int{}
+func (r Roll) Distinctive() int {
+	crowds := client.Crowds{}
 	for _, v := range r {
-		holders[v.Weight]++
+		crowds[client.Crowd{Group: v.Group, Weight: v.Weight}]++
 	}
-	for _, n := range holders {
-		if n == 1 && len(holders) > 1 {
-			voters++
-		}
+	return crowds.Exposed()
+}
+
+// ExposedBy reports whether adding these voters brings distinctive weights to a roll that has none.
+func (r Roll) ExposedBy(added Roll) bool {
+	all, names := slices.Concat(r, added), r.GroupNames()
+	for i, v := range all {
+		group, _ := v.GroupIn(names)
+		all[i].Group = fmt.Sprint(group)
 	}
-	return voters
+	return r.Distinctive() == 0 && all.Distinctive() > 0
 }
 
 // Rounded returns the roll with each weight rounded to so many significant digits, at least 1.

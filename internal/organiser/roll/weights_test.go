@@ -13,8 +13,8 @@ func weighing(weights ...uint64) (r Roll) {
 }
 
 func TestRoundingHidesDistinctiveWeights(t *testing.T) {
-	r := weighing(7, 7, 1234, 1249, 995, 1004)
-	if got := r.Rounded(2); r.Distinctive() != 4 || got.Distinctive() != 0 || !slices.Equal(got, weighing(7, 7, 1200, 1200, 1000, 1000)) {
+	r := weighing(7, 7, 7, 7, 7, 1034, 1049, 995, 1004, 1004)
+	if got := r.Rounded(2); r.Distinctive() != 5 || got.Distinctive() != 0 || !slices.Equal(got, weighing(7, 7, 7, 7, 7, 1000, 1000, 1000, 1000, 1000)) {
 		t.Errorf("%d are distinctive, and rounding gives %v", r.Distinctive(), got)
 	}
 	if weighing(5).Distinctive() != 0 || !slices.Equal(r.Rounded(400), r) {
@@ -35,5 +35,18 @@ func TestVotersWithoutAGroupFormOne(t *testing.T) {
 	_, stranger := Voter{Group: "South"}.GroupIn(names)
 	if !slices.Equal(names, []string{"North", NoGroup}) || group != 1 || !ok || stranger || r[:1].GroupNames() != nil {
 		t.Errorf("got %q, with voter 1 in group %d", names, group)
+	}
+}
+
+func TestAWeightNeedsFiveHoldersInItsGroup(t *testing.T) {
+	crowd := func(n int, weight uint64, group string) Roll {
+		return slices.Repeat(Roll{{Weight: weight, Group: group}}, n)
+	}
+	safe := slices.Concat(crowd(5, 1, "North"), crowd(5, 2, "North"), crowd(5, 1, "South"))
+	if n := slices.Concat(safe, crowd(4, 2, "South")).Distinctive(); n != 4 || safe.Distinctive() != 0 {
+		t.Errorf("%d are distinctive, and %d without them", n, safe.Distinctive())
+	}
+	if !safe.ExposedBy(crowd(1, 2, "South")) || safe.ExposedBy(crowd(1, 2, "north")) || safe.ExposedBy(crowd(5, 9, "South")) {
+		t.Error("latecomers are not judged by the crowd that they join")
 	}
 }

@@ -22,6 +22,7 @@ import (
 const (
 	maxPart    = 128 << 20
 	maxColumns = 256
+	maxTabs    = 10
 	// maxItem bounds the bytes of one row, shared text or tag, with the tags around it. A part that is read whole may have four times as many.
 	maxItem  = 512 << 10
 	maxDepth = 32
@@ -60,11 +61,23 @@ func unescape(text string) string {
 }
 
 type workbookCell struct {
-	Place  string   `xml:"r,attr"`
-	Type   string   `xml:"t,attr"`
-	Style  string   `xml:"s,attr"`
-	Value  string   `xml:"v"`
-	Inline richText `xml:"is"`
+	Place   string    `xml:"r,attr"`
+	Type    string    `xml:"t,attr"`
+	Style   string    `xml:"s,attr"`
+	Value   *string   `xml:"v"`
+	Inline  richText  `xml:"is"`
+	Formula *struct{} `xml:"f"`
+}
+
+// value returns what was saved with the cell. Only a formula that gives text can have an empty one.
+func (c workbookCell) value() string {
+	switch {
+	case c.Formula != nil && (c.Value == nil || (*c.Value == "" && c.Type != "str")):
+		return unsaved
+	case c.Value == nil:
+		return ""
+	}
+	return unescape(*c.Value)
 }
 
 // parseWorkbook reads the first sheet that is not hidden. A formula gives the value that was saved with it.
@@ -81,10 +94,11 @@ func readWorkbook(data []byte) (*Sheet, error) {
 	if err != nil {
 		return nil, err
 	}
-	name, err := firstSheet(archive)
+	tabs, err := visibleTabs(archive)
 	if err != nil {
 		return nil, err
 	}
+	name := tabs[0].part
 	book := workbook{sheet: new(Sheet), dates: readDates(archive)}
 	err = eachElement(archive, "xl/sharedStrings.xml", "si", book.addShared)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -96,7 +110,7 @@ func readWorkbook(data []byte) (*Sheet, error) {
 	if err := eachElement(archive, name, "mergeCell", book.addMerged); err != nil {
 		return nil, err
 	}
-	book.sheet.kept = book.kept
+	book.sheet.kept, book.sheet.rival = book.kept, book.findRival(archive, tabs[1:])
 	book.sheet.widenFirst()
 	return book.sheet, nil
 }
@@ -132,6 +146,8 @@ type workbook struct {
 
 type workbookRow struct {
 	Number int            `xml:"r,attr"`
+	Hidden bool           `xml:"hidden,attr"`
+	Height string         `xml:"ht,attr"`
 	Cells  []workbookCell `xml:"c"`
 }
 
@@ -164,7 +180,11 @@ func (w *workbook) addRow(row workbookRow) error {
 	if err := w.keep(cells...); err != nil {
 		return err
 	}
+	before := len(w.sheet.Rows)
 	w.sheet.add(w.lastRow, cells)
+	if len(w.sheet.Rows) > before {
+		w.sheet.Rows[before].hidden = row.Hidden || row.Height == "0"
+	}
 	return nil
 }
 
@@ -207,9 +227,34 @@ func eachElement[T any](archive *zip.Reader, name, element string, found func(T)
 	return errWorkbook
 }
 
-func firstSheet(archive *zip.Reader) (string, error) {
+// A tab is a sheet's name, and that of the part which has its cells.
+type tab struct{ name, part string }
+
+// findRival names a sheet that begins like a roll, or beyond which none was looked into.
+func (w *workbook) findRival(archive *zip.Reader, others []tab) string {
+	errEnough := errors.New("no more rows are needed")
+	for i, other := range others {
+		rows, found := 0, i+2 == maxTabs
+		eachElement(archive, other.part, "row", func(row workbookRow) error { // a chart has none, and a damaged sheet no voters
+			cells, _ := placeCells(row.Cells, w.shared, w.dates)
+			found = found || slices.ContainsFunc(cells, func(cell string) bool { return len(cell) <= 4*longText && (namesVoters(cell) || isAddress(tidy(cell))) })
+			if rows++; found || rows == nearTop {
+				return errEnough
+			}
+			return nil
+		})
+		if found {
+			return other.name
+		}
+	}
+	return ""
+}
+
+// visibleTabs returns at least one.
+func visibleTabs(archive *zip.Reader) (tabs []tab, err error) {
 	var book struct {
 		Sheets []struct {
+			Name  string `xml:"name,attr"`
 			State string `xml:"state,attr"`
 			Link  string `xml:"id,attr"`
 		} `xml:"sheets>sheet"`
@@ -220,9 +265,9 @@ func firstSheet(archive *zip.Reader) (string, error) {
 			Target string `xml:"Target,attr"`
 		} `xml:"Relationship"`
 	}
-	err := errors.Join(readPart(archive, "xl/workbook.xml", &book), readPart(archive, "xl/_rels/workbook.xml.rels", &links))
+	err = errors.Join(readPart(archive, "xl/workbook.xml", &book), readPart(archive, "xl/_rels/workbook.xml.rels", &links))
 	if err != nil {
-		return "", err
+		return nil, err
 	}
 	targets := map[string]string{}
 	for _, link := range links.All {
@@ -230,14 +275,17 @@ func firstSheet(archive *zip.Reader) (string, error) {
 	}
 	for _, sheet := range book.Sheets {
 		switch target := targets[sheet.Link]; {
-		case sheet.State != "" && sheet.State != "visible":
+		case len(tabs) == maxTabs, sheet.State != "" && sheet.State != "visible":
 		case path.IsAbs(target):
-			return target[1:], nil
+			tabs = append(tabs, tab{sheet.Name, target[1:]})
 		default:
-			return path.Join("xl", target), nil
+			tabs = append(tabs, tab{sheet.Name, path.Join("xl", target)})
 		}
 	}
-	return "", errWorkbook
+	if len(tabs) == 0 {
+		return nil, errWorkbook
+	}
+	return tabs, nil
 }
 
 func readPart(archive *zip.Reader, name string, into any) error {
@@ -260,7 +308,7 @@ func columnOf(letters string) (column int) {
 func placeCells(stored []workbookCell, shared []string, dates dates) (cells []string, err error) {
 	for _, cell := range stored {
 		column := columnOf(strings.TrimRight(cell.Place, "0123456789"))
-		text := unescape(cell.Value)
+		text := cell.value()
 		switch cell.Type {
 		case "", "n":
 			style, _ := strconv.Atoi(cell.Style)                       // with none it has the first

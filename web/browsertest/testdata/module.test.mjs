@@ -70,11 +70,17 @@ test("a ballot that Go made is cast", async () => {
 test("an app creates a poll, and a pass that it issues votes", async () => {
   const organiser = await connectOrganiser({ gateways: [gateway], networkId, key });
   const questions = [{ text: "Größe?", kind: "scale", min: 1, max: 3, labels: ["S", "", "L"], optional: true }, { options: ["a", "b"], max: 1 }];
-  const plan = { title: "Shirts", questions, groups: ["x", "y"], rollSize: 30, maxWeight: 2 ** 40, closesMs: Date.now() + 600_000, committee: 5, threshold: 3, fee: 1000 };
+  const plan = { title: "Shirts", questions, groups: ["x", "y"], rollSize: 30, maxWeight: 2 ** 40, votesMayShow: true, closesMs: Date.now() + 600_000, committee: 5, threshold: 3, fee: 1000 };
   const price = await organiser.quote(plan);
   assert.deepEqual(price, { fee: 0, maxCharge: 1 });
   await assert.rejects(organiser.createPoll({ ...plan, ...price, minBallots: 34 }), /could only fail/);
+  const guarded = (voter) => organiser.quote({ ...plan, votesMayShow: false, voters: voter && Array.from({ length: 30 }, (_, i) => voter(i)) });
+  await assert.rejects(guarded(), /votesMayShow/);
+  await assert.rejects(guarded((i) => ({ weight: i < 9 ? 2 : 1, group: "xy"[i % 2] })), /votes of 4 on the roll/);
+  assert.deepEqual(await guarded((i) => ({ weight: i < 10 ? 2 : 1, group: "xy"[i % 2] })), price);
+  await assert.rejects(organiser.quote({ ...plan, maxVoters: 9 }), /needs 10 ballots/);
   const created = await organiser.createPoll({ ...plan, ...price });
+  assert.equal((await network.poll(created.id)).isWeighted, true);
   const { pass, link } = (await organiser.poll(created.id)).issue(32, { weight: 2 ** 39, group: "y" });
   assert.equal(link, `${gateway}/vote#${pass}`);
   assert.deepEqual(readPass(pass), { poll: created.id, serial: 32, weight: 2 ** 39, group: 1 });

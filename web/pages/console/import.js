@@ -31,7 +31,7 @@ function chooser({ home, poll, path }, again) {
 }
 
 export async function importTab(context) {
-  const { poll: { id, reading, versions }, path } = context;
+  const { poll: { id, plan, reading, versions }, path } = context;
   const first = await get(`${path}/roll`);
   if (!first) return chooser(context);
   reading.mended ??= {};
@@ -40,9 +40,10 @@ export async function importTab(context) {
   const [sample, outcome] = [h("div"), h("div.stack", { id: "import" })];
   const draw = (found) => {
     const focus = document.activeElement?.id;
-    [joining.hidden, rounding.hidden] = [!reading.layout.group, !reading.layout.weight];
+    rounding.hidden = !reading.layout.weight;
     fill(sample, sampleTable(found.top, reading));
-    fill(outcome, findings(found, reading, apply), !found.faults && h("div.actions", h("a.button.primary", { href: `#/poll/${id}/launch` }, "Next: launch")));
+    const isReady = !found.faults && !found.doubts && (found.distinctive === 0 || plan.votes_may_show);
+    fill(outcome, findings(found, reading, apply), found.distinctive > 0 && weightsCard(found.distinctive, plan, savePlan), isReady && h("div.actions", h("a.button.primary", { href: `#/poll/${id}/launch` }, "Next: launch")));
     if (focus) document.getElementById(focus)?.focus();
   };
   let applying = Promise.resolve();
@@ -51,8 +52,15 @@ export async function importTab(context) {
     draw(await get(`${path}/roll`));
   }).catch(report));
   const columns = [[0, "None"], ...first.top[0].Cells.map((cell, i) => [i + 1, cell ? `${i + 1}: ${cell.slice(0, 30)}` : `Column ${i + 1}`])];
-  const [layout, edit] = [editing(reading.layout, "column", apply), editing(reading, "reading", apply)];
-  const joining = edit.tick("join_groups", "“North” and “NORTH” are one group");
+  const savePlan = () => {
+    applying = applying.then(() => saveOver(versions, `${path}/plan`, plan)).catch(report);
+    apply();
+  };
+  const chosen = (key) => {
+    if (key === "weight" || key === "header") reading[`${key}_chosen`] = true;
+    apply();
+  };
+  const [layout, edit] = [editing(reading.layout, "column", chosen), editing(reading, "reading", apply)];
   const rounding = edit.choice("round_weights", "Round the weights", [[0, "No"], [2, "To two digits"], [1, "To one digit"]], "Makes voters harder to tell apart.");
   draw(first);
   return [
@@ -66,7 +74,7 @@ export async function importTab(context) {
       sample,
       h("div.fields",
         layout.tick("header", "The first row has headings"),
-        joining, rounding),
+        rounding),
     ),
     outcome,
   ];
@@ -84,20 +92,67 @@ function findings(found, reading, apply) {
   const whole = faults.find(({ row }) => row.Number === 0);
   const leftOut = found.left_out ?? [];
   if (whole) return [notice("warn", whole.what), leftOut.length > 0 && leftOutCard(leftOut, reading, apply)];
+  const undecide = () => {
+    for (const key of decisions) delete reading[key];
+    return apply();
+  };
   const [repeats, others] = [faults.filter(({ repeat }) => repeat), faults.filter(({ repeat }) => !repeat)];
   return [
     tiles(
       ["Voters", number(found.voters), reading.layout.weight ? `weighing ${number(found.weight)}` : "one vote each"],
-      ["Need attention", number(faults.length), faults.length > 0 ? "mend them or leave them out" : "every row is in order"],
+      ["Need attention", number(faults.length), faults.length > 0 ? "mend them or leave them out" : "no row needs mending"],
       ["No address", number(found.no_address), "they can have a letter"],
       ["Left out", number(leftOut.length), "they get no link"],
     ),
     repeats.length > 0 && faultCard("repeats", count(repeats.length, "duplicate"), "If one is left out, its voter keeps the earlier row.", repeats, reading, apply),
     others.length > 0 && faultCard("faults", `${count(others.length, "row")} to mend`, "Correct a row here, or empty its address to send a letter instead.", others, reading, apply),
+    found.doubts && doubtsCard(found.doubts, reading, apply),
+    decisions.some((key) => reading[key]) && h("div.actions", button("undecide", ".slight", "Undo my decisions about this file", undecide)),
     found.warnings?.map((warning) => notice("warn", "Check this before you launch", warning)),
     found.groups && groupsCard(found.groups.slice(0, shownRows), reading, apply),
     leftOut.length > 0 && leftOutCard(leftOut, reading, apply),
   ];
+}
+
+/** For each kind of doubt: what else the organiser can do, and the answers, each with its label and what it sets in the reading. */
+const answers = {
+  unclear_top: ["If that is wrong, change “The first row has headings”.", ["That is right", "header_chosen", true]],
+  other_sheets: ["If it has, move them to the first sheet, and choose the file again.", ["Only the first sheet has voters", "first_sheet", true]],
+  hidden_rows: ["", ["Leave hidden rows out", "hidden_rows", "skip"], ["They are voters", "hidden_rows", "keep"]],
+  unread_numbers: ["If they are, choose that column under Weight.", ["They are not weights", "weight_chosen", true]],
+  may_be_totals: ["If so, delete it from the file, and choose that again.", ["No row is one of totals", "no_totals", true]],
+  similar_groups: ["If so, merge them under Groups.", ["Each spelling is a group of its own", "groups_as_written", true]],
+};
+
+const decisions = Object.values(answers).map(([, [, key]]) => key);
+
+/**
+ * @param {{ doubt: string, row?: number, problem: string }[]} doubts
+ * @param {object} reading
+ * @param {() => Promise<void>} apply
+ */
+function doubtsCard(doubts, reading, apply) {
+  const answer = ([label, key, value]) => button(`decide-${key}-${value}`, "", label, () => {
+    reading[key] = value;
+    return apply();
+  });
+  const sentence = ({ row, problem }) => h("p", quoted(row ? `Row ${row}: ${problem}.` : `${problem[0].toUpperCase()}${problem.slice(1)}.`));
+  return card("Decide this before you launch", null, Object.entries(answers).map(([kind, [advice, ...choices]]) => {
+    const some = doubts.filter(({ doubt }) => doubt === kind);
+    return some.length > 0 && h("div.stack.tight", some.map(sentence), advice && h("p.muted.small", advice), h("div.actions", choices.map(answer)));
+  }));
+}
+
+/**
+ * @param {number} distinctive how many voters have a rare weight
+ * @param {{ votes_may_show?: boolean }} plan
+ * @param {() => void} save
+ */
+function weightsCard(distinctive, plan, save) {
+  return card("These weights can give votes away", null,
+    h("p", `Weights are public, so the totals may show how ${count(distinctive, "voter")} voted: fewer than five in their group have their weight. Round the weights, or accept that.`),
+    editing(plan, "poll", save).tick("votes_may_show", "Votes may show.", "The voting page tells the voters."),
+  );
 }
 
 function groupsCard(groups, reading, apply) {
@@ -135,13 +190,13 @@ function faultCard(id, title, advice, faults, reading, apply) {
     };
     return h("input", { id: `cell-${row.Number}-${column}`, value: row.Cells[column - 1], "aria-label": `${heading} in row ${row.Number}`, onchange });
   }, ".mending"];
-  const { email, name, weight } = reading.layout;
+  const { email, name, weight, group } = reading.layout;
   return card(title, button(`leave-out-${id}`, "", `Leave out ${faults.length > 1 ? `all ${number(faults.length)}` : "this row"}`, leaveOut(faults)),
     h("p.muted.small", advice, faults.length > shownRows && ` These are the first ${shownRows}.`),
     scrolls(title, table(title, [
       ["Row", ({ row }) => row.Number, ".id"],
       ["What is wrong", ({ what }) => quoted(what), ".fault"],
-      mender("Address", email), mender("Name", name), mender("Weight", weight),
+      mender("Address", email), mender("Name", name), mender("Weight", weight), mender("Group", group),
       [h("span.unseen", "Action"), (fault) => button(null, ".slight", ["Leave out", `row ${fault.row.Number}`], leaveOut([fault])), ".end"],
     ].filter(Boolean), faults.slice(0, shownRows))),
   );
@@ -150,6 +205,7 @@ function faultCard(id, title, advice, faults, reading, apply) {
 function leftOutCard(rows, reading, apply) {
   const putBack = () => {
     reading.left_out = [];
+    if (reading.hidden_rows === "skip") delete reading.hidden_rows;
     return apply();
   };
   return h("details.card", h("summary", `${count(rows.length, "row")} left out`), h("div.stack",

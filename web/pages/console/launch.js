@@ -17,7 +17,7 @@ export async function launchTab({ home, poll, path }) {
     if (!(error instanceof Problem)) throw error;
     return [notice("warn", "It is not ready to launch", error.message), h("div.actions", button("review-again", "", "Check again", reload))];
   }
-  const { voters, spare, groups, min_ballots, group_minimum, warnings, closes_ms, price, least_price, refundable, odds } = review;
+  const { voters, spare, groups, min_ballots, group_minimum, warnings, distinctive, closes_ms, price, least_price, refundable, odds } = review;
   const upTo = least_price < price ? "at most " : "";
   const balance = await get("balance").catch(() => Infinity); // the launch itself says what is wrong
   return h("div.columns",
@@ -41,7 +41,8 @@ export async function launchTab({ home, poll, path }) {
     h("div.stack",
       card("Price", null, live(async () => h("p", { id: "price" },
         `This poll costs ${upTo}`, h("strong", count(price, "coin")), `, of which ${number(refundable)} comes back if it has no result. Your account holds ${number(await get("balance"))}.`))),
-      card("Secrecy and safety", null, h("p", odds)),
+      card("Secrecy and safety", null, h("p", odds),
+        distinctive > 0 && notice("warn", "Votes may show", `You have accepted that the totals may show how ${count(distinctive, "voter")} voted. The voting page says so.`)),
     ),
   );
 }

@@ -98,6 +98,7 @@ function addDialog(poll, path) {
     edit.text("email", "Email address", !unlisted && "Leave it empty to send a letter."),
     poll.groups && edit.choice("group", "Group", poll.groups.map(({ group }) => [group, group])),
     poll.weighted && edit.number("weight", "Weight"),
+    poll.weighted && !unlisted && !poll.plan.votes_may_show && edit.tick("votes_may_show", "Their vote may show.", "Needed for a weight that fewer than five in their group have."),
   ));
 }
 

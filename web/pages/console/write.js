@@ -27,6 +27,7 @@ const kinds = {
     edit.lines("options", "Things to give a number for", "Leave it empty to ask for one number."),
     h("div.fields", edit.number("min", "Lowest"), edit.number("max", "Highest")),
     optional(edit),
+    edit.tick("variance", "Show how widely the numbers are spread.", "Among few voters, that can give their numbers away."),
   ]],
   budget: ["Share out a budget", { min: 0, max: 100 }, (edit) => [
     options(edit),
@@ -115,7 +116,7 @@ export function writeTab({ poll: { id, plan, versions }, path }) {
         edit.tick("shuffle", "Shuffle the options for each voter"),
         edit.tick("unlisted", "Leave it out of the public list.", "That does not make it secret."),
         h("details", h("summary", { id: "more" }, "More settings"), h("div.stack",
-          edit.number("min_ballots", "Fewest votes for a result", "With fewer, nothing is opened. If empty: a twentieth of the voters, from 3 to 100."),
+          edit.number("min_ballots", "Fewest votes for a result", "With fewer, nothing is opened. If empty: ten; half of under 20 voters, but at least 3; a twentieth of over 200, up to 100."),
           edit.number("group_minimum", "Fewest votes for a group's result", "Votes cast, not voters. A lower number shows more groups, and hides each vote less well.", "20"),
           edit.number("spare", "Spare links", "For added voters and replaced links. If empty: a tenth of the voters."),
           edit.number("committee", "Computers that guard the key", "More are safer, and cost more.", "11"),

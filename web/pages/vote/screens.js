@@ -60,6 +60,7 @@ export function questions(poll, voter, draft, { onChange, onSubmit }) {
         voter.weight > 1 && [say("poll.weight"), say("poll.weight.value", voter)],
       ),
       poll.opensMs > Date.now() && notice("warn", say("refused.TooEarly"), say("poll.opens", { date: sayDate(poll.opensMs) })),
+      (poll.isWeighted || voter.weight > 1) && notice("warn", say("weighted"), say("weighted.text")),
       ballotForm(poll.questions, draft, { onChange, onSubmit: submit }, dock(notCast(poll), button)),
       h("p.muted.small", say(poll.groups.length > 0 ? "questions.secretInGroups" : "questions.secret"), " ", poll.threshold && say("questions.trust", poll)),
     ];

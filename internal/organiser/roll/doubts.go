@@ -1,0 +1,139 @@
+package roll
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+
+	"golang.org/x/text/width"
+)
+
+// A Doubt is something in a roll that can be read in two ways, which give
+// different voters, weights or groups. Only the organiser can settle it.
+type Doubt string
+
+// The doubts. [Decisions] has the answer to each.
+const (
+	OtherSheets   Doubt = "other_sheets"
+	HiddenRows    Doubt = "hidden_rows"
+	UnreadNumbers Doubt = "unread_numbers"
+	MayBeTotals   Doubt = "may_be_totals"
+	SimilarGroups Doubt = "similar_groups"
+)
+
+// Decisions are an organiser's answers to doubts. The zero value has none.
+type Decisions struct {
+	// FirstSheet says that a workbook's other sheets have no voters.
+	FirstSheet bool    `yaml:"first-sheet,omitempty" json:"first_sheet,omitempty"`
+	HiddenRows Verdict `yaml:"hidden-rows,omitempty" json:"hidden_rows,omitempty"`
+	// WeightChosen says that the layout's weight column, or its having none, is the organiser's choice.
+	WeightChosen bool `yaml:"-" json:"weight_chosen,omitempty"`
+	// NoTotals says that rows which may be totals are voters.
+	NoTotals bool `yaml:"no-totals,omitempty" json:"no_totals,omitempty"`
+	// GroupsAsWritten makes a group of each spelling.
+	GroupsAsWritten bool `yaml:"groups-as-written,omitempty" json:"groups_as_written,omitempty"`
+}
+
+// A Verdict says whether some rows are voters. It is empty until one is given.
+type Verdict string
+
+// The verdicts.
+const (
+	Keep Verdict = "keep"
+	Skip Verdict = "skip"
+)
+
+// MarshalText and UnmarshalText let a verdict be a flag, or a key in a file.
+func (v Verdict) MarshalText() ([]byte, error) { return []byte(v), nil }
+
+// UnmarshalText refuses any other word, which would otherwise pass for a decision.
+func (v *Verdict) UnmarshalText(text []byte) error {
+	if !slices.Contains([]Verdict{"", Keep, Skip}, Verdict(text)) {
+		return errors.New("want keep or skip for hidden rows")
+	}
+	*v = Verdict(text)
+	return nil
+}
+
+// Hidden returns the numbers of the voters' rows that a workbook does not show.
+func (s *Sheet) Hidden(layout Layout) (numbers []int) {
+	for _, row := range s.body(layout) {
+		if row.hidden {
+			numbers = append(numbers, row.Number)
+		}
+	}
+	return numbers
+}
+
+// Doubts returns those that are still to be settled, for the voters that were read with
+// this layout. They have no Fix, since that depends on how the organiser gives decisions.
+func (s *Sheet) Doubts(layout Layout, voters Roll, decided Decisions) (doubts Problems) {
+	add := func(doubt Doubt, row int, format string, args ...any) {
+		doubts.add(row, "", format, args...)
+		doubts[len(doubts)-1].Doubt = doubt
+	}
+	if s.rival != "" && !decided.FirstSheet {
+		add(OtherSheets, 0, "only the first sheet is read, and the sheet %q may have voters too", s.rival)
+	}
+	if hidden := s.Hidden(layout); len(hidden) > 0 && decided.HiddenRows != Keep {
+		add(HiddenRows, hidden[0], "it is hidden, by a filter or by hand%s", andOthers(len(hidden)))
+	}
+	if !decided.WeightChosen {
+		for _, column := range s.unreadNumbers(layout) {
+			add(UnreadNumbers, 0, "%s has numbers that may be weights, and is not read", s.nameColumn(layout, column))
+		}
+	}
+	if totals := voters.MayBeTotals(); len(totals) > 0 && !decided.NoTotals {
+		add(MayBeTotals, totals[0].Row, "%q, with weight %d, may be a row of totals%s", totals[0].Name, totals[0].Weight, andOthers(len(totals)))
+	}
+	if first, second, found := voters.similarGroups(); found && !decided.GroupsAsWritten {
+		add(SimilarGroups, second.Row, "the group %q may be the same as %q in row %d", second.Group, first.Group, first.Row)
+	}
+	return doubts
+}
+
+func andOthers(rows int) string {
+	if rows == 1 {
+		return ""
+	}
+	return fmt.Sprintf(" (the first of %d such rows)", rows)
+}
+
+func (s *Sheet) nameColumn(layout Layout, column int) string {
+	if heading := s.Rows[0].Cell(column); layout.Header && heading != "" {
+		return fmt.Sprintf("column %d, %.60q,", column, heading)
+	}
+	return fmt.Sprint("column ", column)
+}
+
+// amount is wider than what a weight may be: 12.5% is none, but was surely meant for one.
+var amount = regexp.MustCompile(`(?i)^\p{Sc}? ?[.,]?\d+([ '’.,]\d{2,3})*([.,]\d{1,3}|[.,]\d{5,})?(e[-+]?\d+|/\d+)? ?(%|‰|\p{Sc}|shares?|votes?)?$|^\d+[.,]\d+$`)
+
+// unreadNumbers returns the first few columns that are not read, in which half or more of the filled cells are amounts.
+func (s *Sheet) unreadNumbers(layout Layout) (columns []int) {
+	const most = 10
+	var amounts, filled []int
+	for _, row := range s.body(layout) {
+		for i, cell := range row.Cells {
+			if i == len(filled) {
+				amounts, filled = append(amounts, 0), append(filled, 0)
+			}
+			if cell == "" || layout.Uses(i+1) {
+				continue
+			}
+			filled[i]++
+			if len(cell) <= longText && (amount.MatchString(width.Fold.String(cell)) || isFailure(cell)) {
+				amounts[i]++
+			}
+		}
+	}
+	for i := range filled {
+		// A file of passes is a roll too, and has the voter numbers.
+		isSerial := layout.Header && s.Rows[0].Cell(i+1) == "serial"
+		if amounts[i] > 0 && 2*amounts[i] >= filled[i] && !isSerial && len(columns) < most {
+			columns = append(columns, i+1)
+		}
+	}
+	return columns
+}
