@@ -37,7 +37,7 @@ func (v challengeView) writeText(w io.Writer) {
 }
 
 func (b *booth) saveChallenge(ctx context.Context) error {
-	made, answers, err := b.make(ctx)
+	made, err := b.make(ctx)
 	if err != nil {
 		return err
 	}
@@ -46,7 +46,7 @@ func (b *booth) saveChallenge(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	v := newChallengeView(b.pass.Job, challenge, answers)
+	v := newChallengeView(b.pass.Job, challenge, made.views())
 	v.File = b.path(".challenge.json")
 	if err := durable.WriteFile(v.File, text, 0o600); err != nil {
 		return err

@@ -50,7 +50,8 @@ question. With no answers, the questions are shown.
   a ranking          options from best to worst, with = for a tie: Ada,Bram=Chen
 
 The encrypted ballot is saved before it is sent. If the answer is lost, run the
-command again: it sends that same ballot, and gets the same receipt.`,
+command again: it sends that same ballot, and gets the same receipt. So it does with
+no answers. Other answers are refused, since a vote cannot be changed.`,
 		Example: `  quorumglass vote qg2… Soup
   quorumglass vote 'https://vote.example.org/vote#qg2…' 1,3 5,0,3`,
 		Args:              cobra.MinimumNArgs(1),
@@ -120,12 +121,24 @@ func (b *booth) path(extension string) string {
 
 func ballotName(id uint64, serial uint32) string { return fmt.Sprintf("poll-%d-serial-%d", id, serial) }
 
-func (b *booth) make(ctx context.Context) (*client.Ballot, []answerView, error) {
+// A madeBallot is one of this run, so that what it holds is known.
+type madeBallot struct {
+	*client.Ballot
+	questions []questionView
+	answers   []client.Answer
+}
+
+func (m *madeBallot) views() []answerView { return newAnswerViews(m.questions, m.answers) }
+
+func (b *booth) make(ctx context.Context) (*madeBallot, error) {
 	ctx, cancel := b.limitStall(ctx)
 	defer cancel()
 	poll, err := b.client.Open(ctx, b.pass.Job)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
+	}
+	if spec := poll.Job.Spec(); spec.GetMaxWeight() > uint64(spec.GetMaxVoters()) || b.pass.Weight > 1 {
+		b.warn("votes in this poll are weighted, and weights are public: if few ballots have yours, the totals may show how you voted")
 	}
 	questions := newQuestionViews(poll.Job.Spec())
 	if len(b.args) == 0 {
@@ -135,15 +148,15 @@ func (b *booth) make(ctx context.Context) (*client.Ballot, []answerView, error) 
 	}
 	answers, err := parseAnswers(questions, b.args)
 	if err != nil {
-		return nil, nil, withHint(err, `nothing was cast; "quorumglass vote --help" says how to answer`)
+		return nil, withHint(err, `nothing was cast; "quorumglass vote --help" says how to answer`)
 	}
 	made, err := poll.Make(b.pass, answers)
 	if errors.Is(err, client.ErrInvalidAnswer) {
-		return nil, nil, withHint(usageError{err}, `nothing was cast; "quorumglass poll show %d" shows the questions`, b.pass.Job)
+		return nil, withHint(usageError{err}, `nothing was cast; "quorumglass poll show %d" shows the questions`, b.pass.Job)
 	} else if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	return made, newAnswerViews(questions, answers), nil
+	return &madeBallot{made, questions, answers}, nil
 }
 
 // keptBallot returns the ballot from an earlier run, or else makes and keeps one.
@@ -151,18 +164,20 @@ func (b *booth) keptBallot(ctx context.Context) ([]byte, []answerView, error) {
 	path := b.path(".ballot")
 	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		made, answers, err := b.make(ctx)
+		made, err := b.make(ctx)
 		if err != nil {
 			return nil, nil, err
 		}
-		return made.Data, answers, durable.CreateFile(path, made.Data, 0o600)
+		if err := b.keepMarks(made); err != nil {
+			return nil, nil, err
+		}
+		return made.Data, made.views(), durable.CreateFile(path, made.Data, 0o600)
 	} else if err != nil {
 		return nil, nil, err
 	}
 	if credential, err := ballot.Peek(data); err != nil || credential != b.pass.Credential {
 		return nil, nil, withHint(fmt.Errorf("%s was made with another pass", path), "name another folder with --save-in")
 	}
-	b.note("Sending %s again. It holds the answers that it was made with, not any given now.", path)
 	return data, nil, nil
 }
 
@@ -222,6 +237,15 @@ func (b *booth) cast(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	var unchecked bool
+	if answers == nil {
+		if unchecked, err = b.checkKeptAnswers(ctx, data); err != nil {
+			return err
+		}
+		if !b.json {
+			b.note("Sending %s again, with the answers that it was made with.", b.path(".ballot"))
+		}
+	}
 	receipt, err := b.send(ctx, data)
 	if reason := api.ReasonOf(err); answers == nil && (reason == api.Reason_REASON_BAD_PROOF || reason == api.Reason_REASON_BAD_SIGNATURE) {
 		return withHint(err, "%s is damaged, or for a key that a reset of the network has lost; move it away, and vote again", b.path(".ballot"))
@@ -242,5 +266,9 @@ func (b *booth) cast(ctx context.Context) error {
 		return withHint(err, `the ballot was counted; "quorumglass receipt get %d %d" fetches its receipt`, v.Poll, v.Serial)
 	}
 	os.Remove(b.path(ticketsExtension)) // the receipt shows more
+	if unchecked {
+		return withHint(api.Refuse(api.Reason_REASON_ALREADY_VOTED, "the first answer stands, which is in %s, and nothing shows whether it is the one given now", b.path(".ballot")),
+			"the receipt for that ballot is in %s", v.File)
+	}
 	return b.print(v)
 }

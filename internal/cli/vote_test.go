@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"encoding/json"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/client"
@@ -65,4 +67,52 @@ func TestAVoterIsToldWhyAKeptBallotIsRefused(t *testing.T) {
 	s.write("poll-1-serial-0.ballot", string(ballot.Data))
 	s.run("poll cancel 1")
 	s.refused(exitRefused, "cancelled the poll", "vote "+text+" For")
+}
+
+func TestASecondAnswerIsRefusedAndTheFirstStillGetsItsReceipt(t *testing.T) {
+	t.Parallel()
+	s := newShell(t)
+	s.run(createPoll + "--option Abstain --max 2")
+	vote := "vote " + s.pass("poll-1-credentials.csv")
+	s.run(vote + " For,Abstain")
+	for _, flags := range []string{"", " --json"} {
+		if said := s.refused(exitRefused, "first answer stands", vote+" Against"+flags); strings.Contains(said, "counted") {
+			t.Errorf("the second answer is told: %s", said)
+		}
+	}
+	for _, same := range []string{" For,Abstain", " 3,for", ""} {
+		if said := s.run(vote + same); !strings.Contains(said, "was counted") {
+			t.Errorf("%q gets no receipt: %s", same, said)
+		}
+	}
+
+	// Version 2 kept no marks, and a voter may delete them.
+	marks, _ := filepath.Glob(filepath.Join(s.dir, "*.marks"))
+	if len(marks) != 1 || os.Remove(marks[0]) != nil {
+		t.Fatalf("the marks are %q", marks)
+	}
+	s.refused(exitRefused, "first answer stands", vote+" Against")
+	s.run(vote)
+}
+
+func TestASecondAnswerDoesNotCastAFirstThatWasNeverSent(t *testing.T) {
+	t.Parallel()
+	s := newShell(t)
+	s.run(createPoll)
+	pass := s.pass("poll-1-credentials.csv")
+	first := &booth{dir: s.dir, args: []string{"For"}, session: &session{genesisPath: s.network.GenesisPath, gateways: s.network.GatewayURLs(), timeout: time.Minute, json: true}}
+	var err error
+	first.client, err = first.connect()
+	if err := cmp.Or(err, first.readPass(pass)); err != nil {
+		t.Fatal(err)
+	}
+	defer first.client.Close()
+	if _, _, err := first.keptBallot(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	s.refused(exitUsage, "no receipt yet", "vote "+pass+" Against")
+	if shown := s.run("poll show 1 --json"); !strings.Contains(shown, `"ballots":0`) {
+		t.Errorf("a ballot was cast: %s", shown)
+	}
+	s.run("vote " + pass + " For")
 }

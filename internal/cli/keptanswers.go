@@ -1,0 +1,89 @@
+package cli
+
+import (
+	"context"
+	"crypto/hmac"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/crypto/question"
+	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/sys/durable"
+)
+
+// A kept ballot cannot be opened, so marks of its answers are kept beside it, by which a second run
+// tells the same answers from others. They are keyed by the pass, which is in none of the files:
+// without it, trying every answer shows nothing (journal/bugs/second-answer-said-counted.md).
+
+// marksPath names the ballot's digest, so that two runs at once cannot leave one's marks with the other's ballot.
+func (b *booth) marksPath(data []byte) string {
+	return b.path(fmt.Sprintf("-%.4x.marks", client.BallotDigest(data)))
+}
+
+func (b *booth) mark(data []byte, answers string) string {
+	mac := hmac.New(sha256.New, []byte(b.pass.Text()))
+	fmt.Fprintf(mac, "quorumglass/v3/kept-answers\n%x\n%s", client.BallotDigest(data), answers)
+	return fmt.Sprintf("%x", mac.Sum(nil))
+}
+
+// typedMark knows the very same command with no network, so that nothing delays its ballot.
+func (b *booth) typedMark(data []byte) string { return b.mark(data, fmt.Sprintf("typed %q", b.args)) }
+
+// meantMark is the same however the answers are written.
+func (b *booth) meantMark(data []byte, questions []questionView, answers []client.Answer) string {
+	answers = slices.Clone(answers)
+	for i, q := range questions {
+		if q.rule.Kind == question.Pick {
+			answers[i] = slices.Sorted(slices.Values(answers[i]))
+		}
+	}
+	return b.mark(data, fmt.Sprintf("meant %d", answers))
+}
+
+func (b *booth) keepMarks(made *madeBallot) error {
+	marks := b.typedMark(made.Data) + "\n" + b.meantMark(made.Data, made.questions, made.answers) + "\n"
+	return durable.WriteFile(b.marksPath(made.Data), []byte(marks), 0o600)
+}
+
+// checkKeptAnswers refuses answers other than those of a kept ballot. Without its marks, they stay unchecked.
+func (b *booth) checkKeptAnswers(ctx context.Context, data []byte) (unchecked bool, err error) {
+	if len(b.args) == 0 {
+		return false, nil
+	}
+	text, err := os.ReadFile(b.marksPath(data))
+	if errors.Is(err, fs.ErrNotExist) {
+		return true, nil
+	}
+	marks := strings.Fields(string(text))
+	if err != nil || slices.Contains(marks, b.typedMark(data)) {
+		return false, err
+	}
+	ctx, cancel := b.limit(ctx)
+	defer cancel()
+	job, err := b.client.AnyRecord(ctx, b.pass.Job)
+	if err != nil {
+		return false, withHint(err, "nothing was cast; to send the ballot that was made before, with its own answers, give none")
+	}
+	questions := newQuestionViews(job.Spec())
+	answers, err := parseAnswers(questions, b.args)
+	if err != nil || slices.Contains(marks, b.meantMark(data, questions, answers)) {
+		return false, err
+	}
+	return false, b.firstAnswerStands(ctx)
+}
+
+// firstAnswerStands says AlreadyVoted only with proof, since the first ballot may never have left this machine.
+func (b *booth) firstAnswerStands(ctx context.Context) error {
+	if _, err := b.client.Receipt(ctx, b.pass.Job, b.pass.Serial); err == nil {
+		return withHint(api.Refuse(api.Reason_REASON_ALREADY_VOTED, "this pass has voted, and its first answer stands; these answers were not cast"),
+			"a vote cannot be changed; for its receipt, run this command with no answers")
+	}
+	return withHint(usagef("%s has other answers, and may have been sent, so the first answer stands; these were not cast", b.path(".ballot")),
+		"it has no receipt yet: to send it, run this command with no answers; or move it away and vote again, and whichever ballot arrives first counts")
+}
