@@ -1,9 +1,11 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -29,12 +31,19 @@ type LogReport struct {
 // shares and changes to its roll. It also checks that no signed transfer or request
 // was used twice, and that each poll had the gateways of the settings. Ballots and results are for the audit of each poll.
 func Log(ctx context.Context, via Network, progress func(done, total int)) (*LogReport, error) {
-	c := client.Of(via)
+	return LogWith(ctx, via, Options{Progress: progress})
+}
+
+// LogWith is [Log] with options, of which it heeds Timeout and Progress.
+func LogWith(ctx context.Context, via Network, options Options) (*LogReport, error) {
+	c, timeout := client.Of(via), cmp.Or(options.Timeout, defaultTimeout)
 	network, err := evidence.NewNetwork(c.Genesis())
 	if err != nil {
 		return nil, err
 	}
-	latest, err := c.Checkpoint(ctx, "")
+	asking, cancel := context.WithTimeout(ctx, timeout)
+	latest, err := c.Checkpoint(asking, "")
+	cancel()
 	if err != nil {
 		return nil, err
 	}
@@ -45,11 +54,8 @@ func Log(ctx context.Context, via Network, progress func(done, total int)) (*Log
 	r := newLogReader(network)
 	r.settings = c.Genesis().Settings
 	for r.events < uint64(head.N) {
-		page, err := c.Leaves(ctx, r.events)
+		page, err := logPage(ctx, c, timeout, latest.GetCheckpoint(), r.events)
 		if err != nil {
-			return nil, err
-		}
-		if err := c.Compare(ctx, latest.GetCheckpoint(), page.GetCheckpoint()); err != nil {
 			return nil, err
 		}
 		events, err := network.Events(page)
@@ -59,11 +65,22 @@ func Log(ctx context.Context, via Network, progress func(done, total int)) (*Log
 		for _, event := range events {
 			r.read(event)
 		}
-		if progress != nil {
-			progress(int(min(r.events, uint64(head.N))), int(head.N))
+		if options.Progress != nil {
+			options.Progress(int(min(r.events, uint64(head.N))), int(head.N))
 		}
 	}
 	return &LogReport{Events: r.events, Signatures: r.signatures, Findings: append([]Finding{}, r.findings...)}, nil
+}
+
+// logPage fetches events that are of one history with a checkpoint.
+func logPage(ctx context.Context, c *client.Client, timeout time.Duration, checkpoint string, from uint64) (*api.LogProof, error) {
+	ctx, cancel := client.WithStallTimeout(ctx, timeout)
+	defer cancel()
+	page, err := c.Leaves(ctx, from)
+	if err != nil {
+		return nil, err
+	}
+	return page, c.Compare(ctx, checkpoint, page.GetCheckpoint())
 }
 
 type logReader struct {

@@ -25,7 +25,7 @@ func auditLog(ctx context.Context, s *session) error {
 		return err
 	}
 	progress, clear := s.progress("Reading the log")
-	report, err := audit.Log(ctx, c, progress)
+	report, err := audit.LogWith(ctx, c, s.auditOptions(progress))
 	clear()
 	if err != nil {
 		return err

@@ -94,7 +94,10 @@ func (o *outreach) withDesk(ctx context.Context, s *session, poll string, use fu
 	if err := desk.DropReminders(lent.id); err != nil {
 		return err
 	}
-	if err := desk.Refresh(ctx, lent.id); err != nil {
+	refreshing, cancel := s.limitStall(ctx)
+	err = desk.Refresh(refreshing, lent.id)
+	cancel()
+	if err != nil {
 		return err
 	}
 	if err := lent.warnIfBehind(s); err != nil {

@@ -42,8 +42,13 @@ type shell struct {
 }
 
 func newShell(t *testing.T) *shell {
-	s := &shell{T: t, binary: devnettest.Binary(t), dir: t.TempDir()}
-	s.network, s.env = networkEnv(t, s.binary, 4)
+	binary := devnettest.Binary(t)
+	network, _ := networkEnv(t, binary, 4)
+	return shellOn(t, binary, network)
+}
+
+func shellOn(t *testing.T, binary string, network *devnet.Network) *shell {
+	s := &shell{T: t, binary: binary, dir: t.TempDir(), network: network, env: envOf(network, binary)}
 	box, err := mailbox.Start(func(mailbox.Message) error { return nil })
 	if err != nil {
 		t.Fatal(err)

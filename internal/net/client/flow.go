@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -38,6 +39,9 @@ type flow struct {
 	// busy is for how long they have been coming, in nanoseconds. An outage is no part of that.
 	busy  atomic.Int64
 	outer *flow
+	// repeats is how many of the bytes an earlier attempt had got too. Only those beyond are news, here and further out.
+	repeats int64
+	onNews  func(bytes int64)
 }
 
 type flowKey struct{}
@@ -53,9 +57,12 @@ func withFlow(ctx context.Context) (context.Context, *flow) {
 }
 
 func (f *flow) add(n int) {
-	now := time.Now()
+	now, news := time.Now(), int64(n)
 	for ; f != nil && n > 0; f = f.outer {
-		f.bytes.Add(int64(n))
+		news = min(news, f.bytes.Add(int64(n))-f.repeats)
+		if news > 0 && f.onNews != nil {
+			f.onNews(news)
+		}
 		if before := f.last.Swap(&now); before != nil {
 			f.busy.Add(int64(min(now.Sub(*before), attemptTimeout)))
 		}
@@ -72,20 +79,33 @@ func isFlowing(bytes int64, period time.Duration) bool {
 }
 
 // WithStallTimeout is [context.WithTimeout] for calls of a [Client] that download
-// much. The time is given again for as long as bytes keep coming.
+// much. The time is given again for as long as bytes keep coming, but not for those that a retry fetches again.
 func WithStallTimeout(ctx context.Context, period time.Duration) (context.Context, context.CancelFunc) {
 	ctx, f := withFlow(ctx)
 	ctx, cancel := context.WithCancelCause(ctx)
-	var periods, before int64
-	every(ctx, period, func() {
-		now := f.bytes.Load()
-		periods++
-		if !isFlowing(now-before, period) || periods == maxPeriods {
-			cancel(context.DeadlineExceeded)
+	timer := time.AfterFunc(period, func() { cancel(context.DeadlineExceeded) })
+	end := time.Now().Add(maxPeriods * min(period, math.MaxInt64/maxPeriods))
+	var news atomic.Int64
+	f.onNews = func(bytes int64) {
+		if isFlowing(news.Add(bytes), period) {
+			news.Store(0)
+			timer.Reset(min(period, time.Until(end)))
 		}
-		before = now
-	})
-	return ctx, func() { cancel(nil) }
+	}
+	return ctx, func() {
+		cancel(nil)
+		timer.Stop()
+	}
+}
+
+// A reach is the most bytes that any attempt has got, of one gateway's answer to one question.
+type reach struct{ bytes atomic.Int64 }
+
+// attempt returns the context for the next attempt, and a function to call at its end.
+func (r *reach) attempt(ctx context.Context) (context.Context, func()) {
+	ctx, f := withFlow(ctx)
+	f.repeats = r.bytes.Load()
+	return ctx, func() { r.bytes.Store(max(r.bytes.Load(), f.bytes.Load())) }
 }
 
 // every calls do at each period until ctx ends. Most calls are over before the first.

@@ -155,6 +155,25 @@ func TestAStallTimeoutWaitsOnlyForWhatIsComing(t *testing.T) {
 	}
 }
 
+// With too few signers a gateway sends a poll's record, and then cannot give its slices.
+func TestRetriesDoNotPutOffAStallTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := connectTo(new(Client), honest, honest)
+		c.link.client = &http.Client{Transport: slowlink.New(10_000_000, senders{{size: 40_000}, {size: 40_000}})}
+		ctx, cancel := WithStallTimeout(t.Context(), 8*time.Second)
+		defer cancel()
+		began := time.Now()
+		_, err := read(ctx, c, func(ctx context.Context, g *gateway) (int64, error) {
+			fetchFrom(ctx, c, g)
+			return 0, api.Refuse(api.Reason_REASON_UNAVAILABLE, "too few replicas agree")
+		})
+		if took := time.Since(began); err == nil || took < 8*time.Second || took > 10*time.Second {
+			t.Errorf("got %v after %v", err, took)
+		}
+		time.Sleep(time.Minute)
+	})
+}
+
 // On a link that is full, a probe waits behind the download, and so the honest gateway seems to be down.
 func TestALiarsQuickNoDoesNotBeatASlowDownload(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

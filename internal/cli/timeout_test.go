@@ -1,0 +1,82 @@
+package cli
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quorumglass/quorumglass/internal/cli/devnet"
+	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
+)
+
+// Two replicas of three still order the log and answer, but nothing new can be proved.
+func TestEveryCommandKeepsItsTimeoutWithTooFewSigners(t *testing.T) {
+	t.Parallel()
+	binary := devnettest.Binary(t)
+	s := shellOn(t, binary, devnettest.Start(t, devnet.Config{Binary: binary, Ledgers: 3, Gateways: 2, Stakes: devnet.EqualStakes(4), FoundFlags: []string{"--signers=3"}}))
+	s.write("members.csv", "email\nann@example.org\nbob@example.org\ncy@example.org\n")
+	s.run(createPoll + "--closes " + closes)
+	ended := s.pass("poll-1-credentials.csv")
+	s.run("vote " + ended + " For")
+	s.run(createPoll + "--spare 5")
+	s.run(createPoll + "--spare 6")
+	s.run(createPoll + "--spare 7")
+	s.run(createPoll + "--spare 8")
+	open := s.pass("poll-2-credentials.csv")
+	challenge := strings.Fields(s.run("vote " + open + " For --challenge"))
+	s.write("early.json", s.run("checkpoint get --json"))
+	s.run("settings propose next.json --draw-charge 2")
+	for _, replica := range []string{"1", "2", "3"} {
+		s.run("settings sign next.json --key " + s.network.Dir + "/replica-" + replica + "/keeper.key")
+	}
+	account := s.run("key new other.key")
+	s.run("results 1 --wait")
+	s.write("late.json", s.run("checkpoint get --json"))
+	s.network.Ledgers[2].Stop()
+
+	lines := []string{
+		"results 1", "results 2", "audit 1", "audit 1 --quick", "audit log", "export 1", "odds", "balance", "transfer " + account[:64] + " 1",
+		createPoll, createPoll + "--quote", "poll draft copy.yaml --copy 1", "poll show 2", "poll list", "poll cancel 3", "poll watch 9",
+		"poll issue 2 --voters 1", "poll invite 3", "poll remind 4", "poll voters 5",
+		"vote " + ended + " For", "vote " + ended + " Against", "vote " + open + " For --challenge --save-in again", "ballot check " + challenge[len(challenge)-1], "receipt get 1 0",
+		"checkpoint get", "checkpoint compare early.json late.json", "genesis fetch --genesis fetched.json",
+		"settings show", "settings propose other.json", "settings submit next.json",
+		"operator status --keys " + s.network.Operators[0].KeysDir, "operator leave --keys " + s.network.Operators[1].KeysDir,
+	}
+	var running sync.WaitGroup
+	for _, line := range lines {
+		running.Go(func() {
+			// A command that takes its retries for progress runs for forty timeouts, and one that has none for ever.
+			ctx, cancel := context.WithTimeout(t.Context(), 45*time.Second)
+			defer cancel()
+			began := time.Now()
+			cmd := s.command(ctx, line+" --timeout 2s")
+			output, _ := cmd.CombinedOutput()
+			t.Logf("%.1f s, exit %d: %.30s", time.Since(began).Seconds(), cmd.ProcessState.ExitCode(), line)
+			if ctx.Err() != nil || strings.Contains(string(output), "--help") {
+				t.Errorf("%s was mistyped, or did not end:\n%s", line, output)
+			}
+		})
+	}
+	running.Wait()
+
+	// These ask no gateway, or make one short attempt.
+	lines = append(lines, "roll check", "receipt check", "key ", "genesis show", "settings sign", "ledger ", "doctor")
+	var visit func(*cobra.Command)
+	visit = func(cmd *cobra.Command) {
+		name := strings.TrimPrefix(cmd.CommandPath(), "quorumglass ")
+		isRun := func(line string) bool { return strings.HasPrefix(line, name) || strings.HasPrefix(name, line) }
+		if cmd.Flags().Lookup("timeout") != nil && !slices.ContainsFunc(lines, isRun) {
+			t.Errorf("%q takes --timeout, and this test does not run it", name)
+		}
+		for _, child := range cmd.Commands() {
+			visit(child)
+		}
+	}
+	visit(newRoot())
+}
