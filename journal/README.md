@@ -61,6 +61,7 @@ before this repository and is not in it.
 | [second-verifier](second-verifier.md) | an audit in JavaScript, written from the documents, and the questions that they left |
 | [elgamal](elgamal.md) | what lattice ballots buy, beside ElGamal on a curve |
 | [rolls](rolls.md) | reading a roll without guessing; replacing a pass; a poll's defaults |
+| [safe-defaults](safe-defaults.md) | refusing rare weights, and telling voters; the minimum; a number's variance |
 | [console](console.md) | the organiser's app: dependencies that cost nodes nothing, one poll for one launch, and a token that is no cookie |
 | [what-a-check-establishes](what-a-check-establishes.md) | a false sum, and what the quick check and the audit may claim |
 | [web-pages](web-pages.md) | the voting page and the explorer, in version 1 |

@@ -54,6 +54,9 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 
 - [Behind a stock proxy, clients chose their addresses or counted as one](proxy-lets-clients-choose-addresses.md)
 - [A network founded with the defaults could be forked by one keeper](unsafe-founding-defaults.md)
+- [A poll was paid for with a roll that was misread](doubtful-rolls-were-paid-for.md)
+- [A second answer was told that it was counted](second-answer-said-counted.md)
+- [Commands outran their timeout](retries-put-off-the-timeout.md)
 - [A gateway that had been out of reach blamed live members](absent-gateway-blames-members.md)
 - [A revocation or enlargement that took effect was refused when it was sent again](accepted-revocation-refused.md)
 - [A gateway changed an answer that another of its calls was still reading](agreed-roll-raced.md)
