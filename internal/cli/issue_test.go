@@ -317,7 +317,7 @@ func TestIssueDoesNotGuess(t *testing.T) {
 	t.Parallel()
 	s := newShell(t)
 	s.write("members.csv", "name,Shares\n1,10\n2,20\n3,30\n")
-	s.run(createPoll + "--weight-column Shares --votes-may-show --spare 4")
+	s.run(createPoll + "--weight-column Shares --votes-may-show --no-totals --spare 4")
 
 	// Member 2 has voter number 1. They would be sent member 3's new pass, and keep their own.
 	s.refused(exitUsage, `"#1"`, "poll issue 1 --replace 2")

@@ -130,7 +130,7 @@ func (p *Poll) admit(v roll.Voter, voters []Voter) (roll.Voter, error) {
 	case v.Weight > room:
 		return v, problemf("The poll has room for only %d more in weight.", room)
 	}
-	return v, nil
+	return v.SpeltAs(spec.GetGroups()), nil
 }
 
 // changeVoters is changeIn for an edit that goes by the poll's voters.

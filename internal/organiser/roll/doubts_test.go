@@ -132,7 +132,7 @@ func TestARollReadsAlikeHoweverItIsTyped(t *testing.T) {
 	if got, _ := examine(t, "Our members\nEmail\na@x.org\n", roll.Decisions{}); describe(got) != "3||a@x.org|1|" {
 		t.Errorf("a title above one column gives %q", describe(got))
 	}
-	if group, ok := (roll.Voter{Group: "north."}).GroupIn(want.GroupNames()); group != 1 || !ok {
+	if late := (roll.Voter{Group: "north."}).SpeltAs(want.GroupNames()); late.Group != "North" {
 		t.Error("a latecomer's spelling finds no group")
 	}
 }

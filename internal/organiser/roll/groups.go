@@ -21,6 +21,14 @@ func (r Roll) GroupNames() (names []string) {
 	return names
 }
 
+// SpeltAs returns the voter with their group's name as a poll of these groups has it.
+func (v Voter) SpeltAs(names []string) Voter {
+	if group, ok := v.GroupIn(names); ok && len(names) > 0 && v.Group != "" {
+		v.Group = names[group]
+	}
+	return v
+}
+
 // GroupIn returns the number that the voter's pass has in a poll of these groups, if it has room for them.
 func (v Voter) GroupIn(names []string) (group uint32, ok bool) {
 	if len(names) == 0 {
