@@ -66,7 +66,7 @@ func TestEveryCommandKeepsItsTimeoutWithTooFewSigners(t *testing.T) {
 	running.Wait()
 
 	// These ask no gateway, or make one short attempt.
-	lines = append(lines, "roll check", "receipt check", "key ", "genesis show", "settings sign", "ledger ", "doctor")
+	lines = append(lines, "count", "roll check", "receipt check", "key ", "genesis show", "settings sign", "ledger ", "doctor")
 	var visit func(*cobra.Command)
 	visit = func(cmd *cobra.Command) {
 		name := strings.TrimPrefix(cmd.CommandPath(), "quorumglass ")
