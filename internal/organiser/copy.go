@@ -72,5 +72,6 @@ func asFile(voters roll.Roll, before roll.Layout) ([]byte, Reading) {
 	if before.Group != 0 {
 		layout.Group = 4
 	}
-	return file.Bytes(), Reading{File: "voters as corrected.csv", Layout: layout}
+	decided := roll.Decisions{WeightChosen: true, NoTotals: true, GroupsAsWritten: true} // these have been a poll's voters
+	return file.Bytes(), Reading{File: "voters as corrected.csv", Layout: layout, Decisions: decided}
 }
