@@ -107,7 +107,7 @@ func (w *world) persist(method string, timeoutMs int64, request, response proto.
 
 func (w *world) command(args ...string) *exec.Cmd {
 	cmd := exec.Command(w.bin, args...)
-	cmd.Env = []string{"QUORUMGLASS_GENESIS=" + w.genesis, "QUORUMGLASS_GATEWAY=" + strings.Join(w.urls(), ",")}
+	cmd.Env = []string{"QUORUMGLASS_GENESIS=" + w.genesis, "QUORUMGLASS_GATEWAY=" + strings.Join(w.urls(), ","), "QUORUMGLASS_PASSPHRASE=the console's"}
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	return cmd
 }

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -28,14 +29,20 @@ func consoleCommand() *cobra.Command {
 imports voters, sends invitations and reminders, and publishes results.
 
 Its keys, drafts and rolls stay in one folder here. Mail goes out only while it
-runs; what falls due while it is shut is done at its next start.`,
+runs; what falls due while it is shut is done at its next start.
+
+Its keys and mail password are encrypted, with a key from the system's key store.
+Where there is none, or if QUORUMGLASS_PASSPHRASE is set at its first start, they
+are encrypted with a passphrase.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			return withDesk(dir, func(desk *organiser.Desk, dir string) error {
+			secret := newPassphrase(cmd)
+			return withDesk(dir, secret.keys(), func(desk *organiser.Desk, dir string) error {
 				app, err := console.Listen(desk, port, nil)
 				if err != nil {
 					return withHint(err, "choose another --port")
 				}
+				app.SetPassphrase(secret.text)
 				fmt.Fprintf(cmd.OutOrStdout(), "The console is at this address, which is new at each start. Share it with nobody.\n\n  %s\n\n", app.URL())
 				fmt.Fprintf(cmd.OutOrStdout(), "Its data is in %s. Leave this running while it sends mail. Ctrl-C stops it.\n", dir)
 				if !noBrowser && isTerminal(cmd.OutOrStdout()) {
@@ -57,15 +64,28 @@ runs; what falls due while it is shut is done at its next start.`,
 func backupCommand(dir *string) *cobra.Command {
 	return &cobra.Command{
 		Use:   "backup FILE",
-		Short: "Save a stopped console's keys, drafts and rolls to a new file",
-		Args:  cobra.ExactArgs(1),
-		RunE: func(_ *cobra.Command, args []string) error {
-			return withDesk(*dir, func(desk *organiser.Desk, dir string) error {
-				if network, err := desk.Network(); err == nil && network == nil { // it may have been made just now
-					return withHint(fmt.Errorf("the console in %s has no account, so there is nothing to back up", dir), "if yours is in another folder, name that with --dir")
+		Short: "Save a stopped console's keys, drafts and rolls to a new, encrypted file",
+		Long: `Save a stopped console's keys, drafts and rolls to a new file. It is encrypted with
+QUORUMGLASS_PASSPHRASE, or the console's own passphrase, or one that you are asked for.`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			secret := newPassphrase(cmd)
+			nothing := func(dir string) error {
+				return withHint(fmt.Errorf("the console in %s has no account, so there is nothing to back up", dir), "if yours is in another folder, name that with --dir")
+			}
+			if path, err := consolePath(*dir); err != nil || checkAbsent(path) == nil {
+				return cmp.Or(err, nothing(filepath.Dir(path)))
+			}
+			return withDesk(*dir, secret.keys(), func(desk *organiser.Desk, dir string) error {
+				if network, err := desk.Network(); err == nil && network == nil {
+					return nothing(dir)
+				}
+				text, err := secret.get("the backup", true)
+				if err != nil {
+					return err
 				}
 				var backup bytes.Buffer
-				if err := desk.Backup(&backup); err != nil {
+				if err := desk.Backup(&backup, text); err != nil {
 					return err
 				}
 				return explainExisting(durable.CreateFile(args[0], backup.Bytes(), 0o600), args[0])
@@ -85,8 +105,8 @@ func restoreCommand(dir *string) *cobra.Command {
 				return err
 			}
 			defer backup.Close()
-			return withDesk(*dir, func(desk *organiser.Desk, _ string) error {
-				saved, err := desk.Restore(backup)
+			return withDesk(*dir, newPassphrase(cmd).keys(), func(desk *organiser.Desk, _ string) error {
+				saved, err := desk.Restore(backup, func() (string, error) { return newPassphrase(cmd).get("the backup", false) })
 				if err == nil {
 					fmt.Fprintf(cmd.OutOrStdout(), "Restored. What the console had before is in %s.\n", saved)
 				}
@@ -96,25 +116,29 @@ func restoreCommand(dir *string) *cobra.Command {
 	}
 }
 
-// withDesk opens the console's desk in a folder, or in the default one.
-func withDesk(dir string, use func(desk *organiser.Desk, dir string) error) error {
+// consolePath returns that of the console's store in a folder, or in the default one.
+func consolePath(dir string) (string, error) {
 	if dir == "" {
 		settings, err := os.UserConfigDir()
 		if err != nil {
-			return withHint(err, "name a folder with --dir")
+			return "", withHint(err, "name a folder with --dir")
 		}
 		dir = filepath.Join(settings, "quorumglass")
 	}
-	dir, err := filepath.Abs(dir)
+	return filepath.Abs(filepath.Join(dir, "console.sqlite"))
+}
+
+func withDesk(dir string, keys organiser.Keys, use func(desk *organiser.Desk, dir string) error) error {
+	path, err := consolePath(dir)
 	if err != nil {
 		return err
 	}
-	desk, err := organiser.Open(organiser.Config{Path: filepath.Join(dir, "console.sqlite"), Render: renderResult})
+	desk, err := organiser.Open(organiser.Config{Path: path, Keys: keys, Render: renderResult})
 	if err != nil {
 		return err
 	}
 	defer desk.Close()
-	return use(desk, dir)
+	return use(desk, filepath.Dir(path))
 }
 
 // renderResult gives what "quorumglass results" prints, in each format.

@@ -16,6 +16,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/organiser"
 	"github.com/quorumglass/quorumglass/internal/organiser/plan"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
@@ -123,15 +124,12 @@ func (cr *creation) sign(ctx context.Context, s *session, c *client.Client, key 
 	}
 	ctx, cancel := s.limit(ctx)
 	defer cancel()
-	nonce := newRollNonce(cr.issuer.key, list.Roll)
-	registrar, err := c.NewRegistrar(ctx, cr.issuer.key, nonce)
+	nonce := organiser.NewRollNonce(cr.issuer.key, list.Roll)
+	registrar, err := cr.issuer.newRegistrar(ctx, s, c, nonce)
 	if err != nil {
 		return nil, err
 	}
 	spec.Registrar = keyfile.Public(registrar)
-	if cr.issuer.registrarPath != "" && !registrar.Equal(cr.issuer.key) {
-		s.warn("the ledger has been reset, so this poll's registrar is derived from %s; a program that signs its passes needs the libraries of version 2.1 or later", cr.issuer.registrarPath)
-	}
 	return c.SignRequestWith(ctx, key, spec, nonce)
 }
 
@@ -146,13 +144,9 @@ func (cr *creation) deliver(ctx context.Context, s *session, c *client.Client, p
 		return err
 	}
 	spec := write.GetRequest()
-	cr.issuer.registrar, err = client.RegistrarIn(spec, write.GetNonce(), cr.issuer.key)
-	if err != nil {
-		return err
-	}
 	issued, err := cr.issue(ctx, s, c, write, id, list, payment.resumed)
-	if errors.Is(err, errLostPasses) {
-		return withHint(err, `no passes were written; "quorumglass poll cancel %d", and create the poll again with a new key as --registrar`, id)
+	if errors.Is(err, organiser.ErrLostPasses) {
+		return explainLostPoll(err, id)
 	}
 	if err != nil {
 		return withHint(err, "poll %d is paid for; mend that, or name another file with --credentials, and run the command again: it writes the passes, and does not pay twice", id)
@@ -197,45 +191,22 @@ func checkNotOver(ctx context.Context, s *session, c *client.Client, payment *pa
 		`"quorumglass poll show %d" says how it went; to pay for a new poll, run this command again`, id)
 }
 
-var errLostPasses = errors.New("the passes of a poll that a reset has lost could count in this one")
-
-// checkOwnNumber looks for signs that an earlier poll had the same number and registrar.
-func (cr *creation) checkOwnNumber(ctx context.Context, s *session, c *client.Client, there *register, request string, list rollView, resumed bool) error {
-	switch {
-	case there.Request == request:
-		return nil
-	case there.Request != "", len(there.Voters) > 0 && !(resumed && there.beginsAs(list.Roll)):
-		return there.ofALostPoll()
-	case !resumed || !cr.issuer.registrar.Equal(cr.issuer.key):
-		return nil
-	}
-	ctx, cancel := s.limit(ctx)
-	defer cancel()
-	wasReset, err := c.WasReset(ctx)
-	if err != nil || !wasReset {
-		return err
-	}
-	return fmt.Errorf("the ledger has been reset since the request for poll %d was signed, so %w", there.Poll, errLostPasses)
-}
-
-// issue keeps a register that an earlier run wrote, since it may have grown.
+// issue writes a paid poll's register and its passes.
 func (cr *creation) issue(ctx context.Context, s *session, c *client.Client, write *api.Write, id uint64, list rollView, resumed bool) (issuedView, error) {
-	request := fmt.Sprintf("%x", write.GetNonce())
-	register := cr.issuer.newRegister(c.Genesis(), id, filepath.Dir(cr.issuer.path))
-	unlock, err := register.open(ctx, "")
+	config := organiser.RegisterConfig{Client: c, Job: &api.Job{Id: id, Requested: &api.Requested{Spec: write.GetRequest()}}, Dir: filepath.Dir(cr.issuer.path)}
+	copy(config.Nonce[:], write.GetNonce())
+	brief, cancel := context.WithTimeout(ctx, s.timeout)
+	defer cancel()
+	register, err := cr.issuer.openRegisterOf(brief, s, config)
 	if err != nil {
 		return issuedView{}, err
 	}
-	defer unlock()
-	if err := cr.checkOwnNumber(ctx, s, c, register, request, list, resumed); err != nil {
+	defer register.Close()
+	first, err := register.Start(brief, list.Roll, resumed)
+	if err != nil {
 		return issuedView{}, err
 	}
-	if len(register.Voters) < len(list.Roll) {
-		register = cr.issuer.newRegister(c.Genesis(), id, filepath.Dir(cr.issuer.path))
-		register.Voters = list.Roll
-	}
-	register.Request = request
-	return cr.issuer.issue(ctx, s, c, write.GetRequest(), register, 0, list)
+	return cr.issuer.issue(ctx, s, c, id, register, first, list)
 }
 
 // check refuses a poll that could only fail.

@@ -11,14 +11,11 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 
 	"github.com/spf13/pflag"
 
-	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/organiser"
-	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 	"github.com/quorumglass/quorumglass/internal/sys/durable"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
@@ -26,16 +23,16 @@ import (
 // An issuer writes passes to a CSV file.
 type issuer struct {
 	registrarPath, path string
-	// key is the organiser's. So is registrar, unless the poll has one of its own, which is derived from that.
-	key, registrar ed25519.PrivateKey
-	// request is the nonce of the poll's request, if findRegistrar has found one in the log.
-	request string
+	// key is the organiser's. It is the poll's registrar, or else that is derived from it.
+	key ed25519.PrivateKey
 	// sites serve the voting page.
 	sites []string
 }
 
+const registrarHelp = "the key `file` that signs passes (default a key for this poll alone, which is derived from --key)"
+
 func (i *issuer) addFlags(flags *pflag.FlagSet) {
-	flags.StringVar(&i.registrarPath, "registrar", "", "the key `file` that signs passes (default that of --key)")
+	flags.StringVar(&i.registrarPath, "registrar", "", registrarHelp)
 	flags.StringVar(&i.path, "credentials", "", "the new CSV `file` for the passes (default one named for the poll)")
 	flags.StringSliceVar(&i.sites, "link-to", nil, "the `URL` of a gateway whose page the links may open (default all of the poll's gateways)")
 }
@@ -61,31 +58,16 @@ func (i *issuer) readKey(s *session) (err error) {
 	return err
 }
 
-// findRegistrar comes after readKey.
-func (i *issuer) findRegistrar(ctx context.Context, c *client.Client, job *api.Job) error {
-	nonce, err := c.RequestNonce(ctx, job.GetId())
-	if err != nil {
-		return err
+// newRegistrar returns the key that is to sign the passes of a request with this nonce.
+func (i *issuer) newRegistrar(ctx context.Context, s *session, c *client.Client, nonce client.Nonce) (ed25519.PrivateKey, error) {
+	if i.registrarPath == "" {
+		return client.DeriveRegistrar(i.key, nonce[:]), nil
 	}
-	if nonce != (client.Nonce{}) {
-		i.request = fmt.Sprintf("%x", nonce[:])
+	registrar, err := c.NamedRegistrar(ctx, i.key, nonce)
+	if err == nil && !registrar.Equal(i.key) {
+		s.warn("the ledger has been reset, so this poll's registrar is derived from %s; a program that signs its passes needs the libraries of version 2.1 or later", i.registrarPath)
 	}
-	i.registrar, err = client.RegistrarIn(job.Spec(), nonce[:], i.key)
-	if errors.Is(err, client.ErrNotRegistrar) {
-		return usagef("poll %d's registrar is %x; name its key file with --registrar", job.GetId(), job.Spec().GetRegistrar())
-	}
-	return err
-}
-
-// newRegister keeps a poll that has a registrar of its own apart from one that had its number before a reset.
-func (i *issuer) newRegister(g *client.Genesis, id uint64, dir string) *register {
-	r := newRegister(g, id, dir)
-	r.Request, r.logged = i.request, i.request
-	if !i.registrar.Equal(i.key) {
-		r.Registrar = fmt.Sprintf("%x", keyfile.Public(i.registrar))
-		r.path = fmt.Sprintf("%s-%.8s.json", strings.TrimSuffix(r.path, ".json"), r.Registrar)
-	}
-	return r
+	return registrar, err
 }
 
 // findSites settles which gateways the links name. The poll is paid for by now,
@@ -104,30 +86,25 @@ func (i *issuer) findSites(ctx context.Context, s *session, c *client.Client, id
 	}
 }
 
-// issue writes passes for a list that the register has from first on. It saves
-// the register before, so that there is never a pass which that lacks.
-// Each voter must be in one of the poll's groups, if it has any.
-func (i *issuer) issue(ctx context.Context, s *session, c *client.Client, spec *api.JobSpec, register *register, first uint32, list rollView) (issuedView, error) {
-	id, voters := register.Poll, register.Voters[first:][:list.Voters]
-	issued := issuedView{Poll: id, Issued: len(voters), Weight: voters.Weight(), FirstSerial: first, list: list}
-	if len(voters) == 0 {
-		return issued, nil
-	}
-	if err := register.save(); err != nil {
+// issue writes the passes of an issuing that the register has entered.
+func (i *issuer) issue(ctx context.Context, s *session, c *client.Client, id uint64, register *organiser.Register, u *organiser.Issuing, list rollView) (issuedView, error) {
+	voters, err := register.Passes(u)
+	issued := issuedView{Poll: id, Issued: len(voters), FirstSerial: u.First, list: list}
+	if err != nil || len(voters) == 0 {
 		return issued, err
 	}
-	issued.Register = register.path
+	issued.Register = register.File
 	i.findSites(ctx, s, c, id)
 	report, clear := s.progress("Issuing")
 	defer clear()
 	header := []string{"serial", "name", "weight", "credential", "link", "second_link"}
-	if slices.ContainsFunc(voters, func(v roll.Voter) bool { return v.Email != "" || v.Group != "" }) {
+	if slices.ContainsFunc(voters, func(v organiser.Voter) bool { return v.Email != "" || v.Group != "" }) {
 		header = append(header, "email", "group")
 	}
 	rows := [][]string{header}
 	for n, v := range voters {
-		group, _ := v.GroupIn(spec.GetGroups())
-		pass := c.DerivePass(i.registrar, id, first+uint32(n), v.Weight, group)
+		pass := register.Pass(v.Serial, v.Voter)
+		issued.Weight += v.Weight
 		link, second := client.Links(i.sites, pass)
 		rows = append(rows, []string{fmt.Sprint(pass.Serial), cell(v.Name), fmt.Sprint(v.Weight), pass.Text(), link, second, cell(v.Email), cell(v.Group)}[:len(header)])
 		report(n+1, len(voters))

@@ -17,6 +17,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/organiser/console"
 	"github.com/quorumglass/quorumglass/internal/organiser/plan"
 	"github.com/quorumglass/quorumglass/internal/organiser/post"
+	"github.com/quorumglass/quorumglass/internal/organiser/vault"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
@@ -81,7 +82,8 @@ func (d *demo) serveConsole(ctx context.Context) error {
 	if err := os.WriteFile(rollPath, offer.Roll, 0o644); err != nil {
 		return err
 	}
-	return withDesk(filepath.Join(d.network.Dir, "console"), func(desk *organiser.Desk, _ string) error {
+	keys := vault.Keeper{Store: new(vault.Memory)}.Key // this console ends with the demo
+	return withDesk(filepath.Join(d.network.Dir, "console"), keys, func(desk *organiser.Desk, _ string) error {
 		if err := d.furnish(ctx, desk, box.Port); err != nil {
 			return err
 		}

@@ -9,18 +9,6 @@ import (
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 )
 
-// checkGroups refuses voters whom the poll has no group for, and gives the others its spelling.
-func checkGroups(spec *api.JobSpec, voters roll.Roll) error {
-	for i, v := range voters {
-		voters[i] = v.SpeltAs(spec.GetGroups())
-		if _, ok := v.GroupIn(spec.GetGroups()); !ok {
-			return withHint(usagef("%s is in none of the poll's groups", cmp.Or(v.Label(), "a voter")),
-				"give --group, or a roll whose group column has one of: %s", plain(strings.Join(spec.GetGroups(), ", ")))
-		}
-	}
-	return nil
-}
-
 // warnOfSmallGroups names the groups that will be withheld even if all their voters vote.
 func (s *session) warnOfSmallGroups(spec *api.JobSpec, voters roll.Roll) {
 	large := func(g roll.Group) bool { return g.Voters >= int(spec.GetGroupMinimum()) }

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"slices"
 	"strings"
@@ -25,8 +24,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/sys/durable"
 )
 
-// An outreach lends a poll of the command line to an organiser's desk, which remembers
-// what was sent to whom. Its file lies beside the register, and holds no key, pass or password.
+// An outreach is a command that follows a poll by its register, which remembers what was sent to whom.
 type outreach struct {
 	issuer       issuer
 	registerPath string
@@ -35,13 +33,10 @@ type outreach struct {
 	bodyPath     string
 }
 
-// A lentDesk is a desk that follows one poll, whose voters are those of a register.
+// A lentDesk is a register's desk, and the id of its one poll.
 type lentDesk struct {
 	*organiser.Desk
-	id       string
-	register *register
-	// seen is the register's file as it was when it was last read.
-	seen fs.FileInfo
+	id string
 }
 
 func (o *outreach) command(cmd *cobra.Command, run func(ctx context.Context, s *session, desk *lentDesk) error) *cobra.Command {
@@ -55,7 +50,7 @@ func (o *outreach) bareCommand(cmd *cobra.Command, run func(ctx context.Context,
 	cmd.Args, cmd.ValidArgsFunction = cobra.ExactArgs(1), completePolls
 	cmd.Flags().SortFlags = false
 	cmd.Flags().StringVar(&o.registerPath, "register", "", "the poll's register `file` (default the one in this folder)")
-	cmd.Flags().StringVar(&o.issuer.registrarPath, "registrar", "", "the key `file` that signs passes (default that of --key)")
+	cmd.Flags().StringVar(&o.issuer.registrarPath, "registrar", "", registrarHelp)
 	return userCommand(cmd, func(ctx context.Context, s *session, args []string) error { return run(ctx, s, args[0]) })
 }
 
@@ -68,28 +63,12 @@ func (o *outreach) withDesk(ctx context.Context, s *session, poll string, use fu
 	if err != nil {
 		return err
 	}
-	if err := o.findRegistrar(ctx, s, c, number); err != nil {
-		return err
-	}
-	register := o.issuer.newRegister(c.Genesis(), number, ".")
-	if err := register.load(o.registerPath); err != nil {
-		return err
-	}
-	if len(register.Voters) == 0 {
-		return withHint(usagef("%s is not here", register.path), `"poll create" wrote it beside the passes; name it with --register`)
-	}
-	o.mail.Tested = o.mail.Host != ""
-	desk, err := organiser.Open(organiser.Config{
-		Path: strings.TrimSuffix(register.path, ".json") + ".sqlite", Client: c, Registrar: o.issuer.registrar, Mail: &o.mail,
-	})
+	desk, err := o.openRegister(ctx, s, c, number)
 	if err != nil {
 		return err
 	}
 	defer desk.Close()
-	lent := &lentDesk{Desk: desk, register: register}
-	if err := lent.followRegister(); err != nil {
-		return err
-	}
+	lent := &lentDesk{desk.Desk, desk.ID}
 	// A reminder lasts only as long as its command, which may have been killed.
 	if err := desk.DropReminders(lent.id); err != nil {
 		return err
@@ -100,47 +79,34 @@ func (o *outreach) withDesk(ctx context.Context, s *session, poll string, use fu
 	if err != nil {
 		return err
 	}
-	if err := lent.warnIfBehind(s); err != nil {
+	if err := lent.warnIfBehind(s, desk.File); err != nil {
 		return err
 	}
 	return use(lent)
 }
 
-func (d *lentDesk) warnIfBehind(s *session) error {
+func (d *lentDesk) warnIfBehind(s *session, file string) error {
 	voters, err := d.Voters(d.id, "all", "")
 	revoked := slices.DeleteFunc(voters, func(v organiser.Voter) bool { return !v.Revoked })
 	if len(revoked) > 0 {
 		s.warn(`%s lists %s whose pass has been revoked since, so they get no link from it, and it cannot tell if they have voted; name the latest register with --register, or see "poll issue --recall"`,
-			d.register.path, count(len(revoked), "voter"))
+			file, count(len(revoked), "voter"))
 	}
 	return err
 }
 
-func (o *outreach) findRegistrar(ctx context.Context, s *session, c *client.Client, poll uint64) error {
+func (o *outreach) openRegister(ctx context.Context, s *session, c *client.Client, poll uint64) (*organiser.Register, error) {
 	if err := o.issuer.readKey(s); err != nil {
-		return err
+		return nil, err
 	}
 	ctx, cancel := s.limit(ctx)
 	defer cancel()
 	job, err := c.AnyRecord(ctx, poll)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return o.issuer.findRegistrar(ctx, c, job)
-}
-
-// followRegister takes in what "poll issue" has changed, so that a revoked link is not sent.
-func (d *lentDesk) followRegister() error {
-	now, err := os.Stat(d.register.path)
-	if err != nil || (d.seen != nil && now.Size() == d.seen.Size() && now.ModTime().Equal(d.seen.ModTime())) {
-		return err
-	}
-	if err := d.register.load(d.register.path); err != nil {
-		return err
-	}
-	d.seen = now
-	d.id, err = d.Adopt(d.register.Poll, d.register.current(), d.register.Renewed...)
-	return err
+	o.mail.Tested = o.mail.Host != ""
+	return o.issuer.openRegister(ctx, s, job, organiser.RegisterConfig{Client: c, File: o.registerPath, Mail: &o.mail})
 }
 
 func (o *outreach) addMailFlags(cmd *cobra.Command, flags *pflag.FlagSet) {
@@ -338,9 +304,6 @@ func sendAll(ctx context.Context, s *session, desk *lentDesk) error {
 	running.Go(func() { desk.Run(ctx) })
 	report, clear := s.progress("Sending")
 	for ctx.Err() == nil {
-		if err := desk.followRegister(); err != nil {
-			return err
-		}
 		status, err := desk.Status(desk.id)
 		switch {
 		case err != nil:

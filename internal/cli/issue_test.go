@@ -216,9 +216,7 @@ func TestAReplacementOfVersion2IsFinished(t *testing.T) {
 	restore := s.backUpRegister()
 	s.killedOnceSent("poll issue 1 --replace ann@example.org")
 	restore()
-	path := newRegister(s.network.Genesis, 1, s.dir).path
-	text, _ := os.ReadFile(path)
-	s.write(filepath.Base(path), strings.Replace(string(text), "{", `{"revoking": [0],`, 1))
+	s.editRegister(`"revoking": [` + s.serial(0) + `]`)
 	s.run("poll issue 1 --replace ann@example.org --credentials ann.csv")
 	s.run("vote " + s.pass("ann.csv") + " For")
 }
@@ -238,7 +236,7 @@ func TestALostRegisterIsMadeAgainOnlyFromTheFirstRoll(t *testing.T) {
 	t.Parallel()
 	s := newShell(t)
 	s.run(createPoll)
-	os.Remove(newRegister(s.network.Genesis, 1, s.dir).path)
+	s.loseRegister(1)
 	s.write("sorted.csv", "name,email,group\nBob,bob@example.org,North\nAnn,ann@example.org,North\nCy,cy@example.org,South\n")
 	s.refused(exitUsage, "not the roll that poll 1 began with", "poll issue 1 --first 0 --roll sorted.csv")
 	s.refused(exitUsage, "not the roll that poll 1 began with", "poll issue 1 --first 0 --voters 3 --group North")
@@ -297,19 +295,19 @@ func TestARegisterThatIsOvertakenGivesOutTheNumberThatItPaidFor(t *testing.T) {
 	t.Parallel()
 	s := newShell(t)
 	s.run(createPoll + "--spare 5")
-	for i, first := range []string{"--replace 0", "--voters 1 --group South"} {
+	for i, first := range []string{"--replace " + s.serial(0), "--voters 1 --group South"} {
 		mine, theirs := fmt.Sprintf("mine-%d.csv", i), fmt.Sprintf("theirs-%d.csv", i)
 		issue := fmt.Sprintf("poll issue 1 %s --credentials %s", first, mine)
 		before := s.backUpRegister()
 		s.killedOnceSent(issue)
 		killed := s.backUpRegister()
 		before()
-		s.run(fmt.Sprintf("poll issue 1 --replace %d --credentials %s", i+1, theirs))
+		s.run(fmt.Sprintf("poll issue 1 --replace %s --credentials %s", s.serial(i+1), theirs))
 		killed()
 		s.run(issue)
 		s.run("vote " + s.pass(mine) + " For")
 		s.run("vote " + s.pass(theirs) + " For")
-		s.run(fmt.Sprintf("poll issue 1 --recall --replace %d", i+1)) // or this copy would add nobody
+		s.run("poll issue 1 --recall --replace " + s.serial(i+1)) // or this copy would add nobody
 	}
 }
 
@@ -319,9 +317,9 @@ func TestIssueDoesNotGuess(t *testing.T) {
 	s.write("members.csv", "name,Shares\n1,10\n2,20\n3,30\n")
 	s.run(createPoll + "--weight-column Shares --votes-may-show --no-totals --spare 4")
 
-	// Member 2 has voter number 1. They would be sent member 3's new pass, and keep their own.
-	s.refused(exitUsage, `"#1"`, "poll issue 1 --replace 2")
-	s.run("poll issue 1 --replace #1")
+	// Member 3 has one of the voter numbers 0 to 2.
+	s.refused(exitUsage, `"#`+s.serial(2)+`"`, "poll issue 1 --replace 3")
+	s.run("poll issue 1 --replace #" + s.serial(2))
 	if shown := s.run("poll show 1"); !strings.Contains(shown, "3 voter numbers") {
 		t.Errorf("one of four spare numbers is used:\n%s", shown)
 	}
@@ -353,7 +351,7 @@ func TestAFileOfPassesMakesTheRegisterAgainThoughItsCellsAreEscaped(t *testing.T
 	s := newShell(t)
 	s.write("members.csv", "name,group\n+6591230001,-30\n+6591230002,-30\n+6591230003,+65\n")
 	s.run(createPoll)
-	os.Remove(newRegister(s.network.Genesis, 1, s.dir).path)
+	s.loseRegister(1)
 	s.run("poll issue 1 --first 0 --roll poll-1-credentials.csv --credentials again.csv")
 	s.run("poll issue 1 --replace +6591230003")
 }

@@ -4,115 +4,38 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/ed25519"
-	"errors"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"io"
 	"os"
-	"slices"
+	"path/filepath"
+	"strings"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/net/client"
-	"github.com/quorumglass/quorumglass/internal/organiser/roll"
+	"github.com/quorumglass/quorumglass/internal/organiser"
 )
 
-// An issuing is the giving out of spare voter numbers. It is saved in the register before the
-// network hears of it, and stays there until its passes are written, so that any "poll issue" can finish it.
-//
-// Each spare number goes with either a revocation or a larger roll. So the network's
-// count of those shows which numbers are free, and whether the register is out of date.
-type issuing struct {
-	// Asked is a digest of what the command asked for, by which the same command is known.
-	Asked string `json:"asked"`
-	// Voters get the numbers from First on, and their passes go to File.
-	First  uint32    `json:"first"`
-	Voters roll.Roll `json:"voters"`
-	File   string    `json:"file"`
-	// Either a number is revoked, or the roll grows, or the numbers have been given out before.
-	Replaces *uint32             `json:"replaces,omitempty"`
-	Grows    *client.Enlargement `json:"grows,omitempty"`
-	// Entered says that the network has done so, and that the register lists the voters.
-	Entered bool `json:"entered,omitempty"`
-}
+// An issuing stays in the register until its passes are written, so any "poll issue" can finish one that was cut short.
 
-func (u *issuing) end() uint32 { return u.First + uint32(len(u.Voters)) }
-
-// claim has the network count the numbers as given out. It may be repeated.
-func (u *issuing) claim(ctx context.Context, c *client.Client, registrar ed25519.PrivateKey, job *api.Job, save func() error) (err error) {
-	if u.Replaces != nil {
-		err = u.revoke(ctx, c, registrar, job, save)
-	} else {
-		err = u.enlarge(ctx, c, registrar, job, save)
+// finish does what is left of the register's unfinished issuing, and prints its outcome. List is what this command asked for, if it was this one.
+func (l *lateIssue) finish(ctx context.Context, s *session, list rollView) error {
+	refusal, err := l.register.Settle(ctx)
+	if api.ReasonOf(refusal) == api.Reason_REASON_ALREADY_VOTED {
+		refusal = withHint(refusal, "a vote cannot be taken back, so no new pass was issued")
 	}
-	if errors.Is(err, client.ErrOvertaken) {
-		return errOtherRegister
-	}
-	return err
-}
-
-func (u *issuing) enlarge(ctx context.Context, c *client.Client, registrar ed25519.PrivateKey, job *api.Job, save func() error) error {
-	if err := c.Claim(ctx, registrar, u.Grows, save); err != nil {
-		return err
-	}
-	planned := u.end() - (u.Grows.Size - u.Grows.Before)
-	first, err := c.FirstOfEnlargement(ctx, job, *u.Grows, planned)
-	if first != planned && u.First != planned { // some of its voters have their numbers already, and the rest would not follow on
-		return client.ErrOvertaken
-	}
-	u.First += first - planned
-	return err
-}
-
-// revoke first moves on to the next free number, if another copy of the register has taken the one that was planned.
-func (u *issuing) revoke(ctx context.Context, c *client.Client, registrar ed25519.PrivateKey, job *api.Job, save func() error) (err error) {
-	u.First, err = c.NumberForReplacing(ctx, job, *u.Replaces, u.First)
-	if err != nil {
-		return err
-	}
-	if u.First >= job.Spec().GetMaxVoters() {
-		return errOtherRegister
-	}
-	if err := save(); err != nil {
-		return err
-	}
-	if err := c.RevokeToReplace(ctx, registrar, job, *u.Replaces); err != nil || !hasRoll(job) {
-		return err
-	}
-	u.First, err = c.NumberOfRevocation(ctx, job, *u.Replaces, u.First)
-	return err
-}
-
-// isWritten reports whether the issuing's file has its passes, which somebody may then have been sent.
-func (u *issuing) isWritten(c *client.Client, registrar ed25519.PrivateKey, job *api.Job) bool {
-	text, err := os.ReadFile(u.File)
-	if err != nil || len(u.Voters) == 0 {
-		return false
-	}
-	group, _ := u.Voters[0].GroupIn(job.Spec().GetGroups())
-	return bytes.Contains(text, []byte(c.DerivePass(registrar, job.GetId(), u.First, u.Voters[0].Weight, group).Text()))
-}
-
-var errOtherRegister = withHint(usagef("passes have been issued from another copy of the register meanwhile, so this one cannot tell whose the next number is"),
-	"use only that copy from now on, with --register, and while spare numbers are left add there, with no address and a name that it does not list, any of these voters who has no pass that works")
-
-// isHopeless reports whether an issuing can be given up after this error.
-// Most refusals are of one try only, as for a wrong clock, and an earlier try may have got through.
-func isHopeless(job *api.Job, err error) bool {
-	reason := api.ReasonOf(err)
-	return reason == api.Reason_REASON_ALREADY_VOTED || reason == api.Reason_REASON_TOO_LATE || err == errOtherRegister || job.GetStage() > api.Stage_STAGE_VOTING
-}
-
-// finish does what is left of the register's unfinished issuing, and prints its outcome.
-func (l *lateIssue) finish(ctx context.Context, s *session, c *client.Client, job *api.Job, r *register, list rollView) error {
-	u := r.Unfinished
-	if !u.Entered {
-		err := u.claim(ctx, c, l.issuer.registrar, job, r.save)
-		if err != nil {
-			return r.explainUnclaimed(job, err)
-		}
-		r.take(u)
+	u, readErr := l.register.Unfinished()
+	switch {
+	case u == nil:
+		return cmp.Or(readErr, err, refusal)
+	case err != nil && u.Replaces != nil:
+		return withHint(err, "the old pass may be revoked, and there is no new one yet: run this command again")
+	case err != nil:
+		return withHint(err, "no pass was issued; try again, with --first %d or just as before", u.First)
 	}
 	issuer := l.issuer
-	issuer.path, list.Voters = nearby(u.File), len(u.Voters)
-	issued, err := issuer.issue(ctx, s, c, job.Spec(), r, u.First, list)
+	issuer.path = nearby(u.File)
+	issued, err := issuer.issue(ctx, s, l.client, l.job.GetId(), l.register, u, list)
 	if err != nil {
 		return withHint(err, "no pass was written; mend that, or name another file with --credentials, and run the command again")
 	}
@@ -122,34 +45,78 @@ func (l *lateIssue) finish(ctx context.Context, s *session, c *client.Client, jo
 	if err := s.print(issued); err != nil {
 		return err
 	}
-	r.Unfinished = nil
-	return withHint(r.save(), "the passes in %s are good all the same, and are not to be asked for again", issued.File)
+	return withHint(l.register.Done(), "the passes in %s are good all the same, and are not to be asked for again", issued.File)
 }
 
-// explainUnclaimed adds what to do next to an error of claim, and drops the issuing if nothing can be done.
-func (r *register) explainUnclaimed(job *api.Job, err error) error {
-	u := r.Unfinished
-	switch {
-	case isHopeless(job, err):
-		r.Unfinished = nil
-	case u.Replaces != nil:
-		return withHint(err, "the old pass may be revoked, and there is no new one yet: run this command again")
-	default:
-		return withHint(err, "no pass was issued; try again, with --first %d or just as before", u.First)
+// finishAnother completes what a different command left unfinished, since that has the next numbers.
+func (l *lateIssue) finishAnother(ctx context.Context, s *session) error {
+	s.warn(`an earlier "poll issue" was cut short, so it is finished first`)
+	aside := *s
+	aside.out = s.notes
+	if s.json {
+		aside.out = io.Discard
 	}
-	if api.ReasonOf(err) == api.Reason_REASON_ALREADY_VOTED {
-		err = withHint(err, "a vote cannot be taken back, so no new pass was issued")
+	failure := l.finish(ctx, &aside, rollView{})
+	switch u, err := l.register.Unfinished(); {
+	case failure == nil, err != nil:
+		return err
+	case u == nil:
+		s.warn("it issued no pass: %v", l.explainObstacle(failure))
+		return nil
+	case u.Entered:
+		return withHint(failure, "make way for %s, and run this command again", u.File)
 	}
-	return cmp.Or(r.save(), err)
+	return withHint(failure, "run this command again")
 }
 
-// take lists an issuing's voters under their numbers.
-func (r *register) take(u *issuing) {
-	r.Voters = append(r.Voters, make(roll.Roll, max(0, int(u.end())-len(r.Voters)))...)
-	copy(r.Voters[u.First:], u.Voters)
-	if u.Replaces != nil {
-		r.Revoking = slices.DeleteFunc(r.Revoking, func(serial uint32) bool { return serial == *u.Replaces })
-		r.Revoked, r.Renewed = append(r.Revoked, *u.Replaces), append(r.Renewed, u.First)
+// resumes reports whether this is the command that began an issuing. It may name another file only
+// if the first has no passes: "--voters 1" for the next voter looks just the same.
+func (l *lateIssue) resumes(u *organiser.Issuing) bool {
+	if u.Asked != l.digest() || (l.first != nil && *l.first != u.First) {
+		return false
 	}
-	u.Entered = true
+	return l.issuer.path == "" || absolute(l.issuer.path) == u.File || !l.isWritten(u)
+}
+
+// isWritten reports whether an issuing's file has its passes, which somebody may then have been sent.
+func (l *lateIssue) isWritten(u *organiser.Issuing) bool {
+	text, err := os.ReadFile(u.File)
+	if err != nil {
+		return false
+	}
+	serial := u.First
+	if len(u.Serials) > 0 {
+		serial = u.Serials[0]
+	}
+	return bytes.Contains(text, []byte(l.register.Pass(serial, u.Voters[0]).Text()))
+}
+
+func (l *lateIssue) digest() string {
+	asked, _ := json.Marshal([]any{strings.ToLower(l.replace), l.address, l.recall, l.list.Roll}) // it cannot fail
+	return fmt.Sprintf("%.16x", sha256.Sum256(asked))
+}
+
+// destination is the [organiser.Destination] of this command's passes.
+func (l *lateIssue) destination(u *organiser.Issuing) error {
+	l.issuer.path = cmp.Or(l.issuer.path, fmt.Sprintf("poll-%d-credentials-from-%d.csv", l.job.GetId(), u.First))
+	u.Asked, u.File = l.digest(), absolute(l.issuer.path)
+	return l.issuer.checkFile()
+}
+
+// absolute leaves an empty path empty.
+func absolute(path string) string {
+	full, err := filepath.Abs(path)
+	if err != nil || path == "" {
+		return path
+	}
+	return full
+}
+
+// nearby returns a path as a person in the working folder would write it.
+func nearby(path string) string {
+	short, err := filepath.Rel(absolute("."), path)
+	if err != nil || !filepath.IsLocal(short) {
+		return path
+	}
+	return short
 }

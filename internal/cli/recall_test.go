@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"os"
 	"strings"
 	"testing"
 
@@ -15,10 +14,10 @@ func TestARegisterThatMissedAReplacementAddsNobodyUntilItIsToldWhereThePassWent(
 	s.run("poll issue 1 --replace bob@example.org --address right@example.org --credentials bobs.csv")
 	s.run("vote " + s.pass("bobs.csv") + " For")
 	s.run("vote " + s.pass("poll-1-credentials.csv") + " For")
-	os.Remove(newRegister(s.network.Genesis, 1, s.dir).path)
+	s.loseRegister(1)
 	remade := s.run("poll issue 1 --first 0 --roll members.csv --credentials again.csv")
 
-	const recall = `--recall --replace "#1"`
+	recall := `--recall --replace "#` + s.serial(1) + `"`
 	s.write("bob.csv", "email,group\nright@example.org,North\n")
 	s.refused(exitUsage, recall, "poll issue 1 --roll bob.csv")
 	s.refused(exitUsage, recall, "poll issue 1 --recall --roll bob.csv")
@@ -35,7 +34,7 @@ func TestARegisterThatMissedAReplacementAddsNobodyUntilItIsToldWhereThePassWent(
 	}
 
 	s.refused(exitUsage, "none to recall", "poll issue 1 --recall --replace cy@example.org")
-	s.run("poll issue 1 --recall --replace #1 --address right@example.org")
+	s.run("poll issue 1 --recall --replace #" + s.serial(1) + " --address right@example.org")
 	s.refused(exitUsage, "has a pass already", "poll issue 1 --roll bob.csv")
 	s.run("poll issue 1 --voters 1 --group South --credentials late.csv")
 	s.run("vote " + s.pass("late.csv") + " For")
@@ -66,17 +65,12 @@ func TestARegisterSeesARevocationThatHasTakenALostOnesPlace(t *testing.T) {
 	t.Parallel()
 	s := newShell(t)
 	s.run(createPoll + "--spare 5")
-	r := newRegister(s.network.Genesis, 1, s.dir)
-	if err := r.load(""); err != nil {
-		t.Fatal(err)
-	}
+	restore := s.backUpRegister()
 	s.run("poll issue 1 --replace bob@example.org --address right@example.org")
-	r.Revoked, r.Recalled = []uint32{2}, r.Voters[2:]
-	if err := r.save(); err != nil {
-		t.Fatal(err)
-	}
+	restore()
+	s.editRegister(`"revoked": [` + s.serial(2) + `], "recalled": [{"email": "cy@example.org", "weight": 1}]`)
 	s.write("bob.csv", "email,group\nright@example.org,North\n")
-	s.refused(exitUsage, `--recall --replace "#1"`, "poll issue 1 --roll bob.csv")
+	s.refused(exitUsage, `--recall --replace "#`+s.serial(1)+`"`, "poll issue 1 --roll bob.csv")
 }
 
 func TestBugAnOldRegisterOfAPollWithNoRollGivesAVoterASecondPass(t *testing.T) {

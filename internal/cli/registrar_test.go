@@ -2,7 +2,7 @@ package cli
 
 import (
 	"bytes"
-	"cmp"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -11,6 +11,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -22,7 +23,6 @@ import (
 	public "github.com/quorumglass/quorumglass/client"
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	"github.com/quorumglass/quorumglass/internal/net/client"
-	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 )
 
 // afterAReset returns a gateway by which the ledger says that it has been reset.
@@ -54,31 +54,42 @@ func (s *shell) lostPass(poll uint64) string {
 	return ballot.DerivePass(s.network.Treasury, s.network.Genesis.ID(), ballot.Terms{Job: poll, Weight: 1}).Text()
 }
 
+// ownKey makes the paying key a poll's registrar, as version 2 did.
+func (s *shell) ownKey() string { return "--registrar " + s.network.TreasuryPath + " " }
+
+// lostRegister writes that of a lost poll which had the paying key as its registrar. The test fails if anything changes the file.
+func (s *shell) lostRegister(poll int, fields string) (name string) {
+	network := s.network.Genesis.ID()
+	name = fmt.Sprintf("poll-%d-register-%.4x.json", poll, network)
+	text := fmt.Sprintf(`{"network": "%x", "poll": %d, %s}`, network, poll, fields)
+	s.write(name, text)
+	s.Cleanup(func() {
+		if s.read(name) != text {
+			s.Error("the lost poll's register was replaced")
+		}
+	})
+	return name
+}
+
+// sameRoll is for lostRegister.
+const sameRoll = `"request": "00112233445566778899aabbccddeeff", "voters": [{"name": "Ann", "email": "ann@example.org", "weight": 1, "group": "North"},
+	{"name": "Bob", "email": "bob@example.org", "weight": 1, "group": "North"}, {"name": "Cy", "email": "cy@example.org", "weight": 1, "group": "South"}]`
+
 func TestAfterAResetThePassesOfALostPollDoNotCountInTheNext(t *testing.T) {
 	t.Parallel()
 	s := newShell(t)
-	lost := newRegister(s.network.Genesis, 1, s.dir)
-	lost.Voters = append(lost.Voters, lost.voter(0))
-	if err := lost.save(); err != nil {
-		t.Fatal(err)
-	}
-	before, _ := os.ReadFile(lost.path)
-	gateway := s.afterAReset()
-	s.run(createPoll + "--gateway " + gateway)
+	lost := s.lostRegister(1, `"voters": [{"weight": 1}]`)
+	s.run(createPoll) // though no gateway tells of the reset
 	s.refused(exitRefused, "Ineligible", "vote "+s.lostPass(1)+" For")
 	s.run("vote " + s.pass("poll-1-credentials.csv") + " For")
-	if after, _ := os.ReadFile(lost.path); !bytes.Equal(before, after) {
-		t.Error("the lost poll's register was replaced")
-	}
 
-	s.refused(exitUsage, "not the register", "poll invite 1 --register "+lost.path)
+	s.refused(exitUsage, "not the register", "poll invite 1 --register "+lost)
 	s.run("poll invite 1")
 	s.run("poll issue 1 --replace bob@example.org --credentials bob.csv")
 	s.run("vote " + s.pass("bob.csv") + " For")
 
-	s.run(createPoll + "--gateway " + gateway)
-	registers, _ := filepath.Glob(filepath.Join(s.dir, "poll-2-register-*.json"))
-	os.Remove(registers[0])
+	s.run(createPoll)
+	s.loseRegister(2)
 	s.write("sorted.csv", "name,email,group\nCy,cy@example.org,South\nBob,bob@example.org,North\nAnn,ann@example.org,North\n")
 	s.refused(exitUsage, "not the roll", "poll issue 2 --first 0 --roll sorted.csv --credentials again.csv")
 	s.run("poll issue 2 --first 0 --roll members.csv --credentials again.csv")
@@ -134,24 +145,17 @@ func TestOneGatewayOfTwoHidesNoReset(t *testing.T) {
 func TestACreateWritesNoPassesThatALostPollMayShare(t *testing.T) {
 	t.Parallel()
 	s := newShell(t)
-	lost := newRegister(s.network.Genesis, 1, s.dir)
-	lost.Voters = roll.Roll{{Name: "W", Weight: 1}, {Name: "X", Weight: 1}, {Name: "Y", Weight: 1}, {Name: "Z", Weight: 1}}
-	if err := lost.save(); err != nil {
-		t.Fatal(err)
-	}
-	before, _ := os.ReadFile(lost.path)
+	s.lostRegister(1, `"voters": [{"name": "W", "weight": 1}, {"name": "X", "weight": 1}]`)
+	create := createPoll + s.ownKey()
 	for range 2 { // nobody tells of the reset, and the second run takes up the first one's request
-		s.refused(exitError, "poll cancel 1", createPoll)
-	}
-	if after, _ := os.ReadFile(lost.path); !bytes.Equal(before, after) {
-		t.Error("the lost poll's register was replaced")
+		s.refused(exitError, "poll cancel 1", create)
 	}
 	s.run("poll cancel 1")
-	s.refused(exitRefused, "poll 1, which is over", createPoll)
+	s.refused(exitRefused, "poll 1, which is over", create)
 
 	// This request is signed before the reset and made after it, and the lost poll's register is elsewhere.
-	s.killedBeforeSending(createPoll)
-	s.refused(exitError, "poll cancel 2", createPoll+"--gateway "+s.afterAReset())
+	s.killedBeforeSending(create)
+	s.refused(exitError, "poll cancel 2", create+"--gateway "+s.afterAReset())
 	if passes, _ := filepath.Glob(filepath.Join(s.dir, "*credentials*")); len(passes) > 0 {
 		t.Errorf("it wrote %v", passes)
 	}
@@ -162,10 +166,11 @@ func TestAReceiptReplacesNoOtherBallots(t *testing.T) {
 	s := newShell(t)
 	s.run(createPoll)
 	lost := `{"job": "1", "ballotDigest": "` + strings.Repeat("ab", 32) + `"}`
-	s.write("poll-1-serial-0.receipt.json", lost)
+	name := "poll-1-serial-" + s.serial(0) + ".receipt.json"
+	s.write(name, lost)
 	s.run("vote " + s.pass("poll-1-credentials.csv") + " For")
-	s.run("receipt get 1 0")
-	there, _ := os.ReadFile(filepath.Join(s.dir, "poll-1-serial-0.receipt.json"))
+	s.run("receipt get 1 " + s.serial(0))
+	there, _ := os.ReadFile(filepath.Join(s.dir, name))
 	if all, _ := filepath.Glob(filepath.Join(s.dir, "*.receipt.json")); string(there) != lost || len(all) != 2 {
 		t.Errorf("the receipts are %v, and the first is now %.40q", all, there)
 	}
@@ -174,53 +179,34 @@ func TestAReceiptReplacesNoOtherBallots(t *testing.T) {
 func TestALostPollsRegisterIsNotTakenForThatOfTheSameRoll(t *testing.T) {
 	t.Parallel()
 	s := newShell(t)
-	s.run(createPoll)
-	lost := newRegister(s.network.Genesis, 1, s.dir)
-	if err := lost.load(""); err != nil {
-		t.Fatal(err)
-	}
-	lost.Poll, lost.path = 2, newRegister(s.network.Genesis, 2, s.dir).path
-	if err := lost.save(); err != nil {
-		t.Fatal(err)
-	}
-	s.killedBeforeSending(createPoll)
-	s.refused(exitError, "poll cancel 2", createPoll)
+	s.lostRegister(1, sameRoll)
+	s.killedBeforeSending(createPoll + s.ownKey())
+	s.refused(exitError, "poll cancel 1", createPoll+s.ownKey())
 }
 
 // The new poll has the lost one's number and registrar, as it does if a program of version 2.0 asks for it.
 func TestNoCommandUsesALostPollsRegister(t *testing.T) {
 	t.Parallel()
 	s := newShell(t)
-	s.run(createPoll)
-	s.run(createPoll)
-	lost, next := newRegister(s.network.Genesis, 1, s.dir), newRegister(s.network.Genesis, 2, s.dir)
-	if err := cmp.Or(lost.load(""), next.load("")); err != nil {
-		t.Fatal(err)
-	}
-	own := lost.Request
-	lost.Request = next.Request
-	if err := lost.save(); err != nil {
-		t.Fatal(err)
-	}
-	before, _ := os.ReadFile(lost.path)
+	s.run(createPoll + s.ownKey())
+	own := regexp.MustCompile(`"request": "\w+"`).FindString(s.read(s.register(1)))
+	s.editRegister(sameRoll)
+	before := s.read(s.register(1))
 	for _, command := range []string{"voters 1", "invite 1", "remind 1", "issue 1 --replace bob@example.org", "issue 1 --voters 1", "issue 1 --first 0 --roll members.csv"} {
 		s.refused(exitError, "poll cancel 1", "poll "+command)
 	}
-	if after, _ := os.ReadFile(lost.path); !bytes.Equal(before, after) {
+	if s.read(s.register(1)) != before {
 		t.Error("the lost poll's register was changed")
 	}
 
 	// One that is made again knows its request too.
-	os.Remove(lost.path)
+	s.loseRegister(1)
 	s.run("poll issue 1 --first 0 --roll members.csv --credentials again.csv")
-	if err := lost.load(""); err != nil || lost.Request != own {
-		t.Errorf("it is of request %q, want %s: %v", lost.Request, own, err)
+	if text := s.read(s.register(1)); own == "" || !strings.Contains(text, own) {
+		t.Errorf("it lacks %q:\n%s", own, text)
 	}
 
 	// Version 2.0's names none, and is taken as it is.
-	lost.Request = ""
-	if err := lost.save(); err != nil {
-		t.Fatal(err)
-	}
+	s.editRegister(`"request": ""`)
 	s.run("poll voters 1")
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -172,16 +173,22 @@ func capture(ts *testscript.TestScript, _ bool, args []string) {
 	ts.Setenv(args[0], lines[len(lines)-1])
 }
 
-// column FILE NAME sets NAME0, NAME1... to a column of credentials, by serial.
+// column FILE NAME sets NAME0, NAME1... to a column of credentials. Voters with no name go by voter number.
+// The others have theirs shuffled, and go by row, from the lowest number in the file.
 func column(ts *testscript.TestScript, _ bool, args []string) {
 	rows, err := csv.NewReader(strings.NewReader(ts.ReadFile(args[0]))).ReadAll()
 	ts.Check(err)
-	for i, name := range rows[0] {
-		for _, row := range rows[1:] {
-			if name == args[1] {
-				ts.Setenv(name+row[0], row[i])
-			}
+	column, first := slices.Index(rows[0], args[1]), math.MaxInt
+	for _, row := range rows[1:] {
+		serial, _ := strconv.Atoi(row[0])
+		first = min(first, serial)
+	}
+	for place, row := range rows[1:] {
+		number := row[0]
+		if row[1] != "" {
+			number = strconv.Itoa(first + place)
 		}
+		ts.Setenv(args[1]+number, row[column])
 	}
 }
 

@@ -158,14 +158,54 @@ func (s *shell) killed(line string, passesOn bool) {
 	}
 }
 
-// backUpRegister returns a function that puts poll 1's register back as it is now.
-func (s *shell) backUpRegister() (restore func()) {
-	paths, _ := filepath.Glob(filepath.Join(s.dir, "poll-1-register-*.json"))
-	text, err := os.ReadFile(paths[0])
+// serial returns the voter number of a row of poll 1's first passes, from 0.
+func (s *shell) serial(row int) string {
+	lines := strings.Split(s.read("poll-1-credentials.csv"), "\n")
+	serial, _, _ := strings.Cut(lines[1+row], ",")
+	return serial
+}
+
+func (s *shell) read(name string) string {
+	text, err := os.ReadFile(filepath.Join(s.dir, name))
 	if err != nil {
 		s.Fatal(err)
 	}
-	return func() { s.write(filepath.Base(paths[0]), string(text)) }
+	return string(text)
+}
+
+// register returns the name of a poll's register file.
+func (s *shell) register(poll int) string {
+	paths, _ := filepath.Glob(filepath.Join(s.dir, fmt.Sprintf("poll-%d-register-*.json", poll)))
+	if len(paths) != 1 {
+		s.Fatalf("poll %d's registers are %v", poll, paths)
+	}
+	return filepath.Base(paths[0])
+}
+
+// loseRegister deletes a poll's register file and its store.
+func (s *shell) loseRegister(poll int) {
+	paths, _ := filepath.Glob(filepath.Join(s.dir, fmt.Sprintf("poll-%d-register-*", poll)))
+	for _, path := range paths {
+		os.Remove(path)
+	}
+}
+
+// backUpRegister returns a function that leaves only poll 1's register file, as it is now. That is what another machine would have.
+func (s *shell) backUpRegister() (restore func()) {
+	name := s.register(1)
+	text := s.read(name)
+	return func() {
+		s.loseRegister(1)
+		s.write(name, text)
+	}
+}
+
+// editRegister leaves only poll 1's register file, with some fields set.
+func (s *shell) editRegister(fields string) {
+	name := s.register(1)
+	text := strings.TrimSuffix(s.read(name), "}\n") + "," + fields + "}"
+	s.loseRegister(1)
+	s.write(name, text)
 }
 
 // proxy stands for the first gateway. It holds each call for a while, and can change the answers to GetJob.

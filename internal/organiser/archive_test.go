@@ -119,7 +119,7 @@ func TestALostPollsCancelSparesTheNextOfItsNumber(t *testing.T) {
 	o.open()
 	o.stop()
 	lost := o.poll()
-	lost.ID, lost.Registrar = "lost", make([]byte, len(lost.Registrar))
+	lost.ID, lost.Roll = "lost", Roll{Registrar: make([]byte, len(lost.Registrar))}
 	o.must(putPoll(o.db, lost))
 	o.refused(o.Cancel(t.Context(), lost.ID), "does not take links")
 	o.must(o.vote(o.link(0)))

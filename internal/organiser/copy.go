@@ -49,7 +49,7 @@ func (p *Poll) knowsEveryLink(voters []Voter) bool {
 	for _, v := range voters {
 		last = max(last, v.Serial)
 	}
-	return p.checkWhole(voters, public) == nil && len(p.Reached) == 0 && public.Size+public.Revoked <= last+1+uint32(len(p.Recalled)+len(p.Told))
+	return census{p, voters, public}.checkWhole() == nil && len(p.Reached) == 0 && public.Size+public.Revoked <= last+1+uint32(len(p.Recalled)+len(p.Told))
 }
 
 // hasOutgrownItsFile reports whether a voter was added, or a link replaced and so perhaps an address corrected.

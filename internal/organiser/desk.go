@@ -10,7 +10,6 @@ package organiser
 import (
 	"context"
 	"crypto/ed25519"
-	"database/sql"
 	"errors"
 	"path/filepath"
 	"sync"
@@ -19,7 +18,9 @@ import (
 	"github.com/ncruces/go-sqlite3"
 
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/organiser/vault"
 	"github.com/quorumglass/quorumglass/internal/sys/durable"
+	"github.com/quorumglass/quorumglass/internal/sys/lockfile"
 )
 
 const (
@@ -39,6 +40,8 @@ const (
 type Config struct {
 	// Path is the SQLite file. Archives are saved beside it.
 	Path string
+	// Keys gives the key that seals the desk's secrets. If it is nil, the desk can store none.
+	Keys Keys
 	// Render lays out a checked result, by file extension. If it is nil, no result or archive is kept.
 	// Its "json" must have "unproved" if the result is.
 	Render func(*client.Result) (map[string][]byte, error)
@@ -52,8 +55,10 @@ type Config struct {
 
 // A Desk is safe for concurrent use.
 type Desk struct {
+	*store
 	config Config
-	db     *sql.DB
+	// leave ends this process's turn at the desk.
+	leave func()
 	// acting is held from writing down a change to the ledger until it is ticked off.
 	acting sync.Mutex
 
@@ -88,15 +93,43 @@ func Open(config Config) (*Desk, error) {
 	if err := durable.MkdirAll(filepath.Dir(config.Path)); err != nil {
 		return nil, err
 	}
-	d := &Desk{config: config}
-	err := d.open()
-	if errors.Is(err, sqlite3.BUSY) {
+	ctx, cancel := context.WithTimeout(context.Background(), pace) // for one that is just ending
+	defer cancel()
+	leave, err := lockfile.Lock(ctx, config.Path)
+	if errors.Is(err, context.DeadlineExceeded) {
 		return nil, InUseError{config.Path}
 	}
 	if err != nil {
-		return nil, d.explainDamage(err)
+		return nil, err
+	}
+	return openInTurn(config, leave)
+}
+
+// openInTurn calls leave if it fails, and otherwise [Desk.Close] does.
+func openInTurn(config Config, leave func()) (d *Desk, err error) {
+	d = &Desk{config: config, leave: sync.OnceFunc(leave)}
+	d.store, err = openStore(config.Path, config.Keys)
+	if err != nil {
+		leave()
+		return nil, d.explainShut(err)
+	}
+	if err := d.sealOldCopies(); err != nil {
+		return nil, errors.Join(err, d.Close())
 	}
 	return d, nil
+}
+
+func (d *Desk) explainShut(err error) error {
+	const otherwise = "restore a backup into a new folder with --dir."
+	switch {
+	case errors.Is(err, sqlite3.BUSY): // by version 2, which takes no other lock
+		return InUseError{d.config.Path}
+	case errors.Is(err, vault.ErrWrongPassphrase):
+		return problemf("That is not the passphrase of %s. Try again. If it is lost, "+otherwise, d.config.Path)
+	case errors.Is(err, vault.ErrNotInKeyStore):
+		return problemf("%s cannot be opened, since %v. Unlock the key store, as the user who made this console. On another computer, "+otherwise, d.config.Path, err)
+	}
+	return d.explainDamage(err)
 }
 
 // explainDamage leaves any other error as it is.
@@ -104,23 +137,14 @@ func (d *Desk) explainDamage(err error) error {
 	if !errors.Is(err, sqlite3.CORRUPT) && !errors.Is(err, sqlite3.NOTADB) {
 		return err
 	}
-	return problemf("%[1]s is damaged. Stop the program, and move that file to another folder, with %[1]s-wal if there is one. Then restore a backup, if you have one.", d.config.Path)
-}
-
-func (d *Desk) open() (err error) {
-	d.db, err = openPrivate(d.config.Path)
-	if err != nil {
-		return err
-	}
-	err = d.prepare()
-	if err != nil {
-		d.db.Close()
-	}
-	return err
+	return problemf("%s is damaged. Stop the program, and move that file to another folder, with any whose name begins the same. Then restore a backup, if you have one.", d.config.Path)
 }
 
 // Close must come after [Desk.Run] has returned.
-func (d *Desk) Close() error { return d.db.Close() }
+func (d *Desk) Close() error {
+	defer d.leave()
+	return d.db.Close()
+}
 
 // Run does what is due until ctx ends, beginning with whatever fell due while the desk was shut.
 // What goes wrong is shown with the poll that it concerns, and is tried again.

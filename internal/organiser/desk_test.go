@@ -23,12 +23,21 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 	"github.com/quorumglass/quorumglass/internal/organiser/plan"
 	"github.com/quorumglass/quorumglass/internal/organiser/post"
+	"github.com/quorumglass/quorumglass/internal/organiser/vault"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
 const funds, perMinute = 100_000, 1200
 
+const passphrase = "correct horse"
+
+var testKeys = vault.Keeper{Store: new(vault.Memory)}.Key
+
+func typing(text string) func() (string, error) { return func() (string, error) { return text, nil } }
+
 func TestMain(m *testing.M) {
+	vault.WorkFactor = 4
+	watchFiles()
 	// These tests mostly wait, so overlap them even on two cores.
 	flag.Set("test.parallel", "6")
 	os.Exit(m.Run())
@@ -131,7 +140,7 @@ func newOffice(t *testing.T, network *devnet.Network) *office {
 	render := func(r *client.Result) (map[string][]byte, error) {
 		return map[string][]byte{"txt": fmt.Append(nil, r.Counts)}, nil
 	}
-	o.Desk, err = Open(Config{Path: filepath.Join(t.TempDir(), "desk #1.sqlite"), Client: c, Render: render})
+	o.Desk, err = Open(Config{Keys: testKeys, Path: filepath.Join(t.TempDir(), "desk #1.sqlite"), Client: c, Render: render})
 	o.must(err)
 	t.Cleanup(func() {
 		o.stop()

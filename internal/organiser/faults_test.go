@@ -59,9 +59,9 @@ func expiredLaunch(o *office) {
 // backUp returns a function that restores the desk as it is now.
 func (o *office) backUp() func() {
 	var backup bytes.Buffer
-	o.must(o.Backup(&backup))
+	o.must(o.Backup(&backup, passphrase))
 	return func() {
-		saved, err := o.Restore(&backup)
+		saved, err := o.Restore(&backup, typing(passphrase))
 		o.must(err)
 		_, err = os.Stat(saved)
 		o.must(err)
@@ -295,9 +295,9 @@ func keptAway(o *office) {
 	_, err := Open(o.config)
 	o.refused(err, "is in use")
 	var backup bytes.Buffer
-	o.must(o.Backup(&backup))
+	o.must(o.Backup(&backup, passphrase))
 	for _, bad := range []string{"", "email\nann@example.org\n", backup.String()[:backup.Len()/2]} {
-		_, err := o.Restore(strings.NewReader(bad))
+		_, err := o.Restore(strings.NewReader(bad), typing(passphrase))
 		o.refused(err, "not a backup")
 	}
 	o.await(func(s Status) bool { return s.Reading.File == "list.txt" })

@@ -27,7 +27,7 @@ func (d *Desk) tend(ctx context.Context, p *Poll) {
 
 // isOver reports whether the poll has ended, and all who voted are marked.
 func (p *Poll) isOver() bool {
-	return p.job.GetStage().Final() && p.Batches >= p.job.GetTurnout().GetBatches() && p.Replacing == nil && p.Adding == nil && p.Trouble == ""
+	return p.job.GetStage().Final() && p.Batches >= p.job.GetTurnout().GetBatches() && p.Issuing == nil && p.Trouble == ""
 }
 
 func (d *Desk) catchUp(ctx context.Context, id string) error {
@@ -50,11 +50,25 @@ func (d *Desk) finishWrites(ctx context.Context, id string) error {
 	if err := d.settleLaunch(ctx, id); err != nil {
 		return err
 	}
-	if _, err := d.settleAddition(ctx, id); err != nil {
+	p, err := getPoll(d.db, id)
+	if err != nil || p.Issuing == nil || p.Issuing.File != "" { // which is for "poll issue" to finish
 		return err
 	}
-	_, err := d.settleReplacement(ctx, id)
+	_, err = d.settleIssuing(ctx, id)
 	return err
+}
+
+// noteRecord keeps the network's record of a poll.
+func (d *Desk) noteRecord(id string, job *api.Job) error {
+	return d.change(id, func(_ *sql.Tx, p *Poll) error {
+		if err := d.checkSamePoll(p, job); err != nil {
+			return err
+		}
+		if job.GetStage() < p.job.GetStage() { // from a gateway that is behind
+			return nil
+		}
+		return p.setJob(job)
+	})
 }
 
 // Refresh fetches a launched poll's record, and marks who has voted.
@@ -73,16 +87,7 @@ func (d *Desk) Refresh(ctx context.Context, id string) error {
 	if err != nil {
 		return err
 	}
-	if err := d.checkSamePoll(p, job); err != nil {
-		return err
-	}
-	err = d.change(id, func(_ *sql.Tx, p *Poll) error {
-		if job.GetStage() < p.job.GetStage() { // from a gateway that is behind
-			return nil
-		}
-		return p.setJob(job)
-	})
-	if err != nil {
+	if err := d.noteRecord(id, job); err != nil {
 		return err
 	}
 	from, err := d.whereToGoOn(ctx, c, p)
@@ -125,7 +130,7 @@ func (d *Desk) whereToGoOn(ctx context.Context, c *client.Client, p *Poll) (uint
 	d.refreshed.forget(p.ID) // so that nobody is reminded meanwhile
 	return 0, d.change(p.ID, func(tx *sql.Tx, p *Poll) error {
 		p.Batches, p.LastBatch = 0, nil
-		_, err := tx.Exec("UPDATE voters SET voted = 0 WHERE poll = ?", p.ID)
+		_, err := tx.Exec("DELETE FROM turnout WHERE poll = ?", p.ID)
 		return err
 	})
 }
@@ -151,7 +156,7 @@ func (d *Desk) markVoted(id string, from uint32, page client.VotedPage) error {
 		if p.Batches == from {
 			p.Batches, p.LastBatch = page.Next, page.Last
 		}
-		_, err := tx.Exec("UPDATE voters SET voted = 1 WHERE poll = ? AND NOT voted AND serial IN (SELECT value FROM json_each(?))", id, string(numbers))
+		_, err := tx.Exec("INSERT OR IGNORE INTO turnout SELECT ?, value FROM json_each(?)", id, string(numbers))
 		return err
 	})
 }

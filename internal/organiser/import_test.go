@@ -19,7 +19,7 @@ import (
 func TestAnOfficesSpreadsheet(t *testing.T) {
 	o := &office{T: t}
 	var err error
-	o.Desk, err = Open(Config{Path: filepath.Join(t.TempDir(), "desk.sqlite")})
+	o.Desk, err = Open(Config{Keys: testKeys, Path: filepath.Join(t.TempDir(), "desk.sqlite")})
 	o.must(err)
 	defer o.Close()
 	id, err := o.NewDraft(draft("1h"))
@@ -46,7 +46,7 @@ func TestAFilesLongCellsAreNotAllSentToThePage(t *testing.T) {
 	t.Parallel()
 	o := &office{T: t}
 	var err error
-	o.Desk, err = Open(Config{Path: filepath.Join(t.TempDir(), "desk.sqlite")})
+	o.Desk, err = Open(Config{Keys: testKeys, Path: filepath.Join(t.TempDir(), "desk.sqlite")})
 	o.must(err)
 	defer o.Close()
 	long, wide := strings.Repeat("<", 20_000), strings.Repeat(","+strings.Repeat("<", 100), 50)
@@ -78,7 +78,7 @@ func TestBugOrganiserImportDropsTheFirstVoter(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			o := &office{T: t}
 			var err error
-			o.Desk, err = Open(Config{Path: filepath.Join(t.TempDir(), "console.sqlite")})
+			o.Desk, err = Open(Config{Keys: testKeys, Path: filepath.Join(t.TempDir(), "console.sqlite")})
 			o.must(err)
 			defer o.Close()
 			id, err := o.NewDraft(draft("1h"))
@@ -97,7 +97,7 @@ func TestNoVoterIsTakenForATitleOrForHeadings(t *testing.T) {
 	t.Parallel()
 	o := &office{T: t}
 	var err error
-	o.Desk, err = Open(Config{Path: filepath.Join(t.TempDir(), "desk.sqlite")})
+	o.Desk, err = Open(Config{Keys: testKeys, Path: filepath.Join(t.TempDir(), "desk.sqlite")})
 	o.must(err)
 	defer o.Close()
 	for file, reading := range map[string]Reading{
@@ -121,7 +121,7 @@ func TestNoVoterIsTakenForATitleOrForHeadings(t *testing.T) {
 func imported(t *testing.T, file string) *Import {
 	o := &office{T: t}
 	var err error
-	o.Desk, err = Open(Config{Path: filepath.Join(t.TempDir(), "desk.sqlite")})
+	o.Desk, err = Open(Config{Keys: testKeys, Path: filepath.Join(t.TempDir(), "desk.sqlite")})
 	o.must(err)
 	defer o.Close()
 	id, err := o.NewDraft(draft("1h"))

@@ -47,7 +47,7 @@ func (d *Desk) Launch(ctx context.Context, id string, most uint64) error {
 		if number != 0 {
 			now.Notice = launchedBefore
 		}
-		return insertVoters(tx, id, 0, proposed.voters, proposed.serials())
+		return now.enrol(tx, numbered(proposed.voters, 0, client.ShuffledNumbers(proposed.registrar, len(proposed.voters))))
 	})
 	if err != nil {
 		return err
@@ -132,7 +132,7 @@ func (d *Desk) settleLaunch(ctx context.Context, id string) error {
 			return nil
 		}
 		p.Notice = "The poll was not launched. " + Explain(refusal)
-		_, err := tx.Exec("DELETE FROM voters WHERE poll = ?", id)
+		_, err := tx.Exec("DELETE FROM members WHERE roll = ?", p.rollID)
 		return err
 	})
 	if err == nil && number == 0 {

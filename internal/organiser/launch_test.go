@@ -164,7 +164,7 @@ func TestBugOneGatewayMakesTheOrganiserPayTwice(t *testing.T) {
 func TestBugAGatewayIsItsOwnWitnessInTheConsole(t *testing.T) {
 	t.Parallel()
 	o, network := newLoneOffice(t)
-	_, err := o.db.Exec(`UPDATE settings SET value = json_set(value, '$.gateways', json('[]')) WHERE name = 'network'`)
+	_, err := o.db.Exec(`UPDATE settings SET value = seal(json_set(CAST(unseal(value) AS TEXT), '$.gateways', json('[]'))) WHERE name = 'network'`)
 	o.must(err)
 	listed, _ := url.Parse(network.GatewayURLs()[0])
 	alias := httptest.NewServer(httputil.NewSingleHostReverseProxy(listed))

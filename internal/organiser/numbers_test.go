@@ -199,14 +199,14 @@ func TestBugOrganiserDuplicateUndoesCorrections(t *testing.T) {
 // elsewhere returns a desk on another computer, restored from a backup of this one as it is now.
 func (o *office) elsewhere() *office {
 	var backup bytes.Buffer
-	o.must(o.Backup(&backup))
+	o.must(o.Backup(&backup, passphrase))
 	other, config := &office{T: o.T, id: o.id}, o.config
 	config.Path = filepath.Join(o.TempDir(), "console.sqlite")
 	var err error
 	other.Desk, err = Open(config)
 	o.must(err)
 	o.Cleanup(func() { other.Close() })
-	_, err = other.Restore(&backup)
+	_, err = other.Restore(&backup, typing(passphrase))
 	o.must(err)
 	return other
 }
@@ -243,7 +243,7 @@ func TestAnAddedVoterHasNoLinkUntilTheNetworkHasCountedIt(t *testing.T) {
 	o.losingReply(func(ctx context.Context) error { return o.AddVoter(ctx, o.id, roll.Voter{Name: "Late", Weight: 1}) })
 	_, err := o.Link(o.id, 30)
 	o.refused(err, "no such voter")
-	_, err = o.Restore(strings.NewReader(""))
+	_, err = o.Restore(strings.NewReader(""), typing(passphrase))
 	o.refused(err, "waiting for the network")
 	o.restart()
 	o.await(func(s Status) bool { return s.Voters == 31 })

@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"database/sql"
 	"encoding/json"
+	"errors"
 	"slices"
 	"strings"
 	"time"
@@ -12,7 +13,6 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/organiser/plan"
-	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 )
 
 // A Stage is how far a poll has come, in an organiser's words.
@@ -28,32 +28,17 @@ const (
 	Failed    Stage = "failed"
 )
 
-// A Poll is one row of the table of polls.
+// A Poll is one row of the table of polls, with its roll.
 type Poll struct {
 	Public
+	Roll `json:"-"`
 	// Request is kept while the poll is launching.
 	Request []byte `json:"request,omitempty"`
-	// Registrar is the seed of the key that signs the passes.
-	Registrar []byte `json:"registrar,omitempty"`
-	// Record is the latest api.Job, and Batches is how many of its batches the voters' table reflects.
+	// Record is the latest api.Job, and Batches is how many of its batches the table of turnout reflects.
 	Record  []byte `json:"record,omitempty"`
 	Batches uint32 `json:"batches,omitempty"`
 	// LastBatch is a digest of the last of those, unless version 2.0 read it.
 	LastBatch []byte `json:"last_batch,omitempty"`
-	// Replacing is the replacement of a link that is under way.
-	Replacing *replacement `json:"replacing,omitempty"`
-	// Adding is the addition of a voter that is under way.
-	Adding *addition `json:"adding,omitempty"`
-	// Recalled are voters who got their links from a desk whose file is lost.
-	Recalled roll.Roll `json:"recalled,omitempty"`
-	// Revocations are the voter numbers that the log is known to have revoked, in order. This desk has Replaced some,
-	// and has been Told where the new links of others went: to their holders' present addresses, or to one of Reached.
-	Revocations []uint32 `json:"revocations,omitempty"`
-	Replaced    []uint32 `json:"replaced,omitempty"`
-	Told        []uint32 `json:"told,omitempty"`
-	Reached     []string `json:"reached,omitempty"`
-	// Renewed are the numbers that replaced others, in a poll of the command line. Its voters' ids do not show that.
-	Renewed []uint32 `json:"renewed,omitempty"`
 	// Notes is how many gateways' late counts of their lines the saved result has.
 	Notes int `json:"notes,omitempty"`
 
@@ -129,10 +114,14 @@ func (p *Poll) need(stage Stage) error {
 const ErrClosed = Problem("This poll has closed.")
 
 func queryPolls(s source, condition string, args ...any) (polls []*Poll, err error) {
-	texts, err := list(s, func(text *[]byte) []any { return []any{text} }, "SELECT record FROM polls "+condition, args...)
-	for _, text := range texts {
+	type row struct {
+		record []byte
+		roll   int64
+	}
+	rows, err := list(s, func(r *row) []any { return []any{&r.record, &r.roll} }, "SELECT record, roll FROM polls "+condition, args...)
+	for _, row := range rows {
 		p := &Poll{job: new(api.Job)}
-		if err := json.Unmarshal(text, p); err != nil {
+		if err := errors.Join(json.Unmarshal(row.record, p), getRoll(s, row.roll, &p.Roll)); err != nil {
 			return nil, err
 		}
 		if err := proto.Unmarshal(p.Record, p.job); err != nil {
@@ -157,8 +146,16 @@ func getPoll(s source, id string) (*Poll, error) {
 }
 
 func putPoll(s source, p *Poll) error {
+	if err := putRoll(s, &p.Roll); err != nil {
+		return err
+	}
+	record, err := json.Marshal(p)
+	if err != nil {
+		return err
+	}
 	// SQLite writes nothing if the row is the same.
-	return putJSON(s, "INSERT INTO polls VALUES (?, ?) ON CONFLICT DO UPDATE SET record = excluded.record", p.ID, p)
+	_, err = s.Exec("INSERT INTO polls VALUES (?, ?, ?) ON CONFLICT DO UPDATE SET record = excluded.record", p.ID, p.rollID, string(record))
+	return err
 }
 
 // change edits a poll and its rows in other tables, all or nothing.
@@ -201,7 +198,7 @@ func newPoll(written plan.Poll) *Poll {
 func (d *Desk) NewDraft(written plan.Poll) (string, error) {
 	p := newPoll(written)
 	d.newDrafts.Store(p.ID, nil)
-	return p.ID, putPoll(d.db, p)
+	return p.ID, d.transact(func(tx *sql.Tx) error { return putPoll(tx, p) })
 }
 
 // SaveDraft takes a plan however unfinished it is.
@@ -215,9 +212,9 @@ func (d *Desk) SaveDraft(id string, written plan.Poll) error {
 // Dismiss clears a poll's notice.
 func (d *Desk) Dismiss(id string) error { return d.set(id, func(p *Poll) { p.Notice = "" }) }
 
-// Delete forgets a poll and its voters. One that is under way is refused, since its key would be lost.
+// Delete forgets a poll, and its roll unless another poll has that too. One that is under way is refused, since its key would be lost.
 func (d *Desk) Delete(id string) error {
-	return d.transact(func(tx *sql.Tx) error {
+	err := d.transact(func(tx *sql.Tx) error {
 		p, err := getPoll(tx, id)
 		if err != nil {
 			return err
@@ -225,7 +222,16 @@ func (d *Desk) Delete(id string) error {
 		if !slices.Contains([]Stage{Draft, Complete, Failed}, p.Stage()) {
 			return Problem("A poll cannot be deleted while it is under way.")
 		}
-		_, err = tx.Exec("DELETE FROM polls WHERE id = ?", id)
+		if _, err := tx.Exec("DELETE FROM polls WHERE id = ?", id); err != nil {
+			return err
+		}
+		_, err = tx.Exec("DELETE FROM rolls WHERE id NOT IN (SELECT roll FROM polls)")
 		return err
 	})
+	if err != nil {
+		return err
+	}
+	// secure_delete misses the copies that rows left behind when they moved between pages.
+	_, err = d.db.Exec("VACUUM")
+	return err
 }

@@ -39,19 +39,13 @@ func (p privateFiles) OpenFilename(name *vfs.Filename, flags vfs.OpenFlag) (vfs.
 }
 
 // openPrivate opens a database whose files no other user can open.
-func openPrivate(path string) (*sql.DB, error) {
+func openPrivate(path string, setUp func(*sqlite3.Conn) error) (*sql.DB, error) {
 	if err := keepOthersOut(path); err != nil {
 		return nil, err
 	}
-	if err := retireOpenLog(path); err != nil {
-		return nil, err
-	}
-	return openDatabase(path)
-}
-
-func openDatabase(path string) (*sql.DB, error) {
-	name := "file:" + url.PathEscape(filepath.ToSlash(path)) + "?vfs=" + privateVFS
-	db, err := driver.Open(name, func(conn *sqlite3.Conn) error { return conn.Exec(pragmas) })
+	// A transaction that began by reading could not wait for another process's write.
+	name := "file:" + url.PathEscape(filepath.ToSlash(path)) + "?_txlock=immediate&vfs=" + privateVFS
+	db, err := driver.Open(name, setUp)
 	if err != nil {
 		return nil, err
 	}
@@ -63,20 +57,6 @@ func openDatabase(path string) (*sql.DB, error) {
 func isOpenToOthers(path string) bool {
 	info, err := os.Stat(path)
 	return err == nil && info.Mode().Perm()&0o077 != 0 && runtime.GOOS != "windows"
-}
-
-// retireOpenLog gets rid of a readable log that version 2.0 left. Somebody may have it open,
-// so nothing more may go into it. SQLite moves a log into the database, and deletes it, when it closes.
-func retireOpenLog(path string) error {
-	if !isOpenToOthers(path+"-wal") && !isOpenToOthers(path+"-journal") {
-		return nil
-	}
-	db, err := openDatabase(path)
-	if err != nil {
-		return err
-	}
-	_, err = db.Exec("PRAGMA wal_checkpoint(TRUNCATE)")
-	return errors.Join(err, db.Close())
 }
 
 // keepOthersOut mends a database that was copied here with another mode.

@@ -30,7 +30,7 @@ func TestBugOrganiserSecretsAreInAFileThatOthersCanRead(t *testing.T) {
 	network := devnettest.Start(t, devnet.Config{Gateways: 1, Stakes: devnet.EqualStakes(1)})
 	o := &office{T: t}
 	var err error
-	o.Desk, err = Open(Config{Path: filepath.Join(dir, "console.sqlite")})
+	o.Desk, err = Open(Config{Keys: testKeys, Path: filepath.Join(dir, "console.sqlite")})
 	o.must(err)
 	defer o.Close()
 	o.must(o.Join(t.Context(), network.GatewayURLs()[0], describe(network.Genesis).ID))
@@ -53,11 +53,7 @@ func TestBugOrganiserSecretsAreInAFileThatOthersCanRead(t *testing.T) {
 // Version 2.0 was killed, and left a log that another user has opened.
 func TestAReadableLogIsRetired(t *testing.T) {
 	o := &office{T: t}
-	old, path := filepath.Join(t.TempDir(), "old.sqlite"), filepath.Join(t.TempDir(), "what? 100% #1.sqlite")
-	killed, err := Open(Config{Path: old})
-	o.must(err)
-	defer killed.Close()
-	o.must(killed.SetMail(Mail{Server: post.Server{Host: "smtp.example.org"}}))
+	old, path := filepath.Join(unpack(t, "2.0"), "console", "console.sqlite"), filepath.Join(t.TempDir(), "what? 100% #1.sqlite")
 	for _, suffix := range []string{"", "-wal"} {
 		content, err := os.ReadFile(old + suffix)
 		o.must(err)
@@ -67,10 +63,10 @@ func TestAReadableLogIsRetired(t *testing.T) {
 	o.must(err)
 	defer spy.Close()
 
-	o.Desk, err = Open(Config{Path: path})
+	o.Desk, err = Open(Config{Keys: testKeys, Path: path})
 	o.must(err)
 	defer o.Close()
-	if m, _ := o.Mail(); m.Host != "smtp.example.org" {
+	if m, _ := o.Mail(); m.Host != "127.0.0.1" {
 		t.Errorf("what was in the log is lost: %+v", m)
 	}
 	o.must(o.SetMail(Mail{Server: post.Server{Password: "the-new-password"}}))

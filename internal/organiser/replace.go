@@ -1,144 +1,78 @@
 package organiser
 
 import (
-	"cmp"
 	"context"
-	"database/sql"
-	"errors"
-	"fmt"
 	"slices"
 
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 )
-
-// A replacement moves a voter to a new number, once the old one is revoked.
-type replacement struct {
-	Voter    uint32 `json:"voter"`
-	From, To uint32
-	Email    string `json:"email"`
-}
 
 // Replace revokes a voter's link on the ledger, unless it has voted. Only then does it
 // make a new one, for this address. If the answer is lost, [Desk.Run] finishes it.
 func (d *Desk) Replace(ctx context.Context, id string, voter uint32, email string) error {
-	d.acting.Lock()
-	defer d.acting.Unlock()
-	ctx, cancel := context.WithTimeout(ctx, 2*patience)
-	defer cancel()
-	public, err := d.witnessedRoll(ctx, id)
-	if err != nil {
-		return err
-	}
-	// In this order, the count above cannot include another copy's replacement of this very link.
-	if err := d.checkNotRevoked(ctx, id, voter); err != nil {
-		return err
-	}
-	err = d.changeVoters(id, func(p *Poll, voters []Voter) (err error) {
-		p.Replacing, err = p.planReplacement(voter, email, voters, public)
-		p.Notice = ""
-		return err
+	return d.issue(ctx, id, "The link is not replaced yet", func(c census) (*Issuing, error) {
+		place := slices.IndexFunc(c.voters, func(v Voter) bool { return v.ID == voter })
+		if place < 0 {
+			return nil, errNoSuchVoter
+		}
+		return c.planReplacement(c.voters[place].Serial, email, nil)
 	})
-	if err != nil {
-		return err
-	}
-	refusal, err := d.settleReplacement(ctx, id)
-	if err != nil {
-		return Problem("The link is not replaced yet, and will be as soon as the network confirms it. " + Explain(err))
-	}
-	return cmp.Or(refusal, d.Dismiss(id)) // the caller is told, so no notice is needed
 }
 
-func (p *Poll) planReplacement(voter uint32, email string, voters []Voter, public client.Roll) (*replacement, error) {
-	serial, err := freeSerial(p, voters, public)
+// planReplacement moves the holder of a number to a spare one, at this address. First is as in an [Addition].
+func (c census) planReplacement(old uint32, email string, first *uint32) (*Issuing, error) {
+	if err := c.checkOpen(); err != nil {
+		return nil, err
+	}
+	if old >= c.next() {
+		return nil, RollError{Obstacle: NumberUnused, Number: old}
+	}
+	serial, err := c.firstNumber(first)
 	if err != nil {
 		return nil, err
 	}
-	place := slices.IndexFunc(voters, func(v Voter) bool { return v.ID == voter })
-	if place < 0 {
-		return nil, errNoSuchVoter
+	if c.isCounted() && c.isRevoked(old) && slices.Contains(c.Revoking, old) {
+		// The network has counted this replacement already, so it is planned as things stood before that.
+		before := *c.Poll
+		before.Revocations = without(c.Revocations, old)
+		c.Poll, c.public.Revoked = &before, c.public.Revoked-1
+		serial = c.next()
 	}
-	old, moved := voters[place], voters[place].Voter
+	holder, isHeld := c.holder(old)
+	_, isTaken := c.holder(serial)
+	switch {
+	case first != nil && c.isCounted():
+		return nil, RollError{Obstacle: FirstNotWanted}
+	case isTaken, slices.Contains(c.retired(), serial):
+		return nil, RollError{Obstacle: NumberTaken, Number: serial}
+	case !isHeld && slices.Contains(c.retired(), old):
+		return nil, RollError{Obstacle: NumberRetired, Number: old}
+	case !isHeld:
+		return nil, RollError{Obstacle: HolderUnknown, Number: old}
+	case serial >= c.job.Spec().GetMaxVoters():
+		return nil, RollError{Obstacle: NoSpareNumber}
+	}
+	moved, err := c.readdress(holder, email)
+	return &Issuing{First: serial, Voters: roll.Roll{moved}, Replaces: &old}, err
+}
+
+// readdress holds a new address to the rules of a roll.
+func (c census) readdress(holder Voter, email string) (_ roll.Voter, err error) {
+	if email == holder.Email {
+		return holder.Voter, nil
+	}
+	moved := holder
 	moved.Email = email
-	moved, err = checkNewcomer(moved, slices.Delete(p.members(voters), place, place+1))
-	if err == nil && moved.Key() != old.Key() { // the new address may have a link that the desk does not know of
-		err = cmp.Or(p.checkWhole(voters, public), p.checkNotReached(moved))
+	moved.Voter, err = checked(moved.Voter)
+	if err != nil || moved.Key() == holder.Key() {
+		return moved.Voter, err
 	}
-	if err != nil {
-		return nil, err
+	if c.checkNotListed(slices.Values([]Voter{moved}), c.Reached) != nil {
+		return moved.Voter, RollError{Obstacle: AddressTaken, Voter: moved.Voter}
 	}
-	return &replacement{Voter: voter, From: old.Serial, To: serial, Email: moved.Email}, nil
+	return moved.Voter, c.checkWhole() // the new address may have a link that the store does not know of
 }
 
-// checkNotRevoked keeps a desk that was restored from a backup from giving one voter two live links.
-func (d *Desk) checkNotRevoked(ctx context.Context, id string, voter uint32) error {
-	i, err := d.issuer(id)
-	if err != nil || i.Replacing != nil { // which is refused later
-		return err
-	}
-	v, err := getVoter(d.db, id, voter)
-	if err != nil {
-		return err
-	}
-	revoked, err := i.client.IsRevoked(ctx, i.Number, v.Serial)
-	if revoked {
-		return Problem("This voter was given a new link after the backup that you restored was made. Another would let them vote twice.")
-	}
-	return err
-}
-
-// settleReplacement needs d.acting. After an error the replacement is still under way, and after a refusal it is given up.
-func (d *Desk) settleReplacement(ctx context.Context, id string) (refusal, err error) {
-	p, err := getPoll(d.db, id)
-	if err != nil || p.Replacing == nil {
-		return nil, err
-	}
-	c, err := d.connect()
-	if err != nil {
-		return nil, err
-	}
-	r := p.Replacing
-	refusal = d.revoke(ctx, c, p, r)
-	if refusal != nil && !p.isHopeless(refusal) {
-		return nil, refusal
-	}
-	return refusal, d.change(id, func(tx *sql.Tx, p *Poll) error {
-		p.Replacing = nil
-		if refusal != nil {
-			v, err := getVoter(tx, id, r.Voter)
-			p.Notice = fmt.Sprintf("%s was not given a new link. %s", v.Label(), Explain(refusal))
-			return err
-		}
-		p.Replaced = append(p.Replaced, r.From)
-		_, err := tx.Exec("UPDATE voters SET serial = ?, email = ? WHERE poll = ? AND id = ?", r.To, r.Email, id, r.Voter)
-		if err != nil {
-			return err
-		}
-		return inviteNewLink(tx, p, r.Voter)
-	})
-}
-
-// revoke returns nil once the old link is revoked, and the number r.To is this desk's to give out. It may change that number.
-func (d *Desk) revoke(ctx context.Context, c *client.Client, p *Poll, r *replacement) (err error) {
-	r.To, err = c.NumberForReplacing(ctx, p.job, r.From, r.To)
-	if err != nil {
-		return err
-	}
-	if r.To >= p.job.Spec().GetMaxVoters() {
-		return errOtherCopy
-	}
-	if err := d.set(p.ID, func(p *Poll) { p.Replacing = r }); err != nil {
-		return err
-	}
-	err = c.RevokeToReplace(ctx, d.registrar(p), p.job, r.From)
-	if errors.Is(err, client.ErrOvertaken) {
-		return errNoSpareLink
-	}
-	if err != nil {
-		return err
-	}
-	r.To, err = c.NumberOfRevocation(ctx, p.job, r.From, r.To)
-	if errors.Is(err, client.ErrOvertaken) {
-		return errOtherCopy
-	}
-	return err
+func without(serials []uint32, serial uint32) []uint32 {
+	return slices.DeleteFunc(slices.Clone(serials), func(other uint32) bool { return other == serial })
 }

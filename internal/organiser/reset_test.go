@@ -104,7 +104,7 @@ func TestWhoHasVotedIsReadAgainAfterAResetHasLostBallots(t *testing.T) {
 	}
 	// hadRead leaves the desk as if it had read so many batches of a lost log, with voter 9 in them.
 	hadRead := func(batches uint32) {
-		_, err := o.db.Exec("UPDATE voters SET voted = (id = 9)")
+		_, err := o.db.Exec("DELETE FROM turnout; INSERT INTO turnout SELECT poll, serial FROM voters WHERE id = 9")
 		o.must(err)
 		o.must(o.set(o.id, func(p *Poll) { p.Batches, p.LastBatch = batches, []byte("lost") }))
 	}

@@ -1,7 +1,6 @@
 package organiser
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/ed25519"
@@ -121,17 +120,6 @@ func deriveRegistrar(account ed25519.PrivateKey, id string, voters roll.Roll) ed
 func (p *proposal) nonce() client.Nonce {
 	digest := sha256.Sum256(append(p.registrar.Seed(), "nonce"...))
 	return client.Nonce(digest[:])
-}
-
-// serials shuffles the voter numbers. Which numbers have voted is public, and in the
-// roll's order they would tell anyone with a members' list who has. The key decides, so every attempt agrees.
-func (p *proposal) serials() []uint32 {
-	serials, lots := make([]uint32, len(p.voters)), make([][sha256.Size]byte, len(p.voters))
-	for i := range serials {
-		serials[i], lots[i] = uint32(i), sha256.Sum256(fmt.Appendf(p.registrar.Seed(), "order %d", i))
-	}
-	slices.SortFunc(serials, func(a, b uint32) int { return bytes.Compare(lots[a][:], lots[b][:]) })
-	return serials
 }
 
 // A Review is what to know before launching.

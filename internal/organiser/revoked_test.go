@@ -111,7 +111,7 @@ func (o *office) loseReplacement(voter uint32) {
 	v, err := getVoter(o.db, o.id, voter)
 	o.must(err)
 	o.must(o.set(o.id, func(p *Poll) { p.Revocations, p.Replaced = []uint32{v.Serial}, []uint32{v.Serial} }))
-	_, err = o.db.Exec("UPDATE voters SET serial = 30 WHERE poll = ? AND id = ?", o.id, voter)
+	_, err = o.db.Exec("UPDATE members SET serial = 30 WHERE id = ?", voter)
 	o.must(err)
 }
 
@@ -184,14 +184,11 @@ func TestBugTwoDesksAtOnceGiveOneAddressTwoLinks(t *testing.T) {
 	o, _ := newLoneOffice(t)
 	openWithSpares(o)
 	other := o.elsewhere()
-	public, err := o.witnessedRoll(t.Context(), o.id)
-	o.must(err)
-	o.must(o.changeVoters(o.id, func(p *Poll, voters []Voter) (err error) { // the first half of Replace
-		p.Replacing, err = p.planReplacement(5, "right@example.org", voters, public)
-		return err
+	o.must(o.beginIssuing(t.Context(), o.id, func(c census) (*Issuing, error) {
+		return c.planReplacement(c.voters[5].Serial, "right@example.org", nil)
 	}))
 	o.must(other.add("right@example.org"))
-	refusal, err := o.settleReplacement(t.Context(), o.id)
+	refusal, err := o.settleIssuing(t.Context(), o.id)
 	o.must(err)
 	if refusal == nil && o.vote(o.link(5)) == nil && o.vote(other.link(30)) == nil {
 		t.Error("two links for one address have voted")

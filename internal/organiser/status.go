@@ -122,11 +122,11 @@ func (d *Desk) Status(id string) (Status, error) {
 		s.Weighted = s.Weighted || v.Weight != 1
 	}
 	if p.Stage() == Voting {
-		public := d.bestRoll(p)
-		s.Unlisted, s.Untold = p.unlisted(voters, public), p.untold(voters, public)
+		c := census{p, voters, d.bestRoll(p)}
+		s.Unlisted, s.Untold = c.unlisted(), c.untold()
 	}
-	if next, full := freeSerial(p, voters, p.shownRoll()); full == nil {
-		s.Spare = p.job.Spec().GetMaxVoters() - next
+	if p.Issuing == nil {
+		s.Spare = census{p, voters, p.shownRoll()}.spare()
 	}
 	return s, err
 }

@@ -72,9 +72,13 @@ type office struct {
 	kill    func()
 }
 
+// passphrase is another for each console.
+func (o *office) passphrase() string { return "größer, 100% " + o.dir }
+
 // startConsole runs the product's own command, and opens the address that it prints.
 func (o *office) startConsole() {
 	command := exec.Command(o.binary, "console", "--dir", o.dir)
+	command.Env = append(os.Environ(), "QUORUMGLASS_PASSPHRASE="+o.passphrase())
 	command.Stderr = o.t.Output()
 	output, err := command.StdoutPipe()
 	must(o.t, err)
@@ -306,7 +310,7 @@ func (o *office) backUp(open string) {
 	o.visit("#/settings")
 	o.await("#balance", "")
 	o.inspect("console-settings")
-	backup := o.download("#backup", "quorumglass-backup-"+time.Now().Format(time.DateOnly)+".sqlite")
+	backup := o.download("#backup", "quorumglass-backup-"+time.Now().Format(time.DateOnly)+".age")
 	o.visit(open + "/voters")
 	o.addVoter("Add a voter", "after@example.org")
 	o.await("#outcome", "is added")
@@ -315,9 +319,13 @@ func (o *office) backUp(open string) {
 	o.click("#replace")
 	o.await("#outcome", "The old link can no longer vote")
 	o.kill()
+	passphrase := o.passphrase()
 	o.dir = o.t.TempDir()
 	o.startConsole()
 	o.upload("restore", backup)
+	o.click("#confirm")
+	o.await("dialog[open]", "not this backup's passphrase")
+	o.fill("restore-passphrase", passphrase)
 	o.click("#confirm")
 	o.await("main tr", "spring ballot")
 	o.await("main tr", "Result ready")

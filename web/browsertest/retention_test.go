@@ -14,6 +14,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/organiser"
 	"github.com/quorumglass/quorumglass/internal/organiser/plan"
+	"github.com/quorumglass/quorumglass/internal/organiser/vault"
 )
 
 func TestTheExplorerAndTheConsoleSayWhenTheProofsHaveOutlivedTheRetention(t *testing.T) {
@@ -54,7 +55,8 @@ func TestTheExplorerAndTheConsoleSayWhenTheProofsHaveOutlivedTheRetention(t *tes
 // launchAndShut leaves a brief poll with one ballot in the folder of a console that does not run.
 func (o *office) launchAndShut() (id string, poll *client.Poll) {
 	t, ctx := o.t, o.t.Context()
-	desk, err := organiser.Open(organiser.Config{Path: filepath.Join(o.dir, "console.sqlite")})
+	keeper := vault.Keeper{PreferPassphrase: true, Passphrase: func(bool) (string, error) { return o.passphrase(), nil }}
+	desk, err := organiser.Open(organiser.Config{Path: filepath.Join(o.dir, "console.sqlite"), Keys: keeper.Key})
 	must(t, err)
 	defer desk.Close()
 	must(t, desk.Join(ctx, o.GatewayURLs()[0], fmt.Sprintf("%x", o.Genesis.ID())))

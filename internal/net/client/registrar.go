@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"crypto/ed25519"
 	"crypto/hmac"
@@ -8,15 +9,15 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
-// A pass names its poll only by number, and a reset that loses polls gives their numbers out again. The
-// passes of a lost poll would then count in a new one that has the same registrar. So once a ledger has
-// been reset, each request gets a registrar of its own, which the organiser's key and the request's nonce give.
+// Each request gets a registrar of its own, which the organiser's key and the request's nonce give. So the key that pays
+// signs no pass, and the passes of a poll that a reset has lost cannot count in the next one to get its number.
 
 // ErrNotRegistrar means that a key cannot sign a poll's passes.
 var ErrNotRegistrar = errors.New("this key is not the registrar")
@@ -40,27 +41,24 @@ func (c *Client) WasResetWithin(ctx context.Context, span time.Duration) (bool, 
 	})
 }
 
-// NewRegistrar returns the registrar for a request that will have this nonce.
-func (c *Client) NewRegistrar(ctx context.Context, key ed25519.PrivateKey, nonce Nonce) (ed25519.PrivateKey, error) {
+// NamedRegistrar is for an organiser who has set a key apart for passes, perhaps to sign them in another program.
+// It returns that very key, unless the ledger has been reset.
+func (c *Client) NamedRegistrar(ctx context.Context, key ed25519.PrivateKey, nonce Nonce) (ed25519.PrivateKey, error) {
 	wasReset, err := c.WasReset(ctx)
 	if err != nil || !wasReset {
 		return key, err
 	}
-	return deriveRegistrar(key, nonce[:]), nil
+	return DeriveRegistrar(key, nonce[:]), nil
 }
 
-// RequestAsRegistrar is [Client.Request] for a poll whose passes are signed with key, by way of [Client.RegistrarOf].
+// RequestAsRegistrar is [Client.Request] for a poll with a registrar of its own, which [Client.RegistrarOf] finds again.
 func (c *Client) RequestAsRegistrar(ctx context.Context, key ed25519.PrivateKey, spec *api.JobSpec) (uint64, error) {
 	quote, err := c.Quote(ctx, spec)
 	if err != nil {
 		return 0, err
 	}
 	nonce := records.NewNonce()
-	registrar, err := c.NewRegistrar(ctx, key, nonce)
-	if err != nil {
-		return 0, err
-	}
-	quote.Spec.Registrar = registrar.Public().(ed25519.PublicKey)
+	quote.Spec.Registrar = DeriveRegistrar(key, nonce[:]).Public().(ed25519.PublicKey)
 	request, err := c.SignRequestWith(ctx, key, quote.Spec, nonce)
 	if err != nil {
 		return 0, err
@@ -68,15 +66,16 @@ func (c *Client) RequestAsRegistrar(ctx context.Context, key ed25519.PrivateKey,
 	return c.Settle(ctx, request)
 }
 
-func deriveRegistrar(key ed25519.PrivateKey, nonce []byte) ed25519.PrivateKey {
+// DeriveRegistrar returns the registrar of its own that an organiser's request with this nonce has.
+func DeriveRegistrar(key ed25519.PrivateKey, nonce []byte) ed25519.PrivateKey {
 	mac := hmac.New(sha256.New, key.Seed())
 	fmt.Fprintf(mac, "quorumglass/v2/request-registrar\n%x\n", nonce)
 	return ed25519.NewKeyFromSeed(mac.Sum(nil))
 }
 
-// RegistrarIn returns the key that signs the passes of a request: this one, or what [Client.NewRegistrar] made of it.
+// RegistrarIn returns the key that signs the passes of a request: this one, or what [DeriveRegistrar] made of it.
 func RegistrarIn(spec *api.JobSpec, nonce []byte, key ed25519.PrivateKey) (ed25519.PrivateKey, error) {
-	for _, registrar := range []ed25519.PrivateKey{key, deriveRegistrar(key, nonce)} {
+	for _, registrar := range []ed25519.PrivateKey{key, DeriveRegistrar(key, nonce)} {
 		if ed25519.PublicKey(spec.GetRegistrar()).Equal(registrar.Public()) {
 			return registrar, nil
 		}
@@ -94,4 +93,15 @@ func (c *Client) RegistrarOf(ctx context.Context, job *api.Job, key ed25519.Priv
 		return nil, err
 	}
 	return RegistrarIn(job.Spec(), nonce[:], key)
+}
+
+// ShuffledNumbers returns the voter number of each place in a roll. Which numbers have voted is public, and in the roll's
+// order they would tell anyone with a members' list who has. The key decides, so the same numbers can be made again.
+func ShuffledNumbers(key ed25519.PrivateKey, voters int) []uint32 {
+	serials, lots := make([]uint32, voters), make([][sha256.Size]byte, voters)
+	for i := range serials {
+		serials[i], lots[i] = uint32(i), sha256.Sum256(fmt.Appendf(key.Seed(), "order %d", i))
+	}
+	slices.SortFunc(serials, func(a, b uint32) int { return bytes.Compare(lots[a][:], lots[b][:]) })
+	return serials
 }

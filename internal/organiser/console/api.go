@@ -66,14 +66,15 @@ type aboutReminder struct {
 func (c *Console) api() http.Handler {
 	d, mux := c.desk, http.NewServeMux()
 	for pattern, e := range map[string]endpoint{
-		"GET /api/home":     c.home,
-		"GET /api/look-up":  func(r call) (any, error) { return organiser.LookUp(r.ctx, r.FormValue("address")) },
-		"POST /api/join":    taking(func(r call, to struct{ Address, ID string }) error { return d.Join(r.ctx, to.Address, to.ID) }),
-		"GET /api/balance":  func(r call) (any, error) { return d.Balance(r.Context()) },
-		"GET /api/mail":     showing(c.readMail),
-		"PUT /api/mail":     c.saver.over("mail", c.readMail, taking(func(_ call, m organiser.Mail) error { return d.SetMail(m) })),
-		"POST /api/restore": func(r call) (any, error) { return d.Restore(io.LimitReader(r.Body, maxBackup)) },
-		"GET /api/ticket":   c.newTicket,
+		"GET /api/home":       c.home,
+		"GET /api/look-up":    func(r call) (any, error) { return organiser.LookUp(r.ctx, r.FormValue("address")) },
+		"POST /api/join":      taking(func(r call, to struct{ Address, ID string }) error { return d.Join(r.ctx, to.Address, to.ID) }),
+		"GET /api/balance":    func(r call) (any, error) { return d.Balance(r.Context()) },
+		"GET /api/mail":       showing(c.readMail),
+		"PUT /api/mail":       c.saver.over("mail", c.readMail, taking(func(_ call, m organiser.Mail) error { return d.SetMail(m) })),
+		"POST /api/restore":   c.restore,
+		"PUT /api/passphrase": taking(func(_ call, text string) error { c.SetPassphrase(text); return nil }),
+		"GET /api/ticket":     c.newTicket,
 
 		"POST /api/polls":                 c.newDraft,
 		"GET /api/polls/{poll}":           showing(c.readPoll),
@@ -117,7 +118,7 @@ func (c *Console) home(call) (any, error) {
 		return nil, err
 	}
 	polls, err := c.desk.List()
-	return map[string]any{"network": network, "polls": polls, "demo": c.demo}, err
+	return map[string]any{"network": network, "polls": polls, "demo": c.demo, "has_passphrase": c.knownPassphrase() != ""}, err
 }
 
 // A newReminder with no time is for now.

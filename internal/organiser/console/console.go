@@ -18,6 +18,7 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/quorumglass/quorumglass/internal/organiser"
@@ -48,6 +49,8 @@ type Console struct {
 	demo     *Demo
 	token    string
 	listener net.Listener
+	// passphrase is that of backups. It is empty until one is known.
+	passphrase atomic.Value
 }
 
 // Listen takes any free port if port is 0. Demo may be nil.

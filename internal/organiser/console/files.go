@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/quorumglass/quorumglass/internal/organiser"
 	"github.com/quorumglass/quorumglass/web"
@@ -41,11 +40,6 @@ func (c *Console) files() http.Handler {
 func saveAs(w http.ResponseWriter, name string) {
 	w.Header().Set("Content-Type", "application/octet-stream")
 	w.Header().Set("Content-Disposition", fmt.Sprintf("attachment; filename=%q", name))
-}
-
-func (c *Console) backup(w http.ResponseWriter, _ *http.Request, _ string) error {
-	saveAs(w, "quorumglass-backup-"+time.Now().Format(time.DateOnly)+".sqlite")
-	return c.desk.Backup(w)
 }
 
 func (c *Console) preview(w http.ResponseWriter, r *http.Request, poll string) error {

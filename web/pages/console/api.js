@@ -16,8 +16,8 @@ export function logIn() {
 }
 
 /** Sends a file as it is, and anything else as JSON. */
-export async function api(method, path, body) {
-  const headers = { Authorization: `Bearer ${localStorage.getItem("token")}` };
+export async function api(method, path, body, moreHeaders) {
+  const headers = { ...moreHeaders, Authorization: `Bearer ${localStorage.getItem("token")}` };
   const response = await fetch(`/api/${path}`, { method, headers, body: body instanceof Blob ? body : JSON.stringify(body) }).catch(() => null);
   if (!response) throw new Problem(`The console has stopped. ${restart}`);
   if (response.status === 401) throw new Problem("You are not logged in. Open the address that the console printed at its last start.");

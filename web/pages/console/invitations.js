@@ -4,6 +4,7 @@ import { h, notice } from "../common/dom.js";
 import { count, date, duration, number } from "../explorer/format.js";
 import { bar, card } from "../explorer/parts.js";
 import { api, get, openTab, save, saveOver } from "./api.js";
+import { backupButton } from "./backup.js";
 import { button, closeDialog, confirm, dialog, editing, form, live, localInput, zone } from "./controls.js";
 import { mailFields } from "./settings.js";
 
@@ -27,8 +28,8 @@ export async function invitationsTab({ home, poll, path, latest }) {
     ),
     h("div.stack",
       card("Backup", null,
-        h("p.small", "Only this computer can make this poll's links. Keep a backup somewhere safe: whoever has it can vote for anybody."),
-        h("div.actions", button("backup", "", "Save a backup", () => save("backup")))),
+        h("p.small", "Only this computer can make this poll's links. Keep a backup somewhere safe: whoever has it and its passphrase can vote for anybody."),
+        h("div.actions", backupButton(""))),
       card("Letters", null,
         h("p.small", "A page for each voter, with a QR code. Thousands take a minute to open."),
         h("div.actions",

@@ -3,8 +3,9 @@
 import { facts, fill, h, notice, quoted } from "../common/dom.js";
 import { duration, number } from "../explorer/format.js";
 import { card, heading } from "../explorer/parts.js";
-import { api, get, save, saveOver } from "./api.js";
-import { button, confirm, copy, editing, filePicker, form, go, live, reload } from "./controls.js";
+import { api, get, saveOver } from "./api.js";
+import { backupButton, restoreButton } from "./backup.js";
+import { button, copy, editing, form, live, reload } from "./controls.js";
 
 export function joinPage() {
   const asked = {};
@@ -60,15 +61,6 @@ export function mailFields(mail) {
   ];
 }
 
-function restoreButton() {
-  return filePicker("restore", "", "Restore a backup…", ".sqlite", (file) =>
-    confirm("Restore this backup?", "It replaces every poll and key in this console. What is here now is first saved to a file in the console's folder.", "Restore", async () => {
-      await api("POST", "restore", file);
-      go("");
-      reload();
-    }));
-}
-
 export async function settingsPage({ network }) {
   const mail = await get("mail");
   const saveMail = async () => {
@@ -86,8 +78,8 @@ export async function settingsPage({ network }) {
       h("div.stack", fundingCard(network), card("Mail", null, form("save-mail", "Save", saveMail, mailFields(mail)))),
       h("div.stack",
         card("Backup", null,
-          h("p.small", "Make one after each launch. It holds your keys, voters and mail password, so whoever has it can vote for anybody. Keep it safe."),
-          h("div.actions", button("backup", ".primary", "Save a backup", () => save("backup")), restoreButton())),
+          h("p.small", "Make one after each launch. It holds your keys, voters and mail password, encrypted. Whoever has it and its passphrase can vote for anybody."),
+          h("div.actions", backupButton(".primary"), restoreButton())),
         card("Network", null, facts(["Name", quoted(network.name)], ["Keeps ballots for", duration(network.retention_ms)]), h("pre", network.id),
           h("details", h("summary", "Has it moved?"), h("div.stack",
             form("add-address", "Add this address", addAddress, editing(moved, "moved").text("address", "Its new address", null, { required: true }))))),

@@ -1,0 +1,142 @@
+package cli
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/quorumglass/quorumglass/internal/cli/mailbox"
+	"github.com/quorumglass/quorumglass/internal/organiser"
+)
+
+// longRoll is one whose numbers come out in order once in 20! polls.
+func (s *shell) longRoll() (voters int) {
+	text := "email\n"
+	for ; voters < 20; voters++ {
+		text += fmt.Sprintf("v%d@example.org\n", voters)
+	}
+	s.write("members.csv", text)
+	return voters
+}
+
+func TestEachPollHasItsOwnRegistrarAndItsOwnOrder(t *testing.T) {
+	t.Parallel()
+	s := newShell(t)
+	var inOrder []string
+	for i := range s.longRoll() {
+		inOrder = append(inOrder, fmt.Sprint(i))
+	}
+	orders := map[string]bool{fmt.Sprint(inOrder): true}
+	for i, flags := range []string{"", "", s.ownKey(), s.ownKey()} {
+		poll := i + 1
+		s.run(createPoll + flags + "--no-wait")
+		passes := s.read(fmt.Sprintf("poll-%d-credentials.csv", poll))
+		order := regexp.MustCompile(`(?m)^\d+`).FindAllString(passes, -1)
+		if orders[fmt.Sprint(order)] || !slices.Equal(slices.Sorted(slices.Values(order)), slices.Sorted(slices.Values(inOrder))) {
+			t.Errorf("poll %d has the voter numbers %v", poll, order)
+		}
+		orders[fmt.Sprint(order)] = true
+		if isPayers := strings.Contains(passes, s.lostPass(uint64(poll))); isPayers != (flags != "") {
+			t.Errorf("with %q, the paying key signs the passes: %t", flags, isPayers)
+		}
+
+		s.loseRegister(poll)
+		s.run(fmt.Sprintf("poll issue %d --first 0 --roll members.csv", poll))
+		if s.read(fmt.Sprintf("poll-%d-credentials-from-0.csv", poll)) != passes {
+			t.Errorf("poll %d's passes are others when they are made again", poll)
+		}
+	}
+}
+
+// elsewhere returns a shell on another machine, which has only poll 1's register file.
+func (s *shell) elsewhere() *shell {
+	other := *s
+	other.dir = s.TempDir()
+	other.write(s.register(1), s.read(s.register(1)))
+	return &other
+}
+
+func TestARegisterFileIsTakenToAnotherMachineAndBack(t *testing.T) {
+	t.Parallel()
+	s := newShell(t)
+	s.run(createPoll + "--spare 5")
+	s.run("poll invite 1")
+	s.write("dee.csv", "email,group\ndee@example.org,South\n")
+	laptop, file := s.elsewhere(), s.register(1)
+	laptop.run("poll issue 1 --roll " + filepath.Join(s.dir, "dee.csv"))
+	s.write(file, laptop.read(file))
+	if said := s.run("poll invite 1"); len(s.box.Messages()) != 4 || strings.Contains(said, "warning") {
+		t.Errorf("only Dee was still to be invited, and %d messages have gone:\n%s", len(s.box.Messages()), said)
+	}
+	s.refused(exitUsage, "has voter number 3 already", "poll issue 1 --roll dee.csv")
+
+	// Now both are used, and the laptop's file is copied over the only one that has Ann's new address.
+	s.run("poll issue 1 --replace ann@example.org --address anna@example.org")
+	laptop.run("poll issue 1 --replace bob@example.org")
+	s.write(file, laptop.read(file))
+	kept := regexp.MustCompile(`\S+\.replaced-\w+`).FindString(s.run("poll voters 1"))
+	if listed := s.run("poll voters 1 --only all --register=" + kept); !strings.Contains(listed, "anna@") {
+		t.Errorf("the register that was set aside, %q, lists:\n%s", kept, listed)
+	}
+}
+
+// The steps are those for a lost register, taken by somebody who does not know that its store is still there.
+func TestTheStoreOutlivesItsRegisterFile(t *testing.T) {
+	t.Parallel()
+	s := newShell(t)
+	s.run(createPoll + "--spare 5")
+	file := s.register(1)
+	old := s.read(file)
+	s.write("dee.csv", "email,group\ndee@example.org,South\n")
+	s.run("poll issue 1 --roll dee.csv")
+	s.run("poll issue 1 --replace bob@example.org --address right@example.org")
+	s.write(file, old)
+	s.refused(exitUsage, "has voter number 3 already", "poll issue 1 --roll dee.csv")
+
+	os.Remove(filepath.Join(s.dir, file))
+	if said := s.run("poll issue 1 --first 0 --roll members.csv"); !strings.Contains(said, "Wrote 2 passes") {
+		t.Errorf("Bob's first pass is revoked, and yet:\n%s", said)
+	}
+	s.run("poll issue 1 --recall --replace bob@example.org --address right@example.org")
+	s.run("poll issue 1 --recall --roll dee.csv")
+	s.elsewhere().run("poll issue 1 --replace right@example.org")
+}
+
+func TestAPassIsReplacedWhileInvitationsAreGoingOut(t *testing.T) {
+	t.Parallel()
+	s := newShell(t)
+	s.run(createPoll)
+	replace := sync.OnceValues(func() (string, error) {
+		return s.try("poll issue 1 --replace cy@example.org --address right@example.org")
+	})
+	box, err := mailbox.Start(func(mailbox.Message) error {
+		_, err := replace()
+		return err
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer box.Close()
+	s.run(fmt.Sprint("poll invite 1 --smtp-port ", box.Port))
+	var to []string
+	for _, m := range box.Messages() {
+		to = append(to, m.To)
+	}
+	if slices.Sort(to); fmt.Sprint(to) != "[ann@example.org bob@example.org right@example.org]" {
+		t.Errorf("mail went to %v", to)
+	}
+}
+
+func TestTheCommandHasWordsForEveryObstacle(t *testing.T) {
+	for obstacle := organiser.NoRoll; (organiser.RollError{Obstacle: obstacle}).Error() != ""; obstacle++ {
+		l := lateIssue{register: new(organiser.Register)}
+		if v := judge(l.explainObstacle(organiser.RollError{Obstacle: obstacle})); v.Code != exitUsage || strings.Contains(v.Error+v.Hint, "{") {
+			t.Errorf("obstacle %d gives %+v", obstacle, v)
+		}
+	}
+}

@@ -1,0 +1,32 @@
+package console
+
+import (
+	"cmp"
+	"io"
+	"net/http"
+	"net/url"
+	"time"
+)
+
+// passphraseHeader has a backup's passphrase, escaped as a part of a URL is.
+const passphraseHeader = "Backup-Passphrase"
+
+// SetPassphrase sets that of backups, until the console stops. While it is empty, the page asks for one.
+func (c *Console) SetPassphrase(text string) { c.passphrase.Store(text) }
+
+func (c *Console) knownPassphrase() string {
+	text, _ := c.passphrase.Load().(string)
+	return text
+}
+
+func (c *Console) backup(w http.ResponseWriter, _ *http.Request, _ string) error {
+	saveAs(w, "quorumglass-backup-"+time.Now().Format(time.DateOnly)+".age")
+	return c.desk.Backup(w, c.knownPassphrase())
+}
+
+func (c *Console) restore(r call) (any, error) {
+	return c.desk.Restore(io.LimitReader(r.Body, maxBackup), func() (string, error) {
+		typed, err := url.PathUnescape(r.Header.Get(passphraseHeader))
+		return cmp.Or(typed, c.knownPassphrase()), err
+	})
+}

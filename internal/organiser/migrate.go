@@ -1,0 +1,126 @@
+package organiser
+
+import (
+	"database/sql"
+	"encoding/json"
+	"errors"
+	"os"
+	"path/filepath"
+	"regexp"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/organiser/roll"
+)
+
+// Versions 2.0 and 2.1 wrote format 1: a write-ahead log, voters that belonged to a poll, and secrets in plain text.
+
+// tidyFormat1 folds the log into the file, and drops the stale copies of secrets in its unused space.
+// It comes before the migration, which overwrites the live ones, so no crash can leave any behind in format 2.
+const tidyFormat1 = "PRAGMA journal_mode = DELETE; VACUUM"
+
+const setFormat1Aside = `
+	DROP INDEX messages_by_voter; DROP INDEX messages_by_state;
+	ALTER TABLE settings RENAME TO old_settings; ALTER TABLE polls RENAME TO old_polls; ALTER TABLE files RENAME TO old_files;
+	ALTER TABLE voters RENAME TO old_voters; ALTER TABLE messages RENAME TO old_messages;`
+
+const copyFormat1 = `
+	INSERT INTO settings SELECT name, seal(value) FROM old_settings;
+	INSERT INTO files SELECT * FROM old_files;
+	INSERT INTO turnout SELECT poll, serial FROM old_voters WHERE voted;
+	INSERT INTO messages (id, poll, voter, serial, kind, state, detail, tries, time_ms) SELECT * FROM old_messages;
+	DROP TABLE old_messages; DROP TABLE old_voters; DROP TABLE old_files; DROP TABLE old_polls; DROP TABLE old_settings;`
+
+func migrateFormat1(tx *sql.Tx) error {
+	if _, err := tx.Exec(setFormat1Aside); err != nil {
+		return err
+	}
+	if err := createTables(tx); err != nil {
+		return err
+	}
+	records, err := list(tx, func(record *[]byte) []any { return []any{record} }, "SELECT record FROM old_polls ORDER BY rowid")
+	if err != nil {
+		return err
+	}
+	for _, record := range records {
+		if err := migratePoll(tx, record); err != nil {
+			return err
+		}
+	}
+	_, err = tx.Exec(copyFormat1)
+	return err
+}
+
+// An oldPoll has the fields of a poll's record in format 1 that neither [Poll] nor [Roll] reads.
+type oldPoll struct {
+	Registrar []byte
+	Adding    *struct {
+		Voter  roll.Voter
+		Serial uint32
+		Claim  client.Enlargement
+	}
+	Replacing *struct {
+		Voter, From, To uint32
+		Email           string
+	}
+}
+
+func migratePoll(tx *sql.Tx, record []byte) error {
+	p, old := &Poll{job: new(api.Job)}, new(oldPoll)
+	if err := errors.Join(json.Unmarshal(record, p), json.Unmarshal(record, &p.Roll), json.Unmarshal(record, old)); err != nil {
+		return err
+	}
+	p.Registrar = old.Registrar
+	if err := errors.Join(proto.Unmarshal(p.Record, p.job), putPoll(tx, p)); err != nil {
+		return err
+	}
+	// Format 1 did not count a voter's replacements, so one who has had any is of generation 1.
+	_, err := tx.Exec(`INSERT INTO members SELECT ?, id, serial, serial != id AND serial >= ?, name, email, weight, grouping, 0
+		FROM old_voters WHERE poll = ?`, p.rollID, p.job.Spec().GetRollSize(), p.ID)
+	if err != nil {
+		return err
+	}
+	if a := old.Adding; a != nil {
+		p.Issuing = &Issuing{First: a.Serial, Voters: roll.Roll{a.Voter}, Grows: &a.Claim}
+	}
+	if r := old.Replacing; r != nil {
+		moved, err := getVoter(tx, p.ID, r.Voter)
+		if err != nil {
+			return err
+		}
+		moved.Email = r.Email
+		p.Issuing = &Issuing{First: r.To, Voters: roll.Roll{moved.Voter}, Replaces: &r.From}
+	}
+	return putPoll(tx, p)
+}
+
+// sealOldCopies sees to the other files in the store's folder in which version 2 left plain secrets:
+// what it saved before a restore, and the scratch files of a backup or a restore that was killed.
+func (s *store) sealOldCopies() error {
+	if s.key == nil {
+		return nil
+	}
+	dir := filepath.Dir(s.path)
+	entries, err := os.ReadDir(dir)
+	for _, entry := range entries {
+		path := filepath.Join(dir, entry.Name())
+		switch {
+		case scratchName.MatchString(entry.Name()):
+			err = errors.Join(err, os.Remove(path))
+		case savedName.MatchString(entry.Name()):
+			// One that cannot be opened may be all that is left of a poll. It stays, and is tried again at the next start.
+			if saved, err := openStore(path, s.ownKey); err == nil {
+				saved.db.Close()
+			}
+		}
+	}
+	return err
+}
+
+// These match only what os.CreateTemp made, and so no file of the organiser's own.
+var (
+	scratchName = regexp.MustCompile(`^(backup|restore)-\d+\.tmp(-journal)?$`)
+	savedName   = regexp.MustCompile(`^before-restore-\d{4}-\d\d-\d\d-\d+\.sqlite$`)
+)

@@ -1,0 +1,96 @@
+package organiser
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+
+	"github.com/quorumglass/quorumglass/internal/organiser/roll"
+)
+
+// An Obstacle is a reason why a roll cannot be changed as asked.
+type Obstacle int
+
+// The obstacles. [obstacleWords] says what each means, and which fields of a [RollError] go with it.
+const (
+	NoRoll Obstacle = iota + 1
+	UnlistedVoters
+	UntoldReplacement
+	HalfReplaced
+	OtherCopy
+	NoSpareNumber
+	FirstNeeded
+	FirstNotWanted
+	NumberSkipped
+	NumberTaken
+	NumberRetired
+	NumberUnused
+	HolderUnknown
+	WeightUnknown
+	OtherHolder
+	OtherFirstRoll
+	HasNumber
+	HasLink
+	AddressTaken
+	RevokedElsewhere
+	InNoGroup
+	TooHeavy
+	Exposed
+	NotListed
+	NameOrNumber
+	TooManyRecalled
+	NothingToRecall
+)
+
+const sendAgain = "{voter} is a voter already. If their link is lost, send it again or replace it."
+
+var obstacleWords = map[Obstacle]string{
+	NoRoll: "It is not known who has a link already.",
+	UnlistedVoters: "Voters have been added whom this console does not know of, as after a restore, so it cannot tell who has a link already. " +
+		"Restore a later backup, or open “Add a voter” again and say who they are.",
+	UntoldReplacement: "Links have been replaced that this console does not know of, as after a restore or an upgrade, so it cannot tell who has a link already. " +
+		"Restore a later backup, or open “Add a voter” again and say where the new links went.",
+	HalfReplaced: "The replacement of link number {number} was cut short.",
+	OtherCopy: "Another copy of this console has given out links meanwhile, so this one cannot tell whose the next link is. Use only one copy. " +
+		"If neither has a link for this voter that works, and a spare link is left, add them there as a new voter, with no address and a name that is not on the list.",
+	NoSpareNumber:    "This poll has used up its spare links, so no voter can be added and no link replaced.",
+	FirstNeeded:      "This poll began with no roll, so only you know which numbers are free.",
+	FirstNotWanted:   "This poll began with a roll, so a new link gets its next spare number.",
+	NumberSkipped:    "The next free voter number is {number}.",
+	NumberTaken:      "Voter number {number} has been given out.",
+	NumberRetired:    "Voter number {number} has been replaced already.",
+	NumberUnused:     "Voter number {number} has had no link.",
+	HolderUnknown:    "Voter number {number} has been given out, and it is not known to whom.",
+	WeightUnknown:    "The weight of voter number {number} is not known.",
+	OtherHolder:      "Voter number {number} is that of {voter}, and that cannot change.",
+	OtherFirstRoll:   "This is not the roll that the poll began with.",
+	HasNumber:        sendAgain,
+	HasLink:          "{voter} is a voter already, and has a link from another copy of this console.",
+	AddressTaken:     sendAgain,
+	RevokedElsewhere: "This voter was given a new link after the backup that you restored was made. Another would let them vote twice.",
+	InNoGroup:        "Choose one of the poll's groups.",
+	TooHeavy:         "The poll has room for only {count} more in weight.",
+	Exposed:          "Weights are public, and fewer than five in this voter's group would have this one. Give another, or tick “Their vote may show”.",
+	NotListed:        string(errNoSuchVoter),
+	NameOrNumber:     "{voter} is the name of voter number {number}, and could also be a voter number.",
+	TooManyRecalled:  "This console knows of every voter already. To add one, open “Add a voter” again.",
+	NothingToRecall:  "This console knows of that link already. Open “Add a voter” again.",
+}
+
+// A RollError is an [Obstacle] with what it concerns. It is also a [Problem], in the console's words. The command line has its own.
+type RollError struct {
+	Obstacle Obstacle
+	Voter    roll.Voter
+	Number   uint32
+	// Count is of the voters who are not listed, or of the weight for which there is room.
+	Count uint64
+}
+
+func (e RollError) Error() string { return e.Unwrap().Error() }
+func (e RollError) Unwrap() error { return Problem(e.Fill(obstacleWords[e.Obstacle])) }
+
+// Fill puts the error's fields into a text that has {voter}, {number} or {count}. More has pairs of another such name and its value.
+func (e RollError) Fill(text string, more ...string) string {
+	own := []string{"{voter}", cmp.Or(e.Voter.Label(), "a voter"), "{number}", fmt.Sprint(e.Number), "{count}", fmt.Sprint(e.Count)}
+	return strings.NewReplacer(append(own, more...)...).Replace(text)
+}

@@ -1,0 +1,115 @@
+package organiser
+
+import (
+	"database/sql"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+
+	"github.com/quorumglass/quorumglass/internal/organiser/roll"
+)
+
+// takeBackup puts the attached backup in the place of the store.
+func takeBackup(tx *sql.Tx) error {
+	holders, err := spareHolders(tx)
+	if err != nil {
+		return err
+	}
+	for _, table := range slices.Backward(tables) {
+		if _, err := tx.Exec("DELETE FROM main." + table); err != nil {
+			return err
+		}
+	}
+	for _, table := range tables {
+		if _, err := tx.Exec(fmt.Sprintf("INSERT INTO main.%[1]s SELECT * FROM backup.%[1]s", table)); err != nil {
+			return explainBackup(err)
+		}
+	}
+	polls, err := queryPolls(tx, "")
+	for _, p := range polls {
+		if _, err := os.Stat(p.Archive.Path); err != nil {
+			p.Archive = Archive{}
+		}
+		if p.Stage() == Voting {
+			p.Paused = true
+			p.MailTrouble = "This poll comes from a backup, which does not know what was sent or replaced after it was made. Going on may repeat some messages."
+		}
+		err = errors.Join(err, keepHolders(tx, p, holders[p.passKey()]), putPoll(tx, p))
+		if p.Stage() == Voting { // the backup has no message for those holders
+			err = errors.Join(err, queueInvitations(tx, p))
+		}
+	}
+	return err
+}
+
+// passKey is the same for two records of a poll if they make the same links.
+func (p *Poll) passKey() string { return fmt.Sprint(p.ID, p.Number, p.Registrar) }
+
+// holders are the voters who were added or given a new link after their poll's launch, and those whom that desk had recalled.
+type holders struct {
+	voters   []Voter
+	recalled roll.Roll
+	replaced []uint32
+}
+
+// spareHolders returns them by their poll's passKey.
+// A restore keeps them, since the network cannot tell who has those numbers, or at what address.
+func spareHolders(s source) (map[string]holders, error) {
+	polls, err := queryPolls(s, "")
+	all := map[string]holders{}
+	for _, p := range polls {
+		if err == nil && p.job.Spec() != nil {
+			h := holders{recalled: p.Recalled, replaced: p.Replaced}
+			h.voters, err = queryVoters(s, p.ID, "AND v.serial >= ?", p.job.Spec().GetRollSize())
+			all[p.passKey()] = h
+		}
+	}
+	return all, err
+}
+
+func keepHolders(tx *sql.Tx, p *Poll, h holders) error {
+	// A voter whom only the backup has recalled may be one of the holders, under another name, and would then count twice.
+	mayBeRecalled := slices.ContainsFunc(p.Recalled, func(v roll.Voter) bool { return !slices.Contains(h.recalled, v) })
+	if !mayBeRecalled {
+		p.Replaced = union(p.Replaced, h.replaced)
+	}
+	for _, v := range h.voters {
+		if err := dropIfDone(tx, p, v); err != nil {
+			return err
+		}
+		if !mayBeRecalled {
+			if err := p.enrol(tx, slices.Values([]Voter{v})); err != nil {
+				return err
+			}
+		}
+		// A voter's later link has the higher number.
+		_, err := tx.Exec("UPDATE OR IGNORE members SET serial = ?1, email = ?2, generation = ?3 WHERE roll = ?4 AND id = ?5 AND serial < ?1",
+			v.Serial, v.Email, v.Generation, p.rollID, v.ID)
+		if err != nil {
+			return err
+		}
+		p.Batches = 0 // who of them has voted is read again
+	}
+	return nil
+}
+
+// dropIfDone forgets a backup's unfinished issuing if this holder shows that it was finished later.
+func dropIfDone(tx *sql.Tx, p *Poll, holder Voter) error {
+	u := p.Issuing
+	if u == nil {
+		return nil
+	}
+	isDone := u.First == holder.ID
+	if u.Replaces != nil {
+		same, err := queryVoters(tx, p.ID, "AND v.id = ? AND v.serial = ?", holder.ID, *u.Replaces)
+		if err != nil {
+			return err
+		}
+		isDone = len(same) > 0 && *u.Replaces < holder.Serial
+	}
+	if isDone {
+		p.Issuing = nil
+	}
+	return nil
+}
