@@ -121,7 +121,7 @@ func (v transferView) writeText(w io.Writer) {
 }
 
 func transferCommand() *cobra.Command {
-	var paymentsDir string
+	var paying paymentFlags
 	cmd := &cobra.Command{
 		Use:   "transfer ACCOUNT AMOUNT",
 		Short: "Pay an account from that of --key",
@@ -132,7 +132,7 @@ same command again: it settles the first transfer, and does not make a second.`,
 		Args:              cobra.ExactArgs(2),
 		ValidArgsFunction: cobra.NoFileCompletions,
 	}
-	addPaymentFlag(cmd.Flags(), &paymentsDir)
+	paying.add(cmd.Flags())
 	return userCommand(cmd, func(ctx context.Context, s *session, args []string) error {
 		to, err := s.publicKey(args)
 		if err != nil {
@@ -142,11 +142,11 @@ same command again: it settles the first transfer, and does not make a second.`,
 		if err != nil {
 			return usagef("%q is not an amount: want a whole number", args[1])
 		}
-		return transfer(ctx, s, paymentsDir, to, amount)
+		return transfer(ctx, s, paying, to, amount)
 	})
 }
 
-func transfer(ctx context.Context, s *session, paymentsDir string, to ed25519.PublicKey, amount uint64) error {
+func transfer(ctx context.Context, s *session, paying paymentFlags, to ed25519.PublicKey, amount uint64) error {
 	c, err := s.connect()
 	if err != nil {
 		return err
@@ -155,7 +155,7 @@ func transfer(ctx context.Context, s *session, paymentsDir string, to ed25519.Pu
 	if err != nil {
 		return err
 	}
-	payment, err := s.beginPayment(ctx, c, key, paymentsDir, "transfer", to, amount)
+	payment, err := s.beginPayment(ctx, c, key, paying, "transfer", to, amount)
 	if err != nil {
 		return err
 	}
@@ -171,7 +171,7 @@ func transfer(ctx context.Context, s *session, paymentsDir string, to ed25519.Pu
 	if err := s.print(transferView{hexBytes(to), amount, payment.resumed}); err != nil {
 		return err
 	}
-	return payment.forget()
+	return payment.conclude()
 }
 
 type genesisView struct {

@@ -23,11 +23,11 @@ import (
 )
 
 type creation struct {
-	plan        pollFlags
-	issuer      issuer
-	noWait      bool
-	onlyQuote   bool
-	paymentsDir string
+	plan      pollFlags
+	issuer    issuer
+	noWait    bool
+	onlyQuote bool
+	paying    paymentFlags
 }
 
 func createCommand() *cobra.Command {
@@ -60,7 +60,7 @@ work, and does not pay twice.`,
 	// Shows the price and pays nothing. Off, because no poll is made. Turn it on before a large poll. There is no
 	// gain to measure (journal/prices.md).
 	cmd.Flags().BoolVar(&cr.onlyQuote, "quote", false, "only say what the poll would cost, and the odds that its votes could be read")
-	addPaymentFlag(cmd.Flags(), &cr.paymentsDir)
+	cr.paying.add(cmd.Flags())
 	return userCommand(cmd, func(ctx context.Context, s *session, args []string) error {
 		if len(args) == 1 {
 			err := underFlags(cmd.Flags(), func() error { return cr.plan.load(args[0]) })
@@ -110,7 +110,7 @@ func (cr *creation) run(ctx context.Context, s *session, flags *pflag.FlagSet) e
 func (cr *creation) beginPayment(ctx context.Context, s *session, c *client.Client, key ed25519.PrivateKey, spec *api.JobSpec, list rollView) (*payment, error) {
 	timeless := proto.CloneOf(spec)
 	timeless.ClosesMs = 0
-	return s.beginPayment(ctx, c, key, cr.paymentsDir, "poll", timeless, cr.plan.Closes, list.Roll)
+	return s.beginPayment(ctx, c, key, cr.paying, "poll", timeless, cr.plan.Closes, list.Roll)
 }
 
 // sign makes the request, after the checks that are worth making only before it is paid for.
@@ -167,7 +167,7 @@ func (cr *creation) deliver(ctx context.Context, s *session, c *client.Client, p
 	if hasEnded := is[*client.FailedError](err) || api.ReasonOf(err) == api.Reason_REASON_GONE; err != nil && !hasEnded {
 		return withHint(err, "poll %d is paid for; run this command again to see it open, which does not pay twice", id)
 	}
-	return cmp.Or(err, payment.forget())
+	return cmp.Or(err, payment.conclude())
 }
 
 // checkNotOver forgets an earlier run's poll that has closed since: the same command may now be meant for the next one.
@@ -184,11 +184,14 @@ func checkNotOver(ctx context.Context, s *session, c *client.Client, payment *pa
 	if job.GetStage() <= api.Stage_STAGE_VOTING {
 		return nil
 	}
-	if err := payment.forget(); err != nil {
+	again := "run this command again"
+	if payment.kept {
+		again = "give another --reference"
+	} else if err := payment.forget(); err != nil {
 		return err
 	}
 	return withHint(api.Refuse(api.Reason_REASON_TOO_LATE, "an earlier run of this command made poll %d, which is over, and this run has made none", id),
-		`"quorumglass poll show %d" says how it went; to pay for a new poll, run this command again`, id)
+		`"quorumglass poll show %d" says how it went; to pay for a new poll, %s`, id, again)
 }
 
 // issue writes a paid poll's register and its passes.

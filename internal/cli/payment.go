@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/spf13/pflag"
@@ -35,25 +36,46 @@ type payment struct {
 	write []byte
 	// resumed says that an earlier run signed it.
 	resumed bool
+	// kept says that it has a reference, and so stays saved for good.
+	kept bool
 }
 
-const paymentSuffix = ".payment"
+const (
+	paymentSuffix = ".payment"
+	// afterReport is how long a payment stays saved once it has been reported. A report is what sets off many a
+	// kill, as when a program has read the line that it wanted, and that must not come while the payment is being forgotten.
+	afterReport = 200 * time.Millisecond
+)
 
-func addPaymentFlag(flags *pflag.FlagSet, dir *string) {
-	flags.StringVar(dir, "payments", "", "the `folder` in which a payment is kept until its outcome is known (default that of --key, or else your own settings folder)")
+type paymentFlags struct{ dir, reference string }
+
+func (f *paymentFlags) add(flags *pflag.FlagSet) {
+	flags.StringVar(&f.dir, "payments", "", "the `folder` in which a payment is kept until its outcome is known (default that of --key, or else your own settings folder)")
+	// Pays once whenever the command is killed, even in its last instant. Off, because only the caller can tell a second run
+	// from a second payment. Give one in any script that tries again by itself (journal/bugs/paid-twice-after-the-report.md).
+	flags.StringVar(&f.reference, "reference", "", "a `name` for this payment, such as an invoice's number; the same command with the same name never pays again")
 }
 
 // beginPayment waits for any other run of the same command, and finds what an earlier one left.
 // What is asked must tell this payment from any other of the account.
-func (s *session) beginPayment(ctx context.Context, c *client.Client, key ed25519.PrivateKey, dir string, asked ...any) (*payment, error) {
+func (s *session) beginPayment(ctx context.Context, c *client.Client, key ed25519.PrivateKey, flags paymentFlags, asked ...any) (*payment, error) {
+	if flags.reference != "" {
+		asked = append(asked, flags.reference)
+	}
 	text, err := json.Marshal(asked)
 	if err != nil {
 		return nil, err
 	}
-	p := &payment{dirs: s.paymentDirs(dir), prefix: fmt.Sprintf("unsettled-%.4x-%.4x-", c.Genesis().ID(), keyfile.Public(key))}
-	if err := p.lock(ctx, fmt.Sprintf("%s%.12x%s", p.prefix, sha256.Sum256(text), paymentSuffix)); err != nil {
+	account := fmt.Sprintf("%.4x-%.4x-", c.Genesis().ID(), keyfile.Public(key))
+	p := &payment{dirs: s.paymentDirs(flags.dir), prefix: "unsettled-" + account, kept: flags.reference != ""}
+	prefix := p.prefix
+	if p.kept {
+		prefix = "reference-" + account
+	}
+	if err := p.lock(ctx, fmt.Sprintf("%s%.12x%s", prefix, sha256.Sum256(text), paymentSuffix)); err != nil {
 		return nil, withHint(fmt.Errorf("a payment cannot be saved, so none was sent: %w", err), "name a folder that you can write to with --payments")
 	}
+	p.unlock = sync.OnceFunc(p.unlock)
 	if err := p.load(c); err != nil {
 		p.unlock()
 		return nil, err
@@ -223,7 +245,22 @@ func (p *payment) explainUnsettled(err error) error {
 	return withHint(err, again)
 }
 
-// forget comes once the person has been told the outcome. From then on the same command pays anew.
+// conclude comes once the outcome is reported, and must be the command's last act. From then on the same command
+// pays anew, yet whoever kills this one before it exits will run it again. So nothing follows the removal, not even
+// a sync. If a power cut undoes it, the next such command is taken for this one, and says so.
+func (p *payment) conclude() error {
+	if p.kept {
+		return nil
+	}
+	time.Sleep(afterReport)
+	p.unlock()
+	if err := os.Remove(p.path); !errors.Is(err, fs.ErrNotExist) { // which is if the same command was waiting, and has reported it too
+		return err
+	}
+	return nil
+}
+
+// forget is for a payment that was never made, or whose poll is over.
 func (p *payment) forget() error {
 	if err := os.Remove(p.path); err != nil {
 		return err

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -175,7 +176,7 @@ func TestACreateThatIsInterruptedWhileItWaitsForTheKeyPaysOnce(t *testing.T) {
 	}
 }
 
-// The folder of the payment can no longer be synced by the time that the transfer has been reported.
+// The folder of the payment can no longer be synced by the time that it is forgotten.
 func TestATransferThatIsForgottenDoesNotFail(t *testing.T) {
 	t.Parallel()
 	// The path leads through the file itself, so its folder cannot be opened once that is gone.
@@ -198,5 +199,59 @@ func TestACreateThatIsRunAgainAfterItsPollSaysSo(t *testing.T) {
 	s.refused(exitRefused, "poll 1, which is over", createPoll)
 	if said := s.run(createPoll); !strings.Contains(said, "Poll 2 is open") {
 		t.Error(said)
+	}
+}
+
+// killedOnceReported kills a command as soon as it has printed its result. It reports whether that came before the command's own end.
+func (s *shell) killedOnceReported(line string) bool {
+	cmd := s.command(s.Context(), line+" --json")
+	out, _ := cmd.StdoutPipe()
+	if err := cmd.Start(); err != nil {
+		s.Fatal(err)
+	}
+	if _, err := out.Read(make([]byte, 1)); err != nil {
+		s.Fatalf("%s printed nothing: %v", line, err)
+	}
+	cmd.Process.Kill()
+	return cmd.Wait() != nil
+}
+
+func TestACommandThatIsKilledAfterItsReportPaysOnce(t *testing.T) {
+	t.Parallel()
+	s := newShell(t)
+	payee := s.run("key new payee.key")
+	for _, line := range append(slices.Repeat([]string{"transfer " + payee + " 1"}, 10), createPoll+"--no-wait") {
+		if s.killedOnceReported(line) {
+			s.run(line)
+		}
+	}
+	if got := s.run("balance --json " + payee); !strings.Contains(got, `"balance":10}`) {
+		t.Errorf("ten transfers of 1 leave %s", got)
+	}
+	if said := s.run(createPoll + "--no-wait"); !strings.Contains(said, "Poll 2 ") {
+		t.Errorf("the next poll is not the second: %s", said)
+	}
+}
+
+func TestAPaymentWithAReferenceIsNeverMadeAgain(t *testing.T) {
+	t.Parallel()
+	s := newShell(t)
+	payee := s.run("key new payee.key")
+	for _, reference := range []string{"may", "june", "may"} {
+		if said := s.run("transfer " + payee + " 100 --reference " + reference); strings.Contains(said, "not settled") {
+			t.Error(said)
+		}
+	}
+	if got := s.run("balance --json " + payee); !strings.Contains(got, `"balance":200}`) {
+		t.Error(got)
+	}
+	for range 2 {
+		if said := s.run(createPoll + "--reference agm"); !strings.Contains(said, "Poll 1 is open") {
+			t.Error(said)
+		}
+	}
+	s.run("poll cancel 1")
+	for range 2 {
+		s.refused(exitRefused, "another --reference", createPoll+"--reference agm")
 	}
 }
