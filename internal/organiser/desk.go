@@ -59,6 +59,8 @@ type Desk struct {
 	config Config
 	// leave ends this process's turn at the desk.
 	leave func()
+	// mirror, if set, copies an issuing elsewhere too, before the network hears of it.
+	mirror func() error
 	// acting is held from writing down a change to the ledger until it is ticked off.
 	acting sync.Mutex
 

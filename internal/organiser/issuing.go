@@ -108,7 +108,12 @@ func (d *Desk) settleIssuing(ctx context.Context, id string) (refusal, err error
 		return nil, err
 	}
 	u := p.Issuing
-	save := func() error { return d.set(id, func(p *Poll) { p.Issuing = u }) }
+	save := func() error {
+		if err := d.set(id, func(p *Poll) { p.Issuing = u }); err != nil || d.mirror == nil {
+			return err
+		}
+		return d.mirror()
+	}
 	switch {
 	case u.Replaces != nil:
 		refusal = u.revoke(ctx, c, d.registrar(p), p.job, save)

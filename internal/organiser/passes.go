@@ -41,17 +41,13 @@ func (r *Register) ReplacePass(ctx context.Context, who, address string, first *
 }
 
 func (r *Register) begin(ctx context.Context, to Destination, plan func(census) (*Issuing, error)) error {
-	err := r.beginIssuing(ctx, r.ID, func(c census) (*Issuing, error) {
+	return r.beginIssuing(ctx, r.ID, func(c census) (*Issuing, error) {
 		u, err := plan(c)
 		if err != nil {
 			return nil, err
 		}
 		return u, to(u)
 	})
-	if err != nil {
-		return err
-	}
-	return r.export() // so that after a crash the file alone is enough to finish it elsewhere
 }
 
 // Redirect gives the unfinished issuing another file.

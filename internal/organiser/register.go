@@ -74,6 +74,7 @@ func OpenRegister(ctx context.Context, config RegisterConfig) (*Register, error)
 	if err != nil {
 		return nil, err
 	}
+	r.mirror = r.export // so that after a crash the file alone is enough to finish the work elsewhere
 	if err = r.transact(r.takeIn); err == nil {
 		err = r.noteRecord(r.ID, config.Job)
 	}

@@ -314,6 +314,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [The page rounded totals beyond 2^53](page-rounded-large-totals.md)
 - [The page took receipts that the audit refuses](page-took-a-receipt-that-audit-refuses.md)
 - [An error after a payment made the same command pay again](paid-twice-after-a-late-error.md)
+- [A kill just after a payment's report made the same command pay again](paid-twice-after-the-report.md)
 - [A gateway that stood still across the close shut voters out, and the result had no warning](paused-gateway-leaves-no-warning.md)
 - [With one replica paused, a read that Q must agree on could wait out its whole time](paused-replica-stalls-agreed-reads.md)
 - [A lying replica could take any amount of a peer's memory](peer-takes-any-memory.md)

@@ -11,10 +11,11 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/internal/organiser"
+	"github.com/quorumglass/quorumglass/internal/organiser/vault"
 )
 
 func TestOnlyItsOwnPageGetsIn(t *testing.T) {
-	desk, err := organiser.Open(organiser.Config{Path: filepath.Join(t.TempDir(), "desk.sqlite")})
+	desk, err := organiser.Open(organiser.Config{Keys: vault.Keeper{Store: new(vault.Memory)}.Key, Path: filepath.Join(t.TempDir(), "desk.sqlite")})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -24,6 +25,7 @@ func TestOnlyItsOwnPageGetsIn(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer c.listener.Close()
+	c.SetPassphrase("for backups")
 	host, token := c.listener.Addr().String(), "Bearer "+c.token
 	send := func(method, host, path string, headers ...string) *httptest.ResponseRecorder {
 		request, response := httptest.NewRequest(method, path, nil), httptest.NewRecorder()
