@@ -747,6 +747,95 @@ func (*SubmitTotalResponse) Descriptor() ([]byte, []int) {
 	return file_quorumglass_v1_intake_proto_rawDescGZIP(), []int{11}
 }
 
+type GetFrozenSumRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetFrozenSumRequest) Reset() {
+	*x = GetFrozenSumRequest{}
+	mi := &file_quorumglass_v1_intake_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetFrozenSumRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetFrozenSumRequest) ProtoMessage() {}
+
+func (x *GetFrozenSumRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_v1_intake_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetFrozenSumRequest.ProtoReflect.Descriptor instead.
+func (*GetFrozenSumRequest) Descriptor() ([]byte, []int) {
+	return file_quorumglass_v1_intake_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *GetFrozenSumRequest) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+type GetFrozenSumResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It has the seal's frozen_digest.
+	Sum           []byte `protobuf:"bytes,1,opt,name=sum,proto3" json:"sum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetFrozenSumResponse) Reset() {
+	*x = GetFrozenSumResponse{}
+	mi := &file_quorumglass_v1_intake_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetFrozenSumResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetFrozenSumResponse) ProtoMessage() {}
+
+func (x *GetFrozenSumResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_v1_intake_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetFrozenSumResponse.ProtoReflect.Descriptor instead.
+func (*GetFrozenSumResponse) Descriptor() ([]byte, []int) {
+	return file_quorumglass_v1_intake_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *GetFrozenSumResponse) GetSum() []byte {
+	if x != nil {
+		return x.Sum
+	}
+	return nil
+}
+
 type FollowLogRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	From          uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
@@ -756,7 +845,7 @@ type FollowLogRequest struct {
 
 func (x *FollowLogRequest) Reset() {
 	*x = FollowLogRequest{}
-	mi := &file_quorumglass_v1_intake_proto_msgTypes[12]
+	mi := &file_quorumglass_v1_intake_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -768,7 +857,7 @@ func (x *FollowLogRequest) String() string {
 func (*FollowLogRequest) ProtoMessage() {}
 
 func (x *FollowLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_intake_proto_msgTypes[12]
+	mi := &file_quorumglass_v1_intake_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -781,7 +870,7 @@ func (x *FollowLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowLogRequest.ProtoReflect.Descriptor instead.
 func (*FollowLogRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_intake_proto_rawDescGZIP(), []int{12}
+	return file_quorumglass_v1_intake_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FollowLogRequest) GetFrom() uint64 {
@@ -804,7 +893,7 @@ type FollowLogResponse struct {
 
 func (x *FollowLogResponse) Reset() {
 	*x = FollowLogResponse{}
-	mi := &file_quorumglass_v1_intake_proto_msgTypes[13]
+	mi := &file_quorumglass_v1_intake_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -816,7 +905,7 @@ func (x *FollowLogResponse) String() string {
 func (*FollowLogResponse) ProtoMessage() {}
 
 func (x *FollowLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_intake_proto_msgTypes[13]
+	mi := &file_quorumglass_v1_intake_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -829,7 +918,7 @@ func (x *FollowLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowLogResponse.ProtoReflect.Descriptor instead.
 func (*FollowLogResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_intake_proto_rawDescGZIP(), []int{13}
+	return file_quorumglass_v1_intake_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FollowLogResponse) GetProof() *LogProof {
@@ -859,7 +948,7 @@ type StoreRequest struct {
 
 func (x *StoreRequest) Reset() {
 	*x = StoreRequest{}
-	mi := &file_quorumglass_v1_intake_proto_msgTypes[14]
+	mi := &file_quorumglass_v1_intake_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -871,7 +960,7 @@ func (x *StoreRequest) String() string {
 func (*StoreRequest) ProtoMessage() {}
 
 func (x *StoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_intake_proto_msgTypes[14]
+	mi := &file_quorumglass_v1_intake_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -884,7 +973,7 @@ func (x *StoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreRequest.ProtoReflect.Descriptor instead.
 func (*StoreRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_intake_proto_rawDescGZIP(), []int{14}
+	return file_quorumglass_v1_intake_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StoreRequest) GetShard() uint32 {
@@ -920,7 +1009,7 @@ type StoreResponse struct {
 
 func (x *StoreResponse) Reset() {
 	*x = StoreResponse{}
-	mi := &file_quorumglass_v1_intake_proto_msgTypes[15]
+	mi := &file_quorumglass_v1_intake_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -932,7 +1021,7 @@ func (x *StoreResponse) String() string {
 func (*StoreResponse) ProtoMessage() {}
 
 func (x *StoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_intake_proto_msgTypes[15]
+	mi := &file_quorumglass_v1_intake_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -945,7 +1034,7 @@ func (x *StoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreResponse.ProtoReflect.Descriptor instead.
 func (*StoreResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_intake_proto_rawDescGZIP(), []int{15}
+	return file_quorumglass_v1_intake_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StoreResponse) GetHeld() *Held {
@@ -974,7 +1063,7 @@ type FetchRequest struct {
 
 func (x *FetchRequest) Reset() {
 	*x = FetchRequest{}
-	mi := &file_quorumglass_v1_intake_proto_msgTypes[16]
+	mi := &file_quorumglass_v1_intake_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -986,7 +1075,7 @@ func (x *FetchRequest) String() string {
 func (*FetchRequest) ProtoMessage() {}
 
 func (x *FetchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_intake_proto_msgTypes[16]
+	mi := &file_quorumglass_v1_intake_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -999,7 +1088,7 @@ func (x *FetchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchRequest.ProtoReflect.Descriptor instead.
 func (*FetchRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_intake_proto_rawDescGZIP(), []int{16}
+	return file_quorumglass_v1_intake_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FetchRequest) GetRows() []*Row {
@@ -1028,7 +1117,7 @@ type FetchResponse struct {
 
 func (x *FetchResponse) Reset() {
 	*x = FetchResponse{}
-	mi := &file_quorumglass_v1_intake_proto_msgTypes[17]
+	mi := &file_quorumglass_v1_intake_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1040,7 +1129,7 @@ func (x *FetchResponse) String() string {
 func (*FetchResponse) ProtoMessage() {}
 
 func (x *FetchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_intake_proto_msgTypes[17]
+	mi := &file_quorumglass_v1_intake_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1053,7 +1142,7 @@ func (x *FetchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchResponse.ProtoReflect.Descriptor instead.
 func (*FetchResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_intake_proto_rawDescGZIP(), []int{17}
+	return file_quorumglass_v1_intake_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FetchResponse) GetBallots() [][]byte {
@@ -1078,7 +1167,7 @@ type GetBoxStatusRequest struct {
 
 func (x *GetBoxStatusRequest) Reset() {
 	*x = GetBoxStatusRequest{}
-	mi := &file_quorumglass_v1_intake_proto_msgTypes[18]
+	mi := &file_quorumglass_v1_intake_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1090,7 +1179,7 @@ func (x *GetBoxStatusRequest) String() string {
 func (*GetBoxStatusRequest) ProtoMessage() {}
 
 func (x *GetBoxStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_intake_proto_msgTypes[18]
+	mi := &file_quorumglass_v1_intake_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1103,7 +1192,7 @@ func (x *GetBoxStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBoxStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetBoxStatusRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_intake_proto_rawDescGZIP(), []int{18}
+	return file_quorumglass_v1_intake_proto_rawDescGZIP(), []int{20}
 }
 
 type GetBoxStatusResponse struct {
@@ -1121,7 +1210,7 @@ type GetBoxStatusResponse struct {
 
 func (x *GetBoxStatusResponse) Reset() {
 	*x = GetBoxStatusResponse{}
-	mi := &file_quorumglass_v1_intake_proto_msgTypes[19]
+	mi := &file_quorumglass_v1_intake_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1133,7 +1222,7 @@ func (x *GetBoxStatusResponse) String() string {
 func (*GetBoxStatusResponse) ProtoMessage() {}
 
 func (x *GetBoxStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_intake_proto_msgTypes[19]
+	mi := &file_quorumglass_v1_intake_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1146,7 +1235,7 @@ func (x *GetBoxStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBoxStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetBoxStatusResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_intake_proto_rawDescGZIP(), []int{19}
+	return file_quorumglass_v1_intake_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetBoxStatusResponse) GetShard() uint32 {
@@ -1196,7 +1285,7 @@ type Beat_Poll struct {
 
 func (x *Beat_Poll) Reset() {
 	*x = Beat_Poll{}
-	mi := &file_quorumglass_v1_intake_proto_msgTypes[20]
+	mi := &file_quorumglass_v1_intake_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1208,7 +1297,7 @@ func (x *Beat_Poll) String() string {
 func (*Beat_Poll) ProtoMessage() {}
 
 func (x *Beat_Poll) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_intake_proto_msgTypes[20]
+	mi := &file_quorumglass_v1_intake_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1255,7 +1344,7 @@ type FollowLogResponse_Rows struct {
 
 func (x *FollowLogResponse_Rows) Reset() {
 	*x = FollowLogResponse_Rows{}
-	mi := &file_quorumglass_v1_intake_proto_msgTypes[21]
+	mi := &file_quorumglass_v1_intake_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1267,7 +1356,7 @@ func (x *FollowLogResponse_Rows) String() string {
 func (*FollowLogResponse_Rows) ProtoMessage() {}
 
 func (x *FollowLogResponse_Rows) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_intake_proto_msgTypes[21]
+	mi := &file_quorumglass_v1_intake_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1280,7 +1369,7 @@ func (x *FollowLogResponse_Rows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowLogResponse_Rows.ProtoReflect.Descriptor instead.
 func (*FollowLogResponse_Rows) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_intake_proto_rawDescGZIP(), []int{13, 0}
+	return file_quorumglass_v1_intake_proto_rawDescGZIP(), []int{15, 0}
 }
 
 func (x *FollowLogResponse_Rows) GetLeaf() uint64 {
@@ -1352,7 +1441,11 @@ const file_quorumglass_v1_intake_proto_rawDesc = "" +
 	"\x06summed\x18\x01 \x01(\v2\x16.quorumglass.v1.SummedR\x06summed\x12:\n" +
 	"\tsignature\x18\x02 \x01(\v2\x1c.quorumglass.v1.BoxSignatureR\tsignature\x12\x14\n" +
 	"\x05total\x18\x03 \x01(\fR\x05total\"\x15\n" +
-	"\x13SubmitTotalResponse\"&\n" +
+	"\x13SubmitTotalResponse\"'\n" +
+	"\x13GetFrozenSumRequest\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\"(\n" +
+	"\x14GetFrozenSumResponse\x12\x10\n" +
+	"\x03sum\x18\x01 \x01(\fR\x03sum\"&\n" +
 	"\x10FollowLogRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\"\xc4\x01\n" +
 	"\x11FollowLogResponse\x12.\n" +
@@ -1380,12 +1473,13 @@ const file_quorumglass_v1_intake_proto_rawDesc = "" +
 	"\x06keeper\x18\x02 \x01(\rR\x06keeper\x12\x19\n" +
 	"\blog_read\x18\x03 \x01(\x04R\alogRead\x12\x14\n" +
 	"\x05level\x18\x04 \x01(\bR\x05level\x12\x18\n" +
-	"\amissing\x18\x05 \x01(\x04R\amissing2\xeb\x02\n" +
+	"\amissing\x18\x05 \x01(\x04R\amissing2\xcb\x03\n" +
 	"\rIntakeService\x12Y\n" +
 	"\fSubmitBundle\x12#.quorumglass.v1.SubmitBundleRequest\x1a$.quorumglass.v1.SubmitBundleResponse\x12S\n" +
 	"\n" +
 	"SubmitBeat\x12!.quorumglass.v1.SubmitBeatRequest\x1a\".quorumglass.v1.SubmitBeatResponse\x12V\n" +
-	"\vSubmitTotal\x12\".quorumglass.v1.SubmitTotalRequest\x1a#.quorumglass.v1.SubmitTotalResponse\x12R\n" +
+	"\vSubmitTotal\x12\".quorumglass.v1.SubmitTotalRequest\x1a#.quorumglass.v1.SubmitTotalResponse\x12^\n" +
+	"\fGetFrozenSum\x12#.quorumglass.v1.GetFrozenSumRequest\x1a$.quorumglass.v1.GetFrozenSumResponse\"\x03\x90\x02\x01\x12R\n" +
 	"\tFollowLog\x12 .quorumglass.v1.FollowLogRequest\x1a!.quorumglass.v1.FollowLogResponse0\x012\xfd\x01\n" +
 	"\n" +
 	"BoxService\x12D\n" +
@@ -1405,7 +1499,7 @@ func file_quorumglass_v1_intake_proto_rawDescGZIP() []byte {
 	return file_quorumglass_v1_intake_proto_rawDescData
 }
 
-var file_quorumglass_v1_intake_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_quorumglass_v1_intake_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_quorumglass_v1_intake_proto_goTypes = []any{
 	(*Held)(nil),                   // 0: quorumglass.v1.Held
 	(*Bundle)(nil),                 // 1: quorumglass.v1.Bundle
@@ -1419,53 +1513,57 @@ var file_quorumglass_v1_intake_proto_goTypes = []any{
 	(*SubmitBeatResponse)(nil),     // 9: quorumglass.v1.SubmitBeatResponse
 	(*SubmitTotalRequest)(nil),     // 10: quorumglass.v1.SubmitTotalRequest
 	(*SubmitTotalResponse)(nil),    // 11: quorumglass.v1.SubmitTotalResponse
-	(*FollowLogRequest)(nil),       // 12: quorumglass.v1.FollowLogRequest
-	(*FollowLogResponse)(nil),      // 13: quorumglass.v1.FollowLogResponse
-	(*StoreRequest)(nil),           // 14: quorumglass.v1.StoreRequest
-	(*StoreResponse)(nil),          // 15: quorumglass.v1.StoreResponse
-	(*FetchRequest)(nil),           // 16: quorumglass.v1.FetchRequest
-	(*FetchResponse)(nil),          // 17: quorumglass.v1.FetchResponse
-	(*GetBoxStatusRequest)(nil),    // 18: quorumglass.v1.GetBoxStatusRequest
-	(*GetBoxStatusResponse)(nil),   // 19: quorumglass.v1.GetBoxStatusResponse
-	(*Beat_Poll)(nil),              // 20: quorumglass.v1.Beat.Poll
-	(*FollowLogResponse_Rows)(nil), // 21: quorumglass.v1.FollowLogResponse.Rows
-	(*Row)(nil),                    // 22: quorumglass.v1.Row
-	(Reason)(0),                    // 23: quorumglass.v1.Reason
-	(*LogProof)(nil),               // 24: quorumglass.v1.LogProof
-	(*Receipt)(nil),                // 25: quorumglass.v1.Receipt
+	(*GetFrozenSumRequest)(nil),    // 12: quorumglass.v1.GetFrozenSumRequest
+	(*GetFrozenSumResponse)(nil),   // 13: quorumglass.v1.GetFrozenSumResponse
+	(*FollowLogRequest)(nil),       // 14: quorumglass.v1.FollowLogRequest
+	(*FollowLogResponse)(nil),      // 15: quorumglass.v1.FollowLogResponse
+	(*StoreRequest)(nil),           // 16: quorumglass.v1.StoreRequest
+	(*StoreResponse)(nil),          // 17: quorumglass.v1.StoreResponse
+	(*FetchRequest)(nil),           // 18: quorumglass.v1.FetchRequest
+	(*FetchResponse)(nil),          // 19: quorumglass.v1.FetchResponse
+	(*GetBoxStatusRequest)(nil),    // 20: quorumglass.v1.GetBoxStatusRequest
+	(*GetBoxStatusResponse)(nil),   // 21: quorumglass.v1.GetBoxStatusResponse
+	(*Beat_Poll)(nil),              // 22: quorumglass.v1.Beat.Poll
+	(*FollowLogResponse_Rows)(nil), // 23: quorumglass.v1.FollowLogResponse.Rows
+	(*Row)(nil),                    // 24: quorumglass.v1.Row
+	(Reason)(0),                    // 25: quorumglass.v1.Reason
+	(*LogProof)(nil),               // 26: quorumglass.v1.LogProof
+	(*Receipt)(nil),                // 27: quorumglass.v1.Receipt
 }
 var file_quorumglass_v1_intake_proto_depIdxs = []int32{
-	22, // 0: quorumglass.v1.Bundle.rows:type_name -> quorumglass.v1.Row
+	24, // 0: quorumglass.v1.Bundle.rows:type_name -> quorumglass.v1.Row
 	0,  // 1: quorumglass.v1.Bundle.helds:type_name -> quorumglass.v1.Held
-	20, // 2: quorumglass.v1.Beat.polls:type_name -> quorumglass.v1.Beat.Poll
+	22, // 2: quorumglass.v1.Beat.polls:type_name -> quorumglass.v1.Beat.Poll
 	1,  // 3: quorumglass.v1.SubmitBundleRequest.bundle:type_name -> quorumglass.v1.Bundle
-	23, // 4: quorumglass.v1.SubmitBundleResponse.verdicts:type_name -> quorumglass.v1.Reason
+	25, // 4: quorumglass.v1.SubmitBundleResponse.verdicts:type_name -> quorumglass.v1.Reason
 	2,  // 5: quorumglass.v1.SubmitBeatRequest.beat:type_name -> quorumglass.v1.Beat
 	4,  // 6: quorumglass.v1.SubmitTotalRequest.summed:type_name -> quorumglass.v1.Summed
 	5,  // 7: quorumglass.v1.SubmitTotalRequest.signature:type_name -> quorumglass.v1.BoxSignature
-	24, // 8: quorumglass.v1.FollowLogResponse.proof:type_name -> quorumglass.v1.LogProof
-	21, // 9: quorumglass.v1.FollowLogResponse.rows:type_name -> quorumglass.v1.FollowLogResponse.Rows
-	25, // 10: quorumglass.v1.StoreRequest.parents:type_name -> quorumglass.v1.Receipt
+	26, // 8: quorumglass.v1.FollowLogResponse.proof:type_name -> quorumglass.v1.LogProof
+	23, // 9: quorumglass.v1.FollowLogResponse.rows:type_name -> quorumglass.v1.FollowLogResponse.Rows
+	27, // 10: quorumglass.v1.StoreRequest.parents:type_name -> quorumglass.v1.Receipt
 	0,  // 11: quorumglass.v1.StoreResponse.held:type_name -> quorumglass.v1.Held
-	23, // 12: quorumglass.v1.StoreResponse.verdicts:type_name -> quorumglass.v1.Reason
-	22, // 13: quorumglass.v1.FetchRequest.rows:type_name -> quorumglass.v1.Row
-	22, // 14: quorumglass.v1.FollowLogResponse.Rows.rows:type_name -> quorumglass.v1.Row
+	25, // 12: quorumglass.v1.StoreResponse.verdicts:type_name -> quorumglass.v1.Reason
+	24, // 13: quorumglass.v1.FetchRequest.rows:type_name -> quorumglass.v1.Row
+	24, // 14: quorumglass.v1.FollowLogResponse.Rows.rows:type_name -> quorumglass.v1.Row
 	6,  // 15: quorumglass.v1.IntakeService.SubmitBundle:input_type -> quorumglass.v1.SubmitBundleRequest
 	8,  // 16: quorumglass.v1.IntakeService.SubmitBeat:input_type -> quorumglass.v1.SubmitBeatRequest
 	10, // 17: quorumglass.v1.IntakeService.SubmitTotal:input_type -> quorumglass.v1.SubmitTotalRequest
-	12, // 18: quorumglass.v1.IntakeService.FollowLog:input_type -> quorumglass.v1.FollowLogRequest
-	14, // 19: quorumglass.v1.BoxService.Store:input_type -> quorumglass.v1.StoreRequest
-	16, // 20: quorumglass.v1.BoxService.Fetch:input_type -> quorumglass.v1.FetchRequest
-	18, // 21: quorumglass.v1.BoxService.GetBoxStatus:input_type -> quorumglass.v1.GetBoxStatusRequest
-	7,  // 22: quorumglass.v1.IntakeService.SubmitBundle:output_type -> quorumglass.v1.SubmitBundleResponse
-	9,  // 23: quorumglass.v1.IntakeService.SubmitBeat:output_type -> quorumglass.v1.SubmitBeatResponse
-	11, // 24: quorumglass.v1.IntakeService.SubmitTotal:output_type -> quorumglass.v1.SubmitTotalResponse
-	13, // 25: quorumglass.v1.IntakeService.FollowLog:output_type -> quorumglass.v1.FollowLogResponse
-	15, // 26: quorumglass.v1.BoxService.Store:output_type -> quorumglass.v1.StoreResponse
-	17, // 27: quorumglass.v1.BoxService.Fetch:output_type -> quorumglass.v1.FetchResponse
-	19, // 28: quorumglass.v1.BoxService.GetBoxStatus:output_type -> quorumglass.v1.GetBoxStatusResponse
-	22, // [22:29] is the sub-list for method output_type
-	15, // [15:22] is the sub-list for method input_type
+	12, // 18: quorumglass.v1.IntakeService.GetFrozenSum:input_type -> quorumglass.v1.GetFrozenSumRequest
+	14, // 19: quorumglass.v1.IntakeService.FollowLog:input_type -> quorumglass.v1.FollowLogRequest
+	16, // 20: quorumglass.v1.BoxService.Store:input_type -> quorumglass.v1.StoreRequest
+	18, // 21: quorumglass.v1.BoxService.Fetch:input_type -> quorumglass.v1.FetchRequest
+	20, // 22: quorumglass.v1.BoxService.GetBoxStatus:input_type -> quorumglass.v1.GetBoxStatusRequest
+	7,  // 23: quorumglass.v1.IntakeService.SubmitBundle:output_type -> quorumglass.v1.SubmitBundleResponse
+	9,  // 24: quorumglass.v1.IntakeService.SubmitBeat:output_type -> quorumglass.v1.SubmitBeatResponse
+	11, // 25: quorumglass.v1.IntakeService.SubmitTotal:output_type -> quorumglass.v1.SubmitTotalResponse
+	13, // 26: quorumglass.v1.IntakeService.GetFrozenSum:output_type -> quorumglass.v1.GetFrozenSumResponse
+	15, // 27: quorumglass.v1.IntakeService.FollowLog:output_type -> quorumglass.v1.FollowLogResponse
+	17, // 28: quorumglass.v1.BoxService.Store:output_type -> quorumglass.v1.StoreResponse
+	19, // 29: quorumglass.v1.BoxService.Fetch:output_type -> quorumglass.v1.FetchResponse
+	21, // 30: quorumglass.v1.BoxService.GetBoxStatus:output_type -> quorumglass.v1.GetBoxStatusResponse
+	23, // [23:31] is the sub-list for method output_type
+	15, // [15:23] is the sub-list for method input_type
 	15, // [15:15] is the sub-list for extension type_name
 	15, // [15:15] is the sub-list for extension extendee
 	0,  // [0:15] is the sub-list for field type_name
@@ -1485,7 +1583,7 @@ func file_quorumglass_v1_intake_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorumglass_v1_intake_proto_rawDesc), len(file_quorumglass_v1_intake_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -327,7 +327,7 @@ func (x *KeepHoldsResponse) GetPressed() []uint64 {
 type GetFatesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Job   uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
-	// At most 4,096.
+	// At most 4,096, or 256 if the job's ballots go to boxes.
 	Serials       []uint32 `protobuf:"varint,2,rep,packed,name=serials,proto3" json:"serials,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -385,7 +385,8 @@ type GetFatesResponse struct {
 	// Once the job is sealed: the counted serials, as GetJobResponse has them.
 	Serials []byte `protobuf:"bytes,2,opt,name=serials,proto3" json:"serials,omitempty"`
 	// From edition 3, in place of those: the last row of each serial that has one, with its
-	// leaf in the proof. The proof also has the last RollChanged that raised each serial.
+	// leaf in the proof. The proof also has the last RollChanged that raised each serial before
+	// the seal, or a carried job's batch or revocation of it; and the seal, or else the job's end.
 	Rows []*RowProof `protobuf:"bytes,100,rep,name=rows,proto3" json:"rows,omitempty"`
 	// And once the job is sealed, for each serial: that its next turn was not taken.
 	Turns         []*TurnProof `protobuf:"bytes,101,rep,name=turns,proto3" json:"turns,omitempty"`
@@ -2150,7 +2151,9 @@ type ListRowsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Job   uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
 	// The previous page's next, or zero for the first page.
-	FromLeaf      uint64 `protobuf:"varint,2,opt,name=from_leaf,json=fromLeaf,proto3" json:"from_leaf,omitempty"`
+	FromLeaf uint64 `protobuf:"varint,2,opt,name=from_leaf,json=fromLeaf,proto3" json:"from_leaf,omitempty"`
+	// If set, the list ends before this leaf.
+	BeforeLeaf    uint64 `protobuf:"varint,3,opt,name=before_leaf,json=beforeLeaf,proto3" json:"before_leaf,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2195,6 +2198,13 @@ func (x *ListRowsRequest) GetJob() uint64 {
 func (x *ListRowsRequest) GetFromLeaf() uint64 {
 	if x != nil {
 		return x.FromLeaf
+	}
+	return 0
+}
+
+func (x *ListRowsRequest) GetBeforeLeaf() uint64 {
+	if x != nil {
+		return x.BeforeLeaf
 	}
 	return 0
 }
@@ -3334,10 +3344,12 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"with_proof\x18\x04 \x01(\bR\twithProof\"v\n" +
 	"\x13ListBatchesResponse\x12/\n" +
 	"\abatches\x18\x01 \x03(\v2\x15.quorumglass.v1.BatchR\abatches\x12.\n" +
-	"\x05proof\x18\x02 \x01(\v2\x18.quorumglass.v1.LogProofR\x05proof\"@\n" +
+	"\x05proof\x18\x02 \x01(\v2\x18.quorumglass.v1.LogProofR\x05proof\"a\n" +
 	"\x0fListRowsRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x1b\n" +
-	"\tfrom_leaf\x18\x02 \x01(\x04R\bfromLeaf\"\x84\x01\n" +
+	"\tfrom_leaf\x18\x02 \x01(\x04R\bfromLeaf\x12\x1f\n" +
+	"\vbefore_leaf\x18\x03 \x01(\x04R\n" +
+	"beforeLeaf\"\x84\x01\n" +
 	"\x10ListRowsResponse\x12,\n" +
 	"\x04rows\x18\x01 \x03(\v2\x18.quorumglass.v1.RowProofR\x04rows\x12.\n" +
 	"\x05proof\x18\x02 \x01(\v2\x18.quorumglass.v1.LogProofR\x05proof\x12\x12\n" +
@@ -3387,7 +3399,7 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"C\n" +
 	"\x11GetLeavesResponse\x12.\n" +
-	"\x05proof\x18\x01 \x01(\v2\x18.quorumglass.v1.LogProofR\x05proof2\xdc\r\n" +
+	"\x05proof\x18\x01 \x01(\v2\x18.quorumglass.v1.LogProofR\x05proof2\x81\x0f\n" +
 	"\rLedgerService\x12G\n" +
 	"\x06Submit\x12\x1d.quorumglass.v1.SubmitRequest\x1a\x1e.quorumglass.v1.SubmitResponse\x12V\n" +
 	"\vSubmitBatch\x12\".quorumglass.v1.SubmitBatchRequest\x1a#.quorumglass.v1.SubmitBatchResponse\x12P\n" +
@@ -3403,7 +3415,9 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"\bListJobs\x12\x1f.quorumglass.v1.ListJobsRequest\x1a .quorumglass.v1.ListJobsResponse\"\x03\x90\x02\x01\x12R\n" +
 	"\tWatchJobs\x12 .quorumglass.v1.WatchJobsRequest\x1a!.quorumglass.v1.WatchJobsResponse0\x01\x12P\n" +
 	"\tAwaitNeed\x12 .quorumglass.v1.AwaitNeedRequest\x1a!.quorumglass.v1.AwaitNeedResponse\x12[\n" +
-	"\vListBatches\x12\".quorumglass.v1.ListBatchesRequest\x1a#.quorumglass.v1.ListBatchesResponse\"\x03\x90\x02\x01\x12X\n" +
+	"\vListBatches\x12\".quorumglass.v1.ListBatchesRequest\x1a#.quorumglass.v1.ListBatchesResponse\"\x03\x90\x02\x01\x12R\n" +
+	"\bListRows\x12\x1f.quorumglass.v1.ListRowsRequest\x1a .quorumglass.v1.ListRowsResponse\"\x03\x90\x02\x01\x12O\n" +
+	"\aGetRoll\x12\x1e.quorumglass.v1.GetRollRequest\x1a\x1f.quorumglass.v1.GetRollResponse\"\x03\x90\x02\x01\x12X\n" +
 	"\n" +
 	"GetReceipt\x12!.quorumglass.v1.GetReceiptRequest\x1a\".quorumglass.v1.GetReceiptResponse\"\x03\x90\x02\x01\x12R\n" +
 	"\bGetFates\x12\x1f.quorumglass.v1.GetFatesRequest\x1a .quorumglass.v1.GetFatesResponse\"\x03\x90\x02\x01\x12R\n" +
@@ -3547,34 +3561,38 @@ var file_quorumglass_v1_ledger_proto_depIdxs = []int32{
 	24, // 50: quorumglass.v1.LedgerService.WatchJobs:input_type -> quorumglass.v1.WatchJobsRequest
 	27, // 51: quorumglass.v1.LedgerService.AwaitNeed:input_type -> quorumglass.v1.AwaitNeedRequest
 	29, // 52: quorumglass.v1.LedgerService.ListBatches:input_type -> quorumglass.v1.ListBatchesRequest
-	35, // 53: quorumglass.v1.LedgerService.GetReceipt:input_type -> quorumglass.v1.GetReceiptRequest
-	5,  // 54: quorumglass.v1.LedgerService.GetFates:input_type -> quorumglass.v1.GetFatesRequest
-	37, // 55: quorumglass.v1.LedgerService.GetBlobs:input_type -> quorumglass.v1.GetBlobsRequest
-	39, // 56: quorumglass.v1.LedgerService.GetSlices:input_type -> quorumglass.v1.GetSlicesRequest
-	42, // 57: quorumglass.v1.LedgerService.GetCheckpoint:input_type -> quorumglass.v1.GetCheckpointRequest
-	44, // 58: quorumglass.v1.LedgerService.GetLeaves:input_type -> quorumglass.v1.GetLeavesRequest
-	1,  // 59: quorumglass.v1.LedgerService.Submit:output_type -> quorumglass.v1.SubmitResponse
-	7,  // 60: quorumglass.v1.LedgerService.SubmitBatch:output_type -> quorumglass.v1.SubmitBatchResponse
-	4,  // 61: quorumglass.v1.LedgerService.KeepHolds:output_type -> quorumglass.v1.KeepHoldsResponse
-	9,  // 62: quorumglass.v1.LedgerService.GetStatus:output_type -> quorumglass.v1.GetStatusResponse
-	11, // 63: quorumglass.v1.LedgerService.GetSettings:output_type -> quorumglass.v1.GetSettingsResponse
-	13, // 64: quorumglass.v1.LedgerService.GetQuote:output_type -> quorumglass.v1.GetQuoteResponse
-	15, // 65: quorumglass.v1.LedgerService.GetAccount:output_type -> quorumglass.v1.GetAccountResponse
-	17, // 66: quorumglass.v1.LedgerService.GetOperator:output_type -> quorumglass.v1.GetOperatorResponse
-	19, // 67: quorumglass.v1.LedgerService.ListOperators:output_type -> quorumglass.v1.ListOperatorsResponse
-	21, // 68: quorumglass.v1.LedgerService.GetJob:output_type -> quorumglass.v1.GetJobResponse
-	23, // 69: quorumglass.v1.LedgerService.ListJobs:output_type -> quorumglass.v1.ListJobsResponse
-	26, // 70: quorumglass.v1.LedgerService.WatchJobs:output_type -> quorumglass.v1.WatchJobsResponse
-	28, // 71: quorumglass.v1.LedgerService.AwaitNeed:output_type -> quorumglass.v1.AwaitNeedResponse
-	30, // 72: quorumglass.v1.LedgerService.ListBatches:output_type -> quorumglass.v1.ListBatchesResponse
-	36, // 73: quorumglass.v1.LedgerService.GetReceipt:output_type -> quorumglass.v1.GetReceiptResponse
-	6,  // 74: quorumglass.v1.LedgerService.GetFates:output_type -> quorumglass.v1.GetFatesResponse
-	38, // 75: quorumglass.v1.LedgerService.GetBlobs:output_type -> quorumglass.v1.GetBlobsResponse
-	40, // 76: quorumglass.v1.LedgerService.GetSlices:output_type -> quorumglass.v1.GetSlicesResponse
-	43, // 77: quorumglass.v1.LedgerService.GetCheckpoint:output_type -> quorumglass.v1.GetCheckpointResponse
-	45, // 78: quorumglass.v1.LedgerService.GetLeaves:output_type -> quorumglass.v1.GetLeavesResponse
-	59, // [59:79] is the sub-list for method output_type
-	39, // [39:59] is the sub-list for method input_type
+	31, // 53: quorumglass.v1.LedgerService.ListRows:input_type -> quorumglass.v1.ListRowsRequest
+	33, // 54: quorumglass.v1.LedgerService.GetRoll:input_type -> quorumglass.v1.GetRollRequest
+	35, // 55: quorumglass.v1.LedgerService.GetReceipt:input_type -> quorumglass.v1.GetReceiptRequest
+	5,  // 56: quorumglass.v1.LedgerService.GetFates:input_type -> quorumglass.v1.GetFatesRequest
+	37, // 57: quorumglass.v1.LedgerService.GetBlobs:input_type -> quorumglass.v1.GetBlobsRequest
+	39, // 58: quorumglass.v1.LedgerService.GetSlices:input_type -> quorumglass.v1.GetSlicesRequest
+	42, // 59: quorumglass.v1.LedgerService.GetCheckpoint:input_type -> quorumglass.v1.GetCheckpointRequest
+	44, // 60: quorumglass.v1.LedgerService.GetLeaves:input_type -> quorumglass.v1.GetLeavesRequest
+	1,  // 61: quorumglass.v1.LedgerService.Submit:output_type -> quorumglass.v1.SubmitResponse
+	7,  // 62: quorumglass.v1.LedgerService.SubmitBatch:output_type -> quorumglass.v1.SubmitBatchResponse
+	4,  // 63: quorumglass.v1.LedgerService.KeepHolds:output_type -> quorumglass.v1.KeepHoldsResponse
+	9,  // 64: quorumglass.v1.LedgerService.GetStatus:output_type -> quorumglass.v1.GetStatusResponse
+	11, // 65: quorumglass.v1.LedgerService.GetSettings:output_type -> quorumglass.v1.GetSettingsResponse
+	13, // 66: quorumglass.v1.LedgerService.GetQuote:output_type -> quorumglass.v1.GetQuoteResponse
+	15, // 67: quorumglass.v1.LedgerService.GetAccount:output_type -> quorumglass.v1.GetAccountResponse
+	17, // 68: quorumglass.v1.LedgerService.GetOperator:output_type -> quorumglass.v1.GetOperatorResponse
+	19, // 69: quorumglass.v1.LedgerService.ListOperators:output_type -> quorumglass.v1.ListOperatorsResponse
+	21, // 70: quorumglass.v1.LedgerService.GetJob:output_type -> quorumglass.v1.GetJobResponse
+	23, // 71: quorumglass.v1.LedgerService.ListJobs:output_type -> quorumglass.v1.ListJobsResponse
+	26, // 72: quorumglass.v1.LedgerService.WatchJobs:output_type -> quorumglass.v1.WatchJobsResponse
+	28, // 73: quorumglass.v1.LedgerService.AwaitNeed:output_type -> quorumglass.v1.AwaitNeedResponse
+	30, // 74: quorumglass.v1.LedgerService.ListBatches:output_type -> quorumglass.v1.ListBatchesResponse
+	32, // 75: quorumglass.v1.LedgerService.ListRows:output_type -> quorumglass.v1.ListRowsResponse
+	34, // 76: quorumglass.v1.LedgerService.GetRoll:output_type -> quorumglass.v1.GetRollResponse
+	36, // 77: quorumglass.v1.LedgerService.GetReceipt:output_type -> quorumglass.v1.GetReceiptResponse
+	6,  // 78: quorumglass.v1.LedgerService.GetFates:output_type -> quorumglass.v1.GetFatesResponse
+	38, // 79: quorumglass.v1.LedgerService.GetBlobs:output_type -> quorumglass.v1.GetBlobsResponse
+	40, // 80: quorumglass.v1.LedgerService.GetSlices:output_type -> quorumglass.v1.GetSlicesResponse
+	43, // 81: quorumglass.v1.LedgerService.GetCheckpoint:output_type -> quorumglass.v1.GetCheckpointResponse
+	45, // 82: quorumglass.v1.LedgerService.GetLeaves:output_type -> quorumglass.v1.GetLeavesResponse
+	61, // [61:83] is the sub-list for method output_type
+	39, // [39:61] is the sub-list for method input_type
 	39, // [39:39] is the sub-list for extension type_name
 	39, // [39:39] is the sub-list for extension extendee
 	0,  // [0:39] is the sub-list for field type_name

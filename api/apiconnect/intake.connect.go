@@ -44,6 +44,9 @@ const (
 	// IntakeServiceSubmitTotalProcedure is the fully-qualified name of the IntakeService's SubmitTotal
 	// RPC.
 	IntakeServiceSubmitTotalProcedure = "/quorumglass.v1.IntakeService/SubmitTotal"
+	// IntakeServiceGetFrozenSumProcedure is the fully-qualified name of the IntakeService's
+	// GetFrozenSum RPC.
+	IntakeServiceGetFrozenSumProcedure = "/quorumglass.v1.IntakeService/GetFrozenSum"
 	// IntakeServiceFollowLogProcedure is the fully-qualified name of the IntakeService's FollowLog RPC.
 	IntakeServiceFollowLogProcedure = "/quorumglass.v1.IntakeService/FollowLog"
 	// BoxServiceStoreProcedure is the fully-qualified name of the BoxService's Store RPC.
@@ -60,8 +63,11 @@ type IntakeServiceClient interface {
 	SubmitBundle(context.Context, *api.SubmitBundleRequest) (*api.SubmitBundleResponse, error)
 	// SubmitBeat returns once the beat is checked and on its way. It may yet be lost.
 	SubmitBeat(context.Context, *api.SubmitBeatRequest) (*api.SubmitBeatResponse, error)
-	// SubmitTotal returns once the job has a total, or needs none.
+	// SubmitTotal notes a box's signature, and logs the total if Q boxes have signed it
+	// at this replica. A box repeats it until the log has a total, or the job needs none.
 	SubmitTotal(context.Context, *api.SubmitTotalRequest) (*api.SubmitTotalResponse, error)
+	// GetFrozenSum gives a carried job's boxes the sum of its batches, from its seal until its total.
+	GetFrozenSum(context.Context, *api.GetFrozenSumRequest) (*api.GetFrozenSumResponse, error)
 	// FollowLog sends every leaf from some index on, as Q replicas sign them.
 	FollowLog(context.Context, *api.FollowLogRequest) (*connect.ServerStreamForClient[api.FollowLogResponse], error)
 }
@@ -95,6 +101,13 @@ func NewIntakeServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(intakeServiceMethods.ByName("SubmitTotal")),
 			connect.WithClientOptions(opts...),
 		),
+		getFrozenSum: connect.NewClient[api.GetFrozenSumRequest, api.GetFrozenSumResponse](
+			httpClient,
+			baseURL+IntakeServiceGetFrozenSumProcedure,
+			connect.WithSchema(intakeServiceMethods.ByName("GetFrozenSum")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 		followLog: connect.NewClient[api.FollowLogRequest, api.FollowLogResponse](
 			httpClient,
 			baseURL+IntakeServiceFollowLogProcedure,
@@ -109,6 +122,7 @@ type intakeServiceClient struct {
 	submitBundle *connect.Client[api.SubmitBundleRequest, api.SubmitBundleResponse]
 	submitBeat   *connect.Client[api.SubmitBeatRequest, api.SubmitBeatResponse]
 	submitTotal  *connect.Client[api.SubmitTotalRequest, api.SubmitTotalResponse]
+	getFrozenSum *connect.Client[api.GetFrozenSumRequest, api.GetFrozenSumResponse]
 	followLog    *connect.Client[api.FollowLogRequest, api.FollowLogResponse]
 }
 
@@ -139,6 +153,15 @@ func (c *intakeServiceClient) SubmitTotal(ctx context.Context, req *api.SubmitTo
 	return nil, err
 }
 
+// GetFrozenSum calls quorumglass.v1.IntakeService.GetFrozenSum.
+func (c *intakeServiceClient) GetFrozenSum(ctx context.Context, req *api.GetFrozenSumRequest) (*api.GetFrozenSumResponse, error) {
+	response, err := c.getFrozenSum.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // FollowLog calls quorumglass.v1.IntakeService.FollowLog.
 func (c *intakeServiceClient) FollowLog(ctx context.Context, req *api.FollowLogRequest) (*connect.ServerStreamForClient[api.FollowLogResponse], error) {
 	return c.followLog.CallServerStream(ctx, connect.NewRequest(req))
@@ -150,8 +173,11 @@ type IntakeServiceHandler interface {
 	SubmitBundle(context.Context, *api.SubmitBundleRequest) (*api.SubmitBundleResponse, error)
 	// SubmitBeat returns once the beat is checked and on its way. It may yet be lost.
 	SubmitBeat(context.Context, *api.SubmitBeatRequest) (*api.SubmitBeatResponse, error)
-	// SubmitTotal returns once the job has a total, or needs none.
+	// SubmitTotal notes a box's signature, and logs the total if Q boxes have signed it
+	// at this replica. A box repeats it until the log has a total, or the job needs none.
 	SubmitTotal(context.Context, *api.SubmitTotalRequest) (*api.SubmitTotalResponse, error)
+	// GetFrozenSum gives a carried job's boxes the sum of its batches, from its seal until its total.
+	GetFrozenSum(context.Context, *api.GetFrozenSumRequest) (*api.GetFrozenSumResponse, error)
 	// FollowLog sends every leaf from some index on, as Q replicas sign them.
 	FollowLog(context.Context, *api.FollowLogRequest, *connect.ServerStream[api.FollowLogResponse]) error
 }
@@ -181,6 +207,13 @@ func NewIntakeServiceHandler(svc IntakeServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(intakeServiceMethods.ByName("SubmitTotal")),
 		connect.WithHandlerOptions(opts...),
 	)
+	intakeServiceGetFrozenSumHandler := connect.NewUnaryHandlerSimple(
+		IntakeServiceGetFrozenSumProcedure,
+		svc.GetFrozenSum,
+		connect.WithSchema(intakeServiceMethods.ByName("GetFrozenSum")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
 	intakeServiceFollowLogHandler := connect.NewServerStreamHandlerSimple(
 		IntakeServiceFollowLogProcedure,
 		svc.FollowLog,
@@ -195,6 +228,8 @@ func NewIntakeServiceHandler(svc IntakeServiceHandler, opts ...connect.HandlerOp
 			intakeServiceSubmitBeatHandler.ServeHTTP(w, r)
 		case IntakeServiceSubmitTotalProcedure:
 			intakeServiceSubmitTotalHandler.ServeHTTP(w, r)
+		case IntakeServiceGetFrozenSumProcedure:
+			intakeServiceGetFrozenSumHandler.ServeHTTP(w, r)
 		case IntakeServiceFollowLogProcedure:
 			intakeServiceFollowLogHandler.ServeHTTP(w, r)
 		default:
@@ -216,6 +251,10 @@ func (UnimplementedIntakeServiceHandler) SubmitBeat(context.Context, *api.Submit
 
 func (UnimplementedIntakeServiceHandler) SubmitTotal(context.Context, *api.SubmitTotalRequest) (*api.SubmitTotalResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quorumglass.v1.IntakeService.SubmitTotal is not implemented"))
+}
+
+func (UnimplementedIntakeServiceHandler) GetFrozenSum(context.Context, *api.GetFrozenSumRequest) (*api.GetFrozenSumResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quorumglass.v1.IntakeService.GetFrozenSum is not implemented"))
 }
 
 func (UnimplementedIntakeServiceHandler) FollowLog(context.Context, *api.FollowLogRequest, *connect.ServerStream[api.FollowLogResponse]) error {

@@ -67,6 +67,10 @@ const (
 	// LedgerServiceListBatchesProcedure is the fully-qualified name of the LedgerService's ListBatches
 	// RPC.
 	LedgerServiceListBatchesProcedure = "/quorumglass.v1.LedgerService/ListBatches"
+	// LedgerServiceListRowsProcedure is the fully-qualified name of the LedgerService's ListRows RPC.
+	LedgerServiceListRowsProcedure = "/quorumglass.v1.LedgerService/ListRows"
+	// LedgerServiceGetRollProcedure is the fully-qualified name of the LedgerService's GetRoll RPC.
+	LedgerServiceGetRollProcedure = "/quorumglass.v1.LedgerService/GetRoll"
 	// LedgerServiceGetReceiptProcedure is the fully-qualified name of the LedgerService's GetReceipt
 	// RPC.
 	LedgerServiceGetReceiptProcedure = "/quorumglass.v1.LedgerService/GetReceipt"
@@ -113,6 +117,10 @@ type LedgerServiceClient interface {
 	// job could use. It is advice: a member may send its part at any time.
 	AwaitNeed(context.Context, *api.AwaitNeedRequest) (*api.AwaitNeedResponse, error)
 	ListBatches(context.Context, *api.ListBatchesRequest) (*api.ListBatchesResponse, error)
+	// ListRows is ListBatches for the ballots that boxes keep.
+	ListRows(context.Context, *api.ListRowsRequest) (*api.ListRowsResponse, error)
+	// GetRoll gives a standing roll, or a job's own, and proves its changes.
+	GetRoll(context.Context, *api.GetRollRequest) (*api.GetRollResponse, error)
 	GetReceipt(context.Context, *api.GetReceiptRequest) (*api.GetReceiptResponse, error)
 	// GetFates proves what has become of some serials.
 	GetFates(context.Context, *api.GetFatesRequest) (*api.GetFatesResponse, error)
@@ -228,6 +236,20 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		listRows: connect.NewClient[api.ListRowsRequest, api.ListRowsResponse](
+			httpClient,
+			baseURL+LedgerServiceListRowsProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("ListRows")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		getRoll: connect.NewClient[api.GetRollRequest, api.GetRollResponse](
+			httpClient,
+			baseURL+LedgerServiceGetRollProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("GetRoll")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 		getReceipt: connect.NewClient[api.GetReceiptRequest, api.GetReceiptResponse](
 			httpClient,
 			baseURL+LedgerServiceGetReceiptProcedure,
@@ -289,6 +311,8 @@ type ledgerServiceClient struct {
 	watchJobs     *connect.Client[api.WatchJobsRequest, api.WatchJobsResponse]
 	awaitNeed     *connect.Client[api.AwaitNeedRequest, api.AwaitNeedResponse]
 	listBatches   *connect.Client[api.ListBatchesRequest, api.ListBatchesResponse]
+	listRows      *connect.Client[api.ListRowsRequest, api.ListRowsResponse]
+	getRoll       *connect.Client[api.GetRollRequest, api.GetRollResponse]
 	getReceipt    *connect.Client[api.GetReceiptRequest, api.GetReceiptResponse]
 	getFates      *connect.Client[api.GetFatesRequest, api.GetFatesResponse]
 	getBlobs      *connect.Client[api.GetBlobsRequest, api.GetBlobsResponse]
@@ -419,6 +443,24 @@ func (c *ledgerServiceClient) ListBatches(ctx context.Context, req *api.ListBatc
 	return nil, err
 }
 
+// ListRows calls quorumglass.v1.LedgerService.ListRows.
+func (c *ledgerServiceClient) ListRows(ctx context.Context, req *api.ListRowsRequest) (*api.ListRowsResponse, error) {
+	response, err := c.listRows.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetRoll calls quorumglass.v1.LedgerService.GetRoll.
+func (c *ledgerServiceClient) GetRoll(ctx context.Context, req *api.GetRollRequest) (*api.GetRollResponse, error) {
+	response, err := c.getRoll.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // GetReceipt calls quorumglass.v1.LedgerService.GetReceipt.
 func (c *ledgerServiceClient) GetReceipt(ctx context.Context, req *api.GetReceiptRequest) (*api.GetReceiptResponse, error) {
 	response, err := c.getReceipt.CallUnary(ctx, connect.NewRequest(req))
@@ -503,6 +545,10 @@ type LedgerServiceHandler interface {
 	// job could use. It is advice: a member may send its part at any time.
 	AwaitNeed(context.Context, *api.AwaitNeedRequest) (*api.AwaitNeedResponse, error)
 	ListBatches(context.Context, *api.ListBatchesRequest) (*api.ListBatchesResponse, error)
+	// ListRows is ListBatches for the ballots that boxes keep.
+	ListRows(context.Context, *api.ListRowsRequest) (*api.ListRowsResponse, error)
+	// GetRoll gives a standing roll, or a job's own, and proves its changes.
+	GetRoll(context.Context, *api.GetRollRequest) (*api.GetRollResponse, error)
 	GetReceipt(context.Context, *api.GetReceiptRequest) (*api.GetReceiptResponse, error)
 	// GetFates proves what has become of some serials.
 	GetFates(context.Context, *api.GetFatesRequest) (*api.GetFatesResponse, error)
@@ -614,6 +660,20 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
+	ledgerServiceListRowsHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceListRowsProcedure,
+		svc.ListRows,
+		connect.WithSchema(ledgerServiceMethods.ByName("ListRows")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerServiceGetRollHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceGetRollProcedure,
+		svc.GetRoll,
+		connect.WithSchema(ledgerServiceMethods.ByName("GetRoll")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
 	ledgerServiceGetReceiptHandler := connect.NewUnaryHandlerSimple(
 		LedgerServiceGetReceiptProcedure,
 		svc.GetReceipt,
@@ -686,6 +746,10 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceAwaitNeedHandler.ServeHTTP(w, r)
 		case LedgerServiceListBatchesProcedure:
 			ledgerServiceListBatchesHandler.ServeHTTP(w, r)
+		case LedgerServiceListRowsProcedure:
+			ledgerServiceListRowsHandler.ServeHTTP(w, r)
+		case LedgerServiceGetRollProcedure:
+			ledgerServiceGetRollHandler.ServeHTTP(w, r)
 		case LedgerServiceGetReceiptProcedure:
 			ledgerServiceGetReceiptHandler.ServeHTTP(w, r)
 		case LedgerServiceGetFatesProcedure:
@@ -761,6 +825,14 @@ func (UnimplementedLedgerServiceHandler) AwaitNeed(context.Context, *api.AwaitNe
 
 func (UnimplementedLedgerServiceHandler) ListBatches(context.Context, *api.ListBatchesRequest) (*api.ListBatchesResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quorumglass.v1.LedgerService.ListBatches is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) ListRows(context.Context, *api.ListRowsRequest) (*api.ListRowsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quorumglass.v1.LedgerService.ListRows is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) GetRoll(context.Context, *api.GetRollRequest) (*api.GetRollResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quorumglass.v1.LedgerService.GetRoll is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) GetReceipt(context.Context, *api.GetReceiptRequest) (*api.GetReceiptResponse, error) {

@@ -4,6 +4,7 @@ package ledgerclient
 // them, so a caller goes by the log, and never by the answer.
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"sync"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/api/apiconnect"
+	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 	"github.com/quorumglass/quorumglass/internal/sys/sleep"
@@ -124,6 +126,17 @@ func (c *Client) OfferTotal(ctx context.Context, request *api.SubmitTotalRequest
 	}
 	offers.Wait()
 	return cmp.Or(refusals...)
+}
+
+// FrozenSum returns the sum of the batches that a carried job took before edition 3, checked against its seal.
+func (c *Client) FrozenSum(ctx context.Context, sealed *api.Job) ([]byte, error) {
+	for try := range c.Pool.Len() {
+		response, _ := c.intake.service.GetFrozenSum(c.Pool.Insist(ctx, try), &api.GetFrozenSumRequest{Job: sealed.GetId()})
+		if digest := bfv.CiphertextDigest(response.GetSum()); bytes.Equal(digest[:], sealed.GetSealed().GetFrozenDigest()) {
+			return response.Sum, nil
+		}
+	}
+	return nil, api.Refuse(api.Reason_REASON_UNAVAILABLE, "no replica has given the frozen sum of poll %d", sealed.GetId())
 }
 
 // StreamLog gives handle all that one replica sends of the log, unchecked, until either fails. Package follow checks it.

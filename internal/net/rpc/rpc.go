@@ -31,11 +31,12 @@ const DefaultKeepalive = 2 * time.Second
 var BulkyProcedures = []string{
 	apiconnect.LedgerServiceGetBlobsProcedure, apiconnect.LedgerServiceGetSlicesProcedure, apiconnect.LedgerServiceGetLeavesProcedure,
 	apiconnect.LedgerServiceListJobsProcedure, apiconnect.LedgerServiceListBatchesProcedure, apiconnect.LedgerServiceListOperatorsProcedure,
+	apiconnect.LedgerServiceListRowsProcedure, apiconnect.LedgerServiceGetRollProcedure,
 }
 
-// IsProcedure reports whether a path is under the ledger's service.
+// IsProcedure reports whether a path is under one of the ledger's services.
 func IsProcedure(path string) bool {
-	return strings.HasPrefix(path, "/"+apiconnect.LedgerServiceName+"/")
+	return strings.HasPrefix(path, "/"+apiconnect.LedgerServiceName+"/") || strings.HasPrefix(path, "/"+apiconnect.IntakeServiceName+"/")
 }
 
 // ClientOptions returns the options for every client. Nearly all of our bytes

@@ -22,6 +22,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
 	"github.com/quorumglass/quorumglass/internal/net/limit"
 	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/protocol/seal"
 )
 
@@ -113,7 +114,7 @@ func (g *gateway) judgeJob(request *api.GetJobRequest, response *api.GetJobRespo
 		return worth{}, err
 	}
 	notes, err := g.network.Notes(request.Id, response.Notes)
-	key, total := bfv.KeyDigest(response.Key), bfv.CiphertextDigest(response.Total)
+	key := bfv.KeyDigest(response.Key)
 	switch {
 	case err != nil:
 		return worth{}, err
@@ -121,7 +122,7 @@ func (g *gateway) judgeJob(request *api.GetJobRequest, response *api.GetJobRespo
 		return worth{}, fmt.Errorf("%w: it does not prove the stage that it claims", evidence.ErrWrongJob)
 	case len(response.Key) > 0 && !bytes.Equal(key[:], record.Keyed.GetKeyDigest()):
 		return worth{}, evidence.ErrWrongKey
-	case len(response.Total) > 0 && !bytes.Equal(total[:], record.Closed.GetTotalDigest()):
+	case len(response.Total) > 0 && !g.isTotal(record, response.Total):
 		return worth{}, evidence.ErrWrongTotal
 	}
 	wanted := request.AtLeast
@@ -150,6 +151,19 @@ func (g *gateway) judgeJob(request *api.GetJobRequest, response *api.GetJobRespo
 	}, nil
 }
 
+// isTotal reports whether data is the total that a proved record commits to.
+func (g *gateway) isTotal(record *api.Job, data []byte) bool {
+	if record.Spec().GetVersion() == 0 {
+		digest := bfv.CiphertextDigest(data)
+		return bytes.Equal(digest[:], record.Closed.GetTotalDigest())
+	}
+	params, err := records.ParamsOf(g.network.Profile, record.Id, record.Spec())
+	if err == nil {
+		_, err = records.Total(params, record, data)
+	}
+	return err == nil
+}
+
 // belowAll ranks an answer under any that an honest replica gives.
 const belowAll = -1 << 32
 
@@ -158,6 +172,7 @@ func settledIn(job, proved *api.Job) *api.Job {
 	settled := &api.Job{
 		Id: job.Id, Stage: job.Stage, Leaves: job.Leaves,
 		Requested: job.Requested, Drawn: job.Drawn, Keyed: job.Keyed, Sealed: job.Sealed, Closed: job.Closed, Final: job.Final, Payment: job.Payment,
+		Moves: job.Moves, Carried: job.Carried,
 	}
 	if job.Stage == api.Stage_STAGE_PUBLISHING {
 		settled.Stage = api.Stage_STAGE_DECRYPTING
@@ -170,7 +185,7 @@ func settledIn(job, proved *api.Job) *api.Job {
 
 func (g *gateway) judgeReceipt(request *api.GetReceiptRequest, response *api.GetReceiptResponse) (worth, error) {
 	receipt := response.Receipt
-	if receipt.GetJob() != request.Job || receipt.GetSerial() != request.Serial {
+	if receipt.GetJob() != request.Job || receipt.GetSerial() != request.Serial || receipt.GetRow().GetRow().GetTurn() != request.Turn {
 		return worth{}, evidence.ErrWrongReceipt
 	}
 	_, err := g.network.Receipt(receipt)

@@ -82,7 +82,7 @@ func (n *node) proofOf(ctx context.Context, record *api.Job, member int, w *api.
 		return n.verifier.Anchor(ctx, record, member, attachment)
 	}
 	give := w.GetGiveShare()
-	total, err := n.state.Total(record)
+	total, err := n.totalOf(ctx, record)
 	if err != nil {
 		return verify.Proof{}, err
 	}

@@ -104,7 +104,7 @@ func (u *upgrader) report(number uint32) *rulespb.Edition {
 
 // hearGateway notes the latest edition that one of the network's gateways can run.
 func (n *node) hearGateway(key []byte, latest uint32) {
-	if (*n.limits.roles.Load())[string(key)] == gateway {
+	if n.limits.roleOf(key) == gateway {
 		n.gatewayEditions.Store(string(key), latest)
 	}
 }

@@ -23,8 +23,8 @@ const (
 	overdueAfter = 2 * time.Second
 )
 
-// An intake is safe for concurrent use.
-type intake struct {
+// An intakeLane is safe for concurrent use.
+type intakeLane struct {
 	lane    *limit.Lane
 	overdue func()
 	waiting atomic.Int64
@@ -35,12 +35,12 @@ type intake struct {
 	since time.Time
 }
 
-func newIntake(overdue func()) *intake {
-	return &intake{lane: limit.NewLane(leastIntake), overdue: overdue}
+func newIntake(overdue func()) *intakeLane {
+	return &intakeLane{lane: limit.NewLane(leastIntake), overdue: overdue}
 }
 
 // enter waits for a batch's turn. Unless it fails, leave must be told whether the batch was taken.
-func (in *intake) enter(ctx context.Context) (leave func(taken bool), err error) {
+func (in *intakeLane) enter(ctx context.Context) (leave func(taken bool), err error) {
 	came := time.Now()
 	in.resize(false)
 	in.waiting.Add(1)
@@ -60,10 +60,10 @@ func (in *intake) enter(ctx context.Context) (leave func(taken bool), err error)
 }
 
 // Waiting counts the batches that have yet to have their turn.
-func (in *intake) Waiting() int { return int(in.waiting.Load()) }
+func (in *intakeLane) Waiting() int { return int(in.waiting.Load()) }
 
 // resize fits the lane to the last span, and returns for how long batches have been taken without a pause.
-func (in *intake) resize(oneMore bool) (takingFor time.Duration) {
+func (in *intakeLane) resize(oneMore bool) (takingFor time.Duration) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	now := time.Now()

@@ -93,7 +93,7 @@ func withCaller(next http.Handler) http.Handler {
 }
 
 func (n *node) KeepHolds(ctx context.Context, request *api.KeepHoldsRequest) (*api.KeepHoldsResponse, error) {
-	gateway, _ := ctx.Value(callerKey{}).(ed25519.PublicKey)
+	gateway := callerOf(ctx)
 	switch {
 	case len(gateway) != ed25519.PublicKeySize:
 		return nil, api.Refuse(api.Reason_REASON_NOT_ALLOWED, "only a gateway, which dials with its key, may hold a poll")
@@ -168,7 +168,7 @@ func (s *sealer) release(gateway []byte, released []*api.KeepHoldsRequest_Releas
 		}
 		named[r.GetJob()] = true
 		record := s.state.Hub().Open(r.GetJob()).Job
-		if record.GetStage() != api.Stage_STAGE_VOTING {
+		if record.GetStage() != api.Stage_STAGE_VOTING || record.Boxed() {
 			continue
 		}
 		if records.GatewayIndex(record.Requested.Gateways, gateway) < 0 {
@@ -291,14 +291,10 @@ func (s *sealer) tick() holds.Lapses {
 	status := s.replica.Status()
 	view := holds.View{InTouch: s.whyNotServing() == nil && status.Leader >= 0, Starved: s.lag.Starved(), Called: s.called.Swap(false)}
 	view.Leader = uint32(status.Leader + 1)
-	for _, gateway := range s.state.Settings().Gateways {
-		view.Gateways = append(view.Gateways, holds.Key(gateway.Key))
-	}
-	for _, record := range s.openJobs() {
-		view.Busy = true
-		if record.Stage == api.Stage_STAGE_VOTING {
-			view.Voting = append(view.Voting, record)
-		}
+	summary := s.state.Summary()
+	view.Busy = summary.OpenJobs > 0
+	if summary.Edition < rules.ThirdEdition { // from then on the rules seal polls, by their gateways' beats
+		s.listHolders(&view)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -309,6 +305,17 @@ func (s *sealer) tick() holds.Lapses {
 		s.state.Hub().EndAll(api.Refuse(api.Reason_REASON_UNAVAILABLE, "the replica has heard from nobody; call again"))
 	}
 	return lapses
+}
+
+func (s *sealer) listHolders(view *holds.View) {
+	for _, gateway := range s.state.Settings().Gateways {
+		view.Gateways = append(view.Gateways, holds.Key(gateway.Key))
+	}
+	for _, record := range s.openJobs() {
+		if record.Stage == api.Stage_STAGE_VOTING {
+			view.Voting = append(view.Voting, record)
+		}
+	}
 }
 
 // tell gives the other replicas this one's word on silent gateways and missing voters.

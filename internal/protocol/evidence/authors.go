@@ -2,6 +2,7 @@ package evidence
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -25,7 +26,8 @@ type deed struct {
 
 // CheckAuthors checks that everybody in whose name a leaf speaks has signed what
 // it says, and returns how many signatures that took. The job is the leaf's, as
-// far as the log has shown it, or nil if it has none. Batches are not its business.
+// far as the log has shown it, or nil if it has none. Batches are not its business,
+// and a change to a roll needs [Network.CheckRollChange].
 func (n *Network) CheckAuthors(job *api.Job, event *api.Event) (int, error) {
 	if amendment := event.GetAmended(); amendment != nil {
 		return len(amendment.Signatures), n.checkAmendment(amendment)
@@ -88,12 +90,42 @@ func deedsOf(job *api.Job, event *api.Event) (deeds []deed) {
 		return []deed{{what: "the revocation", author: registrar, fits: func(w *api.Write) bool {
 			return w.GetRevoke().GetJob() == id && within(kind.Revoked.GetSerials(), w.GetRevoke().GetSerials())
 		}}}
+	case *api.Event_Moved:
+		move := &api.Move{Job: id, Number: kind.Moved.GetNumber(), ClosesMs: kind.Moved.GetClosesMs()}
+		return []deed{{what: "the move of the close", author: job.GetRequested().GetRequester(), write: &api.Write{Action: &api.Write_Move{Move: move}}}}
+	case *api.Event_RollMade:
+		roll := kind.RollMade.GetRoll()
+		made := &api.MakeRoll{Registrar: roll.GetRegistrar(), Size: roll.GetSize(), ListDigest: roll.GetListDigest(), Breakdowns: roll.GetBreakdowns()}
+		return []deed{{what: "the roll", author: at(event.Signed, 0).GetSigner(), write: &api.Write{Action: &api.Write_MakeRoll{MakeRoll: made}}}}
+	case *api.Event_RollChanged:
+		return []deed{rollChangeDeed(kind.RollChanged, at(event.Signed, 0).GetSigner())}
 	case *api.Event_LeftInLine:
 		count := &api.CountLine{Job: id, Ballots: kind.LeftInLine.GetBallots()}
 		gateway := at(job.GetRequested().GetGateways(), kind.LeftInLine.GetGateway()).GetKey()
 		return []deed{{what: "the gateway's count", author: gateway, write: &api.Write{Action: &api.Write_CountLine{CountLine: count}}}}
 	}
 	return deeds
+}
+
+// CheckRollChange is [Network.CheckAuthors] for a RollChanged, given the roll's registrar. Without
+// that, a change shows only that it has the word of whichever registrar its write names.
+func (n *Network) CheckRollChange(registrar []byte, event *api.Event) error {
+	if w, _ := records.ActionOf(at(event.GetSigned(), 0)); event.GetRollChanged() == nil || !bytes.Equal(w.GetChangeRoll().GetRegistrar(), registrar) {
+		return fmt.Errorf("the change to the roll is %w", ErrUnsigned)
+	}
+	_, err := n.CheckAuthors(nil, event)
+	return err
+}
+
+// rollChangeDeed may be anybody's who pays. The write then has the registrar's countersignature.
+func rollChangeDeed(changed *api.RollChanged, payer []byte) deed {
+	return deed{what: "the change to the roll", author: payer, fits: func(w *api.Write) bool {
+		change := w.GetChangeRoll()
+		return change != nil && proto.Equal(changed, &api.RollChanged{
+			TimeMs: changed.GetTimeMs(), Roll: change.Roll, Revision: change.Follows + 1, Size: cmp.Or(change.Size, changed.GetSize()),
+			Generations: change.Generations, ListDigest: change.ListDigest,
+		})
+	}}
 }
 
 func custodyDeed(c *api.Custody) deed {

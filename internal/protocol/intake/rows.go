@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 
 	"golang.org/x/mod/sumdb/tlog"
 
@@ -89,4 +90,28 @@ func TreeOf(leaf *api.Bundled, rows []*api.Row) (RowTree, error) {
 		return RowTree{}, malformed("these are not the rows of the leaf")
 	}
 	return tree, nil
+}
+
+// EncodeRows puts rows end to end.
+func EncodeRows(rows []*api.Row) []byte {
+	encoded := make([]byte, 0, len(rows)*RowSize)
+	for _, row := range rows {
+		encoded = AppendRow(encoded, row)
+	}
+	return encoded
+}
+
+// DecodeRows undoes [EncodeRows] for the rows of one bundle. Their digests point into data.
+func DecodeRows(data []byte) (rows []*api.Row, err error) {
+	if len(data) == 0 || len(data) > MaxRows*RowSize || len(data)%RowSize != 0 {
+		return nil, malformed("%d bytes are not 1 to %d rows", len(data), MaxRows)
+	}
+	number := binary.BigEndian
+	for b := range slices.Chunk(data, RowSize) {
+		rows = append(rows, &api.Row{
+			Job: number.Uint64(b), Serial: number.Uint32(b[8:]), Generation: number.Uint32(b[12:]), Turn: uint32(b[16]),
+			Cell: number.Uint32(b[17:]), Weight: number.Uint64(b[21:]), Digest: b[29:],
+		})
+	}
+	return rows, nil
 }

@@ -67,11 +67,7 @@ type Store [sha256.Size]byte
 
 // StoreOf takes rows that have passed [CheckRows].
 func StoreOf(shard uint32, rows []*api.Row, contexts [][]byte) Store {
-	encoded := make([]byte, 0, len(rows)*RowSize)
-	for _, row := range rows {
-		encoded = AppendRow(encoded, row)
-	}
-	return begin("store").numbers(uint64(shard)).fields(encoded).fields(contexts...).Digest()
+	return begin("store").numbers(uint64(shard)).fields(EncodeRows(rows)).fields(contexts...).Digest()
 }
 
 // Held is what a box signs once it has checked and synced a store's ballots.

@@ -119,6 +119,11 @@ func (t *TurnTree) Prove(serial, turn uint32) *api.TurnProof {
 	return proof
 }
 
+// ProveNext shows the first turn of a voter that was not taken.
+func (t *TurnTree) ProveNext(serial uint32) *api.TurnProof {
+	return t.Prove(serial, t.turns.Next(serial))
+}
+
 // Taken reports whether a job had taken a voter's turn when it was sealed. It
 // refuses a proof that shows neither.
 func Taken(sealed *api.Sealed, proof *api.TurnProof, serial, turn uint32) (bool, error) {

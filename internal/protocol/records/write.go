@@ -95,7 +95,18 @@ func OpenWrite(signed *api.SignedWrite, network [32]byte) (*api.Write, error) {
 	if !WriteClaim(signed).Holds() {
 		return nil, api.Refuse(api.Reason_REASON_BAD_SIGNATURE, "the write was not signed by %x", signed.Signer)
 	}
-	return DecodeWrite(signed, network)
+	w, err := DecodeWrite(signed, network)
+	if err != nil {
+		return nil, err
+	}
+	registrar, err := CountersignatureClaims(signed.Signer, w)
+	switch {
+	case err != nil:
+		return nil, err
+	case registrar != nil && !registrar[0].Holds():
+		return nil, api.Refuse(api.Reason_REASON_BAD_SIGNATURE, "the roll's registrar did not sign this")
+	}
+	return w, nil
 }
 
 // WriteClaim returns a write's signature, ready to be verified.

@@ -8,10 +8,13 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/merklelog"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica"
+	"github.com/quorumglass/quorumglass/internal/protocol/intake"
+	"github.com/quorumglass/quorumglass/internal/protocol/wire"
 )
 
 const (
@@ -24,7 +27,7 @@ const (
 var errHistory = errors.New("the leaves are not those of the snapshot's log")
 
 // History is a [replica.History]: the Merkle log, and the indexes that follow from its
-// leaves alone. Only leaves travel. The receiver checks their root and makes the rest again.
+// leaves alone. Only leaves and their rows travel. The receiver checks their roots and makes the rest again.
 type History struct{}
 
 // Tables implements [replica.History]. Each must be written by nothing but appendEvents
@@ -33,6 +36,7 @@ func (History) Tables() []byte {
 	return []byte{
 		merklelog.LeafPrefix, merklelog.HashPrefix,
 		byte(byOperator), byte(byRequester), byte(batchLeaves), byte(serialLeaves), byte(freedLeaves), byte(noteLeaves),
+		byte(leafRows), byte(turnLeaves), byte(bundleLeaves), byte(standingRolls), byte(rollLeaves), byte(generations),
 	}
 }
 
@@ -59,7 +63,21 @@ func (History) Resume(staged *pebble.DB, db pebble.Reader) (uint64, error) {
 
 // Send implements [replica.History].
 func (History) Send(w *bufio.Writer, db pebble.Reader, from uint64, head []byte) error {
-	return eachLeaf(db, from, lastNumber(head), func(_ uint64, leaf []byte) error { return replica.WriteField(w, leaf) })
+	return eachLeaf(db, from, lastNumber(head), func(index uint64, leaf []byte) error {
+		if err := replica.WriteField(w, leaf); err != nil || !isBundled(leaf) {
+			return err
+		}
+		rows, err := get(db, leafRows.at(index))
+		return errors.Join(err, replica.WriteField(w, rows))
+	})
+}
+
+var bundledField = new(api.Event).ProtoReflect().Descriptor().Fields().ByName("bundled").Number()
+
+// isBundled need not decode a leaf, since such an event has no other field.
+func isBundled(leaf []byte) bool {
+	field, _, _ := protowire.ConsumeTag(leaf)
+	return field == bundledField
 }
 
 func eachLeaf(db pebble.Reader, from, to uint64, visit func(index uint64, leaf []byte) error) error {
@@ -67,7 +85,7 @@ func eachLeaf(db pebble.Reader, from, to uint64, visit func(index uint64, leaf [
 	return scan(db, leaves.at(from), leaves.at(to), func(key, leaf []byte) error { return visit(lastNumber(key), leaf) })
 }
 
-// Receive implements [replica.History]. It decodes no leaf until all are known to be true.
+// Receive implements [replica.History]. It indexes no leaf until all are known to be true.
 func (h History) Receive(r *bufio.Reader, staged *pebble.DB, head []byte) error {
 	log, err := merklelog.Open(staged)
 	if err != nil {
@@ -101,11 +119,31 @@ func receiveLeaves(r *bufio.Reader, db *pebble.DB, log *merklelog.Appender, unti
 	var leaf []byte
 	for err == nil && log.Size() < until {
 		leaf, err = replica.ReadField(r, leaf, maxLeafSize)
+		if err == nil && isBundled(leaf) {
+			err = receiveRows(r, batch, log.Size(), leaf)
+		}
 		if err == nil {
 			err = log.Append(batch, leaf)
 		}
 	}
 	return errors.Join(err, batch.Commit(pebble.NoSync))
+}
+
+// receiveRows stores the rows that follow a leaf, if they have its root.
+func receiveRows(r *bufio.Reader, batch *pebble.Batch, index uint64, leaf []byte) error {
+	data, err := replica.ReadField(r, nil, intake.MaxRows*intake.RowSize)
+	if err != nil {
+		return err
+	}
+	event := new(api.Event)
+	rows, err := intake.DecodeRows(data)
+	if err != nil || wire.Unmarshal(leaf, event) != nil {
+		return errHistory
+	}
+	if _, err := intake.TreeOf(event.GetBundled(), rows); err != nil {
+		return errHistory
+	}
+	return batch.Set(leafRows.at(index), data, nil)
 }
 
 // reindex runs the same code as applying did, and keeps what that writes to the history's tables.
@@ -114,9 +152,14 @@ func (h History) reindex(db *pebble.DB, from, to uint64) error {
 	defer w.tx.Close()
 	w.fail(eachLeaf(db, from, to, func(index uint64, leaf []byte) error {
 		event, err := decode[api.Event](leaf)
-		if err == nil {
-			w.index(event, index)
+		if err != nil {
+			return err
 		}
+		if w.index(event, index); event.GetBundled() == nil {
+			return nil
+		}
+		rows, err := rowsAt(db, index)
+		w.indexRows(index, rows)
 		return err
 	}))
 

@@ -28,6 +28,9 @@ const (
 	revocations table = 'X' // job, chunk → part of the map of who is revoked, likewise
 	unreleased  table = 'U' // job → rulespb.Unreleased
 	registry    table = 'R' // hash → api.Registry
+	turnouts    table = 'T' // job → an api.Job with only the turnout and revision, which an open boxed job's record then lacks
+	rolls       table = 'D' // roll → api.VoterRoll
+	runs        table = 'N' // gateway → rulespb.Runs
 )
 
 // What the ledger adds, in order to find things and to drop them in time.
@@ -46,6 +49,13 @@ const (
 	freedLeaves  table = 'g' // identity, epoch, leaf index →
 	serialLeaves table = 'n' // job, serial → the leaf that counted or revoked it
 	noteLeaves   table = 'l' // job, leaf index →; and see made.go
+
+	leafRows      table = 'M' // leaf index → the rows that it acknowledges
+	turnLeaves    table = 't' // job, serial and turn → cell, leaf index
+	bundleLeaves  table = 'j' // job, leaf index →
+	standingRolls table = 'c' // roll → the leaf that made it
+	rollLeaves    table = 'h' // roll, revision → leaf index
+	generations   table = 'i' // roll, serial, leaf index → generation
 )
 
 // key returns the table's key for a name, which may be nil, and some numbers.

@@ -49,6 +49,9 @@ func (w *writer) deleteSerials(m serialMap) {
 }
 
 func loadSerials(db pebble.Reader, t table, record *api.Job) ([]byte, error) {
+	if record.Spec().Version != 0 {
+		return nil, nil
+	}
 	bitmap := make([]byte, (record.Spec().MaxVoters+7)/8)
 	return bitmap, scan(db, t.at(record.Id), t.at(record.Id+1), func(key, chunk []byte) error {
 		copy(bitmap[lastNumber(key)*serialChunk:], chunk)
@@ -56,9 +59,9 @@ func loadSerials(db pebble.Reader, t table, record *api.Job) ([]byte, error) {
 	})
 }
 
-// Serials returns who has voted, or nil if the job has no key or its retention has ended.
+// Serials returns who has voted, or nil if the job has no key, has rows instead, or its retention has ended.
 func (s *State) Serials(record *api.Job) ([]byte, error) {
-	if record.Keyed == nil || s.Expired(record) {
+	if record.Keyed == nil || record.Boxed() || s.Expired(record) {
 		return nil, nil
 	}
 	return read(s, func(db pebble.Reader) ([]byte, error) { return loadSerials(db, serials, record) })
@@ -89,16 +92,26 @@ func (s *State) FateLeaves(record *api.Job, wanted []uint32, limit int) ([]uint6
 				return nil, err
 			}
 		}
-		const beforeSeal, finalAndPayment = 3, 2
-		switch {
-		case record.Sealed != nil:
-			leaves = append(leaves, record.Leaves[beforeSeal])
-		case record.Final != nil:
-			leaves = append(leaves, record.Leaves[len(record.Leaves)-finalAndPayment])
+		if end, ended := EndOfVoting(record); ended {
+			leaves = append(leaves, end)
 		}
 		slices.Sort(leaves)
 		return leaves, nil
 	})
+}
+
+// EndOfVoting returns the leaf of a job's seal, or of its end if it had none.
+func EndOfVoting(record *api.Job) (leaf uint64, ended bool) {
+	if record.Sealed == nil && record.Final == nil {
+		return 0, false
+	}
+	before := 1 + len(record.Moves)
+	for _, reached := range []bool{record.Drawn != nil, record.Keyed != nil, record.Carried != nil} {
+		if reached {
+			before++
+		}
+	}
+	return record.Leaves[before], true
 }
 
 // NoteLeaves returns the leaves in which a job's gateways have counted their lines.

@@ -1,0 +1,84 @@
+package ledger
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/limit"
+	"github.com/quorumglass/quorumglass/internal/protocol/intake"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
+)
+
+const (
+	// beatsEvery is just under the time between an idle leader's ticks. A command brings
+	// a tick with it, so beats take the place of those, and cost no round of their own.
+	beatsEvery = 240 * time.Millisecond
+	// maxBeatCommands is how many commands of gathered beats may be on their way to the log.
+	maxBeatCommands = 32
+)
+
+func beatsCommand(beats *rulespb.Beats) *rulespb.Command {
+	return &rulespb.Command{Kind: &rulespb.Command_Beats{Beats: beats}}
+}
+
+func (n *node) SubmitBeat(ctx context.Context, request *api.SubmitBeatRequest) (*api.SubmitBeatResponse, error) {
+	began := time.Now()
+	response, err := unlessOutpaced(ctx, n, n.submitBeat, request)
+	n.metrics.observe("beat", began, err)
+	return response, err
+}
+
+func (n *node) submitBeat(ctx context.Context, request *api.SubmitBeatRequest) (*api.SubmitBeatResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, intake.W)
+	defer cancel()
+	beat := request.Beat
+	if err := cmp.Or(checkSender(ctx, beat.GetGateway()), checkLists(beat)); err != nil {
+		return nil, err
+	}
+	if n.replica.Status().Leader < 0 {
+		return nil, errOutOfTouch
+	}
+	alone := beatsCommand(&rulespb.Beats{Beats: []*api.Beat{beat}})
+	if _, err := n.screen(ctx, alone); err != nil {
+		return nil, err
+	}
+	if !request.News || n.limits.newsOf(beat.Gateway).Take(limit.Key(beat.Gateway), 1) > 0 {
+		n.beats.Add(beat)
+		return new(api.SubmitBeatResponse), nil
+	}
+	result, err := n.propose(ctx, alone)
+	return new(api.SubmitBeatResponse), cmp.Or(err, result.Err)
+}
+
+// checkLists refuses the empty entries by which a beat could make a command too dense to decode, and so spoil others' beats.
+func checkLists(beat *api.Beat) error {
+	isEmpty := func(poll *api.Beat_Poll) bool { return poll.Job == 0 || poll.Awaited|poll.GivenUp == 0 }
+	isNoKey := func(key []byte) bool { return len(key) != ed25519.PublicKeySize }
+	if slices.ContainsFunc(beat.GetPolls(), isEmpty) || slices.ContainsFunc(beat.GetUnreachable(), isNoKey) {
+		return api.Refuse(api.Reason_REASON_MALFORMED, "the beat lists a poll with no count, or a gateway with no key")
+	}
+	return nil
+}
+
+// logBeats proposes those that have no news. One that is lost is made up for by its run's next.
+func (n *node) logBeats(ctx context.Context) {
+	var proposals errgroup.Group
+	proposals.SetLimit(maxBeatCommands)
+	defer proposals.Wait()
+	every(ctx, beatsEvery, func() {
+		for _, beats := range n.beats.Take(func(key []byte) bool { return n.limits.roleOf(key) == gateway }) {
+			proposals.Go(func() error {
+				ctx, cancel := context.WithTimeout(ctx, barrierTimeout)
+				defer cancel()
+				_, err := n.propose(ctx, beatsCommand(beats))
+				return err
+			})
+		}
+	})
+}
