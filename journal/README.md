@@ -9,6 +9,7 @@ before this repository and is not in it.
 | [proof-engine](proof-engine.md) | what an early commitment keeps, and how little arithmetic will do |
 | [short-proof](short-proof.md) | a second engine for ballots; the smaller dealing; our own NTT; timing |
 | [slots-and-questions](slots-and-questions.md) | large totals, every kind of question, and withheld groups |
+| [wide-and-ranked-ballots](wide-and-ranked-ballots.md) | 2,048 slots, rankings as power sums, passes for a roll, and changed votes |
 | [disclosure](disclosure.md) | withholding across breakdowns, dealing precincts, and what weights still show |
 | [threshold-bfv-layers](threshold-bfv-layers.md) | building the threshold scheme on the proof engine |
 | [vector-instructions](vector-instructions.md) | AVX-512 and AVX2 for the field and the hash |

@@ -127,7 +127,7 @@ func costedBallots(visit func(name string, e *election, pass Pass, answers []que
 	}
 }
 
-// The bound is for the longest Merkle path. The usual one is 500 to 700 bytes shorter.
+// The bound is for the longest Merkle path. The usual one is some hundreds of bytes shorter.
 func TestRollBallotSizes(t *testing.T) {
 	costedBallots(func(name string, e *election, pass Pass, answers []question.Answer, kilobytes int) {
 		data, bound := e.cast(pass, answers), MaxSize(e.Job.Params())

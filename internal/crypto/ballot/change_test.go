@@ -1,8 +1,8 @@
 package ballot
 
 import (
-	"encoding/json"
 	"fmt"
+	"log/slog"
 	"strings"
 	"testing"
 
@@ -120,7 +120,10 @@ func TestChangeCodeText(t *testing.T) {
 		_, err := ParseChangeCode(bad)
 		wantError(t, bad, err, ErrMalformed)
 	}
-	if logged := fmt.Sprintf("%v %+v %s", code, &code, must(json.Marshal(any(code)))); logged != "a change code a change code {}" {
+	var output strings.Builder
+	fmt.Fprintf(&output, "%v %+v ", code, &code)
+	slog.New(slog.NewJSONHandler(&output, nil)).Info("voting", "code", code)
+	if logged := output.String(); !strings.HasPrefix(logged, "a change code a change code ") || !strings.Contains(logged, `"code":{}`) {
 		t.Errorf("the code is logged as %s", logged)
 	}
 }

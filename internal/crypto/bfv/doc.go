@@ -12,7 +12,7 @@
 //	total         Params.NewTotal          Params.ParseTotal
 //	share         ShareProver.Answer       ShareVerifier.VerifyAnswer
 //	release       Job.Release              Job.VerifyRelease
-//	result        Params.Tally
+//	result        Params.Tally, Params.ReadRankings
 //
 // Names follow docs/cryptography.md, so that the two can be read together.
 // The job's [Version] selects the scheme. What only version 2 has, such as
