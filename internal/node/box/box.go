@@ -1,0 +1,174 @@
+// Package box is a ballot box: one keeper's part of a shard. It checks and syncs the ballots that gateways
+// bring, and signs for them; fetches the others that the log takes; and signs each sealed poll's total.
+//
+// It believes only the cosigned log, and nothing else has it delete a ballot. docs/boxes.md tells the whole.
+package box
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/boxclient"
+	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
+	"github.com/quorumglass/quorumglass/internal/net/limit"
+	"github.com/quorumglass/quorumglass/internal/net/transport"
+	"github.com/quorumglass/quorumglass/internal/node/box/store"
+	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
+	"github.com/quorumglass/quorumglass/internal/sys/sleep"
+)
+
+// A Box outlasts the failures of its disk. Each ends one opening of its folder, and it then tries another.
+type Box struct {
+	cfg      Config
+	tunables *Tunables
+	log      *slog.Logger
+	network  *evidence.Network
+	ledger   *ledgerclient.Client
+	boxes    *boxclient.Client
+	settings *settings
+	limits   *limits
+	handle   func(http.ResponseWriter, *http.Request, []byte)
+	metrics  *metrics
+
+	mu      sync.Mutex
+	current *opening
+	whyNot  error // why there is none
+}
+
+// New returns a box that refuses every call until it runs. It does no I/O.
+func New(cfg Config) (*Box, error) {
+	network, err := evidence.NewNetwork(cfg.Genesis)
+	if err != nil {
+		return nil, err
+	}
+	if given, want := len(cfg.Ledgers), len(cfg.Genesis.Replicas); given != 0 && given != want {
+		return nil, fmt.Errorf("%d addresses are given for %d replicas", given, want)
+	}
+	if cfg.Disk == nil {
+		cfg.Disk = vfs.Default
+	}
+	dialer := transport.Dialer{Identity: cfg.Identity, Proxy: cfg.Proxy, Network: cfg.Network, Peer: true}
+	b := &Box{
+		cfg: cfg, tunables: cmp.Or(cfg.Tunables, Defaults()), log: cmp.Or(cfg.Log, slog.Default()), network: network,
+		ledger: ledgerclient.New(cfg.Genesis, ledgerclient.Options{Dialer: dialer, Addresses: cfg.Ledgers}),
+		limits: newLimits(), metrics: newMetrics(), whyNot: errIdle,
+	}
+	b.boxes = boxclient.New(cfg.Genesis, dialer, b.ledger.Pool.URL)
+	b.settings, b.handle = newSettings(cfg.Genesis, cfg.Identity, b.boxes), newHandler(b)
+	if cfg.Metrics != nil {
+		cfg.Metrics.MustRegister(b.collectors()...)
+	}
+	return b, nil
+}
+
+// Run works until ctx ends, and then returns nil. It returns sooner only if its folder is another box's.
+func (b *Box) Run(ctx context.Context) error {
+	defer b.ledger.Close()
+	defer b.boxes.Close()
+	b.set(nil, errors.New("it has yet to hear from the ledger"))
+	for pause := b.tunables.Retry; b.join(ctx); pause = min(2*pause, b.tunables.LongestRetry) {
+		err := b.work(ctx)
+		if b.set(nil, err); ctx.Err() != nil {
+			break
+		}
+		b.metrics.failures.Inc()
+		b.log.Error("the ballot box has stopped", "why", err)
+		if errors.Is(err, store.ErrForeign) {
+			return err
+		}
+		sleep.For(ctx, pause)
+	}
+	return nil
+}
+
+// HasFolder reports whether the box has run before, on this disk.
+func (b *Box) HasFolder() bool { return store.IsStamped(b.cfg.Disk, b.cfg.Dir) }
+
+// Serve is [Box.Run] for a box that has a port of its own. It closes the listener.
+func (b *Box) Serve(ctx context.Context, listener net.Listener) error {
+	defer listener.Close()
+	group, ctx := errgroup.WithContext(ctx)
+	connections := newConnections()
+	server := transport.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { b.serve(w, r, connections) }), b.cfg.Identity)
+	server.BaseContext = func(net.Listener) context.Context { return ctx }
+	transport.QueueHandshakes(server, limit.NewQueue().Admit)
+	group.Go(func() error { return b.Run(ctx) })
+	group.Go(func() error { return transport.Serve(ctx, server, limit.Listen(listener, connections[stranger])) })
+	return group.Wait()
+}
+
+// join waits until the box knows the ledger's time, and the settings in force list it. It returns false if ctx ends first.
+func (b *Box) join(ctx context.Context) bool {
+	for ctx.Err() == nil {
+		err := b.ledger.LearnTime(ctx)
+		if err == nil {
+			err = b.settings.learn(ctx, b.ledger, b.network)
+		}
+		if err == nil && b.settings.now().keeper != 0 {
+			return true
+		}
+		b.set(nil, cmp.Or(err, errUnlisted))
+		// A box may be unlisted for good, so it asks no more than whether the settings have changed.
+		for asked := 0; sleep.For(ctx, b.tunables.Retry) == nil && err == nil; asked++ {
+			if status, _ := b.ledger.Status(b.ledger.Elsewhere(ctx, asked)); status.GetSettings() > b.settings.now().number {
+				break
+			}
+		}
+	}
+	return false
+}
+
+var (
+	errIdle     = errors.New("it has not started")
+	errUnlisted = errors.New("no shard in the settings has its key")
+)
+
+// idle reports whether the network has no use for this box.
+func (b *Box) idle() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return errors.Is(b.whyNot, errIdle) || errors.Is(b.whyNot, errUnlisted)
+}
+
+func (b *Box) set(current *opening, whyNot error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.current, b.whyNot = current, whyNot
+}
+
+// use calls f with the folder kept open, or says why it is not.
+func (b *Box) use(f func(*opening)) error {
+	b.mu.Lock()
+	o, whyNot := b.current, b.whyNot
+	if o != nil {
+		o.users.Add(1)
+		defer o.users.Done()
+	}
+	b.mu.Unlock()
+	if o == nil {
+		return api.Refuse(api.Reason_REASON_UNAVAILABLE, "this ballot box is not serving: %v", whyNot)
+	}
+	f(o)
+	return nil
+}
+
+// Ready returns nil if the box takes ballots and is level. Until then it counts as a lost disk.
+func (b *Box) Ready() (err error) {
+	closed := b.use(func(o *opening) {
+		if progress := o.store.Progress(); !progress.Level {
+			err = fmt.Errorf("the ballot box is catching up, and knows of %d ballots that it lacks", progress.Missing)
+		}
+		err = cmp.Or(o.fit(), err)
+	})
+	return cmp.Or(closed, err)
+}

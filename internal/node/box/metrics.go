@@ -1,0 +1,55 @@
+package box
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+const metricPrefix = "quorumglass_box_"
+
+type metrics struct {
+	held, verified, refused, fetched, totals, failures prometheus.Counter
+}
+
+func newMetrics() *metrics {
+	counter := func(name, help string) prometheus.Counter {
+		return prometheus.NewCounter(prometheus.CounterOpts{Name: metricPrefix + name, Help: help})
+	}
+	return &metrics{
+		held:     counter("ballots_held_total", "Ballots that the box has signed for, copies included."),
+		verified: counter("proofs_checked_total", "Ballots whose proofs it has checked."),
+		refused:  counter("stores_refused_total", "Stores for which it did not sign."),
+		fetched:  counter("ballots_fetched_total", "Ballots and ciphertexts that it has fetched from other boxes."),
+		totals:   counter("totals_signed_total", "Totals that it has signed."),
+		failures: counter("failures_total", "Times that it had to close its folder, as after a failed write."),
+	}
+}
+
+func (b *Box) collectors() []prometheus.Collector {
+	// Each of these is zero while the folder is closed.
+	read := func(figure func(*opening) int64) func() float64 {
+		return func() float64 {
+			value, _ := answer(b, func(o *opening) (int64, error) { return figure(o), nil })
+			return float64(value)
+		}
+	}
+	gauge := func(name, help string, value func() float64) prometheus.Collector {
+		return prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help}, value)
+	}
+	m := b.metrics
+	return []prometheus.Collector{
+		m.held, m.verified, m.refused, m.fetched, m.totals, m.failures,
+		prometheus.NewCounterFunc(prometheus.CounterOpts{Name: metricPrefix + "ballots_damaged_total", Help: "Stored ballots that have failed their checksums."},
+			read(func(o *opening) int64 { return int64(o.store.Damages()) })),
+		gauge("unready", "1 while a box that is in use takes no ballots, or is not level.", func() float64 {
+			if !b.idle() && b.Ready() != nil {
+				return 1
+			}
+			return 0
+		}),
+		gauge("log_read", "Leaves of the signed log that it has read.", read(func(o *opening) int64 { return o.store.Progress().N })),
+		gauge("ballots_missing", "Ballots that it should have, and lacks.", read(func(o *opening) int64 { return o.store.Progress().Missing })),
+		gauge("disk_bytes", "The size of its segments.", read(func(o *opening) int64 { return o.store.Figures().DiskBytes })),
+		gauge("live_bytes", "What is still needed of its segments.", read(func(o *opening) int64 { return o.store.Figures().LiveBytes })),
+		gauge("untaken_bytes", "Stored ballots that the ledger has not taken.", read(func(o *opening) int64 { return o.store.Figures().UntakenBytes })),
+	}
+}

@@ -1,0 +1,85 @@
+package box
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/quorumglass/quorumglass/internal/net/boxclient"
+	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
+	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
+	"github.com/quorumglass/quorumglass/internal/protocol/intake"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
+)
+
+// settings keeps what the latest known settings mean to this box.
+type settings struct {
+	roster genesis.Roster
+	self   ed25519.PublicKey
+	boxes  *boxclient.Client
+
+	mu     sync.Mutex // for those who change it
+	latest atomic.Pointer[listing]
+}
+
+type listing struct {
+	number uint64
+	// keeper is 0 if no shard has this box.
+	shard, keeper uint32
+	roles         map[string]role
+}
+
+func newSettings(g *genesis.Genesis, identity ed25519.PrivateKey, boxes *boxclient.Client) *settings {
+	s := &settings{roster: g.Roster(), self: keyfile.Public(identity), boxes: boxes}
+	s.take(evidence.Settings{Settings: g.Settings})
+	return s
+}
+
+func (s *settings) now() *listing { return s.latest.Load() }
+
+// take passes over settings that are no later than those that it has, as a box that is catching up reads them.
+func (s *settings) take(settings evidence.Settings) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if now := s.now(); now != nil && settings.Number <= now.number {
+		return
+	}
+	next := &listing{number: settings.Number, roles: map[string]role{}}
+	for number, shard := range settings.AllShards() {
+		keys := s.roster.BoxKeys(shard)
+		if at := slices.IndexFunc(keys, func(key []byte) bool { return bytes.Equal(key, s.self) }); at >= 0 {
+			next.shard, next.keeper = uint32(number), uint32(at+1)
+			for _, key := range keys {
+				next.roles[string(key)] = peer
+			}
+		}
+	}
+	for _, listed := range settings.Gateways {
+		next.roles[string(listed.Key)] = gateway
+	}
+	s.boxes.SetSettings(settings.Settings)
+	s.latest.Store(next)
+}
+
+// learn takes the settings that Q replicas say are in force. The log then brings each change.
+func (s *settings) learn(ctx context.Context, ledger *ledgerclient.Client, network *evidence.Network) error {
+	ctx, cancel := context.WithTimeout(ctx, intake.W)
+	defer cancel()
+	challenge := make([]byte, records.ChallengeSize)
+	rand.Read(challenge)
+	response, err := ledger.SignedSettings(ctx, network, challenge)
+	if err != nil {
+		return err
+	}
+	inForce, err := network.Settings(response.Proof)
+	if err == nil {
+		s.take(inForce)
+	}
+	return err
+}

@@ -1,0 +1,170 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+)
+
+// The index's tables, by the first byte of their keys. Numbers take eight bytes, big-endian.
+const (
+	tableEntries  = 'e' // key → entry
+	tablePlaces   = 'l' // segment, offset → key, for each record that is needed
+	tableExpiries = 'x' // expiry, key, for each ballot that is not taken
+	tableBare     = 'b' // key → holders, for each ciphertext that an open poll lacks
+	tableWhole    = 'w' // key → holders, for each ballot that was signed for, and is lacking
+	tableRows     = 'r' // job, place → key: an open poll's rows in the log's order
+	tablePolls    = 'p' // job → Poll
+	tableEnds     = 'd' // time, job: when to release a final poll's ballots
+	tableSegments = 's' // number → segmentSizes
+	tablePosition = 'h' // → Position
+)
+
+var errBadIndex = errors.New("the index is unusable")
+
+func numbered(table byte, numbers ...uint64) []byte {
+	k := append(make([]byte, 0, 1+8*len(numbers)), table)
+	for _, number := range numbers {
+		k = binary.BigEndian.AppendUint64(k, number)
+	}
+	return k
+}
+
+// numberAt undoes [numbered].
+func numberAt(k []byte, place int) uint64 { return binary.BigEndian.Uint64(k[1+8*place:]) }
+
+func (k key) in(table byte, numbers ...uint64) []byte {
+	return append(numbered(table, numbers...), k[:]...)
+}
+
+// keyIn undoes [key.in].
+func keyIn(k []byte) key { return key(k[len(k)-len(key{}):]) }
+
+func (s *Store) openIndex() (err error) {
+	options := &pebble.Options{
+		FS: s.cfg.FS, FormatMajorVersion: pebble.FormatColumnarBlocks, DisableWAL: true,
+		CacheSize: 48 << 20, MemTableSize: 8 << 20, MemTableStopWritesThreshold: 4, L0StopWritesThreshold: 100,
+		Logger: indexLogger{s},
+		EventListener: &pebble.EventListener{
+			BackgroundError: s.fail,
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { s.failIndex(info.Details) },
+		},
+	}
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	if s.db, err = pebble.Open(s.path(indexDir), options); err == nil {
+		err = s.load()
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %w", errBadIndex, err)
+	}
+	return nil
+}
+
+// load takes time with the open polls, the segments, and the ballots that are lacking or not taken; not with the rest.
+func (s *Store) load() (err error) {
+	for _, value := range s.scan(numbered(tablePosition), nil) {
+		err = errors.Join(err, decode(value, &s.position))
+	}
+	for k, value := range s.scan(numbered(tableSegments), nil) {
+		s.segments[numberAt(k, 0)] = new(segment)
+		err = errors.Join(err, decode(value, &s.segments[numberAt(k, 0)].segmentSizes))
+	}
+	for k, value := range s.scan(numbered(tablePolls), nil) {
+		poll, bad := parsePoll(value)
+		err = errors.Join(err, bad)
+		s.polls[numberAt(k, 0)] = poll
+		s.countGateways(poll, +1)
+	}
+	for _, table := range []byte{tableExpiries, tableBare, tableWhole} {
+		for k := range s.scan(numbered(table), nil) {
+			if e := s.entry(s.db, keyIn(k)); table != tableWhole || !e.wantsBare() { // or it is counted already
+				s.count(e, +1)
+			}
+		}
+	}
+	return errors.Join(err, s.Err())
+}
+
+// failIndex stops the store, and has its index rebuilt when it is next opened.
+func (s *Store) failIndex(err error) {
+	s.corrupt.Store(true)
+	s.fail(fmt.Errorf("%w: %w", errBadIndex, err))
+}
+
+// check stops the store at an error from its index. Whoever acts on what was read must then ask [Store.Err].
+func (s *Store) check(err error) {
+	if pebble.IsCorruptionError(err) {
+		s.failIndex(err)
+	} else if err != nil {
+		s.fail(err)
+	}
+}
+
+// scan yields the keys that have a prefix, from some key on, with their values. Neither outlasts its step.
+func (s *Store) scan(prefix, from []byte) iter.Seq2[[]byte, []byte] {
+	return func(yield func(k, value []byte) bool) {
+		end := slices.Clone(prefix)
+		for end[len(end)-1]++; end[len(end)-1] == 0; end[len(end)-1]++ {
+			end = end[:len(end)-1]
+		}
+		it, err := s.db.NewIter(&pebble.IterOptions{LowerBound: prefix, UpperBound: end})
+		if s.check(err); err != nil {
+			return
+		}
+		if from == nil {
+			from = prefix
+		}
+		for it.SeekGE(from); it.Valid() && yield(it.Key(), it.Value()); {
+			it.Next()
+		}
+		s.check(it.Close())
+	}
+}
+
+// flush returns once the index is on the disk as it is now.
+func (s *Store) flush() error {
+	s.mu.Lock()
+	s.unflushed = 0
+	s.mu.Unlock()
+	flushed, err := s.db.AsyncFlush()
+	s.check(err)
+	select {
+	case <-flushed:
+	case <-s.Failed():
+	}
+	return s.Err()
+}
+
+func (s *Store) closeIndex() (err error) {
+	if s.wedged.Load() {
+		return s.Err()
+	}
+	if s.db != nil {
+		err = s.db.Close()
+	}
+	if s.corrupt.Load() {
+		return s.cfg.FS.RemoveAll(s.path(indexDir))
+	}
+	return err
+}
+
+type indexLogger struct{ s *Store }
+
+func (indexLogger) Infof(string, ...any) {}
+
+func (l indexLogger) Errorf(format string, args ...any) {
+	l.s.cfg.Log.Error("the box's index", "error", fmt.Sprintf(format, args...))
+}
+
+// Fatalf must not return, and must not end the process, which may be a replica's.
+func (l indexLogger) Fatalf(format string, args ...any) {
+	l.s.wedged.Store(true)
+	l.s.fail(fmt.Errorf("the index has stopped until the process is restarted: "+format, args...))
+	select {}
+}

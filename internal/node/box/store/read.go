@@ -1,0 +1,122 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"io/fs"
+
+	"github.com/quorumglass/quorumglass/api"
+)
+
+// Read returns a bare ballot, and if whole is set its proof, or [ErrLacking].
+// A ballot that fails its checksum is lacking from then on.
+func (s *Store) Read(row *api.Row, whole bool) (bare, proof []byte, err error) {
+	r, err := s.read(keyOf(row), whole)
+	if err != nil || (whole && r.ProofSize == 0) {
+		return nil, nil, cmp.Or(err, ErrLacking)
+	}
+	return r.data[:r.BareSize], r.data[r.BareSize:], nil
+}
+
+type reading struct {
+	entry
+	data []byte
+}
+
+func (s *Store) read(k key, withProof bool) (reading, error) {
+	for {
+		e := s.entry(s.db, k)
+		if e.Segment == 0 {
+			return reading{}, cmp.Or(s.Err(), ErrLacking)
+		}
+		data, err := s.readAt(e.place, withProof || e.Damaged)
+		switch damaged := errors.Is(err, ErrLacking); {
+		case damaged == e.Damaged || (err != nil && !damaged):
+			return reading{e, data}, err
+		case s.setDamaged(k, e.place, damaged):
+			return reading{e, data}, err
+		case s.Err() != nil:
+			return reading{}, s.Err()
+		}
+		// It was moved meanwhile.
+	}
+}
+
+func (s *Store) readAt(at place, withProof bool) ([]byte, error) {
+	file, err := s.cfg.FS.Open(s.segmentPath(at.Segment))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, ErrLacking
+	} else if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	size := at.BareSize
+	if withProof {
+		size += at.ProofSize
+	}
+	data := make([]byte, size)
+	if n, _ := file.ReadAt(data, int64(at.Offset)+headerSize); n < len(data) || !at.matches(data) {
+		return nil, ErrLacking
+	}
+	return data, nil
+}
+
+// setDamaged does nothing, and returns false, unless the ballot is still at that place.
+func (s *Store) setDamaged(k key, at place, damaged bool) (there bool) {
+	err := s.update(func(c *change) {
+		c.edit(k, func(e *entry) {
+			if there = e.place == at; there {
+				e.Damaged = damaged
+			}
+		})
+	})
+	if there && damaged {
+		s.damages.Add(1)
+		s.cfg.Log.Warn("a stored ballot is damaged", "poll", k.job(), "segment", at.Segment, "offset", at.Offset)
+	}
+	return there && err == nil
+}
+
+// Damages counts the records that have failed a read since the store was opened.
+func (s *Store) Damages() uint64 { return s.damages.Load() }
+
+// Standing says whether the log has taken a ballot that is still kept, and whether the store should have more of it than it does.
+func (s *Store) Standing(row *api.Row) (taken, wanted bool) {
+	e := s.entry(s.db, keyOf(row))
+	return e.Taken, e.wantsBare() || e.wantsWhole()
+}
+
+// A Want is a ballot that the store should have, and lacks. Holders is as in [api.Bundled].
+type Want struct {
+	Row     *api.Row
+	Holders uint32
+}
+
+// A Need is a kind of want.
+type Need struct {
+	// Whole is for the ballots that the box signed for. Otherwise it is for the ciphertexts of open polls.
+	Whole bool
+	// Job, if set, leaves out other polls.
+	Job uint64
+}
+
+// Wants returns up to so many, in a fixed order, from the start or after some row.
+func (s *Store) Wants(need Need, after *api.Row, most int) (wants []Want, err error) {
+	var table byte = tableBare
+	if need.Whole {
+		table = tableWhole
+	}
+	prefix, from := numbered(table), []byte(nil)
+	if need.Job != 0 {
+		prefix = numbered(table, need.Job)
+	}
+	if after != nil {
+		from = append(keyOf(after).in(table), 0)
+	}
+	for k, holders := range s.scan(prefix, from) {
+		if wants = append(wants, Want{keyIn(k).row(), uint32(holders[0])}); len(wants) == most {
+			break
+		}
+	}
+	return wants, s.Err()
+}

@@ -1,0 +1,180 @@
+// Package store is a ballot box's folder: the ballots, and what the log has said of them.
+//
+// Ballots are appended to segments, with one sync for all that were waiting. Nothing else is synced on their
+// way. The index is a database with no write-ahead log, so a crash takes it back to some earlier moment; the
+// segments' tails and the ledger's log then bring it up again. Two rules make that safe: the index learns of
+// a record only once it is synced, and a segment is removed only once an index that needs none of it is.
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+var (
+	// ErrLacking means that the store has no sound copy of a ballot.
+	ErrLacking = errors.New("the box lacks this ballot")
+	// ErrForeign means that a folder is not this box's.
+	ErrForeign = errors.New("the folder is another box's, or of another format")
+
+	errClosed = errors.New("the box's folder is closed")
+)
+
+// Config describes a folder. Every field must be set.
+type Config struct {
+	FS    vfs.FS
+	Dir   string
+	Stamp Stamp
+	// A segment takes no more once it has SegmentBytes, or is SegmentAge old. Only then can its room be freed.
+	SegmentBytes int64
+	SegmentAge   time.Duration
+	Log          *slog.Logger
+}
+
+// A Store is safe for concurrent use. After its first failure to write, it takes nothing more until it is opened again.
+type Store struct {
+	cfg  Config
+	lock io.Closer
+	db   *pebble.DB
+	// life ends with the first failure, or when the store is closed.
+	life context.Context
+	fail context.CancelCauseFunc
+	// corrupt says that the index must be rebuilt, and wedged that it cannot even be closed.
+	corrupt, wedged atomic.Bool
+	damages         atomic.Uint64
+
+	// Ciphertexts are kept only briefly, so they have their own segments. Whole ballots that
+	// are fetched or moved have theirs so that no gateway waits for them.
+	stored, ciphertexts, copies *appender
+	appenders                   sync.WaitGroup
+
+	mu sync.Mutex
+	state
+}
+
+// state is what the index has in memory too.
+type state struct {
+	position    Position
+	polls       map[uint64]Poll
+	ownGateways map[string]int // how many open polls name each
+	segments    map[uint64]*segment
+	lastSegment uint64
+	untaken     map[Source]int64 // bytes
+	// missing counts the ballots that are wanted, and overdue those of them that were taken before leaf number mark.
+	missing, overdue int64
+	mark             uint64
+	marked           bool
+	// unflushed is about what a crash would have the next start read again.
+	unflushed int64
+}
+
+// Open opens a folder, or makes one. It rebuilds an index that is damaged, or names what the segments lack.
+func Open(cfg Config) (*Store, error) {
+	lock, err := claim(cfg.FS, cfg.Dir, cfg.Stamp)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", cfg.Dir, err)
+	}
+	s, err := open(cfg)
+	if errors.Is(err, errBadIndex) {
+		cfg.Log.Warn("rebuilding the box's index", "why", err)
+		s, err = open(cfg)
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("%s: %w", cfg.Dir, err), lock.Close())
+	}
+	s.lock = lock
+	s.stored, s.ciphertexts, s.copies = s.newAppender(), s.newAppender(), s.newAppender()
+	return s, nil
+}
+
+func open(cfg Config) (*Store, error) {
+	s := &Store{cfg: cfg}
+	s.life, s.fail = context.WithCancelCause(context.Background())
+	s.state = state{polls: map[uint64]Poll{}, ownGateways: map[string]int{}, segments: map[uint64]*segment{}, untaken: map[Source]int64{}}
+	err := s.openIndex()
+	if err == nil {
+		err = s.recoverSegments()
+	}
+	if err != nil {
+		s.fail(err)
+		s.corrupt.Store(errors.Is(err, errBadIndex))
+		return nil, errors.Join(err, s.closeIndex())
+	}
+	return s, nil
+}
+
+// Close must not run beside any other call.
+func (s *Store) Close() error {
+	var err error
+	if s.Err() == nil {
+		err = s.flush()
+	}
+	s.fail(errClosed)
+	s.appenders.Wait()
+	return errors.Join(err, s.closeIndex(), s.lock.Close())
+}
+
+// Failed is closed at the store's first failure.
+func (s *Store) Failed() <-chan struct{} { return s.life.Done() }
+
+// Err returns that failure, if there has been one.
+func (s *Store) Err() error { return context.Cause(s.life) }
+
+// Stalled returns for how long a write of gateways' ballots has been under way.
+func (s *Store) Stalled() time.Duration {
+	now := time.Now()
+	return now.Sub(*cmp.Or(s.stored.busySince.Load(), &now))
+}
+
+// Figures describe a store at some moment.
+type Figures struct {
+	Position
+	// Level says that it is marked, and lacks nothing from before the mark.
+	Level   bool
+	Missing int64
+	// DiskBytes is the size of the segments, LiveBytes what is still needed of that, and UntakenBytes what no row needs yet.
+	DiskBytes, LiveBytes, UntakenBytes int64
+}
+
+// Progress returns the figures but for the bytes, which take longer.
+func (s *Store) Progress() Figures {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return Figures{Position: s.position, Level: s.marked && s.overdue == 0, Missing: s.missing}
+}
+
+// Figures returns them all.
+func (s *Store) Figures() Figures {
+	f := s.Progress()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, segment := range s.segments {
+		f.DiskBytes, f.LiveBytes = f.DiskBytes+segment.Size, f.LiveBytes+segment.Live
+	}
+	for _, bytes := range s.untaken {
+		f.UntakenBytes += bytes
+	}
+	return f
+}
+
+// Untaken returns the bytes that no row needs of those that a source stored, and of those that all of its kind did.
+func (s *Store) Untaken(source Source) (own, ofKind int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for other, bytes := range s.untaken {
+		if other.OfNetwork == source.OfNetwork && other != (Source{}) {
+			ofKind += bytes
+		}
+	}
+	return s.untaken[source], ofKind
+}

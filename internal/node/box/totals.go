@@ -1,0 +1,85 @@
+package box
+
+import (
+	"context"
+	"runtime"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/quorumglass/quorumglass/internal/node/box/store"
+)
+
+// totals gives a [tally] to each poll that is sealed, or has rows enough to be worth adding up beforehand.
+// The others cost nothing: their few ciphertexts are read at the seal.
+type totals struct {
+	o       *opening
+	life    context.Context
+	workers sync.WaitGroup
+	// Sealed polls have processors of their own, so that they never wait for one that is only getting ahead.
+	sealed, early *semaphore.Weighted
+
+	mu      sync.Mutex
+	tallies map[uint64]*tally
+	// putOff has, for each poll that found no room for its sums, the rows at which it tries again.
+	putOff   map[uint64]uint64
+	sumBytes int64
+}
+
+func newTotals(life context.Context, o *opening) *totals {
+	processors := int64(runtime.NumCPU())
+	return &totals{
+		o: o, life: life, tallies: map[uint64]*tally{}, putOff: map[uint64]uint64{},
+		sealed: semaphore.NewWeighted(processors), early: semaphore.NewWeighted((processors + 1) / 2),
+	}
+}
+
+// note is told of polls that have new rows, new ciphertexts or a new stage.
+func (all *totals) note(jobs []uint64) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	for _, job := range jobs {
+		poll, open := all.o.store.Poll(job)
+		switch t := all.tallies[job]; {
+		case !open || poll.Stage == store.Totalled:
+			if delete(all.putOff, job); t != nil {
+				t.stop()
+			}
+		case t != nil:
+			t.wake()
+		case all.life.Err() == nil && (poll.Stage == store.Sealed || poll.Rows >= max(all.o.tunables.AddAfter, all.putOff[job])):
+			all.begin(job)
+		}
+	}
+}
+
+func (all *totals) begin(job uint64) {
+	ctx, stop := context.WithCancel(all.life)
+	t := &tally{o: all.o, id: job, stop: stop, news: make(chan struct{}, 1)}
+	all.tallies[job] = t
+	all.workers.Go(func() {
+		t.run(ctx)
+		stop()
+		all.mu.Lock()
+		delete(all.tallies, job)
+		all.sumBytes -= t.reserved
+		all.mu.Unlock()
+		all.note([]uint64{job}) // one that found no room may have been sealed since
+	})
+}
+
+// reserve sets memory aside for the running sums of a poll that is not sealed, if there is any.
+func (all *totals) reserve(t *tally, rows uint64, bytes int64) bool {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	most := all.o.tunables.SumBytes
+	if rows < all.o.tunables.LargePoll {
+		most /= 2
+	}
+	if all.sumBytes+bytes > most {
+		all.putOff[t.id] = 2 * rows
+		return false
+	}
+	all.sumBytes, t.reserved = all.sumBytes+bytes, bytes
+	return true
+}
