@@ -60,6 +60,15 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} keeps turning requests away."}
+      - alert: BoxNotReady
+        expr: quorumglass_box_unready == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "The ballot box at {{ $labels.instance }} is catching up, or its disk is full or hangs. Wipe no other box."}
+      - alert: BoxDiskFailing
+        expr: increase(quorumglass_box_failures_total[1h]) + increase(quorumglass_box_ballots_damaged_total[1h]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "The ballot box at {{ $labels.instance }} has failed to write, or has found damaged ballots."}
       - alert: ManyOperatorsAway
         expr: quorumglass_ledger_operators_away > 0.2 * quorumglass_ledger_operators
         for: 5m

@@ -39,6 +39,25 @@ tests:
           - exp_labels: {severity: warning, instance: a}
             exp_annotations: {summary: "a has a disk that is full or hangs, and can sign no ballots."}
       - {eval_time: 4m, alertname: OperatorDiskFailing, exp_alerts: []}
+  - name: a box restarts, and later finds a damaged ballot that no other box gives it
+    interval: 1m
+    input_series:
+      - {series: 'quorumglass_box_unready{instance="a"}', values: 1 0 0 1 1 1 1}
+      - {series: 'quorumglass_box_failures_total{instance="a"}', values: 0x6}
+      - {series: 'quorumglass_box_ballots_damaged_total{instance="a"}', values: 0 0 0 1 1 1 1}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: BoxNotReady, exp_alerts: []}
+      - {eval_time: 2m, alertname: BoxDiskFailing, exp_alerts: []}
+      - eval_time: 6m
+        alertname: BoxNotReady
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a}
+            exp_annotations: {summary: "The ballot box at a is catching up, or its disk is full or hangs. Wipe no other box."}
+      - eval_time: 6m
+        alertname: BoxDiskFailing
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "The ballot box at a has failed to write, or has found damaged ballots."}
   - name: one replica's disk hangs
     interval: 1m
     input_series:

@@ -32,7 +32,7 @@ func amendCommand() *cobra.Command {
 			}
 			return s.print(settingsView{settings})
 		})
-	return group("settings", "Show or change the network's prices, limits and gateways", show, proposeCommand(), signProposalCommand(), submitProposalCommand())
+	return group("settings", "Show or change the network's prices, limits, gateways and shards", show, signBoxCommand(), proposeCommand(), signProposalCommand(), submitProposalCommand())
 }
 
 type settingsView struct{ client.Settings }
@@ -83,6 +83,7 @@ func (p *proposal) amendment() *api.Amendment {
 
 func proposeCommand() *cobra.Command {
 	var added, dropped []string
+	var shards shardChanges
 	cmd := &cobra.Command{
 		Use:   "propose FILE",
 		Short: "Write the present settings, with some changes, for the keepers to sign",
@@ -93,6 +94,7 @@ func proposeCommand() *cobra.Command {
 	cmd.Flags().VisitAll(func(flag *pflag.Flag) { flag.DefValue = "0" }) // which shows no default
 	cmd.Flags().StringArrayVar(&added, "add-gateway", nil, "a new gateway, as `KEY,URL,ADDRESS`")
 	cmd.Flags().StringArrayVar(&dropped, "drop-gateway", nil, "the `URL` of a gateway that new polls should not have")
+	shards.addFlags(cmd.Flags())
 	return networkCommand(cmd, func(ctx context.Context, s *session, c *client.Client, args []string) error {
 		next, err := c.Settings(ctx)
 		if err != nil {
@@ -109,6 +111,9 @@ func proposeCommand() *cobra.Command {
 			return err
 		}
 		if err := checkNoneMoves(known, next.Gateways[len(next.Gateways)-len(added):]); err != nil {
+			return err
+		}
+		if next.Shards, err = shards.apply(next.Settings, c.Genesis().Roster()); err != nil {
 			return err
 		}
 		if err := next.Check(); err != nil {

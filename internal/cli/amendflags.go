@@ -10,7 +10,9 @@ import (
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 )
 
-// addSettingsFlags has a flag for each of a network's settings but its gateways.
+const wideFlag = "allow-wide-polls"
+
+// addSettingsFlags has a flag for each of a network's settings but its gateways and shards.
 func addSettingsFlags(flags *pflag.FlagSet, s *genesis.Settings) {
 	number := func(value *uint64, name, usage string) { flags.Uint64Var(value, name, *value, usage) }
 	number(&s.MinCommittee, "min-committee", "the fewest members that a poll may have")
@@ -31,6 +33,9 @@ func addSettingsFlags(flags *pflag.FlagSet, s *genesis.Settings) {
 	number(&s.DoublingPolls, "doubling-polls", "a poll's charge doubles with so many open polls; 0 is never")
 	number(&s.DoublingLedgerGiB, "doubling-ledger-gib", "or with so many GiB booked on the ledger")
 	number(&s.DoublingMemberGiB, "doubling-member-gib", "or with so many GiB for each operator booked on the members")
+	// Lets a network that one replica could fork have wide ballots, cross-tabs and ranked counts. Off, because a fork
+	// can then expose every ballot. Turn it on if all the replicas have one keeper (journal/edition-3.md).
+	flags.BoolVar(&s.AllowWidePolls, wideFlag, s.AllowWidePolls, "from edition 3: let polls decrypt over 256 values even if one replica could fork the ledger")
 }
 
 // millis is a flag that takes a duration.
@@ -59,5 +64,6 @@ func writeSettings(w io.Writer, s genesis.Settings) {
 		for _, gateway := range s.Gateways {
 			fmt.Fprintf(w, "gateway\t%x,%s,%s\n", []byte(gateway.Key), gateway.URL, gateway.Address)
 		}
+		writeShards(w, s.Shards)
 	})
 }

@@ -11,8 +11,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/quorumglass/quorumglass/internal/cli/keeper"
 	"github.com/quorumglass/quorumglass/internal/node/ledger"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
@@ -29,7 +31,8 @@ func foundCommand() *cobra.Command {
 its opening funds. It holds no secret. Send it to every keeper, who reads it and runs
 "quorumglass found join".`,
 	}, planNetwork)
-	alone := planningCommand(&cobra.Command{
+	var shards []string
+	alone := &cobra.Command{
 		Use:   "alone FOLDER --replica ADDRESS... --fund KEY=AMOUNT...",
 		Short: "Found a network on one machine, which sees every replica's secrets",
 		Long: `Found a network by playing every keeper's part. This writes FOLDER/genesis.json, which
@@ -37,7 +40,15 @@ everybody needs, and a secret folder for each replica.
 
 This machine sees every key, so however many replicas there are, the network is only
 as honest as whoever runs it. That suits trials, and networks of one organisation.`,
-	}, foundAlone)
+	}
+	alone.Flags().StringArrayVar(&shards, "shard", nil, "the `ADDRESS,...` of each replica's box in a shard that runs apart; with any, no box is inside the replicas")
+	planningCommand(alone, func(w io.Writer, folder string, g *genesis.Genesis, replicas []string) error {
+		// Whoever holds every key can fork the ledger anyway.
+		if g.Edition >= genesis.BoxEdition && !alone.Flags().Changed(wideFlag) {
+			g.AllowWidePolls = true
+		}
+		return foundAlone(w, folder, g, replicas, shards)
+	})
 	found := group("found", "Found a network", plan, joinCommand(), alone)
 	found.Long = `Found a network. Do it once. A replica with an empty disk never founds a network by
 itself, since that would look just like the loss of everything.`
@@ -70,13 +81,20 @@ func safeSigners(keepers int) (int, error) {
 }
 
 // foundAlone leaves the signers at a majority by default. One party holds every key, so more would only let fewer be down.
-func foundAlone(w io.Writer, folder string, g *genesis.Genesis, replicas []string) error {
-	if err := ledger.Found(folder, g, replicas); err != nil {
+func foundAlone(w io.Writer, folder string, g *genesis.Genesis, replicas, shardLists []string) error {
+	shards, err := parseShards(shardLists)
+	if err != nil {
+		return err
+	}
+	if err := keeper.Found(folder, g, replicas, shards); err != nil {
 		return err
 	}
 	fmt.Fprintf(w, "Founded network %x\nIts genesis file is %s\n", g.ID(), filepath.Join(folder, "genesis.json"))
 	for i, address := range replicas {
 		fmt.Fprintf(w, "Move the keys and data in %s, which is secret, to %s\n", filepath.Join(folder, fmt.Sprint("replica-", i+1)), address)
+	}
+	for i, address := range slices.Concat(shards...) {
+		fmt.Fprintf(w, "Move the keys in %s, which is secret, to %s\n", filepath.Join(folder, fmt.Sprint("box-", i+1)), address)
 	}
 	return nil
 }
@@ -91,6 +109,9 @@ func planningCommand(cmd *cobra.Command, run func(w io.Writer, folder string, g 
 	cmd.Args = cobra.ExactArgs(1)
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		g.RetentionMs, g.AwayAfterMs = retention.Milliseconds(), awayAfter.Milliseconds()
+		if g.Edition < genesis.NewEdition || g.Edition > rules.LatestEdition {
+			return usagef("--edition is %d; this build founds networks in editions %d to %d", g.Edition, genesis.NewEdition, rules.LatestEdition)
+		}
 		if err := checkReplicas(replicas); err != nil {
 			return err
 		}
@@ -105,6 +126,7 @@ func planningCommand(cmd *cobra.Command, run func(w io.Writer, folder string, g 
 	flags := cmd.Flags()
 	flags.StringVar(&g.Name, "name", g.Name, "the network's name")
 	flags.StringVar(&g.Profile, "profile", g.Profile, "standard, or toy, which is insecure")
+	flags.Uint32Var(&g.Edition, "edition", g.Edition, "the edition of the rules to begin in; from 3 the keepers' boxes take the ballots")
 	flags.StringSliceVar(&replicas, "replica", nil, "a replica's host:port; give 1 to 7")
 	flags.IntVar(&g.Signers, "signers", 0, "how many replicas must agree (default more than two thirds for a plan, and a majority if founded alone)")
 	flags.StringArrayVar(&gateways, "gateway", nil, "a gateway, as `KEY,URL,ADDRESS`: its public key, its https URL for voters, and its host:port for members")

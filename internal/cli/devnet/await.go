@@ -6,7 +6,10 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/quorumglass/quorumglass/internal/net/boxclient"
 	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
+	"github.com/quorumglass/quorumglass/internal/net/transport"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 )
 
 const (
@@ -29,6 +32,26 @@ func (n *Network) AwaitLedger(ctx context.Context, operators int) error {
 		}
 		if present := int(status.Operators - status.OperatorsAway); present < operators {
 			return fmt.Errorf("%d of %d operators are present", present, operators)
+		}
+		return nil
+	})
+}
+
+func (n *Network) awaitBoxes(ctx context.Context) error {
+	if n.Genesis.Edition < genesis.BoxEdition {
+		return nil
+	}
+	boxes := boxclient.New(n.Genesis, transport.Dialer{}, func(i int) string { return "https://" + n.Ledgers[i].Address })
+	defer boxes.Close()
+	return n.await(ctx, func(ctx context.Context) error {
+		for number := range n.Genesis.AllShards() {
+			shard, err := boxes.Shard(uint32(number))
+			for keeper := 1; err == nil && keeper <= shard.Keepers(); keeper++ {
+				_, err = shard.Status(ctx, uint32(keeper))
+			}
+			if err != nil {
+				return err
+			}
 		}
 		return nil
 	})

@@ -16,6 +16,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -43,6 +44,10 @@ type Config struct {
 	Profile  string
 	Ledgers  int
 	Gateways int
+	// Edition, if set, is that of the rules in which the network begins.
+	Edition uint32
+	// Shards is how many have each box as a process of its own. With none, one is inside the replicas.
+	Shards int
 	// Stakes has one entry for each operator.
 	Stakes []uint64
 	// Retention, if set, replaces the default.
@@ -73,6 +78,8 @@ type Network struct {
 	TreasuryPath string
 
 	Ledgers, Gateways, Operators []*Node
+	// Boxes are those that run apart, by shard and then in the order of Ledgers.
+	Boxes []*Node
 }
 
 // New opens the network in config.Dir, founding it if there is none. It starts
@@ -119,6 +126,10 @@ func New(config Config) (*Network, error) {
 		case Ledger:
 			node.Identity = n.Genesis.Replicas[node.Index].Key
 			n.Ledgers = append(n.Ledgers, node)
+		case Box:
+			keepers := len(n.Genesis.Replicas)
+			node.Identity = n.Genesis.Shards[node.Index/keepers].Boxes[node.Index%keepers].Key
+			n.Boxes = append(n.Boxes, node)
 		case Gateway:
 			n.Gateways = append(n.Gateways, node)
 		case Operator:
@@ -153,13 +164,21 @@ func (n *Network) found(config Config) ([]*Node, error) {
 	if config.Retention != 0 {
 		args = append(args, "--retention", config.Retention.String())
 	}
+	if config.Edition != 0 {
+		args = append(args, fmt.Sprint("--edition=", config.Edition))
+	}
 	if err := each(nodes, (*Node).makeIdentity); err != nil {
 		return nil, err
 	}
+	var shard []string
 	for _, node := range nodes {
 		switch node.Kind {
 		case Ledger:
 			args = append(args, "--replica", node.Address)
+		case Box:
+			if shard = append(shard, node.Address); len(shard) == config.Ledgers {
+				args, shard = append(args, "--shard", strings.Join(shard, ",")), nil
+			}
 		case Gateway:
 			args = append(args, fmt.Sprintf("--gateway=%x,http://%s,%s", []byte(node.Identity), node.Address, node.MemberAddress))
 		case Operator:
@@ -186,6 +205,9 @@ func place(config Config) ([]*Node, error) {
 	for i := range config.Ledgers {
 		add(Ledger, "replica-", i, 0)
 	}
+	for i := range config.Shards * config.Ledgers {
+		add(Box, "box-", i, 0)
+	}
 	for i, stake := range config.Stakes {
 		add(Operator, "operator-", i, stake)
 	}
@@ -211,8 +233,8 @@ func place(config Config) ([]*Node, error) {
 	return nodes, nil
 }
 
-// Nodes returns every node: replicas, gateways, operators.
-func (n *Network) Nodes() []*Node { return slices.Concat(n.Ledgers, n.Gateways, n.Operators) }
+// Nodes returns every node: replicas, boxes, gateways, operators.
+func (n *Network) Nodes() []*Node { return slices.Concat(n.Ledgers, n.Boxes, n.Gateways, n.Operators) }
 
 // GatewayURLs returns what clients need to reach the network.
 func (n *Network) GatewayURLs() []string {
@@ -233,7 +255,7 @@ func (n *Network) Operator(identity []byte) *Node {
 	return nil
 }
 
-// Start starts every node, and returns once the gateways answer and all the
+// Start starts every node, and returns once the boxes and gateways answer and all the
 // operators are registered. After an error, call Stop.
 func (n *Network) Start(ctx context.Context) error {
 	if err := each(n.Ledgers, (*Node).Start); err != nil {
@@ -242,10 +264,13 @@ func (n *Network) Start(ctx context.Context) error {
 	if err := n.AwaitLedger(ctx, 0); err != nil {
 		return err
 	}
-	if err := each(slices.Concat(n.Gateways, n.Operators), (*Node).Start); err != nil {
+	if err := each(slices.Concat(n.Boxes, n.Gateways, n.Operators), (*Node).Start); err != nil {
 		return err
 	}
 	if err := n.AwaitLedger(ctx, len(n.Operators)); err != nil {
+		return err
+	}
+	if err := n.awaitBoxes(ctx); err != nil {
 		return err
 	}
 	return n.awaitGateways(ctx)
@@ -253,7 +278,7 @@ func (n *Network) Start(ctx context.Context) error {
 
 // Stop ends every node, the ledger last.
 func (n *Network) Stop() {
-	for _, nodes := range [][]*Node{slices.Concat(n.Gateways, n.Operators), n.Ledgers} {
+	for _, nodes := range [][]*Node{slices.Concat(n.Boxes, n.Gateways, n.Operators), n.Ledgers} {
 		for _, node := range nodes {
 			node.terminate()
 		}

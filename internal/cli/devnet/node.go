@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/quorumglass/quorumglass/internal/cli/keeper"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
@@ -22,6 +23,7 @@ type Kind string
 
 const (
 	Ledger   Kind = "ledger"
+	Box      Kind = "box"
 	Gateway  Kind = "gateway"
 	Operator Kind = "operator"
 )
@@ -46,6 +48,8 @@ type Node struct {
 	KeysDir string `json:"-"`
 	DataDir string `json:"-"`
 	LogPath string `json:"-"`
+	// BoxDir has the ballots of the box inside a replica. It is no part of DataDir.
+	BoxDir string `json:"-"`
 
 	config      *Config
 	genesisPath string
@@ -63,10 +67,13 @@ func (n *Node) locate(dir string) {
 	n.KeysDir = filepath.Join(dir, n.Name, "keys")
 	n.DataDir = filepath.Join(dir, n.Name, "data")
 	n.LogPath = filepath.Join(dir, "logs", n.Name+".log")
+	if n.Kind == Ledger {
+		n.BoxDir = keeper.BoxDir(n.DataDir)
+	}
 }
 
 func (n *Node) makeIdentity() error {
-	if n.Kind == Ledger {
+	if n.Kind == Ledger || n.Kind == Box {
 		return nil
 	}
 	if err := os.MkdirAll(n.KeysDir, 0o700); err != nil {
@@ -86,6 +93,8 @@ func (n *Node) args() []string {
 		args = append(args, "--listen", n.Address, "--listen-members", n.MemberAddress)
 	case Ledger:
 		args = append(args, "--listen", n.Address, "--advertise", n.Address, "--data", n.DataDir)
+	case Box:
+		args = append(args, "--listen", n.Address, "--data", n.DataDir)
 	case Operator:
 		args = append(args, "--data", n.DataDir, "--stake", strconv.FormatUint(n.Stake, 10))
 	}

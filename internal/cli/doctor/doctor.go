@@ -79,6 +79,9 @@ func Examine(ctx context.Context, config Config) []Finding {
 	if serving >= max(config.Genesis.Attesters(), 1) { // fewer cannot tell ledger time, so it would compare this machine's clock with itself
 		findings = append(findings, e.clock())
 	}
+	if serving >= config.Genesis.Signers {
+		findings = append(findings, e.boxes(ctx)...)
+	}
 	if config.CertFile != "" || config.KeyFile != "" {
 		findings = append(findings, e.certificate())
 	}
@@ -164,10 +167,14 @@ func (e examination) identity(ctx context.Context) []Finding {
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	gateways, err := e.networkGateways(ctx)
+	settings, err := e.settings(ctx)
 	if err != nil {
 		return []Finding{ill("identity", "try again when the replicas are well", "cannot read the network's settings: %v", err)}
 	}
+	if shard, keeper, found := findBox(settings, public); found {
+		return []Finding{well("identity", "box %d of shard %d", keeper, shard)}
+	}
+	gateways := settings.Gateways
 	for i, gateway := range gateways {
 		if public.Equal(ed25519.PublicKey(gateway.Key)) {
 			return []Finding{well("identity", "gateway %d, which members dial at %s", i+1, gateway.Address)}
@@ -195,17 +202,17 @@ func (e examination) identity(ctx context.Context) []Finding {
 	}
 }
 
-func (e examination) networkGateways(ctx context.Context) ([]genesis.Gateway, error) {
+func (e examination) settings(ctx context.Context) (genesis.Settings, error) {
 	network, err := evidence.NewNetwork(e.Genesis)
 	if err != nil {
-		return nil, err
+		return genesis.Settings{}, err
 	}
 	response, err := e.ledger.GetSettings(ctx, new(api.GetSettingsRequest))
 	if err != nil {
-		return nil, err
+		return genesis.Settings{}, err
 	}
 	settings, err := network.Settings(response.Proof)
-	return settings.Gateways, err
+	return settings.Settings, err
 }
 
 // streams dials the network's gateways as the operator would. It says no hello,

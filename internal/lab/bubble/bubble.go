@@ -25,6 +25,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
 	"github.com/quorumglass/quorumglass/internal/net/transport"
+	"github.com/quorumglass/quorumglass/internal/node/box"
 	"github.com/quorumglass/quorumglass/internal/node/gateway"
 	"github.com/quorumglass/quorumglass/internal/node/ledger"
 	"github.com/quorumglass/quorumglass/internal/node/operator"
@@ -38,6 +39,8 @@ const Patience = 2 * time.Minute
 type Config struct {
 	// The defaults are one replica, one gateway and three operators.
 	Replicas, Gateways, Operators int
+	// Shards is how many have their boxes apart, after any that Genesis lists. It needs edition 3.
+	Shards int
 	// Genesis may change the edition, Q (Signers) or any setting before the founding.
 	// It is given the toy profile, nominal prices, and the gateways and accounts.
 	Genesis func(*genesis.Genesis)
@@ -55,6 +58,8 @@ type Config struct {
 	Replica  func(*Node, *ledger.Config)
 	Gateway  func(*Node, *gateway.Config)
 	Operator func(*Node, *operator.Config)
+	// Box is also called for the box inside each replica.
+	Box func(*Node, *box.Config)
 }
 
 // A Network is what [Run] gives a test. Its methods, and those of its nodes and polls, fail
@@ -66,6 +71,8 @@ type Network struct {
 	Treasury ed25519.PrivateKey
 
 	Replicas, Gateways, Operators []*Node
+	// Boxes are those that run apart, by shard and then in the replicas' order.
+	Boxes []*Node
 
 	// Net can cut off several nodes together, and has room for a test's own servers.
 	Net *memnet.Network

@@ -9,6 +9,8 @@ import (
 	"strings"
 
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
+	"github.com/quorumglass/quorumglass/internal/cli/keeper"
+	"github.com/quorumglass/quorumglass/internal/node/box"
 	"github.com/quorumglass/quorumglass/internal/node/gateway"
 	"github.com/quorumglass/quorumglass/internal/node/ledger"
 	"github.com/quorumglass/quorumglass/internal/node/operator"
@@ -75,7 +77,13 @@ func found(config Config) error {
 	if config.Genesis != nil {
 		config.Genesis(g)
 	}
-	return ledger.Found(config.Dir, g, replicas)
+	shards := make([][]string, config.Shards)
+	for i := range shards {
+		for range replicas {
+			shards[i] = append(shards[i], address())
+		}
+	}
+	return keeper.Found(config.Dir, g, replicas, shards)
 }
 
 // load adds the nodes that the network's folder holds.
@@ -87,6 +95,7 @@ func (n *Network) load() (err error) {
 		return err
 	}
 	n.Replicas = n.addAll("replica", n.runReplica)
+	n.Boxes = n.addAll("box", n.runBox)
 	n.Gateways = n.addAll("gateway", n.runGateway)
 	n.Operators = n.addAll("operator", n.runOperator)
 	return nil
@@ -112,7 +121,42 @@ func (n *Network) runReplica(ctx context.Context, p *Process) (err error) {
 	if n.config.Replica != nil {
 		n.config.Replica(p.Node, &config)
 	}
-	return ledger.Run(ctx, config)
+	inner := box.Config{Dir: keeper.BoxDir(p.DataDir)}
+	if n.config.Box != nil {
+		n.config.Box(p.Node, &inner)
+	}
+	return keeper.Run(ctx, config, inner)
+}
+
+func (n *Network) runBox(ctx context.Context, p *Process) error {
+	var listed []genesis.Box
+	for _, shard := range n.Genesis.Shards {
+		listed = append(listed, shard.Boxes...)
+	}
+	return n.BoxAt(listed[p.Index].Address)(ctx, p)
+}
+
+// BoxAt returns the program of a box that runs apart, for one that the genesis does not list.
+func (n *Network) BoxAt(address string) Program {
+	return func(ctx context.Context, p *Process) (err error) {
+		config := box.Config{Genesis: n.Genesis, Dir: p.DataDir, Network: p.Dial, Log: p.Log, Metrics: p.Metrics}
+		if config.Identity, err = p.Identity(); err != nil {
+			return err
+		}
+		if n.config.Box != nil {
+			n.config.Box(p.Node, &config)
+		}
+		b, err := box.New(config)
+		if err != nil {
+			return err
+		}
+		p.SetReady(b.Ready)
+		listener, err := p.Host.Listen(address)
+		if err != nil {
+			return err
+		}
+		return b.Serve(ctx, listener)
+	}
 }
 
 func (n *Network) runGateway(ctx context.Context, p *Process) (err error) {

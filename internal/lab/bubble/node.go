@@ -15,6 +15,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/quorumglass/quorumglass/internal/cli/keeper"
 	"github.com/quorumglass/quorumglass/internal/lab/memnet"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
@@ -125,11 +126,11 @@ func (n *Node) Restart() {
 	n.Start()
 }
 
-// Wipe kills the node and deletes its data folder. It keeps its keys.
+// Wipe kills the node and deletes its data folder, and that of any box inside it. It keeps its keys.
 func (n *Node) Wipe() {
 	n.network.t.Helper()
 	n.Kill()
-	n.network.check(os.RemoveAll(n.DataDir))
+	n.network.check(errors.Join(os.RemoveAll(n.DataDir), os.RemoveAll(keeper.BoxDir(n.DataDir))))
 }
 
 // Cut parts the node from everybody, even over a restart, until [Node.Heal].

@@ -51,6 +51,20 @@ func readPlan(folder string) (*genesis.Genesis, error) {
 // secret. It gives g its replicas and keys, and writes dir/genesis.json and, for
 // each N from 1, dir/replica-N with keys, data and keeper.key. It overwrites nothing.
 func Found(dir string, g *genesis.Genesis, addresses []string) error {
+	return FoundFor(NewKeys(len(addresses)), dir, g, addresses)
+}
+
+// NewKeys makes so many keys, and writes none.
+func NewKeys(count int) []ed25519.PrivateKey {
+	keys := make([]ed25519.PrivateKey, count)
+	for i := range keys {
+		_, keys[i], _ = ed25519.GenerateKey(nil) // the system's randomness never fails
+	}
+	return keys
+}
+
+// FoundFor is [Found] for keepers whose keys have been made, and so can have signed g's boxes.
+func FoundFor(keepers []ed25519.PrivateKey, dir string, g *genesis.Genesis, addresses []string) error {
 	folder := filepath.Join(dir, "founding")
 	if err := Plan(folder, g, addresses); err != nil {
 		return err
@@ -61,11 +75,10 @@ func Found(dir string, g *genesis.Genesis, addresses []string) error {
 		if err := durable.MkdirAll(home); err != nil {
 			return err
 		}
-		keeper, err := keyfile.Generate(filepath.Join(home, "keeper.key"))
-		if err != nil {
+		if err := keyfile.Write(filepath.Join(home, "keeper.key"), keepers[i]); err != nil {
 			return err
 		}
-		founders[i] = Founder{folder, i + 1, keyfile.Public(keeper), filepath.Join(home, "keys"), filepath.Join(home, "data")}
+		founders[i] = Founder{folder, i + 1, keyfile.Public(keepers[i]), filepath.Join(home, "keys"), filepath.Join(home, "data")}
 	}
 
 	// Each takes its turn until it has finished, which is by its third.

@@ -1,0 +1,66 @@
+package doctor
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"sync"
+
+	"github.com/quorumglass/quorumglass/internal/net/boxclient"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
+)
+
+// boxes asks every box of every shard. There are none before edition 3.
+func (e examination) boxes(ctx context.Context) []Finding {
+	reading, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	if status, _ := e.ledger.Status(reading); max(status.GetEdition(), e.Genesis.Edition) < genesis.BoxEdition {
+		return nil
+	}
+	settings, err := e.settings(reading)
+	if err != nil {
+		return []Finding{ill("boxes", "try again when the replicas are well", "cannot read the network's settings: %v", err)}
+	}
+	boxes := boxclient.New(e.Genesis, e.Dialer, e.ledger.Pool.URL)
+	defer boxes.Close()
+	boxes.SetSettings(settings)
+
+	keepers := len(e.Genesis.Replicas)
+	findings := make([]Finding, len(settings.AllShards())*keepers)
+	var asking sync.WaitGroup
+	for i := range findings {
+		asking.Go(func() { findings[i] = boxStatus(ctx, boxes, uint32(i/keepers), uint32(i%keepers+1), settings) })
+	}
+	asking.Wait()
+	return findings
+}
+
+func boxStatus(ctx context.Context, boxes *boxclient.Client, number, keeper uint32, settings genesis.Settings) Finding {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	check := fmt.Sprintf("box %d of shard %d", keeper, number)
+	shard, _ := boxes.Shard(number) // the settings list it
+	switch status, err := shard.Status(ctx, keeper); {
+	case err != nil && settings.AllShards()[number].Closed:
+		return well(check, "not serving, which is right only once this closed shard's last poll is past its retention: %v", err)
+	case err != nil:
+		return ill(check, "check that it is running and within reach, and that its disk has room", "takes no ballots: %v", err)
+	case !status.Level:
+		return ill(check, "that takes 10 s after any start, and longer with a new disk; wipe no other box of this shard meanwhile",
+			"catching up: it has read %d events, and lacks %d ballots", status.LogRead, status.Missing)
+	default:
+		return well(check, "level; it has read %d events", status.LogRead)
+	}
+}
+
+// findBox says which box runs apart under some key, if any.
+func findBox(settings genesis.Settings, key []byte) (shard, keeper int, found bool) {
+	for number, shard := range settings.Shards {
+		for i, box := range shard.Boxes {
+			if bytes.Equal(box.Key, key) {
+				return number, i + 1, true
+			}
+		}
+	}
+	return 0, 0, false
+}

@@ -1,0 +1,79 @@
+// Package keeper joins a keeper's two kinds of node, of which neither may import the other: the replica and the ballot box.
+package keeper
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/quorumglass/quorumglass/internal/node/box"
+	"github.com/quorumglass/quorumglass/internal/node/ledger"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
+	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
+	"github.com/quorumglass/quorumglass/internal/sys/sleep"
+)
+
+const (
+	identityFile = "identity.key"
+	// lookEvery is how often an idle box looks at its replica's edition.
+	lookEvery = time.Second
+)
+
+// BoxDir returns the default folder of the box inside a replica. It is beside the
+// replica's data folder, which keepers may delete or replace at any time.
+func BoxDir(dataDir string) string {
+	if absolute, err := filepath.Abs(dataDir); err == nil { // "." has no name to add to
+		dataDir = absolute
+	}
+	return dataDir + "-box"
+}
+
+// Run is [ledger.Run] with a box inside, under the replica's key and at its port. The box needs only its Dir: it is
+// given all that the two share. It does nothing before edition 3, and no fault of its own stops the replica.
+func Run(ctx context.Context, replica ledger.Config, inner box.Config) error {
+	b, err := newInnerBox(replica, inner)
+	if err != nil {
+		replica.Listener.Close()
+		return err
+	}
+
+	var running sync.WaitGroup
+	defer running.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	replica.Box = b
+	replica.Edition = func(inForce func() uint32) {
+		running.Go(func() {
+			// A replica with a blank disk learns the edition late, and its box must not wait for that.
+			for !b.HasFolder() && max(replica.Genesis.Edition, inForce()) < genesis.BoxEdition {
+				if sleep.For(ctx, lookEvery) != nil {
+					return
+				}
+			}
+			_ = b.Run(ctx) // it has logged its error, and goes on saying it to every caller
+		})
+	}
+	return ledger.Run(ctx, replica)
+}
+
+func newInnerBox(replica ledger.Config, inner box.Config) (_ *box.Box, err error) {
+	if inner.Identity, err = keyfile.Read(filepath.Join(replica.KeysDir, identityFile)); err != nil {
+		return nil, fmt.Errorf("reading the replica's keys: %w", err)
+	}
+	inner.Genesis, inner.Proxy, inner.Network, inner.Log, inner.Metrics = replica.Genesis, replica.Proxy, replica.Network, replica.Log, replica.Metrics
+	if inner.Ledgers = slices.Clone(replica.Ledgers); len(inner.Ledgers) == 0 {
+		inner.Ledgers = make([]string, len(replica.Genesis.Replicas))
+	}
+	// Its own replica can tell it where the others have moved to.
+	for i, listed := range replica.Genesis.Replicas {
+		if i < len(inner.Ledgers) && bytes.Equal(listed.Key, keyfile.Public(inner.Identity)) {
+			inner.Ledgers[i] = cmp.Or(replica.Advertise, inner.Ledgers[i])
+		}
+	}
+	return box.New(inner)
+}
