@@ -15,7 +15,10 @@ func (s *Store) Read(row *api.Row, whole bool) (bare, proof []byte, err error) {
 	if err != nil || (whole && r.ProofSize == 0) {
 		return nil, nil, cmp.Or(err, ErrLacking)
 	}
-	return r.data[:r.BareSize], r.data[r.BareSize:], nil
+	if whole {
+		proof = r.data[r.BareSize:]
+	}
+	return r.data[:r.BareSize], proof, nil
 }
 
 type reading struct {
