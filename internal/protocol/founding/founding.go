@@ -103,6 +103,9 @@ func CheckPlan(plan *genesis.Genesis) error {
 		r := &trial.Replicas[i]
 		r.Key, r.Keeper, r.BeaconKey = digest("key", i), digest("keeper", i), genesis.Hex{1}
 	}
+	if len(trial.Shards) > 0 {
+		trial.Shards = []genesis.Shard{{}} // boxes bear the real keepers' signatures, and are checked in the genesis
+	}
 	if err := trial.Check(); err != nil {
 		return fmt.Errorf("invalid plan: %w", err)
 	}
