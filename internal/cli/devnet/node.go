@@ -11,7 +11,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/quorumglass/quorumglass/internal/cli/keeper"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
@@ -68,7 +67,7 @@ func (n *Node) locate(dir string) {
 	n.DataDir = filepath.Join(dir, n.Name, "data")
 	n.LogPath = filepath.Join(dir, "logs", n.Name+".log")
 	if n.Kind == Ledger {
-		n.BoxDir = keeper.BoxDir(n.DataDir)
+		n.BoxDir = n.DataDir + "-box" // as in package keeper, which the ledger's tests could not import
 	}
 }
 
