@@ -46,7 +46,7 @@ func (n *Network) Vote(ctx context.Context, link string, answers ...[]int) (rece
 }
 
 func (n *Network) makeBallot(ctx context.Context, pass inner.Pass, answers [][]int) ([]byte, error) {
-	poll, err := n.client().Open(ctx, pass.Job)
+	poll, err := n.client().Open(ctx, pass.RollID())
 	if err != nil {
 		return nil, err
 	}

@@ -46,7 +46,7 @@ func (b *booth) saveChallenge(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	v := newChallengeView(b.pass.Job, challenge, made.views())
+	v := newChallengeView(b.pass.RollID(), challenge, made.views())
 	v.File = b.path(".challenge.json")
 	if err := durable.WriteFile(v.File, text, 0o600); err != nil {
 		return err

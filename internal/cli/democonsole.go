@@ -125,8 +125,8 @@ func (d *demo) voteAsMembers(ctx context.Context, links <-chan string) {
 	vote := func(link string) error {
 		_, text, _ := strings.Cut(link, client.VotePath)
 		pass, err := client.ParsePass(text)
-		if err == nil && (poll == nil || poll.Job.GetId() != pass.Job) {
-			poll, err = d.client.Open(ctx, pass.Job)
+		if err == nil && (poll == nil || poll.Job.GetId() != pass.RollID()) {
+			poll, err = d.client.Open(ctx, pass.RollID())
 		}
 		if err != nil {
 			return err

@@ -66,7 +66,7 @@ func (b *booth) checkKeptAnswers(ctx context.Context, data []byte) (unchecked bo
 	}
 	ctx, cancel := b.limit(ctx)
 	defer cancel()
-	job, err := b.client.AnyRecord(ctx, b.pass.Job)
+	job, err := b.client.AnyRecord(ctx, b.pass.RollID())
 	if err != nil {
 		return false, withHint(err, "nothing was cast; to send the ballot that was made before, with its own answers, give none")
 	}
@@ -80,7 +80,7 @@ func (b *booth) checkKeptAnswers(ctx context.Context, data []byte) (unchecked bo
 
 // firstAnswerStands says AlreadyVoted only with proof, since the first ballot may never have left this machine.
 func (b *booth) firstAnswerStands(ctx context.Context) error {
-	if _, err := b.client.Receipt(ctx, b.pass.Job, b.pass.Serial); err == nil {
+	if _, err := b.client.Receipt(ctx, b.pass.RollID(), b.pass.Serial); err == nil {
 		return withHint(api.Refuse(api.Reason_REASON_ALREADY_VOTED, "this pass has voted, and its first answer stands; these answers were not cast"),
 			"a vote cannot be changed; for its receipt, run this command with no answers")
 	}

@@ -116,7 +116,7 @@ const ticketsExtension = ".tickets"
 const endWait = 5 * time.Second
 
 func (b *booth) path(extension string) string {
-	return filepath.Join(b.dir, ballotName(b.pass.Job, b.pass.Serial)+extension)
+	return filepath.Join(b.dir, ballotName(b.pass.RollID(), b.pass.Serial)+extension)
 }
 
 func ballotName(id uint64, serial uint32) string { return fmt.Sprintf("poll-%d-serial-%d", id, serial) }
@@ -133,7 +133,7 @@ func (m *madeBallot) views() []answerView { return newAnswerViews(m.questions, m
 func (b *booth) make(ctx context.Context) (*madeBallot, error) {
 	ctx, cancel := b.limitStall(ctx)
 	defer cancel()
-	poll, err := b.client.Open(ctx, b.pass.Job)
+	poll, err := b.client.Open(ctx, b.pass.RollID())
 	if err != nil {
 		return nil, err
 	}
@@ -142,7 +142,7 @@ func (b *booth) make(ctx context.Context) (*madeBallot, error) {
 	}
 	questions := newQuestionViews(poll.Job.Spec())
 	if len(b.args) == 0 {
-		b.note("Poll %d: %s", b.pass.Job, plain(poll.Job.Spec().GetTitle()))
+		b.note("Poll %d: %s", b.pass.RollID(), plain(poll.Job.Spec().GetTitle()))
 		writeQuestions(b.notes, questions)
 		b.note("")
 	}
@@ -152,7 +152,7 @@ func (b *booth) make(ctx context.Context) (*madeBallot, error) {
 	}
 	made, err := poll.Make(b.pass, answers)
 	if errors.Is(err, client.ErrInvalidAnswer) {
-		return nil, withHint(usageError{err}, `nothing was cast; "quorumglass poll show %d" shows the questions`, b.pass.Job)
+		return nil, withHint(usageError{err}, `nothing was cast; "quorumglass poll show %d" shows the questions`, b.pass.RollID())
 	} else if err != nil {
 		return nil, err
 	}
@@ -228,7 +228,7 @@ func (b *booth) wasCancelled(ctx context.Context, refusal error) bool {
 	}
 	ctx, cancel := context.WithTimeout(ctx, endWait)
 	defer cancel()
-	job, _ := b.client.Job(ctx, b.pass.Job) // without it the refusal stands as it is
+	job, _ := b.client.Job(ctx, b.pass.RollID()) // without it the refusal stands as it is
 	return job.GetFinal().GetFailure() == api.Failure_FAILURE_CANCELLED
 }
 

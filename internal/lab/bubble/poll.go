@@ -46,7 +46,7 @@ func (n *Network) Open(id uint64) *Poll {
 	n.t.Helper()
 	poll, err := n.Client.Open(n.Context(), id)
 	n.check(err)
-	return &Poll{Poll: poll, ID: id, Closes: time.UnixMilli(poll.Job.Spec().GetClosesMs()), network: n}
+	return &Poll{Poll: poll, ID: id, Closes: time.UnixMilli(poll.Job.ClosesMs()), network: n}
 }
 
 // Members returns the committee, in its order.
@@ -66,7 +66,7 @@ func (p *Poll) Members() (members []*Node) {
 
 // Vote is [Poll.VoteWith] for a pass of weight 1, which the treasury issues.
 func (p *Poll) Vote(serial uint32, answers ...client.Answer) (*api.Receipt, error) {
-	return p.VoteWith(p.network.Client.Issue(p.network.Treasury, p.ID, serial, 1), answers...)
+	return p.VoteWith(p.network.Client.PassFor(p.network.Treasury, p.Job, client.Voter{Serial: serial, Weight: 1}), answers...)
 }
 
 // VoteWith casts a ballot, and returns its verified receipt. Many may vote at once.

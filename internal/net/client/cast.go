@@ -17,10 +17,12 @@ import (
 // is in line. Casting the same bytes again, at any time, returns a receipt for the
 // same ballot; so after an Unavailable error, do just that.
 func (c *Client) Cast(ctx context.Context, data []byte) (*api.Receipt, error) {
-	credential, err := ballot.Peek(data)
+	header, err := ballot.PeekHeader(data)
 	if err != nil {
 		return nil, records.Refusal(err)
 	}
+	credential := header.Credential
+	credential.Job = header.Poll
 	c.learnRoute(ctx, credential.Job)
 	to, err := c.route(ctx, credential.Job)
 	if err != nil {

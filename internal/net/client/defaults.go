@@ -7,6 +7,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/crypto/disclosure"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
@@ -16,11 +18,12 @@ import (
 //   - MaxVoters is RollSize and its [Spare], and MaxWeight is then one for each.
 //   - MinBallots is ten, or half of a roll under 20 but at least 3, or a twentieth of one over 200 up to 100.
 //     For no minimum, give 1.
-//   - GroupMinimum is 20, if there are Groups.
+//   - GroupMinimum is 20, if results are given by groups.
 //   - The key window is a minute.
 //   - The decryption window is half the time until the close, from 10 minutes to 12 hours.
 //
-// Neither window is below the network's least.
+// Neither window is below the network's least. From edition 3 the spec is of version 3:
+// its Groups become its one breakdown, and CellMinimum is 5, or GroupMinimum if that is less.
 func WithDefaults(g *Genesis, spec *api.JobSpec) *api.JobSpec {
 	filled := new(api.JobSpec)
 	proto.Merge(filled, spec)
@@ -33,7 +36,7 @@ func WithDefaults(g *Genesis, spec *api.JobSpec) *api.JobSpec {
 	half, twentieth := (voters+1)/2, (voters+19)/20
 	filled.MinBallots = cmp.Or(filled.MinBallots, uint32(max(3, min(half, 10), min(twentieth, 100))))
 
-	if len(filled.Groups) > 0 {
+	if len(filled.Groups)+len(filled.UsedBreakdowns) > 0 {
 		filled.GroupMinimum = cmp.Or(filled.GroupMinimum, 20)
 	}
 
@@ -42,7 +45,27 @@ func WithDefaults(g *Genesis, spec *api.JobSpec) *api.JobSpec {
 	decrypting := min(max(time.Until(time.UnixMilli(filled.ClosesMs))/2, 10*time.Minute), 12*time.Hour).Round(time.Minute)
 	filled.DecryptWindowMs = cmp.Or(filled.DecryptWindowMs, max(decrypting.Milliseconds(), g.MinWindowMs))
 	filled.KeygenWindowMs = cmp.Or(filled.KeygenWindowMs, max(time.Minute.Milliseconds(), g.MinWindowMs))
+	if filled.Version = cmp.Or(filled.Version, versionOn(g)); filled.Version != 0 {
+		fillBreakdowns(filled)
+	}
 	return filled
+}
+
+// versionOn returns the version that a new poll's spec has on a network. Before edition 3 it has none.
+func versionOn(g *Genesis) uint32 {
+	if g.Edition < genesis.BoxEdition {
+		return 0
+	}
+	return records.Version
+}
+
+// fillBreakdowns makes a spec's groups its one breakdown, so that a pass's group is its cell.
+func fillBreakdowns(spec *api.JobSpec) {
+	if len(spec.Groups) > 0 && len(spec.Breakdowns) == 0 {
+		spec.Breakdowns, spec.UsedBreakdowns = []*api.Breakdown{{Name: "Group", Groups: spec.Groups}}, []uint32{0}
+		spec.Groups = nil
+	}
+	spec.CellMinimum = cmp.Or(spec.CellMinimum, disclosure.DefaultCellMinimum(spec.GroupMinimum))
 }
 
 // Spare is how many voter numbers a roll has for late arrivals by default: a

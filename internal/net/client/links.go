@@ -18,7 +18,7 @@ func Link(gateway string, pass Pass) string {
 // gateway's voters take the others in turn.
 func Links(gateways []string, pass Pass) (link, second string) {
 	n, serial := uint64(len(gateways)), uint64(pass.Serial)
-	first := (pass.Job + serial) % n
+	first := (pass.RollID() + serial) % n
 	if n > 1 {
 		second = Link(gateways[(first+1+serial/n%(n-1))%n], pass)
 	}

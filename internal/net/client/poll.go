@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"crypto/ed25519"
 	"fmt"
 
 	"github.com/quorumglass/quorumglass/api"
@@ -10,10 +9,6 @@ import (
 	kinds "github.com/quorumglass/quorumglass/internal/crypto/question"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
-
-// A Pass is a voter's credential together with its secret: whoever holds it can
-// vote. Its Text method gives the form for links and files.
-type Pass = ballot.Pass
 
 // An Answer is a voter's reply to one question. If the question asks for picks, it
 // lists the picked options, numbered from 0. Otherwise it has an entry for each option:
@@ -37,26 +32,6 @@ var (
 	ErrInvalidAnswer = kinds.ErrInvalidAnswer
 	ErrWrongOpening  = ballot.ErrWrongOpening
 )
-
-// ParsePass decodes the text of a pass.
-func ParsePass(text string) (Pass, error) { return ballot.ParsePass(text) }
-
-// Issue makes a pass for a poll whose spec names the registrar's public key.
-// The serial is below the poll's MaxVoters, and only one ballot counts for each
-// serial. It needs no network, and works as soon as the poll has a number.
-func (c *Client) Issue(registrar ed25519.PrivateKey, id uint64, serial uint32, weight uint64) Pass {
-	return c.IssueInGroup(registrar, id, serial, weight, 0)
-}
-
-// IssueInGroup is [Client.Issue] for a poll with groups. The group is an index into its spec's Groups.
-func (c *Client) IssueInGroup(registrar ed25519.PrivateKey, id uint64, serial uint32, weight uint64, group uint32) Pass {
-	return ballot.IssuePass(registrar, c.network.ID, ballot.Terms{Job: id, Serial: serial, Group: group, Weight: weight})
-}
-
-// DerivePass is [Client.IssueInGroup], but gives the same pass each time, so that a reminder can repeat a link that was never stored.
-func (c *Client) DerivePass(registrar ed25519.PrivateKey, id uint64, serial uint32, weight uint64, group uint32) Pass {
-	return ballot.DerivePass(registrar, c.network.ID, ballot.Terms{Job: id, Serial: serial, Group: group, Weight: weight})
-}
 
 // A Poll can make ballots. It is safe for concurrent use.
 type Poll struct {
