@@ -21,8 +21,8 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// CastResponse is the body of the answer to POST /cast, which docs/casting.md
-// describes. It ends with a receipt or a refusal.
+// CastResponse is the body of the answer to POST /cast or POST /stub, which
+// docs/casting.md describes. It ends with a receipt, a refusal or room.
 type CastResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Receipt *Receipt               `protobuf:"bytes,1,opt,name=receipt,proto3" json:"receipt,omitempty"`
@@ -30,7 +30,9 @@ type CastResponse struct {
 	// Sent ahead of the rest, with status 202.
 	InLine bool `protobuf:"varint,3,opt,name=in_line,json=inLine,proto3" json:"in_line,omitempty"`
 	// Sent ahead of the rest, with status 203.
-	Late          bool `protobuf:"varint,4,opt,name=late,proto3" json:"late,omitempty"`
+	Late bool `protobuf:"varint,4,opt,name=late,proto3" json:"late,omitempty"`
+	// The last answer to a stub: send the ballot here now.
+	Room          bool `protobuf:"varint,100,opt,name=room,proto3" json:"room,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -89,6 +91,13 @@ func (x *CastResponse) GetInLine() bool {
 func (x *CastResponse) GetLate() bool {
 	if x != nil {
 		return x.Late
+	}
+	return false
+}
+
+func (x *CastResponse) GetRoom() bool {
+	if x != nil {
+		return x.Room
 	}
 	return false
 }
@@ -415,12 +424,13 @@ var File_quorumglass_v1_ballots_proto protoreflect.FileDescriptor
 
 const file_quorumglass_v1_ballots_proto_rawDesc = "" +
 	"\n" +
-	"\x1cquorumglass/v1/ballots.proto\x12\x0equorumglass.v1\x1a\x1cquorumglass/v1/records.proto\x1a\x1cquorumglass/v1/refusal.proto\x1a\x19quorumglass/v1/rows.proto\"\xa1\x01\n" +
+	"\x1cquorumglass/v1/ballots.proto\x12\x0equorumglass.v1\x1a\x1cquorumglass/v1/records.proto\x1a\x1cquorumglass/v1/refusal.proto\x1a\x19quorumglass/v1/rows.proto\"\xb5\x01\n" +
 	"\fCastResponse\x121\n" +
 	"\areceipt\x18\x01 \x01(\v2\x17.quorumglass.v1.ReceiptR\areceipt\x121\n" +
 	"\arefusal\x18\x02 \x01(\v2\x17.quorumglass.v1.RefusalR\arefusal\x12\x17\n" +
 	"\ain_line\x18\x03 \x01(\bR\x06inLine\x12\x12\n" +
-	"\x04late\x18\x04 \x01(\bR\x04late\"d\n" +
+	"\x04late\x18\x04 \x01(\bR\x04late\x12\x12\n" +
+	"\x04room\x18d \x01(\bR\x04room\"d\n" +
 	"\x11GetBallotsRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x14\n" +
 	"\x05batch\x18\x02 \x01(\rR\x05batch\x12'\n" +

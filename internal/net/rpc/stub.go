@@ -1,0 +1,117 @@
+package rpc
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net/http"
+	"net/url"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quorumglass/quorumglass/api"
+)
+
+// StubPath is where a gateway takes ballots' stubs, from edition 3 on.
+const StubPath = "/stub"
+
+// A Post is a ballot, or its stub, on its way to one gateway.
+type Post struct {
+	// Path is [CastPath] or [StubPath].
+	Path string
+	Body []byte
+	// Tickets are those that gateways have given for the ballot.
+	Tickets []string
+	// Held, if set, is called once if the gateway has checked the body and has no last answer yet.
+	// The place is [InLine] or [Late]. The ticket is unchecked, and may be empty.
+	Held func(place Place, ticket string)
+	// Alive, if set, is called at each sign of life from the gateway.
+	Alive func()
+}
+
+// To posts once. The answer has an unchecked receipt, or else, for a stub, Room. As with any call, an error
+// that the gateway did not name itself has a [*connect.Error] in its chain, and the reason Unavailable.
+func (p Post) To(ctx context.Context, client connect.HTTPClient, gateway string) (*api.CastResponse, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, gateway+p.Path, bytes.NewReader(p.Body))
+	if err != nil {
+		return nil, broken(err)
+	}
+	request.URL.RawQuery = url.Values{ticketParameter: p.Tickets}.Encode()
+	response, err := client.Do(request)
+	if err != nil {
+		return nil, broken(err)
+	}
+	defer response.Body.Close()
+	if isPlace(response.StatusCode) && p.Held != nil {
+		p.Held(Place(response.StatusCode), ticketIn(response))
+	}
+	body, err := io.ReadAll(io.TeeReader(io.LimitReader(response.Body, maxCastAnswer), onWrite(p.Alive)))
+	if err != nil {
+		return nil, broken(err)
+	}
+	return p.parse(response.StatusCode, body)
+}
+
+func (p Post) parse(status int, body []byte) (*api.CastResponse, error) {
+	answer, err := parseCastResponse(status, body)
+	if err == nil && answer.Receipt == nil && !(answer.Room && p.Path == StubPath) {
+		return nil, broken(errCutShort)
+	}
+	return answer, err
+}
+
+// A Reply is a gateway's answer to a [Post]. Writing it fails only if the voter has gone.
+type Reply struct {
+	w    http.ResponseWriter
+	r    *http.Request
+	told Place
+}
+
+// NewReply returns a reply, which must be used on the handler's goroutine, and ended.
+func NewReply(w http.ResponseWriter, r *http.Request) *Reply {
+	w.Header().Set("Content-Type", "application/proto")
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	return &Reply{w: w, r: r}
+}
+
+// Hold sets the status and any ticket, unless it has been called before. They go with whatever is sent next.
+func (reply *Reply) Hold(place Place, ticket string) {
+	if reply.told != 0 {
+		return
+	}
+	header := reply.w.Header()
+	if ticket != "" {
+		header.Set(ticketHeader, ticket)
+		header.Set("Access-Control-Expose-Headers", ticketHeader)
+	}
+	header.Set("X-Accel-Buffering", "no") // or nginx would hold the news back
+	reply.w.WriteHeader(int(place))
+	reply.told = place
+}
+
+// Alive sends a sign of life, if the request is held. Some browsers show a script no status until one has come.
+func (reply *Reply) Alive() {
+	if reply.told != 0 {
+		reply.write(&api.CastResponse{InLine: reply.told == InLine, Late: reply.told == Late})
+		http.NewResponseController(reply.w).Flush()
+	}
+}
+
+// End sends the last answer, or the error if there is one.
+func (reply *Reply) End(answer *api.CastResponse, err error) {
+	switch {
+	case err == nil:
+		reply.write(answer)
+	case reply.told != 0:
+		reply.write(&api.CastResponse{Refusal: refusalOf(err)})
+	default:
+		Refuse(reply.w, reply.r, err)
+	}
+}
+
+// write adds to the body. Joined encodings decode as one.
+func (reply *Reply) write(answer *api.CastResponse) {
+	data, _ := proto.Marshal(answer)
+	reply.w.Write(data)
+}
