@@ -52,7 +52,7 @@ type script struct {
 	forged  map[uint64]bool // by index
 }
 
-func newScript(t testing.TB) *script {
+func newScript(t testing.TB, amendments ...func(*genesis.Genesis)) *script {
 	s := &script{t: t, genesis: genesis.New("test", "toy"), now: time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC), forged: map[uint64]bool{}}
 	s.genesis.Signers = 4
 	for _, name := range replicaNames {
@@ -61,6 +61,9 @@ func newScript(t testing.TB) *script {
 	s.beacon = beacontest.Enrol(s.genesis, 1)
 	for _, name := range append([]string{"alice"}, operatorNames...) {
 		s.genesis.Accounts = append(s.genesis.Accounts, genesis.Account{Key: publicOf(name), Balance: 1000})
+	}
+	for _, amend := range amendments {
+		amend(s.genesis)
 	}
 	s.checker = must(authority.New(s.genesis))
 	s.machine = newMachine(t, s.genesis)
