@@ -24,6 +24,7 @@ before this repository and is not in it.
 | [counting-rules](counting-rules.md) | who wins: which ties matter, exact arithmetic, and checks against real elections |
 | [founding-defaults](founding-defaults.md) | the signers, capacities and HTTPS that a new network gets |
 | [rules-state-machine](rules-state-machine.md) | what the rules keep, and how they are checked |
+| [rows-in-the-replica](rows-in-the-replica.md) | how a replica stores rows and takes beats and totals, and how the log is followed |
 | [edition-3](edition-3.md) | ballots in keepers' boxes, the seal by beats, and rolls on the ledger |
 | [replica-engine](replica-engine.md) | driving raft from a core with no I/O |
 | [recovery-gate](recovery-gate.md) | coming back with an old or empty disk |
