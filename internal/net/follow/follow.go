@@ -95,6 +95,7 @@ func (f *Follower) checkpoint(ctx context.Context) (tlog.Tree, error) {
 func (f *Follower) Run(ctx context.Context, from tlog.Tree, handle func(*evidence.Run) error) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
+	f.jobs.forgetOpen() // they may have had milestones since they were fetched, and before from
 	f.read.Store(&ledgerclient.SeenLog{Tree: from, At: time.Now()})
 	deliver := func(run *evidence.Run) error {
 		defer f.jobs.retire(f.jobs.advance(run))

@@ -298,3 +298,16 @@ func TestOneReplicaCannotHideAMove(t *testing.T) {
 		}
 	})
 }
+
+func TestARecordIsKeptOnlyIfNoLeafIsSkipped(t *testing.T) {
+	log := newLog(logSize, 1)
+	for _, from := range []int{0, 10} {
+		among(t, [3]*replica{{log: log}, {log: log}, {log: log}}, func(ctx context.Context, f *follow.Follower) {
+			must(f.Record(ctx, 1))
+			f.Run(ctx, log.heads[from], func(*evidence.Run) error { return errEnough })
+			if known := f.Known(1).ClosesMs() == 77; known != (from == 0) {
+				t.Errorf("from leaf %d it knows %v", from, f.Known(1))
+			}
+		})
+	}
+}

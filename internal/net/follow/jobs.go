@@ -117,6 +117,12 @@ func (all *jobs) known(id uint64) *api.Job {
 	return record
 }
 
+func (all *jobs) forgetOpen() {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	clear(all.open)
+}
+
 // advance applies a run's milestones, and returns the jobs that it ends.
 func (all *jobs) advance(run *evidence.Run) (ended []uint64) {
 	all.mu.Lock()

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"context"
 	"crypto/ed25519"
 	"fmt"
 	"path/filepath"
