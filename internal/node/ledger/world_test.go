@@ -159,9 +159,7 @@ func (w *world) balance(key ed25519.PrivateKey) uint64 {
 
 func (w *world) newMember() *member {
 	m := &member{key: newKey(), secret: must(bfv.GenerateOperatorSecret(w.network.Profile, w.network.ID))}
-	if m.public = m.secret.Public(); w.genesis.Edition >= genesis.BoxEdition {
-		m.public = m.secret.PublicFor(bfv.V3)
-	}
+	m.public = m.secret.Public()
 	return m
 }
 
