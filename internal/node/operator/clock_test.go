@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
+	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 )
 
@@ -73,7 +74,7 @@ func TestAKeyDatedByAFastClockIsRenewed(t *testing.T) {
 	n := start(t, devnet.Config{}, 1)
 	node := n.Operators[0]
 	n.restart(func(*devnet.Node) {
-		_, err := n.ring(node).Generate(2, time.Now().Add(40*24*time.Hour))
+		_, err := n.ring(node).Generate(bfv.V2, 2, time.Now().Add(40*24*time.Hour))
 		n.check(err)
 		*n.flags = []string{"--epoch", "1s"}
 	}, node)

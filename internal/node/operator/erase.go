@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 	"github.com/quorumglass/quorumglass/internal/node/operator/keyring"
 	"github.com/quorumglass/quorumglass/internal/node/operator/seat"
 )
@@ -21,7 +22,7 @@ const searchPause = 10 * time.Second
 var errNotYet = errors.New("the key is still needed")
 
 // dispensable returns a whole leaf for each old epoch whose file no open job needs, but for
-// the anchors that the leaf names. The log's own leaves are not enough, in two ways. They
+// the openings that the leaf names. The log's own leaves are not enough, in two ways. They
 // free a key that was reported lost, though it may have come back. And none frees a
 // file that was only half made, and so never registered.
 func (m *membership) dispensable(ctx context.Context, logged []*api.Freed) (leaves []*api.Freed, err error) {
@@ -33,11 +34,11 @@ func (m *membership) dispensable(ctx context.Context, logged []*api.Freed) (leav
 		if freed == nil {
 			continue
 		}
-		seats, err := m.openSeats(ctx, epoch)
+		seats, unanchored, err := m.openSeats(ctx, epoch)
 		if err != nil {
 			return leaves, err
 		}
-		if !slices.ContainsFunc(seats, func(seat *api.Freed_Anchored) bool { return len(seat.Hash) == 0 }) {
+		if !unanchored {
 			leaves = append(leaves, withAnchors(freed, seats))
 		}
 	}
@@ -136,7 +137,7 @@ func (n *node) eraseKey(ctx context.Context, freed *api.Freed) error {
 }
 
 // checkAnchored returns nil if a job can do without the epoch key: it has ended,
-// or the opening that is on the disk opens the anchor that is in the log.
+// or the opening that is on the disk gives a share. In version 2 it must open the anchor that is in the log.
 func (n *node) checkAnchored(ctx context.Context, logged *api.Freed_Anchored) error {
 	job, err := n.provedJob(ctx, logged.Job)
 	switch {
@@ -154,6 +155,13 @@ func (n *node) checkAnchored(ctx context.Context, logged *api.Freed_Anchored) er
 		return err
 	}
 	defer opening.Erase()
+	crypto, err := n.network.Network.Job(job)
+	if err != nil {
+		return err
+	}
+	if crypto.Params().Version == bfv.V3 {
+		return checkResumes(crypto, opening)
+	}
 	anchor := opening.Anchor()
 	if !hasHash(anchor, logged.Hash) {
 		// The log has an earlier proof, which should be of the same commitment.
@@ -162,11 +170,15 @@ func (n *node) checkAnchored(ctx context.Context, logged *api.Freed_Anchored) er
 	if err != nil {
 		return err
 	}
-	crypto, err := n.network.Network.Job(job)
-	if err != nil {
-		return err
-	}
 	return crypto.CheckOpening(opening, anchor)
+}
+
+func checkResumes(crypto *bfv.Job, opening *bfv.Opening) error {
+	prover, err := crypto.ResumeShare(opening)
+	if err == nil {
+		prover.Discard()
+	}
+	return err
 }
 
 func (n *node) blob(ctx context.Context, hash []byte) ([]byte, error) {

@@ -55,7 +55,7 @@ func TestErasingWaitsForBothClocksAndEveryLeaf(t *testing.T) {
 		if _, err := n.ledger.Status(t.Context()); err != nil {
 			t.Fatal(err)
 		}
-		if _, err := n.keys.Generate(1, time.Now()); err != nil {
+		if _, err := n.keys.Generate(bfv.V2, 1, time.Now()); err != nil {
 			t.Fatal(err)
 		}
 		_, err := n.eraseFreed(t.Context(), test.leaves)

@@ -58,6 +58,9 @@ func (f *folder) trouble() error {
 
 // diskTrouble probes both folders at once, so that it too answers within stuckAfter.
 func (n *node) diskTrouble() error {
+	if n.dataFolder.probe == nil {
+		return n.keysFolder.trouble()
+	}
 	ofKeys := make(chan error, 1)
 	go func() { ofKeys <- n.keysFolder.trouble() }()
 	ofData := n.dataFolder.trouble()

@@ -77,27 +77,33 @@ func (n *node) retainedJobs(ctx context.Context, entrusted bool) (ids []uint64, 
 // endOf outlines how a job ended, if it has.
 func endOf(job *api.Job) *api.Job {
 	if !job.GetStage().Final() {
-		return &api.Job{Id: job.GetId()}
+		return &api.Job{Id: job.GetId(), Requested: versionOf(job)}
 	}
 	final := &api.Final{TimeMs: job.Final.GetTimeMs(), Turnout: &api.Turnout{Batches: job.Turnout.GetBatches()}}
 	return &api.Job{Id: job.Id, Stage: job.Stage, Final: final}
 }
 
-// openSeats returns the open jobs that were drawn with an epoch's key, each with the hash of
-// this member's anchor if it has one. Unlike a Freed leaf, it has those that were told of a loss.
-func (n *node) openSeats(ctx context.Context, epoch uint64) (seats []*api.Freed_Anchored, err error) {
+// versionOf outlines a job's request.
+func versionOf(job *api.Job) *api.Requested {
+	return &api.Requested{Spec: &api.JobSpec{Version: job.Spec().GetVersion()}}
+}
+
+// openSeats returns the open jobs that were drawn with an epoch's key, each with the hash of this member's anchor if it
+// has one, and whether any of version 2 has none. Unlike a Freed leaf, it has those that were told of a loss.
+func (n *node) openSeats(ctx context.Context, epoch uint64) (seats []*api.Freed_Anchored, unanchored bool, err error) {
 	outline := func(job *api.Job) *api.Job {
 		member := job.MemberNumber(n.public)
 		if member == 0 || job.Drawn.Committee[member-1].GetKey().GetEpoch() != epoch {
 			return nil
 		}
-		return &api.Job{Id: job.Id, Anchors: []*api.Anchor{{Hash: job.AnchorOf(member)}}}
+		return &api.Job{Id: job.Id, Requested: versionOf(job), Anchors: []*api.Anchor{{Hash: job.AnchorOf(member)}}}
 	}
 	jobs, err := n.listJobs(ctx, &api.ListJobsRequest{Operator: n.public, OpenOnly: true}, outline, func(*api.Job) bool { return false })
 	for _, job := range jobs {
 		seats = append(seats, &api.Freed_Anchored{Job: job.Id, Hash: job.Anchors[0].Hash})
+		unanchored = unanchored || (job.Spec().GetVersion() == 0 && len(job.Anchors[0].Hash) == 0)
 	}
-	return seats, err
+	return seats, unanchored, err
 }
 
 // openJobs lists the open jobs that this operator sits on.

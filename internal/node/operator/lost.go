@@ -40,7 +40,7 @@ func (m *membership) eraseIfNeverRegistered(ctx context.Context, key *keyring.Ke
 	if !m.resetWithin(ctx, age) {
 		return nil
 	}
-	if seats, err := m.openSeats(ctx, key.Epoch); err != nil || len(seats) > 0 {
+	if seats, _, err := m.openSeats(ctx, key.Epoch); err != nil || len(seats) > 0 {
 		return err
 	}
 	lost, err := m.lostInReset(ctx, age, func(ctx context.Context) (bool, error) {

@@ -18,6 +18,7 @@ import (
 	"github.com/quorumglass/quorumglass/api/apiconnect"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
+	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
@@ -186,7 +187,7 @@ func TestWhatAResetLostIsErasedAndNothingElse(t *testing.T) {
 		registered[node] = n.record(node).Key.Epoch
 		// It had made its next key, and that is the one that it will offer.
 		ring := n.ring(node)
-		_, err := ring.Generate(ring.Latest()+1, time.Now())
+		_, err := ring.Generate(bfv.V2, ring.Latest()+1, time.Now())
 		n.check(err)
 		n.check(os.RemoveAll(filepath.Join(node.KeysDir, "log-head")))
 	}

@@ -24,6 +24,14 @@ type ResultCheck struct {
 	mu        sync.Mutex
 	verifiers map[footing]*bfv.ShareVerifier
 	verified  map[uint32]verifiedShare
+	total     *offeredTotal // the last that was given
+}
+
+// An offeredTotal is decoded once for all its shares.
+type offeredTotal struct {
+	data     []byte
+	withheld []uint32
+	parse    func() (*bfv.Total, error)
 }
 
 // A footing is what a member's share rests on: the hash of a verified anchor, or
@@ -36,10 +44,9 @@ type footing struct {
 // A verifiedShare remembers its total, because a share may be verified before
 // the log has been consulted on which total is the committed one.
 type verifiedShare struct {
-	value       []byte
-	totalDigest bfv.Digest
-	totalC0     []byte
-	withheld    []uint32
+	value    []byte
+	total    *bfv.Total
+	withheld []uint32
 }
 
 // NewResultCheck starts to check the result of a job that has its key.
@@ -54,11 +61,16 @@ func (j *Job) NewResultCheck() (*ResultCheck, error) {
 	}, nil
 }
 
-// Prepare takes a member's operator key and its slice of the summed dealings.
-func (r *ResultCheck) Prepare(member uint32, operatorKey, slice []byte) error {
-	key, err := r.job.OperatorKey(member, operatorKey)
-	if err != nil {
-		return err
+// NeedsKeys reports whether shares are checked against operator keys, as only those of version 2 are.
+func (r *ResultCheck) NeedsKeys() bool { return r.job.Crypto.Params().Version == bfv.V2 }
+
+// Prepare takes a member's slice of the summed dealings and, if [ResultCheck.NeedsKeys], its operator key.
+func (r *ResultCheck) Prepare(member uint32, operatorKey, slice []byte) (err error) {
+	var key *bfv.OperatorKey
+	if r.NeedsKeys() {
+		if key, err = r.job.OperatorKey(member, operatorKey); err != nil {
+			return err
+		}
 	}
 	keyDigest := bfv.Digest(r.job.Record.GetKeyed().GetKeyDigest())
 	verifier, err := r.job.Crypto.NewShareVerifier(keyDigest, int(member), key, slice)
@@ -112,19 +124,28 @@ func (r *ResultCheck) VerifyShare(total []byte, withheld []uint32, share *api.Sh
 	if verifier == nil {
 		return fmt.Errorf("%w: member %d's key, slice or anchor was not given", ErrWrongShare, member)
 	}
-	params := r.job.Crypto.Params()
-	ciphertext, err := bfv.ParseCiphertext(params.Profile, params.Slots, total)
+	parsed, err := r.offer(total, withheld).parse()
 	if err != nil {
 		return fmt.Errorf("%w: %v", ErrWrongTotal, err)
 	}
-	if err := verifier.Verify(ciphertext, withheld, bfv.Share{Value: share.GetValue(), Proof: proof}); err != nil {
+	if err := verifier.VerifyAnswer(parsed, bfv.Share{Value: share.GetValue(), Proof: proof}); err != nil {
 		return fmt.Errorf("%w: member %d: %v", ErrWrongShare, member, err)
 	}
-	verified := verifiedShare{share.GetValue(), bfv.CiphertextDigest(total), ciphertext.C0(), withheld}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.verified[member] = verified
+	r.verified[member] = verifiedShare{share.GetValue(), parsed, withheld}
 	return nil
+}
+
+func (r *ResultCheck) offer(data []byte, withheld []uint32) *offeredTotal {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.total == nil || !bytes.Equal(r.total.data, data) || !slices.Equal(r.total.withheld, withheld) {
+		data, withheld := bytes.Clone(data), slices.Clone(withheld)
+		parse := func() (*bfv.Total, error) { return records.ParseTotal(r.job.Crypto.Params(), withheld, data) }
+		r.total = &offeredTotal{data, withheld, sync.OnceValues(parse)}
+	}
+	return r.total
 }
 
 // Finish checks the job's proven final record: that each of its shares was
@@ -141,7 +162,7 @@ func (r *ResultCheck) Finish(record *api.Job) error {
 		if !ok || !bytes.Equal(verified.value, share.GetValue()) {
 			return fmt.Errorf("%w: member %d's share has no proof", ErrWrongShare, share.GetMember())
 		}
-		if !bytes.Equal(verified.totalDigest[:], closed.GetTotalDigest()) || !bytes.Equal(verified.totalC0, closed.GetTotalC0()) {
+		if records.CheckTotal(r.job.Crypto.Params(), record, verified.total) != nil {
 			return fmt.Errorf("%w: member %d's share is not of the committed total", ErrWrongTotal, share.GetMember())
 		}
 		if !slices.Equal(verified.withheld, closed.GetWithheld()) {

@@ -27,7 +27,7 @@ type GroupOutcome struct {
 
 // ReadOutcome reads a complete job's counts. It does not check them.
 func ReadOutcome(job *api.Job) (o Outcome, err error) {
-	names, questions, turnout := job.Spec().GetGroups(), Questions(job.Spec()), job.GetFinal().GetTurnout()
+	names, questions, turnout := job.Spec().GroupNames(), Questions(job.Spec()), job.GetFinal().GetTurnout()
 	counts := job.GetFinal().GetCounts()
 	size := len(counts) / (1 + len(names))
 	if len(counts) != size*(1+len(names)) || len(turnout.GetGroups()) != len(names) || len(turnout.GetGroupWeights()) != len(names) {

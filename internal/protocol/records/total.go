@@ -16,31 +16,37 @@ func Row(row ballot.Row) *api.Row {
 
 // Total decodes the total of a closed job of either version, having checked that it is the committed one.
 func Total(params *bfv.Params, job *api.Job, data []byte) (*bfv.Total, error) {
-	closed := job.GetClosed()
-	total, digest, err := parseTotal(params, closed.GetWithheld(), data)
-	switch {
-	case err != nil:
-		return nil, Refusal(err)
-	case !bytes.Equal(digest[:], closed.GetTotalDigest()) || !bytes.Equal(total.C0(), closed.TotalC0):
-		return nil, malformed("this is not the total of job %d", job.GetId())
-	case params.Version == bfv.V3 && total.Context() != intake.SealDigest(job):
-		return nil, malformed("the total of job %d is not bound to its seal", job.GetId())
+	total, err := ParseTotal(params, job.GetClosed().GetWithheld(), data)
+	if err == nil {
+		err = CheckTotal(params, job, total)
+	}
+	if err != nil {
+		return nil, err
 	}
 	return total, nil
 }
 
-func parseTotal(params *bfv.Params, withheld []uint32, data []byte) (*bfv.Total, bfv.Digest, error) {
+// ParseTotal decodes any total of either version. Only version 2's needs to be told the withheld groups.
+func ParseTotal(params *bfv.Params, withheld []uint32, data []byte) (*bfv.Total, error) {
 	if params.Version == bfv.V3 {
 		total, err := params.ParseTotal(data)
-		if err != nil {
-			return nil, bfv.Digest{}, err
-		}
-		return total, total.Digest(), nil
+		return total, Refusal(err)
 	}
 	sum, err := bfv.ParseCiphertext(params.Profile, params.Slots, data)
 	if err != nil {
-		return nil, bfv.Digest{}, err
+		return nil, Refusal(err)
 	}
 	total, err := params.TotalV2(sum, withheld)
-	return total, bfv.CiphertextDigest(data), err
+	return total, Refusal(err)
+}
+
+// CheckTotal returns nil if a total is the one that a job has committed.
+func CheckTotal(params *bfv.Params, job *api.Job, total *bfv.Total) error {
+	switch closed, digest := job.GetClosed(), total.Digest(); {
+	case !bytes.Equal(digest[:], closed.GetTotalDigest()) || !bytes.Equal(total.C0(), closed.TotalC0):
+		return malformed("this is not the total of job %d", job.GetId())
+	case params.Version == bfv.V3 && total.Context() != intake.SealDigest(job):
+		return malformed("the total of job %d is not bound to its seal", job.GetId())
+	}
+	return nil
 }

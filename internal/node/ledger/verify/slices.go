@@ -156,10 +156,12 @@ func (v *Verifier) readDealings(ctx context.Context, job *api.Job) ([][]byte, er
 	return dealings, reads.Wait()
 }
 
-func (v *Verifier) shareVerifiers(ctx context.Context, job *api.Job, jobContext *bfv.Job, slices [][]byte) ([]*bfv.ShareVerifier, error) {
-	keys, err := v.committeeKeys(ctx, job)
-	if err != nil {
-		return nil, err
+func (v *Verifier) shareVerifiers(ctx context.Context, job *api.Job, jobContext *bfv.Job, slices [][]byte) (_ []*bfv.ShareVerifier, err error) {
+	keys := make([]*bfv.OperatorKey, len(job.Drawn.Committee))
+	if jobContext.Params().Version == bfv.V2 { // a later share rests on its slice alone
+		if keys, err = v.committeeKeys(ctx, job); err != nil {
+			return nil, err
+		}
 	}
 	verifiers := make([]*bfv.ShareVerifier, len(keys))
 	for i, key := range keys {

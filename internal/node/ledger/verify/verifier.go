@@ -23,6 +23,7 @@ const (
 	keyBudget     = 96 << 20
 	sliceBudget   = 256 << 20
 	anchorBudget  = 128 << 20
+	totalBudget   = 64 << 20
 
 	// Whole dealings are wanted only for a moment, while members fetch their slices.
 	dealingBudget = 128 << 20
@@ -37,6 +38,9 @@ const (
 // BlobReader fetches a blob that the ledger's state names.
 type BlobReader func(ctx context.Context, hash [32]byte) ([]byte, error)
 
+// A TotalReader fetches the total that a job has committed.
+type TotalReader func(ctx context.Context, job *api.Job) ([]byte, error)
+
 // A Verifier is safe for concurrent use. The job records given to it must be the ledger's own.
 type Verifier struct {
 	network records.Network
@@ -48,6 +52,7 @@ type Verifier struct {
 	dealings *cache.Cache[uint64, []dealt]
 	slices   *cache.Cache[uint64, *summed]
 	anchors  *cache.Cache[seat, *bfv.ShareVerifier]
+	totals   *cache.Cache[uint64, *bfv.Total]
 }
 
 type seat struct {
@@ -66,6 +71,7 @@ func New(network records.Network, pool *sched.Scheduler, blob BlobReader) *Verif
 		dealings: cache.New[uint64, []dealt](dealingBudget),
 		slices:   cache.New[uint64, *summed](sliceBudget),
 		anchors:  cache.New[seat, *bfv.ShareVerifier](anchorBudget),
+		totals:   cache.New[uint64, *bfv.Total](totalBudget),
 	}
 }
 
@@ -76,6 +82,7 @@ func (v *Verifier) DropIdle() {
 	v.dealings.DropIdle(dealingLife)
 	v.slices.DropIdle(idleLife)
 	v.anchors.DropIdle(idleLife)
+	v.totals.DropIdle(idleLife)
 }
 
 // DropEnded frees what belongs to jobs that have been neither open nor asked
@@ -88,17 +95,18 @@ func (v *Verifier) DropEnded(open []*api.Job, linger time.Duration) {
 	isOpen := func(job uint64) bool { return ids[job] }
 	v.contexts.DropUnneeded(linger, isOpen)
 	v.slices.DropUnneeded(linger, isOpen)
+	v.totals.DropUnneeded(linger, isOpen)
 	v.anchors.DropUnneeded(linger, func(s seat) bool { return isOpen(s.job) })
 }
 
 // CachedBytes is roughly the memory that the caches hold.
 func (v *Verifier) CachedBytes() int {
-	return v.contexts.Bytes() + v.keys.Bytes() + v.dealings.Bytes() + v.slices.Bytes() + v.anchors.Bytes()
+	return v.contexts.Bytes() + v.keys.Bytes() + v.dealings.Bytes() + v.slices.Bytes() + v.anchors.Bytes() + v.totals.Bytes()
 }
 
-// EpochKey checks that data is the lattice key with the given digest.
-func (v *Verifier) EpochKey(named *api.EpochKey, data []byte) error {
-	key, err := bfv.ParseOperatorKey(v.network.Profile, data)
+// EpochKey checks that data is the lattice key with the given digest, and that it can serve jobs of a version.
+func (v *Verifier) EpochKey(version bfv.Version, named *api.EpochKey, data []byte) error {
+	key, err := bfv.ParseOperatorKeyFor(version, v.network.Profile, data)
 	if err != nil {
 		return records.Refusal(err)
 	}
@@ -178,7 +186,7 @@ func (v *Verifier) Anchor(ctx context.Context, job *api.Job, member int, anchor 
 
 // Share gathers what it takes to check a member's share of a closed job's total.
 // An anchored share rests on the anchor that the record has for the member.
-func (v *Verifier) Share(ctx context.Context, job *api.Job, total []byte, member int, anchored bool, share bfv.Share) (Proof, error) {
+func (v *Verifier) Share(ctx context.Context, job *api.Job, read TotalReader, member int, anchored bool, share bfv.Share) (Proof, error) {
 	jobContext, err := v.context(ctx, job)
 	if err != nil {
 		return Proof{}, err
@@ -192,14 +200,30 @@ func (v *Verifier) Share(ctx context.Context, job *api.Job, total []byte, member
 		verifierOf = v.anchoredVerifier
 	}
 	verifier, err := verifierOf(ctx, job, member)
-	check := func() error {
-		ciphertext, err := bfv.ParseCiphertext(params.Profile, params.Slots, total)
-		if err != nil {
-			return err
-		}
-		return records.Refusal(verifier.Verify(ciphertext, job.GetClosed().GetWithheld(), share))
+	if err != nil {
+		return Proof{}, err
 	}
+	total, err := v.total(ctx, job, params, read)
+	check := func() error { return records.Refusal(verifier.VerifyAnswer(total, share)) }
 	return Proof{Class: sched.Urgent, Check: check}, err
+}
+
+// total reads, checks and decodes a job's committed total, once for all its shares.
+func (v *Verifier) total(ctx context.Context, job *api.Job, params *bfv.Params, read TotalReader) (*bfv.Total, error) {
+	return v.totals.Get(ctx, job.Id, func() (*bfv.Total, int, error) {
+		ctx, cancel := detach(ctx)
+		defer cancel()
+		data, err := read(ctx, job)
+		if err != nil {
+			return nil, 0, err
+		}
+		total, err := records.Total(params, job, data)
+		if err != nil {
+			// That is no fault of the member's, who should try another replica.
+			return nil, 0, api.Refuse(api.Reason_REASON_UNAVAILABLE, "this replica cannot read the total: %v", err)
+		}
+		return total, 4 * len(data), nil // packed, unpacked and transformed
+	})
 }
 
 func tooLarge(what string, size, limit int) error {
@@ -233,7 +257,8 @@ func (v *Verifier) operatorKey(ctx context.Context, hash [32]byte) (*bfv.Operato
 		if err != nil {
 			return nil, 0, err
 		}
-		key, err := bfv.ParseOperatorKey(v.network.Profile, data)
+		// This takes either form, since jobs of both versions share the cache. One of version 2 refuses a short key itself.
+		key, err := bfv.ParseOperatorKeyFor(bfv.V3, v.network.Profile, data)
 		return key, len(data), err
 	})
 }

@@ -32,12 +32,12 @@ func seatOf(key *Key, job int) Seat {
 
 func TestKeysSurviveARestart(t *testing.T) {
 	dir, created := t.TempDir(), time.UnixMilli(1_800_000_000_000)
-	made := must(open(dir).Generate(7, created))
+	made := must(open(dir).Generate(bfv.V2, 7, created))
 	ring := open(dir)
 	if key := ring.Key(7); key == nil || key.Secret.Public().Digest() != made.Digest || !key.Created.Equal(created) {
 		t.Fatal("another key came back")
 	}
-	if _, err := ring.Generate(7, created); err == nil || open(dir).Key(7).Digest != made.Digest {
+	if _, err := ring.Generate(bfv.V2, 7, created); err == nil || open(dir).Key(7).Digest != made.Digest {
 		t.Error("an epoch's key was replaced")
 	}
 	if _, err := Open(dir, bfv.Toy, [32]byte{2}); err == nil {
@@ -48,7 +48,7 @@ func TestKeysSurviveARestart(t *testing.T) {
 func TestOneTotalForEachJob(t *testing.T) {
 	dir := t.TempDir()
 	ring := open(dir)
-	key := must(ring.Generate(1, time.Now()))
+	key := must(ring.Generate(bfv.V2, 1, time.Now()))
 	const jobs = 2*extentSize/slotSize + 5 // the file must grow twice
 
 	// Two totals race for every job, and exactly one may win.
@@ -92,7 +92,7 @@ func TestDamageCondemnsTheKey(t *testing.T) {
 	}
 	for name, damage := range damages {
 		ring := open(t.TempDir())
-		if err := ring.Answer(seatOf(must(ring.Generate(1, time.Now())), 1), bfv.Digest{2}); err != nil {
+		if err := ring.Answer(seatOf(must(ring.Generate(bfv.V2, 1, time.Now())), 1), bfv.Digest{2}); err != nil {
 			t.Fatal(err)
 		}
 		os.WriteFile(ring.path(epochFormat, 1), damage(must(os.ReadFile(ring.path(epochFormat, 1)))), 0o600)
@@ -104,7 +104,7 @@ func TestDamageCondemnsTheKey(t *testing.T) {
 
 func TestErase(t *testing.T) {
 	ring := open(t.TempDir())
-	old, current := must(ring.Generate(1, time.Now())), must(ring.Generate(2, time.Now()))
+	old, current := must(ring.Generate(bfv.V2, 1, time.Now())), must(ring.Generate(bfv.V2, 2, time.Now()))
 	// A second name shows what becomes of the file's blocks.
 	blocks := filepath.Join(t.TempDir(), "blocks")
 	if err := os.Link(ring.path(epochFormat, 1), blocks); err != nil || !bytes.Contains(must(os.ReadFile(blocks)), old.Secret.Seed()) {
@@ -130,7 +130,7 @@ func TestErase(t *testing.T) {
 
 func FuzzDecode(f *testing.F) {
 	ring := open(f.TempDir())
-	seat := seatOf(must(ring.Generate(1, time.Now())), 1)
+	seat := seatOf(must(ring.Generate(bfv.V2, 1, time.Now())), 1)
 	check(f, errors.Join(ring.Keep(seat, testOpening()), ring.Answer(seat, bfv.Digest{2})))
 	for _, secret := range ring.files() {
 		f.Add(must(os.ReadFile(secret.path))[:secret.next+slotSize])
@@ -154,7 +154,7 @@ func FuzzDecode(f *testing.F) {
 // BenchmarkAnswer times the sync that stands between a total and its share.
 func BenchmarkAnswer(b *testing.B) {
 	ring := open(b.TempDir())
-	key := must(ring.Generate(1, time.Now()))
+	key := must(ring.Generate(bfv.V2, 1, time.Now()))
 	for job := 0; b.Loop(); job++ {
 		if err := ring.Answer(seatOf(key, job), bfv.Digest{}); err != nil {
 			b.Fatal(err)
@@ -165,7 +165,7 @@ func BenchmarkAnswer(b *testing.B) {
 // Taken for damaged, the key would be replaced and then erased.
 func TestAFileOfALaterVersionIsRefused(t *testing.T) {
 	dir := t.TempDir()
-	key := must(open(dir).Generate(1, time.Now()))
+	key := must(open(dir).Generate(bfv.V2, 1, time.Now()))
 	later := seal([]byte("QGEPOCH2"), []byte("whatever that version keeps"))
 	if err := os.WriteFile(key.path, later, 0o600); err != nil {
 		t.Fatal(err)
@@ -178,7 +178,7 @@ func TestAFileOfALaterVersionIsRefused(t *testing.T) {
 // One fdatasync fails. Then the disk is sound again; in the end it is even a new one.
 func TestBugOneFailedSyncDoesNotEndAKeysUse(t *testing.T) {
 	ring := open(t.TempDir())
-	key := must(ring.Generate(1, time.Now()))
+	key := must(ring.Generate(bfv.V2, 1, time.Now()))
 	key.syncs.Sync(func() error { return syscall.EIO }) // as in answer, for some earlier poll
 
 	later := seatOf(key, 2)
@@ -194,11 +194,11 @@ func TestBugOneFailedSyncDoesNotEndAKeysUse(t *testing.T) {
 }
 
 func TestWhatAFailedTryLeftDoesNotStopTheNext(t *testing.T) {
-	whole := must(open(t.TempDir()).Generate(1, time.Now()))
+	whole := must(open(t.TempDir()).Generate(bfv.V2, 1, time.Now()))
 	for name, left := range map[string][]byte{"nothing": nil, "half a slot": make([]byte, slotSize/2), "a key": must(os.ReadFile(whole.path))} {
 		ring := open(t.TempDir())
 		check(t, os.WriteFile(ring.path(epochFormat, 1), left, 0o600))
-		key, err := ring.Generate(1, time.Now())
+		key, err := ring.Generate(bfv.V2, 1, time.Now())
 		if err != nil || (key.Digest == whole.Digest) != (name == "a key") {
 			t.Errorf("with %s in the file: the wrong key, or %v", name, err)
 		}
@@ -210,7 +210,7 @@ func TestWhatAFailedTryLeftDoesNotStopTheNext(t *testing.T) {
 func TestBugAnAnswerFoundInTheFileIsWrittenAgain(t *testing.T) {
 	dir := t.TempDir()
 	first := open(dir)
-	key := must(first.Generate(1, time.Now()))
+	key := must(first.Generate(bfv.V2, 1, time.Now()))
 	seat, onDisk := seatOf(key, 1), must(os.ReadFile(key.path))
 	check(t, first.Answer(seat, bfv.Digest{1}))
 
@@ -224,7 +224,7 @@ func TestBugAnAnswerFoundInTheFileIsWrittenAgain(t *testing.T) {
 
 func TestAnswersThatAreRepeatedTakeNoMoreRoom(t *testing.T) {
 	ring := open(t.TempDir())
-	key := must(ring.Generate(1, time.Now()))
+	key := must(ring.Generate(bfv.V2, 1, time.Now()))
 	key.syncs.Sync(func() error { return syscall.EIO })
 	for range 3 {
 		check(t, ring.Answer(seatOf(key, 1), bfv.Digest{1}))
@@ -246,7 +246,7 @@ func TestBugAKeyThatWouldNotSurviveARestartIsCalledSecure(t *testing.T) {
 	}
 	for name, damage := range damages {
 		ring := open(t.TempDir())
-		key := must(ring.Generate(1, time.Now()))
+		key := must(ring.Generate(bfv.V2, 1, time.Now()))
 		earlier := must(os.ReadFile(key.path))
 		check(t, ring.Answer(seatOf(key, 1), bfv.Digest{1}))
 		check(t, os.WriteFile(key.path, damage(must(os.ReadFile(key.path)), earlier), 0o600))

@@ -6,12 +6,14 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 )
 
 // The file is sound, and for a while each read of it has another bit flipped.
 func TestBugAMisreadCondemnsAKey(t *testing.T) {
 	ring := open(t.TempDir())
-	made := must(ring.Generate(1, time.Now()))
+	made := must(ring.Generate(bfv.V2, 1, time.Now()))
 	for lasts, want := range map[time.Duration]error{time.Nanosecond: nil, 5 * time.Second: nil, time.Hour: errUnsteady} {
 		synctest.Test(t, func(t *testing.T) {
 			began, reads := time.Now(), 0

@@ -39,7 +39,7 @@ func TestAnAnswerLastsAsLongAsAnySecret(t *testing.T) {
 		"keep, answer, forget, keep": {keep, answer, forget, keep, erase},
 	} {
 		ring := open(t.TempDir())
-		seat := seatOf(must(ring.Generate(1, time.Now())), 9)
+		seat := seatOf(must(ring.Generate(bfv.V2, 1, time.Now())), 9)
 		for _, step := range steps {
 			check(t, step(ring, seat))
 			ring = open(ring.dir)
@@ -53,7 +53,7 @@ func TestAnAnswerLastsAsLongAsAnySecret(t *testing.T) {
 
 func TestForget(t *testing.T) {
 	ring := open(t.TempDir())
-	seat := seatOf(must(ring.Generate(1, time.Now())), 9)
+	seat := seatOf(must(ring.Generate(bfv.V2, 1, time.Now())), 9)
 	check(t, errors.Join(ring.Keep(seat, testOpening()), ring.Erase(1)))
 	if !bytes.Equal(must(ring.ReadBack(seat)).Bytes(), testOpening().Bytes()) {
 		t.Fatal("another opening came back")
@@ -70,7 +70,7 @@ func TestForget(t *testing.T) {
 
 func TestADamagedOpeningIsNeverUsedAndCanBeReplaced(t *testing.T) {
 	ring := open(t.TempDir())
-	seat := seatOf(must(ring.Generate(1, time.Now())), 9)
+	seat := seatOf(must(ring.Generate(bfv.V2, 1, time.Now())), 9)
 	check(t, ring.Keep(seat, testOpening()))
 	contents := must(os.ReadFile(ring.path(pollFormat, 9)))
 	contents[slotSize+200] ^= 1
@@ -87,8 +87,8 @@ func TestADamagedOpeningIsNeverUsedAndCanBeReplaced(t *testing.T) {
 
 func TestAFolderThatGoesIsWrittenAgain(t *testing.T) {
 	ring := open(t.TempDir())
-	seat := seatOf(must(ring.Generate(1, time.Now())), 9)
-	must(ring.Generate(2, time.Now()))
+	seat := seatOf(must(ring.Generate(bfv.V2, 1, time.Now())), 9)
+	must(ring.Generate(bfv.V2, 2, time.Now()))
 	check(t, errors.Join(ring.Keep(seat, testOpening()), ring.Answer(seat, bfv.Digest{1}), ring.Erase(2), os.RemoveAll(ring.dir)))
 	if paths := must(ring.Mend()); len(paths) != 2 {
 		t.Errorf("wrote %v again", paths)

@@ -41,7 +41,7 @@ func writeUnsynced(t *testing.T, path string, data []byte) {
 
 // The last process wrote a key, and was killed before it synced that. The next one offers it to the ledger.
 func TestBugAKeyFoundAtTheStartIsNotSynced(t *testing.T) {
-	made, dir := must(open(t.TempDir()).Generate(1, time.Now())), t.TempDir()
+	made, dir := must(open(t.TempDir()).Generate(bfv.V2, 1, time.Now())), t.TempDir()
 	path := filepath.Join(dir, filepath.Base(made.path))
 	writeUnsynced(t, path, must(os.ReadFile(made.path)))
 	ring := open(dir)
@@ -81,7 +81,7 @@ func withFailing(t *testing.T, work func(), calls ...uint32) {
 // A member erases, at a poll's end, what Polls lists.
 func TestBugAPollsSecretIsLeftIfItsSyncFailed(t *testing.T) {
 	ring := open(t.TempDir())
-	seat := seatOf(must(ring.Generate(1, time.Now())), 9)
+	seat := seatOf(must(ring.Generate(bfv.V2, 1, time.Now())), 9)
 	var err error
 	withFailing(t, func() { err = ring.Keep(seat, testOpening()) }, unix.SYS_FSYNC)
 	if err == nil || ring.Keeps(seat) {
@@ -98,7 +98,7 @@ func TestBugAPollsSecretIsLeftIfItsSyncFailed(t *testing.T) {
 // The files are sound. The disk fails for a moment, and the member stops before it has looked again.
 func TestBugAMendingOnAFailingDiskDestroysASoundKey(t *testing.T) {
 	ring := open(t.TempDir())
-	seat := seatOf(must(ring.Generate(1, time.Now())), 9)
+	seat := seatOf(must(ring.Generate(bfv.V2, 1, time.Now())), 9)
 	check(t, ring.Keep(seat, testOpening()))
 	check(t, ring.Answer(seat, bfv.Digest{1}))
 	var err error
@@ -118,7 +118,7 @@ func TestBugAMendingOnAFailingDiskDestroysASoundKey(t *testing.T) {
 // A crash could otherwise leave a sound secret without its answers.
 func TestASecretIsWrittenAgainOnlyOnceItsAnswersAreSynced(t *testing.T) {
 	ring := open(t.TempDir())
-	key := must(ring.Generate(1, time.Now()))
+	key := must(ring.Generate(bfv.V2, 1, time.Now()))
 	check(t, ring.Answer(seatOf(key, 9), bfv.Digest{1}))
 	check(t, os.Remove(key.path))
 	withFailing(t, func() { ring.Mend() }, unix.SYS_FSYNC)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
 // nextWork returns the task that should be running now, if any.
@@ -22,6 +23,8 @@ func (s *Seat) nextWork() Kind {
 		return s.once(ReportLoss)
 	case stage == api.Stage_STAGE_KEYGEN:
 		return contribute(s, Deal, s.heard.GetDealings())
+	case stage == api.Stage_STAGE_VOTING && s.hasAnchors():
+		return s.whileVotingV2()
 	case stage == api.Stage_STAGE_VOTING:
 		return s.whileVoting()
 	case s.answered:
@@ -45,10 +48,13 @@ func contribute[M interface{ GetMember() uint32 }](s *Seat, kind Kind, accepted 
 	return s.inTurn(kind)
 }
 
-// whileVoting anchors for either of two reasons. At the end of its epoch every
+// hasAnchors is true of a poll of version 2, even one that was carried into edition 3.
+func (s *Seat) hasAnchors() bool { return s.proved.Spec().Version == 0 }
+
+// whileVotingV2 anchors for either of two reasons. At the end of its epoch every
 // member does, so that the poll's own secret can take the epoch key's place. Near
 // the close some do, which leaves a twentieth of the work on a share for after it.
-func (s *Seat) whileVoting() Kind {
+func (s *Seat) whileVotingV2() Kind {
 	secrets := s.config.Secrets(s.proved)
 	anchored := s.round.done[Anchor] || (s.heard.AnchorOf(s.member) != nil && !s.round.unanchored)
 	switch {
@@ -88,16 +94,16 @@ func (s *Seat) whilePublishing() Kind {
 }
 
 // window returns when the present stage began and when it is due to end. Voting
-// is due at the close, though it lasts until the seal.
+// is due at the close, though it lasts until the total is committed.
 func (s *Seat) window() (from, until time.Time) {
-	job, spec := s.proved, s.proved.Spec()
+	job := s.proved
 	switch s.round.stage {
 	case api.Stage_STAGE_KEYGEN:
-		return time.UnixMilli(job.Drawn.TimeMs), time.UnixMilli(min(job.Drawn.TimeMs+spec.KeygenWindowMs, spec.ClosesMs))
+		return time.UnixMilli(job.Drawn.TimeMs), time.UnixMilli(records.KeyedBy(job))
 	case api.Stage_STAGE_VOTING:
-		return time.UnixMilli(job.Keyed.TimeMs), time.UnixMilli(spec.ClosesMs)
+		return time.UnixMilli(job.Keyed.TimeMs), time.UnixMilli(job.ClosesMs())
 	}
-	return time.UnixMilli(job.GetClosed().GetTimeMs()), time.UnixMilli(spec.ClosesMs + spec.DecryptWindowMs)
+	return time.UnixMilli(job.GetClosed().GetTimeMs()), time.UnixMilli(job.EndsMs())
 }
 
 func (s *Seat) deadline() time.Time {
