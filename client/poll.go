@@ -144,7 +144,8 @@ func (n *Network) Price(ctx context.Context, key ed25519.PrivateKey, poll Poll) 
 }
 
 // Create pays the network's price from key's account, and returns the poll's number and a link for
-// each voter, whose voter number is their index. Whoever has a link can vote with it.
+// each voter, whose voter number for a [Roll] is their index. The log shows another, their [Roll.PublicNumber].
+// Whoever has a link can vote with it.
 //
 // After an [*UnsettledError] the poll may exist all the same. After an error that comes
 // with a number, it does. Either way [Network.Roll] makes its links.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/quorumglass/quorumglass/api"
 	inner "github.com/quorumglass/quorumglass/internal/net/client"
@@ -22,6 +23,8 @@ type Roll struct {
 	poll     uint64
 	spec     *api.JobSpec
 	gateways []string
+	// shuffled returns the public numbers of the first voters, or nothing if they are the caller's own.
+	shuffled func() []uint32
 }
 
 // Roll refuses a key that is not the one which signs this poll's passes.
@@ -30,7 +33,11 @@ func (n *Network) Roll(ctx context.Context, key ed25519.PrivateKey, poll uint64)
 	if err != nil {
 		return nil, err
 	}
-	key, err = n.client().RegistrarOf(ctx, job, key)
+	nonce, err := n.client().RequestNonce(ctx, poll)
+	if err != nil {
+		return nil, err
+	}
+	registrar, err := inner.RegistrarIn(job.Spec(), nonce[:], key)
 	if errors.Is(err, inner.ErrNotRegistrar) {
 		return nil, fmt.Errorf("%w of poll %d", err, poll)
 	}
@@ -41,7 +48,22 @@ func (n *Network) Roll(ctx context.Context, key ed25519.PrivateKey, poll uint64)
 	if err != nil {
 		return nil, err
 	}
-	return &Roll{n.client(), key, poll, job.Spec(), gateways}, nil
+	shuffled := sync.OnceValue(func() []uint32 {
+		if !inner.GoesByPlace(key, nonce) {
+			return nil
+		}
+		return inner.ShuffledNumbers(registrar, int(job.Spec().GetRollSize()))
+	})
+	return &Roll{n.client(), registrar, poll, job.Spec(), gateways, shuffled}, nil
+}
+
+// PublicNumber returns what passes, receipts and the log show for one of the caller's voter numbers. In a poll
+// that [Network.Create] made, those of the first voters are shuffled, or anyone with their list could see who has voted.
+func (r *Roll) PublicNumber(number uint32) uint32 {
+	if shuffled := r.shuffled(); int64(number) < int64(len(shuffled)) {
+		return shuffled[number]
+	}
+	return number
 }
 
 // Room is how many voters of weight 1 the poll can take, spares included. Their numbers count from 0.
@@ -60,14 +82,14 @@ func (r *Roll) Link(number uint32, voter Voter) (link, second string, err error)
 	case group < 0 && len(groups) > 0:
 		return "", "", fmt.Errorf("%q is none of the groups %q", voter.Group, groups)
 	}
-	link, second = inner.Links(r.gateways, r.client.DerivePass(r.key, r.poll, number, voter.weight(), uint32(max(group, 0))))
+	link, second = inner.Links(r.gateways, r.client.DerivePass(r.key, r.poll, r.PublicNumber(number), voter.weight(), uint32(max(group, 0))))
 	return link, second, nil
 }
 
 // Revoke withdraws a voter number, in public and for good. If it has voted, the [Reason] is
 // AlreadyVoted. To replace a link, revoke it first, and then give its voter a spare number.
 func (r *Roll) Revoke(ctx context.Context, number uint32) error {
-	return r.client.Revoke(ctx, r.key, r.poll, number)
+	return r.client.Revoke(ctx, r.key, r.poll, r.PublicNumber(number))
 }
 
 // Enlarge says how many voters there now are, for the public turnout. An added voter's link works without it.

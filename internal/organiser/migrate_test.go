@@ -275,6 +275,21 @@ func TestAnOldRegisterIsImportedWhole(t *testing.T) {
 	})
 }
 
+// The register file has been made anew elsewhere, with Ann's number as another's.
+func TestANumberThatIsNowAnothersIsNotMailedToItsOldVoter(t *testing.T) {
+	t.Parallel()
+	o := oldOffice{&office{T: t}, unpack(t, "2.0")}
+	r := o.wantRegister()
+	o.must(errors.Join(r.Close(), os.WriteFile(r.File, bytes.Replace(o.read(filepath.Base(r.File)), []byte("ann@"), []byte("fay@"), 1), 0o600)))
+	r, err := o.openRegister(1)
+	o.must(err)
+	voters, err := r.Voters(r.ID, "all", "")
+	o.must(err)
+	if voters[0].Email != "fay@example.org" || voters[0].Message.State != "" || voters[1].Message.State != "sent" {
+		t.Errorf("got %+v", voters)
+	}
+}
+
 func TestALaterVersionsFilesAreRefusedUntouched(t *testing.T) {
 	t.Parallel()
 	o := oldOffice{&office{T: t}, unpack(t, "2.1")}

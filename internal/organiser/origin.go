@@ -63,7 +63,7 @@ func (o origin) mark() string {
 // serials returns the voter numbers of the first roll, or nil if they follow its order.
 // They go by the request's own key even if a named one signs the passes, or two polls would have the same order.
 func (o origin) serials(voters int) []uint32 {
-	if o.mark() != shuffled {
+	if o.mark() != shuffled && !client.GoesByPlace(o.key, o.nonce) {
 		return nil
 	}
 	return client.ShuffledNumbers(client.DeriveRegistrar(o.key, o.nonce[:]), voters)

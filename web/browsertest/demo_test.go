@@ -2,6 +2,7 @@ package browsertest
 
 import (
 	"bufio"
+	"bytes"
 	"os"
 	"os/exec"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
+	"github.com/quorumglass/quorumglass/internal/organiser/vault"
 )
 
 // TestDemo does what a newcomer would after "make demo". Its last picture is docs/images/console.png.
@@ -45,6 +47,18 @@ func TestDemo(t *testing.T) {
 	page.await("#outcome", "was sent")
 	page.click("#invite.primary", "#confirm")
 	page.await("#sent", "241 of 241")
+
+	// This console has no passphrase, as one whose key is in the system's key store has none.
+	page.click("#backup")
+	page.fill("backup-passphrase", "one", "backup-again", "another")
+	page.click("#confirm")
+	page.await("dialog[open]", "not the same")
+	page.inspect("demo-backup")
+	page.fill("backup-again", "one")
+	backup, err := os.ReadFile(page.download("#confirm", "quorumglass-backup-"+time.Now().Format(time.DateOnly)+".age"))
+	must(t, err)
+	_, err = vault.Decrypt(bytes.NewReader(backup), "one")
+	must(t, err)
 
 	mailbox := browser.open(t, desktop, printed["mailbox"])
 	mailbox.inspect("demo-mailbox")

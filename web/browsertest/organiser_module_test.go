@@ -1,14 +1,18 @@
 package browsertest
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
+
+	"github.com/quorumglass/quorumglass/internal/net/client"
 
 	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
@@ -49,22 +53,38 @@ func TestBugAGatewayPassesOffAnOlderPollToTheModule(t *testing.T) {
 	}
 }
 
-// Only one of the two gateways tells of the reset.
-func TestAfterAResetTheModulesPollsHaveRegistrarsOfTheirOwn(t *testing.T) {
+func TestTheModulesPollsHaveRegistrarsAndOrdersOfTheirOwn(t *testing.T) {
 	n := startNetwork(t, "toy", 3, 2)
-	passes := strings.Fields(n.organise(t, n.gateway, false, fmt.Sprintf(`
-		const honest = fetch;
-		globalThis.fetch = (url, options) => url.startsWith(%q) && url.endsWith("/GetCheckpoint") ? Response.json({ wasReset: true }) : honest(url, options);
-		console.log((await organiser.createPoll(plan)).issue(0).pass, (await organiser.poll(1)).issue(1).pass);`, n.GatewayURLs()[1]+"/")))
-	poll, err := n.client.Open(t.Context(), 1)
-	must(t, err)
-	registrar, err := n.client.RegistrarOf(t.Context(), poll.Job, n.Treasury)
-	must(t, err)
-	if registrar.Equal(n.Treasury) {
-		t.Error("the poll takes the passes of one that had its number")
+	const allPasses = "for (let place = 0; place < 11; place++) console.log(poll.issue(%s).pass);"
+	check := func(poll uint64, passes string) {
+		t.Helper()
+		nonce, err := n.client.RequestNonce(t.Context(), poll)
+		must(t, err)
+		registrar := client.DeriveRegistrar(n.Treasury, nonce[:])
+		opened, err := n.client.Open(t.Context(), poll)
+		must(t, err)
+		if !bytes.Equal(opened.Job.Spec().GetRegistrar(), keyfile.Public(registrar)) {
+			t.Errorf("poll %d has no registrar of its own", poll)
+		}
+		var serials []uint32
+		for text := range strings.FieldsSeq(passes) {
+			pass, err := client.ParsePass(text)
+			must(t, err)
+			must(t, opened.Crypto().CheckCredential(pass.Credential))
+			serials = append(serials, pass.Serial)
+		}
+		if want := append(client.ShuffledNumbers(registrar, 10), 10); !slices.Equal(serials, want) {
+			t.Errorf("poll %d has the numbers %v, and Go gives %v", poll, serials, want)
+		}
 	}
-	for _, pass := range passes {
-		n.cli(t, "vote", pass, "For", "--save-in", t.TempDir())
+	check(1, n.organise(t, n.gateway, false, "const poll = await organiser.createPoll(plan);"+fmt.Sprintf(allPasses, "poll.numberOf(place)")))
+
+	first, err := n.client.Job(t.Context(), 1)
+	must(t, err)
+	_, err = n.client.RequestAsRegistrar(t.Context(), n.Treasury, first.Spec()) // as Go's Create does
+	must(t, err)
+	for _, number := range []string{"poll.numberOf(place)", "place"} {
+		check(2, n.organise(t, n.gateway, false, "const poll = await organiser.poll(2);"+fmt.Sprintf(allPasses, number)))
 	}
 }
 

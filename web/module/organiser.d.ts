@@ -81,6 +81,11 @@ export interface Issuer {
   /** How many there are, spare ones included. They run from 0. */
   readonly voterNumbers: number;
   /**
+   * The number to `issue` to the voter at this place in your roll, from 0. It is the same each time. Which numbers have
+   * voted is public, so in the roll's own order they would tell anyone who has the list. Spare numbers stay in order.
+   */
+  numberOf(place: number): number;
+  /**
    * Makes a pass, offline. Whoever has it can vote. Only the first ballot of a voter number counts,
    * however many passes it has. The second link, if the poll has another gateway, is for when the first is down.
    */

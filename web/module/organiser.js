@@ -2,8 +2,8 @@
 
 import { concat, equal, fromBase64, fromHex, toBase64, toHex, utf8 } from "./bytes.js";
 import { issuePass } from "./crypto/ballot.js";
-import { sha256 } from "./crypto/chain.js";
 import { kinds } from "./crypto/question.js";
+import { deriveRegistrar, goesByPlace, shuffledNumbers } from "./crypto/registrar.js";
 import { getPublicKey } from "./crypto/signature.js";
 import { encode } from "./log/encode.js";
 import { read } from "./net/read.js";
@@ -81,16 +81,10 @@ class Organiser {
   async signPoll(plan, options) {
     const { evidence, gateways, keys, link } = this.#network;
     await checkClock(this.#network, options);
-    const [{ settings }, wasReset] = await Promise.all([read(gateways, link, (call) => this.#settingsFrom(call), { ...options, keys }), this.#wasReset(options)]);
+    const { settings } = await read(gateways, link, (call) => this.#settingsFrom(call), { ...options, keys });
     const nonce = crypto.getRandomValues(new Uint8Array(16));
-    const registrar = toHex(getPublicKey(wasReset ? deriveRegistrar(this.#secret, nonce) : this.#secret));
+    const registrar = toHex(getPublicKey(deriveRegistrar(this.#secret, nonce)));
     return JSON.stringify(signWrite(this.#secret, evidence.id, { request: { ...this.#specOf(plan, settings), registrar } }, nonce));
-  }
-
-  /** A reset has no proof, and a false word of one does little harm, so it is enough that either of two gateways tells of it. */
-  #wasReset(options) {
-    const ask = async (call) => (await call("GetCheckpoint", { resetWithinMs: String(Number.MAX_SAFE_INTEGER) }))?.wasReset === true;
-    return readBest(this.#network, ask, (a, b) => a - b, options);
   }
 
   async submitPoll(request, options) {
@@ -132,26 +126,25 @@ class Organiser {
   }
 
   #issuerOf({ id, requested }, nonce = "") {
-    const { maxVoters, maxWeight, groups = [], registrar } = requested.spec;
-    const secret = [this.#secret, deriveRegistrar(this.#secret, fromBase64(nonce))].find((secret) => toHex(getPublicKey(secret)) === registrar);
+    const { maxVoters, maxWeight, rollSize = 0, groups = [], registrar } = requested.spec;
+    const own = deriveRegistrar(this.#secret, fromBase64(nonce));
+    const secret = [this.#secret, own].find((secret) => toHex(getPublicKey(secret)) === registrar);
     if (!secret) throw new Refusal("NotAllowed", `this key does not issue the passes of poll ${id}`);
+    let order;
+    const shuffled = (place) => (order ??= shuffledNumbers(own, rollSize))[place] ?? place;
+    // In a poll of the Go client, a number must mean the same voter here as it does there.
+    const [numberOf, shown] = goesByPlace(this.#secret, fromBase64(nonce)) ? [(place) => place, shuffled] : [shuffled, (serial) => serial];
     const issue = (serial, { weight = 1, group } = {}) => {
       const isWithin = (least, value, most) => Number.isInteger(value) && least <= value && value <= most;
       if (!isWithin(0, serial, maxVoters - 1)) throw new RangeError(`the poll's voter numbers run from 0 to ${maxVoters - 1}`);
       if (!isWithin(1, weight, Number(maxWeight))) throw new RangeError(`a weight in this poll is 1 to ${maxWeight}`);
       if (groups.length > 0 ? !groups.includes(group) : group !== undefined) throw new RangeError(`the poll's groups are ${JSON.stringify(groups)}`);
-      const terms = { poll: id, serial, weight, group: Math.max(groups.indexOf(group), 0) };
+      const terms = { poll: id, serial: shown(serial), weight, group: Math.max(groups.indexOf(group), 0) };
       const pass = issuePass(secret, fromHex(this.#network.evidence.id), terms);
       return { pass, ...linksOf(urlsOf(requested), terms, pass) };
     };
-    return { id, voterNumbers: maxVoters, issue };
+    return { id, voterNumbers: maxVoters, numberOf, issue };
   }
-}
-
-/** A reset with loss gives polls' numbers out again, so from then on each poll has a registrar of its own. It is an HMAC; see docs/api.md. */
-function deriveRegistrar(secret, nonce) {
-  const padded = (pad) => Uint8Array.from({ length: 64 }, (_, i) => (secret[i] ?? 0) ^ pad);
-  return sha256(concat(padded(0x5c), sha256(concat(padded(0x36), utf8(`quorumglass/v2/request-registrar\n${toHex(nonce)}\n`)))));
 }
 
 /** The links name every gateway between them, and so do the second links of any one gateway's voters. */

@@ -51,13 +51,13 @@ func (c *Client) NamedRegistrar(ctx context.Context, key ed25519.PrivateKey, non
 	return DeriveRegistrar(key, nonce[:]), nil
 }
 
-// RequestAsRegistrar is [Client.Request] for a poll with a registrar of its own, which [Client.RegistrarOf] finds again.
+// RequestAsRegistrar is [Client.Request] for a poll with a registrar of its own, which [RegistrarIn] finds again. Its nonce says that it [GoesByPlace].
 func (c *Client) RequestAsRegistrar(ctx context.Context, key ed25519.PrivateKey, spec *api.JobSpec) (uint64, error) {
 	quote, err := c.Quote(ctx, spec)
 	if err != nil {
 		return 0, err
 	}
-	nonce := records.NewNonce()
+	nonce := markByPlace(key, records.NewNonce())
 	quote.Spec.Registrar = DeriveRegistrar(key, nonce[:]).Public().(ed25519.PublicKey)
 	request, err := c.SignRequestWith(ctx, key, quote.Spec, nonce)
 	if err != nil {
@@ -83,18 +83,6 @@ func RegistrarIn(spec *api.JobSpec, nonce []byte, key ed25519.PrivateKey) (ed255
 	return nil, ErrNotRegistrar
 }
 
-// RegistrarOf is [RegistrarIn] for a poll's record.
-func (c *Client) RegistrarOf(ctx context.Context, job *api.Job, key ed25519.PrivateKey) (ed25519.PrivateKey, error) {
-	if ed25519.PublicKey(job.Spec().GetRegistrar()).Equal(key.Public()) {
-		return key, nil
-	}
-	nonce, err := c.RequestNonce(ctx, job.GetId())
-	if err != nil {
-		return nil, err
-	}
-	return RegistrarIn(job.Spec(), nonce[:], key)
-}
-
 // ShuffledNumbers returns the voter number of each place in a roll. Which numbers have voted is public, and in the roll's
 // order they would tell anyone with a members' list who has. The key decides, so the same numbers can be made again.
 func ShuffledNumbers(key ed25519.PrivateKey, voters int) []uint32 {
@@ -104,4 +92,16 @@ func ShuffledNumbers(key ed25519.PrivateKey, voters int) []uint32 {
 	}
 	slices.SortFunc(serials, func(a, b uint32) int { return bytes.Compare(lots[a][:], lots[b][:]) })
 	return serials
+}
+
+// GoesByPlace reports whether a request's author knows its first voters only by their places in the roll. Whatever
+// makes or revokes their passes for that author must then go by [ShuffledNumbers]. Without the key, the mark looks random.
+func GoesByPlace(key ed25519.PrivateKey, nonce Nonce) bool { return nonce == markByPlace(key, nonce) }
+
+func markByPlace(key ed25519.PrivateKey, nonce Nonce) Nonce {
+	const salt = 8
+	mac := hmac.New(sha256.New, key.Seed())
+	fmt.Fprintf(mac, "quorumglass/v3/by-place\n%x\n", nonce[:salt])
+	copy(nonce[salt:], mac.Sum(nil))
+	return nonce
 }

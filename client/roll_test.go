@@ -1,0 +1,55 @@
+package client_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quorumglass/quorumglass/client"
+	"github.com/quorumglass/quorumglass/internal/cli/devnet"
+	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
+	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
+)
+
+func TestAPollHasItsOwnRegistrarAndShuffledNumbers(t *testing.T) {
+	t.Parallel()
+	must := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	running := devnettest.Start(t, devnet.Config{Gateways: 1, Stakes: devnet.EqualStakes(3)})
+	network, err := client.Connect(running.GenesisPath, running.GatewayURLs()...)
+	must(err)
+	number, links, err := network.Create(t.Context(), running.Treasury, client.Poll{
+		Questions: []client.Question{{Options: []string{"a", "b"}}}, Voters: make([]client.Voter, 20), Closes: time.Now().Add(time.Hour), Committee: 3,
+	})
+	must(err)
+	roll, err := network.Roll(t.Context(), running.Treasury, number)
+	must(err)
+	var serials []uint32
+	var moved uint32
+	for place := range uint32(len(links)) {
+		_, text, _ := strings.Cut(links[place], "#")
+		pass, err := ballot.ParsePass(text)
+		must(err)
+		if again, _, _ := roll.Link(place, client.Voter{}); again != links[place] || roll.PublicNumber(place) != pass.Serial {
+			t.Errorf("voter %d has another link or number the second time", place)
+		}
+		if text == ballot.DerivePass(running.Treasury, running.Genesis.ID(), ballot.Terms{Job: number, Serial: pass.Serial, Weight: 1}).Text() {
+			t.Error("the paying key has signed a pass")
+		}
+		if serials = append(serials, pass.Serial); pass.Serial != place {
+			moved = place
+		}
+	}
+	if slices.IsSorted(serials) {
+		t.Errorf("the log would show who has voted: the numbers are %v", serials)
+	}
+	must(roll.Revoke(t.Context(), moved))
+	if _, err := network.Vote(t.Context(), links[moved], []int{0}); client.Reason(err) != "Revoked" {
+		t.Errorf("the link that was to be revoked gets %v", err)
+	}
+}

@@ -1,0 +1,40 @@
+// A poll's own key for passes, and the order of its voter numbers. docs/api.md specifies both.
+
+import { concat, equal, toHex, utf8 } from "../bytes.js";
+import { sha256 } from "./chain.js";
+
+/**
+ * HMAC-SHA-256.
+ * @param {Uint8Array} secret of at most 64 bytes
+ * @param {string} text
+ * @returns {Uint8Array}
+ */
+function hmac(secret, text) {
+  const padded = (/** @type {number} */ pad) => Uint8Array.from({ length: 64 }, (_, i) => (secret[i] ?? 0) ^ pad);
+  return sha256(concat(padded(0x5c), sha256(concat(padded(0x36), utf8(text)))));
+}
+
+/**
+ * Returns the seed of the registrar that an organiser's request has.
+ * @param {Uint8Array} secret the organiser's
+ * @param {Uint8Array} nonce the request's
+ */
+export const deriveRegistrar = (secret, nonce) => hmac(secret, `quorumglass/v2/request-registrar\n${toHex(nonce)}\n`);
+
+/**
+ * Says whether a request was made by the Go client, whose callers know voters by their places in the roll.
+ * @param {Uint8Array} secret the organiser's
+ * @param {Uint8Array} nonce the request's
+ */
+export const goesByPlace = (secret, nonce) => equal(nonce.subarray(8), hmac(secret, `quorumglass/v3/by-place\n${toHex(nonce.subarray(0, 8))}\n`).subarray(0, 8));
+
+/**
+ * Returns the voter number of each place in a roll.
+ * @param {Uint8Array} registrar as deriveRegistrar gives it
+ * @param {number} voters
+ * @returns {number[]}
+ */
+export function shuffledNumbers(registrar, voters) {
+  const lots = Array.from({ length: voters }, (_, serial) => toHex(sha256(concat(registrar, utf8(`order ${serial}`)))));
+  return [...lots.keys()].sort((a, b) => (lots[a] < lots[b] ? -1 : 1));
+}
