@@ -10,9 +10,11 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 
 	"github.com/spf13/pflag"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/organiser"
@@ -101,14 +103,21 @@ func (i *issuer) issue(ctx context.Context, s *session, c *client.Client, id uin
 	if slices.ContainsFunc(voters, func(v organiser.Voter) bool { return v.Email != "" || v.Group != "" }) {
 		header = append(header, "email", "group")
 	}
-	rows := [][]string{header}
+	rows := make([][]string, 1+len(voters))
+	rows[0] = header
+	var signing errgroup.Group // which is most of the time that a large roll takes
+	signing.SetLimit(runtime.GOMAXPROCS(0))
 	for n, v := range voters {
-		pass := register.Pass(v.Serial, v.Voter)
 		issued.Weight += v.Weight
-		link, second := client.Links(i.sites, pass)
-		rows = append(rows, []string{fmt.Sprint(pass.Serial), cell(v.Name), fmt.Sprint(v.Weight), pass.Text(), link, second, cell(v.Email), cell(v.Group)}[:len(header)])
+		signing.Go(func() error {
+			pass := register.Pass(v.Serial, v.Voter)
+			link, second := client.Links(i.sites, pass)
+			rows[1+n] = []string{fmt.Sprint(pass.Serial), cell(v.Name), fmt.Sprint(v.Weight), pass.Text(), link, second, cell(v.Email), cell(v.Group)}[:len(header)]
+			return nil
+		})
 		report(n+1, len(voters))
 	}
+	signing.Wait()
 	var text bytes.Buffer
 	organiser.WriteCSV(&text, rows) // a buffer cannot fail
 	issued.File = cmp.Or(i.path, fmt.Sprintf("poll-%d-credentials.csv", id))

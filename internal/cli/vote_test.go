@@ -61,10 +61,10 @@ func TestAVoterIsToldWhyAKeptBallotIsRefused(t *testing.T) {
 	}
 	spoilt := slices.Clone(ballot.Data)
 	spoilt[len(spoilt)/2] ^= 1
-	s.write("poll-1-serial-0.ballot", string(spoilt))
+	s.write("poll-1-serial-"+s.serial(0)+".ballot", string(spoilt))
 	s.refused(exitRefused, "move it away", "vote "+text+" For")
 
-	s.write("poll-1-serial-0.ballot", string(ballot.Data))
+	s.write("poll-1-serial-"+s.serial(0)+".ballot", string(ballot.Data))
 	s.run("poll cancel 1")
 	s.refused(exitRefused, "cancelled the poll", "vote "+text+" For")
 }

@@ -8,6 +8,7 @@ import (
 	"html/template"
 	"io"
 	"regexp"
+	"slices"
 	"strings"
 	"unicode"
 
@@ -30,14 +31,15 @@ const ByteOrderMark = "\ufeff"
 
 // WriteCSV writes rows that Excel reads rightly. Scripts read them too, and not all expect a byte-order mark, so plain ASCII gets none.
 func WriteCSV(w io.Writer, rows [][]string) error {
-	var table strings.Builder
-	csv.NewWriter(&table).WriteAll(rows) // a builder cannot fail
-	text := table.String()
-	if strings.ContainsFunc(text, func(r rune) bool { return r > unicode.MaxASCII }) {
-		text = ByteOrderMark + text
+	isWide := func(cell string) bool {
+		return strings.ContainsFunc(cell, func(r rune) bool { return r > unicode.MaxASCII })
 	}
-	_, err := io.WriteString(w, text)
-	return err
+	if slices.ContainsFunc(rows, func(row []string) bool { return slices.ContainsFunc(row, isWide) }) {
+		if _, err := io.WriteString(w, ByteOrderMark); err != nil {
+			return err
+		}
+	}
+	return csv.NewWriter(w).WriteAll(rows)
 }
 
 // WriteVoters writes CSV that says who has voted, and what became of their messages. It has no links.
