@@ -65,6 +65,7 @@ before this repository and is not in it.
 | [rolls](rolls.md) | reading a roll without guessing; replacing a pass; a poll's defaults |
 | [safe-defaults](safe-defaults.md) | refusing rare weights, and telling voters; the minimum; a number's variance |
 | [console](console.md) | the organiser's app: dependencies that cost nodes nothing, one poll for one launch, and a token that is no cookie |
+| [one-store](one-store.md) | one store for the command and the console, its secrets, and a key for each roll |
 | [what-a-check-establishes](what-a-check-establishes.md) | a false sum, and what the quick check and the audit may claim |
 | [web-pages](web-pages.md) | the voting page and the explorer, in version 1 |
 | [plain-javascript](plain-javascript.md) | the page without WebAssembly: three requests in a row, and a prover in doubles |

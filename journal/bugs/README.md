@@ -315,6 +315,9 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [The page took receipts that the audit refuses](page-took-a-receipt-that-audit-refuses.md)
 - [An error after a payment made the same command pay again](paid-twice-after-a-late-error.md)
 - [A kill just after a payment's report made the same command pay again](paid-twice-after-the-report.md)
+- [A deleted roll stayed in the console's `-wal` file](deleted-roll-in-the-log.md)
+- [The console kept its keys and mail password in plain text](secrets-in-plain-text.md)
+- [Voter numbers followed the roll, and the paying key signed passes](numbers-in-the-rolls-order.md)
 - [A gateway that stood still across the close shut voters out, and the result had no warning](paused-gateway-leaves-no-warning.md)
 - [With one replica paused, a read that Q must agree on could wait out its whole time](paused-replica-stalls-agreed-reads.md)
 - [A lying replica could take any amount of a peer's memory](peer-takes-any-memory.md)
