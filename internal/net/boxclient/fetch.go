@@ -29,22 +29,25 @@ func (s *Shard) Fetch(ctx context.Context, rows []*api.Row, bare bool, holders u
 	if err := intake.CheckRows(rows); err != nil {
 		return f.ballots, err
 	}
-	denials := 0
+	denials, answered := 0, map[int]bool{}
 	// Its error says no more than the ballots that are lacking do.
 	_ = hedge.Run(ctx, hedge.Call[bool]{
 		Peers: s.order(holders), Health: s.Health, Patience: patience,
 		Ask: func(ctx context.Context, peer int) (bool, error) { return f.ask(ctx, s.boxes[peer]) },
 		Weigh: func(peer int, level bool, err error) hedge.Verdict {
-			if err != nil {
-				s.Health.Shun(peer)
-			} else if level {
-				denials++
-			}
-			if _, lacking := f.state(0); len(lacking) == 0 {
+			answered[peer] = true
+			switch _, lacking := f.state(0); {
+			case len(lacking) == 0:
 				return hedge.Done
+			case err != nil:
+				s.Health.Shun(peer)
+			case level:
+				denials++
+				return hedge.Drop
 			}
-			return hedge.Drop
+			return hedge.Retry // it may be back before a silent one is
 		},
+		GiveUp: func() bool { return len(answered) == len(s.others) },
 	})
 	switch ballots, lacking := f.state(0); {
 	case len(lacking) == 0:

@@ -18,14 +18,14 @@ const maxGroup = 16 << 20
 
 // Renew reports whether the store has a ballot whole and sound. If so it will not delete that before
 // the expiry. To make that last, give [Store.Keep] the row with no pieces.
-func (s *Store) Renew(row *api.Row, expiresMs int64) (has bool) {
+func (s *Store) Renew(row *api.Row, source Source, expiresMs int64) (has bool) {
 	if _, _, err := s.Read(row, true); err != nil {
 		return false
 	}
 	err := s.update(func(c *change) {
 		c.edit(keyOf(row), func(e *entry) {
 			if has = e.hasWhole(); has {
-				e.ExpiresMs = max(e.ExpiresMs, expiresMs)
+				e.extend(promise{expiresMs, source})
 			}
 		})
 	})

@@ -93,7 +93,7 @@ func realConfig(b *testing.B) Config {
 func keepAndTake(b *testing.B, s *Store, rows []*api.Row, data []byte) {
 	var ballots []Ballot
 	for _, row := range rows {
-		s.Renew(row, 10)
+		s.Renew(row, gateway, 10)
 		ballots = append(ballots, Ballot{row, [][]byte{data[:len(data)/3]}, data[len(data)/3:]})
 	}
 	must(0, s.Keep(b.Context(), ballots, gateway, 10))

@@ -58,6 +58,13 @@ type promise struct {
 	Source    Source
 }
 
+// extend moves the charge with the expiry, or one gateway could keep another's quota used up.
+func (p *promise) extend(to promise) {
+	if to.ExpiresMs > p.ExpiresMs {
+		*p = to
+	}
+}
+
 type contents struct {
 	BareSize, ProofSize uint32
 	BareCRC, ProofCRC   uint32

@@ -203,14 +203,14 @@ func TestAFailedWriteStopsTheStore(t *testing.T) {
 			r.keep(10, first)
 			r.disk.FailOnce(fault)
 			for range 2 { // the second time the disk would oblige
-				if r.Keep(t.Context(), []Ballot{second}, gateway, 10) == nil || r.Renew(first.Row, 20) {
+				if r.Keep(t.Context(), []Ballot{second}, gateway, 10) == nil || r.Renew(first.Row, gateway, 20) {
 					t.Fatal("it vouches for a ballot after a failed write")
 				}
 			}
 
 			// It starts again with no power cut, and so may find the ballot in the kernel's cache.
 			r.openOn(r.disk)
-			if had := r.Renew(second.Row, 20); had != (fault != disktest.WriteTears) {
+			if had := r.Renew(second.Row, gateway, 20); had != (fault != disktest.WriteTears) {
 				t.Fatalf("it has the ballot: %t", had)
 			} else if had {
 				r.keep(20, Ballot{Row: second.Row})
@@ -227,7 +227,7 @@ func TestABallotThatIsNotTakenGoesAfterItsLastExpiry(t *testing.T) {
 	r, once, twice := newRig(t), sample(1, 1), sample(1, 2)
 	r.keep(10, once, twice)
 	written := r.disk.Written.Load()
-	if !r.Renew(twice.Row, 20) || r.Renew(sample(1, 3).Row, 20) {
+	if !r.Renew(twice.Row, gateway, 20) || r.Renew(sample(1, 3).Row, gateway, 20) {
 		t.Fatal("it does not know which ballots it has")
 	}
 	r.keep(20, Ballot{Row: twice.Row})
@@ -246,6 +246,16 @@ func TestABallotThatIsNotTakenGoesAfterItsLastExpiry(t *testing.T) {
 	r.want(true, "at its second expiry", twice)
 	r.tidyAt(21)
 	r.want(false, "after that", twice)
+}
+
+func TestWhoeverRenewsABallotIsChargedForIt(t *testing.T) {
+	r, b, other := newRig(t), sample(1, 1), Source{ID: 8}
+	r.keep(10, b)
+	r.Renew(b.Row, other, 20)
+	first, _ := r.Untaken(gateway)
+	if second, _ := r.Untaken(other); first != 0 || second != headerSize+1000 {
+		t.Errorf("the first gateway is charged %d bytes, and the second %d", first, second)
+	}
 }
 
 func TestWhatWasSignedForOutlastsItsPoll(t *testing.T) {
@@ -291,7 +301,7 @@ func TestTheScrubFindsAFlippedBit(t *testing.T) {
 				t.Fatalf("after a flip at %d, %+v gives %v", offset, need, wants)
 			}
 		}
-		if progress := r.Progress(); r.Renew(b.Row, 20) || progress.Level || progress.Missing != 1 {
+		if progress := r.Progress(); r.Renew(b.Row, gateway, 20) || progress.Level || progress.Missing != 1 {
 			t.Fatalf("it relies on a ballot with a flip at %d: %+v", offset, progress)
 		}
 		must(0, r.Fill(t.Context(), []Ballot{b}))
