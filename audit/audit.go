@@ -38,7 +38,7 @@ type Depth int
 
 const (
 	// Full verifies every dealing, pass and ballot, and redoes both sums.
-	// It holds even if the whole committee and the ledger were corrupt.
+	// It holds even if the whole committee, the boxes and the ledger were corrupt.
 	Full Depth = iota
 	// Quick takes the sums of dealings and ballots on trust, and checks all else.
 	// It never establishes a result. Its cost does not grow with the ballots.
@@ -59,7 +59,7 @@ type Options struct {
 	// A batch has 2 seconds more for each ballot, in which a gateway gathers it.
 	Timeout time.Duration
 	// MemberWait is how long to wait, for all batches together, when too many of
-	// the members who keep the ballots are down. The default is Timeout.
+	// the members or boxes that keep the ballots are down. The default is Timeout.
 	MemberWait time.Duration
 }
 
@@ -109,11 +109,20 @@ func Export(ctx context.Context, network Network, id uint64, w io.Writer, option
 	if err := record.writeTo(archive, "."); err != nil {
 		return nil, err
 	}
-	unavailable = record.unavailable(".")
+	export := source.exportBatches
+	if hasRows(source.job) {
+		export = source.exportRows
+	}
+	if unavailable, err = export(ctx, archive, options.Progress); err != nil {
+		return nil, err
+	}
+	return append(record.unavailable("."), unavailable...), archive.Close()
+}
 
+func (s *liveSource) exportBatches(ctx context.Context, archive *zip.Writer, report func(done, total int)) (unavailable []string, err error) {
 	var mu sync.Mutex
-	progress := progress{report: options.Progress, total: int(source.job.GetTurnout().GetBallots())}
-	err = eachBatch(ctx, source, func(name string, batch folder) error {
+	progress := progress{report: report, total: int(s.job.GetTurnout().GetBallots())}
+	err = eachBatch(ctx, s, func(name string, batch folder) error {
 		mu.Lock()
 		defer mu.Unlock()
 		dir := path.Join(batchesDir, name)
@@ -121,26 +130,33 @@ func Export(ctx context.Context, network Network, id uint64, w io.Writer, option
 		progress.add(len(batch) - 1) // near enough: all but its proof
 		return batch.writeTo(archive, dir)
 	})
-	if err != nil {
-		return nil, err
-	}
-	return unavailable, archive.Close()
+	return unavailable, err
 }
 
 // A source holds a poll's files, as an archive lays them out.
 type source interface {
-	// record returns all but the batches.
+	// record returns the files at the top.
 	record(ctx context.Context) (folder, error)
 	// batches calls found for each batch, with a function that loads it.
 	batches(ctx context.Context, found func(name string, load func() (folder, error))) error
+
+	// The rest are for a poll that has rows.
+
+	// roll calls found with the file of each revision of the poll's roll, in order, until that returns false.
+	roll(ctx context.Context, job *api.Job, found func(revision uint64, files folder) bool) error
+	// rows returns those that are proved to be in the log, in its order. It tells c of anything that passes for one.
+	rows(ctx context.Context, network *evidence.Network, job *api.Job, c *check) ([]evidence.TakenRow, error)
+	// ballotsOf returns the files of some rows' ballots, by their whole paths.
+	ballotsOf(ctx context.Context, rows []evidence.TakenRow) (folder, error)
 }
+
+// atOnce is how many batches, or lots of rows, are under way. A batch is three round trips away, and most hold
+// only a few ballots, so it is the network that must be kept busy and not the cores. Memory sets the limit.
+const atOnce = 40
 
 // eachBatch loads and handles batches side by side. Memory follows the number
 // under way, at some megabytes each, and not the size of the poll.
 func eachBatch(ctx context.Context, s source, handle func(name string, batch folder) error) error {
-	// A batch is three round trips away, and most hold only a few ballots, so it is
-	// the network that must be kept busy and not the cores. Memory sets the limit.
-	const atOnce = 40
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(atOnce)
 	listErr := s.batches(ctx, func(name string, load func() (folder, error)) {
@@ -193,15 +209,25 @@ func examine(ctx context.Context, g *client.Genesis, s source, options Options) 
 	if network.Fork() != nil {
 		return e.report, nil // nothing signed can be believed, so there is no more to check
 	}
+	checkSeal, checkBallots, checkReceipt := e.checkSeal, e.checkBallots, e.checkReceipt
+	if hasRows(e.record) {
+		checkSeal, checkBallots, checkReceipt = e.checkBoxedSeal, e.checkRows, e.checkRowReceipt
+	}
 	e.run("authors", e.checkAuthors)
 	e.run("rules", e.checkRules)
 	if e.record.GetSealed() != nil {
-		e.run("seal", e.checkSeal)
+		e.run("seal", checkSeal)
 	}
 	e.run("draw", e.checkDraw)
+	if options.Depth == Full && hasRows(e.record) {
+		e.run("roll", func(c *check) { err = e.checkRoll(ctx, c, s) })
+		if err != nil {
+			return nil, err
+		}
+	}
 	if options.Depth == Full && e.record.GetKeyed() != nil {
 		e.run("key", e.checkKey)
-		e.run("ballots", func(c *check) { err = e.checkBallots(ctx, c, s, options.Progress) })
+		e.run("ballots", func(c *check) { err = checkBallots(ctx, c, s, options.Progress) })
 		if err != nil {
 			return nil, err
 		}
@@ -212,7 +238,7 @@ func examine(ctx context.Context, g *client.Genesis, s source, options Options) 
 	}
 	e.run("fee", e.checkFee)
 	if options.Receipt != nil {
-		e.run("receipt", e.checkReceipt)
+		e.run("receipt", checkReceipt)
 	}
 	e.sumUp()
 	return e.report, nil

@@ -133,7 +133,10 @@ func (e *examination) checkShares(c *check) {
 	shares := e.record.GetFinal().GetShares()
 	for _, share := range shares {
 		member := share.GetMember()
-		key, haveKey := e.file(c, operatorKeyFile(member))
+		key, haveKey := []byte(nil), true
+		if result.NeedsKeys() {
+			key, haveKey = e.file(c, operatorKeyFile(member))
+		}
 		slice, haveSlice := e.slice(c, member, dealings)
 		proof, haveProof := e.blob(c, shareProofFile(member), share.GetProofHash(), WrongShare)
 		if !haveKey || !haveSlice || !haveProof {
@@ -168,13 +171,20 @@ func (e *examination) total(c *check) ([]byte, bool) {
 	if !ok {
 		return nil, false
 	}
-	params, closed := e.job.Crypto.Params(), e.record.GetClosed()
-	total, err := bfv.ParseCiphertext(params.Profile, params.Slots, data)
-	if err != nil || !equal(total.Digest(), closed.GetTotalDigest()) || !bytes.Equal(total.C0(), closed.GetTotalC0()) {
+	if !e.isTotal(data) {
 		c.find(WrongTotal, "the total is not the one that was committed at the close")
 		return nil, false
 	}
 	return data, true
+}
+
+func (e *examination) isTotal(data []byte) bool {
+	if hasRows(e.record) {
+		return e.isBoxedTotal(data)
+	}
+	params, closed := e.job.Crypto.Params(), e.record.GetClosed()
+	total, err := bfv.ParseCiphertext(params.Profile, params.Slots, data)
+	return err == nil && equal(total.Digest(), closed.GetTotalDigest()) && bytes.Equal(total.C0(), closed.GetTotalC0())
 }
 
 func (e *examination) checkResult(c *check) {

@@ -8,10 +8,13 @@ import (
 )
 
 // checkFee checks that the fee was paid out once, and to the right accounts.
-// The amounts follow each member's signatures on batches, so only an audit that
+// In version 2 the amounts follow each member's signatures on batches, so only an audit that
 // has seen every batch can work them out.
 func (e *examination) checkFee(c *check) {
 	fee, payment := e.record.Spec().GetFee(), e.record.GetPayment()
+	if hasRows(e.record) {
+		e.checkCharge(c)
+	}
 	if !e.complete() {
 		if !proto.Equal(payment, &api.Payment{Refund: fee}) {
 			c.find(WrongFee, "the poll failed, and its fee of %d was not refunded in full", fee)
@@ -34,7 +37,7 @@ func (e *examination) checkFee(c *check) {
 		c.find(WrongFee, "the poll is complete, and members got %d of its fee of %d", fee-left, fee)
 	}
 	c.show("the fee of %d went to %d members", fee, len(payment.GetPayouts()))
-	if e.signed == nil || len(c.findings) > 0 {
+	if (e.signed == nil && !hasRows(e.record)) || len(c.findings) > 0 {
 		return
 	}
 	recounted := proto.CloneOf(e.record)

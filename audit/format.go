@@ -5,31 +5,50 @@ import (
 	"fmt"
 	"io/fs"
 	"regexp"
+	"strconv"
+
+	"github.com/quorumglass/quorumglass/api"
 )
 
-// format numbers the layout that Export writes. Raise it, here and in web/verifier,
+// These number the layouts that Export writes. Add one, here and in web/verifier,
 // when an earlier verifier would take an honest archive for a faulty one.
-const format = "1"
+const (
+	batchesFormat = 1
+	rowsFormat    = 2
+)
 
 const maxFormatSize = 16
 
 var formatLine = regexp.MustCompile(`^([1-9][0-9]*)\n$`)
 
-// checkFormat comes before all else, since nothing else can be assumed of a later format.
-func (a archiveSource) checkFormat() error {
-	text, err := a.readFile(formatFile, maxFormatSize)
+func formatOf(job *api.Job) []byte {
+	if hasRows(job) {
+		return fmt.Appendln(nil, rowsFormat)
+	}
+	return fmt.Appendln(nil, batchesFormat)
+}
+
+// Format returns the number of an archive's layout, which may be later than this version can audit.
+func Format(archive fs.FS) (uint64, error) {
+	text, err := archiveSource{archive}.readFile(formatFile, maxFormatSize)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil // versions 2.0 and 2.1 wrote format 1, and did not say so
+		return batchesFormat, nil // versions 2.0 and 2.1 did not say so
 	}
 	if err != nil {
-		return err
+		return 0, err
 	}
 	line := formatLine.FindSubmatch(text)
 	if line == nil {
-		return fmt.Errorf("the archive's file %q is not a line with a number", formatFile)
+		return 0, fmt.Errorf("the archive's file %q is not a line with a number", formatFile)
 	}
-	if theirs := string(line[1]); theirs != format {
-		return fmt.Errorf("the archive is in format %s, and this verifier reads only up to format %s; audit it with a later version", theirs, format)
+	return strconv.ParseUint(string(line[1]), 10, 64)
+}
+
+// checkFormat comes before all else, since nothing else can be assumed of a later format.
+func (a archiveSource) checkFormat() error {
+	theirs, err := Format(a.FS)
+	if theirs > rowsFormat {
+		return fmt.Errorf("the archive is in format %d, and this verifier reads only up to format %d; audit it with a later version", theirs, rowsFormat)
 	}
-	return nil
+	return err
 }

@@ -35,7 +35,7 @@ func (f *fixture) testOtherFormatsAreRefused(t *testing.T) {
 		t.Errorf("the export's format is %q", written)
 	}
 	for text, want := range map[string]string{
-		"2\n":                          "the archive is in format 2, and this verifier reads only up to format 1; audit it with a later version",
+		"3\n":                          "the archive is in format 3, and this verifier reads only up to format",
 		"10\n":                         "in format 10,",
 		"":                             "not a line with a number",
 		"0\n":                          "not a line with a number",
@@ -61,9 +61,10 @@ func FuzzArchiveFormat(f *testing.F) {
 	g := must(audit.LoadGenesis(filepath.Join(recordings.Unpack(f, "2.1-edition2-stopped").Dir, "genesis.json")))
 	f.Add("1\n")
 	f.Add("2\n")
+	f.Add("3\n")
 	f.Fuzz(func(t *testing.T, text string) {
 		_, err := audit.Archive(t.Context(), g, fstest.MapFS{"format": {Data: []byte(text)}}, audit.Options{})
-		if err == nil || strings.Contains(err.Error(), "poll.json") != (text == "1\n") {
+		if err == nil || strings.Contains(err.Error(), "poll.json") != (text == "1\n" || text == "2\n") {
 			t.Errorf("got %v", err)
 		}
 	})

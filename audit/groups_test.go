@@ -27,7 +27,7 @@ func TestGroupsAreWorkedOutAgain(t *testing.T) {
 		}
 		r := &recount{examination: &examination{record: record}, check: new(check), turnout: &api.Turnout{Groups: ballots, GroupWeights: weights}}
 		var got Fault
-		if r.checkGroups() {
+		if checkParts(r.check, r.turnout, r.record.Final.Turnout) {
 			r.checkWithheld(r.check)
 		}
 		if len(r.check.findings) > 0 {

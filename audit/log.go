@@ -28,8 +28,8 @@ type LogReport struct {
 
 // Log goes through the whole log, and checks that whoever it speaks for has signed:
 // transfers, operators' registrations and keys, and every poll's request, dealings,
-// shares and changes to its roll. It also checks that no signed transfer or request
-// was used twice, and that each poll had the gateways of the settings. Ballots and results are for the audit of each poll.
+// shares, moves and roll. It also checks that no signed transfer, request, roll or move was used twice, that each
+// poll had the gateways of the settings, and that the keepers got their part of its charge. Ballots and results are for the audit of each poll.
 func Log(ctx context.Context, via Network, progress func(done, total int)) (*LogReport, error) {
 	return LogWith(ctx, via, Options{Progress: progress})
 }
@@ -51,8 +51,7 @@ func LogWith(ctx context.Context, via Network, options Options) (*LogReport, err
 	if err != nil {
 		return nil, err
 	}
-	r := newLogReader(network)
-	r.settings = c.Genesis().Settings
+	r := newLogReader(c.Genesis(), network)
 	for r.events < uint64(head.N) {
 		page, err := logPage(ctx, c, timeout, latest.GetCheckpoint(), r.events)
 		if err != nil {
@@ -85,20 +84,25 @@ func logPage(ctx context.Context, c *client.Client, timeout time.Duration, check
 
 type logReader struct {
 	check
+	genesis    *genesis.Genesis
 	network    *evidence.Network
 	events     uint64
 	signatures int
 	// jobs has, of each job, who may sign for it.
-	jobs map[uint64]*api.Job
-	// spent has the writes that have cost their authors money.
+	jobs  map[uint64]*api.Job
+	rolls map[uint64]*loggedRoll
+	// spent has the writes that have cost their authors money, or moved a close.
 	spent map[[sha256.Size]byte]bool
 	// settings are those in force, and amendments counts the changes to them.
 	settings   genesis.Settings
 	amendments uint64
 }
 
-func newLogReader(network *evidence.Network) *logReader {
-	return &logReader{network: network, jobs: map[uint64]*api.Job{}, spent: map[[sha256.Size]byte]bool{}}
+func newLogReader(g *genesis.Genesis, network *evidence.Network) *logReader {
+	return &logReader{
+		genesis: g, network: network, settings: g.Settings,
+		jobs: map[uint64]*api.Job{}, rolls: map[uint64]*loggedRoll{}, spent: map[[sha256.Size]byte]bool{},
+	}
 }
 
 func (r *logReader) read(event evidence.Event) {
@@ -110,6 +114,8 @@ func (r *logReader) read(event evidence.Event) {
 		r.find(Unsigned, "event %d: %v", event.Index, err)
 	}
 	r.checkSettings(event)
+	r.followRolls(event, err == nil)
+	r.checkKeepersPart(event)
 	switch requested := event.GetRequested(); {
 	case requested != nil:
 		spec := &api.JobSpec{Registrar: requested.GetSpec().GetRegistrar()}
@@ -119,7 +125,7 @@ func (r *logReader) read(event evidence.Event) {
 	case job != nil && event.GetFinal() != nil:
 		job.Drawn = nil // only a gateway has more to say
 	}
-	if err == nil && (event.GetRequested() != nil || event.GetTransferred() != nil) {
+	if err == nil && (event.GetRequested() != nil || event.GetTransferred() != nil || event.GetRollMade() != nil || event.GetMoved() != nil) {
 		// Nobody but its author can make a second signature of a write.
 		write := sha256.Sum256(event.GetSigned()[0].GetSignature())
 		if r.spent[write] {

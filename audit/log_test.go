@@ -69,7 +69,7 @@ func TestTheLogsAuditFindsWhatNobodySigned(t *testing.T) {
 			log = append(log, proto.CloneOf(event))
 		}
 		forge(log)
-		r := newLogReader(network)
+		r := newLogReader(g, network)
 		for i, event := range log {
 			r.read(evidence.Event{Event: event, Index: uint64(i)})
 		}

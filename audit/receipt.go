@@ -22,6 +22,8 @@ type search struct {
 	// number is that of the receipt's batch, and rival the checkpoint under which the audited history has that number.
 	number uint32
 	rival  string
+
+	rowSearch
 }
 
 func (e *examination) startSearch(receipt *api.Receipt) error {
@@ -37,7 +39,7 @@ func (e *examination) startSearch(receipt *api.Receipt) error {
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrBadReceipt, err)
 	}
-	e.search.receipt, e.search.number = receipt, shown.Batch.GetNumber()
+	e.search.receipt, e.search.number, e.search.wanted = receipt, shown.Batch.GetNumber(), shown.Row
 	return nil
 }
 
@@ -77,13 +79,15 @@ func (e *examination) checkReceipt(c *check) {
 // that rules its batch out: by another of that number, or by ending the poll with fewer. No honest
 // log has both, so the checkpoints' sizes do not matter. A batch that is merely missing blames nobody.
 func (e *examination) blame() string {
-	rival, proof := e.search.rival, new(api.LogProof)
-	if rival == "" && e.files.getJSON(proofFile, proof) == nil {
-		logged, _ := e.network.Record(e.record.GetId(), proof)
-		if final := logged.GetFinal(); final != nil && e.search.number >= final.GetTurnout().GetBatches() {
-			rival = proof.GetCheckpoint()
-		}
+	rival := e.search.rival
+	if final := e.logged().GetFinal(); rival == "" && final != nil && e.search.number >= final.GetTurnout().GetBatches() {
+		rival = e.proof().GetCheckpoint()
 	}
+	return e.signersOfBoth(rival)
+}
+
+// signersOfBoth ends a finding with those that signed both the receipt's checkpoint and its rival.
+func (e *examination) signersOfBoth(rival string) string {
 	both := e.network.SignedBoth(e.search.receipt.GetProof().GetCheckpoint(), rival)
 	if len(both) == 0 {
 		return ""

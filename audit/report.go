@@ -5,6 +5,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 )
 
 // A Verdict sums up a check, or a whole audit.
@@ -34,7 +35,7 @@ const (
 	BallotDropped  Fault = "ballot dropped"
 	BallotAdded    Fault = "ballot added"
 	BallotAltered  Fault = "ballot altered"
-	// InvalidBallot is a ballot that the committee should have refused.
+	// InvalidBallot is a ballot that the committee or the boxes should have refused.
 	InvalidBallot    Fault = "invalid ballot"
 	WrongCertificate Fault = "wrong certificate"
 	WrongTotal       Fault = "wrong total"
@@ -57,7 +58,7 @@ type Finding struct {
 
 // A Check is one part of an audit.
 type Check struct {
-	// Name is log, authors, rules, seal, draw, key, ballots, shares, result, fee or receipt.
+	// Name is log, authors, rules, seal, draw, roll, key, ballots, shares, result, fee or receipt.
 	Name    string  `json:"name"`
 	Verdict Verdict `json:"verdict"`
 	// Detail says what was shown, or what stood in the way.
@@ -66,6 +67,14 @@ type Check struct {
 
 // A Signer is a member that vouched for batches of ballots: its Member number, its Operator key, and how many Batches.
 type Signer = client.Signer
+
+// A Keeper is one whose box signed for ballots, as the log says: that it had checked them, and would keep them.
+type Keeper struct {
+	// Keeper is numbered from 1, as the replicas are. Key is the keeper's own, from the genesis.
+	Keeper  uint32      `json:"keeper"`
+	Key     genesis.Hex `json:"key"`
+	Ballots uint64      `json:"ballots"`
+}
 
 // A ShutOut has the signs that voters who came in time were not counted. Its Sentences method puts them in words.
 type ShutOut = client.ShutOut
@@ -84,14 +93,16 @@ type Report struct {
 	// Signers are the members that signed for batches which this audit did not
 	// confirm: they could not be had, were wrong, or were left out of a quick audit.
 	Signers []Signer `json:"signers"`
+	// Keepers take their place in a poll of version 3, for the ballots that could not be had or were wrong.
+	Keepers []Keeper `json:"keepers,omitempty"`
 	// Findings holds at most a hundred for each check.
 	Findings []Finding `json:"findings"`
 	// Ballots is how many ballots were verified.
 	Ballots int `json:"ballots"`
 	// UnavailableSerials lists, in order, the counted ballots that could not be had.
 	UnavailableSerials []uint32 `json:"unavailable_serials"`
-	// Counted lists, in order, the voter numbers in the poll's batches. It is nil
-	// unless the batches were gone through, as only a full audit does.
+	// Counted lists, in order, the voter numbers in the poll's batches or rows. It is nil
+	// unless those were gone through, as only a full audit does.
 	Counted []uint32 `json:"counted,omitzero"`
 	// ShutOut has the signs that voters who came in time were not counted.
 	ShutOut ShutOut `json:"shut_out"`
@@ -116,6 +127,11 @@ func (c *check) find(fault Fault, format string, args ...any) {
 	if len(c.findings) < maxFindings {
 		c.findings = append(c.findings, Finding{fault, fmt.Sprintf(format, args...)})
 	}
+}
+
+// join adds what a part of the check has found.
+func (c *check) join(part *check) {
+	c.findings = append(c.findings, part.findings[:min(len(part.findings), maxFindings-len(c.findings))]...)
 }
 
 // cannot notes why the check could not be completed.

@@ -19,6 +19,9 @@ func (e *examination) sumUp() {
 		r.Signers = evidence.Signers(e.record, final.GetBatchesSigned())
 	}
 	if word, ok := ledgersWord[final.GetFailure()]; ok {
+		if hasRows(e.record) && e.record.Sealed != nil && final.Failure == api.Failure_FAILURE_LEDGER_UNAVAILABLE {
+			word = "that the ledger was down, or had no total from the boxes, for most of the window"
+		}
 		r.Trusted = append(r.Trusted, word+", which is only the ledger's word")
 	}
 }
@@ -51,6 +54,17 @@ func (e *examination) checkOutage(c *check) {
 		c.find(BrokenRule, "the poll failed as LedgerUnavailable, and yet blames members %v", final.GetAbsent())
 	}
 	c.show("the poll failed as LedgerUnavailable, once its window had run out")
+}
+
+// heldBy names the keepers that a row's leaf says signed for its ballot.
+func heldBy(row evidence.TakenRow) string {
+	var keepers []string
+	for keeper := range 32 {
+		if row.Holders>>keeper&1 == 1 {
+			keepers = append(keepers, fmt.Sprint(keeper+1))
+		}
+	}
+	return "signed for by keepers " + strings.Join(keepers, ", ")
 }
 
 // signedBy names the members behind a batch, whose certificate has been verified.

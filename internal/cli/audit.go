@@ -27,16 +27,16 @@ func auditCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "audit POLL|ARCHIVE|log",
 		Short: "Check everything about a finished poll, live or from an archive",
-		Long: `Check a finished poll's log proofs, draw, key, ballots, shares, result and fee,
+		Long: `Check a finished poll's log proofs, draw, roll, key, ballots, shares, result and fee,
 trusting only the genesis file. Give a poll's number to audit it through gateways,
 or an archive from "quorumglass export", zipped or unpacked, to audit it offline.
 
 "audit log" goes through the whole log, and checks that every transfer, registration,
-key, request and cancellation in it was signed by its author.
+key, request, roll, move and cancellation in it was signed by its author.
 
 It exits with 0 if all holds, and 6 if it finds a fault. It exits with 4 if it could
 not get all that it needs: then the result is not established, and it names the
-members that signed for the missing ballots.`,
+members or keepers that signed for the missing ballots.`,
 		Args: cobra.ExactArgs(1),
 	}
 	// Saves time: 0.05 s against 3.8 s, for 50,000 ballots (journal/audit-archive.md). Off, because it cannot
@@ -131,9 +131,9 @@ func (s *session) printAudit(report *audit.Report, quick bool) error {
 			return withHint(api.Refuse(api.Reason_REASON_UNAVAILABLE, "%s: parts of the poll could not be had", unproven(report)),
 				"name another gateway, or ask whether someone kept an archive")
 		}
-		return withHint(api.Refuse(api.Reason_REASON_UNAVAILABLE, "%s: %s could not be checked, for which members %s signed",
-			unproven(report), count(len(report.UnavailableSerials), "ballot"), memberNumbers(report.Signers)),
-			"a lost ballot and an invented one look alike; do not rely on this poll until those members, or someone's archive, produce them")
+		return withHint(api.Refuse(api.Reason_REASON_UNAVAILABLE, "%s: %s could not be checked, for which %s signed",
+			unproven(report), count(len(report.UnavailableSerials), "ballot"), signersOf(report)),
+			"a lost ballot and an invented one look alike; do not rely on this poll until they, or someone's archive, produce them")
 	}
 	return nil
 }
@@ -184,6 +184,7 @@ func (v auditView) writeText(w io.Writer) {
 	writeShutOut(w, v.ShutOut)
 	writeTrusted(w, v.Trusted)
 	writeSigners(w, "These members signed for ballots that this audit has not confirmed:", v.Signers)
+	writeKeepers(w, v.Keepers)
 	switch {
 	case v.Verdict != audit.OK:
 		fmt.Fprintf(w, "T%s.\n", strings.TrimPrefix(unproven(v.Report), "t"))
@@ -194,6 +195,30 @@ func (v auditView) writeText(w io.Writer) {
 	default:
 		fmt.Fprintln(w, "The poll passes a quick audit. Only a full one establishes its result.")
 	}
+}
+
+func writeKeepers(w io.Writer, keepers []audit.Keeper) {
+	if len(keepers) == 0 {
+		return
+	}
+	fmt.Fprintln(w, "These keepers' boxes signed for ballots that this audit has not confirmed:")
+	table(w, func(w io.Writer) {
+		for _, keeper := range keepers {
+			fmt.Fprintf(w, "  keeper %d\t%s\t%s\n", keeper.Keeper, hexBytes(keeper.Key), count(int(keeper.Ballots), "ballot"))
+		}
+	})
+}
+
+// signersOf names those who answer for the ballots that an audit has not confirmed.
+func signersOf(report *audit.Report) string {
+	if len(report.Keepers) == 0 {
+		return "members " + memberNumbers(report.Signers)
+	}
+	var numbers []string
+	for _, keeper := range report.Keepers {
+		numbers = append(numbers, fmt.Sprint(keeper.Keeper))
+	}
+	return "keepers " + strings.Join(numbers, ", ")
 }
 
 // ranges shortens a rising list: "0-3, 7".

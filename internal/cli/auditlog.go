@@ -33,8 +33,11 @@ func auditLog(ctx context.Context, s *session) error {
 	if err := s.print(logAuditView{report}); err != nil {
 		return err
 	}
-	if len(report.Findings) > 0 {
+	switch {
+	case len(report.Findings) == 0:
+		return nil
+	case report.Findings[0].Fault == audit.Unsigned:
 		return checkError{fmt.Errorf("the audit found writes that were %s", audit.Unsigned)}
 	}
-	return nil
+	return checkError{fmt.Errorf("the audit found: %s", report.Findings[0].Fault)}
 }

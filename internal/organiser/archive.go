@@ -48,7 +48,7 @@ func (d *Desk) saveArchive(ctx context.Context, c *client.Client, p *Poll, archi
 		return err
 	}
 	defer fresh.Close()
-	path, earlier, err := d.placeArchive(stem, p)
+	path, earlier, err := d.placeArchive(stem, p, fresh)
 	if err != nil {
 		return err
 	}
@@ -76,22 +76,37 @@ func (d *Desk) saveArchive(ctx context.Context, c *client.Client, p *Poll, archi
 }
 
 // placeArchive returns the first name that is free or has this poll's archive, and what was saved before, if anything.
-func (d *Desk) placeArchive(stem string, p *Poll) (path string, earlier *zip.ReadCloser, err error) {
+// One of another format is left as it is, since the parts of two formats make no archive.
+func (d *Desk) placeArchive(stem string, p *Poll, fresh fs.FS) (path string, earlier *zip.ReadCloser, err error) {
 	path = stem + ".zip"
 	for n := 2; ; n++ {
 		_, err := os.Lstat(path)
 		if errors.Is(err, fs.ErrNotExist) {
-			earlier, _ = d.openArchive(p.Archive.Path, p) // which a backup may have in another folder
+			earlier, _ = d.openLike(fresh, p.Archive.Path, p) // which a backup may have in another folder
 			return path, earlier, nil
 		}
 		if err != nil {
 			return "", nil, err
 		}
-		if earlier, err := d.openArchive(path, p); err == nil {
+		if earlier, err := d.openLike(fresh, path, p); err == nil {
 			return path, earlier, nil
 		}
 		path = fmt.Sprintf("%s-%d.zip", stem, n)
 	}
+}
+
+// openLike also refuses an archive whose format is not that of another.
+func (d *Desk) openLike(other fs.FS, path string, p *Poll) (*zip.ReadCloser, error) {
+	archive, err := d.openArchive(path, p)
+	if err != nil {
+		return nil, err
+	}
+	wanted, _ := audit.Format(other)
+	if format, err := audit.Format(archive); err != nil || format != wanted {
+		archive.Close()
+		return nil, fmt.Errorf("%s is not in format %d", path, wanted)
+	}
+	return archive, nil
 }
 
 // openArchive refuses that of another poll.

@@ -17,6 +17,20 @@ type ProvedRow struct {
 	Receipt *api.Receipt
 }
 
+// A TakenRow is a [ProvedRow] without its proofs, and so small enough to keep by the million.
+type TakenRow struct {
+	*api.Row
+	// Leaf is the index of its Bundled in the log. The rest is as that has it.
+	Leaf           uint64
+	TimeMs         int64
+	Shard, Holders uint32
+}
+
+// Taken drops the proofs.
+func (r ProvedRow) Taken() TakenRow {
+	return TakenRow{r.Row, r.Receipt.Row.Leaf, r.Leaf.TimeMs, r.Leaf.Shard, r.Leaf.Holders}
+}
+
 // proved is the events of a proof that has been checked, or of none.
 type proved struct {
 	events []Event

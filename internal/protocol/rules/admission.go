@@ -15,15 +15,23 @@ const inlineSlots = 2048
 // checkServable refuses, from edition 3, a request that the network could take and then not serve.
 func (s *State) checkServable(spec *api.JobSpec, params *bfv.Params) error {
 	const invalid = api.Reason_REASON_INVALID_JOB
-	switch {
+	switch reserved := CheckReserved(spec, params); {
 	case spec.Version != records.Version:
 		return Lasting(api.Refuse(invalid, "this network takes only polls of version %d; upgrade the program that asks", records.Version))
-	case params.Decrypted > inlineSlots || params.Locked() || params.Ranked() || len(spec.DetailsHash) > 0:
-		return api.Refuse(invalid, "this ledger does not run polls with a lock, transferable votes, options' details, or over %d slots to decrypt", inlineSlots)
+	case reserved != nil:
+		return reserved
 	case params.Decrypted > bfv.NarrowSlots && !s.allowsWide(s.settings):
 		return records.Refusal(params.CheckNarrow())
 	}
 	return cmp.Or(s.checkGateways(spec), s.checkStandingRoll(spec), s.checkCommittee(spec))
+}
+
+// CheckReserved refuses a request of version 3 for what the formats provide, and the rules do not yet run.
+func CheckReserved(spec *api.JobSpec, params *bfv.Params) error {
+	if params.Decrypted > inlineSlots || params.Locked() || params.Ranked() || len(spec.DetailsHash) > 0 {
+		return api.Refuse(api.Reason_REASON_INVALID_JOB, "this ledger does not run polls with a lock, transferable votes, options' details, or over %d slots to decrypt", inlineSlots)
+	}
+	return nil
 }
 
 func (s *State) checkGateways(spec *api.JobSpec) error {
