@@ -196,7 +196,7 @@ func (n *Network) Status(ctx context.Context, number uint64) (Status, error) {
 		return Status{}, err
 	}
 	return Status{
-		Title: job.Spec().GetTitle(), Closes: time.UnixMilli(job.Spec().GetClosesMs()),
+		Title: job.Spec().GetTitle(), Closes: time.UnixMilli(job.ClosesMs()),
 		Voters: job.RollSize(), Voted: job.GetTurnout().GetBallots(), Ended: job.GetStage().Final(),
 	}, nil
 }

@@ -27,10 +27,13 @@ type Roll struct {
 	shuffled func() []uint32
 }
 
-// Roll refuses a key that is not the one which signs this poll's passes.
+// Roll refuses a key that is not the one which signs this poll's passes, and a poll of a standing roll.
 func (n *Network) Roll(ctx context.Context, key ed25519.PrivateKey, poll uint64) (*Roll, error) {
 	job, err := n.client().AnyRecord(ctx, poll)
 	if err != nil {
+		return nil, err
+	}
+	if err := inner.CheckOwnRoll(job); err != nil {
 		return nil, err
 	}
 	nonce, err := n.client().RequestNonce(ctx, poll)
@@ -74,7 +77,7 @@ func (r *Roll) Room() uint32 {
 // Link needs no network, and gives the same link each time. The second is for when the
 // first one's gateway is down, and is empty if the poll has no other.
 func (r *Roll) Link(number uint32, voter Voter) (link, second string, err error) {
-	groups := r.spec.GetGroups()
+	groups := r.spec.GroupNames()
 	group := slices.Index(groups, voter.Group)
 	switch {
 	case number >= r.spec.GetMaxVoters():

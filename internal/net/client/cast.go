@@ -12,30 +12,32 @@ import (
 )
 
 // Cast sends a ballot, and returns its verified receipt once the ledger has
-// added it to the poll's sum. A ballot that is in line at the close is still
-// counted, so the receipt may come after the close; [WithCastTrace] tells when it
-// is in line. Casting the same bytes again, at any time, returns a receipt for the
+// counted it. A ballot that came before the close is still counted, so the receipt
+// may come after it. Casting the same bytes again, at any time, returns a receipt for the
 // same ballot; so after an Unavailable error, do just that.
 func (c *Client) Cast(ctx context.Context, data []byte) (*api.Receipt, error) {
 	header, err := ballot.PeekHeader(data)
 	if err != nil {
 		return nil, records.Refusal(err)
 	}
-	credential := header.Credential
-	credential.Job = header.Poll
-	c.learnRoute(ctx, credential.Job)
-	to, err := c.route(ctx, credential.Job)
+	c.learnRoute(ctx, header.Poll)
+	to, err := c.route(ctx, header.Poll)
 	if err != nil {
 		return nil, err
 	}
-	receipt, err := c.newCasting(ctx, data, credential, to).run(ctx)
+	var receipt *api.Receipt
+	if to.request.Boxed() {
+		receipt, err = c.castBoxed(ctx, data, to)
+	} else {
+		receipt, err = c.newCasting(ctx, data, header.Credential, to).run(ctx)
+	}
 	if err != nil {
 		return nil, err
 	}
 	digest := ballot.Digest(data)
 	if !bytes.Equal(receipt.GetBallotDigest(), digest[:]) {
 		return nil, api.Refuse(api.Reason_REASON_ALREADY_VOTED,
-			"another ballot with voter number %d was counted in poll %d", credential.Serial, credential.Job)
+			"another ballot with voter number %d was counted in poll %d", header.Credential.Serial, header.Poll)
 	}
 	return receipt, nil
 }
@@ -45,10 +47,12 @@ func (c *Client) Cast(ctx context.Context, data []byte) (*api.Receipt, error) {
 type CastTrace struct {
 	// Sent is called for each attempt.
 	Sent func(gateway string)
-	// InLine is called whenever a gateway says that the ballot is in line. That
+	// GaveTicket is called, from edition 3 on, whenever a gateway gives a ticket. It is unchecked.
+	GaveTicket func(gateway string)
+	// InLine is called, before edition 3, whenever a gateway says that the ballot is in line. That
 	// is its word only, and nothing to tell a voter: the gateway may yet fail.
 	InLine func(gateway string)
-	// Safe is called once, when two gateways keep the poll open for the ballot, or the only
+	// Safe is likewise called once, when two gateways keep the poll open for the ballot, or the only
 	// one does. No one gateway's failure can then lose it. It is not yet counted.
 	Safe func()
 	// Refused is called with a gateway's own refusal, which may be false.
@@ -73,7 +77,7 @@ func (c *Client) earlierReceipt(ctx context.Context, url string, credential ball
 	if err != nil {
 		return nil, err
 	}
-	receipt, err := c.receiptFrom(ctx, g, credential.Job, credential.Serial)
+	receipt, err := c.receiptFrom(ctx, g, credential.Job, credential.Serial, 0)
 	switch {
 	case api.ReasonOf(err) != api.Reason_REASON_NOT_FOUND:
 		return receipt, err
@@ -100,24 +104,35 @@ func (c *Client) fatesOf(ctx context.Context, id uint64, serial uint32, decides 
 }
 
 // Receipt looks up the verified receipt of the ballot that was counted for a
-// serial. If none was, the error's reason is NotFound.
+// serial, which is its last if the vote was changed. If none was, the error's reason is NotFound.
 func (c *Client) Receipt(ctx context.Context, id uint64, serial uint32) (*api.Receipt, error) {
-	return read(ctx, c, func(ctx context.Context, g *gateway) (*api.Receipt, error) {
-		return c.receiptFrom(ctx, g, id, serial)
+	first, err := read(ctx, c, func(ctx context.Context, g *gateway) (*api.Receipt, error) {
+		return c.receiptFrom(ctx, g, id, serial, 0)
 	})
+	if err != nil || first.GetRow() == nil {
+		return first, err
+	}
+	to, err := c.route(ctx, id)
+	switch {
+	case err != nil:
+		return nil, err
+	case to.request.Spec().GetChanges() > 0:
+		return c.lastReceipt(ctx, to.request, serial)
+	}
+	return first, nil
 }
 
-func (c *Client) receiptFrom(ctx context.Context, g *gateway, id uint64, serial uint32) (*api.Receipt, error) {
-	response, err := g.ledger.GetReceipt(ctx, &api.GetReceiptRequest{Job: id, Serial: serial})
+func (c *Client) receiptFrom(ctx context.Context, g *gateway, id uint64, serial, turn uint32) (*api.Receipt, error) {
+	response, err := g.ledger.GetReceipt(ctx, &api.GetReceiptRequest{Job: id, Serial: serial, Turn: turn})
 	if err != nil {
 		return nil, err
 	}
-	return response.GetReceipt(), c.checkReceiptOf(response.GetReceipt(), id, serial)
+	return response.GetReceipt(), c.checkReceiptOf(response.GetReceipt(), id, serial, turn)
 }
 
-func (c *Client) checkReceiptOf(receipt *api.Receipt, id uint64, serial uint32) error {
-	if receipt.GetJob() != id || receipt.GetSerial() != serial {
-		return falseAnswer(fmt.Errorf("%w: it is another voter's", evidence.ErrWrongReceipt))
+func (c *Client) checkReceiptOf(receipt *api.Receipt, id uint64, serial, turn uint32) error {
+	if receipt.GetJob() != id || receipt.GetSerial() != serial || receipt.GetRow().GetRow().GetTurn() != turn {
+		return falseAnswer(fmt.Errorf("%w: it is another voter's, or another turn's", evidence.ErrWrongReceipt))
 	}
 	_, err := c.network.Receipt(receipt)
 	return falseAnswer(err)

@@ -91,9 +91,10 @@ type Client struct {
 	streams *ledgerclient.Client
 
 	castViaGateways bool
-	// routes holds the URLs of polls' gateways, which never change.
-	routes routes
-	link   *linkMeter
+	routes          routes
+	listing         listing
+	ownRolls        ownRolls
+	link            *linkMeter
 }
 
 // New returns a client. It makes no connection yet.

@@ -99,10 +99,14 @@ func (b Ballot) String() string { return fmt.Sprintf("ballot %x", BallotDigest(b
 
 // Make encrypts one answer for each of the poll's questions. It sends nothing.
 func (p *Poll) Make(pass Pass, answers []Answer) (*Ballot, error) {
+	return p.make(pass, func() ([]byte, ballot.Opening, error) { return p.crypto.Make(pass, answers) })
+}
+
+func (p *Poll) make(pass Pass, encrypt func() ([]byte, ballot.Opening, error)) (*Ballot, error) {
 	if err := p.crypto.CheckCredential(pass.Credential); err != nil {
 		return nil, records.Refusal(err)
 	}
-	data, opening, err := p.crypto.Make(pass, answers)
+	data, opening, err := encrypt()
 	if err != nil {
 		return nil, err
 	}

@@ -15,6 +15,12 @@ import (
 // returns once the log shows that. A pass that has voted is refused as AlreadyVoted,
 // and any after the close as TooLate.
 func (c *Client) Revoke(ctx context.Context, registrar ed25519.PrivateKey, id uint64, serial uint32) error {
+	switch job, err := c.ofVersion3(ctx, id); {
+	case err != nil:
+		return err
+	case job != nil:
+		return c.withdraw(ctx, registrar, job, serial)
+	}
 	return c.submit(ctx, registrar, &api.Write{Action: &api.Write_Revoke{Revoke: &api.Revoke{Job: id, Serials: []uint32{serial}}}})
 }
 

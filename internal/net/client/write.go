@@ -55,10 +55,14 @@ func (c *Client) Sign(ctx context.Context, key ed25519.PrivateKey, w *api.Write)
 }
 
 func (c *Client) sign(ctx context.Context, key ed25519.PrivateKey, nonce Nonce, w *api.Write) ([]byte, error) {
+	return c.countersign(ctx, key, key, nonce, w)
+}
+
+func (c *Client) countersign(ctx context.Context, payer, registrar ed25519.PrivateKey, nonce Nonce, w *api.Write) ([]byte, error) {
 	if err := c.checkClock(ctx); err != nil {
 		return nil, err
 	}
-	signed, err := records.SignWriteWith(key, c.network.ID, time.Now().Add(writeLifetime), nonce, w)
+	signed, err := records.CountersignWrite(payer, registrar, c.network.ID, time.Now().Add(writeLifetime), nonce, w)
 	if err != nil {
 		return nil, err
 	}
@@ -98,7 +102,7 @@ type settlement struct {
 	raised bool
 }
 
-// Settle sends a signed write, and returns the number of the poll that it made or
+// Settle sends a signed write, and returns the number of the poll or roll that it made or
 // changed, if any. It may be called again at any time: a write is made at most once.
 //
 // With no error the write was made. A refusal means that it was not and never
@@ -161,12 +165,12 @@ func (c *Client) settleAt(ctx context.Context, g *gateway, w openWrite) (settlem
 	return settlement{job: jobOf(w, response.GetOutcome()), unproved: !proved, raised: proved && w.GetEnlarge() != nil}, err
 }
 
-// jobOf takes a gateway's word only for a request, whose proof shows the number.
+// jobOf takes a gateway's word only for a request or a new roll, whose proof shows the number.
 func jobOf(w openWrite, outcome *api.Outcome) uint64 {
-	if w.GetRequest() != nil {
+	if w.GetRequest() != nil || w.GetMakeRoll() != nil {
 		return outcome.GetJob()
 	}
-	return cmp.Or(w.GetCancel().GetJob(), w.GetRevoke().GetJob(), w.GetEnlarge().GetJob())
+	return cmp.Or(w.GetCancel().GetJob(), w.GetRevoke().GetJob(), w.GetEnlarge().GetJob(), w.GetChangeRoll().GetRoll(), w.GetMove().GetJob())
 }
 
 var errNotLogged = falseAnswer(errors.New("the log does not show the write that it claims to have made"))
@@ -188,8 +192,10 @@ func (c *Client) prove(ctx context.Context, g *gateway, w openWrite, outcome *ap
 		}
 	case *api.Write_Enlarge:
 		if outcome.GetLeaf() != 0 {
-			return true, c.proveEnlarge(ctx, g, w, outcome.GetLeaf())
+			return true, c.proveLeaf(ctx, g, w, outcome)
 		}
+	case *api.Write_MakeRoll, *api.Write_ChangeRoll, *api.Write_Move:
+		return true, c.proveLeaf(ctx, g, w, outcome)
 	case *api.Write_Amend:
 		return c.proveAmend(ctx, g, action.Amend)
 	}
@@ -221,8 +227,12 @@ func (c *Client) proveTransfer(ctx context.Context, g *gateway, w openWrite, lea
 	return err
 }
 
-func (c *Client) proveEnlarge(ctx context.Context, g *gateway, w openWrite, leaf uint64) error {
-	event, err := c.leafFrom(ctx, g, leaf)
+// proveLeaf wants this very write in the leaf that the outcome names.
+func (c *Client) proveLeaf(ctx context.Context, g *gateway, w openWrite, outcome *api.Outcome) error {
+	event, err := c.leafFrom(ctx, g, outcome.GetLeaf())
+	if made := event.GetRollMade(); made != nil && made.GetRoll().GetId() != outcome.GetJob() {
+		return errNotLogged
+	}
 	want := records.Abridge(w.signed.Signer, w.Write, w.signed.Signature)
 	if err == nil && !slices.ContainsFunc(event.GetSigned(), func(signed *api.Signed) bool { return proto.Equal(signed, want) }) {
 		return errNotLogged

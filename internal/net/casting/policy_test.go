@@ -1,0 +1,105 @@
+package casting
+
+import (
+	"bytes"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/intake"
+)
+
+// This saves writing vectors by hand. It is off because the vectors then check nothing: turn it on
+// only for a change that is meant (journal/casting-with-stubs.md).
+var update = flag.Bool("update", false, "rewrite testdata/vectors.json")
+
+func TestStories(t *testing.T) {
+	const receipt = "receipt"
+	revoked, tooLate := refuses(api.Reason_REASON_REVOKED), refuses(api.Reason_REASON_TOO_LATE)
+	slowUpload := func(ms int) conduct { return withRoom(always(word{after: ms, event: receipt})) }
+	slowTicket := until(1, always(word{after: 700, event: "held", ticket: true}), hung)
+	var lines [][]byte
+	for _, story := range []struct {
+		vector
+		gateways []conduct
+		want     ending
+	}{
+		{vector{Name: "the usual ballot", Closes: far}, []conduct{healthy, healthy, healthy}, ending{receipt, 300, 1, 0}},
+		{vector{Name: "near the close", Closes: near}, []conduct{healthy, healthy, healthy}, ending{receipt, 300, 1, 2}},
+		{vector{Name: "near the close, the second dead", Closes: near}, []conduct{healthy, dead, healthy}, ending{receipt, 300, 1, 3}},
+		{vector{Name: "the close comes near", Closes: 30_200}, []conduct{healthy, healthy}, ending{receipt, 300, 1, 1}},
+		{vector{Name: "dead", Closes: far}, []conduct{dead, healthy, healthy}, ending{receipt, 311, 2, 2}},
+		{vector{Name: "two dead", Closes: far}, []conduct{dead, dead, healthy}, ending{receipt, 312, 2, 3}},
+		{vector{Name: "hung", Closes: far}, []conduct{hung, healthy, healthy}, ending{receipt, 1310, 2, 2}},
+		{vector{Name: "hung over the close", Closes: near}, []conduct{hung, closedAt(near, 9000)}, ending{receipt, 1300, 2, 3}},
+		{vector{Name: "frozen after its ticket", Closes: far}, []conduct{freezes, closedAt(near, 9000)}, ending{receipt, 1320, 2, 2}},
+		{vector{Name: "late until a ticket comes", Closes: near}, []conduct{slowTicket, closedAt(0, 9000)}, ending{receipt, 2000, 2, 4}},
+		{vector{Name: "two swallow it", Closes: far}, []conduct{swallows, swallows, healthy}, ending{receipt, 6320, 3, 2}},
+		{vector{Name: "two keep offering room", Closes: far}, []conduct{teases, teases, healthy}, ending{receipt, 3910, 5, 7}},
+		{vector{Name: "a false receipt", Closes: far}, []conduct{lies, healthy}, ending{receipt, 320, 2, 1}},
+		{vector{Name: "a false refusal", Closes: far}, []conduct{revoked, healthy}, ending{receipt, 320, 2, 1}},
+		{vector{Name: "falsely late", Closes: far}, []conduct{closedAt(0, 9000), healthy}, ending{receipt, 320, 2, 2}},
+		{vector{Name: "all full", Closes: far}, []conduct{fullUntil(5000), fullUntil(4000), fullUntil(5000)}, ending{receipt, 4300, 2, 3}},
+		{vector{Name: "the only one restarts", Closes: far}, []conduct{until(2500, dead, healthy)}, ending{receipt, 3311, 2, 4}},
+		{vector{Name: "the only one loses the upload", Closes: far}, []conduct{until(1, hung, healthy)}, ending{receipt, 4300, 2, 3}},
+		{vector{Name: "a slow link", Closes: far, RoundTrip: 400, Upload: 2000}, []conduct{slowUpload(2700), healthy}, ending{receipt, 2700, 1, 2}},
+		{vector{Name: "a link slower than was measured", Closes: far, RoundTrip: 50}, []conduct{slowUpload(7000), slowUpload(7000)}, ending{receipt, 7000, 2, 11}},
+		{vector{Name: "late", Closes: -500}, []conduct{closedAt(0, 1500), closedAt(0, 1500)}, ending{"TooLate", 1500, 1, 2}},
+		{vector{Name: "two ways to be late", Closes: far}, []conduct{tooLate, refuses(api.Reason_REASON_NOT_COUNTED), healthy}, ending{"NotCounted", 20, 1, 1}},
+		{vector{Name: "a bad proof goes wherever its stub went", Closes: near}, []conduct{badProof, badProof, badProof, badProof}, ending{"BadProof", 150, 3, 3}},
+		{vector{Name: "one refuses, and the other is dead", Closes: far}, []conduct{revoked, dead}, ending{"lone Revoked", 4010, 1, 4}},
+		{vector{Name: "one refuses, and the other is full", Closes: far}, []conduct{revoked, fullUntil(6000)}, ending{receipt, 6300, 2, 1}},
+		{vector{Name: "the only one refuses", Closes: far}, []conduct{revoked}, ending{"Revoked", 10, 1, 0}},
+		{vector{Name: "all lie", Closes: far}, []conduct{lies, lies}, ending{"AllLied", 20, 1, 1}},
+	} {
+		story.play(story.gateways)
+		line, err := json.Marshal(story.vector)
+		if got := story.ending(); got != story.want || err != nil {
+			t.Errorf("%s: got %+v, want %+v: %v\n%s", story.Name, got, story.want, err, line)
+		}
+		lines = append(lines, line)
+	}
+	const path = "testdata/vectors.json"
+	vectors := fmt.Appendf(nil, "[\n%s\n]\n", bytes.Join(lines, []byte(",\n")))
+	if *update {
+		os.WriteFile(path, vectors, 0o644)
+	}
+	if recorded, err := os.ReadFile(path); err != nil || !bytes.Equal(recorded, vectors) {
+		t.Errorf("the policy has changed: run with -update, and change docs/casting.md and every port of it too (%v)", err)
+	}
+}
+
+// Whatever the others do, one honest gateway gets the ballot, and is never left to give the voter up.
+func TestOneHonestGatewayIsEnough(t *testing.T) {
+	faults := []conduct{dead, hung, lies, swallows, teases, freezes, fullUntil(horizon), always(holding("late", word{after: horizon})...)}
+	for seed := range uint64(500) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		fault := func() conduct { return faults[random.IntN(len(faults))] }
+		gateways := make([]conduct, 1+random.IntN(4))
+		for i := range gateways {
+			gateways[i] = until(random.IntN(8000), fault(), fault())
+		}
+		honest := random.IntN(len(gateways))
+		gateways[honest] = until(random.IntN(2)*random.IntN(2000), dead, fullUntil(random.IntN(2)*random.IntN(20_000)))
+		v := vector{Closes: []int{near, far}[random.IntN(2)]}
+		v.play(gateways)
+
+		if e := v.ending(); e.how != "receipt" || e.stubs > len(gateways)*(e.at/1000+3) {
+			t.Fatalf("seed %d: %+v", seed, e)
+		}
+		last := horizon
+		for _, turn := range v.Turns {
+			if turn.At-last >= int(intake.W.Milliseconds()) {
+				t.Fatalf("seed %d: the honest gateway hears nothing from %d to %d", seed, last, turn.At)
+			}
+			if slices.Contains(append(turn.Stubs, turn.Uploads...), honest) || (turn.Event == "held" && turn.Gateway == honest) {
+				last = turn.At
+			}
+		}
+	}
+}

@@ -1,0 +1,57 @@
+package casting
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+)
+
+// A Refusal is a gateway's lasting no.
+type Refusal struct {
+	Gateway int
+	Reason  api.Reason
+	// Lone is set if the poll has other gateways, and none has borne it out.
+	Lone bool
+}
+
+// verdict says whether to give up, and on whose word.
+func (p *Policy) verdict(now time.Time) (refusal *Refusal, done bool) {
+	// Even a ballot that two have refused goes to those that await it. They would otherwise hold up the seal.
+	if p.current != nil {
+		return nil, false
+	}
+	if agreed := p.agreed(); agreed != nil {
+		return agreed, true
+	}
+	anyLeft := slices.ContainsFunc(p.gateways, func(g gateway) bool { return !g.out })
+	if len(p.refusals) == 0 {
+		return nil, !anyLeft
+	}
+	if anyLeft && now.Before(p.hopeEnds()) {
+		return nil, false
+	}
+	lone := p.refusals[0]
+	lone.Lone = len(p.gateways) > 1
+	return &lone, true
+}
+
+func (p *Policy) hopeEnds() time.Time { return p.heardAt.Add(lostAfter * p.silence()) }
+
+// agreed returns the first refusal that repeats an earlier one, or nil.
+func (p *Policy) agreed() *Refusal {
+	for i, later := range p.refusals {
+		if slices.ContainsFunc(p.refusals[:i], func(r Refusal) bool { return gist(r.Reason) == gist(later.Reason) }) {
+			return &later
+		}
+	}
+	return nil
+}
+
+// gist makes one of the two ways to say that the poll was sealed without the ballot.
+func gist(reason api.Reason) api.Reason {
+	if reason == api.Reason_REASON_NOT_COUNTED {
+		return api.Reason_REASON_TOO_LATE
+	}
+	return reason
+}

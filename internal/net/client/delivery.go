@@ -1,0 +1,225 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
+	policy "github.com/quorumglass/quorumglass/internal/net/casting"
+	"github.com/quorumglass/quorumglass/internal/net/rpc"
+	"github.com/quorumglass/quorumglass/internal/net/voter"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+)
+
+// errRerouted means that a poll's gateways are no longer those that a delivery began with.
+var errRerouted = errors.New("the poll's gateways have changed")
+
+// castBoxed returns a verified receipt for the ballot's turn, which may be another ballot's.
+func (c *Client) castBoxed(ctx context.Context, data []byte, to route) (*api.Receipt, error) {
+	stub, err := ballot.StubOf(data)
+	if err != nil {
+		return nil, records.Refusal(err)
+	}
+	trace, _ := ctx.Value(castTraceKey{}).(CastTrace)
+	kept := readTickets(trace.Tickets)
+	for {
+		d := &delivery{client: c, data: data, stub: stub, route: to, urls: c.urlsOf(to), trace: trace, tickets: kept, reports: make(chan report)}
+		if receipt, err := d.run(ctx); !errors.Is(err, errRerouted) {
+			return receipt, err
+		}
+	}
+}
+
+// A delivery is one ballot on its way to one list of gateways. It carries out what package casting decides.
+type delivery struct {
+	client  *Client
+	data    []byte
+	stub    ballot.Stub
+	route   route
+	urls    []string
+	reports chan report
+
+	// The rest belong to run's goroutine.
+	trace   CastTrace
+	tickets *tickets
+	policy  *policy.Policy
+	hangUps map[policy.Request]context.CancelFunc
+	// refusals has each gateway's lasting one.
+	refusals map[int]error
+	lastErr  error
+}
+
+// A report is a word from a request, or the log's proof of what became of the ballot.
+type report struct {
+	// ctx has ended if the request was hung up on.
+	ctx  context.Context
+	from policy.Request
+	// held is set until the request ends.
+	held   rpc.Place
+	ticket string
+	room   bool
+	fate   *fate
+	err    error
+}
+
+func (d *delivery) run(ctx context.Context) (*api.Receipt, error) {
+	ctx, hangUp := context.WithCancel(ctx)
+	defer hangUp()
+	link := d.client.link.estimate(len(d.data))
+	d.hangUps, d.refusals = map[policy.Request]context.CancelFunc{}, map[int]error{}
+	d.policy = policy.New(policy.Config{
+		Order:  voter.Order(d.stub.Poll, d.stub.Credential.Serial, d.route.stripe, len(d.urls)),
+		Closes: d.route.earliestClose, RoundTrip: link.RoundTrip, Upload: link.Upload,
+	})
+	for ctx.Err() == nil {
+		step := d.policy.Step(time.Now())
+		switch {
+		case step.Done:
+			return d.conclude(ctx, step.Refusal)
+		case d.rerouted():
+			return nil, errRerouted
+		case step.MovedOn:
+			d.client.lookForGateways(ctx)
+		}
+		for _, request := range step.Sends {
+			d.send(ctx, request)
+		}
+		select {
+		case r := <-d.reports:
+			if r.fate != nil {
+				return d.outcome(*r.fate)
+			}
+			d.hear(ctx, r)
+		case <-time.After(time.Until(step.Wake)):
+		case <-ctx.Done():
+		}
+	}
+	return nil, interrupted(ctx, d.lastErr)
+}
+
+func (d *delivery) rerouted() bool { return !slices.Equal(d.urls, d.client.urlsOf(d.route)) }
+
+func (d *delivery) send(ctx context.Context, request policy.Request) {
+	if hangUp := d.hangUps[request]; hangUp != nil {
+		hangUp()
+	}
+	ctx, d.hangUps[request] = context.WithCancel(ctx)
+	url := d.urls[request.Gateway]
+	if d.trace.Sent != nil {
+		d.trace.Sent(url)
+	}
+	post := rpc.Post{
+		Path: rpc.CastPath, Body: d.data, Tickets: d.tickets.shown(),
+		Held:  func(place rpc.Place, ticket string) { d.tell(ctx, report{from: request, held: place, ticket: ticket}) },
+		Alive: func() { d.tell(ctx, report{from: request, held: rpc.Still}) },
+	}
+	if request.Stub {
+		post.Path, post.Body = rpc.StubPath, d.stub.Bytes()
+	}
+	go func() {
+		answer, err := post.To(ctx, d.client.http, url)
+		r := report{from: request, room: answer.GetRoom(), err: err}
+		if receipt := answer.GetReceipt(); receipt != nil {
+			if r.err = d.client.checkReceiptOf(receipt, d.stub.Poll, d.stub.Credential.Serial, uint32(d.stub.Turn)); r.err == nil {
+				r.fate = &fate{receipt: receipt}
+			}
+		}
+		d.tell(ctx, r)
+	}()
+}
+
+func (d *delivery) tell(ctx context.Context, r report) {
+	r.ctx = ctx
+	select {
+	case d.reports <- r:
+	case <-ctx.Done():
+	}
+}
+
+func (d *delivery) hear(ctx context.Context, r report) {
+	if r.ctx.Err() != nil {
+		return
+	}
+	url, now := d.urls[r.from.Gateway], time.Now()
+	if r.err != nil {
+		d.lastErr = fmt.Errorf("gateway %s: %w", url, r.err)
+	}
+	switch {
+	case errors.Is(r.err, ErrFalseAnswer):
+		d.policy.Lied(r.from.Gateway)
+	case unreached(r.err):
+		d.policy.Broke(r.from, now)
+	case r.err != nil:
+		d.policy.Refused(r.from, api.ReasonOf(r.err), now)
+		d.noteRefusal(ctx, r.from.Gateway, r.err)
+	case r.room:
+		d.policy.Room(r.from.Gateway, now)
+	case r.held == rpc.Late:
+		d.policy.Late(r.from, now)
+	default:
+		d.policy.Held(r.from, now)
+	}
+	if r.ticket != "" {
+		d.noteTicket(url, r.ticket)
+	}
+}
+
+func (d *delivery) noteRefusal(ctx context.Context, gateway int, refusal error) {
+	reason := api.ReasonOf(refusal)
+	if d.trace.Refused != nil {
+		d.trace.Refused(d.urls[gateway], reason)
+	}
+	if !reason.Retryable() && d.refusals[gateway] == nil {
+		d.refusals[gateway] = refusal
+		go d.demandProof(ctx, d.urls[gateway], reason)
+	}
+}
+
+func (d *delivery) noteTicket(giver, ticket string) {
+	if d.trace.GaveTicket != nil {
+		d.trace.GaveTicket(giver)
+	}
+	if !d.tickets.keep(giver, ticket) {
+		return
+	}
+	d.policy.Ticketed()
+	if d.trace.Ticketed != nil {
+		d.trace.Ticketed(d.tickets.saved())
+	}
+}
+
+// tickets has one from each of the first gateways that gave one. Each is saved with its
+// giver, so that a liar cannot fill the few places for them, however often the ballot is cast.
+type tickets struct{ givers, texts []string }
+
+func readTickets(saved []string) *tickets {
+	t := new(tickets)
+	for _, line := range saved {
+		if giver, ticket, ok := strings.Cut(line, " "); ok {
+			t.keep(giver, ticket)
+		}
+	}
+	return t
+}
+
+func (t *tickets) keep(giver, ticket string) (kept bool) {
+	if len(t.givers) == rpc.MaxTickets || slices.Contains(t.givers, giver) {
+		return false
+	}
+	t.givers, t.texts = append(t.givers, giver), append(t.texts, ticket)
+	return true
+}
+
+func (t *tickets) shown() []string { return slices.Clone(t.texts) }
+
+func (t *tickets) saved() (lines []string) {
+	for i, giver := range t.givers {
+		lines = append(lines, giver+" "+t.texts[i])
+	}
+	return lines
+}
