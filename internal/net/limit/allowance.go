@@ -264,6 +264,8 @@ func readAll(body io.Reader, length int64, most int, believe bool, charge func(b
 		switch {
 		case err == io.EOF && (length < 0 || len(data) == end):
 			end = len(data)
+		case api.ReasonOf(err) != api.Reason_REASON_UNSPECIFIED:
+			return nil, err // whoever watches the body has refused the rest
 		case err != nil:
 			return nil, api.Refuse(api.Reason_REASON_UNAVAILABLE, "the message did not arrive whole: %v", err)
 		}

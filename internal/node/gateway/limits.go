@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"net/http"
 
 	"github.com/quorumglass/quorumglass/internal/net/limit"
@@ -40,7 +41,7 @@ type limits struct {
 
 	// Ballots have no rate, and wait for no processor. One that is false costs about as
 	// much to check as it did to receive.
-	uploads, knocks, pages, calls, watches *limit.Allowance
+	uploads, stubs, knocks, pages, calls, watches *limit.Allowance
 	// These two are calls, and share their memory. Downloads have a rate of their own, so
 	// that whoever is over their share of it can still ask and write. Polls have none.
 	downloads, polls *limit.Allowance
@@ -66,6 +67,7 @@ func newLimits(config Config) *limits {
 	l := &limits{
 		header:  config.ClientHeader,
 		uploads: &limit.Allowance{Name: "ballots that are arriving", Memory: whole(256 * mib)},
+		stubs:   &limit.Allowance{Name: "stubs that are arriving", Memory: whole(256 * mib)},
 		// They wait just when voters are many, and must not keep those from the page.
 		knocks: &limit.Allowance{Name: "knocks at this gateway", Memory: whole(128 * mib)},
 		// A page's files cost nothing to make, and a carrier's phones all ask from one address.
@@ -88,7 +90,7 @@ func newLimits(config Config) *limits {
 }
 
 func (l *limits) refused() float64 {
-	return float64(l.uploads.Refused() + l.knocks.Refused() + l.pages.Refused() + l.calls.Refused() + l.downloads.Refused() + l.polls.Refused() + l.watches.Refused())
+	return float64(l.uploads.Refused() + l.stubs.Refused() + l.knocks.Refused() + l.pages.Refused() + l.calls.Refused() + l.downloads.Refused() + l.polls.Refused() + l.watches.Refused())
 }
 
 // charge serves a route from an allowance.
@@ -98,4 +100,10 @@ func (l *limits) charge(allowance *limit.Allowance, route limit.Route) http.Hand
 
 func (l *limits) client(r *http.Request) limit.Caller {
 	return limit.Forwarded(r.Header.Values(l.header), r.RemoteAddr)
+}
+
+// promote is for a request that is shown to be a voter's. From then on no stranger can take its memory or connection.
+func (l *limits) promote(ctx context.Context) {
+	limit.Promote(ctx, l.inLine, perWaiting)
+	limit.ConnOf(ctx).Keep(l.voters, limit.CallerOf(ctx))
 }

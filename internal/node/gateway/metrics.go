@@ -1,11 +1,15 @@
 package gateway
 
 import (
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/quorumglass/quorumglass/api"
 )
+
+const metricsPrefix = "quorumglass_gateway_"
 
 type metrics struct {
 	casts       *prometheus.CounterVec
@@ -16,7 +20,7 @@ type metrics struct {
 }
 
 func newMetrics(registerer prometheus.Registerer, places, overloaded func() float64) *metrics {
-	with := promauto.With(prometheus.WrapRegistererWithPrefix("quorumglass_gateway_", registerer))
+	with := promauto.With(prometheus.WrapRegistererWithPrefix(metricsPrefix, registerer))
 	counter := func(name, help string) prometheus.Counter {
 		return with.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
@@ -42,4 +46,14 @@ func newMetrics(registerer prometheus.Registerer, places, overloaded func() floa
 		m.casts.WithLabelValues(reason.Name())
 	}
 	return m
+}
+
+// answered counts a ballot's last answer.
+func (m *metrics) answered(came time.Time, err error) {
+	if err != nil {
+		m.casts.WithLabelValues(api.ReasonOf(err).Name()).Inc()
+		return
+	}
+	m.casts.WithLabelValues("Receipt").Inc()
+	m.receiptWait.Observe(time.Since(came).Seconds())
 }

@@ -26,16 +26,11 @@ func receiveBallots(cast caster, m *metrics) func(http.ResponseWriter, *http.Req
 		arrived := time.Now()
 		rpc.AnswerCast(w, r, func(placed func(rpc.Place)) (*api.Receipt, error) {
 			receipt, err := cast(r.Context(), data, rpc.IsCopy(r), placed)
-			if err == nil {
-				m.casts.WithLabelValues("Receipt").Inc()
-				m.receiptWait.Observe(time.Since(arrived).Seconds())
-				return receipt, nil
-			}
-			if api.ReasonOf(err) == api.Reason_REASON_UNSPECIFIED {
+			if err != nil && api.ReasonOf(err) == api.Reason_REASON_UNSPECIFIED {
 				err = api.Refuse(api.Reason_REASON_UNAVAILABLE, "the ballot has no receipt yet; send it again (%v)", err)
 			}
-			m.casts.WithLabelValues(api.ReasonOf(err).Name()).Inc()
-			return nil, err
+			m.answered(arrived, err)
+			return receipt, err
 		})
 	}
 }

@@ -1,0 +1,117 @@
+package bundler
+
+import (
+	"context"
+	"crypto/ed25519"
+	"sync"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/intake"
+	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
+	"github.com/quorumglass/quorumglass/internal/sys/sleep"
+)
+
+// mostDoublings bounds the pause between two sendings of a bundle.
+const mostDoublings = 3
+
+// carry returns once each of some ballots is done with. It calls answered when the ledger has been heard on them.
+func (l *lane) carry(ballots []*Ballot, answered func()) {
+	ctx, cancel := untilDone(l.ctx, ballots)
+	defer cancel()
+	var kept *stored
+	for try := 0; ctx.Err() == nil; {
+		if kept == nil || kept.life(l.cfg.Ledger.Now()) <= 0 {
+			if kept = l.storeOrSplit(ctx, ballots, answered); kept == nil {
+				return
+			}
+		}
+		logRead, timely := l.cfg.Source.Timely(kept.ballots)
+		if !timely {
+			kept = nil // the source has dropped the late ones, and the boxes must sign for the rest
+			continue
+		}
+		if try > 0 {
+			l.resent.Inc()
+		}
+		pause := l.cfg.Patience
+		switch verdicts, err := l.send(ctx, kept, logRead, try); {
+		case api.ReasonOf(err) == api.Reason_REASON_EXPIRED:
+			kept = nil
+		case err == nil:
+			if answered(); l.weigh(kept.ballots, verdicts) {
+				pause = l.cfg.Ledger.Pool.Allow(l.cfg.Resend)
+			}
+			pause <<= min(try, mostDoublings)
+		}
+		try++
+		sleep.For(ctx, pause)
+	}
+}
+
+// untilDone returns a context that ends when all of some ballots are done with.
+func untilDone(ctx context.Context, ballots []*Ballot) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	go func() {
+		defer cancel()
+		for _, b := range ballots {
+			select {
+			case <-b.Done:
+			case <-ctx.Done():
+			}
+		}
+	}()
+	return ctx, cancel
+}
+
+// storeOrSplit returns nil if it has seen the ballots to their end in some other way. A box signs for all of a
+// store or for none. So ballots to which different boxes object part ways, and one poll cannot hold up the rest.
+func (l *lane) storeOrSplit(ctx context.Context, ballots []*Ballot, answered func()) *stored {
+	for began := time.Now(); ctx.Err() == nil; sleep.For(ctx, l.cfg.Patience) {
+		if ballots = unsettled(ballots); len(ballots) == 0 {
+			break
+		}
+		kept, byObjectors := l.store(ctx, ballots)
+		switch {
+		case kept != nil || ctx.Err() != nil:
+			return kept
+		case len(byObjectors) == 0:
+			l.loseReach(ballots)
+			return nil
+		case len(byObjectors) > 1:
+			var parts sync.WaitGroup
+			for _, part := range byObjectors {
+				parts.Go(func() { l.carry(part, answered) })
+			}
+			parts.Wait()
+			return nil
+		case time.Since(began) >= intake.W:
+			l.cfg.Source.Drop(ballots, api.Refuse(api.Reason_REASON_UNAVAILABLE, "too few ballot boxes would keep this ballot"))
+		}
+	}
+	return nil
+}
+
+func (l *lane) send(ctx context.Context, kept *stored, logRead uint64, try int) ([]api.Reason, error) {
+	ctx, cancel := context.WithTimeout(ctx, kept.life(l.cfg.Ledger.Now()))
+	defer cancel()
+	return l.cfg.Ledger.SendBundle(ctx, &api.Bundle{
+		Shard: l.number, Rows: kept.rows, Contexts: kept.contexts, Helds: kept.helds, LogRead: logRead,
+		Gateway: keyfile.Public(l.cfg.Identity), Signature: ed25519.Sign(l.cfg.Identity, l.cfg.Scope.Bundle(kept.digest, logRead)),
+	}, try)
+}
+
+// weigh reports whether, if a replica's verdicts are true, the log is about to settle every ballot.
+func (l *lane) weigh(ballots []*Ballot, verdicts []api.Reason) (settling bool) {
+	settling = true
+	for i, verdict := range verdicts {
+		switch verdict {
+		case api.Reason_REASON_UNSPECIFIED, api.Reason_REASON_ALREADY_VOTED, api.Reason_REASON_TOO_LATE:
+		case api.Reason_REASON_REVOKED, api.Reason_REASON_OVER_WEIGHT, api.Reason_REASON_INELIGIBLE:
+			l.cfg.Source.Doubt(ballots[i])
+		default:
+			settling = false
+		}
+	}
+	return settling
+}

@@ -1,0 +1,281 @@
+package casting
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
+	"github.com/quorumglass/quorumglass/internal/net/hedge"
+	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
+	"github.com/quorumglass/quorumglass/internal/net/limit"
+	"github.com/quorumglass/quorumglass/internal/node/gateway/awaited"
+	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
+	"github.com/quorumglass/quorumglass/internal/protocol/intake"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+	"github.com/quorumglass/quorumglass/internal/sys/cache"
+	"github.com/quorumglass/quorumglass/internal/sys/sleep"
+)
+
+const (
+	// mostInquiries is how many polls are asked about at once, and mostParents how many changes.
+	mostInquiries, mostParents = 32, 128
+	// parentBytes bounds the receipts that are kept from a change's stub to its upload.
+	parentBytes = 8 << 20
+)
+
+// A finding is what the ledger has shown of one voter. The zero value is nothing that keeps them from being counted.
+type finding struct {
+	// receipt is that of whichever ballot took their turn.
+	receipt *api.Receipt
+	// bar is why none ever will.
+	bar api.Reason
+}
+
+// refusal is the answer to a ballot that the finding has no receipt for.
+func (f finding) refusal(who awaited.Voter, timely bool) error {
+	switch {
+	case f.receipt != nil:
+		return api.Refuse(api.Reason_REASON_ALREADY_VOTED, "another ballot of voter %d has been counted", who.Serial)
+	case f.bar == api.Reason_REASON_REVOKED:
+		return api.Refuse(f.bar, "this pass of voter %d has been withdrawn", who.Serial)
+	case f.bar == api.Reason_REASON_INELIGIBLE:
+		return api.Refuse(f.bar, "the roll of poll %d has no voter %d", who.Poll, who.Serial)
+	case f.bar == api.Reason_REASON_OVER_WEIGHT:
+		return api.Refuse(f.bar, "poll %d cannot count any more voters, or so much more weight", who.Poll)
+	case timely:
+		return api.Refuse(api.Reason_REASON_NOT_COUNTED, "the ballot came in time, but poll %d ended without it", who.Poll)
+	}
+	return api.Refuse(api.Reason_REASON_TOO_LATE, "poll %d has closed", who.Poll)
+}
+
+// fates asks the ledger what following the log cannot show: what came before, and what was not taken.
+// It asks about many voters of a poll at once, and polls take turns, so no flood multiplies its calls.
+type fates struct {
+	env       *env
+	tell      func(awaited.Voter, finding)
+	inquiries chan struct{}
+	turn      atomic.Uint64
+	parents   *cache.Cache[ballot.Row, *api.Receipt]
+	parenting *limit.Lane
+
+	mu sync.Mutex
+	// wanted has an entry for each poll that has a goroutine.
+	wanted map[uint64]map[awaited.Voter]struct{}
+	count  int
+}
+
+func newFates(e *env) *fates {
+	return &fates{
+		env: e, inquiries: make(chan struct{}, mostInquiries), wanted: map[uint64]map[awaited.Voter]struct{}{},
+		parents: cache.New[ballot.Row, *api.Receipt](parentBytes), parenting: limit.NewLane(mostParents),
+	}
+}
+
+// ask never waits. It may come to nothing, so it is repeated until there is an answer.
+func (f *fates) ask(who awaited.Voter) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if _, asked := f.wanted[who.Poll][who]; asked || f.count >= 2*f.env.Voters {
+		return
+	}
+	if f.wanted[who.Poll] == nil {
+		f.wanted[who.Poll] = map[awaited.Voter]struct{}{}
+		go f.serve(who.Poll)
+	}
+	f.wanted[who.Poll][who] = struct{}{}
+	f.count++
+}
+
+func (f *fates) serve(id uint64) {
+	for more := true; more && f.env.ctx.Err() == nil; sleep.For(f.env.ctx, f.env.Step) {
+		f.inquiries <- struct{}{}
+		voters := f.next(id)
+		if more = len(voters) > 0; more {
+			f.inquire(id, voters)
+		}
+		<-f.inquiries
+	}
+}
+
+func (f *fates) next(id uint64) (voters []awaited.Voter) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for who := range f.wanted[id] {
+		delete(f.wanted[id], who)
+		if voters = append(voters, who); len(voters) == intake.MaxRows {
+			break
+		}
+	}
+	if f.count -= len(voters); voters == nil {
+		delete(f.wanted, id)
+	}
+	return voters
+}
+
+// inquire tells of a receipt as soon as one replica proves it. Anything else rests on there
+// being no row, which only a seal can prove, and so takes the same finding from Q replicas.
+func (f *fates) inquire(id uint64, voters []awaited.Voter) {
+	ctx, cancel := context.WithTimeout(f.env.ctx, intake.V)
+	defer cancel()
+	record, err := f.env.follower.Record(ctx, id)
+	if err != nil {
+		return
+	}
+	type word struct {
+		voter int
+		bar   api.Reason
+	}
+	pool, quorum, began := f.env.Relayed.Pool, f.env.Genesis.Signers, time.Now()
+	words, told, answers := map[word]int{}, map[int]bool{}, 0
+	_ = hedge.Run(ctx, hedge.Call[[]finding]{ // whoever is left untold is asked about again
+		Peers: pool.From(f.turn.Add(1)), Health: pool.Health, Want: quorum, Patience: f.env.Alive,
+		Ask: func(ctx context.Context, replica int) ([]finding, error) {
+			return f.find(hedge.Pin(ctx, replica), record, voters)
+		},
+		Weigh: func(_ int, findings []finding, err error) hedge.Verdict {
+			if err != nil {
+				return hedge.Retry
+			}
+			for i, found := range findings {
+				if words[word{i, found.bar}]++; !told[i] && (found.receipt != nil || words[word{i, found.bar}] == quorum) {
+					told[i] = true
+					f.tell(voters[i], found)
+				}
+			}
+			if answers++; len(told) < len(voters) {
+				return hedge.Keep
+			}
+			return hedge.Done
+		},
+		GiveUp: func() bool { return answers >= quorum && time.Since(began) >= f.env.Retry },
+	})
+}
+
+// find asks one replica, and checks all that can be proved.
+func (f *fates) find(ctx context.Context, record *api.Job, voters []awaited.Voter) ([]finding, error) {
+	// The turnout is read first. A poll that was full before it lacked a voter's row will never have one.
+	findings, err := f.findLimits(ctx, record, voters)
+	if err != nil {
+		return nil, err
+	}
+	serials := make([]uint32, len(voters))
+	for i, who := range voters {
+		serials[i] = who.Serial
+	}
+	response, err := f.env.Relayed.GetFates(ctx, &api.GetFatesRequest{Job: record.Id, Serials: serials})
+	if err != nil {
+		return nil, err
+	}
+	shown, err := f.env.Network.BoxedFates(record, serials, response)
+	if err != nil {
+		return nil, err
+	}
+	for i, who := range voters {
+		switch fate := shown.Voters[who.Serial]; {
+		case fate.Turns == who.Turn+1:
+			findings[i] = finding{receipt: f.tidy(fate.Last)}
+		case fate.Turns > who.Turn:
+			if findings[i].receipt, err = f.receipt(ctx, who); err != nil {
+				return nil, err
+			}
+		case who.Turn == 0 && fate.Revokes(who.Generation):
+			findings[i].bar = api.Reason_REASON_REVOKED
+		case shown.Ended || record.Final != nil:
+			findings[i].bar = api.Reason_REASON_TOO_LATE
+		}
+	}
+	return findings, nil
+}
+
+// findLimits gives one replica's word on whom a poll has no place for.
+func (f *fates) findLimits(ctx context.Context, record *api.Job, voters []awaited.Voter) ([]finding, error) {
+	findings, spec := make([]finding, len(voters)), record.Spec()
+	if hasEnded(record) {
+		return findings, nil
+	}
+	response, err := f.env.Relayed.GetJob(ctx, &api.GetJobRequest{Id: record.Id})
+	census, turnout := records.NewCensus(spec), response.GetJob().GetTurnout()
+	for i, who := range voters {
+		weight := census.Weight(&api.Row{Weight: who.Weight})
+		if !census.HasCell(who.Cell) || !records.Admits(spec, response.GetJob().GetRoll().GetSize(), who.Serial) {
+			findings[i].bar = api.Reason_REASON_INELIGIBLE
+		} else if who.Turn == 0 && (turnout.GetBallots() >= spec.MaxVoters || weight > spec.MaxWeight-turnout.GetWeight()) {
+			findings[i].bar = api.Reason_REASON_OVER_WEIGHT
+		}
+	}
+	return findings, err
+}
+
+// receipt returns the proved receipt of a voter's turn, from one replica.
+func (f *fates) receipt(ctx context.Context, who awaited.Voter) (*api.Receipt, error) {
+	response, err := f.env.Relayed.GetReceipt(ctx, &api.GetReceiptRequest{Job: who.Poll, Serial: who.Serial, Turn: who.Turn})
+	if err != nil {
+		return nil, err
+	}
+	taken, err := f.env.Network.Receipt(response.Receipt)
+	if err != nil || taken.Row.GetJob() != who.Poll || taken.Row.Serial != who.Serial || taken.Row.Turn != who.Turn {
+		return nil, evidence.ErrWrongReceipt
+	}
+	return f.tidy(response.Receipt), nil
+}
+
+// parent returns the receipt of the ballot that a change replaces, or nil for a first ballot. Anybody
+// can invent a parent, so until then nothing shows that a change is the voter's.
+func (f *fates) parent(request context.Context, header ballot.Header) (*api.Receipt, error) {
+	row, isChange := header.ParentRow()
+	if !isChange {
+		return nil, nil
+	}
+	ctx, cancel := context.WithTimeout(limit.ChargedAs(f.env.ctx, request), intake.V)
+	defer cancel()
+	evicted := limit.Evicted(request)
+	go func() {
+		select {
+		case <-evicted:
+			cancel()
+		case <-ctx.Done():
+		}
+	}()
+	receipt, err := f.parents.Get(ctx, row, func() (*api.Receipt, int, error) {
+		receipt, err := f.fetchParent(ctx, records.Row(row))
+		return receipt, proto.Size(receipt), err
+	})
+	if err != nil && api.ReasonOf(err) == api.Reason_REASON_UNSPECIFIED {
+		err = api.Refuse(api.Reason_REASON_UNAVAILABLE, "the ledger has yet to show the ballot that this one changes: %v", err)
+	}
+	return receipt, err
+}
+
+func (f *fates) fetchParent(ctx context.Context, row *api.Row) (*api.Receipt, error) {
+	leave, err := f.parenting.Enter(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer leave()
+	ask := func(ctx context.Context) (*api.Receipt, error) { return f.receipt(ctx, voterOf(row)) }
+	receipt, err := ledgerclient.Agreed(ctx, f.env.Relayed, ask, func(r *api.Receipt) string { return string(r.BallotDigest) })
+	switch {
+	case api.ReasonOf(err) == api.Reason_REASON_NOT_FOUND:
+		return nil, api.Refuse(api.Reason_REASON_TOO_EARLY, "the ballot that this one changes has not been counted")
+	case err != nil:
+		return nil, err
+	}
+	if !proto.Equal(receipt.Row.Row, row) {
+		return nil, api.Refuse(api.Reason_REASON_MALFORMED, "the ballot that this one changes is not the one that was counted")
+	}
+	return receipt, nil
+}
+
+// tidy returns a proved receipt without the padding that a replica may have given it. That could make a store too large.
+func (f *fates) tidy(receipt *api.Receipt) *api.Receipt {
+	data, _ := proto.Marshal(receipt) // it has been decoded once, so neither can fail
+	tidied := new(api.Receipt)
+	_ = proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(data, tidied)
+	tidied.Proof.Checkpoint = f.env.Network.Tidy(tidied.Proof.Checkpoint)
+	return tidied
+}

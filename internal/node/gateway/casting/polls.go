@@ -1,0 +1,217 @@
+package casting
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
+	"github.com/quorumglass/quorumglass/internal/net/limit"
+	"github.com/quorumglass/quorumglass/internal/node/gateway/awaited"
+	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
+	"github.com/quorumglass/quorumglass/internal/protocol/intake"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+	"github.com/quorumglass/quorumglass/internal/sys/cache"
+)
+
+const (
+	// copyBytes bounds the polls that are kept for voters, and checkerBytes their keys as ballots are checked with them.
+	copyBytes, checkerBytes = 384 << 20, 128 << 20
+	// keyGrowth is about how many times its encoding a key then takes.
+	keyGrowth = 6
+	// searchesPerSecond and mostSearches bound the unknown polls that are asked of the ledger because a
+	// ballot names them. Beats list those, and that of a poll's own gateway has room for few.
+	searchesPerSecond, mostSearches = 200, intake.MaxRows / 2
+	// mostCopying is how many polls are fetched at once before any voter has asked.
+	mostCopying = 16
+)
+
+// polls knows which polls this gateway serves, and has their keys.
+type polls struct {
+	env      *env
+	copies   *cache.Cache[version, *api.GetJobResponse]
+	checkers *cache.Cache[uint64, *ballot.Poll]
+	copying  *semaphore.Weighted
+	rate     *limit.Rate
+	budget   *limit.Budget
+
+	mu       sync.Mutex
+	settings *evidence.Settings
+	searches map[uint64]*search
+	// own has the earliest close of each unsealed poll that names this gateway, and ownFromMs the least of them.
+	own       map[uint64]int64
+	ownFromMs int64
+}
+
+func newPolls(e *env) *polls {
+	return &polls{
+		env: e, copies: cache.New[version, *api.GetJobResponse](copyBytes), checkers: cache.New[uint64, *ballot.Poll](checkerBytes),
+		copying: semaphore.NewWeighted(mostCopying),
+		rate:    limit.NewRate(searchesPerSecond, searchesPerSecond), budget: limit.NewBudget(mostSearches, mostSearches),
+		settings: &evidence.Settings{Settings: e.Genesis.Settings}, searches: map[uint64]*search{}, own: map[uint64]int64{}, ownFromMs: awaited.Never,
+	}
+}
+
+func hasEnded(record *api.Job) bool { return record.GetSealed() != nil || record.GetFinal() != nil }
+
+func takesBallots(record *api.Job) bool {
+	return record.GetKeyed() != nil && record.Boxed() && !hasEnded(record)
+}
+
+// amend takes up some settings, and reports whether they are news.
+func (ps *polls) amend(settings evidence.Settings) bool {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	if settings.Number <= ps.settings.Number {
+		return false
+	}
+	ps.settings = &settings
+	ps.env.Log.Info("the network's settings have changed", "number", settings.Number, "gateways", len(settings.Gateways))
+	return true
+}
+
+func (ps *polls) gateways() []genesis.Gateway {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	return ps.settings.Gateways
+}
+
+func (ps *polls) ofNetwork() bool {
+	return slices.ContainsFunc(ps.gateways(), func(g genesis.Gateway) bool { return bytes.Equal(g.Key, ps.env.key) })
+}
+
+func (ps *polls) isOwn(record *api.Job) bool {
+	return records.GatewayIndex(record.Spec().GetGateways(), ps.env.key) >= 0
+}
+
+func (ps *polls) serves(record *api.Job) bool { return ps.ofNetwork() || ps.isOwn(record) }
+
+func notServed(id uint64) error {
+	return api.Refuse(api.Reason_REASON_NOT_ALLOWED, "this is not one of the gateways of poll %d", id)
+}
+
+// wantBeats is true of a poll's own gateway from early enough that it is not taken to have been absent.
+func (ps *polls) wantBeats(nowMs int64) bool {
+	ofNetwork := ps.ofNetwork()
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	return ofNetwork || nowMs+(intake.Lead+2*intake.W).Milliseconds() >= ps.ownFromMs
+}
+
+// note takes a poll's record when it is first known, and whenever it has changed.
+func (ps *polls) note(record *api.Job) {
+	if ps.isOwn(record) {
+		ps.mu.Lock()
+		record = cmp.Or(ps.env.follower.Known(record.Id), record)
+		earliest, _ := record.Spec().CloseRange()
+		if ps.own[record.Id] = min(earliest, record.ClosesMs()); hasEnded(record) {
+			delete(ps.own, record.Id)
+		}
+		ps.ownFromMs = slices.Min(slices.AppendSeq([]int64{awaited.Never}, maps.Values(ps.own)))
+		ps.mu.Unlock()
+	}
+	if takesBallots(record) && ps.serves(record) {
+		// With its own copy, the gateway can show the poll and give tickets while the ledger is out.
+		go func() {
+			if ps.copying.Acquire(ps.env.ctx, 1) == nil {
+				defer ps.copying.Release(1)
+				ps.answer(ps.env.ctx, record.Id)
+			}
+		}()
+	}
+}
+
+// A search is the fetching of one poll, for all the requests that name it.
+type search struct {
+	// done is closed once the rest is set.
+	done    chan struct{}
+	record  *api.Job
+	checker *ballot.Poll
+	err     error
+}
+
+// find never waits. A poll that is not known is looked up at the caller's cost, once started is closed.
+func (ps *polls) find(caller limit.Caller, id uint64, started <-chan struct{}) (*search, error) {
+	s := &search{done: make(chan struct{}), record: ps.env.follower.Known(id)}
+	if s.checker = ps.checker(s.record); s.checker != nil {
+		close(s.done)
+		return s, nil
+	}
+	if s.record != nil && !ps.serves(s.record) {
+		return nil, notServed(id)
+	}
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	if begun := ps.searches[id]; begun != nil {
+		return begun, nil
+	}
+	if s.record.GetKeyed() == nil {
+		if wait := ps.rate.Take(caller, 1); wait > 0 {
+			return nil, limit.Overloaded("the rate at which this gateway looks up polls", wait)
+		}
+	}
+	ctx, stop := context.WithTimeout(ps.env.ctx, intake.V)
+	hold := ps.budget.Hold(caller, stop)
+	end := func() { stop(); hold.Release() }
+	if !hold.Grow(1) {
+		end()
+		return nil, limit.Overloaded("the polls that this gateway looks up at once", 0)
+	}
+	ps.searches[id] = s
+	go func() {
+		defer end()
+		ps.fetch(ctx, id, s, started)
+	}()
+	return s, nil
+}
+
+func (ps *polls) fetch(ctx context.Context, id uint64, s *search, started <-chan struct{}) {
+	select {
+	case <-started:
+		s.record, s.checker, s.err = ps.env.follower.Poll(ctx, id)
+	case <-ctx.Done():
+		s.record, s.err = nil, errStarting
+	}
+	switch {
+	case s.record == nil:
+	case !ps.serves(s.record):
+		s.err = notServed(id)
+	case s.record.Keyed == nil && s.record.Final != nil:
+		s.err = api.Refuse(api.Reason_REASON_TOO_LATE, "poll %d ended without a key: %s", id, s.record.Final.GetFailure().Name())
+	case !s.record.Boxed():
+		s.err = api.Refuse(api.Reason_REASON_GONE, "poll %d was sealed before ballots went to boxes; ask for the receipt", id)
+	default:
+		ps.note(s.record)
+	}
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	delete(ps.searches, id)
+	close(s.done)
+}
+
+// checker returns what checks a poll's ballots, if that takes no call.
+func (ps *polls) checker(record *api.Job) *ballot.Poll {
+	if record == nil {
+		return nil
+	}
+	if checker, kept := ps.checkers.Peek(record.Id); kept {
+		return checker
+	}
+	answer, kept := ps.copies.Peek(versionOf(record))
+	if !kept {
+		return nil
+	}
+	// A key that fails is left to a search, which says why.
+	checker, _ := ps.checkers.Get(ps.env.ctx, record.Id, func() (*ballot.Poll, int, error) {
+		checker, err := ps.env.Network.Poll(record, answer.Key)
+		return checker, keyGrowth * len(answer.Key), err
+	})
+	return checker
+}
