@@ -83,12 +83,12 @@ func (w *world) crossOver(rng *rand.Rand) {
 	hit("old-leader", "old-follower", "wipe-leader", "wipe-follower")
 }
 
-// awaitEdition is true as soon as any replica is in its latest.
+// awaitEdition is true as soon as any replica has left the edition that the network was founded in.
 func (w *world) awaitEdition(within int64) bool {
 	for i, until := 0, now()+within; now() < until; i++ {
 		var status api.GetStatusResponse
 		call(w.replicas[i%len(w.replicas)], "GetStatus", 200, &api.GetStatusRequest{}, &status)
-		if status.Edition != 0 && status.Edition >= status.LatestEdition {
+		if int(status.Edition) > max(1, w.Edition) {
 			return true
 		}
 		nap(2)
