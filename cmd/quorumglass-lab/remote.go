@@ -14,7 +14,7 @@ import (
 
 func prepareCommand() *cobra.Command {
 	var s settings
-	var ledgers, gateways, operators []string
+	var ledgers, boxes, gateways, operators []string
 	var port int
 	cmd := &cobra.Command{
 		Use:   "prepare WORKLOAD.json FOLDER --ledgers HOST,... --gateways HOST,... --operators HOST,...",
@@ -35,13 +35,14 @@ FOLDER holds every key of the network, and serves for any number of runs.`,
 			if err != nil {
 				return err
 			}
-			hosts := map[devnet.Kind][]string{devnet.Ledger: ledgers, devnet.Gateway: gateways, devnet.Operator: operators}
+			hosts := map[devnet.Kind][]string{devnet.Ledger: ledgers, devnet.Box: boxes, devnet.Gateway: gateways, devnet.Operator: operators}
 			return lab.Prepare(w, args[1], lab.Placement{Hosts: hosts, FirstPort: port}, options)
 		},
 	}
 	s.addFounding(cmd)
 	flags := cmd.Flags()
 	flags.StringSliceVar(&ledgers, "ledgers", nil, "the `hosts` of the ledger's replicas")
+	flags.StringSliceVar(&boxes, "boxes", nil, "the `hosts` of the boxes, if the workload has shards")
 	flags.StringSliceVar(&gateways, "gateways", nil, "the `hosts` of the gateways")
 	flags.StringSliceVar(&operators, "operators", nil, "the `hosts` of the operators")
 	flags.IntVar(&port, "port", 10000, "each host's nodes take ports from this one up")

@@ -25,6 +25,7 @@ const adminOperators = 5
 type settings struct {
 	lab.Options
 	seed      uint64
+	edition   int
 	nodeFlags map[devnet.Kind]*string
 	admin     int
 }
@@ -33,6 +34,7 @@ type settings struct {
 func (s *settings) addFounding(cmd *cobra.Command) {
 	s.addBinary(cmd)
 	cmd.Flags().Uint64Var(&s.seed, "seed", 0, "use this seed in place of the workload's")
+	cmd.Flags().IntVar(&s.edition, "edition", 0, "found the network in this edition of the rules, in place of the workload's or the product's default")
 	cmd.Flags().DurationVar(&s.Retention, "retention", 0, "how long the network keeps ballots and proofs, if not its default")
 }
 
@@ -46,19 +48,30 @@ func (s *settings) addNodes(cmd *cobra.Command) {
 	flags.StringVar(&s.Dir, "dir", "", "keep the nodes' data under this `folder`, and not in the temporary one")
 	// Shows where a run's time goes. Off, because it needs fixed ports. Turn it on to take a profile. Not
 	// measured, and no journal entry.
-	flags.IntVar(&s.admin, "admin", 0, "serve profiles on loopback: the lab's at this `port`, replica N's at port+N, operator N's (up to 5) at port+10+N, gateway N's at port+20+N")
+	flags.IntVar(&s.admin, "admin", 0, "serve profiles on loopback: the lab's at this `port`, replica N's at port+N, operator N's (up to 5) at port+10+N, gateway N's at port+20+N, box N's at port+40+N")
 	s.nodeFlags = map[devnet.Kind]*string{}
-	for _, kind := range []devnet.Kind{devnet.Ledger, devnet.Gateway, devnet.Operator} {
+	for _, kind := range []devnet.Kind{devnet.Ledger, devnet.Box, devnet.Gateway, devnet.Operator} {
 		s.nodeFlags[kind] = flags.String(string(kind)+"-flags", "", fmt.Sprintf("further `flags` for every %s", kind))
 	}
 }
 
 func (s *settings) workload(cmd *cobra.Command, path string) (*workload.Workload, error) {
 	w, err := workload.Load(path)
-	if err == nil && cmd.Flags().Changed("seed") {
+	if err != nil {
+		return nil, err
+	}
+	return w, s.override(cmd, w)
+}
+
+// override applies the flags that replace a part of the workload, and checks the result.
+func (s *settings) override(cmd *cobra.Command, w *workload.Workload) error {
+	if cmd.Flags().Changed("seed") {
 		w.Seed = s.seed
 	}
-	return w, err
+	if cmd.Flags().Changed("edition") {
+		w.Network.Edition = s.edition
+	}
+	return w.Check()
 }
 
 func (s *settings) options(cmd *cobra.Command) (options lab.Options, err error) {
@@ -83,7 +96,7 @@ func (s *settings) flagsOf(node *devnet.Node) []string {
 	if s.admin == 0 || (node.Kind == devnet.Operator && node.Index >= adminOperators) {
 		return flags
 	}
-	offset := map[devnet.Kind]int{devnet.Ledger: 0, devnet.Operator: 10, devnet.Gateway: 20}[node.Kind]
+	offset := map[devnet.Kind]int{devnet.Ledger: 0, devnet.Operator: 10, devnet.Gateway: 20, devnet.Box: 40}[node.Kind]
 	return append(flags, "--admin", loopback(s.admin+offset+node.Index+1))
 }
 

@@ -87,10 +87,7 @@ func scaleCommand(name, short string, public []byte, stage func(*workload.Worklo
 
 // try plays a trial, and writes the checker's verdict and then the trial's own.
 func (r *runner) try(cmd *cobra.Command, t *trial.Trial) error {
-	if cmd.Flags().Changed("seed") {
-		t.Workload.Seed = r.seed
-	}
-	if err := t.Workload.Check(); err != nil {
+	if err := r.override(cmd, t.Workload); err != nil {
 		return err
 	}
 	h, err := r.play(cmd, t.Workload, t.Run)

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
@@ -17,8 +19,8 @@ const leavesPerPage = 1000
 
 // A chargeReader has added up the charges in the log's first leaves.
 type chargeReader struct {
-	leaves       uint64
-	byKey, times map[string]uint64
+	leaves, eachKeeper uint64
+	byKey, times       map[string]uint64
 }
 
 // A stretch is what was found in some consecutive leaves.
@@ -28,9 +30,9 @@ type stretch struct {
 }
 
 // readCharges goes on to the end of the log, and returns the named accounts that it finds
-// charged. A log may have millions of leaves, so it reads ever more pages at once.
-func (p *player) readCharges(ctx context.Context) (charged []string, err error) {
-	r := &p.charges
+// charged or paid. A log may have millions of leaves, so it reads ever more pages at once.
+func (p *player) readCharges(ctx context.Context) ([]string, error) {
+	r, changed := &p.charges, map[string]bool{}
 	if r.byKey == nil {
 		r.byKey, r.times = map[string]uint64{}, map[string]uint64{}
 	}
@@ -42,14 +44,20 @@ func (p *player) readCharges(ctx context.Context) (charged []string, err error) 
 		for _, s := range stretches {
 			r.leaves += s.leaves
 			for _, charge := range s.charges {
+				r.eachKeeper += charge.EachKeeper
+				if charge.EachKeeper > 0 {
+					for _, keeper := range p.paidKeepers() {
+						changed[string(keeper)] = true
+					}
+				}
 				if key := string(charge.Account); p.names[key] != "" {
 					r.byKey[key] += charge.Amount
 					r.times[key]++
-					charged = append(charged, key)
+					changed[key] = true
 				}
 			}
 			if s.leaves < leavesPerPage {
-				return charged, nil
+				return slices.Collect(maps.Keys(changed)), nil
 			}
 		}
 	}

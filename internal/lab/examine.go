@@ -141,35 +141,6 @@ func askForPage[In, Out any](ctx context.Context, turn int, call func(context.Co
 	}
 }
 
-func (p *player) listBallots(ctx context.Context, poll *plan.Poll) {
-	counted := history.Counted{Poll: poll.Index}
-	for {
-		request := &api.ListBatchesRequest{Job: p.tracker.Job(poll.Index).GetId(), From: uint32(counted.Batches), Limit: 256}
-		page, err := askForPage(ctx, poll.Index+counted.Batches, p.direct.ListBatches, request)
-		if err != nil {
-			p.log.Troublef("listing the ballots of poll %d: %v", poll.Index, err)
-			return
-		}
-		if len(page.GetBatches()) == 0 {
-			p.log.Add(history.Event{Counted: &counted})
-			return
-		}
-		for _, batch := range page.GetBatches() {
-			counted.Batches++
-			for _, entry := range batch.GetCertificate().GetEntries() {
-				if slices.Contains(batch.GetSkipped(), entry.GetSerial()) {
-					continue
-				}
-				if p.log.FromMs(batch.GetTimeMs()) >= poll.Closes {
-					counted.AfterClose++
-				}
-				counted.Serials = append(counted.Serials, int(entry.GetSerial()))
-				counted.Ballots = append(counted.Ballots, history.Short(entry.GetBallotDigest()))
-			}
-		}
-	}
-}
-
 func (p *player) audit(ctx context.Context, poll *plan.Poll) {
 	job := p.tracker.Job(poll.Index)
 	if job.GetFinal() == nil || time.Since(time.UnixMilli(job.GetFinal().GetTimeMs())) > p.network.Genesis.Retention() {

@@ -68,6 +68,7 @@ func (p *player) balances(ctx context.Context) (*history.Balances, error) {
 	if err != nil {
 		return nil, fmt.Errorf("reading balances: %w", err)
 	}
+	balances.EachKeeper = p.charges.eachKeeper
 	return balances, nil
 }
 

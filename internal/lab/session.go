@@ -19,6 +19,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/lab/track"
 	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
 	"github.com/quorumglass/quorumglass/internal/net/transport"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
@@ -69,6 +70,7 @@ func (s *session) open(dir string, address func(*devnet.Node) (string, error)) (
 	s.network, err = devnet.New(devnet.Config{
 		Binary: s.Binary, Dir: dir, Retention: s.Retention, Address: address, Flags: s.flags,
 		Profile: w.Profile, Ledgers: w.Network.Ledgers, Gateways: w.Network.Gateways, Stakes: s.plan.Stakes(),
+		Edition: uint32(w.Network.FoundedIn()), Shards: w.Network.Shards,
 		Cores: s.nodeCores, Priced: true, FoundFlags: append(s.priceFlags(), "--signers", strconv.Itoa(w.Network.Quorum())),
 	})
 	if err != nil {
@@ -76,6 +78,9 @@ func (s *session) open(dir string, address func(*devnet.Node) (string, error)) (
 	}
 	for _, operator := range s.network.Operators {
 		s.names[string(operator.Identity)] = operator.Name
+	}
+	for i, keeper := range s.paidKeepers() {
+		s.names[string(keeper)] = fmt.Sprint("keeper-", i+1)
 	}
 	s.registrar = s.deriveKey("registrar")
 	s.requesters = make([]ed25519.PrivateKey, len(s.plan.Polls))
@@ -85,6 +90,16 @@ func (s *session) open(dir string, address func(*devnet.Node) (string, error)) (
 		s.names[string(keyfile.Public(s.requesters[i]))] = name
 	}
 	return nil
+}
+
+// paidKeepers returns the accounts that get a part of each poll's charge.
+func (s *session) paidKeepers() (accounts [][]byte) {
+	if g := s.network.Genesis; g.Edition >= genesis.BoxEdition {
+		for _, replica := range g.Replicas {
+			accounts = append(accounts, replica.Keeper)
+		}
+	}
+	return accounts
 }
 
 // deriveKey gives every machine the same key from the network's folder. The
@@ -162,6 +177,9 @@ func (s *session) relayConfig() (relay.Config, error) {
 	var links int
 	for _, node := range s.local {
 		links += len(s.network.Ledgers)
+		if node.Kind != devnet.Operator {
+			links += len(s.network.Boxes)
+		}
 		if node.Kind != devnet.Ledger {
 			links += len(s.network.Gateways)
 		}
@@ -186,10 +204,17 @@ func (s *session) begin(part string, start time.Time) {
 	run := history.Run{
 		Part: part, Start: history.NewClock(start).Start, Workload: s.plan.Workload,
 		DrawCharge: g.DrawCharge, DrawWindow: float64(g.DrawWindowMs) / 1000,
-		AwayAfter: float64(g.AwayAfterMs) / 1000, Retention: g.Retention().Seconds(),
+		AwayAfter: float64(g.AwayAfterMs) / 1000, Retention: g.Retention().Seconds(), Edition: int(g.Edition),
+	}
+	for _, keeper := range s.paidKeepers() {
+		run.Keepers = append(run.Keepers, s.names.Of(keeper))
 	}
 	for _, node := range s.network.Nodes() {
-		run.Nodes = append(run.Nodes, history.Node{Name: node.Name, Kind: string(node.Kind), Host: hostOf(node)})
+		entry := history.Node{Name: node.Name, Kind: string(node.Kind), Host: hostOf(node)}
+		if node.Kind == devnet.Box {
+			entry.Shard = node.Index / len(s.network.Ledgers)
+		}
+		run.Nodes = append(run.Nodes, entry)
 	}
 	s.log = history.NewLog(s.History, run)
 }

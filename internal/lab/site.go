@@ -59,7 +59,7 @@ func newSite(s *session) *site {
 	site.meter.NodeCores = s.nodeCores
 	local := map[*devnet.Node]*process{}
 	for _, node := range s.local {
-		metered := &usage.Process{Name: node.Name, Kind: string(node.Kind), DataDir: node.DataDir, Pid: node.Pid, PastCPU: node.PastCPU}
+		metered := &usage.Process{Name: node.Name, Kind: string(node.Kind), DataDir: node.DataDir, BoxDir: s.boxDir(node), Pid: node.Pid, PastCPU: node.PastCPU}
 		local[node] = &process{Node: node, site: site, metered: metered}
 		site.meter.Add(metered)
 		site.watched = append(site.watched, local[node])
@@ -78,8 +78,7 @@ func newSite(s *session) *site {
 
 	config := faults.Config{Plan: s.plan, Relay: s.relay, Ledger: s.direct, Tracker: s.tracker, Log: s.log}
 	for _, node := range s.network.Nodes() {
-		target := &faults.Node{Name: node.Name, Kind: string(node.Kind), Address: node.Address, MemberAddress: node.MemberAddress, Identity: node.Identity, DataDir: node.DataDir}
-		target.MemberAddress = node.MemberAddress
+		target := &faults.Node{Name: node.Name, Kind: string(node.Kind), Address: node.Address, MemberAddress: node.MemberAddress, Identity: node.Identity, DataDir: node.DataDir, BoxDir: s.boxDir(node)}
 		if local[node] != nil {
 			target.Process = local[node]
 		}
@@ -87,6 +86,14 @@ func newSite(s *session) *site {
 	}
 	site.injector = faults.New(config)
 	return site
+}
+
+// boxDir returns the folder of the box inside a node, if there is one.
+func (s *session) boxDir(node *devnet.Node) string {
+	if s.network.Genesis.Edition < workload.BoxEdition || len(s.network.Boxes) > 0 {
+		return ""
+	}
+	return node.BoxDir
 }
 
 // run delivers faults and measures until ctx ends, and then heals the network.

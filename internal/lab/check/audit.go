@@ -9,7 +9,7 @@ import (
 // audit checks that the ballots were kept, unless more disks were lost than
 // they are promised to survive.
 func (j *judge) audit(p *Poll) {
-	switch audit := p.Audit; {
+	switch audit, kept := p.Audit, j.custodyOf(p); {
 	case audit == nil:
 		if !p.Spared && j.lastSighting-*p.Record.Ended < j.history.Run.Retention {
 			j.violateIn(p, KeptBallots, "was not audited")
@@ -17,8 +17,8 @@ func (j *judge) audit(p *Poll) {
 	case audit.Verdict == history.AuditOK:
 	case audit.Verdict != history.AuditUnavailable:
 		j.violateIn(p, KeptBallots, "has the audit verdict %q: %s", audit.Verdict, audit.Detail)
-	case audit.To-*p.Record.Ended < j.history.Run.Retention && j.disksLostAtOnce(p) <= survivable(p.Group.Threshold):
-		j.violateIn(p, KeptBallots, "lost no more than %d members' disks at once, and yet: %s", j.disksLostAtOnce(p), audit.Detail)
+	case audit.To-*p.Record.Ended < j.history.Run.Retention && j.disksLostAtOnce(p) <= kept.survives:
+		j.violateIn(p, KeptBallots, "lost no more than %d %s' disks at once, and yet: %s", j.disksLostAtOnce(p), kept.kind, audit.Detail)
 	}
 }
 
@@ -30,16 +30,17 @@ func survivable(threshold int) int {
 	return 0
 }
 
-// disksLostAtOnce is the most members whose pieces were missing together. A wiped
+// disksLostAtOnce is the most members or boxes whose ballots were missing together. A wiped
 // disk is missing until it has had time to be repaired, with enough members in
 // reach. One that the audit could not reach is missing from when it was last seen.
 func (j *judge) disksLostAtOnce(p *Poll) int {
 	if p.Record.Keyed == nil {
 		return 0
 	}
-	gone := make([]spans, len(p.Record.Committee))
+	kept := j.custodyOf(p)
+	gone := make([]spans, len(kept.nodes))
 	helpers := []spans{j.quorum}
-	for i, member := range p.Record.Committee {
+	for i, member := range kept.nodes {
 		for _, down := range j.live[member].complement() {
 			if down.From <= p.Audit.To && down.To >= p.Audit.From {
 				gone[i] = append(gone[i], down)
@@ -51,10 +52,10 @@ func (j *judge) disksLostAtOnce(p *Poll) int {
 	// while so few are out of reach or unrepaired that their loss would be survived.
 	allInReach := intersection(helpers...)
 	useless := j.withWipes(p, gone, allInReach)
-	for i, member := range p.Record.Committee {
+	for i, member := range kept.nodes {
 		useless[i] = union(useless[i], j.live[member].complement())
 	}
-	enough := intersection(j.quorum, atLeast(survivable(p.Group.Threshold)+1, useless...).complement())
+	enough := intersection(j.quorum, atLeast(kept.survives+1, useless...).complement())
 	missing := j.withWipes(p, gone, union(allInReach, enough))
 	most := 0
 	for len(atLeast(most+1, missing...)) > 0 {
@@ -67,7 +68,7 @@ func (j *judge) disksLostAtOnce(p *Poll) int {
 // its disk until it has been up for long enough while repairs were possible.
 func (j *judge) withWipes(p *Poll, gone []spans, possible spans) []spans {
 	missing := slices.Clone(gone)
-	for i, member := range p.Record.Committee {
+	for i, member := range j.custodyOf(p).nodes {
 		repairing := intersection(possible, j.live[member])
 		for _, fault := range j.faults[member] {
 			if fault.Do.LosesData() && fault.From > *p.Record.Keyed && fault.From < p.Audit.To {

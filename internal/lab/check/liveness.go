@@ -23,6 +23,9 @@ type liveness struct {
 	quorum      spans
 	ledgerWhole spans // no fault on any replica
 	someGateway spans
+
+	// shards has the boxes that run apart, by shard.
+	shards map[int][]string
 }
 
 func spanOf(fault history.Fault) Span {
@@ -33,7 +36,7 @@ func spanOf(fault history.Fault) Span {
 }
 
 func newLiveness(h *history.History) *liveness {
-	l := &liveness{faults: map[string][]history.Fault{}, live: map[string]spans{}, troubled: map[string]spans{}}
+	l := &liveness{faults: map[string][]history.Fault{}, live: map[string]spans{}, troubled: map[string]spans{}, shards: map[int][]string{}}
 	for _, fault := range h.Faults {
 		for _, node := range fault.Nodes {
 			l.faults[node] = append(l.faults[node], fault)
@@ -42,6 +45,9 @@ func newLiveness(h *history.History) *liveness {
 	byKind := map[string][]string{}
 	for _, node := range h.Run.Nodes {
 		byKind[node.Kind] = append(byKind[node.Kind], node.Name)
+		if node.Kind == history.Box {
+			l.shards[node.Shard] = append(l.shards[node.Shard], node.Name)
+		}
 		l.live[node.Name] = l.struck(node.Name, func(do workload.Action) bool { return do != workload.Slow }).complement()
 	}
 	var ledgerFaults []spans
@@ -170,7 +176,7 @@ func responsive(set spans, window Span) bool {
 // after the whole of its window.
 func (l *liveness) members(committee []string, t task) (owed, possible int) {
 	for _, member := range committee {
-		inReach := intersection(l.live[member], l.quorum)
+		inReach := intersection(l.live[member], t.quorum)
 		longEnough := inReach.within(Span{t.begins, t.window.To}) >= owedAfter-tolerance
 		if longEnough || inReach.within(t.window) >= t.window.length()-tolerance {
 			owed++

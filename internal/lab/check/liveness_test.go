@@ -14,7 +14,8 @@ func TestADealingIsOwedInAWindowOfAnyLength(t *testing.T) {
 		h := w.history()
 		p := History(h).Polls[0]
 		p.Record.Failure = ledgerUnavailable
-		if owed, _ := newLiveness(h).members(p.Record.Committee, p.keyGen()); owed != 10 {
+		j := &judge{Judgement: Judgement{liveness: newLiveness(h)}}
+		if owed, _ := j.members(p.Record.Committee, j.keyGen(p)); owed != 10 {
 			t.Errorf("with %v s left, %d live members of 10 owed a dealing", left, owed)
 		}
 	}

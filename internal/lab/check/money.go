@@ -33,12 +33,15 @@ func (j *judge) payment(p *Poll) {
 // balances checks that the money moved as the records say, and in no other way.
 func (j *judge) balances() {
 	var before, after, chargedBefore, charged map[string]uint64
+	var eachKeeper uint64
 	for _, balances := range j.history.Balances {
 		if balances.Final {
 			after, charged = balances.Accounts, balances.Charged
+			eachKeeper += balances.EachKeeper
 			j.charges(balances)
 		} else {
 			before, chargedBefore = balances.Accounts, balances.Charged
+			eachKeeper -= balances.EachKeeper
 		}
 	}
 	if len(before) == 0 || len(after) == 0 {
@@ -46,6 +49,9 @@ func (j *judge) balances() {
 		return
 	}
 	want := maps.Clone(before)
+	for _, keeper := range j.history.Run.Keepers {
+		want[keeper] += eachKeeper
+	}
 	for account, amount := range charged {
 		want[account] -= amount - chargedBefore[account]
 	}
@@ -70,7 +76,8 @@ func (j *judge) balances() {
 }
 
 // charges checks that a requester was charged once for each poll, and at least for the
-// draw. The balances alone would pass any charges that the log owns up to.
+// draw, and that the keepers' part came out of the rest.
+// The balances alone would pass any charges that the log owns up to.
 func (j *judge) charges(final history.Balances) {
 	polls := map[string]uint64{}
 	for _, p := range j.Polls {
@@ -78,10 +85,15 @@ func (j *judge) charges(final history.Balances) {
 			polls[p.Request.Account]++
 		}
 	}
+	var forRoom uint64
 	for _, account := range slices.Sorted(maps.Keys(polls)) {
 		amount, times := final.Charged[account], final.TimesCharged[account]
+		forRoom += amount - min(amount, times*j.history.Run.DrawCharge)
 		if times != polls[account] || amount < times*j.history.Run.DrawCharge {
 			j.violate(FeeOnce, "%s was charged %d times, %d in all, for %d polls", account, times, amount, polls[account])
 		}
+	}
+	if paid := final.EachKeeper * uint64(len(j.history.Run.Keepers)); paid > forRoom {
+		j.violate(FeeOnce, "the keepers were paid %d, out of charges for room of %d", paid, forRoom)
 	}
 }

@@ -27,11 +27,13 @@ type task struct {
 	begins  float64
 	timeout string // the failure that it ends in
 	answers []history.Contribution
+	// quorum is when the ledger could do its part, and whole when no fault hindered that.
+	quorum, whole spans
 }
 
-func (p *Poll) keyGen() task {
+func (j *judge) keyGen(p *Poll) task {
 	drawn := *p.Record.Drawn
-	return task{"key", Span{drawn, min(drawn+p.Group.Windows.KeyGen, p.Closes)}, drawn, keyGenTimeout, p.Record.Dealings}
+	return task{"key", Span{drawn, min(drawn+p.Group.Windows.KeyGen, p.Closes)}, drawn, keyGenTimeout, p.Record.Dealings, j.quorum, j.ledgerWhole}
 }
 
 func (j *judge) decryption(p *Poll) task {
@@ -39,7 +41,7 @@ func (j *judge) decryption(p *Poll) task {
 	if p.Record.Sealed != nil {
 		begins = min(begins, *p.Record.Sealed)
 	}
-	return task{"decryption", Span{p.Closes, p.Deadline()}, begins, decryptionTimeout, p.Record.Shares}
+	return task{"decryption", Span{p.Closes, p.Deadline()}, begins, decryptionTimeout, p.Record.Shares, j.quorumFor(p), j.wholeFor(p)}
 }
 
 // outcome checks promise 4: the poll went as far as its live members could take
@@ -48,13 +50,13 @@ func (j *judge) outcome(p *Poll) {
 	r := p.Record
 	before := len(j.Violations)
 	if r.Drawn != nil && r.Keyed != nil {
-		j.finished(p, p.keyGen())
+		j.finished(p, j.keyGen(p))
 	}
 	switch {
 	case r.Drawn == nil:
 		j.failedToDraw(p)
 	case r.Keyed == nil:
-		j.failedIn(p, p.keyGen())
+		j.failedIn(p, j.keyGen(p))
 	case len(p.Acknowledged) < p.Group.MinBallots || (len(p.Acknowledged) == 0 && lackedBallots(r)):
 		if r.Failure == committeeUnreachable && r.Sealed != nil {
 			j.namesTheUnreachable(p)
@@ -99,10 +101,10 @@ func (j *judge) failedIn(p *Poll, t task) {
 	switch {
 	case r.Failure == t.timeout:
 		j.namesTheAbsent(p, t)
-		if j.quorum.within(t.window) == 0 && t.window.length() > failWithin {
+		if t.quorum.within(t.window) == 0 && t.window.length() > failWithin {
 			j.violateIn(p, Timeliness, "blames its members for a %s window in which the ledger had no quorum", t.name)
 		}
-	case r.Failure != ledgerUnavailable || j.ledgerWhole.covers(Span{t.window.From - failWithin, t.window.To}):
+	case r.Failure != ledgerUnavailable || t.whole.covers(Span{t.window.From - failWithin, t.window.To}):
 		j.violateIn(p, Timeliness, "missed its %s window, and ended as %s %s", t.name, r.Stage, r.Failure)
 	case len(r.Absent) > 0:
 		j.violateIn(p, Timeliness, "blames %v for the ledger's outage", r.Absent)
@@ -123,6 +125,9 @@ func (j *judge) namesTheAbsent(p *Poll, t task) {
 // to have stopped it, and only such as were under a fault while it took ballots.
 func (j *judge) namesTheUnreachable(p *Poll) {
 	r := p.Record
+	if j.history.Run.Boxed() {
+		j.violateIn(p, Timeliness, "blames its committee, which takes no ballots")
+	}
 	if distinct(r.Absent) <= p.Group.Committee-p.Group.Threshold {
 		j.violateIn(p, Timeliness, "blames its committee, and names only %v", r.Absent)
 	}

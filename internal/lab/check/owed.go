@@ -14,7 +14,7 @@ const (
 	earlyBy, earlyRoundTrips = 1.0, 4
 	earlyByIfStruck          = 3.0
 	// A chance is leastChance of a working network, and a second more for each
-	// backlogPerSecond ballots that were sent while it did not work.
+	// backlogPerSecond ballots, for each shard, that were sent while it did not work.
 	leastChance, backlogPerSecond = 3.0, 2000.0
 	// The network does not yet work for warmUp after a part of it returns.
 	warmUp = 2.0
@@ -45,11 +45,6 @@ func (j *judge) owedReceipts(p *Poll) {
 		}
 	}
 	j.violateAll(p, Receipts, &lost)
-}
-
-// able returns when the ledger had a quorum and the poll a threshold of live members.
-func (j *judge) able(p *Poll) spans {
-	return intersection(j.quorum, j.anyOf(p.Group.Threshold, p.Record.Committee))
 }
 
 func (j *judge) cameInTime(p *Poll, cast history.Cast) bool {
@@ -90,7 +85,8 @@ func (j *judge) hadItsChance(p *Poll, cast history.Cast, works spans) bool {
 			backlog += j.sentIn(Span{outage.From, min(outage.To, window.To)})
 		}
 	}
-	return worksForIt.within(window) >= leastChance+float64(backlog)/backlogPerSecond
+	shards := float64(max(1, len(j.shards)))
+	return worksForIt.within(window) >= leastChance+float64(backlog)/backlogPerSecond/shards
 }
 
 // strandedAt returns when the network stopped working for a ballot for good: when

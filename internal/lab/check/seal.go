@@ -58,18 +58,17 @@ func (j *judge) seal(p *Poll) {
 		}
 	case *r.Sealed < p.Closes-tolerance:
 		j.violateIn(p, Timeliness, "was sealed at %.3f s, before its closing time of %.3f s", *r.Sealed, p.Closes)
-	case r.CutShort && !j.faultedBeforeSeal(p) && !j.overloaded(p):
-		j.violateIn(p, Receipts, "was cut short, with no fault and no overload")
+	case r.Warns() && !j.faultedBeforeSeal(p) && !j.overloaded(p):
+		j.violateIn(p, Receipts, "was cut short, with no fault and no overload; its seal names %+v", r.Warnings)
 	}
 }
 
-// faultedBeforeSeal reports whether a replica, a gateway or a member of the poll
+// faultedBeforeSeal reports whether a node that takes the poll's ballots
 // was under a fault between its request and its seal.
 func (j *judge) faultedBeforeSeal(p *Poll) bool {
 	life := Span{p.Record.Requested, *p.Record.Sealed}
 	return slices.ContainsFunc(j.history.Run.Nodes, func(node history.Node) bool {
-		serves := node.Kind != history.Operator || slices.Contains(p.Record.Committee, node.Name)
-		return serves && union(j.struck(node.Name, anyFault), j.troubled[node.Name]).touches(life)
+		return j.takesBallots(p, node) && union(j.struck(node.Name, anyFault), j.troubled[node.Name]).touches(life)
 	})
 }
 

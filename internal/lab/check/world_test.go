@@ -61,6 +61,9 @@ func answers(members []string, at float64) (all []history.Contribution) {
 
 var replicas = []string{"replica-1", "replica-2", "replica-3"}
 
+// The poll's shard has the first three.
+var boxes = []string{"box-1", "box-2", "box-3", "box-4", "box-5", "box-6"}
+
 var gateways = []string{"gateway-1", "gateway-2", "gateway-3"}
 
 func newWorld(t *testing.T) *world {
@@ -163,6 +166,10 @@ func (w *world) history() *history.History {
 		for _, name := range names {
 			h.Run.Nodes = append(h.Run.Nodes, history.Node{Name: name, Kind: kind})
 		}
+	}
+	h.Run.Edition = w.workload.Network.FoundedIn()
+	for i, name := range boxes[:3*w.workload.Network.Shards] {
+		h.Run.Nodes = append(h.Run.Nodes, history.Node{Name: name, Kind: history.Box, Shard: i / 3})
 	}
 	record, counted := w.record, history.Counted{}
 	counts := make([]uint64, 3)

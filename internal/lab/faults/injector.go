@@ -76,7 +76,7 @@ func (in *Injector) Begin(do workload.Action, nodes ...*Node) *Fault {
 	return in.begin(history.Fault{Do: do}, nodes, nil)
 }
 
-func (in *Injector) begin(record history.Fault, nodes []*Node, oldData map[*Node]*mirror) *Fault {
+func (in *Injector) begin(record history.Fault, nodes []*Node, oldData map[*Node]mirrors) *Fault {
 	f := &Fault{injector: in, record: record}
 	local := localOf(nodes)
 	for _, node := range local {

@@ -42,6 +42,8 @@ type Node struct {
 	// Process is nil for a node on another machine.
 	Process Process
 	DataDir string
+	// BoxDir, if set, is the folder of the box inside a replica. It shares DataDir's fate.
+	BoxDir string
 
 	mu           sync.Mutex
 	dead, frozen int // how many faults keep it so
@@ -50,7 +52,7 @@ type Node struct {
 
 // begin puts a local node under a fault, other than a cut, and returns what ends
 // it. A rollback needs the snapshot to go back to.
-func (n *Node) begin(do workload.Action, oldData *mirror) (end func() error, err error) {
+func (n *Node) begin(do workload.Action, oldData mirrors) (end func() error, err error) {
 	switch {
 	case do.EndsProcess():
 		return n.revive, n.kill(do, oldData)
@@ -62,7 +64,7 @@ func (n *Node) begin(do workload.Action, oldData *mirror) (end func() error, err
 	}
 }
 
-func (n *Node) kill(do workload.Action, oldData *mirror) error {
+func (n *Node) kill(do workload.Action, oldData mirrors) error {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.dead++
@@ -71,19 +73,35 @@ func (n *Node) kill(do workload.Action, oldData *mirror) error {
 	if !do.LosesData() {
 		return nil
 	}
+	var errs []error
+	for _, folder := range n.folders() {
+		errs = append(errs, lose(folder, do, oldData[folder]))
+	}
+	return errors.Join(errs...)
+}
+
+func (n *Node) folders() []string {
+	if n.BoxDir == "" {
+		return []string{n.DataDir}
+	}
+	return []string{n.DataDir, n.BoxDir}
+}
+
+// lose empties a dead node's folder, or rolls it back.
+func lose(folder string, do workload.Action, oldData *mirror) error {
 	// Deleting gigabytes takes a while, so the folder is only set aside here.
-	trash, err := n.folderBeside("lost-")
+	trash, err := folderBeside(folder, "lost-")
 	if err != nil {
 		return err
 	}
 	lost := filepath.Join(trash, "data")
-	if err := os.Rename(n.DataDir, lost); err != nil && !errors.Is(err, os.ErrNotExist) {
+	if err := os.Rename(folder, lost); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
 	go os.RemoveAll(trash)
 	switch {
 	case do == workload.Wipe:
-		return os.Mkdir(n.DataDir, 0o700)
+		return os.Mkdir(folder, 0o700)
 	case oldData == nil:
 		return errors.New("there is no snapshot to go back to")
 	}
@@ -98,9 +116,9 @@ func (n *Node) lastKilled() time.Time {
 	return n.killedAt
 }
 
-// folderBeside makes a folder from or to which the data folder can be renamed.
-func (n *Node) folderBeside(prefix string) (string, error) {
-	parent := filepath.Dir(n.DataDir)
+// folderBeside makes a folder from or to which another can be renamed.
+func folderBeside(folder, prefix string) (string, error) {
+	parent := filepath.Dir(folder)
 	if err := os.MkdirAll(parent, 0o700); err != nil { // a gateway has no folder at all
 		return "", err
 	}

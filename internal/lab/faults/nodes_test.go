@@ -33,7 +33,7 @@ func newNode(t *testing.T) (*Node, *fakeProcess) {
 	return node, process
 }
 
-func begin(t *testing.T, node *Node, do workload.Action, oldData *mirror) func() error {
+func begin(t *testing.T, node *Node, do workload.Action, oldData mirrors) func() error {
 	t.Helper()
 	end, err := node.begin(do, oldData)
 	if err != nil {
@@ -59,7 +59,7 @@ func TestOverlappingFaultsCompose(t *testing.T) {
 	}
 }
 
-func snapshotOf(node *Node) (*mirror, error) {
+func snapshotOf(node *Node) (mirrors, error) {
 	m, err := node.mirror()
 	if err != nil {
 		return nil, err
@@ -83,8 +83,8 @@ func TestASnapshotKeepsNothingOfWhatItsMirrorSawEarlier(t *testing.T) {
 	put("sub/log", "later")
 
 	_, err := node.snapshot(m)
-	paths, _ := filepath.Glob(filepath.Join(m.to, "sub", "*"))
-	if text, _ := os.ReadFile(filepath.Join(m.to, "sub/log")); err != nil || len(paths) != 1 || string(text) != "later" {
+	paths, _ := filepath.Glob(filepath.Join(m[node.DataDir].to, "sub", "*"))
+	if text, _ := os.ReadFile(filepath.Join(m[node.DataDir].to, "sub/log")); err != nil || len(paths) != 1 || string(text) != "later" {
 		t.Errorf("the snapshot has %v, and the log says %q; the error is %v", paths, text, err)
 	}
 }
@@ -118,10 +118,32 @@ func TestRollbackAndWipe(t *testing.T) {
 	}
 }
 
+func TestAReplicasBoxLosesItsDataToo(t *testing.T) {
+	node, _ := newNode(t)
+	node.BoxDir = node.DataDir + "-box"
+	ballots := filepath.Join(node.BoxDir, "ballots")
+	os.Mkdir(node.BoxDir, 0o700)
+	os.WriteFile(ballots, []byte("old"), 0o600)
+	old, err := snapshotOf(node)
+	if err != nil {
+		t.Fatal(err)
+	}
+	os.WriteFile(ballots, []byte("newer"), 0o600)
+
+	begin(t, node, workload.Rollback, old)()
+	if text, err := os.ReadFile(ballots); string(text) != "old" {
+		t.Errorf("after a rollback the box has %q; the error is %v", text, err)
+	}
+	begin(t, node, workload.Wipe, nil)()
+	if entries, err := os.ReadDir(node.BoxDir); err != nil || len(entries) > 0 {
+		t.Errorf("after a wipe the box has %v; the error is %v", entries, err)
+	}
+}
+
 func TestANodeWithNoFolderCanLoseIt(t *testing.T) {
 	for _, do := range []workload.Action{workload.Wipe, workload.Rollback} {
 		node := &Node{Process: &fakeProcess{"running"}, DataDir: filepath.Join(t.TempDir(), "gateway-1", "data")}
-		var old *mirror
+		var old mirrors
 		if do == workload.Rollback {
 			old, _ = snapshotOf(node)
 		}
@@ -155,7 +177,7 @@ func TestAReplicasLargeFilesAreNotCopiedUntilTheRollback(t *testing.T) {
 	os.WriteFile(log, early, 0o600)
 	first, _ := snapshotOf(node)
 	live, _ := os.Stat(log)
-	if kept, _ := os.Stat(filepath.Join(first.to, "db/log")); !os.SameFile(live, kept) {
+	if kept, _ := os.Stat(filepath.Join(first[node.DataDir].to, "db/log")); !os.SameFile(live, kept) {
 		t.Error("the snapshot has a copy")
 	}
 	os.WriteFile(log, late, 0o600)
@@ -165,7 +187,7 @@ func TestAReplicasLargeFilesAreNotCopiedUntilTheRollback(t *testing.T) {
 
 	// Going back to the one must not spoil the other.
 	for i, want := range [][]byte{early, late} {
-		begin(t, node, workload.Rollback, []*mirror{first, second}[i])()
+		begin(t, node, workload.Rollback, []mirrors{first, second}[i])()
 		grown, _ := os.ReadFile(log)
 		deleted, _ := os.ReadFile(gone)
 		if !bytes.Equal(grown, want) || !bytes.Equal(deleted, early) {

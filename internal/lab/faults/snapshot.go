@@ -23,14 +23,39 @@ const (
 	stopWithin = 2 * time.Second
 )
 
-// mirror begins a copy of the node's data folder.
-func (n *Node) mirror() (*mirror, error) {
-	to, err := n.folderBeside("old-")
-	return &mirror{from: n.DataDir, to: to, copied: map[string]version{}}, err
+// mirrors has a copy of each of a node's folders, by the folder's path.
+type mirrors map[string]*mirror
+
+// mirror begins a copy of the node's data.
+func (n *Node) mirror() (mirrors, error) {
+	m := mirrors{}
+	for _, folder := range n.folders() {
+		to, err := folderBeside(folder, "old-")
+		if err != nil {
+			return nil, err
+		}
+		m[folder] = &mirror{from: folder, to: to, copied: map[string]version{}}
+	}
+	return m, nil
+}
+
+func (m mirrors) pass() error {
+	var errs []error
+	for _, one := range m {
+		errs = append(errs, one.pass())
+	}
+	return errors.Join(errs...)
+}
+
+// discard deletes the copies that were not used. One that was has been renamed.
+func (m mirrors) discard() {
+	for _, one := range m {
+		os.RemoveAll(one.to)
+	}
 }
 
 // warm copies while the node runs. Files come and go under it, and the snapshot makes that good.
-func (m *mirror) warm() {
+func (m mirrors) warm() {
 	for range warmPasses {
 		m.pass()
 	}
@@ -39,7 +64,7 @@ func (m *mirror) warm() {
 // snapshot makes a mirror of the node's data folder what a crash at this instant
 // would have left. The node is frozen meanwhile, for the time that is returned,
 // which is short if the mirror is warm.
-func (n *Node) snapshot(m *mirror) (frozen time.Duration, err error) {
+func (n *Node) snapshot(m mirrors) (frozen time.Duration, err error) {
 	start := time.Now()
 	n.freeze()
 	defer n.thaw()

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math"
-	"os"
 	"slices"
 	"time"
 
@@ -50,12 +49,12 @@ func (in *Injector) play(ctx context.Context, s *plan.Strike) {
 }
 
 func (in *Injector) deliver(ctx context.Context, s *plan.Strike) (*Fault, error) {
-	var oldData map[*Node]*mirror
+	var oldData map[*Node]mirrors
 	if s.Do == workload.Rollback {
 		oldData = in.snapshots(ctx, s)
 		defer func() {
 			for _, unused := range oldData {
-				go os.RemoveAll(unused.to) // one that was used has been renamed
+				go unused.discard()
 			}
 		}()
 	}
@@ -130,13 +129,13 @@ func (in *Injector) holdPublishing(ctx context.Context, poll int) (id uint64, er
 
 // snapshots copies, age seconds ahead of a rollback, the data folder of every
 // local node that it may strike.
-func (in *Injector) snapshots(ctx context.Context, s *plan.Strike) map[*Node]*mirror {
+func (in *Injector) snapshots(ctx context.Context, s *plan.Strike) map[*Node]mirrors {
 	if !in.Log.Sleep(ctx, max(0, s.Expected-s.Age)) {
 		return nil
 	}
-	mirrors := in.warm(localOf(in.candidates(s)))
+	copies := in.warm(localOf(in.candidates(s)))
 	// One at a time, so that the copying never costs the ledger its quorum.
-	for node, m := range mirrors {
+	for node, m := range copies {
 		if ctx.Err() != nil {
 			break
 		}
@@ -146,12 +145,12 @@ func (in *Injector) snapshots(ctx context.Context, s *plan.Strike) map[*Node]*mi
 			in.Log.Add(history.Event{Fault: &history.Fault{Do: workload.Pause, Nodes: []string{node.Name}, From: now - frozen.Seconds(), To: &now}})
 		}
 	}
-	return mirrors
+	return copies
 }
 
 // warm makes mirrors of the nodes that are nearly up to date.
-func (in *Injector) warm(nodes []*Node) map[*Node]*mirror {
-	mirrors := map[*Node]*mirror{}
+func (in *Injector) warm(nodes []*Node) map[*Node]mirrors {
+	copies := map[*Node]mirrors{}
 	var group errgroup.Group
 	group.SetLimit(warmingAtOnce)
 	for _, node := range nodes {
@@ -160,11 +159,11 @@ func (in *Injector) warm(nodes []*Node) map[*Node]*mirror {
 			in.complain(err)
 			continue
 		}
-		mirrors[node] = m
+		copies[node] = m
 		group.Go(func() error { m.warm(); return nil })
 	}
 	group.Wait()
-	return mirrors
+	return copies
 }
 
 // candidates returns the nodes that a strike may come to choose.
@@ -176,6 +175,17 @@ func (in *Injector) candidates(s *plan.Strike) []*Node {
 		return in.byKind[history.Operator][:1]
 	case workload.Gateway:
 		return draw(s, in.byKind[history.Gateway], s.Size(in.Plan.Workload.Network))
+	case workload.Box:
+		return draw(s, in.byKind[history.Box], s.Size(in.Plan.Workload.Network))
+	case workload.Shard:
+		return slices.Concat(draw(s, in.shards(), max(1, s.Count))...)
+	case workload.Keeper:
+		var nodes []*Node
+		// The same draw from each list gives the same keepers.
+		for _, list := range append(in.shards(), in.byKind[history.Ledger]) {
+			nodes = append(nodes, draw(s, list, max(1, s.Count))...)
+		}
+		return nodes
 	case workload.Committee, workload.Combiner:
 		if job := in.Tracker.Job(s.TargetPoll()); job.GetDrawn() != nil {
 			return in.committee(job)
@@ -231,8 +241,13 @@ func (in *Injector) committee(job *api.Job) []*Node {
 	return members
 }
 
-func draw(s *plan.Strike, candidates []*Node, n int) []*Node {
-	var drawn []*Node
+// shards returns the boxes of each, in the order of the replicas.
+func (in *Injector) shards() [][]*Node {
+	return slices.Collect(slices.Chunk(in.byKind[history.Box], len(in.byKind[history.Ledger])))
+}
+
+func draw[T any](s *plan.Strike, candidates []T, n int) []T {
+	var drawn []T
 	for _, i := range s.Draw(len(candidates), n) {
 		drawn = append(drawn, candidates[i])
 	}

@@ -46,7 +46,14 @@ type Run struct {
 	DrawWindow float64 `json:"draw_window"`
 	AwayAfter  float64 `json:"away_after"`
 	Retention  float64 `json:"retention"`
+	// Edition is that of the rules when the network was founded. Older histories have none.
+	Edition int `json:"edition,omitempty"`
+	// Keepers has the account of each replica's keeper, where keepers are paid.
+	Keepers []string `json:"keepers,omitempty"`
 }
+
+// Boxed reports whether boxes, and not members, took the run's ballots.
+func (r *Run) Boxed() bool { return r.Edition >= workload.BoxEdition }
 
 // End is the last line of a part that was not cut short.
 type End struct {
@@ -57,6 +64,7 @@ type End struct {
 // The kinds of process.
 const (
 	Ledger   = "ledger"
+	Box      = "box" // one that is not inside a replica
 	Gateway  = "gateway"
 	Operator = "operator"
 	Client   = "client" // the lab itself, with its relays
@@ -67,6 +75,8 @@ type Node struct {
 	Name string `json:"name"`
 	Kind string `json:"kind"`
 	Host string `json:"host,omitempty"`
+	// Shard is a box's, from 0.
+	Shard int `json:"shard,omitempty"`
 }
 
 // Request is the requester's call for a poll, retries included.
@@ -140,7 +150,8 @@ type Cast struct {
 type Try struct {
 	// Gateway is a node's name, or the URL of one that is not the network's.
 	Gateway string `json:"gateway"`
-	// Sent is when it was first sent the ballot, and InLine when it first said so.
+	// Sent is when it was first sent the ballot or its stub. InLine is when it first
+	// gave a ticket or, before edition 3, said "in line".
 	Sent   float64  `json:"sent"`
 	InLine *float64 `json:"in_line,omitempty"`
 	// Refusal is the last one that it gave, whether or not the voter believed it.
@@ -156,7 +167,7 @@ func (c *Cast) Try(gateway string, now float64) *Try {
 	return &c.Tries[i]
 }
 
-// WasInLine reports whether any gateway said that the ballot was in line.
+// WasInLine reports whether any gateway gave the ballot a ticket, or said that it was in line.
 func (c *Cast) WasInLine() bool {
 	return slices.ContainsFunc(c.Tries, func(try Try) bool { return try.InLine != nil })
 }
@@ -193,7 +204,8 @@ type Counted struct {
 	Poll    int      `json:"poll"`
 	Serials []int    `json:"serials"`
 	Ballots []string `json:"ballots"`
-	Batches int      `json:"batches"`
+	// Batches is the number of leaves that have any of them.
+	Batches int `json:"batches"`
 	// AfterClose is how many of them were counted at or after the close.
 	AfterClose int `json:"after_close,omitempty"`
 }
@@ -206,6 +218,8 @@ type Balances struct {
 	Charged map[string]uint64 `json:"charged,omitempty"`
 	// TimesCharged is in how many leaves.
 	TimesCharged map[string]uint64 `json:"times_charged,omitempty"`
+	// EachKeeper is how much of all charges the log had given to every keeper by then.
+	EachKeeper uint64 `json:"each_keeper,omitempty"`
 }
 
 // Verdict is what a full audit found.

@@ -19,7 +19,7 @@ func part(t *testing.T, name string, start time.Time, finish bool) string {
 	if err != nil {
 		t.Fatal(err)
 	}
-	nodes := []Node{{"operator-1", Operator, "east"}, {"operator-2", Operator, "west"}, {"operator-3", Operator, "east"}}
+	nodes := []Node{{Name: "operator-1", Kind: Operator, Host: "east"}, {Name: "operator-2", Kind: Operator, Host: "west"}, {Name: "operator-3", Kind: Operator, Host: "east"}}
 	var text bytes.Buffer
 	log := NewLog(&text, Run{Part: name, Start: start, Workload: w, Nodes: nodes})
 	log.Add(Event{Cast: &Cast{Receipt: name}})

@@ -15,6 +15,7 @@ type Record struct {
 	Job     uint64 `json:"job"`
 	Stage   string `json:"stage"`
 	Failure string `json:"failure,omitempty"`
+	Shard   int    `json:"shard,omitempty"`
 
 	Requested float64  `json:"requested"`
 	Drawn     *float64 `json:"drawn,omitempty"`
@@ -28,6 +29,8 @@ type Record struct {
 	Shares    []Contribution `json:"shares,omitempty"`
 	Ballots   int            `json:"ballots,omitempty"`
 	CutShort  bool           `json:"cut_short,omitempty"`
+	// Warnings name the gateways that, by the seal, may have shut voters out.
+	Warnings []Warning `json:"warnings,omitempty"`
 
 	Counts    []uint64 `json:"counts,omitempty"`
 	Withheld  []uint32 `json:"withheld,omitempty"`
@@ -37,6 +40,15 @@ type Record struct {
 	Refund    uint64   `json:"refund,omitempty"`
 	// Fingerprint covers every byte of a final record's milestones.
 	Fingerprint string `json:"fingerprint,omitempty"`
+}
+
+// Warning is what a seal holds against one gateway.
+type Warning struct {
+	Gateway     string `json:"gateway"` // its URL
+	Absent      bool   `json:"absent,omitempty"`
+	Unreachable bool   `json:"unreachable,omitempty"`
+	GivenUp     uint32 `json:"given_up,omitempty"`
+	Awaited     uint32 `json:"awaited,omitempty"`
 }
 
 // Contribution is a dealing or share that the ledger accepted.
@@ -59,6 +71,9 @@ const (
 
 // Final reports whether the record claims that it will never change.
 func (r *Record) Final() bool { return r.Stage == Complete || r.Stage == Failed }
+
+// Warns reports whether the seal says that voters may have been shut out.
+func (r *Record) Warns() bool { return r.CutShort || len(r.Warnings) > 0 }
 
 // Names maps public keys, as strings of bytes, to the names of their owners.
 type Names map[string]string
@@ -86,6 +101,7 @@ func Fingerprint(message proto.Message) string {
 func NewRecord(job *api.Job, clock Clock, names Names) Record {
 	r := Record{
 		Job:       job.GetId(),
+		Shard:     int(job.GetRequested().GetShard()),
 		Stage:     job.GetStage().Name(),
 		Requested: clock.FromMs(job.GetRequested().GetTimeMs()),
 		Drawn:     clock.reached(job.GetDrawn().GetTimeMs()),
@@ -102,6 +118,9 @@ func NewRecord(job *api.Job, clock Clock, names Names) Record {
 	}
 	for _, member := range job.GetDrawn().GetCommittee() {
 		r.Committee = append(r.Committee, names.Of(member.GetOperator()))
+	}
+	for _, t := range job.GetSealed().GetTroubles() {
+		r.Warnings = append(r.Warnings, Warning{t.GetUrl(), t.GetAbsent(), t.GetUnreachable(), t.GetGivenUp(), t.GetAwaited()})
 	}
 	for _, dealing := range job.GetDealings() {
 		r.Dealings = append(r.Dealings, Contribution{r.member(dealing.GetMember()), clock.FromMs(dealing.GetTimeMs())})
@@ -120,7 +139,7 @@ func NewRecord(job *api.Job, clock Clock, names Names) Record {
 	}
 	if r.Final() {
 		r.Fingerprint = Fingerprint(&api.Job{
-			Id: job.Id, Requested: job.Requested, Drawn: job.Drawn, Keyed: job.Keyed,
+			Id: job.Id, Requested: job.Requested, Drawn: job.Drawn, Keyed: job.Keyed, Moves: job.Moves,
 			Sealed: job.Sealed, Closed: job.Closed, Final: job.Final, Payment: job.Payment,
 		})
 	}

@@ -34,6 +34,8 @@ type Poll struct {
 	Extras struct{ Resent, Double, Invalid, Late int }
 
 	seed uint64
+	// spikeAt places a spike, from 0 for the start of the voting to 1 for its end.
+	spikeAt float64
 }
 
 // New makes the plan of a checked workload.
@@ -68,6 +70,7 @@ func newPoll(seed uint64, index int, group *workload.Group, rank int) *Poll {
 		earliest = min(p.Requested+group.Windows.KeyGen, latest)
 	}
 	p.Closes = instant(random, earliest, latest)
+	p.spikeAt = stream(seed, "spike", index).Float64()
 
 	// Rounding at random keeps the shares right over many small polls.
 	extras := func(share float64) int { return int(share*float64(p.Voters) + random.Float64()) }

@@ -106,3 +106,28 @@ func TestVotesAreLopsided(t *testing.T) {
 		t.Errorf("the votes are %v", votes)
 	}
 }
+
+func TestASpikeIsOneMinuteThatTheSeedDraws(t *testing.T) {
+	spike := func(seed uint64) (from, share float64) {
+		w := load(t, "full-poll")
+		w.Seed, w.Polls[0].Arrival = seed, workload.Spike
+		w.Polls[0].Requested, w.Polls[0].Closes = workload.Range{0, 0}, workload.Range{6000, 6000}
+		poll := New(w).Polls[0]
+		var times []float64
+		for _, s := range poll.Submissions()[:poll.Voters] {
+			times = append(times, s.Time(0, 6000))
+		}
+		slices.Sort(times)
+		for i, at := range times {
+			end, _ := slices.BinarySearch(times, at+60)
+			if part := float64(end-i) / float64(len(times)); part > share {
+				from, share = at, part
+			}
+		}
+		return from, share
+	}
+	from, share := spike(1)
+	if other, _ := spike(2); math.Abs(share-0.9) > 0.01 || math.Abs(from-other) < 60 {
+		t.Errorf("the busiest minute is from %.0f s, with %.3f of the voters; with another seed, from %.0f s", from, share, other)
+	}
+}

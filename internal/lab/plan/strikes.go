@@ -72,6 +72,10 @@ func (s *Strike) Size(network workload.Network) int {
 	switch {
 	case s.Target == workload.AllLedgers:
 		return network.Ledgers
+	case s.Target == workload.Shard:
+		return max(1, s.Count) * network.Ledgers
+	case s.Target == workload.Keeper:
+		return max(1, s.Count) * (1 + network.Shards)
 	case s.Share > 0:
 		return max(1, int(math.Round(s.Share*float64(network.Operators))))
 	}

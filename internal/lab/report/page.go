@@ -204,9 +204,9 @@ func (r *Report) cpuPlot(end float64) figure {
 			cores[kind][math.Floor(before.At)+0.5] += (cpu - before.CPU[kind]) / (sample.At - before.At)
 		}
 	}
-	series := make([][]point, len(allKinds))
+	series := make([][]point, len(r.kinds()))
 	var legends []legend
-	for i, kind := range allKinds {
+	for i, kind := range r.kinds() {
 		for _, at := range slices.Sorted(maps.Keys(cores[kind])) {
 			series[i] = append(series[i], point{at, cores[kind][at]})
 		}

@@ -141,7 +141,7 @@ func (r *Report) countPolls() {
 		if p.WaitedForThreshold {
 			r.Polls.WaitedForThreshold++
 		}
-		if p.Record != nil && p.Record.CutShort {
+		if p.Record != nil && p.Record.Warns() {
 			r.Polls.CutShort++
 		}
 	}

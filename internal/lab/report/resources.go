@@ -1,13 +1,15 @@
 package report
 
 import (
+	"slices"
+
 	"github.com/quorumglass/quorumglass/internal/lab/history"
 	"github.com/quorumglass/quorumglass/internal/lab/plan"
 )
 
 var (
-	nodeKinds = []string{history.Ledger, history.Operator, history.Gateway}
-	allKinds  = []string{history.Ledger, history.Operator, history.Gateway, history.Client}
+	nodeKinds  = []string{history.Ledger, history.Box, history.Operator, history.Gateway}
+	usualKinds = []string{history.Ledger, history.Operator, history.Gateway, history.Client}
 )
 
 // Resources is what was used from the start until the last poll had ended.
@@ -85,12 +87,20 @@ func resourcesOf(h *history.History, ballots, polls int) Resources {
 	// Strangers on a machine add to its count, and ours cannot have sent more than they wrote.
 	r.Bytes.Network = min(r.Bytes.Network, written)
 	r.Bytes.Network -= min(relayed, r.Bytes.Network)
-	for _, kind := range allKinds {
+	for _, kind := range r.kinds() {
 		r.CPU[kind] = round(r.CPU[kind])
 	}
 	r.PerBallot, r.PerJob = r.per(ballots), r.per(polls)
 	r.BusyHost, r.Bytes.Ballot = r.Machines == 1 && r.Steal > maxSteal, medianSize(h.Casts)
 	return r
+}
+
+// kinds lists the kinds of process to show. Boxes are one only where they run apart.
+func (r *Resources) kinds() []string {
+	if _, apart := r.Kinds[history.Box]; apart {
+		return slices.Insert(slices.Clone(usualKinds), 1, history.Box)
+	}
+	return usualKinds
 }
 
 func medianSize(casts []history.Cast) int {

@@ -70,7 +70,7 @@ func (r *Report) writeWaits(w io.Writer) {
 
 func (r *Report) writeResources(w io.Writer) {
 	fmt.Fprintf(w, "\nin %.0f s\tCPU s\tlargest PSS\tdata kept\tby the fullest\tdisk written\tall read\tall written\n", r.Seconds)
-	for _, kind := range allKinds {
+	for _, kind := range r.kinds() {
 		k := r.Kinds[kind]
 		fmt.Fprintf(w, "%s\t%.1f\t%.0f MB\t%s\t%s\t%s\t%s\t%s\n",
 			kind, r.CPU[kind], r.PeakPSS[kind], size(r.Bytes.Kept[kind]), size(k.MostKept), size(k.Disk), size(k.Read), size(k.Written))

@@ -130,7 +130,7 @@ func (t *Tracker) Busy() bool {
 	defer t.mu.Unlock()
 	for _, p := range t.open {
 		if p.job.GetStage() == api.Stage_STAGE_VOTING {
-			if time.Until(time.UnixMilli(p.job.Spec().GetClosesMs())) < hushBefore {
+			if time.Until(time.UnixMilli(p.job.ClosesMs())) < hushBefore {
 				return true
 			}
 		} else if time.Since(p.since) < stuckAfter {

@@ -13,6 +13,8 @@ import (
 // Process is something to measure, over all the times that it is started.
 type Process struct {
 	Name, Kind, DataDir string
+	// BoxDir, if set, is the folder of the box inside a replica.
+	BoxDir string
 	// Pid returns 0 while there is no process.
 	Pid func() int
 	// PastCPU, if set, returns the CPU time of the processes that have ended.
@@ -134,7 +136,7 @@ func (m *Meter) Total() history.Usage {
 			Read:    since(now.read, p.before.read),
 			Written: since(now.written, p.before.written),
 			Disk:    since(now.disk, p.before.disk),
-			Kept:    FolderSize(p.DataDir),
+			Kept:    FolderSize(p.DataDir) + FolderSize(p.BoxDir),
 		})
 	}
 	return total

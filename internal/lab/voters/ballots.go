@@ -47,12 +47,16 @@ func (c *Crowd) spoil(kind plan.Kind, p *client.Poll, pass client.Pass, answers 
 		rand.Read(pass.Seed[:])
 	case plan.Ineligible:
 		_, stranger, _ := ed25519.GenerateKey(nil) // it fails only with a reader of ours
-		pass = c.Client.IssueInGroup(stranger, pass.Job, pass.Serial, pass.Weight, pass.Group)
+		pass = c.Client.IssueInGroup(stranger, pass.RollID(), pass.Serial, pass.Weight, pass.Group)
 	}
 	data, _, err := crypto.Make(pass, answers)
 	if err == nil && kind == plan.Garbage {
-		// Half of the garbage hides behind a good credential.
-		rand.Read(data[pass.Serial%2*ballot.CredentialSize:])
+		// Half of the garbage hides behind a good credential, which version 3 has within a header.
+		good := uint32(ballot.CredentialSize)
+		if pass.Version() == bfv.V3 {
+			good = ballot.MaxStubSize / 2
+		}
+		rand.Read(data[pass.Serial%2*good:])
 	}
 	return data, err
 }
@@ -62,11 +66,12 @@ func (c *Crowd) spoil(kind plan.Kind, p *client.Poll, pass client.Pass, answers 
 func illegal(crypto *ballot.Poll, pass client.Pass, answers []client.Answer) ([]byte, error) {
 	var seed [bfv.SeedSize]byte
 	rand.Read(seed[:])
-	_, proof, err := crypto.Job.EncryptVote(crypto.Key, pass.AsVoter(), answers, seed)
+	voter := crypto.Header(pass.Credential).AsVoter()
+	_, proof, err := crypto.Job.EncryptVote(crypto.Key, voter, answers, seed)
 	if err != nil {
 		return nil, err
 	}
-	counts, err := crypto.Job.Params().Counts(pass.AsVoter(), answers)
+	counts, err := crypto.Job.Params().Counts(voter, answers)
 	if err != nil {
 		return nil, err
 	}
@@ -75,5 +80,5 @@ func illegal(crypto *ballot.Poll, pass client.Pass, answers []client.Answer) ([]
 	if err != nil {
 		return nil, err
 	}
-	return ballot.Seal(pass, stuffed.Bytes(), proof), nil
+	return crypto.Seal(pass, stuffed.Bytes(), proof), nil
 }

@@ -1,0 +1,80 @@
+package lab
+
+import (
+	"context"
+	"slices"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/lab/history"
+	"github.com/quorumglass/quorumglass/internal/lab/plan"
+	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
+)
+
+// A ballotList gathers the ledger's own word of the ballots in a poll's sum.
+type ballotList struct {
+	history.Counted
+	job *api.Job
+}
+
+func (l *ballotList) add(serial uint32, digest []byte, timeMs int64) {
+	if timeMs >= l.job.ClosesMs() {
+		l.AfterClose++
+	}
+	l.Serials, l.Ballots = append(l.Serials, int(serial)), append(l.Ballots, history.Short(digest))
+}
+
+func (p *player) listBallots(ctx context.Context, poll *plan.Poll) {
+	list := &ballotList{history.Counted{Poll: poll.Index}, p.tracker.Job(poll.Index)}
+	read := p.readBatches
+	if list.job.Boxed() {
+		read = p.readRows
+	}
+	if err := read(ctx, list); err != nil {
+		p.log.Troublef("listing the ballots of poll %d: %v", poll.Index, err)
+		return
+	}
+	p.log.Add(history.Event{Counted: &list.Counted})
+}
+
+func (p *player) readRows(ctx context.Context, list *ballotList) error {
+	network, err := evidence.NewNetwork(p.network.Genesis)
+	if err != nil {
+		return err
+	}
+	var lastLeaf uint64
+	for from, turn := uint64(0), list.Poll; ; turn++ {
+		request := &api.ListRowsRequest{Job: list.job.GetId(), FromLeaf: from}
+		page, err := askForPage(ctx, turn, p.direct.ListRows, request)
+		if err != nil {
+			return err
+		}
+		rows, err := network.Rows(request, page)
+		for _, row := range rows {
+			list.add(row.GetSerial(), row.GetDigest(), row.Leaf.GetTimeMs())
+			if leaf := row.Receipt.GetRow().GetLeaf(); leaf != lastLeaf {
+				list.Batches, lastLeaf = list.Batches+1, leaf
+			}
+		}
+		if from = page.GetNext(); from == 0 || err != nil {
+			return err
+		}
+	}
+}
+
+func (p *player) readBatches(ctx context.Context, list *ballotList) error {
+	for {
+		request := &api.ListBatchesRequest{Job: list.job.GetId(), From: uint32(list.Batches), Limit: 256}
+		page, err := askForPage(ctx, list.Poll+list.Batches, p.direct.ListBatches, request)
+		if len(page.GetBatches()) == 0 {
+			return err
+		}
+		for _, batch := range page.GetBatches() {
+			list.Batches++
+			for _, entry := range batch.GetCertificate().GetEntries() {
+				if !slices.Contains(batch.GetSkipped(), entry.GetSerial()) {
+					list.add(entry.GetSerial(), entry.GetBallotDigest(), batch.GetTimeMs())
+				}
+			}
+		}
+	}
+}
