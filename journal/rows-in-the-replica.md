@@ -17,6 +17,7 @@ Only the chosen design was built, so the options that lost have reasons, and no 
 | Rows in a bundle | 1 | 16 | 256 |
 |---|--:|--:|--:|
 | µs a row | 137 | 23 | 7.0 |
+| Two more runs, beside a compiler on the same cores | 157, 110 | 44, 41 | 14.3, 12.7 |
 
 The aim was 15 µs a row. A row itself costs half of that. A bundle costs about 130 µs whatever is in it, and has five signatures to check, so small bundles miss the aim.
 
@@ -27,7 +28,8 @@ The data folder's format is still 2. Version 2.1 reads the edition in the counte
 A command brings a tick with it, and puts off the leader's next idle one. So a replica proposes its gathered beats every 240 ms, just inside the 250 ms between those. Holding beats in the leader's queue
 would be exact, and would have needed a third kind of proposal in the consensus core.
 
-A replica can say that it leads, take beats and drop them. So every fourth beat goes to another. That costs an entry a second for each gateway.
+A replica can say that it leads, take beats and drop them. So every fourth beat goes to another. That costs a round a second for each gateway.
+On simulated time, three replicas with one gateway logged 88 entries in 10 s, its 40 beats included. An idle ledger logs 40 ticks.
 
 Beats share a command, and a command that is too dense to decode is refused whole. One gateway could so have spoilt the others' beats, with a long list of empty counts. A replica refuses those.
 

@@ -1,0 +1,108 @@
+package bubble_test
+
+import (
+	"context"
+	"crypto/ed25519"
+	"testing"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/lab/bubble"
+	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
+	"github.com/quorumglass/quorumglass/internal/net/transport"
+	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
+	"github.com/quorumglass/quorumglass/internal/protocol/intake"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
+	"github.com/quorumglass/quorumglass/internal/sys/sleep"
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+var threeReplicas = bubble.Config{Replicas: 3, Genesis: func(g *genesis.Genesis) { g.Edition, g.Signers = genesis.BoxEdition, 2 }}
+
+func keyedJob(n *bubble.Network, closesIn time.Duration) *api.Job {
+	spec := n.Spec(closesIn)
+	spec.Version = records.Version
+	return n.Request(spec).Job
+}
+
+// asGateway lets a test speak in the gateway's name.
+func asGateway(t *testing.T, n *bubble.Network) (ed25519.PrivateKey, *ledgerclient.Client) {
+	key := must(n.Gateways[0].Identity())
+	client := ledgerclient.New(n.Genesis, ledgerclient.Options{Dialer: transport.Dialer{Identity: key, Network: n.Net.NewHost().Dial}})
+	t.Cleanup(client.Close)
+	return key, client
+}
+
+func TestBeatsAreCheapAndHoldAPollThroughTheLossOfALeader(t *testing.T) {
+	t.Parallel()
+	bubble.Run(t, threeReplicas, func(t *testing.T, n *bubble.Network) {
+		job, scope := keyedJob(n, 20*time.Second), intake.FirstEra(n.Genesis.ID())
+		n.Gateways[0].Stop()
+		key, client := asGateway(t, n)
+		beating, die := context.WithCancel(t.Context())
+		defer die()
+		go func() {
+			for sleep.For(beating, 250*time.Millisecond) == nil {
+				beat := &api.Beat{Gateway: keyfile.Public(key), Run: 1, TimeMs: time.Now().UnixMilli(), Polls: []*api.Beat_Poll{{Job: job.Id, Awaited: 1}}}
+				beat.Signature = ed25519.Sign(key, scope.Beat(beat))
+				go client.SendBeat(beating, beat, false)
+			}
+		}()
+		before := must(n.Ledger.Status(n.Context()))
+		time.Sleep(10 * time.Second)
+		after := must(n.Ledger.Status(n.Context()))
+		// With no beats there would be 40 ticks, and with a round for each, 80.
+		if ticks := after.Revision - before.Revision - 40; ticks > 60 {
+			t.Errorf("40 beats came with %d other entries", ticks)
+		}
+
+		time.Sleep(time.Until(time.UnixMilli(job.ClosesMs())))
+		n.Replicas[after.Leader-1].Cut()
+		sealed := func() *api.Sealed {
+			return must(n.Ledger.GetJob(n.Context(), &api.GetJobRequest{Id: job.Id})).Job.Sealed
+		}
+		if time.Sleep(4 * intake.W); sealed() != nil {
+			t.Fatal("the poll was sealed while a voter was awaited")
+		}
+		die()
+		if time.Sleep(intake.W + 2*time.Second); !sealed().Warns() || sealed().CutShort {
+			t.Errorf("after the gateway's death the seal is %v", sealed())
+		}
+	})
+}
+
+func TestAGatewayPassesOnWhatTheLogHasOfRows(t *testing.T) {
+	t.Parallel()
+	bubble.Run(t, threeReplicas, func(t *testing.T, n *bubble.Network) {
+		job, scope, ctx := keyedJob(n, time.Minute), intake.FirstEra(n.Genesis.ID()), n.Context()
+		key, client := asGateway(t, n)
+		rows := []*api.Row{{Job: job.Id, Serial: 5, Weight: 1, Digest: make([]byte, 32)}}
+		bundle := &api.Bundle{Rows: rows, Contexts: [][]byte{intake.Context(job)}, Gateway: keyfile.Public(key)}
+		store, now := intake.StoreOf(0, rows, bundle.Contexts), time.Now().UnixMilli()
+		for i, replica := range n.Replicas[:2] {
+			bundle.Helds = append(bundle.Helds, &api.Held{Keeper: uint32(i + 1), TimeMs: now, Signature: ed25519.Sign(must(replica.Identity()), scope.Held(store, now))})
+		}
+		bundle.Signature = ed25519.Sign(key, scope.Bundle(store, 0))
+		must(client.SendBundle(ctx, bundle, 0))
+		change := &api.ChangeRoll{Roll: job.Id, Registrar: keyfile.Public(n.Treasury), Generations: []*api.Generation{{Serial: 6, Generation: 1}}}
+		must(n.Ledger.Write(ctx, n.Treasury, &api.Write{Action: &api.Write_ChangeRoll{ChangeRoll: change}}, nil))
+
+		public, network := ledgerclient.ViaGateways(n.Genesis, []string{n.Genesis.Gateways[0].URL}, n.NewHTTPClient()), must(evidence.NewNetwork(n.Genesis))
+		defer public.Close()
+		list, roll, serials := &api.ListRowsRequest{Job: job.Id}, &api.GetRollRequest{Id: job.Id}, []uint32{5, 6}
+		must(network.Receipt(must(public.GetReceipt(ctx, &api.GetReceiptRequest{Job: job.Id, Serial: 5})).Receipt))
+		listed, changes := must(network.Rows(list, must(public.ListRows(ctx, list)))), must(network.Roll(roll, must(public.GetRoll(ctx, roll)))).Changes
+		fates := must(network.BoxedFates(job, serials, must(public.GetFates(ctx, &api.GetFatesRequest{Job: job.Id, Serials: serials}))))
+		if len(listed) != 1 || len(changes) != 1 || fates.Voters[5].Turns != 1 || !fates.Voters[6].Revokes(0) || fates.Ended {
+			t.Errorf("got the rows %v, the changes %v and the fates %+v", listed, changes, fates)
+		}
+	})
+}
