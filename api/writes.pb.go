@@ -1628,6 +1628,9 @@ type Outcome struct {
 	Settings uint64 `protobuf:"varint,50,opt,name=settings,proto3" json:"settings,omitempty"`
 	// For a Heartbeat: the latest edition that the replica can run, as a hint to upgrade.
 	LatestEdition uint32 `protobuf:"varint,51,opt,name=latest_edition,json=latestEdition,proto3" json:"latest_edition,omitempty"`
+	// For a Heartbeat: the last moves of some of the operator's jobs that are near
+	// their close or past it, as hints in case its watch has left them out.
+	Moves         []*Move `protobuf:"bytes,100,rep,name=moves,proto3" json:"moves,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1716,6 +1719,13 @@ func (x *Outcome) GetLatestEdition() uint32 {
 		return x.LatestEdition
 	}
 	return 0
+}
+
+func (x *Outcome) GetMoves() []*Move {
+	if x != nil {
+		return x.Moves
+	}
+	return nil
 }
 
 var File_quorumglass_v1_writes_proto protoreflect.FileDescriptor
@@ -1828,7 +1838,7 @@ const file_quorumglass_v1_writes_proto_rawDesc = "" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x16\n" +
 	"\x06counts\x18\x02 \x03(\x04R\x06counts\"2\n" +
 	"\tHeartbeat\x12%\n" +
-	"\x0elatest_edition\x18\x01 \x01(\rR\rlatestEdition\"\xfc\x01\n" +
+	"\x0elatest_edition\x18\x01 \x01(\rR\rlatestEdition\"\xa8\x02\n" +
 	"\aOutcome\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12+\n" +
 	"\x05final\x18\x02 \x01(\v2\x15.quorumglass.v1.FinalR\x05final\x12#\n" +
@@ -1837,7 +1847,8 @@ const file_quorumglass_v1_writes_proto_rawDesc = "" +
 	"\aleaving\x18( \x01(\bR\aleaving\x12\x1c\n" +
 	"\tentrusted\x18) \x01(\x04R\tentrusted\x12\x1a\n" +
 	"\bsettings\x182 \x01(\x04R\bsettings\x12%\n" +
-	"\x0elatest_edition\x183 \x01(\rR\rlatestEditionB(Z&github.com/quorumglass/quorumglass/apib\x06proto3"
+	"\x0elatest_edition\x183 \x01(\rR\rlatestEdition\x12*\n" +
+	"\x05moves\x18d \x03(\v2\x14.quorumglass.v1.MoveR\x05movesB(Z&github.com/quorumglass/quorumglass/apib\x06proto3"
 
 var (
 	file_quorumglass_v1_writes_proto_rawDescOnce sync.Once
@@ -1911,11 +1922,12 @@ var file_quorumglass_v1_writes_proto_depIdxs = []int32{
 	27, // 24: quorumglass.v1.Register.key:type_name -> quorumglass.v1.EpochKey
 	27, // 25: quorumglass.v1.Rotate.key:type_name -> quorumglass.v1.EpochKey
 	28, // 26: quorumglass.v1.Outcome.final:type_name -> quorumglass.v1.Final
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	10, // 27: quorumglass.v1.Outcome.moves:type_name -> quorumglass.v1.Move
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_quorumglass_v1_writes_proto_init() }

@@ -465,6 +465,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [The console told of mail that never went](console-told-of-mail-that-never-went.md)
 - [Cancelling seemed to promise the whole price back](cancelling-promised-too-much.md)
 - [Members that were switched off were shown as able to decrypt](absent-members-shown-as-able.md)
+- [Operators with full disks were still drawn](full-disks-were-drawn.md)
 - [CSV had no byte-order mark, and a ranking's figures no labels](csv-garbled-and-unlabelled.md)
 
 ## Reviews of the fixes

@@ -44,7 +44,11 @@ func (n *node) heartbeat(ctx context.Context, w *rulespb.Write) (*api.Outcome, e
 		return n.commit(ctx, w)
 	}
 	op, err := n.state.Operator(ctx, w.Signer)
-	return &api.Outcome{Leaving: op.GetLeaving(), Entrusted: op.GetEntrusted(), Settings: n.state.Summary().Settings, LatestEdition: rules.LatestEdition}, err
+	return &api.Outcome{
+		Leaving: op.GetLeaving(), Entrusted: op.GetEntrusted(), Settings: n.state.Summary().Settings, LatestEdition: rules.LatestEdition,
+		// An operator that is present comes to an honest replica again within that time.
+		Moves: n.state.Hub().Moves(w.Signer, n.replica.Now().Add(n.awayAfter()).UnixMilli()),
+	}, err
 }
 
 // tellPeers passes on the heartbeats that came to this replica. News that is

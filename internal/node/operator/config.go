@@ -26,9 +26,9 @@ const (
 // Config is what an operator runs with. Genesis, KeysDir and DataDir are required.
 type Config struct {
 	Genesis *genesis.Genesis
-	// KeysDir holds [IdentityFile], the epoch keys, long polls' openings, and the record of answered totals.
+	// KeysDir holds [IdentityFile], the epoch keys, polls' openings, and the record of answered totals.
 	KeysDir string
-	// DataDir holds pieces of ballots. It may be empty or out of date.
+	// DataDir holds pieces of ballots. It may be empty or out of date. A network that was founded in edition 3 puts nothing there.
 	DataDir string
 
 	// Stake is taken from the operator's account; by default, the network's minimum.

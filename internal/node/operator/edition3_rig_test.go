@@ -33,6 +33,8 @@ type rig struct {
 	t *testing.T
 	// metrics has each operator's registry, since its last start.
 	metrics sync.Map
+	// ledgers, if set, is where operators that start look for the replicas.
+	ledgers []string
 }
 
 func inEdition3(t *testing.T, config bubble.Config, epoch time.Duration, test func(*testing.T, *rig)) {
@@ -41,7 +43,7 @@ func inEdition3(t *testing.T, config bubble.Config, epoch time.Duration, test fu
 	config.RoundTrip = 20 * time.Millisecond
 	config.Genesis = func(g *genesis.Genesis) { g.Edition = genesis.BoxEdition }
 	config.Operator = func(node *bubble.Node, c *operator.Config) {
-		c.Epoch = epoch
+		c.Epoch, c.Ledgers = epoch, r.ledgers
 		r.metrics.Store(node, c.Metrics)
 	}
 	bubble.Run(t, config, func(t *testing.T, n *bubble.Network) {

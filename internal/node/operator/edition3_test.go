@@ -1,6 +1,7 @@
 package operator_test
 
 import (
+	"crypto/sha256"
 	"errors"
 	"os"
 	"path/filepath"
@@ -13,9 +14,9 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
-	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/node/operator/keyring"
 	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
@@ -143,8 +144,6 @@ func TestUnpreparedSparesStepInForTheDead(t *testing.T) {
 		r.wantCounted(result)
 		if took := decrypting(result.Job); took > time.Second {
 			t.Errorf("decrypting took %v", took)
-		} else {
-			t.Log("decrypting took", took)
 		}
 	})
 }
@@ -161,29 +160,6 @@ func TestANoteFreesTheEpochKeyOfALongPoll(t *testing.T) {
 		}
 		r.wantCounted(p.Result())
 		r.awaitOpenings(p, 0)
-	})
-}
-
-func TestMembersAndObserversFollowAMovedClose(t *testing.T) {
-	inEdition3(t, bubble.Config{}, 0, func(t *testing.T, r *rig) {
-		p := r.voted(time.Hour, func(spec *api.JobSpec) { spec.EarliestCloseMs = time.Now().Add(5 * time.Second).UnixMilli() })
-		observer, observed := r.Client.NewObserver(), make(chan *client.Result)
-		defer observer.Close()
-		go func() { observed <- surely(observer.Await(r.Context(), p.ID)) }()
-		time.Sleep(2 * time.Second)
-
-		move := &api.Move{Job: p.ID, Number: 1, ClosesMs: time.Now().Add(4 * time.Second).UnixMilli()}
-		surely(r.Ledger.Write(r.Context(), r.Treasury, &api.Write{Action: &api.Write_Move{Move: move}}, nil))
-		time.Sleep(time.Until(time.UnixMilli(move.ClosesMs)))
-		if count := r.did("prepare", r.Operators...); count != 3 {
-			t.Errorf("%d shares are prepared at the new close", count)
-		}
-		result := <-observed
-		r.wantCounted(result)
-		// Fetching the record and the slices only now would take two more calls of 40 ms.
-		if late := time.Since(time.UnixMilli(result.Job.Final.TimeMs)); late > 80*time.Millisecond {
-			t.Errorf("the observer had the result %v after the end", late)
-		}
 	})
 }
 
@@ -224,5 +200,52 @@ func TestAMemberOfVersion3AnswersOneTotalAcrossRestarts(t *testing.T) {
 		}
 		members[2].Start()
 		r.wantCounted(p.Result())
+	})
+}
+
+func TestShortKeysAreTakenOnlyInEdition3(t *testing.T) {
+	t.Parallel()
+	for edition, want := range map[uint32]api.Reason{0: api.Reason_REASON_MALFORMED, 2: api.Reason_REASON_MALFORMED, 3: 0} {
+		config := bubble.Config{Operators: 1, Genesis: func(g *genesis.Genesis) { g.Edition = edition }}
+		bubble.Run(t, config, func(t *testing.T, n *bubble.Network) {
+			key := surely(bfv.GenerateOperatorSecret(bfv.Toy, n.Genesis.ID())).PublicFor(bfv.V3)
+			digest, hash := key.Digest(), sha256.Sum256(key.Bytes())
+			register := &api.Register{Stake: bubble.Stake, Key: &api.EpochKey{Epoch: 1, Digest: digest[:], Hash: hash[:]}}
+			_, err := n.Ledger.Write(n.Context(), n.Treasury, &api.Write{Action: &api.Write_Register{Register: register}}, key.Bytes())
+			if api.ReasonOf(err) != want || (want == 0 && err != nil) {
+				t.Errorf("founded in edition %d: %v", max(edition, 1), err)
+			}
+		})
+	}
+}
+
+// The test is the first member, and the only one at work.
+func TestReplicasTakeAShareOfVersion3OnlyOfTheCommittedTotal(t *testing.T) {
+	inEdition3(t, bubble.Config{Replicas: 3}, 0, func(t *testing.T, r *rig) {
+		p, ctx := r.voted(4*time.Second, nil), r.Context()
+		members, crypto := p.Members(), surely(surely(records.NewNetwork(r.Genesis)).Job(p.Job))
+		for _, node := range members {
+			node.Kill()
+		}
+		r.AwaitStage(p.ID, api.Stage_STAGE_DECRYPTING)
+		secret := surely(keyring.Open(members[0].KeysDir, bfv.Toy, r.Genesis.ID())).Key(1).Secret
+		slice := surely(r.Ledger.GetSlices(ctx, &api.GetSlicesRequest{Job: p.ID, Members: []uint32{1}})).Slices[0]
+		give := func(total []byte) error {
+			prover := surely(crypto.PrepareShare(bfv.Digest(p.Job.Keyed.KeyDigest), 1, secret, slice))
+			share := surely(prover.Answer(surely(crypto.Params().ParseTotal(total))))
+			hash := sha256.Sum256(share.Proof)
+			write := &api.Write{Action: &api.Write_GiveShare{GiveShare: &api.GiveShare{Job: p.ID, Value: share.Value, ProofHash: hash[:]}}}
+			_, err := r.Ledger.Write(ctx, surely(members[0].Identity()), write, share.Proof)
+			return err
+		}
+		total := surely(r.Ledger.GetJob(ctx, &api.GetJobRequest{Id: p.ID, WithTotal: true})).Total
+		other := slices.Clone(total)
+		other[0]++ // the same sums, under another seal
+		if err := give(other); api.ReasonOf(err) != api.Reason_REASON_BAD_PROOF {
+			t.Errorf("a share of another total: %v", err)
+		}
+		if err := give(total); err != nil {
+			t.Errorf("a share of the committed total: %v", err)
+		}
 	})
 }

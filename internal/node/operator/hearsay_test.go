@@ -120,15 +120,24 @@ type rewriter struct {
 }
 
 func (l rewriter) WatchJobs(ctx context.Context, request *api.WatchJobsRequest, out *connect.ServerStream[api.WatchJobsResponse]) error {
-	in, err := l.LedgerServiceClient.WatchJobs(ctx, request)
+	return rewriteWatch(ctx, l.LedgerServiceClient, request, out, func(response *api.WatchJobsResponse) {
+		for _, update := range response.Updates {
+			l.change(update.Job)
+		}
+	})
+}
+
+func rewriteWatch(
+	ctx context.Context, from apiconnect.LedgerServiceClient, request *api.WatchJobsRequest,
+	out *connect.ServerStream[api.WatchJobsResponse], change func(*api.WatchJobsResponse),
+) error {
+	in, err := from.WatchJobs(ctx, request)
 	if err != nil {
 		return err
 	}
 	defer in.Close()
 	for in.Receive() {
-		for _, update := range in.Msg().Updates {
-			l.change(update.Job)
-		}
+		change(in.Msg())
 		if err := out.Send(in.Msg()); err != nil {
 			return err
 		}

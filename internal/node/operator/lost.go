@@ -26,7 +26,7 @@ func (m *membership) eraseLost(ctx context.Context, logged []*api.Freed) (err er
 		}
 	}
 	for _, job := range m.keys.Polls() {
-		if proved, _ := m.seats.mayCertify(job); proved.MemberNumber(m.public) == 0 || !m.keys.Keeps(m.placeIn(proved)) {
+		if proved := m.seats.proved(job); proved.MemberNumber(m.public) == 0 || !m.keys.Keeps(m.placeIn(proved)) {
 			err = errors.Join(err, m.forgetIfLost(ctx, job))
 		}
 	}

@@ -41,7 +41,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		failures:      counters("failures_total", "Things that this operator could not do: a stage's work, Keys, Proof, Disk or Repair.", "part"),
 		work: factory.NewHistogramVec(prometheus.HistogramOpts{
 			Name:    prefix + "work_seconds",
-			Help:    "Time spent computing: deal, anchor, prepare, share, verify or batch.",
+			Help:    "Time spent computing: deal, open, anchor, prepare, share, verify or batch.",
 			Buckets: prometheus.ExponentialBuckets(0.001, 4, 7),
 		}, []string{"kind"}),
 	}

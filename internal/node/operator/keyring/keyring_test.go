@@ -132,7 +132,7 @@ func FuzzDecode(f *testing.F) {
 	ring := open(f.TempDir())
 	seat := seatOf(must(ring.Generate(bfv.V2, 1, time.Now())), 1)
 	check(f, errors.Join(ring.Keep(seat, testOpening()), ring.Answer(seat, bfv.Digest{2})))
-	for _, secret := range ring.files() {
+	for _, secret := range ring.files(1) {
 		f.Add(must(os.ReadFile(secret.path))[:secret.next+slotSize])
 	}
 	f.Fuzz(func(t *testing.T, contents []byte) {

@@ -103,3 +103,26 @@ func TestAFolderThatGoesIsWrittenAgain(t *testing.T) {
 		t.Error("secrets that cannot be written are called secure")
 	}
 }
+
+func TestMendTakesOpeningsInTurnUntilOneIsDamaged(t *testing.T) {
+	ring := open(t.TempDir())
+	key := must(ring.Generate(bfv.V3, 1, time.Now()))
+	const polls = 2*openingsPerMend + 1
+	for job := range polls {
+		check(t, ring.Keep(seatOf(key, job+1), testOpening()))
+	}
+	check(t, errors.Join(os.Remove(ring.path(pollFormat, openingsPerMend+1)), os.Remove(ring.path(pollFormat, polls))))
+	if first, second := must(ring.Mend()), must(ring.Mend()); len(first) != 0 || len(second) != 2 {
+		t.Errorf("it mended %v, and then %v", first, second)
+	}
+}
+
+func TestAKeyKeepsItsFormAcrossARestart(t *testing.T) {
+	for _, version := range []bfv.Version{bfv.V2, bfv.V3} {
+		dir := t.TempDir()
+		made := must(open(dir).Generate(version, 1, time.Now()))
+		if got := open(dir).Key(1).Public(); got.Digest() != made.Digest || !bytes.Equal(got.Bytes(), made.Secret.PublicFor(version).Bytes()) {
+			t.Errorf("a key of version %d came back with %d bytes", version, len(got.Bytes()))
+		}
+	}
+}

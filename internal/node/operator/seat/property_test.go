@@ -16,7 +16,8 @@ import (
 var needs = map[seat.Kind]api.Stage{
 	seat.Deal: api.Stage_STAGE_KEYGEN,
 	seat.Keep: api.Stage_STAGE_VOTING, seat.Anchor: api.Stage_STAGE_VOTING, seat.Prepare: api.Stage_STAGE_VOTING,
-	seat.Share: api.Stage_STAGE_DECRYPTING, seat.Publish: api.Stage_STAGE_DECRYPTING,
+	seat.NoteStored: api.Stage_STAGE_VOTING,
+	seat.Share:      api.Stage_STAGE_DECRYPTING, seat.Publish: api.Stage_STAGE_DECRYPTING,
 	seat.Forget: api.Stage_STAGE_COMPLETE,
 }
 
@@ -26,12 +27,16 @@ func TestNothingIsDoneWithoutProof(t *testing.T) {
 		secrets := seat.Secrets{Key: true}
 		s := newSeat(rapid.IntRange(1, 7).Draw(t, "member"), &secrets, 0, rapid.Uint64().Draw(t, "seed"))
 		now, proved, running := start, api.Stage(0), []int{0}
+		v3 := rapid.Bool().Draw(t, "v3")
 		for i := 0; i < 200 && !s.Over(); i++ {
 			news := seat.News{Heard: anyRecord(t)}
 			var event seat.Event = seat.Tick{}
 			switch rapid.IntRange(0, 9).Draw(t, "move") {
 			case 0:
 				news.Proved = record(rapid.SampledFrom([]api.Stage{2, 2, 3, 3, 3, 4, 4, 6}).Draw(t, "proved"))
+				if v3 {
+					makeVersion3(news.Proved, rapid.SliceOfN(rapid.Uint32Range(1, 70), 0, 3).Draw(t, "moves"), rapid.Bool().Draw(t, "sealed"))
+				}
 				event, proved = news, max(proved, news.Proved.Stage)
 			case 1, 2:
 				event = news
@@ -53,7 +58,7 @@ func TestNothingIsDoneWithoutProof(t *testing.T) {
 			if wake := s.Wake(); !wake.IsZero() && !wake.After(now) {
 				t.Fatalf("it asks to be woken at once")
 			}
-			mayCertify := proved == api.Stage_STAGE_VOTING && now.UnixMilli() < records.SealsBy(record(proved).Spec()) && (secrets.Key || secrets.Opening)
+			mayCertify := !v3 && proved == api.Stage_STAGE_VOTING && now.UnixMilli() < records.SealsBy(record(proved).Spec()) && (secrets.Key || secrets.Opening)
 			if s.MayCertify(now) == nil && !mayCertify {
 				t.Fatalf("it certifies when the poll is proved %s, with %+v", proved.Name(), secrets)
 			}
@@ -67,6 +72,13 @@ func checkAction(t *rapid.T, action seat.Action, proved api.Stage, secrets seat.
 	}
 	if action.Kind == seat.Anchor && secrets.EpochOver && !secrets.Opening {
 		t.Fatalf("an anchor that will free the epoch goes before its opening is kept")
+	}
+	if action.Kind == seat.NoteStored && secrets != (seat.Secrets{Key: true, Opening: true, EpochOver: true}) {
+		t.Fatalf("a note that is false, or frees no key, with %+v", secrets)
+	}
+	anchoring := action.Kind == seat.Anchor || action.Kind == seat.AskTurn || action.Kind == seat.VerifyAnchor
+	if v3 := action.Job.Spec().GetVersion() != 0; (v3 && anchoring) || (!v3 && action.Kind == seat.NoteStored) {
+		t.Fatalf("%v is for the other version", action.Kind)
 	}
 	if action.Kind == seat.ReportLoss && (secrets.Key || secrets.Opening) {
 		t.Fatalf("it reports a loss, with %+v", secrets)

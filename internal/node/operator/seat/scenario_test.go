@@ -14,6 +14,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/node/operator/seat"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
 var start = time.UnixMilli(1_800_000_000_000)
@@ -22,8 +23,8 @@ var start = time.UnixMilli(1_800_000_000_000)
 // Each follows one poll of 3 of 7. It is drawn at 0s with a key window of 20s,
 // keyed at 1s, closes at 1h, and has 20s to decrypt.
 //
-//	seat member=N [rtt=D]        a new seat, whose epoch key is in its folder
-//	news [heard=STAGE] [proved=STAGE] [dealings=…] [anchors=…] [shares=…] [lost=…] [signed=…] [missed]
+//	seat member=N [rtt=D] [v3]   a new seat, whose epoch key is in its folder
+//	news [heard=STAGE] [proved=STAGE] [dealings=…] [anchors=…] [shares=…] [lost=…] [signed=…] [missed] [moves=MINUTES,…] [sealed]
 //	done KIND [err=REASON] [missing=N] [later] [and, for Fetch, as news]
 //	secrets [key] [opening] [over]
 //	wait until=TIME              ticks whenever the seat asks to be woken
@@ -47,6 +48,7 @@ type scenario struct {
 	lines     []string
 
 	seat    *seat.Seat
+	v3      bool
 	now     time.Time
 	secrets seat.Secrets
 	running map[int]seat.Kind
@@ -57,10 +59,12 @@ func (s *scenario) play() {
 	switch d := s.directive; d.Cmd {
 	case "seat":
 		s.secrets, s.running = seat.Secrets{Key: true}, make(map[int]seat.Kind)
+		s.v3 = d.HasArg("v3")
 		s.seat = newSeat(int(s.numbers("member")[0]), &s.secrets, s.duration("rtt", 0), 1)
 	case "news":
 		s.step(s.news())
 	case "done":
+		s.secrets.Opening = s.secrets.Opening || (s.v3 && d.HasArg("Keep") && !d.HasArg("err"))
 		s.step(s.done())
 	case "secrets":
 		s.secrets = seat.Secrets{Key: d.HasArg("key"), Opening: d.HasArg("opening"), EpochOver: d.HasArg("over")}
@@ -146,6 +150,9 @@ func (s *scenario) done() seat.Done {
 func (s *scenario) news() seat.News {
 	news := seat.News{Heard: record(stageNamed(s.text("heard"))), Proved: record(stageNamed(s.text("proved")))}
 	news.Missed = s.directive.HasArg("missed")
+	if s.v3 && news.Proved != nil {
+		makeVersion3(news.Proved, s.numbers("moves"), s.directive.HasArg("sealed"))
+	}
 	if heard := news.Heard; heard != nil {
 		heard.Lost, heard.BatchesSigned = s.numbers("lost"), s.numbers("signed")
 		for _, member := range s.numbers("dealings") {
@@ -159,6 +166,21 @@ func (s *scenario) news() seat.News {
 		}
 	}
 	return news
+}
+
+// makeVersion3 also moves a record's close to each of some minutes in turn.
+func makeVersion3(job *api.Job, minutes []uint32, sealed bool) {
+	job.Spec().Version = records.Version
+	for _, minute := range minutes {
+		job.Moves = append(job.Moves, &api.Moved{ClosesMs: start.Add(time.Duration(minute) * time.Minute).UnixMilli()})
+	}
+	job.Leaves = make([]uint64, len(minutes))
+	if sealed {
+		job.Sealed, job.Leaves = new(api.Sealed), append(job.Leaves, 0)
+	}
+	if job.Closed != nil {
+		job.Closed.TimeMs = job.ClosesMs()
+	}
 }
 
 func stageNamed(name string) api.Stage {

@@ -1,0 +1,80 @@
+package operator_test
+
+import (
+	"context"
+	"crypto/ed25519"
+	"slices"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/api/apiconnect"
+	"github.com/quorumglass/quorumglass/internal/lab/bubble"
+	"github.com/quorumglass/quorumglass/internal/net/rpc"
+	"github.com/quorumglass/quorumglass/internal/net/transport"
+)
+
+// A stuckWatch shows no change after some revision, and is honest in all else.
+type stuckWatch struct {
+	apiconnect.LedgerServiceClient
+	revision uint64
+}
+
+func (s stuckWatch) WatchJobs(ctx context.Context, request *api.WatchJobsRequest, out *connect.ServerStream[api.WatchJobsResponse]) error {
+	return rewriteWatch(ctx, s.LedgerServiceClient, request, out, func(response *api.WatchJobsResponse) {
+		response.Updates = slices.DeleteFunc(response.Updates, func(u *api.WatchJobsResponse_Update) bool { return u.Job.Revision > s.revision })
+	})
+}
+
+func movable(spec *api.JobSpec) { spec.EarliestCloseMs = time.Now().Add(5 * time.Second).UnixMilli() }
+
+func (r *rig) closeSoon(p *bubble.Poll) {
+	p.Closes = time.Now().Add(4 * time.Second)
+	move := &api.Move{Job: p.ID, Number: 1, ClosesMs: p.Closes.UnixMilli()}
+	surely(r.Ledger.Write(r.Context(), r.Treasury, &api.Write{Action: &api.Write_Move{Move: move}}, nil))
+}
+
+func TestMembersAndObserversFollowAMovedClose(t *testing.T) {
+	inEdition3(t, bubble.Config{}, 0, func(t *testing.T, r *rig) {
+		p, observer := r.voted(time.Hour, movable), r.Client.NewObserver()
+		defer observer.Close()
+		observed := make(chan time.Time, 1)
+		go func() {
+			surely(observer.Await(r.Context(), p.ID))
+			observed <- time.Now()
+		}()
+		time.Sleep(2 * time.Second)
+		r.closeSoon(p)
+		time.Sleep(time.Until(p.Closes))
+		if count := r.did("prepare", r.Operators...); count != 3 {
+			t.Errorf("%d shares are prepared at the new close", count)
+		}
+		result := p.Result()
+		r.wantCounted(result)
+		// Fetching the record and the slices only now would take two more calls of 40 ms.
+		if late := (<-observed).Sub(time.UnixMilli(result.Job.Final.TimeMs)); late > 80*time.Millisecond {
+			t.Errorf("the observer had the result %v after the end", late)
+		}
+	})
+}
+
+func TestAWatchCannotHideAMovedClose(t *testing.T) {
+	inEdition3(t, bubble.Config{}, 0, func(t *testing.T, r *rig) {
+		p, replica, host := r.voted(time.Hour, movable), r.Genesis.Replicas[0], r.Net.NewHost()
+		http := transport.Dialer{Network: host.Dial}.Client(ed25519.PublicKey(replica.Key))
+		behind := apiconnect.NewLedgerServiceClient(http, "https://"+replica.Address, rpc.ClientOptions())
+		_, handler := apiconnect.NewLedgerServiceHandler(stuckWatch{behind, r.job(p).Revision}, rpc.HandlerOptions())
+		server := transport.NewServer(handler, surely(r.Replicas[0].Identity()))
+		defer server.Close()
+		r.ledgers = []string{"127.254.0.1:7400"}
+		go server.ServeTLS(surely(host.Listen(r.ledgers[0])), "", "")
+		for _, node := range r.Operators {
+			node.Restart()
+		}
+		time.Sleep(2 * time.Second)
+		r.closeSoon(p)
+		r.wantCounted(p.Result())
+	})
+}

@@ -1,0 +1,50 @@
+package seal
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/quorumglass/quorumglass/api"
+)
+
+// Troubles are what a seal of edition 3 says went wrong at a poll's gateways, which they name by URL.
+type Troubles struct {
+	// Absent lost a run or had none, and Unreachable failed at their public URLs, from a minute before the close.
+	Absent      []string `json:"absent,omitempty"`
+	Unreachable []string `json:"unreachable,omitempty"`
+	// GivenUp and Awaited add up the gateways' own counts of voters, so one voter may be counted more than once.
+	GivenUp   uint64   `json:"given_up,omitempty"`
+	GivenUpBy []string `json:"given_up_by,omitempty"`
+	Awaited   uint64   `json:"awaited,omitempty"`
+	AwaitedBy []string `json:"awaited_by,omitempty"`
+}
+
+func troublesOf(sealed *api.Sealed) (t Troubles) {
+	for _, trouble := range sealed.GetTroubles() {
+		name := func(when bool, list *[]string) {
+			if when {
+				*list = append(*list, trouble.Url)
+			}
+		}
+		name(trouble.Absent, &t.Absent)
+		name(trouble.Unreachable, &t.Unreachable)
+		name(trouble.GivenUp > 0, &t.GivenUpBy)
+		name(trouble.Awaited > 0, &t.AwaitedBy)
+		t.GivenUp += uint64(trouble.GivenUp)
+		t.Awaited += uint64(trouble.Awaited)
+	}
+	return t
+}
+
+func (t Troubles) sentences() (sentences []string) {
+	say := func(gateways []string, format string, args ...any) {
+		if len(gateways) > 0 {
+			sentences = append(sentences, fmt.Sprintf(format, args...)+": "+strings.Join(gateways, ", ")+".")
+		}
+	}
+	say(t.Absent, "These gateways stopped, or were not running, at some time from a minute before the close")
+	say(t.Unreachable, "These gateways could not be reached at some time from a minute before the close")
+	say(t.GivenUpBy, "Voters who came in time and were given up, up to %d in all, at these gateways", t.GivenUp)
+	say(t.AwaitedBy, "Voters who were still awaited at the seal, up to %d in all, at these gateways", t.Awaited)
+	return sentences
+}
