@@ -34,4 +34,4 @@ an earlier close, and all that follows. The member then sleeps through the decry
 The hint is believed only with the log's proof. With every member's watch showing nothing, and a window of 60 s, the poll now ends 35 s after its total: as before, members look elsewhere once the seal is overdue.
 A hint can take k heartbeats to come, which is under 30 s by default. So a poll with a much shorter window can still lose those members that watch a liar.
 
-A second wrong guess was that watchers heard of a move at once. The replica took it for a change of turnout, which waits for the next keepalive, and a new close may be only 3 s away.
+A second wrong guess was that watchers heard of a move at once. The replica took it for a change of turnout, which members and observers are never sent. It now goes out like a new stage.
