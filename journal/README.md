@@ -27,6 +27,7 @@ before this repository and is not in it.
 | [rows-in-the-replica](rows-in-the-replica.md) | how a replica stores rows and takes beats and totals, and how the log is followed |
 | [edition-3](edition-3.md) | ballots in keepers' boxes, the seal by beats, and rolls on the ledger |
 | [members-of-version-3](members-of-version-3.md) | when a member opens, notes and prepares, and how it learns of a moved close |
+| [box-store](box-store.md) | how a ballot box keeps ballots, and what a shard costs |
 | [replica-engine](replica-engine.md) | driving raft from a core with no I/O |
 | [recovery-gate](recovery-gate.md) | coming back with an old or empty disk |
 | [coming-back](coming-back.md) | how soon the network serves again after an outage |

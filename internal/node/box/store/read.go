@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"io/fs"
+	"slices"
 
 	"github.com/quorumglass/quorumglass/api"
 )
@@ -11,7 +12,7 @@ import (
 // Read returns a bare ballot, and if whole is set its proof, or [ErrLacking].
 // A ballot that fails its checksum is lacking from then on.
 func (s *Store) Read(row *api.Row, whole bool) (bare, proof []byte, err error) {
-	r, err := s.read(keyOf(row), whole)
+	r, err := s.read(keyOf(row), whole, nil)
 	if err != nil || (whole && r.ProofSize == 0) {
 		return nil, nil, cmp.Or(err, ErrLacking)
 	}
@@ -21,18 +22,27 @@ func (s *Store) Read(row *api.Row, whole bool) (bare, proof []byte, err error) {
 	return r.data[:r.BareSize], proof, nil
 }
 
+// ReadBare is [Store.Read] for one who reads many, and so brings a buffer. The result may share that.
+func (s *Store) ReadBare(row *api.Row, buffer []byte) ([]byte, error) {
+	r, err := s.read(keyOf(row), false, buffer)
+	if err != nil {
+		return nil, err
+	}
+	return r.data[:r.BareSize], nil
+}
+
 type reading struct {
 	entry
 	data []byte
 }
 
-func (s *Store) read(k key, withProof bool) (reading, error) {
+func (s *Store) read(k key, withProof bool, buffer []byte) (reading, error) {
 	for {
 		e := s.entry(s.db, k)
 		if e.Segment == 0 {
 			return reading{}, cmp.Or(s.Err(), ErrLacking)
 		}
-		data, err := s.readAt(e.place, withProof || e.Damaged)
+		data, err := s.readAt(e.place, withProof || e.Damaged, buffer)
 		switch damaged := errors.Is(err, ErrLacking); {
 		case damaged == e.Damaged || (err != nil && !damaged):
 			return reading{e, data}, err
@@ -45,7 +55,7 @@ func (s *Store) read(k key, withProof bool) (reading, error) {
 	}
 }
 
-func (s *Store) readAt(at place, withProof bool) ([]byte, error) {
+func (s *Store) readAt(at place, withProof bool, buffer []byte) ([]byte, error) {
 	file, err := s.cfg.FS.Open(s.segmentPath(at.Segment))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, ErrLacking
@@ -57,7 +67,7 @@ func (s *Store) readAt(at place, withProof bool) ([]byte, error) {
 	if withProof {
 		size += at.ProofSize
 	}
-	data := make([]byte, size)
+	data := slices.Grow(buffer[:0], int(size))[:size]
 	if n, _ := file.ReadAt(data, int64(at.Offset)+headerSize); n < len(data) || !at.matches(data) {
 		return nil, ErrLacking
 	}

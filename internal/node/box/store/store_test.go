@@ -50,9 +50,10 @@ func bareOf(b Ballot) Ballot { return Ballot{Row: b.Row, Bare: b.Bare} }
 // A rig is a store, its disk, and the log that it follows.
 type rig struct {
 	*Store
-	t    *testing.T
-	disk *disktest.Disk
-	log  []func(News)
+	t        *testing.T
+	disk     *disktest.Disk
+	log      []func(News)
+	warnings bytes.Buffer
 }
 
 func configOf(disk vfs.FS, dir string) Config {
@@ -74,7 +75,9 @@ func (r *rig) openOn(disk *disktest.Disk, meanwhile ...func()) {
 	for _, do := range meanwhile {
 		do()
 	}
-	r.disk, r.Store = disk, must(Open(configOf(disk, "box")))
+	config := configOf(disk, "box")
+	config.Log = slog.New(slog.NewTextHandler(&r.warnings, nil))
+	r.disk, r.Store = disk, must(Open(config))
 	r.tell()
 }
 
@@ -184,6 +187,9 @@ func TestNoPowerCutLosesWhatMustBeKept(t *testing.T) {
 			r.tidyAt(1000)
 			if figures, files := r.Figures(), r.disk.Files(segments, ""); len(files) > 0 || figures != (Figures{Position: figures.Position, Level: true}) {
 				t.Errorf("when all has expired there are still %v, and %+v", files, figures)
+			}
+			if r.warnings.Len() > 0 {
+				t.Errorf("a power cut must not look like damage: %s", &r.warnings)
 			}
 			for table := byte('a'); table <= 'z'; table++ {
 				for k := range r.scan([]byte{table}, nil) {

@@ -102,7 +102,7 @@ func (s *Store) compact(ctx context.Context) error {
 func (s *Store) move(ctx context.Context, places []pair) error {
 	var records []record
 	for _, place := range places {
-		r, err := s.read(key(place.value), true)
+		r, err := s.read(key(place.value), true, nil)
 		if err == nil {
 			h := header{key(place.value), r.promise, r.contents}
 			records = append(records, record{h, [][]byte{h.encode(), r.data}})
@@ -142,10 +142,11 @@ func (s *Store) remove(numbers []uint64) error {
 
 // Scrub reads every ballot once, so that a damaged one comes to be wanted. It calls pace with the size of each.
 func (s *Store) Scrub(ctx context.Context, pace func(bytes int) error) error {
+	var buffer []byte
 	return s.inStrides(ctx, numbered(tablePlaces), nil, func(places []pair) error {
 		for _, place := range places {
-			r, err := s.read(key(place.value), true)
-			if err == nil || errors.Is(err, ErrLacking) {
+			r, err := s.read(key(place.value), true, buffer)
+			if buffer = r.data; err == nil || errors.Is(err, ErrLacking) {
 				err = pace(int(r.size()))
 			}
 			if err != nil {
