@@ -169,6 +169,8 @@ func TestNoPowerCutLosesWhatMustBeKept(t *testing.T) {
 					duties = append(duties, &duty{Ballot: bareOf(b), until: open, taken: true})
 				case draw < 78:
 					end(now)
+				case draw < 81:
+					r.openOn(r.disk)
 				case draw < 95:
 					r.Mark()
 					r.tidyAt(now)
