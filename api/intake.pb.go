@@ -566,7 +566,9 @@ type SubmitBeatRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Beat  *Beat                  `protobuf:"bytes,1,opt,name=beat,proto3" json:"beat,omitempty"`
 	// It clears a poll, or begins a run, and so is not to wait for the ledger's next tick.
-	News          bool `protobuf:"varint,2,opt,name=news,proto3" json:"news,omitempty"`
+	News bool `protobuf:"varint,2,opt,name=news,proto3" json:"news,omitempty"`
+	// The latest edition of the rules that the gateway can run.
+	LatestEdition uint32 `protobuf:"varint,3,opt,name=latest_edition,json=latestEdition,proto3" json:"latest_edition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -613,6 +615,13 @@ func (x *SubmitBeatRequest) GetNews() bool {
 		return x.News
 	}
 	return false
+}
+
+func (x *SubmitBeatRequest) GetLatestEdition() uint32 {
+	if x != nil {
+		return x.LatestEdition
+	}
+	return 0
 }
 
 type SubmitBeatResponse struct {
@@ -1432,10 +1441,11 @@ const file_quorumglass_v1_intake_proto_rawDesc = "" +
 	"\x13SubmitBundleRequest\x12.\n" +
 	"\x06bundle\x18\x01 \x01(\v2\x16.quorumglass.v1.BundleR\x06bundle\"J\n" +
 	"\x14SubmitBundleResponse\x122\n" +
-	"\bverdicts\x18\x01 \x03(\x0e2\x16.quorumglass.v1.ReasonR\bverdicts\"Q\n" +
+	"\bverdicts\x18\x01 \x03(\x0e2\x16.quorumglass.v1.ReasonR\bverdicts\"x\n" +
 	"\x11SubmitBeatRequest\x12(\n" +
 	"\x04beat\x18\x01 \x01(\v2\x14.quorumglass.v1.BeatR\x04beat\x12\x12\n" +
-	"\x04news\x18\x02 \x01(\bR\x04news\"\x14\n" +
+	"\x04news\x18\x02 \x01(\bR\x04news\x12%\n" +
+	"\x0elatest_edition\x18\x03 \x01(\rR\rlatestEdition\"\x14\n" +
 	"\x12SubmitBeatResponse\"\x96\x01\n" +
 	"\x12SubmitTotalRequest\x12.\n" +
 	"\x06summed\x18\x01 \x01(\v2\x16.quorumglass.v1.SummedR\x06summed\x12:\n" +

@@ -30,6 +30,8 @@ type intake struct {
 	service  apiconnect.IntakeServiceClient
 	replicas []contact
 	beats    atomic.Uint64
+
+	latestEdition uint32
 }
 
 // A contact is when a replica was last heard to be serving.
@@ -77,7 +79,7 @@ func (c *Client) SendBeat(ctx context.Context, beat *api.Beat, news bool) error 
 	hedge.Run(ctx, hedge.Call[struct{}]{ // its error says less than the last replica's
 		Peers: c.Pool.From(uint64(c.fromLeader(ctx, steps))), Health: c.Pool.Health, Patience: beatLife / 2,
 		Ask: func(ctx context.Context, replica int) (struct{}, error) {
-			return struct{}{}, c.beatThrough(ctx, replica, &api.SubmitBeatRequest{Beat: beat, News: news})
+			return struct{}{}, c.beatThrough(ctx, replica, &api.SubmitBeatRequest{Beat: beat, News: news, LatestEdition: c.intake.latestEdition})
 		},
 		Weigh: func(_ int, _ struct{}, err error) hedge.Verdict {
 			if last = err; api.ReasonOf(err).Retryable() {

@@ -41,6 +41,7 @@ func (n *node) submitBeat(ctx context.Context, request *api.SubmitBeatRequest) (
 	if err := cmp.Or(checkSender(ctx, beat.GetGateway()), checkLists(beat)); err != nil {
 		return nil, err
 	}
+	n.hearGateway(beat.GetGateway(), request.LatestEdition)
 	if n.replica.Status().Leader < 0 {
 		return nil, errOutOfTouch
 	}
