@@ -68,9 +68,15 @@ func leftBehind(dir string) []string {
 }
 
 func TestSmoke(t *testing.T) {
+	t.Run("as founded", func(t *testing.T) { testSmoke(t) })
+	t.Run("edition 3", func(t *testing.T) { testSmoke(t, "--edition", "3") })
+}
+
+func testSmoke(t *testing.T, flags ...string) {
 	bin, data, out := product(t), t.TempDir(), t.TempDir()
 	reportPath, historyPath := filepath.Join(out, "smoke.json"), filepath.Join(out, "smoke.history.jsonl")
-	if err := command(t.Context(), t, "run", "../../workloads/smoke.json", "--bin", bin, "--dir", data, "--report", reportPath); err != nil {
+	run := []string{"run", "../../workloads/smoke.json", "--bin", bin, "--dir", data, "--report", reportPath}
+	if err := command(t.Context(), t, append(run, flags...)...); err != nil {
 		t.Fatal(err)
 	}
 	if left := leftBehind(data); len(left) > 0 {
@@ -106,6 +112,16 @@ func TestSmoke(t *testing.T) {
 	}
 	if err := command(t.Context(), t, "check", historyPath, outside); !errors.Is(err, errDoesNotCount) {
 		t.Errorf("with a fault log that contradicts it, the history gives: %v", err)
+	}
+}
+
+func TestShardsApart(t *testing.T) {
+	reportPath := filepath.Join(t.TempDir(), "shards.json")
+	if err := command(t.Context(), t, "run", "testdata/shards.json", "--bin", product(t), "--dir", t.TempDir(), "--report", reportPath); err != nil {
+		t.Fatal(err)
+	}
+	if r := readReport(t, reportPath); r.Polls.Complete != 2 || r.Faults.Landed != 4 || r.CPU[history.Box] <= 0 || r.Bytes.Kept[history.Box] == 0 {
+		t.Errorf("the report has %+v, %+v and %+v", r.Polls, r.Faults, r.Resources)
 	}
 }
 
