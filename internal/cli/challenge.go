@@ -77,11 +77,11 @@ func checkChallenge(ctx context.Context, s *session, c *client.Client, args []st
 	distrust := func(err error) error {
 		return withHint(checkError{err}, "do not vote with the device that made this ballot, and tell whoever runs the poll")
 	}
-	credential, err := ballot.Peek(challenge.Ballot)
+	header, err := ballot.PeekHeader(challenge.Ballot)
 	if err != nil {
 		return distrust(err)
 	}
-	poll, err := c.Open(ctx, credential.Job)
+	poll, err := c.Open(ctx, header.Poll)
 	if err != nil {
 		return err
 	}
@@ -89,5 +89,5 @@ func checkChallenge(ctx context.Context, s *session, c *client.Client, args []st
 	if err != nil {
 		return distrust(err)
 	}
-	return s.print(newChallengeView(credential.Job, challenge, newAnswerViews(newQuestionViews(poll.Job.Spec()), answers)))
+	return s.print(newChallengeView(header.Poll, challenge, newAnswerViews(newQuestionViews(poll.Job.Spec()), answers)))
 }

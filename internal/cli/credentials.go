@@ -110,7 +110,7 @@ func (i *issuer) issue(ctx context.Context, s *session, c *client.Client, id uin
 	for n, v := range voters {
 		issued.Weight += v.Weight
 		signing.Go(func() error {
-			pass := register.Pass(v.Serial, v.Voter)
+			pass := register.Pass(v)
 			link, second := client.Links(i.sites, pass)
 			rows[1+n] = []string{fmt.Sprint(pass.Serial), cell(v.Name), fmt.Sprint(v.Weight), pass.Text(), link, second, cell(v.Email), cell(v.Group)}[:len(header)]
 			return nil

@@ -72,7 +72,7 @@ func (l *lateIssue) finishAnother(ctx context.Context, s *session) error {
 // resumes reports whether this is the command that began an issuing. It may name another file only
 // if the first has no passes: "--voters 1" for the next voter looks just the same.
 func (l *lateIssue) resumes(u *organiser.Issuing) bool {
-	if u.Asked != l.digest() || (l.first != nil && *l.first != u.First) {
+	if u.Asked != l.digest() || (l.first != nil && *l.first != u.First && u.Generation() == 0) {
 		return false
 	}
 	return l.issuer.path == "" || absolute(l.issuer.path) == u.File || !l.isWritten(u)
@@ -84,11 +84,11 @@ func (l *lateIssue) isWritten(u *organiser.Issuing) bool {
 	if err != nil {
 		return false
 	}
-	serial := u.First
+	first := organiser.Voter{Serial: u.First, Generation: u.Generation(), Voter: u.Voters[0]}
 	if len(u.Serials) > 0 {
-		serial = u.Serials[0]
+		first.Serial = u.Serials[0]
 	}
-	return bytes.Contains(text, []byte(l.register.Pass(serial, u.Voters[0]).Text()))
+	return bytes.Contains(text, []byte(l.register.Pass(first).Text()))
 }
 
 func (l *lateIssue) digest() string {
@@ -98,7 +98,11 @@ func (l *lateIssue) digest() string {
 
 // destination is the [organiser.Destination] of this command's passes.
 func (l *lateIssue) destination(u *organiser.Issuing) error {
-	l.issuer.path = cmp.Or(l.issuer.path, fmt.Sprintf("poll-%d-credentials-from-%d.csv", l.job.GetId(), u.First))
+	name := fmt.Sprintf("poll-%d-credentials-from-%d", l.job.GetId(), u.First)
+	if u.Generation() > 0 {
+		name += fmt.Sprint("-replacement-", u.Generation())
+	}
+	l.issuer.path = cmp.Or(l.issuer.path, name+".csv")
 	u.Asked, u.File = l.digest(), absolute(l.issuer.path)
 	return l.issuer.checkFile()
 }

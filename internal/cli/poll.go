@@ -216,7 +216,7 @@ func describeProgress(job *api.Job) string {
 	case api.Stage_STAGE_DECRYPTING, api.Stage_STAGE_PUBLISHING:
 		return fmt.Sprintf("%d of %d shares", len(job.GetShares()), spec.GetThreshold())
 	case api.Stage_STAGE_COMPLETE:
-		wait := time.Duration(job.GetFinal().GetTimeMs()-spec.GetClosesMs()) * time.Millisecond
+		wait := time.Duration(job.GetFinal().GetTimeMs()-job.ClosesMs()) * time.Millisecond
 		return fmt.Sprintf("%s tallied, %v after the close", count(job.GetTurnout().GetBallots(), "ballot"), wait)
 	}
 	return job.GetFinal().GetFailure().Name()

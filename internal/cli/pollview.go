@@ -28,7 +28,7 @@ func summarize(job *api.Job) summary {
 		Poll:    job.GetId(),
 		Title:   plain(job.Spec().GetTitle()),
 		Stage:   job.GetStage().Name(),
-		Closes:  ledgerTime(job.Spec().GetClosesMs()),
+		Closes:  ledgerTime(job.ClosesMs()),
 		Voters:  job.RollSize(),
 		Ballots: job.GetTurnout().GetBallots(),
 		Weight:  job.GetTurnout().GetWeight(),
@@ -90,6 +90,10 @@ type memberView struct {
 
 func newPollView(job *api.Job) pollView {
 	spec := job.Spec()
+	used := job.RollSize()
+	if spec.GetVersion() == 0 { // where each replacement takes a number
+		used += job.GetRoll().GetRevoked()
+	}
 	v := pollView{
 		summary:         summarize(job),
 		Requester:       job.GetRequested().GetRequester(),
@@ -98,7 +102,7 @@ func newPollView(job *api.Job) pollView {
 		Opened:          ledgerTime(job.GetKeyed().GetTimeMs()),
 		Ended:           ledgerTime(job.GetFinal().GetTimeMs()),
 		Deadline:        ledgerTime(job.GetDeadlineMs()),
-		Spare:           spec.GetMaxVoters() - min(job.RollSize()+job.GetRoll().GetRevoked(), spec.GetMaxVoters()),
+		Spare:           spec.GetMaxVoters() - min(used, spec.GetMaxVoters()),
 		DecryptWindowMs: spec.GetDecryptWindowMs(),
 		MinBallots:      spec.GetMinBallots(),
 		Threshold:       spec.GetThreshold(),
@@ -110,7 +114,7 @@ func newPollView(job *api.Job) pollView {
 		Warning:         describeDanger(records.PresenceOf(job, nil)),
 		explanation:     describeProgress(job),
 	}
-	for _, name := range spec.GetGroups() {
+	for _, name := range spec.GroupNames() {
 		v.Groups, v.GroupMinimum = append(v.Groups, plain(name)), spec.GetGroupMinimum()
 	}
 	if v.Failure != "" {

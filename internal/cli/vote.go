@@ -116,7 +116,11 @@ const ticketsExtension = ".tickets"
 const endWait = 5 * time.Second
 
 func (b *booth) path(extension string) string {
-	return filepath.Join(b.dir, ballotName(b.pass.RollID(), b.pass.Serial)+extension)
+	name := ballotName(b.pass.RollID(), b.pass.Serial)
+	if b.pass.Generation > 0 { // the ballot of the pass that it replaced may be in the same folder
+		name += fmt.Sprint("-replacement-", b.pass.Generation)
+	}
+	return filepath.Join(b.dir, name+extension)
 }
 
 func ballotName(id uint64, serial uint32) string { return fmt.Sprintf("poll-%d-serial-%d", id, serial) }
@@ -190,17 +194,17 @@ func (b *booth) send(ctx context.Context, data []byte) (*api.Receipt, error) {
 	reaching, reached := b.limit(ctx)
 	defer reached()
 	spare := context.AfterFunc(reaching, func() { giveUp(reaching.Err()) })
-	arrived := func() {
+	arrived := func(string) {
 		first := spare()
 		reached()
 		if first && !b.json {
 			b.note("Sent, but not yet counted. Keep this running until the receipt, which may come after the close.")
 		}
 	}
-	trace := client.CastTrace{Tickets: b.keptTickets(), InLine: func(string) { arrived() }}
+	trace := client.CastTrace{Tickets: b.keptTickets(), InLine: arrived, GaveTicket: arrived}
 	trace.Ticketed = func(tickets []string) {
 		b.keepTickets(tickets)
-		arrived()
+		arrived("")
 	}
 	if !b.json {
 		trace.Safe = func() { b.note("In line, but not yet counted. Waiting for the receipt.") }

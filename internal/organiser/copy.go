@@ -30,7 +30,7 @@ func (d *Desk) Copy(id string) (string, error) {
 		}
 		copied.Plan, copied.Reading, copied.Wording = p.Plan, p.Reading, p.Wording
 		copied.Plan.Title += " (copy)"
-		if p.job.Spec() != nil && !p.knowsEveryLink(voters) {
+		if p.job.Spec() != nil && !d.knowsEveryLink(p, voters) {
 			copied.Notice = "In the poll that this is a copy of, voters were added or links replaced that this console does not know of. Check the list of voters before you launch."
 		}
 		if p.hasOutgrownItsFile(voters) {
@@ -44,17 +44,19 @@ func (d *Desk) Copy(id string) (string, error) {
 }
 
 // knowsEveryLink is false if the network has counted more than this desk has given out, as after a restore.
-func (p *Poll) knowsEveryLink(voters []Voter) bool {
+func (d *Desk) knowsEveryLink(p *Poll, voters []Voter) bool {
 	public, last := p.shownRoll(), uint32(0)
 	for _, v := range voters {
 		last = max(last, v.Serial)
 	}
-	return census{p, voters, public}.checkWhole() == nil && len(p.Reached) == 0 && public.Size+public.Revoked <= last+1+uint32(len(p.Recalled)+len(p.Told))
+	return d.census(p, voters, public).checkWhole() == nil && len(p.Reached) == 0 && public.Size+public.Revoked <= last+1+uint32(len(p.Recalled)+len(p.Told))
 }
 
 // hasOutgrownItsFile reports whether a voter was added, or a link replaced and so perhaps an address corrected.
 func (p *Poll) hasOutgrownItsFile(voters []Voter) bool {
-	return len(p.Recalled)+len(p.Told) > 0 || slices.ContainsFunc(voters, func(v Voter) bool { return int(v.Serial) >= len(voters) || v.ID >= p.job.Spec().GetRollSize() })
+	return len(p.Recalled)+len(p.Told)+len(p.Ledger.Told) > 0 || slices.ContainsFunc(voters, func(v Voter) bool {
+		return v.Generation > 0 || int(v.Serial) >= len(voters) || v.ID >= p.job.Spec().GetRollSize()
+	})
 }
 
 // asFile writes voters as CSV, and says how to read that. It has groups if the file before had.

@@ -48,9 +48,9 @@ type Config struct {
 
 	// The command line lends these for one run. They are used in place of
 	// the desk's own, and are not stored.
-	Client    *client.Client
-	Registrar ed25519.PrivateKey
-	Mail      *Mail
+	Client           *client.Client
+	Registrar, Payer ed25519.PrivateKey
+	Mail             *Mail
 }
 
 // A Desk is safe for concurrent use.

@@ -232,7 +232,7 @@ func (o *office) vote(link string) error {
 	_, text, _ := strings.Cut(link, client.VotePath)
 	pass, err := client.ParsePass(text)
 	o.must(err)
-	poll, err := o.config.Client.Open(o.Context(), pass.Job)
+	poll, err := o.config.Client.Open(o.Context(), pass.RollID())
 	o.must(err)
 	ballot, err := poll.Make(pass, []client.Answer{{1}})
 	o.must(err)

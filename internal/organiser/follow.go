@@ -27,7 +27,8 @@ func (d *Desk) tend(ctx context.Context, p *Poll) {
 
 // isOver reports whether the poll has ended, and all who voted are marked.
 func (p *Poll) isOver() bool {
-	return p.job.GetStage().Final() && p.Batches >= p.job.GetTurnout().GetBatches() && p.Issuing == nil && p.Trouble == ""
+	lacksRows := p.job.Boxed() && p.Marked < p.job.GetTurnout().GetBallots()
+	return p.job.GetStage().Final() && p.Batches >= p.job.GetTurnout().GetBatches() && !lacksRows && p.Issuing == nil && p.Trouble == ""
 }
 
 func (d *Desk) catchUp(ctx context.Context, id string) error {
@@ -101,10 +102,18 @@ func (d *Desk) Refresh(ctx context.Context, id string) error {
 		}
 		from = page.Next
 	}
-	if err == nil {
-		err = d.readRevoked(ctx, c, id, job.GetRoll().GetRevoked(), false)
+	hasAll := true
+	if err == nil && job.Boxed() {
+		hasAll, err = d.readRows(ctx, c, p, job.GetTurnout().GetBallots())
 	}
-	if err == nil {
+	switch {
+	case err != nil:
+	case job.Spec().GetVersion() == 0:
+		err = d.readRevoked(ctx, c, id, job.GetRoll().GetRevoked(), false)
+	case job.GetRoll().GetRevision() != p.Ledger.Revision:
+		err = d.readLedgerRoll(ctx, c, p)
+	}
+	if err == nil && hasAll {
 		d.refreshed.note(id)
 	}
 	return err
@@ -148,17 +157,20 @@ func (d *Desk) checkSamePoll(p *Poll, job *api.Job) error {
 }
 
 func (d *Desk) markVoted(id string, from uint32, page client.VotedPage) error {
-	numbers, err := json.Marshal(page.Serials)
-	if err != nil {
-		return err
-	}
 	return d.change(id, func(tx *sql.Tx, p *Poll) error {
 		if p.Batches == from {
 			p.Batches, p.LastBatch = page.Next, page.Last
 		}
-		_, err := tx.Exec("INSERT OR IGNORE INTO turnout SELECT ?, value FROM json_each(?)", id, string(numbers))
-		return err
+		return addTurnout(tx, id, page.Serials)
 	})
+}
+
+func addTurnout(tx *sql.Tx, id string, serials []uint32) error {
+	numbers, err := json.Marshal(serials)
+	if err == nil && len(serials) > 0 {
+		_, err = tx.Exec("INSERT OR IGNORE INTO turnout SELECT ?, value FROM json_each(?)", id, string(numbers))
+	}
+	return err
 }
 
 // enlarge tells the network of voters whom version 2.0 added, and had yet to tell it of.

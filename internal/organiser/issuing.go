@@ -24,6 +24,8 @@ type Issuing struct {
 	// Either a number is revoked, or the roll grows, or the network has nothing to count.
 	Replaces *uint32             `json:"replaces,omitempty"`
 	Grows    *client.Enlargement `json:"grows,omitempty"`
+	// Change is set in a poll of version 3, where it takes the place of Grows.
+	Change *Change `json:"change,omitempty"`
 
 	// File is where a command is to write the passes, and Asked a digest by which it knows itself when it is run again.
 	// The console has neither, and is done once the voters are Entered in the table of members.
@@ -83,7 +85,7 @@ func (d *Desk) beginIssuing(ctx context.Context, id string, plan func(census) (*
 
 // checkNotRevoked keeps an old copy of the store from giving one voter two live links.
 func (d *Desk) checkNotRevoked(ctx context.Context, p *Poll, u *Issuing) error {
-	if u.Replaces == nil || slices.Contains(p.Revoking, *u.Replaces) {
+	if u.Replaces == nil || u.Change != nil || slices.Contains(p.Revoking, *u.Replaces) {
 		return nil
 	}
 	c, err := d.connect()
@@ -115,6 +117,12 @@ func (d *Desk) settleIssuing(ctx context.Context, id string) (refusal, err error
 		return d.mirror()
 	}
 	switch {
+	case u.Change != nil:
+		payer, err := d.payer()
+		if err != nil {
+			return nil, err
+		}
+		refusal = u.changeRoll(ctx, c, payer, d.registrar(p), p.Number, save)
 	case u.Replaces != nil:
 		refusal = u.revoke(ctx, c, d.registrar(p), p.job, save)
 	case u.Grows != nil:
@@ -134,7 +142,13 @@ func (d *Desk) settleIssuing(ctx context.Context, id string) (refusal, err error
 		if u.File != "" {
 			p.Issuing, u.Entered = u, true
 		}
-		return u.enter(tx, p)
+		if u.Change != nil {
+			p.Ledger.Size = max(p.Ledger.Size, u.Change.Size)
+			if u.Change.Own {
+				p.Ledger.Vouched = u.Change.Digest
+			}
+		}
+		return cmp.Or(u.enter(tx, p), p.takeUpLinks(tx, d.registrar(p)))
 	})
 }
 
@@ -144,7 +158,8 @@ func (p *Poll) isHopeless(err error) bool {
 	reason := api.ReasonOf(err)
 	refusedForGood := isFinal(err) && (reason == api.Reason_REASON_ALREADY_VOTED || reason == api.Reason_REASON_TOO_LATE)
 	_, overtaken := errors.AsType[RollError](err)
-	return refusedForGood || overtaken || p.hasClosed()
+	_, isNeverMade := errors.AsType[neverMade](err)
+	return refusedForGood || isNeverMade || overtaken || p.hasClosed()
 }
 
 // enlarge returns nil once the roll has grown, and the numbers are this store's to give out. It may move them on.
@@ -195,6 +210,10 @@ func (u *Issuing) enter(tx *sql.Tx, p *Poll) error {
 	old, err := u.replaced(tx, p)
 	if err != nil {
 		return err
+	}
+	if u.Change != nil {
+		old.Email, old.Generation = u.Voters[0].Email, u.Generation()
+		return cmp.Or(p.renew(tx, old), inviteNewLink(tx, p, old.ID))
 	}
 	if p.Former == nil {
 		p.Former = map[uint32]roll.Voter{}

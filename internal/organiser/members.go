@@ -18,7 +18,8 @@ type Roll struct {
 	// Nonce is that of the request for which the command line made the roll, in hex. Version 2.0 kept none.
 	Nonce string `json:"nonce,omitempty"`
 	// Issuing is the addition or replacement that is under way.
-	Issuing *Issuing `json:"issuing,omitempty"`
+	Issuing *Issuing   `json:"issuing,omitempty"`
+	Ledger  LedgerRoll `json:"ledger,omitzero"`
 	// Recalled are members who got their links from a copy that is lost, under numbers that are not known.
 	Recalled roll.Roll `json:"recalled,omitempty"`
 	// Revocations are the voter numbers that the log is known to have revoked, in order. This store has Replaced some,

@@ -108,7 +108,7 @@ func (o oldOffice) wantConsole() {
 	c, err := o.connect()
 	o.must(err)
 	for i, v := range o.wantVoters(want.ID, want.Listed) {
-		if pass := derivePass(c, o.registrar(p), p.job, v.Serial, v.Voter); !strings.HasSuffix(want.Links[i], pass.Text()) {
+		if pass := derivePass(c, o.registrar(p), p.job, v); !strings.HasSuffix(want.Links[i], pass.Text()) {
 			o.Errorf("%s has another link", v.Name)
 		}
 		if (v.Generation == 1) != (v.Name == "Bob") {
@@ -244,7 +244,7 @@ func (o oldOffice) wantRegister() *Register {
 		}
 	}
 	for _, v := range o.wantVoters(r.ID, o.account("register").Listed) {
-		if r.Pass(v.Serial, v.Voter).Text() != passes[fmt.Sprint(v.Serial)] {
+		if r.Pass(v).Text() != passes[fmt.Sprint(v.Serial)] {
 			o.Errorf("%s has another pass", v.Name)
 		}
 	}

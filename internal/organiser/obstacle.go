@@ -40,6 +40,9 @@ const (
 	NameOrNumber
 	TooManyRecalled
 	NothingToRecall
+	Overtaken
+	OtherList
+	NumberWithdrawn
 )
 
 const sendAgain = "{voter} is a voter already. If their link is lost, send it again or replace it."
@@ -53,7 +56,7 @@ var obstacleWords = map[Obstacle]string{
 	HalfReplaced: "The replacement of link number {number} was cut short.",
 	OtherCopy: "Another copy of this console has given out links meanwhile, so this one cannot tell whose the next link is. Use only one copy. " +
 		"If neither has a link for this voter that works, and a spare link is left, add them there as a new voter, with no address and a name that is not on the list.",
-	NoSpareNumber:    "This poll has used up its spare links, so no voter can be added and no link replaced.",
+	NoSpareNumber:    "This poll has used up its spare links, and this would take one.",
 	FirstNeeded:      "This poll began with no roll, so only you know which numbers are free.",
 	FirstNotWanted:   "This poll began with a roll, so a new link gets its next spare number.",
 	NumberSkipped:    "The next free voter number is {number}.",
@@ -74,6 +77,9 @@ var obstacleWords = map[Obstacle]string{
 	NotListed:        string(errNoSuchVoter),
 	NameOrNumber:     "{voter} is the name of voter number {number}, and could also be a voter number.",
 	TooManyRecalled:  "This console knows of every voter already. To add one, open “Add a voter” again.",
+	Overtaken:        "Another copy of this console has just changed the list of voters, so nothing was changed here. Try again, and use only one copy.",
+	OtherList:        "Links have been given out that this console does not know of, so it cannot tell who has one already.",
+	NumberWithdrawn:  "Voter number {number} has been revoked for good.",
 	NothingToRecall:  "This console knows of that link already. Open “Add a voter” again.",
 }
 

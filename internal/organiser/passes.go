@@ -78,7 +78,7 @@ func (r *Register) Passes(u *Issuing) ([]Voter, error) {
 		return nil, err
 	}
 	voters, err := p.holders(r.db, "AND serial >= ? AND serial < ?", u.First, u.end())
-	return slices.DeleteFunc(voters, func(v Voter) bool { return slices.Contains(p.Told, v.Serial) }), err
+	return slices.DeleteFunc(voters, func(v Voter) bool { return slices.Contains(p.Told, v.Serial) || (p.keepsNumbers() && p.lacksLink(v)) }), err
 }
 
 // Done forgets the unfinished issuing, once its passes are written.
@@ -93,11 +93,11 @@ func (r *Register) Lacks() (voters, replacements int, err error) {
 	var known int
 	err = r.db.QueryRow("SELECT count(*) FROM members WHERE roll = ?", p.rollID).Scan(&known)
 	public := r.bestRoll(p)
-	if err != nil || (known >= int(public.Size) && slices.Equal(p.Revocations, p.retired())) { // as nearly always, so the roll is not read
+	if err != nil || (known >= int(public.Size) && slices.Equal(p.Revocations, p.retired()) && len(p.Ledger.Generations) == 0) { // as nearly always, so the roll is not read
 		return 0, 0, err
 	}
 	holders, err := p.holders(r.db, "")
-	c := census{p, holders, public}
+	c := r.census(p, holders, public)
 	return c.unlisted(), len(c.untold()), err
 }
 
@@ -133,6 +133,10 @@ func (r *Register) RecallPass(ctx context.Context, who, address string) (int, er
 }
 
 func (c census) hasReplaced(who string) bool {
+	if c.keepsNumbers() {
+		serial, err := c.find(who)
+		return err == nil && c.Ledger.Generations[serial] > 0
+	}
 	c.voters = nil
 	for serial, v := range c.Former {
 		c.voters = append(c.voters, Voter{Serial: serial, Voter: v})
@@ -153,11 +157,11 @@ func (r *Register) recall(ctx context.Context, tell func(*sql.Tx, census) (int, 
 }
 
 // Pass returns a voter's, which is the same each time.
-func (r *Register) Pass(serial uint32, v roll.Voter) client.Pass {
-	return derivePass(r.config.Client, r.config.Registrar, r.job, serial, v)
+func (r *Register) Pass(v Voter) client.Pass {
+	return derivePass(r.config.Client, r.config.Registrar, r.job, v)
 }
 
-func derivePass(c *client.Client, registrar ed25519.PrivateKey, job *api.Job, serial uint32, v roll.Voter) client.Pass {
-	group, _ := v.GroupIn(job.Spec().GetGroups()) // that was checked when they were added
-	return c.DerivePass(registrar, job.GetId(), serial, v.Weight, group)
+func derivePass(c *client.Client, registrar ed25519.PrivateKey, job *api.Job, v Voter) client.Pass {
+	group, _ := v.GroupIn(job.Spec().GroupNames()) // that was checked when they were added
+	return c.PassFor(registrar, job, client.Voter{Serial: v.Serial, Generation: v.Generation, Group: group, Weight: v.Weight})
 }

@@ -39,6 +39,9 @@ type Poll struct {
 	Batches uint32 `json:"batches,omitempty"`
 	// LastBatch is a digest of the last of those, unless version 2.0 read it.
 	LastBatch []byte `json:"last_batch,omitempty"`
+	// NextLeaf is where the poll's rows are to be read from, and Marked is how many voters that table had then.
+	NextLeaf uint64 `json:"next_leaf,omitempty"`
+	Marked   uint32 `json:"marked,omitempty"`
 	// Notes is how many gateways' late counts of their lines the saved result has.
 	Notes int `json:"notes,omitempty"`
 
@@ -89,7 +92,7 @@ func (p *Poll) Stage() Stage {
 // hasClosed goes by the log alone. What cannot be undone must not go by this computer's clock.
 func (p *Poll) hasClosed() bool { return p.job.GetStage() > api.Stage_STAGE_VOTING }
 
-func (p *Poll) closes() time.Time { return time.UnixMilli(p.job.Spec().GetClosesMs()) }
+func (p *Poll) closes() time.Time { return time.UnixMilli(p.job.ClosesMs()) }
 
 func (p *Poll) setJob(job *api.Job) (err error) {
 	p.job = job

@@ -37,25 +37,29 @@ func (d *Desk) RecallReplacement(id string, number uint32, email string) error {
 		if err != nil {
 			return err
 		}
-		return census{p, voters, d.bestRoll(p)}.recallReplacement(tx, number, email)
+		return d.census(p, voters, d.bestRoll(p)).recallReplacement(tx, number, email)
 	})
 }
 
 func (c census) recall(voters roll.Roll) error {
-	if len(c.voters)+len(c.Recalled) == 0 {
+	hasOtherList := c.hasOtherList() // and nothing says by how many it differs
+	if len(c.voters)+len(c.Recalled) == 0 && !hasOtherList {
 		return RollError{Obstacle: NoRoll}
 	}
 	if err := c.checkTold(); err != nil { // or a voter with a new address could be taken for one who was added
 		return err
 	}
-	if unlisted := c.unlisted(); len(voters) > unlisted {
+	if unlisted := c.unlisted(); len(voters) > unlisted && !hasOtherList {
 		return RollError{Obstacle: TooManyRecalled, Count: uint64(unlisted)}
 	}
 	if err := cmp.Or(c.checkNotListed(numbered(voters, c.next(), nil), nil), c.checkRoom(voters)); err != nil {
 		return err
 	}
+	if hasOtherList {
+		c.Ledger.Vouched = c.Ledger.Digest
+	}
 	for _, v := range voters {
-		c.Recalled = append(c.Recalled, v.SpeltAs(c.job.Spec().GetGroups()))
+		c.Recalled = append(c.Recalled, v.SpeltAs(c.job.Spec().GroupNames()))
 	}
 	return nil
 }
@@ -71,10 +75,17 @@ func (c census) recallReplacement(tx *sql.Tx, number uint32, email string) error
 	if !slices.ContainsFunc(c.untold(), func(u Untold) bool { return u.Number == number }) {
 		return RollError{Obstacle: NothingToRecall, Number: number}
 	}
-	c.Told, c.Revoking = append(c.Told, number), without(c.Revoking, number)
+	if l := &c.Ledger; c.keepsNumbers() {
+		if l.Told == nil {
+			l.Told = map[uint32]uint32{}
+		}
+		l.Told[number] = l.Generations[number]
+	} else {
+		c.Told, c.Revoking = append(c.Told, number), without(c.Revoking, number)
+	}
 	if holder, isHeld := c.holder(number); isHeld {
 		_, err := tx.Exec("UPDATE members SET email = ? WHERE roll = ? AND id = ?", cmp.Or(email, holder.Email), c.rollID, holder.ID)
-		return err
+		return cmp.Or(err, c.takeUpLinks(tx, c.registrar))
 	}
 	if email != "" {
 		c.Reached = append(c.Reached, email)

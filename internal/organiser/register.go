@@ -29,6 +29,8 @@ type RegisterConfig struct {
 	Nonce client.Nonce
 	// Key is the poll's registrar, or the key from which that was derived.
 	Key ed25519.PrivateKey
+	// Payer pays for any changes to a roll that the poll's charge has not. If it is nil, Key does.
+	Payer ed25519.PrivateKey
 	// File names the register file. If it is empty, that is looked for in Dir and then in the working folder, or else made in Dir.
 	File, Dir string
 	// Mail is set for a register that is to follow the poll and send its mail, and nil for one that is to change its roll.
@@ -70,7 +72,10 @@ func OpenRegister(ctx context.Context, config RegisterConfig) (*Register, error)
 	if err := r.locate(config); err != nil {
 		return nil, err
 	}
-	r.Desk, err = r.openDesk(ctx, Config{Path: storeBeside(r.File), Client: config.Client, Registrar: registrar, Mail: config.Mail})
+	if config.Payer == nil {
+		config.Payer = config.Key
+	}
+	r.Desk, err = r.openDesk(ctx, Config{Path: storeBeside(r.File), Client: config.Client, Registrar: registrar, Payer: config.Payer, Mail: config.Mail})
 	if err != nil {
 		return nil, err
 	}

@@ -183,7 +183,7 @@ func isSame(a, b roll.Voter) bool {
 func replaceMembers(tx *sql.Tx, p *Poll, had, members []Voter) error {
 	for _, old := range had {
 		place, found := slices.BinarySearchFunc(members, old.Serial, func(v Voter, serial uint32) int { return cmp.Compare(v.Serial, serial) })
-		if found && isSame(members[place].Voter, old.Voter) {
+		if found && isSame(members[place].Voter, old.Voter) && (!p.keepsNumbers() || members[place].Generation <= old.Generation) {
 			continue
 		}
 		if _, err := tx.Exec("DELETE FROM messages WHERE poll = ? AND voter = ?", p.ID, old.ID); err != nil {

@@ -19,13 +19,16 @@ func (d *Desk) Replace(ctx context.Context, id string, voter uint32, email strin
 	})
 }
 
-// planReplacement moves the holder of a number to a spare one, at this address. First is as in an [Addition].
+// planReplacement gives the holder of a number a new link, at this address. In version 2 that moves them to a spare number, and first is as in an [Addition].
 func (c census) planReplacement(old uint32, email string, first *uint32) (*Issuing, error) {
 	if err := c.checkOpen(); err != nil {
 		return nil, err
 	}
 	if old >= c.next() {
 		return nil, RollError{Obstacle: NumberUnused, Number: old}
+	}
+	if c.keepsNumbers() {
+		return c.planRenewal(old, email)
 	}
 	serial, err := c.firstNumber(first)
 	if err != nil {

@@ -61,7 +61,7 @@ func spareHolders(s source) (map[string]holders, error) {
 	for _, p := range polls {
 		if err == nil && p.job.Spec() != nil {
 			h := holders{recalled: p.Recalled, replaced: p.Replaced}
-			h.voters, err = queryVoters(s, p.ID, "AND v.serial >= ?", p.job.Spec().GetRollSize())
+			h.voters, err = queryVoters(s, p.ID, "AND (v.serial >= ? OR generation > 0)", p.job.Spec().GetRollSize())
 			all[p.passKey()] = h
 		}
 	}
@@ -82,6 +82,12 @@ func keepHolders(tx *sql.Tx, p *Poll, h holders) error {
 			if err := p.enrol(tx, slices.Values([]Voter{v})); err != nil {
 				return err
 			}
+		}
+		if p.keepsNumbers() {
+			if err := p.renew(tx, v); err != nil {
+				return err
+			}
+			continue
 		}
 		// A voter's later link has the higher number.
 		_, err := tx.Exec("UPDATE OR IGNORE members SET serial = ?1, email = ?2, generation = ?3 WHERE roll = ?4 AND id = ?5 AND serial < ?1",
@@ -106,7 +112,7 @@ func dropIfDone(tx *sql.Tx, p *Poll, holder Voter) error {
 		if err != nil {
 			return err
 		}
-		isDone = len(same) > 0 && *u.Replaces < holder.Serial
+		isDone = len(same) > 0 && (*u.Replaces < holder.Serial || (u.Change != nil && u.Generation() <= holder.Generation))
 	}
 	if isDone {
 		p.Issuing = nil

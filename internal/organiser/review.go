@@ -166,7 +166,7 @@ func (d *Desk) Review(ctx context.Context, id string) (*Review, error) {
 	}
 	spec := quote.Spec
 	return &Review{
-		Voters: spec.RollSize, Spare: spec.MaxVoters - spec.RollSize, Groups: spec.Groups, MinBallots: spec.MinBallots,
+		Voters: spec.RollSize, Spare: spec.MaxVoters - spec.RollSize, Groups: spec.GroupNames(), MinBallots: spec.MinBallots,
 		GroupMinimum: spec.GroupMinimum, Warnings: proposed.warnings, Distinctive: proposed.voters.Distinctive(),
 		ClosesMs: spec.ClosesMs, Price: min(quote.Total(), max(quote.LeastTotal(), maxPageNumber)), LeastPrice: quote.LeastTotal(),
 		Refundable: quote.Fee, Odds: plan.Odds(spec),

@@ -64,9 +64,14 @@ func (p *Poll) isRevoked(serial uint32) bool {
 	return found
 }
 
+// lacksLink reports whether the only link that the store could make for a voter has been revoked.
+func (p *Poll) lacksLink(v Voter) bool {
+	return p.isRevoked(v.Serial) || v.Generation < p.Ledger.Generations[v.Serial]
+}
+
 // withLinks leaves out the voters whose links are revoked, and fails if that is all of them.
 func (p *Poll) withLinks(voters []Voter) ([]Voter, error) {
-	live := slices.DeleteFunc(slices.Clone(voters), func(v Voter) bool { return p.isRevoked(v.Serial) })
+	live := slices.DeleteFunc(slices.Clone(voters), func(v Voter) bool { return p.lacksLink(v) })
 	if len(live) == 0 && len(voters) > 0 {
 		return nil, errRevoked
 	}

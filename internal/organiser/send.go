@@ -128,7 +128,7 @@ func (s *sender) handle(ctx context.Context, server post.Server, p *Poll, m wait
 		return s.mark(p, m, "dropped", "They had voted already.", time.Now())
 	case v.Serial != m.serial:
 		return s.mark(p, m, "dropped", "The link was replaced.", time.Now())
-	case p.isRevoked(v.Serial):
+	case p.lacksLink(v):
 		return s.mark(p, m, "dropped", string(errRevoked), time.Now())
 	}
 	i, err := s.issuer(p.ID)

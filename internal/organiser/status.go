@@ -60,7 +60,7 @@ type Turnout struct {
 func (p *Poll) summary() Status {
 	job, spec := p.job, p.job.Spec()
 	s := Status{
-		Public: p.Public, Stage: p.Stage(), Title: cmp.Or(spec.GetTitle(), p.Plan.Title), ClosesMs: spec.GetClosesMs(),
+		Public: p.Public, Stage: p.Stage(), Title: cmp.Or(spec.GetTitle(), p.Plan.Title), ClosesMs: job.ClosesMs(),
 		Failure: failures[job.GetFinal().GetFailure()], Cancelled: job.GetFinal().GetFailure() == api.Failure_FAILURE_CANCELLED, Fee: spec.GetFee(),
 		Turnout:    Turnout{Voters: int(job.RollSize()), Voted: int(job.GetTurnout().GetBallots())},
 		MinBallots: spec.GetMinBallots(), GroupMinimum: spec.GetGroupMinimum(), Revoked: job.GetRoll().GetRevoked(),
@@ -98,7 +98,7 @@ func (d *Desk) Status(id string) (Status, error) {
 	}
 	voters, err := queryVoters(d.db, id, "")
 	s.Voters, s.Messages = len(voters)+len(p.Recalled), map[string]int{}
-	names := p.job.Spec().GetGroups()
+	names := p.job.Spec().GroupNames()
 	for _, name := range names {
 		s.Groups = append(s.Groups, Turnout{Group: name})
 	}
@@ -122,11 +122,11 @@ func (d *Desk) Status(id string) (Status, error) {
 		s.Weighted = s.Weighted || v.Weight != 1
 	}
 	if p.Stage() == Voting {
-		c := census{p, voters, d.bestRoll(p)}
+		c := d.census(p, voters, d.bestRoll(p))
 		s.Unlisted, s.Untold = c.unlisted(), c.untold()
 	}
 	if p.Issuing == nil {
-		s.Spare = census{p, voters, p.shownRoll()}.spare()
+		s.Spare = d.census(p, voters, p.shownRoll()).spare()
 	}
 	return s, err
 }

@@ -87,7 +87,7 @@ func (d *Desk) Voters(id, selection, search string) ([]Voter, error) {
 	}
 	voters, err := queryVoters(d.db, id, "")
 	for i, v := range voters {
-		voters[i].Revoked = p.isRevoked(v.Serial) && !p.Issuing.replaces(v.Serial)
+		voters[i].Revoked = p.lacksLink(v) && !p.Issuing.replaces(v.Serial)
 	}
 	search = strings.ToLower(strings.TrimSpace(search))
 	return slices.DeleteFunc(voters, func(v Voter) bool {

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
@@ -82,6 +83,25 @@ func (c *Client) Voted(ctx context.Context, id uint64, from uint32) (VotedPage, 
 		}
 	}
 	return page, err
+}
+
+// VotedSince returns the voter numbers in one page of a poll's rows, from a leaf on. Call it again
+// with next, until that is from. Each is proved, but a gateway may leave some out.
+func (c *Client) VotedSince(ctx context.Context, id, from uint64) (serials []uint32, next uint64, err error) {
+	rows, err := read(ctx, c, func(ctx context.Context, g *gateway) ([]evidence.ProvedRow, error) {
+		request := &api.ListRowsRequest{Job: id, FromLeaf: from}
+		response, err := g.ledger.ListRows(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		rows, err := c.network.Rows(request, response)
+		return rows, falseAnswer(err)
+	})
+	next = from
+	for _, row := range rows {
+		serials, next = append(serials, row.Serial), row.Receipt.GetRow().GetLeaf()+1
+	}
+	return serials, next, err
 }
 
 // IsRevoked reports whether a pass has been withdrawn. A yes is proved, and a no is the word of two gateways.

@@ -1,0 +1,36 @@
+package organiser
+
+import (
+	"context"
+	"database/sql"
+
+	"github.com/quorumglass/quorumglass/internal/net/client"
+)
+
+// readRows marks who has voted in a poll whose ballots go to boxes, and reports whether it has now marked so many.
+func (d *Desk) readRows(ctx context.Context, c *client.Client, p *Poll, voters uint32) (hasAll bool, err error) {
+	for from, marked := p.NextLeaf, p.Marked; marked < voters; {
+		serials, next, err := c.VotedSince(ctx, p.Number, from)
+		switch {
+		case err != nil:
+			return false, err
+		case next == p.NextLeaf:
+			// Nothing is new, and yet some are missing. A gateway may have left rows out of an earlier page.
+			next = 0
+		case next == from:
+			return false, nil // the rest are yet to be cosigned
+		}
+		err = d.change(p.ID, func(tx *sql.Tx, p *Poll) error {
+			if err := addTurnout(tx, p.ID, serials); err != nil {
+				return err
+			}
+			err := tx.QueryRow("SELECT count(*) FROM turnout WHERE poll = ?", p.ID).Scan(&marked)
+			p.NextLeaf, p.Marked = next, marked
+			return err
+		})
+		if from = next; err != nil || next == 0 {
+			return marked >= voters, err
+		}
+	}
+	return true, nil
+}
