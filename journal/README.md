@@ -117,5 +117,7 @@ before this repository and is not in it.
 | [outside-check-6](outside-check-6.md) | the sixth, of the final build |
 | [last-runs](last-runs.md) | the runs of the last session: the rushes against version 2.0, the siege, the workloads, the soak and the simulation |
 | [lab-runs-of-version-2-1](lab-runs-of-version-2-1.md) | the new attacks against both versions, and every run of the siege, the workloads and the trials |
+| [casting-with-stubs](casting-with-stubs.md) | where a voter sends a ballot and its stub from edition 3 on, and what that costs |
+| [one-number-for-good](one-number-for-good.md) | replacing a link by its generation, and what a stale console may do |
 | [bugs](bugs.md) | a line for each bug that testing found |
 | [bugs/](bugs/README.md) | a file for each bug of version 2, and the reviews of their fixes |

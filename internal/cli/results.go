@@ -49,7 +49,11 @@ so, and checks only the log.`,
 			return writeReport(s.out, result)
 		}
 		if asCSV {
-			s.warn(`the ballots were taken on the word of members %s; "quorumglass audit %d" checks them`, memberNumbers(result.Signers), id)
+			signers := "members " + memberNumbers(result.Signers)
+			if result.Job.Boxed() {
+				signers = "the keepers' boxes"
+			}
+			s.warn(`the ballots were taken on the word of %s; "quorumglass audit %d" checks them`, signers, id)
 			if result.Unproved {
 				s.warn("the proofs have outlived the network's retention, so these figures are only the signed log's word")
 			}
@@ -88,6 +92,7 @@ type resultView struct {
 	Signers   []client.Signer  `json:"signers"`
 	// ShutOut is nil unless voters may have been shut out.
 	ShutOut *client.ShutOut `json:"shut_out,omitempty"`
+	Full    bool            `json:"full,omitempty"`
 	// Unproved says that the proofs have outlived their retention.
 	Unproved bool `json:"unproved,omitempty"`
 
@@ -98,6 +103,7 @@ func newResultView(result *client.Result) resultView {
 	s := summarize(result.Job)
 	v := resultView{Poll: s.Poll, Title: s.Title, Voters: s.Voters, Ballots: s.Ballots, Weight: s.Weight, shares: len(result.Job.GetShares())}
 	v.Trusted, v.Signers, v.Unproved = result.Trusted, result.Signers, result.Unproved
+	v.Full = client.WasFull(result.Job)
 	if result.ShutOut.Possible() {
 		v.ShutOut = &result.ShutOut
 	}
@@ -153,6 +159,9 @@ func (v resultView) writeText(w io.Writer) {
 
 // writeShutOut puts the margins beside the signs, so that a reader can tell whether the missing ballots could matter.
 func (v resultView) writeShutOut(w io.Writer) {
+	if v.Full {
+		fmt.Fprintln(w, client.FullNote)
+	}
 	if v.ShutOut == nil {
 		return
 	}

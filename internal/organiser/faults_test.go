@@ -274,7 +274,7 @@ func dueWhileShut(o *office) {
 	}
 }
 
-// dropBallots rewrites an archive with only the proof of each batch.
+// dropBallots rewrites an archive with only the proof of each batch or bundle.
 func dropBallots(o *office, path string) {
 	whole, err := zip.OpenReader(path)
 	o.must(err)
@@ -282,7 +282,7 @@ func dropBallots(o *office, path string) {
 	var rest bytes.Buffer
 	kept := zip.NewWriter(&rest)
 	for _, file := range whole.File {
-		if !strings.HasPrefix(file.Name, "batches/") || strings.HasSuffix(file.Name, ".json") {
+		if top, _, _ := strings.Cut(file.Name, "/"); (top != "batches" && top != "bundles") || strings.HasSuffix(file.Name, ".json") {
 			o.must(kept.Copy(file))
 		}
 	}

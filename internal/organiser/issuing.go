@@ -143,10 +143,7 @@ func (d *Desk) settleIssuing(ctx context.Context, id string) (refusal, err error
 			p.Issuing, u.Entered = u, true
 		}
 		if u.Change != nil {
-			p.Ledger.Size = max(p.Ledger.Size, u.Change.Size)
-			if u.Change.Own {
-				p.Ledger.Vouched = u.Change.Digest
-			}
+			p.Ledger.note(u)
 		}
 		return cmp.Or(u.enter(tx, p), p.takeUpLinks(tx, d.registrar(p)))
 	})

@@ -100,11 +100,42 @@ func (c census) missedGenerations() (all []Untold) {
 	return all
 }
 
-// hasOtherList is for a poll that began with no voters, where only the digest shows that some were added.
+// hasOtherList finds what the roll's size and generations do not show: voters who were added to a
+// poll that began with none, or a change that took the place of one that a reset had lost.
 func (c census) hasOtherList() bool {
 	l := c.Ledger
-	if c.isCounted() || len(l.Digest) == 0 || bytes.Equal(l.Digest, l.Vouched) {
+	if len(l.Digest) == 0 || bytes.Equal(l.Digest, l.Vouched) {
 		return false
 	}
 	return !bytes.Equal(l.Digest, c.digestOf(c.registrar, c.voters))
+}
+
+// vouch takes the organiser's word for the ledger's list, once no question about it is left.
+func (c census) vouch() {
+	if c.unlisted() == 0 && c.checkTold() == nil {
+		c.Ledger.Vouched = c.Ledger.Digest
+	}
+}
+
+// note applies an issuing's change, which the log has shown, unless the roll has been read since.
+func (l *LedgerRoll) note(u *Issuing) {
+	change := u.Change
+	if change.Own {
+		l.Vouched = change.Digest
+	}
+	if l.Revision != change.Follows {
+		return
+	}
+	l.Revision, l.Size, l.Digest = l.Revision+1, max(l.Size, change.Size), change.Digest
+	if u.Replaces != nil {
+		l.Generations = withEntry(l.Generations, *u.Replaces, change.Generation)
+	}
+}
+
+func withEntry(generations map[uint32]uint32, serial, generation uint32) map[uint32]uint32 {
+	if generations == nil {
+		generations = map[uint32]uint32{}
+	}
+	generations[serial] = generation
+	return generations
 }

@@ -42,7 +42,7 @@ func (d *Desk) RecallReplacement(id string, number uint32, email string) error {
 }
 
 func (c census) recall(voters roll.Roll) error {
-	hasOtherList := c.hasOtherList() // and nothing says by how many it differs
+	hasOtherList := c.unlisted() == 0 && c.hasOtherList() // and nothing says by how many it differs
 	if len(c.voters)+len(c.Recalled) == 0 && !hasOtherList {
 		return RollError{Obstacle: NoRoll}
 	}
@@ -55,12 +55,10 @@ func (c census) recall(voters roll.Roll) error {
 	if err := cmp.Or(c.checkNotListed(numbered(voters, c.next(), nil), nil), c.checkRoom(voters)); err != nil {
 		return err
 	}
-	if hasOtherList {
-		c.Ledger.Vouched = c.Ledger.Digest
-	}
 	for _, v := range voters {
 		c.Recalled = append(c.Recalled, v.SpeltAs(c.job.Spec().GroupNames()))
 	}
+	c.vouch()
 	return nil
 }
 
@@ -76,10 +74,8 @@ func (c census) recallReplacement(tx *sql.Tx, number uint32, email string) error
 		return RollError{Obstacle: NothingToRecall, Number: number}
 	}
 	if l := &c.Ledger; c.keepsNumbers() {
-		if l.Told == nil {
-			l.Told = map[uint32]uint32{}
-		}
-		l.Told[number] = l.Generations[number]
+		l.Told = withEntry(l.Told, number, l.Generations[number])
+		c.vouch()
 	} else {
 		c.Told, c.Revoking = append(c.Told, number), without(c.Revoking, number)
 	}

@@ -44,10 +44,11 @@ type registerFile struct {
 	Revoked []uint32 `json:"revoked,omitempty"`
 	Renewed []uint32 `json:"renewed,omitempty"`
 	// These are as in a [Roll].
-	Revoking   []uint32  `json:"revoking,omitempty"`
-	Recalled   roll.Roll `json:"recalled,omitempty"`
-	Reached    []string  `json:"reached,omitempty"`
-	Unfinished *Issuing  `json:"unfinished,omitempty"`
+	Revoking   []uint32   `json:"revoking,omitempty"`
+	Recalled   roll.Roll  `json:"recalled,omitempty"`
+	Reached    []string   `json:"reached,omitempty"`
+	Ledger     LedgerRoll `json:"ledger,omitzero"`
+	Unfinished *Issuing   `json:"unfinished,omitempty"`
 }
 
 type registerEntry struct {
@@ -154,7 +155,7 @@ func (r *Register) importFile(tx *sql.Tx, p *Poll) error {
 
 func (f *registerFile) asRoll(id int64) Roll {
 	r := Roll{
-		rollID: id, Nonce: f.Request, Issuing: f.Unfinished, Recalled: f.Recalled, Reached: f.Reached,
+		rollID: id, Nonce: f.Request, Issuing: f.Unfinished, Recalled: f.Recalled, Reached: f.Reached, Ledger: f.Ledger,
 		Replaced: f.Revoked, Revocations: f.Revoked, Revoking: f.Revoking, Former: map[uint32]roll.Voter{},
 	}
 	for _, serial := range f.Revoked {
@@ -205,7 +206,7 @@ func replaceMembers(tx *sql.Tx, p *Poll, had, members []Voter) error {
 }
 
 func (r *Register) describe(p *Poll, holders []Voter) *registerFile {
-	f := &registerFile{registerHeader: r.header, Revoked: p.retired(), Revoking: p.Revoking, Recalled: slices.Clone(p.Recalled), Reached: p.Reached}
+	f := &registerFile{registerHeader: r.header, Revoked: p.retired(), Revoking: p.Revoking, Recalled: slices.Clone(p.Recalled), Reached: p.Reached, Ledger: p.Ledger}
 	f.Request, f.Voters = p.Nonce, make([]registerEntry, 0, len(holders)+len(p.Former))
 	put := func(serial uint32, entry registerEntry) {
 		f.Voters = append(f.Voters, make([]registerEntry, max(0, int(serial)+1-len(f.Voters)))...)
