@@ -157,3 +157,18 @@ func TestAResultSaysThatItsPollWasFull(t *testing.T) {
 		}
 	})
 }
+
+func TestAReplacementThatWasOvertakenUnsentIsPlannedAgain(t *testing.T) {
+	s := newThirdEditionShell(t)
+	s.run(createPoll)
+	s.write("other.json", s.read(s.register(1)))
+	const replace = "poll issue 1 --replace ann@example.org --address right@example.org --credentials ann.csv"
+	s.killedBeforeSending(replace)
+	s.run("poll issue 1 --register other.json --replace bob@example.org")
+	s.run(replace)
+	s.run("poll issue 1 --first 0 --roll members.csv --credentials again.csv")
+	if again := s.read("again.csv"); s.pass("again.csv") != s.pass("ann.csv") || strings.Contains(again, "ann@") {
+		t.Errorf("the first roll now gives:\n%s", again)
+	}
+	s.run("vote " + s.pass("ann.csv") + " For")
+}
