@@ -2,7 +2,6 @@ package operator_test
 
 import (
 	"context"
-	"crypto/ed25519"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -13,18 +12,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
-	"github.com/quorumglass/quorumglass/internal/crypto/question"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
-	"github.com/quorumglass/quorumglass/internal/net/boxclient"
 	"github.com/quorumglass/quorumglass/internal/net/client"
-	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
-	"github.com/quorumglass/quorumglass/internal/net/transport"
 	"github.com/quorumglass/quorumglass/internal/node/operator"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
-	"github.com/quorumglass/quorumglass/internal/protocol/intake"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
-	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
 // A rig is a whole network of edition 3, on simulated time.
@@ -113,26 +105,11 @@ type vote struct {
 	option int
 }
 
-// cast has voters 0, 1… vote, by doing what a gateway does.
+// cast has voters 0, 1… vote.
 func (r *rig) cast(p *bubble.Poll, votes ...vote) {
-	ctx, key := r.Context(), surely(r.Gateways[0].Identity())
-	dialer := transport.Dialer{Identity: key, Network: r.Net.NewHost().Dial}
-	ledger := ledgerclient.New(r.Genesis, ledgerclient.Options{Dialer: dialer})
-	keyed := surely(ledger.GetJob(ctx, &api.GetJobRequest{Id: p.ID, WithKey: true}))
-	poll := surely(surely(records.NewNetwork(r.Genesis)).Poll(keyed.Job, keyed.Key))
-	request, bundle := new(api.StoreRequest), &api.Bundle{Gateway: keyfile.Public(key), Contexts: [][]byte{intake.Context(p.Job)}}
 	for serial, v := range votes {
-		pass := ballot.DerivePass(r.Treasury, r.Genesis.ID(), ballot.Terms{Roll: p.ID, Serial: uint32(serial), Weight: 1, Group: v.cell})
-		data, _, err := poll.Make(pass, []question.Answer{{v.option}})
-		request.Ballots = append(request.Ballots, surely(data, err))
-		bundle.Rows = append(bundle.Rows, records.Row(surely(ballot.RowOf(data))))
+		surely(p.VoteWith(r.Client.IssueInGroup(r.Treasury, p.ID, uint32(serial), 1, v.cell), client.Answer{v.option}))
 	}
-	shard := surely(boxclient.New(r.Genesis, dialer, ledger.Pool.URL).Shard(0))
-	for keeper := range uint32(r.Genesis.Signers) {
-		bundle.Helds = append(bundle.Helds, surely(shard.Store(ctx, keeper+1, request)).Held)
-	}
-	bundle.Signature = ed25519.Sign(key, intake.FirstEra(r.Genesis.ID()).Bundle(intake.StoreOf(0, bundle.Rows, bundle.Contexts), 0))
-	surely(ledger.SendBundle(ctx, bundle, 0))
 }
 
 // voted returns a poll whose result should be 1, 0, 2.
