@@ -35,7 +35,7 @@ func main() {
 }
 
 func describe(files []*protogen.File) object {
-	paths, types := object{"/cast": object{"post": cast()}}, schemas{"Error": errorSchema()}
+	paths, types := object{"/cast": object{"post": cast()}, "/stub": object{"post": stub()}}, schemas{"Error": errorSchema()}
 	for _, file := range files {
 		for _, message := range file.Messages {
 			if message.Desc.Name() == "CastResponse" { // no call names it
@@ -85,10 +85,26 @@ func call(method *protogen.Method, types schemas) object {
 }
 
 // cast describes the one call that is not Connect's.
+func castAnswer(description string) object {
+	return object{"description": description, "content": content("application/proto", ref("CastResponse"))}
+}
+
+func stub() object {
+	operation := cast()
+	operation["operationId"] = "Stub"
+	operation["description"] = "From edition 3: shows a ballot's stub, to get a ticket and wait for room. Answers are as for Cast."
+	operation["parameters"] = []object{{
+		"name": "ticket", "in": "query", "schema": object{"type": "string"}, "description": "A ticket that a gateway has given for the ballot.",
+	}}
+	operation["responses"] = orRefused(object{
+		"200": castAnswer("The ballot was counted before. The body has its receipt."),
+		"202": castAnswer("The ballot is timely. The status comes at once; the body ends later with room, a receipt or a refusal."),
+		"203": castAnswer("The ballot is late. The body ends by the seal, with a receipt or a refusal."),
+	})
+	return operation
+}
+
 func cast() object {
-	answer := func(description string) object {
-		return object{"description": description, "content": content("application/proto", ref("CastResponse"))}
-	}
 	return object{
 		"operationId": "Cast",
 		"tags":        []string{"Casting"},
@@ -99,8 +115,8 @@ func cast() object {
 		}},
 		"requestBody": object{"required": true, "content": content("application/octet-stream", object{"type": "string", "format": "binary"})},
 		"responses": orRefused(object{
-			"200": answer("The ballot was counted before. The body has its receipt."),
-			"202": answer("The ballot is in line, and not yet counted. The status comes at once; the body ends later with a receipt or a refusal."),
+			"200": castAnswer("The ballot was counted before. The body has its receipt."),
+			"202": castAnswer("The ballot is in line, and not yet counted. The status comes at once; the body ends later with a receipt or a refusal."),
 		}),
 	}
 }

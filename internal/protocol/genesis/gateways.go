@@ -21,7 +21,7 @@ func CheckGateways(gateways []Gateway) error {
 		switch {
 		case !keys.add(gateway.Key):
 			return fmt.Errorf("gateway %d needs a key of its own", i+1)
-		case !isBaseURL(gateway.URL):
+		case !IsBaseURL(gateway.URL):
 			return fmt.Errorf("gateway %d needs a URL such as https://vote.example.org", i+1)
 		case !isHostPort(gateway.Address):
 			return fmt.Errorf("gateway %d needs an address for members such as vote.example.org:7402", i+1)
@@ -30,7 +30,8 @@ func CheckGateways(gateways []Gateway) error {
 	return nil
 }
 
-func isBaseURL(text string) bool {
+// IsBaseURL reports whether text can be where voters reach a gateway.
+func IsBaseURL(text string) bool {
 	u, err := url.Parse(text)
 	if err != nil || !isPlain(text) || strings.ContainsAny(text, "?#@") {
 		return false

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/protocol/intake"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
@@ -75,7 +74,7 @@ func (l *lane) storeOrSplit(ctx context.Context, ballots []*Ballot, answered fun
 		switch {
 		case kept != nil || ctx.Err() != nil:
 			return kept
-		case len(byObjectors) == 0:
+		case len(byObjectors) == 0 && l.overdue(l.last.Load().at):
 			l.loseReach(ballots)
 			return nil
 		case len(byObjectors) > 1:
@@ -85,7 +84,7 @@ func (l *lane) storeOrSplit(ctx context.Context, ballots []*Ballot, answered fun
 			}
 			parts.Wait()
 			return nil
-		case time.Since(began) >= intake.W:
+		case l.overdue(began):
 			l.cfg.Source.Drop(ballots, api.Refuse(api.Reason_REASON_UNAVAILABLE, "too few ballot boxes would keep this ballot"))
 		}
 	}

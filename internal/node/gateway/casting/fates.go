@@ -60,7 +60,7 @@ type fates struct {
 	tell      func(awaited.Voter, finding)
 	inquiries chan struct{}
 	turn      atomic.Uint64
-	parents   *cache.Cache[ballot.Row, *api.Receipt]
+	parents   *cache.Cache[awaited.Voter, *api.Receipt]
 	parenting *limit.Lane
 
 	mu sync.Mutex
@@ -72,7 +72,7 @@ type fates struct {
 func newFates(e *env) *fates {
 	return &fates{
 		env: e, inquiries: make(chan struct{}, mostInquiries), wanted: map[uint64]map[awaited.Voter]struct{}{},
-		parents: cache.New[ballot.Row, *api.Receipt](parentBytes), parenting: limit.NewLane(mostParents),
+		parents: cache.New[awaited.Voter, *api.Receipt](parentBytes), parenting: limit.NewLane(mostParents),
 	}
 }
 
@@ -241,34 +241,30 @@ func (f *fates) parent(request context.Context, header ballot.Header) (*api.Rece
 		case <-ctx.Done():
 		}
 	}()
-	receipt, err := f.parents.Get(ctx, row, func() (*api.Receipt, int, error) {
-		receipt, err := f.fetchParent(ctx, records.Row(row))
+	who := voterOf(records.Row(row))
+	receipt, err := f.parents.Get(ctx, who, func() (*api.Receipt, int, error) {
+		receipt, err := f.fetchParent(ctx, who)
 		return receipt, proto.Size(receipt), err
 	})
-	if err != nil && api.ReasonOf(err) == api.Reason_REASON_UNSPECIFIED {
-		err = api.Refuse(api.Reason_REASON_UNAVAILABLE, "the ledger has yet to show the ballot that this one changes: %v", err)
+	switch {
+	case api.ReasonOf(err) == api.Reason_REASON_NOT_FOUND:
+		return nil, api.Refuse(api.Reason_REASON_TOO_EARLY, "the ballot that this one changes has yet to be counted")
+	case err != nil:
+		return nil, api.Refuse(api.Reason_REASON_UNAVAILABLE, "the ledger has yet to show the ballot that this one changes: %v", err)
+	case !proto.Equal(receipt.Row.Row, records.Row(row)):
+		return nil, api.Refuse(api.Reason_REASON_MALFORMED, "this is a change of another ballot than the one that was counted")
 	}
-	return receipt, err
+	return receipt, nil
 }
 
-func (f *fates) fetchParent(ctx context.Context, row *api.Row) (*api.Receipt, error) {
+func (f *fates) fetchParent(ctx context.Context, who awaited.Voter) (*api.Receipt, error) {
 	leave, err := f.parenting.Enter(ctx)
 	if err != nil {
 		return nil, err
 	}
 	defer leave()
-	ask := func(ctx context.Context) (*api.Receipt, error) { return f.receipt(ctx, voterOf(row)) }
-	receipt, err := ledgerclient.Agreed(ctx, f.env.Relayed, ask, func(r *api.Receipt) string { return string(r.BallotDigest) })
-	switch {
-	case api.ReasonOf(err) == api.Reason_REASON_NOT_FOUND:
-		return nil, api.Refuse(api.Reason_REASON_TOO_EARLY, "the ballot that this one changes has not been counted")
-	case err != nil:
-		return nil, err
-	}
-	if !proto.Equal(receipt.Row.Row, row) {
-		return nil, api.Refuse(api.Reason_REASON_MALFORMED, "the ballot that this one changes is not the one that was counted")
-	}
-	return receipt, nil
+	ask := func(ctx context.Context) (*api.Receipt, error) { return f.receipt(ctx, who) }
+	return ledgerclient.Agreed(ctx, f.env.Relayed, ask, func(r *api.Receipt) string { return string(r.BallotDigest) })
 }
 
 // tidy returns a proved receipt without the padding that a replica may have given it. That could make a store too large.

@@ -1,0 +1,383 @@
+package awaited
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+)
+
+// Times in these stories are milliseconds from the close.
+const (
+	closeMs = 10_000_000
+	w, v    = 3000, 30_000
+	stepMs  = 10
+)
+
+// A story is one run of a gateway, with poll 1.
+type story struct {
+	*Core
+	t     *testing.T
+	now   int64
+	full  bool
+	asked map[Voter]int
+}
+
+func newStory(t *testing.T, terms *Terms) *story {
+	s := &story{t: t, now: -200_000, asked: map[Voter]int{}}
+	s.Core = New(Config{Voters: 100, Standstill: time.Second / 2, HasRoom: func(uint64) bool { return !s.full }, Ask: func(who Voter) { s.asked[who]++ }})
+	s.Advance(closeMs + s.now)
+	if terms != nil {
+		terms.ClosesMs += closeMs
+		s.SetTerms(1, *terms)
+	}
+	return s
+}
+
+func usual(t *testing.T) *story { return newStory(t, &Terms{Whole: true}) }
+
+func number(serial uint32) Voter { return Voter{Poll: 1, Serial: serial, Weight: 1} }
+
+var ann = number(7)
+
+func (s *story) until(ms int64) *story {
+	for s.now < ms {
+		s.now = min(ms, s.now+stepMs)
+		s.Advance(closeMs + s.now)
+	}
+	return s
+}
+
+// hold begins a request, with the time of any ticket that it shows.
+func (s *story) hold(who Voter, tickets ...int64) Standing {
+	s.t.Helper()
+	a := s.Arrive(who.Poll, closeMs+s.now)
+	defer s.Checked(a)
+	seen := Sighting{HereMs: a.AtMs, FirstMs: Never}
+	for _, ms := range tickets {
+		seen.FirstMs = closeMs + ms
+	}
+	seen, err := s.Enter(who, seen)
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	return s.Standing(who, seen.FirstMs)
+}
+
+func (s *story) stub(who Voter, tickets ...int64) Standing {
+	defer s.Leave(who)
+	return s.hold(who, tickets...)
+}
+
+func (s *story) upload(who Voter, tickets ...int64) {
+	defer s.Leave(who)
+	if s.hold(who, tickets...) == Timely {
+		s.SetHand(who, Unproved)
+	}
+}
+
+func (s *story) counts() (awaited, givenUp uint32) {
+	for _, p := range s.Beat().Polls {
+		if p.Job == 1 {
+			return p.Awaited, p.GivenUp
+		}
+	}
+	return 0, 0
+}
+
+func (s *story) says(awaited, givenUp uint32) {
+	s.t.Helper()
+	if a, g := s.counts(); a != awaited || g != givenUp {
+		s.t.Fatalf("at %d ms the beat awaits %d and has given up %d; want %d and %d", s.now, a, g, awaited, givenUp)
+	}
+}
+
+func (s *story) want(holds bool, what string) {
+	s.t.Helper()
+	if !holds {
+		s.t.Fatalf("at %d ms it is not so that %s", s.now, what)
+	}
+}
+
+func TestABallotIsAwaitedThroughAnOutageUntilTheLogHasIt(t *testing.T) {
+	s := usual(t).until(-6000)
+	s.upload(ann)
+	s.until(-1).says(0, 0)
+	s.until(0).says(1, 0)
+	s.until(64_000).says(1, 0)
+	s.want(!s.HasNews(), "there is no news")
+	s.Taken(1, ann.Serial, 0, false)
+	s.want(s.HasNews(), "clearing is news")
+	s.says(0, 0)
+}
+
+func TestATicketIsATimeAndNotAVerdict(t *testing.T) {
+	s, bob := newStory(t, &Terms{ClosesMs: 600_000, Whole: true}), number(8)
+	s.until(-500).stub(ann)
+	s.want(s.until(500).stub(bob) == Timely, "a gateway that lags takes the voter")
+	s.until(1000).SetTerms(1, Terms{ClosesMs: closeMs})
+	s.says(1, 0)
+	s.want(s.stub(bob, 500) == Late && s.stub(ann) == Timely, "the new close parts the two")
+
+	s.SetTerms(1, Terms{ClosesMs: closeMs + 800})
+	s.want(s.stub(bob, 500) == Timely, "a later close makes the ticket good")
+	s.says(2, 0)
+}
+
+// A leader may drop or reorder beats, so each must stand by itself.
+func TestEveryBeatSaysAllAndIsLaterThanTheLast(t *testing.T) {
+	s := usual(t).until(-10_000)
+	s.stub(ann)
+	s.upload(number(8))
+	s.until(0)
+	last := int64(0)
+	for range 5 {
+		s.says(1, 1)
+		beat := s.Beat()
+		s.want(beat.TimeMs > last, "the beat is later")
+		last = beat.TimeMs
+	}
+}
+
+func TestAnIdleRunHasNewsAtEachClose(t *testing.T) {
+	s := usual(t).until(-1)
+	s.want(!s.HasNews() && s.NextCloseMs() == closeMs, "it waits for the close")
+	s.want(s.until(0).HasNews() && s.NextCloseMs() == Never, "the close is news")
+	s.says(0, 0)
+	s.want(!s.HasNews(), "it has been told")
+}
+
+func TestAVoterHoldsOnlyTheirOwnPoll(t *testing.T) {
+	s := usual(t)
+	s.SetTerms(2, Terms{ClosesMs: closeMs, Whole: true})
+	s.upload(Voter{Poll: 2})
+	s.until(0).says(0, 0)
+	s.want(s.Awaits(), "the other poll is held")
+}
+
+func TestAClockThatGoesBackReopensNoPoll(t *testing.T) {
+	s := usual(t).until(0)
+	s.says(0, 0)
+	s.now = -40
+	s.want(s.until(-20).stub(ann) == Late, "the voter is late")
+}
+
+func TestARowThroughAnotherGatewayClearsOneThatLacksBoxes(t *testing.T) {
+	s := usual(t).until(-9000)
+	s.full = true
+	s.hold(ann)
+	s.until(2*v).says(1, 0)
+	s.want(len(s.asked) == 0, "a voter who waits for room costs the ledger nothing")
+	s.want(len(s.Taken(1, ann.Serial, 0, false)) == 1, "the row ends the voter")
+	s.says(0, 0)
+}
+
+func TestAVoterWhoStallsHasVOfRoom(t *testing.T) {
+	s := usual(t).until(-1000)
+	for s.now < v+10_000-1000 {
+		s.full = 5000 <= s.now && s.now < 15_000
+		s.stub(ann)
+		s.until(s.now+1000).says(1, 0)
+	}
+	s.stub(ann)
+	s.until(v+10_000).says(0, 1)
+	s.stub(number(8), -1)
+	s.says(0, 2)
+	s.upload(ann)
+	s.says(1, 1)
+}
+
+func TestAVoterWhoseLinkBreaksIsAwaitedForW(t *testing.T) {
+	s := usual(t).until(-200)
+	s.stub(ann)
+	s.until(w-210).says(1, 0)
+	s.Heard(ann)
+	s.until(2*w-220).says(1, 0)
+	s.until(2*w-210).says(0, 1)
+	s.want(s.stub(ann) == Timely, "they are remembered without their ticket")
+	s.says(1, 0)
+	s.until(4*w).says(0, 1)
+	s.Taken(1, ann.Serial, 0, false)
+	s.want(s.HasNews(), "a warning that is taken back is news")
+	s.says(0, 0)
+}
+
+func TestOnlyThoseGivenUpInTheLastMinuteCount(t *testing.T) {
+	s := usual(t)
+	s.stub(number(1))
+	s.until(-60_000 - w - 10).stub(number(2))
+	s.until(-60_000 - w).stub(number(3))
+	s.until(0).says(0, 1)
+	s.until(10*v).says(0, 1)
+	s.want(s.reviews.Len() == 1, "the others are forgotten")
+	s.SetTerms(1, Terms{ClosesMs: closeMs, Ended: true})
+	s.want(s.reviews.Len()+len(s.polls)+len(s.listed)+s.peopled == 0, "nothing is left of the poll")
+}
+
+func TestTimeInWhichTheGatewayStoodStillDoesNotCount(t *testing.T) {
+	s := usual(t).until(-500)
+	s.stub(ann)
+	s.until(500)
+	s.now = 2 * v
+	s.until(2*v+w-1000).says(1, 0)
+	s.until(2*v+w-900).says(0, 1)
+}
+
+func TestWhatCameInTimeHoldsUntilItIsChecked(t *testing.T) {
+	s := newStory(t, nil).until(-5)
+	early := s.Arrive(1, closeMs+s.now)
+	s.until(2000).says(1, 0)
+	s.Arrive(1, closeMs+s.now)
+	s.SetTerms(1, Terms{ClosesMs: closeMs})
+	s.until(4000).says(1, 0)
+	s.Checked(early)
+	s.says(0, 0)
+
+	s.Checked(s.Arrive(99, closeMs+s.now))
+	s.want(len(s.polls) == 1, "a poll that does not exist leaves nothing")
+}
+
+func TestACountedBallotHoldsNothing(t *testing.T) {
+	s := usual(t).until(-100)
+	s.Taken(1, ann.Serial, 0, false)
+	s.want(s.hold(ann) == Decided && s.asked[ann] > 0, "its receipt is asked for")
+	s.until(0).says(0, 0)
+	change := ann
+	change.Turn = 1
+	s.want(s.stub(change, -50) == Timely, "the next turn is another matter")
+}
+
+func TestBallotsCountedBeforeTheRunHoldForOneQuestion(t *testing.T) {
+	s := newStory(t, &Terms{}).until(-100)
+	s.upload(ann)
+	s.want(s.MayHaveVoted(ann) && s.asked[ann] == 1, "the ledger is asked at once")
+	s.Taken(1, ann.Serial, 0, true)
+	s.until(0).says(0, 0)
+
+	// A stranger has gathered tickets for many more, and shows them one after another.
+	s.upload(number(1), -50)
+	s.says(1, 0)
+	s.Taken(1, 1, 0, true)
+	s.upload(number(2), -50)
+	s.says(0, 0)
+	s.stub(number(3), -50)
+	s.Vetted(number(3))
+	s.says(1, 0)
+}
+
+func TestAFalseProofEndsTheWaitForGood(t *testing.T) {
+	s := usual(t).until(-100)
+	s.upload(ann)
+	s.SetHand(ann, False)
+	s.stub(ann)
+	s.until(0).says(0, 0)
+	s.until(2*w).says(0, 0)
+	s.upload(ann)
+	s.says(0, 0)
+	s.SetHand(ann, Proved)
+	s.says(1, 0)
+}
+
+func TestAReplacedPassIsAnotherVoter(t *testing.T) {
+	s, renewed := usual(t).until(-1500), ann
+	renewed.Generation = 1
+	for s.now < -400 {
+		s.until(s.now + 100).stub(ann)
+	}
+	s.want(s.asked[ann] == 1, "talking does not put off the question")
+	s.stub(renewed)
+	s.Barred(ann)
+	s.until(0).says(1, 0)
+}
+
+func TestOnlyTheBallotThatWasSeenIsTimely(t *testing.T) {
+	s := usual(t).until(-100)
+	s.stub(ann)
+	seen, err := s.until(0).Enter(ann, Sighting{Digest{1}, closeMs, Never})
+	s.want(err == nil && s.Standing(ann, seen.FirstMs) == Late, "another ballot of the voter is late")
+}
+
+func TestOnePollCannotFillTheMemoryForVoters(t *testing.T) {
+	s := usual(t)
+	fill := func(poll uint64) (count uint32) {
+		s.SetTerms(poll, Terms{ClosesMs: closeMs})
+		for ; ; count++ {
+			if _, err := s.Enter(Voter{Poll: poll, Serial: count}, Sighting{}); err != nil {
+				s.want(api.ReasonOf(err) == api.Reason_REASON_OVERLOADED, "the refusal may pass")
+				return count
+			}
+		}
+	}
+	s.want(fill(1) == 100 && fill(2) == 50, "the second poll gets an even share")
+	for poll := range uint64(100) {
+		fill(3 + poll)
+	}
+	s.want(s.reviews.Len() == 200, "there is a bound on all")
+}
+
+// The beats are compared with a plain model, which keeps every voter and counts them anew each time.
+func TestBeatsAgreeWithAPlainModel(t *testing.T) {
+	type model struct {
+		timely, hand, taken, silent bool
+		holds                       int
+		heard                       int64
+	}
+	for seed := range uint64(300) {
+		s, dice := usual(t).until(-8000), rand.New(rand.NewPCG(seed, 0))
+		var voters [12]model
+		var worked, hadRoom int64
+		for s.now < 45_000 {
+			expected := false
+			for _, m := range voters {
+				expected = expected || (m.timely && !m.taken && !m.hand && !m.silent)
+			}
+			if dice.IntN(100) == 0 {
+				s.now += 5000
+				s.Advance(closeMs + s.now)
+			} else {
+				if s.now >= 0 && !s.full && expected {
+					hadRoom += 100
+				}
+				s.until(s.now + 100)
+				worked += 100
+			}
+			serial := dice.IntN(len(voters))
+			m, who := &voters[serial], number(uint32(serial))
+			switch act := dice.IntN(40); {
+			case m.taken:
+			case act < 8:
+				var tickets []int64
+				if act == 0 {
+					tickets = append(tickets, -9000)
+				}
+				m.timely, m.holds, m.heard = m.timely || s.now < 0 || act == 0, m.holds+1, worked
+				s.want((s.hold(who, tickets...) == Timely) == m.timely, "the standing is the model's")
+			case act < 24 && m.holds > 0:
+				m.holds, m.heard = m.holds-1, worked
+				s.Leave(who)
+			case act == 24 && m.timely:
+				m.hand, m.heard = !m.hand, worked
+				s.SetHand(who, map[bool]Hand{true: Proved}[m.hand])
+			case act == 25:
+				m.taken = true
+				s.Taken(1, who.Serial, 0, false)
+			case act == 26:
+				s.full = !s.full && seed%2 == 0
+			}
+			var awaited, givenUp uint32
+			for i := range voters {
+				m := &voters[i]
+				m.silent = !m.hand && m.holds == 0 && worked-m.heard >= w
+				switch {
+				case !m.timely || m.taken || s.now < 0:
+				case m.hand || (!m.silent && hadRoom < v):
+					awaited++
+				default:
+					givenUp++
+				}
+			}
+			s.says(awaited, givenUp)
+		}
+	}
+}
