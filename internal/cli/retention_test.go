@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -16,14 +17,18 @@ func TestAResultOutlastsItsProofs(t *testing.T) {
 	s := &shell{T: t, binary: devnettest.Binary(t), dir: t.TempDir()}
 	s.network = devnettest.Start(t, devnet.Config{Binary: s.binary, Gateways: 2, Stakes: devnet.EqualStakes(3), Retention: 5 * time.Second})
 	s.env = envOf(s.network, s.binary)
-	s.run("poll create --option For --option Against --voters 3 --min-ballots 1 --committee 3 --closes " + closes)
+	s.run("poll create " + s.ownKey() + "--option For --option Against --voters 3 --min-ballots 1 --committee 3 --closes " + closes)
 	s.run("vote " + s.pass("poll-1-credentials.csv") + " Against")
 	c, err := client.New(client.Config{Genesis: s.network.Genesis, Gateways: s.network.GatewayURLs()})
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer c.Close()
-	revocation, err := c.Sign(t.Context(), s.network.Treasury, &api.Write{Action: &api.Write_Revoke{Revoke: &api.Revoke{Job: 1, Serials: []uint32{2}}}})
+	unused, err := strconv.ParseUint(s.serial(2), 10, 32)
+	if err != nil {
+		t.Fatal(err)
+	}
+	revocation, err := c.Sign(t.Context(), s.network.Treasury, &api.Write{Action: &api.Write_Revoke{Revoke: &api.Revoke{Job: 1, Serials: []uint32{uint32(unused)}}}})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -38,7 +43,7 @@ func TestAResultOutlastsItsProofs(t *testing.T) {
 			t.Fatalf("there is no result without proofs:\n%s", shown)
 		}
 	}
-	if report := s.run("results 1 --html"); !strings.Contains(report, "<dd>Against</dd>") || strings.Contains(report, "proofs show") || strings.Contains(shown, "proofs show") {
+	if report := s.run("results 1 --html"); !strings.Contains(report, "Against: 1 vote</dd>") || strings.Contains(report, "proofs show") || strings.Contains(shown, "proofs show") {
 		t.Errorf("the result is wrong, or claims proofs that are gone:\n%s\n%s", shown, report)
 	}
 	if table := s.run("results 1 --csv"); !strings.Contains(table, "retention") {
