@@ -43,16 +43,16 @@ func (f Failure) LackedBallots() bool {
 }
 
 // Name returns the reason as documents and people write it: "AlreadyVoted".
-func (r Reason) Name() string { return camelCase(r.String()) }
+func (r Reason) Name() string { return ShortName(r.String()) }
 
 // Name returns the stage as documents and people write it: "KeyGen".
-func (s Stage) Name() string { return camelCase(s.String()) }
+func (s Stage) Name() string { return ShortName(s.String()) }
 
 // Name returns the failure as documents and people write it: "TooFewBallots".
-func (f Failure) Name() string { return camelCase(f.String()) }
+func (f Failure) Name() string { return ShortName(f.String()) }
 
-// camelCase drops an enum constant's first word, which names its type.
-func camelCase(constant string) string {
+// ShortName drops an enum constant's first word, which names its type.
+func ShortName(constant string) string {
 	words := strings.Split(strings.ReplaceAll(constant, "KEYGEN", "KEY_GEN"), "_")
 	if len(words) == 1 {
 		return constant // a number from a newer version

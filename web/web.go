@@ -4,6 +4,7 @@
 // checked in, so that "go build" needs no other step.
 package web
 
+//go:generate go run ./schema
 //go:generate go run ./build
 
 import (

@@ -6,7 +6,6 @@ import { fromBase64, toBase64 } from "../module/bytes.js";
 import { isLegal, kinds } from "../module/crypto/question.js";
 import { isSignedBy } from "../module/crypto/signature.js";
 import { Evidence } from "../module/log/evidence.js";
-import { enums, messages } from "../module/log/schema.js";
 import { decode } from "../module/log/wire.js";
 import { outcomeOf } from "../module/outcome.js";
 import { makeBallot } from "../module/prover/vote.js";
@@ -17,7 +16,6 @@ const shapeOf = ({ Kind, Options, Min, Max, Optional, Variance, Ties }) =>
   ({ kind: kinds[Kind], options: Options, min: Min, max: Max, optional: Optional, variance: Variance, ties: Ties });
 
 const methods = {
-  schema: () => ({ messages, enums }),
   decode: (bytes) => decode("Event", fromBase64(bytes)),
   signature: ({ Key, Message, Signature }) => isSignedBy(fromBase64(Key), fromBase64(Message), fromBase64(Signature)),
   receipt: ({ genesis, receipt }) => new Evidence(genesis).receipt(receipt).fingerprint,

@@ -6,16 +6,13 @@ import (
 	"crypto/sha512"
 	"fmt"
 	"math/rand/v2"
-	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 	"testing"
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/signature"
@@ -23,59 +20,6 @@ import (
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/protocol/seal"
 )
-
-func TestTheSchemaIsTheProtocols(t *testing.T) {
-	t.Parallel()
-	schema := ask[struct{ Messages, Enums map[string]string }](t, "schema", []int{0})[0].Value
-	var check func(protoreflect.MessageDescriptor)
-	check = func(message protoreflect.MessageDescriptor) {
-		listed := regexp.MustCompile(`(\d+) (\w+ \*?\w+)`).FindAllStringSubmatch(schema.Messages[string(message.Name())], -1)
-		// The request's digest takes all of these.
-		if name := message.Name(); len(listed) == 0 || ((name == "JobSpec" || name == "Question") && len(listed) != message.Fields().Len()) {
-			t.Errorf("web/module/log/schema.js lacks fields of %s", name)
-		}
-		for _, match := range listed {
-			field := message.Fields().ByNumber(protoreflect.FieldNumber(must(strconv.Atoi(match[1]))))
-			if field == nil || describe(field) != match[2] {
-				t.Errorf("%s has no field %s", message.Name(), match[0])
-				continue
-			}
-			if field.Message() != nil {
-				check(field.Message())
-			}
-			if enum := field.Enum(); enum != nil {
-				checkEnum(t, enum, strings.Fields(schema.Enums[string(enum.Name())]))
-			}
-		}
-	}
-	check(new(api.Event).ProtoReflect().Descriptor())
-	check(new(api.Write).ProtoReflect().Descriptor())
-	check(new(api.CastResponse).ProtoReflect().Descriptor())
-}
-
-func describe(field protoreflect.FieldDescriptor) string {
-	repeats, kind := "", field.Kind().String()
-	if field.IsList() {
-		repeats = "*"
-	}
-	if api.IsHex(field) {
-		kind = "hex"
-	} else if field.Message() != nil {
-		kind = string(field.Message().Name())
-	} else if field.Enum() != nil {
-		kind = string(field.Enum().Name())
-	}
-	return field.JSONName() + " " + repeats + kind
-}
-
-func checkEnum(t *testing.T, enum protoreflect.EnumDescriptor, names []string) {
-	for i, name := range names {
-		value := enum.Values().ByNumber(protoreflect.EnumNumber(i + 1))
-		if value == nil || !strings.EqualFold(strings.ReplaceAll(string(value.Name()), "_", ""), string(enum.Name())+name) {
-			t.Errorf("value %d of %s is not %s", i+1, enum.Name(), name)
-		}
-	}
-}
 
 // The decoder must refuse what is damaged, or read it; and never hang or crash.
 func TestDamagedLeaves(t *testing.T) {
