@@ -29,7 +29,7 @@ func IsHex(field protoreflect.FieldDescriptor) bool {
 	case "network", "ballot_digest":
 		return true
 	}
-	return field.FullName() == "quorumglass.v1.Gateway.key"
+	return field.FullName() == "quorumglass.v1.Gateway.key" || field.FullName() == "quorumglass.v1.Trouble.gateway"
 }
 
 // ToJSON writes a message as the API does. With an indent, each field has a line of its own.

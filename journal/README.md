@@ -63,6 +63,7 @@ before this repository and is not in it.
 | [other-apps](other-apps.md) | reads by GET, the OpenAPI file, and keys as text |
 | [audit-archive](audit-archive.md) | one layout for an audit, live or offline |
 | [second-verifier](second-verifier.md) | an audit in JavaScript, written from the documents, and the questions that they left |
+| [second-verifier-3](second-verifier-3.md) | the same for version 3, and where its documents fell short |
 | [elgamal](elgamal.md) | what lattice ballots buy, beside ElGamal on a curve |
 | [rolls](rolls.md) | reading a roll without guessing; replacing a pass; a poll's defaults |
 | [safe-defaults](safe-defaults.md) | refusing rare weights, and telling voters; the minimum; a number's variance |

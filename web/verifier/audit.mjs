@@ -71,6 +71,7 @@ function describe(report) {
   lines.push(...report.findings.map(({ fault, detail }) => `${fault}: ${detail}`));
   if (report.unavailableSerials?.length > 0) lines.push(`These serials' ballots are missing: ${report.unavailableSerials.join(", ")}`);
   if (report.signers?.length > 0) lines.push(`These members signed for the poll's ballots: ${report.signers.map(({ member }) => member).join(", ")}`);
+  if (report.keepers?.length > 0) lines.push(`These keepers signed for ballots that were not confirmed: ${report.keepers.join(", ")}`);
   lines.push(...(report.shutOut ?? []));
   // An archive's text is anybody's, and must not drive the terminal.
   return [...lines, conclusion(report)].map((line) => line.replace(/\p{Cc}/gu, "\ufffd")).join("\n");

@@ -88,5 +88,8 @@ export class Reader {
   }
 }
 
-/** Lists make(0), make(1), … make(count - 1). */
+/**
+ * Lists make(0), make(1), … make(count - 1).
+ * @type {<T>(count: number, make: (i: number) => T) => T[]}
+ */
 export const list = (count, make) => Array.from({ length: count }, (_, i) => make(i));

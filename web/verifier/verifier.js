@@ -1,16 +1,13 @@
 // A second verifier of Quorumglass polls, for Node 20 and browsers. docs/auditors.md says what it checks.
 import { checkAuthors } from "./audit/authors.js";
-import { checkBallots } from "./audit/ballots.js";
 import { checkKey, checkResult, checkShares } from "./audit/committee.js";
 import { checkDraw } from "./audit/draw.js";
-import { checkFee } from "./audit/fee.js";
 import { Poll } from "./audit/poll.js";
-import { checkReceipt } from "./audit/receipt.js";
 import { checkLog, restoreLeftInLine } from "./audit/record.js";
 import { Finding, Report, requiring } from "./audit/report.js";
 import { checkRules, checkShape } from "./audit/rules.js";
-import { checkSeal, shutOut } from "./audit/seal.js";
-import { hex } from "./bytes.js";
+import { versionOf } from "./audit/versions.js";
+import { hex, need } from "./bytes.js";
 import { Log } from "./log/log.js";
 import { readGenesis } from "./log/network.js";
 import { Archive } from "./sources/archive.js";
@@ -54,8 +51,11 @@ export async function quickCheck({ gateways, genesis, networkId, poll, signal })
 }
 
 async function audit(network, log, record, source, { quick, receipt }) {
-  const poll = new Poll(network, log, record, source);
-  await restoreLeftInLine(poll);
+  const version = versionOf(record.requested.spec);
+  const poll = new Poll(network, log, record, source, version);
+  const proved = await poll.proved().catch(() => {}); // the check of the log reports that
+  need(!proved?.record.carried, `poll ${record.id} was open when its network moved to edition 3, and this verifier cannot audit such a poll`);
+  restoreLeftInLine(record, proved);
   const report = new Report();
   const run = (name, check) => report.check(name, () => check(poll, report));
 
@@ -63,19 +63,20 @@ async function audit(network, log, record, source, { quick, receipt }) {
   await run("authors", checkAuthors);
   await run("rules", checkRules);
   if (!wellShaped(poll)) return summary(poll, report, quick);
-  if (record.sealed) await run("seal", checkSeal);
+  if (record.sealed) await run("seal", version.checkSeal);
   await run("draw", checkDraw);
+  if (version.checkRoll && !quick) await run("roll", version.checkRoll);
   if (record.keyed && !quick) {
     await run("key", checkKey);
-    await run("ballots", checkBallots);
+    await run("ballots", version.checkBallots);
   }
-  if (receipt) await run("receipt", () => checkReceipt(poll, receipt));
   if (!poll.failure) {
     if (quick) await checkSharesQuickly(poll, report, source);
     else await run("shares", () => checkShares(poll, report, summedSlices(poll)));
     await run("result", checkResult);
   }
-  await run("fee", checkFee);
+  await run("fee", version.checkFee);
+  if (receipt) await run("receipt", () => version.checkReceipt(poll, receipt));
   return summary(poll, report, quick);
 }
 
@@ -117,9 +118,10 @@ async function summary(poll, { verdict, checks, findings }, quick) {
     checks,
     findings,
     signers: quick || count?.unavailable.length > 0 ? signers.filter((signer) => signer.batches > 0) : [],
+    keepers: count?.keepers ?? [],
     unavailableSerials: count?.unavailable.sort((a, b) => a - b) ?? [],
     cutShort: record.sealed?.cutShort ?? false,
-    shutOut: shutOut(poll, notes),
+    shutOut: poll.version.shutOut(poll, notes),
     counts: record.final.counts,
     record,
   };

@@ -44,6 +44,8 @@ func needNode(t *testing.T) {
 
 func TestVectors(t *testing.T) { runNodeTest(t, "vectors.test.js") }
 
+func TestVectorsOfVersion3(t *testing.T) { runNodeTest(t, "vectors-3.test.js") }
+
 func TestGateways(t *testing.T) { runNodeTest(t, "gateways.test.js") }
 
 func runNodeTest(t *testing.T, file string) {

@@ -11,11 +11,23 @@ const authored = requiring(fault);
 /** Says whether a Signed has the author's signature on an action, which is a Write with nothing else set. */
 export function wrote(network, write, author, action) {
   if (!write || !author) return false;
-  const encoded = encode("Write", { ...action, network: network.id, nonce: write.nonce, expiresMs: write.expiresMs });
-  return signed(author, write.signature, "quorumglass write v1\n", encoded);
+  return signed(author, write.signature, "quorumglass write v1\n", encodedWrite(network, write, action, write.countersignature));
 }
 
-/** Gives the action that a Signed keeps whole, or an empty one if the given author is not its signer. */
+/** Says whether a write whose author has signed it has the registrar's word too: "Countersignatures" in docs/formats-3.md. */
+export function agreed(network, write, author, action, registrar) {
+  if (equal(author, registrar)) return true;
+  return signed(registrar, write.countersignature, "quorumglass/v3/countersignature\n", author, encodedWrite(network, write, action));
+}
+
+function encodedWrite(network, { nonce, expiresMs }, action, countersignature) {
+  return encode("Write", { ...action, network: network.id, nonce, expiresMs, countersignature });
+}
+
+/**
+ * Gives the action that a Signed keeps whole, or an empty one if the given author is not its signer.
+ * @returns {import("../log/types.js").Message<"Write">}
+ */
 export function keptAction(write, author) {
   const theirs = write && author && equal(write.signer, author);
   return blame(fault, "a write", () => decode("Write", theirs ? write.action : new Uint8Array(0)));
@@ -34,10 +46,12 @@ function expectedWrites(record, events) {
   const ending = final.shares.map((share) => byMember(share.member, { giveShare: { ...share, job } }, "share"));
   if (final.publisher.length > 0) ending.push({ author: final.publisher, action: { publish: { job, counts: final.counts } }, what: "the result" });
   if (failureOf(record) === "Cancelled") ending.push({ author: requested.requester, action: { cancel: { job } }, what: "the cancellation" });
+  const move = ({ number, closesMs }) => ({ author: requested.requester, action: { move: { job, number, closesMs } }, what: `move ${number} of the close` });
   return {
     requested: [{ author: requested.requester, action: { request: requested.spec }, what: "the request" }],
     drawn: drawn?.committee.map(keyWrite) ?? [],
     keyed: keyed?.dealings.map(({ member, hash }) => byMember(member, { deal: { job, hash } }, "dealing")) ?? [],
+    moved: record.moves.map(move),
     final: ending,
   };
 }
@@ -47,10 +61,12 @@ export async function checkAuthors(poll) {
   const { events, record } = await poll.proved();
   let count = 0;
   for (const [kind, expected] of Object.entries(expectedWrites(record, events))) {
-    const writes = events[kind]?.signed ?? [];
+    const writes = kind === "moved" ? events.moved.map((event) => event.signed[0]) : (events[kind]?.signed ?? []);
     expected.forEach(({ author, action, what }, i) => authored(wrote(network, writes[i], author, action), `its author did not sign ${what}`));
     count += expected.length;
   }
+  const { requester, spec } = record.requested;
+  authored(!spec.roll || agreed(network, events.requested.signed[0], requester, { request: spec }, spec.registrar), "the roll's registrar did not agree to the request");
   for (const { leftInLine, signed: writes } of await poll.notes()) {
     const action = { countLine: { job: record.id, ballots: leftInLine.ballots } };
     authored(wrote(network, writes[0], record.requested.gateways[leftInLine.gateway]?.key, action), "a gateway did not sign its count of its line");

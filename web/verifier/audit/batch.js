@@ -21,13 +21,17 @@ export function checkCertificate(poll, job, { number, certificate }) {
   }
 }
 
+/** Reads a ballot that the log has acknowledged in some batch or bundle. */
+export function ballotBytes(folder, name, subject, place) {
+  if (folder.names.has(`${name}.unavailable`) && !folder.names.has(name)) throw new Unavailable(`the ballot of ${subject} could not be had`);
+  requiring("ballot dropped")(folder.names.has(name), `${subject} was acknowledged in ${place}, and is not in the archive`);
+  return folder.read(name);
+}
+
 // Verifies the ballot of one entry, and gives its ciphertext.
 async function checkBallot(poll, job, folder, number, entry) {
   const subject = `voter number ${entry.serial}`;
-  const name = `${entry.serial}.ballot`;
-  if (folder.names.has(`${name}.unavailable`) && !folder.names.has(name)) throw new Unavailable(`the ballot of ${subject} could not be had`);
-  requiring("ballot dropped")(folder.names.has(name), `${subject} was acknowledged in batch ${number}, and is not in the archive`);
-  const bytes = await folder.read(name);
+  const bytes = await ballotBytes(folder, `${entry.serial}.ballot`, subject, `batch ${number}`);
   const ballot = blame("ballot altered", subject, () => {
     const read = readBallot(bytes);
     need(equal(read.digest, entry.ballotDigest), "it is not the ballot that was acknowledged");

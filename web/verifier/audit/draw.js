@@ -1,18 +1,20 @@
 // "The draw" in docs/jobs.md, and "The request's digest" and "The beacon" in docs/formats.md.
 import { equal, hex, list } from "../bytes.js";
-import { Chain, chain } from "../crypto/chain.js";
+import { Chain, chain, chain3 } from "../crypto/chain.js";
 import { beaconSigned } from "../crypto/signature.js";
-import { decode } from "../log/protobuf.js";
+import { decode, encode } from "../log/protobuf.js";
 import { blame, requiring } from "./report.js";
 
 const drawing = requiring("wrong committee");
 const stakeOf = (entries) => entries.reduce((sum, entry) => sum + entry.stake, 0n);
 
-function requestDigest(network, id, { timeMs, requester, registryHash, gateways, spec }) {
+function requestDigest(network, id, { timeMs, requester, registryHash, gateways, shard, spec }) {
   const counted = (items, fields = (item) => [item]) => [items.length, ...items.flatMap(fields)];
   const gateway = ({ key, url, address }) => [key, url, address];
+  const start = [network.id, id, timeMs, requester, registryHash, ...counted(gateways, gateway)];
+  if (spec.version) return chain3("request", ...start, shard, encode("JobSpec", spec)).digest;
   const question = (q) => [q.text, q.description, ...counted(q.options), q.min, q.max, q.kind, q.optional, q.variance, q.ties, ...counted(q.labels)];
-  return chain("request", network.id, id, timeMs, requester, registryHash, ...counted(gateways, gateway))
+  return chain("request", ...start)
     .absorb(spec.title, ...counted(spec.questions, question))
     .absorb(spec.committee, spec.threshold, spec.registrar, spec.maxVoters, spec.maxWeight, spec.minBallots)
     .absorb(spec.closesMs, spec.keygenWindowMs, spec.decryptWindowMs, spec.fee)
@@ -40,10 +42,15 @@ function draw(entries, seats, digest, beacon) {
   });
 }
 
+/** Gives the request's digest, if the request has it. */
+export function checkRequest({ network, record: { id, requested } }) {
+  drawing(equal(requestDigest(network, id, requested), requested.digest), "the request does not match its digest");
+  return requested.digest;
+}
+
 export async function checkDraw(poll) {
   const { network, record, spec } = poll;
-  const { digest } = record.requested;
-  drawing(equal(requestDigest(network, record.id, record.requested), digest), "the request does not match its digest");
+  const digest = await poll.request();
   if (!record.drawn) {
     if (poll.failure === "NotEnoughOperators") drawing((await candidates(poll)).length < spec.committee, "there were enough operators");
     return "no committee was drawn";

@@ -1,29 +1,49 @@
 // "Money" in docs/jobs.md.
-import { list } from "../bytes.js";
+import { equal, list } from "../bytes.js";
 import { same } from "../log/protobuf.js";
 import { requiring } from "./report.js";
 
 const paying = requiring("wrong fee");
 
-function payouts(poll) {
-  const { keyed, final } = poll.record;
-  const { committee, threshold, fee } = poll.spec;
-  // A quick audit reads no batch, and takes the record's word for who signed them.
-  const { batchesSigned } = poll.count ?? final;
-  const signatures = batchesSigned.reduce((sum, count) => sum + BigInt(count), 0n);
-  paying(batchesSigned.length === committee && signatures > 0n, "the record does not say who signed the batches");
-  const t = BigInt(threshold);
+/** Lists the kinds of work that are paid, each as how much of it every member did. */
+export function committeeWork({ record, spec }) {
+  return [record.keyed.dealings, record.final.shares].map((works) => ({
+    all: BigInt(spec.threshold),
+    done: list(spec.committee, (i) => BigInt(works.some(({ member }) => member === i + 1))),
+  }));
+}
 
-  // Work is counted in parts of which the fee has 3·t·signatures.
+/** Version 2 pays for signing batches too. */
+export function workWithBatches(poll) {
+  // A quick audit reads no batch, and takes the record's word for who signed them.
+  const done = (poll.count ?? poll.record.final).batchesSigned.map(BigInt);
+  const all = done.reduce((sum, count) => sum + count, 0n);
+  paying(done.length === poll.spec.committee && all > 0n, "the record does not say who signed the batches");
+  return [...committeeWork(poll), { all, done }];
+}
+
+function payouts(poll) {
+  const { committee, fee } = poll.spec;
+  const kinds = poll.version.paidWork(poll);
+  // Work is counted in parts, of which each kind has as many.
+  const parts = kinds.reduce((product, { all }) => product * all, 1n);
   let [work, paid] = [0n, 0n];
-  const all = list(committee, (i) => {
-    const did = (works) => BigInt(works.some(({ member }) => member === i + 1));
-    work += (did(keyed.dealings) + did(final.shares)) * signatures + BigInt(batchesSigned[i]) * t;
-    const amount = (fee * work) / (3n * t * signatures) - paid;
+  const amounts = list(committee, (i) => {
+    for (const { all, done } of kinds) work += (done[i] * parts) / all;
+    const amount = (fee * work) / (BigInt(kinds.length) * parts) - paid;
     paid += amount;
     return { account: poll.operator(i + 1), amount };
   });
-  return all.filter((payout) => payout.amount > 0n);
+  return amounts.filter((payout) => payout.amount > 0n);
+}
+
+/** Checks what an archive of version 3 shows of the request's charge. */
+export async function checkCharge(poll) {
+  const { charge } = (await poll.proved()).events.requested;
+  if (!charge) return;
+  const { maxCharge } = poll.spec;
+  paying(equal(charge.account, poll.record.requested.requester) && (!maxCharge || charge.amount <= maxCharge), "the charge is not one that the requester agreed to");
+  paying(charge.amount >= charge.eachKeeper * BigInt(poll.network.replicas.length), "the keepers got more than the charge");
 }
 
 export async function checkFee(poll) {
@@ -33,7 +53,7 @@ export async function checkFee(poll) {
     paying(same("Payment", payment, { refund: fee }), "the fee of a failed poll was not refunded in full");
     return `the fee of ${fee} was refunded`;
   }
-  await poll.job();
+  await poll.parameters();
   paying(same("Payment", payment, { payouts: payouts(poll) }), "the fee was not divided among the members by their work");
   return `the fee of ${fee} went to ${payment.payouts.length} members, each according to its work`;
 }

@@ -5,26 +5,26 @@ import { parse } from "../log/protobuf.js";
 import { eventsOfKind } from "./record.js";
 import { Finding, requiring, Unavailable } from "./report.js";
 
-function readReceipt(poll, file) {
-  const { job, serial, ballotDigest, proof } = parse("Receipt", file);
-  need(job === poll.record.id && proof, "the receipt is not one of this poll's");
+function entryOf(poll, { serial, ballotDigest, proof }) {
   const [{ batch }] = eventsOfKind(poll, "batch", proof);
   const entry = batch.certificate?.entries.find((other) => other.serial === serial);
   need(entry && equal(entry.ballotDigest, ballotDigest) && !batch.skipped.includes(serial), "the receipt's batch did not count its ballot");
   return entry;
 }
 
-// A receipt that does not hold is the caller's mistake, and says nothing of the poll. So it is thrown, and is no finding.
-function entryOf(poll, file) {
+/** A receipt that does not hold is the caller's mistake, and says nothing of the poll. So it is thrown, and is no finding. */
+export function readReceipt(poll, file, verify) {
   try {
-    return readReceipt(poll, file);
+    const receipt = parse("Receipt", file);
+    need(receipt.job === poll.record.id && receipt.proof, "the receipt is not one of this poll's");
+    return verify(poll, receipt);
   } catch (error) {
     throw error instanceof Forked ? new Finding("forked log", error.message) : error;
   }
 }
 
 export function checkReceipt(poll, file) {
-  const { serial, ballotDigest } = entryOf(poll, file);
+  const { serial, ballotDigest } = readReceipt(poll, file, entryOf);
   if (poll.record.keyed && !poll.count) throw new Unavailable("not all the batches are here");
   const counted = poll.count?.counted.get(serial) ?? [];
   requiring("receipt not counted")(equal(counted, ballotDigest), `the ledger signed the receipt of voter number ${serial}, and this history lacks its ballot`);

@@ -18,7 +18,10 @@ export const requiring = (fault) => (condition, detail) => {
   if (!condition) throw new Finding(fault, detail);
 };
 
-/** Does some work, and reports data that it finds invalid as a fault of the subject. */
+/**
+ * Does some work, and reports data that it finds invalid as a fault of the subject.
+ * @type {<T>(fault: string, subject: string, work: () => T) => T}
+ */
 export function blame(fault, subject, work) {
   try {
     return work();
@@ -46,6 +49,13 @@ export class Report {
     this.checks.push(check);
     const shown = await this.attempt(run);
     if (check.verdict === "ok") check.detail = shown;
+  }
+
+  /** Attempts each of some parts of the present check, and says whether they all held. */
+  async allHold(parts) {
+    let held = 0;
+    for (const part of parts) await this.attempt(() => Promise.resolve(part()).then(() => held++));
+    return held === parts.length;
   }
 
   /** Runs a part of the present check, which goes on if the part fails. It then gives undefined. */

@@ -1,8 +1,7 @@
 // The rules of docs/jobs.md, as far as a poll's record shows them.
 import { equal, hex, utf8 } from "../bytes.js";
-import { withheldGroups } from "../crypto/job.js";
 import { same } from "../log/protobuf.js";
-import { enums } from "../log/schema.js";
+import { enums, schema } from "../log/schema.js";
 import { isBaseURL, isHostPort } from "./addresses.js";
 import { requiring } from "./report.js";
 
@@ -13,13 +12,13 @@ const earlier = (a, b) => (a < b ? a : b);
 const stages = ["drawn", "keyed", "sealed", "closed"];
 
 // Gives the deadline of the stage that follows so many of those.
-function deadline({ network, record, spec }, reached) {
+function deadline({ network, record, spec, closesMs }, reached) {
   if (reached === 0) return earlier(record.requested.timeMs + network.drawWindowMs, spec.closesMs);
   if (reached === 1) return earlier(record.drawn.timeMs + spec.keygenWindowMs, spec.closesMs);
-  return spec.closesMs + spec.decryptWindowMs;
+  return closesMs + spec.decryptWindowMs;
 }
 
-const enoughBallots = ({ spec, turnout }) => turnout.ballots >= Math.max(1, spec.minBallots) && turnout.weight >= spec.minWeight;
+export const enoughBallots = ({ spec, turnout }) => turnout.ballots >= Math.max(1, spec.minBallots) && turnout.weight >= spec.minWeight;
 
 /** Throws unless the record has the parts that the other checks take for granted. Gives how many stages it passed. */
 export function checkShape(poll) {
@@ -30,24 +29,27 @@ export function checkShape(poll) {
   return reached;
 }
 
-function checkLimits({ spec }) {
+function checkLimits({ spec, groups }) {
   const isWindow = (ms) => ms >= 100 && ms <= 24 * 60 * 60 * 1000;
   rule(spec.registrar.length === 32, "the request names no registrar");
   rule(spec.rollSize <= spec.maxVoters && spec.minWeight <= spec.maxWeight, "the request's roll or least weight is beyond its cap");
   rule(spec.opensMs >= 0 && spec.opensMs < spec.closesMs, "the poll does not open before it closes");
   rule(isWindow(spec.keygenWindowMs) && isWindow(spec.decryptWindowMs), "a window of the request is out of range");
-  rule(spec.groups.length > 0 ? spec.groupMinimum >= 2 : spec.groupMinimum === 0, "the group minimum does not fit the groups");
+  rule(groups.length > 0 ? spec.groupMinimum >= 2 : spec.groupMinimum === 0, "the group minimum does not fit the groups");
 }
 
 function checkTexts({ spec }) {
-  const { title, description, organiser, contact, groups, questions } = spec;
+  const { title, description, organiser, contact, groups, breakdowns, questions } = spec;
   const prose = [description, ...questions.map((q) => q.description)].map((text) => text.replaceAll("\n", " "));
   const asked = questions.map((q) => q.text);
   const names = [title, ...groups, ...questions.flatMap((q) => [...q.options, ...q.labels]), organiser, contact];
+  names.push(...breakdowns.flatMap((b) => [b.name, ...b.groups]), ...questions.flatMap((q) => q.categories.map(({ name }) => name)));
   const fit = (texts, most) => texts.every((text) => utf8(text).length <= most && !/\p{Cc}/u.test(text));
   rule(fit(prose, 4096) && fit(asked, 1024) && fit(names, 256), "a text of the request is too long, or has a control character");
   rule(fit([[...prose, ...asked, ...names].join("")], 32 << 10), "the request's texts are too long together");
-  rule(new Set(groups).size === groups.length && !groups.includes(""), "a group has no name of its own");
+  const distinct = (texts) => new Set(texts).size === texts.length;
+  rule([spec, ...breakdowns].every((b) => distinct(["", ...b.groups])), "a group has no name of its own");
+  rule(distinct(breakdowns.map(({ name }) => name)), "a breakdown has no name of its own");
   const isLabelled = ({ kind, labels, min, max }) => labels.length === 0 || (enums.Kind[kind] === "SCALE" && labels.length === max - min + 1);
   rule(questions.every(isLabelled), "a question's labels are not those of its scale");
 }
@@ -58,7 +60,7 @@ function checkTimes(poll) {
   rule(requested.timeMs < spec.closesMs, "the poll was requested after its close");
   rule(!drawn || drawn.timeMs < deadline(poll, 0), "the committee was drawn too late");
   rule(!keyed || keyed.timeMs < deadline(poll, 1), "the key was made too late");
-  rule(!closed || closed.timeMs >= spec.closesMs, "the poll closed early");
+  rule(!closed || closed.timeMs >= poll.closesMs, "the poll closed early");
   rule(!closed || final.shares.every((share) => share.timeMs >= closed.timeMs && share.timeMs < deadline(poll, 4)), "a share came out of time");
 }
 
@@ -69,8 +71,8 @@ function checkTurnout(poll) {
   if (!record.closed) return;
   rule(same("Turnout", record.closed.turnout, turnout), "the turnout changed after the close");
   rule(enoughBallots(poll), "a poll with too few ballots was given a total");
-  rule(turnout.groups.length === spec.groups.length, "the turnout is not of the poll's groups");
-  rule(equal(record.closed.withheld, withheldGroups(turnout.groups, spec.groupMinimum)), "the wrong groups were withheld");
+  rule(turnout.groups.length === poll.groups.length, "the turnout is not of the poll's groups");
+  rule(equal(record.closed.withheld, poll.version.withheld(poll)), "the wrong groups were withheld");
 }
 
 // Gives the members that every release or report names as unreached, and that signed no batch.
@@ -87,7 +89,7 @@ function failureAllowed(poll, reached) {
   const late = final.timeMs >= deadline(poll, reached);
   const stalling = (members) => members.length > poll.spec.committee - poll.spec.threshold;
   const stalled = poll.areMembers(absent) && stalling(absent);
-  const fellShort = reached === 3 && !enoughBallots(poll) && final.timeMs >= poll.spec.closesMs;
+  const fellShort = reached === 3 && !enoughBallots(poll) && final.timeMs >= poll.closesMs;
   const nobody = absent.length === 0;
   switch (poll.failure) {
     case "RandomnessTimeout":
@@ -111,6 +113,13 @@ function failureAllowed(poll, reached) {
   }
 }
 
+/** Throws if a poll of version 2 has what only a later one can. */
+export function checkNothingLater({ record, spec }) {
+  const isOld = (type, message) => same(type, message, Object.fromEntries(schema[type].filter(({ number }) => number < 100).map(({ name }) => [name, message[name]])));
+  rule(isOld("JobSpec", spec) && spec.questions.every((question) => isOld("Question", question)), "the request has a field of a later version");
+  rule(record.moves.length === 0, "the close of a poll of version 2 was moved");
+}
+
 export async function checkRules(poll) {
   const { record, spec, failure } = poll;
   const reached = checkShape(poll);
@@ -124,6 +133,7 @@ export async function checkRules(poll) {
   rule(spec.gateways.every((gateway) => gateways.has(hex(gateway.key))), "the poll's gateways leave out one of its own");
   checkTimes(poll);
   checkTurnout(poll);
+  await poll.version.checkRules(poll);
   if (!failure) {
     rule(record.final.absent.length === 0, "a complete poll names absent members");
     return "the poll closed on time, with enough ballots and within its cap";

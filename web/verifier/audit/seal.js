@@ -50,6 +50,9 @@ export function checkSeal(poll) {
   return `${released} of ${holds.length} gateways released the poll; ballots counted after its close: ${poll.turnout.afterClose}`;
 }
 
+/** Gives a sentence that names some gateways, or false if there are none. */
+export const naming = (text, some) => some.length > 0 && `${text} ${some.map(({ url }) => url).join(", ")}.`;
+
 /** Says, by docs/sealing.md, why voters who came in time may have been shut out. It is empty if nothing shows that. */
 export function shutOut({ record, spec }, notes) {
   if (!record.sealed) return [];
@@ -64,7 +67,6 @@ export function shutOut({ record, spec }, notes) {
   if (!record.sealed.cutShort && silent.length + restarted.length + turnedAway === 0) return [];
 
   const left = holds.reduce((sum, hold) => sum + ((hold.release ? hold.release.leftInLine : hold.left) ?? 0), 0);
-  const naming = (text, some) => some.length > 0 && `${text} ${some.map((hold) => hold.url).join(", ")}.`;
   return [
     "Voters who came in time may have been shut out.",
     naming("These gateways did not release the poll:", silent),

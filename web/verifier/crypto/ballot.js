@@ -8,6 +8,8 @@ import { verifyShortProof } from "./shortproof.js";
 import { signed } from "./signature.js";
 import { Statement } from "./statement.js";
 
+/** @import { Form } from "./statement.js" */
+
 export const ciphertextDigest = (packed) => chain("ciphertext", packed).digest;
 
 /** Reads a job's key, for verifyBallot. */
@@ -45,34 +47,43 @@ export function verifyBallot({ number, registrar, job, key }, ballot) {
   need(issued, "the registrar did not sign its credential");
   need(signed(ballot.voter, ballot.signature, "quorumglass/v2/ballot-signature\n", ballot.signedDigest), "its voter did not sign it");
   const bound = chain("ballot-proof", job.digest, key.digest, credential, weight, group, ballot.ciphertextDigest);
-  verifyShortProof(job.profile, voteStatement(job, key, ballot), bound, ballot.proof);
+  verifyShortProof(job.profile, voteStatement(job, key, ballot, message(job, ballot)), bound, ballot.proof);
 }
 
-function voteStatement(job, key, ballot) {
+/**
+ * Gives z, where `slots` has each slot of m as a form in the bits. A ranked ballot has `powers` after its bits, and more forms.
+ * @param {{powers: number, bases: Form[], firstPower: Form[]}} ranking
+ */
+export function voteStatement(job, key, ballot, slots, ranking = { powers: 0, bases: [], firstPower: [] }) {
   const { N, k, rule } = job;
   const ciphertext = unpack(ballot.ciphertext, N + k);
   const s = new Statement();
   const u = s.witness(N);
   const digits = list(7, () => s.witness(k));
-  const bits = s.witness(rule.bits);
-  const m = s.forms(message(job, ballot), bits);
+  const vote = s.witness(rule.bits + ranking.powers);
+  const bits = s.part(vote, 0, rule.bits);
+  const m = s.forms(slots, vote);
   const noise = digits.map((digit, d) => s.scaled(3 ** (d + 1), digit));
-  s.output(u, ...digits, bits);
+  s.output(s.forms(ranking.bases, vote), u, ...digits, bits);
   s.output(s.less(s.known(ciphertext.subarray(0, N)), s.times(job.a, u)));
   s.output(s.less(s.known(ciphertext.subarray(N)), s.part(s.times(key.b, u), 0, k), m, ...noise));
-  s.output(s.sum(bits, s.known(new Float64Array(rule.bits).fill(q - 1))), s.forms(rule.forms, bits));
+  s.output(s.sum(bits, s.known(new Float64Array(rule.bits).fill(q - 1))), s.forms(rule.forms, bits), s.forms(ranking.firstPower, vote));
   return s;
 }
 
-// Gives each slot of m as a form in the bits.
-function message(job, { group, weight }) {
-  const block = job.rule.counters.flatMap(({ constant, terms }, counter) => {
+/** Gives each slot of one block of counters as a form in the bits. */
+export function counterSlots(job, weight) {
+  return job.rule.counters.flatMap(({ constant, terms }, counter) => {
     const { D, delta, P } = job.layouts[counter];
     return list(D, (i) => {
       const scale = reduce(delta * P ** BigInt(i) * weight);
       return { constant: mul(constant, scale), terms: terms.map(([bit, factor]) => [bit, mul(factor, scale)]) };
     });
   });
+}
+
+function message(job, { group, weight }) {
+  const block = counterSlots(job, weight);
   const empty = block.map(() => ({ constant: 0, terms: [] }));
   return [block, ...list(job.groups, (other) => (other === group ? block : empty))].flat();
 }

@@ -32,6 +32,9 @@ function fieldBytes(field) {
 /** Starts the chain whose label is quorumglass/v2/NAME. */
 export const chain = (name, ...fields) => new Chain(`quorumglass/v2/${name}`).absorb(...fields);
 
+/** Starts the chain whose label is quorumglass/v3/NAME. */
+export const chain3 = (name, ...fields) => new Chain(`quorumglass/v3/${name}`).absorb(...fields);
+
 const longestRead = 1 << 16;
 
 class Stream {

@@ -13,9 +13,6 @@ const shift = 2 ** 25;
 /** Gives P1, P2 and P3. */
 export const readOperatorKey = ({ N }, bytes) => rows(unpack(bytes, 3 * N), N);
 
-/** The number of elements in a slice that has its C2. */
-export const sliceLength = ({ N, k }) => 3 * N + 2 * k;
-
 const sliceParts = ({ N, k }, slice) => [slice.subarray(0, N), slice.subarray(N, 2 * N + k), slice.subarray(2 * N + k)];
 
 // Gives lo and hi, from the three products that they are cut from.
@@ -23,28 +20,34 @@ function loAndHi(s, k, [first, second, third]) {
   return [s.joined(first, s.part(third, 0, k)), s.joined(second, s.part(third, k, k))];
 }
 
-/** Reads a dealing, without verifying it. Each slice is C1‖C2‖C3, with zeros for a C2 that is not sent. */
+/** Reads a dealing, without verifying it. A slice has zeros for the line that carries its x, if that is not sent. */
 export function readDealing(job, bytes) {
-  const { N, k, n, t } = job;
+  const { N, n, t, seats, slice: { length, xAt, xLength } } = job;
   const reader = new Reader(bytes);
   const b = unpack(reader.take(packedLength(N)), N);
   const hashes = [];
-  const slices = list(n, (i) => {
-    const count = i + 1 < t ? 2 * N + k : sliceLength(job);
+  const slices = list(seats, (i) => {
+    const count = i + 1 < t || i === n ? length - xLength : length;
     const packed = reader.take(packedLength(count));
     hashes.push(sha256(packed));
     const sent = unpack(packed, count);
-    const slice = new Float64Array(sliceLength(job));
-    slice.set(sent.subarray(0, N));
-    slice.set(sent.subarray(N), slice.length - (count - N));
+    const slice = new Float64Array(length);
+    slice.set(sent.subarray(0, xAt));
+    slice.set(sent.subarray(xAt), length - (count - xAt));
     return slice;
   });
   return { b, slices, slicesHash: sha256(join(hashes)), bound: bytes.subarray(0, reader.at), proof: reader.rest() };
 }
 
+/** Appends the equations which say that x_0…x_n lie on one polynomial of degree below t. */
+export function onOnePolynomial(s, { n, t }, x) {
+  const lambda = x.map((_, j) => inverse(x.reduce((product, _, l) => (l === j ? product : mul(product, reduce(j - l))), 1)));
+  for (let d = 0; d <= n - t; d++) s.output(s.sum(...x.map((share, j) => s.scaled(mul(lambda[j], power(j, d)), share))));
+}
+
 /** Throws unless the dealing's proof holds. `keys` are all the members' operator keys. */
 export function verifyDealing(job, keys, dealer, dealing) {
-  const { N, k, n, t } = job;
+  const { N, k } = job;
   const s = new Statement();
   const secret = s.witness(N);
   const e = s.witness(N);
@@ -60,9 +63,7 @@ export function verifyDealing(job, keys, dealer, dealing) {
     return s.less(s.sum(hi, e3, s.scaled(shift, x.at(-1))), C3);
   });
   s.output(...thirdParts);
-
-  const lambda = x.map((_, j) => inverse(x.reduce((product, _, l) => (l === j ? product : mul(product, reduce(j - l))), 1)));
-  for (let d = 0; d <= n - t; d++) s.output(s.sum(...x.map((share, j) => s.scaled(mul(lambda[j], power(j, d)), share))));
+  onOnePolynomial(s, job, x);
   verifyProof(job.profile, s, chain("dealing-proof", job.digest, dealer, dealing.bound), dealing.proof);
 }
 
@@ -79,7 +80,7 @@ function openSlice(s, job, seat) {
   const [v2, v3] = list(2, () => s.digits(N + k, BigInt(t * (2 * N + 1))));
   seat.key.forEach((P, c) => s.output(s.less(f[c], s.times(job.g, z[c]), s.known(P))));
 
-  const [C1, C2, C3] = sliceParts(job, unpack(seat.slice, sliceLength(job)));
+  const [C1, C2, C3] = sliceParts(job, unpack(seat.slice, job.slice.length));
   const byC1 = transposed(C1);
   const [lo, hi] = loAndHi(s, k, z.map((secret) => s.times(byC1, secret)));
   const x = s.less(s.sum(s.known(C2), lo), v2);

@@ -1,9 +1,9 @@
 // A job's parameters, and its tally: "Parameters and admission", "Groups" and "Tally" in docs/cryptography.md.
 import { list, need } from "../bytes.js";
 import { chain } from "./chain.js";
-import { add, bigQ, inverse, mul, reduce } from "./field.js";
+import { add, bigQ, inverse, mul, reduce, rows } from "./field.js";
 import { transposed } from "./ntt.js";
-import { longestZ, ruleOf } from "./questions.js";
+import { ruleOf } from "./questions.js";
 
 const profiles = new Map([
   ["standard", { N: 2048, mostSlots: 256 }],
@@ -17,29 +17,47 @@ const least = (values) => values.reduce((a, b) => (a < b ? a : b));
  * and adds N, k, beta, the rule, and each counter's layout in a block.
  */
 export function admit(request) {
-  const { n, t, groups, maxBallots, maxWeight } = request;
-  need(profiles.has(request.profile), "the profile is unknown");
-  need(n >= 2 && n <= 32 && 2 * t > n && t <= n, "the committee or its threshold is out of range");
-  need(maxBallots >= 1 && maxBallots <= 2 ** 20 && maxWeight >= 1n && groups !== 1, "the voters or groups are out of range");
-  const { N, mostSlots } = profiles.get(request.profile);
-  const rule = ruleOf(request.questions);
-  const B = BigInt(maxBallots);
-  const V = B * BigInt(2 * N * t + 3280);
-
-  let layouts = rule.counters.map((counter) => layout(maxWeight * counter.bound, 1));
-  for (;;) {
-    const block = layouts.reduce((slots, { D }) => slots + D, 0);
+  const { n, groups, maxBallots } = request;
+  const { N, mostSlots } = profileOf(request);
+  need(maxBallots <= 2 ** 20 && groups !== 1, "the voters or groups are out of range");
+  const rule = ruleOf(request.questions, 2);
+  for (const { layouts, block, beta } of widerLayouts(request, rule)) {
     const k = block * (1 + groups);
-    need(k <= mostSlots && 2 * N + 8 * k + 2 * rule.bits + rule.forms.length <= longestZ, "the poll does not fit a ballot");
-    const room = least(layouts.map((counter) => counter.room));
-    const beta = room < V ? 0n : 16n * ((room - V) / BigInt(16 * t));
-    if (beta * beta >= BigInt(4096 * N * Math.max(k, 16)) * B * B) return { ...request, N, k, beta, rule, block, layouts };
-    layouts = layouts.map((counter) => (counter.room === room ? layout(counter.T, counter.D + 1) : counter));
+    need(k <= mostSlots && rule.fits(2 * N + 8 * k), "the poll does not fit a ballot");
+    if (beta * beta < BigInt(4096 * N * Math.max(k, 16)) * BigInt(maxBallots) ** 2n) continue;
+    return { ...request, N, k, beta, rule, block, layouts, seats: n, slice: { length: 3 * N + 2 * k, xAt: N, xLength: N + k } };
   }
 }
 
-// Lays a counter whose total is at most T over D slots.
-function layout(T, D) {
+/** Checks what every version asks of a request, and gives its profile's limits. @returns {{N: number, mostSlots: number}} */
+export function profileOf({ profile, n, t, maxBallots, maxWeight }) {
+  need(profiles.has(profile), "the profile is unknown");
+  need(n >= 2 && n <= 32 && 2 * t > n && t <= n, "the committee or its threshold is out of range");
+  need(maxBallots >= 1 && maxWeight >= 1n, "the poll has no voters");
+  return profiles.get(profile);
+}
+
+/** Gives the β that a slot with this room leaves, in a sum of so many ballots. */
+export function smudging(request, room, ballots) {
+  const V = BigInt(ballots) * BigInt(2 * profileOf(request).N * request.t + 3280);
+  return room < V ? 0n : 16n * ((room - V) / BigInt(16 * request.t));
+}
+
+/**
+ * Yields the layouts that admission tries in turn, with their slots and the β that they leave. With no counter there is only one.
+ * @returns {Generator<{layouts: ReturnType<typeof layout>[], block: number, beta: bigint}>}
+ */
+export function* widerLayouts(request, rule) {
+  let layouts = rule.counters.map((counter) => layout(request.maxWeight * counter.bound, 1));
+  do {
+    const room = least([bigQ, ...layouts.map((counter) => counter.room)]);
+    yield { layouts, block: layouts.reduce((slots, { D }) => slots + D, 0), beta: smudging(request, room, request.maxBallots) };
+    layouts = layouts.map((counter) => (counter.room === room ? layout(counter.T, counter.D + 1) : counter));
+  } while (layouts.length > 0);
+}
+
+/** Lays a counter whose total is at most T over D slots. */
+export function layout(T, D) {
   need(T < bigQ, "a count could reach q");
   const delta = bigQ / (T + 1n);
   let P = BigInt(Math.max(1, Math.floor(Number(T) ** (1 / D)) - 1));
@@ -84,22 +102,26 @@ export function withheldGroups(ballots, minimum) {
   return withheld.sort((a, b) => a - b);
 }
 
-/** Gives the counts, as BigInts, from the total's c0 and t shares, each {member, value}. */
-export function tally(job, c0, shares, withheld) {
+/** Gives the decrypted slots, with their noise, from the total's c0 and t shares, each {member, value}. */
+export function recombine(c0, shares) {
   const y = c0.slice();
   for (const { member, value } of shares) {
     const others = shares.filter((other) => other.member !== member);
     const weight = others.reduce((w, other) => mul(w, mul(other.member, inverse(reduce(other.member - member)))), 1);
     value.forEach((element, slot) => (y[slot] = add(y[slot], mul(weight, element))));
   }
-  const counts = [];
-  for (let slot = 0; slot < job.k; ) {
-    for (const counter of job.layouts) {
-      counts.push(inGroups(job, slot, withheld) ? 0n : decode(counter, Array.from(y.subarray(slot, slot + counter.D), BigInt)));
-      slot += counter.D;
-    }
-  }
-  return counts;
+  return y;
+}
+
+/** Gives the counts, as BigInts, of one block of decrypted slots. @returns {bigint[]} */
+export function decodeBlock({ layouts }, y) {
+  let slot = 0;
+  return layouts.map((counter) => decode(counter, Array.from(y.subarray(slot, (slot += counter.D)), BigInt)));
+}
+
+/** Gives everyone's counts and then each group's. */
+export function tally(job, c0, shares, withheld) {
+  return rows(recombine(c0, shares), job.block).flatMap((y, i) => (withheld.includes(i - 1) ? job.layouts.map(() => 0n) : decodeBlock(job, y)));
 }
 
 function decode({ D, delta, P, H }, y) {

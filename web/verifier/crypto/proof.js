@@ -20,21 +20,28 @@ const tables = {
 const repetitions = 3;
 const folds = 4;
 
-/** Throws unless the proof shows trits that make all the statement's outputs zero. */
-export function verifyProof(profile, statement, chain, proof) {
-  const W = statement.witnessLength;
-  const size = tables[profile].find((row) => W <= row.upTo);
+/**
+ * Throws unless the proof shows trits that make all the statement's outputs zero. Version 3 has `sizes` of its own. The statement
+ * of its shares is in values whose digits have the given `places`, and binds some fields `late`.
+ * @param {{sizes?: object, places?: bigint[], late?: Uint8Array[]}} changes
+ */
+export function verifyProof(profile, statement, chain, proof, changes = {}) {
+  const { sizes = tables, places = [1n], late = [] } = changes;
+  const W = places.length * statement.witnessLength;
+  const size = sizes[profile].find((row) => W <= row.upTo);
   need(size, "the statement is too large to prove");
   const { L, S, T, G } = size;
   const K = L + T + 3;
   const U = 3 * K - L - 2;
-  const witnessRows = Math.ceil(W / L);
+  const R = Math.ceil(statement.witnessLength / L);
+  const witnessRows = places.length * R;
   const folded = witnessRows + 3 * repetitions;
 
   const messages = new Messages(proof, chain.absorb(W, L, S, T, G));
   const root = messages.sentBytes(32);
   const alpha = rows(messages.draw(repetitions * witnessRows), witnessRows);
   const sigma = messages.sent(repetitions);
+  chain.absorb(...late);
   const r = rows(messages.draw(repetitions * statement.outputLength), statement.outputLength);
   const F = rows(messages.sent(repetitions * U), U);
   const zeta = E.powers(drawOutsideBase(chain), U);
@@ -44,6 +51,7 @@ export function verifyProof(profile, statement, chain, proof) {
   const columns = messages.queries(size);
 
   const w = claimed.slice(0, witnessRows);
+  const values = list(R, (i) => combine(places.map(Number), places.map((_, d) => w[d * R + i])));
   const basis = lagrangeBasis(zeta, L);
   const Z = E.add(E.get(zeta, L), E.one);
   for (let c = 0; c < repetitions; c++) {
@@ -52,7 +60,7 @@ export function verifyProof(profile, statement, chain, proof) {
 
     const [m0, m1, m2] = claimed.slice(witnessRows + 3 * c);
     const M = total([m0, E.mul(E.get(zeta, L), m1), E.mul(E.get(zeta, U - K), m2)]);
-    const linear = total(rows(vector, L).map((v, i) => E.mul(E.dot(v, basis), w[i])));
+    const linear = total(rows(vector, L).map((v, i) => E.mul(E.dot(v, basis), values[i])));
     const left = E.mul(Z, E.sub(E.dot(F[c], zeta), E.add(M, linear)));
     need(E.equal(left, combine(alpha[c], w.map(E.cubeLessItself))), "the proof does not show trits");
   }

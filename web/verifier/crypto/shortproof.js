@@ -1,7 +1,7 @@
 // The verifier of "The short proof" in docs/cryptography.md, whose letters it keeps.
 import { list, need } from "../bytes.js";
 import * as E from "./extension.js";
-import { add, dot, mul, powers, rows, sub } from "./field.js";
+import { add, addTo, dot, mul, powers, rows, sub } from "./field.js";
 import { columnLeaf, Messages } from "./messages.js";
 import { point } from "./ntt.js";
 
@@ -14,10 +14,15 @@ const tables = {
   toy: [{ upTo: 16384, L: 32, S: 512, T: 9, eta: 5, G: 8 }],
 };
 
-/** Throws unless the proof shows a witness that makes all the statement's outputs trits. */
-export function verifyShortProof(profile, statement, chain, proof) {
+/**
+ * Throws unless the proof shows a witness that makes all the statement's outputs trits. Version 3 has `sizes` of its own, and
+ * may have `cubes`: a statement in the same witness, whose outputs are what z³ - z must be for the first few outputs z.
+ * @param {{sizes?: object, cubes?: import("./statement.js").Statement}} changes
+ */
+export function verifyShortProof(profile, statement, chain, proof, changes = {}) {
+  const { sizes = tables, cubes } = changes;
   const W = statement.witnessLength;
-  const size = tables[profile].find((row) => W <= row.upTo);
+  const size = sizes[profile].find((row) => W <= row.upTo);
   need(size, "the statement is too large to prove");
   const { L, S, T, eta, G } = size;
   const K = L + T + 1;
@@ -25,10 +30,11 @@ export function verifyShortProof(profile, statement, chain, proof) {
   const witnessRows = Math.ceil((W + 9 * n + 12) / L);
 
   const messages = new Messages(proof, chain.absorb(W, statement.outputLength, L, S, T, eta, G));
+  if (cubes) chain.absorb(cubes.outputLength);
   const root = messages.sentBytes(32);
   const gamma = rows(messages.draw(eta * (witnessRows + 6)), witnessRows + 6);
   const f = rows(messages.sent(eta * K), K);
-  const { V, y } = linearClaim(statement, readSumcheck(messages, n));
+  const { V, y } = linearClaim(statement, cubes, readSumcheck(messages, n));
   const F = rows(messages.sent(3 * (K + L - 2)), K + L - 2).map((sent, c) =>
     Float64Array.of(...sent.subarray(0, L - 1), y[c], ...sent.subarray(L - 1)),
   );
@@ -62,8 +68,15 @@ function readSumcheck(messages, n) {
 }
 
 // Gives step 7's equation: in each component c, V[c] times the committed list is y[c].
-function linearClaim(statement, { rounds, e, lambda1, lambda2 }) {
+function linearClaim(statement, cubes, { rounds, e, lambda1, lambda2 }) {
   const transposes = eqTable(lambda1, rounds.map((round) => round.rho)).map((r) => statement.transpose(r));
+  if (cubes) {
+    eqTable(E.sub(E.zero, lambda2), rounds.map((round) => round.tau)).forEach((r, c) => {
+      const { vector, constant } = cubes.transpose(r);
+      addTo(transposes[c].vector, vector);
+      transposes[c].constant = add(transposes[c].constant, constant);
+    });
+  }
   let y = E.sub(E.mul(lambda1, e), transposes.map((transpose) => transpose.constant));
   y = E.sub(y, E.mul(lambda2, E.cubeLessItself(e)));
 

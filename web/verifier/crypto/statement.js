@@ -7,6 +7,31 @@
 import { add, addTo, dot, mul, reduce } from "./field.js";
 import { ntt, product } from "./ntt.js";
 
+/** @typedef {{length: number}} Expression */
+/** @typedef {{constant: number, terms: number[][]}} Form */
+
+/** Gives the place values of the trits that write a value within ±bound. All are BigInts. */
+export function placeValues(bound) {
+  const places = [];
+  let reach = 0n;
+  for (let place = 1n; reach + place < bound; place *= 3n) {
+    places.push(place);
+    reach += place;
+  }
+  return [...places, bound - reach];
+}
+
+const lengthOf = (parts) => parts.reduce((length, part) => length + part.length, 0);
+
+// Hands weights to expressions that lie end to end.
+function spread(r, parts) {
+  let at = 0;
+  for (const part of parts) {
+    addTo(part.weights, r.subarray(at, at + part.length));
+    at += part.length;
+  }
+}
+
 export class Statement {
   witnessLength = 0;
   #expressions = [];
@@ -29,14 +54,7 @@ export class Statement {
 
   /** Appends the digits of `length` values within ±bound to the witness, in planes, and gives the values. */
   digits(length, bound) {
-    const places = [];
-    let reach = 0n;
-    for (let place = 1n; reach + place < bound; place *= 3n) {
-      places.push(place);
-      reach += place;
-    }
-    places.push(bound - reach);
-    return this.sum(...places.map((place) => this.scaled(place, this.witness(length))));
+    return this.sum(...placeValues(bound).map((place) => this.scaled(place, this.witness(length))));
   }
 
   known(vector) {
@@ -70,11 +88,8 @@ export class Statement {
     return this.#expression(length, (r) => addTo(x.weights.subarray(from), r));
   }
 
-  joined(first, second) {
-    return this.#expression(first.length + second.length, (r) => {
-      addTo(first.weights, r.subarray(0, first.length));
-      addTo(second.weights, r.subarray(first.length));
-    });
+  joined(...parts) {
+    return this.#expression(lengthOf(parts), (r) => spread(r, parts));
   }
 
   /** Gives an entry for each form, which is {constant, terms: [[index into x, factor], …]} in elements. */
@@ -93,7 +108,7 @@ export class Statement {
   }
 
   get outputLength() {
-    return this.#outputs.reduce((length, output) => length + output.length, 0);
+    return lengthOf(this.#outputs);
   }
 
   /** For outputs A·w + c, gives Aᵀr and ⟨r, c⟩. */
@@ -101,11 +116,7 @@ export class Statement {
     this.#transposed = new Float64Array(this.witnessLength);
     this.#constant = 0;
     for (const expression of this.#expressions) expression.weights = new Float64Array(expression.length);
-    let at = 0;
-    for (const output of this.#outputs) {
-      addTo(output.weights, r.subarray(at, at + output.length));
-      at += output.length;
-    }
+    spread(r, this.#outputs);
     for (const expression of [...this.#expressions].reverse()) expression.pass(expression.weights);
     return { vector: this.#transposed, constant: this.#constant };
   }

@@ -9,6 +9,18 @@ export class Forked extends Invalid {}
 
 const parent = (left, right) => sha256(join([[1], left, right]));
 
+const leafHash = (data) => sha256(join([[0], data]));
+
+/** Says whether a path leads from a leaf to the root of a tree. The index and the size are BigInts. */
+export const included = ({ index, data, path }, size, root) => index < size && equal(climb(index, size - 1n, leafHash(data), path).whole, root);
+
+/** Gives the root of the tree of one leaf or more. */
+export function treeRoot(leaves) {
+  if (leaves.length === 1) return leafHash(leaves[0]);
+  const left = 2 ** (31 - Math.clz32(leaves.length - 1));
+  return parent(treeRoot(leaves.slice(0, left)), treeRoot(leaves.slice(left)));
+}
+
 export class Log {
   #network;
   #heads = new Map(); // by a checkpoint's text
@@ -18,7 +30,7 @@ export class Log {
     this.#network = network;
   }
 
-  /** Verifies a checkpoint, and gives its {size, root}. */
+  /** Verifies a checkpoint, and gives its {size, root}, and the numbers of its `signers`. */
   head(checkpoint) {
     if (!this.#heads.has(checkpoint)) {
       const head = verifyCheckpoint(this.#network, checkpoint);
@@ -38,8 +50,7 @@ export class Log {
     const { size, root } = this.head(checkpoint);
     return leaves.map(({ index, data, path }) => {
       need(index < size, "a leaf is beyond the checkpoint");
-      const reached = climb(index, size - 1n, sha256(join([[0], data])), path);
-      need(equal(reached.whole, root), `leaf ${index} is not in the signed log`);
+      need(included({ index, data, path }, size, root), `leaf ${index} is not in the signed log`);
       return { ...decode("Event", data), index };
     });
   }
@@ -106,5 +117,5 @@ function verifyCheckpoint(network, checkpoint) {
     return true;
   });
   need(signers.length >= network.signers, `the checkpoint has ${signers.length} of the ${network.signers} signatures that it needs`);
-  return { size: BigInt(size), root };
+  return { size: BigInt(size), root, signers: signers.map((key) => network.replicas.indexOf(key) + 1) };
 }

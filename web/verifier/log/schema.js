@@ -12,7 +12,7 @@ export const enums = {
   ],
 };
 
-const messages = {
+const messages = /** @type {const} */ ({
   Job: `1 id uint64, 2 revision uint64, 3 stage Stage, 4 deadlineMs int64, 5 requested Requested, 6 drawn Drawn, 7 keyed Keyed,
     8 closed Closed, 9 final Final, 10 payment Payment, 11 leaves []uint64, 12 dealings []Dealing, 13 shares []Share,
     14 turnout Turnout, 15 batchesSigned []uint32, 16 anchors []Anchor, 17 sealed Sealed, 18 roll Roll, 19 holds []Hold,
@@ -103,7 +103,9 @@ const messages = {
   GetBlobsResponse: "1 blobs []bytes",
   GetSlicesResponse: "1 slices []bytes",
   GetGenesisResponse: "1 genesis string",
-};
+});
+
+/** @typedef {typeof messages} Messages */
 
 function field(line) {
   const [number, name, type] = line.trim().split(" ");

@@ -1,0 +1,134 @@
+// The check of the ballots: "Format 2" in docs/archives.md.
+import { equal, list, need } from "../../bytes.js";
+import { addTo, unpack } from "../../crypto/field.js";
+import { ballotDigest, readBallot, verifyBallot } from "../../crypto/v3/ballot.js";
+import { groupsOfCell } from "../../crypto/v3/plan.js";
+import { readTotal, writeTotal } from "../../crypto/v3/total.js";
+import { same } from "../../log/protobuf.js";
+import { checkInTime, compareAfterClose, compareTurnout } from "../ballots.js";
+import { ballotBytes } from "../batch.js";
+import { blame, requiring, Unavailable } from "../report.js";
+import { Count } from "./count.js";
+import { ballotFile, inLogOrder, provedBundles } from "./rows.js";
+import { sealDigest } from "./seal.js";
+
+/** @import { Job } from "../../crypto/v3/job.js" */
+/** @import { Poll } from "../poll.js" */
+/** @import { Report } from "../report.js" */
+/** @import { Bundle, Row } from "./rows.js" */
+
+/** @param {number} holders */
+const keepersIn = (holders) => list(32, (i) => i + 1).filter((keeper) => (holders >>> (keeper - 1)) & 1);
+
+/**
+ * @param {Poll} poll
+ * @param {Bundle} bundle
+ */
+function checkHolders({ network, record }, { index, bundled }) {
+  const keepers = keepersIn(bundled.holders);
+  const isQuorum = keepers.length === network.signers && keepers.every((keeper) => keeper <= network.replicas.length);
+  requiring("wrong certificate")(isQuorum && bundled.shard === record.requested.shard, `bundle ${index} was not held by ${network.signers} boxes of the poll's shard`);
+}
+
+/**
+ * Goes through the rows, the roll's changes and the moves in the order of the log. Gives the count, and whether all held.
+ * @param {Poll} poll
+ * @param {Report} report
+ * @param {Bundle[]} bundles
+ */
+async function recount(poll, report, bundles) {
+  /** @type {import("./roll.js").RollHistory} */
+  const roll = await poll.roll();
+  const { events } = await poll.proved();
+  const count = new Count(poll, await poll.job(), roll.size);
+  /** @param {Bundle} bundle */
+  const stepsOf = (bundle) => [
+    () => checkInTime(poll, `bundle ${bundle.index}`, bundle.index, bundle.bundled.timeMs),
+    () => checkHolders(poll, bundle),
+    ...bundle.rows.map((row) => () => count.take(row, bundle.bundled.timeMs)),
+  ];
+  const leaves = [
+    ...bundles.map((bundle) => ({ index: bundle.index, steps: stepsOf(bundle) })),
+    ...roll.changes.map((change) => ({ index: change.index, steps: [() => count.changeRoll(change)] })),
+    ...events.moved.map(({ index, moved }) => ({ index, steps: [() => count.checkMove(moved)] })),
+  ];
+  return { count, held: await report.allHold(leaves.sort(inLogOrder).flatMap(({ steps }) => steps)) };
+}
+
+/**
+ * Verifies the ballot of one row, and gives its ciphertext.
+ * @param {import("../../crypto/v3/ballot.js").KeyedPoll} keyed
+ * @param {Bundle} bundle
+ * @param {Row} row
+ * @param {Row | undefined} before the row of its voter's turn before
+ */
+async function checkBallot(keyed, { index, folder }, row, before) {
+  const subject = `voter number ${row.serial}`;
+  const bytes = await ballotBytes(folder, ballotFile(row), subject, `bundle ${index}`);
+  requiring("ballot altered")(equal(ballotDigest(bytes), row.digest), `${subject}: it is not the ballot that was acknowledged`);
+  return blame("invalid ballot", subject, () => {
+    const ballot = readBallot(bytes);
+    need(same("Row", ballot, row), "its row misdescribes it");
+    need(same("Row", ballot.parent, before), "it changes a ballot that was not taken");
+    verifyBallot(keyed, ballot);
+    return unpack(ballot.ciphertext, keyed.job.N + keyed.job.k);
+  });
+}
+
+/**
+ * Verifies every ballot. If they all hold, it gives the plan's sums of each voter's last.
+ * @param {Poll} poll
+ * @param {Report} report
+ * @param {Bundle[]} bundles
+ * @param {Count} count
+ */
+async function addUp(poll, report, bundles, count) {
+  /** @type {Job} */
+  const job = await poll.job();
+  const keyed = { number: poll.record.id, registrar: poll.spec.registrar, job, key: await poll.key() };
+  const sums = new Map(["everyone", ...count.plan().released].map((group) => [group, new Float64Array(job.N + job.k)]));
+  const unavailable = new Set();
+  let unconfirmed = 0;
+  for (const bundle of bundles) {
+    for (const row of bundle.rows) {
+      const turns = count.voters.get(row.serial) ?? [];
+      const ciphertext = await report.attempt(() =>
+        checkBallot(keyed, bundle, row, turns[row.turn - 1]).catch((error) => {
+          if (error instanceof Unavailable) unavailable.add(row.serial);
+          throw error;
+        }),
+      );
+      if (!ciphertext) unconfirmed |= bundle.bundled.holders;
+      if (!ciphertext || row !== turns.at(-1)) continue;
+      for (const group of ["everyone", ...groupsOfCell(job, row.cell)]) if (sums.has(group)) addTo(sums.get(group), ciphertext);
+    }
+  }
+  count.unavailable = [...unavailable];
+  count.keepers = keepersIn(unconfirmed);
+  return unconfirmed ? undefined : [...sums.values()].map((ciphertext) => ({ ciphertext, from: 0, to: job.block }));
+}
+
+/**
+ * @param {Poll} poll
+ * @param {Report} report
+ */
+export async function checkBallots(poll, report) {
+  const { record, turnout } = poll;
+  const job = await poll.job();
+  await poll.request();
+  await poll.roll();
+  const bundles = await provedBundles(poll, report);
+  const rows = BigInt(bundles.reduce((sum, bundle) => sum + bundle.rows.length, 0));
+  await report.attempt(() => requiring("ballot dropped")(rows === turnout.rows, `the record counts ${turnout.rows} rows, and ${rows} are here`));
+  if (rows < turnout.rows) return "";
+  const { count, held } = await recount(poll, report, bundles);
+  poll.count = count;
+  if (rows > turnout.rows) return "";
+  const agrees = await report.allHold([() => count.compareSeal(), () => compareTurnout(poll, count), () => compareAfterClose(poll, count), () => count.comparePlan()]);
+  const sums = held && agrees && (await addUp(poll, report, bundles, count));
+  if (!sums) return "";
+  if (!record.closed) return `${rows} valid ballots, which were never decrypted`;
+  const { digest } = readTotal(job, writeTotal(job, sealDigest(poll), sums));
+  requiring("wrong total")(equal(digest, record.closed.totalDigest), "the committed total is not the sum of the ballots");
+  return `${rows} ballots are valid, and the last of each of ${turnout.ballots} voters add up to the committed total`;
+}

@@ -1,0 +1,72 @@
+// "The request" in docs/formats-3.md.
+import { need } from "../../bytes.js";
+import { admit } from "../../crypto/v3/job.js";
+import { enums } from "../../log/schema.js";
+
+/** @import { Question, Request } from "../../crypto/v3/job.js" */
+/** @import { Message } from "../../log/types.js" */
+/** @import { Poll } from "../poll.js" */
+
+/** @param {Message<"JobSpec">} spec */
+export const closeRange = (spec) => ({ earliest: spec.earliestCloseMs || spec.closesMs, latest: spec.latestCloseMs || spec.closesMs });
+
+/** @param {Poll} poll */
+export const rollId = ({ spec, record }) => spec.roll || record.id;
+
+/**
+ * Admits a poll's request, or throws.
+ * @param {Pick<Request, "profile" | "n" | "t" | "maxBallots" | "maxWeight" | "questions">} common what a request of any version has
+ * @param {Poll} poll
+ */
+export function admitRequest(common, poll) {
+  const { spec } = poll;
+  need(spec.version === 3, `it is of version ${spec.version}, which this verifier does not know`);
+  const { groupMinimum, cellMinimum, minBallots, minWeight, unweighted, changes } = spec;
+  const parameters = admit({
+    ...{ ...common, groupMinimum, cellMinimum, minBallots, minWeight, unweighted, changes },
+    roll: rollId(poll),
+    breakdowns: spec.breakdowns.map(({ groups }) => groups.length),
+    uses: spec.usedBreakdowns,
+    lockKey: new Uint8Array(32),
+    questions: spec.questions.map((question, i) => shapeOf(question, common.questions[i].options)),
+  });
+  checkLimits(spec);
+  spec.questions.forEach(checkDecision);
+  need(spec.lockKey.length + spec.detailsHash.length === 0 && !parameters.ranked && parameters.K <= 2048, "it asks for something that is reserved");
+  return parameters;
+}
+
+/** @type {(question: Message<"Question">, options: number) => Question} */
+function shapeOf(question, options) {
+  const capped = [question, ...question.categories].some(({ maxCost }) => maxCost > 0n);
+  return {
+    ...question,
+    options,
+    kind: enums.Kind[question.kind] === "MOTION" ? 0 : question.kind,
+    costs: capped ? question.costs.map(Number) : [],
+    maxCost: Number(question.maxCost),
+    categories: question.categories.map((category) => ({ ...category, maxCost: Number(category.maxCost) })),
+  };
+}
+
+/** @param {Message<"JobSpec">} spec */
+function checkLimits(spec) {
+  const { earliest, latest } = closeRange(spec);
+  need(spec.groups.length === 0, "it has groups, and not breakdowns");
+  if (spec.roll) need(!spec.rollSize && !spec.rollBeginsEmpty && spec.listDigest.length === 0, "it names one roll, and describes another");
+  else need(!spec.rollRevision && !(spec.rollBeginsEmpty && spec.rollSize) && [0, 32].includes(spec.listDigest.length), "it misdescribes its roll");
+  need(spec.opensMs < earliest && earliest <= spec.closesMs && spec.closesMs <= latest, "its opening and its closes are out of order");
+  need(spec.weightDecimals <= 6 && spec.quorum <= spec.maxWeight, "its decimals or its quorum are out of range");
+}
+
+/** @param {Message<"Question">} question */
+function checkDecision({ kind, options, min, max, optional, costs, categories, majority, rule, seats, funds }) {
+  /** @param {string[]} kinds */
+  const isOf = (...kinds) => kinds.includes(kind === 0 ? "PICK" : enums.Kind[kind]);
+  need(!isOf("MOTION") || (options.length === 3 && min === 1 && max === 1 && !optional && costs.length + categories.length === 0), "a motion is malformed");
+  need(!majority || (isOf("MOTION") && majority.numerator >= 1 && majority.numerator <= majority.denominator), "a question cannot have its majority");
+  need(!rule || (isOf("STV") && rule < enums.Rule.length), "a question cannot have its counting rule");
+  need(!seats || (isOf("PICK", "RANKING", "BORDA", "STV") && seats <= options.length), "a question cannot fill its seats");
+  need(costs.length === 0 || costs.length === options.length, "a question has costs for only some options");
+  need(!funds || (isOf("PICK", "BUDGET", "BORDA") && costs.length > 0 && !seats), "a question cannot have funds");
+}

@@ -1,0 +1,44 @@
+// What "Format 2" in docs/archives.md adds to the check of the rules.
+import { same } from "../../log/protobuf.js";
+import { requiring } from "../report.js";
+import { enoughBallots } from "../rules.js";
+import { closeRange } from "./request.js";
+
+/** @import { Poll } from "../poll.js" */
+
+const rule = requiring("broken rule");
+
+/** W in docs/ballot-path.md. */
+const leastNoticeMs = 3000n;
+
+/** @param {Poll} poll */
+function checkMoves(poll) {
+  const { record, spec } = poll;
+  const { earliest, latest } = closeRange(spec);
+  rule(record.moves.length <= 16, "the close was moved too often");
+  let before = { timeMs: record.keyed?.timeMs, closesMs: spec.closesMs };
+  for (const move of record.moves) {
+    const { number, timeMs, closesMs } = move;
+    rule(record.keyed && timeMs >= before.timeMs && timeMs < before.closesMs, `move ${number} was made while the poll was not open to it`);
+    rule(closesMs >= timeMs + leastNoticeMs, `move ${number} gave too little notice`);
+    rule(closesMs <= latest && (closesMs >= earliest || spec.changes === 0), `move ${number} is outside the request's range`);
+    rule(closesMs >= before.closesMs || enoughBallots(poll), `move ${number} brought forward the close of a poll with too few ballots`);
+    before = move;
+  }
+}
+
+/** @param {Poll} poll */
+export function checkRules(poll) {
+  const { record, spec, turnout, failure, closesMs } = poll;
+  const { drawn, keyed, sealed, closed, final } = record;
+  const unsigned = final.batchesSigned.length === (drawn?.committee.length ?? 0) && !final.batchesSigned.some(Boolean);
+  rule(turnout.batches === 0 && unsigned, "the record has batches, which its version does not");
+  rule(final.shares.every((share) => share.anchorHash.length + share.valueHash.length === 0), "a share has an anchor, or its value apart");
+  rule(sealed || same("Turnout", turnout, {}), "the poll has a turnout, and no seal");
+  checkMoves(poll);
+  rule(!closed || (closed.timeMs >= sealed.timeMs && closed.timeMs < closesMs + spec.decryptWindowMs), "the total came out of time");
+  rule(failure !== "CommitteeUnreachable", "the poll failed as CommitteeUnreachable, which its version cannot");
+  rule(failure !== "LedgerUnavailable" || !keyed || sealed, "the poll failed as LedgerUnavailable, and was never sealed");
+  if (failure !== "DecryptionTimeout" || !closed) return;
+  rule(2n * ((sealed.timeMs - closesMs) / 2n + closed.timeMs - sealed.timeMs) <= spec.decryptWindowMs, "members are blamed, though the total came late");
+}

@@ -1,0 +1,56 @@
+// The seal of a poll of version 3. What it says of the rows is checked with them.
+import { hex } from "../../bytes.js";
+import { chain3 } from "../../crypto/chain.js";
+import { same } from "../../log/protobuf.js";
+import { requiring } from "../report.js";
+import { enoughBallots } from "../rules.js";
+import { naming } from "../seal.js";
+
+/** @import { Poll } from "../poll.js" */
+
+const sealing = requiring("wrong seal");
+
+/**
+ * Gives the digest that a total has as its context.
+ * @param {Poll} poll
+ */
+export function sealDigest({ record: { drawn, keyed, sealed } }) {
+  const context = chain3("context", drawn.jobDigest, keyed.keyDigest).digest;
+  return chain3("seal", context, sealed.turnout?.rowsDigest ?? "", sealed.planDigest, sealed.frozenDigest).digest;
+}
+
+/** @param {Poll} poll */
+export function checkSeal(poll) {
+  const { sealed, final } = poll.record;
+  const { timeMs, cutShort, planDigest, withheld, troubles } = sealed;
+  sealing(timeMs >= poll.closesMs, "the poll was sealed before its close");
+  sealing(cutShort === timeMs >= poll.sealsBy, `the poll is ${cutShort ? "wrongly" : "not"} marked as cut short`);
+  sealing(sealed.holds.length + sealed.serialsHash.length + sealed.frozenDigest.length === 0, "the seal has parts of another version's");
+  sealing(same("Turnout", sealed.turnout ?? {}, poll.turnout), "the turnout changed after the seal");
+  sealing(sealed.rollRevision === (final.roll?.revision ?? 0n), "the roll changed after the seal");
+  if (enoughBallots(poll)) {
+    const exposed = poll.turnout.groups.some((ballots, group) => ballots > 0 && ballots < poll.spec.groupMinimum && !withheld.includes(group));
+    sealing(planDigest.length === 32 && !exposed, "the seal has no plan, or releases a group that is too small");
+  } else {
+    sealing(planDigest.length + withheld.length === 0, "the seal has a plan for too few ballots");
+  }
+  sealing(new Set(troubles.map(({ gateway }) => hex(gateway))).size === troubles.length, "the seal names a gateway twice");
+  sealing(troubles.every(({ absent, unreachable, givenUp, awaited }) => absent || unreachable || givenUp || awaited), "the seal has a trouble that says nothing");
+  return `${troubles.length} gateways had trouble at the close; ballots counted after it: ${poll.turnout.afterClose}`;
+}
+
+/**
+ * Says why voters who came in time may have been shut out. It is empty if nothing shows that.
+ * @param {Poll} poll
+ */
+export function shutOut({ record: { sealed } }) {
+  if (!sealed || (!sealed.cutShort && sealed.troubles.length === 0)) return [];
+  const { cutShort, troubles } = sealed;
+  return [
+    "Voters who came in time may have been shut out.",
+    cutShort && "Time ran out before every gateway had cleared the poll.",
+    naming("These gateways were down near the close:", troubles.filter(({ absent }) => absent)),
+    naming("These gateways could not be reached near the close:", troubles.filter(({ unreachable }) => unreachable)),
+    ...troubles.map(({ url, givenUp, awaited }) => givenUp + awaited > 0 && `Voters that ${url} gave up: ${givenUp}; that it still awaited: ${awaited}.`),
+  ].filter(Boolean);
+}
