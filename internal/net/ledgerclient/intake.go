@@ -108,17 +108,26 @@ func (c *Client) beatThrough(ctx context.Context, replica int, request *api.Subm
 
 // OfferTotal offers a box's signed total until ctx ends, which its caller must see to once the log shows the job
 // closed or final. Q boxes must meet at one replica. So it goes to the leader, and after a second to all the others
-// too. It returns a refusal that trying again would not cure, if there was one.
+// too; or after a quarter of that, if the leader has not taken it.
+// It returns a refusal that trying again would not cure, if there was one.
 func (c *Client) OfferTotal(ctx context.Context, request *api.SubmitTotalRequest) error {
 	var offers sync.WaitGroup
+	var leaderTookIt atomic.Bool
 	refusals, leader := make([]error, c.Pool.Len()), c.fromLeader(ctx, 0)
 	for replica := range refusals {
 		offers.Go(func() {
 			if replica != leader {
-				sleep.For(ctx, c.Pool.Allow(sealPatience))
+				quarter := c.Pool.Allow(sealPatience) / 4
+				sleep.For(ctx, quarter)
+				if leaderTookIt.Load() {
+					sleep.For(ctx, 3*quarter)
+				}
 			}
 			for pause := hedge.LeastPause; ctx.Err() == nil; pause = min(4*pause, surveyPatience) {
 				_, err := c.intake.service.SubmitTotal(hedge.Pin(ctx, replica), request)
+				if err == nil && replica == leader {
+					leaderTookIt.Store(true)
+				}
 				if !api.ReasonOf(err).Retryable() {
 					refusals[replica], pause = err, surveyPatience
 				}

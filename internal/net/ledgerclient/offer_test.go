@@ -1,0 +1,57 @@
+package ledgerclient
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/api/apiconnect"
+	"github.com/quorumglass/quorumglass/internal/net/hedge"
+)
+
+// An offeree notes when it is first offered a total.
+type offeree struct {
+	apiconnect.UnimplementedIntakeServiceHandler
+	hangs bool
+	once  sync.Once
+	first time.Time
+}
+
+func (o *offeree) SubmitTotal(ctx context.Context, _ *api.SubmitTotalRequest) (*api.SubmitTotalResponse, error) {
+	o.once.Do(func() { o.first = time.Now() })
+	if o.hangs {
+		<-ctx.Done()
+	}
+	return new(api.SubmitTotalResponse), ctx.Err()
+}
+
+func TestATotalSoonPassesOverALeaderThatDoesNotTakeIt(t *testing.T) {
+	for hangs, want := range map[bool]time.Duration{true: time.Second / 4, false: time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			replicas := []*offeree{{hangs: hangs}, {}, {}}
+			var servers []hedge.Server
+			for i, replica := range replicas {
+				_, handler := apiconnect.NewIntakeServiceHandler(replica)
+				servers = append(servers, hedge.Server{URL: fmt.Sprint("http://replica-", i), Client: &http.Client{Transport: inMemory{handler}}})
+			}
+			c := (&Client{direct: true}).connect(network, servers, 5*time.Second)
+			defer c.Close()
+			c.noteLeader(0)
+
+			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+			defer cancel()
+			began := time.Now()
+			c.OfferTotal(ctx, new(api.SubmitTotalRequest))
+			for _, follower := range replicas[1:] {
+				if got := follower.first.Sub(began); got != want {
+					t.Errorf("the leader hangs: %v; a follower had the total after %v, want %v", hangs, got, want)
+				}
+			}
+		})
+	}
+}
