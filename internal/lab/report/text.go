@@ -49,6 +49,7 @@ func (r *Report) writeWaits(w io.Writer) {
 	}
 	row("tally wait", r.TallyWait)
 	row("  to the seal", r.TallyStages.Seal)
+	row("  to the total", r.TallyStages.Close)
 	row("  to the first share", r.TallyStages.FirstShare)
 	row("  to the threshold", r.TallyStages.Threshold)
 	row("  to publishing", r.TallyStages.Publish)
@@ -61,10 +62,10 @@ func (r *Report) writeWaits(w io.Writer) {
 	row("receipt wait", r.ReceiptWait)
 	row("  the lab's own lag", r.SendLag)
 
-	fmt.Fprintln(w, "\nworst polls\twait\tseal\tshare\tthreshold\tpublish\tcheck\tmembers under faults")
+	fmt.Fprintln(w, "\nworst polls\twait\tseal\ttotal\tshare\tthreshold\tpublish\tcheck\tmembers under faults")
 	for _, t := range r.WorstPolls {
-		fmt.Fprintf(w, "poll %d (job %d)\t%.3f\t%.3f\t%.3f\t%.3f\t%.3f\t%.3f\t%s\n",
-			t.Poll, t.Job, t.Wait, t.Seal, t.FirstShare, t.Threshold, t.Publish, t.Verify, strings.Join(t.Struck, ", "))
+		fmt.Fprintf(w, "poll %d (job %d)\t%.3f\t%.3f\t%.3f\t%.3f\t%.3f\t%.3f\t%.3f\t%s\n",
+			t.Poll, t.Job, t.Wait, t.Seal, t.Close, t.FirstShare, t.Threshold, t.Publish, t.Verify, strings.Join(t.Struck, ", "))
 	}
 }
 
