@@ -516,3 +516,6 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [Suspicions and smaller things: the clients, the console and the pages](suspicions-clients.md)
 - [Suspicions about the gateway, the operator and the audits](suspicions-gateway.md)
 - [Suspicions about the ledger, and what came of each](suspicions-replica.md)
+- [In a fork, an honest member could answer two totals](second-answer-in-a-fork.md)
+- [A request of many wide picks took seconds to refuse](quote-of-many-picks.md)
+- [The time to make a ballot showed how many options were picked](time-showed-the-number-of-picks.md)

@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/quorumglass/quorumglass/internal/crypto/field"
@@ -177,4 +178,12 @@ func FuzzCheck(f *testing.F) {
 			t.Errorf("%+v has a least answer that fails (%v), or another size", q, err)
 		}
 	})
+}
+
+// Anybody can have replicas check questions, so the check must stop long before 256 of the widest.
+func TestBugTheCheckStopsAtFarMoreOptionsThanFit(t *testing.T) {
+	questions := slices.Repeat([]Question{{Options: question.MaxOptions, Max: 1}}, question.MaxQuestions)
+	if err := question.Check(questions); !errors.Is(err, question.ErrInvalid) || !strings.Contains(err.Error(), "question 5 ") {
+		t.Errorf("got %v", err)
+	}
 }

@@ -86,8 +86,13 @@ func (q Question) checkLimits() error {
 	if err := q.checkCosts(); err != nil {
 		return err
 	}
-	picks := q.cheapest(max(q.Min, 1))
-	if len(picks) == 0 || q.checkPicks(picks) != nil {
+	// These picks are no secret. To check them as a voter's, in constant time, would cost replicas milliseconds.
+	least := max(q.Min, 1)
+	picks, picked := q.cheapest(least), make(Vote, q.Options)
+	for _, option := range picks {
+		picked[option] = 1
+	}
+	if len(picks) < least || len(picks) > q.Max || q.checkPicked(picked, 1) != nil {
 		return errors.New("has limits that no choice of its options meets")
 	}
 	return nil
@@ -177,20 +182,25 @@ func (q Question) leastPicks() Answer {
 }
 
 func (q Question) checkPicks(picks Answer) error {
+	answered, padded := less(0, int64(len(picks)))|int64(one(!q.Optional)), q.padded(picks)
+	defer clear(padded)
 	switch {
-	case q.Optional && len(picks) == 0:
-		return nil
-	case len(picks) < q.Min || len(picks) > q.Max:
+	case len(picks) < q.Min*int(answered) || len(picks) > q.Max:
 		return fmt.Errorf("takes %d to %d picks, not %d", q.Min, q.Max, len(picks))
 	case !allWithin(picks, 0, q.Options-1, false):
 		return fmt.Errorf("has only %d options", q.Options)
-	case repeats(picks):
+	case repeats(padded):
 		return fmt.Errorf("takes each of its %d options at most once", q.Options)
 	}
 	picked := q.appendPicked(make(Vote, 0, q.Options), picks)
 	defer clear(picked)
+	return q.checkPicked(picked, answered)
+}
+
+// checkPicked takes a bit for each option, and checks every limit but that on their number. answered is 0 for an abstention.
+func (q Question) checkPicked(picked Vote, answered int64) error {
 	for _, l := range q.limits()[1:] {
-		if got := q.limited(l, 0).Of(picked); got < int64(l.least) || got > int64(l.most) {
+		if got := q.limited(l, 0).Of(picked); got < answered*int64(l.least) || got > int64(l.most) {
 			return l.broken(got)
 		}
 	}
@@ -208,8 +218,20 @@ func (l limit) broken(got int64) error {
 	return fmt.Errorf("takes %d to %d picks %s, not %d", l.least, l.most, where, got)
 }
 
+// padded fills picks up to Max with different numbers that are no options, so that no loop's time shows how many there are.
+func (q Question) padded(picks Answer) Answer {
+	padded := make(Answer, q.Max)
+	for i := range padded {
+		padded[i] = q.Options + i
+	}
+	copy(padded, picks)
+	return padded
+}
+
 // appendPicked appends a bit for each option, and indexes by no pick.
 func (q Question) appendPicked(vote Vote, picks Answer) Vote {
+	picks = q.padded(picks)
+	defer clear(picks)
 	for option := range q.Options {
 		var picked int64
 		for _, pick := range picks {
