@@ -127,3 +127,17 @@ func TestChangeCodeText(t *testing.T) {
 		t.Errorf("the code is logged as %s", logged)
 	}
 }
+
+// Two ballots from one seed would show the difference of their votes.
+func TestEveryTurnHasAFreshSeed(t *testing.T) {
+	e, pass, code, seen := keyed(rollSpec()), rollPass(1, 2, 3), NewChangeCode(), map[string]bool{}
+	for range 2 {
+		for turn, data := range e.turns(pass, code, testAnswers) {
+			ciphertext := string(must(split(data)).Ciphertext)
+			if seen[ciphertext] {
+				t.Errorf("turn %d repeats a ciphertext", turn)
+			}
+			seen[ciphertext] = true
+		}
+	}
+}

@@ -160,3 +160,22 @@ func TestEverySlotHasSmudgingOfItsOwn(t *testing.T) {
 		t.Errorf("%d values for %d slots", distinct, p.Decrypted)
 	}
 }
+
+// Two slices under one r would show the difference of their shares. Their A1's would differ only by noise.
+func TestEverySliceHasAnROfItsOwn(t *testing.T) {
+	c := newPanel(panelSpec(Toy, 3, 2, 16, 0), true)
+	r := newRing(Toy)
+	defer r.Release()
+	var firsts []field.Element
+	for range 2 {
+		for _, slice := range must(c.params.SplitDealing(must(c.Deal(1, c.keys)))).Slices {
+			first := must(r.unpack("A1", r.degree, slice[:Toy.KeySize()]))[0]
+			for i, earlier := range firsts {
+				if gap := field.Centered(field.Sub(first, earlier)); -2 <= gap && gap <= 2 {
+					t.Errorf("slices %d and %d have one r", i, len(firsts))
+				}
+			}
+			firsts = append(firsts, first)
+		}
+	}
+}

@@ -143,6 +143,9 @@ func TestAStoredOpeningIsBoundAndErasable(t *testing.T) {
 	if masked := stored[len(stored)-len(c.slices[1])-Toy.Degree():][:Toy.Degree()]; slices.Max(masked) <= 4 {
 		t.Error("r is stored in the clear")
 	}
+	if again := must(c.Open(c.key.Digest(), 2, c.secrets[1], c.slices[1])); again.seed == opening.seed {
+		t.Error("the seed is not random, so erasing it erases nothing")
+	}
 	opening.Erase()
 	_, err = c.ResumeShare(opening)
 	wantError(t, "an erased opening", err, ErrWrongKey)
