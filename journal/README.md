@@ -120,5 +120,6 @@ before this repository and is not in it.
 | [lab-runs-of-version-2-1](lab-runs-of-version-2-1.md) | the new attacks against both versions, and every run of the siege, the workloads and the trials |
 | [casting-with-stubs](casting-with-stubs.md) | where a voter sends a ballot and its stub from edition 3 on, and what that costs |
 | [one-number-for-good](one-number-for-good.md) | replacing a link by its generation, and what a stale console may do |
+| [cryptography-review-3](cryptography-review-3.md) | a review of version 3's cryptography as built: what broke, what held, and what nobody checked |
 | [bugs](bugs.md) | a line for each bug that testing found |
 | [bugs/](bugs/README.md) | a file for each bug of version 2, and the reviews of their fixes |
