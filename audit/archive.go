@@ -79,10 +79,19 @@ func (f folder) getJSON(name string, message proto.Message) error {
 	}
 	// Readers of JSON differ on all the other ways to spell a message.
 	plain, err := api.ToJSON(message, "")
-	if err != nil || !reflect.DeepEqual(valueOf(data), valueOf(plain)) {
+	if err != nil || !sameJSON(data, plain) {
 		return fmt.Errorf("%s is not spelt as the API writes it", name)
 	}
 	return nil
+}
+
+// sameJSON takes sound JSON. An export differs from the API's spelling only in white space, which is far quicker to see.
+func sameJSON(a, b []byte) bool {
+	var shortA, shortB bytes.Buffer
+	if json.Compact(&shortA, a) == nil && json.Compact(&shortB, b) == nil && bytes.Equal(shortA.Bytes(), shortB.Bytes()) {
+		return true
+	}
+	return reflect.DeepEqual(valueOf(a), valueOf(b))
 }
 
 // valueOf takes sound JSON, and keeps its numbers as they are written.

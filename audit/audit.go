@@ -150,7 +150,7 @@ type source interface {
 	ballotsOf(ctx context.Context, rows []evidence.TakenRow) (folder, error)
 }
 
-// atOnce is how many batches, or lots of rows, are under way. A batch is three round trips away, and most hold
+// atOnce is the most batches, or lots of rows, that are under way. A batch is three round trips away, and most hold
 // only a few ballots, so it is the network that must be kept busy and not the cores. Memory sets the limit.
 const atOnce = 40
 

@@ -3,6 +3,7 @@ package audit
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"slices"
 	"sync"
 
@@ -81,7 +82,8 @@ func (e *examination) checkRows(ctx context.Context, c *check, s source, report 
 func eachLot(ctx context.Context, s source, params *bfv.Params, rows []evidence.TakenRow, handle func([]evidence.TakenRow, folder) error) error {
 	const lotBytes = 4 << 20
 	group, running := errgroup.WithContext(ctx)
-	group.SetLimit(atOnce)
+	// Lots are always full, so one for each core, and those on their way, keep both busy.
+	group.SetLimit(min(atOnce, runtime.GOMAXPROCS(0)+maxInFlight/client.MaxBallotsAsked))
 	for lot := range slices.Chunk(rows, max(1, min(client.MaxBallotsAsked, lotBytes/ballot.MaxSize(params)))) {
 		if running.Err() != nil {
 			break
