@@ -30,6 +30,10 @@ var (
 //
 //	go test ./audit -run Scale -v -ballots 50000
 func TestScale(t *testing.T) {
+	if *archivesToTime != "" {
+		writeArchivesToTime(t)
+		return
+	}
 	if *scaleBallots == 0 {
 		t.Skip("no -ballots")
 	}

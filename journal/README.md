@@ -62,6 +62,7 @@ before this repository and is not in it.
 | [client-trusts-no-gateway](client-trusts-no-gateway.md) | what to believe from a gateway |
 | [other-apps](other-apps.md) | reads by GET, the OpenAPI file, and keys as text |
 | [audit-archive](audit-archive.md) | one layout for an audit, live or offline |
+| [audit-of-rows](audit-of-rows.md) | the audit of a poll of version 3, and archive format 2 |
 | [second-verifier](second-verifier.md) | an audit in JavaScript, written from the documents, and the questions that they left |
 | [second-verifier-3](second-verifier-3.md) | the same for version 3, and where its documents fell short |
 | [elgamal](elgamal.md) | what lattice ballots buy, beside ElGamal on a curve |

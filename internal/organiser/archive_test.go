@@ -92,9 +92,10 @@ func TestAnArchiveIsNeverLostToAnother(t *testing.T) {
 	}
 	o.gone.Store(nil)
 
-	// Another poll had this number before a reset, and left its archive.
+	// Another poll had this number before a reset, and left its archive. Or a later version saved this one.
+	later := bytes.Replace(whole, []byte("format1\n"), []byte("format9\n"), 1)
 	lost := other.contentsOf(other.poll().Archive.Path)
-	for _, there := range [][]byte{lost, lost[:len(lost)/2]} {
+	for _, there := range [][]byte{lost, lost[:len(lost)/2], later} {
 		o.must(os.WriteFile(path, there, 0o600))
 		if got := o.keepFrom(Archive{}); got.Path == path || got.Audit != audit.OK || !bytes.Equal(o.contentsOf(path), there) {
 			t.Errorf("the other poll's archive was replaced, or taken for this one's: %+v", got)
