@@ -1,10 +1,7 @@
 package audit_test
 
 import (
-	"encoding/json"
-	"os"
 	"path"
-	"path/filepath"
 	"slices"
 	"testing"
 	"testing/fstest"
@@ -220,13 +217,13 @@ var handlersLies = map[string]lie[fstest.MapFS]{
 	"the total altered": {audit.WrongTotal, "committed", func(f fstest.MapFS) { f["total"].Data[100] ^= 1 }},
 }
 
-func testForgedHistories(t *testing.T, polls map[string]*rowPoll) {
+func testForgedHistories(t *testing.T, d *docket, polls map[string]*rowPoll) {
 	for poll, lies := range ledgersLies {
 		for name, l := range lies {
 			t.Run(poll+": "+name, func(t *testing.T) {
 				h := polls[poll].history()
 				l.tell(h)
-				if report := l.check(t, h.site.Genesis, h.sign()); report.ShutOut.Possible() != h.job.Sealed.Warns() {
+				if report := l.check(t, d, h.site.Genesis, h.sign()); report.ShutOut.Possible() != h.job.Sealed.Warns() {
 					t.Errorf("the seal has %d troubles, and the report %+v", len(h.job.Sealed.GetTroubles()), report.ShutOut)
 				}
 			})
@@ -236,21 +233,15 @@ func testForgedHistories(t *testing.T, polls map[string]*rowPoll) {
 		t.Run(name, func(t *testing.T) {
 			files := polls["standing"].history().sign()
 			l.tell(files)
-			l.check(t, polls["standing"].site.Genesis, files)
+			l.check(t, d, polls["standing"].site.Genesis, files)
 		})
 	}
 }
 
-func (l lie[T]) check(t *testing.T, g *audit.Genesis, files fstest.MapFS) *audit.Report {
-	report := must(audit.Archive(t.Context(), g, files, audit.Options{}))
+func (l lie[T]) check(t *testing.T, d *docket, g *audit.Genesis, files fstest.MapFS) *audit.Report {
+	report := must(d.examine(t, g, files, audit.Options{}))
 	if (l.fault == "" && report.Verdict != audit.OK) || (l.fault != "" && !finds(report, l.fault, l.words)) {
 		t.Errorf("wanted %q with %q, and got %s with %v", l.fault, l.words, report.Verdict, report.Findings)
-	}
-	if *forgeriesDir != "" {
-		dir := filepath.Join(*forgeriesDir, path.Base(t.Name()))
-		must(0, os.CopyFS(dir, files))
-		must(0, os.WriteFile(dir+".opinion", must(json.Marshal(opinionOf(report, nil))), 0o644))
-		must(0, os.WriteFile(filepath.Join(*forgeriesDir, "genesis.json"), g.Marshal(), 0o644))
 	}
 	return report
 }

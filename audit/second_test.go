@@ -3,6 +3,7 @@ package audit_test
 import (
 	"encoding/json"
 	"fmt"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path"
@@ -35,18 +36,37 @@ type docket struct {
 
 // examine audits the forgery's files, and puts them on the docket if the audit is a full one.
 func (g *forgery) examine(t *testing.T, options audit.Options) (*audit.Report, error) {
-	report, err := audit.Archive(t.Context(), g.network.Genesis, g.files, options)
+	return g.docket.examine(t, g.network.Genesis, g.files, options)
+}
+
+func (d *docket) examine(t *testing.T, g *audit.Genesis, files fs.FS, options audit.Options) (*audit.Report, error) {
+	report, err := audit.Archive(t.Context(), g, files, options)
 	if options.Depth == audit.Quick {
 		return report, err
 	}
-	d := &g.docket
 	archive := filepath.Join(d.dir, fmt.Sprint(len(d.opinions)))
-	must(0, os.CopyFS(archive, g.files))
+	must(0, os.CopyFS(archive, files))
 	if options.Receipt != nil {
 		must(0, os.WriteFile(archive+".receipt", must(api.ToJSON(options.Receipt, "")), 0o600))
 	}
 	d.tests, d.opinions = append(d.tests, t.Name()), append(d.opinions, opinionOf(report, err))
 	return report, err
+}
+
+// addWithGaps puts an archive of version 3 on the docket: whole, and then with each kind of file unavailable.
+func (d *docket) addWithGaps(t *testing.T, g *audit.Genesis, name string, archive []byte) {
+	for _, lost := range []string{"nothing", "key", "total", "registry", "*.key", "*.dealing", "*.share-proof", "bundles/*/0-0.ballot"} {
+		t.Run(name+" without "+lost, func(t *testing.T) {
+			dir := t.TempDir()
+			must(0, os.CopyFS(dir, openZip(archive)))
+			for _, file := range must(fs.Glob(os.DirFS(dir), lost)) {
+				file = filepath.Join(dir, file)
+				must(0, os.Remove(file))
+				must(0, os.WriteFile(file+".unavailable", nil, 0o600))
+			}
+			must(d.examine(t, g, os.DirFS(dir), audit.Options{}))
+		})
+	}
 }
 
 func opinionOf(report *audit.Report, err error) opinion {
@@ -66,11 +86,14 @@ func opinionOf(report *audit.Report, err error) opinion {
 }
 
 func (f *fixture) testTheSecondVerifierAgrees(t *testing.T) {
+	f.docket.compare(t, f.network.Genesis)
+}
+
+func (d *docket) compare(t *testing.T, g *audit.Genesis) {
 	node := bugtest.Tool(t, "node")
-	d := &f.docket
 	// Copying it also makes a change to it run this test again.
 	must(0, os.CopyFS(filepath.Join(d.dir, "verifier"), os.DirFS("../web/verifier")))
-	must(0, os.WriteFile(filepath.Join(d.dir, "genesis.json"), f.network.Genesis.Marshal(), 0o600))
+	must(0, os.WriteFile(filepath.Join(d.dir, "genesis.json"), g.Marshal(), 0o600))
 	command := exec.CommandContext(t.Context(), node, "testdata/verdicts.mjs", d.dir)
 	command.Stderr = t.Output()
 	var theirs []opinion
@@ -84,6 +107,9 @@ func (f *fixture) testTheSecondVerifierAgrees(t *testing.T) {
 		name := strings.ReplaceAll(path.Base(d.tests[i]), "_", " ")
 		if name == namedOtherwise && ours.Verdict == "faulty" {
 			ours = opinion{Verdict: "faulty", Faults: []string{string(audit.BrokenRule)}}
+		}
+		if name == "standing: weights that wrap" { // its sums are BigInts, and so also differ from the record's
+			ours.Faults = slices.Insert(ours.Faults, 0, string(audit.BallotAltered))
 		}
 		agreed := ours.Verdict == second.Verdict && ours.Established == second.Established && slices.Equal(ours.Faults, second.Faults)
 		if ours.Verdict == "ok" && ours.Warns != second.Warns {

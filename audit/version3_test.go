@@ -22,12 +22,8 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/client"
 )
 
-var (
-	// Neither gains anything but files. Turn the first on only with a new format: the archives show that old ones still open.
-	// Turn the second on to give another verifier the same forgeries (journal/audit-of-rows.md).
-	rewriteArchives = flag.Bool("rewrite-archives", false, "have TestVersion3 replace the archives in "+savedArchives)
-	forgeriesDir    = flag.String("forgeries", "", "have TestVersion3 save its forged archives, and its opinion of each, in this `folder`")
-)
+// It gains nothing but files. Turn it on only with a new format: the archives show that old ones still open (journal/audit-of-rows.md).
+var rewriteArchives = flag.Bool("rewrite-archives", false, "have TestVersion3 replace the archives in "+savedArchives)
 
 const savedArchives = "testdata/version3"
 
@@ -56,15 +52,18 @@ func TestVersion3(t *testing.T) {
 		return
 	}
 	g := polls["own"].site.Genesis
+	d := &docket{dir: t.TempDir()}
 	for name, p := range polls {
 		checkArchive(t, g, name, p.archive)
+		d.addWithGaps(t, g, name, p.archive)
 		if *rewriteArchives {
 			must(0, os.WriteFile(filepath.Join(savedArchives, name+".zip"), p.archive, 0o644))
 			must(0, os.WriteFile(filepath.Join(savedArchives, "genesis.json"), g.Marshal(), 0o644))
 		}
 	}
-	testForgedHistories(t, polls)
-	t.Run("receipts", polls["standing"].testReceipts)
+	testForgedHistories(t, d, polls)
+	t.Run("receipts", func(t *testing.T) { polls["standing"].testReceipts(t, d) })
+	t.Run("the second verifier agrees", func(t *testing.T) { d.compare(t, g) })
 }
 
 func TestSavedArchivesOfVersion3(t *testing.T) {
@@ -237,9 +236,9 @@ func (p *rowPoll) testALostBallot(t *testing.T) {
 	}
 }
 
-func (p *rowPoll) testReceipts(t *testing.T) {
+func (p *rowPoll) testReceipts(t *testing.T, d *docket) {
 	search := func(files fs.FS, receipt int) *audit.Report {
-		return must(audit.Archive(t.Context(), p.site.Genesis, files, audit.Options{Receipt: p.receipts[receipt]}))
+		return must(d.examine(t, p.site.Genesis, files, audit.Options{Receipt: p.receipts[receipt]}))
 	}
 	for receipt, want := range map[int]string{0: "was replaced", 4: "so in the result", 6: "was replaced", 7: "so in the result"} {
 		if report := search(openZip(p.archive), receipt); report.Verdict != audit.OK || !strings.Contains(report.Checks[len(report.Checks)-1].Detail, want) {

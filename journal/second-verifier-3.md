@@ -22,6 +22,9 @@ Apart from the first row, every vector held at the first run: 9 ballots, 3 commi
 Of 110 forged archives, one passed: the limit of 16 moves had been overlooked, though the document has it. Three were unreadable for the gateway's spelling.
 Six had the right verdict with other names. One still has: weights that add up to over 2⁶⁴ are also `ballot altered` here, where sums do not wrap.
 
+A trial then damaged three honest archives in 716 ways: each field of `poll.json` dropped or raised, and each file removed, emptied, halved or marked unavailable.
+Nothing crashed, and the verdicts differed only for a poll with no ballots and no `key`, which this verifier had asked for needlessly.
+
 ## The shape
 
 | Option | |

@@ -57,21 +57,22 @@ async function recount(poll, report, bundles) {
 
 /**
  * Verifies the ballot of one row, and gives its ciphertext.
- * @param {import("../../crypto/v3/ballot.js").KeyedPoll} keyed
+ * @param {Poll} poll
  * @param {Bundle} bundle
  * @param {Row} row
  * @param {Row | undefined} before the row of its voter's turn before
  */
-async function checkBallot(keyed, { index, folder }, row, before) {
+async function checkBallot(poll, { index, folder }, row, before) {
   const subject = `voter number ${row.serial}`;
   const bytes = await ballotBytes(folder, ballotFile(row), subject, `bundle ${index}`);
   requiring("ballot altered")(equal(ballotDigest(bytes), row.digest), `${subject}: it is not the ballot that was acknowledged`);
+  const [job, key] = [await poll.job(), await poll.key()];
   return blame("invalid ballot", subject, () => {
     const ballot = readBallot(bytes);
     need(same("Row", ballot, row), "its row misdescribes it");
     need(same("Row", ballot.parent, before), "it changes a ballot that was not taken");
-    verifyBallot(keyed, ballot);
-    return unpack(ballot.ciphertext, keyed.job.N + keyed.job.k);
+    verifyBallot({ number: poll.record.id, registrar: poll.spec.registrar, job, key }, ballot);
+    return unpack(ballot.ciphertext, job.N + job.k);
   });
 }
 
@@ -85,7 +86,6 @@ async function checkBallot(keyed, { index, folder }, row, before) {
 async function addUp(poll, report, bundles, count) {
   /** @type {Job} */
   const job = await poll.job();
-  const keyed = { number: poll.record.id, registrar: poll.spec.registrar, job, key: await poll.key() };
   const sums = new Map(["everyone", ...count.plan().released].map((group) => [group, new Float64Array(job.N + job.k)]));
   const unavailable = new Set();
   let unconfirmed = 0;
@@ -93,7 +93,7 @@ async function addUp(poll, report, bundles, count) {
     for (const row of bundle.rows) {
       const turns = count.voters.get(row.serial) ?? [];
       const ciphertext = await report.attempt(() =>
-        checkBallot(keyed, bundle, row, turns[row.turn - 1]).catch((error) => {
+        checkBallot(poll, bundle, row, turns[row.turn - 1]).catch((error) => {
           if (error instanceof Unavailable) unavailable.add(row.serial);
           throw error;
         }),
@@ -118,7 +118,8 @@ export async function checkBallots(poll, report) {
   await poll.request();
   await poll.roll();
   const bundles = await provedBundles(poll, report);
-  const rows = BigInt(bundles.reduce((sum, bundle) => sum + bundle.rows.length, 0));
+  poll.rows = bundles.flatMap((bundle) => bundle.rows);
+  const rows = BigInt(poll.rows.length);
   await report.attempt(() => requiring("ballot dropped")(rows === turnout.rows, `the record counts ${turnout.rows} rows, and ${rows} are here`));
   if (rows < turnout.rows) return "";
   const { count, held } = await recount(poll, report, bundles);

@@ -76,13 +76,12 @@ function receiptedRow(poll, receipt) {
  */
 export async function checkReceipt(poll, file) {
   const { row, checkpoint } = readReceipt(poll, file, receiptedRow);
-  /** @type {import("./count.js").Count | undefined} */
-  const count = poll.count;
-  const turns = count?.voters.get(row.serial) ?? [];
+  const turns = poll.rows?.filter(({ serial }) => serial === row.serial) ?? [];
   if (turns.some((taken) => same("Row", taken, row))) {
-    return `the ballot of voter number ${row.serial} ${row.turn < turns.length - 1 ? "was taken, and later changed" : "is among those that were counted"}`;
+    return `the ballot of voter number ${row.serial} ${turns.some(({ turn }) => turn > row.turn) ? "was taken, and later changed" : "is among those that were counted"}`;
   }
-  if (poll.record.keyed && !count?.hasLoggedRows) throw new Unavailable("not all the rows are here");
+  if (poll.record.keyed && !poll.rows) throw new Unavailable("the rows were not read");
+  requiring("receipt not counted")(!poll.record.keyed || poll.count?.hasLoggedRows, `the archive lacks the row of voter number ${row.serial}'s receipt`);
   /** @type {number[][]} */
   const [theirs, ours] = [checkpoint, (await poll.proved()).checkpoint].map((text) => poll.log.head(text).signers);
   const both = theirs.filter((replica) => ours.includes(replica)).join(", ");

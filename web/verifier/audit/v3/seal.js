@@ -10,6 +10,9 @@ import { naming } from "../seal.js";
 
 const sealing = requiring("wrong seal");
 
+/** @param {import("../../log/types.js").Message<"Trouble">} trouble */
+const saysSomething = ({ absent, unreachable, givenUp, awaited }) => absent || unreachable || givenUp + awaited > 0;
+
 /**
  * Gives the digest that a total has as its context.
  * @param {Poll} poll
@@ -35,7 +38,7 @@ export function checkSeal(poll) {
     sealing(planDigest.length + withheld.length === 0, "the seal has a plan for too few ballots");
   }
   sealing(new Set(troubles.map(({ gateway }) => hex(gateway))).size === troubles.length, "the seal names a gateway twice");
-  sealing(troubles.every(({ absent, unreachable, givenUp, awaited }) => absent || unreachable || givenUp || awaited), "the seal has a trouble that says nothing");
+  sealing(troubles.every(saysSomething), "the seal has a trouble that says nothing");
   return `${troubles.length} gateways had trouble at the close; ballots counted after it: ${poll.turnout.afterClose}`;
 }
 
@@ -44,7 +47,7 @@ export function checkSeal(poll) {
  * @param {Poll} poll
  */
 export function shutOut({ record: { sealed } }) {
-  if (!sealed || (!sealed.cutShort && sealed.troubles.length === 0)) return [];
+  if (!sealed || (!sealed.cutShort && !sealed.troubles.some(saysSomething))) return [];
   const { cutShort, troubles } = sealed;
   return [
     "Voters who came in time may have been shut out.",
