@@ -129,6 +129,9 @@ func TestAMemberCountsOnceThoughTheLedgerLosesTheirReplacement(t *testing.T) {
 	copyDisks(".copy", "")
 	s.run("vote " + s.pass("new.csv") + " For")
 	s.refused(exitRefused, "another ballot", "vote "+s.pass("poll-1-credentials.csv")+" For")
+	s.run("poll issue 1 --voters 1")
+	s.says("poll show 1", "1 of 11")
+	s.run("poll issue 1 --register other.json --recall --voters 1")
 
 	// Each copy has now raised this number to generation 1.
 	s.run("poll issue 1 --register other.json --address right@example.org --replace " + s.serial(1))
