@@ -84,7 +84,7 @@ func (p Poll) spec(key ed25519.PrivateKey) *api.JobSpec {
 	committee, size := cmp.Or(p.Committee, defaultCommittee), uint32(len(p.Voters))
 	spec := &api.JobSpec{
 		Title: p.Title, Description: p.Description, Organiser: p.Organiser, Contact: p.Contact, Shuffle: p.Shuffle, Unlisted: p.Unlisted,
-		Committee: committee, Threshold: committee/2 + 1, Registrar: key.Public().(ed25519.PublicKey),
+		Committee: committee, Threshold: committee/2 + 1, Registrar: key.Public().(ed25519.PublicKey), VotesMayShow: p.VotesMayShow,
 		ClosesMs: p.Closes.UnixMilli(), RollSize: size, MaxVoters: size + inner.Spare(size), MinBallots: p.MinBallots, GroupMinimum: p.GroupMinimum,
 	}
 	for _, q := range p.Questions {

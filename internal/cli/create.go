@@ -110,6 +110,7 @@ func (cr *creation) run(ctx context.Context, s *session, flags *pflag.FlagSet) e
 func (cr *creation) beginPayment(ctx context.Context, s *session, c *client.Client, key ed25519.PrivateKey, spec *api.JobSpec, list rollView) (*payment, error) {
 	timeless := proto.CloneOf(spec)
 	timeless.ClosesMs = 0
+	timeless.VotesMayShow = false // giving that flag makes no other poll
 	return s.beginPayment(ctx, c, key, cr.paying, "poll", timeless, cr.plan.Closes, list.Roll)
 }
 
@@ -124,12 +125,18 @@ func (cr *creation) sign(ctx context.Context, s *session, c *client.Client, key 
 	}
 	ctx, cancel := s.limit(ctx)
 	defer cancel()
-	nonce := organiser.NewRollNonce(cr.issuer.key, list.Roll)
+	nonce := records.NewNonce()
+	if spec.Version == 0 {
+		nonce = organiser.NewRollNonce(cr.issuer.key, list.Roll)
+	}
 	registrar, err := cr.issuer.newRegistrar(ctx, s, c, nonce)
 	if err != nil {
 		return nil, err
 	}
 	spec.Registrar = keyfile.Public(registrar)
+	if spec.Version != 0 {
+		spec.ListDigest = organiser.FirstListDigest(cr.issuer.key, registrar, nonce, list.Roll)
+	}
 	return c.SignRequestWith(ctx, key, spec, nonce)
 }
 

@@ -110,7 +110,7 @@ func TestAnOldRegisterOfAPollWithNoRollIsRefused(t *testing.T) {
 
 func TestAMemberCountsOnceThoughTheLedgerLosesTheirReplacement(t *testing.T) {
 	s := newThirdEditionShell(t)
-	s.run("poll create --option For --option Against --voters 10 --closes 3h")
+	s.run("poll create --option For --option Against --voters 10 --spare 2 --closes 3h")
 	copyDisks := func(from, to string) {
 		replica := s.network.Ledgers[0]
 		s.network.Stop()
@@ -174,4 +174,24 @@ func TestAReplacementThatWasOvertakenUnsentIsPlannedAgain(t *testing.T) {
 		t.Errorf("the first roll now gives:\n%s", again)
 	}
 	s.run("vote " + s.pass("ann.csv") + " For")
+}
+
+func TestARequestOfVersion3HasItsListsDigestAndTheOrganisersConsent(t *testing.T) {
+	s := newThirdEditionShell(t)
+	s.run(createPoll + " --votes-may-show")
+	s.loseRegister(1)
+	s.write("sorted.csv", "name,email,group\nBob,bob@example.org,North\nAnn,ann@example.org,North\nCy,cy@example.org,South\n")
+	s.refused(exitUsage, "not the roll that poll 1 began with", "poll issue 1 --first 0 --roll sorted.csv")
+	s.run("poll issue 1 --first 0 --roll members.csv --credentials again.csv")
+	if s.read("again.csv") != s.read("poll-1-credentials.csv") {
+		t.Error("the first roll gets other passes the second time")
+	}
+	c, err := client.New(client.Config{Genesis: s.network.Genesis, Gateways: s.network.GatewayURLs()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	if job, err := c.AnyRecord(t.Context(), 1); len(job.Spec().GetListDigest()) == 0 || !job.Spec().GetVotesMayShow() {
+		t.Errorf("the request is %v: %v", job.Spec(), err)
+	}
 }

@@ -14,7 +14,8 @@ import (
 )
 
 // A lost register can be made again from the poll's first roll, but a roll in another order would give
-// each voter another's pass. So the nonce of the request, which the log keeps, is also a check of the roll:
+// each voter another's pass. So the request, which the log keeps, has a check of the roll. In version 3
+// that is its list's digest, and the numbers are shuffled. Version 2 has only the nonce for it:
 // eight random bytes, four that mark how the voters were numbered, and four of the check itself.
 // Without the organiser's key all of it looks random.
 const saltEnd, markEnd = 8, 12
@@ -25,17 +26,27 @@ const (
 	shuffled = "quorumglass/v3/first-roll"
 )
 
-// An origin is all that it takes to number a poll's first roll again: the organiser's key, and the request's nonce.
+// An origin is all that it takes to number a poll's first roll again: the organiser's key, and the request.
 type origin struct {
-	key   ed25519.PrivateKey
-	nonce client.Nonce
+	key, registrar ed25519.PrivateKey
+	nonce          client.Nonce
+	listDigest     []byte
 }
 
-// NewRollNonce returns the nonce for the request of a poll that is to begin with these voters, and have a [Register].
+// NewRollNonce returns the nonce for the request of a poll of version 2 that is to begin with these voters, and have a [Register].
 func NewRollNonce(key ed25519.PrivateKey, voters roll.Roll) client.Nonce {
 	o := origin{key: key}
 	rand.Read(o.nonce[:saltEnd])
 	return o.nonceFor(shuffled, voters)
+}
+
+// FirstListDigest takes the place of [NewRollNonce] in version 3. It is empty if there are no voters.
+func FirstListDigest(key, registrar ed25519.PrivateKey, nonce client.Nonce, voters roll.Roll) []byte {
+	if len(voters) == 0 {
+		return nil
+	}
+	serials := origin{key: key, nonce: nonce}.shuffle(len(voters))
+	return new(Roll).digestOf(registrar, slices.Collect(numbered(voters, 0, serials)))
 }
 
 // nonceFor has the salt of the origin's own.
@@ -61,25 +72,36 @@ func (o origin) mark() string {
 }
 
 // serials returns the voter numbers of the first roll, or nil if they follow its order.
-// They go by the request's own key even if a named one signs the passes, or two polls would have the same order.
 func (o origin) serials(voters int) []uint32 {
-	if o.mark() != shuffled && !client.GoesByPlace(o.key, o.nonce) {
+	if len(o.listDigest) == 0 && o.mark() != shuffled && !client.GoesByPlace(o.key, o.nonce) {
 		return nil
 	}
+	return o.shuffle(voters)
+}
+
+// shuffle goes by the request's own key even if a named one signs the passes, or two polls would have the same order.
+func (o origin) shuffle(voters int) []uint32 {
 	return client.ShuffledNumbers(client.DeriveRegistrar(o.key, o.nonce[:]), voters)
 }
 
 // checkFirstRoll refuses voters who are not those that the poll began with, in their order, and returns them as they were then.
 // If the request has no check, the organiser's word is all there is.
 func (o origin) checkFirstRoll(voters roll.Roll) (roll.Roll, error) {
-	mark := o.mark()
-	if mark == "" || o.nonceFor(mark, voters) == o.nonce {
+	if o.allows(voters) {
 		return voters, nil
 	}
-	if plain := withoutEscapes(voters); o.nonceFor(mark, plain) == o.nonce {
+	if plain := withoutEscapes(voters); o.allows(plain) {
 		return plain, nil
 	}
 	return nil, RollError{Obstacle: OtherFirstRoll}
+}
+
+func (o origin) allows(voters roll.Roll) bool {
+	if len(o.listDigest) > 0 {
+		return bytes.Equal(o.listDigest, FirstListDigest(o.key, o.registrar, o.nonce, voters))
+	}
+	mark := o.mark()
+	return mark == "" || o.nonceFor(mark, voters) == o.nonce
 }
 
 // withoutEscapes is for voters who were read from a file of passes, where "+65" has an apostrophe before it.

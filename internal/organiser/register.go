@@ -68,7 +68,8 @@ func OpenRegister(ctx context.Context, config RegisterConfig) (*Register, error)
 	if err != nil {
 		return nil, err
 	}
-	r := &Register{ID: fmt.Sprint(config.Job.GetId()), job: config.Job, header: newRegisterHeader(config, registrar), origin: origin{config.Key, config.Nonce}}
+	r := &Register{ID: fmt.Sprint(config.Job.GetId()), job: config.Job, header: newRegisterHeader(config, registrar)}
+	r.origin = origin{config.Key, registrar, config.Nonce, config.Job.Spec().GetListDigest()}
 	if err := r.locate(config); err != nil {
 		return nil, err
 	}

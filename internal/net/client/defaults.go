@@ -47,6 +47,8 @@ func WithDefaults(g *Genesis, spec *api.JobSpec) *api.JobSpec {
 	filled.KeygenWindowMs = cmp.Or(filled.KeygenWindowMs, max(time.Minute.Milliseconds(), g.MinWindowMs))
 	if filled.Version = cmp.Or(filled.Version, versionOn(g)); filled.Version != 0 {
 		fillBreakdowns(filled)
+	} else {
+		filled.VotesMayShow = false // which earlier editions refuse
 	}
 	return filled
 }

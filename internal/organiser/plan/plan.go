@@ -79,6 +79,7 @@ func (p *Poll) Spec(questions []*api.Question, voters roll.Roll, registrar []byt
 		Contact:         p.Contact,
 		Shuffle:         p.Shuffle,
 		Unlisted:        p.Unlisted,
+		VotesMayShow:    p.VotesMayShow,
 		Questions:       questions,
 		Groups:          voters.GroupNames(),
 		GroupMinimum:    p.GroupMinimum,
