@@ -519,3 +519,5 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [In a fork, an honest member could answer two totals](second-answer-in-a-fork.md)
 - [A request of many wide picks took seconds to refuse](quote-of-many-picks.md)
 - [The time to make a ballot showed how many options were picked](time-showed-the-number-of-picks.md)
+- [Replicas did not hear which edition a gateway can run](gateways-edition-unheard.md)
+- [A total waited a second for a leader that was gone](total-waits-for-a-lost-leader.md)
