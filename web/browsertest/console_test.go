@@ -12,7 +12,9 @@ import (
 	"time"
 	_ "time/tzdata"
 
+	"github.com/chromedp/cdproto/dom"
 	"github.com/chromedp/cdproto/emulation"
+	"github.com/chromedp/cdproto/runtime"
 	"github.com/chromedp/chromedp"
 
 	"github.com/quorumglass/quorumglass/internal/net/client"
@@ -109,7 +111,10 @@ func (page *tab) fill(pairs ...string) {
 func (page *tab) upload(id, path string) {
 	page.t.Helper()
 	page.await("#"+id, "")
-	page.do(chromedp.SetUploadFiles(chromedp.CSS("#"+id), []string{path}))
+	// An object's id outlasts a redraw, which a node's does not.
+	field, err := chromedp.Call(page.ctx, runtime.Evaluate, runtime.EvaluateParams{Expression: fmt.Sprintf("document.getElementById(%q)", id)})
+	must(page.t, err)
+	call(page, dom.SetFileInputFiles, dom.SetFileInputFilesParams{Files: []string{path}, ObjectID: field.Result.ObjectID})
 }
 
 func (page *tab) hash() string { return evaluate[string](page, "location.hash") }

@@ -11,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/chromedp/chromedp"
 	"github.com/google/go-cmp/cmp"
 
 	"github.com/quorumglass/quorumglass/api"
@@ -35,7 +34,7 @@ func (w *world) explore(t *testing.T) {
 	page.inspect("polls")
 
 	// The turnout moves while the search keeps its text and the focus.
-	page.do(chromedp.SendKeys(chromedp.CSS("[type=search]"), "lighthouse"))
+	page.press("[type=search]", "lighthouse")
 	page.await("section:has(.filters) tbody tr:only-child", "0 of 40")
 	w.voteInTownMeeting(t, poll)
 	page.await("section:has([type=search]:focus) tbody tr:only-child", "5 of 40")

@@ -62,7 +62,7 @@ func (page *tab) answerSurvey() {
 
 	// The last by keyboard: the focus follows each move.
 	for _, id := range []string{"q7-add-0", "q7-add-1", "q7-add-2", "q7-down-0"} {
-		page.do(chromedp.Focus(chromedp.CSS("#"+id)), chromedp.KeyEvent(kb.Enter))
+		page.press("#"+id, kb.Enter)
 	}
 	page.do(chromedp.KeyEvent(" "))
 }

@@ -195,14 +195,38 @@ func (page *tab) await(selector, text string) {
 	}
 }
 
+// middleOf scrolls to an element, clear of the dock, and gives its middle; or nothing, if it is not shown.
+const middleOf = `{
+	const element = document.querySelector(%q);
+	element?.scrollIntoView({block: "center"});
+	const box = element?.getClientRects()[0];
+	box ? [box.x + box.width / 2, box.y + box.height / 2] : [];
+}`
+
+// click finds each element and its place in one script. A page may redraw at any time, so
+// chromedp's actions on selectors will not do: they hold a node's id from one call to the next.
 func (page *tab) click(selectors ...string) {
 	page.t.Helper()
 	for _, selector := range selectors {
 		page.await(selector, "")
 		page.lookAgain()
-		evaluate[chromedp.Void](page, fmt.Sprintf("document.querySelector(%q).scrollIntoView({block: 'center'})", selector)) // clear of the dock
-		page.do(chromedp.Click(chromedp.CSS(selector)))
+		var at []float64
+		if !eventually(func() bool {
+			at, _ = run(page, chromedp.Evaluate[[]float64](fmt.Sprintf(middleOf, selector)))
+			return len(at) > 0
+		}) {
+			page.t.Fatalf("%s is not shown; the page says: %s", selector, page.text("body"))
+		}
+		page.do(chromedp.MouseClickXY(at[0], at[1]))
 	}
+}
+
+// press gives an element the focus, and presses keys.
+func (page *tab) press(selector, keys string) {
+	page.t.Helper()
+	page.await(selector, "")
+	evaluate[chromedp.Void](page, fmt.Sprintf("document.querySelector(%q).focus()", selector))
+	page.do(chromedp.KeyEvent(keys))
 }
 
 // download clicks a button, and returns the path of the file that it saves.

@@ -134,7 +134,7 @@ func (w *world) voteOnAPhone(t *testing.T) {
 	elsewhere := w.phone(t).open(phone, "/vote")
 	elsewhere.awaitScreen("lookup")
 	elsewhere.inspect("lookup")
-	elsewhere.do(chromedp.SendKeys(chromedp.CSS("[name=poll]"), fmt.Sprint(pass.Job, kb.Tab, "0", kb.Enter)))
+	elsewhere.press("[name=poll]", fmt.Sprint(pass.Job, kb.Tab, "0", kb.Enter))
 	elsewhere.wantReceipt("found", fingerprint)
 }
 
