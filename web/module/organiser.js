@@ -1,7 +1,8 @@
 // Creates polls and issues passes. organiser.d.ts documents it. A voter's page needs none of this.
 
 import { concat, equal, fromBase64, fromHex, toBase64, toHex, utf8 } from "./bytes.js";
-import { issuePass } from "./crypto/ballot.js";
+import { formats } from "./crypto/ballot.js";
+import { issuePass } from "./crypto/pass.js";
 import { kinds } from "./crypto/question.js";
 import { deriveRegistrar, goesByPlace, shuffledNumbers } from "./crypto/registrar.js";
 import { getPublicKey } from "./crypto/signature.js";
@@ -16,6 +17,8 @@ const minuteMs = 60_000;
 const dayMs = 24 * 60 * minuteMs;
 const mostVoters = 2 ** 20;
 const leastHolders = 5;
+/** From this edition of the rules, a new poll is of version 3. */
+const boxEdition = 3;
 
 const between = (least, value, most) => Math.min(Math.max(least, value), most);
 
@@ -116,7 +119,7 @@ class Organiser {
     if (votesMayShow !== true) checkWeights(spec, voters);
     // The ledger would take such a poll, and keep the charge.
     if (Number(spec.minBallots) > Number(spec.maxVoters)) throw new RangeError(`the poll could only fail: it needs ${spec.minBallots} ballots (minBallots), and has room for ${spec.maxVoters} voters`);
-    return { ...spec, questions: plan.questions.map(withApiKind), registrar: this.#key };
+    return { ...(this.#network.evidence.genesis.edition >= boxEdition ? asVersion3(spec) : spec), questions: plan.questions.map(withApiKind), registrar: this.#key };
   }
 
   async #request(call, id) {
@@ -126,7 +129,8 @@ class Organiser {
   }
 
   #issuerOf({ id, requested }, nonce = "") {
-    const { maxVoters, maxWeight, rollSize = 0, groups = [], registrar } = requested.spec;
+    const { maxVoters, maxWeight, rollSize = 0, registrar, version = 2, roll = id, breakdowns = [] } = requested.spec;
+    const { groups = [] } = breakdowns[0] ?? requested.spec;
     const own = deriveRegistrar(this.#secret, fromBase64(nonce));
     const secret = [this.#secret, own].find((secret) => toHex(getPublicKey(secret)) === registrar);
     if (!secret) throw new Refusal("NotAllowed", `this key does not issue the passes of poll ${id}`);
@@ -135,12 +139,13 @@ class Organiser {
     // In a poll of the Go client, a number must mean the same voter here as it does there.
     const [numberOf, shown] = goesByPlace(this.#secret, fromBase64(nonce)) ? [(place) => place, shuffled] : [shuffled, (serial) => serial];
     const issue = (serial, { weight = 1, group } = {}) => {
+      if (breakdowns.length > 1 || Number(roll) !== id) throw new RangeError(`poll ${id} has a standing roll or several breakdowns, whose passes this module does not issue`);
       const isWithin = (least, value, most) => Number.isInteger(value) && least <= value && value <= most;
       if (!isWithin(0, serial, maxVoters - 1)) throw new RangeError(`the poll's voter numbers run from 0 to ${maxVoters - 1}`);
       if (!isWithin(1, weight, Number(maxWeight))) throw new RangeError(`a weight in this poll is 1 to ${maxWeight}`);
       if (groups.length > 0 ? !groups.includes(group) : group !== undefined) throw new RangeError(`the poll's groups are ${JSON.stringify(groups)}`);
       const terms = { poll: id, serial: shown(serial), weight, group: Math.max(groups.indexOf(group), 0) };
-      const pass = issuePass(secret, fromHex(this.#network.evidence.id), terms);
+      const pass = issuePass(formats[version], secret, fromHex(this.#network.evidence.id), terms);
       return { pass, ...linksOf(urlsOf(requested), terms, pass) };
     };
     return { id, voterNumbers: maxVoters, numberOf, issue };
@@ -155,8 +160,8 @@ function linksOf(sites, { poll, serial }, pass) {
 }
 
 /** The sum of docs/settings.md. */
-function leastFeeOf({ seat_fee: seatFee, voter_fee: voterFee }, { committee, maxVoters, closesMs, decryptWindowMs }, nowMs) {
-  const days = Math.max(Math.ceil((closesMs + decryptWindowMs - nowMs) / dayMs), 1);
+function leastFeeOf({ seat_fee: seatFee, voter_fee: voterFee }, { committee, maxVoters, closesMs, latestCloseMs = closesMs, decryptWindowMs }, nowMs) {
+  const days = Math.max(Math.ceil((latestCloseMs + decryptWindowMs - nowMs) / dayMs), 1);
   return committee * (seatFee * days + voterFee * Math.ceil(maxVoters / 1000));
 }
 
@@ -179,6 +184,12 @@ function checkWeights({ rollSize, maxVoters, maxWeight }, voters) {
   if (exposed > 0 && new Set(voters.map(({ weight = 1 }) => weight)).size > 1) {
     throw new RangeError(`weights are public, so the totals may show the votes of ${exposed} on the roll: fewer than ${leastHolders} in their group have their weight; round the weights, or set votesMayShow`);
   }
+}
+
+/** Makes a spec's groups its one breakdown, so that a pass's group is its cell. */
+function asVersion3({ groups = [], ...spec }) {
+  const grouped = groups.length > 0 && { breakdowns: [{ name: "Group", groups }], usedBreakdowns: [0] };
+  return { ...grouped, cellMinimum: Math.min(5, spec.groupMinimum), ...spec, version: 3 };
 }
 
 /** The same defaults as the Go client's. */

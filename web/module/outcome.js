@@ -14,6 +14,7 @@ export function outcomeOf(question, counts, weight) {
   if (kind === "ranking") return readRanking(question, counts, weight);
   if (kind === "borda") return { totals: counts, places: placesBy(options, (a, b) => counts[a] > counts[b]) };
   if (kind === "quadratic") return { totals: counts.map((count) => exactly(BigInt(count) - BigInt(weight) * BigInt(mostVotes(question)))) };
+  if (kind === "pick" && question.optional) return { totals: counts.slice(0, options), blank: Math.max(0, weight - counts[options]) };
   if (kind === "pick") return min === 0 && max === 1 ? { totals: counts, blank: Math.max(0, weight - sum(counts)) } : { totals: counts };
   const size = counts.length / options;
   const read = range(options).map((i) => (kind === "scale" ? readScale : readNumber)(question, counts.slice(i * size, (i + 1) * size), weight));

@@ -6,6 +6,9 @@ export function connect(options: ConnectOptions): Promise<Network>;
 /** Says whom a pass claims to be for, unchecked. A pass is what follows "#" in a voting link. */
 export function readPass(pass: string): Voter;
 
+/** Draws the secret with which a voter may change their vote. Only they must have it: the organiser knows their pass. */
+export function newChangeCode(): string;
+
 export type ConnectOptions = Retrying & {
   /** Base URLs, such as "https://vote.example.org", to ask before the network's own. One that fails or lies is passed over. */
   gateways?: string[];
@@ -31,6 +34,7 @@ export interface Casting extends Retrying {
    * "inLine": two gateways, or the poll's only one, keep the ballot's place even if the poll closes
    * now. It is not yet counted, and the voter should stay: if both fail, it is this call that takes the
    * ballot to another. Most receipts come sooner. "retrying": no gateway has the ballot, and the first attempt has had its time.
+   * From edition 3 the receipt is the only promise, so it is never "inLine".
    */
   onProgress?(state: "inLine" | "retrying"): void;
   /**
@@ -60,9 +64,9 @@ export interface Network {
   /**
    * Looks up and checks a voter's receipt. That there is none takes the poll's seal or a
    * second gateway, unless firstWord is set; with neither it throws Unavailable. With firstWord, a pass that
-   * is proved to be revoked is refused as Revoked.
+   * is proved to be revoked is refused as Revoked. Give its generation too, or one that was replaced is not noticed.
    */
-  findReceipt(poll: number, serial: number, options?: Retrying & { firstWord?: boolean }): Promise<Receipt | null>;
+  findReceipt(poll: number, serial: number, options?: Retrying & { firstWord?: boolean; generation?: number }): Promise<Receipt | null>;
   /** Checks a receipt's file, offline. */
   checkReceipt(file: string): Receipt;
   /**
@@ -80,10 +84,14 @@ export interface Network {
 }
 
 export interface Voter {
+  /** A "qg3" pass names only its roll, and readPass gives that number here. It is the poll's, unless the roll is a standing one. */
   poll: number;
+  /** Only a "qg3" pass has these. The generation rises each time that a voter's link is replaced. */
+  roll?: number;
+  generation?: number;
   serial: number;
   weight: number;
-  /** An index into the poll's groups, or 0 if it has none. */
+  /** An index into the poll's groups, or 0 if it has none. If the roll has several breakdowns it stands for a group of each: see Poll.groupsOf. */
   group: number;
 }
 
@@ -101,7 +109,10 @@ export interface Poll {
   readonly groups: string[];
   /** No ballot is taken before this time. It is 0 if there is none. */
   readonly opensMs: number;
+  /** As the organiser had last moved it. */
   readonly closesMs: number;
+  /** How often a voter may replace their ballot. */
+  readonly changes: number;
   readonly committee: number;
   readonly threshold: number;
   /** Its cap on weight is above one for each voter number. Weights are public, so tell voters that a rare one may show their vote. */
@@ -114,6 +125,8 @@ export interface Poll {
   /** Why the poll failed, such as "TooFewBallots". */
   readonly failure?: string;
 
+  /** Names the groups in whose results a voter is counted. */
+  groupsOf(voter: Voter): string[];
   /** Checks that the poll was open and that its organiser issued the pass. It sends nothing. */
   checkPass(pass: string): Voter;
   /**
@@ -123,20 +136,25 @@ export interface Poll {
   owns(kept: string | Receipt): boolean;
   /** Optional: call it while the voter reads, and makeBallot is quicker and more even in its time. It sends nothing. */
   warmUp(): Promise<void>;
-  /** Encrypts and proves one answer for each question. It sends nothing. */
-  makeBallot(pass: string, answers: Answer[]): Promise<Ballot>;
+  /**
+   * Encrypts and proves one answer for each question. It sends nothing. A ballot is final unless the poll allows changes and it
+   * is made with a code. To change it, give the same pass and code, and the sealed ballot that was counted last as replaces.
+   */
+  makeBallot(pass: string, answers: Answer[], change?: { code?: string; replaces?: string }): Promise<Ballot>;
 }
 
 /**
  * | Kind | Its answer |
  * |---|---|
- * | pick | min to max of the options, numbered from 0 |
+ * | pick | min to max of the options, numbered from 0, within maxCost and each category's limits; or none, if optional |
+ * | motion | a pick of one: for, against or abstain |
  * | scale, number | a value from min to max for each option, or just one if there are none; or noAnswer, if optional |
  * | budget | points for each option, which add up to between min and max |
  * | quadratic | votes for each option, below zero if against, whose squares add up to at most max |
  * | ranking, borda | each option's place, from 1. With ties, places may repeat, and noAnswer is below them all |
+ * | borda with points, stv | each option's place, or noAnswer. At least min places are given, from 1 with no gap or repeat; and at most one for each of the points, or max |
  */
-export type Kind = "pick" | "scale" | "number" | "budget" | "quadratic" | "ranking" | "borda";
+export type Kind = "pick" | "scale" | "number" | "budget" | "quadratic" | "ranking" | "borda" | "stv" | "motion";
 
 export interface Question {
   kind: Kind;
@@ -151,6 +169,11 @@ export interface Question {
   /** A number's result has its variance too. */
   variance: boolean;
   ties: boolean;
+  /** The rest are from edition 3, and are there only if the question uses them. A category's max or maxCost of 0 is no limit. */
+  costs?: number[];
+  maxCost?: number;
+  categories?: { name: string; options: number[]; min: number; max: number; maxCost: number }[];
+  points?: number[];
 }
 
 export type Answer = number[];
@@ -174,7 +197,9 @@ export interface Receipt {
   poll: number;
   serial: number;
   fingerprint: string;
+  /** From edition 3 there are no batches. This is then 0, and turn says how many of the voter's ballots came before. */
   batch: number;
+  turn?: number;
   countedMs: number;
   /** The text of a file for "quorumglass receipt check". */
   file: string;
@@ -193,10 +218,12 @@ export interface Result {
   groups?: { group: string; ballots: number; weight: number; withheld: boolean; questions?: QuestionResult[] }[];
   /** What was not checked, in words. Show it with the result. */
   trusted: readonly string[];
-  /** The members on whose word the ballots were taken. The operator's key is in hex. */
+  /** The members on whose word the ballots were taken. The operator's key is in hex. From edition 3 there are none: it is the keepers' boxes that sign. */
   signers: { member: number; operator: string; batches: number }[];
   /** Only if voters may have been shut out. */
   shut_out?: ShutOut;
+  /** Only if the poll ended with no room for some on its roll. */
+  full?: true;
 }
 
 /** Each has only the fields that its kind gives. */
@@ -220,7 +247,7 @@ export interface QuestionResult {
     /** How many placed this option above each one. */
     beats?: number[];
   }[];
-  /** Only for a question of at most one pick that may be left blank. */
+  /** Only for a question of at most one pick that may be left blank, or an optional pick. */
   blank?: number;
   winners?: string[];
 }
@@ -235,6 +262,13 @@ export interface ShutOut {
   turned_away: number;
   restarted?: string[];
   unserved: boolean;
+  /** From edition 3 these are the signs, with cut_short. One voter may be in several gateways' counts. */
+  absent?: string[];
+  unreachable?: string[];
+  given_up?: number;
+  given_up_by?: string[];
+  awaited?: number;
+  awaited_by?: string[];
 }
 
 /** Puts the signs, if there are any, in words. Show them beside the margin. */

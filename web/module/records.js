@@ -11,20 +11,47 @@ export function questionsOf(spec) {
   return (spec.questions ?? []).map((question) => {
     const { text = "", description = "", options = [], min = 0, max = 0, labels = [], optional = false, variance = false, ties = false } = question;
     const kind = question.kind ? nameOf(question.kind).toLowerCase() : "pick";
-    return { kind, text, description, options, min, max, labels, optional, variance, ties };
+    return { kind, text, description, options, min, max, labels, optional, variance, ties, ...newerFieldsOf(question) };
   });
+}
+
+/** A question has version 3's fields only if it uses them. */
+function newerFieldsOf({ points, costs, maxCost, categories }) {
+  const category = ({ name = "", options, min = 0, max = 0, maxCost = 0 }) => ({ name, options, min, max, maxCost: Number(maxCost) });
+  return { ...(points && { points }), ...(costs && { costs: costs.map(Number) }), ...(maxCost && { maxCost: Number(maxCost) }), ...(categories && { categories: categories.map(category) }) };
+}
+
+/** Whether a poll's ballots go to boxes, as all do from edition 3 on. */
+export function isBoxed({ requested, carried }) {
+  return Boolean(requested.spec.version || carried);
+}
+
+/** A poll's close, as its moves have left it. */
+export function closesMsOf({ requested, moves }) {
+  return Number((moves?.at(-1) ?? requested.spec).closesMs);
+}
+
+/** The groups by which a poll gives results, in the order of its turnout and counts. */
+export function groupNamesOf({ groups = [], breakdowns, usedBreakdowns = [] }) {
+  return [...groups, ...usedBreakdowns.flatMap((used) => breakdowns[used].groups)];
+}
+
+/** Those of them that have the voters of a cell. Its lowest digit is for the first breakdown. */
+export function groupsOfCell({ groups, breakdowns, usedBreakdowns = [] }, cell) {
+  const placeOf = (used) => breakdowns.slice(0, used).reduce((product, before) => product * before.groups.length, 1);
+  return groups ? [groups[cell]] : usedBreakdowns.map((used) => breakdowns[used].groups[Math.floor(cell / placeOf(used)) % breakdowns[used].groups.length]);
 }
 
 /** All of a JobSpec that a voter is shown. */
 export function describe(spec) {
-  const { title = "", description = "", organiser = "", contact = "", shuffle = false, groups = [], committee, threshold } = spec;
+  const { title = "", description = "", organiser = "", contact = "", shuffle = false, changes = 0, committee, threshold } = spec;
   const [opensMs, closesMs] = [spec.opensMs, spec.closesMs].map((ms) => Number(ms ?? 0));
-  const isWeighted = Number(spec.maxWeight) > Number(spec.maxVoters);
-  return { title, description, organiser, contact, questions: questionsOf(spec), shuffle, groups, opensMs, closesMs, committee, threshold, isWeighted };
+  const isWeighted = !spec.unweighted && Number(spec.maxWeight) > Number(spec.maxVoters);
+  return { title, description, organiser, contact, questions: questionsOf(spec), shuffle, groups: groupNamesOf(spec), opensMs, closesMs, committee, threshold, isWeighted, changes };
 }
 
 /** How many voters the roll has, which turnout is a part of. Spare voter numbers are not among them. */
 export function rollSizeOf(job) {
-  const { rollSize, maxVoters } = job.requested.spec;
-  return (job.final?.roll ?? job.roll)?.size ?? rollSize ?? maxVoters;
+  const { roll, rollBeginsEmpty, rollSize, maxVoters } = job.requested.spec;
+  return (job.final?.roll ?? job.roll)?.size ?? (roll || rollBeginsEmpty ? 0 : (rollSize ?? maxVoters));
 }

@@ -2,7 +2,7 @@
 
 import { boundsOf, shapeOf } from "./crypto/question.js";
 import { outcomeOf } from "./outcome.js";
-import { questionsOf, rollSizeOf } from "./records.js";
+import { groupNamesOf, questionsOf, rollSizeOf } from "./records.js";
 import { shutOutOf } from "./seal.js";
 
 /** What the signed log alone does not show of a result. */
@@ -18,7 +18,7 @@ export function resultOf(job) {
   const nextBlock = (weight) => questionsOf(spec).map((question) => layOut(question, rest.splice(0, boundsOf(shapeOf(question)).length), weight));
   const weight = Number(turnout.weight ?? 0);
   const questions = nextBlock(weight);
-  const groups = spec.groups?.map((group, i) => {
+  const groups = groupNamesOf(spec).map((group, i) => {
     const summary = { group, ballots: turnout.groups[i], weight: Number(turnout.groupWeights[i]), withheld: withheld.includes(i) };
     const own = nextBlock(summary.weight);
     return summary.withheld ? summary : { ...summary, questions: own };
@@ -31,11 +31,18 @@ export function resultOf(job) {
     ballots: turnout.ballots ?? 0,
     weight,
     questions,
-    ...(groups && { groups }),
+    ...(groups.length > 0 && { groups }),
     trusted,
     signers: signersOf(job),
     ...(signs && { shut_out: signs }),
+    ...(wasFull(job) && { full: true }),
   };
+}
+
+/** Whether a poll of version 3 ended with no room for some on its roll. */
+function wasFull(job) {
+  const { requested: { spec }, final: { turnout: { ballots = 0, weight = 0 } = {} } } = job;
+  return spec.version && ballots < rollSizeOf(job) && (ballots >= spec.maxVoters || Number(weight) >= Number(spec.maxWeight));
 }
 
 function layOut(question, counts, weight) {

@@ -30,6 +30,7 @@ const methods = {
   shutOut: ({ job, notes }) => shutOutSentences(shutOutOf({ ...job, notes })),
   ballot({ spec, id, members, key, pass, answers, seed }) {
     const job = {
+      version: 2,
       profile: "toy",
       network: fromBase64(id),
       id: fromBase64(id),

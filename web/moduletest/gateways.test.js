@@ -8,7 +8,7 @@ import { after, test } from "node:test";
 import { encode } from "../module/log/encode.js";
 import { cast } from "../module/net/cast.js";
 import { Link } from "../module/net/gateways.js";
-import { orderOf } from "../module/net/policy.js";
+import { orderOf } from "../module/net/order.js";
 import { read } from "../module/net/read.js";
 import { connect } from "../module/quorumglass.js";
 import { Refusal } from "../module/refusal.js";

@@ -2,12 +2,14 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { toHex } from "../module/bytes.js";
-import { digestOf } from "../module/crypto/ballot.js";
+import { digestOf, stubOf } from "../module/crypto/ballot.js";
 import { isLegal } from "../module/crypto/question.js";
-import { orderOf, Policy, stripeOf } from "../module/net/policy.js";
+import { Policy as Policy3 } from "../module/net/delivery/policy.js";
+import { orderOf, stripeOf } from "../module/net/order.js";
+import { Policy } from "../module/net/policy.js";
 import { multiply, pack, q, reduce, unpack, vector } from "../module/prover/field.js";
 import { makeBallot } from "../module/prover/vote.js";
-import { vectors } from "./vectors.js";
+import { vectors, vectors3 } from "./vectors.js";
 
 test("ballots with fixed randomness are Go's, byte for byte", () => {
   assert.ok(vectors.length > 0);
@@ -16,6 +18,15 @@ test("ballots with fixed randomness are Go's, byte for byte", () => {
     assert.equal(toHex(digestOf(ballot)), digest, name);
   }
 });
+
+for (const { name, order, ballot, ballot_digest: digest, stub } of vectors3) {
+  test(`version 3's ballot ${name} and its stub are Go's, byte for byte`, () => {
+    assert.ok(order.job.questions.every((question, i) => isLegal(question, order.answers[i])));
+    assert.equal(toHex(digestOf(ballot)), digest);
+    assert.equal(toHex(stubOf(ballot)), stub);
+    assert.ok(Buffer.from(makeBallot(order)).equals(ballot));
+  });
+}
 
 test("an answer with a hole in it is not taken for the least value", () => {
   const [question, answer] = [{ kind: "number", options: 2, min: 3, max: 9 }, []];
@@ -69,6 +80,23 @@ test("the policy does what Go's does", () => {
       );
       assert.deepEqual(knocked, knocks, `${name}, at ${at}`);
       assert.equal(refusal?.isLone ?? false, lone, name);
+    }
+  }
+});
+
+test("edition 3's policy does what Go's does", () => {
+  const stories = JSON.parse(readFileSync(new URL("../../internal/net/casting/testdata/vectors.json", import.meta.url)));
+  assert.ok(stories.length > 0);
+  for (const { name, order, closes = 0, roundTrip = 0, upload = 0, turns } of stories) {
+    const policy = new Policy3(order, { closes, roundTrip, upload });
+    for (const { at = 0, event, gateway = 0, stub = false, reason, ticket, stubs = [], uploads = [], movedOn = false, wake = 0, verdict = false, lone = false } of turns) {
+      if (event === "receipt") break;
+      if (event) policy[event]({ gateway, isStub: stub }, at, reason);
+      if (ticket) policy.ticketed();
+      const step = policy.step(at);
+      const sends = [...stubs.map((gateway) => ({ gateway, isStub: true })), ...uploads.map((gateway) => ({ gateway, isStub: false }))];
+      if (verdict) assert.deepEqual([step.isDone, step.refusal?.reason ?? "AllLied", step.refusal?.isLone ?? false], [true, verdict, lone], name);
+      else assert.deepEqual(step, { isDone: false, sends, hasMovedOn: movedOn, wake }, `${name}, at ${at}`);
     }
   }
 });

@@ -1,61 +1,83 @@
-// The layout of passes and ballots, which is all that is needed of a ballot once it is made.
+// Reads and hashes a ballot of either version, which is all that is needed of one once it is made.
 
-import { concat, fromBase64, littleEndian, toBase64, utf8, viewOf } from "../bytes.js";
+import { concat, viewOf } from "../bytes.js";
 import { Refusal } from "../refusal.js";
-import { Chain, sha256 } from "./chain.js";
-import { getPublicKey, isSignedBy, sign } from "./signature.js";
+import { sha256 } from "./chain.js";
+import { format2 } from "./format2.js";
+import { format3 } from "./format3.js";
 
-const termsSize = 24;
-const signedSize = termsSize + 32;
-export const credentialSize = signedSize + 64;
-const headerSize = credentialSize + 2;
+/**
+ * @typedef {import("../quorumglass.js").Voter} Voter
+ * @typedef {Voter & {turn: number}} Turn
+ * @typedef {{poll: number, jobDigest: Uint8Array, credential: Uint8Array, turn: number, changeKey?: Uint8Array, parentDigest?: Uint8Array, ciphertextSize: number}} Header
+ *
+ * @typedef {object} Format is all that the versions' passes and ballots differ in.
+ * @property {number} version
+ * @property {typeof import("./chain.js").Chain} Chain
+ * @property {number} termsSize
+ * @property {number} credentialAt
+ * @property {number} headerSize
+ * @property {(bytes: Uint8Array) => Voter} readTerms
+ * @property {(voter: Voter) => Uint8Array} writeTerms
+ * @property {(header: Uint8Array) => Turn} readHeader
+ * @property {(header: Header) => Uint8Array} writeHeader
+ */
+
+/** @type {Record<number, Format>} */
+export const formats = { 2: format2, 3: format3 };
+
+export const keySize = 32;
 export const signatureSize = 64;
+/** That of a stub without its own parent. */
+const parentSize = format3.headerSize + 64 + signatureSize;
 
-/** Reads the terms with which a pass, a credential and a ballot all begin. */
-export function termsOf(bytes) {
-  if (bytes.length < credentialSize) throw new Refusal("Malformed", "this is too short to be a ballot");
-  const view = viewOf(bytes);
-  const long = (at) => Number(view.getBigUint64(at, true));
-  return { poll: long(0), serial: view.getUint32(8, true), group: view.getUint32(12, true), weight: long(16) };
+/** @param {Uint8Array} ballot */
+function formatOf(ballot) {
+  const format = ballot[7] === format3.version ? format3 : format2;
+  if (ballot.length < format.headerSize) throw new Refusal("Malformed", "this is too short to be a ballot");
+  return format;
 }
 
-/** A pass is a credential with the voter's secret in place of the key that follows from it. */
-export function decodePass(text) {
-  if (!/^qg2[\w-]{160}$/.test(text)) throw new Refusal("Malformed", 'a pass is 163 characters that begin with "qg2"');
-  return fromBase64(text.slice(3).replaceAll("-", "+").replaceAll("_", "/"));
+/**
+ * Says whose a ballot claims to be.
+ * @param {Uint8Array} ballot
+ */
+export const termsOf = (ballot) => formatOf(ballot).readHeader(ballot);
+
+/** @param {Uint8Array} ballot */
+export function credentialOf(ballot) {
+  const format = formatOf(ballot);
+  return { format, credential: ballot.subarray(format.credentialAt).subarray(0, format.termsSize + keySize + signatureSize) };
 }
 
-export function openPass(text) {
-  const credential = decodePass(text);
-  const secret = credential.slice(termsSize, signedSize);
-  credential.set(getPublicKey(secret), termsSize);
-  return { credential, secret };
+/**
+ * Returns the header and the two digests that stand for a ballot, and its parent.
+ * @param {Uint8Array} body is all of it but its signature
+ */
+function summarise(body) {
+  const { Chain, headerSize } = formatOf(body);
+  const proofAt = headerSize + viewOf(body).getUint16(headerSize - 2, true);
+  const parentAt = body.length - (termsOf(body).turn > 0 ? parentSize : 0);
+  const summary = [body.subarray(0, headerSize), new Chain("ciphertext", body.subarray(headerSize, proofAt)).digest, sha256(body.subarray(proofAt, parentAt))];
+  return { Chain, summary, parent: body.subarray(parentAt) };
 }
 
-function toBeSigned(networkId, termsAndKey) {
-  return concat(utf8("quorumglass/v2/credential\n"), networkId, termsAndKey);
-}
-
-export function isIssuedBy(registrar, networkId, credential) {
-  return isSignedBy(registrar, toBeSigned(networkId, credential.subarray(0, signedSize)), credential.subarray(signedSize));
-}
-
-/** Makes a key for a voter, and signs for it with the registrar's secret. */
-export function issuePass(registrar, networkId, { poll, serial, group, weight }) {
-  const terms = concat(littleEndian(poll, 8), littleEndian(serial, 4), littleEndian(group, 4), littleEndian(weight, 8));
-  const secret = crypto.getRandomValues(new Uint8Array(32));
-  const signature = sign(toBeSigned(networkId, concat(terms, getPublicKey(secret))), registrar);
-  return `qg2${toBase64(concat(terms, secret, signature)).replaceAll("+", "-").replaceAll("/", "_")}`;
-}
-
-/** Returns a chain over all of a ballot but its signature. */
+/** @param {Uint8Array} body is all of a ballot but its signature */
 export function chainOfBody(body) {
-  if (body.length < headerSize) throw new Refusal("Malformed", "this is too short to be a ballot");
-  const end = headerSize + viewOf(body).getUint16(credentialSize, true);
-  const ciphertext = new Chain("ciphertext", body.subarray(headerSize, end));
-  return new Chain("ballot", body.subarray(0, headerSize), ciphertext.digest, sha256(body.subarray(end)));
+  const { Chain, summary } = summarise(body);
+  return new Chain("ballot", ...summary);
 }
 
+/** @param {Uint8Array} ballot */
 export function digestOf(ballot) {
   return chainOfBody(ballot.subarray(0, -signatureSize)).absorb(sha256(ballot.subarray(-signatureSize))).digest;
+}
+
+/**
+ * @param {Uint8Array} ballot
+ * @param {{asParent?: boolean}} [options] A change's parent lacks its own.
+ */
+export function stubOf(ballot, { asParent } = {}) {
+  const { summary, parent } = summarise(ballot.subarray(0, -signatureSize));
+  return concat(...summary, ...(asParent ? [] : [parent]), ballot.subarray(-signatureSize));
 }

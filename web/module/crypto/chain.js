@@ -15,11 +15,13 @@ export function taggedHash(tag, ...parts) {
 }
 
 export class Chain {
+  static version = 2;
+
   /** The state. It is replaced at each step, and never changed in place. */
   digest = new Uint8Array(32);
 
   constructor(label, ...fields) {
-    this.absorb(`quorumglass/v2/${label}`, ...fields);
+    this.absorb(`quorumglass/v${new.target.version}/${label}`, ...fields);
   }
 
   /** Adds bytes or texts, each as a field of its own. */
@@ -38,4 +40,8 @@ export class Chain {
     this.digest = taggedHash(tags.draw, this.digest);
     return this.digest;
   }
+}
+
+export class Chain3 extends Chain {
+  static version = 3;
 }

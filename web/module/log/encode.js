@@ -1,5 +1,4 @@
 // Undoes decode, in the one encoding that the ledger takes: fields by rising number, and no zeros.
-// No message that is signed has a list of numbers, so this does not pack them.
 
 import { concat, fromBase64, fromHex, utf8 } from "../bytes.js";
 import { enums } from "./schema.js";
@@ -12,6 +11,7 @@ export function encode(message, values) {
   return concat(...fields.flatMap(([number, { name, repeats, type }]) => {
     if (values[name] === undefined) return [];
     const raw = (repeats ? values[name] : [values[name]]).map((value) => rawOf(type, value));
+    if (repeats && typeof raw[0] === "bigint") return [field(number, concat(...raw.map(numberOf)))];
     const isZero = !repeats && !(type in fieldsOf) && (raw[0] === 0n || raw[0].length === 0);
     return isZero ? [] : raw.map((item) => field(number, item));
   }));

@@ -2,17 +2,22 @@
 // Nothing that it says beside a proof is read.
 
 import { equal, fromBase64, fromHex, toBase64, toHex, utf8 } from "../bytes.js";
-import { Chain, sha256 } from "../crypto/chain.js";
+import { Chain, Chain3, sha256 } from "../crypto/chain.js";
 import { jobDigest, keyDigest } from "../crypto/job.js";
 import { kinds, shapeOf } from "../crypto/question.js";
-import { questionsOf } from "../records.js";
+import { isBoxed, questionsOf } from "../records.js";
+import { encode } from "./encode.js";
 import { Log } from "./log.js";
+import { provedRow, sealLacks } from "./rows.js";
 
 /** The milestones that a poll passes unless it fails, and the stage that each begins. */
 const course = { requested: "Drawing", drawn: "KeyGen", keyed: "Voting", sealed: "Decrypting", closed: "Decrypting" };
 
 /** The milestone after which a poll can end in each way. It can be cancelled, or lose its ledger, after any. */
 const endsAfter = { RandomnessTimeout: "requested", NotEnoughOperators: "requested", KeyGenTimeout: "drawn", TooFewBallots: "sealed", CommitteeUnreachable: "sealed", DecryptionTimeout: "closed" };
+
+/** The highest that a pass can have. A voter number is revoked for good by raising it further. */
+const lastGeneration = 2 ** 32 - 2;
 
 export class Evidence {
   #log;
@@ -57,6 +62,7 @@ export class Evidence {
   setting(record, encodedKey) {
     const { requested: { spec, digest }, drawn, keyed } = record;
     const job = {
+      version: spec.version ?? 2,
       profile: this.genesis.profile,
       network: fromHex(this.id),
       id: fromBase64(digest),
@@ -66,6 +72,7 @@ export class Evidence {
       maxWeight: Number(spec.maxWeight),
       groups: spec.groups?.length ?? 0,
       questions: questionsOf(spec).map(shapeOf),
+      ...(spec.version && termsOfJob(record.id, spec)),
     };
     const key = fromBase64(encodedKey);
     if (!equal(jobDigest(job), fromBase64(drawn.jobDigest))) throw new Error(`poll ${record.id} does not match its digest`);
@@ -73,32 +80,70 @@ export class Evidence {
     return { job, key };
   }
 
-  /** Whether an answer to GetFates proves that a serial was revoked. */
-  revokes(id, serial, { proof }) {
-    return this.#log.events(proof ?? {}).some(({ job, revoked }) => Number(job) === id && revoked?.serials?.includes(serial));
+  /** Whether an answer to GetFates proves that a pass was revoked before its poll's seal. With no generation, that must hold for all of its serial's. */
+  revokes({ poll, roll = poll, serial, generation = lastGeneration }, { proof }) {
+    const events = proof?.leaves ? this.#log.events(proof) : [];
+    const sealedAt = events.find(({ job, sealed }) => Number(job) === poll && sealed)?.index ?? Infinity;
+    const raises = (raised) => (raised.serial ?? 0) === serial && raised.generation > generation;
+    return events.some(({ index, job, revoked, rollChanged }) =>
+      (Number(job) === poll && revoked?.serials?.includes(serial)) || (Number(rollChanged?.roll) === roll && index < sealedAt && rollChanged.generations?.some(raises)));
   }
 
-  /** Whether an answer to GetFates proves that a poll takes no more ballots, and has counted none of a serial. */
-  endsWithout(id, serial, { proof, serials }) {
-    const events = proof?.leaves ? this.#log.events(proof).filter(({ job }) => Number(job) === id) : [];
+  /** Whether an answer to GetFates proves that a poll takes no more ballots, and never took this turn of a serial. */
+  endsWithout({ poll, serial, turn = 0 }, { proof, serials, turns = [] }) {
+    const events = proof?.leaves ? this.#log.events(proof).filter(({ job }) => Number(job) === poll) : [];
     const { sealed } = events.find((event) => event.sealed) ?? {};
     if (!sealed) return events.some(({ final }) => final && !final.turnout?.ballots);
+    // The proof is of the first turn that was not taken, which may be an earlier one.
+    if (sealed.turnsRoot) return [...Array(turn + 1).keys()].some((earlier) => sealLacks(sealed, turns[0] ?? {}, serial, earlier));
     const counted = fromBase64(serials);
     return equal(sha256(counted), fromBase64(sealed.serialsHash)) && ((counted[serial >>> 3] >> (serial & 7)) & 1) === 0;
   }
 
+  /**
+   * Reads an answer to GetFates for one ballot of edition 3. It proves "revoked" or "ended", or decides
+   * nothing. "taken" is only the gateway's word that the turn has a receipt, which is then to be asked for.
+   */
+  fate(voter, fates) {
+    const { poll, roll = poll, turn } = voter;
+    const hasEnded = this.endsWithout(voter, fates);
+    const isInBatch = () => turn === 0 && fates.proof?.leaves && this.#log.events(fates.proof).some(({ batch }) => batch);
+    if (!hasEnded && (fates.rows?.some(({ row }) => (row.turn ?? 0) >= turn) || isInBatch())) return "taken";
+    // A standing roll can revoke a pass that has voted, and only the seal shows that no row is left out.
+    if (turn === 0 && (hasEnded || roll === poll) && this.revokes(voter, fates)) return "revoked";
+    return hasEnded ? "ended" : undefined;
+  }
+
   /** Checks that the log counts a receipt's ballot. */
   receipt(receipt) {
-    const { job, serial = 0, ballotDigest, proof = {} } = receipt ?? {};
+    const { job, serial = 0, ballotDigest, proof = {}, row: rowProof } = receipt ?? {};
     const [event, ...others] = this.#log.events(proof);
-    if (others.length > 0 || !event?.batch || event.job !== String(job)) throw new Error(`the receipt does not show a batch of poll ${job}`);
-    const { certificate, skipped = [], number = 0, timeMs } = event.batch;
-    const isIt = (entry) => (entry.serial ?? 0) === serial && entry.ballotDigest === ballotDigest;
-    if (!certificate.entries.some(isIt) || skipped.includes(serial)) throw new Error(`batch ${number} did not count this ballot`);
-    const checkedPart = { job: event.job, serial: serial || undefined, ballotDigest, proof: { checkpoint: proof.checkpoint, leaves: proof.leaves.map(plainLeaf) } };
-    const file = `${JSON.stringify(checkedPart, null, 2)}\n`;
-    return { poll: Number(job), serial, fingerprint: ballotDigest, batch: number, countedMs: Number(timeMs), file };
+    const { row, ...found } = (rowProof ? inRow : inBatch)((others.length === 0 && event) || {}, { job, serial, ballotDigest }, rowProof);
+    const checkedPart = { job: String(job), serial: serial || undefined, ballotDigest, proof: { checkpoint: proof.checkpoint, leaves: proof.leaves.map(plainLeaf) }, row };
+    return { poll: Number(job), serial, fingerprint: ballotDigest, ...found, file: `${JSON.stringify(checkedPart, null, 2)}\n` };
   }
+
+  /** Checks too that it is of a voter's turn. */
+  receiptOf({ poll, serial, turn = 0 }, given) {
+    const receipt = this.receipt(given);
+    if (receipt.poll !== poll || receipt.serial !== serial || (receipt.turn ?? 0) !== turn) throw new Error("the receipt is another voter's");
+    return receipt;
+  }
+}
+
+function inBatch(event, { job, serial, ballotDigest }) {
+  if (!event.batch || event.job !== String(job)) throw new Error(`the receipt does not show a batch of poll ${job}`);
+  const { certificate, skipped = [], number = 0, timeMs } = event.batch;
+  const isIt = (entry) => (entry.serial ?? 0) === serial && entry.ballotDigest === ballotDigest;
+  if (!certificate.entries.some(isIt) || skipped.includes(serial)) throw new Error(`batch ${number} did not count this ballot`);
+  return { batch: number, countedMs: Number(timeMs) };
+}
+
+function inRow(event, { job, serial, ballotDigest }, given) {
+  const proof = provedRow(event, given);
+  const { row } = proof;
+  if (row.job !== String(job) || (row.serial ?? 0) !== serial || toHex(fromBase64(row.digest)) !== ballotDigest) throw new Error("the receipt's row is that of another ballot");
+  return { row: proof, batch: 0, turn: row.turn ?? 0, countedMs: Number(event.bundled.timeMs) };
 }
 
 /** Writes a leaf as the API would. A gateway may have spelt it in ways that only JavaScript reads. */
@@ -115,14 +160,16 @@ function canonical(value) {
 }
 
 /** Puts milestones together, if they come in an order that a poll can take with none left out. */
-function assemble(id, events) {
+function assemble(id, all) {
+  const events = all.filter(({ moved, carried }) => !moved && !carried);
   const ends = events.at(-1)?.payment ? ["final", "payment"] : [];
   const passed = Object.keys(course).slice(0, Math.max(1, events.length - ends.length));
   const expected = [...passed, ...ends];
-  const fits = (event, i) => Number(event.job) === id && event[expected[i]] && (i === 0 || event.index > events[i - 1].index);
-  if (events.length !== expected.length || !events.every(fits)) throw new Error(`these are not the milestones of poll ${id}`);
+  const isInOrder = all.every((event, i) => Number(event.job) === id && (i === 0 || event.index > all[i - 1].index));
+  if (!isInOrder || events.length !== expected.length || !events.every((event, i) => event[expected[i]])) throw new Error(`these are not the milestones of poll ${id}`);
 
-  const record = { id, stage: course[passed.at(-1)], ...Object.fromEntries(expected.map((name, i) => [name, events[i][name]])) };
+  const record = { id, leaf: Number(events[0].index), stage: course[passed.at(-1)], ...Object.fromEntries(expected.map((name, i) => [name, events[i][name]])) };
+  addMoves(record, all);
   if (!record.final) return record;
   const { failure } = record.final;
   if (passed.at(-1) !== (failure ? (endsAfter[failure] ?? passed.at(-1)) : "closed")) throw new Error(`a milestone of poll ${id} is missing`);
@@ -130,21 +177,50 @@ function assemble(id, events) {
   return { ...record, stage: failure ? "Failed" : "Complete" };
 }
 
-/** Whether a poll's end shows that it came further than its record does. */
-function lacksMilestone({ requested: { spec }, drawn, sealed, closed, final }) {
-  if (final.batchesSigned && !drawn) return true;
-  if (final.failure !== "LedgerUnavailable") return false;
-  return sealed ? !closed && Number(sealed.timeMs) < Number(spec.closesMs) + Number(spec.decryptWindowMs) : final.turnout?.ballots > 0;
+/** Adds the milestones of edition 3 that have no fixed place. The seal shows whether one was left out. */
+function addMoves(record, events) {
+  let last;
+  record.moves = [];
+  for (const event of events) {
+    const { moved, carried } = event;
+    if (moved && last?.keyed && moved.number === record.moves.length + 1) record.moves.push(moved);
+    else if (carried && (last?.requested ?? last?.drawn ?? last?.keyed) && !isBoxed(record)) record.carried = carried;
+    else if (moved || carried) throw new Error(`event ${event.index} is not the next milestone of poll ${record.id}`);
+    else last = event;
+  }
+  const { sealed, moves } = record;
+  if (sealed && ((sealed.moves ?? 0) !== moves.length || isBoxed(record) !== Boolean(sealed.turnsRoot))) throw new Error(`a milestone of poll ${record.id} is left out`);
 }
 
-function requestDigest(network, id, { timeMs, requester, registryHash, gateways, spec }) {
-  const chain = new Chain("request", network).absorbNumbers(id, timeMs).absorb(fromHex(requester), fromBase64(registryHash));
+/** Whether a poll's end shows that it came further than its record does. */
+function lacksMilestone(record) {
+  const { requested: { spec }, drawn, sealed, closed, final } = record;
+  if (final.batchesSigned && !drawn) return true;
+  if (final.failure !== "LedgerUnavailable") return false;
+  // Before edition 3, a seal is followed by a total unless it came after the last deadline.
+  return sealed ? !isBoxed(record) && !closed && Number(sealed.timeMs) < Number(spec.closesMs) + Number(spec.decryptWindowMs) : final.turnout?.ballots > 0;
+}
+
+/** What version 3 adds to a job. */
+function termsOfJob(poll, { roll = poll, breakdowns = [], usedBreakdowns: uses, groupMinimum, cellMinimum, minBallots, minWeight, unweighted, changes }) {
+  const sizes = breakdowns.map(({ groups }) => groups.length);
+  return { poll, roll: Number(roll), breakdowns: sizes, uses, groupMin: groupMinimum, cellMin: cellMinimum, minBallots, minWeight, ignoresWeights: unweighted, changes };
+}
+
+function requestDigest(network, id, { timeMs, requester, registryHash, gateways, shard, spec }) {
+  const chain = new (spec.version ? Chain3 : Chain)("request", network).absorbNumbers(id, timeMs).absorb(fromHex(requester), fromBase64(registryHash));
+  absorbGateways(chain, gateways);
+  return (spec.version ? chain.absorbNumbers(shard).absorb(encode("JobSpec", spec)) : absorbSpec2(chain, spec)).digest;
+}
+
+function absorbGateways(chain, list = []) {
+  chain.absorbNumbers(list.length);
+  list.forEach(({ key, url = "", address = "" }) => chain.absorb(fromHex(key), url, address));
+}
+
+/** Version 2 takes a spec field by field. */
+function absorbSpec2(chain, spec) {
   const absorbTexts = (texts = []) => chain.absorbNumbers(texts.length).absorb(...texts);
-  const absorbGateways = (list = []) => {
-    chain.absorbNumbers(list.length);
-    list.forEach(({ key, url = "", address = "" }) => chain.absorb(fromHex(key), url, address));
-  };
-  absorbGateways(gateways);
   chain.absorb(spec.title ?? "").absorbNumbers(spec.questions.length);
   for (const { text, description, options, min, max, kind, optional, variance, ties, labels } of questionsOf(spec)) {
     chain.absorb(text, description);
@@ -155,6 +231,6 @@ function requestDigest(network, id, { timeMs, requester, registryHash, gateways,
   chain.absorbNumbers(spec.maxVoters, spec.maxWeight, spec.minBallots, spec.closesMs, spec.keygenWindowMs, spec.decryptWindowMs, spec.fee);
   chain.absorbNumbers(spec.rollSize, spec.minWeight, spec.opensMs);
   absorbTexts(spec.groups).absorbNumbers(spec.groupMinimum);
-  absorbGateways(spec.gateways);
-  return chain.absorb(spec.description ?? "", spec.organiser ?? "", spec.contact ?? "").absorbNumbers(spec.shuffle, spec.unlisted, spec.maxCharge).digest;
+  absorbGateways(chain, spec.gateways);
+  return chain.absorb(spec.description ?? "", spec.organiser ?? "", spec.contact ?? "").absorbNumbers(spec.shuffle, spec.unlisted, spec.maxCharge);
 }

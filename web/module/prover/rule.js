@@ -4,16 +4,31 @@
 // The rule and the vote are written side by side, so that they cannot disagree.
 // The rule does not depend on the answers, and nothing branches on them.
 
-import { mostVotes, noAnswer } from "../crypto/question.js";
-import { vector } from "./field.js";
+import { limitsOf, mostVotes, noAnswer, topPlaces } from "../crypto/question.js";
+import { multiply, reduce, vector } from "./field.js";
 
-const mostBits = 16384;
+/** Each bit is two entries of z. */
+const mostBits = 32768;
 
-/** Returns {bits, trits, counters} for legal answers. A form is {constant, terms: [{bit, times}]}. */
-export function encode(questions, answers) {
+/**
+ * Returns {bits, unknowns, trits, counters, cubes} for legal answers. The unknowns are the bits, and then so many powers
+ * of a ranking. A form is {constant, terms: [{bit, times}]} in those. A cube is two forms, with base³ - base = defect.
+ */
+export function encode(questions, answers, powers = 0) {
   const builder = new Builder();
-  questions.forEach((question, i) => kinds[question.kind](builder, question, answers[i]));
-  return { bits: builder.bits.subarray(0, builder.length), trits: builder.trits, counters: builder.counters };
+  questions.forEach((question, i) => kinds[topPlaces(question) > 0 ? "top" : question.kind](builder, question, answers[i]));
+  const bits = builder.bits.subarray(0, builder.length);
+  const cubes = powers > 0 ? addPowers(builder, powers) : [];
+  return { bits, unknowns: builder.bits.subarray(0, builder.length), trits: builder.trits, counters: builder.counters, cubes };
+}
+
+export function valuesOf(forms, unknowns) {
+  const values = vector(forms.length);
+  for (let i = 0; i < forms.length; i++) {
+    values[i] = reduce(forms[i].constant);
+    for (const { bit, times } of forms[i].terms) values[i] = reduce(values[i] + multiply(unknowns[bit], reduce(times)));
+  }
+  return values;
 }
 
 // Every value here is a small integer to the engine, and differences fit 32 bits.
@@ -39,6 +54,8 @@ class Builder {
   length = 0;
   trits = [];
   counters = [];
+  /** The form of a transferable vote, which has a digit for each place. */
+  ranking;
 
   bit(value) {
     this.bits[this.length] = value;
@@ -67,15 +84,23 @@ class Builder {
     this.trits.push(plus(form, 1, constant(1 - value)), plus(form, 1, constant(-1 - value)));
   }
 
-  /** Adds a slack that tops the form, which has this value, up to most. */
-  requireBetween(form, value, least, most) {
-    this.requireEqual(plus(form, 1, this.number(most - value, most - least)), most);
+  /** Adds a slack that tops the form, which has this value, up to most. If the voter abstains, that is up to 0. */
+  requireBetween(form, value, least, most, answered = constant(1), isAnswered = 1) {
+    this.requireEqual(total([form, this.number((-isAnswered & most) - value, most - least), scaled(-most, answered)]), 0);
   }
 }
 
-function pick(builder, { options, min, max }, picks) {
-  const isPicked = (option) => picks.reduce((found, picked) => found | equal(picked, option), 0);
-  builder.requireBetween(total(range(options).map((option) => builder.count(builder.bit(isPicked(option))))), picks.length, min, max);
+function pick(builder, question, picks) {
+  const picked = range(question.options).map((option) => picks.reduce((found, given) => found | equal(given, option), 0));
+  const bits = picked.map((value) => builder.count(builder.bit(value)));
+  const isAnswered = question.optional ? less(0, picks.length) : 1;
+  const answered = question.optional ? builder.count(builder.bit(isAnswered)) : constant(1);
+  for (const { options, costs, least, most } of limitsOf(question)) {
+    const costOf = (option) => costs?.[option] ?? 1;
+    const spent = options.reduce((sum, option) => sum + (-picked[option] & costOf(option)), 0);
+    builder.requireBetween(total(options.map((option) => scaled(costOf(option), bits[option]))), spent, least, most, answered, isAnswered);
+  }
+  picked.fill(0);
 }
 
 function rating(builder, { min, max, optional }, value) {
@@ -145,6 +170,29 @@ function ranking(builder, { kind, options, ties }, answer) {
   if (kind === "borda") beats.forEach((row) => builder.count(total(row)));
 }
 
+/** Adds a bit for each place and option. */
+function top(builder, question, answer) {
+  const { options, min, points } = question;
+  const bits = range(topPlaces(question)).map((place) => answer.map((given) => builder.bit(equal(given, place + 1))));
+  const ofOption = range(options).map((option) => bits.map((row) => row[option]));
+  const filled = bits.map(total);
+  ofOption.forEach((column) => builder.requireBit(total(column)));
+  filled.forEach((form, place) => builder.requireBit(plus(filled[place - 1] ?? constant(1), -1, form)));
+  if (min > 0) builder.requireEqual(filled[min - 1], 1);
+  if (question.kind === "stv") builder.ranking = bits.reduceRight((rest, row) => plus(total(row.map((bit, option) => scaled(option + 1, bit))), options + 1, rest), constant(0));
+  else ofOption.forEach((column) => builder.count(total(column.map((bit, place) => scaled(points[place], bit)))));
+}
+
+/** Counts the first powers of the ranking, and returns the cubes that fix each from those before it. */
+function addPowers(builder, count) {
+  const [first, [value]] = [builder.length, valuesOf([builder.ranking], builder.bits)];
+  const powers = [constant(1), ...range(count).map((i) => builder.count(builder.bit(i === 0 ? value : reduce(multiply(builder.bits[first + i - 1], value)))))];
+  builder.requireEqual(plus(powers[1], -1, builder.ranking), 0);
+  const mix = (from, ...multiples) => total(multiples.map((times, i) => scaled(times, powers[from + i])));
+  const cube = (i, a, b) => ({ base: mix(i, a, b), defect: plus(mix(3 * i, a ** 3, 3 * a * a * b, 3 * a * b * b, b ** 3), -1, mix(i, a, b)) });
+  return range(count / 3).flatMap((i) => [cube(i, 1, 1), ...(i > 0 ? [cube(i, 1, -1)] : []), cube(i, 0, 1)]);
+}
+
 const eachOption = (add) => (builder, question, values) => values.forEach((value) => add(builder, question, value));
 
-const kinds = { pick, scale: eachOption(rating), number: eachOption(number), budget, quadratic, ranking, borda: ranking };
+const kinds = { pick, scale: eachOption(rating), number: eachOption(number), budget, quadratic, ranking, borda: ranking, top };

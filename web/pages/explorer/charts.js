@@ -102,4 +102,4 @@ function matrix(caption, columns, rows, cell) {
   ));
 }
 
-const kinds = { pick, scale, number: amount, budget, quadratic, ranking, borda: ranking };
+const kinds = { pick, scale, number: amount, budget, quadratic, ranking, borda: ranking, motion: pick };

@@ -27,7 +27,7 @@ function plainly(details) {
       h("li", "The computers that guarded the votes were drawn fairly, by lot."),
       h("li", "They have proved that the encrypted total held exactly these figures."),
     ),
-    h("p", "It does not go through the votes one by one. That each is valid and was added in is those computers' word, which anyone can test with a full audit."),
+    h("p", "It does not go through the votes one by one. That each is valid and was added in is the word of the network's computers, which anyone can test with a full audit."),
     h("details.small", h("summary", "Technical details"), details),
   );
 }
@@ -55,7 +55,8 @@ export async function check(id, shown, endedMs) {
       `Enough replicas of network ${network.id.slice(0, 16)}… have signed a log that holds these figures. The committee was fairly drawn, `,
       "and its proofs show that the figures are the decryption of the total. That does not establish the result. Taken on trust:",
       h("ul", trusted.map((claim) => h("li", claim))),
-      `Members ${proven.signers.map(({ member }) => member).join(", ")} of its committee signed for the ballots. `,
+      proven.signers.length > 0 ? `Members ${proven.signers.map(({ member }) => member).join(", ")} of its committee` : "The keepers' ballot boxes",
+      " signed for the ballots. ",
       `The command “quorumglass audit ${id}” checks all of those.`,
     ];
     const technical = () => notice("good", "The decryption is verified in this browser", text());

@@ -1,5 +1,6 @@
 // A poll's committee: who has answered, and what each was paid.
 
+import { isBoxed } from "../../module/records.js";
 import { h } from "../common/dom.js";
 import { number } from "./format.js";
 import { card, operatorLink, table } from "./parts.js";
@@ -13,7 +14,7 @@ export function committeeCard(job) {
     ["No.", ({ member }) => member, ".id.wide"],
     ["Operator", ({ operator }) => operatorLink(operator)],
     ["Dealing", ({ member }) => answer(job, member, job.dealings, job.drawn, job.keyed)],
-    ["Batches signed", ({ member }) => number(job.batchesSigned?.[member - 1]), ".end.wide"],
+    !isBoxed(job) && ["Batches signed", ({ member }) => number(job.batchesSigned?.[member - 1]), ".end.wide"],
     ["Share", ({ member }) => answer(job, member, job.shares, job.closed, job.shares?.length >= threshold), ".after-number"],
     job.payment && ["Paid", (member) => number(paid(member)), ".end"],
   ];

@@ -19,7 +19,7 @@ const mostLines = 8;
  */
 export function headlineOf({ kind, options, steps, winners }, picks) {
   if (winners) return winners.length > 1 ? { lines: [`A tie: ${winners.join(", ")}`] } : { lines: winners, note: "Ranked first" };
-  if (kind === "pick") return mostPicked(options, picks);
+  if (kind === "pick" || kind === "motion") return mostPicked(options, picks);
   if (kind === "budget") {
     const whole = options.reduce((sum, { total }) => sum + Number(total), 0);
     if (options.length > few) return howMany(options, "got a share");

@@ -1,6 +1,6 @@
 // Pieces that several of the explorer's pages use.
 
-import { nameOf, rollSizeOf } from "../../module/records.js";
+import { closesMsOf, nameOf, rollSizeOf } from "../../module/records.js";
 import { h, quoted } from "../common/dom.js";
 import { number } from "./format.js";
 import { since, until } from "./live.js";
@@ -24,7 +24,7 @@ export function stagePill(job) {
 export function deadlineOf(job) {
   if (job.final) return `Ended ${since(job.final.timeMs)}`;
   const stage = nameOf(job.stage);
-  const isSealing = stage === "Voting" && Number(job.deadlineMs) > Number(job.requested.spec.closesMs);
+  const isSealing = stage === "Voting" && Number(job.deadlineMs) > closesMsOf(job);
   return `${isSealing ? "Closed; seal due" : stages[stage].deadline} ${until(job.deadlineMs)}`;
 }
 

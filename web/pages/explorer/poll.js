@@ -2,7 +2,7 @@
 
 import { fromBase64 } from "../../module/bytes.js";
 import { decode } from "../../module/log/wire.js";
-import { nameOf, questionsOf, rollSizeOf } from "../../module/records.js";
+import { closesMsOf, groupNamesOf, isBoxed, nameOf, questionsOf, rollSizeOf } from "../../module/records.js";
 import { holdsOf, shutOutOf } from "../../module/seal.js";
 import { facts, h, notice, patch, quoted } from "../common/dom.js";
 import { instruction } from "../form/form.js";
@@ -83,7 +83,7 @@ function timeline(job) {
     [job.requested, "Requested", () => `for ${count(spec.rollSize ?? spec.maxVoters, "voter")}`],
     [job.drawn, "Committee drawn", () => took(job.requested, job.drawn), "Draw", "Waiting for randomness"],
     [job.keyed, "Key made", () => took(job.drawn, job.keyed), "Key", answers(job.dealings, "dealing")],
-    [job.closed, "Sealed", () => `with ${count(job.turnout?.ballots, "ballot")}`, "Voting", `until ${date(spec.closesMs)}`],
+    [job.closed, "Sealed", () => `with ${count(job.turnout?.ballots, "ballot")}`, "Voting", `until ${date(closesMsOf(job))}`],
     [published, "Result published", () => took(job.closed, published), "Decryption", answers(job.shares, "share")],
   ];
   const current = steps.findIndex(([milestone]) => !milestone);
@@ -106,14 +106,14 @@ function questionsCard(job) {
 
 function turnoutCard(job) {
   const { turnout: { ballots = 0, weight, batches, groups = [] } = {}, requested: { spec } } = job;
-  const voters = rollSizeOf(job);
+  const [voters, names] = [rollSizeOf(job), groupNamesOf(spec)];
   return card("Turnout", h("span.muted.small", percent(ballots, voters)),
     h("div.stack.tight",
       h("p", h("span.figure", number(ballots)), h("span.muted", ` of ${count(voters, "voter")}`)),
       bar(ballots, voters),
     ),
-    facts(["Total weight", number(weight)], ["Batches", number(batches)], ["Ballots needed to decrypt", number(spec.minBallots)]),
-    spec.groups && h("div", h("h3", "By group"), facts(...spec.groups.map((group, i) => [quoted(group), number(groups[i])]))),
+    facts(["Total weight", number(weight)], !isBoxed(job) && ["Batches", number(batches)], ["Ballots needed to decrypt", number(spec.minBallots)]),
+    names.length > 0 && h("div", h("h3", "By group"), facts(...names.map((group, i) => [quoted(group), number(groups[i])]))),
   );
 }
 

@@ -1,6 +1,6 @@
 // The front page: the polls that are live, and those that have ended.
 
-import { nameOf } from "../../module/records.js";
+import { closesMsOf, nameOf } from "../../module/records.js";
 import { fill, h, patch } from "../common/dom.js";
 import { number } from "./format.js";
 import { ask, keepFresh, listAll, status } from "./live.js";
@@ -30,7 +30,7 @@ export function pollsPage(main) {
   keepFresh(main, 2000, async () => {
     const open = listAll("ListJobs", { openOnly: true, listedOnly: true, brief: true, limit: 500 }, "jobs", "before");
     const [ledger, jobs] = await Promise.all([status(), open, history.refresh()]);
-    live = jobs.sort((a, b) => a.requested.spec.closesMs - b.requested.spec.closesMs || a.id - b.id);
+    live = jobs.sort((a, b) => closesMsOf(a) - closesMsOf(b) || a.id - b.id);
     patch(summary, summaryOf(ledger, live));
     draw();
   });

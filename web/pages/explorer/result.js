@@ -7,7 +7,7 @@ import { check } from "./check.js";
 import { csvOf } from "./csv.js";
 import { number } from "./format.js";
 import { card } from "./parts.js";
-import { shutOutNotice } from "./seal.js";
+import { fullNotice, shutOutNotice } from "./seal.js";
 
 const checking = () => notice("busy", "Checking", "Fetching the proofs.");
 
@@ -30,6 +30,7 @@ export function resultCard(job, view, draw) {
   const shown = result.groups?.[view.group] ?? result;
   return card("Result", actions,
     h("div", { id: "verdict", role: "status" }, view.verdict?.()),
+    fullNotice(result),
     shutOutNotice(result.shut_out, result.questions),
     result.groups && groupChoice(result, view, draw),
     shown.weight !== shown.ballots && !shown.withheld && h("p.muted.small", `Votes are weighted: these ${number(shown.ballots)} ballots weigh ${number(shown.weight)}.`),

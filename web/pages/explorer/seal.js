@@ -1,9 +1,10 @@
 // How a poll's gateways let go of it at the close.
 
+import { closesMsOf, isBoxed } from "../../module/records.js";
 import { holdsOf, shutOutSentences } from "../../module/seal.js";
 import { facts, h, notice, quoted } from "../common/dom.js";
 import { marginOf } from "./charts.js";
-import { count, duration, number } from "./format.js";
+import { count, date, duration, number } from "./format.js";
 import { card, table } from "./parts.js";
 
 const endings = { released: ["good", "Released"], lapsed: ["warn", "Fell silent"], held: ["bad", "Held"] };
@@ -16,21 +17,44 @@ export function shutOutNotice(signs, questions = []) {
   return h("div", { id: "shut-out" }, notice("warn", first, others.join(" "), margins.length > 0 && [" The narrowest margin between two options:", h("ul", margins)]));
 }
 
+export function fullNotice({ full }) {
+  return full && notice("warn", "The poll was full", "It had counted all the voters or weight that it had room for, so any others were turned away.");
+}
+
 export function sealCard(job) {
-  const { sealed, turnout, requested } = job;
-  const ending = (hold) => h(`span.mark.${endings[hold.ending][0]}`, endings[hold.ending][1]);
+  const { sealed, turnout, moves = [], requested: { spec } } = job;
   return card("The seal", sealed.cutShort && h("span.pill.warn", "Cut short"),
+    isBoxed(job) ? troubles(sealed) : holds(job),
+    facts(
+      moves.length > 0 && ["The close was moved", `from ${date(spec.closesMs)} to ${date(closesMsOf(job))}`],
+      ["Sealed", sealed.timeMs < closesMsOf(job) ? "before the close" : `${duration(sealed.timeMs - closesMsOf(job))} after the close`],
+      ["Counted after the close", count(turnout?.afterClose, "ballot")],
+    ),
+  );
+}
+
+function troubles(sealed) {
+  const inWords = ({ absent, unreachable, givenUp, awaited }) =>
+    [absent && "Stopped near the close", unreachable && "Could not be reached", givenUp && `Gave up ${count(givenUp, "voter")}`, awaited && `Still awaited ${count(awaited, "voter")}`];
+  return [
+    h("p.muted.small", "A ballot that reached a gateway before the close can still be counted after it. So the poll is sealed only when no running gateway awaits a voter, or time runs out."),
+    table("Gateways that had trouble", [
+      ["Gateway", ({ url }) => h("code", quoted(url))],
+      ["Its trouble", (trouble) => inWords(trouble).map((words) => words && h("div", h("span.mark.warn", words)))],
+    ], sealed.troubles ?? [], "No gateway had trouble at the close."),
+  ];
+}
+
+function holds(job) {
+  const ending = (hold) => h(`span.mark.${endings[hold.ending][0]}`, endings[hold.ending][1]);
+  return [
     h("p.muted.small", "Whoever is in line at the close is counted. So the poll is sealed only when each gateway has released it or fallen silent, or time runs out. In an overload a gateway may release it with voters in line, to keep time for the tally."),
     table("Gateways", [
       ["Gateway", ({ url }) => h("code", quoted(url))],
       ["Its hold", ending],
       ["Left out", leftOut, ".end"],
     ], holdsOf(job), "The poll had no gateway."),
-    facts(
-      ["Sealed", `${duration(sealed.timeMs - requested.spec.closesMs)} after the close`],
-      ["Counted after the close", count(turnout?.afterClose, "ballot")],
-    ),
-  );
+  ];
 }
 
 function leftOut({ release, leftInLine }) {

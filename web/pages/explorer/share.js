@@ -1,6 +1,6 @@
 // A poll's page for its voters and the public: the answer, and nothing of the machinery.
 
-import { nameOf, rollSizeOf } from "../../module/records.js";
+import { closesMsOf, nameOf, rollSizeOf } from "../../module/records.js";
 import { resultOf } from "../../module/result.js";
 import { h, notice, patch, quoted } from "../common/dom.js";
 import { answersCard, breakdown } from "./answers.js";
@@ -26,12 +26,12 @@ export function sharePage(main, id) {
 }
 
 function shareView(job, view, draw) {
-  const { title, organiser, closesMs } = job.requested.spec;
+  const [{ title, organiser }, closesMs] = [job.requested.spec, closesMsOf(job)];
   const revoked = job.roll?.revoked;
   return [
     h("div.heading",
       h("h1", quoted(titleOf(job.id, title))),
-      h("p.muted", organiser && [quoted(organiser), " · "], `${job.sealed || job.final?.timeMs >= Number(closesMs) ? "Closed" : "Closes"} ${date(closesMs)}`)),
+      h("p.muted", organiser && [quoted(organiser), " · "], `${job.sealed || job.final?.timeMs >= closesMs ? "Closed" : "Closes"} ${date(closesMs)}`)),
     outcome(job, view, draw),
     h("p.muted.small", revoked && `The organiser revoked ${count(revoked, "link")} before use. `, h("a", { href: `/polls/${Number(job.id)}` }, "The poll's technical record")),
   ];

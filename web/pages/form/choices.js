@@ -4,19 +4,16 @@ import { noAnswer } from "../../module/crypto/question.js";
 import { h, quoted } from "../common/dom.js";
 import { say, sayNumber } from "../common/say.js";
 import { number } from "./amounts.js";
+import { complaintAbout, demandsOf, noteOn } from "./limits.js";
 import { blankValues, valueLines, valuesInRange } from "./values.js";
 
 export const pick = {
-  instruction({ options, min, max }) {
-    if (max === 1) return say(min === 1 ? "pick.one" : "pick.oneOrNone");
-    if (min === max) return say("pick.exactly", { max });
-    if (max === options.length) return say(min === 0 ? "pick.any" : "pick.atLeast", { min });
-    return say(min === 0 ? "pick.upTo" : "pick.between", { min, max });
-  },
+  instruction: demandsOf,
 
   blank: () => ({ picked: [] }),
 
-  controls({ options, min, max }, entry, name, changed) {
+  controls(question, entry, name, changed) {
+    const { options, min, max, optional } = question;
     const type = max === 1 ? "radio" : "checkbox";
     const onchange = () => {
       entry.picked = [...list.querySelectorAll(":checked")].map((input) => Number(input.value));
@@ -24,20 +21,16 @@ export const pick = {
     };
     const option = (value, label) => h("label.option", h("input", { type, name, value, checked: entry.picked.includes(value) }), label);
     const list = h("div.stack.tight", { onchange },
-      entry.order.map((i) => option(i, quoted(options[i]))),
+      entry.order.map((i) => option(i, h("span", quoted(options[i]), noteOn(question, i)))),
       // A radio button cannot be unticked.
-      type === "radio" && min === 0 && option(noAnswer, h("span.muted", say("pick.blank"))),
+      type === "radio" && (min === 0 || optional) && option(noAnswer, h("span.muted", say("pick.blank"))),
     );
     return list;
   },
 
   answer: (_, { picked }) => picked.filter((option) => option !== noAnswer).sort((a, b) => a - b),
 
-  complaint(question, entry) {
-    const [given, { min, max }] = [pick.answer(question, entry).length, question];
-    if (given > max) return { text: say("pick.tooMany", { given, max }), isUrgent: true };
-    return given < min && { text: given === 0 ? say("form.unanswered") : say("pick.tooFew", { min }) };
-  },
+  complaint: (question, entry) => complaintAbout(question, pick.answer(question, entry)),
 
   lines: ({ options }, picked) => (picked.length > 0 ? picked.map((i) => h("b", quoted(options[i]))) : [say("pick.leftBlank")]),
 };

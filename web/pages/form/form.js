@@ -15,7 +15,7 @@ import { ranking } from "./ranking.js";
  * controls(question, entry, name, changed); answer(question, entry); lines(question, answer), which
  * repeats that in words; and complaint(question, entry), which is {text, isUrgent} or nothing.
  */
-const kinds = { pick, scale, number, budget, quadratic, ranking, borda: ranking };
+const kinds = { pick, scale, number, budget, quadratic, ranking, borda: ranking, stv: ranking, motion: pick };
 
 export function instruction(question) {
   return kinds[question.kind].instruction(question);

@@ -1,12 +1,16 @@
 // A ranking, made with buttons alone, so that a finger, a keyboard and a screen reader all do the same thing.
 // An entry lists the ranked options from the top, and says of each place in that list whether it ties with the one above.
 
-import { noAnswer } from "../../module/crypto/question.js";
+import { noAnswer, topPlaces } from "../../module/crypto/question.js";
 import { fill, h, quoted } from "../common/dom.js";
 import { say, sayNumber } from "../common/say.js";
 
 export const ranking = {
-  instruction: ({ ties }) => say(ties ? "ranking.some" : "ranking.all"),
+  instruction(question) {
+    const [{ min, ties }, max] = [question, topPlaces(question)];
+    if (max === 0) return say(ties ? "ranking.some" : "ranking.all");
+    return `${say(min === max ? "pick.exactly" : min === 0 ? "pick.upTo" : "pick.between", { min, max })} ${say("ranking.top")}`;
+  },
 
   blank: () => ({ ranked: [], tied: [] }),
 
@@ -18,7 +22,9 @@ export const ranking = {
     return places;
   },
 
-  complaint({ options, ties }, { ranked }) {
+  complaint(question, { ranked }) {
+    const [{ options, min, ties }, given, max] = [question, ranked.length, topPlaces(question)];
+    if (max > 0) return given > max ? { text: say("pick.tooMany", { given, max }), isUrgent: true } : given < min && { text: say("pick.tooFew", { min }) };
     const missing = options.length - ranked.length;
     return !ties && missing > 0 && { text: say("ranking.missing", { missing }) };
   },

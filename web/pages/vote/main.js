@@ -25,7 +25,7 @@ async function start() {
   history.replaceState(history.state, "", address);
   // The tab's pass may be for another voter than the one being looked up.
   const isHolder = holder && addressOf(holder) === address;
-  await new Booth(network, voter ?? holder, isHolder ? pass : null).enter();
+  await new Booth(network, isHolder ? holder : voter, isHolder ? pass : null).enter();
 }
 
 function holderOf(pass) {

@@ -56,7 +56,7 @@ export function questions(poll, voter, draft, { onChange, onSubmit }) {
       facts(
         ...organiserOf(poll),
         poll.closesMs > 0 && [say("poll.closes"), sayDate(poll.closesMs)],
-        poll.groups.length > 0 && [say("poll.group"), quoted(poll.groups[voter.group])],
+        poll.groups.length > 0 && [say("poll.group"), poll.groupsOf(voter).map((group, i) => [i > 0 && " · ", quoted(group)])],
         voter.weight > 1 && [say("poll.weight"), say("poll.weight.value", voter)],
       ),
       poll.opensMs > Date.now() && notice("warn", say("refused.TooEarly"), say("poll.opens", { date: sayDate(poll.opensMs) })),

@@ -1,0 +1,201 @@
+// Sees one ballot through to its receipt from edition 3 on, as the policy says. The log outweighs any gateway's word.
+
+import { stubOf, termsOf } from "../../crypto/ballot.js";
+import { asItsFault, asLoneWord, checked, isRetryable, provedRefusal, Refusal } from "../../refusal.js";
+import { drive } from "../drive.js";
+import { call, pause, sendBallot, within } from "../gateways.js";
+import { orderOf } from "../order.js";
+import { Policy } from "./policy.js";
+import { Tickets } from "./tickets.js";
+
+/**
+ * @typedef {import("../../quorumglass.js").Receipt} Receipt
+ * @typedef {import("../../quorumglass.js").Casting} Options
+ * @typedef {import("./policy.js").Name} Name
+ * @typedef {(method: string, request: object) => Promise<any>} Call
+ * @typedef {(ask: (call: Call) => Promise<any>, options: {signal?: AbortSignal}) => Promise<any>} Read asks one gateway after another.
+ * @typedef {{gateways: string[], stripe: number, leaf: number, spec: import("../../log/rows.js").Message}} Route is as the poll's request has it.
+ * @typedef {{evidence: import("../../log/evidence.js").Evidence, link: import("../gateways.js").Link, listing: import("./listing.js").Listing, read: Read}} Network
+ * @typedef {Receipt | "revoked" | "ended"} Fate is which ballot took a voter's turn, or why theirs never can.
+ * @typedef {{fate?: Fate, verdict?: import("./policy.js").Verdict}} Ending
+ * @typedef {(event: (now: number) => void) => void} Report
+ * @typedef {{start(name: string, attempt: (signal: AbortSignal, report: Report) => Promise<void>): void, resolve(ending: Ending): void}} Driver
+ */
+
+/** The time between two questions to a gateway that has refused, at first and at most. */
+const [leastProofGapMs, longestProofGapMs] = [1000, 300_000];
+/** How long the first of them waits, for a reason that the log cannot show. */
+const verdictWaitMs = 5000;
+/** How long a verdict that is in doubt waits for any gateway's proof. */
+const lastProofWaitMs = 20_000;
+
+/** @param {string} reason */
+const canLogShow = (reason) => ["AlreadyVoted", "Revoked", "TooLate", "NotCounted"].includes(reason);
+
+/**
+ * Returns a checked receipt for the ballot's turn, which may be another ballot's.
+ * @param {Uint8Array} ballot
+ * @param {Route} route
+ * @param {Network} network
+ * @param {Options} [options]
+ */
+export async function deliver(ballot, route, network, options = {}) {
+  const parcel = { ballot, stub: stubOf(ballot), voter: termsOf(ballot), tickets: new Tickets(options.tickets) };
+  for (;;) {
+    const receipt = await new Delivery(parcel, route, network, options).run();
+    if (receipt) return receipt;
+  }
+}
+
+/** One ballot on its way to one list of gateways. */
+class Delivery {
+  #parcel;
+  #route;
+  #network;
+  #options;
+  #urls;
+  #policy;
+  /** @type {Map<number, Refusal>} Each gateway's lasting one. */
+  #refusals = new Map();
+  /** @type {Refusal | undefined} */
+  #lastError;
+  #isRetrying = false;
+
+  /**
+   * @param {{ballot: Uint8Array, stub: Uint8Array, voter: import("../../crypto/ballot.js").Turn, tickets: Tickets}} parcel
+   * @param {Route} route
+   * @param {Network} network
+   * @param {Options} options
+   */
+  constructor(parcel, route, network, options) {
+    this.#parcel = parcel;
+    this.#route = route;
+    this.#network = network;
+    this.#options = options;
+    this.#urls = network.listing.urlsOf(route);
+    const closes = Math.round(performance.now()) + Number(route.spec.earliestCloseMs ?? route.spec.closesMs) - Date.now();
+    const order = orderOf(parcel.voter.poll, parcel.voter.serial, route.stripe, this.#urls.length);
+    this.#policy = new Policy(order, { closes, roundTrip: network.link.roundTrip, upload: network.link.uploadOf(parcel.ballot.length) });
+  }
+
+  /** Returns nothing if the poll's gateways have changed. The word of one that the keepers have dropped counts for nothing. */
+  async run() {
+    /** @type {Ending} */
+    const { fate, verdict } = await drive((/** @type {number} */ now, /** @type {Driver} */ driver) => this.#step(now, driver), this.#options.signal);
+    if (fate) return this.#outcome(fate);
+    if (!this.#isRerouted()) await this.#network.listing.look(this.#network.read);
+    if (this.#isRerouted()) return undefined;
+    if (!verdict) throw this.#lastError;
+    return this.#weigh(verdict);
+  }
+
+  #isRerouted() {
+    return String(this.#urls) !== String(this.#network.listing.urlsOf(this.#route));
+  }
+
+  /** @type {(now: number, driver: Driver) => number | void} */
+  #step(now, driver) {
+    const step = this.#policy.step(now);
+    if (step.isDone) return driver.resolve({ verdict: step.refusal });
+    if (this.#isRerouted()) return driver.resolve({});
+    if (step.hasMovedOn) {
+      this.#network.listing.look(this.#network.read);
+      if (!this.#isRetrying) this.#options.onProgress?.("retrying");
+      this.#isRetrying = true;
+    }
+    for (const name of step.sends) driver.start(JSON.stringify(name), (signal, report) => this.#send(name, driver, signal, report));
+    return step.wake;
+  }
+
+  /** @type {(name: Name, driver: Driver, signal: AbortSignal, report: Report) => Promise<void>} */
+  async #send(name, driver, signal, report) {
+    const [url, { ballot, stub, voter, tickets }] = [this.#urls[name.gateway], this.#parcel];
+    const onHeld = (ticket = "") => report((now) => {
+      this.#policy.held(name, now);
+      if (!tickets.keep(url, ticket)) return;
+      this.#policy.ticketed();
+      this.#options.onTickets?.(tickets.saved);
+    });
+    const listeners = { onInLine: onHeld, onRenewed: () => onHeld(), onLate: () => report((now) => this.#policy.late(name, now)) };
+    try {
+      const { receipt } = await sendBallot(url, name.isStub ? stub : ballot, { isStub: name.isStub, tickets: tickets.shown, signal, ...listeners });
+      if (receipt) driver.resolve({ fate: checked(() => this.#network.evidence.receiptOf(voter, receipt)) });
+      else report((now) => this.#policy.room(name, now));
+    } catch (error) {
+      report((now) => this.#hear(name, asItsFault(error), now, driver));
+    }
+  }
+
+  /** @type {(name: Name, error: Refusal & {isSilence?: boolean}, now: number, driver: Driver) => void} */
+  #hear(name, error, now, driver) {
+    this.#lastError = error;
+    if (error.reason === "FalseAnswer") return this.#policy.lied(name);
+    if (error.isSilence) return this.#policy.broke(name, now);
+    this.#policy.refused(name, now, error.reason);
+    if (isRetryable(error.reason) || this.#refusals.has(name.gateway)) return;
+    this.#refusals.set(name.gateway, error);
+    driver.start(`proof ${name.gateway}`, (signal) => this.#demandProof(this.#urls[name.gateway], error.reason, driver, signal));
+  }
+
+  /**
+   * The log decides in the end whatever the reason was, while a liar could hold the ballot and put a verdict off for ever.
+   * @type {(url: string, reason: string, driver: Driver, signal: AbortSignal) => Promise<void>}
+   */
+  async #demandProof(url, reason, driver, signal) {
+    if (!canLogShow(reason)) await pause(verdictWaitMs, signal);
+    const options = { signal, link: this.#network.link };
+    for (let gapMs = leastProofGapMs; !signal.aborted; gapMs = Math.min(2 * gapMs, longestProofGapMs)) {
+      const fate = await this.#fateFrom((method, request) => call(url, method, request, options)).catch(() => undefined);
+      if (fate) return driver.resolve({ fate });
+      await pause(gapMs, signal);
+    }
+  }
+
+  /**
+   * Throws NotFound if what a gateway shows decides nothing. A true proof may leave leaves out, so that is only its own no.
+   * @type {(call: Call) => Promise<Fate>}
+   */
+  async #fateFrom(call) {
+    const [{ voter }, { evidence }] = [this.#parcel, this.#network];
+    const fate = await call("GetFates", { job: voter.poll, serials: [voter.serial] }).then(
+      (fates) => checked(() => evidence.fate(voter, fates)),
+      (error) => (error.reason === "Gone" ? "taken" : Promise.reject(error)), // receipts are kept for longer
+    );
+    if (!fate) throw new Refusal("NotFound", `the log that it shows does not decide the fate of voter ${voter.serial}`);
+    if (fate !== "taken") return fate;
+    const { receipt } = await call("GetReceipt", { job: voter.poll, serial: voter.serial, turn: voter.turn });
+    return checked(() => evidence.receiptOf(voter, receipt));
+  }
+
+  /** @param {import("./policy.js").Verdict} verdict */
+  async #weigh({ gateway, reason, isLone }) {
+    const [said, { signal }] = [this.#refusals.get(gateway), this.#options];
+    // It may be this very ballot that has voted, and only a receipt tells.
+    const isDoubted = isLone || reason === "AlreadyVoted";
+    if (isDoubted || reason === "Gone") {
+      const ask = (/** @type {AbortSignal} */ signal) => this.#network.read((call) => this.#fateFrom(call), { signal });
+      const fate = await within(lastProofWaitMs, signal, ask).catch(() => signal?.throwIfAborted());
+      if (fate) return this.#outcome(fate);
+    }
+    if (isDoubted && canLogShow(reason)) throw new Refusal("Unavailable", `what became of the ballot is not known yet: ${this.#urls[gateway]} does not prove what it says (${reason})`);
+    if (isLone) throw Object.assign(asLoneWord(said), { reasons: this.#reasons() });
+    throw reason === "TooLate" ? this.#ended() : said;
+  }
+
+  #reasons() {
+    return [...this.#refusals.values()].map(({ reason }) => reason);
+  }
+
+  /** @param {Fate} fate */
+  #outcome(fate) {
+    if (fate === "revoked") throw provedRefusal("Revoked", "this pass has been revoked");
+    if (fate === "ended") throw this.#ended();
+    return fate;
+  }
+
+  #ended() {
+    const { voter: { poll }, tickets } = this.#parcel;
+    const wasTimely = tickets.shown.length > 0 || this.#reasons().includes("NotCounted");
+    return wasTimely ? new Refusal("NotCounted", `the ballot came in time, but poll ${poll} was sealed without it`) : new Refusal("TooLate", `poll ${poll} has closed`);
+  }
+}

@@ -1,0 +1,64 @@
+// Which gateways a poll has now. From edition 3 they are those of the settings in force, and then its own.
+
+import { checked, Refusal } from "../../refusal.js";
+import { within } from "../gateways.js";
+import { urlsOf } from "../settle.js";
+
+/** @typedef {import("../../log/rows.js").Message} Message */
+
+/** How long a look may take, and serves. Voters in trouble come in crowds. */
+const lookMs = 5000;
+
+/** It needs no witness: a poll goes by proved settings only if they are later than its request, and so than any other list. */
+export class Listing {
+  #evidence;
+  #reachAt;
+  #leaf = -1;
+  /** @type {Message[]} */
+  #gateways = [];
+  #lookedAt = -Infinity;
+  #looked = Promise.resolve();
+
+  /**
+   * @param {import("../../log/evidence.js").Evidence} evidence
+   * @param {Record<string, string>} [reachAt]
+   */
+  constructor(evidence, reachAt) {
+    this.#evidence = evidence;
+    this.#reachAt = reachAt;
+  }
+
+  /**
+   * @param {import("./delivery.js").Route} route
+   * @returns {string[]}
+   */
+  urlsOf({ gateways, leaf, spec }) {
+    if (this.#leaf < leaf) return gateways;
+    /** @type {Message[]} */
+    const all = [...this.#gateways, ...(spec.gateways ?? [])];
+    const distinct = all.filter(({ key }, i) => all.findIndex((other) => other.key === key) === i);
+    return all.length > 0 ? urlsOf({ gateways: distinct }, this.#reachAt) : gateways;
+  }
+
+  /**
+   * Resolves when the listing is as fresh as it can be made.
+   * @param {import("./delivery.js").Read} read
+   */
+  look(read) {
+    if (performance.now() - this.#lookedAt >= lookMs) {
+      this.#lookedAt = performance.now();
+      this.#looked = within(lookMs, undefined, (/** @type {AbortSignal} */ signal) => read((call) => this.#hear(call), { signal })).catch(() => {});
+    }
+    return this.#looked;
+  }
+
+  /** @param {import("./delivery.js").Call} call */
+  async #hear(call) {
+    const response = await call("GetSettings", {});
+    const { gateways } = checked(() => this.#evidence.settings(response));
+    const leaf = response.proof ? Number(response.proof.leaves[0].index ?? 0) : -1;
+    if (leaf > this.#leaf) [this.#leaf, this.#gateways] = [leaf, gateways ?? []];
+    // A read goes on until a second gateway has said the same.
+    throw new Refusal("NotFound", "it shows no later settings");
+  }
+}

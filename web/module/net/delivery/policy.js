@@ -1,0 +1,262 @@
+// Decides where a voter sends a ballot and its stub, and when, from edition 3 on. It has no I/O or
+// clock. "What a voter does" in docs/casting.md specifies it, and the Go client's vectors check it.
+
+import { isRetryable } from "../../refusal.js";
+import { sooner } from "../race.js";
+
+/** Spaces the stubs at one gateway. On a perfect link it is also how long a gateway may be silent. */
+const repeatAfterMs = 1000;
+/** The wait for a receipt doubles, so that a slow network is not sent every ballot many times. */
+const [leastWaitMs, longestWaitMs] = [2000, 16_000];
+/** So long before the close, one gateway stops being enough: there may be no time to try another. */
+const nearMs = 30_000;
+/** Bounds a link's two measures, which a gateway can make worse. */
+const longestDelayMs = 4000;
+/** How many silences it takes to conclude that no answer is coming, and the most that a stub is given. */
+const [lostAfter, mostSilences] = [4, 16];
+
+/**
+ * @typedef {{gateway: number, isStub: boolean}} Name is that of the latest request of its kind at a gateway.
+ * @typedef {{gateway: number, reason: string, isLone?: boolean}} Verdict
+ * @typedef {{isDone: true, refusal?: Verdict} | {isDone: false, sends: Name[], hasMovedOn: boolean, wake: number}} Step
+ */
+
+const newRequest = (isOpen = false, sent = -Infinity) => ({ isOpen, sent, isHeld: false, isLate: false, lacksTicket: false });
+
+/**
+ * Makes one of the two ways to say that the poll was sealed without the ballot.
+ * @param {Verdict} verdict
+ */
+const gistOf = ({ reason }) => (reason === "NotCounted" ? "TooLate" : reason);
+
+class Gateway {
+  upload = newRequest();
+  stub = newRequest();
+  uploads = 0;
+  /** The stubs since it last ended one or held anything. */
+  unanswered = 0;
+  hasRoom = false;
+  /** It has refused for good, or lied. */
+  isOut = false;
+  silentAt = -Infinity;
+  stubAt = -Infinity;
+
+  /** @param {number} now */
+  isAlive(now) {
+    return now < this.silentAt;
+  }
+
+  /** @param {ReturnType<typeof newRequest>} request */
+  end(request) {
+    request.isOpen = false;
+    if (!this.stub.isOpen) [this.unanswered, this.stubAt] = [0, this.stub.sent + repeatAfterMs];
+  }
+}
+
+/** Tell it what comes of each request, and take a step at first, after each such event, and when the last step says. */
+export class Policy {
+  #gateways;
+  #untried;
+  /** @type {number[]} */
+  #tried = [];
+  #delay;
+  #silence;
+  #nearAt;
+  /** @type {Gateway | undefined} The one whose upload is being waited for. */
+  #current;
+  #wait = leastWaitMs;
+  #moveAt = -Infinity;
+  #heardAt = -Infinity;
+  #uploads = 0;
+  /** @type {Verdict[]} */
+  #refusals = [];
+
+  /**
+   * @param {number[]} order has the poll's gateways as this voter tries them
+   * @param {{closes: number, roundTrip: number, upload: number}} times The first is the poll's earliest close.
+   */
+  constructor(order, { closes, roundTrip, upload }) {
+    this.#gateways = order.map(() => new Gateway());
+    this.#untried = [...order];
+    this.#delay = 2 * Math.min(roundTrip, longestDelayMs) + Math.min(upload, longestDelayMs);
+    this.#silence = repeatAfterMs + this.#delay;
+    this.#nearAt = closes - nearMs;
+  }
+
+  /** @param {Name} name */
+  #find(name) {
+    const gateway = this.#gateways[name.gateway];
+    return { gateway, request: name.isStub ? gateway.stub : gateway.upload };
+  }
+
+  /** @type {(name: Name, now: number) => void} */
+  held(name, now) {
+    const { gateway, request } = this.#find(name);
+    if (!request.isOpen) return;
+    [request.isHeld, gateway.hasRoom, gateway.unanswered, this.#heardAt] = [true, false, 0, now];
+    gateway.stubAt = gateway.silentAt = now + this.#silence;
+  }
+
+  /**
+   * The gateway may be lying, or this device's clock may be wrong. Either way a second is needed at once.
+   * @type {(name: Name, now: number) => void}
+   */
+  late(name, now) {
+    const { gateway, request } = this.#find(name);
+    if (!request.isOpen) return;
+    this.held(name, now);
+    [request.isLate, this.#nearAt] = [true, now];
+    if (gateway === this.#current && !name.isStub) this.#current = undefined;
+  }
+
+  ticketed() {
+    for (const { upload, stub } of this.#gateways) upload.lacksTicket = stub.lacksTicket = true;
+  }
+
+  /** @type {(name: Name, now: number) => void} */
+  room(name, now) {
+    const { gateway } = this.#find(name);
+    if (!gateway.stub.isOpen) return;
+    gateway.end(gateway.stub);
+    [gateway.hasRoom, this.#heardAt] = [true, now];
+    gateway.silentAt = now + repeatAfterMs + this.#silence; // it has nothing to answer until the next stub
+  }
+
+  /** @type {(name: Name, now: number) => void} */
+  broke(name, now) {
+    const { gateway, request } = this.#find(name);
+    if (!request.isOpen) return;
+    gateway.end(request);
+    gateway.hasRoom = false;
+    if (!gateway.upload.isOpen) gateway.silentAt = now; // a stub's bad luck is no reason to leave an upload
+  }
+
+  /** @type {(name: Name, now: number, reason: string) => void} */
+  refused(name, now, reason) {
+    if (!this.#find(name).request.isOpen) return;
+    this.#heardAt = now;
+    if (isRetryable(reason)) return this.broke(name, now);
+    this.lied(name);
+    this.#refusals.push({ gateway: name.gateway, reason });
+  }
+
+  /** @param {Name} name */
+  lied({ gateway }) {
+    Object.assign(this.#gateways[gateway], new Gateway(), { isOut: true });
+  }
+
+  /** @type {(now: number) => Step} */
+  step(now) {
+    const uploads = [];
+    if (this.#tried.length === 0) {
+      // The first upload does not ask for room, so the usual ballot takes one request.
+      this.#tryNext(now);
+      uploads.push(this.#upload(this.#tried[0], now));
+      if (now >= this.#nearAt) this.#gateways[this.#tried[0]].stubAt = now;
+    }
+    const hasMovedOn = this.#moveOn(now);
+    const best = this.#best(now);
+    if (best !== undefined && !this.#current) uploads.push(this.#upload(best, now));
+    while (this.#lacksGateways(now) && this.#tryNext(now));
+    const sends = [...this.#stubs(now), ...uploads]; // on a slow link, the small ones must not wait
+    return this.#verdict(now) ?? { isDone: false, sends, hasMovedOn, wake: this.#wake(now) };
+  }
+
+  /**
+   * Stops waiting for a gateway that has failed, fallen silent or had its time, and says whether it did.
+   * @param {number} now
+   */
+  #moveOn(now) {
+    if (now >= this.#moveAt) this.#wait = Math.min(2 * this.#wait, longestWaitMs);
+    else if (!this.#current || (this.#current.upload.isOpen && this.#current.isAlive(now))) return false;
+    [this.#current, this.#moveAt] = [undefined, now + this.#wait + this.#delay];
+    // Gateways that offer room again and again must not keep the voter from the rest.
+    const best = this.#best(now);
+    if (best === undefined || this.#gateways[best].uploads > 0) this.#tryNext(now);
+    return true;
+  }
+
+  /**
+   * Makes a stub due at one more gateway, and says whether it did.
+   * @param {number} now
+   */
+  #tryNext(now) {
+    const next = this.#agreed() ? undefined : this.#untried.shift();
+    if (next === undefined) return false;
+    this.#tried.push(next);
+    this.#heardAt = now;
+    Object.assign(this.#gateways[next], { stubAt: now, silentAt: now + this.#silence });
+    return true;
+  }
+
+  /** @param {number} now */
+  #lacksGateways(now) {
+    return this.#gateways.filter((gateway) => gateway.isAlive(now)).length < (now >= this.#nearAt ? 2 : 1);
+  }
+
+  /** @type {(now: number) => Name[]} */
+  #stubs(now) {
+    const sends = [];
+    for (const number of this.#tried) {
+      const gateway = this.#gateways[number];
+      for (const request of [gateway.upload, gateway.stub]) {
+        if (request.isOpen && request.isLate && request.lacksTicket) [request.isOpen, gateway.stubAt] = [false, now];
+      }
+      if (gateway.isOut || now < gateway.stubAt) continue;
+      // Each stub is given longer than the last, or a slow gateway could never answer one.
+      gateway.unanswered = Math.min(gateway.unanswered + 1, mostSilences);
+      [gateway.stub, gateway.stubAt] = [newRequest(true, now), now + gateway.unanswered * this.#silence];
+      sends.push({ gateway: number, isStub: true });
+    }
+    return sends;
+  }
+
+  /**
+   * Returns the gateway to upload to next.
+   * @type {(now: number) => number | undefined}
+   */
+  #best(now) {
+    // An upload with no answer may still be on its way, sharing a slow link with all the others.
+    const patience = lostAfter * this.#uploads * this.#silence;
+    const ready = this.#tried.filter((number) => {
+      const gateway = this.#gateways[number];
+      const isOnItsWay = gateway.upload.isOpen && !gateway.upload.isHeld && now < gateway.upload.sent + patience;
+      return gateway.hasRoom && gateway.isAlive(now) && !isOnItsWay && !(gateway.uploads > 0 && this.#agreed());
+    });
+    return ready.sort((a, b) => this.#gateways[a].uploads - this.#gateways[b].uploads)[0];
+  }
+
+  /** @type {(number: number, now: number) => Name} */
+  #upload(number, now) {
+    const gateway = Object.assign(this.#gateways[number], { upload: newRequest(true, now), hasRoom: false, silentAt: now + this.#silence, stubAt: now + repeatAfterMs });
+    gateway.uploads++;
+    this.#uploads++;
+    [this.#current, this.#moveAt] = [gateway, now + this.#wait + this.#delay];
+    return { gateway: number, isStub: false };
+  }
+
+  /** @type {(now: number) => Step | undefined} */
+  #verdict(now) {
+    // Even a ballot that two have refused goes to those that await it. They would otherwise hold up the seal.
+    if (this.#current) return undefined;
+    const agreed = this.#agreed();
+    if (agreed) return { isDone: true, refusal: agreed };
+    if (this.#gateways.some(({ isOut }) => !isOut) && now < this.#hopeEnds()) return undefined;
+    const [first] = this.#refusals;
+    return { isDone: true, refusal: first && { ...first, isLone: this.#gateways.length > 1 } };
+  }
+
+  #hopeEnds() {
+    return this.#refusals.length > 0 ? this.#heardAt + lostAfter * this.#silence : Infinity;
+  }
+
+  /** Returns the first refusal that repeats an earlier one. */
+  #agreed() {
+    return this.#refusals.find((later, i) => this.#refusals.slice(0, i).some((earlier) => gistOf(earlier) === gistOf(later)));
+  }
+
+  /** @param {number} now */
+  #wake(now) {
+    return sooner(now, this.#moveAt, this.#nearAt, this.#hopeEnds(), ...this.#gateways.flatMap(({ silentAt, stubAt }) => [silentAt, stubAt]));
+  }
+}

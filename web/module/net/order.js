@@ -1,0 +1,31 @@
+// The order in which a voter tries a poll's gateways: "Which gateway" in docs/casting.md.
+
+/** A stripe of serials brings its gateway so many ballots a second on average, within these sizes. */
+const [stripeRate, leastStripe, mostStripe] = [40, 4096, 65536];
+
+/**
+ * Returns how many consecutive serials of a poll begin at the same gateway.
+ * @param {import("../log/rows.js").Message} requested
+ */
+export function stripeOf({ timeMs, spec }) {
+  const seconds = Math.floor((Number(spec.closesMs) - Math.max(Number(timeMs), Number(spec.opensMs ?? 0))) / 1000);
+  return Math.min(Math.max(stripeRate * seconds, leastStripe), mostStripe);
+}
+
+/**
+ * The gateways are numbered from 0.
+ * @type {(poll: number, serial: number, stripe: number, gateways: number) => number[]}
+ */
+export function orderOf(poll, serial, stripe, gateways) {
+  const first = (poll + Math.floor(serial / stripe)) % gateways;
+  const seed = mix(mix(poll) + serial);
+  const others = Array.from({ length: gateways }, (_, i) => i).filter((gateway) => gateway !== first);
+  return [first, ...others.sort((a, b) => mix(seed + a) - mix(seed + b))];
+}
+
+/** @param {number} x */
+function mix(x) {
+  x = Math.imul(x ^ (x >>> 16), 0x85ebca6b);
+  x = Math.imul(x ^ (x >>> 13), 0xc2b2ae35);
+  return (x ^ (x >>> 16)) >>> 0;
+}
