@@ -217,3 +217,44 @@ func TestThePagesWarnOfMembersThatAreAway(t *testing.T) {
 	o.visit("#/")
 	o.await("main tr", "At risk")
 }
+
+func TestTheConsoleReplacesALinkInEdition3(t *testing.T) {
+	o := newSmallOffice(t, devnet.Config{Edition: 3})
+	box, err := mailbox.Start(func(mailbox.Message) error { return nil })
+	must(t, err)
+	defer box.Close()
+	open := func(address string) *tab {
+		var link string
+		if !eventually(func() bool {
+			for _, m := range box.Messages() {
+				if strings.Contains(m.To, address) {
+					link = m.Link()
+				}
+			}
+			return link != ""
+		}) {
+			t.Fatalf("no link came for %s", address)
+		}
+		return o.browser.incognito(t, "").open(t, phone, link)
+	}
+	o.launchAsItIs()
+	o.fill("mail-from", "polls@example.org", "mail-host", "127.0.0.1", "mail-port", fmt.Sprint(box.Port), "mail-per_minute", "6000", "test-to", "clerk@example.org")
+	o.click("#send-test", "#invite.primary", "#confirm")
+	o.await("#sent", "5 of 5 sent")
+	o.click("#tab-voters", "#voter-1")
+	o.fill("replace-email", "right@example.org")
+	o.inspect("edition3-console-replace")
+	o.click("#replace")
+	o.await("#outcome", "The old link can no longer vote")
+	open(member(1)).awaitRefusal("This link has been withdrawn")
+
+	page := open("right@example.org")
+	page.click(input("q0", 0))
+	fingerprint := page.encrypt()
+	page.cast()
+	page.wantReceipt("counted", fingerprint)
+	o.await("main tr", "right@example.orgVoted")
+	o.click("#tab-turnout")
+	o.await("#turnout", "1 of 5")
+	o.inspect("edition3-console-turnout")
+}

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 )
@@ -22,9 +23,16 @@ func TestModuleInNode(t *testing.T) {
 	if testing.Short() {
 		t.Skip("the race detector has nothing to see in Node")
 	}
+	t.Parallel()
+	for _, edition := range []uint32{2, 3} {
+		t.Run(fmt.Sprint("Edition", edition), func(t *testing.T) { moduleInNode(t, edition) })
+	}
+}
+
+func moduleInNode(t *testing.T, edition uint32) {
 	node := needNode(t)
 	t.Parallel()
-	n := startNetwork(t, "standard", 5, 1)
+	n := startNetworkOf(t, devnet.Config{Edition: edition, Profile: "standard", Ledgers: 3, Gateways: 1, Stakes: devnet.EqualStakes(5)})
 	closed := n.open(t, townMeeting(briefly))
 	n.voteInTownMeeting(t, closed)
 	open := n.open(t, townMeeting(time.Hour))

@@ -80,7 +80,7 @@ func (page *tab) stored() string {
 // counted returns the fingerprint of the ballot that the ledger counted for a pass.
 func (n *network) counted(t testing.TB, pass client.Pass) string {
 	t.Helper()
-	receipt, err := n.client.Receipt(t.Context(), pass.Job, pass.Serial)
+	receipt, err := n.client.Receipt(t.Context(), pass.RollID(), pass.Serial)
 	must(t, err)
 	return hex.EncodeToString(receipt.BallotDigest)
 }

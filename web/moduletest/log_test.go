@@ -157,6 +157,13 @@ func TestSealsReadTheSame(t *testing.T) {
 				notes, encoded = append(notes, note), append(encoded, asJSON(note))
 			}
 		}
+		if random.IntN(2) == 0 { // as in edition 3
+			job.Sealed.Holds = nil
+			for _, g := range job.Requested.Gateways[random.IntN(2):] {
+				signs := 1 + random.Uint32N(15)
+				job.Sealed.Troubles = append(job.Sealed.Troubles, &api.Trouble{Url: g.Url, Absent: signs&1 != 0, Unreachable: signs&2 != 0, GivenUp: signs & 4, Awaited: signs & 8})
+			}
+		}
 		cases, want = append(cases, object{"job": asJSON(job), "notes": encoded}), append(want, seal.Examine(job, notes).Sentences())
 	}
 	for i, got := range ask[[]string](t, "shutOut", cases) {

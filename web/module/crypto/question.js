@@ -9,9 +9,9 @@ export const noAnswer = -1;
 
 /** Takes the words out of a question. A scale or a number with no options asks for one value. */
 export function shapeOf({ kind, options, min, max, optional, variance, ties, points, costs, maxCost, categories }) {
-  const shape = { kind: kind === "motion" ? "pick" : kind, options: Math.max(options.length, 1), min, max, optional, variance, ties, points, maxCost, categories };
   // Costs that limit no ballot only say what can be funded.
-  return maxCost || categories?.some((category) => category.maxCost) ? { ...shape, costs } : shape;
+  const limits = { costs: maxCost || categories?.some((category) => category.maxCost) ? costs : undefined, maxCost, categories };
+  return { kind: kind === "motion" ? "pick" : kind, options: Math.max(options.length, 1), min, max, optional, variance, ties, points, ...limits };
 }
 
 /**
@@ -32,7 +32,8 @@ export function limitsOf({ options, min, max, optional, costs, maxCost, categori
 
 /** Returns what some picks come to under a limit. */
 export function spentOn(limit, picks) {
-  return sum(limit.options.map((option) => picks.includes(option) * (limit.costs?.[option] ?? 1)));
+  const picked = new Set(picks);
+  return sum(limit.options.map((option) => picked.has(option) * (limit.costs?.[option] ?? 1)));
 }
 
 /** How many places a voter may fill with one option each, from the top. It is 0 for any other kind of question. */

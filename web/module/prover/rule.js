@@ -5,7 +5,7 @@
 // The rule does not depend on the answers, and nothing branches on them.
 
 import { limitsOf, mostVotes, noAnswer, topPlaces } from "../crypto/question.js";
-import { multiply, reduce, vector } from "./field.js";
+import { multiply, reduce, vector, wipedLater } from "./field.js";
 
 /** Each bit is two entries of z. */
 const mostBits = 32768;
@@ -91,7 +91,10 @@ class Builder {
 }
 
 function pick(builder, question, picks) {
-  const picked = range(question.options).map((option) => picks.reduce((found, given) => found | equal(given, option), 0));
+  // Without the padding, the time would show how many were picked.
+  const padded = wipedLater(new Int32Array(question.max).fill(noAnswer));
+  padded.set(picks);
+  const picked = range(question.options).map((option) => padded.reduce((found, given) => found | equal(given, option), 0));
   const bits = picked.map((value) => builder.count(builder.bit(value)));
   const isAnswered = question.optional ? less(0, picks.length) : 1;
   const answered = question.optional ? builder.count(builder.bit(isAnswered)) : constant(1);

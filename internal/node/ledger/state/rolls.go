@@ -111,3 +111,14 @@ func (s *State) VoterLeaves(record *api.Job, serial uint32) ([]uint64, error) {
 		return leaves, err
 	})
 }
+
+// WasRaised reports whether a roll has ever raised a voter number's generation.
+func (s *State) WasRaised(roll uint64, serial uint32) (bool, error) {
+	return read(s, func(db pebble.Reader) (raised bool, err error) {
+		err = scanBack(db, generations.at(roll, uint64(serial)), generations.at(roll, uint64(serial)+1), func(_, _ []byte) error {
+			raised = true
+			return errStop
+		})
+		return raised, err
+	})
+}
