@@ -21,7 +21,8 @@ func (g *gateway) newPath(config Config, own transport.Dialer) *casting.Path {
 	return casting.New(g.ctx, casting.Config{
 		Tunables: config.Tunables, Genesis: g.genesis, Network: g.network, Dialer: own, Ledger: g.ledger, Relayed: g.relayed,
 		URL: config.URL, Ballots: config.Line, Promote: g.limits.promote, Answered: g.metrics.answered,
-		Log: g.log, Metrics: prometheus.WrapRegistererWithPrefix(metricsPrefix, config.Metrics),
+		AwaitTurn: func(ctx context.Context) { _ = g.limits.stubs.AwaitTurn(ctx, limit.CallerOf(ctx), 0) }, // a stub counts even if its voter has hung up
+		Log:       g.log, Metrics: prometheus.WrapRegistererWithPrefix(metricsPrefix, config.Metrics),
 	})
 }
 
@@ -45,7 +46,7 @@ var errCannotFollow = errors.New("this gateway cannot follow the log")
 func (g *gateway) routePath(serving context.Context, mux *http.ServeMux) {
 	l := g.limits
 	serve := func(w http.ResponseWriter, r *http.Request, body []byte) { g.path.Serve(serving, w, r, body) }
-	mux.Handle("POST "+rpc.StubPath, l.crossOrigin(l.stubs, limit.Route{MaxBody: ballot.MaxStubSize, Memory: perWaiting - limit.PerRequest, Serve: serve}))
+	mux.Handle("POST "+rpc.StubPath, l.crossOrigin(l.stubs, limit.Route{MaxBody: ballot.MaxStubSize, Memory: perWaiting - limit.PerRequest, Urgent: true, Serve: serve}))
 	upload := l.crossOrigin(l.uploads, limit.Route{MaxBody: maxBallot, Serve: serve})
 	mux.HandleFunc("POST "+rpc.CastPath, func(w http.ResponseWriter, r *http.Request) {
 		watched := *r

@@ -67,7 +67,7 @@ func newLimits(config Config) *limits {
 	l := &limits{
 		header:  config.ClientHeader,
 		uploads: &limit.Allowance{Name: "ballots that are arriving", Memory: whole(256 * mib)},
-		stubs:   &limit.Allowance{Name: "stubs that are arriving", Memory: whole(256 * mib)},
+		stubs:   &limit.Allowance{Name: "stubs that are arriving", Memory: whole(256 * mib), Queue: queue},
 		// They wait just when voters are many, and must not keep those from the page.
 		knocks: &limit.Allowance{Name: "knocks at this gateway", Memory: whole(128 * mib)},
 		// A page's files cost nothing to make, and a carrier's phones all ask from one address.
