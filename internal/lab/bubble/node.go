@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -45,6 +46,7 @@ type Process struct {
 
 	online       context.Context
 	unplug, stop context.CancelFunc
+	severed      sync.Once
 	ended        chan struct{}
 	ready        atomic.Pointer[func() error]
 }
@@ -93,14 +95,16 @@ func (n *Node) Start() {
 			n.network.t.Errorf("%s ended: %v", n.Name, err)
 		}
 		p.sever()
-		n.process.Store(nil)
+		n.process.CompareAndSwap(p, nil)
 	}()
 }
 
 func (p *Process) sever() {
-	p.unplug()
-	p.Host.Reset()
-	p.stop()
+	p.severed.Do(func() {
+		p.unplug()
+		p.Host.Reset()
+		p.stop()
+	})
 }
 
 // Stop asks the node to shut down, and waits until it has.
@@ -116,7 +120,11 @@ func (n *Node) Stop() {
 func (n *Node) Kill() {
 	if p := n.process.Load(); p != nil {
 		p.sever()
-		<-p.ended
+		// A gateway would take 30 s to give up its ballots, and has no files to wait for.
+		if !slices.Contains(n.network.Gateways, n) {
+			<-p.ended
+		}
+		n.process.CompareAndSwap(p, nil)
 	}
 }
 
