@@ -77,6 +77,15 @@ func TestWhenAPollIsSealed(t *testing.T) {
 			w.pass(second, "b")
 			w.must(w.beat("a", 1, &api.Beat_Poll{Job: id, GivenUp: 2}))
 		}, "3s, a gave up 2"},
+		"the keepers remove a gateway that has voters": {func(w *world) {
+			awaiting(w, second)
+			settings := w.state.Settings()
+			settings.Gateways = settings.Gateways[1:]
+			w.must(w.amend(1, settings))
+			w.pass(second, "b")
+			settings.Gateways = w.genesis.Gateways
+			w.must(w.amend(2, settings))
+		}, "2s, a absent"},
 		"a dead proxy": {func(w *world) {
 			w.pass(second, "a")
 			command := w.beat("b", 1)

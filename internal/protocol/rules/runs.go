@@ -126,6 +126,8 @@ func (r *runs) forget(now int64) {
 	}
 }
 
+func (r *runs) remembers(gateway []byte) bool { return r.byGateway[key(gateway)] != nil }
+
 // steadyFor returns for how long a gateway has been live without a break.
 func (r *runs) steadyFor(gateway []byte, now int64) int64 {
 	if record := r.byGateway[key(gateway)]; hasLiveRun(record, now) {

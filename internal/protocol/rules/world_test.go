@@ -359,7 +359,7 @@ func (w *world) submit(command *rulespb.Command, outage time.Duration) rules.Res
 				result.Outcome, result.Err = &api.Outcome{Job: batch.Job}, nil
 			}
 		}
-	} else if archived, ok := errors.AsType[*rules.ArchivedError](result.Err); ok {
+	} else if archived, ok := errors.AsType[*rules.ArchivedError](result.Err); ok && command.GetWrite() != nil {
 		result.Outcome, result.Err = archived.Answer(w.disk.job(archived.Job), command.GetWrite(), w.allRevoked(command.GetWrite().Write.GetRevoke()))
 	}
 	return result
