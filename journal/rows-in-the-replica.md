@@ -28,7 +28,7 @@ The data folder's format is still 2. Version 2.1 reads the edition in the counte
 A command brings a tick with it, and puts off the leader's next idle one. So a replica proposes its gathered beats every 240 ms, just inside the 250 ms between those. Holding beats in the leader's queue
 would be exact, and would have needed a third kind of proposal in the consensus core.
 
-A replica can say that it leads, take beats and drop them. So every fourth beat goes to another. That costs a round a second for each gateway.
+A replica can say that it leads, take beats and drop them. So one beat a second goes to another ([at first](ballot-path-review.md), only those with no news did). That costs a round a second for each gateway.
 On simulated time, three replicas with one gateway logged 88 entries in 10 s, its 40 beats included. An idle ledger logs 40 ticks.
 
 Beats share a command, and a command that is too dense to decode is refused whole. One gateway could so have spoilt the others' beats, with a long list of empty counts. A replica refuses those.

@@ -19,17 +19,15 @@ import (
 	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
-const (
-	// beatLife is for how long a beat is worth sending, and how lately its replica must have been heard.
-	beatLife = time.Second
-	// One beat in so many goes round the replicas. So one that falsely claims to lead, and drops beats, cannot end a run.
-	beatDetour = 4
-)
+// beatLife is for how long a beat is worth sending, and how lately its replica must have been heard.
+const beatLife = time.Second
 
 type intake struct {
 	service  apiconnect.IntakeServiceClient
 	replicas []contact
-	beats    atomic.Uint64
+	// A beat a second goes round the others. So a replica that falsely claims to lead, and drops beats, cannot end a run.
+	detours    atomic.Uint64
+	lastDetour contact
 
 	latestEdition uint32
 }
@@ -72,8 +70,9 @@ func (c *Client) SendBeat(ctx context.Context, beat *api.Beat, news bool) error 
 	ctx, cancel := context.WithTimeout(ctx, beatLife)
 	defer cancel()
 	steps := 0
-	if number, others := c.intake.beats.Add(1), uint64(c.Pool.Len()-1); !news && number%beatDetour == 0 && others > 0 {
-		steps = 1 + int(number/beatDetour%others)
+	if others := uint64(c.Pool.Len() - 1); others > 0 && !c.intake.lastDetour.fresh() {
+		c.intake.lastDetour.note()
+		steps = 1 + int(c.intake.detours.Add(1)%others)
 	}
 	var last error = api.Refuse(api.Reason_REASON_UNAVAILABLE, "no replica took the beat in time")
 	hedge.Run(ctx, hedge.Call[struct{}]{ // its error says less than the last replica's
@@ -82,10 +81,12 @@ func (c *Client) SendBeat(ctx context.Context, beat *api.Beat, news bool) error 
 			return struct{}{}, c.beatThrough(ctx, replica, &api.SubmitBeatRequest{Beat: beat, News: news, LatestEdition: c.intake.latestEdition})
 		},
 		Weigh: func(_ int, _ struct{}, err error) hedge.Verdict {
-			if last = err; api.ReasonOf(err).Retryable() {
+			if last = err; err == nil {
+				return hedge.Done
+			} else if api.ReasonOf(err).Retryable() {
 				return hedge.Retry
 			}
-			return hedge.Done
+			return hedge.Drop // that is only one replica's word
 		},
 	})
 	return last
