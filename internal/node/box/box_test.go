@@ -126,7 +126,7 @@ func TestAGatewayCannotFillTheDisk(t *testing.T) {
 			replica.Kill()
 		}
 		time.Sleep(2 * intake.HeldLife)
-		r.want("REASON_OVERLOADED", 1, next)
+		r.want("[REASON_OVERLOADED]", 1, next)
 
 		written := r.disk(1).Written.Load()
 		r.want("held", 1, hoard)

@@ -84,7 +84,7 @@ func (s *Store) load() (err error) {
 	for _, table := range []byte{tableExpiries, tableBare, tableWhole} {
 		for k := range s.scan(numbered(table), nil) {
 			if e := s.entry(s.db, keyIn(k)); table != tableWhole || !e.wantsBare() { // or it is counted already
-				s.count(e, +1)
+				s.count(keyIn(k), e, +1)
 			}
 		}
 	}

@@ -70,6 +70,7 @@ type state struct {
 	segments    map[uint64]*segment
 	lastSegment uint64
 	untaken     map[Source]int64 // bytes
+	untakenIn   map[uint64]int64 // the same, by poll
 	// missing counts the ballots that are wanted, and overdue those of them that were taken before leaf number mark.
 	missing, overdue int64
 	mark             uint64
@@ -100,7 +101,7 @@ func Open(cfg Config) (*Store, error) {
 func open(cfg Config) (*Store, error) {
 	s := &Store{cfg: cfg}
 	s.life, s.fail = context.WithCancelCause(context.Background())
-	s.state = state{polls: map[uint64]Poll{}, ownGateways: map[string]int{}, segments: map[uint64]*segment{}, untaken: map[Source]int64{}}
+	s.state = state{polls: map[uint64]Poll{}, ownGateways: map[string]int{}, segments: map[uint64]*segment{}, untaken: map[Source]int64{}, untakenIn: map[uint64]int64{}}
 	err := s.openIndex()
 	if err == nil {
 		err = s.recoverSegments()
@@ -165,6 +166,13 @@ func (s *Store) Figures() Figures {
 		f.UntakenBytes += bytes
 	}
 	return f
+}
+
+// UntakenIn returns the bytes of a poll's ballots that no row needs.
+func (s *Store) UntakenIn(job uint64) int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.untakenIn[job]
 }
 
 // Untaken returns the bytes that no row needs of those that a source stored, and of those that all of its kind did.
