@@ -17,3 +17,6 @@ checkpoint until it is barred.
 
 **Test.** `go test ./internal/node/ledger -run 'TestAReplicaOffTheNetworksLog|TestAReplicaWhoseStateIsOutvoted'`, and `TestAReplicaSignsNothingWhileTheNetworkHasSignedWhatItLacks` in `cosign`.
 `TestAReplicaSignsNothingOffItsFloor` had an off-floor replica attest two registrations. It now requires that replica to answer nothing, and the others to take no write.
+
+**In edition 3.** The calls of `IntakeService` are refused at the same door, and an open `FollowLog` ends. But such a replica still told its peers that it kept a total, in a folder that its cure deletes.
+It no longer does: `TestAReplicaThatHasGoneAstrayServesNoIntake`.
