@@ -26,10 +26,14 @@ func (s *State) fireDeadlines() {
 	}
 }
 
-// timeOut blames nobody if outages took more than half of the window, or a late draw did.
+// timeOut blames nobody if outages took more than half of the window, or a late draw did, or the members' call could not be read.
 func (s *State) timeOut(j *openJob, failure api.Failure, absent []uint32) {
-	if from, until := j.window(); 2*j.lostMs > until-from || s.drawnTooLate(j) {
+	from, until := j.window()
+	switch call := s.reachOfCall(j, absent); {
+	case 2*j.lostMs > until-from || s.drawnTooLate(j) || call == callUnread:
 		failure, absent = api.Failure_FAILURE_LEDGER_UNAVAILABLE, nil
+	case call == callUnknown:
+		j.lostMs = until - from // none of it counts toward a miss
 	}
 	s.fail(j, failure, absent)
 }
