@@ -50,6 +50,7 @@ type UnsettledError = inner.UnsettledError
 
 // Settle finds out what became of the Write of an [UnsettledError], and makes it if it still can be
 // made. It may be called at any time, and returns the number of the poll that was made or changed.
+// A cancellation or revocation that has expired stays unsettled if another has done the same.
 func (n *Network) Settle(ctx context.Context, write []byte) (uint64, error) {
 	return n.client().Settle(ctx, write)
 }

@@ -8,7 +8,7 @@
 
 **Fix.** Such a poll gets no quote: it is refused as `InvalidJob`. The command line, the console and Go's `Create` always ask for a quote, and the JavaScript organiser gets its fee from one.
 
-**What is left.** The rules are unchanged, so a request that a program signs with a fee of its own choosing is still taken, as is one that was quoted just before the last gateway was dropped.
+**What is left.** From edition 3 the rules refuse it too. Before that, a request that a program signs with a fee of its own choosing is still taken, as is one that was quoted just before the last gateway was dropped.
 
 **Cost.** None.
 

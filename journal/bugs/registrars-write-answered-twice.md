@@ -1,7 +1,5 @@
 # One revocation or enlargement could get two final answers
 
-**Mended, but for a write that has expired.**
-
 **Showed.** The same bytes were refused with Q signatures as `NotAllowed` or `InvalidJob`, and as `TooLate` once the poll had ended. A revocation that was refused for lack of a spare number was answered as done, once another had withdrawn the same pass.
 No state changed wrongly.
 
@@ -14,10 +12,14 @@ No state changed wrongly.
 From edition 2, a registrar's revocation that is refused as `AlreadyVoted`, for lack of a spare number, or for its repeats goes through the log, and the refusal is remembered until the write expires.
 The voter numbers of an `AlreadyVoted` are not stored, since a thousand would make each answer 4 KB. They are worked out again while the poll is open.
 
-**What is left.** An expired revocation is answered as done if its passes are withdrawn, though it was refused in its time. It then looks just like one that found its work done and was told so, which leaves no leaf.
+**Once it has expired.** An expired revocation was answered as done if its passes were withdrawn, though it was refused in its time. It then looks just like one that found its work done and was told so, which leaves no leaf.
 Only to remember one of the two kinds for good would tell them apart, and nothing bounds how many a registrar sends.
 The same goes for an enlargement, a cancellation or an amendment that was refused as `Expired`, once another write has done the same. The tester of the core showed the last two.
 
+Now, in every edition, such a write is done only if a leaf has its own signature. If another did the work, it gets an `Expired` that nobody signs, which clients take as not known.
+To sign that would be true, and would let a caller stop asking, but a write that had found its work done would get two final answers. A saved enlargement reads in the log who raised the roll.
+An amendment's leaf does not name its write, so its `Expired` is signed only once its number is taken. The index of writes is not rebuilt, so a revocation or cancellation that version 2.1 indexed past is not known either.
+
 **Cost.** Such a refusal takes an entry, and counts against its signer's [ration](../../docs/limits.md#a-replica). It is a change to edition 2, so replicas of earlier builds of version 2.1 must not run beside this one.
 
-**Test.** `go test ./internal/protocol/rules -run 'KeepsItsReason|OnceAnotherHasDoneIt|KeepsItsAnswer'`, which fail without the fixes. `TestBugARefusedRevocationIsAnsweredAsDoneOnceItHasExpired` is expected to fail.
+**Test.** `go test ./internal/protocol/rules -run 'KeepsItsReason|OnceAnotherHasDoneIt|KeepsItsAnswer'`, which fail without the fixes. For expired writes: `go test ./internal/protocol/rules ./internal/node/ledger ./internal/net/client -run Expired`.

@@ -54,6 +54,9 @@ func (c *Client) Claim(ctx context.Context, registrar ed25519.PrivateKey, e *Enl
 // settleEnlargement reports whether e's own write is proved to have raised the roll. It signs one only if no earlier one can be made.
 func (c *Client) settleEnlargement(ctx context.Context, registrar ed25519.PrivateKey, e *Enlargement, save func() error) (bool, error) {
 	if e.Write != nil {
+		if c.onlyTheLogKnows(ctx, e) {
+			return false, nil
+		}
 		own, err := c.SettleEnlarge(ctx, e.Write)
 		if api.ReasonOf(err) != api.Reason_REASON_EXPIRED {
 			return own, orOvertaken(err)
@@ -67,6 +70,15 @@ func (c *Client) settleEnlargement(ctx context.Context, registrar ed25519.Privat
 	}
 	own, err := c.SettleEnlarge(ctx, e.Write)
 	return own, orOvertaken(err)
+}
+
+// onlyTheLogKnows reports whether e's write has expired, and the roll has been raised. If another write did that, the ledger never settles this one.
+func (c *Client) onlyTheLogKnows(ctx context.Context, e *Enlargement) bool {
+	if w, err := c.openWrite(e.Write); err != nil || time.Now().UnixMilli() < w.GetExpiresMs() {
+		return false
+	}
+	roll, err := c.Roll(ctx, e.Poll)
+	return err == nil && roll.Size > e.Before
 }
 
 // orOvertaken names the refusal of a write for which no spare number was left. It is only for

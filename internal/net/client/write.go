@@ -32,7 +32,8 @@ const (
 type UnsettledError struct {
 	// Write is the signed write.
 	Write []byte
-	// Expires is when it can no longer be made. From then on, a ledger that works settles it.
+	// Expires is when it can no longer be made. From then on, a ledger that works settles it, unless it is a
+	// cancellation, revocation or enlargement whose work another write has done, or an amendment whose number is still free.
 	Expires time.Time
 
 	cause error

@@ -116,7 +116,8 @@ func TestAnExpiredWriteForAJobIsSettledByItsEffect(t *testing.T) {
 		w.now = w.now.Add(wait)
 		w.apply(nil, 0)
 		for _, write := range made {
-			w.must(write)
+			unless, ok := errors.AsType[*rules.UnlessLoggedError](w.submit(write, 0).Err)
+			w.require(ok && unless.Overtaken && unless.Name == [32]byte(write.GetWrite().Id), "after %v, a write that was made is not looked for in the log", wait)
 		}
 		for _, write := range unsent {
 			if err := w.submit(write, 0).Err; !rules.Lasts(err) {
@@ -298,10 +299,7 @@ func TestTheFirstEditionRemembersNoRefusedRevocation(t *testing.T) {
 }
 
 // Once it has expired its refusal is forgotten, and it looks like a write that found its work done, and was told so.
-func TestBugARefusedRevocationIsAnsweredAsDoneOnceItHasExpired(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
+func TestARefusedRevocationIsNotAnsweredAsDoneOnceItHasExpired(t *testing.T) {
 	w := newWorld(t, newGenesis(bfv.Toy, 4))
 	id := w.must(w.request("alice", w.spec())).Job
 	replace := w.revoke("registrar", id, []uint64{1})

@@ -33,13 +33,16 @@ func refuseForGood(reason api.Reason, format string, args ...any) (plan, error) 
 type UnlessLoggedError struct {
 	Name    [32]byte
 	Refusal error
+	// Overtaken says that what the write asks has been done. Then the refusal does not last: if it
+	// made no leaf, it may in its time have been refused, or told that its work was done.
+	Overtaken bool
 }
 
 func (e *UnlessLoggedError) Error() string { return e.Refusal.Error() }
 func (e *UnlessLoggedError) Unwrap() error { return e.Refusal }
 
-// Made returns the name and the outcome of the transfer, request, enlargement, amendment, roll,
-// change to a roll or move that logged a leaf. For any other leaf the outcome is nil.
+// Made returns the name and the outcome of the transfer, request, cancellation, revocation, enlargement,
+// amendment, roll, change to a roll or move that logged a leaf. For any other leaf the outcome is nil.
 func Made(network [32]byte, event *api.Event, leaf uint64) (name [32]byte, outcome *api.Outcome, err error) {
 	switch kind := event.Kind.(type) {
 	case *api.Event_Transferred:
@@ -54,6 +57,11 @@ func Made(network [32]byte, event *api.Event, leaf uint64) (name [32]byte, outco
 		enlarge := &api.Enlarge{Job: event.Job, RollSize: kind.Enlarged.RollSize}
 		name, err = writeBehind(network, event, nil, &api.Write{Action: &api.Write_Enlarge{Enlarge: enlarge}})
 		return name, &api.Outcome{Job: event.Job, Leaf: leaf}, err
+	case *api.Event_Revoked, *api.Event_Final:
+		if event.GetRevoked() != nil || event.GetFinal().GetFailure() == api.Failure_FAILURE_CANCELLED {
+			name, err = writeBehind(network, event, nil, nil)
+			return name, &api.Outcome{Job: event.Job}, err
+		}
 	case *api.Event_RollMade, *api.Event_RollChanged, *api.Event_Moved:
 		name, err = writeBehind(network, event, nil, nil)
 		return name, &api.Outcome{Job: max(event.Job, event.GetRollMade().GetRoll().GetId(), event.GetRollChanged().GetRoll()), Leaf: leaf}, err
@@ -92,6 +100,9 @@ func (s *State) planExpired(w *rulespb.Write, now int64) (plan, error) {
 	case *api.Write_Transfer, *api.Write_Request, *api.Write_MakeRoll, *api.Write_ChangeRoll, *api.Write_Move:
 		return plan{}, &UnlessLoggedError{Name: hash(w.Id), Refusal: expired}
 	case *api.Write_Amend:
+		if action.Amend.GetNumber() > s.amended.GetNumber() {
+			return plan{}, expired // anybody may yet carry it, and this write is then answered as done
+		}
 		return plan{}, &UnlessLoggedError{Name: amendmentName(s.network.ID, action.Amend), Refusal: expired}
 	case *api.Write_Cancel, *api.Write_Revoke, *api.Write_Enlarge:
 		// What these do is never undone, so if it is not done they were not made.
@@ -100,9 +111,15 @@ func (s *State) planExpired(w *rulespb.Write, now int64) (plan, error) {
 			return plan{}, &ArchivedError{Job: archived.Job, expired: expired}
 		}
 		if err == nil && p.commit == nil {
-			return p, nil
+			return plan{}, doneByWhom(w)
 		}
 		return plan{}, Lasting(expired)
 	}
 	return plan{}, expired
+}
+
+// doneByWhom answers an expired write whose work has been done, by itself or by another.
+func doneByWhom(w *rulespb.Write) error {
+	unknown := api.Refuse(api.Reason_REASON_EXPIRED, "the write has expired, and its answer is no longer known; what it asks for has been done, perhaps by another write")
+	return &UnlessLoggedError{Name: hash(w.Id), Refusal: unknown, Overtaken: true}
 }

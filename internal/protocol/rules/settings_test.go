@@ -178,3 +178,13 @@ func TestOpeningAccountsGrowsDearer(t *testing.T) {
 		t.Errorf("the charge rose after %d accounts, and a transfer to one of them then cost %d", opened, known)
 	}
 }
+
+// Another write may carry the same amendment, and the first is then answered as done.
+func TestAnExpiredAmendmentIsNotRefusedForGoodWhileItCanBeMade(t *testing.T) {
+	w := newWorld(t, newGenesis(bfv.Toy, 0))
+	amend := w.amend(1, w.state.Settings())
+	w.now = w.now.Add(time.Hour)
+	err := w.submit(amend, 0).Err
+	_, unlessLogged := errors.AsType[*rules.UnlessLoggedError](err)
+	w.require(api.ReasonOf(err) == api.Reason_REASON_EXPIRED && !unlessLogged && !rules.Lasts(err), "it got %#v", err)
+}

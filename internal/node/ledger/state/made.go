@@ -1,7 +1,7 @@
 package state
 
 // The rules forget a write when it expires. This index of the leaves still knows the
-// transfers, requests, enlargements and amendments that were made, so that sending one again settles it.
+// writes that [rules.Made] names, so that sending one again settles it.
 //
 // It may lag behind the log: version 2.0 did not keep it, and no snapshot carries it. So it
 // notes how many leaves it covers, catches up a little at each entry, and says that a write
@@ -63,14 +63,16 @@ func (w *writer) noteMade(network [32]byte, event *api.Event, leaf uint64) {
 	}
 }
 
-// answerFromLog must be called once the state that gave the refusal is visible.
-func (s *State) answerFromLog(refusal *rules.UnlessLoggedError) (*api.Outcome, error) {
+// AnswerFromLog must be called once the state that gave the refusal is visible.
+func (s *State) AnswerFromLog(refusal *rules.UnlessLoggedError) (*api.Outcome, error) {
 	outcome, err := s.Made(refusal.Name)
 	switch {
 	case errors.Is(err, ErrIndexLags):
 		return nil, api.Refuse(api.ReasonOf(refusal), "it may have been made earlier: %v", err)
 	case outcome != nil || err != nil:
 		return outcome, err
+	case refusal.Overtaken:
+		return nil, refusal.Refusal
 	}
 	return nil, rules.Lasting(refusal.Refusal)
 }
