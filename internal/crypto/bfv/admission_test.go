@@ -117,21 +117,21 @@ func TestVersion3SaysWhatWouldFit(t *testing.T) {
 		"it would fit with 43690 voters":                                 asking(50000, stvOf14).heldBy(Standard, 2, 2),
 		"it would fit with 84 voters":                                    asking(100, stvOf14).heldBy(Toy, 3, 2),
 	} {
-		if _, err := NewParams(spec); !errors.Is(err, ErrTooLarge) || !strings.Contains(err.Error(), want) {
+		if err := CheckFit(spec, false); !errors.Is(err, ErrTooLarge) || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
 		}
 	}
 }
 
 func TestANarrowJobDecryptsAtMost256Slots(t *testing.T) {
-	wantError(t, "256 slots", must(NewParams(asking(100, oneOf(256)))).CheckNarrow(), nil)
+	wantError(t, "256 slots", CheckFit(asking(100, oneOf(256)), true), nil)
 	for want, spec := range map[string]Spec{
 		"can fork; it would fit with 256 options": asking(100, oneOf(257)),
 		"159 options":              asking(50000, oneOf(160)),
 		"only the first breakdown": asking(100, oneOf(16)).brokenDown(8, 8),
 		"85 voters":                asking(86, stvOf14),
 	} {
-		if err := must(NewParams(spec)).CheckNarrow(); !errors.Is(err, ErrTooLarge) || !strings.Contains(err.Error(), want) {
+		if err := CheckFit(spec, true); !errors.Is(err, ErrTooLarge) || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
 		}
 	}

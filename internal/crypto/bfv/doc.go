@@ -32,7 +32,7 @@ type Digest = [32]byte
 var (
 	// ErrInvalidJob reports a profile, committee or size that no job may have.
 	ErrInvalidJob = errors.New("bfv: invalid job")
-	// ErrTooLarge reports a job that does not fit a ballot. The error is a [*TooLargeError].
+	// ErrTooLarge reports a job that does not fit a ballot. [CheckFit] says what would.
 	ErrTooLarge = errors.New("the poll asks more than one ballot can hold")
 	// ErrMalformed reports bytes that are not the encoding of any value.
 	ErrMalformed = errors.New("bfv: malformed message")

@@ -1,6 +1,8 @@
 package bfv
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -23,7 +25,7 @@ type TooLargeError struct {
 	Weight    uint64
 	// Ballots is a number of voters that fits, at the same weight each.
 	Ballots uint32
-	// Narrow says that the job fits a ballot, and that the figures are for [Params.CheckNarrow].
+	// Narrow says that the job fits a ballot, and that the figures are for [NarrowSlots].
 	Narrow bool
 }
 
@@ -46,7 +48,7 @@ func (e *TooLargeError) Error() string {
 	offer(e.Weight > 0, "a total weight of %d", e.Weight)
 	reason := ErrTooLarge.Error()
 	if e.Narrow {
-		reason = "the poll would decrypt more than is safe on a network that one replica can fork"
+		reason = TooWide
 	}
 	if len(ways) == 0 {
 		return fmt.Sprintf("%v; split it into several polls, and make question %d smaller", reason, e.Largest+1)
@@ -59,14 +61,25 @@ func (e *TooLargeError) Unwrap() error { return ErrTooLarge }
 // NarrowSlots is the most slots of which a second decryption does not give the key away.
 const NarrowSlots = 256
 
-// CheckNarrow refuses, with a [*TooLargeError], a job that can decrypt more than [NarrowSlots].
-// It is for a network in which one replica can fork the log, and so cause a second decryption.
-func (p *Params) CheckNarrow() error {
-	if p.Decrypted <= NarrowSlots {
-		return nil
+// TooWide is why a job that decrypts more than [NarrowSlots] is refused.
+const TooWide = "the poll would decrypt more than is safe on a network that one replica can fork"
+
+// CheckFit refuses what [NewParams] does, and if narrow is set, a job that can decrypt more than [NarrowSlots].
+// A job that is too large gets a [*TooLargeError]. Finding its figures admits the job some hundred
+// times over, so this is for the job's author to call, and never for a node.
+func CheckFit(spec Spec, narrow bool) error {
+	p, err := NewParams(spec)
+	most := maxDecrypted
+	if narrow {
+		most = NarrowSlots
 	}
-	e := tooLarge(p.Spec, NarrowSlots)
-	e.Narrow = true
+	wide := err == nil && p.Decrypted > most
+	if !wide && !errors.Is(err, ErrTooLarge) {
+		return err
+	}
+	spec.Version = cmp.Or(spec.Version, V2)
+	e := tooLarge(spec, most)
+	e.Narrow = wide
 	return e
 }
 

@@ -121,7 +121,7 @@ func TestRefusalSaysWhatWouldFit(t *testing.T) {
 		"or with 60667 voters":                                               sizedSpec(Standard, 60668, 6, 256),
 		"split it into several polls":                                        ask(200, q{Options: 256, Max: 1}, q{Options: 256, Max: 1}),
 	} {
-		if _, err := NewParams(spec); !errors.Is(err, ErrTooLarge) || !strings.Contains(err.Error(), want) {
+		if err := CheckFit(spec, false); !errors.Is(err, ErrTooLarge) || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
 		}
 	}

@@ -38,8 +38,7 @@ func CheckSize(profileName string, spec *api.JobSpec) error {
 	if err != nil {
 		return err
 	}
-	_, err = records.Params(profile, spec)
-	return err
+	return records.CheckFit(profile, spec, false)
 }
 
 // Odds says how safe a poll's committee is against a faction with a tenth of the stake, and against its members' going for good.

@@ -111,3 +111,8 @@ func (s Settings) CheckFollows(before Settings) error {
 	}
 	return nil
 }
+
+// AllowsWide reports whether, under some settings, a poll of version 3 may decrypt more than is safe to decrypt twice.
+func (g *Genesis) AllowsWide(settings Settings) bool {
+	return settings.AllowWidePolls || 2*g.Signers-len(g.Replicas) > 1
+}

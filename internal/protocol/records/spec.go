@@ -49,8 +49,27 @@ func Params(profile bfv.Profile, spec *api.JobSpec) (*bfv.Params, error) {
 
 // ParamsOf is [Params] for the job that has this number.
 func ParamsOf(profile bfv.Profile, id uint64, spec *api.JobSpec) (*bfv.Params, error) {
+	plain, err := cryptoSpec(profile, id, spec)
+	if err != nil {
+		return nil, err
+	}
+	params, err := bfv.NewParams(*plain)
+	return params, Refusal(err)
+}
+
+// CheckFit is [bfv.CheckFit] for a request. Unlike [Params] it says what would fit, which is too dear for a node.
+func CheckFit(profile bfv.Profile, spec *api.JobSpec, narrow bool) error {
+	plain, err := cryptoSpec(profile, 0, spec)
+	if err != nil {
+		return err
+	}
+	return Refusal(bfv.CheckFit(*plain, narrow))
+}
+
+// cryptoSpec checks a request but for its size, and returns what the cryptography needs of it.
+func cryptoSpec(profile bfv.Profile, id uint64, spec *api.JobSpec) (*bfv.Spec, error) {
 	if spec.GetVersion() != 0 {
-		return paramsV3(profile, id, spec)
+		return cryptoSpecV3(profile, id, spec)
 	}
 	if NeedsBoxEdition(spec) {
 		return nil, invalid("the request uses a field of version 3, and does not name that version")
@@ -71,7 +90,7 @@ func ParamsOf(profile bfv.Profile, id uint64, spec *api.JobSpec) (*bfv.Params, e
 	if err := checkGateways(spec.Gateways); err != nil {
 		return nil, err
 	}
-	params, err := bfv.NewParams(bfv.Spec{
+	return &bfv.Spec{
 		Profile:    profile,
 		Members:    int(spec.Committee),
 		Threshold:  int(spec.Threshold),
@@ -79,8 +98,7 @@ func ParamsOf(profile bfv.Profile, id uint64, spec *api.JobSpec) (*bfv.Params, e
 		MaxWeight:  spec.MaxWeight,
 		Groups:     len(spec.Groups),
 		Questions:  questions,
-	})
-	return params, Refusal(err)
+	}, nil
 }
 
 func checkLimits(spec *api.JobSpec, maxVoters uint32) error {

@@ -18,7 +18,7 @@ const Version = 3
 
 const maxWeightDecimals = 6
 
-func paramsV3(profile bfv.Profile, id uint64, spec *api.JobSpec) (*bfv.Params, error) {
+func cryptoSpecV3(profile bfv.Profile, id uint64, spec *api.JobSpec) (*bfv.Spec, error) {
 	if spec.Version != Version {
 		return nil, invalid("the poll is of version %d, and this build knows only up to %d", spec.Version, Version)
 	}
@@ -46,8 +46,7 @@ func paramsV3(profile bfv.Profile, id uint64, spec *api.JobSpec) (*bfv.Params, e
 		}
 		plain.LockKey = key.Digest()
 	}
-	params, err := bfv.NewParams(plain)
-	return params, Refusal(err)
+	return &plain, nil
 }
 
 func checkLimitsV3(spec *api.JobSpec) error {

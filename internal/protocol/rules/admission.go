@@ -20,8 +20,8 @@ func (s *State) checkServable(spec *api.JobSpec, params *bfv.Params) error {
 		return Lasting(api.Refuse(invalid, "this network takes only polls of version %d; upgrade the program that asks", records.Version))
 	case reserved != nil:
 		return reserved
-	case params.Decrypted > bfv.NarrowSlots && !s.allowsWide(s.settings):
-		return records.Refusal(params.CheckNarrow())
+	case params.Decrypted > bfv.NarrowSlots && !s.genesis.AllowsWide(s.settings):
+		return api.Refuse(invalid, "%s: %d values, where the limit is %d", bfv.TooWide, params.Decrypted, bfv.NarrowSlots)
 	}
 	return cmp.Or(s.checkGateways(spec), s.checkStandingRoll(spec), s.checkCommittee(spec))
 }
@@ -41,16 +41,12 @@ func (s *State) checkGateways(spec *api.JobSpec) error {
 	return nil
 }
 
-func (s *State) allowsWide(settings genesis.Settings) bool {
-	return settings.AllowWidePolls || 2*s.genesis.Signers-len(s.genesis.Replicas) > 1
-}
-
 // checkSuccession refuses settings that cannot follow those in force.
 func (s *State) checkSuccession(next genesis.Settings) error {
 	if err := cmp.Or(s.genesis.Roster().CheckShards(next.Shards), next.CheckFollows(s.settings)); err != nil {
 		return api.Refuse(api.Reason_REASON_MALFORMED, "%v", err)
 	}
-	if s.allowsWide(next) {
+	if s.genesis.AllowsWide(next) {
 		return nil
 	}
 	for _, j := range s.agenda {
