@@ -69,7 +69,6 @@ var refusalHints = map[api.Reason]string{
 	api.Reason_REASON_EXPIRED:            "check this machine's clock",
 	api.Reason_REASON_INSUFFICIENT_FUNDS: `"quorumglass balance" shows what the account holds; have someone transfer more to it`,
 	api.Reason_REASON_UNDERPAID:          `"quorumglass poll create --quote" gives the present price`,
-	api.Reason_REASON_NETWORK_FULL:       "choose another closing time, or a longer --decrypt-window",
 	api.Reason_REASON_NOT_ALLOWED:        "check that --key names the right key",
 	api.Reason_REASON_TOO_EARLY:          `"quorumglass poll watch" follows a poll to its end`,
 	api.Reason_REASON_INELIGIBLE:         "check that the pass is whole and is for this network, or ask for a new one",

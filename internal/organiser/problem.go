@@ -33,7 +33,6 @@ var refusals = map[api.Reason]string{
 	api.Reason_REASON_EXPIRED:            "The request did not reach the network in time. Check this computer's clock, and try again.",
 	api.Reason_REASON_ALREADY_VOTED:      "This link has been used to vote, so it cannot be replaced.",
 	api.Reason_REASON_UNDERPAID:          "The price rose at the last moment, and nothing was paid. Reload this page to see the new one.",
-	api.Reason_REASON_NETWORK_FULL:       "The network has too many polls at that time. Choose another closing time.",
 	api.Reason_REASON_TOO_LATE:           "It is too late for that.",
 	api.Reason_REASON_GONE:               "The network no longer keeps this poll's ballots and proofs.",
 }

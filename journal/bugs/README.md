@@ -29,7 +29,6 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [A network with no gateway sold polls in which nobody could vote](poll-with-no-gateway.md)
 - [Replicas that stop applying can have the members of a short window blamed](lag-blames-a-short-window.md)
 - [A seal that waited for tickets names gateways that had released the poll](seal-lacks-releases.md)
-- [One revocation or enlargement could get two final answers](registrars-write-answered-twice.md)
 - [With a gateway down, the seal of a poll with a long window was overdue](seal-overdue-for-tickets.md)
 - [A gateway that kept restarting held the seal](flapping-gateway-holds-the-seal.md)
 - [Starved replicas seal late when a gateway falls silent after the close](starved-replicas-seal-late.md)
@@ -52,6 +51,8 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 
 ## Mended
 
+- [One revocation or enlargement could get two final answers](registrars-write-answered-twice.md)
+- [A lack of operators was blamed on the closing time](no-operators-blamed-on-the-close.md)
 - [Behind a stock proxy, clients chose their addresses or counted as one](proxy-lets-clients-choose-addresses.md)
 - [A network founded with the defaults could be forked by one keeper](unsafe-founding-defaults.md)
 - [A poll was paid for with a roll that was misread](doubtful-rolls-were-paid-for.md)
