@@ -46,6 +46,9 @@ These are arguments from reading, but for the last.
 **A refused request can still take 15 ms for 4 KB, and 24 ms for 138 KB,** where a replica charges its caller for 1 ms and holds the state's read lock. Half or more of that is the search for what would fit.
 `go test ./internal/protocol/records -bench Hostile` shows it. The search could run in the client, or outside the lock and at its true price.
 
+It has since moved to the client (`records.CheckFit`), and the request of 4 KB takes 0.6 ms. The guess was wrong for that of 138 KB, which still took 19 ms on a busy machine: four fifths of that is checking
+its 8,192 categories, twice. A replica now charges for a request's length, but still checks it under the lock.
+
 ## Not checked
 
 The lattice estimates and the noisy-hint assumption; the tables' soundness bounds, beyond running their tests; the assembly; that pooled memory is wiped; all JavaScript; the boxes' and the rules' handling of totals, so also the tests that one keeper

@@ -3,6 +3,8 @@ package ledger
 import (
 	"context"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/limit"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/state"
@@ -18,8 +20,8 @@ const (
 	perOpenJob = 32
 	// perMessage is for each message of a watch, and perCheck for a signature or a stored batch.
 	perMessage, perCheck = 2 << 10, 4 << 10
-	// perQuote is for working out a poll's parameters.
-	perQuote = 4 * limit.PerRequest
+	// perQuote is for working out a poll's parameters, and perSpecByte for checking the dearest questions, which have many categories.
+	perQuote, perSpecByte = 4 * limit.PerRequest, 8
 	// A byte that is read in bulk costs a sixteenth, and one that is decoded a half.
 	readsPerByte, decodesPerByte = 16, 2
 )
@@ -62,13 +64,15 @@ func (n *node) revocationCost(revoke *api.Revoke) int {
 	return 2 * perKey * min(len(revoke.Serials), rules.MaxRevoked)
 }
 
-// quoteCost covers the pass that looks for room among the open polls.
-func (n *node) quoteCost() int { return perQuote + perKey*n.state.Summary().OpenJobs }
+// quoteCost also covers the pass that looks for room among the open polls.
+func (n *node) quoteCost(spec *api.JobSpec) int {
+	return perQuote + perSpecByte*proto.Size(spec) + perKey*n.state.Summary().OpenJobs
+}
 
 // checkCost covers what the rules do to judge a write, where that is much.
 func (n *node) checkCost(w *api.Write) int {
 	if w.GetRequest() == nil {
 		return 0
 	}
-	return n.quoteCost()
+	return n.quoteCost(w.GetRequest())
 }

@@ -238,6 +238,10 @@ func TestCostlyReadsAreChargedAndWaitTheirTurn(t *testing.T) {
 	}
 
 	spec.Gateways = []*api.Gateway{{Key: keyfile.Public(newKey()), Url: "https://g", Address: "g:1"}} // or it has no price
+	long := &api.GetQuoteRequest{Spec: &api.JobSpec{Registrar: make([]byte, 100<<10)}}
+	if owed, _ := meter(c.ctx, 1, asking(n.GetQuote, long)); owed < 800<<10 {
+		t.Errorf("the quote of a long request was charged %d", owed)
+	}
 	if owed, err := meter(c.ctx, 0, asking(n.SubmitBatch, counted)); err != nil || owed < 2*perCheck {
 		t.Errorf("an old batch was charged %d (%v)", owed, err)
 	}

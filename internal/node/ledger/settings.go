@@ -27,7 +27,7 @@ func (n *node) GetQuote(ctx context.Context, request *api.GetQuoteRequest) (*api
 	if err := n.barrier(ctx); err != nil {
 		return nil, err
 	}
-	quote, err := costly(ctx, n.quoteCost(), func() (rules.Quote, error) { return n.state.Quote(request.Spec, n.replica.Now()) })
+	quote, err := costly(ctx, n.quoteCost(request.Spec), func() (rules.Quote, error) { return n.state.Quote(request.Spec, n.replica.Now()) })
 	if err != nil {
 		return nil, err
 	}
