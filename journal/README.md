@@ -124,5 +124,6 @@ before this repository and is not in it.
 | [one-number-for-good](one-number-for-good.md) | replacing a link by its generation, and what a stale console may do |
 | [cryptography-review-3](cryptography-review-3.md) | a review of version 3's cryptography as built: what broke, what held, and what nobody checked |
 | [lab-in-edition-3](lab-in-edition-3.md) | each change to the checker for boxes, and the first runs under faults |
+| [ballot-path-review](ballot-path-review.md) | a review of the ballot's path and the seal as built: what broke, what held, and what was not checked |
 | [bugs](bugs.md) | a line for each bug that testing found |
 | [bugs/](bugs/README.md) | a file for each bug of version 2, and the reviews of their fixes |

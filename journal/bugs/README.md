@@ -522,3 +522,7 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [The time to make a ballot showed how many options were picked](time-showed-the-number-of-picks.md)
 - [Replicas did not hear which edition a gateway can run](gateways-edition-unheard.md)
 - [A total waited a second for a leader that was gone](total-waits-for-a-lost-leader.md)
+- [One poll's refused ballots stopped all voting on a quiet shard](full-quota-stops-every-poll.md)
+- [Four polls' stubs shut all other voters out of a gateway](stubs-fill-a-gateway.md)
+- [A replica that claimed to lead could end a gateway's run](false-leader-ends-a-run.md)
+- [A gateway that left the settings at a close lost its voters with no warning](removed-gateway-leaves-no-mark.md)

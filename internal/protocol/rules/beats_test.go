@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/protocol/intake"
 )
 
@@ -147,5 +148,23 @@ func TestAPollsOwnGatewayCountsForItAlone(t *testing.T) {
 	w.pass(intake.W + intake.V)
 	if kept := w.disk.saved().Runs; len(kept) > 0 {
 		t.Errorf("dead runs are still kept: %v", kept)
+	}
+}
+
+func TestBugAGatewayThatJoinsAndLeavesDuringAPollIsNotNamed(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	w := boxedWorld(t, boxedGenesis())
+	with, without := w.state.Settings(), w.state.Settings()
+	without.Gateways = with.Gateways[1:]
+	w.must(w.amend(1, without))
+	id := w.keyed(w.specV3())
+	w.must(w.amend(2, with))
+	w.passTo(id, -time.Second, "a", "b")
+	w.must(w.amend(3, without))
+	w.pass(time.Second, "b")
+	if got := describeBeatSeal(w.disk.job(id)); got != "0s, a absent" {
+		t.Error(got)
 	}
 }

@@ -37,7 +37,8 @@ func (r *rig) drawFault(dice *rand.Rand, mayWipe bool) fault {
 	}
 }
 
-// Real voters cast around a close while two faults strike, each for less than the poll can wait.
+// Real voters cast around a close while two faults strike, each for less than the poll can wait. It asks more than is
+// promised of the few seeds that keep both gateways out while the ledger runs (journal/ballot-path-review.md).
 func TestRandomFaultsAtTheClose(t *testing.T) {
 	for seed := range uint64(*closes) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
