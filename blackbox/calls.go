@@ -47,7 +47,10 @@ func call(n *node, method string, timeoutMs int64, request, response proto.Messa
 func callFor(n *node, method string, timeoutMs int64, request, response proto.Message) (string, *api.Refusal) {
 	ctx, cancel := context.WithTimeout(context.Background(), time.Duration(timeoutMs)*time.Millisecond)
 	defer cancel()
-	r, err := post(ctx, n.url()+"/quorumglass.v1.LedgerService/"+method, "application/proto", must(proto.Marshal(request)))
+	if !strings.Contains(method, "/") {
+		method = "LedgerService/" + method
+	}
+	r, err := post(ctx, n.url()+"/quorumglass.v1."+method, "application/proto", must(proto.Marshal(request)))
 	if err != nil {
 		return "Unavailable", nil
 	}

@@ -18,16 +18,19 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 )
 
-func (b *booth) send(c Cast, data []byte, path string, gateway int) {
+func (b *booth) send(c Cast, data []byte, path string, gateway int) (isCounted bool) {
 	c.Digest, c.Path, c.Sent = digestOf(data), path, now()
 	b.record(func() { b.pollOf[c.Digest] = c.Job })
 	var receipt *api.Receipt
 	if path == "client" {
 		receipt, c.Outcome = b.cast(&c, data)
+	} else if b.boxed() {
+		receipt, c.Outcome = (&stubber{booth: b, Cast: &c, ballot: data, stub: b.stubOf(data)}).vote(gateway)
 	} else {
 		receipt, c.Outcome = b.curl(&c, data, gateway)
 	}
 	b.note(c, data, receipt)
+	return c.Outcome == ""
 }
 
 func (b *booth) note(c Cast, data []byte, receipt *api.Receipt) {
@@ -54,7 +57,7 @@ func (b *booth) note(c Cast, data []byte, receipt *api.Receipt) {
 		b.saw(Read{fmt.Sprint("receipt/", c.Job, "/", c.Serial), "a receipt", c.Sent, c.Done, 1, true})
 		b.saw(Read{"log", "a receipt", c.Sent, c.Done, c.Index + 1, true})
 	}
-	again := Cast{Job: c.Job, Serial: c.Serial, Weight: c.Weight, Group: c.Group, Vote: c.Vote, Bad: c.Bad, Again: true}
+	again := Cast{Job: c.Job, Serial: c.Serial, Generation: c.Generation, Turn: c.Turn, Weight: c.Weight, Group: c.Group, Vote: c.Vote, Bad: c.Bad, Again: true}
 	b.record(func() {
 		// Every refused ballot is sent again at the end, and an eighth of the others.
 		b.Casts = append(b.Casts, &c)
@@ -67,44 +70,46 @@ func (b *booth) note(c Cast, data []byte, receipt *api.Receipt) {
 	}
 }
 
-// curl casts as docs/casting.md says, at one gateway at a time, and believes the first lasting answer.
-func (w *world) curl(c *Cast, data []byte, at int) (*api.Receipt, string) {
-	try := func(g *node) (*api.Receipt, string) {
-		ctx, cancel := context.WithTimeout(context.Background(), 15*time.Second)
-		defer cancel()
-		r, err := post(ctx, g.url()+"/cast", "", data)
-		c.First = cmp.Or(c.First, g.name)
-		if err != nil {
-			return nil, "Unavailable"
-		}
-		defer r.Body.Close()
-		if r.StatusCode == 202 {
-			c.InLine = append(c.InLine, Word{g.name, "", now()})
-		}
-		var answer api.CastResponse
-		switch body, err := io.ReadAll(r.Body); {
-		case err != nil:
-			return nil, "Unavailable"
-		case r.StatusCode >= 300:
-			return nil, g.reason("/cast", r.StatusCode, body)
-		case proto.Unmarshal(body, &answer) == nil && answer.Receipt != nil:
-			return answer.Receipt, ""
-		case answer.Refusal != nil:
-			return nil, answer.Refusal.Reason.Name()
-		}
+// postBallot returns a gateway's last word, or the reason for having none. It calls held at the status 202.
+func (n *node) postBallot(path string, data []byte, held func(ticket string)) (*api.CastResponse, string) {
+	ctx, cancel := context.WithTimeout(context.Background(), 15*time.Second)
+	defer cancel()
+	r, err := post(ctx, n.url()+path, "", data)
+	if err != nil {
 		return nil, "Unavailable"
 	}
+	defer r.Body.Close()
+	if r.StatusCode == 202 {
+		held(r.Header.Get("Quorumglass-Ticket"))
+	}
+	answer := new(api.CastResponse)
+	switch body, err := io.ReadAll(r.Body); {
+	case err != nil:
+		return nil, "Unavailable"
+	case r.StatusCode >= 300:
+		return nil, n.reason("/cast", r.StatusCode, body)
+	case proto.Unmarshal(body, answer) == nil && (answer.Receipt != nil || answer.Room):
+		return answer, ""
+	case answer.Refusal != nil:
+		return nil, answer.Refusal.Reason.Name()
+	}
+	return nil, "Unavailable"
+}
+
+// curl casts as docs/casting.md says, at one gateway at a time, and believes the first lasting answer.
+func (w *world) curl(c *Cast, data []byte, at int) (*api.Receipt, string) {
 	for until := now() + 90_000; ; at++ {
 		g := w.gateways[at%len(w.gateways)]
 		if *misuse && g.name == w.Liar { // its line is released behind its back
 			continue
 		}
-		receipt, reason := try(g)
+		c.First = cmp.Or(c.First, g.name)
+		answer, reason := g.postBallot("/cast", data, func(string) { c.InLine = append(c.InLine, Word{g.name, "", now()}) })
 		if !passing(reason) && reason != "" {
 			c.Refusals = append(c.Refusals, Word{g.name, reason, now()})
 		}
 		if !passing(reason) || now() > until {
-			return receipt, reason
+			return answer.GetReceipt(), reason
 		}
 		nap(50)
 	}

@@ -77,6 +77,7 @@ func check(h *History) *checker {
 	c.service()
 	c.settings()
 	c.editions()
+	c.bundles()
 	due, jobs := maps.Clone(h.Funds), int64(0)
 	for _, p := range h.Polls {
 		c.request(p)
@@ -257,7 +258,8 @@ func (c *checker) finality(p *Poll) {
 	}
 	if len(p.Cancel) > 0 {
 		a := c.oneAnswer(fmt.Sprint("the cancellation of job ", p.ID), p.Cancel)
-		tooLate := final.TimeMs <= a.Done+slack || (len(p.Batches) > 0 && p.Batches[0].TimeMs <= a.Done+slack) || a.Done+slack >= p.Close
+		taken := c.takenAt(p)
+		tooLate := final.TimeMs <= a.Done+slack || (len(taken) > 0 && taken[0] <= a.Done+slack) || a.Done+slack >= p.Close
 		if (a.Says == "ok") != cancelled || (a.Says != "ok" && !a.expired() && (a.Says != "TooLate" || !tooLate)) {
 			c.fail("P24: job %d's cancellation was answered %s at %+d ms, and it ended as %s %s", p.ID, a.Says, a.Done-p.Close, job.Stage, final.Failure)
 		}
@@ -276,10 +278,13 @@ func (c *checker) audit(p *Poll) {
 }
 
 // verdict accepts "unavailable" only of ballots, and only if over three members' disks were missing at once, or with t < 6 any.
-// One that has left counts as none, and so does one that was lost before the poll had a key.
+// One that has left counts as none, and so does one that was lost before the poll had a key. In edition 3 it takes the disks of Q boxes.
 func (c *checker) verdict(p *Poll, name string, exit int, done int64, says string) {
 	excused, lacksBallots := false, exit == 4 && slices.Equal(unavailablePart.FindAllString(says, -1), []string{"ballots unavailable "})
-	for at := p.Job.Requested.TimeMs; lacksBallots && !excused && at < done; at += 100 {
+	if c.boxed() {
+		excused = lacksBallots && c.lostBoxes(p, done)
+	}
+	for at := p.Job.Requested.TimeMs; !c.boxed() && lacksBallots && !excused && at < done; at += 100 {
 		missing := slices.DeleteFunc(c.members(p), func(m string) bool {
 			return !slices.ContainsFunc(c.spans[m], func(s *Span) bool {
 				return s.Kind == "disk" && s.To > p.Job.Keyed.GetTimeMs() && s.From <= at && at < s.To+repairTime

@@ -15,12 +15,16 @@ import (
 
 // A box is what the ledger says of a poll's ballots.
 type box struct {
-	listed  map[string]*api.Certificate_Entry // by digest
-	counted map[int64]string                  // serial → digest
-	revoked map[int64]bool
+	listed  map[string]*api.Row  // by digest
+	turns   map[int64][]*api.Row // by serial
+	revoked map[int64]bool       // by passNumber
 	weight  int64
 	groups  []int // ballots in each
 }
+
+func (b *box) hasTurn(c *Cast) bool         { return int64(len(b.turns[c.Serial])) > c.Turn }
+func (b *box) revokes(c *Cast) bool         { return b.revoked[passNumber(c.Serial, c.Generation)] }
+func (b *box) isFull(p *Poll, c *Cast) bool { return c.Turn == 0 && b.weight+c.Weight > p.MaxWeight }
 
 // P2, P3, P18 to P20, P23 and P32.
 func (c *checker) ballots(p *Poll, casts []*Cast) {
@@ -31,7 +35,7 @@ func (c *checker) ballots(p *Poll, casts []*Cast) {
 	if job.Stage == api.Stage_STAGE_COMPLETE {
 		c.result(p, b, tally)
 	}
-	if len(b.listed) < p.Min && (job.Closed != nil || len(job.Shares) > 0) {
+	if len(b.turns) < p.Min && (job.Closed != nil || len(job.Shares) > 0) {
 		c.fail("P32: job %d was decrypted with too few ballots", p.ID)
 	}
 	if slices.ContainsFunc(job.Shares, func(s *api.Share) bool { return s.TimeMs < max(p.Close, job.Sealed.GetTimeMs()) }) || (job.Sealed != nil && job.Sealed.TimeMs < p.Close) {
@@ -42,7 +46,7 @@ func (c *checker) ballots(p *Poll, casts []*Cast) {
 	}
 	if job.Final.Failure != api.Failure_FAILURE_CANCELLED {
 		c.line(p, slices.DeleteFunc(slices.Clone(casts), func(cast *Cast) bool {
-			return cast.Bad || cast.Again || b.counted[cast.Serial] != "" || b.revoked[cast.Serial] || b.weight+cast.Weight > p.MaxWeight
+			return cast.Bad || cast.Again || b.hasTurn(cast) || b.revokes(cast) || b.isFull(p, cast)
 		}))
 	}
 }
@@ -52,11 +56,16 @@ func grace(p *Poll) int64 { return min(p.DecWin/2, 300_000) }
 // line judges the good ballots of voters who were not counted: P10, P17, P21, P22 and P38.
 func (c *checker) line(p *Poll, lost []*Cast) {
 	end, found, inLine := p.Close+grace(p), map[string][]string{}, 0
-	sealed := cmp.Or(p.Job.Sealed.GetTimeMs(), end)
+	sealed, hasVanished := cmp.Or(p.Job.Sealed.GetTimeMs(), end), false
 	cameBack := c.works(p, end-tick, end) > 0 // so the outage did not outlast the seal
 	for _, cast := range lost {
 		early, told := p.Close-cast.Sent, len(cast.InLine) > 0
 		if early <= 0 && !told {
+			continue
+		}
+		if cast.Outcome == vanished { // it is owed only a warning
+			c.tally["voters who vanished with a ticket"]++
+			inLine, hasVanished = inLine+1, true
 			continue
 		}
 		// The rule of docs/promises.md, "Receipts".
@@ -127,7 +136,9 @@ func (c *checker) line(p *Poll, lost []*Cast) {
 	if p.Job.Stage == api.Stage_STAGE_COMPLETE {
 		c.warning(p, inLine)
 	}
-	disturbed := slices.ContainsFunc(slices.Concat(c.Replicas, c.Gateways, c.members(p)), func(n string) bool { return c.faulty(n, p.Job.Requested.TimeMs-3000, sealed) })
+	c.troubles(p, hasVanished)
+	takers, _ := c.takers(p)
+	disturbed := slices.ContainsFunc(slices.Concat(c.Replicas, c.Gateways, takers), func(n string) bool { return c.faulty(n, p.Job.Requested.TimeMs-3000, sealed) })
 	if p.Job.Sealed.GetCutShort() && !disturbed {
 		c.fail("P21: job %d was cut short with no fault, under %s", p.ID, c.context(p.Close))
 	}
@@ -135,9 +146,13 @@ func (c *checker) line(p *Poll, lost []*Cast) {
 
 // warning checks that a result says if voters may have been shut out, however it is read: P22.
 func (c *checker) warning(p *Poll, lost int) {
+	since := p.Job.Keyed.TimeMs
+	if c.boxed() {
+		since = max(since, p.Close-lastMinute)
+	}
 	restarted := len(p.Job.Requested.Gateways) == len(c.Gateways) && slices.ContainsFunc(c.Gateways, func(g string) bool {
 		return g != c.Liar && slices.ContainsFunc(c.spans[g], func(s *Span) bool {
-			return s.Kind == "dead" && s.From >= c.Upgraded && s.To > p.Job.Keyed.TimeMs+slack && s.To < p.Close
+			return s.Kind == "dead" && s.From >= c.Upgraded && s.To > since+slack && s.To < p.Close
 		})
 	})
 	warns := len(p.Result.ShutOut) > 0
@@ -151,18 +166,14 @@ func (c *checker) warning(p *Poll, lost int) {
 	}
 }
 
-// works returns for how long the network worked: it had had a quorum, t members and a gateway for 2 s.
+// works returns for how long the network worked: it had had a quorum, t members or Q boxes, and a gateway for 2 s.
 func (c *checker) works(p *Poll, from, until int64) (ms int64) {
-	members, since := slices.DeleteFunc(c.members(p), func(m string) bool { return c.keyless(p, m) }), int64(0)
+	takers, needed := c.takers(p)
+	takers, since := slices.DeleteFunc(takers, func(m string) bool { return c.keyless(p, m) }), int64(0)
 	for at := from - 2000; at < until; at += tick {
-		live := 0
-		for _, m := range members {
-			if c.sure(m, at) {
-				live++
-			}
-		}
+		live := count(takers, func(n string) bool { return c.sure(n, at) })
 		since += tick
-		if !c.quorum(at) || live < p.T || !slices.ContainsFunc(c.Gateways, func(g string) bool { return c.sure(g, at) }) {
+		if !c.quorum(at) || live < needed || !slices.ContainsFunc(c.Gateways, func(g string) bool { return c.sure(g, at) }) {
 			since = 0
 		}
 		if at >= from && since > 2000 {
@@ -173,7 +184,7 @@ func (c *checker) works(p *Poll, from, until int64) (ms int64) {
 }
 
 func (c *checker) openBox(p *Poll) *box {
-	b := &box{listed: map[string]*api.Certificate_Entry{}, counted: map[int64]string{}, revoked: map[int64]bool{}, groups: make([]int, p.Groups)}
+	b := &box{listed: map[string]*api.Row{}, turns: map[int64][]*api.Row{}, revoked: c.revokedIn(p.ID), groups: make([]int, p.Groups)}
 	for _, batch := range p.Batches {
 		if batch.TimeMs >= p.Close+grace(p) || len(batch.Certificate.Signatures) < p.T {
 			c.fail("P2: job %d took a batch at %+d ms from its close, with %d signatures", p.ID, batch.TimeMs-p.Close, len(batch.Certificate.Signatures))
@@ -183,25 +194,37 @@ func (c *checker) openBox(p *Poll) *box {
 				c.tally["entries skipped"]++
 				continue
 			}
-			if b.counted[int64(e.Serial)] != "" {
-				c.fail("P20: job %d counted serial %d twice", p.ID, e.Serial)
-			}
-			digest := hex.EncodeToString(e.BallotDigest)
-			b.listed[digest], b.counted[int64(e.Serial)], b.weight = e, digest, b.weight+int64(e.Weight)
-			if p.Groups > 0 {
-				b.groups[e.Group]++
-			}
+			c.take(p, b, &api.Row{Serial: e.Serial, Cell: e.Group, Weight: e.Weight, Digest: e.BallotDigest})
 		}
 	}
-	if t := p.Job.Final.Turnout; int(t.GetBallots()) != len(b.listed) || int64(t.GetWeight()) != b.weight || b.weight > p.MaxWeight {
-		c.fail("P2: job %d's turnout is %v; its batches hold %d ballots of weight %d, with a cap of %d", p.ID, t, len(b.listed), b.weight, p.MaxWeight)
+	if c.boxed() {
+		c.rows(p, b)
 	}
-	for _, e := range c.events {
-		for _, serial := range e.GetRevoked().GetSerials() {
-			b.revoked[int64(serial)] = b.revoked[int64(serial)] || e.Job == p.Job.Id
-		}
+	if t := p.Job.Final.Turnout; int(t.GetBallots()) != len(b.turns) || int64(t.GetWeight()) != b.weight || b.weight > p.MaxWeight {
+		c.fail("P2: job %d's turnout is %v; it lists %d ballots of weight %d, with a cap of %d", p.ID, t, len(b.turns), b.weight, p.MaxWeight)
 	}
 	return b
+}
+
+// take adds a ballot that the ledger lists. A change must follow its voter's last, with the same pass.
+func (c *checker) take(p *Poll, b *box, r *api.Row) {
+	serial := int64(r.Serial)
+	earlier := b.turns[serial]
+	if int(r.Turn) != len(earlier) || r.Turn > p.Job.Requested.Spec.GetChanges() || b.listed[hex.EncodeToString(r.Digest)] != nil {
+		c.fail("P20: job %d counted serial %d twice, or out of turn", p.ID, serial)
+	}
+	b.listed[hex.EncodeToString(r.Digest)], b.turns[serial] = r, append(earlier, r)
+	if len(earlier) > 0 {
+		c.tally["changes of vote"]++
+		if first := earlier[0]; r.Generation != first.Generation || r.Cell != first.Cell || r.Weight != first.Weight {
+			c.fail("P20: job %d let another pass change the vote of serial %d", p.ID, serial)
+		}
+		return
+	}
+	b.weight += int64(r.Weight)
+	if p.Groups > 0 {
+		b.groups[r.Cell]++
+	}
 }
 
 func (c *checker) revocations(p *Poll, b *box) {
@@ -211,18 +234,21 @@ func (c *checker) revocations(p *Poll, b *box) {
 				continue
 			}
 			closed, first := a.Done+slack >= min(p.Close, p.Job.Final.TimeMs), a == r.Answers[0]
+			overtaken := c.wasOvertaken(r)
+			revoked, voted := b.revoked[r.Serial] && !overtaken, len(b.turns[r.Serial]) > 0 && b.turns[r.Serial][0].Generation == 0
 			c.signed("a revocation", a)
 			switch {
-			case a.expired() && !b.revoked[r.Serial]:
+			case a.expired() && !revoked:
 				if first {
 					c.heldUp("a revocation", r.Answers, a.Expires)
 				}
-			case a.Says == "ok" && b.revoked[r.Serial] && b.counted[r.Serial] == "":
-			case a.Says == "AlreadyVoted" && b.counted[r.Serial] != "" && !b.revoked[r.Serial], a.Says == "TooLate" && closed && !b.revoked[r.Serial]:
+			case a.Says == "Stale" && overtaken:
+			case a.Says == "ok" && revoked && !voted:
+			case a.Says == "AlreadyVoted" && voted && !revoked, a.Says == "TooLate" && closed && !revoked:
 			case a.Says == "TooLate" && closed && !first:
 				c.fail("P25: a revocation took effect, and the same signed write was later refused as TooLate")
 			default:
-				c.fail("P23: revoking job %d serial %d was answered %s at %+d ms; revoked in the log: %v; counted: %v", p.ID, r.Serial, a.Says, a.Done-p.Close, b.revoked[r.Serial], b.counted[r.Serial] != "")
+				c.fail("P23: revoking job %d serial %d was answered %s at %+d ms; revoked in the log: %v; counted: %v", p.ID, r.Serial, a.Says, a.Done-p.Close, revoked, voted)
 			}
 			if first {
 				c.tally["revocation "+a.Says]++
@@ -234,7 +260,7 @@ func (c *checker) revocations(p *Poll, b *box) {
 // refusals checks that each reason that a voter was given is true of the final record.
 func (c *checker) refusals(p *Poll, b *box, cast *Cast, name string) {
 	refusals := cast.Refusals
-	if cast.Outcome != "receipt" {
+	if cast.Outcome != "receipt" && cast.Outcome != vanished {
 		refusals = append(slices.Clone(refusals), Word{"the client", cast.Outcome, cast.Done})
 	}
 	for _, r := range refusals {
@@ -248,8 +274,8 @@ func (c *checker) refusals(p *Poll, b *box, cast *Cast, name string) {
 		case r.Says == "TooLate" && p.Job.Sealed != nil && c.hadInLine(cast, r):
 			c.fail("P19: %s was in line, and was then refused by %s as TooLate at %+d ms, under %s", name, r.Gateway, r.At-p.Close, c.context(r.At))
 		case (r.Says == "TooLate" || r.Says == "NotCounted") && over:
-		case r.Says == "AlreadyVoted" && b.counted[cast.Serial] != "", r.Says == "Revoked" && b.revoked[cast.Serial]:
-		case r.Says == "OverWeight" && b.weight+cast.Weight > p.MaxWeight:
+		case r.Says == "AlreadyVoted" && b.hasTurn(cast), r.Says == "Revoked" && b.revokes(cast):
+		case r.Says == "OverWeight" && b.isFull(p, cast):
 		default:
 			c.fail("P19: %s was refused by %s as %s at %+d ms, under %s", name, r.Gateway, r.Says, r.At-p.Close, c.context(r.At))
 		}
@@ -278,6 +304,9 @@ func (c *checker) receipts(p *Poll, b *box, casts []*Cast) []uint64 {
 		entry := b.listed[cast.Digest]
 		firstSent[cast.Digest] = cmp.Or(firstSent[cast.Digest], cast.Sent)
 		c.refusals(p, b, cast, name)
+		if c.boxed() && len(cast.InLine) > 0 && (cast.Bad || firstSent[cast.Digest] > p.Close+slack) {
+			c.fail("P20: %s is invalid or late, and has a ticket from %s, under %s", name, cast.InLine[0].Gateway, c.context(p.Close))
+		}
 		if cast.Outcome != "receipt" {
 			continue
 		}
@@ -288,19 +317,25 @@ func (c *checker) receipts(p *Poll, b *box, casts []*Cast) []uint64 {
 			continue
 		}
 		acknowledged[cast.Digest] = cast
+		if !slices.ContainsFunc(c.members(p), func(m string) bool { return !c.in(m, cast.Sent, "dead") || !c.in(m, cast.Done, "dead") }) {
+			c.tally["receipts with every member off"]++
+		}
 		for i, v := range cast.Vote {
+			if int64(len(b.turns[cast.Serial])) > cast.Turn+1 { // it was changed
+				break
+			}
 			tally[i] += uint64(v * cast.Weight)
 			if p.Groups > 0 {
 				tally[counters*(1+cast.Group)+i] += uint64(v * cast.Weight)
 			}
 		}
-		if entry == nil || int64(entry.Serial) != cast.Serial || int64(entry.Weight) != cast.Weight || int(entry.Group) != cast.Group {
+		if entry == nil || int64(entry.Serial) != cast.Serial || int64(entry.Weight) != cast.Weight || int(entry.Cell) != cast.Group || int64(entry.Generation) != cast.Generation || int64(entry.Turn) != cast.Turn {
 			c.fail("P2: %s has a receipt, and is not in the ledger's list", name)
 		}
-		if cast.Bad || b.revoked[cast.Serial] || firstSent[cast.Digest] > p.Close+slack {
+		if cast.Bad || b.revokes(cast) || firstSent[cast.Digest] > p.Close+slack {
 			c.fail("P20: %s is invalid, revoked or late, and has a receipt, under %s", name, c.context(p.Close))
 		}
-		if cast.Index >= int64(len(c.Log)) || leafHash(c.Log[cast.Index]) != cast.Leaf {
+		if cast.Index >= int64(len(c.Log)) || leafHash(c.Log[cast.Index]) != cast.Leaf || slices.ContainsFunc(p.Rows, func(r *api.RowProof) bool { return r.Row == entry && int64(r.Leaf) != cast.Index }) {
 			c.fail("P9: %s has a receipt that the final log does not bear out", name)
 		}
 	}

@@ -62,11 +62,23 @@ func (c *checker) deadlines(p *Poll) {
 	if job.Keyed != nil {
 		window = p.Close
 	}
-	quorate := c.during(window, until, c.quorum)
-	undisturbed := !slices.ContainsFunc(c.Replicas, func(r string) bool { return c.faulty(r, window-seenWithin, until) })
+	// Once a poll of edition 3 has its key, a quorum is also Q boxes of its shard.
+	boxes, quorum := c.Replicas, c.quorum
+	if job.Keyed != nil && c.boxed() {
+		boxes = c.boxesOf(p)
+		quorum = func(at int64) bool {
+			return c.quorum(at) && count(boxes, func(b string) bool { return c.sure(b, at) }) >= c.Signers
+		}
+	}
+	quorate, lacksBallots := c.during(window, until, quorum), job.Closed == nil && c.lostBoxes(p, until)
+	undisturbed := !lacksBallots && !slices.ContainsFunc(slices.Concat(c.Replicas, boxes), func(r string) bool { return c.faulty(r, window-seenWithin, until) })
 	mayBeQuorum := c.during(window, until, func(at int64) bool {
-		return len(slices.DeleteFunc(slices.Clone(c.Replicas), func(r string) bool { return c.in(r, at, "dead", "paused", "cut") })) >= c.Signers
+		mayServe := func(n string) bool { return !c.in(n, at, "dead", "paused", "cut") }
+		return count(c.Replicas, mayServe) >= c.Signers && count(boxes, mayServe) >= c.Signers
 	})
+	if c.boxed() && job.Keyed != nil && job.Closed == nil && reason != "LEDGER_UNAVAILABLE" {
+		c.fail("P33: %s, though its members were given no total", name)
+	}
 	if outage := reason == "LEDGER_UNAVAILABLE"; (outage && (undisturbed || len(job.Final.Absent) > 0)) || (!outage && (reason != timeout || (mayBeQuorum == 0 && until > window+1000))) {
 		c.fail("P33: %s, which is the wrong reason, with a quorum for %d of %d ms", name, quorate, until-window)
 	}
@@ -88,7 +100,7 @@ func (c *checker) deadlines(p *Poll) {
 		if silent {
 			absent = append(absent, uint32(i+1))
 		}
-		good := func(at int64) bool { return c.quorum(at) && c.sure(m, at) }
+		good := func(at int64) bool { return quorum(at) && c.sure(m, at) }
 		// A window that an outage has squeezed to under a second is left alone.
 		if !c.keyless(p, m) && (c.during(from, until, good) >= liveFor || (until-window > 1000 && c.during(window, until, good) == until-window)) {
 			live++
@@ -97,7 +109,7 @@ func (c *checker) deadlines(p *Poll) {
 			}
 		}
 	}
-	if live >= p.T && !(few && job.Keyed != nil) {
+	if live >= p.T && !(few && job.Keyed != nil) && !lacksBallots {
 		c.fail("P4: %s with %d members live for a window of %d ms", name, live, until-from)
 	}
 	if len(blamed) > 0 {
@@ -123,8 +135,8 @@ func (c *checker) sealedInTime(p *Poll, from, until int64) {
 	}
 	from = min(from, p.Close+grace(p))
 	last, due := p.Close, int64(2000)
-	for _, b := range p.Batches {
-		last = max(last, b.TimeMs)
+	for _, at := range c.takenAt(p) {
+		last = max(last, at)
 	}
 	if slices.ContainsFunc(c.Gateways, func(g string) bool { return c.faulty(g, p.Close, from) }) {
 		due = 4000
@@ -148,6 +160,9 @@ func (c *checker) tooFew(p *Poll, name string, few bool) {
 	job, ended := p.Job, p.Job.Final.TimeMs
 	if !few || job.Sealed == nil {
 		c.fail("P4: %s, with enough ballots", name)
+	}
+	if c.boxed() && (job.Final.Failure == api.Failure_FAILURE_COMMITTEE_UNREACHABLE || len(job.Final.Absent) > 0) {
+		c.fail("P33: %s, and blames members, who take no ballots", name)
 	}
 	for _, m := range job.Final.Absent {
 		if member := c.members(p)[m-1]; !c.keyless(p, member) && !slices.ContainsFunc(append([]string{member}, c.Gateways...), func(n string) bool { return c.faulty(n, p.Close-5000, ended) }) {

@@ -11,15 +11,10 @@ import (
 // errand judges an organiser whose commands or console were killed and run again: P25 and P43. It returns how many polls that made.
 // The organiser's account is judged with all the others, and must have paid only the charges, and the fee of a poll that was left to close.
 func (c *checker) errand(e *Errand, due map[string]int64) (made int64) {
-	name, revoked := fmt.Sprintf("%s (job %d) under %s", e.Title, e.Job, c.context(e.Began)), map[int64]bool{}
+	name, revoked := fmt.Sprintf("%s (job %d) under %s", e.Title, e.Job, c.context(e.Began)), c.revokedIn(e.Job)
 	for _, event := range c.events {
 		if event.GetRequested().GetSpec().GetTitle() == e.Title {
 			made++
-		}
-		for _, serial := range event.GetRevoked().GetSerials() {
-			if int64(event.Job) == e.Job {
-				revoked[int64(serial)] = true
-			}
 		}
 	}
 	if e.Reminded {

@@ -29,7 +29,7 @@ func (c *checker) in(node string, at int64, kinds ...string) bool {
 }
 
 func (c *checker) sure(node string, at int64) bool {
-	return !c.in(node, at, "dead", "paused", "cut", "doubt") && (*strict || !c.in(node, at, "starved"))
+	return !c.in(node, at, "dead", "paused", "cut", "doubt", "unplugged") && (*strict || !c.in(node, at, "starved"))
 }
 
 // keyless is true of a member that may have lost the key that a poll pinned. It has 3 s from its start to register another.

@@ -12,15 +12,21 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 )
 
-// P6, with the split of docs/jobs.md.
+const drawCharge = 100 // by default
+
+// P6, with the split of docs/jobs.md, or of docs/ballot-path.md.
 func (c *checker) fee(p *Poll, due map[string]int64) {
 	job, fair, signatures := p.Job, map[string]float64{}, 0
 	due[p.Requester] += int64(job.Payment.Refund) - p.Fee
 	refund, paid := p.Fee, int64(0)
 	if job.Stage == api.Stage_STAGE_COMPLETE {
 		refund = 0
+		parts := 3.0
+		if c.boxed() {
+			parts = 2
+		}
 		earn := func(member uint32, of int) {
-			fair[hex.EncodeToString(job.Drawn.Committee[member-1].Operator)] += float64(p.Fee) / 3 / float64(of)
+			fair[hex.EncodeToString(job.Drawn.Committee[member-1].Operator)] += float64(p.Fee) / parts / float64(of)
 		}
 		for _, d := range job.Keyed.Dealings {
 			earn(d.Member, p.T)
@@ -65,6 +71,12 @@ func (c *checker) money(due map[string]int64) {
 		if account := hex.EncodeToString(e.Charge.GetAccount()); e.Charge != nil {
 			due[account] -= int64(e.Charge.Amount)
 			charges[account]++
+			for _, keeper := range c.Keepers {
+				due[keeper] += int64(e.Charge.EachKeeper)
+			}
+			if each := e.Charge.EachKeeper; each > 0 && (!c.boxed() || e.GetRequested() == nil || each*uint64(len(c.Keepers))+drawCharge > e.Charge.Amount) {
+				c.fail("P26: leaf %d gives each keeper %d of a charge of %d", i, each, e.Charge.Amount)
+			}
 			if e.GetRequested() == nil && e.Charge.Amount != writeCharge {
 				c.fail("P26: leaf %d charges %d", i, e.Charge.Amount)
 			}

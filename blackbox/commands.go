@@ -189,7 +189,11 @@ func passesIn(dir string) (passes []Pass) {
 	for _, file := range must(filepath.Glob(filepath.Join(dir, "poll-*-credentials*.csv"))) {
 		rows, _ := csv.NewReader(bytes.NewReader(must(os.ReadFile(file)))).ReadAll()
 		for _, row := range rows[min(1, len(rows)):] {
-			passes = append(passes, Pass{must(strconv.ParseInt(row[0], 10, 64)), row[slices.Index(rows[0], "email")]})
+			number := must(strconv.ParseInt(row[0], 10, 64))
+			if link := votingLink.FindStringSubmatch(strings.Join(row, ",")); link != nil {
+				_, number = termsOf(link[1])
+			}
+			passes = append(passes, Pass{number, row[slices.Index(rows[0], "email")]})
 		}
 	}
 	return passes

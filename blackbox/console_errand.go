@@ -27,8 +27,8 @@ type screen struct {
 }
 
 type listedVoter struct {
-	ID, Number int64
-	Email      string
+	ID, Number, Generation int64
+	Email                  string
 }
 
 const firstVoters = 8
@@ -154,10 +154,10 @@ func (p *campaign) replace(voter int) {
 			return false, "it lists too few voters"
 		}
 		v := s.voters[voter]
-		if old >= 0 && v.Number != old {
+		if old >= 0 && passNumber(v.Number, v.Generation) != old {
 			return true, ""
 		}
-		old = v.Number
+		old = passNumber(v.Number, v.Generation)
 		problem := p.press(p.path+"/replace", fields{"Voter": v.ID, "Email": v.Email})
 		return problem == "" || strings.Contains(problem, "was given a new link after the backup"), problem
 	})

@@ -179,7 +179,7 @@ func (d *disk) revert(path string) bool {
 }
 
 func (n *node) files() (paths []string) {
-	for _, folder := range []string{"data", "keys"} {
+	for _, folder := range append(n.dataFolders(), "keys") {
 		filepath.WalkDir(n.path(folder), func(path string, d fs.DirEntry, err error) error {
 			if err == nil && d.Type().IsRegular() {
 				paths = append(paths, path)

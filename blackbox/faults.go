@@ -56,6 +56,10 @@ var whom = map[string]func(*strike) []*node{
 	"toomany":   func(s *strike) []*node { return s.members(s.target.N - s.target.T + 1) },
 	"committee": func(s *strike) []*node { return s.members(s.target.N) },
 	"combiner":  (*strike).combiner,
+	"operators": func(s *strike) []*node { return s.operators },
+	"box":       func(s *strike) []*node { return s.boxesOf(1) },
+	"boxes":     func(s *strike) []*node { return s.boxesOf(s.Signers - 1) }, // as many as may lose their disks
+	"shard":     func(s *strike) []*node { return s.boxesOf(len(s.replicas)) },
 	"whale":     func(s *strike) []*node { return s.operators[:1] },
 	"all":       func(s *strike) []*node { return s.all },
 }
@@ -76,7 +80,7 @@ var how = map[string]func(*strike, *node) (heal func()){
 		return func() {}
 	},
 	"flap":     flap(nil), // killed again and again as it starts
-	"wipeflap": flap(func(n *node) { os.RemoveAll(n.path("data")) }),
+	"wipeflap": flap((*node).loseDisk),
 	"oldflap":  flap((*node).rollBack),
 	"full": func(s *strike, n *node) func() { // no file can be written, as on a full disk; a replica then stops, and is restarted
 		span, limit := s.begin(n.name, "doubt"), func(size uint64) {
@@ -90,7 +94,7 @@ var how = map[string]func(*strike, *node) (heal func()){
 	},
 	// These two keep their victims down, and meanwhile restart one more replica, on its own disk or an empty one.
 	"short":       short(func(*node) {}),
-	"shortwipe":   short(func(n *node) { os.RemoveAll(n.path("data")) }),
+	"shortwipe":   short((*node).loseDisk),
 	"hang":        hangDisk,
 	"eio":         failDisk,
 	"power":       cutPower,
@@ -105,10 +109,12 @@ var how = map[string]func(*strike, *node) (heal func()){
 	"contest":     contest,
 	"lie":         lieToPeers,
 	"flood":       flood,
+	"away":        stayAway,
+	"unplug":      unplug,
 	"wipe":        wipe,
 	"old":         tamper("disk", func(s *strike, n *node) { n.rollBack() }),
-	"flip":        tamper("disk", func(s *strike, n *node) { s.damage(n, "data", true) }),
-	"chop":        tamper("disk", func(s *strike, n *node) { s.damage(n, "data", false) }),
+	"flip":        tamper("disk", func(s *strike, n *node) { s.damageDisk(n, true) }),
+	"chop":        tamper("disk", func(s *strike, n *node) { s.damageDisk(n, false) }),
 	"manifest": func(s *strike, n *node) func() { // it refills an empty disk and works for a while; then one bit flips in the middle of its database's manifest
 		wipe(s, n)()
 		ready([]*node{n}, 20_000)
@@ -122,9 +128,9 @@ var how = map[string]func(*strike, *node) (heal func()){
 			}
 		})(s, n)
 	},
-	"rot": func(s *strike, n *node) func() { s.damage(n, "data", true); return func() {} }, // under a running node
+	"rot": func(s *strike, n *node) func() { s.damageDisk(n, true); return func() {} }, // under a running node
 	"replace": tamper("disk", func(s *strike, n *node) { // the runbook's "Replace a replica", with the offline copy of its keys
-		os.RemoveAll(n.path("data"))
+		n.loseDisk()
 		copyFolder(n.path("old-keys"), n.path("keys"))
 	}),
 	"blackout": tamper("disk", func(s *strike, n *node) { // all are killed, and a minority come back with an empty or old disk
@@ -132,7 +138,7 @@ var how = map[string]func(*strike, *node) (heal func()){
 			if (place+int(s.target.ID/2))%2 == 0 {
 				n.rollBack()
 			} else {
-				os.RemoveAll(n.path("data"))
+				n.loseDisk()
 			}
 		}
 	}),
@@ -156,7 +162,7 @@ var how = map[string]func(*strike, *node) (heal func()){
 			s.alarm("P40: %s is not ready 10 s after %s was barred: %s", m.name, n.name, m.readyz())
 		}
 		return func() {
-			os.RemoveAll(n.path("data"))
+			n.loseDisk()
 			n.start()
 			for _, m := range others {
 				m.kill(syscall.SIGTERM)
@@ -204,25 +210,34 @@ var how = map[string]func(*strike, *node) (heal func()){
 	"flaky": func(s *strike, n *node) func() { // its connections keep breaking, so that requests and replies are lost
 		return flagged(&n.flaky, s.cut(n, nil, "doubt"))
 	},
-	"blind": func(s *strike, n *node) func() { return s.cut(n, s.operators, "cut") },  // a gateway, from the operators
-	"hide":  func(s *strike, n *node) func() { return s.cut(n, s.gateways, "doubt") }, // a member, from the gateways
+	"blind": func(s *strike, n *node) func() { // a gateway, from those who take ballots
+		if s.boxed() {
+			return s.cut(n, s.boxesOf(len(s.replicas)), "cut")
+		}
+		return s.cut(n, s.operators, "cut")
+	},
+	"isolate": func(s *strike, n *node) func() { return s.cut(n, s.all, "cut") },
+	"hide":    func(s *strike, n *node) func() { return s.cut(n, s.gateways, "doubt") }, // a member or a box, from the gateways
 }
 
 var menus = map[string]string{
-	"crash":   "kill-leader stop-leader term-leader restart-leader stop-followers kill-spare kill-spares stop-spares kill-toomany stop-toomany restart-committee kill-combiner stop-combiner",
-	"gateway": "kill-gateway stop-gateway restart-gateway upgrade-gateway term-gateway",
-	"disks":   "wipe-leader old-leader wipe-minority old-minority flip-leader chop-leader flip-follower chop-follower rot-leader replace-leader wipe-three old-three flip-three chop-three",
-	"flaps":   "flap-leader wipeflap-leader oldflap-leader wipeflap-minority flap-ledger flap-spares wipeflap-three full-leader full-ledger full-spares full-committee",
-	"keys":    "lostkeys-spares lostkeys-toomany lostkeys-member",
-	"cuts":    "cut-leader cut-spare cut-follower split-leader split-follower mute-leader deaf-leader flaky-leader flaky-all cut-ledger hide-spares cut-spares",
-	"gray":    "stutter-leader stutter-spares stutter-follower",
-	"syncs":   "hang-leader hang-follower hang-spares hang-ledger eio-leader eio-follower eio-ledger eio-spares eio-committee",
-	"reads":   "badread-ledger badread-leader badread-committee unread-leader unread-ledger unread-committee misread-leader misread-minority misread-three",
-	"power":   "power-leader power-majority power-ledger power-committee power-ledger+power-committee",
-	"clocks":  "ahead-leader behind-leader startahead-leader startbehind-follower ahead-gateway behind-gateway startahead-gateway startbehind-gateway ahead-committee behind-committee startahead-committee startbehind-committee",
-	"floods":  "flood-gateway flood-gateways flood-leader flood-ledger",
-	"changes": "contest-leader contest-ledger contest-gateway contest-gateways contest-committee contest-follower",
-	"outages": "kill-ledger stop-ledger kill-majority stop-majority blackout-ledger kill-all",
+	"crash":    "kill-leader stop-leader term-leader restart-leader stop-followers kill-spare kill-spares stop-spares kill-toomany stop-toomany restart-committee kill-combiner stop-combiner",
+	"gateway":  "kill-gateway stop-gateway restart-gateway upgrade-gateway term-gateway",
+	"disks":    "wipe-leader old-leader wipe-minority old-minority flip-leader chop-leader flip-follower chop-follower rot-leader replace-leader wipe-three old-three flip-three chop-three",
+	"flaps":    "flap-leader wipeflap-leader oldflap-leader wipeflap-minority flap-ledger flap-spares wipeflap-three full-leader full-ledger full-spares full-committee",
+	"keys":     "lostkeys-spares lostkeys-toomany lostkeys-member",
+	"cuts":     "cut-leader cut-spare cut-follower split-leader split-follower mute-leader deaf-leader flaky-leader flaky-all cut-ledger hide-spares cut-spares",
+	"gray":     "stutter-leader stutter-spares stutter-follower",
+	"syncs":    "hang-leader hang-follower hang-spares hang-ledger eio-leader eio-follower eio-ledger eio-spares eio-committee",
+	"reads":    "badread-ledger badread-leader badread-committee unread-leader unread-ledger unread-committee misread-leader misread-minority misread-three",
+	"power":    "power-leader power-majority power-ledger power-committee power-ledger+power-committee",
+	"clocks":   "ahead-leader behind-leader startahead-leader startbehind-follower ahead-gateway behind-gateway startahead-gateway startbehind-gateway ahead-committee behind-committee startahead-committee startbehind-committee",
+	"floods":   "flood-gateway flood-gateways flood-leader flood-ledger",
+	"changes":  "contest-leader contest-ledger contest-gateway contest-gateways contest-committee contest-follower",
+	"boxes":    "kill-box stop-box term-box restart-shard stop-shard kill-shard stutter-box flap-box cut-box hide-box isolate-box flaky-shard",
+	"boxdisks": "wipe-boxes old-boxes flip-boxes chop-boxes rot-box wipeflap-box full-box full-shard",
+	"boxsyncs": "power-shard power-box hang-box hang-shard eio-box eio-shard power-shard+power-ledger",
+	"outages":  "kill-ledger stop-ledger kill-majority stop-majority blackout-ledger kill-all",
 }
 
 func tamper(kind string, change func(*strike, *node)) func(*strike, *node) func() {
@@ -234,7 +249,7 @@ func tamper(kind string, change func(*strike, *node)) func(*strike, *node) func(
 	}
 }
 
-var wipe = tamper("disk", func(s *strike, n *node) { must(0, os.RemoveAll(n.path("data"))) })
+var wipe = tamper("disk", func(s *strike, n *node) { n.loseDisk() })
 
 func (s *strike) doubt(n *node) (end func()) {
 	span := s.begin(n.name, "doubt")
@@ -300,9 +315,19 @@ func copyFolder(from, to string) {
 
 // rollBack swaps the data folder with the old one, so that the next rollback has another age.
 func (n *node) rollBack() {
-	os.Rename(n.path("data"), n.path("swap"))
-	os.Rename(n.path("old-data"), n.path("data"))
-	os.Rename(n.path("swap"), n.path("old-data"))
+	n.noteLostBallots()
+	for _, folder := range n.dataFolders() {
+		os.Rename(n.path(folder), n.path("swap"))
+		os.Rename(n.path("old-"+folder), n.path(folder))
+		os.Rename(n.path("swap"), n.path("old-"+folder))
+	}
+}
+
+func (s *strike) damageDisk(n *node, flip bool) {
+	n.noteLostBallots()
+	for _, folder := range n.dataFolders() {
+		s.damage(n, folder, flip)
+	}
 }
 
 var numbers = regexp.MustCompile(`[0-9a-f]{16}|[0-9]+`)

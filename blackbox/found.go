@@ -31,6 +31,9 @@ func (w *world) found(script []*plan) {
 		n := w.newNode("ledger", i+1)
 		w.replicas, w.Replicas, args = append(w.replicas, n), append(w.Replicas, n.name), append(args, "--replica", n.ip+port)
 	}
+	if *edition != 0 {
+		args = slices.Concat(args, []string{"--edition", fmt.Sprint(*edition)}, w.newShards())
+	}
 	for i := range *gateways {
 		n := w.newNode("gateway", i+1)
 		w.gateways, w.Gateways, args = append(w.gateways, n), append(w.Gateways, n.name), append(args, "--gateway", n.key+","+n.listedURL()+","+n.ip+membersPort)
@@ -72,6 +75,9 @@ func (w *world) found(script []*plan) {
 			n.servePeers()
 		}
 	}
+	for _, n := range w.boxes {
+		must(0, os.Rename(filepath.Join(founding, n.name, "keys"), n.path("keys")))
+	}
 	w.servers = slices.Concat(w.replicas, w.gateways)
 	if *lyingReplica {
 		w.node(w.LyingReplica).lieAsReplica()
@@ -86,12 +92,18 @@ func (w *world) found(script []*plan) {
 	var status api.GetStatusResponse
 	var genesis struct {
 		Edition  int
-		Replicas []struct{ Key string }
+		Replicas []struct{ Key, Keeper string }
 	}
 	w.persist("GetStatus", 2000, &api.GetStatusRequest{}, &status)
 	must(0, json.Unmarshal(must(os.ReadFile(w.genesis)), &genesis))
 	for _, r := range genesis.Replicas {
 		w.ReplicaKeys = append(w.ReplicaKeys, r.Key)
+		if genesis.Edition >= 3 {
+			w.Keepers, w.Funds[r.Keeper] = append(w.Keepers, r.Keeper), 0
+		}
+	}
+	if genesis.Edition >= 3 && len(w.Shards) == 0 {
+		w.Shards = [][]string{w.Replicas}
 	}
 	w.Network, w.Edition = status.Network, genesis.Edition
 	w.founded.Store(true)

@@ -20,7 +20,9 @@ type History struct {
 	Doomed       bool
 	Replicas     []string
 	ReplicaKeys  []string
+	Keepers      []string // from edition 3: their accounts
 	Gateways     []string
+	Shards       [][]string        // from edition 3: the nodes that have the boxes of each
 	Operators    map[string]string // hex key → node
 	Funds        map[string]int64  // the genesis: hex key → amount
 	Network      []byte
@@ -48,6 +50,8 @@ type History struct {
 	Log      [][]byte         // at the end
 }
 
+func (h *History) boxed() bool { return len(h.Shards) > 0 }
+
 // An Answer is what one node said to a signed write: "ok" with a number, or a refusal.
 type Answer struct {
 	Via, Says  string
@@ -72,6 +76,7 @@ type Poll struct {
 	Held                  bool              // by a gateway that misuses its key
 	Job                   *api.Job
 	Batches               []*api.Batch
+	Rows                  []*api.RowProof
 	Audit                 int // exit code of "quorumglass audit"
 	AuditAt               int64
 	AuditSays             string
@@ -104,6 +109,7 @@ type Result struct {
 // A Cast is one submission, retried until it had a receipt or a lasting refusal.
 type Cast struct {
 	Job, Serial, Weight int64
+	Generation, Turn    int64 `json:",omitempty"`
 	Group               int
 	Vote                []int64
 	Digest              string
@@ -111,7 +117,7 @@ type Cast struct {
 	Path                string // "client", "command", "module" and "page" are the product's own; "curl…" is plain HTTP
 	First               string // the first gateway that it was sent to
 	Sent, Done          int64
-	InLine, Refusals    []Word
+	InLine, Refusals    []Word // from edition 3, to be in line is to be given a ticket
 	Outcome             string // "receipt" or a reason
 	Index               int64  // of the receipt's leaf
 	Leaf                string // and its hash
@@ -124,6 +130,7 @@ type Word struct {
 
 type Revoke struct {
 	Job, Serial int64
+	Follows     int64 // from edition 3: the revision of the roll
 	Answers     []Answer
 }
 
@@ -143,7 +150,7 @@ type Errand struct {
 	Replaced, RollSize int
 
 	ByConsole bool
-	Withdrawn []int64 // the voter numbers of links that the console said it had replaced
+	Withdrawn []int64 // the passNumbers of links that the console said it had replaced
 	Invited   bool
 	Mailed    []Pass // one for each message
 	MayRepeat int    // messages: one for each kill or hang-up, and all for each restore
@@ -161,9 +168,12 @@ type Proposal struct {
 }
 
 type Pass struct {
-	Serial int64
+	Serial int64 // its passNumber
 	Voter  string
 }
+
+// passNumber tells a voter number's passes apart. Before edition 3 each has only one.
+func passNumber(serial, generation int64) int64 { return serial + generation<<32 }
 
 // A Read is one sight of something that only grows: "sink", "jobs", "log", "stage/ID", "milestone/ID", "ballots/ID", "listed/ID" or "receipt/ID/SERIAL".
 // It is recorded unless it equals the highest so far. A Floor is a confirmed write, which later reads must not fall below.
@@ -174,11 +184,14 @@ type Read struct {
 }
 
 // A Span is a time in which a node was "dead", "paused", "cut" off or "starved"; or had a bad
-// "disk"; or had lost its "keys"; or was in "doubt": neither surely live nor surely not.
+// "disk"; or had lost its "keys"; or was in "doubt": neither surely live nor surely not. A gateway is "unplugged" while its proxy is dead.
 type Span struct {
 	Node, Kind string
 	From, To   int64
 }
+
+// ballotsOf names the spans in which a node's box may lack ballots. The node itself is live in them.
+func ballotsOf(node string) string { return "the ballots of " + node }
 
 type Strike struct {
 	Name, Detail    string

@@ -50,7 +50,7 @@ func judge(files []string) int {
 		}
 		violations += len(c.violations)
 		if *plant && i == 0 {
-			told, caught = len(lies), tellLies(file, c.violations)
+			told, caught = len(liesAbout(h)), tellLies(file, c.violations)
 		}
 		digests := map[string]bool{}
 		for _, s := range h.Strikes {

@@ -9,12 +9,14 @@ import (
 	"testing"
 )
 
-// calm is the history of "-seed 0 -rounds 1 -load 30 -operators 14 -errands -faults none". Save another if History changes.
-const calm = "testdata/calm.json.gz"
+// calm has the history of "-seed 0 -rounds 1 -load 30 -operators 14 -errands -faults none", and that with "-edition 3 -load 60". Save others if History changes.
+var calm = []string{"testdata/calm.json.gz", "testdata/calm-3.json.gz"}
 
 func TestAnHonestHistoryPasses(t *testing.T) {
-	for _, violation := range check(read(calm)).violations {
-		t.Error(violation)
+	for _, file := range calm {
+		for _, violation := range check(read(file)).violations {
+			t.Error(file, violation)
+		}
 	}
 }
 
@@ -22,16 +24,17 @@ func TestPlantedLiesAreCaught(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it starts no goroutine, and is slow under the race detector")
 	}
-	caught := tellLies(calm, nil)
-	if caught != len(lies) {
-		t.Errorf("caught %d of %d", caught, len(lies))
+	for _, file := range calm {
+		if caught, told := tellLies(file, nil), len(liesAbout(read(file))); caught != told {
+			t.Errorf("%s: caught %d of %d", file, caught, told)
+		}
 	}
 }
 
 func TestOnlyTheVoterReachesInsideTheProduct(t *testing.T) {
 	for _, file := range must(filepath.Glob("*.go")) {
 		for _, match := range regexp.MustCompile(`/quorumglass/(internal/[\w/]+)"`).FindAllStringSubmatch(string(must(os.ReadFile(file))), -1) {
-			if file != "voter.go" || match[1] != "internal/net/client" {
+			if file != "voter.go" || (match[1] != "internal/net/client" && match[1] != "internal/crypto/ballot") {
 				t.Errorf("%s imports %s", file, match[1])
 			}
 		}

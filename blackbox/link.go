@@ -83,7 +83,7 @@ func (l slowListener) Accept() (net.Conn, error) {
 
 // hasFront is true of a gateway that has something of ours between it and its clients.
 func (n *node) hasFront() bool {
-	return n.name == n.Liar || (n.role == "gateway" && (*lostReplies || *slowLinks))
+	return n.name == n.Liar || (n.role == "gateway" && (*lostReplies || *slowLinks || n.unplugs))
 }
 
 // serveFront answers at a gateway's listed address, over the link that all downloads share.
@@ -92,7 +92,22 @@ func (n *node) serveFront() {
 	if n.name == n.Liar {
 		handler = newLiar(n)
 	}
-	go http.Serve(slowListener{must(net.Listen("tcp", n.ip+port)), &n.downloads}, handler)
+	go http.Serve(slowListener{must(net.Listen("tcp", n.ip+port)), &n.downloads}, n.unlessUnplugged(handler))
+}
+
+// unlessUnplugged is a proxy that can die. One gateway's then hangs up, and the next one's answers 502.
+func (n *node) unlessUnplugged(handler http.Handler) http.HandlerFunc {
+	hangsUp := len(n.gateways)%2 == 0
+	return func(w http.ResponseWriter, r *http.Request) {
+		switch {
+		case !n.unplugged.Load():
+			handler.ServeHTTP(w, r)
+		case hangsUp:
+			panic(http.ErrAbortHandler)
+		default:
+			w.WriteHeader(http.StatusBadGateway)
+		}
+	}
 }
 
 // proxy passes calls on to the real node. With -lost-replies, it hangs up after half of the writes.

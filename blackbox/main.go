@@ -30,6 +30,8 @@ var (
 	bin          = flag.String("bin", "", "the folder of the quorumglass binary; without it, the arguments are histories to judge")
 	out          = flag.String("out", "", "a new folder for the run; the history and logs stay in it")
 	seed         = flag.Uint64("seed", 1, "decides the traffic and the faults; 0 keeps faults in the order given; keys and committees are always fresh")
+	edition      = flag.Int("edition", 0, "of the rules, if not the one that founding gives by default")
+	shards       = flag.Int("shards", 0, "with -edition 3: of boxes that run apart, and not inside the replicas")
 	replicas     = flag.Int("replicas", 3, "")
 	signers      = flag.Int("signers", 0, "Q; a majority by default")
 	gateways     = flag.Int("gateways", 2, "")
@@ -70,8 +72,9 @@ type world struct {
 	History
 	bin, root, genesis, subnet, treasury        string
 	proxied, watchesDisks, watchesReads         bool
-	peersLie, contested                         bool
+	peersLie, contested, unplugs                bool
 	all, replicas, gateways, operators, servers []*node
+	boxes                                       []*node // those that run apart
 	names                                       map[string]string
 	locks                                       map[string]*sync.Mutex
 	making, mu                                  sync.Mutex
@@ -232,8 +235,8 @@ func newWorld(menu []string) *world {
 		locks: map[string]*sync.Mutex{"ledger": {}, "gateway": {}, "settings": {}}, names: map[string]string{}, highest: map[string]int64{}, pollOf: map[string]int64{},
 		History: History{Args: strings.Join(os.Args[1:], " "), Signers: max(*signers, *replicas/2+1), Operators: map[string]string{}, Funds: map[string]int64{}, Holdings: map[string]int64{}, Heads: map[string]bool{}, Figures: map[string]int{}},
 	}
-	w.peersLie, w.contested = uses(menu, "lie"), uses(menu, "contest")
-	w.proxied = *delay > 0 || *lyingReplica || w.peersLie || uses(menu, "cut", "split", "blind", "hide", "mute", "deaf", "flaky")
+	w.peersLie, w.contested, w.unplugs = uses(menu, "lie"), uses(menu, "contest"), uses(menu, "unplug")
+	w.proxied = *delay > 0 || *lyingReplica || w.peersLie || uses(menu, "cut", "split", "blind", "hide", "mute", "deaf", "flaky", "isolate")
 	w.watchesReads = uses(menu, "badread", "unread", "misread")
 	w.watchesDisks = w.watchesReads || uses(menu, "hang", "eio", "power")
 	if *lyingReplica {
@@ -286,10 +289,12 @@ func (w *world) aim(p *plan, menu []string, rng *rand.Rand, group *sync.WaitGrou
 }
 
 func (w *world) keepOldDisks() {
-	for _, n := range slices.Concat(w.replicas, w.operators) {
+	for _, n := range slices.Concat(w.replicas, w.boxes, w.operators) {
 		resume := n.pause() // or the copy would be torn, and seen to be damaged
 		nap(10)
-		copyFolder(n.path("data"), n.path("old-data"))
+		for _, folder := range n.dataFolders() {
+			copyFolder(n.path(folder), n.path("old-"+folder))
+		}
 		resume()
 	}
 }
@@ -301,7 +306,7 @@ func (w *world) finish() (file string) {
 	w.record(func() { text = must(json.Marshal(w.History)) })
 	each(w.all, 64, func(n *node) {
 		n.kill(syscall.SIGKILL)
-		for _, folder := range []string{"data", "keys", "old-data", "old-keys"} {
+		for _, folder := range []string{"data", "keys", "data-box", "old-data", "old-keys", "old-data-box"} {
 			if !*keep {
 				os.RemoveAll(n.path(folder))
 			}

@@ -28,6 +28,7 @@ type node struct {
 
 	busy, mayExit, leaving, left atomic.Bool
 	mute, deaf, flaky, upgraded  atomic.Bool
+	unplugged                    atomic.Bool
 	disk                         *disk                  // if the run has faults that need one
 	deceit                       atomic.Pointer[deceit] // of a replica, while it lies to its peers
 	cutFrom                      atomic.Pointer[[]*node]
@@ -52,7 +53,7 @@ func (w *world) newNode(role string, i int) *node {
 	if n.hasFront() {
 		n.serveFront()
 	}
-	if role != "ledger" {
+	if role != "ledger" && role != "box" {
 		must(0, os.Mkdir(n.path("keys"), 0o700))
 		n.key = w.mustCLI("key", "new", n.path("keys/identity.key"))
 	}
@@ -72,7 +73,7 @@ func (n *node) listen() string {
 }
 
 func (n *node) url() string {
-	if n.role == "ledger" {
+	if n.role != "gateway" {
 		return "https://" + n.listen()
 	}
 	return "http://" + n.listen()
@@ -84,6 +85,8 @@ func (n *node) configure(stake int64) {
 	switch n.role {
 	case "ledger":
 		text += fmt.Sprintf("listen = %s\ndata = %s\nlog-mib = %d\nscrub-rest = 5s\n", n.ip+port, n.path("data"), *logMiB)
+	case "box":
+		text += fmt.Sprintf("listen = %s\ndata = %s\nscrub-rest = 5s\n", n.ip+port, n.path("data"))
 	case "gateway":
 		text += fmt.Sprintf("listen = %s\nlisten-members = %s\n", n.listen(), n.ip+membersPort)
 	case "operator":

@@ -12,19 +12,16 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 )
 
-// Each lie is told about a complete poll, one of its counted ballots, and a transfer that was confirmed.
-var lies = []struct {
+// A lie is told about a complete poll, one of its counted ballots, and a transfer that was confirmed.
+type lie struct {
 	name, caught string
 	tell         func(h *History, p *Poll, c *Cast, t *Transfer)
-}{
+}
+
+var lies = []lie{
 	{"a vote moved in the tally", "tally is", func(h *History, p *Poll, c *Cast, t *Transfer) { p.Job.Final.Counts[0]++; p.Job.Final.Counts[1]-- }},
 	{"a vote changed", "tally is", func(h *History, p *Poll, c *Cast, t *Transfer) { c.Vote[10]++ }},
 	{"the client's result changed", "from the Go client", func(h *History, p *Poll, c *Cast, t *Transfer) { p.Result.Picks[0]++ }},
-	{"an acknowledged batch dropped", "not in the ledger's list", func(h *History, p *Poll, c *Cast, t *Transfer) { p.Batches = p.Batches[1:] }},
-	{"a stranger's ballot added", "nobody could get a receipt", func(h *History, p *Poll, c *Cast, t *Transfer) {
-		p.Batches[0].Certificate.Entries = append(p.Batches[0].Certificate.Entries, &api.Certificate_Entry{Serial: 9999, Weight: 1, BallotDigest: []byte{1}})
-	}},
-	{"a voter counted twice", "twice", func(h *History, p *Poll, c *Cast, t *Transfer) { p.Batches = append(p.Batches, p.Batches[0]) }},
 	{"an invalid ballot acknowledged", "invalid, revoked or late", func(h *History, p *Poll, c *Cast, t *Transfer) { c.Bad = true }},
 	{"counted and refused", "both counted and refused", func(h *History, p *Poll, c *Cast, t *Transfer) { c.Refusals = []Word{{"g", "TooLate", p.Close}} }},
 	{"two receipts", "two different leaves", func(h *History, p *Poll, c *Cast, t *Transfer) { d := *c; d.Index++; h.Casts = append(h.Casts, &d) }},
@@ -48,7 +45,7 @@ var lies = []struct {
 	}},
 	{"cut short with no warning", "no warning", func(h *History, p *Poll, c *Cast, t *Transfer) { p.Job.Sealed.CutShort, p.Result.ShutOut = true, nil }},
 	{"a revoked pass counted", "P23", func(h *History, p *Poll, c *Cast, t *Transfer) {
-		h.Revokes = append(h.Revokes, &Revoke{p.ID, c.Serial, []Answer{{Says: "ok"}}})
+		h.Revokes = append(h.Revokes, &Revoke{Job: p.ID, Serial: c.Serial, Answers: []Answer{{Says: "ok"}}})
 	}},
 	{"a cancelled poll completed", "P24", func(h *History, p *Poll, c *Cast, t *Transfer) { p.Cancel = []Answer{{Says: "ok"}} }},
 	{"a final record changed", "more than one final record", func(h *History, p *Poll, c *Cast, t *Transfer) { p.Finals["later"] = "x" }},
@@ -187,6 +184,21 @@ var lies = []struct {
 	{"an audit found fraud", "P31", func(h *History, p *Poll, c *Cast, t *Transfer) { p.Audit = 6 }},
 }
 
+var batchLies = []lie{
+	{"an acknowledged batch dropped", "not in the ledger's list", func(h *History, p *Poll, c *Cast, t *Transfer) { p.Batches = p.Batches[1:] }},
+	{"a stranger's ballot added", "nobody could get a receipt", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		p.Batches[0].Certificate.Entries = append(p.Batches[0].Certificate.Entries, &api.Certificate_Entry{Serial: 9999, Weight: 1, BallotDigest: []byte{1}})
+	}},
+	{"a voter counted twice", "twice", func(h *History, p *Poll, c *Cast, t *Transfer) { p.Batches = append(p.Batches, p.Batches[0]) }},
+}
+
+func liesAbout(h *History) []lie {
+	if h.boxed() {
+		return slices.Concat(lies, boxLies)
+	}
+	return slices.Concat(lies, batchLies)
+}
+
 // refuseRequest adds a request that was sent, and refused, so long before a poll's close.
 func refuseRequest(h *History, p *Poll, edition int, sent, done int64) {
 	h.Spans, h.Edition = nil, edition
@@ -205,10 +217,10 @@ func timeOut(h *History, p *Poll, late int64) {
 
 // tellLies returns how many lies were caught.
 func tellLies(file string, honest []string) (caught int) {
-	for _, lie := range lies {
+	for _, lie := range liesAbout(read(file)) {
 		h := read(file)
 		at := slices.IndexFunc(h.Polls, func(p *Poll) bool {
-			return p.Job.GetStage() == api.Stage_STAGE_COMPLETE && len(p.Batches) > 10 && p.Audit == 0 && len(p.Result.Picks) > 0
+			return p.Job.GetStage() == api.Stage_STAGE_COMPLETE && len(p.Batches)+len(p.Rows) > 10 && len(p.Result.ShutOut) == 0 && p.Audit == 0 && len(p.Result.Picks) > 0
 		})
 		if at < 0 {
 			fmt.Println("no poll to tell lies about in", file)

@@ -92,7 +92,7 @@ func (w *world) play(p *plan) {
 	if p.Kind == "capped" {
 		p.MaxWeight = 100*p.voters + 500
 	}
-	spec := p.spec()
+	spec := p.spec(w.boxed())
 	sleepUntil(p.Close - p.lead)
 	a := w.submit(w.sign(p.key, p.expiry(), &api.Write{Action: &api.Write_Request{Request: spec}}), &p.Answers)
 	w.record(func() { p.ID = a.Number })
@@ -156,7 +156,7 @@ func (p *plan) arrivals() []int64 {
 	return leads
 }
 
-func (p *plan) spec() *api.JobSpec {
+func (p *plan) spec(isBoxed bool) *api.JobSpec {
 	spec := &api.JobSpec{
 		Title: p.Kind, Questions: questions, Committee: uint32(p.N), Threshold: uint32(p.T), Registrar: p.key[32:], MaxVoters: uint32(p.voters + 3), MaxWeight: uint64(p.MaxWeight),
 		MinBallots: uint32(p.Min), ClosesMs: p.Close, KeygenWindowMs: p.KeyWin, DecryptWindowMs: p.DecWin, Fee: uint64(p.Fee),
@@ -164,6 +164,12 @@ func (p *plan) spec() *api.JobSpec {
 	if p.Groups > 0 {
 		p.GroupMin = min(p.GroupMin, int(spec.MaxVoters))
 		spec.Groups, spec.GroupMinimum = groups, uint32(p.GroupMin)
+	}
+	if isBoxed {
+		spec.Version, spec.Changes = 3, uint32(p.Fee%2)
+	}
+	if isBoxed && p.Groups > 0 {
+		spec.Groups, spec.Breakdowns, spec.UsedBreakdowns, spec.CellMinimum = nil, []*api.Breakdown{{Name: "region", Groups: groups}}, []uint32{0}, 2
 	}
 	return spec
 }
@@ -200,7 +206,24 @@ func (b *booth) vote(p *plan, serial int, lead int64, group *sync.WaitGroup) {
 		group.Go(func() { sleepUntil(at); b.voteByCommand(c, pass, answers, after) })
 		return
 	}
+	if x > 0.9 && b.poll.Job.Requested.Spec.Changes > 0 { // two changes of one vote, at once
+		second, secondAnswers := choose()
+		rival, rivalAnswers := choose()
+		second.Turn, rival.Turn = 1, 1
+		ballots := b.changes(p.key, c, answers, secondAnswers, rivalAnswers)
+		group.Go(func() {
+			if sleepUntil(at); b.send(c, ballots[0], "client", 0) {
+				send(second, ballots[1], "client", 0)
+				send(rival, ballots[2], "curl-twin", g)
+			}
+		})
+		return
+	}
 	switch data := make(answers...); {
+	case w.boxed() && lead < 0 && x < 0.5:
+		send(c, data, "curl-forged", g)
+	case w.boxed() && p.Kind == "plain" && p.round%2 == 1 && serial == int(p.voters/2): // rare, since its warning would hide the lack of another
+		send(c, data, "curl-vanish", g)
 	case x < 0.06: // two different ballots of one voter, at two gateways at once
 		other, otherAnswers := choose()
 		send(c, data, "curl-twin", g)
@@ -215,14 +238,40 @@ func (b *booth) vote(p *plan, serial int, lead int64, group *sync.WaitGroup) {
 		send(bad, spoilt, "curl", g)
 		send(c, data, "client", 0)
 	case x < 0.20: // the pass is revoked while its ballot is on its way
-		r, after := &Revoke{Job: p.ID, Serial: c.Serial}, pick[int64](rng, -200, -5, 5, 15, 30, 60, 150)
+		after := pick[int64](rng, -200, -5, 5, 15, 30, 60, 150)
 		send(c, data, "client", 0)
-		group.Go(func() {
-			sleepUntil(at + after)
-			w.record(func() { w.Revokes = append(w.Revokes, r) })
-			w.submit(w.sign(p.key, p.expiry(), &api.Write{Action: &api.Write_Revoke{Revoke: &api.Revoke{Job: uint64(r.Job), Serials: []uint32{uint32(r.Serial)}}}}), &r.Answers)
-		})
+		voteAnew := func() {}
+		if w.boxed() { // with the next pass, whether or not the first has voted
+			next, nextAnswers := choose()
+			next.Generation = 1
+			_, make := b.pass(p.key, next)
+			data := make(nextAnswers...)
+			voteAnew = func() { b.send(next, data, "client", 0) }
+		}
+		group.Go(func() { sleepUntil(at + after); b.revoke(p, c.Serial); voteAnew() })
+	case x < 0.28 && w.boxed():
+		send(c, data, "curl-stub", g)
 	default:
 		send(c, data, "client", 0)
+	}
+}
+
+// revoke withdraws a voter's first pass. In edition 3 revocations race for a revision of the roll, and the loser tries the next.
+func (b *booth) revoke(p *plan, serial int64) {
+	for range 100 {
+		r := &Revoke{Job: p.ID, Serial: serial, Follows: b.revision.Load()}
+		write := &api.Write{Action: &api.Write_Revoke{Revoke: &api.Revoke{Job: uint64(p.ID), Serials: []uint32{uint32(serial)}}}}
+		if b.boxed() {
+			raised := []*api.Generation{{Serial: uint32(serial), Generation: 1}}
+			write.Action = &api.Write_ChangeRoll{ChangeRoll: &api.ChangeRoll{Roll: uint64(p.ID), Registrar: p.key[32:], Follows: uint64(r.Follows), Generations: raised}}
+		}
+		b.record(func() { b.Revokes = append(b.Revokes, r) })
+		says := b.submit(b.sign(p.key, p.expiry(), write), &r.Answers).Says
+		if says == "ok" || says == "Stale" {
+			b.revision.CompareAndSwap(r.Follows, r.Follows+1)
+		}
+		if says != "Stale" {
+			return
+		}
 	}
 }

@@ -18,7 +18,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 )
 
-// settle waits for the polls' ends, audits them, cuts the power of all replicas and gateways, sends everything again, and reads everything.
+// settle waits for the polls' ends, audits them, cuts the power of all replicas, boxes and gateways, sends everything again, and reads everything.
 func (w *world) settle(script []*plan, bank *sync.WaitGroup) {
 	polls := slices.DeleteFunc(slices.Clone(w.Polls), func(p *Poll) bool { return p.ID == 0 })
 	for until, open := now()+25_000, true; open && now() < until; nap(100) {
@@ -39,7 +39,14 @@ func (w *world) settle(script []*plan, bank *sync.WaitGroup) {
 	w.awaitLeavers()
 	w.readFinals(polls, "after the faults")
 	each(polls, 4, w.report)
-	w.auditAll(polls)
+	if w.boxed() {
+		w.erased(ended) // before the operators are switched off
+		w.auditBoxes(polls)
+	} else {
+		heal := w.loseThree()
+		w.auditAll(polls)
+		heal()
+	}
 	if *slowLinks {
 		w.readSlowly(polls)
 	}
@@ -47,8 +54,8 @@ func (w *world) settle(script []*plan, bank *sync.WaitGroup) {
 	w.secretsInLogs()
 
 	w.replicaReformed.Store(true)
-	each(w.servers, 16, func(n *node) { n.kill(syscall.SIGKILL) })
-	each(w.servers, 16, (*node).start)
+	each(slices.Concat(w.servers, w.boxes), 16, func(n *node) { n.kill(syscall.SIGKILL) })
+	each(slices.Concat(w.servers, w.boxes), 16, (*node).start)
 	w.readFinals(polls, "after a power cut")
 	each(w.later, 16, func(do func()) { do() })
 	if says, code := w.cli("audit", "log", "--timeout", "20s"); code != 0 {
@@ -79,11 +86,11 @@ func (w *world) loseThree() (heal func()) {
 			}
 		}
 	}
-	var heals []func()
-	for _, n := range slices.SortedFunc(slices.Values(w.operators), func(a, b *node) int { return int(kept[b] - kept[a]) })[:3] {
-		heals = append(heals, wipe(&strike{world: w}, n))
-	}
-	return func() { each(heals, 3, func(do func()) { do() }) }
+	return w.wipeAll(slices.SortedFunc(slices.Values(w.operators), func(a, b *node) int { return int(kept[b] - kept[a]) })[:3])
+}
+
+func (w *world) wipeAll(nodes []*node) (heal func()) {
+	return strikeAll(nodes, func(n *node) func() { return wipe(&strike{world: w}, n) })
 }
 
 func (w *world) node(name string) *node {
@@ -207,7 +214,7 @@ func (w *world) awaitLeavers() {
 }
 
 func (w *world) auditAll(polls []*Poll) {
-	network, heal := w.connect(), w.loseThree()
+	network := w.connect()
 	each(polls, 4, func(p *Poll) {
 		says, code := w.cli("audit", fmt.Sprint(p.ID), "--timeout", "20s")
 		p.Audit, p.AuditAt = code, now()
@@ -222,10 +229,9 @@ func (w *world) auditAll(polls []*Poll) {
 			p.Result = &Result{Picks: r.Questions[0].Totals, Totals: totalsOf(r, p.Groups), ShutOut: r.ShutOut}
 		}
 	})
-	heal()
 }
 
-// readState reads every batch and every account.
+// readState reads every batch or row, and every account.
 func (w *world) readState(polls []*Poll) {
 	get := func(reason, what string) {
 		if reason != "" {
@@ -233,7 +239,12 @@ func (w *world) readState(polls []*Poll) {
 		}
 	}
 	for _, p := range polls {
-		for more := true; more; {
+		for more, from := w.boxed(), uint64(0); more; more = from != 0 {
+			var r api.ListRowsResponse
+			get(w.persist("ListRows", 5000, &api.ListRowsRequest{Job: uint64(p.ID), FromLeaf: from}, &r), "ListRows")
+			p.Rows, from = append(p.Rows, r.Rows...), r.Next
+		}
+		for more := !w.boxed(); more; {
 			var r api.ListBatchesResponse
 			get(w.persist("ListBatches", 5000, &api.ListBatchesRequest{Job: uint64(p.ID), From: uint32(len(p.Batches)), Limit: 500}, &r), "ListBatches")
 			p.Batches, more = append(p.Batches, r.Batches...), len(r.Batches) > 0

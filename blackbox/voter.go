@@ -7,20 +7,25 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
+	format "github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	inner "github.com/quorumglass/quorumglass/internal/net/client"
 )
 
 // This is the only file that reaches inside the product. The public client's Vote makes and casts in one call, and shows neither the
-// ballot nor "in line". So the two halves are taken from the package that it wraps.
+// ballot nor "in line". So the two halves are taken from the package that it wraps, and stubs and changes from that of ballots.
 
 // A booth is a voter's device that has opened one poll.
 type booth struct {
 	*world
 	client *inner.Client
 	poll   *inner.Poll
+
+	lastTicket atomic.Pointer[string] // that any voter got
+	revision   atomic.Int64           // of its roll, as far as is known
 }
 
 // openBooth uses the client's own connections, unless it is given others.
@@ -47,7 +52,7 @@ func (w *world) openBooth(p *Poll, over *http.Client) *booth {
 type slowReader struct{}
 
 func (slowReader) RoundTrip(r *http.Request) (*http.Response, error) {
-	if r.URL.Path != "/cast" {
+	if r.URL.Path != "/cast" && r.URL.Path != "/stub" {
 		linger(r, *slowReads)
 	}
 	return web.Transport.RoundTrip(r)
@@ -55,22 +60,52 @@ func (slowReader) RoundTrip(r *http.Request) (*http.Response, error) {
 
 // pass returns the text of a new pass, and a maker of ballots for it.
 func (b *booth) pass(registrar ed25519.PrivateKey, c Cast) (string, func(...[]int) []byte) {
-	pass := b.client.IssueInGroup(registrar, uint64(c.Job), uint32(c.Serial), uint64(c.Weight), uint32(c.Group))
+	pass := b.passFor(registrar, c)
 	b.record(func() { b.passes = append(b.passes, pass.Text()) })
 	return pass.Text(), func(answers ...[]int) []byte {
-		var given []inner.Answer
-		for _, a := range answers {
-			given = append(given, a)
-		}
 		b.making.Lock()
 		defer b.making.Unlock()
-		return must(b.poll.Make(pass, given)).Data
+		return must(b.poll.Make(pass, given(answers))).Data
 	}
 }
 
-func termsOf(pass string) (job, serial int64) {
+func (b *booth) passFor(registrar ed25519.PrivateKey, c Cast) inner.Pass {
+	return b.client.PassFor(registrar, b.poll.Job, inner.Voter{Serial: uint32(c.Serial), Generation: uint32(c.Generation), Group: uint32(c.Group), Weight: uint64(c.Weight)})
+}
+
+func given(answers [][]int) (all []inner.Answer) {
+	for _, a := range answers {
+		all = append(all, a)
+	}
+	return all
+}
+
+// changes returns a first ballot, and then rivals to replace it.
+func (b *booth) changes(registrar ed25519.PrivateKey, c Cast, first [][]int, others ...[][]int) [][]byte {
+	b.making.Lock()
+	defer b.making.Unlock()
+	pass, code := b.passFor(registrar, c), format.NewChangeCode()
+	ballots := [][]byte{must(b.poll.MakeChangeable(pass, code, given(first))).Data}
+	parent := must(format.StubOf(ballots[0]))
+	for _, answers := range others {
+		ballots = append(ballots, must(b.poll.MakeChange(pass, code, parent, given(answers))).Data)
+	}
+	return ballots
+}
+
+// stubOf returns nil for a spoilt ballot.
+func (b *booth) stubOf(ballot []byte) []byte {
+	signed, err := b.poll.Crypto().CheckSigned(ballot)
+	if err != nil {
+		return nil
+	}
+	stub, _, _ := signed.Pieces()
+	return stub
+}
+
+func termsOf(pass string) (job, number int64) {
 	terms := must(inner.ParsePass(pass))
-	return int64(terms.Job), int64(terms.Serial)
+	return int64(terms.RollID()), passNumber(int64(terms.Serial), int64(terms.Generation))
 }
 
 func digestOf(ballot []byte) string { return fmt.Sprintf("%x", inner.BallotDigest(ballot)) }
@@ -97,6 +132,7 @@ func (b *booth) cast(c *Cast, ballot []byte) (*api.Receipt, string) {
 			}
 		},
 	}
+	trace.GaveTicket = trace.InLine
 	trace.Ticketed = func(tickets []string) { trace.Tickets = tickets }
 	receipt, err := b.client.Cast(inner.WithCastTrace(ctx, trace), ballot)
 	for api.ReasonOf(err) == api.Reason_REASON_UNAVAILABLE && ctx.Err() == nil {

@@ -1,0 +1,132 @@
+//go:build linux
+
+package main
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quorumglass/quorumglass/api"
+)
+
+// These lies are about tickets, rows, boxes and rolls, and so are told only of edition 3.
+var boxLies = []lie{
+	{"a ticket for a ballot that came late", "has a ticket", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		addTicket(h, p, c, "TooLate").Sent = p.Close + 100
+	}},
+	{"a ticket for a spoilt ballot", "has a ticket", func(h *History, p *Poll, c *Cast, t *Transfer) { addTicket(h, p, c, "BadSignature").Bad = true }},
+	{"a late ballot counted on a false ticket", "late, and has a receipt", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		for _, cast := range h.Casts {
+			if cast.Digest == c.Digest {
+				cast.Sent, cast.InLine = p.Close+100, nil
+			}
+		}
+	}},
+	{"a voter with a ticket lost while the members were off", "owed a receipt", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		addTicket(h, p, c, "NotCounted")
+		for _, name := range h.Operators {
+			h.Spans = append(h.Spans, &Span{name, "dead", p.Close - 5000, p.Close + grace(p) + 100})
+		}
+	}},
+	{"a voter given up with no warning", "no warning", func(h *History, p *Poll, c *Cast, t *Transfer) { addTicket(h, p, c, vanished) }},
+
+	{"an acknowledged row dropped", "not in the ledger's list", func(h *History, p *Poll, c *Cast, t *Transfer) { p.Rows = p.Rows[1:] }},
+	{"a stranger's row added", "nobody could get a receipt", func(h *History, p *Poll, c *Cast, t *Transfer) { addRow(p).Serial = 9999 }},
+	{"a row's weight changed", "not under leaf", func(h *History, p *Poll, c *Cast, t *Transfer) { p.Rows[0].Row.Weight++ }},
+	{"a row that no poll lists", "the log's bundles have", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		addLeaf(h, &api.Event{Kind: &api.Event_Bundled{Bundled: &api.Bundled{Rows: 1}}})
+	}},
+	{"a seal of other rows", "seal is not of", func(h *History, p *Poll, c *Cast, t *Transfer) { p.Job.Sealed.Turnout.RowsDigest[0]++ }},
+	{"a row after the seal", "a row too late", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		editBundle(h, p, func(b *api.Bundled) { b.TimeMs = p.Job.Sealed.TimeMs + 1 })
+	}},
+	{"a receipt of another row's leaf", "does not bear out", func(h *History, p *Poll, c *Cast, t *Transfer) { c.Index, c.Leaf = 0, leafHash(h.Log[0]) }},
+	{"a change that the poll forbids", "out of turn", func(h *History, p *Poll, c *Cast, t *Transfer) { addRow(p).Turn, p.Job.Requested.Spec.Changes = 1, 0 }},
+	{"a vote changed with a new pass", "another pass change", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		row := addRow(p)
+		row.Turn, row.Generation = 1, 7
+	}},
+
+	{"a receipt on one box's word", "that 1 boxes", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		editBundle(h, p, func(b *api.Bundled) { b.Holders = 1 | 1<<len(h.Replicas) })
+	}},
+	{"a receipt on another shard's word", "boxes of shard 9", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		editBundle(h, p, func(b *api.Bundled) { b.Shard = 9 })
+	}},
+	{"ballots lost with the members' disks and Q − 1 boxes'", "P30", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		p.Audit, p.AuditSays = 4, "ballots unavailable in 2 bundles"
+		for _, name := range h.Operators {
+			h.Spans = append(h.Spans, &Span{name, "disk", p.Close, forever})
+		}
+		for _, name := range h.Shards[p.Job.Requested.Shard][:h.Signers-1] {
+			h.Spans = append(h.Spans, &Span{ballotsOf(name), "disk", p.Close, forever})
+		}
+	}},
+	{"ballots lost with boxes that went one at a time", "P30", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		p.Audit, p.AuditSays = 4, "ballots unavailable in 2 bundles"
+		for i, name := range h.Shards[p.Job.Requested.Shard] {
+			h.Spans = append(h.Spans, &Span{ballotsOf(name), "disk", p.Close + int64(i)*100, p.Close + int64(i+1)*100})
+		}
+	}},
+	{"members blamed for the boxes' total", "given no total", func(h *History, p *Poll, c *Cast, t *Transfer) { timeOut(h, p, 0); p.Job.Closed = nil }},
+	{"no total, with every box live", "wrong reason", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		timeOut(h, p, 0)
+		p.Job.Closed, p.Job.Final.Failure = nil, api.Failure_FAILURE_LEDGER_UNAVAILABLE
+	}},
+	{"members blamed for a lack of ballots", "who take no ballots", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		p.Job.Stage, p.Job.Final.Failure = api.Stage_STAGE_FAILED, api.Failure_FAILURE_COMMITTEE_UNREACHABLE
+	}},
+	{"a dead proxy with no warning", "proxy was dead", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		h.Spans = []*Span{{c.First, "unplugged", p.Close - 6000, p.Close}}
+	}},
+	{"a warning for a restart long before the close", "with no fault", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		h.Spans = []*Span{{h.Gateways[0], "dead", p.Close - 80_000, p.Close - 79_000}}
+		p.Job.Sealed.Troubles = []*api.Trouble{{Url: p.Job.Requested.Gateways[0].Url, Absent: true}}
+	}},
+	{"a keeper paid twice", "holds", func(h *History, p *Poll, c *Cast, t *Transfer) { h.Holdings[h.Keepers[0]]++ }},
+	{"keepers paid out of a write's charge", "gives each keeper", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		addLeaf(h, &api.Event{Charge: &api.Charge{Amount: 1, EachKeeper: 1}})
+	}},
+
+	{"a voter counted once for each pass", "twice", func(h *History, p *Poll, c *Cast, t *Transfer) { addRow(p).Generation = 7 }},
+	{"a replaced pass counted", "revoked or late", func(h *History, p *Poll, c *Cast, t *Transfer) { raise(h, p, 99, c.Serial, 7) }},
+	{"two changes of a roll with one revision", "does not follow", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		raise(h, p, p.Job.Roll.GetRevision()+1, 9998, 1)
+		raise(h, p, p.Job.Roll.GetRevision()+1, 9999, 1)
+	}},
+	{"a generation lowered", "does not follow", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		raise(h, p, p.Job.Roll.GetRevision()+1, 9999, 2)
+		raise(h, p, p.Job.Roll.GetRevision()+2, 9999, 1)
+	}},
+	{"a change of a roll falsely called stale", "was answered Stale", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		h.Revokes = append(h.Revokes, &Revoke{Job: p.ID, Serial: 9999, Follows: int64(p.Job.Roll.GetRevision()), Answers: []Answer{{Says: "Stale"}}})
+	}},
+}
+
+// addTicket adds a voter who had a ticket and was not counted.
+func addTicket(h *History, p *Poll, c *Cast, outcome string) *Cast {
+	lost := &Cast{Job: p.ID, Serial: 9999, Path: "client", First: c.First, Sent: p.Close - 100, Done: p.Close + 200, InLine: []Word{{c.First, "", p.Close - 90}}, Outcome: outcome}
+	h.Casts = append(h.Casts, lost)
+	return lost
+}
+
+// addRow adds another ballot of a voter who has been counted.
+func addRow(p *Poll) *api.Row {
+	r := proto.CloneOf(p.Rows[0])
+	slices.Reverse(r.Row.Digest)
+	p.Rows = append(p.Rows, r)
+	return r.Row
+}
+
+func editBundle(h *History, p *Poll, edit func(*api.Bundled)) {
+	var e api.Event
+	must(0, proto.Unmarshal(h.Log[p.Rows[0].Leaf], &e))
+	edit(e.GetBundled())
+	h.Log[p.Rows[0].Leaf] = must(proto.Marshal(&e))
+}
+
+func raise(h *History, p *Poll, revision uint64, serial int64, generation uint32) {
+	change := &api.RollChanged{Roll: uint64(p.ID), Revision: revision, Size: 10_000, Generations: []*api.Generation{{Serial: uint32(serial), Generation: generation}}}
+	addLeaf(h, &api.Event{Kind: &api.Event_RollChanged{RollChanged: change}})
+}
