@@ -28,6 +28,8 @@ In all 240 the poll completed with just the ballots that had receipts, no late v
 **Seeds 54, 108 and 148 fail,** and are left so. The test demands that every voter with a ticket is counted. In these both gateways were out for over W while the ledger ran,
 and 1, 10 and 1 voters were lost. Each seal warned. That is the design's limit. In seed 108 the gateways were back 0.18 s before the seal, and voters repeat only each second.
 
+A running gateway also took a ballot for a shard that was added while a poll was open. That was tried by hand, and no test keeps it.
+
 Wrong guesses: seed 12 looked like a slow start of the gateway, and was the bubble's `Kill`. Most random histories at first failed because a refused beat can seal a poll, which it does only as a tick would.
 
 ## What held, by reading
@@ -57,5 +59,5 @@ Wrong guesses: seed 12 looked like a slow start of the gateway, and was the bubb
 
 ## Not checked
 
-Real processes and disks, wrong clocks, and load. A shard added under a real gateway; boxes' own tests add one. Polls' own gateways, changed votes and moves under faults, but for the rules.
+Real processes and disks, wrong clocks, and load. Polls' own gateways, changed votes and moves under faults, but for the rules.
 No old log was replayed against version 2.1. The members' side, with hidden moves and a second total; the pages' casting; the time to refuse a hostile request.
