@@ -63,7 +63,7 @@ func newQuestionResults(questions []questionView, outcomes []client.QuestionResu
 		for value := q.Min; value <= q.Max && q.rule.Kind == question.Scale; value++ {
 			result.Steps = append(result.Steps, q.nameOf(value))
 		}
-		if q.rule.Kind == question.Pick && q.Min == 0 && q.Max == 1 {
+		if q.rule.Kind == question.Pick && (q.Optional || (q.Min == 0 && q.Max == 1)) {
 			result.Blank = &o.Blank
 		}
 		results = append(results, result)

@@ -89,13 +89,15 @@ type questionView struct {
 }
 
 func newQuestionViews(spec *api.JobSpec) (views []questionView) {
-	for _, q := range spec.GetQuestions() {
-		rule := records.Question(q)
+	for n, rule := range records.Questions(spec) {
+		q := spec.Questions[n]
 		v := questionView{
 			Text: plain(q.GetText()), Description: plain(strings.ReplaceAll(q.GetDescription(), "\n", " ")), Kind: "unknown",
 			Options: make([]string, rule.Options), Min: rule.Min, Max: rule.Max, Optional: rule.Optional, Ties: rule.Ties, rule: rule,
 		}
-		if int(rule.Kind) < len(plan.Kinds) {
+		if q.GetKind() == api.Question_KIND_MOTION {
+			v.Kind = "motion" // its rule is a pick's
+		} else if int(rule.Kind) < len(plan.Kinds) {
 			v.Kind = plan.Kinds[rule.Kind]
 		}
 		for i, option := range q.GetOptions() {

@@ -24,14 +24,11 @@ func TestModuleInNode(t *testing.T) {
 		t.Skip("the race detector has nothing to see in Node")
 	}
 	t.Parallel()
-	for _, edition := range []uint32{2, 3} {
-		t.Run(fmt.Sprint("Edition", edition), func(t *testing.T) { moduleInNode(t, edition) })
-	}
+	devnettest.InBothEditions(t, moduleInNode)
 }
 
 func moduleInNode(t *testing.T, edition uint32) {
 	node := needNode(t)
-	t.Parallel()
 	n := startNetworkOf(t, devnet.Config{Edition: edition, Profile: "standard", Ledgers: 3, Gateways: 1, Stakes: devnet.EqualStakes(5)})
 	closed := n.open(t, townMeeting(briefly))
 	n.voteInTownMeeting(t, closed)

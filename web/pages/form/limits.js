@@ -23,9 +23,8 @@ function demand({ options, costs, least: min, most: max }) {
 
 /** @param {Question} question */
 export function demandsOf(question) {
-  const [first, ...others] = limitsIn(question);
-  const more = others.map((limit) => [limit.category ? [h("br"), quoted(limit.category.name), ": "] : " ", demand(limit)]);
-  return [demand(first), question.optional && ` ${say("form.optional")}`, more];
+  const demands = limitsIn(question).map((limit) => [limit.category ? [h("br"), quoted(limit.category.name), ": "] : " ", demand(limit)]);
+  return [question.optional && say("form.optional"), demands];
 }
 
 /**
