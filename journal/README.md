@@ -126,5 +126,6 @@ before this repository and is not in it.
 | [cryptography-review-3](cryptography-review-3.md) | a review of version 3's cryptography as built: what broke, what held, and what nobody checked |
 | [lab-in-edition-3](lab-in-edition-3.md) | each change to the checker for boxes, and the first runs under faults |
 | [ballot-path-review](ballot-path-review.md) | a review of the ballot's path and the seal as built: what broke, what held, and what was not checked |
+| [module-edition-3](module-edition-3.md) | one JavaScript prover for two versions, and how the page tells a replaced link |
 | [bugs](bugs.md) | a line for each bug that testing found |
 | [bugs/](bugs/README.md) | a file for each bug of version 2, and the reviews of their fixes |
