@@ -78,7 +78,7 @@ func check(h *History) *checker {
 	c.settings()
 	c.editions()
 	c.bundles()
-	due, jobs := maps.Clone(h.Funds), int64(0)
+	due, jobs := maps.Clone(h.Funds), c.standingRolls()
 	for _, p := range h.Polls {
 		c.request(p)
 		if p.ID == 0 {
@@ -103,6 +103,7 @@ func check(h *History) *checker {
 			c.fail("P7: job %d could not be opened at %+d ms, under %s: %s", p.ID, u.At-p.Close, c.context(u.At), u.Says)
 		}
 		c.finality(p)
+		c.move(p)
 		c.ballots(p, casts[p.ID])
 		c.deadlines(p)
 		c.fee(p, due)

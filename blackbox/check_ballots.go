@@ -200,6 +200,9 @@ func (c *checker) openBox(p *Poll) *box {
 	if c.boxed() {
 		c.rows(p, b)
 	}
+	if p.Job.Requested.Spec.GetRoll() != 0 {
+		b.revoked = c.revokedOnStandingRoll(p)
+	}
 	if t := p.Job.Final.Turnout; int(t.GetBallots()) != len(b.turns) || int64(t.GetWeight()) != b.weight || b.weight > p.MaxWeight {
 		c.fail("P2: job %d's turnout is %v; it lists %d ballots of weight %d, with a cap of %d", p.ID, t, len(b.turns), b.weight, p.MaxWeight)
 	}
@@ -234,7 +237,7 @@ func (c *checker) revocations(p *Poll, b *box) {
 				continue
 			}
 			closed, first := a.Done+slack >= min(p.Close, p.Job.Final.TimeMs), a == r.Answers[0]
-			overtaken := c.wasOvertaken(r)
+			overtaken := c.wasOvertaken(p, r)
 			revoked, voted := b.revoked[r.Serial] && !overtaken, len(b.turns[r.Serial]) > 0 && b.turns[r.Serial][0].Generation == 0
 			c.signed("a revocation", a)
 			switch {

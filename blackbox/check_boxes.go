@@ -45,6 +45,29 @@ func (c *checker) lostBoxes(p *Poll, until int64) bool {
 	}) > 0
 }
 
+// firstClose is that of the request.
+func (p *Poll) firstClose() int64 {
+	if len(p.Job.GetMoves()) == 0 {
+		return p.Close
+	}
+	return p.Job.Requested.Spec.ClosesMs
+}
+
+// move checks that the close moved if its organiser was told so, and only then: P25.
+func (c *checker) move(p *Poll) {
+	var a Answer
+	if len(p.Move) > 0 {
+		a = c.oneAnswer("a move", p.Move)
+		c.tally["move "+a.Says]++
+	}
+	moves := p.Job.Moves
+	isMade := a.Says == "ok" && len(moves) == 1 && moves[0].ClosesMs == p.Close && moves[0].TimeMs < p.firstClose()
+	isRefused := a.Says == "" || a.expired() || (a.Says == "TooLate" && a.Done+slack >= p.Close)
+	if !isMade && (!isRefused || len(moves) > 0) {
+		c.fail("P25: job %d's move was answered %q at %+d ms, and its record has %v", p.ID, a.Says, a.Done-p.Close, moves)
+	}
+}
+
 // troubles checks that a seal names each gateway whose proxy was dead, and none that had no fault: P21 and P22.
 func (c *checker) troubles(p *Poll, hasVanished bool) {
 	job := p.Job

@@ -19,9 +19,9 @@ func (c *checker) deadlines(p *Poll) {
 		return
 	}
 	// The last window that the job was in, and who answered in it.
-	from, until, timeout, answered := job.Requested.TimeMs, min(p.Close, job.Requested.TimeMs+120_000), "RANDOMNESS_TIMEOUT", map[int]int64{}
+	from, until, timeout, answered := job.Requested.TimeMs, min(p.firstClose(), job.Requested.TimeMs+120_000), "RANDOMNESS_TIMEOUT", map[int]int64{}
 	if job.Drawn != nil {
-		from, until, timeout = job.Drawn.TimeMs, min(p.Close, job.Drawn.TimeMs+p.KeyWin), "KEYGEN_TIMEOUT"
+		from, until, timeout = job.Drawn.TimeMs, min(p.firstClose(), job.Drawn.TimeMs+p.KeyWin), "KEYGEN_TIMEOUT"
 		for _, d := range job.Dealings {
 			answered[int(d.Member)] = d.TimeMs
 		}

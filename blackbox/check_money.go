@@ -77,7 +77,11 @@ func (c *checker) money(due map[string]int64) {
 			if each := e.Charge.EachKeeper; each > 0 && (!c.boxed() || e.GetRequested() == nil || each*uint64(len(c.Keepers))+drawCharge > e.Charge.Amount) {
 				c.fail("P26: leaf %d gives each keeper %d of a charge of %d", i, each, e.Charge.Amount)
 			}
-			if e.GetRequested() == nil && e.Charge.Amount != writeCharge {
+			price := writeCharge
+			if e.GetRollMade() != nil {
+				price = drawCharge
+			}
+			if e.GetRequested() == nil && e.Charge.Amount != price {
 				c.fail("P26: leaf %d charges %d", i, e.Charge.Amount)
 			}
 		}

@@ -4,8 +4,10 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+	"fmt"
 	"math/bits"
 	"slices"
 
@@ -142,8 +144,37 @@ func (c *checker) revokedIn(job int64) map[int64]bool {
 	return revoked
 }
 
+// revokedOnStandingRoll returns the first passes that were replaced before they had voted in a poll, and before its seal.
+func (c *checker) revokedOnStandingRoll(p *Poll) map[int64]bool {
+	revoked := map[int64]bool{}
+	for leaf, e := range c.events {
+		if e.Job == p.Job.Id && e.GetSealed() != nil {
+			break
+		} else if e.GetRollChanged().GetRoll() != p.Job.Requested.Spec.Roll {
+			continue
+		}
+		for _, g := range e.GetRollChanged().Generations {
+			hadVoted := slices.ContainsFunc(p.Rows, func(r *api.RowProof) bool { return r.Row.Serial == g.Serial && r.Leaf < uint64(leaf) })
+			revoked[int64(g.Serial)] = !hadVoted
+			c.tally[fmt.Sprint("passes replaced on a standing roll, having voted: ", hadVoted)]++
+		}
+	}
+	return revoked
+}
+
+// standingRolls returns how many were made. Each takes a number from the polls' counter.
+func (c *checker) standingRolls() int64 {
+	if len(c.Roll) == 0 {
+		return 0
+	}
+	if c.oneAnswer("a roll", c.Roll).Says != "ok" {
+		c.fail("P25: a sound roll was answered %v", c.Roll)
+	}
+	return 1
+}
+
 // wasOvertaken is true if another change of the roll followed the revision that a revocation named.
-func (c *checker) wasOvertaken(r *Revoke) bool {
-	changes := c.changesOf(r.Job)
+func (c *checker) wasOvertaken(p *Poll, r *Revoke) bool {
+	changes := c.changesOf(cmp.Or(int64(p.Job.Requested.Spec.GetRoll()), p.ID))
 	return r.Follows < int64(len(changes)) && !slices.ContainsFunc(changes[r.Follows].Generations, func(g *api.Generation) bool { return int64(g.Serial) == r.Serial })
 }

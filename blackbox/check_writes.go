@@ -39,7 +39,7 @@ func (c *checker) lastMoment(p *Poll, at int64) int64 {
 		}
 	}
 	if edition >= 2 {
-		return p.Close - minWindow
+		return p.firstClose() - minWindow
 	}
 	return p.Close - 1
 }

@@ -42,9 +42,10 @@ type device struct {
 
 // A sighting is a line from spy.js, or the last from a voter's script.
 type sighting struct {
-	Kind, URL string // "sent", "inLine", "refused" or "end"
+	Kind, URL string // "sent", "stub", "inLine", "refused" or "end"
 	At        int64
 	Ballot    []byte
+	HasTicket bool
 	Reason    string
 	Receipt   string // the text of its file
 }
@@ -54,12 +55,15 @@ func (d *device) see(s sighting) {
 	defer d.mu.Unlock()
 	c, to := &d.cast, must(url.Parse(s.URL))
 	gateway := d.names["http://"+to.Host]
+	if c.Sent == 0 && (s.Kind == "sent" || s.Kind == "stub") {
+		c.First, c.Sent = gateway, s.At
+	}
 	switch {
 	case s.Kind == "sent" && d.ballot == nil:
-		d.ballot, c.Digest, c.First, c.Sent = s.Ballot, digestOf(s.Ballot), gateway, s.At
+		d.ballot, c.Digest = s.Ballot, digestOf(s.Ballot)
 	case s.Kind == "sent" && digestOf(s.Ballot) != c.Digest:
 		d.alarm("P43: the %s sent two ballots for job %d serial %d", c.Path, c.Job, c.Serial)
-	case s.Kind == "inLine" && gateway != d.Liar:
+	case s.Kind == "inLine" && gateway != d.Liar && (s.HasTicket || !d.boxed()):
 		c.InLine = append(c.InLine, Word{gateway, "", s.At})
 	case s.Kind == "refused" && !passing(s.Reason):
 		c.Refusals = append(c.Refusals, Word{"the " + c.Path, s.Reason, s.At})

@@ -56,6 +56,8 @@ func (w *world) found(script []*plan) {
 		w.payers, w.Funds[public(key)] = append(w.payers, key), funds
 	}
 	w.Sink, w.treasury = public(newKey()), w.mustCLI("key", "new", filepath.Join(w.root, "treasury.key"))
+	w.registrar = newKey()
+	w.Funds[public(w.registrar)] = 1e6
 	w.Funds[w.Sink], w.Funds[w.treasury] = 1, 1e9
 	w.Funds[w.mustCLI("key", "new", filepath.Join(w.root, "organiser.key"))] = 1e9
 	for key, amount := range w.Funds {

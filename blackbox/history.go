@@ -31,6 +31,7 @@ type History struct {
 	Sink         string // an account that only receives
 
 	Polls     []*Poll
+	Roll      []Answer // to the write that makes a standing one
 	Casts     []*Cast
 	Revokes   []*Revoke
 	Transfers []*Transfer
@@ -69,6 +70,7 @@ type Poll struct {
 	Close, KeyWin, DecWin int64
 	Answers               []Answer // to the one signed request
 	ID                    int64
+	Move                  []Answer // Close is the later one only if the first of these is "ok"
 	Cancel                []Answer
 	Unopened              *Word             // why a voter could not open it
 	Finals                map[string]string // reader → hash of the final record

@@ -89,7 +89,8 @@ type world struct {
 	lastBallot                                  []byte // that got a receipt
 	passes                                      []string
 	payers                                      []ed25519.PrivateKey
-	downloads                                   link // from all the gateways
+	registrar                                   ed25519.PrivateKey // of the standing roll
+	downloads                                   link               // from all the gateways
 	browser                                     context.Context
 	later                                       []func()
 }
@@ -138,6 +139,9 @@ func run() (file string) {
 	must(0, os.Mkdir(w.root, 0o700))
 	script := plans(rng)
 	w.found(script)
+	if w.boxed() {
+		w.shareRoll(script)
+	}
 	users := rand.New(rand.NewPCG(*seed, 2))
 	desks := w.openConsoles(users)
 	if *pages {

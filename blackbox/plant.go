@@ -227,7 +227,12 @@ func tellLies(file string, honest []string) (caught int) {
 			return 0
 		}
 		p := h.Polls[at]
-		c := h.Casts[slices.IndexFunc(h.Casts, func(c *Cast) bool { return c.Job == p.ID && c.Outcome == "receipt" && c.Path == "client" })]
+		isChanged := func(c *Cast) bool {
+			return slices.ContainsFunc(p.Rows, func(r *api.RowProof) bool { return int64(r.Row.Serial) == c.Serial && r.Row.Turn > 0 })
+		}
+		c := h.Casts[slices.IndexFunc(h.Casts, func(c *Cast) bool {
+			return c.Job == p.ID && c.Outcome == "receipt" && c.Path == "client" && c.Generation == 0 && !isChanged(c)
+		})]
 		lie.tell(h, p, c, h.Transfers[slices.IndexFunc(h.Transfers, func(t *Transfer) bool { return t.To == h.Sink && t.Answers[0].Says == "ok" })])
 		if slices.ContainsFunc(check(h).violations, func(v string) bool { return strings.Contains(v, lie.caught) && !slices.Contains(honest, v) }) {
 			caught++

@@ -19,10 +19,12 @@ import (
 // A plan is one poll's script. Its times are counted back from its close.
 type plan struct {
 	*Poll
-	rng          *rand.Rand
-	key          ed25519.PrivateKey
-	round        int
-	lead, voters int64
+	rng            *rand.Rand
+	key, registrar ed25519.PrivateKey
+	roll           int64 // if it is on a standing one
+	half           int
+	round          int
+	lead, voters   int64
 }
 
 // A vote picks one of four, rates two options from 0 to 2, and gives a number up to 9.
@@ -50,7 +52,7 @@ func plans(rng *rand.Rand) (all []*plan) {
 		}
 		key := newKey()
 		all = append(all, &plan{
-			rng: rand.New(rand.NewPCG(rng.Uint64(), 0)), key: key, round: round, lead: min(lead, closeOf(round)), voters: voters * *load / 100,
+			rng: rand.New(rand.NewPCG(rng.Uint64(), 0)), key: key, registrar: key, round: round, lead: min(lead, closeOf(round)), voters: voters * *load / 100,
 			Poll: &Poll{
 				Kind: kind, Requester: public(key), N: size[0], T: size[1], Min: pick(rng, 1, 1, 3), Fee: 500 + rng.Int64N(5000),
 				Groups: pick(rng, 0, 3), GroupMin: pick(rng, 2, 5, 20), KeyWin: window(), DecWin: window(), Finals: map[string]string{},
@@ -93,8 +95,14 @@ func (w *world) play(p *plan) {
 		p.MaxWeight = 100*p.voters + 500
 	}
 	spec := p.spec(w.boxed())
+	isMoved := false
+	defer w.record(func() {
+		if !isMoved {
+			p.Close = spec.ClosesMs
+		}
+	})
 	sleepUntil(p.Close - p.lead)
-	a := w.submit(w.sign(p.key, p.expiry(), &api.Write{Action: &api.Write_Request{Request: spec}}), &p.Answers)
+	a := w.submit(w.signRequest(p, spec), &p.Answers)
 	w.record(func() { p.ID = a.Number })
 	if p.ID == 0 {
 		return
@@ -125,6 +133,10 @@ func (w *world) play(p *plan) {
 	b := w.openBooth(p.Poll, nil)
 	if b == nil {
 		return
+	}
+	if spec.ClosesMs != p.Close {
+		at := spec.ClosesMs - pick[int64](rng, 3000, 1500, 700, 300, 150, 60, 20, -5)
+		group.Go(func() { isMoved = w.move(p, at) })
 	}
 	for _, onDevices := range []bool{true, false} { // those take longer to get ready
 		for serial, lead := range leads {
@@ -168,8 +180,14 @@ func (p *plan) spec(isBoxed bool) *api.JobSpec {
 	if isBoxed {
 		spec.Version, spec.Changes = 3, uint32(p.Fee%2)
 	}
+	if isBoxed && (p.Kind == "long" || (p.Kind == "plain" && p.lead > 20_000)) {
+		spec.ClosesMs, spec.LatestCloseMs = p.Close-4000, p.Close
+	}
+	if p.roll != 0 {
+		spec.Roll, spec.Registrar, spec.Breakdowns = uint64(p.roll), p.registrar[32:], breakdowns
+	}
 	if isBoxed && p.Groups > 0 {
-		spec.Groups, spec.Breakdowns, spec.UsedBreakdowns, spec.CellMinimum = nil, []*api.Breakdown{{Name: "region", Groups: groups}}, []uint32{0}, 2
+		spec.Groups, spec.Breakdowns, spec.UsedBreakdowns, spec.CellMinimum = nil, breakdowns, []uint32{0}, 2
 	}
 	return spec
 }
@@ -184,7 +202,10 @@ func (b *booth) vote(p *plan, serial int, lead int64, group *sync.WaitGroup) {
 	if !p.hasDevice(serial, lead) {
 		sleepUntil(at - 3000 - int64(serial%50)*100)
 	}
-	pass, make := b.pass(p.key, voter)
+	if lead > 0 && now() > p.Close {
+		w.count("voters whom a busy driver made late")
+	}
+	pass, make := b.pass(p.registrar, voter)
 	choose := func() (Cast, [][]int) {
 		c, one, x, y, number := voter, rng.IntN(4), rng.IntN(3), rng.IntN(3), rng.IntN(10)
 		c.Vote = slices.Repeat([]int64{0}, counters)
@@ -201,7 +222,7 @@ func (b *booth) vote(p *plan, serial int, lead int64, group *sync.WaitGroup) {
 		group.Go(func() { d.vote(isSlow(serial, lead), make) })
 		return
 	}
-	if x > 0.98 && lead > 2000 {
+	if x > 0.98 && lead > 2000 && p.roll == 0 { // the command cannot name a poll of a standing roll
 		after := rng.Int64N(300)
 		group.Go(func() { sleepUntil(at); b.voteByCommand(c, pass, answers, after) })
 		return
@@ -210,7 +231,7 @@ func (b *booth) vote(p *plan, serial int, lead int64, group *sync.WaitGroup) {
 		second, secondAnswers := choose()
 		rival, rivalAnswers := choose()
 		second.Turn, rival.Turn = 1, 1
-		ballots := b.changes(p.key, c, answers, secondAnswers, rivalAnswers)
+		ballots := b.changes(p.registrar, c, answers, secondAnswers, rivalAnswers)
 		group.Go(func() {
 			if sleepUntil(at); b.send(c, ballots[0], "client", 0) {
 				send(second, ballots[1], "client", 0)
@@ -237,14 +258,14 @@ func (b *booth) vote(p *plan, serial int, lead int64, group *sync.WaitGroup) {
 		spoilt[len(spoilt)/2+rng.IntN(len(spoilt)/2)] ^= 1 << rng.IntN(8)
 		send(bad, spoilt, "curl", g)
 		send(c, data, "client", 0)
-	case x < 0.20: // the pass is revoked while its ballot is on its way
+	case x < 0.20 && (p.roll == 0 || serial%2 == p.half): // the pass is revoked while its ballot is on its way
 		after := pick[int64](rng, -200, -5, 5, 15, 30, 60, 150)
 		send(c, data, "client", 0)
 		voteAnew := func() {}
 		if w.boxed() { // with the next pass, whether or not the first has voted
 			next, nextAnswers := choose()
 			next.Generation = 1
-			_, make := b.pass(p.key, next)
+			_, make := b.pass(p.registrar, next)
 			data := make(nextAnswers...)
 			voteAnew = func() { b.send(next, data, "client", 0) }
 		}
@@ -253,25 +274,5 @@ func (b *booth) vote(p *plan, serial int, lead int64, group *sync.WaitGroup) {
 		send(c, data, "curl-stub", g)
 	default:
 		send(c, data, "client", 0)
-	}
-}
-
-// revoke withdraws a voter's first pass. In edition 3 revocations race for a revision of the roll, and the loser tries the next.
-func (b *booth) revoke(p *plan, serial int64) {
-	for range 100 {
-		r := &Revoke{Job: p.ID, Serial: serial, Follows: b.revision.Load()}
-		write := &api.Write{Action: &api.Write_Revoke{Revoke: &api.Revoke{Job: uint64(p.ID), Serials: []uint32{uint32(serial)}}}}
-		if b.boxed() {
-			raised := []*api.Generation{{Serial: uint32(serial), Generation: 1}}
-			write.Action = &api.Write_ChangeRoll{ChangeRoll: &api.ChangeRoll{Roll: uint64(p.ID), Registrar: p.key[32:], Follows: uint64(r.Follows), Generations: raised}}
-		}
-		b.record(func() { b.Revokes = append(b.Revokes, r) })
-		says := b.submit(b.sign(p.key, p.expiry(), write), &r.Answers).Says
-		if says == "ok" || says == "Stale" {
-			b.revision.CompareAndSwap(r.Follows, r.Follows+1)
-		}
-		if says != "Stale" {
-			return
-		}
 	}
 }

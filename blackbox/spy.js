@@ -1,14 +1,14 @@
-// Tells the checker of each ballot that is sent, and of each "in line". It runs before the page or the module, and changes nothing.
+// Tells the checker of each ballot that is sent, and of each "in line" or ticket. It runs before the page or the module, and changes nothing.
 {
   const fetch = globalThis.fetch;
   globalThis.fetch = async (address, options) => {
     const url = String(address);
-    if (!/\/cast($|\?)/.test(url) || !options?.body) return fetch(address, options);
+    if (!/\/(cast|stub)($|\?)/.test(url) || !options?.body) return fetch(address, options);
     const at = Date.now();
     const answer = fetch(address, options);
-    tell({ Kind: "sent", URL: url, At: at, Ballot: btoa(Array.from(options.body, (byte) => String.fromCharCode(byte)).join("")) });
+    tell({ Kind: url.includes("/stub") ? "stub" : "sent", URL: url, At: at, Ballot: btoa(Array.from(options.body, (byte) => String.fromCharCode(byte)).join("")) });
     const response = await answer;
-    if (response.status === 202) tell({ Kind: "inLine", URL: url, At: Date.now() });
+    if (response.status === 202) tell({ Kind: "inLine", URL: url, At: Date.now(), HasTicket: response.headers.has("Quorumglass-Ticket") });
     return response;
   };
 }

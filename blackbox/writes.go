@@ -23,7 +23,10 @@ const longLife = 590_000
 // sign makes a write as docs/api.md says.
 func (w *world) sign(key ed25519.PrivateKey, expires int64, write *api.Write) *api.SubmitRequest {
 	write.Network, write.Nonce, write.ExpiresMs = w.Network, []byte(crand.Text()[:16]), expires
-	data := must(proto.Marshal(write))
+	return signBytes(key, must(proto.Marshal(write)))
+}
+
+func signBytes(key ed25519.PrivateKey, data []byte) *api.SubmitRequest {
 	return &api.SubmitRequest{Write: &api.SignedWrite{Signer: key[32:], Write: data, Signature: ed25519.Sign(key, append([]byte("quorumglass write v1\n"), data...))}}
 }
 
