@@ -23,8 +23,10 @@ type Roll struct {
 	poll     uint64
 	spec     *api.JobSpec
 	gateways []string
-	// shuffled returns the public numbers of the first voters, or nothing if they are the caller's own.
+	// shuffled returns the public numbers of the first voters, or nothing if they follow the roll.
 	shuffled func() []uint32
+	// byPlace says that the caller's voter numbers are places in the roll.
+	byPlace bool
 }
 
 // Roll refuses a key that is not the one which signs this poll's passes, and a poll of a standing roll.
@@ -52,17 +54,30 @@ func (n *Network) Roll(ctx context.Context, key ed25519.PrivateKey, poll uint64)
 		return nil, err
 	}
 	shuffled := sync.OnceValue(func() []uint32 {
-		if !inner.GoesByPlace(key, nonce) {
-			return nil
-		}
-		return inner.ShuffledNumbers(registrar, int(job.Spec().GetRollSize()))
+		return inner.FirstNumbers(key, nonce, job.Spec().GetListDigest(), int(job.Spec().GetRollSize()))
 	})
-	return &Roll{n.client(), registrar, poll, job.Spec(), gateways, shuffled}, nil
+	return &Roll{n.client(), registrar, poll, job.Spec(), gateways, shuffled, inner.GoesByPlace(key, nonce)}, nil
 }
 
 // PublicNumber returns what passes, receipts and the log show for one of the caller's voter numbers. In a poll
 // that [Network.Create] made, those of the first voters are shuffled, or anyone with their list could see who has voted.
 func (r *Roll) PublicNumber(number uint32) uint32 {
+	if r.byPlace {
+		return r.shuffle(number)
+	}
+	return number
+}
+
+// NumberOf returns the voter number that [Roll.Link] and [Roll.Revoke] take for a place in the poll's first roll, from 0.
+// That is the place itself, unless the command or the JavaScript module made the poll, in version 3 or later.
+func (r *Roll) NumberOf(place uint32) uint32 {
+	if r.byPlace {
+		return place
+	}
+	return r.shuffle(place)
+}
+
+func (r *Roll) shuffle(number uint32) uint32 {
 	if shuffled := r.shuffled(); int64(number) < int64(len(shuffled)) {
 		return shuffled[number]
 	}

@@ -23,7 +23,7 @@ const saltEnd, markEnd = 8, 12
 // The marks. Version 2.1 numbered voters in the roll's order.
 const (
 	inOrder  = "quorumglass/v2/first-roll"
-	shuffled = "quorumglass/v3/first-roll"
+	shuffled = client.MarkFirstRoll
 )
 
 // An origin is all that it takes to number a poll's first roll again: the organiser's key, and the request.
@@ -45,7 +45,7 @@ func FirstListDigest(key, registrar ed25519.PrivateKey, nonce client.Nonce, vote
 	if len(voters) == 0 {
 		return nil
 	}
-	serials := origin{key: key, nonce: nonce}.shuffle(len(voters))
+	serials := client.ShuffledNumbers(client.DeriveRegistrar(key, nonce[:]), len(voters))
 	return new(Roll).digestOf(registrar, slices.Collect(numbered(voters, 0, serials)))
 }
 
@@ -73,15 +73,7 @@ func (o origin) mark() string {
 
 // serials returns the voter numbers of the first roll, or nil if they follow its order.
 func (o origin) serials(voters int) []uint32 {
-	if len(o.listDigest) == 0 && o.mark() != shuffled && !client.GoesByPlace(o.key, o.nonce) {
-		return nil
-	}
-	return o.shuffle(voters)
-}
-
-// shuffle goes by the request's own key even if a named one signs the passes, or two polls would have the same order.
-func (o origin) shuffle(voters int) []uint32 {
-	return client.ShuffledNumbers(client.DeriveRegistrar(o.key, o.nonce[:]), voters)
+	return client.FirstNumbers(o.key, o.nonce, o.listDigest, voters)
 }
 
 // checkFirstRoll refuses voters who are not those that the poll began with, in their order, and returns them as they were then.

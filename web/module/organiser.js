@@ -4,7 +4,7 @@ import { concat, equal, fromBase64, fromHex, toBase64, toHex, utf8 } from "./byt
 import { formats } from "./crypto/ballot.js";
 import { issuePass } from "./crypto/pass.js";
 import { kinds } from "./crypto/question.js";
-import { deriveRegistrar, goesByPlace, shuffledNumbers } from "./crypto/registrar.js";
+import { deriveRegistrar, goesByNumber, goesByPlace, newNonce, shuffledNumbers } from "./crypto/registrar.js";
 import { getPublicKey } from "./crypto/signature.js";
 import { encode } from "./log/encode.js";
 import { read } from "./net/read.js";
@@ -85,7 +85,7 @@ class Organiser {
     const { evidence, gateways, keys, link } = this.#network;
     await checkClock(this.#network, options);
     const { settings } = await read(gateways, link, (call) => this.#settingsFrom(call), { ...options, keys });
-    const nonce = crypto.getRandomValues(new Uint8Array(16));
+    const nonce = newNonce(this.#secret);
     const registrar = toHex(getPublicKey(deriveRegistrar(this.#secret, nonce)));
     return JSON.stringify(signWrite(this.#secret, evidence.id, { request: { ...this.#specOf(plan, settings), registrar } }, nonce));
   }
@@ -137,7 +137,8 @@ class Organiser {
     let order;
     const shuffled = (place) => (order ??= shuffledNumbers(own, rollSize))[place] ?? place;
     // In a poll of the Go client, a number must mean the same voter here as it does there.
-    const [numberOf, shown] = goesByPlace(this.#secret, fromBase64(nonce)) ? [(place) => place, shuffled] : [shuffled, (serial) => serial];
+    const shown = goesByPlace(this.#secret, fromBase64(nonce)) ? shuffled : (serial) => serial;
+    const numberOf = requested.spec.listDigest || goesByNumber(this.#secret, fromBase64(nonce)) ? shuffled : (place) => place;
     const issue = (serial, { weight = 1, group } = {}) => {
       if (breakdowns.length > 1 || Number(roll) !== id) throw new RangeError(`poll ${id} has a standing roll or several breakdowns, whose passes this module does not issue`);
       const isWithin = (least, value, most) => Number.isInteger(value) && least <= value && value <= most;

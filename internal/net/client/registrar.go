@@ -57,7 +57,7 @@ func (c *Client) RequestAsRegistrar(ctx context.Context, key ed25519.PrivateKey,
 	if err != nil {
 		return 0, err
 	}
-	nonce := markByPlace(key, records.NewNonce())
+	nonce := marked(key, records.NewNonce(), markByPlace)
 	quote.Spec.Registrar = DeriveRegistrar(key, nonce[:]).Public().(ed25519.PublicKey)
 	request, err := c.SignRequestWith(ctx, key, quote.Spec, nonce)
 	if err != nil {
@@ -96,12 +96,33 @@ func ShuffledNumbers(key ed25519.PrivateKey, voters int) []uint32 {
 
 // GoesByPlace reports whether a request's author knows its first voters only by their places in the roll. Whatever
 // makes or revokes their passes for that author must then go by [ShuffledNumbers]. Without the key, the mark looks random.
-func GoesByPlace(key ed25519.PrivateKey, nonce Nonce) bool { return nonce == markByPlace(key, nonce) }
+func GoesByPlace(key ed25519.PrivateKey, nonce Nonce) bool {
+	return nonce == marked(key, nonce, markByPlace)
+}
 
-func markByPlace(key ed25519.PrivateKey, nonce Nonce) Nonce {
+// The marks by which a nonce says that its poll is shuffled: those of Go's Create, the JavaScript module, and the command.
+const (
+	markByPlace   = "quorumglass/v3/by-place"
+	markByNumber  = "quorumglass/v3/by-number"
+	MarkFirstRoll = "quorumglass/v3/first-roll"
+)
+
+// FirstNumbers returns the voter number of each place in a poll's first roll, whichever of those requested it, or nil if they
+// follow the roll, as before version 3. It goes by the request's own key even if a named one signs, or two polls would have the same order.
+func FirstNumbers(key ed25519.PrivateKey, nonce Nonce, listDigest []byte, voters int) []uint32 {
+	const markEnd = 12 // the command's nonce ends with a check of the roll
+	command := marked(key, nonce, MarkFirstRoll)
+	isCommands := len(listDigest) > 0 || bytes.Equal(nonce[:markEnd], command[:markEnd])
+	if !isCommands && !GoesByPlace(key, nonce) && nonce != marked(key, nonce, markByNumber) {
+		return nil
+	}
+	return ShuffledNumbers(DeriveRegistrar(key, nonce[:]), voters)
+}
+
+func marked(key ed25519.PrivateKey, nonce Nonce, mark string) Nonce {
 	const salt = 8
 	mac := hmac.New(sha256.New, key.Seed())
-	fmt.Fprintf(mac, "quorumglass/v3/by-place\n%x\n", nonce[:salt])
+	fmt.Fprintf(mac, "%s\n%x\n", mark, nonce[:salt])
 	copy(nonce[salt:], mac.Sum(nil))
 	return nonce
 }

@@ -26,7 +26,32 @@ export const deriveRegistrar = (secret, nonce) => hmac(secret, `quorumglass/v2/r
  * @param {Uint8Array} secret the organiser's
  * @param {Uint8Array} nonce the request's
  */
-export const goesByPlace = (secret, nonce) => equal(nonce.subarray(8), hmac(secret, `quorumglass/v3/by-place\n${toHex(nonce.subarray(0, 8))}\n`).subarray(0, 8));
+export const goesByPlace = (secret, nonce) => equal(nonce, marked(secret, nonce, "by-place"));
+
+/**
+ * Returns a nonce of the same first half, with a mark that only the organiser can see.
+ * @param {Uint8Array} secret the organiser's
+ * @param {Uint8Array} nonce
+ * @param {string} mark
+ */
+function marked(secret, nonce, mark) {
+  const salt = nonce.subarray(0, 8);
+  return concat(salt, hmac(secret, `quorumglass/v3/${mark}\n${toHex(salt)}\n`).subarray(0, 8));
+}
+
+/**
+ * Returns the nonce for a request of this module.
+ * @param {Uint8Array} secret the organiser's
+ */
+export const newNonce = (secret) => marked(secret, crypto.getRandomValues(new Uint8Array(8)), "by-number");
+
+/**
+ * Says whether a nonce is this module's or the command's, whose callers name shuffled numbers. Version 2 shuffled none.
+ * @param {Uint8Array} secret the organiser's
+ * @param {Uint8Array} nonce the request's
+ */
+export const goesByNumber = (secret, nonce) =>
+  equal(nonce, marked(secret, nonce, "by-number")) || equal(nonce.subarray(0, 12), marked(secret, nonce, "first-roll").subarray(0, 12));
 
 /**
  * Returns the voter number of each place in a roll.
