@@ -72,6 +72,7 @@ func TestErrorsNameTheLine(t *testing.T) {
 		"2 1\n99999999999999999999 1 0\n":     "line 2: the ballots add up",
 		"2 1\n1 1 0\n":                        "line 2: the file ends",
 		"2 1\n0\n1 1 0\nAnn\nBo\n":            "line 3: this ballot comes after",
+		"2 1\n0\nBo\nThe board\n":             "line 4: want the names of 2",
 		"2 1\n0\nAnn\n":                       "line 3: want the names of 2",
 		"2 1\n0\nAnn\nZo\xeb\n":               "line 4: this is not UTF-8",
 		clean + clean:                         "line 11: there is more",
@@ -84,12 +85,12 @@ func TestErrorsNameTheLine(t *testing.T) {
 
 func TestOnlyFilesOfOneElectionAreAdded(t *testing.T) {
 	f := parsed(t, clean)
-	for _, other := range []string{"1 1\n0\nAnn", strings.Replace(clean, "Zoë", "Zoe", 1), strings.Replace(clean, "3 1", "3 2", 1), strings.Replace(clean, "-2", "-1", 1)} {
+	for _, other := range []string{"1 1\n0\nAnn\nChair", strings.Replace(clean, "Zoë", "Zoe", 1), strings.Replace(clean, "3 1", "3 2", 1), strings.Replace(clean, "-2", "-1", 1)} {
 		if f.Add(parsed(t, other)) == nil {
 			t.Errorf("added %q", other)
 		}
 	}
-	if err := f.Add(parsed(t, strings.Replace(clean, `"The board"`, "", 1))); err != nil || len(f.Ballots) != 6 {
+	if err := f.Add(parsed(t, strings.Replace(clean, `"The board"`, `""`, 1))); err != nil || len(f.Ballots) != 6 {
 		t.Errorf("got %d ballots, and %v", len(f.Ballots), err)
 	}
 }

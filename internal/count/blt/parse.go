@@ -133,7 +133,8 @@ func (p *parser) ranking(ranks []string) ([]int, error) {
 	return ranking[:min(usable, len(ranking))], count.CheckRanking(p.file.Options, ranking)
 }
 
-// names reads the candidates, and the title if there is one. Several quoted texts on a line are
+// names reads the candidates, and the title, without which a missing name would not show.
+// Several quoted texts on a line are
 // several names if that gives the right number, and otherwise one, such as a name and a party.
 func (p *parser) names() error {
 	var byText, byLine []string
@@ -151,12 +152,12 @@ func (p *parser) names() error {
 		}
 	}
 	for _, texts := range [][]string{byText, byLine} {
-		if n := p.file.Options; len(texts) == n || len(texts) == n+1 {
-			p.file.Names, p.file.Title = texts[:n], strings.Join(texts[n:], "")
+		if n := p.file.Options; len(texts) == n+1 {
+			p.file.Names, p.file.Title = texts[:n], texts[n]
 			return nil
 		}
 	}
-	return fmt.Errorf("want the names of %d candidates, one to a line, and found %d", p.file.Options, len(byLine))
+	return fmt.Errorf(`want the names of %d candidates and then a title, or "" for none, one to a line, and found %d lines`, p.file.Options, len(byLine))
 }
 
 var (
