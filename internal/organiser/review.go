@@ -177,3 +177,15 @@ func (d *Desk) Review(ctx context.Context, id string) (*Review, error) {
 func (d *Desk) AcceptThatVotesMayShow(id string) error {
 	return d.set(id, func(p *Poll) { p.Plan.VotesMayShow = true })
 }
+
+// DraftDigest changes with anything that a launch goes by: the plan, the voters' file, and how that is read.
+func (d *Desk) DraftDigest(id string) (string, error) {
+	p, err := getPoll(d.db, id)
+	if err != nil {
+		return "", err
+	}
+	file, err := getFile(d.db, id, rollFile)
+	digest := sha256.New()
+	json.NewEncoder(digest).Encode([]any{p.Plan, p.Reading, sha256.Sum256(file)}) // they are stored as JSON, so this cannot fail
+	return fmt.Sprintf("%x", digest.Sum(nil)), err
+}

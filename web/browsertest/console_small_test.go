@@ -258,3 +258,16 @@ func TestTheConsoleReplacesALinkInEdition3(t *testing.T) {
 	o.await("#turnout", "1 of 5")
 	o.inspect("edition3-console-turnout")
 }
+
+func TestADraftThatChangedSinceItsReviewIsNotLaunched(t *testing.T) {
+	o := newSmallOffice(t, devnet.Config{})
+	stale := o.browser.open(t, desktop, evaluate[string](o.tab, "location.href"))
+	stale.click("#tab-launch")
+	stale.await("#launch", "Launch, and pay")
+	o.fill("poll-title", "Half a tho")
+	o.click("#tab-import") // which waits until that is saved
+	o.await("#import", "Next: launch")
+	stale.click("#launch")
+	stale.await("#outcome", "Nothing was launched")
+	o.launchAsItIs()
+}

@@ -87,8 +87,8 @@ func (c *Console) api() http.Handler {
 		"POST /api/polls/{poll}/sample":   c.importSample,
 		"GET /api/polls/{poll}/roll":      func(r call) (any, error) { return d.ReadRoll(r.poll) },
 		"PUT /api/polls/{poll}/reading":   c.saver.over("reading", c.readPoll, taking(func(r call, how organiser.Reading) error { return d.SetReading(r.poll, how) })),
-		"GET /api/polls/{poll}/review":    func(r call) (any, error) { return d.Review(r.Context(), r.poll) },
-		"POST /api/polls/{poll}/launch":   taking(func(r call, price uint64) error { return d.Launch(r.ctx, r.poll, price) }),
+		"GET /api/polls/{poll}/review":    c.review,
+		"POST /api/polls/{poll}/launch":   c.launch,
 		"POST /api/polls/{poll}/cancel":   func(r call) (any, error) { return nil, d.Cancel(r.ctx, r.poll) },
 
 		"PUT /api/polls/{poll}/wording":      c.saver.over("wording", c.readPoll, taking(func(r call, w organiser.Wording) error { return d.SetWording(r.poll, w) })),

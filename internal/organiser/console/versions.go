@@ -64,7 +64,7 @@ func (s *saver) over(name string, read reader, save endpoint) endpoint {
 		if err != nil {
 			return nil, err
 		}
-		if seen := r.URL.Query().Get("version"); seen != "" && seen != stored[name] {
+		if r.isBehind(stored[name]) {
 			return nil, errChangedElsewhere
 		}
 		if _, err := save(r); err != nil {
@@ -73,4 +73,38 @@ func (s *saver) over(name string, read reader, save endpoint) endpoint {
 		_, stored, err = read(r)
 		return stored[name], err
 	}
+}
+
+const errChangedSinceReview = organiser.Problem("Nothing was launched or paid, because this draft was changed in another tab or window. Reload this page to see the latest.")
+
+// review takes the version first, so that a change meanwhile stops the launch.
+func (c *Console) review(r call) (any, error) {
+	version, err := c.desk.DraftDigest(r.poll)
+	if err != nil {
+		return nil, err
+	}
+	review, err := c.desk.Review(r.Context(), r.poll)
+	return struct {
+		*organiser.Review
+		Version string `json:"version"`
+	}{review, version}, err
+}
+
+// launch pays only for the draft that was reviewed.
+func (c *Console) launch(r call) (any, error) {
+	c.saver.mu.Lock()
+	defer c.saver.mu.Unlock()
+	stored, err := c.desk.DraftDigest(r.poll)
+	if err != nil {
+		return nil, err
+	}
+	if r.isBehind(stored) {
+		return nil, errChangedSinceReview
+	}
+	return taking(func(r call, price uint64) error { return c.desk.Launch(r.ctx, r.poll, price) })(r)
+}
+
+func (r call) isBehind(stored string) bool {
+	seen := r.URL.Query().Get("version")
+	return seen != "" && seen != stored
 }

@@ -33,7 +33,7 @@ export async function launchTab({ home, poll, path }) {
           groups && ["A group's result needs", count(group_minimum, "vote")],
         ),
         h("p.muted.small", "After the launch, the questions and the closing time cannot be changed. No mail is sent until you say so."),
-        h("div.actions", button("launch", ".primary", `Launch, and pay ${upTo}${count(price, "coin")}`, () => api("POST", `${path}/launch`, price))),
+        h("div.actions", button("launch", ".primary", `Launch, and pay ${upTo}${count(price, "coin")}`, () => api("POST", `${path}/launch?version=${review.version}`, price))),
       ),
       upTo && notice("warn", "The gateways differ on the price", `One says ${count(least_price, "coin")}. Only the true price is taken.`),
       balance < least_price && fundingCard(home.network),
