@@ -30,7 +30,7 @@ Now `Sheet.Doubts` finds each, for the command and the console alike, and each h
 | A title above a lone column of names | refused, with the row of the headings | a list that was sorted with its heading looks the same |
 | Normalising people's names | no | older polls' nonces and registrar keys are hashes of them |
 
-The console of version 2 took a group's first spelling. Where that is not the commonest, a draft now has another registrar key. So one that version 2 launched, and that is then restored from a backup made before the launch, is not known as launched, and launching it makes a second poll.
+The console of version 2 took a group's first spelling. Where that is not the commonest, a draft now has another registrar key. So a launch [also looks under the old key](bugs/review-of-the-organisers-tools.md).
 
 Five sample rolls were saved and typed in 242 other ways. Version 2.1 read 161 like the clean file, made a stray group of four, took a line of backticks for a voter, and refused 64, four of them ordinary. Now 177 are read alike, 12 differ as they were meant to, and 53 are refused with their cause.
 

@@ -31,6 +31,9 @@ func (d *Desk) Launch(ctx context.Context, id string, most uint64) error {
 		return err
 	}
 	number, err := d.findEarlierLaunch(ctx, c, id, key, proposed.registrar)
+	if err == nil && number == 0 {
+		number, err = d.findLaunchOfVersion2(ctx, c, p, key, proposed)
+	}
 	if err != nil {
 		return err
 	}

@@ -252,3 +252,27 @@ func TestBugTwoConsolesThatLaunchOneDraftAtOncePayTwice(t *testing.T) {
 	o.await(isOpen)
 	o.wantOnePoll()
 }
+
+func TestADraftThatVersion2LaunchedWithOtherSpellingsIsPaidOnce(t *testing.T) {
+	t.Parallel()
+	o, _ := newLoneOffice(t)
+	launch := func(groups []string, asWritten bool) {
+		file := "email,group\n"
+		for voter := range 30 {
+			file += address(voter) + "," + groups[voter%len(groups)] + "\n"
+		}
+		o.must(o.Import(o.id, "roll.csv", []byte(file)))
+		o.must(o.set(o.id, func(p *Poll) { p.Reading.GroupsAsWritten = asWritten }))
+		o.must(o.Launch(t.Context(), o.id, funds))
+	}
+	var backup bytes.Buffer
+	o.must(o.Backup(&backup, "secret"))
+	launch([]string{"North.", "North", "SOUTH", "SOUTH", "SOUTH"}, true) // as version 2 read the file below
+	_, err := o.Restore(&backup, typing("secret"))
+	o.must(err)
+	launch([]string{"North.", "North", "SOUTH", "South", "South"}, false)
+	status, err := o.Status(o.id)
+	if err != nil || status.Number != 1 || status.Notice != launchedBefore {
+		t.Errorf("the draft is poll %d, with the notice %q: %v", status.Number, status.Notice, err)
+	}
+}

@@ -1,12 +1,16 @@
 package organiser
 
 import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
 	"database/sql"
 	"encoding/json"
 	"errors"
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -124,3 +128,32 @@ var (
 	scratchName = regexp.MustCompile(`^(backup|restore)-\d+\.tmp(-journal)?$`)
 	savedName   = regexp.MustCompile(`^before-restore-\d{4}-\d\d-\d\d-\d+\.sqlite$`)
 )
+
+// findLaunchOfVersion2 looks for a draft's poll under the registrar that version 2 gave it, which differs if groups are
+// now spelt otherwise. If there is one, the proposal takes its registrar and its voters.
+func (d *Desk) findLaunchOfVersion2(ctx context.Context, c *client.Client, p *Poll, account ed25519.PrivateKey, proposed *proposal) (uint64, error) {
+	written := *p
+	written.Reading.GroupsAsWritten, written.Reading.Regroup = true, nil
+	in, err := readRoll(d.db, &written)
+	if err != nil || in == nil {
+		return 0, err
+	}
+	first := map[string]string{} // version 2 joined only capitals, in the first spelling
+	for i, v := range in.roll {
+		key := strings.ToLower(v.Group)
+		first[key] = cmp.Or(first[key], v.Group)
+		in.roll[i].Group = first[key]
+		if name, moved := p.Reading.Regroup[first[key]]; moved && p.Reading.Layout.Group > 0 {
+			in.roll[i].Group = name
+		}
+	}
+	registrar := deriveRegistrar(account, p.ID, in.roll)
+	if registrar.Equal(proposed.registrar) {
+		return 0, nil
+	}
+	number, err := d.findEarlierLaunch(ctx, c, p.ID, account, registrar)
+	if number != 0 {
+		proposed.registrar, proposed.voters = registrar, in.roll
+	}
+	return number, err
+}

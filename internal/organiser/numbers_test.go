@@ -471,3 +471,18 @@ func TestOneGatewaysRollDoesNotKeepThePageFromAdding(t *testing.T) {
 		t.Errorf("the page asks who %d voters are, whom two gateways have denied (%v)", status.Unlisted, err)
 	}
 }
+
+func TestALatecomersRareWeightNeedsConsent(t *testing.T) {
+	t.Parallel()
+	o, _ := newLoneOffice(t)
+	o.must(o.Import(o.id, "roll.csv", []byte("email\na@example.org\nb@example.org\nc@example.org\nd@example.org\ne@example.org\n")))
+	o.must(o.set(o.id, func(p *Poll) {
+		spare := uint32(5)
+		p.Plan.VotesMayShow, p.Plan.Spare = false, &spare
+	}))
+	o.open()
+	late := roll.Voter{Email: "late@example.org", Weight: 2}
+	o.refused(o.AddVoter(t.Context(), o.id, late), "may show")
+	o.must(o.AcceptThatVotesMayShow(o.id))
+	o.must(o.AddVoter(t.Context(), o.id, late))
+}

@@ -514,6 +514,7 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [Review: final refusals, the second edition, blame, and the charging of reads](review-rules.md)
 - [A second reading of what the reviewers themselves changed](review-second-reader.md)
 - [Review: what voters, organisers and auditors are told](review-what-people-are-told.md)
+- [Review: the organiser's tools, by someone who had not written them](review-of-the-organisers-tools.md)
 - [Suspicions and smaller things: the clients, the console and the pages](suspicions-clients.md)
 - [Suspicions about the gateway, the operator and the audits](suspicions-gateway.md)
 - [Suspicions about the ledger, and what came of each](suspicions-replica.md)

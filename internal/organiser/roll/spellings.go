@@ -35,6 +35,15 @@ func (r Roll) JoinGroups() Roll {
 	return joined
 }
 
+// WouldJoin reports whether [Roll.JoinGroups] would make one of any two of these groups.
+func WouldJoin(names []string) bool {
+	keys := map[string]bool{}
+	for _, name := range names {
+		keys[groupKey(name)] = true
+	}
+	return len(keys) < len(names)
+}
+
 func blemishes(name string) (n int) {
 	for _, has := range []bool{name != withoutStop(name), !norm.NFKC.IsNormalString(name), name == strings.ToUpper(name), name == strings.ToLower(name)} {
 		if has {
