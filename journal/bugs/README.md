@@ -527,3 +527,4 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [Four polls' stubs shut all other voters out of a gateway](stubs-fill-a-gateway.md)
 - [A replica that claimed to lead could end a gateway's run](false-leader-ends-a-run.md)
 - [A gateway that left the settings at a close lost its voters with no warning](removed-gateway-leaves-no-mark.md)
+- [A disk that was full for a second stopped a box for good](full-disk-stops-a-box-for-good.md)

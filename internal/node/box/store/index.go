@@ -47,7 +47,7 @@ func keyIn(k []byte) key { return key(k[len(k)-len(key{}):]) }
 
 func (s *Store) openIndex() (err error) {
 	options := &pebble.Options{
-		FS: s.cfg.FS, FormatMajorVersion: pebble.FormatColumnarBlocks, DisableWAL: true,
+		FS: &s.indexDisk, FormatMajorVersion: pebble.FormatColumnarBlocks, DisableWAL: true,
 		CacheSize: 48 << 20, MemTableSize: 8 << 20, MemTableStopWritesThreshold: 4, L0StopWritesThreshold: 100,
 		Logger: indexLogger{s},
 		EventListener: &pebble.EventListener{
@@ -59,6 +59,9 @@ func (s *Store) openIndex() (err error) {
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	if s.db, err = pebble.Open(s.path(indexDir), options); err == nil {
 		err = s.load()
+	}
+	if s.indexDisk.frozen.Load() { // which is no fault of the index
+		return s.Err()
 	}
 	if err != nil {
 		return fmt.Errorf("%w: %w", errBadIndex, err)
@@ -93,6 +96,9 @@ func (s *Store) load() (err error) {
 
 // failIndex stops the store, and has its index rebuilt when it is next opened.
 func (s *Store) failIndex(err error) {
+	if s.indexDisk.frozen.Load() { // it has looked for a write that was dropped
+		return
+	}
 	s.corrupt.Store(true)
 	s.fail(fmt.Errorf("%w: %w", errBadIndex, err))
 }

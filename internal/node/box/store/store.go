@@ -43,9 +43,10 @@ type Config struct {
 
 // A Store is safe for concurrent use. After its first failure to write, it takes nothing more until it is opened again.
 type Store struct {
-	cfg  Config
-	lock io.Closer
-	db   *pebble.DB
+	cfg       Config
+	lock      io.Closer
+	db        *pebble.DB
+	indexDisk indexDisk
 	// life ends with the first failure, or when the store is closed.
 	life context.Context
 	fail context.CancelCauseFunc
@@ -101,6 +102,7 @@ func Open(cfg Config) (*Store, error) {
 func open(cfg Config) (*Store, error) {
 	s := &Store{cfg: cfg}
 	s.life, s.fail = context.WithCancelCause(context.Background())
+	s.indexDisk.FS, s.indexDisk.fail = cfg.FS, s.fail
 	s.state = state{polls: map[uint64]Poll{}, ownGateways: map[string]int{}, segments: map[uint64]*segment{}, untaken: map[Source]int64{}, untakenIn: map[uint64]int64{}}
 	err := s.openIndex()
 	if err == nil {
