@@ -13,6 +13,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
@@ -76,7 +77,8 @@ func (b *Box) Run(ctx context.Context) error {
 	defer b.ledger.Close()
 	defer b.boxes.Close()
 	b.set(nil, errors.New("it has yet to hear from the ledger"))
-	for pause := b.tunables.Retry; b.join(ctx); pause = min(2*pause, b.tunables.LongestRetry) {
+	for worked := time.Now(); b.join(ctx); {
+		began := time.Now()
 		err := b.work(ctx)
 		if b.set(nil, err); ctx.Err() != nil {
 			break
@@ -86,7 +88,11 @@ func (b *Box) Run(ctx context.Context) error {
 		if errors.Is(err, store.ErrForeign) {
 			return err
 		}
-		sleep.For(ctx, pause)
+		if time.Since(began) > b.tunables.Stall {
+			worked = time.Now()
+		}
+		// The pause adds little to an outage, and keeps a long one from filling the log.
+		sleep.For(ctx, min(max(time.Since(worked)/10, b.tunables.Retry), b.tunables.LongestRetry))
 	}
 	return nil
 }

@@ -88,6 +88,20 @@ func TestABoxSignsNothingThatFailedToSyncAndSparesItsReplica(t *testing.T) {
 	})
 }
 
+func TestEarlierFailuresDoNotSlowABoxsReturn(t *testing.T) {
+	run(t, apart, func(r *rig) {
+		p := r.request(time.Minute)
+		for i := range 5 {
+			r.disk(1).FailOnce(disktest.WriteTears)
+			r.want("REASON_UNAVAILABLE", 1, p.ballot(uint32(i), 0))
+			if time.Sleep(time.Second); r.status(1) == nil {
+				r.t.Fatalf("it is not back a second after failure %d", i+1)
+			}
+			time.Sleep(4 * time.Second)
+		}
+	})
+}
+
 func TestABoxWithANearlyFullDiskTakesNoBallotsButStillAddsUp(t *testing.T) {
 	run(t, apart, func(r *rig) {
 		p := r.request(10 * time.Second)
