@@ -13,3 +13,5 @@ So any fault that lasted that long hung it inside `pebble.Open`. The store's tes
 
 **Mended** by hiding failed writes from pebble. The first stops the store, and every later change to the index is dropped, so its files stay as after a crash. It can then be closed and opened, and needs no rebuilding.
 `TestAStoreOpensAgainOnceAFullDiskHasRoom` fills the disk at each write in turn.
+
+**Beside it,** the pause before opening again doubled with each failure and never fell, up to 30 s. It is now a tenth of the present outage. `TestEarlierFailuresDoNotSlowABoxsReturn`

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -24,7 +25,12 @@ type Stamp struct {
 }
 
 func (s Stamp) text() string {
-	return fmt.Sprintf("quorumglass box, format %d, network %x, shard %d, keeper %d\n", formatVersion, s.Network, s.Shard, s.Keeper)
+	return withChecksum(fmt.Sprintf("quorumglass box, format %d, network %x, shard %d, keeper %d", formatVersion, s.Network, s.Shard, s.Keeper))
+}
+
+// withChecksum tells another box's stamp from a damaged one. Every later format must keep it.
+func withChecksum(line string) string {
+	return fmt.Sprintf("%s\n%08x\n", line, checksum([]byte(line)))
 }
 
 // IsStamped reports whether some box has used a folder.
@@ -51,6 +57,7 @@ func claim(disk vfs.FS, dir string, stamp Stamp) (io.Closer, error) {
 	return lock, nil
 }
 
+// checkStamp takes a damaged stamp for a missing one.
 func checkStamp(disk vfs.FS, dir, want string) error {
 	path := disk.PathJoin(dir, stampFile)
 	file, err := disk.Open(path)
@@ -61,10 +68,13 @@ func checkStamp(disk vfs.FS, dir, want string) error {
 	}
 	defer file.Close()
 	found, err := io.ReadAll(io.LimitReader(file, stampLimit))
-	if err == nil && string(found) != want {
-		err = fmt.Errorf("%w: it is stamped %q, and not %q", ErrForeign, found, want)
+	if err != nil || string(found) == want {
+		return err
 	}
-	return err
+	if line, _, _ := strings.Cut(string(found), "\n"); withChecksum(line) != string(found) {
+		return writeStamp(disk, path, want)
+	}
+	return fmt.Errorf("%w: it is stamped %q, and not %q", ErrForeign, found, want)
 }
 
 func writeStamp(disk vfs.FS, path, text string) error {

@@ -409,6 +409,21 @@ func TestAFolderServesOneBox(t *testing.T) {
 	}
 }
 
+func TestADamagedStampIsWrittenAgain(t *testing.T) {
+	r, path := newRig(t), "box/"+stampFile
+	r.keep(10, sample(1, 1))
+	for at := range len(r.cfg.Stamp.text()) {
+		r.openOn(r.disk, func() { r.disk.Flip(path, int64(at)) })
+		r.openOn(r.disk, func() { r.disk.Edit(path, func(data []byte) []byte { return data[:at] }) })
+	}
+	r.want(true, "with a new stamp", sample(1, 1))
+	other := configOf(r.disk.AfterCrash(vfs.CrashCloneCfg{}), "box")
+	other.Stamp.Keeper++
+	if _, err := Open(other); !errors.Is(err, ErrForeign) {
+		t.Errorf("another box opens it: %v", err)
+	}
+}
+
 func TestThoseWhoWaitShareASync(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t)
