@@ -18,7 +18,8 @@ The same goes for an enlargement, a cancellation or an amendment that was refuse
 
 Now, in every edition, such a write is done only if a leaf has its own signature. If another did the work, it gets an `Expired` that nobody signs, which clients take as not known.
 To sign that would be true, and would let a caller stop asking, but a write that had found its work done would get two final answers. A saved enlargement reads in the log who raised the roll.
-An amendment's leaf does not name its write, so its `Expired` is signed only once its number is taken. The index of writes is not rebuilt, so a revocation or cancellation that version 2.1 indexed past is not known either.
+An amendment's leaf does not name its write, so its `Expired` is signed only once its number is taken.
+At first the index of writes was not rebuilt, and [the outside check](../outside-check-7.md) had 11 revocations that version 2.1 had made answered as `Expired`. It now keeps its own count of the leaves that it covers, and so is built again once. `TestTheIndexOfVersion21IsBuiltAgain`
 
 **Cost.** Such a refusal takes an entry, and counts against its signer's [ration](../../docs/limits.md#a-replica). It is a change to edition 2, so replicas of earlier builds of version 2.1 must not run beside this one.
 

@@ -183,7 +183,7 @@ func TestNoGroupingOrRestartChangesWhatEditionThreeStores(t *testing.T) {
 func dumpTables(db pebble.Reader, tables ...byte) (all string) {
 	for _, t := range tables {
 		must(0, scan(db, table(t).at(), table(t).end(), func(key, value []byte) error {
-			if !bytes.HasPrefix(key, coveredKey()) { // which no snapshot carries
+			if !bytes.HasPrefix(key, indexPrefix()) { // which no snapshot carries
 				all += fmt.Sprintf("%x %x\n", key, hashOf(string(value)))
 			}
 			return nil

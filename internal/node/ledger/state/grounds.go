@@ -52,7 +52,7 @@ func (s *State) MissedGrounds() uint64 {
 }
 
 // missedKey has the digest that this database did not come to. No snapshot carries it.
-func missedKey() []byte { return append(coveredKey(), 0) }
+func missedKey() []byte { return append(indexPrefix(), 0) }
 
 func (g *groundsKeeper) load(db pebble.Reader, answers []*rulespb.Answer) error {
 	clear(g.sum[:])

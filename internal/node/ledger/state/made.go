@@ -22,11 +22,14 @@ import (
 // catchUpLeaves is how many earlier leaves are indexed with each group of entries.
 const catchUpLeaves = 512
 
+func indexPrefix() []byte { return noteLeaves.at(0) }
+
 // coveredKey has the number of leaves, from the first, that are in the index.
-func coveredKey() []byte { return noteLeaves.at(0) }
+// Version 2.1 has its own at indexPrefix itself. It indexes fewer kinds of write, so its count says nothing.
+func coveredKey() []byte { return append(indexPrefix(), 1) }
 
 // madeKey has an api.Outcome.
-func madeKey(name [32]byte) []byte { return append(coveredKey(), name[:]...) }
+func madeKey(name [32]byte) []byte { return append(indexPrefix(), name[:]...) }
 
 // indexMade takes the results whose events have just been appended to a log of the given size.
 func (w *writer) indexMade(network [32]byte, size uint64, results []rules.Result) {

@@ -64,7 +64,7 @@ func TestADatabaseWithNoIndexCallsNoWriteExpiredThatWasMade(t *testing.T) {
 	request, unsent := s.request(), s.transfer("alice")
 	s.accept(request)
 	s.letWritesExpire()
-	must(0, s.machine.store.DeleteRange(coveredKey(), noteLeaves.at(1), pebble.NoSync))
+	must(0, s.machine.store.DeleteRange(indexPrefix(), noteLeaves.at(1), pebble.NoSync))
 	must(0, s.machine.Load(s.machine.store))
 
 	for range 2 {
@@ -82,5 +82,19 @@ func TestADatabaseWithNoIndexCallsNoWriteExpiredThatWasMade(t *testing.T) {
 	}
 	if _, err := s.ask(unsent); !rules.Lasts(err) {
 		t.Errorf("once the index is whole, this refusal does not last: %v", err)
+	}
+}
+
+// Version 2.1 says that it covers leaves, such as revocations, that it has not indexed.
+func TestTheIndexOfVersion21IsBuiltAgain(t *testing.T) {
+	s := newScript(t)
+	write := s.transfer("alice")
+	s.accept(write)
+	must(0, s.machine.store.DeleteRange(indexPrefix(), noteLeaves.at(1), pebble.NoSync))
+	must(0, s.machine.store.Set(noteLeaves.at(0), appendNumbers(nil, 1), pebble.NoSync))
+	must(0, s.machine.Load(s.machine.store))
+	s.letWritesExpire()
+	if outcome, err := s.ask(write); outcome == nil {
+		t.Errorf("a write that was made gets %v", err)
 	}
 }
