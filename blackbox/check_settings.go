@@ -75,7 +75,7 @@ func (c *checker) editions() {
 			c.fail("P40: edition %d began %d ms before the last node of the older build was stopped", next.Number, c.LastOldNode-next.TimeMs)
 		}
 	}
-	if c.LastOldNode != 0 && edition == uint32(max(1, c.Edition)) {
+	if c.LastOldNode != 0 && edition < lastEntered {
 		c.fail("P40: the upgraded network's log has no later edition")
 	}
 }

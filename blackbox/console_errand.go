@@ -154,10 +154,13 @@ func (p *campaign) replace(voter int) {
 			return false, "it lists too few voters"
 		}
 		v := s.voters[voter]
-		if old >= 0 && passNumber(v.Number, v.Generation) != old {
+		if p.boxed() {
+			v.Number = passNumber(v.Number, v.Generation)
+		}
+		if old >= 0 && v.Number != old {
 			return true, ""
 		}
-		old = passNumber(v.Number, v.Generation)
+		old = v.Number
 		problem := p.press(p.path+"/replace", fields{"Voter": v.ID, "Email": v.Email})
 		return problem == "" || strings.Contains(problem, "was given a new link after the backup"), problem
 	})

@@ -15,6 +15,9 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 )
 
+// lastEntered is the latest edition that a running network goes over to.
+const lastEntered = 2
+
 // upgrade moves every node from the older build to this one, in the runbook's order. Some go back once, as the runbook allows until the edition begins.
 func (w *world) upgrade(rng *rand.Rand) {
 	w.oldUsers.Wait()
@@ -65,6 +68,9 @@ func (n *node) install(upgraded bool, rng *rand.Rand) {
 
 // crossOver strikes the ledger while it signs for the new edition, at the first sight of that, and once more. An old disk is one that the older build left.
 func (w *world) crossOver(rng *rand.Rand) {
+	if w.Edition >= lastEntered {
+		return
+	}
 	hit := func(names ...string) {
 		s := w.newStrike(pick(rng, names...), now(), &Poll{ID: rng.Int64N(100)}, pick[int64](rng, 1, 300, 1000), rng)
 		verb, victims, _ := strings.Cut(s.Name, "-")
