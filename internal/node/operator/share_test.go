@@ -44,7 +44,7 @@ func preparedWorker(keysDir string) (*worker, *api.Job) {
 	job := &api.Job{Drawn: &api.Drawn{JobDigest: new(crypto.Digest())[:], Committee: []*api.Member{pinned}}}
 
 	n := &node{public: me, keys: ring, cpu: sched.New(1, func(int) {}), metrics: newMetrics(prometheus.NewRegistry())}
-	w := &worker{seats: &seats{node: n}, crypto: crypto, prover: sure(crypto.PrepareShare(bfv.Digest{}, 1, key.Secret, slice))}
+	w := &worker{seats: &seats{node: n}, busy: make(chan struct{}, 1), crypto: crypto, prover: sure(crypto.PrepareShare(bfv.Digest{}, 1, key.Secret, slice))}
 	return w, job
 }
 
