@@ -526,6 +526,8 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [One poll's refused ballots stopped all voting on a quiet shard](full-quota-stops-every-poll.md)
 - [Four polls' stubs shut all other voters out of a gateway](stubs-fill-a-gateway.md)
 - [A replica that claimed to lead could end a gateway's run](false-leader-ends-a-run.md)
+- [A change of vote was lost, with no warning, if the ledger was out over the close](change-lost-in-an-outage.md)
+- [A member's mutex could hang a test on simulated time](members-mutex-stops-simulated-time.md)
 - [A gateway that left the settings at a close lost its voters with no warning](removed-gateway-leaves-no-mark.md)
 - [A disk that was full for a second stopped a box for good](full-disk-stops-a-box-for-good.md)
 - [A damaged stamp stopped a box for good](damaged-stamp-stops-a-box.md)

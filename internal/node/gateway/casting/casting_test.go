@@ -204,30 +204,37 @@ func TestAVoteIsChangedOnlyFromTheBallotThatWasCounted(t *testing.T) {
 	})
 }
 
+const ownAddress = "127.254.0.1:80"
+
+// ownGateway adds a stopped gateway that the settings lack, and returns how a request names it.
+func (r *rig) ownGateway() (*bubble.Node, []*api.Gateway) {
+	identity := r.Treasury
+	own := r.Add("gateway", 1, func(ctx context.Context, p *bubble.Process) error {
+		config := gateway.Config{
+			Genesis: r.Genesis, Identity: identity, Line: 100, Network: p.Dial, Log: p.Log, Metrics: p.Metrics, Ready: p.SetReady,
+			Listener: must(p.Host.Listen(ownAddress)), Members: must(p.Host.Listen("127.254.0.1:81")),
+		}
+		r.tap(p.Node, &config)
+		return gateway.Run(ctx, config)
+	})
+	return own, []*api.Gateway{{Key: keyfile.Public(identity), Url: "http://" + ownAddress, Address: "127.254.0.1:81"}}
+}
+
 func TestAPollsOwnGatewayServesItAloneAndIsNotKnockedAt(t *testing.T) {
 	run(t, bubble.Config{Gateways: 1}, func(r *rig) {
-		const address = "127.254.0.1:80"
-		identity := r.Treasury
-		own := r.Add("gateway", 1, func(ctx context.Context, p *bubble.Process) error {
-			config := gateway.Config{
-				Genesis: r.Genesis, Identity: identity, Line: 100, Network: p.Dial, Log: p.Log, Metrics: p.Metrics, Ready: p.SetReady,
-				Listener: must(p.Host.Listen(address)), Members: must(p.Host.Listen("127.254.0.1:81")),
-			}
-			r.tap(p.Node, &config)
-			return gateway.Run(ctx, config)
-		})
+		own, listed := r.ownGateway()
 		p := r.poll(intake.Lead+20*time.Second, func(s *api.JobSpec) {
-			s.Gateways = []*api.Gateway{{Key: keyfile.Public(identity), Url: "http://" + address, Address: "127.254.0.1:81"}}
+			s.Gateways = listed
 		})
 		other := r.poll(open)
 		r.cast(0, p.ballot(0)).receipt()
 		own.Start() // so it has to find its poll
 		own.AwaitReady()
-		r.post("http://"+address, rpc.CastPath, other.ballot(1)).refused(api.Reason_REASON_NOT_ALLOWED)
+		r.post(listed[0].Url, rpc.CastPath, other.ballot(1)).refused(api.Reason_REASON_NOT_ALLOWED)
 		p.at(-3 * roundTrip)
-		r.post("http://"+address, rpc.CastPath, p.ballot(1)).receipt()
+		r.post(listed[0].Url, rpc.CastPath, p.ballot(1)).receipt()
 		p.sealedCleanly(2, 0, time.Second)
-		if _, knocked := r.dialled.Load(address); knocked {
+		if _, knocked := r.dialled.Load(ownAddress); knocked {
 			r.t.Error("a gateway dialled a URL that an organiser named")
 		}
 	})

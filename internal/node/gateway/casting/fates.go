@@ -2,6 +2,7 @@ package casting
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -224,14 +225,17 @@ func (f *fates) receipt(ctx context.Context, who awaited.Voter) (*api.Receipt, e
 	return f.tidy(response.Receipt), nil
 }
 
+var errParentUnshown error = api.Refuse(api.Reason_REASON_UNAVAILABLE, "the ledger has yet to show the ballot that this one changes")
+
 // parent returns the receipt of the ballot that a change replaces, or nil for a first ballot. Anybody
 // can invent a parent, so until then nothing shows that a change is the voter's.
-func (f *fates) parent(request context.Context, header ballot.Header) (*api.Receipt, error) {
+// It gives errParentUnshown if the ledger has said neither yes nor no in time.
+func (f *fates) parent(request context.Context, header ballot.Header, patience time.Duration) (*api.Receipt, error) {
 	row, isChange := header.ParentRow()
 	if !isChange {
 		return nil, nil
 	}
-	ctx, cancel := context.WithTimeout(limit.ChargedAs(f.env.ctx, request), intake.V)
+	ctx, cancel := context.WithTimeout(limit.ChargedAs(f.env.ctx, request), patience)
 	defer cancel()
 	evicted := limit.Evicted(request)
 	go func() {
@@ -241,30 +245,36 @@ func (f *fates) parent(request context.Context, header ballot.Header) (*api.Rece
 		case <-ctx.Done():
 		}
 	}()
-	who := voterOf(records.Row(row))
-	receipt, err := f.parents.Get(ctx, who, func() (*api.Receipt, int, error) {
-		receipt, err := f.fetchParent(ctx, who)
-		return receipt, proto.Size(receipt), err
-	})
+	receipt, err := f.fetchParent(ctx, voterOf(records.Row(row)))
 	switch {
 	case api.ReasonOf(err) == api.Reason_REASON_NOT_FOUND:
 		return nil, api.Refuse(api.Reason_REASON_TOO_EARLY, "the ballot that this one changes has yet to be counted")
+	case err != nil && errors.Is(ctx.Err(), context.Canceled):
+		return nil, limit.Overloaded("the changes that wait for the ledger", 0)
 	case err != nil:
-		return nil, api.Refuse(api.Reason_REASON_UNAVAILABLE, "the ledger has yet to show the ballot that this one changes: %v", err)
+		return nil, errParentUnshown
 	case !proto.Equal(receipt.Row.Row, records.Row(row)):
 		return nil, api.Refuse(api.Reason_REASON_MALFORMED, "this is a change of another ballot than the one that was counted")
 	}
 	return receipt, nil
 }
 
+// fetchParent shares no call, or an upload would have only a stub's patience.
 func (f *fates) fetchParent(ctx context.Context, who awaited.Voter) (*api.Receipt, error) {
+	if receipt, kept := f.parents.Peek(who); kept {
+		return receipt, nil
+	}
 	leave, err := f.parenting.Enter(ctx)
 	if err != nil {
 		return nil, err
 	}
 	defer leave()
 	ask := func(ctx context.Context) (*api.Receipt, error) { return f.receipt(ctx, who) }
-	return ledgerclient.Agreed(ctx, f.env.Relayed, ask, func(r *api.Receipt) string { return string(r.BallotDigest) })
+	receipt, err := ledgerclient.Agreed(ctx, f.env.Relayed, ask, func(r *api.Receipt) string { return string(r.BallotDigest) })
+	if err != nil {
+		return nil, err
+	}
+	return f.parents.Get(ctx, who, func() (*api.Receipt, int, error) { return receipt, proto.Size(receipt), nil })
 }
 
 // tidy returns a proved receipt without the padding that a replica may have given it. That could make a store too large.
