@@ -25,7 +25,7 @@ The usual ten seeds catch a rule that ignores a beat's time, but not one that ig
 Two faults strike in the last 3 s, for up to 64 s: a kill, a cut or a wipe, of one node, of a quorum, or of all.
 In all 240 the poll completed with just the ballots that had receipts, no late voter was counted, and no refusal was false.
 
-**Seeds 54, 108 and 148 fail,** and are left so. The test demands that every voter with a ticket is counted. In these both gateways were out for over W while the ledger ran,
+**Seeds 54, 108 and 148 failed,** and were left to [the second review](#when-every-gateway-is-out). The test demanded that every voter with a ticket is counted. In these both gateways were out for over W while the ledger ran,
 and 1, 10 and 1 voters were lost. Each seal warned. That is the design's limit. In seed 108 the gateways were back 0.18 s before the seal, and voters repeat only each second.
 
 A running gateway also took a ballot for a shard that was added while a poll was open. That was tried by hand, and no test keeps it.
@@ -57,7 +57,57 @@ Wrong guesses: seed 12 looked like a slow start of the gateway, and was the bubb
 - Ballots that boxes refuse keep their part of the gateway's window for W. So while a quota is full, other polls' ballots may wait as long. It was not measured.
 - A bundle's first try goes to whoever was last said to lead. A false leader can so add a second to each receipt.
 
-## Not checked
+## A second review
 
-Real processes and disks, wrong clocks, and load. Polls' own gateways, changed votes and moves under faults, but for the rules.
-No old log was replayed against version 2.1. The members' side, with hidden moves and a second total; the pages' casting; the time to refuse a hostile request.
+Another reviewer, who also wrote none of it, ran what the first had not. **They found [a change of vote that was lost with no warning](bugs/change-lost-in-an-outage.md),** and [a mutex that hung a test](bugs/members-mutex-stops-simulated-time.md). Both are mended.
+
+### Editions 1 and 2
+
+A throwaway program, built in 9bda0fe7 and in this tree, read the same encoded entries: the rules' scenarios and random histories, each in both editions.
+Mutants were mixed in, with any field of today's schema set, unknown enum values, long lists and texts, and the new settings.
+Of 432,601 entries in 3,855 histories, 56,846 were mutants. **All 136,034 leaves, and all changes to store, were the same bytes,** with 29,763 remembered refusals among them.
+
+Only answers that nobody stores differ: the wording of some `Malformed` and `InvalidJob`, and five expired writes that 2.1 called done, which was changed on purpose.
+Writes were really signed and decoded. The histories have no true certificates, attestations or keepers' signatures, so commands went on to the rules whatever `authority.Check` said.
+
+Then `blackbox -from`, patched to stop halfway, kept two new replicas beside three of 2.1, with Q = 4, so that every checkpoint needed both builds. Gateways and operators were mixed too.
+It had 30 polls, 23 revocations, 2 cancellations and 4 wipes, and an old replica installed a new one's snapshot. Every audit passed. The judge's only complaint was that no later edition began.
+
+### Changes, moves and rolls under faults
+
+`go test ./internal/node/gateway/casting -run RaceFaults -closes 100` passes. One poll has a standing roll, groups, its own gateway, changed and replayed votes, two passes for each voter, and a move at the last moment.
+In half of the seeds the members are down until the close, and then t return. Shards that are added and closed have a test of their own. A second total after a restart already had one.
+
+Wrong guesses: the test at first owed a receipt only to those with tickets, and so passed over the lost change, which never got one. Reading found it.
+Seed 7 looked like a bug: a voter was told `Unavailable`, since a gateway could not prove `AlreadyVoted` in an outage. That is the documented answer, and the test's voters now cast again.
+
+### Wrong clocks
+
+These are real processes, under `blackbox -edition 3 -shards 1`. Clocks step either way by 5 s to 40 days, or are wrong from the start.
+
+| Whose clock | Polls | Result |
+|---|---|---|
+| one replica's, a gateway's, the committee's (`-faults clocks`) | 50 | no violation |
+| one box's, or a whole shard's | 26 | no violation |
+| those of boxes, and in two rounds all three replicas' | 34 | 35 violations. Ledger time leapt 90 s, five polls failed, and members still had a failed poll's secret 45 s after the run. No count was wrong |
+
+Ledger time follows a majority of clocks, so the last is beyond the design. Edition 2 also breaks promises under it: 6 violations, after a leap of 5 s. Why the secrets stayed was not traced.
+
+### When every gateway is out
+
+**Seeds 54, 108 and 148 break no promise.** By docs/promises.md, the network stops working for a ballot once every gateway has been under a fault later than 3 s before the close. Version 2.1 has the same words.
+So the test now lets a voter with a ticket be lost only if every gateway was struck and the seal warns. Its seeds, faults and timing are as they were.
+
+**But edition 2 does better.** Its gateways name their voters to the replicas, which wait up to 15 s for them. In this build, eight voters were waiting, G was 90 s, and both gateways were killed 0.2 s before the close:
+
+| The gateways return at the close + | 1 s | 2.8 s | 5 s | 12 s | 17 s |
+|---|---|---|---|---|---|
+| Counted in edition 2 | 8 | 8 | 8 | 8 | 0 |
+| Counted in edition 3 | 8 | 0 | 0 | 0 | 0 |
+
+That is [the price that was chosen](edition-3.md), and a network with one gateway pays it most. `isCleared` could wait longer than W when no gateway is steady.
+Every poll that closed with no gateway would then be sealed later than is promised, even with no voter to wait for. It was not changed.
+
+### Still not checked
+
+Load, the pages' casting, and the time to refuse a hostile request.
