@@ -160,7 +160,11 @@ func (all *jobs) fetch(ctx context.Context, id uint64) (*api.Job, error) {
 	all.open[id] = j
 	all.mu.Unlock()
 
-	milestones, err := all.fetchMilestones(ctx, id)
+	// Of any Q, an honest one has signed the latest checkpoint. So they need first catch up with the leader only if they differ.
+	milestones, err := all.fetchMilestones(ctx, id, api.Stage_STAGE_VOTING)
+	if api.ReasonOf(err) == api.Reason_REASON_UNAVAILABLE {
+		milestones, err = all.fetchMilestones(ctx, id, api.Stage_STAGE_UNSPECIFIED)
+	}
 
 	defer all.retire([]uint64{id})
 	all.mu.Lock()
@@ -172,9 +176,10 @@ func (all *jobs) fetch(ctx context.Context, id uint64) (*api.Job, error) {
 }
 
 // fetchMilestones takes the word of Q replicas, since a proof does not show that its last move is the latest.
-func (all *jobs) fetchMilestones(ctx context.Context, id uint64) ([]evidence.Event, error) {
+// If a stage is given, a replica at which the job has reached it answers at once.
+func (all *jobs) fetchMilestones(ctx context.Context, id uint64, atLeast api.Stage) ([]evidence.Event, error) {
 	ask := func(ctx context.Context) ([]evidence.Event, error) {
-		response, err := all.cfg.Ledger.GetJob(ctx, &api.GetJobRequest{Id: id, WithProof: true})
+		response, err := all.cfg.Ledger.GetJob(ctx, &api.GetJobRequest{Id: id, WithProof: true, AtLeast: atLeast})
 		if err != nil {
 			return nil, err
 		}

@@ -41,6 +41,10 @@ type Box struct {
 	handle   func(http.ResponseWriter, *http.Request, []byte)
 	metrics  *metrics
 
+	// These are closed once the settings in force list the box; it knows the ledger's time; and its first opening serves or has failed.
+	listed, timed, started chan struct{}
+	endStart               func()
+
 	mu      sync.Mutex
 	current *opening
 	whyNot  error // why there is none
@@ -63,7 +67,9 @@ func New(cfg Config) (*Box, error) {
 		cfg: cfg, tunables: cmp.Or(cfg.Tunables, Defaults()), log: cmp.Or(cfg.Log, slog.Default()), network: network,
 		ledger: ledgerclient.New(cfg.Genesis, ledgerclient.Options{Dialer: dialer, Addresses: cfg.Ledgers}),
 		limits: newLimits(), metrics: newMetrics(), whyNot: errIdle,
+		listed: make(chan struct{}), timed: make(chan struct{}), started: make(chan struct{}),
 	}
+	b.endStart = sync.OnceFunc(func() { close(b.started) })
 	b.boxes = boxclient.New(cfg.Genesis, dialer, b.ledger.Pool.URL)
 	b.settings, b.handle = newSettings(cfg.Genesis, cfg.Identity, b.boxes), newHandler(b)
 	if cfg.Metrics != nil {
@@ -77,9 +83,19 @@ func (b *Box) Run(ctx context.Context) error {
 	defer b.ledger.Close()
 	defer b.boxes.Close()
 	b.set(nil, errors.New("it has yet to hear from the ledger"))
-	for worked := time.Now(); b.join(ctx); {
+	var joining sync.WaitGroup
+	defer joining.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	joining.Go(func() { b.join(ctx) })
+	// A key's place never changes. So a box that the genesis lists reads its folder while the ledger is still starting.
+	if b.settings.now().keeper == 0 {
+		await(ctx, b.listed)
+	}
+	for worked := time.Now(); ctx.Err() == nil; {
 		began := time.Now()
 		err := b.work(ctx)
+		b.endStart()
 		if b.set(nil, err); ctx.Err() != nil {
 			break
 		}
@@ -113,25 +129,44 @@ func (b *Box) Serve(ctx context.Context, listener net.Listener) error {
 	return group.Wait()
 }
 
-// join waits until the box knows the ledger's time, and the settings in force list it. It returns false if ctx ends first.
-func (b *Box) join(ctx context.Context) bool {
+// join waits until the settings in force list the box, and then learns the ledger's time. A starting replica answers
+// the first as soon as it can, and by then the second needs no retry. It returns early only if ctx ends.
+func (b *Box) join(ctx context.Context) {
 	for ctx.Err() == nil {
-		err := b.ledger.LearnTime(ctx)
-		if err == nil {
-			err = b.settings.learn(ctx, b.ledger, b.network)
-		}
-		if err == nil && b.settings.now().keeper != 0 {
-			return true
-		}
-		b.set(nil, cmp.Or(err, errUnlisted))
-		// A box may be unlisted for good, so it asks no more than whether the settings have changed.
-		for asked := 0; sleep.For(ctx, b.tunables.Retry) == nil && err == nil; asked++ {
-			if status, _ := b.ledger.Status(b.ledger.Elsewhere(ctx, asked)); status.GetSettings() > b.settings.now().number {
-				break
+		switch err := b.settings.learn(ctx, b.ledger, b.network); {
+		case err != nil:
+			b.explain(err)
+			sleep.For(ctx, b.tunables.Rejoin)
+		case b.settings.now().keeper == 0:
+			b.explain(errUnlisted)
+			b.awaitAmendment(ctx)
+		default:
+			close(b.listed)
+			if b.ledger.LearnTime(ctx) == nil {
+				close(b.timed)
 			}
+			return
 		}
 	}
-	return false
+}
+
+// awaitAmendment asks no more than whether the settings have changed, since a box may be unlisted for good.
+func (b *Box) awaitAmendment(ctx context.Context) {
+	for asked := 0; sleep.For(ctx, b.tunables.Retry) == nil; asked++ {
+		if status, _ := b.ledger.Status(b.ledger.Elsewhere(ctx, asked)); status.GetSettings() > b.settings.now().number {
+			return
+		}
+	}
+}
+
+// await reports whether a step of the box's start is reached before ctx ends.
+func await(ctx context.Context, step <-chan struct{}) bool {
+	select {
+	case <-step:
+		return true
+	case <-ctx.Done():
+		return false
+	}
 }
 
 var (
@@ -150,6 +185,17 @@ func (b *Box) set(current *opening, whyNot error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.current, b.whyNot = current, whyNot
+}
+
+// explain says why the box has yet to join, unless its folder has failed, which matters more.
+func (b *Box) explain(whyNot error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	select {
+	case <-b.started:
+	default:
+		b.whyNot = whyNot
+	}
 }
 
 // use calls f with the folder kept open, or says why it is not.

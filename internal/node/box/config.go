@@ -42,6 +42,8 @@ type Tunables struct {
 	Gather time.Duration
 	// Retry is the first pause after anything fails, and LongestRetry the last.
 	Retry, LongestRetry time.Duration
+	// Rejoin is the pause between a starting box's questions to a ledger that is out. It does not grow, since receipts wait for it.
+	Rejoin time.Duration
 	// Stall is how long a write may take before the box says that its disk hangs.
 	Stall time.Duration
 	// TidyEvery is the time between two rounds of deleting.
@@ -69,7 +71,7 @@ type Tunables struct {
 func Defaults() *Tunables {
 	return &Tunables{
 		Gather: 250 * time.Millisecond, Retry: 250 * time.Millisecond, LongestRetry: 30 * time.Second, Stall: 3 * time.Second,
-		TidyEvery: 5 * time.Second, ScrubRest: 24 * time.Hour, ScrubRate: 32 << 20,
+		Rejoin: 50 * time.Millisecond, TidyEvery: 5 * time.Second, ScrubRest: 24 * time.Hour, ScrubRate: 32 << 20,
 		SegmentBytes: 256 << 20, SegmentAge: 10 * time.Minute,
 		Quota: 1 << 30, OwnQuota: 128 << 20, MostReserve: 16 << 30,
 		AddAfter: 64, LargePoll: 1024, SumBytes: 256 << 20,
