@@ -51,14 +51,14 @@ Each is `run WORKLOAD --edition 3`, on six cores of a 32-core virtual machine wh
 | `survey` | B | passes, though the lab was 2.4 s behind, and sent 840 after their close | 15 of 15 | 5 (0) of 14,665 | 0.6 |
 | `mixed-4-of-5` | B | passes | 19 of 19 | 6 (0) of 6,215 | 5.8 |
 
-B is 5288c0fa before it was rebased. `outages`, `line`, `combiners` and the larger ones were not run.
+B is 5288c0fa before it was rebased.
 
 **`power-cuts`.** All five replicas return 3 s before a close. Three things went wrong at once, and we did not measure them apart:
 
 1. Gateways took the boxes' silence for a shard out of reach, and refused the ballots that they held, which then had to be uploaded again. 8aee1319 mends that, and B has it.
 2. The run had about three cores, since `disks` ran beside it. The lab itself took no sample for 8 s. We had guessed that two small workloads would fit; that spoilt `survey` too.
 3. A box opens only once it has learnt the time and then the settings from a serving ledger: 1.9 to 2.7 s after its replica in the run that failed, and 0.8 to 1.1 s in the other.
-   **This is still so.** In the run that passed, receipts flowed again 3 s after the processes started, where the checker takes 2 s for granted.
+   [That was changed next](#after-a-power-cut). In the run that passed, receipts flowed again 3 s after the processes started, where the checker takes 2 s for granted.
 
 **The total after a leader's fault.** A box offered its total to the leader that it last heard of, and to the others a second later. In `split-at-close` the median wait for a total was 1.06 s, against 0.03 s with no fault, and
 polls ended 0.25 s before their deadlines. Now the others get it after 0.25 s unless the leader has taken it: median 0.28 s, and worst still 1.15 s, in one run each. Offering it to all at once would send n² totals for every poll, and was not tried.
@@ -66,3 +66,58 @@ A leader that is slow in a rush will now draw the extra offers sooner. That is n
 
 **The upgrade trial** goes from edition 3 to 4. Replicas learnt a gateway's edition only from a call that edition 3 does not make, so the next would have waited its hour. We saw that by reading, and each beat now says it.
 The trial then passed at the toy profile with its limits unchanged: 25 of 25 polls, and the edition began at 35.8 s of the 45 allowed.
+
+## After a power cut
+
+| Step | Before | Now |
+|---|---|---|
+| the time | first, with pauses that doubled to 10 s | after the settings, beside the polls' records. A `Held` and the level mark still wait for it |
+| the settings | a barrier, after the time | asked for every 50 ms, so the question is waiting when a leader comes |
+| reading the folder, and its syncs | after both | at once, if the genesis lists the box |
+| a gateway's store | refused, and sent again up to a second later | kept until the box serves, for at most W, if the genesis lists the gateway. Any gateway probes every 125 ms while it lacks Q boxes |
+| a poll's record | a round trip and a barrier: 0.32 to 0.50 s in one trace | a round trip. The barrier comes only if no Q agree, since of any Q an honest one has signed the latest checkpoint |
+| its key; the check and one sync; the bundle and its leaf | | the same |
+
+We suspected shunning and `loseReach` too. By reading, neither costs anything here: all boxes are shunned alike, and no shard is given up until W after the ledger's return.
+
+These are in simulated time, with five replicas and eight ballots cast during the outage: milliseconds from a ready quorum to the last receipt. Each is of three runs, and the last row of twelve.
+
+| | 80 ms, out for 5 s | 80 ms, out for 13 s, with two back early | 2 ms, from the restart |
+|---|--:|--:|--:|
+| edition 2 (its first receipt: 190 to 330) | 590 to 650 | 625 to 657 | 127 to 205 |
+| edition 3, before | 1,170 to 1,370 | 1,900 to 2,460 | 358 to 537 |
+| the box's changes | 729 to 730 | 700 to 710 | 217 to 235 |
+| and the gateway's probes | 730 | 710 to 730 | 128 to 170 |
+| and no barrier | 513 to 560 | 560, out for 7 s | 80 to 143, for one ballot |
+
+Each of these is `run WORKLOAD --edition 3` unless it says otherwise, on seven cores that others' work shared, at a load of 60 to 280. A is 00276ebb, B has the first two changes, and C is d87e7152 before it was rebased.
+
+| Workload | Build | Outcome | Complete | Lost (owed) | Worst tally, s |
+|---|---|---|--:|--:|--:|
+| `power-cuts` | A | passes | 25 of 25 | 10 (0) of 5,400 | 4.6 |
+| `mixed-5-of-7`\* | A | passes; 17 seals warn | 19 of 19 | 1 (0) of 6,215 | 6.5 |
+| `gateway-dies`\* | A | **does not count:** the lab sent 4,907 ballots over 5 s late. No other violation | 1 of 1 | 2 (0) of 32,768 | 0.3 |
+| `line`\* | A | **does not count:** the same for 6,022. No other violation | 57 of 57 | 9 (0) of 33,841 | 15.4 |
+| `power-cuts` | B | passes, as the load reached 280 | 25 of 25 | 11 (0) of 5,400 | 5.2 |
+| `combiners`\* | B | passes | 20 of 21, as planned | 0 of 744 | 0.3 |
+| `power-cuts`, edition 2 | B | passes | 25 of 25 | 10 (0) of 5,400 | 1.4 |
+| `power-cuts` | B | passes. It was meant for C, whose build had failed | 25 of 25 | 10 (0) of 5,400 | 2.9 |
+| `power-cuts`\* | C | passes | 25 of 25 | 11 (0) of 5,400 | 3.3 |
+| `mixed-5-of-7`\* | C | passes; 17 seals warn | 19 of 19 | 2 (0) of 6,215 | 6.4 |
+
+Two traced runs of `power-cuts`' first fault alone passed too. `one-poll` and `outages` were not run: each needs over 10 GB for its ballots, and is meant for many machines.
+
+| Seconds from the restart, in those runs of `power-cuts` | A | B | B | C | Edition 2 |
+|---|--:|--:|--:|--:|--:|
+| a leader | 0.88 | 1.18 | 0.91 | 0.91 | 0.81 |
+| the first replica's box serves | 1.75 | 1.45 | 1.18 | 1.20 | |
+| the first receipt of a ballot that was cast in the outage, or later | 2.86 | 3.18 | 2.19 | 2.47 | 1.42 |
+| the closing polls' ballots of the outage: the median receipt | 3.20 | 3.68 | 2.34 | 2.70 | 2.50 |
+| and the last | 5.02 | 6.34 | 3.92 | 4.72 | 2.57 |
+
+**So on crowded cores it is still over 2 s,** and one run of each cannot show a gain beyond the box's opening. In a trace of C, 25 polls' records and keys took 0.35 s, the `Held`s came 0.2 s later,
+and bundles took 0.3 to 0.4 s. Fetching a key beside its record would save a round trip, and was not built.
+
+**The backlog also drains more slowly than in edition 2.** Our guess, not measured: a queue's pace is forgotten in an outage, so each of 25 polls begins with room for two ballots, and the others' voters must be invited.
+
+**A false ballot can make a seal warn.** Every seal of `power-cuts` that warned had given one voter up at a gateway. Each time, a ballot with a false proof had been offered there, and refused by others first.

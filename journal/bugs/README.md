@@ -531,3 +531,4 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [A gateway that left the settings at a close lost its voters with no warning](removed-gateway-leaves-no-mark.md)
 - [A disk that was full for a second stopped a box for good](full-disk-stops-a-box-for-good.md)
 - [A damaged stamp stopped a box for good](damaged-stamp-stops-a-box.md)
+- [After a power cut, the boxes came back seconds after the ledger](boxes-open-late.md)
