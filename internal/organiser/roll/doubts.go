@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strings"
+	"unicode"
 
 	"golang.org/x/text/width"
 )
@@ -107,31 +109,48 @@ func (s *Sheet) nameColumn(layout Layout, column int) string {
 	return fmt.Sprint("column ", column)
 }
 
-// amount is wider than what a weight may be: 12.5% is none, but was surely meant for one.
-var amount = regexp.MustCompile(`(?i)^\p{Sc}? ?[.,]?\d+([ '’.,]\d{2,3})*([.,]\d{1,3}|[.,]\d{5,})?(e[-+]?\d+|/\d+)? ?(%|‰|\p{Sc}|shares?|votes?)?$|^\d+[.,]\d+$`)
+const figure = `[.,]?\p{Nd}+([ '’.,]\d{2,3})*([.,]\d+)?((?i:e)[-+]?\d+| ?/ ?\d+)?`
 
-// unreadNumbers returns the first few columns that are not read, in which half or more of the filled cells are amounts.
+var (
+	// amount is wider than what a weight may be: 12.5% is none, but was surely meant for one.
+	amount = regexp.MustCompile(`^('|\p{Sc} ?|[A-Z]{3} )?` + figure + ` ?(?i:%|‰|\p{Sc}|shares?|votes?)?$`)
+	// measure has any word for its unit. So has the odd street, which is why it takes a whole column of them.
+	measure    = regexp.MustCompile(`^` + figure + ` ?\pL+[²³.]?$`)
+	dottedDate = regexp.MustCompile(`^\d\d?\.\d\d\.\d{4}$`)
+)
+
+// isBlank also goes for the dash that stands for none.
+func isBlank(cell string) bool { return strings.TrimFunc(cell, unicode.IsPunct) == "" }
+
+// unreadNumbers returns the first few columns that are not read, in which half or more of the filled cells are amounts, or all are amounts or measures.
 func (s *Sheet) unreadNumbers(layout Layout) (columns []int) {
 	const most = 10
-	var amounts, filled []int
+	var amounts, measures, filled []int
 	for _, row := range s.body(layout) {
 		for i, cell := range row.Cells {
 			if i == len(filled) {
-				amounts, filled = append(amounts, 0), append(filled, 0)
+				amounts, measures, filled = append(amounts, 0), append(measures, 0), append(filled, 0)
 			}
-			if cell == "" || layout.Uses(i+1) {
+			if (isBlank(cell) && !isFailure(cell)) || layout.Uses(i+1) {
 				continue
 			}
 			filled[i]++
-			if len(cell) <= longText && (amount.MatchString(width.Fold.String(cell)) || isFailure(cell)) {
+			if len(cell) > longText || dottedDate.MatchString(cell) {
+				continue
+			}
+			switch cell = width.Fold.String(cell); {
+			case amount.MatchString(cell), isFailure(cell):
 				amounts[i]++
+			case measure.MatchString(cell):
+				measures[i]++
 			}
 		}
 	}
 	for i := range filled {
 		// A file of passes is a roll too, and has the voter numbers.
 		isSerial := layout.Header && s.Rows[0].Cell(i+1) == "serial"
-		if amounts[i] > 0 && 2*amounts[i] >= filled[i] && !isSerial && len(columns) < most {
+		hasNumbers := 2*amounts[i] >= filled[i] || amounts[i]+measures[i] == filled[i]
+		if filled[i] > 0 && hasNumbers && !isSerial && len(columns) < most {
 			columns = append(columns, i+1)
 		}
 	}

@@ -43,14 +43,18 @@ func withRows(rows string) string {
 }
 
 func twoSheets(first, second string) string {
-	var data bytes.Buffer
-	archive := zip.NewWriter(&data)
-	for name, content := range map[string]string{
+	return zipOf(map[string]string{
 		"xl/workbook.xml":            `<w><sheets><sheet id="1" name="One"/><sheet id="2" name="Two"/></sheets></w>`,
 		"xl/_rels/workbook.xml.rels": `<r><Relationship Id="1" Target="1.xml"/><Relationship Id="2" Target="2.xml"/></r>`,
 		"xl/1.xml":                   "<w><row>" + cells(first) + "</row><row>" + cells("Ann") + "</row></w>",
 		"xl/2.xml":                   "<w><row>" + cells(second) + "</row><row>" + cells("Bob") + "</row></w>",
-	} {
+	})
+}
+
+func zipOf(parts map[string]string) string {
+	var data bytes.Buffer
+	archive := zip.NewWriter(&data)
+	for name, content := range parts {
 		file, _ := archive.Create(name)
 		io.WriteString(file, content)
 	}
@@ -68,6 +72,16 @@ func TestEachDoubtStandsUntilItIsDecided(t *testing.T) {
 		{"name;Anteil\nAda;12,5 %\nBram;n/a\n", `"Anteil"`, weighed},
 		{"name;Tantièmes\nAda;125/1000\nBram;\n", `"Tantièmes"`, weighed},
 		{"name;Capital\nAda;€1.200,50\nBram;100 shares\n", `"Capital"`, weighed},
+		{"name;Part\nAda;12.5025%\nBram;87.4975%\n", `"Part"`, weighed},
+		{"name;Units\nAda;1,200.5025\n", `"Units"`, weighed},
+		{"name;Part\nAda;125 / 1000\n", `"Part"`, weighed},
+		{"name;Capital\nAda;CHF 500\n", `"Capital"`, weighed},
+		{"name;Area\nAda;85 m²\nBram;120m²\n", `"Area"`, weighed},
+		{"name;Stimmrecht\nAda;5 Stimmen\nBram;1 Stimme\nChen;2\n", `"Stimmrecht"`, weighed},
+		{"name;Proxies\nAda;-\nBram;–\nChen;2\n", `"Proxies"`, weighed},
+		{"name;Shares\nAda;٥\n", `"Shares"`, weighed},
+		{"name;Shares\nAda;'5\n", `"Shares"`, weighed},
+		{withRows(`<row ht="0.0">` + cells("Bo") + "</row>"), "row 3: it is hidden", roll.Decisions{HiddenRows: roll.Keep}},
 		{"name,weight,Weight in 2030\nAda,1,2\n", `"Weight in 2030"`, weighed},
 		{withRows("<row>" + cells("Bo", "North") + "<c><f>A1*2</f></c></row>"), "column 3 has numbers", weighed},
 		{withRows(`<row hidden="1">` + cells("Bo") + `</row><row ht="0">` + cells("Cy") + "</row>"), "row 3: it is hidden, by a filter or by hand (the first of 2", roll.Decisions{HiddenRows: roll.Keep}},
@@ -107,11 +121,27 @@ func TestACellWithNoValueIsNamed(t *testing.T) {
 		withRows("<row>" + cells("Bo") + "<c><f>B2</f><v/></c></row>"):               "cell B3 has a formula with no saved value",
 		withRows("<row><c><f>Z9</f></c></row>"):                                      "cell A3 has a formula with no saved value",
 		"name;group\nAnn;#NV\n":                                                      "cell B2",
+		"name;group\nAnn;#I/T\n":                                                     "cell B2",
+		"name;group\nAnn;#YOK\n":                                                     "cell B2",
+		"name;group\nAnn;#Error\n":                                                   "cell B2",
 		"name\n#¡REF!\n":                                                             "cell A2",
 		"name,group\nAnn,Err:502\n":                                                  "cell B2",
 	} {
 		if voters, err := read(file, roll.Choice{}); !strings.Contains(fmt.Sprint(err), says) {
 			t.Errorf("want %q, got %q and %v", says, describe(voters), err)
+		}
+	}
+}
+
+func TestAZeroThatWasNeverCalculatedIsNoValue(t *testing.T) {
+	for settings, refused := range map[string]bool{`<calcPr fullCalcOnLoad="1"/>`: true, `<calcPr/>`: false} {
+		_, err := read(zipOf(map[string]string{
+			"xl/workbook.xml":            `<w><sheets><sheet id="1"/></sheets>` + settings + "</w>",
+			"xl/_rels/workbook.xml.rels": `<r><Relationship Id="1" Target="1.xml"/></r>`,
+			"xl/1.xml":                   "<w><row>" + cells("name", "group") + "</row><row>" + cells("Ann") + "<c><f>Z9</f><v>0</v></c></row></w>",
+		}), roll.Choice{})
+		if (err != nil) != refused || refused && !strings.Contains(err.Error(), "cell B2 has a formula with no saved value") {
+			t.Errorf("with %s: %v", settings, err)
 		}
 	}
 }

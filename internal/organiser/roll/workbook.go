@@ -99,7 +99,7 @@ func readWorkbook(data []byte) (*Sheet, error) {
 		return nil, err
 	}
 	name := tabs[0].part
-	book := workbook{sheet: new(Sheet), dates: readDates(archive)}
+	book := workbook{sheet: new(Sheet), dates: readDates(archive), uncalculated: isUncalculated(archive)}
 	err = eachElement(archive, "xl/sharedStrings.xml", "si", book.addShared)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
@@ -141,13 +141,24 @@ type workbook struct {
 	sheet         *Sheet
 	shared        []string
 	dates         dates
+	uncalculated  bool
 	lastRow, kept int
+}
+
+// isUncalculated reports whether a workbook leaves its formulas to the spreadsheet that opens it. Some programs then save 0 for each.
+func isUncalculated(archive *zip.Reader) bool {
+	var book struct {
+		Calculation struct {
+			OnLoad bool `xml:"fullCalcOnLoad,attr"`
+		} `xml:"calcPr"`
+	}
+	return readPart(archive, "xl/workbook.xml", &book) == nil && book.Calculation.OnLoad
 }
 
 type workbookRow struct {
 	Number int            `xml:"r,attr"`
 	Hidden bool           `xml:"hidden,attr"`
-	Height string         `xml:"ht,attr"`
+	Height *float64       `xml:"ht,attr"`
 	Cells  []workbookCell `xml:"c"`
 }
 
@@ -168,6 +179,11 @@ func (w *workbook) addShared(stored richText) error {
 }
 
 func (w *workbook) addRow(row workbookRow) error {
+	for i, cell := range row.Cells {
+		if w.uncalculated && cell.Formula != nil && cell.value() == "0" {
+			row.Cells[i].Value = nil
+		}
+	}
 	cells, err := placeCells(row.Cells, w.shared, w.dates)
 	if err != nil {
 		return err
@@ -183,7 +199,7 @@ func (w *workbook) addRow(row workbookRow) error {
 	before := len(w.sheet.Rows)
 	w.sheet.add(w.lastRow, cells)
 	if len(w.sheet.Rows) > before {
-		w.sheet.Rows[before].hidden = row.Hidden || row.Height == "0"
+		w.sheet.Rows[before].hidden = row.Hidden || (row.Height != nil && *row.Height == 0)
 	}
 	return nil
 }
