@@ -171,7 +171,7 @@ func transfer(ctx context.Context, s *session, paying paymentFlags, to ed25519.P
 	if err := s.print(transferView{hexBytes(to), amount, payment.resumed}); err != nil {
 		return err
 	}
-	return payment.conclude()
+	return payment.conclude(ctx)
 }
 
 type genesisView struct {

@@ -174,7 +174,7 @@ func (cr *creation) deliver(ctx context.Context, s *session, c *client.Client, p
 	if hasEnded := is[*client.FailedError](err) || api.ReasonOf(err) == api.Reason_REASON_GONE; err != nil && !hasEnded {
 		return withHint(err, "poll %d is paid for; run this command again to see it open, which does not pay twice", id)
 	}
-	return cmp.Or(err, payment.conclude())
+	return cmp.Or(err, payment.conclude(ctx))
 }
 
 // checkNotOver forgets an earlier run's poll that has closed since: the same command may now be meant for the next one.

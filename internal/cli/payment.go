@@ -248,11 +248,14 @@ func (p *payment) explainUnsettled(err error) error {
 // conclude comes once the outcome is reported, and must be the command's last act. From then on the same command
 // pays anew, yet whoever kills this one before it exits will run it again. So nothing follows the removal, not even
 // a sync. If a power cut undoes it, the next such command is taken for this one, and says so.
-func (p *payment) conclude() error {
+func (p *payment) conclude(ctx context.Context) error {
 	if p.kept {
 		return nil
 	}
 	time.Sleep(afterReport)
+	if err := ctx.Err(); err != nil { // a signal that we catch is a kill too, and timeout(1) reports it so whatever our exit code
+		return err
+	}
 	p.unlock()
 	if err := os.Remove(p.path); !errors.Is(err, fs.ErrNotExist) { // which is if the same command was waiting, and has reported it too
 		return err

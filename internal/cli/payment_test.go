@@ -233,6 +233,21 @@ func TestACommandThatIsKilledAfterItsReportPaysOnce(t *testing.T) {
 	}
 }
 
+func TestAPaymentThatIsInterruptedAfterItsReportStaysSaved(t *testing.T) {
+	p := &payment{path: filepath.Join(t.TempDir(), "saved"), unlock: func() {}}
+	if err := os.WriteFile(p.path, nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	ctx, interrupt := context.WithCancel(t.Context())
+	interrupt()
+	if p.conclude(ctx) == nil {
+		t.Error("the command would exit with 0")
+	}
+	if _, err := os.Stat(p.path); err != nil {
+		t.Errorf("the same command would pay again: %v", err)
+	}
+}
+
 func TestAPaymentWithAReferenceIsNeverMadeAgain(t *testing.T) {
 	t.Parallel()
 	s := newShell(t)
