@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 )
 
@@ -99,6 +100,15 @@ func TestEachDoubtStandsUntilItIsDecided(t *testing.T) {
 	}
 }
 
+func TestBugWeightsWithAUnitOfTwoWordsGoUnread(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	if _, doubts := examine(t, "name,Holding\nAda,500 ordinary shares\nBram,20 ordinary shares\n", roll.Decisions{}); doubts == nil {
+		t.Error("everyone weighs 1, and nothing is asked")
+	}
+}
+
 func TestAPlainRollRaisesNoDoubt(t *testing.T) {
 	for _, file := range []string{
 		"name,street,joined,born\nAnn,1 High Street,2021-03-04,01.02.1980\nBob,2 Lane,2020-01-01,3/4/1975\n",
@@ -122,6 +132,8 @@ func TestACellWithNoValueIsNamed(t *testing.T) {
 		withRows("<row><c><f>Z9</f></c></row>"):                                      "cell A3 has a formula with no saved value",
 		"name;group\nAnn;#NV\n":                                                      "cell B2",
 		"name;group\nAnn;#I/T\n":                                                     "cell B2",
+		"name;group\nAnn;#N.D.\n":                                                    "cell B2",
+		"name;group\nAnn;#n/a\n":                                                     "cell B2",
 		"name;group\nAnn;#YOK\n":                                                     "cell B2",
 		"name;group\nAnn;#Error\n":                                                   "cell B2",
 		"name\n#¡REF!\n":                                                             "cell A2",
