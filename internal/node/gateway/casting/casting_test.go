@@ -230,7 +230,7 @@ func TestAPollsOwnGatewayServesItAloneAndIsNotKnockedAt(t *testing.T) {
 		r.cast(0, p.ballot(0)).receipt()
 		own.Start() // so it has to find its poll
 		own.AwaitReady()
-		r.post(listed[0].Url, rpc.CastPath, other.ballot(1)).refused(api.Reason_REASON_NOT_ALLOWED)
+		r.post(listed[0].Url, rpc.CastPath, other.ballot(1)).refused(api.Reason_REASON_UNAVAILABLE)
 		p.at(-3 * roundTrip)
 		r.post(listed[0].Url, rpc.CastPath, p.ballot(1)).receipt()
 		p.sealedCleanly(2, 0, time.Second)

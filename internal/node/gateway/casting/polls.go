@@ -93,8 +93,9 @@ func (ps *polls) isOwn(record *api.Job) bool {
 
 func (ps *polls) serves(record *api.Job) bool { return ps.ofNetwork() || ps.isOwn(record) }
 
+// notServed is no verdict on the ballot: another gateway may take it, and the settings may change.
 func notServed(id uint64) error {
-	return api.Refuse(api.Reason_REASON_NOT_ALLOWED, "this is not one of the gateways of poll %d", id)
+	return api.Refuse(api.Reason_REASON_UNAVAILABLE, "this is not one of the gateways of poll %d", id)
 }
 
 // wantBeats is true of a poll's own gateway from early enough that it is not taken to have been absent.
