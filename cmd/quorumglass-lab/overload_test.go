@@ -32,3 +32,16 @@ func TestBugReplicasGrowTooFastInTheSoak(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+// Edition 3, with every node on one core. It takes about three minutes.
+func TestBugWaitingVotersCrowdOutTheirOwnBallots(t *testing.T) {
+	bugtest.Heavy(t)
+	if bugtest.Open(t) {
+		return
+	}
+	report := filepath.Join(t.TempDir(), "small-crush.json")
+	err := command(t.Context(), t, "run", "../../workloads/small-crush.json", "--bin", product(t), "--dir", t.TempDir(), "--report", report)
+	if err != nil {
+		t.Fatal(err)
+	}
+}

@@ -532,3 +532,4 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [A disk that was full for a second stopped a box for good](full-disk-stops-a-box-for-good.md)
 - [A damaged stamp stopped a box for good](damaged-stamp-stops-a-box.md)
 - [After a power cut, the boxes came back seconds after the ledger](boxes-open-late.md)
+- [In edition 3, waiting voters crowd out their own ballots](waiting-voters-crowd-out-ballots.md)
