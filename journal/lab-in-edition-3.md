@@ -120,4 +120,4 @@ and bundles took 0.3 to 0.4 s. Fetching a key beside its record would save a rou
 
 **The backlog also drains more slowly than in edition 2.** Our guess, not measured: a queue's pace is forgotten in an outage, so each of 25 polls begins with room for two ballots, and the others' voters must be invited.
 
-**A false ballot can make a seal warn.** Every seal of `power-cuts` that warned had given one voter up at a gateway. Each time, a ballot with a false proof had been offered there, and refused by others first.
+**A false ballot can [make a seal warn](bugs/false-ballot-makes-a-seal-warn.md).** Every seal of `power-cuts` that warned had given one voter up at a gateway. Each time, a ballot with a false proof had been offered there, and refused by others first.

@@ -65,11 +65,11 @@ Three runs on 990a7fb6 (crash, gateways, boxdisks) were stopped unjudged, since 
 | 2 | [A damaged stamp stopped a box for good](bugs/damaged-stamp-stops-a-box.md). 58 ballots got no receipt | mended |
 | 3 | After an upgrade, 11 revocations that version 2.1 had made were [answered as `Expired`](bugs/registrars-write-answered-twice.md) | mended |
 | 4 | Two of five replicas, with Q = 4, came back on disks that were about two minutes old, and took 4 to 5 s to open. Up to 3.4 s of that went on fetching blobs. It cost 91 ballots in line in edition 2, and 3 with tickets in edition 3 | open; like [the slow restart](bugs/slow-restart-loses-voters.md). Not compared with version 2.1 |
-| 5 | A gateway that has left the settings refuses open polls' good ballots as `NotAllowed`, which is lasting. The client went on, and all 43 got a right outcome, but a plain HTTP voter would stop | open. It should be `Unavailable`, or be listed as a narrowing |
-| 6 | Both gateways were asked to stop 0.4 s before a close. Two voters had a ticket and `room`, uploaded 0.6 s after those, and were not counted. The result warned | open |
+| 5 | A gateway that has left the settings refuses open polls' good ballots as `NotAllowed`, which is lasting. The client went on, and all 43 got a right outcome, but a plain HTTP voter would stop | mended in 1c5e23fe: a gateway that is not one of a poll's now answers `Unavailable`. The run was not repeated |
+| 6 | Both gateways were asked to stop 0.4 s before a close. Two voters had a ticket and `room`, uploaded 0.6 s after those, and were not counted. The result warned | [open](bugs/stopping-gateways-lose-a-voter-with-room.md) |
 | 7 | Boxes that started while the ledger was down opened 2.3 s after its return, and 16 ballots with tickets were lost. One more was lost after all replicas restarted; its voter dawdled for 0.4 s at each `room` | d87e7152 had just removed the boxes' doubling pause. Both faults pass on it; the mixed run was not repeated |
 | 8 | After all replicas were cut off for 7 s, two failures were seen 4.4 and 5.8 s late. The host stalled for 0.6 s meanwhile | open; cause not shown |
-| 9 | `quorumglass vote` with a standing roll's pass says "there is no poll 1". It takes the roll's number for the poll's, and cannot be told another | open |
+| 9 | `quorumglass vote` with a standing roll's pass says "there is no poll 1". It takes the roll's number for the poll's, and cannot be told another | [open](bugs/vote-takes-a-roll-for-a-poll.md) |
 
 ## What edition 3 set out to show
 
@@ -84,8 +84,8 @@ The checker catches all 101 lies that are planted in a history of edition 3, of 
 
 | | Edition 2 | Edition 3, [as narrowed](../docs/promise-list.md#narrowed-by-edition-3) |
 |---|---|---|
-| Broken, and open | P5, P10 | P10 and P17 (4); P18, P19 (5); P38 (6) |
-| Broken, and mended | P23, P25 | P4, P7, P9, P16, P30, P35, P36 (1, 2) |
+| Broken, and open | P5, P10 | P10 and P17 (4); P38 (6) |
+| Broken, and mended | P23, P25 | P4, P7, P9, P16, P30, P35, P36 (1, 2); P18, P19 (5) |
 | Held | P1, P2, P4, P6 to P9, P11, P14 to P22, P24, P26 to P33, P35, P36, P38, P39, P43 | P1, P2, P5, P6, P8, P11, P14, P15, P20 to P29, P31 to P33, P39, P43 |
 | Held in the part that was checked | P3, P34, P37 (nobody left), P40 (upgrades, no reset), P41 (one lying gateway), P44 | P3, P34, P37 (nobody left), P40 (no upgrade, no reset with loss), P44 |
 | Not checked | P12, P13, P42 | P12, P13, P41, P42 |
@@ -101,4 +101,19 @@ Every change to `internal/lab/check`, `sim`, `trial` and `blackbox` since versio
 - The simulation is pinned to edition 2, where it was. Nothing simulates edition 3 by that model.
 - The outside check picks a reminder's time anew at each try, and awaits the edition after the genesis's rather than the latest. Neither touches a verdict.
 
-This check's own changes want a second reader. Two deserve it most: a box's disk counts as lost until the box says that it is level, though one that never is fails P36; and an upgrade from 2.1 no longer needs a new edition.
+This check's own changes went to a second reader. Two deserved it most: a box's disk counts as lost until the box says that it is level, though one that never is fails P36; and an upgrade from 2.1 no longer needs a new edition.
+
+## The second reader
+
+Somebody who wrote none of this check's changes read those to the verdicts, the driver and the promise list. They made no run, and did not read the new planted lies or `run.sh`.
+
+**Editions 1 and 2: no verdict is looser.** An upgrade from edition 1 must still reach edition 2. One from edition 2 has no later edition to enter, so the old rule could only fail.
+The driver now takes a pass's number from its link, so a wrong number in the first column of a credentials file would go unseen.
+
+**Edition 3: the promise list's eight narrowings are those of the design, but the checker is looser than they allow in two places.** Neither is mended.
+
+1. **A box's repair has no limit during the faults.** Its disk counts as lost until the box itself says that it is level, and P36 asks for that only after the last fault. So a box that took minutes to refill would pass, and with Q − 1 later losses would excuse a failed poll or audit.
+   Edition 2 and the lab allow 30 s. The span should end 30 s after the box's return at the latest. The refills after the final wipes are held to 30 s.
+2. **A run that changes the settings skips `troubles` for every poll.** So it does not check that a seal names dead proxies, and no gateway without cause. The older checks of P21 and P22 still apply.
+
+As in the lab, a log that gave keepers nothing would pass, since only the most that they may get is checked. The seal's due time is stricter than it need be: it has no allowance for a voter who vanishes or stalls.

@@ -533,3 +533,6 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [A damaged stamp stopped a box for good](damaged-stamp-stops-a-box.md)
 - [After a power cut, the boxes came back seconds after the ledger](boxes-open-late.md)
 - [In edition 3, waiting voters crowd out their own ballots](waiting-voters-crowd-out-ballots.md)
+- [Gateways that all stop at a close lose a voter who was given room](stopping-gateways-lose-a-voter-with-room.md)
+- [A false ballot makes a seal warn of a voter who was given up](false-ballot-makes-a-seal-warn.md)
+- [`vote` takes a standing roll for a poll](vote-takes-a-roll-for-a-poll.md)

@@ -1,0 +1,43 @@
+package client_test
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
+	"github.com/quorumglass/quorumglass/internal/lab/bubble"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
+	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/rpc"
+)
+
+func TestBugAFalseBallotMakesTheSealWarn(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	inThirdEdition(t, 3, func(t *testing.T, n *bubble.Network) {
+		p, far := n.Request(n.Spec(8*time.Second)), n.Genesis.Gateways[2].URL
+		c := tap(func(r *http.Request, passOn func() (*http.Response, error)) (*http.Response, error) {
+			if strings.HasPrefix(r.URL.String(), far+rpc.StubPath) {
+				defer time.Sleep(time.Second / 2) // so the other two refuse before this one's room is heard of
+			}
+			return passOn()
+		}).client(t, n)
+		good, err := p.Make(c.Issue(n.Treasury, p.ID, 9, 1), []client.Answer{{0}})
+		noError(t, err)
+		_, err = c.Cast(n.Context(), good.Data)
+		noError(t, err)
+		parts, err := ballot.Split(p.Crypto().Job.Params(), good.Data)
+		noError(t, err)
+		for serial := range uint32(3) { // voter numbers differ in their order of gateways
+			_, err := c.Cast(n.Context(), p.Crypto().Seal(c.Issue(n.Treasury, p.ID, serial, 1), parts.Ciphertext, parts.Proof))
+			refusedAs(t, err, api.Reason_REASON_BAD_PROOF)
+		}
+		for _, trouble := range p.Result().Job.Sealed.Troubles {
+			t.Errorf("no good ballot was lost, and the seal warns of %s, which gave up %d", trouble.Url, trouble.GivenUp)
+		}
+	})
+}
