@@ -128,5 +128,6 @@ before this repository and is not in it.
 | [lab-in-edition-3](lab-in-edition-3.md) | each change to the checker for boxes, and the first runs under faults |
 | [ballot-path-review](ballot-path-review.md) | a review of the ballot's path and the seal as built: what broke, what held, and what was not checked |
 | [module-edition-3](module-edition-3.md) | one JavaScript prover for two versions, and how the page tells a replaced link |
+| [boxes-first-timings](boxes-first-timings.md) | edition 3 timed against version 2.1, run by run, and what got worse |
 | [bugs](bugs.md) | a line for each bug that testing found |
 | [bugs/](bugs/README.md) | a file for each bug of version 2, and the reviews of their fixes |
