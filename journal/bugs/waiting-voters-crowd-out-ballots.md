@@ -8,3 +8,5 @@ The gateways took 105 of the nodes' 148 CPU-seconds.
 
 [The gateway's entry](../gateway-3.md#overload-on-one-core) has what was tried, and the two likely causes. A waiting voter costs some requests or writes each second, so a backlog takes the
 time that would clear it. And a stub is dated when it is read, which may be after the close.
+
+[`crush` fails too](../boxes-first-timings.md), and there the gateways do not recover: some 44,000 voters had no answer 140 s after the tally.
