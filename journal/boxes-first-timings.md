@@ -1,7 +1,8 @@
 # The boxes' first timings
 
 Is edition 3's ballot path better than version 2.1's? A rush on few cores was the design's largest risk, so it was timed first.
-**Both fail `crush`, and edition 3 loses no fewer voters.**
+**Both fail `crush`, and edition 3 loses no fewer voters.** In `rush` it costs a third less CPU and gives receipts sooner,
+but tallies no sooner, and one run of three failed.
 
 ## Method
 
@@ -74,3 +75,51 @@ and 40% more was kept on disk.
 - Gateways used 68 to 77% of the nodes' CPU. On what, these runs cannot say.
 - Some voters were counted and never told: the large poll's turnout was above its receipts by 1,731, 570 and 766. That was the first violation of `promise 2` in each run.
 - A few second ballots were "wrongly refused as AlreadyVoted", in runs 1 and 2 and in 2.1's third. A guess, not checked: their first ballots were among those counted and never told.
+
+## `rush`: 9bda0fe7 against 292a8643
+
+300 polls on 2,000 operators close in one second, with 23,836 voters. Steal was at most 0.6%.
+
+| | 2.1, run 1 | 2 | 3 | Edition 3, run 1 | 2 | 3 |
+|---|--:|--:|--:|--:|--:|--:|
+| Verdict | passes | passes | passes | passes | passes | **fails** |
+| Owed ballots lost | 0 | 0 | 0 | 0 | 0 | 0 |
+| All lost (sent in the last 2 ms) | 3 | 9 | 3 | 2 | 0 | 0 |
+| Polls cut short | 0 | 0 | 0 | 0 | 1 | 1 |
+| The lab's lag, worst | 0.27 | 0.16 | 0.20 | 0.15 | 0.12 | 0.12 |
+| Tally wait, median | 1.95 | 1.66 | 1.66 | 1.85 | 1.76 | 1.43 |
+| Tally wait, worst | 2.81 | 1.70 | 1.76 | 2.71 | 1.96 | 4.36 |
+| Its `close` step, median | 0 | 0 | 0 | 0.36 | 0.27 | 0.14 |
+| Its `threshold` step, worst | 0.59 | 0.72 | 0.45 | 1.37 | 0.73 | 3.32 |
+| Receipt, p50 | 0.107 | 0.099 | 0.098 | 0.064 | 0.063 | 0.063 |
+| Receipt, p99 | 0.518 | 0.311 | 0.296 | 0.161 | 0.117 | 0.117 |
+| Wait for a key, worst | 10.2 | 6.3 | 6.4 | 6.6 | 5.1 | 5.1 |
+| CPU s, gateways | 110 | 102 | 102 | 79 | 79 | 77 |
+| CPU s, ledger | 277 | 254 | 253 | 255 | 245 | 242 |
+| CPU s, operators | 535 | 416 | 407 | 219 | 203 | 201 |
+| CPU s, the lab | 251 | 242 | 241 | 246 | 235 | 233 |
+| Sent, GB | 14.0 | 13.8 | 13.8 | 7.1 | 7.0 | 7.1 |
+| Written to disk, GB | 9.0 | 9.0 | 9.0 | 5.4 | 5.4 | 5.5 |
+| Kept, GB | 6.5 | 6.5 | 6.5 | 4.6 | 4.6 | 4.6 |
+| Peak MB, gateway | 365 | 283 | 291 | 228 | 226 | 306 |
+| Peak MB, ledger | 1,307 | 1,271 | 1,307 | 1,348 | 1,418 | 1,322 |
+| Peak MB, operator | 170 | 133 | 148 | 108 | 113 | 105 |
+| Peak MB, the lab | 1,969 | 1,928 | 2,029 | 1,960 | 1,991 | 2,025 |
+
+All 300 polls completed and passed their audits in every run.
+
+**What got worse.**
+
+- A seal warned in two runs of three, though nobody was lost in either. In the third run that broke `receipts`:
+  "poll 45 was cut short, with no fault and no overload". Its seal named one gateway, with `GivenUp:1`. The summary does not say which ballot that was,
+  or why the checker allowed the second run's warning.
+- The worst tally wait's median rose from 1.76 to 2.71 s. That is inside 2.1's range, but 4.36 s is not. In that run a poll waited 3.32 s between
+  its first share and its threshold, and no seal took over 0.11 s. Why is not known.
+- The `close` step, which took no time in 2.1, takes 0.14 to 0.36 s at the median.
+- The largest replica, which now holds a box, peaks 1 to 12% higher.
+
+**What got better.** By medians, the nodes' CPU fell from 772 to 527 s, mostly at the operators. Bytes sent halved, and the receipt's p99 fell from 311 to 117 ms.
+
+## `trickle`
+
+Not timed: there was no time for its six runs. So this file says nothing of a lone ballot's cost.
