@@ -89,6 +89,9 @@ type Network struct {
 // by itself fails the test. A test that fails shows the end of each node's log.
 func Run(t *testing.T, config Config, test func(*testing.T, *Network)) {
 	t.Helper()
+	if raceDetector && testing.Short() {
+		t.Skip("the race detector itself now and then crashes on simulated time (journal/ci.md); leave out -short to run this under it")
+	}
 	start := cmp.Or(config.Time, time.Now())
 	if config.Dir == "" {
 		config.Dir = t.TempDir()
