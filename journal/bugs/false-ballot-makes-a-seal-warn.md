@@ -7,6 +7,6 @@ The client does upload a refused ballot wherever it has been told `room`. But `P
 
 It needs no fault. In one scan on simulated time, it showed in four of eight runs with three or four gateways, and in none of four with two.
 
-**Open.** No fix has been tried. The client could wait for its open stubs. Whoever has a pass could still cause the warning, by sending a stub and nothing more.
+**Fix.** Both clients wait up to four silences for their open stubs, and upload where those end in `room`. Whoever has a pass can still cause the warning, by sending a stub and nothing more.
 
-**Test.** `STRICT=1 go test ./internal/net/client -run TestBugAFalseBallotMakesTheSealWarn`. It delays one gateway's answers to stubs by half a second.
+**Test.** `go test ./internal/net/client -run TestAFalseBallotRaisesNoWarning`. It delays one gateway's answers to stubs by half a second.

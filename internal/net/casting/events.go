@@ -84,7 +84,7 @@ func (p *Policy) Refused(name Request, reason api.Reason, now time.Time) {
 		p.Broke(name, now)
 		return
 	}
-	p.gateways[name.Gateway] = gateway{out: true}
+	p.gateways[name.Gateway], p.refusedAt = gateway{out: true}, now
 	p.refusals = append(p.refusals, Refusal{Gateway: name.Gateway, Reason: reason})
 }
 

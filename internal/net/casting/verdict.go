@@ -22,7 +22,7 @@ func (p *Policy) verdict(now time.Time) (refusal *Refusal, done bool) {
 		return nil, false
 	}
 	if agreed := p.agreed(); agreed != nil {
-		return agreed, true
+		return agreed, !p.isAwaited(now)
 	}
 	anyLeft := slices.ContainsFunc(p.gateways, func(g gateway) bool { return !g.out })
 	if len(p.refusals) == 0 {
@@ -34,6 +34,12 @@ func (p *Policy) verdict(now time.Time) (refusal *Refusal, done bool) {
 	lone := p.refusals[0]
 	lone.Lone = len(p.gateways) > 1
 	return &lone, true
+}
+
+// isAwaited reports whether a gateway that lacks the ballot may be about to ask for it. A liar could be so for ever.
+func (p *Policy) isAwaited(now time.Time) bool {
+	return now.Before(p.refusedAt.Add(lostAfter*p.silence())) &&
+		slices.ContainsFunc(p.gateways, func(g gateway) bool { return g.uploads == 0 && g.stub.open && !g.stub.late })
 }
 
 func (p *Policy) hopeEnds() time.Time { return p.heardAt.Add(lostAfter * p.silence()) }

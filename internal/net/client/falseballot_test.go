@@ -9,15 +9,11 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
-	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 )
 
-func TestBugAFalseBallotMakesTheSealWarn(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
+func TestAFalseBallotRaisesNoWarning(t *testing.T) {
 	inThirdEdition(t, 3, func(t *testing.T, n *bubble.Network) {
 		p, far := n.Request(n.Spec(8*time.Second)), n.Genesis.Gateways[2].URL
 		c := tap(func(r *http.Request, passOn func() (*http.Response, error)) (*http.Response, error) {

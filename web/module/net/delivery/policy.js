@@ -67,6 +67,7 @@ export class Policy {
   #wait = leastWaitMs;
   #moveAt = -Infinity;
   #heardAt = -Infinity;
+  #awaitedUntil = -Infinity;
   #uploads = 0;
   /** @type {Verdict[]} */
   #refusals = [];
@@ -137,6 +138,7 @@ export class Policy {
     this.#heardAt = now;
     if (isRetryable(reason)) return this.broke(name, now);
     this.lied(name);
+    this.#awaitedUntil = now + lostAfter * this.#silence;
     this.#refusals.push({ gateway: name.gateway, reason });
   }
 
@@ -240,7 +242,8 @@ export class Policy {
     // Even a ballot that two have refused goes to those that await it. They would otherwise hold up the seal.
     if (this.#current) return undefined;
     const agreed = this.#agreed();
-    if (agreed) return { isDone: true, refusal: agreed };
+    const isAwaited = now < this.#awaitedUntil && this.#gateways.some(({ uploads, stub }) => uploads === 0 && stub.isOpen && !stub.isLate);
+    if (agreed) return isAwaited ? undefined : { isDone: true, refusal: agreed };
     if (this.#gateways.some(({ isOut }) => !isOut) && now < this.#hopeEnds()) return undefined;
     const [first] = this.#refusals;
     return { isDone: true, refusal: first && { ...first, isLone: this.#gateways.length > 1 } };
@@ -257,6 +260,6 @@ export class Policy {
 
   /** @param {number} now */
   #wake(now) {
-    return sooner(now, this.#moveAt, this.#nearAt, this.#hopeEnds(), ...this.#gateways.flatMap(({ silentAt, stubAt }) => [silentAt, stubAt]));
+    return sooner(now, this.#moveAt, this.#nearAt, this.#hopeEnds(), this.#awaitedUntil, ...this.#gateways.flatMap(({ silentAt, stubAt }) => [silentAt, stubAt]));
   }
 }
