@@ -12,7 +12,6 @@ import (
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	policy "github.com/quorumglass/quorumglass/internal/net/casting"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
-	"github.com/quorumglass/quorumglass/internal/net/voter"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
@@ -73,7 +72,7 @@ func (d *delivery) run(ctx context.Context) (*api.Receipt, error) {
 	link := d.client.link.estimate(len(d.data))
 	d.hangUps, d.refusals = map[policy.Request]context.CancelFunc{}, map[int]error{}
 	d.policy = policy.New(policy.Config{
-		Order:  voter.Order(d.stub.Poll, d.stub.Credential.Serial, d.route.stripe, len(d.urls)),
+		Order:  policy.Order(d.stub.Poll, d.stub.Credential.Serial, d.route.stripe, len(d.urls)),
 		Closes: d.route.earliestClose, RoundTrip: link.RoundTrip, Upload: link.Upload,
 	})
 	for ctx.Err() == nil {
