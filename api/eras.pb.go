@@ -81,13 +81,15 @@ type Charter struct {
 	Signers   uint32          `protobuf:"varint,4,opt,name=signers,proto3" json:"signers,omitempty"`
 	BeaconKey []byte          `protobuf:"bytes,5,opt,name=beacon_key,json=beaconKey,proto3" json:"beacon_key,omitempty"`
 	Seats     []*Charter_Seat `protobuf:"bytes,6,rep,name=seats,proto3" json:"seats,omitempty"`
-	// The setting "shards", in JSON.
-	Shards string `protobuf:"bytes,7,opt,name=shards,proto3" json:"shards,omitempty"`
+	// The settings from then on, as in an Amendment. They list the new keepers' boxes.
+	Settings string `protobuf:"bytes,7,opt,name=settings,proto3" json:"settings,omitempty"`
 	// For a loss: the log from which the network goes on.
-	LogSize       uint64 `protobuf:"varint,8,opt,name=log_size,json=logSize,proto3" json:"log_size,omitempty"`
-	LogRoot       []byte `protobuf:"bytes,9,opt,name=log_root,json=logRoot,proto3" json:"log_root,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LogSize uint64 `protobuf:"varint,8,opt,name=log_size,json=logSize,proto3" json:"log_size,omitempty"`
+	LogRoot []byte `protobuf:"bytes,9,opt,name=log_root,json=logRoot,proto3" json:"log_root,omitempty"`
+	// The next number of an amendment. For a loss, which cannot know the last, it is time_ms.
+	SettingsNumber uint64 `protobuf:"varint,10,opt,name=settings_number,json=settingsNumber,proto3" json:"settings_number,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Charter) Reset() {
@@ -162,9 +164,9 @@ func (x *Charter) GetSeats() []*Charter_Seat {
 	return nil
 }
 
-func (x *Charter) GetShards() string {
+func (x *Charter) GetSettings() string {
 	if x != nil {
-		return x.Shards
+		return x.Settings
 	}
 	return ""
 }
@@ -183,12 +185,23 @@ func (x *Charter) GetLogRoot() []byte {
 	return nil
 }
 
+func (x *Charter) GetSettingsNumber() uint64 {
+	if x != nil {
+		return x.SettingsNumber
+	}
+	return 0
+}
+
 // Era records a charter, with the signatures of Q keepers of the roster before it, and of any others.
 type Era struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Charter *Charter               `protobuf:"bytes,1,opt,name=charter,proto3" json:"charter,omitempty"`
 	// By rising key.
-	Signatures    []*Era_Signature `protobuf:"bytes,2,rep,name=signatures,proto3" json:"signatures,omitempty"`
+	Signatures []*Era_Signature `protobuf:"bytes,2,rep,name=signatures,proto3" json:"signatures,omitempty"`
+	// The ledger sets these two in the leaf: the id of the era before it in this log, and how many
+	// numbers polls and rolls had taken. After a loss, no number from there to time_ms is in use.
+	Follows       []byte `protobuf:"bytes,3,opt,name=follows,proto3" json:"follows,omitempty"`
+	Jobs          uint64 `protobuf:"varint,4,opt,name=jobs,proto3" json:"jobs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -235,6 +248,20 @@ func (x *Era) GetSignatures() []*Era_Signature {
 		return x.Signatures
 	}
 	return nil
+}
+
+func (x *Era) GetFollows() []byte {
+	if x != nil {
+		return x.Follows
+	}
+	return nil
+}
+
+func (x *Era) GetJobs() uint64 {
+	if x != nil {
+		return x.Jobs
+	}
+	return 0
 }
 
 type Charter_Seat struct {
@@ -361,7 +388,7 @@ var File_quorumglass_v1_eras_proto protoreflect.FileDescriptor
 
 const file_quorumglass_v1_eras_proto_rawDesc = "" +
 	"\n" +
-	"\x19quorumglass/v1/eras.proto\x12\x0equorumglass.v1\"\xdb\x03\n" +
+	"\x19quorumglass/v1/eras.proto\x12\x0equorumglass.v1\"\x88\x04\n" +
 	"\aCharter\x12\x18\n" +
 	"\anetwork\x18\x01 \x01(\fR\anetwork\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x123\n" +
@@ -369,10 +396,12 @@ const file_quorumglass_v1_eras_proto_rawDesc = "" +
 	"\asigners\x18\x04 \x01(\rR\asigners\x12\x1d\n" +
 	"\n" +
 	"beacon_key\x18\x05 \x01(\fR\tbeaconKey\x122\n" +
-	"\x05seats\x18\x06 \x03(\v2\x1c.quorumglass.v1.Charter.SeatR\x05seats\x12\x16\n" +
-	"\x06shards\x18\a \x01(\tR\x06shards\x12\x19\n" +
+	"\x05seats\x18\x06 \x03(\v2\x1c.quorumglass.v1.Charter.SeatR\x05seats\x12\x1a\n" +
+	"\bsettings\x18\a \x01(\tR\bsettings\x12\x19\n" +
 	"\blog_size\x18\b \x01(\x04R\alogSize\x12\x19\n" +
-	"\blog_root\x18\t \x01(\fR\alogRoot\x1ai\n" +
+	"\blog_root\x18\t \x01(\fR\alogRoot\x12'\n" +
+	"\x0fsettings_number\x18\n" +
+	" \x01(\x04R\x0esettingsNumber\x1ai\n" +
 	"\x04Seat\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
 	"\x06keeper\x18\x02 \x01(\fR\x06keeper\x12\x1d\n" +
@@ -383,12 +412,14 @@ const file_quorumglass_v1_eras_proto_rawDesc = "" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eCAUSE_HANDOVER\x10\x01\x12\x0e\n" +
 	"\n" +
-	"CAUSE_LOSS\x10\x02\"\xba\x01\n" +
+	"CAUSE_LOSS\x10\x02\"\xe8\x01\n" +
 	"\x03Era\x121\n" +
 	"\acharter\x18\x01 \x01(\v2\x17.quorumglass.v1.CharterR\acharter\x12=\n" +
 	"\n" +
 	"signatures\x18\x02 \x03(\v2\x1d.quorumglass.v1.Era.SignatureR\n" +
-	"signatures\x1aA\n" +
+	"signatures\x12\x18\n" +
+	"\afollows\x18\x03 \x01(\fR\afollows\x12\x12\n" +
+	"\x04jobs\x18\x04 \x01(\x04R\x04jobs\x1aA\n" +
 	"\tSignature\x12\x16\n" +
 	"\x06keeper\x18\x01 \x01(\fR\x06keeper\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignatureB(Z&github.com/quorumglass/quorumglass/apib\x06proto3"

@@ -789,7 +789,7 @@ func (x *GetSettingsRequest) GetChallenge() []byte {
 
 type GetSettingsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The last amendment. It is unset while the settings are those of the genesis.
+	// The last amendment or era. It is unset while the settings are those of the genesis.
 	Proof *LogProof `protobuf:"bytes,1,opt,name=proof,proto3" json:"proof,omitempty"`
 	// Replicas' word that these settings were in force when the challenge came, as in
 	// docs/formats.md. A replica gives its own. A gateway gives Q, or none.
@@ -2971,6 +2971,87 @@ func (x *GetLeavesResponse) GetProof() *LogProof {
 	return nil
 }
 
+type GetErasRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetErasRequest) Reset() {
+	*x = GetErasRequest{}
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[46]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetErasRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetErasRequest) ProtoMessage() {}
+
+func (x *GetErasRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[46]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetErasRequest.ProtoReflect.Descriptor instead.
+func (*GetErasRequest) Descriptor() ([]byte, []int) {
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{46}
+}
+
+type GetErasResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each proves one Era leaf. Those by which the server came to its era are first, in that order.
+	Records       []*LogProof `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetErasResponse) Reset() {
+	*x = GetErasResponse{}
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[47]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetErasResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetErasResponse) ProtoMessage() {}
+
+func (x *GetErasResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[47]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetErasResponse.ProtoReflect.Descriptor instead.
+func (*GetErasResponse) Descriptor() ([]byte, []int) {
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{47}
+}
+
+func (x *GetErasResponse) GetRecords() []*LogProof {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
 type KeepHoldsRequest_Released struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Job     uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
@@ -2986,7 +3067,7 @@ type KeepHoldsRequest_Released struct {
 
 func (x *KeepHoldsRequest_Released) Reset() {
 	*x = KeepHoldsRequest_Released{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[46]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2998,7 +3079,7 @@ func (x *KeepHoldsRequest_Released) String() string {
 func (*KeepHoldsRequest_Released) ProtoMessage() {}
 
 func (x *KeepHoldsRequest_Released) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[46]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3057,7 +3138,7 @@ type KeepHoldsRequest_Line struct {
 
 func (x *KeepHoldsRequest_Line) Reset() {
 	*x = KeepHoldsRequest_Line{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[47]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3069,7 +3150,7 @@ func (x *KeepHoldsRequest_Line) String() string {
 func (*KeepHoldsRequest_Line) ProtoMessage() {}
 
 func (x *KeepHoldsRequest_Line) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[47]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3118,7 +3199,7 @@ type WatchJobsResponse_Update struct {
 
 func (x *WatchJobsResponse_Update) Reset() {
 	*x = WatchJobsResponse_Update{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[48]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3130,7 +3211,7 @@ func (x *WatchJobsResponse_Update) String() string {
 func (*WatchJobsResponse_Update) ProtoMessage() {}
 
 func (x *WatchJobsResponse_Update) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[48]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3399,13 +3480,17 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"C\n" +
 	"\x11GetLeavesResponse\x12.\n" +
-	"\x05proof\x18\x01 \x01(\v2\x18.quorumglass.v1.LogProofR\x05proof2\x81\x0f\n" +
+	"\x05proof\x18\x01 \x01(\v2\x18.quorumglass.v1.LogProofR\x05proof\"\x10\n" +
+	"\x0eGetErasRequest\"E\n" +
+	"\x0fGetErasResponse\x122\n" +
+	"\arecords\x18\x01 \x03(\v2\x18.quorumglass.v1.LogProofR\arecords2\xd2\x0f\n" +
 	"\rLedgerService\x12G\n" +
 	"\x06Submit\x12\x1d.quorumglass.v1.SubmitRequest\x1a\x1e.quorumglass.v1.SubmitResponse\x12V\n" +
 	"\vSubmitBatch\x12\".quorumglass.v1.SubmitBatchRequest\x1a#.quorumglass.v1.SubmitBatchResponse\x12P\n" +
 	"\tKeepHolds\x12 .quorumglass.v1.KeepHoldsRequest\x1a!.quorumglass.v1.KeepHoldsResponse\x12U\n" +
 	"\tGetStatus\x12 .quorumglass.v1.GetStatusRequest\x1a!.quorumglass.v1.GetStatusResponse\"\x03\x90\x02\x01\x12[\n" +
-	"\vGetSettings\x12\".quorumglass.v1.GetSettingsRequest\x1a#.quorumglass.v1.GetSettingsResponse\"\x03\x90\x02\x01\x12R\n" +
+	"\vGetSettings\x12\".quorumglass.v1.GetSettingsRequest\x1a#.quorumglass.v1.GetSettingsResponse\"\x03\x90\x02\x01\x12O\n" +
+	"\aGetEras\x12\x1e.quorumglass.v1.GetErasRequest\x1a\x1f.quorumglass.v1.GetErasResponse\"\x03\x90\x02\x01\x12R\n" +
 	"\bGetQuote\x12\x1f.quorumglass.v1.GetQuoteRequest\x1a .quorumglass.v1.GetQuoteResponse\"\x03\x90\x02\x01\x12X\n" +
 	"\n" +
 	"GetAccount\x12!.quorumglass.v1.GetAccountRequest\x1a\".quorumglass.v1.GetAccountResponse\"\x03\x90\x02\x01\x12[\n" +
@@ -3438,7 +3523,7 @@ func file_quorumglass_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_quorumglass_v1_ledger_proto_rawDescData
 }
 
-var file_quorumglass_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
+var file_quorumglass_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
 var file_quorumglass_v1_ledger_proto_goTypes = []any{
 	(*SubmitRequest)(nil),             // 0: quorumglass.v1.SubmitRequest
 	(*SubmitResponse)(nil),            // 1: quorumglass.v1.SubmitResponse
@@ -3486,116 +3571,121 @@ var file_quorumglass_v1_ledger_proto_goTypes = []any{
 	(*GetCheckpointResponse)(nil),     // 43: quorumglass.v1.GetCheckpointResponse
 	(*GetLeavesRequest)(nil),          // 44: quorumglass.v1.GetLeavesRequest
 	(*GetLeavesResponse)(nil),         // 45: quorumglass.v1.GetLeavesResponse
-	(*KeepHoldsRequest_Released)(nil), // 46: quorumglass.v1.KeepHoldsRequest.Released
-	(*KeepHoldsRequest_Line)(nil),     // 47: quorumglass.v1.KeepHoldsRequest.Line
-	(*WatchJobsResponse_Update)(nil),  // 48: quorumglass.v1.WatchJobsResponse.Update
-	(*SignedWrite)(nil),               // 49: quorumglass.v1.SignedWrite
-	(*Outcome)(nil),                   // 50: quorumglass.v1.Outcome
-	(*Certificate)(nil),               // 51: quorumglass.v1.Certificate
-	(*LogProof)(nil),                  // 52: quorumglass.v1.LogProof
-	(*RowProof)(nil),                  // 53: quorumglass.v1.RowProof
-	(*TurnProof)(nil),                 // 54: quorumglass.v1.TurnProof
-	(*LogHead)(nil),                   // 55: quorumglass.v1.LogHead
-	(*Refusal_Signature)(nil),         // 56: quorumglass.v1.Refusal.Signature
-	(*JobSpec)(nil),                   // 57: quorumglass.v1.JobSpec
-	(*Operator)(nil),                  // 58: quorumglass.v1.Operator
-	(Stage)(0),                        // 59: quorumglass.v1.Stage
-	(*Job)(nil),                       // 60: quorumglass.v1.Job
-	(*Keeper)(nil),                    // 61: quorumglass.v1.Keeper
-	(*Batch)(nil),                     // 62: quorumglass.v1.Batch
-	(*VoterRoll)(nil),                 // 63: quorumglass.v1.VoterRoll
-	(*Receipt)(nil),                   // 64: quorumglass.v1.Receipt
-	(*Release)(nil),                   // 65: quorumglass.v1.Release
+	(*GetErasRequest)(nil),            // 46: quorumglass.v1.GetErasRequest
+	(*GetErasResponse)(nil),           // 47: quorumglass.v1.GetErasResponse
+	(*KeepHoldsRequest_Released)(nil), // 48: quorumglass.v1.KeepHoldsRequest.Released
+	(*KeepHoldsRequest_Line)(nil),     // 49: quorumglass.v1.KeepHoldsRequest.Line
+	(*WatchJobsResponse_Update)(nil),  // 50: quorumglass.v1.WatchJobsResponse.Update
+	(*SignedWrite)(nil),               // 51: quorumglass.v1.SignedWrite
+	(*Outcome)(nil),                   // 52: quorumglass.v1.Outcome
+	(*Certificate)(nil),               // 53: quorumglass.v1.Certificate
+	(*LogProof)(nil),                  // 54: quorumglass.v1.LogProof
+	(*RowProof)(nil),                  // 55: quorumglass.v1.RowProof
+	(*TurnProof)(nil),                 // 56: quorumglass.v1.TurnProof
+	(*LogHead)(nil),                   // 57: quorumglass.v1.LogHead
+	(*Refusal_Signature)(nil),         // 58: quorumglass.v1.Refusal.Signature
+	(*JobSpec)(nil),                   // 59: quorumglass.v1.JobSpec
+	(*Operator)(nil),                  // 60: quorumglass.v1.Operator
+	(Stage)(0),                        // 61: quorumglass.v1.Stage
+	(*Job)(nil),                       // 62: quorumglass.v1.Job
+	(*Keeper)(nil),                    // 63: quorumglass.v1.Keeper
+	(*Batch)(nil),                     // 64: quorumglass.v1.Batch
+	(*VoterRoll)(nil),                 // 65: quorumglass.v1.VoterRoll
+	(*Receipt)(nil),                   // 66: quorumglass.v1.Receipt
+	(*Release)(nil),                   // 67: quorumglass.v1.Release
 }
 var file_quorumglass_v1_ledger_proto_depIdxs = []int32{
-	49, // 0: quorumglass.v1.SubmitRequest.write:type_name -> quorumglass.v1.SignedWrite
-	50, // 1: quorumglass.v1.SubmitResponse.outcome:type_name -> quorumglass.v1.Outcome
-	51, // 2: quorumglass.v1.SubmitBatchRequest.certificate:type_name -> quorumglass.v1.Certificate
-	46, // 3: quorumglass.v1.KeepHoldsRequest.released:type_name -> quorumglass.v1.KeepHoldsRequest.Released
-	47, // 4: quorumglass.v1.KeepHoldsRequest.lines:type_name -> quorumglass.v1.KeepHoldsRequest.Line
-	52, // 5: quorumglass.v1.GetFatesResponse.proof:type_name -> quorumglass.v1.LogProof
-	53, // 6: quorumglass.v1.GetFatesResponse.rows:type_name -> quorumglass.v1.RowProof
-	54, // 7: quorumglass.v1.GetFatesResponse.turns:type_name -> quorumglass.v1.TurnProof
-	52, // 8: quorumglass.v1.SubmitBatchResponse.proof:type_name -> quorumglass.v1.LogProof
-	55, // 9: quorumglass.v1.GetStatusResponse.head:type_name -> quorumglass.v1.LogHead
-	52, // 10: quorumglass.v1.GetSettingsResponse.proof:type_name -> quorumglass.v1.LogProof
-	56, // 11: quorumglass.v1.GetSettingsResponse.signatures:type_name -> quorumglass.v1.Refusal.Signature
-	57, // 12: quorumglass.v1.GetQuoteRequest.spec:type_name -> quorumglass.v1.JobSpec
-	58, // 13: quorumglass.v1.GetOperatorResponse.operator:type_name -> quorumglass.v1.Operator
-	52, // 14: quorumglass.v1.GetOperatorResponse.proof:type_name -> quorumglass.v1.LogProof
-	58, // 15: quorumglass.v1.ListOperatorsResponse.operators:type_name -> quorumglass.v1.Operator
-	59, // 16: quorumglass.v1.GetJobRequest.at_least:type_name -> quorumglass.v1.Stage
-	60, // 17: quorumglass.v1.GetJobResponse.job:type_name -> quorumglass.v1.Job
-	52, // 18: quorumglass.v1.GetJobResponse.proof:type_name -> quorumglass.v1.LogProof
-	52, // 19: quorumglass.v1.GetJobResponse.notes:type_name -> quorumglass.v1.LogProof
-	61, // 20: quorumglass.v1.GetJobResponse.keepers:type_name -> quorumglass.v1.Keeper
-	60, // 21: quorumglass.v1.ListJobsResponse.jobs:type_name -> quorumglass.v1.Job
+	51, // 0: quorumglass.v1.SubmitRequest.write:type_name -> quorumglass.v1.SignedWrite
+	52, // 1: quorumglass.v1.SubmitResponse.outcome:type_name -> quorumglass.v1.Outcome
+	53, // 2: quorumglass.v1.SubmitBatchRequest.certificate:type_name -> quorumglass.v1.Certificate
+	48, // 3: quorumglass.v1.KeepHoldsRequest.released:type_name -> quorumglass.v1.KeepHoldsRequest.Released
+	49, // 4: quorumglass.v1.KeepHoldsRequest.lines:type_name -> quorumglass.v1.KeepHoldsRequest.Line
+	54, // 5: quorumglass.v1.GetFatesResponse.proof:type_name -> quorumglass.v1.LogProof
+	55, // 6: quorumglass.v1.GetFatesResponse.rows:type_name -> quorumglass.v1.RowProof
+	56, // 7: quorumglass.v1.GetFatesResponse.turns:type_name -> quorumglass.v1.TurnProof
+	54, // 8: quorumglass.v1.SubmitBatchResponse.proof:type_name -> quorumglass.v1.LogProof
+	57, // 9: quorumglass.v1.GetStatusResponse.head:type_name -> quorumglass.v1.LogHead
+	54, // 10: quorumglass.v1.GetSettingsResponse.proof:type_name -> quorumglass.v1.LogProof
+	58, // 11: quorumglass.v1.GetSettingsResponse.signatures:type_name -> quorumglass.v1.Refusal.Signature
+	59, // 12: quorumglass.v1.GetQuoteRequest.spec:type_name -> quorumglass.v1.JobSpec
+	60, // 13: quorumglass.v1.GetOperatorResponse.operator:type_name -> quorumglass.v1.Operator
+	54, // 14: quorumglass.v1.GetOperatorResponse.proof:type_name -> quorumglass.v1.LogProof
+	60, // 15: quorumglass.v1.ListOperatorsResponse.operators:type_name -> quorumglass.v1.Operator
+	61, // 16: quorumglass.v1.GetJobRequest.at_least:type_name -> quorumglass.v1.Stage
+	62, // 17: quorumglass.v1.GetJobResponse.job:type_name -> quorumglass.v1.Job
+	54, // 18: quorumglass.v1.GetJobResponse.proof:type_name -> quorumglass.v1.LogProof
+	54, // 19: quorumglass.v1.GetJobResponse.notes:type_name -> quorumglass.v1.LogProof
+	63, // 20: quorumglass.v1.GetJobResponse.keepers:type_name -> quorumglass.v1.Keeper
+	62, // 21: quorumglass.v1.ListJobsResponse.jobs:type_name -> quorumglass.v1.Job
 	25, // 22: quorumglass.v1.WatchJobsRequest.after_part:type_name -> quorumglass.v1.WatchPart
-	48, // 23: quorumglass.v1.WatchJobsResponse.updates:type_name -> quorumglass.v1.WatchJobsResponse.Update
-	55, // 24: quorumglass.v1.WatchJobsResponse.head:type_name -> quorumglass.v1.LogHead
+	50, // 23: quorumglass.v1.WatchJobsResponse.updates:type_name -> quorumglass.v1.WatchJobsResponse.Update
+	57, // 24: quorumglass.v1.WatchJobsResponse.head:type_name -> quorumglass.v1.LogHead
 	25, // 25: quorumglass.v1.WatchJobsResponse.part:type_name -> quorumglass.v1.WatchPart
-	59, // 26: quorumglass.v1.AwaitNeedRequest.stage:type_name -> quorumglass.v1.Stage
-	62, // 27: quorumglass.v1.ListBatchesResponse.batches:type_name -> quorumglass.v1.Batch
-	52, // 28: quorumglass.v1.ListBatchesResponse.proof:type_name -> quorumglass.v1.LogProof
-	53, // 29: quorumglass.v1.ListRowsResponse.rows:type_name -> quorumglass.v1.RowProof
-	52, // 30: quorumglass.v1.ListRowsResponse.proof:type_name -> quorumglass.v1.LogProof
-	63, // 31: quorumglass.v1.GetRollResponse.roll:type_name -> quorumglass.v1.VoterRoll
-	52, // 32: quorumglass.v1.GetRollResponse.proof:type_name -> quorumglass.v1.LogProof
-	64, // 33: quorumglass.v1.GetReceiptResponse.receipt:type_name -> quorumglass.v1.Receipt
+	61, // 26: quorumglass.v1.AwaitNeedRequest.stage:type_name -> quorumglass.v1.Stage
+	64, // 27: quorumglass.v1.ListBatchesResponse.batches:type_name -> quorumglass.v1.Batch
+	54, // 28: quorumglass.v1.ListBatchesResponse.proof:type_name -> quorumglass.v1.LogProof
+	55, // 29: quorumglass.v1.ListRowsResponse.rows:type_name -> quorumglass.v1.RowProof
+	54, // 30: quorumglass.v1.ListRowsResponse.proof:type_name -> quorumglass.v1.LogProof
+	65, // 31: quorumglass.v1.GetRollResponse.roll:type_name -> quorumglass.v1.VoterRoll
+	54, // 32: quorumglass.v1.GetRollResponse.proof:type_name -> quorumglass.v1.LogProof
+	66, // 33: quorumglass.v1.GetReceiptResponse.receipt:type_name -> quorumglass.v1.Receipt
 	41, // 34: quorumglass.v1.GetSlicesResponse.dealt:type_name -> quorumglass.v1.DealtSlice
-	52, // 35: quorumglass.v1.GetLeavesResponse.proof:type_name -> quorumglass.v1.LogProof
-	65, // 36: quorumglass.v1.KeepHoldsRequest.Released.release:type_name -> quorumglass.v1.Release
-	60, // 37: quorumglass.v1.WatchJobsResponse.Update.job:type_name -> quorumglass.v1.Job
-	52, // 38: quorumglass.v1.WatchJobsResponse.Update.proof:type_name -> quorumglass.v1.LogProof
-	0,  // 39: quorumglass.v1.LedgerService.Submit:input_type -> quorumglass.v1.SubmitRequest
-	2,  // 40: quorumglass.v1.LedgerService.SubmitBatch:input_type -> quorumglass.v1.SubmitBatchRequest
-	3,  // 41: quorumglass.v1.LedgerService.KeepHolds:input_type -> quorumglass.v1.KeepHoldsRequest
-	8,  // 42: quorumglass.v1.LedgerService.GetStatus:input_type -> quorumglass.v1.GetStatusRequest
-	10, // 43: quorumglass.v1.LedgerService.GetSettings:input_type -> quorumglass.v1.GetSettingsRequest
-	12, // 44: quorumglass.v1.LedgerService.GetQuote:input_type -> quorumglass.v1.GetQuoteRequest
-	14, // 45: quorumglass.v1.LedgerService.GetAccount:input_type -> quorumglass.v1.GetAccountRequest
-	16, // 46: quorumglass.v1.LedgerService.GetOperator:input_type -> quorumglass.v1.GetOperatorRequest
-	18, // 47: quorumglass.v1.LedgerService.ListOperators:input_type -> quorumglass.v1.ListOperatorsRequest
-	20, // 48: quorumglass.v1.LedgerService.GetJob:input_type -> quorumglass.v1.GetJobRequest
-	22, // 49: quorumglass.v1.LedgerService.ListJobs:input_type -> quorumglass.v1.ListJobsRequest
-	24, // 50: quorumglass.v1.LedgerService.WatchJobs:input_type -> quorumglass.v1.WatchJobsRequest
-	27, // 51: quorumglass.v1.LedgerService.AwaitNeed:input_type -> quorumglass.v1.AwaitNeedRequest
-	29, // 52: quorumglass.v1.LedgerService.ListBatches:input_type -> quorumglass.v1.ListBatchesRequest
-	31, // 53: quorumglass.v1.LedgerService.ListRows:input_type -> quorumglass.v1.ListRowsRequest
-	33, // 54: quorumglass.v1.LedgerService.GetRoll:input_type -> quorumglass.v1.GetRollRequest
-	35, // 55: quorumglass.v1.LedgerService.GetReceipt:input_type -> quorumglass.v1.GetReceiptRequest
-	5,  // 56: quorumglass.v1.LedgerService.GetFates:input_type -> quorumglass.v1.GetFatesRequest
-	37, // 57: quorumglass.v1.LedgerService.GetBlobs:input_type -> quorumglass.v1.GetBlobsRequest
-	39, // 58: quorumglass.v1.LedgerService.GetSlices:input_type -> quorumglass.v1.GetSlicesRequest
-	42, // 59: quorumglass.v1.LedgerService.GetCheckpoint:input_type -> quorumglass.v1.GetCheckpointRequest
-	44, // 60: quorumglass.v1.LedgerService.GetLeaves:input_type -> quorumglass.v1.GetLeavesRequest
-	1,  // 61: quorumglass.v1.LedgerService.Submit:output_type -> quorumglass.v1.SubmitResponse
-	7,  // 62: quorumglass.v1.LedgerService.SubmitBatch:output_type -> quorumglass.v1.SubmitBatchResponse
-	4,  // 63: quorumglass.v1.LedgerService.KeepHolds:output_type -> quorumglass.v1.KeepHoldsResponse
-	9,  // 64: quorumglass.v1.LedgerService.GetStatus:output_type -> quorumglass.v1.GetStatusResponse
-	11, // 65: quorumglass.v1.LedgerService.GetSettings:output_type -> quorumglass.v1.GetSettingsResponse
-	13, // 66: quorumglass.v1.LedgerService.GetQuote:output_type -> quorumglass.v1.GetQuoteResponse
-	15, // 67: quorumglass.v1.LedgerService.GetAccount:output_type -> quorumglass.v1.GetAccountResponse
-	17, // 68: quorumglass.v1.LedgerService.GetOperator:output_type -> quorumglass.v1.GetOperatorResponse
-	19, // 69: quorumglass.v1.LedgerService.ListOperators:output_type -> quorumglass.v1.ListOperatorsResponse
-	21, // 70: quorumglass.v1.LedgerService.GetJob:output_type -> quorumglass.v1.GetJobResponse
-	23, // 71: quorumglass.v1.LedgerService.ListJobs:output_type -> quorumglass.v1.ListJobsResponse
-	26, // 72: quorumglass.v1.LedgerService.WatchJobs:output_type -> quorumglass.v1.WatchJobsResponse
-	28, // 73: quorumglass.v1.LedgerService.AwaitNeed:output_type -> quorumglass.v1.AwaitNeedResponse
-	30, // 74: quorumglass.v1.LedgerService.ListBatches:output_type -> quorumglass.v1.ListBatchesResponse
-	32, // 75: quorumglass.v1.LedgerService.ListRows:output_type -> quorumglass.v1.ListRowsResponse
-	34, // 76: quorumglass.v1.LedgerService.GetRoll:output_type -> quorumglass.v1.GetRollResponse
-	36, // 77: quorumglass.v1.LedgerService.GetReceipt:output_type -> quorumglass.v1.GetReceiptResponse
-	6,  // 78: quorumglass.v1.LedgerService.GetFates:output_type -> quorumglass.v1.GetFatesResponse
-	38, // 79: quorumglass.v1.LedgerService.GetBlobs:output_type -> quorumglass.v1.GetBlobsResponse
-	40, // 80: quorumglass.v1.LedgerService.GetSlices:output_type -> quorumglass.v1.GetSlicesResponse
-	43, // 81: quorumglass.v1.LedgerService.GetCheckpoint:output_type -> quorumglass.v1.GetCheckpointResponse
-	45, // 82: quorumglass.v1.LedgerService.GetLeaves:output_type -> quorumglass.v1.GetLeavesResponse
-	61, // [61:83] is the sub-list for method output_type
-	39, // [39:61] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	54, // 35: quorumglass.v1.GetLeavesResponse.proof:type_name -> quorumglass.v1.LogProof
+	54, // 36: quorumglass.v1.GetErasResponse.records:type_name -> quorumglass.v1.LogProof
+	67, // 37: quorumglass.v1.KeepHoldsRequest.Released.release:type_name -> quorumglass.v1.Release
+	62, // 38: quorumglass.v1.WatchJobsResponse.Update.job:type_name -> quorumglass.v1.Job
+	54, // 39: quorumglass.v1.WatchJobsResponse.Update.proof:type_name -> quorumglass.v1.LogProof
+	0,  // 40: quorumglass.v1.LedgerService.Submit:input_type -> quorumglass.v1.SubmitRequest
+	2,  // 41: quorumglass.v1.LedgerService.SubmitBatch:input_type -> quorumglass.v1.SubmitBatchRequest
+	3,  // 42: quorumglass.v1.LedgerService.KeepHolds:input_type -> quorumglass.v1.KeepHoldsRequest
+	8,  // 43: quorumglass.v1.LedgerService.GetStatus:input_type -> quorumglass.v1.GetStatusRequest
+	10, // 44: quorumglass.v1.LedgerService.GetSettings:input_type -> quorumglass.v1.GetSettingsRequest
+	46, // 45: quorumglass.v1.LedgerService.GetEras:input_type -> quorumglass.v1.GetErasRequest
+	12, // 46: quorumglass.v1.LedgerService.GetQuote:input_type -> quorumglass.v1.GetQuoteRequest
+	14, // 47: quorumglass.v1.LedgerService.GetAccount:input_type -> quorumglass.v1.GetAccountRequest
+	16, // 48: quorumglass.v1.LedgerService.GetOperator:input_type -> quorumglass.v1.GetOperatorRequest
+	18, // 49: quorumglass.v1.LedgerService.ListOperators:input_type -> quorumglass.v1.ListOperatorsRequest
+	20, // 50: quorumglass.v1.LedgerService.GetJob:input_type -> quorumglass.v1.GetJobRequest
+	22, // 51: quorumglass.v1.LedgerService.ListJobs:input_type -> quorumglass.v1.ListJobsRequest
+	24, // 52: quorumglass.v1.LedgerService.WatchJobs:input_type -> quorumglass.v1.WatchJobsRequest
+	27, // 53: quorumglass.v1.LedgerService.AwaitNeed:input_type -> quorumglass.v1.AwaitNeedRequest
+	29, // 54: quorumglass.v1.LedgerService.ListBatches:input_type -> quorumglass.v1.ListBatchesRequest
+	31, // 55: quorumglass.v1.LedgerService.ListRows:input_type -> quorumglass.v1.ListRowsRequest
+	33, // 56: quorumglass.v1.LedgerService.GetRoll:input_type -> quorumglass.v1.GetRollRequest
+	35, // 57: quorumglass.v1.LedgerService.GetReceipt:input_type -> quorumglass.v1.GetReceiptRequest
+	5,  // 58: quorumglass.v1.LedgerService.GetFates:input_type -> quorumglass.v1.GetFatesRequest
+	37, // 59: quorumglass.v1.LedgerService.GetBlobs:input_type -> quorumglass.v1.GetBlobsRequest
+	39, // 60: quorumglass.v1.LedgerService.GetSlices:input_type -> quorumglass.v1.GetSlicesRequest
+	42, // 61: quorumglass.v1.LedgerService.GetCheckpoint:input_type -> quorumglass.v1.GetCheckpointRequest
+	44, // 62: quorumglass.v1.LedgerService.GetLeaves:input_type -> quorumglass.v1.GetLeavesRequest
+	1,  // 63: quorumglass.v1.LedgerService.Submit:output_type -> quorumglass.v1.SubmitResponse
+	7,  // 64: quorumglass.v1.LedgerService.SubmitBatch:output_type -> quorumglass.v1.SubmitBatchResponse
+	4,  // 65: quorumglass.v1.LedgerService.KeepHolds:output_type -> quorumglass.v1.KeepHoldsResponse
+	9,  // 66: quorumglass.v1.LedgerService.GetStatus:output_type -> quorumglass.v1.GetStatusResponse
+	11, // 67: quorumglass.v1.LedgerService.GetSettings:output_type -> quorumglass.v1.GetSettingsResponse
+	47, // 68: quorumglass.v1.LedgerService.GetEras:output_type -> quorumglass.v1.GetErasResponse
+	13, // 69: quorumglass.v1.LedgerService.GetQuote:output_type -> quorumglass.v1.GetQuoteResponse
+	15, // 70: quorumglass.v1.LedgerService.GetAccount:output_type -> quorumglass.v1.GetAccountResponse
+	17, // 71: quorumglass.v1.LedgerService.GetOperator:output_type -> quorumglass.v1.GetOperatorResponse
+	19, // 72: quorumglass.v1.LedgerService.ListOperators:output_type -> quorumglass.v1.ListOperatorsResponse
+	21, // 73: quorumglass.v1.LedgerService.GetJob:output_type -> quorumglass.v1.GetJobResponse
+	23, // 74: quorumglass.v1.LedgerService.ListJobs:output_type -> quorumglass.v1.ListJobsResponse
+	26, // 75: quorumglass.v1.LedgerService.WatchJobs:output_type -> quorumglass.v1.WatchJobsResponse
+	28, // 76: quorumglass.v1.LedgerService.AwaitNeed:output_type -> quorumglass.v1.AwaitNeedResponse
+	30, // 77: quorumglass.v1.LedgerService.ListBatches:output_type -> quorumglass.v1.ListBatchesResponse
+	32, // 78: quorumglass.v1.LedgerService.ListRows:output_type -> quorumglass.v1.ListRowsResponse
+	34, // 79: quorumglass.v1.LedgerService.GetRoll:output_type -> quorumglass.v1.GetRollResponse
+	36, // 80: quorumglass.v1.LedgerService.GetReceipt:output_type -> quorumglass.v1.GetReceiptResponse
+	6,  // 81: quorumglass.v1.LedgerService.GetFates:output_type -> quorumglass.v1.GetFatesResponse
+	38, // 82: quorumglass.v1.LedgerService.GetBlobs:output_type -> quorumglass.v1.GetBlobsResponse
+	40, // 83: quorumglass.v1.LedgerService.GetSlices:output_type -> quorumglass.v1.GetSlicesResponse
+	43, // 84: quorumglass.v1.LedgerService.GetCheckpoint:output_type -> quorumglass.v1.GetCheckpointResponse
+	45, // 85: quorumglass.v1.LedgerService.GetLeaves:output_type -> quorumglass.v1.GetLeavesResponse
+	63, // [63:86] is the sub-list for method output_type
+	40, // [40:63] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_quorumglass_v1_ledger_proto_init() }
@@ -3614,7 +3704,7 @@ func file_quorumglass_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorumglass_v1_ledger_proto_rawDesc), len(file_quorumglass_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   49,
+			NumMessages:   51,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -98,6 +98,8 @@ const (
 	Failure_FAILURE_LEDGER_UNAVAILABLE   Failure = 7
 	// Too few ballots, and too few members within the gateways' reach to take any.
 	Failure_FAILURE_COMMITTEE_UNREACHABLE Failure = 8
+	// It was open when the keepers reset the ledger to an older copy.
+	Failure_FAILURE_LEDGER_RESET Failure = 9
 )
 
 // Enum value maps for Failure.
@@ -112,6 +114,7 @@ var (
 		6: "FAILURE_CANCELLED",
 		7: "FAILURE_LEDGER_UNAVAILABLE",
 		8: "FAILURE_COMMITTEE_UNREACHABLE",
+		9: "FAILURE_LEDGER_RESET",
 	}
 	Failure_value = map[string]int32{
 		"FAILURE_UNSPECIFIED":           0,
@@ -123,6 +126,7 @@ var (
 		"FAILURE_CANCELLED":             6,
 		"FAILURE_LEDGER_UNAVAILABLE":    7,
 		"FAILURE_COMMITTEE_UNREACHABLE": 8,
+		"FAILURE_LEDGER_RESET":          9,
 	}
 )
 
@@ -1618,10 +1622,12 @@ func (x *Member) GetKey() *EpochKey {
 
 // EpochKey names one of an operator's short-lived lattice keys.
 type EpochKey struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Digest        []byte                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
-	Hash          []byte                 `protobuf:"bytes,3,opt,name=hash,proto3" json:"hash,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Epoch  uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Digest []byte                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	Hash   []byte                 `protobuf:"bytes,3,opt,name=hash,proto3" json:"hash,omitempty"`
+	// The time of the log's last loss, if any, when the key was made. No older key is drawn.
+	LossMs        int64 `protobuf:"varint,100,opt,name=loss_ms,json=lossMs,proto3" json:"loss_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1675,6 +1681,13 @@ func (x *EpochKey) GetHash() []byte {
 		return x.Hash
 	}
 	return nil
+}
+
+func (x *EpochKey) GetLossMs() int64 {
+	if x != nil {
+		return x.LossMs
+	}
+	return 0
 }
 
 type Dealing struct {
@@ -4740,7 +4753,9 @@ type Receipt struct {
 	BallotDigest []byte                 `protobuf:"bytes,3,opt,name=ballot_digest,json=ballotDigest,proto3" json:"ballot_digest,omitempty"`
 	Proof        *LogProof              `protobuf:"bytes,4,opt,name=proof,proto3" json:"proof,omitempty"`
 	// Set if the leaf is a bundle's.
-	Row           *RowProof `protobuf:"bytes,100,opt,name=row,proto3" json:"row,omitempty"`
+	Row *RowProof `protobuf:"bytes,100,opt,name=row,proto3" json:"row,omitempty"`
+	// The records of the eras up to that of its checkpoint. Whoever keeps a receipt adds them.
+	Eras          []*LogProof `protobuf:"bytes,110,rep,name=eras,proto3" json:"eras,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4806,6 +4821,13 @@ func (x *Receipt) GetProof() *LogProof {
 func (x *Receipt) GetRow() *RowProof {
 	if x != nil {
 		return x.Row
+	}
+	return nil
+}
+
+func (x *Receipt) GetEras() []*LogProof {
+	if x != nil {
+		return x.Eras
 	}
 	return nil
 }
@@ -5592,11 +5614,12 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\tsignature\x18\x01 \x01(\fR\tsignature\"P\n" +
 	"\x06Member\x12\x1a\n" +
 	"\boperator\x18\x01 \x01(\fR\boperator\x12*\n" +
-	"\x03key\x18\x03 \x01(\v2\x18.quorumglass.v1.EpochKeyR\x03key\"L\n" +
+	"\x03key\x18\x03 \x01(\v2\x18.quorumglass.v1.EpochKeyR\x03key\"e\n" +
 	"\bEpochKey\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x12\n" +
-	"\x04hash\x18\x03 \x01(\fR\x04hash\"o\n" +
+	"\x04hash\x18\x03 \x01(\fR\x04hash\x12\x17\n" +
+	"\aloss_ms\x18d \x01(\x03R\x06lossMs\"o\n" +
 	"\aDealing\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x17\n" +
@@ -5864,13 +5887,14 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\x04Leaf\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x12\n" +
-	"\x04path\x18\x03 \x03(\fR\x04path\"\xb4\x01\n" +
+	"\x04path\x18\x03 \x03(\fR\x04path\"\xe2\x01\n" +
 	"\aReceipt\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\rR\x06serial\x12#\n" +
 	"\rballot_digest\x18\x03 \x01(\fR\fballotDigest\x12.\n" +
 	"\x05proof\x18\x04 \x01(\v2\x18.quorumglass.v1.LogProofR\x05proof\x12*\n" +
-	"\x03row\x18d \x01(\v2\x18.quorumglass.v1.RowProofR\x03row*\xa7\x01\n" +
+	"\x03row\x18d \x01(\v2\x18.quorumglass.v1.RowProofR\x03row\x12,\n" +
+	"\x04eras\x18n \x03(\v2\x18.quorumglass.v1.LogProofR\x04eras*\xa7\x01\n" +
 	"\x05Stage\x12\x15\n" +
 	"\x11STAGE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSTAGE_DRAWING\x10\x01\x12\x10\n" +
@@ -5879,7 +5903,7 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\x10STAGE_DECRYPTING\x10\x04\x12\x14\n" +
 	"\x10STAGE_PUBLISHING\x10\x05\x12\x12\n" +
 	"\x0eSTAGE_COMPLETE\x10\x06\x12\x10\n" +
-	"\fSTAGE_FAILED\x10\a*\x97\x02\n" +
+	"\fSTAGE_FAILED\x10\a*\xb1\x02\n" +
 	"\aFailure\x12\x17\n" +
 	"\x13FAILURE_UNSPECIFIED\x10\x00\x12\x1e\n" +
 	"\x1aFAILURE_RANDOMNESS_TIMEOUT\x10\x01\x12 \n" +
@@ -5889,7 +5913,8 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\x1aFAILURE_DECRYPTION_TIMEOUT\x10\x05\x12\x15\n" +
 	"\x11FAILURE_CANCELLED\x10\x06\x12\x1e\n" +
 	"\x1aFAILURE_LEDGER_UNAVAILABLE\x10\a\x12!\n" +
-	"\x1dFAILURE_COMMITTEE_UNREACHABLE\x10\bB(Z&github.com/quorumglass/quorumglass/apib\x06proto3"
+	"\x1dFAILURE_COMMITTEE_UNREACHABLE\x10\b\x12\x18\n" +
+	"\x14FAILURE_LEDGER_RESET\x10\tB(Z&github.com/quorumglass/quorumglass/apib\x06proto3"
 
 var (
 	file_quorumglass_v1_records_proto_rawDescOnce sync.Once
@@ -6061,11 +6086,12 @@ var file_quorumglass_v1_records_proto_depIdxs = []int32{
 	61, // 81: quorumglass.v1.LogProof.leaves:type_name -> quorumglass.v1.LogProof.Leaf
 	50, // 82: quorumglass.v1.Receipt.proof:type_name -> quorumglass.v1.LogProof
 	68, // 83: quorumglass.v1.Receipt.row:type_name -> quorumglass.v1.RowProof
-	84, // [84:84] is the sub-list for method output_type
-	84, // [84:84] is the sub-list for method input_type
-	84, // [84:84] is the sub-list for extension type_name
-	84, // [84:84] is the sub-list for extension extendee
-	0,  // [0:84] is the sub-list for field type_name
+	50, // 84: quorumglass.v1.Receipt.eras:type_name -> quorumglass.v1.LogProof
+	85, // [85:85] is the sub-list for method output_type
+	85, // [85:85] is the sub-list for method input_type
+	85, // [85:85] is the sub-list for extension type_name
+	85, // [85:85] is the sub-list for extension extendee
+	0,  // [0:85] is the sub-list for field type_name
 }
 
 func init() { file_quorumglass_v1_records_proto_init() }

@@ -40,8 +40,10 @@ type VoterRoll struct {
 	Standing   bool `protobuf:"varint,7,opt,name=standing,proto3" json:"standing,omitempty"`
 	BeganEmpty bool `protobuf:"varint,8,opt,name=began_empty,json=beganEmpty,proto3" json:"began_empty,omitempty"`
 	// How many generations have been raised in all, and how many more are paid for.
-	Raised        uint32 `protobuf:"varint,9,opt,name=raised,proto3" json:"raised,omitempty"`
-	Prepaid       uint32 `protobuf:"varint,10,opt,name=prepaid,proto3" json:"prepaid,omitempty"`
+	Raised  uint32 `protobuf:"varint,9,opt,name=raised,proto3" json:"raised,omitempty"`
+	Prepaid uint32 `protobuf:"varint,10,opt,name=prepaid,proto3" json:"prepaid,omitempty"`
+	// A loss has ended it, since passes that were replaced in the lost entries would count again.
+	Closed        bool `protobuf:"varint,11,opt,name=closed,proto3" json:"closed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -144,6 +146,13 @@ func (x *VoterRoll) GetPrepaid() uint32 {
 		return x.Prepaid
 	}
 	return 0
+}
+
+func (x *VoterRoll) GetClosed() bool {
+	if x != nil {
+		return x.Closed
+	}
+	return false
 }
 
 // Breakdown is one way of dividing a roll's voters into groups.
@@ -561,7 +570,7 @@ var File_quorumglass_v1_rolls_proto protoreflect.FileDescriptor
 
 const file_quorumglass_v1_rolls_proto_rawDesc = "" +
 	"\n" +
-	"\x1aquorumglass/v1/rolls.proto\x12\x0equorumglass.v1\"\xb4\x02\n" +
+	"\x1aquorumglass/v1/rolls.proto\x12\x0equorumglass.v1\"\xcc\x02\n" +
 	"\tVoterRoll\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1c\n" +
 	"\tregistrar\x18\x02 \x01(\fR\tregistrar\x12\x12\n" +
@@ -577,7 +586,8 @@ const file_quorumglass_v1_rolls_proto_rawDesc = "" +
 	"beganEmpty\x12\x16\n" +
 	"\x06raised\x18\t \x01(\rR\x06raised\x12\x18\n" +
 	"\aprepaid\x18\n" +
-	" \x01(\rR\aprepaid\"7\n" +
+	" \x01(\rR\aprepaid\x12\x16\n" +
+	"\x06closed\x18\v \x01(\bR\x06closed\"7\n" +
 	"\tBreakdown\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06groups\x18\x02 \x03(\tR\x06groups\"D\n" +

@@ -45,6 +45,8 @@ const (
 	// LedgerServiceGetSettingsProcedure is the fully-qualified name of the LedgerService's GetSettings
 	// RPC.
 	LedgerServiceGetSettingsProcedure = "/quorumglass.v1.LedgerService/GetSettings"
+	// LedgerServiceGetErasProcedure is the fully-qualified name of the LedgerService's GetEras RPC.
+	LedgerServiceGetErasProcedure = "/quorumglass.v1.LedgerService/GetEras"
 	// LedgerServiceGetQuoteProcedure is the fully-qualified name of the LedgerService's GetQuote RPC.
 	LedgerServiceGetQuoteProcedure = "/quorumglass.v1.LedgerService/GetQuote"
 	// LedgerServiceGetAccountProcedure is the fully-qualified name of the LedgerService's GetAccount
@@ -101,6 +103,8 @@ type LedgerServiceClient interface {
 	GetStatus(context.Context, *api.GetStatusRequest) (*api.GetStatusResponse, error)
 	// GetSettings proves the last change to the settings.
 	GetSettings(context.Context, *api.GetSettingsRequest) (*api.GetSettingsResponse, error)
+	// GetEras lists the records of the eras that its server knows. It is answered without a quorum.
+	GetEras(context.Context, *api.GetErasRequest) (*api.GetErasResponse, error)
 	// GetQuote says what a request would cost now, or refuses it as Submit would.
 	GetQuote(context.Context, *api.GetQuoteRequest) (*api.GetQuoteResponse, error)
 	GetAccount(context.Context, *api.GetAccountRequest) (*api.GetAccountResponse, error)
@@ -172,6 +176,13 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			httpClient,
 			baseURL+LedgerServiceGetSettingsProcedure,
 			connect.WithSchema(ledgerServiceMethods.ByName("GetSettings")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		getEras: connect.NewClient[api.GetErasRequest, api.GetErasResponse](
+			httpClient,
+			baseURL+LedgerServiceGetErasProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("GetEras")),
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
@@ -302,6 +313,7 @@ type ledgerServiceClient struct {
 	keepHolds     *connect.Client[api.KeepHoldsRequest, api.KeepHoldsResponse]
 	getStatus     *connect.Client[api.GetStatusRequest, api.GetStatusResponse]
 	getSettings   *connect.Client[api.GetSettingsRequest, api.GetSettingsResponse]
+	getEras       *connect.Client[api.GetErasRequest, api.GetErasResponse]
 	getQuote      *connect.Client[api.GetQuoteRequest, api.GetQuoteResponse]
 	getAccount    *connect.Client[api.GetAccountRequest, api.GetAccountResponse]
 	getOperator   *connect.Client[api.GetOperatorRequest, api.GetOperatorResponse]
@@ -360,6 +372,15 @@ func (c *ledgerServiceClient) GetStatus(ctx context.Context, req *api.GetStatusR
 // GetSettings calls quorumglass.v1.LedgerService.GetSettings.
 func (c *ledgerServiceClient) GetSettings(ctx context.Context, req *api.GetSettingsRequest) (*api.GetSettingsResponse, error) {
 	response, err := c.getSettings.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetEras calls quorumglass.v1.LedgerService.GetEras.
+func (c *ledgerServiceClient) GetEras(ctx context.Context, req *api.GetErasRequest) (*api.GetErasResponse, error) {
+	response, err := c.getEras.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -529,6 +550,8 @@ type LedgerServiceHandler interface {
 	GetStatus(context.Context, *api.GetStatusRequest) (*api.GetStatusResponse, error)
 	// GetSettings proves the last change to the settings.
 	GetSettings(context.Context, *api.GetSettingsRequest) (*api.GetSettingsResponse, error)
+	// GetEras lists the records of the eras that its server knows. It is answered without a quorum.
+	GetEras(context.Context, *api.GetErasRequest) (*api.GetErasResponse, error)
 	// GetQuote says what a request would cost now, or refuses it as Submit would.
 	GetQuote(context.Context, *api.GetQuoteRequest) (*api.GetQuoteResponse, error)
 	GetAccount(context.Context, *api.GetAccountRequest) (*api.GetAccountResponse, error)
@@ -596,6 +619,13 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		LedgerServiceGetSettingsProcedure,
 		svc.GetSettings,
 		connect.WithSchema(ledgerServiceMethods.ByName("GetSettings")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerServiceGetErasHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceGetErasProcedure,
+		svc.GetEras,
+		connect.WithSchema(ledgerServiceMethods.ByName("GetEras")),
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
@@ -728,6 +758,8 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceGetStatusHandler.ServeHTTP(w, r)
 		case LedgerServiceGetSettingsProcedure:
 			ledgerServiceGetSettingsHandler.ServeHTTP(w, r)
+		case LedgerServiceGetErasProcedure:
+			ledgerServiceGetErasHandler.ServeHTTP(w, r)
 		case LedgerServiceGetQuoteProcedure:
 			ledgerServiceGetQuoteHandler.ServeHTTP(w, r)
 		case LedgerServiceGetAccountProcedure:
@@ -789,6 +821,10 @@ func (UnimplementedLedgerServiceHandler) GetStatus(context.Context, *api.GetStat
 
 func (UnimplementedLedgerServiceHandler) GetSettings(context.Context, *api.GetSettingsRequest) (*api.GetSettingsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quorumglass.v1.LedgerService.GetSettings is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) GetEras(context.Context, *api.GetErasRequest) (*api.GetErasResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quorumglass.v1.LedgerService.GetEras is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) GetQuote(context.Context, *api.GetQuoteRequest) (*api.GetQuoteResponse, error) {

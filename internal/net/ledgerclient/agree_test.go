@@ -13,7 +13,7 @@ import (
 
 func (n notary) Submit(_ context.Context, request *api.SubmitRequest) (*api.SubmitResponse, error) {
 	time.Sleep(n.delay)
-	refused := records.Refused{Network: n.network, Write: records.WriteID(request.Write), Reason: api.Reason_REASON_EXPIRED}
+	refused := records.Refused{Era: n.network, Write: records.WriteID(request.Write), Reason: api.Reason_REASON_EXPIRED}
 	signature := refused.Sign(n.key, n.number)
 	return nil, rpc.Error(&api.Refusal{Reason: refused.Reason, Signatures: []*api.Refusal_Signature{signature}})
 }

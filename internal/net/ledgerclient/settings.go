@@ -27,7 +27,7 @@ func (c *Client) SignedSettings(ctx context.Context, network *evidence.Network, 
 			return signed{}, err
 		}
 		settings, err := network.Settings(response.Proof)
-		inForce := records.InForce{Network: c.network, Number: settings.Number, Challenge: challenge}
+		inForce := records.InForce{Era: c.roster.EraID(c.network), Number: settings.Number, Challenge: challenge}
 		if err != nil || len(response.Signatures) != 1 || !inForce.SignedBy(c.roster, response.Signatures[0]) || !isOwn(ctx, response.Signatures[0]) {
 			return signed{}, errUnsignedSettings
 		}

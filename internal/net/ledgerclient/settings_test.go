@@ -25,7 +25,7 @@ type notary struct {
 
 func (n notary) GetSettings(_ context.Context, request *api.GetSettingsRequest) (*api.GetSettingsResponse, error) {
 	time.Sleep(n.delay)
-	signature := records.InForce{Network: n.network, Challenge: request.Challenge}.Sign(n.key, n.number)
+	signature := records.InForce{Era: n.network, Challenge: request.Challenge}.Sign(n.key, n.number)
 	return &api.GetSettingsResponse{Signatures: []*api.Refusal_Signature{signature}}, nil
 }
 

@@ -14,7 +14,7 @@ func (n *node) GetSettings(ctx context.Context, request *api.GetSettingsRequest)
 	}
 	amended, response := n.state.Amended(), new(api.GetSettingsResponse)
 	if len(request.Challenge) == records.ChallengeSize {
-		inForce := records.InForce{Network: n.network.ID, Number: amended.GetNumber(), Challenge: request.Challenge}
+		inForce := records.InForce{Era: n.scope.Era, Number: amended.GetNumber(), Challenge: request.Challenge}
 		response.Signatures = append(response.Signatures, inForce.Sign(n.secrets.identity, n.replica.Status().Self+1))
 	}
 	if amended != nil {
@@ -32,4 +32,8 @@ func (n *node) GetQuote(ctx context.Context, request *api.GetQuoteRequest) (*api
 		return nil, err
 	}
 	return &api.GetQuoteResponse{LeastFee: quote.LeastFee, Charge: quote.Charge}, nil
+}
+
+func (n *node) GetEras(context.Context, *api.GetErasRequest) (*api.GetErasResponse, error) {
+	return &api.GetErasResponse{Records: n.eras.Records()}, nil
 }

@@ -18,6 +18,7 @@ const (
 )
 
 // A Statement is what a replica signs to attest something: a label, a newline and a digest.
+// Each covers the id of its era, which in era 0 is the network's.
 type Statement []byte
 
 func statementOf(label string, chain transcript.Chain) Statement {
@@ -44,7 +45,7 @@ func (c *Checker) Statement(w *rulespb.Write, job *api.Job) (Statement, error) {
 		return nil, api.Refuse(api.Reason_REASON_TOO_EARLY, "job %d has no total yet", job.GetId())
 	}
 	chain := transcript.New(attachmentLabel)
-	for _, field := range [][]byte{c.network[:], w.Id, w.KeyPart, w.SlicesHash, job.GetDrawn().GetJobDigest()} {
+	for _, field := range [][]byte{c.scope.Era[:], w.Id, w.KeyPart, w.SlicesHash, job.GetDrawn().GetJobDigest()} {
 		chain.Absorb(field)
 	}
 	if needsKey {
@@ -64,7 +65,7 @@ func (c *Checker) Statement(w *rulespb.Write, job *api.Job) (Statement, error) {
 // SilenceStatement returns what a replica says of operators that it has not heard.
 func (c *Checker) SilenceStatement(silence *rulespb.Silence) Statement {
 	chain := transcript.New(silenceLabel)
-	chain.Absorb(c.network[:])
+	chain.Absorb(c.scope.Era[:])
 	chain.AbsorbUint(uint64(silence.GetUntilMs()))
 	for _, operator := range silence.GetOperators() {
 		chain.Absorb(operator)
@@ -75,7 +76,7 @@ func (c *Checker) SilenceStatement(silence *rulespb.Silence) Statement {
 // SpellStatement returns what a replica says of a time in which it was swamped.
 func (c *Checker) SpellStatement(spell *rulespb.Spell) Statement {
 	chain := transcript.New(spellLabel)
-	chain.Absorb(c.network[:])
+	chain.Absorb(c.scope.Era[:])
 	chain.AbsorbUint(uint64(spell.GetSinceMs()))
 	chain.AbsorbUint(uint64(spell.GetUntilMs()))
 	return statementOf(spellLabel, chain)
@@ -84,7 +85,7 @@ func (c *Checker) SpellStatement(spell *rulespb.Spell) Statement {
 // EditionStatement returns what a replica says of an edition of the rules: "I can run it".
 func (c *Checker) EditionStatement(edition uint32) Statement {
 	chain := transcript.New(editionLabel)
-	chain.Absorb(c.network[:])
+	chain.Absorb(c.scope.Era[:])
 	chain.AbsorbUint(uint64(edition))
 	return statementOf(editionLabel, chain)
 }

@@ -12,6 +12,7 @@
 //	— replica-1 <key id, time and signature, in base64>
 //	— replica-3 <the same>
 //
+// After era 0 the fourth line is "era <era id, in hex>".
 // The times are each signer's own clock, and mean nothing here.
 package checkpoint
 
@@ -19,6 +20,7 @@ import (
 	"crypto/ed25519"
 	"encoding/base64"
 	"encoding/binary"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"slices"
@@ -36,6 +38,8 @@ const (
 	SignatureSize = timeSize + ed25519.SignatureSize
 	// maxLength leaves room for the signatures of outside witnesses, which are ignored.
 	maxLength = 8 << 10
+
+	eraPrefix = "era "
 
 	keyIDSize = 4
 	timeSize  = 8
@@ -86,6 +90,9 @@ func NewFormat(network [32]byte, roster genesis.Roster) (*Format, error) {
 		origin:     fmt.Sprintf("quorumglass/%x", network),
 		rosterLine: fmt.Sprintf("roster %x", roster.Hash()),
 		roster:     roster,
+	}
+	if roster.Era != nil {
+		f.rosterLine = fmt.Sprintf("%s%x", eraPrefix, roster.Era)
 	}
 	var known []note.Verifier
 	for i, replica := range roster.Replicas {
@@ -169,4 +176,18 @@ func (f *Format) parseHead(encoded string) (Head, error) {
 		return Head{}, ErrMalformed
 	}
 	return Head{N: int64(size), Hash: root}, nil
+}
+
+// EraOf returns the id of the era that a checkpoint claims, unless that is era 0 or it is malformed. It checks nothing.
+func EraOf(encoded string) (id [32]byte, later bool) {
+	lines := strings.SplitN(encoded, "\n", 5)
+	if len(encoded) > maxLength || len(lines) < 5 {
+		return id, false
+	}
+	digits, named := strings.CutPrefix(lines[3], eraPrefix)
+	decoded, err := hex.DecodeString(digits)
+	if !named || err != nil || len(decoded) != len(id) {
+		return id, false
+	}
+	return [32]byte(decoded), true
 }

@@ -167,14 +167,14 @@ func (n *Network) CheckExtension(earlier string, later *api.GetCheckpointRespons
 	if err != nil {
 		return err
 	}
-	if begins(now.Head, old.Head, later.GetConsistency()) {
+	if checkpoint.Begins(now.Head, old.Head, later.GetConsistency()) {
 		return nil
 	}
 	// A proof that fails blames only its sender. One that holds for another root
 	// blames the signers.
 	if len(later.GetSinceRoot()) == tlog.HashSize {
 		other := tlog.Tree{N: old.Head.N, Hash: tlog.Hash(later.GetSinceRoot())}
-		if begins(now.Head, other, later.GetConsistency()) {
+		if checkpoint.Begins(now.Head, other, later.GetConsistency()) {
 			return n.noteFork(old, now, other.Hash, later.GetConsistency())
 		}
 	}
@@ -187,16 +187,10 @@ func (n *Network) Extends(old tlog.Tree, later *api.GetCheckpointResponse) (tlog
 	if err != nil {
 		return tlog.Tree{}, err
 	}
-	if !begins(tree, old, later.GetConsistency()) {
+	if !checkpoint.Begins(tree, old, later.GetConsistency()) {
 		return tlog.Tree{}, notExtended(tree, old)
 	}
 	return tree, nil
-}
-
-// begins reports whether a proof shows that tree begins with old.
-func begins(tree, old tlog.Tree, consistency [][]byte) bool {
-	path, ok := hashes(consistency)
-	return old.N == 0 || (ok && tlog.CheckTree(path, tree.N, tree.Hash, old.N, old.Hash) == nil)
 }
 
 func notExtended(tree, old tlog.Tree) error {

@@ -9,10 +9,7 @@ package evidence
 import (
 	"errors"
 	"fmt"
-	"math"
 	"sync/atomic"
-
-	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/protocol/checkpoint"
@@ -76,9 +73,7 @@ func (n *Network) Events(proof *api.LogProof) ([]Event, error) {
 	}
 	events := make([]Event, len(proof.GetLeaves()))
 	for i, leaf := range proof.GetLeaves() {
-		path, ok := hashes(leaf.GetPath())
-		if !ok || leaf.GetIndex() > math.MaxInt64 ||
-			tlog.CheckRecord(path, tree.N, tree.Hash, int64(leaf.GetIndex()), tlog.RecordHash(leaf.GetData())) != nil {
+		if !checkpoint.Includes(tree, leaf) {
 			return nil, fmt.Errorf("%w: the inclusion proof of event %d does not hold", ErrNotInLog, leaf.GetIndex())
 		}
 		events[i] = Event{Event: new(api.Event), Index: leaf.GetIndex()}
@@ -87,15 +82,4 @@ func (n *Network) Events(proof *api.LogProof) ([]Event, error) {
 		}
 	}
 	return events, nil
-}
-
-func hashes(encoded [][]byte) (path []tlog.Hash, ok bool) {
-	path = make([]tlog.Hash, len(encoded))
-	for i, hash := range encoded {
-		if len(hash) != tlog.HashSize {
-			return nil, false
-		}
-		path[i] = tlog.Hash(hash)
-	}
-	return path, true
 }

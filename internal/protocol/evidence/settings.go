@@ -14,15 +14,18 @@ type Settings struct {
 	genesis.Settings
 }
 
-// Settings returns those that a proof shows, or with no proof those of the genesis.
+// Settings returns those that a proof shows, or with no proof those with which the era began.
 // They have been in force, but no proof can show that there are no later ones.
 func (n *Network) Settings(proof *api.LogProof) (Settings, error) {
 	if proof == nil {
-		return Settings{Settings: n.genesis.Settings}, nil
+		return Settings{n.genesis.Charter().GetSettingsNumber(), n.genesis.Settings}, nil
 	}
 	events, err := n.Events(proof)
 	if err != nil {
 		return Settings{}, err
+	}
+	if len(events) == 1 && events[0].GetEra() != nil && genesis.CharterID(events[0].GetEra().Charter) == n.genesis.EraID() {
+		return n.Settings(nil)
 	}
 	if len(events) != 1 || events[0].GetAmended() == nil {
 		return Settings{}, fmt.Errorf("%w: the proof is not of an amendment", ErrNotInLog)
@@ -37,7 +40,7 @@ func (n *Network) Settings(proof *api.LogProof) (Settings, error) {
 
 // InForce reports whether Q replicas have signed that settings were still the latest when they were sent a challenge.
 func (n *Network) InForce(settings Settings, challenge []byte, response *api.GetSettingsResponse) bool {
-	return records.InForce{Network: n.ID, Number: settings.Number, Challenge: challenge}.Holds(n.genesis.Roster(), response.GetSignatures())
+	return records.InForce{Era: n.genesis.Roster().EraID(n.ID), Number: settings.Number, Challenge: challenge}.Holds(n.genesis.Roster(), response.GetSignatures())
 }
 
 func (n *Network) checkAmendment(amendment *api.Amendment) error {

@@ -33,7 +33,7 @@ func (g *Genesis) Brief() []byte {
 }
 
 func (g *Genesis) briefFields() map[string]any {
-	brief := *g
+	brief := *g.Origin()
 	brief.Accounts, brief.AccountsHash = nil, g.accountsHash()
 	decoder := json.NewDecoder(bytes.NewReader(brief.Marshal()))
 	decoder.UseNumber()

@@ -7,18 +7,32 @@ import (
 
 // A Roster is all that a verifier must know about a network's replicas: whose
 // signatures count, and how many of them it takes. Every checkpoint names its
-// roster's hash, so that a later edition of the rules can change the replicas.
+// roster: by its hash in era 0, and later by its era.
 type Roster struct {
 	// Signers is Q, the number of replicas that must sign a checkpoint.
 	Signers  int
 	Replicas []Replica
 	// BeaconKey verifies the beacon.
 	BeaconKey Hex
+	// Era is the id of the charter that seated it, or nil for the roster of the genesis.
+	Era Hex
 }
 
-// Roster returns the roster with which the network began.
+// Roster returns that of g's era.
 func (g *Genesis) Roster() Roster {
-	return Roster{Signers: g.Signers, Replicas: g.Replicas, BeaconKey: g.BeaconKey}
+	roster := Roster{Signers: g.Signers, Replicas: g.Replicas, BeaconKey: g.BeaconKey}
+	if g.era != nil {
+		roster.Era = g.era.id[:]
+	}
+	return roster
+}
+
+// EraID is [Genesis.EraID] for one who knows the network's id already.
+func (r Roster) EraID(network [32]byte) [32]byte {
+	if r.Era == nil {
+		return network
+	}
+	return [32]byte(r.Era)
 }
 
 // Hash covers Q and every key. It leaves out the addresses, which may change.

@@ -16,12 +16,12 @@ const refusalLabel = "quorumglass/v2/refusal\n"
 // A Refused is what replicas sign of a write: that on this network no copy of it was
 // made, and none ever will be.
 type Refused struct {
-	Network, Write [32]byte
-	Reason         api.Reason
+	Era, Write [32]byte
+	Reason     api.Reason
 }
 
 func (r Refused) message() []byte {
-	message := slices.Concat([]byte(refusalLabel), r.Network[:], r.Write[:])
+	message := slices.Concat([]byte(refusalLabel), r.Era[:], r.Write[:])
 	return binary.BigEndian.AppendUint32(message, uint32(r.Reason))
 }
 
@@ -50,7 +50,7 @@ func IsFinalRefusal(network [32]byte, roster genesis.Roster, write *api.SignedWr
 	if refusal == nil || refusal.Reason.Retryable() {
 		return false
 	}
-	return signedByQuorum(roster, Refused{network, WriteID(write), refusal.Reason}.message(), refusal.Signatures)
+	return signedByQuorum(roster, Refused{roster.EraID(network), WriteID(write), refusal.Reason}.message(), refusal.Signatures)
 }
 
 // signedByQuorum wants Q signatures or more, by rising number, and that all of them hold.

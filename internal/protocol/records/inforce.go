@@ -17,13 +17,13 @@ const ChallengeSize = 16
 // An InForce is what replicas sign of the settings: that when they were sent a challenge,
 // those with this number were the latest. The log can prove only that they once were.
 type InForce struct {
-	Network   [32]byte
+	Era       [32]byte
 	Number    uint64
 	Challenge []byte
 }
 
 func (f InForce) message() []byte {
-	return slices.Concat([]byte(inForceLabel), f.Network[:], binary.BigEndian.AppendUint64(nil, f.Number), f.Challenge)
+	return slices.Concat([]byte(inForceLabel), f.Era[:], binary.BigEndian.AppendUint64(nil, f.Number), f.Challenge)
 }
 
 // Sign signs as the replica with this number, counted from 1.

@@ -23,7 +23,7 @@ func (s *State) checkServable(spec *api.JobSpec, params *bfv.Params) error {
 	case params.Decrypted > bfv.NarrowSlots && !s.genesis.AllowsWide(s.settings):
 		return api.Refuse(invalid, "%s: %d values, where the limit is %d", bfv.TooWide, params.Decrypted, bfv.NarrowSlots)
 	}
-	return cmp.Or(s.checkGateways(spec), s.checkStandingRoll(spec), s.checkCommittee(spec))
+	return cmp.Or(s.checkGateways(spec), s.checkStandingRoll(spec), s.checkRenewed(), s.checkCommittee(spec))
 }
 
 // CheckReserved refuses a request of version 3 for what the formats provide, and the rules do not yet run.
@@ -46,7 +46,12 @@ func (s *State) checkSuccession(next genesis.Settings) error {
 	if err := cmp.Or(s.genesis.Roster().CheckShards(next.Shards), next.CheckFollows(s.settings)); err != nil {
 		return api.Refuse(api.Reason_REASON_MALFORMED, "%v", err)
 	}
-	if s.genesis.AllowsWide(next) {
+	return s.checkWidePolls(s.genesis, next)
+}
+
+// checkWidePolls refuses a roster and settings under which an open poll could not have been requested.
+func (s *State) checkWidePolls(g *genesis.Genesis, next genesis.Settings) error {
+	if g.AllowsWide(next) {
 		return nil
 	}
 	for _, j := range s.agenda {

@@ -78,7 +78,7 @@ func (s *State) editTurnout(j *openJob) *api.Turnout {
 // judgeBundle says whether a bundle may add to one of its jobs.
 func (s *State) judgeBundle(bundle *api.Bundle, id uint64, context []byte) api.Reason {
 	switch j := s.open[id]; {
-	case id == 0 || id > s.jobCount:
+	case id == 0 || id > s.jobCount || s.checkNotLost(id) != nil:
 		return api.Reason_REASON_NOT_FOUND
 	case j == nil || j.record.Sealed != nil:
 		return api.Reason_REASON_TOO_LATE

@@ -23,7 +23,7 @@ func CustodyOf(w *rulespb.Write) *api.Custody {
 func (s *State) planCustody(custody *api.Custody) (plan, error) {
 	keeper, entrusting := s.Operator(custody.Keeper), len(custody.From) > 0
 	switch {
-	case custody.Job == 0 || custody.Job > s.jobCount || s.open[custody.Job] != nil:
+	case custody.Job == 0 || custody.Job > s.jobCount || s.checkNotLost(custody.Job) != nil || s.open[custody.Job] != nil:
 		return refuse(api.Reason_REASON_NOT_ALLOWED, "job %d has not ended", custody.Job)
 	case entrusting && !s.Operator(custody.From).GetLeaving():
 		return refuse(api.Reason_REASON_NOT_ALLOWED, "only an operator that is leaving hands ballots over")

@@ -28,6 +28,7 @@ func TestRandomEntriesReachEveryEnd(t *testing.T) {
 	for failure := range api.Failure_name {
 		missing[api.Failure(failure).Name()] = true
 	}
+	delete(missing, api.Failure_FAILURE_LEDGER_RESET.Name()) // these histories stay in one era
 	histories := rapid.Custom(playRandomly)
 	for seed := 0; len(missing) > 0; seed++ {
 		if seed == 300 {

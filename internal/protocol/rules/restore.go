@@ -28,8 +28,10 @@ type Saved struct {
 }
 
 // Restore returns the state that was saved. With nothing saved that is a new
-// network's, whose first changes include the accounts of the genesis.
+// network's, whose first changes include the accounts of the genesis. Its era is
+// the one that was saved, whichever g is in.
 func Restore(g *genesis.Genesis, saved Saved) (*State, error) {
+	g = g.Origin()
 	network, err := records.NewNetwork(g)
 	if err != nil {
 		return nil, err
@@ -69,6 +71,12 @@ func Restore(g *genesis.Genesis, saved Saved) (*State, error) {
 			return nil, err
 		}
 	}
+	if charter := s.amended.GetCharter(); charter != nil {
+		if s.genesis, err = g.Under(charter); err != nil {
+			return nil, err
+		}
+	}
+	s.roster.lossMs = s.LossMs()
 	for _, account := range saved.Accounts {
 		if account.Balance > 0 {
 			s.accounts[account.Key] = account.Balance
@@ -84,7 +92,9 @@ func Restore(g *genesis.Genesis, saved Saved) (*State, error) {
 	}
 	s.unreleased = slices.SortedFunc(slices.Values(saved.Unreleased), func(a, b *rulespb.Unreleased) int { return cmp.Compare(a.ExpiresMs, b.ExpiresMs) })
 	for _, r := range saved.Rolls {
-		s.rolls.raise(s.rolls.add(r.Record), r.Generations)
+		if added := s.rolls.add(r.Record); !r.Record.Closed {
+			s.rolls.raise(added, r.Generations)
+		}
 	}
 	if err := s.restoreJobs(saved); err != nil {
 		return nil, err

@@ -34,7 +34,7 @@ type rolls struct {
 func (all *rolls) add(record *api.VoterRoll) *roll {
 	r := &roll{record: record, generations: make(map[uint32]uint32)}
 	all.byID[record.Id] = r
-	if record.Standing {
+	if record.Standing && !record.Closed {
 		all.standing++
 	}
 	return r
@@ -66,6 +66,15 @@ func (all *rolls) leave(j *openJob) {
 		all.generations -= len(r.generations)
 		delete(all.byID, r.record.Id)
 	}
+}
+
+// close ends a standing roll that has no open job.
+func (all *rolls) close(r *roll) {
+	all.standing--
+	all.generations -= len(r.generations)
+	clear(r.generations)
+	r.record = proto.CloneOf(r.record)
+	r.record.Closed = true
 }
 
 // summary is the roll as its jobs' records show it.
@@ -117,6 +126,8 @@ func (s *State) checkStandingRoll(spec *api.JobSpec) error {
 
 func (r *roll) checkWriter(registrar []byte, revision uint64) error {
 	switch {
+	case r.record.Closed:
+		return api.Refuse(api.Reason_REASON_TOO_LATE, "roll %d was closed when the ledger was reset; make a new one, and send out new links", r.record.Id)
 	case !bytes.Equal(registrar, r.record.Registrar):
 		return api.Refuse(api.Reason_REASON_NOT_ALLOWED, "roll %d has another registrar", r.record.Id)
 	case revision != r.record.Revision:
@@ -131,6 +142,8 @@ func (s *State) planChangeRoll(payer []byte, change *api.ChangeRoll, now int64) 
 	}
 	r := s.rolls.byID[change.Roll]
 	switch {
+	case s.checkNotLost(change.Roll) != nil:
+		return plan{}, s.checkNotLost(change.Roll)
 	case r == nil && change.Roll != 0 && change.Roll <= s.jobCount && s.open[change.Roll] == nil:
 		return refuse(api.Reason_REASON_TOO_LATE, "job %d has ended, and its roll with it", change.Roll)
 	case r == nil:

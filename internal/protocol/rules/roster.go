@@ -17,6 +17,10 @@ import (
 type roster struct {
 	count, away int // of those that have not left
 
+	// lossMs is the time of the last loss. Of the stake that is present, renewed has made a key since.
+	lossMs           int64
+	present, renewed uint64
+
 	// entries is the registry that a request would get now.
 	entries []*api.Registry_Entry
 	// frozen is a copy of entries that requests share until entries change.
@@ -46,7 +50,7 @@ func (r *roster) update(old, op *api.Operator) {
 		delete(r.idleLeavers, key(op.Identity))
 	}
 
-	was, is := isListed(old), isListed(op)
+	was, is := r.lists(old), r.lists(op)
 	if was == is && (!is || (old.Stake == op.Stake && countsAsAway(old) == countsAsAway(op))) {
 		return
 	}
@@ -63,7 +67,15 @@ func (r *roster) update(old, op *api.Operator) {
 	}
 }
 
-func isListed(op *api.Operator) bool { return isRegistered(op) && !op.Leaving && !op.Dormant }
+func (r *roster) lists(op *api.Operator) bool {
+	return isRegistered(op) && !op.Leaving && !op.Dormant && op.Key.GetLossMs() == r.lossMs
+}
+
+// lose takes every key so far out of the registry.
+func (r *roster) lose(timeMs int64) {
+	r.lossMs, r.renewed, r.entries = timeMs, 0, nil
+	r.frozen.Store(nil)
+}
 
 func countsAsAway(op *api.Operator) bool { return op.Away || op.AsideUntilMs != 0 }
 
@@ -72,6 +84,12 @@ func (r *roster) tally(op *api.Operator, by int) {
 		r.count += by
 		if op.Away {
 			r.away += by
+		}
+	}
+	if isRegistered(op) && !op.Away && !op.Leaving {
+		r.present += uint64(by) * op.Stake
+		if r.lists(op) {
+			r.renewed += uint64(by) * op.Stake
 		}
 	}
 }

@@ -37,12 +37,17 @@ func (s *State) planAmend(w *rulespb.Write, amendment *api.Amendment) (plan, err
 	p := done(0)
 	p.commit = func() error {
 		p.outcome.Leaf = s.log(&api.Event{Kind: &api.Event_Amended{Amended: amendment}})
-		s.settings, s.amended = settings, &rulespb.Amended{Number: number, Settings: amendment.Settings, Leaf: p.outcome.Leaf}
-		s.changed.amended = s.amended
+		s.putSettings(settings, number, p.outcome.Leaf, s.amended.GetLosses())
 		return nil
 	}
 	if s.edition >= SecondEdition {
 		return s.remembering(w, p), nil
 	}
 	return p, nil
+}
+
+func (s *State) putSettings(settings genesis.Settings, number, leaf uint64, losses []*rulespb.Amended_Loss) {
+	s.settings = settings
+	s.amended = &rulespb.Amended{Number: number, Settings: settings.Text(), Leaf: leaf, Charter: s.genesis.Charter(), Losses: losses}
+	s.changed.amended = s.amended
 }

@@ -293,7 +293,7 @@ func newWorld(t failer, g *genesis.Genesis) *world {
 func (w *world) apply(command *rulespb.Command, outage time.Duration) rules.Result {
 	w.t.Helper()
 	w.revision++
-	entry := rules.Entry{Revision: w.revision, Time: w.now, Outage: outage, Command: command}
+	entry := rules.Entry{Revision: w.revision, Time: w.now, Outage: outage, Command: command, LogRoot: hashOf("log", len(w.log))}
 	entry.Former = w.disk.operator(rules.FormerOf(command))
 	w.watch.lend(command)
 	deadlineDue := len(w.state.OpenJobs()) > 0 && !w.state.NextDeadline().After(w.now)

@@ -19,12 +19,18 @@ import (
 func Enrol(g *genesis.Genesis, signers, replicas int) (keys []ed25519.PrivateKey) {
 	g.Signers, g.Replicas = signers, nil
 	for i := range replicas {
-		key, keeper := keyOf(fmt.Sprint("replica ", i)), keyOf(fmt.Sprint("keeper ", i))
+		key, keeper := ReplicaKey(i), KeeperKey(i)
 		keys = append(keys, key)
 		g.Replicas = append(g.Replicas, genesis.Replica{Key: public(key), Keeper: public(keeper), Address: fmt.Sprintf("replica-%d:1", i+1)})
 	}
 	return keys
 }
+
+// ReplicaKey returns the key that [Enrol] gives the replica in a place, from 0.
+func ReplicaKey(place int) ed25519.PrivateKey { return keyOf(fmt.Sprint("replica ", place)) }
+
+// KeeperKey returns that of its keeper.
+func KeeperKey(place int) ed25519.PrivateKey { return keyOf(fmt.Sprint("keeper ", place)) }
 
 func keyOf(name string) ed25519.PrivateKey {
 	seed := sha256.Sum256([]byte(name))

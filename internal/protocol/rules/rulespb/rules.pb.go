@@ -387,11 +387,14 @@ func (x *Total) GetAttestations() []*Attestation {
 	return nil
 }
 
-// Charter begins an era. A handover has the word of each new replica that it is ready.
+// Charter begins an era. Checked: the signatures of Q present keepers, and for a handover
+// the word of each new replica, in their order, that it is ready.
 type Charter struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Era           *api.Era               `protobuf:"bytes,1,opt,name=era,proto3" json:"era,omitempty"`
-	Ready         []*Charter_Ready       `protobuf:"bytes,2,rep,name=ready,proto3" json:"ready,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Era   *api.Era               `protobuf:"bytes,1,opt,name=era,proto3" json:"era,omitempty"`
+	Ready []*Charter_Ready       `protobuf:"bytes,2,rep,name=ready,proto3" json:"ready,omitempty"`
+	// For a loss: the records of eras that the copy lacks. The present keepers are then those of the last.
+	Records       []*api.LogProof `protobuf:"bytes,3,rep,name=records,proto3" json:"records,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -436,6 +439,13 @@ func (x *Charter) GetEra() *api.Era {
 func (x *Charter) GetReady() []*Charter_Ready {
 	if x != nil {
 		return x.Ready
+	}
+	return nil
+}
+
+func (x *Charter) GetRecords() []*api.LogProof {
+	if x != nil {
+		return x.Records
 	}
 	return nil
 }
@@ -1258,12 +1268,14 @@ func (x *Edition) GetAttestations() []*Attestation {
 	return nil
 }
 
-// Amended is the last change to the settings, and its place in the log.
+// Amended is the last change to the settings, its place in the log, and the era that it was made in.
 type Amended struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
 	Settings      string                 `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
 	Leaf          uint64                 `protobuf:"varint,3,opt,name=leaf,proto3" json:"leaf,omitempty"`
+	Charter       *api.Charter           `protobuf:"bytes,100,opt,name=charter,proto3" json:"charter,omitempty"`
+	Losses        []*Amended_Loss        `protobuf:"bytes,101,rep,name=losses,proto3" json:"losses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1317,6 +1329,20 @@ func (x *Amended) GetLeaf() uint64 {
 		return x.Leaf
 	}
 	return 0
+}
+
+func (x *Amended) GetCharter() *api.Charter {
+	if x != nil {
+		return x.Charter
+	}
+	return nil
+}
+
+func (x *Amended) GetLosses() []*Amended_Loss {
+	if x != nil {
+		return x.Losses
+	}
+	return nil
 }
 
 // Counters is the part of the rules' state that belongs to no other record.
@@ -1816,6 +1842,59 @@ func (x *Draw_Entry) GetBeacon() *api.Beacon {
 	return nil
 }
 
+// A Loss left the numbers above jobs, up to time_ms, out of use.
+type Amended_Loss struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TimeMs        int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	Jobs          uint64                 `protobuf:"varint,2,opt,name=jobs,proto3" json:"jobs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Amended_Loss) Reset() {
+	*x = Amended_Loss{}
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Amended_Loss) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Amended_Loss) ProtoMessage() {}
+
+func (x *Amended_Loss) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Amended_Loss.ProtoReflect.Descriptor instead.
+func (*Amended_Loss) Descriptor() ([]byte, []int) {
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{18, 0}
+}
+
+func (x *Amended_Loss) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *Amended_Loss) GetJobs() uint64 {
+	if x != nil {
+		return x.Jobs
+	}
+	return 0
+}
+
 // Loss is how much of an open job's present window went to outages.
 type Counters_Loss struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1827,7 +1906,7 @@ type Counters_Loss struct {
 
 func (x *Counters_Loss) Reset() {
 	*x = Counters_Loss{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[27]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1839,7 +1918,7 @@ func (x *Counters_Loss) String() string {
 func (*Counters_Loss) ProtoMessage() {}
 
 func (x *Counters_Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[27]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1881,7 +1960,7 @@ type Counters_Booking struct {
 
 func (x *Counters_Booking) Reset() {
 	*x = Counters_Booking{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[28]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1893,7 +1972,7 @@ func (x *Counters_Booking) String() string {
 func (*Counters_Booking) ProtoMessage() {}
 
 func (x *Counters_Booking) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[28]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1957,10 +2036,11 @@ const file_quorumglass_rules_v1_rules_proto_rawDesc = "" +
 	"signatures\x18\x02 \x03(\v2\x1c.quorumglass.v1.BoxSignatureR\n" +
 	"signatures\x12\x14\n" +
 	"\x05total\x18\x03 \x01(\fR\x05total\x12E\n" +
-	"\fattestations\x18\x04 \x03(\v2!.quorumglass.rules.v1.AttestationR\fattestations\"\xd2\x01\n" +
+	"\fattestations\x18\x04 \x03(\v2!.quorumglass.rules.v1.AttestationR\fattestations\"\x86\x02\n" +
 	"\aCharter\x12%\n" +
 	"\x03era\x18\x01 \x01(\v2\x13.quorumglass.v1.EraR\x03era\x129\n" +
-	"\x05ready\x18\x02 \x03(\v2#.quorumglass.rules.v1.Charter.ReadyR\x05ready\x1ae\n" +
+	"\x05ready\x18\x02 \x03(\v2#.quorumglass.rules.v1.Charter.ReadyR\x05ready\x122\n" +
+	"\arecords\x18\x03 \x03(\v2\x18.quorumglass.v1.LogProofR\arecords\x1ae\n" +
 	"\x05Ready\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12C\n" +
 	"\vattestation\x18\x02 \x01(\v2!.quorumglass.rules.v1.AttestationR\vattestation\"\xdd\x02\n" +
@@ -2030,11 +2110,16 @@ const file_quorumglass_rules_v1_rules_proto_rawDesc = "" +
 	"\vattestation\x18\x03 \x01(\v2!.quorumglass.rules.v1.AttestationR\vattestation\"h\n" +
 	"\aEdition\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12E\n" +
-	"\fattestations\x18\x02 \x03(\v2!.quorumglass.rules.v1.AttestationR\fattestations\"Q\n" +
+	"\fattestations\x18\x02 \x03(\v2!.quorumglass.rules.v1.AttestationR\fattestations\"\xf5\x01\n" +
 	"\aAmended\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1a\n" +
 	"\bsettings\x18\x02 \x01(\tR\bsettings\x12\x12\n" +
-	"\x04leaf\x18\x03 \x01(\x04R\x04leaf\"\xba\x03\n" +
+	"\x04leaf\x18\x03 \x01(\x04R\x04leaf\x121\n" +
+	"\acharter\x18d \x01(\v2\x17.quorumglass.v1.CharterR\acharter\x12:\n" +
+	"\x06losses\x18e \x03(\v2\".quorumglass.rules.v1.Amended.LossR\x06losses\x1a3\n" +
+	"\x04Loss\x12\x17\n" +
+	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x12\n" +
+	"\x04jobs\x18\x02 \x01(\x04R\x04jobs\"\xba\x03\n" +
 	"\bCounters\x12\x12\n" +
 	"\x04jobs\x18\x01 \x01(\x04R\x04jobs\x12\x16\n" +
 	"\x06leaves\x18\x02 \x01(\x04R\x06leaves\x12\x14\n" +
@@ -2071,7 +2156,7 @@ func file_quorumglass_rules_v1_rules_proto_rawDescGZIP() []byte {
 	return file_quorumglass_rules_v1_rules_proto_rawDescData
 }
 
-var file_quorumglass_rules_v1_rules_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_quorumglass_rules_v1_rules_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_quorumglass_rules_v1_rules_proto_goTypes = []any{
 	(*Command)(nil),          // 0: quorumglass.rules.v1.Command
 	(*Beats)(nil),            // 1: quorumglass.rules.v1.Beats
@@ -2100,21 +2185,24 @@ var file_quorumglass_rules_v1_rules_proto_goTypes = []any{
 	(*Seal_Job)(nil),         // 24: quorumglass.rules.v1.Seal.Job
 	(*Lapses_Entry)(nil),     // 25: quorumglass.rules.v1.Lapses.Entry
 	(*Draw_Entry)(nil),       // 26: quorumglass.rules.v1.Draw.Entry
-	(*Counters_Loss)(nil),    // 27: quorumglass.rules.v1.Counters.Loss
-	(*Counters_Booking)(nil), // 28: quorumglass.rules.v1.Counters.Booking
-	(*api.Bundle)(nil),       // 29: quorumglass.v1.Bundle
-	(*api.Beat)(nil),         // 30: quorumglass.v1.Beat
-	(*api.Summed)(nil),       // 31: quorumglass.v1.Summed
-	(*api.BoxSignature)(nil), // 32: quorumglass.v1.BoxSignature
-	(*api.Era)(nil),          // 33: quorumglass.v1.Era
-	(*api.SignedWrite)(nil),  // 34: quorumglass.v1.SignedWrite
-	(*api.Write)(nil),        // 35: quorumglass.v1.Write
-	(*api.Certificate)(nil),  // 36: quorumglass.v1.Certificate
-	(*api.Outcome)(nil),      // 37: quorumglass.v1.Outcome
-	(*api.Refusal)(nil),      // 38: quorumglass.v1.Refusal
-	(*api.Hold)(nil),         // 39: quorumglass.v1.Hold
-	(*api.Lapse)(nil),        // 40: quorumglass.v1.Lapse
-	(*api.Beacon)(nil),       // 41: quorumglass.v1.Beacon
+	(*Amended_Loss)(nil),     // 27: quorumglass.rules.v1.Amended.Loss
+	(*Counters_Loss)(nil),    // 28: quorumglass.rules.v1.Counters.Loss
+	(*Counters_Booking)(nil), // 29: quorumglass.rules.v1.Counters.Booking
+	(*api.Bundle)(nil),       // 30: quorumglass.v1.Bundle
+	(*api.Beat)(nil),         // 31: quorumglass.v1.Beat
+	(*api.Summed)(nil),       // 32: quorumglass.v1.Summed
+	(*api.BoxSignature)(nil), // 33: quorumglass.v1.BoxSignature
+	(*api.Era)(nil),          // 34: quorumglass.v1.Era
+	(*api.LogProof)(nil),     // 35: quorumglass.v1.LogProof
+	(*api.SignedWrite)(nil),  // 36: quorumglass.v1.SignedWrite
+	(*api.Write)(nil),        // 37: quorumglass.v1.Write
+	(*api.Certificate)(nil),  // 38: quorumglass.v1.Certificate
+	(*api.Charter)(nil),      // 39: quorumglass.v1.Charter
+	(*api.Outcome)(nil),      // 40: quorumglass.v1.Outcome
+	(*api.Refusal)(nil),      // 41: quorumglass.v1.Refusal
+	(*api.Hold)(nil),         // 42: quorumglass.v1.Hold
+	(*api.Lapse)(nil),        // 43: quorumglass.v1.Lapse
+	(*api.Beacon)(nil),       // 44: quorumglass.v1.Beacon
 }
 var file_quorumglass_rules_v1_rules_proto_depIdxs = []int32{
 	5,  // 0: quorumglass.rules.v1.Command.write:type_name -> quorumglass.rules.v1.Write
@@ -2125,44 +2213,47 @@ var file_quorumglass_rules_v1_rules_proto_depIdxs = []int32{
 	17, // 5: quorumglass.rules.v1.Command.edition:type_name -> quorumglass.rules.v1.Edition
 	14, // 6: quorumglass.rules.v1.Command.unheard:type_name -> quorumglass.rules.v1.Unheard
 	15, // 7: quorumglass.rules.v1.Command.swamped:type_name -> quorumglass.rules.v1.Swamped
-	29, // 8: quorumglass.rules.v1.Command.bundle:type_name -> quorumglass.v1.Bundle
+	30, // 8: quorumglass.rules.v1.Command.bundle:type_name -> quorumglass.v1.Bundle
 	1,  // 9: quorumglass.rules.v1.Command.beats:type_name -> quorumglass.rules.v1.Beats
 	2,  // 10: quorumglass.rules.v1.Command.total:type_name -> quorumglass.rules.v1.Total
 	3,  // 11: quorumglass.rules.v1.Command.charter:type_name -> quorumglass.rules.v1.Charter
-	30, // 12: quorumglass.rules.v1.Beats.beats:type_name -> quorumglass.v1.Beat
-	31, // 13: quorumglass.rules.v1.Total.summed:type_name -> quorumglass.v1.Summed
-	32, // 14: quorumglass.rules.v1.Total.signatures:type_name -> quorumglass.v1.BoxSignature
+	31, // 12: quorumglass.rules.v1.Beats.beats:type_name -> quorumglass.v1.Beat
+	32, // 13: quorumglass.rules.v1.Total.summed:type_name -> quorumglass.v1.Summed
+	33, // 14: quorumglass.rules.v1.Total.signatures:type_name -> quorumglass.v1.BoxSignature
 	6,  // 15: quorumglass.rules.v1.Total.attestations:type_name -> quorumglass.rules.v1.Attestation
-	33, // 16: quorumglass.rules.v1.Charter.era:type_name -> quorumglass.v1.Era
+	34, // 16: quorumglass.rules.v1.Charter.era:type_name -> quorumglass.v1.Era
 	21, // 17: quorumglass.rules.v1.Charter.ready:type_name -> quorumglass.rules.v1.Charter.Ready
-	22, // 18: quorumglass.rules.v1.Runs.runs:type_name -> quorumglass.rules.v1.Runs.Run
-	23, // 19: quorumglass.rules.v1.Runs.unreachable:type_name -> quorumglass.rules.v1.Runs.Unreachable
-	34, // 20: quorumglass.rules.v1.Write.signed:type_name -> quorumglass.v1.SignedWrite
-	6,  // 21: quorumglass.rules.v1.Write.attestations:type_name -> quorumglass.rules.v1.Attestation
-	35, // 22: quorumglass.rules.v1.Write.write:type_name -> quorumglass.v1.Write
-	36, // 23: quorumglass.rules.v1.Batch.certificate:type_name -> quorumglass.v1.Certificate
-	24, // 24: quorumglass.rules.v1.Seal.jobs:type_name -> quorumglass.rules.v1.Seal.Job
-	25, // 25: quorumglass.rules.v1.Lapses.entries:type_name -> quorumglass.rules.v1.Lapses.Entry
-	26, // 26: quorumglass.rules.v1.Draw.entries:type_name -> quorumglass.rules.v1.Draw.Entry
-	13, // 27: quorumglass.rules.v1.Away.silences:type_name -> quorumglass.rules.v1.Silence
-	6,  // 28: quorumglass.rules.v1.Silence.attestation:type_name -> quorumglass.rules.v1.Attestation
-	16, // 29: quorumglass.rules.v1.Swamped.spells:type_name -> quorumglass.rules.v1.Spell
-	6,  // 30: quorumglass.rules.v1.Spell.attestation:type_name -> quorumglass.rules.v1.Attestation
-	6,  // 31: quorumglass.rules.v1.Edition.attestations:type_name -> quorumglass.rules.v1.Attestation
-	27, // 32: quorumglass.rules.v1.Counters.losses:type_name -> quorumglass.rules.v1.Counters.Loss
-	28, // 33: quorumglass.rules.v1.Counters.bookings:type_name -> quorumglass.rules.v1.Counters.Booking
-	37, // 34: quorumglass.rules.v1.Answer.outcome:type_name -> quorumglass.v1.Outcome
-	38, // 35: quorumglass.rules.v1.Answer.refusal:type_name -> quorumglass.v1.Refusal
-	6,  // 36: quorumglass.rules.v1.Charter.Ready.attestation:type_name -> quorumglass.rules.v1.Attestation
-	30, // 37: quorumglass.rules.v1.Runs.Run.beat:type_name -> quorumglass.v1.Beat
-	39, // 38: quorumglass.rules.v1.Seal.Job.holds:type_name -> quorumglass.v1.Hold
-	40, // 39: quorumglass.rules.v1.Lapses.Entry.lapse:type_name -> quorumglass.v1.Lapse
-	41, // 40: quorumglass.rules.v1.Draw.Entry.beacon:type_name -> quorumglass.v1.Beacon
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	35, // 18: quorumglass.rules.v1.Charter.records:type_name -> quorumglass.v1.LogProof
+	22, // 19: quorumglass.rules.v1.Runs.runs:type_name -> quorumglass.rules.v1.Runs.Run
+	23, // 20: quorumglass.rules.v1.Runs.unreachable:type_name -> quorumglass.rules.v1.Runs.Unreachable
+	36, // 21: quorumglass.rules.v1.Write.signed:type_name -> quorumglass.v1.SignedWrite
+	6,  // 22: quorumglass.rules.v1.Write.attestations:type_name -> quorumglass.rules.v1.Attestation
+	37, // 23: quorumglass.rules.v1.Write.write:type_name -> quorumglass.v1.Write
+	38, // 24: quorumglass.rules.v1.Batch.certificate:type_name -> quorumglass.v1.Certificate
+	24, // 25: quorumglass.rules.v1.Seal.jobs:type_name -> quorumglass.rules.v1.Seal.Job
+	25, // 26: quorumglass.rules.v1.Lapses.entries:type_name -> quorumglass.rules.v1.Lapses.Entry
+	26, // 27: quorumglass.rules.v1.Draw.entries:type_name -> quorumglass.rules.v1.Draw.Entry
+	13, // 28: quorumglass.rules.v1.Away.silences:type_name -> quorumglass.rules.v1.Silence
+	6,  // 29: quorumglass.rules.v1.Silence.attestation:type_name -> quorumglass.rules.v1.Attestation
+	16, // 30: quorumglass.rules.v1.Swamped.spells:type_name -> quorumglass.rules.v1.Spell
+	6,  // 31: quorumglass.rules.v1.Spell.attestation:type_name -> quorumglass.rules.v1.Attestation
+	6,  // 32: quorumglass.rules.v1.Edition.attestations:type_name -> quorumglass.rules.v1.Attestation
+	39, // 33: quorumglass.rules.v1.Amended.charter:type_name -> quorumglass.v1.Charter
+	27, // 34: quorumglass.rules.v1.Amended.losses:type_name -> quorumglass.rules.v1.Amended.Loss
+	28, // 35: quorumglass.rules.v1.Counters.losses:type_name -> quorumglass.rules.v1.Counters.Loss
+	29, // 36: quorumglass.rules.v1.Counters.bookings:type_name -> quorumglass.rules.v1.Counters.Booking
+	40, // 37: quorumglass.rules.v1.Answer.outcome:type_name -> quorumglass.v1.Outcome
+	41, // 38: quorumglass.rules.v1.Answer.refusal:type_name -> quorumglass.v1.Refusal
+	6,  // 39: quorumglass.rules.v1.Charter.Ready.attestation:type_name -> quorumglass.rules.v1.Attestation
+	31, // 40: quorumglass.rules.v1.Runs.Run.beat:type_name -> quorumglass.v1.Beat
+	42, // 41: quorumglass.rules.v1.Seal.Job.holds:type_name -> quorumglass.v1.Hold
+	43, // 42: quorumglass.rules.v1.Lapses.Entry.lapse:type_name -> quorumglass.v1.Lapse
+	44, // 43: quorumglass.rules.v1.Draw.Entry.beacon:type_name -> quorumglass.v1.Beacon
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_quorumglass_rules_v1_rules_proto_init() }
@@ -2190,7 +2281,7 @@ func file_quorumglass_rules_v1_rules_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorumglass_rules_v1_rules_proto_rawDesc), len(file_quorumglass_rules_v1_rules_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
