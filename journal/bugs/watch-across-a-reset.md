@@ -7,11 +7,11 @@
 **Cause.** Idle entries have no leaf, so such a copy can be behind in `revision`, which then goes back. The first entry after the reset ends the poll at a revision that the reader takes itself to have passed.
 A gateway noticed that, but went back to where the watch had begun, which for a new watch shows only open polls.
 
-**Fix, in part.** A watch that it relays goes back to the lowest revision that the watch has shown, of a poll or of the stream.
+**Fix.** From edition 3 on, a revision is the entry's time in microseconds, or the last plus one if that is more. It was the entry's index.
+Entries of earlier editions keep that, since it is stamped on states that replicas have signed.
 
-**Still open** for a reader that resumes by itself, or whose watch began after a revision that the copy lacks, and if the revision has passed its old value before the gateway is back.
-The cure is a revision that no reset takes back. It is the entry's index, and is stamped on the state that replicas sign, so that is a change to the reset and to the rules. It was not tried. The runbook says to have readers begin again.
+Version 2.1 only had a gateway's watch go back to the lowest revision that it had shown. That did nothing for a reader that resumed by itself.
 
-**Cost.** After a reset, or a replica's false revision, a watch repeats the polls that have changed since that lowest revision.
+**Cost.** Revisions no longer count entries, and each takes about five bytes more.
 
-**Test.** `go test ./internal/net/ledgerclient -run TestAWatchGetsTheEndOfItsPollsAcrossAReset` fails without the fix. `TestBugAWatchThatResumesAcrossAResetSkipsPollsThatHaveEnded` is expected to fail.
+**Test.** `go test ./internal/node/ledger -run TestAWatchThatResumesAcrossAReset`. It resets real replicas, where the open bug's test made a high revision up.

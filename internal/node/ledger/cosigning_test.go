@@ -26,6 +26,19 @@ func (c *cluster) floorOf(i int) tlog.Tree {
 	return must(floor.Read(filepath.Join(c.replicas[i].dir, "keys")))
 }
 
+func TestAWriteIsAnsweredOnlyOnceItsLeafIsCosigned(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, func(g *genesis.Genesis) { g.Signers = 3 })
+	for range 20 {
+		leaf := c.accept(c.signed(c.treasury, transfer(newKey(), 1), nil)).Leaf
+		for i := range c.replicas {
+			if signed := c.floorOf(i).N; uint64(signed) <= leaf {
+				t.Fatalf("leaf %d was confirmed when replica %d had signed for only %d leaves", leaf, i+1, signed)
+			}
+		}
+	}
+}
+
 func TestAWatcherGetsEachJobsProof(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, nil)

@@ -41,7 +41,10 @@ func (n *node) heartbeat(ctx context.Context, w *rulespb.Write) (*api.Outcome, e
 	}
 	n.presence.Hear(w.Signer, w.Write.GetHeartbeat().GetLatestEdition(), time.Now())
 	if outcome == nil {
-		return n.commit(ctx, w)
+		if outcome, err = n.commit(ctx, w); err == nil {
+			_, err = n.presentCheckpoint(ctx)
+		}
+		return outcome, err
 	}
 	op, err := n.state.Operator(ctx, w.Signer)
 	return &api.Outcome{

@@ -15,7 +15,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/watch"
@@ -441,15 +440,20 @@ func TestAWatchThatBreaksWithinAnEntryGetsFurther(t *testing.T) {
 }
 
 // The reader's revision is of the log before a reset, from a copy that lacked some idle entries.
-func TestBugAWatchThatResumesAcrossAResetSkipsPollsThatHaveEnded(t *testing.T) {
+func TestAWatchThatResumesAcrossAResetIsToldOfThePollsThatHaveEnded(t *testing.T) {
 	t.Parallel()
-	if bugtest.Open(t) {
-		return
+	c := newBoxedCluster(t, 3)
+	p := c.open()
+	var reached uint64
+	c.loseDataOf(func() {
+		time.Sleep(3 * time.Second)
+		reached = c.status(0).Revision
+	})
+	stopped, plan := c.planReset(false)
+	for _, s := range stopped {
+		must(s.Apply(plan, Consent{}))
 	}
-	n, polls := endTogether(t)
-	got := map[uint64]bool{}
-	breakAfter(t, n, math.MaxInt, &api.WatchJobsRequest{AfterRevision: 1 << 30}, got)
-	if len(got) < polls {
-		t.Errorf("it is synced, and has %d of %d polls", len(got), polls)
-	}
+	c.startAll()
+	c.accept(p.cancel(c.treasury))
+	c.watch(0, &api.WatchJobsRequest{AfterRevision: reached}).want("the resumed watch", map[uint64]api.Stage{p.job.Id: api.Stage_STAGE_FAILED})
 }

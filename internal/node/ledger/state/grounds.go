@@ -72,11 +72,11 @@ func (g *groundsKeeper) toggle(answers []*rulespb.Answer) {
 	}
 }
 
-// groundsAt takes the time of the entry that s.next describes.
-func (s *State) groundsAt(timeMs int64) Grounds {
+// groundsAt takes the index and time of the entry that s.next describes.
+func (s *State) groundsAt(index uint64, timeMs int64) Grounds {
 	head := s.next.Head
 	hash := sha256.Sum256(slices.Concat(s.grounds.secret, s.grounds.sum[:], head.Root, appendNumbers(nil, head.Size, uint64(timeMs))))
-	return Grounds{Entry: s.next.Revision, Digest: [16]byte(hash[:])}
+	return Grounds{Entry: index, Digest: [16]byte(hash[:])}
 }
 
 // applyToGrounds is Apply for a state that has yet to reach the expected grounds.

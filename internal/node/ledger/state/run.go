@@ -11,6 +11,7 @@ import (
 // on without: its time and its outage count all the same.
 type step struct {
 	rules.Entry
+	index uint64 // in the replicated log
 	// judged is set once the command has passed, or been refused for good.
 	judged  bool
 	refusal error
@@ -20,7 +21,7 @@ func (s *State) decodeEntries(tx *replica.Tx, entries []replica.Entry) (steps []
 	steps = make([]step, len(entries))
 	for i, entry := range entries {
 		step := &steps[i]
-		step.Entry = rules.Entry{Revision: entry.Index, Time: entry.Time, Outage: entry.Outage}
+		step.Entry, step.index = rules.Entry{Time: entry.Time, Outage: entry.Outage}, entry.Index
 		if len(entry.Command) > 0 {
 			step.Command, step.refusal = s.checker.Decode(entry.Command)
 		}
@@ -85,10 +86,21 @@ func (s *State) apply(step step) rules.Result {
 	if step.refusal != nil {
 		step.Command = nil
 	}
+	s.next.Revision = s.revisionOf(step)
+	step.Revision = s.next.Revision
 	result := s.rules.Apply(step.Entry)
 	if step.refusal != nil {
 		result.Err = step.refusal
 	}
 	s.time = step.Time
 	return result
+}
+
+// revisionOf is an entry's time in microseconds, since a reset can take its index back. Earlier
+// editions stamped the index on states that are signed, so their entries must replay with that.
+func (s *State) revisionOf(step step) uint64 {
+	if max(s.rules.Stats().Edition, step.Command.GetEdition().GetNumber()) < rules.ThirdEdition {
+		return max(step.index, s.next.Revision+1)
+	}
+	return max(uint64(step.Time.UnixMicro()), s.next.Revision+1)
 }

@@ -35,7 +35,7 @@ const (
 
 // What the ledger adds, in order to find things and to drop them in time.
 const (
-	revision     table = 'r' // → the last entry's index and time
+	revision     table = 'r' // → a lastEntry
 	openJobs     table = 'o' // job →
 	finalJobs    table = 'f' // revision, job → the time at which it became final
 	retained     table = 'x' // → the first key of finalJobs whose bulky data is still kept
