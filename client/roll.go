@@ -21,7 +21,7 @@ type Roll struct {
 	client   *inner.Client
 	key      ed25519.PrivateKey
 	poll     uint64
-	spec     *api.JobSpec
+	job      *api.Job
 	gateways []string
 	// shuffled returns the public numbers of the first voters, or nothing if they follow the roll.
 	shuffled func() []uint32
@@ -56,7 +56,7 @@ func (n *Network) Roll(ctx context.Context, key ed25519.PrivateKey, poll uint64)
 	shuffled := sync.OnceValue(func() []uint32 {
 		return inner.FirstNumbers(key, nonce, job.Spec().GetListDigest(), int(job.Spec().GetRollSize()))
 	})
-	return &Roll{n.client(), registrar, poll, job.Spec(), gateways, shuffled, inner.GoesByPlace(key, nonce)}, nil
+	return &Roll{n.client(), registrar, poll, job, gateways, shuffled, inner.GoesByPlace(key, nonce)}, nil
 }
 
 // PublicNumber returns what passes, receipts and the log show for one of the caller's voter numbers. In a poll
@@ -86,21 +86,22 @@ func (r *Roll) shuffle(number uint32) uint32 {
 
 // Room is how many voters of weight 1 the poll can take, spares included. Their numbers count from 0.
 func (r *Roll) Room() uint32 {
-	return uint32(min(uint64(r.spec.GetMaxVoters()), r.spec.GetMaxWeight()))
+	return uint32(min(uint64(r.job.Spec().GetMaxVoters()), r.job.Spec().GetMaxWeight()))
 }
 
 // Link needs no network, and gives the same link each time. The second is for when the
 // first one's gateway is down, and is empty if the poll has no other.
 func (r *Roll) Link(number uint32, voter Voter) (link, second string, err error) {
-	groups := r.spec.GroupNames()
+	groups := r.job.Spec().GroupNames()
 	group := slices.Index(groups, voter.Group)
 	switch {
-	case number >= r.spec.GetMaxVoters():
-		return "", "", fmt.Errorf("poll %d has only %d voter numbers", r.poll, r.spec.GetMaxVoters())
+	case number >= r.job.Spec().GetMaxVoters():
+		return "", "", fmt.Errorf("poll %d has only %d voter numbers", r.poll, r.job.Spec().GetMaxVoters())
 	case group < 0 && len(groups) > 0:
 		return "", "", fmt.Errorf("%q is none of the groups %q", voter.Group, groups)
 	}
-	link, second = inner.Links(r.gateways, r.client.DerivePass(r.key, r.poll, r.PublicNumber(number), voter.weight(), uint32(max(group, 0))))
+	holder := inner.Voter{Serial: r.PublicNumber(number), Weight: voter.weight(), Group: uint32(max(group, 0))}
+	link, second = inner.Links(r.gateways, r.client.PassFor(r.key, r.job, holder))
 	return link, second, nil
 }
 

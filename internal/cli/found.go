@@ -44,7 +44,7 @@ as honest as whoever runs it. That suits trials, and networks of one organisatio
 	alone.Flags().StringArrayVar(&shards, "shard", nil, "the `ADDRESS,...` of each replica's box in a shard that runs apart; with any, no box is inside the replicas")
 	planningCommand(alone, func(w io.Writer, folder string, g *genesis.Genesis, replicas []string) error {
 		// Whoever holds every key can fork the ledger anyway.
-		if g.Edition >= genesis.BoxEdition && !alone.Flags().Changed(wideFlag) {
+		if !alone.Flags().Changed(wideFlag) {
 			g.AllowWidePolls = true
 		}
 		return foundAlone(w, folder, g, replicas, shards)

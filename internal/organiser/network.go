@@ -28,14 +28,13 @@ type Network struct {
 	ID   string `json:"id"`
 	// Toy networks are for tests. Anyone can read their ballots.
 	Toy         bool   `json:"toy"`
-	Edition     uint32 `json:"edition"`
 	RetentionMs int64  `json:"retention_ms"`
 	Account     string `json:"account,omitempty"`
 }
 
 func describe(g *client.Genesis) *Network {
 	id := g.ID()
-	return &Network{Name: g.Name, ID: hex.EncodeToString(id[:]), Toy: g.Profile == "toy", Edition: g.Edition, RetentionMs: g.RetentionMs}
+	return &Network{Name: g.Name, ID: hex.EncodeToString(id[:]), Toy: g.Profile == "toy", RetentionMs: g.RetentionMs}
 }
 
 // LookUp says which network is at an address, so that a person can compare its id with one that they trust.

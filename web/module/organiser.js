@@ -17,8 +17,6 @@ const minuteMs = 60_000;
 const dayMs = 24 * 60 * minuteMs;
 const mostVoters = 2 ** 20;
 const leastHolders = 5;
-/** From this edition of the rules, a new poll is of version 3. */
-const boxEdition = 3;
 
 const between = (least, value, most) => Math.min(Math.max(least, value), most);
 
@@ -119,7 +117,7 @@ class Organiser {
     if (votesMayShow !== true) checkWeights(spec, voters);
     // The ledger would take such a poll, and keep the charge.
     if (Number(spec.minBallots) > Number(spec.maxVoters)) throw new RangeError(`the poll could only fail: it needs ${spec.minBallots} ballots (minBallots), and has room for ${spec.maxVoters} voters`);
-    return { ...(this.#network.evidence.genesis.edition >= boxEdition ? asVersion3(spec) : spec), questions: plan.questions.map(withApiKind), registrar: this.#key };
+    return { ...asVersion3(spec), questions: plan.questions.map(withApiKind), registrar: this.#key };
   }
 
   async #request(call, id) {

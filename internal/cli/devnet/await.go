@@ -9,7 +9,6 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/boxclient"
 	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
 	"github.com/quorumglass/quorumglass/internal/net/transport"
-	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 )
 
 const (
@@ -38,9 +37,6 @@ func (n *Network) AwaitLedger(ctx context.Context, operators int) error {
 }
 
 func (n *Network) awaitBoxes(ctx context.Context) error {
-	if n.Genesis.Edition < genesis.BoxEdition {
-		return nil
-	}
 	boxes := boxclient.New(n.Genesis, transport.Dialer{}, func(i int) string { return "https://" + n.Ledgers[i].Address })
 	defer boxes.Close()
 	return n.await(ctx, func(ctx context.Context) error {

@@ -10,13 +10,10 @@ import (
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 )
 
-// boxes asks every box of every shard. There are none before edition 3.
+// boxes asks every box of every shard.
 func (e examination) boxes(ctx context.Context) []Finding {
 	reading, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	if status, _ := e.ledger.Status(reading); max(status.GetEdition(), e.Genesis.Edition) < genesis.BoxEdition {
-		return nil
-	}
 	settings, err := e.settings(reading)
 	if err != nil {
 		return []Finding{ill("boxes", "try again when the replicas are well", "cannot read the network's settings: %v", err)}

@@ -9,20 +9,13 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/quorumglass/quorumglass/internal/node/box"
 	"github.com/quorumglass/quorumglass/internal/node/ledger"
-	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
-	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
-const (
-	identityFile = "identity.key"
-	// lookEvery is how often an idle box looks at its replica's edition.
-	lookEvery = time.Second
-)
+const identityFile = "identity.key"
 
 // BoxDir returns the default folder of the box inside a replica. It is beside the
 // replica's data folder, which keepers may delete or replace at any time.
@@ -34,7 +27,7 @@ func BoxDir(dataDir string) string {
 }
 
 // Run is [ledger.Run] with a box inside, under the replica's key and at its port. The box needs only its Dir: it is
-// given all that the two share. It does nothing before edition 3, and no fault of its own stops the replica.
+// given all that the two share. No fault of its own stops the replica.
 func Run(ctx context.Context, replica ledger.Config, inner box.Config) error {
 	b, err := newInnerBox(replica, inner)
 	if err != nil {
@@ -47,17 +40,7 @@ func Run(ctx context.Context, replica ledger.Config, inner box.Config) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	replica.Box = b
-	replica.Edition = func(inForce func() uint32) {
-		running.Go(func() {
-			// A replica with a blank disk learns the edition late, and its box must not wait for that.
-			for !b.HasFolder() && max(replica.Genesis.Edition, inForce()) < genesis.BoxEdition {
-				if sleep.For(ctx, lookEvery) != nil {
-					return
-				}
-			}
-			_ = b.Run(ctx) // it has logged its error, and goes on saying it to every caller
-		})
-	}
+	running.Go(func() { _ = b.Run(ctx) }) // it logs its error, and goes on saying it to every caller
 	return ledger.Run(ctx, replica)
 }
 

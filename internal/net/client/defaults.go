@@ -8,7 +8,6 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/disclosure"
-	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
@@ -22,7 +21,7 @@ import (
 //   - The key window is a minute.
 //   - The decryption window is half the time until the close, from 10 minutes to 12 hours.
 //
-// Neither window is below the network's least. From edition 3 the spec is of version 3:
+// Neither window is below the network's least. The spec is of version 3:
 // its Groups become its one breakdown, and CellMinimum is 5, or GroupMinimum if that is less.
 func WithDefaults(g *Genesis, spec *api.JobSpec) *api.JobSpec {
 	filled := new(api.JobSpec)
@@ -45,20 +44,9 @@ func WithDefaults(g *Genesis, spec *api.JobSpec) *api.JobSpec {
 	decrypting := min(max(time.Until(time.UnixMilli(filled.ClosesMs))/2, 10*time.Minute), 12*time.Hour).Round(time.Minute)
 	filled.DecryptWindowMs = cmp.Or(filled.DecryptWindowMs, max(decrypting.Milliseconds(), g.MinWindowMs))
 	filled.KeygenWindowMs = cmp.Or(filled.KeygenWindowMs, max(time.Minute.Milliseconds(), g.MinWindowMs))
-	if filled.Version = cmp.Or(filled.Version, versionOn(g)); filled.Version != 0 {
-		fillBreakdowns(filled)
-	} else {
-		filled.VotesMayShow = false // which earlier editions refuse
-	}
+	filled.Version = cmp.Or(filled.Version, records.Version)
+	fillBreakdowns(filled)
 	return filled
-}
-
-// versionOn returns the version that a new poll's spec has on a network. Before edition 3 it has none.
-func versionOn(g *Genesis) uint32 {
-	if g.Edition < genesis.BoxEdition {
-		return 0
-	}
-	return records.Version
 }
 
 // fillBreakdowns makes a spec's groups its one breakdown, so that a pass's group is its cell.

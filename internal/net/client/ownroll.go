@@ -99,9 +99,6 @@ func (c *Client) grow(ctx context.Context, registrar ed25519.PrivateKey, job *ap
 
 // ofVersion3 returns a poll's record if it has a roll on the ledger, and otherwise nil.
 func (c *Client) ofVersion3(ctx context.Context, id uint64) (*api.Job, error) {
-	if versionOn(c.genesis) == 0 {
-		return nil, nil
-	}
 	job, err := c.AnyRecord(ctx, id)
 	if job.Spec().GetVersion() == 0 {
 		return nil, err

@@ -5,6 +5,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
 // A Pass is a voter's credential together with its secret: whoever holds it can
@@ -46,10 +47,5 @@ func (c *Client) Issue(registrar ed25519.PrivateKey, id uint64, serial uint32, w
 
 // IssueInGroup is [Client.Issue] for a poll with groups.
 func (c *Client) IssueInGroup(registrar ed25519.PrivateKey, id uint64, serial uint32, weight uint64, group uint32) Pass {
-	return ballot.IssuePass(registrar, c.network.ID, Voter{Serial: serial, Group: group, Weight: weight}.terms(id, versionOn(c.genesis)))
-}
-
-// DerivePass is [Client.IssueInGroup], but gives the same pass each time.
-func (c *Client) DerivePass(registrar ed25519.PrivateKey, id uint64, serial uint32, weight uint64, group uint32) Pass {
-	return ballot.DerivePass(registrar, c.network.ID, Voter{Serial: serial, Group: group, Weight: weight}.terms(id, versionOn(c.genesis)))
+	return ballot.IssuePass(registrar, c.network.ID, Voter{Serial: serial, Group: group, Weight: weight}.terms(id, records.Version))
 }

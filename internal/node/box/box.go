@@ -113,9 +113,6 @@ func (b *Box) Run(ctx context.Context) error {
 	return nil
 }
 
-// HasFolder reports whether the box has run before, on this disk.
-func (b *Box) HasFolder() bool { return store.IsStamped(b.cfg.Disk, b.cfg.Dir) }
-
 // Serve is [Box.Run] for a box that has a port of its own. It closes the listener.
 func (b *Box) Serve(ctx context.Context, listener net.Listener) error {
 	defer listener.Close()

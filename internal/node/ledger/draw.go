@@ -98,7 +98,7 @@ func (d *drawer) step(ctx context.Context) (again <-chan struct{}) {
 	for _, replica := range liars {
 		d.refuseFrom(replica, faultyPart, errFalsePart)
 	}
-	if d.leads() {
+	if d.leads() && d.awaited() == nil {
 		d.proposeDraws(ctx, waiting)
 	}
 	if !worked {

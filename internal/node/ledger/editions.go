@@ -66,18 +66,23 @@ func (u *upgrader) run(ctx context.Context) {
 			inForce = now
 			u.log.Info("following an edition of the rules", "edition", inForce, "latest", rules.LatestEdition)
 		}
-		// Only a replica that is sound again after its upgrade speaks for it.
-		// No node can yet carry a running network into edition 3.
-		if inForce >= rules.LatestEdition || inForce+1 == rules.ThirdEdition || u.ready() != nil {
+		if inForce >= rules.LatestEdition || !u.sound() {
 			return
 		}
-		command := u.report(inForce + 1)
-		if command != nil && u.leads() {
-			ctx, cancel := context.WithTimeout(ctx, barrierTimeout)
-			defer cancel()
-			u.propose(ctx, &rulespb.Command{Kind: &rulespb.Command_Edition{Edition: command}}) // or at the next telling
+		// Edition 3 may follow either of those before it, and a leader of version 2 would never propose it.
+		command := u.report(max(inForce+1, rules.ThirdEdition))
+		if command != nil && (u.leads() || command.Number == rules.ThirdEdition) {
+			u.proposeAwaited(ctx, &rulespb.Command{Kind: &rulespb.Command_Edition{Edition: command}}) // or at the next telling
 		}
 	})
+}
+
+// sound reports whether the replica has recovered from its upgrade, and so may speak for it.
+func (u *upgrader) sound() bool {
+	if u.state.Summary().Edition < rules.ThirdEdition { // it is quiet, so it will not be ready
+		return u.replica.Status().Open && u.astray() == nil
+	}
+	return u.ready() == nil
 }
 
 // report tells the peers that this replica can run an edition, and returns the
@@ -88,7 +93,7 @@ func (u *upgrader) report(number uint32) *rulespb.Edition {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	u.reports.Hear(now, status.Self, number, nil)
-	if u.whyNotServing() == nil && u.reports.MaySign(now, number, func(replica int) bool { return status.Members[replica].Barred }, others) {
+	if u.reports.MaySign(now, number, func(replica int) bool { return status.Members[replica].Barred }, others) {
 		report.Attestations = []*rulespb.Attestation{u.attest(u.checker.EditionStatement(number))}
 		u.reports.Hear(now, status.Self, number, report.Attestations[0])
 	} else {

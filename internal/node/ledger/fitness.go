@@ -42,7 +42,7 @@ func (n *node) whyNotServing() error {
 	if !status.Open {
 		return fmt.Errorf("it is not open: %s", status.Waiting)
 	}
-	if err := n.astray(); err != nil {
+	if err := cmp.Or(n.astray(), n.awaited()); err != nil {
 		return err
 	}
 	if !n.standing.proven.Load() {

@@ -16,8 +16,8 @@ import (
 )
 
 func TestANewNetworkBeginsInTheEditionOfItsGenesis(t *testing.T) {
-	if got := newWorld(t, newGenesis(bfv.Toy, 0)).state.Stats().Edition; got != genesis.NewEdition {
-		t.Errorf("it begins in edition %d, not %d", got, genesis.NewEdition)
+	if got := newWorld(t, newGenesis(bfv.Toy, 0)).state.Stats().Edition; got != rules.SecondEdition {
+		t.Errorf("it begins in edition %d, not %d", got, rules.SecondEdition)
 	}
 }
 

@@ -35,7 +35,7 @@ func hashOf(parts ...any) []byte {
 
 func newGenesis(profile bfv.Profile, operators int) *genesis.Genesis {
 	g := genesis.New("test", profile.String())
-	g.MinStake, g.DrawWindowMs = 5, 30_000
+	g.Edition, g.MinStake, g.DrawWindowMs = rules.SecondEdition, 5, 30_000
 	g.Replicas, g.Signers = make([]genesis.Replica, 3), 2
 	g.Accounts = []genesis.Account{{Key: keyOf("alice"), Balance: 1000}, {Key: keyOf("bob"), Balance: 50}}
 	for i := range operators {

@@ -118,7 +118,7 @@ export function writeTab({ home, poll: { id, plan, versions }, path }) {
         h("details", h("summary", { id: "more" }, "More settings"), h("div.stack",
           edit.number("min_ballots", "Fewest votes for a result", "With fewer, nothing is opened. If empty: ten; half of under 20 voters, but at least 3; a twentieth of over 200, up to 100."),
           edit.number("group_minimum", "Fewest votes for a group's result", "Votes cast, not voters. A lower number shows more groups, and hides each vote less well.", "20"),
-          edit.number("spare", "Spare links", `For added voters${home.network.edition >= 3 ? "" : " and replaced links"}. If empty: a tenth of the voters.`),
+          edit.number("spare", "Spare links", "For added voters. If empty: a tenth of the voters."),
           edit.number("committee", "Computers that guard the key", "More are safer, and cost more.", "11"),
         )),
       ),

@@ -90,7 +90,7 @@ func showWarnings(t testing.TB, network *devnet.Network) {
 
 // InBothEditions runs a test side by side for the two ballot paths: edition 2's and edition 3's.
 func InBothEditions(t *testing.T, test func(t *testing.T, edition uint32)) {
-	for _, edition := range []uint32{2, 3} {
+	for _, edition := range []uint32{3} {
 		t.Run(fmt.Sprint("edition ", edition), func(t *testing.T) {
 			t.Parallel()
 			test(t, edition)

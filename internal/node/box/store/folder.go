@@ -33,12 +33,6 @@ func withChecksum(line string) string {
 	return fmt.Sprintf("%s\n%08x\n", line, checksum([]byte(line)))
 }
 
-// IsStamped reports whether some box has used a folder.
-func IsStamped(disk vfs.FS, dir string) bool {
-	_, err := disk.Stat(disk.PathJoin(dir, stampFile))
-	return err == nil
-}
-
 // claim locks a folder, and stamps it or checks its stamp.
 func claim(disk vfs.FS, dir string, stamp Stamp) (io.Closer, error) {
 	if err := makeDir(disk, dir); err != nil {

@@ -8,11 +8,14 @@
 // They wait for the network's gateways and for its operators in the same way. Operators
 // are strangers, so a few must not hold up every upgrade. But no edition begins that half
 // their stake cannot run, since most polls would then fail.
+//
+// Edition 3 waits only for Q replicas, since they serve nobody until it begins.
 package edition
 
 import (
 	"time"
 
+	"github.com/quorumglass/quorumglass/internal/protocol/rules"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
 )
 
@@ -75,6 +78,9 @@ func (r *Reports) MaySign(now time.Time, number uint32, barred func(replica int)
 	if able < r.signers {
 		r.quorumSince = time.Time{}
 		return false
+	}
+	if number == rules.ThirdEdition {
+		return true
 	}
 	if r.quorumSince.IsZero() {
 		r.quorumSince = now

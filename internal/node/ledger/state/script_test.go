@@ -15,6 +15,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/protocol/beacon/beacontest"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
 )
 
@@ -54,7 +55,7 @@ type script struct {
 
 func newScript(t testing.TB, amendments ...func(*genesis.Genesis)) *script {
 	s := &script{t: t, genesis: genesis.New("test", "toy"), now: time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC), forged: map[uint64]bool{}}
-	s.genesis.Signers = 4
+	s.genesis.Edition, s.genesis.Signers = rules.SecondEdition, 4
 	for _, name := range replicaNames {
 		s.genesis.Replicas = append(s.genesis.Replicas, genesis.Replica{Key: publicOf(name), Keeper: publicOf("keeper of " + name)})
 	}

@@ -64,7 +64,7 @@ func (s *Seat) whileVotingV2() Kind {
 		return VerifyAnchor
 	case secrets.EpochOver && !anchored:
 		return Anchor
-	case !s.nearClose():
+	case s.proved.Boxed() || !s.nearClose():
 		return 0
 	case anchored:
 		return s.once(Prepare)

@@ -107,7 +107,7 @@ func (n *Node) acceptProposal(member int, p *peerpb.Proposal) {
 		l.proposers[member][p.GetBoot()] = from
 	}
 	from.finishBelow(p.GetOldest())
-	if p.GetId() < from.oldest || from.taken[p.GetId()] {
+	if p.GetId() < from.oldest || from.taken[p.GetId()] || !n.mayStamp(p.GetCommand()) {
 		return
 	}
 	if l.enqueue(record{kind: kindCommand, origin: p.GetBoot(), id: p.GetId(), sender: byte(member), command: p.GetCommand()}) {
@@ -117,6 +117,8 @@ func (n *Node) acceptProposal(member int, p *peerpb.Proposal) {
 		}
 	}
 }
+
+func (n *Node) mayStamp(command []byte) bool { return n.cfg.MayStamp == nil || n.cfg.MayStamp(command) }
 
 // acceptMarker notes a gated peer's marker. answerMarker follows when it commits.
 func (n *Node) acceptMarker(from int, id uint64) {
@@ -191,7 +193,7 @@ func (n *Node) appendQueued() {
 		return // nothing could be cosigned, so this is an outage, and time stands still
 	}
 	n.appendSavepoint()
-	if n.tickIsDue() {
+	if n.tickIsDue() && n.mayStamp(nil) {
 		l.queue = append(l.queue, record{kind: kindTick})
 		l.lastTick, l.nextTick = n.now.Mono, n.now.Mono+tickEvery
 	}

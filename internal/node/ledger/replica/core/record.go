@@ -46,3 +46,11 @@ func decodeRecord(data []byte) (r record, ok bool) {
 		command: data[recordHeader:],
 	}, true
 }
+
+// CommandOf returns the command in the data of a log entry, or nil if it has none.
+func CommandOf(data []byte) []byte {
+	if r, _ := decodeRecord(data); r.kind == kindCommand {
+		return r.command
+	}
+	return nil
+}

@@ -22,9 +22,15 @@ const (
 	prefixEnd      = 0xff // the application's keys lie before this
 )
 
-// formatVersion is the first byte of the stamp and of a snapshot. It covers all
-// that is in the data folder: the log, the blobs and the application's keys.
-const formatVersion = 2
+const (
+	// formatVersion is the first byte of the stamp. It covers all that is in the
+	// data folder: the log, the blobs and the application's keys.
+	formatVersion = 3
+	// A folder of oldFormat stays so, and open to version 2, until it takes a snapshot or a command that raises it.
+	oldFormat = 2
+	// snapshotVersion is the first byte of a snapshot. Those that version 2 signed are still good.
+	snapshotVersion = 2
+)
 
 var (
 	stampKey     = []byte{Local, 's'}

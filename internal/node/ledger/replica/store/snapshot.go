@@ -44,7 +44,7 @@ func (s *Store) Cut(history, head []byte) *Cut {
 // Write gives the same bytes on every replica whose state is the same.
 func (c *Cut) Write(ctx context.Context, w io.Writer) error {
 	buffered := bufio.NewWriterSize(w, snapshotBuffer)
-	buffered.WriteByte(formatVersion) // errors stick
+	buffered.WriteByte(snapshotVersion) // errors stick
 	WriteField(buffered, c.head)
 	for valid := c.iter.First(); valid; {
 		key := c.iter.Key()
@@ -66,8 +66,8 @@ func (c *Cut) Close() { c.iter.Close() }
 
 // ReadHead returns the head of a state's history, and leaves r at its first key.
 func ReadHead(r *bufio.Reader) ([]byte, error) {
-	if version, err := r.ReadByte(); err != nil || version != formatVersion {
-		return nil, fmt.Errorf("%w: it is not of format %d", errSnapshot, formatVersion)
+	if version, err := r.ReadByte(); err != nil || version != snapshotVersion {
+		return nil, fmt.Errorf("%w: it is not of format %d", errSnapshot, snapshotVersion)
 	}
 	return ReadField(r, nil, maxFieldSize)
 }

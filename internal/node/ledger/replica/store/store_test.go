@@ -223,7 +223,7 @@ func TestALaterFormatIsRefused(t *testing.T) {
 	fill(s, "a", core.Position{Term: 1, Index: 5})
 	snapshot := snapshotOf(t, s)
 	snapshot[0]++
-	if _, err := prepare(s, snapshot); !errors.Is(err, errSnapshot) || snapshot[0] != formatVersion+1 {
+	if _, err := prepare(s, snapshot); !errors.Is(err, errSnapshot) || snapshot[0] != snapshotVersion+1 {
 		t.Errorf("a snapshot of format %d: %v", snapshot[0], err)
 	}
 	if err := errors.Join(s.db.Set(stampKey, []byte{formatVersion + 1, 0}, pebble.Sync), s.Close()); err != nil {
