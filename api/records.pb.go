@@ -744,8 +744,9 @@ type JobSpec struct {
 	WeightDecimals uint32 `protobuf:"varint,115,opt,name=weight_decimals,json=weightDecimals,proto3" json:"weight_decimals,omitempty"`
 	// The organiser knows that the weights may show how people voted.
 	VotesMayShow bool `protobuf:"varint,116,opt,name=votes_may_show,json=votesMayShow,proto3" json:"votes_may_show,omitempty"`
-	// The hash of a Details, which is attached to the request.
+	// The hash and size of a Details, which is attached to the request, and kept for the retention.
 	DetailsHash   []byte `protobuf:"bytes,117,opt,name=details_hash,json=detailsHash,proto3" json:"details_hash,omitempty"`
+	DetailsSize   uint32 `protobuf:"varint,118,opt,name=details_size,json=detailsSize,proto3" json:"details_size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1072,6 +1073,13 @@ func (x *JobSpec) GetDetailsHash() []byte {
 		return x.DetailsHash
 	}
 	return nil
+}
+
+func (x *JobSpec) GetDetailsSize() uint32 {
+	if x != nil {
+		return x.DetailsSize
+	}
+	return 0
 }
 
 // Question is a question as people see it. docs/cryptography.md says what
@@ -2741,11 +2749,11 @@ type Closed struct {
 	TimeMs      int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	Turnout     *Turnout               `protobuf:"bytes,2,opt,name=turnout,proto3" json:"turnout,omitempty"`
 	TotalDigest []byte                 `protobuf:"bytes,3,opt,name=total_digest,json=totalDigest,proto3" json:"total_digest,omitempty"`
-	// The short half of the total, which with t shares gives the counts.
+	// The short half of the total, which with t shares gives the counts. A wide job has none.
 	TotalC0 []byte `protobuf:"bytes,4,opt,name=total_c0,json=totalC0,proto3" json:"total_c0,omitempty"`
 	// The groups whose counts are not decrypted, by rising index.
 	Withheld []uint32 `protobuf:"varint,5,rep,packed,name=withheld,proto3" json:"withheld,omitempty"`
-	// Set if the total has several sums. It is then this blob, which is kept for good.
+	// Set if the total has several sums, or the job is wide. It is then this blob, which is kept for good.
 	TotalHash []byte `protobuf:"bytes,100,opt,name=total_hash,json=totalHash,proto3" json:"total_hash,omitempty"`
 	// From version 3: with this and the seal, total_c0 gives total_digest.
 	TotalC1Digest []byte `protobuf:"bytes,101,opt,name=total_c1_digest,json=totalC1Digest,proto3" json:"total_c1_digest,omitempty"`
@@ -3020,6 +3028,8 @@ func (x *Freed) GetAnchorsInAll() uint32 {
 	return 0
 }
 
+// In a wide job, which can decrypt over 2,048 slots, a Share has no value. That is
+// at the start of its proof's blob, which is then kept for good.
 type Share struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Member    uint32                 `protobuf:"varint,1,opt,name=member,proto3" json:"member,omitempty"`
@@ -3027,9 +3037,7 @@ type Share struct {
 	ProofHash []byte                 `protobuf:"bytes,3,opt,name=proof_hash,json=proofHash,proto3" json:"proof_hash,omitempty"`
 	TimeMs    int64                  `protobuf:"varint,4,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	// The anchor that the proof rests on, if any. Both must then be checked.
-	AnchorHash []byte `protobuf:"bytes,5,opt,name=anchor_hash,json=anchorHash,proto3" json:"anchor_hash,omitempty"`
-	// In a job that can decrypt over 2,048 slots, the value is this blob instead, kept for good.
-	ValueHash     []byte `protobuf:"bytes,100,opt,name=value_hash,json=valueHash,proto3" json:"value_hash,omitempty"`
+	AnchorHash    []byte `protobuf:"bytes,5,opt,name=anchor_hash,json=anchorHash,proto3" json:"anchor_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3099,13 +3107,6 @@ func (x *Share) GetAnchorHash() []byte {
 	return nil
 }
 
-func (x *Share) GetValueHash() []byte {
-	if x != nil {
-		return x.ValueHash
-	}
-	return nil
-}
-
 type Final struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	TimeMs int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
@@ -3113,7 +3114,7 @@ type Final struct {
 	Failure Failure `protobuf:"varint,2,opt,name=failure,proto3,enum=quorumglass.v1.Failure" json:"failure,omitempty"`
 	// The members that did not answer in the stage that failed.
 	Absent []uint32 `protobuf:"varint,3,rep,packed,name=absent,proto3" json:"absent,omitempty"`
-	// The result, counter by counter, and the shares that give it.
+	// The result, counter by counter, and the shares that give it. A wide job has no counts: readers tally.
 	Counts []uint64 `protobuf:"varint,4,rep,packed,name=counts,proto3" json:"counts,omitempty"`
 	Shares []*Share `protobuf:"bytes,5,rep,name=shares,proto3" json:"shares,omitempty"`
 	// Empty if the ledger itself published at the deadline.
@@ -5482,7 +5483,7 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\aGateway\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x18\n" +
-	"\aaddress\x18\x03 \x01(\tR\aaddress\"\x87\v\n" +
+	"\aaddress\x18\x03 \x01(\tR\aaddress\"\xaa\v\n" +
 	"\aJobSpec\x12\x14\n" +
 	"\x05title\x18\x01 \x01(\tR\x05title\x126\n" +
 	"\tquestions\x18\x02 \x03(\v2\x18.quorumglass.v1.QuestionR\tquestions\x12\x1c\n" +
@@ -5536,7 +5537,8 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\vties_by_lot\x18r \x01(\bR\ttiesByLot\x12'\n" +
 	"\x0fweight_decimals\x18s \x01(\rR\x0eweightDecimals\x12$\n" +
 	"\x0evotes_may_show\x18t \x01(\bR\fvotesMayShow\x12!\n" +
-	"\fdetails_hash\x18u \x01(\fR\vdetailsHash\"\xd7\a\n" +
+	"\fdetails_hash\x18u \x01(\fR\vdetailsHash\x12!\n" +
+	"\fdetails_size\x18v \x01(\rR\vdetailsSize\"\xd7\a\n" +
 	"\bQuestion\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12\x18\n" +
 	"\aoptions\x18\x02 \x03(\tR\aoptions\x12\x10\n" +
@@ -5740,7 +5742,7 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\x0eanchors_in_all\x18\x05 \x01(\rR\fanchorsInAll\x1a0\n" +
 	"\bAnchored\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x12\n" +
-	"\x04hash\x18\x02 \x01(\fR\x04hash\"\xad\x01\n" +
+	"\x04hash\x18\x02 \x01(\fR\x04hash\"\x8e\x01\n" +
 	"\x05Share\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1d\n" +
@@ -5748,9 +5750,7 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"proof_hash\x18\x03 \x01(\fR\tproofHash\x12\x17\n" +
 	"\atime_ms\x18\x04 \x01(\x03R\x06timeMs\x12\x1f\n" +
 	"\vanchor_hash\x18\x05 \x01(\fR\n" +
-	"anchorHash\x12\x1d\n" +
-	"\n" +
-	"value_hash\x18d \x01(\fR\tvalueHash\"\xd4\x02\n" +
+	"anchorHash\"\xd4\x02\n" +
 	"\x05Final\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x121\n" +
 	"\afailure\x18\x02 \x01(\x0e2\x17.quorumglass.v1.FailureR\afailure\x12\x16\n" +

@@ -28,9 +28,11 @@ type SignedWrite struct {
 	// A Write in its one encoding, which docs/formats.md describes.
 	Write []byte `protobuf:"bytes,2,opt,name=write,proto3" json:"write,omitempty"`
 	// Ed25519 over "quorumglass write v1\n" followed by the encoded Write.
-	Signature     []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Signature []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	// Only in a client's saved copy of a request: its details, which it sends as the attachment.
+	SavedAttachment []byte `protobuf:"bytes,100,opt,name=saved_attachment,json=savedAttachment,proto3" json:"saved_attachment,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SignedWrite) Reset() {
@@ -80,6 +82,13 @@ func (x *SignedWrite) GetWrite() []byte {
 func (x *SignedWrite) GetSignature() []byte {
 	if x != nil {
 		return x.Signature
+	}
+	return nil
+}
+
+func (x *SignedWrite) GetSavedAttachment() []byte {
+	if x != nil {
+		return x.SavedAttachment
 	}
 	return nil
 }
@@ -1437,9 +1446,7 @@ type GiveShare struct {
 	Value     []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
 	ProofHash []byte                 `protobuf:"bytes,3,opt,name=proof_hash,json=proofHash,proto3" json:"proof_hash,omitempty"`
 	// The member's anchor, if the proof rests on it.
-	AnchorHash []byte `protobuf:"bytes,4,opt,name=anchor_hash,json=anchorHash,proto3" json:"anchor_hash,omitempty"`
-	// As in Share.
-	ValueHash     []byte `protobuf:"bytes,100,opt,name=value_hash,json=valueHash,proto3" json:"value_hash,omitempty"`
+	AnchorHash    []byte `protobuf:"bytes,4,opt,name=anchor_hash,json=anchorHash,proto3" json:"anchor_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1498,13 +1505,6 @@ func (x *GiveShare) GetProofHash() []byte {
 func (x *GiveShare) GetAnchorHash() []byte {
 	if x != nil {
 		return x.AnchorHash
-	}
-	return nil
-}
-
-func (x *GiveShare) GetValueHash() []byte {
-	if x != nil {
-		return x.ValueHash
 	}
 	return nil
 }
@@ -1732,11 +1732,12 @@ var File_quorumglass_v1_writes_proto protoreflect.FileDescriptor
 
 const file_quorumglass_v1_writes_proto_rawDesc = "" +
 	"\n" +
-	"\x1bquorumglass/v1/writes.proto\x12\x0equorumglass.v1\x1a\x1cquorumglass/v1/records.proto\x1a\x1aquorumglass/v1/rolls.proto\"Y\n" +
+	"\x1bquorumglass/v1/writes.proto\x12\x0equorumglass.v1\x1a\x1cquorumglass/v1/records.proto\x1a\x1aquorumglass/v1/rolls.proto\"\x84\x01\n" +
 	"\vSignedWrite\x12\x16\n" +
 	"\x06signer\x18\x01 \x01(\fR\x06signer\x12\x14\n" +
 	"\x05write\x18\x02 \x01(\fR\x05write\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xa2\v\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\x12)\n" +
+	"\x10saved_attachment\x18d \x01(\fR\x0fsavedAttachment\"\xa2\v\n" +
 	"\x05Write\x12\x18\n" +
 	"\anetwork\x18\x01 \x01(\fR\anetwork\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\fR\x05nonce\x12\x1d\n" +
@@ -1824,16 +1825,14 @@ const file_quorumglass_v1_writes_proto_rawDesc = "" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\"\x1e\n" +
 	"\n" +
 	"ReportLoss\x12\x10\n" +
-	"\x03job\x18\x01 \x01(\x04R\x03job\"\x92\x01\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\"s\n" +
 	"\tGiveShare\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1d\n" +
 	"\n" +
 	"proof_hash\x18\x03 \x01(\fR\tproofHash\x12\x1f\n" +
 	"\vanchor_hash\x18\x04 \x01(\fR\n" +
-	"anchorHash\x12\x1d\n" +
-	"\n" +
-	"value_hash\x18d \x01(\fR\tvalueHash\"3\n" +
+	"anchorHash\"3\n" +
 	"\aPublish\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x16\n" +
 	"\x06counts\x18\x02 \x03(\x04R\x06counts\"2\n" +

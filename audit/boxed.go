@@ -54,7 +54,7 @@ func timelineOf(job *api.Job) (t timeline) {
 func (e *examination) checkBoxedRules(c *check) {
 	final, sealed, closed := e.record.GetFinal(), e.record.GetSealed(), e.record.GetClosed()
 	if params, err := records.ParamsOf(e.network.Profile, e.record.GetId(), e.record.Spec()); err == nil {
-		if err := rules.CheckReserved(e.record.Spec(), params); err != nil {
+		if err := rules.CheckReserved(params); err != nil {
 			c.find(BrokenRule, "the request: %v", err)
 		}
 	}
@@ -62,8 +62,8 @@ func (e *examination) checkBoxedRules(c *check) {
 		c.find(BrokenRule, "the record counts batches, and a poll of version 3 has none")
 	}
 	for _, share := range final.GetShares() {
-		if len(share.GetAnchorHash())+len(share.GetValueHash()) > 0 {
-			c.find(BrokenRule, "member %d's share names an anchor or a blob", share.GetMember())
+		if len(share.GetAnchorHash()) > 0 {
+			c.find(BrokenRule, "member %d's share names an anchor", share.GetMember())
 		}
 	}
 	if sealed == nil && proto.Size(final.GetTurnout()) > 0 {

@@ -191,8 +191,25 @@ func (e *examination) checkResult(c *check) {
 	if !e.bound(c) {
 		return
 	}
-	if err := evidence.CheckCounts(e.job.Crypto.Params(), e.record); err != nil {
+	total, blobs, ok := e.wideParts(c)
+	if !ok {
+		return
+	}
+	if _, err := evidence.Open(e.job.Crypto.Params(), e.record, total, blobs); err != nil {
 		c.find(WrongResult, "%v", err)
 	}
 	c.show("the shares give the published counts")
+}
+
+// wideParts returns the total and the shares' blobs of a wide poll, whose record is not enough for a tally.
+func (e *examination) wideParts(c *check) (total []byte, blobs [][]byte, ok bool) {
+	if !records.Wide(e.job.Crypto.Params()) {
+		return nil, nil, true
+	}
+	total, ok = e.total(c)
+	for _, share := range e.record.GetFinal().GetShares() {
+		blob, found := e.blob(c, shareProofFile(share.GetMember()), share.GetProofHash(), WrongShare)
+		blobs, ok = append(blobs, blob), ok && found
+	}
+	return total, blobs, ok
 }

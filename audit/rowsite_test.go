@@ -172,7 +172,7 @@ func (p *rowPoll) signFalseSum() {
 		must(0, adder.Add(row, must(p.Crypto().Verify(p.first(client.Voter{}, 2))).Ciphertext))
 	}
 	total := must(adder.Total(nil))
-	summed := summing.Summed(job, total)
+	summed := summing.Summed(p.Crypto().Job.Params(), job, total)
 	for i, box := range s.Boxes {
 		key := must(box.Identity())
 		ledger := ledgerclient.New(s.Genesis, ledgerclient.Options{Dialer: transport.Dialer{Identity: key, Network: s.Net.NewHost().Dial}})

@@ -79,7 +79,8 @@ func (c *Client) ReadWrite(data []byte) (w *api.Write, signer ed25519.PublicKey,
 // An openWrite is a signed write, and what it says.
 type openWrite struct {
 	*api.Write
-	signed *api.SignedWrite
+	signed     *api.SignedWrite
+	attachment []byte
 }
 
 func (c *Client) openWrite(data []byte) (openWrite, error) {
@@ -88,7 +89,9 @@ func (c *Client) openWrite(data []byte) (openWrite, error) {
 		return openWrite{}, api.Refuse(api.Reason_REASON_MALFORMED, "this is not a signed write")
 	}
 	w, err := records.OpenWrite(signed, c.network.ID)
-	return openWrite{w, signed}, err
+	attachment := signed.SavedAttachment
+	signed.SavedAttachment = nil
+	return openWrite{w, signed, attachment}, err
 }
 
 // A settlement is what one gateway has shown of a write.
@@ -151,7 +154,7 @@ func (c *Client) submit(ctx context.Context, key ed25519.PrivateKey, w *api.Writ
 }
 
 func (c *Client) settleAt(ctx context.Context, g *gateway, w openWrite) (settlement, error) {
-	response, err := g.ledger.Submit(ctx, &api.SubmitRequest{Write: w.signed})
+	response, err := g.ledger.Submit(ctx, &api.SubmitRequest{Write: w.signed, Attachment: w.attachment})
 	if records.IsFinalRefusal(c.network.ID, c.genesis.Roster(), w.signed, err) {
 		return settlement{refusal: err}, nil
 	}

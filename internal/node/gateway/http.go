@@ -13,6 +13,7 @@ import (
 	"github.com/quorumglass/quorumglass/api/apiconnect"
 	"github.com/quorumglass/quorumglass/internal/net/limit"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/web"
 )
 
@@ -20,7 +21,7 @@ const (
 	// maxQuestion bounds a request that is not a write or a ballot.
 	maxQuestion = 64 << 10
 	// maxWrite is ample for what the public writes. Operators send dealings to the replicas.
-	maxWrite = 256 << 10
+	maxWrite = 256<<10 + records.MaxDetails
 )
 
 // handler returns all that the gateway serves. Streams end when serving does.

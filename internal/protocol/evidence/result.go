@@ -44,6 +44,7 @@ type footing struct {
 // A verifiedShare remembers its total, because a share may be verified before
 // the log has been consulted on which total is the committed one.
 type verifiedShare struct {
+	logged   *api.Share
 	value    []byte
 	total    *bfv.Total
 	withheld []uint32
@@ -63,6 +64,9 @@ func (j *Job) NewResultCheck() (*ResultCheck, error) {
 
 // NeedsKeys reports whether shares are checked against operator keys, as only those of version 2 are.
 func (r *ResultCheck) NeedsKeys() bool { return r.job.Crypto.Params().Version == bfv.V2 }
+
+// MaxBlob bounds the blob that a share names.
+func (r *ResultCheck) MaxBlob() int { return records.MaxShareBlob(r.job.Crypto.Params()) }
 
 // Prepare takes a member's slice of the summed dealings and, if [ResultCheck.NeedsKeys], its operator key.
 func (r *ResultCheck) Prepare(member uint32, operatorKey, slice []byte) (err error) {
@@ -118,8 +122,8 @@ func (r *ResultCheck) verifier(f footing) *bfv.ShareVerifier {
 }
 
 // VerifyShare checks the proof of a prepared member's share of total, less the
-// withheld groups. If it rests on an anchor, that must have been verified.
-func (r *ResultCheck) VerifyShare(total []byte, withheld []uint32, share *api.Share, proof []byte) error {
+// withheld groups. The blob must have the share's hash. If it rests on an anchor, that must have been verified.
+func (r *ResultCheck) VerifyShare(total []byte, withheld []uint32, share *api.Share, blob []byte) error {
 	member, verifier := share.GetMember(), r.verifier(footingOf(share))
 	if verifier == nil {
 		return fmt.Errorf("%w: member %d's key, slice or anchor was not given", ErrWrongShare, member)
@@ -128,12 +132,13 @@ func (r *ResultCheck) VerifyShare(total []byte, withheld []uint32, share *api.Sh
 	if err != nil {
 		return fmt.Errorf("%w: %v", ErrWrongTotal, err)
 	}
-	if err := verifier.VerifyAnswer(parsed, bfv.Share{Value: share.GetValue(), Proof: proof}); err != nil {
+	whole := records.WholeShare(r.job.Crypto.Params(), parsed, share.GetValue(), blob)
+	if err := verifier.VerifyAnswer(parsed, whole); err != nil {
 		return fmt.Errorf("%w: member %d: %v", ErrWrongShare, member, err)
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.verified[member] = verifiedShare{share.GetValue(), parsed, withheld}
+	r.verified[member] = verifiedShare{share, whole.Value, parsed, withheld}
 	return nil
 }
 
@@ -149,39 +154,73 @@ func (r *ResultCheck) offer(data []byte, withheld []uint32) *offeredTotal {
 }
 
 // Finish checks the job's proven final record: that each of its shares was
-// verified against the committed total, and that they give its counts.
-func (r *ResultCheck) Finish(record *api.Job) error {
+// verified against the committed total, and that they give its counts. It returns what they open.
+func (r *ResultCheck) Finish(record *api.Job) (records.Opened, error) {
 	if record.GetId() != r.job.Record.GetId() || record.GetStage() != api.Stage_STAGE_COMPLETE {
-		return fmt.Errorf("%w: poll %d is not complete", ErrWrongJob, r.job.Record.GetId())
+		return records.Opened{}, fmt.Errorf("%w: poll %d is not complete", ErrWrongJob, r.job.Record.GetId())
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	closed := record.GetClosed()
+	closed, params := record.GetClosed(), r.job.Crypto.Params()
+	var total *bfv.Total
+	var values [][]byte
 	for _, share := range record.GetFinal().GetShares() {
 		verified, ok := r.verified[share.GetMember()]
-		if !ok || !bytes.Equal(verified.value, share.GetValue()) {
-			return fmt.Errorf("%w: member %d's share has no proof", ErrWrongShare, share.GetMember())
+		if !ok || !r.isSame(verified.logged, share) {
+			return records.Opened{}, fmt.Errorf("%w: member %d's share has no proof", ErrWrongShare, share.GetMember())
 		}
 		if records.CheckTotal(r.job.Crypto.Params(), record, verified.total) != nil {
-			return fmt.Errorf("%w: member %d's share is not of the committed total", ErrWrongTotal, share.GetMember())
+			return records.Opened{}, fmt.Errorf("%w: member %d's share is not of the committed total", ErrWrongTotal, share.GetMember())
 		}
 		if !slices.Equal(verified.withheld, closed.GetWithheld()) {
-			return fmt.Errorf("%w: member %d's share withholds other groups than the record", ErrWrongTotal, share.GetMember())
+			return records.Opened{}, fmt.Errorf("%w: member %d's share withholds other groups than the record", ErrWrongTotal, share.GetMember())
 		}
+		total, values = verified.total, append(values, verified.value)
 	}
-	return CheckCounts(r.job.Crypto.Params(), record)
+	if total == nil {
+		return records.Opened{}, fmt.Errorf("%w: it has no share", ErrWrongResult)
+	}
+	return open(params, record, total.C0(), values)
 }
 
-// CheckCounts checks that a complete job's shares give its counts. It says
-// nothing of whether the shares are right; a [ResultCheck] does both.
-func CheckCounts(params *bfv.Params, record *api.Job) error {
-	final := record.GetFinal()
-	counts, err := records.Tally(params, record.GetClosed(), final.GetShares())
+// isSame reports whether two records of a share give it one value.
+func (r *ResultCheck) isSame(a, b *api.Share) bool {
+	if records.Wide(r.job.Crypto.Params()) {
+		return bytes.Equal(a.GetProofHash(), b.GetProofHash())
+	}
+	return bytes.Equal(a.GetValue(), b.GetValue())
+}
+
+// Open returns what a complete job's shares give, and checks that its record has the same counts. It says
+// nothing of whether the shares are right; a [ResultCheck] does both. Only a wide job needs its total
+// and its shares' blobs, which must have the hashes that the record names.
+func Open(params *bfv.Params, record *api.Job, total []byte, blobs [][]byte) (records.Opened, error) {
+	shares := record.GetFinal().GetShares()
+	if !records.Wide(params) {
+		return open(params, record, record.GetClosed().GetTotalC0(), records.Values(shares))
+	}
+	parsed, err := records.Total(params, record, total)
 	if err != nil {
-		return fmt.Errorf("%w: %v", ErrWrongResult, err)
+		return records.Opened{}, fmt.Errorf("%w: %v", ErrWrongTotal, err)
 	}
-	if !slices.Equal(counts, final.GetCounts()) {
-		return fmt.Errorf("%w: the shares give %v, not %v", ErrWrongResult, counts, final.GetCounts())
+	values := make([][]byte, len(blobs))
+	for i, blob := range blobs {
+		values[i] = records.WholeShare(params, parsed, nil, blob).Value
 	}
-	return nil
+	return open(params, record, parsed.C0(), values)
+}
+
+func open(params *bfv.Params, record *api.Job, c0 []byte, values [][]byte) (records.Opened, error) {
+	opened, err := records.Open(params, record, c0, values)
+	if err != nil {
+		return records.Opened{}, fmt.Errorf("%w: %v", ErrWrongResult, err)
+	}
+	logged := opened.Counts
+	if records.Wide(params) {
+		logged = nil
+	}
+	if counts := record.GetFinal().GetCounts(); !slices.Equal(logged, counts) {
+		return records.Opened{}, fmt.Errorf("%w: the shares give %v, not %v", ErrWrongResult, logged, counts)
+	}
+	return opened, nil
 }

@@ -16,6 +16,10 @@ const ledgerPerRow = 300
 // BoxedRoomOf is [RoomOf] from edition 3 on. Any keeper's box may have to keep any ballot.
 func BoxedRoomOf(spec *api.JobSpec, params *bfv.Params, keepers, operators int) Room {
 	fixed := ledgerPerPoll + operators*ledgerPerOperator + params.Threshold*(params.MaxDealingSize()+params.MaxShareProofSize())
+	fixed += int(spec.GetDetailsSize())
+	if records.Wide(params) { // the shares' values, and a total that is as large as a few of them
+		fixed += 2 * params.Threshold * params.ShareValueSize()
+	}
 	ballots := records.MostBallots(spec)
 	room := Room{Ledger: uint64(fixed) + ballots*ledgerPerRow, Members: ballots * uint64(keepers*ballot.MaxSize(params))}
 	if spec.GetRoll() == 0 { // the changes that its own roll has prepaid

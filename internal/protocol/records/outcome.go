@@ -25,10 +25,9 @@ type GroupOutcome struct {
 	Questions []outcome.Question
 }
 
-// ReadOutcome reads a complete job's counts. It does not check them.
-func ReadOutcome(job *api.Job) (o Outcome, err error) {
+// ReadOutcome reads the counts of a complete job. It does not check them.
+func ReadOutcome(job *api.Job, counts []uint64) (o Outcome, err error) {
 	names, questions, turnout := job.Spec().GroupNames(), Questions(job.Spec()), job.GetFinal().GetTurnout()
-	counts := job.GetFinal().GetCounts()
 	size := len(counts) / (1 + len(names))
 	if len(counts) != size*(1+len(names)) || len(turnout.GetGroups()) != len(names) || len(turnout.GetGroupWeights()) != len(names) {
 		return o, malformed("the result of job %d does not fit its %d groups", job.GetId(), len(names))

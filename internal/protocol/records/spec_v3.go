@@ -70,7 +70,11 @@ func checkLimitsV3(spec *api.JobSpec) error {
 	case spec.Quorum > spec.MaxWeight:
 		return invalid("the quorum, %d, is more than the weight of %d that the poll can hold", spec.Quorum, spec.MaxWeight)
 	case len(spec.DetailsHash) != 0 && len(spec.DetailsHash) != sha256.Size:
-		return invalid("the hash of the details has %d bytes, not %d", sha256.Size, len(spec.DetailsHash))
+		return invalid("the hash of the details has %d bytes, not %d", len(spec.DetailsHash), sha256.Size)
+	case (len(spec.DetailsHash) == 0) != (spec.DetailsSize == 0):
+		return invalid("the details need both a hash and a size")
+	case spec.DetailsSize > MaxDetails:
+		return invalid("the options' descriptions and links take %d bytes, and the limit is %d", spec.DetailsSize, MaxDetails)
 	}
 	return nil
 }

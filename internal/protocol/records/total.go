@@ -43,7 +43,7 @@ func ParseTotal(params *bfv.Params, withheld []uint32, data []byte) (*bfv.Total,
 // CheckTotal returns nil if a total is the one that a job has committed.
 func CheckTotal(params *bfv.Params, job *api.Job, total *bfv.Total) error {
 	switch closed, digest := job.GetClosed(), total.Digest(); {
-	case !bytes.Equal(digest[:], closed.GetTotalDigest()) || !bytes.Equal(total.C0(), closed.TotalC0):
+	case !bytes.Equal(digest[:], closed.GetTotalDigest()) || !bytes.Equal(LoggedC0(params, total), closed.TotalC0):
 		return malformed("this is not the total of job %d", job.GetId())
 	case params.Version == bfv.V3 && total.Context() != intake.SealDigest(job):
 		return malformed("the total of job %d is not bound to its seal", job.GetId())

@@ -180,6 +180,8 @@ func AttachmentHash(w *api.Write) []byte {
 		hash = w.GetGiveShare().ProofHash
 	case EpochKeyOf(w) != nil:
 		hash = EpochKeyOf(w).Hash
+	case len(w.GetRequest().GetDetailsHash()) > 0:
+		hash = w.GetRequest().DetailsHash
 	default:
 		return nil
 	}

@@ -9,13 +9,10 @@ import (
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
-// inlineSlots is the most whose total and shares a job's record can hold.
-const inlineSlots = 2048
-
 // checkServable refuses, from edition 3, a request that the network could take and then not serve.
 func (s *State) checkServable(spec *api.JobSpec, params *bfv.Params) error {
 	const invalid = api.Reason_REASON_INVALID_JOB
-	switch reserved := CheckReserved(spec, params); {
+	switch reserved := CheckReserved(params); {
 	case spec.Version != records.Version:
 		return Lasting(api.Refuse(invalid, "this network takes only polls of version %d; upgrade the program that asks", records.Version))
 	case reserved != nil:
@@ -27,9 +24,9 @@ func (s *State) checkServable(spec *api.JobSpec, params *bfv.Params) error {
 }
 
 // CheckReserved refuses a request of version 3 for what the formats provide, and the rules do not yet run.
-func CheckReserved(spec *api.JobSpec, params *bfv.Params) error {
-	if params.Decrypted > inlineSlots || params.Locked() || params.Ranked() || len(spec.DetailsHash) > 0 {
-		return api.Refuse(api.Reason_REASON_INVALID_JOB, "this ledger does not run polls with a lock, transferable votes, options' details, or over %d slots to decrypt", inlineSlots)
+func CheckReserved(params *bfv.Params) error {
+	if params.Locked() {
+		return api.Refuse(api.Reason_REASON_INVALID_JOB, "this ledger does not run polls with a lock")
 	}
 	return nil
 }

@@ -72,6 +72,9 @@ type Registry struct {
 // Blobs returns the references that [Changes] has added to Keep on a job's behalf.
 func Blobs(record *api.Job) [][32]byte {
 	var hashes []hash
+	if details := record.Spec().GetDetailsHash(); len(details) > 0 {
+		hashes = append(hashes, hash(details))
+	}
 	for _, member := range record.GetDrawn().GetCommittee() {
 		hashes = append(hashes, hash(member.Key.Hash))
 	}

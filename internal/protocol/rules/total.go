@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
 )
 
@@ -16,6 +17,8 @@ func (s *State) planTotal(total *rulespb.Total) (plan, error) {
 		return plan{}, err
 	case !isHash(summed.TotalDigest) || !isHash(summed.TotalHash):
 		return refuse(api.Reason_REASON_MALFORMED, "the total lacks its digest or its hash")
+	case len(total.Total) > 0 && records.Wide(j.params):
+		return refuse(api.Reason_REASON_MALFORMED, "the total of job %d must be a blob, since its readers need it for good", summed.Job)
 	case j.record.Sealed == nil:
 		return refuse(api.Reason_REASON_TOO_EARLY, "job %d is not sealed", summed.Job)
 	case j.record.Closed == nil:

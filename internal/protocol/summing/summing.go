@@ -108,9 +108,9 @@ func carriedTotal(params *bfv.Params, sealed *api.Sealed, frozen []byte, ofRows 
 }
 
 // Summed returns what boxes sign of a job's total, and what its Closed must then have.
-func Summed(job *api.Job, total *bfv.Total) *api.Summed {
+func Summed(params *bfv.Params, job *api.Job, total *bfv.Total) *api.Summed {
 	digest, hash := total.Digest(), sha256.Sum256(total.Bytes())
-	summed := &api.Summed{Job: job.Id, TotalDigest: digest[:], TotalHash: hash[:], TotalC0: total.C0()}
+	summed := &api.Summed{Job: job.Id, TotalDigest: digest[:], TotalHash: hash[:], TotalC0: records.LoggedC0(params, total)}
 	if job.Carried == nil {
 		c1 := total.C1Digest()
 		summed.TotalC1Digest = c1[:]

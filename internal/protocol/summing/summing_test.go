@@ -152,7 +152,7 @@ func TestACarriedPollAddsTheFrozenSum(t *testing.T) {
 	frozenDigest, digest, hash := frozen.Digest(), want.Digest(), sha256.Sum256(want.Bytes())
 	p.job.Carried, p.job.Sealed.FrozenDigest = &api.Carried{}, frozenDigest[:]
 	for name, add := range bothWays {
-		if got := Summed(p.job, must(add(p, frozen.Bytes()))); !proto.Equal(got, &api.Summed{Job: 1, TotalDigest: digest[:], TotalHash: hash[:], TotalC0: want.C0()}) {
+		if got := Summed(p.params, p.job, must(add(p, frozen.Bytes()))); !proto.Equal(got, &api.Summed{Job: 1, TotalDigest: digest[:], TotalHash: hash[:], TotalC0: want.C0()}) {
 			t.Errorf("the %s gives %v", name, got)
 		}
 		for _, wrong := range [][]byte{nil, want.Bytes()} {

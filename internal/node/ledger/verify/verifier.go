@@ -192,7 +192,7 @@ func (v *Verifier) Share(ctx context.Context, job *api.Job, read TotalReader, me
 		return Proof{}, err
 	}
 	params := jobContext.Params()
-	if limit := params.MaxShareProofSize(); len(share.Proof) > limit {
+	if limit := records.MaxShareBlob(params); len(share.Proof) > limit {
 		return Proof{}, tooLarge("share's proof", len(share.Proof), limit)
 	}
 	verifierOf := v.plainVerifier
@@ -204,7 +204,9 @@ func (v *Verifier) Share(ctx context.Context, job *api.Job, read TotalReader, me
 		return Proof{}, err
 	}
 	total, err := v.total(ctx, job, params, read)
-	check := func() error { return records.Refusal(verifier.VerifyAnswer(total, share)) }
+	check := func() error {
+		return records.Refusal(verifier.VerifyAnswer(total, records.WholeShare(params, total, share.Value, share.Proof)))
+	}
 	return Proof{Class: sched.Urgent, Check: check}, err
 }
 

@@ -33,7 +33,7 @@ export function checkRules(poll) {
   const { drawn, keyed, sealed, closed, final } = record;
   const unsigned = final.batchesSigned.length === (drawn?.committee.length ?? 0) && !final.batchesSigned.some(Boolean);
   rule(turnout.batches === 0 && unsigned, "the record has batches, which its version does not");
-  rule(final.shares.every((share) => share.anchorHash.length + share.valueHash.length === 0), "a share has an anchor, or its value apart");
+  rule(final.shares.every((share) => share.anchorHash.length === 0), "a share has an anchor");
   rule(sealed || same("Turnout", turnout, {}), "the poll has a turnout, and no seal");
   checkMoves(poll);
   rule(!closed || (closed.timeMs >= sealed.timeMs && closed.timeMs < closesMs + spec.decryptWindowMs), "the total came out of time");

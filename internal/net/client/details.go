@@ -1,0 +1,41 @@
+package client
+
+import (
+	"context"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+)
+
+// Describe names options' descriptions and links in a spec that has its questions. It returns
+// them encoded, for [Client.RequestWithDetails] or [Client.Attach]. Call it before the quote.
+func Describe(spec *api.JobSpec, details *api.Details) ([]byte, error) {
+	return records.Describe(spec, details)
+}
+
+// Attach returns a signed request with its details, if it names any, to be saved and settled as one.
+func (c *Client) Attach(request, details []byte) ([]byte, error) {
+	w, err := c.openWrite(request)
+	if err != nil || len(details)+len(w.GetRequest().GetDetailsHash()) == 0 {
+		return request, err
+	}
+	if _, err := records.ParseDetails(w.GetRequest(), details); err != nil {
+		return nil, err
+	}
+	w.signed.SavedAttachment = details
+	return proto.Marshal(w.signed)
+}
+
+// Details fetches the descriptions and links of a proved poll's options. After the retention they are Gone.
+func (c *Client) Details(ctx context.Context, job *api.Job) (*api.Details, error) {
+	if len(job.Spec().GetDetailsHash()) == 0 {
+		return new(api.Details), nil
+	}
+	blob, err := c.Blob(ctx, job.Spec().DetailsHash)
+	if err != nil {
+		return nil, err
+	}
+	return records.ParseDetails(job.Spec(), blob)
+}
