@@ -45,6 +45,7 @@ before this repository and is not in it.
 | [ledger-node](ledger-node.md) | where a replica's work goes |
 | [prices](prices.md) | settings that keepers can change, and what work and room cost |
 | [setting-aside](setting-aside.md) | operators that do not work, without letting anybody frame one that does |
+| [eras](eras.md) | charters, and how followers tell a lost history from the present one |
 | [editions](editions.md) | changing the rules of a running network |
 
 | Operators, gateways and clients | |

@@ -72,3 +72,10 @@ An operator that has been away for three days leaves the registry, whatever its 
 replicas must now keep every honest heartbeat out of the log for three days, where before they could not do it at all. Nothing else tells a dead operator from a censored one.
 
 `allow-wide-polls` is off because two decryptions of over 256 slots under one key can expose every ballot, and where 2Q − n is 1 a single replica can cause them.
+
+## Wide shares, and details
+
+A wide share's value was first to be a blob of its own, beside its proof. A write would then have had two attachments, and each needs its own round of storing and attesting. The value now begins the proof's blob, which is kept for good.
+That keeps the proof for good as well, at 50 to 180 KB a share, but only for polls of over 2,048 slots.
+
+Details could have been a write of their own, sent after the request. A crash between the two would have left a poll without its descriptions, so they are the request's attachment.

@@ -28,3 +28,20 @@ That is also what an honest requester then pays, give or take its size: the atta
 - A write that is refused for want of money is remembered, so that a copy cannot succeed later, and is not charged. It makes no leaf, and the bound on remembered writes holds, but it does take an entry in the replicated log.
 - A booking of capacity costs no more than its poll's charge, so a rich requester can take a popular closing time.
 - The defaults are guesses at proportion. At the full target, with every poll at 50,000 voters, they would double the charge six times; such a network should raise `doubling-ledger-gib` with its disks.
+
+## Version 3: five years at the brief's volume
+
+**The problem.** On 9bda0fe7, 300 one-day polls of 50,000 voters a day took the charge from 2,685 to 687,360, and burnt the runbook's billion coins in 26 days. The capacity in the runbook took 27 of those 300 polls at one close.
+
+| Change | What it does |
+|---|---|
+| Boxes | A voter books 1,000 bytes on the ledger, where it was 2,170 at 11 of 21, and one ballot for each keeper in place of twelve pieces for each member and gateway. The charge falls to 815 |
+| The ballots' part goes to the keepers | 112 of those 815 are not burnt |
+| `doubling-ledger-gib` is 1,024, and was 128 | By arithmetic the load books about 520 GiB, which would still have doubled the charge four times |
+| Founding sets a capacity of 60,000 | It takes all 300 polls at one close, with G at five minutes |
+
+**Measured,** on the rules alone: 1,826 days and 547,800 requests burnt 385,105,400 coins, and no charge doubled. The polls were never drawn, so their fees came back. Fees go to operators, and must circulate.
+A flood of small polls still gets dear: 100 million coins buy 4,515, and take the charge from 424 to 190,976. One of ten-million-voter polls buys 178, and doubles it only once, since each is dear already.
+
+**Not chosen.** A charge for the room that was used, with a refund of the rest, would be cheaper for polls with a low turnout. It needs a second settlement, and lets a flood book room for nothing.
+**Not solved.** Nothing mints coins, so these prices last about thirteen years. `doubling-member-gib` still counts by the operator, though operators no longer keep ballots.

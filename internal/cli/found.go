@@ -18,10 +18,10 @@ import (
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
-// The default capacities sell what a network is designed for, and little more: 300 polls of 50,000 voters, with a
-// tenth spare, that close together. The rules reckon those at 55,000 ballots and up to 6,875 batches a second
+// The default capacity sells what a network is designed for, and little more: 300 polls of 50,000 voters, with a
+// tenth spare, that close together. The rules reckon those at 55,000 ballots a second
 // (journal/founding-defaults.md).
-const defaultCapacity, defaultBatchCapacity = 60_000, 7_500
+const defaultCapacity = 60_000
 
 func foundCommand() *cobra.Command {
 	plan := planningCommand(&cobra.Command{
@@ -103,7 +103,7 @@ func foundAlone(w io.Writer, folder string, g *genesis.Genesis, replicas, shardL
 func planningCommand(cmd *cobra.Command, run func(w io.Writer, folder string, g *genesis.Genesis, replicas []string) error) *cobra.Command {
 	g := genesis.New("quorumglass", "standard")
 	g.Settings = genesis.Recommended()
-	g.Capacity, g.BatchCapacity = defaultCapacity, defaultBatchCapacity
+	g.Capacity = defaultCapacity
 	var replicas, gateways, funds []string
 	var retention, awayAfter time.Duration
 	cmd.Args = cobra.ExactArgs(1)

@@ -89,9 +89,9 @@ func TestTheDefaultCapacitiesSell300LargePollsAndFewMore(t *testing.T) {
 		t.Fatal(err)
 	}
 	t.Parallel()
-	// Loads add up, so a tenth of the capacities must sell a tenth of the polls. From five gateways on, each makes the most batches.
-	network := devnettest.Start(t, devnet.Config{Ledgers: 1, Gateways: 5, Stakes: devnet.EqualStakes(3), Profile: "toy",
-		FoundFlags: []string{fmt.Sprint("--capacity=", g.Capacity/10), fmt.Sprint("--batch-capacity=", g.BatchCapacity/10)}})
+	// Loads add up, so a tenth of the capacity must sell a tenth of the polls.
+	network := devnettest.Start(t, devnet.Config{Ledgers: 1, Gateways: 1, Stakes: devnet.EqualStakes(3), Profile: "toy",
+		FoundFlags: []string{fmt.Sprint("--capacity=", g.Capacity/10)}})
 	c, err := client.New(client.Config{Genesis: network.Genesis, Gateways: network.GatewayURLs()})
 	if err != nil {
 		t.Fatal(err)

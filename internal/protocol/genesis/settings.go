@@ -72,7 +72,7 @@ func Recommended() Settings {
 		MinCommittee: 11, MinWindowMs: Nominal().MinWindowMs, MinStake: 1000, StakeDelayMs: (7 * day).Milliseconds(),
 		SeatFee: 10, VoterFee: 5,
 		DrawCharge: 100, LedgerCharge: 10, MemberCharge: 10, WriteCharge: 1,
-		DoublingPolls: 500, DoublingLedgerGiB: 128, DoublingMemberGiB: 512,
+		DoublingPolls: 500, DoublingLedgerGiB: 1024, DoublingMemberGiB: 512,
 	}
 }
 
