@@ -31,9 +31,7 @@ func (w *world) found(script []*plan) {
 		n := w.newNode("ledger", i+1)
 		w.replicas, w.Replicas, args = append(w.replicas, n), append(w.Replicas, n.name), append(args, "--replica", n.ip+port)
 	}
-	if *edition != 0 {
-		args = slices.Concat(args, []string{"--edition", fmt.Sprint(*edition)}, w.newShards())
-	}
+	args = append(args, w.newShards()...)
 	for i := range *gateways {
 		n := w.newNode("gateway", i+1)
 		w.gateways, w.Gateways, args = append(w.gateways, n), append(w.Gateways, n.name), append(args, "--gateway", n.key+","+n.listedURL()+","+n.ip+membersPort)

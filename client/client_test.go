@@ -15,17 +15,13 @@ import (
 
 func TestFromRequestToResult(t *testing.T) {
 	t.Parallel()
-	devnettest.InBothEditions(t, fromRequestToResult)
-}
-
-func fromRequestToResult(t *testing.T, edition uint32) {
 	must := func(err error) {
 		t.Helper()
 		if err != nil {
 			t.Fatal(err)
 		}
 	}
-	running := devnettest.Start(t, devnet.Config{Edition: edition, Gateways: 2, Stakes: devnet.EqualStakes(4)})
+	running := devnettest.Start(t, devnet.Config{Gateways: 2, Stakes: devnet.EqualStakes(4)})
 	network, err := client.Connect(running.GenesisPath, running.GatewayURLs()...)
 	must(err)
 	options := []string{"a", "b"}

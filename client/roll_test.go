@@ -14,17 +14,13 @@ import (
 
 func TestAPollHasItsOwnRegistrarAndShuffledNumbers(t *testing.T) {
 	t.Parallel()
-	devnettest.InBothEditions(t, aPollHasItsOwnRegistrarAndShuffledNumbers)
-}
-
-func aPollHasItsOwnRegistrarAndShuffledNumbers(t *testing.T, edition uint32) {
 	must := func(err error) {
 		t.Helper()
 		if err != nil {
 			t.Fatal(err)
 		}
 	}
-	running := devnettest.Start(t, devnet.Config{Edition: edition, Gateways: 1, Stakes: devnet.EqualStakes(3)})
+	running := devnettest.Start(t, devnet.Config{Gateways: 1, Stakes: devnet.EqualStakes(3)})
 	network, err := client.Connect(running.GenesisPath, running.GatewayURLs()...)
 	must(err)
 	number, links, err := network.Create(t.Context(), running.Treasury, client.Poll{

@@ -12,17 +12,13 @@ import (
 
 func TestAVoteThatIsGivenUpAndMadeAgainGetsItsReceipt(t *testing.T) {
 	t.Parallel()
-	devnettest.InBothEditions(t, aVoteThatIsGivenUpAndMadeAgainGetsItsReceipt)
-}
-
-func aVoteThatIsGivenUpAndMadeAgainGetsItsReceipt(t *testing.T, edition uint32) {
 	must := func(err error) {
 		t.Helper()
 		if err != nil {
 			t.Fatal(err)
 		}
 	}
-	running := devnettest.Start(t, devnet.Config{Edition: edition, Gateways: 1, Stakes: devnet.EqualStakes(3)})
+	running := devnettest.Start(t, devnet.Config{Gateways: 1, Stakes: devnet.EqualStakes(3)})
 	network, err := client.Connect(running.GenesisPath, running.GatewayURLs()...)
 	must(err)
 	number, links, err := network.Create(t.Context(), running.Treasury, client.Poll{
@@ -32,19 +28,15 @@ func aVoteThatIsGivenUpAndMadeAgainGetsItsReceipt(t *testing.T, edition uint32) 
 	_, err = network.Vote(t.Context(), links[0], []int{0}) // by when the poll is open
 	must(err)
 
-	checkers, patience := running.Operators, 3*time.Second
-	if edition == 3 { // where a gateway keeps a ballot for only 3 s of its boxes' silence
-		checkers, patience = running.Ledgers, time.Second
-	}
-	for _, node := range checkers {
+	for _, node := range running.Ledgers {
 		node.Kill()
 	}
-	hurried, cancel := context.WithTimeout(t.Context(), patience)
+	hurried, cancel := context.WithTimeout(t.Context(), time.Second) // a gateway keeps a ballot through only 3 s of silence
 	defer cancel()
 	if _, err := network.Vote(hurried, links[1], []int{1}); client.Reason(err) != "Unavailable" {
 		t.Fatalf("with nobody up to check it, got %v", err)
 	}
-	for _, node := range checkers {
+	for _, node := range running.Ledgers {
 		must(node.Start())
 	}
 	// On a slow machine the ballot may not have reached the line, and then the second call is the first that counts.

@@ -68,15 +68,10 @@ func leftBehind(dir string) []string {
 }
 
 func TestSmoke(t *testing.T) {
-	t.Run("as founded", func(t *testing.T) { testSmoke(t) })
-	t.Run("edition 3", func(t *testing.T) { testSmoke(t, "--edition", "3") })
-}
-
-func testSmoke(t *testing.T, flags ...string) {
 	bin, data, out := product(t), t.TempDir(), t.TempDir()
 	reportPath, historyPath := filepath.Join(out, "smoke.json"), filepath.Join(out, "smoke.history.jsonl")
 	run := []string{"run", "../../workloads/smoke.json", "--bin", bin, "--dir", data, "--report", reportPath}
-	if err := command(t.Context(), t, append(run, flags...)...); err != nil {
+	if err := command(t.Context(), t, run...); err != nil {
 		t.Fatal(err)
 	}
 	if left := leftBehind(data); len(left) > 0 {

@@ -25,7 +25,6 @@ const adminOperators = 5
 type settings struct {
 	lab.Options
 	seed      uint64
-	edition   int
 	nodeFlags map[devnet.Kind]*string
 	admin     int
 }
@@ -34,7 +33,6 @@ type settings struct {
 func (s *settings) addFounding(cmd *cobra.Command) {
 	s.addBinary(cmd)
 	cmd.Flags().Uint64Var(&s.seed, "seed", 0, "use this seed in place of the workload's")
-	cmd.Flags().IntVar(&s.edition, "edition", 0, "found the network in this edition of the rules, in place of the workload's or the product's default")
 	cmd.Flags().DurationVar(&s.Retention, "retention", 0, "how long the network keeps ballots and proofs, if not its default")
 }
 
@@ -67,9 +65,6 @@ func (s *settings) workload(cmd *cobra.Command, path string) (*workload.Workload
 func (s *settings) override(cmd *cobra.Command, w *workload.Workload) error {
 	if cmd.Flags().Changed("seed") {
 		w.Seed = s.seed
-	}
-	if cmd.Flags().Changed("edition") {
-		w.Network.Edition = s.edition
 	}
 	return w.Check()
 }

@@ -53,7 +53,6 @@ written to NAME.readings.jsonl as the run goes on.`,
 
 func (r *runner) soak(cmd *cobra.Command, shape soak.Shape) error {
 	out, w := cmd.OutOrStdout(), shape.Workload()
-	w.Network.Edition = r.edition
 	if err := w.Check(); err != nil {
 		return err
 	}

@@ -33,11 +33,7 @@ func signIn(site http.Handler, name, password string) *httptest.ResponseRecorder
 
 func TestEachMemberVotesOnce(t *testing.T) {
 	t.Parallel()
-	devnettest.InBothEditions(t, eachMemberVotesOnce)
-}
-
-func eachMemberVotesOnce(t *testing.T, edition uint32) {
-	network := devnettest.Start(t, devnet.Config{Edition: edition, Gateways: 1, Stakes: devnet.EqualStakes(3)})
+	network := devnettest.Start(t, devnet.Config{Gateways: 1, Stakes: devnet.EqualStakes(3)})
 	c, err := client.New(client.Config{Genesis: network.Genesis, Gateways: network.GatewayURLs()})
 	must(t, err)
 	defer c.Close()

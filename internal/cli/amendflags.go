@@ -35,7 +35,7 @@ func addSettingsFlags(flags *pflag.FlagSet, s *genesis.Settings) {
 	number(&s.DoublingMemberGiB, "doubling-member-gib", "or with so many GiB for each operator booked on the members")
 	// Lets a network that one replica could fork have wide ballots, cross-tabs and ranked counts. Off, because a fork
 	// can then expose every ballot. Turn it on if all the replicas have one keeper (journal/edition-3.md).
-	flags.BoolVar(&s.AllowWidePolls, wideFlag, s.AllowWidePolls, "from edition 3: let polls decrypt over 256 values even if one replica could fork the ledger")
+	flags.BoolVar(&s.AllowWidePolls, wideFlag, s.AllowWidePolls, "let polls decrypt over 256 values even if one replica could fork the ledger")
 }
 
 // millis is a flag that takes a duration.

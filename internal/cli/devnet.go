@@ -62,8 +62,7 @@ This one machine is every party and holds every key, so it could read any ballot
 	flags.StringVar(&config.Profile, "profile", "standard", "standard, or toy, which is insecure")
 	flags.IntVar(&config.Ledgers, "replicas", 3, "ledger replicas: 1 to 7")
 	flags.IntVar(&config.Gateways, "gateways", 2, "how many gateways")
-	flags.Uint32Var(&config.Edition, "edition", 0, "the edition of the rules, if not the default")
-	flags.IntVar(&config.Shards, "shards", 0, "from edition 3: how many shards of ballot boxes run apart, in place of the one inside the replicas")
+	flags.IntVar(&config.Shards, "shards", 0, "how many shards of ballot boxes run apart, in place of the one inside the replicas")
 	flags.IntVar(&operators, "operators", 20, "how many operators")
 	flags.IntVar(&port, "port", 8080, "the first gateway's port; the other nodes take the free ones after it")
 	return cmd

@@ -22,7 +22,7 @@ import (
 func newThirdEditionShell(t *testing.T) *shell {
 	t.Parallel()
 	binary := devnettest.Binary(t)
-	return shellOn(t, binary, devnettest.Start(t, devnet.Config{Edition: genesis.BoxEdition, Binary: binary, Gateways: 2, Stakes: devnet.EqualStakes(4)}))
+	return shellOn(t, binary, devnettest.Start(t, devnet.Config{Binary: binary, Gateways: 2, Stakes: devnet.EqualStakes(4)}))
 }
 
 func (s *shell) says(line string, words ...string) string {

@@ -14,7 +14,6 @@ import (
 	"github.com/quorumglass/quorumglass/internal/cli/keeper"
 	"github.com/quorumglass/quorumglass/internal/node/ledger"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
-	"github.com/quorumglass/quorumglass/internal/protocol/rules"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
@@ -109,9 +108,6 @@ func planningCommand(cmd *cobra.Command, run func(w io.Writer, folder string, g 
 	cmd.Args = cobra.ExactArgs(1)
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		g.RetentionMs, g.AwayAfterMs = retention.Milliseconds(), awayAfter.Milliseconds()
-		if g.Edition < genesis.NewEdition || g.Edition > rules.LatestEdition {
-			return usagef("--edition is %d; this build founds networks in editions %d to %d", g.Edition, genesis.NewEdition, rules.LatestEdition)
-		}
 		if err := checkReplicas(replicas); err != nil {
 			return err
 		}
@@ -126,7 +122,6 @@ func planningCommand(cmd *cobra.Command, run func(w io.Writer, folder string, g 
 	flags := cmd.Flags()
 	flags.StringVar(&g.Name, "name", g.Name, "the network's name")
 	flags.StringVar(&g.Profile, "profile", g.Profile, "standard, or toy, which is insecure")
-	flags.Uint32Var(&g.Edition, "edition", g.Edition, "the edition of the rules to begin in; from 3 the keepers' boxes take the ballots")
 	flags.StringSliceVar(&replicas, "replica", nil, "a replica's host:port; give 1 to 7")
 	flags.IntVar(&g.Signers, "signers", 0, "how many replicas must agree (default more than two thirds for a plan, and a majority if founded alone)")
 	flags.StringArrayVar(&gateways, "gateway", nil, "a gateway, as `KEY,URL,ADDRESS`: its public key, its https URL for voters, and its host:port for members")

@@ -10,13 +10,12 @@ import (
 
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
-	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 )
 
 func TestKeepersAddMoveAndCloseAShard(t *testing.T) {
 	t.Parallel()
 	binary, home, place := devnettest.Binary(t), t.TempDir(), devnet.PrivatePorts()
-	s := shellOn(t, binary, devnettest.Start(t, devnet.Config{Binary: binary, Edition: genesis.BoxEdition, Shards: 1, Gateways: 1, Address: place}))
+	s := shellOn(t, binary, devnettest.Start(t, devnet.Config{Binary: binary, Shards: 1, Gateways: 1, Address: place}))
 	keeperKey := " --key " + filepath.Join(s.network.Dir, "replica-1", "keeper.key")
 	amend := func(changes string) {
 		s.run("settings propose change.json " + changes)
@@ -64,8 +63,8 @@ func TestKeepersAddMoveAndCloseAShard(t *testing.T) {
 
 func TestOnlyANetworkFoundedAloneAllowsWidePollsByDefault(t *testing.T) {
 	for line, want := range map[string]bool{
-		"alone --edition=3": true, "alone --edition=3 --allow-wide-polls=false": false,
-		"plan --edition=3": false, "plan --edition=3 --allow-wide-polls": true,
+		"alone": true, "alone --allow-wide-polls=false": false,
+		"plan": false, "plan --allow-wide-polls": true,
 	} {
 		words := strings.Fields(line)
 		if g, err := founded(t, words[0], 1, words[1:]...); err != nil || g.AllowWidePolls != want {

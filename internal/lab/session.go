@@ -19,7 +19,6 @@ import (
 	"github.com/quorumglass/quorumglass/internal/lab/track"
 	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
 	"github.com/quorumglass/quorumglass/internal/net/transport"
-	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
@@ -70,8 +69,8 @@ func (s *session) open(dir string, address func(*devnet.Node) (string, error)) (
 	s.network, err = devnet.New(devnet.Config{
 		Binary: s.Binary, Dir: dir, Retention: s.Retention, Address: address, Flags: s.flags,
 		Profile: w.Profile, Ledgers: w.Network.Ledgers, Gateways: w.Network.Gateways, Stakes: s.plan.Stakes(),
-		Edition: uint32(w.Network.FoundedIn()), Shards: w.Network.Shards,
-		Cores: s.nodeCores, Priced: true, FoundFlags: append(s.priceFlags(), "--signers", strconv.Itoa(w.Network.Quorum())),
+		Shards: w.Network.Shards,
+		Cores:  s.nodeCores, Priced: true, FoundFlags: append(s.priceFlags(), "--signers", strconv.Itoa(w.Network.Quorum())),
 	})
 	if err != nil {
 		return err
@@ -94,10 +93,8 @@ func (s *session) open(dir string, address func(*devnet.Node) (string, error)) (
 
 // paidKeepers returns the accounts that get a part of each poll's charge.
 func (s *session) paidKeepers() (accounts [][]byte) {
-	if g := s.network.Genesis; g.Edition >= genesis.BoxEdition {
-		for _, replica := range g.Replicas {
-			accounts = append(accounts, replica.Keeper)
-		}
+	for _, replica := range s.network.Genesis.Replicas {
+		accounts = append(accounts, replica.Keeper)
 	}
 	return accounts
 }

@@ -90,7 +90,7 @@ func newSite(s *session) *site {
 
 // boxDir returns the folder of the box inside a node, if there is one.
 func (s *session) boxDir(node *devnet.Node) string {
-	if s.network.Genesis.Edition < workload.BoxEdition || len(s.network.Boxes) > 0 {
+	if len(s.network.Boxes) > 0 {
 		return ""
 	}
 	return node.BoxDir

@@ -9,12 +9,11 @@ import (
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
 	"github.com/quorumglass/quorumglass/internal/cli/mailbox"
-	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 )
 
 func TestDeskInTheThirdEdition(t *testing.T) {
 	t.Parallel()
-	network := devnettest.Start(t, devnet.Config{Edition: genesis.BoxEdition, Gateways: 2, Stakes: devnet.EqualStakes(4)})
+	network := devnettest.Start(t, devnet.Config{Gateways: 2, Stakes: devnet.EqualStakes(4)})
 	for name, test := range map[string]func(*office){
 		"a lost reply makes one poll":                   lostLaunch,
 		"a restored draft finds its poll":               restoredDraft,

@@ -219,7 +219,7 @@ func TestThePagesWarnOfMembersThatAreAway(t *testing.T) {
 }
 
 func TestTheConsoleReplacesALinkInEdition3(t *testing.T) {
-	o := newSmallOffice(t, devnet.Config{Edition: 3})
+	o := newSmallOffice(t, devnet.Config{})
 	box, err := mailbox.Start(func(mailbox.Message) error { return nil })
 	must(t, err)
 	defer box.Close()

@@ -69,7 +69,7 @@ func TestEdition3(t *testing.T) {
 	}
 	t.Parallel()
 	h := &harbour{browser: startBrowser(t)}
-	h.network = startNetworkOf(t, devnet.Config{Edition: 3, Profile: "standard", Ledgers: 3, Gateways: 2, Stakes: devnet.EqualStakes(3)})
+	h.network = startNetworkOf(t, devnet.Config{Profile: "standard", Ledgers: 3, Gateways: 2, Stakes: devnet.EqualStakes(3)})
 	h.poll = h.open(t, boathouse())
 	for serial := uint32(20); serial < 32; serial++ {
 		made, err := h.poll.Make(h.passOf(serial, 0), []client.Answer{{int(serial % 2)}, {1, 2}, {2, client.NoAnswer, 1}})

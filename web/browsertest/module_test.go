@@ -24,12 +24,8 @@ func TestModuleInNode(t *testing.T) {
 		t.Skip("the race detector has nothing to see in Node")
 	}
 	t.Parallel()
-	devnettest.InBothEditions(t, moduleInNode)
-}
-
-func moduleInNode(t *testing.T, edition uint32) {
 	node := needNode(t)
-	n := startNetworkOf(t, devnet.Config{Edition: edition, Profile: "standard", Ledgers: 3, Gateways: 1, Stakes: devnet.EqualStakes(5)})
+	n := startNetworkOf(t, devnet.Config{Profile: "standard", Ledgers: 3, Gateways: 1, Stakes: devnet.EqualStakes(5)})
 	closed := n.open(t, townMeeting(briefly))
 	n.voteInTownMeeting(t, closed)
 	open := n.open(t, townMeeting(time.Hour))

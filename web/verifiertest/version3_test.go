@@ -18,7 +18,7 @@ func TestARealPollOfVersion3(t *testing.T) {
 	needNode(t)
 	ctx := t.Context()
 	s := &site{t: t, binary: devnettest.Binary(t), dir: t.TempDir()}
-	s.Network = devnettest.Start(t, devnet.Config{Binary: s.binary, Edition: 3, Profile: "standard", Ledgers: 3, Gateways: 2, Stakes: devnet.EqualStakes(3)})
+	s.Network = devnettest.Start(t, devnet.Config{Binary: s.binary, Profile: "standard", Ledgers: 3, Gateways: 2, Stakes: devnet.EqualStakes(3)})
 	c := must(client.New(client.Config{Genesis: s.Genesis, Gateways: s.GatewayURLs()}))
 	defer c.Close()
 

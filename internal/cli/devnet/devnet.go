@@ -44,8 +44,6 @@ type Config struct {
 	Profile  string
 	Ledgers  int
 	Gateways int
-	// Edition, if set, is that of the rules in which the network begins.
-	Edition uint32
 	// Shards is how many have each box as a process of its own. With none, one is inside the replicas.
 	Shards int
 	// Stakes has one entry for each operator.
@@ -163,9 +161,6 @@ func (n *Network) found(config Config) ([]*Node, error) {
 	}
 	if config.Retention != 0 {
 		args = append(args, "--retention", config.Retention.String())
-	}
-	if config.Edition != 0 {
-		args = append(args, fmt.Sprint("--edition=", config.Edition))
 	}
 	if err := each(nodes, (*Node).makeIdentity); err != nil {
 		return nil, err

@@ -11,7 +11,7 @@ import (
 // boxed plays an edge in edition 3, with so many shards apart from the replicas.
 func boxed(shards int, change func(*world, float64)) func(*world, float64) {
 	return func(w *world, x float64) {
-		w.workload.Network.Edition, w.workload.Network.Shards = workload.BoxEdition, shards
+		w.edition, w.workload.Network.Shards = workload.BoxEdition, shards
 		change(w, x)
 	}
 }
@@ -19,7 +19,7 @@ func boxed(shards int, change func(*world, float64)) func(*world, float64) {
 func (p planted) boxed(shards int) planted {
 	change := p.world
 	p.world = func(w *world) {
-		w.workload.Network.Edition, w.workload.Network.Shards = workload.BoxEdition, shards
+		w.edition, w.workload.Network.Shards = workload.BoxEdition, shards
 		if change != nil {
 			change(w)
 		}

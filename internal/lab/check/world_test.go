@@ -35,6 +35,7 @@ const (
 // starts out faultless. A test changes the world to make a history that hangs
 // together, or changes the history to make one that does not.
 type world struct {
+	edition  int
 	workload *workload.Workload
 	record   history.Record
 	casts    []history.Cast
@@ -167,7 +168,7 @@ func (w *world) history() *history.History {
 			h.Run.Nodes = append(h.Run.Nodes, history.Node{Name: name, Kind: kind})
 		}
 	}
-	h.Run.Edition = w.workload.Network.FoundedIn()
+	h.Run.Edition = w.edition
 	for i, name := range boxes[:3*w.workload.Network.Shards] {
 		h.Run.Nodes = append(h.Run.Nodes, history.Node{Name: name, Kind: history.Box, Shard: i / 3})
 	}

@@ -64,7 +64,7 @@ func Upgrade(profile, old, next string, spare float64) *Trial {
 		polls = append(polls, more)
 	}
 	t := New("upgrade", profile, polls...)
-	t.Workload.Network.Ledgers, t.Workload.Network.Edition = 5, rules.LatestEdition
+	t.Workload.Network.Ledgers = 5
 
 	u := &upgrade{Trial: t, subnet: fmt.Sprintf("127.%d.%d.", 1+rand.IntN(254), rand.IntN(256))}
 	t.Flags = func(node *devnet.Node) []string { return []string{"--admin", u.admin(node)} }

@@ -35,22 +35,12 @@ type Network struct {
 	Signers int `json:"signers,omitempty"`
 	// NodeCores, if set, is how many cores all the nodes share. The lab keeps off those.
 	NodeCores int `json:"node_cores,omitempty"`
-	// Edition, if set, is that of the rules in which the network is founded.
-	Edition int `json:"edition,omitempty"`
 	// Shards is how many have each box as a process. With none, one is inside the replicas.
 	Shards int `json:"shards,omitempty"`
 }
 
 // BoxEdition is the first edition of the rules in which boxes, and not members, keep the ballots.
 const BoxEdition = 3
-
-// FoundedIn returns the edition to ask for, or 0 if the product's default will do.
-func (n Network) FoundedIn() int {
-	if n.Shards > 0 {
-		return max(n.Edition, BoxEdition)
-	}
-	return n.Edition
-}
 
 // Majority returns the least number of replicas that can make a quorum.
 func (n Network) Majority() int { return n.Ledgers/2 + 1 }

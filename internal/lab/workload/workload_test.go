@@ -39,7 +39,6 @@ func TestParseNamesWhatIsWrong(t *testing.T) {
 		{`"keygen"`, `"key_gen"`, `unknown field "key_gen"`},
 		{`"ledgers": 3`, `"ledgers": 8`, "not 1 to 7"},
 		{`"ledgers": 3`, `"ledgers": 7, "signers": 3`, "not 4 to 7"},
-		{`"ledgers": 3`, `"ledgers": 3, "shards": 2, "edition": 2`, "has no shards"},
 		{`"target": "operators"`, `"target": "box"`, "only 0"},
 		{`"pause"`, `"split"`, "only replicas"},
 		{`[1, 2]`, `[1, 2, 3]`, "[from, to]"},

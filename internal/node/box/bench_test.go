@@ -13,7 +13,6 @@ import (
 	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
 	"github.com/quorumglass/quorumglass/internal/lab/usage"
 	"github.com/quorumglass/quorumglass/internal/net/transport"
-	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
@@ -22,7 +21,7 @@ import (
 func BenchmarkShard(b *testing.B) {
 	for _, load := range []struct{ polls, inStore, perSecond, ballots int }{{50, 1, 100, 1000}, {50, 5, 175, 1750}, {1, 50, 1000, 6000}} {
 		b.Run(fmt.Sprintf("polls=%d,store=%d,rate=%d", load.polls, load.inStore, load.perSecond), func(b *testing.B) {
-			network := devnettest.Start(b, devnet.Config{Profile: "standard", Edition: genesis.BoxEdition, Ledgers: 3, Shards: 1, Gateways: 1, Stakes: devnet.EqualStakes(3)})
+			network := devnettest.Start(b, devnet.Config{Profile: "standard", Ledgers: 3, Shards: 1, Gateways: 1, Stakes: devnet.EqualStakes(3)})
 			network.Gateways[0].Stop()
 			g := newGateway(b, network.Genesis, transport.Dialer{Identity: must(keyfile.Read(network.Gateways[0].KeysDir + "/identity.key"))})
 			polls, ballots, closes := make([]*poll, load.polls), make([][]byte, load.ballots), time.Now().Add(35*time.Second)

@@ -83,7 +83,7 @@ function closingFields(plan, changed) {
   return [edit.choice("after", "Voting closes", choices, "This cannot be changed after the launch."), day];
 }
 
-export function writeTab({ home, poll: { id, plan, versions }, path }) {
+export function writeTab({ poll: { id, plan, versions }, path }) {
   const changed = () => {
     fill(document.querySelector("h1"), plan.title || "Untitled poll");
     saveSoon(() => saveOver(versions, `${path}/plan`, plan));

@@ -3,7 +3,6 @@ package devnettest
 
 import (
 	"cmp"
-	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -85,15 +84,5 @@ func showWarnings(t testing.TB, network *devnet.Network) {
 		if len(warnings) > 0 {
 			t.Logf("%s:\n%s", node.Name, strings.Join(warnings[max(0, len(warnings)-most):], ""))
 		}
-	}
-}
-
-// InBothEditions runs a test side by side for the two ballot paths: edition 2's and edition 3's.
-func InBothEditions(t *testing.T, test func(t *testing.T, edition uint32)) {
-	for _, edition := range []uint32{3} {
-		t.Run(fmt.Sprint("edition ", edition), func(t *testing.T) {
-			t.Parallel()
-			test(t, edition)
-		})
 	}
 }
