@@ -29,7 +29,11 @@ func IsHex(field protoreflect.FieldDescriptor) bool {
 	case "network", "ballot_digest":
 		return true
 	}
-	return field.FullName() == "quorumglass.v1.Gateway.key" || field.FullName() == "quorumglass.v1.Trouble.gateway"
+	switch field.FullName() {
+	case "quorumglass.v1.Gateway.key", "quorumglass.v1.Trouble.gateway", "quorumglass.v1.Row.digest":
+		return true
+	}
+	return false
 }
 
 // ToJSON writes a message as the API does. With an indent, each field has a line of its own.

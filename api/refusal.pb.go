@@ -166,7 +166,10 @@ type Refusal struct {
 	Serials []uint32 `protobuf:"varint,3,rep,packed,name=serials,proto3" json:"serials,omitempty"`
 	// The refusal of a write is final only with the signatures of Q replicas. A replica
 	// gives its own, or none if the refusal may not last. A gateway gathers Q.
-	Signatures    []*Refusal_Signature `protobuf:"bytes,4,rep,name=signatures,proto3" json:"signatures,omitempty"`
+	Signatures []*Refusal_Signature `protobuf:"bytes,4,rep,name=signatures,proto3" json:"signatures,omitempty"`
+	// With NotFound for a receipt: Revoked, if some pass of that voter number was revoked or
+	// replaced. It is only a reason to ask GetFates for the proof.
+	Cause         Reason `protobuf:"varint,5,opt,name=cause,proto3,enum=quorumglass.v1.Reason" json:"cause,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -229,6 +232,13 @@ func (x *Refusal) GetSignatures() []*Refusal_Signature {
 	return nil
 }
 
+func (x *Refusal) GetCause() Reason {
+	if x != nil {
+		return x.Cause
+	}
+	return Reason_REASON_UNSPECIFIED
+}
+
 // Signature is a replica's word that no copy of the refused write was made, and
 // that none ever will be. docs/formats.md says what is signed.
 type Refusal_Signature struct {
@@ -288,14 +298,15 @@ var File_quorumglass_v1_refusal_proto protoreflect.FileDescriptor
 
 const file_quorumglass_v1_refusal_proto_rawDesc = "" +
 	"\n" +
-	"\x1cquorumglass/v1/refusal.proto\x12\x0equorumglass.v1\"\xf5\x01\n" +
+	"\x1cquorumglass/v1/refusal.proto\x12\x0equorumglass.v1\"\xa3\x02\n" +
 	"\aRefusal\x12.\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x16.quorumglass.v1.ReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x18\n" +
 	"\aserials\x18\x03 \x03(\rR\aserials\x12A\n" +
 	"\n" +
 	"signatures\x18\x04 \x03(\v2!.quorumglass.v1.Refusal.SignatureR\n" +
-	"signatures\x1aC\n" +
+	"signatures\x12,\n" +
+	"\x05cause\x18\x05 \x01(\x0e2\x16.quorumglass.v1.ReasonR\x05cause\x1aC\n" +
 	"\tSignature\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\rR\areplica\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature*\xfb\x04\n" +
@@ -351,11 +362,12 @@ var file_quorumglass_v1_refusal_proto_goTypes = []any{
 var file_quorumglass_v1_refusal_proto_depIdxs = []int32{
 	0, // 0: quorumglass.v1.Refusal.reason:type_name -> quorumglass.v1.Reason
 	2, // 1: quorumglass.v1.Refusal.signatures:type_name -> quorumglass.v1.Refusal.Signature
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	0, // 2: quorumglass.v1.Refusal.cause:type_name -> quorumglass.v1.Reason
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_quorumglass_v1_refusal_proto_init() }

@@ -52,8 +52,8 @@ question. With no answers, the questions are shown.
 The encrypted ballot is saved before it is sent. If the answer is lost, run the
 command again: it sends that same ballot, and gets the same receipt. So it does with
 no answers. Other answers are refused, since a vote cannot be changed.`,
-		Example: `  quorumglass vote qg2… Soup
-  quorumglass vote 'https://vote.example.org/vote#qg2…' 1,3 5,0,3`,
+		Example: `  quorumglass vote qg3… Soup
+  quorumglass vote 'https://vote.example.org/vote#qg3…' 1,3 5,0,3`,
 		Args:              cobra.MinimumNArgs(1),
 		ValidArgsFunction: cobra.NoFileCompletions,
 	}

@@ -24,7 +24,7 @@ var wanted = []struct {
 	fields  string
 }{
 	{new(api.CastResponse), "receipt refusal room"},
-	{new(api.Refusal), "reason message signatures"},
+	{new(api.Refusal), "reason message signatures cause"},
 	{new(api.Refusal_Signature), whole},
 	{new(api.Receipt), whole},
 	{new(api.LogProof), whole},

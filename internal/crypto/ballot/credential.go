@@ -153,9 +153,9 @@ func (p Pass) String() string {
 
 // ParsePass decodes the result of [Pass.Text]. It does not check the signature.
 func ParsePass(text string) (Pass, error) {
-	f := formatV2
-	if strings.HasPrefix(text, formatV3.passPrefix) {
-		f = formatV3
+	f := formatV3
+	if strings.HasPrefix(text, formatV2.passPrefix) {
+		f = formatV2
 	}
 	encoded, ok := strings.CutPrefix(text, f.passPrefix)
 	if length := len(f.passPrefix) + base64.RawURLEncoding.EncodedLen(f.credentialSize); !ok || len(text) != length {

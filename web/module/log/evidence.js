@@ -142,7 +142,7 @@ function inBatch(event, { job, serial, ballotDigest }) {
 function inRow(event, { job, serial, ballotDigest }, given) {
   const proof = provedRow(event, given);
   const { row } = proof;
-  if (row.job !== String(job) || (row.serial ?? 0) !== serial || toHex(fromBase64(row.digest)) !== ballotDigest) throw new Error("the receipt's row is that of another ballot");
+  if (row.job !== String(job) || (row.serial ?? 0) !== serial || row.digest !== ballotDigest) throw new Error("the receipt's row is that of another ballot");
   return { row: proof, batch: 0, turn: row.turn ?? 0, countedMs: Number(event.bundled.timeMs) };
 }
 

@@ -1,6 +1,6 @@
 // What the log keeps of ballots from edition 3 on: "Rows" and "Turns" in docs/formats-3.md.
 
-import { concat, fromBase64 } from "../bytes.js";
+import { concat, fromBase64, fromHex } from "../bytes.js";
 import { encode } from "./encode.js";
 import { isUnder } from "./log.js";
 import { decode } from "./wire.js";
@@ -29,7 +29,7 @@ function bigEndian(value, size) {
  * @returns {Message}
  */
 export function provedRow({ index, bundled }, { row: { job, serial, generation, turn, cell, weight, digest }, leaf = 0, place, path }) {
-  const bytes = concat(bigEndian(job, 8), bigEndian(serial, 4), bigEndian(generation, 4), bigEndian(turn, 1), bigEndian(cell, 4), bigEndian(weight, 8), fromBase64(digest));
+  const bytes = concat(bigEndian(job, 8), bigEndian(serial, 4), bigEndian(generation, 4), bigEndian(turn, 1), bigEndian(cell, 4), bigEndian(weight, 8), fromHex(digest));
   if (BigInt(leaf) !== index || !bundled || !isUnder(fromBase64(bundled.root), bundled.rows, bytes, place, path)) throw new Error(`event ${index} does not have this row`);
   return decode("RowProof", encode("RowProof", { row: { job, serial, generation, turn, cell, weight, digest }, leaf, place, path }));
 }

@@ -95,7 +95,7 @@ const messages = /** @type {const} */ ({
   LogProof: "1 checkpoint string, 2 leaves []Leaf",
   Leaf: "1 index uint64, 2 data bytes, 3 path []bytes",
   Receipt: "1 job uint64, 2 serial uint32, 3 ballotDigest hex, 4 proof LogProof, 100 row RowProof",
-  Row: "1 job uint64, 2 serial uint32, 3 generation uint32, 4 turn uint32, 5 cell uint32, 6 weight uint64, 7 digest bytes",
+  Row: "1 job uint64, 2 serial uint32, 3 generation uint32, 4 turn uint32, 5 cell uint32, 6 weight uint64, 7 digest hex",
   RowProof: "1 row Row, 2 leaf uint64, 3 place uint32, 4 path []bytes",
   ListRowsResponse: "1 rows []RowProof, 2 proof LogProof, 3 next uint64",
   GetJobResponse: "1 job Job, 2 proof LogProof, 4 total bytes, 9 notes LogProof",
