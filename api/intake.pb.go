@@ -1212,7 +1212,9 @@ type GetBoxStatusResponse struct {
 	// It has all that it should of what the ledger had taken 10 s after it started.
 	Level bool `protobuf:"varint,4,opt,name=level,proto3" json:"level,omitempty"`
 	// The ballots that it should have, and lacks.
-	Missing       uint64 `protobuf:"varint,5,opt,name=missing,proto3" json:"missing,omitempty"`
+	Missing uint64 `protobuf:"varint,5,opt,name=missing,proto3" json:"missing,omitempty"`
+	// The batches from before edition 3 that it has yet to rebuild.
+	OldMissing    uint64 `protobuf:"varint,20,opt,name=old_missing,json=oldMissing,proto3" json:"old_missing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1278,6 +1280,13 @@ func (x *GetBoxStatusResponse) GetLevel() bool {
 func (x *GetBoxStatusResponse) GetMissing() uint64 {
 	if x != nil {
 		return x.Missing
+	}
+	return 0
+}
+
+func (x *GetBoxStatusResponse) GetOldMissing() uint64 {
+	if x != nil {
+		return x.OldMissing
 	}
 	return 0
 }
@@ -1477,13 +1486,15 @@ const file_quorumglass_v1_intake_proto_rawDesc = "" +
 	"\rFetchResponse\x12\x18\n" +
 	"\aballots\x18\x01 \x03(\fR\aballots\x12\x14\n" +
 	"\x05level\x18\x02 \x01(\bR\x05level\"\x15\n" +
-	"\x13GetBoxStatusRequest\"\x8f\x01\n" +
+	"\x13GetBoxStatusRequest\"\xb0\x01\n" +
 	"\x14GetBoxStatusResponse\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06keeper\x18\x02 \x01(\rR\x06keeper\x12\x19\n" +
 	"\blog_read\x18\x03 \x01(\x04R\alogRead\x12\x14\n" +
 	"\x05level\x18\x04 \x01(\bR\x05level\x12\x18\n" +
-	"\amissing\x18\x05 \x01(\x04R\amissing2\xcb\x03\n" +
+	"\amissing\x18\x05 \x01(\x04R\amissing\x12\x1f\n" +
+	"\vold_missing\x18\x14 \x01(\x04R\n" +
+	"oldMissing2\xcb\x03\n" +
 	"\rIntakeService\x12Y\n" +
 	"\fSubmitBundle\x12#.quorumglass.v1.SubmitBundleRequest\x1a$.quorumglass.v1.SubmitBundleResponse\x12S\n" +
 	"\n" +

@@ -45,6 +45,8 @@ func boxStatus(ctx context.Context, boxes *boxclient.Client, number, keeper uint
 	case !status.Level:
 		return ill(check, "that takes 10 s after any start, and longer with a new disk; wipe no other box of this shard meanwhile",
 			"catching up: it has read %d events, and lacks %d ballots", status.LogRead, status.Missing)
+	case status.OldMissing > 0:
+		return well(check, "level; it awaits operators' pieces of %d batches from before edition 3, which audit as unavailable meanwhile", status.OldMissing)
 	default:
 		return well(check, "level; it has read %d events", status.LogRead)
 	}

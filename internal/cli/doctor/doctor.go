@@ -80,7 +80,7 @@ func Examine(ctx context.Context, config Config) []Finding {
 		findings = append(findings, e.clock())
 	}
 	if serving >= config.Genesis.Signers {
-		findings = append(findings, e.boxes(ctx)...)
+		findings = slices.Concat(findings, e.boxes(ctx), e.oldBallots(ctx))
 	}
 	if config.CertFile != "" || config.KeyFile != "" {
 		findings = append(findings, e.certificate())
@@ -162,7 +162,7 @@ func (e examination) identity(ctx context.Context) []Finding {
 		return []Finding{ill("identity", "name the node's keys folder with --keys", "%v", err)}
 	}
 	public := keyfile.Public(key)
-	if i := slices.IndexFunc(e.Genesis.Replicas, func(r genesis.Replica) bool { return public.Equal(ed25519.PublicKey(r.Key)) }); i >= 0 {
+	if i := e.replicaIndex(public); i >= 0 {
 		return []Finding{well("identity", "replica %d", i+1)}
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
@@ -236,4 +236,13 @@ func (e examination) streams(ctx context.Context, identity ed25519.PrivateKey, g
 	}
 	dialling.Wait()
 	return findings
+}
+
+func (e examination) replicaIndex(public ed25519.PublicKey) int {
+	return slices.IndexFunc(e.Genesis.Replicas, func(r genesis.Replica) bool { return public.Equal(ed25519.PublicKey(r.Key)) })
+}
+
+func (e examination) isReplica() bool {
+	key, err := keyfile.Read(filepath.Join(e.KeysDir, "identity.key"))
+	return err == nil && e.replicaIndex(keyfile.Public(key)) >= 0
 }

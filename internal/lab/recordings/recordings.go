@@ -43,11 +43,17 @@ const suffix = ".tar.zst"
 //go:embed testdata/*.tar.zst
 var packed embed.FS
 
-// Names lists the recordings. Each is named for its version, its edition, and how it ended.
+// Wide names a recording of another shape, for handing pieces in. It has seven operators, and any three of a batch's six
+// signers can rebuild it. Its polls are "ended"; "grouped", which is voting; and "long", which is too, and has 66 batches.
+const Wide = "2.1-wide"
+
+// Names lists the recordings, but for [Wide]. Each is named for its version, its edition, and how it ended.
 func Names() (names []string) {
 	entries, _ := packed.ReadDir("testdata")
 	for _, entry := range entries {
-		names = append(names, strings.TrimSuffix(entry.Name(), suffix))
+		if name := strings.TrimSuffix(entry.Name(), suffix); name != Wide {
+			names = append(names, name)
+		}
 	}
 	return names
 }

@@ -82,8 +82,8 @@ func (r *Gatherer) Gather(ctx context.Context, job *api.Job, keepers records.Kee
 
 	switch {
 	case len(held) == needed:
-		ballots, err := rebuild(held, members, threshold)
-		if err != nil || !matches(ballots, certificate) {
+		ballots, err := Rebuild(held, members, threshold)
+		if err != nil || !Matches(ballots, certificate) {
 			return nil, api.Refuse(api.Reason_REASON_GONE, "every signer of this batch signed for pieces that are not of its ballots")
 		}
 		return ballots, nil
@@ -136,9 +136,14 @@ func Signed(certificate *api.Certificate, member int) bool {
 	})
 }
 
-func matches(ballots [][]byte, certificate *api.Certificate) bool {
-	return slices.EqualFunc(ballots, certificate.GetEntries(), func(data []byte, entry *api.Certificate_Entry) bool {
-		digest := ballot.Digest(data)
-		return bytes.Equal(digest[:], entry.GetBallotDigest())
-	})
+// Check reports whether a piece is the one that a root fixes for a seat.
+func Check(root []byte, members, seat int, piece []byte) bool {
+	size := len(piece) - pathSize(members)
+	if size <= 0 || seat < 1 || seat > members {
+		return false
+	}
+	hashes := newHasher(1)
+	hashes.add([][]byte{piece[:size]})
+	got := climb(hashes.leaves()[0], seat, piece[size:])
+	return bytes.Equal(got[:], root)
 }

@@ -12,7 +12,6 @@
 package pieces
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -132,20 +131,8 @@ func split(data []byte) ([][]byte, error) {
 	return ballots, nil
 }
 
-// Check reports whether a piece is the one that a root fixes for a seat.
-func Check(root []byte, members, seat int, piece []byte) bool {
-	size := len(piece) - pathSize(members)
-	if size <= 0 || seat < 1 || seat > members {
-		return false
-	}
-	hashes := newHasher(1)
-	hashes.add([][]byte{piece[:size]})
-	got := climb(hashes.leaves()[0], seat, piece[size:])
-	return bytes.Equal(got[:], root)
-}
-
-// rebuild returns the ballots that [Needed] pieces make up, which have passed [Check].
-func rebuild(bySeat map[int][]byte, members, threshold int) ([][]byte, error) {
+// Rebuild returns the ballots that [Needed] pieces make up, which have passed [SeatOf].
+func Rebuild(bySeat map[int][]byte, members, threshold int) ([][]byte, error) {
 	shards := make([][]byte, members)
 	for seat, piece := range bySeat {
 		shards[seat-1] = piece[:len(piece)-pathSize(members)]

@@ -216,6 +216,8 @@ func (b *Box) Ready() (err error) {
 	closed := b.use(func(o *opening) {
 		if progress := o.store.Progress(); !progress.Level {
 			err = fmt.Errorf("the ballot box is catching up, and knows of %d ballots that it lacks", progress.Missing)
+		} else if o.upkeep.behind.Load() {
+			err = cmp.Or(o.old.checkRoom(), errors.New("the ballot box is catching up on batches from before edition 3"))
 		}
 		err = cmp.Or(o.fit(), err)
 	})

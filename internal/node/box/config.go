@@ -48,6 +48,8 @@ type Tunables struct {
 	Stall time.Duration
 	// TidyEvery is the time between two rounds of deleting.
 	TidyEvery time.Duration
+	// OldRest is the longest time between two rounds of fetching and deleting batches from before edition 3.
+	OldRest time.Duration
 	// ScrubRest is the time between two readings of every ballot, and ScrubRate their bytes a second.
 	ScrubRest time.Duration
 	ScrubRate int
@@ -72,7 +74,7 @@ func Defaults() *Tunables {
 	return &Tunables{
 		Gather: 250 * time.Millisecond, Retry: 250 * time.Millisecond, LongestRetry: 30 * time.Second, Stall: 3 * time.Second,
 		Rejoin: 50 * time.Millisecond, TidyEvery: 5 * time.Second, ScrubRest: 24 * time.Hour, ScrubRate: 32 << 20,
-		SegmentBytes: 256 << 20, SegmentAge: 10 * time.Minute,
+		SegmentBytes: 256 << 20, SegmentAge: 10 * time.Minute, OldRest: time.Hour,
 		Quota: 1 << 30, OwnQuota: 128 << 20, MostReserve: 16 << 30,
 		AddAfter: 64, LargePoll: 1024, SumBytes: 256 << 20,
 	}

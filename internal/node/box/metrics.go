@@ -7,7 +7,7 @@ import (
 const metricPrefix = "quorumglass_box_"
 
 type metrics struct {
-	held, verified, refused, fetched, totals, failures prometheus.Counter
+	held, verified, refused, fetched, totals, failures, oldDamaged prometheus.Counter
 }
 
 func newMetrics() *metrics {
@@ -15,12 +15,13 @@ func newMetrics() *metrics {
 		return prometheus.NewCounter(prometheus.CounterOpts{Name: metricPrefix + name, Help: help})
 	}
 	return &metrics{
-		held:     counter("ballots_held_total", "Ballots that the box has signed for, copies included."),
-		verified: counter("proofs_checked_total", "Ballots whose proofs it has checked."),
-		refused:  counter("stores_refused_total", "Stores for which it did not sign."),
-		fetched:  counter("ballots_fetched_total", "Ballots and ciphertexts that it has fetched from other boxes."),
-		totals:   counter("totals_signed_total", "Totals that it has signed."),
-		failures: counter("failures_total", "Times that it had to close its folder, as after a failed write."),
+		held:       counter("ballots_held_total", "Ballots that the box has signed for, copies included."),
+		verified:   counter("proofs_checked_total", "Ballots whose proofs it has checked."),
+		refused:    counter("stores_refused_total", "Stores for which it did not sign."),
+		fetched:    counter("ballots_fetched_total", "Ballots and ciphertexts that it has fetched from other boxes."),
+		totals:     counter("totals_signed_total", "Totals that it has signed."),
+		oldDamaged: counter("old_batches_damaged_total", "Stored batches from before edition 3, or pieces of them, that have failed their checksums."),
+		failures:   counter("failures_total", "Times that it had to close its folder, as after a failed write."),
 	}
 }
 
@@ -37,7 +38,7 @@ func (b *Box) collectors() []prometheus.Collector {
 	}
 	m := b.metrics
 	return []prometheus.Collector{
-		m.held, m.verified, m.refused, m.fetched, m.totals, m.failures,
+		m.held, m.verified, m.refused, m.fetched, m.totals, m.failures, m.oldDamaged,
 		prometheus.NewCounterFunc(prometheus.CounterOpts{Name: metricPrefix + "ballots_damaged_total", Help: "Stored ballots that have failed their checksums."},
 			read(func(o *opening) int64 { return int64(o.store.Damages()) })),
 		gauge("unready", "1 while a box that is in use takes no ballots, or is not level.", func() float64 {
@@ -48,6 +49,7 @@ func (b *Box) collectors() []prometheus.Collector {
 		}),
 		gauge("log_read", "Leaves of the signed log that it has read.", read(func(o *opening) int64 { return o.store.Progress().N })),
 		gauge("ballots_missing", "Ballots that it should have, and lacks.", read(func(o *opening) int64 { return o.store.Progress().Missing })),
+		gauge("old_batches_missing", "Batches from before edition 3 that it has yet to rebuild.", read(func(o *opening) int64 { return o.upkeep.missing.Load() })),
 		gauge("disk_bytes", "The size of its segments.", read(func(o *opening) int64 { return o.store.Figures().DiskBytes })),
 		gauge("live_bytes", "What is still needed of its segments.", read(func(o *opening) int64 { return o.store.Figures().LiveBytes })),
 		gauge("untaken_bytes", "Stored ballots that the ledger has not taken.", read(func(o *opening) int64 { return o.store.Figures().UntakenBytes })),

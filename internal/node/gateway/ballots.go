@@ -70,6 +70,10 @@ func (l agreedLedger) ListBatches(ctx context.Context, request *api.ListBatchesR
 
 // GetBallots implements GatewayService.
 func (g *gateway) GetBallots(ctx context.Context, request *api.GetBallotsRequest) (*api.GetBallotsResponse, error) {
+	if g.path != nil && len(request.Rows) == 0 {
+		ballots, err := g.path.Batch(ctx, request.Job, request.Batch)
+		return &api.GetBallotsResponse{Ballots: ballots}, err
+	}
 	if g.path != nil {
 		ballots, err := g.path.Ballots(ctx, request.Job, request.Rows)
 		return &api.GetBallotsResponse{Ballots: ballots}, err

@@ -13,7 +13,7 @@ func (n *node) withBox(own, box http.Handler) http.Handler {
 		return own
 	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if !strings.HasPrefix(r.URL.Path, "/"+apiconnect.BoxServiceName+"/") {
+		if !strings.HasPrefix(r.URL.Path, "/"+apiconnect.BoxServiceName+"/") && !strings.HasPrefix(r.URL.Path, "/"+apiconnect.HandInServiceName+"/") {
 			own.ServeHTTP(w, r)
 			return
 		}

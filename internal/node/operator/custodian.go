@@ -56,6 +56,7 @@ func (c *custodian) serve(ctx context.Context, group *errgroup.Group) {
 // tend starts to repair, drop and hand over pieces.
 func (c *custodian) tend(ctx context.Context, group *errgroup.Group, isNewcomer func(context.Context) bool) {
 	if c != nil {
+		group.Go(func() error { return c.node.handIn(ctx) })
 		group.Go(func() error { return c.leaver.run(ctx) })
 		group.Go(func() error { return c.repairer.run(ctx, isNewcomer(ctx)) })
 	}

@@ -8,11 +8,11 @@ import (
 )
 
 type metrics struct {
-	openJobs, epochKeys, tasks, missingPieces prometheus.Gauge
-	links, failingLinks, handingOver          prometheus.Gauge
-	ballots, storedBytes, publishes, repaired prometheus.Counter
-	refusals, failures                        *prometheus.CounterVec
-	work                                      *prometheus.HistogramVec
+	openJobs, epochKeys, tasks, missingPieces   prometheus.Gauge
+	links, failingLinks, handingOver, handingIn prometheus.Gauge
+	ballots, storedBytes, publishes, repaired   prometheus.Counter
+	refusals, failures                          *prometheus.CounterVec
+	work                                        *prometheus.HistogramVec
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -33,6 +33,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		links:         gauge("links", "Gateways that this operator wants a stream to."),
 		failingLinks:  gauge("failing_links", "Those of them that it cannot reach."),
 		handingOver:   gauge("handing_over", "Jobs whose ballots this operator must hand over before it has left."),
+		handingIn:     gauge("handing_in", "Ballot boxes that may still want pieces of ballots from before edition 3."),
 		ballots:       counter("certified_ballots_total", "Ballots in the batches that this operator signed."),
 		storedBytes:   counter("stored_bytes_total", "Bytes of pieces written to the data folder."),
 		publishes:     counter("publishes_total", "Results offered to the ledger, as combiner or backup."),

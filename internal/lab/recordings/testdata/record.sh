@@ -16,12 +16,13 @@ build() {
 build 2.0 0762436
 build 2.1 9bda0fe7
 
-[ $# -gt 0 ] || set -- 2.0-edition1-stopped 2.1-edition1-killed 2.1-edition2-{stopped,killed}
+[ $# -gt 0 ] || set -- 2.0-edition1-stopped 2.1-edition1-killed 2.1-edition2-{stopped,killed} 2.1-wide
 for name; do
 	bin=$work/${name%%-*}/bin
 	flags=(--dir "$work/$name" --binary "$bin/quorumglass")
 	[[ $name != 2.1-edition1-* ]] || flags+=(--founder "$work/2.0/bin/quorumglass")
 	[[ $name != *-killed ]] || flags+=(--kill)
+	[[ $name != *-wide ]] || flags+=(--wide)
 	HOME=$work "$bin/recorder" "${flags[@]}"
 	# The long window finds what the replicas have in common.
 	tar -c -C "$work/$name" --sort=name --owner=0 --group=0 --numeric-owner . | zstd -19 --long=26 --force -o "$name.tar.zst"

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -56,7 +57,7 @@ func checkStamp(disk vfs.FS, dir, want string) error {
 	path := disk.PathJoin(dir, stampFile)
 	file, err := disk.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return writeStamp(disk, path, want)
+		return replaceFile(disk, path, []byte(want))
 	} else if err != nil {
 		return err
 	}
@@ -66,21 +67,22 @@ func checkStamp(disk vfs.FS, dir, want string) error {
 		return err
 	}
 	if line, _, _ := strings.Cut(string(found), "\n"); withChecksum(line) != string(found) {
-		return writeStamp(disk, path, want)
+		return replaceFile(disk, path, []byte(want))
 	}
 	return fmt.Errorf("%w: it is stamped %q, and not %q", ErrForeign, found, want)
 }
 
-func writeStamp(disk vfs.FS, path, text string) error {
-	draft, err := disk.Create(path+".new", vfs.WriteCategoryUnspecified)
+// replaceFile leaves it to its caller to sync the folder.
+func replaceFile(disk vfs.FS, path string, runs ...[]byte) error {
+	draft, err := disk.Create(path+draftSuffix, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	_, err = io.WriteString(draft, text)
+	_, err = draft.Write(slices.Concat(runs...))
 	if err = errors.Join(err, draft.Sync(), draft.Close()); err != nil {
 		return err
 	}
-	return disk.Rename(path+".new", path)
+	return disk.Rename(path+draftSuffix, path)
 }
 
 // makeDir durably makes a folder, and any parents that it lacks.

@@ -164,3 +164,10 @@ func (s *Store) Rows(job, from uint64, most int) (rows []*api.Row, err error) {
 	}
 	return rows, s.Err()
 }
+
+// Marked reports whether [Store.Mark] has been called.
+func (s *Store) Marked() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.marked
+}

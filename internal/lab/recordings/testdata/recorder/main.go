@@ -23,6 +23,7 @@ var (
 	dir     = flag.String("dir", "", "the folder for the network")
 	binary  = flag.String("binary", "", "the build to record")
 	founder = flag.String("founder", "", "an earlier build, which founds the network and keeps it in its edition")
+	wide    = flag.Bool("wide", false, "record a few polls whose batches take several pieces to rebuild")
 	kill    = flag.Bool("kill", false, "kill the nodes under load, and do not ask them to stop")
 )
 
@@ -32,6 +33,7 @@ type recorder struct {
 	client   *client.Client
 	ledger   *ledgerclient.Client
 	epoch    time.Duration // for the operators that start next
+	members  uint32
 	manifest recordings.Manifest
 }
 
@@ -51,9 +53,13 @@ func main() {
 	flag.Parse()
 	ctx, cancel := context.WithTimeout(context.Background(), 3*time.Minute)
 	defer cancel()
-	r := &recorder{ctx: ctx, epoch: longEpoch}
+	r := &recorder{ctx: ctx, epoch: longEpoch, members: members}
+	play := r.play
+	if *wide {
+		r.members, play = wideMembers, r.playWide
+	}
 	r.start()
-	r.play()
+	play()
 	r.manifest.Stopped = time.Now().UTC()
 	r.save(recordings.ManifestFile, must(json.MarshalIndent(r.manifest, "", "  ")))
 	check(os.RemoveAll(filepath.Join(r.Dir, "logs"))) // they name this machine's folders
@@ -62,7 +68,7 @@ func main() {
 
 func (r *recorder) start() {
 	config := devnet.Config{
-		Binary: *binary, Dir: *dir, Profile: "toy", Ledgers: 4, Gateways: 2, Stakes: devnet.EqualStakes(members),
+		Binary: *binary, Dir: *dir, Profile: "toy", Ledgers: 4, Gateways: 2, Stakes: devnet.EqualStakes(int(r.members)),
 		Flags: func(node *devnet.Node) []string {
 			if node.Kind == devnet.Ledger && *kill {
 				return []string{"--log-mib=1"} // so that these recordings have snapshots

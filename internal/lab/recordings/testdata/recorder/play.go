@@ -18,6 +18,8 @@ import (
 const (
 	// Every operator sits on every committee. One stops early, which holds up the polls that need all.
 	members, most, all = 3, 2, 3
+	// Three pieces rebuild a batch of these.
+	wideMembers, wideThreshold = 7, 6
 
 	longEpoch = 24 * time.Hour
 	// longPoll outlasts the recording and then the windows for a draw and a key. Longer ones would slow the tests.
@@ -55,6 +57,21 @@ func (r *recorder) play() {
 		defer busy.load()()
 	}
 	r.stopBeforeADraw()
+}
+
+func (r *recorder) playWide() {
+	ended := r.request(r.spec("ended", wideThreshold, 15*time.Second)).vote(5)
+	r.request(grouped(r.spec("grouped", wideThreshold, 90*time.Second))).vote(3).leavePasses()
+	long := r.request(r.spec("long", wideThreshold, 90*time.Second)).leavePasses()
+	for _, b := range long.ballots(0, 66) {
+		long.cast(r.ctx, b)
+	}
+	ended.await(func(job *api.Job) bool { return job.GetStage().Final() })
+	r.manifest.Edition = must(r.ledger.Status(r.ctx)).GetEdition()
+	for _, p := range r.manifest.Polls {
+		noteProgress(p, r.job(p.ID))
+	}
+	r.stop()
 }
 
 func (r *recorder) endPolls() {

@@ -25,7 +25,7 @@ type poll struct {
 func (r *recorder) spec(name string, threshold uint32, closesIn time.Duration) *api.JobSpec {
 	return &api.JobSpec{
 		Title: name, Questions: []*api.Question{{Options: []string{"red", "green", "blue"}, Min: 1, Max: 1}},
-		Committee: members, Threshold: threshold, Registrar: keyfile.Public(r.Treasury),
+		Committee: r.members, Threshold: threshold, Registrar: keyfile.Public(r.Treasury),
 		RollSize: 100, MaxVoters: 120, MaxWeight: 120, MinBallots: 1, Fee: 1000,
 		ClosesMs:       time.Now().Add(closesIn).UnixMilli(),
 		KeygenWindowMs: time.Minute.Milliseconds(), DecryptWindowMs: time.Hour.Milliseconds(),
