@@ -14,6 +14,7 @@ import (
 	"io"
 	"io/fs"
 	"path"
+	"slices"
 	"sync"
 	"time"
 
@@ -109,19 +110,23 @@ func Export(ctx context.Context, network Network, id uint64, w io.Writer, option
 	if err := record.writeTo(archive, "."); err != nil {
 		return nil, err
 	}
-	export := source.exportBatches
-	if hasRows(source.job) {
-		export = source.exportRows
+	turnout := source.job.GetTurnout()
+	done := &progress{report: options.Progress, total: max(int(turnout.GetBallots()), int(turnout.GetRows()))}
+	var ofBatches, ofRows []string
+	if isVersion2(source.job) {
+		ofBatches, err = source.exportBatches(ctx, archive, done)
 	}
-	if unavailable, err = export(ctx, archive, options.Progress); err != nil {
+	if hasRows(source.job) && err == nil {
+		ofRows, err = source.exportRows(ctx, archive, done)
+	}
+	if err != nil {
 		return nil, err
 	}
-	return append(record.unavailable("."), unavailable...), archive.Close()
+	return slices.Concat(record.unavailable("."), ofBatches, ofRows), archive.Close()
 }
 
-func (s *liveSource) exportBatches(ctx context.Context, archive *zip.Writer, report func(done, total int)) (unavailable []string, err error) {
+func (s *liveSource) exportBatches(ctx context.Context, archive *zip.Writer, progress *progress) (unavailable []string, err error) {
 	var mu sync.Mutex
-	progress := progress{report: report, total: int(s.job.GetTurnout().GetBallots())}
 	err = eachBatch(ctx, s, func(name string, batch folder) error {
 		mu.Lock()
 		defer mu.Unlock()
@@ -213,13 +218,16 @@ func examine(ctx context.Context, g *client.Genesis, s source, options Options) 
 	if hasRows(e.record) {
 		checkSeal, checkBallots, checkReceipt = e.checkBoxedSeal, e.checkRows, e.checkRowReceipt
 	}
+	if hasRows(e.record) && isVersion2(e.record) {
+		checkBallots, checkReceipt = e.checkCarriedBallots, e.checkCarriedReceipt
+	}
 	e.run("authors", e.checkAuthors)
 	e.run("rules", e.checkRules)
 	if e.record.GetSealed() != nil {
 		e.run("seal", checkSeal)
 	}
 	e.run("draw", e.checkDraw)
-	if options.Depth == Full && hasRows(e.record) {
+	if options.Depth == Full && !isVersion2(e.record) {
 		e.run("roll", func(c *check) { err = e.checkRoll(ctx, c, s) })
 		if err != nil {
 			return nil, err

@@ -328,7 +328,6 @@ func TestAudit(t *testing.T) {
 	t.Run("every field", f.testEveryField)
 	t.Run("other spellings", f.testOtherSpellings)
 	t.Run("other formats", f.testOtherFormatsAreRefused)
-	t.Run("a carried poll is refused", f.testACarriedPollIsRefused)
 	t.Run("other zip files", f.testOtherZipFiles)
 	t.Run("the second verifier agrees", f.testTheSecondVerifierAgrees)
 	t.Run("members down", f.testMembersDown)

@@ -5,7 +5,6 @@ package audit
 import (
 	"bytes"
 	"crypto/sha256"
-	"errors"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -17,16 +16,16 @@ import (
 	"github.com/quorumglass/quorumglass/internal/protocol/seal"
 )
 
-// ErrCarried reports a poll of version 2 that went on in edition 3 of the rules. It says nothing of the poll.
-var ErrCarried = errors.New("the poll was carried into edition 3, and this version cannot audit or export such a poll")
-
 // hasRows tells the polls of archive format 2 from those of format 1.
-func hasRows(job *api.Job) bool { return job.Spec().GetVersion() != 0 }
+func hasRows(job *api.Job) bool { return job.Boxed() }
+
+// isVersion2 reports whether a poll has that version's passes and cryptography, and so may have batches.
+func isVersion2(job *api.Job) bool { return job.Spec().GetVersion() == 0 }
 
 // A timeline has the places of a poll's milestones in the log.
 type timeline struct {
-	requested, keyed uint64
-	moves            []uint64
+	requested, keyed, carried uint64
+	moves                     []uint64
 	// ended is that of the seal, or with no seal that of Final.
 	ended uint64
 }
@@ -50,9 +49,9 @@ func timelineOf(job *api.Job) (t timeline) {
 	return t
 }
 
-// checkBoxedRules is what edition 3 adds to checkRules.
-func (e *examination) checkBoxedRules(c *check) {
-	final, sealed, closed := e.record.GetFinal(), e.record.GetSealed(), e.record.GetClosed()
+// checkVersion3 finds what a poll of version 3 cannot have.
+func (e *examination) checkVersion3(c *check) {
+	final := e.record.GetFinal()
 	if params, err := records.ParamsOf(e.network.Profile, e.record.GetId(), e.record.Spec()); err == nil {
 		if err := rules.CheckReserved(params); err != nil {
 			c.find(BrokenRule, "the request: %v", err)
@@ -66,6 +65,11 @@ func (e *examination) checkBoxedRules(c *check) {
 			c.find(BrokenRule, "member %d's share names an anchor", share.GetMember())
 		}
 	}
+}
+
+// checkBoxedRules is what edition 3 adds to checkRules.
+func (e *examination) checkBoxedRules(c *check) {
+	final, sealed, closed := e.record.GetFinal(), e.record.GetSealed(), e.record.GetClosed()
 	if sealed == nil && proto.Size(final.GetTurnout()) > 0 {
 		c.find(BrokenRule, "the poll has a turnout, and no seal")
 	}
@@ -75,7 +79,6 @@ func (e *examination) checkBoxedRules(c *check) {
 	if closed != nil && !slices.Equal(closed.Withheld, sealed.GetWithheld()) {
 		c.find(BrokenRule, "the seal withholds groups %v, counted from 0, and the total %v", sealed.GetWithheld(), closed.Withheld)
 	}
-	e.checkMoves(c)
 	e.checkBoxedFailure(c)
 }
 
@@ -121,16 +124,19 @@ func (e *examination) checkMoves(c *check) {
 // checkBoxedSeal cannot tell whether the gateways had cleared the poll, since beats make no leaves.
 func (e *examination) checkBoxedSeal(c *check) {
 	spec, sealed, final := e.record.Spec(), e.record.GetSealed(), e.record.GetFinal()
+	carried := isVersion2(e.record)
 	switch closes, tooFew := e.record.ClosesMs(), records.TooFew(sealed.Turnout, spec); {
 	case sealed.TimeMs < closes:
 		c.find(WrongSeal, "the poll was sealed %d ms before its close", closes-sealed.TimeMs)
 	case sealed.CutShort != (sealed.TimeMs >= closes+records.GraceMs(spec)):
 		c.find(WrongSeal, "the seal misstates whether the poll was cut short")
-	case len(sealed.Holds)+len(sealed.SerialsHash)+len(sealed.FrozenDigest) > 0:
-		c.find(WrongSeal, "the seal has parts that only a poll of version 2 can")
+	case len(sealed.Holds)+len(sealed.SerialsHash) > 0 || (len(sealed.FrozenDigest) > 0 && !carried):
+		c.find(WrongSeal, "the seal has parts that only a poll of version 2 can, before edition 3")
+	case carried && (len(sealed.FrozenDigest) > 0) != (!tooFew && sealed.Turnout.GetBatches() > 0):
+		c.find(WrongSeal, "the seal must name a frozen sum just if the poll has its minimum, and a batch")
 	case !proto.Equal(sealed.Turnout, final.GetTurnout()) || sealed.RollRevision != final.GetRoll().GetRevision():
 		c.find(WrongSeal, "the turnout or the roll changed after the seal")
-	case tooFew != (len(sealed.PlanDigest) == 0) || (tooFew && len(sealed.Withheld) > 0):
+	case (tooFew || carried) != (len(sealed.PlanDigest) == 0) || (tooFew && len(sealed.Withheld) > 0):
 		c.find(WrongSeal, "the seal must name sums to decrypt just if the poll has its minimum")
 	case !tooFew:
 		for group, ballots := range sealed.Turnout.Groups {
@@ -156,7 +162,10 @@ func (e *examination) checkBoxedSeal(c *check) {
 func (e *examination) isBoxedTotal(data []byte) bool {
 	closed := e.record.GetClosed()
 	total, err := records.Total(e.job.Crypto.Params(), e.record, data)
-	return err == nil && equal(total.C1Digest(), closed.TotalC1Digest) && (len(closed.TotalHash) == 0 || equal(sha256.Sum256(data), closed.TotalHash))
+	if err != nil || (len(closed.TotalHash) > 0 && !equal(sha256.Sum256(data), closed.TotalHash)) {
+		return false
+	}
+	return isVersion2(e.record) || equal(total.C1Digest(), closed.TotalC1Digest)
 }
 
 // checkCharge checks what it can without the settings, which only [Log] knows.

@@ -37,7 +37,7 @@ func (e *examination) checkFee(c *check) {
 		c.find(WrongFee, "the poll is complete, and members got %d of its fee of %d", fee-left, fee)
 	}
 	c.show("the fee of %d went to %d members", fee, len(payment.GetPayouts()))
-	if (e.signed == nil && !hasRows(e.record)) || len(c.findings) > 0 {
+	if (e.signed == nil && isVersion2(e.record)) || len(c.findings) > 0 {
 		return
 	}
 	recounted := proto.CloneOf(e.record)

@@ -1,7 +1,6 @@
 package audit_test
 
 import (
-	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -9,9 +8,6 @@ import (
 	"testing"
 	"testing/fstest"
 
-	"google.golang.org/protobuf/proto"
-
-	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/audit"
 	"github.com/quorumglass/quorumglass/internal/lab/recordings"
 )
@@ -72,15 +68,4 @@ func FuzzArchiveFormat(f *testing.F) {
 			t.Errorf("got %v", err)
 		}
 	})
-}
-
-func (f *fixture) testACarriedPollIsRefused(t *testing.T) {
-	g, proof := f.forge(), new(api.LogProof)
-	g.readJSON("proof.json", proof)
-	requested := new(api.Event)
-	must(0, proto.Unmarshal(proof.Leaves[0].Data, requested))
-	g.writeJSON("proof.json", g.sign([]*api.Event{requested, {Kind: &api.Event_Carried{Carried: new(api.Carried)}}}))
-	if _, err := audit.Archive(t.Context(), f.network.Genesis, g.files, audit.Options{}); !errors.Is(err, audit.ErrCarried) {
-		t.Errorf("got %v", err)
-	}
 }

@@ -16,6 +16,9 @@ import (
 
 // roll reads on beyond the record's revision, since a standing roll's changes keep passes out until the seal.
 func (s *liveSource) roll(ctx context.Context, job *api.Job, found func(uint64, folder) bool) error {
+	if isVersion2(job) {
+		return nil
+	}
 	ended := timelineOf(job).ended
 	for revision := firstRollFile(job); ; {
 		limited, cancel := client.WithStallTimeout(ctx, s.timeout)
@@ -72,7 +75,7 @@ func (s *liveSource) ballotsOf(ctx context.Context, rows []evidence.TakenRow) (f
 }
 
 // exportRows writes a poll's roll, rows and ballots, and returns the names of the ballots that could not be had.
-func (s *liveSource) exportRows(ctx context.Context, archive *zip.Writer, report func(done, total int)) (unavailable []string, err error) {
+func (s *liveSource) exportRows(ctx context.Context, archive *zip.Writer, progress *progress) (unavailable []string, err error) {
 	var writeErr error
 	err = s.roll(ctx, s.job, func(_ uint64, files folder) bool {
 		writeErr = files.writeTo(archive, ".")
@@ -93,7 +96,6 @@ func (s *liveSource) exportRows(ctx context.Context, archive *zip.Writer, report
 		return nil, nil // no ballot fits such a request, and the archive shows that already
 	}
 	var mu sync.Mutex
-	progress := progress{report: report, total: len(rows)}
 	err = eachLot(ctx, s, params, rows, func(lot []evidence.TakenRow, files folder) error {
 		mu.Lock()
 		defer mu.Unlock()

@@ -6,6 +6,8 @@ import (
 	"math/bits"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
 	"github.com/quorumglass/quorumglass/internal/protocol/intake"
@@ -31,8 +33,12 @@ type replay struct {
 // replayRows reports whether the rules allow the rows, and the seal is theirs.
 func (e *examination) replayRows(c *check, rows []evidence.TakenRow) bool {
 	r := &replay{
-		examination: e, check: new(check), timeline: timelineOf(e.record),
+		examination: e, check: new(check), timeline: e.timeline(),
 		census: records.NewCensus(e.record.Spec()), turnout: new(api.Turnout), rollSize: e.roll.made.Size, generations: map[uint32]uint32{},
+	}
+	proto.Merge(r.turnout, e.frozen.turnout)
+	for _, serial := range e.frozen.serials {
+		r.turns.Add(serial, 0)
 	}
 	claimed := e.record.GetFinal().GetTurnout().GetRows()
 	if uint64(len(rows)) < claimed {
@@ -102,7 +108,7 @@ func (r *replay) checkLeaf(row evidence.TakenRow) {
 	switch {
 	case row.Leaf > r.timeline.ended || (sealed != nil && row.TimeMs > sealed.TimeMs):
 		r.check.find(BallotAdded, "%s was taken after the seal", ballotOf(row.Row))
-	case row.Leaf < r.timeline.keyed || row.TimeMs < spec.OpensMs || row.TimeMs >= r.record.ClosesMs()+records.GraceMs(spec):
+	case row.Leaf < max(r.timeline.keyed, r.timeline.carried) || row.TimeMs < spec.OpensMs || row.TimeMs >= r.record.ClosesMs()+records.GraceMs(spec):
 		r.check.find(BallotAdded, "%s was taken outside the time for voting", ballotOf(row.Row))
 	}
 	if row.Shard != r.record.Requested.Shard || bits.OnesCount32(row.Holders) != r.genesis.Signers || bits.Len32(row.Holders) > len(r.genesis.Replicas) {
@@ -144,7 +150,7 @@ func (r *replay) conclude() {
 		c.find(WrongSeal, "the seal does not name the turns that were taken")
 	case len(sealed.Troubles) > 0 && r.everybodyHasVoted():
 		c.find(WrongSeal, "the seal warns of voters shut out, though everybody had voted")
-	case !records.TooFew(r.turnout, r.record.Spec()):
+	case !records.TooFew(r.turnout, r.record.Spec()) && !isVersion2(r.record):
 		plan, withheld, err := r.census.Plan()
 		if err != nil || !equal(plan.Digest(), sealed.PlanDigest) || !slices.Equal(withheld, sealed.Withheld) {
 			c.find(WrongSeal, "the seal does not name the sums that its rows allow, which withhold groups %v, counted from 0", withheld)

@@ -30,6 +30,7 @@ type rowCount struct {
 	mu       sync.Mutex
 	check    *check
 	progress progress
+	verified int
 	adder    *summing.Adder // nil if the poll has no total
 	// unconfirmed counts, for each keeper, the ballots that it signed for and that were not shown to be sound.
 	unconfirmed []uint64
@@ -48,14 +49,15 @@ func (e *examination) checkRows(ctx context.Context, c *check, s source, report 
 	if err != nil {
 		return err
 	}
-	e.report.Counted = serialsOf(rows)
+	e.report.Counted = serialsOf(rows, e.frozen.serials)
 	e.search.among(rows)
 	if !e.replayRows(c, rows) {
 		return nil
 	}
 	r := &rowCount{
 		examination: e, check: c, parents: parentsOf(rows),
-		progress: progress{report: report, total: len(rows)}, unconfirmed: make([]uint64, len(e.genesis.Replicas)),
+		progress:    progress{report, len(e.frozen.serials), len(e.frozen.serials) + len(rows)},
+		unconfirmed: make([]uint64, len(e.genesis.Replicas)),
 	}
 	if key, ok := e.files[keyFile]; ok {
 		if r.poll, err = e.job.Poll(key); err != nil {
@@ -176,6 +178,7 @@ func (r *rowCount) add(lot []evidence.TakenRow, count *lotCount) error {
 			}
 			continue
 		}
+		r.verified++
 		if r.report.Ballots++; r.adder != nil {
 			if err := r.adder.Add(row.Row, count.verified[place]); err != nil {
 				return err
@@ -188,9 +191,7 @@ func (r *rowCount) add(lot []evidence.TakenRow, count *lotCount) error {
 
 func (r *rowCount) conclude(rows int) {
 	c, report := r.check, r.report
-	if lost := len(report.UnavailableSerials); lost > 0 {
-		c.cannot("%d of %d ballots could not be had, so the total is not shown to be their sum", lost, rows)
-	}
+	r.noteUnavailable(c, len(r.frozen.serials)+rows)
 	slices.Sort(report.UnavailableSerials)
 	report.UnavailableSerials = slices.Compact(report.UnavailableSerials)
 	for i, ballots := range r.unconfirmed {
@@ -198,8 +199,8 @@ func (r *rowCount) conclude(rows int) {
 			report.Keepers = append(report.Keepers, Keeper{Keeper: uint32(i + 1), Key: r.genesis.Replicas[i].Keeper, Ballots: ballots})
 		}
 	}
-	if r.adder != nil && report.Ballots == rows {
-		if total, err := r.adder.Total(nil); err != nil || !equal(total.Digest(), r.record.Closed.TotalDigest) {
+	if r.adder != nil && r.verified == rows && (r.frozen.sum != nil || !isVersion2(r.record)) {
+		if total, err := r.adder.Total(r.frozen.sum); err != nil || !equal(total.Digest(), r.record.Closed.TotalDigest) {
 			c.find(WrongTotal, "the total that the boxes of shard %d signed is not the sum of the acknowledged ballots", r.record.Requested.Shard)
 		}
 	}
@@ -223,10 +224,10 @@ func parentsOf(rows []evidence.TakenRow) map[*api.Row]*api.Row {
 	return parents
 }
 
-func serialsOf(rows []evidence.TakenRow) []uint32 {
-	serials := make([]uint32, len(rows))
-	for i, row := range rows {
-		serials[i] = row.Serial
+func serialsOf(rows []evidence.TakenRow, earlier []uint32) []uint32 {
+	serials := append(make([]uint32, 0, len(earlier)+len(rows)), earlier...)
+	for _, row := range rows {
+		serials = append(serials, row.Serial)
 	}
 	slices.Sort(serials)
 	return slices.Compact(serials)

@@ -7,7 +7,7 @@ import { checkLog, restoreLeftInLine } from "./audit/record.js";
 import { Finding, Report, requiring } from "./audit/report.js";
 import { checkRules, checkShape } from "./audit/rules.js";
 import { versionOf } from "./audit/versions.js";
-import { hex, need } from "./bytes.js";
+import { hex } from "./bytes.js";
 import { Log } from "./log/log.js";
 import { readGenesis } from "./log/network.js";
 import { Archive } from "./sources/archive.js";
@@ -51,10 +51,9 @@ export async function quickCheck({ gateways, genesis, networkId, poll, signal })
 }
 
 async function audit(network, log, record, source, { quick, receipt }) {
-  const version = versionOf(record.requested.spec);
+  const version = versionOf(record);
   const poll = new Poll(network, log, record, source, version);
   const proved = await poll.proved().catch(() => {}); // the check of the log reports that
-  need(!proved?.record.carried, `poll ${record.id} was open when its network moved to edition 3, and this verifier cannot audit such a poll`);
   restoreLeftInLine(record, proved);
   const report = new Report();
   const run = (name, check) => report.check(name, () => check(poll, report));

@@ -16,7 +16,7 @@ export function committeeWork({ record, spec }) {
 /** Version 2 pays for signing batches too. */
 export function workWithBatches(poll) {
   // A quick audit reads no batch, and takes the record's word for who signed them.
-  const done = (poll.count ?? poll.record.final).batchesSigned.map(BigInt);
+  const done = (poll.batchCount ?? poll.record.final).batchesSigned.map(BigInt);
   const all = done.reduce((sum, count) => sum + count, 0n);
   paying(done.length === poll.spec.committee && all > 0n, "the record does not say who signed the batches");
   return [...committeeWork(poll), { all, done }];

@@ -25,8 +25,8 @@ export function readReceipt(poll, file, verify) {
 
 export function checkReceipt(poll, file) {
   const { serial, ballotDigest } = readReceipt(poll, file, entryOf);
-  if (poll.record.keyed && !poll.count) throw new Unavailable("not all the batches are here");
-  const counted = poll.count?.counted.get(serial) ?? [];
+  if (poll.record.keyed && !poll.batchCount) throw new Unavailable("not all the batches are here");
+  const counted = poll.batchCount?.counted.get(serial) ?? [];
   requiring("receipt not counted")(equal(counted, ballotDigest), `the ledger signed the receipt of voter number ${serial}, and this history lacks its ballot`);
   return `the ballot of voter number ${serial} is among those that were counted`;
 }

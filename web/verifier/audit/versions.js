@@ -6,6 +6,7 @@ import * as committee3 from "../crypto/v3/committee.js";
 import * as job3 from "../crypto/v3/job.js";
 import * as total3 from "../crypto/v3/total.js";
 import { checkBallots } from "./ballots.js";
+import * as upgrade from "./carried.js";
 import { checkShare, checkTotal } from "./committee.js";
 import { checkCharge, checkFee, committeeWork, workWithBatches } from "./fee.js";
 import { checkReceipt } from "./receipt.js";
@@ -73,5 +74,22 @@ const version3 = {
   checkReceipt: rows3.checkReceipt,
 };
 
-/** @param {{version: number}} spec */
-export const versionOf = (spec) => (spec.version ? version3 : version2);
+/** "Carried polls" in docs/archives.md. @type {Record<keyof typeof version2, Function | undefined>} */
+const carried = {
+  ...version2,
+  /** @param {Poll} poll */
+  checkRules(poll) {
+    checkNothingLater(poll);
+    rules3.checkEdition(poll);
+  },
+  checkSeal: seal3.checkSeal,
+  shutOut: seal3.shutOut,
+  checkBallots: upgrade.checkBallots,
+  checkTotal: upgrade.checkTotal,
+  paidWork: upgrade.paidWork,
+  checkFee: version3.checkFee,
+  checkReceipt: upgrade.checkReceipt,
+};
+
+/** @param {import("../log/types.js").Message<"Job">} record */
+export const versionOf = (record) => (record.requested.spec.version ? version3 : record.carried ? carried : version2);

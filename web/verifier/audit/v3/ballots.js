@@ -31,28 +31,28 @@ function checkHolders({ network, record }, { index, bundled }) {
 }
 
 /**
- * Goes through the rows, the roll's changes and the moves in the order of the log. Gives the count, and whether all held.
+ * Goes through the rows, the roll's changes and the moves in the order of the log. Says whether all held.
  * @param {Poll} poll
  * @param {Report} report
  * @param {Bundle[]} bundles
+ * @param {Count} count
+ * @param {import("./roll.js").Change[]} changes
  */
-async function recount(poll, report, bundles) {
-  /** @type {import("./roll.js").RollHistory} */
-  const roll = await poll.roll();
+async function recount(poll, report, bundles, count, changes) {
   const { events } = await poll.proved();
-  const count = new Count(poll, await poll.job(), roll.size);
   /** @param {Bundle} bundle */
   const stepsOf = (bundle) => [
     () => checkInTime(poll, `bundle ${bundle.index}`, bundle.index, bundle.bundled.timeMs),
+    () => requiring("ballot added")(!events.carried || bundle.index > events.carried.index, `bundle ${bundle.index} came before the upgrade`),
     () => checkHolders(poll, bundle),
     ...bundle.rows.map((row) => () => count.take(row, bundle.bundled.timeMs)),
   ];
   const leaves = [
     ...bundles.map((bundle) => ({ index: bundle.index, steps: stepsOf(bundle) })),
-    ...roll.changes.map((change) => ({ index: change.index, steps: [() => count.changeRoll(change)] })),
+    ...changes.map((change) => ({ index: change.index, steps: [() => count.changeRoll(change)] })),
     ...events.moved.map(({ index, moved }) => ({ index, steps: [() => count.checkMove(moved)] })),
   ];
-  return { count, held: await report.allHold(leaves.sort(inLogOrder).flatMap(({ steps }) => steps)) };
+  return report.allHold(leaves.sort(inLogOrder).flatMap(({ steps }) => steps));
 }
 
 /**
@@ -77,6 +77,34 @@ async function checkBallot(poll, { index, folder }, row, before) {
 }
 
 /**
+ * Hands on the ciphertext of each row whose ballot holds, notes the others in the count, and says whether there are none.
+ * @param {Report} report
+ * @param {Bundle[]} bundles
+ * @param {Count} count
+ * @param {(bundle: Bundle, row: Row) => Promise<Float64Array>} verify
+ * @param {(row: Row, ciphertext: Float64Array) => unknown} take
+ */
+export async function eachCiphertext(report, bundles, count, verify, take) {
+  const unavailable = new Set(count.unavailable);
+  let unconfirmed = 0;
+  for (const bundle of bundles) {
+    for (const row of bundle.rows) {
+      const ciphertext = await report.attempt(() =>
+        verify(bundle, row).catch((error) => {
+          if (error instanceof Unavailable) unavailable.add(row.serial);
+          throw error;
+        }),
+      );
+      if (ciphertext) take(row, ciphertext);
+      else unconfirmed |= bundle.bundled.holders;
+    }
+  }
+  count.unavailable = [...unavailable];
+  count.keepers = keepersIn(unconfirmed);
+  return unconfirmed === 0;
+}
+
+/**
  * Verifies every ballot. If they all hold, it gives the plan's sums of each voter's last.
  * @param {Poll} poll
  * @param {Report} report
@@ -87,25 +115,34 @@ async function addUp(poll, report, bundles, count) {
   /** @type {Job} */
   const job = await poll.job();
   const sums = new Map(["everyone", ...count.plan().released].map((group) => [group, new Float64Array(job.N + job.k)]));
-  const unavailable = new Set();
-  let unconfirmed = 0;
-  for (const bundle of bundles) {
-    for (const row of bundle.rows) {
-      const turns = count.voters.get(row.serial) ?? [];
-      const ciphertext = await report.attempt(() =>
-        checkBallot(poll, bundle, row, turns[row.turn - 1]).catch((error) => {
-          if (error instanceof Unavailable) unavailable.add(row.serial);
-          throw error;
-        }),
-      );
-      if (!ciphertext) unconfirmed |= bundle.bundled.holders;
-      if (!ciphertext || row !== turns.at(-1)) continue;
-      for (const group of ["everyone", ...groupsOfCell(job, row.cell)]) if (sums.has(group)) addTo(sums.get(group), ciphertext);
-    }
-  }
-  count.unavailable = [...unavailable];
-  count.keepers = keepersIn(unconfirmed);
-  return unconfirmed ? undefined : [...sums.values()].map((ciphertext) => ({ ciphertext, from: 0, to: job.block }));
+  /** @param {Row} row */
+  const turnsOf = (row) => count.voters.get(row.serial) ?? [];
+  const confirmed = await eachCiphertext(report, bundles, count, (bundle, row) => checkBallot(poll, bundle, row, turnsOf(row)[row.turn - 1]), (row, ciphertext) => {
+    if (row !== turnsOf(row).at(-1)) return;
+    for (const group of ["everyone", ...groupsOfCell(job, row.cell)]) if (sums.has(group)) addTo(sums.get(group), ciphertext);
+  });
+  return confirmed ? [...sums.values()].map((ciphertext) => ({ ciphertext, from: 0, to: job.block })) : undefined;
+}
+
+/**
+ * Takes the archive's rows into a count. Gives their bundles if the rules allow them all, and the record is theirs.
+ * @param {Poll} poll
+ * @param {Report} report
+ * @param {Count} count
+ * @param {import("./roll.js").Change[]} changes
+ */
+export async function countRows(poll, report, count, changes) {
+  const { turnout } = poll;
+  const bundles = await provedBundles(poll, report);
+  poll.rows = bundles.flatMap((bundle) => bundle.rows);
+  const rows = BigInt(poll.rows.length);
+  await report.attempt(() => requiring("ballot dropped")(rows === turnout.rows, `the record counts ${turnout.rows} rows, and ${rows} are here`));
+  if (rows < turnout.rows) return undefined;
+  const held = await recount(poll, report, bundles, count, changes);
+  poll.count = count;
+  if (rows > turnout.rows) return undefined;
+  const agrees = await report.allHold([() => count.compareSeal(), () => compareTurnout(poll, count), () => compareAfterClose(poll, count), () => count.comparePlan()]);
+  return held && agrees ? bundles : undefined;
 }
 
 /**
@@ -114,19 +151,14 @@ async function addUp(poll, report, bundles, count) {
  */
 export async function checkBallots(poll, report) {
   const { record, turnout } = poll;
+  const { rows } = turnout;
   const job = await poll.job();
   await poll.request();
-  await poll.roll();
-  const bundles = await provedBundles(poll, report);
-  poll.rows = bundles.flatMap((bundle) => bundle.rows);
-  const rows = BigInt(poll.rows.length);
-  await report.attempt(() => requiring("ballot dropped")(rows === turnout.rows, `the record counts ${turnout.rows} rows, and ${rows} are here`));
-  if (rows < turnout.rows) return "";
-  const { count, held } = await recount(poll, report, bundles);
-  poll.count = count;
-  if (rows > turnout.rows) return "";
-  const agrees = await report.allHold([() => count.compareSeal(), () => compareTurnout(poll, count), () => compareAfterClose(poll, count), () => count.comparePlan()]);
-  const sums = held && agrees && (await addUp(poll, report, bundles, count));
+  /** @type {import("./roll.js").RollHistory} */
+  const roll = await poll.roll();
+  const count = new Count(poll, job, roll.size);
+  const bundles = await countRows(poll, report, count, roll.changes);
+  const sums = bundles && (await addUp(poll, report, bundles, count));
   if (!sums) return "";
   if (!record.closed) return `${rows} valid ballots, which were never decrypted`;
   const { digest } = readTotal(job, writeTotal(job, sealDigest(poll), sums));

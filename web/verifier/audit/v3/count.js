@@ -46,6 +46,21 @@ export class Count {
   }
 
   /**
+   * Gives the count of a carried poll's rows, which goes on from that of its batches.
+   * @param {Poll} poll
+   * @param {{turnout: any, counted: Map<number, Uint8Array>, unavailable: number[]}} frozen
+   */
+  static after(poll, frozen) {
+    const groups = poll.groups.length;
+    const job = { breakdowns: groups > 0 ? [groups] : [], uses: groups > 0 ? [0] : [] };
+    const count = new Count(poll, /** @type {any} */ (job), 0);
+    count.turnout = structuredClone(frozen.turnout);
+    count.unavailable = frozen.unavailable;
+    for (const serial of frozen.counted.keys()) count.voters.set(serial, [/** @type {Row} */ ({ serial, turn: 0 })]);
+    return count;
+  }
+
+  /**
    * @param {Row} row
    * @param {bigint} timeMs that of its leaf
    */
@@ -120,7 +135,7 @@ export class Count {
 
   comparePlan() {
     const { sealed } = this.#poll.record;
-    if (!sealed || !enoughBallots(this.#poll)) return;
+    if (!sealed || !enoughBallots(this.#poll) || !this.#poll.spec.version) return;
     const { digest, withheld } = this.plan();
     sealing(equal(digest, sealed.planDigest) && equal(withheld, sealed.withheld), "the seal's plan is not the one that the rows give");
   }

@@ -1,4 +1,5 @@
 // What "Format 2" in docs/archives.md adds to the check of the rules.
+import { equal } from "../../bytes.js";
 import { same } from "../../log/protobuf.js";
 import { requiring } from "../report.js";
 import { enoughBallots } from "../rules.js";
@@ -29,13 +30,21 @@ function checkMoves(poll) {
 
 /** @param {Poll} poll */
 export function checkRules(poll) {
-  const { record, spec, turnout, failure, closesMs } = poll;
-  const { drawn, keyed, sealed, closed, final } = record;
+  const { drawn, final } = poll.record;
   const unsigned = final.batchesSigned.length === (drawn?.committee.length ?? 0) && !final.batchesSigned.some(Boolean);
-  rule(turnout.batches === 0 && unsigned, "the record has batches, which its version does not");
+  rule(poll.turnout.batches === 0 && unsigned, "the record has batches, which its version does not");
   rule(final.shares.every((share) => share.anchorHash.length === 0), "a share has an anchor");
-  rule(sealed || same("Turnout", turnout, {}), "the poll has a turnout, and no seal");
   checkMoves(poll);
+  checkEdition(poll);
+}
+
+/**
+ * Checks the rules that hold for a carried poll too.
+ * @param {Poll} poll
+ */
+export function checkEdition({ record: { keyed, sealed, closed }, spec, turnout, failure, closesMs }) {
+  rule(sealed || same("Turnout", turnout, {}), "the poll has a turnout, and no seal");
+  rule(!closed || equal(closed.withheld, sealed.withheld), "the total withholds other groups than the seal");
   rule(!closed || (closed.timeMs >= sealed.timeMs && closed.timeMs < closesMs + spec.decryptWindowMs), "the total came out of time");
   rule(failure !== "CommitteeUnreachable", "the poll failed as CommitteeUnreachable, which its version cannot");
   rule(failure !== "LedgerUnavailable" || !keyed || sealed, "the poll failed as LedgerUnavailable, and was never sealed");

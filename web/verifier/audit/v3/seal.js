@@ -28,12 +28,14 @@ export function checkSeal(poll) {
   const { timeMs, cutShort, planDigest, withheld, troubles } = sealed;
   sealing(timeMs >= poll.closesMs, "the poll was sealed before its close");
   sealing(cutShort === timeMs >= poll.sealsBy, `the poll is ${cutShort ? "wrongly" : "not"} marked as cut short`);
-  sealing(sealed.holds.length + sealed.serialsHash.length + sealed.frozenDigest.length === 0, "the seal has parts of another version's");
+  sealing(sealed.holds.length + sealed.serialsHash.length === 0, "the seal has parts of another version's");
+  const carried = !poll.spec.version;
+  sealing(sealed.frozenDigest.length > 0 === (carried && enoughBallots(poll) && poll.turnout.batches > 0), "the seal lacks its frozen sum, or should have none");
   sealing(same("Turnout", sealed.turnout ?? {}, poll.turnout), "the turnout changed after the seal");
   sealing(sealed.rollRevision === (final.roll?.revision ?? 0n), "the roll changed after the seal");
   if (enoughBallots(poll)) {
     const exposed = poll.turnout.groups.some((ballots, group) => ballots > 0 && ballots < poll.spec.groupMinimum && !withheld.includes(group));
-    sealing(planDigest.length === 32 && !exposed, "the seal has no plan, or releases a group that is too small");
+    sealing(planDigest.length === (carried ? 0 : 32) && !exposed, "the seal has the wrong kind of plan, or releases a group that is too small");
   } else {
     sealing(planDigest.length + withheld.length === 0, "the seal has a plan for too few ballots");
   }
