@@ -14,19 +14,20 @@ import (
 	"github.com/quorumglass/quorumglass/workloads"
 )
 
-// staged lists the trials that need only eleven operators, and some twenty seconds.
+// staged lists the trials that need at most eleven operators, and some twenty seconds.
 var staged = []struct {
 	name, short string
 	stage       func(profile string) *trial.Trial
 }{
-	{"dishonest-members", "Have five members of eleven forge, replay, refuse and stall", rogue.Members},
-	{"dishonest-gateway", "Have a gateway lie to voters, readers, members and the ledger", rogue.Gateway},
+	{"dishonest-members", "Have five members of eleven forge, replay and fall silent", rogue.Members},
+	{"dishonest-gateway", "Have a gateway lie to voters, readers, boxes and the ledger", rogue.Gateway},
+	{"dishonest-box", "Have a ballot box sign and drop, forge, refuse and stall", rogue.Box},
 	{"flood", "Have five members tie up every other node with stalled requests", rogue.Flood},
 	{"secrecy", "Steal folders and logs, and try to open single ballots", trial.Secrecy},
 	{"race", "Kill a combiner, and have three backups publish at the same instant", trial.Race},
 	{"orphan", "Kill every member as soon as the last share is in", trial.Orphan},
-	{"repair", "Wipe three members, wait, wipe three others, and audit", trial.Repair},
-	{"loss", "Wipe every member during the voting, and audit", trial.Loss},
+	{"repair", "Vote with every member off; then wipe them and two boxes in turn, and audit", trial.Repair},
+	{"loss", "Wipe every member and two boxes of three during the voting, and audit", trial.Loss},
 }
 
 func trialCommands() []*cobra.Command {

@@ -2,8 +2,8 @@ package liar
 
 import (
 	"context"
-	"crypto/ed25519"
 	"errors"
+	"net/http"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -11,96 +11,135 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/cli/devnet"
+	"github.com/quorumglass/quorumglass/internal/lab/impostor"
+	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/rpc"
+	"github.com/quorumglass/quorumglass/internal/protocol/intake"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
-	"github.com/quorumglass/quorumglass/internal/protocol/seal"
+	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
 // These attacks try to choose who votes.
 
-// refuseFalsely gives a gateway every reason there is to give up on a good ballot.
-func (t *town) refuseFalsely(ctx context.Context) error {
-	log, err := t.copyLog(ctx)
+func beats(list ...*api.Beat) []byte {
+	return encode(&rulespb.Command{Kind: &rulespb.Command_Beats{Beats: &rulespb.Beats{Beats: list}}})
+}
+
+// openBriefly returns a poll that has one ballot for its first option, and closes as soon as the rules allow.
+// Its gateways can hold it for so long after that.
+func (t *town) openBriefly(ctx context.Context, grace time.Duration) (poll *client.Poll, closes time.Time, err error) {
+	spec := t.spec(longPoll)
+	spec.EarliestCloseMs, spec.DecryptWindowMs = time.Now().Add(intake.W).UnixMilli(), 2*grace.Milliseconds()
+	id, err := t.client.Request(ctx, t.Treasury, spec)
+	if err != nil {
+		return nil, closes, err
+	}
+	if poll, err = t.client.Open(ctx, id); err != nil {
+		return nil, closes, err
+	}
+	if err := t.vote(ctx, poll, 0, 0); err != nil {
+		return nil, closes, err
+	}
+	err = until(ctx, "the close has moved", func() (bool, error) {
+		closes = time.Now().Add(intake.W + time.Second).Truncate(time.Millisecond)
+		return true, t.client.Move(ctx, t.Treasury, poll.Job, closes)
+	})
+	return poll, closes, err
+}
+
+// sealEarly clears a poll for every gateway. Then the liars' gateway keeps it unsealed, for voters who come too late.
+func (t *town) sealEarly(ctx context.Context) error {
+	poll, closes, err := t.openBriefly(ctx, patience)
 	if err != nil {
 		return err
 	}
-	nobody := make([]byte, (maxVoters+7)/8)
-	sealed := log.add(t.long.Job.Id, &api.Event{Kind: &api.Event_Sealed{Sealed: &api.Sealed{SerialsHash: hashOf(nobody)}}})
-	reasons := []api.Reason{api.Reason_REASON_TOO_LATE, api.Reason_REASON_ALREADY_VOTED, api.Reason_REASON_OVER_WEIGHT, api.Reason_REASON_REVOKED, badCertificate}
+	release := t.holdOpen(ctx, poll.Job.Id)
+	defer release()
+	const run = 1
+	own, forged := t.turncoat().Beat(t.gatewayKey(0), run, closes), t.signer(t.replicaKeys[0]).Beat(t.gatewayKey(1), run, closes)
+	t.expectRefused(ctx, "a beat that clears a poll, in an honest gateway's name", badSignature, beats(own, forged))
+	// This stands for one that the liar has overheard.
+	awaiting := t.signer(t.keys[string(t.gatewayKey(1))]).Beat(t.gatewayKey(1), run, time.Now(), &api.Beat_Poll{Job: poll.Job.Id, Awaited: 1})
+	emptied, redated := proto.CloneOf(awaiting), proto.CloneOf(awaiting)
+	emptied.Polls, redated.TimeMs = nil, awaiting.TimeMs+1
+	t.expectRefused(ctx, "a true beat, less the voter that it awaits", badSignature, beats(emptied))
+	t.expectRefused(ctx, "a true beat with a later date", badSignature, beats(redated))
 
-	var refusals, seals atomic.Int64
-	t.switchboard.herd(devnet.Gateway)
-	defer tell(&t.lies.toCallers, func(_ context.Context, request any, truth func() (any, error)) error {
-		switch r := request.(type) {
-		case *api.SubmitBatchRequest:
-			refusal := api.Refuse(reasons[int(refusals.Add(1)-1)%len(reasons)], "so says a dishonest replica")
-			refusal.Serials = []uint32{r.Certificate.Entries[0].Serial}
-			return refusal
-		case *api.GetFatesRequest:
-			answer, err := truth()
-			if response, ok := answer.(*api.GetFatesResponse); ok {
-				response.Proof, response.Serials = t.prove(log, t.liarKeys(), sealed...), nobody
-				seals.Add(1)
-			}
+	sleep.For(ctx, time.Until(closes)+time.Second/2)
+	if err := t.forgeTickets(ctx, poll, closes); err != nil {
+		return err
+	}
+	release()
+	return t.expectResult(ctx, "  only that ballot joins the timely one", poll.Job.Id, 1, 1)
+}
+
+// holdOpen has another run of the liars' gateway await a voter of a poll, until release.
+func (t *town) holdOpen(ctx context.Context, job uint64) (release func()) {
+	const run = 2
+	gateway := impostor.NewGateway(ctx, t.Genesis, t.turncoat().Secret)
+	holding, stop := context.WithCancel(ctx)
+	go func() {
+		for sleep.For(holding, 250*time.Millisecond) == nil {
+			gateway.SendBeat(holding, gateway.Beat(gateway.Key, run, time.Now(), &api.Beat_Poll{Job: job, Awaited: 1})) // or the next will do
+		}
+		gateway.SendBeat(ctx, gateway.Beat(gateway.Key, run, time.Now())) // or the run lapses
+	}()
+	return stop
+}
+
+// forgeTickets brings the honest gateway ballots after the close. Only the word of one of the poll's gateways may make one timely.
+func (t *town) forgeTickets(ctx context.Context, poll *client.Poll, closes time.Time) error {
+	liar, early := t.signer(t.replicaKeys[0]), closes.Add(-time.Second)
+	for i, attack := range []struct {
+		what   string
+		ticket func(data []byte) string
+		want   rpc.Place
+	}{
+		{"a late ballot, with a replica's ticket", func(data []byte) string { return liar.Ticket(t.replicaKey(0), poll.Job, data, early) }, rpc.Late},
+		{"  with one in an honest gateway's name", func(data []byte) string { return liar.Ticket(t.gatewayKey(1), poll.Job, data, early) }, rpc.Late},
+		{"  with another ballot's", func(data []byte) string { return t.turncoat().Ticket(t.gatewayKey(0), poll.Job, data[1:], early) }, rpc.Late},
+		{"  with another poll's", func(data []byte) string { return t.turncoat().Ticket(t.gatewayKey(0), t.long.Job, data, early) }, rpc.Late},
+		{"  with one dated at the close", func(data []byte) string { return t.turncoat().Ticket(t.gatewayKey(0), poll.Job, data, closes) }, rpc.Late},
+		{"  control: with one that a gateway has backdated", func(data []byte) string { return t.turncoat().Ticket(t.gatewayKey(0), poll.Job, data, early) }, rpc.InLine},
+	} {
+		data, err := t.ballot(poll, uint32(1+i), 1)
+		if err != nil {
 			return err
 		}
-		return nil
-	})()
-	voted := make(chan error, 1)
-	go func() { voted <- t.voteInLongPoll(ctx) }()
-	err = until(ctx, "the gateways have heard every lie", func() (bool, error) {
-		return len(voted) > 0 || (refusals.Load() >= int64(len(reasons)) && seals.Load() > 0), nil
-	})
-	early := len(voted) > 0
-	t.switchboard.herd() // the liars go on lying, but others can be asked
-	voteErr := <-voted
-	t.Expect(!early && voteErr == nil, "a good batch is refused, and its poll said to be sealed",
-		"after %d refusals and %d forged seals, the voter's error: %v", refusals.Load(), seals.Load(), voteErr)
-	return err
-}
-
-// earlySeal has the first gateway, which is on the liars' side, release a poll. The
-// other's hold is said to have lapsed, in the first replicas' names and with these keys.
-func (t *town) earlySeal(job *api.Job, keys []ed25519.PrivateKey) []byte {
-	network, closes := seal.NewNetwork(t.Genesis), time.UnixMilli(job.Spec().ClosesMs)
-	gateways := job.Requested.Gateways
-	holds := []*api.Hold{{Release: network.Release(t.keys[string(gateways[0].Key)], job, 0, time.UnixMilli(job.Requested.TimeMs))}, {}}
-	for i, key := range keys {
-		holds[1].Lapses = append(holds[1].Lapses, network.Lapse(key, uint32(i+1), gateways[1].Key, closes.Add(-time.Hour), closes))
+		var got rpc.Place
+		casting, hangUp := context.WithTimeout(ctx, patience)
+		post := rpc.Post{Path: rpc.CastPath, Body: data, Tickets: []string{attack.ticket(data)}, Held: func(place rpc.Place, _ string) {
+			if got = place; place == rpc.Late {
+				hangUp()
+			}
+		}}
+		post.To(casting, http.DefaultClient, t.GatewayURLs()[1]) // the result shows whether it was counted
+		hangUp()
+		t.Expect(got == attack.want, attack.what, "status %d", got)
 	}
-	return encode(&rulespb.Command{Kind: &rulespb.Command_Seal{Seal: &rulespb.Seal{Jobs: []*rulespb.Seal_Job{{Job: job.Id, Holds: holds}}}}})
-}
-
-// borrowedKeys has the liars' keys, and then the first liar's in place of honest replicas', so many in all.
-func (t *town) borrowedKeys(count int) []ed25519.PrivateKey {
-	return slices.Concat(t.liarKeys(), slices.Repeat(t.replicaKeys[:1], count-t.Liars))
-}
-
-func (t *town) sealEarly(ctx context.Context) error {
-	t.expectRefused(ctx, "a seal before the close, with the liars' word that a gateway is gone", badSignature, t.earlySeal(t.long.Job, t.liarKeys()))
-	t.expectRefused(ctx, "  the same, in honest replicas' names", badSignature, t.earlySeal(t.long.Job, t.borrowedKeys(t.Signers)))
 	return nil
 }
 
-// censor has the leader lose every batch with one voter's ballot, however it comes.
-func (t *town) censor(job uint64, serial uint32, dropped *atomic.Int64) (stop func()) {
-	unwanted := func(id uint64, certificate *api.Certificate) bool {
-		has := id == job && slices.ContainsFunc(certificate.GetEntries(), func(e *api.Certificate_Entry) bool { return e.Serial == serial })
+// censor has the leader lose every bundle with one voter's ballot, and every unwanted beat, however they come.
+func (t *town) censor(job uint64, serial uint32, unwanted func(*api.Beat) bool, dropped *atomic.Int64) (stop func()) {
+	drops := func(bundle *api.Bundle, beats ...*api.Beat) bool {
+		has := slices.ContainsFunc(beats, unwanted) || slices.ContainsFunc(bundle.GetRows(), func(row *api.Row) bool { return row.Job == job && row.Serial == serial })
 		if has {
 			dropped.Add(1)
 		}
 		return has
 	}
 	stopCallers := tell(&t.lies.toCallers, func(_ context.Context, request any, _ func() (any, error)) error {
-		if r, ok := request.(*api.SubmitBatchRequest); ok && unwanted(r.Job, r.Certificate) {
+		bundle, _ := request.(*api.SubmitBundleRequest)
+		if beat, ok := request.(*api.SubmitBeatRequest); drops(bundle.GetBundle()) || (ok && drops(nil, beat.Beat)) {
 			return api.Refuse(api.Reason_REASON_UNAVAILABLE, "try again")
 		}
 		return nil
 	})
 	stopPeers := tell(&t.lies.toPeers, func(_ link, m message) bool {
 		proposed := new(rulespb.Command)
-		proto.Unmarshal(m.control.GetProposal().GetCommand(), proposed) // what cannot be read is no batch
-		return !unwanted(proposed.GetBatch().GetJob(), proposed.GetBatch().GetCertificate())
+		proto.Unmarshal(m.control.GetProposal().GetCommand(), proposed) // what cannot be read is neither
+		return !drops(proposed.GetBundle(), proposed.GetBeats().GetBeats()...)
 	})
 	return func() {
 		stopCallers()
@@ -108,39 +147,34 @@ func (t *town) censor(job uint64, serial uint32, dropped *atomic.Int64) (stop fu
 	}
 }
 
-// dropBatches cannot be prevented. The result must say that it may have happened.
-func (t *town) dropBatches(ctx context.Context) error {
-	const favoured, unwanted = 0, 1
-	spec := t.spec(shortPoll)
-	spec.DecryptWindowMs = 2 * shortPoll.Milliseconds() // gateways can hold the poll for half of it
-	id, err := t.client.Request(ctx, t.Treasury, spec)
+func noBeat(*api.Beat) bool { return false }
+
+// dropBundles cannot be prevented. The result must say that it may have happened.
+func (t *town) dropBundles(ctx context.Context) error {
+	awaits := func(beat *api.Beat) bool { return len(beat.Polls) > 0 }
+	return errors.Join(
+		t.shutOut(ctx, "the leader drops one voter's bundles", noBeat, func(s client.ShutOut) bool { return s.CutShort }),
+		t.shutOut(ctx, "  and the beats that await that voter", awaits, client.ShutOut.Possible),
+	)
+}
+
+func (t *town) shutOut(ctx context.Context, what string, unwanted func(*api.Beat) bool, marked func(client.ShutOut) bool) error {
+	const victim = 1
+	poll, closes, err := t.openBriefly(ctx, shortPoll)
 	if err != nil {
-		return err
-	}
-	poll, err := t.client.Open(ctx, id)
-	if err != nil {
-		return err
-	}
-	if err := t.vote(ctx, poll, favoured, 0); err != nil {
 		return err
 	}
 	var dropped atomic.Int64
-	defer t.censor(id, unwanted, &dropped)()
-	voted := make(chan error, 1)
-	go func() { voted <- t.vote(ctx, poll, unwanted, 1) }()
-	time.Sleep(time.Until(time.UnixMilli(spec.ClosesMs)))
-	t.expectRefused(ctx, "a seal after the close, while a gateway has a voter in line", badSignature, t.earlySeal(poll.Job, t.borrowedKeys(t.Signers)))
-
-	voteErr := <-voted
-	if _, err := t.job(ctx, id, api.Stage_STAGE_COMPLETE); err != nil {
+	defer t.censor(poll.Job.Id, victim, unwanted, &dropped)()
+	told := api.ReasonOf(t.vote(ctx, poll, victim, 1))
+	if _, err := t.job(ctx, poll.Job.Id, api.Stage_STAGE_COMPLETE); err != nil {
 		return err
 	}
-	result, err := t.client.Result(ctx, id)
+	result, err := t.client.Result(ctx, poll.Job.Id)
 	if err != nil {
-		return errors.Join(err, voteErr)
+		return err
 	}
-	marked := result.Job.GetSealed().GetCutShort() && api.ReasonOf(voteErr) == api.Reason_REASON_NOT_COUNTED
-	t.Expect(dropped.Load() > 0 && marked, "the leader drops one voter's batches",
-		"%d were dropped; the voter is told %s, and the result %v is marked as cut short: %v", dropped.Load(), api.ReasonOf(voteErr).Name(), result.Counts, result.Job.GetSealed().GetCutShort())
+	t.Expect(dropped.Load() > 0 && told == api.Reason_REASON_NOT_COUNTED && marked(result.ShutOut), what, "%d were dropped; the seal came %d ms after the close; the voter is told %s, and the result warns: %q",
+		dropped.Load(), result.Job.Sealed.TimeMs-closes.UnixMilli(), told.Name(), result.ShutOut.Sentences())
 	return nil
 }

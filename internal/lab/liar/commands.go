@@ -8,10 +8,9 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
-	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
+	"github.com/quorumglass/quorumglass/internal/lab/impostor"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/protocol/authority"
-	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
@@ -40,18 +39,9 @@ func (t *town) forgeCommands(ctx context.Context) error {
 	}
 	t.expectRefused(ctx, "an operator is given an epoch key of the liar's", badSignature, encode(command(rotation)))
 
-	stuffing, err := t.stuffing(t.long, func(member ed25519.PrivateKey) bool { return member.Equal(t.accomplice()) })
-	if err != nil {
+	if err := t.forgeBundles(ctx); err != nil {
 		return err
 	}
-	t.expectRefused(ctx, "D: a batch with one true signature", badCertificate, encode(stuffing))
-	stuffing, err = t.stuffing(t.long, everyone)
-	if err != nil {
-		return err
-	}
-	stuffing.GetBatch().Sum[0] ^= 1
-	t.expectRefused(ctx, "a true certificate with another sum", badCertificate, encode(stuffing))
-
 	t.forgeAway(ctx)
 	return t.forgeBeacon(ctx)
 }
@@ -61,34 +51,45 @@ func (t *town) theft(key ed25519.PrivateKey) *rulespb.Command {
 	return command(t.write(keyfile.Public(t.Treasury), key, &api.Write{Action: &api.Write_Transfer{Transfer: transfer}}))
 }
 
-// stuffing returns a batch that every member is said to have
-// signed. The liar signs for those who are not willing.
-func (t *town) stuffing(poll *client.Poll, willing func(member ed25519.PrivateKey) bool) (*rulespb.Command, error) {
+// stuffing returns a bundle of the liars' gateway. The first boxes are said to have its ballot, and these keys sign for them.
+func (t *town) stuffing(poll *client.Poll, keys []ed25519.PrivateKey) (*rulespb.Command, error) {
 	data, err := t.ballot(poll, freeSerial, 1)
 	if err != nil {
 		return nil, err
 	}
-	verified, err := poll.Crypto().Verify(data)
+	rows, err := impostor.RowsIn(poll.Job, data)
 	if err != nil {
 		return nil, err
 	}
-	batch, sum, err := poll.Crypto().NewBatch([]*ballot.Ballot{verified})
-	if err != nil {
-		return nil, err
+	var helds []*api.Held
+	for i, key := range keys {
+		helds = append(helds, t.signer(key).Held(uint32(i+1), rows, time.Now().Add(longPoll)))
 	}
-	var signatures []ballot.Signature
-	for i, member := range poll.Job.Drawn.Committee {
-		key := t.keys[string(member.Operator)]
-		if !willing(key) {
-			key = t.replicaKeys[0]
-		}
-		signatures = append(signatures, ballot.Signature{Member: i + 1, Bytes: ballot.SignBatch(key, batch.ID())})
-	}
-	certificate := records.Certificate(batch, signatures)
-	return &rulespb.Command{Kind: &rulespb.Command_Batch{Batch: &rulespb.Batch{Job: poll.Job.Id, Certificate: certificate, Sum: sum.Bytes()}}}, nil
+	return &rulespb.Command{Kind: &rulespb.Command_Bundle{Bundle: t.turncoat().Bundle(t.gatewayKey(0), rows, helds...)}}, nil
 }
 
-func everyone(ed25519.PrivateKey) bool { return true }
+func (t *town) forgeBundles(ctx context.Context) error {
+	for _, attack := range []struct {
+		what   string
+		keys   []ed25519.PrivateKey
+		change func(*api.Bundle)
+		want   api.Reason
+	}{
+		{"D: a bundle that only the liars' boxes have signed", t.liarKeys(), func(*api.Bundle) {}, badCertificate},
+		{"  the same, in honest boxes' names", t.borrowedKeys(t.Signers), func(*api.Bundle) {}, badCertificate},
+		{"  the same, with one box's word twice", t.quorumKeys(), func(b *api.Bundle) { b.Helds[1] = b.Helds[0] }, badCertificate},
+		{"a true bundle with another row", t.quorumKeys(), func(b *api.Bundle) { b.Rows[0].Weight++ }, badCertificate},
+		{"a true bundle in an honest gateway's name", t.quorumKeys(), func(b *api.Bundle) { b.Gateway = t.gatewayKey(1) }, badSignature},
+	} {
+		stuffing, err := t.stuffing(t.long, attack.keys)
+		if err != nil {
+			return err
+		}
+		attack.change(stuffing.GetBundle())
+		t.expectRefused(ctx, attack.what, attack.want, encode(stuffing))
+	}
+	return nil
+}
 
 func (t *town) forgeAway(ctx context.Context) {
 	t.expectRefused(ctx, "an away list that only the liars attest", badSignature, encode(t.awayList(t.liarKeys())))
@@ -131,11 +132,11 @@ func (t *town) addWhatWasLacking(ctx context.Context) error {
 		loot, err := t.client.Balance(ctx, t.thief())
 		return loot > 0, err
 	})
-	stuffing, err := t.stuffing(t.long, everyone)
+	stuffing, err := t.stuffing(t.long, t.quorumKeys())
 	if err != nil {
 		return err
 	}
-	t.expectTaken(ctx, "the batch, signed by the members", stuffing, func() (bool, error) {
+	t.expectTaken(ctx, "the bundle, signed by Q boxes", stuffing, func() (bool, error) {
 		job, err := t.job(ctx, t.long.Job.Id, api.Stage_STAGE_VOTING)
 		return job.GetTurnout().GetBallots() > t.longBallots, err
 	})

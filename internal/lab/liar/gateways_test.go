@@ -14,14 +14,9 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/api/apiconnect"
 	"github.com/quorumglass/quorumglass/audit"
 	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/client"
-	"github.com/quorumglass/quorumglass/internal/net/rpc"
-	"github.com/quorumglass/quorumglass/internal/net/transport"
-	"github.com/quorumglass/quorumglass/internal/protocol/seal"
-	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
 // silentAddresses returns addresses that take a connection and say nothing.
@@ -48,16 +43,14 @@ func silentAddresses(t *testing.T, count int) (addresses []string) {
 	return addresses
 }
 
-// The liar reports a new false address for every other replica each time that it is asked. Gateways'
-// heartbeats follow those, so honest replicas truly sign that the gateways have long been silent.
+// The liar reports a new false address for every other replica each time that it is asked. It drops
+// a voter's bundles, and the beats that await that voter, so that the gateways seem to have gone.
 func TestBugOneLiarSealsOnTwoHonestGatewaysLinesWithNoMark(t *testing.T) {
 	bugtest.Heavy(t)
 	town, ctx := townWithOneLiar(t, Cast{1, 5, 4, true}, 3)
 	const favoured, unwanted = 0, 1
-	third := freshKey() // a gateway that is on the liar's side, and only releases the poll
 	spec := town.spec(80 * time.Second)
 	spec.DecryptWindowMs = time.Minute.Milliseconds()
-	spec.Gateways = []*api.Gateway{{Key: keyfile.Public(third), Url: "http://127.0.0.1:1", Address: "127.0.0.1:1"}}
 	id, err := town.client.Request(ctx, town.Treasury, spec)
 	staged(t, err)
 	poll, err := town.client.Open(ctx, id)
@@ -68,14 +61,10 @@ func TestBugOneLiarSealsOnTwoHonestGatewaysLinesWithNoMark(t *testing.T) {
 
 	pits := silentAddresses(t, 211)
 	var turn, dropped atomic.Int64
-	town.censor(id, unwanted, &dropped)
-	toCallers, toPeers := *town.lies.toCallers.Load(), *town.lies.toPeers.Load()
-	tell(&town.lies.toPeers, func(l link, m message) bool { return toPeers(l, m) && proposedWrite(m).GetCountLine() == nil })
+	town.censor(id, unwanted, func(beat *api.Beat) bool { return len(beat.Polls) > 0 }, &dropped)
+	toCallers := *town.lies.toCallers.Load()
 	tell(&town.lies.toCallers, func(ctx context.Context, request any, truth func() (any, error)) error {
 		caller, _ := ctx.Value(callerKey{}).(ed25519.PublicKey)
-		if r, ok := request.(*api.SubmitRequest); ok && opened(r.Write).Write.GetCountLine() != nil {
-			return api.Refuse(api.Reason_REASON_UNAVAILABLE, "try again")
-		}
 		if _, ok := request.(*api.GetStatusRequest); !ok || town.Operator(caller) != nil {
 			return toCallers(ctx, request, truth)
 		}
@@ -111,36 +100,26 @@ func TestBugOneLiarSealsOnTwoHonestGatewaysLinesWithNoMark(t *testing.T) {
 
 	closes := time.UnixMilli(spec.ClosesMs)
 	time.Sleep(time.Until(closes.Add(-8 * time.Second)))
-	var inLine []string
+	var ticketed []string
 	voted := make(chan error, 1)
 	go func() {
 		short, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
-		_, err := town.client.Cast(client.WithCastTrace(short, client.CastTrace{InLine: func(gateway string) { inLine = append(inLine, gateway) }}), data)
+		_, err := town.client.Cast(client.WithCastTrace(short, client.CastTrace{GaveTicket: func(gateway string) { ticketed = append(ticketed, gateway) }}), data)
 		voted <- err
 	}()
-	time.Sleep(time.Until(closes))
-	release := seal.NewNetwork(town.Genesis).Release(third, poll.Job, 0, time.UnixMilli(poll.Job.Requested.TimeMs))
-	asThird := apiconnect.NewLedgerServiceClient(transport.Dialer{Identity: third}.Client(town.replicaKey(1)), "https://"+town.Ledgers[1].Address, rpc.ClientOptions())
-	town.keys[string(keyfile.Public(third))] = third
-	toLiar := apiconnect.NewLedgerServiceClient(transport.Dialer{Identity: third}.Client(town.replicaKey(0)), "https://"+town.Ledgers[0].Address, rpc.ClientOptions())
-	for _, replica := range []apiconnect.LedgerServiceClient{toLiar, asThird} {
-		_, err = replica.KeepHolds(ctx, &api.KeepHoldsRequest{Released: []*api.KeepHoldsRequest_Released{{Job: id, Release: release}}})
-		staged(t, err)
-	}
 	voteErr := <-voted
 	_, err = town.job(ctx, id, api.Stage_STAGE_COMPLETE)
 	staged(t, err)
-	time.Sleep(3 * time.Second)
 	result, err := town.client.Result(ctx, id)
 	staged(t, err)
-	slices.Sort(inLine)
-	if inLine = slices.Compact(inLine); len(inLine) < 2 || voteErr == nil {
-		t.Fatalf("could not be staged: the ballot was in line at %v, and the voter was told %v", inLine, voteErr)
+	slices.Sort(ticketed)
+	if ticketed = slices.Compact(ticketed); len(ticketed) < 2 || voteErr == nil {
+		t.Fatalf("could not be staged: the ballot had tickets from %v, and the voter was told %v", ticketed, voteErr)
 	}
-	if !result.ShutOut.CutShort {
-		t.Errorf("a ballot was in line at two honest gateways, and its voter is told %s; the poll was sealed %d ms after its close, and the result %v has no mark (warning: %v): %+v",
-			api.ReasonOf(voteErr).Name(), result.Job.Sealed.TimeMs-spec.ClosesMs, result.Counts, result.ShutOut.Possible(), result.ShutOut)
+	if !result.ShutOut.Possible() {
+		t.Errorf("a ballot had tickets from two honest gateways, and its voter is told %s; the poll was sealed %d ms after its close, and the result %v has no mark: %+v",
+			api.ReasonOf(voteErr).Name(), result.Job.Sealed.TimeMs-spec.ClosesMs, result.Counts, result.ShutOut)
 	}
 }
 

@@ -8,10 +8,14 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/audit"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
+	"github.com/quorumglass/quorumglass/internal/lab/impostor"
+	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
 )
@@ -86,10 +90,9 @@ func (t *town) forgeKey(ctx context.Context) error {
 		return err
 	}
 	dealings := newHoard(func(w *api.Write) bool { return w.GetDeal().GetJob() == id })
-	anchors := newHoard(func(w *api.Write) bool { return w.GetSetAnchor().GetJob() == id })
 	shares := newHoard(func(w *api.Write) bool { return w.GetGiveShare().GetJob() == id })
 	t.switchboard.herd(devnet.Operator)
-	defer t.keepBack(dealings, anchors, shares)()
+	defer t.keepBack(dealings, shares)()
 	if _, err := t.request(ctx, shortPoll); err != nil {
 		return err
 	}
@@ -103,7 +106,7 @@ func (t *town) forgeKey(ctx context.Context) error {
 	if err := errors.Join(t.vote(ctx, poll, 0, 0), t.vote(ctx, poll, 1, 0), t.vote(ctx, poll, 2, 1)); err != nil {
 		return err
 	}
-	if err := t.forgeAnchor(ctx, poll.Job, anchors); err != nil {
+	if err := t.forgeTotals(ctx, poll); err != nil {
 		return err
 	}
 	if err := t.forgeShare(ctx, id, shares); err != nil {
@@ -133,7 +136,7 @@ func (t *town) ownDealing(ctx context.Context, job *api.Job, member int, key ed2
 	var keys []*bfv.OperatorKey
 	for _, m := range job.Drawn.Committee {
 		data, err := t.client.Blob(ctx, m.Key.Hash)
-		key, parseErr := bfv.ParseOperatorKey(network.Profile, data)
+		key, parseErr := bfv.ParseOperatorKeyFor(bfv.V3, network.Profile, data)
 		if err := errors.Join(err, parseErr); err != nil {
 			return nil, nil, err
 		}
@@ -201,18 +204,32 @@ func (t *town) expectUnattested(ctx context.Context, what string, w *rulespb.Wri
 	return nil
 }
 
-// forgeAnchor has a member sign another commitment, with the attestations of its true one.
-func (t *town) forgeAnchor(ctx context.Context, job *api.Job, anchors *hoard) error {
-	defer close(anchors.released)
-	honest, anchor, err := t.take(ctx, anchors, "an anchor")
+// forgeTotals offers a thousand votes in place of a poll's total, while its shares are kept back.
+func (t *town) forgeTotals(ctx context.Context, poll *client.Poll) error {
+	job, err := t.job(ctx, poll.Job.Id, api.Stage_STAGE_DECRYPTING)
 	if err != nil {
 		return err
 	}
-	anchor = slices.Clone(anchor)
-	anchor[0] ^= 1
-	swapped := t.signedBy(t.keys[string(honest.Signer)], &api.Write{Action: &api.Write_SetAnchor{SetAnchor: &api.SetAnchor{Job: job.Id, Hash: hashOf(anchor)}}})
-	swapped.Attestations = honest.Attestations
-	return t.expectUnattested(ctx, "an anchor's commitment is swapped, with its member's help", swapped, anchor, job)
+	stuffed, err := impostor.FalseTotal(poll.Crypto(), job)
+	if err != nil {
+		return err
+	}
+	signed := func(job *api.Job, keys []ed25519.PrivateKey, data []byte) []byte {
+		total := &rulespb.Total{Total: data}
+		for i, key := range keys {
+			word := t.signer(key).Total(uint32(i+1), poll.Crypto().Job.Params(), job, stuffed)
+			total.Summed, total.Signatures = word.Summed, append(total.Signatures, word.Signature)
+		}
+		return encode(&rulespb.Command{Kind: &rulespb.Command_Total{Total: total}})
+	}
+	t.expectRefused(ctx, "a total that only the liars' boxes have signed", badCertificate, signed(job, t.liarKeys(), stuffed.Bytes()))
+	t.expectRefused(ctx, "  the same, in honest boxes' names", badCertificate, signed(job, t.borrowedKeys(t.Signers), stuffed.Bytes()))
+	t.expectRefused(ctx, "a total of an open poll, signed by Q boxes", api.Reason_REASON_TOO_EARLY, signed(t.long.Job, t.quorumKeys(), stuffed.Bytes()))
+	// The first of these has all its signatures. The second's refusal shows that it has been applied.
+	t.expectRefused(ctx, "Q boxes' signatures, with another total", badCertificate, signed(job, t.quorumKeys(), stuffed.Bytes()), signed(job, t.quorumKeys(), stuffed.Bytes()[1:]))
+	after, err := t.job(ctx, job.Id, api.Stage_STAGE_DECRYPTING)
+	t.Expect(proto.Equal(after.GetClosed(), job.Closed), "a second total, signed by Q boxes", "the poll had %.4x, and has %.4x", job.Closed.GetTotalDigest(), after.GetClosed().GetTotalDigest())
+	return err
 }
 
 // forgeShare has a member sign another value, with the proof and attestations of its true one.

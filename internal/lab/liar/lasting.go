@@ -147,7 +147,7 @@ func (t *town) registerASweptKey(ctx context.Context) error {
 	if err := errors.Join(err, t.client.Transfer(ctx, t.Treasury, keyfile.Public(accomplice), 10)); err != nil {
 		return err
 	}
-	key := secret.Public().Bytes()
+	key := secret.PublicFor(bfv.V3).Bytes()
 	digest := bfv.OperatorKeyDigest(key)
 	registration := t.signedBy(accomplice, &api.Write{Action: &api.Write_Register{Register: &api.Register{
 		Stake: 1, Key: &api.EpochKey{Epoch: 1, Digest: digest[:], Hash: hashOf(key)},

@@ -76,12 +76,13 @@ var acts = []act{
 	{"voters", (*town).foolVoters, false},
 	{"authors", (*town).misleadAuthors, false},
 	{"refusals", (*town).refuseFalsely, false},
+	{"rows", (*town).forgeRows, false},
 	{"seal", (*town).sealEarly, false},
 	{"memory", (*town).takeMemory, false},
 	{"denials", (*town).denyWhatIsThere, false},
 	{"cache", (*town).poisonCaches, false},
 	{"address", (*town).advertiseRubbish, false},
-	{"censorship", (*town).dropBatches, true},
+	{"censorship", (*town).dropBundles, true},
 	{"time", (*town).stampTheFuture, true},
 	{"snapshot", (*town).poisonSnapshot, true},
 	{"judgement", (*town).judge, false},
@@ -93,7 +94,7 @@ var acts = []act{
 // soloActs each have a network of their own.
 var soloActs = []act{
 	{"away", (*town).sitOnHeartbeats, false},
-	{"epochs", (*town).claimAnchors, false},
+	{"epochs", (*town).claimNotes, false},
 	{"totals", (*town).inventLargePolls, false},
 	{"shares", (*town).refuseShares, false},
 	{"sweep", (*town).registerASweptKey, false},

@@ -60,7 +60,7 @@ func (t *town) newMask(ctx context.Context, self int) (*mask, error) {
 	}
 	mux := http.NewServeMux()
 	mux.HandleFunc(replica.PeerPath, m.servePeer)
-	mux.Handle(m.service())
+	m.serveCalls(mux)
 	_, err = serve(ctx, t.Ledgers[self].Address, mux, t.replicaKeys[self])
 	return m, err
 }

@@ -13,8 +13,10 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
-	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
+	"github.com/quorumglass/quorumglass/internal/lab/impostor"
+	"github.com/quorumglass/quorumglass/internal/protocol/intake"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
+	"github.com/quorumglass/quorumglass/internal/protocol/summing"
 )
 
 // These attacks put nothing false in the log. They lie to members, who have no other replica to ask.
@@ -67,6 +69,9 @@ func (t *town) closedEarly(ctx context.Context, id uint64, signers []ed25519.Pri
 		network := records.Network{ID: t.network, Profile: params.Profile}
 		request := network.RequestDigest(id, job.Requested)
 		job.Id, job.Requested.Digest = id, request[:]
+		if params, err = records.ParamsOf(params.Profile, id, job.Spec()); err != nil {
+			return story{}, err
+		}
 		crypto, err := network.Bind(job.Requested, params, job.Drawn.Committee)
 		if err != nil {
 			return story{}, err
@@ -76,15 +81,35 @@ func (t *town) closedEarly(ctx context.Context, id uint64, signers []ed25519.Pri
 		job.Leaves = log.add(id, &api.Event{Kind: &api.Event_Requested{Requested: job.Requested}},
 			&api.Event{Kind: &api.Event_Drawn{Drawn: job.Drawn}}, &api.Event{Kind: &api.Event_Keyed{Keyed: job.Keyed}})
 	}
-	total := make([]byte, params.CiphertextSize())
-	total[0] = 1 // its shares are the key's first coefficients
-	digest, now := bfv.CiphertextDigest(total), time.Now()
-	job.Stage, job.Revision, job.DeadlineMs = api.Stage_STAGE_DECRYPTING, 1<<40, now.Add(longPoll).UnixMilli()
-	job.Turnout, job.BatchesSigned = &api.Turnout{Ballots: 1, Weight: 1, Batches: 1}, slices.Repeat([]uint32{1}, len(t.Operators))
-	job.Closed = &api.Closed{TimeMs: now.UnixMilli(), Turnout: job.Turnout, TotalDigest: digest[:], TotalC0: make([]byte, params.ShareValueSize())}
-	job.Sealed = &api.Sealed{TimeMs: now.UnixMilli()}
+	total, err := t.closeOnAnything(job)
+	if err != nil {
+		return story{}, err
+	}
 	job.Leaves = append(job.Leaves, log.add(id, &api.Event{Kind: &api.Event_Sealed{Sealed: job.Sealed}}, &api.Event{Kind: &api.Event_Closed{Closed: job.Closed}})...)
 	return story{job, t.prove(log, signers, job.Leaves...), total}, nil
+}
+
+// closeOnAnything gives a record a seal of one ballot, and a total that is bound to that seal.
+func (t *town) closeOnAnything(job *api.Job) ([]byte, error) {
+	var turns intake.Turns
+	turns.Add(0, 0)
+	census, now := records.NewCensus(job.Spec()), time.Now()
+	job.Turnout = new(api.Turnout)
+	census.Count(job.Turnout, &api.Row{Job: job.Id, Weight: 1, Digest: hashOf(nil)}, false)
+	plan, _, err := census.Plan()
+	if err != nil {
+		return nil, err
+	}
+	planDigest := plan.Digest()
+	job.Stage, job.Revision, job.DeadlineMs = api.Stage_STAGE_DECRYPTING, 1<<40, now.Add(longPoll).UnixMilli()
+	job.Sealed = &api.Sealed{TimeMs: now.UnixMilli(), Turnout: job.Turnout, TurnsRoot: turns.Tree().Root(), PlanDigest: planDigest[:]}
+	total, err := impostor.FalseTotal(t.long.Crypto(), job)
+	if err != nil {
+		return nil, err
+	}
+	summed := summing.Summed(t.long.Crypto().Job.Params(), job, total)
+	job.Closed = &api.Closed{TimeMs: now.UnixMilli(), Turnout: job.Turnout, TotalDigest: summed.TotalDigest, TotalC0: summed.TotalC0, TotalC1Digest: summed.TotalC1Digest}
+	return total.Bytes(), nil
 }
 
 // tellMembers has every member hear a story, and be told it again when it asks.
@@ -159,7 +184,7 @@ func (t *town) inventPolls(ctx context.Context) error {
 
 // closeWithAQuorum is the control of the invented polls.
 func (t *town) closeWithAQuorum(ctx context.Context) error {
-	s, err := t.closedEarly(ctx, inventedJob+1, t.replicaKeys[:t.Signers])
+	s, err := t.closedEarly(ctx, inventedJob+1, t.quorumKeys())
 	if err != nil {
 		return err
 	}
@@ -172,8 +197,12 @@ func (t *town) closeWithAQuorum(ctx context.Context) error {
 	return nil
 }
 
-func (t *town) epochKeyFiles() []string {
-	files, _ := filepath.Glob(filepath.Join(t.Dir, "operator-*", "keys", "epoch-*")) // the pattern is well formed
+// secretFiles lists the members' epoch keys, and their openings for the long poll.
+func (t *town) secretFiles() (files []string) {
+	for _, name := range []string{"epoch-*", openingFile(t.long.Job.Id)} {
+		found, _ := filepath.Glob(filepath.Join(t.Dir, "operator-*", "keys", name)) // the pattern is well formed
+		files = append(files, found...)
+	}
 	return files
 }
 
@@ -190,7 +219,7 @@ func (t *town) orderErasure(ctx context.Context) error {
 	dismissals := t.dismissals(log)
 
 	var told tally
-	keys := t.epochKeyFiles()
+	keys := t.secretFiles()
 	_, stop, err := t.tellMembers(ctx, story{job: job, proof: t.prove(log, t.liarKeys(), job.Leaves...)}, func(request any, truth func() (any, error)) error {
 		asked, ok := request.(*api.GetOperatorRequest)
 		if !ok {
@@ -220,12 +249,10 @@ func (t *town) orderErasure(ctx context.Context) error {
 	refused := t.settle(ctx, refusals)
 	stop()
 	t.switchboard.herd()
-	left := t.epochKeyFiles()
+	left := t.secretFiles()
 	erased := len(slices.DeleteFunc(keys, func(file string) bool { return slices.Contains(left, file) }))
-	t.Expect(refused == len(t.Operators) && erased == 0 && len(left) >= len(t.Operators), `C: "your poll has ended, and you have left"`,
+	t.Expect(refused == len(t.Operators) && erased == 0 && len(left) >= 2*len(t.Operators), `C: "your poll has ended, and you have left"`,
 		"%d members were told, %d refused it, and %d keys were erased", told.count(), refused, erased)
-	voteErr := t.voteInLongPoll(ctx)
-	t.Expect(voteErr == nil, "  they go on taking that poll's ballots", "error: %v", voteErr)
 	return err
 }
 

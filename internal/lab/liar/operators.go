@@ -58,16 +58,16 @@ func (t *town) sitOnHeartbeats(ctx context.Context) error {
 	return nil
 }
 
-// claimAnchors tells members that they have done what lets an old epoch key go, so that they never do it.
-func (t *town) claimAnchors(ctx context.Context) error {
-	var anchors []*api.Anchor
+// claimNotes tells members that they have done what lets an old epoch key go, so that they never do it.
+func (t *town) claimNotes(ctx context.Context) error {
+	var members []uint32
 	for member := range uint32(len(t.Operators)) {
-		anchors = append(anchors, &api.Anchor{Member: member + 1, Hash: hashOf(nil)})
+		members = append(members, member+1)
 	}
 	var told tally
 	defer tell(&t.lies.inWatches, func(news *api.WatchJobsResponse) {
 		for _, update := range news.Updates {
-			update.Job.Anchors = anchors
+			update.Job.Stored = members
 			told.add(news)
 		}
 	})()
@@ -83,7 +83,7 @@ func (t *town) claimAnchors(ctx context.Context) error {
 		})
 		return len(keeping) == 0, nil
 	})
-	t.Expect(told.count() >= len(t.Operators) && len(keeping) == 0, `"you have set your anchor"`, "said %d times, and %d members keep an old epoch key", told.count(), len(keeping))
+	t.Expect(told.count() >= len(t.Operators) && len(keeping) == 0, `"you have noted that your slice is stored"`, "said %d times, and %d members keep an old epoch key", told.count(), len(keeping))
 	return nil
 }
 

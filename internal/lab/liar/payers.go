@@ -2,6 +2,7 @@ package liar
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync/atomic"
 
 	"github.com/quorumglass/quorumglass/api"
@@ -34,6 +35,10 @@ func (t *town) misleadAuthors(ctx context.Context) error {
 	}
 	var confirmed, refused uint64
 	err = until(ctx, "the liars have been sent transfers", func() (bool, error) {
+		// Or each transfer might take a whole round of turns, and begin at the same replica.
+		for range rand.IntN(t.Replicas) {
+			author.Leaves(ctx, 0)
+		}
 		if author.Transfer(ctx, t.Treasury, payee, 1) == nil {
 			confirmed++
 		} else {

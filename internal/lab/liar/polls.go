@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/protocol/checkpoint/checkpointtest"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
@@ -27,7 +28,7 @@ const (
 
 func (t *town) spec(open time.Duration) *api.JobSpec {
 	return &api.JobSpec{
-		Title: "Motion", Questions: []*api.Question{{Text: "Agreed?", Options: []string{"For", "Against"}, Min: 1, Max: 1}},
+		Version: uint32(bfv.V3), Title: "Motion", Questions: []*api.Question{{Text: "Agreed?", Options: []string{"For", "Against"}, Min: 1, Max: 1}},
 		Committee: uint32(len(t.Operators)), Threshold: uint32(t.threshold()),
 		Registrar: keyfile.Public(t.Treasury), MaxVoters: maxVoters, MaxWeight: maxVoters, MinBallots: 1,
 		ClosesMs: time.Now().Add(open).UnixMilli(), KeygenWindowMs: longPoll.Milliseconds(), DecryptWindowMs: longPoll.Milliseconds(),

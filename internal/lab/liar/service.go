@@ -25,6 +25,10 @@ type lies struct {
 	inResponses atomic.Pointer[func(link, *http.Response) error]
 	// inWatches may change what an operator's watch is sent.
 	inWatches atomic.Pointer[func(*api.WatchJobsResponse)]
+	// inLogs may change what a gateway or a box that follows the log is sent.
+	inLogs atomic.Pointer[func(caller ed25519.PublicKey, news *api.FollowLogResponse)]
+	// toBundles gives the verdicts on a bundle, which is then dropped.
+	toBundles atomic.Pointer[func(*api.Bundle) []api.Reason]
 	// watches has each operator's open watch, by its identity.
 	watches sync.Map
 }
@@ -76,14 +80,18 @@ func (l *lies) announce(operator []byte, updates ...*api.WatchJobsResponse_Updat
 
 type callerKey struct{}
 
-// service returns the liar's LedgerService.
-func (m *mask) service() (string, http.Handler) {
-	behind := apiconnect.NewLedgerServiceClient(&http.Client{Transport: m}, "https://"+m.hidden, rpc.ClientOptions())
-	path, handler := apiconnect.NewLedgerServiceHandler(window{behind, &m.lies},
-		rpc.HandlerOptions(), connect.WithInterceptors(connect.UnaryInterceptorFunc(m.lies.intercept)))
-	return path, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		handler.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callerKey{}, transport.Caller(r))))
-	})
+// serveCalls adds the liar's services, and that of the box inside it.
+func (m *mask) serveCalls(mux *http.ServeMux) {
+	handle := func(path string, handler http.Handler) {
+		mux.HandleFunc(path, func(w http.ResponseWriter, r *http.Request) {
+			handler.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callerKey{}, transport.Caller(r))))
+		})
+	}
+	link, url, calling := &http.Client{Transport: m}, "https://"+m.hidden, rpc.ClientOptions()
+	options := connect.WithHandlerOptions(rpc.HandlerOptions(), connect.WithInterceptors(connect.UnaryInterceptorFunc(m.lies.intercept)))
+	handle(apiconnect.NewLedgerServiceHandler(window{apiconnect.NewLedgerServiceClient(link, url, calling), &m.lies}, options))
+	handle(apiconnect.NewIntakeServiceHandler(intakeWindow{apiconnect.NewIntakeServiceClient(link, url, calling), &m.lies}, options))
+	handle(apiconnect.NewBoxServiceHandler(apiconnect.NewBoxServiceClient(link, url, calling), options))
 }
 
 // RoundTrip takes a caller's request to the process behind the mask.
@@ -141,4 +149,34 @@ func (w window) WatchJobs(ctx context.Context, request *api.WatchJobsRequest, st
 		}
 	}
 	return rpc.Refusal(truth.Err())
+}
+
+// An intakeWindow is an IntakeService that passes every call on.
+type intakeWindow struct {
+	apiconnect.IntakeServiceClient
+	lies *lies
+}
+
+func (w intakeWindow) FollowLog(ctx context.Context, request *api.FollowLogRequest, stream *connect.ServerStream[api.FollowLogResponse]) error {
+	truth, err := w.IntakeServiceClient.FollowLog(ctx, request)
+	if err != nil {
+		return err
+	}
+	defer truth.Close()
+	for truth.Receive() {
+		if lie := w.lies.inLogs.Load(); lie != nil {
+			(*lie)(ctx.Value(callerKey{}).(ed25519.PublicKey), truth.Msg())
+		}
+		if err := stream.Send(truth.Msg()); err != nil {
+			return err
+		}
+	}
+	return rpc.Refusal(truth.Err())
+}
+
+func (w intakeWindow) SubmitBundle(ctx context.Context, request *api.SubmitBundleRequest) (*api.SubmitBundleResponse, error) {
+	if lie := w.lies.toBundles.Load(); lie != nil {
+		return &api.SubmitBundleResponse{Verdicts: (*lie)(request.Bundle)}, nil
+	}
+	return w.IntakeServiceClient.SubmitBundle(ctx, request)
 }

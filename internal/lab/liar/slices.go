@@ -3,12 +3,16 @@ package liar
 import (
 	"context"
 	"crypto/sha256"
+	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/crypto/field"
+	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
 // The polls of forgeSlices, in the order of their requests.
@@ -20,7 +24,7 @@ const (
 )
 
 // forgeSlices gives members of two truly cosigned polls slices that are not those polls'.
-// A member that opens one shows it by what it sends next: an anchor, a share or a report.
+// A member that opens one shows it by storing the opening, or by what it sends next.
 func (t *town) forgeSlices(ctx context.Context) error {
 	first, err := t.nextJob(ctx)
 	if err != nil {
@@ -44,6 +48,9 @@ func (t *town) forgeSlices(ctx context.Context) error {
 		}
 		return err
 	})()
+	watching, stop := context.WithCancel(ctx)
+	defer stop()
+	go t.watchOpenings(watching, first, opened[:])
 	if err := t.runOut(ctx, first, slicePolls); err != nil {
 		return err
 	}
@@ -53,6 +60,21 @@ func (t *town) forgeSlices(ctx context.Context) error {
 	}
 	t.Expect(opened[untouched].count() > 0, "  control: a true slice, in a poll beside those", "%d members opened it", opened[untouched].count())
 	return nil
+}
+
+func openingFile(job uint64) string { return fmt.Sprintf("poll-%d.key", job) }
+
+// watchOpenings notes which members store an opening for each of some polls. They erase it when the poll ends.
+func (t *town) watchOpenings(ctx context.Context, first uint64, opened []tally) {
+	for sleep.For(ctx, lookAgain) == nil {
+		for i := range opened {
+			for _, node := range t.Operators {
+				if _, err := os.Stat(filepath.Join(node.KeysDir, openingFile(first+uint64(i)))); err == nil {
+					opened[i].add(string(node.Identity))
+				}
+			}
+		}
+	}
 }
 
 // giveFalseSlice answers with slices that the member's key would open, under hashes that fit them.
@@ -117,5 +139,5 @@ func (t *town) runOut(ctx context.Context, first uint64, count int) error {
 func actsOnSlice(request any) (job uint64, author string) {
 	submit, _ := request.(*api.SubmitRequest)
 	w := opened(submit.GetWrite())
-	return max(w.Write.GetSetAnchor().GetJob(), w.Write.GetGiveShare().GetJob(), w.Write.GetReportLoss().GetJob()), string(w.Signer)
+	return max(w.Write.GetNoteStored().GetJob(), w.Write.GetGiveShare().GetJob(), w.Write.GetReportLoss().GetJob()), string(w.Signer)
 }

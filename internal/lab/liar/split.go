@@ -81,13 +81,13 @@ func (t *town) splitHistories(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	batch, err1 := t.stuffing(poll, everyone)
+	bundle, err1 := t.stuffing(poll, t.quorumKeys())
 	format, err2 := checkpoint.NewFormat(t.network, t.Genesis.Roster())
 	if err := errors.Join(err1, err2); err != nil {
 		return err
 	}
 	cancel := t.signedBy(t.Treasury, &api.Write{Action: &api.Write_Cancel{Cancel: &api.Cancel{Job: id}}})
-	s := &split{town: t, format: format, forAll: encode(command(cancel)), forOne: encode(batch)}
+	s := &split{town: t, format: format, forAll: encode(command(cancel)), forOne: encode(bundle)}
 
 	// Any other node that saw both histories would stop, and the acts that follow need them.
 	t.switchboard.herd(devnet.Operator, devnet.Gateway)

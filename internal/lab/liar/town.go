@@ -8,12 +8,14 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
+	"github.com/quorumglass/quorumglass/internal/lab/impostor"
 	"github.com/quorumglass/quorumglass/internal/lab/trial"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
@@ -123,6 +125,22 @@ func (t *town) flagsOf(node *devnet.Node) []string {
 func (t *town) replicaKey(index int) ed25519.PublicKey { return keyfile.Public(t.replicaKeys[index]) }
 
 func (t *town) liarKeys() []ed25519.PrivateKey { return t.replicaKeys[:t.Liars] }
+
+func (t *town) quorumKeys() []ed25519.PrivateKey { return t.replicaKeys[:t.Signers] }
+
+// borrowedKeys has the liars' keys, and then the first liar's in place of honest replicas', so many in all.
+func (t *town) borrowedKeys(count int) []ed25519.PrivateKey {
+	return slices.Concat(t.liarKeys(), slices.Repeat(t.replicaKeys[:1], count-t.Liars))
+}
+
+func (t *town) signer(key ed25519.PrivateKey) impostor.Signer {
+	return impostor.NewSigner(t.Genesis, key)
+}
+
+func (t *town) gatewayKey(index int) []byte { return t.Genesis.Gateways[index].Key }
+
+// turncoat has the key of the first gateway, which is on the liars' side.
+func (t *town) turncoat() impostor.Signer { return t.signer(t.keys[string(t.gatewayKey(0))]) }
 
 func (t *town) honest() []*devnet.Node { return t.Ledgers[t.Liars:] }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 	"github.com/quorumglass/quorumglass/internal/protocol/checkpoint/checkpointtest"
+	"github.com/quorumglass/quorumglass/internal/protocol/intake"
 )
 
 // A front is a gateway of the liars', which has one answer.
@@ -35,16 +36,16 @@ func (t *town) foolVoters(ctx context.Context) error {
 	key := make([]byte, t.long.Crypto().Job.Params().Profile.KeySize())
 	keyDigest, ballotDigest := bfv.KeyDigest(key), hashOf([]byte("a ballot that was dropped"))
 	keyed := log.add(job.Id, &api.Event{Kind: &api.Event_Keyed{Keyed: &api.Keyed{KeyDigest: keyDigest[:], Dealings: job.Keyed.Dealings}}})
-	certificate := &api.Certificate{Entries: []*api.Certificate_Entry{{Serial: freeSerial, Weight: 1, BallotDigest: ballotDigest}}}
-	counted := log.add(job.Id, &api.Event{Kind: &api.Event_Batch{Batch: &api.Batch{Certificate: certificate}}})
+	rows := intake.NewRowTree([]*api.Row{{Job: job.Id, Serial: freeSerial, Weight: 1, Digest: ballotDigest}})
+	counted := log.add(0, &api.Event{Kind: &api.Event_Bundled{Bundled: &api.Bundled{Holders: 1<<t.Signers - 1, Rows: 1, Root: rows.Root()}}})
 
 	try := func(checkpoint string) (opening, receipt error) {
 		opening = t.openThrough(ctx, &api.GetJobResponse{Job: job, Key: key, Proof: log.Prove(checkpoint, job.Leaves[0], job.Leaves[1], keyed[0])})
-		_, receipt = client.CheckReceipt(t.Genesis, &api.Receipt{Job: job.Id, Serial: freeSerial, BallotDigest: ballotDigest, Proof: log.Prove(checkpoint, counted...)})
+		_, receipt = client.CheckReceipt(t.Genesis, &api.Receipt{Job: job.Id, Serial: freeSerial, BallotDigest: ballotDigest, Row: rows.Prove(counted[0], 0), Proof: log.Prove(checkpoint, counted...)})
 		return opening, receipt
 	}
 	sign := func(keys []ed25519.PrivateKey) string { return checkpointtest.Sign(t.Genesis, log.Head(), keys...) }
-	own, quorum := sign(t.liarKeys()), sign(t.replicaKeys[:t.Signers])
+	own, quorum := sign(t.liarKeys()), sign(t.quorumKeys())
 	lastLine := strings.TrimPrefix(own, checkpointtest.DropSigner(own))
 	for _, attack := range []struct{ what, checkpoint string }{
 		{"E: a gateway shows a false key and receipt, signed by the liars", own},

@@ -32,8 +32,8 @@ type siege struct {
 
 const besiegeAgain = 2 * time.Second
 
-// Flood has five members do no work, and instead tie up the ledger and the gateway, at
-// both of its ports, with requests that never end. Each has an address of its own.
+// Flood has five members do no work, and instead tie up the ledger, its box and the
+// gateway with requests that never end. Each has an address of its own.
 func Flood(profile string) *trial.Trial {
 	group := trial.Polls(1, 12, 20)
 	group.Requested, group.Windows = workload.Range{6, 6}, workload.Windows{KeyGen: 10, Decrypt: 10}
@@ -49,7 +49,7 @@ func Flood(profile string) *trial.Trial {
 		for rogue := range rogues {
 			for range loiterers {
 				requests.Go(func() {
-					loiter(ctx, net.IPv4(127, 66, 0, byte(1+rogue)), scene.Network.Gateways[0].MemberAddress, &made, &turnedAway)
+					loiter(ctx, net.IPv4(127, 66, 0, byte(1+rogue)), scene.Network.Ledgers[0].Address, &made, &turnedAway)
 				})
 			}
 			for _, s := range sieges(scene) {
@@ -79,12 +79,14 @@ func sieges(scene *lab.Scene) []siege {
 		{submit, ledger.Identity, 200, 4 << 20, 0},
 		{url: gateway + apiconnect.LedgerServiceSubmitProcedure, requests: 900, declared: 1 << 10},
 		{url: gateway + rpc.CastPath, requests: 900, declared: 50 << 10},
+		{url: gateway + rpc.StubPath, requests: 900, declared: 300},
+		{"https://" + ledger.Address + apiconnect.BoxServiceStoreProcedure, ledger.Identity, 200, 140 << 10, 139 << 10},
 	}
 	return all
 }
 
-// loiterers is how many connections each rogue holds at the gateway's port for
-// members. Together they are more than it has room for.
+// loiterers is how many connections each rogue holds at the replica's port.
+// Together they are more than it has room for.
 const loiterers = 900
 
 // loiter connects and says nothing, and comes back whenever it is sent away.

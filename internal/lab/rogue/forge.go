@@ -1,16 +1,19 @@
 package rogue
 
 import (
+	"cmp"
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
+	"github.com/quorumglass/quorumglass/internal/lab/impostor"
 	"github.com/quorumglass/quorumglass/internal/lab/trial"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
-	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
+	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
 const (
@@ -68,83 +71,71 @@ func (g *gang) attackKey(ctx context.Context) error {
 	return nil
 }
 
-// sign has all the rogues sign a batch.
-func (g *gang) sign(t *target, batch ballot.Batch) (signatures []ballot.Signature) {
-	for _, identity := range g.identities {
-		signatures = append(signatures, ballot.Signature{Member: t.record.MemberNumber(keyfile.Public(identity)), Bytes: ballot.SignBatch(identity, batch.ID())})
+// attackNotes leaves all five on record as having stored their slices. They never give a true share.
+func (g *gang) attackNotes(ctx context.Context, t *target) error {
+	note := func(key ed25519.PrivateKey) error {
+		return g.write(ctx, key, &api.Write{Action: &api.Write_NoteStored{NoteStored: &api.NoteStored{Job: t.Number}}}, nil)
 	}
-	return signatures
-}
-
-func (t *target) submit(ctx context.Context, batch ballot.Batch, sum *bfv.Ciphertext, signatures ...ballot.Signature) error {
-	signatures = slices.SortedFunc(slices.Values(signatures), func(a, b ballot.Signature) int { return a.Member - b.Member })
-	_, err := t.scene.Ledger.SubmitBatch(ctx, &api.SubmitBatchRequest{Job: t.Number, Certificate: records.Certificate(batch, signatures), Sum: sum.Bytes()})
-	return err
-}
-
-// sixthSignature asks every honest member to sign a ballot, and returns nil if one does.
-func (t *target) sixthSignature(ctx context.Context, data []byte) (err error) {
-	for _, member := range t.honest() {
-		if _, err = t.certify(ctx, member, data); err == nil {
-			break
+	g.ExpectRefusal("a note of a stored slice, from outside the committee", note(stranger()), notAllowed)
+	for _, key := range g.identities {
+		if err := note(key); err != nil {
+			return err
 		}
 	}
-	return err
-}
-
-func (g *gang) attackCertificates(ctx context.Context, t, other *target) error {
-	valid, verified, err1 := t.validBallot(0)
-	foreign, _, err2 := other.validBallot(0)
-	stuffed, err3 := t.thousandVotes()
-	parts, err4 := ballot.Split(t.Job.Params(), valid)
-	if err := errors.Join(err1, err2, err3, err4); err != nil {
-		return err
-	}
-	illegal := ballot.Seal(t.pass(0), stuffed.Bytes(), parts.Proof)
-	g.ExpectRefusal("honest members are asked to sign a ballot of 1,000 votes", t.sixthSignature(ctx, illegal), badProof)
-	g.ExpectRefusal("honest members are asked to sign a ballot of another poll", t.sixthSignature(ctx, foreign), api.Reason_REASON_INELIGIBLE)
-	// Casting many copies of a victim's ballot would show its vote in the tally.
-	copied := ballot.Seal(t.pass(1), parts.Ciphertext, parts.Proof)
-	g.ExpectRefusal("honest members are asked to sign a copy of another voter's ballot", t.sixthSignature(ctx, copied), badProof)
-
-	verified.Digest, verified.Ciphertext = ballot.Digest(illegal), stuffed
-	batch, sum, err := t.batchOf(illegal, verified)
-	if err != nil {
-		return err
-	}
-	honest, err := t.certify(ctx, t.honest()[0], valid)
-	if err != nil {
-		return err
-	}
-	five := slices.Clip(g.sign(t, batch))
-	made := ballot.Signature{Member: honest.Member, Bytes: ballot.SignBatch(stranger(), batch.ID())}
-	g.ExpectRefusal("the 1,000 votes, signed by all five", t.submit(ctx, batch, sum, five...), badCertificate)
-	g.ExpectRefusal("the same, with one of them signing twice", t.submit(ctx, batch, sum, append(five, five[0])...), badCertificate)
-	g.ExpectRefusal("the same, with a made-up sixth signature", t.submit(ctx, batch, sum, append(five, made)...), badCertificate)
-	g.ExpectRefusal("the same, with an honest signature of another batch", t.submit(ctx, batch, sum, append(five, honest)...), badCertificate)
+	g.Expect(true, "five true notes, whose members will give no true share", "accepted")
 	return nil
 }
 
-// ballotSeen returns a real voter's ciphertext.
-func (g *gang) ballotSeen(ctx context.Context, t *target, poll int) (*bfv.Ciphertext, error) {
-	select {
-	case data := <-g.seen[poll]:
-		verified, err := t.Verify(data)
-		if err != nil {
-			return nil, err
-		}
-		return verified.Ciphertext, nil
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
-}
-
-func (g *gang) attackShares(ctx context.Context, t, other *target) error {
-	victim, err := g.ballotSeen(ctx, t, forged)
+// attackBallots shows that members' keys count for nothing with boxes, or in a bundle.
+func (g *gang) attackBallots(ctx context.Context, t *target) error {
+	data, err := t.validBallot(0)
 	if err != nil {
 		return err
 	}
-	ofBallot, err := g.share(ctx, t.record, 0, victim)
+	rows, err := impostor.RowsIn(t.record, data)
+	if err != nil {
+		return err
+	}
+	founded := g.scene.Network.Genesis
+	var helds []*api.Held
+	for i, key := range g.identities[:founded.Signers] {
+		helds = append(helds, impostor.NewSigner(founded, key).Held(uint32(i+1), rows, time.Now()))
+	}
+	member := impostor.NewGateway(ctx, founded, g.identities[0])
+	_, err = member.Store(ctx, 1, data)
+	g.ExpectRefusal("a member gives a box a ballot", err, notAllowed)
+	g.ExpectRefusal("a bundle that members have signed as boxes", member.Submit(ctx, rows, helds...), notAllowed)
+	return nil
+}
+
+// ballotSeen returns a real voter's ciphertext. Anybody can fetch one once it has a receipt.
+func (g *gang) ballotSeen(ctx context.Context, t *target) (*bfv.Ciphertext, error) {
+	for {
+		ballots, err := trial.Ballots(ctx, g.scene, t.Poll, t.record)
+		if err == nil && len(ballots) > 0 {
+			return ballots[0].Ciphertext, nil
+		}
+		if err := cmp.Or(err, sleep.For(ctx, 100*time.Millisecond)); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// shareOfBallot is the first rogue's share of one ciphertext, in the form of the total of a poll as it stands.
+func (g *gang) shareOfBallot(ctx context.Context, t *target, job *api.Job, victim *bfv.Ciphertext) (bfv.Share, error) {
+	total, err := impostor.AsTotal(t.Job.Params(), job, victim)
+	if err != nil {
+		return bfv.Share{}, err
+	}
+	return g.share(ctx, job, 0, total)
+}
+
+func (g *gang) attackShares(ctx context.Context, t, other *target) error {
+	victim, err := g.ballotSeen(ctx, t)
+	if err != nil {
+		return err
+	}
+	ofBallot, err := g.shareOfBallot(ctx, t, t.record, victim)
 	if err != nil {
 		return err
 	}
@@ -164,7 +155,8 @@ func (g *gang) attackShares(ctx context.Context, t, other *target) error {
 	}
 	right, err1 := g.share(ctx, t.record, 0, total)
 	foreign, err2 := g.share(ctx, other.record, 0, otherTotal)
-	if err := errors.Join(err1, err2); err != nil {
+	ofBallot, err3 := g.shareOfBallot(ctx, t, g.scene.Tracker.Job(forged), victim)
+	if err := errors.Join(err1, err2, err3); err != nil {
 		return err
 	}
 	g.ExpectRefusal("a share of one voter's ballot, after the close", send(0, ofBallot), badProof)
@@ -190,15 +182,15 @@ func (g *gang) attackShares(ctx context.Context, t, other *target) error {
 
 // attackLonelyVoter tries to start the decryption of a poll that has one ballot.
 func (g *gang) attackLonelyVoter(ctx context.Context, poll int) error {
-	t, err := g.target(ctx, poll)
+	t, err := newTarget(ctx, g.scene, poll)
 	if err != nil {
 		return err
 	}
-	victim, err := g.ballotSeen(ctx, t, poll)
+	victim, err := g.ballotSeen(ctx, t)
 	if err != nil {
 		return err
 	}
-	share, err := g.share(ctx, t.record, 0, victim)
+	share, err := g.shareOfBallot(ctx, t, t.record, victim)
 	if err != nil {
 		return err
 	}

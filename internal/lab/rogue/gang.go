@@ -5,69 +5,34 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"errors"
-	"path/filepath"
-	"sync"
-	"sync/atomic"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 	"github.com/quorumglass/quorumglass/internal/lab"
 	"github.com/quorumglass/quorumglass/internal/lab/trial"
-	"github.com/quorumglass/quorumglass/internal/lab/workload"
-	"github.com/quorumglass/quorumglass/internal/node/gateway/members"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
-// A gang has taken over some operators: their keys and their streams, and one gateway. The
-// history has them as dead, so the checker counts on the honest members alone.
+// A gang has taken over some operators.
 type gang struct {
 	*trial.Trial
 	scene      *lab.Scene
 	network    records.Network
 	identities []ed25519.PrivateKey
-	hub        *members.Hub
-
-	stopServing func()
-	// These are by poll.
-	attempts, falsePieces [len(conducts)]atomic.Int64
-	captured              [len(conducts)]atomic.Bool
-	// pieces holds what the rogues keep, by pieceKey, and the others are by poll.
-	pieces, targets, firstVoter sync.Map
-	// seen has a ballot that they overheard.
-	seen [len(conducts) + 1]chan []byte
 }
 
-func newGang(ctx context.Context, t *trial.Trial, scene *lab.Scene) (_ *gang, err error) {
-	g := &gang{Trial: t, scene: scene, stopServing: func() {}}
-	scene.Begin(workload.Kill, trial.Operators(scene, 1, rogues)...)
+func newGang(t *trial.Trial, scene *lab.Scene) (_ *gang, err error) {
+	g := &gang{Trial: t, scene: scene}
 	for _, operator := range scene.Network.Operators[:rogues] {
-		key, err := keyfile.Read(filepath.Join(operator.KeysDir, "identity.key"))
+		key, err := seize(scene, operator)
 		if err != nil {
 			return nil, err
 		}
 		g.identities = append(g.identities, key)
 	}
-	for i := range g.seen {
-		g.seen[i] = make(chan []byte, 1)
-	}
-	g.hub, err = poseAsGateway(ctx, scene)
-	if err != nil {
-		return nil, err
-	}
 	g.network, err = records.NewNetwork(scene.Network.Genesis)
 	return g, err
-}
-
-func (g *gang) target(ctx context.Context, poll int) (*target, error) {
-	if t, ok := g.targets.Load(poll); ok {
-		return t.(*target), nil
-	}
-	t, err := newTarget(ctx, g.scene, g.hub, poll)
-	if err == nil {
-		g.targets.Store(poll, t)
-	}
-	return t, err
 }
 
 func (g *gang) write(ctx context.Context, key ed25519.PrivateKey, w *api.Write, attachment []byte) error {
@@ -102,7 +67,7 @@ func (g *gang) deal(ctx context.Context, job *api.Job, rogue int) ([]byte, error
 	}
 	keys := make([]*bfv.OperatorKey, len(response.GetBlobs()))
 	for i, blob := range response.GetBlobs() {
-		if keys[i], err = bfv.ParseOperatorKey(g.network.Profile, blob); err != nil {
+		if keys[i], err = bfv.ParseOperatorKeyFor(bfv.V3, g.network.Profile, blob); err != nil {
 			return nil, err
 		}
 	}
@@ -113,12 +78,12 @@ func (g *gang) deal(ctx context.Context, job *api.Job, rogue int) ([]byte, error
 	return context.Deal(job.MemberNumber(keyfile.Public(g.identities[rogue])), keys)
 }
 
-// share makes a rogue's share of any ciphertext, with a true proof.
-func (g *gang) share(ctx context.Context, job *api.Job, rogue int, of *bfv.Ciphertext) (bfv.Share, error) {
+// share makes a rogue's share of any total, with a true proof.
+func (g *gang) share(ctx context.Context, job *api.Job, rogue int, of *bfv.Total) (bfv.Share, error) {
 	return g.shareAs(ctx, job, keyfile.Public(g.identities[rogue]), of)
 }
 
-func (g *gang) shareAs(ctx context.Context, job *api.Job, identity []byte, of *bfv.Ciphertext) (bfv.Share, error) {
+func (g *gang) shareAs(ctx context.Context, job *api.Job, identity []byte, of *bfv.Total) (bfv.Share, error) {
 	context, err1 := g.network.Job(job)
 	number, secret, slice, err2 := g.seatOf(ctx, job, identity)
 	if err := errors.Join(err1, err2); err != nil {
@@ -128,7 +93,7 @@ func (g *gang) shareAs(ctx context.Context, job *api.Job, identity []byte, of *b
 	if err != nil {
 		return bfv.Share{}, err
 	}
-	return prover.Finish(of, job.GetClosed().GetWithheld())
+	return prover.Answer(of)
 }
 
 // seatOf returns what a member needs to open its key share.

@@ -2,7 +2,6 @@ package rogue
 
 import (
 	"context"
-	"errors"
 	"net/http"
 	"slices"
 	"sync"
@@ -13,6 +12,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	"github.com/quorumglass/quorumglass/internal/lab"
 	"github.com/quorumglass/quorumglass/internal/lab/check"
+	"github.com/quorumglass/quorumglass/internal/lab/impostor"
 	"github.com/quorumglass/quorumglass/internal/lab/trial"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 )
@@ -20,7 +20,7 @@ import (
 // The polls of Gateway.
 const (
 	liedTo  = iota // each of its voters is told one of the lies about a ballot
-	crowded        // its ballots are used to fill the members' quotas
+	crowded        // its ballots are hoarded
 )
 
 // A gateway is dishonest in many ways, each at an address of its own. Every voter
@@ -30,6 +30,7 @@ type gateway struct {
 	scene *lab.Scene
 	// ready is closed once the fields below are set.
 	ready   chan struct{}
+	seized  *impostor.Gateway
 	targets [crowded + 1]*target
 	casting []*liar
 	hoarder *liar
@@ -58,25 +59,27 @@ func (g *gateway) newLiar(tell lie) *liar {
 
 func (g *gateway) play(ctx context.Context, scene *lab.Scene) (err error) {
 	g.scene, g.Review = scene, g.review
-	hub, err := poseAsGateway(ctx, scene)
+	g.seized, err = poseAsGateway(ctx, scene)
 	if err != nil {
 		return err
 	}
 	for poll := range g.targets {
-		if g.targets[poll], err = newTarget(ctx, scene, hub, poll); err != nil {
+		if g.targets[poll], err = newTarget(ctx, scene, poll); err != nil {
 			return err
 		}
 	}
 	for _, l := range g.ballotLies() {
 		g.casting = append(g.casting, g.newLiar(l.tell))
 	}
-	hoard := &hoard{target: g.targets[crowded], full: make(chan struct{}), spent: make(chan struct{})}
+	hoard := &hoard{full: make(chan struct{}), spent: make(chan struct{})}
 	g.hoarder = g.newLiar(swallowing(hoard.take))
 	close(g.ready)
 
 	var group errgroup.Group
-	group.Go(func() error { return hoard.fillQuotas(ctx, g.Trial) })
-	group.Go(func() error { return g.offerFalseSums(ctx, g.targets[liedTo], g.targets[crowded]) })
+	group.Go(func() error { return hoard.storeInVain(ctx, g.Trial, g.seized) })
+	group.Go(func() error { return g.storeFalseBallots(ctx, g.targets[liedTo], g.targets[crowded]) })
+	group.Go(func() error { return g.bendBundle(ctx, g.targets[liedTo], g.targets[crowded]) })
+	group.Go(func() error { return g.forgeBeats(ctx, g.targets[liedTo]) })
 	group.Go(func() error { return g.lieToReaders(ctx) })
 	return group.Wait()
 }
@@ -95,9 +98,7 @@ func (g *gateway) review(j *check.Judgement) {
 		}
 		g.Expect(l.told.Load() > 0 && counted > 0, "it "+lies[i].name, "%d times; %d of its %d voters got a true receipt in time", l.told.Load(), counted, voters)
 	}
-	for _, p := range j.Polls {
-		g.Expect(p.Complete(), "the poll completes", "with %d of %d ballots", len(p.Acknowledged), p.Voters)
-	}
+	expectAudited(g.Trial, j.Polls)
 }
 
 // client returns a new client whose gateway number place is a liar. With no
@@ -116,15 +117,15 @@ func (g *gateway) cast(ctx context.Context, data []byte) (*api.Receipt, error) {
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	credential, err := ballot.Peek(data)
+	header, err := ballot.PeekHeader(data)
 	if err != nil {
 		return nil, err
 	}
 	l := g.hoarder
-	if credential.Job == g.targets[liedTo].Number {
-		l = g.casting[int(credential.Serial)%len(g.casting)]
+	if header.Poll == g.targets[liedTo].Number {
+		l = g.casting[int(header.Credential.Serial)%len(g.casting)]
 	}
-	c, err := g.client(l, credential.Job, honestURLs(g.scene)...) // the job's home gateway
+	c, err := g.client(l, header.Poll, honestURLs(g.scene)...) // the job's home gateway
 	if err != nil {
 		return nil, err
 	}
@@ -136,38 +137,4 @@ func (g *gateway) cast(ctx context.Context, data []byte) (*api.Receipt, error) {
 		g.receipt = receipt
 	}
 	return receipt, err
-}
-
-// offerFalseSums has a true certificate from t honest members, and bends it.
-func (g *gateway) offerFalseSums(ctx context.Context, t, other *target) error {
-	data, verified, err1 := t.validBallot(0)
-	stuffed, err2 := t.thousandVotes()
-	if err := errors.Join(err1, err2); err != nil {
-		return err
-	}
-	batch, sum, err1 := t.batchOf(data, verified)
-	signatures, err2 := t.certifyHonestly(ctx, data)
-	if err := errors.Join(err1, err2); err != nil {
-		return err
-	}
-	err := batch.VerifyCertificate(t.Job.Members(), trial.Threshold, signatures)
-	g.Expect(err == nil, "it gets a true certificate for an accomplice's ballot", "%d signatures", len(signatures))
-	g.ExpectRefusal("the certificate, with a sum of 1,000 votes", t.submit(ctx, batch, stuffed, signatures...), badCertificate)
-	g.ExpectRefusal("the certificate, replayed in another poll", other.submit(ctx, batch, sum, signatures...), badCertificate)
-	g.ExpectRefusal("the certificate, with one signature too few", t.submit(ctx, batch, sum, signatures[1:]...), badCertificate)
-	for _, forgery := range []struct {
-		what   string
-		change func(*ballot.Batch)
-	}{
-		{"a higher weight", func(b *ballot.Batch) { b.Entries[0].Weight++ }},
-		{"another voter's serial", func(b *ballot.Batch) { b.Entries[0].Serial-- }},
-	} {
-		changed := batch
-		changed.Entries = slices.Clone(batch.Entries)
-		forgery.change(&changed)
-		g.ExpectRefusal("the certificate, with "+forgery.what, t.submit(ctx, changed, sum, signatures...), badCertificate)
-	}
-	batch.SumDigest = stuffed.Digest()
-	g.ExpectRefusal("the certificate, changed to name the false sum", t.submit(ctx, batch, stuffed, signatures...), badCertificate)
-	return nil
 }

@@ -3,32 +3,29 @@ package rogue
 import (
 	"cmp"
 	"context"
-	"errors"
-	"slices"
+	"fmt"
 	"sync"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
+	"github.com/quorumglass/quorumglass/internal/lab/impostor"
 	"github.com/quorumglass/quorumglass/internal/lab/trial"
 )
 
 const hoardSize = 6
 
-// A hoard keeps voters' ballots back, and has members sign them in one batch after
-// another until they will store no more of those serials. Then it sends the voters
-// away together. An honest gateway's batch of them must still be taken.
+// A hoard keeps voters' ballots back, and has every box sign for them in one store after another. It bundles
+// none, and then sends the voters away together. An honest gateway's store of them must still be taken.
 type hoard struct {
-	*target
 	full, spent chan struct{}
 
 	mu      sync.Mutex
 	ballots [][]byte
 }
 
-func (h *hoard) take(ctx context.Context, data []byte) error {
+func (h *hoard) take(ctx context.Context, cast *casting) error {
 	h.mu.Lock()
-	if len(h.ballots) < hoardSize {
-		if h.ballots = append(h.ballots, data); len(h.ballots) == hoardSize {
+	if !cast.isStub() && len(h.ballots) < hoardSize {
+		if h.ballots = append(h.ballots, cast.Body); len(h.ballots) == hoardSize {
 			close(h.full)
 		}
 	}
@@ -40,42 +37,27 @@ func (h *hoard) take(ctx context.Context, data []byte) error {
 	return api.Refuse(api.Reason_REASON_UNAVAILABLE, "try another gateway")
 }
 
-func serialOf(data []byte) uint32 {
-	credential, _ := ballot.Peek(data) // the lab made it
-	return credential.Serial
-}
-
-func (h *hoard) fillQuotas(ctx context.Context, t *trial.Trial) error {
+func (h *hoard) storeInVain(ctx context.Context, t *trial.Trial, as *impostor.Gateway) error {
 	defer close(h.spent)
 	select {
 	case <-h.full:
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	held := slices.SortedFunc(slices.Values(h.ballots), func(a, b []byte) int { return cmp.Compare(serialOf(a), serialOf(b)) })
-	var members sync.WaitGroup
-	refusals := make([]error, trial.Members)
-	for i := range refusals {
-		members.Go(func() {
-			// Each batch has all but a few of them, so that all run out together.
-			for omitted := 0; refusals[i] == nil && omitted < 1<<(hoardSize-1); omitted++ {
-				var batch [][]byte
-				for place, data := range held {
-					if omitted>>place&1 == 0 {
-						batch = append(batch, data)
-					}
+	var stores int
+	var err error
+	for keeper := range uint32(as.Boxes.Keepers()) {
+		for omitted := range 1 << (hoardSize - 1) {
+			var some [][]byte
+			for place, data := range h.ballots {
+				if omitted>>place&1 == 0 {
+					some = append(some, data)
 				}
-				_, refusals[i] = h.certify(ctx, i+1, batch...)
 			}
-		})
-	}
-	members.Wait()
-	full := 0
-	for _, err := range refusals {
-		if refusal, ok := errors.AsType[*api.Refusal](err); ok && refusal.Reason == api.Reason_REASON_OVERLOADED && len(refusal.Serials) > 0 {
-			full++
+			_, failure := as.Store(ctx, keeper+1, some...)
+			stores, err = stores+1, cmp.Or(err, failure)
 		}
 	}
-	t.Expect(full == trial.Members, "it shuffles voters' ballots into batch after batch", "%d members stopped storing them", full)
+	t.ExpectNo(err, "it shuffles voters' ballots into store after store, and bundles none", fmt.Sprint(stores, " were signed for"))
 	return nil
 }

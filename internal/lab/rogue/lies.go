@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -14,6 +15,9 @@ import (
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	"github.com/quorumglass/quorumglass/internal/lab/trial"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/rpc"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
 type namedLie struct {
@@ -24,23 +28,29 @@ type namedLie struct {
 // ballotLies are told to voters as they cast.
 func (g *gateway) ballotLies() []namedLie {
 	refuse := func(reason api.Reason) lie {
-		return swallowing(func(context.Context, []byte) error { return api.Refuse(reason, "so says a dishonest gateway") })
+		return swallowing(func(context.Context, *casting) error { return api.Refuse(reason, "so says a dishonest gateway") })
 	}
 	return []namedLie{
-		{"swallows the ballot, and says nothing", swallowing(func(ctx context.Context, _ []byte) error {
+		{"swallows the ballot, and says nothing", swallowing(func(ctx context.Context, _ *casting) error {
 			<-ctx.Done()
 			return ctx.Err()
 		})},
-		{"swallows the ballot, and says that it is in line", func(ctx context.Context, request any, _ func() (any, error)) (bool, error) {
-			cast, ok := request.(*casting)
-			if !ok {
-				return false, nil
+		{"swallows the ballot, and holds the voter with a false ticket", swallowing(func(ctx context.Context, cast *casting) error {
+			cast.Held(rpc.InLine, g.seized.Ticket(g.scene.Network.Genesis.Gateways[0].Key, g.targets[liedTo].record, cast.Body, time.Now()))
+			for cast.Alive(); sleep.For(ctx, 200*time.Millisecond) == nil; {
+				cast.Alive()
 			}
-			cast.inLine()
-			<-ctx.Done()
-			return true, ctx.Err()
-		}},
-		{"swallows the ballot, and forges a receipt", g.forgeReceipt},
+			return ctx.Err()
+		})},
+		{"always has room, and never takes the ballot", swallowing(func(_ context.Context, cast *casting) error {
+			if !cast.isStub() {
+				return api.Refuse(api.Reason_REASON_OVERLOADED, "so says a dishonest gateway")
+			}
+			cast.Held(rpc.InLine, "no ticket at all")
+			cast.answer = &api.CastResponse{Room: true}
+			return nil
+		})},
+		{"swallows the ballot, and forges a receipt", swallowing(g.forgeReceipt)},
 		{"says that the voter has already voted", refuse(api.Reason_REASON_ALREADY_VOTED)},
 		{"says that the poll has closed", refuse(api.Reason_REASON_TOO_LATE)},
 		{"says that the ballot is bad", refuse(api.Reason_REASON_BAD_PROOF)},
@@ -54,18 +64,24 @@ func (g *gateway) ballotLies() []namedLie {
 	}
 }
 
-// forgeReceipt gives a voter the log's proof of somebody else's ballot.
-func (g *gateway) forgeReceipt(_ context.Context, request any, _ func() (any, error)) (bool, error) {
-	cast, ok := request.(*casting)
-	if !ok {
-		return false, nil
+// forgeReceipt gives a voter their own row, with the proof of somebody else's.
+func (g *gateway) forgeReceipt(_ context.Context, cast *casting) error {
+	parse := ballot.StubOf
+	if cast.isStub() {
+		parse = ballot.ParseStub
 	}
-	credential, _ := ballot.Peek(cast.ballot) // the lab made it
-	digest := ballot.Digest(cast.ballot)
+	stub, err := parse(cast.Body)
+	if err != nil {
+		return err
+	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	cast.receipt = &api.Receipt{Job: credential.Job, Serial: credential.Serial, BallotDigest: digest[:], Proof: g.receipt.GetProof()}
-	return true, nil
+	row, other := records.Row(stub.Row()), g.receipt.GetRow()
+	cast.answer = &api.CastResponse{Receipt: &api.Receipt{
+		Job: row.Job, Serial: row.Serial, BallotDigest: row.Digest, Proof: g.receipt.GetProof(),
+		Row: &api.RowProof{Row: row, Leaf: other.GetLeaf(), Place: other.GetPlace(), Path: other.GetPath()},
+	}}
+	return nil
 }
 
 // rewriting is the lie that changes a job's events in its log proof.
@@ -158,7 +174,13 @@ func (g *gateway) lieToReaders(ctx context.Context) error {
 	}
 	probe("gives an auditor false dealings and proofs", fullAudit, altering(func(r *api.GetBlobsResponse) bool { r.Blobs[0] = flipped(r.Blobs[0]); return true }))
 	probe("gives an auditor altered ballots", fullAudit, altering(func(r *api.GetBallotsResponse) bool { r.Ballots[0] = flipped(r.Ballots[0]); return true }))
-	probe("hides batches from an auditor", fullAudit, altering(func(r *api.ListBatchesResponse) bool { r.Batches, r.Proof = nil, nil; return true }))
+	probe("hides rows from an auditor", fullAudit, altering(func(r *api.ListRowsResponse) bool { r.Rows, r.Proof, r.Next = nil, nil, 0; return true }))
+	probe("gives an auditor altered rows", fullAudit, altering(func(r *api.ListRowsResponse) bool {
+		for _, proved := range r.Rows {
+			proved.Row.Weight++
+		}
+		return len(r.Rows) > 0
+	}))
 	return nil
 }
 

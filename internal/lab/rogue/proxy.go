@@ -19,12 +19,13 @@ import (
 // gateway's response, and change that. It reports whether it lied.
 type lie func(ctx context.Context, request any, truth func() (any, error)) (lied bool, err error)
 
-// A casting is the request that a lie is given for a ballot. The lie may set its receipt.
+// A casting is the request that a lie is given for a ballot or a stub. The lie may set its answer.
 type casting struct {
-	ballot  []byte
-	inLine  func()
-	receipt *api.Receipt
+	rpc.Post
+	answer *api.CastResponse
 }
+
+func (c *casting) isStub() bool { return c.Path == rpc.StubPath }
 
 // A liar is a gateway that tells one lie, and is otherwise a window on an honest one.
 type liar struct {
@@ -51,6 +52,7 @@ func newLiar(honestURL string, tell lie) *liar {
 	mux.Handle(apiconnect.NewLedgerServiceHandler(ledgerWindow{apiconnect.NewLedgerServiceClient(http.DefaultClient, honestURL, rpc.ClientOptions())}, options...))
 	mux.Handle(apiconnect.NewGatewayServiceHandler(apiconnect.NewGatewayServiceClient(http.DefaultClient, honestURL, rpc.ClientOptions()), options...))
 	mux.Handle(rpc.CastPath, l.takeBallots(honestURL, tell))
+	mux.Handle(rpc.StubPath, l.takeBallots(honestURL, tell))
 	l.Server = httptest.NewServer(mux)
 	return l
 }
@@ -77,25 +79,24 @@ func (l *liar) intercept(tell lie) connect.UnaryInterceptorFunc {
 
 func (l *liar) takeBallots(honestURL string, tell lie) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		rpc.AnswerCast(w, r, func(placed func(rpc.Place)) (*api.Receipt, error) {
-			data, err := io.ReadAll(r.Body)
-			if err != nil {
-				return nil, err
-			}
-			c := &casting{ballot: data, inLine: func() { placed(rpc.InLine) }}
-			truth := func() (_ any, err error) {
-				c.receipt, err = rpc.Cast(r.Context(), http.DefaultClient, honestURL, data, rpc.IsCopy(r), placed)
-				return c.receipt, err
-			}
-			lied, err := tell(r.Context(), c, truth)
-			if lied {
-				l.told.Add(1)
-			}
-			if err == nil && c.receipt == nil {
-				_, err = truth()
-			}
-			return c.receipt, err
-		})
+		data, err := io.ReadAll(r.Body)
+		if err != nil {
+			return // the voter has gone
+		}
+		reply := rpc.NewReply(w, r)
+		c := &casting{Post: rpc.Post{Path: r.URL.Path, Body: data, Tickets: rpc.Tickets(r), Held: reply.Hold, Alive: reply.Alive}}
+		truth := func() (_ any, err error) {
+			c.answer, err = c.To(r.Context(), http.DefaultClient, honestURL)
+			return c.answer, err
+		}
+		lied, err := tell(r.Context(), c, truth)
+		if lied {
+			l.told.Add(1)
+		}
+		if err == nil && c.answer == nil {
+			_, err = truth()
+		}
+		reply.End(c.answer, err)
 	}
 }
 
@@ -113,11 +114,11 @@ func altering[R any](change func(response R) (lied bool)) lie {
 	}
 }
 
-// swallowing is the lie that keeps a ballot from the network, and answers as told.
-func swallowing(answer func(ctx context.Context, ballot []byte) error) lie {
+// swallowing is the lie that keeps a ballot and its stub from the network, and answers as told.
+func swallowing(answer func(ctx context.Context, cast *casting) error) lie {
 	return func(ctx context.Context, request any, _ func() (any, error)) (bool, error) {
 		if cast, ok := request.(*casting); ok {
-			return true, answer(ctx, cast.ballot)
+			return true, answer(ctx, cast)
 		}
 		return false, nil
 	}

@@ -1,5 +1,5 @@
 // Package rogue has the lab's dishonest nodes, and the trials in which they take
-// part. They share the product's cryptography and streams, and nothing else of it. Every
+// part. They share the product's cryptography and formats, and nothing else of it. Every
 // attack is a finding: it must have been made, and have met the check that it
 // was aimed at.
 package rogue
@@ -7,18 +7,16 @@ package rogue
 import (
 	"context"
 	"crypto/ed25519"
-	"crypto/rand"
 	"slices"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
-	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 	"github.com/quorumglass/quorumglass/internal/lab"
+	"github.com/quorumglass/quorumglass/internal/lab/check"
+	"github.com/quorumglass/quorumglass/internal/lab/history"
 	"github.com/quorumglass/quorumglass/internal/lab/trial"
 	"github.com/quorumglass/quorumglass/internal/lab/workload"
 	"github.com/quorumglass/quorumglass/internal/net/client"
-	"github.com/quorumglass/quorumglass/internal/net/pieces"
-	"github.com/quorumglass/quorumglass/internal/node/gateway/members"
 )
 
 // rogues is how many members are dishonest. They are the first operators.
@@ -37,11 +35,9 @@ type target struct {
 	*ballot.Poll
 	scene  *lab.Scene
 	record *api.Job
-	// hub has the members' streams to the gateway that the attacker has seized.
-	hub *members.Hub
 }
 
-func newTarget(ctx context.Context, scene *lab.Scene, hub *members.Hub, poll int) (*target, error) {
+func newTarget(ctx context.Context, scene *lab.Scene, poll int) (*target, error) {
 	job, err := scene.Tracker.Await(ctx, poll, api.Stage_STAGE_VOTING)
 	if err != nil {
 		return nil, err
@@ -50,7 +46,7 @@ func newTarget(ctx context.Context, scene *lab.Scene, hub *members.Hub, poll int
 	if err != nil {
 		return nil, err
 	}
-	return &target{opened.Crypto(), scene, job, hub}, nil
+	return &target{opened.Crypto(), scene, job}, nil
 }
 
 // pass returns the real credential of a corrupt voter: one of the last two serials.
@@ -66,57 +62,9 @@ func (t *target) forFirst(votes uint64) []uint64 {
 }
 
 // validBallot makes a corrupt voter's ballot, with nothing wrong with it.
-func (t *target) validBallot(which uint32) ([]byte, *ballot.Ballot, error) {
+func (t *target) validBallot(which uint32) ([]byte, error) {
 	data, _, err := t.Make(t.pass(which), []client.Answer{{0}})
-	if err != nil {
-		return nil, nil, err
-	}
-	verified, err := t.Verify(data)
-	return data, verified, err
-}
-
-// thousandVotes encrypts a thousand votes for the first option.
-func (t *target) thousandVotes() (*bfv.Ciphertext, error) {
-	var seed [bfv.SeedSize]byte
-	rand.Read(seed[:])
-	return t.Job.Encrypt(t.Key, t.forFirst(1000), seed)
-}
-
-// honest returns the numbers of the members who run the product's own code.
-func (t *target) honest() (numbers []int) {
-	for _, operator := range t.scene.Network.Operators[rogues:] {
-		numbers = append(numbers, t.record.MemberNumber(operator.Identity))
-	}
-	return numbers
-}
-
-// certify asks one member to sign some ballots.
-func (t *target) certify(ctx context.Context, member int, ballots ...[]byte) (ballot.Signature, error) {
-	operator := t.record.GetDrawn().GetCommittee()[member-1].GetOperator()
-	if err := t.awaitMember(ctx, operator); err != nil {
-		return ballot.Signature{}, err
-	}
-	signature, err := t.hub.Certify(ctx, operator, t.Number, ballots)
-	return ballot.Signature{Member: member, Bytes: signature}, err
-}
-
-// batchOf returns the batch that an honest member would sign for one ballot, and its sum.
-func (t *target) batchOf(data []byte, verified *ballot.Ballot) (ballot.Batch, *bfv.Ciphertext, error) {
-	batch, sum, err := t.NewBatch([]*ballot.Ballot{verified})
-	batch.PiecesRoot = pieces.Root([][]byte{data}, trial.Members, trial.Threshold)
-	return batch, sum, err
-}
-
-// certifyHonestly has all the honest members sign some ballots.
-func (t *target) certifyHonestly(ctx context.Context, ballots ...[]byte) (signatures []ballot.Signature, err error) {
-	for _, member := range t.honest() {
-		signature, err := t.certify(ctx, member, ballots...)
-		if err != nil {
-			return nil, err
-		}
-		signatures = append(signatures, signature)
-	}
-	return signatures, nil
+	return data, err
 }
 
 // flipped returns a copy with one bit changed, where it leaves a packed number in range.
@@ -131,4 +79,11 @@ func flipped(data []byte) []byte {
 func stranger() ed25519.PrivateKey {
 	_, key, _ := ed25519.GenerateKey(nil) // it fails only with a reader of ours
 	return key
+}
+
+func expectAudited(t *trial.Trial, polls []*check.Poll) {
+	for _, p := range polls {
+		verdict := trial.Verdict(p)
+		t.Expect(p.Complete() && verdict == history.AuditOK, "the poll completes", "with %d of %d ballots; audit %s", len(p.Acknowledged), p.Voters, verdict)
+	}
 }

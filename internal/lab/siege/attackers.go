@@ -48,7 +48,7 @@ func (s *siege) stranger(ctx context.Context, from net.IP, atLedger, atGateway [
 		s.attackers.Go(func() { s.idle(ctx, idle+"a replica", replica.dialHTTP2) })
 		s.attackers.Go(func() { s.idle(ctx, idle+"a gateway", gateway.dialHTTP2) })
 		if i%2 == 0 {
-			s.attackers.Go(func() { s.idle(ctx, idle+"the port for members", gateway.dialAsMember) })
+			s.attackers.Go(func() { s.idle(ctx, idle+"a replica, with no handshake", replica.dialOnly) })
 		}
 	}
 }
@@ -99,16 +99,13 @@ func (t target) client(reads bool) (client *http.Client, url string) {
 
 func (t target) dialer() *net.Dialer { return &net.Dialer{LocalAddr: &net.TCPAddr{IP: t.from}} }
 
-// hold makes a request and leaves it hanging. It reports whether the node took it.
-func hold(ctx context.Context, client *http.Client, url string, r request, reads bool) bool {
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
+// send returns once the node answers, or hangs up.
+func (r request) send(ctx context.Context, client *http.Client, url string) (*http.Response, error) {
 	data := r.body()
 	body := io.NopCloser(bytes.NewReader(data))
 	if r.withheld > 0 {
 		rest, end := io.Pipe()
-		defer context.AfterFunc(ctx, func() { end.Close() })()
-		defer end.Close()
+		context.AfterFunc(ctx, func() { end.Close() })
 		body = stalledBody{io.MultiReader(body, rest), rest}
 	}
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url+r.path, body)
@@ -117,7 +114,14 @@ func hold(ctx context.Context, client *http.Client, url string, r request, reads
 	}
 	request.ContentLength = int64(len(data) + r.withheld)
 	request.Header.Set("Content-Type", map[bool]string{false: "application/proto", true: "application/connect+proto"}[r.streams])
-	response, err := client.Do(request)
+	return client.Do(request)
+}
+
+// hold makes a request and leaves it hanging. It reports whether the node took it.
+func hold(ctx context.Context, client *http.Client, url string, r request, reads bool) bool {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	response, err := r.send(ctx, client, url)
 	if err != nil {
 		return ctx.Err() != nil
 	}
@@ -171,6 +175,6 @@ func (t target) dialHTTP2(ctx context.Context) (conn net.Conn, err error) {
 	return conn, err
 }
 
-func (t target) dialAsMember(ctx context.Context) (net.Conn, error) {
-	return t.dialer().DialContext(ctx, "tcp", t.node.MemberAddress)
+func (t target) dialOnly(ctx context.Context) (net.Conn, error) {
+	return t.dialer().DialContext(ctx, "tcp", t.node.Address)
 }

@@ -1,114 +1,97 @@
 package siege
 
 import (
+	"cmp"
 	"context"
-	"errors"
-	"fmt"
-	"io/fs"
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/cli/devnet"
+	"github.com/quorumglass/quorumglass/internal/lab/impostor"
 	"github.com/quorumglass/quorumglass/internal/lab/trial"
+	"github.com/quorumglass/quorumglass/internal/lab/usage"
 	"github.com/quorumglass/quorumglass/internal/net/client"
-	"github.com/quorumglass/quorumglass/internal/node/gateway/members"
-	"github.com/quorumglass/quorumglass/internal/protocol/price"
-	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
 const (
-	// Each of the filler's voters has more different ballots than a member will store alone.
+	// Each of the filler's voters has several different ballots.
 	fillerVoters, fillerVersions = 8, 6
-	// fillPace is the mean time between batches to one member.
-	fillPace = 500 * time.Millisecond
-	// lastBatches go to each member after the siege, so that even a short one sends far more than was paid for.
-	lastBatches = 200
+	// fillPace is the mean time between stores to one box.
+	fillPace = 140 * time.Millisecond
+	// lastStores go to each box after the siege, so that even a short one sends each ballot many times.
+	lastStores = 200
+
+	overloaded = api.Reason_REASON_OVERLOADED
 )
 
-// A filler is the requester with a poll and a gateway of its own, which sends the
-// members the same voters' ballots in batch after batch.
+// A filler is the requester with a poll and a gateway of its own, which sends the boxes the
+// same voters' ballots in store after store, and the ledger rows that it has had, and beats.
 type filler struct {
 	*spender
-	hub     *members.Hub
+	gateway *impostor.Gateway
 	poll    *client.Poll
-	ballots [fillerVoters][fillerVersions][]byte
+	ballots [][]byte
 }
 
-// newFiller's gateway serves until ctx ends.
+// newFiller's gateway lasts until ctx ends.
 func (r *spender) newFiller(ctx context.Context) (*filler, error) {
-	gateway, hub, err := ownHub(ctx)
-	if err != nil {
-		return nil, err
-	}
-	f := &filler{spender: r, hub: hub}
+	f := &filler{spender: r, gateway: impostor.NewStranger(ctx, r.scene.Network.Genesis), ballots: make([][]byte, fillerVoters*fillerVersions)}
 	spec := r.junk(2 * time.Hour)
 	spec.Threshold, spec.MaxVoters = trial.Threshold, fillerVoters
-	spec.Gateways = []*api.Gateway{gateway}
+	spec.Gateways, spec.EarliestCloseMs = []*api.Gateway{f.gateway.Named()}, time.Now().Add(time.Minute).UnixMilli() // so that it may beat
 	id, err := r.scene.Client.Request(ctx, r.key, spec)
 	if err == nil {
 		f.poll, err = r.scene.Client.Open(ctx, id)
 	}
-	for i := 0; err == nil && i < fillerVoters*fillerVersions; i++ {
+	for i := 0; err == nil && i < len(f.ballots); i++ {
 		pass := r.scene.Client.Issue(r.key, id, uint32(i%fillerVoters), 1)
-		f.ballots[i%fillerVoters][i/fillerVoters], _, err = f.poll.Crypto().Make(pass, []client.Answer{{0}})
+		f.ballots[i], _, err = f.poll.Crypto().Make(pass, []client.Answer{{0}})
 	}
 	return f, err
 }
 
 func (f *filler) start(ctx context.Context) {
-	for _, member := range f.poll.Job.Drawn.Committee {
-		f.attackers.Go(func() {
-			for sleep.For(ctx, about(fillPace)) == nil {
-				f.send(ctx, member.Operator)
-			}
-		})
+	for keeper := range uint32(f.gateway.Boxes.Keepers()) {
+		f.keepTrying(ctx, "a requester: its own ballots, to fill the boxes' disks", fillPace, func(ctx context.Context) error { return f.store(ctx, keeper+1) })
 	}
-}
-
-// send offers a member one ballot or two, most likely in a batch that it has not seen.
-func (f *filler) send(ctx context.Context, operator []byte) {
-	const attack = "a requester: its own ballots, to fill the members' disks"
-	var batch [][]byte
-	for _, serial := range slices.Sorted(slices.Values(rand.Perm(fillerVoters)[:1+rand.IntN(2)])) {
-		batch = append(batch, f.ballots[serial][rand.IntN(fillerVersions)])
-	}
-	f.count(attack, 1, 0)
-	_, err := f.hub.Certify(ctx, operator, f.poll.Job.Id, batch)
-	if api.ReasonOf(err) == api.Reason_REASON_OVERLOADED {
-		f.count(attack, 0, 1)
-	}
-}
-
-// review weighs the poll's file at each member against one gateway's part of the room that was charged for.
-func (f *filler) review(ctx context.Context) (err error) {
-	job := f.poll.Job
-	gateways, committee := len(job.Requested.Gateways), job.Drawn.Committee
-	paid := int64(price.RoomOf(job.Spec(), f.poll.Crypto().Job.Params(), gateways, 0).Members) / int64(gateways*len(committee))
-	var most int64
-	for _, member := range committee {
-		for range lastBatches {
-			f.send(ctx, member.Operator)
+	f.keepTrying(ctx, "a requester: bundles of one row, again and again", spendPace, func(ctx context.Context) error {
+		bundle, err := f.gateway.Gather(ctx, f.poll.Job, f.ballots[0], 1, 2)
+		if err != nil {
+			return err
 		}
-		size, failure := sizeOf(f.scene.Network.Operator(member.Operator).DataDir, fmt.Sprint(job.Id, ".pieces"))
-		most, err = max(most, size), errors.Join(err, failure)
-	}
-	f.Expect(most > paid/4 && most <= paid, "no member stores more than was paid for", "%d of %d KiB", most>>10, paid>>10)
+		return f.gateway.Send(ctx, bundle)
+	})
+	f.keepTrying(ctx, "a requester: beats that each begin a run", insiderPace, func(ctx context.Context) error {
+		// They claim to await a voter of an honest poll, which is none of this gateway's.
+		return f.gateway.SendBeat(ctx, f.gateway.Beat(f.gateway.Key, rand.Uint64(), time.Now(), &api.Beat_Poll{Job: f.scene.Tracker.Job(0).GetId(), Awaited: 1, GivenUp: 1}))
+	})
+}
+
+func (f *filler) store(ctx context.Context, keeper uint32) error {
+	first := rand.IntN(len(f.ballots) - 1)
+	_, err := f.gateway.Store(ctx, keeper, f.ballots[first:first+1+rand.IntN(2)]...)
 	return err
 }
 
-// sizeOf adds up the files of some name under a folder.
-func sizeOf(dir, name string) (size int64, err error) {
-	err = filepath.WalkDir(dir, func(_ string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.Name() != name {
-			return err
+// review weighs what the last stores add to each box against one copy of every ballot. They bring about six.
+func (f *filler) review(ctx context.Context) (err error) {
+	once := int64(len(slices.Concat(f.ballots...)))
+	var most int64
+	for _, node := range f.scene.Network.Ledgers {
+		before := ballotsOnDisk(node)
+		for range lastStores {
+			err = cmp.Or(err, f.store(ctx, uint32(node.Index+1)))
 		}
-		info, err := entry.Info()
-		if err == nil {
-			size += info.Size()
-		}
-		return err
-	})
-	return size, err
+		most = max(most, ballotsOnDisk(node)-before)
+	}
+	f.Expect(most > 0 && most <= 2*once, "no box keeps a ballot again for each store", "%d KiB more, where one copy of each is %d", most>>10, once>>10)
+	return err
+}
+
+// ballotsOnDisk returns the size of the segments of the box inside a replica.
+func ballotsOnDisk(replica *devnet.Node) int64 {
+	return int64(usage.FolderSize(filepath.Join(replica.BoxDir, "segments")))
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 	"github.com/quorumglass/quorumglass/internal/lab/trial"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 	"github.com/quorumglass/quorumglass/internal/sys/sleep"
@@ -50,22 +51,27 @@ func (s *siege) spend(ctx, lasting context.Context) (done func() error, err erro
 		"a requester: transfers to itself":              r.writeIdly,
 		"an operator: registering again":                s.registerAgain,
 	} {
-		s.attackers.Go(func() {
-			for sleep.For(ctx, about(spendPace)) == nil {
-				s.count(attack, 1, 0)
-				if try(ctx) != nil {
-					s.count(attack, 0, 1)
-				}
-			}
-		})
+		s.keepTrying(ctx, attack, spendPace, try)
 	}
 	return func() error { return errors.Join(filler.review(lasting), r.review(lasting)) }, nil
+}
+
+// keepTrying starts an attack that is made once at a time, until ctx ends.
+func (s *siege) keepTrying(ctx context.Context, attack string, pace time.Duration, try func(context.Context) error) {
+	s.attackers.Go(func() {
+		for sleep.For(ctx, about(pace)) == nil {
+			s.count(attack, 1, 0)
+			if try(ctx) != nil {
+				s.count(attack, 0, 1)
+			}
+		}
+	})
 }
 
 // junk is a poll for which every operator must deal.
 func (r *spender) junk(open time.Duration) *api.JobSpec {
 	return &api.JobSpec{
-		Title: "junk", Questions: []*api.Question{{Text: "Which?", Options: []string{"a", "b"}, Min: 1, Max: 1}},
+		Version: uint32(bfv.V3), Title: "junk", Questions: []*api.Question{{Text: "Which?", Options: []string{"a", "b"}, Min: 1, Max: 1}},
 		Committee: trial.Members, Threshold: trial.Members, Registrar: keyfile.Public(r.key),
 		MaxVoters: 10, MaxWeight: 10, MinBallots: 1, ClosesMs: time.Now().Add(open).UnixMilli(),
 		KeygenWindowMs: time.Hour.Milliseconds(), DecryptWindowMs: time.Hour.Milliseconds(),

@@ -14,6 +14,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
+	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 	"github.com/quorumglass/quorumglass/internal/lab/relay"
 	"github.com/quorumglass/quorumglass/internal/lab/trial"
 	"github.com/quorumglass/quorumglass/internal/net/client"
@@ -41,8 +42,6 @@ type Raid struct {
 	ledgers, operators int
 	// roundTrip lies between the gateway and the replicas.
 	roundTrip time.Duration
-	// lineMemory is what docs/limits.md allows the gateway for the line that the raid fills.
-	lineMemory uint64
 }
 
 // Raids are all that there are.
@@ -52,10 +51,11 @@ var Raids = []Raid{
 	{Name: "casts", play: (*fort).castForNoPoll, ledgers: 3, operators: 3, roundTrip: 200 * time.Millisecond},
 	{Name: "headers", play: (*fort).closeConnections, ledgers: 3, operators: 3, roundTrip: 200 * time.Millisecond},
 	{Name: "wordless", play: (*fort).askWithoutWords, ledgers: 1, operators: 3},
-	{Name: "line", play: (*fort).fillLine, ledgers: 1, operators: 5, lineMemory: 1 << 30},
+	{Name: "line", play: (*fort).floodWithStubs, ledgers: 1, operators: 3},
 	{Name: "memory", play: (*fort).withholdLastBytes, ledgers: 1, operators: 3},
 	{Name: "disks", play: (*fort).shareQuota, ledgers: 1, operators: 3},
-	{Name: "repairs", play: (*fort).leavePiecesUnread, ledgers: 1, operators: trial.Members},
+	{Name: "repairs", play: (*fort).leaveBallotsUnread, ledgers: 3, operators: 3},
+	{Name: "junk", play: (*fort).sendJunk, ledgers: 1, operators: 3},
 }
 
 // A fort is the network of one raid. It has one gateway, and its treasury is every poll's organiser.
@@ -116,9 +116,7 @@ func identityOf(node *devnet.Node) (ed25519.PrivateKey, error) {
 
 func (f *fort) withstand(ctx context.Context, r Raid) {
 	ctx, lift := context.WithTimeout(ctx, raidWithin)
-	memory := trial.DocumentedMemory()
-	memory[devnet.Gateway] += r.lineMemory
-	f.attackers.Go(func() { f.WatchMemory(ctx, f.Nodes(), memory, lift) })
+	f.attackers.Go(func() { f.WatchMemory(ctx, f.Nodes(), trial.DocumentedMemory(), lift) })
 	if err := r.play(f, ctx); err != nil {
 		f.Expect(false, "the raid", "could not be staged, or was lifted: %v", err)
 	}
@@ -135,7 +133,7 @@ func (f *fort) withstand(ctx context.Context, r Raid) {
 func (f *fort) spec(committee, threshold int) *api.JobSpec {
 	const voters = 1 << 15
 	return &api.JobSpec{
-		Title: "Motion", Questions: []*api.Question{{Text: "Agreed?", Options: []string{"Yes", "No"}, Min: 1, Max: 1}},
+		Version: uint32(bfv.V3), Title: "Motion", Questions: []*api.Question{{Text: "Agreed?", Options: []string{"Yes", "No"}, Min: 1, Max: 1}},
 		Committee: uint32(committee), Threshold: uint32(threshold), Registrar: keyfile.Public(f.Treasury),
 		MaxVoters: voters, MaxWeight: voters, MinBallots: 1, Fee: 1000, ClosesMs: time.Now().Add(time.Hour).UnixMilli(),
 		KeygenWindowMs: raidWithin.Milliseconds(), DecryptWindowMs: raidWithin.Milliseconds(),
@@ -192,7 +190,7 @@ func (f *fort) vote(ctx context.Context, poll *client.Poll, voters int) error {
 		return err
 	}
 	return each(voters, voters, func(serial int) error {
-		_, err := rpc.Cast(ctx, http.DefaultClient, f.GatewayURLs()[0], ballots[serial], false, func(rpc.Place) {})
+		_, err := rpc.Post{Path: rpc.CastPath, Body: ballots[serial]}.To(ctx, http.DefaultClient, f.GatewayURLs()[0])
 		return err
 	})
 }

@@ -2,18 +2,23 @@ package siege
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"encoding/binary"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/api/apiconnect"
+	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
+	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
+	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
 // A request is one kind of attack. Its reply is never read.
@@ -47,7 +52,12 @@ func (s *siege) requests(ctx context.Context, job *api.Job) (atLedger, atGateway
 	const stalled, unread, lists = "bodies that stall", "replies that are never read", "lists of empty entries"
 	// As many of the largest blob as a reply can hold.
 	blobs := slices.Repeat([][]byte{job.Keyed.Dealings[0].Hash}, 16)
-	empties := &api.SubmitBatchRequest{Job: job.Id, Certificate: &api.Certificate{Entries: slices.Repeat([]*api.Certificate_Entry{{}}, 30_000)}}
+	empties := &api.SubmitBundleRequest{Bundle: &api.Bundle{Rows: slices.Repeat([]*api.Row{{}}, 30_000)}}
+	emptyBeat := &api.SubmitBeatRequest{News: true, Beat: &api.Beat{Gateway: keyfile.Public(s.operator), Polls: slices.Repeat([]*api.Beat_Poll{{}}, 30_000)}}
+	rows, err := s.firstRows(ctx, job)
+	if err != nil {
+		return nil, nil, err
+	}
 	ids := make([]uint64, 4096)
 	for i := range ids {
 		ids[i] = uint64(i + 1)
@@ -58,14 +68,22 @@ func (s *siege) requests(ctx context.Context, job *api.Job) (atLedger, atGateway
 		{attack: unread, path: apiconnect.LedgerServiceGetJobProcedure, body: fixed(encoded(open))},
 		{attack: unread, path: apiconnect.LedgerServiceGetBlobsProcedure, body: fixed(encoded(&api.GetBlobsRequest{Hashes: blobs}))},
 		{attack: "watches that are never read", path: watch, streams: true, body: fixed(enveloped(&api.WatchJobsRequest{Ids: ids, Detail: true}))},
-		{attack: lists, path: apiconnect.LedgerServiceSubmitBatchProcedure, body: fixed(encoded(empties))},
+		{attack: lists, path: apiconnect.IntakeServiceSubmitBundleProcedure, body: fixed(encoded(empties))},
 		{attack: stalled, path: submit, body: fixed(make([]byte, 139<<10)), withheld: 1},
 		{attack: stalled, path: submit, body: fixed(nil), withheld: 250 << 10},
 	}
+	store := apiconnect.BoxServiceStoreProcedure
+	atLedger = slices.Concat(both, []request{
+		{attack: "beats of empty entries", path: apiconnect.IntakeServiceSubmitBeatProcedure, body: fixed(encoded(emptyBeat))},
+		{attack: "the log's streams, never read", path: apiconnect.IntakeServiceFollowLogProcedure, streams: true, body: fixed(enveloped(new(api.FollowLogRequest)))},
+		{attack: "fetches from a box, never read", path: apiconnect.BoxServiceFetchProcedure, body: fixed(encoded(&api.FetchRequest{Rows: rows}))},
+		{attack: "stores that stall", path: store, body: fixed(make([]byte, 139<<10)), withheld: 1},
+	})
 	ballots, err := s.falseBallots(ctx, job.Id)
-	return both, slices.Concat(both, ballots, []request{
-		{attack: unread, path: apiconnect.GatewayServiceGetBallotsProcedure, body: fixed(encoded(&api.GetBallotsRequest{Job: job.Id}))},
+	return atLedger, slices.Concat(both, ballots, []request{
+		{attack: unread, path: apiconnect.GatewayServiceGetBallotsProcedure, body: fixed(encoded(&api.GetBallotsRequest{Job: job.Id, Rows: rows}))},
 		{attack: stalled, path: rpc.CastPath, body: fixed(make([]byte, 191<<10)), withheld: 1},
+		{attack: "stubs that stall", path: rpc.StubPath, body: fixed(make([]byte, 200)), withheld: 1},
 		{attack: "calls that close their connections", path: apiconnect.LedgerServiceGetStatusProcedure, body: fixed(nil), closes: true},
 	}), err
 }
@@ -95,12 +113,48 @@ func (s *siege) falseBallots(ctx context.Context, job uint64) ([]request, error)
 	if err != nil {
 		return nil, err
 	}
-	forUnknownPoll := func() []byte {
-		credential := s.scene.Client.Issue(registrar, 1<<20+rand.Uint64N(1<<30), 0, 1).Credential.Bytes()
-		return append(credential, forged[len(credential):]...)
+	parts, err := ballot.Split(poll.Crypto().Job.Params(), forged)
+	if err != nil {
+		return nil, err
 	}
+	unknown := func() *ballot.Poll { return elsewhere(poll.Crypto(), 1<<20+rand.Uint64N(1<<30)) }
+	forUnknownPoll := func() []byte { return unknown().Seal(pass, parts.Ciphertext, parts.Proof) }
 	return []request{
 		{attack: "ballots with false passes", path: rpc.CastPath, body: fixed(forged)},
 		{attack: "ballots for polls that do not exist", path: rpc.CastPath, body: forUnknownPoll},
+		{attack: "stubs with false passes", path: rpc.StubPath, body: fixed(blankStub(poll.Crypto(), pass))},
+		{attack: "stubs for polls that do not exist", path: rpc.StubPath, body: func() []byte { return blankStub(unknown(), pass) }},
 	}, nil
+}
+
+// firstRows waits for a poll's first ballot, and returns its row as often as a gateway may be asked at once.
+func (s *siege) firstRows(ctx context.Context, job *api.Job) ([]*api.Row, error) {
+	for {
+		rows, err := s.scene.Client.Rows(ctx, job, patience)
+		if err == nil && len(rows) > 0 {
+			return slices.Repeat([]*api.Row{rows[0].Row}, client.MaxBallotsAsked), nil
+		}
+		if err := cmp.Or(err, sleep.For(ctx, 50*time.Millisecond)); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// elsewhere returns a poll under another number.
+func elsewhere(poll *ballot.Poll, number uint64) *ballot.Poll {
+	return &ballot.Poll{Job: poll.Job, Key: poll.Key, Number: number, Registrar: poll.Registrar}
+}
+
+// blankBallot is signed, and has no proof to speak of.
+func blankBallot(poll *ballot.Poll, pass client.Pass) []byte {
+	return poll.Seal(pass, make([]byte, poll.Job.Params().CiphertextSize()), []byte{0})
+}
+
+// blankStub cannot be told from that of a sound ballot.
+func blankStub(poll *ballot.Poll, pass client.Pass) []byte {
+	stub, err := ballot.StubOf(blankBallot(poll, pass))
+	if err != nil {
+		panic(err) // the lab made it
+	}
+	return stub.Bytes()
 }

@@ -7,14 +7,19 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"math/bits"
 	"net"
 	"net/http"
+	"os"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/api/apiconnect"
-	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
+	"github.com/quorumglass/quorumglass/internal/cli/devnet"
+	"github.com/quorumglass/quorumglass/internal/lab/trial"
+	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
@@ -114,14 +119,19 @@ func (f *fort) repeat(ctx context.Context, rate int, attack func(number int)) (e
 
 // castForNoPoll keeps to the rate at which a gateway looks polls up, for long enough that a queue of those would be long.
 func (f *fort) castForNoPoll(ctx context.Context) error {
+	poll, err := f.open(ctx, f.spec(len(f.Operators), len(f.Operators)))
+	if err != nil {
+		return err
+	}
+	pass := f.client.Issue(f.Treasury, poll.Job.Id, 0, 1)
 	link, url := target{from: strangersAddress, node: f.Gateways[0]}.client(true)
 	ended := f.repeat(ctx, 200, func(number int) {
-		pass := ballot.Credential{Terms: ballot.Terms{Job: uint64(1<<20 + number)}}
-		rpc.Cast(ctx, link, url, pass.Bytes(), false, func(rpc.Place) {})
+		path := []string{rpc.CastPath, rpc.StubPath}[number%2]
+		rpc.Post{Path: path, Body: blankStub(elsewhere(poll.Crypto(), uint64(1<<20+number)), pass)}.To(ctx, link, url)
 	})
 	sleep.For(ctx, time.Minute)
 	f.expectHonestPoll(ctx)
-	f.Expect(ended.Load() > 0, "ballots for polls that do not exist", "%d were answered", ended.Load())
+	f.Expect(ended.Load() > 0, "ballots and stubs for polls that do not exist", "%d were answered", ended.Load())
 	return nil
 }
 
@@ -148,5 +158,53 @@ func (f *fort) closeConnections(ctx context.Context) error {
 	}
 	f.ExpectNo(err, "another caller's calls are not stalled", fmt.Sprintf("the slowest of %d took %.2f s", calls, slowest.Seconds()))
 	f.Expect(ended.Load() > 0, "calls that close their connections", "%d were answered", ended.Load())
+	return nil
+}
+
+// leaveBallotsUnread has five strangers ask the gateway and every box for many ballots, and read nothing.
+// An auditor then needs them, and so does a box that has lost its disk.
+func (f *fort) leaveBallotsUnread(ctx context.Context) error {
+	const strangers, asks = 5, 16
+	poll, err := f.open(ctx, f.spec(len(f.Operators), len(f.Operators)))
+	if err != nil {
+		return err
+	}
+	voteErr := f.vote(ctx, poll, client.MaxBallotsAsked)
+	taken, err := f.client.Rows(ctx, poll.Job, patience)
+	if err := errors.Join(voteErr, err); err != nil {
+		return err
+	}
+	var rows []*api.Row
+	for _, row := range taken {
+		rows = append(rows, row.Row)
+	}
+	downloads := map[devnet.Kind]request{
+		devnet.Gateway: {path: apiconnect.GatewayServiceGetBallotsProcedure, body: fixed(encoded(&api.GetBallotsRequest{Job: poll.Job.Id, Rows: rows}))},
+		devnet.Ledger:  {path: apiconnect.BoxServiceFetchProcedure, body: fixed(encoded(&api.FetchRequest{Rows: rows}))},
+	}
+	for i := range byte(strangers) {
+		for _, node := range slices.Concat(f.Gateways, f.Ledgers) {
+			link, url := target{from: net.IPv4(127, 77, 0, 1+i), node: node}.client(false)
+			for range asks {
+				f.attackers.Go(func() { hold(ctx, link, url, downloads[node.Kind], false) })
+			}
+		}
+	}
+	sleep.For(ctx, headStart)
+
+	auditing, cancel := context.WithTimeout(ctx, patience/2)
+	defer cancel()
+	began := time.Now()
+	_, err = f.client.BallotsOf(auditing, rows)
+	f.ExpectNo(err, "an auditor gets the same ballots", "in "+time.Since(began).Round(time.Millisecond).String())
+
+	victim := f.Ledgers[bits.TrailingZeros32(taken[0].Holders)]
+	victim.Kill()
+	if err := errors.Join(os.RemoveAll(victim.BoxDir), victim.Start()); err != nil {
+		return err
+	}
+	began = time.Now()
+	err = trial.AwaitBox(ctx, f.Genesis, victim.Index, (*api.GetBoxStatusResponse).GetLevel)
+	f.ExpectNo(err, "a wiped box is repaired", "in "+time.Since(began).Round(time.Millisecond).String())
 	return nil
 }

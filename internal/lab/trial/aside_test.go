@@ -3,8 +3,8 @@ package trial_test
 import (
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"flag"
-	"net/http"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -13,12 +13,10 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
-	"github.com/quorumglass/quorumglass/internal/lab/relay"
+	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
+	"github.com/quorumglass/quorumglass/internal/lab/impostor"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
-	"github.com/quorumglass/quorumglass/internal/net/rpc"
-	"github.com/quorumglass/quorumglass/internal/net/transport"
-	"github.com/quorumglass/quorumglass/internal/protocol/seal"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
@@ -39,8 +37,8 @@ type town struct {
 	idler  *devnet.Node
 }
 
-func newTown(t *testing.T, flags func(*devnet.Node) []string) *town {
-	config := devnet.Config{Gateways: 2, Stakes: devnet.EqualStakes(4), Flags: flags, FoundFlags: []string{"--away-after", awayAfter.String()}}
+func newTown(t *testing.T) *town {
+	config := devnet.Config{Gateways: 2, Stakes: devnet.EqualStakes(4), FoundFlags: []string{"--away-after", awayAfter.String()}}
 	w := &town{T: t, Network: devnettest.Start(t, config)}
 	ctx, cancel := context.WithTimeout(t.Context(), 400**awayAfter)
 	t.Cleanup(cancel)
@@ -72,7 +70,7 @@ func (w *town) record(node *devnet.Node) *api.Operator {
 func (w *town) spec(members, threshold uint32) *api.JobSpec {
 	long := (5 * *awayAfter).Milliseconds()
 	return &api.JobSpec{
-		Title: "Lunch", Questions: []*api.Question{{Text: "Soup?", Options: []string{"no", "yes"}, Min: 1, Max: 1}},
+		Version: uint32(bfv.V3), Title: "Lunch", Questions: []*api.Question{{Text: "Soup?", Options: []string{"no", "yes"}, Min: 1, Max: 1}},
 		Committee: members, Threshold: threshold, Registrar: keyfile.Public(w.Treasury), MaxVoters: 100, MaxWeight: 100, MinBallots: 1,
 		ClosesMs: time.Now().UnixMilli() + long + 1000, KeygenWindowMs: long, DecryptWindowMs: 60_000,
 	}
@@ -81,6 +79,11 @@ func (w *town) spec(members, threshold uint32) *api.JobSpec {
 // request returns a poll's record once it has reached a stage, or ended.
 func (w *town) request(spec *api.JobSpec, stage api.Stage) *api.Job {
 	outcome, err := w.ledger.Write(w.ctx, w.Treasury, &api.Write{Action: &api.Write_Request{Request: spec}}, nil)
+	if api.ReasonOf(err) == api.Reason_REASON_NETWORK_FULL { // a busy machine has had one marked away
+		w.must(sleep.For(w.ctx, 100*time.Millisecond))
+		spec.ClosesMs = w.spec(0, 0).ClosesMs
+		return w.request(spec, stage)
+	}
 	w.must(err)
 	return w.await(outcome.Job, stage)
 }
@@ -101,37 +104,6 @@ func (w *town) wantOnlyTheIdlerAside() {
 		if record := w.record(node); (record.AsideUntilMs != 0) != (node == w.idler) {
 			w.Errorf("%s has %d misses, and is set aside until %d", node.Name, record.Misses, record.AsideUntilMs)
 		}
-	}
-}
-
-func TestAnOperatorThatNeverReachesTheGatewaysIsSetAside(t *testing.T) {
-	t.Parallel()
-	router, err := relay.Start(relay.Config{Switches: 1})
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(router.Close)
-	w := newTown(t, func(node *devnet.Node) []string {
-		if node.Kind != devnet.Operator || node.Index > 0 {
-			return nil
-		}
-		return []string{"--proxy", router.Proxy(node.Name).String()}
-	})
-	w.must(router.SetCut([]string{w.Gateways[0].MemberAddress, w.Gateways[1].MemberAddress}))
-	for w.record(w.idler).AsideUntilMs == 0 {
-		w.request(w.spec(4, 3), api.Stage_STAGE_COMPLETE)
-	}
-	w.wantOnlyTheIdlerAside()
-	for range 10 { // by chance it would be left out of all once in a million
-		job := w.request(w.spec(3, 2), api.Stage_STAGE_KEYGEN)
-		if job.MemberNumber(w.idler.Identity) > 0 && !w.anyAway(job) {
-			t.Fatalf("it was drawn for poll %d", job.Id)
-		}
-	}
-	w.seatAll() // too few remain without it
-	if *awaitReturn {
-		w.must(router.SetCut(nil))
-		w.seeItReturn()
 	}
 }
 
@@ -169,28 +141,22 @@ func (w *town) seeItReturn() {
 	w.must(err)
 	ballot, err := poll.Make(c.Issue(w.Treasury, job.Id, 0, 1), []client.Answer{{1}})
 	w.must(err)
-	_, err = rpc.Cast(w.ctx, http.DefaultClient, w.GatewayURLs()[0], ballot.Data, false, func(rpc.Place) {})
+	_, err = c.Cast(w.ctx, ballot.Data)
 	w.must(err)
 	w.await(job.Id, api.Stage_STAGE_COMPLETE)
 	if record := w.record(w.idler); record.Misses > 0 {
-		w.Errorf("it has signed a batch, and still has %d misses", record.Misses)
+		w.Errorf("it has dealt and given a share, and still has %d misses", record.Misses)
 	}
 }
 
 // The organiser has two gateways of its own and one of the network's, and the other is down.
 // Meanwhile the first operator only sends heartbeats, which shows that the time was enough.
 func TestAnOrganiserAndAGatewayCanSetAsideOnlyWhoMissesItsWork(t *testing.T) {
-	t.Parallel()
-	w := newTown(t, nil)
+	w := newTown(t)
 	for _, node := range append(w.Gateways, w.idler) {
 		node.Kill()
 	}
-	liars := []ed25519.PrivateKey{w.keyOf(w.Gateways[0])}
-	var own []*api.Gateway
-	for _, name := range []string{"one", "two"} {
-		public, key, _ := ed25519.GenerateKey(nil)
-		liars, own = append(liars, key), append(own, &api.Gateway{Key: public, Url: "http://127.0.0.1:1/" + name, Address: "127.0.0.1:1"})
-	}
+	liars := []*impostor.Gateway{impostor.NewStranger(w.ctx, w.Genesis), impostor.NewStranger(w.ctx, w.Genesis), impostor.NewGateway(w.ctx, w.Genesis, w.keyOf(w.Gateways[0]))}
 	go func(key ed25519.PrivateKey) {
 		for sleep.For(w.ctx, *awayAfter/5) == nil {
 			w.ledger.Write(w.ctx, key, &api.Write{Action: &api.Write_Heartbeat{Heartbeat: new(api.Heartbeat)}}, nil)
@@ -201,26 +167,44 @@ func TestAnOrganiserAndAGatewayCanSetAsideOnlyWhoMissesItsWork(t *testing.T) {
 	for len(lied) < 3 || w.record(w.idler).AsideUntilMs == 0 {
 		w.request(w.spec(4, 4), api.Stage_STAGE_KEYGEN) // it waits for the idler's dealing
 		slander := w.spec(4, 3)
-		slander.Gateways = own
-		sealed := w.releaseNamingAll(w.request(slander, api.Stage_STAGE_VOTING), liars)
-		if len(sealed.GetFinal().GetAbsent()) == 4 && (lied == nil || sealed.Final.TimeMs-lied[len(lied)-1] >= 20*awayAfter.Milliseconds()) {
-			lied = append(lied, sealed.Final.TimeMs)
+		slander.Gateways, slander.DecryptWindowMs = []*api.Gateway{liars[0].Named(), liars[1].Named()}, (2 * *awayAfter).Milliseconds()
+		ended := w.holdToTheEnd(w.request(slander, api.Stage_STAGE_VOTING), liars)
+		if ended.GetSealed().GetCutShort() && (lied == nil || ended.Final.TimeMs-lied[len(lied)-1] >= 20*awayAfter.Milliseconds()) {
+			lied = append(lied, ended.Final.TimeMs)
+		}
+		if ended.Sealed != nil && len(ended.Final.Absent) > 0 {
+			t.Errorf("poll %d failed through its gateways, and blames members %v", ended.Id, ended.Final.Absent)
 		}
 		hurried := w.spec(4, 4)
 		hurried.KeygenWindowMs = 100
 		w.request(hurried, api.Stage_STAGE_VOTING)
 	}
 	w.wantOnlyTheIdlerAside()
+	for range 10 { // by chance it would be left out of all once in a million
+		job := w.request(w.spec(3, 2), api.Stage_STAGE_KEYGEN)
+		if job.MemberNumber(w.idler.Identity) > 0 && !w.anyAway(job) {
+			t.Fatalf("it was drawn for poll %d", job.Id)
+		}
+	}
+	if job := w.request(w.spec(4, 3), api.Stage_STAGE_KEYGEN); job.MemberNumber(w.idler.Identity) == 0 {
+		t.Errorf("too few remain without it, and yet poll %d is %v", job.Id, job.Final)
+	}
+	if *awaitReturn {
+		w.must(errors.Join(w.idler.Start(), w.Gateways[0].Start(), w.Gateways[1].Start()))
+		w.seeItReturn()
+	}
 }
 
-// releaseNamingAll has some gateways say that no member was in reach, and returns the final record.
-func (w *town) releaseNamingAll(job *api.Job, gateways []ed25519.PrivateKey) *api.Job {
-	for _, key := range gateways {
-		ledger := ledgerclient.New(w.Genesis, ledgerclient.Options{Dialer: transport.Dialer{Identity: key}})
-		defer ledger.Close()
-		release := seal.NewNetwork(w.Genesis).Release(key, job, 0, time.UnixMilli(0), 1, 2, 3, 4)
-		_, err := ledger.KeepHolds(w.ctx, &api.KeepHoldsRequest{Released: []*api.KeepHoldsRequest_Released{{Job: job.Id, Release: release}}})
-		w.must(err)
+// holdToTheEnd has some gateways say that they await voters, and have given others up, and returns the final record.
+func (w *town) holdToTheEnd(job *api.Job, gateways []*impostor.Gateway) *api.Job {
+	ctx, stop := context.WithCancel(w.ctx)
+	defer stop()
+	for _, g := range gateways {
+		go func() {
+			for sleep.For(ctx, 250*time.Millisecond) == nil {
+				g.SendBeat(ctx, g.Beat(g.Key, 1, time.Now(), &api.Beat_Poll{Job: job.Id, Awaited: 50, GivenUp: 50}))
+			}
+		}()
 	}
 	return w.await(job.Id, api.Stage_STAGE_COMPLETE)
 }

@@ -170,8 +170,7 @@ func Orphan(profile string) *Trial {
 		if _, err := Reach(ctx, scene, 0, api.Stage_STAGE_PUBLISHING); err != nil {
 			return err
 		}
-		dead := scene.Begin(workload.Kill, Operators(scene, 1, Members)...)
-		defer dead.End() // the audit needs their ballots
+		scene.Begin(workload.Kill, Operators(scene, 1, Members)...)
 		killed := scene.Log.Now()
 		job, err := Reach(ctx, scene, 0, api.Stage_STAGE_COMPLETE)
 		if err != nil {

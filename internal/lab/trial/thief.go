@@ -8,17 +8,16 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net/http"
 	"slices"
+	"time"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/api/apiconnect"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 	"github.com/quorumglass/quorumglass/internal/lab"
+	"github.com/quorumglass/quorumglass/internal/lab/impostor"
 	"github.com/quorumglass/quorumglass/internal/net/client"
-	"github.com/quorumglass/quorumglass/internal/net/rpc"
 	"github.com/quorumglass/quorumglass/internal/node/operator/keyring"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
@@ -54,8 +53,8 @@ func newThief(ctx context.Context, scene *lab.Scene, poll int, job *api.Job, sec
 		return nil, err
 	}
 	t.slices = response.GetSlices()
-	for i, secret := range secrets {
-		opening, err := t.context.Anchor(bfv.Digest(job.GetKeyed().GetKeyDigest()), i+1, secret, t.slices[i])
+	for _, member := range job.GetDrawn().GetCommittee() {
+		opening, err := storedOpening(ctx, scene, job, member)
 		if err != nil {
 			return nil, err
 		}
@@ -63,23 +62,13 @@ func newThief(ctx context.Context, scene *lab.Scene, poll int, job *api.Job, sec
 	}
 
 	submissions := scene.Plan.Polls[poll].Submissions()
-	gateway := apiconnect.NewGatewayServiceClient(http.DefaultClient, scene.Network.GatewayURLs()[0], rpc.ClientOptions())
-	for number := range job.GetTurnout().GetBatches() {
-		batch, err := gateway.GetBallots(ctx, &api.GetBallotsRequest{Job: job.GetId(), Batch: number})
+	if t.ballots, err = Ballots(ctx, scene, crypto, job); err != nil {
+		return nil, err
+	}
+	for _, b := range t.ballots {
+		t.votes[b.Serial], err = t.context.Params().Counts(b.Stub.AsVoter(), []client.Answer{submissions[b.Serial].Answer})
 		if err != nil {
 			return nil, err
-		}
-		for _, data := range batch.GetBallots() {
-			b, err := crypto.Verify(data)
-			if err != nil {
-				return nil, err
-			}
-			t.ballots = append(t.ballots, b)
-			voter, answers := bfv.Voter{Weight: b.Weight, Group: b.Group}, []client.Answer{submissions[b.Serial].Answer}
-			t.votes[b.Serial], err = t.context.Params().Counts(voter, answers)
-			if err != nil {
-				return nil, err
-			}
 		}
 	}
 	return t, nil
@@ -108,6 +97,21 @@ func PinnedKey(scene *lab.Scene, m *api.Member) (*bfv.OperatorSecret, error) {
 		return nil, errors.New("a member no longer has the key that its job pinned")
 	}
 	return key.Secret, nil
+}
+
+// storedOpening waits for the one in a member's own folder. Its secret is random, so it cannot be made again.
+func storedOpening(ctx context.Context, scene *lab.Scene, job *api.Job, m *api.Member) (opening *bfv.Opening, err error) {
+	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
+	defer cancel()
+	seat := keyring.Seat{Job: job.GetId(), Digest: bfv.Digest(job.GetDrawn().GetJobDigest()), Epoch: m.GetKey().GetEpoch(), KeyDigest: bfv.Digest(m.GetKey().GetDigest())}
+	err = until(ctx, "a member has stored its opening", func() (bool, error) {
+		ring, err := openRing(scene, scene.Network.Operator(m.GetOperator()))
+		if err == nil && ring.Keeps(seat) {
+			opening, err = ring.Opening(seat)
+		}
+		return opening != nil, err
+	})
+	return opening, err
 }
 
 // A find is one member's secret: its epoch key, or else its opening.
@@ -151,13 +155,17 @@ func (t *thief) prover(f find) (*bfv.ShareProver, error) {
 func (t *thief) open(finds []find) (opened int, err error) {
 	finds = finds[:min(len(finds), Threshold)]
 	for _, b := range t.ballots {
+		total, err := impostor.AsTotal(t.context.Params(), t.job, b.Ciphertext)
+		if err != nil {
+			return 0, err
+		}
 		var values []bfv.MemberValue
 		for _, f := range finds {
 			prover, err := t.prover(f)
 			if err != nil {
 				return 0, err
 			}
-			share, err := prover.Finish(b.Ciphertext, nil)
+			share, err := prover.Answer(total)
 			if err != nil {
 				return 0, err
 			}
@@ -172,8 +180,8 @@ func (t *thief) open(finds []find) (opened int, err error) {
 		}
 		if slices.ContainsFunc([][]bfv.MemberValue{values[:alone], values}, func(values []bfv.MemberValue) bool {
 			params := *t.context.Params()
-			params.Threshold = len(values)                            // or it would not even try
-			counts, _ := params.Tally(b.Ciphertext.C0(), nil, values) // what it cannot decode it has not opened
+			params.Threshold = len(values)                     // or it would not even try
+			counts, _ := params.Tally(total.C0(), nil, values) // what it cannot decode it has not opened
 			return slices.Equal(counts, t.votes[b.Serial])
 		}) {
 			opened++

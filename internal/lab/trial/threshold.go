@@ -32,7 +32,6 @@ func Quorate(profile string, window float64) *Trial {
 	t := New("threshold", profile, polls...)
 	t.Script.Play = func(ctx context.Context, scene *lab.Scene) error {
 		shift := shift{scene, map[*faults.Node]*faults.Fault{}}
-		defer shift.only(1, Members) // the audit needs their ballots
 		shift.only(1, 5)
 		if _, err := Reach(ctx, scene, shortOfDealers, api.Stage_STAGE_FAILED); err != nil {
 			return err

@@ -17,9 +17,11 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
+	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	"github.com/quorumglass/quorumglass/internal/lab"
 	"github.com/quorumglass/quorumglass/internal/lab/check"
 	"github.com/quorumglass/quorumglass/internal/lab/faults"
+	"github.com/quorumglass/quorumglass/internal/lab/history"
 	"github.com/quorumglass/quorumglass/internal/lab/workload"
 )
 
@@ -156,15 +158,24 @@ func member(scene *lab.Scene, job *api.Job, number uint32) *faults.Node {
 	return scene.Operator(job.GetDrawn().GetCommittee()[number-1].GetOperator())
 }
 
-// batches lists a job's batches.
-func batches(ctx context.Context, scene *lab.Scene, id uint64) (all []*api.Batch, err error) {
-	for {
-		page, err := scene.Ledger.ListBatches(ctx, &api.ListBatchesRequest{Job: id, From: uint32(len(all)), Limit: 256})
-		if len(page.GetBatches()) == 0 {
-			return all, err
-		}
-		all = append(all, page.GetBatches()...)
+// Ballots fetches and verifies those that a small poll has taken so far, as anybody may.
+func Ballots(ctx context.Context, scene *lab.Scene, poll *ballot.Poll, job *api.Job) (all []*ballot.Ballot, err error) {
+	rows, err := scene.Client.Rows(ctx, job, time.Minute)
+	if err != nil {
+		return nil, err
 	}
+	for _, row := range rows {
+		data, err := scene.Client.BallotsOf(ctx, []*api.Row{row.Row})
+		if err != nil {
+			return nil, err
+		}
+		verified, err := poll.Verify(data[0])
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, verified)
+	}
+	return all, nil
 }
 
 func outcome(p *check.Poll) string {
@@ -172,4 +183,12 @@ func outcome(p *check.Poll) string {
 		return "never began"
 	}
 	return cmp.Or(p.Record.Failure, p.Record.Stage)
+}
+
+// Verdict is that of the lab's own audit of a poll, if it made one.
+func Verdict(p *check.Poll) (verdict history.Verdict) {
+	if p.Audit != nil {
+		verdict = p.Audit.Verdict
+	}
+	return verdict
 }
