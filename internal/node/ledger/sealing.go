@@ -75,13 +75,6 @@ func newSealer(n *node) *sealer {
 	return s
 }
 
-// notingCalls lets the listener know that the replica can be reached.
-func (s *sealer) notingCalls(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		s.called.Store(true)
-		next.ServeHTTP(w, r)
-	})
-}
 
 type callerKey struct{}
 

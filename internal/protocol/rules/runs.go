@@ -173,3 +173,19 @@ func (r *runs) trouble(gateway *api.Gateway, all []*api.Gateway, job uint64, sin
 	}
 	return trouble
 }
+
+// allowForSolitude keeps runs live while a network's only replica hears from nobody. A gateway
+// that had lost its run before may be back, so its last is live too, but after a break.
+func (r *runs) allowForSolitude(since, now int64) {
+	for _, old := range r.byGateway {
+		record, wasLive := r.edit(old.Gateway), hasLiveRun(old, since)
+		for i, run := range record.Runs {
+			if since < run.LiveUntilMs || (!wasLive && i == len(record.Runs)-1) {
+				record.Runs[i] = &rulespb.Runs_Run{Beat: run.Beat, LiveUntilMs: now + intake.W.Milliseconds()}
+			}
+		}
+		if !wasLive {
+			record.SteadySinceMs = now
+		}
+	}
+}
