@@ -25,9 +25,7 @@ const beatLife = time.Second
 type intake struct {
 	service  apiconnect.IntakeServiceClient
 	replicas []contact
-	// A beat a second goes round the others. So a replica that falsely claims to lead, and drops beats, cannot end a run.
-	detours    atomic.Uint64
-	lastDetour contact
+	detours  Detours
 
 	latestEdition uint32
 }
@@ -69,18 +67,18 @@ func (c *Client) SendBundle(ctx context.Context, bundle *api.Bundle, try int) ([
 func (c *Client) SendBeat(ctx context.Context, beat *api.Beat, news bool) error {
 	ctx, cancel := context.WithTimeout(ctx, beatLife)
 	defer cancel()
-	steps := 0
-	if others := uint64(c.Pool.Len() - 1); others > 0 && !c.intake.lastDetour.fresh() {
-		c.intake.lastDetour.note()
-		steps = 1 + int(c.intake.detours.Add(1)%others)
-	}
+	sent, leader := time.Now(), c.fromLeader(ctx, 0)
+	first := leader + c.intake.detours.Steps(sent, c.Pool.Len(), news)
 	var last error = api.Refuse(api.Reason_REASON_UNAVAILABLE, "no replica took the beat in time")
 	hedge.Run(ctx, hedge.Call[struct{}]{ // its error says less than the last replica's
-		Peers: c.Pool.From(uint64(c.fromLeader(ctx, steps))), Health: c.Pool.Health, Patience: beatLife / 2,
+		Peers: c.Pool.From(uint64(first)), Health: c.Pool.Health, Patience: beatLife / 2,
 		Ask: func(ctx context.Context, replica int) (struct{}, error) {
 			return struct{}{}, c.beatThrough(ctx, replica, &api.SubmitBeatRequest{Beat: beat, News: news, LatestEdition: c.intake.latestEdition})
 		},
-		Weigh: func(_ int, _ struct{}, err error) hedge.Verdict {
+		Weigh: func(replica int, _ struct{}, err error) hedge.Verdict {
+			if err == nil && replica != leader {
+				c.intake.detours.Taken(sent)
+			}
 			if last = err; err == nil {
 				return hedge.Done
 			} else if api.ReasonOf(err).Retryable() {

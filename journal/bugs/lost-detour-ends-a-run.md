@@ -1,0 +1,11 @@
+# A replica that dropped beats, and a short outage, ended the runs of sound gateways
+
+**Showed.** In harsh seed 205 of the simulation. A replica claimed to lead and dropped beats, and the ledger was then out for 1.5 s. Both gateways' runs ended, so the poll was sealed without their word, with a warning.
+
+**Cause.** One beat a second goes round the leader. That turn was used up even if the beat was lost, or fell back to the leader because the other replica was down. Two such turns make W.
+
+**Fix.** Beats go round the leader until another replica has taken one. A beat that clears a poll puts its turn off, which took the worst quiet seal at 80 ms from 0.17 s to under 0.11.
+
+**Cost.** While no other replica takes beats, each tries one first.
+
+**Test.** `go test ./internal/lab/sim -run TestALiarAndAShortOutageEndNoRun`.
