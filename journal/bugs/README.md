@@ -11,7 +11,6 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [The page showed a ballot that a reset had lost as counted, and offered no second try](lost-ballot-shown-as-counted.md)
 - [Nodes that are short of processors fail polls whose ballots they acknowledged](overload-fails-polls.md)
 - [Members on slow links lost voters in line when some of them failed](slow-members-and-faults.md)
-- [A gateway that releases falsely leaves the result unmarked](false-release-leaves-no-mark.md)
 - [Replicas that restart together can take over 2 s to serve, and voters in line are lost](slow-restart-loses-voters.md)
 - [Shares were put off in a rush that was no overload](shares-put-off-without-an-overload.md)
 - [An election takes the key window of a late draw](election-after-a-late-draw.md)
@@ -31,11 +30,11 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [A seal that waited for tickets names gateways that had released the poll](seal-lacks-releases.md)
 - [With a gateway down, the seal of a poll with a long window was overdue](seal-overdue-for-tickets.md)
 - [A gateway that kept restarting held the seal](flapping-gateway-holds-the-seal.md)
-- [Starved replicas seal late when a gateway falls silent after the close](starved-replicas-seal-late.md)
 - [A replica waited 3 s at its gate for a peer that had just failed](gate-waits-for-a-failed-peer.md)
 - [A gateway that restarts waits 2 s for a replica that is cut off](restarted-gateway-waits-for-a-cut-replica.md)
 - [The balance of a busy account cannot be read](busy-balance-unavailable.md)
 - [Two limits on a receipt are missed by up to a fifth of a second](receipts-past-their-limits.md)
+- [The tally takes three or four round trips more than in version 2](tally-waits-for-the-boxes.md)
 - [A watch that had missed much could never resume through a gateway](long-catch-up-never-ends.md)
 - [A watch that is open across a reset misses the end of the polls that the outage failed](watch-across-a-reset.md)
 - [Replicas grow faster than the soak allows](replicas-grow-in-the-soak.md)
@@ -51,6 +50,10 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 
 ## Mended
 
+- [A gateway that releases falsely leaves the result unmarked](false-release-leaves-no-mark.md)
+- [Starved replicas seal late when a gateway falls silent after the close](starved-replicas-seal-late.md)
+- [A lone replica that was cut off sealed polls over their voters](lone-replica-seals-while-cut-off.md)
+- [A replica that dropped beats, and a short outage, ended the runs of sound gateways](lost-detour-ends-a-run.md)
 - [One revocation or enlargement could get two final answers](registrars-write-answered-twice.md)
 - [A lack of operators was blamed on the closing time](no-operators-blamed-on-the-close.md)
 - [Behind a stock proxy, clients chose their addresses or counted as one](proxy-lets-clients-choose-addresses.md)

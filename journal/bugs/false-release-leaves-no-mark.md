@@ -1,6 +1,6 @@
 # A gateway that releases falsely leaves the result unmarked
 
-**Open.** Part of it is mended. A fix for the rest was built, measured and undone.
+**Gone in edition 3,** where a voter near the close gives a second gateway the stub at once. The rest is of edition 2.
 
 **Showed.** In [the review of tickets](review-casting.md), and now in the simulation. A lying gateway gives tickets in a poll's last second, and releases it. The others have nobody in line, so it is sealed at its close with no warning.
 
@@ -24,4 +24,4 @@ If it checked each ballot's proof and serial first, its note would give no stran
 - No proof shows that there is no note, and this one would come after the seal, and often after the result. So the liar could [keep it back](note-kept-back.md), and a saved result would lack it. That is why the warning now follows from the seal alone.
 - Every reader of every result would have to ask two gateways for notes, where now only one with a warning does.
 
-**Test.** `go test ./internal/lab/sim -run FalseRelease`. `TestBugAFalseReleaseLeavesTheResultUnmarked` is expected to fail.
+**Test.** `go test ./internal/lab/sim -run FalseRelease`. `TestBugAFalseReleaseLeavesTheResultUnmarked` passes.

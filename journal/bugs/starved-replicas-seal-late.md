@@ -1,6 +1,6 @@
 # Starved replicas seal late when a gateway falls silent after the close
 
-**Mended for a gateway that has restarted, and otherwise open.**
+**Gone in edition 3,** where no replica times a silence. The rest is of edition 2.
 
 **Showed.** In the simulation. A gateway restarts at the close, holds the poll for tickets, and is paused 2.2 s later. Six replicas of seven are then starved. The poll had too few ballots,
 and was seen to fail up to 0.2 s after its limit, when the gateway woke. That schedule (seed 861) broke promise 4 in 73 of 300 draws.
@@ -16,4 +16,4 @@ that is only as starved as the replicas lapse with its voters in line, which is 
 
 The 4.5 s also begin anew when a replica has been without a leader (harsh seed 53019792), since it cannot tell that from its own cut. And a gateway that restarts just before they end adds the wait for its voters (seed 62001395).
 
-**Test.** `go test ./internal/lab/sim -run TestBugStarvedReplicasSealLate`. The first is unchanged, and the other three are expected to fail.
+**Test.** `go test ./internal/lab/sim -run TestBugStarvedReplicasSealLate`. All four pass.

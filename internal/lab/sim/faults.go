@@ -12,13 +12,6 @@ import (
 // rollbackAge is how old a backup is when it is restored.
 const rollbackAge = 2.0
 
-// asLogged gives each harm the name by which the checker knows it.
-var asLogged = map[Harm]workload.Action{
-	Kill: workload.Kill, PowerCut: workload.Kill, Wipe: workload.Wipe, Rollback: workload.Rollback,
-	Pause: workload.Pause, Cut: workload.Cut, Split: workload.Split, Starve: workload.Slow, SlowLink: workload.Slow,
-	HungDisk: workload.Pause, HungKeys: workload.Pause, Lag: workload.Pause,
-}
-
 func (w *world) planFault(f Fault) {
 	backups := make([]image, len(w.replicas))
 	w.at(f.At-rollbackAge, func() {
@@ -28,7 +21,7 @@ func (w *world) planFault(f Fault) {
 	})
 	w.unhealed++
 	w.at(f.At, func() {
-		logged := history.Fault{Do: asLogged[f.Do], From: w.seconds(), To: new(w.seconds() + f.For), Answers: f.Do == HungKeys || f.Do == Lag}
+		logged := f.Logged(w.seconds())
 		var mends []func()
 		for _, m := range w.victims(f) {
 			w.tracef(m.name, "FAULT: %s for %.3f s", f.Do, f.For)
@@ -93,6 +86,8 @@ func (w *world) victims(f Fault) []*machine {
 			fits = m.kind == history.Gateway && m.index == 1%len(w.gateways)
 		case Gateways:
 			fits = m.kind == history.Gateway
+		case Boxes:
+			fits = m.kind == history.Box
 		case Members:
 			fits = m.kind == history.Operator
 		}
@@ -133,6 +128,9 @@ func (w *world) harm(m *machine, harm Harm, backups []image) (mend func()) {
 	// With no power nothing is reset: the others hear of it only when it is back.
 	m.cut = harm == PowerCut
 	m.stop()
+	if harm == Wipe || harm == Rollback {
+		m.ballots = map[*vote]bool{}
+	}
 	switch d := m.disk; {
 	case d == nil:
 	case harm == Wipe:

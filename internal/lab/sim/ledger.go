@@ -13,7 +13,6 @@ import (
 	"github.com/quorumglass/quorumglass/internal/node/ledger/cosign"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/core"
 	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
-	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
 )
@@ -21,8 +20,8 @@ import (
 // commands has all that were ever proposed. Raft's log holds only their numbers.
 type commands struct {
 	all []*rulespb.Command
-	// passed has the commands and releases whose signatures are known to hold.
-	passed map[any]bool
+	// forged has those that a liar made. The others have no signatures, and are taken to be sound.
+	forged map[*rulespb.Command]bool
 	writes int
 }
 
@@ -33,42 +32,27 @@ func (c *commands) encode(command *rulespb.Command) []byte {
 
 // A ledger is one replica's state: the rules', and what package state keeps beside it.
 type ledger struct {
-	w      *world
-	rules  *rules.State
-	leaves []*api.Event
+	w     *world
+	rules *rules.State
 	// roots has a hash of the log at each size, which stands in for its Merkle root.
 	roots []tlog.Hash
-	jobs  []*api.Job // by id, from 1
-	// serials has who has voted in each job, and marks the leaf that counted or revoked a serial.
-	serials   map[uint64][]byte
-	marks     map[pass]uint64
-	lastBatch map[uint64]uint64
+	jobs  []*api.Job
+	// totals has what was committed for each job.
+	totals map[uint64][]byte
 }
 
-type pass struct {
-	job    uint64
-	serial uint32
-}
-
-// newLedger returns a network's state once its operators have registered.
+// newLedger returns a network's state once its operators have registered, and it has a standing roll.
 func newLedger(w *world) *ledger {
-	founded := rules.Saved{Counters: &rulespb.Counters{Edition: rules.SecondEdition}}
-	for _, account := range w.genesis.Accounts {
-		founded.Accounts = append(founded.Accounts, rules.Account{Key: [32]byte(account.Key), Balance: account.Balance})
-	}
-	l := &ledger{
-		w: w, rules: must(rules.Restore(w.genesis, founded)), roots: []tlog.Hash{{}},
-		serials: map[uint64][]byte{}, marks: map[pass]uint64{}, lastBatch: map[uint64]uint64{},
-	}
+	l := &ledger{w: w, rules: must(rules.Restore(w.genesis, rules.Saved{})), roots: []tlog.Hash{{}}, totals: map[uint64][]byte{}}
 	for i, command := range w.registrations {
-		l.run(rules.Entry{Revision: uint64(i + 1), Time: bigBang, Command: command})
+		must(0, l.run(rules.Entry{Revision: uint64(i + 1), Time: bigBang, Command: command}).Err)
 	}
 	return l
 }
 
-func (l *ledger) head() cosign.Head {
-	return cosign.Head{N: int64(len(l.leaves)), Hash: l.roots[len(l.leaves)]}
-}
+func (l *ledger) size() uint64 { return uint64(len(l.roots) - 1) }
+
+func (l *ledger) head() cosign.Head { return cosign.Head{N: int64(l.size()), Hash: l.roots[l.size()]} }
 
 func (l *ledger) apply(entry core.Entry) rules.Result {
 	step := rules.Entry{Revision: maxMachines + entry.Index, Time: entry.Time, Outage: entry.Outage}
@@ -87,105 +71,52 @@ func (l *ledger) apply(entry core.Entry) rules.Result {
 	return result
 }
 
-// authorise asks the real checker about a seal. Nobody here forges any other command.
+// authorise asks the real checker about what a liar has proposed.
 func (l *ledger) authorise(command *rulespb.Command) error {
-	if command.GetSeal() == nil || l.w.commands.passed[command] {
+	if !l.w.commands.forged[command] {
 		return nil
 	}
-	refusal := l.w.checker.Check([]*rulespb.Command{command}, l.rules)[0]
-	// Nothing is checked against a job that is final, so that verdict is not for a replica that lags.
-	open := !slices.ContainsFunc(command.GetSeal().Jobs, func(named *rulespb.Seal_Job) bool { return l.rules.Job(named.Job) == nil })
-	l.w.commands.passed[command] = refusal == nil && open
-	return refusal
+	return l.w.checker.Check([]*rulespb.Command{command}, l.rules)[0]
 }
 
 func (l *ledger) run(entry rules.Entry) rules.Result {
 	result := l.rules.Apply(entry)
 	for _, event := range result.Events {
-		l.append(event)
+		next := leaf{Event: evidence.Event{Index: l.size(), Event: event}}
+		if event.GetBundled() != nil {
+			next.Rows = result.Rows
+		} else if event.GetClosed() != nil {
+			l.totals[event.Job] = entry.Command.GetTotal().GetTotal()
+		}
+		root := l.roots[next.Index]
+		root = sha256.Sum256(must(proto.MarshalOptions{Deterministic: true}.MarshalAppend(root[:], event)))
+		l.roots = append(l.roots, root)
+		l.w.noteLeaf(next, root)
 	}
 	for _, changed := range l.rules.TakeChanges().Jobs {
-		if changed.Job.Id > uint64(len(l.jobs)) {
-			l.jobs = append(l.jobs, nil)
-		}
-		l.jobs[changed.Job.Id-1] = changed.Job
-		if changed.Serials != nil {
-			l.serials[changed.Job.Id] = changed.Serials
+		if at := l.placeOf(changed.Job.Id); at >= 0 {
+			l.jobs[at] = changed.Job
+		} else {
+			l.jobs = append(l.jobs, changed.Job)
 		}
 	}
 	l.w.checkDelay(l, entry.Time)
 	return result
 }
 
-func (l *ledger) append(event *api.Event) {
-	index := uint64(len(l.leaves))
-	root := l.roots[index]
-	root = sha256.Sum256(must(proto.MarshalOptions{Deterministic: true}.MarshalAppend(root[:], event)))
-	l.leaves, l.roots = append(l.leaves, event), append(l.roots, root)
-	for _, entry := range records.Counted(event.GetBatch()) {
-		l.marks[pass{event.Job, entry.Serial}], l.lastBatch[event.Job] = index, index
-	}
-	for _, serial := range event.GetRevoked().GetSerials() {
-		l.marks[pass{event.Job, serial}] = index
-	}
-	l.w.noteLeaf(index, event, root)
+func (l *ledger) placeOf(id uint64) int {
+	return slices.IndexFunc(l.jobs, func(job *api.Job) bool { return job.Id == id })
 }
 
 func (l *ledger) job(id uint64) (*api.Job, error) {
-	if id == 0 || id > uint64(len(l.jobs)) {
-		return nil, api.Refuse(api.Reason_REASON_NOT_FOUND, "there is no job %d", id)
+	if at := l.placeOf(id); at >= 0 {
+		return l.jobs[at], nil
 	}
-	return l.jobs[id-1], nil
-}
-
-func eventsAt(log []*api.Event, leaves []uint64) (events []evidence.Event) {
-	for _, index := range leaves {
-		events = append(events, evidence.Event{Index: index, Event: log[index]})
-	}
-	return events
+	return nil, api.Refuse(api.Reason_REASON_NOT_FOUND, "there is no job %d", id)
 }
 
 // milestones returns a job as the proof of its leaves would show it.
-func (l *ledger) milestones(job *api.Job) *api.Job {
-	return must(evidence.ReadRecord(job.Id, eventsAt(l.leaves, job.Leaves)))
-}
-
-// fateLeaves follows package state's FateLeaves.
-func (l *ledger) fateLeaves(job *api.Job, serials []uint32) (leaves []uint64) {
-	for _, serial := range serials {
-		if leaf, found := l.marks[pass{job.Id, serial}]; found {
-			leaves = append(leaves, leaf)
-		}
-	}
-	if leaf, found := l.lastBatch[job.Id]; found {
-		leaves = append(leaves, leaf)
-	}
-	const beforeSeal, finalAndPayment = 3, 2
-	switch {
-	case job.Sealed != nil:
-		leaves = append(leaves, job.Leaves[beforeSeal])
-	case job.Final != nil:
-		leaves = append(leaves, job.Leaves[len(job.Leaves)-finalAndPayment])
-	}
-	slices.Sort(leaves)
-	return slices.Compact(leaves)
-}
-
-// proofOf returns a proof, which here is only the leaves' numbers.
-func proofOf(leaves ...uint64) *api.LogProof {
-	proof := new(api.LogProof)
-	for _, index := range leaves {
-		proof.Leaves = append(proof.Leaves, &api.LogProof_Leaf{Index: index})
-	}
-	return proof
-}
-
-// fates returns what a proof of some leaves would show.
-func (l *ledger) fates(job *api.Job, leaves []uint64) *evidence.Fates {
-	serials := make([]byte, (job.Spec().MaxVoters+7)/8)
-	copy(serials, l.serials[job.Id])
-	return must(evidence.ReadFates(job.Id, eventsAt(l.leaves, leaves), proofOf(leaves...), serials))
-}
+func (l *ledger) milestones(job *api.Job) *api.Job { return l.w.recordAt(l.w.pollOf(job.Id), l.size()) }
 
 // newWrite returns a write as a replica would propose it, with no signature.
 func (w *world) newWrite(signer []byte, write *api.Write) *rulespb.Write {

@@ -1,180 +1,153 @@
 package sim
 
 import (
-	"cmp"
+	"crypto/ed25519"
+	"crypto/sha256"
 	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 	"github.com/quorumglass/quorumglass/internal/lab/history"
 	"github.com/quorumglass/quorumglass/internal/lab/workload"
-	"github.com/quorumglass/quorumglass/internal/node/gateway/line"
 	"github.com/quorumglass/quorumglass/internal/node/operator/seat"
 	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
+	"github.com/quorumglass/quorumglass/internal/protocol/intake"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
 )
 
-// does reports whether this is the dishonest gateway, which is the one that the first poll's voters try first.
-func (g *gateway) does(lie Lie) bool { return g.w.Lie == lie && g.index == 1%len(g.w.gateways) }
-
-func (g *gateway) honest() bool {
-	return !g.does(HoldsForEver) && !g.does(ReleasesFalsely) && !g.does(Replays)
-}
+func (m *machine) does(lie Lie) bool { return m.w.Lie == lie && m == m.w.liar }
 
 func (w *world) planLie() {
 	switch w.Lie {
+	case "":
+		return
 	case HoldsAnothersPoll:
-		stranger := w.addMachine(history.Client, "stranger", 0, w.holdAsStranger)
-		stranger.start()
-	case RefusesFalsely, AnswersFalsely, SealsEarly:
+		w.liar = w.addMachine(history.Client, "stranger", 0, w.holdAsStranger)
+		w.liar.start()
+	case RefusesFalsely, AnswersFalsely, Forges:
 		w.liar = w.machines[w.rand.IntN(len(w.replicas))]
-		w.tracef(w.liar.name, "LIAR: it %s", w.Lie)
-	case HoldsForEver, ReleasesFalsely, Replays:
-		// To the checker, a gateway that does not do its duty is under a fault.
-		g := w.gateways[1%len(w.gateways)]
-		w.tracef(g.name, "LIAR: it %s", w.Lie)
-		fault := history.Fault{Do: workload.Slow, Nodes: []string{g.name}, Betrays: w.Lie == ReleasesFalsely, Holds: w.Lie == HoldsForEver}
+	case AddsFalsely:
+		// It is not one of the Q that a total needs.
+		w.liar = w.boxes[0][w.rand.IntN(len(w.replicas))].machine
+		w.history.Faults = append(w.history.Faults, history.Fault{Do: workload.Pause, Nodes: []string{w.liar.name}})
+	case HoldsForEver, ClearsFalsely, Replays:
+		// It is the first poll's voters' first. To the checker, a gateway that does not do its duty is under a fault.
+		w.liar = w.gateways[1%len(w.gateways)].machine
+		fault := history.Fault{Do: workload.Slow, Nodes: []string{w.liar.name}, Betrays: w.Lie == ClearsFalsely, Holds: w.Lie == HoldsForEver}
 		w.history.Faults = append(w.history.Faults, fault)
 	}
+	w.tracef(w.liar.name, "LIAR: it %s", w.Lie)
 	for _, p := range w.polls {
-		if w.Lie == SealsEarly {
-			w.at(p.Closes+0.05*w.rand.Float64(), func() { w.sealEarly(p) })
+		for tenths := -1.0; w.Lie == Forges && tenths < 4; tenths++ {
+			w.at(p.Closes+(tenths+w.rand.Float64())/10, func() { w.forge(p) })
 		}
 	}
 }
 
-// holdAsStranger keeps in touch as a gateway does, with a key that no poll names, and now and then releases.
+// holdAsStranger beats with a key that no poll names, and always awaits somebody.
 func (w *world) holdAsStranger(p *process) {
-	key := newKey("stranger")
+	key, pl := public(newKey("stranger")), newPool(p, false)
 	p.every(heartbeat, func() {
-		var released []*api.KeepHoldsRequest_Released
-		for _, job := range w.replicas[0].ledger.jobs {
-			if w.chance(0.3) {
-				released = append(released, &api.KeepHoldsRequest_Released{Job: job.Id, Release: w.seals.Release(key, job, 0, bigBang)})
-			}
-		}
-		for to := range w.replicas {
-			keep := func(reply func([]uint64, error)) {
-				w.replicas[to].keepHolds(public(key), &api.KeepHoldsRequest{Released: released}, reply)
-			}
-			call(p, w.machines[to], keep, func([]uint64, error) {})
-		}
+		beat := &api.Beat{Gateway: key, TimeMs: w.time().UnixMilli(), LogRead: w.cosigned, Polls: w.awaitingAll()}
+		pinned(pl, w.rand.IntN(len(w.replicas)), submitBeat(beat, true), func(*struct{}, error) {})
 	})
 }
 
-// beginToCheat has a gateway release each poll long before its close, in its own name and in the others'.
-func (g *gateway) beginToCheat() {
-	if !g.does(ReleasesFalsely) {
-		return
+func (w *world) awaitingAll() (polls []*api.Beat_Poll) {
+	for i := range w.polls {
+		polls = append(polls, &api.Beat_Poll{Job: uint64(standingRoll + 1 + i), Awaited: 1})
 	}
-	g.every(heartbeat, func() {
-		for _, p := range g.polls {
-			if p.record != nil {
-				g.release(p, 0)
-			}
-		}
-		// One poll's release is offered for another.
-		if len(g.polls) > 1 && g.polls[0].release != nil && g.w.chance(0.3) {
-			g.queue(g.w.rand.IntN(len(g.unsent)), &heldPoll{id: g.polls[1].id, release: g.polls[0].release})
-		}
-	})
+	return polls
 }
 
-// cheatOn has a new ballot certified along with old ones, and submits that in every wrong way.
-// Whatever leaf comes of it goes to the voter as a receipt.
-func (g *gateway) cheatOn(v *vote, reply func(*api.LogProof, error)) {
+// falseBeat has a dishonest gateway await somebody for ever, or never.
+func (g *gateway) falseBeat(beat *api.Beat) *api.Beat {
+	if g.does(HoldsForEver) {
+		beat.Polls = g.w.awaitingAll()
+	} else if g.does(ClearsFalsely) {
+		beat.Polls = nil
+	}
+	return beat
+}
+
+// cheatOn has a new ballot stored along with old ones, and sends that bundle again and again, some of it after the seal.
+func (g *gateway) cheatOn(v *visit) {
 	if !g.does(Replays) || v.kind.Invalid() {
 		return
 	}
-	w, votes := g.w, []*vote{v}
+	w, votes, logRead := g.w, []*vote{v.vote}, g.log.read
+	g.hoard = append(g.hoard, v.vote)
 	for range w.rand.IntN(4) {
-		if len(g.hoard) > 0 {
-			votes = append(votes, g.hoard[max(0, len(g.hoard)-1-w.rand.IntN(4))])
-		}
+		votes = append(votes, g.hoard[max(0, len(g.hoard)-1-w.rand.IntN(5))])
 	}
-	g.hoard = append(g.hoard, v)
-	votes = slices.DeleteFunc(votes, func(other *vote) bool { return other.poll != v.poll })
-	slices.SortStableFunc(votes, func(a, b *vote) int { return cmp.Compare(a.Serial, b.Serial) })
-	votes = slices.CompactFunc(votes, func(a, b *vote) bool { return a.Serial == b.Serial })
-	var signers []int
-	for member := 1; member <= v.poll.Group.Committee; member++ {
-		g.certify(v.poll.job, member, len(votes), func(err error) {
-			if err != nil {
-				return
-			}
-			signers = append(signers, member)
-			if len(signers) == v.poll.Group.Threshold {
-				g.replay(votes, slices.Clone(signers), v, reply)
-			}
-		})
-	}
-}
-
-func (g *gateway) replay(votes []*vote, signers []int, v *vote, reply func(*api.LogProof, error)) {
-	w := g.w
-	for try := range 3 {
-		batch := newBatch(votes, signers)
-		for range w.rand.IntN(len(votes) + 1) {
-			// It may be a needed one, a surplus one, one that is there already, or another batch's.
-			from := [][]*vote{votes, votes, votes, g.hoard}[w.rand.IntN(4)]
-			batch.Clashing = append(batch.Clashing, from[w.rand.IntN(len(from))].ciphertext)
-		}
-		g.after(time.Duration(try)*w.between(0, 300*time.Millisecond), func() {
-			pinned(g.pool, w.rand.IntN(len(w.replicas)), submitBatch(batch), func(fates *evidence.Fates, err error) {
-				if err == nil && holdsBallot(fates.Batches[0].Batch, v) {
-					reply(fates.Batches[0].Proof, nil)
-				}
+	// It could also date a late ballot as it likes, but a gateway is trusted for that.
+	votes = slices.DeleteFunc(votes, func(other *vote) bool { return other.poll != v.poll || (w.Moved < 0 && other != v.vote) })
+	g.lane(v.poll.shard()).store(votes, func(bundle *api.Bundle) {
+		for _, within := range []time.Duration{0, 300 * time.Millisecond, time.Second} {
+			g.after(w.between(0, within), func() {
+				pinned(g.pool, w.rand.IntN(len(w.replicas)), submitBundle(dated(bundle, logRead)), func(*api.SubmitBundleResponse, error) {})
 			})
-		})
-	}
-}
-
-// answer is what a gateway tells a voter. One that replays gives any leaf that names the ballot, counted or not.
-func (g *gateway) answer(a line.Answer) (*api.LogProof, error) {
-	v := placeOf(a.Ballot).vote
-	if a.Err == nil || !g.does(Replays) {
-		return a.Proof, a.Err
-	}
-	for _, leaf := range v.poll.leaves {
-		if batch := g.w.log[leaf].GetBatch(); batch != nil && holdsBallot(batch, v) {
-			return proofOf(leaf), nil
 		}
-	}
-	return nil, a.Err
+	})
 }
 
-func (r *replica) does(lie Lie) bool { return r.w.Lie == lie && r.machine == r.w.liar }
+// forgeReceipt passes another ballot's off as this one's.
+func forgeReceipt(other *api.Receipt, v *vote) *api.Receipt {
+	proof := proto.CloneOf(other.Row)
+	proof.Row = v.row
+	return evidence.RowReceipt(proof, nil)
+}
+
+// falseCiphertext has a dishonest box leave every vote out of its total.
+func (b *box) falseCiphertext(v *vote) *bfv.Ciphertext {
+	if b.does(AddsFalsely) {
+		return must(bfv.NewCiphertext(profile, v.poll.params.Slots))
+	}
+	return v.ciphertext
+}
 
 var falseReasons = []api.Reason{
 	api.Reason_REASON_TOO_LATE, api.Reason_REASON_ALREADY_VOTED, api.Reason_REASON_NOT_FOUND, api.Reason_REASON_GONE,
 	api.Reason_REASON_OVER_WEIGHT, api.Reason_REASON_REVOKED, api.Reason_REASON_DUPLICATE, api.Reason_REASON_TOO_EARLY,
 }
 
-// falseRefusal returns nil, unless this replica lies. It names some of a batch's serials.
-func (r *replica) falseRefusal(batch *rulespb.Batch) error {
-	w := r.w
-	if !r.does(RefusesFalsely) || w.chance(0.1) {
+// falseRefusal returns nil, unless this replica lies.
+func (r *replica) falseRefusal() error {
+	if !r.does(RefusesFalsely) || r.w.chance(0.1) {
 		return nil
 	}
-	refusal := api.Refuse(falseReasons[w.rand.IntN(len(falseReasons))], "a lie of %s", r.name)
-	for _, entry := range batch.GetCertificate().GetEntries() {
-		if w.chance(0.5) {
-			refusal.Serials = append(refusal.Serials, entry.Serial)
-		}
-	}
-	return refusal
+	return api.Refuse(pick(r.w.rand, falseReasons...), "a lie of %s", r.name)
 }
 
-// shownOf returns the serials whose leaves a replica shows. A liar leaves them all out.
-func (r *replica) shownOf(serials []uint32) []uint32 {
-	if r.does(RefusesFalsely) || r.does(AnswersFalsely) {
-		return nil
+// falseVerdicts has a liar drop a bundle, and say that its rows were refused, or taken.
+func (r *replica) falseVerdicts(bundle *api.Bundle) (verdicts []api.Reason) {
+	if r.does(RefusesFalsely) || (r.does(AnswersFalsely) && r.w.chance(0.5)) {
+		for range bundle.Rows {
+			verdicts = append(verdicts, api.ReasonOf(r.falseRefusal()))
+		}
 	}
-	return serials
+	return verdicts
+}
+
+// falseFate has a liar leave rows out, and say that the poll is full, until a seal would show that up.
+func (r *replica) falseFate(job *api.Job, f fate) fate {
+	if (r.does(RefusesFalsely) || r.does(AnswersFalsely)) && !hasEnded(job) {
+		return fate{bar: pick(r.w.rand, api.Reason_REASON_UNSPECIFIED, api.Reason_REASON_OVER_WEIGHT)}
+	}
+	return f
+}
+
+// shownOfLog returns how many leaves a replica gives its followers. A liar keeps them all back.
+func (r *replica) shownOfLog() uint64 {
+	if r.does(AnswersFalsely) {
+		return 0
+	}
+	return r.cosigned
 }
 
 // falseStatus has a liar say that it leads, and that it is another time.
@@ -201,47 +174,54 @@ func (r *replica) falseNews(updates []seat.News) []seat.News {
 	return updates
 }
 
-// falsePolls has a liar tell a gateway that a poll which does not exist awaits its release.
-func (r *replica) falsePolls(awaited []uint64) []uint64 {
-	if r.does(AnswersFalsely) && r.w.chance(0.2) {
-		return append(awaited, 1000+r.w.rand.Uint64N(3))
-	}
-	return awaited
-}
-
 // drops reports whether a liar says that it has made a member's write, and has not.
 func (r *replica) drops(write *rulespb.Write) bool {
 	_, contributes := records.ContributionJob(write.Write)
 	return r.does(AnswersFalsely) && contributes && r.w.chance(0.5)
 }
 
-// sealEarly proposes seals at the close with all that one replica can sign.
-func (w *world) sealEarly(p *poll) {
+// forge proposes, with all that one keeper can sign, beats that clear a poll, a row of its own, and a total of nothing.
+// A gateway has signed the bundle for it.
+func (w *world) forge(p *poll) {
 	r := w.replicas[w.liar.index]
 	job := r.ledger.rules.Job(p.job)
-	if job == nil {
+	if job.GetStage() != api.Stage_STAGE_VOTING {
 		return
 	}
-	key, self := w.replicaKeys[r.index], uint32(r.index+1)
-	lapses := func(gateway []byte, names func(i int) uint32, count int) *api.Hold {
-		hold := new(api.Hold)
-		for i := range count {
-			hold.Lapses = append(hold.Lapses, w.seals.Lapse(key, names(i), gateway, bigBang.Add(-time.Hour), w.time()))
-		}
-		return hold
+	key, nowMs, read := w.replicaKeys[r.index], w.time().UnixMilli(), r.ledger.size()
+	if w.Workload.Network.Shards > 0 {
+		key = newKey("box", int(p.shard()), r.index)
 	}
-	own, others := func(int) uint32 { return self }, func(i int) uint32 { return uint32(i + 1) }
-	for _, forge := range []func(gateway []byte) *api.Hold{
-		func([]byte) *api.Hold { return &api.Hold{Release: w.seals.Release(key, job, 0, bigBang)} },
-		func(gateway []byte) *api.Hold { return lapses(gateway, own, 1) },
-		func(gateway []byte) *api.Hold { return lapses(gateway, own, w.genesis.Signers) },
-		func(gateway []byte) *api.Hold { return lapses(gateway, others, w.genesis.Signers) },
-	} {
-		named := &rulespb.Seal_Job{Job: job.Id}
-		for _, gateway := range job.Requested.Gateways {
-			named.Holds = append(named.Holds, forge(gateway.Key))
+	var commands []*rulespb.Command
+	for _, g := range w.gateways {
+		beat := &api.Beat{Gateway: g.key, Run: uint64(g.started), TimeMs: nowMs + 2000, LogRead: read}
+		beat.Signature = ed25519.Sign(key, w.scope.Beat(beat))
+		commands = append(commands, beatsCommand(beat))
+	}
+	rows := []*api.Row{{Job: p.job, Serial: uint32(p.Serials() - 1), Weight: 1, Digest: hashOf("forged")}}
+	bundle := &api.Bundle{Shard: p.shard(), Rows: rows, Contexts: [][]byte{intake.Context(job)}, Gateway: w.gateways[0].key, LogRead: read}
+	store := intake.StoreOf(bundle.Shard, rows, bundle.Contexts)
+	bundle.Signature = ed25519.Sign(w.gatewayKeys[0], w.scope.Bundle(store, read))
+	hash := sha256.Sum256(zeroShare)
+	total := &rulespb.Total{Summed: &api.Summed{Job: p.job, TotalDigest: hash[:], TotalHash: hash[:], TotalC1Digest: hash[:], TotalC0: zeroShare}, Total: zeroShare}
+	// Its own word once, or Q times, or under Q names.
+	count, step := pick(w.rand, 1, w.genesis.Signers, w.genesis.Signers), w.rand.IntN(2)
+	for i := range count {
+		keeper := uint32(1 + step*i + (1-step)*r.index)
+		if job.Sealed == nil {
+			bundle.Helds = append(bundle.Helds, &api.Held{Keeper: keeper, TimeMs: nowMs, Signature: ed25519.Sign(key, w.scope.Held(store, nowMs))})
+		} else {
+			total.Signatures = append(total.Signatures, &api.BoxSignature{Keeper: keeper, Signature: ed25519.Sign(key, w.scope.Summed(job, total.Summed))})
 		}
-		command := &rulespb.Command{Kind: &rulespb.Command_Seal{Seal: &rulespb.Seal{Jobs: []*rulespb.Seal_Job{named}}}}
-		r.do(func() { r.order(command, func(result rules.Result) { r.tracef("forged a seal: %v", result.Err) }) })
+	}
+	commands = append(commands, &rulespb.Command{Kind: &rulespb.Command_Bundle{Bundle: bundle}})
+	if job.Sealed != nil {
+		commands = []*rulespb.Command{{Kind: &rulespb.Command_Total{Total: total}}}
+	}
+	for _, command := range commands {
+		w.commands.forged[command] = true
+		r.do(func() {
+			r.order(command, func(result rules.Result) { r.tracef("has forged a command: %v", result.Err) })
+		})
 	}
 }

@@ -27,6 +27,26 @@ func keyWait(p *check.Poll) float64   { return p.Opened.At - p.Requested }
 func sealWait(p *check.Poll) float64  { return *p.Record.Sealed - p.Closes }
 func tallyWait(p *check.Poll) float64 { return p.Tally.At - p.Closes }
 
+// The limits were set for version 2's path. These two add what boxes and beats cost, and TestBugTheTallyPassesVersion2sLimits does not.
+
+// withBeats allows for the least time between two beats, and between two stores.
+func (l limit) withBeats() limit {
+	l.seconds += (stepEvery + gatherFor).Seconds()
+	return l
+}
+
+// withTotal allows for the seal to be cosigned and read by the boxes, and for their total to be logged.
+func (l limit) withTotal() limit {
+	l.trips += 3.5
+	return l.withBeats()
+}
+
+// withElection allows for boxes that must find a new leader, or another replica to follow.
+func (l limit) withElection() limit {
+	l.seconds += 0.4
+	return l.withTotal()
+}
+
 // receiptWait returns the longest wait for a receipt, not counting the time before from.
 func receiptWait(from float64) func(*check.Poll) float64 {
 	return func(p *check.Poll) (longest float64) {
@@ -42,7 +62,7 @@ func holdTo(t *testing.T, sizes [][2]int, voters int, change func(*Schedule), li
 	t.Helper()
 	for _, roundTrip := range []float64{0, 0.08} {
 		worst := make([]float64, len(limits))
-		for seed := range uint64(3 * len(sizes)) {
+		for seed := range seeds(3 * len(sizes)) {
 			size := sizes[int(seed)%len(sizes)]
 			s := Quiet(seed, size[0], size[1], 1000*roundTrip, voters)
 			s.Warm = true
@@ -77,6 +97,7 @@ func alone(s *Schedule) { s.Workload.Polls[0].Arrival = workload.Opening }
 var loneReceipt = limit{"a receipt", 0.03, 5.5, receiptWait(0)}
 
 func TestLimitsWithNobodyInLine(t *testing.T) {
+	t.Parallel()
 	early := func(of func(*check.Poll) float64) func(*check.Poll) float64 {
 		return func(p *check.Poll) float64 {
 			if p.Acknowledged[0].Answered > p.Closes {
@@ -88,44 +109,30 @@ func TestLimitsWithNobodyInLine(t *testing.T) {
 	unavailable := holdTo(t, sizes, 1, alone,
 		limit{"a key", 0.2, 12, keyWait},
 		loneReceipt,
-		limit{"the seal", 0.05, 0, early(sealWait)},
-		limit{"the tally", 0.08, 9, early(tallyWait)},
+		limit{"the seal", 0.05, 0, early(sealWait)}.withBeats(),
+		limit{"the tally", 0.08, 9, early(tallyWait)}.withTotal(),
 	)
 	if unavailable > 0 {
 		t.Errorf("with no fault, replicas were unavailable %d times", unavailable)
 	}
 }
 
-// A member with one processor finishes an anchor that it has begun.
-func TestBugAReceiptWaitsBehindAnAnchor(t *testing.T) {
+func TestBugTheTallyPassesVersion2sLimits(t *testing.T) {
+	t.Parallel()
 	if bugtest.Open(t) {
 		return
 	}
-	for seed := range uint64(500) {
-		s := Quiet(seed, 2, 3, 0, 1)
-		s.Warm = true
-		alone(s)
-		if took := loneReceipt.of(passes(t, s).Polls[0]); took >= loneReceipt.seconds {
-			t.Fatalf("seed %d: a receipt took %.3f s", seed, took)
-		}
-	}
-}
-
-// The limits are of warm members. A real one fetches a poll's key at its first batch.
-func TestBugAPollsFirstReceiptWaitsForItsKey(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
-	holdTo(t, sizes, 1, func(s *Schedule) { alone(s); s.Warm = false }, loneReceipt)
+	holdTo(t, sizes, 1, alone, limit{"the tally", 0.08, 9, tallyWait})
 }
 
 func surge(s *Schedule) { s.Workload.Polls[0].Arrival = workload.Surge }
 
 func TestLimitsInASurge(t *testing.T) {
+	t.Parallel()
 	unavailable := holdTo(t, sizes, 300, surge,
 		limit{"a receipt", 0.3, 5.5, receiptWait(0)},
-		limit{"the seal", 0.1, 5, sealWait},
-		limit{"the tally", 0.15, 13.5, tallyWait},
+		limit{"the seal", 0.1, 5, sealWait}.withBeats(),
+		limit{"the tally", 0.15, 13.5, tallyWait}.withTotal(),
 	)
 	if unavailable > 0 {
 		t.Errorf("with no fault, replicas were unavailable %d times", unavailable)
@@ -135,14 +142,16 @@ func TestLimitsInASurge(t *testing.T) {
 func with(faults ...Fault) func(*Schedule) { return func(s *Schedule) { s.Faults = faults } }
 
 func TestLimitsAfterALeadersDeath(t *testing.T) {
+	t.Parallel()
 	holdTo(t, sizes[1:], 40, with(Fault{At: 3, For: 10, Do: Kill, Whom: Leader, Count: 1}), limit{"a receipt past a killed leader", 0.4, 8, receiptWait(0)})
 	holdTo(t, sizes[1:], 40, with(Fault{At: 3, For: 10, Do: PowerCut, Whom: Leader, Count: 1}), limit{"a receipt past a silent leader", 1.2, 9, receiptWait(0)})
-	holdTo(t, sizes[1:], 40, with(Fault{At: 6, For: 10, Do: PowerCut, Whom: Leader, Count: 1}), limit{"a tally past a silent leader", 1.2, 23, tallyWait})
+	holdTo(t, sizes[1:], 40, with(Fault{At: 6, For: 10, Do: PowerCut, Whom: Leader, Count: 1}), limit{"a tally past a silent leader", 1.2, 23, tallyWait}.withElection())
 }
 
 const outageBegins, outageEnds = 4, 8
 
 func TestLimitsWithALeaderWhoseDiskHangs(t *testing.T) {
+	t.Parallel()
 	for _, rush := range []bool{false, true} {
 		hung := func(s *Schedule) {
 			s.Rush, s.Faults = rush, []Fault{{At: 5.5, For: 12, Do: HungDisk, Whom: Leader, Count: 1}}
@@ -160,15 +169,17 @@ var totalOutage = with(
 
 var receiptAfterOutage = limit{"a receipt, from the last replica's return", 0.3, 15, receiptWait(outageEnds)}
 
-var tallyAfterOutage = limit{"the tally, from the last replica's return", 0.8, 20, func(p *check.Poll) float64 { return p.Tally.At - outageEnds }}
+var tallyAfterOutage = limit{"the tally, from the last replica's return", 0.8, 20, func(p *check.Poll) float64 { return p.Tally.At - outageEnds }}.withTotal()
 
 // In a few of these, two gateways race to have the same ballots counted, and batches clash again and again.
 func TestLimitsAfterATotalOutageInManyDraws(t *testing.T) {
+	t.Parallel()
 	bugtest.Heavy(t)
 	afterOutages(t, 400, tallyAfterOutage)
 }
 
 func TestBugTheLastReceiptAfterATotalOutageIsLate(t *testing.T) {
+	t.Parallel()
 	bugtest.Heavy(t)
 	if bugtest.Open(t) {
 		return
@@ -189,6 +200,7 @@ func afterOutages(t *testing.T, draws uint64, l limit) {
 }
 
 func TestLimitsAfterATotalOutage(t *testing.T) {
+	t.Parallel()
 	const back = outageEnds
 	holdTo(t, sizes[4:], 40, totalOutage, receiptAfterOutage, tallyAfterOutage)
 	// In a few of these a gateway is left with only copies of ballots that another has had counted.
@@ -199,6 +211,7 @@ func TestLimitsAfterATotalOutage(t *testing.T) {
 
 // As in the runbook's test, every node restarts in turn while polls start and close.
 func TestLimitsInARollingRestart(t *testing.T) {
+	t.Parallel()
 	rolling := func(s *Schedule) {
 		const pace = 0.9
 		network, group := s.Workload.Network, &s.Workload.Polls[0]
@@ -217,13 +230,14 @@ func TestLimitsInARollingRestart(t *testing.T) {
 	holdTo(t, sizes[4:], 6, rolling,
 		limit{"a key", 0.4, 20, keyWait},
 		limit{"a receipt", 0.5, 9, receiptWait(0)},
-		limit{"the tally", 0.4, 20, tallyWait},
+		limit{"the tally", 0.4, 20, tallyWait}.withElection(),
 	)
 }
 
 // The first leader wakes to the second's old heartbeats, and so turns down the third's first
 // campaign. The next once came as late as if elections had been failing all through the outage.
 func TestLimitsWhenAPausedLeaderRestoresTheQuorum(t *testing.T) {
+	t.Parallel()
 	const back = 13
 	paused := with(Fault{At: 3, For: back - 3, Do: Pause, Whom: Leader, Count: 1}, Fault{At: 4.5, For: 20, Do: Pause, Whom: Leader, Count: 1})
 	holdTo(t, slices.Repeat(sizes[1:2], 8), 10, func(s *Schedule) {
@@ -235,8 +249,9 @@ func TestLimitsWhenAPausedLeaderRestoresTheQuorum(t *testing.T) {
 // As in the lab's threshold trial, five members of eleven are live where six are needed. Whichever
 // they are, none may wait for its turn until a window of 2 s is over, and so be named absent.
 func TestLimitsWithOneMemberTooFew(t *testing.T) {
+	t.Parallel()
 	const members, threshold, window = 11, 6, 2
-	for seed := range uint64(12) {
+	for seed := range seeds(12) {
 		for failure, dieAt := range map[string]float64{"KeyGenTimeout": 0, "DecryptionTimeout": 5} {
 			s := Quiet(seed, 2, 3, 10, 12)
 			group := &s.Workload.Polls[0]
@@ -255,11 +270,13 @@ func TestLimitsWithOneMemberTooFew(t *testing.T) {
 var cutBeforeTheClose = Fault{At: 17, For: 2.8, Do: PowerCut, Whom: Replicas, Count: 5}
 
 func TestBugReplicasThatRestartOnSlowDisksLoseVoters(t *testing.T) {
+	t.Parallel()
 	losesNobody(t, 500*time.Millisecond, cutBeforeTheClose)
 }
 
 // A write here stands for two syncs of a real replica, and its start for none.
 func TestBugReplicasThatRestartOnVerySlowDisksLoseVoters(t *testing.T) {
+	t.Parallel()
 	if bugtest.Open(t) {
 		return
 	}
@@ -267,13 +284,14 @@ func TestBugReplicasThatRestartOnVerySlowDisksLoseVoters(t *testing.T) {
 }
 
 func TestNeitherSlowDisksNorARestartAloneLosesVoters(t *testing.T) {
+	t.Parallel()
 	losesNobody(t, 500*time.Millisecond)
 	losesNobody(t, 20*time.Millisecond, cutBeforeTheClose)
 }
 
 func losesNobody(t *testing.T, longestSync time.Duration, faults ...Fault) {
 	t.Helper()
-	for seed := range uint64(10) {
+	for seed := range seeds(10) {
 		s := Quiet(seed, 4, 5, 10, 20)
 		poll := &s.Workload.Polls[0]
 		poll.Closes, poll.Windows.KeyGen, poll.Windows.Decrypt = workload.Range{20, 20}, 20, 10
@@ -286,16 +304,17 @@ func losesNobody(t *testing.T, longestSync time.Duration, faults ...Fault) {
 
 // The lab's upgrade trial waits for each node that it restarts, for as long as that takes.
 func TestLimitsOnARestart(t *testing.T) {
+	t.Parallel()
 	const back = 3
 	for whom, l := range map[Target]struct {
 		seconds, trips float64
 		ready          func(*world) bool
 	}{
 		Replicas: {0.3, 8, func(w *world) bool { return w.replicas[0].serving() }},
-		Gateways: {0.05, 5, func(w *world) bool { p := w.gateways[0].poll(1); return p != nil && p.record != nil }},
-		Members:  {0.05, 7, func(w *world) bool { return w.members[0].mayCertify(1) == nil }},
+		Gateways: {0.05, 5, func(w *world) bool { g := w.gateways[0]; return g.log != nil && g.log.known(w.polls[0]) != nil }},
+		Members:  {0.05, 7, func(w *world) bool { s := w.members[0].find(w.polls[0].job); return s != nil && s.core.Proved() != nil }},
 	} {
-		for seed := range uint64(2 * len(sizes)) {
+		for seed := range seeds(2 * len(sizes)) {
 			size, roundTrip := sizes[int(seed)%len(sizes)], 0.08*float64(seed%2)
 			s := Quiet(seed, size[0], size[1], 1000*roundTrip, 10)
 			s.Faults = []Fault{{At: 2, For: back - 2, Do: Kill, Whom: whom, Count: 1, Number: 1}}

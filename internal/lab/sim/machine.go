@@ -18,8 +18,10 @@ type machine struct {
 	// id counts all machines, and index those of one kind.
 	id, index int
 	boot      func(*process)
-	running   *process // nil while it is down
-	disk      *disk    // a replica's
+	running   *process        // nil while it is down
+	disk      *disk           // a replica's
+	ballots   map[*vote]bool  // those that its box has synced
+	openings  map[uint64]bool // the polls whose secrets its member has synced
 
 	// These are what faults do to it.
 	struck, everStruck          bool
@@ -32,10 +34,10 @@ type machine struct {
 	arrivals [maxMachines]time.Duration
 }
 
-const maxMachines = 32
+const maxMachines = 40
 
 func (w *world) addMachine(kind, role string, index int, boot func(*process)) *machine {
-	m := &machine{w: w, name: fmt.Sprint(role, "-", index+1), kind: kind, id: len(w.machines), index: index, boot: boot}
+	m := &machine{w: w, name: fmt.Sprint(role, "-", index+1), kind: kind, id: len(w.machines), index: index, boot: boot, ballots: map[*vote]bool{}, openings: map[uint64]bool{}}
 	w.machines = append(w.machines, m)
 	return m
 }
@@ -97,7 +99,7 @@ type process struct {
 	*machine
 	started time.Duration
 	dead    bool
-	called  bool // by anybody, since it last cleared this
+	called  bool // from another machine, since it last cleared this
 	// due has what came up while it was frozen.
 	due       []func()
 	resets    []func()
@@ -251,7 +253,7 @@ func call[T any](p *process, to *machine, serve func(reply func(T, error)), done
 		}
 		server.resets = append(server.resets, func() { reply(none, errBroken) })
 		server.do(func() {
-			server.called = true
+			server.called = server.called || p != server
 			serve(reply)
 		})
 	})

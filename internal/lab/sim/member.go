@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -23,9 +22,6 @@ type member struct {
 	key   []byte
 	pool  *pool
 	seats []*seating
-	links []link // by gateway
-	// boxes has the polls whose keys it has fetched, with no waiters, or is fetching.
-	boxes map[uint64][]func(error)
 	// returning is false in its first process.
 	returning bool
 	// remembered has the polls that its earlier processes knew to be open, as the file of closes does.
@@ -44,14 +40,13 @@ type seating struct {
 }
 
 func bootMember(p *process) {
-	m := &member{process: p, key: p.w.operators[p.index], pool: newPool(p, false), links: make([]link, len(p.w.gateways)), boxes: map[uint64][]func(error){}}
+	m := &member{process: p, key: p.w.operators[p.index], pool: newPool(p, false)}
 	if last := p.w.members[p.index]; last != nil {
 		m.returning, m.remembered = true, last.closes()
 	}
 	p.w.members[p.index] = m
 	m.pool.status(func(bool) {})
 	m.pool.watch(m.key, func(news seat.News) { m.seatOn(news.Heard.Id).step(news) }, m.noteMissed)
-	m.after(p.w.between(0, beat), func() { m.every(beat, m.tendLinks) })
 }
 
 func (m *member) closes() []*api.JobSpec {
@@ -92,7 +87,7 @@ func (m *member) seatOn(job uint64) *seating {
 	}
 	s := &seating{member: m, job: job, running: map[int]func(){}}
 	s.core = seat.New(seat.Config{
-		Operator: m.key, Secrets: func(*api.Job) seat.Secrets { return seat.Secrets{Key: true} },
+		Operator: m.key, Secrets: func(*api.Job) seat.Secrets { return seat.Secrets{Key: true, Opening: m.openings[job]} },
 		RoundTrip:  func() time.Duration { return m.pool.roundTrip },
 		SpareDelay: operator.DefaultSpareDelay, BackupDelay: operator.DefaultBackupDelay,
 		Random: rand.New(rand.NewPCG(m.w.rand.Uint64(), 0)),
@@ -106,15 +101,11 @@ func (s *seating) step(event seat.Event) {
 	if s.core.Over() {
 		return
 	}
-	before := s.core.Proved()
 	for _, action := range s.core.Step(event, s.pool.now()) {
 		s.start(action)
 	}
 	if wake := s.core.Wake(); !wake.IsZero() {
 		s.alarm.set(min(wake.Sub(s.pool.now()), maxRecheck))
-	}
-	if before == nil && s.core.Proved() != nil {
-		s.tendLinks()
 	}
 }
 
@@ -140,23 +131,27 @@ func (s *seating) perform(a seat.Action) {
 	switch a.Kind {
 	case seat.Fetch:
 		perform(s, a, getJob(s.job, a.Stage), func(done *seat.Done, news seat.News) { done.News = news })
-	case seat.AskNeed, seat.AskTurn:
-		perform(s, a, awaitNeed(s.job, a.Stage, a.Member), func(done *seat.Done, need *api.AwaitNeedResponse) { done.Need = need })
+	case seat.AskNeed:
+		perform(s, a, awaitNeed(s.job, a.Stage), func(done *seat.Done, need *api.AwaitNeedResponse) { done.Need = need })
 	case seat.Deal:
 		deal := &api.Deal{Job: s.job, Hash: hashOf("dealing", s.w.rand.Uint64())}
 		s.read(a, func() { s.write(a, costToDeal, &api.Write{Action: &api.Write_Deal{Deal: deal}}) })
-	case seat.Anchor:
-		set := &api.SetAnchor{Job: s.job, Hash: hashOf("anchor", s.w.rand.Uint64())}
-		s.read(a, func() { s.write(a, costToAnchor, &api.Write{Action: &api.Write_SetAnchor{SetAnchor: set}}) })
-	case seat.Prepare:
-		s.compute(costToShare, func() {
-			s.prepared = true
+	case seat.Keep:
+		s.read(a, func() {
+			s.syncKeys(func() {
+				s.openings[s.job] = true
+				s.step(seat.Done{ID: a.ID})
+			})
+		})
+	case seat.Prepare, seat.Discard:
+		s.compute(costToPrepare, func() {
+			s.prepared = a.Kind == seat.Prepare
 			s.step(seat.Done{ID: a.ID})
 		})
 	case seat.Share:
 		s.share(a)
 	case seat.Publish:
-		counts := must(records.Tally(must(records.Params(profile, a.Job.Spec())), a.Job.Closed, a.Shares))
+		counts := must(records.Tally(must(records.ParamsOf(profile, s.job, a.Job.Spec())), a.Job.Closed, a.Shares))
 		s.write(a, 0, &api.Write{Action: &api.Write_Publish{Publish: &api.Publish{Job: s.job, Counts: counts}}})
 	case seat.Forget:
 		s.w.checkProved(s.name, "erases its secret", a.Job, a.Job.Final != nil)
@@ -174,12 +169,15 @@ func (s *seating) share(a seat.Action) {
 	}
 	give := &api.GiveShare{Job: s.job, Value: zeroShare, ProofHash: hashOf("share", s.w.rand.Uint64())}
 	write := &api.Write{Action: &api.Write_GiveShare{GiveShare: give}}
-	if a.Anchor == nil || !s.prepared {
-		s.read(a, func() { s.write(a, costToAnchor, write) })
-		return
+	switch {
+	case s.prepared:
+		s.prepared = false
+		s.syncKeys(func() { s.write(a, costToShare, write) })
+	case s.openings[s.job]:
+		s.write(a, costToPrepare+costToShare, write)
+	default:
+		s.read(a, func() { s.write(a, costToPrepare+costToShare, write) })
 	}
-	give.AnchorHash, s.prepared = a.Anchor, false
-	s.sync(func() { s.write(a, costToShare, write) })
 }
 
 func (s *seating) routeOf(a seat.Action) route {
@@ -238,63 +236,5 @@ func (s *seating) write(a seat.Action, cost time.Duration, action *api.Write) {
 		s.made = action.GetGiveShare()
 		s.tracef("sends its %v for job %d, try %d", a.Kind, s.job, a.Try)
 		perform(s, a, submit(write), func(*seat.Done, *api.Outcome) {})
-	})
-}
-
-func (m *member) mayCertify(job uint64) error {
-	if s := m.find(job); s != nil {
-		return s.core.MayCertify(m.pool.now())
-	}
-	return api.Refuse(api.Reason_REASON_TOO_LATE, "this operator has no seat on that poll")
-}
-
-// withBox follows box.go: a member fetches a poll's key when its first batch comes.
-func (m *member) withBox(job uint64, then func(error)) {
-	waiting, known := m.boxes[job]
-	if m.w.Warm || (known && waiting == nil) {
-		then(nil)
-		return
-	}
-	m.boxes[job] = append(waiting, then)
-	if known {
-		return
-	}
-	m.fillBox(job, 0, func(err error) {
-		waiting := m.boxes[job]
-		m.boxes[job] = nil
-		if err != nil {
-			delete(m.boxes, job)
-		}
-		for _, then := range waiting {
-			then(err)
-		}
-	})
-}
-
-func (m *member) fillBox(job uint64, try int, done func(error)) {
-	askBy(m.pool, m.pool.beforeSeal(m.pool.order(m.pool.home)[try]), getJob(job, api.Stage_STAGE_VOTING), func(news seat.News, err error) {
-		switch stage := news.Proved.GetStage(); {
-		case stage == api.Stage_STAGE_VOTING:
-			m.seatOn(job).step(news)
-			done(nil)
-		case stage > api.Stage_STAGE_VOTING:
-			done(api.Refuse(api.Reason_REASON_TOO_LATE, "the poll takes no more ballots"))
-		case try+1 < m.w.genesis.Signers:
-			m.fillBox(job, try+1, done)
-		default:
-			done(cmp.Or[error](err, api.Refuse(api.Reason_REASON_TOO_EARLY, "the poll has no key")))
-		}
-	})
-}
-
-func (m *member) certify(job uint64, ballots int, reply func(error)) {
-	m.withBox(job, func(err error) {
-		if err := cmp.Or(err, m.mayCertify(job)); err != nil {
-			reply(err)
-			return
-		}
-		m.compute(time.Duration(ballots)*costPerBallot, func() {
-			m.sync(func() { reply(m.mayCertify(job)) })
-		})
 	})
 }

@@ -14,7 +14,7 @@ const (
 	leastDoubt, longestDoubt            = 250 * time.Millisecond, 30 * time.Second
 	returnPause, returnFor              = 200 * time.Millisecond, time.Minute
 	longOutage                          = 10 * time.Second
-	askAgainAfter, scoutPatience        = 250 * time.Millisecond, 20 * time.Second
+	askAgainAfter                       = 250 * time.Millisecond
 	keepalive, keepaliveSlack           = 2500 * time.Millisecond, time.Second
 )
 
@@ -87,6 +87,21 @@ func (pl *pool) check(peer int) {
 	if pl.w.now-pl.peers[peer].heard >= silence {
 		pl.probe(peer)
 	}
+}
+
+// ifHeard calls then if a replica has answered within a beat's life, or passes a probe now.
+func (pl *pool) ifHeard(peer int, otherwise, then func()) {
+	if pl.w.now-pl.peers[peer].heard < beatLife {
+		then()
+		return
+	}
+	pinned(pl, peer, (*replica).getStatus, func(status status, _ error) {
+		if status.serving {
+			then()
+		} else {
+			otherwise()
+		}
+	})
 }
 
 // checkNext probes the replica that the next call would go to, and the one that is watched.

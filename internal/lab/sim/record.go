@@ -8,8 +8,8 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/lab/history"
+	"github.com/quorumglass/quorumglass/internal/lab/sim/judge"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
-	"github.com/quorumglass/quorumglass/internal/protocol/seal"
 )
 
 // A record is what the world knows of its run.
@@ -18,31 +18,39 @@ type record struct {
 	names                 history.Names
 	violations            []string
 	unhealed, unavailable int
-	warned                int
+	overloaded            int
+	casts                 []judge.Cast
 	restarted             []*replica // every process of a replica but its first
-	liar                  *machine   // a replica
+	liar                  *machine
 
 	// log has each leaf as the first replica applied it, of which some replica has Q signatures for the first cosigned.
-	log      []*api.Event
+	log      []leaf
 	roots    []tlog.Hash
 	cosigned uint64
 }
 
 func (w *world) beginHistory() {
-	g, played := w.genesis, *w.Workload
-	played.Faults = nil
+	g := w.genesis
 	w.history.Run = history.Run{
-		Part: "simulation", Start: w.clock.Start, Workload: &played, DrawCharge: g.DrawCharge,
+		Part: "simulation", Start: w.clock.Start, Workload: w.Played(), Edition: int(g.Edition), DrawCharge: g.DrawCharge,
 		DrawWindow: float64(g.DrawWindowMs) / 1000, AwayAfter: float64(g.AwayAfterMs) / 1000, Retention: g.Retention().Seconds(),
 	}
-	w.names = history.Names{string(requester): "requester"}
+	w.names = history.Names{string(requester): "requester", string(registrar): "registrar"}
 	for _, m := range w.machines {
 		if m.kind != history.Client {
-			w.history.Run.Nodes = append(w.history.Run.Nodes, history.Node{Name: m.name, Kind: m.kind})
+			node := history.Node{Name: m.name, Kind: m.kind}
+			if m.kind == history.Box {
+				node.Shard = m.index / len(w.replicas)
+			}
+			w.history.Run.Nodes = append(w.history.Run.Nodes, node)
 		}
 	}
 	for _, m := range w.members {
 		w.names[string(m.key)] = m.name
+	}
+	for i, replica := range g.Replicas {
+		w.names[string(replica.Keeper)] = fmt.Sprint("keeper-", i+1)
+		w.history.Run.Keepers = append(w.history.Run.Keepers, w.names.Of(replica.Keeper))
 	}
 	w.noteBalances(false)
 }
@@ -53,68 +61,15 @@ func (w *world) noteBalances(final bool) {
 		accounts[name] = w.replicas[0].ledger.rules.Balance([]byte(key))
 	}
 	charged, times := map[string]uint64{}, map[string]uint64{}
+	var eachKeeper uint64
 	for _, event := range w.log {
 		if charge := event.GetCharge(); charge != nil {
 			charged[w.names[string(charge.Account)]] += charge.Amount
+			eachKeeper += charge.EachKeeper
 			times[w.names[string(charge.Account)]]++
 		}
 	}
-	w.history.Balances = append(w.history.Balances, history.Balances{Final: final, Accounts: accounts, Charged: charged, TimesCharged: times})
-}
-
-// noteLeaf hears of each leaf from each replica, and again after each restart.
-func (w *world) noteLeaf(index uint64, event *api.Event, root tlog.Hash) {
-	if index < uint64(len(w.log)) {
-		if w.roots[index] != root {
-			w.stop("the log has forked at leaf %d", index)
-		}
-		return
-	}
-	w.log, w.roots = append(w.log, event), append(w.roots, root)
-	for _, p := range w.polls {
-		if event.GetRequested().GetSpec() == p.spec {
-			p.job = event.Job
-		}
-		if p.job != 0 && event.Job == p.job {
-			p.leaves = append(p.leaves, index)
-		}
-	}
-	if w.trace != nil && event.Job != 0 {
-		w.tracef("log", "leaf %d, job %d: %s", index, event.Job, describe(event))
-	}
-}
-
-func describe(event *api.Event) string {
-	switch kind := event.Kind.(type) {
-	case *api.Event_Batch:
-		var serials []uint32
-		for _, entry := range kind.Batch.Certificate.Entries {
-			serials = append(serials, entry.Serial)
-		}
-		return fmt.Sprintf("a batch of %v, skipping %v", serials, kind.Batch.Skipped)
-	case *api.Event_Revoked:
-		return fmt.Sprint("revoked ", kind.Revoked.Serials)
-	case *api.Event_Sealed:
-		var holds []string
-		for _, hold := range kind.Sealed.Holds {
-			switch {
-			case hold.Release != nil:
-				holds = append(holds, "released")
-			case seal.Ended(hold):
-				holds = append(holds, "lapsed")
-			default:
-				holds = append(holds, "held")
-			}
-		}
-		return fmt.Sprintf("sealed %v, cut short: %v", holds, kind.Sealed.CutShort)
-	case *api.Event_Final:
-		if kind.Final.Failure != api.Failure_FAILURE_UNSPECIFIED {
-			return "failed: " + kind.Final.Failure.Name()
-		}
-		return fmt.Sprint("complete: ", kind.Final.Counts)
-	}
-	message := event.ProtoReflect()
-	return string(message.WhichOneof(message.Descriptor().Oneofs().Get(0)).Name())
+	w.history.Balances = append(w.history.Balances, history.Balances{Final: final, Accounts: accounts, Charged: charged, TimesCharged: times, EachKeeper: eachKeeper})
 }
 
 // observe is told of each checkpoint at each replica. The observer watches them all,
@@ -153,7 +108,7 @@ func (w *world) sight(p *poll, source string, round int, job *api.Job) {
 	w.history.Sightings = append(w.history.Sightings, history.Sighting{Poll: p.Index, At: w.seconds(), Source: source, Round: round, Record: record})
 }
 
-// endHistory asks every replica for every poll, and lists what the log has counted.
+// endHistory asks every replica for every poll.
 func (w *world) endHistory() {
 	for _, p := range w.polls {
 		for _, r := range w.replicas {
@@ -162,15 +117,6 @@ func (w *world) endHistory() {
 				w.sight(p, r.name, 2, job)
 			}
 		}
-		counted := history.Counted{Poll: p.Index}
-		for _, event := range eventsAt(w.log, p.leaves) {
-			for _, entry := range event.GetBatch().GetCertificate().GetEntries() {
-				if !slices.Contains(event.GetBatch().Skipped, entry.Serial) {
-					counted.Serials, counted.Ballots = append(counted.Serials, int(entry.Serial)), append(counted.Ballots, history.Short(entry.BallotDigest))
-				}
-			}
-		}
-		w.history.Counted = append(w.history.Counted, counted)
 	}
 	w.noteBalances(true)
 }

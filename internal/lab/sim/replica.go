@@ -11,9 +11,11 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/lab/check"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/backlog"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/beats"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/cosign"
-	"github.com/quorumglass/quorumglass/internal/node/ledger/holds"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/core"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/solitude"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/totals"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
 )
@@ -92,11 +94,13 @@ type replica struct {
 	floorSyncs, blobWrites []uint64
 	chores                 uint64
 
-	listener *holds.Listener
-	sealing  holds.UnderWay
+	beats    beats.Waiting
+	solitude solitude.Watch
+	totals   totals.Signatures
 	backlog  backlog.Gauge
 	drawing  bool
 	streams  []*stream
+	tails    []*tail
 }
 
 func bootReplica(p *process) {
@@ -119,9 +123,12 @@ func bootReplica(p *process) {
 	r.alarm = alarm{in: p, ring: func() { r.step(nil) }}
 	r.backlog.Open = r.ledger.rules.OpenJobs
 	r.startCosigning()
-	r.startSealing()
+	r.startTicking()
 	r.step(nil)
 	r.keepInTouch()
+	if w.Workload.Network.Shards == 0 {
+		bootBox(p)
+	}
 	for _, peer := range w.replicas {
 		if peer != nil && peer != r && !peer.dead {
 			r.greet(peer)

@@ -17,18 +17,22 @@ type Schedule struct {
 	Workload *workload.Workload
 	Faults   []Fault
 	Lie      Lie
-	// Revoked is the share of voters whose passes the registrar tries to revoke.
+	// Revoked is the share of voters whose passes the registrar tries to replace. Half of them vote with the new one.
 	Revoked float64
-	// VotersLeave has each voter go once told that the ballot is in line, and return only after the seal.
-	VotersLeave bool
-	// Detour is how much longer a ballot with a ticket takes to set out, as on a slow link's new connection.
-	Detour time.Duration
-	// Line is the places at each gateway, and Disk the longest that a sync takes.
+	// Standing gives all the polls one roll, in which the pass of a voter who has voted can be replaced too.
+	Standing bool
+	// Changing is the share of voters who change their votes, and of those who do so again.
+	Changing float64
+	// Moved, if not zero, is by how many seconds the organiser tries to move each close, to where the workload has it.
+	Moved float64
+	// Upload is how long a whole ballot takes to send, as on a slow link.
+	Upload time.Duration
+	// Line is how many ballots a gateway has room for, and Disk the longest that a sync takes.
 	Line int
 	Disk time.Duration
 	// LeastWindow is the network's min-window, if over a millisecond. It changes the network's id, and so the draws.
 	LeastWindow time.Duration
-	// Warm spares members two calls: for a poll's key at its first batch, and for a proof of the log at the start of a watch.
+	// Warm spares members the call for a proof of the log at the start of a watch.
 	Warm bool
 	// Rush has gateways take a late answer for a queue, as they do in a rush.
 	Rush bool
@@ -77,6 +81,7 @@ const (
 	FirstGateway Target = "the first gateway" // of the first poll's voters
 	Gateways     Target = "gateways"
 	Members      Target = "members"
+	Boxes        Target = "boxes" // that run apart
 )
 
 // A Lie is what a schedule's one dishonest party does, if it has one.
@@ -85,11 +90,12 @@ type Lie string
 const (
 	HoldsForEver      Lie = "holds for ever"
 	HoldsAnothersPoll Lie = "holds a poll not its own"
-	ReleasesFalsely   Lie = "releases falsely"
-	Replays           Lie = "replays and overlaps certificates"
+	ClearsFalsely     Lie = "clears falsely"
+	Replays           Lie = "replays and overlaps bundles"
 	RefusesFalsely    Lie = "refuses falsely"
 	AnswersFalsely    Lie = "answers falsely"
-	SealsEarly        Lie = "seals early"
+	Forges            Lie = "forges beats, rows and totals"
+	AddsFalsely       Lie = "adds up falsely"
 )
 
 // Quiet returns a schedule with one poll of some voters, which closes at 6 s, and no fault.
@@ -111,6 +117,13 @@ func pick[T any](random *rand.Rand, from ...T) T { return from[random.IntN(len(f
 
 // Draw returns the schedule that a seed stands for.
 func Draw(seed uint64) *Schedule {
+	s := drawFaults(seed)
+	s.drawPath(rand.New(rand.NewPCG(seed, 4)))
+	return s
+}
+
+// drawFaults draws the network, the polls, the lie and the faults. Tests of old bugs name its seeds, so it must not change.
+func drawFaults(seed uint64) *Schedule {
 	random := rand.New(rand.NewPCG(seed, 1))
 	size := pick(random, [2]int{1, 1}, [2]int{2, 3}, [2]int{2, 3}, [2]int{3, 5}, [2]int{4, 5}, [2]int{5, 7})
 	s := Quiet(seed, size[0], size[1], pick(random, 0.0, 10, 40, 80), pick(random, 2, 6, 12, 24))
@@ -134,10 +147,38 @@ func Draw(seed uint64) *Schedule {
 	return s
 }
 
+// drawPath adds rolls, changes, moves, shards and full queues.
+func (s *Schedule) drawPath(random *rand.Rand) {
+	network, group := &s.Workload.Network, &s.Workload.Polls[0]
+	s.Standing, s.Changing, s.Moved = random.IntN(3) == 0, pick(random, 0, 0, 0.4), pick(random, 0.0, 0, 0, 0, -2, 3)
+	// Which of several polls gets the last place goes by a map's order, and would not replay.
+	if random.IntN(3) == 0 && group.Count == 1 {
+		s.Line = max(2, group.Ballots.Largest/2)
+	}
+	network.Shards = pick(random, 0, 0, 0, 1, 2)
+	if s.Lie == "" && network.Ledgers > 1 && network.Shards > 0 && random.IntN(6) == 0 {
+		s.Lie = AddsFalsely
+	}
+	disks := network.Quorum() - 1
+	for range min(network.Shards, 1) * random.IntN(3) {
+		f := drawFault(random, *network, new(int))
+		f.Whom, f.Count, f.Do = Boxes, 1+random.IntN(network.Ledgers), pick(random, Kill, PowerCut, Wipe, Wipe, Pause, Cut, Starve, SlowLink)
+		if f.Do == Wipe {
+			f.Count = min(f.Count, disks)
+			disks -= f.Count
+		}
+		if f.Count > 0 {
+			s.Faults = append(s.Faults, f)
+		}
+	}
+}
+
 // DrawHarsh returns the schedule that [Draw] does, made worse: with long faults, disks that hang,
 // replicas that lag, wrong clocks, a replica that answers falsely, or too much weight.
-func DrawHarsh(seed uint64) *Schedule {
-	s, random := Draw(seed), rand.New(rand.NewPCG(seed, 3))
+func DrawHarsh(seed uint64) *Schedule { return Draw(seed).harshened() }
+
+func (s *Schedule) harshened() *Schedule {
+	random := rand.New(rand.NewPCG(s.Seed, 3))
 	if random.IntN(2) == 0 {
 		s.lengthened()
 	}
@@ -170,10 +211,10 @@ func (s *Schedule) drawLie(random *rand.Rand) {
 	network := s.Workload.Network
 	lies := []Lie{HoldsAnothersPoll}
 	if network.Gateways > 1 {
-		lies = append(lies, HoldsForEver, ReleasesFalsely, Replays, Replays)
+		lies = append(lies, HoldsForEver, ClearsFalsely, Replays, Replays)
 	}
 	if network.Ledgers > 1 {
-		lies = append(lies, RefusesFalsely, RefusesFalsely, SealsEarly)
+		lies = append(lies, RefusesFalsely, RefusesFalsely, Forges)
 	}
 	s.Lie = pick(random, lies...)
 }
@@ -212,6 +253,8 @@ func (s *Schedule) String() string {
 		s.Seed, network.Quorum(), network.Ledgers, network.Gateways, network.Operators, network.RoundTripMs)
 	fmt.Fprintf(&text, "  polls: %d, of %d voters, by %d of %d members, with %v s to decrypt\n",
 		group.Count, group.Ballots.Largest, group.Threshold, group.Committee, group.Windows.Decrypt)
+	fmt.Fprintf(&text, "  shards apart: %d; room for %d ballots; a standing roll: %v; %v change their votes; the close moves by %v s\n",
+		network.Shards, s.Line, s.Standing, s.Changing, s.Moved)
 	if s.OverIssued {
 		fmt.Fprintln(&text, "  the passes weigh more than a poll holds")
 	}

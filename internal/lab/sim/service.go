@@ -2,13 +2,11 @@ package sim
 
 import (
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/backlog"
 	"github.com/quorumglass/quorumglass/internal/node/operator/seat"
-	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
@@ -20,10 +18,11 @@ type status struct {
 	self, leader int
 	serving      bool
 	time         time.Time
+	cosigned     uint64
 }
 
 func (r *replica) getStatus(reply func(status, error)) {
-	reply(r.falseStatus(status{r.index, r.status.Leader, r.serving(), r.now()}), nil)
+	reply(r.falseStatus(status{r.index, r.status.Leader, r.serving(), r.now(), r.cosigned}), nil)
 }
 
 // lookUp gives an answer that is sure. Otherwise it catches up, and looks again.
@@ -44,7 +43,7 @@ func lookUp[T any](r *replica, look func() (answer T, sure bool, err error), don
 // withJob replies with any failure, a false one included.
 func withJob[T any](r *replica, id uint64, atLeast api.Stage, reply func(T, error), use func(*api.Job)) {
 	var none T
-	if lie := r.falseRefusal(nil); lie != nil {
+	if lie := r.falseRefusal(); lie != nil {
 		reply(none, lie)
 		return
 	}
@@ -70,7 +69,7 @@ func getJob(id uint64, atLeast api.Stage) request[seat.News] {
 
 // getKeys is sure of its answer, since the members' keys were registered long ago.
 func getKeys(r *replica, reply func(seat.News, error)) {
-	lookUp(r, func() (seat.News, bool, error) { return seat.News{}, true, r.falseRefusal(nil) }, reply)
+	lookUp(r, func() (seat.News, bool, error) { return seat.News{}, true, r.falseRefusal() }, reply)
 }
 
 // sendsOn follows package ledger's unlessOutpaced. It reports whether it has done so at once.
@@ -84,64 +83,22 @@ func sendsOn[T any](r *replica, reply func(*T, error)) bool {
 	return false
 }
 
-func getCheckpoint(r *replica, reply func(struct{}, error)) {
-	r.barrier(func(err error) { reply(struct{}{}, err) })
+func getCheckpoint(r *replica, reply func(size uint64, err error)) {
+	r.barrier(func(err error) { reply(r.cosigned, err) })
 }
 
-func getFates(id uint64, serials []uint32) request[*evidence.Fates] {
-	return func(r *replica, reply func(*evidence.Fates, error)) {
-		if sendsOn(r, reply) {
-			return
-		}
-		withJob(r, id, api.Stage_STAGE_DECRYPTING, reply, func(job *api.Job) {
-			leaves := r.ledger.fateLeaves(job, r.shownOf(serials))
-			prove(r, leaves, r.ledger.fates(job, leaves), reply)
-		})
-	}
-}
-
-func submitBatch(batch *rulespb.Batch) request[*evidence.Fates] {
-	command := &rulespb.Command{Kind: &rulespb.Command_Batch{Batch: batch}}
-	return func(r *replica, reply func(*evidence.Fates, error)) {
-		if sendsOn(r, reply) {
-			return
-		}
-		if lie := r.falseRefusal(batch); lie != nil {
-			reply(nil, lie)
-			return
-		}
-		answer := func(result rules.Result) {
-			leaf, counted := result.FirstLeaf+uint64(len(result.Events))-1, result.Err == nil
-			if !counted && !api.ReasonOf(result.Err).Retryable() {
-				leaf, counted = r.ledger.acknowledgedBefore(batch)
-			}
-			if !counted {
-				reply(nil, result.Err)
-				return
-			}
-			prove(r, []uint64{leaf}, r.ledger.fates(r.ledger.jobs[batch.Job-1], []uint64{leaf}), reply)
-		}
-		r.commit(command, answer)
-	}
-}
-
-func (l *ledger) acknowledgedBefore(batch *rulespb.Batch) (leaf uint64, found bool) {
-	for _, entry := range batch.Certificate.Entries {
-		leaf, found := l.marks[pass{batch.Job, entry.Serial}]
-		if found && rules.SameBatch(l.leaves[leaf].GetBatch().GetCertificate(), batch.Certificate) {
-			return leaf, true
-		}
-	}
-	return 0, false
-}
-
-// commit asks the rules whether a command is worth logging, has it verified, and proposes it.
-func (r *replica) commit(command *rulespb.Command, done func(rules.Result)) {
+// screen asks the rules whether a command is worth logging.
+func (r *replica) screen(command *rulespb.Command, done func(*api.Outcome, error)) {
 	lookUp(r, func() (*api.Outcome, bool, error) {
 		outcome, err := r.ledger.rules.Check(command, nil, r.now())
 		_, archived := errors.AsType[*rules.ArchivedError](err)
 		return outcome, err == nil || archived, err
-	}, func(outcome *api.Outcome, err error) {
+	}, done)
+}
+
+// commit screens a command, has it verified, and proposes it.
+func (r *replica) commit(command *rulespb.Command, done func(rules.Result)) {
+	r.screen(command, func(outcome *api.Outcome, err error) {
 		if outcome != nil || err != nil {
 			done(rules.Result{Outcome: outcome, Err: err})
 			return
@@ -163,7 +120,7 @@ func (r *replica) attest(write *rulespb.Write, then func()) {
 
 func submit(write *rulespb.Write) request[*api.Outcome] {
 	return func(r *replica, reply func(*api.Outcome, error)) {
-		if lie := r.falseRefusal(nil); lie != nil {
+		if lie := r.falseRefusal(); lie != nil {
 			reply(nil, lie)
 			return
 		}
@@ -176,7 +133,7 @@ func submit(write *rulespb.Write) request[*api.Outcome] {
 		}
 		r.commit(&rulespb.Command{Kind: &rulespb.Command_Write{Write: write}}, func(result rules.Result) {
 			if archived, ok := errors.AsType[*rules.ArchivedError](result.Err); ok {
-				result.Outcome, result.Err = archived.Answer(r.ledger.jobs[archived.Job-1], write, false) // no registrar here revokes
+				result.Outcome, result.Err = archived.Answer(must(r.ledger.job(archived.Job)), write, false)
 			}
 			reply(result.Outcome, result.Err)
 		})
@@ -199,18 +156,14 @@ func signed(serve request[*api.Outcome]) request[*api.Outcome] {
 	}
 }
 
-func awaitNeed(id uint64, stage api.Stage, member int) request[*api.AwaitNeedResponse] {
+func awaitNeed(id uint64, stage api.Stage) request[*api.AwaitNeedResponse] {
 	return func(r *replica, reply func(*api.AwaitNeedResponse, error)) {
 		var look func()
 		look = func() {
-			job, now, roundTrip := r.ledger.jobs[id-1], r.now(), r.status.RoundTrip
+			job, now, roundTrip := must(r.ledger.job(id)), r.now(), r.status.RoundTrip
 			switch {
 			case job.Stage != stage:
 				reply(new(api.AwaitNeedResponse), nil)
-			case stage == api.Stage_STAGE_VOTING:
-				missing := backlog.MissingAnchors(job)
-				later := (missing == 1 && r.starved) || (missing > 0 && !r.backlog.AdmitAnchor(id, uint32(member), now, roundTrip, 0))
-				reply(&api.AwaitNeedResponse{Missing: uint32(missing), Later: later}, nil)
 			case r.backlog.Stuck(job, now) && !backlog.InTransit(job, now, roundTrip):
 				reply(&api.AwaitNeedResponse{Missing: uint32(backlog.Missing(job))}, nil)
 			default:
@@ -219,9 +172,4 @@ func awaitNeed(id uint64, stage api.Stage, member int) request[*api.AwaitNeedRes
 		}
 		withJob(r, id, stage, reply, func(*api.Job) { look() })
 	}
-}
-
-// holdsBallot reports whether a logged batch names a ballot, counted or not.
-func holdsBallot(batch *api.Batch, b *vote) bool {
-	return slices.ContainsFunc(batch.Certificate.Entries, func(e *api.Certificate_Entry) bool { return [32]byte(e.BallotDigest) == b.Digest })
 }

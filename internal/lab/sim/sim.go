@@ -1,19 +1,16 @@
 // Package sim runs a whole network on one goroutine, with simulated time, links,
 // disks and processors. One seed decides everything, so a run can be replayed.
 //
-// The decisions are the product's own: the rules, the replica's core with raft, the
-// cosigner, the holds, the gateway's lines, the members' seats and the voters'
-// policy. What drives them is written here, after the real drivers. Proofs and most
-// signatures are left out, but ciphertexts are added and subtracted for real.
+// The decisions are the product's own: the rules, the replica's core with raft, the cosigner, who a
+// gateway awaits, its queue, the adding up, the members' seats and the voters' policy. What feeds them
+// is written here. Proofs and most signatures are left out, but ciphertexts are added for real.
 //
-// A run writes a history, which package check judges as it does that of real
-// processes. judge.go adds what only a simulation can see. docs/simulation.md has more.
+// Package whole plays the same schedules on real nodes, and package judge judges both. docs/simulation.md has more.
 package sim
 
 import (
 	"fmt"
 	"io"
-	"math"
 	"math/rand/v2"
 	"runtime/debug"
 	"slices"
@@ -22,8 +19,9 @@ import (
 	"github.com/quorumglass/quorumglass/internal/lab/check"
 	"github.com/quorumglass/quorumglass/internal/lab/history"
 	"github.com/quorumglass/quorumglass/internal/lab/plan"
-	"github.com/quorumglass/quorumglass/internal/lab/workload"
+	"github.com/quorumglass/quorumglass/internal/lab/sim/judge"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/core"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
 )
 
 // A Result is what came of a schedule. It passes if it has no violations.
@@ -36,8 +34,10 @@ type Result struct {
 	Events int
 	// Unavailable counts the calls and watches that a replica turned away for want of a quorum.
 	Unavailable int
-	// Warned counts the polls whose seals say that voters may have been shut out.
-	Warned int
+	// Overloaded counts the uploads that a gateway had no room for.
+	Overloaded int
+	// Log has every leaf.
+	Log []judge.Leaf
 }
 
 // Run plays a schedule. If trace is not nil, it is told all that happens.
@@ -52,7 +52,7 @@ func Run(s *Schedule, trace io.Writer) (result Result) {
 			w.violate("a panic at %.3f s: %v\n%s", w.seconds(), cause, debug.Stack())
 		}
 		result.Violations, result.History, result.Events = w.violations, &w.history, w.agenda.events
-		result.Unavailable, result.Warned = w.unavailable, w.warned
+		result.Unavailable, result.Overloaded, result.Log = w.unavailable, w.overloaded, w.log
 	}()
 	w.switchOn()
 	w.play()
@@ -65,7 +65,7 @@ func newWorld(s *Schedule, trace io.Writer) *world {
 	w := &world{
 		Schedule: s, network: networkOf(size, s.LeastWindow), rand: rand.New(rand.NewPCG(s.Seed, 2)), trace: trace,
 		replicas: make([]*replica, size.Ledgers), gateways: make([]*gateway, size.Gateways), members: make([]*member, size.Operators),
-		commands: commands{passed: map[any]bool{}},
+		commands: commands{forged: map[*rulespb.Command]bool{}},
 		clock:    history.NewClock(bigBang),
 	}
 	// A replica's machine has its number.
@@ -79,6 +79,12 @@ func newWorld(s *Schedule, trace io.Writer) *world {
 	}
 	for i := range size.Operators {
 		w.addMachine(history.Operator, "operator", i, bootMember)
+	}
+	for range max(size.Shards, 1) {
+		w.boxes = append(w.boxes, make([]*box, size.Ledgers))
+	}
+	for i := range size.Shards * size.Ledgers {
+		w.addMachine(history.Box, "box", i, bootBox)
 	}
 	return w
 }
@@ -98,9 +104,11 @@ func (w *world) switchOn() {
 	for _, m := range w.machines[len(w.replicas):] {
 		m.start()
 	}
-	w.runFor(6*w.oneWay() + 10*time.Millisecond)
-	w.addMachine(history.Client, "public", 0, func(p *process) { w.public = p }).start()
-	w.clock, w.trace = history.NewClock(w.time()), trace
+	if !w.runUntil(patience, func() bool { return !slices.ContainsFunc(w.gateways, func(g *gateway) bool { return g.log == nil }) }) {
+		w.stop("the gateways do not start")
+	}
+	w.addMachine(history.Client, "public", 0, func(p *process) { w.public, w.organiser = p, newPool(p, false) }).start()
+	w.clock, w.trace, w.unavailable = history.NewClock(w.time()), trace, 0
 	w.beginHistory()
 }
 
@@ -109,7 +117,8 @@ func (w *world) play() {
 	w.begin()
 	w.finish()
 	if w.violations == nil && !slices.ContainsFunc(w.polls, func(p *poll) bool { return p.job != 0 }) {
-		w.requestAnother()
+		AddPolls(w.history.Run.Workload, w.seconds())
+		w.planPolls()
 		w.finish()
 	}
 }
@@ -132,22 +141,11 @@ func (w *world) begin() {
 
 // planPolls plans those of the history's workload that are new.
 func (w *world) planPolls() {
-	organiser := newPool(w.public, false)
 	for _, planned := range plan.New(w.history.Run.Workload).Polls[len(w.polls):] {
 		p := w.newPoll(planned)
 		w.polls = append(w.polls, p)
-		w.at(p.Requested, func() { w.request(organiser, p) })
+		w.at(p.Requested, func() { w.request(w.organiser, p) })
 	}
-}
-
-// requestAnother follows an outage that let no poll begin. A run with none would not count.
-func (w *world) requestAnother() {
-	played, now := w.history.Run.Workload, math.Ceil(w.seconds())
-	again := played.Polls[0]
-	again.Requested = workload.Range{now + again.Requested[0], now + again.Requested[1]}
-	again.Closes = workload.Range{now + again.Closes[0], now + again.Closes[1]}
-	played.Polls = append(slices.Clip(played.Polls), again)
-	w.planPolls()
 }
 
 // unfinished names something that is not over yet.
@@ -166,8 +164,8 @@ func (w *world) unfinished() string {
 		}
 	}
 	for _, g := range w.gateways {
-		if g.lines.Places() > 0 {
-			return g.name + " still has a line"
+		if g.queue.Len()+g.queue.Waiters()+len(g.visits) > 0 {
+			return g.name + " still has ballots or voters"
 		}
 	}
 	for _, m := range w.members {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"flag"
+	"iter"
 	"reflect"
 	"slices"
 	"strings"
@@ -30,8 +31,8 @@ func sweep(t *testing.T, draw func(uint64) *Schedule, count, percent uint64) {
 	defer stop()
 	var polls, complete, receipts uint64
 	Sweep(ctx, draw, 1, count, func(s *Schedule, result Result) {
-		for _, violation := range result.Violations {
-			t.Errorf("seed %d: %s", s.Seed, violation)
+		if result.Violations != nil {
+			t.Errorf("seed %d: %s", s.Seed, strings.Join(result.Violations, "\n"))
 			stop()
 		}
 		for _, p := range result.Polls {
@@ -48,7 +49,8 @@ func sweep(t *testing.T, draw func(uint64) *Schedule, count, percent uint64) {
 }
 
 func TestASeedReplays(t *testing.T) {
-	for seed := range uint64(50) {
+	t.Parallel()
+	for seed := range seeds(50) {
 		var traces [2]strings.Builder
 		draw := Draw
 		if seed >= 40 {
@@ -78,6 +80,7 @@ func passes(t *testing.T, s *Schedule) Result {
 
 // It once took its own cut for the silence of every gateway, and sealed the poll on their lines.
 func TestALoneReplicaThatIsCutOffLosesNobody(t *testing.T) {
+	t.Parallel()
 	s := Quiet(1, 1, 1, 10, 40)
 	s.Faults = []Fault{{At: 4, For: 4, Do: Cut, Whom: Leader, Count: 1}}
 	if p := passes(t, s).Polls[0]; p.Record.CutShort || p.Lost > 0 {
@@ -87,7 +90,8 @@ func TestALoneReplicaThatIsCutOffLosesNobody(t *testing.T) {
 
 // The gateway is out with the ledger, and back too soon after it to lapse.
 func TestSilenceDuringAnOutageDoesNotCount(t *testing.T) {
-	for seed := range uint64(6) {
+	t.Parallel()
+	for seed := range seeds(6) {
 		s := Quiet(seed, 2, 3, 10, 10)
 		s.Workload.Polls[0].Windows.Decrypt = 600
 		s.Faults = []Fault{{At: 5, For: 8, Do: Cut, Whom: Replicas, Count: 3}, {At: 5, For: 9.3, Do: Pause, Whom: FirstGateway, Count: 1}}
@@ -99,6 +103,7 @@ func TestSilenceDuringAnOutageDoesNotCount(t *testing.T) {
 
 // docs/promises.md: LedgerUnavailable "is the only right reason for a window with no quorum in it".
 func TestBugALoneReplicaThatIsCutOffBlamesEveryMember(t *testing.T) {
+	t.Parallel()
 	s := Quiet(1, 1, 1, 10, 10)
 	s.Faults = []Fault{{At: 5.9, For: 30, Do: Cut, Whom: Leader, Count: 1}}
 	if r := passes(t, s).Polls[0].Record; r.Failure != "LedgerUnavailable" || len(r.Absent) > 0 {
@@ -107,6 +112,7 @@ func TestBugALoneReplicaThatIsCutOffBlamesEveryMember(t *testing.T) {
 }
 
 func TestALoneReplicaWithNoGatewayLeftStillBlamesTheDead(t *testing.T) {
+	t.Parallel()
 	s := Quiet(1, 1, 1, 10, 10)
 	s.Faults = []Fault{{At: 5.9, For: 40, Do: PowerCut, Whom: Gateways, Count: 3}, {At: 5.9, For: 40, Do: PowerCut, Whom: Members, Count: 3}}
 	if r := passes(t, s).Polls[0].Record; r.Failure != "DecryptionTimeout" || len(r.Absent) != 3 {
@@ -115,6 +121,7 @@ func TestALoneReplicaWithNoGatewayLeftStillBlamesTheDead(t *testing.T) {
 }
 
 func TestALoneReplicaSealsWithNoGatewayLeft(t *testing.T) {
+	t.Parallel()
 	s := Quiet(1, 1, 1, 10, 10)
 	s.Faults = []Fault{{At: 5.9, For: 20, Do: PowerCut, Whom: Gateways, Count: 3}}
 	if p := passes(t, s).Polls[0]; *p.Record.Sealed > p.Closes+3 {
@@ -124,7 +131,8 @@ func TestALoneReplicaSealsWithNoGatewayLeft(t *testing.T) {
 
 // A gateway once passed a replica's false Gone on to voters who had come after the close.
 func TestAFalseRefusalReachesNoVoter(t *testing.T) {
-	for seed := range uint64(30) {
+	t.Parallel()
+	for seed := range seeds(30) {
 		s := Quiet(seed, 2, 3, 10, 10)
 		s.Lie, s.Workload.Network.Gateways, s.Workload.Polls[0].Misbehaving.Late = RefusesFalsely, 1, 1
 		passes(t, s)
@@ -133,7 +141,8 @@ func TestAFalseRefusalReachesNoVoter(t *testing.T) {
 
 // The gateway's two tries at a poll once both ended at the liar, when the next replica was down.
 func TestALiarAndADeadReplicaHideNoPoll(t *testing.T) {
-	for seed := range uint64(60) {
+	t.Parallel()
+	for seed := range seeds(60) {
 		s := Quiet(seed, 2, 3, 10, 10)
 		s.Lie, s.Workload.Network.Gateways = RefusesFalsely, 1
 		s.Faults = []Fault{{At: 2, For: 3, Do: Kill, Whom: Replicas, Count: 1}, {At: 3, For: 0.1, Do: Kill, Whom: Gateways, Count: 1}}
@@ -143,6 +152,7 @@ func TestALiarAndADeadReplicaHideNoPoll(t *testing.T) {
 
 // Both of these once failed later than the promises allow.
 func TestAnEmptyPollWithDeadGatewaysFailsOnTime(t *testing.T) {
+	t.Parallel()
 	dead := Fault{At: 5.99, For: 40, Do: PowerCut, Whom: Gateways, Count: 3}
 	starved, alone := Quiet(1, 4, 5, 10, 1), Quiet(1, 1, 1, 10, 1)
 	starved.Faults = []Fault{dead, {At: 5, For: 20, Do: Starve, Whom: Replicas, Count: 5}}
@@ -156,8 +166,9 @@ func TestAnEmptyPollWithDeadGatewaysFailsOnTime(t *testing.T) {
 // In each of these an outage holds a request up until just before its close. A network with
 // no least window takes it, though nobody could draw its committee or make its key in time.
 func TestARequestThatComesTooLateForAKeyIsRefused(t *testing.T) {
+	t.Parallel()
 	for _, seed := range []uint64{6270, 6966, 13385, 26898} {
-		wantNoneToBegin(t, Draw(seed).lengthened())
+		wantNoneToBegin(t, drawFaults(seed).lengthened())
 	}
 }
 
@@ -173,47 +184,55 @@ func wantNoneToBegin(t *testing.T, s *Schedule) {
 
 // Each of these once broke a promise. See journal/bugs/long-faults.md.
 func TestBugLongFaultsBreakAPromise(t *testing.T) {
+	t.Parallel()
 	for _, seed := range []uint64{20346, 2010018, 2013654, 2014228} {
-		passes(t, Draw(seed).lengthened())
+		passes(t, drawFaults(seed).lengthened())
 	}
 }
 
 // An outage puts the draw off until 1.6 s before the close, and then the leader is paused.
 func TestBugAnElectionTakesTheKeyWindowOfALateDraw(t *testing.T) {
+	t.Parallel()
 	if bugtest.Open(t) {
 		return
 	}
-	passes(t, Draw(2000528).lengthened())
+	passesInManyDraws(t, 20, func() *Schedule { return drawFaults(2000528).lengthened() })
 }
 
 // A wiped replica returns, the leader loses its power 0.1 s later, and a third is paused before the election is over.
 func TestBugAReplicaStaysAtTheGateOfAMajorityWithNoLeader(t *testing.T) {
+	t.Parallel()
 	if bugtest.Open(t) {
 		return
 	}
-	passes(t, Draw(20233).lengthened())
+	passes(t, drawFaults(20233).lengthened())
 }
 
 func TestAnOutageFromTheStartIsFollowedByAnotherPoll(t *testing.T) {
+	t.Parallel()
 	for _, seed := range []uint64{426, 8200102} {
-		wantNoneToBegin(t, DrawHarsh(seed))
+		wantNoneToBegin(t, drawFaults(seed).harshened())
 	}
 }
 
 // Four members of five are paused, and are blamed. Every replica's keys folder hangs, and five restart.
-func TestReplicasWhoseKeysFoldersHangStillAnswerTheGate(t *testing.T) { passes(t, DrawHarsh(8200146)) }
+func TestReplicasWhoseKeysFoldersHangStillAnswerTheGate(t *testing.T) {
+	passes(t, drawFaults(8200146).harshened())
+}
 
 func TestBugALoneReplicaThatOutlivesEverybodyBlamesNobody(t *testing.T) {
+	t.Parallel()
 	if bugtest.Open(t) {
 		return
 	}
-	s := Draw(10482).lengthened()
+	s := drawFaults(10482).lengthened()
 	s.Workload.Polls[0].Windows.Decrypt = 8
 	passes(t, s)
 }
 
 // This is why that has no fix: the promises want two outcomes of runs that are one to the replica.
 func TestALoneReplicaCannotTellItsCutFromEverybodysDeath(t *testing.T) {
+	t.Parallel()
 	cut, deaths := Quiet(1, 1, 1, 10, 1), Quiet(1, 1, 1, 10, 1)
 	cut.Faults = []Fault{{At: 5.9, For: 30, Do: Cut, Whom: Leader, Count: 1}}
 	deaths.Faults = []Fault{{At: 5.9, For: 30, Do: PowerCut, Whom: Gateways, Count: 3}, {At: 5.9, For: 30, Do: PowerCut, Whom: Members, Count: 5}}
@@ -226,7 +245,8 @@ func TestALoneReplicaCannotTellItsCutFromEverybodysDeath(t *testing.T) {
 
 // The only gateway is back just before the close, or just after, and the members have yet to dial it.
 func TestAGatewayThatWasAwayBlamesNoMember(t *testing.T) {
-	for seed := range uint64(24) {
+	t.Parallel()
+	for seed := range seeds(24) {
 		s := Quiet(seed, 2, 3, 80, 10)
 		s.Workload.Network.Gateways = 1
 		s.Faults = []Fault{{At: 0.2, For: 5.5 + 0.1*float64(seed/3), Do: []Harm{Cut, Kill, Pause}[seed%3], Whom: Gateways, Count: 1}}
@@ -234,15 +254,14 @@ func TestAGatewayThatWasAwayBlamesNoMember(t *testing.T) {
 	}
 }
 
-// The poll is held until halfway through its window, and the ledger is out from just after that.
+// The poll is held until halfway through its window, and the ledger is out from its close, its seal or its total.
 func TestAnOutageFromTheSealOnBlamesNoMember(t *testing.T) {
-	for _, harm := range []Harm{Pause, HungKeys} {
+	t.Parallel()
+	for _, f := range []Fault{{At: 5.9, Do: HungKeys}, {At: 16.07, Do: Pause}, {At: 16.2, Do: Pause}} {
 		s := Quiet(1, 2, 3, 40, 10)
-		s.Lie, s.Faults = HoldsForEver, []Fault{{At: 16.07, For: 20, Do: harm, Whom: Replicas, Count: 3}}
-		if harm == HungKeys {
-			s.Faults[0].At = 5.9
-		}
-		if r := passes(t, s).Polls[0].Record; r.Failure != "LedgerUnavailable" || r.Closed == nil {
+		f.For, f.Whom, f.Count = 20, Replicas, 3
+		s.Lie, s.Faults = HoldsForEver, []Fault{f}
+		if r := passes(t, s).Polls[0].Record; r.Failure != "LedgerUnavailable" || r.Sealed == nil || (r.Closed != nil) != (f.At == 16.2) {
 			t.Errorf("%vthe poll ended as %+v", s, r)
 		}
 	}
@@ -250,6 +269,7 @@ func TestAnOutageFromTheSealOnBlamesNoMember(t *testing.T) {
 
 // The same, with a lone replica that is cut off, and with two outages that each take under half of what is left.
 func TestNoKindOfOutageAfterALateSealBlamesAMember(t *testing.T) {
+	t.Parallel()
 	lone, twice := Quiet(1, 1, 1, 40, 10), Quiet(1, 2, 3, 80, 10)
 	lone.Faults = []Fault{{At: 15.9, For: 0.5, Do: Pause, Whom: Members, Count: 5}, {At: 16.3, For: 20, Do: Cut, Whom: Leader, Count: 1}}
 	twice.Faults = []Fault{
@@ -267,6 +287,7 @@ func TestNoKindOfOutageAfterALateSealBlamesAMember(t *testing.T) {
 
 // Every replica comes back with a disk from before the poll's ballots. Only their floors show it.
 func TestARolledBackLedgerServesNobody(t *testing.T) {
+	t.Parallel()
 	for _, size := range sizes {
 		s := Quiet(1, size[0], size[1], 10, 40)
 		s.Faults = []Fault{{At: 5, For: 1, Do: Rollback, Whom: Replicas, Count: size[1]}}
@@ -284,19 +305,21 @@ func TestARolledBackLedgerServesNobody(t *testing.T) {
 
 // The members send their shares to the leader, which passes its probes and stores none of them.
 func TestSharesGetPastALeaderWhoseDiskHasJustHung(t *testing.T) {
-	for seed := range uint64(10) {
+	t.Parallel()
+	for seed := range seeds(10) {
 		s := Quiet(seed, 3, 5, 80, 10)
 		s.Workload.Polls[0].Windows.Decrypt, s.Workload.Polls[0].Arrival = 5, workload.Opening
 		s.Faults = []Fault{{At: 6.05, For: 20, Do: HungDisk, Whom: Leader, Count: 1}}
-		if p := passes(t, s).Polls[0]; tallyWait(p)-sealWait(p) > 3.2 {
-			t.Errorf("%vthe tally took %.2f s from the seal", s, tallyWait(p)-sealWait(p))
+		if p := passes(t, s).Polls[0]; p.Tally.At-*p.Record.Sealed > 3.2 {
+			t.Errorf("%vthe tally took %.2f s from the seal", s, p.Tally.At-*p.Record.Sealed)
 		}
 	}
 }
 
 // The members whose dealings go to that replica are too many to do without.
 func TestDealingsGetPastAReplicaWhoseDiskHasJustHung(t *testing.T) {
-	for seed := range uint64(30) {
+	t.Parallel()
+	for seed := range seeds(30) {
 		s := Quiet(seed, 2, 3, 40, 2)
 		s.Workload.Polls[0].Threshold, s.Workload.Polls[0].Windows.KeyGen = 4, 5
 		s.Faults = []Fault{{At: 0.3, For: 8, Do: HungDisk, Whom: Replicas, Count: 1}}
@@ -306,7 +329,8 @@ func TestDealingsGetPastAReplicaWhoseDiskHasJustHung(t *testing.T) {
 
 // The replica passes its probes, and keeps a question on the new poll for seconds. Gateways and members must both get past it.
 func TestAReplicaThatHasJustStoppedApplyingKeepsNoPollShut(t *testing.T) {
-	for seed := range uint64(18) {
+	t.Parallel()
+	for seed := range seeds(18) {
 		s := Quiet(seed, 2, 3, 10, 20)
 		s.Workload.Polls[0].Requested, s.Workload.Polls[0].Threshold = workload.Range{0.2, 0.2}, 5
 		s.Faults = []Fault{{At: 0.3, For: 8, Do: Lag, Whom: Replicas, Count: 1, Number: int(seed%3) + 1}}
@@ -319,7 +343,8 @@ func TestAReplicaThatHasJustStoppedApplyingKeepsNoPollShut(t *testing.T) {
 
 // A replica returns, and another loses its power between answering it and listing its blobs.
 func TestBugAPeerThatFailsKeepsAReplicaAtTheGateForThreeSeconds(t *testing.T) {
-	for seed := range uint64(10) {
+	t.Parallel()
+	for seed := range seeds(10) {
 		s := Quiet(seed, 4, 5, 80, 40)
 		s.Faults = []Fault{
 			{At: 2, For: 1, Do: Kill, Whom: Replicas, Count: 1, Number: 4},
@@ -333,10 +358,11 @@ func TestBugAPeerThatFailsKeepsAReplicaAtTheGateForThreeSeconds(t *testing.T) {
 
 // A wiped replica returns just after the leader has lost its power, and the others' links then turn slow.
 func TestBugAnElectionOnSlowLinksKeepsAReplicaAtTheGate(t *testing.T) {
+	t.Parallel()
 	if bugtest.Open(t) {
 		return
 	}
-	for seed := range uint64(40) {
+	for seed := range seeds(40) {
 		s := Quiet(seed, 3, 5, 160, 2)
 		s.Faults = []Fault{
 			{At: 4, For: 8, Do: PowerCut, Whom: Leader, Count: 1},
@@ -349,15 +375,41 @@ func TestBugAnElectionOnSlowLinksKeepsAReplicaAtTheGate(t *testing.T) {
 
 // Every gateway comes back empty just before a close, while the leader is cut off. The poll has too few ballots.
 func TestBugGatewaysThatRestartWhileAReplicaIsCutOffPutOffAFailure(t *testing.T) {
+	t.Parallel()
 	if bugtest.Open(t) {
 		return
 	}
-	passes(t, Draw(9092747))
+	passesInManyDraws(t, 20, func() *Schedule { return drawFaults(9092747) })
 }
+
+// passesInManyDraws plays one schedule's faults with several seeds.
+func passesInManyDraws(t *testing.T, count uint64, draw func() *Schedule) {
+	t.Helper()
+	for seed := range seeds(count) {
+		s := draw()
+		s.Seed += seed
+		passes(t, s)
+	}
+}
+
+// seeds yields the numbers below count. The race detector has nothing to find
+// on one goroutine, and is ten times as slow, so it gets only a sample, as does -short.
+func seeds[N int | uint64](count N) iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
+		for seed := range uint64(count) {
+			if sampled(seed) && !yield(seed) {
+				return
+			}
+		}
+	}
+}
+
+func sampled(seed uint64) bool { return seed%13 == 1 || (!testing.Short() && !raceDetector) }
 
 // A wiped replica has had every answer, and a peer loses its power before the log or the blobs have come.
 func TestAPeerThatFailsAfterThePollsKeepsNoReplicaAtTheGate(t *testing.T) {
-	for seed := range uint64(24) {
+	t.Parallel()
+	for seed := range seeds(24) {
 		s := Quiet(seed, 3, 5, 80, 2)
 		s.Faults = []Fault{
 			{At: 2, For: 1, Do: Wipe, Whom: Replicas, Count: 1, Number: 4},
@@ -369,45 +421,39 @@ func TestAPeerThatFailsAfterThePollsKeepsNoReplicaAtTheGate(t *testing.T) {
 
 // The peer answers the handshake, and neither the poll nor the request for its blobs.
 func TestAPeerWhoseDiskHangsKeepsNoReplicaAtTheGate(t *testing.T) {
-	s := DrawHarsh(53019815)
+	t.Parallel()
+	s := drawFaults(53019815).harshened()
 	s.Faults[1].For = 10
 	passes(t, s)
 }
 
 // Members restart with 8 s of their window left, and a replica says that it has logged shares which it has not.
 func TestAShareThatIsDroppedLateInItsWindowIsSentAgainInTime(t *testing.T) {
+	t.Parallel()
 	for _, seed := range []uint64{53012596, 53010428} {
-		passes(t, DrawHarsh(seed))
+		passes(t, drawFaults(seed).harshened())
 	}
 }
 
 // Two replicas must agree on the time before a gateway that has restarted serves. Here one is cut off, and another lies.
 func TestBugALiarAndACutKeepARestartedGatewayFromLearningTheTime(t *testing.T) {
+	t.Parallel()
 	if bugtest.Open(t) {
 		return
 	}
-	for seed := range uint64(40) {
+	for seed := range seeds(40) {
 		s := Quiet(seed, 2, 3, 10, 2)
-		s.Lie, s.Workload.Polls[0].MinBallots = AnswersFalsely, 5
+		s.Lie = AnswersFalsely
 		s.Faults = []Fault{{At: 5, For: 15, Do: Cut, Whom: Replicas, Count: 1}, {At: 5.8, For: 0.5, Do: Kill, Whom: FirstGateway, Count: 1}}
-		passes(t, s)
-	}
-}
-
-// The members are paused until the close, so the line stays full. The gateway releases the poll, and tells those who got no place NotCounted.
-func TestVotersWhoFoundTheLineFullAreInTheRelease(t *testing.T) {
-	for seed := range uint64(10) {
-		s := Quiet(seed, 2, 3, 40, 24)
-		s.Line, s.Workload.Network.Gateways, s.Workload.Polls[0].Arrival = 2, 1, workload.Surge
-		s.Faults = []Fault{{At: 5.1, For: 0.9, Do: Pause, Whom: Members, Count: 5}}
-		if casts := passes(t, s).Polls[0].Casts; !slices.ContainsFunc(casts, func(c history.Cast) bool { return c.Refusal == "NotCounted" }) {
-			t.Errorf("%vnobody was shut out", s)
+		if !gatewayServesAt(s, 10) {
+			t.Fatalf("%vthe gateway does not serve", s)
 		}
 	}
 }
 
 // No proof of the draw can be had, or of the seal. The replicas used to take 2.5 s to know that they lag.
 func TestBugReplicasThatHangInAShortWindowBlameItsMembers(t *testing.T) {
+	t.Parallel()
 	for _, window := range []float64{2, 3, 4, 5} {
 		wantNoBlame(t, hangingAtTheDraw(window))
 		for _, sealed := range []float64{6, 6 + window} {
@@ -424,6 +470,7 @@ func TestBugReplicasThatHangInAShortWindowBlameItsMembers(t *testing.T) {
 
 // The window is over before the lag can be told from a round trip and a sync.
 func TestBugReplicasThatHangInAWindowOfASecondBlameItsMembers(t *testing.T) {
+	t.Parallel()
 	if bugtest.Open(t) {
 		return
 	}
@@ -450,9 +497,10 @@ func wantNoBlame(t *testing.T, s *Schedule) {
 
 // To stop the time sooner in a short window must not make an outage of a long round trip or a slow disk.
 func TestADeadCommitteeIsNamedInAShortWindowOnAFarNetwork(t *testing.T) {
+	t.Parallel()
 	for seed, size := range sizes[1:] {
 		s := Quiet(uint64(seed), size[0], size[1], 300, 20)
-		s.Disk, s.Workload.Polls[0].Windows.Decrypt = 100*time.Millisecond, 3
+		s.Disk, s.Workload.Polls[0].Windows.Decrypt = 100*time.Millisecond, 5 // of which the boxes take nearly two
 		s.Faults = []Fault{{At: 5.99, For: 10, Do: Pause, Whom: Members, Count: 5}}
 		if r := Run(s, nil).Polls[0].Record; r.Failure != "DecryptionTimeout" {
 			t.Errorf("%vthe poll failed as %q", s, r.Failure)
@@ -462,11 +510,21 @@ func TestADeadCommitteeIsNamedInAShortWindowOnAFarNetwork(t *testing.T) {
 
 // It has not applied the draw, and passes its probes. The other two are a quorum throughout.
 func TestDealingsGetPastAReplicaThatHasJustStoppedApplying(t *testing.T) {
-	for seed := range uint64(30) {
+	t.Parallel()
+	for seed := range seeds(30) {
 		s := Quiet(seed, 2, 3, 40, 2)
 		s.Workload.Polls[0].Requested, s.Workload.Polls[0].Windows.KeyGen = workload.Range{0.2, 0.2}, 5
 		s.Faults = []Fault{{At: 0.25 + float64(seed%10)*0.015, For: 8, Do: Lag, Whom: Replicas, Count: 1, Number: int(seed%3) + 1}}
 		passes(t, s)
 	}
-	passes(t, DrawHarsh(9115193))
+	passes(t, drawFaults(9115193).harshened())
+}
+
+// gatewayServesAt reports whether the voters' first one does.
+func gatewayServesAt(s *Schedule, seconds float64) bool {
+	w := newWorld(s, nil)
+	w.switchOn()
+	w.begin()
+	w.runFor(history.Duration(seconds))
+	return w.gateways[1].log != nil
 }

@@ -8,17 +8,17 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 	"github.com/quorumglass/quorumglass/internal/crypto/field"
 	"github.com/quorumglass/quorumglass/internal/lab/plan"
+	"github.com/quorumglass/quorumglass/internal/lab/sim/judge"
 	"github.com/quorumglass/quorumglass/internal/lab/workload"
+	"github.com/quorumglass/quorumglass/internal/node/gateway/awaited"
 	"github.com/quorumglass/quorumglass/internal/protocol/authority"
 	"github.com/quorumglass/quorumglass/internal/protocol/beacon/beacontest"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
-	"github.com/quorumglass/quorumglass/internal/protocol/records"
+	"github.com/quorumglass/quorumglass/internal/protocol/intake"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
-	"github.com/quorumglass/quorumglass/internal/protocol/seal"
 )
 
 // No proof is made here. Each takes about the processor time that it would.
@@ -26,18 +26,16 @@ const (
 	costPerBallot = 400 * time.Microsecond
 	costToApply   = 200 * time.Microsecond
 	costToDeal    = 60 * time.Millisecond
-	// A share that rests on an anchor takes a twentieth of the work of one that does not.
-	costToAnchor, costToShare = 40 * time.Millisecond, 2 * time.Millisecond
+	// Most of a share can be prepared before there is a total.
+	costToPrepare, costToShare = 40 * time.Millisecond, 2 * time.Millisecond
 )
 
 func costToVerify(command *rulespb.Command) time.Duration {
 	switch write := command.GetWrite().GetWrite(); {
 	case write.GetDeal() != nil:
 		return costToDeal / 4
-	case write.GetSetAnchor() != nil:
-		return costToAnchor / 4
 	case write.GetGiveShare() != nil:
-		return costToShare
+		return costToPrepare / 4
 	}
 	return costToApply
 }
@@ -47,6 +45,8 @@ const (
 	options = 3
 	funds   = 10_000
 	fee     = 100
+	// standingRoll is made at the founding, so polls are numbered from 2.
+	standingRoll = 1
 )
 
 func hashOf(parts ...any) []byte {
@@ -65,7 +65,7 @@ func must[T any](value T, err error) T {
 type network struct {
 	genesis                  *genesis.Genesis
 	checker                  *authority.Checker
-	seals                    seal.Network
+	scope                    intake.Scope
 	replicaKeys, gatewayKeys []ed25519.PrivateKey
 	operators                [][]byte
 	registrations            []*rulespb.Command
@@ -88,14 +88,20 @@ func public(key ed25519.PrivateKey) []byte   { return key.Public().(ed25519.Publ
 
 func found(size workload.Network, leastWindow time.Duration) *network {
 	g := genesis.New("simulation", profile.String())
-	// The network's id decides every draw, and so what each seed stands for. This keeps it from changing with the edition.
-	g.Edition = 0
+	g.Edition = genesis.BoxEdition
 	g.Signers, g.MinStake, g.MinWindowMs = size.Quorum(), 1, max(leastWindow.Milliseconds(), 1)
-	g.Accounts = []genesis.Account{{Key: requester, Balance: funds}}
+	g.Accounts = []genesis.Account{{Key: requester, Balance: funds}, {Key: registrar, Balance: funds}}
 	n := &network{genesis: g}
 	for i := range size.Ledgers {
 		n.replicaKeys = append(n.replicaKeys, newKey("replica", i))
-		g.Replicas = append(g.Replicas, genesis.Replica{Key: public(n.replicaKeys[i])})
+		g.Replicas = append(g.Replicas, genesis.Replica{Key: public(n.replicaKeys[i]), Keeper: public(newKey("keeper", i))})
+	}
+	for number := range size.Shards {
+		var shard genesis.Shard
+		for i := range size.Ledgers {
+			shard.Boxes = append(shard.Boxes, genesis.NewBox(newKey("keeper", i), number, public(newKey("box", number, i)), ""))
+		}
+		g.Shards = append(g.Shards, shard)
 	}
 	for i := range size.Gateways {
 		n.gatewayKeys = append(n.gatewayKeys, newKey("gateway", i))
@@ -105,52 +111,41 @@ func found(size workload.Network, leastWindow time.Duration) *network {
 		key := hashOf("operator", i)
 		n.operators, g.Accounts = append(n.operators, key), append(g.Accounts, genesis.Account{Key: key, Balance: funds})
 		register := &api.Register{Stake: funds / 2, Key: &api.EpochKey{Epoch: 1, Digest: hashOf("digest", i), Hash: hashOf("key", i)}}
-		write := &api.Write{ExpiresMs: bigBang.Add(time.Minute).UnixMilli(), Action: &api.Write_Register{Register: register}}
-		command := &rulespb.Command_Write{Write: &rulespb.Write{Id: hashOf("register", i), Signer: key, Write: write}}
-		n.registrations = append(n.registrations, &rulespb.Command{Kind: command})
+		n.register(key, &api.Write{Action: &api.Write_Register{Register: register}})
 	}
+	n.register(registrar, &api.Write{Action: &api.Write_MakeRoll{MakeRoll: &api.MakeRoll{Registrar: registrar}}})
 	beacontest.Enrol(g, 1)
-	n.checker, n.seals = must(authority.New(g)), seal.NewNetwork(g)
+	n.checker, n.scope = must(authority.New(g)), intake.FirstEra(g.ID())
 	return n
+}
+
+func (n *network) register(signer []byte, write *api.Write) {
+	write.ExpiresMs = bigBang.Add(time.Minute).UnixMilli()
+	command := &rulespb.Command_Write{Write: &rulespb.Write{Id: hashOf("register", signer), Signer: signer, Write: write}}
+	n.registrations = append(n.registrations, &rulespb.Command{Kind: command})
 }
 
 // A vote is a ballot with no proof: its kind says what a check of one would find.
 // Its ciphertext has no noise and no mask, so shares of zero decrypt any sum of them.
 type vote struct {
-	ballot.Entry
 	poll       *poll
+	who        awaited.Voter
+	row        *api.Row
 	kind       plan.Kind
-	ciphertext []byte
+	ciphertext *bfv.Ciphertext
 }
 
-func (p *poll) newVote(number int, s plan.Submission) *vote {
+func (p *poll) newVote(c judge.Cast) *vote {
+	who := awaited.Voter{Poll: p.job, Serial: uint32(c.Serial), Turn: c.Turn, Generation: c.Generation, Weight: p.Weight(c.Serial)}
 	elements := make([]field.Element, profile.Degree()+options)
-	elements[0] = field.Element(number + 1) // so that no two are alike
-	elements[profile.Degree()+s.Answer[0]] = p.Weight(s.Serial) * (field.Q / (p.params.MaxWeight + 1))
-	v := &vote{poll: p, kind: s.Kind, ciphertext: field.AppendPacked(nil, elements)}
-	v.Entry = ballot.Entry{
-		Serial: uint32(s.Serial), Weight: p.Weight(s.Serial),
-		Digest: bfv.Digest(hashOf("ballot", p.Index, number)), CiphertextDigest: bfv.CiphertextDigest(v.ciphertext),
+	elements[0] = field.Element(len(p.votes) + 1) // so that no two are alike
+	elements[profile.Degree()+c.Answer[0]] = who.Weight * (field.Q / (p.params.MaxWeight + 1))
+	v := &vote{
+		poll: p, who: who, kind: c.Kind, ciphertext: must(bfv.ParseCiphertext(profile, p.params.Slots, field.AppendPacked(nil, elements))),
+		row: &api.Row{Job: p.job, Serial: who.Serial, Turn: who.Turn, Generation: who.Generation, Weight: who.Weight, Digest: hashOf("ballot", p.Index, len(p.votes))},
 	}
+	p.votes[string(v.row.Digest)] = v
 	return v
-}
-
-// newBatch sums some votes of one poll, and has the signers' word for it.
-func newBatch(votes []*vote, signers []int) *rulespb.Batch {
-	p := votes[0].poll
-	sum := must(bfv.NewCiphertext(profile, p.params.Slots))
-	var statement ballot.Batch
-	for _, v := range votes {
-		sum.Add(must(bfv.ParseCiphertext(profile, p.params.Slots, v.ciphertext)))
-		statement.Entries = append(statement.Entries, v.Entry)
-	}
-	var signatures []ballot.Signature
-	for _, member := range signers {
-		signatures = append(signatures, ballot.Signature{Member: member})
-	}
-	encoded := sum.Bytes()
-	statement.SumDigest = bfv.CiphertextDigest(encoded)
-	return &rulespb.Batch{Job: p.job, Certificate: records.Certificate(statement, signatures), Sum: encoded}
 }
 
 var (

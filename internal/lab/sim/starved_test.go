@@ -3,13 +3,13 @@ package sim
 import (
 	"testing"
 
-	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/lab/workload"
 )
 
 // A gateway that has restarted at the close is paused while the seal waits for its voters.
 func TestBugStarvedReplicasSealLateAfterAGatewayFallsSilent(t *testing.T) {
-	for seed := range uint64(20) {
+	t.Parallel()
+	for seed := range seeds(20) {
 		s := Quiet(seed, 5, 7, 40, 2)
 		s.Workload.Polls[0].MinBallots = 5
 		s.Faults = []Fault{
@@ -24,10 +24,8 @@ func TestBugStarvedReplicasSealLateAfterAGatewayFallsSilent(t *testing.T) {
 
 // A gateway is paused across the close, wakes for too short a time to release the poll, and is paused again.
 func TestBugStarvedReplicasSealLateAfterAGatewayFallsSilentTwice(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
-	for seed := range uint64(40) {
+	t.Parallel()
+	for seed := range seeds(40) {
 		s := Quiet(seed, 2, 3, 40, 4)
 		s.Workload.Polls[0].MinBallots, s.Workload.Polls[0].Arrival = 5, workload.Surge
 		s.Faults = []Fault{
@@ -41,10 +39,8 @@ func TestBugStarvedReplicasSealLateAfterAGatewayFallsSilentTwice(t *testing.T) {
 
 // A gateway is out across the close. The leader stops applying and hands over, and the replicas count the silence anew.
 func TestBugStarvedReplicasSealLateAfterAChangeOfLeader(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
-	for seed := range uint64(20) {
+	t.Parallel()
+	for seed := range seeds(20) {
 		s := Quiet(seed, 4, 5, 40, 2)
 		s.Workload.Polls[0].MinBallots, s.Workload.Network.Gateways = 5, 1
 		s.Faults = []Fault{
@@ -58,12 +54,6 @@ func TestBugStarvedReplicasSealLateAfterAChangeOfLeader(t *testing.T) {
 
 // The gateway restarts just before its hold would have lapsed, and the seal then waits for its voters.
 func TestBugStarvedReplicasSealLateAfterAGatewayRestarts(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
-	for seed := range uint64(60) {
-		s := Draw(62001395)
-		s.Seed += seed
-		passes(t, s)
-	}
+	t.Parallel()
+	passesInManyDraws(t, 60, func() *Schedule { return drawFaults(62001395) })
 }

@@ -1,261 +1,265 @@
 package sim
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 	"github.com/quorumglass/quorumglass/internal/lab/history"
 	"github.com/quorumglass/quorumglass/internal/lab/plan"
-	"github.com/quorumglass/quorumglass/internal/net/voter"
+	"github.com/quorumglass/quorumglass/internal/lab/sim/judge"
+	policy "github.com/quorumglass/quorumglass/internal/net/casting"
+	"github.com/quorumglass/quorumglass/internal/node/gateway/awaited"
 	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
-	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
 )
 
-// A poll is one of the plan's, and what has become of it.
-type poll struct {
-	*plan.Poll
-	spec   *api.JobSpec
-	params *bfv.Params
-	job    uint64 // zero until the request is logged
-	leaves []uint64
-	quoted uint64 // its charge, as its request was sent
-
-	refused, opened, seen, ended bool
-	// unanswered counts the request and the ballots that await an answer.
-	unanswered int
-	votes      []*vote
-}
-
-func (w *world) newPoll(planned *plan.Poll) *poll {
-	group, maxWeight := planned.Group, planned.TotalWeight(planned.Serials())
-	if w.OverIssued {
-		maxWeight = max(planned.TotalWeight(planned.Voters)*2/3, planned.Weight(0), uint64(planned.Serials()))
-	}
-	spec := &api.JobSpec{
-		Title:     fmt.Sprint("poll ", planned.Index),
-		Questions: []*api.Question{{Text: "Which?", Options: []string{"a", "b", "c"}, Min: 1, Max: 1}},
-		Committee: uint32(group.Committee), Threshold: uint32(group.Threshold),
-		Registrar: registrar, Fee: fee,
-		MaxVoters: uint32(planned.Serials()), MaxWeight: maxWeight, MinBallots: uint32(group.MinBallots),
-		ClosesMs:       w.clock.Time(planned.Closes).UnixMilli(),
-		KeygenWindowMs: int64(1000 * group.Windows.KeyGen), DecryptWindowMs: int64(1000 * group.Windows.Decrypt),
-	}
-	return &poll{Poll: planned, spec: spec, params: must(records.Params(profile, spec)), unanswered: 1}
-}
-
-func (w *world) request(pl *pool, p *poll) {
-	request := history.Request{Poll: p.Index, Sent: w.seconds(), Account: "requester", Fee: fee}
-	quote, _ := w.replicas[0].ledger.rules.Quote(p.spec, w.time())
-	p.quoted = quote.Charge
-	write := w.newWrite(requester, &api.Write{Action: &api.Write_Request{Request: p.spec}})
-	settle(pl, write, func(outcome *api.Outcome, err error) {
-		request.Answered, request.Job = w.seconds(), outcome.GetJob()
-		if err != nil {
-			request.Error, p.refused = err.Error(), true
-		}
-		w.history.Requests = append(w.history.Requests, request)
-		p.unanswered--
-	})
-}
-
-// settle follows a gateway's relaying of a write, and the client that sends it again. A refusal takes Q replicas.
-func settle(pl *pool, write *rulespb.Write, done func(*api.Outcome, error)) {
-	conclude := func(outcome *api.Outcome, err error) {
-		if api.ReasonOf(err).Retryable() {
-			pl.after(askAgainAfter, func() { settle(pl, write, done) })
-			return
-		}
-		done(outcome, err)
-	}
-	ask(pl, pl.home, submit(write), func(outcome *api.Outcome, err error) {
-		if err == nil {
-			done(outcome, nil)
-			return
-		}
-		agreed(pl, signed(submit(write)), (*api.Outcome).GetJob, conclude)
-	})
-}
-
-// vote sets a poll's voters going, once its key can be had.
+// vote sets a poll's voters and its organiser going, once its key can be had.
 func (w *world) vote(p *poll) {
 	opens := w.seconds()
 	w.history.Opened = append(w.history.Opened, history.Opened{Poll: p.Index, At: opens})
-	for number, s := range p.Submissions() {
-		v := p.newVote(number, s)
-		if s.Kind == plan.Resent {
-			v = p.votes[s.Serial]
+	p.params = must(records.ParamsOf(profile, p.job, p.spec))
+	if w.Moved != 0 {
+		w.at(w.MoveAt(p.Poll), func() { w.moveClose(p) })
+	}
+	var votes []*vote
+	for number, e := range w.Errands(p.Poll, opens) {
+		v := p.newVote(e.First)
+		if e.First.Kind == plan.Resent {
+			v = votes[e.First.Serial]
 		}
-		p.votes = append(p.votes, v)
+		votes = append(votes, v)
+		w.cast(v, e.First, e.Changes)
+		if !e.Revoked {
+			continue
+		}
 		p.unanswered++
-		cast := history.Cast{
-			Poll: p.Index, Number: number, Kind: s.Kind, Serial: s.Serial, Answer: s.Answer,
-			Ballot: history.Short(v.Digest[:]), Scheduled: s.Time(opens, p.Closes),
-		}
-		w.at(cast.Scheduled, func() { w.cast(v, cast) })
-		if s.Kind == plan.Valid && w.chance(w.Revoked) {
-			// Mostly while the ballot is on its way, so that either may win.
-			w.at(cast.Scheduled+0.3-0.6*w.rand.Float64(), func() { w.revoke(v) })
-		}
+		w.at(e.RevokedAt, func() {
+			w.replacePass(votes[number], func(replaced bool) {
+				if p.unanswered--; replaced && e.Again != nil {
+					w.cast(p.newVote(*e.Again), *e.Again, nil)
+				}
+			})
+		})
 	}
 }
 
-func (w *world) revoke(v *vote) {
-	revoke := &api.Revoke{Job: v.poll.job, Serials: []uint32{v.Serial}}
-	pl := newPool(w.public, false)
-	ask(pl, pl.home, submit(w.newWrite(registrar, &api.Write{Action: &api.Write_Revoke{Revoke: revoke}})), func(*api.Outcome, error) {})
-}
-
-// A casting follows the client's Cast.
+// A casting carries out what package casting decides for one ballot.
 type casting struct {
-	w        *world
-	vote     *vote
-	cast     history.Cast
-	policy   *voter.Policy
-	attempts []int // the number of the latest at each gateway
-	alarm    alarm
-	over     bool
-	// safe is set once the voter has been told that the ballot is in line, and away while they have left.
-	safe, away bool
+	w       *world
+	vote    *vote
+	cast    judge.Cast
+	changes []judge.Cast
+	policy  *policy.Policy
+	open    []*sending
+	alarm   alarm
+	over    bool
 }
 
-func (w *world) cast(v *vote, cast history.Cast) {
-	cast.Sent = w.seconds()
-	c := &casting{w: w, vote: v, cast: cast, attempts: make([]int, len(w.gateways))}
-	c.policy = voter.New(voter.Order(v.poll.job, v.Serial, voter.LeastStripe, len(w.gateways)), voter.Link{RoundTrip: 2 * w.oneWay()})
-	c.alarm = alarm{in: w.public, ring: c.step}
+// A sending is a request that the voter has not hung up on.
+type sending struct {
+	policy.Request
+	visit *visit
+}
+
+// cast sends a ballot when it is due, and then each change once its parent has a receipt.
+func (w *world) cast(v *vote, cast judge.Cast, changes []judge.Cast) {
+	v.poll.unanswered++
+	w.at(cast.Scheduled, func() {
+		cast.Sent, cast.Ballot = w.seconds(), history.Short(v.row.Digest)
+		c := &casting{w: w, vote: v, cast: cast, changes: changes}
+		c.alarm = alarm{in: w.public, ring: c.step}
+		c.begin()
+	})
+}
+
+// begin sends all of a poll's voters to one gateway first, as the real order does in so small a poll.
+func (c *casting) begin() {
+	w := c.w
+	order := w.rand.Perm(len(w.gateways))
+	first := slices.Index(order, (c.vote.poll.Index+1)%len(order))
+	order[0], order[first] = order[first], order[0]
+	earliest, _ := c.vote.poll.spec.CloseRange()
+	c.policy = policy.New(policy.Config{Order: order, Closes: time.UnixMilli(earliest), RoundTrip: 2 * w.oneWay(), Upload: w.Upload})
 	c.step()
 }
 
 func (c *casting) tracef(format string, args ...any) {
 	if c.w.trace != nil {
-		c.w.tracef(fmt.Sprintf("voter-%d.%d", c.vote.poll.job, c.vote.Serial), "%s ballot %.6s %s", c.cast.Kind, c.cast.Ballot, fmt.Sprintf(format, args...))
+		c.w.tracef("voter-"+votersOf([]*api.Row{c.vote.row})[0], "%s ballot %.6s %s", c.cast.Kind, c.cast.Ballot, fmt.Sprintf(format, args...))
 	}
 }
 
 func (c *casting) step() {
-	if c.over || c.away {
+	if c.over {
 		return
 	}
 	switch step := c.policy.Step(c.w.time()); {
 	case step.Refusal != nil:
-		c.cast.Refusal = step.Refusal.Reason.Name()
-		c.end()
+		c.conclude(step.Refusal)
 	case step.Done:
 		c.cast.Error = "every gateway has lied"
 		c.end()
 	default:
-		for _, send := range step.Sends {
-			c.send(send)
-		}
-		for _, gateway := range step.Knocks {
-			c.knock(gateway)
+		for _, request := range step.Sends {
+			c.send(request)
 		}
 		c.alarm.setAt(step.Wake)
 	}
 }
 
-func (c *casting) knock(gateway int) {
-	answer := func(reply func(struct{}, error)) { reply(struct{}{}, nil) }
-	call(c.w.public, c.w.gateways[gateway].machine, answer, func(struct{}, error) {
-		c.policy.Knocked(gateway)
-		c.step()
+// provable has the refusals that the log can bear out.
+var provable = []api.Reason{api.Reason_REASON_ALREADY_VOTED, api.Reason_REASON_REVOKED, api.Reason_REASON_TOO_LATE, api.Reason_REASON_NOT_COUNTED}
+
+func (c *casting) conclude(verdict *policy.Refusal) {
+	switch canProve := slices.Contains(provable, verdict.Reason); {
+	case canProve && c.askTheLog():
+	case canProve && (verdict.Lone || verdict.Reason == api.Reason_REASON_ALREADY_VOTED):
+		c.hangUp(func(*sending) bool { return true })
+		c.over = true
+		c.w.after(askAgainAfter, func() { c.over = false; c.begin() })
+	default:
+		c.cast.Refusal = verdict.Reason.Name()
+		c.end()
+	}
+}
+
+// askTheLog stands in for the proof that a voter demands with a refusal. It reports whether that ends the matter.
+func (c *casting) askTheLog() bool {
+	w, v := c.w, c.vote
+	switch f, record := w.fateAt(v.who, w.cosigned), w.recordAt(v.poll, w.cosigned); {
+	case w.counts(f.receipt, v):
+		c.cast.Receipt = fmt.Sprint("leaf ", f.receipt.Row.Leaf)
+	case f.receipt != nil:
+		c.cast.Refusal = api.Reason_REASON_ALREADY_VOTED.Name()
+	case f.bar == api.Reason_REASON_TOO_LATE && (c.cast.WasInLine() || slices.ContainsFunc(c.cast.Tries, saidNotCounted)):
+		c.cast.Refusal = api.Reason_REASON_NOT_COUNTED.Name()
+	case f.bar == api.Reason_REASON_TOO_LATE, f.bar == api.Reason_REASON_REVOKED && (hasEnded(record) || !w.Standing):
+		c.cast.Refusal = f.bar.Name()
+	default:
+		return false
+	}
+	c.end()
+	return true
+}
+
+func saidNotCounted(try history.Try) bool { return try.Refusal == api.Reason_REASON_NOT_COUNTED.Name() }
+
+func (c *casting) end() {
+	w, p := c.w, c.vote.poll
+	c.tracef("ends: %s", cmp.Or(c.cast.Receipt, c.cast.Refusal, c.cast.Error))
+	c.hangUp(func(*sending) bool { return true })
+	c.over, c.cast.Answered = true, w.seconds()
+	w.casts = append(w.casts, c.cast)
+	if p.unanswered--; c.cast.Receipt != "" && len(c.changes) > 0 {
+		w.cast(p.newVote(c.changes[0]), c.changes[0], c.changes[1:])
+	}
+}
+
+func (c *casting) hangUp(on func(*sending) bool) {
+	c.open = slices.DeleteFunc(c.open, func(s *sending) bool {
+		if g := c.w.gateways[s.Gateway]; on(s) {
+			c.w.transmit(c.w.public.machine, g.machine, func() {
+				g := c.w.gateways[s.Gateway]
+				g.do(func() { g.hangUp(s.visit) })
+			})
+		}
+		return on(s)
 	})
 }
 
-func (c *casting) end() {
-	c.tracef("ends: %s", cmp.Or(c.cast.Receipt, c.cast.Refusal, c.cast.Error))
-	c.over, c.cast.Answered = true, c.w.seconds()
-	c.w.history.Casts = append(c.w.history.Casts, c.cast)
-	c.vote.poll.unanswered--
-}
-
-func (c *casting) send(send voter.Send) {
-	w, to := c.w, c.w.gateways[send.Gateway].machine
-	c.attempts[to.index]++
-	attempt := c.attempts[to.index]
-	current := func() bool { return !c.over && c.attempts[to.index] == attempt }
-	c.tracef("goes to %s", to.name)
+func (c *casting) send(request policy.Request) {
+	w, to := c.w, c.w.gateways[request.Gateway].machine
+	c.hangUp(func(s *sending) bool { return s.Request == request })
+	s := &sending{request, &visit{vote: c.vote, whole: !request.Stub, ticketMs: awaited.Never}}
+	for _, ticket := range c.cast.Tickets {
+		s.visit.ticketMs = min(s.visit.ticketMs, ticket.TimeMs)
+	}
+	c.open = append(c.open, s)
+	c.tracef("goes to %s, as a stub: %v", to.name, request.Stub)
 	c.cast.Try(to.name, w.seconds())
-	sent := sending{send.Copy, c.cast.WasInLine()}
-	sentAt := w.now
-	placed := func(said word) {
-		switch {
-		case !current():
-		case !said.inLine:
-			c.tracef("is late at %s", to.name)
-			c.policy.Late(to.index, w.time())
-			c.step()
-		default:
-			c.tracef("is in line at %s", to.name)
-			try := c.cast.Try(to.name, 0)
-			try.InLine = cmp.Or(try.InLine, new(w.seconds()))
-			c.policy.InLine(to.index, w.time())
-			if w.now-sentAt < said.fresh {
-				c.heldBy(to.index)
-			}
-			c.step()
-		}
-	}
-	upload := func() {
-		call(w.public, to, func(reply func(*api.LogProof, error)) {
-			g := w.gateways[to.index]
-			g.cast(c.vote, sent, func(said word) { g.send(w.public, func() { placed(said) }) }, reply)
-		}, func(proof *api.LogProof, err error) {
-			if current() {
-				c.hear(to, proof, err, w.time())
-				c.step()
-			}
-		})
-	}
-	if sent.hasTicket && w.Detour > 0 {
-		w.public.after(w.Detour, upload)
+	if request.Stub {
+		c.deliver(s, 0)
 	} else {
-		upload()
+		c.deliver(s, w.Upload)
 	}
 }
 
-// heldBy notes a gateway's fresh word that it holds the poll for the ballot.
-func (c *casting) heldBy(gateway int) {
-	c.policy.Holds(gateway)
-	if c.safe || !c.policy.Safe() {
+// deliver has a request come whole after some time. Until then, its bytes keep a voter who shows a ticket awaited.
+func (c *casting) deliver(s *sending, left time.Duration) {
+	w, to := c.w, c.w.gateways[s.Gateway].machine
+	if !slices.Contains(c.open, s) {
 		return
 	}
-	c.safe, c.away = true, c.w.VotersLeave
-	c.tracef("is safe")
-	if c.away {
-		returns := time.UnixMilli(records.SealsBy(c.vote.poll.spec)).Sub(c.w.time())
-		c.w.public.after(returns, func() { c.away = false; c.step() })
+	if g := w.gateways[s.Gateway]; left > 0 {
+		if s.visit.ticketMs != awaited.Never {
+			w.public.send(g.process, func() { g.core.Heard(c.vote.who) })
+		}
+		w.after(min(left, aliveEvery), func() { c.deliver(s, left-aliveEvery) })
+		return
 	}
+	call(w.public, to, func(reply func(*api.CastResponse, error)) {
+		g := w.gateways[to.index]
+		s.visit.reply, s.visit.hold = reply, func(said sign) { g.send(w.public, func() { c.held(s, said) }) }
+		g.arrive(s.visit)
+	}, func(response *api.CastResponse, err error) {
+		if at := slices.Index(c.open, s); at >= 0 {
+			c.open = slices.Delete(c.open, at, at+1)
+			c.hear(s.Request, response, err)
+			c.step()
+		}
+	})
 }
 
-func (c *casting) hear(from *machine, proof *api.LogProof, err error, now time.Time) {
+func (c *casting) held(s *sending, said sign) {
+	if !slices.Contains(c.open, s) {
+		return
+	}
+	if said.late {
+		c.policy.Late(s.Request, c.w.time())
+	} else {
+		c.policy.Held(s.Request, c.w.time())
+	}
+	if giver := c.w.gateways[s.Gateway].name; said.ticketMs != 0 && c.cast.Keep(judge.Ticket{Gateway: giver, TimeMs: said.ticketMs}, c.w.seconds()) {
+		c.tracef("has a ticket of %s", giver)
+		c.policy.Ticketed()
+	}
+	c.step()
+}
+
+func (c *casting) hear(from policy.Request, response *api.CastResponse, err error) {
+	now, name := c.w.time(), c.w.gateways[from.Gateway].name
 	switch reason := api.ReasonOf(err); {
 	case err == errBroken:
-		c.policy.Broke(from.index, now)
+		c.policy.Broke(from, now)
 	case err != nil:
-		c.tracef("is refused by %s: %v", from.name, err)
-		c.cast.Try(from.name, 0).Refusal = reason.Name()
-		c.policy.Refused(from.index, reason, now)
-	case c.w.counts(proof, c.vote):
-		c.cast.Receipt = fmt.Sprint("leaf ", proof.Leaves[0].Index)
+		c.tracef("is refused by %s: %v", name, err)
+		c.cast.Try(name, 0).Refusal = reason.Name()
+		if reason == api.Reason_REASON_OVERLOADED {
+			c.w.overloaded++
+		}
+		if c.policy.Refused(from, reason, now); slices.Contains(provable, reason) {
+			c.askTheLog()
+		}
+	case response.Room:
+		c.policy.Room(from.Gateway, now)
+	case c.w.counts(response.Receipt, c.vote):
+		c.cast.Receipt = fmt.Sprint("leaf ", response.Receipt.Row.Leaf)
 		c.end()
 	default:
-		c.tracef("has a false receipt from %s", from.name)
-		c.policy.Lied(from.index, now)
+		c.tracef("has a false receipt from %s", name)
+		c.policy.Lied(from.Gateway)
 	}
 }
 
 // counts checks a receipt as a client does.
-func (w *world) counts(proof *api.LogProof, v *vote) bool {
-	leaf := proof.Leaves[0].Index
-	if leaf >= w.cosigned {
+func (w *world) counts(receipt *api.Receipt, v *vote) bool {
+	if !bytes.Equal(receipt.GetBallotDigest(), v.row.Digest) || receipt.Row.Leaf >= w.cosigned {
 		return false
 	}
-	receipt := &api.Receipt{Job: v.poll.job, Serial: v.Serial, BallotDigest: v.Digest[:]}
-	_, err := evidence.ReadReceipt(receipt, eventsAt(w.log, []uint64{leaf}))
+	_, err := evidence.ReadReceipt(receipt, []evidence.Event{w.log[receipt.Row.Leaf].Event})
 	return err == nil
 }

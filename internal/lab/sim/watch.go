@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -9,21 +8,17 @@ import (
 	"github.com/quorumglass/quorumglass/internal/node/operator/seat"
 )
 
-// A watch follows the jobs' stages, at one replica after another.
+// A watch follows a member's jobs, at one replica after another.
 type watch struct {
 	*pool
-	// operator is set for a member, who gets proofs, and only its own jobs.
 	operator []byte
 	handle   func(seat.News)
 	// begun is told what each stream has begun with.
 	begun func([]seat.News)
 
-	// scouts is set if it stays with its home replica.
-	scouts bool
 	// hurriesUntil is set for a member that has restarted, until a stream has begun.
 	hurriesUntil time.Duration
 
-	seen     map[uint64]api.Stage
 	stream   *stream // nil between two
 	attempts int
 	// worked is when a stream that had spoken last ended. It is waiting while it sits an outage out.
@@ -48,18 +43,11 @@ type stream struct {
 }
 
 func (pl *pool) watch(operator []byte, handle func(seat.News), begun func([]seat.News)) {
-	wt := &watch{pool: pl, operator: operator, handle: handle, begun: begun, seen: map[uint64]api.Stage{}, backoff: leastPause, worked: pl.w.now}
-	if operator != nil && pl.w.members[pl.index].returning {
+	wt := &watch{pool: pl, operator: operator, handle: handle, begun: begun, backoff: leastPause, worked: pl.w.now}
+	if pl.w.members[pl.index].returning {
 		wt.hurriesUntil = pl.w.now + returnFor
 	}
 	pl.listeners = append(pl.listeners, wt.healthChanged)
-	wt.connect()
-}
-
-// scout watches one replica for good, on a connection of its own.
-func (p *process) scout(peer int, handle func(seat.News)) {
-	wt := &watch{pool: newPool(p, false), handle: handle, begun: func([]seat.News) {}, scouts: true}
-	wt.home = peer
 	wt.connect()
 }
 
@@ -81,7 +69,7 @@ func (wt *watch) connect() {
 	if wt.stream != nil || wt.waiting {
 		return
 	}
-	if wt.operator != nil && !wt.hurried() && wt.w.now-wt.worked > longOutage {
+	if !wt.hurried() && wt.w.now-wt.worked > longOutage {
 		wt.waiting = true
 		wt.sitOut(wt.hurried, func() {
 			wt.waiting, wt.worked, wt.backoff = false, wt.w.now, leastPause
@@ -89,18 +77,13 @@ func (wt *watch) connect() {
 		})
 		return
 	}
-	order := []int{wt.home}
-	if wt.scouts {
-		wt.seen = map[uint64]api.Stage{}
-	} else {
-		order = wt.order(wt.home)
-	}
+	order := wt.order(wt.home)
 	peer := order[0]
 	if wt.peers[peer].suspect {
 		peer = order[wt.attempts%len(order)]
 	}
 	wt.attempts++
-	s := &stream{watch: wt, peer: peer, wasSuspect: wt.peers[peer].suspect, sent: maps.Clone(wt.seen)}
+	s := &stream{watch: wt, peer: peer, wasSuspect: wt.peers[peer].suspect, sent: map[uint64]api.Stage{}}
 	wt.stream, wt.watched = s, peer
 	s.heard()
 	pinned(wt.pool, peer, s.serve, func(struct{}, error) { s.leave() })
@@ -109,12 +92,8 @@ func (wt *watch) connect() {
 func (s *stream) heard() {
 	at := s.w.now
 	s.heardAt = at
-	patience := keepalive + keepaliveSlack
-	if s.scouts {
-		patience = scoutPatience
-	}
 	silent := func() bool { return s.heardAt == at }
-	s.expire(patience, silent, func() { s.doubt(s.w.now, silent) })
+	s.expire(keepalive+keepaliveSlack, silent, func() { s.doubt(s.w.now, silent) })
 }
 
 // doubt follows ledgerclient's stay: a member leaves a replica only for one that passes a probe.
@@ -122,7 +101,7 @@ func (s *stream) doubt(began time.Duration, lasts func() bool) {
 	if s.stream != s || !lasts() {
 		return
 	}
-	if s.operator == nil || len(s.peers) == 1 || s.w.now-began > longestDoubt {
+	if len(s.peers) == 1 || s.w.now-began > longestDoubt {
 		s.leave()
 		return
 	}
@@ -145,10 +124,6 @@ func (s *stream) leave() {
 		s.worked = s.w.now
 	}
 	s.judge(s.peer, false)
-	if s.scouts {
-		s.after(2*heartbeat, s.connect)
-		return
-	}
 	s.backoff = min(2*s.backoff, longestPause)
 	if s.hurried() {
 		s.backoff = min(s.backoff, returnPause)
@@ -165,14 +140,14 @@ func (s *stream) receive(updates []seat.News) {
 	first := !s.spoke
 	s.spoke = true
 	switch {
-	case s.operator == nil || (!first && s.unread == nil):
+	case !first && s.unread == nil:
 		s.read(updates)
 	case first && s.w.Warm:
 		s.read(updates)
 		s.begun(updates)
 	case first:
 		s.unread = append(s.unread, updates)
-		askBy(s.pool, route{first: s.peer, insist: true}, getCheckpoint, func(struct{}, error) { s.readAll() })
+		askBy(s.pool, route{first: s.peer, insist: true}, getCheckpoint, func(uint64, error) { s.readAll() })
 	default:
 		s.unread = append(s.unread, updates)
 	}
@@ -190,7 +165,6 @@ func (s *stream) readAll() {
 
 func (s *stream) read(updates []seat.News) {
 	for _, news := range updates {
-		s.seen[news.Heard.Id] = max(s.seen[news.Heard.Id], news.Heard.Stage)
 		s.handle(news)
 	}
 }
@@ -203,10 +177,8 @@ func (s *stream) serve(r *replica, end func(struct{}, error)) {
 		}
 		// A member begins afresh, with the jobs that are open.
 		for _, job := range r.ledger.jobs {
-			if s.operator != nil && job.Stage.Final() {
+			if job.Stage.Final() {
 				s.sent[job.Id] = job.Stage
-			} else if s.operator != nil {
-				delete(s.sent, job.Id)
 			}
 		}
 		s.end, s.sentAt = end, r.w.now-keepalive
@@ -215,8 +187,9 @@ func (s *stream) serve(r *replica, end func(struct{}, error)) {
 	})
 }
 
-// notify sends each stream the stages that it has not had, once they can be proved if it wants that.
+// notify sends each stream the stages that it has not had, once they can be proved.
 func (r *replica) notify() {
+	r.feedTails()
 	r.streams = slices.DeleteFunc(r.streams, func(s *stream) bool { return s.dead || s.stream != s })
 	for _, s := range r.streams {
 		var updates []seat.News
@@ -225,7 +198,6 @@ func (r *replica) notify() {
 			switch {
 			case job.Stage <= s.sent[job.Id]:
 				continue
-			case s.operator == nil:
 			case job.MemberNumber(s.operator) == 0 || slices.Max(job.Leaves) >= r.cosigned:
 				continue
 			default:

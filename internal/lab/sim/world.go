@@ -27,11 +27,13 @@ type world struct {
 	machines []*machine
 	held     []parcel
 	// These have the latest process of each machine, which may be dead.
-	replicas []*replica
-	gateways []*gateway
-	members  []*member
-	public   *process // voters, the requester and the registrar
-	commands commands
+	replicas  []*replica
+	gateways  []*gateway
+	members   []*member
+	boxes     [][]*box // by shard
+	public    *process // voters, the requester and the registrar
+	organiser *pool
+	commands  commands
 
 	polls []*poll
 	record
