@@ -4,8 +4,11 @@
 
 **Cause.** One beat a second goes round the leader. That turn was used up even if the beat was lost, or fell back to the leader because the other replica was down. Two such turns make W.
 
-**Fix.** Beats go round the leader until another replica has taken one. A beat that clears a poll puts its turn off, which took the worst quiet seal at 80 ms from 0.17 s to under 0.11.
+**Fix.** That schedule failed in 11 of 60 draws. With beats going round the leader until another replica has taken one, it failed in 8. With a turn every half second too, it fails in 1.
+A beat that clears a poll puts its turn off, which took the worst quiet seal at 80 ms from 0.17 s to under 0.11.
 
-**Cost.** While no other replica takes beats, each tries one first.
+**Cost.** Each replica logs the beats that it has gathered, so there is up to one more entry a second for each gateway.
+
+**What is left.** The ledger does not allow for a short outage, so a liar can still take half a second off the W that a run has. The seal then warns.
 
 **Test.** `go test ./internal/lab/sim -run TestALiarAndAShortOutageEndNoRun`.

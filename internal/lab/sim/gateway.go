@@ -99,7 +99,7 @@ func (g *gateway) advance() {
 	g.alarm.set(max(stepEvery, min(idle, g.lastBeat+beatEvery-g.w.now)))
 }
 
-// sendBeat goes to the leader, but once a second to another, and only to one that has been heard lately.
+// sendBeat goes to the leader, but now and then to another, and only to one that has been heard lately.
 func (g *gateway) sendBeat(beat *api.Beat, news bool) {
 	w, sent, leader := g.w, g.w.time(), g.pool.leader
 	peers, over := g.pool.order(leader+g.detours.Steps(sent, len(w.replicas), news)), false

@@ -5,7 +5,10 @@ import (
 	"time"
 )
 
-// Detours sends a beat a second round the replicas that do not lead. So one that falsely claims to lead, and
+// detourEvery leaves enough of a run's life for an outage that is too short for the ledger to allow for.
+const detourEvery = beatLife / 2
+
+// Detours sends every other beat round the replicas that do not lead. So one that falsely claims to lead, and
 // drops beats, cannot end a run. It reads no clock, is safe for concurrent use, and its zero value is ready.
 type Detours struct {
 	mu    sync.Mutex
@@ -17,7 +20,7 @@ type Detours struct {
 func (d *Detours) Steps(now time.Time, replicas int, news bool) int {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if since := now.Sub(d.taken); replicas == 1 || since < beatLife || (news && since < beatLife*3/2) {
+	if since := now.Sub(d.taken); replicas == 1 || since < detourEvery || (news && since < detourEvery*3/2) {
 		return 0
 	}
 	d.count++
