@@ -23,7 +23,7 @@ const mostChanges = 2
 // Played returns the workload as a history has it.
 func (s *Schedule) Played() *workload.Workload {
 	played := *s.Workload
-	if played.Faults, played.Network.Edition = nil, workload.BoxEdition; s.Moved == 0 {
+	if played.Faults = nil; s.Moved == 0 {
 		return &played
 	}
 	// The judge gives each poll's group the close that it came to have.
