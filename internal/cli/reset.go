@@ -9,12 +9,12 @@ import (
 	"io"
 	"log/slog"
 	"os"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/quorumglass/quorumglass/internal/node/ledger"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/reset"
+	"github.com/quorumglass/quorumglass/internal/protocol/era"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/sys/durable"
 )
@@ -43,7 +43,7 @@ func stoppedCommand(cmd *cobra.Command, run func(s *session, g *genesis.Genesis,
 
 func withResetTools(node *cobra.Command) *cobra.Command {
 	node.AddCommand(group("reset", "Start a stuck network again from one copy of the ledger; read the runbook first",
-		resetFloorCommand(), resetPlanCommand(), resetApplyCommand()))
+		resetFloorCommand(), resetPlanCommand(), resetSignCommand(), resetApplyCommand()))
 	return node
 }
 
@@ -70,7 +70,8 @@ func resetFloorCommand() *cobra.Command {
 }
 
 func resetPlanCommand() *cobra.Command {
-	return stoppedCommand(&cobra.Command{
+	var rosterPath string
+	cmd := stoppedCommand(&cobra.Command{
 		Use:   "plan FILE FLOOR...",
 		Short: "Check this replica's copy, propose to start from it, and say what that would lose",
 		Args:  cobra.MinimumNArgs(2),
@@ -81,7 +82,14 @@ func resetPlanCommand() *cobra.Command {
 				return err
 			}
 		}
-		plan, err := replica.Plan(reports)
+		var seating *genesis.Genesis
+		if rosterPath != "" {
+			var err error
+			if seating, err = genesis.Load(rosterPath); err != nil {
+				return err
+			}
+		}
+		plan, err := replica.Plan(reports, seating)
 		if err != nil {
 			return withHint(err, "another replica's copy may do")
 		}
@@ -92,38 +100,92 @@ func resetPlanCommand() *cobra.Command {
 		if err := saveIndented(args[0], plan); err != nil {
 			return err
 		}
-		return s.print(viewOfPlan(g, plan, verdict))
+		return s.print(viewOfPlan(plan, verdict))
 	})
+	cmd.Flags().StringVar(&rosterPath, "roster", "", "make it a loss, after which the replicas, signers, beacon and shards are those of this genesis `file`")
+	return cmd
+}
+
+func resetSignCommand() *cobra.Command {
+	return userCommand(&cobra.Command{
+		Use:   "sign PLAN",
+		Short: "Sign the charter of a plan with loss, with the keeper's key of --key; this needs no network",
+		Args:  cobra.ExactArgs(1),
+	}, func(_ context.Context, s *session, args []string) error {
+		g, err := s.genesis()
+		if err != nil {
+			return err
+		}
+		key, err := s.key()
+		if err != nil {
+			return err
+		}
+		plan, err := loadPlan(args)
+		if err != nil {
+			return err
+		}
+		verdict, err := plan.Judge(g)
+		if err != nil {
+			return err
+		}
+		if err := plan.SignCharter(verdict, key); err != nil {
+			return usageError{err}
+		}
+		if err := saveIndented(args[0], plan); err != nil {
+			return err
+		}
+		return s.print(viewOfPlan(plan, verdict))
+	})
+}
+
+// loadPlan joins the signatures in some copies of one plan.
+func loadPlan(paths []string) (plan reset.Plan, err error) {
+	if err := loadJSON(paths[0], &plan); err != nil {
+		return plan, err
+	}
+	for _, path := range paths[1:] {
+		var other reset.Plan
+		if err := loadJSON(path, &other); err != nil {
+			return plan, err
+		}
+		if err := plan.Merge(other); err != nil {
+			return plan, usagef("%s and %s: %v", paths[0], path, err)
+		}
+	}
+	return plan, nil
 }
 
 func resetApplyCommand() *cobra.Command {
 	var consent ledger.Consent
 	cmd := stoppedCommand(&cobra.Command{
-		Use:   "apply PLAN",
+		Use:   "apply PLAN...",
 		Short: "Check a plan, and ready this replica's folders to start as it says",
-		Args:  cobra.ExactArgs(1),
+		Args:  cobra.MinimumNArgs(1),
 	}, func(s *session, g *genesis.Genesis, replica *ledger.Stopped, args []string) error {
-		var plan reset.Plan
-		if err := loadJSON(args[0], &plan); err != nil {
+		plan, err := loadPlan(args)
+		if err != nil {
 			return err
 		}
 		verdict, err := replica.Apply(plan, consent)
-		view := viewOfPlan(g, plan, verdict)
-		view.Applied = err == nil
+		if errors.Is(err, era.ErrUnsigned) {
+			return withHint(err, `have the keepers run "quorumglass ledger reset sign", and give every signed copy of the plan`)
+		}
 		if errors.Is(err, ledger.ErrUnsignedState) {
-			view.writeText(s.notes)
+			viewOfPlan(plan, verdict).writeText(s.notes)
 			return withHint(err, "look for a copy that has one; failing that, agree with the other keepers to give --accept-unsigned-state")
 		}
 		if _, soon := errors.AsType[*ledger.TooSoonError](err); soon {
 			return withHint(err, "apply the same plan again once that time has passed")
 		}
 		if errors.Is(err, ledger.ErrMayLose) {
-			view.writeText(s.notes)
-			return withHint(err, "look for a better copy or more floors; failing that, give --accept-loss")
+			viewOfPlan(plan, verdict).writeText(s.notes)
+			return withHint(err, "look for a better copy or more floors; failing that, have the keepers sign the plan, and give --accept-loss")
 		}
 		if err != nil {
 			return err
 		}
+		view := viewOfPlan(plan, verdict)
+		view.Applied = true
 		return s.print(view)
 	})
 	// Restarts a network when no copy can be proved whole; there is no gain to measure. Off, because what was
@@ -166,48 +228,4 @@ type floorView struct{ reset.Report }
 
 func (v floorView) writeText(w io.Writer) {
 	fmt.Fprintf(w, "Replica %d last signed a log of size %d. Keep it stopped until the reset is applied.\n", v.Replica, v.Floor.Size)
-}
-
-type planView struct {
-	Source int        `json:"source"`
-	Copy   reset.Head `json:"copy"`
-	reset.Verdict
-	// NotBefore is when the writes have expired whose refusals the copy may lack.
-	NotBefore time.Time `json:"not_before,omitzero"`
-	Unsigned  bool      `json:"unsigned_state"`
-	Applied   bool      `json:"applied"`
-}
-
-func viewOfPlan(g *genesis.Genesis, plan reset.Plan, verdict reset.Verdict) planView {
-	view := planView{Source: plan.Source, Copy: plan.Copy, Verdict: verdict, Unsigned: plan.Restart.Unsigned != nil}
-	if waits := plan.Waits(g); len(waits) > 0 {
-		view.NotBefore = waits[0].Until
-	}
-	return view
-}
-
-func (v planView) writeText(w io.Writer) {
-	fmt.Fprintf(w, "Replica %d's copy has a log of size %d, with root %s.\n", v.Source, v.Copy.Size, v.Copy.Root)
-	fmt.Fprintf(w, "Floors on it: %v. Off it: %v. Unknown: %v.\n", v.On, v.Off, v.Unknown)
-	switch {
-	case v.Liars >= 0:
-		fmt.Fprintf(w, "Nothing that was confirmed is lost, unless more than %d of the replicas on it have lied.\n", v.Liars)
-	case v.FurthestOff > v.Copy.Size:
-		fmt.Fprintf(w, "WHAT WAS CONFIRMED MAY BE LOST: a replica signed a log of size %d.\n", v.FurthestOff)
-	default:
-		fmt.Fprintln(w, "WHAT WAS CONFIRMED MAY BE LOST: those off it or unknown are enough to have confirmed another log.")
-	}
-	if !v.NotBefore.IsZero() {
-		fmt.Fprintf(w, "The copy may lack refusals of writes, so the plan can be applied only from %s. Those refusals then hold, if nothing is lost and no replica lies.\n", v.NotBefore.Format(time.RFC3339))
-	}
-	if v.Unsigned {
-		fmt.Fprintf(w, "THE COPY HAS NO SIGNED SNAPSHOT: its log is checked, but balances and running sums are as replica %d has them.\n", v.Source)
-	}
-	if v.Applied {
-		fmt.Fprint(w, "Start this replica")
-		for _, absent := range v.Absent {
-			fmt.Fprintf(w, " --bar %d", absent)
-		}
-		fmt.Fprintln(w, " once the others have applied the same plan.")
-	}
 }

@@ -37,6 +37,7 @@ func newKey() ed25519.PrivateKey {
 type cluster struct {
 	*world
 	replicas []*running
+	barred   []int // by every replica that starts
 }
 
 type running struct {
@@ -87,6 +88,7 @@ func (c *cluster) start(i int) {
 		Genesis:           c.genesis,
 		KeysDir:           filepath.Join(r.dir, "keys"),
 		DataDir:           filepath.Join(r.dir, "data"),
+		Barred:            c.barred,
 		Listener:          r.listener.lend(),
 		Log:               slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})),
 		Metrics:           r.metrics,

@@ -80,7 +80,7 @@ func (u *upgrader) run(ctx context.Context) {
 // sound reports whether the replica has recovered from its upgrade, and so may speak for it.
 func (u *upgrader) sound() bool {
 	if u.state.Summary().Edition < rules.ThirdEdition { // it is quiet, so it will not be ready
-		return u.replica.Status().Open && u.astray() == nil
+		return u.replica.Status().Open && u.astray() == nil && !u.awaitsLoss()
 	}
 	return u.ready() == nil
 }

@@ -232,7 +232,7 @@ func TestBugAResetThatLosesNothingUndoesASignedRefusal(t *testing.T) {
 	c := newCluster(t, 1, nil)
 	payer, payment := c.loseARefusal(records.MaxLifetime / 2)
 	stopped := must(OpenStopped(c.genesis, c.path(0, "keys"), c.path(0, "data"), slog.New(slog.DiscardHandler)))
-	plan := must(stopped.Plan([]reset.Report{must(stopped.Report(false))}))
+	plan := must(stopped.Plan([]reset.Report{must(stopped.Report(false))}, nil))
 	if _, err := stopped.Apply(plan, Consent{}); errors.Is(err, ErrMayLose) {
 		return
 	}
@@ -243,14 +243,14 @@ func TestBugAResetThatLosesNothingUndoesASignedRefusal(t *testing.T) {
 	}
 }
 
-// planReset has the stopped replicas write their floors, and the first a plan.
+// planReset has the stopped replicas write their floors, and the first a plan. If that is a loss, all the keepers sign it.
 func (c *cluster) planReset(restored bool) (stopped []*Stopped, plan reset.Plan) {
 	var reports []reset.Report
 	for i := range c.replicas {
 		stopped = append(stopped, must(OpenStopped(c.genesis, c.path(i, "keys"), c.path(i, "data"), slog.New(slog.DiscardHandler))))
 		reports = append(reports, must(stopped[i].Report(restored)))
 	}
-	return stopped, must(stopped[0].Plan(reports))
+	return stopped, c.withSignatures(must(stopped[0].Plan(reports, nil)))
 }
 
 func TestAResetWaitsUntilTheWritesThatItForgetsHaveExpired(t *testing.T) {
@@ -411,7 +411,7 @@ func TestBugAResetFromADeposedLeadersCopyMakesARefusedWrite(t *testing.T) {
 
 	must(0, errors.Join(os.RemoveAll(c.path(0, "data")), os.Rename(c.path(0, "deposed"), c.path(0, "data"))))
 	_, plan := c.planReset(false)
-	if verdict := must(plan.Judge(c.genesis)); verdict.Liars >= 0 {
+	if verdict := must(plan.Judge(c.genesis)); verdict.Loss == "" {
 		t.Errorf("the copy has made the refused payment, and is said to lose nothing: %+v", verdict)
 	}
 }

@@ -42,7 +42,7 @@ func (n *node) whyNotServing() error {
 	if !status.Open {
 		return fmt.Errorf("it is not open: %s", status.Waiting)
 	}
-	if err := cmp.Or(n.astray(), n.awaited()); err != nil {
+	if err := cmp.Or(n.astray(), n.awaited(), n.outsideEra()); err != nil {
 		return err
 	}
 	if !n.standing.proven.Load() {
@@ -113,7 +113,10 @@ func (n *node) vouch(ctx context.Context) error {
 	if _, err := n.awaitCosigned(ctx, uint64(head.N)); err != nil {
 		return cmp.Or(n.unfit(), err)
 	}
-	n.standing.proven.Store(true)
+	// Whoever is shown a checkpoint of a new era must be able to get its record.
+	if n.eras.Pending() == nil {
+		n.standing.proven.Store(true)
+	}
 	return n.unfit()
 }
 

@@ -14,11 +14,11 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/cosign"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/floor"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica"
+	"github.com/quorumglass/quorumglass/internal/protocol/checkpoint"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
@@ -264,11 +264,8 @@ func (c *cluster) startWithLogAge(age time.Duration) {
 }
 
 // The third replica keeps a checkpoint from before a reset that loses it, and shows it to the others.
-func TestBugALiarStopsItsPeersWithACheckpointOfALostLog(t *testing.T) {
+func TestACheckpointOfALostLogStopsNobody(t *testing.T) {
 	t.Parallel()
-	if bugtest.Open(t) {
-		return
-	}
 	c := newCluster(t, 3, nil)
 	c.pay(1)
 	var lost string
@@ -287,7 +284,7 @@ func TestBugALiarStopsItsPeersWithACheckpointOfALostLog(t *testing.T) {
 	c.pay(1)
 
 	n := <-liar
-	shown := cosign.Message{Latest: new(must(n.cosigning.format.Open(lost)))}
+	shown := cosign.Message{Latest: new(must(must(checkpoint.NewFormat(c.network.ID, c.genesis.Roster())).Open(lost)))}
 	for range 100 {
 		n.replica.Tell(cosignTopic, shown.Encode())
 		time.Sleep(50 * time.Millisecond)

@@ -99,9 +99,17 @@ func FoundFor(keepers []ed25519.PrivateKey, dir string, g *genesis.Genesis, addr
 }
 
 func replicaConfig(g *genesis.Genesis, dataDir string, identity ed25519.PrivateKey) replica.Config {
-	cfg := replica.Config{Dir: dataDir, Network: g.ID(), Identity: keyfile.Public(identity)}
+	cfg := replica.Config{Dir: dataDir, Network: g.ID(), Era: g.EraID(), Identity: keyfile.Public(identity), Signers: g.Signers}
 	for _, r := range g.Replicas {
 		cfg.Members = append(cfg.Members, replica.Member{Identity: ed25519.PublicKey(r.Key), Address: r.Address})
 	}
 	return cfg
+}
+
+func signersOf(g *genesis.Genesis) replica.Era {
+	signers := replica.Era{ID: g.EraID(), Signers: g.Signers}
+	for _, r := range g.Replicas {
+		signers.Members = append(signers.Members, ed25519.PublicKey(r.Key))
+	}
+	return signers
 }

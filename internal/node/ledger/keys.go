@@ -9,10 +9,10 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"time"
 
+	"github.com/quorumglass/quorumglass/internal/node/ledger/eras"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/floor"
 	"github.com/quorumglass/quorumglass/internal/protocol/beacon"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
@@ -34,7 +34,7 @@ type secrets struct {
 	beacon   *beacon.Share
 }
 
-// loadSecrets reads a keys folder, and checks it against the genesis.
+// loadSecrets reads a keys folder, and checks it against the roster of g's era.
 func loadSecrets(dir string, g *genesis.Genesis) (secrets, error) {
 	identity, err := keyfile.Read(filepath.Join(dir, identityFile))
 	if err != nil {
@@ -45,17 +45,21 @@ func loadSecrets(dir string, g *genesis.Genesis) (secrets, error) {
 		return secrets{}, fmt.Errorf("reading the replica's keys: %w", err)
 	}
 
-	foreign := func(name string) error {
-		return fmt.Errorf("%s is not a key of this genesis file's network", filepath.Join(dir, name))
-	}
-	self := slices.IndexFunc(g.Replicas, func(r genesis.Replica) bool { return bytes.Equal(r.Key, keyfile.Public(identity)) })
+	self := g.Roster().Seat(keyfile.Public(identity))
 	switch {
 	case self < 0:
-		return secrets{}, foreign(identityFile)
+		return secrets{}, errNoSeat(g, filepath.Join(dir, identityFile))
 	case !bytes.Equal(share.Public(), g.Replicas[self].BeaconKey):
-		return secrets{}, foreign(beaconKeyFile)
+		return secrets{}, errNoSeat(g, filepath.Join(dir, beaconKeyFile))
 	}
 	return secrets{identity: identity, beacon: share}, nil
+}
+
+func errNoSeat(g *genesis.Genesis, path string) error {
+	if g.Charter() != nil {
+		return fmt.Errorf("%s is not the key of any replica in era %s", path, eras.Name(g.EraID()))
+	}
+	return fmt.Errorf("%s is not a key of this genesis file's network; if it came with a later era, copy %s from another replica", path, eras.RecordsName)
 }
 
 // ReadBeaconShare returns the share of the beacon's key that a keys folder holds.

@@ -181,6 +181,9 @@ func (b *bank) audit() {
 	for replica := range b.genesis.Replicas {
 		logged := map[bankCall]int{}
 		for _, event := range b.wholeLog(replica)[b.firstLeaf:] {
+			if event.GetEra() != nil {
+				continue
+			}
 			moved := event.GetTransferred()
 			logged[bankCall{number[string(moved.From)], number[string(moved.To)], moved.Amount}]++
 		}

@@ -4,16 +4,21 @@ import (
 	"context"
 	"fmt"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/quorumglass/quorumglass/internal/protocol/authority"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
 )
 
-// A replica is quiet while its log awaits one command: that which begins edition 3. It serves no
-// client, and as leader it stamps nothing else. So ledger time stands still, and no deadline fires.
+// A replica is quiet while its log awaits one command: that which begins edition 3, or the charter of
+// a loss. It serves no client, and as leader it stamps nothing else. So ledger time stands still, and no deadline fires.
 
 // awaited says why the replica is quiet, and returns nil if it is not.
 func (n *node) awaited() error {
+	if n.awaitsLoss() {
+		return n.outsideEra()
+	}
 	if n.state.Summary().Edition < rules.ThirdEdition {
 		return fmt.Errorf("it is waiting for %d replicas to be upgraded to version 3", n.genesis.Signers)
 	}
@@ -21,7 +26,18 @@ func (n *node) awaited() error {
 }
 
 // mayStamp is [replica.Config.MayStamp].
-func (n *node) mayStamp(command []byte) bool { return n.awaited() == nil || n.beginsEdition3(command) }
+func (n *node) mayStamp(data []byte) bool {
+	if !n.awaitsLoss() {
+		return n.awaited() == nil || n.beginsEdition3(data)
+	}
+	command, _ := n.checker.Decode(data)
+	return rules.IsLoss(command) && proto.Equal(command.GetCharter(), n.eras.Pending())
+}
+
+// raisesFormat is [replica.Config.RaisesFormat]. Version 2 knows no era but the first.
+func (n *node) raisesFormat(command []byte) bool {
+	return n.genesis.Charter() != nil || n.beginsEdition3(command)
+}
 
 // beginsEdition3 checks the attestations, since even a command that is refused moves time on.
 func (n *node) beginsEdition3(data []byte) bool {

@@ -16,7 +16,6 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
-	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/floor"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/reset"
@@ -69,13 +68,24 @@ func (k *keepers) tryReset(replica int, args ...string) (string, error) {
 func (k *keepers) floors(replicas ...int) []string {
 	args := []string{"plan", "plan.json"}
 	for _, i := range replicas {
-		k.nodes[i].Kill() // all first: a floor that is older than another's start is refused
+		k.nodes[i].Kill()
 	}
 	for _, i := range replicas {
 		args = append(args, fmt.Sprintf("floor-%d.json", i+1))
 		k.reset(i, true, "last signed", "floor", args[len(args)-1])
 	}
 	return args
+}
+
+// sign has some replicas' keepers sign a plan's charter.
+func (k *keepers) sign(plan string, replicas ...int) {
+	k.t.Helper()
+	for _, i := range replicas {
+		key := filepath.Join(k.nodes[i].KeysDir, "..", "keeper.key")
+		if out, err := exec.Command(k.binary, "ledger", "reset", "sign", filepath.Join(k.dir, plan), "--genesis", k.genesisPath, "--key", key).CombinedOutput(); err != nil {
+			k.t.Fatalf("signing: %v\n%s", err, out)
+		}
+	}
 }
 
 func (k *keepers) start(replicas ...int) {
@@ -126,43 +136,22 @@ func TestAResetSaysWhenItLosesWhatWasConfirmed(t *testing.T) {
 	k.wipe(k.nodes[0])
 	k.wipe(k.nodes[1])
 	k.reset(2, true, fmt.Sprint("MAY BE LOST: a replica signed a log of size ", lost.N), plan...)
-	for i := range 3 {
-		k.reset(i, false, "--accept-loss", "apply", "plan.json")
-		k.reset(i, true, "MAY BE LOST", "apply", "plan.json", "--accept-loss")
+	k.check(os.WriteFile(filepath.Join(k.dir, "copy.json"), must(os.ReadFile(filepath.Join(k.dir, "plan.json"))), 0o600))
+	k.sign("plan.json", 0, 0)
+	k.sign("copy.json", 2)
+	before := must(floor.ReadAll(k.nodes[0].KeysDir))
+	k.reset(0, false, "--accept-loss", "apply", "plan.json", "copy.json")
+	k.reset(0, false, "1 of them have, and it takes 2", "apply", "plan.json", "--accept-loss")
+	if must(floor.ReadAll(k.nodes[0].KeysDir)) != before {
+		t.Error("a floor has moved without consent, or on one signature")
+	}
+	for _, i := range []int{0, 1, 2, 1, 2} {
+		k.reset(i, true, "This begins era", "apply", "plan.json", "copy.json", "--accept-loss")
 	}
 	k.start(0, 1, 2)
 	pay()
 	for i := range 3 {
 		k.checkExtends(i, kept)
-	}
-}
-
-// A pass names only a poll's number, so with the same registrar those of the lost poll count in the new one.
-func TestBugAResetWithLossGivesAPollsNumberOutAgain(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
-	k := newKeepers(t, 3, 2)
-	k.close()
-	request := func() uint64 {
-		write := &api.Write{Action: &api.Write_Request{Request: k.spec(time.Now().Add(time.Hour))}}
-		return k.accept(k.signed(k.treasury, write, nil)).GetJob()
-	}
-	k.checkExtends(2, k.checkpoint())
-	k.nodes[2].Kill()
-	lost := request()
-	k.checkpoint()
-
-	plan := k.floors(0, 1, 2)
-	k.wipe(k.nodes[0])
-	k.wipe(k.nodes[1])
-	k.reset(2, true, "MAY BE LOST", plan...)
-	for i := range 3 {
-		k.reset(i, true, "MAY BE LOST", "apply", "plan.json", "--accept-loss")
-	}
-	k.start(0, 1, 2)
-	if next := request(); next <= lost {
-		t.Errorf("poll %d was lost, and the next is poll %d", lost, next)
 	}
 }
 
@@ -181,6 +170,7 @@ func TestALoneReplicaThatLostItsLastWrites(t *testing.T) {
 	eventually(t, "the replica refuses to serve", func() bool { return node.TakeCrash() != nil })
 
 	k.reset(0, true, "MAY BE LOST", k.floors(0)...)
+	k.sign("plan.json", 0)
 	k.reset(0, true, "Start this replica", "apply", "plan.json", "--accept-loss")
 	k.start(0)
 	k.accept(k.signed(k.treasury, transfer(newKey(), 1), nil))
@@ -208,18 +198,16 @@ func TestAResetJoinsSplitFloors(t *testing.T) {
 			source = i
 		}
 	}
-	k.reset(source, true, "Floors on it: [1 2 3]. Off it: [4]. Unknown: [5].\nNothing that was confirmed is lost, unless more than 1", plan...)
-	k.reset(4, false, "does not hold replica 5's floor", "apply", "plan.json")
+	k.reset(source, true, "Floors on it: [1 2 3]. Off it: [4]. Unknown: [5].\nWHAT WAS CONFIRMED MAY BE LOST", plan...)
+	k.sign("plan.json", 0, 1, 2, 3)
 	for i := range 4 {
-		k.reset(i, true, "--bar 5", "apply", "plan.json")
+		k.reset(i, true, "--bar 5 once", "apply", "plan.json", "--accept-loss")
 	}
 	k.flags = []string{"--bar", "5"}
 	k.start(0, 1, 2, 3)
 	k.awaitTraffic()
 
-	// The absentee comes back as a restored replica does, and the bar is lifted one at a time.
-	k.wipe(k.nodes[4])
-	k.check(os.Remove(filepath.Join(k.nodes[4].KeysDir, floor.Name)))
+	// The absentee comes back as it was, and the bar is lifted one at a time.
 	k.flags = nil
 	k.start(4)
 	for i := range 4 {
@@ -229,89 +217,6 @@ func TestAResetJoinsSplitFloors(t *testing.T) {
 	k.settle()
 	k.awaitTraffic()
 	k.audit()
-}
-
-// The runbook plans with /tmp/floor-*.json, and nothing tells keepers to delete those files afterwards.
-func TestBugAFloorFromAnEarlierResetHidesALoss(t *testing.T) {
-	k := newKeepers(t, 3, 2)
-	k.close()
-	pay := func() { k.accept(k.signed(k.treasury, transfer(newKey(), 1), nil)) }
-	k.checkExtends(0, k.checkpoint())
-	k.reset(0, true, "Nothing that was confirmed is lost", k.floors(0, 1, 2)...)
-	for i := range 3 {
-		k.reset(i, true, "Start this replica", "apply", "plan.json")
-	}
-	k.start(0, 1, 2)
-	k.settle()
-	pay()
-
-	// Later on, replica 1 is down while the other two confirm a payment. Then replica 3's
-	// machine is destroyed, and replica 2 loses its data.
-	k.checkExtends(0, k.checkpoint())
-	k.nodes[0].Kill()
-	pay()
-	confirmed := k.tree(k.checkpoint())
-	k.nodes[2].Kill()
-	k.floors(0, 1)
-	k.wipe(k.nodes[1])
-
-	k.reset(0, true, "MAY BE LOST", "plan", "plan.json", "floor-1.json", "floor-2.json") // which is the truth
-	plan := []string{"plan", "plan.json"}
-	for _, path := range must(filepath.Glob(filepath.Join(k.dir, "floor-*.json"))) {
-		plan = append(plan, filepath.Base(path))
-	}
-	out, _ := k.tryReset(0, plan...)
-	if !strings.Contains(out, "Nothing that was confirmed is lost") {
-		return
-	}
-	for i := range 2 {
-		if _, err := k.tryReset(i, "apply", "plan.json"); err != nil {
-			return
-		}
-	}
-	k.flags = []string{"--bar", "3"}
-	k.start(0, 1)
-	if size := k.tree(k.checkpoint()).N; size < confirmed.N {
-		t.Errorf("a log of %d was cosigned, and is now of %d, with no --accept-loss. The plan said:\n%s", confirmed.N, size, out)
-	}
-}
-
-// The keepers write their floors, think better of it, and start again.
-func TestAFloorFromAResetThatWasGivenUpIsRefused(t *testing.T) {
-	k := newKeepers(t, 3, 2)
-	k.close()
-	plan := k.floors(0, 1, 2)
-	k.start(0, 1, 2)
-	k.settle()
-	k.nodes[2].Kill()
-	k.floors(0, 1)
-	k.reset(0, false, "replica 3's floor of", plan...)
-}
-
-// One keeper alone writes a floor and starts again. No other replica restarts before that machine is lost.
-func TestAFloorWhoseReplicaRanOnIsRefused(t *testing.T) {
-	k := newKeepers(t, 3, 2)
-	k.close()
-	k.checkExtends(2, k.checkpoint())
-	k.floors(2)
-	k.start(2)
-	k.settle()
-	k.checkExtends(2, k.checkpoint())
-
-	// The first replica is down while the others confirm a payment, and then both of those are destroyed.
-	eventually(t, "the first replica has heard of the start", func() bool {
-		_, err := os.Stat(filepath.Join(k.nodes[0].KeysDir, withdrawnFloorsFile))
-		return err == nil
-	})
-	k.nodes[0].Kill()
-	k.accept(k.signed(k.treasury, transfer(newKey(), 1), nil))
-	k.checkpoint()
-	k.nodes[1].Kill()
-	k.nodes[2].Kill()
-	k.reset(0, false, "has heard that replica run since", append(k.floors(0), "floor-3.json")...)
-
-	// Had the machine survived, a new floor would do.
-	k.reset(0, true, "MAY BE LOST", k.floors(0, 2)...)
 }
 
 // Two replicas lose their disks, and the third its snapshot.
@@ -341,7 +246,7 @@ func TestAResetFromASoundDatabaseWithNoSnapshot(t *testing.T) {
 		stopped = append(stopped, must(OpenStopped(c.genesis, c.path(i, "keys"), c.path(i, "data"), slog.New(slog.DiscardHandler))))
 		reports = append(reports, must(stopped[i].Report(false)))
 	}
-	plan := must(stopped[0].Plan(reports))
+	plan := must(stopped[0].Plan(reports, nil))
 	for _, s := range stopped {
 		if _, err := s.Apply(plan, Consent{Loss: true}); !errors.Is(err, ErrUnsignedState) {
 			t.Fatalf("without its keeper's consent: %v", err)

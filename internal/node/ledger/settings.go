@@ -33,7 +33,3 @@ func (n *node) GetQuote(ctx context.Context, request *api.GetQuoteRequest) (*api
 	}
 	return &api.GetQuoteResponse{LeastFee: quote.LeastFee, Charge: quote.Charge}, nil
 }
-
-func (n *node) GetEras(context.Context, *api.GetErasRequest) (*api.GetErasResponse, error) {
-	return &api.GetErasResponse{Records: n.eras.Records()}, nil
-}

@@ -38,6 +38,8 @@ type world struct {
 	client   *ledgerclient.Client
 	treasury ed25519.PrivateKey
 	members  map[string]*member // by identity
+	// lossMs is the time of the last loss, which new keys must name.
+	lossMs int64
 	// skipped is how far a cluster's clocks have been put forward.
 	skipped atomic.Int64
 }
@@ -178,7 +180,9 @@ func (w *world) register(count int) []*member {
 		if _, err := w.submit(w.signed(w.treasury, transfer(m.key, 10), nil)); err != nil {
 			return err
 		}
-		_, err := w.submit(w.signed(m.key, registration(m.public.Bytes()), m.public.Bytes()))
+		write := registration(m.public.Bytes())
+		write.GetRegister().Key.LossMs = w.lossMs
+		_, err := w.submit(w.signed(m.key, write, m.public.Bytes()))
 		return err
 	})
 	for _, m := range members {

@@ -160,6 +160,10 @@ func (n *network) resetTo(old string) {
 	}
 	reset(source, plan...)
 	for _, node := range n.Ledgers {
+		key := filepath.Join(node.KeysDir, "..", "keeper.key")
+		n.check(exec.Command(binary, "ledger", "reset", "sign", filepath.Join(dir, "plan.json"), "--genesis", n.GenesisPath, "--key", key).Run())
+	}
+	for _, node := range n.Ledgers {
 		reset(node, "apply", "plan.json", "--accept-loss")
 	}
 }

@@ -97,6 +97,9 @@ func NewChain(g *genesis.Genesis) (*Chain, error) {
 // Present returns the era that the follower is in. It must act on no other era's checkpoint.
 func (c *Chain) Present() *Era { return c.state.Load().present }
 
+// All returns the known eras, by time. Do not change the list.
+func (c *Chain) All() []*Era { return c.state.Load().eras }
+
 // Records returns those of all known eras, to keep on disk or to pass on. A new chain that takes them
 // is in the same era, since those that this one entered come first. In the order of their
 // times, one that past keepers had made and dated early would lead it astray.

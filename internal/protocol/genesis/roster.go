@@ -1,8 +1,10 @@
 package genesis
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"fmt"
+	"slices"
 )
 
 // A Roster is all that a verifier must know about a network's replicas: whose
@@ -42,4 +44,9 @@ func (r Roster) Hash() [32]byte {
 		text = fmt.Appendf(text, "replica %x %x %x\n", replica.Key, replica.Keeper, replica.BeaconKey)
 	}
 	return sha256.Sum256(text)
+}
+
+// Seat returns the place, from 0, of the replica that has a key, or -1.
+func (r Roster) Seat(key []byte) int {
+	return slices.IndexFunc(r.Replicas, func(replica Replica) bool { return bytes.Equal(replica.Key, key) })
 }

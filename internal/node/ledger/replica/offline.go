@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/core"
@@ -15,14 +17,16 @@ import (
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/store"
 )
 
-// termsSkipped puts a reset's term beyond any that another replica is likely to have used.
-const termsSkipped = 1 << 20
+// ErrRunSince refuses a reset of a database that is newer than it.
+var ErrRunSince = store.ErrRunSince
 
 // A Restart names the copy from which a whole network is to start again.
 type Restart struct {
 	// LastTerm and LastIndex are where its log ends.
 	LastTerm  uint64 `json:"last_term"`
 	LastIndex uint64 `json:"last_index"`
+	// Dropped counts the entries after those that the source has yet to take off it.
+	Dropped uint64 `json:"dropped,omitempty"`
 	// Term is the one in which the replicas begin.
 	Term uint64 `json:"term"`
 	// Unsigned is set if the copy has lost its signed snapshot. The others must then
@@ -46,13 +50,9 @@ func (u *UnsignedState) claim() snapshot.Claim {
 
 func (r Restart) last() core.Position { return core.Position{Term: r.LastTerm, Index: r.LastIndex} }
 
-// CheckStopped fails if a process is using the data folder.
-func CheckStopped(cfg Config) error {
-	cfg, _, err := cfg.withDefaults()
-	if err != nil {
-		return err
-	}
-	lock, err := store.Lock(store.NewDisk(cfg.FS), cfg.Dir)
+// CheckStopped fails if a process is using a data folder.
+func CheckStopped(dir string) error {
+	lock, err := store.Lock(store.NewDisk(vfs.Default), dir)
 	if err != nil {
 		return err
 	}
@@ -75,7 +75,10 @@ func withFolder(cfg Config, use func(*store.Disk, *store.Store, core.State) erro
 
 // Inspect checks that a stopped replica's folder is a copy that others could start from.
 // It shows look the application's keys as they would be with the whole log applied.
-func Inspect(cfg Config, look func(db pebble.Reader) error) (restart Restart, err error) {
+//
+// Entries that were not yet applied may never have been committed. If keep is set, it is then given the
+// log's last term and each one's result. The copy ends before the first that it refuses, and look is called again.
+func Inspect(cfg Config, look func(db pebble.Reader) error, keep func(lastTerm uint64, result any) bool) (restart Restart, err error) {
 	cfg, self, err := cfg.withDefaults()
 	if err != nil {
 		return Restart{}, err
@@ -84,14 +87,29 @@ func Inspect(cfg Config, look func(db pebble.Reader) error) (restart Restart, er
 		if err := checkSound(s, state); err != nil {
 			return err
 		}
-		term := min(max(state.Vote.Term, state.Last.Term)+termsSkipped, core.TermLimit(time.Now()))
-		restart = Restart{LastTerm: state.Last.Term, LastIndex: state.Last.Index, Term: term}
+		// The time is beyond any term that elections reach, even after a reset that this copy knows nothing of.
+		now := time.Now()
+		if restart.Term = uint64(now.UnixMilli()); max(state.Vote.Term, state.Last.Term) >= restart.Term {
+			restart.Term = core.TermLimit(now) // a liar has claimed more
+		}
 		if !hasSignedSnapshot(shelfConfig(cfg, self, disk), state) {
 			if restart.Unsigned, err = measureState(cfg, s, state); err != nil {
 				return err
 			}
 		}
-		return rehearse(cfg.Application, s, state, look)
+		unapplied := s.Entries(state.Applied.Index+1, state.Last.Index+1, math.MaxUint64)
+		entries := core.Replay(state.Applied, unapplied)
+		results, err := rehearse(cfg.Application, s, entries, look)
+		last := state.Last
+		if cut := slices.IndexFunc(results, func(result any) bool { return keep != nil && !keep(last.Term, result) }); cut >= 0 && err == nil {
+			last = state.Applied.Position
+			for _, e := range unapplied[:entries[cut].Index-last.Index-1] {
+				last = core.Position{Term: e.GetTerm(), Index: e.GetIndex()}
+			}
+			_, err = rehearse(cfg.Application, s, entries[:cut], look)
+		}
+		restart.LastTerm, restart.LastIndex, restart.Dropped = last.Term, last.Index, state.Last.Index-last.Index
+		return err
 	})
 	return restart, err
 }
@@ -117,7 +135,7 @@ func hasSignedSnapshot(cfg snapshot.Config, state core.State) bool {
 	shelf := snapshot.Open(cfg, state.Base.Index, state.Applied.Index)
 	shelf.Scrub(context.Background(), unpaced)
 	shelf.Mend()
-	return len(cfg.Members) == 1 || shelf.Signed().Index >= state.Base.Index
+	return len(cfg.Members) == 1 || shelf.Proved().Index >= state.Base.Index
 }
 
 func measureState(cfg Config, s *store.Store, state core.State) (*UnsignedState, error) {
@@ -139,50 +157,42 @@ func writeUnsigned(cfg Config, shelf snapshot.Config, s *store.Store, state *Uns
 	return snapshot.WriteAgreed(context.Background(), shelf, state.claim(), cut)
 }
 
-// rehearse applies the rest of the log to a transaction that is never committed.
-func rehearse(app Application, s *store.Store, state core.State, look func(pebble.Reader) error) error {
+// rehearse applies entries to a transaction that is never committed.
+func rehearse(app Application, s *store.Store, unapplied []core.Entry, look func(pebble.Reader) error) (results []any, err error) {
 	if err := app.Load(s.DB()); err != nil {
-		return err
+		return nil, err
 	}
 	defer app.Unload()
 	tx := &Tx{Batch: s.DB().NewIndexedBatch()}
 	defer tx.Close()
 	var entries []Entry
-	for _, e := range core.Replay(state.Applied, s.Entries(state.Applied.Index+1, state.Last.Index+1, math.MaxUint64)) {
+	for _, e := range unapplied {
 		entries = append(entries, entryOf(e))
 	}
 	if len(entries) > 0 {
-		if _, err := app.Apply(tx, entries); err != nil {
-			return err
+		if results, err = app.Apply(tx, entries); err != nil {
+			return nil, err
 		}
 	}
-	return look(tx)
+	return results, look(tx)
 }
 
 // Reset readies a stopped replica to start again from the copy that Inspect described,
 // which is its own if source is set. Otherwise it sets its database aside, and takes
 // that copy at the gate as if it had acknowledged nothing else.
 func Reset(cfg Config, restart Restart, source bool) error {
+	if restart.Term <= restart.LastTerm || restart.Term > core.TermLimit(time.Now()) {
+		return fmt.Errorf("replica: term %d is not one to start in", restart.Term)
+	}
+	if !source {
+		return empty(cfg, restart)
+	}
 	cfg, self, err := cfg.withDefaults()
 	if err != nil {
 		return err
 	}
-	if restart.Term <= restart.LastTerm || restart.Term > core.TermLimit(time.Now()) {
-		return fmt.Errorf("replica: term %d is not one to start in", restart.Term)
-	}
-	vote := core.Vote{Term: restart.Term}
-	if !source {
-		disk := store.NewDisk(cfg.FS)
-		return disk.Do(func() error {
-			if err := store.Reset(storeConfig(cfg, disk, true), vote, restart.last()); err != nil {
-				return err
-			}
-			snapshot.Agree(shelfConfig(cfg, self, disk), restart.Unsigned.claim())
-			return nil
-		})
-	}
 	return withFolder(cfg, func(disk *store.Disk, s *store.Store, state core.State) error {
-		if state.Last != restart.last() || state.Vote.Term > vote.Term {
+		if !restart.describes(s, state) {
 			return errors.New("replica: the data folder has changed since it was inspected")
 		}
 		shelf := shelfConfig(cfg, self, disk)
@@ -193,9 +203,49 @@ func Reset(cfg Config, restart Restart, source bool) error {
 			}
 		}
 		s.Acquit()
-		if state.Vote.Term < vote.Term {
-			s.Write([]core.Write{{Vote: &vote}})
+		s.Restamp()
+		if state.Last != restart.last() {
+			s.Truncate(restart.last())
 		}
+		if state.Vote.Term < restart.Term {
+			s.Write([]core.Write{{Vote: &core.Vote{Term: restart.Term}}})
+		}
+		return nil
+	})
+}
+
+// describes reports whether a folder is the copy, with or without the entries to be dropped.
+func (r Restart) describes(s *store.Store, state core.State) bool {
+	switch {
+	case state.Vote.Term > r.Term:
+		return false
+	case state.Last == r.last():
+		return true
+	case state.Last.Index != r.LastIndex+r.Dropped || r.LastIndex < state.Applied.Index || r.LastIndex > state.Last.Index:
+		return false
+	}
+	return state.Applied.Position == r.last() || (r.LastIndex > state.Applied.Index && s.Entries(r.LastIndex, r.LastIndex+1, 0)[0].GetTerm() == r.LastTerm)
+}
+
+// Blank is Reset for a replica that may have acknowledged what the copy lacks. The gate counts it as a lost disk.
+func Blank(cfg Config, restart Restart) error {
+	return empty(cfg, Restart{Term: restart.Term, Unsigned: restart.Unsigned})
+}
+
+// SetAside leaves a stopped replica blank, whatever its database holds.
+func SetAside(cfg Config) error { return empty(cfg, Restart{Term: math.MaxUint64}) }
+
+func empty(cfg Config, restart Restart) error {
+	cfg, self, err := cfg.withDefaults()
+	if err != nil {
+		return err
+	}
+	disk := store.NewDisk(cfg.FS)
+	return disk.Do(func() error {
+		if err := store.Reset(storeConfig(cfg, disk, true), restart.Term, restart.last()); err != nil {
+			return err
+		}
+		snapshot.Agree(shelfConfig(cfg, self, disk), restart.Unsigned.claim())
 		return nil
 	})
 }

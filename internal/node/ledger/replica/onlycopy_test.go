@@ -139,7 +139,7 @@ func TestBugOneFailedReadGivesUpTheOnlyCopy(t *testing.T) {
 			c.stop(0)
 			cfg := c.configs[0]
 			cfg.Application = new(notebook)
-			if _, err := Inspect(cfg, func(pebble.Reader) error { return nil }); err != nil {
+			if _, err := Inspect(cfg, func(pebble.Reader) error { return nil }, nil); err != nil {
 				t.Errorf("nor can a reset start from replica 1: %v", err)
 			}
 			db, err := pebble.Open(filepath.Join(cfg.Dir, "db.corrupt"), &pebble.Options{ReadOnly: true})
@@ -280,7 +280,7 @@ func TestBugACrashAfterInstallingDeletesTheSnapshot(t *testing.T) {
 		t.Fatal(err)
 	}
 	sound.Dir, sound.Application = dir, new(notebook)
-	if restart, err := Inspect(sound, func(pebble.Reader) error { return nil }); err != nil || restart.Unsigned != nil {
+	if restart, err := Inspect(sound, func(pebble.Reader) error { return nil }, nil); err != nil || restart.Unsigned != nil {
 		t.Errorf("after a crash alone, this folder has no signed snapshot: %v", err)
 	}
 }
@@ -361,7 +361,7 @@ func TestTheOnlySnapshotIsLost(t *testing.T) {
 	resetAndStart := func(agreed bool) {
 		cfg := c.configs[0]
 		cfg.Application = new(notebook)
-		restart, err := Inspect(cfg, func(pebble.Reader) error { return nil })
+		restart, err := Inspect(cfg, func(pebble.Reader) error { return nil }, nil)
 		if err != nil {
 			t.Fatalf("a reset cannot start from replica 1: %v", err)
 		}

@@ -182,7 +182,7 @@ func TestBugALiarsEmptyEntriesOutlastTheBarAndTheReset(t *testing.T) {
 				cfg := c.configs[i]
 				cfg.Application = new(notebook)
 				var err error
-				if restarts[i], err = Inspect(cfg, func(pebble.Reader) error { return nil }); err != nil || restarts[i].last() != ends[i] {
+				if restarts[i], err = Inspect(cfg, func(pebble.Reader) error { return nil }, nil); err != nil || restarts[i].last() != ends[i] {
 					t.Fatalf("the test missed its case: replica %d's log ends at %+v, not %+v (%v)", i+1, restarts[i], ends[i], err)
 				}
 			}
@@ -198,7 +198,7 @@ func TestBugALiarsEmptyEntriesOutlastTheBarAndTheReset(t *testing.T) {
 			c.stop(0, 1)
 			cfg := c.configs[0]
 			cfg.Application = new(notebook)
-			restart, err := Inspect(cfg, func(pebble.Reader) error { return nil })
+			restart, err := Inspect(cfg, func(pebble.Reader) error { return nil }, nil)
 			if err := errors.Join(err, Reset(c.configs[0], restart, true), Reset(c.configs[1], restart, false)); err != nil {
 				t.Fatal(err)
 			}

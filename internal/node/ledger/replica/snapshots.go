@@ -59,7 +59,7 @@ func (noHistory) Send(*bufio.Writer, pebble.Reader, uint64, []byte) error { retu
 func (noHistory) Receive(*bufio.Reader, *pebble.DB, []byte) error         { return nil }
 
 func shelfConfig(cfg Config, self int, disk *store.Disk) snapshot.Config {
-	shelf := snapshot.Config{Disk: disk, Dir: cfg.Dir, Logger: cfg.Logger, Network: cfg.Network, Self: self, Signers: cfg.Signers, Key: cfg.Key}
+	shelf := snapshot.Config{Disk: disk, Dir: cfg.Dir, Logger: cfg.Logger, Era: Era{ID: cfg.Era, Signers: cfg.Signers}, OtherEras: cfg.OtherEras, Self: self, Key: cfg.Key}
 	for _, member := range cfg.Members {
 		shelf.Members = append(shelf.Members, member.Identity)
 	}
@@ -83,7 +83,7 @@ func (r *Replica) openShelf(state core.State) {
 
 // save fixes the state at the savepoint that has just been applied. The shelf writes it out later.
 func (r *Replica) save(index uint64) {
-	if r.astray.Load() {
+	if r.astray.Load() || (r.cfg.InEra != nil && !r.cfg.InEra()) {
 		return
 	}
 	cut, err := cutState(r.cfg, r.store)

@@ -4,13 +4,17 @@ import (
 	"crypto/ed25519"
 	"encoding/json"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/quorumglass/quorumglass/internal/node/ledger/floor"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica"
+	"github.com/quorumglass/quorumglass/internal/protocol/checkpoint/checkpointtest"
+	"github.com/quorumglass/quorumglass/internal/protocol/era/eratest"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 )
 
@@ -44,23 +48,28 @@ type network struct {
 
 func newNetwork(signers, replicas int) network {
 	n := network{Genesis: genesis.New("test", "toy")}
-	n.Signers = signers
-	for range replicas {
-		public, key, _ := ed25519.GenerateKey(nil)
-		n.Replicas, n.keys = append(n.Replicas, genesis.Replica{Key: genesis.Hex(public)}), append(n.keys, key)
-	}
+	n.keys = checkpointtest.Enrol(n.Genesis, signers, replicas)
+	roster := eratest.Roster(1, signers, []int{0, 1, 2, 3, 4, 5, 6}[:replicas]...)
+	n.Replicas, n.BeaconKey = roster.Replicas, roster.BeaconKey
 	return n
 }
 
-// plan has the first replica offer a copy, with a proof for every floor, right or wrong.
+// plan has the first replica offer a copy, with a proof for every floor, right or wrong. One that ends in ? is restored.
 func (n network) plan(copy history, floors ...history) Plan {
-	p := Plan{Source: 1, Copy: copy.head(), Proofs: map[int]tlog.TreeProof{}}
+	p, id := Plan{Copy: copy.head(), Proofs: map[int64]tlog.TreeProof{}}, n.ID()
 	for i, floor := range floors {
-		report := Report{Replica: i + 1, Floor: floor.head()}
+		leaves, restored := strings.CutSuffix(string(floor), "?")
+		report := Report{Era: id[:], Replica: i + 1, Floor: history(leaves).head(), Restored: restored}
 		report.Sign(n.Genesis, n.keys[i])
 		p.Reports = append(p.Reports, report)
-		p.Proofs[i+1], _ = tlog.ProveTree(int64(len(copy)), int64(len(floor)), copy.hashes())
+		p.Proofs[report.Floor.Size], _ = tlog.ProveTree(int64(len(copy)), report.Floor.Size, copy.hashes())
 	}
+	p.Sign(n.Genesis, n.keys[0])
+	return p
+}
+
+func (n network) withCharter(p Plan, of history) Plan {
+	p.Charter, _ = proto.Marshal(n.Loss(1000, n.Roster(), n.Settings, uint64(len(of)), of.head().Root))
 	p.Sign(n.Genesis, n.keys[0])
 	return p
 }
@@ -71,17 +80,31 @@ func TestVerdicts(t *testing.T) {
 		floors            []history
 		want              string
 	}{
-		{1, 1, []history{"abcd"}, "on [1] off [] liars 0 kept 4"},
-		{1, 1, []history{"abcde"}, "on [] off [1] liars -1 kept 0"},
-		{2, 3, []history{"abc", "abcd", "a"}, "on [1 2 3] off [] liars 1 kept 4"},
-		{2, 3, []history{"abc", "abcde", "a"}, "on [1 3] off [2] liars 0 kept 3"},
-		{2, 3, []history{"abc", "abcde"}, "on [1] off [2] liars -1 kept 3"},
-		{4, 5, []history{"abc", "abc", "abx", "abxy"}, "on [1 2] off [3 4] liars 0 kept 3"},
-		{5, 7, []history{"abc", "ab", "abcd", "ax", "abc", "a"}, "on [1 2 3 5 6] off [4] liars 2 kept 4"},
+		{1, 1, []history{"abcd"}, "on [1] off [] liars 0 loss false"},
+		{1, 1, []history{"abcde"}, "on [] off [1] liars -1 loss true"},
+		{2, 3, []history{"abc", "abcd", "a"}, "on [1 2 3] off [] liars 1 loss false"},
+		{2, 3, []history{"abc", "abcde", "a"}, "on [1 3] off [2] liars 0 loss false"},
+		{2, 3, []history{"abc", "abcde"}, "on [1] off [2] liars -1 loss true"},
+		{2, 3, []history{"abc?", "abc", "abc"}, "on [2 3] off [] liars 0 loss true"},
+		{3, 4, []history{"abc", "abc", "a?"}, "on [1 2] off [] liars 0 loss false"},
+		{3, 4, []history{"abc", "a?", "a?"}, "on [1] off [] liars -1 loss true"},
+		// A liar that claims more forces no loss, and one that claims less hides none.
+		{3, 4, []history{"abc", "abc", "abc", "abcdefg"}, "on [1 2 3] off [4] liars 1 loss false"},
+		{3, 4, []history{"abc", "abcde", "abcde", "a"}, "on [1 4] off [2 3] liars 0 loss true"},
+		{5, 7, []history{"abc", "abc", "abcde", "abcde", "abcde", "a", "a"}, "on [1 2 6 7] off [3 4 5] liars 1 loss true"},
+		{4, 5, []history{"abc", "abc", "abx", "abxy"}, "on [1 2] off [3 4] liars 0 loss true"},
+		{5, 7, []history{"abc", "ab", "abcd", "ax", "abc", "a"}, "on [1 2 3 5 6] off [4] liars 2 loss false"},
 	} {
 		n := newNetwork(test.signers, test.replicas)
-		v, err := n.plan("abcd", test.floors...).Judge(n.Genesis)
-		if got := fmt.Sprintf("on %v off %v liars %d kept %d", v.On, v.Off, v.Liars, v.Kept.Size); err != nil || got != test.want {
+		p := n.plan("abcd", test.floors...)
+		v, err := p.Judge(n.Genesis)
+		if v.Loss != "" {
+			if err == nil {
+				t.Errorf("%v: a loss passes with no charter", test.floors)
+			}
+			v, err = n.withCharter(p, "abcd").Judge(n.Genesis)
+		}
+		if got := fmt.Sprintf("on %v off %v liars %d loss %t", v.On, v.Off, v.Liars, v.Loss != ""); err != nil || got != test.want {
 			t.Errorf("%v: got %q (%v), want %q", test.floors, got, err, test.want)
 		}
 	}
@@ -90,13 +113,14 @@ func TestVerdicts(t *testing.T) {
 func TestTheSourceCannotSpeakForOthers(t *testing.T) {
 	n := newNetwork(2, 3)
 	for name, alter := range map[string]func(*Plan){
-		"a floor lowered":     func(p *Plan) { p.Reports[1].Floor = history("a").head() },
-		"a floor given twice": func(p *Plan) { p.Reports[1] = p.Reports[0] },
-		"too few floors":      func(p *Plan) { p.Reports = p.Reports[:1] },
-		"no such replica":     func(p *Plan) { p.Reports[1].Replica = 4 },
-		"another's plan":      func(p *Plan) { p.Source = 2 },
+		"a floor lowered":        func(p *Plan) { p.Reports[1].Floor = history("a").head() },
+		"a floor given twice":    func(p *Plan) { p.Reports[1] = p.Reports[0] },
+		"too few floors":         func(p *Plan) { p.Reports = p.Reports[:1] },
+		"no such replica":        func(p *Plan) { p.Reports[1].Sign(n.Genesis, checkpointtest.ReplicaKey(9)) },
+		"another copy's charter": func(p *Plan) { *p = n.withCharter(*p, "abc") },
+		"a false record":         func(p *Plan) { p.Records = Records{{Checkpoint: "so I say"}} },
 	} {
-		p := n.plan("abcd", "abc", "abcde")
+		p := n.plan("abcd", "abc", "abcde", "ab")
 		alter(&p)
 		p.Sign(n.Genesis, n.keys[0])
 		if v, err := p.Judge(n.Genesis); err == nil {
@@ -105,33 +129,9 @@ func TestTheSourceCannotSpeakForOthers(t *testing.T) {
 	}
 }
 
-func TestAFloorThatMayBeOutOfDateIsRefused(t *testing.T) {
-	n, now := newNetwork(2, 3), time.Now().UTC()
-	for name, c := range map[string]struct {
-		amend   func(witness *Report, other Report)
-		refused bool
-	}{
-		"used before, whatever the clocks say": {func(r *Report, other Report) { r.Used = []genesis.Hex{other.Signature} }, true},
-		"older than a start":                   {func(r *Report, _ Report) { r.Started = now.Add(time.Second) }, true},
-		"older by days":                        {func(r *Report, _ Report) { r.Made = now.Add(48 * time.Hour) }, true},
-		"newer than every start":               {func(r *Report, _ Report) { r.Started = now.Add(-time.Second) }, false},
-		"a start by a clock that was wrong":    {func(r *Report, _ Report) { r.Started = now.Add(time.Hour) }, false},
-	} {
-		p := n.plan("abcd", "abc", "abc")
-		p.Reports[0].Made, p.Reports[1].Made = now.Add(time.Minute), now
-		p.Reports[1].Sign(n.Genesis, n.keys[1])
-		c.amend(&p.Reports[0], p.Reports[1])
-		p.Reports[0].Sign(n.Genesis, n.keys[0])
-		p.Sign(n.Genesis, n.keys[0])
-		if _, err := p.Judge(n.Genesis); (err != nil) != c.refused {
-			t.Errorf("%s: %v", name, err)
-		}
-	}
-}
-
 func FuzzPlan(f *testing.F) {
 	n := newNetwork(2, 3)
-	text, _ := json.Marshal(n.plan("abcd", "abc", "ab"))
+	text, _ := json.Marshal(n.withCharter(n.plan("abcd", "abc", "ab"), "abcd"))
 	f.Add(text)
 	f.Fuzz(func(_ *testing.T, text []byte) {
 		var p Plan
@@ -160,8 +160,8 @@ func TestAPlanWaitsForRefusalsThatItsCopyMayLack(t *testing.T) {
 		"one restored, and one not here": {[]Report{refused(5, 100), restored}, LongestRefusal},
 	} {
 		var got time.Duration
-		if waits := (Plan{Restart: replica.Restart{LastTerm: 5, LastIndex: 100}, Reports: test.reports}).Waits(g); len(waits) > 0 {
-			got = waits[0].Until.Sub(made)
+		if waits := (Plan{Restart: replica.Restart{LastTerm: 5, LastIndex: 100}, Reports: test.reports}).Waits(Verdict{Present: g, Next: g}); len(waits) > 0 {
+			got = waits[0].Sub(made)
 		}
 		if got != test.want {
 			t.Errorf("%s: it waits %v, want %v", name, got, test.want)

@@ -17,8 +17,8 @@ type step struct {
 	refusal error
 }
 
-func (s *State) decodeEntries(tx *replica.Tx, entries []replica.Entry) (steps []step, err error) {
-	steps = make([]step, len(entries))
+func (s *State) decodeEntries(entries []replica.Entry) []step {
+	steps := make([]step, len(entries))
 	for i, entry := range entries {
 		step := &steps[i]
 		step.Entry, step.index = rules.Entry{Time: entry.Time, Outage: entry.Outage}, entry.Index
@@ -26,16 +26,27 @@ func (s *State) decodeEntries(tx *replica.Tx, entries []replica.Entry) (steps []
 			step.Command, step.refusal = s.checker.Decode(entry.Command)
 		}
 		step.judged = step.Command == nil
+	}
+	return steps
+}
+
+// addStored gives the steps what the rules do not keep in memory.
+func (s *State) addStored(tx *replica.Tx, steps []step) (err error) {
+	for i := range steps {
+		step := &steps[i]
+		if rules.IsLoss(step.Command) {
+			step.LogRoot = s.log.Head().Root
+		}
 		identity := rules.FormerOf(step.Command)
 		if identity == nil {
 			continue
 		}
 		step.Former, err = storedOperator(tx, identity)
 		if err != nil {
-			return nil, err
+			return err
 		}
 	}
-	return steps, nil
+	return nil
 }
 
 // run applies a group of steps, whose signatures it verifies together and without the lock.
@@ -99,7 +110,7 @@ func (s *State) apply(step step) rules.Result {
 // revisionOf is an entry's time in microseconds, since a reset can take its index back. Earlier
 // editions stamped the index on states that are signed, so their entries must replay with that.
 func (s *State) revisionOf(step step) uint64 {
-	if max(s.rules.Stats().Edition, step.Command.GetEdition().GetNumber()) < rules.ThirdEdition {
+	if max(s.rules.Stats().Edition, step.Command.GetEdition().GetNumber()) < rules.ThirdEdition && !rules.IsLoss(step.Command) {
 		return max(step.index, s.next.Revision+1)
 	}
 	return max(uint64(step.Time.UnixMicro()), s.next.Revision+1)

@@ -35,6 +35,7 @@ const (
 
 // What the ledger adds, in order to find things and to drop them in time.
 const (
+	eraLeaf      table = 'E' // → the leaf of the last charter
 	revision     table = 'r' // → a lastEntry
 	openJobs     table = 'o' // job →
 	finalJobs    table = 'f' // revision, job → the time at which it became final

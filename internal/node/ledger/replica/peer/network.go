@@ -43,9 +43,9 @@ var (
 	ErrUnreachable = errors.New("the replica is unreachable")
 )
 
-// Config describes the members, in genesis order.
+// Config describes the members, in the order of their seats.
 type Config struct {
-	Network    [32]byte
+	Network    [32]byte // the id of the era, which in the first is the network's
 	Self       int
 	Boot       uint64 // random for each process
 	Identities []ed25519.PublicKey
@@ -177,7 +177,7 @@ func (n *Network) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	if r.Header.Get(networkHeader) != n.id {
-		http.Error(w, "this replica belongs to network "+n.id, http.StatusMisdirectedRequest)
+		http.Error(w, "this replica belongs to the network or era "+n.id, http.StatusMisdirectedRequest)
 		return
 	}
 	requests := &n.callers[n.Caller(r)].requests

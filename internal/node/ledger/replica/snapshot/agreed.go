@@ -73,10 +73,24 @@ func (s *Shelf) readAgreed() (claim Claim) {
 	return claim
 }
 
-// Signed is Kept, but for a snapshot that was only agreed on, which not every peer would take.
-func (s *Shelf) Signed() Claim {
+// Proved is Kept, but for a snapshot that was only agreed on, which not every peer would take.
+func (s *Shelf) Proved() Claim {
 	if kept := s.Kept(); kept != s.cfg.agreed {
 		return kept
 	}
 	return Claim{}
+}
+
+// Signed is Kept, if that was signed in this era. Otherwise it is zero, and so another is made.
+func (s *Shelf) Signed() Claim {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.signed
+}
+
+// noteKept needs s.mu once the shelf is shared.
+func (s *Shelf) noteKept(p *proof) {
+	if s.kept, s.signed = p, (Claim{}); p != nil && s.cfg.isSigned(p) {
+		s.signed = p.Claim
+	}
 }

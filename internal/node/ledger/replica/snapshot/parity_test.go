@@ -28,7 +28,7 @@ func TestAnyOneBadBlockIsMendedAndTwoAreNoticed(t *testing.T) {
 	public, key, _ := ed25519.GenerateKey(nil)
 	cfg := Config{
 		Disk: store.NewDisk(vfs.Default), Dir: t.TempDir(), Logger: slog.New(slog.DiscardHandler),
-		Members: []ed25519.PublicKey{public}, Signers: 1, Key: key, SyncState: func() {}, Kept: func(Claim) {},
+		Era: Era{Members: []ed25519.PublicKey{public}, Signers: 1}, Key: key, SyncState: func() {}, Kept: func(Claim) {},
 	}
 	state := make(fixedState, 3*blockSize)
 	rand.Read(state)

@@ -16,6 +16,13 @@ const label = "quorumglass snapshot v1\n"
 // ErrUnproved refuses a snapshot that lacks signatures, or is not what they are on.
 var ErrUnproved = errors.New("the snapshot is not one that enough replicas have signed")
 
+// An Era is a set of signers. What they sign covers its ID, which in the first is the network's.
+type Era struct {
+	ID      [32]byte
+	Members []ed25519.PublicKey
+	Signers int
+}
+
 // A Claim says what the state was after one entry of the log.
 type Claim struct {
 	Index  uint64
@@ -56,8 +63,8 @@ func (p *proof) signers() (count int) {
 	return count
 }
 
-func (cfg *Config) message(c Claim) []byte {
-	message, _ := binary.Append(append([]byte(label), cfg.Network[:]...), binary.BigEndian, c)
+func (e Era) message(c Claim) []byte {
+	message, _ := binary.Append(append([]byte(label), e.ID[:]...), binary.BigEndian, c)
 	return message
 }
 
@@ -68,21 +75,24 @@ func (cfg *Config) sign(c Claim) *proof {
 }
 
 // merge adds to p the true signatures that it lacks, from another proof of its claim.
-func (cfg *Config) merge(p, other *proof) {
-	for i, key := range cfg.Members {
+func (e Era) merge(p, other *proof) {
+	for i, key := range e.Members {
 		offered := other.Signatures[i]
 		wanted := p.Signatures[i] == signature{} && offered != signature{}
-		if wanted && ed25519.Verify(key, cfg.message(p.Claim), offered[:]) {
+		if wanted && ed25519.Verify(key, e.message(p.Claim), offered[:]) {
 			p.Signatures[i] = offered
 		}
 	}
 }
 
-func (cfg *Config) isSigned(offered *proof) bool {
+// sift returns a proof with only the signatures that hold in this era.
+func (e Era) sift(offered *proof) *proof {
 	p := &proof{Claim: offered.Claim}
-	cfg.merge(p, offered)
-	return p.signers() >= cfg.Signers
+	e.merge(p, offered)
+	return p
 }
+
+func (e Era) isSigned(offered *proof) bool { return e.sift(offered).signers() >= e.Signers }
 
 // readProved reads a proof, and returns it with only its true signatures if those are enough.
 func (cfg *Config) readProved(r io.Reader) (*proof, error) {
@@ -90,13 +100,16 @@ func (cfg *Config) readProved(r io.Reader) (*proof, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &proof{Claim: offered.Claim}
-	cfg.merge(p, offered)
-	agreed := cfg.agreed != Claim{} && p.Claim == cfg.agreed
-	if p.signers() < cfg.Signers && !agreed {
-		return nil, fmt.Errorf("%w: it has %d signatures of %d", ErrUnproved, p.signers(), cfg.Signers)
+	p := cfg.sift(offered)
+	if agreed := cfg.agreed != (Claim{}) && p.Claim == cfg.agreed; agreed || p.signers() >= cfg.Signers {
+		return p, nil
 	}
-	return p, nil
+	for _, other := range cfg.OtherEras {
+		if p := other.sift(offered); p.signers() >= other.Signers {
+			return p, nil
+		}
+	}
+	return nil, fmt.Errorf("%w: it has %d signatures of %d", ErrUnproved, p.signers(), cfg.Signers)
 }
 
 // copyBody copies as many bytes as are claimed, and fails unless they have the digest.

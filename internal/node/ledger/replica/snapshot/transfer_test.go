@@ -15,7 +15,7 @@ import (
 
 func TestASnapshotThatIsTooOldOrCutShortIsRefused(t *testing.T) {
 	public, key, _ := ed25519.GenerateKey(nil)
-	cfg := Config{Disk: store.NewDisk(vfs.NewMem()), Dir: "/", Members: []ed25519.PublicKey{public}, Signers: 1, Key: key}
+	cfg := Config{Disk: store.NewDisk(vfs.NewMem()), Dir: "/", Era: Era{Members: []ed25519.PublicKey{public}, Signers: 1}, Key: key}
 	shelf, body := Open(cfg, 0, 0), []byte("the state after entry 5")
 	whole := append(cfg.sign(Claim{Index: 5, Size: uint64(len(body)), Digest: sha256.Sum256(body)}).encode(), body...)
 
@@ -36,7 +36,7 @@ func TestASnapshotThatIsTooOldOrCutShortIsRefused(t *testing.T) {
 
 func TestATransferGoesOnAfterARestartAndAFalsePartIsDropped(t *testing.T) {
 	public, key, _ := ed25519.GenerateKey(nil)
-	cfg := Config{Disk: store.NewDisk(vfs.NewMem()), Dir: "/", Members: []ed25519.PublicKey{public}, Signers: 1, Key: key}
+	cfg := Config{Disk: store.NewDisk(vfs.NewMem()), Dir: "/", Era: Era{Members: []ed25519.PublicKey{public}, Signers: 1}, Key: key}
 	body := []byte("the state after entry 5")
 	proof := cfg.sign(Claim{Index: 5, Size: uint64(len(body)), Digest: sha256.Sum256(body)}).encode()
 	receive := func(some []byte) error {

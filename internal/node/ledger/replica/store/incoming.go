@@ -165,7 +165,7 @@ func (in *Incoming) addHistory(staged pebble.Reader, start, end byte) error {
 func (in *Incoming) Install() {
 	s := in.s
 	s.endReplacing()
-	s.raiseFormat() // the snapshot may be from after a command that does so
+	s.Restamp() // the snapshot may be from after a command that does so
 	s.Check(s.db.Ingest(context.Background(), in.names))
 	s.last = in.Position
 	s.serial.Add(1)

@@ -126,28 +126,30 @@ func (s *Store) bringBack() (core.State, error) {
 	return s.openDatabase(1)
 }
 
-// Reset sets a folder's database aside, for an empty one that has a vote and owes a log.
-// If it is cut short, do it again.
-func Reset(cfg Config, vote core.Vote, owed core.Position) error {
+// ErrRunSince refuses a reset of a database that is newer than it. That would displace the one from before.
+var ErrRunSince = errors.New("this plan or a later one has been applied, and the replica has run since; start it again, or make a new plan")
+
+// Reset sets a folder's database aside, unless it has entries and has reached a term. The empty one has
+// that term and owes a log, or is blank if that is zero. If Reset is cut short, do it again.
+func Reset(cfg Config, term uint64, owed core.Position) error {
 	s, state, err := Open(cfg)
 	if err != nil {
 		return err
 	}
-	s.remove(unreadName)
-	if state == (core.State{Vote: vote, Owed: owed}) {
-		return s.Close() // it has been done already
+	if state.Last.Index > 0 && state.Vote.Term >= term {
+		return errors.Join(ErrRunSince, s.Close())
 	}
+	s.remove(unreadName)
 	if err := s.db.Close(); err != nil {
 		return errors.Join(err, s.lock.Close())
 	}
-	switch {
-	case state.Last.Index == 0:
-	case state.Vote.Term >= vote.Term: // it has run since a reset, perhaps this very one
-		s.setAside(sinceResetName)
-	default:
+	if state.Last.Index > 0 {
 		s.setAside(beforeResetName)
 	}
-	if _, err := s.replace(vote, owed); err != nil {
+	if owed.Index == 0 {
+		term = 0
+	}
+	if _, err := s.replace(core.Vote{Term: term}, owed); err != nil {
 		return errors.Join(err, s.lock.Close())
 	}
 	return s.Close()

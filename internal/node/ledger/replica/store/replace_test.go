@@ -215,7 +215,7 @@ func TestBugAResetThatIsCutShortAndRepeatedKeepsTheOldDatabase(t *testing.T) {
 	reset := func(refuse bool) error {
 		cfg := config(cutShortFS{vfs.Default, refuse}, dir)
 		cfg.Replaceable = true
-		return cfg.Disk.Do(func() error { return Reset(cfg, core.Vote{Term: 1 << 20}, core.Position{Term: 1, Index: 3}) })
+		return cfg.Disk.Do(func() error { return Reset(cfg, 1<<20, core.Position{Term: 1, Index: 3}) })
 	}
 	if err := reset(true); err == nil {
 		t.Fatal("the first try was to be cut short")
@@ -241,7 +241,6 @@ func TestBugAResetThatIsCutShortAndRepeatedKeepsTheOldDatabase(t *testing.T) {
 	t.Fatal("the replica's own database is gone")
 }
 
-// The first was killed before it could note its plan, and the replica was started all the same.
 func TestAResetThatIsRepeatedAfterAStartKeepsTheOldDatabase(t *testing.T) {
 	fs, vote, owed := vfs.NewMem(), core.Vote{Term: 1 << 20}, core.Position{Term: 1, Index: 3}
 	for _, value := range []string{"old", "new"} {
@@ -251,13 +250,13 @@ func TestAResetThatIsRepeatedAfterAStartKeepsTheOldDatabase(t *testing.T) {
 			s.Write([]core.Write{{Vote: &vote}})
 		}
 		s.Close()
-		if err := Reset(replaceable(fs, "data"), vote, owed); err != nil {
+		if err := Reset(replaceable(fs, "data"), vote.Term, owed); (err != nil) != (value == "new") {
 			t.Fatal(err)
 		}
 	}
 	s, _ := mustOpen(t, replaceable(fs, "data"))
 	defer s.Close()
-	for name, value := range map[string]string{beforeResetName: "old", sinceResetName: "new"} {
+	for name, value := range map[string]string{beforeResetName: "old", dbName: "new"} {
 		db, err := s.openReadOnly(name)
 		if err != nil {
 			t.Fatal(err)
@@ -284,12 +283,12 @@ func TestAResetKeepsTheOldDatabaseThroughAPowerCut(t *testing.T) {
 		}
 		return nil
 	}))
-	if err := Reset(replaceable(watched, "data"), want.Vote, want.Owed); err != nil {
+	if err := Reset(replaceable(watched, "data"), want.Vote.Term, want.Owed); err != nil {
 		t.Fatal(err)
 	}
 	for i := range len(cuts) {
 		cut := <-cuts
-		if err := Reset(replaceable(cut, "data"), want.Vote, want.Owed); err != nil {
+		if err := Reset(replaceable(cut, "data"), want.Vote.Term, want.Owed); err != nil {
 			t.Fatalf("after operation %d: %v", i, err)
 		}
 		s, state := mustOpen(t, replaceable(cut, "data"))

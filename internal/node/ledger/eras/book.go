@@ -1,0 +1,221 @@
+// Package eras keeps, in a replica's keys folder, which era the replica is in. It signs in no other.
+//
+// A replica enters an era by taking its record, or, at a loss, when its keeper applies the charter,
+// which is then pending until it has a record. Either moves the floor, and nothing else does.
+// The new floor is staged under the era's name first, so a crash leaves both as they were, or neither.
+package eras
+
+import (
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/floor"
+	"github.com/quorumglass/quorumglass/internal/protocol/era"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
+	"github.com/quorumglass/quorumglass/internal/sys/durable"
+)
+
+// Names in the keys folder. Neither file is secret, or there in era 0.
+const (
+	// RecordsName holds an answer to GetEras.
+	RecordsName = "eras.json"
+	// CharterName holds the command of the last loss that the keeper applied.
+	CharterName = "charter.json"
+)
+
+// A Book is what one replica knows of the eras. Its own era never changes: after
+// [Book.Enter] or [Book.Adopt], open it again. It is safe for concurrent use.
+type Book struct {
+	keysDir string
+	own     *genesis.Genesis
+	charter *rulespb.Charter // that of the own era, if it was pending at Open
+
+	mu    sync.Mutex
+	chain *era.Chain
+}
+
+// Open reads a keys folder, which the caller must have locked.
+func Open(g *genesis.Genesis, keysDir string) (_ *Book, err error) {
+	b, stored, applied := &Book{keysDir: keysDir}, new(api.GetErasResponse), new(rulespb.Charter)
+	if err := errors.Join(b.read(RecordsName, stored), b.read(CharterName, applied)); err != nil {
+		return nil, err
+	}
+	if b.chain, err = Follow(g, stored.Records); err != nil {
+		return nil, b.damaged(RecordsName, err)
+	}
+	b.own = b.chain.Present().Network
+	if charter := applied.GetEra().GetCharter(); charter.GetTimeMs() > b.chain.Present().TimeMs() {
+		_, _ = b.chain.Take(applied.Records...) // without one that matters, the signatures do not count
+		b.own, err = g.Under(charter)
+		if err := errors.Join(err, era.CheckSigned(applied.Era, b.chain.Present().Network.Roster())); err != nil {
+			return nil, b.damaged(CharterName, err)
+		}
+		b.charter = applied
+	}
+	return b, floor.TakeStaged(keysDir, b.own.EraID())
+}
+
+// Follow returns the chain of a follower that has taken some records since the genesis. All must hold.
+func Follow(g *genesis.Genesis, records []*api.LogProof) (*era.Chain, error) {
+	chain, err := era.NewChain(g.Origin())
+	if err != nil {
+		return nil, err
+	}
+	_, err = chain.Take(records...)
+	return chain, err
+}
+
+// Own returns the network in the replica's era.
+func (b *Book) Own() *genesis.Genesis { return b.own }
+
+func (b *Book) current() *era.Chain {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.chain
+}
+
+// Pending returns the command that begins the replica's era, or nil once that has its record.
+func (b *Book) Pending() *rulespb.Charter {
+	if b.charter == nil || b.current().Present().ID == b.own.EraID() {
+		return nil
+	}
+	return b.charter
+}
+
+// Records returns all that are known, for followers.
+func (b *Book) Records() []*api.LogProof { return b.current().Records() }
+
+// Others returns the known eras but the replica's own.
+func (b *Book) Others() (networks []*genesis.Genesis) {
+	for _, known := range b.current().All() {
+		if known.TimeMs() != b.own.Charter().GetTimeMs() {
+			networks = append(networks, known.Network)
+		}
+	}
+	return networks
+}
+
+// A Passage leads to a later era than a replica's own.
+type Passage struct {
+	To *era.Era
+	// LossMs is the time of the last loss in that era's log, or zero. If a record is missing, it is the latest that it could be.
+	LossMs int64
+
+	chain *era.Chain
+}
+
+// Take learns from anybody's records, and passes over those that do not hold. If they lead beyond the
+// replica's era it keeps none of them, since the replica must stop first, and returns the way there.
+func (b *Book) Take(records ...*api.LogProof) (*Passage, error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	known := b.chain.Records()
+	chain, err := Follow(b.own, known)
+	if err != nil {
+		return nil, err
+	}
+	_, _ = chain.Take(records...)
+	if present := chain.Present(); present.TimeMs() > b.own.Charter().GetTimeMs() {
+		passage := &Passage{To: present, LossMs: present.TimeMs(), chain: chain}
+		if lineage, err := chain.Lineage(present); err == nil {
+			passage.LossMs = lineage.LossMs()
+		}
+		return passage, nil
+	}
+	if len(chain.Records()) == len(known) {
+		return nil, nil
+	}
+	if err := b.write(RecordsName, &api.GetErasResponse{Records: chain.Records()}); err != nil {
+		return nil, err
+	}
+	b.chain = chain
+	return nil, nil
+}
+
+// Enter takes a stopped replica through a passage. Its floor becomes the head that proved the era.
+func (b *Book) Enter(p *Passage) error {
+	prover, err := p.chain.Of(p.To.Record.Checkpoint)
+	if err != nil {
+		return err
+	}
+	proved, err := prover.Format.Open(p.To.Record.Checkpoint)
+	if err != nil {
+		return err
+	}
+	var next floor.Contents
+	if b.Pending() == nil && p.LossMs <= b.own.Charter().GetTimeMs() { // all that it has signed for still stands
+		if next, err = floor.ReadAll(b.keysDir); err != nil {
+			return err
+		}
+	}
+	next.Head = proved.Head
+	return b.move(p.To.ID, next, RecordsName, &api.GetErasResponse{Records: p.chain.Records()})
+}
+
+// CheckLoss reports why the replica may not adopt a charter, if it may not.
+func (b *Book) CheckLoss(command *rulespb.Charter) error {
+	chain, err := Follow(b.own, b.Records())
+	if err != nil {
+		return err
+	}
+	_, _ = chain.Take(command.Records...)
+	if command.Era.GetCharter().GetTimeMs() <= max(b.own.Charter().GetTimeMs(), chain.Present().TimeMs()) {
+		return errors.New("the replica is in a later era than this charter's; make a new plan")
+	}
+	return era.CheckSigned(command.Era, chain.Present().Network.Roster())
+}
+
+// Adopt puts a stopped replica in the era of a loss that has passed [Book.CheckLoss], with a new floor.
+func (b *Book) Adopt(command *rulespb.Charter, next floor.Contents) error {
+	return b.move(genesis.CharterID(command.Era.Charter), next, CharterName, command)
+}
+
+func (b *Book) move(to [32]byte, next floor.Contents, name string, content proto.Message) error {
+	if err := floor.Stage(b.keysDir, to, next); err != nil {
+		return err
+	}
+	if err := b.write(name, content); err != nil {
+		return err
+	}
+	return floor.TakeStaged(b.keysDir, to)
+}
+
+func (b *Book) write(name string, content proto.Message) error {
+	text, err := protojson.Marshal(content)
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(filepath.Join(b.keysDir, name), append(text, '\n'), 0o600)
+}
+
+// read leaves content empty if there is no such file.
+func (b *Book) read(name string, content proto.Message) error {
+	text, err := os.ReadFile(filepath.Join(b.keysDir, name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	if err := protojson.Unmarshal(text, content); err != nil {
+		return b.damaged(name, err)
+	}
+	return nil
+}
+
+func (b *Book) damaged(name string, err error) error {
+	return fmt.Errorf("%s is damaged; copy it from another replica: %w", filepath.Join(b.keysDir, name), err)
+}
+
+// Name is how keepers read and type an era's id.
+func Name(id [32]byte) string { return hex.EncodeToString(id[:8]) }

@@ -1,0 +1,115 @@
+package state
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/merklelog"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/replica"
+	"github.com/quorumglass/quorumglass/internal/protocol/authority"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
+)
+
+// An Era is the one in force at the end of the log. That is not the replica's own while it replays
+// earlier ones, awaits a loss's charter, or has yet to take a later one's record.
+type Era struct {
+	ID [32]byte
+	// Leaf is the place of its charter, and TimeMs that charter's time. Both are zero in era 0.
+	Leaf   uint64
+	TimeMs int64
+	// LossMs is the time of the log's last loss, or zero.
+	LossMs int64
+	// handedOver is the head with its leaf, if it came by a handover from the replica's own era.
+	handedOver *tlog.Tree
+}
+
+// noteEra follows the rules into their era. db must have all their leaves.
+func (s *State) noteEra(db pebble.Reader, state *rules.State) (err error) {
+	network := state.Era()
+	inForce := Era{ID: network.Roster().EraID(s.network), TimeMs: network.Charter().GetTimeMs(), LossMs: state.LossMs()}
+	if inForce.TimeMs != 0 {
+		if err := s.findCharter(db, &inForce); err != nil {
+			return err
+		}
+	}
+	if s.next.Era, s.checker = inForce, s.ownChecker; inForce.ID != s.ownEra {
+		s.checker, err = authority.New(network)
+	}
+	return err
+}
+
+func (s *State) findCharter(db pebble.Reader, inForce *Era) error {
+	stored, err := get(db, eraLeaf.at())
+	if err != nil {
+		return err
+	}
+	if stored == nil {
+		return fmt.Errorf("%w: the place of the era's charter is missing", replica.ErrCorrupt)
+	}
+	inForce.Leaf = lastNumber(stored)
+	leaf, err := merklelog.Leaf(db, inForce.Leaf)
+	if err != nil {
+		return err
+	}
+	event, err := decode[api.Event](leaf)
+	if err != nil || inForce.LossMs == inForce.TimeMs || !bytes.Equal(event.GetEra().GetFollows(), s.ownEra[:]) {
+		return err
+	}
+	size := inForce.Leaf + 1
+	root, err := merklelog.At(db, size).RootAt(size)
+	inForce.handedOver = &tlog.Tree{N: int64(size), Hash: root}
+	return err
+}
+
+// tick notes the head that the replica may now sign, if there is one. Two rosters that both
+// signed past a handover's leaf could fork the log, so the old one only ever repeats that head.
+func (s *State) tick() {
+	switch inForce := s.next.Era; {
+	case inForce.ID == s.ownEra:
+		s.ticks = append(s.ticks, s.log.Tree())
+	case inForce.handedOver != nil:
+		s.ticks = append(s.ticks, *inForce.handedOver)
+	}
+}
+
+func isCharter(step step) bool { return step.Command.GetCharter() != nil }
+
+// applyGroup gives each charter a run of its own. It needs the root of all before it, and changes how all after it is checked.
+func (s *State) applyGroup(tx *replica.Tx, entries []replica.Entry) (answers []any, err error) {
+	for steps := s.decodeEntries(entries); len(steps) > 0; {
+		count := len(steps)
+		if at := slices.IndexFunc(steps, isCharter); at >= 0 {
+			count = max(at, 1)
+		}
+		more, err := s.applySteps(tx, entries[:count], steps[:count])
+		if err != nil {
+			return nil, err
+		}
+		answers, entries, steps = append(answers, more...), entries[count:], steps[count:]
+	}
+	return answers, nil
+}
+
+// CheckLoss reports why the charter of a loss would be refused as the next entry, or nil.
+func (s *State) CheckLoss(command *rulespb.Command, now time.Time) error {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	checker, err := authority.New(s.rules.Era())
+	if err != nil {
+		return err
+	}
+	if !bytes.Equal(command.GetCharter().GetEra().GetCharter().GetLogRoot(), s.Summary().Head.GetRoot()) {
+		return errors.New("the log is not the copy that the charter names; make a new plan")
+	}
+	_, err = s.rules.Check(command, nil, now)
+	return cmp.Or(err, checker.Check([]*rulespb.Command{command}, s.rules)[0])
+}
