@@ -15,4 +15,6 @@ An era makes the two histories differ in everything that is signed. [formats-3.m
 | The leaf has the count of polls before it | | a client can prove that a poll was lost |
 | Records are listed in the order in which their server entered them | by time | past keepers could date a false loss early, and an honest server that had seen it in a receipt would lead every newcomer into it |
 
+**A wrong guess.** The first chain took every logged charter to have a record. A crash before its leaf is cosigned, and then a second loss, left a lineage with a gap for good. A later checkpoint now proves that link.
+
 **Not solved.** Beats and bundles do not name an era. A gateway that has missed a loss goes on clearing polls that it has never heard of, as one does that lags.

@@ -175,6 +175,10 @@ func (k *knowledge) open(record *api.LogProof, leaf *api.Era) (*Era, error) {
 		return nil, err
 	}
 	opened.Leaf = leaf
+	if heir := k.heirOf(opened.ID, record.Checkpoint); heir != nil && opened.TimeMs() < heir.TimeMs() {
+		opened.Record, err = heir.prove(record)
+		return opened, err
+	}
 	at := slices.IndexFunc(k.eras, opened.succeeds)
 	if at < 0 {
 		return nil, fmt.Errorf("%w, in any known era that it could follow", ErrUnsigned)

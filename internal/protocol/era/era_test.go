@@ -172,6 +172,23 @@ func TestALineageLeavesOutTheErasThatALossTookAway(t *testing.T) {
 	}
 }
 
+func TestALaterCheckpointProvesACharterThatWasNeverCosigned(t *testing.T) {
+	g, log := founded(), logOf(5)
+	abandoned, _ := eratest.Begin(g, log, eratest.Signed(loss(g, 10, log, 0, 1, 2, 3), 0, 1, 2))
+	_, record := eratest.Begin(abandoned, log, eratest.Signed(loss(g, 20, log, 0, 1, 2, 3), 0, 1, 2))
+	chain := follower(t, g, record)
+	if _, err := chain.Lineage(chain.Present()); !errors.Is(err, era.ErrUnknown) {
+		t.Fatalf("a lineage with a gap gives %v", err)
+	}
+	if moved, err := chain.Take(log.Prove(record.Checkpoint, 5)); moved || err != nil {
+		t.Fatalf("the missing link moved the follower (%v), or gave %v", moved, err)
+	}
+	restored := follower(t, g, chain.Records()...)
+	if lineage, err := restored.Lineage(restored.Present()); err != nil || lineage.At(5).ID != abandoned.EraID() {
+		t.Errorf("the lineage is %v, %v", lineage, err)
+	}
+}
+
 func FuzzTake(f *testing.F) {
 	g, log := founded(), logOf(5)
 	next, record := eratest.Begin(g, log, eratest.Signed(handover(g, 10, 4, 1, 2, 3), 0, 1, 2))

@@ -1,6 +1,7 @@
 package era
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/quorumglass/quorumglass/internal/protocol/checkpoint"
@@ -25,15 +26,35 @@ type Lineage []*Era
 
 // Lineage returns that of an era's log, or [ErrUnknown] if the chain lacks one of its records.
 func (c *Chain) Lineage(latest *Era) (Lineage, error) {
-	k, lineage := c.state.Load(), Lineage{latest}
+	lineage, whole := c.state.Load().lineage(latest)
+	if !whole {
+		return nil, ErrUnknown
+	}
+	return lineage, nil
+}
+
+// lineage goes back as far as it can.
+func (k *knowledge) lineage(latest *Era) (_ Lineage, whole bool) {
+	lineage := Lineage{latest}
 	for later := latest; later.Leaf != nil; later = lineage[len(lineage)-1] {
 		earlier := k.find(later.Leaf.Follows)
 		if earlier == nil || earlier.TimeMs() >= later.TimeMs() {
-			return nil, ErrUnknown
+			return lineage, false
 		}
 		lineage = append(lineage, earlier)
 	}
-	return lineage, nil
+	return lineage, true
+}
+
+// heirOf is for a charter that was logged and never cosigned, and from whose log a loss then went on. Only a
+// later checkpoint can prove its leaf. It returns that checkpoint's era, if the present lineage lacks just this link.
+func (k *knowledge) heirOf(id [32]byte, signed string) *Era {
+	lineage, whole := k.lineage(k.present)
+	claimed, _ := checkpoint.EraOf(signed)
+	if heir := k.find(claimed[:]); !whole && bytes.Equal(lineage[len(lineage)-1].Leaf.Follows, id[:]) && slices.Contains(lineage, heir) {
+		return heir
+	}
+	return nil
 }
 
 // At returns the era in force at a leaf. Its beacon key and its keepers are the ones that count there.
