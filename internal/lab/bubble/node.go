@@ -18,6 +18,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/internal/cli/keeper"
 	"github.com/quorumglass/quorumglass/internal/lab/memnet"
+	"github.com/quorumglass/quorumglass/internal/node/ledger"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
@@ -90,6 +91,10 @@ func (n *Node) Start() {
 	go func() {
 		defer close(p.ended)
 		err := n.program(ctx, p)
+		if errors.Is(err, ledger.ErrNewEra) && ctx.Err() == nil { // at which the command starts itself again
+			defer n.Start()
+			p.sever()
+		}
 		// A node that is killed loses its listener, and may say so.
 		if killed := p.online.Err() != nil; !killed && (ctx.Err() == nil || (err != nil && !errors.Is(err, context.Canceled))) {
 			n.network.t.Errorf("%s ended: %v", n.Name, err)

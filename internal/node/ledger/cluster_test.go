@@ -3,6 +3,7 @@ package ledger
 import (
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"flag"
 	"fmt"
 	"log/slog"
@@ -108,7 +109,7 @@ func (c *cluster) start(i int) {
 		<-done
 		select {
 		case err := <-ended:
-			if err != nil {
+			if err != nil && !errors.Is(err, ErrNewEra) {
 				c.t.Errorf("replica %d: %v", i+1, err)
 			}
 		default: // the test has taken the error

@@ -100,17 +100,22 @@ func (n *node) proposeLoss(ctx context.Context) {
 }
 
 // recordEra takes the record of the log's last charter, if that is new and has been cosigned.
+// The same checkpoint proves any earlier charter that was logged, but never cosigned in its own era.
 func (n *node) recordEra() error {
 	inForce, latest := n.state.Summary().Era, n.cosigning.latest.Load()
 	isNew := inForce.TimeMs > n.genesis.Charter().GetTimeMs() || (inForce.ID == n.scope.Era && n.eras.Pending() != nil)
-	if !isNew || !latest.covers(inForce.Leaf+1) {
+	if !isNew || !latest.covers(inForce.Leaves[0]+1) {
 		return nil
 	}
-	record, err := n.state.Prove(latest.Cosigned, inForce.Leaf)
+	proof, err := n.state.Prove(latest.Cosigned, inForce.Leaves...)
 	if err != nil {
 		return nil // a snapshot is being installed, or the database is damaged; a peer has the record too
 	}
-	return n.takeRecords(record)
+	var records []*api.LogProof
+	for _, leaf := range proof.Leaves {
+		records = append(records, &api.LogProof{Checkpoint: proof.Checkpoint, Leaves: []*api.LogProof_Leaf{leaf}})
+	}
+	return n.takeRecords(records...)
 }
 
 // takeRecords returns an error if the node must stop.

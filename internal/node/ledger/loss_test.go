@@ -2,18 +2,26 @@ package ledger
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
+	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/eras"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/floor"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/core"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/store"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/reset"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
@@ -67,14 +75,22 @@ func (c *cluster) startEach(replicas ...int) {
 	}
 }
 
-// reenter waits for a replica to enter a later era, and starts it again as its command would.
-func (c *cluster) reenter(i int) {
+// reenter waits for replicas to enter a later era, and starts each again as its command would.
+func (c *cluster) reenter(replicas ...int) {
 	c.t.Helper()
-	eventually(c.t, "the replica stops", func() bool { return len(c.replicas[i].ended) > 0 })
-	if err := <-c.replicas[i].ended; !errors.Is(err, ErrNewEra) {
-		c.t.Fatalf("replica %d has stopped with %v", i+1, err)
-	}
-	c.start(i)
+	eventually(c.t, "the replicas have stopped", func() bool {
+		replicas = slices.DeleteFunc(replicas, func(i int) bool {
+			if len(c.replicas[i].ended) == 0 {
+				return false
+			}
+			if err := <-c.replicas[i].ended; !errors.Is(err, ErrNewEra) {
+				c.t.Fatalf("replica %d has stopped with %v", i+1, err)
+			}
+			c.start(i)
+			return true
+		})
+		return len(replicas) == 0
+	})
 }
 
 // wantEra requires a follower from the genesis to be led by each replica to an era, in which that then proves its log.
@@ -82,7 +98,8 @@ func (c *cluster) wantEra(want *genesis.Genesis, replicas ...int) {
 	c.t.Helper()
 	for _, i := range replicas {
 		signed := must(only(c.world, i, c.client.GetCheckpoint, new(api.GetCheckpointRequest))).Checkpoint
-		present := must(eras.Follow(c.genesis, must(only(c.world, i, c.client.GetEras, new(api.GetErasRequest))).Records)).Present()
+		chain := must(eras.Follow(c.genesis, must(only(c.world, i, c.client.GetEras, new(api.GetErasRequest))).Records))
+		present := must(chain.Lineage(chain.Present()))[0]
 		if _, err := present.Format.Open(signed); err != nil || present.ID != want.EraID() {
 			c.t.Fatalf("replica %d is in era %x, and not %x (%v)", i+1, present.ID, want.EraID(), err)
 		}
@@ -359,4 +376,66 @@ func TestAWipedReplicaCopiesALogOfSeveralEras(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The copy ends with entries that were never committed, and one is a payment that was then refused for good.
+func TestAResetLeavesOutWhatADeposedLeaderNeverCommitted(t *testing.T) {
+	t.Parallel()
+	for _, loses := range []bool{false, true} {
+		t.Run(fmt.Sprint("with loss ", loses), func(t *testing.T) {
+			t.Parallel()
+			c, payer, payee := newCluster(t, 1, nil), newKey(), newKey()
+			c.accept(c.signed(c.treasury, transfer(payer, 1), nil))
+			c.stopAll()
+			restoreData, restoreKeys := c.backUp(0, "data"), c.backUp(0, "keys")
+			var parted core.Position
+			var tail []*raftpb.Entry
+			c.withStore(0, func(_ *store.Store, state core.State) { parted = state.Last })
+
+			c.startAll()
+			payment := c.signed(payer, transfer(payee, 50), nil)
+			c.accept(c.signed(c.treasury, transfer(payer, 100), nil))
+			c.accept(payment)
+			c.withStore(0, func(s *store.Store, state core.State) {
+				tail = s.Entries(parted.Index+1, state.Last.Index+1, math.MaxUint64)
+			})
+			restoreData()
+			restoreKeys()
+			eventually(t, "the payment is refused in a later term", func() bool {
+				c.stopAll()
+				c.startAll()
+				return c.refuseAt(0, payment).Term > tail[len(tail)-1].GetTerm()
+			})
+			if loses {
+				c.pay(1000)
+			}
+			c.stopAll()
+			restoreData()
+			c.withStore(0, func(s *store.Store, _ core.State) { s.Write([]core.Write{{Entries: tail}}) })
+
+			// This stands for the wait until the payment has expired.
+			waited := must(floor.ReadAll(c.path(0, "keys")))
+			waited.Refusals.UntilMs = 1
+			must(0, floor.Replace(c.path(0, "keys"), waited))
+			plan := c.planFrom(0, c.reports(0))
+			if (plan.Charter != nil) != loses {
+				t.Errorf("the plan's verdict is %+v", must(plan.Judge(c.genesis)))
+			}
+			c.apply(plan, 0, 0)
+			c.startAll()
+			if got := c.balance(payee); got != 0 {
+				t.Errorf("the refused payment of %d was made", got)
+			}
+		})
+	}
+}
+
+// withStore stops a replica, and opens its data folder.
+func (c *cluster) withStore(i int, use func(*store.Store, core.State)) {
+	c.replicas[i].stop()
+	stamp := store.Stamp{Network: c.network.ID, Identity: [32]byte(c.genesis.Replicas[i].Key)}
+	s, state, err := store.Open(store.Config{Disk: store.NewDisk(vfs.Default), Dir: c.path(i, "data"), Stamp: stamp, Logger: slog.New(slog.DiscardHandler)})
+	must(0, err)
+	use(s, state)
+	must(0, s.Close())
 }

@@ -59,7 +59,7 @@ func (s *Stopped) lock() (book *eras.Book, unlock func(), err error) {
 // settings are those of the replica in the next era. If it is new there, its data folder may be its predecessor's.
 func (s *Stopped) settings(known *era.Chain, next *genesis.Genesis) (replica.Config, error) {
 	settings := replicaConfig(next, s.dataDir, s.key)
-	settings.Logger, settings.History = s.log, state.History{}
+	settings.Network, settings.Logger, settings.History = s.genesis.ID(), s.log, state.History{}
 	settings.Inherits = known.Present().Network.Roster().Seat(settings.Identity) < 0
 	for _, other := range known.All() {
 		settings.OtherEras = append(settings.OtherEras, signersOf(other.Network))

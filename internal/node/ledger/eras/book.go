@@ -13,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
@@ -40,28 +41,30 @@ type Book struct {
 	own     *genesis.Genesis
 	charter *rulespb.Charter // that of the own era, if it was pending at Open
 
-	mu    sync.Mutex
-	chain *era.Chain
+	taking sync.Mutex
+	chain  atomic.Pointer[era.Chain] // replaced only once the next is on the disk
 }
 
 // Open reads a keys folder, which the caller must have locked.
-func Open(g *genesis.Genesis, keysDir string) (_ *Book, err error) {
+func Open(g *genesis.Genesis, keysDir string) (*Book, error) {
 	b, stored, applied := &Book{keysDir: keysDir}, new(api.GetErasResponse), new(rulespb.Charter)
 	if err := errors.Join(b.read(RecordsName, stored), b.read(CharterName, applied)); err != nil {
 		return nil, err
 	}
-	if b.chain, err = Follow(g, stored.Records); err != nil {
+	chain, err := Follow(g, stored.Records)
+	if err != nil {
 		return nil, b.damaged(RecordsName, err)
 	}
-	b.own = b.chain.Present().Network
-	if charter := applied.GetEra().GetCharter(); charter.GetTimeMs() > b.chain.Present().TimeMs() {
-		_, _ = b.chain.Take(applied.Records...) // without one that matters, the signatures do not count
+	b.own = chain.Present().Network
+	if charter := applied.GetEra().GetCharter(); charter.GetTimeMs() > chain.Present().TimeMs() {
+		_, _ = chain.Take(applied.Records...) // without one that matters, the signatures do not count
 		b.own, err = g.Under(charter)
-		if err := errors.Join(err, era.CheckSigned(applied.Era, b.chain.Present().Network.Roster())); err != nil {
+		if err := errors.Join(err, era.CheckSigned(applied.Era, chain.Present().Network.Roster())); err != nil {
 			return nil, b.damaged(CharterName, err)
 		}
 		b.charter = applied
 	}
+	b.chain.Store(chain)
 	return b, floor.TakeStaged(keysDir, b.own.EraID())
 }
 
@@ -78,26 +81,20 @@ func Follow(g *genesis.Genesis, records []*api.LogProof) (*era.Chain, error) {
 // Own returns the network in the replica's era.
 func (b *Book) Own() *genesis.Genesis { return b.own }
 
-func (b *Book) current() *era.Chain {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	return b.chain
-}
-
 // Pending returns the command that begins the replica's era, or nil once that has its record.
 func (b *Book) Pending() *rulespb.Charter {
-	if b.charter == nil || b.current().Present().ID == b.own.EraID() {
+	if b.charter == nil || b.chain.Load().Present().ID == b.own.EraID() {
 		return nil
 	}
 	return b.charter
 }
 
 // Records returns all that are known, for followers.
-func (b *Book) Records() []*api.LogProof { return b.current().Records() }
+func (b *Book) Records() []*api.LogProof { return b.chain.Load().Records() }
 
 // Others returns the known eras but the replica's own.
 func (b *Book) Others() (networks []*genesis.Genesis) {
-	for _, known := range b.current().All() {
+	for _, known := range b.chain.Load().All() {
 		if known.TimeMs() != b.own.Charter().GetTimeMs() {
 			networks = append(networks, known.Network)
 		}
@@ -117,9 +114,9 @@ type Passage struct {
 // Take learns from anybody's records, and passes over those that do not hold. If they lead beyond the
 // replica's era it keeps none of them, since the replica must stop first, and returns the way there.
 func (b *Book) Take(records ...*api.LogProof) (*Passage, error) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	known := b.chain.Records()
+	b.taking.Lock()
+	defer b.taking.Unlock()
+	known := b.Records()
 	chain, err := Follow(b.own, known)
 	if err != nil {
 		return nil, err
@@ -138,7 +135,7 @@ func (b *Book) Take(records ...*api.LogProof) (*Passage, error) {
 	if err := b.write(RecordsName, &api.GetErasResponse{Records: chain.Records()}); err != nil {
 		return nil, err
 	}
-	b.chain = chain
+	b.chain.Store(chain)
 	return nil, nil
 }
 

@@ -23,8 +23,9 @@ import (
 // earlier ones, awaits a loss's charter, or has yet to take a later one's record.
 type Era struct {
 	ID [32]byte
-	// Leaf is the place of its charter, and TimeMs that charter's time. Both are zero in era 0.
-	Leaf   uint64
+	// Leaves are the places of the log's charters, latest first.
+	Leaves []uint64
+	// TimeMs is that of its charter, or zero in era 0.
 	TimeMs int64
 	// LossMs is the time of the log's last loss, or zero.
 	LossMs int64
@@ -48,15 +49,17 @@ func (s *State) noteEra(db pebble.Reader, state *rules.State) (err error) {
 }
 
 func (s *State) findCharter(db pebble.Reader, inForce *Era) error {
-	stored, err := get(db, eraLeaf.at())
+	err := scan(db, eraLeaves.at(), eraLeaves.end(), func(key, _ []byte) error {
+		inForce.Leaves = slices.Insert(inForce.Leaves, 0, lastNumber(key))
+		return nil
+	})
 	if err != nil {
 		return err
 	}
-	if stored == nil {
+	if inForce.Leaves == nil {
 		return fmt.Errorf("%w: the place of the era's charter is missing", replica.ErrCorrupt)
 	}
-	inForce.Leaf = lastNumber(stored)
-	leaf, err := merklelog.Leaf(db, inForce.Leaf)
+	leaf, err := merklelog.Leaf(db, inForce.Leaves[0])
 	if err != nil {
 		return err
 	}
@@ -64,7 +67,7 @@ func (s *State) findCharter(db pebble.Reader, inForce *Era) error {
 	if err != nil || inForce.LossMs == inForce.TimeMs || !bytes.Equal(event.GetEra().GetFollows(), s.ownEra[:]) {
 		return err
 	}
-	size := inForce.Leaf + 1
+	size := inForce.Leaves[0] + 1
 	root, err := merklelog.At(db, size).RootAt(size)
 	inForce.handedOver = &tlog.Tree{N: int64(size), Hash: root}
 	return err

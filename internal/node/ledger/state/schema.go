@@ -35,7 +35,7 @@ const (
 
 // What the ledger adds, in order to find things and to drop them in time.
 const (
-	eraLeaf      table = 'E' // → the leaf of the last charter
+	eraLeaves    table = 'E' // the leaf index of a charter →
 	revision     table = 'r' // → a lastEntry
 	openJobs     table = 'o' // job →
 	finalJobs    table = 'f' // revision, job → the time at which it became final
