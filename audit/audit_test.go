@@ -1,7 +1,6 @@
 package audit_test
 
 import (
-	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"errors"
@@ -16,9 +15,9 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/audit"
+	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
-	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
 	"github.com/quorumglass/quorumglass/internal/protocol/checkpoint/checkpointtest"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
@@ -51,12 +50,7 @@ func (g *forgery) restOn(share *api.Share, anchor []byte) {
 }
 
 // unusedAnchor returns the true anchor of the member whose share is plain.
-func (g *forgery) unusedAnchor() []byte {
-	ledger := ledgerclient.New(g.network.Genesis, ledgerclient.Options{})
-	defer ledger.Close()
-	job := must(ledger.GetJob(context.Background(), &api.GetJobRequest{Id: g.id})).Job
-	return must(g.client.Blob(context.Background(), job.AnchorOf(int(job.Shares[0].Member))))
-}
+func (g *forgery) unusedAnchor() []byte { return ofVersion2("plain.unused-anchor") }
 
 func swapMember(g *forgery) {
 	for _, node := range g.network.Operators {
@@ -167,10 +161,10 @@ var byTheLedger = []tampering{
 	{"sealed over other serials", func(g *forgery) { g.job.Sealed.SerialsHash = []byte("others") }, faults(audit.WrongSeal), false},
 	{"total of other ballots", func(g *forgery) { g.replaceBatch(1, g.ballot(1)) }, faults(audit.WrongTotal), false},
 	{"illegal vote certified", func(g *forgery) {
-		crypto := g.poll.Crypto()
+		crypto := g.crypto
 		tenVotes := must(crypto.Job.Encrypt(crypto.Key, []uint64{10, 0}, [bfv.SeedSize]byte{}))
 		honest := must(ballot.Split(crypto.Job.Params(), g.ballot(1)))
-		g.replaceBatch(1, ballot.Seal(g.client.Issue(g.network.Treasury, g.id, 1, 1), tenVotes.Bytes(), honest.Proof))
+		g.replaceBatch(1, ballot.Seal(g.pass(1), tenVotes.Bytes(), honest.Proof))
 	}, faults(audit.InvalidBallot), false},
 	{"false sum certified", func(g *forgery) {
 		g.batches[1].Certificate.SumDigest = g.batches[0].Certificate.SumDigest
@@ -213,7 +207,7 @@ func (g *forgery) setTurnout(ballots uint32) {
 
 // replaceBatch has a corrupt committee certify a batch of one unchecked ballot.
 func (g *forgery) replaceBatch(number int, data []byte) {
-	params := g.poll.Crypto().Job.Params()
+	params := g.crypto.Job.Params()
 	parts := must(ballot.Split(params, data))
 	digest, sum := ballot.Digest(data), bfv.CiphertextDigest(parts.Ciphertext)
 	certificate := g.batches[number].Certificate
@@ -226,7 +220,7 @@ func (g *forgery) replaceBatch(number int, data []byte) {
 
 // addSkipped puts into one batch the ballot of another, marked as skipped.
 func (g *forgery) addSkipped(number, other int) {
-	crypto := g.poll.Crypto()
+	crypto := g.crypto
 	data := g.files[ballotFile(other)].Data
 	ballots := []*ballot.Ballot{must(crypto.Verify(g.files[ballotFile(number)].Data)), must(crypto.Verify(data))}
 	batch, _, err := crypto.NewBatch(ballots)
@@ -268,18 +262,8 @@ func (test tampering) check(t *testing.T, g *forgery) {
 }
 
 func TestAudit(t *testing.T) {
-	f := newFixture(t)
+	f := newFixture(t, "plain")
 
-	t.Run("live", func(t *testing.T) {
-		var done int
-		report := must(audit.Live(t.Context(), f.client, f.id, audit.Options{Progress: func(n, _ int) { done = n }}))
-		if report.Verdict != audit.OK || report.Ballots != fixtureBallots || done != fixtureBallots {
-			t.Errorf("got %+v after progress to %d", report, done)
-		}
-		if quick := must(audit.Live(t.Context(), f.client, f.id, audit.Options{Depth: audit.Quick})); quick.Verdict != audit.OK {
-			t.Errorf("got %+v", quick)
-		}
-	})
 	for _, test := range byAnyone {
 		t.Run("anyone/"+test.name, func(t *testing.T) {
 			g := f.forge()
@@ -330,8 +314,6 @@ func TestAudit(t *testing.T) {
 	t.Run("other formats", f.testOtherFormatsAreRefused)
 	t.Run("other zip files", f.testOtherZipFiles)
 	t.Run("the second verifier agrees", f.testTheSecondVerifierAgrees)
-	t.Run("members down", f.testMembersDown)
-	t.Run("ballots lost", f.testBallotsLost) // last, since it wipes the members
 }
 
 func (f *fixture) testNoFileMayBeLeftOut(t *testing.T) {
@@ -387,31 +369,51 @@ func (f *fixture) testNoFieldMayBeAdded(t *testing.T) {
 	}
 }
 
-func (f *fixture) testMembersDown(t *testing.T) {
-	for _, node := range f.network.Operators {
+func TestALiveAudit(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, devnet.Config{Ledgers: 3, Shards: 1, Gateways: 1, Stakes: devnet.EqualStakes(3)})
+	f := &fixture{network: s.Network, client: s.honest}
+	f.id, _ = s.vote(spec(s.Network, 3, 10, voting), make([]uint32, fixtureBallots)...)
+	s.await(f.id, api.Stage_STAGE_COMPLETE)
+	t.Run("live", func(t *testing.T) {
+		var done int
+		report := must(audit.Live(t.Context(), f.client, f.id, audit.Options{Progress: func(n, _ int) { done = n }}))
+		if report.Verdict != audit.OK || report.Ballots != fixtureBallots || done != fixtureBallots {
+			t.Errorf("got %+v after progress to %d", report, done)
+		}
+		if quick := must(audit.Live(t.Context(), f.client, f.id, audit.Options{Depth: audit.Quick})); quick.Verdict != audit.OK {
+			t.Errorf("got %+v", quick)
+		}
+	})
+	t.Run("boxes down", f.testBoxesDown)
+	t.Run("ballots lost", f.testBallotsLost) // last, since it wipes the boxes
+}
+
+func (f *fixture) testBoxesDown(t *testing.T) {
+	for _, node := range f.network.Boxes {
 		node.Kill()
 	}
-	// Were the wait for members as long as the timeout, this would never end.
+	// Were the wait for boxes as long as the timeout, this would never end.
 	report := must(audit.Live(t.Context(), f.client, f.id, audit.Options{Timeout: time.Hour, MemberWait: time.Millisecond}))
 	if report.Verdict != audit.Unavailable || len(report.Findings) > 0 || len(report.UnavailableSerials) != fixtureBallots {
 		t.Errorf("got %+v", report)
 	}
 	time.AfterFunc(time.Second, func() {
-		for _, node := range f.network.Operators {
+		for _, node := range f.network.Boxes {
 			must(0, node.Start())
 		}
 	})
 	if report := must(audit.Live(t.Context(), f.client, f.id, audit.Options{})); report.Verdict != audit.OK {
-		t.Errorf("with members that came back, got %+v", report)
+		t.Errorf("with boxes that came back, got %+v", report)
 	}
 }
 
 func (f *fixture) testBallotsLost(t *testing.T) {
-	for _, node := range f.network.Operators {
+	for _, node := range f.network.Boxes {
 		node.Kill()
 		must(0, os.RemoveAll(node.DataDir))
 	}
-	for _, node := range f.network.Operators {
+	for _, node := range f.network.Boxes {
 		must(0, node.Start())
 	}
 	archive, unavailable := f.export(t)

@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"io/fs"
+	"os"
 	"path"
 	"path/filepath"
 	"reflect"
@@ -19,7 +20,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/audit"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
-	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
+	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/protocol/checkpoint"
 	"github.com/quorumglass/quorumglass/internal/protocol/checkpoint/checkpointtest"
@@ -51,43 +52,53 @@ func spec(network *devnet.Network, committee, voters uint32, open time.Duration)
 	}
 }
 
-// A fixture is a complete poll, in which serial s voted in batch s, and its archive.
-// Its first share is plain and its second anchored.
+// version2 has the keys of a network that version 2.1 ran, and archives that it exported. The keys guard nothing.
+const version2 = "testdata/version2"
+
+func ofVersion2(name string) []byte { return must(os.ReadFile(filepath.Join(version2, name))) }
+
+// A fixture is a complete poll and its archive. Only one that is still on a network has a client.
 type fixture struct {
 	network *devnet.Network
 	client  *client.Client
-	poll    *client.Poll
+	crypto  *ballot.Poll
 	id      uint64
 	archive []byte
 	docket  docket
 }
 
-const (
-	fixtureBallots = 4
-	// fixtureVoting leaves a slow machine half of itself to set the anchors and mix the shares.
-	fixtureVoting = 40 * time.Second
-)
+const fixtureBallots = 4
 
-func newFixture(t *testing.T) *fixture {
-	ctx := t.Context()
-	f := &fixture{network: devnettest.Start(t, devnet.Config{Ledgers: 3, Gateways: 1, Stakes: devnet.EqualStakes(5)})}
-	f.docket.dir = t.TempDir()
-	f.client = must(client.New(client.Config{Genesis: f.network.Genesis, Gateways: f.network.GatewayURLs()}))
-	f.id = must(f.client.Request(ctx, f.network.Treasury, spec(f.network, 3, 10, fixtureVoting)))
-	f.poll = must(f.client.Open(ctx, f.id))
-	for serial := range uint32(fixtureBallots) {
-		must(f.client.Cast(ctx, f.ballot(serial)))
+// newFixture returns a poll of version 2, in which serial s voted in batch s.
+// The first share of "plain" is plain, and its second anchored.
+func newFixture(t *testing.T, name string) *fixture {
+	dir := t.TempDir()
+	must(0, os.CopyFS(dir, os.DirFS(version2)))
+	for _, key := range append(must(filepath.Glob(filepath.Join(dir, "*", "*", "*.key"))), filepath.Join(dir, "treasury.key")) {
+		must(0, os.Chmod(key, 0o600))
 	}
-	devnettest.MixShares(t, f.network, f.id)
-	observer := f.client.NewObserver()
-	defer observer.Close()
-	must(observer.Await(ctx, f.id))
-	f.archive, _ = f.export(t)
+	f := &fixture{network: must(devnet.New(devnet.Config{Dir: dir})), archive: ofVersion2(name + ".zip")}
+	f.docket.dir = t.TempDir()
+	g, proof := f.forge(), new(api.LogProof)
+	g.readJSON("proof.json", proof)
+	f.id = g.job.Id
+	f.crypto = must(must(must(evidence.NewNetwork(f.network.Genesis)).Job(f.id, proof)).Poll(g.files["key"].Data))
 	return f
 }
 
+func (f *fixture) pass(serial uint32) ballot.Pass {
+	return ballot.IssuePass(f.network.Treasury, f.network.Genesis.ID(), ballot.Terms{Job: f.id, Serial: serial, Weight: 1})
+}
+
 func (f *fixture) ballot(serial uint32) []byte {
-	return must(f.poll.Make(f.client.Issue(f.network.Treasury, f.id, serial, 1), []client.Answer{{0}})).Data
+	data, _, err := f.crypto.Make(f.pass(serial), []client.Answer{{0}})
+	return must(data, err)
+}
+
+// lastReceipt is that of serial 3 in "plain".
+func lastReceipt() *api.Receipt {
+	receipt := new(api.Receipt)
+	return must(receipt, api.FromJSON(ofVersion2("plain.receipt.json"), receipt))
 }
 
 func (f *fixture) export(t *testing.T) (archive []byte, unavailable []string) {
@@ -282,4 +293,11 @@ func (g *forgery) cosign(head checkpoint.Head) string {
 		keys = append(keys, must(keyfile.Read(filepath.Join(node.KeysDir, "identity.key"))))
 	}
 	return checkpointtest.Sign(g.network.Genesis, head, keys...)
+}
+
+// loneArchive returns the path of one whose network had no other poll, and what is known of that network.
+func loneArchive(t *testing.T, name string) (string, *devnet.Network) {
+	genesis := filepath.Join(t.TempDir(), "genesis.json")
+	must(0, os.WriteFile(genesis, must(fs.ReadFile(openZip(ofVersion2(name)), "genesis.json")), 0o600))
+	return filepath.Join(version2, name), &devnet.Network{Genesis: must(audit.LoadGenesis(genesis)), GenesisPath: genesis}
 }

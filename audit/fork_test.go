@@ -5,8 +5,6 @@ import (
 	"strings"
 	"testing"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/quorumglass/quorumglass/audit"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/protocol/checkpoint/checkpointtest"
@@ -14,7 +12,7 @@ import (
 
 // The receipt's ballot is truly counted, but the receipt is of another history.
 func (f *fixture) testAReceiptOfAnotherHistoryNamesItsSigners(t *testing.T) {
-	receipt := proto.CloneOf(must(f.client.Receipt(t.Context(), f.id, 3)))
+	receipt := lastReceipt()
 	var other checkpointtest.Log
 	other.Append(receipt.Proof.Leaves[0].Data)
 	receipt.Proof = other.Prove(f.forge().cosign(other.Head()), 0)

@@ -1,12 +1,10 @@
 package audit_test
 
 import (
-	"os"
 	"testing"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/audit"
-	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 )
 
 // changeTurnout edits what the close and the end say of the turnout.
@@ -42,13 +40,7 @@ var byGroups = []tampering{
 
 func TestAuditOfAPollWithGroups(t *testing.T) {
 	t.Parallel()
-	s := startSite(t, devnet.Config{Ledgers: 3, Gateways: 1, Stakes: devnet.EqualStakes(5)})
-	request := spec(s.Network, 3, 10, voting)
-	request.Groups, request.GroupMinimum = []string{"North", "South", "East", "West"}, 2
-	id, _ := s.vote(request, 0, 0, 1, 1, 3)
-	s.await(id, api.Stage_STAGE_COMPLETE)
-	f := &fixture{network: s.Network, client: s.honest, id: id, archive: must(os.ReadFile(s.export(s.honest, id)))}
-	f.docket.dir = t.TempDir()
+	f := newFixture(t, "groups")
 	for _, test := range byGroups {
 		t.Run(test.name, func(t *testing.T) {
 			g := f.forge()

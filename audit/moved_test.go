@@ -20,7 +20,7 @@ func TestAnAuditThroughADroppedGatewayGetsTheBallots(t *testing.T) {
 	settings.Gateways = settings.Gateways[1:]
 	must(0, s.honest.Amend(t.Context(), devnettest.FirstAmendment(t, s.Network, settings)))
 	s.await(id, api.Stage_STAGE_COMPLETE)
-	time.Sleep(3 * time.Second) // in which the members close their streams to it
+	time.Sleep(3 * time.Second) // in which the boxes stop serving it
 
 	if report := must(audit.Live(t.Context(), s.via(dropped), id, audit.Options{})); !report.Established {
 		t.Errorf("got %s with %v", report.Verdict, report.Checks)

@@ -41,13 +41,13 @@ func TestScale(t *testing.T) {
 	network := devnettest.Start(t, devnet.Config{Binary: binary, Profile: "standard", Gateways: 2, Stakes: devnet.EqualStakes(10)})
 	f := &fixture{network: network, client: must(client.New(client.Config{Genesis: network.Genesis, Gateways: network.GatewayURLs()}))}
 	f.id = must(f.client.Request(ctx, network.Treasury, spec(network, 10, uint32(*scaleBallots), *scaleVoting)))
-	f.poll = must(f.client.Open(ctx, f.id))
+	poll := must(f.client.Open(ctx, f.id))
 
 	var voters errgroup.Group
 	voters.SetLimit(400)
 	for serial := range uint32(*scaleBallots) {
 		voters.Go(func() error {
-			_, err := f.client.Cast(ctx, f.ballot(serial))
+			_, err := f.client.Cast(ctx, must(poll.Make(f.client.Issue(network.Treasury, f.id, serial, 1), []client.Answer{{0}})).Data)
 			return err
 		})
 	}

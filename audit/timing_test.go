@@ -3,7 +3,6 @@ package audit_test
 import (
 	"archive/zip"
 	"flag"
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -22,34 +21,32 @@ import (
 // gigabytes. Turn it on after a change to how an archive is read or checked.
 var archivesToTime = flag.String("archives-to-time", "", "have TestScale write large archives of both formats into this `folder`")
 
-// writeArchivesToTime runs, in each edition, a poll whose voters come alone and one whose voters come in crowds.
+// writeArchivesToTime runs a poll whose voters come alone and one whose voters come in crowds.
 func writeArchivesToTime(t *testing.T) {
-	for _, edition := range []uint32{2, genesis.BoxEdition} {
-		save := func(name string, data []byte) {
-			must(0, os.WriteFile(filepath.Join(*archivesToTime, fmt.Sprint(edition, "-", name)), data, 0o644))
-		}
-		config := bubble.Config{RoundTrip: time.Millisecond, Genesis: func(g *genesis.Genesis) { g.Edition, g.Profile = edition, "standard" }}
-		bubble.Run(t, config, func(t *testing.T, n *bubble.Network) {
-			save("genesis.json", n.Genesis.Marshal())
-			for name, crowds := range map[string]struct{ count, size uint32 }{"lone.zip": {1000, 1}, "busy.zip": {64, 64}} {
-				spec := n.Spec(time.Minute + time.Duration(crowds.count)*time.Second*3/4)
-				spec.MaxVoters, spec.MaxWeight = 1e6, 1e6
-				p := &rowPoll{Poll: n.Request(spec), site: &rowSite{Network: n}}
-				for crowd := range crowds.count {
-					var ballots [][]byte
-					for i := range crowds.size {
-						ballots = append(ballots, must(p.Make(n.Client.Issue(n.Treasury, p.ID, crowd*crowds.size+i, 1), []client.Answer{{0}})).Data)
-					}
-					p.cast(ballots...)
-				}
-				time.Sleep(time.Until(p.Closes))
-				p.archive, _ = p.export(n.Client)
-				if save(name, p.archive); p.Job.Boxed() && crowds.size == 1 {
-					p.writeAMillionRows(filepath.Join(*archivesToTime, "3-million.zip"))
-				}
-			}
-		})
+	save := func(name string, data []byte) {
+		must(0, os.WriteFile(filepath.Join(*archivesToTime, name), data, 0o644))
 	}
+	config := bubble.Config{RoundTrip: time.Millisecond, Genesis: func(g *genesis.Genesis) { g.Profile = "standard" }}
+	bubble.Run(t, config, func(t *testing.T, n *bubble.Network) {
+		save("genesis.json", n.Genesis.Marshal())
+		for name, crowds := range map[string]struct{ count, size uint32 }{"lone.zip": {1000, 1}, "busy.zip": {64, 64}} {
+			spec := n.Spec(time.Minute + time.Duration(crowds.count)*time.Second*3/4)
+			spec.MaxVoters, spec.MaxWeight = 1e6, 1e6
+			p := &rowPoll{Poll: n.Request(spec), site: &rowSite{Network: n}}
+			for crowd := range crowds.count {
+				var ballots [][]byte
+				for i := range crowds.size {
+					ballots = append(ballots, must(p.Make(n.Client.Issue(n.Treasury, p.ID, crowd*crowds.size+i, 1), []client.Answer{{0}})).Data)
+				}
+				p.cast(ballots...)
+			}
+			time.Sleep(time.Until(p.Closes))
+			p.archive, _ = p.export(n.Client)
+			if save(name, p.archive); p.Job.Boxed() && crowds.size == 1 {
+				p.writeAMillionRows(filepath.Join(*archivesToTime, "3-million.zip"))
+			}
+		}
+	})
 }
 
 // writeAMillionRows forges an archive in which they come in tens, with every ballot unavailable.

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/audit"
@@ -33,14 +32,18 @@ func TestBugTheSecondVerifierRefusesHonestArchives(t *testing.T) {
 		s.await(id, api.Stage_STAGE_COMPLETE)
 		unpacked := t.TempDir()
 		must(0, os.CopyFS(unpacked, openZip(must(os.ReadFile(s.export(s.honest, id))))))
-		must(0, os.WriteFile(filepath.Join(unpacked, "batches", ".DS_Store"), []byte("icons"), 0o600))
+		must(0, os.WriteFile(filepath.Join(unpacked, "bundles", ".DS_Store"), []byte("icons"), 0o600))
 		compare(t, s, unpacked)
 	})
+	t.Run("of version 2, with a stray file", func(t *testing.T) {
+		f, unpacked := newFixture(t, "plain"), t.TempDir()
+		must(0, os.CopyFS(unpacked, openZip(f.archive)))
+		must(0, os.WriteFile(filepath.Join(unpacked, "batches", ".DS_Store"), []byte("icons"), 0o600))
+		compare(t, &site{Network: f.network}, unpacked)
+	})
 	t.Run("of a poll that was asked of a network with no operator", func(t *testing.T) {
-		s := startSite(t, devnet.Config{Gateways: 1})
-		id := must(s.honest.Request(t.Context(), s.Treasury, spec(s.Network, 3, 10, time.Minute)))
-		s.await(id, api.Stage_STAGE_COMPLETE)
-		compare(t, s, s.export(s.honest, id))
+		archive, network := loneArchive(t, "no-operator.zip")
+		compare(t, &site{Network: network}, archive)
 	})
 }
 
@@ -48,7 +51,7 @@ func TestBugTheSecondVerifierRefusesHonestArchives(t *testing.T) {
 // Each of these is signed into the log by the replicas.
 func TestBugTheAuditLeavesOutChecksThatTheDocumentsList(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t)
+	f := newFixture(t, "plain")
 	genesis := f.network.GenesisPath
 	check := func(name string, forge func(*forgery)) {
 		t.Run(name, func(t *testing.T) {
@@ -88,14 +91,7 @@ func TestBugTheAuditLeavesOutChecksThatTheDocumentsList(t *testing.T) {
 
 	// The quick audit "leaves out key and ballots", and rules checks that "the right groups are withheld".
 	t.Run("a lone voter's group is decrypted, in a quick audit", func(t *testing.T) {
-		s := &site{Network: f.network, t: t, honest: f.client}
-		request := spec(f.network, 3, 10, voting)
-		request.Groups, request.GroupMinimum = []string{"North", "South"}, 2
-		id, _ := s.vote(request, 0, 0, 1, 1)
-		s.await(id, api.Stage_STAGE_COMPLETE)
-		grouped := *f
-		grouped.id, grouped.archive = id, must(os.ReadFile(s.export(f.client, id)))
-		g := grouped.forge()
+		g := newFixture(t, "even-groups").forge()
 		for _, turnout := range []*api.Turnout{g.job.Closed.Turnout, g.job.Final.Turnout} {
 			turnout.Groups, turnout.GroupWeights = []uint32{3, 1}, []uint64{3, 1}
 		}

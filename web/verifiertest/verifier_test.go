@@ -170,7 +170,7 @@ func TestRealPolls(t *testing.T) {
 		t.Run(profile, func(t *testing.T) {
 			t.Parallel()
 			s := holdPolls(t, profile)
-			for poll := 1; poll <= 5; poll++ {
+			for poll := 1; poll <= 4; poll++ {
 				s.run(s.binary, "poll", "watch", fmt.Sprint(poll)) // which ends with the poll, and fails if that does
 				s.succeed(s.binary, "export", fmt.Sprint(poll), "--output", fmt.Sprint(poll, ".zip"))
 				s.compare(0, fmt.Sprint(poll, ".zip"))
@@ -180,14 +180,14 @@ func TestRealPolls(t *testing.T) {
 			s.compare(0, "2", "--quick")
 			s.repack("1.zip", "whole.zip", "nothing")
 			s.compare(0, "whole.zip")
-			s.repack("1.zip", "dropped.zip", "/1.ballot")
+			s.repack("1.zip", "dropped.zip", "/1-0.ballot")
 			s.compare(6, "dropped.zip")
 			s.checkThroughALiar()
 		})
 	}
 }
 
-// holdPolls requests two polls that will complete, and three that will fail. A poll's close is fixed
+// holdPolls requests two polls that will complete, and two that will fail. A poll's close is fixed
 // before its key and its ballots can be made, so a machine that is too slow for one window gets a longer one.
 func holdPolls(t *testing.T, profile string) *site {
 	for window := 30 * time.Second; window <= 2*time.Minute; window *= 2 {
@@ -197,7 +197,6 @@ func holdPolls(t *testing.T, profile string) *site {
 			s.Gateways[2].Kill()
 			s.succeed(s.binary, creation(time.Hour, plain+"--voters 5")...)
 			s.succeed(s.binary, "poll", "cancel", "4")
-			s.succeed(s.binary, creation(time.Hour, plain+"--voters 5 --committee 5 --no-wait")...)
 			return s
 		}
 		t.Logf("this machine did not make the keys and the ballots in %v", window)
