@@ -5,9 +5,12 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"time"
 
+	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/boxclient"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
+	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
 // boxes asks every box of every shard.
@@ -33,11 +36,9 @@ func (e examination) boxes(ctx context.Context) []Finding {
 }
 
 func boxStatus(ctx context.Context, boxes *boxclient.Client, number, keeper uint32, settings genesis.Settings) Finding {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
 	check := fmt.Sprintf("box %d of shard %d", keeper, number)
 	shard, _ := boxes.Shard(number) // the settings list it
-	switch status, err := shard.Status(ctx, keeper); {
+	switch status, err := settledStatus(ctx, shard, keeper); {
 	case err != nil && settings.AllShards()[number].Closed:
 		return well(check, "not serving, which is right only once this closed shard's last poll is past its retention: %v", err)
 	case err != nil:
@@ -49,6 +50,18 @@ func boxStatus(ctx context.Context, boxes *boxclient.Client, number, keeper uint
 		return well(check, "level; it awaits operators' pieces of %d batches from before edition 3, which audit as unavailable meanwhile", status.OldMissing)
 	default:
 		return well(check, "level; it has read %d events", status.LogRead)
+	}
+}
+
+// settledStatus waits out the 10 s for which a box that lacks nothing is not yet level after a start.
+func settledStatus(ctx context.Context, shard *boxclient.Shard, keeper uint32) (*api.GetBoxStatusResponse, error) {
+	for asked := 1; ; asked++ {
+		asking, cancel := context.WithTimeout(ctx, callTimeout)
+		status, err := shard.Status(asking, keeper)
+		cancel()
+		if err != nil || status.Level || status.Missing > 0 || asked == 15 || sleep.For(ctx, time.Second) != nil {
+			return status, err
+		}
 	}
 }
 

@@ -17,11 +17,9 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
 	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
-	"github.com/quorumglass/quorumglass/internal/net/stream"
 	"github.com/quorumglass/quorumglass/internal/net/transport"
 	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
-	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
@@ -193,12 +191,12 @@ func (e examination) identity(ctx context.Context) []Finding {
 	case operator.Left:
 		return []Finding{ill("identity", "its stake is back in its account", "operator %x has left", public)}
 	case operator.Away:
-		return append(e.streams(ctx, key, gateways), ill("identity", "start the operator; it is not drawn while away", "operator %x is marked away", public))
+		return []Finding{ill("identity", "start the operator; it is not drawn while away", "operator %x is marked away", public)}
 	case operator.AsideUntilMs != 0:
 		until := time.UnixMilli(operator.AsideUntilMs).UTC().Format(time.RFC3339)
-		return append(e.streams(ctx, key, gateways), ill("identity", "mend what kept it from its work; it comes back by itself", "operator %x is set aside until %s", public, until))
+		return []Finding{ill("identity", "mend what kept it from its work; it comes back by itself", "operator %x is set aside until %s", public, until)}
 	default:
-		return append(e.streams(ctx, key, gateways), well("identity", "operator %x, with stake %d", public, operator.Stake))
+		return []Finding{well("identity", "operator %x, with stake %d", public, operator.Stake)}
 	}
 }
 
@@ -213,29 +211,6 @@ func (e examination) settings(ctx context.Context) (genesis.Settings, error) {
 	}
 	settings, err := network.Settings(response.Proof)
 	return settings.Settings, err
-}
-
-// streams dials the network's gateways as the operator would. It says no hello,
-// so the running operator keeps its own streams.
-func (e examination) streams(ctx context.Context, identity ed25519.PrivateKey, gateways []genesis.Gateway) []Finding {
-	dialer := stream.NewDialer(identity, e.Dialer.Proxy, e.Genesis.AllowPrivate)
-	findings := make([]Finding, len(gateways))
-	var dialling sync.WaitGroup
-	for i, gateway := range records.Gateways(gateways, nil) {
-		dialling.Go(func() {
-			check := fmt.Sprintf("stream %d", i+1)
-			s, err := dialer.Dial(ctx, gateway)
-			if err != nil {
-				findings[i] = ill(check, "let this machine connect to that address; if others cannot either, tell the gateway's owner",
-					"unreachable at %s: %v", gateway.Address, err)
-				return
-			}
-			s.Close()
-			findings[i] = well(check, "gateway %s takes members at %s", gateway.Url, gateway.Address)
-		})
-	}
-	dialling.Wait()
-	return findings
 }
 
 func (e examination) replicaIndex(public ed25519.PublicKey) int {

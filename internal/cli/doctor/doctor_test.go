@@ -19,7 +19,7 @@ import (
 )
 
 func TestExamine(t *testing.T) {
-	network := devnettest.Start(t, devnet.Config{Gateways: 1, Stakes: devnet.EqualStakes(1)})
+	network := devnettest.Start(t, devnet.Config{Shards: 1, Gateways: 1, Stakes: devnet.EqualStakes(1)})
 	operator := network.Operators[0]
 	unlisted := t.TempDir()
 	if _, err := keyfile.Generate(filepath.Join(unlisted, "identity.key")); err != nil {
@@ -42,7 +42,7 @@ func TestExamine(t *testing.T) {
 		{"certificate: unusable", func(c *doctor.Config) { c.CertFile = network.GenesisPath }},
 		{"identity: no operator, nor a gateway", func(c *doctor.Config) { c.KeysDir = unlisted }},
 		{"identity: no registered operator", func(c *doctor.Config) { c.KeysDir, c.DataDir = unlisted, unlisted }},
-		{"stream 1: unreachable", func(*doctor.Config) { network.Gateways[0].Kill() }},
+		{"box 1 of shard 0: takes no ballots", func(*doctor.Config) { network.Boxes[0].Kill() }},
 	} {
 		config := doctor.Config{Genesis: new(*network.Genesis), Gateways: network.GatewayURLs(), KeysDir: operator.KeysDir, Now: time.Now}
 		test.spoil(&config)
