@@ -306,7 +306,6 @@ func TestAudit(t *testing.T) {
 	t.Run("what is established", f.testWhatIsEstablished)
 	t.Run("an outage is the ledger's word", f.testAnOutageIsTheLedgersWord)
 	t.Run("receipt", f.testReceipt)
-	t.Run("fork", f.testAReceiptOfAnotherHistoryNamesItsSigners)
 	t.Run("every ending", f.testEveryEnding)
 	t.Run("members out of reach", f.testMembersOutOfReach)
 	t.Run("every field", f.testEveryField)
@@ -385,6 +384,7 @@ func TestALiveAudit(t *testing.T) {
 			t.Errorf("got %+v", quick)
 		}
 	})
+	t.Run("fork", f.testAReceiptOfAnotherHistoryNamesItsSigners)
 	t.Run("boxes down", f.testBoxesDown)
 	t.Run("ballots lost", f.testBallotsLost) // last, since it wipes the boxes
 }

@@ -15,7 +15,7 @@ func (f *fixture) testAReceiptOfAnotherHistoryNamesItsSigners(t *testing.T) {
 	receipt := lastReceipt()
 	var other checkpointtest.Log
 	other.Append(receipt.Proof.Leaves[0].Data)
-	receipt.Proof = other.Prove(f.forge().cosign(other.Head()), 0)
+	receipt.Proof, receipt.Row.Leaf = other.Prove((&forgery{fixture: f}).cosign(other.Head()), 0), 0
 
 	own := must(client.New(client.Config{Genesis: f.network.Genesis, Gateways: f.network.GatewayURLs()}))
 	defer own.Close()

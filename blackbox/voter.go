@@ -121,7 +121,7 @@ func (b *booth) cast(c *Cast, ballot []byte) (*api.Receipt, string) {
 			}
 		},
 		// What a liar says is not judged, only what the client makes of it.
-		InLine: func(url string) {
+		GaveTicket: func(url string) {
 			if b.names[url] != b.Liar {
 				c.InLine = append(c.InLine, Word{b.names[url], "", now()})
 			}
@@ -132,7 +132,6 @@ func (b *booth) cast(c *Cast, ballot []byte) (*api.Receipt, string) {
 			}
 		},
 	}
-	trace.GaveTicket = trace.InLine
 	trace.Ticketed = func(tickets []string) { trace.Tickets = tickets }
 	receipt, err := b.client.Cast(inner.WithCastTrace(ctx, trace), ballot)
 	for api.ReasonOf(err) == api.Reason_REASON_UNAVAILABLE && ctx.Err() == nil {

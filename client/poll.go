@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -52,14 +51,15 @@ type Voter struct {
 	Group  string
 }
 
-// A Poll gets a tenth more voter numbers than it has Voters, for those added later and for replaced links.
+// A Poll gets a tenth more voter numbers than it has Voters, for those added later and for those whose links are revoked.
 type Poll struct {
 	// All of a poll's texts are public.
 	Title, Description, Organiser, Contact string
 	Questions                              []Question
 	Voters                                 []Voter
 	Closes                                 time.Time
-	// Committee is how many operators share the key, of whom a majority can open the total. Zero means 11.
+	// Committee is how many operators share the key, of whom a majority can open the total.
+	// Zero means 21 if 30 operators are present, and otherwise 11.
 	Committee uint32
 	// MinBallots is the fewest that are ever decrypted. Zero means
 	// ten, or half of a roll under 20 but at least 3, or a twentieth of one over 200 up to 100.
@@ -80,11 +80,10 @@ type Poll struct {
 }
 
 func (p Poll) spec(key ed25519.PrivateKey) *api.JobSpec {
-	const defaultCommittee = 11
-	committee, size := cmp.Or(p.Committee, defaultCommittee), uint32(len(p.Voters))
+	size := uint32(len(p.Voters))
 	spec := &api.JobSpec{
 		Title: p.Title, Description: p.Description, Organiser: p.Organiser, Contact: p.Contact, Shuffle: p.Shuffle, Unlisted: p.Unlisted,
-		Committee: committee, Threshold: committee/2 + 1, Registrar: key.Public().(ed25519.PublicKey), VotesMayShow: p.VotesMayShow,
+		Committee: p.Committee, Registrar: key.Public().(ed25519.PublicKey), VotesMayShow: p.VotesMayShow,
 		ClosesMs: p.Closes.UnixMilli(), RollSize: size, MaxVoters: size + inner.Spare(size), MinBallots: p.MinBallots, GroupMinimum: p.GroupMinimum,
 	}
 	for _, q := range p.Questions {

@@ -111,6 +111,9 @@ func (cr *creation) beginPayment(ctx context.Context, s *session, c *client.Clie
 	timeless := proto.CloneOf(spec)
 	timeless.ClosesMs = 0
 	timeless.VotesMayShow = false // giving that flag makes no other poll
+	if timeless.Committee == 0 {  // as version 2 had it, whose payments may still be saved
+		timeless.Committee, timeless.Threshold = client.SmallCommittee, cmp.Or(timeless.Threshold, client.Majority(client.SmallCommittee))
+	}
 	return s.beginPayment(ctx, c, key, cr.paying, "poll", timeless, cr.plan.Closes, list.Roll)
 }
 
@@ -126,17 +129,12 @@ func (cr *creation) sign(ctx context.Context, s *session, c *client.Client, key 
 	ctx, cancel := s.limit(ctx)
 	defer cancel()
 	nonce := records.NewNonce()
-	if spec.Version == 0 {
-		nonce = organiser.NewRollNonce(cr.issuer.key, list.Roll)
-	}
 	registrar, err := cr.issuer.newRegistrar(ctx, s, c, nonce)
 	if err != nil {
 		return nil, err
 	}
 	spec.Registrar = keyfile.Public(registrar)
-	if spec.Version != 0 {
-		spec.ListDigest = organiser.FirstListDigest(cr.issuer.key, registrar, nonce, list.Roll)
-	}
+	spec.ListDigest = organiser.FirstListDigest(cr.issuer.key, registrar, nonce, list.Roll)
 	return c.SignRequestWith(ctx, key, spec, nonce)
 }
 

@@ -16,7 +16,6 @@ import (
 	"github.com/quorumglass/quorumglass/audit"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/net/client"
-	"github.com/quorumglass/quorumglass/internal/organiser/plan"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
@@ -149,8 +148,8 @@ func (d *demo) request(ctx context.Context, voters int, voting time.Duration, te
 	return d.client.Request(ctx, d.network.Treasury, &api.JobSpec{
 		Title:           text,
 		Questions:       []*api.Question{{Text: text, Options: options, Min: 1, Max: 1}},
-		Committee:       plan.DefaultCommittee,
-		Threshold:       plan.Majority(plan.DefaultCommittee),
+		Committee:       client.SmallCommittee,
+		Threshold:       client.Majority(client.SmallCommittee),
 		Registrar:       keyfile.Public(d.network.Treasury),
 		MaxVoters:       uint32(voters),
 		MaxWeight:       uint64(voters),

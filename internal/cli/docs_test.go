@@ -13,7 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
-	"github.com/quorumglass/quorumglass/internal/organiser/plan"
+	"github.com/quorumglass/quorumglass/internal/net/client"
 )
 
 // The documents' commands are tested as they stand in the Markdown. A file's
@@ -62,7 +62,7 @@ func TestDocumentedCommandsRun(t *testing.T) {
 		}
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			t.Parallel()
-			_, settings := networkEnv(t, binary, plan.DefaultCommittee)
+			_, settings := networkEnv(t, binary, client.SmallCommittee)
 			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 			defer cancel()
 			shell := exec.CommandContext(ctx, "sh", "-exc", closingTime.ReplaceAllString(script, "${1}"+closes))

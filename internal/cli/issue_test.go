@@ -184,7 +184,7 @@ func TestTwoRegistersDoNotShareANumber(t *testing.T) {
 		s.run("poll issue 1 --voters 1 --group North")
 		after := s.backUpRegister()
 		killed()
-		s.refused(exitUsage, "another copy", add)
+		s.refused(exitUsage, "is out of date", add)
 		after()
 	}
 }
@@ -199,8 +199,8 @@ func TestBugAnOldRegisterOfAPollWithNoRollGivesAPassTwice(t *testing.T) {
 	s.run("poll issue 1 --first 1 --credentials one.csv")
 	restore()
 	s.refused(exitUsage, "give --first", "poll issue 1 --voters 1 --credentials two.csv")
-	s.refused(exitUsage, "give --first", "poll issue 1 --replace 0 --credentials two.csv")
-	s.refused(exitUsage, "has been given out", "poll issue 1 --replace 0 --first 0 --credentials two.csv")
+	s.refused(exitUsage, "out of date", "poll issue 1 --first 1 --credentials two.csv")
+	s.run("poll issue 1 --recall --voters 1")
 	s.run("poll issue 1 --first 2 --credentials two.csv")
 	s.run("poll issue 1 --replace 0 --first 3 --credentials three.csv")
 	for _, file := range []string{"one.csv", "two.csv", "three.csv"} {
@@ -278,15 +278,12 @@ func TestAReplacementThatWasOvertakenUnsentTakesTheNextNumber(t *testing.T) {
 	s.run("vote " + s.pass("bob.csv") + " For")
 }
 
-// A ledger of version 2.0 signs no refusal. To the command that is the same as one whose replies are lost.
-func TestReplacingAPassThatHasVotedNeedsNoRefusalOfTheLedgers(t *testing.T) {
+func TestReplacingAPassThatHasVotedIsRefusedAndHoldsNothingUp(t *testing.T) {
 	t.Parallel()
 	s := newShell(t)
 	s.run(createPoll)
 	s.run("vote " + s.pass("poll-1-credentials.csv") + " For")
-	gateway := s.deafGateway(true, func() {})
-	defer gateway.Close()
-	s.refused(exitRefused, "no new pass was issued", "poll issue 1 --replace ann@example.org --gateway "+gateway.URL)
+	s.refused(exitRefused, "no new pass was issued", "poll issue 1 --replace ann@example.org")
 	s.run("poll issue 1 --voters 1 --group South")
 }
 
@@ -320,8 +317,8 @@ func TestIssueDoesNotGuess(t *testing.T) {
 	// Member 3 has one of the voter numbers 0 to 2.
 	s.refused(exitUsage, `"#`+s.serial(2)+`"`, "poll issue 1 --replace 3")
 	s.run("poll issue 1 --replace #" + s.serial(2))
-	if shown := s.run("poll show 1"); !strings.Contains(shown, "3 voter numbers") {
-		t.Errorf("one of four spare numbers is used:\n%s", shown)
+	if shown := s.run("poll show 1"); !strings.Contains(shown, "4 voter numbers") {
+		t.Errorf("a replacement takes none of the four spare numbers:\n%s", shown)
 	}
 
 	s.write("late.csv", "name,Shares\n4,40\n")

@@ -67,7 +67,7 @@ func (p *pollFlags) addFlags(flags *pflag.FlagSet) {
 	flags.Uint64Var(&p.MaxWeight, "max-weight", 0, "the cap on all ballots' weight (default that of the passes, with their mean for each spare)")
 	flags.Uint32Var(&p.MinBallots, "min-ballots", 0, "with fewer ballots the poll fails and is never decrypted (default ten, or half of a roll under 20 but at least 3, or a twentieth of one over 200 up to 100)")
 	flags.Uint32Var(&p.GroupMinimum, "group-minimum", 0, "a group of the roll with fewer ballots gets no results of its own (default 20)")
-	flags.Uint32Var(&p.Committee, "committee", plan.DefaultCommittee, "how many members")
+	flags.Uint32Var(&p.Committee, "committee", 0, "how many members (default 21 if 30 operators are present, and otherwise 11)")
 	flags.Uint32Var(&p.Threshold, "threshold", 0, thresholdHelp)
 	flags.Uint64Var(&p.Fee, "fee", 0, "what the committee is paid; refunded if the poll fails (default the network's least)")
 	flags.DurationVar(&p.KeyWindow, "key-window", 0, "how long the committee has to make the key (default 1m)")

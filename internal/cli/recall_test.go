@@ -3,8 +3,6 @@ package cli
 import (
 	"strings"
 	"testing"
-
-	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 )
 
 func TestARegisterThatMissedAReplacementAddsNobodyUntilItIsToldWhereThePassWent(t *testing.T) {
@@ -35,7 +33,7 @@ func TestARegisterThatMissedAReplacementAddsNobodyUntilItIsToldWhereThePassWent(
 
 	s.refused(exitUsage, "none to recall", "poll issue 1 --recall --replace cy@example.org")
 	s.run("poll issue 1 --recall --replace #" + s.serial(1) + " --address right@example.org")
-	s.refused(exitUsage, "has a pass already", "poll issue 1 --roll bob.csv")
+	s.refused(exitUsage, "has voter number "+s.serial(1)+" already", "poll issue 1 --roll bob.csv")
 	s.run("poll issue 1 --voters 1 --group South --credentials late.csv")
 	s.run("vote " + s.pass("late.csv") + " For")
 }
@@ -75,9 +73,6 @@ func TestARegisterSeesARevocationThatHasTakenALostOnesPlace(t *testing.T) {
 
 func TestBugAnOldRegisterOfAPollWithNoRollGivesAVoterASecondPass(t *testing.T) {
 	t.Parallel()
-	if bugtest.Open(t) {
-		return
-	}
 	s := newShell(t)
 	s.run("poll create --option For --option Against --spare 5 --closes 3h")
 	s.write("wrong.csv", "email\nwrong@example.org\n")

@@ -99,10 +99,10 @@ func TestTheStoreOutlivesItsRegisterFile(t *testing.T) {
 	s.refused(exitUsage, "has voter number 3 already", "poll issue 1 --roll dee.csv")
 
 	os.Remove(filepath.Join(s.dir, file))
-	if said := s.run("poll issue 1 --first 0 --roll members.csv"); !strings.Contains(said, "Wrote 2 passes") {
-		t.Errorf("Bob's first pass is revoked, and yet:\n%s", said)
+	s.run("poll issue 1 --first 0 --roll members.csv")
+	if passes := s.read("poll-1-credentials-from-0.csv"); strings.Contains(passes, "bob@") {
+		t.Errorf("a pass is written for the address that it was taken from:\n%s", passes)
 	}
-	s.run("poll issue 1 --recall --replace bob@example.org --address right@example.org")
 	s.run("poll issue 1 --recall --roll dee.csv")
 	s.elsewhere().run("poll issue 1 --replace right@example.org")
 }

@@ -51,7 +51,7 @@ func (s *shell) afterAReset() string {
 
 // lostPass is the first that the shell's key gave out for a poll of this number, before the reset.
 func (s *shell) lostPass(poll uint64) string {
-	return ballot.DerivePass(s.network.Treasury, s.network.Genesis.ID(), ballot.Terms{Job: poll, Weight: 1}).Text()
+	return ballot.DerivePass(s.network.Treasury, s.network.Genesis.ID(), ballot.Terms{Roll: poll, Weight: 1}).Text()
 }
 
 // ownKey makes the paying key a poll's registrar, as version 2 did.

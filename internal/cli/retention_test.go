@@ -10,6 +10,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
 func TestAResultOutlastsItsProofs(t *testing.T) {
@@ -28,7 +29,9 @@ func TestAResultOutlastsItsProofs(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	revocation, err := c.Sign(t.Context(), s.network.Treasury, &api.Write{Action: &api.Write_Revoke{Revoke: &api.Revoke{Job: 1, Serials: []uint32{uint32(unused)}}}})
+	revocation, err := c.Sign(t.Context(), s.network.Treasury, &api.Write{Action: &api.Write_ChangeRoll{ChangeRoll: &api.ChangeRoll{
+		Roll: 1, Registrar: keyfile.Public(s.network.Treasury), Generations: []*api.Generation{{Serial: uint32(unused), Generation: client.Withdrawn}},
+	}}})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -49,7 +52,7 @@ func TestAResultOutlastsItsProofs(t *testing.T) {
 	if table := s.run("results 1 --csv"); !strings.Contains(table, "retention") {
 		t.Errorf("the CSV comes with no warning:\n%s", table)
 	}
-	for range 2 { // the second reads the last batch again
+	for range 2 { // the second goes on from the first
 		if voters := s.run("poll voters 1"); !strings.Contains(voters, "1 of 3") {
 			t.Errorf("who has voted is kept for good, but it says:\n%s", voters)
 		}

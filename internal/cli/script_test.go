@@ -76,8 +76,8 @@ func TestScripts(t *testing.T) {
 					"begins":    begins,
 					"same-leaf": sameLeaf,
 					"mailbox":   mailboxCommand(),
-					"certify-false-sum": func(ts *testscript.TestScript, _ bool, args []string) {
-						ts.Check(certifyFalseSum(t.Context(), network, args))
+					"lose-ballots": func(ts *testscript.TestScript, _ bool, args []string) {
+						ts.Check(loseBallots(t.Context(), network, args))
 					},
 					"back-up": func(ts *testscript.TestScript, _ bool, _ []string) {
 						ts.Check(whileStopped(t.Context(), network, func(dir string) error { return copyFolder(dir, dir+".copy") }))
@@ -100,8 +100,11 @@ func TestScripts(t *testing.T) {
 // whileStopped does something to every node's keys and data, and starts the network again.
 func whileStopped(ctx context.Context, network *devnet.Network, do func(dir string) error) (err error) {
 	network.Stop()
-	for _, node := range slices.Concat(network.Ledgers, network.Operators) {
-		err = errors.Join(err, do(node.KeysDir), do(node.DataDir))
+	for _, node := range network.Ledgers {
+		err = errors.Join(err, do(node.KeysDir), do(node.DataDir), do(node.BoxDir))
+	}
+	for _, node := range network.Operators {
+		err = errors.Join(err, do(node.KeysDir))
 	}
 	return errors.Join(err, network.Start(ctx))
 }
@@ -110,13 +113,13 @@ func copyFolder(from, to string) error {
 	return errors.Join(os.RemoveAll(to), exec.Command("cp", "-Rp", from, to).Run())
 }
 
-// certify-false-sum POLL SERIAL AMOUNT... has t members add amounts to the options' counts.
-func certifyFalseSum(ctx context.Context, network *devnet.Network, args []string) error {
-	numbers := make([]int, len(args))
-	for i, arg := range args {
-		numbers[i], _ = strconv.Atoi(arg)
+// lose-ballots wipes every box.
+func loseBallots(ctx context.Context, network *devnet.Network, _ []string) (err error) {
+	network.Stop()
+	for _, replica := range network.Ledgers {
+		err = errors.Join(err, os.RemoveAll(replica.BoxDir))
 	}
-	return devnettest.CertifyFalseSum(ctx, network, uint64(numbers[0]), uint32(numbers[1]), numbers[2:])
+	return errors.Join(err, network.Start(ctx))
 }
 
 // mailbox starts a mail server the first time, and after that lists what it has taken.

@@ -201,13 +201,10 @@ func (b *booth) send(ctx context.Context, data []byte) (*api.Receipt, error) {
 			b.note("Sent, but not yet counted. Keep this running until the receipt, which may come after the close.")
 		}
 	}
-	trace := client.CastTrace{Tickets: b.keptTickets(), InLine: arrived, GaveTicket: arrived}
+	trace := client.CastTrace{Tickets: b.keptTickets(), GaveTicket: arrived}
 	trace.Ticketed = func(tickets []string) {
 		b.keepTickets(tickets)
 		arrived("")
-	}
-	if !b.json {
-		trace.Safe = func() { b.note("In line, but not yet counted. Waiting for the receipt.") }
 	}
 	return b.client.Cast(client.WithCastTrace(sending, trace), data)
 }

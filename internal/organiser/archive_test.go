@@ -93,7 +93,7 @@ func TestAnArchiveIsNeverLostToAnother(t *testing.T) {
 	o.gone.Store(nil)
 
 	// Another poll had this number before a reset, and left its archive. Or a later version saved this one.
-	later := bytes.Replace(whole, []byte("format1\n"), []byte("format9\n"), 1)
+	later := bytes.Replace(whole, []byte("format2\n"), []byte("format9\n"), 1)
 	lost := other.contentsOf(other.poll().Archive.Path)
 	for _, there := range [][]byte{lost, lost[:len(lost)/2], later} {
 		o.must(os.WriteFile(path, there, 0o600))

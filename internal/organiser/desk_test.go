@@ -1,6 +1,7 @@
 package organiser
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"flag"
@@ -52,9 +53,7 @@ func TestDesk(t *testing.T) {
 		"a restored draft finds its poll":              restoredDraft,
 		"a restored draft says that it was launched":   editedAfterARestore,
 		"a restore keeps new links' invitations":       invitedAfterARestore,
-		"version 2.0 can check a replacement":          readableRevocation,
 		"a lost reply to a revocation is finished":     lostRevocation,
-		"a restored desk gives nobody two links":       restoredVoters,
 		"an unreachable network loses no work":         cutOff,
 		"a failing mail server loses nobody":           failingMail,
 		"one voter's message goes before the roll's":   oneBeforeMany,
@@ -82,10 +81,12 @@ type office struct {
 	// lost is called for each reply that is lost.
 	lost context.CancelFunc
 	stop func()
+	// transport is nil on a network of processes.
+	transport http.RoundTripper
 }
 
 func (o *office) RoundTrip(r *http.Request) (*http.Response, error) {
-	return o.through(http.DefaultTransport, r)
+	return o.through(cmp.Or(o.transport, http.DefaultTransport), r)
 }
 
 func (o *office) through(transport http.RoundTripper, r *http.Request) (*http.Response, error) {

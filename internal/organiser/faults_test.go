@@ -102,23 +102,6 @@ func lostRevocation(o *office) {
 	o.refused(o.Replace(o.Context(), o.id, 5, "third@example.org"), "used to vote")
 }
 
-func restoredVoters(o *office) {
-	o.open()
-	restored := o.elsewhere() // the same desk would keep the new link
-	o.must(o.Replace(o.Context(), o.id, 5, address(5)))
-	replaced := o.link(5)
-	o = restored
-	o.refused(o.Replace(o.Context(), o.id, 5, address(5)), "vote twice")
-	o.refused(o.AddVoter(o.Context(), o.id, roll.Voter{Name: "Late", Weight: 1}), "where the new links went")
-	o.must(o.RecallReplacement(o.id, o.await(isOpen).Untold[0].Number, ""))
-	o.must(o.AddVoter(o.Context(), o.id, roll.Voter{Name: "Late", Weight: 1}))
-	o.must(o.vote(replaced))
-	o.must(o.vote(o.link(31)))
-	o.must(o.AddVoter(o.Context(), o.id, roll.Voter{Name: "Later", Weight: 1}))
-	o.refused(o.Replace(o.Context(), o.id, 6, address(6)), "spare links")
-	o.must(o.vote(o.link(6)))
-}
-
 func cutOff(o *office) {
 	o.cut.Store(true)
 	o.refused(o.Launch(o.Context(), o.id, funds), "cannot be reached")
@@ -301,29 +284,6 @@ func keptAway(o *office) {
 		o.refused(err, "not a backup")
 	}
 	o.await(func(s Status) bool { return s.Reading.File == "list.txt" })
-}
-
-// Version 2.0's audit takes a field that it does not know for a forgery.
-func readableRevocation(o *office) {
-	o.open()
-	o.must(o.Replace(o.Context(), o.id, 5, address(5)))
-	c, revocations := o.config.Client, 0
-	for from := uint64(0); revocations == 0; {
-		proof, err := c.Leaves(o.Context(), from)
-		o.must(err)
-		from += uint64(len(proof.GetLeaves()))
-		for _, leaf := range proof.GetLeaves() {
-			event := new(api.Event)
-			o.must(proto.Unmarshal(leaf.GetData(), event))
-			if event.GetRevoked() == nil || event.GetJob() != o.poll().Number {
-				continue
-			}
-			revocations++
-			if w, err := records.ActionOf(event.GetSigned()[0]); err != nil || w.GetRevoke().GetReplaces() {
-				o.Errorf("the leaf has %v, %v", w, err)
-			}
-		}
-	}
 }
 
 func editedAfterARestore(o *office) {

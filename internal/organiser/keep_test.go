@@ -4,9 +4,9 @@ package organiser
 
 import (
 	"archive/zip"
-	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -15,12 +15,13 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/audit"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
+	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 )
 
-// Nobody lies. One gateway of two stands still across the close with five voters in line, and says so when it wakes.
-func TestBugTheConsolesReportNeverGetsTheWarningOfVotersLeftInLine(t *testing.T) {
+// Nobody lies. One gateway of two stands still across the close after giving a voter a ticket.
+func TestTheConsolesReportAndArchiveWarnOfVotersShutOut(t *testing.T) {
 	t.Parallel()
 	o, network := newLoneOffice(t)
 	o.config.Render = func(r *client.Result) (map[string][]byte, error) {
@@ -38,20 +39,17 @@ func TestBugTheConsolesReportNeverGetsTheWarningOfVotersLeftInLine(t *testing.T)
 		}
 	}
 	defer signal(syscall.SIGCONT, network.Nodes()...)
-	signal(syscall.SIGSTOP, network.Operators...) // which keeps the ballots in line
-	for voter := range uint32(5) {
-		_, text, _ := strings.Cut(o.link(voter+1), client.VotePath)
-		pass, _ := client.ParsePass(text)
-		ballot, err := poll.Make(pass, []client.Answer{{0}})
-		o.must(err)
-		inLine, hangUp := context.WithCancel(o.Context())
-		rpc.Cast(inLine, http.DefaultClient, network.GatewayURLs()[1], ballot.Data, false, func(rpc.Place) { hangUp() })
-	}
+	_, text, _ := strings.Cut(o.link(1), client.VotePath)
+	pass, _ := client.ParsePass(text)
+	made, err := poll.Make(pass, []client.Answer{{0}})
+	o.must(err)
+	stub, err := ballot.StubOf(made.Data)
+	o.must(err)
+	_, err = rpc.Post{Path: rpc.StubPath, Body: stub.Bytes(), Held: func(rpc.Place, string) {}}.To(o.Context(), http.DefaultClient, network.GatewayURLs()[1])
+	o.must(err)
 	signal(syscall.SIGSTOP, network.Gateways[1])
-	signal(syscall.SIGCONT, network.Operators...)
 	o.await(func(s Status) bool { return s.Archive.Path != "" })
 	signal(syscall.SIGCONT, network.Gateways[1])
-	o.await(func(s Status) bool { return s.Notice != "" })
 
 	result, err := o.config.Client.Result(o.Context(), status.Number)
 	o.must(err)
@@ -69,7 +67,7 @@ func TestBugTheConsolesReportNeverGetsTheWarningOfVotersLeftInLine(t *testing.T)
 	defer file.Close()
 	audited, err := audit.Archive(o.Context(), network.Genesis, file, audit.Options{})
 	o.must(err)
-	if len(audited.ShutOut.Unknown) > 0 || audited.ShutOut.LeftInLine != result.ShutOut.LeftInLine {
+	if !slices.Equal(audited.ShutOut.Sentences(), result.ShutOut.Sentences()) {
 		t.Errorf("the archive has %+v, and the network %+v", audited.ShutOut, result.ShutOut)
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"path"
@@ -18,53 +17,47 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 )
 
 func TestBugOneGatewayUsesUpAllOfAPollsSpareLinks(t *testing.T) {
 	t.Parallel()
-	o, network := newLoneOffice(t)
-	var file strings.Builder
-	for i := range 300 {
-		fmt.Fprintln(&file, address(i))
-	}
-	o.must(o.Import(o.id, "list.txt", []byte(file.String())))
-	o.open()
-	o.stop()
-	before, _ := o.Status(o.id)
+	onCarriedPoll(t, func(t *testing.T, o *office, network *devnet.Network) {
+		before, _ := o.Status(o.id)
 
-	reform := withLiar(o, network, network.GatewayURLs(), altering("GetJob", func(r *api.GetJobResponse) {
-		r.Job.Roll = &api.Roll{Size: r.Job.Spec().MaxVoters - 1}
-	}), slow)
-	o.AddVoter(o.Context(), o.id, roll.Voter{Name: "Late", Weight: 1}) // it may as well refuse
-	reform()
+		reform := withLiar(o, network, network.GatewayURLs(), altering("GetJob", func(r *api.GetJobResponse) {
+			r.Job.Roll = &api.Roll{Size: r.Job.Spec().MaxVoters - 1}
+		}), slow)
+		o.AddVoter(o.Context(), o.id, roll.Voter{Name: "Late", Weight: 1}) // it may as well refuse
+		reform()
 
-	if err := o.Replace(o.Context(), o.id, 5, "right@example.org"); err != nil {
-		t.Errorf("the poll had %d spare links, and one voter was added. With honest gateways again, a misdirected link gets: %s", before.Spare, Explain(err))
-	}
+		if err := o.Replace(o.Context(), o.id, 5, "right@example.org"); err != nil {
+			t.Errorf("the poll had %d spare links, and one voter was added. With honest gateways again, a misdirected link gets: %s", before.Spare, Explain(err))
+		}
+	})
 }
 
 func TestBugOneGatewayGivesAnAddedVoterAnothersLink(t *testing.T) {
 	t.Parallel()
-	o, network := newLoneOffice(t)
-	o.open()
-	o.stop()
-	restored := o.elsewhere()
-	o.must(o.Replace(o.Context(), o.id, 5, address(5)))
-	theirs := o.link(5)
-	o = restored
+	onCarriedPoll(t, func(t *testing.T, o *office, network *devnet.Network) {
+		restored := o.elsewhere()
+		o.must(o.Replace(o.Context(), o.id, 5, address(5)))
+		theirs := o.link(5)
+		o = restored
 
-	reform := withLiar(o, network, network.GatewayURLs(), altering("GetJob", func(r *api.GetJobResponse) { r.Job.Roll = nil }), slow)
-	o.AddVoter(o.Context(), o.id, roll.Voter{Name: "Late", Weight: 1}) // it may as well refuse
-	reform()
+		reform := withLiar(o, network, network.GatewayURLs(), altering("GetJob", func(r *api.GetJobResponse) { r.Job.Roll = nil }), slow)
+		o.AddVoter(o.Context(), o.id, roll.Voter{Name: "Late", Weight: 1}) // it may as well refuse
+		reform()
 
-	late, err := o.Voters(o.id, "all", "Late")
-	o.must(err)
-	if len(late) > 0 && o.link(late[0].ID) == theirs {
-		o.must(o.vote(o.link(late[0].ID)))
-		t.Errorf("the added voter was given the very link of another, who then gets: %v", o.vote(theirs))
-	}
+		late, err := o.Voters(o.id, "all", "Late")
+		o.must(err)
+		if len(late) > 0 && o.link(late[0].ID) == theirs {
+			o.must(o.vote(o.link(late[0].ID)))
+			t.Errorf("the added voter was given the very link of another, who then gets: %v", o.vote(theirs))
+		}
+	})
 }
 
 func TestBugAVoterAddedAgainAfterARestoreVotesTwice(t *testing.T) {
@@ -112,7 +105,7 @@ func TestBugOneGatewayLeavesAVoterWithNoLinkForGood(t *testing.T) {
 	o.stop()
 	var down atomic.Bool
 	reform := withLiar(o, network, network.GatewayURLs(), func(r *http.Request) (*http.Response, error) {
-		response, err := http.DefaultTransport.RoundTrip(r)
+		response, err := passOn(r)
 		if err != nil || path.Base(r.URL.Path) != "Submit" {
 			return response, err
 		}
@@ -126,7 +119,7 @@ func TestBugOneGatewayLeavesAVoterWithNoLinkForGood(t *testing.T) {
 		if down.Load() {
 			return nil, errors.New("it is restarting")
 		}
-		return http.DefaultTransport.RoundTrip(r)
+		return passOn(r)
 	})
 	told := Explain(o.Replace(o.Context(), o.id, 5, "right@example.org"))
 	reform()
@@ -200,7 +193,7 @@ func TestBugOrganiserDuplicateUndoesCorrections(t *testing.T) {
 func (o *office) elsewhere() *office {
 	var backup bytes.Buffer
 	o.must(o.Backup(&backup, passphrase))
-	other, config := &office{T: o.T, id: o.id}, o.config
+	other, config := &office{T: o.T, id: o.id, transport: o.transport}, o.config
 	config.Path = filepath.Join(o.TempDir(), "console.sqlite")
 	var err error
 	other.Desk, err = Open(config)
@@ -213,26 +206,25 @@ func (o *office) elsewhere() *office {
 
 func TestADeskFromAnOldBackupAddsNobodyUntilItIsToldWhoWasAdded(t *testing.T) {
 	t.Parallel()
-	o, _ := newLoneOffice(t)
-	o.open()
-	o.stop()
-	restored := o.elsewhere()
-	x, y := roll.Voter{Email: "x@example.org", Weight: 1}, roll.Voter{Email: "y@example.org", Weight: 1}
-	o.must(o.AddVoter(t.Context(), o.id, x))
+	onCarriedPoll(t, func(t *testing.T, o *office, _ *devnet.Network) {
+		restored := o.elsewhere()
+		x, y := roll.Voter{Email: "x@example.org", Weight: 1}, roll.Voter{Email: "y@example.org", Weight: 1}
+		o.must(o.AddVoter(t.Context(), o.id, x))
 
-	o.refused(restored.AddVoter(t.Context(), o.id, x), "say who they are")
-	o.refused(restored.Replace(t.Context(), o.id, 5, x.Email), "say who they are")
-	o.must(restored.Recall(t.Context(), o.id, x))
-	o.refused(restored.Recall(t.Context(), o.id, y), "knows of every voter")
-	o.refused(restored.AddVoter(t.Context(), o.id, x), "a voter already")
-	restore := restored.backUp()
-	o.must(restored.AddVoter(t.Context(), o.id, y))
-	restore() // which keeps the voter who was added since
-	o.must(o.vote(o.link(30)))
-	o.must(o.vote(restored.link(31)))
-	if public, err := o.witnessedRoll(t.Context(), o.id); public.Size != 32 {
-		t.Errorf("32 voters have links, and the public roll is %+v, %v", public, err)
-	}
+		o.refused(restored.AddVoter(t.Context(), o.id, x), "say who they are")
+		o.refused(restored.Replace(t.Context(), o.id, 5, x.Email), "say who they are")
+		o.must(restored.Recall(t.Context(), o.id, x))
+		o.refused(restored.Recall(t.Context(), o.id, y), "knows of every voter")
+		o.refused(restored.AddVoter(t.Context(), o.id, x), "a voter already")
+		restore := restored.backUp()
+		o.must(restored.AddVoter(t.Context(), o.id, y))
+		restore() // which keeps the voter who was added since
+		o.must(o.vote(o.link(100)))
+		o.must(o.vote(restored.link(101)))
+		if public, err := o.witnessedRoll(t.Context(), o.id); public.Size != 102 {
+			t.Errorf("102 voters have links, and the public roll is %+v, %v", public, err)
+		}
+	})
 }
 
 func TestAnAddedVoterHasNoLinkUntilTheNetworkHasCountedIt(t *testing.T) {
@@ -253,53 +245,50 @@ func TestAnAddedVoterHasNoLinkUntilTheNetworkHasCountedIt(t *testing.T) {
 // Two computers run one backup. Each adds a voter, and the second has read the roll before the first has raised it.
 func TestBugTwoConsolesAtOnceGiveTwoVotersOneLink(t *testing.T) {
 	t.Parallel()
-	o, network := newLoneOffice(t)
-	o.open()
-	o.stop()
-	other := o.elsewhere()
-	rival := overtakenBy(o, network, func() error { return other.AddVoter(t.Context(), o.id, roll.Voter{Name: "X", Weight: 1}) })
-	err := o.AddVoter(t.Context(), o.id, roll.Voter{Name: "Y", Weight: 1})
-	o.must(rival())
-	o.refused(err, "Another copy")
-	if found, _ := o.Voters(o.id, "all", "Y"); len(found) > 0 {
-		t.Error("Y was given a link as well as X")
-	}
-	o.must(o.vote(other.link(30)))
+	onCarriedPoll(t, func(t *testing.T, o *office, network *devnet.Network) {
+		other := o.elsewhere()
+		rival := overtakenBy(o, network, func() error { return other.AddVoter(t.Context(), o.id, roll.Voter{Name: "X", Weight: 1}) })
+		err := o.AddVoter(t.Context(), o.id, roll.Voter{Name: "Y", Weight: 1})
+		o.must(rival())
+		o.refused(err, "Another copy")
+		if found, _ := o.Voters(o.id, "all", "Y"); len(found) > 0 {
+			t.Error("Y was given a link as well as X")
+		}
+		o.must(o.vote(other.link(100)))
+	})
 }
 
 // A replica of version 2.0 never says which write raised a roll, and a liar need not.
 func TestAVoterIsAddedThoughTheLedgerNamesNoLeaf(t *testing.T) {
 	t.Parallel()
-	o, network := newLoneOffice(t)
-	o.open()
-	o.stop()
-	old := altering("Submit", func(r *api.SubmitResponse) { r.Outcome.Leaf = 0 })
-	withLiar(o, network, network.GatewayURLs(), old, old)
-	o.must(o.AddVoter(t.Context(), o.id, roll.Voter{Name: "Late", Weight: 1}))
-	o.must(o.vote(o.link(30)))
+	onCarriedPoll(t, func(t *testing.T, o *office, network *devnet.Network) {
+		old := altering("Submit", func(r *api.SubmitResponse) { r.Outcome.Leaf = 0 })
+		withLiar(o, network, network.GatewayURLs(), old, old)
+		o.must(o.AddVoter(t.Context(), o.id, roll.Voter{Name: "Late", Weight: 1}))
+		o.must(o.vote(o.link(100)))
+	})
 }
 
 func TestAReplacementThatWasOvertakenUnsentTakesTheNextNumber(t *testing.T) {
 	t.Parallel()
-	o, network := newLoneOffice(t)
-	o.open()
-	o.stop()
-	other := o.elsewhere()
-	ctx, kill := context.WithCancel(t.Context())
-	unsent := func(r *http.Request) (*http.Response, error) {
-		if path.Base(r.URL.Path) == "Submit" {
-			kill()
-			return nil, ctx.Err()
+	onCarriedPoll(t, func(t *testing.T, o *office, network *devnet.Network) {
+		other := o.elsewhere()
+		ctx, kill := context.WithCancel(t.Context())
+		unsent := func(r *http.Request) (*http.Response, error) {
+			if path.Base(r.URL.Path) == "Submit" {
+				kill()
+				return nil, ctx.Err()
+			}
+			return passOn(r)
 		}
-		return http.DefaultTransport.RoundTrip(r)
-	}
-	reform := withLiar(o, network, network.GatewayURLs(), unsent, unsent)
-	o.refused(o.Replace(ctx, o.id, 5, address(5)), "not replaced yet")
-	reform()
-	o.must(other.Replace(t.Context(), o.id, 6, address(6)))
-	o.must(o.finishWrites(t.Context(), o.id))
-	o.must(o.vote(o.link(5)))
-	o.must(o.vote(other.link(6)))
+		reform := withLiar(o, network, network.GatewayURLs(), unsent, unsent)
+		o.refused(o.Replace(ctx, o.id, 5, address(5)), "not replaced yet")
+		reform()
+		o.must(other.Replace(t.Context(), o.id, 6, address(6)))
+		o.must(o.finishWrites(t.Context(), o.id))
+		o.must(o.vote(o.link(5)))
+		o.must(o.vote(other.link(6)))
+	})
 }
 
 // The desk knew the corrected address, and the only link that works.
@@ -317,81 +306,76 @@ func TestARestoreKeepsTheLinksThatWereReplacedSince(t *testing.T) {
 
 func TestWithOneGatewayDownTheOrganiserIsToldSo(t *testing.T) {
 	t.Parallel()
-	o, network := newLoneOffice(t)
-	o.open()
-	o.stop()
-	down := func(*http.Request) (*http.Response, error) { return nil, errors.New("it is down") }
-	reform := withLiar(o, network, network.GatewayURLs(), down, nil)
-	late := roll.Voter{Name: "Late", Weight: 1}
-	o.refused(o.AddVoter(t.Context(), o.id, late), "Only one of the network's gateways")
-	reform()
-	o.must(o.AddVoter(t.Context(), o.id, late))
+	onCarriedPoll(t, func(t *testing.T, o *office, network *devnet.Network) {
+		down := func(*http.Request) (*http.Response, error) { return nil, errors.New("it is down") }
+		reform := withLiar(o, network, network.GatewayURLs(), down, nil)
+		late := roll.Voter{Name: "Late", Weight: 1}
+		o.refused(o.AddVoter(t.Context(), o.id, late), "Only one of the network's gateways")
+		reform()
+		o.must(o.AddVoter(t.Context(), o.id, late))
+	})
 }
 
 func TestBugTwoConsolesThatReplaceLinksAtOnceLeaveAVoterWithNone(t *testing.T) {
 	t.Parallel()
-	o, network := newLoneOffice(t)
-	o.open()
-	o.stop()
-	other := o.elsewhere()
-	rival := overtakenBy(o, network, func() error { return other.Replace(t.Context(), o.id, 6, address(6)) })
-	told := Explain(o.Replace(t.Context(), o.id, 5, address(5)))
-	o.must(rival())
-	wantALiveLink(o, 5, told)
-	o.must(o.vote(other.link(6)))
+	onCarriedPoll(t, func(t *testing.T, o *office, network *devnet.Network) {
+		other := o.elsewhere()
+		rival := overtakenBy(o, network, func() error { return other.Replace(t.Context(), o.id, 6, address(6)) })
+		told := Explain(o.Replace(t.Context(), o.id, 5, address(5)))
+		o.must(rival())
+		wantALiveLink(o, 5, told)
+		o.must(o.vote(other.link(6)))
+	})
 }
 
 // The write that the ledger takes first gets the first spare number, though its desk asks last.
 func TestTwoConsolesThatReplaceLinksKeepTheOrderOfTheLog(t *testing.T) {
 	t.Parallel()
-	o, _ := newLoneOffice(t)
-	o.open()
-	o.stop()
-	other := o.elsewhere()
-	o.losingReply(func(ctx context.Context) error { return o.Replace(ctx, o.id, 5, address(5)) })
-	o.must(other.Replace(t.Context(), o.id, 7, address(7)))
-	o.must(o.finishWrites(t.Context(), o.id))
-	o.must(o.vote(o.link(5)))
-	o.must(o.vote(other.link(7)))
+	onCarriedPoll(t, func(t *testing.T, o *office, _ *devnet.Network) {
+		other := o.elsewhere()
+		o.losingReply(func(ctx context.Context) error { return o.Replace(ctx, o.id, 5, address(5)) })
+		o.must(other.Replace(t.Context(), o.id, 7, address(7)))
+		o.must(o.finishWrites(t.Context(), o.id))
+		o.must(o.vote(o.link(5)))
+		o.must(o.vote(other.link(7)))
+	})
 }
 
 func TestTwoConsolesThatAddAndReplaceAtOnceEachGiveALinkOfItsOwn(t *testing.T) {
 	t.Parallel()
-	o, network := newLoneOffice(t)
-	o.open()
-	o.stop()
-	other := o.elsewhere()
-	rival := overtakenBy(o, network, func() error { return other.Replace(t.Context(), o.id, 6, address(6)) })
-	o.must(o.AddVoter(t.Context(), o.id, roll.Voter{Name: "Late", Weight: 1}))
-	o.must(rival())
-	o.must(o.vote(o.link(31)))
-	o.must(o.vote(other.link(6)))
+	onCarriedPoll(t, func(t *testing.T, o *office, network *devnet.Network) {
+		other := o.elsewhere()
+		rival := overtakenBy(o, network, func() error { return other.Replace(t.Context(), o.id, 6, address(6)) })
+		o.must(o.AddVoter(t.Context(), o.id, roll.Voter{Name: "Late", Weight: 1}))
+		o.must(rival())
+		o.must(o.vote(o.link(101)))
+		o.must(o.vote(other.link(6)))
+	})
 }
 
 // The other copy replaces the voter's link just after this one has been told that it is not revoked.
 func TestTwoConsolesThatReplaceOneVotersLinkGiveOneVote(t *testing.T) {
 	t.Parallel()
-	o, network := newLoneOffice(t)
-	o.open()
-	o.stop()
-	other := o.elsewhere()
-	rival := sync.OnceValue(func() error { return other.Replace(t.Context(), o.id, 5, address(5)) })
-	var looked atomic.Bool
-	held := func(r *http.Request) (*http.Response, error) {
-		if path.Base(r.URL.Path) == "GetFates" {
-			looked.Store(true)
-		} else if looked.Load() {
-			rival()
+	onCarriedPoll(t, func(t *testing.T, o *office, network *devnet.Network) {
+		other := o.elsewhere()
+		rival := sync.OnceValue(func() error { return other.Replace(t.Context(), o.id, 5, address(5)) })
+		var looked atomic.Bool
+		held := func(r *http.Request) (*http.Response, error) {
+			if path.Base(r.URL.Path) == "GetFates" {
+				looked.Store(true)
+			} else if looked.Load() {
+				rival()
+			}
+			return passOn(r)
 		}
-		return http.DefaultTransport.RoundTrip(r)
-	}
-	withLiar(o, network, network.GatewayURLs(), held, held)
-	o.Replace(t.Context(), o.id, 5, address(5)) // it may as well refuse
-	o.must(rival())
-	o.must(o.vote(other.link(5)))
-	if o.link(5) != other.link(5) && o.vote(o.link(5)) == nil {
-		t.Error("the voter has a link from each copy, and both were counted")
-	}
+		withLiar(o, network, network.GatewayURLs(), held, held)
+		o.Replace(t.Context(), o.id, 5, address(5)) // it may as well refuse
+		o.must(rival())
+		o.must(o.vote(other.link(5)))
+		if o.link(5) != other.link(5) && o.vote(o.link(5)) == nil {
+			t.Error("the voter has a link from each copy, and both were counted")
+		}
+	})
 }
 
 func TestThreeConsolesAtOnceEachGiveLinksOfTheirOwn(t *testing.T) {
@@ -425,51 +409,45 @@ func TestThreeConsolesAtOnceEachGiveLinksOfTheirOwn(t *testing.T) {
 }
 
 func TestBugTheLoserOfARaceForTheLastSpareNumberHasNoLink(t *testing.T) {
-	o, network := newLoneOffice(t)
-	written := draft("1h")
-	written.Spare = new(uint32(1))
-	o.must(o.SaveDraft(o.id, written))
-	o.open()
-	o.stop()
-	other := o.elsewhere()
-	rival := overtakenBy(o, network, func() error { return other.Replace(t.Context(), o.id, 6, address(6)) })
-	told := Explain(o.Replace(t.Context(), o.id, 5, address(5)))
-	o.must(rival())
-	wantALiveLink(o, 5, told)
+	t.Parallel()
+	onCarriedPoll(t, func(t *testing.T, o *office, network *devnet.Network) {
+		o.leaveOneSpare()
+		other := o.elsewhere()
+		rival := overtakenBy(o, network, func() error { return other.Replace(t.Context(), o.id, 6, address(6)) })
+		told := Explain(o.Replace(t.Context(), o.id, 5, address(5)))
+		o.must(rival())
+		wantALiveLink(o, 5, told)
+	})
 }
 
 // Turnout is published as a part of the roll, so that must not grow by a voter who was never added.
 func TestAnAdditionThatLosesTheLastSpareNumberLeavesTheRollAsItWas(t *testing.T) {
 	t.Parallel()
-	o, network := newLoneOffice(t)
-	written := draft("1h")
-	written.Spare = new(uint32(1))
-	o.must(o.SaveDraft(o.id, written))
-	o.open()
-	o.stop()
-	other := o.elsewhere()
-	before, err := other.witnessedRoll(t.Context(), o.id)
-	o.must(err)
-	rival := overtakenBy(o, network, func() error { return other.Replace(t.Context(), o.id, 6, address(6)) })
-	o.refused(o.AddVoter(t.Context(), o.id, roll.Voter{Name: "Late", Weight: 1}), "Another copy")
-	o.must(rival())
-	if after, err := other.witnessedRoll(t.Context(), o.id); err != nil || after.Size != before.Size {
-		t.Errorf("the roll had %d, and now has %d (%v)", before.Size, after.Size, err)
-	}
+	onCarriedPoll(t, func(t *testing.T, o *office, network *devnet.Network) {
+		o.leaveOneSpare()
+		other := o.elsewhere()
+		before, err := other.witnessedRoll(t.Context(), o.id)
+		o.must(err)
+		rival := overtakenBy(o, network, func() error { return other.Replace(t.Context(), o.id, 6, address(6)) })
+		o.refused(o.AddVoter(t.Context(), o.id, roll.Voter{Name: "Late", Weight: 1}), "Another copy")
+		o.must(rival())
+		if after, err := other.witnessedRoll(t.Context(), o.id); err != nil || after.Size != before.Size {
+			t.Errorf("the roll had %d, and now has %d (%v)", before.Size, after.Size, err)
+		}
+	})
 }
 
 // The page offers to add a voter only if none is unlisted, and it is always the same gateway that shows a poll.
 func TestOneGatewaysRollDoesNotKeepThePageFromAdding(t *testing.T) {
 	t.Parallel()
-	o, network := newLoneOffice(t)
-	o.open()
-	o.stop()
-	o.refused(o.Recall(t.Context(), o.id, roll.Voter{Name: "Late", Weight: 1}), "knows of every voter")
-	withLiar(o, network, network.GatewayURLs()[:1], altering("GetJob", func(r *api.GetJobResponse) { r.Job.Roll = &api.Roll{Size: 32} }), nil)
-	o.must(o.Refresh(t.Context(), o.id))
-	if status, err := o.Status(o.id); err != nil || status.Unlisted > 0 {
-		t.Errorf("the page asks who %d voters are, whom two gateways have denied (%v)", status.Unlisted, err)
-	}
+	onCarriedPoll(t, func(t *testing.T, o *office, network *devnet.Network) {
+		o.refused(o.Recall(t.Context(), o.id, roll.Voter{Name: "Late", Weight: 1}), "knows of every voter")
+		withLiar(o, network, network.GatewayURLs()[:1], altering("GetJob", func(r *api.GetJobResponse) { r.Job.Roll = &api.Roll{Size: 102} }), nil)
+		o.must(o.Refresh(t.Context(), o.id))
+		if status, err := o.Status(o.id); err != nil || status.Unlisted > 0 {
+			t.Errorf("the page asks who %d voters are, whom two gateways have denied (%v)", status.Unlisted, err)
+		}
+	})
 }
 
 func TestALatecomersRareWeightNeedsConsent(t *testing.T) {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"crypto/hmac"
-	"crypto/rand"
 	"crypto/sha256"
 	"fmt"
 	"slices"
@@ -33,14 +32,7 @@ type origin struct {
 	listDigest     []byte
 }
 
-// NewRollNonce returns the nonce for the request of a poll of version 2 that is to begin with these voters, and have a [Register].
-func NewRollNonce(key ed25519.PrivateKey, voters roll.Roll) client.Nonce {
-	o := origin{key: key}
-	rand.Read(o.nonce[:saltEnd])
-	return o.nonceFor(shuffled, voters)
-}
-
-// FirstListDigest takes the place of [NewRollNonce] in version 3. It is empty if there are no voters.
+// FirstListDigest goes in the request of a poll that is to begin with these voters, and have a [Register]. It is empty if there are no voters.
 func FirstListDigest(key, registrar ed25519.PrivateKey, nonce client.Nonce, voters roll.Roll) []byte {
 	if len(voters) == 0 {
 		return nil

@@ -82,41 +82,38 @@ func TestAWriteThatMeetsAForkDoesNotBlameTheConnection(t *testing.T) {
 
 func TestWhoHasVotedIsReadAgainAfterAResetHasLostBallots(t *testing.T) {
 	t.Parallel()
-	o, network := newLoneOffice(t)
-	o.open()
-	o.stop()
-	var wasReset atomic.Bool
-	telling := wire(tellingOfAReset(&wasReset).RoundTrip)
-	withLiar(o, network, network.GatewayURLs(), telling, telling)
-	want := func(voters ...uint32) {
-		t.Helper()
-		var got []uint32
-		for began := time.Now(); time.Since(began) < time.Minute; time.Sleep(20 * time.Millisecond) { // a gateway may be behind
-			o.must(o.Refresh(t.Context(), o.id))
-			var err error
-			got, err = list(o.db, func(id *uint32) []any { return []any{id} }, "SELECT id FROM voters WHERE voted ORDER BY id")
-			o.must(err)
-			if slices.Equal(got, voters) {
-				return
+	onCarriedPoll(t, func(t *testing.T, o *office, network *devnet.Network) {
+		var wasReset atomic.Bool
+		telling := wire(tellingOfAReset(&wasReset).RoundTrip)
+		withLiar(o, network, network.GatewayURLs(), telling, telling)
+		want := func(voters ...uint32) {
+			t.Helper()
+			var got []uint32
+			for began := time.Now(); time.Since(began) < time.Minute; time.Sleep(20 * time.Millisecond) { // a gateway may be behind
+				o.must(o.Refresh(t.Context(), o.id))
+				var err error
+				got, err = list(o.db, func(id *uint32) []any { return []any{id} }, "SELECT id FROM voters WHERE voted ORDER BY id")
+				o.must(err)
+				if slices.Equal(got, voters) {
+					return
+				}
 			}
+			t.Fatalf("it has %v as voted, want %v", got, voters)
 		}
-		t.Fatalf("it has %v as voted, want %v", got, voters)
-	}
-	// hadRead leaves the desk as if it had read so many batches of a lost log, with voter 9 in them.
-	hadRead := func(batches uint32) {
-		_, err := o.db.Exec("DELETE FROM turnout; INSERT INTO turnout SELECT poll, serial FROM voters WHERE id = 9")
-		o.must(err)
-		o.must(o.set(o.id, func(p *Poll) { p.Batches, p.LastBatch = batches, []byte("lost") }))
-	}
-	o.must(o.vote(o.link(0)))
-	o.must(o.vote(o.link(1)))
-	want(0, 1)
-	for _, batches := range []uint32{1, 2} {
-		hadRead(batches)
+		// hadRead leaves the desk as if it had read so many batches of a lost log, with voter 9 in them.
+		hadRead := func(batches uint32) {
+			_, err := o.db.Exec("DELETE FROM turnout; INSERT INTO turnout SELECT poll, serial FROM voters WHERE id = 9")
+			o.must(err)
+			o.must(o.set(o.id, func(p *Poll) { p.Batches, p.LastBatch = batches, []byte("lost") }))
+		}
 		want(0, 1)
-	}
-	hadRead(3)
-	want(9) // which could be the gateways' lag
-	wasReset.Store(true)
-	want(0, 1)
+		for _, batches := range []uint32{1, 2} {
+			hadRead(batches)
+			want(0, 1)
+		}
+		hadRead(3)
+		want(9) // which could be the gateways' lag
+		wasReset.Store(true)
+		want(0, 1)
+	})
 }

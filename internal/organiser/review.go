@@ -1,7 +1,6 @@
 package organiser
 
 import (
-	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/hmac"
@@ -31,7 +30,6 @@ type proposal struct {
 // request returns the request for a draft's questions and these voters.
 func (p *Poll) request(g *client.Genesis, voters roll.Roll, registrar ed25519.PublicKey) (*api.JobSpec, error) {
 	written := p.Plan
-	written.Committee = cmp.Or(written.Committee, plan.DefaultCommittee)
 	if len(voters.GroupNames()) == 0 {
 		written.GroupMinimum = 0
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 )
@@ -23,86 +24,86 @@ func openWithSpares(o *office) {
 
 func TestADeskThatMissedReplacementsAddsNobodyUntilItIsToldWhereTheLinksWent(t *testing.T) {
 	t.Parallel()
-	o, _ := newLoneOffice(t)
-	openWithSpares(o)
-	restored := o.elsewhere()
-	old, err := getVoter(o.db, o.id, 5)
-	o.must(err)
-	o.must(o.Replace(t.Context(), o.id, 5, "second@example.org"))
-	o.must(o.Replace(t.Context(), o.id, 5, "third@example.org"))
+	onCarriedPoll(t, func(t *testing.T, o *office, _ *devnet.Network) {
+		restored := o.elsewhere()
+		old, err := getVoter(o.db, o.id, 5)
+		o.must(err)
+		o.must(o.Replace(t.Context(), o.id, 5, "second@example.org"))
+		o.must(o.Replace(t.Context(), o.id, 5, "third@example.org"))
 
-	const asks = "where the new links went"
-	o.refused(restored.add("third@example.org"), asks)
-	o.refused(restored.Replace(t.Context(), o.id, 6, "third@example.org"), asks)
-	_, err = restored.Link(o.id, 5)
-	o.refused(err, "has been revoked")
-	if status, _ := restored.Status(o.id); !slices.Equal(status.Untold, []Untold{{old.Serial, address(5)}, {30, ""}}) {
-		t.Errorf("the page asks about %v", status.Untold)
-	}
-	o.refused(restored.RecallReplacement(o.id, 31, ""), "knows of that link")
-	o.must(restored.RecallReplacement(o.id, old.Serial, "second@example.org"))
-	o.refused(restored.add("third@example.org"), asks)
-	o.must(restored.RecallReplacement(o.id, 30, "third@example.org"))
-	o.refused(restored.add("second@example.org"), "a voter already")
-	o.refused(restored.add("third@example.org"), "a voter already")
-	o.must(restored.add("late@example.org"))
-	o.must(o.vote(restored.link(32)))
-	o.must(o.vote(o.link(5)))
+		const asks = "where the new links went"
+		o.refused(restored.add("third@example.org"), asks)
+		o.refused(restored.Replace(t.Context(), o.id, 6, "third@example.org"), asks)
+		_, err = restored.Link(o.id, 5)
+		o.refused(err, "has been revoked")
+		if status, _ := restored.Status(o.id); !slices.Equal(status.Untold, []Untold{{old.Serial, address(5)}, {100, ""}}) {
+			t.Errorf("the page asks about %v", status.Untold)
+		}
+		o.refused(restored.RecallReplacement(o.id, 101, ""), "knows of that link")
+		o.must(restored.RecallReplacement(o.id, old.Serial, "second@example.org"))
+		o.refused(restored.add("third@example.org"), asks)
+		o.must(restored.RecallReplacement(o.id, 100, "third@example.org"))
+		o.refused(restored.add("second@example.org"), "a voter already")
+		o.refused(restored.add("third@example.org"), "a voter already")
+		o.must(restored.add("late@example.org"))
+		o.must(o.vote(restored.link(102)))
+		o.must(o.vote(o.link(5)))
+	})
 }
 
 func TestADeskAsksNothingAboutItsOwnReplacements(t *testing.T) {
 	t.Parallel()
-	o, _ := newLoneOffice(t)
-	openWithSpares(o)
-	restore := o.backUp()
-	o.must(o.Replace(t.Context(), o.id, 5, address(5)))
-	o.must(o.Replace(t.Context(), o.id, 5, address(5)))
-	o.must(o.add("x@example.org"))
-	restore()
-	o.must(o.add("y@example.org"))
+	onCarriedPoll(t, func(t *testing.T, o *office, _ *devnet.Network) {
+		restore := o.backUp()
+		o.must(o.Replace(t.Context(), o.id, 5, address(5)))
+		o.must(o.Replace(t.Context(), o.id, 5, address(5)))
+		o.must(o.add("x@example.org"))
+		restore()
+		o.must(o.add("y@example.org"))
 
-	o.must(o.Replace(t.Context(), o.id, 6, address(6)))
-	o.must(o.Replace(t.Context(), o.id, 32, "x@example.org"))
-	o.must(o.set(o.id, func(p *Poll) { p.Replaced = p.Replaced[:len(p.Replaced)-2] })) // as version 2.0 leaves it
-	o.must(o.add("z@example.org"))
-	o.must(o.set(o.id, func(p *Poll) { p.Replaced = nil })) // and now nobody's id is the number between voter 5's first and last
-	o.must(o.add("last@example.org"))
+		o.must(o.Replace(t.Context(), o.id, 6, address(6)))
+		o.must(o.Replace(t.Context(), o.id, 102, "x@example.org"))
+		o.must(o.set(o.id, func(p *Poll) { p.Replaced = p.Replaced[:len(p.Replaced)-2] })) // as version 2.0 leaves it
+		o.must(o.add("z@example.org"))
+		o.must(o.set(o.id, func(p *Poll) { p.Replaced = nil })) // and now nobody's id is the number between voter 5's first and last
+		o.must(o.add("last@example.org"))
+	})
 }
 
 func TestOneGatewayCannotHideAReplacementFromARestoredDesk(t *testing.T) {
 	t.Parallel()
-	o, network := newLoneOffice(t)
-	openWithSpares(o)
-	desks := []*office{o.elsewhere(), o.elsewhere()}
-	o.must(o.Replace(t.Context(), o.id, 5, "right@example.org"))
-	hides := altering("GetFates", func(r *api.GetFatesResponse) { r.Proof = nil })
-	for i, wires := range [][2]wire{{hides, slow}, {slow, hides}} {
-		withLiar(desks[i], network, network.GatewayURLs(), wires[0], wires[1])
-		o.refused(desks[i].add("right@example.org"), "where the new links went")
-	}
+	onCarriedPoll(t, func(t *testing.T, o *office, network *devnet.Network) {
+		desks := []*office{o.elsewhere(), o.elsewhere()}
+		o.must(o.Replace(t.Context(), o.id, 5, "right@example.org"))
+		hides := altering("GetFates", func(r *api.GetFatesResponse) { r.Proof = nil })
+		for i, wires := range [][2]wire{{hides, slow}, {slow, hides}} {
+			withLiar(desks[i], network, network.GatewayURLs(), wires[0], wires[1])
+			o.refused(desks[i].add("right@example.org"), "where the new links went")
+		}
+	})
 }
 
 // The desk's record is as a reset with loss leaves it.
 func TestADeskForgetsARevocationThatTheLogHasLost(t *testing.T) {
 	t.Parallel()
-	o, _ := newLoneOffice(t)
-	openWithSpares(o)
-	v, err := getVoter(o.db, o.id, 5)
-	o.must(err)
-	o.must(o.set(o.id, func(p *Poll) { p.Revocations = []uint32{v.Serial} }))
-	o.must(o.add("late@example.org"))
-	o.must(o.vote(o.link(5)))
+	onCarriedPoll(t, func(t *testing.T, o *office, _ *devnet.Network) {
+		v, err := getVoter(o.db, o.id, 5)
+		o.must(err)
+		o.must(o.set(o.id, func(p *Poll) { p.Revocations = []uint32{v.Serial} }))
+		o.must(o.add("late@example.org"))
+		o.must(o.vote(o.link(5)))
+	})
 }
 
 func TestADeskSeesARevocationThatHasTakenALostOnesPlace(t *testing.T) {
 	t.Parallel()
-	o, _ := newLoneOffice(t)
-	openWithSpares(o)
-	o.must(o.elsewhere().Replace(t.Context(), o.id, 6, "right@example.org"))
-	v, err := getVoter(o.db, o.id, 5)
-	o.must(err)
-	o.must(o.set(o.id, func(p *Poll) { p.Revocations, p.Told = []uint32{v.Serial}, []uint32{v.Serial} }))
-	o.refused(o.add("right@example.org"), "where the new links went")
+	onCarriedPoll(t, func(t *testing.T, o *office, _ *devnet.Network) {
+		o.must(o.elsewhere().Replace(t.Context(), o.id, 6, "right@example.org"))
+		v, err := getVoter(o.db, o.id, 5)
+		o.must(err)
+		o.must(o.set(o.id, func(p *Poll) { p.Revocations, p.Told = []uint32{v.Serial}, []uint32{v.Serial} }))
+		o.refused(o.add("right@example.org"), "where the new links went")
+	})
 }
 
 // The desk's record is as a reset leaves it that has lost the replacement of voter 5's link.
@@ -120,14 +121,14 @@ func TestBugALostReplacementThatAnotherDeskRepeatsIsTakenForOnesOwn(t *testing.T
 	if bugtest.Open(t) {
 		return
 	}
-	o, _ := newLoneOffice(t)
-	openWithSpares(o)
-	other := o.elsewhere()
-	o.loseReplacement(5)
-	o.must(other.Replace(t.Context(), o.id, 5, "moved@example.org"))
-	if o.add("moved@example.org") == nil {
-		t.Error("an address that has a link has been given another")
-	}
+	onCarriedPoll(t, func(t *testing.T, o *office, _ *devnet.Network) {
+		other := o.elsewhere()
+		o.loseReplacement(5)
+		o.must(other.Replace(t.Context(), o.id, 5, "moved@example.org"))
+		if o.add("moved@example.org") == nil {
+			t.Error("an address that has a link has been given another")
+		}
+	})
 }
 
 func TestBugALostReplacementPutsAVoterWhoDoesNotExistOnTheRoll(t *testing.T) {
@@ -135,13 +136,13 @@ func TestBugALostReplacementPutsAVoterWhoDoesNotExistOnTheRoll(t *testing.T) {
 	if bugtest.Open(t) {
 		return
 	}
-	o, _ := newLoneOffice(t)
-	openWithSpares(o)
-	o.loseReplacement(5)
-	o.must(o.add("late@example.org"))
-	if err := o.add("later@example.org"); err != nil {
-		t.Error(err)
-	}
+	onCarriedPoll(t, func(t *testing.T, o *office, _ *devnet.Network) {
+		o.loseReplacement(5)
+		o.must(o.add("late@example.org"))
+		if err := o.add("later@example.org"); err != nil {
+			t.Error(err)
+		}
+	})
 }
 
 func TestBugAnUpgradedDeskAsksAboutItsOwnReplacementAfterAnAddition(t *testing.T) {
@@ -149,15 +150,15 @@ func TestBugAnUpgradedDeskAsksAboutItsOwnReplacementAfterAnAddition(t *testing.T
 	if bugtest.Open(t) {
 		return
 	}
-	o, _ := newLoneOffice(t)
-	openWithSpares(o)
-	o.must(o.Replace(t.Context(), o.id, 5, address(5)))
-	o.must(o.Replace(t.Context(), o.id, 5, address(5)))
-	o.must(o.set(o.id, func(p *Poll) { p.Replaced = nil })) // as version 2.0 leaves it
-	o.must(o.add("late@example.org"))
-	if status, _ := o.Status(o.id); len(status.Untold) > 0 {
-		t.Errorf("the page asks about %v", status.Untold)
-	}
+	onCarriedPoll(t, func(t *testing.T, o *office, _ *devnet.Network) {
+		o.must(o.Replace(t.Context(), o.id, 5, address(5)))
+		o.must(o.Replace(t.Context(), o.id, 5, address(5)))
+		o.must(o.set(o.id, func(p *Poll) { p.Replaced = nil })) // as version 2.0 leaves it
+		o.must(o.add("late@example.org"))
+		if status, _ := o.Status(o.id); len(status.Untold) > 0 {
+			t.Errorf("the page asks about %v", status.Untold)
+		}
+	})
 }
 
 func TestBugAVoterWhoseRevocationIsLostHasTwoLinks(t *testing.T) {
@@ -165,15 +166,15 @@ func TestBugAVoterWhoseRevocationIsLostHasTwoLinks(t *testing.T) {
 	if bugtest.Open(t) {
 		return
 	}
-	o, _ := newLoneOffice(t)
-	openWithSpares(o)
-	old := o.link(5)
-	o.loseReplacement(5)
-	o.must(o.Refresh(t.Context(), o.id))
-	o.must(o.vote(o.link(5)))
-	if o.vote(old) == nil {
-		t.Error("both of one voter's links have voted")
-	}
+	onCarriedPoll(t, func(t *testing.T, o *office, _ *devnet.Network) {
+		old := o.link(5)
+		o.loseReplacement(5)
+		o.must(o.Refresh(t.Context(), o.id))
+		o.must(o.vote(o.link(5)))
+		if o.vote(old) == nil {
+			t.Error("both of one voter's links have voted")
+		}
+	})
 }
 
 func TestBugTwoDesksAtOnceGiveOneAddressTwoLinks(t *testing.T) {
@@ -181,16 +182,16 @@ func TestBugTwoDesksAtOnceGiveOneAddressTwoLinks(t *testing.T) {
 	if bugtest.Open(t) {
 		return
 	}
-	o, _ := newLoneOffice(t)
-	openWithSpares(o)
-	other := o.elsewhere()
-	o.must(o.beginIssuing(t.Context(), o.id, func(c census) (*Issuing, error) {
-		return c.planReplacement(c.voters[5].Serial, "right@example.org", nil)
-	}))
-	o.must(other.add("right@example.org"))
-	refusal, err := o.settleIssuing(t.Context(), o.id)
-	o.must(err)
-	if refusal == nil && o.vote(o.link(5)) == nil && o.vote(other.link(30)) == nil {
-		t.Error("two links for one address have voted")
-	}
+	onCarriedPoll(t, func(t *testing.T, o *office, _ *devnet.Network) {
+		other := o.elsewhere()
+		o.must(o.beginIssuing(t.Context(), o.id, func(c census) (*Issuing, error) {
+			return c.planReplacement(c.voters[5].Serial, "right@example.org", nil)
+		}))
+		o.must(other.add("right@example.org"))
+		refusal, err := o.settleIssuing(t.Context(), o.id)
+		o.must(err)
+		if refusal == nil && o.vote(o.link(5)) == nil && o.vote(other.link(100)) == nil {
+			t.Error("two links for one address have voted")
+		}
+	})
 }

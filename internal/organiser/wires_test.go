@@ -2,6 +2,7 @@ package organiser
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"io"
 	"log"
@@ -32,17 +33,26 @@ type wire func(*http.Request) (*http.Response, error)
 
 func (w wire) RoundTrip(r *http.Request) (*http.Response, error) { return w(r) }
 
+type transportKey struct{}
+
+// passOn sends a request to its office's network, which may be a simulated one.
+func passOn(r *http.Request) (*http.Response, error) {
+	transport, _ := r.Context().Value(transportKey{}).(http.RoundTripper)
+	return cmp.Or(transport, http.DefaultTransport).RoundTrip(r)
+}
+
 // withLiar makes the network's first gateway a liar, until the returned function is called.
 // Honest, if set, stands between the desk and the other.
 func withLiar(o *office, network *devnet.Network, gateways []string, lying, honest wire) (reform func()) {
 	other, _ := url.Parse(network.GatewayURLs()[1])
 	wire := wire(func(r *http.Request) (*http.Response, error) {
+		r = r.WithContext(context.WithValue(r.Context(), transportKey{}, o.transport))
 		if r.URL.Host != other.Host {
 			return lying(r)
 		} else if honest != nil {
 			return honest(r)
 		}
-		return http.DefaultTransport.RoundTrip(r)
+		return passOn(r)
 	})
 	before := o.config.Client
 	c, err := client.New(client.Config{Genesis: network.Genesis, Gateways: gateways, HTTPClient: &http.Client{Transport: wire}})
@@ -58,7 +68,7 @@ func overtakenBy(o *office, network *devnet.Network, rival func() error) func() 
 		if path.Base(r.URL.Path) == "Submit" {
 			rival()
 		}
-		return http.DefaultTransport.RoundTrip(r)
+		return passOn(r)
 	}
 	withLiar(o, network, network.GatewayURLs(), held, held)
 	return rival
@@ -71,7 +81,7 @@ func altering[T any, M interface {
 }](call string, change func(M)) wire {
 	return func(r *http.Request) (*http.Response, error) {
 		r.Header.Set("Accept-Encoding", "identity")
-		response, err := http.DefaultTransport.RoundTrip(r)
+		response, err := passOn(r)
 		if err != nil || path.Base(r.URL.Path) != call || response.StatusCode != http.StatusOK {
 			return response, err
 		}
@@ -93,7 +103,7 @@ func slow(r *http.Request) (*http.Response, error) {
 	if r.Method == http.MethodPost {
 		time.Sleep(2 * time.Second)
 	}
-	return http.DefaultTransport.RoundTrip(r)
+	return passOn(r)
 }
 
 // withClockOff shuts the desk, has it look at the poll once on a computer whose clock is off, and opens it with the right time.

@@ -539,3 +539,6 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [Gateways that all stop at a close lose a voter who was given room](stopping-gateways-lose-a-voter-with-room.md)
 - [A false ballot makes a seal warn of a voter who was given up](false-ballot-makes-a-seal-warn.md)
 - [`vote` takes a standing roll for a poll](vote-takes-a-roll-for-a-poll.md)
+- [A vote after the upgrade hides a poll's revocations](carried-poll-hides-its-revocations.md)
+- [The new casting had lost three mends of the old one](new-casting-lost-three-mends.md)
+- [`doctor` fails a sound network of edition 3](doctor-fails-a-sound-network.md)

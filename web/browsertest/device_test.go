@@ -51,7 +51,7 @@ func TestOddDevicesAndOneLiar(t *testing.T) {
 		})
 		page.answer()
 		page.encrypt()
-		must(t, n.client.Revoke(t.Context(), n.Treasury, pass.Job, pass.Serial))
+		must(t, n.client.Revoke(t.Context(), n.Treasury, pass.RollID(), pass.Serial))
 		page.cast()
 		page.awaitRefusal("This link has been withdrawn")
 	})

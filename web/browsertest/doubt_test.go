@@ -21,8 +21,8 @@ import (
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
 	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
+	"github.com/quorumglass/quorumglass/internal/net/casting"
 	"github.com/quorumglass/quorumglass/internal/net/client"
-	"github.com/quorumglass/quorumglass/internal/net/voter"
 )
 
 func inBrowser(t *testing.T) {
@@ -74,7 +74,7 @@ func awaitEnd(page *tab, limit time.Duration) (screen, text string) {
 // gatewayOrder returns the gateways in the order in which a voter tries them.
 func gatewayOrder(n *network, poll *client.Poll, serial uint32) (urls []string) {
 	listed := poll.Job.Requested.Gateways
-	for _, i := range voter.Order(poll.Job.Id, serial, voter.Stripe(poll.Job.Requested), len(listed)) {
+	for _, i := range casting.Order(poll.Job.Id, serial, casting.Stripe(poll.Job.Requested), len(listed)) {
 		urls = append(urls, listed[i].Url)
 	}
 	return urls
@@ -252,8 +252,8 @@ func TestTheExplorerChecksAResultOverASlowLink(t *testing.T) {
 	t.Log("it took ", time.Since(began).Round(time.Second))
 }
 
-// The committee stands still across the close. One voter watches, and later opens the link again.
-// The other shuts the page while in line, and comes back after the end.
+// Only their stubs get through before the seal. One voter watches, and later opens the link again.
+// The other shuts the page once it has a ticket, and comes back after the end.
 func TestBugAVoterWhoWasInLineIsToldThatNoBallotCame(t *testing.T) {
 	inBrowser(t)
 	b, n := startBrowser(t), startNetwork(t, "toy", 5, 2)
@@ -261,29 +261,29 @@ func TestBugAVoterWhoWasInLineIsToldThatNoBallotCame(t *testing.T) {
 	spec.DecryptWindowMs, spec.MinBallots = 20_000, 1
 	poll := n.open(t, spec)
 	n.voteInTownMeeting(t, poll)
-	resume := pause(t, n.Operators...)
+	link := stubsOnly(t, n.gateway)
 	var pages []*tab
 	for serial := range uint32(2) {
-		page := b.incognito(t, "").open(t, phone, n.gateway+"/vote#"+n.pass(poll, serial).Text())
+		page := b.incognito(t, link.address).open(t, phone, n.gateway+"/vote#"+n.pass(poll, serial).Text())
 		page.answer()
 		page.encrypt()
 		page.cast()
-		page.awaitScreen("inLine")
+		page.awaitTicket()
 		pages = append(pages, page)
 	}
 	watcher, leaver := pages[0], pages[1]
 	leaver.do(chromedp.Navigate("about:blank"))
 	watcher.awaitRefusal("Your ballot could not be counted")
-	resume()
+	link.set("cast", nil)
 	n.awaitResult(t, poll)
-	for _, gateway := range n.Gateways { // so they forget whom they had in line, as they also do in time
+	for _, gateway := range n.Gateways { // so they forget whom they awaited, as they also do in time
 		gateway.Kill()
 	}
 	must(t, n.Start(t.Context()))
 	for serial, page := range pages {
 		page.do(chromedp.Navigate("about:blank"), chromedp.Navigate(n.gateway+"/vote#"+n.pass(poll, uint32(serial)).Text()))
 		if _, text := awaitEnd(page, time.Minute); !strings.Contains(text, "could not be counted") {
-			t.Errorf("voter %d was in line in time, and the page now says: %s", serial, text)
+			t.Errorf("voter %d came in time, and the page now says: %s", serial, text)
 		}
 	}
 }
@@ -305,20 +305,22 @@ func TestBugOrganiserPageDeniesACountedBallot(t *testing.T) {
 
 	phone, pass := browser.newDevice(t, n.gateway), n.pass(poll, 0)
 	phone.set("cast", loseReply)
+	phone.set("stub", loseReply)
 	page := phone.booth(pass)
 	page.answer()
 	fingerprint := page.encrypt()
 	page.cast()
 	page.await("main", "open your link again")
 	eventually(func() bool {
-		_, err := n.client.Receipt(t.Context(), pass.Job, pass.Serial)
+		_, err := n.client.Receipt(t.Context(), pass.RollID(), pass.Serial)
 		return err == nil
 	})
 	page.do(chromedp.Navigate("about:blank"))
 	phone.set("cast", nil)
+	phone.set("stub", nil)
 
 	eventually(func() bool {
-		job, _ := n.client.Job(t.Context(), pass.Job)
+		job, _ := n.client.Job(t.Context(), pass.RollID())
 		return job.GetFinal() != nil
 	})
 	time.Sleep(10 * time.Second)

@@ -81,11 +81,11 @@ func (w *world) verifyAResult(t *testing.T) {
 		page = w.browser.open(t, width, w.gateway+"/polls/"+id)
 		page.click("#verify")
 		page.await("#verdict", "The decryption is verified in this browser")
-		wantAll(t, page.text("#verdict"), "does not establish the result", "Taken on trust:that the ballots", "signed for the ballots")
+		wantAll(t, page.text("#verdict"), "does not establish the result", "Taken on trust:that the ballots", "signed for by the keepers' ballot boxes. ")
 		page.inspect("result")
 	}
 	wantAll(t, page.text("main"), "A market hall660.0%", "1,000 paid to")
-	wantAll(t, page.text("main"), "A market hall6", "Released")
+	wantAll(t, page.text("main"), "A market hall6", "Sealed")
 	w.wantTheCommandsFiles(page, id)
 }
 
@@ -135,12 +135,8 @@ func (w *world) tamperedResult(t *testing.T) {
 	w.awaitResult(t, w.briefPoll)
 	job, err := w.client.Job(t.Context(), w.briefPoll.Job.Id)
 	must(t, err)
-	at := slices.IndexFunc(job.Shares, func(share *api.Share) bool { return len(share.AnchorHash) > 0 })
-	if at < 0 {
-		t.Fatal("the poll has no anchored share")
-	}
 	spoil := func(blob []byte) [][]byte {
-		blob[len(blob)/2] ^= 1 // of an anchor, this is in the proof
+		blob[len(blob)/2] ^= 1
 		return [][]byte{blob}
 	}
 	for _, lie := range []struct {
@@ -174,9 +170,8 @@ func (w *world) tamperedResult(t *testing.T) {
 				r.Total[0] ^= 1
 			}
 		}), "wrong total"},
-		{"proof", "GetBlobs", tamperWithBlob(job.Shares[at].ProofHash, spoil), "wrong share"},
-		{"anchor", "GetBlobs", tamperWithBlob(job.Shares[at].AnchorHash, spoil), "wrong share"},
-		{"no anchor", "GetBlobs", tamperWithBlob(job.Shares[at].AnchorHash, func([]byte) [][]byte { return nil }), "wrong share"},
+		{"proof", "GetBlobs", tamperWithBlob(job.Shares[0].ProofHash, spoil), "wrong share"},
+		{"no proof", "GetBlobs", tamperWithBlob(job.Shares[0].ProofHash, func([]byte) [][]byte { return nil }), "wrong share"},
 		{"slices", "GetSlices", spoilSlice, "wrong share"},
 	} {
 		t.Run(lie.name, func(t *testing.T) {

@@ -3,14 +3,15 @@ package browsertest
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
+	"github.com/quorumglass/quorumglass/internal/net/casting"
 	"github.com/quorumglass/quorumglass/internal/net/client"
-	"github.com/quorumglass/quorumglass/internal/net/voter"
 )
 
 // An outage is a network of four gateways, whose nodes a test may stop. Its cases take turns.
@@ -27,11 +28,11 @@ type queue struct {
 }
 
 // queueUp opens links that name the gateway that the poll's ballots go to first, and returns that too.
-func (o *outage) queueUp(t testing.TB, poll *client.Poll, voters uint32) (q queue, first *devnet.Node) {
-	index := voter.Order(poll.Job.Id, 0, voter.Stripe(poll.Job.Requested), len(o.Gateways))[0]
+func (o *outage) queueUp(t testing.TB, poll *client.Poll, voters uint32, proxy string) (q queue, first *devnet.Node) {
+	index := casting.Order(poll.Job.Id, 0, casting.Stripe(poll.Job.Requested), len(o.Gateways))[0]
 	for serial := range voters {
 		pass := o.pass(poll, serial)
-		page := o.browser.incognito(t, "").open(t, phone, o.GatewayURLs()[index]+"/vote#"+pass.Text())
+		page := o.browser.incognito(t, proxy).open(t, phone, o.GatewayURLs()[index]+"/vote#"+pass.Text())
 		page.answer()
 		q.pages, q.passes, q.fingerprints = append(q.pages, page), append(q.passes, pass), append(q.fingerprints, page.encrypt())
 	}
@@ -44,10 +45,25 @@ func (q queue) cast() {
 	}
 }
 
-func (q queue) awaitLine() {
+func (q queue) awaitTickets() {
 	for _, page := range q.pages {
-		page.await("main[data-screen=inLine]", "Not counted yet")
+		page.awaitTicket()
 	}
+}
+
+func (page *tab) awaitTicket() {
+	page.t.Helper()
+	if !eventually(func() bool { return strings.Contains(page.stored(), "tickets") }) {
+		page.t.Fatal("the page has kept no ticket")
+	}
+	page.await("main", "Not counted yet")
+}
+
+// stubsOnly returns a wire that loses every upload.
+func stubsOnly(t *testing.T, gateway string) *wire {
+	link := newWire(t, gateway)
+	link.set("cast", loseRequest)
+	return link
 }
 
 func (o *outage) wantReceipts(t *testing.T, q queue) {
@@ -97,16 +113,16 @@ func TestOutages(t *testing.T) {
 	}
 	for _, fault := range faults {
 		t.Run(fault.name+"BeforeCast", func(t *testing.T) {
-			q, first := o.queueUp(t, o.open(t, townMeeting(time.Hour)), 3)
+			q, first := o.queueUp(t, o.open(t, townMeeting(time.Hour)), 3, "")
 			fault.strike(t, first)
 			q.cast()
 			o.wantReceipts(t, q)
 		})
 		t.Run(fault.name+"AfterCast", func(t *testing.T) {
-			q, first := o.queueUp(t, o.open(t, townMeeting(time.Hour)), 3)
-			resume := pause(t, o.Operators...) // which keeps the ballots in line
+			q, first := o.queueUp(t, o.open(t, townMeeting(time.Hour)), 3, "")
+			resume := pause(t, o.Ledgers...) // which keeps the ballots at the gateways
 			q.cast()
-			q.awaitLine()
+			q.awaitTickets()
 			fault.strike(t, first)
 			resume()
 			o.wantReceipts(t, q)
@@ -116,13 +132,13 @@ func TestOutages(t *testing.T) {
 		poll := o.open(t, townMeeting(time.Hour))
 		o.voteInTownMeeting(t, poll) // so the gateway has seen the key
 		resume := pause(t, o.Ledgers...)
-		q, _ := o.queueUp(t, poll, 1)
+		q, _ := o.queueUp(t, poll, 1, "")
 		q.cast()
-		q.awaitLine()
+		q.awaitTickets()
 		resume()
 		o.wantReceipts(t, q)
 	})
-	t.Run("InLineAtTheClose", o.inLineAtTheClose)
+	t.Run("TicketedAtTheClose", o.ticketedAtTheClose)
 }
 
 // A preparation must end before a poll's close. It is given up if it fails after that, and fails its test before.
@@ -166,30 +182,30 @@ func beforeAClose(t *testing.T, prepare func(t testing.TB, closes time.Time)) {
 	t.Fatal("the voters were never ready before the close")
 }
 
-// inLineAtTheClose has the committees of two polls stand still across their close. It is
-// back in time for one of them. The other's time for sealing is too short.
-func (o *outage) inLineAtTheClose(t *testing.T) {
+// ticketedAtTheClose holds up the uploads of two polls across their close. They get
+// through in time for one of them. The other's time for sealing is too short.
+func (o *outage) ticketedAtTheClose(t *testing.T) {
+	link := stubsOnly(t, o.gateway)
 	var served, left queue
 	var poll *client.Poll
 	beforeAClose(t, func(t testing.TB, closes time.Time) {
 		patient, hasty := townMeeting(0), townMeeting(0)
 		patient.ClosesMs, patient.DecryptWindowMs = closes.UnixMilli(), 600_000
 		hasty.ClosesMs, hasty.DecryptWindowMs = closes.UnixMilli(), 10_000
-		served, _ = o.queueUp(t, o.open(t, patient), 2)
+		served, _ = o.queueUp(t, o.open(t, patient), 2, link.address)
 		poll = o.open(t, hasty)
 		o.voteInTownMeeting(t, poll)
-		left, _ = o.queueUp(t, poll, 1)
+		left, _ = o.queueUp(t, poll, 1, link.address)
 	})
 
-	resume := pause(t, o.Operators...)
 	for _, q := range []queue{served, left} {
 		for _, page := range q.pages {
 			page.t = t // from here on nothing is excused
 		}
 		q.cast()
-		q.awaitLine()
+		q.awaitTickets()
 	}
-	served.pages[0].inspect("in-line")
+	served.pages[0].inspect("ticketed")
 	time.Sleep(time.Until(time.UnixMilli(poll.Job.Spec().ClosesMs)))
 	if !eventually(func() bool {
 		job, _ := o.client.Job(t.Context(), poll.Job.Id)
@@ -197,8 +213,8 @@ func (o *outage) inLineAtTheClose(t *testing.T) {
 	}) {
 		t.Fatal("the hasty poll was not sealed")
 	}
-	served.awaitLine()
-	resume()
+	served.awaitTickets()
+	link.set("cast", nil)
 	o.wantReceipts(t, served)
 	left.pages[0].awaitRefusal("Your ballot could not be counted")
 	left.pages[0].inspect("not-counted")
@@ -212,7 +228,7 @@ func (o *outage) inLineAtTheClose(t *testing.T) {
 	}
 	page := o.browser.open(t, desktop, fmt.Sprint(o.gateway, "/polls/", poll.Job.Id))
 	page.await("#shut-out", "Voters who came in time may have been shut out")
-	wantAll(t, page.text("main"), "Cut short", "Held")
+	wantAll(t, page.text("main"), "Cut short")
 	if result, err := o.client.Result(t.Context(), poll.Job.Id); err == nil {
 		wantAll(t, page.text("#shut-out"), "boathouse become?: 1", result.ShutOut.Sentences()[1])
 	}

@@ -11,7 +11,7 @@ import (
 )
 
 // briefly is how long a poll stays open that a test needs to see closed. It must
-// be enough, on a slow machine, to make the key, cast five ballots and set the anchors.
+// be enough, on a slow machine, to make the key and cast five ballots.
 const briefly = time.Minute
 
 // A world is what the tests of the pages share.

@@ -69,7 +69,7 @@ func (w *world) revoked(t *testing.T) {
 	page := w.phone(t).booth(pass)
 	page.answer()
 	page.encrypt()
-	must(t, w.client.Revoke(t.Context(), w.Treasury, pass.Job, pass.Serial))
+	must(t, w.client.Revoke(t.Context(), w.Treasury, pass.RollID(), pass.Serial))
 	page.cast()
 	page.awaitRefusal("This link has been withdrawn")
 	page.inspect("revoked")
@@ -123,7 +123,7 @@ func (w *world) lyingGateway(t *testing.T) {
 
 	// A receipt that is not in the log is no reason to give up the ballot.
 	line.set("cast", func(func() []byte) []byte {
-		answer, _ := proto.Marshal(&api.CastResponse{Receipt: &api.Receipt{Job: pass.Job, Serial: pass.Serial}})
+		answer, _ := proto.Marshal(&api.CastResponse{Receipt: &api.Receipt{Job: pass.RollID(), Serial: pass.Serial}})
 		return answer
 	})
 	page.answer()

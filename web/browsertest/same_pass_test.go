@@ -26,7 +26,9 @@ func TestAMemberHasTheSameNumberFromEveryProgram(t *testing.T) {
 	_, err = n.client.RequestAsRegistrar(ctx, n.Treasury, spec)
 	must(t, err)
 	spec.Registrar = keyfile.Public(n.Treasury)
-	for _, nonce := range []client.Nonce{organiser.NewRollNonce(n.Treasury, members), records.NewNonce()} {
+	for _, listed := range []roll.Roll{members, nil} {
+		nonce := records.NewNonce()
+		spec.ListDigest = organiser.FirstListDigest(n.Treasury, n.Treasury, nonce, listed)
 		request, err := n.client.SignRequestWith(ctx, n.Treasury, spec, nonce)
 		must(t, err)
 		_, err = n.client.Settle(ctx, request)
@@ -35,7 +37,7 @@ func TestAMemberHasTheSameNumberFromEveryProgram(t *testing.T) {
 	network, err := library.Connect(n.GenesisPath, n.GatewayURLs()...)
 	must(t, err)
 
-	for i, maker := range []string{"the module", "Go", "the command", "version 2"} {
+	for i, maker := range []string{"the module", "Go", "the command", "another program"} {
 		poll := uint64(i + 1)
 		config := organiser.RegisterConfig{Client: n.client, Key: n.Treasury, Dir: t.TempDir()}
 		config.Job, err = n.client.Job(ctx, poll)

@@ -21,6 +21,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/protocol/checkpoint/checkpointtest"
+	"github.com/quorumglass/quorumglass/internal/protocol/intake"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
@@ -100,7 +101,7 @@ func (w *world) voteOnAPhone(t *testing.T) {
 	page.awaitScreen("questions")
 	line.wantQuickStart()
 	address := evaluate[string](page, "location.href")
-	if want := fmt.Sprintf("%s/vote#%d/0", line.url, pass.Job); address != want {
+	if want := fmt.Sprintf("%s/vote#%d/0", line.url, pass.RollID()); address != want {
 		t.Errorf("the address bar shows %s, not %s", address, want)
 	}
 	wantAll(t, page.text("body"), "Harbour district", "Closes", "Residents' Association", "clerk@harbour.example", fmt.Sprintf("%x", w.Genesis.ID()))
@@ -127,14 +128,14 @@ func (w *world) voteOnAPhone(t *testing.T) {
 	if counted := w.counted(t, pass); counted != fingerprint || counted == discarded {
 		t.Errorf("the ledger counted %s, not %s", counted, fingerprint)
 	}
-	file := page.download("#save", fmt.Sprintf("poll-%d-serial-0.receipt.json", pass.Job))
+	file := page.download("#save", fmt.Sprintf("poll-%d-serial-0.receipt.json", pass.RollID()))
 	wantAll(t, w.cli(t, "receipt", "check", file), fingerprint)
 	wantSecretKept(t, line.wire, pass, page.stored())
 
 	elsewhere := w.phone(t).open(phone, "/vote")
 	elsewhere.awaitScreen("lookup")
 	elsewhere.inspect("lookup")
-	elsewhere.press("[name=poll]", fmt.Sprint(pass.Job, kb.Tab, "0", kb.Enter))
+	elsewhere.press("[name=poll]", fmt.Sprint(pass.RollID(), kb.Tab, "0", kb.Enter))
 	elsewhere.wantReceipt("found", fingerprint)
 }
 
@@ -198,6 +199,7 @@ func (w *world) loseTheConnection(t *testing.T) {
 	page.answer()
 	fingerprint := page.encrypt()
 	line.set("cast", loseRequest)
+	line.set("stub", loseRequest)
 	page.cast()
 	page.awaitScreen("retrying")
 	page.inspect("retrying")
@@ -211,17 +213,17 @@ func (w *world) loseTheConnection(t *testing.T) {
 	page.await("main[data-screen=retrying]", "You cast it earlier")
 	page.do(chromedp.Navigate("about:blank"))
 	line.set("cast", loseReply)
-	page = line.open(phone, fmt.Sprintf("/vote#%d/2", pass.Job))
+	page = line.open(phone, fmt.Sprintf("/vote#%d/2", pass.RollID()))
 	page.awaitScreen("retrying")
 	if !eventually(func() bool {
-		_, err := w.client.Receipt(t.Context(), pass.Job, pass.Serial)
+		_, err := w.client.Receipt(t.Context(), pass.RollID(), pass.Serial)
 		return err == nil
 	}) {
 		t.Fatal("the ballot was not sent again")
 	}
-	line.set("cast", nil)
+	line.set("stub", nil) // which alone brings the receipt
 	page.wantReceipt("counted", fingerprint)
-	if sent := line.sent("cast"); len(sent) < 4 || len(slices.Compact(sent)) != 1 {
+	if sent := line.sent("cast"); len(sent) < 3 || len(slices.Compact(sent)) != 1 {
 		t.Errorf("the %d attempts were not all of the same ballot", len(sent))
 	}
 }
@@ -280,7 +282,7 @@ func (w *world) challenge(t *testing.T) {
 	page.click("main summary", "#challenge")
 	page.awaitScreen("challenged")
 	page.inspect("challenged")
-	file := page.download("#save", fmt.Sprintf("poll-%d-%s.challenge.json", pass.Job, challenged[:8]))
+	file := page.download("#save", fmt.Sprintf("poll-%d-%s.challenge.json", pass.RollID(), challenged[:8]))
 	checked := w.cli(t, "ballot", "check", file)
 	wantAll(t, checked, challenged, "A market hall", "Quay Street", "Mill Road", "The ferry: 4", "The cycle path: 1")
 	if strings.Contains(checked, "Net Lane") || evaluate[int](page, "localStorage.length") > 0 {
@@ -302,15 +304,17 @@ func (w *world) challenge(t *testing.T) {
 	}
 }
 
-// lostReceipt is for the open poll, in a log that a reset has lost. Unless that changes it, its batch is older than the poll.
-func (w *world) lostReceipt(t *testing.T, serial uint32, change func(*api.Batch)) string {
+// lostReceipt is for the open poll, in a log that a reset has lost. Unless that changes it, its leaf is older than the poll.
+func (w *world) lostReceipt(t *testing.T, serial uint32, change func(*api.Bundled)) string {
 	id := w.openPoll.Job.Id
 	receipt, err := w.client.Receipt(t.Context(), w.briefPoll.Job.Id, serial)
 	must(t, err)
 	event := new(api.Event)
 	must(t, proto.Unmarshal(receipt.Proof.Leaves[0].Data, event))
-	event.Job = id
-	change(event.GetBatch())
+	receipt.Row = &api.RowProof{Row: receipt.Row.Row}
+	receipt.Row.Row.Job = id
+	event.GetBundled().Rows, event.GetBundled().Root = 1, intake.NewRowTree([]*api.Row{receipt.Row.Row}).Root()
+	change(event.GetBundled())
 	leaf, err := proto.Marshal(event)
 	must(t, err)
 	var keys []ed25519.PrivateKey
@@ -340,7 +344,7 @@ func (w *world) phoneThatKeeps(t *testing.T, serial uint32, kept map[string]any)
 // The device has the receipt of a ballot that a reset has lost. The poll is still there.
 func (w *world) afterALostBallot(t *testing.T) {
 	pass := w.pass(w.openPoll, 31)
-	kept := map[string]any{"receipt": w.lostReceipt(t, 31, func(batch *api.Batch) { batch.TimeMs = time.Now().UnixMilli() })}
+	kept := map[string]any{"receipt": w.lostReceipt(t, 31, func(leaf *api.Bundled) { leaf.TimeMs = time.Now().UnixMilli() })}
 	tellOfReset := func(func() []byte) []byte { return asJSON(&api.GetCheckpointResponse{WasReset: true}) }
 	line := w.phoneThatKeeps(t, 31, kept)
 	line.booth(pass).awaitScreen("counted") // with no reset, no gateway's "not found" outweighs a receipt
@@ -352,7 +356,7 @@ func (w *world) afterALostBallot(t *testing.T) {
 		t.Error("it would take one gateway's proof, which may be of the lost log")
 	}
 	page.inspect("lost")
-	w.cli(t, "receipt", "check", page.download("#save", fmt.Sprintf("poll-%d-serial-31.receipt.json", pass.Job)))
+	w.cli(t, "receipt", "check", page.download("#save", fmt.Sprintf("poll-%d-serial-31.receipt.json", pass.RollID())))
 	page.click("#again")
 	page.awaitScreen("questions")
 	page.answer()
@@ -372,7 +376,7 @@ func (w *world) afterALostPoll(t *testing.T) {
 	ballot, err := w.openPoll.Make(pass, []client.Answer{{0}, {0}, {1, 1}})
 	must(t, err)
 	ballot.Data[100] ^= 1 // in the registrar's signature
-	for _, kept := range []map[string]any{{"receipt": w.lostReceipt(t, 30, func(*api.Batch) {})}, {"ballot": ballot.Data}} {
+	for _, kept := range []map[string]any{{"receipt": w.lostReceipt(t, 30, func(*api.Bundled) {})}, {"ballot": ballot.Data}} {
 		w.phoneThatKeeps(t, 30, kept).booth(pass).awaitScreen("questions")
 	}
 }

@@ -20,7 +20,7 @@ export interface Organiser {
    * add them to the plan. If no second gateway bears them out within some seconds, onLoneWord is told whose word they are.
    * One gateway's fee is taken only if it proves that its prices are still in force, and otherwise this fails as Unavailable.
    */
-  quote(plan: Omit<Plan, "fee">, options?: Retrying & { onLoneWord?: (gateway: string) => void }): Promise<{ fee: number; maxCharge: number }>;
+  quote(plan: Omit<Plan, "fee">, options?: Retrying & { onLoneWord?: (gateway: string) => void }): Promise<{ fee: number; maxCharge: number; committee?: number }>;
   /** Returns a poll that was created earlier with this key. */
   poll(id: number, options?: Retrying): Promise<Issuer>;
 }
@@ -68,8 +68,10 @@ export interface Plan {
   closesMs: number;
   keygenWindowMs?: number;
   decryptWindowMs?: number;
-  committee: number;
-  threshold: number;
+  /** By default 21 if 30 operators are present, and otherwise 11. `quote` then says which. */
+  committee?: number;
+  /** By default a majority. */
+  threshold?: number;
   /** For the committee, and refunded if the poll fails. `quote` gives the least. */
   fee: number;
   /** The most that the network may charge besides, which is never refunded. By default any amount. */

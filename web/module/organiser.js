@@ -17,6 +17,7 @@ const minuteMs = 60_000;
 const dayMs = 24 * 60 * minuteMs;
 const mostVoters = 2 ** 20;
 const leastHolders = 5;
+const [smallCommittee, largeCommittee, operatorsForLarge] = [11, 21, 30];
 
 const between = (least, value, most) => Math.min(Math.max(least, value), most);
 
@@ -40,25 +41,26 @@ class Organiser {
   async quote(plan, options) {
     this.#specOf(plan, this.#network.evidence.genesis); // which throws if it is no plan at all
     await checkClock(this.#network, options);
-    // Settings that are proved to be in force come first, then the later ones, and then the request that is less likely to be refused.
-    const compare = (a, b) => a.isInForce - b.isInForce || a.index - b.index || a.fee - b.fee || a.maxCharge - b.maxCharge;
+    // Settings that are proved to be in force come first, then the later ones, the safer committee, and the request that is less likely to be refused.
+    const compare = (a, b) => a.isInForce - b.isInForce || a.index - b.index || a.committee - b.committee || a.fee - b.fee || a.maxCharge - b.maxCharge;
     const lone = ({ fee, isInForce }) => {
       if (fee > 0 && !isInForce) throw new Refusal("Unavailable", "one gateway has quoted a fee, and does not prove that its prices are still in force");
     };
-    const { fee, maxCharge } = await readBest(this.#network, (call) => this.#offerFrom(call, plan), compare, options, lone);
-    return { fee, maxCharge };
+    const { fee, maxCharge, committee } = await readBest(this.#network, (call) => this.#offerFrom(call, plan), compare, options, lone);
+    return { fee, maxCharge, ...(!plan.committee && { committee }) };
   }
 
   /** The ledger takes whatever fee it is offered, so that is held to the proved settings. It takes only the true charge. */
   async #offerFrom(call, plan) {
     const { settings, index, isInForce } = await this.#settingsFrom(call);
-    const spec = this.#specOf(plan, settings);
+    const committee = plan.committee || Math.max(await defaultCommittee(call, plan), settings.min_committee ?? 0);
+    const spec = this.#specOf({ ...plan, committee }, settings);
     const most = leastFeeOf(settings, spec, Date.now() - writeLifetimeMs);
     spec.questions = spec.questions.map(({ kind, ...question }) => ({ ...question, kind: kind && `KIND_${kind.toUpperCase()}` }));
     const { leastFee = 0, charge = 0 } = await call("GetQuote", { spec });
     if (!(Number(leastFee) <= most)) throw new Refusal("FalseAnswer", `it asks a fee of ${leastFee}, and the network's settings make it ${most}`);
     if (![leastFee, charge].every((amount) => /^\d{1,20}$/.test(amount))) throw new Refusal("FalseAnswer", "its fee or its charge is no amount");
-    return { index, isInForce, fee: Number(leastFee), maxCharge: between(1, Number(charge), Number.MAX_SAFE_INTEGER) };
+    return { index, isInForce, committee, fee: Number(leastFee), maxCharge: between(1, Number(charge), Number.MAX_SAFE_INTEGER) };
   }
 
   /** Returns proved settings, their place in the log, and whether Q replicas have signed that they are still in force. */
@@ -83,6 +85,7 @@ class Organiser {
     const { evidence, gateways, keys, link } = this.#network;
     await checkClock(this.#network, options);
     const { settings } = await read(gateways, link, (call) => this.#settingsFrom(call), { ...options, keys });
+    if (!plan.committee) plan = { ...plan, committee: (await this.quote(plan, options)).committee };
     const nonce = newNonce(this.#secret);
     const registrar = toHex(getPublicKey(deriveRegistrar(this.#secret, nonce)));
     return JSON.stringify(signWrite(this.#secret, evidence.id, { request: { ...this.#specOf(plan, settings), registrar } }, nonce));
@@ -191,6 +194,17 @@ function asVersion3({ groups = [], ...spec }) {
   return { ...grouped, cellMinimum: Math.min(5, spec.groupMinimum), ...spec, version: 3 };
 }
 
+/**
+ * As the Go client has it. A threshold that is given alone is of the small committee, unless it is too large for that.
+ * @param {(method: string) => Promise<{operators?: number, operatorsAway?: number}>} call
+ * @param {{threshold?: number}} plan
+ */
+async function defaultCommittee(call, { threshold }) {
+  if (threshold) return threshold > smallCommittee ? largeCommittee : smallCommittee;
+  const { operators = 0, operatorsAway = 0 } = await call("GetStatus");
+  return operators - operatorsAway >= operatorsForLarge ? largeCommittee : smallCommittee;
+}
+
 /** The same defaults as the Go client's. */
 function withDefaults(plan, { min_window_ms: leastWindowMs }) {
   const { rollSize, closesMs, groups = [] } = plan;
@@ -200,6 +214,7 @@ function withDefaults(plan, { min_window_ms: leastWindowMs }) {
   const defaults = {
     maxVoters,
     maxWeight: maxVoters,
+    threshold: Math.floor(plan.committee / 2) + 1,
     minBallots: Math.max(between(3, Math.ceil(rollSize / 2), 10), Math.min(Math.ceil(rollSize / 20), 100)),
     groupMinimum: groups.length > 0 ? 20 : 0,
     keygenWindowMs: Math.max(minuteMs, leastWindowMs),

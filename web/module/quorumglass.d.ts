@@ -31,12 +31,10 @@ export interface Retrying {
 
 export interface Casting extends Retrying {
   /**
-   * "inLine": two gateways, or the poll's only one, keep the ballot's place even if the poll closes
-   * now. It is not yet counted, and the voter should stay: if both fail, it is this call that takes the
-   * ballot to another. Most receipts come sooner. "retrying": no gateway has the ballot, and the first attempt has had its time.
-   * From edition 3 the receipt is the only promise, so it is never "inLine".
+   * "retrying": the first attempt has had its time, and the ballot is going to another gateway too.
+   * The receipt is the only promise, so the voter should stay until it comes.
    */
-  onProgress?(state: "inLine" | "retrying"): void;
+  onProgress?(state: "retrying"): void;
   /**
    * Called with all the ballot's tickets when it gains one. They show any gateway that it came in
    * time. If you save a ballot to send it again, save them with it, and pass them as tickets.

@@ -5,13 +5,16 @@ import { once } from "node:events";
 import { createServer } from "node:http";
 import { text } from "node:stream/consumers";
 import { after, test } from "node:test";
+import { termsOf } from "../module/crypto/ballot.js";
 import { encode } from "../module/log/encode.js";
-import { cast } from "../module/net/cast.js";
+import { deliver } from "../module/net/delivery/delivery.js";
 import { Link } from "../module/net/gateways.js";
 import { orderOf } from "../module/net/order.js";
 import { read } from "../module/net/read.js";
+import { makeBallot } from "../module/prover/vote.js";
 import { connect } from "../module/quorumglass.js";
 import { Refusal } from "../module/refusal.js";
+import { vectors3 } from "./vectors.js";
 
 const servers = [];
 after(() => servers.forEach((server) => server.close().closeAllConnections()));
@@ -23,7 +26,7 @@ async function serve(script) {
   return `http://127.0.0.1:${server.address().port}`;
 }
 
-const inLineBytes = Uint8Array.of(3 << 3, 1);
+const heldBytes = Uint8Array.of(3 << 3, 1);
 const [good, forged] = [{ serial: 1 }, { serial: 2 }];
 
 const oddShapes = [null, 7, "text", [], { receipt: null }, { message: { toString: null }, details: [{}] }, { code: "constructor" }];
@@ -32,21 +35,28 @@ const hang = () => {};
 const json = (body) => (response) => response.end(JSON.stringify(body));
 const refuse = (reason) => (response) => response.writeHead(400).end(JSON.stringify({ message: `${reason}: no`, details: [{}] }));
 const proxyError = (response) => response.writeHead(502).end("<h1>Bad gateway</h1>");
-const inLine = (then) => (response) => response.writeHead(202).write(inLineBytes, () => then(response));
-const answer = (message) => inLine((response) => response.end(encode("CastResponse", message)));
-const holds = (then) => (response) => then(response.setHeader("Quorumglass-Ticket", "abc"));
-const hasVoted = (lookUp) => (response, { url }) => (url.includes("GetReceipt") ? lookUp : refuse("AlreadyVoted"))(response);
+const held = (then) => (response) => response.writeHead(202).write(heldBytes, () => then(response));
+const answer = (message) => held((response) => response.end(encode("CastResponse", message)));
+const isLookUp = (url) => /GetFates|GetReceipt/.test(url);
+const hasVoted = (lookUp) => (response, { url }) => (isLookUp(url) ? lookUp : refuse("AlreadyVoted"))(response);
 
-/** Casts for voter 0 of poll 0, who tries the scripts in their order. */
-async function castTo(scripts, options) {
-  const urls = await Promise.all(scripts.map(serve));
-  const stripe = 4096;
-  const order = orderOf(0, 0, stripe, urls.length);
-  const check = (receipt) => {
+const ballot = await makeBallot(vectors3[0].order);
+const evidence = {
+  fate: () => "taken",
+  receiptOf(_, receipt) {
     if (receipt?.serial !== good.serial) throw new Refusal("FalseAnswer", "it is not in the log");
     return receipt;
-  };
-  return cast(new Uint8Array(200), { gateways: urls.map((_, gateway) => urls[order.indexOf(gateway)]), stripe }, new Link(), check, options);
+  },
+};
+
+/** Casts for a voter who tries the gateways in this order. Each is a script or a URL. */
+async function castTo(scripts, options) {
+  const urls = await Promise.all(scripts.map((script) => (typeof script === "string" ? script : serve(script))));
+  const [{ poll, serial }, stripe, link] = [termsOf(ballot), 4096, new Link()];
+  const order = orderOf(poll, serial, stripe, urls.length);
+  const gateways = urls.map((_, gateway) => urls[order.indexOf(gateway)]);
+  const network = { evidence, link, listing: { urlsOf: () => gateways, look() {} }, read: (ask, options) => read(urls, link, ask, options) };
+  return deliver(ballot, { gateways, stripe, spec: { closesMs: Date.now() + 3_600_000 } }, network, options);
 }
 
 async function readFrom(scripts) {
@@ -61,11 +71,11 @@ test("one honest gateway is enough for a receipt", { concurrency: true }, (t) =>
   const faults = {
     "hangs": hang,
     "is a proxy's error": proxyError,
-    "says in line, and no more": inLine(hang),
-    "says in line, and ends": inLine((response) => response.end()),
-    "says in line, and dies": inLine((response) => response.destroy()),
+    "holds it, and no more": held(hang),
+    "holds it, and ends": held((response) => response.end()),
+    "holds it, and dies": held((response) => response.destroy()),
     "sends noise": (response) => response.end("\xff\xff"),
-    "sends without end": inLine(function more(response) { response.write(new Uint8Array(1 << 20), (error) => error || more(response)); }),
+    "sends without end": held(function more(response) { response.write(new Uint8Array(1 << 20), (error) => error || more(response)); }),
     "forges a receipt": answer({ receipt: forged }),
     "says too late": refuse("TooLate"),
     "cannot show that the pass has voted": hasVoted(refuse("NotFound")),
@@ -83,62 +93,53 @@ test("an earlier ballot's receipt is fetched", async () => {
 });
 
 test("a receipt outlasts its poll", async () => {
-  const gone = (lookUp) => (response, { url }) => (url.includes("GetReceipt") ? lookUp : refuse("Gone"))(response);
+  const gone = (lookUp) => (response, { url }) => (isLookUp(url) ? lookUp : refuse("Gone"))(response);
   assert.deepEqual(await castTo([gone(json({ receipt: good }))]), good);
   await assert.rejects(castTo([gone(refuse("NotFound"))]), { reason: "Gone" });
-  await assert.rejects(castTo([gone(refuse("NotFound"))], { tickets: ["earlier"] }), { reason: "NotCounted" });
+  await assert.rejects(castTo([gone(refuse("NotFound"))], { tickets: ["giver earlier"] }), { reason: "NotCounted" });
 });
 
 test("a ticket goes to the next gateway, also if that has called the ballot late", async () => {
-  const slowTicket = (response) => setTimeout(() => inLine(hang)(response.setHeader("Quorumglass-Ticket", "abc")), 600);
+  const slowTicket = (response) => setTimeout(() => held(hang)(response.setHeader("Quorumglass-Ticket", "abc")), 600);
   const honours = (response, { url }) => (url.endsWith("ticket=abc") ? answer({ receipt: good })(response) : response.writeHead(203).flushHeaders());
+  const giver = await serve(slowTicket);
   let kept;
-  assert.deepEqual(await castTo([slowTicket, honours], { onTickets: (tickets) => (kept = tickets) }), good);
-  assert.deepEqual(kept, ["0:abc"]);
+  assert.deepEqual(await castTo([giver, honours], { onTickets: (tickets) => (kept = tickets) }), good);
+  assert.deepEqual(kept, [`${giver} abc`]);
   assert.deepEqual(await castTo([honours], { tickets: kept }), good);
 });
 
 test("a liar's tickets take one place, however often the ballot is cast", async () => {
   const gives = (ticket, then) => (response) => then(response.setHeader("Quorumglass-Ticket", ticket));
-  const leaves = inLine((response) => response.destroy());
+  const leaves = held((response) => response.destroy());
   let kept;
   const onTickets = (tickets) => (kept = tickets);
-  await castTo([gives("junk", leaves), answer({ receipt: good })], { onTickets });
-  await castTo([gives("more", leaves), gives("true", answer({ receipt: good }))], { onTickets, tickets: kept });
-  assert.deepEqual(kept, ["0:junk", "1:true"]);
+  let given = 0;
+  const liar = await serve((response) => gives(`junk${++given}`, leaves)(response));
+  const honest = await serve(gives("true", answer({ receipt: good })));
+  await castTo([liar, answer({ receipt: good })], { onTickets });
+  await castTo([liar, honest], { onTickets, tickets: kept });
+  assert.deepEqual(kept, [`${liar} junk1`, `${honest} true`]);
 });
 
 test("a lone word comes with the other gateways' reasons", async () => {
-  await assert.rejects(castTo([refuse("Expired"), refuse("Revoked")]), { isLoneWord: true, reasons: ["Expired", "Revoked"] });
+  await assert.rejects(castTo([refuse("Expired"), refuse("OverWeight")]), { isLoneWord: true, reasons: ["Expired", "OverWeight"] });
+  await assert.rejects(castTo([refuse("Expired"), refuse("Revoked")]), { reason: "Unavailable" });
 });
 
 test("a ballot is given up for a reason", async () => {
   await assert.rejects(castTo([refuse("Revoked"), refuse("Revoked"), hang]), { reason: "Revoked" });
-  await assert.rejects(castTo([answer({ refusal: { reason: "TooLate" } })]), { reason: "NotCounted" });
+  await assert.rejects(castTo([answer({ refusal: { reason: "TooLate" } })], { tickets: ["giver earlier"] }), { reason: "NotCounted" });
   await assert.rejects(castTo([answer({ receipt: forged }), answer({ receipt: forged })]), { reason: "FalseAnswer" });
 });
 
-test("a voter is told when its place is lost, and regained", async () => {
-  const [told, turns] = [[], [inLine((response) => response.end()), answer({ receipt: good })].map(holds)];
-  await castTo([(response) => turns.shift()(response)], { onProgress: (state) => told.push(state) });
-  assert.deepEqual(told, ["inLine", "retrying", "inLine"]);
-});
-
-test("a voter is told that the ballot is in line only when two gateways hold the poll for it", { concurrency: true }, (t) => {
-  const slowly = inLine((response) => setTimeout(() => response.end(encode("CastResponse", { receipt: good })), 200));
-  const paused = (then) => (response) => setTimeout(() => then(response.setHeader("Quorumglass-Fresh", 10)), 50);
-  const cases = {
-    "two hold it": [[holds(inLine(hang)), holds(slowly)], true],
-    "one does": [[holds(slowly), hang], false],
-    "the second has it only by a ticket": [[holds(inLine(hang)), slowly], false],
-    "the only one does": [[holds(slowly)], true],
-    "the only one was paused as it answered": [[paused(holds(slowly))], false],
-  };
-  return Promise.all(Object.entries(cases).map(([name, [scripts, isTold]]) => t.test(name, async () => {
+test("a voter is promised nothing before the receipt, and is told of a setback", async () => {
+  const holds = (then) => (response) => then(response.setHeader("Quorumglass-Ticket", "abc"));
+  for (const [first, want] of [[answer({ receipt: good }), []], [held(hang), ["retrying"]]]) {
     const told = [];
-    await castTo(scripts, { onProgress: (state) => told.push(state) });
-    assert.equal(told.includes("inLine"), isTold);
-  })));
+    await castTo([first, answer({ receipt: good })].map(holds), { onProgress: (state) => told.push(state) });
+    assert.deepEqual(told, want);
+  }
 });
 
 test("a read gets past gateways that hang, lie or refuse", async () => {

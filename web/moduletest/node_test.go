@@ -25,7 +25,7 @@ func must[T any](value T, err error) T {
 
 // noteSources makes "go test" run these tests again when the JavaScript changes.
 var noteSources = sync.OnceFunc(func() {
-	for _, folder := range []string{".", "../module", "../verifier", "../../internal/crypto/ballot/testdata", "../../internal/net/voter/testdata", "../../internal/net/casting/testdata"} {
+	for _, folder := range []string{".", "../module", "../verifier", "../../internal/crypto/ballot/testdata", "../../internal/net/casting/testdata"} {
 		filepath.WalkDir(folder, func(path string, _ fs.DirEntry, err error) error {
 			os.Stat(path)
 			return err

@@ -4,9 +4,8 @@ import { test } from "node:test";
 import { toHex } from "../module/bytes.js";
 import { digestOf, stubOf } from "../module/crypto/ballot.js";
 import { isLegal } from "../module/crypto/question.js";
-import { Policy as Policy3 } from "../module/net/delivery/policy.js";
+import { Policy } from "../module/net/delivery/policy.js";
 import { orderOf, stripeOf } from "../module/net/order.js";
-import { Policy } from "../module/net/policy.js";
 import { multiply, pack, q, reduce, unpack, vector } from "../module/prover/field.js";
 import { makeBallot } from "../module/prover/vote.js";
 import { vectors, vectors3 } from "./vectors.js";
@@ -54,7 +53,7 @@ test("products in doubles are exact, even at the edges", () => {
 });
 
 test("a ballot begins at the gateway that Go's does", () => {
-  const cases = JSON.parse(readFileSync(new URL("../../internal/net/voter/testdata/stripes.json", import.meta.url)));
+  const cases = JSON.parse(readFileSync(new URL("../../internal/net/casting/testdata/stripes.json", import.meta.url)));
   assert.ok(cases.length > 0);
   for (const { timeMs, opensMs, closesMs, stripe, poll, serial, gateways, first } of cases) {
     assert.equal(stripeOf({ timeMs, spec: { opensMs, closesMs } }), stripe);
@@ -63,32 +62,10 @@ test("a ballot begins at the gateway that Go's does", () => {
 });
 
 test("the policy does what Go's does", () => {
-  const stories = JSON.parse(readFileSync(new URL("../../internal/net/voter/testdata/vectors.json", import.meta.url)));
-  assert.ok(stories.length > 0);
-  for (const { name, poll = 0, serial = 0, order, roundTrip = 0, upload = 0, turns } of stories) {
-    assert.deepEqual(orderOf(poll, serial, 4096, order.length), order, name);
-    const policy = new Policy(order, { roundTrip, upload });
-    for (const { at = 0, event, gateway = 0, reason, send = [], copies = [], knocks = [], wake = 0, verdict, lone = false } of turns) {
-      if (event === "receipt") break;
-      if (event) policy[event](gateway, at, reason);
-      const { isDone, refusal, sends = [], knocks: knocked = [], wake: wakes = Infinity } = policy.step(at);
-      const numbers = (list) => list.map((sent) => sent.gateway);
-      assert.deepEqual(
-        { send: numbers(sends), copies: numbers(sends.filter(({ isCopy }) => isCopy)), wake: wakes < Infinity ? wakes : 0, verdict: isDone && (refusal?.reason ?? "FalseAnswer") },
-        { send, copies, wake, verdict },
-        `${name}, at ${at}`,
-      );
-      assert.deepEqual(knocked, knocks, `${name}, at ${at}`);
-      assert.equal(refusal?.isLone ?? false, lone, name);
-    }
-  }
-});
-
-test("edition 3's policy does what Go's does", () => {
   const stories = JSON.parse(readFileSync(new URL("../../internal/net/casting/testdata/vectors.json", import.meta.url)));
   assert.ok(stories.length > 0);
   for (const { name, order, closes = 0, roundTrip = 0, upload = 0, turns } of stories) {
-    const policy = new Policy3(order, { closes, roundTrip, upload });
+    const policy = new Policy(order, { closes, roundTrip, upload });
     for (const { at = 0, event, gateway = 0, stub = false, reason, ticket, stubs = [], uploads = [], movedOn = false, wake = 0, verdict = false, lone = false } of turns) {
       if (event === "receipt") break;
       if (event) policy[event]({ gateway, isStub: stub }, at, reason);

@@ -223,19 +223,3 @@ func (w *world) urlOfLiar(t *testing.T, lies ...lie) string {
 	url, _ := w.liar(t, lies...)
 	return url
 }
-
-// A page of batches is over a megabyte, and shares an auditor's link with the ballots.
-func TestAGatewayDoesNotEndTheBatchesBeforeASlowerOneShowsThem(t *testing.T) {
-	t.Parallel()
-	w, ctx := startWorld(t, devnet.Config{Gateways: 1, Stakes: devnet.EqualStakes(3)}), t.Context()
-	poll := w.open(ctx, time.Hour)
-	must(w.client.Cast(ctx, w.ballot(poll, 0)))
-	slow := w.urlOfLiar(t, lie{"ListBatches", func(out http.ResponseWriter, r *http.Request, honest http.Handler) {
-		time.Sleep(20 * time.Second)
-		honest.ServeHTTP(out, r)
-	}})
-	liar := w.urlOfLiar(t, invents("ListBatches", new(api.ListBatchesResponse)))
-	if proof, err := w.via(liar, slow).Batches(ctx, poll.Job.Id, 0, 1); len(proof.GetLeaves()) != 1 {
-		t.Errorf("got %d batches: %v", len(proof.GetLeaves()), err)
-	}
-}

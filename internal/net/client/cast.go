@@ -25,12 +25,7 @@ func (c *Client) Cast(ctx context.Context, data []byte) (*api.Receipt, error) {
 	if err != nil {
 		return nil, err
 	}
-	var receipt *api.Receipt
-	if to.request.Boxed() {
-		receipt, err = c.castBoxed(ctx, data, to)
-	} else {
-		receipt, err = c.newCasting(ctx, data, header.Credential, to).run(ctx)
-	}
+	receipt, err := c.castBoxed(ctx, data, to)
 	if err != nil {
 		return nil, err
 	}
@@ -47,14 +42,8 @@ func (c *Client) Cast(ctx context.Context, data []byte) (*api.Receipt, error) {
 type CastTrace struct {
 	// Sent is called for each attempt.
 	Sent func(gateway string)
-	// GaveTicket is called, from edition 3 on, whenever a gateway gives a ticket. It is unchecked.
+	// GaveTicket is called whenever a gateway gives a ticket. It is unchecked.
 	GaveTicket func(gateway string)
-	// InLine is called, before edition 3, whenever a gateway says that the ballot is in line. That
-	// is its word only, and nothing to tell a voter: the gateway may yet fail.
-	InLine func(gateway string)
-	// Safe is likewise called once, when two gateways keep the poll open for the ballot, or the only
-	// one does. No one gateway's failure can then lose it. It is not yet counted.
-	Safe func()
 	// Refused is called with a gateway's own refusal, which may be false.
 	Refused func(gateway string, reason api.Reason)
 	// Ticketed is called with all the ballot's tickets when it gains one. They show that it
@@ -68,39 +57,6 @@ type castTraceKey struct{}
 // WithCastTrace returns a context with which [Client.Cast] reports to trace.
 func WithCastTrace(ctx context.Context, trace CastTrace) context.Context {
 	return context.WithValue(ctx, castTraceKey{}, trace)
-}
-
-// earlierReceipt makes a gateway prove its claim that a credential was used. One that has
-// said only that the poll is gone need not, but may have the receipt: those are kept for good.
-func (c *Client) earlierReceipt(ctx context.Context, url string, credential ballot.Credential, said error) (*api.Receipt, error) {
-	g, err := newGateway(url, c.http)
-	if err != nil {
-		return nil, err
-	}
-	receipt, err := c.receiptFrom(ctx, g, credential.Job, credential.Serial, 0)
-	switch {
-	case api.ReasonOf(err) != api.Reason_REASON_NOT_FOUND:
-		return receipt, err
-	case api.ReasonOf(said) == api.Reason_REASON_GONE:
-		return nil, said
-	}
-	return nil, falseAnswer(fmt.Errorf("it says that serial %d has voted, and cannot show it", credential.Serial))
-}
-
-// fatesOf returns what some gateway can prove of a serial, if that decides the caller's question.
-// A true proof may leave leaves out, so one that does not is only that gateway's no.
-func (c *Client) fatesOf(ctx context.Context, id uint64, serial uint32, decides func(*evidence.Fates) bool) (*evidence.Fates, error) {
-	return read(ctx, c, func(ctx context.Context, g *gateway) (*evidence.Fates, error) {
-		response, err := g.ledger.GetFates(ctx, &api.GetFatesRequest{Job: id, Serials: []uint32{serial}})
-		if err != nil {
-			return nil, err
-		}
-		fates, err := c.network.Fates(id, response.GetProof(), response.GetSerials())
-		if err == nil && !decides(fates) {
-			return nil, api.Refuse(api.Reason_REASON_NOT_FOUND, "the log that it shows does not decide the fate of voter %d", serial)
-		}
-		return fates, falseAnswer(err)
-	})
 }
 
 // Receipt looks up the verified receipt of the ballot that was counted for a

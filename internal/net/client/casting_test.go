@@ -16,6 +16,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
+	"github.com/quorumglass/quorumglass/internal/lab/bubble"
 	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
@@ -51,36 +52,25 @@ func TestALiarCannotWithholdTheProofOfARefusal(t *testing.T) {
 	}
 }
 
-func TestAStaleInLineIsNotPassedOn(t *testing.T) {
-	t.Parallel()
-	w := startWorld(t, devnet.Config{Gateways: 1, Stakes: devnet.EqualStakes(3)})
-	data := w.ballot(w.open(t.Context(), time.Hour), 0)
-	for fresh, want := range map[time.Duration]int{0: 0, time.Hour: 2} {
-		gateway, _ := w.liar(t, lie{"cast", func(w http.ResponseWriter, r *http.Request, _ http.Handler) {
-			rpc.AnswerCast(w, r, func(placed func(rpc.Place)) (*api.Receipt, error) {
-				rpc.GiveTicket(w, "ticket", fresh)
-				placed(rpc.InLine)
-				return nil, api.Refuse(api.Reason_REASON_NOT_COUNTED, "it was sealed")
-			})
-		}})
-		told := 0
-		trace := client.CastTrace{InLine: func(string) { told++ }, Safe: func() { told++ }}
-		w.via(gateway).Cast(client.WithCastTrace(t.Context(), trace), data)
-		if told != want {
-			t.Errorf("of a word that is fresh for %v, the caller is told %d times", fresh, told)
-		}
-	}
+// The honest gateway says Revoked, and the proof of that is not to be had in time.
+func TestBugALiarsReasonStandsWhenTheTrueOneIsNotProved(t *testing.T) {
+	inThirdEdition(t, 2, func(t *testing.T, n *bubble.Network) {
+		p := n.Request(n.Spec(time.Hour))
+		liar, honest := n.Genesis.Gateways[firstOf(n, p)].URL, n.Genesis.Gateways[1-firstOf(n, p)].URL
+		reasons := map[string]api.Reason{liar: api.Reason_REASON_OVER_WEIGHT, honest: api.Reason_REASON_REVOKED}
+		differing := posing(func(r *http.Request) *http.Response { return refusingAs(reasons["http://"+r.URL.Host])(r) })
+		_, err := differing.at(liar, honest).client(t, n).Cast(n.Context(), ballotOf(t, n, p, 0, 0))
+		refusedAs(t, err, api.Reason_REASON_UNAVAILABLE)
+	})
 }
 
 func TestALiarsTicketsTakeOnePlace(t *testing.T) {
 	t.Parallel()
 	var given atomic.Int64
 	givesJunk := lie{"cast", func(w http.ResponseWriter, r *http.Request, _ http.Handler) {
-		rpc.AnswerCast(w, r, func(placed func(rpc.Place)) (*api.Receipt, error) {
-			rpc.GiveTicket(w, fmt.Sprint("junk", given.Add(1)), time.Minute)
-			placed(rpc.InLine)
-			return nil, api.Refuse(api.Reason_REASON_BAD_PROOF, "so I say")
-		})
+		reply := rpc.NewReply(w, r)
+		reply.Hold(rpc.InLine, fmt.Sprint("junk", given.Add(1)))
+		reply.End(nil, api.Refuse(api.Reason_REASON_BAD_PROOF, "so I say"))
 	}}
 	w := startWorld(t, devnet.Config{Gateways: 1, Stakes: devnet.EqualStakes(3)})
 	liar, _ := w.liar(t, givesJunk)
@@ -90,7 +80,7 @@ func TestALiarsTicketsTakeOnePlace(t *testing.T) {
 	for range 2 {
 		w.via(liar).Cast(client.WithCastTrace(t.Context(), trace), data)
 	}
-	if given.Load() != 2 || !slices.Equal(trace.Tickets, []string{"0:junk1"}) {
+	if given.Load() != 2 || !slices.Equal(trace.Tickets, []string{liar + " junk1"}) {
 		t.Errorf("of %d tickets from one gateway, these were kept: %q", given.Load(), trace.Tickets)
 	}
 }
@@ -106,7 +96,7 @@ func TestALiarCannotKeepAVoterFromAProvedRefusal(t *testing.T) {
 	defer cancel()
 	var casting sync.WaitGroup
 	for poll, want := range map[*client.Poll]api.Reason{revoked: api.Reason_REASON_REVOKED, cancelled: api.Reason_REASON_TOO_LATE} {
-		for _, lie := range []lie{refuses("cast", api.Reason_REASON_UNAVAILABLE), swallowsInLine} {
+		for _, lie := range []lie{refuses("cast", api.Reason_REASON_UNAVAILABLE), swallows} {
 			liar, _ := w.liar(t, lie, stalls("GetFates"))
 			casting.Go(func() {
 				_, err := w.via(liar, w.honest).Cast(ctx, w.ballot(poll, 0))
@@ -187,7 +177,7 @@ func TestBugALiarPutsOffARefusalThatHasNoProof(t *testing.T) {
 	w := startWorld(t, devnet.Config{Gateways: 1, Stakes: devnet.EqualStakes(3)})
 	data := w.ballot(w.open(t.Context(), time.Hour), 0)
 	refuser, _ := w.liar(t, refuses("cast", api.Reason_REASON_OVER_WEIGHT))
-	liar, _ := w.liar(t, swallowsInLine)
+	liar, _ := w.liar(t, swallows)
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 	defer cancel()
 	if _, err := w.via(liar, refuser).Cast(ctx, data); api.ReasonOf(err) != api.Reason_REASON_OVER_WEIGHT {

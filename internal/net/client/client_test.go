@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -73,7 +74,7 @@ func (w *world) ballot(poll *client.Poll, serial uint32) []byte {
 	return must(poll.Make(w.client.Issue(w.Treasury, poll.Job.GetId(), serial, 1), []client.Answer{{0}})).Data
 }
 
-// soon is long enough for a slow machine to make a key, take a vote and set the anchors.
+// soon is long enough for a slow machine to make a key and take a vote.
 const soon = 30 * time.Second
 
 // closing returns a poll that closes soon, with one vote for its first option.
@@ -131,10 +132,6 @@ func TestClient(t *testing.T) {
 		"stageless job":  w.testUpdateWithNoStage,
 		"invented share": w.testInventedShare,
 		"false slices":   w.testFalseSlicesFrameNobody,
-
-		"false word of anchors": w.testFalseWordOfAnchors,
-		"anchors of a result":   w.testAnchorsOfAResult,
-		"invented anchor":       w.testInventedAnchor,
 
 		"distant observer": w.testDistantObserverIsReadyByTheClose,
 		"recheck":          w.testTheFirstShareAlonePutsOffTheRecheck,
@@ -225,7 +222,7 @@ func (w *world) testCast(t *testing.T) {
 		refuses("cast", api.Reason_REASON_OVERLOADED),
 		invents("cast", &api.CastResponse{Receipt: othersReceipt}),
 		stalls("cast"),
-		swallowsInLine,
+		swallows,
 		losesReply("cast"),
 	} {
 		w.despite(t, lie, casts)
@@ -236,8 +233,11 @@ func (w *world) testCast(t *testing.T) {
 
 	castsFresh := func(c *client.Client) error { return second(c.Cast(ctx, fresh())) }
 	w.caught(t, invents("cast", ofNextBallot()), castsFresh)
-	w.caught(t, invents("cast", &api.CastResponse{}), castsFresh)
-	w.caught(t, refuses("cast", api.Reason_REASON_ALREADY_VOTED), castsFresh)
+	for _, lie := range []lie{invents("cast", &api.CastResponse{}), refuses("cast", api.Reason_REASON_ALREADY_VOTED)} {
+		brief, cancel := context.WithTimeout(ctx, 5*time.Second)
+		defer cancel()
+		refusedAs(t, second(w.via(w.urlOfLiar(t, lie)).Cast(brief, fresh())), api.Reason_REASON_UNAVAILABLE)
+	}
 
 	// With no word from the other gateway, one refusal that could be proved and is not settles nothing.
 	for _, reason := range []api.Reason{api.Reason_REASON_TOO_LATE, api.Reason_REASON_REVOKED} {
@@ -264,19 +264,22 @@ func (w *world) testCast(t *testing.T) {
 func (w *world) testThreeGatewaysOfFourHang(t *testing.T) {
 	poll := w.open(t.Context(), time.Hour)
 	for place := range 4 {
-		var gateways, tried, inLine []string
+		var gateways, givers []string
+		var uploads atomic.Int32
 		for range 3 {
-			hung, _ := w.liar(t, stalls("cast"))
+			hung, _ := w.liar(t, stalls("stub"), lie{"cast", func(_ http.ResponseWriter, r *http.Request, _ http.Handler) {
+				uploads.Add(1)
+				<-r.Context().Done()
+			}})
 			gateways = append(gateways, hung)
 		}
 		ctx := client.WithCastTrace(t.Context(), client.CastTrace{
-			Sent:   func(gateway string) { tried = append(tried, gateway) },
-			InLine: func(gateway string) { inLine = append(inLine, gateway) },
+			GaveTicket: func(gateway string) { givers = append(givers, gateway) },
 		})
 		must(w.via(slices.Insert(gateways, place, w.honest)...).Cast(ctx, w.ballot(poll, uint32(place))))
 		// A hung attempt is not made again until every gateway has had one.
-		if slices.Index(tried, w.honest) > 3 || len(inLine) == 0 || inLine[0] != w.honest {
-			t.Errorf("it tried %v, and was in line at %v", tried, inLine)
+		if uploads.Load() > 3 || len(givers) == 0 || givers[0] != w.honest {
+			t.Errorf("it made %d uploads in vain, and had tickets from %v", uploads.Load(), givers)
 		}
 	}
 }
@@ -368,7 +371,7 @@ func (w *world) testResult(t *testing.T) {
 		alters("GetJob", func(r *api.GetJobResponse) { r.Key = nil }),
 		alters("GetBallots", func(r *api.GetBallotsResponse) { r.Ballots[0][200] ^= 1 }),
 		refuses("GetBallots", api.Reason_REASON_GONE),
-		invents("ListBatches", &api.ListBatchesResponse{}),
+		invents("ListRows", &api.ListRowsResponse{}),
 	} {
 		w.despite(t, lie, func(c *client.Client) {
 			if report, err := audit.Live(ctx, c, id, audit.Options{}); err != nil || report.Verdict != audit.OK {

@@ -126,9 +126,8 @@ func TestTheUsualBallotTakesOneRequest(t *testing.T) {
 			paths <- r.URL.Path[strings.LastIndex(r.URL.Path, "/")+1:]
 			return passOn()
 		}).client(t, n)
-		trace := client.CastTrace{InLine: func(string) { t.Error("told that it is in line") }, Safe: func() { t.Error("told that it is safe") }}
 		for serial, want := range [][]string{{"GetJob", "cast"}, {"cast", "stub", "stub"}} {
-			_, err := c.Cast(client.WithCastTrace(n.Context(), trace), ballotOf(t, n, p, uint32(serial), 0))
+			_, err := c.Cast(n.Context(), ballotOf(t, n, p, uint32(serial), 0))
 			noError(t, err)
 			time.Sleep(12 * time.Second)
 			var got []string

@@ -38,7 +38,7 @@ func (c *Client) Claim(ctx context.Context, registrar ed25519.PrivateKey, e *Enl
 	if err != nil || (own && e.Size == e.Before+1) {
 		return err
 	}
-	// That the write is not the one has no proof, and a replica of version 2.0 says so of all. If it
+	// That the write is not the one has no proof. If it
 	// is, a smaller enlargement may have come just before, and taken the first of these numbers.
 	raised, err := c.findRaising(ctx, e)
 	if err != nil {

@@ -132,12 +132,16 @@ func (d *delivery) conclude(ctx context.Context, verdict *policy.Refusal) (*api.
 			return d.outcome(proved)
 		}
 	}
+	// A liar's reason must not stand against a true one whose proof is only slow to come.
+	for gateway, refusal := range d.refusals {
+		if doubted && logCanShow(api.ReasonOf(refusal)) {
+			return nil, api.Refuse(api.Reason_REASON_UNAVAILABLE, "what became of the ballot is not known yet: gateway %s says this, and does not prove it: %v", d.urls[gateway], refusal)
+		}
+	}
 	switch {
-	case doubted && logCanShow(verdict.Reason):
-		return nil, api.Refuse(api.Reason_REASON_UNAVAILABLE, "what became of the ballot is not known yet: gateway %s says this, and does not prove it: %v", url, said)
 	case verdict.Lone:
 		return nil, fmt.Errorf("%w (this is the word of only one gateway, %s)", said, url)
-	case verdict.Reason == api.Reason_REASON_TOO_LATE:
+	case verdict.Reason == api.Reason_REASON_TOO_LATE, verdict.Reason == api.Reason_REASON_GONE && len(d.tickets.texts) > 0:
 		return nil, d.ended()
 	}
 	return nil, said

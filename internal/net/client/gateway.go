@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -9,6 +10,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/api/apiconnect"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
@@ -52,4 +54,20 @@ func (g *gateway) preflight(ctx context.Context, httpClient *http.Client) (http.
 		return nil, err
 	}
 	return response.Header, response.Body.Close()
+}
+
+// unreached reports whether an error is a failure to reach a gateway, and not its own word.
+func unreached(err error) bool {
+	_, unnamed := errors.AsType[*connect.Error](err)
+	return unnamed && api.ReasonOf(err) != api.Reason_REASON_TOO_LARGE
+}
+
+// interrupted is the error when ctx ends: Unavailable, whatever was last heard,
+// because the request may or may not have taken effect.
+func interrupted(ctx context.Context, lastErr error) error {
+	refusal := api.Refuse(api.Reason_REASON_UNAVAILABLE, "no gateway gave an answer")
+	if lastErr != nil {
+		refusal.Message += fmt.Sprintf(" (the last attempt: %v)", lastErr)
+	}
+	return fmt.Errorf("%w: %w", refusal, context.Cause(ctx))
 }

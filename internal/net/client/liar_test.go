@@ -20,7 +20,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 )
 
-// A lie replaces a gateway's handling of one call.
+// A lie replaces a gateway's handling of one call. That of "cast" is for stubs too.
 type lie struct {
 	call  string
 	serve func(w http.ResponseWriter, r *http.Request, honest http.Handler)
@@ -35,7 +35,7 @@ func (w *world) liar(t *testing.T, lies ...lie) (string, *atomic.Int64) {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		r.Body = io.NopCloser(bytes.NewReader(first(io.ReadAll(r.Body))))
 		for _, lie := range lies {
-			if lie.call == path.Base(r.URL.Path) {
+			if call := path.Base(r.URL.Path); lie.call == call || (lie.call == "cast" && call == "stub") {
 				told.Add(1)
 				lie.serve(w, r, honest)
 				return
@@ -93,13 +93,12 @@ func stalls(call string) lie {
 	return lie{call, func(_ http.ResponseWriter, r *http.Request, _ http.Handler) { <-r.Context().Done() }}
 }
 
-// swallowsInLine tells a voter that the ballot is in line, and no more.
-var swallowsInLine = lie{"cast", func(w http.ResponseWriter, r *http.Request, _ http.Handler) {
-	rpc.AnswerCast(w, r, func(placed func(rpc.Place)) (*api.Receipt, error) {
-		placed(rpc.InLine)
-		<-r.Context().Done()
-		return nil, r.Context().Err()
-	})
+// swallows holds a ballot, and does no more.
+var swallows = lie{"cast", func(w http.ResponseWriter, r *http.Request, _ http.Handler) {
+	reply := rpc.NewReply(w, r)
+	for reply.Hold(rpc.InLine, ""); r.Context().Err() == nil; time.Sleep(400 * time.Millisecond) {
+		reply.Alive()
+	}
 }}
 
 // losesReply passes a call on, and then breaks the connection.

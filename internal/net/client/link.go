@@ -5,8 +5,6 @@ import (
 	"net/http"
 	"sync"
 	"time"
-
-	"github.com/quorumglass/quorumglass/internal/net/voter"
 )
 
 const (
@@ -54,11 +52,13 @@ func (m *linkMeter) keepLeast(least *time.Duration, measured time.Duration) {
 	}
 }
 
+type linkEstimate struct{ RoundTrip, Upload time.Duration }
+
 // estimate returns the link as it is for a ballot of some size.
-func (m *linkMeter) estimate(size int) voter.Link {
+func (m *linkMeter) estimate(size int) linkEstimate {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return voter.Link{RoundTrip: m.roundTrip, Upload: uploadFactor * m.perKB * time.Duration(size/1000)}
+	return linkEstimate{RoundTrip: m.roundTrip, Upload: uploadFactor * m.perKB * time.Duration(size/1000)}
 }
 
 // timeFor returns how long so many bytes would take to come, or zero if that is not known.

@@ -6,8 +6,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/quorumglass/quorumglass/internal/net/voter"
 )
 
 // A slowLink answers after a delay, with 20 KB at 50 KB a second.
@@ -33,7 +31,7 @@ func TestTheLinkIsMeasuredByItsBestAnswers(t *testing.T) {
 			response, _ := meter.Do(request)
 			io.ReadAll(response.Body)
 		}
-		want := voter.Link{RoundTrip: 300 * time.Millisecond, Upload: 2 * time.Second}
+		want := linkEstimate{RoundTrip: 300 * time.Millisecond, Upload: 2 * time.Second}
 		if got := meter.estimate(50_000); got != want {
 			t.Errorf("got %+v, want %+v", got, want)
 		}

@@ -39,11 +39,8 @@ func TestTheClientAndNotTheLedgerSaysWhatWouldFit(t *testing.T) {
 }
 
 func TestAnEnlargementThatExpiredUnsentLearnsThatItWasOvertaken(t *testing.T) {
-	t.Parallel()
-	bubble.Run(t, bubble.Config{Replicas: 1, Genesis: func(g *client.Genesis) { g.Edition = 2 }}, func(t *testing.T, n *bubble.Network) {
-		spec := n.Spec(time.Hour)
-		spec.RollSize = 8
-		mine := client.Enlargement{Poll: n.Request(spec).ID, Before: 8, Size: 9}
+	afterTheUpgrade(t, "stopped", func(t *testing.T, n upgraded) {
+		mine := client.Enlargement{Poll: n.poll("anchored").ID, Before: 100, Size: 101}
 		rival, expires := mine, time.Now().Add(3*time.Second)
 		for _, e := range []*client.Enlargement{&mine, &rival} {
 			signed, err := records.SignWrite(n.Treasury, n.Genesis.ID(), expires, &api.Write{Action: &api.Write_Enlarge{Enlarge: &api.Enlarge{Job: e.Poll, RollSize: e.Size}}})

@@ -6,17 +6,14 @@ import (
 	"slices"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
 // NumberForReplacing comes before each try at revoking the pass old, and returns the voter number that this will
 // pay for. That is the one that was planned, unless the network has counted further and old is still not revoked.
-// If the log shows that old has voted, the error is AlreadyVoted, and no earlier try was made either.
 func (c *Client) NumberForReplacing(ctx context.Context, job *api.Job, old, planned uint32) (uint32, error) {
-	err := c.checkNotCounted(ctx, job.GetId(), old)
-	if err != nil || job.Spec().GetRollSize() == 0 { // the network keeps no count for such a poll
-		return planned, err
+	if job.Spec().GetRollSize() == 0 { // the network keeps no count for such a poll
+		return planned, nil
 	}
 	roll, err := c.Roll(ctx, job.GetId())
 	next := roll.Size + roll.Revoked
@@ -95,26 +92,4 @@ func (c *Client) firstPaidFor(ctx context.Context, job *api.Job, planned, count 
 		return planned, ErrOvertaken
 	}
 	return used - count, nil
-}
-
-// checkNotCounted is for a ledger of version 2.0, which signs no refusal, and so would never settle the revocation.
-// What it cannot learn it leaves to the ledger.
-func (c *Client) checkNotCounted(ctx context.Context, id uint64, serial uint32) error {
-	fates, err := read(ctx, c, func(ctx context.Context, g *gateway) (*evidence.Fates, error) {
-		response, err := g.ledger.GetFates(ctx, &api.GetFatesRequest{Job: id, Serials: []uint32{serial}})
-		if err != nil {
-			return nil, err
-		}
-		fates, err := c.network.Fates(id, response.GetProof(), response.GetSerials())
-		return fates, falseAnswer(err)
-	})
-	if err != nil {
-		return nil
-	}
-	for _, proved := range fates.Batches {
-		if slices.ContainsFunc(records.Counted(proved.Batch), func(entry *api.Certificate_Entry) bool { return entry.GetSerial() == serial }) {
-			return api.Refuse(api.Reason_REASON_ALREADY_VOTED, "a pass that has voted in poll %d cannot be revoked", id)
-		}
-	}
-	return nil
 }

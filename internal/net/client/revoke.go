@@ -110,15 +110,8 @@ func (c *Client) IsRevoked(ctx context.Context, id uint64, serial uint32) (bool,
 		first: id,
 		grave: true,
 		put: func(ctx context.Context, g *gateway) (bool, error) {
-			response, err := g.ledger.GetFates(ctx, &api.GetFatesRequest{Job: id, Serials: []uint32{serial}})
-			if err != nil {
-				return false, err
-			}
-			fates, err := c.network.Fates(id, response.GetProof(), response.GetSerials())
-			if err != nil {
-				return false, falseAnswer(err)
-			}
-			return slices.Contains(fates.Revoked, serial), nil
+			revoked, err := c.revokedFrom(ctx, g, id, []uint32{serial})
+			return len(revoked) > 0, err
 		},
 		doubt: func(revoked bool) bool { return !revoked },
 	})
@@ -144,25 +137,27 @@ func (c *Client) RevokedAmong(ctx context.Context, id uint64, serials []uint32, 
 }
 
 // mostFateSerials is what one GetFates takes.
-const mostFateSerials = 4096
+const mostFateSerials = 256
 
 // revokedFrom asks until an answer tells of no more of the serials, since each has only so many leaves.
 func (c *Client) revokedFrom(ctx context.Context, g *gateway, id uint64, serials []uint32) (revoked []uint32, err error) {
 	for len(serials) > 0 {
-		response, err := g.ledger.GetFates(ctx, &api.GetFatesRequest{Job: id, Serials: serials})
+		fates, err := c.boxedFatesFrom(ctx, g, &api.Job{Id: id}, serials...)
 		if err != nil {
 			return nil, err
 		}
-		fates, err := c.network.Fates(id, response.GetProof(), response.GetSerials())
-		if err != nil {
-			return nil, falseAnswer(err)
+		var untold []uint32
+		for _, serial := range serials {
+			if fate := fates.Voters[serial]; fate.Withdrawn {
+				revoked = append(revoked, serial)
+			} else if fate.Turns == 0 {
+				untold = append(untold, serial)
+			}
 		}
-		revoked = append(revoked, fates.Revoked...)
-		spent := fates.Spent(serials)
-		if len(spent) == 0 {
+		if len(untold) == len(serials) {
 			break
 		}
-		serials = slices.DeleteFunc(slices.Clone(serials), func(serial uint32) bool { return slices.Contains(spent, serial) })
+		serials = untold
 	}
 	return revoked, nil
 }

@@ -44,7 +44,7 @@ func TestBugOneGatewayLosesItsLineAndTheResultSaysNothing(t *testing.T) {
 	for _, data := range ballots {
 		voters.Go(func() {
 			inLine := false
-			trace := client.CastTrace{InLine: func(string) {
+			trace := client.CastTrace{GaveTicket: func(string) {
 				if !inLine && told.Add(1) == lastSecond {
 					first.Signal(syscall.SIGSTOP) // a power cut closes no connection
 				}
@@ -251,7 +251,7 @@ func TestAVoterWhoLeavesOnceInLineIsCounted(t *testing.T) {
 			signalAll(f.network.Operators, syscall.SIGSTOP)
 			ctx, leave := context.WithCancel(t.Context())
 			defer leave()
-			f.client.Cast(client.WithCastTrace(ctx, client.CastTrace{Safe: leave}), f.ballot(0, 1))
+			f.client.Cast(client.WithCastTrace(ctx, client.CastTrace{GaveTicket: func(string) { leave() }}), f.ballot(0, 1))
 			f.network.Gateways[gateway].Kill()
 			signalAll(f.network.Operators, syscall.SIGCONT)
 			f.network.Gateways[1-gateway].Stop() // it serves its line first

@@ -16,16 +16,6 @@ import (
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 )
 
-const (
-	// DefaultCommittee with its majority of 6 is the smallest committee that
-	// keeps its ballots through the loss of three disks and in which no group
-	// below the threshold can refuse ballots.
-	DefaultCommittee = 11
-)
-
-// Majority is the default threshold.
-func Majority(committee uint32) uint32 { return committee/2 + 1 }
-
 // A Poll has zero for whatever is left to the defaults.
 type Poll struct {
 	Title       string     `yaml:"title,omitempty" json:"title"`
@@ -72,6 +62,10 @@ func (p *Poll) Spec(questions []*api.Question, voters roll.Roll, registrar []byt
 	if size > 0 {
 		weight = voters.Weight() + uint64(math.Ceil(float64(voters.Weight())*float64(spare)/float64(size)))
 	}
+	threshold := p.Threshold
+	if p.Committee > 0 { // or else the quote chooses both
+		threshold = cmp.Or(threshold, client.Majority(p.Committee))
+	}
 	return &api.JobSpec{
 		Title:           cmp.Or(p.Title, questions[0].GetText()),
 		Description:     strings.TrimSpace(p.Description),
@@ -84,7 +78,7 @@ func (p *Poll) Spec(questions []*api.Question, voters roll.Roll, registrar []byt
 		Groups:          voters.GroupNames(),
 		GroupMinimum:    p.GroupMinimum,
 		Committee:       p.Committee,
-		Threshold:       cmp.Or(p.Threshold, Majority(p.Committee)),
+		Threshold:       threshold,
 		Registrar:       registrar,
 		RollSize:        size,
 		MaxVoters:       size + spare,

@@ -4,9 +4,12 @@ import (
 	"fmt"
 	"math"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 	"github.com/quorumglass/quorumglass/internal/crypto/sortition"
+	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
@@ -16,7 +19,7 @@ func Copy(spec *api.JobSpec, closes string) Poll {
 		Title: spec.GetTitle(), Description: spec.GetDescription(), Organiser: spec.GetOrganiser(), Contact: spec.GetContact(),
 		Shuffle: spec.GetShuffle(), Unlisted: spec.GetUnlisted(), Closes: closes, Committee: spec.GetCommittee(),
 	}
-	if spec.GetThreshold() != Majority(p.Committee) {
+	if spec.GetThreshold() != client.Majority(p.Committee) {
 		p.Threshold = spec.GetThreshold()
 	}
 	for _, q := range spec.GetQuestions() {
@@ -37,6 +40,10 @@ func CheckSize(profileName string, spec *api.JobSpec) error {
 	profile, err := bfv.ParseProfile(profileName)
 	if err != nil {
 		return err
+	}
+	if spec.GetCommittee() == 0 { // the quote will choose, and check again
+		spec = proto.CloneOf(spec)
+		spec.Committee, spec.Threshold = client.SmallCommittee, client.Majority(client.SmallCommittee)
 	}
 	return records.CheckFit(profile, spec, false)
 }

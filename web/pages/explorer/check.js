@@ -32,8 +32,14 @@ function plainly(details) {
   );
 }
 
+/** A poll that was open at the upgrade has both kinds. */
+function signersOf(members, isBoxed) {
+  const ofMembers = members.length > 0 && `members ${members.map(({ member }) => member).join(", ")} of its committee`;
+  return [isBoxed && "the keepers' ballot boxes", ofMembers].filter(Boolean).join(", and by ");
+}
+
 /** Checks the very result that the page shows. Returns {verdict}, which draws what was found; and if all is well, a {plainVerdict} for the public and the {proven} result. */
-export async function check(id, shown, endedMs) {
+export async function check(id, shown, endedMs, isBoxed) {
   const figuresOf = ({ shut_out: _, ...figures }) => JSON.stringify(figures);
   try {
     const [began, trying] = [performance.now(), new AbortController()];
@@ -55,8 +61,7 @@ export async function check(id, shown, endedMs) {
       `Enough replicas of network ${network.id.slice(0, 16)}… have signed a log that holds these figures. The committee was fairly drawn, `,
       "and its proofs show that the figures are the decryption of the total. That does not establish the result. Taken on trust:",
       h("ul", trusted.map((claim) => h("li", claim))),
-      proven.signers.length > 0 ? `Members ${proven.signers.map(({ member }) => member).join(", ")} of its committee` : "The keepers' ballot boxes",
-      " signed for the ballots. ",
+      `The ballots were signed for by ${signersOf(proven.signers, isBoxed)}. `,
       `The command “quorumglass audit ${id}” checks all of those.`,
     ];
     const technical = () => notice("good", "The decryption is verified in this browser", text());

@@ -1,5 +1,6 @@
 // A complete poll's result: the charts, the groups, the files, and the check in the browser.
 
+import { isBoxed } from "../../module/records.js";
 import { resultOf } from "../../module/result.js";
 import { download, h, notice, quoted } from "../common/dom.js";
 import { chart } from "./charts.js";
@@ -19,7 +20,7 @@ export function resultCard(job, view, draw) {
     if (view.verdict === checking) return;
     view.verdict = checking;
     draw();
-    Object.assign(view, await check(Number(location.pathname.split("/").pop()), result, Number(job.final.timeMs)));
+    Object.assign(view, await check(Number(location.pathname.split("/").pop()), result, Number(job.final.timeMs), isBoxed(job)));
     draw();
   };
   const actions = h("div.actions",

@@ -1,6 +1,6 @@
 // A poll's page for its voters and the public: the answer, and nothing of the machinery.
 
-import { closesMsOf, nameOf, rollSizeOf } from "../../module/records.js";
+import { closesMsOf, isBoxed, nameOf, rollSizeOf } from "../../module/records.js";
 import { resultOf } from "../../module/result.js";
 import { h, notice, patch, quoted } from "../common/dom.js";
 import { answersCard, breakdown } from "./answers.js";
@@ -47,7 +47,7 @@ function outcome(job, view, draw) {
     if (view.verdict === checking) return;
     Object.assign(view, { verdict: checking, plainVerdict: undefined });
     draw();
-    Object.assign(view, await check(Number(location.pathname.split("/").pop()), result, Number(job.final.timeMs)));
+    Object.assign(view, await check(Number(location.pathname.split("/").pop()), result, Number(job.final.timeMs), isBoxed(job)));
     draw();
   };
   return [

@@ -100,7 +100,7 @@ export function challenged(poll, answers, ballot, file, again) {
   ]);
 }
 
-/** The state is "sending", "inLine" or "retrying". */
+/** The state is "sending" or "retrying". */
 export function sending(poll, state, { isSaved, isEarlier }) {
   show(state, () => [
     { above: eyebrow(titleOf(poll)), heading: say(state), lead: say(`${state}.text`) },

@@ -1,4 +1,4 @@
-// Sees one ballot through to its receipt from edition 3 on, as the policy says. The log outweighs any gateway's word.
+// Sees one ballot through to its receipt, as the policy says. The log outweighs any gateway's word.
 
 import { stubOf, termsOf } from "../../crypto/ballot.js";
 import { asItsFault, asLoneWord, checked, isRetryable, provedRefusal, Refusal } from "../../refusal.js";
@@ -40,7 +40,7 @@ const canLogShow = (reason) => ["AlreadyVoted", "Revoked", "TooLate", "NotCounte
  * @param {Options} [options]
  */
 export async function deliver(ballot, route, network, options = {}) {
-  const parcel = { ballot, stub: stubOf(ballot), voter: termsOf(ballot), tickets: new Tickets(options.tickets) };
+  const parcel = { ballot, stub: stubOf(ballot), voter: termsOf(ballot), tickets: new Tickets(options.tickets), loneVerdicts: 0 };
   for (;;) {
     const receipt = await new Delivery(parcel, route, network, options).run();
     if (receipt) return receipt;
@@ -62,7 +62,7 @@ class Delivery {
   #isRetrying = false;
 
   /**
-   * @param {{ballot: Uint8Array, stub: Uint8Array, voter: import("../../crypto/ballot.js").Turn, tickets: Tickets}} parcel
+   * @param {{ballot: Uint8Array, stub: Uint8Array, voter: import("../../crypto/ballot.js").Turn, tickets: Tickets, loneVerdicts: number}} parcel
    * @param {Route} route
    * @param {Network} network
    * @param {Options} options
@@ -78,7 +78,7 @@ class Delivery {
     this.#policy = new Policy(order, { closes, roundTrip: network.link.roundTrip, upload: network.link.uploadOf(parcel.ballot.length) });
   }
 
-  /** Returns nothing if the poll's gateways have changed. The word of one that the keepers have dropped counts for nothing. */
+  /** Returns nothing if it is to be begun again, as when the poll's gateways have changed. The word of one that the keepers have dropped counts for nothing. */
   async run() {
     /** @type {Ending} */
     const { fate, verdict } = await drive((/** @type {number} */ now, /** @type {Driver} */ driver) => this.#step(now, driver), this.#options.signal);
@@ -116,7 +116,7 @@ class Delivery {
       this.#policy.ticketed();
       this.#options.onTickets?.(tickets.saved);
     });
-    const listeners = { onInLine: onHeld, onRenewed: () => onHeld(), onLate: () => report((now) => this.#policy.late(name, now)) };
+    const listeners = { onHeld, onRenewed: () => onHeld(), onLate: () => report((now) => this.#policy.late(name, now)) };
     try {
       const { receipt } = await sendBallot(url, name.isStub ? stub : ballot, { isStub: name.isStub, tickets: tickets.shown, signal, ...listeners });
       if (receipt) driver.resolve({ fate: checked(() => this.#network.evidence.receiptOf(voter, receipt)) });
@@ -177,9 +177,11 @@ class Delivery {
       const fate = await within(lastProofWaitMs, signal, ask).catch(() => signal?.throwIfAborted());
       if (fate) return this.#outcome(fate);
     }
-    if (isDoubted && canLogShow(reason)) throw new Refusal("Unavailable", `what became of the ballot is not known yet: ${this.#urls[gateway]} does not prove what it says (${reason})`);
+    // The others' silence may have been this device's own. Asking for proof has waited for its link.
+    if (isLone && this.#parcel.loneVerdicts++ === 0) return undefined;
+    if (isDoubted && this.#reasons().some(canLogShow)) throw new Refusal("Unavailable", `what became of the ballot is not known yet: no gateway proves what it says (${this.#reasons().join(", ")})`);
     if (isLone) throw Object.assign(asLoneWord(said), { reasons: this.#reasons() });
-    throw reason === "TooLate" ? this.#ended() : said;
+    throw reason === "TooLate" || (reason === "Gone" && this.#parcel.tickets.shown.length > 0) ? this.#ended() : said;
   }
 
   #reasons() {

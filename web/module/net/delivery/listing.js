@@ -1,4 +1,4 @@
-// Which gateways a poll has now. From edition 3 they are those of the settings in force, and then its own.
+// Which gateways a poll has now. They are those of the settings in force, and then its own.
 
 import { checked, Refusal } from "../../refusal.js";
 import { within } from "../gateways.js";

@@ -1,4 +1,4 @@
-// Decides where a voter sends a ballot and its stub, and when, from edition 3 on. It has no I/O or
+// Decides where a voter sends a ballot and its stub, and when. It has no I/O or
 // clock. "What a voter does" in docs/casting.md specifies it, and the Go client's vectors check it.
 
 import { isRetryable } from "../../refusal.js";
