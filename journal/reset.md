@@ -30,3 +30,41 @@ liars there is room for. In that example it prints 0, and there was one. When th
 
 With real processes and the real command, under transfers: one copy of three, with every confirmed transfer kept; a copy that lagged, where the loss is named and must be
 accepted; and 4 of 5 with one stray floor and one absentee, who later returns. Also a lone replica whose write-ahead log was cut short.
+
+# Version 3: vouching, and losses as eras
+
+## The problem
+
+The reset above moved every floor, and went on under the same keys. Six files of notes and two topics between replicas guarded against old reports, and told operators and clients of a loss on one replica's word.
+Still a lost poll's passes turned 5–0 into 2–3 with a clean audit. And in a model, one liar hid a loss at both defaults: it reports a low floor, the honest floors off the copy are then too few to count, and `apply` moves them.
+
+## Options
+
+| Option | What came of it |
+|---|---|
+| More notes | each closed one case; [a checkpoint of the lost log](bugs/checkpoint-of-a-lost-log.md) could not be told from a fork by any |
+| Every reset is an era, on a *base* that the replicas sign, and a begun base must be finished | in the model one liar's base hid a loss at both defaults, and split plans stuck with no liar |
+| **No floor moves without an era, and an era takes Q keeper keys** | chosen. [eras.md](eras.md) has its format |
+
+Without loss, a plan's count of floors is only advice. Each replica checks its own, and the gate counts those that vouch, as it already counted disks. So the notes went: 300 lines.
+
+The price is that some resets become losses: from a restored source, or with under Q floors on the copy. The design asked only that half vouch. But the rest keep their floors, so with fewer than Q nothing could be signed. Keepers would then delete floors, which is the hidden loss again.
+
+## Choices in the replica
+
+| Choice | Instead of | Why |
+|---|---|---|
+| A process lives in one era, and starts itself again for the next | changing the roster under a running node | no part of the node can see two rosters. It is the path of a damaged database. It restarts the box inside too |
+| The floor is staged under the era's name | a new format of the floor | writing the record is then the one step that changes both |
+| A snapshot's era is found by trying the known ones | a new header | snapshots of version 2 stay as they are |
+| A bar means a key | a bar that ends with its era | that would let a stolen replica back in at the next charter |
+| A reset's term is the time | the source's term and 2²⁰ | two losses from one copy had one term. Now the term shows a database that is newer than the plan, with no note |
+
+## Wrong guesses
+
+- That eras would cure [the refused payment](bugs/reset-from-a-deposed-leader.md). It is in the copy, so the new era made it all the same. The copy has to be cut.
+- That every era has a record. A charter can be logged and never cosigned, and a further loss then follows an era that no follower could learn of. The later checkpoint now proves it.
+
+## Tried
+
+`loss_test.go` and `roster_test.go` in `internal/node/ledger`, and `lab/recordings` for copies that versions 2.0 and 2.1 left. No simulation or model has losses under random faults.

@@ -6,7 +6,6 @@ One file for each: how it showed, what caused it, the fix and its cost, and the 
 
 These are the README's [known issues](../../README.md#known-issues), in its order.
 
-- [After a reset with loss, the passes of a lost poll counted in the next](lost-polls-passes-count-again.md)
 - [A member can have a second pass that no register or console sees](second-pass-that-no-register-sees.md)
 - [The page showed a ballot that a reset had lost as counted, and offered no second try](lost-ballot-shown-as-counted.md)
 - [Nodes that are short of processors fail polls whose ballots they acknowledged](overload-fails-polls.md)
@@ -23,7 +22,6 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [A member that has lost thousands of pieces takes minutes to rebuild them](large-repair-takes-minutes.md)
 - [On a slow uplink, shares wait behind other polls' dealings](shares-behind-dealings.md)
 - [A slow dealing is uploaded to every replica at once](slow-dealing-sent-to-all.md)
-- [A replica that had been replaced knew of no reset](replaced-replica-forgets-a-reset.md)
 - [A proposal that version 2.0 writes takes `batch-capacity` away](version-2.0-drops-batch-capacity.md)
 - [A network with no gateway sold polls in which nobody could vote](poll-with-no-gateway.md)
 - [Replicas that stop applying can have the members of a short window blamed](lag-blames-a-short-window.md)
@@ -36,11 +34,9 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [Two limits on a receipt are missed by up to a fifth of a second](receipts-past-their-limits.md)
 - [The tally takes three or four round trips more than in version 2](tally-waits-for-the-boxes.md)
 - [A watch that had missed much could never resume through a gateway](long-catch-up-never-ends.md)
-- [A watch that is open across a reset misses the end of the polls that the outage failed](watch-across-a-reset.md)
 - [Replicas grow faster than the soak allows](replicas-grow-in-the-soak.md)
 - [Ballots in line are lost to an outage that lasts until the close + G](outage-that-outlasts-the-seal.md)
 - [A replica that restarts while another is down may wait for it](restart-while-another-is-down.md)
-- [After a reset with loss, a liar can stop its peers with a checkpoint of the lost log](checkpoint-of-a-lost-log.md)
 - [A liar and a replica that is down keep a restarted gateway from learning the time](liar-hides-the-time.md)
 - [The ledger's own delay can excuse members who really were absent](dead-committee-is-excused.md)
 - [A lone replica that outlives every gateway and member blames nobody](lone-replica-outlives-everybody.md)
@@ -50,6 +46,10 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 
 ## Mended
 
+- [After a reset with loss, the passes of a lost poll counted in the next](lost-polls-passes-count-again.md)
+- [A replica that had been replaced knew of no reset](replaced-replica-forgets-a-reset.md)
+- [A watch that is open across a reset misses the end of the polls that the outage failed](watch-across-a-reset.md)
+- [After a reset with loss, a liar can stop its peers with a checkpoint of the lost log](checkpoint-of-a-lost-log.md)
 - [A gateway that releases falsely leaves the result unmarked](false-release-leaves-no-mark.md)
 - [Starved replicas seal late when a gateway falls silent after the close](starved-replicas-seal-late.md)
 - [A lone replica that was cut off sealed polls over their voters](lone-replica-seals-while-cut-off.md)

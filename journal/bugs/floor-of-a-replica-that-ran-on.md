@@ -13,4 +13,6 @@ all that are not barred, and a plan has Q - 1 others, so one of them has heard i
 The note is written beside the gate and not before it. So it is missed if every witness in the plan died within moments of that start, runs version 2.0, or has restored keys.
 The checks by the clock still apply then.
 
-**Test.** `go test ./internal/node/ledger -run TestAFloorWhoseReplicaRanOnIsRefused`
+**In version 3** the notes are gone. [The gate counts](../reset.md#version-3-vouching-and-losses-as-eras) only replicas that have checked their own floors, so an old report leaves the network waiting.
+
+**Test.** `go test ./internal/node/ledger -run 'TestAnOldReportHidesNoLoss|TestAPlanFromBeforeARefusalIsNotApplied'`

@@ -15,7 +15,7 @@ A third tester showed that the same roll is no sign of the same poll, so a regis
 Only `poll create` looked at that, so `poll voters`, `issue`, `invite` and `remind` still took a lost poll's register for the new poll's. Now loading a register compares it with the nonce in the log, and the file of messages goes by the poll's closing time too.
 A register that version 2.0 wrote last has no nonce, and is taken as it is.
 
-**Still open**
+**That left it open**
 - for a request that version 2.0 or an organiser's own code makes;
 - for one that is signed before the reset and made after it, within its five minutes, by a library, or by one run of `poll create` that has not got the lost register;
 - if the only gateway that answers lies, or is of version 2.0, or if all the replicas that it hears have been replaced since or lie.
@@ -28,4 +28,5 @@ The runbook says to have organisers change their keys.
 A `poll create` that is run again across a reset may cost the charge of a poll that is cancelled.
 
 **Test.** `go test ./internal/cli/... ./web/browsertest ./internal/node/gateway -run 'TestAfterAReset|HidesNoReset|HidesAReset|ALostPollMayShare|OfTheSameRoll|UsesALostPolls|OfItsRegistrar'`: all fail without the fix. They are told of the reset by a proxy; the testers' runs have a real one.
-What is left is `TestBugAResetWithLossGivesAPollsNumberOutAgain`, which is expected to fail.
+
+**In version 3** a loss begins [an era](../reset.md#version-3-vouching-and-losses-as-eras), in which polls are numbered on from its time. `TestALossFailsOpenPollsBeforeTheirDeadlinesAndReusesNoNumber`, in `internal/node/ledger`, shows it.

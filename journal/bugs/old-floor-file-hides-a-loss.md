@@ -11,4 +11,6 @@ report and runs on, see [the second part](floor-of-a-replica-that-ran-on.md).
 
 **Cost.** Two small files in the keys folder. A keeper who reported before another replica's last start must report again.
 
-**Test.** `go test ./internal/node/ledger/... -run 'TestBugAFloorFromAnEarlierReset|TestAFloorFromAResetThatWasGivenUp|TestAFloorThatMayBeOutOfDate'`
+**In version 3** the notes are gone. [The gate counts](../reset.md#version-3-vouching-and-losses-as-eras) only replicas that have checked their own floors, so an old report leaves the network waiting.
+
+**Test.** `go test ./internal/node/ledger -run 'TestAnOldReportHidesNoLoss|TestAPlanFromBeforeARefusalIsNotApplied'`

@@ -12,4 +12,6 @@ An `apply` that was killed before that note looks like one that was cut short ea
 
 **Cost.** One more small file.
 
+**In version 3** the note is gone. A plan's term is its time, and a database that has reached that term is never set aside.
+
 **Test.** `go test ./internal/node/ledger -run TestAPlanIsNotAppliedAgainOnceItsReplicaHasRun`, and `TestAResetThatIsRepeatedAfterAStartKeepsTheOldDatabase` in `replica/store`.

@@ -7,6 +7,9 @@ Every floor is on the old leader's copy, so its plan said that nothing was lost,
 
 **Fix.** A replica counts as off the copy if that lacks its refusals and has leaves beyond its floor. Such a plan says `WHAT WAS CONFIRMED MAY BE LOST`, and wants `--accept-loss`.
 
-**Cost.** The plan cannot tell whether those leaves are of a refused write, so it may warn of a loss where there is none. With `--accept-loss` the payment is still made.
+That only warned: with `--accept-loss` the payment was still made. In version 3 the plan cuts the copy, before the first entry that it has not applied and whose leaves no floor covers.
+It does so if a report shows a refusal from a later term, or Q replicas' refusals are unknown. Such a reset may then lose nothing at all.
 
-**Test.** `go test ./internal/node/ledger -run TestBugAResetFromADeposedLeadersCopyMakesARefusedWrite`. It stages the copy with one replica, and checks the plan.
+**Cost.** A loss may lose the copy's last few milliseconds too. A liar's floor can cover the entry, and keep it in.
+
+**Test.** `go test ./internal/node/ledger -run DeposedLeader`. It stages the copy with one replica. Without the cut, the payment is made.

@@ -8,4 +8,6 @@
 
 **Cost.** None. The note of a withdrawal is still written beside the gate, [with the limits that this has](floor-of-a-replica-that-ran-on.md).
 
-**Test.** `go test ./internal/node/ledger -run 'TestARestoredReplicaTakesNoWithdrawalBack|TestAPlanFromBeforeARefusalIsNotApplied'`
+**In version 3** the notes are gone. [The gate counts](../reset.md#version-3-vouching-and-losses-as-eras) only replicas that have checked their own floors, so an old report leaves the network waiting.
+
+**Test.** `go test ./internal/node/ledger -run 'TestAnOldReportHidesNoLoss|TestAPlanFromBeforeARefusalIsNotApplied'`
