@@ -94,6 +94,8 @@ func (s *strike) mend(honest []*node, liar *node) {
 		}
 		others := slices.Delete(slices.Clone(honest), at, at+1)
 		if len(others) < s.Signers {
+			honest[at].kill(syscall.SIGKILL)
+			os.Remove(honest[at].path("keys/floor")) // the keepers know who lied, so they need no loss
 			s.resetWithout(liar, others[0], honest)
 			break
 		}

@@ -48,7 +48,7 @@ Still a lost poll's passes turned 5–0 into 2–3 with a clean audit. And in a 
 
 Without loss, a plan's count of floors is only advice. Each replica checks its own, and the gate counts those that vouch, as it already counted disks. So the notes went: 300 lines.
 
-The price is that some resets become losses: from a restored source, or with under Q floors on the copy. The design asked only that half vouch. But the rest keep their floors, so with fewer than Q nothing could be signed. Keepers would then delete floors, which is the hidden loss again.
+The price is that some resets become losses: from a restored source, or with under Q floors on the copy. The design asked only that half vouch. But the rest keep their floors, so with fewer than Q nothing could be signed. Keepers would then delete floors, which is the hidden loss again. So one liar that leads a replica astray can force a loss at 3 of 4. Keepers who know the liar may still delete that floor, as a restore, and the runbook says what they then trust.
 
 ## Choices in the replica
 
