@@ -144,6 +144,22 @@ func TestAGatewayCannotFillTheDisk(t *testing.T) {
 	})
 }
 
+// A copy moves a ballot's bytes to the quota of the gateway that sends it.
+func TestAGatewayThatIsOverItsQuotaCannotFreeAnothers(t *testing.T) {
+	run(t, tuned(func(t *box.Tunables) { t.Quota, t.OwnQuota = 1, 1 }), func(r *rig) {
+		public, key, _ := ed25519.GenerateKey(nil)
+		p := r.request(time.Minute, func(spec *api.JobSpec) {
+			spec.Gateways = []*api.Gateway{{Key: public, Url: "http://own.test", Address: "own.test:1"}}
+		})
+		accomplice, hoard := r.newGateway(key), p.ballot(0, 0)
+		r.want("held", 1, hoard)
+		accomplice.want("held", 1, p.ballot(1, 0))
+		accomplice.want("[REASON_OVERLOADED]", 1, hoard)
+		r.want("[REASON_OVERLOADED]", 1, p.ballot(2, 0))
+		r.want("held", 1, hoard)
+	})
+}
+
 // liar answers every fetch with some other sound ballot, and says that it is level.
 type liar struct {
 	apiconnect.UnimplementedBoxServiceHandler

@@ -32,6 +32,12 @@ func (s *Store) Renew(row *api.Row, source Source, expiresMs int64) (has bool) {
 	return has && err == nil
 }
 
+// IsChargedToAnother reports whether a ballot counts among the untaken bytes of some other source.
+func (s *Store) IsChargedToAnother(row *api.Row, source Source) bool {
+	e := s.entry(s.db, keyOf(row))
+	return e.untaken() && e.Source != source
+}
+
 // Keep returns nil once a gateway's ballots, and their expiry, are synced.
 func (s *Store) Keep(ctx context.Context, ballots []Ballot, source Source, expiresMs int64) error {
 	records := make([]record, len(ballots))
