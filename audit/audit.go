@@ -79,7 +79,7 @@ func Live(ctx context.Context, network Network, id uint64, options Options) (*Re
 		source.depth = Full
 		report, err = examine(ctx, c.Genesis(), source, options)
 	}
-	if err != nil {
+	if err != nil && (report == nil || !source.isForked(ctx, options.Receipt)) {
 		return nil, err
 	}
 	source.reportFork(ctx, report, options.Receipt)
@@ -90,7 +90,11 @@ func Live(ctx context.Context, network Network, id uint64, options Options) (*Re
 // archive was unpacked. The genesis must be the auditor's own, since an archive
 // can be forged whole, along with a network that vouches for it.
 func Archive(ctx context.Context, g *Genesis, archive fs.FS, options Options) (*Report, error) {
-	return examine(ctx, g, archiveSource{archive}, options)
+	report, err := examine(ctx, g, archiveSource{archive}, options)
+	if err != nil {
+		return nil, err
+	}
+	return report, nil
 }
 
 // Export writes a finished poll to w as a zip archive, for audits at either
@@ -193,7 +197,7 @@ func (p *progress) add(n int) {
 	}
 }
 
-// examine runs every check that applies to the poll.
+// examine runs every check that applies to the poll. Beside an error it may give those that it had made.
 func examine(ctx context.Context, g *client.Genesis, s source, options Options) (*Report, error) {
 	network, err := evidence.NewNetwork(g)
 	if err != nil {
@@ -228,16 +232,14 @@ func examine(ctx context.Context, g *client.Genesis, s source, options Options) 
 	}
 	e.run("draw", e.checkDraw)
 	if options.Depth == Full && !isVersion2(e.record) {
-		e.run("roll", func(c *check) { err = e.checkRoll(ctx, c, s) })
-		if err != nil {
-			return nil, err
+		if err := e.try("roll", func(c *check) error { return e.checkRoll(ctx, c, s) }); err != nil {
+			return e.report, err
 		}
 	}
 	if options.Depth == Full && e.record.GetKeyed() != nil {
 		e.run("key", e.checkKey)
-		e.run("ballots", func(c *check) { err = checkBallots(ctx, c, s, options.Progress) })
-		if err != nil {
-			return nil, err
+		if err := e.try("ballots", func(c *check) error { return checkBallots(ctx, c, s, options.Progress) }); err != nil {
+			return e.report, err
 		}
 	}
 	if e.complete() {

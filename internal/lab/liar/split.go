@@ -153,7 +153,7 @@ func (s *split) expectNamed(ctx context.Context, id uint64) error {
 	if err != nil {
 		return err
 	}
-	report, err := audit.Live(ctx, auditor, id, audit.Options{Receipt: receipt})
+	report, err := audit.Live(ctx, auditor, id, audit.Options{Receipt: receipt, Timeout: 10 * time.Second})
 	if err != nil {
 		return err
 	}
