@@ -25,7 +25,7 @@ decided when the registry is frozen.
 polls can have it set aside, as they could have had it marked away. None of this was measured on a large network.
 
 **On real processes.** The times are multiples of the away time, so a network founded with one of a second shows it all in minutes, with no switch in the product. `go test ./internal/lab/trial -run SetAside -return`
-cuts one operator of four off from the gateways, and sees it set aside, left out of draws, drawn when all are needed, and back on probation. Beside it an organiser and one gateway slander every member, and only the idle one is set aside.
+has one operator of four send only heartbeats, and sees it set aside, left out of draws, drawn when all are needed, and back on probation. Beside it an organiser and one gateway sink polls, and only the idle one is set aside.
 
 **Naming the members when voters are in line.** A gateway with a line cannot release the poll, so at first nobody was named just when it mattered. It now signs a *report* halfway through the grace, which ends no hold.
 A report can only shorten the list of those who get a miss, since that still takes two releases.

@@ -35,6 +35,7 @@ func TestTrials(t *testing.T) {
 	}
 	start("dishonest-replica", nil, "dishonest-replica", "--profile", "toy", "--members", "5", "--quick", "--casts", "1 of 3 following,2 of 5 leading")
 	start("a fork", nil, "dishonest-replica", "--profile", "toy", "--members", "3", "--casts", "1 of 3 leading", "--acts", "split")
+	start("junk", nil, "siege", "--parts", "junk")
 	start("whale", nil, "whale", "testdata/whale.json", "--committees", "3")
 	start("rush", nil, "rush", "testdata/rush.json")
 	start("no whale", errDoesNotCount, "whale", "testdata/rush.json")

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"sync"
 
-	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/lab/impostor"
 	"github.com/quorumglass/quorumglass/internal/lab/trial"
 )
@@ -22,10 +21,11 @@ type hoard struct {
 	ballots [][]byte
 }
 
-func (h *hoard) take(ctx context.Context, cast *casting) error {
+// take stands for a voter's first upload. Near the close, that goes to whichever gateway is quicker.
+func (h *hoard) take(ctx context.Context, data []byte) {
 	h.mu.Lock()
-	if !cast.isStub() && len(h.ballots) < hoardSize {
-		if h.ballots = append(h.ballots, cast.Body); len(h.ballots) == hoardSize {
+	if len(h.ballots) < hoardSize {
+		if h.ballots = append(h.ballots, data); len(h.ballots) == hoardSize {
 			close(h.full)
 		}
 	}
@@ -34,7 +34,6 @@ func (h *hoard) take(ctx context.Context, cast *casting) error {
 	case <-h.spent:
 	case <-ctx.Done():
 	}
-	return api.Refuse(api.Reason_REASON_UNAVAILABLE, "try another gateway")
 }
 
 func (h *hoard) storeInVain(ctx context.Context, t *trial.Trial, as *impostor.Gateway) error {
