@@ -22,7 +22,7 @@ const (
 )
 
 // CastResponse is the body of the answer to POST /cast or POST /stub, which
-// docs/casting.md describes. It ends with a receipt, a refusal or room.
+// docs/casting.md describes. It ends with a receipt, a refusal, room or a pause.
 type CastResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Receipt *Receipt               `protobuf:"bytes,1,opt,name=receipt,proto3" json:"receipt,omitempty"`
@@ -32,7 +32,9 @@ type CastResponse struct {
 	// Sent ahead of the rest, with status 203.
 	Late bool `protobuf:"varint,4,opt,name=late,proto3" json:"late,omitempty"`
 	// The last answer to a stub: send the ballot here now.
-	Room          bool `protobuf:"varint,100,opt,name=room,proto3" json:"room,omitempty"`
+	Room bool `protobuf:"varint,100,opt,name=room,proto3" json:"room,omitempty"`
+	// The last answer to a stub: send it again after so many milliseconds.
+	PauseMs       uint32 `protobuf:"varint,101,opt,name=pause_ms,json=pauseMs,proto3" json:"pause_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -100,6 +102,13 @@ func (x *CastResponse) GetRoom() bool {
 		return x.Room
 	}
 	return false
+}
+
+func (x *CastResponse) GetPauseMs() uint32 {
+	if x != nil {
+		return x.PauseMs
+	}
+	return 0
 }
 
 type GetBallotsRequest struct {
@@ -424,13 +433,14 @@ var File_quorumglass_v1_ballots_proto protoreflect.FileDescriptor
 
 const file_quorumglass_v1_ballots_proto_rawDesc = "" +
 	"\n" +
-	"\x1cquorumglass/v1/ballots.proto\x12\x0equorumglass.v1\x1a\x1cquorumglass/v1/records.proto\x1a\x1cquorumglass/v1/refusal.proto\x1a\x19quorumglass/v1/rows.proto\"\xb5\x01\n" +
+	"\x1cquorumglass/v1/ballots.proto\x12\x0equorumglass.v1\x1a\x1cquorumglass/v1/records.proto\x1a\x1cquorumglass/v1/refusal.proto\x1a\x19quorumglass/v1/rows.proto\"\xd0\x01\n" +
 	"\fCastResponse\x121\n" +
 	"\areceipt\x18\x01 \x01(\v2\x17.quorumglass.v1.ReceiptR\areceipt\x121\n" +
 	"\arefusal\x18\x02 \x01(\v2\x17.quorumglass.v1.RefusalR\arefusal\x12\x17\n" +
 	"\ain_line\x18\x03 \x01(\bR\x06inLine\x12\x12\n" +
 	"\x04late\x18\x04 \x01(\bR\x04late\x12\x12\n" +
-	"\x04room\x18d \x01(\bR\x04room\"d\n" +
+	"\x04room\x18d \x01(\bR\x04room\x12\x19\n" +
+	"\bpause_ms\x18e \x01(\rR\apauseMs\"d\n" +
 	"\x11GetBallotsRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x14\n" +
 	"\x05batch\x18\x02 \x01(\rR\x05batch\x12'\n" +

@@ -88,7 +88,7 @@ func (n *node) postBallot(path string, data []byte, held func(ticket string)) (*
 		return nil, "Unavailable"
 	case r.StatusCode >= 300:
 		return nil, n.reason("/cast", r.StatusCode, body)
-	case proto.Unmarshal(body, answer) == nil && (answer.Receipt != nil || answer.Room):
+	case proto.Unmarshal(body, answer) == nil && (answer.Receipt != nil || answer.Room || answer.PauseMs > 0):
 		return answer, ""
 	case answer.Refusal != nil:
 		return nil, answer.Refusal.Reason.Name()

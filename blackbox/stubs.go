@@ -52,6 +52,8 @@ func (s *stubber) vote(at int) (*api.Receipt, string) {
 		case hasRoom && s.Path == "curl-stub":
 			nap(s.Serial * 37 % 1000)
 		case hasRoom:
+		case answer.GetPauseMs() > 0:
+			nap(int64(answer.PauseMs))
 		case !passing(reason) || now() > until:
 			return answer.GetReceipt(), reason
 		case !isHeld && (path == "/stub" || s.stub == nil): // an upload that was refused unread is followed by its stub

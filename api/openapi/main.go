@@ -92,13 +92,13 @@ func castAnswer(description string) object {
 func stub() object {
 	operation := cast()
 	operation["operationId"] = "Stub"
-	operation["description"] = "From edition 3: shows a ballot's stub, to get a ticket and wait for room. Answers are as for Cast."
+	operation["description"] = "From edition 3: shows a ballot's stub, to get a ticket and ask for room. Answers are as for Cast."
 	operation["parameters"] = []object{{
 		"name": "ticket", "in": "query", "schema": object{"type": "string"}, "description": "A ticket that a gateway has given for the ballot.",
 	}}
 	operation["responses"] = orRefused(object{
 		"200": castAnswer("The ballot was counted before. The body has its receipt."),
-		"202": castAnswer("The ballot is timely. The status comes at once; the body ends later with room, a receipt or a refusal."),
+		"202": castAnswer("The ballot is timely. The status comes at once; the body ends later with room, a pause, a receipt or a refusal."),
 		"203": castAnswer("The ballot is late. The body ends by the seal, with a receipt or a refusal."),
 	})
 	return operation

@@ -66,9 +66,9 @@ test("the policy does what Go's does", () => {
   assert.ok(stories.length > 0);
   for (const { name, order, closes = 0, roundTrip = 0, upload = 0, turns } of stories) {
     const policy = new Policy(order, { closes, roundTrip, upload });
-    for (const { at = 0, event, gateway = 0, stub = false, reason, ticket, stubs = [], uploads = [], movedOn = false, wake = 0, verdict = false, lone = false } of turns) {
+    for (const { at = 0, event, gateway = 0, stub = false, reason, pause, ticket, stubs = [], uploads = [], movedOn = false, wake = 0, verdict = false, lone = false } of turns) {
       if (event === "receipt") break;
-      if (event) policy[event]({ gateway, isStub: stub }, at, reason);
+      if (event) policy[event]({ gateway, isStub: stub }, at, reason ?? pause);
       if (ticket) policy.ticketed();
       const step = policy.step(at);
       const sends = [...stubs.map((gateway) => ({ gateway, isStub: true })), ...uploads.map((gateway) => ({ gateway, isStub: false }))];

@@ -10,6 +10,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/node/gateway/awaited"
 	"github.com/quorumglass/quorumglass/internal/node/gateway/queue"
 	"github.com/quorumglass/quorumglass/internal/protocol/intake"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
 // aliveEvery is the time between two signs of life to a voter.
@@ -34,10 +35,9 @@ type visit struct {
 	hold     func(sign)
 	reply    func(*api.CastResponse, error)
 
-	seen            awaited.Sighting
-	standing        awaited.Standing
-	waiter          *queue.Waiter
-	invited, hungUp bool
+	seen     awaited.Sighting
+	standing awaited.Standing
+	hungUp   bool
 }
 
 // A sign says that a gateway holds a request. The first may say that it is late, or bring a ticket.
@@ -55,8 +55,8 @@ type queued struct {
 
 func (g *gateway) openDesk() {
 	hasRoom := func(id uint64) bool { return g.w.now-g.inTouch < intake.W && g.queue.HasRoom(g.lineOf(g.w.pollOf(id))) }
-	g.core = awaited.New(awaited.Config{Voters: 1 << 17, Standstill: 2 * beatEvery, HasRoom: hasRoom, Ask: g.ask})
-	g.queue = queue.New[*queued](queue.Config{Ballots: g.w.Line, Bytes: g.w.Line, Backlog: time.Second, Burst: min(g.w.Line, 64), Closed: g.core.Closed})
+	g.core = awaited.New(awaited.Config{Voters: 1 << 17, Standstill: 2 * beatEvery, Returns: 500, HasRoom: hasRoom, Ask: g.ask})
+	g.queue = queue.New[*queued](queue.Config{Ballots: g.w.Line, Bytes: g.w.Line, Backlog: time.Second, Burst: min(g.w.Line, 64), Closed: g.core.Closed, Behind: func() bool { return false }})
 }
 
 func (g *gateway) lineOf(p *poll) queue.Poll { return queue.Poll{ID: p.job, Shard: p.shard()} }
@@ -111,7 +111,9 @@ func (g *gateway) enter(v *visit, hereMs int64) {
 	if v.kind == plan.Forged || v.kind == plan.Ineligible {
 		err = api.Refuse(api.Reason_REASON_INELIGIBLE, "the pass or the signature does not hold")
 	} else if v.whole && !g.core.IsDecided(v.who) && g.ballotOf(v.who) == nil {
-		err = g.queue.Admits(g.lineOf(v.poll))
+		if err = g.queue.Admits(g.lineOf(v.poll)); err != nil {
+			g.core.TurnAway(v.who)
+		}
 	}
 	if err == nil {
 		v.seen, err = g.core.Enter(v.who, awaited.Sighting{Digest: awaited.Digest(v.row.Digest), HereMs: hereMs, FirstMs: v.ticketMs})
@@ -129,7 +131,7 @@ func (g *gateway) enter(v *visit, hereMs int64) {
 	g.keepAlive(v, v.standing == awaited.Decided)
 	if v.standing == awaited.Timely && v.whole && g.ballotOf(v.who) == nil {
 		g.push(v)
-	} else if !g.core.MayHaveVoted(v.who) {
+	} else if v.standing == awaited.Timely && (!g.core.MayHaveVoted(v.who) || !g.queue.HasRoom(g.lineOf(v.poll))) {
 		g.offerRoom(v)
 	}
 	if v.hungUp {
@@ -155,31 +157,22 @@ func (g *gateway) push(v *visit) {
 	}
 	g.ballots = append(g.ballots, b)
 	g.core.SetHand(v.who, awaited.Unproved)
-	for _, other := range g.visitsOf(v.who) {
-		g.queue.Cancel(other.waiter)
-	}
+	g.core.Return(v.who)
 	g.lane(v.poll.shard()).alarm.set(0)
 	g.cheatOn(v)
 }
 
 func (g *gateway) offerRoom(v *visit) {
-	switch {
-	case v.whole || v.waiter != nil || g.ballotOf(v.who) != nil || g.core.Standing(v.who, v.seen.FirstMs) != awaited.Timely:
-	case g.queue.HasRoom(g.lineOf(v.poll)):
+	switch standing, record := g.core.Standing(v.who, v.seen.FirstMs), g.log.known(v.poll); {
+	case v.whole || g.ballotOf(v.who) != nil || standing == awaited.Decided:
+	case standing == awaited.Timely && g.queue.HasRoom(g.lineOf(v.poll)):
+		if g.core.Return(v.who) {
+			g.queue.Invite(g.lineOf(v.poll))
+		}
 		g.answer(v, &api.CastResponse{Room: true}, nil)
 	default:
-		v.waiter = g.queue.Wait(g.lineOf(v.poll), func() { v.invited = true })
-		g.alarm.set(stepEvery)
-	}
-}
-
-// inviteWaiters answers in the order of the visits, since the queue goes through its polls in a map's.
-func (g *gateway) inviteWaiters() {
-	g.queue.Advance(g.w.time())
-	for _, v := range slices.Clone(g.visits) {
-		if v.invited {
-			g.answer(v, &api.CastResponse{Room: true}, nil)
-		}
+		left := time.UnixMilli(record.ClosesMs() + records.GraceMs(record.Spec())).Sub(g.pool.now())
+		g.answer(v, &api.CastResponse{PauseMs: uint32(g.core.Pause(v.who, left).Milliseconds())}, nil)
 	}
 }
 
@@ -191,7 +184,6 @@ func (g *gateway) hangUp(v *visit) {
 
 func (g *gateway) answer(v *visit, response *api.CastResponse, err error) {
 	g.visits = slices.DeleteFunc(g.visits, func(other *visit) bool { return other == v })
-	g.queue.Cancel(v.waiter)
 	g.core.Leave(v.who)
 	v.reply(response, err)
 }
@@ -220,9 +212,7 @@ func (g *gateway) setTerms(p *poll, whole bool) {
 		}
 	}
 	for _, v := range slices.Clone(g.visits) {
-		if now := g.core.Standing(v.who, v.seen.FirstMs); now == awaited.Decided {
-			g.queue.Cancel(v.waiter)
-		} else if now != v.standing {
+		if now := g.core.Standing(v.who, v.seen.FirstMs); now != awaited.Decided && now != v.standing {
 			g.answer(v, nil, errSendAgain)
 		}
 	}

@@ -86,14 +86,14 @@ func (g *gateway) findHead() {
 // advance moves the cores' time on, and beats if that is due or there is news.
 func (g *gateway) advance() {
 	g.core.Advance(g.pool.now().UnixMilli())
-	g.inviteWaiters()
+	g.queue.Advance(g.w.time())
 	if news := g.core.HasNews(); news || g.w.now-g.lastBeat >= beatEvery {
 		beat := g.core.Beat()
 		beat.Gateway, beat.Run, beat.LogRead, g.lastBeat = g.key, uint64(g.started), g.log.read, g.w.now
 		g.sendBeat(g.falseBeat(beat), news || g.w.now-g.inTouch >= intake.W)
 	}
 	idle := time.Duration(min(g.core.NextCloseMs()-g.pool.now().UnixMilli(), beatEvery.Milliseconds())) * time.Millisecond
-	if g.core.Awaits() || g.queue.Waiters() > 0 {
+	if g.core.Awaits() || g.core.Away() > 0 {
 		idle = 0
 	}
 	g.alarm.set(max(stepEvery, min(idle, g.lastBeat+beatEvery-g.w.now)))

@@ -164,7 +164,7 @@ func (w *world) unfinished() string {
 		}
 	}
 	for _, g := range w.gateways {
-		if g.queue.Len()+g.queue.Waiters()+len(g.visits) > 0 {
+		if g.queue.Len()+g.core.Away()+len(g.visits) > 0 {
 			return g.name + " still has ballots or voters"
 		}
 	}

@@ -246,6 +246,8 @@ func (c *casting) hear(from policy.Request, response *api.CastResponse, err erro
 		}
 	case response.Room:
 		c.policy.Room(from.Gateway, now)
+	case response.PauseMs > 0:
+		c.policy.Paused(from.Gateway, time.Duration(response.PauseMs)*time.Millisecond, now)
 	case c.w.counts(response.Receipt, c.vote):
 		c.cast.Receipt = fmt.Sprint("leaf ", response.Receipt.Row.Leaf)
 		c.end()

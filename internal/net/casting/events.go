@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/intake"
 )
 
 func (p *Policy) find(name Request) (*gateway, *request) {
@@ -20,7 +21,8 @@ func (p *Policy) Held(name Request, now time.Time) {
 	if !r.open {
 		return
 	}
-	r.held, g.hasRoom, g.unanswered, p.heardAt = true, false, 0, now
+	r.held, g.hasRoom, g.unanswered = true, false, 0
+	p.hear(now)
 	g.silentAt = now.Add(p.silence())
 	g.stubAt = g.silentAt
 }
@@ -49,9 +51,26 @@ func (p *Policy) Ticketed() {
 // Room notes that a stub has ended with the word that its gateway would take the ballot.
 func (p *Policy) Room(gateway int, now time.Time) {
 	if g := &p.gateways[gateway]; g.stub.open {
-		g.end(&g.stub)
-		g.hasRoom, p.heardAt = true, now
+		g.hasRoom, g.unanswered = true, 0
+		p.end(g, &g.stub)
+		p.hear(now)
 		g.silentAt = now.Add(repeatAfter + p.silence()) // it has nothing to answer until the next stub
+	}
+}
+
+// Paused notes that a stub has ended with the word to send it again after some time. Its gateway awaits the voter meanwhile.
+func (p *Policy) Paused(gateway int, pause time.Duration, now time.Time) {
+	if g := &p.gateways[gateway]; g.stub.open {
+		p.pause = min(max(pause, leastPause), intake.V)
+		g.stub.open, g.hasRoom, g.unanswered = false, false, 0
+		g.stubAt, g.silentAt = now.Add(p.pause), now.Add(p.pause+p.silence())
+		p.hear(g.stubAt)
+	}
+}
+
+func (p *Policy) hear(until time.Time) {
+	if until.After(p.heardAt) {
+		p.heardAt = until
 	}
 }
 
@@ -61,16 +80,17 @@ func (p *Policy) Broke(name Request, now time.Time) {
 	if !r.open {
 		return
 	}
-	g.end(r)
+	p.end(g, r)
 	g.hasRoom = false
 	if !g.upload.open { // a stub's bad luck is no reason to leave an upload
 		g.silentAt = now
 	}
 }
 
-func (g *gateway) end(r *request) {
+// end spaces the stubs at a gateway that keeps failing, but only in a crowd, which would otherwise all be there in its first second back.
+func (p *Policy) end(g *gateway, r *request) {
 	if r.open = false; !g.stub.open {
-		g.unanswered, g.stubAt = 0, g.stub.sent.Add(repeatAfter)
+		g.stubAt = g.stub.sent.Add(max(repeatAfter, min(p.pause, repeatAfter<<g.unanswered/2)))
 	}
 }
 
@@ -79,7 +99,7 @@ func (p *Policy) Refused(name Request, reason api.Reason, now time.Time) {
 	if _, r := p.find(name); !r.open {
 		return
 	}
-	p.heardAt = now
+	p.hear(now)
 	if reason.Retryable() {
 		p.Broke(name, now)
 		return

@@ -36,7 +36,7 @@ func TestStories(t *testing.T) {
 		{vector{Name: "dead", Closes: far}, []conduct{dead, healthy, healthy}, ending{receipt, 311, 2, 2}},
 		{vector{Name: "two dead", Closes: far}, []conduct{dead, dead, healthy}, ending{receipt, 312, 2, 3}},
 		{vector{Name: "hung", Closes: far}, []conduct{hung, healthy, healthy}, ending{receipt, 1310, 2, 2}},
-		{vector{Name: "hung over the close", Closes: near}, []conduct{hung, closedAt(near, 9000)}, ending{receipt, 1300, 2, 3}},
+		{vector{Name: "hung over the close", Closes: near}, []conduct{hung, closedAt(near, 9000)}, ending{receipt, 1300, 2, 2}},
 		{vector{Name: "frozen after its ticket", Closes: far}, []conduct{freezes, closedAt(near, 9000)}, ending{receipt, 1320, 2, 2}},
 		{vector{Name: "late until a ticket comes", Closes: near}, []conduct{slowTicket, closedAt(0, 9000)}, ending{receipt, 2000, 2, 4}},
 		{vector{Name: "two swallow it", Closes: far}, []conduct{swallows, swallows, healthy}, ending{receipt, 6320, 3, 2}},
@@ -44,7 +44,11 @@ func TestStories(t *testing.T) {
 		{vector{Name: "a false receipt", Closes: far}, []conduct{lies, healthy}, ending{receipt, 320, 2, 1}},
 		{vector{Name: "a false refusal", Closes: far}, []conduct{revoked, healthy}, ending{receipt, 320, 2, 1}},
 		{vector{Name: "falsely late", Closes: far}, []conduct{closedAt(0, 9000), healthy}, ending{receipt, 320, 2, 2}},
-		{vector{Name: "all full", Closes: far}, []conduct{fullUntil(5000), fullUntil(4000), fullUntil(5000)}, ending{receipt, 4300, 2, 3}},
+		{vector{Name: "all full", Closes: far}, []conduct{fullUntil(5000), fullUntil(4000), fullUntil(5000)}, ending{receipt, 4850, 2, 10}},
+		{vector{Name: "a crowd", Closes: near}, []conduct{pausesUntil(30_000, 17_000), pausesUntil(30_000, 23_000)}, ending{receipt, 35330, 2, 6}},
+		{vector{Name: "a crowd, and one dead", Closes: near}, []conduct{pausesUntil(30_000, 17_000), dead}, ending{receipt, 35330, 2, 10}},
+		{vector{Name: "two send it away for ever", Closes: near}, []conduct{pausesUntil(horizon, far), pausesUntil(horizon, 1), healthy}, ending{receipt, 320, 2, 5}},
+		{vector{Name: "too slow to answer", Closes: near}, []conduct{until(40_000, hung, healthy)}, ending{receipt, 44310, 2, 5}},
 		{vector{Name: "the only one restarts", Closes: far}, []conduct{until(2500, dead, healthy)}, ending{receipt, 3311, 2, 4}},
 		{vector{Name: "the only one loses the upload", Closes: far}, []conduct{until(1, hung, healthy)}, ending{receipt, 4300, 2, 3}},
 		{vector{Name: "a slow link", Closes: far, RoundTrip: 400, Upload: 2000}, []conduct{slowUpload(2700), healthy}, ending{receipt, 2700, 1, 2}},
@@ -53,7 +57,7 @@ func TestStories(t *testing.T) {
 		{vector{Name: "two ways to be late", Closes: far}, []conduct{tooLate, refuses(api.Reason_REASON_NOT_COUNTED), healthy}, ending{"NotCounted", 20, 1, 1}},
 		{vector{Name: "a bad proof goes wherever its stub went", Closes: near}, []conduct{badProof, badProof, badProof, badProof}, ending{"BadProof", 150, 3, 3}},
 		{vector{Name: "one refuses, and the other is dead", Closes: far}, []conduct{revoked, dead}, ending{"lone Revoked", 4010, 1, 4}},
-		{vector{Name: "one refuses, and the other is full", Closes: far}, []conduct{revoked, fullUntil(6000)}, ending{receipt, 6300, 2, 1}},
+		{vector{Name: "one refuses, and the other is full", Closes: far}, []conduct{revoked, fullUntil(6000)}, ending{receipt, 6360, 2, 5}},
 		{vector{Name: "the only one refuses", Closes: far}, []conduct{revoked}, ending{"Revoked", 10, 1, 0}},
 		{vector{Name: "all lie", Closes: far}, []conduct{lies, lies}, ending{"AllLied", 20, 1, 1}},
 	} {
@@ -76,7 +80,7 @@ func TestStories(t *testing.T) {
 
 // Whatever the others do, one honest gateway gets the ballot, and is never left to give the voter up.
 func TestOneHonestGatewayIsEnough(t *testing.T) {
-	faults := []conduct{dead, hung, lies, swallows, teases, freezes, fullUntil(horizon), always(holding("late", word{after: horizon})...)}
+	faults := []conduct{dead, hung, lies, swallows, teases, freezes, fullUntil(horizon), pausesUntil(horizon, far), always(holding("late", word{after: horizon})...)}
 	for seed := range uint64(500) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		fault := func() conduct { return faults[random.IntN(len(faults))] }
@@ -99,6 +103,9 @@ func TestOneHonestGatewayIsEnough(t *testing.T) {
 			}
 			if slices.Contains(append(turn.Stubs, turn.Uploads...), honest) || (turn.Event == "held" && turn.Gateway == honest) {
 				last = turn.At
+			}
+			if turn.Event == "paused" && turn.Gateway == honest {
+				last = turn.At + turn.Pause
 			}
 		}
 	}

@@ -39,7 +39,7 @@ func (p *Policy) verdict(now time.Time) (refusal *Refusal, done bool) {
 // isAwaited reports whether a gateway that lacks the ballot may be about to ask for it. A liar could be so for ever.
 func (p *Policy) isAwaited(now time.Time) bool {
 	return now.Before(p.refusedAt.Add(lostAfter*p.silence())) &&
-		slices.ContainsFunc(p.gateways, func(g gateway) bool { return g.uploads == 0 && g.stub.open && !g.stub.late })
+		slices.ContainsFunc(p.gateways, func(g gateway) bool { return g.uploads == 0 && (g.stub.open || g.alive(now)) && !g.stub.late })
 }
 
 func (p *Policy) hopeEnds() time.Time { return p.heardAt.Add(lostAfter * p.silence()) }

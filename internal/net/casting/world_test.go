@@ -22,6 +22,7 @@ type word struct {
 	event  string
 	reason api.Reason
 	ticket bool
+	pause  int
 }
 
 // A post is a request as its gateway sees it.
@@ -66,10 +67,12 @@ func withRoom(uploads conduct) conduct {
 	}
 }
 
-func fullUntil(t int) conduct {
+func fullUntil(t int) conduct { return pausesUntil(t, 1500) }
+
+func pausesUntil(t, pause int) conduct {
 	return until(t, func(p post) []word {
 		if p.stub {
-			return holding("held", word{after: max(t-p.at, 10), event: "room"})
+			return holding("held", word{after: 10, event: "paused", pause: pause})
 		}
 		return refuses(api.Reason_REASON_OVERLOADED)(p)
 	}, healthy)
@@ -113,6 +116,7 @@ type turn struct {
 	Gateway int    `json:"gateway,omitempty"`
 	Stub    bool   `json:"stub,omitempty"`
 	Reason  string `json:"reason,omitempty"`
+	Pause   int    `json:"pause,omitempty"`
 	Ticket  bool   `json:"ticket,omitempty"`
 
 	Stubs   []int  `json:"stubs,omitempty"`
@@ -178,6 +182,9 @@ func (p pending) tell(policy *Policy) turn {
 		policy.Late(p.from, now)
 	case "room":
 		policy.Room(p.from.Gateway, now)
+	case "paused":
+		policy.Paused(p.from.Gateway, time.Duration(p.pause)*time.Millisecond, now)
+		told.Pause = p.pause
 	case "broke":
 		policy.Broke(p.from, now)
 	case "refused":

@@ -62,6 +62,7 @@ type report struct {
 	held   rpc.Place
 	ticket string
 	room   bool
+	pause  time.Duration
 	fate   *fate
 	err    error
 }
@@ -122,7 +123,7 @@ func (d *delivery) send(ctx context.Context, request policy.Request) {
 	}
 	go func() {
 		answer, err := post.To(ctx, d.client.http, url)
-		r := report{from: request, room: answer.GetRoom(), err: err}
+		r := report{from: request, room: answer.GetRoom(), pause: time.Duration(answer.GetPauseMs()) * time.Millisecond, err: err}
 		if receipt := answer.GetReceipt(); receipt != nil {
 			if r.err = d.client.checkReceiptOf(receipt, d.stub.Poll, d.stub.Credential.Serial, uint32(d.stub.Turn)); r.err == nil {
 				r.fate = &fate{receipt: receipt}
@@ -158,6 +159,8 @@ func (d *delivery) hear(ctx context.Context, r report) {
 		d.noteRefusal(ctx, r.from.Gateway, r.err)
 	case r.room:
 		d.policy.Room(r.from.Gateway, now)
+	case r.pause > 0:
+		d.policy.Paused(r.from.Gateway, r.pause, now)
 	case r.held == rpc.Late:
 		d.policy.Late(r.from, now)
 	default:

@@ -4,11 +4,12 @@ import (
 	"container/list"
 	"context"
 	"runtime"
-	"runtime/metrics"
 	"slices"
 	"sort"
 	"sync"
 	"time"
+
+	"github.com/quorumglass/quorumglass/internal/sys/lag"
 )
 
 const (
@@ -48,13 +49,7 @@ type rankedCall struct {
 
 // NewQueue returns a queue for this process's processors.
 func NewQueue() *Queue {
-	return &Queue{room: func() int { return max(crowdPerProcessor*runtime.GOMAXPROCS(0), leastCrowd) - runnable() }}
-}
-
-func runnable() int {
-	sample := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
-	metrics.Read(sample)
-	return int(sample[0].Value.Uint64())
+	return &Queue{room: func() int { return max(crowdPerProcessor*runtime.GOMAXPROCS(0), leastCrowd) - lag.Runnable() }}
 }
 
 // Waiting counts the requests in the queue.
@@ -65,7 +60,7 @@ func (q *Queue) Waiting() int {
 }
 
 // Crowd counts all that wait for a processor, in the queue and beyond it.
-func (q *Queue) Crowd() int { return q.Waiting() + runnable() }
+func (q *Queue) Crowd() int { return q.Waiting() + lag.Runnable() }
 
 // Admit returns when it is a new connection's turn for its handshake, or with an error
 // if it has been closed or ctx has ended. All new connections together take turns with the allowances.

@@ -30,7 +30,7 @@ type Post struct {
 	Alive func()
 }
 
-// To posts once. The answer has an unchecked receipt, or else, for a stub, Room. As with any call, an error
+// To posts once. The answer has an unchecked receipt, or else, for a stub, Room or a pause. As with any call, an error
 // that the gateway did not name itself has a [*connect.Error] in its chain, and the reason Unavailable.
 func (p Post) To(ctx context.Context, client connect.HTTPClient, gateway string) (*api.CastResponse, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, gateway+p.Path, bytes.NewReader(p.Body))
@@ -55,7 +55,7 @@ func (p Post) To(ctx context.Context, client connect.HTTPClient, gateway string)
 
 func (p Post) parse(status int, body []byte) (*api.CastResponse, error) {
 	answer, err := parseCastResponse(status, body)
-	if err == nil && answer.Receipt == nil && !(answer.Room && p.Path == StubPath) {
+	if err == nil && answer.Receipt == nil && !((answer.Room || answer.PauseMs > 0) && p.Path == StubPath) {
 		return nil, broken(errCutShort)
 	}
 	return answer, err

@@ -72,8 +72,8 @@ func TestReceiptsOutliveOneBoxAndVotersOutwaitTwo(t *testing.T) {
 				p.at(2 * intake.W)
 				r.Boxes[1].Heal()
 				r.Boxes[1].Start()
-				if held.room(); held.silence > time.Second/2 {
-					r.t.Errorf("a held stub heard nothing for %v", held.silence)
+				if held.room(); held.silence > intake.W/2 {
+					r.t.Errorf("a lone voter was sent away for %v", held.silence)
 				}
 				r.cast(0, data).receipt()
 				p.sealedCleanly(4, 2*intake.W, 3*intake.W)

@@ -159,7 +159,7 @@ func (p *poll) sealedCleanly(voters uint32, from, by time.Duration) {
 	}
 }
 
-// A call is a request under way. Its fields are set by the time that end returns, and the first two once held is closed.
+// A call is a request under way, which is sent again after each pause. Its fields are set by the time that end returns, and the first two once held is closed.
 type call struct {
 	r          *rig
 	held, done chan struct{}
@@ -185,7 +185,10 @@ func (r *rig) post(url, path string, body []byte, tickets ...string) *call {
 	go func() {
 		defer close(c.done)
 		defer held()
-		c.response, c.err = post.To(ctx, r.http, url)
+		for again := true; again; time.Sleep(time.Duration(c.response.GetPauseMs()) * time.Millisecond) {
+			c.response, c.err = post.To(ctx, r.http, url)
+			again, post.Held = c.response.GetPauseMs() > 0, nil
+		}
 	}()
 	return c
 }

@@ -12,8 +12,12 @@ const [leastWaitMs, longestWaitMs] = [2000, 16_000];
 const nearMs = 30_000;
 /** Bounds a link's two measures, which a gateway can make worse. */
 const longestDelayMs = 4000;
-/** How many silences it takes to conclude that no answer is coming, and the most that a stub is given. */
-const [lostAfter, mostSilences] = [4, 16];
+/** How many silences it takes to conclude that no answer is coming. */
+const lostAfter = 4;
+/** Bounds the doubling of the time between stubs that get no answer. */
+const mostUnanswered = 5;
+/** Bounds on a pause, which a liar may choose. */
+const [leastPauseMs, longestPauseMs] = [100, 30_000];
 
 /**
  * @typedef {{gateway: number, isStub: boolean}} Name is that of the latest request of its kind at a gateway.
@@ -33,7 +37,7 @@ class Gateway {
   upload = newRequest();
   stub = newRequest();
   uploads = 0;
-  /** The stubs since it last ended one or held anything. */
+  /** The stubs since it last gave room or a pause, or held anything. */
   unanswered = 0;
   hasRoom = false;
   /** It has refused for good, or lied. */
@@ -44,12 +48,6 @@ class Gateway {
   /** @param {number} now */
   isAlive(now) {
     return now < this.silentAt;
-  }
-
-  /** @param {ReturnType<typeof newRequest>} request */
-  end(request) {
-    request.isOpen = false;
-    if (!this.stub.isOpen) [this.unanswered, this.stubAt] = [0, this.stub.sent + repeatAfterMs];
   }
 }
 
@@ -69,6 +67,8 @@ export class Policy {
   #heardAt = -Infinity;
   #awaitedUntil = -Infinity;
   #uploads = 0;
+  /** The latest that any gateway gave. */
+  #pause = 0;
   /** @type {Verdict[]} */
   #refusals = [];
 
@@ -94,7 +94,8 @@ export class Policy {
   held(name, now) {
     const { gateway, request } = this.#find(name);
     if (!request.isOpen) return;
-    [request.isHeld, gateway.hasRoom, gateway.unanswered, this.#heardAt] = [true, false, 0, now];
+    [request.isHeld, gateway.hasRoom, gateway.unanswered] = [true, false, 0];
+    this.#hear(now);
     gateway.stubAt = gateway.silentAt = now + this.#silence;
   }
 
@@ -118,16 +119,44 @@ export class Policy {
   room(name, now) {
     const { gateway } = this.#find(name);
     if (!gateway.stub.isOpen) return;
-    gateway.end(gateway.stub);
-    [gateway.hasRoom, this.#heardAt] = [true, now];
+    [gateway.hasRoom, gateway.unanswered] = [true, 0];
+    this.#end(gateway, gateway.stub);
+    this.#hear(now);
     gateway.silentAt = now + repeatAfterMs + this.#silence; // it has nothing to answer until the next stub
+  }
+
+  /**
+   * The gateway awaits the voter meanwhile.
+   * @type {(name: Name, now: number, pauseMs: number) => void}
+   */
+  paused(name, now, pauseMs) {
+    const { gateway } = this.#find(name);
+    if (!gateway.stub.isOpen) return;
+    this.#pause = Math.min(Math.max(pauseMs, leastPauseMs), longestPauseMs);
+    [gateway.stub.isOpen, gateway.hasRoom, gateway.unanswered] = [false, false, 0];
+    [gateway.stubAt, gateway.silentAt] = [now + this.#pause, now + this.#pause + this.#silence];
+    this.#hear(gateway.stubAt);
+  }
+
+  /** @param {number} until */
+  #hear(until) {
+    this.#heardAt = Math.max(this.#heardAt, until);
+  }
+
+  /**
+   * Spaces the stubs at a gateway that keeps failing, but only in a crowd, which would otherwise all be there in its first second back.
+   * @type {(gateway: Gateway, request: ReturnType<typeof newRequest>) => void}
+   */
+  #end(gateway, request) {
+    request.isOpen = false;
+    if (!gateway.stub.isOpen) gateway.stubAt = gateway.stub.sent + Math.max(repeatAfterMs, Math.min(this.#pause, repeatAfterMs * 2 ** (gateway.unanswered - 1)));
   }
 
   /** @type {(name: Name, now: number) => void} */
   broke(name, now) {
     const { gateway, request } = this.#find(name);
     if (!request.isOpen) return;
-    gateway.end(request);
+    this.#end(gateway, request);
     gateway.hasRoom = false;
     if (!gateway.upload.isOpen) gateway.silentAt = now; // a stub's bad luck is no reason to leave an upload
   }
@@ -135,7 +164,7 @@ export class Policy {
   /** @type {(name: Name, now: number, reason: string) => void} */
   refused(name, now, reason) {
     if (!this.#find(name).request.isOpen) return;
-    this.#heardAt = now;
+    this.#hear(now);
     if (isRetryable(reason)) return this.broke(name, now);
     this.lied(name);
     this.#awaitedUntil = now + lostAfter * this.#silence;
@@ -186,7 +215,7 @@ export class Policy {
     const next = this.#agreed() ? undefined : this.#untried.shift();
     if (next === undefined) return false;
     this.#tried.push(next);
-    this.#heardAt = now;
+    this.#hear(now);
     Object.assign(this.#gateways[next], { stubAt: now, silentAt: now + this.#silence });
     return true;
   }
@@ -202,12 +231,13 @@ export class Policy {
     for (const number of this.#tried) {
       const gateway = this.#gateways[number];
       for (const request of [gateway.upload, gateway.stub]) {
-        if (request.isOpen && request.isLate && request.lacksTicket) [request.isOpen, gateway.stubAt] = [false, now];
+        if (request.isLate && request.lacksTicket) [request.isOpen, request.isLate, gateway.stubAt] = [false, false, now];
       }
       if (gateway.isOut || now < gateway.stubAt) continue;
-      // Each stub is given longer than the last, or a slow gateway could never answer one.
-      gateway.unanswered = Math.min(gateway.unanswered + 1, mostSilences);
-      [gateway.stub, gateway.stubAt] = [newRequest(true, now), now + gateway.unanswered * this.#silence];
+      gateway.unanswered = Math.min(gateway.unanswered + 1, mostUnanswered);
+      // A gateway that is slow must not get more stubs for it. Only one that had room a moment ago is soon asked again.
+      const patience = 2 ** (gateway.unanswered - 1) * this.#silence * (gateway.hasRoom ? 1 : lostAfter);
+      [gateway.stub, gateway.stubAt] = [newRequest(true, now), now + Math.min(patience, longestWaitMs + this.#delay)];
       sends.push({ gateway: number, isStub: true });
     }
     return sends;
@@ -242,7 +272,7 @@ export class Policy {
     // Even a ballot that two have refused goes to those that await it. They would otherwise hold up the seal.
     if (this.#current) return undefined;
     const agreed = this.#agreed();
-    const isAwaited = now < this.#awaitedUntil && this.#gateways.some(({ uploads, stub }) => uploads === 0 && stub.isOpen && !stub.isLate);
+    const isAwaited = now < this.#awaitedUntil && this.#gateways.some((g) => g.uploads === 0 && (g.stub.isOpen || g.isAlive(now)) && !g.stub.isLate);
     if (agreed) return isAwaited ? undefined : { isDone: true, refusal: agreed };
     if (this.#gateways.some(({ isOut }) => !isOut) && now < this.#hopeEnds()) return undefined;
     const [first] = this.#refusals;

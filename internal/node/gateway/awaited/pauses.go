@@ -1,0 +1,82 @@
+package awaited
+
+// A voter for whom there is no room is sent away for a pause, and costs only memory meanwhile.
+// Pauses grow with the crowd, so voters come back at a rate that does not depend on how many wait.
+
+import (
+	"time"
+
+	"github.com/quorumglass/quorumglass/internal/protocol/intake"
+)
+
+const (
+	// However few wait, a voter's pauses double between these two. The second is well within W,
+	// so that outside a crowd they are back before a gateway that has restarted can clear their poll.
+	firstPause, usualPause = time.Second / 8, time.Second
+	// mostHaste bounds how many times sooner a crowd is called back when its time is running out.
+	mostHaste = 4
+)
+
+// A pace is how many of a gateway's voters the log takes in a second, through any gateway. It rises at once,
+// and falls slowly, so that an outage does not send voters away for longer than it will take to serve them.
+type pace struct {
+	perSecond, counted int
+	since              time.Duration
+}
+
+func (p *pace) advance(worked time.Duration) {
+	if worked-p.since >= time.Second {
+		*p = pace{perSecond: max(p.counted, p.perSecond*7/8), since: worked}
+	}
+}
+
+// Pause returns how long a voter who has entered should stay away. That is not silence, and nor is it
+// time in which they had room. Left is the time until their poll is sealed, whoever is awaited.
+func (c *Core) Pause(who Voter, left time.Duration) time.Duration {
+	v := c.find(who)
+	if v == nil {
+		return usualPause
+	}
+	// Polls take turns, so a small one's voters do not wait for all of a large one's.
+	p := v.poll
+	crowd := min(c.reviews.Len(), p.size*c.peopled)
+	// They come back faster than they have been served, or the pace could never rise.
+	needed := time.Duration(crowd) * time.Second / time.Duration(max(c.cfg.Returns, c.pace.perSecond*3/2))
+	needed = min(needed, max(needed/mostHaste, left/3), intake.V*2/3)
+	v.pause = max(needed, firstPause, min(2*v.pause, usualPause))
+	// Equal pauses would bring them back in waves. Steps of the golden ratio spread them evenly, from a half to one and a half.
+	c.spread = (c.spread + 633) % 1024
+	pause := v.pause/2 + v.pause*c.spread/1024
+	c.TurnAway(who)
+	v.backMs, v.heard = c.nowMs+pause.Milliseconds(), max(v.heard, c.worked+pause)
+	if v.state == expected {
+		p.backBy = max(p.backBy, v.heard)
+	}
+	return pause
+}
+
+// TurnAway notes that a voter has found no room, and may come back at once.
+func (c *Core) TurnAway(who Voter) {
+	if v := c.find(who); v != nil && v.backMs == 0 && v.silentMs == 0 {
+		v.backMs, c.away = c.nowMs, c.away+1
+	}
+}
+
+// Return ends a voter's pause, and reports whether they had one and sat it out.
+func (c *Core) Return(who Voter) bool {
+	v := c.find(who)
+	if v == nil || v.backMs == 0 || c.nowMs < v.backMs-v.pause.Milliseconds()/4 {
+		return false
+	}
+	c.endPause(v)
+	return true
+}
+
+func (c *Core) endPause(v *voter) {
+	if v.backMs != 0 {
+		v.backMs, c.away = 0, c.away-1
+	}
+}
+
+// Away counts the voters who have found no room, and have neither had any since nor fallen silent.
+func (c *Core) Away() int { return c.away }
