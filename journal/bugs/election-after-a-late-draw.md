@@ -17,4 +17,6 @@ Only to draw nothing in the last 5 s would keep the letter of the promise, and i
 
 **Cost.** From edition 2 such a poll fails undrawn at its close, names nobody, and is refunded. That second is what the checker used to excuse, and it now excuses no drawn poll.
 
+**Alike.** A leader whose disk hangs keeps the lead for over 3 s, and draws nothing meanwhile. So a poll that closes sooner fails as `RandomnessTimeout` (harsh seed 4114; `TestBugAHungLeaderTakesTheDrawWindowOfAShortPoll`).
+
 **Test.** `STRICT=1 go test ./internal/lab/sim -run TestBugAnElectionTakes`, which is expected to fail. `go test ./internal/protocol/rules -run TestAnOutageLeavesAPollUndrawn` has the last second.

@@ -40,10 +40,10 @@ func (h *Host) newConn(address netip.AddrPort) *conn {
 
 // arrival is when a packet that sets out now will be here.
 func (c *conn) arrival() time.Time {
-	if c.host.side != c.peer.host.side {
+	if !c.host.reaches(c.peer.host) {
 		return time.Time{}
 	}
-	return time.Now().Add(c.host.network.oneWay)
+	return time.Now().Add(c.host.network.oneWay + c.host.lag + c.peer.host.lag)
 }
 
 func (c *conn) receive(p packet) {

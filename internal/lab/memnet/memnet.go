@@ -9,6 +9,7 @@ import (
 	"context"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -39,6 +40,8 @@ type Host struct {
 	ip       netip.Addr
 	lastPort uint16
 	side     int // it reaches the hosts of the same side
+	shunned  []*Host
+	lag      time.Duration
 }
 
 // NewHost adds a machine. Servers see its calls come from an IP address of its own.
@@ -67,10 +70,33 @@ func (n *Network) Heal(hosts ...*Host) {
 	n.move(hosts, 0)
 }
 
+// Shun parts a host from just some others, in place of any that it shunned before.
+func (h *Host) Shun(others ...*Host) {
+	h.network.mu.Lock()
+	defer h.network.mu.Unlock()
+	h.shunned = others
+	h.network.reroute()
+}
+
+// SetLag adds to the time that a host's packets take, each way.
+func (h *Host) SetLag(lag time.Duration) {
+	h.network.mu.Lock()
+	defer h.network.mu.Unlock()
+	h.lag = lag
+}
+
+func (h *Host) reaches(other *Host) bool {
+	return h == other || (h.side == other.side && !slices.Contains(h.shunned, other) && !slices.Contains(other.shunned, h))
+}
+
 func (n *Network) move(hosts []*Host, side int) {
 	for _, h := range hosts {
 		h.side = side
 	}
+	n.reroute()
+}
+
+func (n *Network) reroute() {
 	for c := range n.conns {
 		c.reroute()
 	}
@@ -117,7 +143,7 @@ func (h *Host) Dial(ctx context.Context, address string) (net.Conn, error) {
 		switch l := n.listeners[address]; {
 		case ctx.Err() != nil:
 			return nil, &net.OpError{Op: "dial", Net: "tcp", Err: ctx.Err()}
-		case time.Now().Before(answered) || (l != nil && l.host.side != h.side):
+		case time.Now().Before(answered) || (l != nil && !h.reaches(l.host)):
 			n.changed.Wait()
 		case l == nil || l.closed:
 			return nil, &net.OpError{Op: "dial", Net: "tcp", Err: syscall.ECONNREFUSED}

@@ -102,7 +102,8 @@ func (g *gateway) advance() {
 // sendBeat goes to the leader, but now and then to another, and only to one that has been heard lately.
 func (g *gateway) sendBeat(beat *api.Beat, news bool) {
 	w, sent, leader := g.w, g.w.time(), g.pool.leader
-	peers, over := g.pool.order(leader+g.detours.Steps(sent, len(w.replicas), news)), false
+	first := (leader + g.detours.Steps(sent, len(w.replicas), news)) % len(w.replicas)
+	peers, over := g.pool.order(first), false
 	end := func(at *time.Duration) {
 		if !over {
 			over, *at = true, w.now
@@ -120,7 +121,10 @@ func (g *gateway) sendBeat(beat *api.Beat, news bool) {
 				return
 			}
 			pinned(g.pool, peer, submitBeat(beat, news), func(_ *struct{}, err error) {
-				if err == nil && peer != leader {
+				if err != nil {
+					g.tracef("has a beat refused by replica-%d: %v", peer+1, err)
+				}
+				if err == nil && peer == first && first != leader {
 					g.detours.Taken(sent)
 				}
 				if err == nil {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/lab/plan"
+	"github.com/quorumglass/quorumglass/internal/lab/sim/judge"
 	"github.com/quorumglass/quorumglass/internal/node/gateway/awaited"
 	"github.com/quorumglass/quorumglass/internal/node/gateway/queue"
 	"github.com/quorumglass/quorumglass/internal/protocol/intake"
@@ -143,7 +144,7 @@ func (l *lane) send(batch []*queued, stored *api.Bundle, try int) {
 		return
 	}
 	if g.w.trace != nil {
-		g.tracef("bundles %v, try %d", votersOf(stored.Rows), try)
+		g.tracef("bundles %v, try %d", judge.VotersOf(stored.Rows), try)
 	}
 	askBy(g.pool, g.pool.beforeSeal(g.pool.home+try), submitBundle(dated(stored, g.log.read)), func(response *api.SubmitBundleResponse, err error) {
 		pause := beatEvery

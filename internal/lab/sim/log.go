@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"slices"
 
 	"golang.org/x/mod/sumdb/tlog"
@@ -35,37 +34,8 @@ func (w *world) noteLeaf(l leaf, root tlog.Hash) {
 		}
 	}
 	if w.trace != nil {
-		w.tracef("log", "leaf %d, job %d: %s", l.Index, l.Job, describe(l))
+		w.tracef("log", "leaf %d, job %d: %s", l.Index, l.Job, l)
 	}
-}
-
-func describe(l leaf) string {
-	switch kind := l.Kind.(type) {
-	case *api.Event_Bundled:
-		return fmt.Sprint("rows ", votersOf(l.Rows))
-	case *api.Event_RollChanged:
-		return fmt.Sprint("a new pass for ", kind.RollChanged.Generations[0].Serial)
-	case *api.Event_Sealed:
-		text := fmt.Sprint("sealed, cut short: ", kind.Sealed.CutShort)
-		for _, t := range kind.Sealed.Troubles {
-			text += fmt.Sprintf("; %s awaited %d, gave up %d, absent: %v", t.Url, t.Awaited, t.GivenUp, t.Absent)
-		}
-		return text
-	case *api.Event_Final:
-		if kind.Final.Failure != api.Failure_FAILURE_UNSPECIFIED {
-			return "failed: " + kind.Final.Failure.Name()
-		}
-		return fmt.Sprint("complete: ", kind.Final.Counts)
-	}
-	message := l.ProtoReflect()
-	return string(message.WhichOneof(message.Descriptor().Oneofs().Get(0)).Name())
-}
-
-func votersOf(rows []*api.Row) (names []string) {
-	for _, row := range rows {
-		names = append(names, fmt.Sprintf("%d.%d/%d", row.Job, row.Serial, row.Turn))
-	}
-	return names
 }
 
 func (w *world) pollOf(job uint64) *poll {

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"slices"
 
 	"golang.org/x/mod/sumdb/tlog"
@@ -30,12 +29,8 @@ type record struct {
 }
 
 func (w *world) beginHistory() {
-	g := w.genesis
-	w.history.Run = history.Run{
-		Part: "simulation", Start: w.clock.Start, Workload: w.Played(), Edition: int(g.Edition), DrawCharge: g.DrawCharge,
-		DrawWindow: float64(g.DrawWindowMs) / 1000, AwayAfter: float64(g.AwayAfterMs) / 1000, Retention: g.Retention().Seconds(),
-	}
 	w.names = history.Names{string(requester): "requester", string(registrar): "registrar"}
+	w.history.Run = judge.Begin(w.genesis, w.clock, w.Played(), w.names)
 	for _, m := range w.machines {
 		if m.kind != history.Client {
 			node := history.Node{Name: m.name, Kind: m.kind}
@@ -48,28 +43,11 @@ func (w *world) beginHistory() {
 	for _, m := range w.members {
 		w.names[string(m.key)] = m.name
 	}
-	for i, replica := range g.Replicas {
-		w.names[string(replica.Keeper)] = fmt.Sprint("keeper-", i+1)
-		w.history.Run.Keepers = append(w.history.Run.Keepers, w.names.Of(replica.Keeper))
-	}
 	w.noteBalances(false)
 }
 
 func (w *world) noteBalances(final bool) {
-	accounts := map[string]uint64{}
-	for key, name := range w.names {
-		accounts[name] = w.replicas[0].ledger.rules.Balance([]byte(key))
-	}
-	charged, times := map[string]uint64{}, map[string]uint64{}
-	var eachKeeper uint64
-	for _, event := range w.log {
-		if charge := event.GetCharge(); charge != nil {
-			charged[w.names[string(charge.Account)]] += charge.Amount
-			eachKeeper += charge.EachKeeper
-			times[w.names[string(charge.Account)]]++
-		}
-	}
-	w.history.Balances = append(w.history.Balances, history.Balances{Final: final, Accounts: accounts, Charged: charged, TimesCharged: times, EachKeeper: eachKeeper})
+	w.history.Balances = append(w.history.Balances, judge.Balances(w.log, w.names, w.replicas[0].ledger.rules.Balance, final))
 }
 
 // observe is told of each checkpoint at each replica. The observer watches them all,

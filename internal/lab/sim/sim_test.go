@@ -199,6 +199,15 @@ func TestBugAnElectionTakesTheKeyWindowOfALateDraw(t *testing.T) {
 	passesInManyDraws(t, 20, func() *Schedule { return drawFaults(2000528).lengthened() })
 }
 
+// The poll closes 3 s after its request, and the leader's disk hangs from just before that.
+func TestBugAHungLeaderTakesTheDrawWindowOfAShortPoll(t *testing.T) {
+	t.Parallel()
+	if bugtest.Open(t) {
+		return
+	}
+	passesInManyDraws(t, 14, func() *Schedule { return DrawHarsh(4114) })
+}
+
 // A wiped replica returns, the leader loses its power 0.1 s later, and a third is paused before the election is over.
 func TestBugAReplicaStaysAtTheGateOfAMajorityWithNoLeader(t *testing.T) {
 	t.Parallel()

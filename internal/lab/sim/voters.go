@@ -89,7 +89,7 @@ func (c *casting) begin() {
 
 func (c *casting) tracef(format string, args ...any) {
 	if c.w.trace != nil {
-		c.w.tracef("voter-"+votersOf([]*api.Row{c.vote.row})[0], "%s ballot %.6s %s", c.cast.Kind, c.cast.Ballot, fmt.Sprintf(format, args...))
+		c.w.tracef("voter-"+judge.VotersOf([]*api.Row{c.vote.row})[0], "%s ballot %.6s %s", c.cast.Kind, c.cast.Ballot, fmt.Sprintf(format, args...))
 	}
 }
 

@@ -22,7 +22,7 @@ func (c *Crowd) makeBallots(v *voter) ([][]byte, error) {
 			ballots[i] = ballots[0]
 		case submission.Kind.Invalid():
 			var err error
-			if ballots[i], err = c.spoil(submission.Kind, v.poll, pass, answers); err != nil {
+			if ballots[i], err = c.Spoil(submission.Kind, v.poll, pass, answers); err != nil {
 				return nil, err
 			}
 		default:
@@ -36,9 +36,9 @@ func (c *Crowd) makeBallots(v *voter) ([][]byte, error) {
 	return ballots, nil
 }
 
-// spoil makes a submission that is wrong in one way only, which the public client
+// Spoil makes a submission that is wrong in one way only, which the public client
 // will not do.
-func (c *Crowd) spoil(kind plan.Kind, p *client.Poll, pass client.Pass, answers []client.Answer) ([]byte, error) {
+func (c *Crowd) Spoil(kind plan.Kind, p *client.Poll, pass client.Pass, answers []client.Answer) ([]byte, error) {
 	crypto := p.Crypto()
 	switch kind {
 	case plan.Illegal:
