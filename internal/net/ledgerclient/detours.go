@@ -27,7 +27,7 @@ func (d *Detours) Steps(now time.Time, replicas int, news bool) int {
 	return 1 + d.count%(replicas-1)
 }
 
-// Taken notes when a beat was sent that another replica than the leader has taken. A detour that fails is made up for at once.
+// Taken notes when a beat was sent that the very replica of its detour has taken. Any other detour is made up for at once.
 func (d *Detours) Taken(sent time.Time) {
 	d.mu.Lock()
 	defer d.mu.Unlock()

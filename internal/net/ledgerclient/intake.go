@@ -68,7 +68,7 @@ func (c *Client) SendBeat(ctx context.Context, beat *api.Beat, news bool) error 
 	ctx, cancel := context.WithTimeout(ctx, beatLife)
 	defer cancel()
 	sent, leader := time.Now(), c.fromLeader(ctx, 0)
-	first := leader + c.intake.detours.Steps(sent, c.Pool.Len(), news)
+	first := (leader + c.intake.detours.Steps(sent, c.Pool.Len(), news)) % c.Pool.Len()
 	var last error = api.Refuse(api.Reason_REASON_UNAVAILABLE, "no replica took the beat in time")
 	hedge.Run(ctx, hedge.Call[struct{}]{ // its error says less than the last replica's
 		Peers: c.Pool.From(uint64(first)), Health: c.Pool.Health, Patience: beatLife / 2,
@@ -76,7 +76,7 @@ func (c *Client) SendBeat(ctx context.Context, beat *api.Beat, news bool) error 
 			return struct{}{}, c.beatThrough(ctx, replica, &api.SubmitBeatRequest{Beat: beat, News: news, LatestEdition: c.intake.latestEdition})
 		},
 		Weigh: func(replica int, _ struct{}, err error) hedge.Verdict {
-			if err == nil && replica != leader {
+			if err == nil && replica == first && first != leader {
 				c.intake.detours.Taken(sent)
 			}
 			if last = err; err == nil {
