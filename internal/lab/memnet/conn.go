@@ -22,6 +22,7 @@ func passed(moment time.Time) bool { return !moment.IsZero() && !time.Now().Befo
 
 // A conn is one end of a connection.
 type conn struct {
+	number  int
 	host    *Host
 	address netip.AddrPort
 	peer    *conn
@@ -33,8 +34,9 @@ type conn struct {
 }
 
 func (h *Host) newConn(address netip.AddrPort) *conn {
-	c := &conn{host: h, address: address, changed: sync.NewCond(&h.network.mu)}
-	h.network.conns[c] = true
+	h.network.dialled++
+	c := &conn{number: h.network.dialled, host: h, address: address, changed: sync.NewCond(&h.network.mu)}
+	h.network.conns[c.number] = c
 	return c
 }
 
@@ -120,7 +122,7 @@ func (c *conn) Write(data []byte) (int, error) {
 func (c *conn) close() {
 	if !c.closed {
 		c.closed, c.inbox = true, nil
-		delete(c.host.network.conns, c)
+		delete(c.host.network.conns, c.number)
 		c.peer.receive(packet{last: true})
 		c.changed.Broadcast()
 	}

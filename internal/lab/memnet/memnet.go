@@ -24,12 +24,14 @@ type Network struct {
 	hosts     []*Host
 	sides     int
 	listeners map[string]*listener // the last at each address, even if closed
-	conns     map[*conn]bool
+	// conns are by number, since an order that went by addresses would keep a run from replaying.
+	conns   map[int]*conn
+	dialled int
 }
 
 // New returns a network in which any two hosts are roundTrip apart.
 func New(roundTrip time.Duration) *Network {
-	n := &Network{oneWay: roundTrip / 2, listeners: map[string]*listener{}, conns: map[*conn]bool{}}
+	n := &Network{oneWay: roundTrip / 2, listeners: map[string]*listener{}, conns: map[int]*conn{}}
 	n.changed = sync.NewCond(&n.mu)
 	return n
 }
@@ -97,7 +99,7 @@ func (n *Network) move(hosts []*Host, side int) {
 }
 
 func (n *Network) reroute() {
-	for c := range n.conns {
+	for _, c := range n.conns {
 		c.reroute()
 	}
 	n.changed.Broadcast()
@@ -117,7 +119,7 @@ func (n *Network) closeAt(chosen func(*Host) bool) {
 			l.close()
 		}
 	}
-	for c := range n.conns {
+	for _, c := range n.conns {
 		if chosen(c.host) {
 			c.close()
 		}

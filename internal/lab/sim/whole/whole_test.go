@@ -88,7 +88,7 @@ func TestSweep(t *testing.T) {
 }
 
 // replayEvery is how often a sweep makes sure that seeds still replay.
-const replayEvery = 25
+const replayEvery = 10
 
 var traceLine = regexp.MustCompile(`(?m)^ +\d+\.\d{3}  .*`)
 
