@@ -36,12 +36,7 @@ func TestBugAPowerCutLeadsToTwoSignedHistories(t *testing.T) {
 			// From here on replica 1's disk knows what has been synced.
 			disk, data := vfs.NewCrashableMem(), filepath.Join(c.replicas[0].dir, "data")
 			c.replicas[0].stop()
-			check(disk.MkdirAll(data, 0o700))
-			must(vfs.Clone(vfs.Default, disk, data, data, vfs.CloneSync))
-			for dir := data; dir != "/"; {
-				dir = filepath.Dir(dir)
-				check(must(disk.OpenDir(dir)).Sync())
-			}
+			CopyDurably(disk, data)
 			c.replicas[0].adjust = func(cfg *replica.Config) { cfg.FS = disk }
 			c.start(0)
 			c.settle()
