@@ -1,7 +1,9 @@
 package evidence
 
 import (
+	"bytes"
 	"cmp"
+	"crypto/sha256"
 	"fmt"
 	"slices"
 
@@ -148,12 +150,21 @@ func (n *Network) BoxedFates(record *api.Job, serials []uint32, response *api.Ge
 		return fates, nil
 	}
 	for i, serial := range serials {
-		taken, err := intake.Taken(fates.Sealed, at(response.Turns, uint32(i)), serial, fates.Voters[serial].Turns)
-		if taken || err != nil {
+		if !sealLacks(fates.Sealed, response, i, serial, fates.Voters[serial].Turns) {
 			return nil, fmt.Errorf("%w: these are not shown to be all the ballots of voter %d", ErrWrongJob, serial)
 		}
 	}
 	return fates, nil
+}
+
+// sealLacks reports whether a seal is shown not to have taken a turn of the i-th serial that was asked about.
+func sealLacks(sealed *api.Sealed, response *api.GetFatesResponse, i int, serial, turn uint32) bool {
+	if len(sealed.GetTurnsRoot()) == 0 { // it is from before the network's upgrade
+		hash, old := sha256.Sum256(response.Serials), Fates{Ended: true, Counted: response.Serials}
+		return bytes.Equal(hash[:], sealed.GetSerialsHash()) && (turn > 0 || old.EndedWithout(serial))
+	}
+	taken, err := intake.Taken(sealed, at(response.Turns, uint32(i)), serial, turn)
+	return !taken && err == nil
 }
 
 // of gives a serial that was not asked about a fate that is thrown away.
