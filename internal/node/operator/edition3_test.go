@@ -203,16 +203,16 @@ func TestAMemberOfVersion3AnswersOneTotalAcrossRestarts(t *testing.T) {
 	})
 }
 
-func TestShortKeysAreTakenOnlyInEdition3(t *testing.T) {
+func TestShortKeysAreTakenWhateverTheGenesisSays(t *testing.T) {
 	t.Parallel()
-	for edition, want := range map[uint32]api.Reason{0: api.Reason_REASON_MALFORMED, 2: api.Reason_REASON_MALFORMED, 3: 0} {
+	for _, edition := range []uint32{0, 2, 3} {
 		config := bubble.Config{Operators: 1, Genesis: func(g *genesis.Genesis) { g.Edition = edition }}
 		bubble.Run(t, config, func(t *testing.T, n *bubble.Network) {
 			key := surely(bfv.GenerateOperatorSecret(bfv.Toy, n.Genesis.ID())).PublicFor(bfv.V3)
 			digest, hash := key.Digest(), sha256.Sum256(key.Bytes())
 			register := &api.Register{Stake: bubble.Stake, Key: &api.EpochKey{Epoch: 1, Digest: digest[:], Hash: hash[:]}}
 			_, err := n.Ledger.Write(n.Context(), n.Treasury, &api.Write{Action: &api.Write_Register{Register: register}}, key.Bytes())
-			if api.ReasonOf(err) != want || (want == 0 && err != nil) {
+			if err != nil {
 				t.Errorf("founded in edition %d: %v", max(edition, 1), err)
 			}
 		})

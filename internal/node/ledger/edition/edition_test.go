@@ -40,6 +40,16 @@ func TestWhenAReplicaSigns(t *testing.T) {
 	}
 }
 
+func TestEditionThreeWaitsOnlyForQReplicas(t *testing.T) {
+	r, now := New(5, 3), time.Unix(1000, 0)
+	for replica, want := range []bool{false, false, true} {
+		r.Hear(now, replica, 3, nil)
+		if r.MaySign(now, 3, func(int) bool { return false }, Others{GatewaysBehind: 2, Stake: 10}) != want {
+			t.Errorf("with %d replicas upgraded, signing should be %v", replica+1, want)
+		}
+	}
+}
+
 func TestOnlyFreshSignaturesOfOneEditionCount(t *testing.T) {
 	r, now, signed := New(3, 2), time.Unix(1000, 0), new(rulespb.Attestation)
 	r.Hear(now, 0, 2, signed)

@@ -234,6 +234,41 @@ func TestALaterFormatIsRefused(t *testing.T) {
 	}
 }
 
+func TestAnOldFolderIsRaisedOnlyByWhatVersion2CannotRead(t *testing.T) {
+	source, _ := mustOpen(t, config(vfs.NewMem(), "data"))
+	defer source.Close()
+	fill(source, "a", core.Position{Term: 1, Index: 5})
+	logs := func(command string) func(*Store) {
+		entry := entries(1, 1, 1)
+		entry[0].Data = append([]byte{0: 2, 25: 0}, command...) // a command's header
+		return func(s *Store) { s.Write([]core.Write{{Entries: entry}}) }
+	}
+	installs := func(s *Store) {
+		incoming, err := prepare(s, snapshotOf(t, source))
+		if err != nil {
+			t.Fatal(err)
+		}
+		incoming.Install()
+	}
+	for name, test := range map[string]struct {
+		do   func(*Store)
+		want byte
+	}{"an old command": {logs("old"), oldFormat}, "a new command": {logs("new"), formatVersion}, "a snapshot": {installs, formatVersion}} {
+		cfg := config(vfs.NewMem(), "data")
+		cfg.RaisesFormat = func(command []byte) bool { return string(command) == "new" }
+		s, _ := mustOpen(t, cfg)
+		owner := s.stamp()[1:]
+		if err := errors.Join(s.db.Set(stampKey, append([]byte{oldFormat}, owner...), pebble.Sync), s.Close()); err != nil {
+			t.Fatal(err)
+		}
+		s, _ = mustOpen(t, cfg)
+		if test.do(s); !holds(s.db, stampKey, append([]byte{test.want}, owner...)) {
+			t.Errorf("after %s, the folder is not of format %d", name, test.want)
+		}
+		s.Close()
+	}
+}
+
 // Pebble's spare logs once grew by 150 MB in the twenty minutes after a restart.
 func TestOldWriteAheadLogsAreDeleted(t *testing.T) {
 	dir := t.TempDir()
