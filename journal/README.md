@@ -46,6 +46,7 @@ before this repository and is not in it.
 | [prices](prices.md) | settings that keepers can change, and what work and room cost |
 | [setting-aside](setting-aside.md) | operators that do not work, without letting anybody frame one that does |
 | [eras](eras.md) | charters, and how followers tell a lost history from the present one |
+| [upgrade-to-3](upgrade-to-3.md) | carrying a network of version 2, and its open polls, into edition 3 |
 | [editions](editions.md) | changing the rules of a running network |
 
 | Operators, gateways and clients | |

@@ -72,7 +72,7 @@ func (r resumed) upgradeSlowly() {
 	r.Replicas[0].Wipe()
 	start(r.Replicas[0])
 	drawn := r.AwaitStage(r.poll("drawing").ID, api.Stage_STAGE_KEYGEN)
-	time.Sleep(time.Until(time.UnixMilli(drawn.Drawn.TimeMs + drawn.Spec().KeygenWindowMs)))
+	time.Sleep(time.Until(time.UnixMilli(drawn.GetDrawn().GetTimeMs() + drawn.Spec().KeygenWindowMs)))
 	r.Replicas[1].Kill()
 
 	start(r.Operators...)
