@@ -36,3 +36,5 @@ Clients have one too: version 2.1's `vote` takes a carried poll's record for a f
 `go test ./internal/lab/recordings` upgrades folders of 2.0 and 2.1, in both editions, with a poll at each stage. `TestTheUpgradeSurvivesACrashAtEachWrite` restarts four replicas
 from some 150 different states: killed before each write to their data folders, and without power before each sync.
 
+It was also done with real processes and the standard profile: version 2.1's `devnet` of four replicas and five operators, killed after 200 receipts, with 16 voters under way. Version 3's was ready in 2.3 s.
+Saved ballots, old passes, the JavaScript module, the register and the console all went on. The poll counted its 393 ballots rightly, and passed `audit`. Version 2.1 opened a folder on which version 3 had run alone, and refused it after the upgrade.

@@ -46,3 +46,19 @@ func TestAGatewayCannotBeMovedUnderItsKey(t *testing.T) {
 	s.refused(exitUsage, "needs a new key", replace+"new.example.org:7402")
 	s.run(replace + old.Address)
 }
+
+// A node does not start on a settings file that names what it does not know.
+func TestNodesTakeEverySettingOfVersion2(t *testing.T) {
+	for node, own := range map[string]string{
+		"ledger":   "advertise bar data listen log-mib scrub-rest",
+		"gateway":  "advertise client-header line listen listen-members rate tls-cert tls-key",
+		"operator": "backup-delay data direct-to-gateways epoch repair-every spare-delay stake",
+	} {
+		cmd, _, _ := newRoot().Find([]string{node})
+		for name := range strings.FieldsSeq(own + " admin genesis keys ledgers log-format log-level proxy") {
+			if cmd.Flag(name) == nil {
+				t.Errorf("%s has lost --%s; if it has no use now, mark it deprecated", node, name)
+			}
+		}
+	}
+}
