@@ -46,9 +46,9 @@ func (p *rowPoll) history() *history {
 		switch {
 		case path.Base(name) == "rows.json":
 			must(0, api.FromJSON(data, list))
-		case name == "proof.json" || path.Dir(name) == "roll":
+		case path.Base(name) == "proof.json" || path.Dir(name) == "roll":
 			must(0, api.FromJSON(data, list.Proof))
-		case path.Ext(name) == ".ballot":
+		case path.Ext(name) == ".ballot" && path.Dir(path.Dir(name)) == "bundles":
 			h.rowFor(data)
 			return nil
 		default:
@@ -204,6 +204,8 @@ func (h *history) sign() fstest.MapFS {
 		switch proof := log.Prove(checkpoint, uint64(i)); {
 		case evidence.IsMilestone(e.Event):
 			h.job.Leaves = append(h.job.Leaves, uint64(i))
+		case e.GetBatch() != nil:
+			g.writeJSON(fmt.Sprintf("batches/%06d/proof.json", e.GetBatch().Number), proof)
 		case e.rows == nil:
 			g.writeJSON(fmt.Sprintf("roll/%d.json", e.GetRollChanged().GetRevision()), proof)
 		default:

@@ -47,6 +47,7 @@ type Process struct {
 
 	online       context.Context
 	unplug, stop context.CancelFunc
+	mayEnd       atomic.Bool
 	severed      sync.Once
 	ended        chan struct{}
 	ready        atomic.Pointer[func() error]
@@ -96,7 +97,7 @@ func (n *Node) Start() {
 			p.sever()
 		}
 		// A node that is killed loses its listener, and may say so.
-		if killed := p.online.Err() != nil; !killed && (ctx.Err() == nil || (err != nil && !errors.Is(err, context.Canceled))) {
+		if killed := p.online.Err() != nil; !killed && ((ctx.Err() == nil && !p.mayEnd.Load()) || (err != nil && !errors.Is(err, context.Canceled))) {
 			n.network.t.Errorf("%s ended: %v", n.Name, err)
 		}
 		p.sever()
@@ -111,6 +112,9 @@ func (p *Process) sever() {
 		p.stop()
 	})
 }
+
+// MayEnd lets the running process end by itself with no error, as an operator does that has left.
+func (n *Node) MayEnd() { n.process.Load().mayEnd.Store(true) }
 
 // Stop asks the node to shut down, and waits until it has.
 func (n *Node) Stop() {
