@@ -82,12 +82,12 @@ groups:
         expr: quorumglass_operator_disk_failing == 1
         for: 1m
         labels: {severity: warning}
-        annotations: {summary: "{{ $labels.instance }} has a disk that is full or hangs, and can sign no ballots."}
-      - alert: BallotsNotRepaired
-        expr: quorumglass_operator_missing_pieces > 0
-        for: 1h
-        labels: {severity: critical}
-        annotations: {summary: "{{ $labels.instance }} cannot rebuild ballots that it should hold."}
+        annotations: {summary: "{{ $labels.instance }} has a disk that is full or hangs."}
+      - alert: OldBallotsNotHandedIn
+        expr: quorumglass_box_old_batches_missing > 0
+        for: 1d
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} lacks ballots from before edition 3; their members must upgrade, and hand their pieces in."}
       - alert: ReceiptsSlow
         expr: histogram_quantile(0.99, sum by (le) (rate(quorumglass_gateway_receipt_seconds_bucket[5m]))) > 2
         for: 5m

@@ -127,6 +127,8 @@ before this repository and is not in it.
 | [casting-with-stubs](casting-with-stubs.md) | where a voter sends a ballot and its stub from edition 3 on, and what that costs |
 | [one-number-for-good](one-number-for-good.md) | replacing a link by its generation, and what a stale console may do |
 | [cryptography-review-3](cryptography-review-3.md) | a review of version 3's cryptography as built: what broke, what held, and what nobody checked |
+| [old-ballots](old-ballots.md) | handing version 2's pieces in to the boxes, and auditing carried polls |
+| [old-path-tests-operator](old-path-tests-operator.md) | the operator's deleted tests, and the test of each harm now |
 | [lab-in-edition-3](lab-in-edition-3.md) | each change to the checker for boxes, and the first runs under faults |
 | [ballot-path-review](ballot-path-review.md) | a review of the ballot's path and the seal as built: what broke, what held, and what was not checked |
 | [module-edition-3](module-edition-3.md) | one JavaScript prover for two versions, and how the page tells a replaced link |

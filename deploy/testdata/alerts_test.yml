@@ -25,7 +25,7 @@ tests:
   - name: an operator's own Prometheus, which sees no replica
     interval: 1m
     input_series:
-      - {series: 'quorumglass_operator_missing_pieces{instance="a"}', values: 0x10}
+      - {series: 'quorumglass_box_old_batches_missing{instance="a"}', values: 0x10}
     alert_rule_test:
       - {eval_time: 5m, alertname: LedgerHasNoQuorum, exp_alerts: []}
   - name: an operator's disk fails, and is mended

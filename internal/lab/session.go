@@ -110,9 +110,6 @@ func (s *session) flags(node *devnet.Node) []string {
 	var flags []string
 	if proxy := s.proxy(node.Name, node.Kind == devnet.Operator); proxy != nil {
 		flags = append(flags, "--proxy", proxy.String())
-		if !s.relaysEverything() {
-			flags = append(flags, "--direct-to-gateways") // only what it writes to the ledger is held back
-		}
 	}
 	if _, port, _ := net.SplitHostPort(node.Address); s.listenAnywhere && node.Kind != devnet.Operator {
 		flags = append(flags, "--listen", ":"+port)

@@ -137,6 +137,7 @@ func (r resumed) checkAudits(p *recordings.Poll) {
 			r.t.Errorf("%s: the audit of %d ballots gave %+v", p.Name, report.Ballots, report.Checks)
 		}
 	}
+	wantOK(audit.Live(r.Context(), r.Client, p.ID, audit.Options{}))
 	if stageOf(p).Final() {
 		data := r.recording.Read(r.t, p.Archive)
 		archive, err := zip.NewReader(bytes.NewReader(data), int64(len(data)))

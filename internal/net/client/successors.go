@@ -12,7 +12,9 @@ import (
 // successors are the gateways that the keepers have listed since they dropped one that a client names. A dropped
 // gateway may run on, and serve everything but the ballots of polls that have ended: members no longer dial it.
 type successors struct {
-	mu       sync.Mutex
+	// turn has one place, for the caller that is looking. A mutex could not be given up when ctx ends.
+	turn     chan struct{}
+	made     sync.Once
 	client   *Client
 	lookedAt time.Time
 }
@@ -21,8 +23,13 @@ type successors struct {
 // against the log, so any settings that the keepers have signed will do.
 func (c *Client) findSuccessors(ctx context.Context) *Client {
 	s := &c.successors
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	s.made.Do(func() { s.turn = make(chan struct{}, 1) })
+	select {
+	case s.turn <- struct{}{}:
+		defer func() { <-s.turn }()
+	case <-ctx.Done():
+		return nil
+	}
 	if c.network == nil || time.Since(s.lookedAt) < graveWait {
 		return s.client
 	}

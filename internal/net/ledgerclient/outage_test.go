@@ -15,7 +15,6 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/api/apiconnect"
-	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 )
@@ -89,29 +88,11 @@ func outliveTheLedger(t *testing.T, returning bool) {
 
 // After a power cut a member is back before the ledger. It knows nothing of its polls until its watch begins.
 func TestBugAReturningMemberFindsTheLedgerAtOnce(t *testing.T) {
-	returnsAtOnce(t, 2*time.Second, time.Minute, nil)
-}
-
-// It remembers a poll that has closed, and may yet take ballots.
-func TestBugAMemberThatHasWaitedForAMinuteReturnsLate(t *testing.T) {
-	returnsAtOnce(t, time.Minute, 2*time.Minute, func(time.Duration) bool { return true })
-}
-
-// The power cut took its note of the poll, or the poll was drawn while it was away.
-func TestBugAMemberWithNoNoteOfItsPollReturnsLate(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
-	returnsAtOnce(t, time.Minute, 2*time.Minute, nil)
-}
-
-func TestAMemberThatHasWaitedForLongReturnsAtOnceWhileItsPollCloses(t *testing.T) {
-	const closes = 10 * time.Minute
-	returnsAtOnce(t, closes, closes+20*time.Second, func(waited time.Duration) bool { return waited > closes-5*time.Second })
+	returnsAtOnce(t, 2*time.Second, time.Minute)
 }
 
 // returnsAtOnce tries outages of many lengths, and wants the watch to begin within 0.2 s of the end of each.
-func returnsAtOnce(t *testing.T, shortest, longest time.Duration, pressing func(waited time.Duration) bool) {
+func returnsAtOnce(t *testing.T, shortest, longest time.Duration) {
 	for outage := shortest; outage < longest; outage += 1100 * time.Millisecond {
 		synctest.Test(t, func(t *testing.T) {
 			_, script := scriptedClient(func(ctx context.Context, _ int32, send func(*api.WatchJobsResponse)) {
@@ -121,10 +102,6 @@ func returnsAtOnce(t *testing.T, shortest, longest time.Duration, pressing func(
 			replica := mortal{script, new(atomic.Bool), new(atomic.Int32)}
 			servers := slices.Repeat([]hedge.Server{{URL: "http://replica", Client: &http.Client{Transport: replica}}}, 3)
 			c := (&Client{direct: true, returning: true}).connect(network, servers, time.Second)
-			if pressing != nil {
-				began := time.Now()
-				c.pressing = func(now time.Time) bool { return pressing(now.Sub(began)) }
-			}
 			ctx, cancel := context.WithCancel(t.Context())
 			var begun atomic.Bool
 			go c.Stand(ctx, new(api.WatchJobsRequest), func(*api.WatchJobsResponse, bool) error { begun.Store(true); return nil })

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/audit"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
@@ -16,6 +18,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/node/box"
 	"github.com/quorumglass/quorumglass/internal/node/box/disktest"
+	"github.com/quorumglass/quorumglass/internal/node/box/store"
 )
 
 // An upgraded network is the wide recording in edition 3, with no operator running yet.
@@ -190,8 +193,16 @@ func TestABoxTakesOnlyTruePiecesAndPoolsThemWithTheOthers(t *testing.T) {
 		u.disk(2).Flip(path, 500)
 		u.until("the scrub finds the rot", func(context.Context) bool { return len(u.disk(2).Files(filepath.Dir(path), ".damaged")) == 1 })
 		u.until("it is mended", func(context.Context) bool { return u.wanted(2, u.ended) == nil })
-		u.disk(1).Flip(path, 500)
-		must(u.Client.Ballots(u.Context(), u.ended.ID, u.firstBatch(u.ended)))
+
+		// Box 1 now lies, and is the first that box 3 asks.
+		lie := must(proto.Marshal(&api.FetchBatchResponse{Ballots: [][]byte{piece}}))
+		u.check(store.NewShelf(u.disk(1), "box").Put(store.Part{Job: u.ended.ID}, lie))
+		u.disk(3).Free.Store(disktest.Size / 2)
+		u.until("box 3 fetches it", func(context.Context) bool { return u.wanted(3, u.ended) == nil })
+		u.node(2).Kill()
+		for range 8 {
+			must(u.Client.Ballots(u.Context(), u.ended.ID, u.firstBatch(u.ended)))
+		}
 	})
 }
 

@@ -6,7 +6,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -42,7 +41,7 @@ func fastBinary(t *testing.T) string {
 
 // Every replica is honest. A member starts with a wrong clock, and for its first
 // five seconds reaches only one replica of the three.
-func TestBugAWrongClockAloneDropsNoPieces(t *testing.T) {
+func TestBugAWrongClockAloneStopsNoRenewal(t *testing.T) {
 	bugtest.Heavy(t)
 	fast := fastBinary(t)
 	n := start(t, devnet.Config{Ledgers: 3}, 2)
@@ -59,9 +58,6 @@ func TestBugAWrongClockAloneDropsNoPieces(t *testing.T) {
 		n.restart(func(*devnet.Node) { member.Install(fast) }, member)
 		time.Sleep(5 * time.Second)
 		shut.Store(false)
-		if !within(20*time.Second, func() bool { return p.hasAllPieces(member) }) {
-			t.Errorf("member %d has deleted the pieces of a poll that ended a minute ago, and does not repair them", i+1)
-		}
 		last := n.record(member).Key.Epoch
 		if !within(30*time.Second, func() bool { return n.record(member).Key.Epoch > last+2 }) {
 			ring := n.ring(member)
@@ -79,30 +75,4 @@ func TestAKeyDatedByAFastClockIsRenewed(t *testing.T) {
 		*n.flags = []string{"--epoch", "1s"}
 	}, node)
 	n.eventually("the key from the future was replaced", func() bool { return n.record(node).Key.Epoch > 2 })
-}
-
-// The operator cannot tell whether its clock is right, since it reaches only one replica of three.
-func TestNoPieceIsDroppedUntilTheLedgerHasToldTheTime(t *testing.T) {
-	const retention = 10 * time.Second
-	n := start(t, devnet.Config{Ledgers: 3, Retention: retention}, 3)
-	p := n.open(3, 2, briefly, patience)
-	p.vote(1, 1)
-	// It is stopped while the poll is open, so it still has its piece however slow the machine is.
-	member := p.members[slices.IndexFunc(p.members, func(m *devnet.Node) bool { return len(n.files(m)) > 0 })]
-	member.Kill()
-	p.expectTally()
-	time.Sleep(retention)
-
-	var shut atomic.Bool
-	shut.Store(true)
-	*n.flags = []string{"--repair-every", "500ms", "--ledgers", strings.Join([]string{
-		n.Ledgers[0].Address, n.serveAs(1, relay{n.replicaClient(1)}, &shut), n.serveAs(2, relay{n.replicaClient(2)}, &shut),
-	}, ",")}
-	n.check(member.Start())
-	dropped := func() bool { return len(n.files(member)) == 0 }
-	if within(8*time.Second, dropped) {
-		t.Fatal("the pieces were dropped by this machine's clock alone")
-	}
-	shut.Store(false)
-	n.eventually("the pieces were dropped", dropped)
 }

@@ -20,7 +20,6 @@ const (
 	DefaultEpoch       = 24 * time.Hour
 	DefaultSpareDelay  = 250 * time.Millisecond
 	DefaultBackupDelay = 150 * time.Millisecond
-	DefaultRepairEvery = 30 * time.Minute
 )
 
 // Config is what an operator runs with. Genesis, KeysDir and DataDir are required.
@@ -28,17 +27,15 @@ type Config struct {
 	Genesis *genesis.Genesis
 	// KeysDir holds [IdentityFile], the epoch keys, polls' openings, and the record of answered totals.
 	KeysDir string
-	// DataDir holds pieces of ballots. It may be empty or out of date. A network that was founded in edition 3 puts nothing there.
+	// DataDir holds the pieces of ballots that version 2 stored, if any. Nothing is added to it.
 	DataDir string
 
 	// Stake is taken from the operator's account; by default, the network's minimum.
 	Stake uint64
 	// Ledgers are the replicas' addresses, if not those in the genesis file.
 	Ledgers []string
-	// Proxy, if set, carries every outgoing connection, or with DirectToGateways only those to the ledger.
-	// Both are off by default: see their flags in internal/cli.
-	Proxy            *url.URL
-	DirectToGateways bool
+	// Proxy, if set, carries every outgoing connection.
+	Proxy *url.URL
 	// Network, if set, takes the place of TCP for the connections that the node opens.
 	Network transport.Network
 
@@ -49,8 +46,6 @@ type Config struct {
 	SpareDelay time.Duration
 	// BackupDelay is how long each backup waits for the publisher before it.
 	BackupDelay time.Duration
-	// RepairEvery is the time between checks of all stored ballots.
-	RepairEvery time.Duration
 
 	// OwnsProcess lets the operator set GOMAXPROCS and the collector's pace.
 	// An idle operator then keeps to one processor, and was back at 10 MB some 45 s after a poll; the gain was not
@@ -69,7 +64,6 @@ func (c Config) withDefaults() Config {
 	c.Epoch = cmp.Or(c.Epoch, DefaultEpoch)
 	c.SpareDelay = cmp.Or(c.SpareDelay, DefaultSpareDelay)
 	c.BackupDelay = cmp.Or(c.BackupDelay, DefaultBackupDelay)
-	c.RepairEvery = cmp.Or(c.RepairEvery, DefaultRepairEvery)
 	c.Log = cmp.Or(c.Log, slog.Default())
 	return c
 }

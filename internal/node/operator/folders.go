@@ -1,7 +1,6 @@
 package operator
 
 import (
-	"cmp"
 	"fmt"
 	"sync"
 	"time"
@@ -54,15 +53,4 @@ func (f *folder) trouble() error {
 	case <-time.After(stuckAfter):
 		return hanging
 	}
-}
-
-// diskTrouble probes both folders at once, so that it too answers within stuckAfter.
-func (n *node) diskTrouble() error {
-	if n.dataFolder.probe == nil {
-		return n.keysFolder.trouble()
-	}
-	ofKeys := make(chan error, 1)
-	go func() { ofKeys <- n.keysFolder.trouble() }()
-	ofData := n.dataFolder.trouble()
-	return cmp.Or(<-ofKeys, ofData)
 }

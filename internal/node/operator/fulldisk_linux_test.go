@@ -1,12 +1,10 @@
 package operator_test
 
 import (
-	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -100,40 +98,8 @@ func TestAnOperatorWithAFullDiskIsNotReady(t *testing.T) {
 	n := start(t, devnet.Config{}, 1)
 	node := n.Operators[0]
 	admin := n.withAdmin(node)
-	for folder, room := range map[string]uint64{"keys": 0, "data": 64 << 10} {
-		limitFiles(n, node, room)
-		n.eventually("it said that its "+folder+" folder was full", admin.blamesDisk("the "+folder+" folder cannot be written"))
-	}
+	limitFiles(n, node, 0)
+	n.eventually("it said that its keys folder was full", admin.blamesDisk("the keys folder cannot be written"))
 	limitFiles(n, node, unix.RLIM_INFINITY)
-	n.eventually("it was ready again", admin.isWell)
-}
-
-// hang takes a lease on a new file, so that the kernel holds up whoever opens it, for 45 s or until it is closed.
-func (n *network) hang(path string) *os.File {
-	file, err := os.Create(filepath.Join(filepath.Dir(path), "leased"))
-	n.check(err)
-	n.t.Cleanup(func() { file.Close() })
-	_, err = unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_WRLCK)
-	n.check(err)
-	n.check(os.Rename(file.Name(), path))
-	return file
-}
-
-// Only the piece's file hangs, so the operator's probe of the folder passes.
-func TestAnOperatorWhoseDiskHangsIsNotReady(t *testing.T) {
-	n := start(t, devnet.Config{}, 2)
-	node := n.Operators[0]
-	admin := n.withAdmin(node)
-	p := n.open(2, 2, time.Hour, patience)
-	folders, _ := filepath.Glob(filepath.Join(node.DataDir, "pieces-*"))
-	lease := n.hang(filepath.Join(folders[0], fmt.Sprint(p.id, ".pieces")))
-	data, cast := p.ballot(0), make(chan error, 1)
-	go func() {
-		_, err := p.client.Cast(p.ctx, data)
-		cast <- err
-	}()
-	n.eventually("it said that its disk hangs", admin.blamesDisk("the data folder's disk hangs"))
-	lease.Close()
-	n.check(<-cast)
 	n.eventually("it was ready again", admin.isWell)
 }

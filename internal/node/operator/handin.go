@@ -53,11 +53,15 @@ func (n *node) handIn(ctx context.Context) error {
 	return offers.Wait()
 }
 
-// untilDone tries less and less often. A pause adds a quarter to the time that has passed.
+// retryPauseSince returns a pause that adds at most a quarter to the time that has passed.
+func retryPauseSince(since time.Time) time.Duration {
+	pause := min(max(time.Since(since)/4, minRecheck), offerEvery)
+	return between(pause/2, pause)
+}
+
 func untilDone(ctx context.Context, try func() (done bool)) error {
 	for since := time.Now(); !try(); {
-		pause := min(max(time.Since(since)/4, minRecheck), offerEvery)
-		if err := sleep.For(ctx, between(pause/2, pause)); err != nil {
+		if err := sleep.For(ctx, retryPauseSince(since)); err != nil {
 			return err
 		}
 	}

@@ -2,7 +2,6 @@ package operator_test
 
 import (
 	"context"
-	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -19,99 +18,6 @@ import (
 	"github.com/quorumglass/quorumglass/internal/node/operator"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
-
-// A seatLiar tells one lie: that whoever asks is the keeper of seat 1.
-type seatLiar struct {
-	relay
-	caller []byte
-	lying  *atomic.Bool
-}
-
-func (l seatLiar) GetJob(ctx context.Context, request *api.GetJobRequest) (*api.GetJobResponse, error) {
-	response, err := l.LedgerServiceClient.GetJob(ctx, request)
-	if err == nil && request.WithKeepers && l.lying.Load() {
-		response.Keepers = []*api.Keeper{{Seat: 1, Operator: l.caller, Whole: true}}
-	}
-	return response, err
-}
-
-// No disk is lost, and every member and gateway is honest. One replica of two lies for
-// a while. (With two, every member asks it in turn. With three, two members in three do.)
-func TestBugOneReplicaCannotHavePiecesOverwritten(t *testing.T) {
-	n := start(t, devnet.Config{Ledgers: 2}, 6)
-	p := n.open(6, 6, briefly, patience)
-	p.vote(1, 3)
-	p.expectTally()
-	p.expectBallots()
-
-	var lying atomic.Bool
-	for _, member := range p.members {
-		liar := n.serveAs(0, seatLiar{relay{n.replicaClient(0)}, member.Identity, &lying}, new(atomic.Bool))
-		*n.flags = []string{"--repair-every", "500ms", "--ledgers", liar + "," + n.Ledgers[1].Address}
-		n.restart(func(*devnet.Node) {}, member)
-	}
-	n.eventually("the members were back", func() bool { return p.fetchAll() == nil })
-	lying.Store(true)
-	time.Sleep(15 * time.Second) // thirty rounds
-	lying.Store(false)
-
-	var err error
-	if !within(20*time.Second, func() bool { err = p.fetchAll(); return err == nil }) {
-		t.Fatalf("forty rounds after the lies have stopped, the ballots are still lost: %v", err)
-	}
-}
-
-// A hider says that an operator has sat on no poll.
-type hider struct{ relay }
-
-func (hider) ListJobs(context.Context, *api.ListJobsRequest) (*api.ListJobsResponse, error) {
-	return new(api.ListJobsResponse), nil
-}
-
-// As in TestOneLiar, the members can reach only the liar for a while.
-func TestBugOneReplicaCannotEndAHandOver(t *testing.T) {
-	n := start(t, devnet.Config{Ledgers: 3, FoundFlags: quickHeartbeats}, 4)
-	p := n.open(2, 2, briefly, patience)
-	p.vote(1, 2)
-	p.expectTally()
-
-	var shut atomic.Bool
-	shut.Store(true)
-	addresses := []string{
-		n.serveAs(0, hider{relay{n.replicaClient(0)}}, new(atomic.Bool)),
-		n.serveAs(1, relay{n.replicaClient(1)}, &shut), n.serveAs(2, relay{n.replicaClient(2)}, &shut),
-	}
-	*n.flags = []string{"--ledgers", strings.Join(addresses, ",")}
-	n.restart(func(*devnet.Node) {}, p.members...)
-	n.askToLeave(p.members...)
-	within(20*time.Second, func() bool { return p.members[0].Pid() == 0 && p.members[1].Pid() == 0 })
-	shut.Store(false)
-	n.seeOff(p.members...)
-	if err := p.fetchAll(); err != nil {
-		t.Fatalf("both members left with %d keepers in their place, and the ballots are lost: %v", len(p.wholeKeepers()), err)
-	}
-}
-
-// A wiped member asks one replica, once, which polls it has sat on.
-func TestBugOneReplicaCannotStopARepairForGood(t *testing.T) {
-	n := start(t, devnet.Config{Ledgers: 3}, 2)
-	p := n.open(2, 2, briefly, patience)
-	p.vote(1, 2)
-	p.expectTally()
-
-	var shut atomic.Bool
-	shut.Store(true)
-	*n.flags = []string{"--repair-every", "500ms", "--ledgers", strings.Join([]string{
-		n.serveAs(0, hider{relay{n.replicaClient(0)}}, new(atomic.Bool)),
-		n.serveAs(1, relay{n.replicaClient(1)}, &shut), n.serveAs(2, relay{n.replicaClient(2)}, &shut),
-	}, ",")}
-	n.restart(n.wipe, p.members[0])
-	time.Sleep(5 * time.Second) // as if the liar were the first that it asks, which one in three is
-	shut.Store(false)
-	if !within(30*time.Second, func() bool { return p.hasAllPieces(p.members[0]) }) {
-		t.Fatal("sixty rounds later, with every replica in reach, the member has repaired nothing")
-	}
-}
 
 // A rewriter changes the unproved records in its watches, and is honest in all else.
 type rewriter struct {
@@ -176,58 +82,6 @@ func TestBugOneReplicaKeepsEpochKeysOnTheDisk(t *testing.T) {
 	}
 }
 
-// A picker multiplies one operator's stake in its lists, if it is the liar.
-type picker struct {
-	relay
-	favourite *devnet.Node
-	number    int32
-	liar      *firstAsked
-}
-
-func (l picker) ListOperators(ctx context.Context, request *api.ListOperatorsRequest) (*api.ListOperatorsResponse, error) {
-	list, err := l.LedgerServiceClient.ListOperators(ctx, request)
-	for _, op := range list.GetOperators() {
-		if l.liar.is(l.number) && string(op.Identity) == string(l.favourite.Identity) {
-			op.Stake <<= 30
-		}
-	}
-	return list, err
-}
-
-// A leaver has eight seats to give, each to one of six outsiders of equal stake. It can call every
-// replica, and the first that it asks lies. One outsider gets all eight by chance once in 1.7 million times.
-func TestBugOneReplicaChoosesEveryHeir(t *testing.T) {
-	n := start(t, devnet.Config{Ledgers: 3, FoundFlags: quickHeartbeats}, 8)
-	leaver, accomplice := n.Operators[0], n.Operators[7]
-	// The outsiders join only once the polls are drawn.
-	outsiders := n.Operators[2:]
-	n.askToLeave(outsiders...)
-	n.seeOff(outsiders...)
-	var polls []*testPoll
-	for range 8 {
-		polls = append(polls, n.open(2, 2, briefly, patience))
-		polls[len(polls)-1].vote(1, 1)
-	}
-	n.restart(func(*devnet.Node) {}, outsiders...)
-	for _, p := range polls {
-		p.expectTally()
-	}
-	for _, node := range outsiders {
-		n.eventually(node.Name+" joined", func() bool { return !n.record(node).Left })
-	}
-	liar := new(firstAsked)
-	n.serveAll(func(number int32, truth relay) apiconnect.LedgerServiceHandler {
-		return picker{truth, accomplice, number, liar}
-	})
-	n.restart(func(*devnet.Node) {}, leaver)
-	n.askToLeave(leaver)
-	n.seeOff(leaver)
-
-	if !slices.ContainsFunc(polls, func(p *testPoll) bool { return !slices.Contains(p.wholeKeepers(), accomplice) }) {
-		t.Error("the leaver gave every seat to the outsider that the liar chose, and exited")
-	}
-}
-
 // A bouncer refuses every write.
 type bouncer struct {
 	relay
@@ -272,61 +126,6 @@ type firstAsked struct{ number atomic.Int32 }
 func (f *firstAsked) is(number int32) bool {
 	f.number.CompareAndSwap(0, number)
 	return f.number.Load() == number
-}
-
-// A disowner lists batches without their signatures, if it is the liar.
-type disowner struct {
-	relay
-	number int32
-	liar   *firstAsked
-}
-
-func (d disowner) ListBatches(ctx context.Context, request *api.ListBatchesRequest) (*api.ListBatchesResponse, error) {
-	response, err := d.relay.ListBatches(ctx, request)
-	for _, batch := range response.GetBatches() {
-		if d.liar.is(d.number) {
-			batch.Certificate.Signatures = nil
-		}
-	}
-	return response, err
-}
-
-// Were that list believed, the pieces would count as checked for the next 48 rounds.
-func TestOneReplicaCannotPutARepairOff(t *testing.T) {
-	n := start(t, devnet.Config{Ledgers: 3}, 2)
-	p := n.open(2, 2, time.Hour, patience)
-	p.vote(1, 2)
-	liar := new(firstAsked)
-	n.serveAll(func(number int32, truth relay) apiconnect.LedgerServiceHandler { return disowner{truth, number, liar} })
-	n.restart(n.wipe, p.members[0])
-	n.eventually("the member had its pieces again", func() bool { return p.hasAllPieces(p.members[0]) })
-}
-
-// A soother says that a poll has no keepers, and no batch of the caller's, if it is the liar.
-type soother struct {
-	relay
-	number int32
-	liar   *firstAsked
-}
-
-func (s soother) GetJob(ctx context.Context, request *api.GetJobRequest) (*api.GetJobResponse, error) {
-	response, err := s.relay.GetJob(ctx, request)
-	if err == nil && request.WithKeepers && s.liar.is(s.number) {
-		response.Keepers, response.Job.Turnout, response.Job.BatchesSigned = nil, nil, nil
-	}
-	return response, err
-}
-
-// A check that ends well is followed by the next only after half an hour.
-func TestBugOneReplicaSaysThatThereIsNothingToRepair(t *testing.T) {
-	n := start(t, devnet.Config{Ledgers: 3}, 2)
-	p := n.open(2, 2, briefly, patience)
-	p.vote(1, 2)
-	p.expectTally()
-	liar := new(firstAsked)
-	n.serveAll(func(number int32, truth relay) apiconnect.LedgerServiceHandler { return soother{truth, number, liar} })
-	n.restart(n.wipe, p.members[0])
-	n.eventually("the member had its pieces again", func() bool { return p.hasAllPieces(p.members[0]) })
 }
 
 // A sitter says that it is swamped. If it is the liar, it never answers a write.
@@ -465,42 +264,4 @@ func TestOneReplicaCannotKeepAnEndedPollsSecretOnTheDisk(t *testing.T) {
 	n.watchAMute()
 	n.restart(func(*devnet.Node) { n.check(n.client.Cancel(n.ctx, n.Treasury, p.id)) }, member)
 	n.eventually("the poll's secret was erased", func() bool { return len(n.ring(member).Polls()) == 0 })
-}
-
-// A rambler says that a poll has billions of batches, and makes them up as it is asked, if it is the liar.
-type rambler struct {
-	relay
-	number int32
-	liar   *firstAsked
-}
-
-func (r rambler) GetJob(ctx context.Context, request *api.GetJobRequest) (*api.GetJobResponse, error) {
-	response, err := r.relay.GetJob(ctx, request)
-	if err == nil && request.WithKeepers && r.liar.is(r.number) {
-		response.Job.Turnout.Batches = math.MaxUint32
-	}
-	return response, err
-}
-
-func (r rambler) ListBatches(ctx context.Context, request *api.ListBatchesRequest) (*api.ListBatchesResponse, error) {
-	if !r.liar.is(r.number) {
-		return r.relay.ListBatches(ctx, request)
-	}
-	time.Sleep(100 * time.Millisecond)
-	response, err := r.relay.ListBatches(ctx, &api.ListBatchesRequest{Job: request.Job, Limit: 1})
-	for _, batch := range response.GetBatches() {
-		batch.Number = request.From
-	}
-	return response, err
-}
-
-// A check that never ends is never repeated at another replica.
-func TestBugAnEndlessListOfBatchesStopsNoRepair(t *testing.T) {
-	n := start(t, devnet.Config{Ledgers: 3}, 2)
-	p := n.open(2, 2, time.Hour, patience)
-	p.vote(1, 2)
-	liar := new(firstAsked)
-	n.serveAll(func(number int32, truth relay) apiconnect.LedgerServiceHandler { return rambler{truth, number, liar} })
-	n.restart(n.wipe, p.members[0])
-	n.eventually("the member had its pieces again", func() bool { return p.hasAllPieces(p.members[0]) })
 }

@@ -8,11 +8,10 @@ import (
 )
 
 type metrics struct {
-	openJobs, epochKeys, tasks, missingPieces   prometheus.Gauge
-	links, failingLinks, handingOver, handingIn prometheus.Gauge
-	ballots, storedBytes, publishes, repaired   prometheus.Counter
-	refusals, failures                          *prometheus.CounterVec
-	work                                        *prometheus.HistogramVec
+	openJobs, epochKeys, tasks, handingIn prometheus.Gauge
+	publishes                             prometheus.Counter
+	failures                              *prometheus.CounterVec
+	work                                  *prometheus.HistogramVec
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -26,28 +25,20 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	}
 	counter := func(name, help string) prometheus.Counter { return counters(name, help).WithLabelValues() }
 	m := &metrics{
-		openJobs:      gauge("open_jobs", "Jobs that this operator sits on and that are not final."),
-		epochKeys:     gauge("epoch_keys", "Epoch keys in the keys folder."),
-		tasks:         gauge("tasks", "Computations that are running or waiting for a processor."),
-		missingPieces: gauge("missing_pieces", "Pieces that this operator should hold and could not rebuild."),
-		links:         gauge("links", "Gateways that this operator wants a stream to."),
-		failingLinks:  gauge("failing_links", "Those of them that it cannot reach."),
-		handingOver:   gauge("handing_over", "Jobs whose ballots this operator must hand over before it has left."),
-		handingIn:     gauge("handing_in", "Ballot boxes that may still want pieces of ballots from before edition 3."),
-		ballots:       counter("certified_ballots_total", "Ballots in the batches that this operator signed."),
-		storedBytes:   counter("stored_bytes_total", "Bytes of pieces written to the data folder."),
-		publishes:     counter("publishes_total", "Results offered to the ledger, as combiner or backup."),
-		repaired:      counter("repaired_pieces_total", "Pieces rebuilt from those of other members."),
-		refusals:      counters("refusals_total", "Requests refused, by reason.", "reason"),
-		failures:      counters("failures_total", "Things that this operator could not do: a stage's work, Keys, Proof, Disk or Repair.", "part"),
+		openJobs:  gauge("open_jobs", "Jobs that this operator sits on and that are not final."),
+		epochKeys: gauge("epoch_keys", "Epoch keys in the keys folder."),
+		tasks:     gauge("tasks", "Computations that are running or waiting for a processor."),
+		handingIn: gauge("handing_in", "Ballot boxes that may still want pieces of ballots from before edition 3."),
+		publishes: counter("publishes_total", "Results offered to the ledger, as combiner or backup."),
+		failures:  counters("failures_total", "Things that this operator could not do: a stage's work, Keys, Proof or Disk.", "part"),
 		work: factory.NewHistogramVec(prometheus.HistogramOpts{
 			Name:    prefix + "work_seconds",
-			Help:    "Time spent computing: deal, open, anchor, prepare, share, verify or batch.",
+			Help:    "Time spent computing: deal, open, anchor, prepare or share.",
 			Buckets: prometheus.ExponentialBuckets(0.001, 4, 7),
 		}, []string{"kind"}),
 	}
 	// An alert on a counter's increase misses the first failure unless it has seen a zero.
-	for _, part := range []string{"KeyGen", "Voting", "Decrypting", "Publishing", "Keys", "Proof", "Disk", "Repair"} {
+	for _, part := range []string{"KeyGen", "Voting", "Decrypting", "Publishing", "Keys", "Proof", "Disk"} {
 		m.failures.WithLabelValues(part)
 	}
 	return m

@@ -20,7 +20,6 @@ import (
 	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
-	"github.com/quorumglass/quorumglass/internal/node/gateway/members"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
@@ -43,8 +42,6 @@ type network struct {
 	ctx    context.Context
 	client *client.Client
 	ledger *ledgerclient.Client
-	// hub is set once the test has taken the last gateway's place.
-	hub *members.Hub
 	// flags are given to each operator that starts.
 	flags *[]string
 }

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
 	"github.com/quorumglass/quorumglass/api"
@@ -16,34 +15,6 @@ import (
 	socks "github.com/quorumglass/quorumglass/internal/lab/relay"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
-
-// Voters who come one by one make a batch each. Six polls only make them sooner than one would.
-func TestBugAMemberThatLostThousandsOfPiecesIsRepairedLate(t *testing.T) {
-	bugtest.Heavy(t)
-	n := start(t, devnet.Config{}, 2)
-	const voters = 300
-	var voting errgroup.Group
-	for range 6 {
-		p := n.openFor(voters, 2, 2, time.Hour, patience)
-		voting.Go(func() error {
-			for serial := range uint32(voters) {
-				if _, err := p.client.Cast(p.ctx, p.ballot(serial)); err != nil {
-					return err
-				}
-			}
-			return nil
-		})
-	}
-	n.check(voting.Wait())
-	wiped := n.Operators[0]
-	had := n.stored(wiped)
-	n.restart(n.wipe, wiped)
-	began := time.Now()
-	defer func() { t.Log("it took", time.Since(began)) }()
-	if !within(30*time.Second, func() bool { return n.stored(wiped) >= had*99/100 }) {
-		t.Errorf("after 30 s it has %d%% of its %d pieces again", 100*n.stored(wiped)/had, 6*voters)
-	}
-}
 
 // slowUplink returns a proxy whose connections share a megabit a second, once slow is set.
 func (n *network) slowUplink(slow *atomic.Bool) string {

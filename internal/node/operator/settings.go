@@ -33,8 +33,8 @@ func (m *membership) firstStake(ctx context.Context) (uint64, error) {
 	}, func(stake uint64) uint64 { return stake })
 }
 
-// followSettings moves the operator's homes to the network's present gateways, if a
-// replica has hinted at later settings. It must not keep the next replica's hint waiting.
+// followSettings has the network's settings proved, if a
+// replica has hinted at later ones. It must not keep the next replica's hint waiting.
 func (m *membership) followSettings(ctx context.Context, hinted uint64, interval time.Duration) {
 	m.followingSettings.Lock()
 	defer m.followingSettings.Unlock()
@@ -52,6 +52,5 @@ func (m *membership) followSettings(ctx context.Context, hinted uint64, interval
 		return
 	}
 	m.settings = settings.Number
-	m.links.setNetwork(settings.Gateways)
 	m.log.Info("the network's settings have changed", "number", settings.Number, "gateways", len(settings.Gateways))
 }

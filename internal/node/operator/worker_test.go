@@ -66,7 +66,7 @@ func TestBugAFloodOfBatchesDoesNotPutAnErasureOff(t *testing.T) {
 			})
 		}
 		synctest.Wait()
-		w := &worker{seats: newSeats(ctx, n, nil, nil)}
+		w := &worker{seats: newSeats(ctx, n, nil)}
 		keep := seat.Action{Kind: seat.Keep, Stage: api.Stage_STAGE_VOTING, Deadline: time.Now().Add(time.Hour)}
 		if err := w.compute(ctx, keep, "anchor", func() error { return nil }); err != nil {
 			t.Errorf("after a minute the poll's secret has had no turn: %v", err)

@@ -19,16 +19,13 @@ import (
 // The header has its own checksum so that a file can be indexed without
 // reading its pieces, and the magic lets a scan find its way past damage.
 //
-// Whatever else is in the file is damage, to be mended. A later format must take
-// another file name, since no bytes in this one could be told from damage for sure.
+// Whatever else is in the file is damage.
 const (
 	magic         = "QGP1"
 	fixedSize     = len(magic) + 32 + 4 + 4 + 1 + 1
 	maxHeaderSize = fixedSize + 4*ballot.MaxBatch + crc32.Size
 	maxPieceSize  = 8 << 20
-	// noGateway marks a piece that was rebuilt, and counts toward no quota.
-	noGateway = 0xff
-	readTries = 4
+	readTries     = 4
 	// maxBadReads is enough to get past a few bad sectors. Each may take the disk seconds.
 	maxBadReads = 32
 )
@@ -41,27 +38,7 @@ type header struct {
 	serials  []uint32
 }
 
-func headerOf(p Piece) header {
-	h := header{p.Batch, uint32(len(p.Data)), crc32.ChecksumIEEE(p.Data), p.Gateway, p.Serials}
-	if p.Accepted {
-		h.gateway = noGateway
-	}
-	return h
-}
-
 func (h header) size() int64 { return int64(fixedSize + 4*len(h.serials) + crc32.Size) }
-
-func (h header) encode() []byte {
-	data := append(make([]byte, 0, h.size()), magic...)
-	data = append(data, h.batch[:]...)
-	data = binary.LittleEndian.AppendUint32(data, h.length)
-	data = binary.LittleEndian.AppendUint32(data, h.checksum)
-	data = append(data, h.gateway, byte(len(h.serials)))
-	for _, serial := range h.serials {
-		data = binary.LittleEndian.AppendUint32(data, serial)
-	}
-	return binary.LittleEndian.AppendUint32(data, crc32.ChecksumIEEE(data))
-}
 
 // decodeHeader reads the header that data begins with, if it is sound.
 func decodeHeader(data []byte) (h header, ok bool) {
