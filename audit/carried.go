@@ -28,6 +28,7 @@ func (e *examination) checkCarriedBallots(ctx context.Context, c *check, s sourc
 	e.frozen = frozenCount{turnout: r.turnout, serials: slices.Clone(e.report.Counted)}
 	switch claimed := e.record.GetSealed().GetFrozenDigest(); {
 	case r.summed < len(r.numbers):
+	case len(claimed) == 0 && len(r.numbers) > 0: // it has no total, or else checkBoxedSeal has said so
 	case len(claimed) > 0 && !equal(r.sum.Digest(), claimed):
 		c.find(WrongTotal, "the sum that the ledger froze at the upgrade is not that of the acknowledged batches")
 	default:

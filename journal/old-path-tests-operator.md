@@ -5,11 +5,11 @@ Operators no longer certify, store, repair or entrust ballots. Each harm below c
 | Harm | Deleted | Now |
 |---|---|---|
 | A ballot is signed for that is not on a disk | `TestNoSignatureWithoutADisk`, `TestFailedDiskConfirmsNothing`, `TestAPieceWhoseSyncFailedIsNotHeld`, `TestPiecesAreSyncedBeforeTheyAreFound`, `TestNoRunOfFaultsCostsAConfirmedPiece`, `TestAnAppendThatFailsIsTakenBack`, `TestBugATornRecordSwallowsTheNextPiece`, `TestConcurrentPuts` | `TestABoxSignsNothingThatFailedToSyncAndSparesItsReplica`, `TestReceiptsSurviveAPowerCutAtEveryBox`, and `store`'s `TestNoPowerCutLosesWhatMustBeKept` |
-| A false ballot is signed for | `TestCertify`, `TestAClosedJobIsRefusedWithoutKeepingItsKey` | @FALSE@ |
-| A gateway fills a disk with ballots that are never taken | `TestReshuffledBallotsAreBoundedAndStillCount`, `TestQuota`, `TestBugTwoOwnGatewaysCannotPassTheQuota`, `TestBugAGatewayCannotTakeOverAnothersQuota` | @QUOTA@ |
+| A false ballot is signed for | `TestCertify`, `TestAClosedJobIsRefusedWithoutKeepingItsKey` | `TestABoxBelievesNoGateway` |
+| A gateway fills a disk with ballots that are never taken | `TestReshuffledBallotsAreBoundedAndStillCount`, `TestQuota`, `TestBugTwoOwnGatewaysCannotPassTheQuota`, `TestBugAGatewayCannotTakeOverAnothersQuota` | `TestAGatewayCannotFillTheDisk`, `TestAGatewayThatIsOverItsQuotaCannotFreeAnothers` |
 | A lost disk loses ballots | `TestWipedMembersRepairThemselves`, `TestOthersTakeOverFromMembersWhoStayAway`, and the other tests of repair, stand-ins and stuck repairs | `TestOldBallotsOutliveThreeOperatorsAndEveryBoxsDisk` |
 | A ballot is taken after its signer has lost it | `TestBugABatchThatIsAcceptedLongAfterItsSignerLostItIsNotRepaired`, and the three like it | `TestABoxIsNotLevelWhileItsOldWordCanStillBeLogged` |
-| Rot goes unmended | `TestDamageIsMendedWithoutARestart`, `TestEveryDamageToADataFolderIsMended` | `TestABoxTakesOnlyTruePiecesAndPoolsThemWithTheOthers` |
+| Rot goes unmended | `TestDamageIsMendedWithoutARestart`, `TestEveryDamageToADataFolderIsMended` | `TestFlippedBitsAreMended`, `TestABoxTakesOnlyTruePiecesAndPoolsThemWithTheOthers` |
 | Damage or a misread in an operator's file costs more than one piece | `TestTornTail`, `TestDamageCostsOnePiece`, `TestBugAMisreadDestroysAPiece`, `TestDamageIsNotTakenForALaterVersion` | `piecestore`'s `TestDamageOrATornTailCostsOnePiece`. It opens files only to read |
 | A leaver takes the last pieces with it | `TestFiveOfElevenLeaveAndThreeMoreDisksAreLost`, `TestBugOneReplicaCannotEndAHandOver`, and the other tests of heirs | `TestALeaverHandsOverOnceNoBoxWantsItsPieces`. Its own files, and no replica, say which polls it has |
 | Ballots outlast their retention, or go before it | `TestUnacceptedAndExpiredPiecesAreDropped`, `TestBugAPollWithLostBallotsKeepsItsOtherPiecesPastItsRetention`, `TestADamagedFileIsRemovedAtTheEndOfItsRetention` | `TestOldBallotsGoAtTheEndOfTheirRetention`, and `piecestore`'s `TestOnlyAJobsOwnFilesAreListedAndRemoved` |

@@ -18,8 +18,6 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [A gateway that was cut off from the replicas named nobody, and lost its slow voters](cut-off-gateway-names-nobody.md)
 - [A replica that restarts forgets which voters are missing](restart-forgets-named-voters.md)
 - [Polls that stood still held another poll to a few places in a gateway's line](still-polls-shorten-a-line.md)
-- [A restarted member that has waited over a minute for the ledger comes back late](member-late-after-a-long-wait.md)
-- [A member that has lost thousands of pieces takes minutes to rebuild them](large-repair-takes-minutes.md)
 - [On a slow uplink, shares wait behind other polls' dealings](shares-behind-dealings.md)
 - [A slow dealing is uploaded to every replica at once](slow-dealing-sent-to-all.md)
 - [A proposal that version 2.0 writes takes `batch-capacity` away](version-2.0-drops-batch-capacity.md)
@@ -471,6 +469,8 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [Members that were switched off were shown as able to decrypt](absent-members-shown-as-able.md)
 - [Operators with full disks were still drawn](full-disks-were-drawn.md)
 - [CSV had no byte-order mark, and a ranking's figures no labels](csv-garbled-and-unlabelled.md)
+- [A restarted member that has waited over a minute for the ledger comes back late](member-late-after-a-long-wait.md)
+- [A member that has lost thousands of pieces takes minutes to rebuild them](large-repair-takes-minutes.md)
 
 ## Reviews of the fixes
 

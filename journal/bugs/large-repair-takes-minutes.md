@@ -1,5 +1,7 @@
 # A member that has lost thousands of pieces takes minutes to rebuild them
 
+**Gone with edition 3,** in which members repair nothing. What follows is of version 2.
+
 **Showed.** On real processes, a member with 1,800 pieces came back on an empty disk. After 30 s it had 62% of them (P30).
 
 **Found by** the tester of ballots, by reading, in the fourth session.

@@ -1,6 +1,6 @@
 # A restarted member that has waited over a minute for the ledger comes back late
 
-**Open** for a member with no note of its poll.
+**Gone with edition 3,** in which no ballot waits for a member. What follows is of version 2.
 
 **Showed.** In simulated time. After outages of under a minute its watch begins within 0.2 s of the ledger's return. After longer ones it often does not, and by reading takes up to 2 s.
 Ballots in line can be lost if the seal's last moment falls in that time.
