@@ -179,3 +179,20 @@ func TestOrganisersCarryOnAfterTheUpgrade(t *testing.T) {
 		r.checkEnd(p)
 	})
 }
+
+func TestOnlyAnUpgradedOperatorsHeartbeatCounts(t *testing.T) {
+	resume(t, latest, func(c *bubble.Config) { c.Stopped = true }, func(r resumed) {
+		start(r.Replicas...)
+		identity, err := r.Operators[0].Identity()
+		if err != nil {
+			r.t.Fatal(err)
+		}
+		beat := func(edition uint32) error {
+			_, err := r.Ledger.Write(r.Context(), identity, &api.Write{Action: &api.Write_Heartbeat{Heartbeat: &api.Heartbeat{LatestEdition: edition}}}, nil)
+			return err
+		}
+		if old, upgraded := beat(2), beat(3); api.ReasonOf(old) != api.Reason_REASON_MALFORMED || upgraded != nil {
+			r.t.Errorf("version 2's got %v, and version 3's %v", old, upgraded)
+		}
+	})
+}
