@@ -97,13 +97,14 @@ type resultView struct {
 	Unproved bool `json:"unproved,omitempty"`
 
 	shares int
+	boxed  bool
 }
 
 func newResultView(result *client.Result) resultView {
 	s := summarize(result.Job)
 	v := resultView{Poll: s.Poll, Title: s.Title, Voters: s.Voters, Ballots: s.Ballots, Weight: s.Weight, shares: len(result.Job.GetShares())}
 	v.Trusted, v.Signers, v.Unproved = result.Trusted, result.Signers, result.Unproved
-	v.Full = client.WasFull(result.Job)
+	v.Full, v.boxed = client.WasFull(result.Job), result.Job.Boxed()
 	if result.ShutOut.Possible() {
 		v.ShutOut = &result.ShutOut
 	}
@@ -153,6 +154,9 @@ func (v resultView) writeText(w io.Writer) {
 	}
 	fmt.Fprintf(w, "Checked: the signed log has these figures, and %d proofs show them to be the decryption of its total.\n", v.shares)
 	writeTrusted(w, v.Trusted)
+	if v.boxed {
+		fmt.Fprintln(w, "The keepers' boxes signed for the total.")
+	}
 	writeSigners(w, "These members signed for the ballots:", v.Signers)
 	fmt.Fprintf(w, "To check those too: quorumglass audit %d\n", v.Poll)
 }

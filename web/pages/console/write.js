@@ -119,7 +119,7 @@ export function writeTab({ poll: { id, plan, versions }, path }) {
           edit.number("min_ballots", "Fewest votes for a result", "With fewer, nothing is opened. If empty: ten; half of under 20 voters, but at least 3; a twentieth of over 200, up to 100."),
           edit.number("group_minimum", "Fewest votes for a group's result", "Votes cast, not voters. A lower number shows more groups, and hides each vote less well.", "20"),
           edit.number("spare", "Spare links", "For added voters. If empty: a tenth of the voters."),
-          edit.number("committee", "Computers that guard the key", "More are safer, and cost more.", "11"),
+          edit.number("committee", "Computers that guard the key", "More are safer, and cost more. If empty: 21, or 11 on a small network."),
         )),
       ),
     ),
