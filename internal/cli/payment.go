@@ -236,7 +236,7 @@ func (p *payment) settle(ctx context.Context, s *session, c *client.Client) (uin
 	return poll, nil
 }
 
-// explainUnsettled also shows a way out once the write can no longer be made, since a ledger of version 2.0 refuses nothing for good.
+// explainUnsettled also shows a way out once the write can no longer be made, in case the ledger cannot say so for good.
 func (p *payment) explainUnsettled(err error) error {
 	const again = "run this command again, now or later: it finds out, and does not pay twice"
 	if unsettled, ok := errors.AsType[*client.UnsettledError](err); ok && time.Now().After(unsettled.Expires) {

@@ -11,9 +11,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 
+	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
@@ -50,6 +53,26 @@ func TestBugAGatewayPassesOffAnOlderPollToTheModule(t *testing.T) {
 	if got := n.organise(t, liar.address, false, `console.log((await organiser.createPoll(plan)).id, (await organiser.createPoll(plan)).id);`); got != "1 2" {
 		_, second := n.client.Job(t.Context(), 2)
 		t.Errorf("poll 2 was made and paid for: %t. The two calls of createPoll returned polls %s", second == nil, got)
+	}
+}
+
+func TestTheModulesDefaultCommitteeGrowsWithTheNetwork(t *testing.T) {
+	t.Parallel()
+	n := startNetworkOf(t, devnet.Config{Gateways: 1, Stakes: devnet.EqualStakes(11)})
+	const open = "delete plan.committee; delete plan.threshold;"
+	n.organise(t, n.gateway, false, open+"await organiser.createPoll(plan);")
+	job, err := n.client.Job(t.Context(), 1)
+	if must(t, err); job.Spec().Committee != 11 || job.Spec().Threshold != 6 {
+		t.Errorf("among 11 operators the poll is %v", job.Spec())
+	}
+
+	large := newWire(t, n.gateway)
+	large.set("GetStatus", func(func() []byte) []byte {
+		return asJSON(&api.GetStatusResponse{TimeMs: time.Now().UnixMilli(), Operators: 31, OperatorsAway: 1})
+	})
+	large.set("GetQuote", func(func() []byte) []byte { return []byte("{}") })
+	if got := n.organise(t, large.address, true, open+"console.log((await organiser.quote(plan)).committee);"); got != "21" {
+		t.Errorf("among 30 the committee is %s", got)
 	}
 }
 

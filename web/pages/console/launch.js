@@ -26,7 +26,7 @@ export async function launchTab({ home, poll, path }) {
       card("Ready to launch", null,
         facts(
           ["Questions", number(poll.plan.questions.length)],
-          ["Voters", `${number(voters)}, and ${count(spare, "spare link")}`],
+          ["Voters", `${number(voters)}, and room to add ${number(spare)}`],
           ["Results by group", groups ? quoted(groups.join(", ")) : "No"],
           ["Closes", date(closes_ms)],
           ["A result needs", count(min_ballots, "vote")],

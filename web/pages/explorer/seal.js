@@ -48,7 +48,7 @@ function troubles(sealed) {
 function holds(job) {
   const ending = (hold) => h(`span.mark.${endings[hold.ending][0]}`, endings[hold.ending][1]);
   return [
-    h("p.muted.small", "Whoever is in line at the close is counted. So the poll is sealed only when each gateway has released it or fallen silent, or time runs out. In an overload a gateway may release it with voters in line, to keep time for the tally."),
+    h("p.muted.small", "Version 2 sealed this poll. It waited until each gateway had served its line and released the poll, or had fallen silent, or time ran out. In an overload a gateway may release it with voters in line, to keep time for the tally."),
     table("Gateways", [
       ["Gateway", ({ url }) => h("code", quoted(url))],
       ["Its hold", ending],
