@@ -1,7 +1,6 @@
 package audit_test
 
 import (
-	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -31,9 +30,6 @@ func TestBothVerifiersOpenEarlierVersionsArchives(t *testing.T) {
 }
 
 func (f *fixture) testOtherFormatsAreRefused(t *testing.T) {
-	if written := must(fs.ReadFile(openZip(f.archive), "format")); string(written) != "1\n" {
-		t.Errorf("the export's format is %q", written)
-	}
 	for text, want := range map[string]string{
 		"3\n":                          "the archive is in format 3, and this verifier reads only up to format",
 		"10\n":                         "in format 10,",

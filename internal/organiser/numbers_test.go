@@ -358,7 +358,7 @@ func TestTwoConsolesThatReplaceOneVotersLinkGiveOneVote(t *testing.T) {
 	t.Parallel()
 	onCarriedPoll(t, func(t *testing.T, o *office, network *devnet.Network) {
 		other := o.elsewhere()
-		rival := sync.OnceValue(func() error { return other.Replace(t.Context(), o.id, 5, address(5)) })
+		rival := once(func() error { return other.Replace(t.Context(), o.id, 5, address(5)) })
 		var looked atomic.Bool
 		held := func(r *http.Request) (*http.Response, error) {
 			if path.Base(r.URL.Path) == "GetFates" {

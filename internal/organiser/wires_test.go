@@ -61,9 +61,19 @@ func withLiar(o *office, network *devnet.Network, gateways []string, lying, hone
 	return func() { o.config.Client = before }
 }
 
+// once is [sync.OnceValue] on a channel, since simulated time stands still while anybody waits for a mutex.
+func once(do func() error) func() error {
+	do, turn := sync.OnceValue(do), make(chan struct{}, 1)
+	return func() error {
+		turn <- struct{}{}
+		defer func() { <-turn }()
+		return do()
+	}
+}
+
 // overtakenBy holds the desk's next write until a rival has done its work, and returns what gives the rival's error.
 func overtakenBy(o *office, network *devnet.Network, rival func() error) func() error {
-	rival = sync.OnceValue(rival)
+	rival = once(rival)
 	held := func(r *http.Request) (*http.Response, error) {
 		if path.Base(r.URL.Path) == "Submit" {
 			rival()

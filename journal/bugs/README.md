@@ -542,3 +542,4 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [A vote after the upgrade hides a poll's revocations](carried-poll-hides-its-revocations.md)
 - [The new casting had lost three mends of the old one](new-casting-lost-three-mends.md)
 - [`doctor` fails a sound network of edition 3](doctor-fails-a-sound-network.md)
+- [A ballot that is sent again after the retention is retried for ever](saved-ballot-retried-for-ever.md)

@@ -202,6 +202,9 @@ func (all *jobs) fetchKey(ctx context.Context, record *api.Job) (poll *ballot.Po
 			return all.cfg.Ledger.GetJob(hedge.Pin(ctx, replica), &api.GetJobRequest{Id: record.Id, WithKey: true, AtLeast: api.Stage_STAGE_VOTING})
 		},
 		Weigh: func(_ int, response *api.GetJobResponse, err error) hedge.Verdict {
+			if err == nil && len(response.Key) == 0 && record.Stage.Final() {
+				return hedge.Done // one replica's word will do, since the voter then asks the log
+			}
 			if err == nil {
 				poll, err = all.cfg.Network.Poll(record, response.Key)
 			}
@@ -214,6 +217,9 @@ func (all *jobs) fetchKey(ctx context.Context, record *api.Job) (poll *ballot.Po
 	})
 	if err != nil {
 		return nil, 0, api.Refuse(api.Reason_REASON_UNAVAILABLE, "no replica has given the key of poll %d", record.Id)
+	}
+	if poll == nil {
+		return nil, 0, api.Refuse(api.Reason_REASON_GONE, "poll %d ended too long ago; ask for the receipt", record.Id)
 	}
 	return poll, size, nil
 }

@@ -1,0 +1,9 @@
+# A ballot that is sent again after the retention is retried for ever
+
+**Showed.** When the pages' tests first ran on edition 3. The ballot had been counted, and the page said "Not counted yet" without end.
+
+**Cause.** A gateway needs a poll's key to read a ballot. The ledger drops that with the retention, and the gateway took its absence for an outage.
+
+**Fix.** For a final poll it says `Gone`, on which every client asks for the receipt.
+
+**Test.** `go test ./web/browsertest -run TestBugOrganiserPageDeniesACountedBallot`.
