@@ -17,6 +17,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/lab/impostor"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
@@ -159,7 +160,7 @@ func TestAnOrganiserAndAGatewayCanSetAsideOnlyWhoMissesItsWork(t *testing.T) {
 	liars := []*impostor.Gateway{impostor.NewStranger(w.ctx, w.Genesis), impostor.NewStranger(w.ctx, w.Genesis), impostor.NewGateway(w.ctx, w.Genesis, w.keyOf(w.Gateways[0]))}
 	go func(key ed25519.PrivateKey) {
 		for sleep.For(w.ctx, *awayAfter/5) == nil {
-			w.ledger.Write(w.ctx, key, &api.Write{Action: &api.Write_Heartbeat{Heartbeat: new(api.Heartbeat)}}, nil)
+			w.ledger.Write(w.ctx, key, &api.Write{Action: &api.Write_Heartbeat{Heartbeat: &api.Heartbeat{LatestEdition: rules.LatestEdition}}}, nil)
 		}
 	}(w.keyOf(w.idler))
 
