@@ -37,8 +37,9 @@ type box struct {
 	// substitute returns a corrupt voter's sound ballot, in the first poll.
 	substitute func() ([]byte, error)
 
-	stores, fetchTurn atomic.Int64
-	fetches           [len(fetchConducts)]atomic.Int64
+	asked, fetchTurn atomic.Int64
+	stores           [len(storeConducts)]atomic.Int64
+	fetches          [len(fetchConducts)]atomic.Int64
 }
 
 // Box has one box of three lie to gateways, to the other boxes, to auditors and to the ledger.
@@ -213,7 +214,7 @@ func (b *box) lieToAuditors(ctx context.Context) error {
 
 func (b *box) review(j *check.Judgement) {
 	for turn, conduct := range storeConducts {
-		times := (int(b.stores.Load()) + len(storeConducts) - 1 - turn) / len(storeConducts)
+		times := b.stores[turn].Load()
 		b.Expect(times > 0, "asked to store, it "+conduct.name, "%d times", times)
 	}
 	expectAudited(b.Trial, j.Polls)

@@ -25,7 +25,8 @@ type holding struct {
 	signAt  func(time.Time) *api.Held
 }
 
-// storeConducts are taken in turn. A gateway shuns the box for some seconds after each of the last three.
+// storeConducts are taken in turn, with the first between any two.
+// A gateway shuns the box for some seconds after each of the last three.
 var storeConducts = [...]conduct[holding]{
 	{"signs, and keeps nothing", func(context.Context, holding) error { return nil }},
 	{"calls good ballots bad", object(badProof)},
@@ -71,17 +72,29 @@ var fetchConducts = [...]conduct[*api.FetchResponse]{
 	{"gives an accomplice's instead", func(context.Context, *api.FetchResponse) error { return nil }},
 }
 
+// keyed spares the ledger if it can. A gateway does without the word of a box that is late.
+func (b *box) keyed(ctx context.Context, id uint64) *api.Job {
+	for poll := range b.scene.Plan.Polls {
+		if job := b.scene.Tracker.Job(poll); job.GetId() == id && job.Keyed != nil {
+			return job
+		}
+	}
+	job, _ := b.await(ctx, id, anyRecord) // it fails if the caller has gone
+	return job
+}
+
 func (b *box) Store(ctx context.Context, request *api.StoreRequest) (*api.StoreResponse, error) {
-	rows, err := impostor.Rows(func(id uint64) *api.Job {
-		job, _ := b.await(ctx, id, anyRecord) // it fails if the caller has gone
-		return job
-	}, request.Ballots...)
+	rows, err := impostor.Rows(func(id uint64) *api.Job { return b.keyed(ctx, id) }, request.Ballots...)
 	if err != nil {
 		return nil, err
 	}
 	signAt := func(at time.Time) *api.Held { return b.self.Held(lyingKeeper, rows, at) }
 	response := &api.StoreResponse{Held: signAt(time.Now())}
-	turn := int(b.stores.Add(1)-1) % len(storeConducts)
+	turn, number := 0, int(b.asked.Add(1))
+	if number%2 == 0 {
+		turn = number / 2 % len(storeConducts)
+	}
+	b.stores[turn].Add(1)
 	return response, storeConducts[turn].answer(ctx, holding{response, len(request.Ballots), signAt})
 }
 

@@ -33,7 +33,7 @@ type gateway struct {
 	seized  *impostor.Gateway
 	targets [crowded + 1]*target
 	casting []*liar
-	hoard   *hoard
+	hoarder *liar
 
 	mu      sync.Mutex
 	liars   []*liar
@@ -71,11 +71,12 @@ func (g *gateway) play(ctx context.Context, scene *lab.Scene) (err error) {
 	for _, l := range g.ballotLies() {
 		g.casting = append(g.casting, g.newLiar(l.tell))
 	}
-	g.hoard = &hoard{full: make(chan struct{}), spent: make(chan struct{})}
+	hoard := &hoard{full: make(chan struct{}), spent: make(chan struct{})}
+	g.hoarder = g.newLiar(swallowing(hoard.take))
 	close(g.ready)
 
 	var group errgroup.Group
-	group.Go(func() error { return g.hoard.storeInVain(ctx, g.Trial, g.seized) })
+	group.Go(func() error { return hoard.storeInVain(ctx, g.Trial, g.seized) })
 	group.Go(func() error { return g.storeFalseBallots(ctx, g.targets[liedTo], g.targets[crowded]) })
 	group.Go(func() error { return g.bendBundle(ctx, g.targets[liedTo], g.targets[crowded]) })
 	group.Go(func() error { return g.forgeBeats(ctx, g.targets[liedTo]) })
@@ -120,11 +121,10 @@ func (g *gateway) cast(ctx context.Context, data []byte) (*api.Receipt, error) {
 	if err != nil {
 		return nil, err
 	}
-	if header.Poll == g.targets[crowded].Number {
-		g.hoard.take(ctx, data)
-		return g.scene.Client.Cast(ctx, data)
+	l := g.hoarder
+	if header.Poll == g.targets[liedTo].Number {
+		l = g.casting[int(header.Credential.Serial)%len(g.casting)]
 	}
-	l := g.casting[int(header.Credential.Serial)%len(g.casting)]
 	c, err := g.client(l, header.Poll, honestURLs(g.scene)...) // the job's home gateway
 	if err != nil {
 		return nil, err

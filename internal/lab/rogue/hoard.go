@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/lab/impostor"
 	"github.com/quorumglass/quorumglass/internal/lab/trial"
 )
@@ -21,11 +22,10 @@ type hoard struct {
 	ballots [][]byte
 }
 
-// take stands for a voter's first upload. Near the close, that goes to whichever gateway is quicker.
-func (h *hoard) take(ctx context.Context, data []byte) {
+func (h *hoard) take(ctx context.Context, cast *casting) error {
 	h.mu.Lock()
-	if len(h.ballots) < hoardSize {
-		if h.ballots = append(h.ballots, data); len(h.ballots) == hoardSize {
+	if !cast.isStub() && len(h.ballots) < hoardSize {
+		if h.ballots = append(h.ballots, cast.Body); len(h.ballots) == hoardSize {
 			close(h.full)
 		}
 	}
@@ -34,6 +34,7 @@ func (h *hoard) take(ctx context.Context, data []byte) {
 	case <-h.spent:
 	case <-ctx.Done():
 	}
+	return api.Refuse(api.Reason_REASON_UNAVAILABLE, "try another gateway")
 }
 
 func (h *hoard) storeInVain(ctx context.Context, t *trial.Trial, as *impostor.Gateway) error {

@@ -50,6 +50,11 @@ func (g *gateway) ballotLies() []namedLie {
 			cast.answer = &api.CastResponse{Room: true}
 			return nil
 		})},
+		{"tells the voter to come back in an hour", swallowing(func(_ context.Context, cast *casting) error {
+			cast.Held(rpc.InLine, "no ticket at all")
+			cast.answer = &api.CastResponse{PauseMs: 3_600_000}
+			return nil
+		})},
 		{"swallows the ballot, and forges a receipt", swallowing(g.forgeReceipt)},
 		{"says that the voter has already voted", refuse(api.Reason_REASON_ALREADY_VOTED)},
 		{"says that the poll has closed", refuse(api.Reason_REASON_TOO_LATE)},

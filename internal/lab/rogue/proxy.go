@@ -115,15 +115,9 @@ func altering[R any](change func(response R) (lied bool)) lie {
 }
 
 // swallowing is the lie that keeps a ballot and its stub from the network, and answers as told.
-// Every other stub is first told that there is room, so that uploads meet the lie too.
 func swallowing(answer func(ctx context.Context, cast *casting) error) lie {
-	var stubs atomic.Int64
 	return func(ctx context.Context, request any, _ func() (any, error)) (bool, error) {
-		cast, ok := request.(*casting)
-		if ok && cast.isStub() && stubs.Add(1)%2 == 0 {
-			cast.Held(rpc.InLine, "")
-			cast.answer = &api.CastResponse{Room: true}
-		} else if ok {
+		if cast, ok := request.(*casting); ok {
 			return true, answer(ctx, cast)
 		}
 		return false, nil

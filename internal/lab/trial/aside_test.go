@@ -131,6 +131,7 @@ func (w *town) seeItReturn() {
 	if misses := w.record(w.idler).Misses; misses < 3 {
 		w.Errorf("it came back with %d misses, and so not on probation", misses)
 	}
+	w.must(errors.Join(w.idler.Start(), w.Gateways[0].Start(), w.Gateways[1].Start()))
 	for drawn := false; !drawn; {
 		drawn = w.request(w.spec(3, 2), api.Stage_STAGE_KEYGEN).MemberNumber(w.idler.Identity) > 0
 	}
@@ -191,7 +192,6 @@ func TestAnOrganiserAndAGatewayCanSetAsideOnlyWhoMissesItsWork(t *testing.T) {
 		t.Errorf("too few remain without it, and yet poll %d is %v", job.Id, job.Final)
 	}
 	if *awaitReturn {
-		w.must(errors.Join(w.idler.Start(), w.Gateways[0].Start(), w.Gateways[1].Start()))
 		w.seeItReturn()
 	}
 }
