@@ -136,3 +136,4 @@ before this repository and is not in it.
 | [old-path-tests-clients](old-path-tests-clients.md) | what became of the clients' tests of the old ballot path |
 | [bugs](bugs.md) | a line for each bug that testing found |
 | [bugs/](bugs/README.md) | a file for each bug of version 2, and the reviews of their fixes |
+| [old-path-tests-adversary](old-path-tests-adversary.md) | each attack on members' batches, and the one on boxes that took its place |

@@ -543,3 +543,5 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [The new casting had lost three mends of the old one](new-casting-lost-three-mends.md)
 - [`doctor` fails a sound network of edition 3](doctor-fails-a-sound-network.md)
 - [A ballot that is sent again after the retention is retried for ever](saved-ballot-retried-for-ever.md)
+- [A second gateway could empty the first one's quota at a box](quota-moved-by-a-copy.md)
+- [After a fork, an audit ended in an error and named nobody](audit-fails-at-a-fork.md)

@@ -206,6 +206,7 @@ func (b *box) lieToAuditors(ctx context.Context) error {
 		asked, before := 0, b.fetches[turn].Load()
 		for ; err == nil && (asked < len(dropped) || b.fetches[turn].Load() == before); asked++ {
 			_, err = b.scene.Client.BallotsOf(ctx, []*api.Row{dropped[asked%len(dropped)]})
+			sleep.For(ctx, 20*time.Millisecond) // a gateway may shun the box for seconds
 		}
 		b.ExpectNo(err, "asked for ballots, it "+conduct.name, fmt.Sprintf("%d times; an auditor got all %d that were asked for", b.fetches[turn].Load(), asked))
 	}

@@ -36,7 +36,7 @@ func (g *gateway) ballotLies() []namedLie {
 			return ctx.Err()
 		})},
 		{"swallows the ballot, and holds the voter with a false ticket", swallowing(func(ctx context.Context, cast *casting) error {
-			cast.Held(rpc.InLine, g.seized.Ticket(g.scene.Network.Genesis.Gateways[0].Key, g.targets[liedTo].record, cast.Body, time.Now()))
+			g.hold(cast, g.seized.Ticket(g.scene.Network.Genesis.Gateways[0].Key, g.targets[liedTo].record, cast.Body, time.Now()))
 			for cast.Alive(); sleep.For(ctx, 200*time.Millisecond) == nil; {
 				cast.Alive()
 			}
@@ -46,12 +46,12 @@ func (g *gateway) ballotLies() []namedLie {
 			if !cast.isStub() {
 				return api.Refuse(api.Reason_REASON_OVERLOADED, "so says a dishonest gateway")
 			}
-			cast.Held(rpc.InLine, "no ticket at all")
+			g.hold(cast, "no ticket at all")
 			cast.answer = &api.CastResponse{Room: true}
 			return nil
 		})},
 		{"tells the voter to come back in an hour", swallowing(func(_ context.Context, cast *casting) error {
-			cast.Held(rpc.InLine, "no ticket at all")
+			g.hold(cast, "no ticket at all")
 			cast.answer = &api.CastResponse{PauseMs: 3_600_000}
 			return nil
 		})},
@@ -67,6 +67,15 @@ func (g *gateway) ballotLies() []namedLie {
 			return true, api.Refuse(api.Reason_REASON_TOO_LATE, "so says a dishonest gateway")
 		}},
 	}
+}
+
+// hold gives a ticket only before the close. A late voter who had one would be told NotCounted in
+// place of TooLate. No client can prevent that, since a gateway may put any date on its own word.
+func (g *gateway) hold(cast *casting, ticket string) {
+	if time.Now().UnixMilli() >= g.targets[liedTo].record.ClosesMs() {
+		ticket = ""
+	}
+	cast.Held(rpc.InLine, ticket)
 }
 
 // forgeReceipt gives a voter their own row, with the proof of somebody else's.

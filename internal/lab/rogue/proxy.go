@@ -80,8 +80,8 @@ func (l *liar) intercept(tell lie) connect.UnaryInterceptorFunc {
 func (l *liar) takeBallots(honestURL string, tell lie) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		data, err := io.ReadAll(r.Body)
-		if err != nil {
-			return // the voter has gone
+		if err != nil || r.Method != http.MethodPost {
+			return // the voter has gone, or is only probing
 		}
 		reply := rpc.NewReply(w, r)
 		c := &casting{Post: rpc.Post{Path: r.URL.Path, Body: data, Tickets: rpc.Tickets(r), Held: reply.Hold, Alive: reply.Alive}}

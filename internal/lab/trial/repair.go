@@ -11,6 +11,7 @@ import (
 	"github.com/quorumglass/quorumglass/audit"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/lab"
+	"github.com/quorumglass/quorumglass/internal/lab/check"
 	"github.com/quorumglass/quorumglass/internal/lab/faults"
 	"github.com/quorumglass/quorumglass/internal/lab/impostor"
 	"github.com/quorumglass/quorumglass/internal/lab/workload"
@@ -27,10 +28,12 @@ func Repair(profile string) *Trial {
 	t := New("repair", profile, Polls(1, 30, 8))
 	t.Workload.Network.Shards = 1
 	voters := holdVoters(t)
+	var off float64
 	t.Script.Play = func(ctx context.Context, scene *lab.Scene) error {
 		_, err := Reach(ctx, scene, 0, api.Stage_STAGE_VOTING)
 		shift := shift{scene, map[*faults.Node]*faults.Fault{}}
 		shift.only(1, 0)
+		off = scene.Log.Now()
 		if voters.admit(scene); err != nil {
 			return err
 		}
@@ -46,6 +49,17 @@ func Repair(profile string) *Trial {
 		t.Expect(true, "it completes when t return", "with %d shares", len(job.GetShares()))
 		scene.Begin(workload.Wipe, Operators(scene, 1, Members)...)
 		return t.wipeHolders(ctx, scene, job)
+	}
+	t.Review = func(j *check.Judgement) {
+		var waits []float64
+		for _, wait := range j.Polls[0].ReceiptWaits {
+			if wait.Due > off {
+				waits = append(waits, wait.Seconds)
+			}
+		}
+		if len(waits) > 0 {
+			t.Expect(true, "the wait for a receipt with every member off", "a median of %.3f s, for the %d voters that the script did not keep back", median(waits), len(waits))
+		}
 	}
 	return t
 }
