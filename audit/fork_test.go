@@ -12,7 +12,7 @@ import (
 
 // The receipt's ballot is truly counted, but the receipt is of another history.
 func (f *fixture) testAReceiptOfAnotherHistoryNamesItsSigners(t *testing.T) {
-	receipt := lastReceipt()
+	receipt := must(f.client.Receipt(t.Context(), f.id, 3))
 	var other checkpointtest.Log
 	other.Append(receipt.Proof.Leaves[0].Data)
 	receipt.Proof, receipt.Row.Leaf = other.Prove((&forgery{fixture: f}).cosign(other.Head()), 0), 0
