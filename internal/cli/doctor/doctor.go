@@ -8,7 +8,9 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io/fs"
 	"net/http"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -89,7 +91,11 @@ func Examine(ctx context.Context, config Config) []Finding {
 	if config.KeysDir != "" && serving > 0 {
 		findings = append(findings, e.identity(ctx)...)
 	}
-	for _, dir := range []string{config.KeysDir, config.DataDir} {
+	dirs := []string{config.KeysDir, config.DataDir}
+	if _, err := os.Stat(config.DataDir); errors.Is(err, fs.ErrNotExist) && !e.isReplica() {
+		dirs = dirs[:1] // an operator has data only if version 2 left some
+	}
+	for _, dir := range dirs {
 		if dir != "" {
 			findings = append(findings, unlessStuck(dir, disk))
 		}
