@@ -12,12 +12,11 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/audit"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
-// auditors.md: "A gateway that lies can make a full audit unavailable, but not faulty."
-func TestBugAGatewayCanCutMilestonesOutOfAFailedPoll(t *testing.T) {
-	t.Parallel()
+func failedWhileDecrypting(t *testing.T) (*site, uint64, *api.Receipt) {
 	s := startSite(t, devnet.Config{Gateways: 1, Stakes: devnet.EqualStakes(3)})
 	request := spec(s.Network, 3, 10, voting)
 	request.DecryptWindowMs = 20_000
@@ -36,6 +35,27 @@ func TestBugAGatewayCanCutMilestonesOutOfAFailedPoll(t *testing.T) {
 	if job := s.await(id, api.Stage_STAGE_COMPLETE); job.GetFinal().GetFailure() != api.Failure_FAILURE_LEDGER_UNAVAILABLE || job.GetClosed() == nil {
 		t.Fatalf("the setup went wrong: %v", job.GetFinal())
 	}
+	return s, id, receipt
+}
+
+func TestBugAGatewayHidesThatAFailedPollHadATotal(t *testing.T) {
+	t.Parallel()
+	if bugtest.Open(t) {
+		return
+	}
+	s, id, _ := failedWhileDecrypting(t)
+	liar := s.omitting(func(e *api.Event) bool { return e.GetClosed() != nil })
+	report, err := audit.Live(t.Context(), s.via(liar), id, audit.Options{})
+	if err == nil && report.Verdict == audit.OK && report.Job.GetClosed() == nil {
+		i := slices.IndexFunc(report.Checks, func(c audit.Check) bool { return c.Name == "ballots" })
+		t.Errorf("the poll failed while decrypting, and the audit is ok and says %q", report.Checks[i].Detail)
+	}
+}
+
+// auditors.md: "A gateway that lies can make a full audit unavailable, but not faulty."
+func TestBugAGatewayCanCutMilestonesOutOfAFailedPoll(t *testing.T) {
+	t.Parallel()
+	s, id, receipt := failedWhileDecrypting(t)
 	options := audit.Options{Receipt: receipt}
 	if report := must(audit.Live(t.Context(), s.honest, id, options)); report.Verdict != audit.OK {
 		t.Fatalf("the setup went wrong: through the honest gateway, got %s with %v", report.Verdict, report.Checks)
@@ -49,14 +69,6 @@ func TestBugAGatewayCanCutMilestonesOutOfAFailedPoll(t *testing.T) {
 			if err == nil && report.Verdict == audit.Faulty {
 				t.Fatalf("a gateway made the full audit of an honest poll faulty: %v", report.Findings)
 			}
-		}
-	})
-	t.Run("it hides that the total went to be decrypted", func(t *testing.T) {
-		liar := s.omitting(func(e *api.Event) bool { return e.GetClosed() != nil })
-		report, err := audit.Live(t.Context(), s.via(liar), id, audit.Options{})
-		if err == nil && report.Verdict == audit.OK && report.Job.GetClosed() == nil {
-			i := slices.IndexFunc(report.Checks, func(c audit.Check) bool { return c.Name == "ballots" })
-			t.Errorf("the poll failed while decrypting, and the audit is ok and says %q", report.Checks[i].Detail)
 		}
 	})
 }

@@ -9,7 +9,7 @@ Yet polls of version 2 live on: open ones are carried through the upgrade, and e
 | Run every test on version 3 | simplest | a dozen tests of spare numbers passed there while testing nothing, and version 2's forgeries would go untested |
 | Version 3 by default, and what 2.1 recorded for the rest (chosen) | tests what users really have | a recorded poll has one shape, and runs only on simulated time, so no process or browser can reach it |
 
-**Wrong guess:** that this would only be a matter of expected texts. It found [three lost mends](bugs/new-casting-lost-three-mends.md), [a carried poll's hidden revocations](bugs/carried-poll-hides-its-revocations.md), [a ballot that was retried for ever](bugs/saved-ballot-retried-for-ever.md) and [a false alarm of `doctor`](bugs/doctor-fails-a-sound-network.md).
+**Wrong guess:** that this would only be a matter of expected texts. It found [three lost mends](bugs/new-casting-lost-three-mends.md), [a carried poll's hidden revocations](bugs/carried-poll-hides-its-revocations.md), [a ballot that was retried for ever](bugs/saved-ballot-retried-for-ever.md) and [a false alarm of `doctor`](bugs/doctor-fails-a-sound-network.md), and that [a failed poll's total can be hidden](bugs/failed-poll-hides-its-total.md).
 
 ## Where each went
 

@@ -545,3 +545,4 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [A ballot that is sent again after the retention is retried for ever](saved-ballot-retried-for-ever.md)
 - [A second gateway could empty the first one's quota at a box](quota-moved-by-a-copy.md)
 - [After a fork, an audit ended in an error and named nobody](audit-fails-at-a-fork.md)
+- [A gateway can hide that a failed poll had a total](failed-poll-hides-its-total.md)

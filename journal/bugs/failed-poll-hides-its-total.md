@@ -1,0 +1,9 @@
+# A gateway can hide that a failed poll had a total
+
+**Showed.** When the audit's tests first ran on edition 3. A poll failed as `LedgerUnavailable` while it was being decrypted. A gateway left its `Closed` leaf out, and the audit said that the ballots were never decrypted.
+
+**Cause.** A total now comes after the seal, and may never come. So that ending is legal with or without one, and `Final` does not say which.
+
+**Open.** The fix is for `Final` to say so, and for every reader of milestones to hold a record to that.
+
+**Test.** `STRICT=1 go test ./audit -run TestBugAGatewayHidesThatAFailedPollHadATotal`.
