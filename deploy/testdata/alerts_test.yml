@@ -37,7 +37,7 @@ tests:
         alertname: OperatorDiskFailing
         exp_alerts:
           - exp_labels: {severity: warning, instance: a}
-            exp_annotations: {summary: "a has a disk that is full or hangs, and can sign no ballots."}
+            exp_annotations: {summary: "a has a disk that is full or hangs."}
       - {eval_time: 4m, alertname: OperatorDiskFailing, exp_alerts: []}
   - name: a box restarts, and later finds a damaged ballot that no other box gives it
     interval: 1m

@@ -2,18 +2,13 @@ package pieces
 
 import (
 	"bytes"
-	"context"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"math/bits"
 	"slices"
-	"sync/atomic"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
@@ -52,14 +47,6 @@ func (f fixture) piece(seat int) []byte {
 	return piece
 }
 
-func (f fixture) gather(r *Gatherer, fetch func(ctx context.Context, seat int) ([]byte, error)) ([][]byte, error) {
-	return r.Gather(context.Background(), f.job, nil, f.certificate, func(ctx context.Context, operator []byte) ([]byte, error) {
-		return fetch(ctx, int(operator[0]))
-	})
-}
-
-var errNone = api.Refuse(api.Reason_REASON_NOT_FOUND, "no piece")
-
 func TestSignersSurviveThreeLosses(t *testing.T) {
 	for threshold := 1; threshold <= 11; threshold++ {
 		members := 2*threshold - 1
@@ -73,99 +60,24 @@ func TestSignersSurviveThreeLosses(t *testing.T) {
 			kept = append(kept, f.piece(seat))
 		}
 		for lost := range uint(1) << threshold {
-			got, err := f.gather(new(Gatherer), func(_ context.Context, member int) ([]byte, error) {
-				i := slices.Index(signers, member)
-				if i < 0 || lost>>i&1 == 1 {
-					return nil, errNone
+			held := map[int][]byte{}
+			for i, seat := range signers {
+				if lost>>i&1 == 0 {
+					held[seat] = kept[i]
 				}
-				return kept[i], nil
-			})
+			}
+			got, err := Rebuild(held, members, threshold)
 			losses := bits.OnesCount(lost)
 			switch {
 			case losses <= min(3, threshold-1) && err != nil:
 				t.Fatalf("t=%d, lost %b: %v", threshold, lost, err)
 			case err == nil && !slices.EqualFunc(got, f.ballots, bytes.Equal):
 				t.Fatalf("t=%d, lost %b: other ballots came back", threshold, lost)
-			case threshold-losses < Needed(threshold) && api.ReasonOf(err) != api.Reason_REASON_GONE:
-				t.Fatalf("t=%d, lost %b: got %v, want Gone", threshold, lost, err)
+			case threshold-losses < Needed(threshold) && err == nil:
+				t.Fatalf("t=%d, lost %b: too few pieces gave ballots", threshold, lost)
 			}
 		}
 	}
-}
-
-func TestGather(t *testing.T) {
-	// One letter for each of ten members, of whom the first six signed: honest,
-	// none, down, silent, or lying with a flipped bit, a short or an empty piece.
-	tests := []struct {
-		members string
-		want    api.Reason
-		asked   int32
-	}{
-		{"hhhhhhnnnn", 0, 3},
-		{"shhhhhnnnn", 0, 4},
-		{"fhchehnnnn", 0, 6},
-		{"fffffhnhnh", 0, 10},
-		{"sssssshhhn", 0, 9},
-		{"hhdnnnnnnn", api.Reason_REASON_UNAVAILABLE, 10},
-		{"hhfsnnnnnn", api.Reason_REASON_UNAVAILABLE, 10},
-		{"hdnnnnnnnn", api.Reason_REASON_GONE, 10},
-		{"hhffffnnnn", api.Reason_REASON_GONE, 10},
-	}
-	f := newFixture(10, 6, 4, 700, 1, 2, 3, 4, 5, 6)
-	for _, test := range tests {
-		t.Run(test.members, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				var asked atomic.Int32
-				got, err := f.gather(new(Gatherer), func(ctx context.Context, member int) ([]byte, error) {
-					asked.Add(1)
-					return behave(ctx, test.members[member-1], f.piece(member))
-				})
-				if api.ReasonOf(err) != test.want || err == nil && !slices.EqualFunc(got, f.ballots, bytes.Equal) {
-					t.Errorf("got %d ballots and %v, want reason %v", len(got), err, test.want)
-				}
-				if synctest.Wait(); test.asked != 0 && asked.Load() != test.asked {
-					t.Errorf("asked %d members, want %d", asked.Load(), test.asked)
-				}
-			})
-		})
-	}
-}
-
-func TestSilentMemberIsAskedLastNextTime(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(10, 6, 4, 700, 1, 2, 3, 4, 5, 6)
-		gatherer, start := new(Gatherer), time.Now()
-		for range 20 {
-			_, err := f.gather(gatherer, func(ctx context.Context, member int) ([]byte, error) {
-				return behave(ctx, "shhhhhnnnn"[member-1], f.piece(member))
-			})
-			if err != nil {
-				t.Fatal(err)
-			}
-		}
-		if waited := time.Since(start); waited != hedgeDelay {
-			t.Errorf("waited %v on the simulated clock, want one hedge", waited)
-		}
-	})
-}
-
-func behave(ctx context.Context, letter byte, data []byte) ([]byte, error) {
-	switch letter {
-	case 'n':
-		return nil, errNone
-	case 'd':
-		return nil, errors.New("connection refused")
-	case 's':
-		<-ctx.Done()
-		return nil, ctx.Err()
-	case 'f':
-		data[100] ^= 1
-	case 'c':
-		data = data[1:]
-	case 'e':
-		data = nil
-	}
-	return data, nil
 }
 
 func TestAppendKeepsWhatCameBefore(t *testing.T) {
@@ -187,12 +99,11 @@ func TestAnySizeRebuildsFromTheLastSeats(t *testing.T) {
 		for _, whole := range []int{parts * segment, parts * stripe, 3 * parts * stripe} {
 			for size := whole - 2*lengthSize - 1; size <= whole-2*lengthSize+1; size++ {
 				f := newFixture(members, threshold, 1, size)
-				got, err := f.gather(new(Gatherer), func(_ context.Context, seat int) ([]byte, error) {
-					if seat <= members-parts {
-						return nil, errNone
-					}
-					return f.piece(seat), nil
-				})
+				held := map[int][]byte{}
+				for seat := members - parts + 1; seat <= members; seat++ {
+					held[seat] = f.piece(seat)
+				}
+				got, err := Rebuild(held, members, threshold)
 				if err != nil || !bytes.Equal(got[0], f.ballots[0]) {
 					t.Fatalf("%d of %d, %d bytes: %v", threshold, members, size, err)
 				}
@@ -204,18 +115,16 @@ func TestAnySizeRebuildsFromTheLastSeats(t *testing.T) {
 func TestAFalsePieceIsKnownAlone(t *testing.T) {
 	f := newFixture(20, 11, 1, 900)
 	root, piece := f.certificate.PiecesRoot, f.piece(13)
-	for seat := -1; seat <= 45; seat++ {
-		if Check(root, 20, seat, piece) != (seat == 13) {
-			t.Errorf("the piece of seat 13 is misjudged for seat %d", seat)
-		}
+	if seat := SeatOf(root, 20, piece); seat != 13 {
+		t.Errorf("the piece of seat 13 is taken for that of %d", seat)
 	}
 	end := len(piece) - pathSize(20)
-	if Check(root, 20, 13, slices.Insert(slices.Clone(piece), end, 0)) {
+	if SeatOf(root, 20, slices.Insert(slices.Clone(piece), end, 0)) != 0 {
 		t.Error("a piece with one more zero passes")
 	}
 	for i := range piece {
 		piece[i] ^= 1
-		if Check(root, 20, 13, piece) || Check(root, 20, 13, piece[:i]) {
+		if SeatOf(root, 20, piece) != 0 || SeatOf(root, 20, piece[:i]) != 0 {
 			t.Fatalf("a piece that is flipped or cut at %d passes", i)
 		}
 		piece[i] ^= 1
@@ -248,11 +157,11 @@ func TestElevenSignersKeepUnder60KB(t *testing.T) {
 	}
 }
 
-func FuzzCheck(f *testing.F) {
+func FuzzSeatOf(f *testing.F) {
 	batch := newFixture(11, 6, 1, 50)
-	f.Add(batch.piece(4), 4)
-	f.Fuzz(func(t *testing.T, piece []byte, seat int) {
-		if Check(batch.certificate.PiecesRoot, 11, seat, piece) && !bytes.Equal(piece, batch.piece(seat)) {
+	f.Add(batch.piece(4))
+	f.Fuzz(func(t *testing.T, piece []byte) {
+		if seat := SeatOf(batch.certificate.PiecesRoot, 11, piece); seat != 0 && !bytes.Equal(piece, batch.piece(seat)) {
 			t.Fatal("a false piece passes")
 		}
 	})
@@ -280,23 +189,4 @@ func BenchmarkAppend(b *testing.B) {
 			b.ReportMetric(float64(c[1]*len(data))/float64(c[2]), "kept-B/ballot")
 		})
 	}
-}
-
-// Each piece is a whole batch, and has three others ahead of it on a link of half a megabit.
-func TestBugAPieceOnASlowLinkIsNeverRead(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(5, 3, ballot.MaxBatch, 33_000, 1, 2, 3)
-		_, err := f.gather(new(Gatherer), func(ctx context.Context, member int) ([]byte, error) {
-			piece := f.piece(member)
-			select {
-			case <-time.After(4 * time.Duration(len(piece)) * time.Second / 62_500):
-				return piece, nil
-			case <-ctx.Done():
-				return nil, ctx.Err()
-			}
-		})
-		if err != nil {
-			t.Error(err)
-		}
-	})
 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
-	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/limit"
 	"github.com/quorumglass/quorumglass/internal/net/pieces"
 	"github.com/quorumglass/quorumglass/internal/net/stream"
@@ -34,16 +33,6 @@ func TestSmallBatchesAreRebuiltFasterThanFullOnes(t *testing.T) {
 	}
 	if took := turns(t, 1200, ballot.MaxBatch); took < 30*time.Second {
 		t.Errorf("1,200 full batches took only %v", took)
-	}
-}
-
-// A member of 6 of 11 has so many if 50,000 voters come one by one.
-func TestBugAMemberThatLostTensOfThousandsOfPiecesIsRepairedLate(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
-	if took := turns(t, 27_000, 1); took > 30*time.Second {
-		t.Errorf("27,000 pieces took %v", took)
 	}
 }
 

@@ -9,7 +9,6 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/node/operator/seat"
-	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
 // needs has the proved stage without which each task must not start.
@@ -57,10 +56,6 @@ func TestNothingIsDoneWithoutProof(t *testing.T) {
 			}
 			if wake := s.Wake(); !wake.IsZero() && !wake.After(now) {
 				t.Fatalf("it asks to be woken at once")
-			}
-			mayCertify := !v3 && proved == api.Stage_STAGE_VOTING && now.UnixMilli() < records.SealsBy(record(proved).Spec()) && (secrets.Key || secrets.Opening)
-			if s.MayCertify(now) == nil && !mayCertify {
-				t.Fatalf("it certifies when the poll is proved %s, with %+v", proved.Name(), secrets)
 			}
 		}
 	})

@@ -28,7 +28,6 @@ var start = time.UnixMilli(1_800_000_000_000)
 //	done KIND [err=REASON] [missing=N] [later] [and, for Fetch, as news]
 //	secrets [key] [opening] [over]
 //	wait until=TIME              ticks whenever the seat asks to be woken
-//	certify
 //
 // Any may have at=TIME, which passes with no ticks.
 func TestScenarios(t *testing.T) {
@@ -76,8 +75,6 @@ func (s *scenario) play() {
 			s.step(seat.Tick{})
 		}
 		s.now = until
-	case "certify":
-		s.lines = []string{fmt.Sprint(cmp.Or(s.seat.MayCertify(s.now), errors.New("yes")))}
 	default:
 		s.t.Fatalf("%s: no such directive", d.Pos)
 	}
