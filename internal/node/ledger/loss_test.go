@@ -157,6 +157,28 @@ func TestALossFailsOpenPollsBeforeTheirDeadlinesAndReusesNoNumber(t *testing.T) 
 	}
 }
 
+func TestARollThatLostAReplacementIsClosedForGood(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, nil)
+	registrar := keyfile.Public(c.treasury)
+	roll := c.accept(c.signed(c.treasury, &api.Write{Action: &api.Write_MakeRoll{MakeRoll: &api.MakeRoll{Registrar: registrar, Size: 5}}}, nil)).Job
+	replace := func() error {
+		change := &api.ChangeRoll{Roll: roll, Registrar: registrar, Generations: []*api.Generation{{Serial: 2, Generation: 1}}}
+		_, err := c.submit(c.signed(c.treasury, &api.Write{Action: &api.Write_ChangeRoll{ChangeRoll: change}}, nil))
+		return err
+	}
+	c.loseDataOf(func() { must(0, replace()) })
+	next := c.apply(c.planFrom(0, c.reports(0)), 0)
+	for range 2 { // and after a restart
+		c.start(0)
+		c.wantEra(next, 0)
+		if got := must(c.client.GetRoll(c.ctx, &api.GetRollRequest{Id: roll})).Roll; !got.Closed || replace() == nil {
+			t.Errorf("the replaced pass is good again, in %v", got)
+		}
+		c.stopAll()
+	}
+}
+
 func TestAReplicaThatTookNoPartInALossRejoins(t *testing.T) {
 	c := threeOfFour(t)
 	balance, keepLost := c.balance(c.treasury), func() {}
