@@ -171,9 +171,6 @@ func (n *Network) runGateway(ctx context.Context, p *Process) (err error) {
 	if config.Listener, err = p.Host.Listen(strings.TrimPrefix(listed.URL, "http://")); err != nil {
 		return err
 	}
-	if config.Members, err = p.Host.Listen(listed.Address); err != nil {
-		return err
-	}
 	if n.config.Gateway != nil {
 		n.config.Gateway(p.Node, &config)
 	}

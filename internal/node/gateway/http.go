@@ -47,13 +47,9 @@ func (g *gateway) handler(serving context.Context) http.Handler {
 	call(apiconnect.LedgerServiceSubmitProcedure, limit.Route{MaxBody: maxWrite, Serve: ledger})
 	mux.Handle(apiconnect.LedgerServiceWatchJobsProcedure, l.crossOrigin(l.watches, limit.Route{MaxBody: maxQuestion, Memory: perWatch, Serve: ledger}))
 
-	if g.path != nil {
-		g.routePath(serving, mux)
-		call(rpc.StubPath, limit.Route{Serve: refuseMethod})
-	} else {
-		mux.HandleFunc("POST "+rpc.CastPath, g.takeBallots)
-	}
-	mux.Handle("HEAD "+rpc.CastPath, l.crossOrigin(l.knocks, limit.Route{Memory: perWaiting - limit.PerRequest, Serve: g.answerKnock}))
+	g.routePath(serving, mux)
+	call(rpc.StubPath, limit.Route{Serve: refuseMethod})
+	mux.Handle("HEAD "+rpc.CastPath, l.crossOrigin(l.knocks, limit.Route{Serve: answerKnock}))
 	call(rpc.CastPath, limit.Route{Serve: refuseMethod})
 	mux.Handle("/", l.charge(l.pages, limit.Route{Serve: limit.Bodiless(web.Handler(g.genesis.Brief(), g.key))}))
 

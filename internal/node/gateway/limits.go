@@ -5,7 +5,6 @@ import (
 	"net/http"
 
 	"github.com/quorumglass/quorumglass/internal/net/limit"
-	"github.com/quorumglass/quorumglass/internal/node/gateway/members"
 )
 
 const (
@@ -25,13 +24,6 @@ const (
 	mostUnread = 4 * mib
 	// perResponse is what a watch's response holds besides its bytes, while it waits for its reader.
 	perResponse = 512
-
-	// lookupsPerSecond bounds the polls that are asked of the ledger because a ballot names them.
-	lookupsPerSecond = 200
-	// maxSearches bounds those that are under way.
-	maxSearches = 256
-	// ticketsPerSecond bounds the tickets that are checked before their ballots have come.
-	ticketsPerSecond = 2000
 )
 
 // limits is what the public may use of a gateway. docs/limits.md explains the sizes.
@@ -46,13 +38,10 @@ type limits struct {
 	// that whoever is over their share of it can still ask and write. Polls have none.
 	downloads, polls *limit.Allowance
 	// inLine holds the requests of voters whose passes have been checked.
-	inLine   *limit.Budget
-	lookups  *limit.Rate
-	tickets  *limit.Rate
-	searches *limit.Budget
+	inLine *limit.Budget
 
-	// These count connections. The first two are at the public port, the rest at that for members.
-	public, voters, dialling, members *limit.Budget
+	// These count connections.
+	public, voters *limit.Budget
 }
 
 func newLimits(config Config) *limits {
@@ -68,7 +57,7 @@ func newLimits(config Config) *limits {
 		header:  config.ClientHeader,
 		uploads: &limit.Allowance{Name: "ballots that are arriving", Memory: whole(256 * mib)},
 		stubs:   &limit.Allowance{Name: "stubs that are arriving", Memory: whole(256 * mib), Queue: queue},
-		// They wait just when voters are many, and must not keep those from the page.
+		// A knock that is turned away puts a warning in a result, so no other load may use up their room.
 		knocks: &limit.Allowance{Name: "knocks at this gateway", Memory: whole(128 * mib)},
 		// A page's files cost nothing to make, and a carrier's phones all ask from one address.
 		pages:     &limit.Allowance{Name: "this gateway's pages", Memory: whole(128 * mib)},
@@ -77,15 +66,11 @@ func newLimits(config Config) *limits {
 		polls:     &limit.Allowance{Name: "calls to this gateway", Memory: forCalls, Queue: queue},
 		watches:   &limit.Allowance{Name: "watches at this gateway", Memory: whole(watchMemory), Rate: rate(1), Queue: queue},
 		// A few more than the places, so that a short line has room for long headers and a ballot that is sent again.
-		inLine:   whole((config.Line + 1024) * perWaiting),
-		lookups:  limit.NewRate(lookupsPerSecond, lookupsPerSecond),
-		tickets:  limit.NewRate(ticketsPerSecond, ticketsPerSecond),
-		searches: whole(maxSearches),
+		inLine: whole((config.Line + 1024) * perWaiting),
 
 		public: whole(8192), voters: whole(16384),
 	}
-	l.dialling, l.members = members.Connections()
-	limit.FitDescriptors(l.public, l.voters, l.dialling, l.members)
+	limit.FitDescriptors(l.public, l.voters)
 	return l
 }
 

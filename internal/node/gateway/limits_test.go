@@ -2,15 +2,9 @@ package gateway
 
 import (
 	"net/http"
-	"net/http/httptest"
-	"sync"
-	"sync/atomic"
 	"testing"
-	"testing/synctest"
 
 	"github.com/quorumglass/quorumglass/internal/net/limit"
-	"github.com/quorumglass/quorumglass/internal/net/rpc"
-	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 )
 
 func TestOnlyTheProxysEntryNamesAClient(t *testing.T) {
@@ -31,31 +25,4 @@ func TestRequestsThatWaitForReceiptsFitInAGibibyte(t *testing.T) {
 	if waiting < DefaultLine || waiting*measured > 1<<30 {
 		t.Errorf("%d may wait", waiting)
 	}
-}
-
-// The voters come through one proxy, and each knock waits because the gateway is short of processors.
-func TestKnocksThatWaitLeaveRoomForThePage(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		g := &gateway{genesis: genesis.New("test", "toy"), limits: newLimits(Config{})}
-		g.scarce.Store(true)
-		handler := g.handler(t.Context())
-		status := func(method, path string) int {
-			w := httptest.NewRecorder()
-			handler.ServeHTTP(w, httptest.NewRequest(method, path, nil))
-			return w.Code
-		}
-		var knocks sync.WaitGroup
-		var ended atomic.Int64
-		for range 1500 {
-			knocks.Go(func() { status(http.MethodHead, rpc.CastPath); ended.Add(1) })
-		}
-		synctest.Wait()
-		if early := ended.Load(); early > 0 {
-			t.Errorf("%d knocks did not wait, and their voters upload at once", early)
-		}
-		if code := status(http.MethodGet, "/vote"); code != http.StatusOK {
-			t.Errorf("the voting page gets status %d", code)
-		}
-		knocks.Wait()
-	})
 }

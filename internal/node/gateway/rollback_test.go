@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"net/http"
@@ -59,8 +60,13 @@ func isKeptAfter(t *testing.T, reset time.Duration, signers int, sizes ...int) (
 	if err != nil {
 		t.Fatal(err)
 	}
-	g.network = network
-	return g.isKept(ledgerclient.SeenLog{Tree: logOf(seenSize).Head(), At: time.Now().Add(-time.Minute)})
+	ctx, cancel := context.WithTimeout(t.Context(), unreadyAfter)
+	defer cancel()
+	_, err = g.ledger.Kept(ctx, network, ledgerclient.SeenLog{Tree: logOf(seenSize).Head(), At: time.Now().Add(-time.Minute)})
+	if errors.Is(err, ledgerclient.ErrLogLost) {
+		return false, nil
+	}
+	return err == nil, err
 }
 
 func TestAGatewayStopsOnlyIfQReplicasLackItsLog(t *testing.T) {

@@ -212,7 +212,7 @@ func (r *rig) ownGateway() (*bubble.Node, []*api.Gateway) {
 	own := r.Add("gateway", 1, func(ctx context.Context, p *bubble.Process) error {
 		config := gateway.Config{
 			Genesis: r.Genesis, Identity: identity, Line: 100, Network: p.Dial, Log: p.Log, Metrics: p.Metrics, Ready: p.SetReady,
-			Listener: must(p.Host.Listen(ownAddress)), Members: must(p.Host.Listen("127.254.0.1:81")),
+			Listener: must(p.Host.Listen(ownAddress)),
 		}
 		r.tap(p.Node, &config)
 		return gateway.Run(ctx, config)
