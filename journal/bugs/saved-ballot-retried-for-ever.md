@@ -2,8 +2,8 @@
 
 **Showed.** When the pages' tests first ran on edition 3. The ballot had been counted, and the page said "Not counted yet" without end.
 
-**Cause.** A gateway needs a poll's key to read a ballot. The ledger drops that with the retention, and the gateway took its absence for an outage.
+**Cause.** A gateway needs a poll's key to read a ballot. The ledger drops that with the retention, and its voters' fates too. The gateway took either for an outage.
 
-**Fix.** For a final poll it says `Gone`, on which every client asks for the receipt.
+**Fix.** Without a final poll's key it says `Gone`, on which every client asks for the receipt. Without the fates it asks for that itself.
 
 **Test.** `go test ./web/browsertest -run TestBugOrganiserPageDeniesACountedBallot`.

@@ -169,6 +169,9 @@ func (f *fates) find(ctx context.Context, record *api.Job, voters []awaited.Vote
 		serials[i] = who.Serial
 	}
 	response, err := f.env.Relayed.GetFates(ctx, &api.GetFatesRequest{Job: record.Id, Serials: serials})
+	if api.ReasonOf(err) == api.Reason_REASON_GONE && record.Final != nil {
+		return f.findByReceipts(ctx, voters)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -188,6 +191,20 @@ func (f *fates) find(ctx context.Context, record *api.Job, voters []awaited.Vote
 			findings[i].bar = api.Reason_REASON_REVOKED
 		case shown.Ended || record.Final != nil:
 			findings[i].bar = api.Reason_REASON_TOO_LATE
+		}
+	}
+	return findings, nil
+}
+
+// findByReceipts is for a poll past its retention, of which the ledger keeps only those.
+func (f *fates) findByReceipts(ctx context.Context, voters []awaited.Voter) (findings []finding, err error) {
+	findings = make([]finding, len(voters))
+	for i, who := range voters {
+		findings[i].receipt, err = f.receipt(ctx, who)
+		if api.ReasonOf(err) == api.Reason_REASON_NOT_FOUND {
+			findings[i].bar = api.Reason_REASON_TOO_LATE
+		} else if err != nil {
+			return nil, err
 		}
 	}
 	return findings, nil
