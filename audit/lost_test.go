@@ -28,6 +28,7 @@ func TestBugTheClientDropsTheMembersThatLostTheirKeys(t *testing.T) {
 	for _, node := range s.Operators[:2] {
 		node.Kill()
 		must(0, os.Remove(filepath.Join(node.KeysDir, "epoch-1.key")))
+		must(0, os.RemoveAll(filepath.Join(node.KeysDir, "poll-1.key"))) // which it may not have stored yet
 		must(0, node.Start())
 	}
 	ledger := ledgerclient.New(s.Genesis, ledgerclient.Options{})
