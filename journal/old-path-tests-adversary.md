@@ -63,7 +63,7 @@ The product was built six times with one check removed, and given to the lab wit
 
 ## Wrong guesses
 
-- A conduct for each poll, as members had, cannot work for a box: a store mixes polls, and a gateway shuns a box for 5 s after a false word. The box takes them in turn.
+- A conduct for each poll, as members had, cannot work for a box: a store mixes polls, and a gateway shuns a box for 5 s after a false word. The box takes them in turn, and further voters come if it has not been through all.
 - The lying box first asked the ledger for each store's poll. On a crowded machine that made it late, and in one run no receipt rested on it.
 - `disks` first waited for the disk to shrink. A segment is freed only when it is full or ten minutes old, so it looks at the quota.
 - `authors` never met a following liar of three, seemingly since each transfer took a whole round of the gateway's turns. It now makes a few reads in between.

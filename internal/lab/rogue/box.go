@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/api/apiconnect"
 	"github.com/quorumglass/quorumglass/internal/lab"
@@ -17,6 +19,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/lab/impostor"
 	"github.com/quorumglass/quorumglass/internal/lab/trial"
 	"github.com/quorumglass/quorumglass/internal/lab/workload"
+	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 	"github.com/quorumglass/quorumglass/internal/net/transport"
@@ -65,7 +68,7 @@ func (b *box) play(ctx context.Context, scene *lab.Scene) error {
 	if err := errors.Join(err1, err2); err != nil {
 		return err
 	}
-	return errors.Join(b.stuff(ctx, first), b.forgeTotal(ctx, last), b.lieToAuditors(ctx))
+	return errors.Join(b.stuff(ctx, first), b.forgeTotal(ctx, last), b.finishConducts(ctx, first), b.lieToAuditors(ctx))
 }
 
 func (b *box) takeOver(ctx context.Context, scene *lab.Scene) error {
@@ -175,6 +178,29 @@ func (b *box) forgeTotal(ctx context.Context, t *target) error {
 	_, err = b.await(ctx, t.Number, func(job *api.Job) bool { return job.Closed != nil })
 	b.ExpectRefusal("a second total, once the log has the true one", b.offer(ctx, own), api.Reason_REASON_DUPLICATE)
 	return errors.Join(readErr, err)
+}
+
+// finishConducts has voters come to one more poll, if the gateways have shunned the box too long for it to answer in every way.
+func (b *box) finishConducts(ctx context.Context, like *target) error {
+	last, c := &b.stores[len(storeConducts)-1], b.scene.Client
+	if last.Load() > 0 {
+		return nil
+	}
+	spec := proto.CloneOf(like.record.Spec())
+	spec.ClosesMs, spec.MaxVoters, spec.MaxWeight, spec.Fee, spec.MaxCharge = time.Now().Add(time.Hour).UnixMilli(), 500, 500, 0, 0
+	id, err := c.Request(ctx, b.scene.Network.Treasury, spec)
+	if err != nil {
+		return err
+	}
+	poll, err := c.Open(ctx, id)
+	for serial := uint32(0); err == nil && last.Load() == 0; serial++ {
+		var data []byte
+		if data, _, err = poll.Crypto().Make(c.Issue(b.scene.Registrar, id, serial, 1), []client.Answer{{0}}); err == nil {
+			_, err = c.Cast(ctx, data)
+		}
+		sleep.For(ctx, 100*time.Millisecond)
+	}
+	return err
 }
 
 // lieToAuditors has the ballots that the box signed for, and dropped, fetched until it has told each lie.
