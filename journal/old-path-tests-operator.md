@@ -21,3 +21,4 @@ These harms are gone, since no ballot waits for a member and no gateway talks to
 `TestBugAMemberThatLostThousandsOfPiecesIsRepairedLate`, and `ledgerclient`'s three tests of a member that returns late to a closing poll. An operator lists no earlier polls, so `TestBugANewcomerListsNoPolls` went too.
 
 One check was dropped with no successor. `TestAMemberThatLostItsKeySaysSo` wanted no receipt for a ballot in a poll that too few members can decrypt. Boxes do not know of lost keys, so such a ballot now gets one.
+Another is weaker. A member used to write lost key files again before it signed a batch; now it does so at its next heartbeat, and `TestSecretsThatGoFromUnderARunningMemberAreWrittenAgain` waits for that.

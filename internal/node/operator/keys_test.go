@@ -150,6 +150,9 @@ func TestSecretsThatGoFromUnderARunningMemberAreWrittenAgain(t *testing.T) {
 		identities[member] = identity
 	}
 	p.vote(1, 2)
+	for _, member := range p.members {
+		n.eventually("a heartbeat's chores found the loss", func() bool { return n.logged(member, "were written again") })
+	}
 	// The owner restores the one file that has a backup.
 	n.restart(func(node *devnet.Node) {
 		n.check(os.WriteFile(filepath.Join(node.KeysDir, operator.IdentityFile), identities[node], 0o600))
