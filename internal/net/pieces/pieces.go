@@ -1,4 +1,4 @@
-// Package pieces spreads a batch of ballots over the members that sign it.
+// Package pieces rebuilds a batch of ballots that version 2 spread over the members that signed it.
 //
 // The batch is dealt into [Needed] equal parts, and extended by a Reed-Solomon
 // code to one piece for every seat of the committee. A member keeps only the
@@ -15,9 +15,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
-	"net"
-	"slices"
 	"sync"
 
 	"github.com/klauspost/reedsolomon"
@@ -55,59 +52,6 @@ func codeFor(members, threshold int) reedsolomon.Encoder {
 	}
 	codes.Store(key, code)
 	return code
-}
-
-// Root returns the root of a batch's pieces, for a job of so many members and this threshold.
-func Root(ballots [][]byte, members, threshold int) [32]byte {
-	return treeOf(encode(ballots, members, threshold, func([][]byte) {})).root()
-}
-
-// Append appends one seat's piece of a batch to dst, and returns the [Root] too. Seats count from 1.
-func Append(dst []byte, ballots [][]byte, members, threshold, seat int) (piece []byte, root [32]byte) {
-	size := pathSize(members)
-	for _, data := range ballots {
-		size += (2*lengthSize+len(data))/Needed(threshold) + 1
-	}
-	dst = slices.Grow(dst, size)
-	t := treeOf(encode(ballots, members, threshold, func(shards [][]byte) { dst = append(dst, shards[seat-1]...) }))
-	return t.appendPath(dst, seat), t.root()
-}
-
-var stripes = sync.Pool{New: func() any { return new([]byte) }}
-
-// encode shows each stripe of all the pieces in turn, and returns their leaves.
-func encode(ballots [][]byte, members, threshold int, visit func(shards [][]byte)) []digest {
-	buffer := stripes.Get().(*[]byte)
-	defer stripes.Put(buffer)
-	*buffer = slices.Grow((*buffer)[:0], members*stripe)
-
-	code, parts := codeFor(members, threshold), Needed(threshold)
-	rest, shards := layOut(ballots), make([][]byte, members)
-	hashes := newHasher(members)
-	for len(rest) > 0 {
-		read, _ := io.ReadFull(&rest, (*buffer)[:parts*stripe]) // the last may be short
-		width := (read + parts - 1) / parts
-		clear((*buffer)[read : parts*width])
-		for i := range shards {
-			shards[i] = (*buffer)[i*width : (i+1)*width]
-		}
-		if width > 0 {
-			code.Encode(shards) // fails only for shards of another shape
-			hashes.add(shards)
-			visit(shards)
-		}
-	}
-	return hashes.leaves()
-}
-
-// layOut returns the bytes that are dealt into parts: the number of ballots, and
-// each ballot after its length.
-func layOut(ballots [][]byte) net.Buffers {
-	runs := net.Buffers{binary.LittleEndian.AppendUint32(nil, uint32(len(ballots)))}
-	for _, data := range ballots {
-		runs = append(runs, binary.LittleEndian.AppendUint32(nil, uint32(len(data))), data)
-	}
-	return runs
 }
 
 // split undoes layOut. The ballots alias data.

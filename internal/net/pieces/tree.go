@@ -77,39 +77,15 @@ func (h *hasher) leaves() []digest {
 	return leaves
 }
 
-// A tree is a full binary tree, with its root at 1 and the children of i at 2i
-// and 2i + 1. The leaves beyond the last seat are zero.
-type tree []digest
-
 func depth(members int) int { return bits.Len(uint(members - 1)) }
 
 func pathSize(members int) int { return depth(members) * sha256.Size }
-
-func treeOf(leaves []digest) tree {
-	width := 1 << depth(len(leaves))
-	t := make(tree, 2*width)
-	copy(t[width:], leaves)
-	for i := width - 1; i >= 1; i-- {
-		t[i] = parent(t[2*i], t[2*i+1])
-	}
-	return t
-}
 
 func parent(left, right digest) digest {
 	data := [1 + 2*sha256.Size]byte{nodePrefix}
 	copy(data[1:], left[:])
 	copy(data[1+sha256.Size:], right[:])
 	return sha256.Sum256(data[:])
-}
-
-func (t tree) root() digest { return t[1] }
-
-// appendPath appends the siblings on the way from a seat's leaf to the root.
-func (t tree) appendPath(dst []byte, seat int) []byte {
-	for i := len(t)/2 + seat - 1; i > 1; i /= 2 {
-		dst = append(dst, t[i^1][:]...)
-	}
-	return dst
 }
 
 // climb returns the root that a seat's leaf and path lead to.
