@@ -421,7 +421,7 @@ func (f *fixture) testBallotsLost(t *testing.T) {
 		t.Errorf("the export lacks %v", unavailable)
 	}
 	for _, report := range []*audit.Report{
-		must(audit.Live(t.Context(), f.client, f.id, audit.Options{})),
+		must(audit.Live(t.Context(), f.client, f.id, audit.Options{MemberWait: time.Second})),
 		must(audit.Archive(t.Context(), f.network.Genesis, openZip(archive), audit.Options{})),
 	} {
 		if report.Verdict != audit.Unavailable || len(report.Findings) > 0 || !slices.Equal(report.UnavailableSerials, []uint32{0, 1, 2, 3}) {

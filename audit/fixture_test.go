@@ -103,7 +103,7 @@ func lastReceipt() *api.Receipt {
 
 func (f *fixture) export(t *testing.T) (archive []byte, unavailable []string) {
 	var buffer bytes.Buffer
-	unavailable = must(audit.Export(t.Context(), f.client, f.id, &buffer, audit.Options{}))
+	unavailable = must(audit.Export(t.Context(), f.client, f.id, &buffer, audit.Options{MemberWait: time.Second}))
 	return buffer.Bytes(), unavailable
 }
 

@@ -301,19 +301,16 @@ func (p *public) run() error {
 	return p.tally(poll)
 }
 
-// askForTooMuch requests one poll beyond each of the capacities that the runbook gives.
+// askForTooMuch requests a poll beyond the capacity that the runbook gives.
 func (p *public) askForTooMuch() {
-	ballots, batches := p.spec(time.Hour), p.spec(time.Hour)
-	ballots.MaxVoters, ballots.MaxWeight = 200_000, 200_000                                      // in 30 s
-	batches.MaxVoters, batches.MaxWeight, batches.OpensMs = 50_000, 50_000, batches.ClosesMs-500 // in full batches
+	spec := p.spec(time.Hour)
+	spec.MaxVoters, spec.MaxWeight = 200_000, 200_000 // in 30 s
+	spec.Fee = 0                                      // which is the least
 	balance := func() uint64 { return must(p.client.Balance(p.ctx, keyfile.Public(p.key))) }
 	before := balance()
-	for unit, spec := range map[string]*api.JobSpec{"ballots a second": ballots, "batches a second": batches} {
-		spec.Fee = 0 // which is the least
-		_, err := p.client.Request(p.ctx, p.key, spec)
-		if api.ReasonOf(err) != api.Reason_REASON_NETWORK_FULL || !strings.Contains(err.Error(), unit) {
-			p.t.Errorf("a poll of too many %s: %v", unit, err)
-		}
+	_, err := p.client.Request(p.ctx, p.key, spec)
+	if api.ReasonOf(err) != api.Reason_REASON_NETWORK_FULL || !strings.Contains(err.Error(), "ballots a second") {
+		p.t.Errorf("a poll of too many ballots a second: %v", err)
 	}
 	if after := balance(); after != before {
 		p.t.Errorf("the refusals took the balance from %d to %d", before, after)

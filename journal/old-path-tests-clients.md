@@ -33,6 +33,8 @@ Yet polls of version 2 live on: open ones are carried through the upgrade, and e
 
 These served only programs of version 2.0: that its audit can read a replacement, and that a pass which has voted is refused with no signed refusal.
 
+The runbook's request for too many batches a second went with that capacity. Its request for too many ballots stays.
+
 These have no successor, though their code still serves polls of version 2:
 
 - a gateway that hides a note of voters left in line from a live `results`, audit or export, and the console's taking up of a late note;
