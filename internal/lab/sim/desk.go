@@ -172,7 +172,7 @@ func (g *gateway) offerRoom(v *visit) {
 		g.answer(v, &api.CastResponse{Room: true}, nil)
 	default:
 		left := time.UnixMilli(record.ClosesMs() + records.GraceMs(record.Spec())).Sub(g.pool.now())
-		g.answer(v, &api.CastResponse{PauseMs: uint32(g.core.Pause(v.who, left).Milliseconds())}, nil)
+		g.answer(v, &api.CastResponse{PauseMs: uint32(g.core.Pause(v.who, left, len(g.w.gateways)).Milliseconds())}, nil)
 	}
 }
 

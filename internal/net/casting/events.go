@@ -61,7 +61,7 @@ func (p *Policy) Room(gateway int, now time.Time) {
 // Paused notes that a stub has ended with the word to send it again after some time. Its gateway awaits the voter meanwhile.
 func (p *Policy) Paused(gateway int, pause time.Duration, now time.Time) {
 	if g := &p.gateways[gateway]; g.stub.open {
-		p.pause = min(max(pause, leastPause), intake.V)
+		p.pause = min(max(pause, leastPause), intake.LongestPause)
 		g.stub.open, g.hasRoom, g.unanswered = false, false, 0
 		g.stubAt, g.silentAt = now.Add(p.pause), now.Add(p.pause+p.silence())
 		p.hear(g.stubAt)

@@ -45,10 +45,12 @@ func TestStories(t *testing.T) {
 		{vector{Name: "a false refusal", Closes: far}, []conduct{revoked, healthy}, ending{receipt, 320, 2, 1}},
 		{vector{Name: "falsely late", Closes: far}, []conduct{closedAt(0, 9000), healthy}, ending{receipt, 320, 2, 2}},
 		{vector{Name: "all full", Closes: far}, []conduct{fullUntil(5000), fullUntil(4000), fullUntil(5000)}, ending{receipt, 4850, 2, 10}},
-		{vector{Name: "a crowd", Closes: near}, []conduct{pausesUntil(30_000, 17_000), pausesUntil(30_000, 23_000)}, ending{receipt, 35330, 2, 6}},
-		{vector{Name: "a crowd, and one dead", Closes: near}, []conduct{pausesUntil(30_000, 17_000), dead}, ending{receipt, 35330, 2, 10}},
-		{vector{Name: "two send it away for ever", Closes: near}, []conduct{pausesUntil(horizon, far), pausesUntil(horizon, 1), healthy}, ending{receipt, 320, 2, 5}},
-		{vector{Name: "too slow to answer", Closes: near}, []conduct{until(40_000, hung, healthy)}, ending{receipt, 44310, 2, 5}},
+		{vector{Name: "a large poll", Closes: far, Voters: 5000}, []conduct{healthy, healthy}, ending{receipt, 300, 1, 0}},
+		{vector{Name: "a large poll, near the close", Closes: near, Voters: 5000}, []conduct{healthy, healthy}, ending{receipt, 310, 1, 2}},
+		{vector{Name: "a crowd", Closes: near, Voters: 5000}, []conduct{pausesUntil(30_000, 17_000), pausesUntil(30_000, 23_000)}, ending{receipt, 34330, 1, 5}},
+		{vector{Name: "a crowd, and one dead", Closes: near, Voters: 5000}, []conduct{pausesUntil(30_000, 17_000), dead}, ending{receipt, 34330, 1, 9}},
+		{vector{Name: "two send it away for ever", Closes: near, Voters: 5000}, []conduct{pausesUntil(horizon, far), pausesUntil(horizon, 1), healthy}, ending{receipt, 2310, 1, 23}},
+		{vector{Name: "too slow to answer", Closes: near}, []conduct{until(40_000, hung, healthy)}, ending{receipt, 84310, 2, 4}},
 		{vector{Name: "the only one restarts", Closes: far}, []conduct{until(2500, dead, healthy)}, ending{receipt, 3311, 2, 4}},
 		{vector{Name: "the only one loses the upload", Closes: far}, []conduct{until(1, hung, healthy)}, ending{receipt, 4300, 2, 3}},
 		{vector{Name: "a slow link", Closes: far, RoundTrip: 400, Upload: 2000}, []conduct{slowUpload(2700), healthy}, ending{receipt, 2700, 1, 2}},
@@ -90,7 +92,7 @@ func TestOneHonestGatewayIsEnough(t *testing.T) {
 		}
 		honest := random.IntN(len(gateways))
 		gateways[honest] = until(random.IntN(2)*random.IntN(2000), dead, fullUntil(random.IntN(2)*random.IntN(20_000)))
-		v := vector{Closes: []int{near, far}[random.IntN(2)]}
+		v := vector{Closes: []int{near, far}[random.IntN(2)], Voters: random.IntN(2 * largePoll)}
 		v.play(gateways)
 
 		if e := v.ending(); e.how != "receipt" || e.stubs > len(gateways)*(e.at/1000+3) {

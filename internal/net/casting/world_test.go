@@ -105,6 +105,7 @@ type vector struct {
 	Name      string `json:"name"`
 	Order     []int  `json:"order"`
 	Closes    int    `json:"closes"`
+	Voters    int    `json:"voters,omitempty"`
 	RoundTrip int    `json:"roundTrip,omitempty"`
 	Upload    int    `json:"upload,omitempty"`
 	Turns     []turn `json:"turns"`
@@ -139,7 +140,7 @@ func (v *vector) play(conducts []conduct) {
 		v.Order = append(v.Order, number)
 	}
 	policy := New(Config{
-		Order: v.Order, Closes: at(v.Closes),
+		Order: v.Order, Closes: at(v.Closes), Voters: v.Voters,
 		RoundTrip: time.Duration(v.RoundTrip) * time.Millisecond, Upload: time.Duration(v.Upload) * time.Millisecond,
 	})
 	var coming []pending

@@ -74,7 +74,7 @@ func (d *delivery) run(ctx context.Context) (*api.Receipt, error) {
 	d.hangUps, d.refusals = map[policy.Request]context.CancelFunc{}, map[int]error{}
 	d.policy = policy.New(policy.Config{
 		Order:  policy.Order(d.stub.Poll, d.stub.Credential.Serial, d.route.stripe, len(d.urls)),
-		Closes: d.route.earliestClose, RoundTrip: link.RoundTrip, Upload: link.Upload,
+		Closes: d.route.earliestClose, Voters: int(d.route.request.Spec().GetMaxVoters()), RoundTrip: link.RoundTrip, Upload: link.Upload,
 	})
 	for ctx.Err() == nil {
 		step := d.policy.Step(time.Now())

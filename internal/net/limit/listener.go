@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"time"
 )
 
 const (
@@ -38,13 +39,19 @@ func fit(descriptors int, budgets []*Budget) {
 // Listen charges each connection to its address in strangers, until it is closed or
 // [Conn.Keep] moves it. A full budget closes an old connection, and never the new one.
 func Listen(inner net.Listener, strangers *Budget) net.Listener {
-	return &listener{inner, strangers, NewRate(strangersPerSecond, strangersPerSecond)}
+	return ListenWith(inner, strangers, nil)
+}
+
+// ListenWith is [Listen] with connections that are read through an [Input].
+func ListenWith(inner net.Listener, strangers *Budget, input *Input) net.Listener {
+	return &listener{inner, strangers, NewRate(strangersPerSecond, strangersPerSecond), input}
 }
 
 type listener struct {
 	net.Listener
 	strangers  *Budget
 	handshakes *Rate
+	input      *Input
 }
 
 // Accept returns a [*Conn].
@@ -59,7 +66,7 @@ func (l *listener) Accept() (net.Conn, error) {
 			inner.Close()
 			continue
 		}
-		c := &Conn{Conn: inner, listener: l}
+		c := &Conn{Conn: inner, listener: l, caller: caller}
 		c.move(l.strangers, caller)
 		return c, nil
 	}
@@ -69,11 +76,16 @@ func (l *listener) Accept() (net.Conn, error) {
 type Conn struct {
 	net.Conn
 	listener *listener
+	caller   Caller
 
 	mu      sync.Mutex
 	hold    *Hold
 	closed  bool
 	onClose func()
+	// ahead has been taken from the socket, and awaits Read.
+	ahead             []chunk
+	aheadSize         int
+	came, lookedAhead time.Time
 }
 
 // Keep moves the connection to a budget of callers that have proved who they are.
@@ -122,7 +134,8 @@ func (c *Conn) Close() error {
 	if !c.closed && c.onClose != nil {
 		c.onClose()
 	}
-	c.closed = true
+	c.closed, c.ahead = true, nil
+	c.chargeAhead(-c.aheadSize)
 	c.hold.Release()
 	return c.Conn.Close()
 }

@@ -30,6 +30,7 @@ const (
 type limits struct {
 	// header is where a reverse proxy gives the client's address.
 	header string
+	input  *limit.Input
 
 	// Ballots have no rate, and wait for no processor. One that is false costs about as
 	// much to check as it did to receive.
@@ -55,8 +56,9 @@ func newLimits(config Config) *limits {
 	queue, forCalls := limit.NewQueue(), whole(callMemory)
 	l := &limits{
 		header:  config.ClientHeader,
+		input:   limit.NewInput(queue),
 		uploads: &limit.Allowance{Name: "ballots that are arriving", Memory: whole(256 * mib)},
-		stubs:   &limit.Allowance{Name: "stubs that are arriving", Memory: whole(256 * mib), Queue: queue},
+		stubs:   &limit.Allowance{Name: "stubs that are arriving", Memory: whole(256 * mib)},
 		// A knock that is turned away puts a warning in a result, so no other load may use up their room.
 		knocks: &limit.Allowance{Name: "knocks at this gateway", Memory: whole(128 * mib)},
 		// A page's files cost nothing to make, and a carrier's phones all ask from one address.

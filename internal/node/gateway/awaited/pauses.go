@@ -14,7 +14,9 @@ const (
 	// so that outside a crowd they are back before a gateway that has restarted can clear their poll.
 	firstPause, usualPause = time.Second / 8, time.Second
 	// mostHaste bounds how many times sooner a crowd is called back when its time is running out.
-	mostHaste = 4
+	mostHaste = 2
+	// mostTried is at how many gateways a voter in a crowd soon waits.
+	mostTried = 4
 )
 
 // A pace is how many of a gateway's voters the log takes in a second, through any gateway. It rises at once,
@@ -31,8 +33,8 @@ func (p *pace) advance(worked time.Duration) {
 }
 
 // Pause returns how long a voter who has entered should stay away. That is not silence, and nor is it
-// time in which they had room. Left is the time until their poll is sealed, whoever is awaited.
-func (c *Core) Pause(who Voter, left time.Duration) time.Duration {
+// time in which they had room. Left is the time until their poll is sealed, whoever is awaited, and gateways is how many it has.
+func (c *Core) Pause(who Voter, left time.Duration, gateways int) time.Duration {
 	v := c.find(who)
 	if v == nil {
 		return usualPause
@@ -42,11 +44,16 @@ func (c *Core) Pause(who Voter, left time.Duration) time.Duration {
 	crowd := min(c.reviews.Len(), p.size*c.peopled)
 	// They come back faster than they have been served, or the pace could never rise.
 	needed := time.Duration(crowd) * time.Second / time.Duration(max(c.cfg.Returns, c.pace.perSecond*3/2))
-	needed = min(needed, max(needed/mostHaste, left/3), intake.V*2/3)
+	needed = min(needed, max(needed/mostHaste, left/2), intake.LongestPause*2/3)
 	v.pause = max(needed, firstPause, min(2*v.pause, usualPause))
-	// Equal pauses would bring them back in waves. Steps of the golden ratio spread them evenly, from a half to one and a half.
-	c.spread = (c.spread + 633) % 1024
-	pause := v.pause/2 + v.pause*c.spread/1024
+	// Equal pauses would bring them back in waves, and to all their gateways. So each is from a half to one and a half
+	// times that, and mostly long: the least of a voter's is then evenly spread, and they are counted before the rest end.
+	c.spread = (c.spread + 633) % 1024 // steps of the golden ratio
+	sooner := v.pause
+	for range min(gateways, mostTried) {
+		sooner = sooner * c.spread / 1024
+	}
+	pause := v.pause*3/2 - sooner
 	c.TurnAway(who)
 	v.backMs, v.heard = c.nowMs+pause.Milliseconds(), max(v.heard, c.worked+pause)
 	if v.state == expected {
@@ -62,14 +69,19 @@ func (c *Core) TurnAway(who Voter) {
 	}
 }
 
-// Return ends a voter's pause, and reports whether they had one and sat it out.
+// Return notes that a voter has found room, and reports whether some should be set aside. It should if they sat out a
+// pause, or have come for the first time while others wait. Any other stub is most likely only for a ticket, and anybody can repeat one.
 func (c *Core) Return(who Voter) bool {
 	v := c.find(who)
-	if v == nil || v.backMs == 0 || c.nowMs < v.backMs-v.pause.Milliseconds()/4 {
+	if v == nil {
 		return false
 	}
-	c.endPause(v)
-	return true
+	due := (v.backMs != 0 && c.nowMs >= v.backMs-v.pause.Milliseconds()/4) || (!v.invited && c.away > 0)
+	if due {
+		v.invited = true
+		c.endPause(v)
+	}
+	return due
 }
 
 func (c *Core) endPause(v *voter) {

@@ -75,7 +75,7 @@ class Delivery {
     this.#urls = network.listing.urlsOf(route);
     const closes = Math.round(performance.now()) + Number(route.spec.earliestCloseMs ?? route.spec.closesMs) - Date.now();
     const order = orderOf(parcel.voter.poll, parcel.voter.serial, route.stripe, this.#urls.length);
-    this.#policy = new Policy(order, { closes, roundTrip: network.link.roundTrip, upload: network.link.uploadOf(parcel.ballot.length) });
+    this.#policy = new Policy(order, { closes, voters: Number(route.spec.maxVoters ?? 0), roundTrip: network.link.roundTrip, upload: network.link.uploadOf(parcel.ballot.length) });
   }
 
   /** Returns nothing if it is to be begun again, as when the poll's gateways have changed. The word of one that the keepers have dropped counts for nothing. */

@@ -16,8 +16,10 @@ const longestDelayMs = 4000;
 const lostAfter = 4;
 /** Bounds the doubling of the time between stubs that get no answer. */
 const mostUnanswered = 5;
+/** The size from which voters ask for room first, near the close. That costs them a round trip. */
+const largePoll = 4096;
 /** Bounds on a pause, which a liar may choose. */
-const [leastPauseMs, longestPauseMs] = [100, 30_000];
+const [leastPauseMs, longestPauseMs] = [100, 120_000];
 
 /**
  * @typedef {{gateway: number, isStub: boolean}} Name is that of the latest request of its kind at a gateway.
@@ -60,6 +62,7 @@ export class Policy {
   #delay;
   #silence;
   #nearAt;
+  #isLarge;
   /** @type {Gateway | undefined} The one whose upload is being waited for. */
   #current;
   #wait = leastWaitMs;
@@ -74,14 +77,15 @@ export class Policy {
 
   /**
    * @param {number[]} order has the poll's gateways as this voter tries them
-   * @param {{closes: number, roundTrip: number, upload: number}} times The first is the poll's earliest close.
+   * @param {{closes: number, voters: number, roundTrip: number, upload: number}} terms The first two are the poll's earliest close, and the most that it can count.
    */
-  constructor(order, { closes, roundTrip, upload }) {
+  constructor(order, { closes, voters, roundTrip, upload }) {
     this.#gateways = order.map(() => new Gateway());
     this.#untried = [...order];
     this.#delay = 2 * Math.min(roundTrip, longestDelayMs) + Math.min(upload, longestDelayMs);
     this.#silence = repeatAfterMs + this.#delay;
     this.#nearAt = closes - nearMs;
+    this.#isLarge = voters > largePoll;
   }
 
   /** @param {Name} name */
@@ -180,9 +184,10 @@ export class Policy {
   step(now) {
     const uploads = [];
     if (this.#tried.length === 0) {
-      // The first upload does not ask for room, so the usual ballot takes one request.
       this.#tryNext(now);
-      uploads.push(this.#upload(this.#tried[0], now));
+      this.#moveAt = now + this.#wait + this.#delay;
+      // The usual ballot takes one request. But where a crowd may be racing the close, no upload must be in a stub's way.
+      if (now < this.#nearAt || !this.#isLarge) uploads.push(this.#upload(this.#tried[0], now));
       if (now >= this.#nearAt) this.#gateways[this.#tried[0]].stubAt = now;
     }
     const hasMovedOn = this.#moveOn(now);
@@ -236,8 +241,8 @@ export class Policy {
       if (gateway.isOut || now < gateway.stubAt) continue;
       gateway.unanswered = Math.min(gateway.unanswered + 1, mostUnanswered);
       // A gateway that is slow must not get more stubs for it. Only one that had room a moment ago is soon asked again.
-      const patience = 2 ** (gateway.unanswered - 1) * this.#silence * (gateway.hasRoom ? 1 : lostAfter);
-      [gateway.stub, gateway.stubAt] = [newRequest(true, now), now + Math.min(patience, longestWaitMs + this.#delay)];
+      const silences = 4 ** Math.min(gateway.unanswered + (gateway.hasRoom ? -1 : Number(this.#isLarge)), 3);
+      [gateway.stub, gateway.stubAt] = [newRequest(true, now), now + silences * this.#silence];
       sends.push({ gateway: number, isStub: true });
     }
     return sends;

@@ -1,0 +1,151 @@
+package limit
+
+import (
+	"bytes"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// mostAhead bounds what has been read ahead of all connections, and mostAheadOfOne that of each.
+	mostAhead, mostAheadOfOne = 128 << 20, 4 << 20
+	// aheadEvery is how often a connection that has fallen behind is read ahead, and so how exact its dates are.
+	aheadEvery = 10 * time.Millisecond
+	// perChunk is what one takes besides its bytes.
+	perChunk = 64
+)
+
+// An Input makes a listener's connections take turns while the process is crowded, and dates their bytes first.
+//
+// A request that has been parsed takes a goroutine and tens of kilobytes. With thousands under way, the process's own
+// work waits seconds for a processor. As bytes in a buffer, it has its date for a microsecond's work, and can wait.
+type Input struct {
+	queue *Queue
+	ahead atomic.Int64
+
+	mu sync.Mutex
+	// Each has the oldest of the bytes that waited in some stretch of time. The second began with the first.
+	waits [2]wait
+}
+
+// A wait is a sign that bytes as old as these may still be unread. It is believed for as long as it lasted, up to a second.
+type wait struct{ came, until time.Time }
+
+// NewInput returns one that waits in a queue.
+func NewInput(queue *Queue) *Input { return &Input{queue: queue} }
+
+// Oldest estimates when the oldest bytes came that still wait for a turn. With none, that is now.
+func (in *Input) Oldest() time.Time {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	now := time.Now()
+	if !now.Before(in.waits[0].until) {
+		in.waits = [2]wait{in.waits[1]}
+	}
+	oldest := now
+	for _, w := range in.waits {
+		if now.Before(w.until) && w.came.Before(oldest) {
+			oldest = w.came
+		}
+	}
+	return oldest
+}
+
+func (in *Input) waited(came time.Time) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	w, now := &in.waits[1], time.Now()
+	if !now.Before(w.until) || came.Before(w.came) {
+		w.came = came
+	}
+	if until := now.Add(min(now.Sub(came), time.Second)); until.After(w.until) {
+		w.until = until
+	}
+}
+
+type chunk struct {
+	data []byte
+	came time.Time
+}
+
+// Came returns a time by which all that has been read of the connection had reached this machine.
+func (c *Conn) Came() time.Time {
+	if c == nil || c.listener.input == nil {
+		return time.Now()
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.came
+}
+
+// Read returns in the connection's turn.
+func (c *Conn) Read(buffer []byte) (n int, err error) {
+	in := c.listener.input
+	if in == nil {
+		return c.Conn.Read(buffer)
+	}
+	n, came := c.takeAhead(buffer)
+	behind := n > 0
+	if !behind {
+		if n, err = c.Conn.Read(buffer); n == 0 {
+			return n, err
+		}
+		came = time.Now()
+	}
+	turn := in.queue.join(nil, c.caller, 0)
+	if behind || turn != nil {
+		c.readAhead()
+	}
+	if turn != nil {
+		<-turn
+		in.waited(came)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.came = came
+	return n, err
+}
+
+func (c *Conn) takeAhead(buffer []byte) (n int, came time.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.ahead) == 0 {
+		return 0, came
+	}
+	first := &c.ahead[0]
+	n, came = copy(buffer, first.data), first.came
+	if first.data = first.data[n:]; len(first.data) == 0 {
+		*first, c.ahead = chunk{}, c.ahead[1:]
+		c.chargeAhead(-perChunk)
+	}
+	c.chargeAhead(-n)
+	return n, came
+}
+
+var scratch = sync.Pool{New: func() any { return new([stride]byte) }}
+
+// readAhead takes what else has come. A proxy's connection carries many voters, and a full socket would leave them with no date.
+func (c *Conn) readAhead() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.closed || time.Since(c.lookedAhead) < aheadEvery {
+		return
+	}
+	c.lookedAhead = time.Now()
+	buffer := scratch.Get().(*[stride]byte)
+	defer scratch.Put(buffer)
+	for n := stride; n == stride && c.aheadSize < mostAheadOfOne && c.listener.input.ahead.Load() < mostAhead; {
+		if n = readNow(c.Conn, buffer[:]); n > 0 {
+			c.ahead = append(c.ahead, chunk{bytes.Clone(buffer[:n]), time.Now()})
+			c.chargeAhead(n + perChunk)
+		}
+	}
+}
+
+// chargeAhead needs c.mu held.
+func (c *Conn) chargeAhead(size int) {
+	if c.aheadSize += size; size != 0 {
+		c.listener.input.ahead.Add(int64(size))
+	}
+}

@@ -1,0 +1,58 @@
+package awaited
+
+import (
+	"testing"
+	"time"
+)
+
+// pause sends a stub that finds no room, and returns when its voter is to be back.
+func (s *story) pause(who Voter, left time.Duration) int64 {
+	s.hold(who)
+	defer s.Leave(who)
+	return s.now + s.Pause(who, left, 1).Milliseconds()
+}
+
+func TestACrowdComesBackAtTheSameRateWhateverItsSize(t *testing.T) {
+	for _, size := range []int{20, 100, 600} {
+		s := usual(t)
+		s.cfg.Voters, s.full = size, true
+		back, returns := make([]int64, size), 0
+		for s.until(-200_000); s.now < 0; s.until(s.now + 100) {
+			for i := range back {
+				if back[i] == 0 || back[i] <= s.now {
+					back[i], returns = s.pause(number(uint32(i)), time.Hour)|1, returns+1
+				}
+			}
+		}
+		if perSecond := (returns - size) / 200; perSecond < 7 || perSecond > 11 || len(s.asked) > 0 {
+			t.Errorf("of %d voters, %d came back each second, and the ledger was asked about %d; want about 10, and none", size, perSecond, len(s.asked))
+		}
+		s.says(uint32(size), 0)
+	}
+}
+
+func TestAPauseIsNeitherSilenceNorRoom(t *testing.T) {
+	s := usual(t).until(-1000)
+	s.cfg.Returns = 1
+	for serial := range uint32(90) {
+		s.stub(number(100 + serial))
+	}
+	back := s.pause(ann, time.Hour)
+	s.want(back > v, "the pause is longer than V")
+	s.until(back+w-100).says(1, 90)
+	s.until(back+w+1000).says(0, 91)
+	s.want(s.Away() == 0, "nobody is still expected back")
+}
+
+func TestNoPollIsClearedWhileRequestsFromBeforeItsCloseAreUnread(t *testing.T) {
+	s := usual(t).until(-6000)
+	s.SetLag(5 * time.Second)
+	s.until(4000).says(1, 0)
+	a := s.Arrive(1, closeMs-500)
+	s.want(a.AtMs == closeMs-500, "a request keeps the date of its bytes")
+	s.Checked(a)
+	s.SetLag(0)
+	s.until(4010).says(0, 0)
+	s.SetLag(5 * time.Second)
+	s.want(s.until(4020).Arrive(1, closeMs-500).AtMs >= closeMs, "nothing is timely once the poll has been cleared")
+}
