@@ -4,6 +4,7 @@
 
 **Cause.** A stopping gateway takes no new request, and `drain` waits only for the ballots that it has in hand. A voter who was told `room` has no request under way. With no gateway left to await them, the poll is sealed.
 
-**Open.** No fix has been tried. A stopping gateway could go on taking the uploads that it has invited. Until then, stop gateways one at a time.
+**Fix.** A stopping gateway goes on serving the polls that close within 30 s, or have closed, until it awaits none of their voters. It still stops after 30 s.
+The first draft refused those polls' new voters. It would then have cleared them, and the result would not have warned.
 
-**Test.** `STRICT=1 go test ./internal/node/gateway/casting -run TestBugGatewaysThatAllStopLoseAVoterWhoWasGivenRoom`. Its gateways return 9 s after the close, and the voter, who has kept trying, gets `NotCounted`.
+**Test.** `go test ./internal/node/gateway/casting -run TestGatewaysThatAllStopServeAVoterWhoWasGivenRoom`.

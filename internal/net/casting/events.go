@@ -62,7 +62,7 @@ func (p *Policy) Room(gateway int, now time.Time) {
 func (p *Policy) Paused(gateway int, pause time.Duration, now time.Time) {
 	if g := &p.gateways[gateway]; g.stub.open {
 		p.pause = min(max(pause, leastPause), intake.LongestPause)
-		g.stub.open, g.hasRoom, g.unanswered = false, false, 0
+		g.stub.open, g.stub.paused, g.hasRoom, g.unanswered = false, true, false, 0
 		g.stubAt, g.silentAt = now.Add(p.pause), now.Add(p.pause+p.silence())
 		p.hear(g.stubAt)
 	}
@@ -78,6 +78,10 @@ func (p *Policy) hear(until time.Time) {
 func (p *Policy) Broke(name Request, now time.Time) {
 	g, r := p.find(name)
 	if !r.open {
+		return
+	}
+	if g.stub.paused { // it has said when to come back
+		r.open = false
 		return
 	}
 	p.end(g, r)

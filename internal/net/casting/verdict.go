@@ -36,11 +36,13 @@ func (p *Policy) verdict(now time.Time) (refusal *Refusal, done bool) {
 	return &lone, true
 }
 
-// isAwaited reports whether a gateway that lacks the ballot may be about to ask for it. A liar could be so for ever.
+// isAwaited reports whether a gateway may be about to ask for the ballot. A liar could be so for ever.
 func (p *Policy) isAwaited(now time.Time) bool {
-	return now.Before(p.refusedAt.Add(lostAfter*p.silence())) &&
-		slices.ContainsFunc(p.gateways, func(g gateway) bool { return g.uploads == 0 && (g.stub.open || g.alive(now)) && !g.stub.late })
+	return now.Before(p.awaitedUntil()) &&
+		slices.ContainsFunc(p.gateways, func(g gateway) bool { return (g.stub.open || g.stub.held) && !g.stub.late })
 }
+
+func (p *Policy) awaitedUntil() time.Time { return p.refusedAt.Add(lostAfter * p.silence()) }
 
 func (p *Policy) hopeEnds() time.Time { return p.heardAt.Add(lostAfter * p.silence()) }
 

@@ -12,7 +12,7 @@ import (
 const (
 	// However few wait, a voter's pauses double between these two. The second is well within W,
 	// so that outside a crowd they are back before a gateway that has restarted can clear their poll.
-	firstPause, usualPause = time.Second / 8, time.Second
+	firstPause, usualPause = time.Second / 12, 2 * time.Second / 3
 	// mostHaste bounds how many times sooner a crowd is called back when its time is running out.
 	mostHaste = 2
 	// mostTried is at how many gateways a voter in a crowd soon waits.

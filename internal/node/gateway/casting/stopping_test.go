@@ -7,15 +7,11 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
-	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/protocol/intake"
 )
 
-func TestBugGatewaysThatAllStopLoseAVoterWhoWasGivenRoom(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
+func TestGatewaysThatAllStopServeAVoterWhoWasGivenRoom(t *testing.T) {
 	run(t, bubble.Config{}, func(r *rig) {
 		p := r.poll(open)
 		r.cast(0, p.ballot(0)).receipt()

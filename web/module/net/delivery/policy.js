@@ -27,7 +27,7 @@ const [leastPauseMs, longestPauseMs] = [100, 120_000];
  * @typedef {{isDone: true, refusal?: Verdict} | {isDone: false, sends: Name[], hasMovedOn: boolean, wake: number}} Step
  */
 
-const newRequest = (isOpen = false, sent = -Infinity) => ({ isOpen, sent, isHeld: false, isLate: false, lacksTicket: false });
+const newRequest = (isOpen = false, sent = -Infinity) => ({ isOpen, sent, isHeld: false, isLate: false, isPaused: false, lacksTicket: false });
 
 /**
  * Makes one of the two ways to say that the poll was sealed without the ballot.
@@ -137,7 +137,7 @@ export class Policy {
     const { gateway } = this.#find(name);
     if (!gateway.stub.isOpen) return;
     this.#pause = Math.min(Math.max(pauseMs, leastPauseMs), longestPauseMs);
-    [gateway.stub.isOpen, gateway.hasRoom, gateway.unanswered] = [false, false, 0];
+    [gateway.stub.isOpen, gateway.stub.isPaused, gateway.hasRoom, gateway.unanswered] = [false, true, false, 0];
     [gateway.stubAt, gateway.silentAt] = [now + this.#pause, now + this.#pause + this.#silence];
     this.#hear(gateway.stubAt);
   }
@@ -160,6 +160,8 @@ export class Policy {
   broke(name, now) {
     const { gateway, request } = this.#find(name);
     if (!request.isOpen) return;
+    request.isOpen = false;
+    if (gateway.stub.isPaused) return; // it has said when to come back
     this.#end(gateway, request);
     gateway.hasRoom = false;
     if (!gateway.upload.isOpen) gateway.silentAt = now; // a stub's bad luck is no reason to leave an upload
@@ -258,7 +260,7 @@ export class Policy {
     const ready = this.#tried.filter((number) => {
       const gateway = this.#gateways[number];
       const isOnItsWay = gateway.upload.isOpen && !gateway.upload.isHeld && now < gateway.upload.sent + patience;
-      return gateway.hasRoom && gateway.isAlive(now) && !isOnItsWay && !(gateway.uploads > 0 && this.#agreed());
+      return gateway.hasRoom && gateway.isAlive(now) && !isOnItsWay && !(this.#agreed() && now >= this.#awaitedUntil);
     });
     return ready.sort((a, b) => this.#gateways[a].uploads - this.#gateways[b].uploads)[0];
   }
@@ -277,7 +279,7 @@ export class Policy {
     // Even a ballot that two have refused goes to those that await it. They would otherwise hold up the seal.
     if (this.#current) return undefined;
     const agreed = this.#agreed();
-    const isAwaited = now < this.#awaitedUntil && this.#gateways.some((g) => g.uploads === 0 && (g.stub.isOpen || g.isAlive(now)) && !g.stub.isLate);
+    const isAwaited = now < this.#awaitedUntil && this.#gateways.some((g) => (g.stub.isOpen || g.stub.isHeld) && !g.stub.isLate);
     if (agreed) return isAwaited ? undefined : { isDone: true, refusal: agreed };
     if (this.#gateways.some(({ isOut }) => !isOut) && now < this.#hopeEnds()) return undefined;
     const [first] = this.#refusals;
