@@ -7,11 +7,14 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
+	"github.com/quorumglass/quorumglass/internal/lab/trial"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/protocol/intake"
+	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
 // These lies are told to gateways, about ballots that are on their way.
@@ -55,8 +58,8 @@ func (t *town) refuseFalsely(ctx context.Context) error {
 		return stores.Load() >= int64(len(reasons)) && (!t.Leading || (bundles.Load() >= int64(len(reasons)) && seals.Load() > 0))
 	}
 	voters, err := t.voteUntil(ctx, enough)
-	t.ExpectNo(err, "good ballots are refused, and their poll said to be sealed",
-		fmt.Sprintf("after false verdicts on %d stores and %d bundles, and %d forged seals, all %d voters have receipts", stores.Load(), bundles.Load(), seals.Load(), voters))
+	t.Expect(err == nil, "good ballots are refused, and their poll said to be sealed",
+		"after false verdicts on %d stores and %d bundles, and %d forged seals, %d voters have cast%s", stores.Load(), bundles.Load(), seals.Load(), voters, trial.Problem(err))
 	return nil
 }
 
@@ -66,7 +69,11 @@ func (t *town) voteUntil(ctx context.Context, enough func() bool) (voters int, e
 		if voters == maxVoters/3 {
 			return voters, errors.New("the liars were not asked")
 		}
-		err = t.voteInLongPoll(ctx)
+		// On a crowded machine a liar may lose the lead, or be shunned for some seconds.
+		sleep.For(ctx, time.Duration(voters)*lookAgain)
+		if _, _, err = t.takePlace(ctx); err == nil {
+			err = t.voteInLongPoll(ctx)
+		}
 	}
 	return voters, err
 }
