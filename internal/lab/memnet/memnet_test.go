@@ -112,3 +112,17 @@ func TestAResetHangsUpAndFreesTheAddress(t *testing.T) {
 		}
 	})
 }
+
+func TestAShunnedHostWaitsAndALaggingOneIsSlow(t *testing.T) {
+	connected(t, func(t *testing.T, p pair) {
+		p.server.Shun(p.client)
+		p.server.SetLag(time.Second)
+		io.WriteString(p.near, "late")
+		p.near.Close()
+		if _, err := p.NewHost().Dial(t.Context(), address); err != nil {
+			t.Errorf("another host cannot dial: %v", err)
+		}
+		time.AfterFunc(time.Minute, func() { p.server.Shun() })
+		wantAll(t, p.far, "late", time.Minute+time.Second+roundTrip/2)
+	})
+}

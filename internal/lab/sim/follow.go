@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/lab/history"
 )
 
 // These are the times of package follow, and of the replica's end of it.
@@ -107,7 +108,7 @@ func (t *tail) receive(cosigned uint64) {
 		return
 	}
 	t.heardAt, t.failures = t.pool.w.now, 0
-	if from := t.read; cosigned > from {
+	if from := t.read; cosigned > from && (t.pool.kind != history.Gateway || !t.pool.applier.on) {
 		t.read = cosigned
 		t.handle(t.pool.w.log[from:cosigned])
 		t.waiting = slices.DeleteFunc(t.waiting, func(waits func() bool) bool { return !waits() })

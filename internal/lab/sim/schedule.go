@@ -69,7 +69,7 @@ const (
 	// These are for replicas, which go on answering.
 	HungDisk Harm = "hung disk"        // no sync of the log or of a blob ends
 	HungKeys Harm = "hung keys folder" // no sync of the floor ends
-	Lag      Harm = "lag"              // it takes entries, and applies none
+	Lag      Harm = "lag"              // it takes entries, and applies none; a gateway reads no leaf
 )
 
 // A Target says among which machines a fault picks.
@@ -151,8 +151,7 @@ func drawFaults(seed uint64) *Schedule {
 func (s *Schedule) drawPath(random *rand.Rand) {
 	network, group := &s.Workload.Network, &s.Workload.Polls[0]
 	s.Standing, s.Changing, s.Moved = random.IntN(3) == 0, pick(random, 0, 0, 0.4), pick(random, 0.0, 0, 0, 0, -2, 3)
-	// Which of several polls gets the last place goes by a map's order, and would not replay.
-	if random.IntN(3) == 0 && group.Count == 1 {
+	if random.IntN(3) == 0 {
 		s.Line = max(2, group.Ballots.Largest/2)
 	}
 	network.Shards = pick(random, 0, 0, 0, 1, 2)

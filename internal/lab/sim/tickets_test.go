@@ -316,3 +316,14 @@ func TestALiarBehindAHungLeaderEndsNoRun(t *testing.T) {
 		}
 	}
 }
+
+// The close is moved from 8 s to 6 while the only gateway reads no leaf. It goes on beating, and takes latecomers as timely.
+func TestAGatewayThatHasNotReadAMoveNeitherClearsNorAdds(t *testing.T) {
+	t.Parallel()
+	s := Quiet(1, 2, 3, 10, 40)
+	s.Moved, s.Workload.Network.Gateways, s.Workload.Polls[0].Misbehaving.Late = -2, 1, 0.5
+	s.Faults = []Fault{{At: 2, For: 7, Do: Lag, Whom: Gateways, Count: 1}}
+	if p := passes(t, s).Polls[0]; p.Closes != 6 || p.Lost > 0 || p.Record.Warns() {
+		t.Errorf("%vit closed at %v s, lost %d voters, and warns of %+v", s, p.Closes, p.Lost, p.Record.Warnings)
+	}
+}
