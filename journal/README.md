@@ -133,6 +133,7 @@ before this repository and is not in it.
 | [ballot-path-review](ballot-path-review.md) | a review of the ballot's path and the seal as built: what broke, what held, and what was not checked |
 | [module-edition-3](module-edition-3.md) | one JavaScript prover for two versions, and how the page tells a replaced link |
 | [boxes-first-timings](boxes-first-timings.md) | edition 3 timed against version 2.1, run by run, and what got worse |
+| [old-path-tests-simulation](old-path-tests-simulation.md) | what became of the simulation's tests of the old ballot path |
 | [old-path-tests-clients](old-path-tests-clients.md) | what became of the clients' tests of the old ballot path |
 | [bugs](bugs.md) | a line for each bug that testing found |
 | [bugs/](bugs/README.md) | a file for each bug of version 2, and the reviews of their fixes |

@@ -7,6 +7,7 @@ package judge
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/lab/check"
@@ -150,7 +151,7 @@ func (r *Run) checkLaterBallots() {
 		return
 	}
 	for _, violation := range check.History(&later).Violations {
-		if violation.Rule == check.Receipts && !slices.Contains(r.violations, violation.String()) {
+		if violation.Rule == check.Receipts && strings.Contains(violation.What, "ballots that") {
 			r.violations = append(r.violations, "changes and new passes: "+violation.What)
 		}
 	}

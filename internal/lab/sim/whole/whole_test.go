@@ -112,6 +112,11 @@ func repeatable(t *testing.T) []overlay.Edit {
 		// So do select, and timers that are due together.
 		edit("runtime/select.go", "cheaprandn(uint32(norder + 1))", "randn(uint32(norder + 1))"),
 		edit("runtime/time.go", "t.rand = cheaprand()", "t.rand = rand32()"),
+		// Addresses differ from run to run, so all hash alike. A map can then hold only some hundreds of them.
+		edit("runtime/alg.go", "func alginit() {", "func alginit() {\nfor i := range hashkey { hashkey[i] = uintptr(bootstrapRand()) }\n}\nfunc _() {"),
+		edit("runtime/hash64.go", "\ta := r8(p)\n", "a := r8(p)\nif inheap(a) { a = 0 }\n"),
+		edit("internal/runtime/maps/map.go", "m.globalDepth++", `if m.globalDepth++; m.globalDepth > 20 { fatal("too many pointers in a map") }`),
+		edit("runtime/synctest.go", "func synctestRun(f func()) {", "func synctestRun(f func()) {\ngetg().m.p.ptr().schedtick = 0"),
 		// Real time preempts no goroutine, and changes no mutex's order.
 		edit("runtime/proc.go", "func retake(now int64) uint32 {", "func retake(now int64) uint32 {\nif now != 0 { return 0 }"),
 		edit("internal/sync/mutex.go", "starvationThresholdNs = 1e6", "starvationThresholdNs = 1e18"),
