@@ -32,13 +32,16 @@ func (p *poll) checkSeal() {
 	faultless := !slices.ContainsFunc(p.History.Faults, func(f history.Fault) bool { return f.To != nil })
 	holds := slices.ContainsFunc(p.History.Faults, func(f history.Fault) bool { return f.Holds })
 	allVoted := p.job.Sealed.Turnout.GetBallots() == p.job.Spec().MaxVoters
+	struck := func(name string) bool {
+		return slices.ContainsFunc(p.History.Faults, func(f history.Fault) bool { return slices.Contains(f.Nodes, name) })
+	}
 	for _, name := range p.gateways() {
-		struck := slices.ContainsFunc(p.History.Faults, func(f history.Fault) bool { return slices.Contains(f.Nodes, name) })
 		switch trouble := p.troubleOf(name); {
 		case name == p.Liar && holds && trouble == nil && !allVoted:
 			p.violate("sealing", "was held by %s, and does not name it", name)
 		case name == p.Liar:
-		case (trouble.GetAbsent() || trouble.GetUnreachable()) && !struck:
+		// To a gateway that is cut off, the others are out of reach.
+		case trouble.GetAbsent() && !struck(name), trouble.GetUnreachable() && !slices.ContainsFunc(p.gateways(), struck):
 			p.violate("sealing", "says that %s was absent or out of reach, which was never at fault", name)
 		case trouble != nil && faultless:
 			p.violate("sealing", "names %s, with no fault anywhere: it awaited %d, and gave up %d", name, trouble.Awaited, trouble.GivenUp)
