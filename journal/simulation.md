@@ -3,7 +3,7 @@
 Version 1's gateway and operator read the clock themselves, so their faults showed only on real processes: one run a minute, never twice the same.
 Each failed run left a timer behind, and the tests that timed them had to excuse a busy machine. With lines, holds, seats and the voter's policy as cores,
 all of them can run with the rules and the replica under one seed. [The manual](../docs/simulation.md) says what it does. Its author wrote none of the cores.
-Every figure here was measured in it, unless it says otherwise.
+Every figure here was measured in it, unless it says otherwise. [The last part](#edition-3) is of version 3, and the rest of version 2.
 
 ## Choices
 
@@ -90,3 +90,56 @@ Fifty healthy polls of 600 voters, open for 30 s, half with even arrivals and ha
 It saves 20 ms nearby and a third of a second across a continent, and turns away everybody who votes in the last second: a tenth, in so short a poll. The 116 were sent
 under half a round trip before the close. It is only an earlier close that voters were not told of, so holding stays.
 The experiment was not finished: 19 of 2,000 faulty schedules failed with it, which I did not trace.
+
+## Edition 3
+
+The lines and holds were to be deleted, and the new desk, bundler and box have goroutines, so they cannot run on one thread. Bugs had also hidden in drivers that were only copied here.
+
+| Option | A schedule, on one core | 200,000 on 32 cores, by arithmetic | |
+|---|--:|--:|---|
+| Cores, fed by stand-ins | 35 to 42 ms | 5 minutes | kept, for numbers, liars, pauses and limits on time. The stand-ins are simpler than the drivers, but still written twice |
+| Whole nodes in a bubble | about 3 s | 5 hours | added, for the drivers. Its profile is flat: TLS, HTTP/2, files and the founding each take about a tenth, so false proofs would not make it fast |
+| Making the desk, bundler and box into cores | | | not tried |
+
+Both play the same schedules for one judge. The checker knows nothing of rolls, moves or changes, so `sim/judge` checks those by the log, and translates.
+
+**I had taken it that real goroutines cannot replay.** They do, on one processor with no collector, once the build's runtime has one fixed random stream and no preemption.
+My first eight edits replayed five seeds of six, and one failure showed only from the same folder. Maps keyed by pointers, such as a context's children, went by addresses.
+With all addresses hashing alike, ten of ten replayed, and so did a failure from another folder. The edits fit Go 1.26, and a plain test says when one no longer does.
+
+### What it found
+
+Neither gave a wrong tally or a fork.
+
+| Fault | How often | |
+|---|---|---|
+| [A lone replica that was cut off sealed over its voters](bugs/lone-replica-seals-while-cut-off.md) | 21 in 3,600 | mended |
+| [A replica that drops beats ended sound runs](bugs/lost-detour-ends-a-run.md) | 4 in 4,250 harsh | mended in the main, at the third try |
+| [A late stub kept a revoked voter awaited until the close + G](bugs/late-stub-stops-the-questions.md) | 3 in 2,500, with no fault in two | mended |
+| [A false ballot made the seal warn](bugs/false-ballot-makes-a-seal-warn.md) | 14 in 3,600 | known, and mended meanwhile. Whole nodes then showed it once more, after an upload that was refused as `Overloaded` |
+| [A hung leader takes a short poll's draw](bugs/election-after-a-late-draw.md) | about 1 in 2,000 harsh | open |
+| [The tally is three or four round trips later](bugs/tally-waits-for-the-boxes.md) | always | open |
+| A gateway that was cut off names the sound ones as out of reach | 1 in 100, on whole nodes | left, and the judge now allows it. To ignore knocks made out of touch would hide a dead proxy during an outage of the ledger |
+
+Before the last of these mends, 3 of 2,500 new plain seeds failed on cores, and 3 of 1,500 harsh ones. No owed ballot was lost. On whole nodes some 300 seeds have been run.
+One of those asked the impossible: a request took 2.5 s to get past a cut gateway, and the first close was at 3 s. So there a close is put off by only a second.
+
+### Can it fail?
+
+The seed is the first that failed, with a few running at once.
+
+| Mutants on cores | Caught by seed |
+|---|---|
+| The seal: at the close; no limit; an awaiting beat clears; an early beat clears; an outage ends runs; a lone replica; no warning | 3; 20; 4; 3; 94; 98; 167 |
+| Awaiting: no ballot in hand; no voter with a ticket; no ticket honoured; nobody late; no waiter invited | 1; 17; 78; 3; 221 |
+| Rows: a turn twice; a replaced pass; a new pass freezes a vote; no most weight; no path; a new pass after voting | 3; 3; 74; harsh 2; 13; 4 |
+| A change is not added; boxes need not agree; one box will do; a beat needs no signature | 3; 256; 107; 24 |
+| A beat, or a bundle, from before a move | none of 600. It takes a gateway that beats and reads nothing, so one schedule is written for both |
+
+The queue has since lost its waiters, and the mutant that replaced that one has not been run.
+
+| Mutants on whole nodes | Caught by seed |
+|---|---|
+| A gateway honours no ticket; a bundler frees no room | 6; 5 |
+| A box signs before it syncs; fetches nothing; keeps a changed vote in its sum | 2; 5; 3 |
+| A gateway takes a change for its parent | **none of 45,** which is all that were tried |

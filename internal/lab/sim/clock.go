@@ -31,12 +31,6 @@ func (pl *pool) timeAt(t time.Time) time.Time { return pl.clock.At(pl.local(t)) 
 
 func (pl *pool) now() time.Time { return pl.timeAt(pl.w.time()) }
 
-// wake sets an alarm by ledger time, in which zero means never.
-func (pl *pool) wake(a *alarm, t time.Time) {
-	if !t.IsZero() {
-		a.set(t.Sub(pl.now()))
-	}
-}
 
 func (pl *pool) read(s status, asked time.Duration) ledgerclient.Reading {
 	return pl.clock.Read(s.time.UnixMilli(), pl.local(pl.w.time()), pl.w.now-asked)

@@ -75,7 +75,6 @@ func newSealer(n *node) *sealer {
 	return s
 }
 
-
 type callerKey struct{}
 
 // withCaller lets a handler know the key with which its caller dialled, if any.

@@ -144,7 +144,7 @@ func runSeed(ctx context.Context, t *testing.T, binary string, seed uint64) (out
 	return string(said)
 }
 
-var complaint = regexp.MustCompile(`(VIOLATION|panic|fatal error): .*|(node|bubble)\.go:\d+: .*`)
+var complaint = regexp.MustCompile(`(VIOLATION|panic|fatal error|after \dm0s|\S+ ended): .*`)
 
 // sweep reports one seed at a time, in no particular order, until ctx ends.
 func sweep(ctx context.Context, t *testing.T, binary string, first, count uint64, report func(seed uint64, output, violation string)) {
