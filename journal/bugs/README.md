@@ -52,6 +52,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [Starved replicas seal late when a gateway falls silent after the close](starved-replicas-seal-late.md)
 - [A lone replica that was cut off sealed polls over their voters](lone-replica-seals-while-cut-off.md)
 - [A replica that dropped beats, and a short outage, ended the runs of sound gateways](lost-detour-ends-a-run.md)
+- [A late stub kept a revoked voter awaited until the close + G](late-stub-stops-the-questions.md)
 - [One revocation or enlargement could get two final answers](registrars-write-answered-twice.md)
 - [A lack of operators was blamed on the closing time](no-operators-blamed-on-the-close.md)
 - [Behind a stock proxy, clients chose their addresses or counted as one](proxy-lets-clients-choose-addresses.md)

@@ -327,3 +327,11 @@ func TestAGatewayThatHasNotReadAMoveNeitherClearsNorAdds(t *testing.T) {
 		t.Errorf("%vit closed at %v s, lost %d voters, and warns of %+v", s, p.Closes, p.Lost, p.Record.Warnings)
 	}
 }
+
+// A voter's pass is replaced after their stub came in time, and they go on sending a late ballot's.
+func TestALateStubKeepsNoRevokedVoterAwaited(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{100447, 100660, 101699} {
+		passes(t, Draw(seed))
+	}
+}

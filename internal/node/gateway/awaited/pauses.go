@@ -56,7 +56,8 @@ func (c *Core) Pause(who Voter, left time.Duration, gateways int) time.Duration 
 	pause := v.pause*3/2 - sooner
 	c.TurnAway(who)
 	v.backMs, v.heard = c.nowMs+pause.Milliseconds(), max(v.heard, c.worked+pause)
-	if v.state == expected {
+	// A late stub is paused too. That is no sign of a busy ledger, and must not put off the questions to it.
+	if v.state == expected && c.Standing(who, v.sightings[len(v.sightings)-1].FirstMs) == Timely {
 		p.backBy = max(p.backBy, v.heard)
 	}
 	return pause
