@@ -3124,7 +3124,9 @@ type Final struct {
 	// a check that reads no batch whose word it takes.
 	BatchesSigned []uint32 `protobuf:"varint,14,rep,packed,name=batches_signed,json=batchesSigned,proto3" json:"batches_signed,omitempty"`
 	// The roll as it ended, which turnout is a part of.
-	Roll          *Roll `protobuf:"bytes,15,opt,name=roll,proto3" json:"roll,omitempty"`
+	Roll *Roll `protobuf:"bytes,15,opt,name=roll,proto3" json:"roll,omitempty"`
+	// From edition 3: how many milestones came before this one, so that no gateway can leave one out.
+	Milestones    uint32 `protobuf:"varint,100,opt,name=milestones,proto3" json:"milestones,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3220,6 +3222,13 @@ func (x *Final) GetRoll() *Roll {
 		return x.Roll
 	}
 	return nil
+}
+
+func (x *Final) GetMilestones() uint32 {
+	if x != nil {
+		return x.Milestones
+	}
+	return 0
 }
 
 // Unlocked records the release of a locked result. Both blobs are kept for good.
@@ -5750,7 +5759,7 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"proof_hash\x18\x03 \x01(\fR\tproofHash\x12\x17\n" +
 	"\atime_ms\x18\x04 \x01(\x03R\x06timeMs\x12\x1f\n" +
 	"\vanchor_hash\x18\x05 \x01(\fR\n" +
-	"anchorHash\"\xd4\x02\n" +
+	"anchorHash\"\xf4\x02\n" +
 	"\x05Final\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x121\n" +
 	"\afailure\x18\x02 \x01(\x0e2\x17.quorumglass.v1.FailureR\afailure\x12\x16\n" +
@@ -5760,7 +5769,10 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\tpublisher\x18\x06 \x01(\fR\tpublisher\x121\n" +
 	"\aturnout\x18\a \x01(\v2\x17.quorumglass.v1.TurnoutR\aturnout\x12%\n" +
 	"\x0ebatches_signed\x18\x0e \x03(\rR\rbatchesSigned\x12(\n" +
-	"\x04roll\x18\x0f \x01(\v2\x14.quorumglass.v1.RollR\x04roll\"a\n" +
+	"\x04roll\x18\x0f \x01(\v2\x14.quorumglass.v1.RollR\x04roll\x12\x1e\n" +
+	"\n" +
+	"milestones\x18d \x01(\rR\n" +
+	"milestones\"a\n" +
 	"\bUnlocked\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12!\n" +
 	"\frelease_hash\x18\x02 \x01(\fR\vreleaseHash\x12\x19\n" +

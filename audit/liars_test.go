@@ -12,7 +12,6 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/audit"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
-	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
@@ -40,9 +39,6 @@ func failedWhileDecrypting(t *testing.T) (*site, uint64, *api.Receipt) {
 
 func TestBugAGatewayHidesThatAFailedPollHadATotal(t *testing.T) {
 	t.Parallel()
-	if bugtest.Open(t) {
-		return
-	}
 	s, id, _ := failedWhileDecrypting(t)
 	liar := s.omitting(func(e *api.Event) bool { return e.GetClosed() != nil })
 	report, err := audit.Live(t.Context(), s.via(liar), id, audit.Options{})

@@ -4,6 +4,6 @@
 
 **Cause.** A total now comes after the seal, and may never come. So that ending is legal with or without one, and `Final` does not say which.
 
-**Open.** The fix is for `Final` to say so, and for every reader of milestones to hold a record to that.
+**Fix.** `Final` counts the milestones before it, and every reader holds a record to that. It also covers a poll that a reset ended, and a move that is left out.
 
-**Test.** `STRICT=1 go test ./audit -run TestBugAGatewayHidesThatAFailedPollHadATotal`.
+**Test.** `go test ./audit -run TestBugAGatewayHidesThatAFailedPollHadATotal`.

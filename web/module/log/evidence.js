@@ -195,6 +195,8 @@ function addMoves(record, events) {
 /** Whether a poll's end shows that it came further than its record does. */
 function lacksMilestone(record) {
   const { requested: { spec }, drawn, sealed, closed, final } = record;
+  const before = [record.requested, drawn, record.keyed, record.carried, ...record.moves, sealed, closed].filter(Boolean);
+  if (final.milestones && final.milestones !== before.length) return true;
   if (final.batchesSigned && !drawn) return true;
   if (final.failure !== "LedgerUnavailable") return false;
   // Before edition 3, a seal is followed by a total unless it came after the last deadline.

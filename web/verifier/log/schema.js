@@ -72,7 +72,7 @@ const messages = /** @type {const} */ ({
   Closed: "1 timeMs int64, 2 turnout Turnout, 3 totalDigest bytes, 4 totalC0 bytes, 5 withheld []uint32, 100 totalHash bytes, 101 totalC1Digest bytes",
   Share: "1 member uint32, 2 value bytes, 3 proofHash bytes, 4 timeMs int64, 5 anchorHash bytes",
   Final: `1 timeMs int64, 2 failure Failure, 3 absent []uint32, 4 counts []uint64, 5 shares []Share, 6 publisher hex,
-    7 turnout Turnout, 14 batchesSigned []uint32, 15 roll Roll`,
+    7 turnout Turnout, 14 batchesSigned []uint32, 15 roll Roll, 100 milestones uint32`,
   Payment: "1 payouts []Payout, 2 refund uint64",
   Payout: "1 account hex, 2 amount uint64",
 
