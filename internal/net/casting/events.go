@@ -110,6 +110,12 @@ func (p *Policy) Refused(name Request, reason api.Reason, now time.Time) {
 	}
 	p.gateways[name.Gateway], p.refusedAt = gateway{out: true}, now
 	p.refusals = append(p.refusals, Refusal{Gateway: name.Gateway, Reason: reason})
+	// If the ballot is false, the others would await it to the end of their pauses, and then warn.
+	for i := range p.gateways {
+		if g := &p.gateways[i]; g.stub.paused && gist(reason) != api.Reason_REASON_TOO_LATE {
+			g.stubAt = now
+		}
+	}
 }
 
 // Lied notes that a gateway's answer has failed its check. It is not asked again.

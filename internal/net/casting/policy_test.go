@@ -58,7 +58,7 @@ func TestStories(t *testing.T) {
 		{vector{Name: "late", Closes: -500}, []conduct{closedAt(0, 1500), closedAt(0, 1500)}, ending{"TooLate", 1500, 1, 2}},
 		{vector{Name: "two ways to be late", Closes: far}, []conduct{tooLate, refuses(api.Reason_REASON_NOT_COUNTED), healthy}, ending{"NotCounted", 20, 1, 1}},
 		{vector{Name: "a bad proof goes wherever its stub went", Closes: near}, []conduct{badProof, badProof, badProof, badProof}, ending{"BadProof", 150, 3, 3}},
-		{vector{Name: "a bad proof goes again where it was not read", Closes: near}, []conduct{until(500, fullUntil(500), badProof), badProof, badProof}, ending{"BadProof", 1570, 4, 4}},
+		{vector{Name: "a bad proof goes again where it was not read", Closes: near}, []conduct{until(500, fullUntil(500), badProof), badProof, badProof}, ending{"BadProof", 1690, 4, 6}},
 		{vector{Name: "a bad proof, and one that keeps offering room", Closes: near}, []conduct{badProof, badProof, teases}, ending{"BadProof", 4960, 7, 7}},
 		{vector{Name: "one refuses, and the other is dead", Closes: far}, []conduct{revoked, dead}, ending{"lone Revoked", 4010, 1, 4}},
 		{vector{Name: "one refuses, and the other is full", Closes: far}, []conduct{revoked, fullUntil(6000)}, ending{receipt, 6360, 2, 5}},

@@ -44,7 +44,7 @@ func (c *Core) Pause(who Voter, left time.Duration, gateways int) time.Duration 
 	crowd := min(c.reviews.Len(), p.size*c.peopled)
 	// They come back faster than they have been served, or the pace could never rise.
 	needed := time.Duration(crowd) * time.Second / time.Duration(max(c.cfg.Returns, c.pace.perSecond*3/2))
-	needed = min(needed, max(needed/mostHaste, left/2), intake.LongestPause*2/3)
+	needed = min(needed, max(needed/mostHaste, left*3/5), intake.LongestPause*2/3)
 	v.pause = max(needed, firstPause, min(2*v.pause, usualPause))
 	// Equal pauses would bring them back in waves, and to all their gateways. So each is from a half to one and a half
 	// times that, and mostly long: the least of a voter's is then evenly spread, and they are counted before the rest end.

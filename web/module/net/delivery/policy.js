@@ -175,6 +175,9 @@ export class Policy {
     this.lied(name);
     this.#awaitedUntil = now + lostAfter * this.#silence;
     this.#refusals.push({ gateway: name.gateway, reason });
+    // If the ballot is false, the others would await it to the end of their pauses, and then warn.
+    if (gistOf({ gateway: name.gateway, reason }) === "TooLate") return;
+    for (const other of this.#gateways) if (other.stub.isPaused) other.stubAt = now;
   }
 
   /** @param {Name} name */
@@ -243,7 +246,7 @@ export class Policy {
       if (gateway.isOut || now < gateway.stubAt) continue;
       gateway.unanswered = Math.min(gateway.unanswered + 1, mostUnanswered);
       // A gateway that is slow must not get more stubs for it. Only one that had room a moment ago is soon asked again.
-      const silences = 4 ** Math.min(gateway.unanswered + (gateway.hasRoom ? -1 : Number(this.#isLarge)), 3);
+      const silences = 4 ** Math.min(gateway.unanswered + (gateway.hasRoom ? -1 : 3 * Number(this.#isLarge)), 3);
       [gateway.stub, gateway.stubAt] = [newRequest(true, now), now + silences * this.#silence];
       sends.push({ gateway: number, isStub: true });
     }
