@@ -121,7 +121,7 @@ Neither gave a wrong tally or a fork.
 | [The tally is three or four round trips later](bugs/tally-waits-for-the-boxes.md) | always | open |
 | A gateway that was cut off names the sound ones as out of reach | 1 in 100, on whole nodes | left, and the judge now allows it. To ignore knocks made out of touch would hide a dead proxy during an outage of the ledger |
 
-Before the last of these mends, 3 of 2,500 new plain seeds failed on cores, and 3 of 1,500 harsh ones. No owed ballot was lost. On whole nodes some 300 seeds have been run.
+Before the last of these mends, 3 of 2,500 new plain seeds failed on cores, and 3 of 1,500 harsh ones. No owed ballot was lost. After it, none of 2,500 more plain seeds failed. On whole nodes some 300 seeds have been run.
 One of those asked the impossible: a request took 2.5 s to get past a cut gateway, and the first close was at 3 s. So there a close is put off by only a second.
 
 ### Can it fail?
@@ -136,7 +136,7 @@ The seed is the first that failed, with a few running at once.
 | A change is not added; boxes need not agree; one box will do; a beat needs no signature | 3; 256; 107; 24 |
 | A beat, or a bundle, from before a move | none of 600. It takes a gateway that beats and reads nothing, so one schedule is written for both |
 
-The queue has since lost its waiters, and the mutant that replaced that one has not been run.
+The queue has since lost its waiters, and seed 1 catches the mutant that replaced that one.
 
 | Mutants on whole nodes | Caught by seed |
 |---|---|
