@@ -306,129 +306,6 @@ func (x *GetGenesisResponse) GetGenesis() string {
 	return ""
 }
 
-// GetPieceRequest asks an operator for its piece of a batch.
-type GetPieceRequest struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Job         uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
-	BatchDigest []byte                 `protobuf:"bytes,2,opt,name=batch_digest,json=batchDigest,proto3" json:"batch_digest,omitempty"`
-	// Whom to ask, when one gateway relays for another.
-	Operator      []byte `protobuf:"bytes,3,opt,name=operator,proto3" json:"operator,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *GetPieceRequest) Reset() {
-	*x = GetPieceRequest{}
-	mi := &file_quorumglass_v1_ballots_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *GetPieceRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*GetPieceRequest) ProtoMessage() {}
-
-func (x *GetPieceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ballots_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use GetPieceRequest.ProtoReflect.Descriptor instead.
-func (*GetPieceRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ballots_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *GetPieceRequest) GetJob() uint64 {
-	if x != nil {
-		return x.Job
-	}
-	return 0
-}
-
-func (x *GetPieceRequest) GetBatchDigest() []byte {
-	if x != nil {
-		return x.BatchDigest
-	}
-	return nil
-}
-
-func (x *GetPieceRequest) GetOperator() []byte {
-	if x != nil {
-		return x.Operator
-	}
-	return nil
-}
-
-// RebuildRequest asks a gateway to make one seat's piece of a batch from the others.
-type RebuildRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
-	Batch         uint32                 `protobuf:"varint,2,opt,name=batch,proto3" json:"batch,omitempty"`
-	Seat          uint32                 `protobuf:"varint,3,opt,name=seat,proto3" json:"seat,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RebuildRequest) Reset() {
-	*x = RebuildRequest{}
-	mi := &file_quorumglass_v1_ballots_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RebuildRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RebuildRequest) ProtoMessage() {}
-
-func (x *RebuildRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ballots_proto_msgTypes[6]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RebuildRequest.ProtoReflect.Descriptor instead.
-func (*RebuildRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ballots_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *RebuildRequest) GetJob() uint64 {
-	if x != nil {
-		return x.Job
-	}
-	return 0
-}
-
-func (x *RebuildRequest) GetBatch() uint32 {
-	if x != nil {
-		return x.Batch
-	}
-	return 0
-}
-
-func (x *RebuildRequest) GetSeat() uint32 {
-	if x != nil {
-		return x.Seat
-	}
-	return 0
-}
-
 var File_quorumglass_v1_ballots_proto protoreflect.FileDescriptor
 
 const file_quorumglass_v1_ballots_proto_rawDesc = "" +
@@ -450,15 +327,7 @@ const file_quorumglass_v1_ballots_proto_rawDesc = "" +
 	"\x11GetGenesisRequest\x12\x14\n" +
 	"\x05brief\x18\x01 \x01(\bR\x05brief\".\n" +
 	"\x12GetGenesisResponse\x12\x18\n" +
-	"\agenesis\x18\x01 \x01(\tR\agenesis\"b\n" +
-	"\x0fGetPieceRequest\x12\x10\n" +
-	"\x03job\x18\x01 \x01(\x04R\x03job\x12!\n" +
-	"\fbatch_digest\x18\x02 \x01(\fR\vbatchDigest\x12\x1a\n" +
-	"\boperator\x18\x03 \x01(\fR\boperator\"L\n" +
-	"\x0eRebuildRequest\x12\x10\n" +
-	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x14\n" +
-	"\x05batch\x18\x02 \x01(\rR\x05batch\x12\x12\n" +
-	"\x04seat\x18\x03 \x01(\rR\x04seat2\xc4\x01\n" +
+	"\agenesis\x18\x01 \x01(\tR\agenesis2\xc4\x01\n" +
 	"\x0eGatewayService\x12X\n" +
 	"\n" +
 	"GetBallots\x12!.quorumglass.v1.GetBallotsRequest\x1a\".quorumglass.v1.GetBallotsResponse\"\x03\x90\x02\x01\x12X\n" +
@@ -477,23 +346,21 @@ func file_quorumglass_v1_ballots_proto_rawDescGZIP() []byte {
 	return file_quorumglass_v1_ballots_proto_rawDescData
 }
 
-var file_quorumglass_v1_ballots_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_quorumglass_v1_ballots_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_quorumglass_v1_ballots_proto_goTypes = []any{
 	(*CastResponse)(nil),       // 0: quorumglass.v1.CastResponse
 	(*GetBallotsRequest)(nil),  // 1: quorumglass.v1.GetBallotsRequest
 	(*GetBallotsResponse)(nil), // 2: quorumglass.v1.GetBallotsResponse
 	(*GetGenesisRequest)(nil),  // 3: quorumglass.v1.GetGenesisRequest
 	(*GetGenesisResponse)(nil), // 4: quorumglass.v1.GetGenesisResponse
-	(*GetPieceRequest)(nil),    // 5: quorumglass.v1.GetPieceRequest
-	(*RebuildRequest)(nil),     // 6: quorumglass.v1.RebuildRequest
-	(*Receipt)(nil),            // 7: quorumglass.v1.Receipt
-	(*Refusal)(nil),            // 8: quorumglass.v1.Refusal
-	(*Row)(nil),                // 9: quorumglass.v1.Row
+	(*Receipt)(nil),            // 5: quorumglass.v1.Receipt
+	(*Refusal)(nil),            // 6: quorumglass.v1.Refusal
+	(*Row)(nil),                // 7: quorumglass.v1.Row
 }
 var file_quorumglass_v1_ballots_proto_depIdxs = []int32{
-	7, // 0: quorumglass.v1.CastResponse.receipt:type_name -> quorumglass.v1.Receipt
-	8, // 1: quorumglass.v1.CastResponse.refusal:type_name -> quorumglass.v1.Refusal
-	9, // 2: quorumglass.v1.GetBallotsRequest.rows:type_name -> quorumglass.v1.Row
+	5, // 0: quorumglass.v1.CastResponse.receipt:type_name -> quorumglass.v1.Receipt
+	6, // 1: quorumglass.v1.CastResponse.refusal:type_name -> quorumglass.v1.Refusal
+	7, // 2: quorumglass.v1.GetBallotsRequest.rows:type_name -> quorumglass.v1.Row
 	1, // 3: quorumglass.v1.GatewayService.GetBallots:input_type -> quorumglass.v1.GetBallotsRequest
 	3, // 4: quorumglass.v1.GatewayService.GetGenesis:input_type -> quorumglass.v1.GetGenesisRequest
 	2, // 5: quorumglass.v1.GatewayService.GetBallots:output_type -> quorumglass.v1.GetBallotsResponse
@@ -519,7 +386,7 @@ func file_quorumglass_v1_ballots_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorumglass_v1_ballots_proto_rawDesc), len(file_quorumglass_v1_ballots_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

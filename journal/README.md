@@ -134,6 +134,7 @@ before this repository and is not in it.
 | [module-edition-3](module-edition-3.md) | one JavaScript prover for two versions, and how the page tells a replaced link |
 | [boxes-first-timings](boxes-first-timings.md) | edition 3 timed against version 2.1, run by run, and what got worse |
 | [old-path-tests-simulation](old-path-tests-simulation.md) | what became of the simulation's tests of the old ballot path |
+| [old-path-tests-gateway](old-path-tests-gateway.md) | the gateway's deleted tests, and the test of each harm now |
 | [old-path-tests-clients](old-path-tests-clients.md) | what became of the clients' tests of the old ballot path |
 | [bugs](bugs.md) | a line for each bug that testing found |
 | [bugs/](bugs/README.md) | a file for each bug of version 2, and the reviews of their fixes |

@@ -3,7 +3,7 @@
 **The problem.** Operators served `Certify` to anybody, at an address of their own choosing. Four faults came of that. A stranger with twelve addresses
 declared bodies and sent none, filled each member's budget, and so chose a poll's winner. An operator behind a router looked healthy and could never be
 reached. Gateways dialled whatever was registered, private addresses too. And a member that moved was not found for 3 s. Each could be patched; turning the
-connection round makes all four impossible. [docs/streams.md](../docs/streams.md) describes the result.
+connection round makes all four impossible. Version 2.1's `docs/streams.md` describes the result.
 
 ## Decisions
 

@@ -4,7 +4,7 @@
 in the last seconds, which is when most people vote, turned them away. We knew from runs that passed the checker: 449 of `rush`'s 23,836 ballots were
 refused with the nodes on eight cores, 1,653 of `line`'s, and 7,572 on four cores. Each failed run had added a heuristic, and the gateway had 43 durations.
 
-The design, and those figures, came from a prototype on version 1. This entry is about what building it properly changed. [docs/sealing.md](../docs/sealing.md) has the result.
+The design, and those figures, came from a prototype on version 1. This entry is about what building it properly changed. Version 2.1's `docs/sealing.md` has the result.
 
 ## Choices
 

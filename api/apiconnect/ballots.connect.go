@@ -43,7 +43,7 @@ const (
 
 // GatewayServiceClient is a client for the quorumglass.v1.GatewayService service.
 type GatewayServiceClient interface {
-	// GetBallots gathers one batch's ballots from the members that keep them.
+	// GetBallots fetches the ballots of some rows, or of one old batch, from the poll's boxes.
 	GetBallots(context.Context, *api.GetBallotsRequest) (*api.GetBallotsResponse, error)
 	// GetGenesis returns the network's genesis file. A client that has no copy of
 	// its own must compare the network's id with one from a source it trusts.
@@ -104,7 +104,7 @@ func (c *gatewayServiceClient) GetGenesis(ctx context.Context, req *api.GetGenes
 
 // GatewayServiceHandler is an implementation of the quorumglass.v1.GatewayService service.
 type GatewayServiceHandler interface {
-	// GetBallots gathers one batch's ballots from the members that keep them.
+	// GetBallots fetches the ballots of some rows, or of one old batch, from the poll's boxes.
 	GetBallots(context.Context, *api.GetBallotsRequest) (*api.GetBallotsResponse, error)
 	// GetGenesis returns the network's genesis file. A client that has no copy of
 	// its own must compare the network's id with one from a source it trusts.

@@ -12,7 +12,7 @@ import (
 )
 
 // nodesOnly has the services that no gateway passes on to the public.
-const nodesOnly = "quorumglass/v1/intake.proto"
+var nodesOnly = []string{"quorumglass/v1/intake.proto", "quorumglass/v1/handin.proto"}
 
 // betweenNodes are the calls that only gateways and operators have a use for.
 var betweenNodes = []string{"SubmitBatch", "KeepHolds", "AwaitNeed"}
@@ -42,7 +42,7 @@ func describe(files []*protogen.File) object {
 				types.message(message)
 			}
 		}
-		if file.Desc.Path() == nodesOnly {
+		if slices.Contains(nodesOnly, file.Desc.Path()) {
 			continue
 		}
 		for _, service := range file.Services {

@@ -92,7 +92,7 @@ func proposeCommand() *cobra.Command {
 	cmd.Flags().SortFlags = false
 	addSettingsFlags(cmd.Flags(), new(genesis.Settings))
 	cmd.Flags().VisitAll(func(flag *pflag.Flag) { flag.DefValue = "0" }) // which shows no default
-	cmd.Flags().StringArrayVar(&added, "add-gateway", nil, "a new gateway, as `KEY,URL,ADDRESS`")
+	cmd.Flags().StringArrayVar(&added, "add-gateway", nil, "a new gateway, as `KEY,URL`")
 	cmd.Flags().StringArrayVar(&dropped, "drop-gateway", nil, "the `URL` of a gateway that new polls should not have")
 	shards.addFlags(cmd.Flags())
 	return networkCommand(cmd, func(ctx context.Context, s *session, c *client.Client, args []string) error {
@@ -106,11 +106,7 @@ func proposeCommand() *cobra.Command {
 				flag.Value.Set(given.Value.String()) // it has been parsed once
 			}
 		})
-		known := slices.Concat(c.Genesis().Gateways, next.Gateways)
 		if next.Gateways, err = changeGateways(next.Gateways, added, dropped, c.Genesis().AllowPrivate); err != nil {
-			return err
-		}
-		if err := checkNoneMoves(known, next.Gateways[len(next.Gateways)-len(added):]); err != nil {
 			return err
 		}
 		if next.Shards, err = shards.apply(next.Settings, c.Genesis().Roster()); err != nil {
@@ -151,18 +147,6 @@ func changeGateways(gateways []genesis.Gateway, added, dropped []string, allowPr
 	}
 	more, err := parseGateways(added, allowPrivate)
 	return append(gateways, more...), err
-}
-
-// checkNoneMoves refuses a known key at a new address. A gateway takes members at only
-// one, which is that in the genesis if it is listed there, and open polls keep the old one.
-func checkNoneMoves(known, added []genesis.Gateway) error {
-	for _, gateway := range added {
-		at := slices.IndexFunc(known, func(g genesis.Gateway) bool { return bytes.Equal(g.Key, gateway.Key) })
-		if at >= 0 && known[at].Address != gateway.Address {
-			return usagef("--add-gateway: the gateway with this key takes members only at %s; one that moves to %s needs a new key", known[at].Address, gateway.Address)
-		}
-	}
-	return nil
 }
 
 func signProposalCommand() *cobra.Command {

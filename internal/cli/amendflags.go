@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"github.com/spf13/pflag"
@@ -62,7 +63,7 @@ func writeSettings(w io.Writer, s genesis.Settings) {
 	table(w, func(w io.Writer) {
 		flagsOf(&s).VisitAll(func(flag *pflag.Flag) { fmt.Fprintf(w, "%s\t%s\n", flag.Name, flag.Value) })
 		for _, gateway := range s.Gateways {
-			fmt.Fprintf(w, "gateway\t%x,%s,%s\n", []byte(gateway.Key), gateway.URL, gateway.Address)
+			fmt.Fprintf(w, "gateway\t%x,%s\n", []byte(gateway.Key), strings.TrimSuffix(gateway.URL+","+gateway.Address, ","))
 		}
 		writeShards(w, s.Shards)
 	})

@@ -124,11 +124,10 @@ func planningCommand(cmd *cobra.Command, run func(w io.Writer, folder string, g 
 	flags.StringVar(&g.Profile, "profile", g.Profile, "standard, or toy, which is insecure")
 	flags.StringSliceVar(&replicas, "replica", nil, "a replica's host:port; give 1 to 7")
 	flags.IntVar(&g.Signers, "signers", 0, "how many replicas must agree (default more than two thirds for a plan, and a majority if founded alone)")
-	flags.StringArrayVar(&gateways, "gateway", nil, "a gateway, as `KEY,URL,ADDRESS`: its public key, its https URL for voters, and its host:port for members")
-	// Lets a network run on one machine or a private network; there is no gain to measure. Off, because a poll's
-	// organiser names its gateways, and could have members dial their own inner hosts. Turn it on only for such a
-	// network (journal/members-dial-out.md).
-	flags.BoolVar(&g.AllowPrivate, "allow-private", false, "let members dial gateways at loopback and private addresses, and gateways have http URLs")
+	flags.StringArrayVar(&gateways, "gateway", nil, "a gateway, as `KEY,URL`: its public key, and its https URL for voters")
+	// Lets a network run on one machine or a private network; there is no gain to measure. Off, because anyone
+	// on the way to an http URL could change the voting page. Turn it on only for such a network. No journal entry.
+	flags.BoolVar(&g.AllowPrivate, "allow-private", false, "let gateways have http URLs")
 	flags.StringSliceVar(&funds, "fund", nil, "an opening balance, as `KEY=AMOUNT`")
 	addSettingsFlags(flags, &g.Settings)
 	flags.DurationVar(&awayAfter, "away-after", genesis.DefaultAwayAfter, "how long an operator may be silent before it is left out of draws")
@@ -155,8 +154,8 @@ func parseGateways(texts []string, allowPrivate bool) ([]genesis.Gateway, error)
 	var gateways []genesis.Gateway
 	for _, text := range texts {
 		parts := strings.Split(text, ",")
-		if len(parts) != 3 {
-			return nil, usagef("--gateway %s: want KEY,URL,ADDRESS", text)
+		if len(parts) != 2 && len(parts) != 3 { // version 2 also needed an address for members
+			return nil, usagef("--gateway %s: want KEY,URL", text)
 		}
 		key, err := keyfile.ParsePublic(parts[0])
 		if err != nil {
@@ -166,7 +165,7 @@ func parseGateways(texts []string, allowPrivate bool) ([]genesis.Gateway, error)
 			return nil, withHint(usagef("the gateway's URL %s must begin with https://, or anyone on the way could change the voting page", parts[1]),
 				"only a network founded with --allow-private may do without")
 		}
-		gateways = append(gateways, genesis.Gateway{Key: genesis.Hex(key), URL: strings.TrimSuffix(parts[1], "/"), Address: parts[2]})
+		gateways = append(gateways, genesis.Gateway{Key: genesis.Hex(key), URL: strings.TrimSuffix(parts[1], "/")})
 	}
 	return gateways, nil
 }

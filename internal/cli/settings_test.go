@@ -37,14 +37,14 @@ func TestSettings(t *testing.T) {
 	}
 }
 
-// Members would dial the new address, and the gateway would turn them all away.
-func TestAGatewayCannotBeMovedUnderItsKey(t *testing.T) {
+func TestAGatewayIsNamedByItsKeyAndURL(t *testing.T) {
 	t.Parallel()
 	s := newShell(t)
 	old := s.network.Genesis.Gateways[0]
-	replace := fmt.Sprintf("settings propose change.json --drop-gateway %s --add-gateway %x,https://new.example.org,", old.URL, []byte(old.Key))
-	s.refused(exitUsage, "needs a new key", replace+"new.example.org:7402")
-	s.run(replace + old.Address)
+	replace := fmt.Sprintf("settings propose change.json --drop-gateway %s --add-gateway %x,https://new.example.org", old.URL, []byte(old.Key))
+	s.refused(exitUsage, "want KEY,URL", replace+",a,b")
+	s.run(replace)
+	s.run(strings.Replace(replace, "change.json", "as-in-version-2.json", 1) + ",new.example.org:7402")
 }
 
 // A node does not start on a settings file that names what it does not know.

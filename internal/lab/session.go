@@ -114,10 +114,6 @@ func (s *session) flags(node *devnet.Node) []string {
 	if _, port, _ := net.SplitHostPort(node.Address); s.listenAnywhere && node.Kind != devnet.Operator {
 		flags = append(flags, "--listen", ":"+port)
 	}
-	if node.Kind == devnet.Gateway && s.listenAnywhere {
-		_, port, _ := net.SplitHostPort(node.MemberAddress)
-		flags = append(flags, "--listen-members", ":"+port)
-	}
 	if s.Flags != nil {
 		flags = append(flags, s.Flags(node)...)
 	}

@@ -78,7 +78,7 @@ func newSite(s *session) *site {
 
 	config := faults.Config{Plan: s.plan, Relay: s.relay, Ledger: s.direct, Tracker: s.tracker, Log: s.log}
 	for _, node := range s.network.Nodes() {
-		target := &faults.Node{Name: node.Name, Kind: string(node.Kind), Address: node.Address, MemberAddress: node.MemberAddress, Identity: node.Identity, DataDir: node.DataDir, BoxDir: s.boxDir(node)}
+		target := &faults.Node{Name: node.Name, Kind: string(node.Kind), Address: node.Address, Identity: node.Identity, DataDir: node.DataDir, BoxDir: s.boxDir(node)}
 		if local[node] != nil {
 			target.Process = local[node]
 		}

@@ -9,7 +9,6 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [A member can have a second pass that no register or console sees](second-pass-that-no-register-sees.md)
 - [The page showed a ballot that a reset had lost as counted, and offered no second try](lost-ballot-shown-as-counted.md)
 - [Nodes that are short of processors fail polls whose ballots they acknowledged](overload-fails-polls.md)
-- [Members on slow links lost voters in line when some of them failed](slow-members-and-faults.md)
 - [Replicas that restart together can take over 2 s to serve, and voters in line are lost](slow-restart-loses-voters.md)
 - [Shares were put off in a rush that was no overload](shares-put-off-without-an-overload.md)
 - [An election takes the key window of a late draw](election-after-a-late-draw.md)
@@ -17,7 +16,6 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [A voter whose ticket is slow to come can be lost with its gateway](slow-ticket.md)
 - [A gateway that was cut off from the replicas named nobody, and lost its slow voters](cut-off-gateway-names-nobody.md)
 - [A replica that restarts forgets which voters are missing](restart-forgets-named-voters.md)
-- [Polls that stood still held another poll to a few places in a gateway's line](still-polls-shorten-a-line.md)
 - [On a slow uplink, shares wait behind other polls' dealings](shares-behind-dealings.md)
 - [A slow dealing is uploaded to every replica at once](slow-dealing-sent-to-all.md)
 - [A proposal that version 2.0 writes takes `batch-capacity` away](version-2.0-drops-batch-capacity.md)
@@ -44,6 +42,8 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 
 ## Mended
 
+- [Members on slow links lost voters in line when some of them failed](slow-members-and-faults.md)
+- [Polls that stood still held another poll to a few places in a gateway's line](still-polls-shorten-a-line.md)
 - [After a reset with loss, the passes of a lost poll counted in the next](lost-polls-passes-count-again.md)
 - [A replica that had been replaced knew of no reset](replaced-replica-forgets-a-reset.md)
 - [A watch that is open across a reset misses the end of the polls that the outage failed](watch-across-a-reset.md)

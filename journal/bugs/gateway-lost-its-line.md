@@ -5,7 +5,7 @@
 **Cause.** Only that gateway knew that the ballot had come in time. The next one called it late, and had released the poll already. The seal followed 1.5 s after the failure. A stopping gateway dropped its line after 3 s.
 
 **Fix.** "In line" is signed, and any gateway honours that ticket until the seal. A poll that a gateway has failed waits for tickets, and then for as long as a gateway has such ballots in line or on their way.
-A stopping gateway serves its line first, and one that wakes from a pause after the close promises nothing. [sealing.md](../../docs/sealing.md#when-a-gateway-fails) has the rule. The ledger's rules and the log are unchanged.
+A stopping gateway serves its line first, and one that wakes from a pause after the close promises nothing. Version 2.1's `sealing.md` has the rule. The ledger's rules and the log are unchanged.
 The other design, a second copy near the close, was not built: the copy can be a millisecond late, it trusts the phone's clock, and it doubles the uploads at the peak.
 
 **Cost.** One signature for each "in line". A poll with a lapsed gateway is sealed 2.8 to 15 s after its close, where it was at once or 1.5 s; that is every poll, while a gateway is down. A gateway may take 30 s to stop.

@@ -6,7 +6,7 @@
 
 **Cause.** A gateway that had no room for a ballot also forgot that it had come in time. And a voter whom two other gateways then called late did not go back to it for 30 s or more.
 
-**Fix.** Any room for ballots can be filled, but a digest is a thousandth of a ballot. From 5 s before the close, a voter whom other polls keep out leaves a [mark](../../docs/sealing.md#who-is-in-line), of which each poll has its own.
+**Fix.** Any room for ballots can be filled, but a digest is a thousandth of a ballot. From 5 s before the close, a voter whom other polls keep out leaves a mark, of which each poll has its own.
 That ballot, and no other, is in time when it comes again. The release waits while such voters keep coming, and the poll's sure places serve them in turn.
 Go and JavaScript go back each second to a gateway that had no room, while the others only say "late".
 

@@ -4,7 +4,7 @@
 
 **Cause.** The first half of the window always went to the lines, however much the tallies would need.
 
-**Fix.** An [early release](../../docs/sealing.md#in-an-overload). Replicas press for such polls a few at a time. A gateway gives way on the word of k, if it is short of processors and its lines would not drain.
+**Fix.** An early release. Replicas press for such polls a few at a time. A gateway gives way on the word of k, if it is short of processors and its lines would not drain.
 Its release counts those whom it leaves, and the poll is marked as cut short. That helps, but [does not end the bug](overload-fails-polls.md#with-early-release).
 
 A review by another mended three faults in it: the first edition took the new field in a report, a line that was given up still held the seal by its tickets, and polls with a day to spare could get others pressed.

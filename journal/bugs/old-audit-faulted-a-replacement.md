@@ -9,6 +9,6 @@
 **Fix.** A nonce that begins with `replaces` says the same, and the console and `poll issue` now use that. Edition 1 passes over it, as version 2.0 does, so they no longer ask which edition is in force. The field still works.
 
 **Cost.** A change to edition 2, which no release has had. Such a nonce has 64 random bits.
-By reading, version 2.0's audit also faults the seal of a poll that a gateway [released with voters in line](../../docs/sealing.md#in-an-overload). That count must be signed, so the changelog and the auditors' guide say to upgrade first.
+By reading, version 2.0's audit also faults the seal of a poll that a gateway released with voters in line. That count must be signed, so the changelog and the auditors' guide say to upgrade first.
 
 **Test.** `go test ./internal/protocol/rules ./internal/organiser -run 'TestANonceCanSay|TestDesk/version_2.0'`. Both fail without the fix.

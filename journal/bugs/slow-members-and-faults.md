@@ -32,3 +32,5 @@ and every batch went to all six. While ballots wait in line, a member is now cou
 Links can still be too slow for a surge: 500 such voters need them for three quarters of the time that there is, and the model then loses 105, 68 and 12, as they come within 0.5, 3 and 20 s. Before a slow member was given its own time, it lost 34, 62 and 24. That is [an overload](overload-fails-polls.md).
 
 **Test.** `go test ./internal/node/gateway/line -run 'SlowLinks|AllTheSlowOnes|QuickMembers|NotOfItsMaking|LastSignature|KeptBackJust|OnlyWhileOthers'`. The simulation has no sizes of messages, so the first has a model of its own. Open: `TestBugMembersOnSlowLinksLoseVotersOfALargerSurge`, in the same model.
+
+**Since version 3.** The mechanism is deleted, with [its tests](../old-path-tests-gateway.md).

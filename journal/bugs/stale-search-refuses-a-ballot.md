@@ -9,4 +9,6 @@ held their answers up. The ballot joined that search, and got its refusal, which
 
 **Cost.** One more look-up, shared by all who were waiting.
 
-**Test.** `go test ./internal/node/gateway -run TestABallotIsNotRefusedOnAnAnswerFromBeforeItCame`, which fails without the fix. The simulation's gateway has it too, and the seed passes.
+**Again.** Package `casting` was written without this mend, and porting the test showed it: `NotFound` for a good ballot. A request that joined a search now makes another if that one finds no poll or no key.
+
+**Test.** `go test ./internal/node/gateway/casting -run TestABallotIsNotRefusedOnAnAnswerFromBeforeItCame`, which fails without the fix. The simulation's gateway has it too, and the seed passes.

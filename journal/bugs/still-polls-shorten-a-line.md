@@ -20,3 +20,5 @@ what waits longest is the best sign of an attacker that a gateway has. `TestBugA
 instant, against up to 1,000 polls) and the rest of `lobby_test.go`. On real processes: `go test ./internal/node/gateway -run TestPollsThatStandStillTurnNoOtherPollsVoterAway`.
 The first counts, as before, the ballots that are taken at once; now most of those are in the lobby. The other tests of room leave the lobby out of their counts, so as to stay as strict.
 `TestEveryPollHasAPlaceHoweverManyStandStill` allowed no answer at all, and now none to a ballot in line.
+
+**Since version 3.** The mechanism is deleted, with [its tests](../old-path-tests-gateway.md).

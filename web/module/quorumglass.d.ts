@@ -250,7 +250,7 @@ export interface QuestionResult {
   winners?: string[];
 }
 
-/** The signs that voters who came in time were not counted. docs/sealing.md explains them. The lists are of gateways' URLs. */
+/** The signs that voters who came in time were not counted. docs/ballot-path.md and formats.md explain them. The lists are of gateways' URLs. */
 export interface ShutOut {
   cut_short: boolean;
   held?: string[];

@@ -175,7 +175,7 @@ func (n *Network) found(config Config) ([]*Node, error) {
 				args, shard = append(args, "--shard", strings.Join(shard, ",")), nil
 			}
 		case Gateway:
-			args = append(args, fmt.Sprintf("--gateway=%x,http://%s,%s", []byte(node.Identity), node.Address, node.MemberAddress))
+			args = append(args, fmt.Sprintf("--gateway=%x,http://%s", []byte(node.Identity), node.Address))
 		case Operator:
 			args = append(args, fmt.Sprintf("--fund=%x=%d", []byte(node.Identity), node.Stake+pocketMoney))
 		}
@@ -214,14 +214,6 @@ func place(config Config) ([]*Node, error) {
 		node.locate(config.Dir)
 		var err error
 		if node.Address, err = address(node); err != nil {
-			return nil, err
-		}
-	}
-	// These come last, so that the gateways' public ports follow one another.
-	for _, node := range nodes[:config.Gateways] {
-		var err error
-		node.MemberAddress, err = address(node)
-		if err != nil {
 			return nil, err
 		}
 	}

@@ -38,8 +38,6 @@ type Node struct {
 	Name  string `json:"name"`
 	// An operator listens on nothing, so its address only says which machine it is on.
 	Address string `json:"address"`
-	// MemberAddress is where members dial a gateway.
-	MemberAddress string `json:"member_address,omitempty"`
 	// Only operators have stake.
 	Identity genesis.Hex `json:"identity,omitempty"`
 	Stake    uint64      `json:"stake,omitempty"`
@@ -89,7 +87,7 @@ func (n *Node) args() []string {
 	args := []string{string(n.Kind), "--genesis", n.genesisPath, "--keys", n.KeysDir}
 	switch n.Kind {
 	case Gateway:
-		args = append(args, "--listen", n.Address, "--listen-members", n.MemberAddress)
+		args = append(args, "--listen", n.Address)
 	case Ledger:
 		args = append(args, "--listen", n.Address, "--advertise", n.Address, "--data", n.DataDir)
 	case Box:

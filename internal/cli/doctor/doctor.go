@@ -181,7 +181,7 @@ func (e examination) identity(ctx context.Context) []Finding {
 	gateways := settings.Gateways
 	for i, gateway := range gateways {
 		if public.Equal(ed25519.PublicKey(gateway.Key)) {
-			return []Finding{well("identity", "gateway %d, which members dial at %s", i+1, gateway.Address)}
+			return []Finding{well("identity", "gateway %d, which voters reach at %s", i+1, gateway.URL)}
 		}
 	}
 

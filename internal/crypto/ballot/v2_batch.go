@@ -117,11 +117,6 @@ func SignBatch(identity ed25519.PrivateKey, id bfv.Digest) []byte {
 	return ed25519.Sign(identity, batchMessage(id))
 }
 
-// VerifyBatchSignature reports whether identity signed the batch.
-func VerifyBatchSignature(identity ed25519.PublicKey, id bfv.Digest, signed []byte) bool {
-	return signature.Claim{Key: identity, Message: batchMessage(id), Signature: signed, Recurs: true}.Holds()
-}
-
 // A Signature is one member's signature of a batch.
 type Signature struct {
 	Member int // from 1

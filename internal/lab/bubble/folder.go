@@ -68,7 +68,7 @@ func found(config Config) error {
 		if err != nil {
 			return err
 		}
-		g.Gateways = append(g.Gateways, genesis.Gateway{Key: key, URL: "http://" + address(), Address: address()})
+		g.Gateways = append(g.Gateways, genesis.Gateway{Key: key, URL: "http://" + address()})
 	}
 	var replicas []string
 	for range cmp.Or(config.Replicas, 1) {
@@ -76,6 +76,11 @@ func found(config Config) error {
 	}
 	if config.Genesis != nil {
 		config.Genesis(g)
+	}
+	if g.Edition < genesis.BoxEdition { // such a genesis needs addresses, though nothing dials them
+		for i := range g.Gateways {
+			g.Gateways[i].Address = address()
+		}
 	}
 	shards := make([][]string, config.Shards)
 	for i := range shards {

@@ -141,7 +141,7 @@ func (in *Injector) Finish() {
 func (in *Injector) endsOf(do workload.Action, nodes []*Node) (ends []string) {
 	for _, node := range nodes {
 		if do == workload.Cut {
-			ends = append(ends, node.Name, node.Address, node.MemberAddress)
+			ends = append(ends, node.Name, node.Address)
 			continue
 		}
 		for _, peer := range in.byKind[history.Ledger] {

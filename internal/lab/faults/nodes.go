@@ -36,9 +36,7 @@ type Process interface {
 // of them says otherwise.
 type Node struct {
 	Name, Kind, Address string
-	// MemberAddress is where members dial a gateway.
-	MemberAddress string
-	Identity      []byte
+	Identity            []byte
 	// Process is nil for a node on another machine.
 	Process Process
 	DataDir string

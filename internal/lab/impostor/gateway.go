@@ -52,7 +52,7 @@ func NewStranger(ctx context.Context, g *genesis.Genesis) *Gateway {
 
 // Named is the gateway as a request names it. Nothing calls its URL.
 func (g *Gateway) Named() *api.Gateway {
-	return &api.Gateway{Key: g.Key, Url: fmt.Sprintf("http://127.0.0.1:1/%x", g.Key[:8]), Address: "127.0.0.1:1"}
+	return &api.Gateway{Key: g.Key, Url: fmt.Sprintf("http://127.0.0.1:1/%x", g.Key[:8])}
 }
 
 // Answered repeats a call while its node is unavailable.

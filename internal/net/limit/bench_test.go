@@ -16,10 +16,10 @@ func BenchmarkCast(b *testing.B) {
 	uploads, inLine := &Allowance{Memory: NewBudget(1<<30, 1<<30)}, NewBudget(1<<30, 1<<30)
 	answer := func(w http.ResponseWriter, r *http.Request, _ []byte) {
 		Promote(r.Context(), inLine, PerRequest)
-		rpc.AnswerCast(w, r, func(placed func(rpc.Place)) (*api.Receipt, error) {
-			placed(rpc.InLine)
-			return &api.Receipt{BallotDigest: make([]byte, 3000)}, nil
-		})
+		reply := rpc.NewReply(w, r)
+		reply.Hold(rpc.InLine, "")
+		reply.Alive()
+		reply.End(&api.CastResponse{Receipt: &api.Receipt{BallotDigest: make([]byte, 3000)}}, nil)
 	}
 	for name, handler := range map[string]http.HandlerFunc{
 		"bare": func(w http.ResponseWriter, r *http.Request) {
@@ -39,7 +39,7 @@ func BenchmarkCast(b *testing.B) {
 			b.SetParallelism(16)
 			b.RunParallel(func(pb *testing.PB) {
 				for pb.Next() {
-					if _, err := rpc.Cast(b.Context(), client, server.URL, ballot, false, func(rpc.Place) {}); err != nil {
+					if _, err := (rpc.Post{Path: rpc.CastPath, Body: ballot}).To(b.Context(), client, server.URL); err != nil {
 						b.Error(err)
 					}
 				}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -28,68 +29,53 @@ func TestWhatAVoterHears(t *testing.T) {
 	} {
 		heard := make(chan struct{})
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if !IsCopy(r) || r.Header.Get("Content-Type") != "" {
+			if !slices.Equal(Tickets(r), []string{"shown"}) || r.Header.Get("Content-Type") != "" {
 				t.Errorf("%s: the request is for %s, with %v", test.name, r.URL, r.Header)
 			}
-			AnswerCast(w, r, func(placed func(Place)) (*api.Receipt, error) {
-				if test.inLine {
-					placed(InLine)
-					<-heard // so the news must come ahead of the answer
-				}
-				return test.receipt, test.err
-			})
+			reply := NewReply(w, r)
+			if test.inLine {
+				reply.Hold(InLine, "given")
+				reply.Alive()
+				<-heard // so the news must come ahead of the answer
+			}
+			reply.End(&api.CastResponse{Receipt: test.receipt}, test.err)
 		}))
 		told := false
-		got, err := Cast(t.Context(), server.Client(), server.URL, []byte("ballot"), true, func(Place) {
-			told = true
+		post := Post{Path: CastPath, Body: []byte("ballot"), Tickets: []string{"shown"}, Held: func(_ Place, ticket string) {
+			told = ticket == "given"
 			close(heard)
-		})
+		}}
+		got, err := post.To(t.Context(), server.Client(), server.URL)
 		server.Close()
 		_, unnamed := errors.AsType[*connect.Error](err)
-		if told != test.inLine || got.GetSerial() != test.receipt.GetSerial() || api.ReasonOf(err) != test.want || unnamed {
+		if told != test.inLine || got.GetReceipt().GetSerial() != test.receipt.GetSerial() || api.ReasonOf(err) != test.want || unnamed {
 			t.Errorf("%s: in line %v, and then %v, %v", test.name, told, got, err)
 		}
 	}
 }
 
-// Whatever comes, such as a proxy's error page, is a receipt to check or an error with a reason.
-func FuzzCastAnswer(f *testing.F) {
-	f.Add(502, []byte("<html>Bad gateway</html>"))
-	f.Add(400, []byte(`{"details":[{"value":"CA8"}]}`))
-	f.Add(202, []byte{0x18, 1})
-	f.Fuzz(func(t *testing.T, status int, body []byte) {
-		receipt, err := parseCastAnswer(status, body)
-		switch {
-		case err != nil && api.ReasonOf(err) == api.Reason_REASON_UNSPECIFIED:
-			t.Errorf("%v has no reason", err)
-		case err == nil && status != http.StatusOK && (status != http.StatusAccepted || receipt == nil):
-			t.Errorf("status %d passed, with the receipt %v", status, receipt)
-		}
-	})
-}
-
 func TestAVoterHearsThatTheBallotIsStillInLine(t *testing.T) {
 	renewed := make(chan struct{})
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		AnswerCast(w, r, func(placed func(Place)) (*api.Receipt, error) {
-			placed(Still) // which says nothing of a ballot that has no place
-			for _, place := range []Place{InLine, Still, Still} {
-				placed(place)
-				<-renewed
-			}
-			return &api.Receipt{Job: 1}, nil
-		})
+		reply := NewReply(w, r)
+		reply.Alive() // which says nothing of a ballot that has no place
+		reply.Hold(InLine, "")
+		for range 3 {
+			reply.Alive()
+			<-renewed
+		}
+		reply.End(&api.CastResponse{Receipt: &api.Receipt{Job: 1}}, nil)
 	}))
 	defer server.Close()
 	heard := 0
-	sending := Sending{Renewed: func() {
+	var place Place
+	post := Post{Path: CastPath, Held: func(p Place, _ string) { place = p }, Alive: func() {
 		if heard++; heard <= 3 {
 			renewed <- struct{}{}
 		}
 	}}
-	var word Word
-	receipt, err := sending.To(t.Context(), server.Client(), server.URL, func(w Word) { word = w })
-	if err != nil || receipt.Job != 1 || word.Place != InLine {
-		t.Errorf("it heard %v, and then %v, %v", word, receipt, err)
+	answer, err := post.To(t.Context(), server.Client(), server.URL)
+	if err != nil || answer.Receipt.Job != 1 || place != InLine {
+		t.Errorf("it heard %v, and then %v, %v", place, answer, err)
 	}
 }

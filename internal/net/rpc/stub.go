@@ -13,7 +13,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 )
 
-// StubPath is where a gateway takes ballots' stubs, from edition 3 on.
+// StubPath is where a gateway takes ballots' stubs.
 const StubPath = "/stub"
 
 // A Post is a ballot, or its stub, on its way to one gateway.

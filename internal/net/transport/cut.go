@@ -23,22 +23,12 @@ const (
 // A watchedConn closes itself once its path loses all that is sent. An idle one has no timer.
 type watchedConn struct {
 	*net.TCPConn
-	mostResends int
-	watching    atomic.Bool
-	writing     atomic.Int32
-	written     atomic.Uint64
+	watching atomic.Bool
+	writing  atomic.Int32
+	written  atomic.Uint64
 
 	mu     sync.Mutex
 	upload upload
-}
-
-// CloseWhenCut has a TCP connection closed once the same data has been sent again so many times in a row,
-// but not at once in the middle of a slow upload.
-func CloseWhenCut(conn net.Conn, resends int) net.Conn {
-	if tcp, ok := conn.(*net.TCPConn); ok {
-		return &watchedConn{TCPConn: tcp, mostResends: resends}
-	}
-	return conn
 }
 
 func (c *watchedConn) Write(p []byte) (int, error) {
@@ -63,7 +53,7 @@ func (c *watchedConn) look() {
 	state := stateOf(c.TCPConn)
 	worthWaiting := c.upload.note(time.Now(), c.written.Load(), state.acknowledged)
 	switch {
-	case state.resends >= c.mostResends && !worthWaiting:
+	case state.resends >= callResends && !worthWaiting:
 		c.SetLinger(0)
 		c.Close()
 	case state.pending || writing:

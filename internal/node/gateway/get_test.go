@@ -2,30 +2,24 @@ package gateway_test
 
 import (
 	"encoding/json"
-	"io"
 	"net/http"
 	"net/url"
 	"os"
 	"path"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/quorumglass/quorumglass/api/apiconnect"
 )
 
 func (f *fixture) byGet(procedure, message string) (*http.Response, string) {
 	query := url.Values{"encoding": {"json"}, "message": {message}}
-	response, err := http.Get(f.network.GatewayURLs()[0] + procedure + "?" + query.Encode())
-	f.must(err)
-	defer response.Body.Close()
-	body, err := io.ReadAll(response.Body)
-	f.must(err)
-	return response, string(body)
+	return f.ask(aCaller, http.MethodGet, procedure+"?"+query.Encode(), "")
 }
 
-func TestReadsByGet(t *testing.T) {
-	f := open(t, time.Minute)
+func TestReadsByGet(t *testing.T) { run(t, 0, readsByGet) }
+
+func readsByGet(t *testing.T, f *fixture) {
 	for _, test := range []struct {
 		procedure, message string
 		status             int
@@ -50,9 +44,9 @@ func TestReadsByGet(t *testing.T) {
 	}
 
 	var described struct{ Paths map[string]map[string]any }
-	text, err := os.ReadFile("../../../docs/openapi.json")
-	f.must(err)
-	f.must(json.Unmarshal(text, &described))
+	if err := json.Unmarshal(must(os.ReadFile("../../../docs/openapi.json")), &described); err != nil {
+		t.Fatal(err)
+	}
 	for procedure, methods := range described.Paths {
 		name := path.Base(procedure)
 		reads := strings.HasPrefix(name, "Get") || strings.HasPrefix(name, "List")

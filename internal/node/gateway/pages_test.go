@@ -1,8 +1,7 @@
 package gateway_test
 
 import (
-	"bytes"
-	"io"
+	"encoding/binary"
 	"net/http"
 	"regexp"
 	"sync"
@@ -12,104 +11,89 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/api/apiconnect"
-	"github.com/quorumglass/quorumglass/internal/cli/devnet"
-	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
+	"github.com/quorumglass/quorumglass/internal/lab/bubble"
+	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 )
 
+// oneCall is a rate that allows one, and then none.
+const oneCall = 0.001
+
 // A carrier's phones share an address, and with it an allowance.
-func TestPagesCostNoAllowance(t *testing.T) {
-	t.Parallel()
-	network := devnettest.Start(t, devnet.Config{Gateways: 1, Stakes: devnet.EqualStakes(1), Flags: func(node *devnet.Node) []string {
-		if node.Kind != devnet.Gateway {
-			return nil
+func TestPagesAndKnocksCostNoAllowance(t *testing.T) {
+	run(t, oneCall, func(t *testing.T, f *fixture) {
+		for range 3 {
+			_, page := f.ask(aCaller, http.MethodGet, "/vote", "")
+			script := regexp.MustCompile(`/static/\w+/vote.js`).FindString(page)
+			if response, _ := f.ask(aCaller, http.MethodGet, script, ""); script == "" || response.StatusCode != http.StatusOK {
+				t.Fatalf("got %s for the script of this page: %.200s", response.Status, page)
+			}
+			if response, _ := f.ask(aCaller, http.MethodHead, rpc.CastPath, ""); response.StatusCode != http.StatusNoContent {
+				t.Errorf("a knock got %s", response.Status)
+			}
 		}
-		return []string{"--rate", "0.001", "--client-header", "X-Forwarded-For"} // one request, and then none
-	}})
-	get := func(path string) (status int, body string) {
-		request, _ := http.NewRequest(http.MethodGet, network.GatewayURLs()[0]+path, nil)
-		request.Header.Set("X-Forwarded-For", "192.0.2.1")
-		response, err := http.DefaultClient.Do(request)
-		if err != nil {
-			t.Fatal(err)
+		for i, limited := range []bool{false, true} {
+			if response, _ := f.ask(aCaller, http.MethodGet, rpc.CastPath, ""); (response.StatusCode == http.StatusTooManyRequests) != limited {
+				t.Errorf("call %d got %s", i+1, response.Status)
+			}
 		}
-		defer response.Body.Close()
-		data, _ := io.ReadAll(response.Body)
-		return response.StatusCode, string(data)
-	}
-	for range 3 {
-		_, page := get("/vote")
-		script := regexp.MustCompile(`/static/\w+/vote.js`).FindString(page)
-		if status, _ := get(script); script == "" || status != http.StatusOK {
-			t.Fatalf("got status %d for the script of this page: %.200s", status, page)
-		}
-	}
-	for i, limited := range []bool{false, true} {
-		if status, _ := get("/cast"); (status == http.StatusTooManyRequests) != limited {
-			t.Errorf("call %d got status %d", i+1, status)
-		}
-	}
+	})
+}
+
+func (f *fixture) ballot(p *bubble.Poll) []byte {
+	return must(p.Make(f.Client.Issue(f.Treasury, p.ID, 0, 1), []client.Answer{{1}})).Data
 }
 
 func TestBallotsForUnknownPollsUseUpOnlyTheirSendersShare(t *testing.T) {
-	t.Parallel()
-	network := devnettest.Start(t, devnet.Config{Gateways: 1, Stakes: devnet.EqualStakes(1), Flags: func(node *devnet.Node) []string {
-		if node.Kind != devnet.Gateway {
-			return nil
-		}
-		return []string{"--client-header", "X-Forwarded-For"}
-	}})
-	var polls atomic.Uint64
-	cast := func(from string) (status int) {
-		pass := ballot.Credential{Terms: ballot.Terms{Job: polls.Add(1), Weight: 1}}
-		request, _ := http.NewRequest(http.MethodPost, network.GatewayURLs()[0]+"/cast", bytes.NewReader(pass.Bytes()))
-		request.Header.Set("X-Forwarded-For", from)
-		response, err := http.DefaultClient.Do(request)
-		if err != nil {
-			t.Error(err)
-			return http.StatusTooManyRequests
-		}
-		defer response.Body.Close()
-		io.Copy(io.Discard, response.Body)
-		if response.Header.Get("Strict-Transport-Security") == "" {
-			t.Error("there is no HSTS")
-		}
-		return response.StatusCode
-	}
-	var flood sync.WaitGroup
-	var refused atomic.Bool
-	for range 32 {
-		flood.Go(func() {
-			for !refused.Load() && polls.Load() < 20_000 {
-				if cast("192.0.2.1") == http.StatusTooManyRequests {
-					refused.Store(true)
-				}
+	run(t, 0, func(t *testing.T, f *fixture) {
+		stub := must(ballot.StubOf(f.ballot(f.poll))).Bytes()
+		var polls, refused atomic.Uint64
+		invent := func(from string) (status int) {
+			invented := append(binary.LittleEndian.AppendUint64(nil, polls.Add(1)<<8), stub[8:]...)
+			response, _ := f.ask(from, http.MethodPost, rpc.StubPath, string(invented))
+			if response.Header.Get("Strict-Transport-Security") == "" {
+				t.Error("there is no HSTS")
 			}
-		})
-	}
-	flood.Wait()
-	if status := cast("192.0.2.2"); !refused.Load() || status != http.StatusNotFound {
-		t.Errorf("the flood was refused: %v; then another address got status %d", refused.Load(), status)
-	}
+			return response.StatusCode
+		}
+		var flood sync.WaitGroup
+		var over atomic.Bool
+		defer flood.Wait()
+		defer over.Store(true)
+		for range 200 {
+			flood.Go(func() {
+				for !over.Load() {
+					if invent(aCaller) == http.StatusTooManyRequests {
+						refused.Add(1)
+					}
+				}
+			})
+		}
+		time.Sleep(2 * time.Second)
+		if status := invent(another); refused.Load() == 0 || status != http.StatusNotFound {
+			t.Errorf("%d of the flood were refused, and another address got status %d", refused.Load(), status)
+		}
+		data, began := f.ballot(f.Request(f.Spec(time.Hour))), time.Now()
+		if _, err := (rpc.Post{Path: rpc.CastPath, Body: data}).To(f.Context(), f.http, f.url); err != nil || time.Since(began) > 2*time.Second {
+			t.Errorf("a voter in a new poll waited %v, and got the error %v", time.Since(began), err)
+		}
+	})
 }
 
 func TestAVoterOpensAPollWhateverItsAddressHasUsed(t *testing.T) {
-	f := openAt(t, time.Hour, time.Minute, func(node *devnet.Node) []string {
-		if node.Kind != devnet.Gateway || node.Index == 0 {
-			return nil
+	run(t, oneCall, func(t *testing.T, f *fixture) {
+		must(rpc.Post{Path: rpc.CastPath, Body: f.ballot(f.poll)}.To(f.Context(), f.http, f.url)) // so it knows the poll
+		ledger := apiconnect.NewLedgerServiceClient(f.http, f.url, rpc.ClientOptions())
+		var err error
+		for range 3 {
+			_, err = ledger.GetJob(f.Context(), &api.GetJobRequest{Id: f.poll.ID})
 		}
-		return []string{"--rate", "0.001"}
+		if api.ReasonOf(err) != api.Reason_REASON_OVERLOADED {
+			t.Errorf("a question that is passed on to the ledger got %v", err)
+		}
+		if _, err = ledger.GetJob(f.Context(), &api.GetJobRequest{Id: f.poll.ID, WithProof: true, WithKey: true, AtLeast: api.Stage_STAGE_VOTING}); err != nil {
+			t.Errorf("a voter who opens the poll got %v", err)
+		}
 	})
-	_, err := f.cast(1, f.ballot(0, 0)) // so it knows the poll
-	f.must(err)
-	ledger := apiconnect.NewLedgerServiceClient(http.DefaultClient, f.network.GatewayURLs()[1], rpc.ClientOptions())
-	for range 3 {
-		_, err = ledger.GetJob(t.Context(), &api.GetJobRequest{Id: f.poll.Job.Id})
-	}
-	if api.ReasonOf(err) != api.Reason_REASON_OVERLOADED {
-		t.Errorf("a question that is passed on to the ledger got %v", err)
-	}
-	_, err = ledger.GetJob(t.Context(), &api.GetJobRequest{Id: f.poll.Job.Id, WithProof: true, WithKey: true, AtLeast: api.Stage_STAGE_VOTING})
-	f.must(err)
 }

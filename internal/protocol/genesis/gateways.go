@@ -12,7 +12,12 @@ import (
 const maxAddress = 200
 
 // CheckGateways reports the first thing that is wrong with a list of gateways.
-func CheckGateways(gateways []Gateway) error {
+func CheckGateways(gateways []Gateway) error { return checkGateways(gateways, false) }
+
+// CheckGatewaysV2 is for a poll of version 2, whose gateways each need an address too.
+func CheckGatewaysV2(gateways []Gateway) error { return checkGateways(gateways, true) }
+
+func checkGateways(gateways []Gateway, needAddresses bool) error {
 	if len(gateways) > MaxGateways {
 		return fmt.Errorf("there are %d gateways, and the limit is %d", len(gateways), MaxGateways)
 	}
@@ -23,7 +28,7 @@ func CheckGateways(gateways []Gateway) error {
 			return fmt.Errorf("gateway %d needs a key of its own", i+1)
 		case !IsBaseURL(gateway.URL):
 			return fmt.Errorf("gateway %d needs a URL such as https://vote.example.org", i+1)
-		case !isHostPort(gateway.Address):
+		case (needAddresses || gateway.Address != "") && !isHostPort(gateway.Address):
 			return fmt.Errorf("gateway %d needs an address for members such as vote.example.org:7402", i+1)
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 	"github.com/quorumglass/quorumglass/internal/crypto/question"
 	"github.com/quorumglass/quorumglass/internal/crypto/transcript"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 )
 
 // The limits of a request. Texts are measured in bytes of UTF-8.
@@ -87,7 +88,7 @@ func cryptoSpec(profile bfv.Profile, id uint64, spec *api.JobSpec) (*bfv.Spec, e
 	if err := checkTexts(spec); err != nil {
 		return nil, err
 	}
-	if err := checkGateways(spec.Gateways); err != nil {
+	if err := checkGateways(spec.Gateways, genesis.CheckGatewaysV2); err != nil {
 		return nil, err
 	}
 	return &bfv.Spec{

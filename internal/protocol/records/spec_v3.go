@@ -11,6 +11,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 	"github.com/quorumglass/quorumglass/internal/crypto/question"
 	"github.com/quorumglass/quorumglass/internal/crypto/transcript"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 )
 
 // Version is that of the polls that are requested from edition 3 on.
@@ -30,7 +31,7 @@ func cryptoSpecV3(profile bfv.Profile, id uint64, spec *api.JobSpec) (*bfv.Spec,
 	if err := policy.Check(); err != nil {
 		return nil, invalid("%v", err)
 	}
-	if err := cmp.Or(checkLabels(spec), checkDecisions(spec), checkTexts(spec), checkGateways(spec.Gateways)); err != nil {
+	if err := cmp.Or(checkLabels(spec), checkDecisions(spec), checkTexts(spec), checkGateways(spec.Gateways, genesis.CheckGateways)); err != nil {
 		return nil, err
 	}
 	plain := bfv.Spec{

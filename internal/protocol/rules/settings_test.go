@@ -188,3 +188,24 @@ func TestAnExpiredAmendmentIsNotRefusedForGoodWhileItCanBeMade(t *testing.T) {
 	_, unlessLogged := errors.AsType[*rules.UnlessLoggedError](err)
 	w.require(api.ReasonOf(err) == api.Reason_REASON_EXPIRED && !unlessLogged && !rules.Lasts(err), "it got %#v", err)
 }
+
+func TestOnlyTheThirdEditionTakesAGatewayWithNoAddress(t *testing.T) {
+	for _, isThird := range []bool{false, true} {
+		g := newGenesis(bfv.Toy, 0)
+		if g.Gateways = networkGateways("old"); isThird {
+			g.Edition = rules.ThirdEdition
+		}
+		w := newWorld(t, g)
+		settings, spec := g.Settings, w.spec()
+		settings.Gateways = []genesis.Gateway{{Key: keyOf("new"), URL: "https://new"}}
+		if w.submit(w.amend(1, settings), 0); (w.state.Amended() != nil) != isThird {
+			t.Errorf("edition %d has the amendment %v", g.Edition, w.state.Amended())
+		}
+		if spec.Gateways = []*api.Gateway{{Key: keyOf("own"), Url: "https://own"}}; isThird {
+			spec.Version = records.Version
+		}
+		if _, err := records.ParamsOf(bfv.Toy, 1, spec); (err == nil) != isThird {
+			t.Errorf("a request of version %d gets %v", spec.Version, err)
+		}
+	}
+}

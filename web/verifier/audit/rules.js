@@ -131,7 +131,8 @@ export async function checkRules(poll) {
   const gateways = new Set(record.requested.gateways.map((gateway) => hex(gateway.key)));
   const own = new Set(spec.gateways.filter(({ key }) => key.length === 32).map(({ key }) => hex(key)));
   rule(own.size === spec.gateways.length && own.size <= 4, "the request has too many gateways, or one with no key of its own");
-  rule(spec.gateways.every(({ url, address }) => isBaseURL(url) && isHostPort(address)), "a gateway of the request has a malformed URL or address");
+  const mayLackAddress = spec.version >= 3;
+  rule(spec.gateways.every(({ url, address }) => isBaseURL(url) && (address ? isHostPort(address) : mayLackAddress)), "a gateway of the request has a malformed URL or address");
   rule(spec.gateways.every((gateway) => gateways.has(hex(gateway.key))), "the poll's gateways leave out one of its own");
   checkTimes(poll);
   checkTurnout(poll);

@@ -53,7 +53,7 @@ export function checkSeal(poll) {
 /** Gives a sentence that names some gateways, or false if there are none. */
 export const naming = (text, some) => some.length > 0 && `${text} ${some.map(({ url }) => url).join(", ")}.`;
 
-/** Says, by docs/sealing.md, why voters who came in time may have been shut out. It is empty if nothing shows that. */
+/** Says, by docs/formats.md, why voters who came in time may have been shut out. It is empty if nothing shows that. */
 export function shutOut({ record, spec }, notes) {
   if (!record.sealed) return [];
   const holds = record.sealed.holds.map((hold, i) => {

@@ -217,7 +217,7 @@ func (r *rig) ownGateway() (*bubble.Node, []*api.Gateway) {
 		r.tap(p.Node, &config)
 		return gateway.Run(ctx, config)
 	})
-	return own, []*api.Gateway{{Key: keyfile.Public(identity), Url: "http://" + ownAddress, Address: "127.254.0.1:81"}}
+	return own, []*api.Gateway{{Key: keyfile.Public(identity), Url: "http://" + ownAddress}}
 }
 
 func TestAPollsOwnGatewayServesItAloneAndIsNotKnockedAt(t *testing.T) {

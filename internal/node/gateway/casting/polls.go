@@ -139,23 +139,24 @@ type search struct {
 }
 
 // find never waits. A poll that is not known is looked up at the caller's cost, once started is closed.
-func (ps *polls) find(caller limit.Caller, id uint64, started <-chan struct{}) (*search, error) {
-	s := &search{done: make(chan struct{}), record: ps.env.follower.Known(id)}
+// joined is set if the search was under way already.
+func (ps *polls) find(caller limit.Caller, id uint64, started <-chan struct{}) (s *search, joined bool, err error) {
+	s = &search{done: make(chan struct{}), record: ps.env.follower.Known(id)}
 	if s.checker = ps.checker(s.record); s.checker != nil {
 		close(s.done)
-		return s, nil
+		return s, false, nil
 	}
 	if s.record != nil && !ps.serves(s.record) {
-		return nil, notServed(id)
+		return nil, false, notServed(id)
 	}
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	if begun := ps.searches[id]; begun != nil {
-		return begun, nil
+		return begun, true, nil
 	}
 	if s.record.GetKeyed() == nil {
 		if wait := ps.rate.Take(caller, 1); wait > 0 {
-			return nil, limit.Overloaded("the rate at which this gateway looks up polls", wait)
+			return nil, false, limit.Overloaded("the rate at which this gateway looks up polls", wait)
 		}
 	}
 	ctx, stop := context.WithTimeout(ps.env.ctx, intake.V)
@@ -163,14 +164,14 @@ func (ps *polls) find(caller limit.Caller, id uint64, started <-chan struct{}) (
 	end := func() { stop(); hold.Release() }
 	if !hold.Grow(1) {
 		end()
-		return nil, limit.Overloaded("the polls that this gateway looks up at once", 0)
+		return nil, false, limit.Overloaded("the polls that this gateway looks up at once", 0)
 	}
 	ps.searches[id] = s
 	go func() {
 		defer end()
 		ps.fetch(ctx, id, s, started)
 	}()
-	return s, nil
+	return s, false, nil
 }
 
 func (ps *polls) fetch(ctx context.Context, id uint64, s *search, started <-chan struct{}) {

@@ -2,7 +2,6 @@ package casting_test
 
 import (
 	"bytes"
-	"crypto/ed25519"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -19,7 +18,6 @@ import (
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
-	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
@@ -192,25 +190,18 @@ func TestVotersFollowShardsThatAreAddedAndClosed(t *testing.T) {
 	run(t, bubble.Config{Gateways: 1}, func(r *rig) {
 		polls := []*poll{r.poll(3 * open)}
 		var added genesis.Shard
-		var keepers []ed25519.PrivateKey
 		var box *bubble.Node
 		for i, replica := range r.Replicas {
 			address := fmt.Sprintf("127.254.%d.1:7403", i)
 			box = r.Add("box", i, r.BoxAt(address))
 			must(0, os.MkdirAll(box.KeysDir, 0o700))
 			key := must(keyfile.Generate(filepath.Join(box.KeysDir, "identity.key")))
-			keepers = append(keepers, must(keyfile.Read(filepath.Join(r.Dir, replica.Name, "keeper.key"))))
-			added.Boxes = append(added.Boxes, genesis.NewBox(keepers[i], 1, keyfile.Public(key), address))
+			added.Boxes = append(added.Boxes, genesis.NewBox(r.keeper(replica), 1, keyfile.Public(key), address))
 			box.Start()
 		}
 		settings := r.Genesis.Settings
 		settings.Shards = []genesis.Shard{{Closed: true}, added}
-		amendment := &api.Amendment{Number: 1, Settings: settings.Text()}
-		for i, keeper := range keepers {
-			signature := ed25519.Sign(keeper, records.AmendmentMessage(r.Genesis.ID(), amendment))
-			amendment.Signatures = append(amendment.Signatures, &api.Amendment_Signature{Replica: uint32(i + 1), Signature: signature})
-		}
-		must(0, r.Client.Amend(r.Context(), amendment))
+		r.amend(1, settings)
 		polls = append(polls, r.poll(3*open))
 
 		for serial, fault := range []func(){r.Replicas[0].Kill, box.Wipe, r.Gateways[0].Restart} {

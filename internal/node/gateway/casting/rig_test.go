@@ -3,10 +3,12 @@ package casting_test
 import (
 	"cmp"
 	"context"
+	"crypto/ed25519"
 	"net"
 	"net/http"
 	"net/http/httputil"
 	"net/url"
+	"path/filepath"
 	"sync"
 	"testing"
 	"time"
@@ -23,6 +25,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/node/gateway"
 	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
@@ -54,7 +57,6 @@ func run(t *testing.T, config bubble.Config, test func(*rig)) {
 	t.Parallel()
 	r, adjust, stopped := new(rig), config.Gateway, config.Stopped
 	config.Replicas, config.Gateways, config.RoundTrip, config.Stopped = 3, cmp.Or(config.Gateways, 2), roundTrip, true
-	config.Genesis = func(g *genesis.Genesis) { g.Edition = genesis.BoxEdition }
 	config.Gateway = func(node *bubble.Node, c *gateway.Config) {
 		if r.tap(node, c); adjust != nil {
 			adjust(node, c)
@@ -103,6 +105,19 @@ func (r *rig) mask(replica int, lie func(w http.ResponseWriter, request *http.Re
 	ip, _, _ := net.SplitHostPort(address)
 	r.detours.Store(address, ip+":1")
 	go server.ServeTLS(must(host.Listen(ip+":1")), "", "")
+}
+
+func (r *rig) keeper(replica *bubble.Node) ed25519.PrivateKey {
+	return must(keyfile.Read(filepath.Join(r.Dir, replica.Name, "keeper.key")))
+}
+
+func (r *rig) amend(number uint64, settings genesis.Settings) {
+	amendment := &api.Amendment{Number: number, Settings: settings.Text()}
+	for i, replica := range r.Replicas {
+		signature := ed25519.Sign(r.keeper(replica), records.AmendmentMessage(r.Genesis.ID(), amendment))
+		amendment.Signatures = append(amendment.Signatures, &api.Amendment_Signature{Replica: uint32(i + 1), Signature: signature})
+	}
+	must(0, r.Client.Amend(r.Context(), amendment))
 }
 
 func say(w http.ResponseWriter, response proto.Message) {
