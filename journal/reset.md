@@ -50,6 +50,9 @@ Without loss, a plan's count of floors is only advice. Each replica checks its o
 
 The price is that some resets become losses: from a restored source, or with under Q floors on the copy. The design asked only that half vouch. But the rest keep their floors, so with fewer than Q nothing could be signed. Keepers would then delete floors, which is the hidden loss again. So one liar that leads a replica astray can force a loss at 3 of 4. Keepers who know the liar may still delete that floor, as a restore, and the runbook says what they then trust.
 
+Vouching covers only what was cosigned, so a write is now answered only then. With one client and 3 of 4 in one process, on three cores of a busy machine, the median of 300 transfers
+went from 8.0, 4.6 and 5.7 ms to 11.3, 10.4 and 11.6, in alternate runs. The 99th percentile went from 20, 13 and 20 ms to 196, 14 and 21. Ballots do not go that way.
+
 ## Choices in the replica
 
 | Choice | Instead of | Why |
