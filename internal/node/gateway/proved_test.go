@@ -387,7 +387,7 @@ func TestTheLogProvesTheOutcomesOfAGatewaysWrites(t *testing.T) {
 	}
 	spec := &api.JobSpec{
 		Questions: []*api.Question{{Text: "Soup?", Options: []string{"no", "yes"}, Min: 1, Max: 1}},
-		Version: records.Version, Committee: 2, Threshold: 2, Registrar: g.key, MaxVoters: 10, MaxWeight: 10, MinBallots: 1, Fee: 100,
+		Version:   records.Version, Committee: 2, Threshold: 2, Registrar: g.key, MaxVoters: 10, MaxWeight: 10, MinBallots: 1, Fee: 100,
 		ClosesMs: time.Now().Add(time.Hour).UnixMilli(), KeygenWindowMs: 60_000, DecryptWindowMs: 60_000,
 	}
 	for _, w := range []*api.Write{{Action: &api.Write_Transfer{Transfer: &api.Transfer{To: g.key, Amount: 5}}}, {Action: &api.Write_Request{Request: spec}}} {
