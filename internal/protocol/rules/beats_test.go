@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/protocol/intake"
 )
 
@@ -151,10 +150,7 @@ func TestAPollsOwnGatewayCountsForItAlone(t *testing.T) {
 	}
 }
 
-func TestBugAGatewayThatJoinsAndLeavesDuringAPollIsNotNamed(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
+func TestAGatewayThatJoinsAndLeavesDuringAPollIsNamed(t *testing.T) {
 	w := boxedWorld(t, boxedGenesis())
 	with, without := w.state.Settings(), w.state.Settings()
 	without.Gateways = with.Gateways[1:]

@@ -35,6 +35,7 @@ func newRuns(saved []*rulespb.Runs) runs {
 func (r *runs) edit(gateway []byte) *rulespb.Runs {
 	old := r.byGateway[key(gateway)]
 	record := &rulespb.Runs{Gateway: gateway, Runs: slices.Clone(old.GetRuns()), SteadySinceMs: old.GetSteadySinceMs(), Unreachable: slices.Clone(old.GetUnreachable())}
+	record.DroppedUrl = old.GetDroppedUrl()
 	r.byGateway[key(gateway)], r.changed[key(gateway)] = record, struct{}{}
 	return record
 }
@@ -126,7 +127,23 @@ func (r *runs) forget(now int64) {
 	}
 }
 
-func (r *runs) remembers(gateway []byte) bool { return r.byGateway[key(gateway)] != nil }
+// drop notes that a gateway has left the settings, for as long as a run of it is remembered.
+func (r *runs) drop(gateway []byte, url string) {
+	if r.byGateway[key(gateway)] != nil {
+		r.edit(gateway).DroppedUrl = url
+	}
+}
+
+// dropped lists those, by key. Some may have come back.
+func (r *runs) dropped() (records []*rulespb.Runs) {
+	for _, record := range r.byGateway {
+		if record.DroppedUrl != "" {
+			records = append(records, record)
+		}
+	}
+	slices.SortFunc(records, func(a, b *rulespb.Runs) int { return bytes.Compare(a.Gateway, b.Gateway) })
+	return records
+}
 
 // steadyFor returns for how long a gateway has been live without a break.
 func (r *runs) steadyFor(gateway []byte, now int64) int64 {

@@ -459,7 +459,9 @@ type Runs struct {
 	// Since when it has always had a live run, and lost none but those that still show above.
 	SteadySinceMs int64 `protobuf:"varint,3,opt,name=steady_since_ms,json=steadySinceMs,proto3" json:"steady_since_ms,omitempty"`
 	// When it last found each gateway's URL failing.
-	Unreachable   []*Runs_Unreachable `protobuf:"bytes,4,rep,name=unreachable,proto3" json:"unreachable,omitempty"`
+	Unreachable []*Runs_Unreachable `protobuf:"bytes,4,rep,name=unreachable,proto3" json:"unreachable,omitempty"`
+	// Its URL, if it has left the settings.
+	DroppedUrl    string `protobuf:"bytes,5,opt,name=dropped_url,json=droppedUrl,proto3" json:"dropped_url,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -520,6 +522,13 @@ func (x *Runs) GetUnreachable() []*Runs_Unreachable {
 		return x.Unreachable
 	}
 	return nil
+}
+
+func (x *Runs) GetDroppedUrl() string {
+	if x != nil {
+		return x.DroppedUrl
+	}
+	return ""
 }
 
 // Write carries a signed write. Checked: its signature and network and, if it has
@@ -2043,12 +2052,14 @@ const file_quorumglass_rules_v1_rules_proto_rawDesc = "" +
 	"\arecords\x18\x03 \x03(\v2\x18.quorumglass.v1.LogProofR\arecords\x1ae\n" +
 	"\x05Ready\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12C\n" +
-	"\vattestation\x18\x02 \x01(\v2!.quorumglass.rules.v1.AttestationR\vattestation\"\xdd\x02\n" +
+	"\vattestation\x18\x02 \x01(\v2!.quorumglass.rules.v1.AttestationR\vattestation\"\xfe\x02\n" +
 	"\x04Runs\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\fR\agateway\x122\n" +
 	"\x04runs\x18\x02 \x03(\v2\x1e.quorumglass.rules.v1.Runs.RunR\x04runs\x12&\n" +
 	"\x0fsteady_since_ms\x18\x03 \x01(\x03R\rsteadySinceMs\x12H\n" +
-	"\vunreachable\x18\x04 \x03(\v2&.quorumglass.rules.v1.Runs.UnreachableR\vunreachable\x1aS\n" +
+	"\vunreachable\x18\x04 \x03(\v2&.quorumglass.rules.v1.Runs.UnreachableR\vunreachable\x12\x1f\n" +
+	"\vdropped_url\x18\x05 \x01(\tR\n" +
+	"droppedUrl\x1aS\n" +
 	"\x03Run\x12(\n" +
 	"\x04beat\x18\x01 \x01(\v2\x14.quorumglass.v1.BeatR\x04beat\x12\"\n" +
 	"\rlive_until_ms\x18\x02 \x01(\x03R\vliveUntilMs\x1a@\n" +
