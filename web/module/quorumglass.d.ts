@@ -54,6 +54,8 @@ export interface Network {
   poll(id: number, options?: Retrying): Promise<Poll>;
   /** Like poll, but waits until the poll has its key or has failed. */
   open(id: number, options?: Retrying): Promise<Poll>;
+  /** Fetches all its options' descriptions and links, up to 1 MiB, and checks them against the signed log. After the retention they are Gone. */
+  details(id: number, options?: Retrying): Promise<Detail[]>;
   /**
    * Sends a sealed ballot to its poll's gateways and returns its checked receipt, which
    * may come after the close. Sending the same one again, at any time, is harmless.
@@ -75,6 +77,8 @@ export interface Network {
   currentReceipt(kept: Receipt, options?: Retrying): Promise<Receipt | null>;
   /** Returns a result that is in the signed log. It checks nothing more: see Result.trusted. */
   result(id: number, options?: Retrying): Promise<Result>;
+  /** Says why a poll that has ended failed, if it did, without counting it. */
+  failure(id: number, options?: Retrying): Promise<string | undefined>;
   /** Optional: in a browser, begins to fetch the prover. */
   prepare(): void;
   /** Ends the prover's worker. */
@@ -105,6 +109,11 @@ export interface Poll {
   /** Show each voter the options in an order of their own. Answers still go by the order here. */
   readonly shuffle: boolean;
   readonly groups: string[];
+  /** With groups: the fewest ballots of which any sum can be had, and the fewest that go into just the same sums. Show voters both. */
+  readonly groupMinimum: number;
+  readonly cellMin: number;
+  /** Some option has a description or a link: see Network.details. */
+  readonly hasDetails: boolean;
   /** No ballot is taken before this time. It is 0 if there is none. */
   readonly opensMs: number;
   /** As the organiser had last moved it. */
@@ -125,6 +134,8 @@ export interface Poll {
 
   /** Names the groups in whose results a voter is counted. */
   groupsOf(voter: Voter): string[];
+  /** What a voter's ballot counts in this poll, such as 1.25. A pass has it in whole units. */
+  weightOf(voter: Voter): number;
   /** Checks that the poll was open and that its organiser issued the pass. It sends nothing. */
   checkPass(pass: string): Voter;
   /**
@@ -172,6 +183,19 @@ export interface Question {
   maxCost?: number;
   categories?: { name: string; options: number[]; min: number; max: number; maxCost: number }[];
   points?: number[];
+  /** These say who wins, as in docs/counting.md. A majority is such as "2/3" or "75%". */
+  seats?: number;
+  funds?: number;
+  majority?: string;
+  rule?: "scottish" | "meek";
+}
+
+/** The question and the option are numbered from 0. A text that is lacking is empty. */
+export interface Detail {
+  question: number;
+  option: number;
+  description: string;
+  link: string;
 }
 
 export type Answer = number[];

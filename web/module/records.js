@@ -11,7 +11,7 @@ export function questionsOf(spec) {
   return (spec.questions ?? []).map((question) => {
     const { text = "", description = "", options = [], min = 0, max = 0, labels = [], optional = false, variance = false, ties = false } = question;
     const kind = question.kind ? nameOf(question.kind).toLowerCase() : "pick";
-    return { kind, text, description, options, min, max, labels, optional, variance, ties, ...newerFieldsOf(question) };
+    return { kind, text, description, options, min, max, labels, optional, variance, ties, ...newerFieldsOf(question), ...decidersOf(kind, question) };
   });
 }
 
@@ -19,6 +19,20 @@ export function questionsOf(spec) {
 function newerFieldsOf({ points, costs, maxCost, categories }) {
   const category = ({ name = "", options, min = 0, max = 0, maxCost = 0 }) => ({ name, options, min, max, maxCost: Number(maxCost) });
   return { ...(points && { points }), ...(costs && { costs: costs.map(Number) }), ...(maxCost && { maxCost: Number(maxCost) }), ...(categories && { categories: categories.map(category) }) };
+}
+
+/** The fields that say who wins, as an organiser writes them. */
+function decidersOf(kind, { seats, funds, majority, rule }) {
+  return {
+    ...(seats && { seats }),
+    ...(funds && { funds: Number(funds) }),
+    ...(majority && { majority: `${majority.numerator}/${majority.denominator}`.replace(/\/100$/, "%") }),
+    ...(kind === "stv" && { rule: rule ? nameOf(rule).toLowerCase() : "scottish" }),
+  };
+}
+
+export function detailsOf({ options = [] }) {
+  return options.map(({ question = 0, option = 0, description = "", link = "" }) => ({ question, option, description, link }));
 }
 
 /** Whether a poll's ballots go to boxes, as all do from edition 3 on. */
@@ -47,7 +61,8 @@ export function describe(spec) {
   const { title = "", description = "", organiser = "", contact = "", shuffle = false, changes = 0, committee, threshold } = spec;
   const [opensMs, closesMs] = [spec.opensMs, spec.closesMs].map((ms) => Number(ms ?? 0));
   const isWeighted = !spec.unweighted && Number(spec.maxWeight) > Number(spec.maxVoters);
-  return { title, description, organiser, contact, questions: questionsOf(spec), shuffle, groups: groupNamesOf(spec), opensMs, closesMs, committee, threshold, isWeighted, changes };
+  const more = { hasDetails: Boolean(spec.detailsHash), groupMinimum: spec.groupMinimum ?? 0, cellMin: spec.cellMinimum ?? 0 };
+  return { title, description, organiser, contact, questions: questionsOf(spec), shuffle, groups: groupNamesOf(spec), opensMs, closesMs, committee, threshold, isWeighted, changes, ...more };
 }
 
 /** How many voters the roll has, which turnout is a part of. Spare voter numbers are not among them. */

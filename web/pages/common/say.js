@@ -41,7 +41,7 @@ export function say(key, values = {}) {
 }
 
 export function sayNumber(value) {
-  return value.toLocaleString(locale, digits);
+  return value.toLocaleString(locale, { ...digits, maximumFractionDigits: 6 });
 }
 
 export function sayDate(ms) {

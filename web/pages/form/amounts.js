@@ -1,8 +1,9 @@
 // Numbers, budgets and quadratic votes.
 
 import { noAnswer, sum } from "../../module/crypto/question.js";
-import { h, quoted } from "../common/dom.js";
+import { h } from "../common/dom.js";
 import { say, sayNumber } from "../common/say.js";
+import { nameOf } from "./options.js";
 import { blankValues, parse, valueLines, valuesInRange } from "./values.js";
 
 function field(entry, i, id, changed, attributes) {
@@ -13,8 +14,8 @@ function field(entry, i, id, changed, attributes) {
   return h("input", { id, name: id, type: "text", inputmode: "numeric", dir: "ltr", value: entry.values[i], oninput, ...attributes });
 }
 
-function labelOf({ options }, i, id) {
-  return h("label", { for: id }, options.length > 0 ? quoted(options[i]) : say("form.yourAnswer"));
+function labelOf(question, i, id) {
+  return h("label", { for: id }, question.options.length > 0 ? nameOf(question, i) : say("form.yourAnswer"));
 }
 
 export const number = {
@@ -22,8 +23,8 @@ export const number = {
 
   blank: blankValues,
 
-  controls: (question, entry, name, changed) =>
-    entry.order.map((i) => h("div.amount", labelOf(question, i, `${name}-${i}`), field(entry, i, `${name}-${i}`, changed, { class: "long" }))),
+  controls: (question, entry, name, changed, rows) =>
+    entry.order.map((i) => rows.row(i, h("div.amount", labelOf(question, i, `${name}-${i}`), field(entry, i, `${name}-${i}`, changed, { class: "long" })))),
 
   answer: valuesInRange,
 
@@ -40,7 +41,7 @@ function spending({ words, least, costOf, inWords }) {
   const answer = (_, { values }) => values.map((typed) => parse(typed, 0));
   const spentOn = (values) => sum(values.map((value) => costOf(value) || 0));
 
-  function controls(question, entry, name, changed) {
+  function controls(question, entry, name, changed, rows) {
     const [left, meter] = [h("span", { role: "status" }), h("div")];
     const refresh = () => {
       const spent = spentOn(answer(question, entry));
@@ -52,7 +53,7 @@ function spending({ words, least, costOf, inWords }) {
       changed();
     };
     refresh();
-    return [h("div.purse", left, h("div.meter", meter)), entry.order.map((i) => stepper(question, entry, i, `${name}-${i}`, refreshAndTell))];
+    return [h("div.purse", left, h("div.meter", meter)), entry.order.map((i) => rows.row(i, stepper(question, entry, i, `${name}-${i}`, refreshAndTell)))];
   }
 
   function stepper(question, entry, i, id, changed) {

@@ -4,7 +4,9 @@ import { noAnswer } from "../../module/crypto/question.js";
 import { h, quoted } from "../common/dom.js";
 import { say, sayNumber } from "../common/say.js";
 import { number } from "./amounts.js";
-import { complaintAbout, demandsOf, noteOn } from "./limits.js";
+import { needsBasket, newBasket } from "./basket.js";
+import { complaintAbout, demandsOf } from "./limits.js";
+import { nameOf } from "./options.js";
 import { blankValues, valueLines, valuesInRange } from "./values.js";
 
 export const pick = {
@@ -12,20 +14,27 @@ export const pick = {
 
   blank: () => ({ picked: [] }),
 
-  controls(question, entry, name, changed) {
-    const { options, min, max, optional } = question;
+  controls(question, entry, name, changed, rows) {
+    const { min, max, optional, categories = [] } = question;
     const type = max === 1 ? "radio" : "checkbox";
     const onchange = () => {
       entry.picked = [...list.querySelectorAll(":checked")].map((input) => Number(input.value));
+      basket?.show(pick.answer(question, entry));
       changed();
     };
+    const remove = (i) => list.querySelector(`input[value="${i}"]`).click();
+    const basket = needsBasket(question) ? newBasket(question, remove) : undefined;
     const option = (value, label) => h("label.option", h("input", { type, name, value, checked: entry.picked.includes(value) }), label);
+    const row = (i) => rows.row(i, option(i, nameOf(question, i)));
+    const rowsIn = (category) => entry.order.filter((i) => categories.find((some) => some.options.includes(i)) === category).map(row);
     const list = h("div.stack.tight", { onchange },
-      entry.order.map((i) => option(i, h("span", quoted(options[i]), noteOn(question, i)))),
+      rowsIn(undefined),
+      categories.map((category) => h("fieldset.category", h("legend", quoted(category.name)), h("div.stack.tight", rowsIn(category)))),
       // A radio button cannot be unticked.
       type === "radio" && (min === 0 || optional) && option(noAnswer, h("span.muted", say("pick.blank"))),
     );
-    return list;
+    basket?.show(pick.answer(question, entry));
+    return [basket?.element, list];
   },
 
   answer: (_, { picked }) => picked.filter((option) => option !== noAnswer).sort((a, b) => a - b),
@@ -44,8 +53,8 @@ export const scale = {
 
   blank: blankValues,
 
-  controls(question, entry, name, changed) {
-    if (isTyped(question)) return [ends(question), number.controls(question, entry, name, changed)];
+  controls(question, entry, name, changed, rows) {
+    if (isTyped(question)) return [ends(question), number.controls(question, entry, name, changed, rows)];
     return entry.order.map((i) => {
       const onchange = (event) => {
         entry.values[i] = event.target.value;
@@ -54,7 +63,7 @@ export const scale = {
       const radio = (value) => h("input", { type: "radio", name: `${name}-${i}`, value, checked: entry.values[i] === String(value) });
       const contents = [steps(question, radio), question.optional && h("label.option", radio(" "), h("span.muted", say("form.noAnswer")))];
       if (question.options.length === 0) return h("div.scale", { onchange }, contents);
-      return h("fieldset.scale", { onchange }, h("legend", quoted(question.options[i])), contents);
+      return rows.row(i, h("fieldset.scale", { onchange }, h("legend", quoted(question.options[i])), contents));
     });
   },
 

@@ -8,24 +8,27 @@ import { h, quoted } from "../common/dom.js";
 import { say } from "../common/say.js";
 import { budget, number, quadratic } from "./amounts.js";
 import { pick, scale } from "./choices.js";
+import { motion } from "./motion.js";
+import { OptionList } from "./options.js";
 import { ranking } from "./ranking.js";
 
 /**
  * Each kind has instruction(question); blank(question), which is an entry but for its order;
- * controls(question, entry, name, changed); answer(question, entry); lines(question, answer), which
+ * controls(question, entry, name, changed, rows); answer(question, entry); lines(question, answer), which
  * repeats that in words; and complaint(question, entry), which is {text, isUrgent} or nothing.
  */
-const kinds = { pick, scale, number, budget, quadratic, ranking, borda: ranking, stv: ranking, motion: pick };
+const kinds = { pick, scale, number, budget, quadratic, ranking, borda: ranking, stv: ranking, motion };
 
 export function instruction(question) {
-  return kinds[question.kind].instruction(question);
+  const { kind, seats, funds } = question;
+  return [seats && `${say("form.seats", { seats })} `, funds && `${say("form.funds", { funds })} `, kinds[kind].instruction(question)];
 }
 
 export function newDraft({ questions, shuffle }) {
   return questions.map((question) => {
     const lots = crypto.getRandomValues(new Uint32Array(shapeOf(question).options));
     const order = [...lots.keys()];
-    return { order: shuffle ? order.sort((a, b) => lots[a] - lots[b]) : order, ...kinds[question.kind].blank(question) };
+    return { order: shuffle && question.kind !== "motion" ? order.sort((a, b) => lots[a] - lots[b]) : order, ...kinds[question.kind].blank(question) };
   });
 }
 
@@ -35,11 +38,20 @@ export function answersOf(questions, draft) {
   return isWrong ? null : questions.map((question, i) => kinds[question.kind].answer(question, draft[i]));
 }
 
-/** Returns a form that edits the draft. It calls onSubmit once every question has a legal answer. */
-export function ballotForm(questions, draft, { onChange, onSubmit }, ...ending) {
+/** Returns a form that edits the draft. It calls onSubmit once every question has a legal answer. A poll with no details has no fetchDetails. */
+export function ballotForm(questions, draft, { onChange, onSubmit, fetchDetails }, ...ending) {
+  const lists = questions.map((question) => new OptionList(question));
+  // All are fetched at once, so that no gateway learns which option a voter reads about.
+  const describe = async () => {
+    const details = await fetchDetails();
+    lists.forEach((list, i) => list.describe(details.filter(({ question }) => question === i)));
+  };
+  const hasOwnOptions = ({ kind, options }) => kind !== "motion" && options.length > 0;
+  const mayBeDescribed = (question) => fetchDetails && (hasOwnOptions(question) || !questions.some(hasOwnOptions));
   // With the button always in view, the first question could pass for the only one.
   const position = (i) => questions.length > 1 && h("span.eyebrow", say("form.position", { number: i + 1, count: questions.length }), " ");
-  const fields = questions.map((question, i) => questionField(question, draft[i], `q${i}`, position(i), onChange));
+  const fields = questions.map((question, i) =>
+    questionField(question, draft[i], { name: `q${i}`, position: position(i), onChange, rows: lists[i], describe: mayBeDescribed(question) && describe }));
   const onsubmit = (event) => {
     event.preventDefault();
     const wrong = fields.filter((field) => !field.check());
@@ -50,7 +62,7 @@ export function ballotForm(questions, draft, { onChange, onSubmit }, ...ending) 
   return h("form.stack", { onsubmit, autocomplete: "off", novalidate: true }, fields.map((field) => field.element), ending);
 }
 
-function questionField(question, entry, name, position, onChange) {
+function questionField(question, entry, { name, position, onChange, rows, describe }) {
   const kind = kinds[question.kind];
   const problem = h("p.problem", { id: `${name}-problem`, role: "alert" });
   const check = () => {
@@ -70,7 +82,8 @@ function questionField(question, entry, name, position, onChange) {
       question.description && h("p.description", { dir: "auto" }, question.description),
       h("p.muted.small", { id: `${name}-hint` }, instruction(question)),
       problem,
-      kind.controls(question, entry, name, changed),
+      rows.tools(name, describe),
+      kind.controls(question, entry, name, changed, rows),
     ),
   );
   const focus = () => {

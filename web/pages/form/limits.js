@@ -10,7 +10,7 @@ import { say } from "../common/say.js";
  */
 
 /** @type {(question: any) => Limit[]} */
-const limitsIn = (question) => limitsOf(shapeOf(question));
+export const limitsIn = (question) => limitsOf(shapeOf(question));
 
 /** @param {Limit} limit */
 function demand({ options, costs, least: min, most: max }) {
@@ -25,16 +25,6 @@ function demand({ options, costs, least: min, most: max }) {
 export function demandsOf(question) {
   const demands = limitsIn(question).map((limit) => [limit.category ? [h("br"), quoted(limit.category.name), ": "] : " ", demand(limit)]);
   return [question.optional && say("form.optional"), demands];
-}
-
-/**
- * What is shown beside an option's name.
- * @param {Question} question
- * @param {number} option
- */
-export function noteOn({ costs, categories }, option) {
-  const category = categories?.find(({ options }) => options.includes(option));
-  return (category ?? costs) && [h("br"), h("small.muted", category && quoted(category.name), category && costs && " · ", costs && say("pick.cost", { cost: costs[option] }))];
 }
 
 /**

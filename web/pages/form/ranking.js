@@ -4,12 +4,15 @@
 import { noAnswer, topPlaces } from "../../module/crypto/question.js";
 import { fill, h, quoted } from "../common/dom.js";
 import { say, sayNumber } from "../common/say.js";
+import { nameOf } from "./options.js";
 
 export const ranking = {
   instruction(question) {
-    const [{ min, ties }, max] = [question, topPlaces(question)];
+    const [{ min, ties, points }, max] = [question, topPlaces(question)];
     if (max === 0) return say(ties ? "ranking.some" : "ranking.all");
-    return `${say(min === max ? "pick.exactly" : min === 0 ? "pick.upTo" : "pick.between", { min, max })} ${say("ranking.top")}`;
+    const howMany = min === max ? "pick.exactly" : min > 1 ? "pick.between" : max < question.options.length ? "pick.upTo" : "pick.any";
+    const worth = points ? say("ranking.points", { points: points.map(sayNumber).join(" · ") }) : say("ranking.transfers");
+    return [say(howMany, { min, max }), say("ranking.top"), worth, min === 0 && say("form.optional")].filter(Boolean).join(" ");
   },
 
   blank: () => ({ ranked: [], tied: [] }),
@@ -29,18 +32,20 @@ export const ranking = {
     return !ties && missing > 0 && { text: say("ranking.missing", { missing }) };
   },
 
-  lines({ options }, places) {
+  lines(question, places) {
+    const { options } = question;
     const [ranked, others] = [true, false].map((wanted) => [...places.keys()].filter((i) => (places[i] !== noAnswer) === wanted));
-    return [
-      ...ranked.sort((a, b) => places[a] - places[b]).map((i) => h("b", `${sayNumber(places[i])}. `, quoted(options[i]))),
-      ...others.map((i) => [quoted(options[i]), `: ${say("ranking.unranked")}`]),
-    ];
+    const lines = ranked.sort((a, b) => places[a] - places[b]).map((i) => h("b", `${sayNumber(places[i])}. `, quoted(options[i])));
+    if (topPlaces(question) > 0) return lines.length > 0 ? lines : [say("pick.leftBlank")];
+    return [...lines, ...others.map((i) => [quoted(options[i]), `: ${say("ranking.unranked")}`])];
   },
 };
 
-function controls(question, entry, name, changed) {
+function controls(question, entry, name, changed, rows) {
   const { ranked, tied } = entry;
   const [lists, news] = [h("div.stack.tight"), h("p.unseen", { role: "status" })];
+  const [max, tally] = [topPlaces(question), h("div.purse")];
+  const isFull = () => max > 0 && ranked.length >= max;
   const unranked = () => entry.order.filter((option) => !ranked.includes(option));
   const idOf = (action, option) => `${name}-${action}-${option}`;
 
@@ -56,10 +61,11 @@ function controls(question, entry, name, changed) {
   };
 
   const add = (option) => {
-    const at = unranked().indexOf(option);
+    const offered = () => unranked().filter((other) => rows.shows(other));
+    const at = offered().indexOf(option);
     ranked.push(option);
     tied.push(false);
-    const next = unranked()[at] ?? unranked().at(-1);
+    const next = offered()[at] ?? offered().at(-1);
     return next === undefined ? idOf("remove", option) : idOf("add", next);
   };
   const remove = (at) => {
@@ -93,14 +99,16 @@ function controls(question, entry, name, changed) {
 
   function draw() {
     const places = ranking.answer(question, entry);
+    fill(tally, say("basket.chosen", { spent: ranked.length, max }));
     fill(lists,
       ranked.length > 0 && h("ol.ranked", ranked.map((option, at) => row(option, at, places))),
       ranked.length > 0 && unranked().length > 0 && h("p.muted.small", say("ranking.unranked")),
-      unranked().map((option) =>
-        h("button.option.unplaced", { type: "button", id: idOf("add", option), onclick: act(option, () => add(option)) }, quoted(question.options[option])),
-      ),
+      unranked().map((option) => rows.row(option, h("button.option.unplaced",
+        { type: "button", id: idOf("add", option), "aria-disabled": String(isFull()), onclick: isFull() ? null : act(option, () => add(option)) },
+        nameOf(question, option),
+      ))),
     );
   }
   draw();
-  return [lists, news];
+  return [max > 0 && tally, lists, news];
 }

@@ -40,5 +40,5 @@ function holderOf(pass) {
 // Opening another voting link in this tab changes only the fragment.
 addEventListener("hashchange", () => location.reload());
 
-if (given.preview) preview(given.preview);
+if (given.preview) preview(given.preview, given.details);
 else start().catch(screens.refused);

@@ -42,7 +42,10 @@ export function aboutToOpen(poll) {
   show("waiting", () => [{ above: eyebrow(titleOf(poll)), heading: say("waiting") }, notice("busy", say("waiting.text"))]);
 }
 
-export function questions(poll, voter, draft, { onChange, onSubmit }) {
+export function questions(poll, voter, draft, { onSubmit, ...handlers }) {
+  const weight = poll.weightOf(voter);
+  const isRanked = poll.questions.some(({ kind }) => kind === "stv");
+  const secrecy = isRanked ? "questions.secretRanked" : poll.groups.length > 0 ? "questions.secretInGroups" : "questions.secret";
   show("questions", () => {
     const button = h("button.primary", { id: "encrypt" }, say("questions.review"));
     const submit = async () => {
@@ -57,12 +60,14 @@ export function questions(poll, voter, draft, { onChange, onSubmit }) {
         ...organiserOf(poll),
         poll.closesMs > 0 && [say("poll.closes"), sayDate(poll.closesMs)],
         poll.groups.length > 0 && [say("poll.group"), poll.groupsOf(voter).map((group, i) => [i > 0 && " · ", quoted(group)])],
-        voter.weight > 1 && [say("poll.weight"), say("poll.weight.value", voter)],
+        weight !== 1 && [say("poll.weight"), say("poll.weight.value", { weight })],
       ),
       poll.opensMs > Date.now() && notice("warn", say("refused.TooEarly"), say("poll.opens", { date: sayDate(poll.opensMs) })),
-      (poll.isWeighted || voter.weight > 1) && notice("warn", say("weighted"), say("weighted.text")),
-      ballotForm(poll.questions, draft, { onChange, onSubmit: submit }, dock(notCast(poll), button)),
-      h("p.muted.small", say(poll.groups.length > 0 ? "questions.secretInGroups" : "questions.secret"), " ", poll.threshold && say("questions.trust", poll)),
+      (poll.isWeighted || weight !== 1) && notice("warn", say("weighted"), say("weighted.text")),
+      isRanked && notice("warn", say("ranked"), say("ranked.text")),
+      poll.groups.length > 0 && poll.cellMin > 0 && notice("plain", say("grouped"), say("grouped.text", poll)),
+      ballotForm(poll.questions, draft, { ...handlers, onSubmit: submit }, dock(notCast(poll), button)),
+      h("p.muted.small", say(secrecy), " ", poll.threshold && say("questions.trust", poll)),
     ];
   });
 }
