@@ -1,7 +1,7 @@
 # The gateway of edition 3
 
 **The problem.** Version 2's line decided batches, members, holds, marks and tickets in one type of 67 fields. Edition 3 needs three things of a gateway: to say whom it awaits,
-to bound its work, and to get rows into the log. [ballot-path.md](../docs/ballot-path.md#at-a-gateway) has the result. **Overload on a shared core is not solved:** see the last section.
+to bound its work, and to get rows into the log. [ballot-path.md](../docs/ballot-path.md#at-a-gateway) has the result. It did not solve overload: see the last section, and [what came next](overload-costs-time.md).
 
 ## Choices that models made
 

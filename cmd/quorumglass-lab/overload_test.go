@@ -33,12 +33,9 @@ func TestBugReplicasGrowTooFastInTheSoak(t *testing.T) {
 	}
 }
 
-// Edition 3, with every node on one core. It takes about three minutes.
-func TestBugWaitingVotersCrowdOutTheirOwnBallots(t *testing.T) {
+// Edition 3, with every node on one core. It takes about a minute.
+func TestWaitingVotersCrowdOutNoBallots(t *testing.T) {
 	bugtest.Heavy(t)
-	if bugtest.Open(t) {
-		return
-	}
 	report := filepath.Join(t.TempDir(), "small-crush.json")
 	err := command(t.Context(), t, "run", "../../workloads/small-crush.json", "--bin", product(t), "--dir", t.TempDir(), "--report", report)
 	if err != nil {
