@@ -56,6 +56,11 @@ Change 2's own run was void, since the lab had too few cores.
 
 The whole of `crush` was not run.
 
+## More than can be done
+
+`small-crush` with 18,000 voters, at the toy profile, brings 900 a second to one core. It fails the checker: 14,172 were counted by close + G, and 4,054 who were owed were not.
+It did not collapse. Receipts came at 200 to 330 a second for most of the backlog, the result warned, and every voter had an answer within 20 s of the seal.
+
 ## Options that lost
 
 - **Hold stubs, with ever rarer signs of life.** That keeps voters in order, but each holds 26 KB and a stream. The budget ends at 33,000, and Go's HTTP/2 server walks all of a connection's streams for each frame: 8% of the time at 1,000.
