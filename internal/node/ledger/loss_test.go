@@ -31,8 +31,16 @@ import (
 func threeOfFour(t *testing.T) *cluster {
 	t.Parallel()
 	c := newCluster(t, 4, func(g *genesis.Genesis) { g.Signers = 3 })
-	c.pay(1)
+	c.payUntilAllHaveSigned()
 	return c
+}
+
+// payUntilAllHaveSigned leaves no replica with an empty floor, which would count as restored.
+func (c *cluster) payUntilAllHaveSigned() {
+	c.pay(1)
+	for i := range c.replicas {
+		eventually(c.t, "the replica has signed", func() bool { return c.floorOf(i).N > 0 })
+	}
 }
 
 func (c *cluster) stopped(i int) *Stopped {
@@ -324,8 +332,7 @@ func TestNobodySignsInTheEraOfAnAbandonedCharter(t *testing.T) {
 func TestAnOldReportHidesNoLoss(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, nil)
-	c.pay(1)
-	c.settle()
+	c.payUntilAllHaveSigned()
 	old := c.reports(2)
 	c.start(2)
 	c.settle()
@@ -380,6 +387,10 @@ func TestAWipedReplicaCopiesALogOfSeveralEras(t *testing.T) {
 				r.adjust = func(cfg *replica.Config) { cfg.LogBytes = logBytes }
 			}
 			c.startAll()
+			for compacted := logBytes == 0; !compacted; c.start(0) {
+				c.register(12)
+				c.withStore(0, func(_ *store.Store, state core.State) { compacted = state.Base.Index > 0 })
+			}
 			for range 2 {
 				c.register(12) // whose keys are attested in this era
 				c.losePayment()
