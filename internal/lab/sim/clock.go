@@ -31,7 +31,6 @@ func (pl *pool) timeAt(t time.Time) time.Time { return pl.clock.At(pl.local(t)) 
 
 func (pl *pool) now() time.Time { return pl.timeAt(pl.w.time()) }
 
-
 func (pl *pool) read(s status, asked time.Duration) ledgerclient.Reading {
 	return pl.clock.Read(s.time.UnixMilli(), pl.local(pl.w.time()), pl.w.now-asked)
 }
