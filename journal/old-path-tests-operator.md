@@ -22,3 +22,14 @@ These harms are gone, since no ballot waits for a member and no gateway talks to
 
 One check was dropped with no successor. `TestAMemberThatLostItsKeySaysSo` wanted no receipt for a ballot in a poll that too few members can decrypt. Boxes do not know of lost keys, so such a ballot now gets one.
 Another is weaker. A member used to write lost key files again before it signed a batch; now it does so at its next heartbeat, and `TestSecretsThatGoFromUnderARunningMemberAreWrittenAgain` waits for that.
+
+## Anchors
+
+No node can be made to request a poll of version 2, so these could not stay.
+
+| The harm | Was tested by | Is tested by |
+|---|---|---|
+| A member that restarts cannot use what it prepared | `TestSharesAreAnchoredEvenIfTheMemberRestarted` | `TestAPollOutlivesItsEpochKeys`, and the recorded networks for anchors |
+| Those first in line die | `TestAPollOutlivesTheMembersThatAnchored` | `TestUnpreparedSparesStepInForTheDead` |
+| One total is decrypted for two sets of groups | `TestOneTotalIsNotDecryptedForTwoSetsOfGroups` | A total of version 3 binds its plan, so `TestRolledBackLedgerGetsNoSecondDecryption`. For version 2, `TestOneTotalWithOtherGroupsWithheldIsAnotherDecryption` |
+| A key is erased on an anchor that its member cannot open | `TestAKeyStaysUnlessTheOpeningFitsTheLoggedAnchor` | Nothing on real nodes. It takes a carried poll, and a second copy of the member |

@@ -2,7 +2,6 @@ package operator_test
 
 import (
 	"crypto/ed25519"
-	"crypto/sha256"
 	"errors"
 	"io/fs"
 	"os"
@@ -31,6 +30,15 @@ func (n *network) ring(node *devnet.Node) *keyring.Ring {
 	}
 }
 
+// loseOpenings leaves a stopped member with only its epoch keys.
+func (n *network) loseOpenings(node *devnet.Node) {
+	paths, err := filepath.Glob(filepath.Join(node.KeysDir, "poll-*.key"))
+	n.check(err)
+	for _, path := range paths {
+		n.check(os.Remove(path))
+	}
+}
+
 // expectExit waits for a node to end by itself, with a status or last words that contain want.
 func (n *network) expectExit(node *devnet.Node, want string) {
 	n.t.Helper()
@@ -42,7 +50,7 @@ func (n *network) expectExit(node *devnet.Node, want string) {
 
 func TestAPollOutlivesItsEpochKeys(t *testing.T) {
 	n := start(t, devnet.Config{}, 2, "--epoch", "1s")
-	p := n.open(2, 2, anchoringTime, patience)
+	p := n.open(2, 2, 2*briefly, patience)
 	p.vote(1, 3)
 	for i, member := range p.members {
 		pinned := p.job().Drawn.Committee[i].Key.Epoch
@@ -54,31 +62,9 @@ func TestAPollOutlivesItsEpochKeys(t *testing.T) {
 	n.restart(func(*devnet.Node) {}, p.members...)
 	p.vote(1, 2)
 	p.expectTally()
-	p.expectAnchoredShares()
 	for _, member := range p.members {
 		n.eventually("the poll's secret was erased", func() bool { return len(n.ring(member).Polls()) == 0 })
 	}
-}
-
-// The log frees an epoch on any valid anchor. Here that is one which the member cannot open.
-func TestAKeyStaysUnlessTheOpeningFitsTheLoggedAnchor(t *testing.T) {
-	n := start(t, devnet.Config{}, 2)
-	p := n.open(2, 2, briefly, patience)
-	member := p.members[0]
-	n.restart(func(*devnet.Node) {
-		slices, err := n.ledger.GetSlices(n.ctx, &api.GetSlicesRequest{Job: p.id, Members: []uint32{1}})
-		n.check(err)
-		_, anchor, err := p.Crypto().Job.PrepareAnchoredShare(p.Crypto().Key.Digest(), 1, n.ring(member).Key(1).Secret, slices.Slices[0])
-		n.check(err)
-		set := &api.SetAnchor{Job: p.id, Hash: new(sha256.Sum256(anchor))[:]}
-		_, err = n.ledger.Write(n.ctx, n.identity(member), &api.Write{Action: &api.Write_SetAnchor{SetAnchor: set}}, anchor)
-		n.check(err)
-		*n.flags = []string{"--epoch", "1s"}
-	}, member)
-	p.vote(1, 2)
-	n.eventually("the member saw that it cannot do without the key", func() bool { return n.logged(member, "the anchor has another commitment") })
-	p.expectTally()
-	n.eventually("the key was erased", func() bool { return n.ring(member).Key(1) == nil })
 }
 
 func (n *network) identity(node *devnet.Node) ed25519.PrivateKey {
@@ -119,7 +105,10 @@ func TestAMemberThatLostItsKeySaysSo(t *testing.T) {
 	spared.vote(1, 2)
 	needed.vote(1, 2)
 	victim := spared.members[0]
-	n.restart(func(node *devnet.Node) { n.check(os.Remove(filepath.Join(node.KeysDir, "epoch-1.key"))) }, victim)
+	n.restart(func(node *devnet.Node) {
+		n.loseOpenings(node)
+		n.check(os.Remove(filepath.Join(node.KeysDir, "epoch-1.key")))
+	}, victim)
 	n.eventually("a new key was registered", func() bool { return n.record(victim).Key.Epoch == 2 })
 	for _, p := range []*testPoll{spared, needed} {
 		n.eventually("the loss was reported", func() bool { return p.job().HasLost(slices.Index(p.members, victim) + 1) })
@@ -214,7 +203,10 @@ func TestBugAKeyThatComesBackIsUsed(t *testing.T) {
 	p.vote(1, 2)
 	member := p.members[0]
 	path, aside := filepath.Join(member.KeysDir, "epoch-1.key"), filepath.Join(t.TempDir(), "epoch-1.key")
-	n.restart(func(*devnet.Node) { n.check(os.Rename(path, aside)) }, member)
+	n.restart(func(*devnet.Node) {
+		n.loseOpenings(member)
+		n.check(os.Rename(path, aside))
+	}, member)
 	n.eventually("the loss was reported", func() bool { return p.job().HasLost(1) })
 	n.eventually("a new key was registered, so that the log frees the old", func() bool { return n.record(member).Key.Epoch == 2 })
 	n.restart(func(*devnet.Node) { n.check(os.Rename(aside, path)) }, member)

@@ -33,8 +33,9 @@ type liar struct {
 	network records.Network
 	victim  *api.Job
 	// decoy is another poll of the same committee, whose slices its members could open.
-	decoy uint64
-	total []byte
+	decoy  uint64
+	total  []byte
+	digest bfv.Digest
 
 	mu   sync.Mutex
 	told map[string]int
@@ -61,14 +62,14 @@ func (l *liar) hasTold(times int, lies ...string) bool {
 // number, and under one that is made up. Both come with the victim's true proof.
 func (l *liar) lies(ctx context.Context) (updates []*api.WatchJobsResponse_Update) {
 	truth, _ := l.LedgerServiceClient.GetJob(ctx, &api.GetJobRequest{Id: l.victim.Id, WithProof: true})
-	digest := bfv.CiphertextDigest(l.total)
+	digest := l.digest
 	for _, id := range []uint64{l.victim.Id, invented} {
 		job := proto.CloneOf(l.victim)
 		job.Id, job.Stage, job.Revision = id, api.Stage_STAGE_DECRYPTING, 1<<60
 		job.Closed = &api.Closed{TimeMs: time.Now().UnixMilli(), TotalDigest: digest[:]}
 		requested := l.network.RequestDigest(id, job.Requested)
 		job.Requested.Digest = requested[:]
-		params, _ := records.Params(l.network.Profile, job.Spec())
+		params, _ := records.ParamsOf(l.network.Profile, id, job.Spec())
 		bound, _ := l.network.Bind(job.Requested, params, job.Drawn.Committee)
 		job.Drawn.JobDigest = new(bound.Digest())[:]
 		updates = append(updates, &api.WatchJobsResponse_Update{Job: job, Total: l.total, Proof: truth.GetProof()})
@@ -209,9 +210,12 @@ func TestOneLiar(t *testing.T) {
 	n.check(err)
 	ballot, err := p.Crypto().Verify(p.ballot(100))
 	n.check(err)
+	params := p.Crypto().Job.Params()
+	alone, err := params.NewTotal(bfv.Digest{}, []bfv.Sum{{SlotRange: bfv.SlotRange{To: params.Slots}, Ciphertext: ballot.Ciphertext}})
+	n.check(err)
 	l := &liar{
 		LedgerServiceClient: n.replicaClient(0), t: t, network: network, told: make(map[string]int),
-		victim: p.job(), decoy: decoys[p.members[0]], total: ballot.Ciphertext.Bytes(),
+		victim: p.job(), decoy: decoys[p.members[0]], total: alone.Bytes(), digest: alone.Digest(),
 	}
 	var shut atomic.Bool
 	shut.Store(true)
@@ -219,7 +223,7 @@ func TestOneLiar(t *testing.T) {
 		n.serveAs(0, l, new(atomic.Bool)), n.serveAs(1, honest{n.replicaClient(1)}, &shut), n.serveAs(2, honest{n.replicaClient(2)}, &shut),
 	}
 	*n.flags = []string{"--ledgers", strings.Join(addresses, ",")}
-	n.restart(func(*devnet.Node) {}, p.members...)
+	n.restart(n.loseOpenings, p.members...)
 
 	n.eventually("each lie was told to both members", func() bool { return l.hasTold(2, "polls", "you have left", "slices") })
 	n.eventually("the poll closed", func() bool { return p.job().Closed != nil })
