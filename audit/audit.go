@@ -227,6 +227,9 @@ func examine(ctx context.Context, g *client.Genesis, s source, options Options) 
 	}
 	e.run("authors", e.checkAuthors)
 	e.run("rules", e.checkRules)
+	if e.record.Spec().GetDetailsSize() > 0 {
+		e.run("details", e.checkDetails)
+	}
 	if e.record.GetSealed() != nil {
 		e.run("seal", checkSeal)
 	}

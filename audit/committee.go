@@ -195,7 +195,11 @@ func (e *examination) checkResult(c *check) {
 	if !ok {
 		return
 	}
-	if _, err := evidence.Open(e.job.Crypto.Params(), e.record, total, blobs); err != nil {
+	opened, err := evidence.Open(e.job.Crypto.Params(), e.record, total, blobs)
+	if err == nil {
+		err = e.recount(opened)
+	}
+	if err != nil {
 		c.find(WrongResult, "%v", err)
 	}
 	c.show("the shares give the published counts")

@@ -58,7 +58,7 @@ type Finding struct {
 
 // A Check is one part of an audit.
 type Check struct {
-	// Name is log, authors, rules, seal, draw, roll, key, ballots, shares, result, fee or receipt.
+	// Name is log, authors, rules, details, seal, draw, roll, key, ballots, shares, result, fee or receipt.
 	Name    string  `json:"name"`
 	Verdict Verdict `json:"verdict"`
 	// Detail says what was shown, or what stood in the way.
@@ -110,8 +110,10 @@ type Report struct {
 	CountedAfterClose uint32 `json:"counted_after_close"`
 	// Revoked is how many passes the organiser withdrew.
 	Revoked uint32 `json:"revoked"`
-	// Counts is the result that the record claims, if it has one.
+	// Counts is the result that the record claims, if it has one. A wide poll's are what its shares open.
 	Counts []uint64 `json:"counts"`
+	// Questions says who wins by what the shares open. It is worth only as much as the Verdict.
+	Questions []Question `json:"questions,omitempty"`
 }
 
 const maxFindings = 100

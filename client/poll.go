@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/count"
 	inner "github.com/quorumglass/quorumglass/internal/net/client"
 )
 
@@ -23,6 +25,8 @@ const (
 	Quadratic             // Max credits, where n votes for or against cost n²
 	Ranking               // an order, counted by Schulze's method
 	Borda                 // an order, counted by points
+	STV                   // Min to Max of the options in order, counted by transferable vote; as many as the voter likes if Max is zero
+	Motion                // for, against or abstain, which are its options unless it names its own three
 )
 
 // A Question of the kind Scale or Number may have no options, and is then answered with one value.
@@ -33,7 +37,7 @@ type Question struct {
 	Min, Max          uint32
 	// Labels name a Scale's steps, from Min to Max.
 	Labels []string
-	// Optional lets a Scale or a Number be given [NoAnswer].
+	// Optional lets a Scale or a Number be given [NoAnswer], and a Pick nothing.
 	// It is off so that a mean is of all who voted; set it if some cannot answer. The gain of this and of the next
 	// two was not measured; journal/slots-and-questions.md has what they cost.
 	Optional bool
@@ -43,6 +47,23 @@ type Question struct {
 	// Ties lets options of a Ranking or a Borda share a place, or be given [NoAnswer], which comes last.
 	// It is off because a Ranking then takes twice the slots; set it if voters may not know every option.
 	Ties bool
+
+	// Details and Costs go by option.
+	Details []Detail
+	Costs   []uint64
+	// MaxCost and Categories limit what a voter may Pick.
+	MaxCost    uint64
+	Categories []Category
+	// Points are a Borda's for each place. The voter then ranks from Min options to as many as there are places.
+	Points []uint32
+
+	// Seats is how many options win. With Funds instead, each wins whose cost still fits, by falling total.
+	Seats    uint32
+	Funds    uint64
+	Majority Majority
+	// Meek counts an STV by Meek's rule. It is off because the Scottish rule can be checked by hand; set it if your
+	// rules name it (journal/counting-rules.md).
+	Meek bool
 }
 
 // A Voter's zero value has weight 1 and no group. Either every voter has a group, or none has.
@@ -50,6 +71,9 @@ type Voter struct {
 	Weight uint64
 	Group  string
 }
+
+// Cell returns the Group of a voter who is in these groups, one of each breakdown. None may have a | in its name.
+func Cell(groups ...string) string { return inner.JoinCell(groups...) }
 
 // A Poll gets a tenth more voter numbers than it has Voters, for those added later and for those whose links are revoked.
 type Poll struct {
@@ -66,6 +90,17 @@ type Poll struct {
 	MinBallots uint32
 	// GroupMinimum is the fewest ballots that give a group a tally of its own. Zero means 20.
 	GroupMinimum uint32
+	// Breakdowns names two or more ways to group the voters. Each voter's Group is then a [Cell].
+	Breakdowns []string
+	// CellMinimum is the fewest ballots to which overlapping breakdowns can trace an answer. Zero means 5.
+	CellMinimum uint32
+	// WeightDecimals says that weights, the Quorum and the result's totals are in units of 10 to the minus this.
+	WeightDecimals uint32
+	// With less weight than the Quorum, the counts are published and nobody wins.
+	Quorum uint64
+	// TiesByLot breaks a tie that decides a place, from the network's beacon. It is off because a body's own rules
+	// may say otherwise; set it if they allow a lot (journal/counting-rules.md).
+	TiesByLot bool
 	// Shuffle has the voting page show each voter the options in an order of their own.
 	// It is off because an order often means something; set it for candidates. Not measured, and no journal entry.
 	Shuffle bool
@@ -85,18 +120,13 @@ func (p Poll) spec(key ed25519.PrivateKey) *api.JobSpec {
 		Title: p.Title, Description: p.Description, Organiser: p.Organiser, Contact: p.Contact, Shuffle: p.Shuffle, Unlisted: p.Unlisted,
 		Committee: p.Committee, Registrar: key.Public().(ed25519.PublicKey), VotesMayShow: p.VotesMayShow,
 		ClosesMs: p.Closes.UnixMilli(), RollSize: size, MaxVoters: size + inner.Spare(size), MinBallots: p.MinBallots, GroupMinimum: p.GroupMinimum,
+		CellMinimum: p.CellMinimum, WeightDecimals: p.WeightDecimals, Quorum: p.Quorum, TiesByLot: p.TiesByLot,
 	}
 	for _, q := range p.Questions {
-		if q.Kind == Pick && q.Min == 0 && q.Max == 0 {
-			q.Min, q.Max = 1, 1
-		}
-		spec.Questions = append(spec.Questions, &api.Question{
-			Text: q.Text, Description: q.Description, Kind: api.Question_Kind(q.Kind), Options: q.Options, Min: q.Min, Max: q.Max,
-			Labels: q.Labels, Optional: q.Optional, Variance: q.Variance, Ties: q.Ties,
-		})
+		spec.Questions = append(spec.Questions, q.message())
 	}
 	for _, v := range p.Voters {
-		spec.MaxWeight += v.weight()
+		spec.MaxWeight += v.weight(spec)
 		if v.Group != "" && !slices.Contains(spec.Groups, v.Group) {
 			spec.Groups = append(spec.Groups, v.Group)
 		}
@@ -104,17 +134,31 @@ func (p Poll) spec(key ed25519.PrivateKey) *api.JobSpec {
 	if size > 0 { // each spare has room for the mean weight, rounded up
 		spec.MaxWeight += uint64(inner.Spare(size)) * ((spec.MaxWeight-1)/uint64(size) + 1)
 	}
-	if len(spec.Groups) < 2 {
-		spec.Groups, spec.GroupMinimum = nil, 0
+	if len(p.Breakdowns) > 1 {
+		inner.SetBreakdowns(spec, p.Breakdowns, spec.Groups)
+		spec.Groups = nil
+	}
+	if len(spec.GroupNames()) < 2 {
+		spec.Groups, spec.GroupMinimum, spec.CellMinimum = nil, 0, 0
 	}
 	return spec
 }
 
 // check refuses a poll that could give votes away, or only fail. The ledger would take it, and keep the charge.
+// It also names the details in the spec, since they are part of the price.
 func (n *Network) check(poll Poll, spec *api.JobSpec) error {
-	crowds := inner.Crowds{}
+	if _, err := inner.Describe(spec, poll.details()); err != nil {
+		return err
+	}
+	crowds, ranked := inner.Crowds{}, slices.ContainsFunc(poll.Questions, func(q Question) bool { return q.Kind == STV })
 	for _, v := range poll.Voters {
-		crowds[inner.Crowd{Group: v.Group, Weight: v.weight()}]++
+		crowds[inner.Crowd{Group: v.Group, Weight: v.weight(spec)}]++
+		if _, ok := v.cell(spec); !ok {
+			return errors.New("some voters have a group, and some have none, or not one of each breakdown")
+		}
+		if ranked && v.weight(spec) != 1 {
+			return api.Refuse(api.Reason_REASON_INVALID_JOB, "a poll with a transferable vote counts every ballot once, and these voters have weights")
+		}
 	}
 	if err := inner.RefuseExposed(crowds.Exposed()); err != nil && !poll.VotesMayShow {
 		return api.Refuse(api.Reason_REASON_INVALID_JOB, "%v; round the weights, or set VotesMayShow", err)
@@ -126,7 +170,19 @@ func (n *Network) check(poll Poll, spec *api.JobSpec) error {
 	return nil
 }
 
-func (v Voter) weight() uint64 { return max(v.Weight, 1) }
+func (v Voter) weight(spec *api.JobSpec) uint64 {
+	return cmp.Or(v.Weight, count.Decimals(spec.GetWeightDecimals()).One())
+}
+
+// cell returns what the voter's pass has for their groups, if the poll has those.
+func (v Voter) cell(spec *api.JobSpec) (cell uint32, ok bool) {
+	if len(spec.GetBreakdowns()) > 1 {
+		return inner.CellNumber(spec, v.Group)
+	}
+	groups := spec.GroupNames()
+	group := slices.Index(groups, v.Group)
+	return uint32(max(group, 0)), group >= 0 || len(groups) == 0
+}
 
 // Price is what [Network.Create] would now take from the account. The network's charge, which is part of it, has
 // no proof: unless two gateways agree on it, it is the highest that any one gives. Only the true charge is ever taken.
@@ -150,13 +206,10 @@ func (n *Network) Price(ctx context.Context, key ed25519.PrivateKey, poll Poll) 
 // with a number, it does. Either way [Network.Roll] makes its links.
 func (n *Network) Create(ctx context.Context, key ed25519.PrivateKey, poll Poll) (number uint64, links []string, err error) {
 	spec := poll.spec(key)
-	if spec.Groups != nil && slices.ContainsFunc(poll.Voters, func(v Voter) bool { return v.Group == "" }) {
-		return 0, nil, errors.New("some voters have a group, and some have none")
-	}
 	if err := n.check(poll, spec); err != nil {
 		return 0, nil, err
 	}
-	number, err = n.client().RequestAsRegistrar(ctx, key, spec)
+	number, err = n.client().RequestAsRegistrar(ctx, key, spec, poll.details())
 	if err != nil {
 		return 0, nil, err
 	}

@@ -5,7 +5,6 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 
 	"github.com/quorumglass/quorumglass/api"
@@ -86,21 +85,20 @@ func (r *Roll) shuffle(number uint32) uint32 {
 
 // Room is how many voters of weight 1 the poll can take, spares included. Their numbers count from 0.
 func (r *Roll) Room() uint32 {
-	return uint32(min(uint64(r.job.Spec().GetMaxVoters()), r.job.Spec().GetMaxWeight()))
+	return uint32(min(uint64(r.job.Spec().GetMaxVoters()), r.job.Spec().GetMaxWeight()/Voter{}.weight(r.job.Spec())))
 }
 
 // Link needs no network, and gives the same link each time. The second is for when the
 // first one's gateway is down, and is empty if the poll has no other.
 func (r *Roll) Link(number uint32, voter Voter) (link, second string, err error) {
-	groups := r.job.Spec().GroupNames()
-	group := slices.Index(groups, voter.Group)
+	cell, ok := voter.cell(r.job.Spec())
 	switch {
 	case number >= r.job.Spec().GetMaxVoters():
 		return "", "", fmt.Errorf("poll %d has only %d voter numbers", r.poll, r.job.Spec().GetMaxVoters())
-	case group < 0 && len(groups) > 0:
-		return "", "", fmt.Errorf("%q is none of the groups %q", voter.Group, groups)
+	case !ok:
+		return "", "", fmt.Errorf("%q is none of the groups %q", voter.Group, r.job.Spec().GroupNames())
 	}
-	holder := inner.Voter{Serial: r.PublicNumber(number), Weight: voter.weight(), Group: uint32(max(group, 0))}
+	holder := inner.Voter{Serial: r.PublicNumber(number), Weight: voter.weight(r.job.Spec()), Group: cell}
 	link, second = inner.Links(r.gateways, r.client.PassFor(r.key, r.job, holder))
 	return link, second, nil
 }

@@ -31,7 +31,7 @@ func parseAnswers(questions []questionView, args []string) ([]client.Answer, err
 }
 
 func (q questionView) parseAnswer(text string) (client.Answer, error) {
-	mayBeBlank := (q.rule.Kind == question.Pick && q.Min == 0) || (q.rule.Ranks() && q.Ties)
+	mayBeBlank := (q.rule.Kind == question.Pick && (q.Min == 0 || q.Optional)) || (q.mayLeaveOut() && q.Min == 0)
 	switch named := indexOf(q.Options, text); {
 	case mayBeBlank && named >= 0 && strings.EqualFold(text, blankAnswer):
 		return nil, fmt.Errorf("%q is the name of an option, and also means a blank answer: write %q or %q", text, spell(named+1, q.Options), spellBlank(q.Options))
@@ -47,6 +47,9 @@ func (q questionView) parseAnswer(text string) (client.Answer, error) {
 	}
 	return q.parseOptions(text, ",")
 }
+
+// mayLeaveOut reports whether the question is a ranking that need not have every option.
+func (q questionView) mayLeaveOut() bool { return q.Ties || q.rule.Places() > 0 }
 
 func (q questionView) isBlank(text string) bool {
 	return strings.EqualFold(strings.TrimLeft(text, "#"), blankAnswer) && indexOf(q.Options, text) < 0
@@ -75,10 +78,14 @@ func (q questionView) parseOptions(text, separator string) (client.Answer, error
 // parseRanking reads options in order, the best first, with = between those that tie.
 func (q questionView) parseRanking(text string) (client.Answer, error) {
 	places, next := slices.Repeat(client.Answer{client.NoAnswer}, len(q.Options)), 1
-	if q.Ties && q.isBlank(text) {
+	if q.mayLeaveOut() && q.isBlank(text) {
 		return places, nil
 	}
-	for tier := range strings.SplitSeq(text, ",") {
+	tiers := strings.Split(text, ",")
+	if indexOf(q.Options, text) >= 0 { // a name such as "Smith, Ann"
+		tiers = []string{text}
+	}
+	for _, tier := range tiers {
 		options, err := q.parseOptions(strings.TrimSpace(tier), "=")
 		if err != nil {
 			return nil, err
@@ -94,7 +101,10 @@ func (q questionView) parseRanking(text string) (client.Answer, error) {
 		}
 		next += len(options)
 	}
-	if missing := slices.Index(places, client.NoAnswer); missing >= 0 && !q.Ties {
+	if most := q.rule.Places(); most > 0 && (next-1 > most || next-1 < q.Min) {
+		return nil, fmt.Errorf("list %s of the options, not %d", between(q.Min, most), next-1)
+	}
+	if missing := slices.Index(places, client.NoAnswer); missing >= 0 && !q.mayLeaveOut() {
 		return nil, fmt.Errorf("every option must be listed, and %q is not", q.Options[missing])
 	}
 	return places, nil
@@ -202,7 +212,7 @@ func (q questionView) describeEntry(i, value int) string {
 	switch {
 	case q.rule.Kind == question.Pick:
 		return q.Options[value]
-	case q.Ties && value == client.NoAnswer:
+	case q.mayLeaveOut() && value == client.NoAnswer:
 		said = "unranked"
 	case q.Optional && value == client.NoAnswer:
 		said = "no answer"

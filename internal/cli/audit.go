@@ -18,6 +18,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/audit"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/sys/durable"
 )
 
@@ -181,6 +182,7 @@ func (v auditView) writeText(w io.Writer) {
 	if v.Revoked > 0 {
 		fmt.Fprintf(w, "Passes that the organiser withdrew: %d\n", v.Revoked)
 	}
+	v.writeRecount(w)
 	writeShutOut(w, v.ShutOut)
 	writeTrusted(w, v.Trusted)
 	writeSigners(w, "These members signed for ballots that this audit has not confirmed:", v.Signers)
@@ -194,6 +196,15 @@ func (v auditView) writeText(w io.Writer) {
 		fmt.Fprintln(w, "The poll passes: it failed by the rules, and has no result.")
 	default:
 		fmt.Fprintln(w, "The poll passes a quick audit. Only a full one establishes its result.")
+	}
+}
+
+func (v auditView) writeRecount(w io.Writer) {
+	for _, q := range v.Questions {
+		decision := decisionView{Declaration: q.Declaration, lacksQuorum: !records.QuorumMet(v.Job)}
+		if lines := decision.verdict(); lines != nil && v.Verdict == audit.OK {
+			fmt.Fprintf(w, "Counted again, %q. %s.\n", plain(q.Text), plain(strings.Join(lines, ". ")))
+		}
 	}
 }
 

@@ -146,7 +146,13 @@ func renderResult(result *client.Result) (map[string][]byte, error) {
 	v := newResultView(result)
 	var asJSON, asCSV, asHTML bytes.Buffer
 	err := errors.Join(writeJSON(&asJSON, v), v.writeCSV(&asCSV), writeReport(&asHTML, result))
-	return map[string][]byte{"json": asJSON.Bytes(), "csv": asCSV.Bytes(), "html": asHTML.Bytes()}, err
+	forms := map[string][]byte{"json": asJSON.Bytes(), "csv": asCSV.Bytes(), "html": asHTML.Bytes()}
+	if result.Precincts != nil {
+		var asBLT bytes.Buffer
+		err = errors.Join(err, writeBLT(&asBLT, result))
+		forms["blt"] = asBLT.Bytes()
+	}
+	return forms, err
 }
 
 // openBrowser goes by way of a private file, since other users can see a command's

@@ -13,6 +13,7 @@ import (
 
 	counting "github.com/quorumglass/quorumglass/internal/count"
 	"github.com/quorumglass/quorumglass/internal/count/blt"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
 func countCommand() *cobra.Command {
@@ -75,33 +76,30 @@ func readBLTs(paths []string, seats optionalCount) (all *blt.File, err error) {
 
 // A countView numbers candidates from 1, as their file does.
 type countView struct {
-	Title       string             `json:"title"`
-	Rule        string             `json:"rule"`
-	Candidates  []string           `json:"candidates"`
-	Withdrawn   []int              `json:"withdrawn,omitempty"`
-	Seats       int                `json:"seats"`
-	Ballots     uint64             `json:"ballots"`
-	Blank       uint64             `json:"blank"`
-	Quota       json.Number        `json:"quota"`
-	Winners     []int              `json:"winners"`
-	Tied        []int              `json:"tied,omitempty"`
-	ByLot       bool               `json:"by_lot,omitempty"`
-	TooManyTies bool               `json:"too_many_ties,omitempty"`
-	Stages      [][]counting.Votes `json:"stages"`
+	Title       string      `json:"title"`
+	Rule        string      `json:"rule"`
+	Candidates  []string    `json:"candidates"`
+	Withdrawn   []int       `json:"withdrawn,omitempty"`
+	Seats       int         `json:"seats"`
+	Ballots     uint64      `json:"ballots"`
+	Blank       uint64      `json:"blank"`
+	Quota       json.Number `json:"quota"`
+	Winners     []int       `json:"winners"`
+	Tied        []int       `json:"tied,omitempty"`
+	ByLot       bool        `json:"by_lot,omitempty"`
+	TooManyTies bool        `json:"too_many_ties,omitempty"`
+	Stages      [][]string  `json:"stages"`
 
-	stages []counting.Stage
+	stages stageTable
 }
 
 func newCountView(file *blt.File, rule string, r counting.Result) countView {
-	v := countView{
+	declared := records.Decision{Stages: r.Stages}.Declare(file.Names)
+	return countView{
 		Title: file.Title, Rule: rule, Candidates: file.Names, Withdrawn: fromOne(file.Withdrawn), Seats: file.Seats,
-		Ballots: r.Valid, Blank: r.Blank, Quota: json.Number(shortVotes(r.Stages[len(r.Stages)-1].Quota)),
-		Winners: fromOne(r.Winners), Tied: fromOne(r.Tied), ByLot: r.ByLot, TooManyTies: r.TooManyTies, stages: r.Stages,
+		Ballots: r.Valid, Blank: r.Blank, Quota: declared.Quota, Stages: declared.Stages,
+		Winners: fromOne(r.Winners), Tied: fromOne(r.Tied), ByLot: r.ByLot, TooManyTies: r.TooManyTies, stages: stageTable{file.Names, r.Stages},
 	}
-	for _, stage := range r.Stages {
-		v.Stages = append(v.Stages, stage.Totals)
-	}
-	return v
 }
 
 func fromOne(options []int) []int {
@@ -110,10 +108,6 @@ func fromOne(options []int) []int {
 		numbers[i] = option + 1
 	}
 	return numbers
-}
-
-func shortVotes(v counting.Votes) string {
-	return strings.TrimSuffix(strings.TrimRight(v.String(), "0"), ".")
 }
 
 func (v countView) names(numbers ...int) string {
@@ -140,14 +134,7 @@ func (v countView) writeText(w io.Writer) {
 		fmt.Fprintf(w, "Seats\t%d\nRule\t%s\nBallots\t%d valid, %d blank\nQuota\t%s\n", v.Seats, v.Rule, v.Ballots, v.Blank, v.Quota)
 	})
 	fmt.Fprintln(w)
-	for i, stage := range v.stages {
-		fmt.Fprintf(w, "Stage %d: %s\n", i+1, v.describe(stage))
-	}
-	const stagesAcross = 5
-	for from := 0; from < len(v.stages); from += stagesAcross {
-		fmt.Fprintln(w)
-		table(w, func(w io.Writer) { v.writeStages(w, from, min(from+stagesAcross, len(v.stages))) })
-	}
+	v.stages.writeText(w)
 	switch {
 	case v.TooManyTies:
 		fmt.Fprintln(w, "\nThe count stops here: there are too many ties to tell which of them decide a seat. --lot breaks them.")
@@ -156,39 +143,4 @@ func (v countView) writeText(w io.Writer) {
 	case v.ByLot:
 		fmt.Fprintln(w, "\nA tie was broken by lot.")
 	}
-}
-
-func (v countView) describe(stage counting.Stage) (text string) {
-	switch stage.Step {
-	case counting.FirstPreferences:
-		text = "first preferences"
-	case counting.Surplus:
-		text = "the surplus of " + v.names(stage.Option+1)
-	case counting.Surpluses:
-		text = "the surpluses"
-	case counting.Exclusion:
-		text = v.names(stage.Option+1) + " is excluded"
-	}
-	if len(stage.Elected) > 0 {
-		text += ". Elected: " + v.names(fromOne(stage.Elected)...)
-	}
-	return text
-}
-
-func (v countView) writeStages(w io.Writer, from, to int) {
-	// No total has more digits than the ballots, so this width lines the points up.
-	_, decimals, _ := strings.Cut(v.stages[0].Quota.String(), ".")
-	width := max(len(fmt.Sprint(v.Ballots, ".", decimals)), len(fmt.Sprint("Stage ", to)))
-	row := func(label string, value func(stage int) any) {
-		fmt.Fprint(w, label)
-		for stage := from; stage < to; stage++ {
-			fmt.Fprintf(w, "\t%*v", width, value(stage))
-		}
-		fmt.Fprintln(w)
-	}
-	row("", func(stage int) any { return fmt.Sprint("Stage ", stage+1) })
-	for option := range v.Candidates {
-		row(v.names(option+1), func(stage int) any { return v.Stages[stage][option] })
-	}
-	row("(quota)", func(stage int) any { return v.stages[stage].Quota })
 }

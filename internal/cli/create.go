@@ -40,14 +40,17 @@ links to a CSV file, and wait until it is open.
 
 Flags describe a poll of one question. A YAML file can hold several, under
 "questions", each with text, and as its kind needs: description, kind, options, min,
-max, score, labels, optional, variance and ties. Its other keys are named like the
-flags, which outrank them.
+max, score, labels, optional, variance, ties, seats, rule, majority, points, max-cost,
+categories and funds. An option is its text, or a map of text and any of description,
+link, cost and category. The file's other keys are named like the flags, which
+outrank them.
 
-If the roll has a group column, results are given for each group too.
+If the roll has group columns, results are given for each of their groups too.
 
 If it exits with 4, or is cut short, run the same command again: it finishes the
 work, and does not pay twice.`,
 		Example: `  quorumglass poll create --title "Lunch?" --option Soup --option Salad --voters 30 --closes 20m
+  quorumglass poll create --title Board --kind stv --seats 2 --option Ada --option Bo --option Cy --voters 30
   quorumglass poll create budget.yaml --roll members.csv`,
 		Args: cobra.MaximumNArgs(1),
 	}
@@ -135,7 +138,7 @@ func (cr *creation) sign(ctx context.Context, s *session, c *client.Client, key 
 	}
 	spec.Registrar = keyfile.Public(registrar)
 	spec.ListDigest = organiser.FirstListDigest(cr.issuer.key, registrar, nonce, list.Roll)
-	return c.SignRequestWith(ctx, key, spec, nonce)
+	return c.SignDescribed(ctx, key, spec, cr.plan.Details(), nonce)
 }
 
 // deliver writes a paid poll's files, and waits until it is open. The payment
@@ -244,7 +247,7 @@ func (cr *creation) quote(ctx context.Context, s *session, c *client.Client, spe
 	if err != nil {
 		return nil, err
 	}
-	s.warnOfSmallGroups(quote.Spec, list.Roll)
+	s.warnOfSmallGroups(quote.Spec, list.Groups(list.Roll))
 	v := quoteView{Fee: quote.Fee, Charge: quote.Charge, Total: quote.Total()}
 	if cr.onlyQuote {
 		v.Odds = plan.Odds(quote.Spec)
@@ -271,8 +274,7 @@ func (v quoteView) writeText(w io.Writer) {
 }
 
 func (cr *creation) prepare(s *session, flags *pflag.FlagSet) (*api.JobSpec, rollView, error) {
-	questions, err := cr.plan.questions(flags)
-	if err != nil {
+	if err := cr.plan.settleQuestions(flags); err != nil {
 		return nil, rollView{}, err
 	}
 	list, err := cr.plan.rollSource.load()
@@ -282,7 +284,7 @@ func (cr *creation) prepare(s *session, flags *pflag.FlagSet) (*api.JobSpec, rol
 	if err := cr.issuer.readKey(s); err != nil {
 		return nil, rollView{}, err
 	}
-	spec, err := cr.plan.spec(questions, list.Roll, keyfile.Public(cr.issuer.key))
+	spec, err := cr.plan.spec(list, keyfile.Public(cr.issuer.key))
 	return spec, list, err
 }
 

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -107,17 +108,19 @@ func (i *issuer) issue(ctx context.Context, s *session, c *client.Client, id uin
 	rows[0] = header
 	var signing errgroup.Group // which is most of the time that a large roll takes
 	signing.SetLimit(runtime.GOMAXPROCS(0))
+	var weight uint64
 	for n, v := range voters {
-		issued.Weight += v.Weight
+		weight += v.Weight
 		signing.Go(func() error {
 			pass := register.Pass(v)
 			link, second := client.Links(i.sites, pass)
-			rows[1+n] = []string{fmt.Sprint(pass.Serial), cell(v.Name), fmt.Sprint(v.Weight), pass.Text(), link, second, cell(v.Email), cell(v.Group)}[:len(header)]
+			rows[1+n] = []string{fmt.Sprint(pass.Serial), cell(v.Name), string(weighed(v.Weight, register.Decimals())), pass.Text(), link, second, cell(v.Email), cell(v.Group)}[:len(header)]
 			return nil
 		})
 		report(n+1, len(voters))
 	}
 	signing.Wait()
+	issued.Weight = weighed(weight, register.Decimals())
 	var text bytes.Buffer
 	organiser.WriteCSV(&text, rows) // a buffer cannot fail
 	issued.File = cmp.Or(i.path, fmt.Sprintf("poll-%d-credentials.csv", id))
@@ -128,12 +131,12 @@ func (i *issuer) issue(ctx context.Context, s *session, c *client.Client, id uin
 }
 
 type issuedView struct {
-	Poll        uint64 `json:"poll"`
-	Issued      int    `json:"issued"`
-	Weight      uint64 `json:"total_weight"`
-	FirstSerial uint32 `json:"first_serial"`
-	File        string `json:"credentials_file,omitempty"`
-	Register    string `json:"register_file,omitempty"`
+	Poll        uint64      `json:"poll"`
+	Issued      int         `json:"issued"`
+	Weight      json.Number `json:"total_weight"`
+	FirstSerial uint32      `json:"first_serial"`
+	File        string      `json:"credentials_file,omitempty"`
+	Register    string      `json:"register_file,omitempty"`
 
 	list rollView
 }

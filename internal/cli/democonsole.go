@@ -35,7 +35,7 @@ const (
 var sampleDraft = plan.Poll{
 	Title: "Sample: the harbour's spring ballot", Organiser: "The Harbour Association", Closes: "5m",
 	Questions: []plan.Question{
-		{Text: "What should the old boathouse become?", Kind: "pick", Options: []string{"A library", "A market hall", "A sauna"}},
+		{Text: "What should the old boathouse become?", Kind: "pick", Options: plan.Options("A library", "A market hall", "A sauna")},
 		{Text: "The harbour is well run.", Kind: "scale", Labels: []string{"Disagree", "Neither", "Agree"}},
 	},
 }

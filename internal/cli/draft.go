@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"crypto/ed25519"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -19,7 +18,6 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/organiser/console"
 	"github.com/quorumglass/quorumglass/internal/organiser/plan"
-	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 	"github.com/quorumglass/quorumglass/internal/sys/durable"
 	"github.com/quorumglass/quorumglass/web"
 )
@@ -47,7 +45,11 @@ It takes the flags of "poll create", however few, and pays nothing.`,
 			}
 		}
 		if draft.hasFlaggedQuestion() {
-			draft.Questions = []plan.Question{draft.flaggedQuestion(cmd.Flags())}
+			q, err := draft.flaggedQuestion(cmd.Flags())
+			if err != nil {
+				return err
+			}
+			draft.Questions = []plan.Question{q}
 		}
 		text, err := yaml.Marshal(draft)
 		if err != nil {
@@ -75,7 +77,7 @@ func (p *pollFlags) copyPoll(ctx context.Context, s *session, number string) err
 	if err != nil {
 		return err
 	}
-	p.Poll = plan.Copy(job.Spec(), p.Closes)
+	p.Poll = plan.Copy(job.Spec(), s.details(ctx, c, job), p.Closes)
 	return nil
 }
 
@@ -96,7 +98,7 @@ func previewCommand() *cobra.Command {
 you edit the file. It needs no network and no roll, and casts nothing.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			spec, err := readDraft(args[0])
+			spec, details, err := readDraft(args[0])
 			if err != nil {
 				return err
 			}
@@ -104,7 +106,7 @@ you edit the file. It needs no network and no roll, and casts nothing.`,
 				return servePreview(cmd, args[0], noBrowser)
 			}
 			fmt.Fprintln(cmd.OutOrStdout(), plain(spec.GetTitle()))
-			writeQuestions(cmd.OutOrStdout(), newQuestionViews(spec))
+			writeQuestions(cmd.OutOrStdout(), describeQuestions(spec, details))
 			return nil
 		},
 	}
@@ -116,26 +118,25 @@ you edit the file. It needs no network and no roll, and casts nothing.`,
 }
 
 // readDraft returns a file's poll as it would be for one voter.
-func readDraft(path string) (*api.JobSpec, error) {
+func readDraft(path string) (*api.JobSpec, *api.Details, error) {
 	var draft pollFlags
 	defaults := pflag.NewFlagSet("", pflag.ContinueOnError)
 	draft.addFlags(defaults)
 	if err := draft.load(path); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	questions, err := draft.questions(defaults)
-	if err != nil {
-		return nil, err
+	if err := draft.settleQuestions(defaults); err != nil {
+		return nil, nil, err
 	}
-	spec, err := draft.spec(questions, roll.Roll{{Weight: 1}}, make([]byte, ed25519.PublicKeySize))
+	spec, err := draft.Preview()
 	if err != nil {
-		return nil, err
+		return nil, nil, usageError{err}
 	}
 	spec = client.WithDefaults(new(client.Genesis), spec)
 	if err := plan.CheckSize("standard", spec); err != nil {
-		return nil, usageError{err}
+		return nil, nil, usageError{err}
 	}
-	return spec, nil
+	return spec, draft.Details(), nil
 }
 
 // previewHandler shows the draft at one path only, since other users and other sites can reach this port.
@@ -143,7 +144,7 @@ func previewHandler(file, secretPath string) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET "+web.StaticPath, web.Static())
 	mux.HandleFunc("GET "+secretPath, func(w http.ResponseWriter, r *http.Request) {
-		spec, err := readDraft(file)
+		spec, _, err := readDraft(file)
 		if err != nil {
 			http.Error(w, judge(err).Error, http.StatusUnprocessableEntity)
 			return

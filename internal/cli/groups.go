@@ -10,11 +10,11 @@ import (
 )
 
 // warnOfSmallGroups names the groups that will be withheld even if all their voters vote.
-func (s *session) warnOfSmallGroups(spec *api.JobSpec, voters roll.Roll) {
+func (s *session) warnOfSmallGroups(spec *api.JobSpec, groups []roll.Group) {
 	large := func(g roll.Group) bool { return g.Voters >= int(spec.GetGroupMinimum()) }
 	var names []string
-	for _, group := range slices.DeleteFunc(voters.Groups(), large) {
-		names = append(names, plain(cmp.Or(group.Name, roll.NoGroup)))
+	for _, group := range slices.DeleteFunc(groups, large) {
+		names = append(names, groupLabel(group.Breakdown, cmp.Or(group.Name, roll.NoGroup)))
 	}
 	if len(names) > 0 {
 		s.warn("groups with fewer than %d voters (--group-minimum) get no results of their own: %s", spec.GetGroupMinimum(), strings.Join(names, ", "))

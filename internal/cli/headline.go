@@ -15,15 +15,16 @@ const (
 	mostHeadlineLines = 8
 )
 
-// headline is a question's result in a few lines. Only a ranking has a rule that names a winner. No other kind says how many
-// seats there are, what a project costs or which option is an abstention, so its headline gives figures and no verdict.
+// headline is a question's result in a few lines. One that decides nothing gets figures, and no verdict.
 // The pages have the same rule, in web/pages/explorer/headline.js.
 func (q questionResult) headline() string {
 	switch kind := q.rule.Kind; {
-	case len(q.Winners) > 1:
-		return "A tie: " + strings.Join(q.Winners, ", ")
-	case len(q.Winners) == 1:
+	case q.onlyOrders() && len(q.Tied) > 0:
+		return "A tie: " + strings.Join(q.Tied, ", ")
+	case q.onlyOrders() && len(q.Winners) == 1 && !q.ByLot:
 		return q.Winners[0]
+	case q.verdict() != nil:
+		return strings.Join(q.verdict(), "\n")
 	case kind == question.Pick:
 		return q.mostPicked()
 	case kind == question.Budget && len(q.Options) > fewOptions:
@@ -31,13 +32,13 @@ func (q questionResult) headline() string {
 	case kind == question.Budget:
 		var whole float64
 		for _, o := range q.Options {
-			whole += float64(o.Total)
+			whole += float64(o.total)
 		}
-		return optionLines(q.Options, func(o optionResult) string { return fmt.Sprintf("%.1f%%", 100*float64(o.Total)/max(whole, 1)) })
+		return optionLines(q.Options, func(o optionResult) string { return fmt.Sprintf("%.1f%%", 100*float64(o.total)/max(whole, 1)) })
 	case kind == question.Quadratic && len(q.Options) > fewOptions:
 		return q.howMany("got more votes for than against")
 	case kind == question.Quadratic:
-		return optionLines(q.Options, func(o optionResult) string { return fmt.Sprintf("%+d", o.Total) })
+		return optionLines(q.Options, optionResult.signed)
 	}
 	return optionLines(q.Options, func(o optionResult) string {
 		if o.Mean == nil {
@@ -49,7 +50,12 @@ func (q questionResult) headline() string {
 
 // mostPicked lists as many options as a voter could pick, or a few if that is one, and all that tie with the last.
 func (q questionResult) mostPicked() string {
-	votes := func(o optionResult) string { return count(uint64(o.Total), "vote") }
+	votes := func(o optionResult) string {
+		if o.Total == "1" {
+			return "1 vote"
+		}
+		return string(o.Total) + " votes"
+	}
 	picked, places := q.aboveZero(), q.rule.Max
 	switch {
 	case len(picked) == 0 && len(q.Options) > 1:
@@ -59,9 +65,9 @@ func (q questionResult) mostPicked() string {
 	case places == 1:
 		places = fewOptions
 	}
-	slices.SortStableFunc(picked, func(a, b optionResult) int { return cmp.Compare(b.Total, a.Total) })
+	slices.SortStableFunc(picked, func(a, b optionResult) int { return cmp.Compare(b.total, a.total) })
 	last := picked[min(places, len(picked))-1]
-	shown := slices.DeleteFunc(picked, func(o optionResult) bool { return o.Total < last.Total })
+	shown := slices.DeleteFunc(picked, func(o optionResult) bool { return o.total < last.total })
 	if len(shown) > mostHeadlineLines {
 		return q.howMany("got votes")
 	}
@@ -69,7 +75,7 @@ func (q questionResult) mostPicked() string {
 }
 
 func (q questionResult) aboveZero() []optionResult {
-	return slices.DeleteFunc(slices.Clone(q.Options), func(o optionResult) bool { return o.Total <= 0 })
+	return slices.DeleteFunc(slices.Clone(q.Options), func(o optionResult) bool { return o.total <= 0 })
 }
 
 func (q questionResult) howMany(did string) string {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -359,7 +360,7 @@ func votersCommand() *cobra.Command {
 		case err != nil:
 			return usageError{err}
 		case asCSV:
-			return organiser.WriteVoters(s.out, voters)
+			return desk.WriteVoters(s.out, id, voters)
 		case lettersPath != "":
 			write, path = desk.WriteLetters, lettersPath
 		case linksPath == "":
@@ -390,7 +391,15 @@ func (v turnoutView) MarshalJSON() ([]byte, error) {
 	s := v.status
 	fields := map[string]any{"poll": s.Number, "voters": s.Voters, "voted": s.Voted, "groups": s.Groups, "messages": s.Messages, "reminders": s.Reminders}
 	if v.listed != nil {
-		fields["listed"] = v.listed
+		type voter struct {
+			organiser.Voter
+			Weight json.Number `json:"weight"`
+		}
+		listed := make([]voter, len(v.listed))
+		for i, one := range v.listed {
+			listed[i] = voter{one, weighed(one.Weight, s.Decimals)}
+		}
+		fields["listed"] = listed
 	}
 	err := writeJSON(&text, fields)
 	return text.Bytes(), err
@@ -411,7 +420,7 @@ func (v turnoutView) writeText(w io.Writer) {
 	fmt.Fprintf(w, "%d of %d have voted in poll %d.\n", s.Voted, s.Voters, s.Number)
 	table(w, func(w io.Writer) {
 		for _, g := range s.Groups {
-			fmt.Fprintf(w, "  %s\t%d of %d\t%s\n", plain(g.Group), g.Voted, g.Voters, bar(float64(g.Voted), float64(g.Voters)))
+			fmt.Fprintf(w, "  %s\t%d of %d\t%s\n", groupLabel(g.Breakdown, g.Group), g.Voted, g.Voters, bar(float64(g.Voted), float64(g.Voters)))
 		}
 	})
 	m := s.Messages

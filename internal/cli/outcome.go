@@ -1,23 +1,47 @@
 package cli
 
 import (
-	"cmp"
+	"encoding/json"
 	"fmt"
 	"io"
 	"math"
 	"slices"
 	"strings"
 
+	counting "github.com/quorumglass/quorumglass/internal/count"
 	"github.com/quorumglass/quorumglass/internal/crypto/question"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 )
 
 type groupResult struct {
+	Breakdown string           `json:"breakdown,omitempty"`
 	Group     string           `json:"group"`
 	Ballots   uint32           `json:"ballots"`
-	Weight    uint64           `json:"weight"`
+	Weight    json.Number      `json:"weight"`
 	Withheld  bool             `json:"withheld"`
 	Questions []questionResult `json:"questions,omitempty"`
+}
+
+func (g groupResult) label() string { return groupLabel(g.Breakdown, g.Group) }
+
+// groupLabel tells a group from its namesake in another breakdown.
+func groupLabel(breakdown, group string) string {
+	if breakdown == "" {
+		return plain(group)
+	}
+	return plain(breakdown + ": " + group)
+}
+
+// weighed returns a weight, or a weighted count, as the number that it stands for.
+func weighed[N int64 | uint64](units N, decimals counting.Decimals) json.Number {
+	return json.Number(counting.Format(units, decimals))
+}
+
+func allWeighed(units []uint64, decimals counting.Decimals) (numbers []json.Number) {
+	for _, n := range units {
+		numbers = append(numbers, weighed(n, decimals))
+	}
+	return numbers
 }
 
 type questionResult struct {
@@ -26,45 +50,48 @@ type questionResult struct {
 	// Steps names the entries of a scale's counts.
 	Steps   []string       `json:"steps,omitempty"`
 	Options []optionResult `json:"options"`
-	// Blank is nil unless the question allows blank votes and the tally shows them.
-	Blank   *uint64  `json:"blank,omitempty"`
-	Winners []string `json:"winners,omitempty"`
+	// Blank is empty unless the question allows blank votes and the tally shows them.
+	Blank json.Number `json:"blank,omitempty"`
+	decisionView
 
-	rule    question.Question
-	outcome client.QuestionResult
-	weight  uint64
+	rule     question.Question
+	outcome  client.QuestionResult
+	weight   uint64
+	decimals counting.Decimals
 }
 
 // An optionResult has only the figures that its kind of question gives.
 type optionResult struct {
-	Option   string   `json:"option"`
-	Total    int64    `json:"total"`
-	Answered *uint64  `json:"answered,omitempty"`
-	Mean     *float64 `json:"mean,omitempty"`
-	Median   *float64 `json:"median,omitempty"`
-	Variance *float64 `json:"variance,omitempty"`
-	Counts   []uint64 `json:"counts,omitempty"`
-	Place    int      `json:"place,omitempty"`
+	Option   string        `json:"option"`
+	Total    json.Number   `json:"total"`
+	Cost     *uint64       `json:"cost,omitempty"`
+	Answered json.Number   `json:"answered,omitempty"`
+	Mean     *float64      `json:"mean,omitempty"`
+	Median   *float64      `json:"median,omitempty"`
+	Variance *float64      `json:"variance,omitempty"`
+	Counts   []json.Number `json:"counts,omitempty"`
+	Place    int           `json:"place,omitempty"`
 	// Beats has the weight that placed this option above each one.
-	Beats []uint64 `json:"beats,omitempty"`
+	Beats []json.Number `json:"beats,omitempty"`
+
+	// These are in units of weight.
+	total    int64
+	answered uint64
 }
 
 // newQuestionResults lays out the results of voters who have the given weight between them.
 func newQuestionResults(questions []questionView, outcomes []client.QuestionResult, weight uint64) (results []questionResult) {
 	for i, o := range outcomes {
 		q := questions[i]
-		result := questionResult{Text: q.Text, Kind: q.Kind, rule: q.rule, outcome: o, weight: weight}
+		result := questionResult{Text: q.Text, Kind: q.Kind, rule: q.rule, outcome: o, weight: weight, decimals: q.decimals}
 		for option := range q.Options {
 			result.Options = append(result.Options, newOptionResult(q, o, option))
-		}
-		for _, winner := range o.Winners() {
-			result.Winners = append(result.Winners, q.Options[winner])
 		}
 		for value := q.Min; value <= q.Max && q.rule.Kind == question.Scale; value++ {
 			result.Steps = append(result.Steps, q.nameOf(value))
 		}
-		if q.rule.Kind == question.Pick && (q.Optional || (q.Min == 0 && q.Max == 1)) {
-			result.Blank = &o.Blank
+		if kind := q.rule.Kind; (kind == question.Pick && (q.Optional || (q.Min == 0 && q.Max == 1))) || (kind == question.STV && q.Min == 0) {
+			result.Blank = weighed(o.Blank, q.decimals)
 		}
 		results = append(results, result)
 	}
@@ -72,18 +99,21 @@ func newQuestionResults(questions []questionView, outcomes []client.QuestionResu
 }
 
 func newOptionResult(q questionView, o client.QuestionResult, option int) optionResult {
-	r := optionResult{Option: q.Options[option], Total: o.Totals[option]}
+	r := optionResult{Option: q.Options[option], Total: weighed(o.Totals[option], q.decimals), total: o.Totals[option]}
+	if q.Details != nil {
+		r.Cost = q.Details[option].Cost
+	}
 	if o.Places != nil {
 		r.Place = o.Places[option]
 	}
 	if o.Beats != nil {
-		r.Beats = o.Beats[option]
+		r.Beats = allWeighed(o.Beats[option], q.decimals)
 	}
 	if o.Values == nil {
 		return r
 	}
 	values := &o.Values[option]
-	r.Answered, r.Counts = &values.Answered, values.Counts
+	r.answered, r.Answered, r.Counts = values.Answered, weighed(values.Answered, q.decimals), allWeighed(values.Counts, q.decimals)
 	if values.Answered > 0 {
 		r.Mean = &values.Mean
 		if q.rule.Kind == question.Scale {
@@ -97,20 +127,56 @@ func newOptionResult(q questionView, o client.QuestionResult, option int) option
 
 // rows lists the options, and then the blank votes as if they were one.
 func (q questionResult) rows() []optionResult {
-	if q.Blank == nil {
+	if q.Blank == "" {
 		return q.Options
 	}
-	return append(slices.Clip(q.Options), optionResult{Option: "(blank)", Total: int64(*q.Blank)})
+	return append(slices.Clip(q.Options), optionResult{Option: "(blank)", Total: q.Blank, total: int64(q.outcome.Blank)})
+}
+
+func (o optionResult) signed() string {
+	if o.total < 0 {
+		return string(o.Total)
+	}
+	return "+" + string(o.Total)
+}
+
+// onlyOrders reports whether the question is a ranking that fills no seat and funds nothing.
+func (q questionResult) onlyOrders() bool {
+	return q.outcome.Places != nil && q.Seats == 0 && q.Funds == 0
+}
+
+// remarks gives an option's cost and what became of it, as further cells.
+func (q questionResult) remarks(option int) (cells string) {
+	if cost := q.rows()[option].Cost; cost != nil {
+		cells = fmt.Sprint("\tcosts ", *cost)
+	}
+	if fate := q.fate(option); fate != "" && q.Funds > 0 {
+		cells += "\t" + fate
+	}
+	return cells
 }
 
 func (q questionResult) writeText(w io.Writer) {
-	if q.rule.Ranks() {
+	switch {
+	case q.Stages != nil:
+		q.stages.writeText(w)
+		fmt.Fprintln(w)
+	case q.rule.Ranks():
 		q.writeRanking(w)
-		return
+	default:
+		q.writeTotals(w)
 	}
+	if !q.onlyOrders() || q.lacksQuorum || q.ByLot {
+		for _, line := range q.verdict() {
+			fmt.Fprintf(w, "  %s.\n", line)
+		}
+	}
+}
+
+func (q questionResult) writeTotals(w io.Writer) {
 	table(w, func(w io.Writer) {
-		for _, o := range q.rows() {
-			fmt.Fprintf(w, "  %s\t%s\n", o.Option, q.describe(o))
+		for i, o := range q.rows() {
+			fmt.Fprintf(w, "  %s\t%s%s\n", o.Option, q.describe(o), q.remarks(i))
 		}
 	})
 	if q.Steps != nil {
@@ -123,10 +189,10 @@ func (q questionResult) writeText(w io.Writer) {
 func (q questionResult) describe(o optionResult) string {
 	switch {
 	case q.rule.Kind == question.Pick:
-		share := float64(o.Total) / float64(max(q.weight, 1))
-		return fmt.Sprintf("%*d\t%5.1f%%\t%s", len(fmt.Sprint(q.weight)), o.Total, 100*share, bar(share, 1))
+		share := float64(o.total) / float64(max(q.weight, 1))
+		return fmt.Sprintf("%*s\t%5.1f%%\t%s", len(fmt.Sprint(q.weight))+min(int(q.decimals), 1), o.Total, 100*share, bar(share, 1))
 	case q.rule.Kind == question.Quadratic:
-		return fmt.Sprintf("%+d", o.Total)
+		return o.signed()
 	case o.Mean == nil:
 		return "no answers"
 	}
@@ -138,29 +204,39 @@ func (q questionResult) describe(o optionResult) string {
 	}
 	cells = append(cells, fmt.Sprint("total ", o.Total))
 	if q.rule.Optional {
-		cells = append(cells, fmt.Sprint("no answer ", q.weight-min(q.weight, *o.Answered)))
+		cells = append(cells, fmt.Sprint("no answer ", weighed(q.weight-min(q.weight, o.answered), q.decimals)))
 	}
 	return strings.Join(append(cells, bar(*o.Mean, float64(q.rule.Max))), "\t")
 }
 
 func (q questionResult) writeRanking(w io.Writer) {
 	table(w, func(w io.Writer) {
-		byPlace := func(a, b optionResult) int { return cmp.Compare(a.Place, b.Place) }
-		for _, o := range slices.SortedStableFunc(slices.Values(q.Options), byPlace) {
-			fmt.Fprintf(w, "  %d.\t%s\tBorda score %d\n", o.Place, o.Option, o.Total)
+		for _, i := range counting.First(q.outcome.Places, len(q.Options), nil).Winners { // which is all of them, by place
+			o := q.Options[i]
+			fmt.Fprintf(w, "  %d.\t%s\tBorda score %s%s\n", o.Place, o.Option, o.Total, q.remarks(i))
 		}
 	})
-	method, outcome := "Schulze's method", q.Winners[0]+" wins"
+	method, first := "Schulze's method", q.firstPlaced()
 	if q.rule.Kind == question.Borda {
 		method = "Borda score"
 	}
-	if len(q.Winners) > 1 {
-		outcome = strings.Join(q.Winners, " and ") + " tie for first place"
+	switch {
+	case !q.onlyOrders() || q.lacksQuorum:
+	case len(first) > 1:
+		fmt.Fprintf(w, "  By %s, %s tie for first place.\n", method, strings.Join(first, " and "))
+	default:
+		fmt.Fprintf(w, "  By %s, %s wins.\n", method, first[0])
 	}
-	fmt.Fprintf(w, "  By %s, %s.\n", method, outcome)
 	if q.rule.Kind != question.Borda {
 		q.writePairs(w)
 	}
+}
+
+func (q questionResult) firstPlaced() (names []string) {
+	for _, option := range q.outcome.Winners() {
+		names = append(names, q.Options[option].Option)
+	}
+	return names
 }
 
 func (q questionResult) writePairs(w io.Writer) {

@@ -16,7 +16,6 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/organiser/plan"
-	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 )
 
 const thresholdHelp = "how many members it takes to decrypt (default a bare majority)"
@@ -28,7 +27,7 @@ type pollFlags struct {
 	GivenSpare optionalCount `yaml:"spare,omitempty"`
 
 	// flagged is the one question that flags can give.
-	flagged plan.Question
+	flagged questionFlags
 }
 
 // An optionalCount is a flag or a key for which zero is not the default.
@@ -67,6 +66,9 @@ func (p *pollFlags) addFlags(flags *pflag.FlagSet) {
 	flags.Uint64Var(&p.MaxWeight, "max-weight", 0, "the cap on all ballots' weight (default that of the passes, with their mean for each spare)")
 	flags.Uint32Var(&p.MinBallots, "min-ballots", 0, "with fewer ballots the poll fails and is never decrypted (default ten, or half of a roll under 20 but at least 3, or a twentieth of one over 200 up to 100)")
 	flags.Uint32Var(&p.GroupMinimum, "group-minimum", 0, "a group of the roll with fewer ballots gets no results of its own (default 20)")
+	flags.Uint32Var(&p.CellMinimum, "cell-min", 0, "with several group columns, the fewest ballots that an answer can be traced to (default 5)")
+	flags.StringVar(&p.Quorum, "quorum", "", "with less `weight` the counts are published and nobody wins: a number, or a share of the roll such as 50%")
+	flags.StringVar(&p.TieBreak, "tie-break", "", "give `lot` to break ties by the network's beacon (default they are only reported)")
 	flags.Uint32Var(&p.Committee, "committee", 0, "how many members (default 21 if 30 operators are present, and otherwise 11)")
 	flags.Uint32Var(&p.Threshold, "threshold", 0, thresholdHelp)
 	flags.Uint64Var(&p.Fee, "fee", 0, "what the committee is paid; refunded if the poll fails (default the network's least)")
@@ -76,14 +78,21 @@ func (p *pollFlags) addFlags(flags *pflag.FlagSet) {
 
 // underFlags calls load, and then puts back what flags gave, as they outrank what it loads.
 func underFlags(flags *pflag.FlagSet, load func() error) error {
-	given := map[string]string{}
+	given, lists := map[string]string{}, map[pflag.SliceValue][]string{}
 	flags.Visit(func(flag *pflag.Flag) {
-		if _, isList := flag.Value.(pflag.SliceValue); !isList {
+		if list, isList := flag.Value.(pflag.SliceValue); isList {
+			lists[list] = list.GetSlice()
+		} else {
 			given[flag.Name] = flag.Value.String()
 		}
 	})
 	if err := load(); err != nil {
 		return err
+	}
+	for list, values := range lists {
+		if err := list.Replace(values); err != nil {
+			return err
+		}
 	}
 	for name, value := range given {
 		if err := flags.Set(name, value); err != nil {
@@ -145,7 +154,7 @@ func checkNoMore(file *yaml.Decoder) error {
 }
 
 // shownKeys have the texts that voters read.
-var shownKeys = []string{"title", "description", "organiser", "contact", "text"}
+var shownKeys = []string{"title", "description", "organiser", "contact", "text", "category"}
 
 var leadingZero = regexp.MustCompile(`^[-+]?0[\d_]`)
 
@@ -194,12 +203,16 @@ func withoutGoTypes(complaint string) string {
 }
 
 // spec returns the request for a poll whose first passes go to voters.
-func (p *pollFlags) spec(questions []*api.Question, voters roll.Roll, registrar []byte) (*api.JobSpec, error) {
+func (p *pollFlags) spec(list rollView, registrar []byte) (*api.JobSpec, error) {
 	if p.GivenSpare.Given {
 		p.Spare = &p.GivenSpare.Number
 	}
-	spec, err := p.Spec(questions, voters, registrar)
+	spec, err := p.Spec(list.Roll, list.Form, registrar)
 	switch {
+	case errors.Is(err, plan.ErrRankedWeights):
+		return nil, withHint(usageError{err}, "give --weight-column none, and every voter has one vote")
+	case errors.Is(err, plan.ErrRankedGroups):
+		return nil, withHint(usageError{err}, "give --group-column none")
 	case err != nil:
 		return nil, usageError{err}
 	case spec.MaxVoters == 0:

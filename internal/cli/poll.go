@@ -65,6 +65,7 @@ func showCommand() *cobra.Command {
 			return err
 		}
 		v := newPollView(job)
+		v.Questions = describeQuestions(job.Spec(), s.details(ctx, c, job))
 		if records.NeedsMembers(job) {
 			if away, err := c.Away(ctx, job); err == nil {
 				v.setAway(job, away)

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"encoding/json"
 	"fmt"
 	"io"
 	"slices"
@@ -8,19 +9,21 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/organiser/plan"
+	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
 // A summary is a poll in one line.
 type summary struct {
-	Poll    uint64    `json:"poll"`
-	Title   string    `json:"title"`
-	Stage   string    `json:"stage"`
-	Failure string    `json:"failure,omitempty"`
-	Closes  time.Time `json:"closes"`
-	Voters  uint32    `json:"voters"`
-	Ballots uint32    `json:"ballots"`
-	Weight  uint64    `json:"weight"`
+	Poll    uint64      `json:"poll"`
+	Title   string      `json:"title"`
+	Stage   string      `json:"stage"`
+	Failure string      `json:"failure,omitempty"`
+	Closes  time.Time   `json:"closes"`
+	Voters  uint32      `json:"voters"`
+	Ballots uint32      `json:"ballots"`
+	Weight  json.Number `json:"weight"`
 }
 
 func summarize(job *api.Job) summary {
@@ -31,7 +34,7 @@ func summarize(job *api.Job) summary {
 		Closes:  ledgerTime(job.ClosesMs()),
 		Voters:  job.RollSize(),
 		Ballots: job.GetTurnout().GetBallots(),
-		Weight:  job.GetTurnout().GetWeight(),
+		Weight:  weighed(job.GetTurnout().GetWeight(), roll.FormOf(job.Spec()).Decimals),
 	}
 	if job.GetStage() == api.Stage_STAGE_FAILED {
 		s.Failure = job.GetFinal().GetFailure().Name()
@@ -65,6 +68,9 @@ type pollView struct {
 	Refund          uint64         `json:"refund"`
 	Groups          []string       `json:"groups,omitempty"`
 	GroupMinimum    uint32         `json:"group_minimum,omitempty"`
+	CellMinimum     uint32         `json:"cell_min,omitempty"`
+	Quorum          json.Number    `json:"quorum,omitempty"`
+	TieBreak        string         `json:"tie_break,omitempty"`
 	Questions       []questionView `json:"questions"`
 	Committee       []memberView   `json:"committee"`
 	// CanDecrypt counts the members that have not reported their keys lost, and Present those of
@@ -114,9 +120,11 @@ func newPollView(job *api.Job) pollView {
 		Warning:         describeDanger(records.PresenceOf(job, nil)),
 		explanation:     describeProgress(job),
 	}
-	for _, name := range spec.GroupNames() {
-		v.Groups, v.GroupMinimum = append(v.Groups, plain(name)), spec.GetGroupMinimum()
+	for _, name := range records.GroupNames(spec) {
+		v.Groups, v.GroupMinimum, v.CellMinimum = append(v.Groups, groupLabel(name.Breakdown, name.Name)), spec.GetGroupMinimum(), spec.GetCellMinimum()
 	}
+	written := plan.Copy(spec, nil, "")
+	v.Quorum, v.TieBreak = json.Number(written.Quorum), written.TieBreak
 	if v.Failure != "" {
 		v.explanation = failureHints[job.GetFinal().GetFailure()]
 	}
@@ -168,13 +176,19 @@ func (v pollView) writeText(w io.Writer) {
 				fmt.Fprintf(w, "%s\t%s\n", moment.name, localTime(moment.time))
 			}
 		}
-		fmt.Fprintf(w, "Ballots\t%d of %d, weighing %d; it takes %d to decrypt\n", v.Ballots, v.Voters, v.Weight, v.MinBallots)
+		fmt.Fprintf(w, "Ballots\t%d of %d, weighing %s; it takes %d to decrypt\n", v.Ballots, v.Voters, v.Weight, v.MinBallots)
 		fmt.Fprintf(w, "Spare\t%s\n", count(v.Spare, "voter number"))
 		if v.Present != nil {
 			fmt.Fprintf(w, "Members\t%d of %d are present with their keys; it takes %d to decrypt\n", *v.Present, len(v.Committee), v.Threshold)
 		}
 		if v.Groups != nil {
 			fmt.Fprintf(w, "Groups\t%s; each needs %d ballots for results of its own\n", strings.Join(v.Groups, ", "), v.GroupMinimum)
+		}
+		if v.Quorum != "" {
+			fmt.Fprintf(w, "Quorum\t%s; with less weight, nothing is decided\n", v.Quorum)
+		}
+		if v.TieBreak != "" {
+			fmt.Fprintf(w, "Ties\tare broken by %s\n", v.TieBreak)
 		}
 		fmt.Fprintf(w, "Fee\t%s\n", v.describeFee())
 		fmt.Fprintf(w, "Paid by\t%s\n", v.Requester)

@@ -42,7 +42,7 @@ func (v resultView) writeCSV(w io.Writer) error {
 
 func (s *resultSheet) addGroup(g groupResult) {
 	if g.Withheld {
-		s.rows = append(s.rows, resultRow{cells: []string{1: "(withheld)", 9: cell(g.Group)}})
+		s.rows = append(s.rows, resultRow{cells: []string{1: "(withheld)", 9: cell(g.label())}})
 		return
 	}
 	for _, q := range g.Questions {
@@ -52,7 +52,7 @@ func (s *resultSheet) addGroup(g groupResult) {
 				place = fmt.Sprint(o.Place)
 			}
 			cells := []string{cell(q.Text), cell(o.Option), fmt.Sprint(o.Total),
-				ifAny(o.Mean), ifAny(o.Median), ifAny(o.Variance), ifAny(o.Answered), place, counts, cell(g.Group)}
+				ifAny(o.Mean), ifAny(o.Median), ifAny(o.Variance), string(o.Answered), place, counts, cell(g.label())}
 			s.rows = append(s.rows, resultRow{cells, s.label(q, i, o)})
 		}
 	}
@@ -70,6 +70,20 @@ func (s *resultSheet) label(q questionResult, option int, o optionResult) map[st
 	}
 	if o.Place > 0 {
 		add("Borda points", o.Total)
+	}
+	if o.Cost != nil {
+		add("cost", *o.Cost)
+	}
+	if q.verdict() != nil && !q.onlyOrders() {
+		add("outcome", q.fate(option))
+	}
+	for stage, totals := range q.Stages {
+		if option < len(totals) { // and is not the blank votes
+			add(fmt.Sprint("stage ", stage+1), totals[option])
+		}
+	}
+	if q.Stages != nil {
+		add("quota", q.Quota)
 	}
 	for step, weight := range o.Counts {
 		add("gave "+q.Steps[step], weight)

@@ -2,17 +2,20 @@ package cli
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"io"
 
 	"github.com/spf13/cobra"
 
 	"github.com/quorumglass/quorumglass/api"
+	counting "github.com/quorumglass/quorumglass/internal/count"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
 func resultsCommand() *cobra.Command {
-	var wait, asCSV, asHTML bool
+	var wait, asCSV, asHTML, asBLT bool
 	cmd := &cobra.Command{
 		Use:   "results POLL",
 		Short: "Check a poll's decryption, and print its result",
@@ -32,6 +35,9 @@ so, and checks only the log.`,
 	// the result. Not measured, and no journal entry.
 	cmd.Flags().BoolVar(&asCSV, "csv", false, "print CSV")
 	cmd.Flags().BoolVar(&asHTML, "html", false, "print a report, as HTML for printing")
+	cmd.Flags().BoolVar(&asBLT, "blt", false, `print the ballots of a transferable vote, for "quorumglass count" or another program`)
+	cmd.MarkFlagsMutuallyExclusive("blt", "csv")
+	cmd.MarkFlagsMutuallyExclusive("blt", "html")
 	return userCommand(cmd, func(ctx context.Context, s *session, args []string) error {
 		c, err := s.connect()
 		if err != nil {
@@ -44,6 +50,9 @@ so, and checks only the log.`,
 		result, err := fetchResult(ctx, s, c, id, wait)
 		if err != nil {
 			return err
+		}
+		if asBLT {
+			return writeBLT(s.out, result)
 		}
 		if asHTML {
 			return writeReport(s.out, result)
@@ -81,15 +90,18 @@ func fetchResult(ctx context.Context, s *session, c *client.Client, id uint64, w
 }
 
 type resultView struct {
-	Poll      uint64           `json:"poll"`
-	Title     string           `json:"title"`
-	Voters    uint32           `json:"voters"`
-	Ballots   uint32           `json:"ballots"`
-	Weight    uint64           `json:"weight"`
-	Questions []questionResult `json:"questions"`
-	Groups    []groupResult    `json:"groups,omitempty"`
-	Trusted   []string         `json:"trusted"`
-	Signers   []client.Signer  `json:"signers"`
+	Poll      uint64            `json:"poll"`
+	Title     string            `json:"title"`
+	Voters    uint32            `json:"voters"`
+	Ballots   uint32            `json:"ballots"`
+	Weight    json.Number       `json:"weight"`
+	Decimals  counting.Decimals `json:"weight_decimals,omitempty"`
+	Quorum    json.Number       `json:"quorum,omitempty"`
+	QuorumMet *bool             `json:"quorum_met,omitempty"`
+	Questions []questionResult  `json:"questions"`
+	Groups    []groupResult     `json:"groups,omitempty"`
+	Trusted   []string          `json:"trusted"`
+	Signers   []client.Signer   `json:"signers"`
 	// ShutOut is nil unless voters may have been shut out.
 	ShutOut *client.ShutOut `json:"shut_out,omitempty"`
 	Full    bool            `json:"full,omitempty"`
@@ -108,12 +120,40 @@ func newResultView(result *client.Result) resultView {
 	if result.ShutOut.Possible() {
 		v.ShutOut = &result.ShutOut
 	}
-	questions := newQuestionViews(result.Job.Spec())
-	v.Questions = newQuestionResults(questions, result.Questions, v.Weight)
+	spec := result.Job.Spec()
+	v.Decimals = counting.Decimals(spec.GetWeightDecimals())
+	if spec.GetQuorum() > 0 {
+		v.Quorum, v.QuorumMet = weighed(spec.Quorum, v.Decimals), new(records.QuorumMet(result.Job))
+	}
+	questions := newQuestionViews(spec)
+	v.Questions = newQuestionResults(questions, result.Questions, result.Job.GetTurnout().GetWeight())
+	for i, decision := range newDecisionViews(result.Job, result.Decisions) {
+		v.Questions[i].decisionView = decision
+	}
 	for _, g := range result.Groups {
-		v.Groups = append(v.Groups, groupResult{plain(g.Name), g.Ballots, g.Weight, g.Withheld, newQuestionResults(questions, g.Questions, g.Weight)})
+		v.Groups = append(v.Groups, groupResult{
+			plain(g.Breakdown), plain(g.Name), g.Ballots, weighed(g.Weight, v.Decimals), g.Withheld, newQuestionResults(questions, g.Questions, g.Weight),
+		})
 	}
 	return v
+}
+
+// weighing goes on from a number of ballots, if they do not weigh just that.
+func weighing(ballots uint32, weight json.Number) string {
+	if string(weight) == fmt.Sprint(ballots) {
+		return ""
+	}
+	return ", weighing " + string(weight)
+}
+
+func (v resultView) quorumNote() string {
+	switch {
+	case v.QuorumMet == nil:
+		return ""
+	case *v.QuorumMet:
+		return fmt.Sprintf(" The quorum of %s was met.", v.Quorum)
+	}
+	return fmt.Sprintf(" The quorum of %s was not met, so nothing is decided.", v.Quorum)
 }
 
 func (v resultView) writeQuestions(w io.Writer, questions []questionResult) {
@@ -130,10 +170,7 @@ func (v resultView) writeText(w io.Writer) {
 	fmt.Fprintf(w, "Poll %d: %s\n", v.Poll, v.Title)
 	v.writeQuestions(w, v.Questions)
 	for _, g := range v.Groups {
-		fmt.Fprintf(w, "\nGroup %s: %s", g.Group, count(g.Ballots, "ballot"))
-		if g.Weight != uint64(g.Ballots) {
-			fmt.Fprintf(w, ", weighing %d", g.Weight)
-		}
+		fmt.Fprintf(w, "\nGroup %s: %s%s", g.label(), count(g.Ballots, "ballot"), weighing(g.Ballots, g.Weight))
 		if g.Withheld {
 			fmt.Fprint(w, ". Withheld, so that no result covers only a few voters")
 		}
@@ -141,10 +178,7 @@ func (v resultView) writeText(w io.Writer) {
 		v.writeQuestions(w, g.Questions)
 	}
 	fmt.Fprintf(w, "\n%d of %d voted (%.1f%%)", v.Ballots, v.Voters, 100*float64(v.Ballots)/float64(max(v.Voters, 1)))
-	if v.Weight != uint64(v.Ballots) {
-		fmt.Fprintf(w, ", weighing %d", v.Weight)
-	}
-	fmt.Fprintln(w, ".")
+	fmt.Fprintf(w, "%s.%s\n", weighing(v.Ballots, v.Weight), v.quorumNote())
 	v.writeShutOut(w)
 	if v.Unproved {
 		fmt.Fprintln(w, "Checked: only that the signed log has these figures.")
@@ -171,8 +205,8 @@ func (v resultView) writeShutOut(w io.Writer) {
 	}
 	writeShutOut(w, *v.ShutOut)
 	for _, q := range v.Questions {
-		if margin, ok := q.outcome.Margin(); ok {
-			fmt.Fprintf(w, "The narrowest margin between two options of %q is %d.\n", q.Text, margin)
+		if margin, ok := q.outcome.Margin(); ok && q.Stages == nil { // where any stage may be the closest
+			fmt.Fprintf(w, "The narrowest margin between two options of %q is %s.\n", q.Text, weighed(margin, v.Decimals))
 		}
 	}
 }

@@ -1,8 +1,10 @@
 package cli
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -13,23 +15,35 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	counting "github.com/quorumglass/quorumglass/internal/count"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
 // A rollSource is who is to get passes: so many nameless voters, or those in a file.
 type rollSource struct {
-	Voters       uint32 `yaml:"voters,omitempty"`
-	Roll         string `yaml:"roll,omitempty"`
-	EmailColumn  string `yaml:"email-column,omitempty"`
-	NameColumn   string `yaml:"name-column,omitempty"`
-	WeightColumn string `yaml:"weight-column,omitempty"`
-	GroupColumn  string `yaml:"group-column,omitempty"`
-	RoundWeights uint8  `yaml:"round-weights,omitempty"`
-	NoHeader     bool   `yaml:"no-header,omitempty"`
-	SkipBadRows  bool   `yaml:"skip-bad-rows,omitempty"`
+	Voters         uint32        `yaml:"voters,omitempty"`
+	Roll           string        `yaml:"roll,omitempty"`
+	EmailColumn    string        `yaml:"email-column,omitempty"`
+	NameColumn     string        `yaml:"name-column,omitempty"`
+	WeightColumn   string        `yaml:"weight-column,omitempty"`
+	GroupColumns   columnList    `yaml:"group-column,omitempty"`
+	RoundWeights   uint8         `yaml:"round-weights,omitempty"`
+	WeightDecimals optionalCount `yaml:"weight-decimals,omitempty"`
+	NoHeader       bool          `yaml:"no-header,omitempty"`
+	SkipBadRows    bool          `yaml:"skip-bad-rows,omitempty"`
 
 	roll.Decisions `yaml:",inline"`
+}
+
+// A columnList is written in a file as a list, or as its one column.
+type columnList []string
+
+func (c *columnList) UnmarshalYAML(decode func(any) error) error {
+	if *c = make(columnList, 1); decode(&(*c)[0]) == nil {
+		return nil
+	}
+	return decode((*[]string)(c))
 }
 
 func (r *rollSource) addFlags(flags *pflag.FlagSet) {
@@ -42,7 +56,8 @@ func (r *rollSource) addColumnFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&r.EmailColumn, "email-column", "", "the roll's `column` of addresses: a heading, a number from 1, or none")
 	flags.StringVar(&r.NameColumn, "name-column", "", "its `column` of names")
 	flags.StringVar(&r.WeightColumn, "weight-column", "", "its `column` of weights")
-	flags.StringVar(&r.GroupColumn, "group-column", "", "its `column` of groups, by which results are given too")
+	flags.StringArrayVar((*[]string)(&r.GroupColumns), "group-column", nil, "its `column` of groups, by which results are given too; repeat it for each breakdown")
+	flags.Var(&r.WeightDecimals, "weight-decimals", "round each weight to so many `decimals`, up to 6 (default as they are written)")
 	// Hides voters among others of the same weight. Off, because it changes the weights. Turn it on if "roll
 	// check" finds weights that nobody else has, and the poll's rules allow it. Not measured, and no journal
 	// entry.
@@ -89,10 +104,13 @@ func (r *rollSource) load() (rollView, error) {
 	for i := range voters {
 		voters[i].Weight = 1
 	}
-	return rollView{Voters: len(voters), TotalWeight: voters.Weight(), Roll: voters}, nil
+	return rollView{Voters: len(voters), Roll: voters}, nil
 }
 
 func (r *rollSource) read() (rollView, error) {
+	if r.WeightDecimals.Number > records.MaxWeightDecimals {
+		return rollView{}, usagef("weights can have at most %d decimals", records.MaxWeightDecimals)
+	}
 	data, err := os.ReadFile(r.Roll)
 	if err != nil {
 		return rollView{}, err
@@ -104,11 +122,11 @@ func (r *rollSource) read() (rollView, error) {
 	if !r.NoHeader {
 		sheet.DropTitles()
 	}
-	layout, err := sheet.Layout(roll.Choice{Email: r.EmailColumn, Name: r.NameColumn, Weight: r.WeightColumn, Group: r.GroupColumn, NoHeader: r.NoHeader})
+	layout, err := r.layout(sheet)
 	if err != nil {
 		return rollView{}, r.refusal(err, " (--email-column, --name-column, --weight-column, --group-column, --no-header)")
 	}
-	if err := sheet.SpreadGroups(layout.Group); err != nil {
+	if err := sheet.SpreadGroups(layout.Groups()...); err != nil {
 		return rollView{}, r.refusal(err, "")
 	}
 	var hidden, skipped []int
@@ -124,8 +142,9 @@ func (r *rollSource) read() (rollView, error) {
 		sheet.Take(skipped)
 		voters, err = sheet.Read(layout)
 	}
+	form := sheet.Form(layout)
 	if !r.GroupsAsWritten {
-		voters = voters.JoinGroups()
+		voters = form.Regroup(voters, roll.Roll.JoinGroups)
 	}
 	problems, _ := errors.AsType[roll.Problems](err)
 	if problems = append(problems, r.doubts(sheet, layout, voters)...); len(problems) > 0 {
@@ -139,7 +158,22 @@ func (r *rollSource) read() (rollView, error) {
 	}
 	v := newRollView(r.Roll, sheet, layout, voters)
 	v.Skipped, v.Hidden = slices.Compact(skipped), hidden
-	return v, nil
+	err = v.rescale(voters.FewestDecimals(form.Decimals))
+	return v, err
+}
+
+func (r *rollSource) layout(sheet *roll.Sheet) (roll.Layout, error) {
+	choice := roll.Choice{Email: r.EmailColumn, Name: r.NameColumn, Weight: r.WeightColumn, NoHeader: r.NoHeader}
+	if len(r.GroupColumns) > 0 {
+		choice.Group, choice.MoreGroups = r.GroupColumns[0], r.GroupColumns[1:]
+	}
+	layout, err := sheet.Layout(choice)
+	layout.Decimals, layout.Round = roll.MaxDecimals, r.RoundWeights > 0
+	if chosen := r.WeightDecimals; chosen.Given {
+		layout.Decimals, layout.Round, layout.HasDecimals = counting.Decimals(chosen.Number), true, chosen.Number > 0
+	}
+	layout.Decimals = min(layout.Decimals, sheet.Decimals(layout))
+	return layout, err
 }
 
 func (r *rollSource) doubts(sheet *roll.Sheet, layout roll.Layout, voters roll.Roll) roll.Problems {
@@ -159,26 +193,69 @@ func (r *rollSource) refusal(err error, flags string) error {
 }
 
 type rollView struct {
-	File        string       `json:"file"`
-	Voters      int          `json:"voters"`
-	TotalWeight uint64       `json:"total_weight"`
-	Encoding    string       `json:"encoding"`
-	Separator   string       `json:"separator"`
-	Columns     roll.Layout  `json:"columns"`
-	Ignored     []string     `json:"ignored_columns"`
-	Skipped     []int        `json:"skipped_rows,omitempty"`
-	Hidden      []int        `json:"skipped_hidden_rows,omitempty"`
-	NoAddress   int          `json:"without_address"`
-	MayBeTotals roll.Roll    `json:"may_be_totals,omitempty"`
-	Distinctive int          `json:"distinctive_weights"`
-	Groups      []roll.Group `json:"groups,omitempty"`
-	Roll        roll.Roll    `json:"roll"`
+	File        string      `json:"file"`
+	Voters      int         `json:"voters"`
+	TotalWeight json.Number `json:"total_weight"`
+	Encoding    string      `json:"encoding"`
+	Separator   string      `json:"separator"`
+	Columns     roll.Layout `json:"columns"`
+	Ignored     []string    `json:"ignored_columns"`
+	Skipped     []int       `json:"skipped_rows,omitempty"`
+	Hidden      []int       `json:"skipped_hidden_rows,omitempty"`
+	NoAddress   int         `json:"without_address"`
+	Distinctive int         `json:"distinctive_weights"`
+	Roll        roll.Roll   `json:"-"`
+	roll.Form
 }
+
+// rescale holds the same weights with another number of decimals.
+func (v *rollView) rescale(decimals counting.Decimals) (err error) {
+	if v.Roll, err = v.Roll.Rescaled(v.Decimals, decimals); err != nil {
+		return usagef("%s, %w", v.File, err)
+	}
+	v.Decimals = decimals
+	return nil
+}
+
+// MarshalJSON gives each weight as the number that it stands for.
+func (v rollView) MarshalJSON() ([]byte, error) {
+	type (
+		fields rollView
+		voter  struct {
+			roll.Voter
+			Weight json.Number `json:"weight"`
+		}
+		group struct {
+			roll.Group
+			Weight json.Number `json:"weight"`
+		}
+	)
+	voters := func(r roll.Roll) (all []voter) {
+		for _, one := range r {
+			all = append(all, voter{one, v.weighed(one.Weight)})
+		}
+		return all
+	}
+	var groups []group
+	for _, one := range v.Groups(v.Roll) {
+		groups = append(groups, group{one, v.weighed(one.Weight)})
+	}
+	var text bytes.Buffer
+	err := writeJSON(&text, struct {
+		fields
+		MayBeTotals []voter `json:"may_be_totals,omitempty"`
+		Groups      []group `json:"groups,omitempty"`
+		Roll        []voter `json:"roll"`
+	}{fields(v), voters(v.Roll.MayBeTotals()), groups, voters(v.Roll)})
+	return text.Bytes(), err
+}
+
+func (v rollView) weighed(units uint64) json.Number { return weighed(units, v.Decimals) }
 
 func newRollView(file string, sheet *roll.Sheet, layout roll.Layout, voters roll.Roll) rollView {
 	v := rollView{
-		File: file, Voters: len(voters), TotalWeight: voters.Weight(), Encoding: sheet.Encoding, Separator: sheet.Separator,
-		Columns: layout, Ignored: []string{}, Distinctive: voters.Distinctive(), MayBeTotals: voters.MayBeTotals(), Groups: voters.Groups(), Roll: voters,
+		File: file, Voters: len(voters), TotalWeight: weighed(voters.Weight(), layout.Decimals), Encoding: sheet.Encoding, Separator: sheet.Separator,
+		Columns: layout, Ignored: []string{}, Distinctive: voters.Distinctive(), Form: sheet.Form(layout), Roll: voters,
 	}
 	for i, cell := range sheet.Rows[0].Cells {
 		if !layout.Header {
@@ -201,15 +278,15 @@ func (v rollView) writeText(w io.Writer) {
 	table(w, func(w io.Writer) {
 		fmt.Fprintln(w, "ROW\tNAME\tEMAIL\tWEIGHT\tGROUP")
 		for _, voter := range v.Roll[:min(v.Voters, shown)] {
-			fmt.Fprintf(w, "%d\t%s\t%s\t%d\t%s\n", voter.Row, plain(voter.Name), plain(voter.Email), voter.Weight, plain(voter.Group))
+			fmt.Fprintf(w, "%d\t%s\t%s\t%s\t%s\n", voter.Row, plain(voter.Name), plain(voter.Email), v.weighed(voter.Weight), plain(voter.Group))
 		}
 	})
 	if v.Voters > shown {
 		fmt.Fprintf(w, "and %d more; --json lists them all\n", v.Voters-shown)
 	}
 	fmt.Fprintln(w)
-	for _, group := range v.Groups {
-		fmt.Fprintf(w, "%s: %s, weighing %d.\n", cmp.Or(plain(group.Name), "In no group"), count(group.Voters, "voter"), group.Weight)
+	for _, group := range v.Groups(v.Roll) {
+		fmt.Fprintf(w, "%s: %s, weighing %s.\n", cmp.Or(groupLabel(group.Breakdown, group.Name), "In no group"), count(group.Voters, "voter"), v.weighed(group.Weight))
 	}
 	v.writeSummary(w)
 }
@@ -218,11 +295,11 @@ func (v rollView) writeSummary(w io.Writer) {
 	if v.Columns.Weight == 0 {
 		fmt.Fprintf(w, "%s has %s, each of weight 1.\n", v.File, count(v.Voters, "voter"))
 	} else {
-		fmt.Fprintf(w, "%s has %s, weighing %d in all.\n", v.File, count(v.Voters, "voter"), v.TotalWeight)
+		fmt.Fprintf(w, "%s has %s, weighing %s in all.\n", v.File, count(v.Voters, "voter"), v.TotalWeight)
 	}
-	if len(v.MayBeTotals) > 0 {
-		first := v.MayBeTotals[0]
-		fmt.Fprintf(w, "Taken for a voter, but may be totals: %s, such as row %d, %.100q, with weight %d. Check that before you send out passes.\n", count(len(v.MayBeTotals), "row"), first.Row, first.Name, first.Weight)
+	if totals := v.Roll.MayBeTotals(); len(totals) > 0 {
+		first := totals[0]
+		fmt.Fprintf(w, "Taken for a voter, but may be totals: %s, such as row %d, %.100q, with weight %s. Check that before you send out passes.\n", count(len(totals), "row"), first.Row, first.Name, v.weighed(first.Weight))
 	}
 	if v.Distinctive > 0 {
 		fmt.Fprintf(w, "With a weight that fewer than five of their group have: %s. Weights are public, so the totals may show how they voted. A poll needs --votes-may-show, unless --round-weights mends that.\n", count(v.Distinctive, "voter"))

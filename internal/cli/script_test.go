@@ -43,12 +43,7 @@ func networkEnv(t testing.TB, binary string, operators int) (*devnet.Network, []
 }
 
 func envOf(network *devnet.Network, binary string) []string {
-	return []string{
-		"PATH=" + filepath.Dir(binary) + string(os.PathListSeparator) + os.Getenv("PATH"),
-		"QUORUMGLASS_GENESIS=" + network.GenesisPath,
-		"QUORUMGLASS_GATEWAY=" + strings.Join(network.GatewayURLs(), ","),
-		"QUORUMGLASS_KEY=" + network.TreasuryPath,
-	}
+	return append(network.Env(), "PATH="+filepath.Dir(binary)+string(os.PathListSeparator)+os.Getenv("PATH"))
 }
 
 // TestScripts runs each file of testdata against a network of its own.

@@ -15,6 +15,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
+	"github.com/quorumglass/quorumglass/internal/crypto/question"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/sys/durable"
@@ -48,6 +49,9 @@ question. With no answers, the questions are shown.
   quadratic votes    votes for each option, as in 3,-1,0; if the first is against,
                      put -- before the answers
   a ranking          options from best to worst, with = for a tie: Ada,Bram=Chen
+  a transferable vote, or points for the first few
+                     as many options as you rank, from the best: Chen,Ada
+  a motion           for, against or abstain
 
 The encrypted ballot is saved before it is sent. If the answer is lost, run the
 command again: it sends that same ballot, and gets the same receipt. So it does with
@@ -144,10 +148,13 @@ func (b *booth) make(ctx context.Context) (*madeBallot, error) {
 	if spec := poll.Job.Spec(); spec.GetMaxWeight() > uint64(spec.GetMaxVoters()) || b.pass.Weight > 1 {
 		b.warn("votes in this poll are weighted, and weights are public: if few ballots have yours, the totals may show how you voted")
 	}
+	if question.IndexSTV(records.Questions(poll.Job.Spec())) >= 0 {
+		b.warn("this poll publishes every ranking, among those of up to 198 other voters: anyone who can guess yours from its order may find it")
+	}
 	questions := newQuestionViews(poll.Job.Spec())
 	if len(b.args) == 0 {
 		b.note("Poll %d: %s", b.pass.RollID(), plain(poll.Job.Spec().GetTitle()))
-		writeQuestions(b.notes, questions)
+		writeQuestions(b.notes, describeQuestions(poll.Job.Spec(), b.details(ctx, b.client, poll.Job)))
 		b.note("")
 	}
 	answers, err := parseAnswers(questions, b.args)

@@ -18,6 +18,12 @@ func (v Votes) String() string {
 	return digits[:point] + "." + digits[point:]
 }
 
+// Short leaves out the zeros at the end of the decimals.
+func (v Votes) Short() string { return withoutZeros(v.String()) }
+
+// Whole leaves out the decimals.
+func (v Votes) Whole() int64 { return divideDown(v.units, integer(Decimals(v.decimals).One())).Int64() }
+
 // MarshalText makes Votes a string in JSON, where a number would be rounded by most readers.
 func (v Votes) MarshalText() ([]byte, error) { return []byte(v.String()), nil }
 

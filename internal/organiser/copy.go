@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"database/sql"
 	"encoding/csv"
-	"fmt"
 	"slices"
 
+	"github.com/quorumglass/quorumglass/internal/count"
 	"github.com/quorumglass/quorumglass/internal/organiser/plan"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 )
@@ -34,7 +34,7 @@ func (d *Desk) Copy(id string) (string, error) {
 			copied.Notice = "In the poll that this is a copy of, voters were added or links replaced that this console does not know of. Check the list of voters before you launch."
 		}
 		if p.hasOutgrownItsFile(voters) {
-			file, copied.Reading = asFile(p.members(voters), p.Reading.Layout)
+			file, copied.Reading = asFile(p.members(voters), p.form(), p.Reading.Layout)
 		}
 		if err := putPoll(tx, copied); err != nil || file == nil {
 			return err
@@ -60,10 +60,13 @@ func (p *Poll) hasOutgrownItsFile(voters []Voter) bool {
 }
 
 // asFile writes voters as CSV, and says how to read that. It has groups if the file before had.
-func asFile(voters roll.Roll, before roll.Layout) ([]byte, Reading) {
+func asFile(voters roll.Roll, form roll.Form, before roll.Layout) ([]byte, Reading) {
 	rows := [][]string{{"email", "name", "weight", "group"}}
+	if len(form.Breakdowns) > 0 {
+		rows[0] = append(rows[0][:3], form.Breakdowns...)
+	}
 	for _, v := range voters {
-		rows = append(rows, []string{v.Email, v.Name, fmt.Sprint(v.Weight), v.Group})
+		rows = append(rows, append([]string{v.Email, v.Name, count.Format(v.Weight, form.Decimals)}, form.Split(v)...))
 	}
 	var file bytes.Buffer
 	csv.NewWriter(&file).WriteAll(rows) // a buffer cannot fail
@@ -74,6 +77,9 @@ func asFile(voters roll.Roll, before roll.Layout) ([]byte, Reading) {
 	if before.Group != 0 {
 		layout.Group = 4
 	}
+	for column := 5; column <= len(rows[0]); column++ {
+		layout.Group, layout.MoreGroups = 4, append(layout.MoreGroups, column)
+	}
 	decided := roll.Decisions{WeightChosen: true, NoTotals: true, GroupsAsWritten: true} // these have been a poll's voters
-	return file.Bytes(), Reading{File: "voters as corrected.csv", Layout: layout, Decisions: decided}
+	return file.Bytes(), Reading{File: "voters as corrected.csv", Layout: layout, Decisions: decided, WeightDecimals: &form.Decimals}
 }

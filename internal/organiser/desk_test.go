@@ -162,7 +162,7 @@ func newOffice(t *testing.T, network *devnet.Network) *office {
 }
 
 func draft(closes string) plan.Poll {
-	return plan.Poll{Closes: closes, Committee: 3, MinBallots: 1, Questions: []plan.Question{{Text: "Which?", Options: []string{"a", "b"}}}}
+	return plan.Poll{Closes: closes, Committee: 3, MinBallots: 1, Questions: []plan.Question{{Text: "Which?", Options: plan.Options("a", "b")}}}
 }
 
 func (o *office) run() {

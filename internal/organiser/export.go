@@ -13,6 +13,8 @@ import (
 	"unicode"
 
 	"github.com/skip2/go-qrcode"
+
+	"github.com/quorumglass/quorumglass/internal/count"
 )
 
 // formula finds where one could begin. In many countries a spreadsheet splits CSV at semicolons, even within our quotes.
@@ -43,16 +45,20 @@ func WriteCSV(w io.Writer, rows [][]string) error {
 }
 
 // WriteVoters writes CSV that says who has voted, and what became of their messages. It has no links.
-func WriteVoters(w io.Writer, voters []Voter) error {
+func (d *Desk) WriteVoters(w io.Writer, id string, voters []Voter) error {
+	p, err := getPoll(d.db, id)
+	if err != nil {
+		return err
+	}
 	rows := [][]string{{"number", "name", "email", "weight", "group", "voted", "message", "state", "detail"}}
 	for _, v := range voters {
-		rows = append(rows, append(v.cells(), v.HasVoted(), v.Message.Kind, v.Message.State, Cell(v.Message.Detail)))
+		rows = append(rows, append(v.cells(p.form().Decimals), v.HasVoted(), v.Message.Kind, v.Message.State, Cell(v.Message.Detail)))
 	}
 	return WriteCSV(w, rows)
 }
 
-func (v Voter) cells() []string {
-	return []string{fmt.Sprint(v.Serial), Cell(v.Name), Cell(v.Email), fmt.Sprint(v.Weight), Cell(v.Group)}
+func (v Voter) cells(decimals count.Decimals) []string {
+	return []string{fmt.Sprint(v.Serial), Cell(v.Name), Cell(v.Email), count.Format(v.Weight, decimals), Cell(v.Group)}
 }
 
 // WriteLinks writes CSV for a mail merge.
@@ -68,7 +74,7 @@ func (d *Desk) WriteLinks(w io.Writer, id string, voters []Voter) error {
 	rows := [][]string{{"number", "name", "email", "weight", "group", "link", "second_link"}}
 	for _, v := range voters {
 		link, second := i.links(v)
-		rows = append(rows, append(v.cells(), link, second))
+		rows = append(rows, append(v.cells(i.form().Decimals), link, second))
 	}
 	return WriteCSV(w, rows)
 }

@@ -10,11 +10,16 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"github.com/quorumglass/quorumglass/internal/count"
+	"github.com/quorumglass/quorumglass/internal/crypto/disclosure"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 )
 
 // rollFile names the imported file, which is kept as it came.
 const rollFile = "roll"
+
+// defaultDecimals leaves more voters with the same weight, and so harder to tell apart.
+const defaultDecimals = 2
 
 // A Reading is how the organiser wants an imported file to be read. Rows and columns count from 1.
 type Reading struct {
@@ -29,6 +34,8 @@ type Reading struct {
 	LeftOut []int                  `json:"left_out"`
 	// RoundWeights is a number of significant digits, or 0.
 	RoundWeights uint8 `json:"round_weights"`
+	// WeightDecimals is how many the weights are rounded to. Nil means [defaultDecimals].
+	WeightDecimals *count.Decimals `json:"weight_decimals,omitempty"`
 
 	roll.Decisions
 	// HeaderChosen says that Layout.Header is the organiser's choice, and no guess.
@@ -76,6 +83,7 @@ type Import struct {
 	Doubts roll.Problems `json:"doubts"`
 	// Distinctive counts the voters whose weights may give their votes away.
 	Distinctive int `json:"distinctive"`
+	roll.Form
 
 	roll roll.Roll
 }
@@ -191,12 +199,21 @@ func readRoll(s source, p *Poll) (*Import, error) {
 	if sheet.HasUnclearTop() && !p.Reading.HeaderChosen {
 		in.Doubts = append(in.Doubts, topDoubt(sheet.Rows[0], layout))
 	}
+	layout.Decimals, layout.Round = defaultDecimals, true
+	if chosen := p.Reading.WeightDecimals; chosen != nil {
+		layout.Decimals, layout.HasDecimals = min(*chosen, roll.MaxDecimals), *chosen > 0
+	}
+	written := sheet.Decimals(layout)
+	if layout.Decimals = min(layout.Decimals, written); layout.Decimals < written {
+		in.Warnings = append(in.Warnings, fmt.Sprintf("The weights have up to %d decimals, and are rounded to %d.", written, layout.Decimals))
+	}
+	in.Form = sheet.Form(layout)
 	in.roll, err = sheet.Read(layout)
 	if problems, ok := errors.AsType[roll.Problems](err); ok {
 		in.Faults = takeFaults(sheet, problems)
 		in.roll, _ = sheet.Read(layout) // with none left, the faults say why
 	}
-	in.roll = p.Reading.regroup(in.roll)
+	in.roll = in.Regroup(in.roll, p.Reading.regroup)
 	in.Doubts = append(in.Doubts, sheet.Doubts(layout, in.roll, p.Reading.Decisions)...)
 	if p.Reading.RoundWeights > 0 {
 		in.roll = in.roll.Rounded(int(p.Reading.RoundWeights))
@@ -240,10 +257,12 @@ func (r Reading) regroup(voters roll.Roll) roll.Roll {
 }
 
 func faultOf(layout roll.Layout) string {
-	used := slices.DeleteFunc([]int{layout.Email, layout.Name, layout.Weight, layout.Group}, func(column int) bool { return column <= 0 })
+	used := layout.Columns()
 	switch {
 	case layout.Email <= 0 && layout.Name <= 0:
 		return "Choose the column that has the addresses, or the one that has the names."
+	case len(layout.Groups()) > disclosure.MaxBreakdowns:
+		return fmt.Sprintf("Choose at most %d columns of groups.", disclosure.MaxBreakdowns)
 	case len(slices.Compact(slices.Sorted(slices.Values(used)))) < len(used):
 		return "One column is chosen twice. Choose each only once."
 	}
@@ -252,7 +271,7 @@ func faultOf(layout roll.Layout) string {
 
 func (r Reading) mend(sheet *roll.Sheet) error {
 	const mostAdded = 1 << 20 // cells, since a short row is filled out to the column that is changed
-	if sheet.SpreadGroups(r.Layout.Group) != nil {
+	if sheet.SpreadGroups(r.Layout.Groups()...) != nil {
 		return Problem("This workbook is too large. Save it as CSV, with a group in every row.")
 	}
 	width, added := len(sheet.Rows[0].Cells), 0
@@ -302,7 +321,7 @@ func takeFaults(sheet *roll.Sheet, problems roll.Problems) (faults []Fault) {
 const defaultGroupMinimum = 20
 
 func (in *Import) sumUp(groupMinimum int) {
-	in.Voters, in.Weight, in.Groups = len(in.roll), in.roll.Weight(), in.roll.Groups()
+	in.Voters, in.Weight, in.Groups = len(in.roll), in.roll.Weight(), in.Form.Groups(in.roll)
 	for _, v := range in.roll {
 		if v.Email == "" {
 			in.NoAddress++

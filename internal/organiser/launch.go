@@ -101,7 +101,7 @@ func signRequest(ctx context.Context, c *client.Client, key ed25519.PrivateKey, 
 		return nil, problemf("This poll costs %d coins, and your account holds %d. Settings shows how to fund it. Your draft is saved.", cost, balance)
 	}
 	quote.Spec.MaxCharge = max(1, min(quote.Spec.MaxCharge, most-quote.Fee))
-	return c.SignRequestWith(ctx, key, quote.Spec, proposed.nonce())
+	return c.SignDescribed(ctx, key, quote.Spec, proposed.details, proposed.nonce())
 }
 
 // settleLaunch makes a launching poll a real one, or a draft again. It needs d.acting.

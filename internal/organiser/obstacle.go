@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/quorumglass/quorumglass/internal/count"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 )
 
@@ -89,7 +90,8 @@ type RollError struct {
 	Voter    roll.Voter
 	Number   uint32
 	// Count is of the voters who are not listed, or of the weight for which there is room.
-	Count uint64
+	Count    uint64
+	Decimals count.Decimals
 }
 
 func (e RollError) Error() string { return e.Unwrap().Error() }
@@ -97,6 +99,6 @@ func (e RollError) Unwrap() error { return Problem(e.Fill(obstacleWords[e.Obstac
 
 // Fill puts the error's fields into a text that has {voter}, {number} or {count}. More has pairs of another such name and its value.
 func (e RollError) Fill(text string, more ...string) string {
-	own := []string{"{voter}", cmp.Or(e.Voter.Label(), "a voter"), "{number}", fmt.Sprint(e.Number), "{count}", fmt.Sprint(e.Count)}
+	own := []string{"{voter}", cmp.Or(e.Voter.Label(), "a voter"), "{number}", fmt.Sprint(e.Number), "{count}", count.Format(e.Count, e.Decimals)}
 	return strings.NewReplacer(append(own, more...)...).Replace(text)
 }

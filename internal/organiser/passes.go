@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/count"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 )
@@ -156,12 +157,15 @@ func (r *Register) recall(ctx context.Context, tell func(*sql.Tx, census) (int, 
 	return news, r.export()
 }
 
+// Decimals is how many the poll's weights have.
+func (r *Register) Decimals() count.Decimals { return count.Decimals(r.job.Spec().GetWeightDecimals()) }
+
 // Pass returns a voter's, which is the same each time.
 func (r *Register) Pass(v Voter) client.Pass {
 	return derivePass(r.config.Client, r.config.Registrar, r.job, v)
 }
 
 func derivePass(c *client.Client, registrar ed25519.PrivateKey, job *api.Job, v Voter) client.Pass {
-	group, _ := v.GroupIn(job.Spec().GroupNames()) // that was checked when they were added
-	return c.PassFor(registrar, job, client.Voter{Serial: v.Serial, Generation: v.Generation, Group: group, Weight: v.Weight})
+	_, cell, _ := v.In(job.Spec()) // that was checked when they were added
+	return c.PassFor(registrar, job, client.Voter{Serial: v.Serial, Generation: v.Generation, Group: cell, Weight: v.Weight})
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/organiser/plan"
+	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 )
 
 // A Stage is how far a poll has come, in an organiser's words.
@@ -93,6 +94,8 @@ func (p *Poll) Stage() Stage {
 func (p *Poll) hasClosed() bool { return p.job.GetStage() > api.Stage_STAGE_VOTING }
 
 func (p *Poll) closes() time.Time { return time.UnixMilli(p.job.ClosesMs()) }
+
+func (p *Poll) form() roll.Form { return roll.FormOf(p.job.Spec()) }
 
 func (p *Poll) setJob(job *api.Job) (err error) {
 	p.job = job

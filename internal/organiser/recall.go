@@ -56,7 +56,8 @@ func (c census) recall(voters roll.Roll) error {
 		return err
 	}
 	for _, v := range voters {
-		c.Recalled = append(c.Recalled, v.SpeltAs(c.job.Spec().GroupNames()))
+		spelt, _, _ := v.In(c.job.Spec())
+		c.Recalled = append(c.Recalled, spelt)
 	}
 	c.vouch()
 	return nil

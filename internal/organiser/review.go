@@ -6,6 +6,7 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -22,32 +23,39 @@ import (
 // A proposal is a draft that the network would take.
 type proposal struct {
 	spec      *api.JobSpec
+	details   *api.Details
 	voters    roll.Roll
 	registrar ed25519.PrivateKey
 	warnings  []string
 }
 
-// request returns the request for a draft's questions and these voters.
-func (p *Poll) request(g *client.Genesis, voters roll.Roll, registrar ed25519.PublicKey) (*api.JobSpec, error) {
-	written := p.Plan
-	if len(voters.GroupNames()) == 0 {
-		written.GroupMinimum = 0
+// checkWritten refuses a draft that is not filled in.
+func (p *Poll) checkWritten() error {
+	if len(p.Plan.Questions) == 0 {
+		return Problem("The poll has no question yet.")
 	}
-	if len(written.Questions) == 0 {
-		return nil, Problem("The poll has no question yet.")
-	}
-	for i, q := range written.Questions {
-		if strings.TrimSpace(q.Text) == "" || slices.Contains(q.Options, "") {
-			return nil, problemf("Question %d needs its text, and a text for each option.", i+1)
+	for i, q := range p.Plan.Questions {
+		if strings.TrimSpace(q.Text) == "" || slices.Contains(q.Options, plan.Option{}) {
+			return problemf("Question %d needs its text, and a text for each option.", i+1)
 		}
 	}
-	questions, err := plan.Questions(written.Questions)
+	if _, err := plan.ParseTime(p.Plan.Closes, time.Now()); err != nil {
+		return Problem("Choose when voting closes.")
+	}
+	return nil
+}
+
+// request returns what build makes of a draft, with its defaults, if the network would take that.
+func (p *Poll) request(g *client.Genesis, build func(plan.Poll) (*api.JobSpec, error)) (*api.JobSpec, error) {
+	if err := p.checkWritten(); err != nil {
+		return nil, err
+	}
+	spec, err := build(p.Plan)
+	if errors.Is(err, plan.ErrRankedWeights) || errors.Is(err, plan.ErrRankedGroups) {
+		return nil, problemf("%s Under Voters, choose no column for them.", sentence(err.Error()))
+	}
 	if err != nil {
 		return nil, Problem(sentence(err.Error()))
-	}
-	spec, err := written.Spec(questions, voters, registrar)
-	if err != nil {
-		return nil, Problem("Choose when voting closes.")
 	}
 	spec = client.WithDefaults(g, spec)
 	if err := plan.CheckSize(g.Profile, spec); err != nil {
@@ -57,9 +65,28 @@ func (p *Poll) request(g *client.Genesis, voters roll.Roll, registrar ed25519.Pu
 	return spec, nil
 }
 
+// requestFor is request for a draft that has its voters.
+func (p *Poll) requestFor(g *client.Genesis, in *Import, registrar ed25519.PublicKey) (*api.JobSpec, error) {
+	return p.request(g, func(written plan.Poll) (*api.JobSpec, error) {
+		if len(in.roll.GroupNames()) == 0 { // the page then hides these
+			written.GroupMinimum, written.CellMinimum = 0, 0
+		}
+		return written.Spec(in.roll, in.Form, registrar)
+	})
+}
+
+// Details returns the descriptions and links of a poll's options.
+func (d *Desk) Details(id string) (*api.Details, error) {
+	p, err := getPoll(d.db, id)
+	if err != nil {
+		return nil, err
+	}
+	return p.Plan.Details(), nil
+}
+
 // Preview returns a draft as the voting page takes it. It needs no roll.
 func (d *Desk) Preview(id string) (*api.JobSpec, error) {
-	c, key, err := d.account()
+	c, _, err := d.account()
 	if err != nil {
 		return nil, err
 	}
@@ -70,7 +97,7 @@ func (d *Desk) Preview(id string) (*api.JobSpec, error) {
 	if spec := p.job.Spec(); spec != nil {
 		return spec, nil
 	}
-	return p.request(c.Genesis(), roll.Roll{{Weight: 1}}, keyfile.Public(key))
+	return p.request(c.Genesis(), plan.Poll.Preview)
 }
 
 func propose(s source, p *Poll, g *client.Genesis, account ed25519.PrivateKey) (*proposal, error) {
@@ -89,7 +116,7 @@ func propose(s source, p *Poll, g *client.Genesis, account ed25519.PrivateKey) (
 		return nil, problemf("%s Under Voters, round the weights, or accept that votes may show.", sentence(err.Error()))
 	}
 	registrar := deriveRegistrar(account, p.ID, in.roll)
-	spec, err := p.request(g, in.roll, keyfile.Public(registrar))
+	spec, err := p.requestFor(g, in, keyfile.Public(registrar))
 	if err != nil {
 		return nil, err
 	}
@@ -101,7 +128,7 @@ func propose(s source, p *Poll, g *client.Genesis, account ed25519.PrivateKey) (
 	case spec.RollSize < spec.MinBallots:
 		return nil, problemf("The result is opened only if %d people vote, and the poll has %d voters. Add voters, or lower that number under More settings.", spec.MinBallots, spec.RollSize)
 	}
-	return &proposal{spec, in.roll, registrar, in.Warnings}, nil
+	return &proposal{spec, p.Plan.Details(), in.roll, registrar, in.Warnings}, nil
 }
 
 // deriveRegistrar gives a draft the same key at every attempt, even from an old backup,

@@ -12,6 +12,7 @@ import (
 
 // A Status is all that may be shown of a poll. It needs no network.
 type Status struct {
+	roll.Form
 	Public
 	Stage    Stage  `json:"stage"`
 	Title    string `json:"title"`
@@ -52,9 +53,10 @@ func (s Status) HasMailToSend() bool {
 
 // Turnout is everyone's, or a group's.
 type Turnout struct {
-	Group  string `json:"group,omitempty"`
-	Voters int    `json:"voters"`
-	Voted  int    `json:"voted"`
+	Breakdown string `json:"breakdown,omitempty"`
+	Group     string `json:"group,omitempty"`
+	Voters    int    `json:"voters"`
+	Voted     int    `json:"voted"`
 }
 
 func (p *Poll) summary() Status {
@@ -98,19 +100,8 @@ func (d *Desk) Status(id string) (Status, error) {
 	}
 	voters, err := queryVoters(d.db, id, "")
 	s.Voters, s.Messages = len(voters)+len(p.Recalled), map[string]int{}
-	names := p.job.Spec().GroupNames()
-	for _, name := range names {
-		s.Groups = append(s.Groups, Turnout{Group: name})
-	}
-	for i, ballots := range p.job.GetTurnout().GetGroups() {
-		if i < len(names) {
-			s.Groups[i].Voted = int(ballots)
-		}
-	}
+	s.Form, s.Groups = p.form(), p.turnoutByGroup(voters)
 	for _, v := range voters {
-		if place := slices.Index(names, cmp.Or(v.Group, roll.NoGroup)); place >= 0 {
-			s.Groups[place].Voters++
-		}
 		state := cmp.Or(v.Message.State, "none")
 		if v.Email == "" {
 			state = "no-address"
@@ -129,4 +120,26 @@ func (d *Desk) Status(id string) (Status, error) {
 		s.Spare = d.census(p, voters, p.shownRoll()).spare()
 	}
 	return s, err
+}
+
+func (p *Poll) turnoutByGroup(voters []Voter) (groups []Turnout) {
+	form, places := p.form(), map[records.GroupName]int{}
+	for i, name := range records.GroupNames(p.job.Spec()) {
+		groups, places[name] = append(groups, Turnout{Breakdown: name.Breakdown, Group: name.Name}), i
+		if voted := p.job.GetTurnout().GetGroups(); i < len(voted) {
+			groups[i].Voted = int(voted[i])
+		}
+	}
+	for _, v := range voters {
+		for i, group := range form.Split(v.Voter) {
+			name := records.GroupName{Name: cmp.Or(group, roll.NoGroup)}
+			if i < len(form.Breakdowns) {
+				name.Breakdown = form.Breakdowns[i]
+			}
+			if place, ok := places[name]; ok {
+				groups[place].Voters++
+			}
+		}
+	}
+	return groups
 }

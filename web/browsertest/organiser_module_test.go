@@ -104,7 +104,7 @@ func TestTheModulesPollsHaveRegistrarsAndOrdersOfTheirOwn(t *testing.T) {
 
 	first, err := n.client.Job(t.Context(), 1)
 	must(t, err)
-	_, err = n.client.RequestAsRegistrar(t.Context(), n.Treasury, first.Spec()) // as Go's Create does
+	_, err = n.client.RequestAsRegistrar(t.Context(), n.Treasury, first.Spec(), nil) // as Go's Create does
 	must(t, err)
 	for _, number := range []string{"poll.numberOf(place)", "place"} {
 		check(2, n.organise(t, n.gateway, false, "const poll = await organiser.poll(2);"+fmt.Sprintf(allPasses, number)))

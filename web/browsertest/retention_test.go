@@ -65,7 +65,7 @@ func (o *office) launchAndShut() (id string, poll *client.Poll) {
 	account, err := hex.DecodeString(joined.Account)
 	must(t, err)
 	must(t, o.client.Transfer(ctx, o.Treasury, account, 100_000))
-	id, err = desk.NewDraft(plan.Poll{Closes: briefly.String(), Committee: 3, MinBallots: 1, Questions: []plan.Question{{Text: "Which?", Options: []string{"a", "b"}}}})
+	id, err = desk.NewDraft(plan.Poll{Closes: briefly.String(), Committee: 3, MinBallots: 1, Questions: []plan.Question{{Text: "Which?", Options: plan.Options("a", "b")}}})
 	must(t, err)
 	must(t, desk.Import(id, "list.txt", []byte("ann@example.org\nbob@example.org\n")))
 	must(t, desk.Launch(ctx, id, 100_000))

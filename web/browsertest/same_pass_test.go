@@ -23,7 +23,7 @@ func TestAMemberHasTheSameNumberFromEveryProgram(t *testing.T) {
 	first, err := n.client.Job(ctx, 1)
 	must(t, err)
 	spec := first.Spec()
-	_, err = n.client.RequestAsRegistrar(ctx, n.Treasury, spec)
+	_, err = n.client.RequestAsRegistrar(ctx, n.Treasury, spec, nil)
 	must(t, err)
 	spec.Registrar = keyfile.Public(n.Treasury)
 	for _, listed := range []roll.Roll{members, nil} {

@@ -223,6 +223,11 @@ func place(config Config) ([]*Node, error) {
 // Nodes returns every node: replicas, boxes, gateways, operators.
 func (n *Network) Nodes() []*Node { return slices.Concat(n.Ledgers, n.Boxes, n.Gateways, n.Operators) }
 
+// Env returns the variables with which the command uses this network, and pays from its treasury.
+func (n *Network) Env() []string {
+	return []string{"QUORUMGLASS_GENESIS=" + n.GenesisPath, "QUORUMGLASS_GATEWAY=" + strings.Join(n.GatewayURLs(), ","), "QUORUMGLASS_KEY=" + n.TreasuryPath}
+}
+
 // GatewayURLs returns what clients need to reach the network.
 func (n *Network) GatewayURLs() []string {
 	var urls []string

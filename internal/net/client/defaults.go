@@ -23,6 +23,7 @@ import (
 //
 // Neither window is below the network's least. The spec is of version 3:
 // its Groups become its one breakdown, and CellMinimum is 5, or GroupMinimum if that is less.
+// With a question by transferable vote it is Unweighted.
 func WithDefaults(g *Genesis, spec *api.JobSpec) *api.JobSpec {
 	filled := new(api.JobSpec)
 	proto.Merge(filled, spec)
@@ -45,6 +46,7 @@ func WithDefaults(g *Genesis, spec *api.JobSpec) *api.JobSpec {
 	filled.DecryptWindowMs = cmp.Or(filled.DecryptWindowMs, max(decrypting.Milliseconds(), g.MinWindowMs))
 	filled.KeygenWindowMs = cmp.Or(filled.KeygenWindowMs, max(time.Minute.Milliseconds(), g.MinWindowMs))
 	filled.Version = cmp.Or(filled.Version, records.Version)
+	filled.Unweighted = filled.Unweighted || records.Policy(filled).Ranked
 	fillBreakdowns(filled)
 	return filled
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/ed25519"
 
 	"google.golang.org/protobuf/proto"
 
@@ -26,6 +27,20 @@ func (c *Client) Attach(request, details []byte) ([]byte, error) {
 	}
 	w.signed.SavedAttachment = details
 	return proto.Marshal(w.signed)
+}
+
+// SignDescribed is [Client.SignRequestWith] for a poll whose options may have details. It names them and attaches them.
+func (c *Client) SignDescribed(ctx context.Context, key ed25519.PrivateKey, spec *api.JobSpec, details *api.Details, nonce Nonce) ([]byte, error) {
+	spec = proto.CloneOf(spec)
+	encoded, err := Describe(spec, details)
+	if err != nil {
+		return nil, err
+	}
+	request, err := c.SignRequestWith(ctx, key, spec, nonce)
+	if err != nil {
+		return nil, err
+	}
+	return c.Attach(request, encoded)
 }
 
 // Details fetches the descriptions and links of a proved poll's options. After the retention they are Gone.

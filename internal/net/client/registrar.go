@@ -52,14 +52,14 @@ func (c *Client) NamedRegistrar(ctx context.Context, key ed25519.PrivateKey, non
 }
 
 // RequestAsRegistrar is [Client.Request] for a poll with a registrar of its own, which [RegistrarIn] finds again. Its nonce says that it [GoesByPlace].
-func (c *Client) RequestAsRegistrar(ctx context.Context, key ed25519.PrivateKey, spec *api.JobSpec) (uint64, error) {
+func (c *Client) RequestAsRegistrar(ctx context.Context, key ed25519.PrivateKey, spec *api.JobSpec, details *api.Details) (uint64, error) {
 	quote, err := c.Quote(ctx, spec)
 	if err != nil {
 		return 0, err
 	}
 	nonce := marked(key, records.NewNonce(), markByPlace)
 	quote.Spec.Registrar = DeriveRegistrar(key, nonce[:]).Public().(ed25519.PublicKey)
-	request, err := c.SignRequestWith(ctx, key, quote.Spec, nonce)
+	request, err := c.SignDescribed(ctx, key, quote.Spec, details, nonce)
 	if err != nil {
 		return 0, err
 	}

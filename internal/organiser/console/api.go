@@ -1,6 +1,7 @@
 package console
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -83,6 +84,7 @@ func (c *Console) api() http.Handler {
 		"POST /api/polls/{poll}/copy":     func(r call) (any, error) { return d.Copy(r.poll) },
 		"PUT /api/polls/{poll}/plan":      c.saver.over("plan", c.readPoll, taking(func(r call, p plan.Poll) error { return d.SaveDraft(r.poll, p) })),
 		"GET /api/polls/{poll}/preview":   func(r call) (any, error) { return d.Preview(r.poll) },
+		"GET /api/polls/{poll}/details":   func(r call) (any, error) { return d.Details(r.poll) },
 		"PUT /api/polls/{poll}/roll":      c.saver.over("reading", c.readPoll, c.importRoll),
 		"POST /api/polls/{poll}/sample":   c.importSample,
 		"GET /api/polls/{poll}/roll":      func(r call) (any, error) { return d.ReadRoll(r.poll) },
@@ -99,8 +101,8 @@ func (c *Console) api() http.Handler {
 		"DELETE /api/polls/{poll}/reminders": taking(func(r call, a aboutReminder) error { return d.DropReminder(r.poll, a.DueMs) }),
 
 		"GET /api/polls/{poll}/voters":   c.voters,
-		"POST /api/polls/{poll}/voters":  taking(c.addVoter),
-		"POST /api/polls/{poll}/recall":  taking(func(r call, v roll.Voter) error { return d.Recall(r.ctx, r.poll, v) }),
+		"POST /api/polls/{poll}/voters":  c.takingVoter(c.addVoter),
+		"POST /api/polls/{poll}/recall":  c.takingVoter(func(r call, v newcomer) error { return d.Recall(r.ctx, r.poll, v.Voter) }),
 		"POST /api/polls/{poll}/untold":  taking(func(r call, a aboutUntold) error { return d.RecallReplacement(r.poll, a.Number, a.Email) }),
 		"POST /api/polls/{poll}/resend":  taking(func(r call, a aboutVoter) error { return d.Resend(r.poll, a.Voter) }),
 		"POST /api/polls/{poll}/replace": taking(func(r call, a aboutVoter) error { return d.Replace(r.ctx, r.poll, a.Voter, a.Email) }),
@@ -163,7 +165,19 @@ func (c *Console) importRoll(r call) (any, error) {
 
 type newcomer struct {
 	roll.Voter
-	VotesMayShow bool `json:"votes_may_show"`
+	// Written is the weight as people write it, such as 1.5.
+	Written      json.Number `json:"weight"`
+	VotesMayShow bool        `json:"votes_may_show"`
+}
+
+// takingVoter is taking for a voter, whose weight it puts in the poll's units.
+func (c *Console) takingVoter(do func(call, newcomer) error) endpoint {
+	return taking(func(r call, v newcomer) (err error) {
+		if v.Weight, err = c.desk.Units(r.poll, cmp.Or(v.Written.String(), "0")); err != nil {
+			return err
+		}
+		return do(r, v)
+	})
 }
 
 func (c *Console) addVoter(r call, v newcomer) error {
@@ -204,16 +218,17 @@ func (c *Console) result(r call) (any, error) {
 }
 
 // longTotal cannot match within a text, where its quotes would be escaped.
-var longTotal = regexp.MustCompile(`"total":(-?\d{16,})`)
+var longTotal = regexp.MustCompile(`"total":(-?\d{16,})(\.\d+)?`)
 
 // withExactTotals gives the page a total that JavaScript would round as its digits, as the module does.
 func withExactTotals(result []byte) []byte {
 	const largestExact = 1<<53 - 1
 	return longTotal.ReplaceAllFunc(result, func(field []byte) []byte {
-		total, _ := strconv.ParseInt(string(field[len(`"total":`):]), 10, 64) // it was written from one
+		parts := longTotal.FindSubmatch(field)
+		total, _ := strconv.ParseInt(string(parts[1]), 10, 64) // it was written from one
 		if max(total, -total) <= largestExact {
 			return field
 		}
-		return fmt.Appendf(nil, `"total":"%d"`, total)
+		return fmt.Appendf(nil, `"total":"%s%s"`, parts[1], parts[2])
 	})
 }

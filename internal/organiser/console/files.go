@@ -72,6 +72,9 @@ func (c *Console) resultFile(w http.ResponseWriter, r *http.Request, poll string
 	if err != nil {
 		return err
 	}
+	if r.PathValue("ext") == "blt" {
+		saveAs(w, fmt.Sprintf("poll-%d.blt", status.Number))
+	}
 	if r.PathValue("ext") == "csv" {
 		saveAs(w, fmt.Sprintf("poll-%d-result.csv", status.Number))
 		if !bytes.HasPrefix(content, []byte(organiser.ByteOrderMark)) { // version 2 saved every result without one
@@ -97,7 +100,7 @@ func (c *Console) votersFile(w http.ResponseWriter, r *http.Request, poll string
 	switch as := r.PathValue("as"); {
 	case as == "list":
 		saveAs(w, fmt.Sprintf("poll-%d-voters.csv", status.Number))
-		return organiser.WriteVoters(w, voters)
+		return c.desk.WriteVoters(w, poll, voters)
 	case status.Stage != organiser.Voting:
 		return organiser.Problem("Links can be had only while the poll is open.")
 	case as == "letters":

@@ -4,6 +4,8 @@ package plan
 
 import (
 	"cmp"
+	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"math"
 	"regexp"
@@ -12,8 +14,11 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/count"
+	"github.com/quorumglass/quorumglass/internal/crypto/question"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
 // A Poll has zero for whatever is left to the defaults.
@@ -32,14 +37,28 @@ type Poll struct {
 	MaxWeight     uint64        `yaml:"max-weight,omitempty" json:"max_weight,omitempty"`
 	MinBallots    uint32        `yaml:"min-ballots,omitempty" json:"min_ballots,omitempty"`
 	GroupMinimum  uint32        `yaml:"group-minimum,omitempty" json:"group_minimum,omitempty"`
+	CellMinimum   uint32        `yaml:"cell-min,omitempty" json:"cell_min,omitempty"`
 	Committee     uint32        `yaml:"committee,omitempty" json:"committee,omitempty"`
 	Threshold     uint32        `yaml:"threshold,omitempty" json:"threshold,omitempty"`
 	Fee           uint64        `yaml:"fee,omitempty" json:"fee,omitempty"`
 	KeyWindow     time.Duration `yaml:"key-window,omitempty" json:"key_window,omitempty"`
 	DecryptWindow time.Duration `yaml:"decrypt-window,omitempty" json:"decrypt_window,omitempty"`
+	// Quorum is a weight, or a share of the roll's such as 50% or 2/3.
+	Quorum string `yaml:"quorum,omitempty" json:"quorum,omitempty"`
+	// TieBreak is [ByLot], or empty to leave ties unbroken.
+	TieBreak string `yaml:"tie-break,omitempty" json:"tie_break,omitempty"`
 	// VotesMayShow admits the weights that [Poll.CheckWeights] refuses.
 	VotesMayShow bool `yaml:"votes-may-show,omitempty" json:"votes_may_show,omitempty"`
 }
+
+// ByLot breaks ties from the beacon of the poll's draw.
+const ByLot = "lot"
+
+// A poll with a question by transferable vote opens whole ballots, so it can count neither.
+var (
+	ErrRankedWeights = errors.New("a poll with a transferable vote counts every ballot once, and this roll has weights")
+	ErrRankedGroups  = errors.New("a poll with a transferable vote gives no results by group, and this roll has groups")
+)
 
 // CheckWeights refuses voters whose votes could be worked out from the totals.
 func (p *Poll) CheckWeights(voters roll.Roll) error {
@@ -49,8 +68,19 @@ func (p *Poll) CheckWeights(voters roll.Roll) error {
 	return client.RefuseExposed(voters.Distinctive())
 }
 
-// Spec returns the request for a poll of these questions, whose first passes go to voters.
-func (p *Poll) Spec(questions []*api.Question, voters roll.Roll, registrar []byte) (*api.JobSpec, error) {
+// Spec returns the request for a poll whose first passes go to voters. It names [Poll.Details], which are to be attached.
+func (p *Poll) Spec(voters roll.Roll, form roll.Form, registrar []byte) (*api.JobSpec, error) {
+	questions, err := Questions(p.Questions)
+	switch {
+	case err != nil:
+		return nil, err
+	case len(questions) == 0:
+		return nil, errors.New("the poll has no question")
+	case p.TieBreak != "" && p.TieBreak != ByLot:
+		return nil, fmt.Errorf("the tie-break can only be %s, not %q", ByLot, p.TieBreak)
+	case p.MaxWeight > math.MaxUint64/form.Decimals.One():
+		return nil, fmt.Errorf("no poll holds a weight of %d", p.MaxWeight)
+	}
 	closes, err := ParseTime(p.Closes, time.Now())
 	if err != nil {
 		return nil, err
@@ -66,7 +96,7 @@ func (p *Poll) Spec(questions []*api.Question, voters roll.Roll, registrar []byt
 	if p.Committee > 0 { // or else the quote chooses both
 		threshold = cmp.Or(threshold, client.Majority(p.Committee))
 	}
-	return &api.JobSpec{
+	spec := &api.JobSpec{
 		Title:           cmp.Or(p.Title, questions[0].GetText()),
 		Description:     strings.TrimSpace(p.Description),
 		Organiser:       p.Organiser,
@@ -75,20 +105,64 @@ func (p *Poll) Spec(questions []*api.Question, voters roll.Roll, registrar []byt
 		Unlisted:        p.Unlisted,
 		VotesMayShow:    p.VotesMayShow,
 		Questions:       questions,
-		Groups:          voters.GroupNames(),
+		TiesByLot:       p.TieBreak == ByLot,
+		CellMinimum:     p.CellMinimum,
 		GroupMinimum:    p.GroupMinimum,
 		Committee:       p.Committee,
 		Threshold:       threshold,
 		Registrar:       registrar,
 		RollSize:        size,
 		MaxVoters:       size + spare,
-		MaxWeight:       cmp.Or(p.MaxWeight, weight),
+		MaxWeight:       cmp.Or(p.MaxWeight*form.Decimals.One(), weight),
 		MinBallots:      p.MinBallots,
 		ClosesMs:        closes.UnixMilli(),
 		KeygenWindowMs:  p.KeyWindow.Milliseconds(),
 		DecryptWindowMs: p.DecryptWindow.Milliseconds(),
 		Fee:             p.Fee,
-	}, nil
+	}
+	form.Describe(spec, voters)
+	if spec.Quorum, err = p.quorum(voters.Weight(), form.Decimals); err != nil {
+		return nil, err
+	}
+	if _, err := client.Describe(spec, p.Details()); err != nil {
+		return nil, err
+	}
+	return spec, checkRanked(spec, voters)
+}
+
+func checkRanked(spec *api.JobSpec, voters roll.Roll) error {
+	switch {
+	case question.IndexSTV(records.Questions(spec)) < 0:
+	case spec.WeightDecimals > 0 || voters.Weight() != uint64(len(voters)):
+		return ErrRankedWeights
+	case len(spec.GroupNames()) > 0:
+		return ErrRankedGroups
+	}
+	return nil
+}
+
+// quorum returns it in units of weight. The ledger does not know the roll's weight, so a share is worked out here.
+func (p *Poll) quorum(rollWeight uint64, decimals count.Decimals) (uint64, error) {
+	if share, err := count.ParseShare(p.Quorum); err == nil {
+		if rollWeight == 0 {
+			return 0, errors.New("a poll that begins with no voters needs a number for its quorum, and not a share")
+		}
+		return share.Of(rollWeight), nil
+	}
+	units, exact, err := decimals.Parse(cmp.Or(p.Quorum, "0"))
+	if err != nil || !exact {
+		return 0, fmt.Errorf("the quorum %q is neither a share such as 50%% or 2/3, nor a number with no more decimals than the weights", p.Quorum)
+	}
+	return units, nil
+}
+
+// Preview is [Poll.Spec] for a poll that has no roll yet. It leaves out what depends on one.
+func (p Poll) Preview() (*api.JobSpec, error) {
+	if _, err := p.quorum(1, roll.MaxDecimals); err != nil {
+		return nil, err
+	}
+	p.Quorum, p.GroupMinimum, p.CellMinimum = "", 0, 0
+	return p.Spec(roll.Roll{{Weight: 1}}, roll.Form{}, make([]byte, ed25519.PublicKeySize))
 }
 
 var daysAndRest = regexp.MustCompile(`^(\d{1,4})d(\d.*)?$`)

@@ -3,10 +3,12 @@ package plan
 import (
 	"fmt"
 	"math"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/count"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 	"github.com/quorumglass/quorumglass/internal/crypto/sortition"
 	"github.com/quorumglass/quorumglass/internal/net/client"
@@ -14,7 +16,7 @@ import (
 )
 
 // Copy returns a poll that asks what a request did. What follows from its roll or its length is left to the defaults.
-func Copy(spec *api.JobSpec, closes string) Poll {
+func Copy(spec *api.JobSpec, details *api.Details, closes string) Poll {
 	p := Poll{
 		Title: spec.GetTitle(), Description: spec.GetDescription(), Organiser: spec.GetOrganiser(), Contact: spec.GetContact(),
 		Shuffle: spec.GetShuffle(), Unlisted: spec.GetUnlisted(), Closes: closes, Committee: spec.GetCommittee(),
@@ -22,17 +24,68 @@ func Copy(spec *api.JobSpec, closes string) Poll {
 	if spec.GetThreshold() != client.Majority(p.Committee) {
 		p.Threshold = spec.GetThreshold()
 	}
+	if spec.GetQuorum() > 0 {
+		p.Quorum = count.Format(spec.Quorum, count.Decimals(spec.WeightDecimals))
+	}
+	if spec.GetTiesByLot() {
+		p.TieBreak = ByLot
+	}
+	p.Questions = Written(spec, details)
+	return p
+}
+
+// Written undoes [Questions]. The details are the spec's, or nil.
+func Written(spec *api.JobSpec, details *api.Details) (questions []Question) {
 	for _, q := range spec.GetQuestions() {
-		copied := Question{Text: q.Text, Description: q.Description, Kind: "unknown", Options: q.Options, Labels: q.Labels, Optional: q.Optional, Variance: q.Variance, Ties: q.Ties}
-		if int(q.Kind) < len(Kinds) {
-			copied.Kind = Kinds[q.Kind]
+		questions = append(questions, written(q))
+	}
+	for _, detail := range details.GetOptions() {
+		option := &questions[detail.Question].Options[detail.Option]
+		option.Description, option.Link = detail.Description, detail.Link
+	}
+	return questions
+}
+
+func written(q *api.Question) Question {
+	p := Question{
+		Text: q.Text, Description: q.Description, Kind: "unknown", Options: Options(q.Options...), Labels: q.Labels,
+		Optional: q.Optional, Variance: q.Variance, Ties: q.Ties, Points: q.Points, MaxCost: q.MaxCost, Seats: q.Seats, Funds: q.Funds,
+	}
+	if uint32(q.Kind) < uint32(len(Kinds)) {
+		p.Kind = Kinds[q.Kind]
+	}
+	if p.Max = ifSet(q.Max); q.Max > 0 || len(q.Points) > 0 {
+		p.Min = &q.Min
+	}
+	if q.Majority != nil {
+		p.Majority = fmt.Sprint(q.Majority.Numerator, "/", q.Majority.Denominator)
+		if percent, ok := strings.CutSuffix(p.Majority, "/100"); ok {
+			p.Majority = percent + "%"
 		}
-		if !records.Question(q).Ranks() {
-			copied.Min, copied.Max = &q.Min, &q.Max
+	}
+	if q.Kind == api.Question_KIND_STV {
+		p.Rule = string(records.CountingRule(q))
+	}
+	for i := range q.Costs {
+		p.Options[i].Cost = &q.Costs[i]
+	}
+	limited := map[string]Limits{}
+	for _, c := range q.Categories {
+		for _, option := range c.Options {
+			p.Options[option].Category = c.Name
 		}
-		p.Questions = append(p.Questions, copied)
+		if limits := (Limits{c.Min, ifSet(c.Max), ifSet(c.MaxCost)}); limits != (Limits{}) {
+			limited[c.Name], p.Categories = limits, limited
+		}
 	}
 	return p
+}
+
+func ifSet[N uint32 | uint64](n N) *N {
+	if n == 0 {
+		return nil
+	}
+	return &n
 }
 
 // CheckSize refuses a request whose questions are not valid, or do not fit in a ballot of a network with this profile.

@@ -18,7 +18,7 @@ func isFailure(cell string) bool { return strings.ContainsAny(cell, "#:") && fai
 // checkCells reports whether every cell that is read has a value.
 func (r *reading) checkCells(row Row) bool {
 	before := len(r.problems)
-	for _, column := range []int{r.layout.Email, r.layout.Name, r.layout.Weight, r.layout.Group} {
+	for _, column := range r.layout.Columns() {
 		switch cell := row.Cell(column); {
 		case strings.Contains(cell, unsaved):
 			r.problems.add(row.Number, "open the workbook in a spreadsheet and save it again, or type the value",

@@ -6,6 +6,8 @@ import (
 	"strings"
 
 	"golang.org/x/text/width"
+
+	"github.com/quorumglass/quorumglass/internal/count"
 )
 
 // A Layout says what each column of a sheet is for. Columns are numbered from 1,
@@ -17,11 +19,31 @@ type Layout struct {
 	Name   int  `json:"name,omitempty"`
 	Weight int  `json:"weight,omitempty"`
 	Group  int  `json:"group,omitempty"`
+	// MoreGroups are the columns of further breakdowns.
+	MoreGroups []int `json:"more_groups,omitempty"`
+
+	// Decimals is how many the weights are read with. One that has more is refused, unless Round is set.
+	Decimals count.Decimals `json:"-"`
+	Round    bool           `json:"-"`
+	// HasDecimals says that a weight such as 1.200 has decimals, though no other weight shows that.
+	HasDecimals bool `json:"-"`
+}
+
+// Groups returns the column of each breakdown.
+func (l Layout) Groups() []int { return given(append([]int{l.Group}, l.MoreGroups...)) }
+
+// Columns returns all that are read.
+func (l Layout) Columns() []int {
+	return append(given([]int{l.Email, l.Name, l.Weight}), l.Groups()...)
+}
+
+func given(columns []int) []int {
+	return slices.DeleteFunc(columns, func(column int) bool { return column <= 0 })
 }
 
 // Uses reports whether a column is read.
 func (l Layout) Uses(column int) bool {
-	return slices.Contains([]int{l.Email, l.Name, l.Weight, l.Group}, column)
+	return slices.Contains([]int{l.Email, l.Name, l.Weight, l.Group}, column) || slices.Contains(l.MoreGroups, column)
 }
 
 // None, in a [Choice], leaves out a column although its heading names it.
@@ -31,6 +53,7 @@ const None = "none"
 // number from 1, or [None]. One that is empty is left to the header.
 type Choice struct {
 	Email, Name, Weight, Group string
+	MoreGroups                 []string
 	// NoHeader says that the first row is a voter.
 	NoHeader bool
 }
@@ -94,7 +117,7 @@ func (s *Sheet) Layout(choice Choice) (Layout, error) {
 	if layout.Header {
 		headings = first.Cells
 	}
-	chosen := []string{choice.Email, choice.Name, choice.Weight, choice.Group}
+	chosen := append([]string{choice.Email, choice.Name, choice.Weight, choice.Group}, choice.MoreGroups...)
 	if layout.Header && !slices.ContainsFunc(headings, func(heading string) bool {
 		return roleOf(heading) != "" || slices.ContainsFunc(chosen, func(c string) bool { return isHeading(c, heading) })
 	}) {
@@ -102,8 +125,13 @@ func (s *Sheet) Layout(choice Choice) (Layout, error) {
 	}
 
 	var problems Problems
-	for i, column := range []*int{&layout.Email, &layout.Name, &layout.Weight, &layout.Group} {
-		role := []string{"email", "name", "weight", "group"}[i]
+	columns := []*int{&layout.Email, &layout.Name, &layout.Weight, &layout.Group}
+	layout.MoreGroups = append(layout.MoreGroups, make([]int, len(choice.MoreGroups))...)
+	for i := range layout.MoreGroups {
+		columns = append(columns, &layout.MoreGroups[i])
+	}
+	for i, column := range columns {
+		role := []string{"email", "name", "weight", "group"}[min(i, 3)]
 		switch found := findColumns(headings, role, chosen[i], len(first.Cells)); {
 		case len(found) > 1:
 			problems.add(first.Number, "rename one, or choose one by its number", "columns %d and %d could both be the %s", found[0], found[1], role)

@@ -29,9 +29,19 @@ func (w *workbook) addMerged(stored workbookMerge) error {
 
 // SpreadGroups gives each row the group that a workbook's merged cell shows in it.
 // No other column is spread: a weight that stands beside two voters is not each one's.
-func (s *Sheet) SpreadGroups(column int) error {
+func (s *Sheet) SpreadGroups(columns ...int) error {
+	used := workbook{kept: s.kept}
+	for _, column := range columns {
+		if err := s.spread(column, &used); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Sheet) spread(column int, used *workbook) error {
 	slices.SortFunc(s.merged, func(a, b span) int { return cmp.Compare(a.top, b.top) })
-	used, i := workbook{kept: s.kept}, 0
+	i := 0
 	for _, merged := range s.merged {
 		group := ""
 		for ; merged.column == column && i < len(s.Rows) && s.Rows[i].Number <= merged.bottom; i++ {

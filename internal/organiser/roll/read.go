@@ -1,6 +1,7 @@
 package roll
 
 import (
+	"cmp"
 	"math"
 	"net/mail"
 	"regexp"
@@ -10,6 +11,9 @@ import (
 	"unicode"
 
 	"golang.org/x/text/width"
+
+	"github.com/quorumglass/quorumglass/internal/count"
+	"github.com/quorumglass/quorumglass/internal/net/client"
 )
 
 // maxProblems is far more than anybody would mend, and bounds their memory.
@@ -35,6 +39,7 @@ func (s *Sheet) Read(layout Layout) (Roll, error) {
 	r := reading{sheet: s, layout: layout, rowOf: map[string]int{}, groups: map[string]bool{}}
 	r.ragged = slices.ContainsFunc(rows, func(row Row) bool { return len(row.Cells) != len(rows[0].Cells) })
 	r.shortest = len(slices.MinFunc(rows, func(a, b Row) int { return len(a.Cells) - len(b.Cells) }).Cells)
+	_, r.marks = s.fractions(layout)
 	voters := make(Roll, len(rows))
 	for i, row := range rows {
 		voters[i] = r.voter(row)
@@ -60,10 +65,11 @@ type reading struct {
 	problems Problems
 	rowOf    map[string]int // by a voter's key
 	groups   map[string]bool
+	marks    map[string]bool // that are known to be decimal ones
 }
 
 func (r *reading) voter(row Row) Voter {
-	v := Voter{Row: row.Number, Name: row.Cell(r.layout.Name), Email: row.Cell(r.layout.Email), Weight: 1, Group: row.Cell(r.layout.Group)}
+	v := Voter{Row: row.Number, Name: row.Cell(r.layout.Name), Email: row.Cell(r.layout.Email), Weight: r.layout.Decimals.One()}
 	width := len(r.sheet.Rows[0].Cells)
 	if len(row.Cells) > width && r.mayHaveShifted(row, width) {
 		r.problems.add(v.Row, "give every column a heading, and put quotes around a cell that holds the separator",
@@ -86,8 +92,21 @@ func (r *reading) voter(row Row) Voter {
 	} else {
 		r.above = min(r.above+v.Weight, math.MaxInt64)
 	}
-	r.groups[v.Group] = true
+	v.Group = r.cell(row)
 	return v
+}
+
+func (r *reading) cell(row Row) string {
+	columns := r.layout.Groups()
+	groups := make([]string, len(columns))
+	for i, column := range columns {
+		groups[i] = row.Cell(column)
+		r.groups[groups[i]] = true
+		if len(columns) > 1 && strings.Contains(groups[i], client.CellSeparator) {
+			r.problems.add(row.Number, "write it with another sign", "the group %q has a %s, which is what separates a voter's groups", groups[i], client.CellSeparator)
+		}
+	}
+	return Cell(groups...)
 }
 
 var threeDigits = regexp.MustCompile(`^\d{3}$`)
@@ -150,9 +169,6 @@ func isAddress(text string) bool {
 }
 
 var (
-	// wholeNumber has the spellings that mean the same in every country: 1200,
-	// 1 200 and 1'200, with or without the ".0" or ",00" of a cell's format.
-	wholeNumber = regexp.MustCompile(`^(\d+|\d{1,3}(?:[ '’]\d{3})+)(?:[.,]00?)?$`)
 	// thousandsOrDecimals is twelve hundred in one country, and 1.2 in the next.
 	thousandsOrDecimals = regexp.MustCompile(`^[1-9]\d{0,2}[.,]\d{3}$`)
 	notDigits           = regexp.MustCompile(`\D`)
@@ -174,27 +190,39 @@ func inDigits(text string) string {
 	return match[1] + decimals[:power]
 }
 
+// isDecimalMark goes by the other weights, and only then by the organiser's word.
+func (r *reading) isDecimalMark(mark string) bool {
+	if len(r.marks) > 0 {
+		return len(r.marks) == 1 && r.marks[mark]
+	}
+	return r.layout.HasDecimals
+}
+
 func (r *reading) weight(row int, text string) uint64 {
 	text = inDigits(text)
-	match := wholeNumber.FindStringSubmatch(text)
+	match := number.FindStringSubmatch(text)
 	switch {
 	case text == "":
 		r.problems.add(row, "give every voter a weight, or leave the column out", "the weight is missing")
 		return 0
-	case thousandsOrDecimals.MatchString(text):
-		r.problems.add(row, "format the column as whole numbers, with no thousands separator", "the weight %q could be thousands or decimals", text)
+	case thousandsOrDecimals.MatchString(text) && !r.isDecimalMark(match[2]):
+		r.problems.add(row, "format the column with no thousands separator, or with four decimals", "the weight %q could be thousands or decimals", text)
 		return 0
 	case scientific.MatchString(text):
 		r.problems.add(row, "format the column as whole numbers, and save it again", "the weight %q has lost digits, or is not a whole number", text)
 		return 0
 	case match == nil:
-		r.problems.add(row, "write it in digits alone; for fractions, multiply all the weights by 10 or 100", "the weight %q is not a whole number", text)
+		r.problems.add(row, "write it in digits alone, such as 1200 or 0.75", "the weight %q is not a plain number", text)
 		return 0
 	}
-	weight, err := strconv.ParseUint(notDigits.ReplaceAllString(match[1], ""), 10, 64)
+	weight, exact, err := r.layout.Decimals.Parse(notDigits.ReplaceAllString(match[1], "") + "." + cmp.Or(match[3], "0"))
 	switch {
 	case err != nil || weight > MaxWeight:
-		r.problems.add(row, "divide all the weights by 10 or 100", "the weight %s is above the limit of %d", text, uint64(MaxWeight))
+		r.problems.add(row, "divide all the weights by 10 or 100", "the weight %s is above the limit of %s", text, count.Format(uint64(MaxWeight), r.layout.Decimals))
+	case !exact && !r.layout.Round:
+		r.problems.add(row, "have the weights rounded, as with --weight-decimals 4", "the weight %s has more than %d decimals", text, r.layout.Decimals)
+	case !exact && weight == 0:
+		r.problems.add(row, "keep more decimals", "the weight %s is 0 when it is rounded to %d decimals", text, r.layout.Decimals)
 	case weight == 0:
 		r.problems.add(row, "delete the row of someone who has no vote", "the weight is 0")
 	}

@@ -23,9 +23,10 @@ const MaxWeight = 1 << 50
 // A Voter is one row of a roll. The network never sees the name or the address.
 type Voter struct {
 	// Row is numbered from 1, as a spreadsheet shows it.
-	Row    int    `json:"row,omitempty"`
-	Name   string `json:"name,omitempty"`
-	Email  string `json:"email,omitempty"`
+	Row   int    `json:"row,omitempty"`
+	Name  string `json:"name,omitempty"`
+	Email string `json:"email,omitempty"`
+	// Weight and Group are as the roll's [Form] says.
 	Weight uint64 `json:"weight"`
 	Group  string `json:"group,omitempty"`
 }
@@ -57,6 +58,8 @@ func (r Roll) Weight() (total uint64) {
 
 // A Group sums up the voters that have one value in the group column.
 type Group struct {
+	// Breakdown is empty unless there are several.
+	Breakdown string `json:"breakdown,omitempty"`
 	// Name is empty for the voters that are in no group.
 	Name   string `json:"name"`
 	Voters int    `json:"voters"`

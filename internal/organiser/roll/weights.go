@@ -5,10 +5,11 @@ import (
 	"math"
 	"slices"
 
+	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 )
 
-// Distinctive counts the voters whose weight too few of their group have. Weights are public,
+// Distinctive counts the voters whose weight too few of their cell have. Weights are public,
 // and a total of distinctive ones can often be taken apart again.
 func (r Roll) Distinctive() int {
 	crowds := client.Crowds{}
@@ -19,11 +20,11 @@ func (r Roll) Distinctive() int {
 }
 
 // ExposedBy reports whether adding these voters brings distinctive weights to a roll that has none.
-func (r Roll) ExposedBy(added Roll) bool {
-	all, names := slices.Concat(r, added), r.GroupNames()
+func (r Roll) ExposedBy(added Roll, spec *api.JobSpec) bool {
+	all := slices.Concat(r, added)
 	for i, v := range all {
-		group, _ := v.GroupIn(names)
-		all[i].Group = fmt.Sprint(group)
+		_, cell, _ := v.In(spec)
+		all[i].Group = fmt.Sprint(cell)
 	}
 	return r.Distinctive() == 0 && all.Distinctive() > 0
 }

@@ -3,6 +3,8 @@ package roll
 import (
 	"slices"
 	"testing"
+
+	"github.com/quorumglass/quorumglass/api"
 )
 
 func weighing(weights ...uint64) (r Roll) {
@@ -46,7 +48,8 @@ func TestAWeightNeedsFiveHoldersInItsGroup(t *testing.T) {
 	if n := slices.Concat(safe, crowd(4, 2, "South")).Distinctive(); n != 4 || safe.Distinctive() != 0 {
 		t.Errorf("%d are distinctive, and %d without them", n, safe.Distinctive())
 	}
-	if !safe.ExposedBy(crowd(1, 2, "South")) || safe.ExposedBy(crowd(1, 2, "north")) || safe.ExposedBy(crowd(5, 9, "South")) {
+	spec := &api.JobSpec{Groups: safe.GroupNames()}
+	if !safe.ExposedBy(crowd(1, 2, "South"), spec) || safe.ExposedBy(crowd(1, 2, "north"), spec) || safe.ExposedBy(crowd(5, 9, "South"), spec) {
 		t.Error("latecomers are not judged by the crowd that they join")
 	}
 }

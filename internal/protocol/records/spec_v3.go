@@ -17,7 +17,8 @@ import (
 // Version is that of the polls that are requested from edition 3 on.
 const Version = 3
 
-const maxWeightDecimals = 6
+// MaxWeightDecimals is the most that a poll's weights can have.
+const MaxWeightDecimals = 6
 
 func cryptoSpecV3(profile bfv.Profile, id uint64, spec *api.JobSpec) (*bfv.Spec, error) {
 	if spec.Version != Version {
@@ -66,8 +67,8 @@ func checkLimitsV3(spec *api.JobSpec) error {
 		return invalid("a poll must open before its earliest close")
 	case spec.Changes > math.MaxUint8:
 		return invalid("a vote can be changed at most %d times", math.MaxUint8)
-	case spec.WeightDecimals > maxWeightDecimals:
-		return invalid("weights can have at most %d decimals", maxWeightDecimals)
+	case spec.WeightDecimals > MaxWeightDecimals:
+		return invalid("weights can have at most %d decimals", MaxWeightDecimals)
 	case spec.Quorum > spec.MaxWeight:
 		return invalid("the quorum, %d, is more than the weight of %d that the poll can hold", spec.Quorum, spec.MaxWeight)
 	case len(spec.DetailsHash) != 0 && len(spec.DetailsHash) != sha256.Size:

@@ -56,6 +56,8 @@ type Opened struct {
 	Counts []uint64
 	// Precincts has the rankings of a question by transferable vote, if there is one.
 	Precincts [][]Preferences
+	// Wide says that the job's record has none of this.
+	Wide bool
 }
 
 // Values returns those that some shares' records have.
@@ -83,6 +85,7 @@ func Open(params *bfv.Params, job *api.Job, c0 []byte, values [][]byte) (opened 
 	if len(values) != len(shares) {
 		return Opened{}, malformed("there are %d values for %d shares", len(values), len(shares))
 	}
+	opened.Wide = Wide(params)
 	slots, err := params.Recombine(c0, numbered(shares, values), nil)
 	if err == nil {
 		opened.Counts, err = params.ReadCounts(slots, job.GetClosed().GetWithheld())

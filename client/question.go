@@ -1,0 +1,63 @@
+package client
+
+import (
+	"cmp"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/crypto/question"
+)
+
+// A Detail is what voters can read about one option. The description may have 4,096 bytes.
+type Detail struct{ Description, Link string }
+
+// A Category limits a voter's picks among some options. No option is in two.
+type Category struct {
+	Name string
+	// Options are indexes, in rising order.
+	Options []uint32
+	// A Max or a MaxCost of zero is no limit.
+	Min, Max uint32
+	MaxCost  uint64
+}
+
+// A Majority is the least part of the votes for and against that carries a Motion. The zero Majority is over half.
+type Majority struct{ Numerator, Denominator uint32 }
+
+func (q Question) message() *api.Question {
+	if (q.Kind == Pick || q.Kind == Motion) && q.Min == 0 && q.Max == 0 {
+		q.Min, q.Max = 1, 1
+	}
+	if q.Kind == Motion && q.Options == nil {
+		q.Options = []string{"For", "Against", "Abstain"}
+	}
+	if q.Kind == STV && q.Max == 0 {
+		q.Min, q.Max = cmp.Or(q.Min, 1), uint32(question.MostPlaces(len(q.Options)))
+	}
+	m := &api.Question{
+		Text: q.Text, Description: q.Description, Kind: api.Question_Kind(q.Kind), Options: q.Options, Min: q.Min, Max: q.Max,
+		Labels: q.Labels, Optional: q.Optional, Variance: q.Variance, Ties: q.Ties,
+		Costs: q.Costs, MaxCost: q.MaxCost, Points: q.Points, Seats: q.Seats, Funds: q.Funds,
+	}
+	for _, c := range q.Categories {
+		m.Categories = append(m.Categories, &api.Question_Category{Name: c.Name, Options: c.Options, Min: c.Min, Max: c.Max, MaxCost: c.MaxCost})
+	}
+	if q.Majority != (Majority{}) {
+		m.Majority = &api.Question_Majority{Numerator: q.Majority.Numerator, Denominator: q.Majority.Denominator}
+	}
+	if q.Meek {
+		m.Rule = api.Question_RULE_MEEK
+	}
+	return m
+}
+
+func (p Poll) details() *api.Details {
+	details := new(api.Details)
+	for i, q := range p.Questions {
+		for j, d := range q.Details {
+			if d != (Detail{}) {
+				details.Options = append(details.Options, &api.Details_Option{Question: uint32(i), Option: uint32(j), Description: d.Description, Link: d.Link})
+			}
+		}
+	}
+	return details
+}

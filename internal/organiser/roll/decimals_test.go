@@ -1,0 +1,42 @@
+package roll_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/quorumglass/quorumglass/internal/count"
+	"github.com/quorumglass/quorumglass/internal/organiser/roll"
+)
+
+func TestWeightsWithDecimals(t *testing.T) {
+	for _, test := range []struct {
+		weights string
+		layout  roll.Layout
+		want    string
+	}{
+		{"0.7516 1.200 3", roll.Layout{Decimals: 4}, "[0.7516 1.2 3]"},
+		{"1,5 1,200 1'000,25", roll.Layout{Decimals: 2}, "[1.5 1.2 1000.25]"},
+		{"1.5 1,200", roll.Layout{Decimals: 3, HasDecimals: true}, "thousands or decimals"},
+		{"1.234 2.00 7", roll.Layout{Decimals: 3}, "thousands or decimals"},
+		{"1.234 2.00 7", roll.Layout{Decimals: 3, HasDecimals: true}, "[1.234 2 7]"},
+		{"0.125 1.9949", roll.Layout{Decimals: 2}, "more than 2 decimals"},
+		{"0.125 1.9949", roll.Layout{Decimals: 2, Round: true}, "[0.13 1.99]"},
+		{"0.004", roll.Layout{Decimals: 2, Round: true}, "is 0 when it is rounded"},
+		{"2000000000.5", roll.Layout{Decimals: 6}, "above the limit"},
+	} {
+		var rows [][]string
+		for i, weight := range strings.Fields(test.weights) {
+			rows = append(rows, []string{fmt.Sprint("Flat ", i), weight})
+		}
+		test.layout.Name, test.layout.Weight = 1, 2
+		voters, err := roll.NewSheet(rows).Read(test.layout)
+		var weights []string
+		for _, v := range voters {
+			weights = append(weights, count.Format(v.Weight, test.layout.Decimals))
+		}
+		if got := fmt.Sprint(weights, err); !strings.Contains(got, test.want) {
+			t.Errorf("%s gives %s, want %s", test.weights, got, test.want)
+		}
+	}
+}
