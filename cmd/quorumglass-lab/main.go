@@ -40,6 +40,6 @@ it could not be made.`,
 		SilenceErrors: true,
 	}
 	root.AddCommand(runCommand(), checkCommand(), prepareCommand(), hostCommand(), playCommand())
-	root.AddCommand(append(trialCommands(), soakCommand(), simulateCommand())...)
+	root.AddCommand(append(trialCommands(), soakCommand(), restageCommand(), simulateCommand())...)
 	return root
 }

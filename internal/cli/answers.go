@@ -78,11 +78,10 @@ func (q questionView) parseOptions(text, separator string) (client.Answer, error
 // parseRanking reads options in order, the best first, with = between those that tie.
 func (q questionView) parseRanking(text string) (client.Answer, error) {
 	places, next := slices.Repeat(client.Answer{client.NoAnswer}, len(q.Options)), 1
-	if q.mayLeaveOut() && q.isBlank(text) {
-		return places, nil
-	}
 	tiers := strings.Split(text, ",")
-	if indexOf(q.Options, text) >= 0 { // a name such as "Smith, Ann"
+	if q.mayLeaveOut() && q.isBlank(text) {
+		tiers = nil
+	} else if indexOf(q.Options, text) >= 0 { // a name such as "Smith, Ann"
 		tiers = []string{text}
 	}
 	for _, tier := range tiers {

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 
 	"github.com/quorumglass/quorumglass/api"
+	asking "github.com/quorumglass/quorumglass/internal/crypto/question"
 	"github.com/quorumglass/quorumglass/internal/lab/history"
 	"github.com/quorumglass/quorumglass/internal/lab/plan"
 	"github.com/quorumglass/quorumglass/internal/lab/relay"
@@ -119,20 +121,19 @@ func questionOf(q workload.Question) *api.Question {
 		question.Kind = api.Question_KIND_RANKING
 	case workload.Borda:
 		question.Kind = api.Question_KIND_BORDA
+	case workload.STV:
+		question.Kind, question.Seats = api.Question_KIND_STV, uint32(q.Seats)
+		question.Min, question.Max = 1, uint32(asking.MostPlaces(q.Options))
 	}
 	return question
 }
 
 func (p *player) spec(poll *plan.Poll) *api.JobSpec {
 	group := poll.Group
-	var names []string
-	for i := range group.Groups {
-		names = append(names, fmt.Sprintf("Group %d", i+1))
-	}
-	return &api.JobSpec{
+	spec := &api.JobSpec{
 		Title:           fmt.Sprintf("%s, poll %d", p.plan.Workload.Name, poll.Index),
 		Questions:       []*api.Question{questionOf(group.Question)},
-		Groups:          names,
+		Groups:          groupNames(group.Groups),
 		GroupMinimum:    uint32(group.LeastReleased()),
 		Committee:       uint32(group.Committee),
 		Threshold:       uint32(group.Threshold),
@@ -145,6 +146,18 @@ func (p *player) spec(poll *plan.Poll) *api.JobSpec {
 		DecryptWindowMs: history.Duration(group.Windows.Decrypt).Milliseconds(),
 		Fee:             p.feeOf(poll),
 	}
+	for i, groups := range group.Breakdowns {
+		spec.Breakdowns = append(spec.Breakdowns, &api.Breakdown{Name: fmt.Sprintf("Breakdown %d", i+1), Groups: groupNames(groups)})
+		spec.UsedBreakdowns = append(spec.UsedBreakdowns, uint32(i))
+	}
+	return spec
+}
+
+func groupNames(groups int) (names []string) {
+	for i := range groups {
+		names = append(names, fmt.Sprintf("Group %d", i+1))
+	}
+	return names
 }
 
 // request asks for a poll at its time, and reports whether it may exist.
@@ -177,6 +190,10 @@ func (p *player) observe(ctx context.Context, observer *client.Observer, poll *p
 		tally.Error = err.Error()
 	} else {
 		tally.Counts, tally.Fingerprint = result.Counts, history.NewRecord(result.Job, p.log.Clock, p.names).Fingerprint
+		tally.Wide = result.Wide
+		for _, ranking := range slices.Concat(result.Precincts...) {
+			tally.Rankings = append(tally.Rankings, ranking)
+		}
 	}
 	p.log.Add(history.Event{Tally: &tally})
 	p.tracker.Await(ctx, poll.Index, api.Stage_STAGE_COMPLETE) // so that the watch's last sighting is recorded

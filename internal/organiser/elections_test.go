@@ -3,7 +3,6 @@ package organiser
 import (
 	"encoding/json"
 	"fmt"
-	"strings"
 	"testing"
 
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"

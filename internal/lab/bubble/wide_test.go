@@ -59,7 +59,7 @@ func TestARankedPollOpensWithinItsRetentionAndAfter(t *testing.T) {
 				if inRecord := len(fresh.Job.Final.Counts) > 0; inRecord != (name == "narrow") {
 					t.Errorf("the record has the counts %v", fresh.Job.Final.Counts)
 				}
-				if report, err := audit.Live(n.Context(), n.Client, id, audit.Options{}); err != nil || !report.Established {
+				if report, err := audit.Live(n.Context(), n.Client, id, audit.Options{}); err != nil || !report.Established || !slices.Equal(report.Counts, fresh.Counts) {
 					t.Errorf("the audit gave %+v, %v", report, err)
 				}
 

@@ -101,15 +101,25 @@ func (j *judge) result(p *Poll) {
 		j.violateIn(p, RightResult, "could not be verified: %s", p.Tally.Error)
 	case p.Tally.Fingerprint != p.Record.Fingerprint:
 		j.violateIn(p, OneFinalState, "has one final record in the log, and another in the ledger's answers")
-	case p.Complete() && !slices.Equal(p.Tally.Counts, p.Record.Counts):
+	case p.Complete() && !slices.Equal(p.Tally.Counts, p.published()):
 		j.violateIn(p, RightResult, "has the result %v, and its shares give %v", p.Record.Counts, p.Tally.Counts)
+	case p.Complete() && !sameRankings(p.Tally.Rankings, p.rankings()):
+		j.violateIn(p, RightResult, "opened %d rankings, which are not the %d that were cast", len(p.Tally.Rankings), len(p.rankings()))
 	}
-	if sum := p.sum(); p.Complete() && !slices.Equal(p.Record.Counts, sum) {
-		j.violateIn(p, RightResult, "has the tally %v, and its acknowledged votes add up to %v", p.Record.Counts, sum)
+	if sum := p.sum(); p.Complete() && !slices.Equal(p.published(), sum) {
+		j.violateIn(p, RightResult, "has the tally %v, and its acknowledged votes add up to %v", p.published(), sum)
 	}
 	if due := p.withheld(); p.Record.Closed != nil && !slices.Equal(p.Record.Withheld, due) {
 		j.violateIn(p, RightResult, "withholds the groups %v, and should withhold %v", p.Record.Withheld, due)
 	}
+}
+
+// published returns the counts in a poll's record, or if it is too wide to have any, those that a reader got.
+func (p *Poll) published() []uint64 {
+	if p.Tally != nil && p.Tally.Wide && len(p.Record.Counts) == 0 {
+		return p.Tally.Counts
+	}
+	return p.Record.Counts
 }
 
 // covers compares the ballots that the ledger lists with those that voters hold

@@ -12,24 +12,52 @@ import (
 // sum adds the acknowledged votes by weight: everyone's, and then each group's unless it must be withheld.
 func (p *Poll) sum() []uint64 {
 	size, withheld := counterCount(p.Group.Question), p.withheld()
-	sum := make([]uint64, size*(1+p.Group.Groups))
+	firsts := []int{0} // of each breakdown, among all groups
+	for i, groups := range p.Group.GroupCounts() {
+		firsts = append(firsts, firsts[i]+groups)
+	}
+	sum := make([]uint64, size*(1+firsts[len(firsts)-1]))
 	for serial, cast := range p.Acknowledged {
-		weight, group := p.Weight(serial), p.GroupOf(serial)
+		weight, groups := p.Weight(serial), p.GroupsOf(serial)
 		eachCounter(p.Group.Question, cast.Answer, func(counter, value int) {
 			if counter < 0 || counter >= size {
 				return
 			}
 			sum[counter] += weight * uint64(value)
-			if p.Group.Groups > 0 && !slices.Contains(withheld, uint32(group)) {
-				sum[size*(1+group)+counter] += weight * uint64(value)
+			for i, group := range groups {
+				if group += firsts[i]; !slices.Contains(withheld, uint32(group)) {
+					sum[size*(1+group)+counter] += weight * uint64(value)
+				}
 			}
 		})
 	}
 	return sum
 }
 
+// rankings returns the acknowledged ballots of a transferable vote, each as its options from the best.
+func (p *Poll) rankings() (rankings [][]int) {
+	if p.Group.Question.Kind != workload.STV {
+		return nil
+	}
+	for _, cast := range p.Acknowledged {
+		var ranking []int
+		for place := 1; slices.Contains(cast.Answer, place); place++ {
+			ranking = append(ranking, slices.Index(cast.Answer, place))
+		}
+		rankings = append(rankings, ranking)
+	}
+	return rankings
+}
+
+func sameRankings(a, b [][]int) bool {
+	sorted := func(rankings [][]int) [][]int { return slices.SortedFunc(slices.Values(rankings), slices.Compare) }
+	return slices.EqualFunc(sorted(a), sorted(b), slices.Equal)
+}
+
 func counterCount(q workload.Question) int {
 	switch {
+	case q.Kind == workload.STV:
+		return 0
 	case q.Kind == workload.Score:
 		return q.Options * (q.Max + 1)
 	case q.Kind == workload.Number:
@@ -98,7 +126,7 @@ func eachVictory(q workload.Question, places []int, add func(counter, value int)
 // withheld lists the groups below the minimum, and as many of the next smallest as it takes to hide their voters.
 func (p *Poll) withheld() (withheld []uint32) {
 	if p.Group.Groups == 0 {
-		return nil
+		return p.withheldOfBreakdowns()
 	}
 	ballots, hidden := make([]int, p.Group.Groups), 0
 	for serial := range p.Acknowledged {

@@ -116,6 +116,10 @@ type Tally struct {
 	Poll   int      `json:"poll"`
 	At     float64  `json:"at"`
 	Counts []uint64 `json:"counts,omitempty"`
+	// Wide says that the poll decrypts too many slots for its record to hold the counts.
+	Wide bool `json:"wide,omitempty"`
+	// Rankings are those that a transferable vote opened, each its options from the best.
+	Rankings [][]int `json:"rankings,omitempty"`
 	// Fingerprint is that of the record as the log proves it.
 	Fingerprint string `json:"fingerprint,omitempty"`
 	Error       string `json:"error,omitempty"`

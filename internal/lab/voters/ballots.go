@@ -3,6 +3,7 @@ package voters
 import (
 	"crypto/ed25519"
 	"crypto/rand"
+	"slices"
 
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
@@ -74,6 +75,13 @@ func illegal(crypto *ballot.Poll, pass client.Pass, answers []client.Answer) ([]
 	counts, err := crypto.Job.Params().Counts(voter, answers)
 	if err != nil {
 		return nil, err
+	}
+	if len(counts) == 0 { // a transferable vote has nothing to stuff, so it gets another ranking
+		other, _, err := crypto.Job.EncryptVote(crypto.Key, voter, []client.Answer{slices.Concat(answers[0][1:], answers[0][:1])}, seed)
+		if err != nil {
+			return nil, err
+		}
+		return crypto.Seal(pass, other, proof), nil
 	}
 	counts[0] += 2
 	stuffed, err := crypto.Job.Encrypt(crypto.Key, counts, seed)

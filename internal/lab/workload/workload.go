@@ -66,11 +66,24 @@ type Group struct {
 	Groups   int     `json:"groups,omitempty"`
 	GroupMin int     `json:"group_min,omitempty"`
 	Weights  Weights `json:"weights,omitzero"`
+	// Breakdowns takes the place of Groups, with the number of groups in each of several that overlap.
+	Breakdowns []int `json:"breakdowns,omitempty"`
+}
+
+// MaxBreakdowns is the most that a roll can have.
+const MaxBreakdowns = 8
+
+// GroupCounts returns the number of groups in each breakdown.
+func (g *Group) GroupCounts() []int {
+	if g.Groups > 0 {
+		return []int{g.Groups}
+	}
+	return g.Breakdowns
 }
 
 // LeastReleased is the poll's group minimum. The network takes none below 2.
 func (g *Group) LeastReleased() int {
-	if g.Groups == 0 {
+	if len(g.GroupCounts()) == 0 {
 		return 0
 	}
 	return max(g.GroupMin, 2)
@@ -92,13 +105,15 @@ type Question struct {
 	Optional bool `json:"optional,omitempty"`
 	// Ties lets ranked options share a place, or be [NoAnswer], which comes last.
 	Ties bool `json:"ties,omitempty"`
+	// Seats is how many a transferable vote fills.
+	Seats int `json:"seats,omitempty"`
 }
 
 // NoAnswer is the value of an option that a voter passes over.
 const NoAnswer = -1
 
 // Ranks reports whether an answer gives each option a place.
-func (q Question) Ranks() bool { return q.Kind == Ranking || q.Kind == Borda }
+func (q Question) Ranks() bool { return q.Kind == Ranking || q.Kind == Borda || q.Kind == STV }
 
 // MostVotes is how many quadratic votes the credits buy for one option.
 func (q Question) MostVotes() int { return int(math.Sqrt(float64(q.Max))) }
@@ -115,6 +130,7 @@ const (
 	Quadratic QuestionKind = "quadratic"
 	Ranking   QuestionKind = "ranking"
 	Borda     QuestionKind = "borda"
+	STV       QuestionKind = "stv"
 )
 
 // Range is [from, to]. It is a slice because JSON would let an array be too long.

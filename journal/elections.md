@@ -1,0 +1,1 @@
+# Elections in the tools
