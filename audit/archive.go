@@ -132,7 +132,7 @@ type archiveSource struct{ fs.FS }
 
 // isOfRecord leaves out stray files, the copy of the genesis, and slices, which no export has and nothing in the log vouches for.
 func isOfRecord(name string) bool {
-	fixed := []string{pollFile, proofFile, checkpointFile, notesFile, registryFile, detailsFile, keyFile, totalFile}
+	fixed := []string{pollFile, proofFile, checkpointFile, notesFile, erasFile, registryFile, detailsFile, keyFile, totalFile}
 	return slices.Contains(fixed, name) || (strings.HasPrefix(name, "member-") && path.Ext(name) != path.Ext(sliceFile(0)))
 }
 

@@ -9,6 +9,7 @@ package audit
 
 import (
 	"archive/zip"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -79,6 +80,9 @@ func Live(ctx context.Context, network Network, id uint64, options Options) (*Re
 		source.depth = Full
 		report, err = examine(ctx, c.Genesis(), source, options)
 	}
+	if err := source.checkOneEra(); err != nil {
+		return nil, err
+	}
 	if err != nil && (report == nil || !source.isForked(ctx, options.Receipt)) {
 		return nil, err
 	}
@@ -123,7 +127,7 @@ func Export(ctx context.Context, network Network, id uint64, w io.Writer, option
 	if hasRows(source.job) && err == nil {
 		ofRows, err = source.exportRows(ctx, archive, done)
 	}
-	if err != nil {
+	if err = cmp.Or(source.checkOneEra(), err); err != nil {
 		return nil, err
 	}
 	return slices.Concat(record.unavailable("."), ofBatches, ofRows), archive.Close()
@@ -251,8 +255,11 @@ func examine(ctx context.Context, g *client.Genesis, s source, options Options) 
 	}
 	e.run("fee", e.checkFee)
 	if options.Receipt != nil {
-		e.run("receipt", checkReceipt)
+		e.run("receipt", e.orLost(checkReceipt))
 	}
 	e.sumUp()
+	if e.network.Era() != network.Era() {
+		e.report.Trusted = append(e.report.Trusted, trustedEra)
+	}
 	return e.report, nil
 }

@@ -70,7 +70,7 @@ func (e *examination) checkVersion3(c *check) {
 // checkBoxedRules is what edition 3 adds to checkRules.
 func (e *examination) checkBoxedRules(c *check) {
 	final, sealed, closed := e.record.GetFinal(), e.record.GetSealed(), e.record.GetClosed()
-	if sealed == nil && proto.Size(final.GetTurnout()) > 0 {
+	if sealed == nil && !e.failedByReset() && proto.Size(final.GetTurnout()) > 0 {
 		c.find(BrokenRule, "the poll has a turnout, and no seal")
 	}
 	if closed != nil && (closed.TimeMs < sealed.GetTimeMs() || closed.TimeMs >= e.record.EndsMs()) {
@@ -179,7 +179,7 @@ func (e *examination) checkCharge(c *check) {
 		c.find(WrongFee, "the poll was charged to %x, who did not request it", charge.Account)
 	case most != 0 && charge.Amount > most:
 		c.find(WrongFee, "the charge was %d, and the request accepts only %d", charge.Amount, most)
-	case charge.EachKeeper > charge.Amount/uint64(len(e.genesis.Replicas)):
+	case charge.EachKeeper > charge.Amount/uint64(len(e.atRequest().Network.Replicas)):
 		c.find(WrongFee, "the keepers got %d each, from a charge of only %d", charge.EachKeeper, charge.Amount)
 	}
 }

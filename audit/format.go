@@ -15,6 +15,7 @@ import (
 const (
 	batchesFormat = 1
 	rowsFormat    = 2
+	erasFormat    = 3
 )
 
 const maxFormatSize = 16
@@ -47,8 +48,8 @@ func Format(archive fs.FS) (uint64, error) {
 // checkFormat comes before all else, since nothing else can be assumed of a later format.
 func (a archiveSource) checkFormat() error {
 	theirs, err := Format(a.FS)
-	if theirs > rowsFormat {
-		return fmt.Errorf("the archive is in format %d, and this verifier reads only up to format %d; audit it with a later version", theirs, rowsFormat)
+	if theirs > erasFormat {
+		return fmt.Errorf("the archive is in format %d, and this verifier reads only up to format %d; audit it with a later version", theirs, erasFormat)
 	}
 	return err
 }

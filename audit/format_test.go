@@ -31,7 +31,7 @@ func TestBothVerifiersOpenEarlierVersionsArchives(t *testing.T) {
 
 func (f *fixture) testOtherFormatsAreRefused(t *testing.T) {
 	for text, want := range map[string]string{
-		"3\n":                          "the archive is in format 3, and this verifier reads only up to format",
+		"4\n":                          "the archive is in format 4, and this verifier reads only up to format",
 		"10\n":                         "in format 10,",
 		"":                             "not a line with a number",
 		"0\n":                          "not a line with a number",

@@ -22,6 +22,8 @@ type LogReport struct {
 	Events uint64 `json:"events"`
 	// Signatures is how many held.
 	Signatures int `json:"signatures"`
+	// Resets are the times at which the keepers reset the ledger with loss.
+	Resets []time.Time `json:"resets,omitempty"`
 	// Findings holds at most a hundred.
 	Findings []Finding `json:"findings"`
 }
@@ -37,13 +39,13 @@ func Log(ctx context.Context, via Network, progress func(done, total int)) (*Log
 // LogWith is [Log] with options, of which it heeds Timeout and Progress.
 func LogWith(ctx context.Context, via Network, options Options) (*LogReport, error) {
 	c, timeout := client.Of(via), cmp.Or(options.Timeout, defaultTimeout)
-	network, err := evidence.NewNetwork(c.Genesis())
-	if err != nil {
-		return nil, err
-	}
 	asking, cancel := context.WithTimeout(ctx, timeout)
 	latest, err := c.Checkpoint(asking, "")
 	cancel()
+	if err != nil {
+		return nil, err
+	}
+	network, err := evidence.NewNetwork(c.Genesis())
 	if err != nil {
 		return nil, err
 	}
@@ -68,7 +70,7 @@ func LogWith(ctx context.Context, via Network, options Options) (*LogReport, err
 			options.Progress(int(min(r.events, uint64(head.N))), int(head.N))
 		}
 	}
-	return &LogReport{Events: r.events, Signatures: r.signatures, Findings: append([]Finding{}, r.findings...)}, nil
+	return &LogReport{Events: r.events, Signatures: r.signatures, Resets: r.resets, Findings: append([]Finding{}, r.findings...)}, nil
 }
 
 // logPage fetches events that are of one history with a checkpoint.
@@ -96,11 +98,12 @@ type logReader struct {
 	// settings are those in force, and amendments counts the changes to them.
 	settings   genesis.Settings
 	amendments uint64
+	resets     []time.Time
 }
 
 func newLogReader(g *genesis.Genesis, network *evidence.Network) *logReader {
 	return &logReader{
-		genesis: g, network: network, settings: g.Settings,
+		genesis: g, network: network.In(network.Eras().All()[0]), settings: g.Settings,
 		jobs: map[uint64]*api.Job{}, rolls: map[uint64]*loggedRoll{}, spent: map[[sha256.Size]byte]bool{},
 	}
 }
@@ -113,6 +116,8 @@ func (r *logReader) read(event evidence.Event) {
 	if err != nil {
 		r.find(Unsigned, "event %d: %v", event.Index, err)
 	}
+	r.followEra(event)
+	checkRenewed(&r.check, event.GetDrawn(), r.network.Eras().LossMs(r.network.Era()))
 	r.checkSettings(event)
 	r.followRolls(event, err == nil)
 	r.checkKeepersPart(event)

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/era"
 )
 
 // ErrBadReceipt reports an [Options.Receipt] that the network did not sign for
@@ -18,6 +19,7 @@ var ErrBadReceipt = errors.New("not a receipt of this poll")
 // could sign it in one and tally the other. Only this search shows that.
 type search struct {
 	receipt *api.Receipt
+	era     *era.Era
 	found   *api.Batch
 	// number is that of the receipt's batch, and rival the checkpoint under which the audited history has that number.
 	number uint32
@@ -35,7 +37,12 @@ func (e *examination) startSearch(receipt *api.Receipt) error {
 	case receipt.GetJob() != e.record.GetId():
 		return fmt.Errorf("%w: it is for poll %d, and this is poll %d", ErrBadReceipt, receipt.GetJob(), e.record.GetId())
 	}
-	shown, err := e.network.Receipt(receipt)
+	then, err := e.network.Then(receipt.GetProof().GetCheckpoint(), receipt.GetEras()...)
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrBadReceipt, err)
+	}
+	e.search.era = then.Era()
+	shown, err := then.Receipt(receipt)
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrBadReceipt, err)
 	}

@@ -111,8 +111,8 @@ func (r *replay) checkLeaf(row evidence.TakenRow) {
 	case row.Leaf < max(r.timeline.keyed, r.timeline.carried) || row.TimeMs < spec.OpensMs || row.TimeMs >= r.record.ClosesMs()+records.GraceMs(spec):
 		r.check.find(BallotAdded, "%s was taken outside the time for voting", ballotOf(row.Row))
 	}
-	if row.Shard != r.record.Requested.Shard || bits.OnesCount32(row.Holders) != r.genesis.Signers || bits.Len32(row.Holders) > len(r.genesis.Replicas) {
-		r.check.find(WrongCertificate, "%s was not held by %d boxes of the poll's shard", ballotOf(row.Row), r.genesis.Signers)
+	if then := r.lineage.At(row.Leaf).Network; row.Shard != r.record.Requested.Shard || bits.OnesCount32(row.Holders) != then.Signers || bits.Len32(row.Holders) > len(then.Replicas) {
+		r.check.find(WrongCertificate, "%s was not held by %d boxes of the poll's shard", ballotOf(row.Row), then.Signers)
 	}
 }
 

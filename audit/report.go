@@ -48,6 +48,8 @@ const (
 	// ReceiptNotCounted is a receipt that the ledger signed, for a ballot that
 	// the audited history lacks.
 	ReceiptNotCounted Fault = "receipt not counted"
+	// Lost is a receipt, or an archive's poll, that was truly signed and that a reset of the ledger has taken away.
+	Lost Fault = "lost in a reset"
 )
 
 // A Finding is one thing that is wrong.
@@ -70,7 +72,7 @@ type Signer = client.Signer
 
 // A Keeper is one whose box signed for ballots, as the log says: that it had checked them, and would keep them.
 type Keeper struct {
-	// Keeper is numbered from 1, as the replicas are. Key is the keeper's own, from the genesis.
+	// Keeper is numbered from 1, as the replicas were when it signed. Key is the keeper's own.
 	Keeper  uint32      `json:"keeper"`
 	Key     genesis.Hex `json:"key"`
 	Ballots uint64      `json:"ballots"`

@@ -33,7 +33,7 @@ type rowCount struct {
 	verified int
 	adder    *summing.Adder // nil if the poll has no total
 	// unconfirmed counts, for each keeper, the ballots that it signed for and that were not shown to be sound.
-	unconfirmed []uint64
+	unconfirmed []Keeper
 }
 
 // checkRows is checkBallots for a poll of version 3.
@@ -56,8 +56,7 @@ func (e *examination) checkRows(ctx context.Context, c *check, s source, report 
 	}
 	r := &rowCount{
 		examination: e, check: c, parents: parentsOf(rows),
-		progress:    progress{report, len(e.frozen.serials), len(e.frozen.serials) + len(rows)},
-		unconfirmed: make([]uint64, len(e.genesis.Replicas)),
+		progress: progress{report, len(e.frozen.serials), len(e.frozen.serials) + len(rows)},
 	}
 	if key, ok := e.files[keyFile]; ok {
 		if r.poll, err = e.job.Poll(key); err != nil {
@@ -173,9 +172,7 @@ func (r *rowCount) add(lot []evidence.TakenRow, count *lotCount) error {
 	r.report.UnavailableSerials = append(r.report.UnavailableSerials, count.unavailable...)
 	for place, row := range lot {
 		if count.verified[place] == nil {
-			for keeper := range r.unconfirmed {
-				r.unconfirmed[keeper] += uint64(row.Holders >> keeper & 1)
-			}
+			r.unconfirmed = countHolders(r.unconfirmed, r.lineage.At(row.Leaf), row.Holders)
 			continue
 		}
 		r.verified++
@@ -194,11 +191,7 @@ func (r *rowCount) conclude(rows int) {
 	r.noteUnavailable(c, len(r.frozen.serials)+rows)
 	slices.Sort(report.UnavailableSerials)
 	report.UnavailableSerials = slices.Compact(report.UnavailableSerials)
-	for i, ballots := range r.unconfirmed {
-		if ballots > 0 {
-			report.Keepers = append(report.Keepers, Keeper{Keeper: uint32(i + 1), Key: r.genesis.Replicas[i].Keeper, Ballots: ballots})
-		}
-	}
+	report.Keepers = r.unconfirmed
 	if r.adder != nil && r.verified == rows && (r.frozen.sum != nil || !isVersion2(r.record)) {
 		if total, err := r.adder.Total(r.frozen.sum); err != nil || !equal(total.Digest(), r.record.Closed.TotalDigest) {
 			c.find(WrongTotal, "the total that the boxes of shard %d signed is not the sum of the acknowledged ballots", r.record.Requested.Shard)

@@ -205,11 +205,18 @@ func genesisCommand() *cobra.Command {
 		Use:   "fetch [ID]",
 		Short: "Download a gateway's genesis file to the path in --genesis",
 		Long: `Download a gateway's genesis file to the path in --genesis. Everything else is
-checked against this file, so give the network's ID, from a source that you trust.`,
+checked against this file, so give the network's ID, from a source that you trust.
+
+If the file is there already, this adds the records of the network's later eras to it.`,
 		Args:              cobra.MaximumNArgs(1),
 		ValidArgsFunction: cobra.NoFileCompletions,
 	}, fetchGenesis)
-	return group("genesis", "Get and show the one file that you must trust", show, fetch)
+	update := userCommand(&cobra.Command{
+		Use:   "update FILE",
+		Short: "Add the records of later eras to the genesis file, from a replica's or an archive's eras.json",
+		Args:  cobra.ExactArgs(1),
+	}, updateGenesis)
+	return group("genesis", "Get and show the one file that you must trust", show, fetch, update)
 }
 
 func fetchGenesis(ctx context.Context, s *session, args []string) error {
@@ -225,6 +232,10 @@ func fetchGenesis(ctx context.Context, s *session, args []string) error {
 	}
 	if err != nil {
 		return err
+	}
+	if had, err := s.genesis(); err == nil && had.ID() == g.ID() && len(g.Eras) > 0 {
+		had.Eras = append(had.Eras, g.Eras...)
+		return s.addEras(had)
 	}
 	if err := durable.CreateFile(s.genesisPath, g.Marshal(), 0o644); err != nil {
 		return explainExisting(err, s.genesisPath)

@@ -17,6 +17,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/protocol/era"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/sys/durable"
@@ -109,7 +110,7 @@ func proposeCommand() *cobra.Command {
 		if next.Gateways, err = changeGateways(next.Gateways, added, dropped, c.Genesis().AllowPrivate); err != nil {
 			return err
 		}
-		if next.Shards, err = shards.apply(next.Settings, c.Genesis().Roster()); err != nil {
+		if next.Shards, err = shards.apply(next.Settings, c.Evidence().Era().Network.Roster()); err != nil {
 			return err
 		}
 		if err := next.Check(); err != nil {
@@ -163,6 +164,11 @@ func signProposalCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		eras, err := era.Open(g)
+		if err != nil {
+			return err
+		}
+		g = eras.Present().Network
 		at := slices.IndexFunc(g.Replicas, func(r genesis.Replica) bool { return bytes.Equal(r.Keeper, keyfile.Public(key)) })
 		if at < 0 {
 			return usagef("%s is not the key of any of this network's keepers", s.keyPath)

@@ -14,6 +14,9 @@ func (v logAuditView) writeText(w io.Writer) {
 	for _, finding := range v.Findings {
 		fmt.Fprintln(w, plain(finding.Detail))
 	}
+	for _, reset := range v.Resets {
+		fmt.Fprintf(w, "The keepers reset the ledger at %s. What it had lost is not in this log.\n", localTime(reset))
+	}
 	if len(v.Findings) == 0 {
 		fmt.Fprintf(w, "The log's %d events put nothing in anybody's name that they did not sign. %d signatures hold.\n", v.Events, v.Signatures)
 	}

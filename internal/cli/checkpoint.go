@@ -68,11 +68,16 @@ func compareCheckpoints(ctx context.Context, s *session, paths []string) error {
 	var files [2]*api.GetCheckpointResponse
 	var v comparisonView
 	for i, path := range paths {
-		files[i], err = readCheckpoint(path)
+		var eras []*api.LogProof
+		files[i], eras, err = readCheckpoint(path)
 		if err != nil {
 			return err
 		}
-		tree, err := network.Checkpoint(files[i].Checkpoint)
+		then, err := network.Then(files[i].Checkpoint, eras...)
+		if err != nil {
+			return withHint(checkError{fmt.Errorf("%s: %w", path, err)}, `"quorumglass genesis fetch" gets the genesis file with its later eras`)
+		}
+		tree, err := then.Checkpoint(files[i].Checkpoint)
 		if errors.Is(err, client.ErrFork) {
 			return err
 		} else if err != nil {
@@ -86,7 +91,7 @@ func compareCheckpoints(ctx context.Context, s *session, paths []string) error {
 
 	// The later file may hold the proof that joins them.
 	err = network.CheckExtension(files[0].Checkpoint, files[1])
-	if err != nil && !errors.Is(err, client.ErrFork) {
+	if err != nil && !errors.Is(err, client.ErrFork) && !errors.Is(err, client.ErrLost) {
 		err = s.joinCheckpoints(ctx, files[0].Checkpoint, files[1].Checkpoint)
 	}
 	if err != nil {
@@ -110,20 +115,20 @@ func (s *session) joinCheckpoints(ctx context.Context, earlier, later string) er
 }
 
 // readCheckpoint finds the checkpoint in a file, and any proof of how it extends an earlier one.
-func readCheckpoint(path string) (*api.GetCheckpointResponse, error) {
+func readCheckpoint(path string) (_ *api.GetCheckpointResponse, eras []*api.LogProof, _ error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if !bytes.HasPrefix(bytes.TrimSpace(text), []byte("{")) {
-		return &api.GetCheckpointResponse{Checkpoint: string(text)}, nil
+		return &api.GetCheckpointResponse{Checkpoint: string(text)}, nil, nil
 	}
 	found, receipt := new(api.GetCheckpointResponse), new(api.Receipt)
 	if err := errors.Join(api.FromLaterJSON(text, found), api.FromLaterJSON(text, receipt)); err != nil {
-		return nil, fmt.Errorf("%s holds no checkpoint: %w", path, err)
+		return nil, nil, fmt.Errorf("%s holds no checkpoint: %w", path, err)
 	}
 	if found.Checkpoint == "" {
 		found.Checkpoint = receipt.GetProof().GetCheckpoint()
 	}
-	return found, nil
+	return found, receipt.Eras, nil
 }

@@ -132,10 +132,7 @@ func (cr *creation) sign(ctx context.Context, s *session, c *client.Client, key 
 	ctx, cancel := s.limit(ctx)
 	defer cancel()
 	nonce := records.NewNonce()
-	registrar, err := cr.issuer.newRegistrar(ctx, s, c, nonce)
-	if err != nil {
-		return nil, err
-	}
+	registrar := cr.issuer.newRegistrar(nonce)
 	spec.Registrar = keyfile.Public(registrar)
 	spec.ListDigest = organiser.FirstListDigest(cr.issuer.key, registrar, nonce, list.Roll)
 	return c.SignDescribed(ctx, key, spec, cr.plan.Details(), nonce)

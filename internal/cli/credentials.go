@@ -62,15 +62,11 @@ func (i *issuer) readKey(s *session) (err error) {
 }
 
 // newRegistrar returns the key that is to sign the passes of a request with this nonce.
-func (i *issuer) newRegistrar(ctx context.Context, s *session, c *client.Client, nonce client.Nonce) (ed25519.PrivateKey, error) {
+func (i *issuer) newRegistrar(nonce client.Nonce) ed25519.PrivateKey {
 	if i.registrarPath == "" {
-		return client.DeriveRegistrar(i.key, nonce[:]), nil
+		return client.DeriveRegistrar(i.key, nonce[:])
 	}
-	registrar, err := c.NamedRegistrar(ctx, i.key, nonce)
-	if err == nil && !registrar.Equal(i.key) {
-		s.warn("the ledger has been reset, so this poll's registrar is derived from %s; a program that signs its passes needs the libraries of version 2.1 or later", i.registrarPath)
-	}
-	return registrar, err
+	return i.key
 }
 
 // findSites settles which gateways the links name. The poll is paid for by now,

@@ -84,6 +84,7 @@ var failureHints = map[api.Failure]string{
 	api.Failure_FAILURE_DECRYPTION_TIMEOUT:    "too few members gave their shares in time; treat the sum as disclosed, and do not repeat the poll with nearly the same voters",
 	api.Failure_FAILURE_COMMITTEE_UNREACHABLE: `its gateways could not reach enough of its committee to take ballots; "quorumglass poll show" names the members`,
 	api.Failure_FAILURE_CANCELLED:             "its organiser cancelled it",
+	api.Failure_FAILURE_LEDGER_RESET:          "the ledger lost some of its records and was reset, so no vote in this poll counts; treat its sum as disclosed",
 	api.Failure_FAILURE_LEDGER_UNAVAILABLE:    "the ledger was down for one of its windows",
 }
 
@@ -122,6 +123,8 @@ func judge(err error) verdict {
 		v.Code, v.Reason, v.Hint = exitUnavailable, reason.Name(), "run this command again"
 	case errors.Is(err, client.ErrFork):
 		v.Code, v.Hint = exitCheckFailed, "keep both checkpoints, publish them, and tell the other replicas' keepers"
+	case errors.Is(err, client.ErrLost):
+		v.Code, v.Hint = exitCheckFailed, "the keepers signed that reset, so this is no fork; it failed every poll that was open"
 	case is[checkError](err):
 		v.Code = exitCheckFailed
 	case errors.Is(err, client.ErrFalseAnswer):

@@ -3,6 +3,7 @@ package cli
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -59,7 +60,9 @@ type receiptView struct {
 // newReceiptView checks the receipt, offline.
 func newReceiptView(g *client.Genesis, receipt *api.Receipt) (receiptView, error) {
 	shown, err := client.CheckReceipt(g, receipt)
-	if err != nil {
+	if errors.Is(err, client.ErrLost) {
+		return receiptView{}, err
+	} else if err != nil {
 		return receiptView{}, withHint(checkError{err}, "either the receipt was changed, or --genesis is the file of another network")
 	}
 	return receiptView{
@@ -85,7 +88,9 @@ func receiptCommand() *cobra.Command {
 		Use:   "check RECEIPT [BALLOT]",
 		Short: "Check offline that a receipt's ballot was counted",
 		Long: `Check, with nothing but the genesis file, that a receipt's ballot was counted. With
-a BALLOT file, also check that the receipt is for that very ballot.`,
+a BALLOT file, also check that the receipt is for that very ballot.
+
+It knows of a reset of the ledger only if the genesis file was fetched after that.`,
 		Args: cobra.RangeArgs(1, 2),
 	}, checkReceipt)
 	get := networkCommand(&cobra.Command{

@@ -1,53 +1,17 @@
 package cli
 
 import (
-	"bytes"
 	"fmt"
-	"io"
-	"net/http"
-	"net/http/httptest"
-	"net/http/httputil"
-	"net/url"
 	"os"
-	"path"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
-	"github.com/quorumglass/quorumglass/api"
 	public "github.com/quorumglass/quorumglass/client"
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
-	"github.com/quorumglass/quorumglass/internal/net/client"
 )
-
-// afterAReset returns a gateway by which the ledger says that it has been reset.
-func (s *shell) afterAReset() string {
-	target, _ := url.Parse(s.network.GatewayURLs()[0])
-	proxy := httputil.NewSingleHostReverseProxy(target)
-	proxy.ErrorHandler = func(http.ResponseWriter, *http.Request, error) {}
-	proxy.ModifyResponse = func(r *http.Response) error {
-		if path.Base(r.Request.URL.Path) == "GetCheckpoint" && r.StatusCode == http.StatusOK {
-			more, _ := proto.Marshal(&api.GetCheckpointResponse{WasReset: true}) // which is merged with what comes before it
-			r.Body = struct {
-				io.Reader
-				io.Closer
-			}{io.MultiReader(r.Body, bytes.NewReader(more)), r.Body}
-			r.Header.Del("Content-Length")
-		}
-		return nil
-	}
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		r.Header.Set("Accept-Encoding", "identity")
-		proxy.ServeHTTP(w, r)
-	}))
-	s.Cleanup(server.Close)
-	return server.URL
-}
 
 // lostPass is the first that the shell's key gave out for a poll of this number, before the reset.
 func (s *shell) lostPass(poll uint64) string {
@@ -98,10 +62,10 @@ func TestAfterAResetThePassesOfALostPollDoNotCountInTheNext(t *testing.T) {
 	}
 }
 
-func TestAfterAResetTheGoClientsPollsHaveRegistrarsOfTheirOwn(t *testing.T) {
+func TestTheGoClientsPollsHaveRegistrarsOfTheirOwn(t *testing.T) {
 	t.Parallel()
 	s := newShell(t)
-	network, err := public.Connect(s.network.GenesisPath, s.afterAReset())
+	network, err := public.Connect(s.network.GenesisPath, s.network.GatewayURLs()...)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -116,32 +80,6 @@ func TestAfterAResetTheGoClientsPollsHaveRegistrarsOfTheirOwn(t *testing.T) {
 	s.run("vote " + links[0] + " For")
 }
 
-func TestAfterAResetANamedRegistrarIsDerivedToo(t *testing.T) {
-	t.Parallel()
-	s := newShell(t)
-	named := "--registrar " + s.network.TreasuryPath
-	s.run(createPoll + named + " --gateway " + s.afterAReset())
-	s.refused(exitRefused, "Ineligible", "vote "+s.lostPass(1)+" For")
-	s.run("poll issue 1 --replace bob@example.org --credentials bob.csv " + named)
-	s.run("vote " + s.pass("bob.csv") + " For")
-}
-
-func TestOneGatewayOfTwoHidesNoReset(t *testing.T) {
-	t.Parallel()
-	s := newShell(t)
-	telling, denying := s.afterAReset(), s.network.GatewayURLs()[0]
-	for _, gateways := range slices.Repeat([][]string{{telling, denying}, {denying, telling}}, 5) {
-		c, err := client.New(client.Config{Genesis: s.network.Genesis, Gateways: gateways})
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer c.Close()
-		if wasReset, err := c.WasReset(t.Context()); err != nil || !wasReset {
-			t.Errorf("got %t, %v", wasReset, err)
-		}
-	}
-}
-
 func TestACreateWritesNoPassesThatALostPollMayShare(t *testing.T) {
 	t.Parallel()
 	s := newShell(t)
@@ -152,10 +90,6 @@ func TestACreateWritesNoPassesThatALostPollMayShare(t *testing.T) {
 	}
 	s.run("poll cancel 1")
 	s.refused(exitRefused, "poll 1, which is over", create)
-
-	// This request is signed before the reset and made after it, and the lost poll's register is elsewhere.
-	s.killedBeforeSending(create)
-	s.refused(exitError, "poll cancel 2", create+"--gateway "+s.afterAReset())
 	if passes, _ := filepath.Glob(filepath.Join(s.dir, "*credentials*")); len(passes) > 0 {
 		t.Errorf("it wrote %v", passes)
 	}

@@ -229,15 +229,15 @@ func (b *booth) keepTickets(tickets []string) {
 	}
 }
 
-// wasCancelled looks behind a refusal. Gateways take a cancelled poll's ballots for some seconds more, and refuse them as they would after a seal.
-func (b *booth) wasCancelled(ctx context.Context, refusal error) bool {
+// failureBehind looks behind a refusal. Gateways take a failed poll's ballots for some seconds more, and refuse them as they would after a seal.
+func (b *booth) failureBehind(ctx context.Context, refusal error) api.Failure {
 	if reason := api.ReasonOf(refusal); reason != api.Reason_REASON_NOT_COUNTED && reason != api.Reason_REASON_TOO_LATE {
-		return false
+		return api.Failure_FAILURE_UNSPECIFIED
 	}
 	ctx, cancel := context.WithTimeout(ctx, endWait)
 	defer cancel()
 	job, _ := b.client.Job(ctx, b.pass.RollID()) // without it the refusal stands as it is
-	return job.GetFinal().GetFailure() == api.Failure_FAILURE_CANCELLED
+	return job.GetFinal().GetFailure()
 }
 
 func (b *booth) cast(ctx context.Context) error {
@@ -258,8 +258,11 @@ func (b *booth) cast(ctx context.Context) error {
 	if reason := api.ReasonOf(err); answers == nil && (reason == api.Reason_REASON_BAD_PROOF || reason == api.Reason_REASON_BAD_SIGNATURE) {
 		return withHint(err, "%s is damaged, or for a key that a reset of the network has lost; move it away, and vote again", b.path(".ballot"))
 	}
-	if b.wasCancelled(ctx, err) {
+	switch failure := b.failureBehind(ctx, err); failure {
+	case api.Failure_FAILURE_CANCELLED:
 		return withHint(err, "its organiser has cancelled the poll")
+	case api.Failure_FAILURE_LEDGER_RESET:
+		return withHint(err, "%s", failureHints[failure])
 	}
 	if err != nil {
 		return hintIfUnanswered(err, "the ballot may have been counted, or may yet be lost; run the same command again, now, until there is a receipt")

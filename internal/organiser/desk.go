@@ -32,8 +32,6 @@ const (
 	pace = 2 * time.Second
 	// deferral comes before another try at what could not be had just now: a mailbox, or a part of an archive.
 	deferral = 5 * time.Minute
-	// resetTakes is how long after a keeper has applied a reset a gateway may still show the lost log.
-	resetTakes = time.Hour
 )
 
 // Config is for [Open].
@@ -78,8 +76,6 @@ type Desk struct {
 
 	mu     sync.Mutex
 	client *client.Client
-	// connected is when client was made.
-	connected time.Time
 }
 
 // An InUseError says that another process has the desk open.
@@ -157,8 +153,8 @@ func (d *Desk) Run(ctx context.Context) {
 	work.Go(func() { d.visit(ctx, d.watchCommittee) })
 	work.Go(func() { d.send(ctx) })
 	work.Go(func() {
-		for ; ctx.Err() == nil; rest(ctx, pace) {
-			d.outliveReset(ctx)
+		for ; ctx.Err() == nil; rest(ctx, lookForResetEvery) {
+			d.lookForReset(ctx)
 		}
 	})
 	work.Wait()

@@ -84,15 +84,19 @@ func (d *Desk) Refresh(ctx context.Context, id string) error {
 	if err != nil {
 		return err
 	}
-	job, err := c.Job(ctx, p.Number)
-	if err != nil {
+	job, refusal := c.Job(ctx, p.Number)
+	if api.ReasonOf(refusal) == api.Reason_REASON_NOT_FOUND {
+		c.Era(ctx) // if this fails, the refusal stands
+	}
+	if p, err = d.forgetLost(c, p); err != nil || (p.isLost() && api.ReasonOf(refusal) == api.Reason_REASON_NOT_FOUND) {
 		return err
+	} else if refusal != nil {
+		return refusal
 	}
 	if err := d.noteRecord(id, job); err != nil {
 		return err
 	}
-	from, err := d.whereToGoOn(ctx, c, p)
-	for err == nil && from < job.GetTurnout().GetBatches() {
+	for from := p.Batches; from < job.GetTurnout().GetBatches(); {
 		page, err := c.Voted(ctx, p.Number, from)
 		if err != nil || page.Next == from {
 			return err
@@ -103,7 +107,7 @@ func (d *Desk) Refresh(ctx context.Context, id string) error {
 		from = page.Next
 	}
 	hasAll := true
-	if err == nil && job.Boxed() {
+	if job.Boxed() {
 		hasAll, err = d.readRows(ctx, c, p, job.GetTurnout().GetBallots())
 	}
 	switch {
@@ -117,31 +121,6 @@ func (d *Desk) Refresh(ctx context.Context, id string) error {
 		d.refreshed.note(id)
 	}
 	return err
-}
-
-// whereToGoOn returns the first batch that is yet to be read. It reads the last one again, and
-// begins anew if a reset has lost that: its voters have no vote now, and other batches have the numbers.
-func (d *Desk) whereToGoOn(ctx context.Context, c *client.Client, p *Poll) (uint32, error) {
-	if p.Batches == 0 {
-		return 0, nil
-	}
-	page, err := c.Voted(ctx, p.Number, p.Batches-1)
-	if err != nil {
-		return 0, err
-	}
-	if page.First == nil { // which is no proof, and gateways may be behind
-		if wasReset, err := c.WasReset(ctx); err != nil || !wasReset {
-			return p.Batches, err
-		}
-	} else if p.LastBatch == nil || bytes.Equal(page.First, p.LastBatch) {
-		return page.Next, d.markVoted(p.ID, p.Batches, page)
-	}
-	d.refreshed.forget(p.ID) // so that nobody is reminded meanwhile
-	return 0, d.change(p.ID, func(tx *sql.Tx, p *Poll) error {
-		p.Batches, p.LastBatch = 0, nil
-		_, err := tx.Exec("DELETE FROM turnout WHERE poll = ?", p.ID)
-		return err
-	})
 }
 
 // checkSamePoll goes by the registrar, since a reset with loss gives numbers out again.
@@ -159,7 +138,7 @@ func (d *Desk) checkSamePoll(p *Poll, job *api.Job) error {
 func (d *Desk) markVoted(id string, from uint32, page client.VotedPage) error {
 	return d.change(id, func(tx *sql.Tx, p *Poll) error {
 		if p.Batches == from {
-			p.Batches, p.LastBatch = page.Next, page.Last
+			p.Batches = page.Next
 		}
 		return addTurnout(tx, id, page.Serials)
 	})

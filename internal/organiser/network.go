@@ -8,7 +8,6 @@ import (
 	"encoding/hex"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
@@ -114,7 +113,6 @@ func (d *Desk) connect() (*client.Client, error) {
 		return nil, err
 	}
 	d.client, err = client.New(client.Config{Genesis: g, Gateways: m.Gateways})
-	d.connected = time.Now().Round(0) // the wall clock, since the other one stands still while a computer sleeps
 	return d.client, err
 }
 
@@ -122,23 +120,6 @@ func (d *Desk) disconnect() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.client = nil
-}
-
-// outliveReset drops a client that has met two logs, if the ledger has been reset in its time. The lost log
-// and the new one look like a fork, after which a client believes nothing. With no reset it stays so.
-func (d *Desk) outliveReset(ctx context.Context) {
-	d.mu.Lock()
-	c, age := d.client, time.Since(d.connected)
-	d.mu.Unlock()
-	if c == nil || c.Fork() == nil {
-		return
-	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	if wasReset, _ := c.WasResetWithin(ctx, age.Abs()+resetTakes); wasReset {
-		d.disconnect()
-		c.Close()
-	}
 }
 
 func (d *Desk) membership() (m membership, err error) {

@@ -38,8 +38,8 @@ type Poll struct {
 	// Record is the latest api.Job, and Batches is how many of its batches the table of turnout reflects.
 	Record  []byte `json:"record,omitempty"`
 	Batches uint32 `json:"batches,omitempty"`
-	// LastBatch is a digest of the last of those, unless version 2.0 read it.
-	LastBatch []byte `json:"last_batch,omitempty"`
+	// ResetMs is the time of the last reset of the ledger that the poll has been checked against.
+	ResetMs int64 `json:"reset_ms,omitempty"`
 	// NextLeaf is where the poll's rows are to be read from, and Marked is how many voters that table had then.
 	NextLeaf uint64 `json:"next_leaf,omitempty"`
 	Marked   uint32 `json:"marked,omitempty"`

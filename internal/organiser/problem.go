@@ -110,6 +110,7 @@ var failures = map[api.Failure]string{
 	api.Failure_FAILURE_DECRYPTION_TIMEOUT:    "The network did not count the votes in time. Treat the totals as known to some, and do not repeat the poll with nearly the same voters.",
 	api.Failure_FAILURE_COMMITTEE_UNREACHABLE: "Too many of the network's computers were out of reach for it to take votes. Duplicate the poll, and launch the copy.",
 	api.Failure_FAILURE_CANCELLED:             "You cancelled it before anybody had voted.",
+	api.Failure_FAILURE_LEDGER_RESET:          "The network lost some of its records and was reset, which ended this poll. No vote in it counts. Tell your voters, treat the totals as known to some, and launch a copy.",
 	api.Failure_FAILURE_LEDGER_UNAVAILABLE:    "The network was down for too long.",
 	api.Failure_FAILURE_KEYGEN_TIMEOUT:        "The network could not open it in time. Duplicate the poll, and launch the copy.",
 	api.Failure_FAILURE_RANDOMNESS_TIMEOUT:    "The network could not open it in time. Duplicate the poll, and launch the copy.",

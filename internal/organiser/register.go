@@ -180,7 +180,7 @@ func (r *Register) ofALostPoll() error {
 // If an earlier run had signed the request, it is resumed, and a roll that is here already is kept, since it may have grown.
 func (r *Register) Start(ctx context.Context, voters roll.Roll, resumed bool) (*Issuing, error) {
 	u := &Issuing{Voters: voters, Serials: r.origin.serials(len(voters)), Entered: true}
-	if err := r.checkOwnNumber(ctx, u, resumed); err != nil || len(voters) == 0 {
+	if err := r.checkOwnNumber(u, resumed); err != nil || len(voters) == 0 {
 		return u, err
 	}
 	err := r.change(r.ID, func(tx *sql.Tx, p *Poll) error {
@@ -194,7 +194,7 @@ func (r *Register) Start(ctx context.Context, voters roll.Roll, resumed bool) (*
 }
 
 // checkOwnNumber looks for signs that an earlier poll had the same number and registrar.
-func (r *Register) checkOwnNumber(ctx context.Context, first *Issuing, resumed bool) error {
+func (r *Register) checkOwnNumber(first *Issuing, resumed bool) error {
 	p, err := getPoll(r.db, r.ID)
 	if err != nil {
 		return err
@@ -206,12 +206,6 @@ func (r *Register) checkOwnNumber(ctx context.Context, first *Issuing, resumed b
 		return err
 	case len(there) > 0 && (!resumed || first.Serials != nil || slices.ContainsFunc(there, isAnother)):
 		return r.ofALostPoll()
-	case !resumed || r.header.Registrar != "":
-		return nil
 	}
-	wasReset, err := r.config.Client.WasReset(ctx)
-	if err != nil || !wasReset {
-		return err
-	}
-	return fmt.Errorf("the ledger has been reset since the request for poll %d was signed, so %w", p.Number, ErrLostPasses)
+	return nil
 }

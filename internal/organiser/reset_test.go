@@ -3,26 +3,19 @@ package organiser
 import (
 	"crypto/ed25519"
 	"errors"
-	"net/http"
-	"net/http/httputil"
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
+	"github.com/quorumglass/quorumglass/internal/lab/bubble"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/protocol/checkpoint/checkpointtest"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
-
-// tellingOfAReset says that there has been one, once wasReset is set.
-func tellingOfAReset(wasReset *atomic.Bool) http.RoundTripper {
-	return altering("GetCheckpoint", func(r *api.GetCheckpointResponse) { r.WasReset = wasReset.Load() })
-}
 
 // showTwoLogs has a client meet two of one size that the replicas have signed.
 func showTwoLogs(o *office, network *devnet.Network, c *client.Client) {
@@ -42,32 +35,6 @@ func showTwoLogs(o *office, network *devnet.Network, c *client.Client) {
 	}
 }
 
-func TestADeskOutlivesAResetButNotAFork(t *testing.T) {
-	t.Parallel()
-	o, network := newLoneOffice(t)
-	var wasReset atomic.Bool
-	_, proxy, gateway := front(t, network.GatewayURLs()[0])
-	proxy.(*httputil.ReverseProxy).Transport = tellingOfAReset(&wasReset)
-	m, err := o.membership()
-	o.must(err)
-	m.Gateways = []string{gateway}
-	o.must(putSetting(o.db, "network", m))
-	o.config.Client = nil // as in the console
-	c, err := o.connect()
-	o.must(err)
-	o.must(o.Launch(t.Context(), o.id, funds))
-
-	showTwoLogs(o, network, c)
-	o.run()
-	o.await(func(s Status) bool { return s.Trouble != "" })
-	o.outliveReset(t.Context())
-	if now, _ := o.connect(); now != c {
-		t.Error("it forgot a fork, though there was no reset")
-	}
-	wasReset.Store(true)
-	o.await(isOpen)
-}
-
 func TestAWriteThatMeetsAForkDoesNotBlameTheConnection(t *testing.T) {
 	t.Parallel()
 	o, network := newLoneOffice(t)
@@ -80,40 +47,60 @@ func TestAWriteThatMeetsAForkDoesNotBlameTheConnection(t *testing.T) {
 	}
 }
 
-func TestWhoHasVotedIsReadAgainAfterAResetHasLostBallots(t *testing.T) {
-	t.Parallel()
-	onCarriedPoll(t, func(t *testing.T, o *office, network *devnet.Network) {
-		var wasReset atomic.Bool
-		telling := wire(tellingOfAReset(&wasReset).RoundTrip)
-		withLiar(o, network, network.GatewayURLs(), telling, telling)
-		want := func(voters ...uint32) {
-			t.Helper()
-			var got []uint32
-			for began := time.Now(); time.Since(began) < time.Minute; time.Sleep(20 * time.Millisecond) { // a gateway may be behind
-				o.must(o.Refresh(t.Context(), o.id))
-				var err error
-				got, err = list(o.db, func(id *uint32) []any { return []any{id} }, "SELECT id FROM voters WHERE voted ORDER BY id")
-				o.must(err)
-				if slices.Equal(got, voters) {
-					return
+func TestADeskShowsNoVoteThatAResetHasLost(t *testing.T) {
+	for _, test := range []struct {
+		name       string
+		pollIsKept bool
+		ends       bool
+		want       []uint32
+	}{
+		{"the poll is open", true, false, []uint32{0}},
+		{"its result is lost", true, true, []uint32{0}},
+		{"the whole poll is lost", false, false, nil},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			bubble.Run(t, bubble.Config{Gateways: 2}, func(t *testing.T, n *bubble.Network) {
+				o := officeIn(t, n)
+				old := n.CopyLedger()
+				o.run()
+				o.must(o.Launch(t.Context(), o.id, funds))
+				o.await(isOpen)
+				o.must(o.vote(o.link(0)))
+				if test.pollIsKept {
+					old = n.CopyLedger()
 				}
-			}
-			t.Fatalf("it has %v as voted, want %v", got, voters)
-		}
-		// hadRead leaves the desk as if it had read so many batches of a lost log, with voter 9 in them.
-		hadRead := func(batches uint32) {
-			_, err := o.db.Exec("DELETE FROM turnout; INSERT INTO turnout SELECT poll, serial FROM voters WHERE id = 9")
-			o.must(err)
-			o.must(o.set(o.id, func(p *Poll) { p.Batches, p.LastBatch = batches, []byte("lost") }))
-		}
-		want(0, 1)
-		for _, batches := range []uint32{1, 2} {
-			hadRead(batches)
-			want(0, 1)
-		}
-		hadRead(3)
-		want(9) // which could be the gateways' lag
-		wasReset.Store(true)
-		want(0, 1)
+				o.must(o.vote(o.link(1)))
+				if time.Sleep(5 * pace); test.ends {
+					time.Sleep(3 * time.Minute)
+				}
+				if p := o.poll(); p.Marked != 2 || p.isOver() != test.ends {
+					t.Fatalf("the setup went wrong: %d have voted, in stage %v", p.Marked, p.Stage())
+				}
+				n.ResetTo(old)
+				n.Start()
+				time.Sleep(lookForResetEvery + 5*pace)
+				voted, err := list(o.db, func(id *uint32) []any { return []any{id} }, "SELECT id FROM voters WHERE voted ORDER BY id")
+				o.must(err)
+				if p := o.poll(); !slices.Equal(voted, test.want) || !p.isOver() || p.job.GetFinal().GetFailure() != api.Failure_FAILURE_LEDGER_RESET {
+					t.Errorf("it has %v as voted, in stage %v, with the trouble %q", voted, p.Stage(), p.Trouble)
+				}
+			})
+		})
+	}
+}
+
+func officeIn(t *testing.T, n *bubble.Network) *office {
+	o := &office{T: t, stop: func() {}}
+	var err error
+	o.Desk, err = Open(Config{Keys: testKeys, Path: filepath.Join(t.TempDir(), "desk.sqlite"), Client: n.Client})
+	o.must(err)
+	t.Cleanup(func() {
+		o.stop()
+		o.Close()
 	})
+	o.must(putSetting(o.db, "network", membership{Genesis: n.Genesis.Marshal(), Gateways: []string{n.Genesis.Gateways[0].URL}, Seed: n.Treasury.Seed()}))
+	o.id, err = o.NewDraft(draft("3m"))
+	o.must(err)
+	o.must(o.Import(o.id, "list.txt", []byte(address(0)+"\n"+address(1)+"\n"+address(2))))
+	return o
 }

@@ -106,45 +106,6 @@ func TestADeskSeesARevocationThatHasTakenALostOnesPlace(t *testing.T) {
 	})
 }
 
-// The desk's record is as a reset leaves it that has lost the replacement of voter 5's link.
-// loseReplacement leaves the desk as it is after a reset has lost its first replacement.
-func (o *office) loseReplacement(voter uint32) {
-	v, err := getVoter(o.db, o.id, voter)
-	o.must(err)
-	o.must(o.set(o.id, func(p *Poll) { p.Revocations, p.Replaced = []uint32{v.Serial}, []uint32{v.Serial} }))
-	_, err = o.db.Exec("UPDATE members SET serial = 30 WHERE id = ?", voter)
-	o.must(err)
-}
-
-func TestBugALostReplacementThatAnotherDeskRepeatsIsTakenForOnesOwn(t *testing.T) {
-	t.Parallel()
-	if bugtest.Open(t) {
-		return
-	}
-	onCarriedPoll(t, func(t *testing.T, o *office, _ *devnet.Network) {
-		other := o.elsewhere()
-		o.loseReplacement(5)
-		o.must(other.Replace(t.Context(), o.id, 5, "moved@example.org"))
-		if o.add("moved@example.org") == nil {
-			t.Error("an address that has a link has been given another")
-		}
-	})
-}
-
-func TestBugALostReplacementPutsAVoterWhoDoesNotExistOnTheRoll(t *testing.T) {
-	t.Parallel()
-	if bugtest.Open(t) {
-		return
-	}
-	onCarriedPoll(t, func(t *testing.T, o *office, _ *devnet.Network) {
-		o.loseReplacement(5)
-		o.must(o.add("late@example.org"))
-		if err := o.add("later@example.org"); err != nil {
-			t.Error(err)
-		}
-	})
-}
-
 func TestBugAnUpgradedDeskAsksAboutItsOwnReplacementAfterAnAddition(t *testing.T) {
 	t.Parallel()
 	if bugtest.Open(t) {
@@ -157,22 +118,6 @@ func TestBugAnUpgradedDeskAsksAboutItsOwnReplacementAfterAnAddition(t *testing.T
 		o.must(o.add("late@example.org"))
 		if status, _ := o.Status(o.id); len(status.Untold) > 0 {
 			t.Errorf("the page asks about %v", status.Untold)
-		}
-	})
-}
-
-func TestBugAVoterWhoseRevocationIsLostHasTwoLinks(t *testing.T) {
-	t.Parallel()
-	if bugtest.Open(t) {
-		return
-	}
-	onCarriedPoll(t, func(t *testing.T, o *office, _ *devnet.Network) {
-		old := o.link(5)
-		o.loseReplacement(5)
-		o.must(o.Refresh(t.Context(), o.id))
-		o.must(o.vote(o.link(5)))
-		if o.vote(old) == nil {
-			t.Error("both of one voter's links have voted")
 		}
 	})
 }

@@ -14,4 +14,6 @@ At first one gateway's proof of the poll's end was enough. The tester v-clients 
 No native speaker has read the new translations.
 
 **Test.** `go test ./web/browsertest -run TestPages/AfterALostBallot` fails without the fix. So does `go test ./internal/cli -run TestAVoterIsToldWhy`, for the hint. The first is told of the reset by a proxy.
-Open: `TestBugALiarHasALostBallotShownAsCounted` in web/moduletest, which shows both lies in the call that the page makes.
+
+**Since eras** a reset is proved, and a receipt names its era. The page asks two gateways for their records, so one cannot deny the reset, and a replayed receipt is of an era that has ended.
+The reset fails the poll, so there is no second try. `TestNoLiarHasALostBallotShownAsCounted` in web/moduletest has both lies. See [following eras](../following-eras.md).

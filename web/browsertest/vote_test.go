@@ -6,6 +6,7 @@ import (
 	"encoding/base64"
 	"encoding/hex"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -21,6 +22,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/protocol/checkpoint/checkpointtest"
+	"github.com/quorumglass/quorumglass/internal/protocol/era"
 	"github.com/quorumglass/quorumglass/internal/protocol/intake"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
@@ -345,29 +347,33 @@ func (w *world) phoneThatKeeps(t *testing.T, serial uint32, kept map[string]any)
 func (w *world) afterALostBallot(t *testing.T) {
 	pass := w.pass(w.openPoll, 31)
 	kept := map[string]any{"receipt": w.lostReceipt(t, 31, func(leaf *api.Bundled) { leaf.TimeMs = time.Now().UnixMilli() })}
-	tellOfReset := func(func() []byte) []byte { return asJSON(&api.GetCheckpointResponse{WasReset: true}) }
 	line := w.phoneThatKeeps(t, 31, kept)
 	line.booth(pass).awaitScreen("counted") // with no reset, no gateway's "not found" outweighs a receipt
 
-	line.set("GetCheckpoint", tellOfReset)
+	charter := w.Genesis.Loss(time.Now().UnixMilli(), w.Genesis.Roster(), w.Genesis.Settings, 0, [32]byte{})
+	var keys []ed25519.PrivateKey
+	var signatures []*api.Era_Signature
+	for _, replica := range w.Ledgers {
+		key, keyErr := keyfile.Read(filepath.Join(replica.KeysDir, "identity.key"))
+		keeper, err := keyfile.Read(filepath.Join(replica.KeysDir, "..", "keeper.key"))
+		must(t, errors.Join(keyErr, err))
+		keys, signatures = append(keys, key), append(signatures, era.Sign(charter, keeper))
+	}
+	signed, first := era.Signed(charter, signatures...), w.Genesis.ID()
+	signed.Follows = first[:]
+	leaf, leafErr := proto.Marshal(&api.Event{Kind: &api.Event_Era{Era: signed}})
+	reset, err := w.Genesis.Under(charter)
+	must(t, errors.Join(leafErr, err))
+	log := new(checkpointtest.Log)
+	log.Append(leaf)
+	records := &api.GetErasResponse{Records: []*api.LogProof{log.Prove(checkpointtest.Sign(reset, log.Head(), keys...), 0)}}
+
+	line.set("GetEras", func(func() []byte) []byte { return asJSON(records) })
 	page := line.booth(pass)
 	page.awaitScreen("lost")
-	if len(line.sent("GetFates")) > 0 {
-		t.Error("it would take one gateway's proof, which may be of the lost log")
-	}
 	page.inspect("lost")
 	w.cli(t, "receipt", "check", page.download("#save", fmt.Sprintf("poll-%d-serial-31.receipt.json", pass.RollID())))
-	page.click("#again")
-	page.awaitScreen("questions")
-	page.answer()
-	fingerprint := page.encrypt()
-	page.cast()
-	page.wantReceipt("counted", fingerprint)
-	line.booth(pass).wantReceipt("counted", fingerprint)
-
-	other := w.phoneThatKeeps(t, 31, kept)
-	other.set("GetCheckpoint", tellOfReset)
-	other.booth(pass).wantReceipt("used", fingerprint)
+	line.open(phone, "/vote#900/0").await("main", "This poll no longer exists")
 }
 
 // The device has a receipt or a ballot from a poll that had this one's number, before a reset with loss.

@@ -71,9 +71,9 @@ class Organiser {
     return checked(() => {
       const number = new DataView(new ArrayBuffer(8));
       number.setBigUint64(0, BigInt(evidence.settingsNumber(response)));
-      const said = concat(utf8("quorumglass/v2/settings-in-force\n"), fromHex(evidence.id), new Uint8Array(number.buffer), challenge);
+      const said = concat(utf8("quorumglass/v2/settings-in-force\n"), fromHex(evidence.eras.present.id), new Uint8Array(number.buffer), challenge);
       const index = response.proof ? Number(response.proof.leaves[0].index ?? 0) : -1;
-      return { settings: evidence.settings(response), index, isInForce: isSignedByQuorum(evidence.genesis, said, response.signatures ?? []) };
+      return { settings: evidence.settings(response), index, isInForce: isSignedByQuorum(evidence.eras.present, said, response.signatures ?? []) };
     });
   }
 

@@ -67,11 +67,11 @@ export interface Network {
    * is proved to be revoked is refused as Revoked. Give its generation too, or one that was replaced is not noticed.
    */
   findReceipt(poll: number, serial: number, options?: Retrying & { firstWord?: boolean; generation?: number }): Promise<Receipt | null>;
-  /** Checks a receipt's file, offline. */
+  /** Checks a receipt's file, offline. Only currentReceipt tells whether a reset has lost it since. */
   checkReceipt(file: string): Receipt;
   /**
-   * Returns a receipt that you have kept, unless a gateway says that the network has been reset, which
-   * can lose ballots. Then it looks the receipt up: null means that the ballot is lost, and its pass can vote again.
+   * Returns a receipt that you have kept, unless either of two gateways proves that the network has been reset, which
+   * can lose ballots. Then it looks the receipt up: null means that the ballot is lost, and its poll has failed.
    * That takes two gateways, if there are two; with one's word it throws Unavailable.
    */
   currentReceipt(kept: Receipt, options?: Retrying): Promise<Receipt | null>;
@@ -302,6 +302,8 @@ export class Refusal extends Error {
   readonly retryable: boolean;
   /** Set if only one of several gateways has said so, and nothing proves it. Show it, but drop nothing on its word. */
   readonly isLoneWord?: true;
+  /** With NotFound: if there was such a poll, a reset of the ledger has lost it. */
+  readonly wasReset?: boolean;
   /** With a lone word on a ballot: what each gateway that refused it said. */
   readonly reasons?: Reason[];
   /** With PollFailed from result: why, as in Poll.failure. */

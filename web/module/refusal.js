@@ -31,11 +31,11 @@ export function provedRefusal(reason, detail) {
   return Object.assign(new Refusal(reason, detail), { isProved: true });
 }
 
-/** Runs a check of what a gateway or a file says. Whatever goes wrong is then a false answer. */
+/** Runs a check of what a gateway or a file says. Whatever goes wrong is then a false answer, unless it may pass. */
 export function checked(check) {
   try {
     return check();
   } catch (error) {
-    throw error.reason === "FalseAnswer" ? error : new Refusal("FalseAnswer", error.message);
+    throw error.reason === "FalseAnswer" || error.retryable ? error : new Refusal("FalseAnswer", error.message);
   }
 }

@@ -11,6 +11,9 @@ import { outcomeOf } from "../module/outcome.js";
 import { makeBallot } from "../module/prover/vote.js";
 import { connect } from "../module/quorumglass.js";
 import { shutOutOf, shutOutSentences } from "../module/seal.js";
+import { Log } from "../verifier/log/log.js";
+import { readGenesis } from "../verifier/log/network.js";
+import { fromJSON } from "../verifier/log/protobuf.js";
 
 const shapeOf = ({ Kind, Options, Min, Max, Optional, Variance, Ties }) =>
   ({ kind: kinds[Kind], options: Options, min: Min, max: Max, optional: Optional, variance: Variance, ties: Ties });
@@ -23,6 +26,16 @@ const methods = {
   async currentReceipt({ genesis, gateways, receipt }) {
     const network = await connect({ genesis, gateways });
     return (await network.currentReceipt(network.checkReceipt(JSON.stringify(receipt)))) ? "counted" : "lost";
+  },
+  eras({ genesis, eras, proof }) {
+    const evidence = new Evidence(genesis);
+    evidence.eras.take(eras.records);
+    return evidence.eras.events(proof).length;
+  },
+  verifiersEras({ genesis, eras, proof }) {
+    const log = new Log(readGenesis(genesis));
+    log.eras.learn(fromJSON("GetErasResponse", eras).records);
+    return log.events(fromJSON("LogProof", proof)).length;
   },
   stage: ({ genesis, proof }) => new Evidence(genesis).record(1, { proof }).stage,
   isLegal: ({ question, answer }) => Boolean(isLegal(shapeOf(question), answer)),

@@ -9,8 +9,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/protocol/checkpoint/checkpointtest"
+	"github.com/quorumglass/quorumglass/internal/protocol/era/eratest"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 )
 
@@ -25,47 +25,41 @@ func (s script) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	http.Error(w, `{"message": "NotFound: no", "details": [{}]}`, http.StatusNotFound)
 }
 
-var honestAfterAReset = script{"GetCheckpoint": &api.GetCheckpointResponse{WasReset: true}}
-
-// lostReceipt is signed by the replicas, as is one that a reset has lost.
-func lostReceipt() (*genesis.Genesis, *api.Receipt) {
-	g := genesis.New("test", "toy")
-	keys := checkpointtest.Enrol(g, 2, 3)
-	var log checkpointtest.Log
-	log.Append(must(proto.Marshal(batchEvent(1))))
-	return g, &api.Receipt{Job: 1, BallotDigest: digestOf(10), Proof: log.Prove(checkpointtest.Sign(g, log.Head(), keys...), 0)}
-}
-
-// wantLost has the module look a kept receipt up at three gateways, of which the last two are honest.
-func wantLost(t *testing.T, g *genesis.Genesis, kept *api.Receipt, first script) {
-	t.Helper()
-	var urls []string
-	for _, gateway := range []script{first, honestAfterAReset, honestAfterAReset} {
-		server := httptest.NewServer(gateway)
-		defer server.Close()
-		urls = append(urls, server.URL)
-	}
-	given := object{"genesis": string(g.Marshal()), "gateways": urls, "receipt": asJSON(kept)}
-	if got := ask[string](t, "currentReceipt", []object{given})[0]; got.Value != "lost" {
-		t.Errorf("of a lost ballot the module says: %s%s", got.Value, got.Error)
-	}
-}
-
-func TestAReceiptThatAResetHasLostIsCalledLost(t *testing.T) {
+func TestNoLiarHasALostBallotShownAsCounted(t *testing.T) {
 	t.Parallel()
-	g, kept := lostReceipt()
-	wantLost(t, g, kept, honestAfterAReset)
-}
-
-func TestBugALiarHasALostBallotShownAsCounted(t *testing.T) {
-	if bugtest.Open(t) {
-		return
+	g := genesis.New("test", "toy")
+	checkpointtest.Enrol(g, 2, 3)
+	var lost, copied checkpointtest.Log
+	for _, log := range []*checkpointtest.Log{&lost, &lost, &copied} {
+		log.Append(must(proto.Marshal(batchEvent(1))))
 	}
-	g, kept := lostReceipt()
-	t.Run("it denies the reset", func(t *testing.T) {
-		wantLost(t, g, kept, script{"GetCheckpoint": &api.GetCheckpointResponse{}})
-	})
-	t.Run("it replays the receipt", func(t *testing.T) {
-		wantLost(t, g, kept, script{"GetCheckpoint": &api.GetCheckpointResponse{WasReset: true}, "GetReceipt": &api.GetReceiptResponse{Receipt: kept}})
-	})
+	head := copied.Head()
+	reset, record := eratest.Begin(g, &copied, eratest.Signed(g.Loss(1000, eratest.Roster(1, 2, 0, 1, 2), g.Settings, 1, head.Hash), 0, 1))
+	receipt := func(g *genesis.Genesis, log *checkpointtest.Log, leaf uint64) *api.Receipt {
+		return &api.Receipt{Job: 1, BallotDigest: digestOf(10), Proof: log.Prove(eratest.Checkpoint(g, log), leaf)}
+	}
+	eras, replayed := &api.GetErasResponse{Records: []*api.LogProof{record}}, &api.GetReceiptResponse{Receipt: receipt(g, &lost, 1)}
+	honest := script{"GetEras": eras, "GetReceipt": &api.GetReceiptResponse{Receipt: receipt(reset, &copied, 0)}}
+	for _, test := range []struct {
+		name  string
+		first script
+		leaf  uint64
+		want  string
+	}{
+		{"nobody lies", honest, 1, "lost"},
+		{"it denies the reset", script{"GetEras": new(api.GetErasResponse), "GetReceipt": replayed}, 1, "lost"},
+		{"it replays the receipt", script{"GetEras": eras, "GetReceipt": replayed}, 1, "lost"},
+		{"the copy had the ballot", script{"GetEras": eras}, 0, "counted"},
+	} {
+		var urls []string
+		for _, gateway := range []script{test.first, honest} {
+			server := httptest.NewServer(gateway)
+			defer server.Close()
+			urls = append(urls, server.URL)
+		}
+		given := object{"genesis": string(g.Marshal()), "gateways": urls, "receipt": asJSON(receipt(g, &lost, test.leaf))}
+		if got := ask[string](t, "currentReceipt", []object{given})[0]; got.Value != test.want {
+			t.Errorf("%s: the module says %s%s, want %s", test.name, got.Value, got.Error, test.want)
+		}
+	}
 }

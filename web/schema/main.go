@@ -32,7 +32,11 @@ var wanted = []struct {
 	{new(api.RowProof), whole},
 	{new(api.Row), whole},
 	{new(api.Write), "network nonce expiresMs request"},
-	{new(api.Event), "job requested drawn keyed carried moved sealed closed final payment batch bundled revoked rollChanged leftInLine amended signed"},
+	{new(api.Event), "job requested drawn keyed carried moved sealed closed final payment batch bundled revoked rollChanged leftInLine amended era signed"},
+	{new(api.Era), whole},
+	{new(api.Era_Signature), whole},
+	{new(api.Charter), whole},
+	{new(api.Charter_Seat), whole},
 	{new(api.Signed), "nonce expiresMs"},
 	{new(api.Revoked), "serials"},
 	{new(api.RollChanged), "roll generations"},
@@ -103,7 +107,7 @@ func schema() string {
 				enums = append(enums, fmt.Sprintf("  %s: %q,\n", enum.Name(), namesOf(enum)))
 			}
 		}
-		messages = append(messages, fmt.Sprintf("  %s: %q,\n", message.Name(), strings.Join(described, ", ")))
+		messages = append(messages, fmt.Sprintf("  %s: %q,\n", nameOf(message), strings.Join(described, ", ")))
 	}
 	slices.Sort(enums)
 	return fmt.Sprintf(layout, strings.Join(messages, ""), strings.Join(slices.Compact(enums), ""))
@@ -129,11 +133,19 @@ func describe(field protoreflect.FieldDescriptor) string {
 	case api.IsHex(field):
 		kind = "hex"
 	case field.Message() != nil:
-		kind = string(field.Message().Name())
+		kind = nameOf(field.Message())
 	case field.Enum() != nil:
 		kind = string(field.Enum().Name())
 	}
 	return fmt.Sprintf("%d %s %s%s", field.Number(), field.JSONName(), repeats, kind)
+}
+
+// nameOf leaves out a nested message's parent, except where two would then be alike.
+func nameOf(message protoreflect.MessageDescriptor) string {
+	if message == new(api.Era_Signature).ProtoReflect().Descriptor() {
+		return "EraSignature"
+	}
+	return string(message.Name())
 }
 
 func namesOf(enum protoreflect.EnumDescriptor) string {

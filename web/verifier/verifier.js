@@ -3,11 +3,12 @@ import { checkAuthors } from "./audit/authors.js";
 import { checkKey, checkResult, checkShares } from "./audit/committee.js";
 import { checkDraw } from "./audit/draw.js";
 import { Poll } from "./audit/poll.js";
+import { checkReceiptOrLoss } from "./audit/receipt.js";
 import { checkLog, restoreLeftInLine } from "./audit/record.js";
 import { Finding, Report, requiring } from "./audit/report.js";
 import { checkRules, checkShape } from "./audit/rules.js";
 import { versionOf } from "./audit/versions.js";
-import { hex } from "./bytes.js";
+import { hex, need } from "./bytes.js";
 import { Log } from "./log/log.js";
 import { readGenesis } from "./log/network.js";
 import { Archive } from "./sources/archive.js";
@@ -24,7 +25,7 @@ export async function auditArchive({ genesis, files, receipt }) {
   const network = readGenesis(genesis);
   const source = new Archive(files);
   const record = await source.record(network);
-  if (record.requested?.spec && record.final && record.payment) return audit(network, new Log(network), record, source, { quick: false, receipt });
+  if (record.requested?.spec && record.final && record.payment) return audit(network, await source.logOf(network), record, source, { quick: false, receipt });
   const report = new Report();
   await report.check("log", () => requiring("not in the log")(false, "poll.json lacks the poll's request, end or payment"));
   return unopened(report, false);
@@ -51,6 +52,7 @@ export async function quickCheck({ gateways, genesis, networkId, poll, signal })
 }
 
 async function audit(network, log, record, source, { quick, receipt }) {
+  need(log.erasAt(0n).length > 0, "the record of one of the log's eras is missing");
   const version = versionOf(record);
   const poll = new Poll(network, log, record, source, version);
   const proved = await poll.proved().catch(() => {}); // the check of the log reports that
@@ -75,7 +77,7 @@ async function audit(network, log, record, source, { quick, receipt }) {
     await run("result", checkResult);
   }
   await run("fee", version.checkFee);
-  if (receipt) await run("receipt", () => version.checkReceipt(poll, receipt));
+  if (receipt) await run("receipt", () => checkReceiptOrLoss(poll, receipt));
   return summary(poll, report, quick);
 }
 

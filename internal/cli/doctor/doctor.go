@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -17,6 +18,7 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/erawatch"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
 	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
 	"github.com/quorumglass/quorumglass/internal/net/transport"
@@ -61,6 +63,9 @@ func ill(check, advice, format string, args ...any) Finding {
 	return Finding{Check: check, Detail: fmt.Sprintf(format, args...), Advice: advice}
 }
 
+// eraPatience is short, since one replica that answers is enough.
+const eraPatience = time.Second
+
 type examination struct {
 	Config
 	ledger *ledgerclient.Client
@@ -68,7 +73,14 @@ type examination struct {
 
 // Examine runs every check that config allows.
 func Examine(ctx context.Context, config Config) []Finding {
-	e := examination{config, ledgerclient.New(config.Genesis, ledgerclient.Options{Dialer: config.Dialer, Addresses: config.Ledgers})}
+	eras, err := erawatch.Open(erawatch.Config{Genesis: config.Genesis, Ledgers: config.Ledgers, Log: slog.New(slog.DiscardHandler)})
+	if err != nil {
+		return []Finding{ill("genesis", "check --genesis and --ledgers", "%v", err)}
+	}
+	options := ledgerclient.Options{Dialer: config.Dialer}
+	present := eras.CatchUp(ctx, options, eraPatience)
+	config.Genesis = present.Network
+	e := examination{config, present.Ledger(options)}
 	defer e.ledger.Close()
 
 	// A first round lets the client learn the addresses of replicas that have moved.

@@ -6,16 +6,23 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"log/slog"
 	"path/filepath"
 	"slices"
 	"sync"
 
+	"github.com/quorumglass/quorumglass/internal/net/erawatch"
 	"github.com/quorumglass/quorumglass/internal/node/box"
 	"github.com/quorumglass/quorumglass/internal/node/ledger"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
-const identityFile = "identity.key"
+const identityFile, erasFile = "identity.key", "eras.json"
+
+// replicaEras lets a box read its replica's records, which only the replica writes.
+type replicaEras struct{ erawatch.File }
+
+func (replicaEras) Save([]byte) error { return nil }
 
 // BoxDir returns the default folder of the box inside a replica. It is beside the
 // replica's data folder, which keepers may delete or replace at any time.
@@ -49,12 +56,21 @@ func newInnerBox(replica ledger.Config, inner box.Config) (_ *box.Box, err error
 		return nil, fmt.Errorf("reading the replica's keys: %w", err)
 	}
 	inner.Genesis, inner.Proxy, inner.Network, inner.Log, inner.Metrics = replica.Genesis, replica.Proxy, replica.Network, replica.Log, replica.Metrics
-	if inner.Ledgers = slices.Clone(replica.Ledgers); len(inner.Ledgers) == 0 {
-		inner.Ledgers = make([]string, len(replica.Genesis.Replicas))
+	inner.Eras = replicaEras{erawatch.File(filepath.Join(replica.KeysDir, erasFile))}
+	// The replica's settings go by the seats of its own era.
+	known, err := erawatch.Open(erawatch.Config{Genesis: replica.Genesis, Storage: inner.Eras, Log: slog.New(slog.DiscardHandler)})
+	if err != nil {
+		return nil, err
+	}
+	known.Recall()
+	inner.Genesis = known.Network().Eras().Published()
+	seats := known.Present().Network.Replicas
+	if inner.Ledgers = slices.Clone(replica.Ledgers); len(inner.Ledgers) != len(seats) {
+		inner.Ledgers = make([]string, len(seats))
 	}
 	// Its own replica can tell it where the others have moved to.
-	for i, listed := range replica.Genesis.Replicas {
-		if i < len(inner.Ledgers) && bytes.Equal(listed.Key, keyfile.Public(inner.Identity)) {
+	for i, listed := range seats {
+		if bytes.Equal(listed.Key, keyfile.Public(inner.Identity)) {
 			inner.Ledgers[i] = cmp.Or(replica.Advertise, inner.Ledgers[i])
 		}
 	}

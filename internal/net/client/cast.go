@@ -34,7 +34,7 @@ func (c *Client) Cast(ctx context.Context, data []byte) (*api.Receipt, error) {
 		return nil, api.Refuse(api.Reason_REASON_ALREADY_VOTED,
 			"another ballot with voter number %d was counted in poll %d", header.Credential.Serial, header.Poll)
 	}
-	return receipt, nil
+	return c.withEras(receipt), nil
 }
 
 // A CastTrace follows a ballot on its way. Its functions are optional, and are
@@ -66,16 +66,17 @@ func (c *Client) Receipt(ctx context.Context, id uint64, serial uint32) (*api.Re
 		return c.receiptFrom(ctx, g, id, serial, 0)
 	})
 	if err != nil || first.GetRow() == nil {
-		return first, err
+		return c.withEras(first), err
 	}
 	to, err := c.route(ctx, id)
 	switch {
 	case err != nil:
 		return nil, err
 	case to.request.Spec().GetChanges() > 0:
-		return c.lastReceipt(ctx, to.request, serial)
+		last, err := c.lastReceipt(ctx, to.request, serial)
+		return c.withEras(last), err
 	}
-	return first, nil
+	return c.withEras(first), nil
 }
 
 func (c *Client) receiptFrom(ctx context.Context, g *gateway, id uint64, serial, turn uint32) (*api.Receipt, error) {
@@ -95,13 +96,14 @@ func (c *Client) checkReceiptOf(receipt *api.Receipt, id uint64, serial, turn ui
 }
 
 // CheckReceipt checks, offline, that the network's log counts a receipt's
-// ballot, and returns when and how it was counted.
+// ballot, and returns when and how it was counted. It can tell that a reset has lost
+// the ballot, by [ErrLost], only if g has that reset's record.
 func CheckReceipt(g *Genesis, receipt *api.Receipt) (*evidence.Acknowledgement, error) {
 	network, err := evidence.NewNetwork(g)
 	if err != nil {
 		return nil, err
 	}
-	return network.Receipt(receipt)
+	return network.KeptReceipt(receipt)
 }
 
 // BallotDigest returns the digest by which a receipt names a ballot.

@@ -139,9 +139,6 @@ func newHTTPClient() *http.Client {
 	return &http.Client{Transport: transport}
 }
 
-// Genesis returns the file that the client trusts. Do not change it.
-func (c *Client) Genesis() *Genesis { return c.genesis }
-
 // Close drops the client's idle connections.
 func (c *Client) Close() { c.http.CloseIdleConnections() }
 

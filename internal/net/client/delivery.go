@@ -125,12 +125,18 @@ func (d *delivery) send(ctx context.Context, request policy.Request) {
 		answer, err := post.To(ctx, d.client.http, url)
 		r := report{from: request, room: answer.GetRoom(), pause: time.Duration(answer.GetPauseMs()) * time.Millisecond, err: err}
 		if receipt := answer.GetReceipt(); receipt != nil {
-			if r.err = d.client.checkReceiptOf(receipt, d.stub.Poll, d.stub.Credential.Serial, uint32(d.stub.Turn)); r.err == nil {
+			if r.err = d.checkReceipt(ctx, url, receipt); r.err == nil {
 				r.fate = &fate{receipt: receipt}
 			}
 		}
 		d.tell(ctx, r)
 	}()
+}
+
+func (d *delivery) checkReceipt(ctx context.Context, url string, receipt *api.Receipt) error {
+	return d.client.learning(ctx, url, func() error {
+		return d.client.checkReceiptOf(receipt, d.stub.Poll, d.stub.Credential.Serial, uint32(d.stub.Turn))
+	})
 }
 
 func (d *delivery) tell(ctx context.Context, r report) {

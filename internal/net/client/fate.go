@@ -62,7 +62,11 @@ func (d *delivery) demandProof(ctx context.Context, url string, reason api.Reaso
 	for gap := defaultPatience; err == nil && sleep.For(ctx, time.Until(next)) == nil; gap = min(2*gap, longestProofGap) {
 		next = time.Now().Add(gap)
 		asking, cancel := WithStallTimeout(ctx, attemptTimeout)
-		proved, unproved := d.fateFrom(asking, g)
+		var proved fate
+		unproved := d.client.learning(asking, url, func() (err error) {
+			proved, err = d.fateFrom(asking, g)
+			return err
+		})
 		cancel()
 		if unproved == nil {
 			d.tell(ctx, report{fate: &proved})

@@ -14,17 +14,18 @@ type listing struct {
 	mu sync.Mutex
 	// after is the number of leaves up to and with the settings'. It is zero for the genesis's.
 	after    uint64
+	number   uint64
 	gateways []genesis.Gateway
 
 	lookedAt time.Time
 	looked   chan struct{}
 }
 
-func (l *listing) note(leaf uint64, gateways []genesis.Gateway) {
+func (l *listing) note(leaf uint64, settings Settings) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if leaf >= l.after {
-		l.after, l.gateways = leaf+1, gateways
+	if settings.Number > l.number { // a reset can take the leaf back, but not the number
+		l.number, l.after, l.gateways = settings.Number, leaf+1, settings.Gateways
 	}
 }
 

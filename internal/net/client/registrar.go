@@ -8,48 +8,17 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
-	"time"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
 // Each request gets a registrar of its own, which the organiser's key and the request's nonce give. So the key that pays
-// signs no pass, and the passes of a poll that a reset has lost cannot count in the next one to get its number.
+// signs no pass.
 
 // ErrNotRegistrar means that a key cannot sign a poll's passes.
 var ErrNotRegistrar = errors.New("this key is not the registrar")
-
-// WasReset reports whether the ledger has ever been reset. That has no proof, and
-// a false word of it does little harm, so it is enough that either of two gateways says so.
-func (c *Client) WasReset(ctx context.Context) (bool, error) {
-	return c.WasResetWithin(ctx, math.MaxInt64)
-}
-
-// WasResetWithin is [Client.WasReset] for so much of the past.
-func (c *Client) WasResetWithin(ctx context.Context, span time.Duration) (bool, error) {
-	return ask(ctx, c, question[bool]{
-		put: func(ctx context.Context, g *gateway) (bool, error) {
-			response, err := g.ledger.GetCheckpoint(ctx, &api.GetCheckpointRequest{ResetWithinMs: span.Milliseconds()})
-			return response.GetWasReset(), err
-		},
-		doubt: always[bool],
-		merge: func(a, b bool) bool { return a || b },
-		mild:  true,
-	})
-}
-
-// NamedRegistrar is for an organiser who has set a key apart for passes, perhaps to sign them in another program.
-// It returns that very key, unless the ledger has been reset.
-func (c *Client) NamedRegistrar(ctx context.Context, key ed25519.PrivateKey, nonce Nonce) (ed25519.PrivateKey, error) {
-	wasReset, err := c.WasReset(ctx)
-	if err != nil || !wasReset {
-		return key, err
-	}
-	return DeriveRegistrar(key, nonce[:]), nil
-}
 
 // RequestAsRegistrar is [Client.Request] for a poll with a registrar of its own, which [RegistrarIn] finds again. Its nonce says that it [GoesByPlace].
 func (c *Client) RequestAsRegistrar(ctx context.Context, key ed25519.PrivateKey, spec *api.JobSpec, details *api.Details) (uint64, error) {

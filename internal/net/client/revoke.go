@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"crypto/ed25519"
-	"crypto/sha256"
 	"errors"
 	"slices"
 
@@ -63,8 +62,6 @@ type VotedPage struct {
 	Serials []uint32
 	// Next is the number of the batch that follows them.
 	Next uint32
-	// First and Last are digests of two of the batches, which tell them from those that a reset has lost. They are nil if there is no batch.
-	First, Last []byte
 }
 
 // Voted reads some batches, from the one numbered from. Call it again with Next, until that is from.
@@ -74,8 +71,7 @@ func (c *Client) Voted(ctx context.Context, id uint64, from uint32) (VotedPage, 
 		return VotedPage{Next: from}, err
 	}
 	leaves := proof.GetLeaves()
-	first, last := sha256.Sum256(leaves[0].GetData()), sha256.Sum256(leaves[len(leaves)-1].GetData())
-	page := VotedPage{Next: from + uint32(len(leaves)), First: first[:], Last: last[:]}
+	page := VotedPage{Next: from + uint32(len(leaves))}
 	events, err := c.network.Events(proof)
 	for _, event := range events {
 		for _, entry := range records.Counted(event.GetBatch()) {

@@ -45,7 +45,7 @@ func (c *Client) findSuccessors(ctx context.Context) *Client {
 		return !slices.ContainsFunc(latest.Gateways, func(listed genesis.Gateway) bool { return siteOf(g.url) == siteOf(listed.URL) })
 	}
 	if latest.Number > 0 && len(others) > 0 && slices.ContainsFunc(c.gateways, isUnlisted) {
-		s.client, _ = New(Config{Genesis: c.genesis, Gateways: others, HTTPClient: c.http}) // the ledger has checked the URLs
+		s.client, _ = New(Config{Genesis: c.Genesis(), Gateways: others, HTTPClient: c.http}) // the ledger has checked the URLs
 	}
 	return s.client
 }

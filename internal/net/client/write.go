@@ -155,7 +155,11 @@ func (c *Client) submit(ctx context.Context, key ed25519.PrivateKey, w *api.Writ
 
 func (c *Client) settleAt(ctx context.Context, g *gateway, w openWrite) (settlement, error) {
 	response, err := g.ledger.Submit(ctx, &api.SubmitRequest{Write: w.signed, Attachment: w.attachment})
-	if records.IsFinalRefusal(c.network.ID, c.genesis.Roster(), w.signed, err) {
+	isFinal := func() bool {
+		return records.IsFinalRefusal(c.network.ID, c.network.Era().Network.Roster(), w.signed, err)
+	}
+	refusal, _ := errors.AsType[*api.Refusal](err)
+	if isFinal() || (len(refusal.GetSignatures()) > 0 && c.learnEras(ctx, g.url) == nil && isFinal()) { // signatures do not name their era
 		return settlement{refusal: err}, nil
 	}
 	if err != nil {

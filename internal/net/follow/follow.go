@@ -37,16 +37,19 @@ type Config struct {
 const mostDoublings = 3
 
 var (
-	errSilent   = errors.New("it is silent")
-	errLags     = errors.New("another has more of the signed log")
-	errOtherLog = errors.New("its signed log does not begin with what was read")
+	errSilent     = errors.New("it is silent")
+	errLags       = errors.New("another has more of the signed log")
+	errHandedOver = errors.New("its era has ended")
+	errOtherLog   = errors.New("its signed log does not begin with what was read")
 )
 
 // A Follower is safe for concurrent use.
 type Follower struct {
 	cfg  Config
 	jobs *jobs
-	read atomic.Pointer[ledgerclient.SeenLog]
+	read atomic.Pointer[tlog.Tree]
+	// leave ends the stay at the present replica.
+	leave atomic.Pointer[context.CancelCauseFunc]
 }
 
 // New returns a follower that awaits [Follower.Run].
@@ -54,8 +57,17 @@ func New(cfg Config) *Follower {
 	cfg.Patience, cfg.CacheBytes = cmp.Or(cfg.Patience, time.Second), cmp.Or(cfg.CacheBytes, 128<<20)
 	cfg.Log = cmp.Or(cfg.Log, slog.Default())
 	f := &Follower{cfg: cfg, jobs: newJobs(cfg)}
-	f.read.Store(new(ledgerclient.SeenLog))
+	f.read.Store(new(tlog.Tree))
+	f.jobs.ledger.Store(cfg.Ledger)
 	return f
+}
+
+// HandOver has the follower go on, from where it is, at the replicas of the next era.
+func (f *Follower) HandOver(ledger *ledgerclient.Client) {
+	f.jobs.ledger.Store(ledger)
+	if leave := f.leave.Load(); leave != nil {
+		(*leave)(errHandedOver)
+	}
 }
 
 // Read returns how many of the log's leaves have been handled, or were skipped at the start.
@@ -65,8 +77,9 @@ func (f *Follower) Read() uint64 { return uint64(f.read.Load().N) }
 func (f *Follower) Latest(ctx context.Context) (tlog.Tree, error) {
 	var mu sync.Mutex
 	var longest tlog.Tree
+	ledger := f.jobs.ledger.Load()
 	ask := func(ctx context.Context) (bool, error) {
-		tree, err := f.checkpoint(ctx)
+		tree, err := f.checkpoint(ctx, ledger)
 		mu.Lock()
 		defer mu.Unlock()
 		if tree.N > longest.N {
@@ -74,14 +87,14 @@ func (f *Follower) Latest(ctx context.Context) (tlog.Tree, error) {
 		}
 		return true, err
 	}
-	_, err := ledgerclient.Agreed(ctx, f.cfg.Ledger, ask, func(answered bool) bool { return answered })
+	_, err := ledgerclient.Agreed(ctx, ledger, ask, func(answered bool) bool { return answered })
 	mu.Lock()
 	defer mu.Unlock()
 	return longest, err
 }
 
-func (f *Follower) checkpoint(ctx context.Context) (tlog.Tree, error) {
-	response, err := f.cfg.Ledger.GetCheckpoint(ctx, new(api.GetCheckpointRequest))
+func (f *Follower) checkpoint(ctx context.Context, ledger *ledgerclient.Client) (tlog.Tree, error) {
+	response, err := ledger.GetCheckpoint(ctx, new(api.GetCheckpointRequest))
 	if err != nil {
 		return tlog.Tree{}, err
 	}
@@ -96,28 +109,30 @@ func (f *Follower) Run(ctx context.Context, from tlog.Tree, handle func(*evidenc
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	f.jobs.forgetOpen() // they may have had milestones since they were fetched, and before from
-	f.read.Store(&ledgerclient.SeenLog{Tree: from, At: time.Now()})
+	f.read.Store(&from)
 	deliver := func(run *evidence.Run) error {
 		defer f.jobs.retire(f.jobs.advance(run))
 		if err := handle(run); err != nil {
 			stop(err)
 			return err
 		}
-		f.read.Store(&ledgerclient.SeenLog{Tree: run.After, At: time.Now()})
+		f.read.Store(new(run.After))
 		return nil
 	}
 
-	pool := f.cfg.Ledger.Pool
 	// Strictly in turn: a liar passes every probe, and may be the only one that does.
-	for replica, failures := pool.Order(ctx)[0], 0; ctx.Err() == nil; replica = (replica + 1) % pool.Len() {
+	for turn, failures := f.jobs.ledger.Load().Pool.Order(ctx)[0], 0; ctx.Err() == nil; turn++ {
+		ledger := f.jobs.ledger.Load()
+		pool := ledger.Pool
+		replica := turn % pool.Len()
 		rounds := min(failures/pool.Len(), mostDoublings)
-		heard, err := f.stay(ctx, replica, f.cfg.Patience<<rounds, deliver)
+		heard, err := f.stay(ctx, ledger, replica, f.cfg.Patience<<rounds, deliver)
 		f.cfg.Log.Debug("no longer following the log at a replica", "replica", replica+1, "why", err)
-		if failures++; heard {
+		if failures++; heard || errors.Is(err, errHandedOver) {
 			failures = 0
 		}
 		if read := f.read.Load(); read.Hash != (tlog.Hash{}) && (errors.Is(err, errOtherLog) || api.ReasonOf(err) == api.Reason_REASON_NOT_FOUND) {
-			if err := f.checkKept(ctx, *read); errors.Is(err, ledgerclient.ErrLogLost) {
+			if err := f.checkKept(ctx, ledger, *read); errors.Is(err, ledgerclient.ErrLogLost) {
 				return err
 			}
 		}
@@ -127,27 +142,30 @@ func (f *Follower) Run(ctx context.Context, from tlog.Tree, handle func(*evidenc
 }
 
 // checkKept is brief, since a liar can bring it about.
-func (f *Follower) checkKept(ctx context.Context, read ledgerclient.SeenLog) error {
-	ctx, cancel := context.WithTimeout(ctx, f.cfg.Ledger.Pool.Allow(f.cfg.Patience))
+func (f *Follower) checkKept(ctx context.Context, ledger *ledgerclient.Client, read tlog.Tree) error {
+	ctx, cancel := context.WithTimeout(ctx, ledger.Pool.Allow(f.cfg.Patience))
 	defer cancel()
-	_, err := f.cfg.Ledger.Kept(ctx, f.cfg.Network, read)
+	_, err := ledger.Kept(ctx, f.cfg.Network, read)
 	return err
 }
 
 // stay follows one replica for as long as it serves well, and reports whether it ever did.
-func (f *Follower) stay(ctx context.Context, replica int, patience time.Duration, deliver func(*evidence.Run) error) (heard bool, err error) {
+func (f *Follower) stay(ctx context.Context, ledger *ledgerclient.Client, replica int, patience time.Duration, deliver func(*evidence.Run) error) (heard bool, err error) {
 	var watching sync.WaitGroup
 	defer watching.Wait()
 	ctx, leave := context.WithCancelCause(ctx)
 	defer leave(nil)
+	if f.leave.Store(&leave); ledger != f.jobs.ledger.Load() {
+		return false, errHandedOver
+	}
 	var waits stopwatch
-	watching.Go(func() { leave(f.awaitLag(ctx, replica, &waits)) })
+	watching.Go(func() { leave(f.awaitLag(ctx, ledger, replica, &waits)) })
 
-	pool := f.cfg.Ledger.Pool
+	pool := ledger.Pool
 	silence := time.AfterFunc(pool.Allow(patience), func() { leave(errSilent) })
 	defer silence.Stop()
 	waits.start()
-	err = f.cfg.Ledger.StreamLog(ctx, replica, f.Read(), func(response *api.FollowLogResponse) error {
+	err = ledger.StreamLog(ctx, replica, f.Read(), func(response *api.FollowLogResponse) error {
 		// The handler's time is not the replica's fault.
 		silence.Stop()
 		waits.stop()

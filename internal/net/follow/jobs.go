@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/singleflight"
 	"google.golang.org/protobuf/proto"
@@ -78,6 +79,7 @@ func shared[T any](ctx context.Context, calls *singleflight.Group, id uint64, ca
 // jobs keeps the open jobs, which the rules bound, and some final ones.
 type jobs struct {
 	cfg                   Config
+	ledger                atomic.Pointer[ledgerclient.Client]
 	final                 *cache.Cache[uint64, *api.Job]
 	polls                 *cache.Cache[uint64, *ballot.Poll]
 	recordCalls, keyCalls singleflight.Group
@@ -178,8 +180,9 @@ func (all *jobs) fetch(ctx context.Context, id uint64) (*api.Job, error) {
 // fetchMilestones takes the word of Q replicas, since a proof does not show that its last move is the latest.
 // If a stage is given, a replica at which the job has reached it answers at once.
 func (all *jobs) fetchMilestones(ctx context.Context, id uint64, atLeast api.Stage) ([]evidence.Event, error) {
+	ledger := all.ledger.Load()
 	ask := func(ctx context.Context) ([]evidence.Event, error) {
-		response, err := all.cfg.Ledger.GetJob(ctx, &api.GetJobRequest{Id: id, WithProof: true, AtLeast: atLeast})
+		response, err := ledger.GetJob(ctx, &api.GetJobRequest{Id: id, WithProof: true, AtLeast: atLeast})
 		if err != nil {
 			return nil, err
 		}
@@ -189,17 +192,18 @@ func (all *jobs) fetchMilestones(ctx context.Context, id uint64, atLeast api.Sta
 		}
 		return events, err
 	}
-	return ledgerclient.Agreed(ctx, all.cfg.Ledger, ask, func(events []evidence.Event) [2]uint64 {
+	return ledgerclient.Agreed(ctx, ledger, ask, func(events []evidence.Event) [2]uint64 {
 		return [2]uint64{uint64(len(events)), events[len(events)-1].Index}
 	})
 }
 
 func (all *jobs) fetchKey(ctx context.Context, record *api.Job) (poll *ballot.Poll, size int, err error) {
-	pool := all.cfg.Ledger.Pool
+	ledger := all.ledger.Load()
+	pool := ledger.Pool
 	err = hedge.Run(ctx, hedge.Call[*api.GetJobResponse]{
 		Peers: pool.Order(ctx), Health: pool.Health, Patience: all.cfg.Patience / 2,
 		Ask: func(ctx context.Context, replica int) (*api.GetJobResponse, error) {
-			return all.cfg.Ledger.GetJob(hedge.Pin(ctx, replica), &api.GetJobRequest{Id: record.Id, WithKey: true, AtLeast: api.Stage_STAGE_VOTING})
+			return ledger.GetJob(hedge.Pin(ctx, replica), &api.GetJobRequest{Id: record.Id, WithKey: true, AtLeast: api.Stage_STAGE_VOTING})
 		},
 		Weigh: func(_ int, response *api.GetJobResponse, err error) hedge.Verdict {
 			if err == nil && len(response.Key) == 0 && record.Stage.Final() {

@@ -6,18 +6,19 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
+	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
 	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
 // awaitLag returns once the followed replica is shown to keep leaves back, or ctx ends. No
 // stream can show that by itself, so the other replicas are asked in turn how long the log is.
-func (f *Follower) awaitLag(ctx context.Context, followed int, waits *stopwatch) error {
-	pool := f.cfg.Ledger.Pool
+func (f *Follower) awaitLag(ctx context.Context, ledger *ledgerclient.Client, followed int, waits *stopwatch) error {
+	pool := ledger.Pool
 	for turn := 0; sleep.For(ctx, f.cfg.Patience) == nil; turn++ {
 		if pool.Len() == 1 {
 			continue
 		}
-		signed := f.signedAt(ctx, (followed+1+turn%(pool.Len()-1))%pool.Len())
+		signed := f.signedAt(ctx, ledger, (followed+1+turn%(pool.Len()-1))%pool.Len())
 		for began := waits.total(); f.Read() < signed && sleep.For(ctx, f.cfg.Patience/4) == nil; {
 			if f.Read() < signed && waits.total()-began >= pool.Allow(f.cfg.Patience/2) {
 				return errLags
@@ -29,13 +30,13 @@ func (f *Follower) awaitLag(ctx context.Context, followed int, waits *stopwatch)
 
 // signedAt returns the size of a replica's cosigned log, or zero if it shows nothing that is unread.
 // Its status is only its word, but costs little, and keeps the client's leader and time fresh.
-func (f *Follower) signedAt(ctx context.Context, replica int) uint64 {
+func (f *Follower) signedAt(ctx context.Context, ledger *ledgerclient.Client, replica int) uint64 {
 	ctx, cancel := context.WithTimeout(hedge.Pin(ctx, replica), f.cfg.Patience)
 	defer cancel()
-	if status, _ := f.cfg.Ledger.Status(ctx); status.GetHead().GetSize() <= f.Read() {
+	if status, _ := ledger.Status(ctx); status.GetHead().GetSize() <= f.Read() {
 		return 0
 	}
-	tree, _ := f.checkpoint(ctx) // one that fails has no length
+	tree, _ := f.checkpoint(ctx, ledger) // one that fails has no length
 	return uint64(tree.N)
 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
 
@@ -16,19 +15,13 @@ import (
 // ErrLogLost means that the ledger no longer has a log that Q replicas signed.
 var ErrLogLost = errors.New("the ledger has lost events")
 
-// A SeenLog is the head of a cosigned log, and when its holder first had it.
-type SeenLog struct {
-	tlog.Tree
-	At time.Time
-}
-
 // Kept asks every replica whether its log begins with one that was seen, and returns the
 // first that is proved to. Otherwise its error is [ErrLogLost], or Unavailable if that is not sure.
 //
 // A shorter log proves no loss, even at Q replicas: a lying leader can keep all that did not
 // sign the longer one in the past. So it takes more than those and the liar, or else Q that each
-// have another log of that length, or say that they have been through a reset since.
-func (c *Client) Kept(ctx context.Context, network *evidence.Network, seen SeenLog) (tlog.Tree, error) {
+// have another log of that length. A reset that the keepers signed begins another era instead.
+func (c *Client) Kept(ctx context.Context, network *evidence.Network, seen tlog.Tree) (tlog.Tree, error) {
 	ctx, cancel := context.WithTimeout(ctx, agreementTimeout)
 	defer cancel()
 	replicas := c.Pool.Len()
@@ -64,17 +57,18 @@ type logReply struct {
 	forGood bool
 }
 
-func (c *Client) askForLog(ctx context.Context, network *evidence.Network, seen SeenLog) logReply {
-	// The monotonic clock would leave out the time for which the machine was suspended.
-	age := max(time.Since(seen.At.Round(0)), time.Since(seen.At))
-	response, err := c.GetCheckpoint(ctx, &api.GetCheckpointRequest{SinceSize: uint64(seen.N), ResetWithinMs: age.Milliseconds()})
+func (c *Client) askForLog(ctx context.Context, network *evidence.Network, seen tlog.Tree) logReply {
+	response, err := c.GetCheckpoint(ctx, &api.GetCheckpointRequest{SinceSize: uint64(seen.N)})
 	if err != nil {
 		return logReply{}
 	}
-	tree, err := network.Extends(seen.Tree, response)
+	tree, err := network.Extends(seen, response)
 	if err == nil {
 		return logReply{answered: true, tree: tree}
 	}
+	if errors.Is(err, evidence.ErrOtherEra) || network.Eras().Present().ID != c.roster.EraID(c.network) {
+		return logReply{} // that era's record will say what became of the log
+	}
 	other, _ := network.Checkpoint(response.GetCheckpoint()) // one that is false has no length
-	return logReply{answered: true, lacks: err, forGood: response.GetWasReset() || other.N >= seen.N}
+	return logReply{answered: true, lacks: err, forGood: other.N >= seen.N}
 }

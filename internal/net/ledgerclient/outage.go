@@ -28,10 +28,19 @@ func (h held) Do(request *http.Request) (*http.Response, error) {
 		}
 	}
 	response, err := h.client.Pool.Do(request)
+	if err != nil || response.StatusCode != http.StatusOK {
+		h.client.noteFailure()
+	}
 	if o, watching := ctx.Value(openingKey{}).(*opening); watching && err == nil {
 		response.Body = openingBody{response.Body, o}
 	}
 	return response, err
+}
+
+func (c *Client) noteFailure() {
+	if c.onOutage != nil && c.Pool.IsSuspect(c.Pool.Order(context.Background())[0]) {
+		c.onOutage()
+	}
 }
 
 // sitOut returns a replica that is serving, once there is one, or hurried holds, or ctx ends. If none

@@ -19,12 +19,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/net/boxclient"
-	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
+	"github.com/quorumglass/quorumglass/internal/net/erawatch"
 	"github.com/quorumglass/quorumglass/internal/net/limit"
 	"github.com/quorumglass/quorumglass/internal/net/transport"
 	"github.com/quorumglass/quorumglass/internal/node/box/store"
-	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
 	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
@@ -33,17 +31,15 @@ type Box struct {
 	cfg      Config
 	tunables *Tunables
 	log      *slog.Logger
-	network  *evidence.Network
-	ledger   *ledgerclient.Client
-	boxes    *boxclient.Client
+	eras     *erawatch.Watch
 	settings *settings
 	limits   *limits
 	handle   func(http.ResponseWriter, *http.Request, []byte)
 	metrics  *metrics
 
-	// These are closed once the settings in force list the box; it knows the ledger's time; and its first opening serves or has failed.
-	listed, timed, started chan struct{}
-	endStart               func()
+	// started is closed once its first opening serves or has failed.
+	started  chan struct{}
+	endStart func()
 
 	mu      sync.Mutex
 	current *opening
@@ -52,26 +48,22 @@ type Box struct {
 
 // New returns a box that refuses every call until it runs. It does no I/O.
 func New(cfg Config) (*Box, error) {
-	network, err := evidence.NewNetwork(cfg.Genesis)
-	if err != nil {
-		return nil, err
-	}
-	if given, want := len(cfg.Ledgers), len(cfg.Genesis.Replicas); given != 0 && given != want {
-		return nil, fmt.Errorf("%d addresses are given for %d replicas", given, want)
-	}
 	if cfg.Disk == nil {
 		cfg.Disk = vfs.Default
 	}
-	dialer := transport.Dialer{Identity: cfg.Identity, Proxy: cfg.Proxy, Network: cfg.Network, Peer: true}
+	if cfg.Eras == nil {
+		cfg.Eras = store.Eras{FS: cfg.Disk, Dir: cfg.Dir}
+	}
+	eras, err := erawatch.Open(erawatch.Config{Genesis: cfg.Genesis, Ledgers: cfg.Ledgers, Storage: cfg.Eras, Log: cfg.Log})
+	if err != nil {
+		return nil, err
+	}
 	b := &Box{
-		cfg: cfg, tunables: cmp.Or(cfg.Tunables, Defaults()), log: cmp.Or(cfg.Log, slog.Default()), network: network,
-		ledger: ledgerclient.New(cfg.Genesis, ledgerclient.Options{Dialer: dialer, Addresses: cfg.Ledgers}),
-		limits: newLimits(), metrics: newMetrics(), whyNot: errIdle,
-		listed: make(chan struct{}), timed: make(chan struct{}), started: make(chan struct{}),
+		cfg: cfg, tunables: cmp.Or(cfg.Tunables, Defaults()), log: cmp.Or(cfg.Log, slog.Default()), eras: eras,
+		limits: newLimits(), metrics: newMetrics(), whyNot: errIdle, started: make(chan struct{}),
 	}
 	b.endStart = sync.OnceFunc(func() { close(b.started) })
-	b.boxes = boxclient.New(cfg.Genesis, dialer, b.ledger.Pool.URL)
-	b.settings, b.handle = newSettings(cfg.Genesis, cfg.Identity, b.boxes), newHandler(b)
+	b.settings, b.handle = newSettings(eras.Present().Network, cfg.Identity), newHandler(b)
 	if cfg.Metrics != nil {
 		cfg.Metrics.MustRegister(b.collectors()...)
 	}
@@ -80,35 +72,38 @@ func New(cfg Config) (*Box, error) {
 
 // Run works until ctx ends, and then returns nil. It returns sooner only if its folder is another box's.
 func (b *Box) Run(ctx context.Context) error {
-	defer b.ledger.Close()
-	defer b.boxes.Close()
-	b.set(nil, errors.New("it has yet to hear from the ledger"))
-	var joining sync.WaitGroup
-	defer joining.Wait()
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
-	joining.Go(func() { b.join(ctx) })
-	// A key's place never changes. So a box that the genesis lists reads its folder while the ledger is still starting.
-	if b.settings.now().keeper == 0 {
-		await(ctx, b.listed)
+	b.eras.Recall()
+	for t := b.newTerm(nil); ; t = b.newTerm(t.ledger) {
+		b.set(nil, errors.New("it has yet to hear from the ledger"))
+		if err := t.run(ctx); err != nil || ctx.Err() != nil {
+			return err
+		}
+	}
+}
+
+// keepOpen opens the folder again after each failure.
+func (t *term) keepOpen(ctx context.Context) error {
+	// A key's place never changes within an era. So a box that its first settings list reads its folder while the ledger is still starting.
+	if t.settings.now().keeper == 0 {
+		await(ctx, t.listed)
 	}
 	for worked := time.Now(); ctx.Err() == nil; {
 		began := time.Now()
-		err := b.work(ctx)
-		b.endStart()
-		if b.set(nil, err); ctx.Err() != nil {
+		err := t.work(ctx)
+		t.endStart()
+		if t.set(nil, err); ctx.Err() != nil {
 			break
 		}
-		b.metrics.failures.Inc()
-		b.log.Error("the ballot box has stopped", "why", err)
+		t.metrics.failures.Inc()
+		t.log.Error("the ballot box has stopped", "why", err)
 		if errors.Is(err, store.ErrForeign) {
 			return err
 		}
-		if time.Since(began) > b.tunables.Stall {
+		if time.Since(began) > t.tunables.Stall {
 			worked = time.Now()
 		}
 		// The pause adds little to an outage, and keeps a long one from filling the log.
-		sleep.For(ctx, min(max(time.Since(worked)/10, b.tunables.Retry), b.tunables.LongestRetry))
+		sleep.For(ctx, min(max(time.Since(worked)/10, t.tunables.Retry), t.tunables.LongestRetry))
 	}
 	return nil
 }
@@ -128,19 +123,19 @@ func (b *Box) Serve(ctx context.Context, listener net.Listener) error {
 
 // join waits until the settings in force list the box, and then learns the ledger's time. A starting replica answers
 // the first as soon as it can, and by then the second needs no retry. It returns early only if ctx ends.
-func (b *Box) join(ctx context.Context) {
+func (t *term) join(ctx context.Context) {
 	for ctx.Err() == nil {
-		switch err := b.settings.learn(ctx, b.ledger, b.network); {
+		switch err := t.settings.learn(ctx, t.ledger, t.era.Evidence); {
 		case err != nil:
-			b.explain(err)
-			sleep.For(ctx, b.tunables.Rejoin)
-		case b.settings.now().keeper == 0:
-			b.explain(errUnlisted)
-			b.awaitAmendment(ctx)
+			t.explain(err)
+			sleep.For(ctx, t.tunables.Rejoin)
+		case t.settings.now().keeper == 0:
+			t.explain(errUnlisted)
+			t.awaitAmendment(ctx)
 		default:
-			close(b.listed)
-			if b.ledger.LearnTime(ctx) == nil {
-				close(b.timed)
+			close(t.listed)
+			if t.ledger.LearnTime(ctx) == nil {
+				close(t.timed)
 			}
 			return
 		}
@@ -148,9 +143,9 @@ func (b *Box) join(ctx context.Context) {
 }
 
 // awaitAmendment asks no more than whether the settings have changed, since a box may be unlisted for good.
-func (b *Box) awaitAmendment(ctx context.Context) {
-	for asked := 0; sleep.For(ctx, b.tunables.Retry) == nil; asked++ {
-		if status, _ := b.ledger.Status(b.ledger.Elsewhere(ctx, asked)); status.GetSettings() > b.settings.now().number {
+func (t *term) awaitAmendment(ctx context.Context) {
+	for asked := 0; sleep.For(ctx, t.tunables.Retry) == nil; asked++ {
+		if status, _ := t.ledger.Status(t.ledger.Elsewhere(ctx, asked)); status.GetSettings() > t.settings.now().number {
 			return
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/quorumglass/quorumglass/internal/net/erawatch"
 	"github.com/quorumglass/quorumglass/internal/net/transport"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 )
@@ -28,6 +29,8 @@ type Config struct {
 	Network transport.Network
 	// Disk, if set, takes the place of the machine's.
 	Disk vfs.FS
+	// Eras, if set, keeps the records of the network's eras in place of the folder.
+	Eras erawatch.Storage
 	// Tunables, if set, take the place of [Defaults].
 	Tunables *Tunables
 	// Log defaults to slog.Default.

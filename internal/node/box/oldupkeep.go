@@ -74,7 +74,7 @@ func (u *oldUpkeep) round(ctx context.Context) error {
 		err = cmp.Or(err, r.tend(ctx, job))
 	}
 	u.missing.Store(r.left)
-	if err == nil && (r.left == 0 || u.peers.Keepers()-len(r.failed) >= u.o.cfg.Genesis.Signers) {
+	if err == nil && (r.left == 0 || u.peers.Keepers()-len(r.failed) >= u.o.era.Network.Signers) {
 		u.behind.Store(false)
 	}
 	return err
@@ -87,7 +87,7 @@ func (r *round) tend(ctx context.Context, job uint64) error {
 		return nil // the ledger has lost the poll, so nothing can show that its ballots may go
 	case err != nil:
 		return err
-	case r.o.store.Progress().TimeMs > r.keptUntil(record):
+	case r.o.store.Progress().TimeMs > max(r.keptUntil(record), r.o.era.LossMs+r.o.cfg.Genesis.RetentionMs):
 		return r.shelf.Remove(job)
 	case r.outlived(record):
 		return nil

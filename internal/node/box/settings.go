@@ -20,11 +20,11 @@ import (
 
 // settings keeps what the latest known settings mean to this box.
 type settings struct {
-	roster genesis.Roster
-	self   ed25519.PublicKey
-	boxes  *boxclient.Client
+	self ed25519.PublicKey
 
 	mu     sync.Mutex // for those who change it
+	roster genesis.Roster
+	boxes  *boxclient.Client
 	latest atomic.Pointer[listing]
 }
 
@@ -35,10 +35,18 @@ type listing struct {
 	roles         map[string]role
 }
 
-func newSettings(g *genesis.Genesis, identity ed25519.PrivateKey, boxes *boxclient.Client) *settings {
-	s := &settings{roster: g.Roster(), self: keyfile.Public(identity), boxes: boxes}
-	s.take(evidence.Settings{Settings: g.Settings})
+func newSettings(g *genesis.Genesis, identity ed25519.PrivateKey) *settings {
+	s := &settings{roster: g.Roster(), self: keyfile.Public(identity)}
+	s.list(g.Charter().GetSettingsNumber(), g.Settings)
 	return s
+}
+
+// enter begins again from the first settings of g's era.
+func (s *settings) enter(g *genesis.Genesis, boxes *boxclient.Client) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.roster, s.boxes = g.Roster(), boxes
+	s.list(g.Charter().GetSettingsNumber(), g.Settings)
 }
 
 func (s *settings) now() *listing { return s.latest.Load() }
@@ -47,10 +55,14 @@ func (s *settings) now() *listing { return s.latest.Load() }
 func (s *settings) take(settings evidence.Settings) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if now := s.now(); now != nil && settings.Number <= now.number {
-		return
+	if settings.Number > s.now().number {
+		s.boxes.SetSettings(settings.Settings)
+		s.list(settings.Number, settings.Settings)
 	}
-	next := &listing{number: settings.Number, roles: map[string]role{}}
+}
+
+func (s *settings) list(number uint64, settings genesis.Settings) {
+	next := &listing{number: number, roles: map[string]role{}}
 	for number, shard := range settings.AllShards() {
 		keys := s.roster.BoxKeys(shard)
 		if at := slices.IndexFunc(keys, func(key []byte) bool { return bytes.Equal(key, s.self) }); at >= 0 {
@@ -63,7 +75,6 @@ func (s *settings) take(settings evidence.Settings) {
 	for _, listed := range settings.Gateways {
 		next.roles[string(listed.Key)] = gateway
 	}
-	s.boxes.SetSettings(settings.Settings)
 	s.latest.Store(next)
 }
 

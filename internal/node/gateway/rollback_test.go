@@ -4,10 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"net/http"
 	"testing"
-	"time"
 
 	"connectrpc.com/connect"
 
@@ -24,11 +22,6 @@ const seenSize = 8
 // isKeptBy asks replicas that show so many leaves of one log, or none if they are out of reach,
 // whether it has the seenSize that the gateway has seen.
 func isKeptBy(t *testing.T, signers int, sizes ...int) (bool, error) {
-	return isKeptAfter(t, math.MaxInt64, signers, sizes...)
-}
-
-// isKeptAfter is isKeptBy for replicas that were reset so long ago. The gateway saw its log a minute ago.
-func isKeptAfter(t *testing.T, reset time.Duration, signers int, sizes ...int) (bool, error) {
 	signing := genesis.New("test", "toy")
 	keys := checkpointtest.Enrol(signing, signers, len(sizes))
 	logOf := func(size int) *checkpointtest.Log {
@@ -50,9 +43,8 @@ func isKeptAfter(t *testing.T, reset time.Duration, signers int, sizes ...int) (
 			response = log.Since(response.Checkpoint, seenSize)
 		}
 		replicas = append(replicas, connect.NewUnaryHandlerSimple(apiconnect.LedgerServiceGetCheckpointProcedure,
-			func(_ context.Context, request *api.GetCheckpointRequest) (*api.GetCheckpointResponse, error) {
-				wasReset := reset.Milliseconds() <= request.ResetWithinMs
-				return &api.GetCheckpointResponse{Checkpoint: response.Checkpoint, Consistency: response.Consistency, WasReset: wasReset}, nil
+			func(context.Context, *api.GetCheckpointRequest) (*api.GetCheckpointResponse, error) {
+				return &api.GetCheckpointResponse{Checkpoint: response.Checkpoint, Consistency: response.Consistency}, nil
 			}))
 	}
 	g := standIns(t, signers, replicas...)
@@ -62,7 +54,7 @@ func isKeptAfter(t *testing.T, reset time.Duration, signers int, sizes ...int) (
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), unreadyAfter)
 	defer cancel()
-	_, err = g.ledger.Kept(ctx, network, ledgerclient.SeenLog{Tree: logOf(seenSize).Head(), At: time.Now().Add(-time.Minute)})
+	_, err = g.ledger.Kept(ctx, network, logOf(seenSize).Head())
 	if errors.Is(err, ledgerclient.ErrLogLost) {
 		return false, nil
 	}
@@ -89,51 +81,5 @@ func TestAGatewayStopsOnlyIfQReplicasLackItsLog(t *testing.T) {
 func TestBugALiarAndAReplicaThatItKeepsBehindStopAGateway(t *testing.T) {
 	if kept, err := isKeptBy(t, 2, 5, 5, 0); !kept && err == nil {
 		t.Error("nothing is lost, and the gateway exits")
-	}
-}
-
-func TestABareMajorityStopsAGatewayOnlyAfterAReset(t *testing.T) {
-	for _, test := range []struct {
-		reset time.Duration
-		sizes []int
-		stops bool
-	}{
-		{time.Second, []int{5, 5, 0}, true},
-		{time.Second, []int{5, 0, 0}, false},
-		{time.Second, []int{9, 9, 0}, false}, // it lost nothing
-		{time.Hour, []int{5, 5, 0}, false},   // it was before the gateway saw its log
-		{time.Hour, []int{5, 5, 5}, true},    // all were put back, keys and all
-	} {
-		if kept, err := isKeptAfter(t, test.reset, 2, test.sizes...); (!kept && err == nil) != test.stops {
-			t.Errorf("with %+v it is kept: %v, and the error is %v", test, kept, err)
-		}
-	}
-}
-
-// Any three of the four include one that knows of it, and the one that does not has the longest log.
-func TestNoOneReplicaHidesAResetFromAnOrganiser(t *testing.T) {
-	signing := genesis.New("test", "toy")
-	keys := checkpointtest.Enrol(signing, 3, 4)
-	log := new(checkpointtest.Log)
-	var replicas []http.Handler
-	for i := range 4 {
-		log.Append(fmt.Append(nil, i))
-		signed := checkpointtest.Sign(signing, log.Head(), keys...)
-		replicas = append(replicas, connect.NewUnaryHandlerSimple(apiconnect.LedgerServiceGetCheckpointProcedure,
-			func(_ context.Context, request *api.GetCheckpointRequest) (*api.GetCheckpointResponse, error) {
-				return &api.GetCheckpointResponse{Checkpoint: signed, WasReset: i < 3 && request.ResetWithinMs > 0}, nil
-			}))
-	}
-	g := standIns(t, 3, replicas...)
-	network, err := evidence.NewNetwork(signing)
-	if err != nil {
-		t.Fatal(err)
-	}
-	g.network = network
-	for turn := range 8 {
-		request := &api.GetCheckpointRequest{ResetWithinMs: int64(turn / 4)}
-		if response, err := (relay{gateway: g}).GetCheckpoint(t.Context(), request); err != nil || response.WasReset != (request.ResetWithinMs > 0) {
-			t.Errorf("%v: got %t, %v", request, response.GetWasReset(), err)
-		}
 	}
 }

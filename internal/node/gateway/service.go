@@ -21,5 +21,5 @@ func (g *gateway) GetGenesis(_ context.Context, request *api.GetGenesisRequest) 
 	if request.Brief {
 		return &api.GetGenesisResponse{Genesis: string(g.genesis.Brief())}, nil
 	}
-	return &api.GetGenesisResponse{Genesis: string(g.genesis.Marshal())}, nil
+	return &api.GetGenesisResponse{Genesis: string(g.network.Eras().Published().Marshal())}, nil
 }

@@ -175,7 +175,7 @@ func operatorDeeds(op *api.Operator, written bool) []deed {
 func keyDeed(what string, operator []byte, key *api.EpochKey) deed {
 	return deed{what: what, author: operator, fits: func(w *api.Write) bool {
 		brought := records.EpochKeyOf(w)
-		return brought != nil && brought.Epoch == key.GetEpoch() && bytes.Equal(brought.Digest, key.GetDigest()) && bytes.Equal(brought.Hash, key.GetHash())
+		return brought != nil && brought.Epoch == key.GetEpoch() && brought.LossMs == key.GetLossMs() && bytes.Equal(brought.Digest, key.GetDigest()) && bytes.Equal(brought.Hash, key.GetHash())
 	}}
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/protocol/checkpoint"
+	"github.com/quorumglass/quorumglass/internal/protocol/era"
 )
 
 // ErrFork matches every [ForkError].
@@ -40,6 +41,7 @@ func (e *ForkError) Unwrap() []error { return []error{ErrFork, ErrNotInLog} }
 type opened struct {
 	checkpoint.Checkpoint
 	signed string
+	era    *era.Era
 }
 
 // Replicas are numbered from 1.
@@ -55,16 +57,24 @@ func (r Replicas) String() string {
 
 // SignedBoth returns the replicas that signed two checkpoints, or none unless both are valid.
 func (n *Network) SignedBoth(a, b string) Replicas {
-	first, firstErr := n.format.Open(a)
-	second, secondErr := n.format.Open(b)
+	e, err := n.eras.Of(a)
+	if err != nil {
+		return nil
+	}
+	first, firstErr := e.Format.Open(a)
+	second, secondErr := e.Format.Open(b)
 	if firstErr != nil || secondErr != nil {
 		return nil
 	}
-	return signedBoth(first, second)
+	return signedBoth(opened{first, a, e}, opened{second, b, e})
 }
 
-func signedBoth(a, b checkpoint.Checkpoint) []int {
-	return slices.DeleteFunc(a.Signers(), func(number int) bool { return b.Signatures[number-1] == nil })
+// signedBoth numbers the replicas as a's era does.
+func signedBoth(a, b opened) []int {
+	return slices.DeleteFunc(a.Signers(), func(number int) bool {
+		seat := b.era.Network.Roster().Seat(a.era.Network.Replicas[number-1].Key)
+		return seat < 0 || b.Signatures[seat] == nil
+	})
 }
 
 // noteFork keeps the first fork that is found, and returns that one.
@@ -73,7 +83,7 @@ func (n *Network) noteFork(earlier, later opened, sinceRoot tlog.Hash, consisten
 		Earlier: earlier.signed,
 		Later:   &api.GetCheckpointResponse{Checkpoint: later.signed, SinceRoot: sinceRoot[:], Consistency: consistency},
 		Size:    earlier.Head.N,
-		Signers: signedBoth(earlier.Checkpoint, later.Checkpoint),
+		Signers: signedBoth(earlier, later),
 	})
 	return n.fork.Load()
 }
@@ -101,12 +111,12 @@ func (r *recent) find(signed string) (opened, bool) {
 	return opened{}, false
 }
 
-// add keeps a checkpoint, unless it finds a rival: one of the same size with another root.
+// add keeps a checkpoint, unless it finds a rival: one of the same era and size with another root.
 func (r *recent) add(fresh opened) (rival opened, found bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, known := range r.entries {
-		if known.signed != "" && known.Head.N == fresh.Head.N && known.Head != fresh.Head {
+		if known.era == fresh.era && known.Head.N == fresh.Head.N && known.Head != fresh.Head {
 			return known, true
 		}
 	}
@@ -118,14 +128,18 @@ func (n *Network) open(signed string) (opened, error) {
 	if fork := n.Fork(); fork != nil {
 		return opened{}, fork
 	}
+	e, err := n.checkEra(signed)
+	if err != nil {
+		return opened{}, err
+	}
 	if known, ok := n.recent.find(signed); ok {
 		return known, nil
 	}
-	verified, err := n.format.Open(signed)
+	verified, err := e.Format.Open(signed)
 	if err != nil {
 		return opened{}, fmt.Errorf("%w: %w", ErrNotInLog, err)
 	}
-	fresh := opened{verified, signed}
+	fresh := opened{verified, signed, e}
 	rival, found := n.recent.add(fresh)
 	if found {
 		return opened{}, n.noteFork(rival, fresh, fresh.Head.Hash, nil)
@@ -147,7 +161,7 @@ func (n *Network) Tidy(signed string) string {
 	if err != nil {
 		return signed
 	}
-	return n.format.Encode(c.Checkpoint)
+	return c.era.Format.Encode(c.Checkpoint)
 }
 
 // Signers returns the replicas, numbered from 1, that have signed a checkpoint.
@@ -157,9 +171,14 @@ func (n *Network) Signers(signed string) ([]int, error) {
 }
 
 // CheckExtension checks that the log only grew between two checkpoints. If the
-// later one proves otherwise, the error is a [ForkError].
+// later one proves otherwise, the error is a [ForkError]; or a [LostError], if a reset lies between them.
+// The earlier one may be of any known era.
 func (n *Network) CheckExtension(earlier string, later *api.GetCheckpointResponse) error {
-	old, err := n.open(earlier)
+	then, err := n.Then(earlier)
+	if err != nil {
+		return err
+	}
+	old, err := then.open(earlier)
 	if err != nil {
 		return err
 	}
@@ -170,11 +189,17 @@ func (n *Network) CheckExtension(earlier string, later *api.GetCheckpointRespons
 	if checkpoint.Begins(now.Head, old.Head, later.GetConsistency()) {
 		return nil
 	}
+	lost := n.LossSince(old.era)
+	if lost != nil && old.Head.N > 0 && n.Lost(old.era, uint64(old.Head.N-1)) != nil {
+		return lost
+	}
 	// A proof that fails blames only its sender. One that holds for another root
 	// blames the signers.
 	if len(later.GetSinceRoot()) == tlog.HashSize {
 		other := tlog.Tree{N: old.Head.N, Hash: tlog.Hash(later.GetSinceRoot())}
-		if checkpoint.Begins(now.Head, other, later.GetConsistency()) {
+		if proved := checkpoint.Begins(now.Head, other, later.GetConsistency()); proved && lost != nil {
+			return lost
+		} else if proved {
 			return n.noteFork(old, now, other.Hash, later.GetConsistency())
 		}
 	}

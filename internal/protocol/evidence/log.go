@@ -13,6 +13,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/protocol/checkpoint"
+	"github.com/quorumglass/quorumglass/internal/protocol/era"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/protocol/wire"
@@ -38,12 +39,20 @@ var (
 
 // A Network holds what the checks need from a genesis file. It is safe for
 // concurrent use. Once it has met a fork, it refuses every proof with that [ForkError].
+//
+// It takes only the checkpoints of the present era, which moves on as its chain is given records.
 type Network struct {
 	records.Network
-	genesis *genesis.Genesis
-	format  *checkpoint.Format
-	recent  recent
-	fork    atomic.Pointer[ForkError]
+	*shared
+	pinned *era.Era // nil for whichever is the present
+}
+
+// shared is what a network's eras have in common.
+type shared struct {
+	eras         *era.Chain
+	onUnknownEra func()
+	recent       recent
+	fork         atomic.Pointer[ForkError]
 }
 
 // NewNetwork prepares to check the claims of the network that g founded.
@@ -52,11 +61,11 @@ func NewNetwork(g *genesis.Genesis) (*Network, error) {
 	if err != nil {
 		return nil, err
 	}
-	format, err := checkpoint.NewFormat(network.ID, g.Roster())
+	eras, err := era.Open(g)
 	if err != nil {
 		return nil, err
 	}
-	return &Network{Network: network, genesis: g, format: format}, nil
+	return &Network{Network: network, shared: &shared{eras: eras}}, nil
 }
 
 // An Event is a leaf of the log and its position.

@@ -17,15 +17,16 @@ type Settings struct {
 // Settings returns those that a proof shows, or with no proof those with which the era began.
 // They have been in force, but no proof can show that there are no later ones.
 func (n *Network) Settings(proof *api.LogProof) (Settings, error) {
-	if proof == nil {
-		return Settings{n.genesis.Charter().GetSettingsNumber(), n.genesis.Settings}, nil
+	e := n.Era()
+	if n = n.In(e); proof == nil {
+		return Settings{e.Network.Charter().GetSettingsNumber(), e.Network.Settings}, nil
 	}
 	events, err := n.Events(proof)
 	if err != nil {
 		return Settings{}, err
 	}
-	if len(events) == 1 && events[0].GetEra() != nil && genesis.CharterID(events[0].GetEra().Charter) == n.genesis.EraID() {
-		return n.Settings(nil)
+	if len(events) == 1 && (events[0].Index < e.FirstLeaf() || (events[0].GetEra() != nil && genesis.CharterID(events[0].GetEra().Charter) == e.ID)) {
+		return n.Settings(nil) // the charter has replaced all that came before it
 	}
 	if len(events) != 1 || events[0].GetAmended() == nil {
 		return Settings{}, fmt.Errorf("%w: the proof is not of an amendment", ErrNotInLog)
@@ -40,11 +41,12 @@ func (n *Network) Settings(proof *api.LogProof) (Settings, error) {
 
 // InForce reports whether Q replicas have signed that settings were still the latest when they were sent a challenge.
 func (n *Network) InForce(settings Settings, challenge []byte, response *api.GetSettingsResponse) bool {
-	return records.InForce{Era: n.genesis.Roster().EraID(n.ID), Number: settings.Number, Challenge: challenge}.Holds(n.genesis.Roster(), response.GetSignatures())
+	e := n.Era()
+	return records.InForce{Era: e.ID, Number: settings.Number, Challenge: challenge}.Holds(e.Network.Roster(), response.GetSignatures())
 }
 
 func (n *Network) checkAmendment(amendment *api.Amendment) error {
-	if err := records.CheckAmendment(n.ID, n.genesis.Roster(), amendment); err != nil {
+	if err := records.CheckAmendment(n.ID, n.Era().Network.Roster(), amendment); err != nil {
 		return fmt.Errorf("the change to the settings is %w: %v", ErrUnsigned, err)
 	}
 	return nil

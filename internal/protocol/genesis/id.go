@@ -34,7 +34,7 @@ func (g *Genesis) Brief() []byte {
 
 func (g *Genesis) briefFields() map[string]any {
 	brief := *g.Origin()
-	brief.Accounts, brief.AccountsHash = nil, g.accountsHash()
+	brief.Accounts, brief.AccountsHash, brief.Eras = nil, g.accountsHash(), nil
 	decoder := json.NewDecoder(bytes.NewReader(brief.Marshal()))
 	decoder.UseNumber()
 	var fields map[string]any

@@ -7,8 +7,9 @@ import { jobDigest, keyDigest } from "../crypto/job.js";
 import { kinds, shapeOf } from "../crypto/question.js";
 import { isBoxed, questionsOf } from "../records.js";
 import { encode } from "./encode.js";
-import { Log } from "./log.js";
+import { Eras } from "./eras.js";
 import { provedRow, sealLacks } from "./rows.js";
+import { decode } from "./wire.js";
 
 /** The milestones that a poll passes unless it fails, and the stage that each begins. */
 const course = { requested: "Drawing", drawn: "KeyGen", keyed: "Voting", sealed: "Decrypting", closed: "Decrypting" };
@@ -20,23 +21,22 @@ const endsAfter = { RandomnessTimeout: "requested", NotEnoughOperators: "request
 const lastGeneration = 2 ** 32 - 2;
 
 export class Evidence {
-  #log;
-
   /** Takes the text of a genesis file, with or without its opening accounts. */
   constructor(text) {
-    const { accounts, ...genesis } = JSON.parse(text);
+    const { accounts, eras = [], ...genesis } = JSON.parse(text);
     this.genesis = genesis;
     this.id = toHex(sha256(utf8(canonical(genesis))));
-    this.#log = new Log(this.id, genesis);
+    this.eras = new Eras(this.id, genesis);
+    this.eras.take(eras.map((record) => decode("LogProof", fromBase64(record))));
   }
 
   /** Rebuilds a poll's record from the proof of its milestones, and its gateways' notes. */
   record(id, { proof, notes }) {
-    const record = assemble(id, this.#log.events(proof ?? {}));
+    const record = assemble(id, this.eras.events(proof ?? {}));
     if (!equal(requestDigest(fromHex(this.id), id, record.requested), fromBase64(record.requested.digest))) {
       throw new Error(`the request of poll ${id} is not of this network`);
     }
-    record.notes = (notes?.leaves ? this.#log.events(notes) : []).map(({ job, leftInLine }) => {
+    record.notes = (notes?.leaves ? this.eras.events(notes) : []).map(({ job, leftInLine }) => {
       if (Number(job) !== id || !leftInLine) throw new Error(`an event is not a gateway's note on poll ${id}`);
       return leftInLine;
     });
@@ -45,17 +45,26 @@ export class Evidence {
 
   /** Returns the nonce and the expiry of the write that requested a poll, from an answer that gave its record. */
   requestWrite({ proof }) {
-    return this.#log.events(proof)[0].signed?.[0];
+    return this.eras.events(proof)[0].signed?.[0];
   }
 
   /** Returns the network's settings as an answer to GetSettings proves them. */
   settings({ proof }) {
-    return proof ? JSON.parse(this.#log.events(proof)[0].amended.settings) : this.genesis;
+    const amended = this.#amendment(proof);
+    return amended ? JSON.parse(amended.settings) : this.eras.present.settings;
   }
 
   /** Returns the number of those settings. */
   settingsNumber({ proof }) {
-    return proof ? this.#log.events(proof)[0].amended.number : 0;
+    return this.#amendment(proof)?.number ?? this.eras.present.settingsNumber;
+  }
+
+  /** Returns none if the settings are those with which the present era began. */
+  #amendment(proof) {
+    if (!proof) return undefined;
+    const [{ index, amended, era }] = this.eras.events(proof);
+    if (!amended && !era) throw new Error("the proof is not of an amendment");
+    return index < this.eras.present.firstLeaf ? undefined : amended;
   }
 
   /** Returns what a prover needs of a poll that has a key, having checked its digests. */
@@ -82,7 +91,7 @@ export class Evidence {
 
   /** Whether an answer to GetFates proves that a pass was revoked before its poll's seal. With no generation, that must hold for all of its serial's. */
   revokes({ poll, roll = poll, serial, generation = lastGeneration }, { proof }) {
-    const events = proof?.leaves ? this.#log.events(proof) : [];
+    const events = proof?.leaves ? this.eras.events(proof) : [];
     const sealedAt = events.find(({ job, sealed }) => Number(job) === poll && sealed)?.index ?? Infinity;
     const raises = (raised) => (raised.serial ?? 0) === serial && raised.generation > generation;
     return events.some(({ index, job, revoked, rollChanged }) =>
@@ -91,7 +100,7 @@ export class Evidence {
 
   /** Whether an answer to GetFates proves that a poll takes no more ballots, and never took this turn of a serial. */
   endsWithout({ poll, serial, turn = 0 }, { proof, serials, turns = [] }) {
-    const events = proof?.leaves ? this.#log.events(proof).filter(({ job }) => Number(job) === poll) : [];
+    const events = proof?.leaves ? this.eras.events(proof).filter(({ job }) => Number(job) === poll) : [];
     const { sealed } = events.find((event) => event.sealed) ?? {};
     if (!sealed) return events.some(({ final }) => final && !final.turnout?.ballots);
     // The proof is of the first turn that was not taken, which may be an earlier one.
@@ -107,19 +116,27 @@ export class Evidence {
   fate(voter, fates) {
     const { poll, roll = poll, turn } = voter;
     const hasEnded = this.endsWithout(voter, fates);
-    const isInBatch = () => turn === 0 && fates.proof?.leaves && this.#log.events(fates.proof).some(({ batch }) => batch);
+    const isInBatch = () => turn === 0 && fates.proof?.leaves && this.eras.events(fates.proof).some(({ batch }) => batch);
     if (!hasEnded && (fates.rows?.some(({ row }) => (row.turn ?? 0) >= turn) || isInBatch())) return "taken";
     // A standing roll can revoke a pass that has voted, and only the seal shows that no row is left out.
     if (turn === 0 && (hasEnded || roll === poll) && this.revokes(voter, fates)) return "revoked";
     return hasEnded ? "ended" : undefined;
   }
 
+  /** Checks a receipt in its own era, whose records it may carry. A reset may have lost it since. */
+  keptReceipt(receipt) {
+    this.eras.take(receipt?.eras);
+    return this.receipt(receipt, this.eras.of(receipt?.proof?.checkpoint)?.log);
+  }
+
   /** Checks that the log counts a receipt's ballot. */
-  receipt(receipt) {
+  receipt(receipt, log = this.eras) {
     const { job, serial = 0, ballotDigest, proof = {}, row: rowProof } = receipt ?? {};
-    const [event, ...others] = this.#log.events(proof);
+    const [event, ...others] = log.events(proof);
     const { row, ...found } = (rowProof ? inRow : inBatch)((others.length === 0 && event) || {}, { job, serial, ballotDigest }, rowProof);
+    const { records } = this.eras;
     const checkedPart = { job: String(job), serial: serial || undefined, ballotDigest, proof: { checkpoint: proof.checkpoint, leaves: proof.leaves.map(plainLeaf) }, row };
+    if (records.length > 0) checkedPart.eras = records.map(({ checkpoint, leaves }) => ({ checkpoint, leaves: leaves.map(plainLeaf) }));
     return { poll: Number(job), serial, fingerprint: ballotDigest, ...found, file: `${JSON.stringify(checkedPart, null, 2)}\n` };
   }
 

@@ -32,5 +32,7 @@ export async function settle({ gateways = [], networkId, genesis, trustGateway, 
   };
   const fetchGenesis = async (call) => trust((await call("GetGenesis", { brief: true }))?.genesis);
   const evidence = genesis ? trust(genesis) : await read(gateways, link, fetchGenesis, options);
-  return { evidence, gateways: [...gateways, ...urlsOf(evidence.genesis)], keys: keysOf(evidence.genesis), link, reachAt };
+  link.eras = evidence.eras;
+  const { settings } = evidence.eras.present;
+  return { evidence, gateways: [...gateways, ...urlsOf(settings)], keys: keysOf(settings), link, reachAt };
 }

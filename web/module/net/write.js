@@ -64,7 +64,9 @@ export async function settleWrite({ evidence, gateways, link }, signed, prove, o
     try {
       outcome = (await call("Submit", { write: signed }))?.outcome;
     } catch (error) {
-      const refusal = finalRefusal(evidence, signed, error);
+      const final = () => finalRefusal(evidence.eras.present, signed, error);
+      // Its signatures do not name their era, which may be one that is not known yet.
+      const refusal = final() ?? (!error.retryable && (await call("GetEras", {}).then(final, final)));
       if (refusal) return { refusal };
       throw error.retryable ? error : new Refusal("FalseAnswer", `no replicas signed this refusal: ${error.message}`);
     }
@@ -87,13 +89,13 @@ function unsettled(signed, cause) {
 }
 
 /** Returns the refusal in a gateway's error, if Q replicas have signed it for this write. docs/formats.md has the format. */
-function finalRefusal({ id, genesis }, signed, { encoded }) {
+function finalRefusal(era, signed, { encoded }) {
   try {
     const { reason, message = "", signatures = [] } = decode("Refusal", fromBase64(encoded));
     const number = enums.Reason.split(/\s+/).indexOf(reason) + 1;
     const writeId = sha256(concat(fromHex(signed.signer), fromBase64(signed.write)));
-    const said = concat(utf8("quorumglass/v2/refusal\n"), fromHex(id), writeId, Uint8Array.of(0, 0, 0, number));
-    const isFinal = number > 0 && !isRetryable(reason) && isSignedByQuorum(genesis, said, signatures);
+    const said = concat(utf8("quorumglass/v2/refusal\n"), fromHex(era.id), writeId, Uint8Array.of(0, 0, 0, number));
+    const isFinal = number > 0 && !isRetryable(reason) && isSignedByQuorum(era, said, signatures);
     return isFinal ? new Refusal(reason, message) : undefined;
   } catch {
     return undefined; // what cannot be read is not signed

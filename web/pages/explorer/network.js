@@ -41,7 +41,7 @@ function detailsOf(genesis, ledger, log) {
     tiles(
       ["Replicas", number(addresses.length), `${genesis.signers} must sign the log`],
       ["Operators present", percent(operators - operatorsAway, operators), `${number(operatorsAway)} of ${number(operators)} away`],
-      ["Live polls", number(ledger.openJobs), `of ${number(ledger.jobs)} ever requested`],
+      ["Live polls", number(ledger.openJobs), `the last number given out is ${ledger.jobs ?? 0}`],
       ["Signed log", number(ledger.head?.size), "events"],
     ),
     h("div.columns",

@@ -14,6 +14,7 @@ const failures = {
   TooFewBallots: "Too few people voted to keep each vote secret, so nothing was decrypted.",
   DecryptionTimeout: "Too few members of its committee helped to decrypt the total in time.",
   Cancelled: "Its organiser cancelled it before anybody had voted.",
+  LedgerReset: "The network lost part of its record and was reset, which ended every open poll. No vote in it counts, and no member is to blame.",
   LedgerUnavailable: "The network's ledger was down for too long. No member is to blame.",
 };
 

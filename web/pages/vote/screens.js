@@ -134,12 +134,11 @@ export function receipt(kind, poll, { serial, countedMs, fingerprint: hex, file 
 }
 
 /** For a receipt whose ballot a reset has lost. */
-export function lost(poll, kept, voteAgain) {
+export function lost(poll, kept) {
   show("lost", () => [
     { above: eyebrow(titleOf(poll)), heading: say("lost"), lead: say("lost.text") },
     (poll.organiser || poll.contact) && facts(...organiserOf(poll)),
     h("button.wide", { id: "save", onclick: () => saveReceipt(poll, kept) }, say("receipt.save")),
-    voteAgain && h("button.primary", { id: "again", onclick: voteAgain }, say("lost.again")),
   ]);
 }
 
@@ -152,7 +151,7 @@ export function failed(poll) {
 }
 
 export function refused(error, poll, tryAgain = () => location.reload()) {
-  const key = `refused.${wordsFor(error.reason)}`;
+  const key = `refused.${error.wasReset ? "Reset" : wordsFor(error.reason)}`;
   const shown = error.isLoneWord ? "loneWord" : key;
   show("refused", () => [
     { above: poll && eyebrow(titleOf(poll)), heading: say(shown), lead: say(`${shown}.text`, { said: say(key) }) },
@@ -164,7 +163,7 @@ export function refused(error, poll, tryAgain = () => location.reload()) {
 }
 
 export function lookUp(known) {
-  const field = (name, key) => h("label.field", say(key), h("input", { name, required: true, inputmode: "numeric", pattern: "\\d{1,9}" }));
+  const field = (name, key, digits) => h("label.field", say(key), h("input", { name, required: true, inputmode: "numeric", pattern: `\\d{1,${digits}}` }));
   const onsubmit = (event) => {
     event.preventDefault();
     location.assign(addressOf(Object.fromEntries(new FormData(event.target))));
@@ -172,7 +171,7 @@ export function lookUp(known) {
   const link = ({ poll, serial }) => h("a.button", { href: addressOf({ poll, serial }) }, say("lookup.voter", { poll: String(poll), serial: String(serial) }));
   show("lookup", () => [
     { heading: say("lookup"), lead: say("lookup.text") },
-    h("form.card.stack", { onsubmit }, field("poll", "poll.number"), field("serial", "voter.number"), h("button.primary", say("lookup.go"))),
+    h("form.card.stack", { onsubmit }, field("poll", "poll.number", 15), field("serial", "voter.number", 9), h("button.primary", say("lookup.go"))),
     known.length > 0 && h("section.stack.tight", h("h2", say("lookup.here")), known.map(link)),
   ]);
 }

@@ -96,11 +96,6 @@ export class Drawer {
     if (this.read().ballot === ballot) attempt(() => localStorage.removeItem(this.#key));
   }
 
-  /** The same for a receipt. */
-  dropReceipt(receipt) {
-    if (this.read().receipt === receipt) attempt(() => localStorage.removeItem(this.#key));
-  }
-
   /** Calls back when another tab puts something here. */
   watch(callback) {
     addEventListener("storage", (event) => event.key === this.#key && event.newValue && callback());

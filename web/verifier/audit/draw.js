@@ -49,15 +49,17 @@ export function checkRequest({ network, record: { id, requested } }) {
 }
 
 export async function checkDraw(poll) {
-  const { network, record, spec } = poll;
+  const { erasAtRequest, record, spec } = poll;
   const digest = await poll.request();
   if (!record.drawn) {
     if (poll.failure === "NotEnoughOperators") drawing((await candidates(poll)).length < spec.committee, "there were enough operators");
     return "no committee was drawn";
   }
   const beacon = record.drawn.beacon?.signature ?? [];
-  drawing(beaconSigned(network.beaconKey, beacon, "quorumglass/v2/beacon\n", digest), "the beacon is not the one for this request");
+  drawing(beaconSigned(erasAtRequest[0].beaconKey, beacon, "quorumglass/v2/beacon\n", digest), "the beacon is not the one for this request");
   const { n } = await poll.job();
+  const lossMs = erasAtRequest.find(({ isLoss }) => isLoss)?.timeMs ?? 0n;
+  drawing(record.drawn.committee.every(({ key }) => key.lossMs === lossMs), "a member's key was not made after the ledger's last reset");
   const entries = await candidates(poll);
   drawing(entries.length >= n && stakeOf(entries) < 2n ** 64n, "the registry cannot give such a committee");
   const seats = draw(entries, n, digest, beacon);

@@ -43,7 +43,7 @@ export async function checkCharge(poll) {
   if (!charge) return;
   const { maxCharge } = poll.spec;
   paying(equal(charge.account, poll.record.requested.requester) && (!maxCharge || charge.amount <= maxCharge), "the charge is not one that the requester agreed to");
-  paying(charge.amount >= charge.eachKeeper * BigInt(poll.network.replicas.length), "the keepers got more than the charge");
+  paying(charge.amount >= charge.eachKeeper * BigInt(poll.erasAtRequest[0].replicas.length), "the keepers got more than the charge");
 }
 
 export async function checkFee(poll) {

@@ -17,9 +17,23 @@ export function readReceipt(poll, file, verify) {
   try {
     const receipt = parse("Receipt", file);
     need(receipt.job === poll.record.id && receipt.proof, "the receipt is not one of this poll's");
-    return verify(poll, receipt);
+    poll.log.eras.learn(receipt.eras);
+    return verify({ record: poll.record, log: poll.log.inEraOf(receipt.proof.checkpoint) }, receipt);
   } catch (error) {
     throw error instanceof Forked ? new Finding("forked log", error.message) : error;
+  }
+}
+
+/** A receipt that the history lacks blames nobody if a reset came after it, and failed the poll. */
+export async function checkReceiptOrLoss(poll, file) {
+  try {
+    return await poll.version.checkReceipt(poll, file);
+  } catch (error) {
+    if (error.fault !== "receipt not counted" || !poll.reset || poll.failure !== "LedgerReset") throw error;
+    const { eras, era } = poll.log;
+    const signedIn = eras.of(parse("Receipt", file).proof.checkpoint);
+    const isSinceReset = eras.lineOf(era).includes(signedIn) && signedIn.timeMs >= poll.reset.timeMs;
+    throw isSinceReset ? error : new Finding("lost in a reset", "the receipt's ballot was lost when the ledger was reset");
   }
 }
 

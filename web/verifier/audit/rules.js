@@ -110,6 +110,8 @@ function failureAllowed(poll, reached) {
       return reached <= 2 && poll.turnout.ballots === 0 && nobody;
     case "LedgerUnavailable":
       return late && nobody && (reached < 2 || enoughBallots(poll));
+    case "LedgerReset":
+      return Boolean(poll.reset) && nobody;
     default:
       return false;
   }
@@ -137,6 +139,7 @@ export async function checkRules(poll) {
   checkTimes(poll);
   checkTurnout(poll);
   await poll.version.checkRules(poll);
+  rule(!poll.reset || failure === "LedgerReset", "the poll went on after the ledger was reset");
   if (!failure) {
     rule(record.final.absent.length === 0, "a complete poll names absent members");
     return "the poll closed on time, with enough ballots and within its cap";

@@ -2,6 +2,7 @@
 import { base64, equal, fromBase64, fromLittleEndian, hex, Invalid, join, need, utf8 } from "../bytes.js";
 import { signed } from "../crypto/signature.js";
 import { sha256 } from "../vendor/noble.js";
+import { Eras } from "./eras.js";
 import { decode } from "./protobuf.js";
 
 /** Forked says that two checkpoints, each with Q signatures, cannot be of one log. */
@@ -22,22 +23,50 @@ export function treeRoot(leaves) {
 }
 
 export class Log {
-  #network;
+  #pinned;
   #heads = new Map(); // by a checkpoint's text
   #roots = new Map(); // by size
 
-  constructor(network) {
-    this.#network = network;
+  /** Unless it is given an era, it is in the present one of `eras`. */
+  constructor(network, eras = new Eras(network), era = undefined) {
+    this.eras = eras;
+    this.#pinned = era;
+  }
+
+  /** @returns {import("./eras.js").Era} */
+  get era() {
+    return this.#pinned ?? this.eras.present;
+  }
+
+  /** Gives the log of the era that a checkpoint names, or this one if that is not known. */
+  inEraOf(checkpoint) {
+    const era = this.eras.of(checkpoint) ?? this.era;
+    return era === this.#pinned ? this : new Log(undefined, this.eras, era);
+  }
+
+  /**
+   * Gives the eras of the log up to a leaf, with the one in force there first.
+   * @type {(index: bigint) => import("./eras.js").Era[]}
+   */
+  erasAt(index) {
+    return this.eras.lineOf(this.era).filter(({ from }) => from <= index);
   }
 
   /** Verifies a checkpoint, and gives its {size, root}, and the numbers of its `signers`. */
   head(checkpoint) {
     if (!this.#heads.has(checkpoint)) {
-      const head = verifyCheckpoint(this.#network, checkpoint);
+      const head = verifyCheckpoint(this.era, checkpoint);
       this.#agree(head);
       this.#heads.set(checkpoint, head);
     }
     return this.#heads.get(checkpoint);
+  }
+
+  /** Gives the numbers in this log's era of the replicas that signed a checkpoint of any known era. */
+  signersOf(checkpoint) {
+    const then = this.inEraOf(checkpoint);
+    const numberOf = (number) => this.era.replicas.findIndex((key) => equal(key, then.era.replicas[number - 1])) + 1;
+    return then.head(checkpoint).signers.map(numberOf).filter(Boolean);
   }
 
   #agree({ size, root }) {
@@ -95,12 +124,12 @@ function isSignatureLine([, name, encoded]) {
   return !/[+\0-\x1f\p{White_Space}]/u.test(name) && isBase64 && fromBase64(encoded).length >= 5;
 }
 
-function verifyCheckpoint(network, checkpoint) {
+export function verifyCheckpoint(network, checkpoint) {
   const parts = /^(([^\n]*)\n(0|[1-9]\d{0,18})\n([^\n]{44})\n([^\n]*)\n)\n((?:— [^ \n]+ [^ \n]+\n)+)$/.exec(checkpoint);
   need(parts && utf8(checkpoint).length <= 8192, "the checkpoint is malformed");
   const [, body, origin, size, rootText, roster, signatures] = parts;
   need(origin === `quorumglass/${hex(network.id)}`, "the checkpoint is of another network");
-  need(roster === `roster ${hex(network.rosterHash)}`, "the checkpoint is of another roster");
+  need(roster === network.rosterLine, "the checkpoint is of another roster");
   const root = fromBase64(rootText);
   need(root.length === 32 && base64(root) === rootText, "the checkpoint's root is malformed");
 

@@ -1,6 +1,7 @@
 // What an audit takes from the genesis file: "The network's id" and "The roster" in docs/formats.md.
-import { bigEndian, fromHex, hex, join, need, utf8 } from "../bytes.js";
+import { bigEndian, fromBase64, fromHex, hex, join, need, utf8 } from "../bytes.js";
 import { sha256 } from "../vendor/noble.js";
+import { decode } from "./protobuf.js";
 
 function canonical(value) {
   if (Array.isArray(value)) return `[${value.map(canonical).join(",")}]`;
@@ -12,7 +13,7 @@ function canonical(value) {
 /** Reads the text of a genesis file, whole or brief. */
 export function readGenesis(file) {
   // A balance can be beyond 2^53, which JSON.parse would round.
-  const { accounts, ...brief } = JSON.parse(file.replace(/("balance"\s*:\s*)(\d+)/g, '$1"$2"'));
+  const { accounts, eras = [], ...brief } = JSON.parse(file.replace(/("balance"\s*:\s*)(\d+)/g, '$1"$2"'));
   need(brief.version === 2, "the genesis is not of version 2");
   if (accounts) {
     const hash = sha256(join(accounts.flatMap((account) => [fromHex(account.key), bigEndian(account.balance)])));
@@ -31,7 +32,9 @@ export function readGenesis(file) {
     profile: brief.profile,
     signers,
     replicas: replicas.map((replica) => fromHex(replica.key)),
-    rosterHash: sha256(utf8(`${roster.join("\n")}\n`)),
+    keepers: replicas.map((replica) => replica.keeper),
+    rosterLine: `roster ${hex(sha256(utf8(`${roster.join("\n")}\n`)))}`,
+    records: eras.map((record) => decode("LogProof", fromBase64(record))),
     beaconKey: fromHex(brief.beacon_key),
     drawWindowMs: BigInt(brief.draw_window_ms),
   };

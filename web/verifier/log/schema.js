@@ -8,7 +8,7 @@ export const enums = {
   Rule: ["UNSPECIFIED", "MEEK"],
   Failure: [
     "UNSPECIFIED", "RANDOMNESS_TIMEOUT", "NOT_ENOUGH_OPERATORS", "KEYGEN_TIMEOUT", "TOO_FEW_BALLOTS",
-    "DECRYPTION_TIMEOUT", "CANCELLED", "LEDGER_UNAVAILABLE", "COMMITTEE_UNREACHABLE",
+    "DECRYPTION_TIMEOUT", "CANCELLED", "LEDGER_UNAVAILABLE", "COMMITTEE_UNREACHABLE", "LEDGER_RESET",
   ],
 };
 
@@ -41,7 +41,13 @@ const messages = /** @type {const} */ ({
 
   Event: `1 job uint64, 2 requested Requested, 3 drawn Drawn, 4 keyed Keyed, 5 batch Batch, 6 closed Closed, 7 final Final,
     8 payment Payment, 11 sealed Sealed, 12 revoked Revoked, 14 leftInLine LeftInLine, 30 signed []Signed, 53 charge Charge,
-    100 moved Moved, 101 unlocked Unlocked, 102 bundled Bundled, 103 rollMade RollMade, 104 rollChanged RollChanged, 106 carried Carried`,
+    100 moved Moved, 101 unlocked Unlocked, 102 bundled Bundled, 103 rollMade RollMade, 104 rollChanged RollChanged, 105 era Era, 106 carried Carried`,
+  Era: "1 charter Charter, 2 signatures []KeeperSignature, 3 follows bytes, 4 jobs uint64",
+  KeeperSignature: "1 keeper hex, 2 signature bytes",
+  Charter: `1 network hex, 2 timeMs int64, 3 cause uint32, 4 signers uint32, 5 beaconKey bytes, 6 seats []Seat, 7 settings string,
+    8 logSize uint64, 9 logRoot bytes, 10 settingsNumber uint64`,
+  Seat: "1 key bytes, 2 keeper hex, 3 beaconKey bytes, 4 address string",
+  GetErasResponse: "1 records []LogProof",
   Charge: "1 account hex, 2 amount uint64, 100 eachKeeper uint64",
   Moved: "1 timeMs int64, 2 number uint32, 3 closesMs int64",
   Unlocked: "1 timeMs int64, 2 releaseHash bytes, 3 padHash bytes",
@@ -53,7 +59,7 @@ const messages = /** @type {const} */ ({
   Drawn: "1 timeMs int64, 2 beacon Beacon, 3 committee []Member, 4 jobDigest bytes",
   Beacon: "1 signature bytes",
   Member: "1 operator hex, 3 key EpochKey",
-  EpochKey: "1 epoch uint64, 2 digest bytes, 3 hash bytes",
+  EpochKey: "1 epoch uint64, 2 digest bytes, 3 hash bytes, 100 lossMs int64",
   Keyed: "1 timeMs int64, 2 keyDigest bytes, 3 dealings []Dealing",
   Dealing: "1 member uint32, 2 hash bytes, 3 timeMs int64, 4 slicesHash bytes",
   Batch: "1 timeMs int64, 2 number uint32, 3 certificate Certificate, 4 skipped []uint32, 5 totalWeight uint64",
@@ -94,7 +100,7 @@ const messages = /** @type {const} */ ({
 
   LogProof: "1 checkpoint string, 2 leaves []Leaf",
   Leaf: "1 index uint64, 2 data bytes, 3 path []bytes",
-  Receipt: "1 job uint64, 2 serial uint32, 3 ballotDigest hex, 4 proof LogProof, 100 row RowProof",
+  Receipt: "1 job uint64, 2 serial uint32, 3 ballotDigest hex, 4 proof LogProof, 100 row RowProof, 110 eras []LogProof",
   Row: "1 job uint64, 2 serial uint32, 3 generation uint32, 4 turn uint32, 5 cell uint32, 6 weight uint64, 7 digest hex",
   RowProof: "1 row Row, 2 leaf uint64, 3 place uint32, 4 path []bytes",
   ListRowsResponse: "1 rows []RowProof, 2 proof LogProof, 3 next uint64",

@@ -61,7 +61,10 @@ export class Gateways {
       const response = await fetch(`${url}/quorumglass.v1.${method}`, options);
       const body = await readAtMost(response.body, longestAnswer, (length) => this.#received.set(url, received() + length));
       need(response.ok, `it answered with status ${response.status}`);
-      return parse(`${method.split("/")[1]}Response`, body);
+      const answer = parse(`${method.split("/")[1]}Response`, body);
+      const isOfUnknownEra = /\nera /.test(answer.proof?.checkpoint) && !this.#log.eras.of(answer.proof.checkpoint);
+      if (isOfUnknownEra && !this.#job) this.#log.eras.learn((await this.#call(url, "LedgerService/GetEras", {}, signal)).records);
+      return answer;
     } finally {
       clearInterval(timer);
     }
@@ -175,7 +178,8 @@ export class Gateways {
     await this.#ask("the poll's record", "LedgerService/GetJob", recordRequest(id), take).catch((error) => {
       if (answers.length === 0 || !(error instanceof Unavailable)) throw error;
     });
-    this.#job = answers.reduce((a, b) => (b.noted > a.noted ? b : a));
+    if (log.eras.of(answers.at(-1).proof.checkpoint) !== log.era) throw new Unavailable("the poll's record could be had only from an earlier era");
+    this.#job = answers.filter(({ proof }) => log.eras.of(proof.checkpoint) === log.era).reduce((a, b) => (b.noted > a.noted ? b : a));
     return this.#job.record;
   }
 

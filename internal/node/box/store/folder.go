@@ -21,13 +21,25 @@ const (
 
 // A Stamp says whose a folder is.
 type Stamp struct {
-	Network       [32]byte
+	Network [32]byte
+	// Keeper is the box's number in the era that began at EraMs. LossMs is the time of the last loss by then.
 	Shard, Keeper uint32
+	EraMs, LossMs int64
 }
 
 func (s Stamp) text() string {
-	return withChecksum(fmt.Sprintf("quorumglass box, format %d, network %x, shard %d, keeper %d", formatVersion, s.Network, s.Shard, s.Keeper))
+	if s.EraMs == 0 {
+		return withChecksum(fmt.Sprint(s.lasting(), s.Keeper))
+	}
+	return withChecksum(fmt.Sprintf(s.lasting()+eraFields, s.Keeper, s.EraMs, s.LossMs))
 }
+
+// lasting is the part of the text that no era changes.
+func (s Stamp) lasting() string {
+	return fmt.Sprintf("quorumglass box, format %d, network %x, shard %d, keeper ", formatVersion, s.Network, s.Shard)
+}
+
+const eraFields = "%d, era of %d, loss of %d"
 
 // withChecksum tells another box's stamp from a damaged one. Every later format must keep it.
 func withChecksum(line string) string {
@@ -43,7 +55,7 @@ func claim(disk vfs.FS, dir string, stamp Stamp) (io.Closer, error) {
 	if err != nil {
 		return nil, fmt.Errorf("another box may be using the folder: %w", err)
 	}
-	if err = checkStamp(disk, dir, stamp.text()); err == nil {
+	if err = checkStamp(disk, dir, stamp); err == nil {
 		err = errors.Join(disk.MkdirAll(disk.PathJoin(dir, segmentsDir), 0o700), syncDir(disk, dir))
 	}
 	if err != nil {
@@ -53,11 +65,20 @@ func claim(disk vfs.FS, dir string, stamp Stamp) (io.Closer, error) {
 }
 
 // checkStamp takes a damaged stamp for a missing one.
-func checkStamp(disk vfs.FS, dir, want string) error {
-	path := disk.PathJoin(dir, stampFile)
+func checkStamp(disk vfs.FS, dir string, stamp Stamp) error {
+	path, want := disk.PathJoin(dir, stampFile), stamp.text()
+	var old Stamp
+	restamp := func() error {
+		if old.LossMs != stamp.LossMs { // the index may have rows that the log has lost
+			if err := errors.Join(disk.RemoveAll(disk.PathJoin(dir, indexDir)), syncDir(disk, dir)); err != nil {
+				return err
+			}
+		}
+		return replaceFile(disk, path, []byte(want))
+	}
 	file, err := disk.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return replaceFile(disk, path, []byte(want))
+		return restamp()
 	} else if err != nil {
 		return err
 	}
@@ -67,7 +88,13 @@ func checkStamp(disk vfs.FS, dir, want string) error {
 		return err
 	}
 	if line, _, _ := strings.Cut(string(found), "\n"); withChecksum(line) != string(found) {
-		return replaceFile(disk, path, []byte(want))
+		return restamp()
+	}
+	fields, _ := fmt.Sscanf(string(found), stamp.lasting()+eraFields, &old.Keeper, &old.EraMs, &old.LossMs) // era 0's has only the first
+	if fields > 0 && old.EraMs < stamp.EraMs {
+		return restamp()
+	} else if old.EraMs > stamp.EraMs {
+		return errors.New("the folder has been in a later era of the network, whose record the box has yet to get")
 	}
 	return fmt.Errorf("%w: it is stamped %q, and not %q", ErrForeign, found, want)
 }

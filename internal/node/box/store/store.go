@@ -35,6 +35,8 @@ type Config struct {
 	FS    vfs.FS
 	Dir   string
 	Stamp Stamp
+	// RetentionMs is for how long after a loss nothing from before it is deleted.
+	RetentionMs int64
 	// A segment takes no more once it has SegmentBytes, or is SegmentAge old. Only then can its room be freed.
 	SegmentBytes int64
 	SegmentAge   time.Duration

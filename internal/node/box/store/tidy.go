@@ -51,7 +51,12 @@ func (s *Store) Tidy(ctx context.Context) error {
 func (s *Store) release(ctx context.Context, end []byte) error {
 	retained, job := numberAt(end, 0) == atOnce, numberAt(end, 1)
 	err := s.editAll(ctx, numbered(tableEntries, job), nil, func(e *entry) {
-		if e.Open = false; e.Taken && !(retained && e.Owed) {
+		e.Open = false
+		switch spared, isSpared := s.spared(job); {
+		case !e.Taken || (retained && e.Owed):
+		case isSpared && e.Segment != 0:
+			*e = entry{place: e.place, Damaged: e.Damaged, promise: spared}
+		default:
 			*e = entry{}
 		}
 	})

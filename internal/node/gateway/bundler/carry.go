@@ -20,7 +20,7 @@ func (l *lane) carry(ballots []*Ballot, answered func()) {
 	defer cancel()
 	var kept *stored
 	for try := 0; ctx.Err() == nil; {
-		if kept == nil || kept.life(l.cfg.Ledger.Now()) <= 0 {
+		if kept == nil || kept.life() <= 0 {
 			if kept = l.storeOrSplit(ctx, ballots, answered); kept == nil {
 				return
 			}
@@ -39,7 +39,7 @@ func (l *lane) carry(ballots []*Ballot, answered func()) {
 			kept = nil
 		case err == nil:
 			if answered(); l.weigh(kept.ballots, verdicts) {
-				pause = l.cfg.Ledger.Pool.Allow(l.cfg.Resend)
+				pause = kept.Ledger.Pool.Allow(l.cfg.Resend)
 			}
 			pause <<= min(try, mostDoublings)
 		}
@@ -92,11 +92,13 @@ func (l *lane) storeOrSplit(ctx context.Context, ballots []*Ballot, answered fun
 }
 
 func (l *lane) send(ctx context.Context, kept *stored, logRead uint64, try int) ([]api.Reason, error) {
-	ctx, cancel := context.WithTimeout(ctx, kept.life(l.cfg.Ledger.Now()))
+	ctx, stop := kept.Era.During(ctx)
+	defer stop()
+	ctx, cancel := context.WithTimeout(ctx, kept.life())
 	defer cancel()
-	return l.cfg.Ledger.SendBundle(ctx, &api.Bundle{
+	return kept.Ledger.SendBundle(ctx, &api.Bundle{
 		Shard: l.number, Rows: kept.rows, Contexts: kept.contexts, Helds: kept.helds, LogRead: logRead,
-		Gateway: keyfile.Public(l.cfg.Identity), Signature: ed25519.Sign(l.cfg.Identity, l.cfg.Scope.Bundle(kept.digest, logRead)),
+		Gateway: keyfile.Public(l.cfg.Identity), Signature: ed25519.Sign(l.cfg.Identity, kept.Era.Scope.Bundle(kept.digest, logRead)),
 	}, try)
 }
 

@@ -12,7 +12,7 @@ import (
 func (p *Path) Batch(ctx context.Context, id uint64, number uint32) ([][]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, intake.HeldLife)
 	defer cancel()
-	certificates, err := p.env.Relayed.Certificates(ctx, p.env.Network, id, number, 1)
+	certificates, err := p.env.keepers().Relayed.Certificates(ctx, p.env.Network, id, number, 1)
 	if err != nil {
 		return nil, err
 	}
@@ -21,7 +21,7 @@ func (p *Path) Batch(ctx context.Context, id uint64, number uint32) ([][]byte, e
 	}
 	return p.download(ctx, id, len(certificates[0].GetEntries()), func(record *api.Job, shard *boxclient.Shard) ([][]byte, error) {
 		ballots, err := shard.FetchBatch(ctx, id, number, certificates[0])
-		if err != nil && record.Final != nil && p.env.Ledger.Now().UnixMilli() > record.Final.TimeMs+p.env.Genesis.RetentionMs {
+		if err != nil && record.Final != nil && p.env.keepers().Ledger.Now().UnixMilli() > record.Final.TimeMs+p.env.Genesis.RetentionMs {
 			return nil, api.Refuse(api.Reason_REASON_GONE, "the retention of poll %d has ended", id)
 		}
 		return ballots, err

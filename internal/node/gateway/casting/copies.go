@@ -15,6 +15,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
+	"github.com/quorumglass/quorumglass/internal/protocol/era"
 	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
 	"github.com/quorumglass/quorumglass/internal/protocol/intake"
 	"github.com/quorumglass/quorumglass/internal/sys/sleep"
@@ -22,13 +23,16 @@ import (
 
 var errOldRecord = errors.New("the record lacks a milestone that the log has")
 
-// A version is a poll as it is between two moves of its close.
+// A version is a poll as it is between two moves of its close, as one era proves it.
 type version struct {
 	id    uint64
 	moves int
+	era   *era.Era
 }
 
-func versionOf(record *api.Job) version { return version{record.Id, len(record.Moves)} }
+func (ps *polls) versionOf(record *api.Job) version {
+	return version{record.Id, len(record.Moves), ps.env.Network.Era()}
+}
 
 // answer returns what a voter needs to open a poll that takes ballots here, or nil.
 func (ps *polls) answer(ctx context.Context, id uint64) *api.GetJobResponse {
@@ -37,7 +41,7 @@ func (ps *polls) answer(ctx context.Context, id uint64) *api.GetJobResponse {
 		return nil
 	}
 	// If this fails the voter's question is passed on, and gets its own error.
-	answer, _ := ps.copies.Get(ctx, versionOf(record), func() (*api.GetJobResponse, int, error) {
+	answer, _ := ps.copies.Get(ctx, ps.versionOf(record), func() (*api.GetJobResponse, int, error) {
 		answer, err := ps.fetchCopy(record)
 		return answer, proto.Size(answer), err
 	})
@@ -47,7 +51,7 @@ func (ps *polls) answer(ctx context.Context, id uint64) *api.GetJobResponse {
 func (ps *polls) fetchCopy(record *api.Job) (answer *api.GetJobResponse, err error) {
 	ctx, cancel := context.WithTimeout(ps.env.ctx, intake.HeldLife)
 	defer cancel()
-	ledger, request := ps.env.Ledger, &api.GetJobRequest{Id: record.Id, WithProof: true, WithKey: true, AtLeast: api.Stage_STAGE_VOTING}
+	ledger, request := ps.env.keepers().Ledger, &api.GetJobRequest{Id: record.Id, WithProof: true, WithKey: true, AtLeast: api.Stage_STAGE_VOTING}
 	err = hedge.Run(ctx, hedge.Call[*api.GetJobResponse]{
 		Peers: ledger.Pool.From(record.Id), Health: ledger.Pool.Health, Patience: ps.env.Retry,
 		Ask: func(ctx context.Context, replica int) (*api.GetJobResponse, error) {
@@ -86,17 +90,17 @@ func (ps *polls) provedPart(known *api.Job, response *api.GetJobResponse) (*api.
 }
 
 // discover finds the polls that were requested before this run began. One replica could leave some out, so it reads the lists of Q.
-func (ps *polls) discover(ctx context.Context, found func(*api.Job)) {
+func (ps *polls) discover(ctx context.Context, k *keepers, found func(*api.Job)) {
 	ctx, enough := context.WithCancel(ctx)
 	defer enough()
 	var lists atomic.Int64
 	var readers sync.WaitGroup
-	for replica := range ps.env.Ledger.Pool.Len() {
+	for replica := range k.Ledger.Pool.Len() {
 		readers.Go(func() {
-			for pause := ps.env.Retry; ps.discoverAt(ctx, replica, found) != nil && sleep.For(ctx, pause) == nil; {
+			for pause := ps.env.Retry; ps.discoverAt(ctx, k, replica, found) != nil && sleep.For(ctx, pause) == nil; {
 				pause = min(2*pause, intake.V)
 			}
-			if int(lists.Add(1)) == ps.env.Genesis.Signers {
+			if int(lists.Add(1)) == k.Era.Network.Signers {
 				enough()
 			}
 		})
@@ -104,8 +108,8 @@ func (ps *polls) discover(ctx context.Context, found func(*api.Job)) {
 	readers.Wait()
 }
 
-func (ps *polls) discoverAt(ctx context.Context, replica int, found func(*api.Job)) error {
-	listed, err := ps.list(hedge.Pin(ctx, replica))
+func (ps *polls) discoverAt(ctx context.Context, k *keepers, replica int, found func(*api.Job)) error {
+	listed, err := ps.list(hedge.Pin(ctx, replica), k)
 	if err != nil {
 		return err
 	}
@@ -134,11 +138,11 @@ type listing struct {
 }
 
 // list returns one replica's word on which open polls this gateway serves.
-func (ps *polls) list(ctx context.Context) (listed []listing, err error) {
+func (ps *polls) list(ctx context.Context, k *keepers) (listed []listing, err error) {
 	request := &api.ListJobsRequest{OpenOnly: true, Brief: ps.ofNetwork(), Limit: intake.MaxRows}
 	for read := 0; read < intake.MaxBeatPolls; {
 		call, cancel := context.WithTimeout(ctx, intake.V)
-		page, err := ps.env.Ledger.ListJobs(call, request)
+		page, err := k.Ledger.ListJobs(call, request)
 		if cancel(); err != nil {
 			return nil, err
 		}

@@ -15,6 +15,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
 	"github.com/quorumglass/quorumglass/internal/net/limit"
 	"github.com/quorumglass/quorumglass/internal/node/gateway/awaited"
+	"github.com/quorumglass/quorumglass/internal/protocol/era"
 	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
 	"github.com/quorumglass/quorumglass/internal/protocol/intake"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
@@ -61,7 +62,7 @@ type fates struct {
 	tell      func(awaited.Voter, finding)
 	inquiries chan struct{}
 	turn      atomic.Uint64
-	parents   *cache.Cache[awaited.Voter, *api.Receipt]
+	parents   *cache.Cache[parentKey, *api.Receipt]
 	parenting *limit.Lane
 
 	mu sync.Mutex
@@ -73,7 +74,7 @@ type fates struct {
 func newFates(e *env) *fates {
 	return &fates{
 		env: e, inquiries: make(chan struct{}, mostInquiries), wanted: map[uint64]map[awaited.Voter]struct{}{},
-		parents: cache.New[awaited.Voter, *api.Receipt](parentBytes), parenting: limit.NewLane(mostParents),
+		parents: cache.New[parentKey, *api.Receipt](parentBytes), parenting: limit.NewLane(mostParents),
 	}
 }
 
@@ -131,12 +132,13 @@ func (f *fates) inquire(id uint64, voters []awaited.Voter) {
 		voter int
 		bar   api.Reason
 	}
-	pool, quorum, began := f.env.Relayed.Pool, f.env.Genesis.Signers, time.Now()
+	k := f.env.keepers()
+	pool, quorum, began := k.Relayed.Pool, k.Era.Network.Signers, time.Now()
 	words, told, answers := map[word]int{}, map[int]bool{}, 0
 	_ = hedge.Run(ctx, hedge.Call[[]finding]{ // whoever is left untold is asked about again
 		Peers: pool.From(f.turn.Add(1)), Health: pool.Health, Want: quorum, Patience: f.env.Alive,
 		Ask: func(ctx context.Context, replica int) ([]finding, error) {
-			return f.find(hedge.Pin(ctx, replica), record, voters)
+			return finder{f, k.Relayed}.find(hedge.Pin(ctx, replica), record, voters)
 		},
 		Weigh: func(_ int, findings []finding, err error) hedge.Verdict {
 			if err != nil {
@@ -157,8 +159,14 @@ func (f *fates) inquire(id uint64, voters []awaited.Voter) {
 	})
 }
 
+// A finder keeps to the replicas of one era, whose numbers its contexts are pinned by.
+type finder struct {
+	*fates
+	ledger *ledgerclient.Client
+}
+
 // find asks one replica, and checks all that can be proved.
-func (f *fates) find(ctx context.Context, record *api.Job, voters []awaited.Voter) ([]finding, error) {
+func (f finder) find(ctx context.Context, record *api.Job, voters []awaited.Voter) ([]finding, error) {
 	// The turnout is read first. A poll that was full before it lacked a voter's row will never have one.
 	findings, err := f.findLimits(ctx, record, voters)
 	if err != nil {
@@ -168,7 +176,7 @@ func (f *fates) find(ctx context.Context, record *api.Job, voters []awaited.Vote
 	for i, who := range voters {
 		serials[i] = who.Serial
 	}
-	response, err := f.env.Relayed.GetFates(ctx, &api.GetFatesRequest{Job: record.Id, Serials: serials})
+	response, err := f.ledger.GetFates(ctx, &api.GetFatesRequest{Job: record.Id, Serials: serials})
 	if api.ReasonOf(err) == api.Reason_REASON_GONE && record.Final != nil {
 		return f.findByReceipts(ctx, voters)
 	}
@@ -197,7 +205,7 @@ func (f *fates) find(ctx context.Context, record *api.Job, voters []awaited.Vote
 }
 
 // findByReceipts is for a poll past its retention, of which the ledger keeps only those.
-func (f *fates) findByReceipts(ctx context.Context, voters []awaited.Voter) (findings []finding, err error) {
+func (f finder) findByReceipts(ctx context.Context, voters []awaited.Voter) (findings []finding, err error) {
 	findings = make([]finding, len(voters))
 	for i, who := range voters {
 		findings[i].receipt, err = f.receipt(ctx, who)
@@ -211,12 +219,12 @@ func (f *fates) findByReceipts(ctx context.Context, voters []awaited.Voter) (fin
 }
 
 // findLimits gives one replica's word on whom a poll has no place for.
-func (f *fates) findLimits(ctx context.Context, record *api.Job, voters []awaited.Voter) ([]finding, error) {
+func (f finder) findLimits(ctx context.Context, record *api.Job, voters []awaited.Voter) ([]finding, error) {
 	findings, spec := make([]finding, len(voters)), record.Spec()
 	if hasEnded(record) {
 		return findings, nil
 	}
-	response, err := f.env.Relayed.GetJob(ctx, &api.GetJobRequest{Id: record.Id})
+	response, err := f.ledger.GetJob(ctx, &api.GetJobRequest{Id: record.Id})
 	census, turnout := records.NewCensus(spec), response.GetJob().GetTurnout()
 	for i, who := range voters {
 		weight := census.Weight(&api.Row{Weight: who.Weight})
@@ -230,8 +238,8 @@ func (f *fates) findLimits(ctx context.Context, record *api.Job, voters []awaite
 }
 
 // receipt returns the proved receipt of a voter's turn, from one replica.
-func (f *fates) receipt(ctx context.Context, who awaited.Voter) (*api.Receipt, error) {
-	response, err := f.env.Relayed.GetReceipt(ctx, &api.GetReceiptRequest{Job: who.Poll, Serial: who.Serial, Turn: who.Turn})
+func (f finder) receipt(ctx context.Context, who awaited.Voter) (*api.Receipt, error) {
+	response, err := f.ledger.GetReceipt(ctx, &api.GetReceiptRequest{Job: who.Poll, Serial: who.Serial, Turn: who.Turn})
 	if err != nil {
 		return nil, err
 	}
@@ -262,7 +270,7 @@ func (f *fates) parent(request context.Context, header ballot.Header, patience t
 		case <-ctx.Done():
 		}
 	}()
-	receipt, err := f.fetchParent(ctx, voterOf(records.Row(row)))
+	receipt, err := finder{f, f.env.keepers().Relayed}.fetchParent(ctx, voterOf(records.Row(row)))
 	switch {
 	case api.ReasonOf(err) == api.Reason_REASON_NOT_FOUND:
 		return nil, api.Refuse(api.Reason_REASON_TOO_EARLY, "the ballot that this one changes has yet to be counted")
@@ -276,9 +284,16 @@ func (f *fates) parent(request context.Context, header ballot.Header, patience t
 	return receipt, nil
 }
 
+// A parentKey has the era too, since boxes take only the present one's receipts.
+type parentKey struct {
+	awaited.Voter
+	era *era.Era
+}
+
 // fetchParent shares no call, or an upload would have only a stub's patience.
-func (f *fates) fetchParent(ctx context.Context, who awaited.Voter) (*api.Receipt, error) {
-	if receipt, kept := f.parents.Peek(who); kept {
+func (f finder) fetchParent(ctx context.Context, who awaited.Voter) (*api.Receipt, error) {
+	key := parentKey{who, f.env.Network.Era()}
+	if receipt, kept := f.parents.Peek(key); kept {
 		return receipt, nil
 	}
 	leave, err := f.parenting.Enter(ctx)
@@ -287,15 +302,15 @@ func (f *fates) fetchParent(ctx context.Context, who awaited.Voter) (*api.Receip
 	}
 	defer leave()
 	ask := func(ctx context.Context) (*api.Receipt, error) { return f.receipt(ctx, who) }
-	receipt, err := ledgerclient.Agreed(ctx, f.env.Relayed, ask, func(r *api.Receipt) string { return string(r.BallotDigest) })
+	receipt, err := ledgerclient.Agreed(ctx, f.ledger, ask, func(r *api.Receipt) string { return string(r.BallotDigest) })
 	if err != nil {
 		return nil, err
 	}
-	return f.parents.Get(ctx, who, func() (*api.Receipt, int, error) { return receipt, proto.Size(receipt), nil })
+	return f.parents.Get(ctx, key, func() (*api.Receipt, int, error) { return receipt, proto.Size(receipt), nil })
 }
 
 // tidy returns a proved receipt without the padding that a replica may have given it. That could make a store too large.
-func (f *fates) tidy(receipt *api.Receipt) *api.Receipt {
+func (f finder) tidy(receipt *api.Receipt) *api.Receipt {
 	data, _ := proto.Marshal(receipt) // it has been decoded once, so neither can fail
 	tidied := new(api.Receipt)
 	_ = proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(data, tidied)

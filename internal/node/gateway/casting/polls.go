@@ -77,10 +77,12 @@ func (ps *polls) amend(settings evidence.Settings) bool {
 	return true
 }
 
-func (ps *polls) gateways() []genesis.Gateway {
+func (ps *polls) gateways() []genesis.Gateway { return ps.latest().Gateways }
+
+func (ps *polls) latest() genesis.Settings {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
-	return ps.settings.Gateways
+	return ps.settings.Settings
 }
 
 func (ps *polls) ofNetwork() bool {
@@ -206,7 +208,7 @@ func (ps *polls) checker(record *api.Job) *ballot.Poll {
 	if checker, kept := ps.checkers.Peek(record.Id); kept {
 		return checker
 	}
-	answer, kept := ps.copies.Peek(versionOf(record))
+	answer, kept := ps.copies.Peek(ps.versionOf(record))
 	if !kept {
 		return nil
 	}

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"os"
 	"slices"
-	"time"
 
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 )
@@ -136,33 +135,6 @@ func (r *Ring) Forget(job uint64) error {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	delete(r.openings, job)
-	return nil
-}
-
-// Written returns the digest of the job whose opening is kept under a number, and when its file last changed.
-func (r *Ring) Written(job uint64) (digest bfv.Digest, at time.Time, ok bool) {
-	r.mu.Lock()
-	k := r.openings[job]
-	r.mu.Unlock()
-	info, err := os.Stat(r.path(pollFormat, job))
-	if k == nil || err != nil {
-		return digest, at, false
-	}
-	return k.digest, info.ModTime(), true
-}
-
-// ForgetOnly is Forget for one job of two that have had a number. The lock keeps Keep from putting the other in its place.
-func (r *Ring) ForgetOnly(job uint64, digest bfv.Digest) error {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	k := r.openings[job]
-	if k == nil || k.digest != digest {
-		return nil
-	}
-	if err := k.erase(); err != nil {
-		return err
-	}
 	delete(r.openings, job)
 	return nil
 }

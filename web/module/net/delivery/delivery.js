@@ -118,7 +118,7 @@ class Delivery {
     });
     const listeners = { onHeld, onRenewed: () => onHeld(), onLate: () => report((now) => this.#policy.late(name, now)) };
     try {
-      const { receipt, room, pauseMs } = await sendBallot(url, name.isStub ? stub : ballot, { isStub: name.isStub, tickets: tickets.shown, signal, ...listeners });
+      const { receipt, room, pauseMs } = await sendBallot(url, name.isStub ? stub : ballot, { isStub: name.isStub, tickets: tickets.shown, signal, link: this.#network.link, ...listeners });
       if (receipt) driver.resolve({ fate: checked(() => this.#network.evidence.receiptOf(voter, receipt)) });
       else report((now) => (room ? this.#policy.room(name, now) : this.#policy.paused(name, now, pauseMs)));
     } catch (error) {

@@ -14,6 +14,7 @@ export class Listing {
   #evidence;
   #reachAt;
   #leaf = -1;
+  #number = 0;
   /** @type {Message[]} */
   #gateways = [];
   #lookedAt = -Infinity;
@@ -57,7 +58,8 @@ export class Listing {
     const response = await call("GetSettings", {});
     const { gateways } = checked(() => this.#evidence.settings(response));
     const leaf = response.proof ? Number(response.proof.leaves[0].index ?? 0) : -1;
-    if (leaf > this.#leaf) [this.#leaf, this.#gateways] = [leaf, gateways ?? []];
+    const number = Number(this.#evidence.settingsNumber(response)); // a reset can take the leaf back, but not this
+    if (number > this.#number) [this.#number, this.#leaf, this.#gateways] = [number, leaf, gateways ?? []];
     // A read goes on until a second gateway has said the same.
     throw new Refusal("NotFound", "it shows no later settings");
   }

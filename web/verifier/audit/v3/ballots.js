@@ -24,7 +24,8 @@ const keepersIn = (holders) => list(32, (i) => i + 1).filter((keeper) => (holder
  * @param {Poll} poll
  * @param {Bundle} bundle
  */
-function checkHolders({ network, record }, { index, bundled }) {
+function checkHolders({ log, record }, { index, bundled }) {
+  const [network] = log.erasAt(index);
   const keepers = keepersIn(bundled.holders);
   const isQuorum = keepers.length === network.signers && keepers.every((keeper) => keeper <= network.replicas.length);
   requiring("wrong certificate")(isQuorum && bundled.shard === record.requested.shard, `bundle ${index} was not held by ${network.signers} boxes of the poll's shard`);

@@ -83,7 +83,7 @@ export async function checkReceipt(poll, file) {
   if (poll.record.keyed && !poll.rows) throw new Unavailable("the rows were not read");
   requiring("receipt not counted")(!poll.record.keyed || poll.count?.hasLoggedRows, `the archive lacks the row of voter number ${row.serial}'s receipt`);
   /** @type {number[][]} */
-  const [theirs, ours] = [checkpoint, (await poll.proved()).checkpoint].map((text) => poll.log.head(text).signers);
+  const [theirs, ours] = [checkpoint, (await poll.proved()).checkpoint].map((text) => poll.log.signersOf(text));
   const both = theirs.filter((replica) => ours.includes(replica)).join(", ");
   throw new Finding("receipt not counted", `the receipt of voter number ${row.serial} is of a ballot that this history lacks; replicas ${both} signed both`);
 }

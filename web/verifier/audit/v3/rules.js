@@ -43,7 +43,7 @@ export function checkRules(poll) {
  * @param {Poll} poll
  */
 export function checkEdition({ record: { keyed, sealed, closed }, spec, turnout, failure, closesMs }) {
-  rule(sealed || same("Turnout", turnout, {}), "the poll has a turnout, and no seal");
+  rule(sealed || failure === "LedgerReset" || same("Turnout", turnout, {}), "the poll has a turnout, and no seal");
   rule(!closed || equal(closed.withheld, sealed.withheld), "the total withholds other groups than the seal");
   rule(!closed || (closed.timeMs >= sealed.timeMs && closed.timeMs < closesMs + spec.decryptWindowMs), "the total came out of time");
   rule(failure !== "CommitteeUnreachable", "the poll failed as CommitteeUnreachable, which its version cannot");

@@ -1,0 +1,61 @@
+package box
+
+import (
+	"context"
+	"sync"
+
+	"github.com/quorumglass/quorumglass/internal/net/boxclient"
+	"github.com/quorumglass/quorumglass/internal/net/erawatch"
+	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
+	"github.com/quorumglass/quorumglass/internal/net/transport"
+)
+
+// A term is a box in one era, which says who its replicas and its peers are, and what it signs under.
+type term struct {
+	*Box
+	era    *erawatch.Era
+	ledger *ledgerclient.Client
+	boxes  *boxclient.Client
+	// These are closed once the settings in force list the box, and once it knows the ledger's time.
+	listed, timed chan struct{}
+}
+
+// newTerm is given the client of the term before, or nil.
+func (b *Box) newTerm(last *ledgerclient.Client) *term {
+	t := &term{Box: b, era: b.eras.Present(), listed: make(chan struct{}), timed: make(chan struct{})}
+	dialer := transport.Dialer{Identity: b.cfg.Identity, Proxy: b.cfg.Proxy, Network: b.cfg.Network, Peer: true}
+	t.ledger = t.era.Ledger(ledgerclient.Options{Dialer: dialer, Succeeds: last})
+	t.boxes = boxclient.New(t.era.Network, dialer, t.ledger.Pool.URL)
+	b.settings.enter(t.era.Network, t.boxes)
+	return t
+}
+
+// run works until ctx or the era ends. It fails only if the folder is another box's.
+func (t *term) run(ctx context.Context) error {
+	defer t.ledger.Close()
+	defer t.boxes.Close()
+	var duties sync.WaitGroup
+	defer duties.Wait()
+	ctx, stop := t.era.During(ctx)
+	defer stop()
+	duties.Go(func() { t.era.AwaitEnd(ctx, t.ledger) })
+	duties.Go(func() { t.join(ctx) })
+	return t.keepOpen(ctx)
+}
+
+// holdersNow renumbers a bundle's holders by their seats in this era, and leaves out those who have gone.
+func (t *term) holdersNow(leaf uint64, holders uint32) (now uint32) {
+	if leaf >= t.era.FirstLeaf() {
+		return holders
+	}
+	lineage, err := t.era.Evidence.Eras().Lineage(t.era.Era)
+	if err != nil {
+		return 1<<len(t.era.Network.Replicas) - 1 // with nothing to say who signed for it, all keep it
+	}
+	for then, replica := range lineage.At(leaf).Network.Replicas {
+		if seat := t.era.Network.Roster().Seat(replica.Key); seat >= 0 {
+			now |= holders >> then & 1 << seat
+		}
+	}
+	return now
+}

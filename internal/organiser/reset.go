@@ -1,0 +1,61 @@
+package organiser
+
+import (
+	"context"
+	"database/sql"
+	"slices"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/client"
+)
+
+// lookForResetEvery is how often a desk asks, since one whose polls are all over has no other reason to.
+const lookForResetEvery = time.Minute
+
+// lookForReset has the client learn of a reset, and takes from each poll what that has lost.
+func (d *Desk) lookForReset(ctx context.Context) {
+	polls, _ := d.polls()
+	if !slices.ContainsFunc(polls, (*Poll).isOver) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if c, err := d.connect(); err == nil {
+		c.Era(ctx) // whatever fails here is tried again at the next look
+		for _, p := range polls {
+			d.forgetLost(c, p)
+		}
+	}
+}
+
+// forgetLost returns a poll as it stands after the last reset that a client knows of. Unless the
+// log has kept the poll's end, the reset has failed it, and who had voted must be read again.
+func (d *Desk) forgetLost(c *client.Client, p *Poll) (*Poll, error) {
+	reset := c.LastReset()
+	if reset.IsZero() || p.job == nil || p.ResetMs >= reset.UnixMilli() || p.Number > uint64(reset.UnixMilli()) {
+		return p, nil
+	}
+	d.refreshed.forget(p.ID)
+	err := d.change(p.ID, func(tx *sql.Tx, p *Poll) error {
+		if p.ResetMs = reset.UnixMilli(); c.KeepsEnd(p.job) {
+			return nil
+		}
+		p.Batches, p.NextLeaf, p.Marked, p.HasResult = 0, 0, 0, false
+		p.Trouble = "The network was reset. Checking what became of this poll."
+		if _, err := tx.Exec("DELETE FROM turnout WHERE poll = ?", p.ID); err != nil {
+			return err
+		}
+		return p.setJob(&api.Job{
+			Id: p.Number, Stage: api.Stage_STAGE_FAILED, Requested: p.job.Requested,
+			Final: &api.Final{TimeMs: p.ResetMs, Failure: api.Failure_FAILURE_LEDGER_RESET},
+		})
+	})
+	if err != nil {
+		return nil, err
+	}
+	return getPoll(d.db, p.ID)
+}
+
+// isLost reports whether the poll's record is only the desk's own note of a reset.
+func (p *Poll) isLost() bool { return p.ResetMs != 0 && len(p.job.GetLeaves()) == 0 }
