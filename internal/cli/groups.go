@@ -20,3 +20,15 @@ func (s *session) warnOfSmallGroups(spec *api.JobSpec, groups []roll.Group) {
 		s.warn("groups with fewer than %d voters (--group-minimum) get no results of their own: %s", spec.GetGroupMinimum(), strings.Join(names, ", "))
 	}
 }
+
+// groupChoices lists the groups that a voter may be in.
+func groupChoices(spec *api.JobSpec) string {
+	if len(spec.GetBreakdowns()) == 0 {
+		return strings.Join(spec.GetGroups(), ", ")
+	}
+	var choices []string
+	for _, breakdown := range spec.Breakdowns {
+		choices = append(choices, strings.Join(breakdown.GetGroups(), ", "))
+	}
+	return strings.Join(choices, "; then | and one of: ")
+}

@@ -83,13 +83,16 @@ func (s Stage) create(ctx context.Context, e *Election) (number string, passes m
 		return "", nil, err
 	}
 	var created struct{ Poll json.Number }
+	if err := json.Unmarshal(text, &created); err != nil {
+		return "", nil, err
+	}
 	file, readErr := os.ReadFile(filepath.Join(s.Dir, "passes.csv"))
 	rows, err = csv.NewReader(bytes.NewReader(file)).ReadAll()
 	passes = map[string]string{}
 	for _, row := range rows {
 		passes[row[slices.Index(rows[0], "name")]] = row[slices.Index(rows[0], "credential")]
 	}
-	return created.Poll.String(), passes, errors.Join(readErr, err, json.Unmarshal(text, &created))
+	return created.Poll.String(), passes, errors.Join(readErr, err)
 }
 
 func nameOf(voter int) string { return fmt.Sprint("Voter ", voter+1) }
