@@ -69,6 +69,20 @@ groups:
         expr: increase(quorumglass_box_failures_total[1h]) + increase(quorumglass_box_ballots_damaged_total[1h]) > 0
         labels: {severity: warning}
         annotations: {summary: "The ballot box at {{ $labels.instance }} has failed to write, or has found damaged ballots."}
+      - alert: DiskFilling
+        expr: predict_linear(quorumglass_ledger_disk_free_bytes[1d], 7 * 86400) < 0 or predict_linear(quorumglass_box_disk_free_bytes[1d], 7 * 86400) < 0
+        for: 1h
+        labels: {severity: warning}
+        annotations: {summary: "At the last day's rate, the disk of {{ $labels.instance }} is full within a week."}
+      - alert: PollsFailing
+        expr: max(increase(quorumglass_ledger_failed_jobs_total[1h])) > 0
+        labels: {severity: warning}
+        annotations: {summary: "A poll has failed through no fault of its organiser or voters."}
+      - alert: CertificateEnding
+        expr: quorumglass_gateway_certificate_expiry_seconds - time() < 10 * 86400
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has no certificate that lasts ten more days."}
       - alert: ManyOperatorsAway
         expr: quorumglass_ledger_operators_away > 0.2 * quorumglass_ledger_operators
         for: 5m

@@ -48,6 +48,7 @@ before this repository and is not in it.
 | [setting-aside](setting-aside.md) | operators that do not work, without letting anybody frame one that does |
 | [eras](eras.md) | charters, and how followers tell a lost history from the present one |
 | [upgrade-to-3](upgrade-to-3.md) | carrying a network of version 2, and its open polls, into edition 3 |
+| [certificates](certificates.md) | a gateway that renews its own |
 | [editions](editions.md) | changing the rules of a running network |
 
 | Operators, gateways and clients | |

@@ -81,3 +81,28 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, job: quorumglass, instance: a}
             exp_annotations: {summary: "a keeps stopping; see its log. Is its disk full?"}
+  - name: the first year's chores are left undone at a, and done at b
+    interval: 5m
+    input_series:
+      - {series: 'quorumglass_box_disk_free_bytes{instance="a"}', values: 1000-1x30}
+      - {series: 'quorumglass_box_disk_free_bytes{instance="b"}', values: 100000-1x30}
+      - {series: 'quorumglass_gateway_certificate_expiry_seconds{instance="a"}', values: 800000x30}
+      - {series: 'quorumglass_gateway_certificate_expiry_seconds{instance="b"}', values: 2000000x30}
+      - {series: 'quorumglass_ledger_failed_jobs_total{instance="a"}', values: 0x20 1x10}
+    alert_rule_test:
+      - {eval_time: 1h, alertname: PollsFailing, exp_alerts: []}
+      - eval_time: 2h
+        alertname: PollsFailing
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "A poll has failed through no fault of its organiser or voters."}
+      - eval_time: 2h
+        alertname: DiskFilling
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "At the last day's rate, the disk of a is full within a week."}
+      - eval_time: 2h
+        alertname: CertificateEnding
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "a has no certificate that lasts ten more days."}

@@ -2,6 +2,8 @@ package box
 
 import (
 	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/quorumglass/quorumglass/internal/sys/host"
 )
 
 const metricPrefix = "quorumglass_box_"
@@ -51,6 +53,7 @@ func (b *Box) collectors() []prometheus.Collector {
 		gauge("ballots_missing", "Ballots that it should have, and lacks.", read(func(o *opening) int64 { return o.store.Progress().Missing })),
 		gauge("old_batches_missing", "Batches from before edition 3 that it has yet to rebuild.", read(func(o *opening) int64 { return o.upkeep.missing.Load() })),
 		gauge("disk_bytes", "The size of its segments.", read(func(o *opening) int64 { return o.store.Figures().DiskBytes })),
+		gauge("disk_free_bytes", "Room left for its folder.", host.FreeGauge(b.cfg.Dir)),
 		gauge("live_bytes", "What is still needed of its segments.", read(func(o *opening) int64 { return o.store.Figures().LiveBytes })),
 		gauge("untaken_bytes", "Stored ballots that the ledger has not taken.", read(func(o *opening) int64 { return o.store.Figures().UntakenBytes })),
 	}

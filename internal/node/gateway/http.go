@@ -3,12 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
-	"fmt"
-	"log/slog"
 	"net/http"
-	"sync"
-	"time"
 
 	"github.com/quorumglass/quorumglass/api/apiconnect"
 	"github.com/quorumglass/quorumglass/internal/net/limit"
@@ -87,29 +82,4 @@ func answerPreflight(w http.ResponseWriter, _ *http.Request, _ []byte) {
 	w.Header().Set("Access-Control-Allow-Headers", "Content-Type, Connect-Protocol-Version, Connect-Timeout-Ms")
 	w.Header().Set("Access-Control-Max-Age", "7200")
 	w.WriteHeader(http.StatusNoContent)
-}
-
-const reloadCertificateEvery = time.Minute
-
-// publicTLS serves a certificate from files, and notices when they are renewed.
-func publicTLS(certFile, keyFile string, log *slog.Logger) (*tls.Config, error) {
-	first, err := tls.LoadX509KeyPair(certFile, keyFile)
-	if err != nil {
-		return nil, fmt.Errorf("loading tls-cert %q and tls-key %q: %w", certFile, keyFile, err)
-	}
-	var mu sync.Mutex
-	current, loaded := &first, time.Now()
-	return &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
-		mu.Lock()
-		defer mu.Unlock()
-		if time.Since(loaded) > reloadCertificateEvery {
-			loaded = time.Now()
-			if renewed, err := tls.LoadX509KeyPair(certFile, keyFile); err == nil {
-				current = &renewed
-			} else {
-				log.Warn("keeping the old TLS certificate", "err", err)
-			}
-		}
-		return current, nil
-	}}, nil
 }
