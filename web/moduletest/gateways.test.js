@@ -67,6 +67,18 @@ async function readFrom(scripts) {
   });
 }
 
+test("what is not a gateway's own answer does not put it out", { concurrency: true }, (t) => {
+  const mishaps = {
+    "a proxy's page": (response) => response.end("<h1>Back in a moment</h1>"),
+    "half a receipt": held((response) => response.end(encode("CastResponse", { receipt: good }).subarray(0, -1))),
+    "a proxy's limit": (response) => response.writeHead(429).end(JSON.stringify({ code: "resource_exhausted" })),
+  };
+  return Promise.all(Object.entries(mishaps).map(([name, mishap]) => t.test(name, async () => {
+    const scripts = [mishap];
+    assert.equal((await castTo([(response) => (scripts.pop() ?? answer({ receipt: good }))(response)])).serial, good.serial);
+  })));
+});
+
 test("one honest gateway is enough for a receipt", { concurrency: true }, (t) => {
   const faults = {
     "hangs": hang,

@@ -64,7 +64,9 @@ func (p *Policy) Paused(gateway int, pause time.Duration, now time.Time) {
 		p.pause = min(max(pause, leastPause), intake.LongestPause)
 		g.stub.open, g.stub.paused, g.hasRoom, g.unanswered = false, true, false, 0
 		g.stubAt, g.silentAt = now.Add(p.pause), now.Add(p.pause+p.silence())
-		p.hear(g.stubAt)
+		if p.hear(g.stubAt); g.stubAt.After(p.backAt) {
+			p.backAt = g.stubAt
+		}
 	}
 }
 
@@ -92,9 +94,10 @@ func (p *Policy) Broke(name Request, now time.Time) {
 }
 
 // end spaces the stubs at a gateway that keeps failing, but only in a crowd, which would otherwise all be there in its first second back.
+// A liar can say that there is one, so that begins only after the W for which a voter may be awaited.
 func (p *Policy) end(g *gateway, r *request) {
 	if r.open = false; !g.stub.open {
-		g.stubAt = g.stub.sent.Add(max(repeatAfter, min(p.pause, repeatAfter<<g.unanswered/2)))
+		g.stubAt = g.stub.sent.Add(max(repeatAfter, min(p.pause, repeatAfter<<g.unanswered/8)))
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/intake"
 )
 
 // A Refusal is a gateway's lasting no.
@@ -42,7 +43,14 @@ func (p *Policy) isAwaited(now time.Time) bool {
 		slices.ContainsFunc(p.gateways, func(g gateway) bool { return (g.stub.open || g.stub.held) && !g.stub.late })
 }
 
-func (p *Policy) awaitedUntil() time.Time { return p.refusedAt.Add(lostAfter * p.silence()) }
+func (p *Policy) awaitedUntil() time.Time {
+	wait := lostAfter * p.silence()
+	// No stub shows a false proof. A gateway that had no room for the ballot would give its voter up, and warn.
+	if agreed := p.agreed(); agreed != nil && agreed.Reason == api.Reason_REASON_BAD_PROOF {
+		wait += min(max(0, p.backAt.Sub(p.refusedAt)), intake.LongestPause)
+	}
+	return p.refusedAt.Add(wait)
+}
 
 func (p *Policy) hopeEnds() time.Time { return p.heardAt.Add(lostAfter * p.silence()) }
 

@@ -32,8 +32,13 @@ func (d *delivery) outcome(f fate) (*api.Receipt, error) {
 
 // ended is the error for a poll that was sealed without the ballot.
 func (d *delivery) ended() error {
-	timely := len(d.tickets.texts) > 0
+	timely, disproved := len(d.tickets.texts) > 0, 0
 	for _, refusal := range d.refusals {
+		if api.ReasonOf(refusal) == api.Reason_REASON_BAD_PROOF {
+			if disproved++; disproved == 2 { // the verdict was only waiting for a pause to end
+				return refusal
+			}
+		}
 		timely = timely || api.ReasonOf(refusal) == api.Reason_REASON_NOT_COUNTED
 	}
 	if timely {

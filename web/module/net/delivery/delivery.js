@@ -197,6 +197,8 @@ class Delivery {
 
   #ended() {
     const { voter: { poll }, tickets } = this.#parcel;
+    const [, disproved] = [...this.#refusals.values()].filter(({ reason }) => reason === "BadProof");
+    if (disproved) return disproved; // the verdict was only waiting for a pause to end
     const wasTimely = tickets.shown.length > 0 || this.#reasons().includes("NotCounted");
     return wasTimely ? new Refusal("NotCounted", `the ballot came in time, but poll ${poll} was sealed without it`) : new Refusal("TooLate", `poll ${poll} has closed`);
   }

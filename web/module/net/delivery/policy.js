@@ -15,7 +15,7 @@ const longestDelayMs = 4000;
 /** How many silences it takes to conclude that no answer is coming. */
 const lostAfter = 4;
 /** Bounds the doubling of the time between stubs that get no answer. */
-const mostUnanswered = 5;
+const mostUnanswered = 7;
 /** The size from which voters ask for room first, near the close. That costs them a round trip. */
 const largePoll = 4096;
 /** Bounds on a pause, which a liar may choose. */
@@ -68,7 +68,9 @@ export class Policy {
   #wait = leastWaitMs;
   #moveAt = -Infinity;
   #heardAt = -Infinity;
-  #awaitedUntil = -Infinity;
+  #refusedAt = -Infinity;
+  /** When all pauses have ended. */
+  #backAt = -Infinity;
   #uploads = 0;
   /** The latest that any gateway gave. */
   #pause = 0;
@@ -140,6 +142,7 @@ export class Policy {
     [gateway.stub.isOpen, gateway.stub.isPaused, gateway.hasRoom, gateway.unanswered] = [false, true, false, 0];
     [gateway.stubAt, gateway.silentAt] = [now + this.#pause, now + this.#pause + this.#silence];
     this.#hear(gateway.stubAt);
+    this.#backAt = Math.max(this.#backAt, gateway.stubAt);
   }
 
   /** @param {number} until */
@@ -149,11 +152,12 @@ export class Policy {
 
   /**
    * Spaces the stubs at a gateway that keeps failing, but only in a crowd, which would otherwise all be there in its first second back.
+   * A liar can say that there is one, so that begins only after the 3 s for which a voter may be awaited.
    * @type {(gateway: Gateway, request: ReturnType<typeof newRequest>) => void}
    */
   #end(gateway, request) {
     request.isOpen = false;
-    if (!gateway.stub.isOpen) gateway.stubAt = gateway.stub.sent + Math.max(repeatAfterMs, Math.min(this.#pause, repeatAfterMs * 2 ** (gateway.unanswered - 1)));
+    if (!gateway.stub.isOpen) gateway.stubAt = gateway.stub.sent + Math.max(repeatAfterMs, Math.min(this.#pause, repeatAfterMs * 2 ** (gateway.unanswered - 3)));
   }
 
   /** @type {(name: Name, now: number) => void} */
@@ -173,7 +177,7 @@ export class Policy {
     this.#hear(now);
     if (isRetryable(reason)) return this.broke(name, now);
     this.lied(name);
-    this.#awaitedUntil = now + lostAfter * this.#silence;
+    this.#refusedAt = now;
     this.#refusals.push({ gateway: name.gateway, reason });
     // If the ballot is false, the others would await it to the end of their pauses, and then warn.
     if (gistOf({ gateway: name.gateway, reason }) === "TooLate") return;
@@ -263,7 +267,7 @@ export class Policy {
     const ready = this.#tried.filter((number) => {
       const gateway = this.#gateways[number];
       const isOnItsWay = gateway.upload.isOpen && !gateway.upload.isHeld && now < gateway.upload.sent + patience;
-      return gateway.hasRoom && gateway.isAlive(now) && !isOnItsWay && !(this.#agreed() && now >= this.#awaitedUntil);
+      return gateway.hasRoom && gateway.isAlive(now) && !isOnItsWay && !(this.#agreed() && now >= this.#awaitedUntil());
     });
     return ready.sort((a, b) => this.#gateways[a].uploads - this.#gateways[b].uploads)[0];
   }
@@ -282,11 +286,17 @@ export class Policy {
     // Even a ballot that two have refused goes to those that await it. They would otherwise hold up the seal.
     if (this.#current) return undefined;
     const agreed = this.#agreed();
-    const isAwaited = now < this.#awaitedUntil && this.#gateways.some((g) => (g.stub.isOpen || g.stub.isHeld) && !g.stub.isLate);
+    const isAwaited = now < this.#awaitedUntil() && this.#gateways.some((g) => (g.stub.isOpen || g.stub.isHeld) && !g.stub.isLate);
     if (agreed) return isAwaited ? undefined : { isDone: true, refusal: agreed };
     if (this.#gateways.some(({ isOut }) => !isOut) && now < this.#hopeEnds()) return undefined;
     const [first] = this.#refusals;
     return { isDone: true, refusal: first && { ...first, isLone: this.#gateways.length > 1 } };
+  }
+
+  #awaitedUntil() {
+    // No stub shows a false proof. A gateway that had no room for the ballot would give its voter up, and warn.
+    const pauses = this.#agreed()?.reason === "BadProof" ? Math.min(Math.max(0, this.#backAt - this.#refusedAt), longestPauseMs) : 0;
+    return this.#refusedAt + pauses + lostAfter * this.#silence;
   }
 
   #hopeEnds() {
@@ -300,6 +310,6 @@ export class Policy {
 
   /** @param {number} now */
   #wake(now) {
-    return sooner(now, this.#moveAt, this.#nearAt, this.#hopeEnds(), this.#awaitedUntil, ...this.#gateways.flatMap(({ silentAt, stubAt }) => [silentAt, stubAt]));
+    return sooner(now, this.#moveAt, this.#nearAt, this.#hopeEnds(), this.#awaitedUntil(), ...this.#gateways.flatMap(({ silentAt, stubAt }) => [silentAt, stubAt]));
   }
 }
