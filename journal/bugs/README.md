@@ -477,6 +477,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 
 Each is by somebody who had not written the fix, and who tried to break it.
 
+- [A review of pauses, dates and the drain](review-of-the-seal-under-overload.md)
 - [Second review: "in line", the naming of voters, and knocks](review-2-casting.md)
 - [Second review: the clients, the audits, the console and the pages](review-2-clients.md)
 - [Second review of the gateway's, the operator's and the units' fixes, by somebody who did not write them](review-2-gateway.md)

@@ -87,7 +87,7 @@ func (g *gateway) arrive(v *visit) {
 	if g.log == nil {
 		atMs = 0
 	}
-	arrival := g.core.Arrive(v.poll.job, atMs)
+	arrival := g.core.Arrive(v.poll.job, atMs, 0)
 	check := func() {
 		g.log.once(func() bool { return g.log.known(v.poll).GetKeyed() != nil }, func() {
 			g.after(costPerBallot/4, func() {
@@ -172,7 +172,7 @@ func (g *gateway) offerRoom(v *visit) {
 		g.answer(v, &api.CastResponse{Room: true}, nil)
 	default:
 		left := time.UnixMilli(record.ClosesMs() + records.GraceMs(record.Spec())).Sub(g.pool.now())
-		g.answer(v, &api.CastResponse{PauseMs: uint32(g.core.Pause(v.who, left, len(g.w.gateways)).Milliseconds())}, nil)
+		g.answer(v, &api.CastResponse{PauseMs: uint32(g.core.Pause(v.who, standing, left, len(g.w.gateways)).Milliseconds())}, nil)
 	}
 }
 

@@ -90,6 +90,9 @@ func (g *gateway) advance() {
 	if news := g.core.HasNews(); news || g.w.now-g.lastBeat >= beatEvery {
 		beat := g.core.Beat()
 		beat.Gateway, beat.Run, beat.LogRead, g.lastBeat = g.key, uint64(g.started), g.log.read, g.w.now
+		if g.core.StoodStill() {
+			beat.Unreachable = [][]byte{g.key}
+		}
 		g.sendBeat(g.falseBeat(beat), news || g.w.now-g.inTouch >= intake.W)
 	}
 	idle := time.Duration(min(g.core.NextCloseMs()-g.pool.now().UnixMilli(), beatEvery.Milliseconds())) * time.Millisecond
@@ -128,6 +131,7 @@ func (g *gateway) sendBeat(beat *api.Beat, news bool) {
 					g.detours.Taken(sent)
 				}
 				if err == nil {
+					g.core.BeatTaken(beat.TimeMs)
 					end(&g.inTouch)
 				}
 				next()

@@ -265,6 +265,19 @@ func TestAGatewayThatStoodStillAtTheCloseLeavesAWarning(t *testing.T) {
 	}
 }
 
+// The ledger's outage keeps the run live, so only the gateway can tell that it served nobody.
+func TestAGatewayThatStoodStillWithTheLedgerLeavesAWarning(t *testing.T) {
+	t.Parallel()
+	for _, ledgerOut := range []float64{5, 12} {
+		s := Quiet(1, 2, 3, 10, 40)
+		s.Workload.Network.Gateways, s.Workload.Polls[0].Windows.Decrypt = 1, 600
+		s.Faults = []Fault{{At: 3, For: 5, Do: Pause, Whom: FirstGateway, Count: 1}, {At: 3, For: ledgerOut, Do: Pause, Whom: Replicas, Count: 3}}
+		if !warns(passes(t, s)) {
+			t.Errorf("%vnobody could vote in the poll's last 3 s, and the result has no warning", s)
+		}
+	}
+}
+
 // Its voters have tickets, and nowhere else to go. It must be back a second before the close + W, or else the seal warns.
 func TestTheOnlyGatewayHasTimeToComeBackForItsVoters(t *testing.T) {
 	t.Parallel()

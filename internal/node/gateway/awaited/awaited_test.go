@@ -52,9 +52,9 @@ func (s *story) until(ms int64) *story {
 // hold begins a request, with the time of any ticket that it shows.
 func (s *story) hold(who Voter, tickets ...int64) Standing {
 	s.t.Helper()
-	a := s.Arrive(who.Poll, closeMs+s.now)
+	a := s.Arrive(who.Poll, closeMs+s.now, 0)
 	defer s.Checked(a)
-	seen := Sighting{HereMs: a.AtMs, FirstMs: Never}
+	seen := Sighting{HereMs: a.AtMs, FirstMs: a.CameMs}
 	for _, ms := range tickets {
 		seen.FirstMs = closeMs + ms
 	}
@@ -226,15 +226,15 @@ func TestTimeInWhichTheGatewayStoodStillDoesNotCount(t *testing.T) {
 
 func TestWhatCameInTimeHoldsUntilItIsChecked(t *testing.T) {
 	s := newStory(t, nil).until(-5)
-	early := s.Arrive(1, closeMs+s.now)
+	early := s.Arrive(1, closeMs+s.now, 0)
 	s.until(2000).says(1, 0)
-	s.Arrive(1, closeMs+s.now)
+	s.Arrive(1, closeMs+s.now, 0)
 	s.SetTerms(1, Terms{ClosesMs: closeMs})
 	s.until(4000).says(1, 0)
 	s.Checked(early)
 	s.says(0, 0)
 
-	s.Checked(s.Arrive(99, closeMs+s.now))
+	s.Checked(s.Arrive(99, closeMs+s.now, 0))
 	s.want(len(s.polls) == 1, "a poll that does not exist leaves nothing")
 }
 

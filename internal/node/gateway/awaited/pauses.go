@@ -33,8 +33,8 @@ func (p *pace) advance(worked time.Duration) {
 }
 
 // Pause returns how long a voter who has entered should stay away. That is not silence, and nor is it
-// time in which they had room. Left is the time until their poll is sealed, whoever is awaited, and gateways is how many it has.
-func (c *Core) Pause(who Voter, left time.Duration, gateways int) time.Duration {
+// time in which they had room. Standing is their stub's. Left is the time until their poll is sealed, whoever is awaited, and gateways is how many it has.
+func (c *Core) Pause(who Voter, standing Standing, left time.Duration, gateways int) time.Duration {
 	v := c.find(who)
 	if v == nil {
 		return usualPause
@@ -44,7 +44,12 @@ func (c *Core) Pause(who Voter, left time.Duration, gateways int) time.Duration 
 	crowd := min(c.reviews.Len(), p.size*c.peopled)
 	// They come back faster than they have been served, or the pace could never rise.
 	needed := time.Duration(crowd) * time.Second / time.Duration(max(c.cfg.Returns, c.pace.perSecond*3/2))
-	needed = min(needed, max(needed/mostHaste, left*3/5), intake.LongestPause*2/3)
+	// A restart forgets who is away. If it is too early for the seal to warn of it, they must be back by the close.
+	longest := intake.LongestPause
+	if toClose := time.Duration(p.ClosesMs-c.nowMs) * time.Millisecond; toClose > intake.Lead {
+		longest = min(longest, toClose-intake.W)
+	}
+	needed = min(needed, max(needed/mostHaste, left*3/5), longest*2/3)
 	v.pause = max(needed, firstPause, min(2*v.pause, usualPause))
 	// Equal pauses would bring them back in waves, and to all their gateways. So each is from a half to one and a half
 	// times that, and mostly long: the least of a voter's is then evenly spread, and they are counted before the rest end.
@@ -57,7 +62,7 @@ func (c *Core) Pause(who Voter, left time.Duration, gateways int) time.Duration 
 	c.TurnAway(who)
 	v.backMs, v.heard = c.nowMs+pause.Milliseconds(), max(v.heard, c.worked+pause)
 	// A late stub is paused too. That is no sign of a busy ledger, and must not put off the questions to it.
-	if v.state == expected && c.Standing(who, v.sightings[len(v.sightings)-1].FirstMs) == Timely {
+	if v.state == expected && standing == Timely {
 		p.backBy = max(p.backBy, v.heard)
 	}
 	return pause

@@ -7,9 +7,9 @@ import (
 
 // pause sends a stub that finds no room, and returns when its voter is to be back.
 func (s *story) pause(who Voter, left time.Duration) int64 {
-	s.hold(who)
+	standing := s.hold(who)
 	defer s.Leave(who)
-	return s.now + s.Pause(who, left, 1).Milliseconds()
+	return s.now + s.Pause(who, standing, left, 1).Milliseconds()
 }
 
 func TestACrowdComesBackAtTheSameRateWhateverItsSize(t *testing.T) {
@@ -48,11 +48,43 @@ func TestNoPollIsClearedWhileRequestsFromBeforeItsCloseAreUnread(t *testing.T) {
 	s := usual(t).until(-6000)
 	s.SetLag(5 * time.Second)
 	s.until(4000).says(1, 0)
-	a := s.Arrive(1, closeMs-500)
+	a := s.Arrive(1, closeMs-500, 4500*time.Millisecond)
 	s.want(a.AtMs == closeMs-500, "a request keeps the date of its bytes")
 	s.Checked(a)
 	s.SetLag(0)
 	s.until(4010).says(0, 0)
 	s.SetLag(5 * time.Second)
-	s.want(s.until(4020).Arrive(1, closeMs-500).AtMs >= closeMs, "nothing is timely once the poll has been cleared")
+	s.want(s.until(4020).Arrive(1, closeMs-500, 4520*time.Millisecond).AtMs >= closeMs, "nothing gets a ticket once the poll has been cleared")
+}
+
+func TestAPollThatIsClearedWithRequestsUnreadSaysSo(t *testing.T) {
+	s := usual(t).until(-50_000)
+	s.SetLag(40 * time.Second)
+	s.until(v-10).says(1, 0)
+	s.until(v).says(0, 1)
+	s.until(40_000).says(0, 0)
+}
+
+// A restart forgets who is away, and the seal warns of one only in the last minute.
+func TestNoPauseOutlastsTheWarningOfARestart(t *testing.T) {
+	s := usual(t).until(-70_000)
+	s.cfg.Returns = 1
+	for serial := range uint32(90) {
+		s.want(s.pause(number(serial), time.Hour) < 0, "the voter is back by the close")
+	}
+}
+
+func TestAVoterWhoFindsTheMemoryFullIsInTheBeat(t *testing.T) {
+	for _, test := range []struct {
+		comes   int64
+		givenUp uint32
+	}{{-61_000, 0}, {-1000, 1}, {0, 0}} {
+		s := usual(t).until(test.comes)
+		s.cfg.Voters = 1
+		s.hold(ann)
+		_, err := s.Enter(number(8), Sighting{HereMs: closeMs + s.now, FirstMs: Never})
+		s.want(err != nil, "the second voter is refused")
+		s.Taken(1, ann.Serial, 0, false)
+		s.until(0).says(0, test.givenUp)
+	}
 }
