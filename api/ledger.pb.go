@@ -118,212 +118,6 @@ func (x *SubmitResponse) GetOutcome() *Outcome {
 	return nil
 }
 
-type SubmitBatchRequest struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Job         uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
-	Certificate *Certificate           `protobuf:"bytes,2,opt,name=certificate,proto3" json:"certificate,omitempty"`
-	Sum         []byte                 `protobuf:"bytes,3,opt,name=sum,proto3" json:"sum,omitempty"`
-	// The ciphertexts of the entries whose serials have voted or are revoked, in
-	// any order. Without them the batch is refused, and the refusal names them.
-	Clashing      [][]byte `protobuf:"bytes,4,rep,name=clashing,proto3" json:"clashing,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *SubmitBatchRequest) Reset() {
-	*x = SubmitBatchRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SubmitBatchRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SubmitBatchRequest) ProtoMessage() {}
-
-func (x *SubmitBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SubmitBatchRequest.ProtoReflect.Descriptor instead.
-func (*SubmitBatchRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *SubmitBatchRequest) GetJob() uint64 {
-	if x != nil {
-		return x.Job
-	}
-	return 0
-}
-
-func (x *SubmitBatchRequest) GetCertificate() *Certificate {
-	if x != nil {
-		return x.Certificate
-	}
-	return nil
-}
-
-func (x *SubmitBatchRequest) GetSum() []byte {
-	if x != nil {
-		return x.Sum
-	}
-	return nil
-}
-
-func (x *SubmitBatchRequest) GetClashing() [][]byte {
-	if x != nil {
-		return x.Clashing
-	}
-	return nil
-}
-
-type KeepHoldsRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// At most 256.
-	Released []*KeepHoldsRequest_Released `protobuf:"bytes,1,rep,name=released,proto3" json:"released,omitempty"`
-	// The latest edition of the rules that the gateway can work under.
-	LatestEdition uint32 `protobuf:"varint,2,opt,name=latest_edition,json=latestEdition,proto3" json:"latest_edition,omitempty"`
-	// The closed polls, up to 4,096, for which it has ballots in line or on their way
-	// that show a ticket. Each message has the whole list.
-	Ticketed []uint64 `protobuf:"varint,3,rep,packed,name=ticketed,proto3" json:"ticketed,omitempty"`
-	// At most 1,024 serials in all. Each change is told once.
-	Lines []*KeepHoldsRequest_Line `protobuf:"bytes,4,rep,name=lines,proto3" json:"lines,omitempty"`
-	// A number that changes when the gateway restarts, and so forgets those tickets.
-	Process       uint64 `protobuf:"varint,5,opt,name=process,proto3" json:"process,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *KeepHoldsRequest) Reset() {
-	*x = KeepHoldsRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *KeepHoldsRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*KeepHoldsRequest) ProtoMessage() {}
-
-func (x *KeepHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use KeepHoldsRequest.ProtoReflect.Descriptor instead.
-func (*KeepHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *KeepHoldsRequest) GetReleased() []*KeepHoldsRequest_Released {
-	if x != nil {
-		return x.Released
-	}
-	return nil
-}
-
-func (x *KeepHoldsRequest) GetLatestEdition() uint32 {
-	if x != nil {
-		return x.LatestEdition
-	}
-	return 0
-}
-
-func (x *KeepHoldsRequest) GetTicketed() []uint64 {
-	if x != nil {
-		return x.Ticketed
-	}
-	return nil
-}
-
-func (x *KeepHoldsRequest) GetLines() []*KeepHoldsRequest_Line {
-	if x != nil {
-		return x.Lines
-	}
-	return nil
-}
-
-func (x *KeepHoldsRequest) GetProcess() uint64 {
-	if x != nil {
-		return x.Process
-	}
-	return 0
-}
-
-type KeepHoldsResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Polls that have closed, and whose release by this gateway the replica lacks.
-	Awaited []uint64 `protobuf:"varint,1,rep,packed,name=awaited,proto3" json:"awaited,omitempty"`
-	// Those of them whose tallies need the time that their lines would take.
-	Pressed       []uint64 `protobuf:"varint,2,rep,packed,name=pressed,proto3" json:"pressed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *KeepHoldsResponse) Reset() {
-	*x = KeepHoldsResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *KeepHoldsResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*KeepHoldsResponse) ProtoMessage() {}
-
-func (x *KeepHoldsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use KeepHoldsResponse.ProtoReflect.Descriptor instead.
-func (*KeepHoldsResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *KeepHoldsResponse) GetAwaited() []uint64 {
-	if x != nil {
-		return x.Awaited
-	}
-	return nil
-}
-
-func (x *KeepHoldsResponse) GetPressed() []uint64 {
-	if x != nil {
-		return x.Pressed
-	}
-	return nil
-}
-
 type GetFatesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Job   uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
@@ -335,7 +129,7 @@ type GetFatesRequest struct {
 
 func (x *GetFatesRequest) Reset() {
 	*x = GetFatesRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[5]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -347,7 +141,7 @@ func (x *GetFatesRequest) String() string {
 func (*GetFatesRequest) ProtoMessage() {}
 
 func (x *GetFatesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[5]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -360,7 +154,7 @@ func (x *GetFatesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFatesRequest.ProtoReflect.Descriptor instead.
 func (*GetFatesRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{5}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *GetFatesRequest) GetJob() uint64 {
@@ -396,7 +190,7 @@ type GetFatesResponse struct {
 
 func (x *GetFatesResponse) Reset() {
 	*x = GetFatesResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[6]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -408,7 +202,7 @@ func (x *GetFatesResponse) String() string {
 func (*GetFatesResponse) ProtoMessage() {}
 
 func (x *GetFatesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[6]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -421,7 +215,7 @@ func (x *GetFatesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFatesResponse.ProtoReflect.Descriptor instead.
 func (*GetFatesResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{6}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GetFatesResponse) GetProof() *LogProof {
@@ -452,61 +246,6 @@ func (x *GetFatesResponse) GetTurns() []*TurnProof {
 	return nil
 }
 
-type SubmitBatchResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The proof that goes into the receipt of each ballot in the batch.
-	Proof *LogProof `protobuf:"bytes,1,opt,name=proof,proto3" json:"proof,omitempty"`
-	// This replica leads, and the batch found a queue there. The other replicas
-	// should be given their part of the next ones to check.
-	LeaderBusy    bool `protobuf:"varint,2,opt,name=leader_busy,json=leaderBusy,proto3" json:"leader_busy,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *SubmitBatchResponse) Reset() {
-	*x = SubmitBatchResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SubmitBatchResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SubmitBatchResponse) ProtoMessage() {}
-
-func (x *SubmitBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SubmitBatchResponse.ProtoReflect.Descriptor instead.
-func (*SubmitBatchResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *SubmitBatchResponse) GetProof() *LogProof {
-	if x != nil {
-		return x.Proof
-	}
-	return nil
-}
-
-func (x *SubmitBatchResponse) GetLeaderBusy() bool {
-	if x != nil {
-		return x.LeaderBusy
-	}
-	return false
-}
-
 type GetStatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -515,7 +254,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[8]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -527,7 +266,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[8]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -540,7 +279,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{8}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{4}
 }
 
 type GetStatusResponse struct {
@@ -581,7 +320,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[9]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -593,7 +332,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[9]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -606,7 +345,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{9}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GetStatusResponse) GetNetwork() []byte {
@@ -752,7 +491,7 @@ type GetSettingsRequest struct {
 
 func (x *GetSettingsRequest) Reset() {
 	*x = GetSettingsRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[10]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -764,7 +503,7 @@ func (x *GetSettingsRequest) String() string {
 func (*GetSettingsRequest) ProtoMessage() {}
 
 func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[10]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -777,7 +516,7 @@ func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettingsRequest.ProtoReflect.Descriptor instead.
 func (*GetSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{10}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GetSettingsRequest) GetChallenge() []byte {
@@ -800,7 +539,7 @@ type GetSettingsResponse struct {
 
 func (x *GetSettingsResponse) Reset() {
 	*x = GetSettingsResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[11]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -812,7 +551,7 @@ func (x *GetSettingsResponse) String() string {
 func (*GetSettingsResponse) ProtoMessage() {}
 
 func (x *GetSettingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[11]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -825,7 +564,7 @@ func (x *GetSettingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettingsResponse.ProtoReflect.Descriptor instead.
 func (*GetSettingsResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetSettingsResponse) GetProof() *LogProof {
@@ -852,7 +591,7 @@ type GetQuoteRequest struct {
 
 func (x *GetQuoteRequest) Reset() {
 	*x = GetQuoteRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[12]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -864,7 +603,7 @@ func (x *GetQuoteRequest) String() string {
 func (*GetQuoteRequest) ProtoMessage() {}
 
 func (x *GetQuoteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[12]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -877,7 +616,7 @@ func (x *GetQuoteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetQuoteRequest.ProtoReflect.Descriptor instead.
 func (*GetQuoteRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetQuoteRequest) GetSpec() *JobSpec {
@@ -897,7 +636,7 @@ type GetQuoteResponse struct {
 
 func (x *GetQuoteResponse) Reset() {
 	*x = GetQuoteResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[13]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -909,7 +648,7 @@ func (x *GetQuoteResponse) String() string {
 func (*GetQuoteResponse) ProtoMessage() {}
 
 func (x *GetQuoteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[13]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -922,7 +661,7 @@ func (x *GetQuoteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetQuoteResponse.ProtoReflect.Descriptor instead.
 func (*GetQuoteResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetQuoteResponse) GetLeastFee() uint64 {
@@ -948,7 +687,7 @@ type GetAccountRequest struct {
 
 func (x *GetAccountRequest) Reset() {
 	*x = GetAccountRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[14]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -960,7 +699,7 @@ func (x *GetAccountRequest) String() string {
 func (*GetAccountRequest) ProtoMessage() {}
 
 func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[14]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -973,7 +712,7 @@ func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountRequest.ProtoReflect.Descriptor instead.
 func (*GetAccountRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetAccountRequest) GetAccount() []byte {
@@ -992,7 +731,7 @@ type GetAccountResponse struct {
 
 func (x *GetAccountResponse) Reset() {
 	*x = GetAccountResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[15]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1004,7 +743,7 @@ func (x *GetAccountResponse) String() string {
 func (*GetAccountResponse) ProtoMessage() {}
 
 func (x *GetAccountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[15]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1017,7 +756,7 @@ func (x *GetAccountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountResponse.ProtoReflect.Descriptor instead.
 func (*GetAccountResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetAccountResponse) GetBalance() uint64 {
@@ -1039,7 +778,7 @@ type GetOperatorRequest struct {
 
 func (x *GetOperatorRequest) Reset() {
 	*x = GetOperatorRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[16]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1051,7 +790,7 @@ func (x *GetOperatorRequest) String() string {
 func (*GetOperatorRequest) ProtoMessage() {}
 
 func (x *GetOperatorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[16]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1064,7 +803,7 @@ func (x *GetOperatorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOperatorRequest.ProtoReflect.Descriptor instead.
 func (*GetOperatorRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetOperatorRequest) GetIdentity() []byte {
@@ -1099,7 +838,7 @@ type GetOperatorResponse struct {
 
 func (x *GetOperatorResponse) Reset() {
 	*x = GetOperatorResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[17]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1111,7 +850,7 @@ func (x *GetOperatorResponse) String() string {
 func (*GetOperatorResponse) ProtoMessage() {}
 
 func (x *GetOperatorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[17]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1124,7 +863,7 @@ func (x *GetOperatorResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOperatorResponse.ProtoReflect.Descriptor instead.
 func (*GetOperatorResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetOperatorResponse) GetOperator() *Operator {
@@ -1152,7 +891,7 @@ type ListOperatorsRequest struct {
 
 func (x *ListOperatorsRequest) Reset() {
 	*x = ListOperatorsRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[18]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1164,7 +903,7 @@ func (x *ListOperatorsRequest) String() string {
 func (*ListOperatorsRequest) ProtoMessage() {}
 
 func (x *ListOperatorsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[18]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1177,7 +916,7 @@ func (x *ListOperatorsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOperatorsRequest.ProtoReflect.Descriptor instead.
 func (*ListOperatorsRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListOperatorsRequest) GetPage() []byte {
@@ -1205,7 +944,7 @@ type ListOperatorsResponse struct {
 
 func (x *ListOperatorsResponse) Reset() {
 	*x = ListOperatorsResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[19]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1217,7 +956,7 @@ func (x *ListOperatorsResponse) String() string {
 func (*ListOperatorsResponse) ProtoMessage() {}
 
 func (x *ListOperatorsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[19]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1230,7 +969,7 @@ func (x *ListOperatorsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOperatorsResponse.ProtoReflect.Descriptor instead.
 func (*ListOperatorsResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListOperatorsResponse) GetOperators() []*Operator {
@@ -1268,7 +1007,7 @@ type GetJobRequest struct {
 
 func (x *GetJobRequest) Reset() {
 	*x = GetJobRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[20]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1280,7 +1019,7 @@ func (x *GetJobRequest) String() string {
 func (*GetJobRequest) ProtoMessage() {}
 
 func (x *GetJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[20]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1293,7 +1032,7 @@ func (x *GetJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetJobRequest.ProtoReflect.Descriptor instead.
 func (*GetJobRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetJobRequest) GetId() uint64 {
@@ -1373,7 +1112,7 @@ type GetJobResponse struct {
 
 func (x *GetJobResponse) Reset() {
 	*x = GetJobResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[21]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1385,7 +1124,7 @@ func (x *GetJobResponse) String() string {
 func (*GetJobResponse) ProtoMessage() {}
 
 func (x *GetJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[21]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1398,7 +1137,7 @@ func (x *GetJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetJobResponse.ProtoReflect.Descriptor instead.
 func (*GetJobResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetJobResponse) GetJob() *Job {
@@ -1472,7 +1211,7 @@ type ListJobsRequest struct {
 
 func (x *ListJobsRequest) Reset() {
 	*x = ListJobsRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[22]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1484,7 +1223,7 @@ func (x *ListJobsRequest) String() string {
 func (*ListJobsRequest) ProtoMessage() {}
 
 func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[22]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1497,7 +1236,7 @@ func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsRequest.ProtoReflect.Descriptor instead.
 func (*ListJobsRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListJobsRequest) GetBefore() uint64 {
@@ -1567,7 +1306,7 @@ type ListJobsResponse struct {
 
 func (x *ListJobsResponse) Reset() {
 	*x = ListJobsResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[23]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1579,7 +1318,7 @@ func (x *ListJobsResponse) String() string {
 func (*ListJobsResponse) ProtoMessage() {}
 
 func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[23]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1592,7 +1331,7 @@ func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsResponse.ProtoReflect.Descriptor instead.
 func (*ListJobsResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListJobsResponse) GetJobs() []*Job {
@@ -1643,7 +1382,7 @@ type WatchJobsRequest struct {
 
 func (x *WatchJobsRequest) Reset() {
 	*x = WatchJobsRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[24]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1655,7 +1394,7 @@ func (x *WatchJobsRequest) String() string {
 func (*WatchJobsRequest) ProtoMessage() {}
 
 func (x *WatchJobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[24]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1668,7 +1407,7 @@ func (x *WatchJobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchJobsRequest.ProtoReflect.Descriptor instead.
 func (*WatchJobsRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *WatchJobsRequest) GetIds() []uint64 {
@@ -1745,7 +1484,7 @@ type WatchPart struct {
 
 func (x *WatchPart) Reset() {
 	*x = WatchPart{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[25]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1757,7 +1496,7 @@ func (x *WatchPart) String() string {
 func (*WatchPart) ProtoMessage() {}
 
 func (x *WatchPart) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[25]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1770,7 +1509,7 @@ func (x *WatchPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchPart.ProtoReflect.Descriptor instead.
 func (*WatchPart) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *WatchPart) GetRevision() uint64 {
@@ -1810,7 +1549,7 @@ type WatchJobsResponse struct {
 
 func (x *WatchJobsResponse) Reset() {
 	*x = WatchJobsResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[26]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1822,7 +1561,7 @@ func (x *WatchJobsResponse) String() string {
 func (*WatchJobsResponse) ProtoMessage() {}
 
 func (x *WatchJobsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[26]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1835,7 +1574,7 @@ func (x *WatchJobsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchJobsResponse.ProtoReflect.Descriptor instead.
 func (*WatchJobsResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *WatchJobsResponse) GetUpdates() []*WatchJobsResponse_Update {
@@ -1915,7 +1654,7 @@ type AwaitNeedRequest struct {
 
 func (x *AwaitNeedRequest) Reset() {
 	*x = AwaitNeedRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[27]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1927,7 +1666,7 @@ func (x *AwaitNeedRequest) String() string {
 func (*AwaitNeedRequest) ProtoMessage() {}
 
 func (x *AwaitNeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[27]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1940,7 +1679,7 @@ func (x *AwaitNeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitNeedRequest.ProtoReflect.Descriptor instead.
 func (*AwaitNeedRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AwaitNeedRequest) GetJob() uint64 {
@@ -1983,7 +1722,7 @@ type AwaitNeedResponse struct {
 
 func (x *AwaitNeedResponse) Reset() {
 	*x = AwaitNeedResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[28]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1995,7 +1734,7 @@ func (x *AwaitNeedResponse) String() string {
 func (*AwaitNeedResponse) ProtoMessage() {}
 
 func (x *AwaitNeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[28]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2008,7 +1747,7 @@ func (x *AwaitNeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitNeedResponse.ProtoReflect.Descriptor instead.
 func (*AwaitNeedResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AwaitNeedResponse) GetMissing() uint32 {
@@ -2038,7 +1777,7 @@ type ListBatchesRequest struct {
 
 func (x *ListBatchesRequest) Reset() {
 	*x = ListBatchesRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[29]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2050,7 +1789,7 @@ func (x *ListBatchesRequest) String() string {
 func (*ListBatchesRequest) ProtoMessage() {}
 
 func (x *ListBatchesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[29]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2063,7 +1802,7 @@ func (x *ListBatchesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBatchesRequest.ProtoReflect.Descriptor instead.
 func (*ListBatchesRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListBatchesRequest) GetJob() uint64 {
@@ -2105,7 +1844,7 @@ type ListBatchesResponse struct {
 
 func (x *ListBatchesResponse) Reset() {
 	*x = ListBatchesResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[30]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2117,7 +1856,7 @@ func (x *ListBatchesResponse) String() string {
 func (*ListBatchesResponse) ProtoMessage() {}
 
 func (x *ListBatchesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[30]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2130,7 +1869,7 @@ func (x *ListBatchesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBatchesResponse.ProtoReflect.Descriptor instead.
 func (*ListBatchesResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListBatchesResponse) GetBatches() []*Batch {
@@ -2160,7 +1899,7 @@ type ListRowsRequest struct {
 
 func (x *ListRowsRequest) Reset() {
 	*x = ListRowsRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[31]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2172,7 +1911,7 @@ func (x *ListRowsRequest) String() string {
 func (*ListRowsRequest) ProtoMessage() {}
 
 func (x *ListRowsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[31]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2185,7 +1924,7 @@ func (x *ListRowsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRowsRequest.ProtoReflect.Descriptor instead.
 func (*ListRowsRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListRowsRequest) GetJob() uint64 {
@@ -2222,7 +1961,7 @@ type ListRowsResponse struct {
 
 func (x *ListRowsResponse) Reset() {
 	*x = ListRowsResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[32]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2234,7 +1973,7 @@ func (x *ListRowsResponse) String() string {
 func (*ListRowsResponse) ProtoMessage() {}
 
 func (x *ListRowsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[32]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2247,7 +1986,7 @@ func (x *ListRowsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRowsResponse.ProtoReflect.Descriptor instead.
 func (*ListRowsResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListRowsResponse) GetRows() []*RowProof {
@@ -2282,7 +2021,7 @@ type GetRollRequest struct {
 
 func (x *GetRollRequest) Reset() {
 	*x = GetRollRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[33]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2294,7 +2033,7 @@ func (x *GetRollRequest) String() string {
 func (*GetRollRequest) ProtoMessage() {}
 
 func (x *GetRollRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[33]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2307,7 +2046,7 @@ func (x *GetRollRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRollRequest.ProtoReflect.Descriptor instead.
 func (*GetRollRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetRollRequest) GetId() uint64 {
@@ -2335,7 +2074,7 @@ type GetRollResponse struct {
 
 func (x *GetRollResponse) Reset() {
 	*x = GetRollResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[34]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2347,7 +2086,7 @@ func (x *GetRollResponse) String() string {
 func (*GetRollResponse) ProtoMessage() {}
 
 func (x *GetRollResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[34]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2360,7 +2099,7 @@ func (x *GetRollResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRollResponse.ProtoReflect.Descriptor instead.
 func (*GetRollResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetRollResponse) GetRoll() *VoterRoll {
@@ -2388,7 +2127,7 @@ type GetReceiptRequest struct {
 
 func (x *GetReceiptRequest) Reset() {
 	*x = GetReceiptRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[35]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2400,7 +2139,7 @@ func (x *GetReceiptRequest) String() string {
 func (*GetReceiptRequest) ProtoMessage() {}
 
 func (x *GetReceiptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[35]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2413,7 +2152,7 @@ func (x *GetReceiptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReceiptRequest.ProtoReflect.Descriptor instead.
 func (*GetReceiptRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetReceiptRequest) GetJob() uint64 {
@@ -2446,7 +2185,7 @@ type GetReceiptResponse struct {
 
 func (x *GetReceiptResponse) Reset() {
 	*x = GetReceiptResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[36]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2458,7 +2197,7 @@ func (x *GetReceiptResponse) String() string {
 func (*GetReceiptResponse) ProtoMessage() {}
 
 func (x *GetReceiptResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[36]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2471,7 +2210,7 @@ func (x *GetReceiptResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReceiptResponse.ProtoReflect.Descriptor instead.
 func (*GetReceiptResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetReceiptResponse) GetReceipt() *Receipt {
@@ -2491,7 +2230,7 @@ type GetBlobsRequest struct {
 
 func (x *GetBlobsRequest) Reset() {
 	*x = GetBlobsRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[37]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2503,7 +2242,7 @@ func (x *GetBlobsRequest) String() string {
 func (*GetBlobsRequest) ProtoMessage() {}
 
 func (x *GetBlobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[37]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2516,7 +2255,7 @@ func (x *GetBlobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlobsRequest.ProtoReflect.Descriptor instead.
 func (*GetBlobsRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetBlobsRequest) GetHashes() [][]byte {
@@ -2535,7 +2274,7 @@ type GetBlobsResponse struct {
 
 func (x *GetBlobsResponse) Reset() {
 	*x = GetBlobsResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[38]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2547,7 +2286,7 @@ func (x *GetBlobsResponse) String() string {
 func (*GetBlobsResponse) ProtoMessage() {}
 
 func (x *GetBlobsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[38]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2560,7 +2299,7 @@ func (x *GetBlobsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlobsResponse.ProtoReflect.Descriptor instead.
 func (*GetBlobsResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetBlobsResponse) GetBlobs() [][]byte {
@@ -2583,7 +2322,7 @@ type GetSlicesRequest struct {
 
 func (x *GetSlicesRequest) Reset() {
 	*x = GetSlicesRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[39]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2595,7 +2334,7 @@ func (x *GetSlicesRequest) String() string {
 func (*GetSlicesRequest) ProtoMessage() {}
 
 func (x *GetSlicesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[39]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2608,7 +2347,7 @@ func (x *GetSlicesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSlicesRequest.ProtoReflect.Descriptor instead.
 func (*GetSlicesRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetSlicesRequest) GetJob() uint64 {
@@ -2643,7 +2382,7 @@ type GetSlicesResponse struct {
 
 func (x *GetSlicesResponse) Reset() {
 	*x = GetSlicesResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[40]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2655,7 +2394,7 @@ func (x *GetSlicesResponse) String() string {
 func (*GetSlicesResponse) ProtoMessage() {}
 
 func (x *GetSlicesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[40]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2668,7 +2407,7 @@ func (x *GetSlicesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSlicesResponse.ProtoReflect.Descriptor instead.
 func (*GetSlicesResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetSlicesResponse) GetSlices() [][]byte {
@@ -2697,7 +2436,7 @@ type DealtSlice struct {
 
 func (x *DealtSlice) Reset() {
 	*x = DealtSlice{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[41]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2709,7 +2448,7 @@ func (x *DealtSlice) String() string {
 func (*DealtSlice) ProtoMessage() {}
 
 func (x *DealtSlice) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[41]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2722,7 +2461,7 @@ func (x *DealtSlice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DealtSlice.ProtoReflect.Descriptor instead.
 func (*DealtSlice) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{41}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *DealtSlice) GetSlice() []byte {
@@ -2754,7 +2493,7 @@ type GetCheckpointRequest struct {
 
 func (x *GetCheckpointRequest) Reset() {
 	*x = GetCheckpointRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[42]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2766,7 +2505,7 @@ func (x *GetCheckpointRequest) String() string {
 func (*GetCheckpointRequest) ProtoMessage() {}
 
 func (x *GetCheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[42]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2779,7 +2518,7 @@ func (x *GetCheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCheckpointRequest.ProtoReflect.Descriptor instead.
 func (*GetCheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{42}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetCheckpointRequest) GetSinceSize() uint64 {
@@ -2819,7 +2558,7 @@ type GetCheckpointResponse struct {
 
 func (x *GetCheckpointResponse) Reset() {
 	*x = GetCheckpointResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[43]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2831,7 +2570,7 @@ func (x *GetCheckpointResponse) String() string {
 func (*GetCheckpointResponse) ProtoMessage() {}
 
 func (x *GetCheckpointResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[43]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2844,7 +2583,7 @@ func (x *GetCheckpointResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCheckpointResponse.ProtoReflect.Descriptor instead.
 func (*GetCheckpointResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{43}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetCheckpointResponse) GetCheckpoint() string {
@@ -2885,7 +2624,7 @@ type GetLeavesRequest struct {
 
 func (x *GetLeavesRequest) Reset() {
 	*x = GetLeavesRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[44]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2897,7 +2636,7 @@ func (x *GetLeavesRequest) String() string {
 func (*GetLeavesRequest) ProtoMessage() {}
 
 func (x *GetLeavesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[44]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2910,7 +2649,7 @@ func (x *GetLeavesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLeavesRequest.ProtoReflect.Descriptor instead.
 func (*GetLeavesRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{44}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *GetLeavesRequest) GetFrom() uint64 {
@@ -2936,7 +2675,7 @@ type GetLeavesResponse struct {
 
 func (x *GetLeavesResponse) Reset() {
 	*x = GetLeavesResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[45]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2948,7 +2687,7 @@ func (x *GetLeavesResponse) String() string {
 func (*GetLeavesResponse) ProtoMessage() {}
 
 func (x *GetLeavesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[45]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2961,7 +2700,7 @@ func (x *GetLeavesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLeavesResponse.ProtoReflect.Descriptor instead.
 func (*GetLeavesResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{45}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *GetLeavesResponse) GetProof() *LogProof {
@@ -2979,7 +2718,7 @@ type GetErasRequest struct {
 
 func (x *GetErasRequest) Reset() {
 	*x = GetErasRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[46]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2991,7 +2730,7 @@ func (x *GetErasRequest) String() string {
 func (*GetErasRequest) ProtoMessage() {}
 
 func (x *GetErasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[46]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3004,7 +2743,7 @@ func (x *GetErasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetErasRequest.ProtoReflect.Descriptor instead.
 func (*GetErasRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{46}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 type GetErasResponse struct {
@@ -3017,7 +2756,7 @@ type GetErasResponse struct {
 
 func (x *GetErasResponse) Reset() {
 	*x = GetErasResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[47]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3029,7 +2768,7 @@ func (x *GetErasResponse) String() string {
 func (*GetErasResponse) ProtoMessage() {}
 
 func (x *GetErasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[47]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3042,147 +2781,12 @@ func (x *GetErasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetErasResponse.ProtoReflect.Descriptor instead.
 func (*GetErasResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{47}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GetErasResponse) GetRecords() []*LogProof {
 	if x != nil {
 		return x.Records
-	}
-	return nil
-}
-
-type KeepHoldsRequest_Released struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Job     uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
-	Release *Release               `protobuf:"bytes,2,opt,name=release,proto3" json:"release,omitempty"`
-	// Set if that is only a report, as in a Hold, and the gateway still holds the job.
-	Report bool `protobuf:"varint,3,opt,name=report,proto3" json:"report,omitempty"`
-	// When this process first had the job, if an earlier one may have had a line
-	// for it. The release then waits for that line's voters.
-	RestartedMs   int64 `protobuf:"varint,4,opt,name=restarted_ms,json=restartedMs,proto3" json:"restarted_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *KeepHoldsRequest_Released) Reset() {
-	*x = KeepHoldsRequest_Released{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[48]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *KeepHoldsRequest_Released) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*KeepHoldsRequest_Released) ProtoMessage() {}
-
-func (x *KeepHoldsRequest_Released) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[48]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use KeepHoldsRequest_Released.ProtoReflect.Descriptor instead.
-func (*KeepHoldsRequest_Released) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{3, 0}
-}
-
-func (x *KeepHoldsRequest_Released) GetJob() uint64 {
-	if x != nil {
-		return x.Job
-	}
-	return 0
-}
-
-func (x *KeepHoldsRequest_Released) GetRelease() *Release {
-	if x != nil {
-		return x.Release
-	}
-	return nil
-}
-
-func (x *KeepHoldsRequest_Released) GetReport() bool {
-	if x != nil {
-		return x.Report
-	}
-	return false
-}
-
-func (x *KeepHoldsRequest_Released) GetRestartedMs() int64 {
-	if x != nil {
-		return x.RestartedMs
-	}
-	return 0
-}
-
-// What has changed in the line of a poll that is near its close. If a gateway
-// fails, the seal waits longer for a voter who has joined and is not counted.
-type KeepHoldsRequest_Line struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Job   uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
-	// The serials of ballots that it is about to say are in line.
-	Joined []uint32 `protobuf:"varint,2,rep,packed,name=joined,proto3" json:"joined,omitempty"`
-	// The serials of ballots that it has refused, or that are late and show no ticket.
-	Refused       []uint32 `protobuf:"varint,3,rep,packed,name=refused,proto3" json:"refused,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *KeepHoldsRequest_Line) Reset() {
-	*x = KeepHoldsRequest_Line{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[49]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *KeepHoldsRequest_Line) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*KeepHoldsRequest_Line) ProtoMessage() {}
-
-func (x *KeepHoldsRequest_Line) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[49]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use KeepHoldsRequest_Line.ProtoReflect.Descriptor instead.
-func (*KeepHoldsRequest_Line) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{3, 1}
-}
-
-func (x *KeepHoldsRequest_Line) GetJob() uint64 {
-	if x != nil {
-		return x.Job
-	}
-	return 0
-}
-
-func (x *KeepHoldsRequest_Line) GetJoined() []uint32 {
-	if x != nil {
-		return x.Joined
-	}
-	return nil
-}
-
-func (x *KeepHoldsRequest_Line) GetRefused() []uint32 {
-	if x != nil {
-		return x.Refused
 	}
 	return nil
 }
@@ -3199,7 +2803,7 @@ type WatchJobsResponse_Update struct {
 
 func (x *WatchJobsResponse_Update) Reset() {
 	*x = WatchJobsResponse_Update{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[50]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3211,7 +2815,7 @@ func (x *WatchJobsResponse_Update) String() string {
 func (*WatchJobsResponse_Update) ProtoMessage() {}
 
 func (x *WatchJobsResponse_Update) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[50]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3224,7 +2828,7 @@ func (x *WatchJobsResponse_Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchJobsResponse_Update.ProtoReflect.Descriptor instead.
 func (*WatchJobsResponse_Update) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{26, 0}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{22, 0}
 }
 
 func (x *WatchJobsResponse_Update) GetJob() *Job {
@@ -3259,30 +2863,7 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"attachment\x18\x02 \x01(\fR\n" +
 	"attachment\"C\n" +
 	"\x0eSubmitResponse\x121\n" +
-	"\aoutcome\x18\x01 \x01(\v2\x17.quorumglass.v1.OutcomeR\aoutcome\"\x93\x01\n" +
-	"\x12SubmitBatchRequest\x12\x10\n" +
-	"\x03job\x18\x01 \x01(\x04R\x03job\x12=\n" +
-	"\vcertificate\x18\x02 \x01(\v2\x1b.quorumglass.v1.CertificateR\vcertificate\x12\x10\n" +
-	"\x03sum\x18\x03 \x01(\fR\x03sum\x12\x1a\n" +
-	"\bclashing\x18\x04 \x03(\fR\bclashing\"\xcc\x03\n" +
-	"\x10KeepHoldsRequest\x12E\n" +
-	"\breleased\x18\x01 \x03(\v2).quorumglass.v1.KeepHoldsRequest.ReleasedR\breleased\x12%\n" +
-	"\x0elatest_edition\x18\x02 \x01(\rR\rlatestEdition\x12\x1a\n" +
-	"\bticketed\x18\x03 \x03(\x04R\bticketed\x12;\n" +
-	"\x05lines\x18\x04 \x03(\v2%.quorumglass.v1.KeepHoldsRequest.LineR\x05lines\x12\x18\n" +
-	"\aprocess\x18\x05 \x01(\x04R\aprocess\x1a\x8a\x01\n" +
-	"\bReleased\x12\x10\n" +
-	"\x03job\x18\x01 \x01(\x04R\x03job\x121\n" +
-	"\arelease\x18\x02 \x01(\v2\x17.quorumglass.v1.ReleaseR\arelease\x12\x16\n" +
-	"\x06report\x18\x03 \x01(\bR\x06report\x12!\n" +
-	"\frestarted_ms\x18\x04 \x01(\x03R\vrestartedMs\x1aJ\n" +
-	"\x04Line\x12\x10\n" +
-	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x16\n" +
-	"\x06joined\x18\x02 \x03(\rR\x06joined\x12\x18\n" +
-	"\arefused\x18\x03 \x03(\rR\arefused\"G\n" +
-	"\x11KeepHoldsResponse\x12\x18\n" +
-	"\aawaited\x18\x01 \x03(\x04R\aawaited\x12\x18\n" +
-	"\apressed\x18\x02 \x03(\x04R\apressed\"=\n" +
+	"\aoutcome\x18\x01 \x01(\v2\x17.quorumglass.v1.OutcomeR\aoutcome\"=\n" +
 	"\x0fGetFatesRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aserials\x18\x02 \x03(\rR\aserials\"\xbb\x01\n" +
@@ -3290,11 +2871,7 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"\x05proof\x18\x01 \x01(\v2\x18.quorumglass.v1.LogProofR\x05proof\x12\x18\n" +
 	"\aserials\x18\x02 \x01(\fR\aserials\x12,\n" +
 	"\x04rows\x18d \x03(\v2\x18.quorumglass.v1.RowProofR\x04rows\x12/\n" +
-	"\x05turns\x18e \x03(\v2\x19.quorumglass.v1.TurnProofR\x05turns\"f\n" +
-	"\x13SubmitBatchResponse\x12.\n" +
-	"\x05proof\x18\x01 \x01(\v2\x18.quorumglass.v1.LogProofR\x05proof\x12\x1f\n" +
-	"\vleader_busy\x18\x02 \x01(\bR\n" +
-	"leaderBusy\"\x12\n" +
+	"\x05turns\x18e \x03(\v2\x19.quorumglass.v1.TurnProofR\x05turns\"\x12\n" +
 	"\x10GetStatusRequest\"\xb0\x04\n" +
 	"\x11GetStatusResponse\x12\x18\n" +
 	"\anetwork\x18\x01 \x01(\fR\anetwork\x12\x18\n" +
@@ -3483,11 +3060,9 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"\x05proof\x18\x01 \x01(\v2\x18.quorumglass.v1.LogProofR\x05proof\"\x10\n" +
 	"\x0eGetErasRequest\"E\n" +
 	"\x0fGetErasResponse\x122\n" +
-	"\arecords\x18\x01 \x03(\v2\x18.quorumglass.v1.LogProofR\arecords2\xd2\x0f\n" +
+	"\arecords\x18\x01 \x03(\v2\x18.quorumglass.v1.LogProofR\arecords2\xa8\x0e\n" +
 	"\rLedgerService\x12G\n" +
-	"\x06Submit\x12\x1d.quorumglass.v1.SubmitRequest\x1a\x1e.quorumglass.v1.SubmitResponse\x12V\n" +
-	"\vSubmitBatch\x12\".quorumglass.v1.SubmitBatchRequest\x1a#.quorumglass.v1.SubmitBatchResponse\x12P\n" +
-	"\tKeepHolds\x12 .quorumglass.v1.KeepHoldsRequest\x1a!.quorumglass.v1.KeepHoldsResponse\x12U\n" +
+	"\x06Submit\x12\x1d.quorumglass.v1.SubmitRequest\x1a\x1e.quorumglass.v1.SubmitResponse\x12U\n" +
 	"\tGetStatus\x12 .quorumglass.v1.GetStatusRequest\x1a!.quorumglass.v1.GetStatusResponse\"\x03\x90\x02\x01\x12[\n" +
 	"\vGetSettings\x12\".quorumglass.v1.GetSettingsRequest\x1a#.quorumglass.v1.GetSettingsResponse\"\x03\x90\x02\x01\x12O\n" +
 	"\aGetEras\x12\x1e.quorumglass.v1.GetErasRequest\x1a\x1f.quorumglass.v1.GetErasResponse\"\x03\x90\x02\x01\x12R\n" +
@@ -3523,169 +3098,152 @@ func file_quorumglass_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_quorumglass_v1_ledger_proto_rawDescData
 }
 
-var file_quorumglass_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
+var file_quorumglass_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_quorumglass_v1_ledger_proto_goTypes = []any{
-	(*SubmitRequest)(nil),             // 0: quorumglass.v1.SubmitRequest
-	(*SubmitResponse)(nil),            // 1: quorumglass.v1.SubmitResponse
-	(*SubmitBatchRequest)(nil),        // 2: quorumglass.v1.SubmitBatchRequest
-	(*KeepHoldsRequest)(nil),          // 3: quorumglass.v1.KeepHoldsRequest
-	(*KeepHoldsResponse)(nil),         // 4: quorumglass.v1.KeepHoldsResponse
-	(*GetFatesRequest)(nil),           // 5: quorumglass.v1.GetFatesRequest
-	(*GetFatesResponse)(nil),          // 6: quorumglass.v1.GetFatesResponse
-	(*SubmitBatchResponse)(nil),       // 7: quorumglass.v1.SubmitBatchResponse
-	(*GetStatusRequest)(nil),          // 8: quorumglass.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),         // 9: quorumglass.v1.GetStatusResponse
-	(*GetSettingsRequest)(nil),        // 10: quorumglass.v1.GetSettingsRequest
-	(*GetSettingsResponse)(nil),       // 11: quorumglass.v1.GetSettingsResponse
-	(*GetQuoteRequest)(nil),           // 12: quorumglass.v1.GetQuoteRequest
-	(*GetQuoteResponse)(nil),          // 13: quorumglass.v1.GetQuoteResponse
-	(*GetAccountRequest)(nil),         // 14: quorumglass.v1.GetAccountRequest
-	(*GetAccountResponse)(nil),        // 15: quorumglass.v1.GetAccountResponse
-	(*GetOperatorRequest)(nil),        // 16: quorumglass.v1.GetOperatorRequest
-	(*GetOperatorResponse)(nil),       // 17: quorumglass.v1.GetOperatorResponse
-	(*ListOperatorsRequest)(nil),      // 18: quorumglass.v1.ListOperatorsRequest
-	(*ListOperatorsResponse)(nil),     // 19: quorumglass.v1.ListOperatorsResponse
-	(*GetJobRequest)(nil),             // 20: quorumglass.v1.GetJobRequest
-	(*GetJobResponse)(nil),            // 21: quorumglass.v1.GetJobResponse
-	(*ListJobsRequest)(nil),           // 22: quorumglass.v1.ListJobsRequest
-	(*ListJobsResponse)(nil),          // 23: quorumglass.v1.ListJobsResponse
-	(*WatchJobsRequest)(nil),          // 24: quorumglass.v1.WatchJobsRequest
-	(*WatchPart)(nil),                 // 25: quorumglass.v1.WatchPart
-	(*WatchJobsResponse)(nil),         // 26: quorumglass.v1.WatchJobsResponse
-	(*AwaitNeedRequest)(nil),          // 27: quorumglass.v1.AwaitNeedRequest
-	(*AwaitNeedResponse)(nil),         // 28: quorumglass.v1.AwaitNeedResponse
-	(*ListBatchesRequest)(nil),        // 29: quorumglass.v1.ListBatchesRequest
-	(*ListBatchesResponse)(nil),       // 30: quorumglass.v1.ListBatchesResponse
-	(*ListRowsRequest)(nil),           // 31: quorumglass.v1.ListRowsRequest
-	(*ListRowsResponse)(nil),          // 32: quorumglass.v1.ListRowsResponse
-	(*GetRollRequest)(nil),            // 33: quorumglass.v1.GetRollRequest
-	(*GetRollResponse)(nil),           // 34: quorumglass.v1.GetRollResponse
-	(*GetReceiptRequest)(nil),         // 35: quorumglass.v1.GetReceiptRequest
-	(*GetReceiptResponse)(nil),        // 36: quorumglass.v1.GetReceiptResponse
-	(*GetBlobsRequest)(nil),           // 37: quorumglass.v1.GetBlobsRequest
-	(*GetBlobsResponse)(nil),          // 38: quorumglass.v1.GetBlobsResponse
-	(*GetSlicesRequest)(nil),          // 39: quorumglass.v1.GetSlicesRequest
-	(*GetSlicesResponse)(nil),         // 40: quorumglass.v1.GetSlicesResponse
-	(*DealtSlice)(nil),                // 41: quorumglass.v1.DealtSlice
-	(*GetCheckpointRequest)(nil),      // 42: quorumglass.v1.GetCheckpointRequest
-	(*GetCheckpointResponse)(nil),     // 43: quorumglass.v1.GetCheckpointResponse
-	(*GetLeavesRequest)(nil),          // 44: quorumglass.v1.GetLeavesRequest
-	(*GetLeavesResponse)(nil),         // 45: quorumglass.v1.GetLeavesResponse
-	(*GetErasRequest)(nil),            // 46: quorumglass.v1.GetErasRequest
-	(*GetErasResponse)(nil),           // 47: quorumglass.v1.GetErasResponse
-	(*KeepHoldsRequest_Released)(nil), // 48: quorumglass.v1.KeepHoldsRequest.Released
-	(*KeepHoldsRequest_Line)(nil),     // 49: quorumglass.v1.KeepHoldsRequest.Line
-	(*WatchJobsResponse_Update)(nil),  // 50: quorumglass.v1.WatchJobsResponse.Update
-	(*SignedWrite)(nil),               // 51: quorumglass.v1.SignedWrite
-	(*Outcome)(nil),                   // 52: quorumglass.v1.Outcome
-	(*Certificate)(nil),               // 53: quorumglass.v1.Certificate
-	(*LogProof)(nil),                  // 54: quorumglass.v1.LogProof
-	(*RowProof)(nil),                  // 55: quorumglass.v1.RowProof
-	(*TurnProof)(nil),                 // 56: quorumglass.v1.TurnProof
-	(*LogHead)(nil),                   // 57: quorumglass.v1.LogHead
-	(*Refusal_Signature)(nil),         // 58: quorumglass.v1.Refusal.Signature
-	(*JobSpec)(nil),                   // 59: quorumglass.v1.JobSpec
-	(*Operator)(nil),                  // 60: quorumglass.v1.Operator
-	(Stage)(0),                        // 61: quorumglass.v1.Stage
-	(*Job)(nil),                       // 62: quorumglass.v1.Job
-	(*Keeper)(nil),                    // 63: quorumglass.v1.Keeper
-	(*Batch)(nil),                     // 64: quorumglass.v1.Batch
-	(*VoterRoll)(nil),                 // 65: quorumglass.v1.VoterRoll
-	(*Receipt)(nil),                   // 66: quorumglass.v1.Receipt
-	(*Release)(nil),                   // 67: quorumglass.v1.Release
+	(*SubmitRequest)(nil),            // 0: quorumglass.v1.SubmitRequest
+	(*SubmitResponse)(nil),           // 1: quorumglass.v1.SubmitResponse
+	(*GetFatesRequest)(nil),          // 2: quorumglass.v1.GetFatesRequest
+	(*GetFatesResponse)(nil),         // 3: quorumglass.v1.GetFatesResponse
+	(*GetStatusRequest)(nil),         // 4: quorumglass.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),        // 5: quorumglass.v1.GetStatusResponse
+	(*GetSettingsRequest)(nil),       // 6: quorumglass.v1.GetSettingsRequest
+	(*GetSettingsResponse)(nil),      // 7: quorumglass.v1.GetSettingsResponse
+	(*GetQuoteRequest)(nil),          // 8: quorumglass.v1.GetQuoteRequest
+	(*GetQuoteResponse)(nil),         // 9: quorumglass.v1.GetQuoteResponse
+	(*GetAccountRequest)(nil),        // 10: quorumglass.v1.GetAccountRequest
+	(*GetAccountResponse)(nil),       // 11: quorumglass.v1.GetAccountResponse
+	(*GetOperatorRequest)(nil),       // 12: quorumglass.v1.GetOperatorRequest
+	(*GetOperatorResponse)(nil),      // 13: quorumglass.v1.GetOperatorResponse
+	(*ListOperatorsRequest)(nil),     // 14: quorumglass.v1.ListOperatorsRequest
+	(*ListOperatorsResponse)(nil),    // 15: quorumglass.v1.ListOperatorsResponse
+	(*GetJobRequest)(nil),            // 16: quorumglass.v1.GetJobRequest
+	(*GetJobResponse)(nil),           // 17: quorumglass.v1.GetJobResponse
+	(*ListJobsRequest)(nil),          // 18: quorumglass.v1.ListJobsRequest
+	(*ListJobsResponse)(nil),         // 19: quorumglass.v1.ListJobsResponse
+	(*WatchJobsRequest)(nil),         // 20: quorumglass.v1.WatchJobsRequest
+	(*WatchPart)(nil),                // 21: quorumglass.v1.WatchPart
+	(*WatchJobsResponse)(nil),        // 22: quorumglass.v1.WatchJobsResponse
+	(*AwaitNeedRequest)(nil),         // 23: quorumglass.v1.AwaitNeedRequest
+	(*AwaitNeedResponse)(nil),        // 24: quorumglass.v1.AwaitNeedResponse
+	(*ListBatchesRequest)(nil),       // 25: quorumglass.v1.ListBatchesRequest
+	(*ListBatchesResponse)(nil),      // 26: quorumglass.v1.ListBatchesResponse
+	(*ListRowsRequest)(nil),          // 27: quorumglass.v1.ListRowsRequest
+	(*ListRowsResponse)(nil),         // 28: quorumglass.v1.ListRowsResponse
+	(*GetRollRequest)(nil),           // 29: quorumglass.v1.GetRollRequest
+	(*GetRollResponse)(nil),          // 30: quorumglass.v1.GetRollResponse
+	(*GetReceiptRequest)(nil),        // 31: quorumglass.v1.GetReceiptRequest
+	(*GetReceiptResponse)(nil),       // 32: quorumglass.v1.GetReceiptResponse
+	(*GetBlobsRequest)(nil),          // 33: quorumglass.v1.GetBlobsRequest
+	(*GetBlobsResponse)(nil),         // 34: quorumglass.v1.GetBlobsResponse
+	(*GetSlicesRequest)(nil),         // 35: quorumglass.v1.GetSlicesRequest
+	(*GetSlicesResponse)(nil),        // 36: quorumglass.v1.GetSlicesResponse
+	(*DealtSlice)(nil),               // 37: quorumglass.v1.DealtSlice
+	(*GetCheckpointRequest)(nil),     // 38: quorumglass.v1.GetCheckpointRequest
+	(*GetCheckpointResponse)(nil),    // 39: quorumglass.v1.GetCheckpointResponse
+	(*GetLeavesRequest)(nil),         // 40: quorumglass.v1.GetLeavesRequest
+	(*GetLeavesResponse)(nil),        // 41: quorumglass.v1.GetLeavesResponse
+	(*GetErasRequest)(nil),           // 42: quorumglass.v1.GetErasRequest
+	(*GetErasResponse)(nil),          // 43: quorumglass.v1.GetErasResponse
+	(*WatchJobsResponse_Update)(nil), // 44: quorumglass.v1.WatchJobsResponse.Update
+	(*SignedWrite)(nil),              // 45: quorumglass.v1.SignedWrite
+	(*Outcome)(nil),                  // 46: quorumglass.v1.Outcome
+	(*LogProof)(nil),                 // 47: quorumglass.v1.LogProof
+	(*RowProof)(nil),                 // 48: quorumglass.v1.RowProof
+	(*TurnProof)(nil),                // 49: quorumglass.v1.TurnProof
+	(*LogHead)(nil),                  // 50: quorumglass.v1.LogHead
+	(*Refusal_Signature)(nil),        // 51: quorumglass.v1.Refusal.Signature
+	(*JobSpec)(nil),                  // 52: quorumglass.v1.JobSpec
+	(*Operator)(nil),                 // 53: quorumglass.v1.Operator
+	(Stage)(0),                       // 54: quorumglass.v1.Stage
+	(*Job)(nil),                      // 55: quorumglass.v1.Job
+	(*Keeper)(nil),                   // 56: quorumglass.v1.Keeper
+	(*Batch)(nil),                    // 57: quorumglass.v1.Batch
+	(*VoterRoll)(nil),                // 58: quorumglass.v1.VoterRoll
+	(*Receipt)(nil),                  // 59: quorumglass.v1.Receipt
 }
 var file_quorumglass_v1_ledger_proto_depIdxs = []int32{
-	51, // 0: quorumglass.v1.SubmitRequest.write:type_name -> quorumglass.v1.SignedWrite
-	52, // 1: quorumglass.v1.SubmitResponse.outcome:type_name -> quorumglass.v1.Outcome
-	53, // 2: quorumglass.v1.SubmitBatchRequest.certificate:type_name -> quorumglass.v1.Certificate
-	48, // 3: quorumglass.v1.KeepHoldsRequest.released:type_name -> quorumglass.v1.KeepHoldsRequest.Released
-	49, // 4: quorumglass.v1.KeepHoldsRequest.lines:type_name -> quorumglass.v1.KeepHoldsRequest.Line
-	54, // 5: quorumglass.v1.GetFatesResponse.proof:type_name -> quorumglass.v1.LogProof
-	55, // 6: quorumglass.v1.GetFatesResponse.rows:type_name -> quorumglass.v1.RowProof
-	56, // 7: quorumglass.v1.GetFatesResponse.turns:type_name -> quorumglass.v1.TurnProof
-	54, // 8: quorumglass.v1.SubmitBatchResponse.proof:type_name -> quorumglass.v1.LogProof
-	57, // 9: quorumglass.v1.GetStatusResponse.head:type_name -> quorumglass.v1.LogHead
-	54, // 10: quorumglass.v1.GetSettingsResponse.proof:type_name -> quorumglass.v1.LogProof
-	58, // 11: quorumglass.v1.GetSettingsResponse.signatures:type_name -> quorumglass.v1.Refusal.Signature
-	59, // 12: quorumglass.v1.GetQuoteRequest.spec:type_name -> quorumglass.v1.JobSpec
-	60, // 13: quorumglass.v1.GetOperatorResponse.operator:type_name -> quorumglass.v1.Operator
-	54, // 14: quorumglass.v1.GetOperatorResponse.proof:type_name -> quorumglass.v1.LogProof
-	60, // 15: quorumglass.v1.ListOperatorsResponse.operators:type_name -> quorumglass.v1.Operator
-	61, // 16: quorumglass.v1.GetJobRequest.at_least:type_name -> quorumglass.v1.Stage
-	62, // 17: quorumglass.v1.GetJobResponse.job:type_name -> quorumglass.v1.Job
-	54, // 18: quorumglass.v1.GetJobResponse.proof:type_name -> quorumglass.v1.LogProof
-	54, // 19: quorumglass.v1.GetJobResponse.notes:type_name -> quorumglass.v1.LogProof
-	63, // 20: quorumglass.v1.GetJobResponse.keepers:type_name -> quorumglass.v1.Keeper
-	62, // 21: quorumglass.v1.ListJobsResponse.jobs:type_name -> quorumglass.v1.Job
-	25, // 22: quorumglass.v1.WatchJobsRequest.after_part:type_name -> quorumglass.v1.WatchPart
-	50, // 23: quorumglass.v1.WatchJobsResponse.updates:type_name -> quorumglass.v1.WatchJobsResponse.Update
-	57, // 24: quorumglass.v1.WatchJobsResponse.head:type_name -> quorumglass.v1.LogHead
-	25, // 25: quorumglass.v1.WatchJobsResponse.part:type_name -> quorumglass.v1.WatchPart
-	61, // 26: quorumglass.v1.AwaitNeedRequest.stage:type_name -> quorumglass.v1.Stage
-	64, // 27: quorumglass.v1.ListBatchesResponse.batches:type_name -> quorumglass.v1.Batch
-	54, // 28: quorumglass.v1.ListBatchesResponse.proof:type_name -> quorumglass.v1.LogProof
-	55, // 29: quorumglass.v1.ListRowsResponse.rows:type_name -> quorumglass.v1.RowProof
-	54, // 30: quorumglass.v1.ListRowsResponse.proof:type_name -> quorumglass.v1.LogProof
-	65, // 31: quorumglass.v1.GetRollResponse.roll:type_name -> quorumglass.v1.VoterRoll
-	54, // 32: quorumglass.v1.GetRollResponse.proof:type_name -> quorumglass.v1.LogProof
-	66, // 33: quorumglass.v1.GetReceiptResponse.receipt:type_name -> quorumglass.v1.Receipt
-	41, // 34: quorumglass.v1.GetSlicesResponse.dealt:type_name -> quorumglass.v1.DealtSlice
-	54, // 35: quorumglass.v1.GetLeavesResponse.proof:type_name -> quorumglass.v1.LogProof
-	54, // 36: quorumglass.v1.GetErasResponse.records:type_name -> quorumglass.v1.LogProof
-	67, // 37: quorumglass.v1.KeepHoldsRequest.Released.release:type_name -> quorumglass.v1.Release
-	62, // 38: quorumglass.v1.WatchJobsResponse.Update.job:type_name -> quorumglass.v1.Job
-	54, // 39: quorumglass.v1.WatchJobsResponse.Update.proof:type_name -> quorumglass.v1.LogProof
-	0,  // 40: quorumglass.v1.LedgerService.Submit:input_type -> quorumglass.v1.SubmitRequest
-	2,  // 41: quorumglass.v1.LedgerService.SubmitBatch:input_type -> quorumglass.v1.SubmitBatchRequest
-	3,  // 42: quorumglass.v1.LedgerService.KeepHolds:input_type -> quorumglass.v1.KeepHoldsRequest
-	8,  // 43: quorumglass.v1.LedgerService.GetStatus:input_type -> quorumglass.v1.GetStatusRequest
-	10, // 44: quorumglass.v1.LedgerService.GetSettings:input_type -> quorumglass.v1.GetSettingsRequest
-	46, // 45: quorumglass.v1.LedgerService.GetEras:input_type -> quorumglass.v1.GetErasRequest
-	12, // 46: quorumglass.v1.LedgerService.GetQuote:input_type -> quorumglass.v1.GetQuoteRequest
-	14, // 47: quorumglass.v1.LedgerService.GetAccount:input_type -> quorumglass.v1.GetAccountRequest
-	16, // 48: quorumglass.v1.LedgerService.GetOperator:input_type -> quorumglass.v1.GetOperatorRequest
-	18, // 49: quorumglass.v1.LedgerService.ListOperators:input_type -> quorumglass.v1.ListOperatorsRequest
-	20, // 50: quorumglass.v1.LedgerService.GetJob:input_type -> quorumglass.v1.GetJobRequest
-	22, // 51: quorumglass.v1.LedgerService.ListJobs:input_type -> quorumglass.v1.ListJobsRequest
-	24, // 52: quorumglass.v1.LedgerService.WatchJobs:input_type -> quorumglass.v1.WatchJobsRequest
-	27, // 53: quorumglass.v1.LedgerService.AwaitNeed:input_type -> quorumglass.v1.AwaitNeedRequest
-	29, // 54: quorumglass.v1.LedgerService.ListBatches:input_type -> quorumglass.v1.ListBatchesRequest
-	31, // 55: quorumglass.v1.LedgerService.ListRows:input_type -> quorumglass.v1.ListRowsRequest
-	33, // 56: quorumglass.v1.LedgerService.GetRoll:input_type -> quorumglass.v1.GetRollRequest
-	35, // 57: quorumglass.v1.LedgerService.GetReceipt:input_type -> quorumglass.v1.GetReceiptRequest
-	5,  // 58: quorumglass.v1.LedgerService.GetFates:input_type -> quorumglass.v1.GetFatesRequest
-	37, // 59: quorumglass.v1.LedgerService.GetBlobs:input_type -> quorumglass.v1.GetBlobsRequest
-	39, // 60: quorumglass.v1.LedgerService.GetSlices:input_type -> quorumglass.v1.GetSlicesRequest
-	42, // 61: quorumglass.v1.LedgerService.GetCheckpoint:input_type -> quorumglass.v1.GetCheckpointRequest
-	44, // 62: quorumglass.v1.LedgerService.GetLeaves:input_type -> quorumglass.v1.GetLeavesRequest
-	1,  // 63: quorumglass.v1.LedgerService.Submit:output_type -> quorumglass.v1.SubmitResponse
-	7,  // 64: quorumglass.v1.LedgerService.SubmitBatch:output_type -> quorumglass.v1.SubmitBatchResponse
-	4,  // 65: quorumglass.v1.LedgerService.KeepHolds:output_type -> quorumglass.v1.KeepHoldsResponse
-	9,  // 66: quorumglass.v1.LedgerService.GetStatus:output_type -> quorumglass.v1.GetStatusResponse
-	11, // 67: quorumglass.v1.LedgerService.GetSettings:output_type -> quorumglass.v1.GetSettingsResponse
-	47, // 68: quorumglass.v1.LedgerService.GetEras:output_type -> quorumglass.v1.GetErasResponse
-	13, // 69: quorumglass.v1.LedgerService.GetQuote:output_type -> quorumglass.v1.GetQuoteResponse
-	15, // 70: quorumglass.v1.LedgerService.GetAccount:output_type -> quorumglass.v1.GetAccountResponse
-	17, // 71: quorumglass.v1.LedgerService.GetOperator:output_type -> quorumglass.v1.GetOperatorResponse
-	19, // 72: quorumglass.v1.LedgerService.ListOperators:output_type -> quorumglass.v1.ListOperatorsResponse
-	21, // 73: quorumglass.v1.LedgerService.GetJob:output_type -> quorumglass.v1.GetJobResponse
-	23, // 74: quorumglass.v1.LedgerService.ListJobs:output_type -> quorumglass.v1.ListJobsResponse
-	26, // 75: quorumglass.v1.LedgerService.WatchJobs:output_type -> quorumglass.v1.WatchJobsResponse
-	28, // 76: quorumglass.v1.LedgerService.AwaitNeed:output_type -> quorumglass.v1.AwaitNeedResponse
-	30, // 77: quorumglass.v1.LedgerService.ListBatches:output_type -> quorumglass.v1.ListBatchesResponse
-	32, // 78: quorumglass.v1.LedgerService.ListRows:output_type -> quorumglass.v1.ListRowsResponse
-	34, // 79: quorumglass.v1.LedgerService.GetRoll:output_type -> quorumglass.v1.GetRollResponse
-	36, // 80: quorumglass.v1.LedgerService.GetReceipt:output_type -> quorumglass.v1.GetReceiptResponse
-	6,  // 81: quorumglass.v1.LedgerService.GetFates:output_type -> quorumglass.v1.GetFatesResponse
-	38, // 82: quorumglass.v1.LedgerService.GetBlobs:output_type -> quorumglass.v1.GetBlobsResponse
-	40, // 83: quorumglass.v1.LedgerService.GetSlices:output_type -> quorumglass.v1.GetSlicesResponse
-	43, // 84: quorumglass.v1.LedgerService.GetCheckpoint:output_type -> quorumglass.v1.GetCheckpointResponse
-	45, // 85: quorumglass.v1.LedgerService.GetLeaves:output_type -> quorumglass.v1.GetLeavesResponse
-	63, // [63:86] is the sub-list for method output_type
-	40, // [40:63] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	45, // 0: quorumglass.v1.SubmitRequest.write:type_name -> quorumglass.v1.SignedWrite
+	46, // 1: quorumglass.v1.SubmitResponse.outcome:type_name -> quorumglass.v1.Outcome
+	47, // 2: quorumglass.v1.GetFatesResponse.proof:type_name -> quorumglass.v1.LogProof
+	48, // 3: quorumglass.v1.GetFatesResponse.rows:type_name -> quorumglass.v1.RowProof
+	49, // 4: quorumglass.v1.GetFatesResponse.turns:type_name -> quorumglass.v1.TurnProof
+	50, // 5: quorumglass.v1.GetStatusResponse.head:type_name -> quorumglass.v1.LogHead
+	47, // 6: quorumglass.v1.GetSettingsResponse.proof:type_name -> quorumglass.v1.LogProof
+	51, // 7: quorumglass.v1.GetSettingsResponse.signatures:type_name -> quorumglass.v1.Refusal.Signature
+	52, // 8: quorumglass.v1.GetQuoteRequest.spec:type_name -> quorumglass.v1.JobSpec
+	53, // 9: quorumglass.v1.GetOperatorResponse.operator:type_name -> quorumglass.v1.Operator
+	47, // 10: quorumglass.v1.GetOperatorResponse.proof:type_name -> quorumglass.v1.LogProof
+	53, // 11: quorumglass.v1.ListOperatorsResponse.operators:type_name -> quorumglass.v1.Operator
+	54, // 12: quorumglass.v1.GetJobRequest.at_least:type_name -> quorumglass.v1.Stage
+	55, // 13: quorumglass.v1.GetJobResponse.job:type_name -> quorumglass.v1.Job
+	47, // 14: quorumglass.v1.GetJobResponse.proof:type_name -> quorumglass.v1.LogProof
+	47, // 15: quorumglass.v1.GetJobResponse.notes:type_name -> quorumglass.v1.LogProof
+	56, // 16: quorumglass.v1.GetJobResponse.keepers:type_name -> quorumglass.v1.Keeper
+	55, // 17: quorumglass.v1.ListJobsResponse.jobs:type_name -> quorumglass.v1.Job
+	21, // 18: quorumglass.v1.WatchJobsRequest.after_part:type_name -> quorumglass.v1.WatchPart
+	44, // 19: quorumglass.v1.WatchJobsResponse.updates:type_name -> quorumglass.v1.WatchJobsResponse.Update
+	50, // 20: quorumglass.v1.WatchJobsResponse.head:type_name -> quorumglass.v1.LogHead
+	21, // 21: quorumglass.v1.WatchJobsResponse.part:type_name -> quorumglass.v1.WatchPart
+	54, // 22: quorumglass.v1.AwaitNeedRequest.stage:type_name -> quorumglass.v1.Stage
+	57, // 23: quorumglass.v1.ListBatchesResponse.batches:type_name -> quorumglass.v1.Batch
+	47, // 24: quorumglass.v1.ListBatchesResponse.proof:type_name -> quorumglass.v1.LogProof
+	48, // 25: quorumglass.v1.ListRowsResponse.rows:type_name -> quorumglass.v1.RowProof
+	47, // 26: quorumglass.v1.ListRowsResponse.proof:type_name -> quorumglass.v1.LogProof
+	58, // 27: quorumglass.v1.GetRollResponse.roll:type_name -> quorumglass.v1.VoterRoll
+	47, // 28: quorumglass.v1.GetRollResponse.proof:type_name -> quorumglass.v1.LogProof
+	59, // 29: quorumglass.v1.GetReceiptResponse.receipt:type_name -> quorumglass.v1.Receipt
+	37, // 30: quorumglass.v1.GetSlicesResponse.dealt:type_name -> quorumglass.v1.DealtSlice
+	47, // 31: quorumglass.v1.GetLeavesResponse.proof:type_name -> quorumglass.v1.LogProof
+	47, // 32: quorumglass.v1.GetErasResponse.records:type_name -> quorumglass.v1.LogProof
+	55, // 33: quorumglass.v1.WatchJobsResponse.Update.job:type_name -> quorumglass.v1.Job
+	47, // 34: quorumglass.v1.WatchJobsResponse.Update.proof:type_name -> quorumglass.v1.LogProof
+	0,  // 35: quorumglass.v1.LedgerService.Submit:input_type -> quorumglass.v1.SubmitRequest
+	4,  // 36: quorumglass.v1.LedgerService.GetStatus:input_type -> quorumglass.v1.GetStatusRequest
+	6,  // 37: quorumglass.v1.LedgerService.GetSettings:input_type -> quorumglass.v1.GetSettingsRequest
+	42, // 38: quorumglass.v1.LedgerService.GetEras:input_type -> quorumglass.v1.GetErasRequest
+	8,  // 39: quorumglass.v1.LedgerService.GetQuote:input_type -> quorumglass.v1.GetQuoteRequest
+	10, // 40: quorumglass.v1.LedgerService.GetAccount:input_type -> quorumglass.v1.GetAccountRequest
+	12, // 41: quorumglass.v1.LedgerService.GetOperator:input_type -> quorumglass.v1.GetOperatorRequest
+	14, // 42: quorumglass.v1.LedgerService.ListOperators:input_type -> quorumglass.v1.ListOperatorsRequest
+	16, // 43: quorumglass.v1.LedgerService.GetJob:input_type -> quorumglass.v1.GetJobRequest
+	18, // 44: quorumglass.v1.LedgerService.ListJobs:input_type -> quorumglass.v1.ListJobsRequest
+	20, // 45: quorumglass.v1.LedgerService.WatchJobs:input_type -> quorumglass.v1.WatchJobsRequest
+	23, // 46: quorumglass.v1.LedgerService.AwaitNeed:input_type -> quorumglass.v1.AwaitNeedRequest
+	25, // 47: quorumglass.v1.LedgerService.ListBatches:input_type -> quorumglass.v1.ListBatchesRequest
+	27, // 48: quorumglass.v1.LedgerService.ListRows:input_type -> quorumglass.v1.ListRowsRequest
+	29, // 49: quorumglass.v1.LedgerService.GetRoll:input_type -> quorumglass.v1.GetRollRequest
+	31, // 50: quorumglass.v1.LedgerService.GetReceipt:input_type -> quorumglass.v1.GetReceiptRequest
+	2,  // 51: quorumglass.v1.LedgerService.GetFates:input_type -> quorumglass.v1.GetFatesRequest
+	33, // 52: quorumglass.v1.LedgerService.GetBlobs:input_type -> quorumglass.v1.GetBlobsRequest
+	35, // 53: quorumglass.v1.LedgerService.GetSlices:input_type -> quorumglass.v1.GetSlicesRequest
+	38, // 54: quorumglass.v1.LedgerService.GetCheckpoint:input_type -> quorumglass.v1.GetCheckpointRequest
+	40, // 55: quorumglass.v1.LedgerService.GetLeaves:input_type -> quorumglass.v1.GetLeavesRequest
+	1,  // 56: quorumglass.v1.LedgerService.Submit:output_type -> quorumglass.v1.SubmitResponse
+	5,  // 57: quorumglass.v1.LedgerService.GetStatus:output_type -> quorumglass.v1.GetStatusResponse
+	7,  // 58: quorumglass.v1.LedgerService.GetSettings:output_type -> quorumglass.v1.GetSettingsResponse
+	43, // 59: quorumglass.v1.LedgerService.GetEras:output_type -> quorumglass.v1.GetErasResponse
+	9,  // 60: quorumglass.v1.LedgerService.GetQuote:output_type -> quorumglass.v1.GetQuoteResponse
+	11, // 61: quorumglass.v1.LedgerService.GetAccount:output_type -> quorumglass.v1.GetAccountResponse
+	13, // 62: quorumglass.v1.LedgerService.GetOperator:output_type -> quorumglass.v1.GetOperatorResponse
+	15, // 63: quorumglass.v1.LedgerService.ListOperators:output_type -> quorumglass.v1.ListOperatorsResponse
+	17, // 64: quorumglass.v1.LedgerService.GetJob:output_type -> quorumglass.v1.GetJobResponse
+	19, // 65: quorumglass.v1.LedgerService.ListJobs:output_type -> quorumglass.v1.ListJobsResponse
+	22, // 66: quorumglass.v1.LedgerService.WatchJobs:output_type -> quorumglass.v1.WatchJobsResponse
+	24, // 67: quorumglass.v1.LedgerService.AwaitNeed:output_type -> quorumglass.v1.AwaitNeedResponse
+	26, // 68: quorumglass.v1.LedgerService.ListBatches:output_type -> quorumglass.v1.ListBatchesResponse
+	28, // 69: quorumglass.v1.LedgerService.ListRows:output_type -> quorumglass.v1.ListRowsResponse
+	30, // 70: quorumglass.v1.LedgerService.GetRoll:output_type -> quorumglass.v1.GetRollResponse
+	32, // 71: quorumglass.v1.LedgerService.GetReceipt:output_type -> quorumglass.v1.GetReceiptResponse
+	3,  // 72: quorumglass.v1.LedgerService.GetFates:output_type -> quorumglass.v1.GetFatesResponse
+	34, // 73: quorumglass.v1.LedgerService.GetBlobs:output_type -> quorumglass.v1.GetBlobsResponse
+	36, // 74: quorumglass.v1.LedgerService.GetSlices:output_type -> quorumglass.v1.GetSlicesResponse
+	39, // 75: quorumglass.v1.LedgerService.GetCheckpoint:output_type -> quorumglass.v1.GetCheckpointResponse
+	41, // 76: quorumglass.v1.LedgerService.GetLeaves:output_type -> quorumglass.v1.GetLeavesResponse
+	56, // [56:77] is the sub-list for method output_type
+	35, // [35:56] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_quorumglass_v1_ledger_proto_init() }
@@ -3704,7 +3262,7 @@ func file_quorumglass_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorumglass_v1_ledger_proto_rawDesc), len(file_quorumglass_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   51,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -56,7 +56,7 @@ func (l *liar) ticket(ballot []byte) string {
 	return base64.RawURLEncoding.EncodeToString(ticket)
 }
 
-// misuseKey lies about the polls that are near their close. It holds one in three open, and releases the others early, blaming their members.
+// misuseKey lies about the polls that are near their close.
 func (n *node) misuseKey() {
 	config := &tls.Config{InsecureSkipVerify: true, Certificates: certificateOf(n.secret())}
 	asGateway := &http.Client{Transport: &http.Transport{TLSClientConfig: config, ForceAttemptHTTP2: true}}
@@ -69,21 +69,16 @@ func (n *node) misuseKey() {
 		}
 	}
 	for ; !n.calm.Load(); nap(150) {
-		holds := &api.KeepHoldsRequest{LatestEdition: anyOf[uint32](0, 1, 2, 99)}
 		for _, p := range n.nearTheirClose() {
 			job := n.anyRecord(p.ID)
 			if job == nil {
 				continue
 			}
-			n.falseHold(holds, p, job)
-			if rand.IntN(20) == 0 {
-				go tell(anyOf(n.replicas...), "SubmitBatch", n.falseBatch(job))
-			} else if job.Sealed != nil && rand.IntN(10) == 0 {
+			if job.Sealed != nil && rand.IntN(10) == 0 {
 				count := &api.CountLine{Job: job.Id, Ballots: anyOf[uint32](0, 1, 1e9)}
 				go tell(anyOf(n.replicas...), "Submit", n.sign(n.secret(), now()+longLife, &api.Write{Action: &api.Write_CountLine{CountLine: count}}))
 			}
 		}
-		each(n.replicas, len(n.replicas), func(replica *node) { tell(replica, "KeepHolds", holds) })
 	}
 }
 
@@ -92,46 +87,4 @@ func (w *world) nearTheirClose() (polls []*Poll) {
 		polls = slices.DeleteFunc(slices.Clone(w.Polls), func(p *Poll) bool { return p.ID == 0 || now() < p.Close-4000 || now() > p.Close+grace(p)+1000 })
 	})
 	return polls
-}
-
-func (n *node) falseHold(holds *api.KeepHoldsRequest, p *Poll, job *api.Job) {
-	voters := make([]uint32, min(job.Requested.Spec.MaxVoters, 110))
-	for i := range voters {
-		voters[i] = uint32(i)
-	}
-	everybody := uint32(1)<<p.N - 1
-	if job.Id%3 == 0 { // it says that it has restarted, that tickets are still coming, and that every voter is missing
-		n.record(func() { p.Held = true })
-		holds.Ticketed = append(holds.Ticketed, job.Id)
-		holds.Lines = append(holds.Lines, &api.KeepHoldsRequest_Line{Job: job.Id, Joined: voters})
-		holds.Released = append(holds.Released, &api.KeepHoldsRequest_Released{Job: job.Id, Release: n.release(job, 0, now(), 0), RestartedMs: now()})
-		return
-	}
-	holds.Lines = append(holds.Lines, &api.KeepHoldsRequest_Line{Job: job.Id, Refused: voters}) // it takes back the names that others gave
-	release := n.release(job, anyOf[uint32](0, 0, 1e9), anyOf(1, job.Keyed.GetTimeMs(), -1, forever), everybody)
-	holds.Released = append(holds.Released, &api.KeepHoldsRequest_Released{Job: job.Id, Release: release})
-}
-
-func (n *node) release(job *api.Job, turnedAway uint32, since int64, unreached uint32) *api.Release {
-	text := numbers64(uint64(turnedAway), uint64(since))
-	if unreached != 0 {
-		text = append(text, numbers64(uint64(unreached))...)
-	}
-	return &api.Release{TurnedAway: turnedAway, ServingSinceMs: since, Unreached: unreached, Signature: n.signFor("release", job, text)}
-}
-
-// falseBatch offers a certificate that members truly signed, for this poll or another, with one field changed or none. Its sum is the poll's key.
-func (n *node) falseBatch(job *api.Job) *api.SubmitBatchRequest {
-	var list api.ListBatchesResponse
-	var keyed api.GetJobResponse
-	call(anyOf(n.replicas...), "ListBatches", 500, &api.ListBatchesRequest{Job: job.Id - anyOf[uint64](0, 1), Limit: 5}, &list)
-	call(anyOf(n.replicas...), "GetJob", 500, &api.GetJobRequest{Id: job.Id, WithKey: true}, &keyed)
-	request := &api.SubmitBatchRequest{Job: job.Id, Sum: keyed.Key}
-	if len(list.Batches) > 0 {
-		request.Certificate = anyOf(list.Batches...).Certificate
-		if rand.IntN(2) == 0 {
-			edit(request.Certificate.ProtoReflect())
-		}
-	}
-	return request
 }

@@ -35,11 +35,6 @@ const (
 const (
 	// LedgerServiceSubmitProcedure is the fully-qualified name of the LedgerService's Submit RPC.
 	LedgerServiceSubmitProcedure = "/quorumglass.v1.LedgerService/Submit"
-	// LedgerServiceSubmitBatchProcedure is the fully-qualified name of the LedgerService's SubmitBatch
-	// RPC.
-	LedgerServiceSubmitBatchProcedure = "/quorumglass.v1.LedgerService/SubmitBatch"
-	// LedgerServiceKeepHoldsProcedure is the fully-qualified name of the LedgerService's KeepHolds RPC.
-	LedgerServiceKeepHoldsProcedure = "/quorumglass.v1.LedgerService/KeepHolds"
 	// LedgerServiceGetStatusProcedure is the fully-qualified name of the LedgerService's GetStatus RPC.
 	LedgerServiceGetStatusProcedure = "/quorumglass.v1.LedgerService/GetStatus"
 	// LedgerServiceGetSettingsProcedure is the fully-qualified name of the LedgerService's GetSettings
@@ -93,12 +88,6 @@ const (
 type LedgerServiceClient interface {
 	// Submit returns once the write is durable on a majority and applied.
 	Submit(context.Context, *api.SubmitRequest) (*api.SubmitResponse, error)
-	// SubmitBatch acknowledges a batch of ballots. The certificate is its signature.
-	// A batch that was taken before gets the same answer again, even after the seal.
-	SubmitBatch(context.Context, *api.SubmitBatchRequest) (*api.SubmitBatchResponse, error)
-	// KeepHolds is how a gateway, known by its TLS key, tells one replica that it
-	// is alive, and which polls it releases. It is answered without a quorum.
-	KeepHolds(context.Context, *api.KeepHoldsRequest) (*api.KeepHoldsResponse, error)
 	// GetStatus gives one replica's own view, and is answered without a quorum.
 	GetStatus(context.Context, *api.GetStatusRequest) (*api.GetStatusResponse, error)
 	// GetSettings proves the last change to the settings.
@@ -151,18 +140,6 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			httpClient,
 			baseURL+LedgerServiceSubmitProcedure,
 			connect.WithSchema(ledgerServiceMethods.ByName("Submit")),
-			connect.WithClientOptions(opts...),
-		),
-		submitBatch: connect.NewClient[api.SubmitBatchRequest, api.SubmitBatchResponse](
-			httpClient,
-			baseURL+LedgerServiceSubmitBatchProcedure,
-			connect.WithSchema(ledgerServiceMethods.ByName("SubmitBatch")),
-			connect.WithClientOptions(opts...),
-		),
-		keepHolds: connect.NewClient[api.KeepHoldsRequest, api.KeepHoldsResponse](
-			httpClient,
-			baseURL+LedgerServiceKeepHoldsProcedure,
-			connect.WithSchema(ledgerServiceMethods.ByName("KeepHolds")),
 			connect.WithClientOptions(opts...),
 		),
 		getStatus: connect.NewClient[api.GetStatusRequest, api.GetStatusResponse](
@@ -309,8 +286,6 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 // ledgerServiceClient implements LedgerServiceClient.
 type ledgerServiceClient struct {
 	submit        *connect.Client[api.SubmitRequest, api.SubmitResponse]
-	submitBatch   *connect.Client[api.SubmitBatchRequest, api.SubmitBatchResponse]
-	keepHolds     *connect.Client[api.KeepHoldsRequest, api.KeepHoldsResponse]
 	getStatus     *connect.Client[api.GetStatusRequest, api.GetStatusResponse]
 	getSettings   *connect.Client[api.GetSettingsRequest, api.GetSettingsResponse]
 	getEras       *connect.Client[api.GetErasRequest, api.GetErasResponse]
@@ -336,24 +311,6 @@ type ledgerServiceClient struct {
 // Submit calls quorumglass.v1.LedgerService.Submit.
 func (c *ledgerServiceClient) Submit(ctx context.Context, req *api.SubmitRequest) (*api.SubmitResponse, error) {
 	response, err := c.submit.CallUnary(ctx, connect.NewRequest(req))
-	if response != nil {
-		return response.Msg, err
-	}
-	return nil, err
-}
-
-// SubmitBatch calls quorumglass.v1.LedgerService.SubmitBatch.
-func (c *ledgerServiceClient) SubmitBatch(ctx context.Context, req *api.SubmitBatchRequest) (*api.SubmitBatchResponse, error) {
-	response, err := c.submitBatch.CallUnary(ctx, connect.NewRequest(req))
-	if response != nil {
-		return response.Msg, err
-	}
-	return nil, err
-}
-
-// KeepHolds calls quorumglass.v1.LedgerService.KeepHolds.
-func (c *ledgerServiceClient) KeepHolds(ctx context.Context, req *api.KeepHoldsRequest) (*api.KeepHoldsResponse, error) {
-	response, err := c.keepHolds.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -540,12 +497,6 @@ func (c *ledgerServiceClient) GetLeaves(ctx context.Context, req *api.GetLeavesR
 type LedgerServiceHandler interface {
 	// Submit returns once the write is durable on a majority and applied.
 	Submit(context.Context, *api.SubmitRequest) (*api.SubmitResponse, error)
-	// SubmitBatch acknowledges a batch of ballots. The certificate is its signature.
-	// A batch that was taken before gets the same answer again, even after the seal.
-	SubmitBatch(context.Context, *api.SubmitBatchRequest) (*api.SubmitBatchResponse, error)
-	// KeepHolds is how a gateway, known by its TLS key, tells one replica that it
-	// is alive, and which polls it releases. It is answered without a quorum.
-	KeepHolds(context.Context, *api.KeepHoldsRequest) (*api.KeepHoldsResponse, error)
 	// GetStatus gives one replica's own view, and is answered without a quorum.
 	GetStatus(context.Context, *api.GetStatusRequest) (*api.GetStatusResponse, error)
 	// GetSettings proves the last change to the settings.
@@ -594,18 +545,6 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		LedgerServiceSubmitProcedure,
 		svc.Submit,
 		connect.WithSchema(ledgerServiceMethods.ByName("Submit")),
-		connect.WithHandlerOptions(opts...),
-	)
-	ledgerServiceSubmitBatchHandler := connect.NewUnaryHandlerSimple(
-		LedgerServiceSubmitBatchProcedure,
-		svc.SubmitBatch,
-		connect.WithSchema(ledgerServiceMethods.ByName("SubmitBatch")),
-		connect.WithHandlerOptions(opts...),
-	)
-	ledgerServiceKeepHoldsHandler := connect.NewUnaryHandlerSimple(
-		LedgerServiceKeepHoldsProcedure,
-		svc.KeepHolds,
-		connect.WithSchema(ledgerServiceMethods.ByName("KeepHolds")),
 		connect.WithHandlerOptions(opts...),
 	)
 	ledgerServiceGetStatusHandler := connect.NewUnaryHandlerSimple(
@@ -750,10 +689,6 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		switch r.URL.Path {
 		case LedgerServiceSubmitProcedure:
 			ledgerServiceSubmitHandler.ServeHTTP(w, r)
-		case LedgerServiceSubmitBatchProcedure:
-			ledgerServiceSubmitBatchHandler.ServeHTTP(w, r)
-		case LedgerServiceKeepHoldsProcedure:
-			ledgerServiceKeepHoldsHandler.ServeHTTP(w, r)
 		case LedgerServiceGetStatusProcedure:
 			ledgerServiceGetStatusHandler.ServeHTTP(w, r)
 		case LedgerServiceGetSettingsProcedure:
@@ -805,14 +740,6 @@ type UnimplementedLedgerServiceHandler struct{}
 
 func (UnimplementedLedgerServiceHandler) Submit(context.Context, *api.SubmitRequest) (*api.SubmitResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quorumglass.v1.LedgerService.Submit is not implemented"))
-}
-
-func (UnimplementedLedgerServiceHandler) SubmitBatch(context.Context, *api.SubmitBatchRequest) (*api.SubmitBatchResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quorumglass.v1.LedgerService.SubmitBatch is not implemented"))
-}
-
-func (UnimplementedLedgerServiceHandler) KeepHolds(context.Context, *api.KeepHoldsRequest) (*api.KeepHoldsResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quorumglass.v1.LedgerService.KeepHolds is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) GetStatus(context.Context, *api.GetStatusRequest) (*api.GetStatusResponse, error) {

@@ -15,7 +15,7 @@ import (
 var nodesOnly = []string{"quorumglass/v1/intake.proto", "quorumglass/v1/handin.proto"}
 
 // betweenNodes are the calls that only gateways and operators have a use for.
-var betweenNodes = []string{"SubmitBatch", "KeepHolds", "AwaitNeed"}
+var betweenNodes = []string{"AwaitNeed"}
 
 const introduction = `The calls that a gateway serves, as JSON. api.md explains them and their refusals.
 The API calls a poll a job, a pass a credential, and a voter number a serial.

@@ -27,4 +27,4 @@
 The registry has room for 50,000 operators, and a replica for the connections of 16,384: beyond that they share worse, which nobody has tried.
 
 **Test.** `TestCostlyReadsAreChargedAndWaitTheirTurn` and `TestAWatchAmongManyPollsWaitsItsTurn` in `node/ledger`, `TestAGatewaysCallTouchesOnlyItsOwnClosedPolls` in `ledger/holds`,
-and `TestCostlyWritesTakeTurnsAndBatchesAreNotRelayed` in `node/gateway`.
+and `TestCostlyWritesTakeTurns` in `node/gateway`.

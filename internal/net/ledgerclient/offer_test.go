@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -54,4 +55,13 @@ func TestATotalSoonPassesOverALeaderThatDoesNotTakeIt(t *testing.T) {
 			}
 		})
 	}
+}
+
+// inMemory serves requests with no socket, so that a test can run on made-up time.
+type inMemory struct{ http.Handler }
+
+func (m inMemory) RoundTrip(request *http.Request) (*http.Response, error) {
+	recorder := httptest.NewRecorder()
+	m.ServeHTTP(recorder, request)
+	return recorder.Result(), nil
 }

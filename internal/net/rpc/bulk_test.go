@@ -42,7 +42,7 @@ func TestGivenRequestsArriveWhole(t *testing.T) {
 	if err != nil || !proto.Equal(got, want) {
 		t.Errorf("the server got another request (%v)", err)
 	}
-	_, err = client.SubmitBatch(t.Context(), &api.SubmitBatchRequest{Certificate: &api.Certificate{Entries: slices.Repeat([]*api.Certificate_Entry{{}}, 5000)}})
+	_, err = client.GetBlobs(t.Context(), &api.GetBlobsRequest{Hashes: make([][]byte, 1_500_000)})
 	if api.ReasonOf(err) != api.Reason_REASON_MALFORMED {
 		t.Errorf("a flood of fields was answered with %v", err)
 	}

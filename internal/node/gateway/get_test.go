@@ -32,7 +32,6 @@ func readsByGet(t *testing.T, f *fixture) {
 		{apiconnect.LedgerServiceGetReceiptProcedure, `{"job":99}`, http.StatusNotFound, "NotFound"},
 		{apiconnect.LedgerServiceListJobsProcedure, `{`, http.StatusBadRequest, "invalid_argument"},
 		{apiconnect.LedgerServiceSubmitProcedure, `{}`, http.StatusMethodNotAllowed, ""},
-		{apiconnect.LedgerServiceSubmitBatchProcedure, `{}`, http.StatusMethodNotAllowed, ""},
 	} {
 		response, body := f.byGet(test.procedure, test.message)
 		if response.StatusCode != test.status || !strings.Contains(body, test.want) {

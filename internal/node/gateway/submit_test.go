@@ -36,7 +36,7 @@ func TestAWriteThatIsOfferedToAllIsChargedForEach(t *testing.T) {
 }
 
 // A replica has no rate for what a gateway relays, and cannot tell its callers apart.
-func TestCostlyWritesTakeTurnsAndBatchesAreNotRelayed(t *testing.T) {
+func TestCostlyWritesTakeTurns(t *testing.T) {
 	t.Parallel()
 	g := standIns(t, 1, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		t.Errorf("%s reached the replica", r.URL.Path)
@@ -55,8 +55,5 @@ func TestCostlyWritesTakeTurnsAndBatchesAreNotRelayed(t *testing.T) {
 		}
 		busy.Serve(httptest.NewRecorder(), httptest.NewRequestWithContext(brief, "GET", "/", nil), limit.Key(nil), limit.Route{Serve: serve})
 		cancel()
-	}
-	if _, err := (relay{gateway: g}).SubmitBatch(t.Context(), new(api.SubmitBatchRequest)); api.ReasonOf(err) != api.Reason_REASON_NOT_ALLOWED {
-		t.Errorf("a batch got %v", err)
 	}
 }

@@ -90,7 +90,7 @@ func TestAWatchFollowsReplicasThatAllMove(t *testing.T) {
 	}
 	t.Parallel()
 	network := devnettest.Start(t, devnet.Config{Ledgers: 3})
-	w := newWorld(t, network.Genesis, network.Treasury)
+	w := worldOf(t, network)
 	idle := ledgerclient.New(network.Genesis, ledgerclient.Options{})
 	defer idle.Close()
 	var told atomic.Pointer[api.WatchJobsResponse]

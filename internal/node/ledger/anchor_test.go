@@ -40,9 +40,9 @@ func (w *world) fetchBlob(data []byte) error {
 
 func TestOnlyAMemberGetsATurnToAnchor(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 1, nil)
-	c.register(3)
-	p := c.request(c.spec(time.Now().Add(time.Hour))).makeKey()
+	c := newOldCluster(t, 1, 3, nil)
+	p := c.keyed(c.spec(time.Now().Add(time.Hour)))
+	c.upgrade()
 	id, own := p.job.Id, p.member(1).key
 	for _, test := range []struct {
 		name      string
@@ -68,10 +68,10 @@ func TestOnlyAMemberGetsATurnToAnchor(t *testing.T) {
 
 func TestBadAnchors(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 3, func(g *genesis.Genesis) { g.RetentionMs = 300 })
-	c.register(3)
+	c := newOldCluster(t, 3, 3, func(g *genesis.Genesis) { g.RetentionMs = 300 })
 	far := time.Now().Add(time.Hour)
-	p, other, keyless := c.request(c.spec(far)).makeKey(), c.request(c.spec(far)).makeKey(), c.request(c.spec(far))
+	p, other, keyless := c.keyed(c.spec(far)), c.keyed(c.spec(far)), c.drawn(c.spec(far))
+	c.upgrade()
 	signer, anchor := p.member(1).key, p.anchoring(1).anchor
 	body := p.crypto.Params().AnchorBodySize()
 	second := p.anchoring(1).anchor
@@ -105,9 +105,9 @@ func TestBadAnchors(t *testing.T) {
 // not the one in the record, it would take a share that no auditor could check.
 func TestOfRacingAnchorsOnlyTheRecordedOneCounts(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 3, nil)
-	c.register(3)
-	p := c.request(c.spec(time.Now().Add(votingTime))).makeKey()
+	c := newOldCluster(t, 3, 3, nil)
+	p := c.keyed(c.spec(time.Now().Add(votingTime)))
+	c.upgrade()
 	p.vote([]uint64{0, 1, 0, 0}, 1)
 	signer, rivals := p.member(1).key, []anchoring{p.anchoring(1), p.anchoring(1), p.anchoring(1)}
 	verdicts := make([]error, len(rivals))
@@ -134,9 +134,9 @@ func TestOfRacingAnchorsOnlyTheRecordedOneCounts(t *testing.T) {
 
 func TestAnchoredShares(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 3, nil)
-	c.register(4)
-	p := c.request(altered(c.spec(time.Now().Add(votingTime)), func(s *api.JobSpec) { s.Committee, s.Threshold = 4, 3 })).makeKey()
+	c := newOldCluster(t, 3, 4, nil)
+	p := c.keyed(altered(c.spec(time.Now().Add(votingTime)), func(s *api.JobSpec) { s.Committee, s.Threshold = 4, 3 }))
+	c.upgrade()
 	p.vote([]uint64{0, 1, 0, 0}, 1)
 	// acceptAt lets no other replica do the verifying.
 	acceptAt := func(replica int, request *api.SubmitRequest) {

@@ -12,7 +12,7 @@ import (
 func TestAReplicaThatHasGoneAstrayServesNoIntake(t *testing.T) {
 	t.Parallel()
 	const stray = 2
-	c, opened := newBoxedCluster(t, 3), make(chan *node, 1)
+	c, opened := newClusterWithGateway(t), make(chan *node, 1)
 	p := c.open()
 	bundle := c.bundle(p, p.row(0, 0))
 	must(only(c.world, stray, c.client.GetCheckpoint, new(api.GetCheckpointRequest)))

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"context"
 	"flag"
 	"fmt"
 	"os"
@@ -50,7 +49,7 @@ type bench struct {
 
 func newBench(b *testing.B) *bench {
 	network := devnettest.Start(b, devnet.Config{Ledgers: 3, Profile: "standard", Flags: adminFlags})
-	s := &bench{world: newWorld(b, network.Genesis, network.Treasury), b: b, nodes: network.Ledgers}
+	s := &bench{world: worldOf(b, network), b: b, nodes: network.Ledgers}
 	s.register(benchOperators)
 	s.spread = make([]*ledgerclient.Client, benchJobs)
 	for i := range s.spread {
@@ -159,24 +158,19 @@ func (s *bench) measure(f func()) {
 	s.b.ReportMetric(0, "ns/op")
 }
 
-// BenchmarkCertificatesAmongDealings sends 1,500 certificates a second into 300
+// BenchmarkBundlesAmongDealings sends 1,500 bundles a second into 300
 // jobs for 20 s. In the middle 10 s, 1,800 dealings arrive for 300 others.
-func BenchmarkCertificatesAmongDealings(b *testing.B) {
+func BenchmarkBundlesAmongDealings(b *testing.B) {
 	const rate, seconds, ballotsEach = 1500, 20, 4
 	s := newBench(b)
 	voting := s.keyedJobs(time.Now().Add(time.Hour))
 	_, dealings := s.requestJobs(time.Now().Add(time.Hour))
-	batches := make([]*api.SubmitBatchRequest, rate*seconds)
-	inParallel(b, len(batches), runtime.GOMAXPROCS(0), func(i int) error {
+	bundles := make([]*api.Bundle, rate*seconds)
+	inParallel(b, len(bundles), runtime.GOMAXPROCS(0), func(i int) error {
 		p, first := voting[i%benchJobs], uint32(i/benchJobs*ballotsEach)
-		batches[i] = p.batch(p.encrypt(1, 1, 1, 1).Bytes(), first, first+1, first+2, first+3)
+		bundles[i] = p.bundleOf(first, first+1, first+2, first+3)
 		return nil
 	})
-	var gateways []*ledgerclient.Client
-	for range 4 {
-		gateways = append(gateways, s.newClient(ledgerclient.Options{FollowLeader: true}))
-		must(gateways[len(gateways)-1].Status(s.ctx))
-	}
 
 	s.measure(func() {
 		dealt := make(chan []time.Duration)
@@ -184,8 +178,8 @@ func BenchmarkCertificatesAmongDealings(b *testing.B) {
 			time.Sleep(5 * time.Second)
 			dealt <- s.schedule(len(dealings), 10*time.Second, s.sender(dealings))
 		}()
-		s.reportWaits("certificate", s.schedule(len(batches), seconds*time.Second, func(i int) error {
-			_, err := gateways[i%len(gateways)].SubmitBatch(s.ctx, batches[i])
+		s.reportWaits("bundle", s.schedule(len(bundles), seconds*time.Second, func(i int) error {
+			_, err := s.asGateway.SendBundle(s.ctx, bundles[i], 0)
 			return err
 		}))
 		s.reportWaits("dealing", <-dealt)
@@ -197,101 +191,12 @@ func BenchmarkCertificatesAmongDealings(b *testing.B) {
 	}
 }
 
-// BenchmarkClose has 300 jobs close in one instant. Each of 3,000 seats is on a
-// watch; six a job send their share on seeing the total, one publishes on seeing
-// the sixth share taken, and an observer then fetches the proofs.
-func BenchmarkClose(b *testing.B) {
-	s := newBench(b)
-	closes := time.Now().Add(40 * time.Second).Truncate(time.Millisecond)
-	plays := s.keyedJobs(closes)
-	shares := make([][]*api.SubmitRequest, benchJobs)
-	inParallel(b, benchJobs, runtime.GOMAXPROCS(0), func(i int) error {
-		plays[i].vote([]uint64{0, 1, 0, 0}, 1)
-		for number := range benchThreshold {
-			shares[i] = append(shares[i], plays[i].shareBy(number+1))
-		}
-		return nil
-	})
-	ctx, stop := context.WithCancel(s.ctx)
-	var watchers sync.WaitGroup
-	defer watchers.Wait()
-	defer stop()
-	told, observed := make([]time.Duration, benchJobs*benchCommittee), make(chan time.Duration, benchJobs)
-	var allTold sync.WaitGroup
-	for i := range told {
-		allTold.Add(1)
-		p, seat, client := plays[i/benchCommittee], i%benchCommittee, s.spread[i%len(s.spread)]
-		onTotal := sync.OnceFunc(func() {
-			told[i] = time.Since(closes)
-			allTold.Done()
-			if seat < benchThreshold {
-				must(client.Submit(s.ctx, shares[i/benchCommittee][seat]))
-			}
-		})
-		watchers.Go(func() {
-			client.Watch(ctx, &api.WatchJobsRequest{Ids: []uint64{p.job.Id}, WithTotal: true}, eachJob(func(job *api.Job) {
-				if job.Stage >= api.Stage_STAGE_DECRYPTING {
-					onTotal()
-				}
-				if job.Stage == api.Stage_STAGE_PUBLISHING && job.Shares[0].Member == uint32(seat+1) {
-					must(client.Submit(s.ctx, p.publish(0, 1, 0, 0)))
-				}
-			}))
-		})
-	}
-	watchers.Go(func() {
-		s.client.Watch(ctx, new(api.WatchJobsRequest), eachJob(func(job *api.Job) {
-			if job.Stage.Final() {
-				watchers.Go(func() {
-					s.fetchProofs(job)
-					observed <- time.Since(closes)
-				})
-			}
-		}))
-	})
-	if time.Until(closes) < 3*time.Second {
-		b.Fatal("this machine could not prepare the shares before the close")
-	}
-
-	time.Sleep(time.Until(closes) - 200*time.Millisecond)
-	s.measure(func() {
-		var waits []time.Duration
-		for range benchJobs {
-			waits = append(waits, <-observed)
-		}
-		allTold.Wait()
-		s.reportWaits("total-seen", slices.Sorted(slices.Values(told)))
-		s.reportWaits("proofs-fetched", slices.Sorted(slices.Values(waits)))
-	})
-}
-
-func eachJob(f func(*api.Job)) func(*api.WatchJobsResponse) error {
-	return func(response *api.WatchJobsResponse) error {
-		for _, update := range response.Updates {
-			f(update.Job)
-		}
-		return nil
-	}
-}
-
-func (s *bench) fetchProofs(job *api.Job) {
-	if job.Stage != api.Stage_STAGE_COMPLETE {
-		s.b.Errorf("job %d failed: %v", job.Id, job.Final)
-	}
-	client, blobs := s.spread[job.Id%benchJobs], new(api.GetBlobsRequest)
-	for _, share := range job.Shares {
-		blobs.Hashes = append(blobs.Hashes, share.ProofHash)
-	}
-	must(client.GetJob(s.ctx, &api.GetJobRequest{Id: job.Id, WithProof: true, AtLeast: job.Stage}))
-	must(client.GetBlobs(s.ctx, blobs))
-}
-
 // BenchmarkWriteGap has one client write to the leader without a break, and
 // takes its longest wait each time that the leader is killed or paused.
 func BenchmarkWriteGap(b *testing.B) {
 	const rounds = 10
 	network := devnettest.Start(b, devnet.Config{Ledgers: 3, Profile: "standard", Flags: adminFlags})
-	s := &bench{world: newWorld(b, network.Genesis, network.Treasury), b: b, nodes: network.Ledgers}
+	s := &bench{world: worldOf(b, network), b: b, nodes: network.Ledgers}
 	for name, signal := range map[string]syscall.Signal{"kill": syscall.SIGKILL, "pause": syscall.SIGSTOP} {
 		var gaps []time.Duration
 		for range rounds {

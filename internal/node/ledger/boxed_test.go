@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -22,11 +21,8 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/transport"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/beats"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica"
-	"github.com/quorumglass/quorumglass/internal/protocol/authority"
 	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
 	"github.com/quorumglass/quorumglass/internal/protocol/intake"
-	"github.com/quorumglass/quorumglass/internal/protocol/rules"
-	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
@@ -34,7 +30,7 @@ var errEnough = errors.New("enough")
 
 func TestTheLifeOfBoxedPolls(t *testing.T) {
 	t.Parallel()
-	c := newBoxedCluster(t, rules.ThirdEdition)
+	c := newClusterWithGateway(t)
 	other, p := c.open(), c.open()
 	c.checkFalseBundles(p)
 	c.checkFalseBeats(p)
@@ -65,7 +61,7 @@ func TestTheLifeOfBoxedPolls(t *testing.T) {
 	}
 }
 
-func (c *boxedCluster) checkFalseBundles(p *play) {
+func (c *cluster) checkFalseBundles(p *play) {
 	before := c.logSize()
 	refuse := func(what string, want api.Reason, alter func(*api.Bundle)) {
 		bundle := c.bundle(p, p.row(1, 0))
@@ -98,7 +94,7 @@ func (c *boxedCluster) checkFalseBundles(p *play) {
 	}
 }
 
-func (c *boxedCluster) checkFalseBeats(p *play) {
+func (c *cluster) checkFalseBeats(p *play) {
 	send := func(what string, want api.Reason, beat *api.Beat, alter func(*api.Beat)) {
 		alter(beat)
 		_, err := c.intake.SubmitBeat(c.ctx, &api.SubmitBeatRequest{Beat: beat, News: true})
@@ -116,7 +112,7 @@ func (c *boxedCluster) checkFalseBeats(p *play) {
 }
 
 // checkTotals has keeper 2's box lie at every replica, and the others agree on a total of so many sums.
-func (c *boxedCluster) checkTotals(p *play, sums int) {
+func (c *cluster) checkTotals(p *play, sums int) {
 	total, lie := p.totalOf(sums), p.totalOf(3)
 	refuse := func(what string, alter func(*api.SubmitTotalRequest)) {
 		request := c.summed(p, 2, lie)
@@ -164,7 +160,7 @@ func (c *boxedCluster) checkTotals(p *play, sums int) {
 	wantRefusal(c.t, "a second total", err, api.Reason_REASON_DUPLICATE)
 }
 
-func (c *boxedCluster) checkFates(p, other *play) {
+func (c *cluster) checkFates(p, other *play) {
 	serials := []uint32{0, 4999, 7, 9, 3000}
 	response := must(c.client.GetFates(c.ctx, &api.GetFatesRequest{Job: p.job.Id, Serials: serials}))
 	fates := must(c.evidence.BoxedFates(p.job, serials, response))
@@ -206,7 +202,7 @@ func (c *boxedCluster) checkFates(p, other *play) {
 	}
 }
 
-func (c *boxedCluster) checkRolls(p *play) {
+func (c *cluster) checkRolls(p *play) {
 	own, standing := &api.GetRollRequest{Id: p.job.Id}, &api.GetRollRequest{Id: p.job.Id + 1}
 	response := must(c.client.GetRoll(c.ctx, own))
 	if roll := must(c.evidence.Roll(own, response)); roll.Made.Size != 5000 || len(roll.Changes) != 1 || response.Roll.Revision != 1 {
@@ -222,7 +218,7 @@ func (c *boxedCluster) checkRolls(p *play) {
 	wantRefusal(c.t, "a roll's number as a job's", err, api.Reason_REASON_NOT_FOUND)
 }
 
-func (c *boxedCluster) checkFollowing(p *play) {
+func (c *cluster) checkFollowing(p *play) {
 	follower := follow.New(follow.Config{Ledger: c.asGateway, Network: c.evidence})
 	latest, rows := must(follower.Latest(c.ctx)), 0
 	follower.Run(c.ctx, tlog.Tree{}, func(run *evidence.Run) error {
@@ -247,7 +243,7 @@ func (c *boxedCluster) checkFollowing(p *play) {
 	wantRefusal(c.t, "the receipt of a turn that was not taken", err, api.Reason_REASON_NOT_FOUND)
 }
 
-func (c *boxedCluster) checkAuthors(p *play) {
+func (c *cluster) checkAuthors(p *play) {
 	forgeries := 0
 	for _, event := range c.wholeLog(0) {
 		forged := proto.CloneOf(event)
@@ -277,7 +273,7 @@ func (c *boxedCluster) checkAuthors(p *play) {
 
 func TestOpenBoxedPollsSurviveARestartAndASnapshot(t *testing.T) {
 	t.Parallel()
-	c := newBoxedCluster(t, rules.ThirdEdition)
+	c := newClusterWithGateway(t)
 	p, holes := c.open(), make([]*peephole, 3)
 	restart := func(i int) {
 		c.replicas[i].stop()
@@ -328,22 +324,12 @@ func TestOpenBoxedPollsSurviveARestartAndASnapshot(t *testing.T) {
 
 func TestACarriedPollProvesWhatCameBeforeEditionThree(t *testing.T) {
 	t.Parallel()
-	c := newBoxedCluster(t, rules.SecondEdition)
-	p := c.request(c.spec(c.now().Add(votingTime))).makeKey()
-	p.vote([]uint64{1, 0, 0, 0}, 0)
-	c.accept(c.signed(c.treasury, &api.Write{Action: &api.Write_Revoke{Revoke: &api.Revoke{Job: p.job.Id, Serials: []uint32{1}}}}, nil))
+	c := newOldCluster(t, 3, 3, nil)
+	p := c.keyed(c.spec(c.now().Add(votingTime)))
+	c.logBatch(p, []uint64{1, 0, 0, 0}, 0)
+	c.logWrite(c.signed(c.treasury, &api.Write{Action: &api.Write_Revoke{Revoke: &api.Revoke{Job: p.job.Id, Serials: []uint32{1}}}}, nil))
 
-	var opened atomic.Pointer[node]
-	c.settle()
-	c.replicas[0].stop()
-	c.replicas[0].opened = opened.Store
-	c.start(0)
-	c.settle()
-	n, edition := opened.Load(), &rulespb.Edition{Number: rules.ThirdEdition}
-	for i := range c.replicas {
-		edition.Attestations = append(edition.Attestations, authority.Attest(c.box(uint32(i+1)), i+1, n.checker.EditionStatement(edition.Number)))
-	}
-	must(0, must(n.propose(c.ctx, &rulespb.Command{Kind: &rulespb.Command_Edition{Edition: edition}})).Err)
+	c.upgrade()
 	c.cast(p, p.row(0, 0), p.row(1, 0), p.row(2, 0))
 	c.seal(p)
 

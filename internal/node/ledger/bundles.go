@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/limit"
 	"github.com/quorumglass/quorumglass/internal/protocol/authority"
 	"github.com/quorumglass/quorumglass/internal/protocol/intake"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
 )
 
@@ -89,4 +91,27 @@ func (n *node) beforeClose(job uint64) bool {
 // allBeforeClose reports whether no seal can be waiting for some rows.
 func (n *node) allBeforeClose(rows []*api.Row) bool {
 	return !slices.ContainsFunc(intake.JobsOf(rows), func(job uint64) bool { return !n.beforeClose(job) })
+}
+
+// proposeInTurn commits a verified bundle, once the intake has room. Its error may be the rules' refusal.
+func (n *node) proposeInTurn(ctx context.Context, command *rulespb.Command) (result rules.Result, err error) {
+	leave, err := n.intake.enter(ctx)
+	if err != nil {
+		return result, err
+	}
+	defer func() { leave(err == nil) }()
+	// A copy may have been counted while it waited, or its time may have run out.
+	if err := n.checkCommand(ctx, command); err != nil {
+		return result, err
+	}
+	result, err = n.propose(ctx, command)
+	return result, cmp.Or(err, result.Err)
+}
+
+func (n *node) checkCommand(ctx context.Context, command *rulespb.Command) error {
+	_, err := lookUp(ctx, n, func() (*api.Outcome, bool, error) {
+		outcome, err := n.state.Check(ctx, command, n.replica.Now())
+		return outcome, err == nil, err
+	})
+	return err
 }

@@ -54,6 +54,16 @@ type running struct {
 
 func newCluster(t *testing.T, size int, amend func(*genesis.Genesis)) *cluster {
 	t.Helper()
+	c := foundCluster(t, size, amend)
+	for i := range size {
+		c.start(i)
+	}
+	return c
+}
+
+// foundCluster starts no replica.
+func foundCluster(t *testing.T, size int, amend func(*genesis.Genesis)) *cluster {
+	t.Helper()
 	treasury, dir := newKey(), t.TempDir()
 	g := genesis.New("test", "toy")
 	g.Accounts = []genesis.Account{{Key: genesis.Hex(keyfile.Public(treasury)), Balance: treasuryFunds}}
@@ -73,9 +83,20 @@ func newCluster(t *testing.T, size int, amend func(*genesis.Genesis)) *cluster {
 		t.Fatal(err)
 	}
 	c.world = newWorld(t, g, treasury)
-	for i := range size {
-		c.start(i)
+	for _, r := range c.replicas {
+		c.boxes = append(c.boxes, must(keyfile.Read(filepath.Join(r.dir, "keys", identityFile))))
 	}
+	return c
+}
+
+// newClusterWithGateway has three replicas and three operators. The world's gateway is the network's, and not each poll's own.
+func newClusterWithGateway(t *testing.T) *cluster {
+	key := newKey()
+	c := newCluster(t, 3, func(g *genesis.Genesis) {
+		g.Signers, g.Gateways = 2, []genesis.Gateway{{Key: genesis.Hex(keyfile.Public(key)), URL: "https://127.0.0.1:1"}}
+	})
+	c.actAsGateway(key)
+	c.register(3)
 	return c
 }
 

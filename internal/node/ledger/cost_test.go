@@ -140,7 +140,7 @@ func TestBugAStrangersEmptyReadsStarveDealings(t *testing.T) {
 func TestBugAStrangersListsMakePollsMissTheirDeadlines(t *testing.T) {
 	bugtest.Heavy(t)
 	network := devnettest.Start(t, devnet.Config{Gateways: 1, Stakes: devnet.EqualStakes(11), FoundFlags: []string{"--away-after=1h"}})
-	c := &cluster{world: newWorld(t, network.Genesis, network.Treasury)}
+	c := &cluster{world: worldOf(t, network)}
 	known := c.newClient(ledgerclient.Options{Dialer: transport.Dialer{Identity: must(keyfile.Read(filepath.Join(network.Operators[0].KeysDir, "identity.key")))}})
 	spec := func() *api.JobSpec {
 		spec := c.spec(c.now().Add(time.Hour))
@@ -214,7 +214,7 @@ func TestCostlyReadsAreChargedAndWaitTheirTurn(t *testing.T) {
 	member := keyfile.Public(c.register(3)[0].key)
 	spec := c.spec(c.now().Add(time.Hour))
 	p := c.request(spec).makeKey()
-	counted, _ := p.vote([]uint64{1, 0, 0, 0}, 0)
+	p.vote([]uint64{1, 0, 0, 0}, 0)
 	c.requestAndCancel(ended)
 	over := c.request(spec)
 	revoke := func(serials ...uint32) *api.SubmitRequest {
@@ -241,9 +241,6 @@ func TestCostlyReadsAreChargedAndWaitTheirTurn(t *testing.T) {
 	long := &api.GetQuoteRequest{Spec: &api.JobSpec{Registrar: make([]byte, 100<<10)}}
 	if owed, _ := meter(c.ctx, 1, asking(n.GetQuote, long)); owed < 800<<10 {
 		t.Errorf("the quote of a long request was charged %d", owed)
-	}
-	if owed, err := meter(c.ctx, 0, asking(n.SubmitBatch, counted)); err != nil || owed < 2*perCheck {
-		t.Errorf("an old batch was charged %d (%v)", owed, err)
 	}
 	for name, read := range map[string]struct {
 		call  func(context.Context) error

@@ -150,7 +150,7 @@ func newVandal(t *testing.T) *vandal {
 		v.admin[node.Index] = fmt.Sprint(host, ":", must(strconv.Atoi(port))+100)
 		return []string{"--scrub-rest", "100ms", "--log-mib", "1", "--admin", v.admin[node.Index]}
 	}})
-	w := newWorld(t, network.Genesis, network.Treasury)
+	w := worldOf(t, network)
 	v.members = w.register(3)
 	v.rig = &rig{bank: openBank(w), nodes: network.Ledgers}
 	return v

@@ -104,15 +104,15 @@ func TestPagesOfDensePollsLeaveNoneOut(t *testing.T) {
 	}
 }
 
-// Operators ask for 500 batches with their proofs, which for full ones is more than a message may hold.
+// An audit asks for 500 batches with their proofs, which for full ones is more than a message may hold.
 func TestAPageOfBatchesEndsAtItsBytes(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 1, nil)
-	c.register(3)
-	p := c.request(c.spec(c.now().Add(time.Hour))).makeKey()
+	c := newOldCluster(t, 1, 3, nil)
+	p := c.keyed(c.spec(c.now().Add(time.Hour)))
 	for serial := range uint32(3) {
-		p.vote([]uint64{1, 0, 0, 0}, serial)
+		c.logBatch(p, []uint64{1, 0, 0, 0}, serial)
 	}
+	c.upgrade()
 	n, _ := c.takeOver(0)
 	list, leaves, err := n.state.ListBatches(&api.ListBatchesRequest{Job: p.job.Id}, maxBatchesPage, 1)
 	if err != nil || len(list.Batches) != 1 || len(leaves) != 1 {

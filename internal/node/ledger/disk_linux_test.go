@@ -17,7 +17,7 @@ func TestAProcessThatCannotWriteStops(t *testing.T) {
 	}
 	t.Parallel()
 	network := devnettest.Start(t, devnet.Config{Ledgers: 3})
-	b := openBank(newWorld(t, network.Genesis, network.Treasury))
+	b := openBank(worldOf(t, network))
 	b.awaitTraffic()
 	victim := network.Ledgers[b.settle()]
 

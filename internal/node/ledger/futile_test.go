@@ -1,16 +1,10 @@
 package ledger
 
 import (
-	"crypto/ed25519"
 	"testing"
-	"time"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
-	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
-	"github.com/quorumglass/quorumglass/internal/net/transport"
-	"github.com/quorumglass/quorumglass/internal/protocol/seal"
-	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
 // wantPaused makes a call again and again, until a limit stops it.
@@ -64,22 +58,19 @@ func TestAMemberWhoseProofsFailMustWait(t *testing.T) {
 	}
 }
 
-func TestAGatewayWhoseReleasesAreFalseMustWait(t *testing.T) {
+func TestAGatewayWhoseBeatsAreFalseMustWait(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1, nil)
 	c.register(3)
-	key, spec := newKey(), c.spec(c.now().Add(votingTime))
-	spec.Gateways = []*api.Gateway{{Key: keyfile.Public(key), Url: "https://own.example", Address: "own.example:1"}}
-	p := c.request(spec).makeKey()
-	gateway := c.newClient(ledgerclient.Options{Dialer: transport.Dialer{Identity: key}})
-	releaseBy := func(signer ed25519.PrivateKey) error {
-		release := seal.NewNetwork(c.genesis).Release(signer, p.job, 0, time.Now())
-		_, err := gateway.KeepHolds(hedge.Pin(c.ctx, 0), &api.KeepHoldsRequest{Released: []*api.KeepHoldsRequest_Released{{Job: p.job.Id, Release: release}}})
+	c.request(c.spec(c.now().Add(votingTime))).makeKey()
+	send := func(beat *api.Beat) error {
+		_, err := c.intake.SubmitBeat(hedge.Pin(c.ctx, 0), &api.SubmitBeatRequest{Beat: beat})
 		return err
 	}
-	wantPaused(t, "a false release", api.Reason_REASON_BAD_SIGNATURE, func() error { return releaseBy(newKey()) })
-	eventually(t, "a true release is taken", func() bool { return releaseBy(key) == nil })
-	if err := releaseBy(newKey()); err != nil {
-		t.Errorf("a second release of the poll was checked: %v", err)
-	}
+	taken := func() bool { return send(c.beat(c.now())) == nil }
+	eventually(t, "a true beat is taken", taken)
+	wantPaused(t, "a false beat", api.Reason_REASON_BAD_SIGNATURE, func() error {
+		return send(altered(c.beat(c.now()), func(b *api.Beat) { b.TimeMs++ }))
+	})
+	eventually(t, "a true beat is taken again", taken)
 }

@@ -105,7 +105,7 @@ func TestHostileRequestsGetNamedAnswers(t *testing.T) {
 	far := time.Now().Add(time.Hour)
 	closing, voting := c.request(c.spec(time.Now().Add(votingTime))).makeKey(), c.request(c.spec(far)).makeKey()
 	closing.vote([]uint64{1, 0, 0, 0}, 1)
-	batch, _ := voting.vote([]uint64{1, 0, 0, 0}, 1)
+	voting.vote([]uint64{1, 0, 0, 0}, 1)
 	c.request(c.spec(far))
 	c.accept(c.request(c.spec(far)).cancel(c.treasury))
 	closing.close()
@@ -121,12 +121,11 @@ func TestHostileRequestsGetNamedAnswers(t *testing.T) {
 		request := c.signed(pick(s, c.treasury, members[0].key, members[1].key), scrambled(s, new(api.Write)), pick(s, nil, nil, key, junk))
 		return try(c, client.Submit, request)
 	}
-	submitBatch := func() error {
-		request := scrambled(s, new(api.SubmitBatchRequest))
-		if request.Certificate != nil {
-			request.Sum, request.Certificate.SumDigest = batch.Sum, batch.Certificate.SumDigest
-		}
-		return try(c, client.SubmitBatch, request)
+	// These have the caller's key, or they would go no further.
+	submitBundle := func() error {
+		bundle := scrambled(s, new(api.Bundle))
+		bundle.Gateway = keyfile.Public(c.gateway)
+		return try(c, c.intake.SubmitBundle, &api.SubmitBundleRequest{Bundle: bundle})
 	}
 	watch := func(ctx context.Context, request *api.WatchJobsRequest) (*connect.ServerStreamForClient[api.WatchJobsResponse], error) {
 		ctx, cancel := context.WithCancel(ctx)
@@ -138,11 +137,12 @@ func TestHostileRequestsGetNamedAnswers(t *testing.T) {
 		return stream, err
 	}
 	calls := []func() error{
-		submit, submit, submit, submit, submit, submit, submitBatch, submitBatch, tryWith(s, c, client.Submit), tryWith(s, c, watch),
+		submit, submit, submit, submit, submit, submit, submitBundle, submitBundle, tryWith(s, c, client.Submit), tryWith(s, c, watch),
 		tryWith(s, c, client.GetAccount), tryWith(s, c, client.GetOperator), tryWith(s, c, client.ListOperators),
 		tryWith(s, c, client.GetJob), tryWith(s, c, client.ListJobs), tryWith(s, c, client.ListBatches),
 		tryWith(s, c, client.GetReceipt), tryWith(s, c, client.GetBlobs), tryWith(s, c, client.GetSlices),
-		tryWith(s, c, client.GetCheckpoint), tryWith(s, c, client.GetLeaves),
+		tryWith(s, c, client.GetCheckpoint), tryWith(s, c, client.GetLeaves), tryWith(s, c, client.ListRows),
+		tryWith(s, c, client.GetFates), tryWith(s, c, c.intake.SubmitTotal), tryWith(s, c, c.intake.GetFrozenSum),
 	}
 	for i := range 300 * len(calls) {
 		if err := calls[i%len(calls)](); api.ReasonOf(err).Retryable() {

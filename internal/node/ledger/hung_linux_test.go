@@ -19,7 +19,7 @@ func TestBugTwoReplicasOfThreeServeWhileTheLeadersDiskHangs(t *testing.T) {
 	}
 	t.Parallel()
 	network := devnettest.Start(t, devnet.Config{Ledgers: 3, Flags: func(*devnet.Node) []string { return []string{"--scrub-rest", "1s"} }})
-	w := newWorld(t, network.Genesis, network.Treasury)
+	w := worldOf(t, network)
 	leader := w.settle()
 	follower := (leader + 1) % 3
 

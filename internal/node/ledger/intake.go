@@ -9,16 +9,16 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/limit"
 )
 
-// The queue at the door bounds only what is ready to run. A batch that has been proposed is
+// The queue at the door bounds only what is ready to run. A bundle that has been proposed is
 // not, so thousands could be on their way to the log at once. Each would then take seconds, be
 // sent to the leader again, and stand before every heartbeat and every other write. So a
-// replica works on no more batches than it has taken in the last second. The rest wait, and cost nothing.
+// replica works on no more bundles than it has taken in the last second. The rest wait, and cost nothing.
 
 const (
 	// leastIntake is how many it may always work on.
 	leastIntake = 128
 	intakeSpan  = time.Second
-	// A replica whose batches wait for overdueAfter is swamped. Their senders must hear
+	// A replica whose bundles wait for overdueAfter is swamped. Their senders must hear
 	// that before they lose patience, and send them to the other replicas too.
 	overdueAfter = 2 * time.Second
 )
@@ -30,7 +30,7 @@ type intakeLane struct {
 	waiting atomic.Int64
 
 	mu sync.Mutex
-	// taken has the times of the last span's batches, and since is when they began to come without a pause.
+	// taken has the times of the last span's bundles, and since is when they began to come without a pause.
 	taken []time.Time
 	since time.Time
 }
@@ -39,7 +39,7 @@ func newIntake(overdue func()) *intakeLane {
 	return &intakeLane{lane: limit.NewLane(leastIntake), overdue: overdue}
 }
 
-// enter waits for a batch's turn. Unless it fails, leave must be told whether the batch was taken.
+// enter waits for a bundle's turn. Unless it fails, leave must be told whether the bundle was taken.
 func (in *intakeLane) enter(ctx context.Context) (leave func(taken bool), err error) {
 	came := time.Now()
 	in.resize(false)
@@ -59,10 +59,10 @@ func (in *intakeLane) enter(ctx context.Context) (leave func(taken bool), err er
 	}, nil
 }
 
-// Waiting counts the batches that have yet to have their turn.
+// Waiting counts the bundles that have yet to have their turn.
 func (in *intakeLane) Waiting() int { return int(in.waiting.Load()) }
 
-// resize fits the lane to the last span, and returns for how long batches have been taken without a pause.
+// resize fits the lane to the last span, and returns for how long bundles have been taken without a pause.
 func (in *intakeLane) resize(oneMore bool) (takingFor time.Duration) {
 	in.mu.Lock()
 	defer in.mu.Unlock()

@@ -11,8 +11,8 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
 )
 
-// offerTo brings batches to an intake all at once, and returns the most that were let in together.
-func offerTo(t *testing.T, batches int, work func()) (most int, overdue bool) {
+// offerTo brings bundles to an intake all at once, and returns the most that were let in together.
+func offerTo(t *testing.T, bundles int, work func()) (most int, overdue bool) {
 	var mu sync.Mutex
 	var inside int
 	locked := func(f func()) {
@@ -22,7 +22,7 @@ func offerTo(t *testing.T, batches int, work func()) (most int, overdue bool) {
 	}
 	in := newIntake(func() { locked(func() { overdue = true }) })
 	var calls sync.WaitGroup
-	for range batches {
+	for range bundles {
 		calls.Go(func() {
 			leave := must(in.enter(t.Context()))
 			locked(func() { inside++; most = max(most, inside) })
@@ -35,7 +35,7 @@ func offerTo(t *testing.T, batches int, work func()) (most int, overdue bool) {
 	return most, overdue
 }
 
-func TestAReplicaWorksOnASecondsWorthOfBatches(t *testing.T) {
+func TestAReplicaWorksOnASecondsWorthOfBundles(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		processor := make(chan struct{}, 1)
 		most, overdue := offerTo(t, 4000, func() {
@@ -49,7 +49,7 @@ func TestAReplicaWorksOnASecondsWorthOfBatches(t *testing.T) {
 	})
 }
 
-func TestNeitherDistanceNorAnOutageHoldsBatchesBack(t *testing.T) {
+func TestNeitherDistanceNorAnOutageHoldsBundlesBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		back := time.Now().Add(5 * time.Second)
 		_, overdue := offerTo(t, 4000, func() { time.Sleep(max(time.Until(back), 0) + 200*time.Millisecond) })
@@ -60,7 +60,7 @@ func TestNeitherDistanceNorAnOutageHoldsBatchesBack(t *testing.T) {
 }
 
 // Anybody can send these. If each had a place while the replica caught up to refuse it, strangers could keep all the places.
-func TestABatchThatIsRefusedTakesNoPlaceInTheIntake(t *testing.T) {
+func TestABundleThatIsRefusedTakesNoPlaceInTheIntake(t *testing.T) {
 	t.Parallel()
 	c, opened := newCluster(t, 1, nil), make(chan *node, 1)
 	c.replicas[0].stop()
@@ -68,10 +68,9 @@ func TestABatchThatIsRefusedTakesNoPlaceInTheIntake(t *testing.T) {
 	c.start(0)
 	c.register(3)
 	p := c.request(c.spec(c.now().Add(time.Hour))).makeKey()
-	counted, _ := p.vote([]uint64{1, 0, 0, 0}, 0)
-	unknown, forged := p.batch(counted.Sum, 1), p.batch(counted.Sum, 2)
-	unknown.Job++
-	forged.Certificate.Signatures[0].Signature[0] ^= 1
+	unknown, forged := p.bundleOf(1), p.bundleOf(2)
+	unknown.Rows[0].Job++
+	forged.Helds[0].Signature[0] ^= 1
 
 	in := (<-opened).intake
 	for range leastIntake {
@@ -79,11 +78,11 @@ func TestABatchThatIsRefusedTakesNoPlaceInTheIntake(t *testing.T) {
 	}
 	ctx, cancel := context.WithTimeout(hedge.Pin(c.ctx, 0), 2*writeTimeout)
 	defer cancel()
-	for batch, want := range map[*api.SubmitBatchRequest]api.Reason{
-		counted: api.Reason_REASON_UNSPECIFIED, unknown: api.Reason_REASON_NOT_FOUND, forged: api.Reason_REASON_BAD_CERTIFICATE,
+	for bundle, want := range map[*api.Bundle]api.Reason{
+		unknown: api.Reason_REASON_NOT_FOUND, forged: api.Reason_REASON_BAD_CERTIFICATE,
 	} {
-		if _, err := c.client.SubmitBatch(ctx, batch); api.ReasonOf(err) != want {
-			t.Errorf("with every place taken, a batch got %v, and not %s", err, want.Name())
+		if _, err := c.intake.SubmitBundle(ctx, &api.SubmitBundleRequest{Bundle: bundle}); api.ReasonOf(err) != want {
+			t.Errorf("with every place taken, a bundle got %v, and not %s", err, want.Name())
 		}
 	}
 }

@@ -20,7 +20,8 @@ func TestAJobsLife(t *testing.T) {
 	c := newCluster(t, 3, nil)
 	c.register(5)
 	p := c.request(c.spec(time.Now().Add(votingTime))).makeKey()
-	first, firstProof := p.vote([]uint64{2, 0, 1, 0}, 7, 8, 4999)
+	first := p.vote([]uint64{2, 0, 1, 0}, 7, 8, 4999)
+	firstReceipt := must(c.client.GetReceipt(c.ctx, &api.GetReceiptRequest{Job: p.job.Id, Serial: 8})).Receipt
 	p.vote([]uint64{0, 0, 0, 1}, 0)
 
 	voting := must(c.client.GetJob(c.ctx, &api.GetJobRequest{Id: p.job.Id, WithSerials: true, WithTotal: true}))
@@ -30,8 +31,8 @@ func TestAJobsLife(t *testing.T) {
 	early := c.checkpoint()
 
 	p.close()
-	if total := must(c.client.GetJob(c.ctx, &api.GetJobRequest{Id: p.job.Id, WithTotal: true})).Total; !bytes.Equal(total, p.total.Bytes()) {
-		t.Error("the total is not the sum of the batches")
+	if total := must(c.client.GetJob(c.ctx, &api.GetJobRequest{Id: p.job.Id, WithTotal: true})).Total; !bytes.Equal(total, p.sealedTotal().Bytes()) {
+		t.Error("the total is not the one that the boxes signed")
 	}
 	must(c.client.Submit(c.at(0), p.shareBy(3)))
 	must(c.client.Submit(c.at(1), p.shareBy(1)))
@@ -51,10 +52,10 @@ func TestAJobsLife(t *testing.T) {
 		for i := range c.replicas {
 			c.checkExtends(i, early)
 			wantEqual(t, "the job", c.jobByLeaf(must(c.client.GetJob(c.at(i), &api.GetJobRequest{Id: p.job.Id, WithProof: true, WithKey: true, WithTotal: true}))), c.jobByLeaf(final))
-			wantEqual(t, "a batch sent again after the end", c.byLeaf(must(c.client.SubmitBatch(c.at(i), first)).Proof), c.byLeaf(firstProof))
+			c.unchangedBy(func() { only(c.world, i, c.intake.SubmitBundle, &api.SubmitBundleRequest{Bundle: first}) })
 			receipt := must(c.client.GetReceipt(c.at(i), &api.GetReceiptRequest{Job: p.job.Id, Serial: 8})).Receipt
-			receipt.Proof = c.byLeaf(receipt.Proof)
-			wantEqual(t, "a receipt", receipt, &api.Receipt{Job: p.job.Id, Serial: 8, BallotDigest: first.Certificate.Entries[1].BallotDigest, Proof: c.byLeaf(firstProof)})
+			wantEqual(t, "a receipt's row", must(c.evidence.Receipt(receipt)).Row, first.Rows[1])
+			wantEqual(t, "a receipt", receipt.ByLeaf(), firstReceipt.ByLeaf())
 			for _, hash := range rules.Blobs(final.Job) {
 				if blob := must(c.client.GetBlobs(c.at(i), &api.GetBlobsRequest{Hashes: [][]byte{hash[:]}})).Blobs[0]; !bytes.Equal(hashOf(blob), hash[:]) {
 					t.Errorf("replica %d gave another blob for %x", i+1, hash)
@@ -100,11 +101,9 @@ func checkFinal(t *testing.T, c *cluster, final *api.GetJobResponse) {
 	if err := must(beacon.NewSource(c.genesis)).CheckDraw(record, registry); err != nil {
 		t.Error(err)
 	}
-	page := must(c.client.ListBatches(c.ctx, &api.ListBatchesRequest{Job: record.Id, From: 1, WithProof: true}))
-	if len(page.Batches) != 1 || page.Batches[0].Number != 1 {
-		t.Fatalf("the batches from 1 are %v", page.Batches)
+	if digest, _ := c.rowsAt(0, &play{job: record}); !bytes.Equal(digest, record.Sealed.Turnout.RowsDigest) {
+		t.Error("the listed rows are not those that were sealed")
 	}
-	wantEqual(t, "a listed batch", c.events(page.Proof)[0].GetBatch(), page.Batches[0])
 }
 
 // A job that is open through a restart goes on from its stored sums.
@@ -123,8 +122,9 @@ func TestRestartInEveryStage(t *testing.T) {
 	p.fetchKey().vote([]uint64{1, 0, 0, 0}, 4321)
 	restart()
 	p.vote([]uint64{0, 1, 0, 0}, 2)
-	_, err := c.client.SubmitBatch(c.ctx, p.batch(p.encrypt(1, 0, 0, 0).Bytes(), 4321))
-	wantRefusal(t, "a serial from before the restart", err, api.Reason_REASON_ALREADY_VOTED)
+	if verdict := must(c.asGateway.SendBundle(c.ctx, p.bundleOf(4321), 0))[0]; verdict != api.Reason_REASON_ALREADY_VOTED {
+		t.Errorf("a serial from before the restart: %v", verdict)
+	}
 	p.close()
 	c.accept(p.shareBy(1))
 	restart()

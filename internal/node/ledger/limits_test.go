@@ -60,9 +60,12 @@ func TestAStrangerAtAnOperatorsAddressTakesNothingFromIt(t *testing.T) {
 func TestARelayedCallHasNoAuthority(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1, nil)
-	_, key, _ := ed25519.GenerateKey(nil)
+	c.register(3)
+	request := &api.SubmitBundleRequest{Bundle: c.request(c.spec(c.now().Add(votingTime))).makeKey().bundleOf(0)}
+	first := c.genesis.Replicas[0]
 	for relay, want := range map[bool]api.Reason{false: api.Reason_REASON_UNSPECIFIED, true: api.Reason_REASON_NOT_ALLOWED} {
-		_, err := c.dialledBy(transport.Dialer{Identity: key, Relay: relay}).KeepHolds(c.ctx, new(api.KeepHoldsRequest))
+		link := transport.Dialer{Identity: c.gateway, Relay: relay}.Client(ed25519.PublicKey(first.Key))
+		_, err := apiconnect.NewIntakeServiceClient(link, "https://"+first.Address, rpc.ClientOptions()).SubmitBundle(c.ctx, request)
 		if api.ReasonOf(err) != want {
 			t.Errorf("with relay %v: %v", relay, err)
 		}

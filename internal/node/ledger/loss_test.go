@@ -143,7 +143,7 @@ func (c *cluster) backUp(i int, folder string) (restore func()) {
 
 func TestALossFailsOpenPollsBeforeTheirDeadlinesAndReusesNoNumber(t *testing.T) {
 	t.Parallel()
-	c := newBoxedCluster(t, 3)
+	c := newClusterWithGateway(t)
 	open, lost := c.open(), new(play)
 	c.loseDataOf(func() {
 		lost = c.open()

@@ -97,7 +97,9 @@ func TestCatchingUpFromASnapshot(t *testing.T) {
 	c.settle() // a replica that has just restarted needs both of the others to open
 	c.replicas[2].stop()
 	p := c.request(c.spec(time.Now().Add(time.Hour))).makeKey()
-	first, proof := p.vote([]uint64{1, 0, 0, 0}, 0)
+	p.vote([]uint64{1, 0, 0, 0}, 0)
+	first := &api.GetReceiptRequest{Job: p.job.Id}
+	receipt := must(c.client.GetReceipt(c.ctx, first)).Receipt
 	for serial := range uint32(200) {
 		p.vote([]uint64{1, 0, 0, 0}, serial+1)
 	}
@@ -105,8 +107,11 @@ func TestCatchingUpFromASnapshot(t *testing.T) {
 	c.settle()
 
 	job := &api.GetJobRequest{Id: p.job.Id, WithProof: true, WithKey: true, WithSerials: true}
-	wantEqual(t, "an old batch's proof", c.byLeaf(must(only(c.world, 2, c.client.SubmitBatch, first)).Proof), c.byLeaf(proof))
-	c.events(must(only(c.world, 2, c.client.SubmitBatch, p.batch(first.Sum, 500))).Proof)
+	again := must(only(c.world, 2, c.client.GetReceipt, first)).Receipt
+	must(c.evidence.Receipt(again))
+	wantEqual(t, "an old receipt", again.ByLeaf(), receipt.ByLeaf())
+	must(only(c.world, 2, c.intake.SubmitBundle, &api.SubmitBundleRequest{Bundle: p.bundleOf(500)}))
+	must(c.evidence.Receipt(must(only(c.world, 2, c.client.GetReceipt, &api.GetReceiptRequest{Job: p.job.Id, Serial: 500})).Receipt))
 	wantEqual(t, "the job", c.jobByLeaf(must(only(c.world, 2, c.client.GetJob, job))), c.jobByLeaf(must(c.client.GetJob(c.at(0), job))))
 }
 

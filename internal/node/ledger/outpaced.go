@@ -8,7 +8,7 @@ import (
 )
 
 // A replica whose log or database has just hung looks to a gateway like one with a long queue, and a
-// gateway must not send its batches twice to those. Only the replica can tell, so it does.
+// gateway must not send its bundles twice to those. Only the replica can tell, so it does.
 
 // paceEvery is how often a replica looks whether it is outpaced.
 const paceEvery = 100 * time.Millisecond
@@ -33,7 +33,7 @@ func (n *node) awaitOutpaced(ctx context.Context, want bool) {
 }
 
 // unlessOutpaced serves a call that a seal or a deadline may be waiting for. If this replica falls behind,
-// it sends the caller on. A batch may be counted all the same, as after any Unavailable.
+// it sends the caller on. A bundle may be counted all the same, as after any Unavailable.
 func unlessOutpaced[Request, Response any](ctx context.Context, n *node, serve func(context.Context, Request) (*Response, error), request Request) (*Response, error) {
 	keeping := *n.keepingPace.Load()
 	if keeping.Err() != nil {

@@ -39,26 +39,26 @@ func newHangingCluster(t *testing.T) (*cluster, *[3]atomic.Bool) {
 
 // In a rush a gateway waits for the replica that it has asked, so that must send it on.
 // How soon it does is for the test of the core.
-func TestBugInARushABatchWaitsOutAHungLeader(t *testing.T) {
+func TestBugInARushABundleWaitsOutAHungLeader(t *testing.T) {
 	t.Parallel()
 	c, hung := newHangingCluster(t)
 	p := c.request(c.spec(time.Now().Add(time.Hour))).makeKey()
-	batch, leader := p.batch(p.encrypt(1, 0, 0, 0).Bytes(), 0), c.settle()
+	bundle, leader := &api.SubmitBundleRequest{Bundle: p.bundleOf(0)}, c.settle()
 
 	hung[leader].Store(true)
 	ctx, cancel := context.WithTimeout(hedge.Pin(c.ctx, leader), time.Minute)
 	defer cancel()
-	_, batchErr := c.client.SubmitBatch(ctx, batch)
+	_, bundleErr := c.intake.SubmitBundle(ctx, bundle)
 	_, lookUpErr := c.client.GetFates(ctx, &api.GetFatesRequest{Job: p.job.Id, Serials: []uint32{0}})
-	for _, err := range []error{batchErr, lookUpErr} {
+	for _, err := range []error{bundleErr, lookUpErr} {
 		if api.ReasonOf(err) != api.Reason_REASON_UNAVAILABLE || !strings.Contains(err.Error(), "fallen behind the others") {
 			t.Errorf("the hung leader's answer was %v", err)
 		}
 	}
-	must(c.client.SubmitBatch(c.at(leader), batch))
+	must(c.intake.SubmitBundle(c.at(leader), bundle))
 
 	hung[leader].Store(false)
-	must(only(c.world, leader, c.client.SubmitBatch, batch))
+	must(only(c.world, leader, c.intake.SubmitBundle, bundle))
 	if counted := p.fetchKey().job.Turnout.Ballots; counted != 1 {
 		t.Errorf("%d ballots were counted", counted)
 	}

@@ -22,8 +22,6 @@ import (
 	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
 	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/lab/usage"
-	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
-	"github.com/quorumglass/quorumglass/internal/net/transport"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
@@ -45,58 +43,58 @@ func startConfined(t *testing.T, config devnet.Config) (*world, *devnet.Network)
 	t.Cleanup(takeBack)
 	config.Ledgers, config.Cores = 3, cores
 	network := devnettest.Start(t, config)
-	return newWorld(t, network.Genesis, network.Treasury), network
+	return worldOf(t, network), network
 }
 
-// A flood sends batches under the keys of a network's gateways, but holds none back as they would.
+// A flood sends bundles under the keys of a network's gateways, but holds none back as they would.
 type flood struct {
 	*world
-	gateways []*ledgerclient.Client
+	gateways []*world
 	plays    []*play
-	sums     [][]byte
 	made     int
 	taken    atomic.Int64
 }
 
 func newFlood(w *world, network *devnet.Network) *flood {
 	const polls = 30
-	f := &flood{world: w, plays: make([]*play, polls), sums: make([][]byte, polls)}
+	f := &flood{world: w, plays: make([]*play, polls)}
 	for _, node := range network.Gateways {
 		node.Kill()
-		dialer := transport.Dialer{Identity: must(keyfile.Read(filepath.Join(node.KeysDir, "identity.key")))}
-		f.gateways = append(f.gateways, w.newClient(ledgerclient.Options{FollowLeader: true, Dialer: dialer}))
+		gateway := worldOf(w.t, network)
+		gateway.members = w.members
+		gateway.actAsGateway(must(keyfile.Read(filepath.Join(node.KeysDir, "identity.key"))))
+		f.gateways = append(f.gateways, gateway)
 	}
 	w.register(benchCommittee)
 	spec := w.spec(time.Now().Add(time.Hour))
 	spec.Committee, spec.Threshold, spec.MaxVoters, spec.MaxWeight = benchCommittee, benchThreshold, 50_000, 50_000
 	inParallel(w.t, polls, runtime.GOMAXPROCS(0), func(i int) error {
 		f.plays[i] = w.request(spec).makeKey()
-		f.sums[i] = f.plays[i].encrypt(1, 1, 1, 1).Bytes()
 		return nil
 	})
 	for _, gateway := range f.gateways {
-		go every(w.ctx, time.Second, func() { gateway.Status(w.ctx) })
+		go every(w.ctx, time.Second, func() { gateway.asGateway.Status(w.ctx) })
 	}
 	return f
 }
 
-// prepare makes batches of four ballots.
-func (f *flood) prepare(count int) []*api.SubmitBatchRequest {
-	batches := make([]*api.SubmitBatchRequest, count)
+// prepare makes bundles of four ballots.
+func (f *flood) prepare(count int) []*api.Bundle {
+	bundles := make([]*api.Bundle, count)
 	inParallel(f.t, count, runtime.GOMAXPROCS(0), func(i int) error {
 		poll, first := (f.made+i)%len(f.plays), uint32((f.made+i)/len(f.plays)*4)
-		batches[i] = f.plays[poll].batch(f.sums[poll], first, first+1, first+2, first+3)
+		bundles[i] = f.gateways[i%len(f.gateways)].bundle(f.plays[poll], f.plays[poll].rows(first, first+1, first+2, first+3)...)
 		return nil
 	})
 	f.made += count
-	return batches
+	return bundles
 }
 
-// send tries as a gateway does, until the batch is taken or ctx ends.
-func (f *flood) send(ctx context.Context, i int, batch *api.SubmitBatchRequest) {
+// send tries as a gateway does, until the bundle is taken or ctx ends.
+func (f *flood) send(ctx context.Context, i int, bundle *api.Bundle) {
 	for try := 0; ctx.Err() == nil; try++ {
 		call, cancel := context.WithTimeout(ctx, 30*time.Second)
-		_, err := f.gateways[i%len(f.gateways)].SendBatch(call, batch, try)
+		_, err := f.gateways[i%len(f.gateways)].asGateway.SendBundle(call, bundle, try)
 		cancel()
 		if err == nil {
 			f.taken.Add(1)
@@ -107,28 +105,28 @@ func (f *flood) send(ctx context.Context, i int, batch *api.SubmitBatchRequest) 
 
 // bestRate is that of senders who wait for their answers.
 func (f *flood) bestRate() (perSecond float64) {
-	batches := f.prepare(4000)
+	bundles := f.prepare(4000)
 	began := time.Now()
-	inParallel(f.t, len(batches), 256, func(i int) error {
-		f.send(f.ctx, i, batches[i])
+	inParallel(f.t, len(bundles), 256, func(i int) error {
+		f.send(f.ctx, i, bundles[i])
 		return nil
 	})
-	return float64(len(batches)) / time.Since(began).Seconds()
+	return float64(len(bundles)) / time.Since(began).Seconds()
 }
 
-// offer sends batches at a rate, however slowly they are taken, and then abandons those that
+// offer sends bundles at a rate, however slowly they are taken, and then abandons those that
 // are left. It returns the rate at which they were taken in each of some equal spans.
 func (f *flood) offer(perSecond float64, spans int, span time.Duration) (rates []float64) {
-	batches := f.prepare(int(perSecond * span.Seconds() * float64(spans)))
+	bundles := f.prepare(int(perSecond * span.Seconds() * float64(spans)))
 	ctx, abandon := context.WithCancel(f.ctx)
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	defer abandon()
 	began := time.Now()
 	calls.Go(func() {
-		for i, batch := range batches {
+		for i, bundle := range bundles {
 			time.Sleep(time.Until(began.Add(time.Duration(float64(i) / perSecond * float64(time.Second)))))
-			calls.Go(func() { f.send(ctx, i, batch) })
+			calls.Go(func() { f.send(ctx, i, bundle) })
 		}
 	})
 	for range spans {
@@ -184,7 +182,7 @@ func TestALedgerAtTwiceItsRateGoesOnCommitting(t *testing.T) {
 	longest, recovery := longestWrite(), w.timeToRecover()
 	elections := w.status(w.settle()).Term - term
 
-	t.Logf("at best %.0f batches a second; offered twice that, %.0f; %d elections; another's write waited %v; well again after %v",
+	t.Logf("at best %.0f bundles a second; offered twice that, %.0f; %d elections; another's write waited %v; well again after %v",
 		best, rates, elections, longest.Round(time.Millisecond), recovery.Round(time.Millisecond))
 	if elections > 0 || slices.Min(rates) < 0.6*best || longest > 5*time.Second || recovery > 5*time.Second {
 		t.Error("the overload cost more than its excess")

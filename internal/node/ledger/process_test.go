@@ -286,7 +286,7 @@ func TestProcessesUnderFaults(t *testing.T) {
 		t.Run(fmt.Sprint(size, " replicas"), func(t *testing.T) {
 			t.Parallel()
 			network := devnettest.Start(t, devnet.Config{Ledgers: size})
-			r := &rig{bank: openBank(newWorld(t, network.Genesis, network.Treasury)), nodes: network.Ledgers}
+			r := &rig{bank: openBank(worldOf(t, network)), nodes: network.Ledgers}
 			r.awaitTraffic()
 			r.saveDisks()
 			follower := func(leader int) int { return (leader + 1) % size }
@@ -328,7 +328,7 @@ func TestReplacingAReplicaAtANewAddress(t *testing.T) {
 	t.Parallel()
 	var flags []string
 	network := devnettest.Start(t, devnet.Config{Ledgers: 3, Flags: func(*devnet.Node) []string { return flags }})
-	w := newWorld(t, network.Genesis, network.Treasury)
+	w := worldOf(t, network)
 	m := w.register(1)[0]
 	r := &rig{bank: &bank{world: w}, nodes: network.Ledgers}
 

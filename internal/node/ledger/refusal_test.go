@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quorumglass/quorumglass/api"
@@ -210,7 +209,7 @@ func TestRacingDealings(t *testing.T) {
 	}
 }
 
-func TestBadBatchesSharesAndResults(t *testing.T) {
+func TestBadBundlesSharesAndResults(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, nil)
 	c.register(3)
@@ -220,43 +219,37 @@ func TestBadBatchesSharesAndResults(t *testing.T) {
 	p.close()
 
 	other.vote([]uint64{1, 0, 0, 0}, 1)
-	sum := other.encrypt(1, 0, 0, 0).Bytes()
-	good := other.batch(sum, 2, 3)
-	change := func(f func(*api.Certificate)) *api.SubmitBatchRequest {
-		return altered(good, func(r *api.SubmitBatchRequest) { f(r.Certificate) })
-	}
-	forged := api.Reason_REASON_BAD_CERTIFICATE
+	good, forged := other.bundleOf(2, 3), api.Reason_REASON_BAD_CERTIFICATE
+	change := func(f func(*api.Bundle)) *api.Bundle { return altered(good, f) }
 	c.unchangedBy(func() {
 		for name, test := range map[string]struct {
-			request *api.SubmitBatchRequest
-			want    api.Reason
+			bundle *api.Bundle
+			want   api.Reason
 		}{
-			"nothing at all":       {new(api.SubmitBatchRequest), forged},
-			"another sum":          {altered(good, func(r *api.SubmitBatchRequest) { r.Sum = flipped(sum, 0) }), forged},
-			"one signature":        {change(func(c *api.Certificate) { c.Signatures = c.Signatures[:1] }), forged},
-			"one signer twice":     {change(func(c *api.Certificate) { c.Signatures[1] = c.Signatures[0] }), forged},
-			"a forged signature":   {change(func(c *api.Certificate) { c.Signatures[1].Member = 3 }), forged},
-			"no such member":       {change(func(c *api.Certificate) { c.Signatures[1].Member = math.MaxUint32 }), forged},
-			"a changed weight":     {change(func(c *api.Certificate) { c.Entries[0].Weight++ }), forged},
-			"a dropped ballot":     {change(func(c *api.Certificate) { c.Entries = c.Entries[1:] }), forged},
-			"another job's":        {altered(p.batch(sum, 2), func(r *api.SubmitBatchRequest) { r.Job = other.job.Id }), forged},
-			"no such job":          {altered(good, func(r *api.SubmitBatchRequest) { r.Job = 99 }), api.Reason_REASON_NOT_FOUND},
-			"a sum that is none":   {other.batch([]byte("sum"), 2), api.Reason_REASON_MALFORMED},
-			"a second vote":        {other.batch(sum, 1, 2), api.Reason_REASON_ALREADY_VOTED},
-			"a serial beyond them": {other.batch(sum, 5000), api.Reason_REASON_INELIGIBLE},
-			"after the close":      {p.batch(sum, 2), api.Reason_REASON_TOO_LATE},
+			"nothing at all":       {nil, api.Reason_REASON_NOT_ALLOWED},
+			"another ballot":       {change(func(b *api.Bundle) { b.Rows[0].Digest[0]++ }), forged},
+			"one signature":        {change(func(b *api.Bundle) { b.Helds = b.Helds[:1] }), forged},
+			"one signer twice":     {change(func(b *api.Bundle) { b.Helds[1] = b.Helds[0] }), forged},
+			"a forged signature":   {change(func(b *api.Bundle) { b.Helds[1].Keeper = 3 }), forged},
+			"no such keeper":       {change(func(b *api.Bundle) { b.Helds[1].Keeper = math.MaxUint32 }), forged},
+			"a changed weight":     {change(func(b *api.Bundle) { b.Rows[0].Weight++ }), forged},
+			"a dropped ballot":     {change(func(b *api.Bundle) { b.Rows = b.Rows[1:] }), forged},
+			"unsigned padding":     {change(func(b *api.Bundle) { b.Helds[0].ProtoReflect().SetUnknown([]byte{0xf8, 0x07, 1}) }), api.Reason_REASON_MALFORMED},
+			"another job's":        {c.bundle(p, other.row(2, 0)), forged},
+			"no such job":          {c.bundle(other, altered(other.row(2, 0), func(r *api.Row) { r.Job = 99 })), api.Reason_REASON_NOT_FOUND},
+			"a second vote":        {other.bundleOf(1), api.Reason_REASON_ALREADY_VOTED},
+			"a serial beyond them": {other.bundleOf(5000), api.Reason_REASON_INELIGIBLE},
+			"after the close":      {p.bundleOf(2), api.Reason_REASON_TOO_LATE},
 		} {
-			_, err := c.client.SubmitBatch(c.ctx, test.request)
+			verdicts, err := c.asGateway.SendBundle(c.ctx, test.bundle, 0)
+			if err == nil {
+				err = api.Refuse(verdicts[0], "the verdict on its row")
+			}
 			wantRefusal(t, name, err, test.want)
 		}
 	})
 	_, err := c.client.GetReceipt(c.ctx, &api.GetReceiptRequest{Job: other.job.Id, Serial: 2})
-	wantRefusal(t, "a receipt for a refused batch", err, api.Reason_REASON_NOT_FOUND)
-
-	// What the members did not sign stays out of the log.
-	padding := protowire.AppendBytes(protowire.AppendTag(nil, 99, protowire.BytesType), make([]byte, 2<<20))
-	padded := change(func(c *api.Certificate) { c.Signatures[0].ProtoReflect().SetUnknown(padding) })
-	wantEqual(t, "the logged certificate", c.events(must(c.client.SubmitBatch(c.ctx, padded)).Proof)[0].GetBatch().Certificate, good.Certificate)
+	wantRefusal(t, "a receipt for a refused bundle", err, api.Reason_REASON_NOT_FOUND)
 
 	signer, share, total := p.member(1).key, p.share(1), p.total
 	p.total = p.encrypt(0, 1, 0, 0)

@@ -41,7 +41,7 @@ func newKeepers(t *testing.T, replicas, signers int) *keepers {
 		FoundFlags: []string{"--signers", fmt.Sprint(signers)},
 		Flags:      func(*devnet.Node) []string { return append([]string{"--log-mib", "1"}, k.flags...) },
 	})
-	k.rig = &rig{bank: openBank(newWorld(t, network.Genesis, network.Treasury)), nodes: network.Ledgers}
+	k.rig = &rig{bank: openBank(worldOf(t, network)), nodes: network.Ledgers}
 	k.genesisPath = network.GenesisPath
 	k.awaitTraffic()
 	return k

@@ -24,7 +24,7 @@ import (
 // compacted returns three replicas that keep so little log that a newcomer needs their snapshot.
 func compacted(t *testing.T) *cluster {
 	t.Parallel()
-	c := newBoxedCluster(t, 3).cluster
+	c := newClusterWithGateway(t)
 	for _, r := range c.replicas {
 		r.stop()
 		r.adjust = func(cfg *replica.Config) { cfg.LogBytes = 4 << 10 }

@@ -8,7 +8,6 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/transport"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/solitude"
-	"github.com/quorumglass/quorumglass/internal/protocol/rules"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
@@ -40,7 +39,7 @@ func (d *doorbell) run(ctx context.Context) {
 	var watch solitude.Watch
 	every(ctx, solitude.TickEvery, func() {
 		summary := n.state.Summary()
-		expected := summary.OpenJobs > 0 && summary.Edition >= rules.ThirdEdition && len(n.state.Settings().Gateways) > 0 && n.whyNotServing() == nil
+		expected := summary.OpenJobs > 0 && len(n.state.Settings().Gateways) > 0 && n.whyNotServing() == nil
 		summon, command := watch.Tick(n.replica.Now(), expected, d.rang.Swap(false))
 		if summon {
 			n.state.Hub().EndAll(api.Refuse(api.Reason_REASON_UNAVAILABLE, "the replica has heard from nobody; call again"))

@@ -12,7 +12,6 @@ import (
 
 	"github.com/quorumglass/quorumglass/internal/net/limit"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/backlog"
-	"github.com/quorumglass/quorumglass/internal/protocol/rules"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
 	"github.com/quorumglass/quorumglass/internal/protocol/wire"
 	"github.com/quorumglass/quorumglass/internal/sys/sched"
@@ -165,7 +164,7 @@ func (n *node) reportSpells(ctx context.Context) {
 	every(ctx, spellEvery, func() {
 		now := n.replica.Now()
 		spell := joined(n.stall.spell(now), spellOf(jam.Look(now, n.lag.Swamped(), n.openJobs())))
-		if spell != nil && n.whyNotServing() == nil && n.state.Summary().Edition >= rules.SecondEdition {
+		if spell != nil && n.whyNotServing() == nil {
 			n.tellSpell(spell)
 		}
 		attested := n.spells.longest(n.genesis.Attesters(), now)

@@ -442,7 +442,7 @@ func TestAWatchThatBreaksWithinAnEntryGetsFurther(t *testing.T) {
 // The reader's revision is of the log before a reset, from a copy that lacked some idle entries.
 func TestAWatchThatResumesAcrossAResetIsToldOfThePollsThatHaveEnded(t *testing.T) {
 	t.Parallel()
-	c := newBoxedCluster(t, 3)
+	c := newClusterWithGateway(t)
 	p := c.open()
 	var reached uint64
 	c.loseDataOf(func() {

@@ -6,8 +6,10 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"fmt"
+	"path/filepath"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -19,12 +21,16 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
+	"github.com/quorumglass/quorumglass/api/apiconnect"
+	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
 	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
+	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
+	"github.com/quorumglass/quorumglass/internal/protocol/intake"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
@@ -38,6 +44,14 @@ type world struct {
 	client   *ledgerclient.Client
 	treasury ed25519.PrivateKey
 	members  map[string]*member // by identity
+	evidence *evidence.Network
+	scope    intake.Scope
+
+	boxes     []ed25519.PrivateKey
+	gateway   ed25519.PrivateKey
+	asGateway *ledgerclient.Client
+	intake    apiconnect.IntakeServiceClient
+
 	// lossMs is the time of the last loss, which new keys must name.
 	lossMs int64
 	// skipped is how far a cluster's clocks have been put forward.
@@ -80,6 +94,17 @@ func inParallel(t testing.TB, n, width int, f func(i int) error) {
 func newWorld(t testing.TB, g *genesis.Genesis, treasury ed25519.PrivateKey) *world {
 	w := &world{t: t, ctx: t.Context(), genesis: g, network: must(records.NewNetwork(g)), treasury: treasury, members: map[string]*member{}}
 	w.client = w.newClient(ledgerclient.Options{})
+	w.evidence, w.scope = must(evidence.NewNetwork(g)), intake.FirstEra(w.network.ID)
+	w.actAsGateway(newKey())
+	return w
+}
+
+// worldOf plays the rest of a network of real processes.
+func worldOf(t testing.TB, network *devnet.Network) *world {
+	w := newWorld(t, network.Genesis, network.Treasury)
+	for _, node := range network.Ledgers {
+		w.boxes = append(w.boxes, must(keyfile.Read(filepath.Join(node.KeysDir, identityFile))))
+	}
 	return w
 }
 
@@ -152,7 +177,7 @@ func transfer(to ed25519.PrivateKey, amount uint64) *api.Write {
 }
 
 func heartbeat() *api.Write {
-	return &api.Write{Action: &api.Write_Heartbeat{Heartbeat: new(api.Heartbeat)}}
+	return &api.Write{Action: &api.Write_Heartbeat{Heartbeat: &api.Heartbeat{LatestEdition: rules.LatestEdition}}}
 }
 
 func (w *world) balance(key ed25519.PrivateKey) uint64 {
@@ -193,7 +218,13 @@ func (w *world) register(count int) []*member {
 
 // spec asks 2 of 3 members for one question with four options.
 func (w *world) spec(closes time.Time) *api.JobSpec {
+	var own []*api.Gateway
+	if len(w.genesis.Gateways) == 0 {
+		own = []*api.Gateway{{Key: keyfile.Public(w.gateway), Url: "https://127.0.0.1:1"}}
+	}
 	return &api.JobSpec{
+		Version:         records.Version,
+		Gateways:        own,
 		Title:           "test",
 		Questions:       []*api.Question{{Text: "which?", Options: []string{"a", "b", "c", "d"}, Min: 1, Max: 1}},
 		Committee:       3,
@@ -215,7 +246,7 @@ type play struct {
 	job    *api.Job
 	crypto *bfv.Job
 	key    *bfv.Key
-	total  *bfv.Ciphertext // of the batches made so far
+	total  *bfv.Ciphertext // of the votes cast so far
 }
 
 // request returns a job once it has its committee.
@@ -223,7 +254,11 @@ func (w *world) request(spec *api.JobSpec) *play {
 	outcome := must(w.submit(w.signed(w.treasury, &api.Write{Action: &api.Write_Request{Request: spec}}, nil)))
 	p := &play{world: w, job: &api.Job{Id: outcome.Job}}
 	p.await(api.Stage_STAGE_KEYGEN)
-	p.crypto = must(w.network.Job(p.job))
+	return w.playOf(p.job)
+}
+
+func (w *world) playOf(drawn *api.Job) *play {
+	p := &play{world: w, job: drawn, crypto: must(w.network.Job(drawn))}
 	p.total = must(bfv.NewCiphertext(w.network.Profile, p.crypto.Params().Slots))
 	return p
 }
@@ -249,12 +284,18 @@ func (p *play) await(stage api.Stage) {
 const votingTime = 10 * time.Minute
 
 // close puts the clocks forward to shortly before the close, which leaves the
-// replicas the time to prepare for it, and waits for the ledger to close the job.
+// replicas the time to prepare for it, and has the job sealed and summed.
 func (p *play) close() {
 	closes := time.UnixMilli(p.job.Spec().ClosesMs)
 	p.skipped.Add(int64(closes.Sub(p.now()) - 3*prepareInterval))
-	p.await(api.Stage_STAGE_DECRYPTING)
-	if early := closes.Sub(time.UnixMilli(p.job.Closed.TimeMs)); early > 0 {
+	eventually(p.t, "the poll is sealed", func() bool {
+		if now := p.now(); now.After(closes) {
+			p.asGateway.SendBeat(p.ctx, p.beat(now), true)
+		}
+		return p.reread().Sealed != nil
+	})
+	p.sum()
+	if early := closes.Sub(time.UnixMilli(p.job.Sealed.TimeMs)); early > 0 {
 		p.t.Errorf("the job closed %v early", early)
 	}
 }
@@ -293,40 +334,48 @@ func (p *play) fetchKey() *play {
 	return p
 }
 
-// encrypt returns the sum of a batch with these counts.
+// encrypt returns a sum of votes with these counts.
 func (p *play) encrypt(counts ...uint64) *bfv.Ciphertext {
 	var seed [bfv.SeedSize]byte
 	rand.Read(seed[:])
 	return must(p.crypto.Encrypt(p.key, counts, seed))
 }
 
-// batch has the first t members certify a sum. The ledger never sees a ballot,
-// so there need be none.
-func (p *play) batch(sum []byte, serials ...uint32) *api.SubmitBatchRequest {
-	batch := ballot.Batch{JobDigest: p.crypto.Digest(), KeyDigest: p.key.Digest(), SumDigest: bfv.CiphertextDigest(sum)}
-	for _, serial := range serials {
-		entry := ballot.Entry{Serial: serial, Weight: 1}
-		rand.Read(entry.Digest[:])
-		batch.Entries = append(batch.Entries, entry)
-	}
-	var signatures []ballot.Signature
-	for i := range p.crypto.Params().Threshold {
-		signatures = append(signatures, ballot.Signature{Member: i + 1, Bytes: ballot.SignBatch(p.member(i+1).key, batch.ID())})
-	}
-	return &api.SubmitBatchRequest{Job: p.job.Id, Certificate: records.Certificate(batch, signatures), Sum: sum}
+// vote has ballots acknowledged whose sum has these counts.
+func (p *play) vote(counts []uint64, serials ...uint32) *api.Bundle {
+	p.total.Add(p.encrypt(counts...))
+	bundle := p.bundleOf(serials...)
+	must(p.asGateway.SendBundle(p.ctx, bundle, 0))
+	return bundle
 }
 
-// vote has a batch with these counts acknowledged.
-func (p *play) vote(counts []uint64, serials ...uint32) (*api.SubmitBatchRequest, *api.LogProof) {
-	sum := p.encrypt(counts...)
-	p.total.Add(sum)
-	request := p.batch(sum.Bytes(), serials...)
-	return request, must(p.client.SubmitBatch(p.ctx, request)).Proof
+// sealedTotal is what the boxes would make of a sealed job's votes.
+func (p *play) sealedTotal() *bfv.Total {
+	params := p.crypto.Params()
+	if params.Version == bfv.V2 {
+		return must(params.TotalV2(p.total, p.job.Sealed.Withheld))
+	}
+	return must(params.NewTotal(intake.SealDigest(p.job), []bfv.Sum{{SlotRange: bfv.SlotRange{To: params.Slots}, Ciphertext: p.total}}))
 }
 
-func (p *play) share(number int) bfv.Share {
+// sum has the boxes offer a sealed job's total until the ledger has it.
+func (p *play) sum() {
+	var offers sync.WaitGroup
+	defer offers.Wait()
+	ctx, logged := context.WithCancel(p.ctx)
+	defer logged()
+	for keeper := range uint32(p.genesis.Signers) {
+		request := p.summed(p, keeper+1, p.sealedTotal())
+		offers.Go(func() { p.asGateway.OfferTotal(ctx, request) })
+	}
+	p.await(api.Stage_STAGE_DECRYPTING)
+}
+
+func (p *play) share(number int) bfv.Share { return p.shareOf(number, p.sealedTotal()) }
+
+func (p *play) shareOf(number int, total *bfv.Total) bfv.Share {
 	slices := must(p.client.GetSlices(p.ctx, &api.GetSlicesRequest{Job: p.job.Id, Members: []uint32{uint32(number)}})).Slices
-	return must(must(p.crypto.PrepareShare(p.key.Digest(), number, p.member(number).secret, slices[0])).Finish(p.total, nil))
+	return must(must(p.crypto.PrepareShare(p.key.Digest(), number, p.member(number).secret, slices[0])).Answer(total))
 }
 
 func (p *play) give(signer ed25519.PrivateKey, share bfv.Share) *api.SubmitRequest {

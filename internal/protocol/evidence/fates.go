@@ -54,7 +54,7 @@ type ProvedBatch struct {
 	Proof *api.LogProof
 }
 
-// Fates checks an answer to GetFates, or the proof that SubmitBatch gives.
+// Fates checks an answer to GetFates.
 func (n *Network) Fates(id uint64, proof *api.LogProof, serials []byte) (*Fates, error) {
 	if len(proof.GetLeaves()) == 0 {
 		return new(Fates), nil

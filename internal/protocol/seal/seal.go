@@ -1,6 +1,6 @@
-// Package seal says what it takes to end a poll's voting.
+// Package seal checks how a poll's voting ended.
 //
-// Each of a poll's gateways holds it open past its close, so that whoever is in
+// Before edition 3, each of a poll's gateways holds it open past its close, so that whoever is in
 // line is counted. A hold ends with the gateway's signed release, or when a
 // quorum of replicas sign that they have listened for the gateway in vain. The
 // entry that seals a poll carries one or the other for every gateway, so no
@@ -24,13 +24,6 @@ const (
 	// lastMinute is the time before a close in which most voters come. A gateway
 	// that was silent for all of it had nobody in line.
 	lastMinute = time.Minute
-
-	// MaxReleases is the most that a gateway sends in one message.
-	MaxReleases = 256
-	// MaxTicketed is the most polls that it names there as having ballots with tickets.
-	MaxTicketed = 4096
-	// MaxNamed is the most voters that it names there.
-	MaxNamed = 1024
 
 	releaseLabel = "quorumglass/v2/release\n"
 	reportLabel  = "quorumglass/v2/report\n"

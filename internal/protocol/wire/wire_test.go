@@ -21,11 +21,11 @@ func encode(t testing.TB, m proto.Message) []byte {
 }
 
 func TestEmptyEntriesAreRefusedBeforeTheyTakeMemory(t *testing.T) {
-	entries := slices.Repeat([]*api.Certificate_Entry{{}}, 1<<20)
-	data := encode(t, &api.SubmitBatchRequest{Certificate: &api.Certificate{Entries: entries}})
+	entries := slices.Repeat([]*api.Row{{}}, 1<<20)
+	data := encode(t, &api.SubmitBundleRequest{Bundle: &api.Bundle{Rows: entries}})
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
-	err := Unmarshal(data, new(api.SubmitBatchRequest))
+	err := Unmarshal(data, new(api.SubmitBundleRequest))
 	runtime.ReadMemStats(&after)
 	if taken := after.TotalAlloc - before.TotalAlloc; !errors.Is(err, ErrTooDense) || taken > 1<<20 {
 		t.Errorf("got %v, having taken %d bytes", err, taken)

@@ -104,9 +104,9 @@ func (v *Verifier) CachedBytes() int {
 	return v.contexts.Bytes() + v.keys.Bytes() + v.dealings.Bytes() + v.slices.Bytes() + v.anchors.Bytes() + v.totals.Bytes()
 }
 
-// EpochKey checks that data is the lattice key with the given digest, and that it can serve jobs of a version.
-func (v *Verifier) EpochKey(version bfv.Version, named *api.EpochKey, data []byte) error {
-	key, err := bfv.ParseOperatorKeyFor(version, v.network.Profile, data)
+// EpochKey checks that data is the lattice key with the given digest.
+func (v *Verifier) EpochKey(named *api.EpochKey, data []byte) error {
+	key, err := bfv.ParseOperatorKeyFor(bfv.V3, v.network.Profile, data)
 	if err != nil {
 		return records.Refusal(err)
 	}
@@ -114,28 +114,6 @@ func (v *Verifier) EpochKey(version bfv.Version, named *api.EpochKey, data []byt
 		return api.Refuse(api.Reason_REASON_MALFORMED, "the epoch key does not match its digest")
 	}
 	return nil
-}
-
-// Certificate checks a batch's signatures. It returns the certificate with
-// nothing in it that they do not cover, such as fields of a newer version.
-func (v *Verifier) Certificate(ctx context.Context, job *api.Job, certificate *api.Certificate) (*api.Certificate, error) {
-	jobContext, err := v.context(ctx, job)
-	if err != nil {
-		return nil, err
-	}
-	var clean *api.Certificate
-	err = v.pool.Do(ctx, sched.Small, func() error {
-		batch, err := records.VerifyCertificate(jobContext, job, certificate)
-		if err != nil {
-			return err
-		}
-		clean = records.Certificate(batch, nil)
-		for _, s := range certificate.Signatures {
-			clean.Signatures = append(clean.Signatures, &api.Certificate_Signature{Member: s.Member, Signature: s.Signature})
-		}
-		return nil
-	})
-	return clean, err
 }
 
 // A Proof is a dealing, an anchor or a share that is ready to be checked.

@@ -800,60 +800,6 @@ func (x *Seal) GetJobs() []*Seal_Job {
 	return nil
 }
 
-// Lapses is what a replica tells the others of the gateways that it does not hear.
-type Lapses struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Entries []*Lapses_Entry        `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
-	// The closed jobs in which a gateway seems to have failed, and a voter who was named to this replica is missing.
-	Missing       []uint64 `protobuf:"varint,2,rep,packed,name=missing,proto3" json:"missing,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Lapses) Reset() {
-	*x = Lapses{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[9]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Lapses) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Lapses) ProtoMessage() {}
-
-func (x *Lapses) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[9]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Lapses.ProtoReflect.Descriptor instead.
-func (*Lapses) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{9}
-}
-
-func (x *Lapses) GetEntries() []*Lapses_Entry {
-	if x != nil {
-		return x.Entries
-	}
-	return nil
-}
-
-func (x *Lapses) GetMissing() []uint64 {
-	if x != nil {
-		return x.Missing
-	}
-	return nil
-}
-
 // Unreleased lists the gateways that a job's seal cut off, and that may still
 // log how many ballots they left in line.
 type Unreleased struct {
@@ -868,7 +814,7 @@ type Unreleased struct {
 
 func (x *Unreleased) Reset() {
 	*x = Unreleased{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[10]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -880,7 +826,7 @@ func (x *Unreleased) String() string {
 func (*Unreleased) ProtoMessage() {}
 
 func (x *Unreleased) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[10]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -893,7 +839,7 @@ func (x *Unreleased) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unreleased.ProtoReflect.Descriptor instead.
 func (*Unreleased) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{10}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Unreleased) GetJob() uint64 {
@@ -928,7 +874,7 @@ type Draw struct {
 
 func (x *Draw) Reset() {
 	*x = Draw{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[11]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -940,7 +886,7 @@ func (x *Draw) String() string {
 func (*Draw) ProtoMessage() {}
 
 func (x *Draw) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[11]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -953,7 +899,7 @@ func (x *Draw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Draw.ProtoReflect.Descriptor instead.
 func (*Draw) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{11}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Draw) GetEntries() []*Draw_Entry {
@@ -974,7 +920,7 @@ type Away struct {
 
 func (x *Away) Reset() {
 	*x = Away{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[12]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -986,7 +932,7 @@ func (x *Away) String() string {
 func (*Away) ProtoMessage() {}
 
 func (x *Away) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[12]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -999,7 +945,7 @@ func (x *Away) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Away.ProtoReflect.Descriptor instead.
 func (*Away) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{12}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Away) GetSilences() []*Silence {
@@ -1022,7 +968,7 @@ type Silence struct {
 
 func (x *Silence) Reset() {
 	*x = Silence{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[13]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1034,7 +980,7 @@ func (x *Silence) String() string {
 func (*Silence) ProtoMessage() {}
 
 func (x *Silence) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[13]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1047,7 +993,7 @@ func (x *Silence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Silence.ProtoReflect.Descriptor instead.
 func (*Silence) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{13}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Silence) GetUntilMs() int64 {
@@ -1082,7 +1028,7 @@ type Unheard struct {
 
 func (x *Unheard) Reset() {
 	*x = Unheard{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[14]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1094,7 +1040,7 @@ func (x *Unheard) String() string {
 func (*Unheard) ProtoMessage() {}
 
 func (x *Unheard) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[14]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1107,7 +1053,7 @@ func (x *Unheard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unheard.ProtoReflect.Descriptor instead.
 func (*Unheard) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{14}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Unheard) GetSinceMs() int64 {
@@ -1128,7 +1074,7 @@ type Swamped struct {
 
 func (x *Swamped) Reset() {
 	*x = Swamped{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[15]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1140,7 +1086,7 @@ func (x *Swamped) String() string {
 func (*Swamped) ProtoMessage() {}
 
 func (x *Swamped) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[15]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1153,7 +1099,7 @@ func (x *Swamped) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Swamped.ProtoReflect.Descriptor instead.
 func (*Swamped) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{15}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Swamped) GetSpells() []*Spell {
@@ -1175,7 +1121,7 @@ type Spell struct {
 
 func (x *Spell) Reset() {
 	*x = Spell{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[16]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1187,7 +1133,7 @@ func (x *Spell) String() string {
 func (*Spell) ProtoMessage() {}
 
 func (x *Spell) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[16]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1200,7 +1146,7 @@ func (x *Spell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Spell.ProtoReflect.Descriptor instead.
 func (*Spell) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{16}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Spell) GetSinceMs() int64 {
@@ -1235,7 +1181,7 @@ type Edition struct {
 
 func (x *Edition) Reset() {
 	*x = Edition{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[17]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1247,7 +1193,7 @@ func (x *Edition) String() string {
 func (*Edition) ProtoMessage() {}
 
 func (x *Edition) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[17]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1260,7 +1206,7 @@ func (x *Edition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edition.ProtoReflect.Descriptor instead.
 func (*Edition) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{17}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Edition) GetNumber() uint32 {
@@ -1291,7 +1237,7 @@ type Amended struct {
 
 func (x *Amended) Reset() {
 	*x = Amended{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[18]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1303,7 +1249,7 @@ func (x *Amended) String() string {
 func (*Amended) ProtoMessage() {}
 
 func (x *Amended) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[18]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1316,7 +1262,7 @@ func (x *Amended) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Amended.ProtoReflect.Descriptor instead.
 func (*Amended) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{18}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Amended) GetNumber() uint64 {
@@ -1374,7 +1320,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[19]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1386,7 +1332,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[19]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1399,7 +1345,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{19}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Counters) GetJobs() uint64 {
@@ -1473,7 +1419,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[20]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1485,7 +1431,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[20]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1498,7 +1444,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{20}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Answer) GetId() []byte {
@@ -1546,7 +1492,7 @@ type Charter_Ready struct {
 
 func (x *Charter_Ready) Reset() {
 	*x = Charter_Ready{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[21]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1558,7 +1504,7 @@ func (x *Charter_Ready) String() string {
 func (*Charter_Ready) ProtoMessage() {}
 
 func (x *Charter_Ready) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[21]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1600,7 +1546,7 @@ type Runs_Run struct {
 
 func (x *Runs_Run) Reset() {
 	*x = Runs_Run{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[22]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1612,7 +1558,7 @@ func (x *Runs_Run) String() string {
 func (*Runs_Run) ProtoMessage() {}
 
 func (x *Runs_Run) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[22]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1652,7 +1598,7 @@ type Runs_Unreachable struct {
 
 func (x *Runs_Unreachable) Reset() {
 	*x = Runs_Unreachable{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[23]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1664,7 +1610,7 @@ func (x *Runs_Unreachable) String() string {
 func (*Runs_Unreachable) ProtoMessage() {}
 
 func (x *Runs_Unreachable) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[23]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1705,7 +1651,7 @@ type Seal_Job struct {
 
 func (x *Seal_Job) Reset() {
 	*x = Seal_Job{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[24]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1717,7 +1663,7 @@ func (x *Seal_Job) String() string {
 func (*Seal_Job) ProtoMessage() {}
 
 func (x *Seal_Job) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[24]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1747,58 +1693,6 @@ func (x *Seal_Job) GetHolds() []*api.Hold {
 	return nil
 }
 
-type Lapses_Entry struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Gateway       []byte                 `protobuf:"bytes,1,opt,name=gateway,proto3" json:"gateway,omitempty"`
-	Lapse         *api.Lapse             `protobuf:"bytes,2,opt,name=lapse,proto3" json:"lapse,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Lapses_Entry) Reset() {
-	*x = Lapses_Entry{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[25]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Lapses_Entry) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Lapses_Entry) ProtoMessage() {}
-
-func (x *Lapses_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[25]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Lapses_Entry.ProtoReflect.Descriptor instead.
-func (*Lapses_Entry) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{9, 0}
-}
-
-func (x *Lapses_Entry) GetGateway() []byte {
-	if x != nil {
-		return x.Gateway
-	}
-	return nil
-}
-
-func (x *Lapses_Entry) GetLapse() *api.Lapse {
-	if x != nil {
-		return x.Lapse
-	}
-	return nil
-}
-
 type Draw_Entry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
@@ -1809,7 +1703,7 @@ type Draw_Entry struct {
 
 func (x *Draw_Entry) Reset() {
 	*x = Draw_Entry{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[26]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1821,7 +1715,7 @@ func (x *Draw_Entry) String() string {
 func (*Draw_Entry) ProtoMessage() {}
 
 func (x *Draw_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[26]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1834,7 +1728,7 @@ func (x *Draw_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Draw_Entry.ProtoReflect.Descriptor instead.
 func (*Draw_Entry) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{11, 0}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{10, 0}
 }
 
 func (x *Draw_Entry) GetJob() uint64 {
@@ -1862,7 +1756,7 @@ type Amended_Loss struct {
 
 func (x *Amended_Loss) Reset() {
 	*x = Amended_Loss{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[27]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1874,7 +1768,7 @@ func (x *Amended_Loss) String() string {
 func (*Amended_Loss) ProtoMessage() {}
 
 func (x *Amended_Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[27]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1887,7 +1781,7 @@ func (x *Amended_Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Amended_Loss.ProtoReflect.Descriptor instead.
 func (*Amended_Loss) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{18, 0}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{17, 0}
 }
 
 func (x *Amended_Loss) GetTimeMs() int64 {
@@ -1915,7 +1809,7 @@ type Counters_Loss struct {
 
 func (x *Counters_Loss) Reset() {
 	*x = Counters_Loss{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[28]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1927,7 +1821,7 @@ func (x *Counters_Loss) String() string {
 func (*Counters_Loss) ProtoMessage() {}
 
 func (x *Counters_Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[28]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1940,7 +1834,7 @@ func (x *Counters_Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters_Loss.ProtoReflect.Descriptor instead.
 func (*Counters_Loss) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{19, 0}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{18, 0}
 }
 
 func (x *Counters_Loss) GetJob() uint64 {
@@ -1969,7 +1863,7 @@ type Counters_Booking struct {
 
 func (x *Counters_Booking) Reset() {
 	*x = Counters_Booking{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[29]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1981,7 +1875,7 @@ func (x *Counters_Booking) String() string {
 func (*Counters_Booking) ProtoMessage() {}
 
 func (x *Counters_Booking) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[29]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1994,7 +1888,7 @@ func (x *Counters_Booking) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters_Booking.ProtoReflect.Descriptor instead.
 func (*Counters_Booking) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{19, 1}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{18, 1}
 }
 
 func (x *Counters_Booking) GetDay() int64 {
@@ -2087,13 +1981,7 @@ const file_quorumglass_rules_v1_rules_proto_rawDesc = "" +
 	"\x04jobs\x18\x01 \x03(\v2\x1e.quorumglass.rules.v1.Seal.JobR\x04jobs\x1aC\n" +
 	"\x03Job\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12*\n" +
-	"\x05holds\x18\x02 \x03(\v2\x14.quorumglass.v1.HoldR\x05holds\"\xb0\x01\n" +
-	"\x06Lapses\x12<\n" +
-	"\aentries\x18\x01 \x03(\v2\".quorumglass.rules.v1.Lapses.EntryR\aentries\x12\x18\n" +
-	"\amissing\x18\x02 \x03(\x04R\amissing\x1aN\n" +
-	"\x05Entry\x12\x18\n" +
-	"\agateway\x18\x01 \x01(\fR\agateway\x12+\n" +
-	"\x05lapse\x18\x02 \x01(\v2\x15.quorumglass.v1.LapseR\x05lapse\"Q\n" +
+	"\x05holds\x18\x02 \x03(\v2\x14.quorumglass.v1.HoldR\x05holds\"Q\n" +
 	"\n" +
 	"Unreleased\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x1d\n" +
@@ -2167,7 +2055,7 @@ func file_quorumglass_rules_v1_rules_proto_rawDescGZIP() []byte {
 	return file_quorumglass_rules_v1_rules_proto_rawDescData
 }
 
-var file_quorumglass_rules_v1_rules_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_quorumglass_rules_v1_rules_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_quorumglass_rules_v1_rules_proto_goTypes = []any{
 	(*Command)(nil),          // 0: quorumglass.rules.v1.Command
 	(*Beats)(nil),            // 1: quorumglass.rules.v1.Beats
@@ -2178,93 +2066,88 @@ var file_quorumglass_rules_v1_rules_proto_goTypes = []any{
 	(*Attestation)(nil),      // 6: quorumglass.rules.v1.Attestation
 	(*Batch)(nil),            // 7: quorumglass.rules.v1.Batch
 	(*Seal)(nil),             // 8: quorumglass.rules.v1.Seal
-	(*Lapses)(nil),           // 9: quorumglass.rules.v1.Lapses
-	(*Unreleased)(nil),       // 10: quorumglass.rules.v1.Unreleased
-	(*Draw)(nil),             // 11: quorumglass.rules.v1.Draw
-	(*Away)(nil),             // 12: quorumglass.rules.v1.Away
-	(*Silence)(nil),          // 13: quorumglass.rules.v1.Silence
-	(*Unheard)(nil),          // 14: quorumglass.rules.v1.Unheard
-	(*Swamped)(nil),          // 15: quorumglass.rules.v1.Swamped
-	(*Spell)(nil),            // 16: quorumglass.rules.v1.Spell
-	(*Edition)(nil),          // 17: quorumglass.rules.v1.Edition
-	(*Amended)(nil),          // 18: quorumglass.rules.v1.Amended
-	(*Counters)(nil),         // 19: quorumglass.rules.v1.Counters
-	(*Answer)(nil),           // 20: quorumglass.rules.v1.Answer
-	(*Charter_Ready)(nil),    // 21: quorumglass.rules.v1.Charter.Ready
-	(*Runs_Run)(nil),         // 22: quorumglass.rules.v1.Runs.Run
-	(*Runs_Unreachable)(nil), // 23: quorumglass.rules.v1.Runs.Unreachable
-	(*Seal_Job)(nil),         // 24: quorumglass.rules.v1.Seal.Job
-	(*Lapses_Entry)(nil),     // 25: quorumglass.rules.v1.Lapses.Entry
-	(*Draw_Entry)(nil),       // 26: quorumglass.rules.v1.Draw.Entry
-	(*Amended_Loss)(nil),     // 27: quorumglass.rules.v1.Amended.Loss
-	(*Counters_Loss)(nil),    // 28: quorumglass.rules.v1.Counters.Loss
-	(*Counters_Booking)(nil), // 29: quorumglass.rules.v1.Counters.Booking
-	(*api.Bundle)(nil),       // 30: quorumglass.v1.Bundle
-	(*api.Beat)(nil),         // 31: quorumglass.v1.Beat
-	(*api.Summed)(nil),       // 32: quorumglass.v1.Summed
-	(*api.BoxSignature)(nil), // 33: quorumglass.v1.BoxSignature
-	(*api.Era)(nil),          // 34: quorumglass.v1.Era
-	(*api.LogProof)(nil),     // 35: quorumglass.v1.LogProof
-	(*api.SignedWrite)(nil),  // 36: quorumglass.v1.SignedWrite
-	(*api.Write)(nil),        // 37: quorumglass.v1.Write
-	(*api.Certificate)(nil),  // 38: quorumglass.v1.Certificate
-	(*api.Charter)(nil),      // 39: quorumglass.v1.Charter
-	(*api.Outcome)(nil),      // 40: quorumglass.v1.Outcome
-	(*api.Refusal)(nil),      // 41: quorumglass.v1.Refusal
-	(*api.Hold)(nil),         // 42: quorumglass.v1.Hold
-	(*api.Lapse)(nil),        // 43: quorumglass.v1.Lapse
-	(*api.Beacon)(nil),       // 44: quorumglass.v1.Beacon
+	(*Unreleased)(nil),       // 9: quorumglass.rules.v1.Unreleased
+	(*Draw)(nil),             // 10: quorumglass.rules.v1.Draw
+	(*Away)(nil),             // 11: quorumglass.rules.v1.Away
+	(*Silence)(nil),          // 12: quorumglass.rules.v1.Silence
+	(*Unheard)(nil),          // 13: quorumglass.rules.v1.Unheard
+	(*Swamped)(nil),          // 14: quorumglass.rules.v1.Swamped
+	(*Spell)(nil),            // 15: quorumglass.rules.v1.Spell
+	(*Edition)(nil),          // 16: quorumglass.rules.v1.Edition
+	(*Amended)(nil),          // 17: quorumglass.rules.v1.Amended
+	(*Counters)(nil),         // 18: quorumglass.rules.v1.Counters
+	(*Answer)(nil),           // 19: quorumglass.rules.v1.Answer
+	(*Charter_Ready)(nil),    // 20: quorumglass.rules.v1.Charter.Ready
+	(*Runs_Run)(nil),         // 21: quorumglass.rules.v1.Runs.Run
+	(*Runs_Unreachable)(nil), // 22: quorumglass.rules.v1.Runs.Unreachable
+	(*Seal_Job)(nil),         // 23: quorumglass.rules.v1.Seal.Job
+	(*Draw_Entry)(nil),       // 24: quorumglass.rules.v1.Draw.Entry
+	(*Amended_Loss)(nil),     // 25: quorumglass.rules.v1.Amended.Loss
+	(*Counters_Loss)(nil),    // 26: quorumglass.rules.v1.Counters.Loss
+	(*Counters_Booking)(nil), // 27: quorumglass.rules.v1.Counters.Booking
+	(*api.Bundle)(nil),       // 28: quorumglass.v1.Bundle
+	(*api.Beat)(nil),         // 29: quorumglass.v1.Beat
+	(*api.Summed)(nil),       // 30: quorumglass.v1.Summed
+	(*api.BoxSignature)(nil), // 31: quorumglass.v1.BoxSignature
+	(*api.Era)(nil),          // 32: quorumglass.v1.Era
+	(*api.LogProof)(nil),     // 33: quorumglass.v1.LogProof
+	(*api.SignedWrite)(nil),  // 34: quorumglass.v1.SignedWrite
+	(*api.Write)(nil),        // 35: quorumglass.v1.Write
+	(*api.Certificate)(nil),  // 36: quorumglass.v1.Certificate
+	(*api.Charter)(nil),      // 37: quorumglass.v1.Charter
+	(*api.Outcome)(nil),      // 38: quorumglass.v1.Outcome
+	(*api.Refusal)(nil),      // 39: quorumglass.v1.Refusal
+	(*api.Hold)(nil),         // 40: quorumglass.v1.Hold
+	(*api.Beacon)(nil),       // 41: quorumglass.v1.Beacon
 }
 var file_quorumglass_rules_v1_rules_proto_depIdxs = []int32{
 	5,  // 0: quorumglass.rules.v1.Command.write:type_name -> quorumglass.rules.v1.Write
 	7,  // 1: quorumglass.rules.v1.Command.batch:type_name -> quorumglass.rules.v1.Batch
 	8,  // 2: quorumglass.rules.v1.Command.seal:type_name -> quorumglass.rules.v1.Seal
-	11, // 3: quorumglass.rules.v1.Command.draw:type_name -> quorumglass.rules.v1.Draw
-	12, // 4: quorumglass.rules.v1.Command.away:type_name -> quorumglass.rules.v1.Away
-	17, // 5: quorumglass.rules.v1.Command.edition:type_name -> quorumglass.rules.v1.Edition
-	14, // 6: quorumglass.rules.v1.Command.unheard:type_name -> quorumglass.rules.v1.Unheard
-	15, // 7: quorumglass.rules.v1.Command.swamped:type_name -> quorumglass.rules.v1.Swamped
-	30, // 8: quorumglass.rules.v1.Command.bundle:type_name -> quorumglass.v1.Bundle
+	10, // 3: quorumglass.rules.v1.Command.draw:type_name -> quorumglass.rules.v1.Draw
+	11, // 4: quorumglass.rules.v1.Command.away:type_name -> quorumglass.rules.v1.Away
+	16, // 5: quorumglass.rules.v1.Command.edition:type_name -> quorumglass.rules.v1.Edition
+	13, // 6: quorumglass.rules.v1.Command.unheard:type_name -> quorumglass.rules.v1.Unheard
+	14, // 7: quorumglass.rules.v1.Command.swamped:type_name -> quorumglass.rules.v1.Swamped
+	28, // 8: quorumglass.rules.v1.Command.bundle:type_name -> quorumglass.v1.Bundle
 	1,  // 9: quorumglass.rules.v1.Command.beats:type_name -> quorumglass.rules.v1.Beats
 	2,  // 10: quorumglass.rules.v1.Command.total:type_name -> quorumglass.rules.v1.Total
 	3,  // 11: quorumglass.rules.v1.Command.charter:type_name -> quorumglass.rules.v1.Charter
-	31, // 12: quorumglass.rules.v1.Beats.beats:type_name -> quorumglass.v1.Beat
-	32, // 13: quorumglass.rules.v1.Total.summed:type_name -> quorumglass.v1.Summed
-	33, // 14: quorumglass.rules.v1.Total.signatures:type_name -> quorumglass.v1.BoxSignature
+	29, // 12: quorumglass.rules.v1.Beats.beats:type_name -> quorumglass.v1.Beat
+	30, // 13: quorumglass.rules.v1.Total.summed:type_name -> quorumglass.v1.Summed
+	31, // 14: quorumglass.rules.v1.Total.signatures:type_name -> quorumglass.v1.BoxSignature
 	6,  // 15: quorumglass.rules.v1.Total.attestations:type_name -> quorumglass.rules.v1.Attestation
-	34, // 16: quorumglass.rules.v1.Charter.era:type_name -> quorumglass.v1.Era
-	21, // 17: quorumglass.rules.v1.Charter.ready:type_name -> quorumglass.rules.v1.Charter.Ready
-	35, // 18: quorumglass.rules.v1.Charter.records:type_name -> quorumglass.v1.LogProof
-	22, // 19: quorumglass.rules.v1.Runs.runs:type_name -> quorumglass.rules.v1.Runs.Run
-	23, // 20: quorumglass.rules.v1.Runs.unreachable:type_name -> quorumglass.rules.v1.Runs.Unreachable
-	36, // 21: quorumglass.rules.v1.Write.signed:type_name -> quorumglass.v1.SignedWrite
+	32, // 16: quorumglass.rules.v1.Charter.era:type_name -> quorumglass.v1.Era
+	20, // 17: quorumglass.rules.v1.Charter.ready:type_name -> quorumglass.rules.v1.Charter.Ready
+	33, // 18: quorumglass.rules.v1.Charter.records:type_name -> quorumglass.v1.LogProof
+	21, // 19: quorumglass.rules.v1.Runs.runs:type_name -> quorumglass.rules.v1.Runs.Run
+	22, // 20: quorumglass.rules.v1.Runs.unreachable:type_name -> quorumglass.rules.v1.Runs.Unreachable
+	34, // 21: quorumglass.rules.v1.Write.signed:type_name -> quorumglass.v1.SignedWrite
 	6,  // 22: quorumglass.rules.v1.Write.attestations:type_name -> quorumglass.rules.v1.Attestation
-	37, // 23: quorumglass.rules.v1.Write.write:type_name -> quorumglass.v1.Write
-	38, // 24: quorumglass.rules.v1.Batch.certificate:type_name -> quorumglass.v1.Certificate
-	24, // 25: quorumglass.rules.v1.Seal.jobs:type_name -> quorumglass.rules.v1.Seal.Job
-	25, // 26: quorumglass.rules.v1.Lapses.entries:type_name -> quorumglass.rules.v1.Lapses.Entry
-	26, // 27: quorumglass.rules.v1.Draw.entries:type_name -> quorumglass.rules.v1.Draw.Entry
-	13, // 28: quorumglass.rules.v1.Away.silences:type_name -> quorumglass.rules.v1.Silence
-	6,  // 29: quorumglass.rules.v1.Silence.attestation:type_name -> quorumglass.rules.v1.Attestation
-	16, // 30: quorumglass.rules.v1.Swamped.spells:type_name -> quorumglass.rules.v1.Spell
-	6,  // 31: quorumglass.rules.v1.Spell.attestation:type_name -> quorumglass.rules.v1.Attestation
-	6,  // 32: quorumglass.rules.v1.Edition.attestations:type_name -> quorumglass.rules.v1.Attestation
-	39, // 33: quorumglass.rules.v1.Amended.charter:type_name -> quorumglass.v1.Charter
-	27, // 34: quorumglass.rules.v1.Amended.losses:type_name -> quorumglass.rules.v1.Amended.Loss
-	28, // 35: quorumglass.rules.v1.Counters.losses:type_name -> quorumglass.rules.v1.Counters.Loss
-	29, // 36: quorumglass.rules.v1.Counters.bookings:type_name -> quorumglass.rules.v1.Counters.Booking
-	40, // 37: quorumglass.rules.v1.Answer.outcome:type_name -> quorumglass.v1.Outcome
-	41, // 38: quorumglass.rules.v1.Answer.refusal:type_name -> quorumglass.v1.Refusal
-	6,  // 39: quorumglass.rules.v1.Charter.Ready.attestation:type_name -> quorumglass.rules.v1.Attestation
-	31, // 40: quorumglass.rules.v1.Runs.Run.beat:type_name -> quorumglass.v1.Beat
-	42, // 41: quorumglass.rules.v1.Seal.Job.holds:type_name -> quorumglass.v1.Hold
-	43, // 42: quorumglass.rules.v1.Lapses.Entry.lapse:type_name -> quorumglass.v1.Lapse
-	44, // 43: quorumglass.rules.v1.Draw.Entry.beacon:type_name -> quorumglass.v1.Beacon
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	35, // 23: quorumglass.rules.v1.Write.write:type_name -> quorumglass.v1.Write
+	36, // 24: quorumglass.rules.v1.Batch.certificate:type_name -> quorumglass.v1.Certificate
+	23, // 25: quorumglass.rules.v1.Seal.jobs:type_name -> quorumglass.rules.v1.Seal.Job
+	24, // 26: quorumglass.rules.v1.Draw.entries:type_name -> quorumglass.rules.v1.Draw.Entry
+	12, // 27: quorumglass.rules.v1.Away.silences:type_name -> quorumglass.rules.v1.Silence
+	6,  // 28: quorumglass.rules.v1.Silence.attestation:type_name -> quorumglass.rules.v1.Attestation
+	15, // 29: quorumglass.rules.v1.Swamped.spells:type_name -> quorumglass.rules.v1.Spell
+	6,  // 30: quorumglass.rules.v1.Spell.attestation:type_name -> quorumglass.rules.v1.Attestation
+	6,  // 31: quorumglass.rules.v1.Edition.attestations:type_name -> quorumglass.rules.v1.Attestation
+	37, // 32: quorumglass.rules.v1.Amended.charter:type_name -> quorumglass.v1.Charter
+	25, // 33: quorumglass.rules.v1.Amended.losses:type_name -> quorumglass.rules.v1.Amended.Loss
+	26, // 34: quorumglass.rules.v1.Counters.losses:type_name -> quorumglass.rules.v1.Counters.Loss
+	27, // 35: quorumglass.rules.v1.Counters.bookings:type_name -> quorumglass.rules.v1.Counters.Booking
+	38, // 36: quorumglass.rules.v1.Answer.outcome:type_name -> quorumglass.v1.Outcome
+	39, // 37: quorumglass.rules.v1.Answer.refusal:type_name -> quorumglass.v1.Refusal
+	6,  // 38: quorumglass.rules.v1.Charter.Ready.attestation:type_name -> quorumglass.rules.v1.Attestation
+	29, // 39: quorumglass.rules.v1.Runs.Run.beat:type_name -> quorumglass.v1.Beat
+	40, // 40: quorumglass.rules.v1.Seal.Job.holds:type_name -> quorumglass.v1.Hold
+	41, // 41: quorumglass.rules.v1.Draw.Entry.beacon:type_name -> quorumglass.v1.Beacon
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_quorumglass_rules_v1_rules_proto_init() }
@@ -2292,7 +2175,7 @@ func file_quorumglass_rules_v1_rules_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorumglass_rules_v1_rules_proto_rawDesc), len(file_quorumglass_rules_v1_rules_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   30,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

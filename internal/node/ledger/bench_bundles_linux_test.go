@@ -14,10 +14,9 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
-	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
 )
 
-var leaderCores = flag.String("leader-cores", "", "confine BenchmarkBatches' leader to these `cores`, as taskset names them")
+var leaderCores = flag.String("leader-cores", "", "confine BenchmarkBundles' leader to these `cores`, as taskset names them")
 
 func cpuOf(node *devnet.Node) time.Duration {
 	fields := strings.Fields(string(must(os.ReadFile(fmt.Sprintf("/proc/%d/stat", node.Pid())))))
@@ -26,39 +25,33 @@ func cpuOf(node *devnet.Node) time.Duration {
 	return (user + system) * 10 * time.Millisecond
 }
 
-type submitter func(c *ledgerclient.Client, i int, batch *api.SubmitBatchRequest) (*api.SubmitBatchResponse, error)
+type submitter func(i int, bundle *api.Bundle) error
 
-// BenchmarkBatches finds how many batches a second three replicas take, from gateways
-// that keep 256 under way. Each has four ballots and six signatures, for one of 100 jobs.
-func BenchmarkBatches(b *testing.B) {
+// BenchmarkBundles finds how many bundles a second three replicas take, from a gateway
+// that keeps 256 under way. Each has four ballots, for one of 100 jobs.
+func BenchmarkBundles(b *testing.B) {
 	const jobs, perRound, rounds, ballotsEach, underWay = 100, 10_000, 3, 4, 256
 	network := devnettest.Start(b, devnet.Config{Ledgers: 3, Profile: "standard", Flags: adminFlags, FoundFlags: []string{"--away-after", "1h"}})
-	w := newWorld(b, network.Genesis, network.Treasury)
+	w := worldOf(b, network)
 	w.register(benchCommittee)
 	spec := w.spec(time.Now().Add(time.Hour))
 	spec.Committee, spec.Threshold, spec.MaxVoters, spec.MaxWeight = benchCommittee, benchThreshold, 50_000, 50_000
-	plays, sums := make([]*play, jobs), make([][]byte, jobs)
+	plays := make([]*play, jobs)
 	inParallel(b, jobs, runtime.GOMAXPROCS(0), func(i int) error {
 		plays[i] = w.request(spec).makeKey()
-		sums[i] = plays[i].encrypt(1, 1, 1, 1).Bytes()
 		return nil
 	})
 	leader := w.settle()
 	if *leaderCores != "" {
 		must(exec.Command("taskset", "-a", "-p", "-c", *leaderCores, fmt.Sprint(network.Ledgers[leader].Pid())).Output())
 	}
-	gateways := make([]*ledgerclient.Client, 4)
-	for i := range gateways {
-		gateways[i] = w.newClient(ledgerclient.Options{FollowLeader: true})
-		must(gateways[i].Status(w.ctx))
-	}
 
 	sent := 0
 	send := func(submit submitter) (perSecond, leaderMicros, allMicros float64) {
-		batches := make([]*api.SubmitBatchRequest, perRound)
+		bundles := make([]*api.Bundle, perRound)
 		inParallel(b, perRound, runtime.GOMAXPROCS(0), func(i int) error {
 			first := uint32((sent + i) / jobs * ballotsEach)
-			batches[i] = plays[i%jobs].batch(sums[i%jobs], first, first+1, first+2, first+3)
+			bundles[i] = plays[i%jobs].bundleOf(first, first+1, first+2, first+3)
 			return nil
 		})
 		sent += perRound
@@ -70,27 +63,23 @@ func BenchmarkBatches(b *testing.B) {
 		}
 		began, leaderBefore, allBefore := time.Now(), micros(network.Ledgers[leader]), micros(network.Ledgers...)
 		inParallel(b, perRound, underWay, func(i int) error {
-			_, err := submit(gateways[i%len(gateways)], i, batches[i])
-			return err
+			return submit(i, bundles[i])
 		})
 		return perRound / time.Since(began).Seconds(), micros(network.Ledgers[leader]) - leaderBefore, micros(network.Ledgers...) - allBefore
 	}
+	sendTo := func(replica int, bundle *api.Bundle) error {
+		_, err := w.intake.SubmitBundle(w.at(replica), &api.SubmitBundleRequest{Bundle: bundle})
+		return err
+	}
 	ways := map[string]submitter{
-		"to-leader": func(c *ledgerclient.Client, _ int, batch *api.SubmitBatchRequest) (*api.SubmitBatchResponse, error) {
-			return c.SubmitBatch(w.at(leader), batch)
-		},
-		"to-followers": func(c *ledgerclient.Client, i int, batch *api.SubmitBatchRequest) (*api.SubmitBatchResponse, error) {
-			return c.SubmitBatch(w.at(leader+1+i%2), batch)
-		},
-		"as-gateways": func(c *ledgerclient.Client, _ int, batch *api.SubmitBatchRequest) (*api.SubmitBatchResponse, error) {
-			return c.SendBatch(w.ctx, batch, 0)
-		},
+		"to-leader":    func(_ int, bundle *api.Bundle) error { return sendTo(leader, bundle) },
+		"to-followers": func(i int, bundle *api.Bundle) error { return sendTo(leader+1+i%2, bundle) },
 	}
 	figures := map[string][]float64{}
 	for range rounds {
 		for name, submit := range ways {
 			perSecond, leaderMicros, allMicros := send(submit)
-			for unit, value := range map[string]float64{"batches/s": perSecond, "leader-us/batch": leaderMicros, "all-us/batch": allMicros} {
+			for unit, value := range map[string]float64{"bundles/s": perSecond, "leader-us/bundle": leaderMicros, "all-us/bundle": allMicros} {
 				figures[unit+"-"+name] = append(figures[unit+"-"+name], value)
 			}
 		}
