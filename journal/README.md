@@ -143,3 +143,4 @@ before this repository and is not in it.
 | [bugs/](bugs/README.md) | a file for each bug of version 2, and the reviews of their fixes |
 | [old-path-tests-adversary](old-path-tests-adversary.md) | each attack on members' batches, and the one on boxes that took its place |
 | [overload-costs-time](overload-costs-time.md) | pauses in place of held stubs, and dating bytes before they are parsed |
+| [old-path-tests-ledger](old-path-tests-ledger.md) | the tests of batches, holds and the old voter, and what guards against each harm now |

@@ -13,17 +13,11 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [Shares were put off in a rush that was no overload](shares-put-off-without-an-overload.md)
 - [An election takes the key window of a late draw](election-after-a-late-draw.md)
 - [A leader whose link is jammed keeps the lead](jammed-leader-keeps-the-lead.md)
-- [A voter whose ticket is slow to come can be lost with its gateway](slow-ticket.md)
-- [A gateway that was cut off from the replicas named nobody, and lost its slow voters](cut-off-gateway-names-nobody.md)
-- [A replica that restarts forgets which voters are missing](restart-forgets-named-voters.md)
 - [On a slow uplink, shares wait behind other polls' dealings](shares-behind-dealings.md)
 - [A slow dealing is uploaded to every replica at once](slow-dealing-sent-to-all.md)
 - [A proposal that version 2.0 writes takes `batch-capacity` away](version-2.0-drops-batch-capacity.md)
 - [A network with no gateway sold polls in which nobody could vote](poll-with-no-gateway.md)
 - [Replicas that stop applying can have the members of a short window blamed](lag-blames-a-short-window.md)
-- [A seal that waited for tickets names gateways that had released the poll](seal-lacks-releases.md)
-- [With a gateway down, the seal of a poll with a long window was overdue](seal-overdue-for-tickets.md)
-- [A gateway that kept restarting held the seal](flapping-gateway-holds-the-seal.md)
 - [A replica waited 3 s at its gate for a peer that had just failed](gate-waits-for-a-failed-peer.md)
 - [A gateway that restarts waits 2 s for a replica that is cut off](restarted-gateway-waits-for-a-cut-replica.md)
 - [The balance of a busy account cannot be read](busy-balance-unavailable.md)
@@ -39,6 +33,15 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [In edition 1, a race of two registers can leave a voter with no pass](registers-race-in-edition-1.md)
 - [A voter whom a liar strung along asked the log only once](log-was-asked-only-once.md)
 - [Version 2.0's audit faults a poll that was released with voters in line](version-2.0-faults-an-early-release.md)
+
+## Gone with version 2's holds
+
+- [A voter whose ticket is slow to come can be lost with its gateway](slow-ticket.md)
+- [A gateway that was cut off from the replicas named nobody, and lost its slow voters](cut-off-gateway-names-nobody.md)
+- [A replica that restarts forgets which voters are missing](restart-forgets-named-voters.md)
+- [A seal that waited for tickets names gateways that had released the poll](seal-lacks-releases.md)
+- [With a gateway down, the seal of a poll with a long window was overdue](seal-overdue-for-tickets.md)
+- [A gateway that kept restarting held the seal](flapping-gateway-holds-the-seal.md)
 
 ## Mended
 

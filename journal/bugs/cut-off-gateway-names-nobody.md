@@ -15,3 +15,5 @@ No fix can cover more. Three round trips of 1.2 s do not fit in 3.4 s, and the r
 `TestBugASlowVoterWhomNoGatewayCouldNameIsLost`, now with round trips of 2 s, is expected to fail. Such a voter is not told "in line", and the result has the warning.
 
 **Test.** `go test ./internal/node/gateway ./internal/lab/sim -run 'CutOffGatewayCouldNotName|CutOffFromTheReplicasLosesNo'`. Both fail without the fix.
+
+**Gone with version 2's holds.** [These tests](../old-path-tests-ledger.md) guard against the same harm.

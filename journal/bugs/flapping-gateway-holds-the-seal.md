@@ -17,3 +17,5 @@ a lying one can skip it, and one of version 2.0 does. The result then has the wa
 have made its hold lapse: `go test ./internal/node/ledger/holds -run TestBugAGatewayThatRestartsBefore`. That this is what the check saw has not been confirmed.
 The replicas could take a new process's first words for silence. That was not done: a process that cannot release has not fetched the poll, so it cannot list the tickets of the voters who are waiting at it either.
 As it is they are counted once it stays up, and then they would be lost for the sake of some seconds.
+
+**Gone with version 2's holds.** [These tests](../old-path-tests-ledger.md) guard against the same harm.

@@ -19,3 +19,5 @@ To log the names would put a write before each "in line", which must be given wh
 
 **Test.** `TestBugAReplicaThatRestartsForgetsWhoIsMissing` in `ledger/holds`, `TestAReplicaThatWasAwayAtTheCloseLosesNoSlowVoter` in `lab/sim`, and `TestARestartedReplicaIsToldOfAMissingVoter` in `ledger`. All three fail without the fix.
 `TestBugReplicasThatAllRestartForgetWhoIsMissing` is expected to fail.
+
+**Gone with version 2's holds.** [These tests](../old-path-tests-ledger.md) guard against the same harm.

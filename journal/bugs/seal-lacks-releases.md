@@ -15,3 +15,5 @@ A cure needs a new edition of the rules, in which the wait for tickets is in the
 **Cost.** None: only the result's words have changed.
 
 **Test.** `TestBugTheLogLacksTheReleaseOfAGatewayThatHeldNothing`, in `internal/node/ledger/holds`, is expected to fail.
+
+**Gone with version 2's holds.** [These tests](../old-path-tests-ledger.md) guard against the same harm.

@@ -12,3 +12,5 @@ The simulation showed that a gateway can die between naming a voter and giving t
 **What is left.** If a named voter has left, the seal still waits 15 s, since nothing tells them from a slow one. `TestBugTheSealIsOverdueForAVoterWhoHasLeft` is expected to fail.
 
 **Test.** `go test ./internal/node/ledger/holds ./internal/lab/sim -run 'TestBugASealThatWaitsForTicketsIsOverdue|Missing'`.
+
+**Gone with version 2's holds.** [These tests](../old-path-tests-ledger.md) guard against the same harm.
