@@ -60,7 +60,7 @@ func TestOnlyAMemberGetsATurnToAnchor(t *testing.T) {
 		{"its own", 1, records.SignTurn(own, c.network.ID, id), api.Reason_REASON_UNSPECIFIED},
 	} {
 		need, err := c.client.AwaitNeed(c.ctx, &api.AwaitNeedRequest{Job: id, Stage: api.Stage_STAGE_VOTING, Member: test.member, Signature: test.signature})
-		if wantRefusal(t, test.name, err, test.want); err == nil && (need.Missing == 0 || need.Later) {
+		if wantRefusal(t, test.name, err, test.want); err == nil && (need.Missing != 0 || need.Later) { // a carried poll asks for none
 			t.Errorf("%s: got %v", test.name, need)
 		}
 	}

@@ -46,7 +46,14 @@ func (n *node) submitBeat(ctx context.Context, request *api.SubmitBeatRequest) (
 		return nil, errOutOfTouch
 	}
 	alone := beatsCommand(&rulespb.Beats{Beats: []*api.Beat{beat}})
+	if err := paused(n.limits.falsehoods, beat.Gateway, "beats that do not hold"); err != nil {
+		return nil, err
+	}
 	if _, err := n.screen(ctx, alone); err != nil {
+		// Anybody can pay to be a poll's gateway, and its beats wait at no door.
+		if api.ReasonOf(err) == api.Reason_REASON_BAD_SIGNATURE && n.limits.roleOf(beat.Gateway) != gateway {
+			n.limits.falsehoods.Spend(limit.Key(beat.Gateway), 1)
+		}
 		return nil, err
 	}
 	if !request.News || n.limits.newsOf(beat.Gateway).Take(limit.Key(beat.Gateway), 1) > 0 {

@@ -23,6 +23,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 	"github.com/quorumglass/quorumglass/internal/net/transport"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
+	"github.com/quorumglass/quorumglass/internal/protocol/intake"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 	"github.com/quorumglass/quorumglass/internal/sys/sched"
@@ -210,13 +211,14 @@ func meter(ctx context.Context, lane int, call func(context.Context) error) (owe
 func TestCostlyReadsAreChargedAndWaitTheirTurn(t *testing.T) {
 	t.Parallel()
 	const ended = 200
-	c := newCluster(t, 1, nil)
-	member := keyfile.Public(c.register(3)[0].key)
+	c := newOldCluster(t, 1, 3, nil)
+	over := c.drawn(c.spec(c.now().Add(time.Hour))) // only version 2 has revocations
+	c.upgrade()
+	member := keyfile.Public(over.member(1).key)
 	spec := c.spec(c.now().Add(time.Hour))
 	p := c.request(spec).makeKey()
 	p.vote([]uint64{1, 0, 0, 0}, 0)
 	c.requestAndCancel(ended)
-	over := c.request(spec)
 	revoke := func(serials ...uint32) *api.SubmitRequest {
 		return c.signed(c.treasury, &api.Write{Action: &api.Write_Revoke{Revoke: &api.Revoke{Job: over.job.Id, Serials: serials}}}, nil)
 	}
@@ -237,7 +239,6 @@ func TestCostlyReadsAreChargedAndWaitTheirTurn(t *testing.T) {
 		<-taken
 	}
 
-	spec.Gateways = []*api.Gateway{{Key: keyfile.Public(newKey()), Url: "https://g", Address: "g:1"}} // or it has no price
 	long := &api.GetQuoteRequest{Spec: &api.JobSpec{Registrar: make([]byte, 100<<10)}}
 	if owed, _ := meter(c.ctx, 1, asking(n.GetQuote, long)); owed < 800<<10 {
 		t.Errorf("the quote of a long request was charged %d", owed)
@@ -250,7 +251,7 @@ func TestCostlyReadsAreChargedAndWaitTheirTurn(t *testing.T) {
 		"operators":                   {asking(n.ListOperators, new(api.ListOperatorsRequest)), 3 * perKey},
 		"summed slices":               {asking(n.GetSlices, &api.GetSlicesRequest{Job: p.job.Id, Members: []uint32{1}}), dealings / readsPerByte},
 		"dealt slices":                {asking(n.GetSlices, &api.GetSlicesRequest{Job: p.job.Id, Members: []uint32{1}, Dealt: true}), dealings / readsPerByte},
-		"fates":                       {asking(n.GetFates, &api.GetFatesRequest{Job: p.job.Id, Serials: make([]uint32, maxFateSerials)}), maxFateSerials * perKey},
+		"fates":                       {asking(n.GetFates, &api.GetFatesRequest{Job: p.job.Id, Serials: make([]uint32, intake.MaxRows)}), intake.MaxRows * perRowProof},
 		"epochs":                      {asking(n.GetOperator, &api.GetOperatorRequest{Identity: member, WithProof: true, Epochs: make([]uint64, 256)}), 256 * perKey},
 		"a quote":                     {asking(n.GetQuote, &api.GetQuoteRequest{Spec: spec}), perQuote},
 		"a request for a poll":        {asking(n.Submit, c.signed(c.treasury, &api.Write{Action: &api.Write_Request{Request: spec}}, nil)), perQuote},

@@ -10,11 +10,11 @@ import (
 
 func TestAnExpiredWriteIsDoneOnlyIfItDidTheWork(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 1, nil)
-	c.register(3)
+	c := newOldCluster(t, 1, 3, nil)
 	spec := c.spec(c.now().Add(time.Hour))
 	spec.RollSize = 8
-	id := c.request(spec).makeKey().job.Id
+	id := c.keyed(spec).job.Id
+	c.upgrade()
 
 	var refused, made []*api.SubmitRequest
 	// The last ends the poll, so the others are asked of both an open and an ended one.

@@ -44,11 +44,11 @@ func TestBugARefusedRequestIsTakenAfterAChangeOfSettings(t *testing.T) {
 // writes.proto: sending the same bytes again gets the first answer until the write expires.
 func TestBugAnAcceptedRevocationIsRefusedWhenSentAgain(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 1, nil)
-	c.register(3)
+	c := newOldCluster(t, 1, 3, nil)
 	spec := c.spec(c.now().Add(time.Minute))
 	spec.RollSize = 10
-	p := c.request(spec).makeKey()
+	p := c.keyed(spec)
+	c.upgrade()
 	writes := map[string]*api.SubmitRequest{
 		"revocation":  c.signed(c.treasury, &api.Write{Action: &api.Write_Revoke{Revoke: &api.Revoke{Job: p.job.Id, Serials: []uint32{7}}}}, nil),
 		"enlargement": c.signed(c.treasury, &api.Write{Action: &api.Write_Enlarge{Enlarge: &api.Enlarge{Job: p.job.Id, RollSize: 11}}}, nil),
@@ -167,9 +167,9 @@ func TestStrangersShareOneRationOfTheLog(t *testing.T) {
 
 func TestAnEnlargementIsToldWhetherItRaisedTheRoll(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 3, nil)
-	c.register(3)
-	p := c.request(altered(c.spec(c.now().Add(time.Hour)), func(spec *api.JobSpec) { spec.RollSize = 10 }))
+	c := newOldCluster(t, 3, 3, nil)
+	p := c.drawn(altered(c.spec(c.now().Add(time.Hour)), func(spec *api.JobSpec) { spec.RollSize = 10 }))
+	c.upgrade()
 	enlarge := func() *api.SubmitRequest {
 		return c.signed(c.treasury, &api.Write{Action: &api.Write_Enlarge{Enlarge: &api.Enlarge{Job: p.job.Id, RollSize: 11}}}, nil)
 	}

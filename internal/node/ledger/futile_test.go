@@ -2,9 +2,11 @@ package ledger
 
 import (
 	"testing"
+	"time"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
+	"github.com/quorumglass/quorumglass/internal/protocol/intake"
 )
 
 // wantPaused makes a call again and again, until a limit stops it.
@@ -62,7 +64,8 @@ func TestAGatewayWhoseBeatsAreFalseMustWait(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1, nil)
 	c.register(3)
-	c.request(c.spec(c.now().Add(votingTime))).makeKey()
+	p := c.request(c.spec(c.now().Add(votingTime))).makeKey()
+	c.skipped.Add(int64(time.UnixMilli(p.job.ClosesMs()).Sub(c.now()) - intake.Lead)) // only then may it beat
 	send := func(beat *api.Beat) error {
 		_, err := c.intake.SubmitBeat(hedge.Pin(c.ctx, 0), &api.SubmitBeatRequest{Beat: beat})
 		return err

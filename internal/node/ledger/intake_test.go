@@ -59,7 +59,7 @@ func TestNeitherDistanceNorAnOutageHoldsBundlesBack(t *testing.T) {
 	})
 }
 
-// Anybody can send these. If each had a place while the replica caught up to refuse it, strangers could keep all the places.
+// Anybody who pays for a poll can send these. If each had a place while the replica caught up to refuse it, strangers could keep all the places.
 func TestABundleThatIsRefusedTakesNoPlaceInTheIntake(t *testing.T) {
 	t.Parallel()
 	c, opened := newCluster(t, 1, nil), make(chan *node, 1)
@@ -79,7 +79,7 @@ func TestABundleThatIsRefusedTakesNoPlaceInTheIntake(t *testing.T) {
 	ctx, cancel := context.WithTimeout(hedge.Pin(c.ctx, 0), 2*writeTimeout)
 	defer cancel()
 	for bundle, want := range map[*api.Bundle]api.Reason{
-		unknown: api.Reason_REASON_NOT_FOUND, forged: api.Reason_REASON_BAD_CERTIFICATE,
+		unknown: api.Reason_REASON_BAD_CERTIFICATE, forged: api.Reason_REASON_BAD_CERTIFICATE,
 	} {
 		if _, err := c.intake.SubmitBundle(ctx, &api.SubmitBundleRequest{Bundle: bundle}); api.ReasonOf(err) != want {
 			t.Errorf("with every place taken, a bundle got %v, and not %s", err, want.Name())

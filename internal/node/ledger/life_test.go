@@ -24,9 +24,17 @@ func TestAJobsLife(t *testing.T) {
 	firstReceipt := must(c.client.GetReceipt(c.ctx, &api.GetReceiptRequest{Job: p.job.Id, Serial: 8})).Receipt
 	p.vote([]uint64{0, 0, 0, 1}, 0)
 
-	voting := must(c.client.GetJob(c.ctx, &api.GetJobRequest{Id: p.job.Id, WithSerials: true, WithTotal: true}))
-	if s := voting.Serials; len(s) != 625 || s[0] != 0x81 || s[1] != 1 || s[624] != 0x80 || voting.Total != nil {
-		t.Errorf("while voting, the serials are %x and the total has %d bytes", s, len(voting.Total))
+	voting := must(c.client.GetJob(c.ctx, &api.GetJobRequest{Id: p.job.Id, WithTotal: true}))
+	if voting.Job.Turnout.Ballots != 4 || voting.Total != nil {
+		t.Errorf("while voting, the turnout is %v and the total has %d bytes", voting.Job.Turnout, len(voting.Total))
+	}
+	var voted []uint32
+	list := &api.ListRowsRequest{Job: p.job.Id}
+	for _, row := range must(c.evidence.Rows(list, must(c.client.ListRows(c.ctx, list)))) {
+		voted = append(voted, row.Row.Serial)
+	}
+	if !slices.Equal(voted, []uint32{7, 8, 4999, 0}) {
+		t.Errorf("while voting, the rows are those of %v", voted)
 	}
 	early := c.checkpoint()
 

@@ -11,12 +11,13 @@ import (
 
 func TestTheCachesLetGoOfAJobThatHasEnded(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 1, func(g *genesis.Genesis) { g.RetentionMs = 300 })
+	c := newOldCluster(t, 1, 3, func(g *genesis.Genesis) { g.RetentionMs = 300 })
 	keys := 0.0
-	for _, m := range c.register(3) {
+	for _, m := range c.members {
 		keys += float64(len(m.public.Bytes()))
 	}
-	p := c.request(c.spec(time.Now().Add(time.Hour))).makeKey()
+	p := c.keyed(c.spec(time.Now().Add(time.Hour)))
+	c.upgrade()
 	c.accept(p.setAnchor(p.member(1).key, p.anchoring(1).anchor))
 	if held := c.metric(0, "cache_bytes"); held <= keys {
 		t.Fatalf("with a job open, the caches hold %v bytes, of which %v are epoch keys", held, keys)

@@ -68,6 +68,7 @@ func (w *world) refuseAll(tests []refusedWrite) {
 func TestBadEnvelopesAndAccounts(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, nil)
+	c.register(3)
 	stranger, poor, m := newKey(), newKey(), c.newMember()
 	c.accept(c.signed(c.treasury, transfer(poor, 5), nil))
 	c.accept(c.signed(c.treasury, transfer(m.key, 10), nil))

@@ -178,7 +178,7 @@ func TestWatchDetailAndTotal(t *testing.T) {
 		r.until(func() bool { return r.latest[id].Job.Stage == api.Stage_STAGE_DECRYPTING })
 	}
 	late := c.watch(0, &api.WatchJobsRequest{WithTotal: true})
-	if total := p.total.Bytes(); !bytes.Equal(plain.latest[id].Total, total) || !bytes.Equal(late.latest[id].Total, total) || detailed.latest[id].Total != nil {
+	if total := p.sealedTotal().Bytes(); !bytes.Equal(plain.latest[id].Total, total) || !bytes.Equal(late.latest[id].Total, total) || detailed.latest[id].Total != nil {
 		t.Error("the total did not go to exactly those who asked for it")
 	}
 }

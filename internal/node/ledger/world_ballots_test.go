@@ -14,6 +14,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 	"github.com/quorumglass/quorumglass/internal/net/transport"
 	"github.com/quorumglass/quorumglass/internal/protocol/intake"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
@@ -99,7 +100,7 @@ func (p *play) totalOf(sums int) *bfv.Total {
 
 func (w *world) summed(p *play, keeper uint32, total *bfv.Total) *api.SubmitTotalRequest {
 	digest, c1 := total.Digest(), total.C1Digest()
-	summed := &api.Summed{Job: p.job.Id, TotalDigest: digest[:], TotalHash: hashOf(total.Bytes()), TotalC0: total.C0()}
+	summed := &api.Summed{Job: p.job.Id, TotalDigest: digest[:], TotalHash: hashOf(total.Bytes()), TotalC0: records.LoggedC0(p.crypto.Params(), total)}
 	if p.crypto.Params().Version == bfv.V3 {
 		summed.TotalC1Digest = c1[:]
 	}
