@@ -28,23 +28,7 @@ func (s *site) shell(dir, begins, more string, replacements ...string) string {
 // between those but the files that the command says to send.
 func (s *site) found() {
 	s.plan()
-	ids := map[string]int{}
-	for round := range 3 {
-		var sent []string
-		for i, m := range s.ledgers {
-			said := m.join(i + 1)
-			for _, match := range regexp.MustCompile(`Send (\S+) to every other keeper`).FindAllStringSubmatch(said, -1) {
-				sent = append(sent, m.path(match[1]))
-			}
-			if round == 2 {
-				ids[find(`Founded network (\w+)`, said)]++
-			}
-		}
-		s.send(sent...)
-	}
-	if len(ids) != 1 {
-		s.t.Fatalf("the keepers have founded %v", ids)
-	}
+	s.holdCeremony(`Founded network (\w+)`, (*machine).join)
 	s.checkSecretsStayedHome()
 
 	write(filepath.Join(s.dir, "founding/genesis.json"), read(s.ledgers[0].path("founding/genesis.json")))
@@ -54,6 +38,27 @@ func (s *site) found() {
 	}
 	for _, m := range s.ledgers {
 		m.awaitReady()
+	}
+}
+
+// holdCeremony wants each keeper to print the same id in the third round.
+func (s *site) holdCeremony(id string, join func(m *machine, number int) string) {
+	ids := map[string]int{}
+	for round := range 3 {
+		var sent []string
+		for i, m := range s.ledgers {
+			said := join(m, i+1)
+			for _, match := range regexp.MustCompile(`Send (\S+) to every other keeper`).FindAllStringSubmatch(said, -1) {
+				sent = append(sent, m.path(match[1]))
+			}
+			if round == 2 {
+				ids[find(id, said)]++
+			}
+		}
+		s.send(sent...)
+	}
+	if len(ids) != 1 {
+		s.t.Fatalf("the keepers have come to %v", ids)
 	}
 }
 
@@ -85,9 +90,10 @@ func (m *machine) join(number int) string {
 // send puts files in every keeper's folder.
 func (s *site) send(paths ...string) {
 	for _, m := range s.ledgers {
-		must(0, os.MkdirAll(m.path("founding"), 0o700))
 		for _, path := range paths {
-			write(m.path("founding/"+filepath.Base(path)), read(path))
+			folder := m.path(filepath.Base(filepath.Dir(path)))
+			must(0, os.MkdirAll(folder, 0o700))
+			write(filepath.Join(folder, filepath.Base(path)), read(path))
 		}
 	}
 }

@@ -46,6 +46,7 @@ before this repository and is not in it.
 | [ledger-node](ledger-node.md) | where a replica's work goes |
 | [prices](prices.md) | settings that keepers can change, and what work and room cost |
 | [setting-aside](setting-aside.md) | operators that do not work, without letting anybody frame one that does |
+| [handover](handover.md) | replacing a keeper while polls are open, and what the pause is made of |
 | [eras](eras.md) | charters, and how followers tell a lost history from the present one |
 | [upgrade-to-3](upgrade-to-3.md) | carrying a network of version 2, and its open polls, into edition 3 |
 | [certificates](certificates.md) | a gateway that renews its own |

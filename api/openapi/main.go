@@ -12,7 +12,7 @@ import (
 )
 
 // nodesOnly has the services that no gateway passes on to the public.
-var nodesOnly = []string{"quorumglass/v1/intake.proto", "quorumglass/v1/handin.proto"}
+var nodesOnly = []string{"quorumglass/v1/intake.proto", "quorumglass/v1/handin.proto", "quorumglass/v1/handover.proto"}
 
 // betweenNodes are the calls that only gateways and operators have a use for.
 var betweenNodes = []string{"AwaitNeed"}

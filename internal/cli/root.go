@@ -121,7 +121,7 @@ func newRoot() *cobra.Command {
 	addSection(root, "Vote:", voteCommand(), receiptCommand(), ballotCommand())
 	addSection(root, "Audit:", auditCommand(), exportCommand(), checkpointCommand())
 	addSection(root, "Keys and money:", genesisCommand(), keyCommand(), balanceCommand(), transferCommand())
-	addSection(root, "Run a network:", foundCommand(), amendCommand(), withResetTools(ledgerCommand()), boxCommand(), withOperatorTools(operatorCommand()), gatewayCommand(), doctorCommand())
+	addSection(root, "Run a network:", foundCommand(), amendCommand(), handoverCommand(), withResetTools(ledgerCommand()), boxCommand(), withOperatorTools(operatorCommand()), gatewayCommand(), doctorCommand())
 	return root
 }
 

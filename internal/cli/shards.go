@@ -71,7 +71,7 @@ func (c *shardChanges) apply(settings genesis.Settings, roster genesis.Roster) (
 		shards = append(shards, genesis.Shard{Boxes: slices.Clone(shard.Boxes), Closed: shard.Closed})
 	}
 	if len(c.boxes) > 0 {
-		added, err := parseBoxes(c.boxes)
+		added, err := parseBoxes("add-box", c.boxes)
 		if err != nil {
 			return nil, err
 		}
@@ -94,18 +94,18 @@ func (c *shardChanges) apply(settings genesis.Settings, roster genesis.Roster) (
 	return shards, nil
 }
 
-func parseBoxes(lines []string) (boxes []genesis.Box, err error) {
+func parseBoxes(flag string, lines []string) (boxes []genesis.Box, err error) {
 	for _, line := range lines {
 		parts := strings.Split(line, ",")
 		if len(parts) != 3 {
-			return nil, usagef("--add-box %s: want KEY,ADDRESS,SIGNATURE, as `settings sign-box` prints it", line)
+			return nil, usagef("--%s %s: want KEY,ADDRESS,SIGNATURE, as `settings sign-box` prints it", flag, line)
 		}
 		key, badKey := keyfile.ParsePublic(parts[0])
 		signature, badSignature := hex.DecodeString(parts[2])
 		if err := errors.Join(badKey, badSignature); err != nil {
-			return nil, usagef("--add-box: %v", err)
+			return nil, usagef("--%s: %v", flag, err)
 		}
-		if err := checkAddress("add-box", parts[1]); err != nil {
+		if err := checkAddress(flag, parts[1]); err != nil {
 			return nil, err
 		}
 		boxes = append(boxes, genesis.Box{Key: genesis.Hex(key), Address: parts[1], Signature: signature})

@@ -76,7 +76,7 @@ func newSite(s *session) *site {
 		site.meter.Add(&usage.Process{Name: name, Kind: history.Client, Pid: func() int { return pid }})
 	}
 
-	config := faults.Config{Plan: s.plan, Relay: s.relay, Ledger: s.direct, Tracker: s.tracker, Log: s.log}
+	config := faults.Config{Plan: s.plan, Relay: s.relay, Ledger: s.direct, Tracker: s.tracker, Log: s.log, ReplaceKeeper: s.network.ReplaceKeeper}
 	for _, node := range s.network.Nodes() {
 		target := &faults.Node{Name: node.Name, Kind: string(node.Kind), Address: node.Address, Identity: node.Identity, DataDir: node.DataDir, BoxDir: s.boxDir(node)}
 		if local[node] != nil {

@@ -17,6 +17,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -78,6 +79,8 @@ type Network struct {
 	Ledgers, Gateways, Operators []*Node
 	// Boxes are those that run apart, by shard and then in the order of Ledgers.
 	Boxes []*Node
+
+	handingOver sync.Mutex
 }
 
 // New opens the network in config.Dir, founding it if there is none. It starts

@@ -115,12 +115,20 @@ func (n *Network) addAll(kind string, run Program) (nodes []*Node) {
 	}
 }
 
-func (n *Network) runReplica(ctx context.Context, p *Process) (err error) {
+func (n *Network) runReplica(ctx context.Context, p *Process) error {
+	return n.serveReplica(ctx, p, n.Genesis.Replicas[p.Index].Address)
+}
+
+func (n *Network) replicaAt(address string) Program {
+	return func(ctx context.Context, p *Process) error { return n.serveReplica(ctx, p, address) }
+}
+
+func (n *Network) serveReplica(ctx context.Context, p *Process, address string) (err error) {
 	config := ledger.Config{
 		Genesis: n.Genesis, KeysDir: p.KeysDir, DataDir: p.DataDir,
 		Network: p.Dial, Log: p.Log, Metrics: p.Metrics, Ready: p.SetReady,
 	}
-	if config.Listener, err = p.Host.Listen(n.Genesis.Replicas[p.Index].Address); err != nil {
+	if config.Listener, err = p.Host.Listen(address); err != nil {
 		return err
 	}
 	if n.config.Replica != nil {

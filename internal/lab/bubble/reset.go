@@ -3,7 +3,6 @@ package bubble
 import (
 	"log/slog"
 	"os"
-	"path/filepath"
 	"time"
 
 	"github.com/quorumglass/quorumglass/internal/node/ledger"
@@ -50,7 +49,7 @@ func (n *Network) ResetTo(copyDir string) reset.Verdict {
 	}
 	if verdict.Loss != "" {
 		for _, node := range n.Replicas {
-			key, err := keyfile.Read(filepath.Join(n.Dir, node.Name, "keeper.key"))
+			key, err := keyfile.Read(node.keeperPath())
 			n.check(err)
 			n.check(plan.SignCharter(verdict, key))
 		}

@@ -26,6 +26,8 @@ type Config struct {
 	Ledger  *ledgerclient.Client
 	Tracker *track.Tracker
 	Log     *history.Log
+	// ReplaceKeeper hands over the seat of a keeper who is dead and wiped, and calls start on the way.
+	ReplaceKeeper func(index int, start func()) error
 }
 
 // Injector delivers faults. It is safe for concurrent use.

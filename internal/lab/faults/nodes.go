@@ -98,7 +98,7 @@ func lose(folder string, do workload.Action, oldData *mirror) error {
 	}
 	go os.RemoveAll(trash)
 	switch {
-	case do == workload.Wipe:
+	case do != workload.Rollback:
 		return os.Mkdir(folder, 0o700)
 	case oldData == nil:
 		return errors.New("there is no snapshot to go back to")

@@ -45,10 +45,17 @@ func (in *Injector) play(ctx context.Context, s *plan.Strike) {
 		return
 	}
 	in.Log.Sleep(ctx, f.record.From+s.Duration())
+	if s.Do == workload.Replace {
+		seat := slices.IndexFunc(in.byKind[history.Ledger], func(node *Node) bool { return slices.Contains(f.record.Nodes, node.Name) })
+		in.complain(in.ReplaceKeeper(seat, f.End))
+	}
 	f.End()
 }
 
 func (in *Injector) deliver(ctx context.Context, s *plan.Strike) (*Fault, error) {
+	if replicas := in.byKind[history.Ledger]; s.Do == workload.Replace && len(localOf(replicas)) < len(replicas) {
+		return nil, errors.New("a keeper can be replaced only if all are on this machine")
+	}
 	var oldData map[*Node]mirrors
 	if s.Do == workload.Rollback {
 		oldData = in.snapshots(ctx, s)

@@ -27,7 +27,7 @@ func TestTheWorkloadHasEveryFault(t *testing.T) {
 				t.Errorf("seed %d restarts a %s at %v s, which would hide a leak", seed, f.Target, *f.At)
 			}
 		}
-		if len(actions) != len(workload.Actions) || len(targets) != 8 {
+		if len(actions) != len(workload.Actions)-1 || len(targets) != 8 { // it strikes no keeper, so replaces none
 			t.Errorf("seed %d has only the actions %v and the targets %v", seed, actions, targets)
 		}
 	}

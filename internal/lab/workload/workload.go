@@ -210,16 +210,17 @@ const (
 	Wipe     Action = "wipe"
 	Rollback Action = "rollback"
 	Slow     Action = "slow"
+	Replace  Action = "replace" // a keeper is lost with its keys, and the others seat a newcomer
 )
 
 // Actions lists every action.
-var Actions = []Action{Kill, Pause, Cut, Split, Wipe, Rollback, Slow}
+var Actions = []Action{Kill, Pause, Cut, Split, Wipe, Rollback, Slow, Replace}
 
 // Cuts reports whether the fault is in the network, and so needs the relay.
 func (a Action) Cuts() bool { return a == Cut || a == Split }
 
 // LosesData reports whether the node comes back without what it had stored.
-func (a Action) LosesData() bool { return a == Wipe || a == Rollback }
+func (a Action) LosesData() bool { return a == Wipe || a == Rollback || a == Replace }
 
 // EndsProcess reports whether the node has to be started again.
 func (a Action) EndsProcess() bool { return a == Kill || a.LosesData() }

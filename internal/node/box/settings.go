@@ -72,6 +72,13 @@ func (s *settings) list(number uint64, settings genesis.Settings) {
 			}
 		}
 	}
+	if next.keeper == 0 { // it may have left, and its successor has much to copy
+		for _, shard := range settings.AllShards() {
+			for _, key := range s.roster.BoxKeys(shard) {
+				next.roles[string(key)] = peer
+			}
+		}
+	}
 	for _, listed := range settings.Gateways {
 		next.roles[string(listed.Key)] = gateway
 	}

@@ -13,9 +13,10 @@ import (
 // A term is a box in one era, which says who its replicas and its peers are, and what it signs under.
 type term struct {
 	*Box
-	era    *erawatch.Era
-	ledger *ledgerclient.Client
-	boxes  *boxclient.Client
+	era         *erawatch.Era
+	ledger      *ledgerclient.Client
+	boxes       *boxclient.Client
+	forerunners *forerunners
 	// These are closed once the settings in force list the box, and once it knows the ledger's time.
 	listed, timed chan struct{}
 }
@@ -26,6 +27,7 @@ func (b *Box) newTerm(last *ledgerclient.Client) *term {
 	dialer := transport.Dialer{Identity: b.cfg.Identity, Proxy: b.cfg.Proxy, Network: b.cfg.Network, Peer: true}
 	t.ledger = t.era.Ledger(ledgerclient.Options{Dialer: dialer, Succeeds: last})
 	t.boxes = boxclient.New(t.era.Network, dialer, t.ledger.Pool.URL)
+	t.forerunners = dialForerunners(t.era.Evidence.Eras(), t.era.Era, dialer)
 	b.settings.enter(t.era.Network, t.boxes)
 	return t
 }
@@ -34,6 +36,9 @@ func (b *Box) newTerm(last *ledgerclient.Client) *term {
 func (t *term) run(ctx context.Context) error {
 	defer t.ledger.Close()
 	defer t.boxes.Close()
+	if t.forerunners != nil {
+		defer t.forerunners.Close()
+	}
 	var duties sync.WaitGroup
 	defer duties.Wait()
 	ctx, stop := t.era.During(ctx)
@@ -44,6 +49,7 @@ func (t *term) run(ctx context.Context) error {
 }
 
 // holdersNow renumbers a bundle's holders by their seats in this era, and leaves out those who have gone.
+// All who have come since are holders too, or one handover after another would wear the copies away.
 func (t *term) holdersNow(leaf uint64, holders uint32) (now uint32) {
 	if leaf >= t.era.FirstLeaf() {
 		return holders
@@ -52,9 +58,9 @@ func (t *term) holdersNow(leaf uint64, holders uint32) (now uint32) {
 	if err != nil {
 		return 1<<len(t.era.Network.Replicas) - 1 // with nothing to say who signed for it, all keep it
 	}
-	for then, replica := range lineage.At(leaf).Network.Replicas {
-		if seat := t.era.Network.Roster().Seat(replica.Key); seat >= 0 {
-			now |= holders >> then & 1 << seat
+	for seat, replica := range t.era.Network.Replicas {
+		if then := lineage.At(leaf).Network.Roster().Seat(replica.Key); then < 0 || holders>>then&1 == 1 {
+			now |= 1 << seat
 		}
 	}
 	return now

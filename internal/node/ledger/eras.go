@@ -5,10 +5,14 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/api/apiconnect"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
+	"github.com/quorumglass/quorumglass/internal/net/transport"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/eras"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
@@ -39,7 +43,14 @@ func (n *node) enter(cfg Config, passage *eras.Passage) error {
 			return err
 		}
 	}
-	if err := n.eras.Enter(passage); err != nil {
+	if inForce := n.state.Summary().Era; inForce.ID == passage.To.ID {
+		passage.Entry = inForce.Entry
+	}
+	return enterEra(n.eras, passage)
+}
+
+func enterEra(book *eras.Book, passage *eras.Passage) error {
+	if err := book.Enter(passage); err != nil {
 		return err
 	}
 	return fmt.Errorf("%w, %s", ErrNewEra, eras.Name(passage.To.ID))
@@ -69,13 +80,20 @@ func (n *node) awaitsLoss() bool {
 
 // beginEras has a pending charter logged, and makes the record of each that is. It returns nil when ctx ends.
 func (n *node) beginEras(ctx context.Context) error {
-	for sleep.For(ctx, touchInterval) == nil {
-		n.proposeLoss(ctx)
+	tick := time.Tick(touchInterval)
+	for {
+		cosigned := n.cosigning.latest.Load().replaced
 		if err := n.recordEra(); err != nil {
 			return err
 		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-tick:
+			n.proposeLoss(ctx)
+		case <-cosigned:
+		}
 	}
-	return nil
 }
 
 func (n *node) proposeLoss(ctx context.Context) {
@@ -127,22 +145,50 @@ func (n *node) takeRecords(records ...*api.LogProof) error {
 	return err
 }
 
-// seekEras asks one peer for its records whenever this replica cannot serve, since the others may have gone
-// on without it. They would refuse it as a peer, so it asks as a client. It returns nil when ctx ends.
+// seekEras asks one peer for its records whenever this replica cannot serve, since the others may have gone on without it.
 func (n *node) seekEras(ctx context.Context, peer int) error {
-	client := n.dialer.Client(ed25519.PublicKey(n.genesis.Replicas[peer].Key))
+	return eraSeeker{
+		dialer: n.dialer, key: n.genesis.Replicas[peer].Key,
+		address: func() string { return n.replica.Addresses()[peer] },
+		wanted:  func() bool { return n.healthy() != nil },
+		urgent:  n.succession.readyWord.given.held,
+	}.run(ctx, n.takeRecords)
+}
+
+// An eraSeeker asks one replica for its records. One in a later era would refuse a peer, so it asks as a client.
+type eraSeeker struct {
+	dialer  transport.Dialer
+	key     []byte
+	address func() string
+	// It asks now and then while that is wanted, and all the time while it is urgent.
+	wanted, urgent func() bool
+}
+
+// run returns the first error of take, or nil when ctx ends.
+func (s eraSeeker) run(ctx context.Context, take func(...*api.LogProof) error) error {
+	client := s.dialer.Client(ed25519.PublicKey(s.key))
 	defer client.CloseIdleConnections()
-	for sleep.For(ctx, touchTimeout) == nil {
-		if n.healthy() == nil {
+	var taken *api.GetErasResponse
+	for asked := time.Now(); ; {
+		pause := touchInterval
+		if s.urgent() {
+			pause = handoverPoll
+		}
+		if sleep.For(ctx, pause) != nil {
+			return nil
+		}
+		if !s.urgent() && (time.Since(asked) < touchTimeout || !s.wanted()) {
 			continue
 		}
 		asking, cancel := context.WithTimeout(ctx, barrierTimeout)
-		service := apiconnect.NewLedgerServiceClient(client, "https://"+n.replica.Addresses()[peer], rpc.ClientOptions())
-		response, _ := service.GetEras(asking, new(api.GetErasRequest))
+		response, err := apiconnect.NewLedgerServiceClient(client, "https://"+s.address(), rpc.ClientOptions()).GetEras(asking, new(api.GetErasRequest))
 		cancel()
-		if err := n.takeRecords(response.GetRecords()...); err != nil {
+		if asked = time.Now(); err != nil || proto.Equal(response, taken) {
+			continue
+		}
+		taken = response
+		if err := take(response.Records...); err != nil {
 			return err
 		}
 	}
-	return nil
 }

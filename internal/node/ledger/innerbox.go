@@ -1,14 +1,34 @@
 package ledger
 
 import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"net"
 	"net/http"
 	"strings"
 
 	"github.com/quorumglass/quorumglass/api/apiconnect"
+	"github.com/quorumglass/quorumglass/internal/net/limit"
+	"github.com/quorumglass/quorumglass/internal/net/transport"
 )
 
+// serve answers on the replica's port until ctx ends.
+func (l *limits) serve(ctx context.Context, cfg Config, identity ed25519.PrivateKey, own http.Handler) error {
+	server := transport.NewServer(l.withBox(own, cfg.Box), identity)
+	transport.QueueHandshakes(server, l.queue.Admit)
+	server.BaseContext = func(net.Listener) context.Context { return ctx }
+	// A graceful end takes a second, for which the whole network would wait.
+	defer context.AfterFunc(ctx, func() {
+		if _, restarts := errors.AsType[laterEra](context.Cause(ctx)); restarts {
+			server.Close()
+		}
+	})()
+	return transport.Serve(ctx, server, limit.Listen(cfg.Listener, l.connections[stranger]))
+}
+
 // withBox shares the replica's port with a ballot box, which has its own limits on all but connections.
-func (n *node) withBox(own, box http.Handler) http.Handler {
+func (l *limits) withBox(own, box http.Handler) http.Handler {
 	if box == nil {
 		return own
 	}
@@ -17,7 +37,7 @@ func (n *node) withBox(own, box http.Handler) http.Handler {
 			own.ServeHTTP(w, r)
 			return
 		}
-		n.limits.identify(r) // which keeps a known caller's connection
+		l.identify(r) // which keeps a known caller's connection
 		box.ServeHTTP(w, r)
 	})
 }

@@ -49,49 +49,63 @@ type Progress struct {
 	Genesis *genesis.Genesis
 }
 
+// ceremonyFiles are the names, in the keys folder, of one ceremony's secrets.
+type ceremonyFiles struct{ seed, dealt, share string }
+
 // Join goes as far as the files in the folder allow. Call it again when more have come.
 func (f Founder) Join() (progress Progress, err error) {
 	progress.Plan, err = readPlan(f.Folder)
 	if err != nil {
 		return progress, err
 	}
-	party, identity, err := f.party(progress.Plan)
-	if err != nil {
-		return progress, err
-	}
-	cards, err := exchange(f, &progress, "card", party.Card())
-	if cards == nil {
-		return progress, err
-	}
-	deal, err := party.Deal(cards)
-	if err != nil {
-		return progress, err
-	}
-	if err := placeOnce(filepath.Join(f.KeysDir, dealtFile), deal.Cards, 0o600); err != nil {
-		return progress, fmt.Errorf("this replica has dealt to other cards, and cannot deal again: %w", err)
-	}
-	deals, err := exchange(f, &progress, "deal", deal)
-	if deals == nil {
-		return progress, err
-	}
-
-	g, share, err := party.Finish(cards, deals)
-	if err != nil {
+	files := ceremonyFiles{seed: seedFile, dealt: dealtFile, share: beaconKeyFile}
+	g, identity, err := f.hold(&progress, files)
+	if g == nil || err != nil {
 		return progress, err
 	}
 	if err := placeOnce(filepath.Join(f.Folder, genesisFile), g.Marshal(), 0o644); err != nil {
 		return progress, err
 	}
-	if err := writeBeaconShare(f.KeysDir, share); err != nil {
+	progress.Genesis = g
+	if err := f.stamp(g, identity); err != nil {
 		return progress, err
 	}
-	progress.Genesis = g
-	return progress, f.finish(g, identity)
+	return progress, f.eraseSeed(files)
+}
+
+// hold plays the rounds of a ceremony that it can. After the last it writes the share, and returns the plan with its keys.
+func (f Founder) hold(progress *Progress, files ceremonyFiles) (*genesis.Genesis, ed25519.PrivateKey, error) {
+	party, identity, err := f.party(progress.Plan, files)
+	if err != nil {
+		return nil, nil, err
+	}
+	cards, err := exchange(f, progress, "card", party.Card())
+	if cards == nil {
+		return nil, nil, err
+	}
+	deal, err := party.Deal(cards)
+	if err != nil {
+		return nil, nil, err
+	}
+	if err := placeOnce(filepath.Join(f.KeysDir, files.dealt), deal.Cards, 0o600); err != nil {
+		return nil, nil, fmt.Errorf("this replica has dealt to other cards, and cannot deal again: %w", err)
+	}
+	deals, err := exchange(f, progress, "deal", deal)
+	if deals == nil {
+		return nil, nil, err
+	}
+	g, share, err := party.Finish(cards, deals)
+	if err != nil {
+		return nil, nil, err
+	}
+	return g, identity, writeBeaconShare(filepath.Join(f.KeysDir, files.share), share)
 }
 
 // party makes the replica's secrets, or finds those of an earlier round.
-func (f Founder) party(plan *genesis.Genesis) (*founding.Party, ed25519.PrivateKey, error) {
-	if exists(filepath.Join(f.KeysDir, beaconKeyFile)) && !exists(filepath.Join(f.KeysDir, seedFile)) {
+func (f Founder) party(plan *genesis.Genesis, files ceremonyFiles) (*founding.Party, ed25519.PrivateKey, error) {
+	// Keys that have been through a handover may no longer have their founding's share.
+	finished := exists(filepath.Join(f.KeysDir, files.share)) || (files.share == beaconKeyFile && exists(filepath.Join(f.KeysDir, agreedFile)))
+	if finished && !exists(filepath.Join(f.KeysDir, files.seed)) {
 		return nil, nil, fmt.Errorf("%s: %w", f.KeysDir, ErrFounded)
 	}
 	if err := durable.MkdirAll(f.KeysDir); err != nil {
@@ -101,7 +115,7 @@ func (f Founder) party(plan *genesis.Genesis) (*founding.Party, ed25519.PrivateK
 	if err != nil {
 		return nil, nil, err
 	}
-	seed, err := readOrGenerate(filepath.Join(f.KeysDir, seedFile))
+	seed, err := readOrGenerate(filepath.Join(f.KeysDir, files.seed))
 	if err != nil {
 		return nil, nil, err
 	}
@@ -109,22 +123,17 @@ func (f Founder) party(plan *genesis.Genesis) (*founding.Party, ed25519.PrivateK
 	return party, identity, err
 }
 
-// finish stamps the data folder, and erases the seed: with it, the sealed values in
-// the public deals could be opened, and the folder stamped again.
-func (f Founder) finish(g *genesis.Genesis, identity ed25519.PrivateKey) error {
-	err := replica.Found(replicaConfig(g, f.DataDir, identity))
-	if err != nil && !errors.Is(err, replica.ErrAlreadyFounded) {
+// stamp marks the data folder as one that has never promised anything.
+func (f Founder) stamp(g *genesis.Genesis, identity ed25519.PrivateKey) error {
+	if err := replica.Found(replicaConfig(g, f.DataDir, identity)); !errors.Is(err, replica.ErrAlreadyFounded) {
 		return err
 	}
-	if err := durable.Sweep(f.KeysDir); err != nil { // a kill may have left a second name of the seed
-		return err
-	}
-	for _, name := range []string{seedFile, dealtFile} {
-		if err := os.Remove(filepath.Join(f.KeysDir, name)); err != nil {
-			return err
-		}
-	}
-	return durable.SyncDir(f.KeysDir)
+	return nil
+}
+
+// eraseSeed ends a ceremony. With the seed, the sealed values in the public deals could be opened, and the folder stamped again.
+func (f Founder) eraseSeed(files ceremonyFiles) error {
+	return erase(f.KeysDir, filepath.Join(f.KeysDir, files.seed), filepath.Join(f.KeysDir, files.dealt))
 }
 
 // exchange writes this replica's file of a round, unless it is there, and returns

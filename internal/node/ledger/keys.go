@@ -7,6 +7,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -15,6 +16,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/node/ledger/eras"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/floor"
 	"github.com/quorumglass/quorumglass/internal/protocol/beacon"
+	"github.com/quorumglass/quorumglass/internal/protocol/era"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/sys/durable"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
@@ -40,19 +42,23 @@ func loadSecrets(dir string, g *genesis.Genesis) (secrets, error) {
 	if err != nil {
 		return secrets{}, fmt.Errorf("reading the replica's keys: %w", err)
 	}
-	share, err := ReadBeaconShare(dir)
+	self := g.Roster().Seat(keyfile.Public(identity))
+	if self < 0 {
+		return secrets{}, errNoSeat(g, filepath.Join(dir, identityFile))
+	}
+	shares, err := readBeaconShares(dir)
+	for _, share := range shares {
+		if bytes.Equal(share.Public(), g.Replicas[self].BeaconKey) {
+			return secrets{identity: identity, beacon: share}, nil
+		}
+	}
 	if err != nil {
 		return secrets{}, fmt.Errorf("reading the replica's keys: %w", err)
 	}
-
-	self := g.Roster().Seat(keyfile.Public(identity))
-	switch {
-	case self < 0:
-		return secrets{}, errNoSeat(g, filepath.Join(dir, identityFile))
-	case !bytes.Equal(share.Public(), g.Replicas[self].BeaconKey):
-		return secrets{}, errNoSeat(g, filepath.Join(dir, beaconKeyFile))
+	if g.Charter() != nil {
+		return secrets{}, fmt.Errorf("%s lacks the replica's share of the beacon in era %s; restore it from the latest offline copy", dir, eras.Name(g.EraID()))
 	}
-	return secrets{identity: identity, beacon: share}, nil
+	return secrets{}, errNoSeat(g, filepath.Join(dir, beaconKeyFile))
 }
 
 func errNoSeat(g *genesis.Genesis, path string) error {
@@ -62,9 +68,25 @@ func errNoSeat(g *genesis.Genesis, path string) error {
 	return fmt.Errorf("%s is not a key of this genesis file's network; if it came with a later era, copy %s from another replica", path, eras.RecordsName)
 }
 
-// ReadBeaconShare returns the share of the beacon's key that a keys folder holds.
-func ReadBeaconShare(keysDir string) (*beacon.Share, error) {
-	path := filepath.Join(keysDir, beaconKeyFile)
+// readBeaconShares returns, by path, all that can be read. Each handover adds one, until the old are erased.
+func readBeaconShares(keysDir string) (_ map[string]*beacon.Share, faults error) {
+	names, _ := fs.Glob(os.DirFS(keysDir), "beacon*.key") // the pattern is sound
+	if len(names) == 0 {
+		names = []string{beaconKeyFile} // for its error
+	}
+	shares := map[string]*beacon.Share{}
+	for _, name := range names {
+		path := filepath.Join(keysDir, name)
+		if share, err := readBeaconShare(path); err != nil {
+			faults = errors.Join(faults, err)
+		} else {
+			shares[path] = share
+		}
+	}
+	return shares, faults
+}
+
+func readBeaconShare(path string) (*beacon.Share, error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
@@ -81,8 +103,57 @@ func ReadBeaconShare(keysDir string) (*beacon.Share, error) {
 	return share, nil
 }
 
-func writeBeaconShare(keysDir string, share *beacon.Share) error {
-	return durable.WriteFile(filepath.Join(keysDir, beaconKeyFile), fmt.Appendf(nil, "%s%x\n", sharePrefix, share.Secret()), 0o600)
+func writeBeaconShare(path string, share *beacon.Share) error {
+	return durable.WriteFile(path, fmt.Appendf(nil, "%s%x\n", sharePrefix, share.Secret()), 0o600)
+}
+
+func erase(keysDir string, paths ...string) error {
+	if err := durable.Sweep(keysDir); err != nil { // a kill may have left a second name of a secret
+		return err
+	}
+	for _, path := range paths {
+		if err := os.Remove(path); err != nil {
+			return err
+		}
+	}
+	return durable.SyncDir(keysDir)
+}
+
+// ErasePast erases the secrets that served only before a chain's present era: old shares
+// of the beacon, and a leaver's identity. It returns their paths. The replica may be running.
+func ErasePast(keysDir string, chain *era.Chain) (paths []string, _ error) {
+	identityPath := filepath.Join(keysDir, identityFile)
+	identity, err := keyfile.Read(identityPath)
+	if err != nil {
+		return nil, err
+	}
+	present := chain.Present().Network
+	var keep secrets
+	if present.Roster().Seat(keyfile.Public(identity)) >= 0 {
+		if keep, err = loadSecrets(keysDir, present); err != nil {
+			return nil, err
+		}
+	}
+	shares, _ := readBeaconShares(keysDir) // one that cannot be read is not known to be old
+	hadSeat := false
+	for _, past := range chain.All() {
+		seat := past.Network.Roster().Seat(keyfile.Public(identity))
+		if seat < 0 || past.TimeMs() >= chain.Present().TimeMs() {
+			continue
+		}
+		hadSeat = true
+		for path, share := range shares {
+			inUse := keep.beacon != nil && bytes.Equal(share.Public(), keep.beacon.Public()) // a loss may keep the beacon
+			if !inUse && bytes.Equal(share.Public(), past.Network.Replicas[seat].BeaconKey) {
+				paths = append(paths, path)
+				delete(shares, path)
+			}
+		}
+	}
+	if hadSeat && keep.identity == nil {
+		paths = append(paths, identityPath)
+	}
+	return paths, erase(keysDir, paths...)
 }
 
 // lockPatience is how long a process that is ending has to let go of the keys folder.

@@ -20,6 +20,9 @@ const (
 	ReadyLasts = time.Minute
 )
 
+// ErrAwaitsDraws refuses a handover that would be taken but for a poll that awaits its draw.
+var ErrAwaitsDraws = api.Refuse(api.Reason_REASON_TOO_EARLY, "polls await their draws")
+
 // IsLoss reports whether a command is the charter of a reset with loss.
 func IsLoss(command *rulespb.Command) bool {
 	return command.GetCharter().GetEra().GetCharter().GetCause() == api.Charter_CAUSE_LOSS
@@ -51,7 +54,7 @@ func (s *State) planCharter(command *rulespb.Charter, now int64) (plan, error) {
 	case charter.Cause == api.Charter_CAUSE_LOSS:
 		return s.planReset(command.Era, next)
 	}
-	if err := cmp.Or(s.checkHandover(next, command.Ready, now), s.checkWidePolls(next, next.Settings)); err != nil {
+	if err := cmp.Or(s.checkWidePolls(next, next.Settings), s.checkHandover(next, command.Ready, now)); err != nil {
 		return plan{}, err
 	}
 	// The old replicas sign nothing after this leaf, so it must be the last of its entry.
@@ -71,7 +74,7 @@ func (s *State) checkHandover(next *genesis.Genesis, words []*rulespb.Charter_Re
 	case slices.ContainsFunc(words, isStale):
 		return api.Refuse(api.Reason_REASON_STALE, "a replica's word that it is ready is over %v from ledger time", ReadyLasts)
 	case len(s.drawing) > 0: // whoever timed the handover could choose between two beacons
-		return api.Refuse(api.Reason_REASON_TOO_EARLY, "%d polls await their draws", len(s.drawing))
+		return ErrAwaitsDraws
 	}
 	return nil
 }

@@ -36,10 +36,27 @@ func (s Stamp) text() string {
 
 // lasting is the part of the text that no era changes.
 func (s Stamp) lasting() string {
-	return fmt.Sprintf("quorumglass box, format %d, network %x, shard %d, keeper ", formatVersion, s.Network, s.Shard)
+	return fmt.Sprintf(s.prefix()+shardField, s.Shard)
 }
 
-const eraFields = "%d, era of %d, loss of %d"
+func (s Stamp) prefix() string {
+	return fmt.Sprintf("quorumglass box, format %d, network %x, ", formatVersion, s.Network)
+}
+
+// ReadStamp returns that of a folder, if it has a sound one of some network.
+func ReadStamp(disk vfs.FS, dir string, network [32]byte) (_ Stamp, ok bool) {
+	s := Stamp{Network: network}
+	file, err := disk.Open(disk.PathJoin(dir, stampFile))
+	if err != nil {
+		return s, false
+	}
+	defer file.Close()
+	found, _ := io.ReadAll(io.LimitReader(file, stampLimit))
+	_, _ = fmt.Sscanf(string(found), s.prefix()+shardField+eraFields, &s.Shard, &s.Keeper, &s.EraMs, &s.LossMs) // era 0's ends early
+	return s, s.text() == string(found)
+}
+
+const shardField, eraFields = "shard %d, keeper ", "%d, era of %d, loss of %d"
 
 // withChecksum tells another box's stamp from a damaged one. Every later format must keep it.
 func withChecksum(line string) string {

@@ -6,6 +6,7 @@
 package eras
 
 import (
+	"cmp"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -47,13 +48,10 @@ type Book struct {
 
 // Open reads a keys folder, which the caller must have locked.
 func Open(g *genesis.Genesis, keysDir string) (*Book, error) {
-	b, stored, applied := &Book{keysDir: keysDir}, new(api.GetErasResponse), new(rulespb.Charter)
-	if err := errors.Join(b.read(RecordsName, stored), b.read(CharterName, applied)); err != nil {
+	b, applied := &Book{keysDir: keysDir}, new(rulespb.Charter)
+	chain, err := Known(g, keysDir)
+	if err := errors.Join(err, b.read(CharterName, applied)); err != nil {
 		return nil, err
-	}
-	chain, err := Follow(g, stored.Records)
-	if err != nil {
-		return nil, b.damaged(RecordsName, err)
 	}
 	b.own = chain.Present().Network
 	if charter := applied.GetEra().GetCharter(); charter.GetTimeMs() > chain.Present().TimeMs() {
@@ -66,6 +64,19 @@ func Open(g *genesis.Genesis, keysDir string) (*Book, error) {
 	}
 	b.chain.Store(chain)
 	return b, floor.TakeStaged(keysDir, b.own.EraID())
+}
+
+// Known returns the chain of the records in a keys folder, whose replica may be running.
+func Known(g *genesis.Genesis, keysDir string) (*era.Chain, error) {
+	b, stored := &Book{keysDir: keysDir}, new(api.GetErasResponse)
+	if err := b.read(RecordsName, stored); err != nil {
+		return nil, err
+	}
+	chain, err := Follow(g, stored.Records)
+	if err != nil {
+		return nil, b.damaged(RecordsName, err)
+	}
+	return chain, nil
 }
 
 // Follow returns the chain of a follower that has taken some records since the genesis. All must hold.
@@ -107,6 +118,8 @@ type Passage struct {
 	To *era.Era
 	// LossMs is the time of the last loss in that era's log, or zero. If a record is missing, it is the latest that it could be.
 	LossMs int64
+	// Entry is that of its charter in the replicated log, if the replica knows. No record says.
+	Entry uint64
 
 	chain *era.Chain
 }
@@ -155,7 +168,7 @@ func (b *Book) Enter(p *Passage) error {
 			return err
 		}
 	}
-	next.Head = proved.Head
+	next.Head, next.Entry = proved.Head, cmp.Or(p.Entry, next.Entry)
 	return b.move(p.To.ID, next, RecordsName, &api.GetErasResponse{Records: p.chain.Records()})
 }
 

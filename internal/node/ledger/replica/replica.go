@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -220,6 +221,26 @@ func (r *Replica) Status() Status {
 		status.Members = append(status.Members, member)
 	}
 	return status
+}
+
+// Level says what a newcomer could not yet copy from this replica, if anything.
+func (r *Replica) Level() error {
+	if r.loop.view().LacksSnapshot {
+		return errors.New("it has no signed snapshot yet")
+	}
+	if !r.blobs.Level() {
+		return errors.New("it is copying blobs")
+	}
+	return nil
+}
+
+// DiskBytes returns about how large the database and the blobs are.
+func (r *Replica) DiskBytes() uint64 {
+	if !r.calls.TryRLock() {
+		return 0
+	}
+	defer r.calls.RUnlock()
+	return r.store.DB().Metrics().DiskSpaceUsage() + r.blobs.Bytes()
 }
 
 // Addresses returns where the members are now. It costs far less than Status.

@@ -29,6 +29,8 @@ type Era struct {
 	TimeMs int64
 	// LossMs is the time of the log's last loss, or zero.
 	LossMs int64
+	// Entry is that of its charter, if this process has applied it, or zero.
+	Entry uint64
 	// handedOver is the head with its leaf, if it came by a handover from the replica's own era.
 	handedOver *tlog.Tree
 }

@@ -2,6 +2,7 @@ package blob
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,6 +31,7 @@ type repairs struct {
 	suspects []Hash
 	rescan   atomic.Bool
 	missing  atomic.Int64
+	level    atomic.Bool
 }
 
 // Want says that the state has come to keep some blobs. It never blocks.
@@ -51,6 +53,9 @@ func (s *Store) Rescan() { s.repairs.rescan.Store(true) }
 // and has not fetched.
 func (s *Store) Missing() int { return int(s.repairs.missing.Load()) }
 
+// Level reports whether the latest round of repair has ended, and so has fetched all that anybody would give.
+func (s *Store) Level() bool { return s.repairs.level.Load() && !s.repairs.rescan.Load() }
+
 func (s *Store) repairLoop(ctx context.Context) {
 	r := &s.repairs
 	var due []Hash
@@ -64,13 +69,17 @@ func (s *Store) repairLoop(ctx context.Context) {
 				missing[hash] = true
 			}
 		}
-		if r.rescan.Swap(false) {
+		if r.rescan.Load() {
+			r.level.Store(false)
+			r.rescan.Store(false)
 			s.scan(ctx, missing)
 		}
 		r.mu.Lock()
 		due, r.suspects = r.suspects, nil
 		r.mu.Unlock()
+		r.level.Store(len(missing) == 0)
 		s.Want(s.repair(ctx, missing))
+		r.level.Store(true)
 	}
 }
 
@@ -119,6 +128,11 @@ func (s *Store) obtain(ctx context.Context, hash Hash) error {
 		return nil // a reader has fetched it meanwhile
 	}
 	data, err := s.fetchAny(ctx, hash)
+	if errors.Is(err, ErrNotFound) && s.cfg.Elsewhere != nil {
+		if data = s.cfg.Elsewhere(ctx, hash); data != nil {
+			err = nil
+		}
+	}
 	if err != nil {
 		return err
 	}

@@ -36,7 +36,7 @@ func (n *Node) compact(appliedBytes uint64) {
 	if n.now.Mono < c.heldUntil {
 		limit, aged = limit*holdFactor, false
 	}
-	index := min(c.boundary, n.droppable())
+	index := min(c.boundary, n.savepoints.saved)
 	if n.followedFrom(index) {
 		limit = n.cfg.LogBytes / 2 * holdFactor
 	}

@@ -163,4 +163,6 @@ type Status struct {
 	// TooFewSigners is set if the members that say they cannot sign leave too few that could,
 	// or if too few answer both this follower and its leader.
 	TooFewSigners bool
+	// LacksSnapshot is set while it asks for a savepoint.
+	LacksSnapshot bool
 }

@@ -1,0 +1,63 @@
+package box
+
+import (
+	"context"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/boxclient"
+	"github.com/quorumglass/quorumglass/internal/net/transport"
+	"github.com/quorumglass/quorumglass/internal/node/box/store"
+	"github.com/quorumglass/quorumglass/internal/protocol/era"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
+)
+
+var errLeft = api.Refuse(api.Reason_REASON_UNAVAILABLE, "this ballot box has been handed over, and runs only for others to copy from")
+
+// giveAway is for a box that its era's first settings do not list. If its folder is from before a handover, it
+// serves fetches from that until ctx ends or the box is listed. It reads no more of the log, so it deletes nothing.
+func (t *term) giveAway(ctx context.Context) (err error) {
+	stamp, stamped := store.ReadStamp(t.cfg.Disk, t.cfg.Dir, t.era.Evidence.ID)
+	if !stamped || t.era.IsLoss() || stamp.EraMs >= t.era.TimeMs() {
+		return nil
+	}
+	o := &opening{term: t, shard: stamp.Shard}
+	if o.store, err = t.openStore(stamp); err != nil {
+		return err
+	}
+	o.old = newOldBallots(ctx, o)
+	o.totals, o.upkeep = newTotals(ctx, o), newOldUpkeep(o.old, nil)
+	t.set(o, nil)
+	t.endStart()
+	t.log.Info(errLeft.Error())
+	await(ctx, t.listed)
+	t.set(nil, errLeft)
+	o.users.Wait()
+	return o.store.Close()
+}
+
+func (o *opening) hasLeft() bool { return o.keeper == 0 }
+
+// forerunners are the boxes of the era before a handover.
+type forerunners struct {
+	*boxclient.Client
+	// from and to bound that era's leaves.
+	from, to uint64
+}
+
+// dialForerunners returns nil unless the present era began with a handover.
+func dialForerunners(chain *era.Chain, present *era.Era, dialer transport.Dialer) *forerunners {
+	lineage, _ := chain.Lineage(present) // without it, those who stay have every ballot
+	if len(lineage) < 2 || present.IsLoss() {
+		return nil
+	}
+	last := lineage[1].Network
+	boxes := boxclient.New(last, dialer, func(seat int) string { return last.Replicas[seat].Address })
+	return &forerunners{boxes, lineage[1].FirstLeaf(), present.FirstLeaf()}
+}
+
+// note takes an amendment, which may have added or moved some of them.
+func (f *forerunners) note(leaf uint64, settings genesis.Settings) {
+	if f != nil && leaf >= f.from && leaf < f.to {
+		f.SetSettings(settings)
+	}
+}

@@ -1,0 +1,204 @@
+package ledger
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/boxclient"
+	"github.com/quorumglass/quorumglass/internal/net/limit"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/handover"
+	"github.com/quorumglass/quorumglass/internal/protocol/authority"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
+	"github.com/quorumglass/quorumglass/internal/sys/sleep"
+)
+
+// handoverPoll is how often a replica looks for the next step of a handover that is under way. The whole network waits for it.
+const handoverPoll = 50 * time.Millisecond
+
+// A lease lasts until some time, which may be put off.
+type lease struct{ until atomic.Pointer[time.Time] }
+
+func (l *lease) renew(d time.Duration) { l.until.Store(new(time.Now().Add(d))) }
+
+func (l *lease) held() bool {
+	until := l.until.Load()
+	return until != nil && time.Now().Before(*until)
+}
+
+// readyWord gives the word of a replica, seated or not, that it can take its seat in the next era.
+type readyWord struct {
+	genesis *genesis.Genesis
+	keysDir string
+	// given is held while that word may yet be used.
+	given lease
+}
+
+// sign does so only for the charter that the keeper has joined, and only if check passes.
+func (r *readyWord) sign(ctx context.Context, eraID []byte, now func() time.Time, check func() error) (*api.GetReadyResponse, error) {
+	identity, err := limit.InTurn(ctx, func() (ed25519.PrivateKey, error) {
+		paper, err := handover.Read(filepath.Join(r.keysDir, agreedFile))
+		if err != nil || !bytes.Equal(new(paper.ID())[:], eraID) {
+			return nil, errors.New(`its keeper has not finished "handover join" for this charter`)
+		}
+		next, err := r.genesis.Under(paper.Era.Charter)
+		if err != nil {
+			return nil, err
+		}
+		secrets, err := loadSecrets(r.keysDir, next)
+		return secrets.identity, err
+	})
+	if err == nil {
+		err = check()
+	}
+	if err != nil {
+		return nil, api.Refuse(api.Reason_REASON_UNAVAILABLE, "it is not ready: %v", err)
+	}
+	r.given.renew(2 * rules.ReadyLasts)
+	timeMs := now().UnixMilli()
+	return &api.GetReadyResponse{TimeMs: timeMs, Signature: ed25519.Sign(identity, authority.ReadyStatement([32]byte(eraID), timeMs))}, nil
+}
+
+// succession is a seated replica's [apiconnect.HandoverServiceHandler].
+type succession struct {
+	node      *node
+	readyWord readyWord
+	innerBox  func() error
+	// closing is held while a charter waits for the last draws.
+	closing lease
+}
+
+func (s *succession) GetLevel(context.Context, *api.GetLevelRequest) (*api.GetLevelResponse, error) {
+	response := &api.GetLevelResponse{Era: s.node.scope.Era[:], LedgerBytes: s.node.replica.DiskBytes()}
+	if err := s.level(); err != nil {
+		response.WhyNot = strings.ToValidUTF8(err.Error(), "?")
+	}
+	return response, nil
+}
+
+func (s *succession) GetReady(ctx context.Context, request *api.GetReadyRequest) (*api.GetReadyResponse, error) {
+	return s.readyWord.sign(ctx, request.Era, s.node.replica.Now, s.level)
+}
+
+// level says what the replica or one of its boxes has yet to copy, if anything. Callers share one round of questions.
+func (s *succession) level() error {
+	n := s.node
+	_, err, _ := n.inFlight.Do("level", func() (any, error) {
+		if err := cmp.Or(n.healthy(), n.replica.Level()); err != nil {
+			return nil, err
+		}
+		settings := n.state.Settings()
+		boxes := boxclient.New(n.genesis, n.dialer, nil)
+		defer boxes.Close()
+		boxes.SetSettings(settings)
+		errs := make([]error, len(settings.AllShards()))
+		var asking sync.WaitGroup
+		for number, listed := range settings.AllShards() {
+			shard, _ := boxes.Shard(uint32(number)) // the settings list it
+			asking.Go(func() {
+				if err := s.boxLevel(shard, listed); err != nil {
+					errs[number] = fmt.Errorf("its box in shard %d: %w", number, err)
+				}
+			})
+		}
+		asking.Wait()
+		return nil, cmp.Or(errs...)
+	})
+	return err
+}
+
+func (s *succession) boxLevel(shard *boxclient.Shard, listed genesis.Shard) error {
+	if listed.Inner() && s.innerBox == nil {
+		return nil
+	} else if listed.Inner() {
+		return s.innerBox()
+	}
+	status := func(keeper int) (*api.GetBoxStatusResponse, error) {
+		ctx, cancel := context.WithTimeout(s.node.life, touchTimeout)
+		defer cancel()
+		return shard.Status(ctx, uint32(keeper+1))
+	}
+	switch own, err := status(s.node.replica.Status().Self); {
+	case err == nil && !own.Level:
+		return fmt.Errorf("it is catching up, and knows of %d ballots that it lacks", own.Missing)
+	case err == nil || !listed.Closed:
+		return err
+	default:
+		// A closed shard is switched off after its last retention, and then by all its keepers.
+		var asking errgroup.Group
+		for keeper := range shard.Keepers() {
+			asking.Go(func() error {
+				if _, off := status(keeper); off != nil {
+					return nil
+				}
+				return err
+			})
+		}
+		return asking.Wait()
+	}
+}
+
+func (s *succession) SubmitCharter(ctx context.Context, request *api.SubmitCharterRequest) (*api.SubmitCharterResponse, error) {
+	n, charter := s.node, &rulespb.Charter{Era: request.Era}
+	for i, ready := range request.Ready {
+		charter.Ready = append(charter.Ready, &rulespb.Charter_Ready{TimeMs: ready.GetTimeMs(), Attestation: &rulespb.Attestation{Replica: uint32(i + 1), Signature: ready.GetSignature()}})
+	}
+	command := &rulespb.Command{Kind: &rulespb.Command_Charter{Charter: charter}}
+	if request.Era.GetCharter().GetCause() != api.Charter_CAUSE_HANDOVER {
+		return nil, api.Refuse(api.Reason_REASON_MALFORMED, "that is not the charter of a handover")
+	}
+	id := genesis.CharterID(request.Era.Charter)
+	_, err := limit.InTurn(ctx, func() (any, error) { return nil, n.checker.Check([]*rulespb.Command{command}, n.state)[0] })
+	if err == nil { // anybody may repeat it, so it is worked on once at a time
+		_, err, _ = n.inFlight.Do(string(id[:]), func() (any, error) { return nil, s.log(command) })
+	}
+	if id == n.scope.Era || id == n.state.Summary().Era.ID {
+		err = nil
+	}
+	return new(api.SubmitCharterResponse), err
+}
+
+// log waits until the rules would take a charter, and proposes it.
+func (s *succession) log(command *rulespb.Command) error {
+	n := s.node
+	ctx, cancel := context.WithTimeout(n.life, barrierTimeout)
+	defer cancel()
+	if err := n.barrier(ctx); err != nil {
+		return err
+	}
+	for {
+		_, err := n.state.Check(ctx, command, n.replica.Now())
+		if err == nil {
+			result, failure := n.propose(ctx, command)
+			err = cmp.Or(failure, result.Err)
+		}
+		if !errors.Is(err, rules.ErrAwaitsDraws) {
+			return err
+		}
+		s.closing.renew(touchTimeout)
+		if sleep.For(ctx, handoverPoll) != nil {
+			return err
+		}
+	}
+}
+
+// admit holds back the requests for polls that could keep a charter waiting for ever.
+func (s *succession) admit(w *api.Write) error {
+	if w.GetRequest() != nil && s.closing.held() {
+		return api.Refuse(api.Reason_REASON_UNAVAILABLE, "the keepers are handing over; try again in a moment")
+	}
+	return nil
+}

@@ -1,0 +1,185 @@
+package ledger
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/api/apiconnect"
+	"github.com/quorumglass/quorumglass/internal/net/limit"
+	"github.com/quorumglass/quorumglass/internal/net/rpc"
+	"github.com/quorumglass/quorumglass/internal/net/transport"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/eras"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/handover"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/replica"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
+	"github.com/quorumglass/quorumglass/internal/sys/durable"
+	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
+)
+
+// An unseated replica is a newcomer that awaits its handover, or a leaver after one. It signs nothing of the log.
+// A newcomer says that it is ready. A leaver gives its blobs, and the records that lead callers to its successors.
+type unseated struct {
+	apiconnect.UnimplementedLedgerServiceHandler
+	apiconnect.UnimplementedHandoverServiceHandler
+
+	cfg       Config
+	identity  ed25519.PrivateKey
+	eras      *eras.Book
+	why       error
+	readyWord readyWord
+	// awaited is a newcomer's handover, and blobs are a leaver's.
+	awaited *handover.Change
+	blobs   *replica.Blobs
+}
+
+// openUnseated returns nil for a replica that has a seat, or no claim to one.
+func openUnseated(cfg Config) (*unseated, error) {
+	identity, err := keyfile.Read(filepath.Join(cfg.KeysDir, identityFile))
+	if err != nil {
+		return nil, fmt.Errorf("reading the replica's keys: %w", err)
+	}
+	book, err := eras.Open(cfg.Genesis, cfg.KeysDir)
+	seats := func(g *genesis.Genesis) bool { return g.Roster().Seat(keyfile.Public(identity)) >= 0 }
+	if err != nil || seats(book.Own()) {
+		return nil, err
+	}
+	u := &unseated{cfg: cfg, identity: identity, eras: book, readyWord: readyWord{genesis: cfg.Genesis, keysDir: cfg.KeysDir}}
+	switch {
+	case slices.ContainsFunc(book.Others(), seats) && book.Own().Charter().GetCause() == api.Charter_CAUSE_HANDOVER:
+		u.why = fmt.Errorf("it has no seat in era %s, and runs only for others to copy from", eras.Name(book.Own().EraID()))
+	case !slices.ContainsFunc(book.Others(), seats) && exists(filepath.Join(cfg.KeysDir, agreedFile)):
+		change, err := readAgreed(cfg.Genesis, cfg.KeysDir)
+		if err != nil {
+			return nil, err
+		}
+		u.awaited, u.why = &change, fmt.Errorf("it awaits the handover to era %s", eras.Name(change.ID()))
+	default:
+		return nil, nil
+	}
+	return u, nil
+}
+
+func (u *unseated) run(ctx context.Context) (err error) {
+	log := cmp.Or(u.cfg.Log, slog.Default())
+	log.Info("the replica has no seat", "why", u.why)
+	if u.cfg.Ready != nil {
+		u.cfg.Ready(func() error { return notServing(u.why) })
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	if u.awaited != nil {
+		dialer := transport.Dialer{Identity: u.identity, Proxy: u.cfg.Proxy, Network: u.cfg.Network}
+		for seat, peer := range u.awaited.To.Replicas {
+			if len(u.cfg.Ledgers) == len(u.awaited.To.Replicas) {
+				peer.Address = cmp.Or(u.cfg.Ledgers[seat], peer.Address)
+			}
+			seeker := eraSeeker{dialer: dialer, key: peer.Key, address: func() string { return peer.Address }, urgent: u.readyWord.given.held, wanted: func() bool { return true }}
+			group.Go(func() error { return seeker.run(ctx, u.takeRecords) })
+		}
+	} else if u.blobs, err = replica.OpenBlobs(u.cfg.DataDir, u.cfg.Genesis.ID(), keyfile.Public(u.identity), log); err != nil {
+		return err
+	} else {
+		defer u.blobs.Close()
+	}
+	limits := newLimits()
+	roles := map[string]role{}
+	for _, successor := range u.eras.Own().Replicas {
+		roles[string(successor.Key)] = peer
+	}
+	limits.roles.Store(&roles)
+	group.Go(func() error { return limits.serve(ctx, u.cfg, u.identity, u.handler(limits)) })
+	err = group.Wait()
+	if later, ok := errors.AsType[laterEra](err); ok {
+		return enterEra(u.eras, later.Passage)
+	}
+	return err
+}
+
+// takeRecords passes over all that lead only to eras before the newcomer's.
+func (u *unseated) takeRecords(records ...*api.LogProof) error {
+	passage, err := u.eras.Take(records...)
+	if passage != nil && passage.To.Network.Roster().Seat(keyfile.Public(u.identity)) >= 0 {
+		return laterEra{passage}
+	}
+	return err
+}
+
+func (u *unseated) handler(limits *limits) http.Handler {
+	services := http.NewServeMux()
+	services.Handle(apiconnect.NewLedgerServiceHandler(u, rpc.HandlerOptions()))
+	services.Handle(apiconnect.NewHandoverServiceHandler(u, rpc.HandlerOptions()))
+	question := limit.Route{MaxBody: maxQuestion, Serve: limit.Decoded(services)}
+	routes := map[string]limit.Route{apiconnect.LedgerServiceGetErasProcedure: question}
+	if u.awaited != nil {
+		routes[apiconnect.HandoverServiceGetReadyProcedure] = question
+	} else {
+		routes[apiconnect.LedgerServiceGetBlobsProcedure] = limit.Route{MaxBody: maxQuestion, Deposit: limit.Bulky, Serve: question.Serve}
+	}
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		allowance, caller, role := limits.identify(r)
+		// It no longer knows which blobs are retained, so it gives them only to replicas, which do.
+		if route, listed := routes[r.URL.Path]; listed && (role == peer || r.URL.Path != apiconnect.LedgerServiceGetBlobsProcedure) {
+			allowance.Serve(w, r, caller, route)
+		} else {
+			limit.Refuse(w, r, caller, notServing(u.why))
+		}
+	})
+}
+
+func (u *unseated) GetEras(context.Context, *api.GetErasRequest) (*api.GetErasResponse, error) {
+	return &api.GetErasResponse{Records: u.eras.Records()}, nil
+}
+
+func (u *unseated) GetReady(ctx context.Context, request *api.GetReadyRequest) (*api.GetReadyResponse, error) {
+	return u.readyWord.sign(ctx, request.Era, time.Now, func() error { return durable.MkdirAll(u.cfg.DataDir) })
+}
+
+func (u *unseated) GetBlobs(ctx context.Context, request *api.GetBlobsRequest) (*api.GetBlobsResponse, error) {
+	if len(request.Hashes) != 1 || len(request.Hashes[0]) != sha256.Size {
+		return nil, api.Refuse(api.Reason_REASON_MALFORMED, "a leaver gives one blob at a time, by its SHA-256")
+	}
+	return limit.InTurn(ctx, func() (*api.GetBlobsResponse, error) {
+		blob, err := u.blobs.Read(replica.Hash(request.Hashes[0]))
+		if err != nil {
+			return nil, api.Refuse(api.Reason_REASON_UNAVAILABLE, "%v", err)
+		}
+		return &api.GetBlobsResponse{Blobs: [][]byte{blob}}, limit.Reserve(ctx, len(blob))
+	})
+}
+
+// leavers returns the replicas that had a seat in the era before the replica's own, and have none now.
+func leavers(book *eras.Book) (gone []genesis.Replica) {
+	own := book.Own()
+	for _, other := range book.Others() {
+		if own.Charter().GetCause() == api.Charter_CAUSE_HANDOVER && other.Charter().GetTimeMs() < own.Charter().TimeMs {
+			gone = handover.Leavers(other, own)
+		}
+	}
+	return gone
+}
+
+// blobFromLeavers is [replica.Config.Elsewhere].
+func (n *node) blobFromLeavers(ctx context.Context, hash replica.Hash) []byte {
+	seats := handover.Dial(n.dialer, leavers(n.eras)...)
+	defer seats.Close()
+	for _, leaver := range seats {
+		asking, cancel := context.WithTimeout(ctx, handover.CallTimeout)
+		response, _ := leaver.Ledger.GetBlobs(asking, &api.GetBlobsRequest{Hashes: [][]byte{hash[:]}})
+		cancel()
+		if blobs := response.GetBlobs(); len(blobs) == 1 && sha256.Sum256(blobs[0]) == hash {
+			return blobs[0]
+		}
+	}
+	return nil
+}
