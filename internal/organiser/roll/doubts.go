@@ -115,19 +115,37 @@ const figure = `[.,]?\p{Nd}+([ '’.,]\d{2,3})*([.,]\d+)?((?i:e)[-+]?\d+| ?/ ?\d
 
 var (
 	// amount is wider than what a weight may be: 12.5% is none, but was surely meant for one.
-	amount = regexp.MustCompile(`^('|\p{Sc} ?|[A-Z]{3} )?` + figure + ` ?(?i:%|‰|\p{Sc}|shares?|votes?)?$`)
+	amount = regexp.MustCompile(`^('|\p{Sc} ?|[A-Z]{3} )?` + figure + ` ?(?i:%|‰|\p{Sc}|(\pL+ )*(shares?|votes?))?$`)
 	// measure has any word for its unit. So has the odd street, which is why it takes a whole column of them.
-	measure    = regexp.MustCompile(`^` + figure + ` ?\pL+[²³.]?$`)
+	measure = regexp.MustCompile(`^` + figure + ` ?\pL+[²³.]?$`)
+	// phrase has several. So have most streets, which is why they must be the same all the way down.
+	phrase     = regexp.MustCompile(`^` + figure + ` ?(?P<unit>(\pL+ )+\pL+?)s?$`)
 	dottedDate = regexp.MustCompile(`^\d\d?\.\d\d\.\d{4}$`)
 )
 
 // isBlank also goes for the dash that stands for none.
 func isBlank(cell string) bool { return strings.TrimFunc(cell, unicode.IsPunct) == "" }
 
+// firstUnits has, by column, the unit of its first phrase.
+type firstUnits map[int]string
+
+func (u firstUnits) match(column int, cell string) bool {
+	parts := phrase.FindStringSubmatch(cell)
+	if parts == nil {
+		return false
+	}
+	unit := parts[phrase.SubexpIndex("unit")]
+	if u[column] == "" {
+		u[column] = unit
+	}
+	return strings.EqualFold(u[column], unit)
+}
+
 // unreadNumbers returns the first few columns that are not read, in which half or more of the filled cells are amounts, or all are amounts or measures.
 func (s *Sheet) unreadNumbers(layout Layout) (columns []int) {
 	const most = 10
 	var amounts, measures, filled []int
+	units, phrases := firstUnits{}, map[int]int{}
 	for _, row := range s.body(layout) {
 		for i, cell := range row.Cells {
 			if i == len(filled) {
@@ -145,13 +163,15 @@ func (s *Sheet) unreadNumbers(layout Layout) (columns []int) {
 				amounts[i]++
 			case measure.MatchString(cell):
 				measures[i]++
+			case units.match(i, cell):
+				phrases[i]++
 			}
 		}
 	}
 	for i := range filled {
 		// A file of passes is a roll too, and has the voter numbers.
 		isSerial := layout.Header && s.Rows[0].Cell(i+1) == "serial"
-		hasNumbers := 2*amounts[i] >= filled[i] || amounts[i]+measures[i] == filled[i]
+		hasNumbers := 2*amounts[i] >= filled[i] || amounts[i]+max(measures[i], phrases[i]) == filled[i]
 		if filled[i] > 0 && hasNumbers && !isSerial && len(columns) < most {
 			columns = append(columns, i+1)
 		}

@@ -9,7 +9,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 )
 
@@ -101,11 +100,10 @@ func TestEachDoubtStandsUntilItIsDecided(t *testing.T) {
 }
 
 func TestBugWeightsWithAUnitOfTwoWordsGoUnread(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
-	if _, doubts := examine(t, "name,Holding\nAda,500 ordinary shares\nBram,20 ordinary shares\n", roll.Decisions{}); doubts == nil {
-		t.Error("everyone weighs 1, and nothing is asked")
+	for _, rows := range []string{"Ada,500 ordinary shares\nBram,20 preference shares\n", "Ada,80 square metres\nBram,1 square metre\n"} {
+		if _, doubts := examine(t, "name,Holding\n"+rows, roll.Decisions{}); doubts == nil {
+			t.Errorf("everyone weighs 1, and nothing is asked of %q", rows)
+		}
 	}
 }
 
