@@ -1,6 +1,11 @@
 package client_test
 
 import (
+	"archive/zip"
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -69,6 +74,17 @@ func TestAnElectionAndASurvey(t *testing.T) {
 	if !result.QuorumMet || len(result.Rankings) != 3 || !report.Established {
 		t.Errorf("the result is %+v, and the audit's checks are %v", result, report.Checks)
 	}
+	var zipped bytes.Buffer
+	_, err = audit.Export(t.Context(), network, election, &zipped, audit.Options{})
+	must(err)
+	archive, err := zip.NewReader(bytes.NewReader(zipped.Bytes()), int64(zipped.Len()))
+	must(err)
+	dir := t.TempDir()
+	must(errors.Join(os.CopyFS(dir, archive), os.WriteFile(filepath.Join(dir, "details"), nil, 0o644)))
+	if report, err = audit.Archive(t.Context(), running.Genesis, os.DirFS(dir), audit.Options{}); err != nil || len(report.Findings) != 1 {
+		t.Errorf("an archive whose details are emptied gets %+v, %v", report, err)
+	}
+
 	result, err = network.Result(t.Context(), survey)
 	must(err)
 	if diff := cmp.Diff(map[string]map[string]client.Tally{"age": {

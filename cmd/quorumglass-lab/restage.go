@@ -37,6 +37,7 @@ with a column called weight, and questions in columns such as Q1, Q2_1 and Q2_2.
 	cmd.Flags().StringSliceVar(&r.breakdowns, "breakdowns", nil, "a survey's `columns` of groups")
 	cmd.Flags().DurationVar(&r.stage.Open, "open", 5*time.Minute, "how long the voters have")
 	cmd.Flags().Uint32Var(&r.stage.Committee, "committee", 11, "how many members")
+	cmd.Flags().Uint32Var(&r.stage.CellMinimum, "cell-min", 0, "the survey's cell minimum (default 5)")
 	cmd.Flags().StringVar(&r.profile, "profile", "standard", "toy or standard")
 	cmd.Flags().StringVar(&r.stage.Dir, "dir", "", "keep the network, the poll's files and result.json in this new `folder`")
 	return cmd

@@ -170,7 +170,7 @@ func (r *rollSource) layout(sheet *roll.Sheet) (roll.Layout, error) {
 	layout, err := sheet.Layout(choice)
 	layout.Decimals, layout.Round = roll.MaxDecimals, r.RoundWeights > 0
 	if chosen := r.WeightDecimals; chosen.Given {
-		layout.Decimals, layout.Round, layout.HasDecimals = counting.Decimals(chosen.Number), true, chosen.Number > 0
+		layout.Decimals, layout.Round, layout.HasDecimals = counting.Decimals(chosen.Number), true, chosen.Number >= 3
 	}
 	layout.Decimals = min(layout.Decimals, sheet.Decimals(layout))
 	return layout, err

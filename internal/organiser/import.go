@@ -201,7 +201,7 @@ func readRoll(s source, p *Poll) (*Import, error) {
 	}
 	layout.Decimals, layout.Round = defaultDecimals, true
 	if chosen := p.Reading.WeightDecimals; chosen != nil {
-		layout.Decimals, layout.HasDecimals = min(*chosen, roll.MaxDecimals), *chosen > 0
+		layout.Decimals, layout.HasDecimals = min(*chosen, roll.MaxDecimals), *chosen >= 3
 	}
 	written := sheet.Decimals(layout)
 	if layout.Decimals = min(layout.Decimals, written); layout.Decimals < written {

@@ -30,7 +30,8 @@ type Stage struct {
 	Network *devnet.Network
 	// Binary is the command, and Dir a folder for its files, which then has result.json.
 	Binary, Dir string
-	Committee   uint32
+	// Committee and CellMinimum are the poll's.
+	Committee, CellMinimum uint32
 	// Open is how long the voters have.
 	Open time.Duration
 	// Log is told how long each step took.
@@ -63,7 +64,7 @@ func (s Stage) Hold(ctx context.Context, e *Election) (*Result, error) {
 
 // create returns the poll's number, and the passes by their voters' names.
 func (s Stage) create(ctx context.Context, e *Election) (number string, passes map[string]string, err error) {
-	poll, err := yaml.Marshal(plan.Poll{Questions: e.Questions, Committee: s.Committee, Closes: s.Open.String(), VotesMayShow: true})
+	poll, err := yaml.Marshal(plan.Poll{Questions: e.Questions, Committee: s.Committee, CellMinimum: s.CellMinimum, Closes: s.Open.String(), VotesMayShow: true})
 	var roll bytes.Buffer
 	rows := [][]string{append([]string{"name", "weight"}, e.Breakdowns...)}
 	for i, v := range e.Voters {

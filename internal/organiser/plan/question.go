@@ -98,6 +98,8 @@ func (p Question) addRange(q *api.Question) error {
 		if q.Min = or(p.Min, 1); p.Max != nil && int(*p.Max) != len(p.Points) {
 			return fmt.Errorf("has points for %d places, and a max of %d: leave the max out", len(p.Points), *p.Max)
 		}
+	case name == "borda" && or(p.Min, 0)+or(p.Max, 0) > 0:
+		return errors.New("has voters rank only a few options, and so needs points for each place, such as [3, 2, 1]")
 	case len(p.Labels) > 0 && p.Score == 0:
 		q.Min = or(p.Min, 1)
 		q.Max = or(p.Max, q.Min+uint32(len(p.Labels))-1)
