@@ -106,18 +106,14 @@ func BenchmarkLinkToForm(b *testing.B) {
 // a worker. So "quarter" is the figure to quote: in it, all of the browser's
 // processes are stopped for three quarters of the time.
 func BenchmarkBallot(b *testing.B) {
-	var process *exec.Cmd
-	browser := startBrowser(b, chromedp.ModifyCmdFunc(func(command *exec.Cmd) {
-		command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
-		process = command
-	}))
+	browser, group := startBrowserAsGroup(b)
 	n := startNetwork(b, "standard", 10, 1)
 	pass := n.pass(n.open(b, largeMeeting()), 0)
 
 	for _, speed := range []string{"full", "devtools", "quarter"} {
 		b.Run(speed, func(b *testing.B) {
 			if speed == "quarter" {
-				defer runAQuarterOfTheTime(b, process.Process.Pid)()
+				defer runAQuarterOfTheTime(b, group)()
 			}
 			throttle := func(page *tab) *tab {
 				if speed == "devtools" {
@@ -143,6 +139,57 @@ func BenchmarkBallot(b *testing.B) {
 			b.ReportMetric(evaluate[float64](throttle(browser.open(b, phone, "about:blank")), timeAWorker), "worker-loop-ms")
 		})
 	}
+}
+
+// BenchmarkWidestBallot is BenchmarkBallot's "quarter" for the most slots, for a transferable vote, and for nearly the longest proof.
+// A voter who reads for no time also waits for the page's warm-up.
+func BenchmarkWidestBallot(b *testing.B) {
+	browser, group := startBrowserAsGroup(b)
+	n := startNetwork(b, "standard", 3, 1)
+	for _, test := range []struct {
+		name     string
+		options  int
+		question *api.Question
+	}{
+		{"pick", 2048, &api.Question{Max: 2048}},
+		{"stv", 40, &api.Question{Kind: api.Question_KIND_STV, Max: 9}},
+		{"ranking", 37, &api.Question{Kind: api.Question_KIND_RANKING, Ties: true}},
+	} {
+		for i := range test.options {
+			test.question.Options = append(test.question.Options, fmt.Sprint(i))
+		}
+		spec := &api.JobSpec{Questions: []*api.Question{test.question}, Committee: 3, Threshold: 2, MaxVoters: 1000, MaxWeight: 1000, Unweighted: true}
+		spec.ClosesMs = time.Now().Add(time.Hour).UnixMilli()
+		pass := n.pass(n.open(b, spec), 0)
+		for _, reading := range []time.Duration{5 * time.Second, 0} {
+			b.Run(fmt.Sprint(test.name, test.options, "/", reading), func(b *testing.B) {
+				defer runAQuarterOfTheTime(b, group)()
+				var taps []float64
+				for b.Loop() {
+					page := browser.incognito(b, "").open(b, phone, n.gateway+"/vote#"+pass.Text())
+					page.awaitScreen("questions")
+					time.Sleep(reading)
+					evaluate[int](page, timeTheTap)
+					page.click("#encrypt")
+					taps = append(taps, evaluate[float64](page, "ready"))
+					page.awaitScreen("review")
+					page.do(chromedp.Navigate("about:blank"))
+				}
+				b.ReportMetric(0, "ns/op")
+				b.ReportMetric(median(taps), "tap-ms")
+				b.ReportMetric(slices.Max(taps), "worst-tap-ms")
+			})
+		}
+	}
+}
+
+func startBrowserAsGroup(b *testing.B) (_ *browser, group int) {
+	var process *exec.Cmd
+	started := startBrowser(b, chromedp.ModifyCmdFunc(func(command *exec.Cmd) {
+		command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+		process = command
+	}))
+	return started, process.Process.Pid
 }
 
 // runAQuarterOfTheTime stops and continues a process group, until stop is called.

@@ -44,7 +44,13 @@ function scaled(factor, form) {
 }
 
 function total(forms) {
-  return { constant: forms.reduce((sum, form) => sum + form.constant, 0), terms: forms.flatMap((form) => form.terms) };
+  const sum = constant(0);
+  // With flatMap, this was a fifth of a long ranking's time.
+  for (const form of forms) {
+    sum.constant += form.constant;
+    for (const term of form.terms) sum.terms.push(term);
+  }
+  return sum;
 }
 
 const plus = (a, factor, b) => total([a, scaled(factor, b)]);
@@ -94,7 +100,12 @@ function pick(builder, question, picks) {
   // Without the padding, the time would show how many were picked.
   const padded = wipedLater(new Int32Array(question.max).fill(noAnswer));
   padded.set(picks);
-  const picked = range(question.options).map((option) => padded.reduce((found, given) => found | equal(given, option), 0));
+  // No pick may choose an address, so each meets every word of 16 options.
+  const words = wipedLater(new Int32Array(Math.ceil(question.options / 16)));
+  for (let word = 0; word < words.length; word++) {
+    for (const given of padded) words[word] |= equal(given >> 4, word) << (given & 15);
+  }
+  const picked = range(question.options).map((option) => (words[option >> 4] >> (option & 15)) & 1);
   const bits = picked.map((value) => builder.count(builder.bit(value)));
   const isAnswered = question.optional ? less(0, picks.length) : 1;
   const answered = question.optional ? builder.count(builder.bit(isAnswered)) : constant(1);
@@ -163,11 +174,11 @@ function ranking(builder, { kind, options, ties }, answer) {
   // Without ties, no three options may form a cycle. With them, no two may beat
   // each other; and if x beats z, any y is beaten by x or beats z.
   if (ties) pairs.filter(([x, y]) => x < y).forEach(([x, y]) => builder.trits.push(plus(beats[x][y], 1, beats[y][x])));
+  const negated = beats.map((row) => row.map((form) => scaled(-1, form)));
   for (const [x, y] of pairs) {
     for (const z of all.filter((other) => other !== x && other !== y)) {
-      const detour = plus(total([beats[x][y], beats[y][z]]), -1, beats[x][z]);
-      if (ties) builder.trits.push(plus(detour, 1, constant(-1)));
-      else if (x < y && y < z) builder.requireBit(detour);
+      if (ties) builder.trits.push({ constant: -1, terms: [beats[x][y].terms[0], beats[y][z].terms[0], negated[x][z].terms[0]] }); // there may be 60,000
+      else if (x < y && y < z) builder.requireBit(total([beats[x][y], beats[y][z], negated[x][z]]));
     }
   }
   if (kind === "borda") beats.forEach((row) => builder.count(total(row)));
