@@ -65,6 +65,12 @@ function conclusion(report) {
   return "The poll passes. Its result is established: it is the sum of the acknowledged ballots.";
 }
 
+function decided({ text, winners, tied, carried }, i) {
+  const question = text || `Question ${i + 1}`;
+  if (carried !== undefined) return `${question}: ${carried ? "carried" : "not carried"}`;
+  return winners ? `${question}: won by ${winners.join("; ") || "nobody"}${tied.length > 0 ? `. Tied: ${tied.join("; ")}` : ""}` : [];
+}
+
 function describe(report) {
   const lines = report.poll ? [`Audit of poll ${report.poll.poll}: ${report.poll.title}`, ""] : [];
   lines.push(...report.checks.map(({ name, verdict, detail }) => `  ${name.padEnd(8)} ${verdict}  ${detail}`), "");
@@ -72,6 +78,7 @@ function describe(report) {
   if (report.unavailableSerials?.length > 0) lines.push(`These serials' ballots are missing: ${report.unavailableSerials.join(", ")}`);
   if (report.signers?.length > 0) lines.push(`These members signed for the poll's ballots: ${report.signers.map(({ member }) => member).join(", ")}`);
   if (report.keepers?.length > 0) lines.push(`These keepers signed for ballots that were not confirmed: ${report.keepers.join(", ")}`);
+  if (report.verdict !== "faulty") lines.push(...(report.questions ?? []).flatMap(decided));
   lines.push(...(report.shutOut ?? []));
   // An archive's text is anybody's, and must not drive the terminal.
   return [...lines, conclusion(report)].map((line) => line.replace(/\p{Cc}/gu, "\ufffd")).join("\n");

@@ -7,6 +7,7 @@ import { checkReceiptOrLoss } from "./audit/receipt.js";
 import { checkLog, restoreLeftInLine } from "./audit/record.js";
 import { Finding, Report, requiring } from "./audit/report.js";
 import { checkRules, checkShape } from "./audit/rules.js";
+import { checkDetails } from "./audit/v3/details.js";
 import { versionOf } from "./audit/versions.js";
 import { hex, need } from "./bytes.js";
 import { Log } from "./log/log.js";
@@ -64,6 +65,7 @@ async function audit(network, log, record, source, { quick, receipt }) {
   await run("authors", checkAuthors);
   await run("rules", checkRules);
   if (!wellShaped(poll)) return summary(poll, report, quick);
+  if (poll.spec.detailsSize > 0) await run("details", checkDetails);
   if (record.sealed) await run("seal", version.checkSeal);
   await run("draw", checkDraw);
   if (version.checkRoll && !quick) await run("roll", version.checkRoll);
@@ -123,7 +125,8 @@ async function summary(poll, { verdict, checks, findings }, quick) {
     unavailableSerials: count?.unavailable.sort((a, b) => a - b) ?? [],
     cutShort: record.sealed?.cutShort ?? false,
     shutOut: poll.version.shutOut(poll, notes),
-    counts: record.final.counts,
+    counts: poll.result?.counts ?? record.final.counts,
+    questions: poll.result?.questions,
     record,
   };
 }

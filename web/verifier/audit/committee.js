@@ -1,8 +1,10 @@
 // The checks of the committee's work: its key, its shares and the result.
 import { equal, list, need } from "../bytes.js";
+import { decideAll } from "../count/decide.js";
 import { chain } from "../crypto/chain.js";
 import { verifyAnchor, verifyAnchoredShare, verifyPlainShare } from "../crypto/committee.js";
 import { pack, unpack } from "../crypto/field.js";
+import { precinctOpeners } from "../crypto/v3/total.js";
 import { memberFile } from "./poll.js";
 import { blame, requiring } from "./report.js";
 
@@ -54,16 +56,31 @@ export async function checkShares(poll, report, slicesOf) {
   return `${shares.length} shares are proved to be of the committed total`;
 }
 
+/** Gives the total's C0 and the shares' values, packed. A wide poll has them in files. */
+async function decryptionOf(poll, { wide }) {
+  const { closed, final } = poll.record;
+  if (!wide) return { packed: closed.totalC0, given: final.shares };
+  return { packed: pack((await poll.total()).c0), given: await Promise.all(final.shares.map((share) => poll.share(share))) };
+}
+
 export async function checkResult(poll) {
   const { closed, final } = poll.record;
   const job = await poll.job();
-  const counts = blame("wrong result", "the shares", () => {
+  const { packed, given } = await decryptionOf(poll, job);
+  const { counts, precincts } = blame("wrong result", "the shares", () => {
     need(poll.byThreshold(final.shares), "they are not those of a threshold of members");
     need(closed.withheld.every((group) => group < poll.groups.length), "they withhold a group that the poll does not have");
-    const slots = poll.version.decryptedSlots(job, closed.withheld);
-    const shares = final.shares.map(({ member, value }) => ({ member, value: unpack(value, slots) }));
-    return poll.version.tally(job, unpack(closed.totalC0, slots), shares, closed.withheld);
+    const { ballots } = poll.turnout;
+    const slots = poll.version.decryptedSlots(job, closed.withheld) + (job.ranked ? 3 * ballots : 0);
+    const [c0, shares] = [unpack(packed, slots), final.shares.map(({ member }, i) => ({ member, value: unpack(given[i].value, slots) }))];
+    return { counts: poll.version.tally(job, c0, shares, closed.withheld), precincts: job.ranked ? precinctOpeners(job, c0, shares, ballots) : [] };
   });
-  requiring("wrong result")(equal(counts, final.counts), `the shares give [${counts.join(" ")}], not [${final.counts.join(" ")}]`);
-  return "the shares give the published counts";
+  requiring("wrong result")(equal(job.wide ? [] : counts, final.counts), `the shares give [${counts.join(" ")}], not [${final.counts.join(" ")}]`);
+  const rankings = [];
+  for (const [i, open] of precincts.entries()) {
+    rankings.push(...blame("wrong result", `precinct ${i}`, open));
+    await new Promise((resolve) => setTimeout(resolve)); // lets a page answer its reader
+  }
+  poll.result = { counts, questions: decideAll(poll, job, { counts, rankings }) };
+  return job.wide || job.ranked ? `the shares give ${counts.length} counts and ${rankings.length} rankings` : "the shares give the published counts";
 }

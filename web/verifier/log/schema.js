@@ -75,6 +75,8 @@ const messages = /** @type {const} */ ({
   Lapse: "1 replica uint32, 2 fromMs int64, 3 untilMs int64, 4 signature bytes",
   LeftInLine: "1 timeMs int64, 2 gateway uint32, 3 ballots uint32",
   Turnout: "1 ballots uint32, 2 weight uint64, 3 batches uint32, 4 groups []uint32, 5 groupWeights []uint64, 9 afterClose uint32, 100 rows uint64, 101 rowsDigest bytes",
+  Details: "1 options []OptionDetails",
+  OptionDetails: "1 question uint32, 2 option uint32, 3 description string, 4 link string",
   Closed: "1 timeMs int64, 2 turnout Turnout, 3 totalDigest bytes, 4 totalC0 bytes, 5 withheld []uint32, 100 totalHash bytes, 101 totalC1Digest bytes",
   Share: "1 member uint32, 2 value bytes, 3 proofHash bytes, 4 timeMs int64, 5 anchorHash bytes",
   Final: `1 timeMs int64, 2 failure Failure, 3 absent []uint32, 4 counts []uint64, 5 shares []Share, 6 publisher hex,

@@ -2,7 +2,7 @@
 import { equal, list, need } from "../../bytes.js";
 import { addTo, unpack } from "../../crypto/field.js";
 import { ballotDigest, readBallot, verifyBallot } from "../../crypto/v3/ballot.js";
-import { groupsOfCell } from "../../crypto/v3/plan.js";
+import { groupsOfCell, precinctsOf } from "../../crypto/v3/plan.js";
 import { readTotal, writeTotal } from "../../crypto/v3/total.js";
 import { same } from "../../log/protobuf.js";
 import { checkInTime, compareAfterClose, compareTurnout } from "../ballots.js";
@@ -115,14 +115,23 @@ export async function eachCiphertext(report, bundles, count, verify, take) {
 async function addUp(poll, report, bundles, count) {
   /** @type {Job} */
   const job = await poll.job();
-  const sums = new Map(["everyone", ...count.plan().released].map((group) => [group, new Float64Array(job.N + job.k)]));
+  const { released, precincts } = count.plan();
+  /** @type {(name: string | number, from: number, to: number) => [string | number, {ciphertext: Float64Array, from: number, to: number}]} */
+  const sumOf = (name, from, to) => [name, { ciphertext: new Float64Array(job.N + job.k), from, to }];
+  const sums = new Map([
+    ...["everyone", ...released].map((group) => sumOf(group, 0, job.block)),
+    ...precincts.map((ballots, i) => sumOf(`precinct ${i}`, job.block, job.block + 3 * ballots)),
+  ]);
+  const precinctOf = precinctsOf(poll.turnout.rowsDigest, job.ranked ? [...count.voters.keys()] : []);
   /** @param {Row} row */
   const turnsOf = (row) => count.voters.get(row.serial) ?? [];
   const confirmed = await eachCiphertext(report, bundles, count, (bundle, row) => checkBallot(poll, bundle, row, turnsOf(row)[row.turn - 1]), (row, ciphertext) => {
     if (row !== turnsOf(row).at(-1)) return;
-    for (const group of ["everyone", ...groupsOfCell(job, row.cell)]) if (sums.has(group)) addTo(sums.get(group), ciphertext);
+    for (const name of ["everyone", ...groupsOfCell(job, row.cell), `precinct ${precinctOf.get(row.serial)}`]) {
+      if (sums.has(name)) addTo(sums.get(name)?.ciphertext, ciphertext);
+    }
   });
-  return confirmed ? [...sums.values()].map((ciphertext) => ({ ciphertext, from: 0, to: job.block })) : undefined;
+  return confirmed ? [...sums.values()] : undefined;
 }
 
 /**

@@ -32,7 +32,7 @@ export function admitRequest(common, poll) {
   });
   checkLimits(spec);
   spec.questions.forEach(checkDecision);
-  need(spec.lockKey.length + spec.detailsHash.length === 0 && !parameters.ranked && parameters.K <= 2048, "it asks for something that is reserved");
+  need(spec.lockKey.length === 0, "it asks for something that is reserved");
   return parameters;
 }
 
@@ -56,6 +56,7 @@ function checkLimits(spec) {
   if (spec.roll) need(!spec.rollSize && !spec.rollBeginsEmpty && spec.listDigest.length === 0, "it names one roll, and describes another");
   else need(!spec.rollRevision && !(spec.rollBeginsEmpty && spec.rollSize) && [0, 32].includes(spec.listDigest.length), "it misdescribes its roll");
   need(spec.opensMs < earliest && earliest <= spec.closesMs && spec.closesMs <= latest, "its opening and its closes are out of order");
+  need(spec.detailsHash.length === (spec.detailsSize > 0 ? 32 : 0) && spec.detailsSize <= 2 ** 20, "it misdescribes its details");
   need(spec.weightDecimals <= 6 && spec.quorum <= spec.maxWeight, "its decimals or its quorum are out of range");
 }
 

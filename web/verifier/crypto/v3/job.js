@@ -31,7 +31,7 @@ import { checkPolicy, groupsOf } from "./plan.js";
 const largestPrecinct = 199;
 
 /**
- * Admits a request, or throws. `block` is κ. The limit on a dealing's size is left out: no poll that the rules take comes near it.
+ * Admits a request, or throws. `block` is κ. The limit on a dealing's size is left out: no result depends on it.
  * @param {Request} request
  */
 export function admit(request) {
@@ -53,7 +53,7 @@ export function admit(request) {
     need(k <= N && K <= 131072 && rule.fits(2 * N + 8 * k + (ranked ? powers + 1 : 0)), "the poll does not fit a ballot");
     const beta = ranked && powersLeave < countersLeave ? powersLeave : countersLeave;
     const lambda = BigInt(block && Math.max(block, 16) * (1 + uses.length)) * BigInt(B) ** 2n + BigInt(rankedSlots * largestPrecinct ** 2);
-    if (beta * beta >= BigInt(4096 * N) * lambda) return { ...policy, N, k, K, beta, rule, block, layouts, powers };
+    if (beta * beta >= BigInt(4096 * N) * lambda) return { ...policy, N, k, K, beta, rule, block, layouts, powers, wide: K > 2048 };
     if (beta < countersLeave) break;
   }
   throw new Invalid("the poll has too many ranked ballots");

@@ -66,8 +66,7 @@ export function planOf(policy, cells) {
   });
 
   const released = groups.filter((group) => !pooled.has(group.number));
-  const P = policy.ranked ? precinctCount(everyone) : 0;
-  const precincts = list(P, (i) => Math.floor(everyone / P) + Number(i < everyone % P));
+  const precincts = policy.ranked ? precinctSizes(everyone) : [];
   const sums = [[0, everyone], ...released.map(({ breakdown, index, ballots }) => [1, breakdown, index, ballots]), ...precincts.map((ballots) => [2, ballots])];
   const { digest } = chain3("plan", sums.length, ...sums.flat());
   return { released: released.map((group) => group.number), withheld: [...pooled].sort((a, b) => a - b), precincts, digest };
@@ -114,6 +113,12 @@ function isSafe({ groupMinimum, cellMinimum }, table, depth) {
 
 /** @param {number} ballots */
 const precinctCount = (ballots) => Math.max(1, Math.floor(ballots / 100));
+
+/** @type {(ballots: number) => number[]} */
+export function precinctSizes(ballots) {
+  const P = precinctCount(ballots);
+  return list(P, (i) => Math.floor(ballots / P) + Number(i < ballots % P));
+}
 
 /**
  * Gives the precinct of each counted voter number.

@@ -1,12 +1,15 @@
 // "Totals" in docs/cryptography-3-committee.md, and "Reading a total" in docs/cryptography-3-ballots.md.
 import { join, list, littleEndian, need, Reader } from "../../bytes.js";
 import { chain3 } from "../chain.js";
-import { pack, packedLength, rows, unpack } from "../field.js";
-import { decodeBlock, recombine } from "../job.js";
-import { groupsOf } from "./plan.js";
+import { bigQ, pack, packedLength, reduce, rows, unpack } from "../field.js";
+import { decodeBlock, layout, recombine } from "../job.js";
+import { groupsOf, precinctSizes } from "./plan.js";
+import { rankingsOf } from "./rankings.js";
 
 /** @import { Job } from "./job.js" */
 /** @typedef {ReturnType<typeof readTotal>} Total */
+
+const stv = 7;
 
 /**
  * Reads a total, and works out its digests.
@@ -47,7 +50,7 @@ export function writeTotal({ N }, context, sums) {
 const releasedGroups = (job, withheld) => [...groupsOf(job).keys()].filter((group) => !withheld.includes(group));
 
 /**
- * Gives the length of C0 in a poll that is not ranked.
+ * Gives the number of C0's slots that hold counters. Those of any rankings follow.
  * @type {(job: Job, withheld: number[]) => number}
  */
 export const decryptedSlots = (job, withheld) => job.block * (1 + releasedGroups(job, withheld).length);
@@ -60,7 +63,21 @@ export const decryptedSlots = (job, withheld) => job.block * (1 + releasedGroups
  * @param {number[]} withheld
  */
 export function tally(job, c0, shares, withheld) {
-  const [everyone, ...groups] = rows(recombine(c0, shares), job.block).map((slots) => decodeBlock(job, slots));
-  const released = releasedGroups(job, withheld);
+  const [slots, released] = [recombine(c0, shares), releasedGroups(job, withheld)];
+  const [everyone, ...groups] = list(1 + released.length, (i) => decodeBlock(job, slots.subarray(i * job.block)));
   return [everyone, ...groupsOf(job).map((_, group) => groups[released.indexOf(group)] ?? everyone.map(() => 0n))].flat();
+}
+
+/**
+ * Gives for each precinct of a ranked poll the work of finding its rankings.
+ * @param {Job} job
+ * @param {Float64Array} c0
+ * @param {{member: number, value: Float64Array}[]} shares
+ * @param {number} ballots
+ */
+export function precinctOpeners(job, c0, shares, ballots) {
+  const power = { layouts: [layout(bigQ - 1n, 3)] };
+  const sums = rows(recombine(c0, shares).subarray(job.block), 3).map((slots) => reduce(decodeBlock(power, slots)[0]));
+  const [question] = job.questions.filter(({ kind }) => kind === stv);
+  return precinctSizes(ballots).map((size) => sums.splice(0, size)).map((own) => () => rankingsOf(question, own));
 }
