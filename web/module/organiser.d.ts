@@ -39,8 +39,12 @@ export interface Plan {
   description?: string;
   organiser?: string;
   contact?: string;
-  /** One that has no kind is a pick. */
-  questions: Partial<Question>[];
+  /** At most one may be of the kind stv, and the poll then has no weights or groups. */
+  questions: Asked[];
+  /** With less weight, the counts are published and nobody wins. It is a number, or a share of the roll such as "50%" or "2/3". A share of a weighted roll needs voters. */
+  quorum?: number | string;
+  /** Breaks a tie that decides a place, from the beacon of the poll's draw. Otherwise it is reported as tied. */
+  tieBreak?: "lot";
   shuffle?: boolean;
   /** Leaves the poll out of the explorer's lists. That does not make it secret. */
   unlisted?: boolean;
@@ -48,13 +52,15 @@ export interface Plan {
   rollSize: number;
   /** By default the roll and a tenth more. */
   maxVoters?: number;
-  /** The cap on the sum of all ballots' weights. By default it is maxVoters, so raise it if there are weights. */
+  /** The cap on the sum of all ballots' weights. By default it has room for `voters`, or else is maxVoters, so raise it if there are weights. */
   maxWeight?: number;
+  /** How many decimals a weight may have, up to 6. Write every weight as the number that it is, such as 1.25. One with more decimals is refused. */
+  weightDecimals?: number;
   /**
    * The roll's weights and groups, which are only checked, and not sent. If maxWeight is above maxVoters, the plan is
    * refused without them. It is refused too if they differ, and fewer than five voters of a group have some weight.
    */
-  voters?: { weight?: number; group?: string }[];
+  voters?: Terms[];
   /** Does without that check. Weights are public, so the totals may then show how those with rare ones voted. */
   votesMayShow?: boolean;
   /** With fewer ballots, nothing is decrypted. By default ten, or half of a roll under 20 but at least 3, or a twentieth of one over 200 up to 100. */
@@ -63,6 +69,10 @@ export interface Plan {
   groups?: string[];
   /** A group with fewer ballots is withheld. By default 20. */
   groupMinimum?: number;
+  /** In place of groups, for results that overlap: by region and by age, say. */
+  breakdowns?: { name: string; groups: string[] }[];
+  /** The fewest ballots that may go into just the same sums. By default 5, or groupMinimum if that is less. */
+  cellMin?: number;
 
   opensMs?: number;
   closesMs: number;
@@ -78,6 +88,31 @@ export interface Plan {
   maxCharge?: number;
 }
 
+/**
+ * One that has no kind is a pick. A pick with no max takes one option, or as many as its maxCost and categories allow, and at least one.
+ * A motion needs no options. In an stv, or a borda with points, a voter ranks at least one unless min is 0.
+ */
+export interface Asked extends Partial<Omit<Question, "options" | "categories">> {
+  options?: (string | Option)[];
+  /** Limits a pick within each category that is named. */
+  categories?: Record<string, { min?: number; max?: number; maxCost?: number }> | Question["categories"];
+}
+
+export interface Option {
+  text: string;
+  /** Up to 4,096 bytes. */
+  description?: string;
+  link?: string;
+  cost?: number;
+  category?: string;
+}
+
+export interface Terms {
+  weight?: number;
+  /** With breakdowns, a list: the voter's group in each, in their order. */
+  group?: string | string[];
+}
+
 export interface Issuer {
   readonly id: number;
   /** How many there are, spare ones included. They run from 0. */
@@ -91,5 +126,5 @@ export interface Issuer {
    * Makes a pass, offline. Whoever has it can vote. Only the first ballot of a voter number counts,
    * however many passes it has. The second link, if the poll has another gateway, is for when the first is down.
    */
-  issue(serial: number, terms?: { weight?: number; group?: string }): { pass: string; link: string; secondLink?: string };
+  issue(serial: number, terms?: Terms): { pass: string; link: string; secondLink?: string };
 }

@@ -1,9 +1,9 @@
 // Creates polls and issues passes. organiser.d.ts documents it. A voter's page needs none of this.
 
+import { detailsFor, requestedQuestion } from "./asking.js";
 import { concat, equal, fromBase64, fromHex, toBase64, toHex, utf8 } from "./bytes.js";
 import { formats } from "./crypto/ballot.js";
 import { issuePass } from "./crypto/pass.js";
-import { kinds } from "./crypto/question.js";
 import { deriveRegistrar, goesByNumber, goesByPlace, newNonce, shuffledNumbers } from "./crypto/registrar.js";
 import { getPublicKey } from "./crypto/signature.js";
 import { encode } from "./log/encode.js";
@@ -11,7 +11,9 @@ import { read } from "./net/read.js";
 import { settle, urlsOf } from "./net/settle.js";
 import { readBest } from "./net/witnesses.js";
 import { checkClock, isSignedByQuorum, openWrite, settleWrite, signWrite, writeLifetimeMs } from "./net/write.js";
+import { unitsOf } from "./numbers.js";
 import { checked, Refusal } from "./refusal.js";
+import { weighingOf } from "./weighing.js";
 
 const minuteMs = 60_000;
 const dayMs = 24 * 60 * minuteMs;
@@ -56,7 +58,7 @@ class Organiser {
     const committee = plan.committee || Math.max(await defaultCommittee(call, plan), settings.min_committee ?? 0);
     const spec = this.#specOf({ ...plan, committee }, settings);
     const most = leastFeeOf(settings, spec, Date.now() - writeLifetimeMs);
-    spec.questions = spec.questions.map(({ kind, ...question }) => ({ ...question, kind: kind && `KIND_${kind.toUpperCase()}` }));
+    spec.questions = spec.questions.map(({ kind, rule, ...question }) => ({ ...question, kind: kind && `KIND_${kind.toUpperCase()}`, rule: rule && `RULE_${rule.toUpperCase()}` }));
     const { leastFee = 0, charge = 0 } = await call("GetQuote", { spec });
     if (!(Number(leastFee) <= most)) throw new Refusal("FalseAnswer", `it asks a fee of ${leastFee}, and the network's settings make it ${most}`);
     if (![leastFee, charge].every((amount) => /^\d{1,20}$/.test(amount))) throw new Refusal("FalseAnswer", "its fee or its charge is no amount");
@@ -88,7 +90,8 @@ class Organiser {
     if (!plan.committee) plan = { ...plan, committee: (await this.quote(plan, options)).committee };
     const nonce = newNonce(this.#secret);
     const registrar = toHex(getPublicKey(deriveRegistrar(this.#secret, nonce)));
-    return JSON.stringify(signWrite(this.#secret, evidence.id, { request: { ...this.#specOf(plan, settings), registrar } }, nonce));
+    const signed = signWrite(this.#secret, evidence.id, { request: { ...this.#specOf(plan, settings), registrar } }, nonce);
+    return JSON.stringify({ ...signed, savedAttachment: detailsFor(plan.questions)?.attachment });
   }
 
   async submitPoll(request, options) {
@@ -115,12 +118,14 @@ class Organiser {
     return this.#issuerOf(record, nonce);
   }
 
-  #specOf({ voters, votesMayShow, ...plan }, settings) {
-    const spec = withDefaults(plan, settings);
+  #specOf({ votesMayShow, tieBreak, ...written }, settings) {
+    if (tieBreak !== undefined && tieBreak !== "lot") throw new TypeError('tieBreak can only be "lot"');
+    const plan = withDefaults(written, settings);
+    const { voters, ...spec } = { ...plan, ...weighingOf(plan), tiesByLot: tieBreak === "lot" };
     if (votesMayShow !== true) checkWeights(spec, voters);
     // The ledger would take such a poll, and keep the charge.
     if (Number(spec.minBallots) > Number(spec.maxVoters)) throw new RangeError(`the poll could only fail: it needs ${spec.minBallots} ballots (minBallots), and has room for ${spec.maxVoters} voters`);
-    return { ...asVersion3(spec), questions: plan.questions.map(withApiKind), registrar: this.#key };
+    return { ...asVersion3(spec), questions: plan.questions.map(requestedQuestion), ...detailsFor(plan.questions)?.fields, registrar: this.#key };
   }
 
   async #request(call, id) {
@@ -130,8 +135,8 @@ class Organiser {
   }
 
   #issuerOf({ id, requested }, nonce = "") {
-    const { maxVoters, maxWeight, rollSize = 0, registrar, version = 2, roll = id, breakdowns = [] } = requested.spec;
-    const { groups = [] } = breakdowns[0] ?? requested.spec;
+    const { maxVoters, maxWeight, rollSize = 0, registrar, version = 2, roll = id, groups, breakdowns = [], weightDecimals = 0, unweighted } = requested.spec;
+    const groupLists = groups ? [groups] : breakdowns.map((breakdown) => breakdown.groups);
     const own = deriveRegistrar(this.#secret, fromBase64(nonce));
     const secret = [this.#secret, own].find((secret) => toHex(getPublicKey(secret)) === registrar);
     if (!secret) throw new Refusal("NotAllowed", `this key does not issue the passes of poll ${id}`);
@@ -141,12 +146,12 @@ class Organiser {
     const shown = goesByPlace(this.#secret, fromBase64(nonce)) ? shuffled : (serial) => serial;
     const numberOf = requested.spec.listDigest || goesByNumber(this.#secret, fromBase64(nonce)) ? shuffled : (place) => place;
     const issue = (serial, { weight = 1, group } = {}) => {
-      if (breakdowns.length > 1 || Number(roll) !== id) throw new RangeError(`poll ${id} has a standing roll or several breakdowns, whose passes this module does not issue`);
+      if (Number(roll) !== id) throw new RangeError(`poll ${id} has a standing roll, whose passes this module does not issue`);
       const isWithin = (least, value, most) => Number.isInteger(value) && least <= value && value <= most;
       if (!isWithin(0, serial, maxVoters - 1)) throw new RangeError(`the poll's voter numbers run from 0 to ${maxVoters - 1}`);
-      if (!isWithin(1, weight, Number(maxWeight))) throw new RangeError(`a weight in this poll is 1 to ${maxWeight}`);
-      if (groups.length > 0 ? !groups.includes(group) : group !== undefined) throw new RangeError(`the poll's groups are ${JSON.stringify(groups)}`);
-      const terms = { poll: id, serial: shown(serial), weight, group: Math.max(groups.indexOf(group), 0) };
+      const [units, most, one] = [unitsOf(weight, weightDecimals), unweighted ? 1 : Number(maxWeight), 10 ** weightDecimals];
+      if (!isWithin(1, units, most)) throw new RangeError(`a weight in this poll is ${1 / one} to ${most / one}`);
+      const terms = { poll: id, serial: shown(serial), weight: units, group: cellOf(groupLists, group) };
       const pass = issuePass(formats[version], secret, fromHex(this.#network.evidence.id), terms);
       return { pass, ...linksOf(urlsOf(requested), terms, pass) };
     };
@@ -167,9 +172,11 @@ function leastFeeOf({ seat_fee: seatFee, voter_fee: voterFee }, { committee, max
   return committee * (seatFee * days + voterFee * Math.ceil(maxVoters / 1000));
 }
 
-function withApiKind({ kind = "pick", ...question }) {
-  if (!kinds.includes(kind)) throw new TypeError(`"${kind}" is not a kind of question`);
-  return kind === "pick" ? question : { ...question, kind: kind[0].toUpperCase() + kind.slice(1) };
+/** A pass's cell has a digit for each breakdown, the first lowest. */
+function cellOf(lists, group) {
+  const names = [group ?? []].flat();
+  if (names.length !== lists.length || lists.some((groups, i) => !groups.includes(names[i]))) throw new RangeError(`the poll's groups are ${JSON.stringify(lists.length === 1 ? lists[0] : lists)}`);
+  return lists.reduceRight((cell, groups, i) => cell * groups.length + groups.indexOf(names[i]), 0);
 }
 
 /**
@@ -189,9 +196,10 @@ function checkWeights({ rollSize, maxVoters, maxWeight }, voters) {
 }
 
 /** Makes a spec's groups its one breakdown, so that a pass's group is its cell. */
-function asVersion3({ groups = [], ...spec }) {
-  const grouped = groups.length > 0 && { breakdowns: [{ name: "Group", groups }], usedBreakdowns: [0] };
-  return { ...grouped, cellMinimum: Math.min(5, spec.groupMinimum), ...spec, version: 3 };
+function asVersion3({ groups = [], breakdowns = [], cellMin, ...spec }) {
+  if (groups.length > 0 && breakdowns.length > 0) throw new TypeError("a poll has groups or breakdowns, and not both");
+  if (groups.length > 0) breakdowns = [{ name: "Group", groups }];
+  return { breakdowns, usedBreakdowns: [...breakdowns.keys()], cellMinimum: cellMin ?? Math.min(5, spec.groupMinimum), ...spec, version: 3 };
 }
 
 /**
@@ -207,16 +215,15 @@ async function defaultCommittee(call, { threshold }) {
 
 /** The same defaults as the Go client's. */
 function withDefaults(plan, { min_window_ms: leastWindowMs }) {
-  const { rollSize, closesMs, groups = [] } = plan;
+  const { rollSize, closesMs, groups = [], breakdowns = [] } = plan;
   if (!(rollSize > 0 && closesMs > 0)) throw new TypeError("a poll needs rollSize and closesMs");
   const maxVoters = plan.maxVoters ?? Math.min(rollSize + Math.ceil(rollSize / 10), mostVoters);
   const decryptMinutes = between(10, Math.round((closesMs - Date.now()) / 2 / minuteMs), 12 * 60);
   const defaults = {
     maxVoters,
-    maxWeight: maxVoters,
     threshold: Math.floor(plan.committee / 2) + 1,
     minBallots: Math.max(between(3, Math.ceil(rollSize / 2), 10), Math.min(Math.ceil(rollSize / 20), 100)),
-    groupMinimum: groups.length > 0 ? 20 : 0,
+    groupMinimum: groups.length + breakdowns.length > 0 ? 20 : 0,
     keygenWindowMs: Math.max(minuteMs, leastWindowMs),
     decryptWindowMs: Math.max(decryptMinutes * minuteMs, leastWindowMs),
   };

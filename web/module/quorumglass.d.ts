@@ -75,7 +75,7 @@ export interface Network {
    * That takes two gateways, if there are two; with one's word it throws Unavailable.
    */
   currentReceipt(kept: Receipt, options?: Retrying): Promise<Receipt | null>;
-  /** Returns a result that is in the signed log. It checks nothing more: see Result.trusted. */
+  /** Returns a result that the signed log has, or whose shares it names, and says who wins. It checks nothing more: see Result.trusted. */
   result(id: number, options?: Retrying): Promise<Result>;
   /** Says why a poll that has ended failed, if it did, without counting it. */
   failure(id: number, options?: Retrying): Promise<string | undefined>;
@@ -235,9 +235,14 @@ export interface Result {
   voters: number;
   ballots: number;
   weight: number;
+  /** Only if weights have decimals. Every weighted figure is the number that it stands for, such as 12.75. */
+  weight_decimals?: number;
+  /** Only if the poll has a quorum. If it is not met, nobody wins and no motion is carried. */
+  quorum?: number;
+  quorum_met?: boolean;
   questions: QuestionResult[];
-  /** A group that is withheld was never decrypted, and has no questions. */
-  groups?: { group: string; ballots: number; weight: number; withheld: boolean; questions?: QuestionResult[] }[];
+  /** A group that is withheld was never decrypted, and has no questions. No group's results decide anything. Its breakdown is named if the roll has several. */
+  groups?: { breakdown?: string; group: string; ballots: number; weight: number; withheld: boolean; questions?: QuestionResult[] }[];
   /** What was not checked, in words. Show it with the result. */
   trusted: readonly string[];
   /** The members on whose word the ballots were taken. The operator's key is in hex. From edition 3 there are none: it is the keepers' boxes that sign. */
@@ -256,9 +261,10 @@ export interface QuestionResult {
   steps?: string[];
   options: {
     option: string;
-    /** Its picks; the sum of its values or points; its votes for, less those against; or its Borda score. */
+    /** Its picks; the sum of its values or points; its votes for, less those against; its Borda score; or its first preferences. */
     /** In decimal digits if it is beyond 2^53, where a number would be rounded. */
     total: number | string;
+    cost?: number;
     answered?: number;
     mean?: number;
     median?: number;
@@ -271,7 +277,24 @@ export interface QuestionResult {
   }[];
   /** Only for a question of at most one pick that may be left blank, or an optional pick. */
   blank?: number;
+  /** Those who win however any tie is broken, if the question has seats or funds, or is a ranking of any kind. */
   winners?: string[];
+  /** Those whose fate hangs on a tie. With too_many_ties, all who were undecided when the search gave up. */
+  tied?: string[];
+  by_lot?: true;
+  too_many_ties?: true;
+  /** Only for a motion. */
+  carried?: boolean;
+  majority?: string;
+  seats?: number;
+  funds?: number;
+  /** What the winners cost, if anything. */
+  spent?: number;
+  /** The rest are for an stv. Each stage has every option's total after it, and a few words on what it did. */
+  rule?: "scottish" | "meek";
+  quota?: number;
+  stages?: string[][];
+  moves?: string[];
 }
 
 /** The signs that voters who came in time were not counted. docs/ballot-path.md and formats.md explain them. The lists are of gateways' URLs. */

@@ -1,6 +1,9 @@
 // Lays out a complete poll's record as "quorumglass results --json" does. It checks nothing.
 
+import { fromBase64 } from "./bytes.js";
+import { decide } from "./count/decide.js";
 import { boundsOf, shapeOf } from "./crypto/question.js";
+import { withDecimals } from "./numbers.js";
 import { outcomeOf } from "./outcome.js";
 import { groupNamesOf, questionsOf, rollSizeOf } from "./records.js";
 import { shutOutOf } from "./seal.js";
@@ -12,15 +15,27 @@ const trusted = Object.freeze([
   "that the poll's key is the sum of valid dealings",
 ]);
 
-export function resultOf(job) {
-  const { requested: { spec }, final: { counts, turnout = {} }, closed: { withheld = [] } } = job;
-  const rest = counts.map(Number);
-  const nextBlock = (weight) => questionsOf(spec).map((question) => layOut(question, rest.splice(0, boundsOf(shapeOf(question)).length), weight));
-  const weight = Number(turnout.weight ?? 0);
-  const questions = nextBlock(weight);
+/** The counts and rankings are as tally/open.js gives them. */
+export function resultOf(job, { counts, rankings }) {
+  const { requested: { spec }, final: { turnout = {} }, closed: { withheld = [] } } = job;
+  const { weightDecimals = 0, breakdowns = [], usedBreakdowns = [] } = spec;
+  // A total is in digits if a number would round it.
+  const weighed = (units) => (typeof units === "string" ? String : Number)(withDecimals(units, weightDecimals));
+  const [weight, quorum] = [Number(turnout.weight ?? 0), Number(spec.quorum ?? 0)];
+  const poll = { lot: spec.tiesByLot ? fromBase64(job.drawn.beacon.signature) : undefined, stands: weight >= quorum };
+  const rest = [...counts];
+  const nextOutcome = (question, units) => (question.kind === "stv"
+    ? firstPreferences(question, rankings)
+    : outcomeOf(shapeOf(question), rest.splice(0, boundsOf(shapeOf(question)).length), units));
+  const questions = questionsOf(spec).map((question) => {
+    const outcome = nextOutcome(question, weight);
+    return { ...layOut(question, outcome, weighed), ...decide(question, { ...outcome, rankings }, poll) };
+  });
+  const breakdownOf = usedBreakdowns.flatMap((used) => breakdowns[used].groups.map(() => breakdowns.length > 1 && breakdowns[used].name));
   const groups = groupNamesOf(spec).map((group, i) => {
-    const summary = { group, ballots: turnout.groups[i], weight: Number(turnout.groupWeights[i]), withheld: withheld.includes(i) };
-    const own = nextBlock(summary.weight);
+    const units = Number(turnout.groupWeights[i]);
+    const summary = { ...(breakdownOf[i] && { breakdown: breakdownOf[i] }), group, ballots: turnout.groups[i], weight: weighed(units), withheld: withheld.includes(i) };
+    const own = questionsOf(spec).map((question) => layOut(question, nextOutcome(question, units), weighed));
     return summary.withheld ? summary : { ...summary, questions: own };
   });
   const signs = shutOutOf(job);
@@ -29,7 +44,9 @@ export function resultOf(job) {
     title: spec.title ?? "",
     voters: rollSizeOf(job),
     ballots: turnout.ballots ?? 0,
-    weight,
+    weight: weighed(weight),
+    ...(weightDecimals > 0 && { weight_decimals: weightDecimals }),
+    ...(quorum > 0 && { quorum: weighed(quorum), quorum_met: poll.stands }),
     questions,
     ...(groups.length > 0 && { groups }),
     trusted,
@@ -45,30 +62,33 @@ function wasFull(job) {
   return spec.version && ballots < rollSizeOf(job) && (ballots >= spec.maxVoters || Number(weight) >= Number(spec.maxWeight));
 }
 
-function layOut(question, counts, weight) {
-  const { text, kind, min, max, labels } = question;
-  const { totals, values, places, beats, blank } = outcomeOf(shapeOf(question), counts, weight);
+function firstPreferences({ options, min }, rankings) {
+  const ranking = (first) => rankings.filter(([option]) => option === first).length;
+  return { totals: options.map((_, option) => ranking(option)), blank: min === 0 ? ranking(undefined) : undefined };
+}
+
+function layOut(question, { totals, values, places, beats, blank }, weighed) {
+  const { text, kind, min, max, labels, costs } = question;
   const options = totals.map((total, i) => ({
     option: question.options[i] ?? "",
-    total,
-    ...(values && figuresOf(values[i])),
+    total: weighed(total),
+    ...(costs && { cost: costs[i] }),
+    ...(values && figuresOf(values[i], weighed)),
     ...(places && { place: places[i] }),
-    ...(beats && { beats: beats[i] }),
+    ...(beats && { beats: beats[i].map(weighed) }),
   }));
   return {
     text,
     kind,
     ...(kind === "scale" && { steps: Array.from({ length: max - min + 1 }, (_, step) => (labels[step] ? `${min + step} (${labels[step]})` : `${min + step}`)) }),
     options,
-    ...(blank !== undefined && { blank }),
-    ...(places && { winners: options.filter(({ place }) => place === 1).map(({ option }) => option) }),
+    ...(blank !== undefined && { blank: weighed(blank) }),
   };
 }
 
 /** What nobody answered has no mean. */
-function figuresOf(values) {
-  const { mean, median, variance, ...rest } = values;
-  return values.answered > 0 ? values : rest;
+function figuresOf({ answered, counts, ...averages }, weighed) {
+  return { answered: weighed(answered), ...(answered > 0 && averages), ...(counts && { counts: counts.map(weighed) }) };
 }
 
 function signersOf(job) {

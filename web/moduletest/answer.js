@@ -3,6 +3,7 @@
 
 import { readFileSync } from "node:fs";
 import { fromBase64, toBase64 } from "../module/bytes.js";
+import { decide } from "../module/count/decide.js";
 import { isLegal, kinds } from "../module/crypto/question.js";
 import { isSignedBy } from "../module/crypto/signature.js";
 import { Evidence } from "../module/log/evidence.js";
@@ -10,9 +11,12 @@ import { decode } from "../module/log/wire.js";
 import { outcomeOf } from "../module/outcome.js";
 import { makeBallot } from "../module/prover/vote.js";
 import { connect } from "../module/quorumglass.js";
+import { questionsOf } from "../module/records.js";
 import { shutOutOf, shutOutSentences } from "../module/seal.js";
 import { Log } from "../verifier/log/log.js";
 import { readGenesis } from "../verifier/log/network.js";
+import { decide as recount } from "../verifier/count/decide.js";
+import { lotOf } from "../verifier/count/ties.js";
 import { fromJSON } from "../verifier/log/protobuf.js";
 
 const shapeOf = ({ Kind, Options, Min, Max, Optional, Variance, Ties }) =>
@@ -41,6 +45,14 @@ const methods = {
   isLegal: ({ question, answer }) => Boolean(isLegal(shapeOf(question), answer)),
   outcome: ({ question, counts, weight }) => outcomeOf(shapeOf(question), counts, weight),
   shutOut: ({ job, notes }) => shutOutSentences(shutOutOf({ ...job, notes })),
+  decide({ question, totals, rankings, lot }) {
+    const seed = lot ? fromBase64(lot) : undefined;
+    const { winners, tied, ...rest } = recount(fromJSON("Question", question), { counts: totals.map(BigInt), rankings }, seed && lotOf(seed));
+    return {
+      module: decide(questionsOf({ questions: [question] })[0], { totals, rankings }, { lot: seed, stands: true }),
+      verifier: { ...rest, winners: winners?.map(String), tied: tied?.map(String) },
+    };
+  },
   ballot({ spec, id, members, key, pass, answers, seed }) {
     const job = {
       version: 2,

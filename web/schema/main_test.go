@@ -16,10 +16,10 @@ func TestTheSchemaIsTheProtocols(t *testing.T) {
 
 // The module knows a message by its short name, which several may share.
 func TestEachWantedFieldExistsAndHasItsType(t *testing.T) {
-	listed := map[protoreflect.Name]protoreflect.MessageDescriptor{}
+	listed := map[string]protoreflect.MessageDescriptor{}
 	for _, w := range wanted {
 		message := w.message.ProtoReflect().Descriptor()
-		listed[message.Name()] = message
+		listed[nameOf(message)] = message
 	}
 	for _, w := range wanted {
 		fields := fieldsOf(w.message.ProtoReflect().Descriptor(), w.fields)
@@ -27,7 +27,7 @@ func TestEachWantedFieldExistsAndHasItsType(t *testing.T) {
 			t.Errorf("%T lacks one of: %s", w.message, w.fields)
 		}
 		for _, field := range fields {
-			if inner := field.Message(); inner != nil && listed[inner.Name()] != inner {
+			if inner := field.Message(); inner != nil && listed[nameOf(inner)] != inner {
 				t.Errorf("%s needs %s", field.FullName(), inner.FullName())
 			}
 		}

@@ -48,6 +48,7 @@ class Reader {
   }
 }
 
+/** @returns {any} */
 export function decode(message, bytes) {
   const [reader, decoded] = [new Reader(bytes), {}];
   while (reader.rest.length > 0) {

@@ -62,7 +62,8 @@ export async function settleWrite({ evidence, gateways, link }, signed, prove, o
   const attempt = async (call) => {
     let outcome;
     try {
-      outcome = (await call("Submit", { write: signed }))?.outcome;
+      const { savedAttachment: attachment, ...write } = signed;
+      outcome = (await call("Submit", { write, attachment }))?.outcome;
     } catch (error) {
       const final = () => finalRefusal(evidence.eras.present, signed, error);
       // Its signatures do not name their era, which may be one that is not known yet.

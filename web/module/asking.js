@@ -1,0 +1,94 @@
+// Turns questions as an organiser writes them into those of a request, and their details. The defaults are the command's.
+
+import { toBase64, utf8 } from "./bytes.js";
+import { sha256 } from "./crypto/chain.js";
+import { kinds } from "./crypto/question.js";
+import { encode } from "./log/encode.js";
+import { parseShare } from "./numbers.js";
+import { q } from "./prover/field.js";
+
+/** @import { Asked, Option } from "./organiser.js" */
+
+const [largestDetails, longestDescription, longestLink] = [1 << 20, 4096, 1024];
+
+/** @type {(question: Asked) => Option[]} */
+function optionsOf({ kind, options = kind === "motion" ? ["For", "Against", "Abstain"] : [] }) {
+  return options.map((option) => {
+    if (typeof option === "string") return { text: option };
+    const { text, description, link, cost, category, ...rest } = option;
+    if (!text || Object.keys(rest).length > 0) throw new TypeError(`an option has a text, and any of description, link, cost and category; not ${JSON.stringify(Object.keys(option))}`);
+    return option;
+  });
+}
+
+/** How many of so many candidates one ballot can rank. @param {number} options */
+function mostPlaces(options) {
+  let places = 0;
+  while (places < options && BigInt(options + 1) ** BigInt(places + 1) < BigInt(q)) places++;
+  return places;
+}
+
+/** @type {(question: Asked, options: number) => {min?: number, max?: number}} */
+function rangeOf({ kind = "pick", min, max, points, maxCost, categories }, options) {
+  if (kind === "stv") return { min: min ?? 1, max: max ?? mostPlaces(options) };
+  if (points) return { min: min ?? 1, max };
+  if (max !== undefined || (kind !== "pick" && kind !== "motion")) return { min, max };
+  return { min: min ?? 1, max: maxCost || categories ? options : Math.max(min ?? 1, 1) };
+}
+
+/** @type {(question: Asked, options: Option[]) => {maxCost?: number}[]} */
+function categoriesOf({ kind = "pick", categories = {} }, options) {
+  if (Array.isArray(categories)) return categories; // as a Poll's question has them
+  const names = new Set(options.flatMap(({ category }) => (kind === "pick" && category) || []));
+  const limits = new Map(Object.entries(categories));
+  for (const [name, { max, maxCost }] of limits) {
+    if (!names.has(name)) throw new RangeError(`no option of a pick is in the category "${name}"`);
+    if (max === 0 || maxCost === 0) throw new RangeError(`nothing of the category "${name}" is allowed: leave its options out, or its limit`);
+  }
+  return [...names].map((name) => {
+    const own = [...options.keys()].filter((i) => options[i].category === name);
+    return { ...limits.get(name), name, options: own, max: Math.min(limits.get(name)?.max ?? 0, own.length) };
+  });
+}
+
+/** Returns a Question as the log has it. @param {Asked} question */
+export function requestedQuestion(question) {
+  const { kind = "pick", rule, majority, maxCost, funds } = question;
+  if (!kinds.includes(kind)) throw new TypeError(`"${kind}" is not a kind of question`);
+  if (rule !== undefined && (kind !== "stv" || !["scottish", "meek"].includes(rule))) throw new TypeError('only the kind stv has a rule, which is "scottish" or "meek"');
+  const options = optionsOf(question);
+  if ((question.seats || funds || kind === "stv") && new Set(options.map(({ text }) => text)).size < options.length) throw new RangeError("winners are named by their texts, so no two options may have the same");
+  const categories = categoriesOf(question, options);
+  const costs = question.costs ?? options.flatMap(({ cost }) => cost ?? []);
+  if ((costs.length > 0 || maxCost || funds || categories.some((category) => category.maxCost)) && costs.length !== options.length) {
+    throw new RangeError("a question with costs, a maxCost or funds needs a cost for every option");
+  }
+  return {
+    ...question,
+    ...rangeOf(question, options.length),
+    kind: kind === "pick" ? undefined : kind[0].toUpperCase() + kind.slice(1),
+    options: options.map(({ text }) => text),
+    costs,
+    categories,
+    majority: majority === undefined ? undefined : parseShare(majority),
+    rule: rule === "meek" ? "Meek" : undefined,
+  };
+}
+
+/**
+ * Returns the options' descriptions and links in base64, with the fields that name them in a request; or nothing.
+ * @param {Asked[]} questions
+ */
+export function detailsFor(questions) {
+  const options = questions.flatMap((asked, question) => optionsOf(asked).flatMap(({ text, description = "", link = "", category = "" }, option) => {
+    // Only a pick's record has categories.
+    description = ((asked.kind ?? "pick") === "pick" ? description : `${category}\n${description}`).trim();
+    if (utf8(description).length > longestDescription) throw new RangeError(`the description of "${text}" has over ${longestDescription} bytes`);
+    if (link && !(/^https?:\/\/[^\s/?#]\S*$/.test(link) && utf8(link).length <= longestLink)) throw new RangeError(`the link of "${text}" must be a web address of at most ${longestLink} bytes`);
+    return description || link ? { question, option, description, link } : [];
+  }));
+  if (options.length === 0) return undefined;
+  const bytes = encode("Details", { options });
+  if (bytes.length > largestDetails) throw new RangeError(`the options' descriptions and links take ${bytes.length} bytes, and the limit is ${largestDetails}`);
+  return { attachment: toBase64(bytes), fields: { detailsHash: toBase64(sha256(bytes)), detailsSize: bytes.length } };
+}

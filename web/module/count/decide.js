@@ -1,0 +1,108 @@
+// Says what a question decides, by docs/counting.md, and as "quorumglass results --json" words it.
+
+import { sum } from "../crypto/question.js";
+import { parseShare, withDecimals } from "../numbers.js";
+import { meek } from "./meek.js";
+import { scottish } from "./scottish.js";
+import { byLot, changed, countOut, open, won } from "./ties.js";
+
+/** @import { Question, QuestionResult } from "../quorumglass.js" */
+/** @import { Decision, Lot, Position } from "./ties.js" */
+
+/** Groups the options by falling score. @param {number[]} scores */
+function tiersOf(scores) {
+  return [...new Set(scores)].sort((a, b) => b - a).map((score) => [...scores.keys()].filter((option) => scores[option] === score));
+}
+
+/** @type {(scores: number[], seats: number, lot: Lot) => Decision} */
+function fillSeats(scores, seats, lot) {
+  const winners = [];
+  for (const level of tiersOf(scores)) {
+    const left = seats - winners.length;
+    if (left === 0) break;
+    if (level.length > left) return lot ? { winners: [...winners, ...byLot(lot, level).slice(0, left)], tied: [], byLot: true } : { winners, tied: level };
+    winners.push(...level);
+  }
+  return { winners, tied: [] };
+}
+
+/** @type {(totals: number[], costs: number[], funds: number, lot: Lot) => Decision} */
+function fund(totals, costs, funds, lot) {
+  const tiers = tiersOf(totals);
+  /** Funds projects up to the next tie that leaves one out. It writes to the fates. @type {(fates: number[], left: number) => Position<any>} */
+  const settled = (fates, left) => {
+    /** @type {number[]} */
+    let moves = [];
+    for (let i = 0; i < tiers.length && moves.length === 0; i++) {
+      const rivals = tiers[i].filter((project) => fates[project] === open && costs[project] <= left);
+      const cost = sum(rivals.map((project) => costs[project]));
+      if (cost > left) {
+        moves = rivals;
+      } else {
+        for (const project of rivals) fates[project] = won;
+        left -= cost;
+      }
+    }
+    return { fates, moves, isLoss: false, isAnyOrderAlike: false, key: fates.join(""), after: (project) => settled(changed(fates, project, won), left - costs[project]) };
+  };
+  const { path, ...decision } = countOut(settled(totals.map(() => open), funds), lot);
+  decision.winners.sort((a, b) => totals[b] - totals[a]);
+  return decision;
+}
+
+/**
+ * Counts a transferable vote.
+ * @param {Question} question
+ * @param {number[][]} rankings
+ * @param {{lot: Lot, stands: boolean}} poll
+ */
+function transfer({ options, seats = 1, rule }, rankings, { lot, stands }) {
+  const valid = rankings.filter((ranking) => ranking.length > 0);
+  const alike = new Map(valid.map((ranking) => [String(ranking), { ranking, weight: 0 }]));
+  for (const ranking of valid) /** @type {{weight: number}} */ (alike.get(String(ranking))).weight++;
+  const { start, decimals } = rule === "meek" ? meek : scottish;
+  const { path, ...decision } = countOut(start({ options: options.length, seats, ballots: [...alike.values()], valid: valid.length }), lot);
+  const stages = path.map(({ stage }) => stage);
+  /** @param {import("./round.js").Stage} stage */
+  const inWords = ({ step, option = 0, elected }) => {
+    const did = { first: "first preferences", surplus: `the surplus of ${options[option]}`, surpluses: "the surpluses", exclusion: `${options[option]} is excluded` }[step];
+    return stands && elected.length > 0 ? `${did}. Elected: ${elected.map((winner) => options[winner]).join("; ")}` : did;
+  };
+  const rounds = {
+    quota: Number(withDecimals(stages[stages.length - 1].quota, decimals)),
+    stages: stages.map(({ totals }) => totals.map((total) => withDecimals(total, decimals))),
+    moves: stages.map(inWords),
+  };
+  return { decision, rounds };
+}
+
+/** @type {(totals: number[], majority?: string) => boolean} */
+function isCarried([ayes, noes], majority = "1/2") {
+  const { numerator, denominator } = parseShare(majority);
+  return 2 * numerator === denominator ? ayes > noes : ayes > 0 && BigInt(ayes) * BigInt(denominator) >= BigInt(ayes + noes) * BigInt(numerator);
+}
+
+/** @type {(question: Question, votes: {totals: number[], places?: number[]}, lot: Lot) => Decision | undefined} */
+function decideByTotals({ seats, funds, costs = [] }, { totals, places }, lot) {
+  if (funds) return fund(totals, costs, funds, lot);
+  if (places) return fillSeats(places.map((place) => -place), seats ?? 1, lot);
+  return seats ? fillSeats(totals, seats, lot) : undefined;
+}
+
+/**
+ * @param {Question} question
+ * @param {{totals: number[], places?: number[], rankings: number[][]}} votes everyone's, in units of weight
+ * @param {{lot: Lot, stands: boolean}} poll which stands if it met its quorum
+ * @returns {Partial<QuestionResult>}
+ */
+export function decide(question, votes, poll) {
+  const { kind, options, majority, seats, funds, rule, costs = [] } = question;
+  if (kind === "motion") return { carried: poll.stands && isCarried(votes.totals, majority), ...(majority && { majority }) };
+  const { decision, rounds } = kind === "stv" ? transfer(question, votes.rankings, poll) : { decision: decideByTotals(question, votes, poll.lot), rounds: {} };
+  if (!decision) return {};
+  /** @type {Decision} */
+  const { winners, tied, byLot, tooManyTies } = poll.stands ? decision : { winners: [], tied: [] };
+  const spent = funds && sum(winners.map((winner) => costs[winner]));
+  const ifAny = { tied: tied.length > 0 && tied.map((option) => options[option]), by_lot: byLot, too_many_ties: tooManyTies, seats, funds, spent, rule };
+  return { winners: winners.map((option) => options[option]), ...Object.fromEntries(Object.entries(ifAny).filter(([, value]) => value)), ...rounds };
+}

@@ -1,0 +1,36 @@
+// Turns a plan's weights and quorum, as an organiser writes them, into a request's whole units.
+
+import { sum } from "./crypto/question.js";
+import { parseShare, unitsOf } from "./numbers.js";
+
+/** @typedef {import("./organiser.js").Plan & {maxVoters: number}} Plan */
+
+/**
+ * The ledger does not know the roll's weight, so a share becomes a number here.
+ * @param {Plan} plan
+ * @param {number | false} rollWeight
+ */
+function quorumOf({ quorum = 0, weightDecimals = 0 }, rollWeight) {
+  if (typeof quorum === "number") return unitsOf(quorum, weightDecimals);
+  const { numerator, denominator } = parseShare(quorum);
+  if (!rollWeight) throw new RangeError("a quorum that is a share of a weighted roll needs the whole roll, as voters");
+  return Number((BigInt(rollWeight) * BigInt(numerator) + BigInt(denominator - 1)) / BigInt(denominator));
+}
+
+/** Returns those fields of a JobSpec that are in units of weight. @param {Plan} plan */
+export function weighingOf(plan) {
+  const { voters, rollSize, maxVoters, weightDecimals = 0 } = plan;
+  const one = 10 ** weightDecimals;
+  const weights = voters?.length === Number(rollSize) && voters.map(({ weight = 1 }) => unitsOf(weight, weightDecimals));
+  const usualCap = one * maxVoters + (weights ? Math.max(0, sum(weights) - one * rollSize) : 0);
+  const maxWeight = plan.maxWeight === undefined ? usualCap : unitsOf(plan.maxWeight, weightDecimals);
+  const hasWeights = weightDecimals > 0 || maxWeight > maxVoters || voters?.some(({ weight = 1 }) => weight !== 1);
+  const isRanked = plan.questions.some(({ kind }) => kind === "stv");
+  if (isRanked && (hasWeights || plan.groups?.length || plan.breakdowns?.length)) throw new RangeError("a poll with a transferable vote counts every ballot once, and has no groups: turn them off");
+  return {
+    maxWeight,
+    minWeight: unitsOf(plan.minWeight ?? 0, weightDecimals),
+    quorum: quorumOf(plan, weights ? sum(weights) : !hasWeights && rollSize),
+    ...(isRanked && { unweighted: true }),
+  };
+}
