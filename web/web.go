@@ -13,6 +13,7 @@ import (
 	"encoding/base64"
 	"encoding/hex"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io/fs"
 	"net/http"
@@ -60,13 +61,14 @@ func Console() http.Handler {
 
 // ServePreview serves the voting page for a poll that is only a draft, whose questions must be
 // valid. It casts nothing, and may be framed by its own site, which must also serve [Static].
-func ServePreview(w http.ResponseWriter, r *http.Request, spec *api.JobSpec) {
-	encoded, err := api.ToJSON(spec, "")
-	if err != nil {
+func ServePreview(w http.ResponseWriter, r *http.Request, spec *api.JobSpec, details *api.Details) {
+	encoded, specErr := api.ToJSON(spec, "")
+	described, detailsErr := api.ToJSON(details, "")
+	if err := errors.Join(specErr, detailsErr); err != nil {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
 	}
-	page("vote", "'self'", map[string]json.RawMessage{"preview": encoded}).ServeHTTP(w, r)
+	page("vote", "'self'", map[string]json.RawMessage{"preview": encoded, "details": described}).ServeHTTP(w, r)
 }
 
 // Static serves the pages' scripts and words. Their folder is named by the hash of

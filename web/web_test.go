@@ -55,7 +55,9 @@ func TestEncodingsAndCaching(t *testing.T) {
 
 func TestGivenDataCannotBecomeMarkup(t *testing.T) {
 	const markup = "</script><img>"
-	preview := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { ServePreview(w, r, &api.JobSpec{Title: markup}) })
+	preview := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		ServePreview(w, r, &api.JobSpec{Title: markup}, &api.Details{Options: []*api.Details_Option{{Description: markup}}})
+	})
 	for _, handler := range []http.Handler{Handler([]byte(markup), nil), preview} {
 		if body := get(handler, "/vote", nil).Body.String(); strings.Contains(body, "<img>") || !strings.Contains(body, `\u003cimg`) {
 			t.Errorf("got %s", body)

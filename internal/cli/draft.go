@@ -144,12 +144,12 @@ func previewHandler(file, secretPath string) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET "+web.StaticPath, web.Static())
 	mux.HandleFunc("GET "+secretPath, func(w http.ResponseWriter, r *http.Request) {
-		spec, _, err := readDraft(file)
+		spec, details, err := readDraft(file)
 		if err != nil {
 			http.Error(w, judge(err).Error, http.StatusUnprocessableEntity)
 			return
 		}
-		web.ServePreview(w, r, spec)
+		web.ServePreview(w, r, spec, details)
 	})
 	return mux
 }

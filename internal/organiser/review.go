@@ -100,6 +100,27 @@ func (d *Desk) Preview(id string) (*api.JobSpec, error) {
 	return p.request(c.Genesis(), plan.Poll.Preview)
 }
 
+// CheckFit says what is wrong with a draft's questions, for its voters if it has any yet. It asks no gateway.
+func (d *Desk) CheckFit(id string) error {
+	c, key, err := d.account()
+	if err != nil {
+		return err
+	}
+	p, err := getPoll(d.db, id)
+	if err != nil {
+		return err
+	}
+	in, err := readRoll(d.db, p)
+	switch {
+	case err != nil:
+	case in == nil || len(in.roll) == 0:
+		_, err = p.request(c.Genesis(), plan.Poll.Preview)
+	default:
+		_, err = p.requestFor(c.Genesis(), in, keyfile.Public(key))
+	}
+	return err
+}
+
 func propose(s source, p *Poll, g *client.Genesis, account ed25519.PrivateKey) (*proposal, error) {
 	in, err := readRoll(s, p)
 	switch {

@@ -101,7 +101,7 @@ func (o *office) voteAndReplace() {
 	o.fill("new-name", "Late Comer", "new-email", strings.ToUpper(member(4)))
 	o.click("#add")
 	o.await("dialog", "is a voter already")
-	o.fill("new-email", "late@example.org", "new-group", "South bank")
+	o.fill("new-email", "late@example.org", "new-group-0", "South bank")
 	o.click("#add")
 	o.castWith(poll, o.mail.links("late@example.org")[0], []client.Answer{{0}, {1, 1}})
 	o.await("main tr", "right@example.orgSouth bankVoted")

@@ -196,7 +196,7 @@ func (h *harbour) result(t *testing.T) {
 	for _, kind := range []string{"polls", "results"} {
 		page := h.browser.open(t, desktop, fmt.Sprintf("%s/%s/%d", h.gateway, kind, h.poll.Job.Id))
 		page.await("#shut-out", h.GatewayURLs()[1])
-		wantAll(t, page.text(".filters"), "Everyone17Young9Old8North9South8")
+		wantAll(t, page.text(".filters"), "Everyone17Age: Young9Age: Old8Bank: North9Bank: South8")
 		page.click("#verify")
 		page.await("#verdict .good", "")
 		page.click(".filters button:last-child")

@@ -262,11 +262,15 @@ func (page *tab) inspect(name string) {
 		if findings := page.scan(); len(findings) > 0 {
 			page.t.Errorf("%s, %s, is not accessible:\n%s", name, scheme, strings.Join(findings, "\n"))
 		}
-		if *screenshots != "" {
-			picture, err := run(page, chromedp.FullScreenshot(100))
-			must(page.t, err)
-			must(page.t, os.WriteFile(filepath.Join(*screenshots, fmt.Sprintf("%s-%d-%s.png", name, width, scheme)), picture, 0o644))
-		}
+		page.photograph(fmt.Sprintf("%s-%d-%s", name, width, scheme))
+	}
+}
+
+func (page *tab) photograph(name string) {
+	if *screenshots != "" {
+		picture, err := run(page, chromedp.FullScreenshot(100))
+		must(page.t, err)
+		must(page.t, os.WriteFile(filepath.Join(*screenshots, name+".png"), picture, 0o644))
 	}
 }
 

@@ -84,7 +84,7 @@ func (c *Console) api() http.Handler {
 		"POST /api/polls/{poll}/copy":     func(r call) (any, error) { return d.Copy(r.poll) },
 		"PUT /api/polls/{poll}/plan":      c.saver.over("plan", c.readPoll, taking(func(r call, p plan.Poll) error { return d.SaveDraft(r.poll, p) })),
 		"GET /api/polls/{poll}/preview":   func(r call) (any, error) { return d.Preview(r.poll) },
-		"GET /api/polls/{poll}/details":   func(r call) (any, error) { return d.Details(r.poll) },
+		"GET /api/polls/{poll}/fit":       func(r call) (any, error) { return nil, d.CheckFit(r.poll) },
 		"PUT /api/polls/{poll}/roll":      c.saver.over("reading", c.readPoll, c.importRoll),
 		"POST /api/polls/{poll}/sample":   c.importSample,
 		"GET /api/polls/{poll}/roll":      func(r call) (any, error) { return d.ReadRoll(r.poll) },

@@ -44,8 +44,12 @@ func saveAs(w http.ResponseWriter, name string) {
 
 func (c *Console) preview(w http.ResponseWriter, r *http.Request, poll string) error {
 	spec, err := c.desk.Preview(poll)
+	if err != nil {
+		return err
+	}
+	details, err := c.desk.Details(poll)
 	if err == nil {
-		web.ServePreview(w, r, spec)
+		web.ServePreview(w, r, spec, details)
 	}
 	return err
 }

@@ -77,6 +77,12 @@ function whole(input) {
   return isRead && input.value !== "" ? Number(input.value) : undefined;
 }
 
+function wholes(input) {
+  const isRead = /^(\d| |,(?!\d))*$/.test(input.value);
+  input.setCustomValidity(isRead ? "" : digitsOnly);
+  return isRead ? input.value.match(/\d+/g)?.map(Number) : undefined;
+}
+
 // A form is not sent with such a field. A draft has been saved without it, and must not look otherwise.
 function emptyIfUnread({ target }) {
   if (target.form || !target.validity.customError) return;
@@ -100,6 +106,7 @@ export function editing(object, prefix, changed = () => {}) {
   return {
     text: (key, label, hint, more) => field(label, h("input", bind(key, typed, { value: object[key], ...more })), hint),
     number: (key, label, hint, placeholder) => field(label, h("input", bind(key, whole, { type: "number", min: "0", value: object[key], placeholder, onchange: emptyIfUnread })), hint),
+    numbers: (key, label, hint) => field(label, h("input", bind(key, wholes, { value: object[key]?.join(" "), onchange: emptyIfUnread })), hint),
     prose: (key, label, hint, rows = 2) => field(label, h("textarea", bind(key, typed, { rows }), object[key]), hint),
     lines: (key, label, hint) => field(label, h("textarea", bind(key, lineByLine, { rows: 4 }), object[key]?.join("\n")), hint),
     tick: (key, label, hint) => h("label.tick",

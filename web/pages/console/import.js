@@ -1,12 +1,15 @@
 // Importing a draft's voters: the file, its columns, and the rows that need attention.
 
 import { fill, h, notice, quoted } from "../common/dom.js";
-import { count, number } from "../explorer/format.js";
+import { count, number, weighed } from "../explorer/format.js";
 import { card, table, tiles } from "../explorer/parts.js";
+import { groupLabel } from "../explorer/words.js";
 import { api, get, saveOver } from "./api.js";
 import { attempt, button, editing, filePicker, reload, report } from "./controls.js";
+import { fitNotice } from "./fit.js";
 
 const shownRows = 50;
+const mostBreakdowns = 8;
 
 function chooser({ home, poll, path }, again) {
   const upload = async (file) => {
@@ -40,16 +43,19 @@ export async function importTab(context) {
   const [sample, outcome] = [h("div"), h("div.stack", { id: "import" })];
   const draw = (found) => {
     const focus = document.activeElement?.id;
-    rounding.hidden = !reading.layout.weight;
+    rounding.hidden = decimals.hidden = !reading.layout.weight;
+    fill(moreGroups, (reading.layout.group > 0 || reading.layout.more_groups?.length > 0) && furtherBreakdowns(reading.layout, columns, apply));
     fill(sample, sampleTable(found.top, reading));
     const isReady = !found.faults && !found.doubts && (found.distinctive === 0 || plan.votes_may_show);
     fill(outcome, findings(found, reading, apply), found.distinctive > 0 && weightsCard(found.distinctive, plan, savePlan), isReady && h("div.actions", h("a.button.primary", { href: `#/poll/${id}/launch` }, "Next: launch")));
     if (focus) document.getElementById(focus)?.focus();
   };
+  const fit = fitNotice(path);
   let applying = Promise.resolve();
   const apply = () => (applying = applying.then(async () => {
     await saveOver(versions, `${path}/reading`, reading);
     draw(await get(`${path}/roll`));
+    fit.refresh();
   }).catch(report));
   const columns = [[0, "None"], ...first.top[0].Cells.map((cell, i) => [i + 1, cell ? `${i + 1}: ${cell.slice(0, 30)}` : `Column ${i + 1}`])];
   const savePlan = () => {
@@ -62,6 +68,8 @@ export async function importTab(context) {
   };
   const [layout, edit] = [editing(reading.layout, "column", chosen), editing(reading, "reading", apply)];
   const rounding = edit.choice("round_weights", "Round the weights", [[0, "No"], [2, "To two digits"], [1, "To one digit"]], "Makes voters harder to tell apart.");
+  const decimals = edit.choice("weight_decimals", "Decimals in weights", [[undefined, "As written, up to 2"], ...[0, 1, 2, 3, 4, 5, 6].map((places) => [places, String(places)])], "With more, weights tell voters apart.");
+  const moreGroups = h("div.fields");
   draw(first);
   return [
     card(["Columns of ", quoted(reading.file)], chooser(context, true),
@@ -71,19 +79,32 @@ export async function importTab(context) {
         edit.choice("surname", "Surname", columns, "If it has a column of its own."),
         layout.choice("group", "Group", columns, "Gives results by group."),
         layout.choice("weight", "Weight", columns, "With none, each vote counts once.")),
+      moreGroups,
       sample,
       h("div.fields",
         layout.tick("header", "The first row has headings"),
+        decimals,
         rounding),
     ),
     outcome,
+    fit,
   ];
+}
+
+/** A choice for each further column of groups, and one to add another. */
+function furtherBreakdowns(layout, columns, apply) {
+  const chosen = [...(layout.more_groups ?? []), 0].slice(0, mostBreakdowns - 1);
+  const edit = editing(chosen, "column-more", () => {
+    layout.more_groups = chosen.filter(Boolean);
+    apply();
+  });
+  return chosen.map((_, i) => edit.choice(i, "Also give results by", columns));
 }
 
 const scrolls = (label, contents) => h("div.scrolls", { tabindex: "0", role: "group", "aria-label": label }, contents);
 
-function sampleTable(rows, { layout: { email, name, group, weight }, surname }) {
-  const cell = (text, i) => h([email, name, surname, group, weight].includes(i + 1) ? "td.chosen" : "td.muted", quoted(text));
+function sampleTable(rows, { layout: { email, name, group, weight, more_groups = [] }, surname }) {
+  const cell = (text, i) => h([email, name, surname, group, weight, ...more_groups].includes(i + 1) ? "td.chosen" : "td.muted", quoted(text));
   return scrolls("The file's first rows", h("table.cells", h("tbody", rows.map(({ Cells }) => h("tr", Cells.map(cell))))));
 }
 
@@ -99,7 +120,7 @@ function findings(found, reading, apply) {
   const [repeats, others] = [faults.filter(({ repeat }) => repeat), faults.filter(({ repeat }) => !repeat)];
   return [
     tiles(
-      ["Voters", number(found.voters), reading.layout.weight ? `weighing ${number(found.weight)}` : "one vote each"],
+      ["Voters", number(found.voters), reading.layout.weight ? `weighing ${weighed(found.weight, found.weight_decimals)}` : "one vote each"],
       ["Need attention", number(faults.length), faults.length > 0 ? "mend them or leave them out" : "no row needs mending"],
       ["No address", number(found.no_address), "they can have a letter"],
       ["Left out", number(leftOut.length), "they get no link"],
@@ -157,8 +178,8 @@ function weightsCard(distinctive, plan, save) {
 
 function groupsCard(groups, reading, apply) {
   const label = (name) => name || "No group";
-  const mover = ({ name: from }) => {
-    const others = groups.filter(({ name }) => name && name !== from);
+  const mover = ({ name: from, breakdown: own }) => {
+    const others = groups.filter(({ name, breakdown }) => name && name !== from && breakdown === own);
     const onchange = ({ target }) => {
       for (const [earlier, to] of [...Object.entries(reading.regroup), [from, from]]) {
         if (to === from) reading.regroup[earlier] = target.value;
@@ -172,7 +193,7 @@ function groupsCard(groups, reading, apply) {
     return apply();
   };
   return card("Groups", Object.keys(reading.regroup).length > 0 && button("unmerge", ".slight", "Undo the merges", undo), table("Groups", [
-    ["Group", ({ name }) => quoted(label(name))],
+    ["Group", ({ name, breakdown }) => quoted(groupLabel(breakdown, label(name)))],
     ["Voters", ({ voters }) => number(voters), ".end"],
     [h("span.unseen", "Merge"), mover, ".end"],
   ], groups));
@@ -190,13 +211,13 @@ function faultCard(id, title, advice, faults, reading, apply) {
     };
     return h("input", { id: `cell-${row.Number}-${column}`, value: row.Cells[column - 1], "aria-label": `${heading} in row ${row.Number}`, onchange });
   }, ".mending"];
-  const { email, name, weight, group } = reading.layout;
+  const { email, name, weight, group, more_groups = [] } = reading.layout;
   return card(title, button(`leave-out-${id}`, "", `Leave out ${faults.length > 1 ? `all ${number(faults.length)}` : "this row"}`, leaveOut(faults)),
     h("p.muted.small", advice, faults.length > shownRows && ` These are the first ${shownRows}.`),
     scrolls(title, table(title, [
       ["Row", ({ row }) => row.Number, ".id"],
       ["What is wrong", ({ what }) => quoted(what), ".fault"],
-      mender("Address", email), mender("Name", name), mender("Weight", weight), mender("Group", group),
+      mender("Address", email), mender("Name", name), mender("Weight", weight), mender("Group", group), ...more_groups.map((column, i) => mender(`Group ${i + 2}`, column)),
       [h("span.unseen", "Action"), (fault) => button(null, ".slight", ["Leave out", `row ${fault.row.Number}`], leaveOut([fault])), ".end"],
     ].filter(Boolean), faults.slice(0, shownRows))),
   );

@@ -28,7 +28,8 @@ export function resultTab({ poll: { id }, path, latest }) {
           h("div.actions",
             button("copy-page", ".primary", "Copy its address", () => copy(poll.page, "The address")),
             button("report", "", "Printable report", () => openTab(`${id}/result/html`)),
-            button("csv", "", "CSV", () => save(`${id}/result/csv`)))),
+            button("csv", "", "CSV", () => save(`${id}/result/csv`)),
+            result.questions.some(({ stages }) => stages) && button("blt", "", "Ballots, as BLT", () => save(`${id}/result/blt`)))),
         archiveCard(poll),
       ),
     );

@@ -3,13 +3,14 @@
 import { h, notice, quoted } from "../common/dom.js";
 import { count, number, percent } from "../explorer/format.js";
 import { bar, card, tiles } from "../explorer/parts.js";
+import { groupLabel } from "../explorer/words.js";
 import { live } from "./controls.js";
 
 export const turnoutTab = ({ latest }) => live(async () => turnout(await latest()));
 
 function turnout({ id, stage, voters, voted, groups, messages, progress, revoked, spare, min_ballots, group_minimum }) {
-  const line = ({ group, voters, voted }) =>
-    h("li", h("span", quoted(group)), h("span.muted", `${number(voted)} of ${number(voters)}`), h("strong", percent(voted, voters)), bar(voted, voters, ".tall"));
+  const line = ({ breakdown, group, voters, voted }) =>
+    h("li", h("span", quoted(groupLabel(breakdown, group))), h("span.muted", `${number(voted)} of ${number(voters)}`), h("strong", percent(voted, voters)), bar(voted, voters, ".tall"));
   const open = stage === "open";
   return [
     tiles(

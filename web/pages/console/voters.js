@@ -1,7 +1,7 @@
 // A launched poll's voters: who has voted, what became of their mail, and mending a link.
 
 import { h, quoted } from "../common/dom.js";
-import { count, date, number } from "../explorer/format.js";
+import { count, date, number, weighed } from "../explorer/format.js";
 import { card, pager, searchBox, table } from "../explorer/parts.js";
 import { api, get, openTab, save } from "./api.js";
 import { button, closeDialog, copy, dialog, editing, form, live } from "./controls.js";
@@ -37,7 +37,7 @@ export function votersTab({ poll, path, latest, detail }) {
       h("div.folds", table("Voters", [
         ["Voter", ({ name, email }) => h("div.who", h("strong", quoted(name || email)), name && email && h("span", quoted(email))), ".voter-column"],
         poll.groups && ["Group", ({ group }) => quoted(group ?? ""), ".wide.group-column"],
-        poll.weighted && ["Weight", ({ weight }) => number(weight), ".wide"],
+        poll.weighted && ["Weight", ({ weight }) => weighed(weight, poll.weight_decimals), ".wide"],
         ["Vote", ({ voted, revoked }) => (voted ? h("span.pill.good", "Voted") : h("span.pill.plain", revoked ? "Not known" : "Not voted"))],
         ["Latest message", delivery],
         open && [h("span.unseen", "Their link"), mend, ".end"],
@@ -78,7 +78,11 @@ function untoldDialog(untold, path) {
 
 function addDialog(poll, path) {
   if (poll.untold) return untoldDialog(poll.untold, path);
-  const voter = { weight: 1, group: poll.groups?.[0].group };
+  const breakdowns = [...new Set(poll.groups?.map(({ breakdown }) => breakdown))];
+  const groupsOf = (name) => poll.groups.filter(({ breakdown }) => breakdown === name).map(({ group }) => group);
+  const cell = breakdowns.map((name) => groupsOf(name)[0]);
+  const voter = { weight: 1, group: cell.join(" | ") };
+  const editCell = editing(cell, "new-group", () => (voter.group = cell.join(" | ")));
   const edit = editing(voter, "new");
   const add = async () => {
     await api("POST", `${path}/voters`, voter);
@@ -96,8 +100,10 @@ function addDialog(poll, path) {
       "So that nobody gets two links, restore a later backup, or name each of them here, at the address that they have now. Then you can add others."),
     edit.text("name", "Name"),
     edit.text("email", "Email address", !unlisted && "Leave it empty to send a letter."),
-    poll.groups && edit.choice("group", "Group", poll.groups.map(({ group }) => [group, group])),
-    poll.weighted && edit.number("weight", "Weight"),
+    breakdowns.map((name, i) => editCell.choice(i, name ?? "Group", groupsOf(name).map((group) => [group, group]))),
+    poll.weight_decimals
+      ? edit.text("weight", "Weight", "With a point before any decimals.", { inputmode: "decimal", required: true, pattern: `(0|[1-9]\\d*)(\\.\\d{1,${poll.weight_decimals}})?` })
+      : poll.weighted && edit.number("weight", "Weight"),
     poll.weighted && !unlisted && !poll.plan.votes_may_show && edit.tick("votes_may_show", "Their vote may show.", "Needed for a weight that fewer than five in their group have."),
   ));
 }

@@ -4,18 +4,36 @@ import { fill, h } from "../common/dom.js";
 import { card } from "../explorer/parts.js";
 import { saveOver } from "./api.js";
 import { button, editing, localInput, zone } from "./controls.js";
+import { fitNotice } from "./fit.js";
+import { optionFields } from "./options.js";
 import { saveSoon } from "./saving.js";
 
-const onEachLine = "One on each line.";
-const options = (edit) => edit.lines("options", "Options", onEachLine);
+const seats = (edit, hint, placeholder) => edit.number("seats", "Seats to fill", hint, placeholder);
+const funds = (edit) => edit.number("funds", "Funds to award", "They go to the best options whose costs still fit.");
 const optional = (edit) => edit.tick("optional", "Offer “no answer”");
-const ranking = (edit) => [options(edit), edit.tick("ties", "Allow ties, and options left unranked")];
+const ties = (edit) => edit.tick("ties", "Allow ties, and options left unranked");
 
-// Each kind has a name, what a question of it begins with, and its fields.
+/** Where a question keeps its options while it is a motion. JSON leaves it out. */
+const setAside = Symbol("options");
+
+// Each kind has a name, what a question of it begins with, and its fields, given the maker of those for options.
 const kinds = {
-  pick: ["Choose one or several", {}, (edit) => [
-    options(edit),
-    h("div.fields", edit.number("min", "Choose at least", "0 allows a blank vote.", "1"), edit.number("max", "Choose at most", null, "1")),
+  pick: ["Choose one or several", {}, (edit, options) => [
+    options(),
+    h("div.fields",
+      edit.number("min", "Choose at least", "0 allows a blank vote.", "1"),
+      edit.number("max", "Choose at most", "If empty: 1, or all that other limits allow."),
+      edit.number("max_cost", "Spend at most", "Gives each voter a basket.")),
+    h("div.fields", seats(edit, "With no seats or funds, nobody is named a winner."), funds(edit)),
+    edit.tick("optional", "Let voters abstain"),
+  ]],
+  motion: ["For, against or abstain", { options: undefined }, (edit) =>
+    edit.text("majority", "Majority needed", "Such as 2/3 or 75%, of the votes for and against.", { placeholder: "Over half" })],
+  stv: ["Rank, with transfers (STV)", {}, (edit, options) => [
+    options(),
+    h("div.fields", seats(edit, "With one, this is instant runoff.", "1"), edit.choice("rule", "Counting rule", [["scottish", "Scottish"], ["meek", "Meek"]])),
+    h("div.fields", edit.number("min", "Rank at least", "0 allows a blank vote.", "1"), edit.number("max", "Rank at most", "If empty: as many as a ballot holds.")),
+    h("p.muted.small", "Whole rankings are published, without names. A poll can have one such question, and then no weights or groups."),
   ]],
   scale: ["Rate on a scale", { labels: ["Disagree", "Neither", "Agree"] }, (edit) => [
     h("div.fields",
@@ -29,21 +47,26 @@ const kinds = {
     optional(edit),
     edit.tick("variance", "Show how widely the numbers are spread.", "Among few voters, that can give their numbers away."),
   ]],
-  budget: ["Share out a budget", { min: 0, max: 100 }, (edit) => [
-    options(edit),
-    h("div.fields", edit.number("max", "Points to share out"), edit.number("min", "Must spend at least")),
+  budget: ["Share out a budget", { min: 0, max: 100 }, (edit, options) => [
+    options(),
+    h("div.fields", edit.number("max", "Points to share out"), edit.number("min", "Must spend at least"), funds(edit)),
   ]],
-  quadratic: ["Spend credits for or against", { max: 25 }, (edit) => [options(edit), edit.number("max", "Credits", "One vote costs 1, two cost 4, three cost 9.")]],
-  ranking: ["Rank, head to head (Schulze)", {}, ranking],
-  borda: ["Rank, by points (Borda)", {}, ranking],
+  quadratic: ["Spend credits for or against", { max: 25 }, (edit, options) => [options(), edit.number("max", "Credits", "One vote costs 1, two cost 4, three cost 9.")]],
+  ranking: ["Rank, head to head (Schulze)", {}, (edit, options) => [options(), seats(edit), ties(edit)]],
+  borda: ["Rank, by points (Borda)", {}, (edit, options) => [
+    options(),
+    h("div.fields", edit.numbers("points", "Points for each place", "Such as 3 2 1. If empty, voters rank all."), edit.number("min", "Rank at least", "Only with points.")),
+    h("div.fields", seats(edit), funds(edit)),
+    ties(edit),
+  ]],
 };
 
 function questionCard(questions, i, changed, redraw) {
   const question = questions[i];
   const edit = editing(question, `q${i}`, (key) => {
     if (key !== "kind") return changed();
-    const { text, description, kind, options } = question;
-    questions[i] = { text, description, kind, options, ...kinds[kind][1] };
+    const { text, description, kind, options = question[setAside] } = question;
+    questions[i] = { text, description, kind, options, [setAside]: options, ...kinds[kind][1] };
     redraw(`q${i}-kind`);
   });
   const name = `question ${i + 1}`;
@@ -61,7 +84,7 @@ function questionCard(questions, i, changed, redraw) {
     h("div.fields",
       edit.choice("kind", "How it is answered", Object.entries(kinds).map(([kind, [label]]) => [kind, label])),
       edit.text("description", "Explanation (optional)")),
-    kinds[question.kind][2](edit),
+    kinds[question.kind][2](edit, () => optionFields(question, `q${i}`, changed)),
   );
 }
 
@@ -84,9 +107,13 @@ function closingFields(plan, changed) {
 }
 
 export function writeTab({ poll: { id, plan, versions }, path }) {
+  const fit = fitNotice(path);
   const changed = () => {
     fill(document.querySelector("h1"), plan.title || "Untitled poll");
-    saveSoon(() => saveOver(versions, `${path}/plan`, plan));
+    saveSoon(async () => {
+      await saveOver(versions, `${path}/plan`, plan);
+      fit.refresh();
+    });
   };
   const edit = editing(plan, "poll", changed);
   const questions = (plan.questions ??= []);
@@ -109,15 +136,19 @@ export function writeTab({ poll: { id, plan, versions }, path }) {
       ),
       list,
       h("div.actions.spread-out", button("add-question", "", "Add a question", add), h("a.button.primary", { href: `#/poll/${id}/import` }, "Next: voters")),
+      fit,
     ),
     h("div.stack",
       card("Settings", null,
         closingFields(plan, changed),
+        edit.text("quorum", "Quorum (optional)", "A number of votes, or a share of the voters' such as 50%. With less, nobody wins."),
+        edit.choice("tie_break", "A tie that decides a place", [[undefined, "Is reported as a tie"], ["lot", "Is broken by lot"]]),
         edit.tick("shuffle", "Shuffle the options for each voter"),
         edit.tick("unlisted", "Leave it out of the public list.", "That does not make it secret."),
         h("details", h("summary", { id: "more" }, "More settings"), h("div.stack",
           edit.number("min_ballots", "Fewest votes for a result", "With fewer, nothing is opened. If empty: ten; half of under 20 voters, but at least 3; a twentieth of over 200, up to 100."),
           edit.number("group_minimum", "Fewest votes for a group's result", "Votes cast, not voters. A lower number shows more groups, and hides each vote less well.", "20"),
+          edit.number("cell_min", "Fewest votes where groups overlap", "Comparing results traces no answer to fewer voters than this.", "5"),
           edit.number("spare", "Spare links", "For added voters. If empty: a tenth of the voters."),
           edit.number("committee", "Computers that guard the key", "More are safer, and cost more. If empty: 21, or 11 on a small network."),
         )),

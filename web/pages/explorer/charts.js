@@ -3,7 +3,12 @@
 import { sum } from "../../module/crypto/question.js";
 import { h, quoted } from "../common/dom.js";
 import { count, decimal, number, percent } from "./format.js";
+import { fateOf } from "./headline.js";
 import { bar } from "./parts.js";
+import { rounds } from "./rounds.js";
+
+/** A ranking of more options has numbers, and not names, above its columns. */
+const mostNamedColumns = 6;
 
 /** The options, and then the blank votes as if they were one. */
 export function rowsOf(question) {
@@ -11,28 +16,36 @@ export function rowsOf(question) {
   return blank === undefined ? options : [...options, { option: "(blank)", total: blank, isBlank: true }];
 }
 
-/** The narrowest gap between two options: head to head in a ranking, and otherwise in their totals. It is Infinity for one option. */
-export function marginOf({ options }) {
-  const gap = (a, b) => (options[a].beats ? options[a].beats[b] - options[b].beats[a] : Number(BigInt(options[a].total) - BigInt(options[b].total)));
+/** The narrowest gap between two options: head to head in a ranking, and otherwise in their totals. It is Infinity for one option, and where any stage may be the closest. */
+export function marginOf({ options, stages }) {
+  if (stages) return Infinity;
+  const exactly = options.some(({ total }) => String(total).includes(".")) ? Number : BigInt;
+  const gap = (a, b) => (options[a].beats ? options[a].beats[b] - options[b].beats[a] : Number(exactly(options[a].total) - exactly(options[b].total)));
   return options.reduce((least, _, a) => Math.min(least, ...options.slice(0, a).map((_, b) => Math.abs(gap(a, b)))), Infinity);
 }
 
-export function chart(question, weight) {
-  const [note, ...contents] = kinds[question.kind](question, weight);
-  return h("div.question.stack", h("div", h("h3", quoted(question.text || "Question")), h("p.muted.small", note)), contents);
+export function chart(question, weight, view, draw, verdict) {
+  const [note, ...contents] = kinds[question.kind](question, weight, view, draw);
+  return h("div.question.stack", h("div", h("h3", quoted(question.text || "Question")), verdict, h("p.muted.small", note)), contents);
 }
 
-/** describe(row) returns [figure, note, part of the whole]. Only a ranking has winners, so only there are other options' bars dimmed. */
-function bars(question, describe, rows = rowsOf(question)) {
+/** describe(row) returns [figure, note, part of the whole]. Where there are winners, options come in order, and the others' bars are dimmed. */
+function bars(question, describe, rows = question.winners ? byTotal(rowsOf(question)) : rowsOf(question)) {
   return h("ul.chart", rows.map((row) => {
     const [figure, note, part] = describe(row);
-    const isDim = row.isBlank || row.place > 1;
-    return line(row, figure, note, bar(part, 1, isDim ? ".tall.quiet" : ".tall"));
+    const isDim = row.isBlank || (question.winners ? !question.winners.includes(row.option) : row.place > 1);
+    const mark = !row.isBlank && marks[fateOf(question, row)];
+    const cost = row.cost !== undefined && h("span.muted.under", `Costs ${number(row.cost)}`);
+    return line(row, figure, note, [bar(part, 1, isDim ? ".tall.quiet" : ".tall"), cost], mark && [" ", h(`span.mark.${mark[0]}`, mark[1])]);
   }));
 }
 
-function line({ option }, figure, note, picture) {
-  return h("li", h("span", quoted(option || "Average")), h("span.muted", note), h("strong", figure), picture);
+const marks = { elected: ["good", "Elected"], funded: ["good", "Funded"], tied: ["warn", "Tied"] };
+
+const byTotal = (rows) => [...rows].sort((a, b) => Boolean(a.isBlank) - Boolean(b.isBlank) || b.total - a.total);
+
+function line({ option }, figure, note, picture, mark) {
+  return h("li", h("span", quoted(option || "Average"), mark), h("span.muted", note), h("strong", figure), picture);
 }
 
 const largest = (question) => Math.max(1, ...question.options.map(({ total }) => Math.abs(total)));
@@ -49,6 +62,12 @@ const meanOf = ({ mean }) => (mean === undefined ? "–" : decimal(mean));
 
 function pick(question, weight) {
   return ["Each one's votes, as a part of all who voted.", bars(question, ({ total }) => [percent(total, weight), number(total), total / (weight || 1)])];
+}
+
+function motion(question, weight) {
+  const [note, ...contents] = pick(question, weight);
+  const [ayes, noes] = question.options.map(({ total }) => total);
+  return [[note, ayes + noes > 0 && ` Without the abstentions, ${percent(ayes, ayes + noes)} are for.`], ...contents];
 }
 
 function scale({ options, steps }, weight) {
@@ -78,28 +97,31 @@ function quadratic(question) {
 }
 
 function ranking(question) {
-  const { kind, options, winners } = question;
+  const { kind, options } = question;
+  const first = options.filter(({ place }) => place === 1).map(({ option }) => option);
   const inOrder = [...options.keys()].sort((a, b) => options[a].place - options[b].place);
   const rows = inOrder.map((i) => options[i]);
   const method = kind === "ranking" ? "by Schulze's method" : "by Borda count";
+  const isNumbered = rows.length > mostNamedColumns;
+  const heading = ({ option }, i) => (isNumbered ? [`${i + 1}`, h("span.unseen", `. ${option}`)] : quoted(option));
   const duel = (row, column) => {
     const [other, own] = [inOrder[column], options.indexOf(row)];
     if (other === own) return "–";
     return row.beats[other] > options[other].beats[own] ? h("strong", number(row.beats[other])) : h("span.muted", number(row.beats[other]));
   };
   return [
-    [winners.length > 1 ? `Tied first ${method}: ` : `The winner ${method}: `, winners.map((name, i) => [i > 0 && ", ", quoted(name)]), "."],
+    [`${first.length > 1 ? "Tied first" : question.winners?.length === 1 && !question.funds ? "The winner" : "First"} ${method}: `, first.map((name, i) => [i > 0 && ", ", quoted(name)]), "."],
     bars(question, ({ place, total }) => [`No. ${place}`, count(total, "Borda point"), total / largest(question)], rows),
-    kind === "ranking" && matrix("How many put each row above each column", rows.map(({ option }) => quoted(option)), rows, duel),
+    kind === "ranking" && matrix("How many put each row above each column", rows.map(heading), rows, duel, isNumbered),
   ];
 }
 
-function matrix(caption, columns, rows, cell) {
+export function matrix(caption, columns, rows, cell, isNumbered = false) {
   return h("div.scrolls", { tabindex: "0", role: "group", "aria-label": caption }, h("table.matrix",
     h("caption.muted.small", caption),
     h("thead", h("tr", h("td"), columns.map((title) => h("th.end", { scope: "col" }, title)))),
-    h("tbody", rows.map((row) => h("tr", h("th", { scope: "row" }, quoted(row.option || "Answers")), columns.map((_, i) => h("td.end", cell(row, i)))))),
+    h("tbody", rows.map((row, at) => h("tr", h("th", { scope: "row" }, isNumbered && `${at + 1}. `, quoted(row.option || "Answers")), columns.map((_, i) => h("td.end", cell(row, i)))))),
   ));
 }
 
-const kinds = { pick, scale, number: amount, budget, quadratic, ranking, borda: ranking, motion: pick };
+const kinds = { pick, scale, number: amount, budget, quadratic, ranking, borda: ranking, motion, stv: rounds };

@@ -2,7 +2,7 @@
 
 import { connect } from "../../module/quorumglass.js";
 import { h, notice } from "../common/dom.js";
-import { ask } from "./live.js";
+import { genesis } from "./live.js";
 
 /** A call that fails after this is not made again. One that is only slow runs on. */
 const retryForMs = 45_000;
@@ -16,8 +16,13 @@ const outlived = {
 };
 
 async function hasOutlived(endedMs) {
-  const genesis = JSON.parse((await ask("GetGenesis", { brief: true })).genesis);
-  return Date.now() >= endedMs + genesis.retention_ms;
+  return Date.now() >= endedMs + (await genesis()).retention_ms;
+}
+
+/** Whether the verifier's own count of a question agrees. It may settle ties that the first count gave up on. */
+function agrees(counted, recounted) {
+  const verdictOf = ({ winners = [], tied = [], carried }) => JSON.stringify([[...winners].sort(), [...tied].sort(), carried]);
+  return counted.too_many_ties || verdictOf(counted) === verdictOf(recounted);
 }
 
 function plainly(details) {
@@ -54,6 +59,7 @@ export async function check(id, shown, endedMs, isBoxed) {
     const [wrong] = [...report.findings, ...report.falseAnswers];
     if (wrong) return refuse(`The check found: ${wrong.fault} (${wrong.detail}).`);
     if (report.verdict !== "ok") return (await hasOutlived(endedMs)) ? outlived : unfinished(report.checks.find(({ verdict }) => verdict !== "ok").detail);
+    if (!proven.questions.every((question, i) => agrees(question, report.questions[i]))) return refuse("A second count gives other winners.");
 
     // The module's first claim is that the figures are the decryption of the total, which is now checked.
     const trusted = proven.trusted.slice(1);

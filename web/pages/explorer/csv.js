@@ -1,10 +1,12 @@
 // A result for a spreadsheet, with the same rows as "quorumglass results --csv".
 
 import { rowsOf } from "./charts.js";
+import { fateOf, hasFates } from "./headline.js";
+import { groupLabel } from "./words.js";
 
 /** @typedef {import("../../module/quorumglass.js").QuestionResult} Question */
 /** @typedef {Question["options"][number]} Option */
-/** @typedef {{group?: string, withheld?: boolean, questions?: Question[]}} Group */
+/** @typedef {{breakdown?: string, group?: string, withheld?: boolean, questions?: Question[]}} Group */
 /** @typedef {string | number | undefined} Cell */
 
 const header = ["question", "option", "total", "mean", "median", "variance", "answered", "place", "counts", "group"];
@@ -27,7 +29,8 @@ export function csvOf(result) {
  * @param {Group} group
  * @returns {{cells: Cell[], labelled: Map<string, Cell>}[]}
  */
-function rowsOfGroup({ group, withheld, questions = [] }) {
+function rowsOfGroup({ breakdown, group: name, withheld, questions = [] }) {
+  const group = groupLabel(breakdown, name);
   if (withheld) return [{ cells: ["", "(withheld)", ...Array(7).fill(""), group], labelled: new Map() }];
   return questions.flatMap((question) => /** @type {Option[]} */ (rowsOf(question)).map((row, i) => {
     const { option, total, mean, median, variance, answered, place, counts, beats } = row;
@@ -41,10 +44,15 @@ function rowsOfGroup({ group, withheld, questions = [] }) {
  * @param {Option} option
  * @param {number} own its index
  */
-function label({ options, steps = [] }, { total, place, counts, beats }, own) {
+function label(question, option, own) {
+  const [{ options, steps = [], stages, quota }, { total, place, cost, counts, beats }] = [question, option];
   /** @type {Map<string, Cell>} */
   const labelled = new Map();
   if (place) labelled.set("Borda points", total);
+  if (cost !== undefined) labelled.set("cost", cost);
+  if (hasFates(question)) labelled.set("outcome", fateOf(question, option));
+  stages?.forEach((totals, stage) => labelled.set(`stage ${stage + 1}`, totals[own]));
+  if (stages) labelled.set("quota", quota);
   counts?.forEach((weight, step) => labelled.set(`gave ${steps[step]}`, weight));
   beats?.forEach((weight, other) => labelled.set(`above option ${other + 1} (${options[other].option})`, other === own ? "" : weight));
   return labelled;

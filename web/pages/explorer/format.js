@@ -1,4 +1,6 @@
-const numbers = new Intl.NumberFormat("en");
+import { withDecimals } from "../../module/numbers.js";
+
+const numbers = new Intl.NumberFormat("en", { maximumFractionDigits: 6 });
 const dates = new Intl.DateTimeFormat(undefined, {
   day: "numeric",
   month: "short",
@@ -9,9 +11,14 @@ const dates = new Intl.DateTimeFormat(undefined, {
 });
 const clock = new Intl.DateTimeFormat(undefined, { timeStyle: "medium" });
 
-/** Takes the API's 64-bit strings too, and its missing zeros. */
+/** Takes the API's 64-bit strings too, and its missing zeros. A weight may have decimals. */
 export function number(value = 0) {
-  return numbers.format(BigInt(value));
+  return numbers.format(/[.e]/.test(value) ? value : BigInt(value));
+}
+
+/** For a weight that is given in whole units. */
+export function weighed(units, decimals = 0) {
+  return number(withDecimals(units ?? 0, decimals));
 }
 
 export function decimal(value) {

@@ -1,5 +1,4 @@
-// A question's result in a few lines. Only a ranking has a rule that names a winner. No other kind says how many
-// seats there are, what a project costs or which option is an abstention, so its headline gives figures and no verdict.
+// A question's result in a few lines. One that decides nothing gets figures, and no verdict.
 // The printed report has the same rule, in internal/cli/headline.go.
 
 import { count, decimal, number, percent } from "./format.js";
@@ -15,11 +14,14 @@ const mostLines = 8;
 /**
  * @param {Question} question
  * @param {number} picks how many options a voter could pick, if it is of that kind
+ * @param {boolean} [isQuorate]
  * @returns {Headline}
  */
-export function headlineOf({ kind, options, steps, winners }, picks) {
-  if (winners) return winners.length > 1 ? { lines: [`A tie: ${winners.join(", ")}`] } : { lines: winners, note: "Ranked first" };
-  if (kind === "pick" || kind === "motion") return mostPicked(options, picks);
+export function headlineOf(question, picks, isQuorate = true) {
+  const { kind, options, steps, winners, carried } = question;
+  if (carried !== undefined) return motionVerdict(question, isQuorate);
+  if (winners) return isQuorate ? verdict(question) : { lines: ["Nobody wins: the quorum was not met"] };
+  if (kind === "pick") return mostPicked(options, picks);
   if (kind === "budget") {
     const whole = options.reduce((sum, { total }) => sum + Number(total), 0);
     if (options.length > few) return howMany(options, "got a share");
@@ -31,6 +33,42 @@ export function headlineOf({ kind, options, steps, winners }, picks) {
   }
   const lines = linesOf(options, ({ mean }) => (mean === undefined ? "no answers" : `${decimal(mean)} on average`));
   return { lines, note: steps && `On a scale from ${steps[0]} to ${steps.at(-1)}` };
+}
+
+/** Whether it is a ranking that fills no seat and funds nothing. @param {Question} question */
+const onlyOrders = ({ options, seats, funds }) => Boolean(options[0].place) && !seats && !funds;
+
+/** @param {Question} question */
+export const hasFates = (question) => question.carried !== undefined || (Boolean(question.winners) && !onlyOrders(question));
+
+/**
+ * Says in a word what became of an option, if it won or tied.
+ * @param {Question} question
+ * @param {Option} row
+ */
+export function fateOf(question, row) {
+  const { options, carried, winners, tied, funds } = question;
+  if (!hasFates(question) || !options.includes(row)) return "";
+  if (carried !== undefined && row === options[0]) return carried ? "carried" : "not carried";
+  if (winners?.includes(row.option)) return funds ? "funded" : "elected";
+  return tied?.includes(row.option) ? "tied" : "";
+}
+
+/** @type {(question: Question, isQuorate: boolean) => Headline} */
+function motionVerdict({ options, carried, majority }, isQuorate) {
+  const figures = linesOf(options, ({ total }) => figure(total)).join(" · ");
+  const needed = majority ? `a majority of ${majority}` : "more votes for than against";
+  return { lines: [carried ? "Carried" : isQuorate ? "Not carried" : "Not carried: the quorum was not met"], note: `${figures}. It needed ${needed}.` };
+}
+
+/** @type {(question: Question) => Headline} */
+function verdict(question) {
+  const { winners = [], tied = [], funds, spent, by_lot, too_many_ties } = question;
+  const lot = by_lot ? "A tie was broken by lot." : "";
+  if (onlyOrders(question)) return tied.length > 0 ? { lines: [`A tie: ${tied.join(", ")}`] } : { lines: winners, note: lot || "Ranked first" };
+  const ties = tied.length > 0 ? [`${too_many_ties ? "Undecided, among too many ties to follow" : "Tied"}: ${tied.join("; ")}`] : [];
+  if (!funds) return { lines: [...(winners.length > 0 ? [`Elected: ${winners.join("; ")}`] : []), ...ties], note: lot };
+  return { lines: [`Funded: ${count(winners.length, "option")}, for ${number(spent)} of ${number(funds)}`, ...ties], note: [winners.join("; "), lot].filter(Boolean).join(". ") };
 }
 
 /**
@@ -55,7 +93,7 @@ function mostPicked(options, picks) {
 const isAboveZero = ({ total }) => Number(total) > 0;
 
 /** @param {number | string} total which is in digits if a number would round it */
-const figure = (total) => BigInt(total).toLocaleString("en");
+const figure = (total) => number(/** @type {number} */ (total));
 
 /**
  * @param {Option[]} options

@@ -12,6 +12,11 @@ export function ask(method, request) {
   return call(location.origin, method, request);
 }
 
+/** Without its accounts. */
+export async function genesis() {
+  return JSON.parse((await ask("GetGenesis", { brief: true })).genesis);
+}
+
 /** How long a lying replica can hold a page at a stage that has passed. */
 export const latestEveryMs = 30_000;
 

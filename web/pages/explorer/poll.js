@@ -11,7 +11,7 @@ import { count, date, duration, hex, number, percent, timeOfDay } from "./format
 import { ask, keepFresh, readerOf, status } from "./live.js";
 import { bar, card, deadlineOf, stagePill } from "./parts.js";
 import { awayReader, presenceNotice } from "./presence.js";
-import { resultCard } from "./result.js";
+import { fetchResult, resultCard } from "./result.js";
 import { sealCard, shutOutNotice } from "./seal.js";
 import { explainFailure, isCancelled, titleOf } from "./words.js";
 
@@ -28,6 +28,7 @@ export function pollPage(main, id) {
     const job = await read();
     job.away = awayIn(job);
     if (job.sealed?.holds?.some(({ release }) => !release)) job.notes = await notesOn(id);
+    job.result = await fetchResult(job);
     const draw = () => patch(main, pollView(job, view, draw));
     document.title = `${titleOf(job.id, job.requested.spec.title)} · Quorumglass`;
     draw();

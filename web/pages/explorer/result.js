@@ -2,19 +2,40 @@
 
 import { isBoxed } from "../../module/records.js";
 import { resultOf } from "../../module/result.js";
+import { fetchToOpen, isOpenAlready } from "../../module/tally/open.js";
 import { download, h, notice, quoted } from "../common/dom.js";
 import { chart } from "./charts.js";
 import { check } from "./check.js";
 import { csvOf } from "./csv.js";
 import { number } from "./format.js";
+import { hasFates, headlineOf } from "./headline.js";
+import { ask, genesis } from "./live.js";
 import { card } from "./parts.js";
 import { fullNotice, shutOutNotice } from "./seal.js";
+import { groupLabel } from "./words.js";
 
 const checking = () => notice("busy", "Checking", "Fetching the proofs.");
 
+/** Returns the result of a poll, if it is complete. It takes the gateway's word for the record. */
+export async function fetchResult(job) {
+  if (!job.final || job.final.failure) return undefined;
+  const open = await fetchToOpen(job, isOpenAlready(job) ? undefined : (await genesis()).profile, ask);
+  return resultOf(job, await open());
+}
+
+export function quorumNotice({ quorum, quorum_met, weight }) {
+  if (quorum === undefined) return null;
+  const figures = `It needed ${number(quorum)}, and had ${number(weight)}.`;
+  return quorum_met ? h("p.muted.small", `The quorum was met. ${figures}`) : notice("warn", "The quorum was not met, so nothing is decided", figures);
+}
+
+function verdictOn(question, { quorum_met }) {
+  return hasFates(question) && h("p.description", h("strong", quoted(headlineOf(question, 1, quorum_met).lines.join("\n"))));
+}
+
 export function resultCard(job, view, draw) {
   // A gateway may log its note at any time, so once there is a checked result, that is shown.
-  const result = view.proven ?? resultOf(job);
+  const result = view.proven ?? job.result;
   const name = `poll-${result.poll}-result`;
   const onclick = async () => {
     if (view.verdict === checking) return;
@@ -31,13 +52,14 @@ export function resultCard(job, view, draw) {
   const shown = result.groups?.[view.group] ?? result;
   return card("Result", actions,
     h("div", { id: "verdict", role: "status" }, view.verdict?.()),
+    quorumNotice(result),
     fullNotice(result),
     shutOutNotice(result.shut_out, result.questions),
     result.groups && groupChoice(result, view, draw),
     shown.weight !== shown.ballots && !shown.withheld && h("p.muted.small", `Votes are weighted: these ${number(shown.ballots)} ballots weigh ${number(shown.weight)}.`),
     shown.withheld
       ? withheldNote()
-      : shown.questions.map((question) => chart(question, shown.weight)),
+      : shown.questions.map((question) => chart(question, shown.weight, view, draw, verdictOn(question, result))),
   );
 }
 
@@ -55,6 +77,6 @@ export function groupChoice(result, view, draw) {
   };
   return h("div.filters", { role: "group", "aria-label": "Whose result, and how many voted" },
     choice("Everyone", result, undefined),
-    result.groups.map((group, i) => choice(quoted(group.group), group, i)),
+    result.groups.map((group, i) => choice(quoted(groupLabel(group.breakdown, group.group)), group, i)),
   );
 }

@@ -1,7 +1,6 @@
 // A poll's page for its voters and the public: the answer, and nothing of the machinery.
 
 import { closesMsOf, isBoxed, nameOf, rollSizeOf } from "../../module/records.js";
-import { resultOf } from "../../module/result.js";
 import { h, notice, patch, quoted } from "../common/dom.js";
 import { answersCard, breakdown } from "./answers.js";
 import { check } from "./check.js";
@@ -9,6 +8,7 @@ import { count, date, number } from "./format.js";
 import { keepFresh, readerOf } from "./live.js";
 import { card } from "./parts.js";
 import { notesOn } from "./poll.js";
+import { fetchResult } from "./result.js";
 import { explainFailure, titleOf } from "./words.js";
 
 export function sharePage(main, id) {
@@ -20,6 +20,8 @@ export function sharePage(main, id) {
     const view = {};
     const draw = () => patch(main, shareView(job, view, draw));
     document.title = titleOf(job.id, job.requested.spec.title);
+    draw();
+    job.result = await fetchResult(job);
     draw();
     return !job.final;
   });
@@ -42,7 +44,8 @@ const checking = () => notice("busy", "Checking", "Fetching the proofs.");
 function outcome(job, view, draw) {
   if (job.final?.failure) return notice("bad", "This poll has no result", explainFailure(nameOf(job.final.failure)));
   if (!job.final) return notice("busy", "No result yet", `So far ${number(job.turnout?.ballots)} of ${number(rollSizeOf(job))} have voted. The votes stay encrypted until the close.`);
-  const result = view.proven ?? resultOf(job);
+  if (!job.result) return notice("busy", "Counting", "This browser is working out the result. A large poll takes some seconds.");
+  const result = view.proven ?? job.result;
   const onclick = async () => {
     if (view.verdict === checking) return;
     Object.assign(view, { verdict: checking, plainVerdict: undefined });

@@ -4,6 +4,9 @@ export function titleOf(id, title) {
   return title || `Poll ${id}`;
 }
 
+/** Tells a group from its namesake in another breakdown. */
+export const groupLabel = (breakdown, group) => (breakdown ? `${breakdown}: ${group}` : group);
+
 export const isCancelled = (job) => job.final?.failure === "FAILURE_CANCELLED";
 
 const failures = {

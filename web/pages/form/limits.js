@@ -23,7 +23,10 @@ function demand({ options, costs, least: min, most: max }) {
 
 /** @param {Question} question */
 export function demandsOf(question) {
-  const demands = limitsIn(question).map((limit) => [limit.category ? [h("br"), quoted(limit.category.name), ": "] : " ", demand(limit)]);
+  const [all, ...others] = limitsIn(question);
+  // To pick none is to abstain, so "at least 1" would mislead.
+  const least = question.optional && all.least === 1 && all.most > 1 ? 0 : all.least;
+  const demands = [{ ...all, least }, ...others].map((limit) => [limit.category ? [h("br"), quoted(limit.category.name), ": "] : " ", demand(limit)]);
   return [question.optional && say("form.optional"), demands];
 }
 
