@@ -87,15 +87,18 @@ func TestNoPassOutlivesAResetWithLoss(t *testing.T) {
 			t.Fatalf("no poll can be made after the reset: %v\n%s", err, output)
 		}
 	}
-	for _, pass := range slices.Concat(s.passes("poll-2-credentials.csv")[:3], s.passes("ann.csv"), s.passes("poll-1-credentials.csv")[:1]) {
-		s.refused(exitRefused, "", "vote "+pass+" No")
+	for _, pass := range s.passes("poll-2-credentials.csv")[:3] {
+		s.refused(exitRefused, "lost when the ledger was reset", "vote "+pass+" No")
+	}
+	for _, pass := range slices.Concat(s.passes("ann.csv"), s.passes("poll-1-credentials.csv")[:1]) {
+		s.refused(exitPollFailed, "LedgerReset", "vote "+pass+" No")
 	}
 	for _, pass := range s.passes("next.csv") {
 		s.says("vote "+pass+" Yes", "was counted")
 	}
 	pass, err := client.ParsePass(s.pass("next.csv"))
 	s.must(err)
-	next := fmt.Sprint(pass.Job)
+	next := fmt.Sprint(pass.RollID())
 	if said := s.says("results --wait "+next, "5 of 5 voted"); !regexp.MustCompile(`Yes\s+5\b`).MatchString(said) {
 		t.Errorf("five voted Yes:\n%s", said)
 	}

@@ -1,6 +1,7 @@
 package ledgerclient
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -66,7 +67,7 @@ func (c *Client) askForLog(ctx context.Context, network *evidence.Network, seen 
 	if err == nil {
 		return logReply{answered: true, tree: tree}
 	}
-	if errors.Is(err, evidence.ErrOtherEra) || network.Eras().Present().ID != c.roster.EraID(c.network) {
+	if errors.Is(err, evidence.ErrOtherEra) || !bytes.Equal(network.Eras().Present().Network.Roster().Era, c.roster.Era) {
 		return logReply{} // that era's record will say what became of the log
 	}
 	other, _ := network.Checkpoint(response.GetCheckpoint()) // one that is false has no length

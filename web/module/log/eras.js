@@ -59,7 +59,7 @@ export class Eras {
 
   /** @param {Message} record */
   #take({ checkpoint, leaves }) {
-    const { era: leaf } = decode("Event", fromBase64(leaves[0].data));
+    const { era: leaf } = /** @type {Message} */ (decode("Event", fromBase64(leaves[0].data)));
     const id = toHex(sha256(encode("Charter", leaf.charter)));
     if (leaves.length !== 1) return;
     const [{ index, data, path }] = leaves;
