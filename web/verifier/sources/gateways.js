@@ -168,7 +168,7 @@ export class Gateways {
       const answer = blame("not in the log", "the record's proof", () => {
         const { record } = provedRecord(log, id, proof);
         if (notes?.leaves.length > 0) eventsOfKind({ log, record }, "leftInLine", notes);
-        return { id: String(id), proof, notes, record, noted: notes?.leaves.length ?? 0, url };
+        return { id: String(id), proof, notes, record, noted: notes?.leaves.length ?? 0, url, era: log.era };
       });
       answers.push(answer);
       // No proof shows that a gateway has left no note, so a second is asked.
@@ -178,8 +178,9 @@ export class Gateways {
     await this.#ask("the poll's record", "LedgerService/GetJob", recordRequest(id), take).catch((error) => {
       if (answers.length === 0 || !(error instanceof Unavailable)) throw error;
     });
-    if (log.eras.of(answers.at(-1).proof.checkpoint) !== log.era) throw new Unavailable("the poll's record could be had only from an earlier era");
-    this.#job = answers.filter(({ proof }) => log.eras.of(proof.checkpoint) === log.era).reduce((a, b) => (b.noted > a.noted ? b : a));
+    const present = answers.filter(({ era }) => era === log.era);
+    if (present.length === 0) throw new Unavailable("the poll's record could be had only from an earlier era");
+    this.#job = present.reduce((a, b) => (b.noted > a.noted ? b : a));
     return this.#job.record;
   }
 
