@@ -40,7 +40,7 @@ func (n *node) boxFolder() string {
 	switch {
 	case n.role == "box":
 		return "data"
-	case n.role == "ledger" && n.boxed() && len(n.boxes) == 0:
+	case n.role == "ledger" && len(n.boxes) == 0:
 		return "data-box"
 	}
 	return ""
@@ -62,6 +62,7 @@ func (n *node) loseDisk() {
 }
 
 // noteLostBallots records that a box may lack ballots from now until it says that it is level. One that runs is given time to find the damage.
+// The checker believes that for repairTime at most.
 func (n *node) noteLostBallots() {
 	if n.boxFolder() == "" {
 		return

@@ -3,13 +3,13 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"encoding/hex"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -20,14 +20,14 @@ import (
 
 func (b *booth) send(c Cast, data []byte, path string, gateway int) (isCounted bool) {
 	c.Digest, c.Path, c.Sent = digestOf(data), path, now()
-	b.record(func() { b.pollOf[c.Digest] = c.Job })
+	if *misuse {
+		b.showLiar(data)
+	}
 	var receipt *api.Receipt
 	if path == "client" {
 		receipt, c.Outcome = b.cast(&c, data)
-	} else if b.boxed() {
-		receipt, c.Outcome = (&stubber{booth: b, Cast: &c, ballot: data, stub: b.stubOf(data)}).vote(gateway)
 	} else {
-		receipt, c.Outcome = b.curl(&c, data, gateway)
+		receipt, c.Outcome = (&stubber{booth: b, Cast: &c, ballot: data, stub: b.stubOf(data)}).vote(gateway)
 	}
 	b.note(c, data, receipt)
 	return c.Outcome == ""
@@ -65,10 +65,12 @@ func (b *booth) note(c Cast, data []byte, receipt *api.Receipt) {
 			b.later = append(b.later, func() { b.send(again, data, "curl", int(c.Digest[1])) })
 		}
 	})
-	if !c.Again && c.Outcome == "receipt" && c.Digest[0] == 'f' { // and some at once
+	if !c.Again && c.Outcome == "receipt" && c.Digest[0] == 'f' && b.isUpgraded() { // and some at once
 		b.send(again, data, "curl", int(c.Digest[1]))
 	}
 }
+
+const longestPause = 120_000 // docs/casting.md
 
 // postBallot returns a gateway's last word, or the reason for having none. It calls held at the status 202.
 func (n *node) postBallot(path string, data []byte, held func(ticket string)) (*api.CastResponse, string) {
@@ -89,6 +91,9 @@ func (n *node) postBallot(path string, data []byte, held func(ticket string)) (*
 	case r.StatusCode >= 300:
 		return nil, n.reason("/cast", r.StatusCode, body)
 	case proto.Unmarshal(body, answer) == nil && (answer.Receipt != nil || answer.Room || answer.PauseMs > 0):
+		if answer.PauseMs > longestPause || (answer.Room && r.StatusCode != 202) {
+			n.alarm("P39: %s answered %s with the status %d, room: %v, and a pause of %d ms", n.name, path[:5], r.StatusCode, answer.Room, answer.PauseMs)
+		}
 		return answer, ""
 	case answer.Refusal != nil:
 		return nil, answer.Refusal.Reason.Name()
@@ -96,44 +101,25 @@ func (n *node) postBallot(path string, data []byte, held func(ticket string)) (*
 	return nil, "Unavailable"
 }
 
-// curl casts as docs/casting.md says, at one gateway at a time, and believes the first lasting answer.
-func (w *world) curl(c *Cast, data []byte, at int) (*api.Receipt, string) {
-	for until := now() + 90_000; ; at++ {
-		g := w.gateways[at%len(w.gateways)]
-		if *misuse && g.name == w.Liar { // its line is released behind its back
-			continue
-		}
-		c.First = cmp.Or(c.First, g.name)
-		answer, reason := g.postBallot("/cast", data, func(string) { c.InLine = append(c.InLine, Word{g.name, "", now()}) })
-		if !passing(reason) && reason != "" {
-			c.Refusals = append(c.Refusals, Word{g.name, reason, now()})
-		}
-		if !passing(reason) || now() > until {
-			return answer.GetReceipt(), reason
-		}
-		nap(50)
-	}
-}
-
-// voteByCommand kills "quorumglass vote" on its way, and runs it again.
+// voteByCommand kills "quorumglass vote" on its way, and runs it again. Its voter has version 2 for as long as the network does.
 func (b *booth) voteByCommand(c Cast, pass string, a [][]int, killAfter int64) {
 	dir := must(os.MkdirTemp(b.root, "vote"))
 	defer os.RemoveAll(dir)
 	args := []string{"vote", pass, string(rune('a' + a[0][0])), fmt.Sprint(a[1][0], ",", a[1][1]), fmt.Sprint(a[2][0]), "--save-in", dir, "--json", "--timeout", "90s"}
 	c.Path, c.Sent = "command", now()
-	command := b.command
-	if *from != "" && killAfter%2 == 0 { // clients are upgraded last
-		command = b.oldCommand
-		b.count("votes with the older build")
-	}
-	first := command(args...)
+	beganOld := !b.isUpgraded()
+	first := b.presentCommand(args...)
 	must(0, first.Start())
 	nap(killAfter)
 	first.Process.Kill()
 	first.Wait()
-	says, code := output(command(args...))
+	says, code := b.runPresent(args...)
 	for code == notKnownYet && now() < c.Sent+90_000 {
-		says, code = output(command(args...))
+		says, code = b.runPresent(args...)
+	}
+	if beganOld && strings.Contains(says, "nothing shows whether it is the one given now") { // version 2 kept no mark of its answers
+		b.count("ballots of version 2 that were sent again with no answers")
+		says, code = b.cli(slices.Delete(args, 2, 5)...)
 	}
 	ballots, receipts := must(filepath.Glob(dir+"/*.ballot")), must(filepath.Glob(dir+"/*.receipt.json"))
 	var receipt api.Receipt

@@ -38,6 +38,8 @@ type checker struct {
 	// For each tick from Began: whether docs/promises.md says that there is a quorum, and whether Q replicas are simply running and in touch.
 	quorums, running []bool
 	roots            map[[2]int][]byte
+	era              *api.Era // that a loss began,
+	eraLeaf          int      // and its place in the log
 }
 
 // A violation begins with the number of its promise in docs/promise-list.md.
@@ -64,6 +66,9 @@ func check(h *History) *checker {
 	for _, data := range h.Log {
 		e := new(api.Event)
 		must(0, proto.Unmarshal(data, e))
+		if e.GetEra() != nil {
+			c.era, c.eraLeaf = e.GetEra(), len(c.events)
+		}
 		c.events = append(c.events, e)
 		leaves[fmt.Sprintf("%T %d", e.Kind, e.Job)]++
 	}
@@ -78,7 +83,11 @@ func check(h *History) *checker {
 	c.settings()
 	c.editions()
 	c.bundles()
-	due, jobs := maps.Clone(h.Funds), c.standingRolls()
+	if h.LiarHasKey && (h.Figures[beatsTaken] == 0 || h.Figures[replaysJudged] == 0) {
+		c.fail("run: the ledger could not read the liar's beats or bundles")
+	}
+	due, jobs := maps.Clone(h.Funds), c.era.GetCharter().GetTimeMs()+c.standingRolls()
+	c.loss(due)
 	for _, p := range h.Polls {
 		c.request(p)
 		if p.ID == 0 {
@@ -104,6 +113,7 @@ func check(h *History) *checker {
 		}
 		c.finality(p)
 		c.move(p)
+		c.carried(p)
 		c.ballots(p, casts[p.ID])
 		c.deadlines(p)
 		c.fee(p, due)
@@ -136,6 +146,7 @@ func (c *checker) checkpoint(note string) {
 			signers[number] = true
 		}
 	}
+	c.eraOf(text)
 	if size := int(sizeOf(note)); len(signers) < c.Signers {
 		c.fail("P29: the checkpoint of size %d has only %d signers", size, len(signers))
 	} else if size > len(c.Log) || (size > 0 && strings.Split(text, "\n")[2] != base64.StdEncoding.EncodeToString(c.root(0, size))) {
@@ -273,26 +284,14 @@ func (c *checker) audit(p *Poll) {
 	c.verdict(p, "the audit", p.Audit, p.AuditAt, p.AuditSays)
 	for _, r := range p.Reports {
 		if r.Command == "audit" {
-			c.verdict(p, r.name()+", before three disks were taken,", r.Exit, r.At, r.Says)
+			c.verdict(p, "the audit, before more disks were taken,", r.Exit, r.At, r.Says)
 		}
 	}
 }
 
-// verdict accepts "unavailable" only of ballots, and only if over three members' disks were missing at once, or with t < 6 any.
-// One that has left counts as none, and so does one that was lost before the poll had a key. In edition 3 it takes the disks of Q boxes.
+// verdict accepts "unavailable" only of ballots, and only if the disks of Q boxes were missing at once.
 func (c *checker) verdict(p *Poll, name string, exit int, done int64, says string) {
-	excused, lacksBallots := false, exit == 4 && slices.Equal(unavailablePart.FindAllString(says, -1), []string{"ballots unavailable "})
-	if c.boxed() {
-		excused = lacksBallots && c.lostBoxes(p, done)
-	}
-	for at := p.Job.Requested.TimeMs; !c.boxed() && lacksBallots && !excused && at < done; at += 100 {
-		missing := slices.DeleteFunc(c.members(p), func(m string) bool {
-			return !slices.ContainsFunc(c.spans[m], func(s *Span) bool {
-				return s.Kind == "disk" && s.To > p.Job.Keyed.GetTimeMs() && s.From <= at && at < s.To+repairTime
-			})
-		})
-		excused = len(missing) > 3 || (p.T < 6 && len(missing) > 0)
-	}
+	excused := exit == 4 && slices.Equal(unavailablePart.FindAllString(says, -1), []string{"ballots unavailable "}) && c.lostBoxes(p, done)
 	if promise := map[int]string{4: "P30", 6: "P31"}[exit]; exit != 0 && !excused {
 		c.fail("%s: %s of job %d (%d of %d) exits with %d: %.900s", cmp.Or(promise, "P16"), name, p.ID, p.T, p.N, exit, says)
 	}

@@ -45,7 +45,7 @@ func (c *checker) ballots(p *Poll, casts []*Cast) {
 		c.fail("P3: job %d has not %d different members", p.ID, p.N)
 	}
 	if job.Final.Failure != api.Failure_FAILURE_CANCELLED {
-		c.line(p, slices.DeleteFunc(slices.Clone(casts), func(cast *Cast) bool {
+		c.uncounted(p, slices.DeleteFunc(slices.Clone(casts), func(cast *Cast) bool {
 			return cast.Bad || cast.Again || b.hasTurn(cast) || b.revokes(cast) || b.isFull(p, cast)
 		}))
 	}
@@ -53,19 +53,19 @@ func (c *checker) ballots(p *Poll, casts []*Cast) {
 
 func grace(p *Poll) int64 { return min(p.DecWin/2, 300_000) }
 
-// line judges the good ballots of voters who were not counted: P10, P17, P21, P22 and P38.
-func (c *checker) line(p *Poll, lost []*Cast) {
-	end, found, inLine := p.Close+grace(p), map[string][]string{}, 0
+// uncounted judges the good ballots of voters who were not counted: P10, P17, P21, P22 and P38.
+func (c *checker) uncounted(p *Poll, lost []*Cast) {
+	end, found, shutOut := p.Close+grace(p), map[string][]string{}, 0
 	sealed, hasVanished := cmp.Or(p.Job.Sealed.GetTimeMs(), end), false
 	cameBack := c.works(p, end-tick, end) > 0 // so the outage did not outlast the seal
 	for _, cast := range lost {
-		early, told := p.Close-cast.Sent, len(cast.InLine) > 0
+		early, told := p.Close-cast.Sent, len(cast.Tickets) > 0
 		if early <= 0 && !told {
 			continue
 		}
 		if cast.Outcome == vanished { // it is owed only a warning
 			c.tally["voters who vanished with a ticket"]++
-			inLine, hasVanished = inLine+1, true
+			shutOut, hasVanished = shutOut+1, true
 			continue
 		}
 		// The rule of docs/promises.md, "Receipts".
@@ -83,7 +83,7 @@ func (c *checker) line(p *Poll, lost []*Cast) {
 		var struck []int64
 		lasted := false
 		for _, g := range c.Gateways {
-			if at := slices.IndexFunc(cast.InLine, func(w Word) bool { return w.Gateway == g }); at >= 0 {
+			if at := slices.IndexFunc(cast.Tickets, func(w Word) bool { return w.Gateway == g }); at >= 0 {
 				lasted = lasted || !c.faulty(g, cast.Sent-slack, sealed)
 				if first[g] != 0 {
 					struck = append(struck, first[g])
@@ -109,22 +109,22 @@ func (c *checker) line(p *Poll, lost []*Cast) {
 		case owed && chance(stop) && (!plain || lasted):
 			promise = "P17: job %d did not count %d ballots that were owed a receipt"
 		case !told:
-			c.tally["not counted, never in line"]++
+			c.tally["not counted, with no ticket"]++
 			continue
 		case !chance(end) && !cameBack && !(*strict && lasted && p.Job.Stage == api.Stage_STAGE_COMPLETE):
-			c.tally["not counted, in line with no network"]++
+			c.tally["not counted, with a ticket and no network"]++
 		case lasted:
-			promise = "P10: job %d did not count %d ballots that were in line at a gateway that lasted"
+			promise = "P10: job %d did not count %d ballots that had a ticket from a gateway that lasted"
 		case slices.ContainsFunc(c.Strikes, func(s *Strike) bool {
-			return (strings.HasPrefix(s.Name, "term-") || strings.HasPrefix(s.Name, "upgrade-")) && s.Close == p.Close && slices.Contains(s.Nodes, cast.InLine[0].Gateway)
+			return (strings.HasPrefix(s.Name, "term-") || strings.HasPrefix(s.Name, "upgrade-")) && s.Close == p.Close && slices.Contains(s.Nodes, cast.Tickets[0].Gateway)
 		}):
-			promise = "P38: job %d did not count %d ballots that were in line at a gateway that was asked to stop"
+			promise = "P38: job %d did not count %d ballots that had a ticket from a gateway that was asked to stop"
 		case !plain:
-			promise = "P10: job %d did not count %d ballots that were in line at a gateway that was struck"
+			promise = "P10: job %d did not count %d ballots that had a ticket from a gateway that was struck"
 		default:
-			c.tally["not counted, in line by plain HTTP"]++
+			c.tally["not counted, with a ticket by plain HTTP"]++
 		}
-		inLine++ // or owed a receipt
+		shutOut++ // or owed a receipt
 		if promise != "" {
 			c.tally["not counted, "+promise[:3]]++
 			found[promise] = append(found[promise], fmt.Sprintf("serial %d (%s) %d ms early, %s", cast.Serial, cast.Path, early, cast.Outcome))
@@ -134,25 +134,21 @@ func (c *checker) line(p *Poll, lost []*Cast) {
 		c.fail(promise+" (%d of %d, sealed at %+d ms) under %s: %s", p.ID, len(list), p.T, p.N, sealed-p.Close, c.context(p.Close), strings.Join(list[:min(2, len(list))], "; "))
 	}
 	if p.Job.Stage == api.Stage_STAGE_COMPLETE {
-		c.warning(p, inLine)
+		c.warning(p, shutOut)
 	}
 	c.troubles(p, hasVanished)
-	takers, _ := c.takers(p)
-	disturbed := slices.ContainsFunc(slices.Concat(c.Replicas, c.Gateways, takers), func(n string) bool { return c.faulty(n, p.Job.Requested.TimeMs-3000, sealed) })
-	if p.Job.Sealed.GetCutShort() && !disturbed {
+	disturbed := slices.ContainsFunc(slices.Concat(c.Replicas, c.Gateways, c.boxesOf(p)), func(n string) bool { return c.faulty(n, p.Job.Requested.TimeMs-3000, sealed) })
+	if p.Job.Sealed.GetCutShort() && !disturbed && !p.Held {
 		c.fail("P21: job %d was cut short with no fault, under %s", p.ID, c.context(p.Close))
 	}
 }
 
 // warning checks that a result says if voters may have been shut out, however it is read: P22.
 func (c *checker) warning(p *Poll, lost int) {
-	since := p.Job.Keyed.TimeMs
-	if c.boxed() {
-		since = max(since, p.Close-lastMinute)
-	}
-	restarted := len(p.Job.Requested.Gateways) == len(c.Gateways) && slices.ContainsFunc(c.Gateways, func(g string) bool {
+	since := max(p.Job.Requested.TimeMs+silence, p.Job.Keyed.TimeMs, p.Close-lastMinute)
+	restarted := slices.ContainsFunc(c.Gateways, func(g string) bool {
 		return g != c.Liar && slices.ContainsFunc(c.spans[g], func(s *Span) bool {
-			return s.Kind == "dead" && s.From >= c.Upgraded && s.To > since+slack && s.To < p.Close
+			return s.Kind == "dead" && s.To > since+slack && s.To < p.Close
 		})
 	})
 	warns := len(p.Result.ShutOut) > 0
@@ -160,20 +156,19 @@ func (c *checker) warning(p *Poll, lost int) {
 		c.fail("P22: job %d shut out %d ballots (a gateway restarted: %v), and its result has no warning, under %s", p.ID, lost, restarted, c.context(p.Close))
 	}
 	for _, r := range p.Reports {
-		if !r.Old && r.Exit == 0 && p.Result.Err == "" && r.Warns != warns {
-			c.fail("P22: of job %d, the Go client warns: %v, but %s: %v", p.ID, warns, r.name(), r.Warns)
+		if r.Exit == 0 && p.Result.Err == "" && r.Warns != warns {
+			c.fail("P22: of job %d, the Go client warns: %v, but %s: %v", p.ID, warns, r.Command, r.Warns)
 		}
 	}
 }
 
-// works returns for how long the network worked: it had had a quorum, t members or Q boxes, and a gateway for 2 s.
+// works returns for how long the network worked: it had had a quorum, Q boxes, and a gateway for 2 s.
 func (c *checker) works(p *Poll, from, until int64) (ms int64) {
-	takers, needed := c.takers(p)
-	takers, since := slices.DeleteFunc(takers, func(m string) bool { return c.keyless(p, m) }), int64(0)
+	var since int64
 	for at := from - 2000; at < until; at += tick {
-		live := count(takers, func(n string) bool { return c.sure(n, at) })
+		live := count(c.boxesOf(p), func(n string) bool { return c.sure(n, at) })
 		since += tick
-		if !c.quorum(at) || live < needed || !slices.ContainsFunc(c.Gateways, func(g string) bool { return c.sure(g, at) }) {
+		if !c.quorum(at) || live < c.Signers || !slices.ContainsFunc(c.Gateways, func(g string) bool { return c.sure(g, at) }) {
 			since = 0
 		}
 		if at >= from && since > 2000 {
@@ -197,9 +192,7 @@ func (c *checker) openBox(p *Poll) *box {
 			c.take(p, b, &api.Row{Serial: e.Serial, Cell: e.Group, Weight: e.Weight, Digest: e.BallotDigest})
 		}
 	}
-	if c.boxed() {
-		c.rows(p, b)
-	}
+	c.rows(p, b)
 	if p.Job.Requested.Spec.GetRoll() != 0 {
 		b.revoked = c.revokedOnStandingRoll(p)
 	}
@@ -274,8 +267,8 @@ func (c *checker) refusals(p *Poll, b *box, cast *Cast, name string) {
 		case b.listed[cast.Digest] != nil:
 			c.fail("P18: %s was both counted and refused, by %s as %s at %+d ms, under %s", name, r.Gateway, r.Says, r.At-p.Close, c.context(r.At))
 		case cast.Bad && slices.Contains([]string{"BadSignature", "BadProof", "Malformed"}, r.Says):
-		case r.Says == "TooLate" && p.Job.Sealed != nil && c.hadInLine(cast, r):
-			c.fail("P19: %s was in line, and was then refused by %s as TooLate at %+d ms, under %s", name, r.Gateway, r.At-p.Close, c.context(r.At))
+		case r.Says == "TooLate" && p.Job.Sealed != nil && c.knewOfTicket(cast, r):
+			c.fail("P19: %s had a ticket, and was then refused by %s as TooLate at %+d ms, under %s", name, r.Gateway, r.At-p.Close, c.context(r.At))
 		case (r.Says == "TooLate" || r.Says == "NotCounted") && over:
 		case r.Says == "AlreadyVoted" && b.hasTurn(cast), r.Says == "Revoked" && b.revokes(cast):
 		case r.Says == "OverWeight" && b.isFull(p, cast):
@@ -288,13 +281,13 @@ func (c *checker) refusals(p *Poll, b *box, cast *Cast, name string) {
 	}
 }
 
-// hadInLine is true if whoever refused a ballot knew that it had been in line: the product's client, or a gateway that has run ever since it said so.
-func (c *checker) hadInLine(cast *Cast, refusal Word) bool {
-	return slices.ContainsFunc(cast.InLine, func(w Word) bool {
+// knewOfTicket is true if whoever refused a ballot knew that it had a ticket: the product's client, or a gateway that has run ever since it gave one.
+func (c *checker) knewOfTicket(cast *Cast, refusal Word) bool {
+	return slices.ContainsFunc(cast.Tickets, func(w Word) bool {
 		if refusal.Gateway == "the client" {
 			return !strings.HasPrefix(cast.Path, "curl")
 		}
-		return w.Gateway == refusal.Gateway && w.At <= refusal.At && w.At >= c.Upgraded && !c.faulty(w.Gateway, cast.Sent, refusal.At, "dead")
+		return w.Gateway == refusal.Gateway && w.At <= refusal.At && !c.faulty(w.Gateway, cast.Sent, refusal.At, "dead")
 	})
 }
 
@@ -307,8 +300,8 @@ func (c *checker) receipts(p *Poll, b *box, casts []*Cast) []uint64 {
 		entry := b.listed[cast.Digest]
 		firstSent[cast.Digest] = cmp.Or(firstSent[cast.Digest], cast.Sent)
 		c.refusals(p, b, cast, name)
-		if c.boxed() && len(cast.InLine) > 0 && (cast.Bad || firstSent[cast.Digest] > p.Close+slack) {
-			c.fail("P20: %s is invalid or late, and has a ticket from %s, under %s", name, cast.InLine[0].Gateway, c.context(p.Close))
+		if len(cast.Tickets) > 0 && (cast.Bad || firstSent[cast.Digest] > p.Close+slack) {
+			c.fail("P20: %s is invalid or late, and has a ticket from %s, under %s", name, cast.Tickets[0].Gateway, c.context(p.Close))
 		}
 		if cast.Outcome != "receipt" {
 			continue
@@ -381,7 +374,7 @@ func (c *checker) result(p *Poll, b *box, tally []uint64) {
 	}
 	for _, r := range p.Reports {
 		if r.Command == "results" && fmt.Sprint(r.Totals) != fmt.Sprint(totals) {
-			c.fail("P2: job %d's totals from %s are %v %.300s, and not %v", p.ID, r.name(), r.Totals, r.Says, totals)
+			c.fail("P2: job %d's totals from %s are %v %.300s, and not %v", p.ID, r.Command, r.Totals, r.Says, totals)
 		}
 	}
 }

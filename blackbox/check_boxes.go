@@ -8,25 +8,12 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 )
 
-// The conditions that differ in edition 3: "Narrowed by edition 3" in docs/promise-list.md.
-
 // silence is W of docs/ballot-path.md, and a seal warns of what happened in the lastMinute before the close.
 const silence, lastMinute = 3000, 60_000
 
 // boxesOf returns the nodes that have the boxes of a poll's shard.
 func (c *checker) boxesOf(p *Poll) []string {
-	if !c.boxed() {
-		return nil
-	}
 	return c.Shards[p.Job.Requested.Shard]
-}
-
-// takers returns the nodes that take a poll's ballots, and how many of them that needs.
-func (c *checker) takers(p *Poll) (nodes []string, needed int) {
-	if c.boxed() {
-		return slices.Clone(c.boxesOf(p)), c.Signers
-	}
-	return c.members(p), p.T
 }
 
 func count(nodes []string, is func(string) bool) (n int) {
@@ -41,8 +28,21 @@ func count(nodes []string, is func(string) bool) (n int) {
 // lostBoxes is true if Q of a poll's boxes lacked ballots at once, between its key and some time.
 func (c *checker) lostBoxes(p *Poll, until int64) bool {
 	return p.Job.Keyed != nil && c.during(p.Job.Keyed.TimeMs, until, func(at int64) bool {
-		return count(c.boxesOf(p), func(b string) bool { return c.in(ballotsOf(b), at) }) >= c.Signers
+		return count(c.boxesOf(p), func(b string) bool { return c.mayLackBallots(b, at) }) >= c.Signers
 	}) > 0
+}
+
+// mayLackBallots is true from the loss of a box's disk until it says that it is level, but for no more than repairTime after its return.
+func (c *checker) mayLackBallots(box string, at int64) bool {
+	return slices.ContainsFunc(c.spans[ballotsOf(box)], func(lost *Span) bool {
+		back := lost.From
+		for _, s := range c.spans[box] {
+			if s.Kind == "disk" && s.From <= lost.From {
+				back = max(back, s.To)
+			}
+		}
+		return lost.From <= at && at < min(lost.To, back+repairTime)
+	})
 }
 
 // firstClose is that of the request.
@@ -71,12 +71,13 @@ func (c *checker) move(p *Poll) {
 // troubles checks that a seal names each gateway whose proxy was dead, and none that had no fault: P21 and P22.
 func (c *checker) troubles(p *Poll, hasVanished bool) {
 	job := p.Job
-	if !c.boxed() || job.Sealed == nil || len(c.Proposals) > 0 {
+	if job.Sealed == nil {
 		return
 	}
 	// A run is found to be lost W after its last beat.
 	struck := func(n string) bool { return c.faulty(n, p.Close-lastMinute-silence-seenWithin, job.Sealed.TimeMs) }
-	for i, g := range c.Gateways {
+	c.newcomersTrouble(p, hasVanished || slices.ContainsFunc(slices.Concat(c.Gateways, c.Replicas, c.boxesOf(p)), struck))
+	for i, g := range c.Gateways { // those of the genesis stay first in the settings
 		var trouble *api.Trouble
 		for _, t := range job.Sealed.Troubles {
 			if t.Url == job.Requested.Gateways[i].Url {
@@ -98,8 +99,21 @@ func (c *checker) troubles(p *Poll, hasVanished bool) {
 		}
 		// Voters who were sent to and fro by another gateway's fault may be given up here, and a gateway that is cut off cannot knock.
 		othersStruck := slices.ContainsFunc(c.Gateways, struck)
-		if trouble.GetAbsent() || (!othersStruck && (trouble.GetUnreachable() || (trouble != nil && !hasVanished))) {
+		isAccused := c.LiarHasKey && trouble.GetUnreachable() && (hasVanished || trouble.GivenUp+trouble.Awaited == 0) // SECURITY.md lets any gateway say that
+		if trouble.GetAbsent() || (!othersStruck && !isAccused && (trouble.GetUnreachable() || (trouble != nil && !hasVanished))) {
 			c.fail("P21: job %d warns of %s with no fault, under %s: %v", p.ID, g, c.context(p.Close), trouble)
+		}
+	}
+}
+
+// newcomersTrouble checks that a seal names a gateway that the genesis lacks only after a fault, or if it has lately joined or left: P21.
+func (c *checker) newcomersTrouble(p *Poll, hasCause bool) {
+	hasCause = hasCause || slices.ContainsFunc(c.Proposals, func(change *Proposal) bool {
+		return change.At > p.Close-lastMinute-silence-seenWithin && change.At < p.Job.Sealed.TimeMs
+	})
+	for _, t := range p.Job.Sealed.Troubles {
+		if !hasCause && !slices.ContainsFunc(p.Job.Requested.Gateways[:len(c.Gateways)], func(g *api.Gateway) bool { return g.Url == t.Url }) {
+			c.fail("P21: job %d warns of %s with no fault, and no change of the settings", p.ID, t.Url)
 		}
 	}
 }

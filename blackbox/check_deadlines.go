@@ -26,6 +26,9 @@ func (c *checker) deadlines(p *Poll) {
 			answered[int(d.Member)] = d.TimeMs
 		}
 	}
+	if job.Carried != nil && cmp.Or(job.Keyed.GetTimeMs(), forever) > job.Carried.TimeMs {
+		until = p.Close
+	}
 	passed := func(what string) {
 		possible := slices.DeleteFunc(c.members(p), func(m string) bool {
 			return c.during(from-slack, until+slack, func(at int64) bool { return !c.in(m, at, "dead", "paused") }) == 0
@@ -62,9 +65,9 @@ func (c *checker) deadlines(p *Poll) {
 	if job.Keyed != nil {
 		window = p.Close
 	}
-	// Once a poll of edition 3 has its key, a quorum is also Q boxes of its shard.
+	// Once a poll has its key, a quorum is also Q boxes of its shard.
 	boxes, quorum := c.Replicas, c.quorum
-	if job.Keyed != nil && c.boxed() {
+	if job.Keyed != nil {
 		boxes = c.boxesOf(p)
 		quorum = func(at int64) bool {
 			return c.quorum(at) && count(boxes, func(b string) bool { return c.sure(b, at) }) >= c.Signers
@@ -76,7 +79,7 @@ func (c *checker) deadlines(p *Poll) {
 		mayServe := func(n string) bool { return !c.in(n, at, "dead", "paused", "cut") }
 		return count(c.Replicas, mayServe) >= c.Signers && count(boxes, mayServe) >= c.Signers
 	})
-	if c.boxed() && job.Keyed != nil && job.Closed == nil && reason != "LEDGER_UNAVAILABLE" {
+	if job.Keyed != nil && job.Closed == nil && reason != "LEDGER_UNAVAILABLE" {
 		c.fail("P33: %s, though its members were given no total", name)
 	}
 	if outage := reason == "LEDGER_UNAVAILABLE"; (outage && (undisturbed || len(job.Final.Absent) > 0)) || (!outage && (reason != timeout || (mayBeQuorum == 0 && until > window+1000))) {
@@ -161,13 +164,8 @@ func (c *checker) tooFew(p *Poll, name string, few bool) {
 	if !few || job.Sealed == nil {
 		c.fail("P4: %s, with enough ballots", name)
 	}
-	if c.boxed() && (job.Final.Failure == api.Failure_FAILURE_COMMITTEE_UNREACHABLE || len(job.Final.Absent) > 0) {
+	if job.Final.Failure == api.Failure_FAILURE_COMMITTEE_UNREACHABLE || len(job.Final.Absent) > 0 {
 		c.fail("P33: %s, and blames members, who take no ballots", name)
-	}
-	for _, m := range job.Final.Absent {
-		if member := c.members(p)[m-1]; !c.keyless(p, member) && !slices.ContainsFunc(append([]string{member}, c.Gateways...), func(n string) bool { return c.faulty(n, p.Close-5000, ended) }) {
-			c.fail("P33: %s, and blames %s, who was live", name, member)
-		}
 	}
 	if ended < p.Close {
 		c.fail("P5: %s, %d ms before its deadline", name, p.Close-ended)

@@ -14,16 +14,19 @@ import (
 
 const drawCharge = 100 // by default
 
-// P6, with the split of docs/jobs.md, or of docs/ballot-path.md.
+// roomCharge is the price of a GiB of ballots for 30 days. At the default, a keeper's part of these small polls would round to nothing.
+const roomCharge = 5000
+
+// P6, with the split of docs/ballot-path.md. A poll that has batches of version 2 also pays for their signatures.
 func (c *checker) fee(p *Poll, due map[string]int64) {
 	job, fair, signatures := p.Job, map[string]float64{}, 0
 	due[p.Requester] += int64(job.Payment.Refund) - p.Fee
 	refund, paid := p.Fee, int64(0)
 	if job.Stage == api.Stage_STAGE_COMPLETE {
 		refund = 0
-		parts := 3.0
-		if c.boxed() {
-			parts = 2
+		parts := 2.0
+		if len(p.Batches) > 0 {
+			parts = 3
 		}
 		earn := func(member uint32, of int) {
 			fair[hex.EncodeToString(job.Drawn.Committee[member-1].Operator)] += float64(p.Fee) / parts / float64(of)
@@ -56,6 +59,21 @@ func (c *checker) fee(p *Poll, due map[string]int64) {
 	}
 }
 
+// keepersPart checks that each keeper is paid for a copy of every ballot that a poll can bring, as docs/settings.md says: P26.
+// These polls' ballots have 33 KB, could have 48 at their largest, and are held for 30 to 31 days. Room is sold by the MiB.
+func (c *checker) keepersPart(e *api.Event) {
+	spec := e.GetRequested().GetSpec()
+	if spec.GetVersion() < 3 {
+		return
+	}
+	perByteDay := roomCharge * float64(spec.MaxVoters) * float64(1+spec.Changes) / (1 << 30) / 30
+	least, most := math.Floor(perByteDay*33_000*30), math.Ceil(perByteDay*48_000*31+roomCharge/1024.0/float64(len(c.Keepers)))
+	if each := float64(e.Charge.EachKeeper); each < least || each > most {
+		c.fail("P26: job %d pays each keeper %v for its ballots' room, and not %v to %v", e.Job, each, least, most)
+	}
+	c.tally["coins paid to each keeper"] += int(e.Charge.EachKeeper)
+}
+
 // P6, P25 and P26. Every account is known, so this also shows that money is conserved.
 func (c *checker) money(due map[string]int64) {
 	logged, charges := map[string][]int64{}, map[string]int{}
@@ -74,9 +92,10 @@ func (c *checker) money(due map[string]int64) {
 			for _, keeper := range c.Keepers {
 				due[keeper] += int64(e.Charge.EachKeeper)
 			}
-			if each := e.Charge.EachKeeper; each > 0 && (!c.boxed() || e.GetRequested() == nil || each*uint64(len(c.Keepers))+drawCharge > e.Charge.Amount) {
+			if each := e.Charge.EachKeeper; each > 0 && (e.GetRequested() == nil || each*uint64(len(c.Keepers))+drawCharge > e.Charge.Amount) {
 				c.fail("P26: leaf %d gives each keeper %d of a charge of %d", i, each, e.Charge.Amount)
 			}
+			c.keepersPart(e)
 			price := writeCharge
 			if e.GetRollMade() != nil {
 				price = drawCharge

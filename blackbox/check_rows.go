@@ -14,7 +14,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 )
 
-// What the log has of ballots and rolls in edition 3, hashed here as docs/formats-3.md says.
+// What the log has of ballots and rolls, hashed here as docs/formats-3.md says.
 
 func rowBytes(r *api.Row) []byte {
 	return append(must(binary.Append(nil, binary.BigEndian, struct {
@@ -88,16 +88,14 @@ func (c *checker) rows(p *Poll, b *box) {
 // bundles checks that the log has no row but those that the polls list: P2.
 func (c *checker) bundles() {
 	var logged, listed int
-	for _, e := range c.events {
+	for _, e := range c.events[c.eraLeaf:] {
 		logged += int(e.GetBundled().GetRows())
 	}
 	for _, p := range c.Polls {
 		listed += len(p.Rows)
 	}
 	for _, e := range c.Errands {
-		if c.boxed() {
-			listed += len(e.Voted)
-		}
+		listed += len(e.Voted)
 	}
 	if logged != listed {
 		c.fail("P2: the log's bundles have %d rows, and the polls %d", logged, listed)

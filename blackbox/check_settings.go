@@ -53,29 +53,3 @@ func (c *checker) settings() {
 		}
 	}
 }
-
-// editions checks that each begins once, and only when every node can run it: P40.
-func (c *checker) editions() {
-	edition := uint32(max(1, c.Edition))
-	for _, e := range c.events {
-		next := e.GetEdition()
-		if next == nil {
-			continue
-		}
-		if edition++; next.Number != edition {
-			c.fail("P40: edition %d began after edition %d", next.Number, edition-1)
-		}
-		crosses := func(p *Poll) bool {
-			return len(p.Batches) > 0 && p.Batches[0].TimeMs < next.TimeMs && p.Batches[len(p.Batches)-1].TimeMs > next.TimeMs
-		}
-		if !slices.ContainsFunc(c.Polls, crosses) {
-			c.fail("run: no poll took votes both before and after edition %d began, at %d ms; play more rounds", next.Number, next.TimeMs-c.Began)
-		}
-		if next.TimeMs+slack < c.LastOldNode {
-			c.fail("P40: edition %d began %d ms before the last node of the older build was stopped", next.Number, c.LastOldNode-next.TimeMs)
-		}
-	}
-	if c.LastOldNode != 0 && edition < lastEntered {
-		c.fail("P40: the upgraded network's log has no later edition")
-	}
-}

@@ -12,7 +12,8 @@ import (
 type campaign struct {
 	*console
 	*Errand
-	path string // of its poll, in the console
+	isCarried bool
+	path      string // of its poll, in the console
 }
 
 // A screen is what the console shows of a poll.
@@ -35,7 +36,7 @@ const firstVoters = 8
 
 // errand launches a poll and mails its links. It then adds voters, replaces links and restores backups, and at last cancels the poll.
 func (c *console) errand(e *Errand) {
-	p := &campaign{console: c, Errand: e}
+	p := &campaign{console: c, Errand: e, isCarried: c.isOld}
 	e.ByConsole = true
 	p.draft("1h")
 	backup := c.backUp()
@@ -154,7 +155,7 @@ func (p *campaign) replace(voter int) {
 			return false, "it lists too few voters"
 		}
 		v := s.voters[voter]
-		if p.boxed() {
+		if !p.isCarried { // its new links have new numbers
 			v.Number = passNumber(v.Number, v.Generation)
 		}
 		if old >= 0 && v.Number != old {

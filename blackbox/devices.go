@@ -42,10 +42,9 @@ type device struct {
 
 // A sighting is a line from spy.js, or the last from a voter's script.
 type sighting struct {
-	Kind, URL string // "sent", "stub", "inLine", "refused" or "end"
+	Kind, URL string // "sent", "stub", "ticket", "refused" or "end"
 	At        int64
 	Ballot    []byte
-	HasTicket bool
 	Reason    string
 	Receipt   string // the text of its file
 }
@@ -63,11 +62,17 @@ func (d *device) see(s sighting) {
 		d.ballot, c.Digest = s.Ballot, digestOf(s.Ballot)
 	case s.Kind == "sent" && digestOf(s.Ballot) != c.Digest:
 		d.alarm("P43: the %s sent two ballots for job %d serial %d", c.Path, c.Job, c.Serial)
-	case s.Kind == "inLine" && gateway != d.Liar && (s.HasTicket || !d.boxed()):
-		c.InLine = append(c.InLine, Word{gateway, "", s.At})
+	case s.Kind == "ticket" && gateway != d.Liar:
+		c.Tickets = append(c.Tickets, Word{gateway, "", s.At})
 	case s.Kind == "refused" && !passing(s.Reason):
 		c.Refusals = append(c.Refusals, Word{"the " + c.Path, s.Reason, s.At})
 	}
+}
+
+func (d *device) hasTicket() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return len(d.cast.Tickets) > 0
 }
 
 // end records the last thing that the voter was told.

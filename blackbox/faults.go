@@ -147,7 +147,10 @@ var how = map[string]func(*strike, *node) (heal func()){
 			return func() {}
 		}
 		each(s.replicas, 8, func(n *node) { n.kill(syscall.SIGKILL) })
-		s.resetLedger(n, s.replicas)
+		for _, name := range s.Nodes[1:] {
+			must(0, os.RemoveAll(s.node(name).path("data")))
+		}
+		s.applyReset(s.planReset(n, s.replicas), s.replicas)
 		return func() { each(s.replicas, 8, (*node).start) }
 	},
 	"bar": func(s *strike, n *node) func() { // after a total outage it is barred; later it returns with no data, and the bar is lifted
@@ -210,14 +213,9 @@ var how = map[string]func(*strike, *node) (heal func()){
 	"flaky": func(s *strike, n *node) func() { // its connections keep breaking, so that requests and replies are lost
 		return flagged(&n.flaky, s.cut(n, nil, "doubt"))
 	},
-	"blind": func(s *strike, n *node) func() { // a gateway, from those who take ballots
-		if s.boxed() {
-			return s.cut(n, s.boxesOf(len(s.replicas)), "cut")
-		}
-		return s.cut(n, s.operators, "cut")
-	},
+	"blind":   func(s *strike, n *node) func() { return s.cut(n, s.boxesOf(len(s.replicas)), "cut") }, // a gateway, from the boxes
 	"isolate": func(s *strike, n *node) func() { return s.cut(n, s.all, "cut") },
-	"hide":    func(s *strike, n *node) func() { return s.cut(n, s.gateways, "doubt") }, // a member or a box, from the gateways
+	"hide":    func(s *strike, n *node) func() { return s.cut(n, s.gateways, "doubt") }, // a box, from the gateways
 }
 
 var menus = map[string]string{
@@ -226,7 +224,7 @@ var menus = map[string]string{
 	"disks":    "wipe-leader old-leader wipe-minority old-minority flip-leader chop-leader flip-follower chop-follower rot-leader replace-leader wipe-three old-three flip-three chop-three",
 	"flaps":    "flap-leader wipeflap-leader oldflap-leader wipeflap-minority flap-ledger flap-spares wipeflap-three full-leader full-ledger full-spares full-committee",
 	"keys":     "lostkeys-spares lostkeys-toomany lostkeys-member",
-	"cuts":     "cut-leader cut-spare cut-follower split-leader split-follower mute-leader deaf-leader flaky-leader flaky-all cut-ledger hide-spares cut-spares",
+	"cuts":     "cut-leader cut-spare cut-follower split-leader split-follower mute-leader deaf-leader flaky-leader flaky-all cut-ledger cut-spares",
 	"gray":     "stutter-leader stutter-spares stutter-follower",
 	"syncs":    "hang-leader hang-follower hang-spares hang-ledger eio-leader eio-follower eio-ledger eio-spares eio-committee",
 	"reads":    "badread-ledger badread-leader badread-committee unread-leader unread-ledger unread-committee misread-leader misread-minority misread-three",
@@ -440,7 +438,7 @@ func (s *strike) combiner() []*node {
 			return []*node{s.member(job, int(job.Shares[0].Member-1))}
 		}
 	}
-	wake() // ballots were still in line, so there was no seal
+	wake() // voters were still awaited, so there was no seal
 	for until := now() + 3000; now() < until; nap(2) {
 		if job := s.job(); len(job.GetShares()) > 0 && job.Final == nil {
 			return []*node{s.member(job, int(job.Shares[0].Member-1))}

@@ -22,11 +22,11 @@ func newKey() ed25519.PrivateKey {
 	return key
 }
 
-// found follows docs/runbook.md, with the default prices and windows. Each poll has a requester of its own, who could afford it several times.
+// found follows docs/runbook.md, with the default windows, and the default prices but for ballots' room. Each poll has a requester of its own, who could afford it several times.
 func (w *world) found(script []*plan) {
 	founding := filepath.Join(w.root, "founding")
 	w.genesis = filepath.Join(founding, "genesis.json")
-	args := []string{"found", "alone", founding, "--allow-private", "--min-committee", "5", "--stake-delay", "2s", "--signers", fmt.Sprint(w.Signers)}
+	args := []string{"found", "alone", founding, "--allow-private", "--min-committee", "5", "--stake-delay", "2s", "--member-charge", fmt.Sprint(roomCharge), "--signers", fmt.Sprint(w.Signers)}
 	for i := range *replicas {
 		n := w.newNode("ledger", i+1)
 		w.replicas, w.Replicas, args = append(w.replicas, n), append(w.Replicas, n.name), append(args, "--replica", n.ip+port)
@@ -34,7 +34,7 @@ func (w *world) found(script []*plan) {
 	args = append(args, w.newShards()...)
 	for i := range *gateways {
 		n := w.newNode("gateway", i+1)
-		w.gateways, w.Gateways, args = append(w.gateways, n), append(w.Gateways, n.name), append(args, "--gateway", n.key+","+n.listedURL()+","+n.ip+membersPort)
+		w.gateways, w.Gateways, args = append(w.gateways, n), append(w.Gateways, n.name), append(args, "--gateway", n.listing())
 	}
 	if w.contested {
 		w.newcomer = w.newNode("gateway", *gateways+1)
@@ -54,8 +54,8 @@ func (w *world) found(script []*plan) {
 		w.payers, w.Funds[public(key)] = append(w.payers, key), funds
 	}
 	w.Sink, w.treasury = public(newKey()), w.mustCLI("key", "new", filepath.Join(w.root, "treasury.key"))
-	w.registrar = newKey()
-	w.Funds[public(w.registrar)] = 1e6
+	w.registrar, w.losersKey = newKey(), newKey()
+	w.Funds[public(w.registrar)], w.Funds[public(w.losersKey)] = 1e6, losersFunds
 	w.Funds[w.Sink], w.Funds[w.treasury] = 1, 1e9
 	w.Funds[w.mustCLI("key", "new", filepath.Join(w.root, "organiser.key"))] = 1e9
 	for key, amount := range w.Funds {
@@ -98,11 +98,9 @@ func (w *world) found(script []*plan) {
 	must(0, json.Unmarshal(must(os.ReadFile(w.genesis)), &genesis))
 	for _, r := range genesis.Replicas {
 		w.ReplicaKeys = append(w.ReplicaKeys, r.Key)
-		if genesis.Edition >= 3 {
-			w.Keepers, w.Funds[r.Keeper] = append(w.Keepers, r.Keeper), 0
-		}
+		w.Keepers, w.Funds[r.Keeper] = append(w.Keepers, r.Keeper), 0
 	}
-	if genesis.Edition >= 3 && len(w.Shards) == 0 {
+	if len(w.Shards) == 0 {
 		w.Shards = [][]string{w.Replicas}
 	}
 	w.Network, w.Edition = status.Network, genesis.Edition

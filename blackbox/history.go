@@ -13,23 +13,24 @@ import (
 type History struct {
 	Args         string
 	Began, Calm  int64 // Calm is when the last poll and fault were over
-	Upgraded     int64 // when the last node of an older build was gone
-	LastOldNode  int64 // and when it was told to stop
+	Upgraded     int64 // when a network of version 2 was killed, to be upgraded
 	Edition      int   // of the genesis
 	Signers      int
 	Doomed       bool
 	Replicas     []string
 	ReplicaKeys  []string
-	Keepers      []string // from edition 3: their accounts
+	Keepers      []string // their accounts
 	Gateways     []string
-	Shards       [][]string        // from edition 3: the nodes that have the boxes of each
+	Shards       [][]string        // the nodes that have the boxes of each
 	Operators    map[string]string // hex key → node
 	Funds        map[string]int64  // the genesis: hex key → amount
 	Network      []byte
 	Liar         string // the gateway, if any, whose listed address lies
+	LiarHasKey   bool
 	LyingReplica string
 	Sink         string // an account that only receives
 
+	Loss      *Loss // what came before Began, if the run has a reset with loss
 	Polls     []*Poll
 	Roll      []Answer // to the write that makes a standing one
 	Casts     []*Cast
@@ -51,8 +52,6 @@ type History struct {
 	Log      [][]byte         // at the end
 }
 
-func (h *History) boxed() bool { return len(h.Shards) > 0 }
-
 // An Answer is what one node said to a signed write: "ok" with a number, or a refusal.
 type Answer struct {
 	Via, Says  string
@@ -64,6 +63,7 @@ type Answer struct {
 
 type Poll struct {
 	Kind, Requester       string
+	Old                   bool // it was requested from version 2
 	N, T, Min             int
 	Groups, GroupMin      int
 	Fee, MaxWeight        int64
@@ -77,7 +77,7 @@ type Poll struct {
 	Relayed               []Relayed         // the different records that gateways gave once it had ended, while a replica lied
 	Held                  bool              // by a gateway that misuses its key
 	Job                   *api.Job
-	Batches               []*api.Batch
+	Batches               []*api.Batch // that version 2 took
 	Rows                  []*api.RowProof
 	Audit                 int // exit code of "quorumglass audit"
 	AuditAt               int64
@@ -86,10 +86,9 @@ type Poll struct {
 	Reports               []Report
 }
 
-// A Report is what the command "results" or "audit" said of a poll after the faults, before three more disks were taken.
+// A Report is what the command "results" or "audit" said of a poll after the faults, before more disks were taken.
 type Report struct {
 	Command, Says string
-	Old           bool // it was of the older build
 	Exit          int
 	At            int64
 	Warns         bool      // that voters may have been shut out
@@ -119,7 +118,7 @@ type Cast struct {
 	Path                string // "client", "command", "module" and "page" are the product's own; "curl…" is plain HTTP
 	First               string // the first gateway that it was sent to
 	Sent, Done          int64
-	InLine, Refusals    []Word // from edition 3, to be in line is to be given a ticket
+	Tickets, Refusals   []Word
 	Outcome             string // "receipt" or a reason
 	Index               int64  // of the receipt's leaf
 	Leaf                string // and its hash
@@ -132,7 +131,7 @@ type Word struct {
 
 type Revoke struct {
 	Job, Serial int64
-	Follows     int64 // from edition 3: the revision of the roll
+	Follows     int64 // the revision of the roll
 	Answers     []Answer
 }
 
@@ -141,6 +140,23 @@ type Transfer struct {
 	Amount, Signed int64
 	Skew           int64 // of the command's clock at its last try, in seconds
 	Answers        []Answer
+}
+
+// A Loss is what users did before a reset that lost part of the log, and what they were told afterwards.
+type Loss struct {
+	Stopped    int64   // when the ledger was killed
+	Ended      int64   // a poll that was complete in the copy from which it went on
+	Open       []int64 // those that were open in it
+	Lost, Heir int64   // one that it lacks; and one of the same organiser, signed before the reset and sent after it
+	LostHead   string  // a checkpoint that is beyond the copy
+	Watched    []int64 // the polls whose end a watch gave, when it resumed from the lost log
+	Tries      []Try
+}
+
+// A Try is one thing that a user did after a loss. It worked if its command exited with 0, or its write or ballot was taken.
+type Try struct {
+	What, Says string
+	Worked     bool
 }
 
 // An Errand is a poll that was made with the command or the console, given more voters and new passes, and cancelled.
@@ -174,7 +190,7 @@ type Pass struct {
 	Voter  string
 }
 
-// passNumber tells a voter number's passes apart. Before edition 3 each has only one.
+// passNumber tells a voter number's passes apart. In a poll of version 2 each has only one.
 func passNumber(serial, generation int64) int64 { return serial + generation<<32 }
 
 // A Read is one sight of something that only grows: "sink", "jobs", "log", "stage/ID", "milestone/ID", "ballots/ID", "listed/ID" or "receipt/ID/SERIAL".

@@ -22,7 +22,7 @@ var (
 	plant = flag.Bool("plant", false, "also plant lies in the first history, each of which the checker must catch")
 	// Shows what two known issues cost: 464 ballots were excused in one run (journal/outside-check-1.md). Off,
 	// because their runs would always fail. Turn it on to try a fix for either.
-	strict = flag.Bool("strict", false, "take the README at its word: a starved node is live, and a ballot in line is owed even if the ledger is out until the close + G")
+	strict = flag.Bool("strict", false, "take the README at its word: a starved node is live, and a ballot with a ticket is owed even if the ledger is out until the close + G")
 	show   = flag.Int("show", 4, "violations to print for each promise and run")
 )
 

@@ -56,6 +56,10 @@ func (l *liar) choose(r *http.Request, body []byte) (lie string) {
 		return l.replicasLie(r)
 	case r.Method == "OPTIONS":
 		return "none"
+	case r.Method == "HEAD": // it seems well to whoever knocks
+		return "none"
+	case r.URL.Path == "/stub":
+		return anyOf("none", "refuse", "stall", "swallow", "swallow and refuse", "forge", "pause", "room")
 	case r.URL.Path == "/cast" && len(body) > 0 && digestOf(body)[2] < '3': // it strings some voters along, however often they come
 		return "swallow"
 	case r.URL.Path == "/cast":
@@ -90,7 +94,7 @@ func (l *liar) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		io.WriteString(w, "<script>/* the liar's */</script>")
 	case "edit the news":
 		l.editNews(w, r, body)
-	case "swallow", "swallow and refuse", "forge":
+	case "swallow", "swallow and refuse", "forge", "pause", "room":
 		l.cast(w, r, body, lie)
 	default:
 		l.answer(w, r, body, lie)
@@ -148,7 +152,7 @@ func (l *liar) refuse(w http.ResponseWriter, body []byte) {
 		refusal.Reason.Name(), refusal.Message, base64.RawStdEncoding.EncodeToString(must(proto.Marshal(refusal))))
 }
 
-// cast says "in line" of a ballot that goes nowhere. Then it says nothing, refuses it, or gives it another's receipt.
+// cast gives a ticket for a ballot or stub that goes nowhere. Then it gives only signs of life, refuses it, sends its voter away for long, asks for it again, or gives it another's receipt.
 func (l *liar) cast(w http.ResponseWriter, r *http.Request, ballot []byte, lie string) {
 	w.Header().Set("Quorumglass-Ticket", l.ticket(ballot))
 	w.WriteHeader(http.StatusAccepted)
@@ -156,7 +160,14 @@ func (l *liar) cast(w http.ResponseWriter, r *http.Request, ballot []byte, lie s
 	w.(http.Flusher).Flush()
 	switch lie {
 	case "swallow":
-		linger(r, time.Minute)
+		for until := now() + 60_000; now() < until && r.Context().Err() == nil; linger(r, 400*time.Millisecond) {
+			w.Write(must(proto.Marshal(&api.CastResponse{InLine: true})))
+			w.(http.Flusher).Flush()
+		}
+	case "pause":
+		w.Write(must(proto.Marshal(&api.CastResponse{PauseMs: longestPause})))
+	case "room":
+		w.Write(must(proto.Marshal(&api.CastResponse{Room: true})))
 	case "forge":
 		l.memory.Lock()
 		defer l.memory.Unlock()

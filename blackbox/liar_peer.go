@@ -113,17 +113,10 @@ func (s *strike) mend(honest []*node, liar *node) {
 func (s *strike) resetWithout(liar, copy *node, honest []*node) {
 	s.count("resets after a liar")
 	each(honest, 8, func(m *node) { m.kill(syscall.SIGKILL) })
-	s.resetLedger(copy, honest)
-	each(honest, 8, func(m *node) { m.extra = []string{"--bar", liar.name[len("ledger-"):]}; m.start() })
-	ready(honest, 15_000)
+	s.applyReset(s.planReset(copy, honest), honest)
+	startWithout(liar, honest)
 	liar.startAfresh()
-	for _, m := range honest {
-		m.kill(syscall.SIGTERM)
-		m.extra = nil
-		m.start()
-		ready([]*node{m}, 5000)
-	}
-	ready(honest, 15_000)
+	liftBars(honest)
 }
 
 func (n *node) startAfresh() {

@@ -50,9 +50,10 @@ var (
 	delay        = flag.Duration("delay", 0, "one way, between any two nodes")
 	doomed       = flag.Bool("doomed", false, "the first fault leaves no copy of the ledger: end 20 s after its close, and judge only that no answer was false")
 	lying        = flag.Bool("liar", false, "gateway 1 lies to the command and the Go client throughout")
-	misuse       = flag.Bool("misuse", false, "with -liar: it also signs false tickets, releases and counts, and lies to the replicas")
+	misuse       = flag.Bool("misuse", false, "with -liar: it also signs false tickets, beats, bundles and Helds")
 	errands      = flag.Bool("errands", false, "an organiser also creates polls and issues passes, with commands that are killed halfway")
-	from         = flag.String("from", "", "the folder of an older build: found the network with that, and upgrade it under load")
+	from         = flag.String("from", "", "the folder of a build of version 2: found the network with that, kill it at the second close, and upgrade it")
+	withLoss     = flag.Bool("loss", false, "begin with a reset that loses polls, ballots and payments, and play the rest in the new era")
 	userClocks   = flag.Bool("user-clocks", false, "transfers by command often have a wrong clock; see clock.go")
 	slowReads    = flag.Duration("slow-reads", 0, "added to each call by which a voter opens a poll")
 	lyingReplica = flag.Bool("lying-replica", false, "replica 1 lies to gateways and operators throughout, with its key")
@@ -81,14 +82,16 @@ type world struct {
 	peerLiedUntil                               atomic.Int64
 	leadersLied                                 atomic.Uint64  // so that each lie has its turn
 	oldUsers                                    sync.WaitGroup // who have yet to do their part with the older build
+	requesting                                  sync.RWMutex   // the upgrade waits for requests of version 2
 	newcomer                                    *node          // a gateway that changes of the settings add and drop
 	highest                                     map[string]int64
-	pollOf                                      map[string]int64 // by a ballot's digest
+	known                                       map[string]knownBallot // by the digestOf a ballot, or of its stub
 	lastReceipt                                 *Cast
 	lastBallot                                  []byte // that got a receipt
 	passes                                      []string
 	payers                                      []ed25519.PrivateKey
 	registrar                                   ed25519.PrivateKey // of the standing roll
+	losersKey                                   ed25519.PrivateKey // the organiser whose polls and payments a loss takes
 	downloads                                   link               // from all the gateways
 	browser                                     context.Context
 	later                                       []func()
@@ -138,7 +141,10 @@ func run() (file string) {
 	must(0, os.Mkdir(w.root, 0o700))
 	script := plans(rng)
 	w.found(script)
-	if w.boxed() {
+	if *withLoss {
+		w.lose()
+	}
+	if *from == "" {
 		w.shareRoll(script)
 	}
 	users := rand.New(rand.NewPCG(*seed, 2))
@@ -180,7 +186,7 @@ func run() (file string) {
 	}
 	for _, p := range script {
 		group.Go(func() { w.play(p) })
-		if p.Kind == "target" {
+		if p.Kind == "target" && (*from == "" || p.round > upgradeRound) {
 			w.aim(p, menu, rng, &group)
 		}
 	}
@@ -235,7 +241,7 @@ func uses(menu []string, verbs ...string) bool {
 func newWorld(menu []string) *world {
 	w := &world{
 		bin: must(filepath.Abs(filepath.Join(*bin, "quorumglass"))), root: must(filepath.Abs(*out)), subnet: fmt.Sprintf("127.%d.%d", 64+rand.IntN(128), rand.IntN(256)),
-		locks: map[string]*sync.Mutex{"ledger": {}, "gateway": {}, "settings": {}}, names: map[string]string{}, highest: map[string]int64{}, pollOf: map[string]int64{},
+		locks: map[string]*sync.Mutex{"ledger": {}, "gateway": {}, "settings": {}}, names: map[string]string{}, highest: map[string]int64{}, known: map[string]knownBallot{},
 		History: History{Args: strings.Join(os.Args[1:], " "), Signers: max(*signers, *replicas/2+1), Operators: map[string]string{}, Funds: map[string]int64{}, Holdings: map[string]int64{}, Heads: map[string]bool{}, Figures: map[string]int{}},
 	}
 	w.peersLie, w.contested, w.unplugs = uses(menu, "lie"), uses(menu, "contest"), uses(menu, "unplug")
@@ -249,7 +255,7 @@ func newWorld(menu []string) *world {
 		w.Upgraded = forever
 	}
 	if *lying {
-		w.Liar = "gateway-1"
+		w.Liar, w.LiarHasKey = "gateway-1", *misuse
 	}
 	return w
 }

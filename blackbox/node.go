@@ -19,7 +19,7 @@ import (
 )
 
 // Every node has a loopback address of its own, and these ports on it.
-const port, adminPort, socksPort, membersPort = ":27400", ":27401", ":27402", ":27403"
+const port, adminPort, socksPort = ":27400", ":27401", ":27402"
 
 // A node is one process, restarted after 2 s if it fails, as deploy/*.service would.
 type node struct {
@@ -65,6 +65,14 @@ func (n *node) path(name string) string { return filepath.Join(n.dir, name) }
 // listedURL is where a gateway's clients are sent, and url where it really is.
 func (n *node) listedURL() string { return "http://" + n.ip + port }
 
+// listing names a gateway in the settings.
+func (n *node) listing() string {
+	if *from != "" {
+		return n.key + "," + n.listedURL() + "," + n.ip + membersPort
+	}
+	return n.key + "," + n.listedURL()
+}
+
 func (n *node) listen() string {
 	if n.hasFront() {
 		return n.ip + backPort
@@ -88,12 +96,12 @@ func (n *node) configure(stake int64) {
 	case "box":
 		text += fmt.Sprintf("listen = %s\ndata = %s\nscrub-rest = 5s\n", n.ip+port, n.path("data"))
 	case "gateway":
-		text += fmt.Sprintf("listen = %s\nlisten-members = %s\n", n.listen(), n.ip+membersPort)
+		text += "listen = " + n.listen() + "\n"
+		if *from != "" {
+			text += "listen-members = " + n.ip + membersPort + "\n"
+		}
 	case "operator":
 		text += fmt.Sprintf("data = %s\nstake = %d\nepoch = %s\n", n.path("data"), stake, *epoch)
-	}
-	if n == n.newcomer {
-		text += "advertise = " + n.ip + membersPort + "\n"
 	}
 	if n.proxied {
 		text += "proxy = socks5://" + n.ip + socksPort + "\n"

@@ -74,7 +74,7 @@ func (d *device) load(tab context.Context) {
 	}
 }
 
-// voteByPage votes in Chromium. One voter in three opens their link again while in line. A slow one's link slows once the ballot is made.
+// voteByPage votes in Chromium. One voter in three opens their link again while they have only a ticket. A slow one's link slows once the ballot is made.
 func (d *device) voteByPage(isSlow bool) {
 	d.cast.Path = "page"
 	tab, closeTab := d.openPage()
@@ -93,9 +93,9 @@ func (d *device) voteByPage(isSlow bool) {
 			must(chromedp.Call(tab, network.EmulateNetworkConditionsByRule, network.EmulateNetworkConditionsByRuleParams{
 				MatchedNetworkConditions: []*network.Conditions{{UploadThroughput: voterRate, DownloadThroughput: voterRate}},
 			}))
-		case v.Screen == "inLine" && reloads:
+		case (v.Screen == "sending" || v.Screen == "retrying") && reloads && d.hasTicket():
 			reloads = false
-			d.count("pages opened again while in line")
+			d.count("pages opened again with a ticket")
 			d.load(tab)
 		case v.MayRetry:
 			d.see(sighting{Kind: "refused", At: now(), Reason: v.reason()})

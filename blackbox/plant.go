@@ -32,16 +32,16 @@ var lies = []lie{
 	{"an owed ballot refused", "owed", func(h *History, p *Poll, c *Cast, t *Transfer) {
 		h.Spans, h.Casts = nil, append(h.Casts, &Cast{Job: p.ID, Serial: 9999, Path: "client", First: c.First, Sent: p.Close - 1100, Done: p.Close, Outcome: "TooLate"})
 	}},
-	{"a ballot in line lost with its gateway", "gateway that was struck", func(h *History, p *Poll, c *Cast, t *Transfer) {
+	{"a ballot with a ticket lost with its gateway", "gateway that was struck", func(h *History, p *Poll, c *Cast, t *Transfer) {
 		h.Spans, h.Strikes = []*Span{{c.First, "dead", p.Close - 50, p.Close + 900}}, nil
-		h.Casts = append(h.Casts, &Cast{Job: p.ID, Serial: 9999, Path: "client", First: c.First, Sent: p.Close - 100, Done: p.Close, InLine: []Word{{c.First, "", p.Close - 90}}, Outcome: "NotCounted"})
+		h.Casts = append(h.Casts, &Cast{Job: p.ID, Serial: 9999, Path: "client", First: c.First, Sent: p.Close - 100, Done: p.Close, Tickets: []Word{{c.First, "", p.Close - 90}}, Outcome: "NotCounted"})
 	}},
-	{"a ballot in line lost to an outage that ended in time", "gateway that lasted", func(h *History, p *Poll, c *Cast, t *Transfer) {
+	{"a ballot with a ticket lost to an outage that ended in time", "gateway that lasted", func(h *History, p *Poll, c *Cast, t *Transfer) {
 		h.Spans = nil
 		for _, name := range h.Replicas {
 			h.Spans = append(h.Spans, &Span{name, "dead", p.Close - 500, p.Close + grace(p) - 2500})
 		}
-		h.Casts = append(h.Casts, &Cast{Job: p.ID, Serial: 9999, Path: "client", First: c.First, Sent: p.Close - 100, Done: p.Close, InLine: []Word{{c.First, "", p.Close - 90}}, Outcome: "NotCounted"})
+		h.Casts = append(h.Casts, &Cast{Job: p.ID, Serial: 9999, Path: "client", First: c.First, Sent: p.Close - 100, Done: p.Close, Tickets: []Word{{c.First, "", p.Close - 90}}, Outcome: "NotCounted"})
 	}},
 	{"cut short with no warning", "no warning", func(h *History, p *Poll, c *Cast, t *Transfer) { p.Job.Sealed.CutShort, p.Result.ShutOut = true, nil }},
 	{"a revoked pass counted", "P23", func(h *History, p *Poll, c *Cast, t *Transfer) {
@@ -153,50 +153,35 @@ var lies = []lie{
 		addLeaf(h, amended(`{"write_charge": 2}`))
 		addLeaf(h, &api.Event{Charge: &api.Charge{Amount: 1}})
 	}},
-	{"an edition begun too soon", "before the last node", func(h *History, p *Poll, c *Cast, t *Transfer) {
-		h.Edition, h.LastOldNode = 1, h.Calm
-		addLeaf(h, &api.Event{Kind: &api.Event_Edition{Edition: &api.Edition{Number: 2, TimeMs: h.Began}}})
-	}},
-	{"an edition that no open poll crossed", "both before and after", func(h *History, p *Poll, c *Cast, t *Transfer) {
-		h.Edition = 1
-		addLeaf(h, &api.Event{Kind: &api.Event_Edition{Edition: &api.Edition{Number: 2, TimeMs: h.Calm}}})
-	}},
 	{"the client's last total changed", "totals from the Go client", func(h *History, p *Poll, c *Cast, t *Transfer) { p.Result.Totals[0][6]++ }},
 	{"the command's last total changed", "totals from results", func(h *History, p *Poll, c *Cast, t *Transfer) { p.Reports[0].Totals[0][6]++ }},
 	{"a warning that the commands leave out", "the Go client warns", func(h *History, p *Poll, c *Cast, t *Transfer) { p.Result.ShutOut = []string{"x"} }},
 	{"a gateway restarted with no warning", "restarted: true", func(h *History, p *Poll, c *Cast, t *Transfer) {
 		h.Spans = []*Span{{c.First, "dead", p.Close - 900, p.Close - 800}}
 	}},
-	{"a ballot in line told TooLate", "was in line, and was then refused", func(h *History, p *Poll, c *Cast, t *Transfer) {
-		h.Casts = append(h.Casts, &Cast{Job: p.ID, Serial: c.Serial, Path: "client", Done: p.Close, InLine: []Word{{c.First, "", p.Close - 90}}, Outcome: "TooLate"})
+	{"a ballot with a ticket told TooLate", "had a ticket, and was then refused", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		h.Casts = append(h.Casts, &Cast{Job: p.ID, Serial: c.Serial, Path: "client", Done: p.Close, Tickets: []Word{{c.First, "", p.Close - 90}}, Outcome: "TooLate"})
 	}},
 	{"ballots lost, and blamed on disks that went before the key", "P30", func(h *History, p *Poll, c *Cast, t *Transfer) {
-		h.Spans, p.Audit, p.AuditSays = nil, 4, "ballots unavailable in 2 batches"
-		for _, name := range h.Operators {
-			h.Spans = append(h.Spans, &Span{name, "disk", h.Began - 2, h.Began - 1})
+		h.Spans, p.Audit, p.AuditSays = nil, 4, "ballots unavailable in 2 bundles"
+		for _, name := range h.Shards[0] {
+			h.Spans = append(h.Spans, &Span{ballotsOf(name), "disk", h.Began - 2, h.Began - 1})
 		}
 	}},
-	{"an audit that fails with every disk there", "before three disks", func(h *History, p *Poll, c *Cast, t *Transfer) { p.Reports[1].Exit = 4 }},
+	{"an audit that fails with every disk there", "before more disks", func(h *History, p *Poll, c *Cast, t *Transfer) { p.Reports[1].Exit = 4 }},
 	{"ballots lost", "P30", func(h *History, p *Poll, c *Cast, t *Transfer) { h.Spans, p.Audit = nil, 4 }},
-	{"a small committee's ballots lost with no fault", "P30", func(h *History, p *Poll, c *Cast, t *Transfer) {
-		h.Spans, p.T, p.Audit, p.AuditSays = nil, 3, 4, "ballots unavailable in 2 batches"
-	}},
 	{"an audit found fraud", "P31", func(h *History, p *Poll, c *Cast, t *Transfer) { p.Audit = 6 }},
 }
 
-var batchLies = []lie{
-	{"an acknowledged batch dropped", "not in the ledger's list", func(h *History, p *Poll, c *Cast, t *Transfer) { p.Batches = p.Batches[1:] }},
-	{"a stranger's ballot added", "nobody could get a receipt", func(h *History, p *Poll, c *Cast, t *Transfer) {
-		p.Batches[0].Certificate.Entries = append(p.Batches[0].Certificate.Entries, &api.Certificate_Entry{Serial: 9999, Weight: 1, BallotDigest: []byte{1}})
-	}},
-	{"a voter counted twice", "twice", func(h *History, p *Poll, c *Cast, t *Transfer) { p.Batches = append(p.Batches, p.Batches[0]) }},
-}
-
+// liesAbout returns those that a history has the matter for.
 func liesAbout(h *History) []lie {
-	if h.boxed() {
-		return slices.Concat(lies, boxLies)
+	switch {
+	case h.Upgraded != 0:
+		return upgradeLies
+	case h.Loss != nil:
+		return slices.Concat(lies, boxLies, eraLies)
 	}
-	return slices.Concat(lies, batchLies)
+	return slices.Concat(lies, boxLies)
 }
 
 // refuseRequest adds a request that was sent, and refused, so long before a poll's close.
@@ -220,7 +205,11 @@ func tellLies(file string, honest []string) (caught int) {
 	for _, lie := range liesAbout(read(file)) {
 		h := read(file)
 		at := slices.IndexFunc(h.Polls, func(p *Poll) bool {
-			return p.Job.GetStage() == api.Stage_STAGE_COMPLETE && len(p.Batches)+len(p.Rows) > 10 && len(p.Result.ShutOut) == 0 && p.Audit == 0 && len(p.Result.Picks) > 0
+			isFit := p.Result != nil && len(p.Result.ShutOut) == 0
+			if h.Upgraded != 0 {
+				isFit = len(p.Batches) > 0
+			}
+			return isFit && p.Job.GetStage() == api.Stage_STAGE_COMPLETE && len(p.Rows) > 10 && p.Audit == 0 && len(p.Result.Picks) > 0
 		})
 		if at < 0 {
 			fmt.Println("no poll to tell lies about in", file)

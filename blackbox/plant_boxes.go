@@ -10,7 +10,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 )
 
-// These lies are about tickets, rows, boxes and rolls, and so are told only of edition 3.
+// These lies are about tickets, rows, boxes and rolls.
 var boxLies = []lie{
 	{"a ticket for a ballot that came late", "has a ticket", func(h *History, p *Poll, c *Cast, t *Transfer) {
 		addTicket(h, p, c, "TooLate").Sent = p.Close + 100
@@ -19,7 +19,7 @@ var boxLies = []lie{
 	{"a late ballot counted on a false ticket", "late, and has a receipt", func(h *History, p *Poll, c *Cast, t *Transfer) {
 		for _, cast := range h.Casts {
 			if cast.Digest == c.Digest {
-				cast.Sent, cast.InLine = p.Close+100, nil
+				cast.Sent, cast.Tickets = p.Close+100, nil
 			}
 		}
 	}},
@@ -69,6 +69,12 @@ var boxLies = []lie{
 			h.Spans = append(h.Spans, &Span{ballotsOf(name), "disk", p.Close + int64(i)*100, p.Close + int64(i+1)*100})
 		}
 	}},
+	{"ballots lost with boxes that took a minute to refill", "P30", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		p.Audit, p.AuditSays = 4, "ballots unavailable in 2 bundles"
+		for _, name := range h.Shards[p.Job.Requested.Shard] {
+			h.Spans = append(h.Spans, &Span{name, "disk", p.Close - 61_000, p.Close - 60_000}, &Span{ballotsOf(name), "disk", p.Close - 61_000, p.Close})
+		}
+	}},
 	{"members blamed for the boxes' total", "given no total", func(h *History, p *Poll, c *Cast, t *Transfer) { timeOut(h, p, 0); p.Job.Closed = nil }},
 	{"no total, with every box live", "wrong reason", func(h *History, p *Poll, c *Cast, t *Transfer) {
 		timeOut(h, p, 0)
@@ -83,6 +89,15 @@ var boxLies = []lie{
 	{"a warning for a restart long before the close", "with no fault", func(h *History, p *Poll, c *Cast, t *Transfer) {
 		h.Spans = []*Span{{h.Gateways[0], "dead", p.Close - 80_000, p.Close - 79_000}}
 		p.Job.Sealed.Troubles = []*api.Trouble{{Url: p.Job.Requested.Gateways[0].Url, Absent: true}}
+	}},
+	{"a dead proxy with no warning, while the settings changed", "proxy was dead", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		h.Spans, h.Proposals = []*Span{{c.First, "unplugged", p.Close - 6000, p.Close}}, []*Proposal{{At: p.Close}}
+	}},
+	{"a warning of a gateway that left long ago", "no change of the settings", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		h.Spans, h.Proposals, p.Job.Sealed.Troubles = nil, []*Proposal{{At: p.Close - 80_000}}, []*api.Trouble{{Url: "another", Absent: true}}
+	}},
+	{"keepers paid nothing", "for its ballots' room", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		editLeaf(h, func(e *api.Event) bool { return e.Job == p.Job.Id }, func(e *api.Event) { e.Charge.EachKeeper = 0 })
 	}},
 	{"a keeper paid twice", "holds", func(h *History, p *Poll, c *Cast, t *Transfer) { h.Holdings[h.Keepers[0]]++ }},
 	{"keepers paid out of a write's charge", "gives each keeper", func(h *History, p *Poll, c *Cast, t *Transfer) {
@@ -113,7 +128,7 @@ var boxLies = []lie{
 
 // addTicket adds a voter who had a ticket and was not counted.
 func addTicket(h *History, p *Poll, c *Cast, outcome string) *Cast {
-	lost := &Cast{Job: p.ID, Serial: 9999, Path: "client", First: c.First, Sent: p.Close - 100, Done: p.Close + 200, InLine: []Word{{c.First, "", p.Close - 90}}, Outcome: outcome}
+	lost := &Cast{Job: p.ID, Serial: 9999, Path: "client", First: c.First, Sent: p.Close - 100, Done: p.Close + 200, Tickets: []Word{{c.First, "", p.Close - 90}}, Outcome: outcome}
 	h.Casts = append(h.Casts, lost)
 	return lost
 }
@@ -131,6 +146,18 @@ func editBundle(h *History, p *Poll, edit func(*api.Bundled)) {
 	must(0, proto.Unmarshal(h.Log[p.Rows[0].Leaf], &e))
 	edit(e.GetBundled())
 	h.Log[p.Rows[0].Leaf] = must(proto.Marshal(&e))
+}
+
+// editLeaf changes the first leaf that fits.
+func editLeaf(h *History, fits func(*api.Event) bool, edit func(*api.Event)) {
+	for i, data := range h.Log {
+		var e api.Event
+		if must(0, proto.Unmarshal(data, &e)); fits(&e) {
+			edit(&e)
+			h.Log[i] = must(proto.Marshal(&e))
+			return
+		}
+	}
 }
 
 func raise(h *History, p *Poll, revision uint64, serial int64, generation uint32) {

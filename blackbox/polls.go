@@ -94,15 +94,14 @@ func (w *world) play(p *plan) {
 	if p.Kind == "capped" {
 		p.MaxWeight = 100*p.voters + 500
 	}
-	spec := p.spec(w.boxed())
+	sleepUntil(p.Close - p.lead)
+	spec, a := w.request(p)
 	isMoved := false
 	defer w.record(func() {
 		if !isMoved {
 			p.Close = spec.ClosesMs
 		}
 	})
-	sleepUntil(p.Close - p.lead)
-	a := w.submit(w.signRequest(p, spec), &p.Answers)
 	w.record(func() { p.ID = a.Number })
 	if p.ID == 0 {
 		return
@@ -130,6 +129,12 @@ func (w *world) play(p *plan) {
 	}
 	slices.SortFunc(leads, func(a, b int64) int { return cmp.Compare(b, a) })
 
+	early := 0
+	if p.Old {
+		if early = w.voteBeforeUpgrade(p, leads, &group); early == len(leads) {
+			return
+		}
+	}
 	b := w.openBooth(p.Poll, nil)
 	if b == nil {
 		return
@@ -140,11 +145,20 @@ func (w *world) play(p *plan) {
 	}
 	for _, onDevices := range []bool{true, false} { // those take longer to get ready
 		for serial, lead := range leads {
-			if p.hasDevice(serial, lead) == onDevices {
+			if serial >= early && p.hasDevice(serial, lead) == onDevices {
 				b.vote(p, serial, lead, &group)
 			}
 		}
 	}
+}
+
+// request asks for a poll of the version that the network runs.
+func (w *world) request(p *plan) (*api.JobSpec, Answer) {
+	w.requesting.RLock()
+	defer w.requesting.RUnlock()
+	p.Old = !w.isUpgraded()
+	spec := p.spec()
+	return spec, w.submit(w.signRequest(p, spec), &p.Answers)
 }
 
 // arrivals returns how long before the close each voter comes.
@@ -168,7 +182,7 @@ func (p *plan) arrivals() []int64 {
 	return leads
 }
 
-func (p *plan) spec(isBoxed bool) *api.JobSpec {
+func (p *plan) spec() *api.JobSpec {
 	spec := &api.JobSpec{
 		Title: p.Kind, Questions: questions, Committee: uint32(p.N), Threshold: uint32(p.T), Registrar: p.key[32:], MaxVoters: uint32(p.voters + 3), MaxWeight: uint64(p.MaxWeight),
 		MinBallots: uint32(p.Min), ClosesMs: p.Close, KeygenWindowMs: p.KeyWin, DecryptWindowMs: p.DecWin, Fee: uint64(p.Fee),
@@ -177,28 +191,42 @@ func (p *plan) spec(isBoxed bool) *api.JobSpec {
 		p.GroupMin = min(p.GroupMin, int(spec.MaxVoters))
 		spec.Groups, spec.GroupMinimum = groups, uint32(p.GroupMin)
 	}
-	if isBoxed {
-		spec.Version, spec.Changes = 3, uint32(p.Fee%2)
+	if p.Old {
+		return spec
 	}
-	if isBoxed && (p.Kind == "long" || (p.Kind == "plain" && p.lead > 20_000)) {
+	spec.Version, spec.Changes = 3, uint32(p.Fee%2)
+	if p.Kind == "long" || (p.Kind == "plain" && p.lead > 20_000) {
 		spec.ClosesMs, spec.LatestCloseMs = p.Close-4000, p.Close
 	}
 	if p.roll != 0 {
 		spec.Roll, spec.Registrar, spec.Breakdowns = uint64(p.roll), p.registrar[32:], breakdowns
 	}
-	if isBoxed && p.Groups > 0 {
+	if p.Groups > 0 {
 		spec.Groups, spec.Breakdowns, spec.UsedBreakdowns, spec.CellMinimum = nil, breakdowns, []uint32{0}, 2
 	}
 	return spec
 }
 
+func (p *plan) voter(serial int) Cast {
+	voter := Cast{Job: p.ID, Serial: int64(serial), Weight: pick[int64](p.rng, 1, 1, 2, 7, 500)}
+	if p.Groups > 0 {
+		voter.Group = pick(p.rng, 0, 0, 0, 0, 0, 1, 1, 1, 1, 2)
+	}
+	return voter
+}
+
+// choose gives a voter a vote, and returns that as answers too.
+func (p *plan) choose(c Cast) (Cast, [][]int) {
+	one, x, y, number := p.rng.IntN(4), p.rng.IntN(3), p.rng.IntN(3), p.rng.IntN(10)
+	c.Vote = make([]int64, counters)
+	c.Vote[one], c.Vote[4+x], c.Vote[7+y], c.Vote[10] = 1, 1, 1, int64(number)
+	return c, [][]int{{one}, {x, y}, {number}}
+}
+
 // vote makes one voter's ballots, and has them sent in one of several ways.
 func (b *booth) vote(p *plan, serial int, lead int64, group *sync.WaitGroup) {
 	w, rng := b.world, p.rng
-	at, voter := p.Close-lead, Cast{Job: p.ID, Serial: int64(serial), Weight: pick[int64](rng, 1, 1, 2, 7, 500)}
-	if p.Groups > 0 {
-		voter.Group = pick(rng, 0, 0, 0, 0, 0, 1, 1, 1, 1, 2)
-	}
+	at, voter := p.Close-lead, p.voter(serial)
 	if !p.hasDevice(serial, lead) {
 		sleepUntil(at - 3000 - int64(serial%50)*100)
 	}
@@ -206,12 +234,7 @@ func (b *booth) vote(p *plan, serial int, lead int64, group *sync.WaitGroup) {
 		w.count("voters whom a busy driver made late")
 	}
 	pass, make := b.pass(p.registrar, voter)
-	choose := func() (Cast, [][]int) {
-		c, one, x, y, number := voter, rng.IntN(4), rng.IntN(3), rng.IntN(3), rng.IntN(10)
-		c.Vote = slices.Repeat([]int64{0}, counters)
-		c.Vote[one], c.Vote[4+x], c.Vote[7+y], c.Vote[10] = 1, 1, 1, int64(number)
-		return c, [][]int{{one}, {x, y}, {number}}
-	}
+	choose := func() (Cast, [][]int) { return p.choose(voter) }
 	send := func(c Cast, data []byte, path string, gateway int) {
 		group.Go(func() { sleepUntil(at); b.send(c, data, path, gateway) })
 	}
@@ -241,9 +264,9 @@ func (b *booth) vote(p *plan, serial int, lead int64, group *sync.WaitGroup) {
 		return
 	}
 	switch data := make(answers...); {
-	case w.boxed() && lead < 0 && x < 0.5:
+	case lead < 0 && x < 0.5:
 		send(c, data, "curl-forged", g)
-	case w.boxed() && p.Kind == "plain" && p.round%2 == 1 && serial == int(p.voters/2): // rare, since its warning would hide the lack of another
+	case p.Kind == "plain" && p.round%2 == 1 && serial == int(p.voters/2): // rare, since its warning would hide the lack of another
 		send(c, data, "curl-vanish", g)
 	case x < 0.06: // two different ballots of one voter, at two gateways at once
 		other, otherAnswers := choose()
@@ -262,7 +285,7 @@ func (b *booth) vote(p *plan, serial int, lead int64, group *sync.WaitGroup) {
 		after := pick[int64](rng, -200, -5, 5, 15, 30, 60, 150)
 		send(c, data, "client", 0)
 		voteAnew := func() {}
-		if w.boxed() { // with the next pass, whether or not the first has voted
+		if !p.Old { // with the next pass, whether or not the first has voted
 			next, nextAnswers := choose()
 			next.Generation = 1
 			_, make := b.pass(p.registrar, next)
@@ -270,7 +293,7 @@ func (b *booth) vote(p *plan, serial int, lead int64, group *sync.WaitGroup) {
 			voteAnew = func() { b.send(next, data, "client", 0) }
 		}
 		group.Go(func() { sleepUntil(at + after); b.revoke(p, c.Serial); voteAnew() })
-	case x < 0.28 && w.boxed():
+	case x < 0.28:
 		send(c, data, "curl-stub", g)
 	default:
 		send(c, data, "client", 0)

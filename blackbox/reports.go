@@ -5,27 +5,19 @@ package main
 import (
 	"encoding/json"
 	"fmt"
-	"os/exec"
 	"strings"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/client"
 )
 
-func (r Report) name() string {
-	if r.Old {
-		return "the older build's " + r.Command
-	}
-	return r.Command
-}
-
-// report reads a poll with the commands, and in an upgrade with the older build's too, since clients are upgraded last.
+// report reads a poll with the commands.
 func (w *world) report(p *Poll) {
 	var stage api.Stage
 	w.record(func() { stage = p.Job.GetStage() })
-	ask := func(command func(...string) *exec.Cmd, old bool, name string, flags ...string) {
-		says, code := output(command(append([]string{name, fmt.Sprint(p.ID), "--timeout", "20s"}, flags...)...))
-		r := Report{Command: name, Old: old, Exit: code, At: now(), Warns: strings.Contains(says, "may have been shut out")}
+	ask := func(name string, flags ...string) {
+		says, code := w.cli(append([]string{name, fmt.Sprint(p.ID), "--timeout", "20s"}, flags...)...)
+		r := Report{Command: name, Exit: code, At: now(), Warns: strings.Contains(says, "may have been shut out")}
 		if code != 0 {
 			r.Says = strings.Join(strings.Fields(says), " ")
 		} else if name == "results" {
@@ -33,18 +25,10 @@ func (w *world) report(p *Poll) {
 		}
 		w.record(func() { p.Reports = append(p.Reports, r) })
 	}
-	for _, old := range []bool{false, true} {
-		command := w.command
-		if old && *from == "" {
-			break
-		} else if old {
-			command = w.oldCommand
-		}
-		if stage == api.Stage_STAGE_COMPLETE {
-			ask(command, old, "results", "--json")
-		}
-		ask(command, old, "audit")
+	if stage == api.Stage_STAGE_COMPLETE {
+		ask("results", "--json")
 	}
+	ask("audit")
 }
 
 func totalsOf(r *client.Result, groupCount int) [][]int64 {

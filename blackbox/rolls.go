@@ -17,11 +17,15 @@ var breakdowns = []*api.Breakdown{{Name: "region", Groups: groups}}
 // shareRoll makes a standing roll for the two long polls. Each of them replaces passes in its own half of it.
 func (w *world) shareRoll(script []*plan) {
 	long := script[len(script)-2:]
-	write := &api.Write{Action: &api.Write_MakeRoll{MakeRoll: &api.MakeRoll{Registrar: w.registrar[32:], Size: uint32(long[0].voters + 3), Breakdowns: breakdowns}}}
-	w.submit(w.sign(w.registrar, now()+longLife, write), &w.Roll)
+	roll := w.makeRoll(w.registrar, long[0].voters+3, &w.Roll)
 	for i, p := range long {
-		p.roll, p.half, p.registrar = 1, i, w.registrar // no poll has a number yet
+		p.roll, p.half, p.registrar = roll, i, w.registrar
 	}
+}
+
+func (w *world) makeRoll(registrar ed25519.PrivateKey, size int64, answers *[]Answer) (number int64) {
+	write := &api.Write{Action: &api.Write_MakeRoll{MakeRoll: &api.MakeRoll{Registrar: registrar[32:], Size: uint32(size), Breakdowns: breakdowns}}}
+	return w.submit(w.sign(registrar, now()+longLife, write), answers).Number
 }
 
 // signRequest adds the registrar's word, if the poll is on a standing roll: docs/formats-3.md.
@@ -42,12 +46,12 @@ func (w *world) move(p *plan, at int64) (isMoved bool) {
 	return w.submit(w.sign(p.key, p.expiry(), write), &p.Move).Says == "ok"
 }
 
-// revoke withdraws a voter's first pass. In edition 3 revocations race for a revision of the roll, and the loser tries the next.
+// revoke withdraws a voter's first pass. But for a carried poll's, revocations race for a revision of the roll, and the loser tries the next.
 func (b *booth) revoke(p *plan, serial int64) {
 	for range 100 {
 		r := &Revoke{Job: p.ID, Serial: serial, Follows: b.revision.Load()}
 		write := &api.Write{Action: &api.Write_Revoke{Revoke: &api.Revoke{Job: uint64(p.ID), Serials: []uint32{uint32(serial)}}}}
-		if b.boxed() {
+		if !p.Old {
 			raised := []*api.Generation{{Serial: uint32(serial), Generation: 1}}
 			write.Action = &api.Write_ChangeRoll{ChangeRoll: &api.ChangeRoll{Roll: uint64(cmp.Or(p.roll, p.ID)), Registrar: p.registrar[32:], Follows: uint64(r.Follows), Generations: raised}}
 		}

@@ -34,7 +34,7 @@ func contest(s *strike, n *node) (heal func()) {
 func (s *strike) beginChange() {
 	s.locks["settings"].Lock()
 	s.change = new(change)
-	gateway := []string{"--add-gateway", s.newcomer.key + "," + s.newcomer.listedURL() + "," + s.newcomer.ip + membersPort}
+	gateway := []string{"--add-gateway", s.newcomer.listing()}
 	if strings.Contains(s.keepersStep("show", "--json"), s.newcomer.key) {
 		gateway = []string{"--drop-gateway", s.newcomer.listedURL()}
 	}
@@ -77,8 +77,12 @@ func (w *world) keepersStep(args ...string) string {
 func (w *world) signProposal(file string, changes ...string) {
 	w.keepersStep(append([]string{"propose", file}, changes...)...)
 	for i := range w.Signers {
-		w.keepersStep("sign", file, "--key", filepath.Join(w.root, "founding", fmt.Sprint("replica-", i+1), "keeper.key"))
+		w.keepersStep("sign", file, "--key", w.keeperKey(i))
 	}
+}
+
+func (w *world) keeperKey(i int) string {
+	return filepath.Join(w.root, "founding", fmt.Sprint("replica-", i+1), "keeper.key")
 }
 
 // amend changes the settings as the runbook says, and kills its victims while the change is submitted.

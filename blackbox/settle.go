@@ -37,20 +37,14 @@ func (w *world) settle(script []*plan, bank *sync.WaitGroup) {
 	}
 
 	w.awaitLeavers()
+	w.awaitHandIn()
 	w.readFinals(polls, "after the faults")
 	each(polls, 4, w.report)
-	if w.boxed() {
-		w.erased(ended) // before the operators are switched off
-		w.auditBoxes(polls)
-	} else {
-		heal := w.loseThree()
-		w.auditAll(polls)
-		heal()
-	}
+	w.erased(ended) // before the operators are switched off
+	w.auditBoxes(polls)
 	if *slowLinks {
 		w.readSlowly(polls)
 	}
-	w.erased(ended)
 	w.secretsInLogs()
 
 	w.replicaReformed.Store(true)
@@ -74,19 +68,6 @@ func (w *world) settle(script []*plan, bank *sync.WaitGroup) {
 		}
 		more = len(r.Proof.GetLeaves()) > 0
 	}
-}
-
-// loseThree wipes the three operators that keep most, and holds them down through the audits. So any repair or hand-over must really have been made.
-func (w *world) loseThree() (heal func()) {
-	kept := map[*node]int64{}
-	for _, n := range w.operators {
-		for _, file := range must(filepath.Glob(n.path("data/*/*"))) {
-			if info, err := os.Stat(file); err == nil {
-				kept[n] += info.Size()
-			}
-		}
-	}
-	return w.wipeAll(slices.SortedFunc(slices.Values(w.operators), func(a, b *node) int { return int(kept[b] - kept[a]) })[:3])
 }
 
 func (w *world) wipeAll(nodes []*node) (heal func()) {
@@ -135,34 +116,6 @@ func (w *world) erased(ended map[*node][]string) {
 				w.alarm("P44: 45 s after the last poll ended, %s still has %s, of an epoch that had ended", n.name, filepath.Base(file))
 			}
 		}
-	}
-}
-
-// resetLedger follows "Reset the network" with the keepers' keys folders and one data folder.
-func (w *world) resetLedger(copy *node, keepers []*node) {
-	var floors []string
-	step := func(n *node, args ...string) string {
-		says, code := w.cli(slices.Concat([]string{"ledger", "reset"}, args, []string{"--config", n.path("conf")})...)
-		if code != 0 {
-			w.alarm("P40: reset %s at %s exits with %d: %.300s", args[0], n.name, code, says)
-		}
-		return says
-	}
-	for _, n := range keepers {
-		floors = append(floors, n.path("floor.json"))
-		os.Remove(n.path("floor.json"))
-		step(n, "floor", n.path("floor.json"))
-	}
-	for _, n := range keepers {
-		if n != copy {
-			os.RemoveAll(n.path("data"))
-		}
-	}
-	plan := filepath.Join(w.root, "plan.json")
-	os.Remove(plan)
-	step(copy, append([]string{"plan", plan}, floors...)...)
-	for _, n := range keepers {
-		step(n, "apply", plan)
 	}
 }
 
@@ -239,12 +192,12 @@ func (w *world) readState(polls []*Poll) {
 		}
 	}
 	for _, p := range polls {
-		for more, from := w.boxed(), uint64(0); more; more = from != 0 {
+		for more, from := true, uint64(0); more; more = from != 0 {
 			var r api.ListRowsResponse
 			get(w.persist("ListRows", 5000, &api.ListRowsRequest{Job: uint64(p.ID), FromLeaf: from}, &r), "ListRows")
 			p.Rows, from = append(p.Rows, r.Rows...), r.Next
 		}
-		for more := !w.boxed(); more; {
+		for more := p.Old; more; {
 			var r api.ListBatchesResponse
 			get(w.persist("ListBatches", 5000, &api.ListBatchesRequest{Job: uint64(p.ID), From: uint32(len(p.Batches)), Limit: 500}, &r), "ListBatches")
 			p.Batches, more = append(p.Batches, r.Batches...), len(r.Batches) > 0

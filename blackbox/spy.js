@@ -1,4 +1,4 @@
-// Tells the checker of each ballot that is sent, and of each "in line" or ticket. It runs before the page or the module, and changes nothing.
+// Tells the checker of each ballot that is sent, and of each ticket. It runs before the page or the module, and changes nothing.
 {
   const fetch = globalThis.fetch;
   globalThis.fetch = async (address, options) => {
@@ -8,7 +8,7 @@
     const answer = fetch(address, options);
     tell({ Kind: url.includes("/stub") ? "stub" : "sent", URL: url, At: at, Ballot: btoa(Array.from(options.body, (byte) => String.fromCharCode(byte)).join("")) });
     const response = await answer;
-    if (response.status === 202) tell({ Kind: "inLine", URL: url, At: Date.now(), HasTicket: response.headers.has("Quorumglass-Ticket") });
+    if (response.headers.has("Quorumglass-Ticket")) tell({ Kind: "ticket", URL: url, At: Date.now() });
     return response;
   };
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 )
 
-// A stubber casts by plain HTTP in edition 3, at one gateway at a time: docs/casting.md. Its Path may give it a habit:
+// A stubber casts by plain HTTP, at one gateway at a time: docs/casting.md. Its Path may give it a habit:
 //
 //   - "curl-stub" sends the stub first, and the ballot up to a second later, so perhaps after the close;
 //   - "curl-vanish" sends only the stub;
@@ -34,6 +34,10 @@ func (s *stubber) vote(at int) (*api.Receipt, string) {
 	hasRoom := s.Path != "curl-stub" && s.Path != "curl-vanish"
 	for until := now() + 90_000; ; {
 		g, path, body := s.gateways[at%len(s.gateways)], "/cast", s.ballot
+		if *misuse && g.name == s.Liar { // its voters are cleared behind its back
+			at++
+			continue
+		}
 		if !hasRoom && s.stub != nil {
 			path, body = "/stub", s.stub
 		}
@@ -53,6 +57,7 @@ func (s *stubber) vote(at int) (*api.Receipt, string) {
 			nap(s.Serial * 37 % 1000)
 		case hasRoom:
 		case answer.GetPauseMs() > 0:
+			s.count("stubs that got a pause")
 			nap(int64(answer.PauseMs))
 		case !passing(reason) || now() > until:
 			return answer.GetReceipt(), reason
@@ -69,10 +74,10 @@ func (s *stubber) keep(g *node, ticket string) {
 	if ticket == "" {
 		return
 	}
-	if len(s.tickets) < 2 && !slices.ContainsFunc(s.InLine, func(w Word) bool { return w.Gateway == g.name }) {
+	if len(s.tickets) < 2 && !slices.ContainsFunc(s.Tickets, func(w Word) bool { return w.Gateway == g.name }) {
 		s.tickets = append(s.tickets, ticket)
 	}
-	s.InLine = append(s.InLine, Word{g.name, "", now()})
+	s.Tickets = append(s.Tickets, Word{g.name, "", now()})
 	s.lastTicket.Store(&ticket)
 }
 

@@ -3,11 +3,9 @@
 package main
 
 import (
-	"cmp"
 	"math/rand/v2"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -15,91 +13,135 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 )
 
-// lastEntered is the latest edition that a running network goes over to.
-const lastEntered = 2
+const (
+	upgradeRound = 1        // a network of version 2 is killed about this round's close, and no fault comes before
+	lateBy       = 20_000   // one replica and two operators are upgraded so much later than the rest
+	membersPort  = ":27403" // of a gateway of version 2
+)
 
-// upgrade moves every node from the older build to this one, in the runbook's order. Some go back once, as the runbook allows until the edition begins.
+// upgrade follows "Upgrade from version 2" in docs/runbook.md, but at the worst time, and kills where that would stop.
+// One operator stays off for a while. Another goes on with version 2, and so does a replica if one can be spared.
 func (w *world) upgrade(rng *rand.Rand) {
 	w.oldUsers.Wait()
-	order := slices.Concat(w.gateways, w.operators, w.replicas)
-	rng.Shuffle(len(w.replicas), func(i, j int) {
-		replicas := order[len(order)-len(w.replicas):]
-		replicas[i], replicas[j] = replicas[j], replicas[i]
-	})
-	for i, n := range order {
-		pause, isLast := map[string]int64{"gateway": 2000, "operator": 500, "ledger": 5000 + rng.Int64N(3000)}[n.role], i == len(order)-1
-		if !isLast && rng.IntN(3) == 0 {
-			for _, upgraded := range []bool{true, false} {
-				nap(pause / 2)
-				release := n.claim()
-				n.install(upgraded, rng)
-				release()
-			}
-			w.count("nodes that went back to the older build")
-		}
-		nap(pause)
-		release := n.claim()
-		w.record(func() { w.LastOldNode = now() })
-		n.install(true, rng)
-		if isLast { // it keeps other faults from the replicas, but not its own
-			n.busy.Store(false)
-			w.record(func() { w.Upgraded = now() })
-			w.crossOver(rng)
-		}
-		release()
+	sleepUntil(w.Began + closeOf(upgradeRound) + pick[int64](rng, -2000, -100, 50, 300, 500))
+	w.locks["ledger"].Lock()
+	defer w.locks["ledger"].Unlock()
+	s := w.newStrike("the upgrade", now(), nil, 0, rng)
+	w.requesting.Lock()
+	each(w.all, len(w.all), func(n *node) { n.busy.Store(true); n.kill(syscall.SIGKILL) })
+	w.record(func() { w.Upgraded, s.From, s.To, s.Landed = now(), now(), now()+lateBy, true })
+	w.requesting.Unlock()
+
+	off, late := w.operators[0], map[*node]bool{w.operators[0]: true, w.operators[1]: true}
+	if len(w.replicas) > w.Signers {
+		late[pick(rng, w.replicas...)] = true
 	}
+	for _, n := range w.all {
+		n.upgraded.Store(!late[n])
+		n.mayExit.Store(late[n] && n.role == "ledger")
+		n.busy.Store(late[n])
+		if n != off {
+			n.start()
+		}
+	}
+	endDoubt := s.doubt(w.operators[1])
+	defer endDoubt()
+	w.awaitEdition()
+	var group sync.WaitGroup
+	for n := range late {
+		group.Go(func() { s.upgradeLate(n) })
+	}
+	group.Wait()
 }
 
-// install restarts a node on one build or the other. But half are killed where the runbook would stop them, and killed again as they first start.
-func (n *node) install(upgraded bool, rng *rand.Rand) {
-	signal := pick(rng, syscall.SIGTERM, syscall.SIGKILL)
-	n.kill(signal)
-	n.upgraded.Store(upgraded)
+func (s *strike) upgradeLate(n *node) {
+	defer n.busy.Store(false)
+	endDoubt := s.doubt(n)
+	nap(lateBy)
+	n.kill(syscall.SIGTERM)
+	n.mayExit.Store(false)
+	n.upgraded.Store(true)
 	n.start()
-	if signal == syscall.SIGKILL {
-		nap(rng.Int64N(400))
-		n.kill(signal)
-		n.start()
-	}
+	endDoubt()
 	if ready([]*node{n}, 30_000) != nil {
-		n.alarm("P40: %s is not ready 30 s after it was given %s: %s %s", n.name, n.program(), n.readyz(), n.lastWords())
+		n.alarm("P45: %s is not ready 30 s after its late upgrade: %s %s", n.name, n.readyz(), n.lastWords())
 	}
 }
 
-// crossOver strikes the ledger while it signs for the new edition, at the first sight of that, and once more. An old disk is one that the older build left.
-func (w *world) crossOver(rng *rand.Rand) {
-	if w.Edition >= lastEntered {
-		return
-	}
-	hit := func(names ...string) {
-		s := w.newStrike(pick(rng, names...), now(), &Poll{ID: rng.Int64N(100)}, pick[int64](rng, 1, 300, 1000), rng)
-		verb, victims, _ := strings.Cut(s.Name, "-")
-		s.land(verb, whom[victims](s), now(), true)
-	}
-	if !w.awaitEdition(rng.Int64N(1500)) {
-		w.count("strikes before the edition")
-		hit("kill-leader", "kill-follower", "stop-leader", "kill-ledger")
-	}
-	if !w.awaitEdition(60_000) {
-		w.alarm("P40: the edition has not begun a minute after the last upgrade")
-		return
-	}
-	hit("kill-ledger", "kill-leader", "blackout-ledger", "flap-ledger")
-	nap(3000)
-	hit("old-leader", "old-follower", "wipe-leader", "wipe-follower")
-}
-
-// awaitEdition is true as soon as any replica has left the edition that the network was founded in.
-func (w *world) awaitEdition(within int64) bool {
-	for i, until := 0, now()+within; now() < until; i++ {
+func (w *world) awaitEdition() {
+	for until := now() + 30_000; now() < until; nap(20) {
 		var status api.GetStatusResponse
-		call(w.replicas[i%len(w.replicas)], "GetStatus", 200, &api.GetStatusRequest{}, &status)
-		if int(status.Edition) > max(1, w.Edition) {
-			return true
+		if call(anyOf(w.replicas...), "GetStatus", 200, &api.GetStatusRequest{}, &status); status.Edition == 3 {
+			return
 		}
-		nap(2)
 	}
-	return false
+	w.alarm("P45: edition 3 has not begun 30 s after the upgrade")
+}
+
+// awaitHandIn waits until the boxes have the ballots that version 2 left with its operators: docs/old-ballots.md.
+func (w *world) awaitHandIn() {
+	if *from == "" {
+		return
+	}
+	until := now() + levelWithin
+	for _, n := range w.shard(0) {
+		status, reason := n.boxStatus()
+		for ; (reason != "" || status.OldMissing > 0) && now() < until; nap(200) {
+			status, reason = n.boxStatus()
+		}
+		if reason != "" || status.OldMissing > 0 {
+			w.alarm("P46: the box of %s lacks %d old batches 30 s after the last fault %s", n.name, status.OldMissing, reason)
+		}
+	}
+}
+
+// voteBeforeUpgrade has a poll's first voters use the command of version 2, and returns how many did.
+func (w *world) voteBeforeUpgrade(p *plan, leads []int64, group *sync.WaitGroup) int {
+	var r api.GetJobResponse
+	w.persist("GetJob", 3000, &api.GetJobRequest{Id: uint64(p.ID)}, &r)
+	b := w.newBooth(r.Job)
+	for serial, lead := range leads {
+		if w.awaitUpgrade(p.Close - lead) {
+			return serial
+		}
+		c, answers := p.choose(p.voter(serial))
+		pass, _ := b.pass(p.registrar, c)
+		killAfter := p.rng.Int64N(100)
+		group.Go(func() { b.voteByCommand(c, pass, answers, killAfter) })
+	}
+	return len(leads)
+}
+
+func (w *world) awaitUpgrade(until int64) bool {
+	for !w.isUpgraded() && now() < until {
+		nap(min(20, until-now()))
+	}
+	return w.isUpgraded()
+}
+
+// presentCommand is of the version that the network runs.
+func (w *world) presentCommand(args ...string) *exec.Cmd {
+	if w.isUpgraded() {
+		return w.command(args...)
+	}
+	return w.oldCommand(args...)
+}
+
+// runPresent runs that. The upgrade cuts a command of version 2 short, with its outcome not known.
+func (w *world) runPresent(args ...string) (says string, code int) {
+	if w.isUpgraded() {
+		return w.cli(args...)
+	}
+	var text strings.Builder
+	cmd := w.oldCommand(args...)
+	cmd.Stdout, cmd.Stderr = &text, &text
+	must(0, cmd.Start())
+	go func() { w.awaitUpgrade(forever); cmd.Process.Kill() }()
+	if cmd.Wait(); !cmd.ProcessState.Exited() {
+		w.count("commands of version 2 that version 3 finished")
+		return "", notKnownYet
+	}
+	return text.String(), cmd.ProcessState.ExitCode()
 }
 
 // newOrganiser begins their first poll with the older build, if the run has one, before any node is upgraded.
@@ -117,9 +159,7 @@ func (u *user) upgradeToo() {
 		return
 	}
 	u.oldUsers.Done()
-	for !u.isUpgraded() {
-		nap(100)
-	}
+	u.awaitUpgrade(forever)
 	u.isOld = false
 	u.count("organisers who were upgraded in mid-poll")
 }
@@ -142,18 +182,12 @@ func (w *world) isUpgraded() (done bool) {
 	return done
 }
 
-// claim waits until a node is under no fault, and keeps faults from it.
-func (n *node) claim() (release func()) {
-	lock := cmp.Or(n.locks[n.role], new(sync.Mutex))
-	lock.Lock()
-	for n.busy.Swap(true) {
-		nap(50)
-	}
-	return func() { n.busy.Store(false); lock.Unlock() }
-}
+func (n *node) isOld() bool { return *from != "" && !n.upgraded.Load() }
+
+func (n *node) isLeftBehind() bool { return n.isOld() && n.isUpgraded() }
 
 func (n *node) program() string {
-	if *from != "" && !n.upgraded.Load() {
+	if n.isOld() {
 		return filepath.Join(*from, "quorumglass")
 	}
 	return n.bin

@@ -16,23 +16,28 @@ import (
 )
 
 // This is the only file that reaches inside the product. The public client's Vote makes and casts in one call, and shows neither the
-// ballot nor "in line". So the two halves are taken from the package that it wraps, and stubs and changes from that of ballots.
+// ballot nor its tickets. So the two halves are taken from the package that it wraps, and stubs and changes from that of ballots.
 
 // A booth is a voter's device that has opened one poll.
 type booth struct {
 	*world
 	client *inner.Client
-	poll   *inner.Poll
+	job    *api.Job
+	poll   *inner.Poll // nil if it only hands out passes
 
 	lastTicket atomic.Pointer[string] // that any voter got
 	revision   atomic.Int64           // of its roll, as far as is known
+}
+
+func (w *world) newBooth(job *api.Job) *booth {
+	return &booth{world: w, client: inner.Of(w.connect()), job: job}
 }
 
 // openBooth uses the client's own connections, unless it is given others.
 func (w *world) openBooth(p *Poll, over *http.Client) *booth {
 	ctx, cancel := context.WithDeadline(context.Background(), time.UnixMilli(p.Close))
 	defer cancel()
-	b := &booth{world: w, client: inner.Of(w.connect())}
+	b := w.newBooth(nil)
 	if *slowReads > 0 {
 		over = &http.Client{Transport: slowReader{}}
 	}
@@ -45,6 +50,7 @@ func (w *world) openBooth(p *Poll, over *http.Client) *booth {
 		w.record(func() { p.Unopened = &Word{"the client", err.Error(), now()} })
 		return nil
 	}
+	b.job = b.poll.Job
 	return b
 }
 
@@ -70,7 +76,7 @@ func (b *booth) pass(registrar ed25519.PrivateKey, c Cast) (string, func(...[]in
 }
 
 func (b *booth) passFor(registrar ed25519.PrivateKey, c Cast) inner.Pass {
-	return b.client.PassFor(registrar, b.poll.Job, inner.Voter{Serial: uint32(c.Serial), Generation: uint32(c.Generation), Group: uint32(c.Group), Weight: uint64(c.Weight)})
+	return b.client.PassFor(registrar, b.job, inner.Voter{Serial: uint32(c.Serial), Generation: uint32(c.Generation), Group: uint32(c.Group), Weight: uint64(c.Weight)})
 }
 
 func given(answers [][]int) (all []inner.Answer) {
@@ -95,6 +101,9 @@ func (b *booth) changes(registrar ed25519.PrivateKey, c Cast, first [][]int, oth
 
 // stubOf returns nil for a spoilt ballot.
 func (b *booth) stubOf(ballot []byte) []byte {
+	if b.poll == nil {
+		return nil
+	}
 	signed, err := b.poll.Crypto().CheckSigned(ballot)
 	if err != nil {
 		return nil
@@ -123,7 +132,7 @@ func (b *booth) cast(c *Cast, ballot []byte) (*api.Receipt, string) {
 		// What a liar says is not judged, only what the client makes of it.
 		GaveTicket: func(url string) {
 			if b.names[url] != b.Liar {
-				c.InLine = append(c.InLine, Word{b.names[url], "", now()})
+				c.Tickets = append(c.Tickets, Word{b.names[url], "", now()})
 			}
 		},
 		Refused: func(url string, r api.Reason) {

@@ -63,6 +63,9 @@ func (w *world) submit(write *api.SubmitRequest, answers *[]Answer) Answer {
 		var r api.SubmitResponse
 		for until := now() + 90_000; passing(a.Says) && now() < until; at++ {
 			n, asked := w.servers[at%len(w.servers)], now()
+			if n.isLeftBehind() { // it cannot read a write of version 3
+				continue
+			}
 			reason, refusal := callFor(n, "Submit", 1000+(now()-a.Sent)/4, write, &r)
 			a.Via, a.Says, a.Signers = n.name, cmp.Or(reason, "ok"), w.signers(write, refusal)
 			if n.role == "ledger" && n.isMisled(asked) {
@@ -72,7 +75,7 @@ func (w *world) submit(write *api.SubmitRequest, answers *[]Answer) Answer {
 				nap(50)
 			}
 		}
-		a.Done, a.Number = now(), int64(r.Outcome.GetJob()+r.Outcome.GetLeaf())
+		a.Done, a.Number = now(), int64(cmp.Or(r.Outcome.GetJob(), r.Outcome.GetLeaf()))
 		w.record(func() { *answers = append(*answers, a) })
 		first <- a
 	}
