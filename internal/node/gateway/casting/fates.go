@@ -243,11 +243,12 @@ func (f finder) receipt(ctx context.Context, who awaited.Voter) (*api.Receipt, e
 	if err != nil {
 		return nil, err
 	}
-	taken, err := f.env.Network.Receipt(response.Receipt)
-	if err != nil || taken.Row.GetJob() != who.Poll || taken.Row.Serial != who.Serial || taken.Row.Turn != who.Turn {
+	receipt := response.Receipt
+	_, err = f.env.Network.Receipt(receipt) // one of version 2 has no row
+	if err != nil || receipt.Job != who.Poll || receipt.Serial != who.Serial || receipt.GetRow().GetRow().GetTurn() != who.Turn {
 		return nil, evidence.ErrWrongReceipt
 	}
-	return f.tidy(response.Receipt), nil
+	return f.tidy(receipt), nil
 }
 
 var errParentUnshown error = api.Refuse(api.Reason_REASON_UNAVAILABLE, "the ledger has yet to show the ballot that this one changes")
@@ -260,6 +261,22 @@ func (f *fates) parent(request context.Context, header ballot.Header, patience t
 	if !isChange {
 		return nil, nil
 	}
+	receipt, err := f.agreedReceipt(request, voterOf(records.Row(row)), patience)
+	switch {
+	case api.ReasonOf(err) == api.Reason_REASON_UNAVAILABLE:
+		return nil, errParentUnshown
+	case err != nil:
+		return nil, err
+	case receipt == nil:
+		return nil, api.Refuse(api.Reason_REASON_TOO_EARLY, "the ballot that this one changes has yet to be counted")
+	case !proto.Equal(receipt.Row.Row, records.Row(row)):
+		return nil, api.Refuse(api.Reason_REASON_MALFORMED, "this is a change of another ballot than the one that was counted")
+	}
+	return receipt, nil
+}
+
+// agreedReceipt fetches that of a voter's turn, at the cost of a request's caller. It returns nil if the replicas agree that there is none.
+func (f *fates) agreedReceipt(request context.Context, who awaited.Voter, patience time.Duration) (*api.Receipt, error) {
 	ctx, cancel := context.WithTimeout(limit.ChargedAs(f.env.ctx, request), patience)
 	defer cancel()
 	evicted := limit.Evicted(request)
@@ -270,16 +287,14 @@ func (f *fates) parent(request context.Context, header ballot.Header, patience t
 		case <-ctx.Done():
 		}
 	}()
-	receipt, err := finder{f, f.env.keepers().Relayed}.fetchParent(ctx, voterOf(records.Row(row)))
+	receipt, err := finder{f, f.env.keepers().Relayed}.fetchAgreed(ctx, who)
 	switch {
 	case api.ReasonOf(err) == api.Reason_REASON_NOT_FOUND:
-		return nil, api.Refuse(api.Reason_REASON_TOO_EARLY, "the ballot that this one changes has yet to be counted")
+		return nil, nil
 	case err != nil && errors.Is(ctx.Err(), context.Canceled):
-		return nil, limit.Overloaded("the changes that wait for the ledger", 0)
+		return nil, limit.Overloaded("the requests that wait for an earlier receipt", 0)
 	case err != nil:
-		return nil, errParentUnshown
-	case !proto.Equal(receipt.Row.Row, records.Row(row)):
-		return nil, api.Refuse(api.Reason_REASON_MALFORMED, "this is a change of another ballot than the one that was counted")
+		return nil, api.Refuse(api.Reason_REASON_UNAVAILABLE, "the ledger has yet to say whether voter %d has voted", who.Serial)
 	}
 	return receipt, nil
 }
@@ -290,8 +305,8 @@ type parentKey struct {
 	era *era.Era
 }
 
-// fetchParent shares no call, or an upload would have only a stub's patience.
-func (f finder) fetchParent(ctx context.Context, who awaited.Voter) (*api.Receipt, error) {
+// fetchAgreed shares no call, or an upload would have only a stub's patience.
+func (f finder) fetchAgreed(ctx context.Context, who awaited.Voter) (*api.Receipt, error) {
 	key := parentKey{who, f.env.Network.Era()}
 	if receipt, kept := f.parents.Peek(key); kept {
 		return receipt, nil

@@ -190,7 +190,7 @@ func (ps *polls) fetch(ctx context.Context, id uint64, s *search, started <-chan
 	case s.record.Keyed == nil && s.record.Final != nil:
 		s.err = api.Refuse(api.Reason_REASON_TOO_LATE, "poll %d ended without a key: %s", id, s.record.Final.GetFailure().Name())
 	case !s.record.Boxed():
-		s.err = api.Refuse(api.Reason_REASON_GONE, "poll %d was sealed before ballots went to boxes; ask for the receipt", id)
+		s.err = errSealedByVersion2
 	default:
 		ps.note(s.record)
 	}
