@@ -86,8 +86,8 @@ func check(h *History) *checker {
 	if h.LiarHasKey && (h.Figures[beatsTaken] == 0 || h.Figures[replaysJudged] == 0) {
 		c.fail("run: the ledger could not read the liar's beats or bundles")
 	}
-	due, jobs := maps.Clone(h.Funds), c.era.GetCharter().GetTimeMs()+c.standingRolls()
-	c.loss(due)
+	due, jobs := maps.Clone(h.Funds), c.standingRolls()
+	jobs += c.loss(due)
 	for _, p := range h.Polls {
 		c.request(p)
 		if p.ID == 0 {

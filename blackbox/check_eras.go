@@ -45,7 +45,7 @@ var rightAnswers = map[string]struct {
 	lostPayment: {true, ""}, lostReplacement: {true, ""}, laterRequest: {true, ""},
 	keptReceipt: {true, ""}, keptResult: {true, ""}, keptAudit: {true, ""},
 	refusedPayment:  {false, "InsufficientFunds|Expired"},
-	unsignedCharter: {false, "sign"},
+	unsignedCharter: {false, "error: .*sign"},
 	unacceptedLoss:  {false, "--accept-loss"},
 	closedRoll:      {false, "TooLate|NotFound|NotAllowed|Gone"},
 	lostBallot:      {false, "TooLate|NotCounted"},
@@ -71,12 +71,13 @@ func (c *checker) eraOf(checkpoint string) {
 	}
 }
 
-func (c *checker) loss(due map[string]int64) {
+// loss returns the last number that a poll had taken when it was over.
+func (c *checker) loss(due map[string]int64) (jobs int64) {
 	if (c.era != nil) != (c.Loss != nil) {
 		c.fail("P47: the keepers made a reset with loss: %v, and the log has a new era: %v", c.Loss != nil, c.era != nil)
 	}
 	if c.era == nil || c.Loss == nil {
-		return
+		return 0
 	}
 	c.charter()
 	c.errandsFee(&Errand{Title: "the poll before the loss", Job: c.Loss.Ended}, due)
@@ -96,6 +97,7 @@ func (c *checker) loss(due map[string]int64) {
 	if len(tried) != len(rightAnswers) {
 		c.fail("run: only %d of %d things were tried about the loss", len(tried), len(rightAnswers))
 	}
+	return c.era.Charter.TimeMs + 1
 }
 
 // charter checks that Q keepers signed for this very log, and that the run did lose some of the old one.

@@ -103,6 +103,6 @@ func (w *world) found(script []*plan) {
 	if len(w.Shards) == 0 {
 		w.Shards = [][]string{w.Replicas}
 	}
-	w.Network, w.Edition = status.Network, genesis.Edition
+	w.Network, w.era, w.Edition = status.Network, status.Network, genesis.Edition
 	w.founded.Store(true)
 }

@@ -139,7 +139,7 @@ func (t *thief) forgeBundle() {
 	for i, box := range t.shard(int(b.Shard))[:t.Signers] {
 		signedBy := func(n *node) *api.Held {
 			at := now()
-			return &api.Held{Keeper: uint32(i + 1), TimeMs: at, Signature: ed25519.Sign(n.secret(), statement("held", t.Network, t.Network, store, at))}
+			return &api.Held{Keeper: uint32(i + 1), TimeMs: at, Signature: ed25519.Sign(n.secret(), statement("held", t.Network, t.era, store, at))}
 		}
 		var stored api.StoreResponse
 		switch {

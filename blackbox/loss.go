@@ -5,6 +5,7 @@ package main
 import (
 	"bytes"
 	"context"
+	"encoding/hex"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -150,9 +151,11 @@ func (l *loser) reset() {
 		copyFolder(n.path("old-data"), n.path("data"))
 	}
 	plan := l.planReset(keepers[len(keepers)-1], keepers)
-	l.run(unsignedCharter, "ledger", "reset", "apply", plan, "--accept-loss", "--config", keepers[0].path("conf"))
+	says, code := keepers[0].tryResetStep("apply", plan, "--accept-loss")
+	l.noteExit(unsignedCharter, says, code)
 	l.signCharter(plan)
-	l.run(unacceptedLoss, "ledger", "reset", "apply", plan, "--config", keepers[0].path("conf"))
+	says, code = keepers[0].tryResetStep("apply", plan)
+	l.noteExit(unacceptedLoss, says, code)
 	l.applyReset(plan, keepers, "--accept-loss")
 	if absent := l.replicas[len(keepers):]; len(absent) > 0 {
 		startWithout(absent[0], keepers)
@@ -163,6 +166,7 @@ func (l *loser) reset() {
 	if n := ready(l.all, 30_000); n != nil {
 		l.alarm("P48: %s is not ready 30 s after a reset with loss: %s %s", n.name, n.readyz(), n.lastWords())
 	}
+	l.era = must(hex.DecodeString(strings.Fields(strings.Split(l.head(), "\n")[3])[1]))
 	l.isReset.Store(true)
 }
 
@@ -176,6 +180,10 @@ func (l *loser) try(write *api.SubmitRequest, what string) Answer {
 
 func (l *loser) run(what string, args ...string) {
 	says, code := l.cli(args...)
+	l.noteExit(what, says, code)
+}
+
+func (l *loser) noteExit(what, says string, code int) {
 	l.note(Try{what, fmt.Sprintf("exit %d: %s", code, strings.ReplaceAll(strings.Join(strings.Fields(says), " "), l.root, "")), code == 0})
 }
 
@@ -192,8 +200,13 @@ func (l *loser) askAgain() {
 		l.run(failedResult, "results", fmt.Sprint(p.ID))
 		l.run(failedAudit, "audit", fmt.Sprint(p.ID), "--timeout", "20s")
 	}
-	l.run(keptReceipt, "receipt", "check", l.fileOf(l.ended, ".receipt.json"), l.fileOf(l.ended, ".ballot"))
-	l.run(lostReceipt, "receipt", "check", l.fileOf(l.lost, ".receipt.json"), l.fileOf(l.lost, ".ballot"))
+	// This check is offline, so it takes the file that keepers publish after a loss. All else goes on with the old one.
+	published := filepath.Join(l.root, "published.json")
+	must(0, os.WriteFile(published, must(os.ReadFile(l.genesis)), 0o600))
+	l.mustCLI("genesis", "fetch", "--genesis", published)
+	for what, p := range map[string]*plan{keptReceipt: l.ended, lostReceipt: l.lost} {
+		l.run(what, "receipt", "check", l.fileOf(p, ".receipt.json"), l.fileOf(p, ".ballot"), "--genesis", published)
+	}
 
 	l.awaitOperators()
 	l.Heir = l.try(l.heir, laterRequest).Number

@@ -83,6 +83,7 @@ type world struct {
 	leadersLied                                 atomic.Uint64  // so that each lie has its turn
 	oldUsers                                    sync.WaitGroup // who have yet to do their part with the older build
 	requesting                                  sync.RWMutex   // the upgrade waits for requests of version 2
+	era                                         []byte         // the id of the present one
 	newcomer                                    *node          // a gateway that changes of the settings add and drop
 	highest                                     map[string]int64
 	known                                       map[string]knownBallot // by the digestOf a ballot, or of its stub

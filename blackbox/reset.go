@@ -12,16 +12,20 @@ import (
 
 // The steps of "Reset the network" and "Bar a replica" in docs/runbook.md.
 
-// resetStep is run again for as long as it says that a refused write has yet to expire.
-func (n *node) resetStep(args ...string) {
+// tryResetStep runs it again for as long as it says that a refused write has yet to expire.
+func (n *node) tryResetStep(args ...string) (says string, code int) {
 	args = slices.Concat([]string{"ledger", "reset"}, args, []string{"--config", n.path("conf")})
-	says, code := n.cli(args...)
-	for until := now() + longLife; code != 0 && strings.Contains(says, "once that time has passed") && now() < until; nap(1000) {
-		n.count("steps of a reset that had to wait")
-		says, code = n.cli(args...)
+	for until := now() + longLife; ; nap(1000) {
+		if says, code = n.cli(args...); code == 0 || !strings.Contains(says, "once that time has passed") || now() > until {
+			return says, code
+		}
+		n.count("seconds that a reset had to wait")
 	}
-	if code != 0 {
-		n.alarm("P40: reset %s at %s exits with %d: %.300s", args[2], n.name, code, says)
+}
+
+func (n *node) resetStep(args ...string) {
+	if says, code := n.tryResetStep(args...); code != 0 {
+		n.alarm("P40: reset %s at %s exits with %d: %.300s", args[0], n.name, code, says)
 	}
 }
 

@@ -37,7 +37,7 @@ func idOf(write *api.SubmitRequest) []byte {
 
 // refusalText is what a replica signs to refuse a write: docs/formats.md.
 func (w *world) refusalText(write *api.SubmitRequest, reason api.Reason) []byte {
-	return binary.BigEndian.AppendUint32(slices.Concat([]byte("quorumglass/v2/refusal\n"), w.Network, idOf(write)), uint32(reason))
+	return binary.BigEndian.AppendUint32(slices.Concat([]byte("quorumglass/v2/refusal\n"), w.era, idOf(write)), uint32(reason))
 }
 
 // signers counts the replicas that signed the refusal of a write.
