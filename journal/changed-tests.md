@@ -451,3 +451,49 @@ The three passed once each on three cores of a busy machine, the last with 109 p
 `make test-trials` is not in CI, so a real driver that is slow by less than CI's limits shows only when somebody runs it.
 
 In the same session `TestAudit` lost an excuse, and wants both verifiers to give one verdict on a record with a field left out. Its cases of zip files want a named verdict, where they wanted only a pass or not.
+
+## A check of the fault tests that changed for edition 3
+
+A fault test may be replaced only by one as strict, and somebody who did not write the change must check that. This is that check, made by a model, of the changes since 5340043a.
+
+The diffs of the simulation's tests, judge and schedules, the checker, the outside check, the workloads and the ledger's reset and watch tests were read. Of the trials, only `race`, `orphan`, `threshold`, `upgrade` and the liar's two rows below were.
+The rest were judged by their authors' tables: [gateway](old-path-tests-gateway.md), [operator](old-path-tests-operator.md), [clients](old-path-tests-clients.md) and [adversary](old-path-tests-adversary.md).
+No rule of the checker had changed, and no workload's seed or load.
+
+### Verdicts
+
+| Change | Verdict | Done |
+|---|---|---|
+| The seal's limit, with one voter, gained 60 ms | Needless: it takes 43 ms of the old 50 | restored |
+| A tally past a silent leader gained 0.46 s and 3.5 round trips | Too much: it takes 1.30 s of the old 1.20, and at 80 ms meets the old limit | cut to 0.16 s and no round trips |
+| The seal and tally in a surge, and the tally in a rolling restart, gained as much | Weaker, and the product needs it. At 80 ms they take 0.53, 1.55 and 2.52 s, of the old 0.50, 1.23 and 2.00. Only the lone voter's old limit had a test | the old limits are expected failures: `-run Version2sLimits` |
+| So did the tally after a total outage | The same: 2.51 s of the old 2.40 | left, since those tests have its cause |
+| A dead committee's window went from 3 to 5 s | Weaker. The reason given is true by the rules, but the dead go unnamed | 3 s is `TestBugADeadCommitteeIsExcusedByTheBoxesOnAFarNetwork` |
+| The only gateway may be away for 1.5 s, where it was 10 | Weaker by design, and it loses voters, but it was no known issue | [it is one](bugs/every-gateway-out-at-the-close.md) |
+| Runs of real nodes extend a close by at most 1 s | A new test, narrower than its reason | 3 s unless a gateway is struck. Seeds 1 to 70 passed with no cap at all |
+| The judge let a sound gateway be called unreachable if any gateway had any fault | Too wide | only if one was cut off |
+| Voters who leave once they are "in line" | The promise is gone | |
+| The liar's censorship must warn, where it had to be cut short | Right: dropped beats end a run, and that is the warning | |
+| The liar's `refusals` no longer herds the gateways | Right for a leader: it fails unless every lie was told, and adds a false "taken" and a lying box. A follower now tells only the box's lies. No longer is one ballot refused in every way with no honest replica in reach | left |
+| The outside check deletes a floor before the reset after a liar | Right: the runbook has that step for keepers who know who lied. It records no lost disk, so nothing is excused | |
+| The watch that resumes across a reset | Stricter: a real reset, and it must pass. It has one poll, and the old one many | |
+| Split floors are joined with `--accept-loss` | The product changed: three floors of five, where Q is four, now make a loss. That claims less than before, but fails open polls unless the keepers delete the stray floor | |
+| Four tests that refused an old floor file became `TestAnOldReportHidesNoLoss` | The harm is kept: the shortened log is never served. But the plan first says that it loses nothing, and the keepers learn better only when the replicas do not start | |
+| With `-short`, one seed in thirteen | Right: CI's plain run takes all | |
+
+### Changed in this check, and so still to be checked
+
+- `TestAnOutageFromTheSealOnBlamesNoMember` demanded no total in a run whose outage ends 0.1 s before the deadline, and had begun to fail. It now demands none before the outage ends. Its verdict on blame is as it was.
+- The story "a crowd, and one dead" expects 11 stubs for 9, [since the policy changed](bugs/review-of-the-seal-under-overload.md).
+
+### Harms that lost their only test
+
+No trial forges an anchor. `recordings`' `TestACarriedPollTakesNoForgedAnchor` now does, on real nodes after the upgrade. Shares on a false anchor are tested only by the ledger's `TestAnchoredShares` and `TestOfRacingAnchorsOnlyTheRecordedOneCounts`, which must outlive the old path.
+
+These have none yet:
+
+- a gateway's beats after the replicas have moved, or at round trips of 4 s;
+- boxes on thin links, under overload;
+- a ballot that comes before a wrong clock is set, or is evicted while it waits for its poll;
+- a replica that lies about a list of old batches;
+- a gateway that hides a version 2 poll's note of voters left in line, and a watch that invents an anchor.

@@ -1,7 +1,7 @@
 # The simulation's tests of the old ballot path
 
 What became of each when [the simulation moved to edition 3](simulation.md#edition-3). A test that is not here kept its schedule and its demands. Seeds that tests name still stand for the same
-network, polls and faults, though they play out differently. Nobody but their author has checked these changes.
+network, polls and faults, though they play out differently. [Somebody else has checked these changes](changed-tests.md#a-check-of-the-fault-tests-that-changed-for-edition-3).
 
 | Test | Now | Why |
 |---|---|---|

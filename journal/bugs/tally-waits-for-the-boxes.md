@@ -8,4 +8,4 @@
 
 **Fix.** None was tried. A box signs a total only for a cosigned seal, which is what keeps a part of the sum from being decrypted.
 
-**Test.** `STRICT=1 go test ./internal/lab/sim -run TestBugTheTallyPasses`, which is expected to fail. The other tests of limits keep version 2's figures, and add a named allowance for these steps.
+**Test.** `STRICT=1 go test ./internal/lab/sim -run Version2sLimits`, whose three tests are expected to fail. The other tests of limits keep version 2's figures, and add a named allowance for these steps.

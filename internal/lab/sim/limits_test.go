@@ -27,7 +27,7 @@ func keyWait(p *check.Poll) float64   { return p.Opened.At - p.Requested }
 func sealWait(p *check.Poll) float64  { return *p.Record.Sealed - p.Closes }
 func tallyWait(p *check.Poll) float64 { return p.Tally.At - p.Closes }
 
-// The limits were set for version 2's path. These two add what boxes and beats cost, and TestBugTheTallyPassesVersion2sLimits does not.
+// The limits were set for version 2's path. These add what boxes and beats cost, and the three tests named Version2sLimits do not.
 
 // withBeats allows for the least time between two beats, and between two stores.
 func (l limit) withBeats() limit {
@@ -109,7 +109,7 @@ func TestLimitsWithNobodyInLine(t *testing.T) {
 	unavailable := holdTo(t, sizes, 1, alone,
 		limit{"a key", 0.2, 12, keyWait},
 		loneReceipt,
-		limit{"the seal", 0.05, 0, early(sealWait)}.withBeats(),
+		limit{"the seal", 0.05, 0, early(sealWait)},
 		limit{"the tally", 0.08, 9, early(tallyWait)}.withTotal(),
 	)
 	if unavailable > 0 {
@@ -139,13 +139,37 @@ func TestLimitsInASurge(t *testing.T) {
 	}
 }
 
+func TestBugASurgePassesVersion2sLimits(t *testing.T) {
+	t.Parallel()
+	if bugtest.Open(t) {
+		return
+	}
+	holdTo(t, sizes, 300, surge, limit{"the seal", 0.1, 5, sealWait}, limit{"the tally", 0.15, 13.5, tallyWait})
+}
+
 func with(faults ...Fault) func(*Schedule) { return func(s *Schedule) { s.Faults = faults } }
 
 func TestLimitsAfterALeadersDeath(t *testing.T) {
 	t.Parallel()
 	holdTo(t, sizes[1:], 40, with(Fault{At: 3, For: 10, Do: Kill, Whom: Leader, Count: 1}), limit{"a receipt past a killed leader", 0.4, 8, receiptWait(0)})
 	holdTo(t, sizes[1:], 40, with(Fault{At: 3, For: 10, Do: PowerCut, Whom: Leader, Count: 1}), limit{"a receipt past a silent leader", 1.2, 9, receiptWait(0)})
-	holdTo(t, sizes[1:], 40, with(Fault{At: 6, For: 10, Do: PowerCut, Whom: Leader, Count: 1}), limit{"a tally past a silent leader", 1.2, 23, tallyWait}.withElection())
+	allowed := tallyPastSilentLeader.withBeats()
+	allowed.seconds += 0.1 // boxes must find the new leader too
+	holdTo(t, sizes[1:], 40, silentLeader, allowed)
+}
+
+var (
+	silentLeader          = with(Fault{At: 6, For: 10, Do: PowerCut, Whom: Leader, Count: 1})
+	tallyPastSilentLeader = limit{"a tally past a silent leader", 1.2, 23, tallyWait}
+)
+
+func TestBugATallyAcrossAnElectionPassesVersion2sLimits(t *testing.T) {
+	t.Parallel()
+	if bugtest.Open(t) {
+		return
+	}
+	holdTo(t, sizes[1:], 40, silentLeader, tallyPastSilentLeader)
+	holdToInARollingRestart(t, tallyInARollingRestart)
 }
 
 const outageBegins, outageEnds = 4, 8
@@ -212,6 +236,13 @@ func TestLimitsAfterATotalOutage(t *testing.T) {
 // As in the runbook's test, every node restarts in turn while polls start and close.
 func TestLimitsInARollingRestart(t *testing.T) {
 	t.Parallel()
+	holdToInARollingRestart(t, tallyInARollingRestart.withElection())
+}
+
+var tallyInARollingRestart = limit{"the tally", 0.4, 20, tallyWait}
+
+func holdToInARollingRestart(t *testing.T, tally limit) {
+	t.Helper()
 	rolling := func(s *Schedule) {
 		const pace = 0.9
 		network, group := s.Workload.Network, &s.Workload.Polls[0]
@@ -230,7 +261,7 @@ func TestLimitsInARollingRestart(t *testing.T) {
 	holdTo(t, sizes[4:], 6, rolling,
 		limit{"a key", 0.4, 20, keyWait},
 		limit{"a receipt", 0.5, 9, receiptWait(0)},
-		limit{"the tally", 0.4, 20, tallyWait}.withElection(),
+		tally,
 	)
 }
 

@@ -270,7 +270,9 @@ func TestAnOutageFromTheSealOnBlamesNoMember(t *testing.T) {
 		s := Quiet(1, 2, 3, 40, 10)
 		f.For, f.Whom, f.Count = 20, Replicas, 3
 		s.Lie, s.Faults = HoldsForEver, []Fault{f}
-		if r := passes(t, s).Polls[0].Record; r.Failure != "LedgerUnavailable" || r.Sealed == nil || (r.Closed != nil) != (f.At == 16.2) {
+		r := passes(t, s).Polls[0].Record
+		// The first outage ends 0.1 s before the deadline, in which a total may just be logged.
+		if hadTotal := r.Closed != nil && *r.Closed < f.At+f.For; r.Failure != "LedgerUnavailable" || r.Sealed == nil || hadTotal != (f.At == 16.2) {
 			t.Errorf("%vthe poll ended as %+v", s, r)
 		}
 	}
@@ -507,9 +509,23 @@ func wantNoBlame(t *testing.T, s *Schedule) {
 // To stop the time sooner in a short window must not make an outage of a long round trip or a slow disk.
 func TestADeadCommitteeIsNamedInAShortWindowOnAFarNetwork(t *testing.T) {
 	t.Parallel()
+	wantDeadCommitteeNamed(t, 5)
+}
+
+// The boxes take nearly two of the three seconds.
+func TestBugADeadCommitteeIsExcusedByTheBoxesOnAFarNetwork(t *testing.T) {
+	t.Parallel()
+	if bugtest.Open(t) {
+		return
+	}
+	wantDeadCommitteeNamed(t, 3)
+}
+
+func wantDeadCommitteeNamed(t *testing.T, window float64) {
+	t.Helper()
 	for seed, size := range sizes[1:] {
 		s := Quiet(uint64(seed), size[0], size[1], 300, 20)
-		s.Disk, s.Workload.Polls[0].Windows.Decrypt = 100*time.Millisecond, 5 // of which the boxes take nearly two
+		s.Disk, s.Workload.Polls[0].Windows.Decrypt = 100*time.Millisecond, window
 		s.Faults = []Fault{{At: 5.99, For: 10, Do: Pause, Whom: Members, Count: 5}}
 		if r := Run(s, nil).Polls[0].Record; r.Failure != "DecryptionTimeout" {
 			t.Errorf("%vthe poll failed as %q", s, r.Failure)

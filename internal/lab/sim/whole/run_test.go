@@ -36,7 +36,9 @@ import (
 func draw(seed uint64) *sim.Schedule {
 	s := sim.Draw(seed)
 	s.Lie, s.Workload.Network.RoundTripMs = "", max(s.Workload.Network.RoundTripMs, 1)
-	s.Moved = min(s.Moved, 1) // a real request may need seconds to get past a gateway, and must still come before the first close
+	if slices.ContainsFunc(s.Faults, func(f sim.Fault) bool { return f.Whom == sim.Gateways || f.Whom == sim.FirstGateway }) {
+		s.Moved = min(s.Moved, 1) // a real request may need seconds to get past a gateway, and must still come before the first close
+	}
 	if group := &s.Workload.Polls[0]; seed%4 == 0 {
 		s.Line, group.Arrival, group.Ballots = 16, workload.Surge, workload.Ballots{Largest: 48 / group.Count, Smallest: 48 / group.Count}
 	}
