@@ -457,7 +457,7 @@ In the same session `TestAudit` lost an excuse, and wants both verifiers to give
 A fault test may be replaced only by one as strict, and somebody who did not write the change must check that. This is that check, made by a model, of the changes since 5340043a.
 
 The diffs of the simulation's tests, judge and schedules, the checker, the outside check, the workloads and the ledger's reset and watch tests were read. Of the trials, only `race`, `orphan`, `threshold`, `upgrade` and the liar's two rows below were.
-The rest were judged by their authors' tables: [gateway](old-path-tests-gateway.md), [operator](old-path-tests-operator.md), [clients](old-path-tests-clients.md) and [adversary](old-path-tests-adversary.md).
+The rest were searched for changed limits, and otherwise judged by their authors' tables: [ledger](old-path-tests-ledger.md), [gateway](old-path-tests-gateway.md), [operator](old-path-tests-operator.md), [clients](old-path-tests-clients.md) and [adversary](old-path-tests-adversary.md).
 No rule of the checker had changed, and no workload's seed or load.
 
 ### Verdicts
@@ -479,6 +479,8 @@ No rule of the checker had changed, and no workload's seed or load.
 | The watch that resumes across a reset | Stricter: a real reset, and it must pass. It has one poll, and the old one many | |
 | Split floors are joined with `--accept-loss` | The product changed: three floors of five, where Q is four, now make a loss. That claims less than before, but fails open polls unless the keepers delete the stray floor | |
 | Four tests that refused an old floor file became `TestAnOldReportHidesNoLoss` | The harm is kept: the shortened log is never served. But the plan first says that it loses nothing, and the keepers learn better only when the replicas do not start | |
+| `TestBugAGatewayClosesPollsByItsOwnClock` allows the clock a minute, where it had a second | Weaker, and in no table | restored |
+| Voters whose ticket needs 8 s to reach a second gateway | Weaker by design: version 2 counted them, and now only W is promised | |
 | With `-short`, one seed in thirteen | Right: CI's plain run takes all | |
 
 ### Changed in this check, and so still to be checked
@@ -488,12 +490,15 @@ No rule of the checker had changed, and no workload's seed or load.
 
 ### Harms that lost their only test
 
-No trial forges an anchor. `recordings`' `TestACarriedPollTakesNoForgedAnchor` now does, on real nodes after the upgrade. Shares on a false anchor are tested only by the ledger's `TestAnchoredShares` and `TestOfRacingAnchorsOnlyTheRecordedOneCounts`, which must outlive the old path.
+No trial forges an anchor. `recordings`' `TestACarriedPollTakesNoForgedAnchor` now does, on real nodes after the upgrade. Shares on a false anchor are tested by the ledger's `TestAnchoredShares` and `TestOfRacingAnchorsOnlyTheRecordedOneCounts`.
 
 These have none yet:
 
 - a gateway's beats after the replicas have moved, or at round trips of 4 s;
 - boxes on thin links, under overload;
+- many tallies that compete after a rush, but for the heavy `TestBugARushOnFourCoresLosesPollsAndVoters`, which is expected to fail;
+- bundles that are sent twice to a loaded ledger;
+- a stale read of an old poll's notes;
 - a ballot that comes before a wrong clock is set, or is evicted while it waits for its poll;
 - a replica that lies about a list of old batches;
 - a gateway that hides a version 2 poll's note of voters left in line, and a watch that invents an anchor.

@@ -51,7 +51,7 @@ func TestBugAGatewayClosesPollsByItsOwnClock(t *testing.T) {
 	time.AfterFunc(500*time.Millisecond, func() { replicas[1].inReach.Store(true); replicas[2].inReach.Store(true) })
 	go g.trackLedger(g.ledger)
 	g.learnTime()
-	if ahead := g.ledger.Now().Sub(trueTime()); ahead.Abs() > time.Minute {
+	if ahead := g.ledger.Now().Sub(trueTime()); ahead.Abs() > time.Second {
 		t.Errorf("polls are opened with the time %v ahead", ahead)
 	}
 }
