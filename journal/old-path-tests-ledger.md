@@ -60,3 +60,5 @@ Now: `TestBadBundlesSharesAndResults`, `TestABundleThatIsRefusedTakesNoPlaceInTh
 - `TestBugAFinalPollsNotesAreReadStale` needs a poll that was sealed on a lapse just before the upgrade. The barrier that it tested stays in `notesOf`, with no test.
 - `TestATicketIsForOneBallotOfOnePoll` and `FuzzParseTicket` went with version 2's tickets.
 - `BenchmarkClose` made its shares before the close. A share is now bound to the seal, so it cannot.
+- `TestOnlyAMemberGetsATurnToAnchor` now expects that no anchor is asked for, as in every carried poll.
+- `TestAJobsLife` reads who has voted from the rows, since a poll with rows gives no serials.

@@ -132,7 +132,7 @@ func TestARushThatTheLedgerCannotDrainBlamesNoMember(t *testing.T) {
 	c, _ := newSwampedCluster(t)
 	c.register(threshold)
 	closes := c.now().Add(votingTime)
-	plays, made := make([]*play, polls), make([]bfv.Share, polls*threshold-backlog.RushShares)
+	plays, made := make([]*play, polls), make([]*bfv.ShareProver, polls*threshold-backlog.RushShares)
 	inParallel(t, polls, 8, func(i int) error {
 		spec := c.spec(closes)
 		spec.Title, spec.Committee, spec.Threshold, spec.DecryptWindowMs = fmt.Sprint(i), threshold, threshold, window.Milliseconds()
@@ -141,16 +141,21 @@ func TestARushThatTheLedgerCannotDrainBlamesNoMember(t *testing.T) {
 		return nil
 	})
 	inParallel(t, len(made), 8, func(i int) error {
-		made[i] = plays[i/threshold].share(i%threshold + 1)
+		made[i] = plays[i/threshold].prover(i%threshold + 1)
 		return nil
 	})
 	last := plays[polls-1]
 	last.close()
+	inParallel(t, polls-1, polls, func(i int) error {
+		plays[i].reread()
+		plays[i].sum()
+		return nil
+	})
 	var sending sync.WaitGroup
 	defer sending.Wait()
-	for i, share := range made {
+	for i, prover := range made {
 		p := plays[i/threshold]
-		sending.Go(func() { p.submit(p.give(p.member(i%threshold+1).key, share)) })
+		sending.Go(func() { p.submit(p.give(p.member(i%threshold+1).key, must(prover.Answer(p.sealedTotal())))) })
 		time.Sleep(closes.Add(window * time.Duration(i+1) / time.Duration(len(made))).Sub(c.now()))
 	}
 	last.await(api.Stage_STAGE_FAILED)

@@ -57,7 +57,7 @@ func (p *play) rows(serials ...uint32) (rows []*api.Row) {
 func (p *play) bundleOf(serials ...uint32) *api.Bundle { return p.bundle(p, p.rows(serials...)...) }
 
 func (w *world) bundle(p *play, rows ...*api.Row) *api.Bundle {
-	bundle := &api.Bundle{Rows: rows, Contexts: [][]byte{intake.Context(p.job)}, Gateway: keyfile.Public(w.gateway), LogRead: slices.Max(p.job.Leaves) + 1}
+	bundle := &api.Bundle{Rows: rows, Contexts: [][]byte{intake.Context(p.job)}, Gateway: keyfile.Public(w.gateway), LogRead: max(p.logRead, slices.Max(p.job.Leaves)+1)}
 	// The words are dated ahead, so that no machine is too slow for them.
 	store, date := intake.StoreOf(0, rows, bundle.Contexts), w.now().Add(time.Minute).UnixMilli()
 	for keeper := uint32(1); int(keeper) <= w.genesis.Signers; keeper++ {
@@ -69,6 +69,7 @@ func (w *world) bundle(p *play, rows ...*api.Row) *api.Bundle {
 
 // cast does not look at the verdicts, since a copy that was sent to another replica may have come first.
 func (w *world) cast(p *play, rows ...*api.Row) {
+	p.logRead = w.logSize()
 	must(w.asGateway.SendBundle(w.ctx, w.bundle(p, rows...), 0))
 }
 

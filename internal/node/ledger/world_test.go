@@ -247,6 +247,8 @@ type play struct {
 	crypto *bfv.Job
 	key    *bfv.Key
 	total  *bfv.Ciphertext // of the votes cast so far
+	// logRead is how far its gateway has read, which must be past any move of the close.
+	logRead uint64
 }
 
 // request returns a job once it has its committee.
@@ -374,8 +376,12 @@ func (p *play) sum() {
 func (p *play) share(number int) bfv.Share { return p.shareOf(number, p.sealedTotal()) }
 
 func (p *play) shareOf(number int, total *bfv.Total) bfv.Share {
+	return must(p.prover(number).Answer(total))
+}
+
+func (p *play) prover(number int) *bfv.ShareProver {
 	slices := must(p.client.GetSlices(p.ctx, &api.GetSlicesRequest{Job: p.job.Id, Members: []uint32{uint32(number)}})).Slices
-	return must(must(p.crypto.PrepareShare(p.key.Digest(), number, p.member(number).secret, slices[0])).Answer(total))
+	return must(p.crypto.PrepareShare(p.key.Digest(), number, p.member(number).secret, slices[0]))
 }
 
 func (p *play) give(signer ed25519.PrivateKey, share bfv.Share) *api.SubmitRequest {
