@@ -57,10 +57,10 @@ func FuzzArchiveFormat(f *testing.F) {
 	g := must(audit.LoadGenesis(filepath.Join(recordings.Unpack(f, "2.1-edition2-stopped").Dir, "genesis.json")))
 	f.Add("1\n")
 	f.Add("2\n")
-	f.Add("3\n")
+	f.Add("4\n")
 	f.Fuzz(func(t *testing.T, text string) {
 		_, err := audit.Archive(t.Context(), g, fstest.MapFS{"format": {Data: []byte(text)}}, audit.Options{})
-		if err == nil || strings.Contains(err.Error(), "poll.json") != (text == "1\n" || text == "2\n") {
+		if err == nil || strings.Contains(err.Error(), "poll.json") != (text == "1\n" || text == "2\n" || text == "3\n") {
 			t.Errorf("got %v", err)
 		}
 	})

@@ -97,7 +97,7 @@ func TestIndexesListEveryDocument(t *testing.T) {
 }
 
 func TestKnownIssuesAreTheExpectedFailures(t *testing.T) {
-	listed := bugTest.FindAllString(prose(t, "../README.md"), -1)
+	listed := bugTest.FindAllString(prose(t, "../docs/known-issues.md"), -1)
 	var open []string
 	for _, path := range filesEndingIn(t, "_test.go") {
 		for function := range strings.SplitSeq(prose(t, path), "\nfunc ") {
@@ -109,7 +109,7 @@ func TestKnownIssuesAreTheExpectedFailures(t *testing.T) {
 	}
 	for _, name := range slices.Concat(listed, open) {
 		if isListed, isOpen := slices.Contains(listed, name), slices.Contains(open, name); isListed != isOpen {
-			t.Errorf("%s is in the README's known issues: %t; is expected to fail: %t", name, isListed, isOpen)
+			t.Errorf("%s is in docs/known-issues.md: %t; is expected to fail: %t", name, isListed, isOpen)
 		}
 	}
 }

@@ -45,7 +45,7 @@ On version 2.0 (0762436, seed 0)* the hung leader shows P4, P5 and P17, killed c
 4. **P20: a ballot that was sent 131 ms after the close was counted,** while a gateway restarted with its clock 5 s behind. It probably stamps arrivals by its own clock until it knows ledger time. Seen once, in `clocks`.
 5. **P10: a paused gateway said "in line" on waking, after the seal,** and then `NotCounted`. It was probably paused between deciding and writing. One ballot, in `gateway`.
 6. **P5: after replicas restart, seals and failures came 2.2 to 4.5 s after the quorum,** where 2 s is promised. In `disks`, `syncs` and `power`, only under the CI's load.
-7. **P34: three replicas stop if one restarts while another is down.** `short-3`; a [known issue](../README.md#known-issues).
+7. **P34: three replicas stop if one restarts while another is down.** `short-3`; a [known issue](../docs/known-issues.md).
 
 Excused, and so not in the table: ballots in line during an outage that outlasts the seal (464 in the first run), and those lost under starvation (`-strict` shows P10 in `starve`).
 Three audits of polls of 3 of 5 said "unavailable" once the checker had wiped three members.

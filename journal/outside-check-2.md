@@ -64,7 +64,7 @@ A voter whose first gateway lies is owed a receipt from 3 s before the close, li
    A start makes some 26 syncs, one after another. That lost 11, 2, 62 and 1 ballots, and one poll. Each voter was told. In the case of 62, members also took up to 2.2 s to find the ledger, which b92e0a0 is meant to mend.
 5. **Mended in 56ed5b4. P37: one lying replica slowed a hand-over by minutes.** Its false refusals put each repair off for twice as long. The same run passed afterwards, once.
 6. **Stands. P5: a leader that its peers cannot dial stops the ledger for 3 s.** A poll with too few ballots was seen to fail 2.9 s after its close. That is late by this checker, which counts from the record's time, but not by [the manual](../docs/promises.md#4-complete-or-fail-on-time), which counts from when the seal was due.
-7. **Stands. P34: three replicas stop if one restarts while another is down.** A [known issue](../README.md#known-issues).
+7. **Stands. P34: three replicas stop if one restarts while another is down.** A [known issue](../docs/known-issues.md).
 
 At 141b804 the README's known issues had none of 3, 4 and 6. Two that the first whole run showed, the paused gateway's "in line" (P10) and the liar's reason (P19), did not show in the second.
 

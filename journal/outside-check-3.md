@@ -38,7 +38,7 @@ Each new liar comes with the allowance that the documents give it, and [docs/bla
    It also failed one poll that had 5 s of quorum: the ledger served 1.9 s before its close, and none was then drawn in the last 2.5 s after an outage (now, the last second). A [known issue](bugs/slow-restart-loses-voters.md).
 5. **Stands. P10, P22: a gateway that gives tickets and releases early drops the last second's voters, and the result has no warning.** An honest gateway had said "in line" to them, after the seal. A [known issue](bugs/false-release-leaves-no-mark.md).
 6. **Stands. P43: a message [waits for as long as the console's clock was fast](bugs/message-waits-out-a-fast-clock.md).** The errand gave up and left its poll open, which the checker also reports as P6 and P44.
-7. **Stands. P34: three replicas stop if one restarts while another is down.** A [known issue](../README.md#known-issues).
+7. **Stands. P34: three replicas stop if one restarts while another is down.** A [known issue](../docs/known-issues.md).
 
 No run gave a wrong tally, lost an acknowledged ballot, or moved money wrongly. The first whole run excused 589 ballots in line during an outage that outlasted the seal, 1 in line by plain HTTP, and 2 audits that lacked ballots after lost disks.
 

@@ -53,4 +53,4 @@ These were added to a copy of the checker, which is not in the repository. The r
 | Held in the part that is checked | P3 (no attack), P13 (44 polls), P42 (one address), P44 (keys and passes) |
 | Not checked | a lying operator or committee, liars that collude or can fork, a gateway that lies to members (P3, P41) |
 
-"Held" is of these runs only. The [known issues](../README.md#known-issues) break more, with faults that were not tried here: a reset with loss, a hostile organiser, 300 closes on four cores, thousands of lost pieces, and members' links of under 2 Mbit/s.
+"Held" is of these runs only. The [known issues](../docs/known-issues.md) break more, with faults that were not tried here: a reset with loss, a hostile organiser, 300 closes on four cores, thousands of lost pieces, and members' links of under 2 Mbit/s.

@@ -27,4 +27,4 @@ It excused 413 ballots that were [in line while the network was out](bugs/outage
 | Not checked | a lying operator or committee, liars that collude or can fork, a gateway that lies to members (P3, P41) |
 
 "Held" is of these runs only, and with what the checker [excuses](../docs/blackbox.md#what-it-excuses). The faults that [the fifth check](outside-check-5.md) added were not played again.
-They broke P4, P5, P7, P17 and P25, by [a slow restart](bugs/slow-restart-loses-voters.md) or [a jammed leader](bugs/jammed-leader-keeps-the-lead.md), and both are still open. The other [known issues](../README.md#known-issues) break more.
+They broke P4, P5, P7, P17 and P25, by [a slow restart](bugs/slow-restart-loses-voters.md) or [a jammed leader](bugs/jammed-leader-keeps-the-lead.md), and both are still open. The other [known issues](../docs/known-issues.md) break more.

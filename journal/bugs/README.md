@@ -4,7 +4,7 @@ One file for each: how it showed, what caused it, the fix and its cost, and the 
 
 ## Open, in whole or in part
 
-These are the README's [known issues](../../README.md#known-issues), in its order.
+These are the [known issues](../../docs/known-issues.md), in its order.
 
 - [A member can have a second pass that no register or console sees](second-pass-that-no-register-sees.md)
 - [The page showed a ballot that a reset had lost as counted, and offered no second try](lost-ballot-shown-as-counted.md)

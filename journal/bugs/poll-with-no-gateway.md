@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Test.** `go test ./internal/protocol/rules -run TestAPollWithNoGatewayGetsNoQuote`. Open: `TestBugARequestWithNoGatewayIsCharged`, in the same package.
+
+**Closed in version 3,** and its open test deleted. Edition 3 refuses such a request unpaid, which `admission_test.go` shows, and no replica takes a write in an earlier one.

@@ -12,3 +12,5 @@ A client could count for itself, but would have to read every leaf of the log si
 **Cost.** None. Until then use one copy, or add the voter anew, which takes another spare number.
 
 **Test.** `STRICT=1 go test ./internal/protocol/rules -run TestBugTheFirstEditionDoesNotSettle`, which is expected to fail. It shows the cause; no test keeps real processes in edition 1 for the race.
+
+**Closed in version 3,** and its open test deleted. No replica takes a write in edition 1 any more.

@@ -15,3 +15,5 @@ The steps of the upgrade have keepers' commands go first. Check with this versio
 **Cost.** None, since nothing has changed.
 
 **Test.** `STRICT=1 go test ./internal/protocol/rules -run TestBugAProposalOfVersion20`, which is expected to fail.
+
+**Closed in version 3,** and its open test deleted. Edition 3 does not read that setting.

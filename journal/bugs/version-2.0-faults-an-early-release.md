@@ -26,3 +26,5 @@ but that would bring back [polls that fail in an overload](overload-fails-polls.
 **Cost.** A `poll.json` from which that count was deleted is no longer a fault. The report has the true count.
 
 **Test.** `go test ./audit -run 'TestAudit$'`, "an early release, as version 2.0 exports it". Open: `TestBugVersion20CannotCheckAnEarlyRelease` in internal/protocol/seal.
+
+**Closed in version 3,** and its open test deleted. Version 2's programs are no longer supported beside a network.

@@ -13,7 +13,7 @@ import (
 )
 
 // Open marks a test that shows a bug which is not mended, and so is expected to fail.
-// The README's known issues must name the test. Begin it with:
+// docs/known-issues.md must name the test. Begin it with:
 //
 //	if bugtest.Open(t) {
 //		return

@@ -8,7 +8,6 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
-	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules"
@@ -206,23 +205,6 @@ func TestANonceCanSayThatARevocationReplaces(t *testing.T) {
 	w.upgrade()
 	if one, two := replace(second, 1), replace(second, 2); one != nil || api.ReasonOf(two) != api.Reason_REASON_INVALID_JOB {
 		t.Errorf("two for the last spare serial got %v and %v", one, two)
-	}
-}
-
-// Two copies of a register each replace a pass. The first edition must make of that just what version 2.0 does.
-func TestBugTheFirstEditionDoesNotSettleARaceForSpareNumbers(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
-	w := oldWorld(t)
-	spec := w.spec()
-	spec.RollSize = spec.MaxVoters - 2
-	id := w.must(w.request("alice", spec)).Job
-	for serial := range uint32(2) {
-		revoked := w.submit(w.revoke("registrar", id, []uint64{uint64(serial)}), 0).Events[0].GetRevoked()
-		if revoked.NumbersUsed != spec.RollSize+serial+1 {
-			t.Errorf("the leaf that revokes %d does not say which spare number is paid for", serial)
-		}
 	}
 }
 

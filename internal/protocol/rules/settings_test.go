@@ -10,7 +10,6 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
-	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules"
@@ -88,33 +87,6 @@ func TestAPollWithNoGatewayGetsNoQuote(t *testing.T) {
 	spec.Gateways = records.Gateways(networkGateways("own"), nil)
 	_, err = w.state.Quote(spec, w.now)
 	w.require(err == nil, "with one of its own: %v", err)
-}
-
-func TestBugARequestWithNoGatewayIsCharged(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
-	w := newWorld(t, newGenesis(bfv.Toy, 0))
-	before := w.state.Balance(keyOf("alice"))
-	w.submit(w.request("alice", w.spec()), 0)
-	paid := before - w.state.Balance(keyOf("alice"))
-	w.require(paid == 0, "she paid %d for a poll in which nobody can vote", paid)
-}
-
-func TestBugAProposalOfVersion20DropsTheBatchCapacity(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
-	g := newGenesis(bfv.Toy, 0)
-	g.BatchCapacity = 500
-	w := newWorld(t, g)
-	proposed := g.Settings
-	proposed.SeatFee = 9
-	// Version 2.0 writes back only the settings that it knows.
-	amendment := &api.Amendment{Number: 1, Settings: strings.Replace(proposed.Text(), `"batch_capacity":500,`, "", 1)}
-	w.submit(w.write(keyOf("anybody"), &api.Write{Action: &api.Write_Amend{Amend: amendment}}), 0)
-	got := w.state.Settings().BatchCapacity
-	w.require(got == 500, "a change of the seat fee has set the batch capacity to %d", got)
 }
 
 func TestBookedRoomRaisesTheChargeUntilItIsFree(t *testing.T) {
