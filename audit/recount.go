@@ -15,13 +15,13 @@ type Question struct {
 
 // recount reports what the shares open, and who wins by it. The record names no winners, and has no counts if the poll is wide.
 func (e *examination) recount(opened records.Opened) error {
-	outcome, err := records.ReadOutcome(e.record, opened)
+	_, decisions, err := records.Decide(e.record, opened)
 	if err != nil {
 		return err
 	}
 	e.report.Counts = opened.Counts
 	for i, q := range e.record.Spec().GetQuestions() {
-		e.report.Questions = append(e.report.Questions, Question{q.Text, outcome.Decisions[i].Declare(q.Options)})
+		e.report.Questions = append(e.report.Questions, Question{q.Text, decisions[i].Declare(q.Options)})
 	}
 	return nil
 }

@@ -68,18 +68,22 @@ func QuorumMet(job *api.Job) bool {
 	return job.GetFinal().GetTurnout().GetWeight() >= job.Spec().GetQuorum()
 }
 
-// decideAll says what each question of a complete job decides, given everyone's results and the rankings that it opened.
-// It fills in the result of a transferable vote.
-func decideAll(job *api.Job, results []outcome.Question, precincts [][]Preferences) ([]Decision, error) {
+// Decide returns everyone's results from what a complete job opened, and what each question decides by them.
+func Decide(job *api.Job, opened Opened) ([]outcome.Question, []Decision, error) {
+	everyones := opened.Counts[:len(opened.Counts)/(1+len(job.Spec().GroupNames()))]
+	results, err := outcome.Read(Questions(job.Spec()), everyones, job.GetFinal().GetTurnout().GetWeight())
+	if err != nil {
+		return nil, nil, Refusal(err)
+	}
 	var lot count.Lot
 	if job.Spec().GetTiesByLot() {
 		lot = job.GetDrawn().GetBeacon().GetSignature()
 	}
 	decisions := make([]Decision, len(results))
 	for i, q := range job.Spec().GetQuestions() {
-		d, err := decide(q, results[i], precincts, lot)
+		d, err := decide(q, results[i], opened.Precincts, lot)
 		if err != nil {
-			return nil, malformed("question %d of job %d cannot be counted: %v", i+1, job.GetId(), err)
+			return nil, nil, malformed("question %d of job %d cannot be counted: %v", i+1, job.GetId(), err)
 		}
 		if d.Stages != nil { // it has no counters, so its totals are the first preferences
 			for _, votes := range d.Stages[0].Totals {
@@ -92,7 +96,7 @@ func decideAll(job *api.Job, results []outcome.Question, precincts [][]Preferenc
 		}
 		decisions[i] = d
 	}
-	return decisions, nil
+	return results, decisions, nil
 }
 
 // annul leaves the figures, and nobody who wins.

@@ -54,7 +54,9 @@ func ReadOutcome(job *api.Job, opened Opened) (o Outcome, err error) {
 	if len(counts) != size*(1+len(names)) || len(turnout.GetGroups()) != len(names) || len(turnout.GetGroupWeights()) != len(names) {
 		return o, malformed("the result of job %d does not fit its %d groups", job.GetId(), len(names))
 	}
-	o.Questions, err = outcome.Read(questions, counts[:size], turnout.GetWeight())
+	if o.Questions, o.Decisions, err = Decide(job, opened); err != nil {
+		return o, err
+	}
 	for i := 0; i < len(names) && err == nil; i++ {
 		group := GroupOutcome{GroupName: names[i], Ballots: turnout.Groups[i], Weight: turnout.GroupWeights[i]}
 		group.Withheld = slices.Contains(job.GetClosed().GetWithheld(), uint32(i))
@@ -63,9 +65,5 @@ func ReadOutcome(job *api.Job, opened Opened) (o Outcome, err error) {
 		}
 		o.Groups = append(o.Groups, group)
 	}
-	if err != nil {
-		return o, Refusal(err)
-	}
-	o.Decisions, err = decideAll(job, o.Questions, opened.Precincts)
-	return o, err
+	return o, Refusal(err)
 }
