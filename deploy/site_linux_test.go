@@ -181,6 +181,8 @@ func (m *machine) kill() {
 	if m.process != nil && m.process.ProcessState == nil {
 		m.process.Process.Kill()
 		m.process.Wait()
+		// A kill can cut a write short, and the next run would go on in the same line.
+		must(0, os.Truncate(m.path("log"), int64(strings.LastIndex(read(m.path("log")), "\n")+1)))
 	}
 }
 
