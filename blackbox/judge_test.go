@@ -9,8 +9,8 @@ import (
 	"testing"
 )
 
-// calm has the history of "-seed 0 -rounds 1 -load 60 -operators 14 -errands -faults none", and that of an upgrade,
-// with "-from OLD_BIN -rounds 3 -load 30" and no errands. Save others if History changes.
+// calm has the history of "-loss -replicas 4 -signers 3 -seed 0 -rounds 1 -load 60 -operators 14 -errands -faults none", and that of an upgrade,
+// with "-from OLD_BIN -rounds 3 -load 30" and no loss or errands. Save others if History changes.
 var calm = []string{"testdata/calm.json.gz", "testdata/upgrade.json.gz"}
 
 func TestAnHonestHistoryPasses(t *testing.T) {
