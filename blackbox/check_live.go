@@ -109,7 +109,7 @@ func (c *checker) context(at int64) string {
 	}
 	var worst Stall
 	for _, s := range c.Stalls {
-		if s.At < at+16_000 && s.At > at-8000 && s.Ms > worst.Ms {
+		if s.At < at+16_000 && s.At+s.Ms > at-8000 && s.Ms > worst.Ms {
 			worst = s
 		}
 	}

@@ -169,6 +169,7 @@ func run() (file string) {
 		go w.node(w.Liar).misuseKey()
 	}
 	go w.probe()
+	go w.watchProcessors()
 	bank.Go(w.newUser(users).pay)
 	if *errands {
 		u := w.newOrganiser(users)
@@ -204,22 +205,6 @@ func run() (file string) {
 	}
 
 	return w.finish()
-}
-
-// probe notes when this machine, and not the system, was slow: to wake a sleeper, or to sync a block.
-func (w *world) probe() {
-	f := must(os.Create(filepath.Join(w.root, "probe")))
-	timed := func(what string, allowed int64, do func()) {
-		at := now()
-		do()
-		if now()-at > allowed {
-			w.record(func() { w.Stalls = append(w.Stalls, Stall{what, at, now() - at}) })
-		}
-	}
-	for !w.over.Load() {
-		timed("sleep", 300, func() { nap(100) })
-		timed("fsync", 200, func() { f.WriteAt(make([]byte, 4096), 0); f.Sync() })
-	}
 }
 
 func faultMenu(rng *rand.Rand) (menu []string) {
