@@ -553,3 +553,4 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [After a fork, an audit ended in an error and named nobody](audit-fails-at-a-fork.md)
 - [A gateway can hide that a failed poll had a total](failed-poll-hides-its-total.md)
 - [After the upgrade, a counted ballot was refused as `Gone`](counted-ballot-refused-after-the-upgrade.md)
+- [Before the upgrade, `doctor` found fault with boxes that did not exist yet](doctor-faults-boxes-before-the-upgrade.md)

@@ -92,7 +92,7 @@ func Examine(ctx context.Context, config Config) []Finding {
 		findings = append(findings, e.clock())
 	}
 	if serving >= config.Genesis.Signers {
-		findings = slices.Concat(findings, e.boxes(ctx), e.oldBallots(ctx), e.handover(ctx))
+		findings = slices.Concat(findings, e.ballotKeeping(ctx), e.handover(ctx))
 	}
 	if config.CertFile != "" || config.KeyFile != "" {
 		findings = append(findings, e.certificate())

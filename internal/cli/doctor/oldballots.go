@@ -13,14 +13,21 @@ import (
 // oldBallotBytes is a usual ballot of 34 KB, in whole blocks of a file system, with a little for those that batches skipped.
 const oldBallotBytes = 40 << 10
 
+// ballotKeeping examines the boxes, or the room for them if the network has yet to be upgraded.
+func (e examination) ballotKeeping(ctx context.Context) []Finding {
+	asking, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	if status, err := e.ledger.Status(asking); err == nil && max(status.Edition, e.Genesis.Edition) < genesis.BoxEdition {
+		return e.oldBallots(ctx)
+	}
+	return e.boxes(ctx)
+}
+
 // oldBallots says, before the upgrade to edition 3, how much room each keeper will need for the ballots that operators keep now.
 func (e examination) oldBallots(ctx context.Context) []Finding {
 	const check = "old ballots"
 	ctx, cancel := context.WithTimeout(ctx, 12*callTimeout)
 	defer cancel()
-	if status, err := e.ledger.Status(ctx); err != nil || max(status.Edition, e.Genesis.Edition) >= genesis.BoxEdition {
-		return nil
-	}
 	ballots, err := e.countOldBallots(ctx)
 	if err != nil {
 		return []Finding{ill(check, "try again when the replicas are well", "cannot list the polls: %v", err)}

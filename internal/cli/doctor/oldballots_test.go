@@ -37,6 +37,7 @@ func (l oldLedger) ListJobs(_ context.Context, request *api.ListJobsRequest) (*a
 	}}, nil
 }
 
+// That is the only finding, since there are no boxes yet.
 func TestAKeeperIsToldTheRoomForOldBallots(t *testing.T) {
 	dir := recordings.Unpack(t, recordings.Wide).Dir
 	g, err := client.LoadGenesis(filepath.Join(dir, "genesis.json"))
@@ -49,7 +50,7 @@ func TestAKeeperIsToldTheRoomForOldBallots(t *testing.T) {
 		defer server.Close()
 		config := Config{Genesis: g, KeysDir: filepath.Join(dir, "replica-1", "keys"), DataDir: filepath.Join(dir, "replica-1", "data")}
 		e := examination{Config: config, ledger: ledgerclient.ViaGateways(g, []string{server.URL}, server.Client())}
-		if found := e.oldBallots(t.Context()); len(found) != 1 || !strings.Contains(found[0].Detail, want) || (open > 1000 && found[0].OK) {
+		if found := e.ballotKeeping(t.Context()); len(found) != 1 || !strings.Contains(found[0].Detail, want) || (open > 1000 && found[0].OK) {
 			t.Errorf("wanted %q, and got %+v", want, found)
 		}
 	}
