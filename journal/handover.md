@@ -45,4 +45,4 @@ The guess had been that the gate and the election would be most of it. They take
 ## What failed
 
 - Requests were held back only by those who stay. Gateways took them to the leaver, and a stream of 25 a second put the charter off until it ended. The leavers are now given the charter too.
-- Every replica proposes the charter, and the late copies were logged as commands that no honest replica sends, which raises an alert.
+- Bundles that were under way, and late copies of the charter, follow it in the log. They were reported as commands that no honest replica sends, which raises an alert. For five seconds after a charter or a start, they are now refused in silence. Checking them in the era before failed, since the state no longer has a leaver's boxes.

@@ -21,12 +21,16 @@ const leavesPerPage = 1000
 type chargeReader struct {
 	leaves, eachKeeper uint64
 	byKey, times       map[string]uint64
+	// charter is the last, if any. forgone has, by name, how much of eachKeeper came after a founder had left.
+	charter *api.Charter
+	forgone map[string]uint64
 }
 
 // A stretch is what was found in some consecutive leaves.
 type stretch struct {
-	leaves  uint64
-	charges []*api.Charge
+	leaves uint64
+	// events are those with a charge or a charter.
+	events []*api.Event
 }
 
 // readCharges goes on to the end of the log, and returns the named accounts that it finds
@@ -34,7 +38,7 @@ type stretch struct {
 func (p *player) readCharges(ctx context.Context) ([]string, error) {
 	r, changed := &p.charges, map[string]bool{}
 	if r.byKey == nil {
-		r.byKey, r.times = map[string]uint64{}, map[string]uint64{}
+		r.byKey, r.times, r.forgone = map[string]uint64{}, map[string]uint64{}, map[string]uint64{}
 	}
 	for pages := 1; ; pages = min(2*pages, 4*callsAtOnce) {
 		stretches, err := p.readStretches(ctx, r.leaves, pages)
@@ -43,11 +47,20 @@ func (p *player) readCharges(ctx context.Context) ([]string, error) {
 		}
 		for _, s := range stretches {
 			r.leaves += s.leaves
-			for _, charge := range s.charges {
+			for _, event := range s.events {
+				charge := event.Charge
+				if charge == nil {
+					r.charter = event.GetEra().Charter
+					continue
+				}
 				r.eachKeeper += charge.EachKeeper
 				if charge.EachKeeper > 0 {
 					for _, keeper := range p.paidKeepers() {
 						changed[string(keeper)] = true
+						isTheirs := func(seat *api.Charter_Seat) bool { return string(seat.Keeper) == string(keeper) }
+						if r.charter != nil && !slices.ContainsFunc(r.charter.Seats, isTheirs) {
+							r.forgone[p.names[string(keeper)]] += charge.EachKeeper
+						}
 					}
 				}
 				if key := string(charge.Account); p.names[key] != "" {
@@ -80,7 +93,7 @@ func (p *player) readStretches(ctx context.Context, from uint64, pages int) ([]s
 func (p *player) readStretch(ctx context.Context, from uint64, turn int) (s stretch, err error) {
 	for s.leaves < leavesPerPage {
 		request := &api.GetLeavesRequest{From: from + s.leaves, Limit: uint32(leavesPerPage - s.leaves)}
-		response, err := askForPage(ctx, turn, p.direct.GetLeaves, request)
+		response, err := askForPage(ctx, turn, p.direct.Present().GetLeaves, request)
 		if len(response.GetProof().GetLeaves()) == 0 {
 			return s, err
 		}
@@ -90,13 +103,13 @@ func (p *player) readStretch(ctx context.Context, from uint64, turn int) (s stre
 				return s, err
 			}
 			s.leaves++
-			if event.Charge == nil {
+			if event.Charge == nil && event.GetEra() == nil {
 				continue
 			}
-			if !chargeable(event) {
+			if event.Charge != nil && !chargeable(event) {
 				return s, fmt.Errorf("leaf %d has a charge, for something that must be free", leaf.Index)
 			}
-			s.charges = append(s.charges, event.Charge)
+			s.events = append(s.events, event)
 		}
 	}
 	return s, nil

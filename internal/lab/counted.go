@@ -7,7 +7,6 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/lab/history"
 	"github.com/quorumglass/quorumglass/internal/lab/plan"
-	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
 )
 
 // A ballotList gathers the ledger's own word of the ballots in a poll's sum.
@@ -37,18 +36,14 @@ func (p *player) listBallots(ctx context.Context, poll *plan.Poll) {
 }
 
 func (p *player) readRows(ctx context.Context, list *ballotList) error {
-	network, err := evidence.NewNetwork(p.network.Genesis)
-	if err != nil {
-		return err
-	}
 	var lastLeaf uint64
 	for from, turn := uint64(0), list.Poll; ; turn++ {
 		request := &api.ListRowsRequest{Job: list.job.GetId(), FromLeaf: from}
-		page, err := askForPage(ctx, turn, p.direct.ListRows, request)
+		page, err := askForPage(ctx, turn, p.direct.Present().ListRows, request)
 		if err != nil {
 			return err
 		}
-		rows, err := network.Rows(request, page)
+		rows, err := p.eras.Network().Rows(request, page)
 		for _, row := range rows {
 			list.add(row.GetSerial(), row.GetDigest(), row.Leaf.GetTimeMs())
 			if leaf := row.Receipt.GetRow().GetLeaf(); leaf != lastLeaf {
@@ -64,7 +59,7 @@ func (p *player) readRows(ctx context.Context, list *ballotList) error {
 func (p *player) readBatches(ctx context.Context, list *ballotList) error {
 	for {
 		request := &api.ListBatchesRequest{Job: list.job.GetId(), From: uint32(list.Batches), Limit: 256}
-		page, err := askForPage(ctx, list.Poll+list.Batches, p.direct.ListBatches, request)
+		page, err := askForPage(ctx, list.Poll+list.Batches, p.direct.Present().ListBatches, request)
 		if len(page.GetBatches()) == 0 {
 			return err
 		}

@@ -118,7 +118,7 @@ func (p *player) askReplicas(ctx context.Context, polls []*plan.Poll, round int)
 func (p *player) askReplica(ctx context.Context, poll *plan.Poll) *api.Job {
 	for ctx.Err() == nil {
 		attempt, cancel := context.WithTimeout(ctx, askTimeout)
-		response, err := p.direct.GetJob(attempt, &api.GetJobRequest{Id: p.tracker.Job(poll.Index).GetId()})
+		response, err := p.direct.Present().GetJob(attempt, &api.GetJobRequest{Id: p.tracker.Job(poll.Index).GetId()})
 		cancel()
 		if !api.ReasonOf(err).Retryable() {
 			return response.GetJob()

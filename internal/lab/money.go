@@ -68,7 +68,7 @@ func (p *player) balances(ctx context.Context) (*history.Balances, error) {
 	if err != nil {
 		return nil, fmt.Errorf("reading balances: %w", err)
 	}
-	balances.EachKeeper = p.charges.eachKeeper
+	balances.EachKeeper, balances.Forgone = p.charges.eachKeeper, maps.Clone(p.charges.forgone)
 	return balances, nil
 }
 

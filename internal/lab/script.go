@@ -9,6 +9,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/lab/faults"
 	"github.com/quorumglass/quorumglass/internal/lab/relay"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
 )
 
 // A Script does to a run on one machine what a workload cannot say. The relay
@@ -27,8 +28,10 @@ type Script struct {
 
 // A Scene is what a script acts on.
 type Scene struct {
-	// The injector also has the plan, the relay, the tracker, the log and a client of the ledger.
+	// The injector also has the plan, the relay, the tracker and the log.
 	*faults.Injector
+	// Ledger reaches the founders' replicas whatever is cut.
+	Ledger    *ledgerclient.Client
 	Network   *devnet.Network
 	Client    *client.Client
 	Registrar ed25519.PrivateKey
@@ -67,7 +70,7 @@ func (s *site) runScript(ctx, played context.Context, p *player) context.Context
 	both, end := context.WithCancel(context.WithoutCancel(ctx))
 	go func() {
 		defer end()
-		scene := &Scene{Injector: s.injector, Network: s.network, Client: p.client, Registrar: s.registrar}
+		scene := &Scene{Injector: s.injector, Ledger: s.direct.Present(), Network: s.network, Client: p.client, Registrar: s.registrar}
 		if err := s.Script.Play(ctx, scene); err != nil {
 			s.log.Troublef("the script failed: %v", err)
 		}

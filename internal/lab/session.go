@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"net/url"
 	"os"
@@ -17,6 +18,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/lab/plan"
 	"github.com/quorumglass/quorumglass/internal/lab/relay"
 	"github.com/quorumglass/quorumglass/internal/lab/track"
+	"github.com/quorumglass/quorumglass/internal/net/erawatch"
 	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
 	"github.com/quorumglass/quorumglass/internal/net/transport"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
@@ -45,7 +47,8 @@ type session struct {
 
 	relay *relay.Relay
 	// direct reaches the replicas whatever is cut, and ledger as any client would.
-	direct, ledger *ledgerclient.Client
+	direct, ledger *track.Ledger
+	eras           *erawatch.Watch
 	tracker        *track.Tracker
 	log            *history.Log
 }
@@ -153,8 +156,12 @@ func (s *session) connect() error {
 			return err
 		}
 	}
-	s.direct = ledgerclient.New(s.network.Genesis, ledgerclient.Options{})
-	s.ledger = ledgerclient.New(s.network.Genesis, ledgerclient.Options{Dialer: transport.Dialer{Proxy: s.proxy(relay.Client, false)}})
+	var err error
+	if s.eras, err = erawatch.Open(erawatch.Config{Genesis: s.network.Genesis, Log: slog.New(slog.DiscardHandler)}); err != nil {
+		return err
+	}
+	s.direct = track.NewLedger(s.eras, ledgerclient.Options{})
+	s.ledger = track.NewLedger(s.eras, ledgerclient.Options{Dialer: transport.Dialer{Proxy: s.proxy(relay.Client, false)}})
 	requesters := make([][]byte, len(s.requesters))
 	for i, key := range s.requesters {
 		requesters[i] = keyfile.Public(key)

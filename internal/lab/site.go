@@ -17,6 +17,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/lab/usage"
 	"github.com/quorumglass/quorumglass/internal/lab/workload"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/eras"
 )
 
 const sampleEvery = time.Second
@@ -76,7 +77,7 @@ func newSite(s *session) *site {
 		site.meter.Add(&usage.Process{Name: name, Kind: history.Client, Pid: func() int { return pid }})
 	}
 
-	config := faults.Config{Plan: s.plan, Relay: s.relay, Ledger: s.direct, Tracker: s.tracker, Log: s.log, ReplaceKeeper: s.network.ReplaceKeeper}
+	config := faults.Config{Plan: s.plan, Relay: s.relay, Replicas: s.direct, Tracker: s.tracker, Log: s.log, ReplaceKeeper: s.replaceKeeper}
 	for _, node := range s.network.Nodes() {
 		target := &faults.Node{Name: node.Name, Kind: string(node.Kind), Address: node.Address, Identity: node.Identity, DataDir: node.DataDir, BoxDir: s.boxDir(node)}
 		if local[node] != nil {
@@ -86,6 +87,23 @@ func newSite(s *session) *site {
 	}
 	site.injector = faults.New(config)
 	return site
+}
+
+// replaceKeeper also has the lab's own clients follow. Some replica has the new era's record by then.
+func (s *session) replaceKeeper(index int, start func()) error {
+	if err := s.network.ReplaceKeeper(index, start); err != nil {
+		return err
+	}
+	for _, replica := range s.network.Ledgers {
+		chain, err := eras.Known(s.network.Genesis, replica.KeysDir)
+		if err == nil {
+			err = s.eras.Take(chain.Records()...)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // boxDir returns the folder of the box inside a node, if there is one.
@@ -131,7 +149,7 @@ func (s *site) run(ctx context.Context) {
 func (s *site) follow(ctx context.Context, replica *devnet.Node) {
 	for s.log.Sleep(ctx, s.log.Now()+sampleEvery.Seconds()) {
 		asking, cancel := context.WithTimeout(hedge.Pin(ctx, replica.Index), sampleEvery)
-		status, err := s.direct.GetStatus(asking, &api.GetStatusRequest{})
+		status, err := s.direct.Present().GetStatus(asking, &api.GetStatusRequest{})
 		cancel()
 		if err == nil {
 			s.log.Add(history.Event{Replica: &history.Replica{

@@ -83,6 +83,8 @@ type Network struct {
 	t      *testing.T
 	config Config
 	nodes  []*Node
+	// newcomers counts the nodes that handovers have added.
+	newcomers int
 }
 
 // Run founds and starts a network, and calls test. A node that ends

@@ -72,8 +72,9 @@ func (n *Node) keeperPath() string { return filepath.Join(n.network.Dir, n.Name,
 // seat puts a new node in a list, in place of any that has its number.
 func (h *Handover) seat(list *[]*Node, number int, kind string, program func(address string) Program) (_ *Node, address string) {
 	n := h.network
-	address = fmt.Sprintf("127.254.%d.1:7400", len(n.nodes))
-	node := n.Add(fmt.Sprint("new-", len(n.nodes), "-", kind), number-1, program(address))
+	n.newcomers++
+	address = fmt.Sprintf("127.254.%d.1:7400", n.newcomers)
+	node := n.Add(fmt.Sprint("new-", n.newcomers, "-", kind), number-1, program(address))
 	n.check(os.Mkdir(filepath.Dir(node.KeysDir), 0o700))
 	if h.Newcomers = append(h.Newcomers, node); number > len(*list) {
 		*list = append(*list, node)

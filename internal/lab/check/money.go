@@ -32,11 +32,11 @@ func (j *judge) payment(p *Poll) {
 
 // balances checks that the money moved as the records say, and in no other way.
 func (j *judge) balances() {
-	var before, after, chargedBefore, charged map[string]uint64
+	var before, after, chargedBefore, charged, forgone map[string]uint64
 	var eachKeeper uint64
 	for _, balances := range j.history.Balances {
 		if balances.Final {
-			after, charged = balances.Accounts, balances.Charged
+			after, charged, forgone = balances.Accounts, balances.Charged, balances.Forgone
 			eachKeeper += balances.EachKeeper
 			j.charges(balances)
 		} else {
@@ -50,7 +50,7 @@ func (j *judge) balances() {
 	}
 	want := maps.Clone(before)
 	for _, keeper := range j.history.Run.Keepers {
-		want[keeper] += eachKeeper
+		want[keeper] += eachKeeper - forgone[keeper]
 	}
 	for account, amount := range charged {
 		want[account] -= amount - chargedBefore[account]

@@ -12,7 +12,6 @@ import (
 	"github.com/quorumglass/quorumglass/internal/lab/relay"
 	"github.com/quorumglass/quorumglass/internal/lab/track"
 	"github.com/quorumglass/quorumglass/internal/lab/workload"
-	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
 )
 
 // Config is what an Injector works with.
@@ -22,10 +21,10 @@ type Config struct {
 	Nodes []*Node
 	// Relay is needed for cuts and combiners.
 	Relay *relay.Relay
-	// Ledger must reach the replicas without the relay: it is asked who leads.
-	Ledger  *ledgerclient.Client
-	Tracker *track.Tracker
-	Log     *history.Log
+	// Replicas must be reached without the relay: they are asked who leads.
+	Replicas *track.Ledger
+	Tracker  *track.Tracker
+	Log      *history.Log
 	// ReplaceKeeper hands over the seat of a keeper who is dead and wiped, and calls start on the way.
 	ReplaceKeeper func(index int, start func()) error
 }

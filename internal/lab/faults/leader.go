@@ -33,7 +33,7 @@ func (in *Injector) askWhoLeads(ctx context.Context) *Node {
 	answers := make(chan int, len(replicas))
 	for i := range replicas {
 		go func() {
-			status, _ := in.Ledger.GetStatus(hedge.Pin(ctx, i), &api.GetStatusRequest{})
+			status, _ := in.Replicas.Present().GetStatus(hedge.Pin(ctx, i), &api.GetStatusRequest{})
 			answers <- int(status.GetLeader())
 		}()
 	}

@@ -224,6 +224,8 @@ type Balances struct {
 	TimesCharged map[string]uint64 `json:"times_charged,omitempty"`
 	// EachKeeper is how much of all charges the log had given to every keeper by then.
 	EachKeeper uint64 `json:"each_keeper,omitempty"`
+	// Forgone has, for each keeper who has been replaced, how much of that came afterwards.
+	Forgone map[string]uint64 `json:"forgone,omitempty"`
 }
 
 // Verdict is what a full audit found.

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
 )
 
 const (
@@ -24,7 +23,7 @@ const (
 
 // Tracker is safe for concurrent use.
 type Tracker struct {
-	ledger *ledgerclient.Client
+	ledger *Ledger
 	index  map[string]int
 
 	mu    sync.Mutex
@@ -39,7 +38,7 @@ type poll struct {
 }
 
 // New returns a tracker of one poll for each of the requesters' public keys.
-func New(ledger *ledgerclient.Client, requesters [][]byte) *Tracker {
+func New(ledger *Ledger, requesters [][]byte) *Tracker {
 	t := &Tracker{ledger: ledger, index: map[string]int{}, polls: make([]poll, len(requesters)), open: map[int]*poll{}}
 	for i, requester := range requesters {
 		t.index[string(requester)] = i

@@ -54,6 +54,9 @@ func (r *readyWord) sign(ctx context.Context, eraID []byte, now func() time.Time
 		if err != nil || !bytes.Equal(new(paper.ID())[:], eraID) {
 			return nil, errors.New(`its keeper has not finished "handover join" for this charter`)
 		}
+		if paper.Era.Charter.TimeMs <= r.genesis.Charter().GetTimeMs() {
+			return nil, errors.New("that era has begun")
+		}
 		next, err := r.genesis.Under(paper.Era.Charter)
 		if err != nil {
 			return nil, err

@@ -158,20 +158,9 @@ func (u *unseated) GetBlobs(ctx context.Context, request *api.GetBlobsRequest) (
 	})
 }
 
-// leavers returns the replicas that had a seat in the era before the replica's own, and have none now.
-func leavers(book *eras.Book) (gone []genesis.Replica) {
-	own := book.Own()
-	for _, other := range book.Others() {
-		if own.Charter().GetCause() == api.Charter_CAUSE_HANDOVER && other.Charter().GetTimeMs() < own.Charter().TimeMs {
-			gone = handover.Leavers(other, own)
-		}
-	}
-	return gone
-}
-
 // blobFromLeavers is [replica.Config.Elsewhere].
 func (n *node) blobFromLeavers(ctx context.Context, hash replica.Hash) []byte {
-	seats := handover.Dial(n.dialer, leavers(n.eras)...)
+	seats := handover.Dial(n.dialer, handover.Leavers(n.eras.HandedOver(), n.genesis)...)
 	defer seats.Close()
 	for _, leaver := range seats {
 		asking, cancel := context.WithTimeout(ctx, handover.CallTimeout)

@@ -36,8 +36,8 @@ func (m *membership) firstStake(ctx context.Context) (uint64, error) {
 // followSettings has the network's settings proved, if a
 // replica has hinted at later ones. It must not keep the next replica's hint waiting.
 func (m *membership) followSettings(ctx context.Context, hinted uint64, interval time.Duration) {
-	m.followingSettings.Lock()
-	defer m.followingSettings.Unlock()
+	m.followingSettings <- struct{}{}
+	defer func() { <-m.followingSettings }()
 	if hinted <= m.settings {
 		return
 	}

@@ -113,6 +113,15 @@ func (b *Book) Others() (networks []*genesis.Genesis) {
 	return networks
 }
 
+// HandedOver returns the era before the replica's own, or nil unless that ended in a handover.
+func (b *Book) HandedOver() *genesis.Genesis {
+	chain := b.chain.Load()
+	if lineage, _ := chain.Lineage(chain.Present()); len(lineage) > 1 && b.own.Charter().GetCause() == api.Charter_CAUSE_HANDOVER {
+		return lineage[1].Network
+	}
+	return nil
+}
+
 // A Passage leads to a later era than a replica's own.
 type Passage struct {
 	To *era.Era

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -144,14 +145,35 @@ func threeOfFour(shards int) bubble.Config {
 	return bubble.Config{Replicas: 4, Shards: shards, Genesis: func(g *genesis.Genesis) { g.Signers = 3 }}
 }
 
+// blameless fails a test in which a replica takes another for a liar, as it might for a command that the charter has overtaken.
+type blameless struct {
+	slog.Handler
+	t *testing.T
+}
+
+func (b blameless) Handle(ctx context.Context, record slog.Record) error {
+	if strings.HasPrefix(record.Message, "refused a") {
+		b.t.Errorf("a replica %s", record.Message)
+	}
+	return b.Handler.Handle(ctx, record)
+}
+
 func TestAKeeperRetires(t *testing.T) {
 	for _, shards := range []int{0, 2} {
 		t.Run(fmt.Sprint(shards, " shards"), func(t *testing.T) {
 			t.Parallel()
-			bubble.Run(t, threeOfFour(shards), func(t *testing.T, n *bubble.Network) {
+			config := threeOfFour(shards)
+			config.Replica = func(_ *bubble.Node, cfg *ledger.Config) { cfg.Log = slog.New(blameless{cfg.Log.Handler(), t}) }
+			bubble.Run(t, config, func(t *testing.T, n *bubble.Network) {
 				ended, open := openPoll(t, n, 12*time.Second), openPoll(t, n, time.Minute)
 				ended.poll.Result()
-				open.handOver(n.PrepareHandover(2))
+				h := n.PrepareHandover(2)
+				open.handOver(h)
+				// Or anybody could keep the replicas asking each other for the next era.
+				seats := handover.Dial(h.Dialer, h.To.Replicas...)
+				defer seats.Close()
+				_, err := seats[0].Handover.GetReady(n.Context(), &api.GetReadyRequest{Era: new(h.ID())[:]})
+				wantError(t, err, "has begun")
 				ended.check()
 				open.check()
 				checkNetwork(t, n)
@@ -254,7 +276,7 @@ func hasEntered(h *bubble.Handover, node *bubble.Node) bool {
 	return must(eras.Known(h.From, node.KeysDir)).Present().ID == h.ID()
 }
 
-// One attempt takes under a second here, from the first question to the new era's first checkpoint.
+// The crashes come from the first word that a replica is ready, until the newcomer is at the gate.
 func TestCrashesAtEachStep(t *testing.T) {
 	victims := map[string]func(*bubble.Network, *bubble.Handover) []*bubble.Node{
 		"leader":   func(n *bubble.Network, _ *bubble.Handover) []*bubble.Node { return n.Replicas[leader(n)-1:][:1] },
@@ -263,7 +285,7 @@ func TestCrashesAtEachStep(t *testing.T) {
 			return slices.Concat(n.Replicas, h.Newcomers)
 		},
 	}
-	first, step := 200*time.Millisecond, 80*time.Millisecond // one round trip
+	first, step := 200*time.Millisecond, 200*time.Millisecond
 	if testing.Short() {
 		first, step = 600*time.Millisecond, time.Second
 	}

@@ -86,6 +86,14 @@ func (s *State) tick() {
 	}
 }
 
+// overtaking is for how long, after a handover's charter, the old replicas may go on logging what was under way.
+const overtaking = 5 * time.Second
+
+// overtaken reports whether a refused command may have been sent in good faith, just before a handover.
+func (s *State) overtaken(step step) bool {
+	return s.next.Era.TimeMs != s.next.Era.LossMs && step.Time.Sub(s.latestCharter) < overtaking
+}
+
 func isCharter(step step) bool { return step.Command.GetCharter() != nil }
 
 // applyGroup gives each charter a run of its own. It needs the root of all before it, and changes how all after it is checked.
