@@ -146,3 +146,4 @@ before this repository and is not in it.
 | [old-path-tests-adversary](old-path-tests-adversary.md) | each attack on members' batches, and the one on boxes that took its place |
 | [overload-costs-time](overload-costs-time.md) | pauses in place of held stubs, and dating bytes before they are parsed |
 | [old-path-tests-ledger](old-path-tests-ledger.md) | the tests of batches, holds and the old voter, and what guards against each harm now |
+| [elections-in-the-browser](elections-in-the-browser.md) | counting and opening rankings in JavaScript, and the widest ballot's time |

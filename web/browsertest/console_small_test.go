@@ -16,7 +16,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
-func smallRoll(t *testing.T) string {
+func smallRoll(t testing.TB) string {
 	path := filepath.Join(t.TempDir(), "members.csv")
 	must(t, os.WriteFile(path, []byte(strings.Join([]string{"email", member(0), member(1), member(2), member(3), member(4)}, "\n")), 0o600))
 	return path

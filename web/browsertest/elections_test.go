@@ -1,9 +1,11 @@
 package browsertest
 
 import (
+	"archive/zip"
 	"encoding/csv"
 	"encoding/json"
 	"fmt"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -108,7 +110,7 @@ func (e election) compare() *tab {
 
 	archive := filepath.Join(t.TempDir(), "poll.zip")
 	e.cli(t, "export", id, "--output", archive)
-	second, err := exec.CommandContext(t.Context(), needNode(t), "../verifier/audit.mjs", archive, "--genesis", e.GenesisPath, "--json").CombinedOutput()
+	second, err := e.secondAudit(archive)
 	if err != nil {
 		t.Fatalf("%v: %s", err, second)
 	}
@@ -124,11 +126,37 @@ func (e election) compare() *tab {
 		}
 	}
 	wantSameJSON[report](t, []byte(e.cli(t, "audit", archive, "--json")), second, cmpopts.EquateEmpty(), cmpopts.SortSlices(strings.Compare))
+	e.wantDamageFound(archive)
 
 	page = e.browser.open(t, desktop, e.gateway+"/results/"+id)
 	page.click("#verify")
 	page.await("#verdict .good", "")
 	return page
+}
+
+func (e election) secondAudit(archive string) ([]byte, error) {
+	return exec.CommandContext(e.t.Context(), needNode(e.t), "../verifier/audit.mjs", archive, "--genesis", e.GenesisPath, "--json").CombinedOutput()
+}
+
+// wantDamageFound alters the details and each share's first byte, and drops the ballots.
+func (e election) wantDamageFound(archive string) {
+	zipped, err := zip.OpenReader(archive)
+	must(e.t, err)
+	defer zipped.Close()
+	folder := e.t.TempDir()
+	for _, file := range zipped.File {
+		if strings.Contains(file.Name, "/") {
+			continue
+		}
+		content, err := fs.ReadFile(zipped, file.Name)
+		must(e.t, err)
+		if file.Name == "details" || strings.HasSuffix(file.Name, ".share-proof") {
+			content[0] ^= 1
+		}
+		must(e.t, os.WriteFile(filepath.Join(folder, file.Name), content, 0o600))
+	}
+	report, _ := e.secondAudit(folder) // the report tells
+	wantAll(e.t, string(report), `"name":"details","verdict":"faulty"`, `"fault":"wrong share"`, `"fault":"ballot dropped"`)
 }
 
 // inspectOnPaper is for a tab of the desktop's width.
@@ -177,11 +205,13 @@ func (o *office) launchChair() election {
 	o.fill("q2-text", "What should we buy?", "q2-options", "Oars\nSails", "q2-option0-cost", "30", "q2-option0-category", "Boats", "q2-category0-max_cost", "40", "q2-funds", "60")
 	o.await("#fit", "Sails")
 	o.inspectAtBothWidths("elections-console-form")
+	o.fill("q2-option1-cost", "50")
+	o.await("#fit:empty", "")
+	o.tryASurveysRoll()
 	closes := time.Now().Add(briefly)
 	berlin, err := time.LoadLocation("Europe/Berlin")
 	must(o.t, err)
-	o.fill("q2-option1-cost", "50", "closes-after", "date", "closes-date", closes.In(berlin).Format("2006-01-02T15:04:05"))
-	o.await("#fit:empty", "")
+	o.fill("closes-after", "date", "closes-date", closes.In(berlin).Format("2006-01-02T15:04:05"))
 	o.launchAsItIs()
 
 	saved, err := os.ReadFile(o.download("#merge", "poll-1-links.csv"))
@@ -201,6 +231,23 @@ func (o *office) launchChair() election {
 	wantAll(o.t, preview.text("main"), "at least 75%", "Boats: They may cost at most 40", "Funds to award: 60")
 	o.click("#close")
 	return election{office: o, poll: poll}
+}
+
+// tryASurveysRoll imports one that a transferable vote cannot have, and then the plain one again.
+func (o *office) tryASurveysRoll() {
+	path := filepath.Join(o.t.TempDir(), "panel.csv")
+	must(o.t, os.WriteFile(path, []byte("email,group,age,weight\na@example.org,North,Old,1.255\nb@example.org,South,Young,0.5\n"), 0o600))
+	o.click("#tab-import")
+	o.upload("file", path)
+	o.await("main", "panel.csv")
+	o.fill("column-more-0", "3", "reading-weight_decimals", "3")
+	o.await("#import", "weighing 1.755")
+	o.await("#import", "age: Young")
+	o.await("#fit", "this roll has weights")
+	o.inspect("elections-console-import")
+	o.upload("file", smallRoll(o.t))
+	o.await("main", "members.csv")
+	o.click("#tab-write")
 }
 
 func (o *office) council(t *testing.T) {

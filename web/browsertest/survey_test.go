@@ -164,7 +164,9 @@ func (w *world) languages(t *testing.T) {
 func (w *world) preview(t *testing.T) {
 	site := http.NewServeMux()
 	site.Handle(web.StaticPath, web.Static())
-	site.HandleFunc("/{$}", func(out http.ResponseWriter, r *http.Request) { web.ServePreview(out, r, survey(time.Hour), new(api.Details)) })
+	site.HandleFunc("/{$}", func(out http.ResponseWriter, r *http.Request) {
+		web.ServePreview(out, r, survey(time.Hour), new(api.Details))
+	})
 	server := httptest.NewServer(site)
 	t.Cleanup(server.Close)
 	page := w.browser.open(t, phone, server.URL)

@@ -78,8 +78,8 @@ function untoldDialog(untold, path) {
 
 function addDialog(poll, path) {
   if (poll.untold) return untoldDialog(poll.untold, path);
-  const breakdowns = [...new Set(poll.groups?.map(({ breakdown }) => breakdown))];
-  const groupsOf = (name) => poll.groups.filter(({ breakdown }) => breakdown === name).map(({ group }) => group);
+  const breakdowns = poll.breakdowns ?? (poll.groups ? [undefined] : []);
+  const groupsOf = (name) => (poll.groups ?? []).filter(({ breakdown }) => breakdown === name).map(({ group }) => group);
   const cell = breakdowns.map((name) => groupsOf(name)[0]);
   const voter = { weight: 1, group: cell.join(" | ") };
   const editCell = editing(cell, "new-group", () => (voter.group = cell.join(" | ")));
@@ -100,7 +100,10 @@ function addDialog(poll, path) {
       "So that nobody gets two links, restore a later backup, or name each of them here, at the address that they have now. Then you can add others."),
     edit.text("name", "Name"),
     edit.text("email", "Email address", !unlisted && "Leave it empty to send a letter."),
-    breakdowns.map((name, i) => editCell.choice(i, name ?? "Group", groupsOf(name).map((group) => [group, group]))),
+    // A breakdown of one group has no turnout, and so no list to choose from.
+    breakdowns.map((name, i) => (groupsOf(name).length > 0
+      ? editCell.choice(i, name ?? "Group", groupsOf(name).map((group) => [group, group]))
+      : editCell.text(i, name, "As everybody on the roll has it.", { required: true }))),
     poll.weight_decimals
       ? edit.text("weight", "Weight", "With a point before any decimals.", { inputmode: "decimal", required: true, pattern: `(0|[1-9]\\d*)(\\.\\d{1,${poll.weight_decimals}})?` })
       : poll.weighted && edit.number("weight", "Weight"),
