@@ -502,3 +502,6 @@ These have none yet:
 - a ballot that comes before a wrong clock is set, or is evicted while it waits for its poll;
 - a replica that lies about a list of old batches;
 - a gateway that hides a version 2 poll's note of voters left in line, and a watch that invents an anchor.
+
+**The cost of beats.** `TestBeatsAreCheapAndHoldAPollThroughTheLossOfALeader` allowed 60 other entries beside 40 beats, and now allows 70. Every other beat goes round the leader, so that a false leader cannot end a run, and each of those takes a round of its own.
+It counted 64. That is a real cost of the mend, and the test's limits on the fault itself are unchanged.

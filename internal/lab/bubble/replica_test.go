@@ -6,10 +6,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
 	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
 	"github.com/quorumglass/quorumglass/internal/net/transport"
+	"github.com/quorumglass/quorumglass/internal/node/ledger"
 	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/protocol/intake"
@@ -43,7 +46,21 @@ func asGateway(t *testing.T, n *bubble.Network) (ed25519.PrivateKey, *ledgerclie
 
 func TestBeatsAreCheapAndHoldAPollThroughTheLossOfALeader(t *testing.T) {
 	t.Parallel()
-	bubble.Run(t, threeReplicas, func(t *testing.T, n *bubble.Network) {
+	config, metrics := threeReplicas, prometheus.NewRegistry()
+	config.Replica = func(node *bubble.Node, c *ledger.Config) {
+		if node.Name == "replica-1" {
+			c.Metrics = metrics
+		}
+	}
+	entries := func() (applied float64) {
+		for _, family := range must(metrics.Gather()) {
+			if family.GetName() == "quorumglass_ledger_applied_index" {
+				applied = family.Metric[0].Gauge.GetValue()
+			}
+		}
+		return applied
+	}
+	bubble.Run(t, config, func(t *testing.T, n *bubble.Network) {
 		job, scope := keyedJob(n, 20*time.Second), intake.FirstEra(n.Genesis.ID())
 		n.Gateways[0].Stop()
 		key, client := asGateway(t, n)
@@ -56,12 +73,12 @@ func TestBeatsAreCheapAndHoldAPollThroughTheLossOfALeader(t *testing.T) {
 				go client.SendBeat(beating, beat, false)
 			}
 		}()
-		before := must(n.Ledger.Status(n.Context()))
+		before := entries()
 		time.Sleep(10 * time.Second)
 		after := must(n.Ledger.Status(n.Context()))
-		// With no beats there would be 40 ticks, and with a round for each, 80.
-		if ticks := after.Revision - before.Revision - 40; ticks > 60 {
-			t.Errorf("40 beats came with %d other entries", ticks)
+		// With no beats there would be 40 ticks, and with a round for each, 80. The 20 that go round the leader do take one.
+		if ticks := entries() - before - 40; ticks < 0 || ticks > 70 {
+			t.Errorf("40 beats came with %v other entries", ticks)
 		}
 
 		time.Sleep(time.Until(time.UnixMilli(job.ClosesMs())))

@@ -16,6 +16,8 @@ import (
 const (
 	// perKey is for a look-up in the database.
 	perKey = 256
+	// perRow is for the next key of a scan.
+	perRow = 16
 	// perOpenJob is for a pass over the open polls, in memory.
 	perOpenJob = 32
 	// perMessage is for each message of a watch, and perCheck for a signature or a stored batch.

@@ -24,7 +24,10 @@ func TestAJobsLife(t *testing.T) {
 	firstReceipt := must(c.client.GetReceipt(c.ctx, &api.GetReceiptRequest{Job: p.job.Id, Serial: 8})).Receipt
 	p.vote([]uint64{0, 0, 0, 1}, 0)
 
-	voting := must(c.client.GetJob(c.ctx, &api.GetJobRequest{Id: p.job.Id, WithTotal: true}))
+	voting := must(c.client.GetJob(c.ctx, &api.GetJobRequest{Id: p.job.Id, WithSerials: true, WithTotal: true}))
+	if s := voting.Serials; len(s) != 625 || s[0] != 0x81 || s[1] != 1 || s[624] != 0x80 {
+		t.Errorf("while voting, the serials are %x", s)
+	}
 	if voting.Job.Turnout.Ballots != 4 || voting.Total != nil {
 		t.Errorf("while voting, the turnout is %v and the total has %d bytes", voting.Job.Turnout, len(voting.Total))
 	}

@@ -59,12 +59,26 @@ func loadSerials(db pebble.Reader, t table, record *api.Job) ([]byte, error) {
 	})
 }
 
-// Serials returns who has voted, or nil if the job has no key, has rows instead, or its retention has ended.
+// Serials returns who has voted, or nil if the job has no key, or its retention has ended.
 func (s *State) Serials(record *api.Job) ([]byte, error) {
-	if record.Keyed == nil || record.Boxed() || s.Expired(record) {
+	if record.Keyed == nil || s.Expired(record) {
 		return nil, nil
 	}
-	return read(s, func(db pebble.Reader) ([]byte, error) { return loadSerials(db, serials, record) })
+	return read(s, func(db pebble.Reader) ([]byte, error) {
+		voted := make([]byte, (record.Spec().MaxVoters+7)/8)
+		batched, err := loadSerials(db, serials, record)
+		if err != nil {
+			return nil, err
+		}
+		copy(voted, batched)
+		err = eachTurn(db, record.Id, func(row *api.Row) bool {
+			at := int(row.Serial / 8)
+			voted = append(voted, make([]byte, max(0, at+1-len(voted)))...) // a roll can outgrow its poll
+			voted[at] |= 1 << (row.Serial % 8)
+			return true
+		})
+		return voted, err
+	})
 }
 
 // FateLeaves returns, in rising order, up to limit leaves that counted or revoked
