@@ -208,11 +208,7 @@ func (b *booth) send(ctx context.Context, data []byte) (*api.Receipt, error) {
 			b.note("Sent, but not yet counted. Keep this running until the receipt, which may come after the close.")
 		}
 	}
-	trace := client.CastTrace{Tickets: b.keptTickets(), GaveTicket: arrived}
-	trace.Ticketed = func(tickets []string) {
-		b.keepTickets(tickets)
-		arrived("")
-	}
+	trace := client.CastTrace{Tickets: b.keptTickets(), Ticketed: b.keepTickets, InLine: arrived}
 	return b.client.Cast(client.WithCastTrace(sending, trace), data)
 }
 

@@ -42,6 +42,9 @@ func (c *Client) Cast(ctx context.Context, data []byte) (*api.Receipt, error) {
 type CastTrace struct {
 	// Sent is called for each attempt.
 	Sent func(gateway string)
+	// InLine is called whenever a gateway says that the ballot came in time. It
+	// gives no ticket after the close, or for a ballot that has enough.
+	InLine func(gateway string)
 	// GaveTicket is called whenever a gateway gives a ticket. It is unchecked.
 	GaveTicket func(gateway string)
 	// Refused is called with a gateway's own refusal, which may be false.

@@ -172,6 +172,9 @@ func (d *delivery) hear(ctx context.Context, r report) {
 	default:
 		d.policy.Held(r.from, now)
 	}
+	if r.held == rpc.InLine && d.trace.InLine != nil {
+		d.trace.InLine(url)
+	}
 	if r.ticket != "" {
 		d.noteTicket(url, r.ticket)
 	}
