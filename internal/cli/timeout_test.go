@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -35,6 +36,17 @@ func TestEveryCommandKeepsItsTimeoutWithTooFewSigners(t *testing.T) {
 		s.run("settings sign next.json --key " + s.network.Dir + "/replica-" + replica + "/keeper.key")
 	}
 	account := s.run("key new other.key")
+	seat := " --seat 3=" + s.network.Ledgers[2].Address
+	s.run("handover plan roster" + seat)
+	for range 3 {
+		for _, n := range s.network.Ledgers[:2] {
+			s.try(fmt.Sprintf("handover join roster --number %d --keys %s --data %s", n.Index+1, n.KeysDir, n.DataDir))
+		}
+		s.try("handover join roster --number 3 --keys new-keys --data new-data --keeper " + account[:64]) // whoever has finished is refused
+	}
+	for _, replica := range []string{"1", "2", "3"} {
+		s.run("handover sign roster/charter.json --key " + s.network.Dir + "/replica-" + replica + "/keeper.key")
+	}
 	s.run("results 1 --wait")
 	s.write("late.json", s.run("checkpoint get --json"))
 	s.network.Ledgers[2].Stop()
@@ -46,6 +58,7 @@ func TestEveryCommandKeepsItsTimeoutWithTooFewSigners(t *testing.T) {
 		"vote " + ended + " For", "vote " + ended + " Against", "vote " + open + " For --challenge --save-in again", "ballot check " + challenge[len(challenge)-1], "receipt get 1 " + s.serial(0),
 		"checkpoint get", "checkpoint compare early.json late.json", "genesis fetch --genesis fetched.json",
 		"settings show", "settings propose other.json", "settings submit next.json",
+		"handover plan later" + seat, "handover submit roster/charter.json",
 		"operator status --keys " + s.network.Operators[0].KeysDir, "operator leave --keys " + s.network.Operators[1].KeysDir,
 	}
 	var running sync.WaitGroup
@@ -66,7 +79,7 @@ func TestEveryCommandKeepsItsTimeoutWithTooFewSigners(t *testing.T) {
 	running.Wait()
 
 	// These ask no gateway, or make one short attempt.
-	lines = append(lines, "count", "roll check", "receipt check", "key ", "genesis show", "settings sign", "ledger ", "doctor")
+	lines = append(lines, "count", "roll check", "receipt check", "key ", "genesis show", "genesis update", "settings sign", "handover join", "handover sign", "handover finish", "ledger ", "doctor")
 	var visit func(*cobra.Command)
 	visit = func(cmd *cobra.Command) {
 		name := strings.TrimPrefix(cmd.CommandPath(), "quorumglass ")
