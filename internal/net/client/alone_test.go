@@ -54,7 +54,7 @@ func TestPollsAreMadeWhileOneOfTwoGatewaysFails(t *testing.T) {
 	second := func(lies ...lie) string { return w.urlOfLiar(t, lies...) }
 	cutOff := func(call string) lie { return refuses(call, api.Reason_REASON_UNAVAILABLE) }
 	for name, other := range map[string]string{
-		"down":            deadGateway(),
+		"down":            deadGateway(t),
 		"cut off":         second(cutOff("GetStatus"), cutOff("GetSettings"), cutOff("GetAccount"), cutOff("Submit"), cutOff("GetJob")),
 		"asks too little": second(invents("GetQuote", &api.GetQuoteResponse{LeastFee: 1, Charge: 1})),
 		"asks too much":   second(alters("GetQuote", func(r *api.GetQuoteResponse) { r.Charge = 1 << 60 })),
@@ -81,7 +81,7 @@ func TestAnOperatorLeavesWhileOneOfTwoGatewaysIsDown(t *testing.T) {
 	t.Parallel()
 	w := startWorld(t, devnet.Config{Gateways: 1, Stakes: devnet.EqualStakes(3)})
 	var labels atomic.Int64
-	c := must(client.New(client.Config{Genesis: w.Genesis, Gateways: []string{deadGateway(), w.honest}, OnLoneWord: func(string) { labels.Add(1) }}))
+	c := must(client.New(client.Config{Genesis: w.Genesis, Gateways: []string{deadGateway(t), w.honest}, OnLoneWord: func(string) { labels.Add(1) }}))
 	key := must(keyfile.Read(filepath.Join(w.Operators[0].KeysDir, "identity.key")))
 	w.Operators[0].Kill() // or it would end by itself, once it has left
 	if err := c.Leave(t.Context(), key); err != nil {
@@ -151,7 +151,7 @@ func TestBugALoneGatewayQuotesByOldPrices(t *testing.T) {
 	t.Parallel()
 	w, ctx := startWorld(t, devnet.Config{Gateways: 1, Stakes: devnet.EqualStakes(3), Priced: true}), t.Context()
 	liar := w.lowerPrices(t)
-	if quote, err := w.via(liar, deadGateway()).Quote(ctx, w.unpriced()); err == nil && quote.Fee > must(w.client.Quote(ctx, w.unpriced())).Fee {
+	if quote, err := w.via(liar, deadGateway(t)).Quote(ctx, w.unpriced()); err == nil && quote.Fee > must(w.client.Quote(ctx, w.unpriced())).Fee {
 		t.Errorf("it quotes a fee of %d, as before the prices fell", quote.Fee)
 	}
 }

@@ -19,7 +19,7 @@ func TestBugOneGatewaysQuoteEmptiesTheAccount(t *testing.T) {
 	const funds = 1_000_000
 	w := startWorld(t, devnet.Config{Gateways: 1, Stakes: devnet.EqualStakes(3), Priced: true})
 	liar, _ := w.liar(t, alters("GetQuote", func(r *api.GetQuoteResponse) { r.LeastFee = funds - r.Charge }))
-	for _, gateways := range [][]string{{liar}, {liar, deadGateway()}} {
+	for _, gateways := range [][]string{{liar}, {liar, deadGateway(t)}} {
 		_, key, _ := ed25519.GenerateKey(nil)
 		must(0, w.client.Transfer(t.Context(), w.Treasury, keyfile.Public(key), funds))
 		spec := w.spec(time.Hour)
@@ -71,7 +71,7 @@ func TestOneGatewayDecidesNoRollAndNoLaunch(t *testing.T) {
 		t.Errorf("the roll is %+v", roll)
 	}
 	liar, _ := w.liar(t, alters("GetJob", func(r *api.GetJobResponse) { r.Job.Roll.Size = 99 }))
-	for _, second := range []string{w.honest, deadGateway()} {
+	for _, second := range []string{w.honest, deadGateway(t)} {
 		if roll, err := w.via(liar, liar+"/", second).Roll(ctx, id); api.ReasonOf(err) != api.Reason_REASON_UNAVAILABLE {
 			t.Errorf("one gateway's word gave %+v, %v", roll, err)
 		}

@@ -35,10 +35,11 @@ func newKey() ed25519.PrivateKey {
 	return key
 }
 
-// deadGateway returns the URL of a gateway that is down.
-func deadGateway() string {
-	server := httptest.NewServer(nil)
-	server.Close()
+// deadGateway returns the URL of a gateway that is down. It hangs up on every
+// caller, since a port that was let go could become another test's gateway.
+func deadGateway(t *testing.T) string {
+	server := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }))
+	t.Cleanup(server.Close)
 	return server.URL
 }
 
@@ -53,7 +54,7 @@ func TestBugOneGatewayRefusesATransferThatItMade(t *testing.T) {
 	payee := keyfile.Public(newKey())
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 	defer cancel()
-	err := w.via(liar, deadGateway()).Transfer(ctx, w.Treasury, payee, 100)
+	err := w.via(liar, deadGateway(t)).Transfer(ctx, w.Treasury, payee, 100)
 	if held := must(w.client.Balance(t.Context(), payee)); err != nil && !api.ReasonOf(err).Retryable() && held > 0 {
 		t.Errorf("the transfer was refused for good, as %s, and the payee holds %d", api.ReasonOf(err).Name(), held)
 	}
