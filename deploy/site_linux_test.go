@@ -182,7 +182,9 @@ func (m *machine) kill() {
 		m.process.Process.Kill()
 		m.process.Wait()
 		// A kill can cut a write short, and the next run would go on in the same line.
-		must(0, os.Truncate(m.path("log"), int64(strings.LastIndex(read(m.path("log")), "\n")+1)))
+		if log, err := os.ReadFile(m.path("log")); err == nil {
+			must(0, os.Truncate(m.path("log"), int64(strings.LastIndex(string(log), "\n")+1)))
+		}
 	}
 }
 
