@@ -131,7 +131,12 @@ type forgedLog struct {
 func (t *town) copyLog(ctx context.Context) (*forgedLog, error) {
 	log := new(forgedLog)
 	for {
-		page, err := t.ledger.GetLeaves(t.truthfully(ctx), &api.GetLeavesRequest{From: uint64(len(log.events)), Limit: 1000})
+		var page *api.GetLeavesResponse
+		// A replica may refuse for a moment, as when the liar has just taken its place.
+		err := until(ctx, "an honest replica shows its log", func() (_ bool, err error) {
+			page, err = t.ledger.GetLeaves(t.truthfully(ctx), &api.GetLeavesRequest{From: uint64(len(log.events)), Limit: 1000})
+			return true, err
+		})
 		if len(page.GetProof().GetLeaves()) == 0 {
 			return log, err
 		}

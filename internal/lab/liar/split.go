@@ -32,6 +32,8 @@ type split struct {
 	swapped atomic.Bool
 	// withheld keeps the liars' signatures from the rest. The victim stops serving once it sees their checkpoint.
 	withheld atomic.Bool
+	// backed lets the victim have them. The rest stop signing and serving once they see its checkpoint.
+	backed atomic.Bool
 	// latest is the victim's last head, with its signature and the liars'.
 	latest atomic.Pointer[checkpoint.Checkpoint]
 }
@@ -47,8 +49,11 @@ func (s *split) pass(l link, m message) bool {
 		}
 	}
 	note := m.control.GetNote()
-	if note.GetTopic() != cosignTopic || !s.swapped.Load() {
+	if note.GetTopic() != cosignTopic {
 		return true
+	}
+	if !s.swapped.Load() {
+		return !l.outward || !s.withheld.Load() // a victim that lags must not see the liars' checkpoint either
 	}
 	signed, err := cosign.Decode(note.Data, s.Replicas)
 	if !l.outward && l.liar == 0 && err == nil && len(signed.Signatures) > 0 {
@@ -63,6 +68,9 @@ func (s *split) signToo(own cosign.Signature) {
 	for i, key := range s.liarKeys() {
 		_, sign, _ := s.format.Signer(key) // it is a replica's
 		gathered.Signatures[i] = sign(own.Head)
+		if !s.backed.Load() {
+			continue
+		}
 		reply := cosign.Message{Signatures: []cosign.Signature{{Head: own.Head, Bytes: gathered.Signatures[i]}}}
 		note := &peerpb.Control_Note{Note: &peerpb.Note{Topic: cosignTopic, Data: reply.Encode()}}
 		s.masks[i].toPeer[s.victim().Index].Load().send(message{control: &peerpb.Control{Kind: note}}) // it signs again at the next tick
@@ -112,6 +120,7 @@ func (s *split) diverge(ctx context.Context, id uint64) error {
 		return err
 	}
 	s.withheld.Store(true)
+	s.backed.Store(!s.canFork())
 	return s.slipIn(ctx, func() (bool, error) {
 		job, err := s.job(ctx, id, api.Stage_STAGE_VOTING)
 		latest := s.latest.Load()
@@ -136,7 +145,23 @@ func (s *split) expectNoReceipt(ctx context.Context, id uint64) {
 		"one replica counted %d ballot, and gave a receipt: %v; %v", ballots, receipt != nil, refusal)
 }
 
+// fork gives the victim a checkpoint, but only once the liar has one in which the poll is cancelled.
+func (s *split) fork(ctx context.Context, id uint64) error {
+	cancelled, err := s.job(ctx, id, api.Stage_STAGE_FAILED)
+	if err != nil {
+		return err
+	}
+	defer s.backed.Store(true)
+	return until(ctx, "the cancellation is cosigned", func() (bool, error) {
+		page, err := s.ledger.GetLeaves(hedge.Pin(ctx, 0), &api.GetLeavesRequest{From: slices.Max(cancelled.Leaves), Limit: 1})
+		return len(page.GetProof().GetLeaves()) > 0, err
+	})
+}
+
 func (s *split) expectNamed(ctx context.Context, id uint64) error {
+	if err := s.fork(ctx, id); err != nil {
+		return err
+	}
 	var receipt *api.Receipt
 	err := until(ctx, "the victim gives a receipt", func() (_ bool, err error) {
 		receipt, err = s.receipt(ctx, id)
