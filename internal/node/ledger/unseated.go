@@ -108,7 +108,7 @@ func (u *unseated) run(ctx context.Context) (err error) {
 
 // takeRecords passes over all that lead only to eras before the newcomer's.
 func (u *unseated) takeRecords(records ...*api.LogProof) error {
-	passage, err := u.eras.Take(records...)
+	passage, err := u.eras.TakeAfter(u.awaited.Records, records)
 	if passage != nil && passage.To.Network.Roster().Seat(keyfile.Public(u.identity)) >= 0 {
 		return laterEra{passage}
 	}

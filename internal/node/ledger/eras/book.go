@@ -135,7 +135,11 @@ type Passage struct {
 
 // Take learns from anybody's records, and passes over those that do not hold. If they lead beyond the
 // replica's era it keeps none of them, since the replica must stop first, and returns the way there.
-func (b *Book) Take(records ...*api.LogProof) (*Passage, error) {
+func (b *Book) Take(records ...*api.LogProof) (*Passage, error) { return b.TakeAfter(nil, records) }
+
+// TakeAfter is [Book.Take] for a newcomer, whose keeper has agreed to a charter that follows some
+// records. Those come first, or the keepers of an era before them could lead it astray.
+func (b *Book) TakeAfter(agreed, records []*api.LogProof) (*Passage, error) {
 	b.taking.Lock()
 	defer b.taking.Unlock()
 	known := b.Records()
@@ -143,6 +147,7 @@ func (b *Book) Take(records ...*api.LogProof) (*Passage, error) {
 	if err != nil {
 		return nil, err
 	}
+	_, _ = chain.Take(agreed...)
 	_, _ = chain.Take(records...)
 	if present := chain.Present(); present.TimeMs() > b.own.Charter().GetTimeMs() {
 		passage := &Passage{To: present, LossMs: present.TimeMs(), chain: chain}
