@@ -145,7 +145,7 @@ func (c *checker) uncounted(p *Poll, lost []*Cast) {
 
 // warning checks that a result says if voters may have been shut out, however it is read: P22.
 func (c *checker) warning(p *Poll, lost int) {
-	since := max(p.Job.Keyed.TimeMs, p.Close-lastMinute)
+	since := max(p.Job.Requested.TimeMs+silence, p.Job.Keyed.TimeMs, p.Close-lastMinute)
 	restarted := slices.ContainsFunc(c.Gateways, func(g string) bool {
 		return g != c.Liar && slices.ContainsFunc(c.spans[g], func(s *Span) bool {
 			return s.Kind == "dead" && s.To > since+slack && s.To < p.Close

@@ -84,7 +84,7 @@ func (c *checker) troubles(p *Poll, hasVanished bool) {
 				trouble = t
 			}
 		}
-		dead := c.longest(max(job.Keyed.TimeMs, p.Close-lastMinute), p.Close, func(at int64) bool { return c.in(g, at, "unplugged") })
+		dead := c.longest(max(job.Requested.TimeMs+silence, job.Keyed.TimeMs, p.Close-lastMinute), p.Close, func(at int64) bool { return c.in(g, at, "unplugged") })
 		if dead > silence+seenWithin {
 			c.tally["dead proxies that a seal must name"]++
 			if trouble == nil || (job.Stage == api.Stage_STAGE_COMPLETE && p.Result.Err == "" && len(p.Result.ShutOut) == 0) {
