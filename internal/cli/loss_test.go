@@ -77,7 +77,7 @@ func TestNoPassOutlivesAResetWithLoss(t *testing.T) {
 	})
 
 	// Requests are refused until the operators have new keys.
-	const create = "poll create --title Next --option Yes --option No --voters 5 --closes 40s --credentials next.csv"
+	const create = "poll create --title Next --option Yes --option No --voters 5 --credentials next.csv --closes " + closes
 	for deadline := time.Now().Add(2 * time.Minute); ; time.Sleep(time.Second) {
 		output, err := s.try(create)
 		if err == nil {
@@ -90,11 +90,11 @@ func TestNoPassOutlivesAResetWithLoss(t *testing.T) {
 	for _, pass := range s.passes("poll-2-credentials.csv")[:3] {
 		s.refused(exitRefused, "lost when the ledger was reset", "vote "+pass+" No")
 	}
-	for _, pass := range slices.Concat(s.passes("ann.csv"), s.passes("poll-1-credentials.csv")[:1]) {
-		s.refused(exitPollFailed, "LedgerReset", "vote "+pass+" No")
-	}
 	for _, pass := range s.passes("next.csv") {
 		s.says("vote "+pass+" Yes", "was counted")
+	}
+	for _, pass := range slices.Concat(s.passes("ann.csv"), s.passes("poll-1-credentials.csv")[:1]) {
+		s.refused(exitPollFailed, "LedgerReset", "vote "+pass+" No")
 	}
 	pass, err := client.ParsePass(s.pass("next.csv"))
 	s.must(err)
