@@ -21,9 +21,9 @@ import (
 )
 
 const (
-	// MaxRecords is the most that [Chain.Take] reads at once: a handover a month for twenty years.
-	MaxRecords = 256
-	// maxBypassed bounds the eras that a chain knows and was never in. Past keepers can make any number.
+	// maxFaults is how many false records [Chain.Take] checks before it gives a list up.
+	maxFaults = 256
+	// maxBypassed bounds the eras that a chain knows, and that neither it nor its log was ever in. Past keepers can make any number.
 	maxBypassed = 64
 )
 
@@ -79,7 +79,7 @@ type Chain struct {
 type knowledge struct {
 	eras     []*Era // by time
 	present  *Era
-	entered  []*api.LogProof // the records by which it came there
+	taken    []*api.LogProof // each record that changed anything, in that order
 	bypassed int
 }
 
@@ -100,32 +100,21 @@ func (c *Chain) Present() *Era { return c.state.Load().present }
 // All returns the known eras, by time. Do not change the list.
 func (c *Chain) All() []*Era { return c.state.Load().eras }
 
-// Records returns those of all known eras, to keep on disk or to pass on. A new chain that takes them
-// is in the same era, since those that this one entered come first. In the order of their
-// times, one that past keepers had made and dated early would lead it astray.
-func (c *Chain) Records() []*api.LogProof {
-	k := c.state.Load()
-	records := slices.Clone(k.entered)
-	for _, known := range k.eras[1:] {
-		if !slices.Contains(k.entered, known.Record) {
-			records = append(records, known.Record)
-		}
-	}
-	return records
-}
+// Records returns those of all known eras, to keep on disk or to pass on. Whether one holds, and where it leads, depends
+// on those before it. So they are in the order in which this chain took them, and a new one that takes them is the same.
+func (c *Chain) Records() []*api.LogProof { return slices.Clone(c.state.Load().taken) }
 
 // Take learns from records, in their order, and reports whether the present era is now another.
 // It passes over those that do not hold, and returns the first such one's fault.
 func (c *Chain) Take(records ...*api.LogProof) (moved bool, fault error) {
-	if len(records) > MaxRecords {
-		return false, fmt.Errorf("%w: there are over %d", ErrBadRecord, MaxRecords)
-	}
 	c.taking.Lock()
 	defer c.taking.Unlock()
 	before := c.state.Load()
-	next := *before
-	for _, record := range records {
-		fault = cmp.Or(fault, next.take(record))
+	next, faults := *before, 0
+	for i := 0; i < len(records) && faults < maxFaults; i++ {
+		if err := next.take(records[i]); err != nil {
+			fault, faults = cmp.Or(fault, err), faults+1
+		}
 	}
 	c.state.Store(&next)
 	return next.present != before.present, fault
@@ -138,12 +127,13 @@ func (k *knowledge) take(record *api.LogProof) error {
 	}
 	id := genesis.CharterID(event.GetEra().Charter)
 	found := k.find(id[:])
-	if found == nil {
+	isNew := found == nil
+	if isNew {
 		var err error
 		if found, err = k.open(record, event.GetEra()); err != nil {
 			return fmt.Errorf("%w: %w", ErrBadRecord, err)
 		}
-		if !found.succeeds(k.present) {
+		if !found.succeeds(k.present) && !k.lacks(id) {
 			if k.bypassed == maxBypassed {
 				return fmt.Errorf("%w: the present keepers did not sign it", ErrBadRecord)
 			}
@@ -153,8 +143,11 @@ func (k *knowledge) take(record *api.LogProof) error {
 		slices.SortStableFunc(k.eras, func(a, b *Era) int { return cmp.Compare(a.TimeMs(), b.TimeMs()) })
 	}
 	if found.succeeds(k.present) {
-		k.present, k.entered = found, append(slices.Clip(k.entered), found.Record)
+		k.present = found
+	} else if !isNew {
+		return nil
 	}
+	k.taken = append(slices.Clip(k.taken), found.Record)
 	return nil
 }
 

@@ -46,12 +46,18 @@ func (k *knowledge) lineage(latest *Era) (_ Lineage, whole bool) {
 	return lineage, true
 }
 
+// lacks reports whether an era is the next link that the present lineage is missing.
+func (k *knowledge) lacks(id [32]byte) bool {
+	lineage, whole := k.lineage(k.present)
+	return !whole && bytes.Equal(lineage[len(lineage)-1].Leaf.Follows, id[:])
+}
+
 // heirOf is for a charter that was logged and never cosigned, and from whose log a loss then went on. Only a
 // later checkpoint can prove its leaf. It returns that checkpoint's era, if the present lineage lacks just this link.
 func (k *knowledge) heirOf(id [32]byte, signed string) *Era {
-	lineage, whole := k.lineage(k.present)
+	lineage, _ := k.lineage(k.present)
 	claimed, _ := checkpoint.EraOf(signed)
-	if heir := k.find(claimed[:]); !whole && bytes.Equal(lineage[len(lineage)-1].Leaf.Follows, id[:]) && slices.Contains(lineage, heir) {
+	if heir := k.find(claimed[:]); k.lacks(id) && slices.Contains(lineage, heir) {
 		return heir
 	}
 	return nil
