@@ -59,17 +59,26 @@ type Watch struct {
 	present *Era
 }
 
-// Open returns a watch that is in the last era of its genesis file. It does no I/O.
+// Open returns a watch that has taken its stored records, and only then those of its genesis file. The
+// file's id does not cover those, so they may be past keepers'. It writes nothing.
 func Open(cfg Config) (*Watch, error) {
-	network, err := evidence.NewNetwork(cfg.Genesis)
+	filed, err := era.Open(cfg.Genesis)
+	if err != nil {
+		return nil, err
+	}
+	founded := *cfg.Genesis
+	founded.Eras = nil
+	network, err := evidence.NewNetwork(&founded)
 	if err != nil {
 		return nil, err
 	}
 	cfg.Log = cmp.Or(cfg.Log, slog.Default())
-	w := &Watch{cfg: cfg, network: network, filed: network.Era(), unknown: make(chan struct{}, 1), out: make(chan struct{}, 1)}
+	w := &Watch{cfg: cfg, network: network, filed: filed.Present(), unknown: make(chan struct{}, 1), out: make(chan struct{}, 1)}
 	if given, want := len(cfg.Ledgers), len(w.filed.Network.Replicas); given != 0 && given != want {
 		return nil, fmt.Errorf("%d addresses are given for %d replicas", given, want)
 	}
+	stored, _ := w.load() // Recall reports a fault
+	_, _ = network.Eras().Take(append(stored, filed.Records()...)...)
 	network.OnUnknownEra(func() { sleep.Wake(w.unknown) })
 	w.present = w.newEra()
 	return w, nil
@@ -77,17 +86,22 @@ func Open(cfg Config) (*Watch, error) {
 
 // Recall takes the records that its storage has. Any that are damaged can be had from the replicas again.
 func (w *Watch) Recall() {
+	stored, err := w.load()
+	if err = cmp.Or(err, w.Take(stored...)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		w.cfg.Log.Warn("cannot read the saved records of the network's eras", "error", err)
+	}
+}
+
+func (w *Watch) load() ([]*api.LogProof, error) {
 	if w.cfg.Storage == nil {
-		return
+		return nil, nil
 	}
 	saved := new(api.GetErasResponse)
 	data, err := w.cfg.Storage.Load()
 	if err == nil {
 		err = protojson.Unmarshal(data, saved)
 	}
-	if err = cmp.Or(err, w.Take(saved.Records...)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		w.cfg.Log.Warn("cannot read the saved records of the network's eras", "error", err)
-	}
+	return saved.Records, err
 }
 
 // Network takes the checkpoints of whichever era is the present.

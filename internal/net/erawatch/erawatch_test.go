@@ -168,3 +168,21 @@ func TestAFollowerOfTheLogCrossesAHandoverWithoutWaiting(t *testing.T) {
 		}
 	})
 }
+
+// The id of a genesis does not cover its records. An operator that took this loss would erase all its secrets.
+func TestAGenesisFileWithPastKeepersLossMovesNoNodeThatKnowsBetter(t *testing.T) {
+	inWorld(t, func(_ context.Context, t *testing.T, w *world) {
+		storage := erawatch.File(filepath.Join(t.TempDir(), "eras.json"))
+		must(0, open(erawatch.Config{Genesis: w.founded, Storage: storage}).Take(w.record))
+
+		charter := w.founded.Loss(2000, eratest.Roster(3, 2, 5, 6, 7), w.founded.Settings, 0, [32]byte{})
+		_, stolen := eratest.Begin(w.founded, new(checkpointtest.Log), eratest.Signed(charter, 0, 1))
+		fooled := open(erawatch.Config{Genesis: w.founded})
+		must(0, fooled.Take(stolen))
+		for _, g := range []*genesis.Genesis{fooled.Network().Eras().Published(), w.founded} {
+			if present := open(erawatch.Config{Genesis: g, Storage: storage}).Present(); present.ID != w.next.EraID() {
+				t.Errorf("with %d records in its genesis, it is in the era of %d, after a loss at %d", len(g.Eras), present.TimeMs(), present.LossMs)
+			}
+		}
+	})
+}
