@@ -80,6 +80,9 @@ func (n *node) awaitsLoss() bool {
 
 // beginEras has a pending charter logged, and makes the record of each that is. It returns nil when ctx ends.
 func (n *node) beginEras(ctx context.Context) error {
+	if err := n.takeRecords(n.eras.Filed()...); err != nil {
+		return err
+	}
 	tick := time.Tick(touchInterval)
 	for {
 		cosigned := n.cosigning.latest.Load().replaced

@@ -187,6 +187,40 @@ func TestARollThatLostAReplacementIsClosedForGood(t *testing.T) {
 	}
 }
 
+func TestALossAfterOneThatWasDatedAheadReusesNoNumber(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, nil)
+	c.losePayment()
+	plan := c.planFrom(0, c.reports(0))
+	plan.Charter = must(draftLoss(c.genesis, nil, c.genesis.Settings, time.Now().Add(5*time.Minute).UnixMilli(), plan.Copy))
+	plan.Sign(c.genesis, c.stopped(0).key)
+	c.apply(c.withSignatures(plan), 0)
+	c.start(0)
+	makeRoll := func() uint64 {
+		return c.accept(c.signed(c.treasury, &api.Write{Action: &api.Write_MakeRoll{MakeRoll: &api.MakeRoll{Registrar: keyfile.Public(c.treasury), Size: 5}}}, nil)).Job
+	}
+	lost := makeRoll()
+	c.loseDataOf(func() { lost = max(makeRoll(), makeRoll()) })
+	c.apply(c.planFrom(0, c.reports(0)), 0)
+	c.start(0)
+	if next := makeRoll(); next <= lost {
+		t.Errorf("roll %d was lost, and the next is %d", lost, next)
+	}
+}
+
+func TestAReplicaLearnsOfAnEraFromItsGenesisFile(t *testing.T) {
+	c := threeOfFour(t)
+	c.losePayment()
+	next := c.apply(c.planFrom(0, c.reports(0, 1, 2)), 0, 1, 2)
+	c.barred = []int{4}
+	c.startEach(0, 1, 2)
+	c.wantEra(next, 0)
+	c.stopAll()
+	c.barred, c.genesis = nil, must(eras.Known(c.genesis, c.path(0, "keys"))).Published()
+	c.start(3)
+	c.reenter(3)
+}
+
 func TestAReplicaThatTookNoPartInALossRejoins(t *testing.T) {
 	c := threeOfFour(t)
 	balance, keepLost := c.balance(c.treasury), func() {}

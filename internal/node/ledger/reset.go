@@ -84,14 +84,21 @@ func (s *Stopped) Report(restored bool) (reset.Report, error) {
 		return reset.Report{}, err
 	}
 	defer unlock()
+	known, err := book.With(book.Filed()...)
+	if err != nil {
+		return reset.Report{}, err
+	}
 	own, seat := book.Own().EraID(), book.Own().Roster().Seat(keyfile.Public(s.key))
+	if seat < 0 { // a newcomer's offline copy is from before its era
+		seat = known.Present().Network.Roster().Seat(keyfile.Public(s.key))
+	}
 	if seat < 0 {
 		return reset.Report{}, errNoSeat(book.Own(), filepath.Join(s.keysDir, identityFile))
 	}
 	found, err := s.readFloor()
 	report := reset.Report{
 		Era: own[:], Replica: seat + 1, Floor: reset.HeadOf(found.Head), Refusals: found.Refusals,
-		Restored: restored || found.Head.N == 0, Made: time.Now().UTC(), Records: book.Records(),
+		Restored: restored || found.Head.N == 0, Made: time.Now().UTC(), Records: known.Records(),
 	}
 	report.Sign(s.genesis, s.key)
 	return report, err
@@ -105,7 +112,7 @@ func (s *Stopped) Plan(reports []reset.Report, seating *genesis.Genesis) (reset.
 		return reset.Plan{}, err
 	}
 	defer unlock()
-	known, err := eras.Follow(s.genesis, book.Records())
+	known, err := book.With(book.Filed()...)
 	if err != nil {
 		return reset.Plan{}, err
 	}
@@ -120,11 +127,25 @@ func (s *Stopped) Plan(reports []reset.Report, seating *genesis.Genesis) (reset.
 	verdict, err := plan.Weigh(s.genesis)
 	// Nobody could sign on from a charter of a loss that was logged, but that the keepers have given up.
 	if err == nil && (verdict.Loss != "" || seating != nil || copied.Summary().Era.LossMs > known.Present().TimeMs()) {
-		after := max(known.Present().TimeMs(), book.Own().Charter().GetTimeMs(), copied.Summary().Era.TimeMs)
+		after := max(known.Present().TimeMs(), book.Own().Charter().GetTimeMs(), copied.Summary().Era.TimeMs, lastNumber(known, reports))
 		plan.Charter, err = draftLoss(verdict.Present, seating, copied.Settings(), max(time.Now().UnixMilli(), after+1), plan.Copy)
 	}
 	plan.Sign(s.genesis, s.key)
 	return plan, err
+}
+
+// lastNumber bounds the numbers that polls and rolls have had since the last loss. Each took a leaf, and they count on from
+// that loss's time. If it was dated ahead, the clock has yet to pass them. The cap keeps a false floor from putting a reset off.
+func lastNumber(known *era.Chain, reports []reset.Report) (last int64) {
+	lossMs := known.LossMs(known.Present())
+	for _, e := range known.All() {
+		for _, report := range reports {
+			if e.TimeMs() == lossMs {
+				last = max(last, lossMs+min(report.Floor.Size-int64(e.FirstLeaf()), rules.MaxCharterLead.Milliseconds()))
+			}
+		}
+	}
+	return last
 }
 
 // draftLoss keeps the copy's settings, but for shards that are not those of the roster.

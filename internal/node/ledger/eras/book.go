@@ -13,6 +13,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -40,6 +41,7 @@ const (
 type Book struct {
 	keysDir string
 	own     *genesis.Genesis
+	filed   []*api.LogProof
 	charter *rulespb.Charter // that of the own era, if it was pending at Open
 
 	taking sync.Mutex
@@ -53,7 +55,11 @@ func Open(g *genesis.Genesis, keysDir string) (*Book, error) {
 	if err := errors.Join(err, b.read(CharterName, applied)); err != nil {
 		return nil, err
 	}
-	b.own = chain.Present().Network
+	published, err := era.Open(g.Origin())
+	if err != nil {
+		return nil, err
+	}
+	b.own, b.filed = chain.Present().Network, published.Records()
 	if charter := applied.GetEra().GetCharter(); charter.GetTimeMs() > chain.Present().TimeMs() {
 		_, _ = chain.Take(applied.Records...) // without one that matters, the signatures do not count
 		b.own, err = g.Under(charter)
@@ -103,6 +109,18 @@ func (b *Book) Pending() *rulespb.Charter {
 // Records returns all that are known, for followers.
 func (b *Book) Records() []*api.LogProof { return b.chain.Load().Records() }
 
+// Filed returns the records of the genesis file. They may be later than those of a keys folder that was restored.
+func (b *Book) Filed() []*api.LogProof { return b.filed }
+
+// With returns the chain of the book's records and then some others, of which it passes over any that do not hold.
+func (b *Book) With(records ...*api.LogProof) (*era.Chain, error) {
+	chain, err := Follow(b.own, b.Records())
+	if err == nil {
+		_, _ = chain.Take(records...)
+	}
+	return chain, err
+}
+
 // Others returns the known eras but the replica's own.
 func (b *Book) Others() (networks []*genesis.Genesis) {
 	for _, known := range b.chain.Load().All() {
@@ -142,13 +160,10 @@ func (b *Book) Take(records ...*api.LogProof) (*Passage, error) { return b.TakeA
 func (b *Book) TakeAfter(agreed, records []*api.LogProof) (*Passage, error) {
 	b.taking.Lock()
 	defer b.taking.Unlock()
-	known := b.Records()
-	chain, err := Follow(b.own, known)
+	chain, err := b.With(slices.Concat(agreed, records)...)
 	if err != nil {
 		return nil, err
 	}
-	_, _ = chain.Take(agreed...)
-	_, _ = chain.Take(records...)
 	if present := chain.Present(); present.TimeMs() > b.own.Charter().GetTimeMs() {
 		passage := &Passage{To: present, LossMs: present.TimeMs(), chain: chain}
 		if lineage, err := chain.Lineage(present); err == nil {
@@ -156,7 +171,7 @@ func (b *Book) TakeAfter(agreed, records []*api.LogProof) (*Passage, error) {
 		}
 		return passage, nil
 	}
-	if len(chain.Records()) == len(known) {
+	if len(chain.Records()) == len(b.Records()) {
 		return nil, nil
 	}
 	if err := b.write(RecordsName, &api.GetErasResponse{Records: chain.Records()}); err != nil {
@@ -188,11 +203,10 @@ func (b *Book) Enter(p *Passage) error {
 
 // CheckLoss reports why the replica may not adopt a charter, if it may not.
 func (b *Book) CheckLoss(command *rulespb.Charter) error {
-	chain, err := Follow(b.own, b.Records())
+	chain, err := b.With(command.Records...)
 	if err != nil {
 		return err
 	}
-	_, _ = chain.Take(command.Records...)
 	if command.Era.GetCharter().GetTimeMs() <= max(b.own.Charter().GetTimeMs(), chain.Present().TimeMs()) {
 		return errors.New("the replica is in a later era than this charter's; make a new plan")
 	}
