@@ -140,6 +140,7 @@ before this repository and is not in it.
 | [old-path-tests-simulation](old-path-tests-simulation.md) | what became of the simulation's tests of the old ballot path |
 | [old-path-tests-gateway](old-path-tests-gateway.md) | the gateway's deleted tests, and the test of each harm now |
 | [old-path-tests-clients](old-path-tests-clients.md) | what became of the clients' tests of the old ballot path |
+| [eras-review](eras-review.md) | what a review of eras, resets and handovers found |
 | [following-eras](following-eras.md) | how nodes, clients and audits move to a later era |
 | [bugs](bugs.md) | a line for each bug that testing found |
 | [bugs/](bugs/README.md) | a file for each bug of version 2, and the reviews of their fixes |

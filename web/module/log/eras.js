@@ -14,7 +14,7 @@ import { decode } from "./wire.js";
  *   settings: Message, settingsNumber: number, log: Log, leaf?: Message, record?: Message}} Era
  */
 
-const [mostRecords, mostSignatures, mostReplicas] = [256, 28, 7];
+const [mostFaults, mostSignatures, mostReplicas] = [256, 28, 7];
 /** Bounds the eras that are known and were never the present. Past keepers can make any number. */
 const mostBypassed = 64;
 
@@ -48,11 +48,13 @@ export class Eras {
    * @param {Message[]} [records]
    */
   take(records = []) {
-    for (const record of records.slice(0, mostRecords)) {
+    let faults = 0;
+    for (const record of records) {
       try {
         this.#take(record);
       } catch {
         // Whatever rests on it fails its own check.
+        if (++faults === mostFaults) return;
       }
     }
   }
@@ -65,7 +67,9 @@ export class Eras {
     const [{ index, data, path }] = leaves;
     const era = this.#known.get(id) ?? this.#open(id, leaf, { checkpoint, leaves: [{ index, data, path }] });
     if (succeeds(era, this.present)) this.#entered.push((this.present = era));
-    if (era === this.present || this.#known.size - this.#entered.length <= mostBypassed) this.#known.set(id, era);
+    const isWanted = this.#known.has(id) || this.#lineage(this.present).some((ours) => ours === era || followsOf(ours) === id);
+    if (!isWanted && this.#known.size - this.#entered.length > mostBypassed) throw new Error("the present keepers did not sign it");
+    this.#known.set(id, era);
   }
 
   /** @type {(id: string, leaf: Message, record: any) => Era} */

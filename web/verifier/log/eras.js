@@ -54,12 +54,14 @@ export class Eras {
    * @param {Message<"LogProof">[]} records
    */
   learn(records) {
-    for (const record of records.slice(0, 256)) {
+    let faults = 0;
+    for (const record of records) {
       try {
         const era = this.#verify(record);
         if (goesOnFrom(era, this.present)) this.present = era;
       } catch (error) {
         if (!(error instanceof Invalid)) throw error;
+        if (++faults === 256) return;
       }
     }
   }

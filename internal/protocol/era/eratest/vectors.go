@@ -1,6 +1,8 @@
 package eratest
 
 import (
+	"slices"
+
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quorumglass/quorumglass/api"
@@ -90,6 +92,7 @@ func Vectors() (*genesis.Genesis, []Vector) {
 		{"the later of two losses from one copy", records(first, second), second.proof(0), true},
 		{"the earlier of two losses from one copy", records(first, second), first.proof(0), false},
 		{"the earlier loss, when it comes last", records(second, first), first.proof(0), false},
+		{"a long list", append(slices.Repeat(records(first), 256), second.record), second.proof(0), true},
 		{"a loss by past keepers", records(handed, byPastKeepers), byPastKeepers.proof(0), false},
 		{"past keepers move nobody", records(handed, byPastKeepers), handed.proof(0), true},
 		{"a loss that proves the handover before it", records(afterHandover, link), afterHandover.proof(0), true},
