@@ -33,6 +33,7 @@ Refusing eras that the log never had would stop this test, but not Q old replica
 | Through a gateway, a refused payment is not made after a loss from a copy that could afford it | `TestAPaymentThatWasRefusedIsNotMadeAfterALoss` |
 | Through a gateway, a watch that resumes from a lost revision gets the failed poll | `TestAWatchThatResumesAtAGatewayIsToldOfThePollsThatALossFailed` |
 | After a loss from four seats to three, an older poll passes the full audit, and a new one completes | `TestALossThatDropsASeatKeepsOlderPollsBallots` |
+| The same after a loss, a handover, and a second loss from a copy before that handover | `TestALossTakesAwayAHandoverThatFollowedALoss` |
 
 ## Read, and found sound
 
@@ -51,4 +52,4 @@ Refusing eras that the log never had would stop this test, but not Q old replica
 - A loss keeps the copy's boxes if their keepers are still seated. So it brings back a box key that a lost handover had replaced.
 - If all the floors are restored, none bounds the lost numbers, and a first loss that was dated ahead can still have them reused.
 
-Not read: the gateway's handover of ballots under way, the boxes' copying, the console, and how the upgrade rewrites open polls.
+Not read: how the bundler stores ballots again at a handover, the boxes' copying, the console, and how the upgrade rewrites open polls.

@@ -519,6 +519,7 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [Fifth review: a jammed leader, a reset on one peer's word, and revocations](review-5-jam.md)
 - [Fifth review: the tests that were changed, by somebody who did not change them](review-5-tests.md)
 - [Review of the operator's fixes](review-operator.md)
+- [Review of eras, resets and handovers](../eras-review.md)
 - [Review of the fixes to the replica, cosigning, the floor and the reset](review-replica.md)
 - [Review: final refusals, the second edition, blame, and the charging of reads](review-rules.md)
 - [A second reading of what the reviewers themselves changed](review-second-reader.md)

@@ -46,7 +46,7 @@ type Box struct {
 	whyNot  error // why there is none
 }
 
-// New returns a box that refuses every call until it runs. It does no I/O.
+// New returns a box that refuses every call until it runs. It reads only the records of the eras.
 func New(cfg Config) (*Box, error) {
 	if cfg.Disk == nil {
 		cfg.Disk = vfs.Default

@@ -115,3 +115,24 @@ func leaverAsFounded(h *bubble.Handover) *bubble.Node {
 	leaver := h.Leavers[0]
 	return must(leaver, errors.Join(os.RemoveAll(leaver.DataDir), os.Remove(filepath.Join(leaver.KeysDir, "eras.json"))))
 }
+
+func TestALossTakesAwayAHandoverThatFollowedALoss(t *testing.T) {
+	t.Parallel()
+	bubble.Run(t, threeOfFour(1), func(t *testing.T, n *bubble.Network) {
+		lose := func(since func()) {
+			old := n.CopyLedger()
+			since()
+			if n.ResetTo(old).Loss == "" {
+				t.Fatal("the test missed its case: nothing is lost")
+			}
+			n.Start()
+			time.Sleep(20 * time.Second) // for the operators' new keys
+		}
+		ended := openPoll(t, n, 12*time.Second)
+		ended.poll.Result()
+		lose(func() { openPoll(t, n, time.Hour) })
+		lose(func() { openPoll(t, n, time.Hour).handOver(n.PrepareHandover(4)) })
+		ended.check()
+		checkNetwork(t, n)
+	})
+}
