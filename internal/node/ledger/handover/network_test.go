@@ -18,6 +18,7 @@ import (
 	"github.com/quorumglass/quorumglass/audit"
 	"github.com/quorumglass/quorumglass/internal/cli/keeper"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/node/ledger"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/eras"
@@ -244,13 +245,16 @@ func TestAStolenReplicaThatLeadsIsReplaced(t *testing.T) {
 	})
 }
 
+func TestANetworkGrowsFromOne(t *testing.T) { seatInTurn(t, [][]int{{2, 3, 4}, {5}, {1}}) }
+
 func TestANetworkGrowsFromOneAndReplacesEveryKeeper(t *testing.T) {
+	bugtest.Heavy(t)
+	seatInTurn(t, [][]int{{2, 3, 4}, {5}, {6, 7}, {1}, {2, 3}, {4}, {5}, {6, 7}})
+}
+
+func seatInTurn(t *testing.T, steps [][]int) {
 	t.Parallel()
 	bubble.Run(t, bubble.Config{}, func(t *testing.T, n *bubble.Network) {
-		steps := [][]int{{2, 3, 4}, {5}, {6, 7}, {1}, {2, 3}, {4}, {5}, {6, 7}}
-		if testing.Short() {
-			steps = steps[:4]
-		}
 		ended, open := openPoll(t, n, 12*time.Second), openPoll(t, n, time.Duration(1+len(steps))*20*time.Second)
 		ended.poll.Result()
 		for _, seats := range steps {
