@@ -113,6 +113,9 @@ func (c *cluster) checkFalseBeats(p *play) {
 
 // checkTotals has keeper 2's box lie at every replica, and the others agree on a total of so many sums.
 func (c *cluster) checkTotals(p *play, sums int) {
+	if !awaitsTotal(p.job) { // a poll that has ended drops any total, and refuses none
+		c.t.Fatalf("poll %d awaits no total: it is %s (%v)", p.job.Id, p.job.Stage.Name(), p.job.Final)
+	}
 	total, lie := p.totalOf(sums), p.totalOf(3)
 	refuse := func(what string, alter func(*api.SubmitTotalRequest)) {
 		request := c.summed(p, 2, lie)
