@@ -3,7 +3,6 @@ package ledger
 import (
 	"fmt"
 	"runtime"
-	"sync"
 	"testing"
 	"time"
 
@@ -11,6 +10,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/backlog"
+	"github.com/quorumglass/quorumglass/internal/protocol/intake"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
 	"github.com/quorumglass/quorumglass/internal/sys/sched"
 )
@@ -145,19 +145,27 @@ func TestARushThatTheLedgerCannotDrainBlamesNoMember(t *testing.T) {
 		return nil
 	})
 	last := plays[polls-1]
+	began, ends := closes.Add(intake.W+prepareInterval), closes.Add(window)
+	c.heldAt.Store(&began)
 	last.close()
-	inParallel(t, polls-1, polls, func(i int) error {
+	inParallel(t, polls-1, 8, func(i int) error {
 		plays[i].reread()
 		plays[i].sum()
 		return nil
 	})
-	var sending sync.WaitGroup
-	defer sending.Wait()
-	for i, prover := range made {
-		p := plays[i/threshold]
-		sending.Go(func() { p.submit(p.give(p.member(i%threshold+1).key, must(prover.Answer(p.sealedTotal())))) })
-		time.Sleep(closes.Add(window * time.Duration(i+1) / time.Duration(len(made))).Sub(c.now()))
+	// The clocks wait for each few shares, which therefore come evenly in ledger time.
+	const few = 4
+	for sent := 0; sent < len(made); sent += few {
+		next := began.Add(ends.Sub(began) * time.Duration(sent+few) / time.Duration(len(made)))
+		c.heldAt.Store(&next)
+		inParallel(t, few, few, func(i int) error {
+			p, number := plays[(sent+i)/threshold], (sent+i)%threshold+1
+			p.submit(p.give(p.member(number).key, must(made[sent+i].Answer(p.sealedTotal())))) // the last may be too late
+			return nil
+		})
+		time.Sleep(next.Sub(c.now()))
 	}
+	c.heldAt.Store(nil)
 	last.await(api.Stage_STAGE_FAILED)
 	if final := last.job.Final; final.Failure != api.Failure_FAILURE_LEDGER_UNAVAILABLE || final.Absent != nil {
 		t.Errorf("the last in the queue failed as %s, naming %v", final.Failure.Name(), final.Absent)

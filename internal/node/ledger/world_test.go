@@ -56,9 +56,19 @@ type world struct {
 	lossMs int64
 	// skipped is how far a cluster's clocks have been put forward.
 	skipped atomic.Int64
+	// heldAt, unless nil, is a time that they do not pass. So what a test stages uses up no window, however slow the machine.
+	heldAt atomic.Pointer[time.Time]
 }
 
-func (w *world) now() time.Time { return time.Now().Add(time.Duration(w.skipped.Load())) }
+func (w *world) now() time.Time {
+	skipped := w.skipped.Load()
+	now := time.Now().Add(time.Duration(skipped))
+	if held := w.heldAt.Load(); held != nil && now.After(*held) {
+		w.skipped.CompareAndSwap(skipped, skipped-int64(now.Sub(*held))) // they will go on from here, since a jump is an outage
+		return *held
+	}
+	return now
+}
 
 type member struct {
 	key    ed25519.PrivateKey
