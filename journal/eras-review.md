@@ -21,7 +21,7 @@ Listing links newest first, as their author proposed, would have mended only the
 ## Open
 
 **A loss that Q keepers signed may never be logged.** If the copy has a handover whose record nobody gives, `apply` counts the old roster's signatures, and the ledger counts the new one's. With the leaver among just Q signers, the floors move and the replicas wait for ever.
-Such a plan also seats the leaver again. The ledger's check must stay, or past keepers could reset it. The mend is for a plan to name the roster at its copy's end, which changes a signed file. `TestBugALossThatEnoughKeepersSignedIsNeverLogged`.
+Such a plan also seats the leaver again. The ledger's check must stay, or past keepers could reset it. The mend is for a plan to name the roster at its copy's end, which changes a signed file. A second plan, with the latest genesis and every keeper's signature, brought the network back in one trial. `TestBugALossThatEnoughKeepersSignedIsNeverLogged`.
 
 **Q past keepers can forge a receipt that `receipt check` passes,** even with the latest genesis. SECURITY.md said that they fool only a client that knows no later era.
 Refusing eras that the log never had would stop this test, but not Q old replica keys, which can sign any small log of a true era. The check should say what it takes on trust, as the audit of an archive does. `TestBugPastKeepersForgeAReceiptThatPassesTheOfflineCheck`.
@@ -47,8 +47,8 @@ Refusing eras that the log never had would stop this test, but not Q old replica
 
 ## Seen only by reading
 
-- `leavers` takes the latest known era before the replica's own, and not the one that it follows. A bypassed era then sends it to the wrong replicas for blobs.
-- A newcomer that awaits its handover starts from era 0, though its charter's file has the records. Past keepers and one lying peer could seat it in a false era.
+- Since mended: a replica took the latest known era before its own for the one that it follows, so a bypassed era sent it to the wrong replicas for blobs.
+- Since mended: a newcomer started from era 0, though its charter's file has the records. Past keepers and one lying peer could have seated it in a false era.
 - A loss keeps the copy's boxes if their keepers are still seated. So it brings back a box key that a lost handover had replaced.
 - If all the floors are restored, none bounds the lost numbers, and a first loss that was dated ahead can still have them reused.
 
