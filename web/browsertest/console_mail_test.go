@@ -13,7 +13,7 @@ const delivered = addressed - undeliverable
 
 func (o *office) send() {
 	o.await("h1", "spring ballot")
-	o.fill("mail-from", "Harbour Residents <polls@harbour.example>", "mail-host", "127.0.0.1", "mail-port", o.mail.smtpPort,
+	o.fill("mail-from", "Harbour Residents <polls@harbour.example>", "mail-host", o.mail.smtpHost, "mail-port", o.mail.smtpPort,
 		"mail-per_minute", "600000", "mail-user", mailUser, "mail-password", "wrong", "test-to", "clerk@example.org")
 	o.click("#invite")
 	o.await("#outcome", "test message first")

@@ -2,6 +2,7 @@ package browsertest
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -12,21 +13,16 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 )
 
 const mailUser, mailPassword = "clerk", "correct-horse"
 
 // A mailpit is a real mail server. It wants a password, and takes mail only for example.org.
 type mailpit struct {
-	t              testing.TB
-	smtpPort, page string
-}
-
-func freePort(t testing.TB) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	must(t, err)
-	defer listener.Close()
-	return fmt.Sprint(listener.Addr().(*net.TCPAddr).Port)
+	t                        testing.TB
+	smtpHost, smtpPort, page string
 }
 
 // start runs a command until the test ends, and returns a function that kills it sooner.
@@ -48,8 +44,13 @@ func startMailpit(t testing.TB) *mailpit {
 	dir := t.TempDir()
 	users := filepath.Join(dir, "users")
 	must(t, os.WriteFile(users, []byte(mailUser+":"+mailPassword+"\n"), 0o600))
-	m := &mailpit{t, freePort(t), "127.0.0.1:" + freePort(t)}
-	start(t, exec.Command(strings.TrimSpace(string(binary)), "--smtp", "127.0.0.1:"+m.smtpPort, "--listen", m.page,
+	freeAddress := devnet.PrivatePorts()
+	smtp, err1 := freeAddress(nil)
+	page, err2 := freeAddress(nil)
+	host, port, err3 := net.SplitHostPort(smtp)
+	must(t, errors.Join(err1, err2, err3))
+	m := &mailpit{t, host, port, page}
+	start(t, exec.Command(strings.TrimSpace(string(binary)), "--smtp", smtp, "--listen", m.page,
 		"--database", filepath.Join(dir, "mail.db"), "--max", "0", "--compression", "0", "--disable-version-check", "--smtp-disable-rdns",
 		"--smtp-auth-file", users, "--smtp-auth-allow-insecure", "--smtp-allowed-recipients", `@example\.org$`))
 	if !eventually(func() bool { return m.get("messages", new(struct{})) == nil }) {
