@@ -485,6 +485,9 @@ No rule of the checker had changed, and no workload's seed or load.
 
 ### Changed in this check, and so still to be checked
 
+- `ledger.TestARushThatTheLedgerCannotDrainBlamesNoMember` holds the clocks until each few shares are in. With eight copies on one core, 2 of 4 runs had staged a jam of under half the window; now 0 of 4 do. It fails (3 of 3) if jams are not noticed.
+- The ledger's tests of dense polls hold the clocks until all are requested. Under the race detector some requests had come after their own close.
+- The ledger's tests of rations make eight calls at once, and check which rate stopped them. One at a time, a starved test took 208 s.
 - `TestAnOutageFromTheSealOnBlamesNoMember` demanded no total in a run whose outage ends 0.1 s before the deadline, and had begun to fail. It now demands none before the outage ends. Its verdict on blame is as it was.
 - The story "a crowd, and one dead" expects 11 stubs for 9, [since the policy changed](bugs/review-of-the-seal-under-overload.md).
 

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -16,18 +17,19 @@ import (
 // requestDense requests polls that the rules accept, and whose records take far more memory
 // than bytes: each has 256 questions with no words. Each closes before it can have a key.
 func requestDense(c *cluster, polls int) {
-	inParallel(c.t, polls, polls, func(int) (err error) {
-		for _, life := range []time.Duration{2 * time.Second, 5 * time.Second, 15 * time.Second} {
-			spec := c.spec(c.now().Add(life))
-			spec.Committee, spec.Threshold, spec.MaxVoters, spec.MaxWeight = 11, 6, 1, 1
-			spec.Questions = slices.Repeat([]*api.Question{{Options: []string{""}, Max: 1}}, 256)
-			_, err = c.submit(c.signed(c.treasury, &api.Write{Action: &api.Write_Request{Request: spec}}, nil))
-			if api.ReasonOf(err) != api.Reason_REASON_INVALID_JOB { // on a crowded machine its close may have come
-				break
-			}
-		}
+	// The clocks wait for the requests, which on a crowded machine would come after the close.
+	now := c.now()
+	closes := now.Add(15 * time.Second)
+	c.heldAt.Store(&now)
+	inParallel(c.t, polls, polls, func(i int) error {
+		spec := c.spec(closes)
+		spec.Title, spec.Committee, spec.Threshold, spec.MaxVoters, spec.MaxWeight = fmt.Sprint(i), 11, 6, 1, 1
+		spec.Questions = slices.Repeat([]*api.Question{{Options: []string{""}, Max: 1}}, 256)
+		_, err := c.submit(c.signed(c.treasury, &api.Write{Action: &api.Write_Request{Request: spec}}, nil))
 		return err
 	})
+	c.heldAt.Store(nil)
+	c.skipped.Add(int64(closes.Sub(c.now()) - 2*time.Second))
 	eventually(c.t, "they have failed", func() bool { return int(c.status(0).GetOpenJobs()) == 0 })
 }
 
