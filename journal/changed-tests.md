@@ -508,3 +508,6 @@ These have none yet:
 
 **The cost of beats.** `TestBeatsAreCheapAndHoldAPollThroughTheLossOfALeader` allowed 60 other entries beside 40 beats, and now allows 70. Every other beat goes round the leader, so that a false leader cannot end a run, and each of those takes a round of its own.
 It counted 64. That is a real cost of the mend, and the test's limits on the fault itself are unchanged.
+
+**Read by a second person:** the held clocks of `TestARushThatTheLedgerCannotDrainBlamesNoMember`, and the liar's `split` and `copyLog`. Each changes only the staging, and keeps its window and assertions.
+So were the outside check's third and fourth allowances in [its eighth run](outside-check-8.md). The third follows from SECURITY.md, and the fourth from the upgrade's steps.
