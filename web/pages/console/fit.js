@@ -9,6 +9,7 @@ import { get } from "./api.js";
  */
 export function fitNotice(path) {
   const element = h("div", { id: "fit", role: "status" });
+  element.style.display = "flow-root"; // so that its height covers the notice's margins
   let [isChecking, isStale] = [false, false];
   element.refresh = async () => {
     isStale = true;
@@ -16,7 +17,9 @@ export function fitNotice(path) {
     isChecking = true;
     while (isStale) {
       isStale = false;
-      patch(element, await get(`${path}/fit`).then(() => null, (error) => notice("warn", "Not ready yet", error.message)));
+      const fault = await get(`${path}/fit`).then(() => null, (error) => notice("warn", "Not ready yet", error.message));
+      element.style.minHeight = `${element.offsetHeight}px`; // a page that shrinks at its end moves its buttons from under the pointer
+      patch(element, fault);
     }
     isChecking = false;
   };
