@@ -176,7 +176,7 @@ func TestAWaitingReminderGivesWayToAFirstInvitation(t *testing.T) {
 	o.await(func(s Status) bool { return s.Progress == Progress{ToInvite: 29, Reminding: 29, NotNeeded: 1} })
 
 	o.must(o.Invite(o.id))
-	status := o.await(func(s Status) bool { return s.Messages["waiting"] == 0 })
+	status := o.await(func(s Status) bool { return s.Messages["waiting"] == 0 && s.Progress.Inviting == 0 })
 	if sent := len(box.Messages()) - 1; sent != 29 || status.Progress != (Progress{Reached: 29, Invited: 29, NotNeeded: 1}) {
 		t.Errorf("%d messages went to 29 voters, and the progress is %+v", sent, status.Progress)
 	}
