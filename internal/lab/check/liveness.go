@@ -108,7 +108,7 @@ func (l *liveness) anyOf(n int, nodes []string) spans {
 const gateTime = 1.0
 
 // allowedOf returns when each replica was live and allowed to vote. A restarted replica is
-// allowed again once it could reach all the others, or a majority that is allowed: that is
+// allowed again once it could reach all the others, or half of the replicas that are allowed: that is
 // the ledger's documented recovery rule. It is taken to need no time for that, unless the
 // next fault comes within gateTime, and says that it came too soon.
 func (l *liveness) allowedOf(replicas []string) map[string]spans {
@@ -140,7 +140,8 @@ func (l *liveness) allowedOf(replicas []string) map[string]spans {
 		}
 		canLead := func(replica string) bool { return isThrough(replica) && l.live[replica].contains(now) }
 		inReach := slices.DeleteFunc(slices.Clone(replicas), func(replica string) bool { return !answering[replica].contains(now) })
-		opens := len(inReach) == len(replicas) || (count(inReach, isThrough) > len(replicas)/2 && slices.ContainsFunc(inReach, canLead))
+		byMarker := count(inReach, isThrough) > len(replicas)/2 && slices.ContainsFunc(inReach, canLead)
+		opens := len(inReach) == len(replicas) || byMarker || 2*count(inReach, isThrough) == len(replicas)
 		for _, replica := range replicas {
 			_, had := passed[replica]
 			switch passes := opens && slices.Contains(inReach, replica); {

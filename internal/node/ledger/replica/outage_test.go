@@ -236,3 +236,20 @@ func TestBugALongReplayIsTakenForAHungDisk(t *testing.T) {
 		t.Errorf("it applied %d entries of %d in one piece", largest, locked(book, &book.count))
 	}
 }
+
+func TestEachOfThreeRestartsWhileTheFourthIsDown(t *testing.T) {
+	c := newCluster(t, 4, quiet)
+	c.stop(3)
+	for i := range 3 {
+		c.write(i, 3, 100)
+		c.stop(i)
+		if i > 0 {
+			c.wipe(i)
+		}
+		c.start(i)
+		c.check()
+	}
+	c.start(3)
+	c.write(3, 3, 100)
+	c.check()
+}

@@ -70,7 +70,7 @@ func (n *Node) copyBlobs(answers []*peerpb.Status) {
 	}
 }
 
-// callOffSurplusCopy is for a gate that a marker has let by. A copy that began before the
+// callOffSurplusCopy is for a gate that does without some answers. A copy that began before the
 // poll's end may be waiting for a peer that never answered. Those that did are enough.
 func (n *Node) callOffSurplusCopy() {
 	absent := func(peer int) bool { return n.gate.answers[peer] == nil }
@@ -80,7 +80,7 @@ func (n *Node) callOffSurplusCopy() {
 }
 
 // waitsInVain reports whether the gate is copying from a peer that has fallen silent,
-// though enough others are open to let this replica in by a marker.
+// though enough others are open to let this replica in without it.
 func (n *Node) waitsInVain() bool {
 	g := n.gate
 	if g.stage != copyingLog && g.stage != awaitingBlobs {
@@ -89,7 +89,7 @@ func (n *Node) waitsInVain() bool {
 	silent := func(peer int) bool { return n.now.Mono-n.heardAt[peer] > loyalty }
 	forLog := n.log.last.Behind(g.target) && silent(g.source)
 	forBlobs := n.blobsFor != nil && slices.ContainsFunc(n.blobsFor.witnesses, silent)
-	return (forLog || forBlobs) && len(slices.DeleteFunc(n.answering(), silent)) >= n.majority()
+	return (forLog || forBlobs) && n.meetsEveryMajority(len(slices.DeleteFunc(n.answering(), silent)))
 }
 
 func (n *Node) awaitBlobs() {

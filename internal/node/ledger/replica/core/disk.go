@@ -60,7 +60,7 @@ func (n *Node) deliver(m Message) {
 		n.step(m.Raft)
 	} else if !n.barred(m.To) {
 		n.remember(m)
-		n.out.Messages = append(n.out.Messages, m)
+		n.post(m)
 	}
 }
 

@@ -18,6 +18,8 @@ const (
 	// markerAfter is how long the members get to answer before the gate also
 	// tries to do without some.
 	markerAfter = 300 * time.Millisecond
+	// markerPatience is how long a gate tries for a marker, where to pass without one takes a fence.
+	markerPatience = time.Second
 )
 
 type stage int
@@ -41,6 +43,8 @@ type gate struct {
 	marker  uint64 // the id of this attempt's marker
 
 	first, answers []*peerpb.Status // the first poll's and the current one's, by member
+
+	wantsMarker, wantsFences bool
 
 	// What the gate has learned.
 	term   uint64
@@ -116,24 +120,34 @@ func (n *Node) tickGate() {
 func (n *Node) poll() {
 	g := n.gate
 	n.ping() // so that every clock has been heard by the time the gate opens
+	overdue := n.now.Mono-g.since >= markerAfter
+	if silent := n.silent(); overdue && len(silent) > 0 {
+		g.waiting = fmt.Sprintf("waiting for replicas %v to answer", fromOne(silent))
+		g.wantsFences = g.wantsFences || (2*n.openAnswers() == n.cfg.Members && !n.condemned)
+	}
 	// Those who have answered are asked again, to see them open or restart.
 	for peer := range n.peers {
 		n.askStatus(peer)
 	}
-	if n.now.Mono-g.since >= markerAfter {
-		g.waiting = fmt.Sprintf("waiting for replicas %v to answer", fromOne(n.silent()))
-		if n.openAnswers() >= n.majority() {
-			marker := &peerpb.MarkerRequest{Id: g.marker}
-			for peer := range n.peers {
-				n.send(peer, &peerpb.Control{Kind: &peerpb.Control_MarkerRequest{MarkerRequest: marker}})
-			}
-		}
+	if (overdue || g.wantsMarker) && n.openAnswers() >= n.majority() {
+		n.askForMarker()
 	}
 	n.concludePoll() // a lone replica has nobody to wait for
 }
 
+func (n *Node) askForMarker() {
+	n.gate.wantsMarker = true
+	marker := &peerpb.MarkerRequest{Id: n.gate.marker}
+	for peer := range n.peers {
+		n.send(peer, &peerpb.Control{Kind: &peerpb.Control_MarkerRequest{MarkerRequest: marker}})
+	}
+}
+
 func (n *Node) askStatus(peer int) {
 	request := &peerpb.StatusRequest{Id: n.gate.request}
+	if n.gate.wantsFences {
+		request.FenceFor = n.boot
+	}
 	n.send(peer, &peerpb.Control{Kind: &peerpb.Control_StatusRequest{StatusRequest: request}})
 }
 
@@ -194,8 +208,9 @@ func (n *Node) answerPoll(peer int) {
 // The disk's log at the time of asking would not do: a leader sends entries
 // before it has written them, and the asker may have acknowledged those.
 func (n *Node) sendStatus(to int, id uint64) {
-	status := &peerpb.Control{Kind: &peerpb.Control_Status{Status: n.status(id)}}
-	n.whenDurable(Message{From: n.cfg.Self, To: to, Control: status})
+	status := n.status(id)
+	status.FencedFor = n.fences.raisedFor[to]
+	n.whenDurable(Message{From: n.cfg.Self, To: to, Control: &peerpb.Control{Kind: &peerpb.Control_Status{Status: status}}})
 }
 
 func (n *Node) receiveStatus(from int, status *peerpb.Status) {
@@ -252,13 +267,30 @@ func (n *Node) Connected(peer int, boot uint64) {
 	}
 }
 
-// concludePoll moves on once every member has answered. One poll is not enough:
+// heardEnough reports whether everyone has answered, or half of the members have as open.
+// In the second poll those must have answered from behind fences that they raised for this process.
+func (n *Node) heardEnough() bool {
+	g, vouching := n.gate, 0
+	for _, answer := range g.answers {
+		if answer.GetOpen() && (g.stage == firstPoll || answer.GetFencedFor() == n.boot) {
+			vouching++
+		}
+	}
+	return len(n.silent()) == 0 || (g.wantsFences && n.meetsEveryMajority(vouching))
+}
+
+// prefersMarker reports whether the ledger may be working, so that a fence would cost it an election.
+func (n *Node) prefersMarker() bool {
+	return n.usesFences() && !n.condemned && n.openAnswers() >= n.majority() && n.now.Mono-n.gate.since < markerPatience
+}
+
+// concludePoll moves on once enough members have answered. One poll is not enough:
 // a member may store an entry just after answering, that entry may commit with
 // our forgotten acknowledgement, and the leader may lose its disk before it is
 // asked. Two polls that meet the same processes leave no such gap.
 func (n *Node) concludePoll() {
 	g := n.gate
-	if len(n.silent()) > 0 {
+	if !n.heardEnough() {
 		return
 	}
 	if g.stage == firstPoll {
@@ -269,6 +301,12 @@ func (n *Node) concludePoll() {
 			n.copyBlobs(g.first)
 		}
 		n.tickGate()
+		return
+	}
+	if n.prefersMarker() {
+		if !g.wantsMarker {
+			n.askForMarker()
+		}
 		return
 	}
 	g.answers[n.cfg.Self] = n.status(g.request)
@@ -290,6 +328,8 @@ func (n *Node) concludePoll() {
 		n.awaitLongerLog(g.target)
 		return
 	}
+	n.callOffSurplusCopy()
+	n.raiseFirstFence()
 	if g.source != n.cfg.Self && n.openAnswers() < n.majority() {
 		n.endorse(g.source, g.term+1)
 	}

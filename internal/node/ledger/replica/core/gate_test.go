@@ -2,6 +2,7 @@ package core
 
 import (
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -26,6 +27,10 @@ var weakenings = []struct {
 	{"ask a majority of open peers, with no marker", 5, skipMarker, forgottenVoteForAnAbsentee},
 	{"poll once", 5, pollOnce, commitBetweenAnswers},
 	{"take a successor's answer in the second poll", 5, ignoreRestarts, commitAfterHandshakes},
+	{"take half of the answers, with no fences", 4, pretendFence, forgottenAcknowledgements},
+	{"repeat a fence and go on leading", 4, keepLeading, forgottenAcknowledgements},
+	{"raise no fence if everyone answers", 4, noFenceIfAllAnswer, forgottenFence},
+	{"take one answer fewer than half", 4, oneAnswerFewer, onlyOneIsOpen},
 }
 
 func TestEveryPartOfTheGateIsNeeded(t *testing.T) {
@@ -47,8 +52,8 @@ func TestEveryPartOfTheGateIsNeeded(t *testing.T) {
 				}
 				w = newWorld(seed, weak.members)
 				w.tamper, w.logOnly = weak.tamper, true
-				if err := w.play(weak.script); err == nil {
-					t.Errorf("seed %d: the weakened gate was not caught", seed)
+				if err := w.play(weak.script); err == nil || strings.Contains(err.Error(), "missed its case") {
+					t.Errorf("seed %d: the weakened gate was not caught: %v", seed, err)
 				} else if seed == 0 {
 					t.Log(err)
 				}
@@ -82,9 +87,12 @@ func skipGate(m *machine) {
 	}
 }
 
-func askMajority(m *machine) {
+func askMajority(m *machine) { doWithout(m.node.majority()-1, m) }
+
+// doWithout has the gate take up to so many silent members for empty ones.
+func doWithout(answers int, m *machine) {
 	n := m.node
-	if polling(n) && len(n.silent()) < n.majority() && n.now.Mono-n.gate.since > pollInterval {
+	if polling(n) && len(n.silent()) <= answers && n.now.Mono-n.gate.since > pollInterval {
 		for _, peer := range n.silent() {
 			status := &peerpb.Status{Id: n.gate.request}
 			if n.gate.stage == secondPoll {

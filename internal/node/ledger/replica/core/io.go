@@ -74,6 +74,7 @@ type Message struct {
 	From, To int
 	Raft     *raftpb.Message
 	Control  *peerpb.Control
+	Fences   Fences
 }
 
 // A Write is an atomic change to the disk.

@@ -43,7 +43,11 @@ func (l *liar) tell(to *machine, m *raftpb.Message) {
 	if m.Term == nil {
 		m.Term = new(l.term)
 	}
-	l.carry(Message{From: l.id, To: to.id, Raft: m})
+	message := Message{From: l.id, To: to.id, Raft: m}
+	if to.node != nil {
+		message.Fences.Receiver = to.node.fences.own
+	}
+	l.carry(message)
 }
 
 // reign sends heartbeats for a term in which nobody voted.

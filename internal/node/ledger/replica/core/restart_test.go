@@ -18,10 +18,8 @@ func TestBugRestartsWithGoodDisksStopTheLedger(t *testing.T) {
 		down, restarted int
 	}{
 		"2 of 3, one down, one restarts":  {size{2, 3}, 1, 1},
-		"3 of 4, one down, one restarts":  {size{3, 4}, 1, 1},
-		"4 of 5, one down, one restarts":  {size{4, 5}, 1, 1},
+		"3 of 4, one down, two restart":   {size{3, 4}, 1, 2},
 		"4 of 5, one down, two restart":   {size{4, 5}, 1, 2},
-		"5 of 7, two down, one restarts":  {size{5, 7}, 2, 1},
 		"5 of 7, two down, two restart":   {size{5, 7}, 2, 2},
 		"5 of 7, one down, three restart": {size{5, 7}, 1, 3},
 	} {

@@ -49,6 +49,7 @@ var otherSizes = []size{{2, 2}, {3, 3}, {3, 4}, {4, 5}, {4, 6}, {4, 7}, {5, 7}}
 type storm struct {
 	*world
 	over       bool
+	absent     bool // an absence is under way
 	faults     []func(*machine)
 	wrongClock *machine
 }
@@ -81,6 +82,9 @@ func randomSchedule(w *world) {
 	}
 	if w.disksHang {
 		s.faults = append(s.faults, s.hang, s.hang, s.hang)
+	}
+	if w.absences {
+		s.faults = append(s.faults, s.absence, s.absence, s.absence)
 	}
 	w.intercept = s.ambush(pick(w, 0, 0.05, 0.5), pick(w, 0, 0.002, 0.02), pick(w, 0, 0.5))
 	w.handshakes = w.chance(0.7)
@@ -151,6 +155,39 @@ func (s *storm) powerCut(*machine) {
 	for _, m := range s.machines {
 		s.restart(m)
 	}
+}
+
+// absence puts as many machines out of reach as the ledger can do without. They live on, and
+// now and then reach one of the others, which is then restarted on a bad disk.
+func (s *storm) absence(first *machine) {
+	if s.absent {
+		return
+	}
+	count := len(s.machines)
+	away := func(id int) bool { return (id-first.id+count)%count < (count-1)/2 }
+	var visit func(left int)
+	visit = func(left int) {
+		if s.absent = left > 0 && !s.over; !s.absent {
+			first.resume()
+			return
+		}
+		m := pick(s.world, s.machines...)
+		s.cutWhere(func(from, to int) bool { return away(from) != away(to) && from != m.id && to != m.id })
+		first.resume()
+		s.after(s.upTo(300*time.Millisecond), func() {
+			if s.over {
+				return
+			}
+			s.cutWhere(func(from, to int) bool { return away(from) != away(to) })
+			if first.node != nil {
+				first.paused = s.chance(0.7) // or a leader would find that it is deaf
+			}
+			s.spoilDisk(m)
+			m.boot()
+			s.after(time.Second/2+s.upTo(time.Second), func() { visit(left - 1) })
+		})
+	}
+	visit(2 + s.rand.IntN(3))
 }
 
 // spoilDisk restarts a machine with an empty or old disk, if one more is tolerated.

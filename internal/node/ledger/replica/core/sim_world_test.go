@@ -49,6 +49,7 @@ type world struct {
 	rot       bool // random schedules damage disks too
 	condemns  bool // and some of that damage is run into
 	disksHang bool // and they hang
+	absences  bool // and machines restart while others are out of reach
 
 	cut [MaxMembers][MaxMembers]bool // from, to
 	// handshakes tells each process of its peers' as it starts, as well as polls do.

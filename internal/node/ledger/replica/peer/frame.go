@@ -31,6 +31,24 @@ const (
 
 var errFrame = errors.New("malformed frame")
 
+// appendMessage puts a message's fences, if it has any, in a frame before its own.
+func appendMessage(buffer []byte, m core.Message) (_ []byte, err error) {
+	if m.Fences != (core.Fences{}) {
+		fences := &peerpb.Fences{Sender: fenceToWire(m.Fences.Sender), Receiver: fenceToWire(m.Fences.Receiver)}
+		control := &peerpb.Control{Kind: &peerpb.Control_Fences{Fences: fences}}
+		if buffer, err = appendFrame(buffer, core.Message{Control: control}); err != nil {
+			return nil, err
+		}
+	}
+	return appendFrame(buffer, m)
+}
+
+func fenceToWire(f core.Fence) *peerpb.Fence { return &peerpb.Fence{Boot: f.Boot, Count: f.Count} }
+
+func fenceFromWire(f *peerpb.Fence) core.Fence {
+	return core.Fence{Boot: f.GetBoot(), Count: f.GetCount()}
+}
+
 func appendFrame(buffer []byte, m core.Message) ([]byte, error) {
 	kind, body := byte(frameRaft), proto.Message(m.Raft)
 	if m.Raft == nil {
@@ -55,7 +73,16 @@ type frameReader struct {
 	midway func() error
 }
 
-func (f *frameReader) next() (m core.Message, err error) {
+func (f *frameReader) next() (core.Message, error) {
+	m, err := f.frame()
+	if fences := m.Control.GetFences(); fences != nil && err == nil {
+		m, err = f.frame()
+		m.Fences = core.Fences{Sender: fenceFromWire(fences.GetSender()), Receiver: fenceFromWire(fences.GetReceiver())}
+	}
+	return m, err
+}
+
+func (f *frameReader) frame() (m core.Message, err error) {
 	var header [frameHeader]byte
 	if _, err := io.ReadFull(f.r, header[:]); err != nil {
 		return m, err
@@ -200,7 +227,7 @@ func (o *outbox) encode() (err error) {
 		if !ok {
 			break
 		}
-		o.buffer, err = appendFrame(o.buffer, m)
+		o.buffer, err = appendMessage(o.buffer, m)
 	}
 	o.unread = o.buffer
 	return err

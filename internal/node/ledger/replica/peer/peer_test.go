@@ -102,8 +102,12 @@ func FuzzFrames(f *testing.F) {
 	for _, m := range []core.Message{
 		{Raft: &raftpb.Message{Term: new(uint64(3)), Entries: []*raftpb.Entry{{Data: []byte("data")}}}},
 		{Control: &peerpb.Control{Kind: &peerpb.Control_Ping{Ping: &peerpb.Ping{Sent: 5}}}},
+		{Raft: &raftpb.Message{}, Fences: core.Fences{Sender: core.Fence{Boot: 1, Count: 2}, Receiver: core.Fence{Boot: 3, Count: 4}}},
 	} {
-		frame, _ := appendFrame(nil, m)
+		frame, _ := appendMessage(nil, m)
+		if got, err := (&frameReader{r: bytes.NewReader(frame)}).next(); err != nil || got.Fences != m.Fences {
+			f.Errorf("%v became %v (%v)", m, got, err)
+		}
 		f.Add(frame)
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
@@ -111,9 +115,9 @@ func FuzzFrames(f *testing.F) {
 		if err != nil {
 			return
 		}
-		frame, _ := appendFrame(nil, m)
+		frame, _ := appendMessage(nil, m)
 		again, err := (&frameReader{r: bytes.NewReader(frame)}).next()
-		if err != nil || !proto.Equal(m.Raft, again.Raft) || !proto.Equal(m.Control, again.Control) {
+		if err != nil || !proto.Equal(m.Raft, again.Raft) || !proto.Equal(m.Control, again.Control) || m.Fences != again.Fences {
 			t.Errorf("%v became %v (%v)", m, again, err)
 		}
 	})

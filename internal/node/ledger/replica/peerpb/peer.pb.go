@@ -37,6 +37,7 @@ type Control struct {
 	//	*Control_Proposal
 	//	*Control_Ping
 	//	*Control_Pong
+	//	*Control_Fences
 	//	*Control_Note
 	Kind          isControl_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
@@ -152,6 +153,15 @@ func (x *Control) GetPong() *Pong {
 	return nil
 }
 
+func (x *Control) GetFences() *Fences {
+	if x != nil {
+		if x, ok := x.Kind.(*Control_Fences); ok {
+			return x.Fences
+		}
+	}
+	return nil
+}
+
 func (x *Control) GetNote() *Note {
 	if x != nil {
 		if x, ok := x.Kind.(*Control_Note); ok {
@@ -197,6 +207,10 @@ type Control_Pong struct {
 	Pong *Pong `protobuf:"bytes,8,opt,name=pong,proto3,oneof"`
 }
 
+type Control_Fences struct {
+	Fences *Fences `protobuf:"bytes,9,opt,name=fences,proto3,oneof"`
+}
+
 type Control_Note struct {
 	Note *Note `protobuf:"bytes,15,opt,name=note,proto3,oneof"`
 }
@@ -217,7 +231,115 @@ func (*Control_Ping) isControl_Kind() {}
 
 func (*Control_Pong) isControl_Kind() {}
 
+func (*Control_Fences) isControl_Kind() {}
+
 func (*Control_Note) isControl_Kind() {}
+
+// Fences belong to the next message on the stream, raft's or not, and are never sent without it.
+type Fences struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sender        *Fence                 `protobuf:"bytes,1,opt,name=sender,proto3" json:"sender,omitempty"`
+	Receiver      *Fence                 `protobuf:"bytes,2,opt,name=receiver,proto3" json:"receiver,omitempty"` // as the sender knew it
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Fences) Reset() {
+	*x = Fences{}
+	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Fences) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Fences) ProtoMessage() {}
+
+func (x *Fences) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Fences.ProtoReflect.Descriptor instead.
+func (*Fences) Descriptor() ([]byte, []int) {
+	return file_quorumglass_peer_v1_peer_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Fences) GetSender() *Fence {
+	if x != nil {
+		return x.Sender
+	}
+	return nil
+}
+
+func (x *Fences) GetReceiver() *Fence {
+	if x != nil {
+		return x.Receiver
+	}
+	return nil
+}
+
+// A Fence must be repeated by whoever would lead the process that raised it, or have its vote.
+type Fence struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Boot          uint64                 `protobuf:"fixed64,1,opt,name=boot,proto3" json:"boot,omitempty"`
+	Count         uint64                 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Fence) Reset() {
+	*x = Fence{}
+	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Fence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Fence) ProtoMessage() {}
+
+func (x *Fence) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Fence.ProtoReflect.Descriptor instead.
+func (*Fence) Descriptor() ([]byte, []int) {
+	return file_quorumglass_peer_v1_peer_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Fence) GetBoot() uint64 {
+	if x != nil {
+		return x.Boot
+	}
+	return 0
+}
+
+func (x *Fence) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
 
 // A Note is from a layer above consensus, to the one that listens for its topic.
 type Note struct {
@@ -230,7 +352,7 @@ type Note struct {
 
 func (x *Note) Reset() {
 	*x = Note{}
-	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[1]
+	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -242,7 +364,7 @@ func (x *Note) String() string {
 func (*Note) ProtoMessage() {}
 
 func (x *Note) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[1]
+	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -255,7 +377,7 @@ func (x *Note) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Note.ProtoReflect.Descriptor instead.
 func (*Note) Descriptor() ([]byte, []int) {
-	return file_quorumglass_peer_v1_peer_proto_rawDescGZIP(), []int{1}
+	return file_quorumglass_peer_v1_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Note) GetTopic() string {
@@ -283,7 +405,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[2]
+	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -295,7 +417,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[2]
+	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -308,7 +430,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_quorumglass_peer_v1_peer_proto_rawDescGZIP(), []int{2}
+	return file_quorumglass_peer_v1_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Position) GetTerm() uint64 {
@@ -329,13 +451,14 @@ func (x *Position) GetIndex() uint64 {
 type StatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	FenceFor      uint64                 `protobuf:"fixed64,2,opt,name=fence_for,json=fenceFor,proto3" json:"fence_for,omitempty"` // the asking process, if it wants an answer from behind a fence
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[3]
+	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -347,7 +470,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[3]
+	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -360,12 +483,19 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_peer_v1_peer_proto_rawDescGZIP(), []int{3}
+	return file_quorumglass_peer_v1_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StatusRequest) GetId() uint64 {
 	if x != nil {
 		return x.Id
+	}
+	return 0
+}
+
+func (x *StatusRequest) GetFenceFor() uint64 {
+	if x != nil {
+		return x.FenceFor
 	}
 	return 0
 }
@@ -381,7 +511,7 @@ type MarkerRequest struct {
 
 func (x *MarkerRequest) Reset() {
 	*x = MarkerRequest{}
-	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[4]
+	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -393,7 +523,7 @@ func (x *MarkerRequest) String() string {
 func (*MarkerRequest) ProtoMessage() {}
 
 func (x *MarkerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[4]
+	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -406,7 +536,7 @@ func (x *MarkerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkerRequest.ProtoReflect.Descriptor instead.
 func (*MarkerRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_peer_v1_peer_proto_rawDescGZIP(), []int{4}
+	return file_quorumglass_peer_v1_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *MarkerRequest) GetId() uint64 {
@@ -423,17 +553,18 @@ type Status struct {
 	Boot          uint64                 `protobuf:"fixed64,2,opt,name=boot,proto3" json:"boot,omitempty"` // random for each start of the process
 	Term          uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	Last          *Position              `protobuf:"bytes,4,opt,name=last,proto3" json:"last,omitempty"`
-	Blank         bool                   `protobuf:"varint,5,opt,name=blank,proto3" json:"blank,omitempty"`         // never founded, and never through the gate
-	Open          bool                   `protobuf:"varint,6,opt,name=open,proto3" json:"open,omitempty"`           // through the gate since it started
-	Owed          *Position              `protobuf:"bytes,7,opt,name=owed,proto3" json:"owed,omitempty"`            // where its log ended before it lost its database, if it knows
-	Condemned     bool                   `protobuf:"varint,8,opt,name=condemned,proto3" json:"condemned,omitempty"` // its database will be given up, and until then can only be copied
+	Blank         bool                   `protobuf:"varint,5,opt,name=blank,proto3" json:"blank,omitempty"`                           // never founded, and never through the gate
+	Open          bool                   `protobuf:"varint,6,opt,name=open,proto3" json:"open,omitempty"`                             // through the gate since it started
+	Owed          *Position              `protobuf:"bytes,7,opt,name=owed,proto3" json:"owed,omitempty"`                              // where its log ended before it lost its database, if it knows
+	Condemned     bool                   `protobuf:"varint,8,opt,name=condemned,proto3" json:"condemned,omitempty"`                   // its database will be given up, and until then can only be copied
+	FencedFor     uint64                 `protobuf:"fixed64,9,opt,name=fenced_for,json=fencedFor,proto3" json:"fenced_for,omitempty"` // the last of the asker's processes for which it has raised a fence
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[5]
+	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -445,7 +576,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[5]
+	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -458,7 +589,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_quorumglass_peer_v1_peer_proto_rawDescGZIP(), []int{5}
+	return file_quorumglass_peer_v1_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Status) GetId() uint64 {
@@ -517,6 +648,13 @@ func (x *Status) GetCondemned() bool {
 	return false
 }
 
+func (x *Status) GetFencedFor() uint64 {
+	if x != nil {
+		return x.FencedFor
+	}
+	return 0
+}
+
 type LogRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -527,7 +665,7 @@ type LogRequest struct {
 
 func (x *LogRequest) Reset() {
 	*x = LogRequest{}
-	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[6]
+	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -539,7 +677,7 @@ func (x *LogRequest) String() string {
 func (*LogRequest) ProtoMessage() {}
 
 func (x *LogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[6]
+	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -552,7 +690,7 @@ func (x *LogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRequest.ProtoReflect.Descriptor instead.
 func (*LogRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_peer_v1_peer_proto_rawDescGZIP(), []int{6}
+	return file_quorumglass_peer_v1_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LogRequest) GetId() uint64 {
@@ -583,7 +721,7 @@ type LogChunk struct {
 
 func (x *LogChunk) Reset() {
 	*x = LogChunk{}
-	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[7]
+	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -595,7 +733,7 @@ func (x *LogChunk) String() string {
 func (*LogChunk) ProtoMessage() {}
 
 func (x *LogChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[7]
+	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -608,7 +746,7 @@ func (x *LogChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogChunk.ProtoReflect.Descriptor instead.
 func (*LogChunk) Descriptor() ([]byte, []int) {
-	return file_quorumglass_peer_v1_peer_proto_rawDescGZIP(), []int{7}
+	return file_quorumglass_peer_v1_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LogChunk) GetId() uint64 {
@@ -663,7 +801,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[8]
+	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -675,7 +813,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[8]
+	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -688,7 +826,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_quorumglass_peer_v1_peer_proto_rawDescGZIP(), []int{8}
+	return file_quorumglass_peer_v1_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Entry) GetTerm() uint64 {
@@ -720,7 +858,7 @@ type Proposal struct {
 
 func (x *Proposal) Reset() {
 	*x = Proposal{}
-	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[9]
+	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -732,7 +870,7 @@ func (x *Proposal) String() string {
 func (*Proposal) ProtoMessage() {}
 
 func (x *Proposal) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[9]
+	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -745,7 +883,7 @@ func (x *Proposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
 func (*Proposal) Descriptor() ([]byte, []int) {
-	return file_quorumglass_peer_v1_peer_proto_rawDescGZIP(), []int{9}
+	return file_quorumglass_peer_v1_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Proposal) GetTerm() uint64 {
@@ -800,7 +938,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[10]
+	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -812,7 +950,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[10]
+	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -825,7 +963,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_quorumglass_peer_v1_peer_proto_rawDescGZIP(), []int{10}
+	return file_quorumglass_peer_v1_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Ping) GetBoot() uint64 {
@@ -858,7 +996,7 @@ type Pong struct {
 
 func (x *Pong) Reset() {
 	*x = Pong{}
-	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[11]
+	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -870,7 +1008,7 @@ func (x *Pong) String() string {
 func (*Pong) ProtoMessage() {}
 
 func (x *Pong) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[11]
+	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -883,7 +1021,7 @@ func (x *Pong) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pong.ProtoReflect.Descriptor instead.
 func (*Pong) Descriptor() ([]byte, []int) {
-	return file_quorumglass_peer_v1_peer_proto_rawDescGZIP(), []int{11}
+	return file_quorumglass_peer_v1_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Pong) GetPing() *Ping {
@@ -946,7 +1084,7 @@ var File_quorumglass_peer_v1_peer_proto protoreflect.FileDescriptor
 
 const file_quorumglass_peer_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x1equorumglass/peer/v1/peer.proto\x12\x13quorumglass.peer.v1\"\xb4\x04\n" +
+	"\x1equorumglass/peer/v1/peer.proto\x12\x13quorumglass.peer.v1\"\xeb\x04\n" +
 	"\aControl\x12K\n" +
 	"\x0estatus_request\x18\x01 \x01(\v2\".quorumglass.peer.v1.StatusRequestH\x00R\rstatusRequest\x12K\n" +
 	"\x0emarker_request\x18\x02 \x01(\v2\".quorumglass.peer.v1.MarkerRequestH\x00R\rmarkerRequest\x125\n" +
@@ -956,19 +1094,27 @@ const file_quorumglass_peer_v1_peer_proto_rawDesc = "" +
 	"\tlog_chunk\x18\x05 \x01(\v2\x1d.quorumglass.peer.v1.LogChunkH\x00R\blogChunk\x12;\n" +
 	"\bproposal\x18\x06 \x01(\v2\x1d.quorumglass.peer.v1.ProposalH\x00R\bproposal\x12/\n" +
 	"\x04ping\x18\a \x01(\v2\x19.quorumglass.peer.v1.PingH\x00R\x04ping\x12/\n" +
-	"\x04pong\x18\b \x01(\v2\x19.quorumglass.peer.v1.PongH\x00R\x04pong\x12/\n" +
+	"\x04pong\x18\b \x01(\v2\x19.quorumglass.peer.v1.PongH\x00R\x04pong\x125\n" +
+	"\x06fences\x18\t \x01(\v2\x1b.quorumglass.peer.v1.FencesH\x00R\x06fences\x12/\n" +
 	"\x04note\x18\x0f \x01(\v2\x19.quorumglass.peer.v1.NoteH\x00R\x04noteB\x06\n" +
-	"\x04kind\"0\n" +
+	"\x04kind\"t\n" +
+	"\x06Fences\x122\n" +
+	"\x06sender\x18\x01 \x01(\v2\x1a.quorumglass.peer.v1.FenceR\x06sender\x126\n" +
+	"\breceiver\x18\x02 \x01(\v2\x1a.quorumglass.peer.v1.FenceR\breceiver\"1\n" +
+	"\x05Fence\x12\x12\n" +
+	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"0\n" +
 	"\x04Note\x12\x14\n" +
 	"\x05topic\x18\x01 \x01(\tR\x05topic\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\"4\n" +
 	"\bPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\x1f\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"<\n" +
 	"\rStatusRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x06R\x02id\"\x1f\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1b\n" +
+	"\tfence_for\x18\x02 \x01(\x06R\bfenceFor\"\x1f\n" +
 	"\rMarkerRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x06R\x02id\"\xee\x01\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\"\x8d\x02\n" +
 	"\x06Status\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04boot\x18\x02 \x01(\x06R\x04boot\x12\x12\n" +
@@ -977,7 +1123,9 @@ const file_quorumglass_peer_v1_peer_proto_rawDesc = "" +
 	"\x05blank\x18\x05 \x01(\bR\x05blank\x12\x12\n" +
 	"\x04open\x18\x06 \x01(\bR\x04open\x121\n" +
 	"\x04owed\x18\a \x01(\v2\x1d.quorumglass.peer.v1.PositionR\x04owed\x12\x1c\n" +
-	"\tcondemned\x18\b \x01(\bR\tcondemned\"2\n" +
+	"\tcondemned\x18\b \x01(\bR\tcondemned\x12\x1d\n" +
+	"\n" +
+	"fenced_for\x18\t \x01(\x06R\tfencedFor\"2\n" +
 	"\n" +
 	"LogRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
@@ -1025,42 +1173,47 @@ func file_quorumglass_peer_v1_peer_proto_rawDescGZIP() []byte {
 	return file_quorumglass_peer_v1_peer_proto_rawDescData
 }
 
-var file_quorumglass_peer_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_quorumglass_peer_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_quorumglass_peer_v1_peer_proto_goTypes = []any{
 	(*Control)(nil),       // 0: quorumglass.peer.v1.Control
-	(*Note)(nil),          // 1: quorumglass.peer.v1.Note
-	(*Position)(nil),      // 2: quorumglass.peer.v1.Position
-	(*StatusRequest)(nil), // 3: quorumglass.peer.v1.StatusRequest
-	(*MarkerRequest)(nil), // 4: quorumglass.peer.v1.MarkerRequest
-	(*Status)(nil),        // 5: quorumglass.peer.v1.Status
-	(*LogRequest)(nil),    // 6: quorumglass.peer.v1.LogRequest
-	(*LogChunk)(nil),      // 7: quorumglass.peer.v1.LogChunk
-	(*Entry)(nil),         // 8: quorumglass.peer.v1.Entry
-	(*Proposal)(nil),      // 9: quorumglass.peer.v1.Proposal
-	(*Ping)(nil),          // 10: quorumglass.peer.v1.Ping
-	(*Pong)(nil),          // 11: quorumglass.peer.v1.Pong
+	(*Fences)(nil),        // 1: quorumglass.peer.v1.Fences
+	(*Fence)(nil),         // 2: quorumglass.peer.v1.Fence
+	(*Note)(nil),          // 3: quorumglass.peer.v1.Note
+	(*Position)(nil),      // 4: quorumglass.peer.v1.Position
+	(*StatusRequest)(nil), // 5: quorumglass.peer.v1.StatusRequest
+	(*MarkerRequest)(nil), // 6: quorumglass.peer.v1.MarkerRequest
+	(*Status)(nil),        // 7: quorumglass.peer.v1.Status
+	(*LogRequest)(nil),    // 8: quorumglass.peer.v1.LogRequest
+	(*LogChunk)(nil),      // 9: quorumglass.peer.v1.LogChunk
+	(*Entry)(nil),         // 10: quorumglass.peer.v1.Entry
+	(*Proposal)(nil),      // 11: quorumglass.peer.v1.Proposal
+	(*Ping)(nil),          // 12: quorumglass.peer.v1.Ping
+	(*Pong)(nil),          // 13: quorumglass.peer.v1.Pong
 }
 var file_quorumglass_peer_v1_peer_proto_depIdxs = []int32{
-	3,  // 0: quorumglass.peer.v1.Control.status_request:type_name -> quorumglass.peer.v1.StatusRequest
-	4,  // 1: quorumglass.peer.v1.Control.marker_request:type_name -> quorumglass.peer.v1.MarkerRequest
-	5,  // 2: quorumglass.peer.v1.Control.status:type_name -> quorumglass.peer.v1.Status
-	6,  // 3: quorumglass.peer.v1.Control.log_request:type_name -> quorumglass.peer.v1.LogRequest
-	7,  // 4: quorumglass.peer.v1.Control.log_chunk:type_name -> quorumglass.peer.v1.LogChunk
-	9,  // 5: quorumglass.peer.v1.Control.proposal:type_name -> quorumglass.peer.v1.Proposal
-	10, // 6: quorumglass.peer.v1.Control.ping:type_name -> quorumglass.peer.v1.Ping
-	11, // 7: quorumglass.peer.v1.Control.pong:type_name -> quorumglass.peer.v1.Pong
-	1,  // 8: quorumglass.peer.v1.Control.note:type_name -> quorumglass.peer.v1.Note
-	2,  // 9: quorumglass.peer.v1.Status.last:type_name -> quorumglass.peer.v1.Position
-	2,  // 10: quorumglass.peer.v1.Status.owed:type_name -> quorumglass.peer.v1.Position
-	2,  // 11: quorumglass.peer.v1.LogChunk.last:type_name -> quorumglass.peer.v1.Position
-	2,  // 12: quorumglass.peer.v1.LogChunk.previous:type_name -> quorumglass.peer.v1.Position
-	8,  // 13: quorumglass.peer.v1.LogChunk.entries:type_name -> quorumglass.peer.v1.Entry
-	10, // 14: quorumglass.peer.v1.Pong.ping:type_name -> quorumglass.peer.v1.Ping
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	5,  // 0: quorumglass.peer.v1.Control.status_request:type_name -> quorumglass.peer.v1.StatusRequest
+	6,  // 1: quorumglass.peer.v1.Control.marker_request:type_name -> quorumglass.peer.v1.MarkerRequest
+	7,  // 2: quorumglass.peer.v1.Control.status:type_name -> quorumglass.peer.v1.Status
+	8,  // 3: quorumglass.peer.v1.Control.log_request:type_name -> quorumglass.peer.v1.LogRequest
+	9,  // 4: quorumglass.peer.v1.Control.log_chunk:type_name -> quorumglass.peer.v1.LogChunk
+	11, // 5: quorumglass.peer.v1.Control.proposal:type_name -> quorumglass.peer.v1.Proposal
+	12, // 6: quorumglass.peer.v1.Control.ping:type_name -> quorumglass.peer.v1.Ping
+	13, // 7: quorumglass.peer.v1.Control.pong:type_name -> quorumglass.peer.v1.Pong
+	1,  // 8: quorumglass.peer.v1.Control.fences:type_name -> quorumglass.peer.v1.Fences
+	3,  // 9: quorumglass.peer.v1.Control.note:type_name -> quorumglass.peer.v1.Note
+	2,  // 10: quorumglass.peer.v1.Fences.sender:type_name -> quorumglass.peer.v1.Fence
+	2,  // 11: quorumglass.peer.v1.Fences.receiver:type_name -> quorumglass.peer.v1.Fence
+	4,  // 12: quorumglass.peer.v1.Status.last:type_name -> quorumglass.peer.v1.Position
+	4,  // 13: quorumglass.peer.v1.Status.owed:type_name -> quorumglass.peer.v1.Position
+	4,  // 14: quorumglass.peer.v1.LogChunk.last:type_name -> quorumglass.peer.v1.Position
+	4,  // 15: quorumglass.peer.v1.LogChunk.previous:type_name -> quorumglass.peer.v1.Position
+	10, // 16: quorumglass.peer.v1.LogChunk.entries:type_name -> quorumglass.peer.v1.Entry
+	12, // 17: quorumglass.peer.v1.Pong.ping:type_name -> quorumglass.peer.v1.Ping
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_quorumglass_peer_v1_peer_proto_init() }
@@ -1077,6 +1230,7 @@ func file_quorumglass_peer_v1_peer_proto_init() {
 		(*Control_Proposal)(nil),
 		(*Control_Ping)(nil),
 		(*Control_Pong)(nil),
+		(*Control_Fences)(nil),
 		(*Control_Note)(nil),
 	}
 	type x struct{}
@@ -1085,7 +1239,7 @@ func file_quorumglass_peer_v1_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorumglass_peer_v1_peer_proto_rawDesc), len(file_quorumglass_peer_v1_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
