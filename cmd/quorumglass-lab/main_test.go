@@ -120,6 +120,16 @@ func TestShardsApart(t *testing.T) {
 	}
 }
 
+func TestVotesAreChangedAndACloseMoved(t *testing.T) {
+	reportPath := filepath.Join(t.TempDir(), "changes.json")
+	if err := command(t.Context(), t, "run", "testdata/changes.json", "--bin", product(t), "--dir", t.TempDir(), "--report", reportPath); err != nil {
+		t.Fatal(err)
+	}
+	if r := readReport(t, reportPath); r.Polls.Complete != 1 || r.Ballots.Sent["change"] <= 20 {
+		t.Errorf("the report has %+v and %+v", r.Polls, r.Ballots)
+	}
+}
+
 func TestAKilledLabLeavesNothing(t *testing.T) {
 	data := t.TempDir()
 	cmd := exec.Command(os.Args[0], "run", "testdata/brief.json", "--bin", product(t), "--dir", data)
@@ -154,7 +164,7 @@ func TestManyMachines(t *testing.T) {
 	start := fmt.Sprint(time.Now().Add(10 * time.Second).Unix())
 	check := []string{"check", "--report", filepath.Join(out, "report.json")}
 	machine := func(ctx context.Context, group *sync.WaitGroup, args ...string) {
-		path := filepath.Join(out, fmt.Sprintf("%d.jsonl", len(check)))
+		path := filepath.Join(out, fmt.Sprintf("%d.jsonl.zst", len(check)))
 		check = append(check, path)
 		group.Go(func() {
 			if err := command(ctx, t, append(args, "--start", start, "--history", path)...); err != nil {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/lab"
+	"github.com/quorumglass/quorumglass/internal/lab/history"
 )
 
 func prepareCommand() *cobra.Command {
@@ -54,7 +55,7 @@ func asPart(cmd *cobra.Command, s *settings, run func(args []string, start time.
 	var startText, historyPath string
 	flags := cmd.Flags()
 	flags.StringVar(&startText, "start", "", "the workload's time zero, the same on every machine: Unix seconds or RFC 3339")
-	flags.StringVar(&historyPath, "history", "", "write this part's history to this `file`")
+	flags.StringVar(&historyPath, "history", "", "write this part's history to this `file`, compressed if its name ends in .zst")
 	// Takes the lab's relay out of what is measured; the gain was not measured by itself. Off, because the
 	// workload's round trip is then not kept. Turn it on to measure the machines' own links
 	// (journal/version-1-many-machines.md).
@@ -71,7 +72,7 @@ func asPart(cmd *cobra.Command, s *settings, run func(args []string, start time.
 			return err
 		}
 		return writeFile(historyPath, func(w io.Writer) error {
-			options.History = w
+			options.History = history.Packed(w, historyPath)
 			return run(args, start, options)
 		})
 	}

@@ -46,6 +46,9 @@ func (p *player) readRows(ctx context.Context, list *ballotList) error {
 		rows, err := p.eras.Network().Rows(request, page)
 		for _, row := range rows {
 			list.add(row.GetSerial(), row.GetDigest(), row.Leaf.GetTimeMs())
+			if list.job.Spec().GetChanges() > 0 {
+				list.Turns = append(list.Turns, int(row.GetTurn()))
+			}
 			if leaf := row.Receipt.GetRow().GetLeaf(); leaf != lastLeaf {
 				list.Batches, lastLeaf = list.Batches+1, leaf
 			}

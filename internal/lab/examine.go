@@ -18,8 +18,9 @@ import (
 )
 
 const (
-	callsAtOnce  = 32
-	auditsAtOnce = 8
+	callsAtOnce = 32
+	// A small poll's audit is mostly round trips, so many go at once. One of largePoll voters can fill a link.
+	auditsAtOnce, largeAuditsAtOnce, largePoll = 32, 8, 1000
 	// answerWithin bounds each round of questions to the healed network.
 	answerWithin = 2 * time.Minute
 	askTimeout   = 5 * time.Second
@@ -66,7 +67,14 @@ func (p *player) examineShare(ctx context.Context, polls []*plan.Poll) {
 		p.log.Add(history.Event{Spared: &history.Spared{Polls: spared}})
 	}
 	p.Progress("auditing every ballot of %d polls", len(audited))
-	forEach(p.shareOf(polls, audited), auditsAtOnce, func(poll *plan.Poll) { p.audit(ctx, poll) })
+	large := make(chan struct{}, largeAuditsAtOnce)
+	forEach(p.shareOf(polls, audited), auditsAtOnce, func(poll *plan.Poll) {
+		if poll.Voters >= largePoll {
+			large <- struct{}{}
+			defer func() { <-large }()
+		}
+		p.audit(ctx, poll)
+	})
 }
 
 // shareOf deals out all among the players, and returns those of ours that began.

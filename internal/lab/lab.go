@@ -65,7 +65,8 @@ func Run(ctx context.Context, w *workload.Workload, options Options) (err error)
 		}
 		defer takeBack()
 	}
-	if err := s.makeScratch(1); err != nil {
+	n := w.Network
+	if err := s.makeScratch(map[devnet.Kind]int{devnet.Ledger: n.Ledgers, devnet.Box: n.Shards * n.Ledgers, devnet.Operator: n.Operators}); err != nil {
 		return err
 	}
 	if err := s.open(s.scratch.dir, nil); err != nil {

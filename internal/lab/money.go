@@ -27,10 +27,15 @@ func (s *session) priceFlags() []string {
 
 // feeOf is above the least, differs from poll to poll, and seldom divides evenly among the members.
 func (s *session) feeOf(poll *plan.Poll) uint64 {
+	latest := poll.FirstCloses
+	for _, move := range poll.Group.Moves {
+		latest = max(latest, move.To)
+	}
 	terms := &api.JobSpec{
 		Committee: uint32(poll.Group.Committee),
 		MaxVoters: uint32(max(poll.Serials(), poll.Group.MinBallots)),
-		ClosesMs:  history.Duration(poll.Deadline()).Milliseconds(),
+		ClosesMs:  history.Duration(latest + poll.Group.Windows.Decrypt).Milliseconds(),
+		Changes:   uint32(poll.Group.Changes.Allowed),
 	}
 	return price.LeastFee(s.network.Genesis.Settings, terms, -price.DayMs) + 1000 + uint64(poll.Index)
 }

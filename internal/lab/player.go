@@ -1,6 +1,7 @@
 package lab
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -91,6 +92,7 @@ func (p *player) play(ctx context.Context) {
 		if p.leads() {
 			people.Go(func() {
 				if p.request(ctx, poll) {
+					people.Go(func() { p.move(ctx, poll) })
 					p.observe(ctx, observer, poll)
 				} else {
 					abandon()
@@ -141,10 +143,15 @@ func (p *player) spec(poll *plan.Poll) *api.JobSpec {
 		MaxVoters:       uint32(max(poll.Serials(), group.MinBallots)),
 		MaxWeight:       poll.TotalWeight(max(poll.Serials(), group.MinBallots)),
 		MinBallots:      uint32(max(group.MinBallots, 1)),
-		ClosesMs:        p.log.Time(poll.Closes).UnixMilli(),
+		ClosesMs:        p.log.Time(poll.FirstCloses).UnixMilli(),
 		KeygenWindowMs:  history.Duration(group.Windows.KeyGen).Milliseconds(),
 		DecryptWindowMs: history.Duration(group.Windows.Decrypt).Milliseconds(),
 		Fee:             p.feeOf(poll),
+		Changes:         uint32(group.Changes.Allowed),
+	}
+	for _, move := range group.Moves {
+		to := p.log.Time(move.To).UnixMilli()
+		spec.EarliestCloseMs, spec.LatestCloseMs = min(cmp.Or(spec.EarliestCloseMs, spec.ClosesMs), to), max(spec.LatestCloseMs, spec.ClosesMs, to)
 	}
 	for i, groups := range group.Breakdowns {
 		spec.Breakdowns = append(spec.Breakdowns, &api.Breakdown{Name: fmt.Sprintf("Breakdown %d", i+1), Groups: groupNames(groups)})
@@ -174,6 +181,23 @@ func (p *player) request(ctx context.Context, poll *plan.Poll) bool {
 	request.Answered = p.log.Now()
 	p.log.Add(history.Event{Request: &request})
 	return err == nil || api.ReasonOf(err).Retryable()
+}
+
+// move moves a poll's close as planned, once the poll has its key.
+func (p *player) move(ctx context.Context, poll *plan.Poll) {
+	keyed, _ := p.tracker.Await(ctx, poll.Index, api.Stage_STAGE_VOTING)
+	job := &api.Job{Id: keyed.GetId()}
+	for _, planned := range poll.Group.Moves {
+		if keyed.GetKeyed() == nil || !p.log.Sleep(ctx, planned.At) {
+			return
+		}
+		move := history.Move{Poll: poll.Index, Sent: p.log.Now()}
+		if err := p.client.Move(ctx, p.requesters[poll.Index], job, p.log.Time(planned.To)); err != nil {
+			move.Error = err.Error()
+		}
+		move.Answered, job.Moves = p.log.Now(), append(job.Moves, new(api.Moved))
+		p.log.Add(history.Event{Move: &move})
+	}
 }
 
 // observe waits for a poll's end, and verifies it as an outsider would.

@@ -116,8 +116,11 @@ func Host(ctx context.Context, dir string, machine Machine, start time.Time, opt
 // of it, and makes that machine's nodes local.
 func (s *session) takeNodes(machine Machine) (resumed bool, err error) {
 	elsewhere := func(node *devnet.Node) bool { return hostOf(node) != machine.Host }
-	share := float64(len(slices.DeleteFunc(s.network.Nodes(), elsewhere))) / float64(len(s.network.Nodes()))
-	if share == 0 {
+	share := map[devnet.Kind]int{}
+	for _, node := range slices.DeleteFunc(s.network.Nodes(), elsewhere) {
+		share[node.Kind]++
+	}
+	if len(share) == 0 {
 		return false, fmt.Errorf("no node was placed on %q", machine.Host)
 	}
 	dir := machine.Data

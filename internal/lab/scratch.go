@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"syscall"
 
+	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/lab/plan"
 	"github.com/quorumglass/quorumglass/internal/lab/usage"
 )
@@ -59,21 +60,28 @@ func (s *scratch) remove() error {
 	return nil
 }
 
-// diskNeed is a generous guess at what all the nodes of a run will write.
-func diskNeed(p *plan.Plan) uint64 {
+// diskNeed is a generous guess at what so many of a run's nodes will keep.
+func diskNeed(p *plan.Plan, nodes map[devnet.Kind]int) uint64 {
 	const (
-		perBallot  = 160 << 10 // in all its members' pieces
-		perSeat    = 1 << 20   // a dealing and a share, on one replica
-		perReplica = 256 << 20
-		perNode    = 256 << 10
+		// Q boxes keep a ballot whole, and the others its ciphertext.
+		perBallot, perCiphertext = 40 << 10, 16 << 10
+		perSeat                  = 384 << 10 // a dealing and a share, on one replica
+		perReplica               = 256 << 20
+		perOperator              = 256 << 10
 	)
-	network := p.Workload.Network
-	var bulk int
+	n := p.Workload.Network
+	var ballots, seats int
 	for _, poll := range p.Polls {
-		bulk += poll.Voters*perBallot + poll.Group.Committee*network.Ledgers*perSeat
+		ballots, seats = ballots+poll.SubmissionCount(), seats+poll.Group.Committee
 	}
+	perBox := ballots * (n.Quorum()*perBallot + (n.Ledgers-n.Quorum())*perCiphertext) / n.Ledgers / max(1, n.Shards)
+	boxes := nodes[devnet.Box]
+	if n.Shards == 0 {
+		boxes = nodes[devnet.Ledger]
+	}
+	bulk := boxes*perBox + nodes[devnet.Ledger]*seats*perSeat
 	if p.Workload.Profile == "toy" {
 		bulk /= 4
 	}
-	return uint64(bulk + network.Ledgers*perReplica + network.Operators*perNode)
+	return uint64(bulk + nodes[devnet.Ledger]*perReplica + nodes[devnet.Operator]*perOperator)
 }

@@ -60,9 +60,9 @@ func newSession(p *plan.Plan, options Options) *session {
 	return &session{Options: options, plan: p, names: history.Names{}}
 }
 
-// makeScratch makes room for the given share of the run's nodes.
-func (s *session) makeScratch(share float64) (err error) {
-	s.scratch, err = newScratch(s.Dir, uint64(share*float64(diskNeed(s.plan))))
+// makeScratch makes room for so many of the run's nodes.
+func (s *session) makeScratch(nodes map[devnet.Kind]int) (err error) {
+	s.scratch, err = newScratch(s.Dir, diskNeed(s.plan, nodes))
 	return err
 }
 

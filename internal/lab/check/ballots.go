@@ -23,7 +23,7 @@ func (j *judge) receipts(p *Poll) {
 		if cast.Receipt == "" {
 			continue
 		}
-		first, seen := p.Acknowledged[cast.Serial]
+		first, seen := p.receiptFor(turnOf(cast))
 		switch {
 		case cast.Kind.Invalid() || cast.Kind == plan.Late:
 			wrong.add(fmt.Sprintf("%s ballots that were acknowledged", cast.Kind), cast.Serial)
@@ -32,10 +32,13 @@ func (j *judge) receipts(p *Poll) {
 		case seen && first.Receipt != cast.Receipt:
 			unfair.add("ballots that got another receipt when sent again", cast.Serial)
 		case !seen || cast.Answered < first.Answered:
-			p.Acknowledged[cast.Serial] = cast
+			p.acknowledge(cast)
 		}
 	}
 	for _, cast := range p.Casts {
+		if what := p.wrongChange(cast); what != "" {
+			wrong.add(what, cast.Serial)
+		}
 		if what := p.unfairAnswer(cast); what != "" {
 			unfair.add(what, cast.Serial)
 		}
@@ -52,7 +55,7 @@ func (j *judge) receipts(p *Poll) {
 
 // unfairAnswer describes what is wrong with a refusal, or with the lack of any answer.
 func (p *Poll) unfairAnswer(cast history.Cast) string {
-	counted, voted := p.Acknowledged[cast.Serial]
+	counted, voted := p.receiptFor(turnOf(cast))
 	switch {
 	case cast.Receipt != "":
 		return ""
@@ -80,10 +83,10 @@ const clockSpread = 0.25
 // unfairWord describes what is wrong with the refusal that one of the network's own
 // gateways gave, which the voter may have got past by asking another.
 func (p *Poll) unfairWord(cast history.Cast, try history.Try) string {
-	switch {
+	switch counted, _ := p.receiptFor(turnOf(cast)); {
 	case try.Refusal != tooLate && try.Refusal != notCounted:
 		return ""
-	case p.Acknowledged[cast.Serial].Ballot == cast.Ballot:
+	case counted.Ballot == cast.Ballot:
 		return fmt.Sprintf("ballots that were acknowledged and also refused as %s by %s", try.Refusal, try.Gateway)
 	case try.Refusal == tooLate && try.InLine != nil:
 		return fmt.Sprintf("ballots that were in line at %s, and that it refused as %s", try.Gateway, tooLate)
@@ -133,16 +136,25 @@ func (j *judge) covers(p *Poll) {
 		return
 	}
 	var wrong offenders
-	listed := map[int]bool{}
+	listed := map[turn]bool{}
 	for i, serial := range p.counted.Serials {
-		if listed[serial] || p.Acknowledged[serial].Ballot != p.counted.Ballots[i] {
+		row := turn{serial: serial}
+		if i < len(p.counted.Turns) {
+			row.number = p.counted.Turns[i]
+		}
+		if counted, _ := p.receiptFor(row); listed[row] || counted.Ballot != p.counted.Ballots[i] {
 			wrong.add("ballots in its sum that no voter has a receipt for", serial)
 		}
-		listed[serial] = true
+		listed[row] = true
 	}
-	for serial := range p.Acknowledged {
-		if !listed[serial] {
+	for serial, last := range p.Acknowledged {
+		if !listed[turnOf(last)] {
 			wrong.add("acknowledged ballots that are not in its sum", serial)
+		}
+	}
+	for row := range p.replaced {
+		if !listed[row] {
+			wrong.add("replaced ballots that are not in its list", row.serial)
 		}
 	}
 	j.violateAll(p, RightResult, &wrong)

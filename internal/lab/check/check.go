@@ -78,7 +78,7 @@ type Poll struct {
 	Audit  *history.Audit
 	Casts  []history.Cast
 
-	// Acknowledged holds the ballot that got a receipt, by serial.
+	// Acknowledged holds the last ballot that got a receipt, by serial.
 	Acknowledged map[int]history.Cast
 	ReceiptWaits []Wait
 	// Lost counts the valid ballots that were first sent before the close and never
@@ -91,6 +91,9 @@ type Poll struct {
 	// WaitedForThreshold is set if too few members were live after the close.
 	WaitedForThreshold bool
 
+	// replaced holds the other ballots that got receipts.
+	replaced  map[turn]history.Cast
+	moves     []history.Move
 	sightings []history.Sighting
 	counted   *history.Counted
 }
@@ -126,6 +129,7 @@ func History(h *history.History) *Judgement {
 		j.receipts(p)
 		j.owedReceipts(p)
 		if p.Record.Final() {
+			j.moved(p)
 			j.result(p)
 			j.secrecy(p)
 			j.seal(p)
@@ -154,7 +158,7 @@ func (j *judge) violateIn(p *Poll, rule Rule, format string, args ...any) {
 // gather sorts the history's events by poll.
 func (j *judge) gather() {
 	for _, poll := range j.plan.Polls {
-		j.Polls = append(j.Polls, &Poll{Poll: poll, Acknowledged: map[int]history.Cast{}})
+		j.Polls = append(j.Polls, &Poll{Poll: poll, Acknowledged: map[int]history.Cast{}, replaced: map[turn]history.Cast{}})
 	}
 	poll := func(index int) *Poll {
 		if index < 0 || index >= len(j.Polls) {
@@ -166,6 +170,10 @@ func (j *judge) gather() {
 	h := j.history
 	for _, request := range h.Requests {
 		poll(request.Poll).Request = &request
+	}
+	for _, move := range h.Moves {
+		p := poll(move.Poll)
+		p.moves = append(p.moves, move)
 	}
 	for _, sighting := range h.Sightings {
 		p := poll(sighting.Poll)

@@ -12,7 +12,7 @@ func (j *judge) neverBegan(p *Poll) {
 	case p.Request == nil:
 		j.violateIn(p, FairRun, "was never requested")
 	case p.Request.Job != 0: // promise 1 has dealt with it
-	case responsive(intersection(j.quorum, j.someGateway), Span{p.Request.Sent, p.Closes}):
+	case responsive(intersection(j.quorum, j.someGateway), Span{p.Request.Sent, p.FirstCloses}):
 		j.violateIn(p, Timeliness, "could not be requested: %s", p.Request.Error)
 	default:
 		p.Excused = true
@@ -33,7 +33,7 @@ type task struct {
 
 func (j *judge) keyGen(p *Poll) task {
 	drawn := *p.Record.Drawn
-	return task{"key", Span{drawn, min(drawn+p.Group.Windows.KeyGen, p.Closes)}, drawn, keyGenTimeout, p.Record.Dealings, j.quorum, j.ledgerWhole}
+	return task{"key", Span{drawn, min(drawn+p.Group.Windows.KeyGen, p.FirstCloses)}, drawn, keyGenTimeout, p.Record.Dealings, j.quorum, j.ledgerWhole}
 }
 
 func (j *judge) decryption(p *Poll) task {
@@ -141,7 +141,7 @@ func (j *judge) namesTheUnreachable(p *Poll) {
 
 func (j *judge) failedToDraw(p *Poll) {
 	r := p.Record
-	window := Span{r.Requested, min(r.Requested+j.history.Run.DrawWindow, p.Closes)}
+	window := Span{r.Requested, min(r.Requested+j.history.Run.DrawWindow, p.FirstCloses)}
 	switch r.Failure {
 	case notEnoughOperators:
 		// An operator that was heard from in this time cannot have been marked away.

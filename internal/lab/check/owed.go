@@ -26,10 +26,10 @@ func (j *judge) owedReceipts(p *Poll) {
 	works := intersection(j.able(p), j.someGateway).delayed(warmUp)
 	var lost offenders
 	for _, cast := range p.Casts {
-		if cast.Kind != plan.Valid {
+		if cast.Kind != plan.Valid && cast.Kind != plan.Change {
 			continue
 		}
-		if counted, ok := p.Acknowledged[cast.Serial]; ok {
+		if counted, ok := p.receiptFor(turnOf(cast)); ok {
 			p.ReceiptWaits = append(p.ReceiptWaits, Wait{cast.Scheduled, max(0, counted.Answered-cast.Scheduled)})
 			continue
 		}

@@ -18,6 +18,7 @@ import (
 type Event struct {
 	Run      *Run      `json:"run,omitempty"`
 	Request  *Request  `json:"request,omitempty"`
+	Move     *Move     `json:"move,omitempty"`
 	Sighting *Sighting `json:"sighting,omitempty"`
 	Opened   *Opened   `json:"opened,omitempty"`
 	Tally    *Tally    `json:"tally,omitempty"`
@@ -90,6 +91,14 @@ type Request struct {
 	Error    string  `json:"error,omitempty"`
 }
 
+// Move is the requester's call to move a poll's close, retries included.
+type Move struct {
+	Poll     int     `json:"poll"`
+	Sent     float64 `json:"sent"`
+	Answered float64 `json:"answered"`
+	Error    string  `json:"error,omitempty"`
+}
+
 // Watch is the source of the sightings made by the stream that follows every poll.
 const Watch = "watch"
 
@@ -132,6 +141,7 @@ type Cast struct {
 	Number int       `json:"number"`
 	Kind   plan.Kind `json:"kind"`
 	Serial int       `json:"serial"`
+	Turn   int       `json:"turn,omitempty"`
 	Answer []int     `json:"answer,omitempty"`
 	// Ballot is the start of the ballot's digest.
 	Ballot    string  `json:"ballot"`
@@ -208,6 +218,8 @@ type Counted struct {
 	Poll    int      `json:"poll"`
 	Serials []int    `json:"serials"`
 	Ballots []string `json:"ballots"`
+	// Turns is given if votes may be changed. The ballots that were replaced are then listed too.
+	Turns []int `json:"turns,omitempty"`
 	// Batches is the number of leaves that have any of them.
 	Batches int `json:"batches"`
 	// AfterClose is how many of them were counted at or after the close.

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"reflect"
 	"slices"
 	"sync"
@@ -68,6 +67,7 @@ type History struct {
 	Unfinished []string
 
 	Requests  []Request
+	Moves     []Move
 	Sightings []Sighting
 	Opened    []Opened
 	Tallies   []Tally
@@ -87,7 +87,7 @@ type History struct {
 func Load(paths ...string) (*History, error) {
 	h := new(History)
 	for _, path := range paths {
-		file, err := os.Open(path)
+		file, err := open(path)
 		if err != nil {
 			return nil, err
 		}
@@ -124,9 +124,11 @@ func (h *History) finish() error {
 func (h *History) read(r io.Reader) error {
 	decoder := json.NewDecoder(r)
 	decoder.DisallowUnknownFields()
-	for line := 1; decoder.More(); line++ {
+	for line := 1; ; line++ {
 		var event Event
-		if err := decoder.Decode(&event); errors.Is(err, io.ErrUnexpectedEOF) && line > 1 && len(h.Unfinished) > 0 {
+		if err := decoder.Decode(&event); err == io.EOF {
+			return nil
+		} else if errors.Is(err, io.ErrUnexpectedEOF) && line > 1 && len(h.Unfinished) > 0 {
 			return nil // its writer was killed, which the missing End shows
 		} else if err != nil {
 			return fmt.Errorf("line %d: %w", line, err)
@@ -135,7 +137,6 @@ func (h *History) read(r io.Reader) error {
 			return fmt.Errorf("line %d: %w", line, err)
 		}
 	}
-	return nil
 }
 
 func (h *History) add(e Event) error {
@@ -149,6 +150,7 @@ func (h *History) add(e Event) error {
 		}
 	}
 	collect(&h.Requests, e.Request)
+	collect(&h.Moves, e.Move)
 	collect(&h.Sightings, e.Sighting)
 	collect(&h.Opened, e.Opened)
 	collect(&h.Tallies, e.Tally)

@@ -3,6 +3,8 @@ package history
 import (
 	"bytes"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -43,6 +45,23 @@ func TestMergesPartsAndOutsideFaults(t *testing.T) {
 	}
 	if f := h.Faults[0]; f.From != 3.5 || *f.To != 9 || !slices.Equal(f.Nodes, []string{"operator-1", "operator-3"}) {
 		t.Errorf("the fault strikes %v from %v to %v", f.Nodes, f.From, *f.To)
+	}
+}
+
+func TestACompressedHistoryCanBeCopiedAsItGrows(t *testing.T) {
+	var file bytes.Buffer
+	path := filepath.Join(t.TempDir(), "part.jsonl.zst")
+	packed := Packed(&file, path)
+	fmt.Fprint(packed, part(t, "a", start, false))
+	flushed := file.Len()
+	fmt.Fprintln(packed, `{"end": {"part": "a"}}`)
+	for size, unfinished := range map[int]int{flushed: 1, flushed + 2: 1, flushed + 15: 1, file.Len(): 0} {
+		if err := os.WriteFile(path, file.Bytes()[:size], 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if h, err := Load(path); err != nil || len(h.Casts) != 1 || len(h.Unfinished) != unfinished {
+			t.Errorf("%d bytes of %d give %+v, %v", size, file.Len(), h, err)
+		}
 	}
 }
 

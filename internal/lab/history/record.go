@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/lab/workload"
 )
 
 // Record is a job's record in the history's terms. Its times are the ledger's,
@@ -23,6 +24,8 @@ type Record struct {
 	Sealed    *float64 `json:"sealed,omitempty"`
 	Closed    *float64 `json:"closed,omitempty"`
 	Ended     *float64 `json:"ended,omitempty"`
+
+	Moves []workload.Move `json:"moves,omitempty"`
 
 	Committee []string       `json:"committee,omitempty"`
 	Dealings  []Contribution `json:"dealings,omitempty"`
@@ -118,6 +121,9 @@ func NewRecord(job *api.Job, clock Clock, names Names) Record {
 	}
 	for _, member := range job.GetDrawn().GetCommittee() {
 		r.Committee = append(r.Committee, names.Of(member.GetOperator()))
+	}
+	for _, move := range job.GetMoves() {
+		r.Moves = append(r.Moves, workload.Move{At: clock.FromMs(move.GetTimeMs()), To: clock.FromMs(move.GetClosesMs())})
 	}
 	for _, t := range job.GetSealed().GetTroubles() {
 		r.Warnings = append(r.Warnings, Warning{t.GetUrl(), t.GetAbsent(), t.GetUnreachable(), t.GetGivenUp(), t.GetAwaited()})

@@ -28,10 +28,13 @@ type Poll struct {
 	Index     int
 	Group     *workload.Group
 	Requested float64
-	Closes    float64
-	Voters    int
+	// FirstCloses is the close that is requested, and Closes the one that any moves leave.
+	FirstCloses, Closes float64
+	Voters              int
 	// Extras counts the submissions beyond each voter's own ballot.
 	Extras struct{ Resent, Double, Invalid, Late int }
+	// changes has how often each of the voters who vote again does so.
+	changes []int
 
 	seed uint64
 	// spikeAt places a spike, from 0 for the start of the voting to 1 for its end.
@@ -69,7 +72,10 @@ func newPoll(seed uint64, index int, group *workload.Group, rank int) *Poll {
 		// The two ranges overlap. Leave the committee its window if there is room.
 		earliest = min(p.Requested+group.Windows.KeyGen, latest)
 	}
-	p.Closes = instant(random, earliest, latest)
+	p.FirstCloses = instant(random, earliest, latest)
+	if p.Closes = p.FirstCloses; len(group.Moves) > 0 {
+		p.Closes = group.LastClose()
+	}
 	p.spikeAt = stream(seed, "spike", index).Float64()
 
 	// Rounding at random keeps the shares right over many small polls.
@@ -78,6 +84,10 @@ func newPoll(seed uint64, index int, group *workload.Group, rank int) *Poll {
 	p.Extras.Double = extras(group.Misbehaving.Double)
 	p.Extras.Invalid = extras(group.Misbehaving.Invalid)
 	p.Extras.Late = extras(group.Misbehaving.Late)
+	// A voter with two first ballots could not make a change ahead, not knowing which will count.
+	for range min(extras(group.Changes.Share), p.Voters-p.Extras.Double) {
+		p.changes = append(p.changes, 1+random.IntN(group.Changes.Allowed))
+	}
 	return p
 }
 
@@ -96,7 +106,11 @@ func (p *Poll) Serials() int { return max(1, p.Voters+p.Extras.Invalid+p.Extras.
 
 // SubmissionCount is the length of Submissions.
 func (p *Poll) SubmissionCount() int {
-	return p.Voters + p.Extras.Resent + p.Extras.Double + p.Extras.Invalid + p.Extras.Late
+	count := p.Voters + p.Extras.Resent + p.Extras.Double + p.Extras.Invalid + p.Extras.Late
+	for _, changes := range p.changes {
+		count += changes
+	}
+	return count
 }
 
 // Stakes returns each operator's stake, the largest first.

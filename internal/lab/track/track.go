@@ -67,7 +67,7 @@ func (t *Tracker) update(index int, job *api.Job) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	p := &t.polls[index]
-	if job.GetStage() <= p.job.GetStage() {
+	if job.GetStage() <= p.job.GetStage() && len(job.GetMoves()) <= len(p.job.GetMoves()) {
 		return
 	}
 	close(p.changed)
@@ -78,7 +78,7 @@ func (t *Tracker) update(index int, job *api.Job) {
 	}
 }
 
-// Job returns a poll's record as of its latest change of stage, or nil.
+// Job returns a poll's record as of its latest change of stage or of close, or nil.
 func (t *Tracker) Job(index int) *api.Job {
 	t.mu.Lock()
 	defer t.mu.Unlock()

@@ -15,26 +15,39 @@ import (
 func (c *Crowd) makeBallots(v *voter) ([][]byte, error) {
 	pass := c.Client.IssueInGroup(c.Registrar, v.poll.Job.GetId(), uint32(v.serial), v.plan.Weight(v.serial), uint32(v.plan.GroupOf(v.serial)))
 	ballots := make([][]byte, len(v.numbers))
+	code := ballot.NewChangeCode()
+	last := 0 // the ballot that the next change replaces
 	for i, number := range v.numbers {
 		submission := v.submissions[number]
 		answers := []client.Answer{submission.Answer}
+		made, err := new(client.Ballot), error(nil)
 		switch {
 		case submission.Kind == plan.Resent:
-			ballots[i] = ballots[0]
+			made.Data = ballots[0]
 		case submission.Kind.Invalid():
-			var err error
-			if ballots[i], err = c.Spoil(submission.Kind, v.poll, pass, answers); err != nil {
-				return nil, err
-			}
+			made.Data, err = c.Spoil(submission.Kind, v.poll, pass, answers)
+		case submission.Kind == plan.Change:
+			made, err = change(v.poll, pass, code, ballots[last], answers)
+			last = i
+		case v.plan.Group.Changes.Allowed > 0:
+			made, err = v.poll.MakeChangeable(pass, code, answers)
 		default:
-			made, err := v.poll.Make(pass, answers)
-			if err != nil {
-				return nil, err
-			}
-			ballots[i] = made.Data
+			made, err = v.poll.Make(pass, answers)
 		}
+		if err != nil {
+			return nil, err
+		}
+		ballots[i] = made.Data
 	}
 	return ballots, nil
+}
+
+func change(p *client.Poll, pass client.Pass, code client.ChangeCode, parent []byte, answers []client.Answer) (*client.Ballot, error) {
+	stub, err := ballot.StubOf(parent)
+	if err != nil {
+		return nil, err
+	}
+	return p.MakeChange(pass, code, stub, answers)
 }
 
 // Spoil makes a submission that is wrong in one way only, which the public client

@@ -68,6 +68,29 @@ type Group struct {
 	Weights  Weights `json:"weights,omitzero"`
 	// Breakdowns takes the place of Groups, with the number of groups in each of several that overlap.
 	Breakdowns []int `json:"breakdowns,omitempty"`
+
+	Changes Changes `json:"changes,omitzero"`
+	Moves   []Move  `json:"moves,omitempty"`
+}
+
+// Changes has a Share of the voters vote again, from once to Allowed times.
+type Changes struct {
+	Allowed int     `json:"allowed"`
+	Share   float64 `json:"share"`
+}
+
+// A Move is the organiser's moving of the close, At one time and To another.
+type Move struct {
+	At float64 `json:"at"`
+	To float64 `json:"to"`
+}
+
+// LastClose is the latest time at which one of the group's polls closes, after any moves.
+func (g *Group) LastClose() float64 {
+	if n := len(g.Moves); n > 0 {
+		return g.Moves[n-1].To
+	}
+	return g.Closes[1]
 }
 
 // MaxBreakdowns is the most that a roll can have.
