@@ -306,6 +306,190 @@ func (x *GetGenesisResponse) GetGenesis() string {
 	return ""
 }
 
+type GetAgendaRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A standing roll, or a poll that has its own.
+	Roll uint64 `protobuf:"varint,1,opt,name=roll,proto3" json:"roll,omitempty"`
+	// The digest of the last answer. While the list has it, the answer waits, for up to 10 s.
+	UnlessDigest  []byte `protobuf:"bytes,2,opt,name=unless_digest,json=unlessDigest,proto3" json:"unless_digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetAgendaRequest) Reset() {
+	*x = GetAgendaRequest{}
+	mi := &file_quorumglass_v1_ballots_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetAgendaRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetAgendaRequest) ProtoMessage() {}
+
+func (x *GetAgendaRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_v1_ballots_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetAgendaRequest.ProtoReflect.Descriptor instead.
+func (*GetAgendaRequest) Descriptor() ([]byte, []int) {
+	return file_quorumglass_v1_ballots_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *GetAgendaRequest) GetRoll() uint64 {
+	if x != nil {
+		return x.Roll
+	}
+	return 0
+}
+
+func (x *GetAgendaRequest) GetUnlessDigest() []byte {
+	if x != nil {
+		return x.UnlessDigest
+	}
+	return nil
+}
+
+type GetAgendaResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Newest first: all that have yet to end, and for a standing roll the last few whose end the gateway saw.
+	Items         []*GetAgendaResponse_Item `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
+	Digest        []byte                    `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetAgendaResponse) Reset() {
+	*x = GetAgendaResponse{}
+	mi := &file_quorumglass_v1_ballots_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetAgendaResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetAgendaResponse) ProtoMessage() {}
+
+func (x *GetAgendaResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_v1_ballots_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetAgendaResponse.ProtoReflect.Descriptor instead.
+func (*GetAgendaResponse) Descriptor() ([]byte, []int) {
+	return file_quorumglass_v1_ballots_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *GetAgendaResponse) GetItems() []*GetAgendaResponse_Item {
+	if x != nil {
+		return x.Items
+	}
+	return nil
+}
+
+func (x *GetAgendaResponse) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+type GetAgendaResponse_Item struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Id      uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Stage   Stage                  `protobuf:"varint,2,opt,name=stage,proto3,enum=quorumglass.v1.Stage" json:"stage,omitempty"`
+	Title   string                 `protobuf:"bytes,3,opt,name=title,proto3" json:"title,omitempty"`
+	OpensMs int64                  `protobuf:"varint,4,opt,name=opens_ms,json=opensMs,proto3" json:"opens_ms,omitempty"`
+	// As it was last moved.
+	ClosesMs      int64 `protobuf:"varint,5,opt,name=closes_ms,json=closesMs,proto3" json:"closes_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetAgendaResponse_Item) Reset() {
+	*x = GetAgendaResponse_Item{}
+	mi := &file_quorumglass_v1_ballots_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetAgendaResponse_Item) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetAgendaResponse_Item) ProtoMessage() {}
+
+func (x *GetAgendaResponse_Item) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_v1_ballots_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetAgendaResponse_Item.ProtoReflect.Descriptor instead.
+func (*GetAgendaResponse_Item) Descriptor() ([]byte, []int) {
+	return file_quorumglass_v1_ballots_proto_rawDescGZIP(), []int{6, 0}
+}
+
+func (x *GetAgendaResponse_Item) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *GetAgendaResponse_Item) GetStage() Stage {
+	if x != nil {
+		return x.Stage
+	}
+	return Stage_STAGE_UNSPECIFIED
+}
+
+func (x *GetAgendaResponse_Item) GetTitle() string {
+	if x != nil {
+		return x.Title
+	}
+	return ""
+}
+
+func (x *GetAgendaResponse_Item) GetOpensMs() int64 {
+	if x != nil {
+		return x.OpensMs
+	}
+	return 0
+}
+
+func (x *GetAgendaResponse_Item) GetClosesMs() int64 {
+	if x != nil {
+		return x.ClosesMs
+	}
+	return 0
+}
+
 var File_quorumglass_v1_ballots_proto protoreflect.FileDescriptor
 
 const file_quorumglass_v1_ballots_proto_rawDesc = "" +
@@ -327,10 +511,23 @@ const file_quorumglass_v1_ballots_proto_rawDesc = "" +
 	"\x11GetGenesisRequest\x12\x14\n" +
 	"\x05brief\x18\x01 \x01(\bR\x05brief\".\n" +
 	"\x12GetGenesisResponse\x12\x18\n" +
-	"\agenesis\x18\x01 \x01(\tR\agenesis2\xc4\x01\n" +
+	"\agenesis\x18\x01 \x01(\tR\agenesis\"K\n" +
+	"\x10GetAgendaRequest\x12\x12\n" +
+	"\x04roll\x18\x01 \x01(\x04R\x04roll\x12#\n" +
+	"\runless_digest\x18\x02 \x01(\fR\funlessDigest\"\xfd\x01\n" +
+	"\x11GetAgendaResponse\x12<\n" +
+	"\x05items\x18\x01 \x03(\v2&.quorumglass.v1.GetAgendaResponse.ItemR\x05items\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\fR\x06digest\x1a\x91\x01\n" +
+	"\x04Item\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
+	"\x05stage\x18\x02 \x01(\x0e2\x15.quorumglass.v1.StageR\x05stage\x12\x14\n" +
+	"\x05title\x18\x03 \x01(\tR\x05title\x12\x19\n" +
+	"\bopens_ms\x18\x04 \x01(\x03R\aopensMs\x12\x1b\n" +
+	"\tcloses_ms\x18\x05 \x01(\x03R\bclosesMs2\x9b\x02\n" +
 	"\x0eGatewayService\x12X\n" +
 	"\n" +
-	"GetBallots\x12!.quorumglass.v1.GetBallotsRequest\x1a\".quorumglass.v1.GetBallotsResponse\"\x03\x90\x02\x01\x12X\n" +
+	"GetBallots\x12!.quorumglass.v1.GetBallotsRequest\x1a\".quorumglass.v1.GetBallotsResponse\"\x03\x90\x02\x01\x12U\n" +
+	"\tGetAgenda\x12 .quorumglass.v1.GetAgendaRequest\x1a!.quorumglass.v1.GetAgendaResponse\"\x03\x90\x02\x01\x12X\n" +
 	"\n" +
 	"GetGenesis\x12!.quorumglass.v1.GetGenesisRequest\x1a\".quorumglass.v1.GetGenesisResponse\"\x03\x90\x02\x01B(Z&github.com/quorumglass/quorumglass/apib\x06proto3"
 
@@ -346,30 +543,38 @@ func file_quorumglass_v1_ballots_proto_rawDescGZIP() []byte {
 	return file_quorumglass_v1_ballots_proto_rawDescData
 }
 
-var file_quorumglass_v1_ballots_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_quorumglass_v1_ballots_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_quorumglass_v1_ballots_proto_goTypes = []any{
-	(*CastResponse)(nil),       // 0: quorumglass.v1.CastResponse
-	(*GetBallotsRequest)(nil),  // 1: quorumglass.v1.GetBallotsRequest
-	(*GetBallotsResponse)(nil), // 2: quorumglass.v1.GetBallotsResponse
-	(*GetGenesisRequest)(nil),  // 3: quorumglass.v1.GetGenesisRequest
-	(*GetGenesisResponse)(nil), // 4: quorumglass.v1.GetGenesisResponse
-	(*Receipt)(nil),            // 5: quorumglass.v1.Receipt
-	(*Refusal)(nil),            // 6: quorumglass.v1.Refusal
-	(*Row)(nil),                // 7: quorumglass.v1.Row
+	(*CastResponse)(nil),           // 0: quorumglass.v1.CastResponse
+	(*GetBallotsRequest)(nil),      // 1: quorumglass.v1.GetBallotsRequest
+	(*GetBallotsResponse)(nil),     // 2: quorumglass.v1.GetBallotsResponse
+	(*GetGenesisRequest)(nil),      // 3: quorumglass.v1.GetGenesisRequest
+	(*GetGenesisResponse)(nil),     // 4: quorumglass.v1.GetGenesisResponse
+	(*GetAgendaRequest)(nil),       // 5: quorumglass.v1.GetAgendaRequest
+	(*GetAgendaResponse)(nil),      // 6: quorumglass.v1.GetAgendaResponse
+	(*GetAgendaResponse_Item)(nil), // 7: quorumglass.v1.GetAgendaResponse.Item
+	(*Receipt)(nil),                // 8: quorumglass.v1.Receipt
+	(*Refusal)(nil),                // 9: quorumglass.v1.Refusal
+	(*Row)(nil),                    // 10: quorumglass.v1.Row
+	(Stage)(0),                     // 11: quorumglass.v1.Stage
 }
 var file_quorumglass_v1_ballots_proto_depIdxs = []int32{
-	5, // 0: quorumglass.v1.CastResponse.receipt:type_name -> quorumglass.v1.Receipt
-	6, // 1: quorumglass.v1.CastResponse.refusal:type_name -> quorumglass.v1.Refusal
-	7, // 2: quorumglass.v1.GetBallotsRequest.rows:type_name -> quorumglass.v1.Row
-	1, // 3: quorumglass.v1.GatewayService.GetBallots:input_type -> quorumglass.v1.GetBallotsRequest
-	3, // 4: quorumglass.v1.GatewayService.GetGenesis:input_type -> quorumglass.v1.GetGenesisRequest
-	2, // 5: quorumglass.v1.GatewayService.GetBallots:output_type -> quorumglass.v1.GetBallotsResponse
-	4, // 6: quorumglass.v1.GatewayService.GetGenesis:output_type -> quorumglass.v1.GetGenesisResponse
-	5, // [5:7] is the sub-list for method output_type
-	3, // [3:5] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	8,  // 0: quorumglass.v1.CastResponse.receipt:type_name -> quorumglass.v1.Receipt
+	9,  // 1: quorumglass.v1.CastResponse.refusal:type_name -> quorumglass.v1.Refusal
+	10, // 2: quorumglass.v1.GetBallotsRequest.rows:type_name -> quorumglass.v1.Row
+	7,  // 3: quorumglass.v1.GetAgendaResponse.items:type_name -> quorumglass.v1.GetAgendaResponse.Item
+	11, // 4: quorumglass.v1.GetAgendaResponse.Item.stage:type_name -> quorumglass.v1.Stage
+	1,  // 5: quorumglass.v1.GatewayService.GetBallots:input_type -> quorumglass.v1.GetBallotsRequest
+	5,  // 6: quorumglass.v1.GatewayService.GetAgenda:input_type -> quorumglass.v1.GetAgendaRequest
+	3,  // 7: quorumglass.v1.GatewayService.GetGenesis:input_type -> quorumglass.v1.GetGenesisRequest
+	2,  // 8: quorumglass.v1.GatewayService.GetBallots:output_type -> quorumglass.v1.GetBallotsResponse
+	6,  // 9: quorumglass.v1.GatewayService.GetAgenda:output_type -> quorumglass.v1.GetAgendaResponse
+	4,  // 10: quorumglass.v1.GatewayService.GetGenesis:output_type -> quorumglass.v1.GetGenesisResponse
+	8,  // [8:11] is the sub-list for method output_type
+	5,  // [5:8] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_quorumglass_v1_ballots_proto_init() }
@@ -386,7 +591,7 @@ func file_quorumglass_v1_ballots_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorumglass_v1_ballots_proto_rawDesc), len(file_quorumglass_v1_ballots_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

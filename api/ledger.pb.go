@@ -1204,7 +1204,9 @@ type ListJobsRequest struct {
 	// With an operator: the jobs whose ballots it has been entrusted with instead.
 	Entrusted bool `protobuf:"varint,40,opt,name=entrusted,proto3" json:"entrusted,omitempty"`
 	// Leave out the jobs that ask to be unlisted.
-	ListedOnly    bool `protobuf:"varint,20,opt,name=listed_only,json=listedOnly,proto3" json:"listed_only,omitempty"`
+	ListedOnly bool `protobuf:"varint,20,opt,name=listed_only,json=listedOnly,proto3" json:"listed_only,omitempty"`
+	// If set, only the jobs whose title has this text, in either case. A page may then be empty, and not the last.
+	Title         string `protobuf:"bytes,21,opt,name=title,proto3" json:"title,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1293,6 +1295,13 @@ func (x *ListJobsRequest) GetListedOnly() bool {
 		return x.ListedOnly
 	}
 	return false
+}
+
+func (x *ListJobsRequest) GetTitle() string {
+	if x != nil {
+		return x.Title
+	}
+	return ""
 }
 
 type ListJobsResponse struct {
@@ -2942,7 +2951,7 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"\x05total\x18\x04 \x01(\fR\x05total\x12\x18\n" +
 	"\aserials\x18\x05 \x01(\fR\aserials\x12.\n" +
 	"\x05notes\x18\t \x01(\v2\x18.quorumglass.v1.LogProofR\x05notes\x120\n" +
-	"\akeepers\x18( \x03(\v2\x16.quorumglass.v1.KeeperR\akeepers\"\xeb\x01\n" +
+	"\akeepers\x18( \x03(\v2\x16.quorumglass.v1.KeeperR\akeepers\"\x81\x02\n" +
 	"\x0fListJobsRequest\x12\x16\n" +
 	"\x06before\x18\x01 \x01(\x04R\x06before\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x1b\n" +
@@ -2952,7 +2961,8 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"\x05brief\x18\x06 \x01(\bR\x05brief\x12\x1c\n" +
 	"\tentrusted\x18( \x01(\bR\tentrusted\x12\x1f\n" +
 	"\vlisted_only\x18\x14 \x01(\bR\n" +
-	"listedOnly\"O\n" +
+	"listedOnly\x12\x14\n" +
+	"\x05title\x18\x15 \x01(\tR\x05title\"O\n" +
 	"\x10ListJobsResponse\x12'\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x13.quorumglass.v1.JobR\x04jobs\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\"\xb0\x02\n" +

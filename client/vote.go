@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	inner "github.com/quorumglass/quorumglass/internal/net/client"
 )
 
@@ -21,50 +22,133 @@ const NoAnswer = inner.NoAnswer
 //
 // After Unavailable the ballot may be counted all the same. Call again with the same link and answers: this Network
 // keeps up to a thousand such ballots, in memory, and sends the same one. A new one would get AlreadyVoted.
+//
+// The vote cannot be changed. For one that can, or to name one of a standing roll's polls, use [Network.Cast].
 func (n *Network) Vote(ctx context.Context, link string, answers ...[]int) (receipt []byte, err error) {
-	pass, err := inner.ParsePass(link[strings.LastIndex(link, "#")+1:])
+	return n.Cast(ctx, Ballot{Link: link, Answers: answers})
+}
+
+// A Ballot is one voter's answers, as [Network.Vote] takes them.
+type Ballot struct {
+	Link string
+	// Poll is for a standing roll's link. Zero means the only open one, which may have become the next by the time of the call.
+	Poll    uint64
+	Answers [][]int
+	// Code, from [NewChangeCode], lets the vote be changed if the poll allows that. Without one it is final.
+	Code string
+}
+
+// NewChangeCode draws a [Ballot]'s Code. Save it before casting. Only the voter may have it, since the organiser knows their link.
+func NewChangeCode() string { return ballot.NewChangeCode().Text() }
+
+// Cast is [Network.Vote] for a voter's first ballot in a poll.
+func (n *Network) Cast(ctx context.Context, b Ballot) (receipt []byte, err error) {
+	return n.send(ctx, order{Ballot: b})
+}
+
+// Change replaces the voter's last ballot, wherever that was cast. It takes the same Link and Code, or the [Reason] is NotAllowed.
+// It is repeated as [Network.Vote] is. If another change has come first, or since, the reason is AlreadyVoted, and that one stands.
+func (n *Network) Change(ctx context.Context, b Ballot) (receipt []byte, err error) {
+	return n.send(ctx, order{Ballot: b, isChange: true})
+}
+
+// Replaced reports whether a later ballot has taken the place of a receipt's. A yes is proved.
+// Until the poll is sealed a no is the word of two gateways, so ask again after the close.
+func (n *Network) Replaced(ctx context.Context, receipt []byte) (bool, error) {
+	proof := new(api.Receipt)
+	if err := api.FromJSON(receipt, proof); err != nil {
+		return false, fmt.Errorf("this is not a receipt: %w", err)
+	}
+	if _, err := inner.CheckReceipt(n.client().Genesis(), proof); err != nil {
+		return false, err
+	}
+	return n.isReplaced(ctx, proof)
+}
+
+func (n *Network) isReplaced(ctx context.Context, proof *api.Receipt) (bool, error) {
+	standing, err := n.client().StandingOf(ctx, proof.GetJob(), proof.GetSerial(), proof.GetRow().GetRow().GetTurn())
+	return standing == inner.Replaced, err
+}
+
+type order struct {
+	Ballot
+	isChange bool
+}
+
+func (n *Network) send(ctx context.Context, o order) (receipt []byte, err error) {
+	pass, err := inner.ParsePass(o.Link[strings.LastIndex(o.Link, "#")+1:])
 	if err != nil {
 		return nil, fmt.Errorf("this is not a voting link: %w", err)
 	}
-	call := callID(sha256.Sum256(fmt.Append(nil, pass.Text(), answers)))
+	call := callID(sha256.Sum256(fmt.Appendln(nil, pass.Text(), o.Poll, o.Answers, o.isChange, o.Code)))
 	sent := n.unanswered.take(call)
-	if sent.ballot == nil {
-		sent.ballot, err = n.makeBallot(ctx, pass, answers)
-		if err != nil {
+	isRepeat := sent.ballot != nil
+	if !isRepeat {
+		if sent.ballot, err = n.makeBallot(ctx, pass, o); err != nil {
 			return nil, err
 		}
 	}
 	trace := inner.CastTrace{Tickets: sent.tickets, Ticketed: func(tickets []string) { sent.tickets = tickets }}
 	proof, err := n.client().Cast(inner.WithCastTrace(ctx, trace), sent.ballot)
+	var replaced bool
+	if err == nil && isRepeat && o.Code != "" {
+		replaced, err = n.isReplaced(ctx, proof)
+	}
 	if err != nil {
 		if reason := api.ReasonOf(err); reason.Retryable() || reason == api.Reason_REASON_UNSPECIFIED {
 			n.unanswered.keep(call, sent)
 		}
 		return nil, err
 	}
+	if replaced {
+		return nil, api.Refuse(api.Reason_REASON_ALREADY_VOTED, "this ballot was counted, and a later one has replaced it")
+	}
 	return api.ToJSON(proof, "  ")
 }
 
-func (n *Network) makeBallot(ctx context.Context, pass inner.Pass, answers [][]int) ([]byte, error) {
-	poll, err := n.client().Open(ctx, pass.RollID())
+func (n *Network) makeBallot(ctx context.Context, pass inner.Pass, o order) (_ []byte, err error) {
+	var poll *inner.Poll
+	if o.Poll == 0 {
+		poll, err = n.client().OpenFor(ctx, pass)
+	} else {
+		poll, err = n.client().Open(ctx, o.Poll)
+	}
 	if err != nil {
 		return nil, err
 	}
-	given := make([]inner.Answer, len(answers))
-	for i, answer := range answers {
-		given[i] = answer
-	}
-	ballot, err := poll.Make(pass, given)
+	made, err := n.encrypt(ctx, poll, pass, o)
 	if err != nil {
 		return nil, err
 	}
-	return ballot.Data, nil
+	return made.Data, nil
+}
+
+func (n *Network) encrypt(ctx context.Context, poll *inner.Poll, pass inner.Pass, o order) (*inner.Ballot, error) {
+	answers := make([]inner.Answer, len(o.Answers))
+	for i, answer := range o.Answers {
+		answers[i] = answer
+	}
+	if o.Code == "" && !o.isChange {
+		return poll.Make(pass, answers)
+	}
+	code, err := ballot.ParseChangeCode(o.Code)
+	if err != nil {
+		return nil, err
+	}
+	if !o.isChange {
+		return poll.MakeChangeable(pass, code, answers)
+	}
+	parent, err := n.client().Replaceable(ctx, poll, pass.Serial)
+	if err != nil {
+		return nil, err
+	}
+	return poll.MakeChange(pass, code, parent, answers)
 }
 
 // maxUnanswered ballots take some 35 MB.
 const maxUnanswered = 1000
 
-// A callID stands for a pass and the answers given with it.
+// A callID stands for all that a call was given.
 type callID [sha256.Size]byte
 
 // A sending is a ballot that may have been counted, and the tickets which show that it came in time.

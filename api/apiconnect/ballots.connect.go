@@ -36,6 +36,9 @@ const (
 	// GatewayServiceGetBallotsProcedure is the fully-qualified name of the GatewayService's GetBallots
 	// RPC.
 	GatewayServiceGetBallotsProcedure = "/quorumglass.v1.GatewayService/GetBallots"
+	// GatewayServiceGetAgendaProcedure is the fully-qualified name of the GatewayService's GetAgenda
+	// RPC.
+	GatewayServiceGetAgendaProcedure = "/quorumglass.v1.GatewayService/GetAgenda"
 	// GatewayServiceGetGenesisProcedure is the fully-qualified name of the GatewayService's GetGenesis
 	// RPC.
 	GatewayServiceGetGenesisProcedure = "/quorumglass.v1.GatewayService/GetGenesis"
@@ -45,6 +48,9 @@ const (
 type GatewayServiceClient interface {
 	// GetBallots fetches the ballots of some rows, or of one old batch, from the poll's boxes.
 	GetBallots(context.Context, *api.GetBallotsRequest) (*api.GetBallotsResponse, error)
+	// GetAgenda lists a roll's polls from the gateway's memory, and can wait for them to change.
+	// It proves nothing: it tells its caller which polls to fetch.
+	GetAgenda(context.Context, *api.GetAgendaRequest) (*api.GetAgendaResponse, error)
 	// GetGenesis returns the network's genesis file. A client that has no copy of
 	// its own must compare the network's id with one from a source it trusts.
 	GetGenesis(context.Context, *api.GetGenesisRequest) (*api.GetGenesisResponse, error)
@@ -68,6 +74,13 @@ func NewGatewayServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		getAgenda: connect.NewClient[api.GetAgendaRequest, api.GetAgendaResponse](
+			httpClient,
+			baseURL+GatewayServiceGetAgendaProcedure,
+			connect.WithSchema(gatewayServiceMethods.ByName("GetAgenda")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 		getGenesis: connect.NewClient[api.GetGenesisRequest, api.GetGenesisResponse](
 			httpClient,
 			baseURL+GatewayServiceGetGenesisProcedure,
@@ -81,12 +94,22 @@ func NewGatewayServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 // gatewayServiceClient implements GatewayServiceClient.
 type gatewayServiceClient struct {
 	getBallots *connect.Client[api.GetBallotsRequest, api.GetBallotsResponse]
+	getAgenda  *connect.Client[api.GetAgendaRequest, api.GetAgendaResponse]
 	getGenesis *connect.Client[api.GetGenesisRequest, api.GetGenesisResponse]
 }
 
 // GetBallots calls quorumglass.v1.GatewayService.GetBallots.
 func (c *gatewayServiceClient) GetBallots(ctx context.Context, req *api.GetBallotsRequest) (*api.GetBallotsResponse, error) {
 	response, err := c.getBallots.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetAgenda calls quorumglass.v1.GatewayService.GetAgenda.
+func (c *gatewayServiceClient) GetAgenda(ctx context.Context, req *api.GetAgendaRequest) (*api.GetAgendaResponse, error) {
+	response, err := c.getAgenda.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -106,6 +129,9 @@ func (c *gatewayServiceClient) GetGenesis(ctx context.Context, req *api.GetGenes
 type GatewayServiceHandler interface {
 	// GetBallots fetches the ballots of some rows, or of one old batch, from the poll's boxes.
 	GetBallots(context.Context, *api.GetBallotsRequest) (*api.GetBallotsResponse, error)
+	// GetAgenda lists a roll's polls from the gateway's memory, and can wait for them to change.
+	// It proves nothing: it tells its caller which polls to fetch.
+	GetAgenda(context.Context, *api.GetAgendaRequest) (*api.GetAgendaResponse, error)
 	// GetGenesis returns the network's genesis file. A client that has no copy of
 	// its own must compare the network's id with one from a source it trusts.
 	GetGenesis(context.Context, *api.GetGenesisRequest) (*api.GetGenesisResponse, error)
@@ -125,6 +151,13 @@ func NewGatewayServiceHandler(svc GatewayServiceHandler, opts ...connect.Handler
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
+	gatewayServiceGetAgendaHandler := connect.NewUnaryHandlerSimple(
+		GatewayServiceGetAgendaProcedure,
+		svc.GetAgenda,
+		connect.WithSchema(gatewayServiceMethods.ByName("GetAgenda")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
 	gatewayServiceGetGenesisHandler := connect.NewUnaryHandlerSimple(
 		GatewayServiceGetGenesisProcedure,
 		svc.GetGenesis,
@@ -136,6 +169,8 @@ func NewGatewayServiceHandler(svc GatewayServiceHandler, opts ...connect.Handler
 		switch r.URL.Path {
 		case GatewayServiceGetBallotsProcedure:
 			gatewayServiceGetBallotsHandler.ServeHTTP(w, r)
+		case GatewayServiceGetAgendaProcedure:
+			gatewayServiceGetAgendaHandler.ServeHTTP(w, r)
 		case GatewayServiceGetGenesisProcedure:
 			gatewayServiceGetGenesisHandler.ServeHTTP(w, r)
 		default:
@@ -149,6 +184,10 @@ type UnimplementedGatewayServiceHandler struct{}
 
 func (UnimplementedGatewayServiceHandler) GetBallots(context.Context, *api.GetBallotsRequest) (*api.GetBallotsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quorumglass.v1.GatewayService.GetBallots is not implemented"))
+}
+
+func (UnimplementedGatewayServiceHandler) GetAgenda(context.Context, *api.GetAgendaRequest) (*api.GetAgendaResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quorumglass.v1.GatewayService.GetAgenda is not implemented"))
 }
 
 func (UnimplementedGatewayServiceHandler) GetGenesis(context.Context, *api.GetGenesisRequest) (*api.GetGenesisResponse, error) {

@@ -37,6 +37,9 @@ func (v challengeView) writeText(w io.Writer) {
 }
 
 func (b *booth) saveChallenge(ctx context.Context) error {
+	if err := b.choose(ctx); err != nil {
+		return err
+	}
 	made, err := b.make(ctx)
 	if err != nil {
 		return err
@@ -46,7 +49,7 @@ func (b *booth) saveChallenge(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	v := newChallengeView(b.pass.RollID(), challenge, made.views())
+	v := newChallengeView(b.id, challenge, made.views())
 	v.File = b.path(".challenge.json")
 	if err := durable.WriteFile(v.File, text, 0o600); err != nil {
 		return err

@@ -3,7 +3,6 @@ package cli
 import (
 	"errors"
 	"fmt"
-	"io"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -13,10 +12,8 @@ import (
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
-	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
-	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
 func newThirdEditionShell(t *testing.T) *shell {
@@ -197,30 +194,4 @@ func TestARequestOfVersion3HasItsListsDigestAndTheOrganisersConsent(t *testing.T
 	if job, err := c.AnyRecord(t.Context(), 1); len(job.Spec().GetListDigest()) == 0 || !job.Spec().GetVotesMayShow() {
 		t.Errorf("the request is %v: %v", job.Spec(), err)
 	}
-}
-
-func TestBugVoteTakesAStandingRollForAPoll(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
-	bubble.Run(t, bubble.Config{Genesis: func(g *genesis.Genesis) { g.Edition = genesis.BoxEdition }}, func(t *testing.T, n *bubble.Network) {
-		id, err := n.Client.MakeRoll(n.Context(), n.Treasury, &api.MakeRoll{Registrar: keyfile.Public(n.Treasury), Size: 10})
-		if err != nil {
-			t.Fatal(err)
-		}
-		roll, err := n.Client.GetRoll(n.Context(), id)
-		if err != nil {
-			t.Fatal(err)
-		}
-		poll, err := n.Client.RequestOnRoll(n.Context(), n.Treasury, n.Treasury, roll, n.Spec(time.Hour))
-		if err != nil {
-			t.Fatal(err)
-		}
-		pass := n.Client.PassFor(n.Treasury, n.Open(poll).Job, client.Voter{Weight: 1})
-		b := booth{session: new(session), dir: t.TempDir(), client: n.Client, pass: pass, args: []string{"red"}}
-		b.timeout, b.out, b.notes = time.Minute, io.Discard, io.Discard
-		if err := b.cast(n.Context()); err != nil {
-			t.Errorf("poll %d is the only one of roll %d, and vote says: %v", poll, id, err)
-		}
-	})
 }

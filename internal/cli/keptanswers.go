@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	"github.com/quorumglass/quorumglass/internal/crypto/question"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/sys/durable"
@@ -53,6 +54,15 @@ func (b *booth) keepMarks(made *madeBallot) error {
 
 // checkKeptAnswers refuses answers other than those of a kept ballot. Without its marks, they stay unchecked.
 func (b *booth) checkKeptAnswers(ctx context.Context, data []byte) (unchecked bool, err error) {
+	if unchecked, err = b.compareKeptAnswers(ctx, data); errors.Is(err, errOtherAnswers) {
+		err = b.firstAnswerStands(ctx, data)
+	}
+	return unchecked, err
+}
+
+var errOtherAnswers = errors.New("the kept ballot has other answers")
+
+func (b *booth) compareKeptAnswers(ctx context.Context, data []byte) (unchecked bool, err error) {
 	if len(b.args) == 0 {
 		return false, nil
 	}
@@ -66,7 +76,7 @@ func (b *booth) checkKeptAnswers(ctx context.Context, data []byte) (unchecked bo
 	}
 	ctx, cancel := b.limit(ctx)
 	defer cancel()
-	job, err := b.client.AnyRecord(ctx, b.pass.RollID())
+	job, err := b.client.AnyRecord(ctx, b.id)
 	if err != nil {
 		return false, withHint(err, "nothing was cast; to send the ballot that was made before, with its own answers, give none")
 	}
@@ -75,12 +85,18 @@ func (b *booth) checkKeptAnswers(ctx context.Context, data []byte) (unchecked bo
 	if err != nil || slices.Contains(marks, b.meantMark(data, questions, answers)) {
 		return false, err
 	}
-	return false, b.firstAnswerStands(ctx)
+	return false, errOtherAnswers
 }
 
 // firstAnswerStands says AlreadyVoted only with proof, since the first ballot may never have left this machine.
-func (b *booth) firstAnswerStands(ctx context.Context) error {
-	if _, err := b.client.Receipt(ctx, b.pass.RollID(), b.pass.Serial); err == nil {
+func (b *booth) firstAnswerStands(ctx context.Context, data []byte) error {
+	ctx, cancel := b.limit(ctx)
+	defer cancel()
+	if last, err := b.client.Receipt(ctx, b.id, b.pass.Serial); err == nil && last.GetRow().GetRow().GetTurn() >= uint32(b.turn) {
+		if header, _ := ballot.PeekHeader(data); header.Changeable() {
+			return withHint(api.Refuse(api.Reason_REASON_ALREADY_VOTED, "this pass has voted; these answers were not cast"),
+				"to change the vote, give --change with its code, which this command shows if it is run with no answers")
+		}
 		return withHint(api.Refuse(api.Reason_REASON_ALREADY_VOTED, "this pass has voted, and its first answer stands; these answers were not cast"),
 			"a vote cannot be changed; for its receipt, run this command with no answers")
 	}

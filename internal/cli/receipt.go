@@ -29,6 +29,9 @@ func saveReceipt(dir string, receipt *api.Receipt) (string, error) {
 		return "", err
 	}
 	name := filepath.Join(dir, ballotName(receipt.GetJob(), receipt.GetSerial()))
+	if turn := receipt.GetRow().GetRow().GetTurn(); turn > 0 {
+		name += fmt.Sprint("-change-", turn)
+	}
 	if there, err := loadReceipt(name + receiptExtension); err == nil && !bytes.Equal(there.GetBallotDigest(), receipt.GetBallotDigest()) {
 		name += fmt.Sprintf("-%.4x", receipt.GetBallotDigest())
 	}
@@ -55,6 +58,10 @@ type receiptView struct {
 	Counted      time.Time    `json:"counted"`
 	Answers      []answerView `json:"answers,omitempty"`
 	File         string       `json:"receipt_file,omitempty"`
+	// Turn counts the voter's earlier ballots.
+	Turn       uint32          `json:"turn,omitempty"`
+	Standing   client.Standing `json:"standing,omitempty"`
+	ChangeCode string          `json:"change_code,omitempty"`
 }
 
 // newReceiptView checks the receipt, offline.
@@ -71,15 +78,34 @@ func newReceiptView(g *client.Genesis, receipt *api.Receipt) (receiptView, error
 		BallotDigest: receipt.GetBallotDigest(),
 		Batch:        shown.Batch.GetNumber(),
 		Counted:      ledgerTime(shown.TimeMs),
+		Turn:         receipt.GetRow().GetRow().GetTurn(),
 	}, nil
 }
 
 func (v receiptView) writeText(w io.Writer) {
-	fmt.Fprintf(w, "The ballot of voter %d was counted in poll %d at %s.\n", v.Serial, v.Poll, localTime(v.Counted))
+	if v.Standing == client.Replaced {
+		fmt.Fprintf(w, "This ballot of voter %d was replaced by a later one, and does not count. Poll %d took it at %s.\n", v.Serial, v.Poll, localTime(v.Counted))
+	} else {
+		fmt.Fprintf(w, "The ballot of voter %d was counted in poll %d at %s.\n", v.Serial, v.Poll, localTime(v.Counted))
+	}
 	writeAnswers(w, v.Answers)
 	fmt.Fprintf(w, "Its digest, %s, is in the signed log.\n", v.BallotDigest)
 	if v.File != "" {
 		fmt.Fprintf(w, "The receipt is in %s.\n", v.File)
+	}
+	if v.Turn > 0 {
+		fmt.Fprintf(w, "It is change %d of this vote.\n", v.Turn)
+	}
+	switch v.Standing {
+	case client.Unchecked:
+		fmt.Fprintln(w, "If the poll lets votes be changed, a later ballot may count instead. Only a gateway can tell, and none has.")
+	case client.Latest:
+		fmt.Fprintln(w, "It counts unless the vote is changed before the close. Check the receipt again after that.")
+	case client.Last:
+		fmt.Fprintln(w, "It is this voter's last ballot, and no other can follow.")
+	}
+	if v.ChangeCode != "" {
+		fmt.Fprintf(w, "Your change code is %s. Keep it secret: with --change and your link, it changes your vote.\n", v.ChangeCode)
 	}
 }
 
@@ -90,7 +116,9 @@ func receiptCommand() *cobra.Command {
 		Long: `Check, with nothing but the genesis file, that a receipt's ballot was counted. With
 a BALLOT file, also check that the receipt is for that very ballot.
 
-It knows of a reset of the ledger only if the genesis file was fetched after that.`,
+It knows of a reset of the ledger only if the genesis file was fetched after that.
+
+No receipt shows whether its ballot was replaced later. If a gateway is named, it is asked that.`,
 		Args: cobra.RangeArgs(1, 2),
 	}, checkReceipt)
 	get := networkCommand(&cobra.Command{
@@ -102,7 +130,7 @@ It knows of a reset of the ledger only if the genesis file was fetched after tha
 	return group("receipt", "Check that a ballot was counted", check, get)
 }
 
-func checkReceipt(_ context.Context, s *session, args []string) error {
+func checkReceipt(ctx context.Context, s *session, args []string) error {
 	g, err := s.genesis()
 	if err != nil {
 		return err
@@ -124,7 +152,23 @@ func checkReceipt(_ context.Context, s *session, args []string) error {
 			return checkError{fmt.Errorf("the receipt is sound, but it is not for the ballot in %s", args[1])}
 		}
 	}
+	v.Standing = s.standingOf(ctx, v)
 	return s.print(v)
+}
+
+// standingOf asks only gateways that were named, and not for long: a receipt holds without them.
+func (s *session) standingOf(ctx context.Context, v receiptView) client.Standing {
+	if len(s.gateways) == 0 {
+		return client.Unchecked
+	}
+	c, err := s.connect()
+	if err != nil {
+		return client.Unchecked
+	}
+	ctx, cancel := context.WithTimeout(ctx, endWait)
+	defer cancel()
+	standing, _ := c.StandingOf(ctx, v.Poll, v.Serial, v.Turn)
+	return standing
 }
 
 func getReceipt(ctx context.Context, s *session, c *client.Client, args []string) error {

@@ -30,10 +30,19 @@ type booth struct {
 	client *client.Client
 	pass   client.Pass
 	args   []string // the answers
+
+	// id is the poll's number, once that is known. poll is set only if it had to be fetched.
+	id   uint64
+	poll *client.Poll
+	// These are set for a change of vote. There is no parent if a kept change is only sent again.
+	code   client.ChangeCode
+	turn   uint8
+	parent ballot.Stub
 }
 
 func voteCommand() *cobra.Command {
 	var b booth
+	var code string
 	cmd := &cobra.Command{
 		Use:   "vote PASS [ANSWER...]",
 		Short: "Encrypt a ballot, cast it, and keep its receipt",
@@ -55,13 +64,22 @@ question. With no answers, the questions are shown.
 
 The encrypted ballot is saved before it is sent. If the answer is lost, run the
 command again: it sends that same ballot, and gets the same receipt. So it does with
-no answers. Other answers are refused, since a vote cannot be changed.`,
+no answers. Other answers are refused.
+
+A standing roll's link serves all its polls. If several are open, name one with --poll.
+
+If the poll lets votes be changed, the first vote prints a change code. Keep it secret.
+With --change and the same link, on any machine, new answers replace the last.`,
 		Example: `  quorumglass vote qg3… Soup
-  quorumglass vote 'https://vote.example.org/vote#qg3…' 1,3 5,0,3`,
+  quorumglass vote 'https://vote.example.org/vote#qg3…' 1,3 5,0,3
+  quorumglass vote qg3… --poll 12 against
+  quorumglass vote qg3… --change ABCDE-FGHIJ-KLMNO-PQRST Salad`,
 		Args:              cobra.MinimumNArgs(1),
 		ValidArgsFunction: cobra.NoFileCompletions,
 	}
 	cmd.Flags().StringVar(&b.dir, "save-in", ".", "the `folder` for the ballot and its receipt")
+	cmd.Flags().Uint64Var(&b.id, "poll", 0, "the poll's `number`, if the link is for a standing roll")
+	cmd.Flags().StringVar(&code, "change", "", "replace your vote, with the `code` that the first one gave")
 	// Lets another device check what was encrypted; the gain was not measured. Off, because nothing is cast. Turn
 	// it on to look for a fault: being told in advance, it catches no cheat (journal/cryptography-review.md).
 	cmd.Flags().BoolVar(&b.challenge, "challenge", false, `cast nothing, and save an opened ballot for "quorumglass ballot check"`)
@@ -69,6 +87,11 @@ no answers. Other answers are refused, since a vote cannot be changed.`,
 		b.session, b.args = s, args[1:]
 		if err := b.readPass(args[0]); err != nil {
 			return err
+		}
+		if cmd.Flags().Changed("change") {
+			if b.code, err = ballot.ParseChangeCode(code); err != nil {
+				return withHint(usageError{err}, "nothing was cast; the code was shown with your first receipt")
+			}
 		}
 		if b.client, err = s.connect(); err != nil {
 			return err
@@ -120,9 +143,12 @@ const ticketsExtension = ".tickets"
 const endWait = 5 * time.Second
 
 func (b *booth) path(extension string) string {
-	name := ballotName(b.pass.RollID(), b.pass.Serial)
+	name := ballotName(b.id, b.pass.Serial)
 	if b.pass.Generation > 0 { // the ballot of the pass that it replaced may be in the same folder
 		name += fmt.Sprint("-replacement-", b.pass.Generation)
+	}
+	if b.turn > 0 {
+		name += fmt.Sprint("-change-", b.turn)
 	}
 	return filepath.Join(b.dir, name+extension)
 }
@@ -141,7 +167,7 @@ func (m *madeBallot) views() []answerView { return newAnswerViews(m.questions, m
 func (b *booth) make(ctx context.Context) (*madeBallot, error) {
 	ctx, cancel := b.limitStall(ctx)
 	defer cancel()
-	poll, err := b.client.Open(ctx, b.pass.RollID())
+	poll, err := b.open(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -153,7 +179,7 @@ func (b *booth) make(ctx context.Context) (*madeBallot, error) {
 	}
 	questions := newQuestionViews(poll.Job.Spec())
 	if len(b.args) == 0 {
-		b.note("Poll %d: %s", b.pass.RollID(), plain(poll.Job.Spec().GetTitle()))
+		b.note("Poll %d: %s", b.id, plain(poll.Job.Spec().GetTitle()))
 		writeQuestions(b.notes, describeQuestions(poll.Job.Spec(), b.details(ctx, b.client, poll.Job)))
 		b.note("")
 	}
@@ -161,9 +187,9 @@ func (b *booth) make(ctx context.Context) (*madeBallot, error) {
 	if err != nil {
 		return nil, withHint(err, `nothing was cast; "quorumglass vote --help" says how to answer`)
 	}
-	made, err := poll.Make(b.pass, answers)
+	made, err := b.encrypt(poll, answers)
 	if errors.Is(err, client.ErrInvalidAnswer) {
-		return nil, withHint(usageError{err}, `nothing was cast; "quorumglass poll show %d" shows the questions`, b.pass.RollID())
+		return nil, withHint(usageError{err}, `nothing was cast; "quorumglass poll show %d" shows the questions`, b.id)
 	} else if err != nil {
 		return nil, err
 	}
@@ -232,11 +258,22 @@ func (b *booth) failureBehind(ctx context.Context, refusal error) api.Failure {
 	}
 	ctx, cancel := context.WithTimeout(ctx, endWait)
 	defer cancel()
-	job, _ := b.client.Job(ctx, b.pass.RollID()) // without it the refusal stands as it is
+	job, _ := b.client.Job(ctx, b.id) // without it the refusal stands as it is
 	return job.GetFinal().GetFailure()
 }
 
+// choose settles which poll, and which of the voter's ballots in it, this run is about.
+func (b *booth) choose(ctx context.Context) error {
+	if err := b.choosePoll(ctx); err != nil {
+		return err
+	}
+	return b.chooseTurn(ctx)
+}
+
 func (b *booth) cast(ctx context.Context) error {
+	if err := b.choose(ctx); err != nil {
+		return err
+	}
 	data, answers, err := b.keptBallot(ctx)
 	if err != nil {
 		return err
@@ -250,7 +287,14 @@ func (b *booth) cast(ctx context.Context) error {
 			b.note("Sending %s again, with the answers that it was made with.", b.path(".ballot"))
 		}
 	}
+	if err := b.notePending(); err != nil {
+		return err
+	}
 	receipt, err := b.send(ctx, data)
+	defer b.settlePending(err)
+	if b.turn > 0 && api.ReasonOf(err) == api.Reason_REASON_ALREADY_VOTED {
+		return withHint(err, "another change came first; to replace that, move %s away and run this command again", b.path(".ballot"))
+	}
 	if reason := api.ReasonOf(err); answers == nil && (reason == api.Reason_REASON_BAD_PROOF || reason == api.Reason_REASON_BAD_SIGNATURE) {
 		return withHint(err, "%s is damaged, or for a key that a reset of the network has lost; move it away, and vote again", b.path(".ballot"))
 	}
@@ -276,6 +320,10 @@ func (b *booth) cast(ctx context.Context) error {
 	if unchecked {
 		return withHint(api.Refuse(api.Reason_REASON_ALREADY_VOTED, "the first answer stands, which is in %s, and nothing shows whether it is the one given now", b.path(".ballot")),
 			"the receipt for that ballot is in %s", v.File)
+	}
+	if b.describeChanges(ctx, &v, data, answers == nil); v.Standing == client.Replaced && len(b.args) > 0 {
+		return withHint(api.Refuse(api.Reason_REASON_ALREADY_VOTED, "these answers were cast before, and a later ballot has replaced them; that one stands"),
+			"to go back to them, give --change and another folder with --save-in")
 	}
 	return b.print(v)
 }

@@ -100,7 +100,7 @@ func TestASecondAnswerDoesNotCastAFirstThatWasNeverSent(t *testing.T) {
 	s := newShell(t)
 	s.run(createPoll)
 	pass := s.pass("poll-1-credentials.csv")
-	first := &booth{dir: s.dir, args: []string{"For"}, session: &session{genesisPath: s.network.GenesisPath, gateways: s.network.GatewayURLs(), timeout: time.Minute, json: true}}
+	first := &booth{id: 1, dir: s.dir, args: []string{"For"}, session: &session{genesisPath: s.network.GenesisPath, gateways: s.network.GatewayURLs(), timeout: time.Minute, json: true}}
 	var err error
 	first.client, err = first.connect()
 	if err := cmp.Or(err, first.readPass(pass)); err != nil {

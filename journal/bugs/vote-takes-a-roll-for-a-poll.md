@@ -4,6 +4,6 @@
 
 **Cause.** A pass of edition 3 names a roll. The command opens the poll with that number, which is right only for a poll's own roll, and cannot be told another. The Go client's `Vote` makes the same lookup.
 
-**Open.** No fix has been tried. Both need to find the roll's open polls, and a way to name one.
+**Fix.** If no poll has that number, both take the roll's only open poll, from the joined lists of two gateways. `--poll` and `Ballot.Poll` name one. A file remembers the choice until the ballot has a verdict, so a command that is run again cannot vote on the next motion.
 
-**Test.** `STRICT=1 go test ./internal/cli -run TestBugVoteTakesAStandingRollForAPoll`.
+**Test.** `go test ./internal/cli -run StandingRoll`.

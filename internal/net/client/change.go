@@ -2,6 +2,8 @@ package client
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"math/rand/v2"
 
 	"github.com/quorumglass/quorumglass/api"
@@ -20,12 +22,69 @@ func (p *Poll) MakeChangeable(pass Pass, code ChangeCode, answers []Answer) (*Ba
 // MakeChange makes the ballot that replaces the voter's last, whose stub is the parent. Cast it only once
 // that has its receipt. It takes the very pass and code that made the parent, even if the voter has a newer pass.
 func (p *Poll) MakeChange(pass Pass, code ChangeCode, parent ballot.Stub, answers []Answer) (*Ballot, error) {
-	return p.make(pass, func() ([]byte, ballot.Opening, error) { return p.crypto.MakeChange(pass, code, parent, answers) })
+	made, err := p.make(pass, func() ([]byte, ballot.Opening, error) { return p.crypto.MakeChange(pass, code, parent, answers) })
+	if errors.Is(err, ballot.ErrBadChange) {
+		return nil, fmt.Errorf("%w: %w", api.Refuse(api.Reason_REASON_NOT_ALLOWED, "the vote stays as it was"), err)
+	}
+	return made, err
 }
 
-// lastReceipt is [Client.Receipt] in a poll that allows changes. Until the seal, a gateway could show an earlier turn as the last.
-func (c *Client) lastReceipt(ctx context.Context, job *api.Job, serial uint32) (*api.Receipt, error) {
-	fates, err := ask(ctx, c, question[*evidence.BoxedFates]{
+// Replaceable fetches a voter's last ballot from the poll's boxes, for [Poll.MakeChange].
+// If gateways show an earlier one, the change is for a turn that is taken, and is refused.
+func (c *Client) Replaceable(ctx context.Context, poll *Poll, serial uint32) (ballot.Stub, error) {
+	if poll.Job.Spec().GetChanges() == 0 {
+		return ballot.Stub{}, api.Refuse(api.Reason_REASON_NOT_ALLOWED, "poll %d lets no vote be changed", poll.Job.Id)
+	}
+	last, err := c.lastReceipt(ctx, poll.Job, serial)
+	if err != nil {
+		return ballot.Stub{}, err
+	}
+	row := last.GetRow().GetRow()
+	if row.GetTurn() >= poll.Job.Spec().GetChanges() {
+		return ballot.Stub{}, api.Refuse(api.Reason_REASON_NOT_ALLOWED, "this vote has been changed as often as poll %d allows", poll.Job.Id)
+	}
+	ballots, err := c.BallotsOf(ctx, []*api.Row{row})
+	if err != nil {
+		return ballot.Stub{}, err
+	}
+	return ballot.StubOf(ballots[0])
+}
+
+// A Standing says whether a ballot that has a receipt is the one that counts.
+type Standing string
+
+// Replaced is proved. That a ballot is the Latest is the word of two gateways.
+const (
+	Unchecked Standing = "unchecked"
+	Replaced  Standing = "replaced"
+	Latest    Standing = "latest" // but it may yet be replaced
+	Last      Standing = "final"
+)
+
+// StandingOf is for one turn of a voter, whose receipt has been checked. It names the voter to a gateway only if a later turn is allowed.
+func (c *Client) StandingOf(ctx context.Context, id uint64, serial, turn uint32) (Standing, error) {
+	job, err := c.AnyRecord(ctx, id)
+	if err != nil {
+		return Unchecked, err
+	}
+	if turn >= job.Spec().GetChanges() {
+		return Last, nil
+	}
+	fates, err := c.latestFates(ctx, job, serial)
+	switch {
+	case err != nil:
+		return Unchecked, err
+	case fates.Voters[serial].Last.GetRow().GetRow().GetTurn() > turn:
+		return Replaced, nil
+	case fates.Ended:
+		return Last, nil
+	}
+	return Latest, nil
+}
+
+// latestFates asks two gateways until the seal, since one could show an earlier turn as the last.
+func (c *Client) latestFates(ctx context.Context, job *api.Job, serial uint32) (*evidence.BoxedFates, error) {
+	return ask(ctx, c, question[*evidence.BoxedFates]{
 		first: rand.Uint64(),
 		put: func(ctx context.Context, g *gateway) (*evidence.BoxedFates, error) {
 			return c.boxedFatesFrom(ctx, g, job, serial)
@@ -38,6 +97,11 @@ func (c *Client) lastReceipt(ctx context.Context, job *api.Job, serial uint32) (
 			return a
 		},
 	})
+}
+
+// lastReceipt is [Client.Receipt] in a poll that allows changes.
+func (c *Client) lastReceipt(ctx context.Context, job *api.Job, serial uint32) (*api.Receipt, error) {
+	fates, err := c.latestFates(ctx, job, serial)
 	switch {
 	case err != nil:
 		return nil, err

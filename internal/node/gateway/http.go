@@ -29,9 +29,10 @@ func (g *gateway) handler(serving context.Context) http.Handler {
 		}
 	}
 	call, download := from(l.calls), from(l.downloads)
-	root, service := apiconnect.NewGatewayServiceHandler(g, rpc.HandlerOptions())
+	root, service := apiconnect.NewGatewayServiceHandler(relay{g, serving}, rpc.HandlerOptions())
 	call(root, limit.Route{Serve: limit.Decoded(service)})
 	download(apiconnect.GatewayServiceGetBallotsProcedure, limit.Route{Deposit: limit.Bulky, Serve: limit.Decoded(service)})
+	mux.Handle(apiconnect.GatewayServiceGetAgendaProcedure, l.crossOrigin(l.agendas, limit.Route{MaxBody: maxQuestion, Memory: perWaiting - limit.PerRequest, Serve: limit.Decoded(service)}))
 	root, service = apiconnect.NewLedgerServiceHandler(relay{g, serving}, rpc.HandlerOptions())
 	ledger := limit.Decoded(service)
 	call(root, limit.Route{Serve: ledger})

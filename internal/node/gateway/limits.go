@@ -34,7 +34,7 @@ type limits struct {
 
 	// Ballots have no rate, and wait for no processor. One that is false costs about as
 	// much to check as it did to receive.
-	uploads, stubs, knocks, pages, calls, watches *limit.Allowance
+	uploads, stubs, knocks, pages, calls, watches, agendas *limit.Allowance
 	// These two are calls, and share their memory. Downloads have a rate of their own, so
 	// that whoever is over their share of it can still ask and write. Polls have none.
 	downloads, polls *limit.Allowance
@@ -67,6 +67,8 @@ func newLimits(config Config) *limits {
 		downloads: &limit.Allowance{Name: "downloads from this gateway", Memory: forCalls, Rate: rate(1), Waste: rate(0.25), Queue: queue, Lane: limit.NewLane(costlyCalls)},
 		polls:     &limit.Allowance{Name: "calls to this gateway", Memory: forCalls, Queue: queue},
 		watches:   &limit.Allowance{Name: "watches at this gateway", Memory: whole(watchMemory), Rate: rate(1), Queue: queue},
+		// A whole meeting asks from one address, and costs no replica anything. The memory is full at half of the public's connections.
+		agendas: &limit.Allowance{Name: "pages that wait for a poll", Memory: whole(128 * mib), Queue: queue},
 		// A few more than the places, so that a short line has room for long headers and a ballot that is sent again.
 		inLine: whole((config.Line + 1024) * perWaiting),
 
@@ -77,7 +79,7 @@ func newLimits(config Config) *limits {
 }
 
 func (l *limits) refused() float64 {
-	return float64(l.uploads.Refused() + l.stubs.Refused() + l.knocks.Refused() + l.pages.Refused() + l.calls.Refused() + l.downloads.Refused() + l.polls.Refused() + l.watches.Refused())
+	return float64(l.uploads.Refused() + l.stubs.Refused() + l.knocks.Refused() + l.pages.Refused() + l.calls.Refused() + l.downloads.Refused() + l.polls.Refused() + l.watches.Refused() + l.agendas.Refused())
 }
 
 // charge serves a route from an allowance.

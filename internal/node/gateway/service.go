@@ -16,6 +16,17 @@ func (g *gateway) GetBallots(ctx context.Context, request *api.GetBallotsRequest
 	return &api.GetBallotsResponse{Ballots: ballots}, err
 }
 
+// GetAgenda implements GatewayService. A gateway that hears no news says so, and its callers turn to another.
+func (r relay) GetAgenda(ctx context.Context, request *api.GetAgendaRequest) (*api.GetAgendaResponse, error) {
+	if err := r.ready(); err != nil {
+		return nil, api.Refuse(api.Reason_REASON_UNAVAILABLE, "this gateway's list of polls may be out of date: %v", err)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(r.serving, cancel)()
+	return r.path.Agenda(ctx, request)
+}
+
 // GetGenesis implements GatewayService.
 func (g *gateway) GetGenesis(_ context.Context, request *api.GetGenesisRequest) (*api.GetGenesisResponse, error) {
 	if request.Brief {

@@ -100,7 +100,8 @@ func (ps *polls) discover(ctx context.Context, k *keepers, found func(*api.Job))
 			for pause := ps.env.Retry; ps.discoverAt(ctx, k, replica, found) != nil && sleep.For(ctx, pause) == nil; {
 				pause = min(2*pause, intake.V)
 			}
-			if int(lists.Add(1)) == k.Era.Network.Signers {
+			if int(lists.Add(1)) == k.Era.Network.Signers && ctx.Err() == nil {
+				ps.discovered.Store(true)
 				enough()
 			}
 		})
@@ -156,4 +157,12 @@ func (ps *polls) list(ctx context.Context, k *keepers) (listed []listing, err er
 		}
 	}
 	return listed, nil
+}
+
+// Agenda refuses if its list could lack an open poll, since a voter may take the only one there for the one that they mean.
+func (p *Path) Agenda(ctx context.Context, request *api.GetAgendaRequest) (*api.GetAgendaResponse, error) {
+	if !p.polls.discovered.Load() {
+		return nil, errStarting
+	}
+	return p.polls.agendas.Await(ctx, request.Roll, request.UnlessDigest), nil
 }

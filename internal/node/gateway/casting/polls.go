@@ -7,12 +7,14 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	"github.com/quorumglass/quorumglass/internal/net/limit"
+	"github.com/quorumglass/quorumglass/internal/node/gateway/agenda"
 	"github.com/quorumglass/quorumglass/internal/node/gateway/awaited"
 	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
@@ -38,9 +40,12 @@ type polls struct {
 	env      *env
 	copies   *cache.Cache[version, *api.GetJobResponse]
 	checkers *cache.Cache[uint64, *ballot.Poll]
+	agendas  *agenda.Board
 	copying  *semaphore.Weighted
 	rate     *limit.Rate
 	budget   *limit.Budget
+	// discovered is set once the polls that were requested before this run are known.
+	discovered atomic.Bool
 
 	mu       sync.Mutex
 	settings *evidence.Settings
@@ -53,8 +58,8 @@ type polls struct {
 func newPolls(e *env) *polls {
 	return &polls{
 		env: e, copies: cache.New[version, *api.GetJobResponse](copyBytes), checkers: cache.New[uint64, *ballot.Poll](checkerBytes),
-		copying: semaphore.NewWeighted(mostCopying),
-		rate:    limit.NewRate(searchesPerSecond, searchesPerSecond), budget: limit.NewBudget(mostSearches, mostSearches),
+		copying: semaphore.NewWeighted(mostCopying), agendas: agenda.New(),
+		rate: limit.NewRate(searchesPerSecond, searchesPerSecond), budget: limit.NewBudget(mostSearches, mostSearches),
 		settings: &evidence.Settings{Settings: e.Genesis.Settings}, searches: map[uint64]*search{}, own: map[uint64]int64{}, ownFromMs: awaited.Never,
 	}
 }
@@ -110,6 +115,7 @@ func (ps *polls) wantBeats(nowMs int64) bool {
 
 // note takes a poll's record when it is first known, and whenever it has changed.
 func (ps *polls) note(record *api.Job) {
+	ps.agendas.Note(func() *api.Job { return cmp.Or(ps.env.follower.Known(record.Id), record) })
 	if ps.isOwn(record) {
 		ps.mu.Lock()
 		record = cmp.Or(ps.env.follower.Known(record.Id), record)

@@ -1,0 +1,79 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+
+	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
+	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/sys/durable"
+)
+
+// chooseTurn decides which of the voter's ballots a run with --change is about. If the folder's last has these answers,
+// the command is a repeat, and only sends that again. A new one could undo a change made elsewhere since.
+func (b *booth) chooseTurn(ctx context.Context) error {
+	if b.code == (client.ChangeCode{}) {
+		return nil
+	}
+	for b.turn = math.MaxUint8; b.turn > 0 && !b.hasBallot(); {
+		b.turn--
+	}
+	if b.turn > 0 && !b.challenge {
+		data, err := os.ReadFile(b.path(".ballot"))
+		if err != nil {
+			return err
+		}
+		if _, err := b.compareKeptAnswers(ctx, data); !errors.Is(err, errOtherAnswers) {
+			return err
+		}
+	}
+	ctx, cancel := b.limitStall(ctx)
+	defer cancel()
+	poll, err := b.open(ctx)
+	if err != nil {
+		return err
+	}
+	if b.parent, err = b.client.Replaceable(ctx, poll, b.pass.Serial); err != nil {
+		return withHint(err, "nothing was cast; --change is for a vote that has been counted, in a poll that allows changes")
+	}
+	b.turn = b.parent.Turn + 1
+	return nil
+}
+
+// encrypt saves a first ballot's change code before that ballot can be sent.
+func (b *booth) encrypt(poll *client.Poll, answers []client.Answer) (*client.Ballot, error) {
+	switch {
+	case b.turn > 0:
+		return poll.MakeChange(b.pass, b.code, b.parent, answers)
+	case poll.Job.Spec().GetChanges() == 0:
+		return poll.Make(b.pass, answers)
+	}
+	code := ballot.NewChangeCode()
+	made, err := poll.MakeChangeable(b.pass, code, answers)
+	if err != nil || b.challenge {
+		return made, err
+	}
+	return made, durable.WriteFile(b.codePath(made.Data), []byte(code.Text()), 0o600)
+}
+
+// codePath names the ballot's digest, as [booth.marksPath] does.
+func (b *booth) codePath(data []byte) string {
+	return b.path(fmt.Sprintf("-%.4x.code", client.BallotDigest(data)))
+}
+
+// describeChanges adds to a ballot's receipt what its voter must know if it can be replaced. One of an earlier run may have been.
+func (b *booth) describeChanges(ctx context.Context, v *receiptView, data []byte, isEarlier bool) {
+	if header, err := ballot.PeekHeader(data); err != nil || !header.Changeable() {
+		return
+	}
+	code, _ := os.ReadFile(b.codePath(data)) // a change has none: its voter has just given it
+	v.ChangeCode, v.Standing = string(code), client.Latest
+	if isEarlier {
+		ctx, cancel := b.limit(ctx)
+		defer cancel()
+		v.Standing, _ = b.client.StandingOf(ctx, v.Poll, v.Serial, v.Turn) // the receipt holds without it
+	}
+}

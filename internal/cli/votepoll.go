@@ -1,0 +1,84 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/sys/durable"
+)
+
+// A standing roll's pass serves many polls. By the time that a command is run again, the next may be the open one,
+// and the same answers would be cast there. So a file names the poll until its ballot has a verdict.
+
+func (b *booth) pendingPath() string {
+	return filepath.Join(b.dir, fmt.Sprintf("roll-%d-serial-%d.pending", b.pass.RollID(), b.pass.Serial))
+}
+
+func (b *booth) notePending() error {
+	if b.id == b.pass.RollID() {
+		return nil
+	}
+	return durable.WriteFile(b.pendingPath(), fmt.Append(nil, b.id), 0o600)
+}
+
+// settlePending is given how casting ended.
+func (b *booth) settlePending(err error) {
+	reason := api.ReasonOf(err)
+	if err != nil && (reason.Retryable() || reason == api.Reason_REASON_UNSPECIFIED) {
+		return
+	}
+	if text, _ := os.ReadFile(b.pendingPath()); string(text) == fmt.Sprint(b.id) {
+		os.Remove(b.pendingPath()) // if it stays, the next run only repeats this one
+	}
+}
+
+// choosePoll needs no network if there is a ballot to send again, so that nothing delays that.
+func (b *booth) choosePoll(ctx context.Context) error {
+	if b.id != 0 {
+		return nil
+	}
+	text, err := os.ReadFile(b.pendingPath())
+	if err == nil {
+		if b.id, err = parsePoll(string(text)); err != nil {
+			return fmt.Errorf("%s: %w", b.pendingPath(), err)
+		}
+		b.note("Carrying on with poll %d, whose ballot has no receipt yet. For another, give --poll.", b.id)
+		return nil
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if b.id = b.pass.RollID(); b.hasBallot() {
+		return nil
+	}
+	ctx, cancel := b.limitStall(ctx)
+	defer cancel()
+	b.poll, err = b.client.OpenFor(ctx, b.pass)
+	if _, ok := errors.AsType[*client.ChoiceError](err); ok {
+		return withHint(usageError{err}, "nothing was cast; name a poll with --poll")
+	} else if err != nil {
+		return err
+	}
+	if b.id = b.poll.Job.Id; b.id != b.pass.RollID() && len(b.args) > 0 && !b.json {
+		b.note("Voting in poll %d: %s", b.id, plain(b.poll.Job.Spec().GetTitle()))
+	}
+	return nil
+}
+
+func (b *booth) hasBallot() bool {
+	_, err := os.Stat(b.path(".ballot"))
+	return err == nil
+}
+
+// open fetches the chosen poll, once.
+func (b *booth) open(ctx context.Context) (_ *client.Poll, err error) {
+	if b.poll == nil {
+		b.poll, err = b.client.Open(ctx, b.id)
+	}
+	return b.poll, err
+}

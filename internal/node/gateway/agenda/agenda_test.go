@@ -1,0 +1,57 @@
+package agenda
+
+import (
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+)
+
+func (b *Board) note(roll, id uint64, stage api.Stage) {
+	b.Note(func() *api.Job {
+		return &api.Job{Id: id, Stage: stage, Requested: &api.Requested{Spec: &api.JobSpec{Version: 3, Roll: roll}}}
+	})
+}
+
+func TestWaitersWakeOnlyForTheirOwnRollsNews(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, began := New(), time.Now()
+		empty := b.Await(t.Context(), 1, nil).Digest
+		var pages sync.WaitGroup
+		for range 500 {
+			pages.Go(func() {
+				if list := b.Await(t.Context(), 1, empty); len(list.Items) != 1 || time.Since(began) != 2*time.Second {
+					t.Errorf("after %v, got %v", time.Since(began), list)
+				}
+			})
+		}
+		time.Sleep(time.Second)
+		b.note(0, 2, api.Stage_STAGE_VOTING)
+		time.Sleep(time.Second)
+		b.note(1, 3, api.Stage_STAGE_VOTING)
+		pages.Wait()
+		b.note(0, 2, api.Stage_STAGE_COMPLETE)
+		if b.Await(t.Context(), 9, empty); time.Since(began) != 2*time.Second+Hold || len(b.rolls) != 1 {
+			t.Errorf("after %v, %d rolls are kept", time.Since(began), len(b.rolls))
+		}
+	})
+}
+
+func TestEndedPollsAreBoundedAndOpenOnesStay(t *testing.T) {
+	b := New()
+	b.note(1, 2, api.Stage_STAGE_VOTING)
+	for id := range uint64(2 * endedOfARoll) {
+		b.note(1, 3+id, api.Stage_STAGE_COMPLETE)
+	}
+	if items := b.Await(t.Context(), 1, nil).Items; len(items) != endedOfARoll+1 || items[endedOfARoll].Id != 2 {
+		t.Errorf("got %v", items)
+	}
+	for roll := range uint64(2 * endedInAll) {
+		b.note(1000+2*roll, 1001+2*roll, api.Stage_STAGE_FAILED)
+	}
+	if items := b.Await(t.Context(), 1, nil).Items; len(items) != 1 || len(b.rolls) != endedInAll+1 {
+		t.Errorf("%d rolls are kept, and the first has %v", len(b.rolls), items)
+	}
+}
