@@ -109,15 +109,19 @@ func (cr *creation) run(ctx context.Context, s *session, flags *pflag.FlagSet) e
 	return cr.deliver(ctx, s, c, payment, id, list)
 }
 
-// beginPayment knows a poll by its closing time as that was written, since "3h" is another moment at each run.
+// beginPayment knows a poll by its times as they were written, since "3h" is another moment at each run.
 func (cr *creation) beginPayment(ctx context.Context, s *session, c *client.Client, key ed25519.PrivateKey, spec *api.JobSpec, list rollView) (*payment, error) {
 	timeless := proto.CloneOf(spec)
-	timeless.ClosesMs = 0
+	timeless.OpensMs, timeless.EarliestCloseMs, timeless.ClosesMs, timeless.LatestCloseMs = 0, 0, 0, 0
 	timeless.VotesMayShow = false // giving that flag makes no other poll
 	if timeless.Committee == 0 {  // as version 2 had it, whose payments may still be saved
 		timeless.Committee, timeless.Threshold = client.SmallCommittee, cmp.Or(timeless.Threshold, client.Majority(client.SmallCommittee))
 	}
-	return s.beginPayment(ctx, c, key, cr.paying, "poll", timeless, cr.plan.Closes, list.Roll)
+	asked := []any{"poll", timeless, cr.plan.Closes, list.Roll}
+	if cr.plan.Schedule != (plan.Schedule{}) {
+		asked = append(asked, cr.plan.Schedule)
+	}
+	return s.beginPayment(ctx, c, key, cr.paying, asked...)
 }
 
 // sign makes the request, after the checks that are worth making only before it is paid for.
@@ -156,7 +160,7 @@ func (cr *creation) deliver(ctx context.Context, s *session, c *client.Client, p
 	if err != nil {
 		return withHint(err, "poll %d is paid for; mend that, or name another file with --credentials, and run the command again: it writes the passes, and does not pay twice", id)
 	}
-	created := createdView{issuedView: issued, Resumed: payment.resumed, Closes: ledgerTime(spec.GetClosesMs())}
+	created := createdView{issuedView: issued, Resumed: payment.resumed, Opens: ledgerTime(spec.GetOpensMs()), Closes: ledgerTime(spec.GetClosesMs())}
 	if !cr.noWait {
 		openCtx, cancel := context.WithTimeout(ctx, time.Duration(spec.GetKeygenWindowMs())*time.Millisecond+s.timeout)
 		defer cancel()
@@ -222,6 +226,9 @@ func (cr *creation) check(g *client.Genesis, spec *api.JobSpec) error {
 	if open := time.Until(time.UnixMilli(spec.GetClosesMs())); open <= 0 || open > records.MaxDuration {
 		return usagef("the poll would close at %s; --closes must be in the next %.0f days", localTime(ledgerTime(spec.GetClosesMs())), records.MaxDuration.Hours()/24)
 	}
+	if _, latest := spec.CloseRange(); time.Until(time.UnixMilli(latest)) > records.MaxDuration {
+		return usagef("--latest-close must be in the next %.0f days", records.MaxDuration.Hours()/24)
+	}
 	needed := client.WithDefaults(g, spec).GetMinBallots()
 	if expected := spec.GetRollSize() + cr.plan.GivenSpare.Number; expected < needed {
 		return usagef("the poll could only fail: it needs %d ballots (--min-ballots), and has %s", needed, count(expected, "voter"))
@@ -245,7 +252,10 @@ func (cr *creation) quote(ctx context.Context, s *session, c *client.Client, spe
 		return nil, err
 	}
 	s.warnOfSmallGroups(quote.Spec, list.Groups(list.Roll))
-	v := quoteView{Fee: quote.Fee, Charge: quote.Charge, Total: quote.Total()}
+	v, err := newQuoteView(ctx, c, quote)
+	if err != nil {
+		return nil, err
+	}
 	if cr.onlyQuote {
 		v.Odds = plan.Odds(quote.Spec)
 		return nil, s.print(v)
@@ -254,20 +264,6 @@ func (cr *creation) quote(ctx context.Context, s *session, c *client.Client, spe
 		v.writeText(s.notes)
 	}
 	return quote.Spec, nil
-}
-
-type quoteView struct {
-	Fee    uint64 `json:"fee"`
-	Charge uint64 `json:"charge"`
-	Total  uint64 `json:"total"`
-	Odds   string `json:"-"`
-}
-
-func (v quoteView) writeText(w io.Writer) {
-	fmt.Fprintf(w, "This poll costs %d: a fee of %d, which comes back if it fails, and a charge of %d, which does not.\n", v.Total, v.Fee, v.Charge)
-	if v.Odds != "" {
-		fmt.Fprintln(w, v.Odds)
-	}
 }
 
 func (cr *creation) prepare(s *session, flags *pflag.FlagSet) (*api.JobSpec, rollView, error) {
@@ -288,15 +284,20 @@ func (cr *creation) prepare(s *session, flags *pflag.FlagSet) (*api.JobSpec, rol
 type createdView struct {
 	issuedView
 	// Resumed says that an earlier run of the command had requested it.
-	Resumed bool      `json:"resumed,omitempty"`
-	Open    bool      `json:"open"`
-	Closes  time.Time `json:"closes"`
+	Resumed bool `json:"resumed,omitempty"`
+	// Open says that it has its key. It takes ballots from when it Opens.
+	Open   bool      `json:"open"`
+	Opens  time.Time `json:"opens,omitzero"`
+	Closes time.Time `json:"closes"`
 }
 
 func (v createdView) writeText(w io.Writer) {
-	if v.Open {
+	switch {
+	case v.Open && v.Opens.After(time.Now()):
+		fmt.Fprintf(w, "Poll %d will be open from %s until %s.\n", v.Poll, localTime(v.Opens), localTime(v.Closes))
+	case v.Open:
 		fmt.Fprintf(w, "Poll %d is open until %s.\n", v.Poll, localTime(v.Closes))
-	} else {
+	default:
 		fmt.Fprintf(w, "Poll %d was requested.\n", v.Poll)
 	}
 	v.issuedView.writeText(w)

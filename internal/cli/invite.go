@@ -207,20 +207,41 @@ If it is cut short, run it again: it finishes that reminder, and begins no other
 			return usageError{err}
 		}
 		var isSet bool
+		var set organiser.Status
 		err = o.withDesk(ctx, s, poll, func(desk *lentDesk) (err error) {
-			isSet, err = o.remindOrSet(ctx, s, desk, due, now, anew)
+			if set, err = desk.Status(desk.id); err == nil {
+				isSet, err = o.remindOrSet(ctx, s, desk, due, now, anew)
+			}
 			return err
 		})
 		if err != nil || !isSet {
 			return err
 		}
-		// The desk is shut meanwhile, so other commands can use it, and the register is read anew.
+		return o.remindWhenDue(ctx, s, poll, due, len(set.Moves))
+	})
+}
+
+// remindWhenDue follows any moves of the close but the first few, which were known. The desk is shut
+// while it waits, so other commands can use it, and the register is read anew.
+func (o *outreach) remindWhenDue(ctx context.Context, s *session, poll string, due time.Time, known int) (err error) {
+	for putOff := true; putOff && err == nil; {
 		if !s.json {
 			s.note("Waiting until %s. Leave this running; Ctrl-C calls the reminder off.", localTime(due))
 		}
-		remind := func(desk *lentDesk) error { return o.remind(ctx, s, desk, due) }
-		return whenDue(ctx, due, func() error { return o.withDesk(ctx, s, poll, remind) })
-	})
+		remind := func(desk *lentDesk) error {
+			status, err := desk.Status(desk.id)
+			if err != nil {
+				return err
+			}
+			due, known = organiser.FollowMoves(due, status.Moves[min(known, len(status.Moves)):]), len(status.Moves)
+			if putOff = time.Until(due.Round(0)) > 0; putOff {
+				return nil
+			}
+			return o.remind(ctx, s, desk, due)
+		}
+		err = whenDue(ctx, due, func() error { return o.withDesk(ctx, s, poll, remind) })
+	}
+	return err
 }
 
 func (o *outreach) rewordReminder(desk *lentDesk) error {

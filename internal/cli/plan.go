@@ -60,6 +60,12 @@ func (p *pollFlags) addFlags(flags *pflag.FlagSet) {
 	// a small group. Not measured, and no journal entry.
 	flags.BoolVar(&p.Unlisted, "unlisted", false, "leave the poll out of the explorer's list, which does not make it secret")
 	flags.StringVar(&p.Closes, "closes", "1h", "when voting ends: a `time` from now such as 90m or 7d, or \"2030-05-01 18:00\" in this machine's zone")
+	flags.StringVar(&p.Opens, "opens", "", "the `time` when voting begins; links can go out before (default at once)")
+	flags.StringVar(&p.EarliestClose, "earliest-close", "", "the `time` from which \"poll close\" may end it; 0s is any time (default only once everybody has voted)")
+	flags.StringVar(&p.LatestClose, "latest-close", "", "the `time` up to which \"poll extend\" may keep it open, which is paid for (default as long again, up to a week)")
+	// Lets voters think again. Off, because a dishonest voting page could change a vote after it was checked. Turn it
+	// on if the body's rules require it. There is no gain to measure (journal/a-polls-life.md).
+	flags.Uint32Var(&p.Changes, "changes", 0, "how many `times` each voter may change their vote")
 	p.rollSource.addFlags(flags)
 	addVotesMayShowFlag(flags, &p.VotesMayShow)
 	flags.Var(&p.GivenSpare, "spare", "how many more voters may be added later (default a tenth of the roll)")

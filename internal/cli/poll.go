@@ -15,7 +15,8 @@ import (
 
 func pollCommand() *cobra.Command {
 	return group("poll", "Create polls, invite their voters, and follow them",
-		draftCommand(), previewCommand(), createCommand(), issueCommand(), inviteCommand(), remindCommand(), votersCommand(), showCommand(), listCommand(), watchCommand(), cancelCommand())
+		draftCommand(), previewCommand(), createCommand(), issueCommand(), inviteCommand(), remindCommand(), votersCommand(), showCommand(), listCommand(), watchCommand(),
+		extendCommand(), closeCommand(), cancelCommand())
 }
 
 // pollCommandWith is networkCommand for a command whose one argument is a poll.
@@ -213,7 +214,11 @@ func describeProgress(job *api.Job) string {
 	case api.Stage_STAGE_KEYGEN:
 		return fmt.Sprintf("%d of %d dealings", len(job.GetDealings()), spec.GetThreshold())
 	case api.Stage_STAGE_VOTING:
-		return fmt.Sprintf("%d of %d have voted", job.GetTurnout().GetBallots(), job.RollSize())
+		voted := fmt.Sprintf("%d of %d have voted", job.GetTurnout().GetBallots(), job.RollSize())
+		if len(job.GetMoves()) > 0 {
+			return voted + ", and the close is now " + localTime(ledgerTime(job.ClosesMs()))
+		}
+		return voted
 	case api.Stage_STAGE_DECRYPTING, api.Stage_STAGE_PUBLISHING:
 		return fmt.Sprintf("%d of %d shares", len(job.GetShares()), spec.GetThreshold())
 	case api.Stage_STAGE_COMPLETE:

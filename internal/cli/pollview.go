@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/organiser/plan"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
@@ -58,6 +59,12 @@ type pollView struct {
 	Registrar       hexBytes       `json:"registrar"`
 	Requested       time.Time      `json:"requested"`
 	Opened          time.Time      `json:"opened,omitzero"`
+	Opens           time.Time      `json:"opens,omitzero"`
+	EarliestClose   time.Time      `json:"earliest_close"`
+	LatestClose     time.Time      `json:"latest_close"`
+	Moves           closeMoves     `json:"close_moves,omitempty"`
+	Changes         uint32         `json:"changes,omitempty"`
+	Roll            uint64         `json:"roll_id,omitempty"`
 	Ended           time.Time      `json:"ended,omitzero"`
 	Deadline        time.Time      `json:"deadline,omitzero"`
 	Spare           uint32         `json:"spare"`
@@ -120,6 +127,12 @@ func newPollView(job *api.Job) pollView {
 		Warning:         describeDanger(records.PresenceOf(job, nil)),
 		explanation:     describeProgress(job),
 	}
+	earliest, latest := spec.CloseRange()
+	v.Opens, v.EarliestClose, v.LatestClose = ledgerTime(spec.GetOpensMs()), ledgerTime(earliest), ledgerTime(latest)
+	v.Moves, v.Changes, v.Roll = client.Moves(job), spec.GetChanges(), spec.GetRoll()
+	if v.Opens.After(v.Opened) { // when it got its key is then of no interest
+		v.Opened = time.Time{}
+	}
 	for _, name := range records.GroupNames(spec) {
 		v.Groups, v.GroupMinimum, v.CellMinimum = append(v.Groups, groupLabel(name.Breakdown, name.Name)), spec.GetGroupMinimum(), spec.GetCellMinimum()
 	}
@@ -171,10 +184,22 @@ func (v pollView) writeText(w io.Writer) {
 		for _, moment := range []struct {
 			name string
 			time time.Time
-		}{{"Requested", v.Requested}, {"Opened", v.Opened}, {"Closes", v.Closes}, {"Next deadline", v.Deadline}, {"Ended", v.Ended}} {
+		}{{"Requested", v.Requested}, {"Opened", v.Opened}, {"Opens", v.Opens}, {"Closes", v.Closes}, {"Next deadline", v.Deadline}, {"Ended", v.Ended}} {
 			if !moment.time.IsZero() {
 				fmt.Fprintf(w, "%s\t%s\n", moment.name, localTime(moment.time))
 			}
+		}
+		if v.EarliestClose.Before(v.LatestClose) {
+			fmt.Fprintf(w, "May close\tfrom %s to %s\n", localTime(v.EarliestClose), localTime(v.LatestClose))
+		}
+		for _, move := range v.Moves.sentences() {
+			fmt.Fprintf(w, "Moved\t%s\n", move)
+		}
+		if v.Changes > 0 {
+			fmt.Fprintf(w, "Changes\teach voter may make %s\n", count(v.Changes, "change"))
+		}
+		if v.Roll != 0 {
+			fmt.Fprintf(w, "Roll\tstanding roll %d\n", v.Roll)
 		}
 		fmt.Fprintf(w, "Ballots\t%d of %d, weighing %s; it takes %d to decrypt\n", v.Ballots, v.Voters, v.Weight, v.MinBallots)
 		fmt.Fprintf(w, "Spare\t%s\n", count(v.Spare, "voter number"))

@@ -30,6 +30,9 @@ func (v resultView) writeCSV(w io.Writer) error {
 	for _, g := range v.Groups {
 		sheet.addGroup(g)
 	}
+	for i, move := range v.Moves.sentences() {
+		sheet.addColumn(fmt.Sprint("move ", i+1), move)
+	}
 	rows := [][]string{slices.Concat(csvHeader, sheet.labels)}
 	for _, row := range sheet.rows {
 		for _, label := range sheet.labels {
@@ -38,6 +41,16 @@ func (v resultView) writeCSV(w io.Writer) error {
 		rows = append(rows, row.cells)
 	}
 	return organiser.WriteCSV(w, rows)
+}
+
+// addColumn is for what is true of the whole poll. A row of its own would be taken for an option.
+func (s *resultSheet) addColumn(label, text string) {
+	s.labels = append(s.labels, label)
+	for _, row := range s.rows {
+		if row.labelled != nil {
+			row.labelled[label] = text
+		}
+	}
 }
 
 func (s *resultSheet) addGroup(g groupResult) {

@@ -102,6 +102,7 @@ type resultView struct {
 	Groups    []groupResult     `json:"groups,omitempty"`
 	Trusted   []string          `json:"trusted"`
 	Signers   []client.Signer   `json:"signers"`
+	Moves     closeMoves        `json:"close_moves,omitempty"`
 	// ShutOut is nil unless voters may have been shut out.
 	ShutOut *client.ShutOut `json:"shut_out,omitempty"`
 	Full    bool            `json:"full,omitempty"`
@@ -116,7 +117,7 @@ func newResultView(result *client.Result) resultView {
 	s := summarize(result.Job)
 	v := resultView{Poll: s.Poll, Title: s.Title, Voters: s.Voters, Ballots: s.Ballots, Weight: s.Weight, shares: len(result.Job.GetShares())}
 	v.Trusted, v.Signers, v.Unproved = result.Trusted, result.Signers, result.Unproved
-	v.Full, v.boxed = client.WasFull(result.Job), result.Job.Boxed()
+	v.Full, v.boxed, v.Moves = client.WasFull(result.Job), result.Job.Boxed(), client.Moves(result.Job)
 	if result.ShutOut.Possible() {
 		v.ShutOut = &result.ShutOut
 	}
@@ -179,6 +180,7 @@ func (v resultView) writeText(w io.Writer) {
 	}
 	fmt.Fprintf(w, "\n%d of %d voted (%.1f%%)", v.Ballots, v.Voters, 100*float64(v.Ballots)/float64(max(v.Voters, 1)))
 	fmt.Fprintf(w, "%s.%s\n", weighing(v.Ballots, v.Weight), v.quorumNote())
+	v.Moves.writeText(w)
 	v.writeShutOut(w)
 	if v.Unproved {
 		fmt.Fprintln(w, "Checked: only that the signed log has these figures.")

@@ -65,7 +65,7 @@ func (d *Desk) noteRecord(id string, job *api.Job) error {
 		if err := d.checkSamePoll(p, job); err != nil {
 			return err
 		}
-		if job.GetStage() < p.job.GetStage() { // from a gateway that is behind
+		if cmp.Or(cmp.Compare(job.GetStage(), p.job.GetStage()), cmp.Compare(len(job.GetMoves()), len(p.job.GetMoves()))) < 0 { // from a gateway that is behind
 			return nil
 		}
 		return p.setJob(job)
@@ -124,7 +124,7 @@ func (d *Desk) Refresh(ctx context.Context, id string) error {
 }
 
 // checkSamePoll goes by the registrar, since a reset with loss gives numbers out again.
-// The command line's polls can share one, so it goes by the closing time too, which never changes.
+// The command line's polls can share one, so it goes by the closing time of the request too.
 func (d *Desk) checkSamePoll(p *Poll, job *api.Job) error {
 	if !bytes.Equal(job.Spec().GetRegistrar(), keyfile.Public(d.registrar(p))) {
 		return problemf("The network's poll %d does not take links that are made with this key.", p.Number)

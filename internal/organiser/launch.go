@@ -159,6 +159,20 @@ func (d *Desk) registrar(p *Poll) ed25519.PrivateKey {
 
 // Cancel ends a poll in which nobody has voted.
 func (d *Desk) Cancel(ctx context.Context, id string) error {
+	return d.asRequester(ctx, id, func(ctx context.Context, c *client.Client, key ed25519.PrivateKey, number uint64) error {
+		err := c.Cancel(ctx, key, number)
+		if api.ReasonOf(err) == api.Reason_REASON_TOO_LATE {
+			return Problem("A poll cannot be cancelled once somebody has voted.")
+		}
+		if err != nil {
+			return err
+		}
+		return d.Refresh(ctx, id)
+	})
+}
+
+// asRequester acts on a poll with the key that paid for it, once it is sure that its number is still its own.
+func (d *Desk) asRequester(ctx context.Context, id string, act func(context.Context, *client.Client, ed25519.PrivateKey, uint64) error) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	c, key, err := d.account()
@@ -176,12 +190,5 @@ func (d *Desk) Cancel(ctx context.Context, id string) error {
 	if err := d.checkSamePoll(p, job); err != nil {
 		return err
 	}
-	err = c.Cancel(ctx, key, p.Number)
-	if api.ReasonOf(err) == api.Reason_REASON_TOO_LATE {
-		return Problem("A poll cannot be cancelled once somebody has voted.")
-	}
-	if err != nil {
-		return err
-	}
-	return d.Refresh(ctx, id)
+	return act(ctx, c, key, p.Number)
 }

@@ -98,6 +98,7 @@ func (p *Poll) closes() time.Time { return time.UnixMilli(p.job.ClosesMs()) }
 func (p *Poll) form() roll.Form { return roll.FormOf(p.job.Spec()) }
 
 func (p *Poll) setJob(job *api.Job) (err error) {
+	p.moveReminders(job)
 	p.job = job
 	p.Record, err = proto.Marshal(job)
 	return err

@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
@@ -17,6 +19,11 @@ type Status struct {
 	Stage    Stage  `json:"stage"`
 	Title    string `json:"title"`
 	ClosesMs int64  `json:"closes_ms,omitempty"`
+	OpensMs  int64  `json:"opens_ms,omitempty"`
+	// The close may be moved up to LatestCloseMs. CannotClose says why it cannot be brought forward to now.
+	LatestCloseMs int64         `json:"latest_close_ms,omitempty"`
+	CannotClose   string        `json:"cannot_close,omitempty"`
+	Moves         []client.Move `json:"close_moves,omitempty"`
 	// Page is the public page, for sharing.
 	Page string `json:"page,omitempty"`
 	// Failure says why the poll failed, and Danger that it may.
@@ -66,6 +73,11 @@ func (p *Poll) summary() Status {
 		Failure: failures[job.GetFinal().GetFailure()], Cancelled: job.GetFinal().GetFailure() == api.Failure_FAILURE_CANCELLED, Fee: spec.GetFee(),
 		Turnout:    Turnout{Voters: int(job.RollSize()), Voted: int(job.GetTurnout().GetBallots())},
 		MinBallots: spec.GetMinBallots(), GroupMinimum: spec.GetGroupMinimum(), Revoked: job.GetRoll().GetRevoked(),
+		OpensMs: spec.GetOpensMs(), Moves: client.Moves(job),
+	}
+	if s.Stage == Voting {
+		_, s.LatestCloseMs = spec.CloseRange()
+		s.CannotClose = Explain(client.CheckEarlyClose(job, time.Now()))
 	}
 	if sites := p.sites(); len(sites) > 0 {
 		s.Page = fmt.Sprintf("%s/results/%d", sites[0], p.Number)

@@ -31,7 +31,10 @@ type Poll struct {
 	Unlisted    bool       `yaml:"unlisted,omitempty" json:"unlisted"`
 	Questions   []Question `yaml:"questions,omitempty" json:"questions"`
 	// Closes is for [ParseTime].
-	Closes string `yaml:"closes,omitempty" json:"closes"`
+	Closes   string `yaml:"closes,omitempty" json:"closes"`
+	Schedule `yaml:",inline"`
+	// Changes is how often each voter may change their vote.
+	Changes uint32 `yaml:"changes,omitempty" json:"changes,omitempty"`
 	// Spare is nil for the default, which is not the same as zero.
 	Spare         *uint32       `yaml:"-" json:"spare,omitempty"`
 	MaxWeight     uint64        `yaml:"max-weight,omitempty" json:"max_weight,omitempty"`
@@ -81,10 +84,6 @@ func (p *Poll) Spec(voters roll.Roll, form roll.Form, registrar []byte) (*api.Jo
 	case p.MaxWeight > math.MaxUint64/form.Decimals.One():
 		return nil, fmt.Errorf("no poll holds a weight of %d", p.MaxWeight)
 	}
-	closes, err := ParseTime(p.Closes, time.Now())
-	if err != nil {
-		return nil, err
-	}
 	size := uint32(len(voters))
 	spare := or(p.Spare, client.Spare(size))
 	// Each spare voter has room for the roll's mean weight.
@@ -115,10 +114,13 @@ func (p *Poll) Spec(voters roll.Roll, form roll.Form, registrar []byte) (*api.Jo
 		MaxVoters:       size + spare,
 		MaxWeight:       cmp.Or(p.MaxWeight*form.Decimals.One(), weight),
 		MinBallots:      p.MinBallots,
-		ClosesMs:        closes.UnixMilli(),
+		Changes:         p.Changes,
 		KeygenWindowMs:  p.KeyWindow.Milliseconds(),
 		DecryptWindowMs: p.DecryptWindow.Milliseconds(),
 		Fee:             p.Fee,
+	}
+	if err := p.setTimes(spec, time.Now()); err != nil {
+		return nil, err
 	}
 	form.Describe(spec, voters)
 	if spec.Quorum, err = p.quorum(voters.Weight(), form.Decimals); err != nil {

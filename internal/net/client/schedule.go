@@ -1,0 +1,165 @@
+package client
+
+import (
+	"context"
+	"crypto/ed25519"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/intake"
+	"github.com/quorumglass/quorumglass/internal/protocol/price"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+)
+
+// DefaultLatestClose lets a poll be extended by as long again as it is open, up to a week.
+// It stays within the network's limit even if this computer's clock is as fast as a write allows.
+func DefaultLatestClose(spec *api.JobSpec, now time.Time) (ms int64) {
+	const week = 7 * 24 * time.Hour
+	closes := spec.GetClosesMs()
+	again := min(closes-max(now.UnixMilli(), spec.GetOpensMs()), week.Milliseconds())
+	return max(closes, min(closes+again, now.Add(records.MaxDuration-writeLifetime).UnixMilli()))
+}
+
+// PriceOfExtension returns how much less a quoted poll would cost if it could not be extended.
+func (c *Client) PriceOfExtension(ctx context.Context, quote *Quote) (uint64, error) {
+	fixed := proto.CloneOf(quote.Spec)
+	if fixed.LatestCloseMs <= fixed.ClosesMs {
+		return 0, nil
+	}
+	fixed.LatestCloseMs, fixed.Fee, fixed.MaxCharge = 0, 0, 0
+	without, err := c.Quote(ctx, fixed)
+	if err != nil {
+		return 0, err
+	}
+	with := price.Add(quote.leastFee, quote.Charge)
+	return with - min(with, without.Total()), nil
+}
+
+// A Move says when a poll's close was changed, and how.
+type Move struct {
+	At   time.Time `json:"at"`
+	From time.Time `json:"from"`
+	To   time.Time `json:"to"`
+}
+
+// Moves returns a poll's, in order.
+func Moves(job *api.Job) (moves []Move) {
+	from := time.UnixMilli(job.Spec().GetClosesMs()).UTC()
+	for _, moved := range job.GetMoves() {
+		to := time.UnixMilli(moved.GetClosesMs()).UTC()
+		moves, from = append(moves, Move{time.UnixMilli(moved.GetTimeMs()).UTC(), from, to}), to
+	}
+	return moves
+}
+
+// Extend puts off a poll's close, and returns its record. If that is its close already it does nothing, so it is safe to repeat.
+func (c *Client) Extend(ctx context.Context, key ed25519.PrivateKey, id uint64, closes time.Time) (*api.Job, error) {
+	return c.moveClose(ctx, id, func(job *api.Job) ([]byte, error) {
+		if job.ClosesMs() == closes.UnixMilli() {
+			return nil, nil
+		}
+		return c.SignExtension(ctx, key, job, closes)
+	})
+}
+
+// SignExtension is [Client.Sign] for the move that follows those in a record. It is refused as Stale if another comes first.
+func (c *Client) SignExtension(ctx context.Context, key ed25519.PrivateKey, job *api.Job, closes time.Time) ([]byte, error) {
+	if closes.UnixMilli() <= job.ClosesMs() {
+		return nil, api.Refuse(api.Reason_REASON_INVALID_JOB, "that is no later than poll %d's close, %s", job.GetId(), zoned(job.ClosesMs()))
+	}
+	if _, latest := job.Spec().CloseRange(); closes.UnixMilli() > latest {
+		return nil, api.Refuse(api.Reason_REASON_INVALID_JOB, "poll %d was launched to close no later than %s", job.GetId(), zoned(latest))
+	}
+	return c.signMove(ctx, key, job, closes)
+}
+
+// closingMargins are how long a move is given to reach the ledger, at each try. A room is waiting for the result, so the first is short.
+var closingMargins = []time.Duration{300 * time.Millisecond, 2 * time.Second, 15 * time.Second}
+
+// CloseNow closes a poll as soon as the ledger allows, which is three seconds on, and returns its record.
+// It leaves one that closes by then anyway, so it is safe to repeat.
+func (c *Client) CloseNow(ctx context.Context, key ed25519.PrivateKey, id uint64) (job *api.Job, err error) {
+	for _, margin := range closingMargins {
+		job, err = c.moveClose(ctx, id, func(job *api.Job) ([]byte, error) { return c.signClosing(ctx, key, job, margin) })
+		if api.ReasonOf(err) != api.Reason_REASON_INVALID_JOB {
+			break
+		}
+	}
+	return job, err
+}
+
+func (c *Client) signClosing(ctx context.Context, key ed25519.PrivateKey, job *api.Job, margin time.Duration) ([]byte, error) {
+	if job.GetStage() > api.Stage_STAGE_VOTING {
+		return nil, failure(job)
+	}
+	if err := c.checkClock(ctx); err != nil { // now, so that it takes nothing from the margin
+		return nil, err
+	}
+	fast, err := read(ctx, c, c.clockErrorFrom)
+	closes := time.Now().Add(intake.W + margin - fast)
+	if err != nil || job.ClosesMs() <= closes.UnixMilli() {
+		return nil, err
+	}
+	if err := CheckEarlyClose(job, closes); err != nil {
+		return nil, err
+	}
+	return c.signMove(ctx, key, job, closes)
+}
+
+// CheckEarlyClose says why the ledger would not bring a poll's close forward to some time, as far as its record shows.
+func CheckEarlyClose(job *api.Job, closes time.Time) error {
+	const invalid = api.Reason_REASON_INVALID_JOB
+	spec, ballots := job.Spec(), job.GetTurnout().GetBallots()
+	earliest, _ := spec.CloseRange()
+	switch isEarly := closes.UnixMilli() < earliest; {
+	case isEarly && (spec.GetChanges() > 0 || spec.GetRollBeginsEmpty() || spec.GetVersion() == 0):
+		return api.Refuse(invalid, "voters were promised that poll %d stays open until %s", job.GetId(), zoned(earliest))
+	case isEarly && ballots < job.RollSize():
+		return api.Refuse(invalid, "voters were promised that poll %d stays open until %s, unless everybody has voted", job.GetId(), zoned(earliest))
+	case ballots < spec.GetMinBallots():
+		return api.Refuse(invalid, "poll %d cannot close early with %d of the %d ballots that a result needs", job.GetId(), ballots, spec.GetMinBallots())
+	}
+	return nil
+}
+
+func (c *Client) signMove(ctx context.Context, key ed25519.PrivateKey, job *api.Job, closes time.Time) ([]byte, error) {
+	move := &api.Move{Job: job.GetId(), Number: uint32(len(job.GetMoves()) + 1), ClosesMs: closes.UnixMilli()}
+	return c.Sign(ctx, key, &api.Write{Action: &api.Write_Move{Move: move}})
+}
+
+// moveClose makes the move that sign returns for a poll's record, if any. If another move comes first, sign is asked again.
+func (c *Client) moveClose(ctx context.Context, id uint64, sign func(*api.Job) ([]byte, error)) (*api.Job, error) {
+	job, err := c.Job(ctx, id)
+	for err == nil {
+		var write []byte
+		if write, err = sign(job); write == nil || err != nil {
+			return job, err
+		}
+		_, refusal := c.Settle(ctx, write)
+		if refusal != nil && api.ReasonOf(refusal) != api.Reason_REASON_STALE {
+			return nil, refusal
+		}
+		if job, err = c.JobAfterMove(ctx, id, uint32(len(job.GetMoves())+1)); refusal == nil {
+			break
+		}
+	}
+	return job, err
+}
+
+// JobAfterMove is [Client.Job] for a poll that is known to have a move of this number.
+func (c *Client) JobAfterMove(ctx context.Context, id uint64, number uint32) (*api.Job, error) {
+	return read(ctx, c, func(ctx context.Context, g *gateway) (*api.Job, error) {
+		job, err := c.jobFrom(ctx, g, &api.GetJobRequest{Id: id})
+		if err != nil {
+			return nil, err
+		}
+		if len(job.Record.GetMoves()) < int(number) {
+			return nil, api.Refuse(api.Reason_REASON_UNAVAILABLE, "it does not yet prove move %d of poll %d", number, id)
+		}
+		return withProgress(job.Record, job.answer.GetJob()), nil
+	})
+}
+
+func zoned(ms int64) string { return time.UnixMilli(ms).Format("2006-01-02 15:04:05 MST") }

@@ -1,0 +1,62 @@
+package organiser
+
+import (
+	"context"
+	"crypto/ed25519"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/client"
+)
+
+// Moves are numbered, and each asks for an end that can be seen to hold. So none is written
+// down first: whether or not a lost one was made, the poll's record says so, and asking again is safe.
+
+// Extend puts off an open poll's close.
+func (d *Desk) Extend(ctx context.Context, id string, closes time.Time) error {
+	return d.moveClose(ctx, id, func(ctx context.Context, c *client.Client, key ed25519.PrivateKey, number uint64) (*api.Job, error) {
+		return c.Extend(ctx, key, number, closes)
+	})
+}
+
+// CloseNow closes a poll as soon as the network allows.
+func (d *Desk) CloseNow(ctx context.Context, id string) error {
+	return d.moveClose(ctx, id, func(ctx context.Context, c *client.Client, key ed25519.PrivateKey, number uint64) (*api.Job, error) {
+		return c.CloseNow(ctx, key, number)
+	})
+}
+
+func (d *Desk) moveClose(ctx context.Context, id string, move func(context.Context, *client.Client, ed25519.PrivateKey, uint64) (*api.Job, error)) error {
+	return d.asRequester(ctx, id, func(ctx context.Context, c *client.Client, key ed25519.PrivateKey, number uint64) error {
+		job, err := move(ctx, c, key, number)
+		if api.ReasonOf(err) == api.Reason_REASON_TOO_LATE {
+			return Problem("The poll closed first, and cannot be opened again.")
+		}
+		if err != nil {
+			return err
+		}
+		return d.noteRecord(id, job)
+	})
+}
+
+// FollowMoves returns when a reminder is due after these moves: as long before the close as it was set for.
+// A move neither puts off one that was due already, nor makes one due at once, which would mail everybody as a poll closes.
+func FollowMoves(due time.Time, moves []client.Move) time.Time {
+	for _, m := range moves {
+		if moved := due.Add(m.To.Sub(m.From)); due.After(m.At) && moved.After(m.At) {
+			due = moved
+		}
+	}
+	return due
+}
+
+// moveReminders comes before a later record takes the place of the poll's.
+func (p *Poll) moveReminders(later *api.Job) {
+	moves := client.Moves(later)
+	moves = moves[min(len(p.job.GetMoves()), len(moves)):]
+	for i, r := range p.Reminders {
+		if !r.Done {
+			p.Reminders[i].DueMs = FollowMoves(time.UnixMilli(r.DueMs), moves).UnixMilli()
+		}
+	}
+}
