@@ -28,6 +28,8 @@ type creation struct {
 	noWait    bool
 	onlyQuote bool
 	paying    paymentFlags
+	// mail is only for a warning.
+	mail organiser.Mail
 }
 
 func createCommand() *cobra.Command {
@@ -64,6 +66,7 @@ work, and does not pay twice.`,
 	// gain to measure (journal/prices.md).
 	cmd.Flags().BoolVar(&cr.onlyQuote, "quote", false, "only say what the poll would cost, and the odds that its votes could be read")
 	cr.paying.add(cmd.Flags())
+	addPaceFlags(cmd.Flags(), &cr.mail)
 	return userCommand(cmd, func(ctx context.Context, s *session, args []string) error {
 		if len(args) == 1 {
 			err := underFlags(cmd.Flags(), func() error { return cr.plan.load(args[0]) })
@@ -250,6 +253,9 @@ func (cr *creation) quote(ctx context.Context, s *session, c *client.Client, spe
 	quote, err := c.Quote(ctx, spec)
 	if err != nil {
 		return nil, err
+	}
+	if warning := cr.mail.Warning(organiser.Addressed(list.Roll), 0, time.UnixMilli(spec.ClosesMs)); warning != "" {
+		s.warn("%s", warning)
 	}
 	s.warnOfSmallGroups(quote.Spec, list.Groups(list.Roll))
 	v, err := newQuoteView(ctx, c, quote)

@@ -111,12 +111,13 @@ func (o *outreach) openRegister(ctx context.Context, s *session, c *client.Clien
 }
 
 func (o *outreach) addMailFlags(cmd *cobra.Command, flags *pflag.FlagSet) {
-	flags.StringVar(&o.mail.Host, "smtp-host", "", "the mail server's `name`")
-	flags.IntVar(&o.mail.Port, "smtp-port", post.DefaultPort, "its port")
-	flags.StringVar(&o.mail.User, "smtp-user", "", "your user name there")
+	addPaceFlags(flags, &o.mail)
+	flags.IntVar(&o.mail.Port, "smtp-port", post.DefaultPort, "the mail server's port")
+	flags.StringVar(&o.mail.Hello, "smtp-hello", "", "the `name` to greet it with (default the sender's domain)")
 	flags.StringVar(&o.mail.Password, "smtp-password", "", "your password; set QUORUMGLASS_SMTP_PASSWORD, which other users cannot see")
 	flags.StringVar(&o.mail.From, "sender", "", `the `+"`address`"+` that messages come from, such as "Our Club <polls@example.org>"`)
-	flags.IntVar(&o.mail.PerMinute, "per-minute", organiser.DefaultRate, "how many messages to send in a minute")
+	addOAuthFlags(flags, &o.mail.OAuth)
+	flags.StringVar(&o.mail.RefreshToken, "smtp-refresh-token", "", `what "poll mail-token" printed; set QUORUMGLASS_SMTP_REFRESH_TOKEN`)
 	flags.StringVar(&o.text.Subject, "subject", "", "a subject of your own")
 	flags.StringVar(&o.bodyPath, "body", "", "a text `file` of your own, with {link}, and if you like {name}, {title}, {closes} and {second_link}")
 	cmd.MarkFlagRequired("smtp-host")
@@ -313,12 +314,16 @@ func whenDue(ctx context.Context, due time.Time, do func() error) error {
 	}
 }
 
-// sendAll runs the desk until it has nothing more to send, or the mail server gives trouble.
+// sendAll runs the desk until it has nothing more to send, or the mail server gives trouble. One that asks for patience gets it.
 func sendAll(ctx context.Context, s *session, desk *lentDesk) error {
 	before, err := desk.Status(desk.id)
 	if err != nil {
 		return err
 	}
+	if before.MailWarning != "" && before.Progress.Inviting > 0 {
+		s.warn("%s", before.MailWarning)
+	}
+	var toldOfDelay time.Time
 	var running sync.WaitGroup
 	defer running.Wait()
 	ctx, stop := context.WithCancel(ctx)
@@ -336,6 +341,9 @@ func sendAll(ctx context.Context, s *session, desk *lentDesk) error {
 		case !status.HasMailToSend():
 			clear()
 			return cmp.Or(s.print(turnoutView{status: status}), checkAllSent(before, status))
+		case status.MailDelay != "" && time.Since(toldOfDelay) > time.Hour:
+			toldOfDelay = time.Now()
+			s.warn("mail is waiting, and will go on by itself; leave this running, or run it again later. %s", plain(status.MailDelay))
 		}
 		report(status.Voters-status.Messages["waiting"], status.Voters)
 		time.Sleep(time.Second / 2)

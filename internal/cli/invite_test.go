@@ -153,7 +153,7 @@ func testAReminderThatIsCutShort(t *testing.T, remind string) {
 		t.Fatal(err)
 	}
 	defer box.Close()
-	s.try(fmt.Sprint(remind, " --smtp-port ", box.Port))
+	s.killAt(fmt.Sprint(remind, " --smtp-port ", box.Port), "going down")
 	for _, want := range []int{2, 5} { // the third run is a new reminder
 		output := s.run(remind)
 		if first, later := len(box.Messages()), len(s.box.Messages()); first != 1 || later != want {

@@ -13,6 +13,7 @@ import (
 	"errors"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ncruces/go-sqlite3"
@@ -73,6 +74,9 @@ type Desk struct {
 	// unsavedTrouble has a poll's MailTrouble while the disk will not take that.
 	unsavedTrouble sync.Map
 	lookout        lookout
+	dialer         dialer
+	// mailDelay is a string that says why the sender is waiting, if it will go on by itself.
+	mailDelay atomic.Value
 
 	mu     sync.Mutex
 	client *client.Client

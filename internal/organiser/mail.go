@@ -19,6 +19,11 @@ const DefaultRate = 30
 type Mail struct {
 	post.Server
 	PerMinute int `json:"per_minute"`
+	// PerDay is zero for the provider's own limit, if that is known, or else for none.
+	PerDay int `json:"per_day,omitempty"`
+	// RefreshToken is for OAuth. [Desk.Mail] gives only Authorised, which says that there is one.
+	RefreshToken string `json:"refresh_token,omitempty"`
+	Authorised   bool   `json:"authorised,omitempty"`
 	// Tested says that a test message has gone through this server. Nothing else is sent until then.
 	Tested bool `json:"tested"`
 }
@@ -31,25 +36,59 @@ func (d *Desk) mail(s source) (Mail, error) {
 	return m, getSetting(s, "mail", &m)
 }
 
-// Mail returns the settings without the password.
+// Mail returns the settings without their secrets.
 func (d *Desk) Mail() (Mail, error) {
 	m, err := d.mail(d.db)
-	m.Password = ""
+	m.Authorised = m.RefreshToken != ""
+	m.Password, m.OAuth.ClientSecret, m.RefreshToken = "", "", ""
 	return m, err
 }
 
-// SetMail keeps the stored password if none is given, but never for another server or user.
+// SetMail keeps the stored secrets if none are given, but never for another server, user or application.
 func (d *Desk) SetMail(m Mail) error {
 	return d.transact(func(tx *sql.Tx) error {
 		old, err := d.mail(tx)
 		if err != nil {
 			return err
 		}
-		if m.Host == old.Host && m.User == old.User {
-			m.Password = cmp.Or(m.Password, old.Password)
-		}
+		m.keepSecrets(old)
 		m.PerMinute = cmp.Or(max(m.PerMinute, 0), DefaultRate)
 		m.Tested = old.Tested && m.Server == old.Server
+		return putSetting(tx, "mail", m)
+	})
+}
+
+func (m *Mail) keepSecrets(old Mail) {
+	isSameAccount := m.Host == old.Host && m.User == old.User
+	m.RefreshToken, m.Authorised = "", false
+	if m.OAuth.Provider == "" {
+		m.OAuth = post.OAuth{}
+		if isSameAccount {
+			m.Password = cmp.Or(m.Password, old.Password)
+		}
+		return
+	}
+	m.Password = ""
+	application := m.OAuth
+	if application.ClientSecret = old.OAuth.ClientSecret; application != old.OAuth {
+		return
+	}
+	m.OAuth.ClientSecret = cmp.Or(m.OAuth.ClientSecret, old.OAuth.ClientSecret)
+	if isSameAccount {
+		m.RefreshToken = old.RefreshToken
+	}
+}
+
+const errMailChanged = Problem("The mail settings were changed meanwhile. Try again.")
+
+// changeMail edits the stored settings, if they are still those of a server.
+func (d *Desk) changeMail(server post.Server, edit func(*Mail)) error {
+	return d.transact(func(tx *sql.Tx) error {
+		m, err := d.mail(tx)
+		if err != nil || m.Server != server {
+			return cmp.Or[error](err, errMailChanged)
+		}
+		edit(&m)
 		return putSetting(tx, "mail", m)
 	})
 }
@@ -58,14 +97,7 @@ func (d *Desk) setTested(server post.Server, tested bool) error {
 	if d.config.Mail != nil {
 		return nil
 	}
-	return d.transact(func(tx *sql.Tx) error {
-		m, err := d.mail(tx)
-		if err != nil || m.Server != server {
-			return err
-		}
-		m.Tested = tested
-		return putSetting(tx, "mail", m)
-	})
+	return d.changeMail(server, func(m *Mail) { m.Tested = tested })
 }
 
 // SendTest sends a poll's invitation, with the poll's public page in place of the links.
@@ -84,7 +116,7 @@ func (d *Desk) SendTest(ctx context.Context, id, to string) error {
 	}
 	m := i.fill(i.Wording.Invitation, Voter{Voter: roll.Voter{Name: address.Name, Email: address.Address}}, i.summary().Page, i.summary().Page)
 	m.ID, m.Subject = rand.Text(), "[Test] "+m.Subject
-	connection, err := settings.Dial(ctx)
+	connection, err := d.dialer.dial(ctx, d, settings.Server)
 	if err != nil {
 		return err
 	}

@@ -211,6 +211,13 @@ func (d *Desk) Review(ctx context.Context, id string) (*Review, error) {
 		return nil, err
 	}
 	spec := quote.Spec
+	mail, gone, err := d.mailToday()
+	if err != nil {
+		return nil, err
+	}
+	if warning := mail.Warning(Addressed(proposed.voters), gone, time.UnixMilli(spec.ClosesMs)); warning != "" {
+		proposed.warnings = append(proposed.warnings, warning)
+	}
 	return &Review{
 		Voters: spec.RollSize, Spare: spec.MaxVoters - spec.RollSize, Groups: spec.GroupNames(), MinBallots: spec.MinBallots,
 		GroupMinimum: spec.GroupMinimum, Warnings: proposed.warnings, Distinctive: proposed.voters.Distinctive(),

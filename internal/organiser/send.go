@@ -13,8 +13,12 @@ import (
 const (
 	// perConnection is within what mail servers take on one connection.
 	perConnection = 50
-	// A deferred message waits one deferral longer each time, and fails after maxTries.
+	// A message that is put off waits longer each time, up to maxTries.
 	maxTries = 8
+	// maxDeferrals of one message take over a day, and so outlast any daily limit. It then fails.
+	maxDeferrals = 56
+	// throttledAfter so many deferrals in a row, it is more likely the server that is busy than the mailboxes.
+	throttledAfter = 5
 	// maxRefusals in a row are more likely a daily limit than bad addresses.
 	maxRefusals = 20
 	// refusedBefore is the time_ms of a message that failed and is tried again. It then goes after the others. Its refusal does not
@@ -34,7 +38,10 @@ type sender struct {
 	carried    int
 	// refusals has the ids of the messages that have been refused in a row.
 	refusals []int64
-	outage   time.Duration
+	// deferrals counts the messages that have been put off since one was last taken.
+	deferrals int
+	outage    time.Duration
+	budget    budget
 	// unmarked is the ID of a message that the server has taken, and that the disk would not let us mark.
 	unmarked string
 }
@@ -72,6 +79,14 @@ func (s *sender) step(ctx context.Context) time.Duration {
 		if errors.Is(err, sql.ErrNoRows) {
 			continue
 		}
+		var delay string
+		if err == nil {
+			delay, err = s.budget.delay(s.db, settings.dailyLimit(), time.Now())
+		}
+		if delay != "" {
+			s.mailDelay.Store(delay)
+			break
+		}
 		if err == nil {
 			err = s.handle(ctx, settings.Server, p, next)
 		}
@@ -81,7 +96,11 @@ func (s *sender) step(ctx context.Context) time.Duration {
 			return time.Minute / time.Duration(max(settings.PerMinute, 1))
 		}
 		s.hangUp()
-		if ctx.Err() == nil {
+		if isBusy(err) {
+			s.mailDelay.Store(Explain(err))
+			s.report(p.ID, "")
+		} else if ctx.Err() == nil {
+			s.mailDelay.Store("")
 			s.report(p.ID, Explain(err))
 		}
 		s.outage = min(max(2*s.outage, pace), longPatience)
@@ -89,6 +108,12 @@ func (s *sender) step(ctx context.Context) time.Duration {
 	}
 	s.hangUp()
 	return pace
+}
+
+// isBusy reports whether the server has only asked us to try later.
+func isBusy(err error) bool {
+	failure, ok := errors.AsType[*post.Error](err)
+	return ok && (failure.Blame == post.Busy || failure.Blame == post.Deferred)
 }
 
 func (s *sender) report(poll, trouble string) {
@@ -112,8 +137,13 @@ func (s *sender) nextMessage(p *Poll) (m waiting, err error) {
 	// A reminder that is due is queued first. It passes over those who have a message waiting, who would otherwise get two at once.
 	isDue := func(r Reminder) bool { return !r.Done && r.DueMs <= now.UnixMilli() }
 	mayRemind := s.refreshed.within(p.ID, freshFor) && !slices.ContainsFunc(p.Reminders, isDue)
+	order := "time_ms, id"
+	// A server that greylists puts off every first try, and only a second shows that it is not busy.
+	if s.deferrals >= throttledAfter && s.deferrals%2 == 1 {
+		order = "tries = 0, " + order
+	}
 	err = s.db.QueryRow(`SELECT id, voter, serial, kind, tries, time_ms = ? FROM messages
-		WHERE poll = ? AND state = 'waiting' AND (time_ms <= ? OR time_ms > ? + min(tries, ?) * ?) AND (kind != ? OR ?) ORDER BY time_ms, id LIMIT 1`,
+		WHERE poll = ? AND state = 'waiting' AND (time_ms <= ? OR time_ms > ? + min(tries, ?) * ?) AND (kind != ? OR ?) ORDER BY `+order+` LIMIT 1`,
 		refusedBefore, p.ID, now.UnixMilli(), now.UnixMilli(), maxTries, deferral.Milliseconds(), reminder, mayRemind).Scan(&m.id, &m.voter, &m.serial, &m.kind, &m.tries, &m.failedBefore)
 	return m, err
 }
@@ -141,23 +171,45 @@ func (s *sender) handle(ctx context.Context, server post.Server, p *Poll, m wait
 	}
 	failure, _ := errors.AsType[*post.Error](err)
 	switch {
+	case failure == nil && err != nil:
+		return err
 	case failure == nil:
-		s.refusals, s.unmarked = nil, ""
+		s.refusals, s.deferrals, s.unmarked = nil, 0, ""
+		s.budget.spend()
+		s.mailDelay.Store("")
 		err := s.mark(p, m, "sent", "", time.Now())
 		if err != nil {
 			s.unmarked = message.ID
 		}
 		return err
-	case failure.Blame == post.Outage && s.connection != nil:
+	case failure.Blame == post.Outage, failure.Blame == post.Busy:
+		if s.connection == nil {
+			return failure
+		}
 		// It may be this message that ends the session, so the others go first. It is never given up for that.
 		return errors.Join(failure, s.postpone(m, failure.Text, time.Now()))
-	case failure.Blame == post.Outage:
-		return failure
 	case failure.Blame == post.Settings:
 		return errors.Join(failure, s.setTested(server, false))
 	}
 	s.hangUp()
+	if failure.Blame == post.Deferred {
+		return s.deferred(p, m, failure)
+	}
 	return s.refused(p, m, failure)
+}
+
+// deferred returns the failure once the server seems busy, so that the whole sender backs off.
+func (s *sender) deferred(p *Poll, m waiting, failure *post.Error) error {
+	state, when := "failed", time.Now()
+	if m.tries+1 < maxDeferrals {
+		state, when = "waiting", when.Add(patience<<min(m.tries, maxTries-1))
+	}
+	s.deferrals++
+	s.mailDelay.Store(failure.Text)
+	if err := s.mark(p, m, state, failure.Text, when); err != nil || s.deferrals < throttledAfter {
+		return err
+	}
+	return failure
 }
 
 func (s *sender) deliver(ctx context.Context, server post.Server, m post.Message) (err error) {
@@ -166,7 +218,7 @@ func (s *sender) deliver(ctx context.Context, server post.Server, m post.Message
 	}
 	if s.connection == nil {
 		s.server = server
-		s.connection, err = server.Dial(ctx)
+		s.connection, err = s.dialer.dial(ctx, s.Desk, server)
 		if err != nil {
 			return err
 		}
@@ -176,11 +228,7 @@ func (s *sender) deliver(ctx context.Context, server post.Server, m post.Message
 }
 
 func (s *sender) refused(p *Poll, m waiting, failure *post.Error) error {
-	state, when := "failed", time.Now()
-	if failure.Blame == post.Deferred && m.tries+1 < maxTries {
-		state, when = "waiting", when.Add(time.Duration(m.tries+1)*deferral)
-	}
-	err := s.mark(p, m, state, failure.Text, when)
+	err := s.mark(p, m, "failed", failure.Text, time.Now())
 	if !m.failedBefore {
 		s.refusals = append(s.refusals, m.id)
 	}

@@ -49,6 +49,11 @@ type Status struct {
 	// Messages counts the voters by the state of their latest message. It has "no-address" and "none" too.
 	Messages map[string]int `json:"messages,omitempty"`
 	Progress Progress       `json:"progress"`
+	// MailDelay says why messages are waiting that will go by themselves.
+	MailDelay string `json:"mail_delay,omitempty"`
+	// SendingMs is how long the invitations that have not gone would take, and MailWarning says so if that is too long.
+	SendingMs   int64  `json:"sending_ms"`
+	MailWarning string `json:"mail_warning,omitempty"`
 	// Unsent counts those whose latest message was still waiting when the poll closed.
 	Unsent int `json:"-"`
 }
@@ -127,6 +132,7 @@ func (d *Desk) Status(id string) (Status, error) {
 	if p.Stage() == Voting {
 		c := d.census(p, voters, d.bestRoll(p))
 		s.Unlisted, s.Untold = c.unlisted(), c.untold()
+		err = cmp.Or(err, d.forecastMail(&s))
 	}
 	if p.Issuing == nil {
 		s.Spare = d.census(p, voters, p.shownRoll()).spare()

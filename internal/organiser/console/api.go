@@ -77,6 +77,8 @@ func (c *Console) api() http.Handler {
 		"PUT /api/passphrase": taking(func(_ call, text string) error { c.SetPassphrase(text); return nil }),
 		"GET /api/ticket":     c.newTicket,
 
+		"POST /api/mail/authorise": c.authoriseMail,
+
 		"POST /api/polls":                 c.newDraft,
 		"GET /api/polls/{poll}":           showing(c.readPoll),
 		"DELETE /api/polls/{poll}":        func(r call) (any, error) { return nil, d.Delete(r.poll) },

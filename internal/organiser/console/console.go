@@ -44,11 +44,12 @@ type Demo struct {
 
 // A Console listens on loopback only.
 type Console struct {
-	saver    saver
-	desk     *organiser.Desk
-	demo     *Demo
-	token    string
-	listener net.Listener
+	saver      saver
+	authoriser authoriser
+	desk       *organiser.Desk
+	demo       *Demo
+	token      string
+	listener   net.Listener
 	// passphrase is that of backups. It is empty until one is known.
 	passphrase atomic.Value
 }

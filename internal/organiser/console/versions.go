@@ -35,7 +35,7 @@ func (c *Console) readPoll(r call) (any, versions, error) {
 
 func (c *Console) readMail(call) (any, versions, error) {
 	m, err := c.desk.Mail()
-	v := versions{"mail": versionOf([]any{m.Server, m.PerMinute})} // the rest is not the page's to change
+	v := versions{"mail": versionOf([]any{m.Server, m.PerMinute, m.PerDay})} // the rest is not the page's to change
 	return struct {
 		organiser.Mail
 		Versions versions `json:"versions"`

@@ -33,7 +33,7 @@ func TestNothingGoesToAnotherComputerInTheClear(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer conn.Close()
-	err = (&Connection{conn: conn}).greet(Server{Host: "mail.example.org", Port: 25})
+	err = (&Connection{conn: conn}).greet(Server{Hello: "example.org", Host: "mail.example.org", Port: 25})
 	if err == nil || !strings.Contains(err.Error(), "No encrypted connection") {
 		t.Errorf("got %v", err)
 	}

@@ -39,7 +39,7 @@ func TestTLSChecksTheServersName(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			err = (&Connection{conn: conn}).greet(Server{Host: host, Port: port})
+			err = (&Connection{conn: conn}).greet(Server{Hello: "example.org", Host: host, Port: port})
 			conn.Close()
 			if (err == nil) != want {
 				t.Errorf("%s at port %d: %v", host, port, err)

@@ -6,7 +6,7 @@ import { bar, card } from "../explorer/parts.js";
 import { api, get, openTab, save, saveOver } from "./api.js";
 import { backupButton } from "./backup.js";
 import { button, closeDialog, confirm, dialog, editing, form, live, localInput, zone } from "./controls.js";
-import { mailFields } from "./settings.js";
+import { mailFields } from "./mail.js";
 
 export async function invitationsTab({ home, poll, path, latest }) {
   const mail = await get("mail");
@@ -43,27 +43,25 @@ export async function invitationsTab({ home, poll, path, latest }) {
 }
 
 /** Ends a sentence that says that mail is waiting, with the reason if it is held. */
-export function whyWaiting({ paused, mail_trouble }, mail) {
+export function whyWaiting({ paused, mail_trouble, mail_delay }, mail) {
   if (paused) return ", because sending is paused.";
   if (!mail.tested) return " until a test message has gone through.";
-  return mail_trouble ? ", because mail is held up." : " to be sent.";
+  return mail_trouble || mail_delay ? ", because mail is held up." : " to be sent.";
 }
 
-function sendingState({ id, inviting, paused, voters, messages, progress, closes_ms }, mail, path) {
+function sendingState({ id, inviting, paused, voters, messages, progress, sending_ms, mail_warning }, mail, path) {
   const { failed = 0, "no-address": unaddressed = 0 } = messages;
   const { invited: sent, inviting: waiting, not_needed: dropped, to_invite: uninvited } = progress;
   const addressed = voters - unaddressed;
-  const takes = (n) => `about ${duration(Math.max(1000, Math.round((60_000 * n) / mail.per_minute)))}`;
-  const unsent = inviting ? waiting : uninvited;
-  const tooSlow = (60_000 * unsent) / mail.per_minute > closes_ms - Date.now()
-    && notice("warn", "At this rate the poll closes before everyone has a link.", "Raise “Messages a minute” under Mail server, if your provider allows it, or use the mail merge.");
+  const takes = `about ${duration(Math.max(1000, sending_ms))}`;
+  const tooSlow = mail_warning && notice("warn", "At this rate the poll closes before everyone has a link.", mail_warning);
   const invite = () => api("POST", `${path}/invite`);
   const resume = paused && button("resume", ".primary", "Go on sending", () => api("PUT", `${path}/paused`, false));
   const pause = !paused && messages.waiting > 0 && button("pause", "", "Pause", () => api("PUT", `${path}/paused`, true));
   if (!inviting) {
     const ask = () => confirm("Send the invitations?", `They come from ${mail.from}. You can pause, but not take back what has gone.`, "Send them", invite);
     return [
-      h("p", `${count(uninvited, "voter has", "voters have")} an address and no vote yet. At ${number(mail.per_minute)} a minute, sending takes ${takes(uninvited)}. If the console is stopped, it goes on at its next start.`),
+      h("p", `${count(uninvited, "voter has", "voters have")} an address and no vote yet. At ${number(mail.per_minute)} a minute, sending takes ${takes}. If the console is stopped, it goes on at its next start.`),
       tooSlow,
       h("div.actions", resume, pause, button("invite", mail.tested ? ".primary" : "", `Send ${count(uninvited, "invitation")}`, mail.tested ? ask : invite)),
     ];
@@ -71,7 +69,7 @@ function sendingState({ id, inviting, paused, voters, messages, progress, closes
   const held = paused || !mail.tested;
   return [
     h("div.stack.tight",
-      h("p", { id: "sent" }, h("span.figure", number(sent)), h("span.muted", ` of ${number(addressed)} sent`, waiting > 0 && `, ${number(waiting)} waiting`, waiting > 0 && !held && ` (${takes(waiting)})`,
+      h("p", { id: "sent" }, h("span.figure", number(sent)), h("span.muted", ` of ${number(addressed)} sent`, waiting > 0 && `, ${number(waiting)} waiting`, waiting > 0 && !held && ` (${takes})`,
         dropped > 0 && `, ${number(dropped)} not needed`)),
       bar(sent + dropped, addressed, ".tall")),
     tooSlow,

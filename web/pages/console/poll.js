@@ -74,6 +74,7 @@ function stateOf(poll) {
     poll.danger && notice("bad", "This poll is at risk", poll.danger),
     poll.trouble && notice("warn", poll.trouble, "The console keeps trying."),
     poll.mail_trouble && notice("warn", "Mail is held up", poll.mail_trouble, " Nobody is lost: their messages are waiting."),
+    poll.mail_delay && notice("busy", "Mail is waiting, and will go on by itself", poll.mail_delay),
     poll.notice && notice("warn", poll.notice, button("dismiss", "", "Dismiss", () => api("DELETE", `polls/${poll.id}/notice`))),
   ];
 }

@@ -6,6 +6,7 @@ import { card, heading } from "../explorer/parts.js";
 import { api, get, saveOver } from "./api.js";
 import { backupButton, restoreButton } from "./backup.js";
 import { button, copy, editing, form, live, reload } from "./controls.js";
+import { mailFields } from "./mail.js";
 
 export function joinPage() {
   const asked = {};
@@ -42,23 +43,6 @@ export function fundingCard({ account }) {
     h("details", h("summary", "What they need to do"), h("div.stack", h("pre", `quorumglass transfer ${account} 10000`))),
     live(async () => h("p", { id: "balance" }, h("span.figure", number(await get("balance"))), h("span.muted", " coins in your account"))),
   );
-}
-
-/** Returns the fields of the mail settings, which edit the object. */
-export function mailFields(mail) {
-  const edit = editing(mail, "mail");
-  return [
-    edit.text("from", "Sender", null, { placeholder: "Our Club <polls@example.org>", required: true }),
-    h("div.fields",
-      edit.text("host", "Mail server (SMTP)", "Your mail provider's help pages name it.", { placeholder: "smtp.example.org", required: true }),
-      edit.number("port", "Port", "Usually 587, or 465."),
-      edit.number("per_minute", "Messages a minute", "Keep within your provider's limit."),
-    ),
-    h("div.fields",
-      edit.text("user", "User name", null, { autocomplete: "off" }),
-      edit.text("password", "Password", mail.user && "Leave it empty to keep the saved one.", { type: "password", autocomplete: "off" }),
-    ),
-  ];
 }
 
 export async function settingsPage({ network }) {
