@@ -1650,13 +1650,9 @@ func (x *WatchJobsResponse) GetPart() *WatchPart {
 }
 
 type AwaitNeedRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Job   uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
-	Stage Stage                  `protobuf:"varint,2,opt,name=stage,proto3,enum=quorumglass.v1.Stage" json:"stage,omitempty"`
-	// Who would set the anchor, in the voting stage, and that member's signature on
-	// "quorumglass anchor turn v1\n", the network's id and the job's, in 8 big-endian bytes.
-	Member        uint32 `protobuf:"varint,3,opt,name=member,proto3" json:"member,omitempty"`
-	Signature     []byte `protobuf:"bytes,4,opt,name=signature,proto3" json:"signature,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	Stage         Stage                  `protobuf:"varint,2,opt,name=stage,proto3,enum=quorumglass.v1.Stage" json:"stage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1705,26 +1701,10 @@ func (x *AwaitNeedRequest) GetStage() Stage {
 	return Stage_STAGE_UNSPECIFIED
 }
 
-func (x *AwaitNeedRequest) GetMember() uint32 {
-	if x != nil {
-		return x.Member
-	}
-	return 0
-}
-
-func (x *AwaitNeedRequest) GetSignature() []byte {
-	if x != nil {
-		return x.Signature
-	}
-	return nil
-}
-
 type AwaitNeedResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Zero if the job is not in that stage.
-	Missing uint32 `protobuf:"varint,1,opt,name=missing,proto3" json:"missing,omitempty"`
-	// Anchors should wait, since many keys or other anchors are being made. Ask again.
-	Later         bool `protobuf:"varint,2,opt,name=later,proto3" json:"later,omitempty"`
+	Missing       uint32 `protobuf:"varint,1,opt,name=missing,proto3" json:"missing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1764,13 +1744,6 @@ func (x *AwaitNeedResponse) GetMissing() uint32 {
 		return x.Missing
 	}
 	return 0
-}
-
-func (x *AwaitNeedResponse) GetLater() bool {
-	if x != nil {
-		return x.Later
-	}
-	return false
 }
 
 type ListBatchesRequest struct {
@@ -2995,15 +2968,12 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"\x06Update\x12%\n" +
 	"\x03job\x18\x01 \x01(\v2\x13.quorumglass.v1.JobR\x03job\x12\x14\n" +
 	"\x05total\x18\x02 \x01(\fR\x05total\x12.\n" +
-	"\x05proof\x18\x03 \x01(\v2\x18.quorumglass.v1.LogProofR\x05proof\"\x87\x01\n" +
+	"\x05proof\x18\x03 \x01(\v2\x18.quorumglass.v1.LogProofR\x05proof\"p\n" +
 	"\x10AwaitNeedRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12+\n" +
-	"\x05stage\x18\x02 \x01(\x0e2\x15.quorumglass.v1.StageR\x05stage\x12\x16\n" +
-	"\x06member\x18\x03 \x01(\rR\x06member\x12\x1c\n" +
-	"\tsignature\x18\x04 \x01(\fR\tsignature\"C\n" +
+	"\x05stage\x18\x02 \x01(\x0e2\x15.quorumglass.v1.StageR\x05stageJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05R\x06memberR\tsignature\":\n" +
 	"\x11AwaitNeedResponse\x12\x18\n" +
-	"\amissing\x18\x01 \x01(\rR\amissing\x12\x14\n" +
-	"\x05later\x18\x02 \x01(\bR\x05later\"o\n" +
+	"\amissing\x18\x01 \x01(\rR\amissingJ\x04\b\x02\x10\x03R\x05later\"o\n" +
 	"\x12ListBatchesRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\rR\x04from\x12\x14\n" +

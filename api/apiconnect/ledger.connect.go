@@ -106,8 +106,7 @@ type LedgerServiceClient interface {
 	WatchJobs(context.Context, *api.WatchJobsRequest) (*connect.ServerStreamForClient[api.WatchJobsResponse], error)
 	// AwaitNeed is for a job's spare members. It returns once the job has waited
 	// for dealings or shares for longer than the network's backlog explains, or
-	// needs no more. For the voting stage it says at once how many more anchors the
-	// job could use. It is advice: a member may send its part at any time.
+	// needs no more. It is advice: a member may send its part at any time.
 	AwaitNeed(context.Context, *api.AwaitNeedRequest) (*api.AwaitNeedResponse, error)
 	ListBatches(context.Context, *api.ListBatchesRequest) (*api.ListBatchesResponse, error)
 	// ListRows is ListBatches for the ballots that boxes keep.
@@ -515,8 +514,7 @@ type LedgerServiceHandler interface {
 	WatchJobs(context.Context, *api.WatchJobsRequest, *connect.ServerStream[api.WatchJobsResponse]) error
 	// AwaitNeed is for a job's spare members. It returns once the job has waited
 	// for dealings or shares for longer than the network's backlog explains, or
-	// needs no more. For the voting stage it says at once how many more anchors the
-	// job could use. It is advice: a member may send its part at any time.
+	// needs no more. It is advice: a member may send its part at any time.
 	AwaitNeed(context.Context, *api.AwaitNeedRequest) (*api.AwaitNeedResponse, error)
 	ListBatches(context.Context, *api.ListBatchesRequest) (*api.ListBatchesResponse, error)
 	// ListRows is ListBatches for the ballots that boxes keep.

@@ -11,3 +11,5 @@ A member that was needed, and stopped meanwhile, cost the poll.
 if fewer than k replicas are swamped. A liar can lengthen a true one by 20 s. In a true overload spares [still wait](shares-put-off-without-an-overload.md).
 
 **Test.** `go test ./internal/net/ledgerclient -run TestBugOneReplicasWordIsTakenForAnOverload`.
+
+**Since then** members [no longer put their shares off](shares-put-off-without-an-overload.md), so this fix and its tests are gone.

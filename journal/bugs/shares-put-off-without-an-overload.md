@@ -1,17 +1,16 @@
-# Shares were put off in a rush that was no overload
+# Members put their shares off, and a poll could fail though they were live
 
-**Showed.** By reading: after any 34 polls of 6 of 11 closed together, one that was held open to the last moment had its shares put off by up to a
-minute. The promise covers members that are live for only 5 s after the seal.
+**Showed.** By reading. A poll is promised to complete if t members are each live for 5 s after the seal. But polls that were held open to the last moment had their
+shares put off by up to a minute, and their spares waited an eighth of the window before they even asked.
 
-**Cause.** Members took a replica's `rush` for an overload. It only says that 200 shares are about due, and the word that a member had was
-from the close, up to five minutes before.
+**Cause.** In version 2 a share with no anchor was twenty times the work, so members took polls in turn when the ledger told of an overload. Two earlier fixes only narrowed
+that: a rush alone was no longer enough, and then [nor was one replica's word](one-replica-made-up-an-overload.md).
 
-**Fix.** A replica must also have said, since the poll's close, that it is swamped.
+**Fix.** The rule is gone, with the asking of k replicas that guarded it. A share is prepared before the close, and 7% of its work is left for after it. The first t + 2 members
+answer at once. A spare, for a dealing too, goes uncalled after 3 s, where the ledger could keep it for 30. A crowded replica still [serves members poll by poll](shares-wait-behind-every-poll.md).
 
-**Cost.** In a true overload the promise is kept for a poll that has its anchors, whose shares now begin within 4 s. For one that lacks them it is still broken,
-though [no longer on one replica's word](one-replica-made-up-an-overload.md). The wait is at most three quarters of the time that is left, and a minute. To end that, the wait would have to be under 5 s, which
-is too short to take hundreds of such polls in turn: see `TestPollsSealedTogetherDoNotAllMissIfProcessorsFallShort`.
-It is broken for the spares of any poll too. They wait an eighth of the window, and at most a minute, before they ask whether they are needed, and the ledger may keep them until 30 s after the seal.
+**Cost.** A close that takes over 3 s gets every spare's share as well. Hundreds of polls of version 2 with no anchors, sealed at one instant, could all miss their deadline
+if their members shared processors that fell short. Such polls exist only until the first epoch after an upgrade has ended.
 
-**Test.** `go test ./internal/net/ledgerclient -run TestBugARushThatTheLedgerKeepsUpWith`. What is open:
-`go test ./internal/node/operator/seat -run ThatIsLiveForFiveSeconds`.
+**Test.** `go test ./internal/node/operator/seat -run 'FiveSeconds|SealedTogether'`. The two `SealedTogether` tests could pass only if members waited for longer than the promise allows.
+They now play polls of version 3, from 30 s before the close, with the same processors, seal and window. The second allowed two polls in three to miss, and now allows none.

@@ -191,20 +191,6 @@ func TestOnlyAReplicaIsBelievedToBeSwamped(t *testing.T) {
 	}
 }
 
-// Members put their shares off in an overload, which is a risk to take only when there is one.
-func TestBugARushThatTheLedgerKeepsUpWithIsNoOverload(t *testing.T) {
-	for _, swamped := range []bool{false, true} {
-		c := clientOf(t, &fake{replica: 1, leader: 1, rush: true, swamped: swamped})
-		before := c.Now().Add(-time.Second).UnixMilli()
-		if _, err := c.Status(t.Context()); err != nil {
-			t.Fatal(err)
-		}
-		if c.OverloadedSince(before) != swamped || c.OverloadedSince(c.Now().UnixMilli()) {
-			t.Errorf("swamped is %v, and overloaded is not, or it stays so", swamped)
-		}
-	}
-}
-
 // A cutOff replica answers its clients, and has no quorum. Its watch has yet to end.
 type cutOff struct{ fake }
 

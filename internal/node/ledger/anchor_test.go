@@ -9,7 +9,6 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
-	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
 // An anchoring is an anchor, with the prover of the share that rests on it.
@@ -36,34 +35,6 @@ func (p *play) giveOn(anchor []byte, signer ed25519.PrivateKey, share bfv.Share)
 func (w *world) fetchBlob(data []byte) error {
 	_, err := w.client.GetBlobs(w.ctx, &api.GetBlobsRequest{Hashes: [][]byte{hashOf(data)}})
 	return err
-}
-
-func TestOnlyAMemberGetsATurnToAnchor(t *testing.T) {
-	t.Parallel()
-	c := newOldCluster(t, 1, 3, nil)
-	p := c.keyed(c.spec(time.Now().Add(time.Hour)))
-	c.upgrade()
-	id, own := p.job.Id, p.member(1).key
-	for _, test := range []struct {
-		name      string
-		member    uint32
-		signature []byte
-		want      api.Reason
-	}{
-		{"unsigned", 1, nil, api.Reason_REASON_BAD_SIGNATURE},
-		{"a stranger's", 1, records.SignTurn(c.treasury, c.network.ID, id), api.Reason_REASON_BAD_SIGNATURE},
-		{"another member's", 2, records.SignTurn(own, c.network.ID, id), api.Reason_REASON_BAD_SIGNATURE},
-		{"another job's", 1, records.SignTurn(own, c.network.ID, id+1), api.Reason_REASON_BAD_SIGNATURE},
-		{"another network's", 1, records.SignTurn(own, [32]byte{}, id), api.Reason_REASON_BAD_SIGNATURE},
-		{"no member", 0, nil, api.Reason_REASON_NOT_ALLOWED},
-		{"beyond the committee", 4, nil, api.Reason_REASON_NOT_ALLOWED},
-		{"its own", 1, records.SignTurn(own, c.network.ID, id), api.Reason_REASON_UNSPECIFIED},
-	} {
-		need, err := c.client.AwaitNeed(c.ctx, &api.AwaitNeedRequest{Job: id, Stage: api.Stage_STAGE_VOTING, Member: test.member, Signature: test.signature})
-		if wantRefusal(t, test.name, err, test.want); err == nil && (need.Missing != 0 || need.Later) { // a carried poll asks for none
-			t.Errorf("%s: got %v", test.name, need)
-		}
-	}
 }
 
 func TestBadAnchors(t *testing.T) {

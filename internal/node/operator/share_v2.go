@@ -34,15 +34,10 @@ func (w *worker) makeShareV2(ctx context.Context, task seat.Action, total *bfv.T
 		return err
 	}
 	// A plain share rests on no replica's word, so it is the one to make after a refusal.
-	place, prover := w.placeIn(task.Job), w.prover
+	place := w.placeIn(task.Job)
 	anchored := task.Anchor != nil && (!w.shareRefused || w.keys.Pinned(place) == nil)
 	var err error
 	switch {
-	case anchored && prover != nil:
-		err = w.compute(ctx, task, "share", func() error {
-			w.prover = nil
-			return finish(prover, nil)
-		})
 	case anchored && (w.opening != nil || w.keys.Keeps(place)):
 		err = w.loadOpening(ctx, task)
 		if err == nil {

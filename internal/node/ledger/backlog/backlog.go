@@ -76,8 +76,6 @@ type Gauge struct {
 	mu               sync.Mutex
 	counted          time.Time
 	dealings, shares queue
-	anchoring        map[seat]time.Time // when each anchor that is being made was admitted
-	distance         distance
 }
 
 // A queue is the backlog of one kind of message.
@@ -120,7 +118,6 @@ func (g *Gauge) count(now time.Time) {
 		q.missing, q.wanted, q.undrawn = 0, 0, 0
 	}
 	for _, job := range g.Open() {
-		g.noteAnchors(job)
 		if job.Stage == api.Stage_STAGE_DRAWING {
 			g.dealings.undrawn += int(job.Spec().GetThreshold())
 		} else if missing := Missing(job); missing > 0 && age(job, now) < MaxAge {

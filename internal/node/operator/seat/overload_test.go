@@ -1,43 +1,57 @@
 package seat_test
 
 import (
-	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/node/operator/seat"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
+// answerCost is the part of a share's work that needs the total. A fourteenth was measured.
+const answerCost = 0.1
+
 // A sharer is a real seat, and how far its share has come.
 type sharer struct {
 	*seat.Seat
-	task int // of the share that it is making, or zero
-	done float64
+	task      int // of the share that it is making, or zero
+	preparing int // likewise
+	done      float64
 }
 
 func (m *sharer) step(event seat.Event, now time.Time) {
 	for _, action := range m.Step(event, now) {
 		switch {
+		case action.Kind == seat.Prepare:
+			m.preparing = action.ID
 		case action.Kind == seat.Share:
-			m.task, m.done = action.ID, 0
-		case action.Kind == seat.Cancel && action.ID == m.task:
-			m.task = 0
+			m.task = action.ID
+		case action.Kind == seat.Cancel && (action.ID == m.task || action.ID == m.preparing):
+			m.task, m.preparing, m.done = 0, 0, 0
 		}
 	}
 }
 
+// work does so much of a share, and reports whether that has finished it.
+func (m *sharer) work(part float64, now time.Time) bool {
+	m.done += part
+	switch task, preparing := m.task, m.preparing; {
+	case preparing != 0 && m.done >= 1-answerCost:
+		m.preparing, m.done = 0, 1-answerCost
+		m.step(seat.Done{ID: preparing}, now)
+	case task != 0 && m.done >= 1:
+		m.task = 0
+		m.step(seat.Done{ID: task}, now)
+		return true
+	}
+	return false
+}
+
+func (m *sharer) busy() bool { return m.task != 0 || m.preparing != 0 }
+
 func seatInRush(member int) *seat.Seat {
-	return seat.New(seat.Config{
-		Operator:   []byte{byte(member)},
-		Secrets:    func(*api.Job) seat.Secrets { return seat.Secrets{Key: true} },
-		RoundTrip:  func() time.Duration { return 0 },
-		SpareDelay: 250 * time.Millisecond, BackupDelay: 150 * time.Millisecond,
-		Rush:   func() bool { return true },
-		Random: rand.New(rand.NewPCG(1, 0)),
-	})
+	return newSeat(member, &seat.Secrets{Key: true, Opening: true}, 0, 1)
 }
 
 const polls = 300
@@ -49,37 +63,47 @@ func TestBugPollsSealedTogetherAreDecryptedIfProcessorsSuffice(t *testing.T) {
 }
 
 func TestPollsSealedTogetherDoNotAllMissIfProcessorsFallShort(t *testing.T) {
-	if missed, most := decryptTogether(0.8); missed > polls*2/3 {
+	if missed, most := decryptTogether(0.8); missed > 0 {
 		t.Errorf("%d of %d polls missed their deadline, and %d shares were being made at once", missed, polls, most)
 	}
 }
 
-// decryptTogether has polls with no anchors sealed together at close + G. Their members share processors that
-// can make so many times the shares that all need. The ledger costs nothing, and calls no spare.
+// decryptTogether has polls sealed together at close + G. Their members share processors that can
+// make, in the time then left, so many times the whole shares that all need. The ledger costs nothing, and calls no spare.
 func decryptTogether(capacity float64) (missed, most int) {
 	const tick = 10 * time.Millisecond
 	spec := record(api.Stage_STAGE_DECRYPTING).Spec()
 	sealed, deadline := time.UnixMilli(records.SealsBy(spec)), time.UnixMilli(spec.ClosesMs+spec.DecryptWindowMs)
 	sharesPerTick := capacity * float64(polls*spec.Threshold) / float64(deadline.Sub(sealed)/tick)
 
+	began := time.UnixMilli(spec.ClosesMs).Add(-30 * time.Second)
+	at := func(stage api.Stage) seat.News {
+		job := record(stage)
+		makeVersion3(job, nil, false)
+		if job.Closed != nil {
+			job.Closed.TimeMs = sealed.UnixMilli()
+		}
+		return seat.News{Heard: job, Proved: job}
+	}
 	open, shares := map[uint64][]*sharer{}, map[uint64]uint32{}
 	for id := uint64(1); id <= polls; id++ {
-		job := record(api.Stage_STAGE_DECRYPTING)
-		job.Id, job.Closed.TimeMs = id, sealed.UnixMilli()
 		for member := 1; member <= int(spec.Committee); member++ {
 			m := &sharer{Seat: seatInRush(member)}
-			m.step(seat.News{Heard: job, Proved: job}, sealed)
+			m.step(at(api.Stage_STAGE_VOTING), began)
 			open[id] = append(open[id], m)
 		}
 	}
-	for now := sealed; now.Before(deadline); now = now.Add(tick) {
+	for now := began; now.Before(deadline); now = now.Add(tick) {
 		working := 0
 		for _, members := range open {
 			for _, m := range members {
+				if now.Equal(sealed) {
+					m.step(at(api.Stage_STAGE_DECRYPTING), now)
+				}
 				if wake := m.Wake(); !wake.IsZero() && !wake.After(now) {
 					m.step(seat.Tick{}, now)
 				}
-				if m.task != 0 {
+				if m.busy() {
 					working++
 				}
 			}
@@ -87,15 +111,8 @@ func decryptTogether(capacity float64) (missed, most int) {
 		most = max(most, working)
 		for id, members := range open {
 			for _, m := range members {
-				if m.task == 0 {
-					continue
-				}
-				m.done += sharesPerTick / float64(working)
-				if m.done >= 1 {
-					task := m.task
-					m.task = 0
+				if m.busy() && m.work(sharesPerTick/float64(working), now) {
 					shares[id]++
-					m.step(seat.Done{ID: task}, now)
 				}
 			}
 			if shares[id] >= spec.Threshold {
@@ -129,9 +146,6 @@ func shareWait(member int, job *api.Job, sealed time.Time) time.Duration {
 
 // The promise is kept if a threshold of members are each live for 5 s after the seal.
 func TestBugAMemberThatIsLiveForFiveSecondsOfAnOverloadGivesItsShare(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
 	job, sealed := sealedLast(0)
 	if wait := shareWait(1, job, sealed); wait > 4*time.Second {
 		t.Errorf("the first member in line does nothing until %v after the seal", wait)
@@ -145,35 +159,19 @@ func TestAnAnchoredPollGivesItsSharesWithinFiveSecondsOfAnOverload(t *testing.T)
 	}
 }
 
-// Its share has no anchor, and hundreds of such would bury those that are only waiting at the ledger.
-func TestInAnOverloadASpareWaitsForItsCallUntilNearTheEnd(t *testing.T) {
+func TestASpareThatIsNeverCalledGoesWithinFiveSeconds(t *testing.T) {
 	job, sealed := sealedLast(3)
-	sealed = sealed.Add(-10 * time.Second) // though its poll was not held to the last
-	job.Closed.TimeMs = sealed.UnixMilli()
-	if wait := shareWait(5, job, sealed); wait != 35*time.Second {
-		t.Errorf("with 40 s left, the last spare went uncalled after %v", wait)
-	}
-}
-
-func TestInAnOverloadABackupLeavesThePublisherASecond(t *testing.T) {
-	job := record(api.Stage_STAGE_PUBLISHING)
-	job.Shares = []*api.Share{{Member: 1}, {Member: 2}, {Member: 3}}
-	backup, now := seatInRush(2), time.UnixMilli(job.Closed.TimeMs)
-	backup.Step(seat.News{Heard: job, Proved: record(api.Stage_STAGE_DECRYPTING)}, now)
-	if wait := backup.Wake().Sub(now); wait != time.Second {
-		t.Errorf("the first backup waits %v", wait)
+	if wait := shareWait(int(job.Spec().Committee), job, sealed); wait > 4*time.Second {
+		t.Errorf("the last spare does nothing until %v after the seal", wait)
 	}
 }
 
 // The promise holds for a spare too, if those before it are dead. This poll was sealed at its close, and the ledger would call the spare at once.
 func TestBugASpareThatIsLiveForFiveSecondsOfAnOverloadGivesItsShare(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
 	job := record(api.Stage_STAGE_DECRYPTING)
 	job.Requested.Spec.DecryptWindowMs = time.Minute.Milliseconds()
 	sealed := time.UnixMilli(job.Closed.TimeMs)
-	m := &sharer{Seat: seatInRush(int(job.Spec().Threshold) + 1)}
+	m := &sharer{Seat: seatInRush(int(job.Spec().Threshold) + 3)} // the two before it do not wait at all
 	m.step(seat.News{Heard: job, Proved: job}, sealed)
 	for now := sealed; m.task == 0 && now.Sub(sealed) <= 4*time.Second; now = now.Add(10 * time.Millisecond) {
 		for _, action := range m.Step(seat.Tick{}, now) {

@@ -47,7 +47,7 @@ func TestNothingIsDoneWithoutProof(t *testing.T) {
 				now = later(now, s.Wake())
 			default:
 				err := rapid.SampledFrom([]error{nil, nil, errors.New("no")}).Draw(t, "error")
-				need := &api.AwaitNeedResponse{Missing: rapid.Uint32().Draw(t, "missing"), Later: rapid.Bool().Draw(t, "later")}
+				need := &api.AwaitNeedResponse{Missing: rapid.Uint32().Draw(t, "missing")}
 				event = seat.Done{ID: running[len(running)-1], Err: err, News: news, Need: need}
 			}
 			for _, action := range s.Step(event, now) {
@@ -71,7 +71,7 @@ func checkAction(t *rapid.T, action seat.Action, proved api.Stage, secrets seat.
 	if action.Kind == seat.NoteStored && secrets != (seat.Secrets{Key: true, Opening: true, EpochOver: true}) {
 		t.Fatalf("a note that is false, or frees no key, with %+v", secrets)
 	}
-	anchoring := action.Kind == seat.Anchor || action.Kind == seat.AskTurn || action.Kind == seat.VerifyAnchor
+	anchoring := action.Kind == seat.Anchor || action.Kind == seat.VerifyAnchor
 	if v3 := action.Job.Spec().GetVersion() != 0; (v3 && anchoring) || (!v3 && action.Kind == seat.NoteStored) {
 		t.Fatalf("%v is for the other version", action.Kind)
 	}

@@ -44,10 +44,10 @@ func (s *Seat) whileVoting() Kind {
 func (s *Seat) shouldBePrepared() bool {
 	r := &s.round.readiness
 	if r.at.IsZero() {
-		lead := records.AnchorLead(s.proved)
+		lead := records.PreparingLead(s.proved)
 		r.at = s.deadline().Add(s.upTo(lead/2) - lead)
 	}
-	return workingRank(s.proved, s.heard, s.member) < s.preparedMembers() && s.reached(r.at)
+	return workingRank(s.proved, s.heard, s.member) < s.firstToGo() && s.reached(r.at)
 }
 
 // planToNoteAgain allows for a replica that drops a note, and so keeps the epoch key on the

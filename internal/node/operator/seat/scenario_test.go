@@ -24,8 +24,8 @@ var start = time.UnixMilli(1_800_000_000_000)
 // keyed at 1s, closes at 1h, and has 20s to decrypt.
 //
 //	seat member=N [rtt=D] [v3]   a new seat, whose epoch key is in its folder
-//	news [heard=STAGE] [proved=STAGE] [dealings=…] [anchors=…] [shares=…] [lost=…] [signed=…] [missed] [moves=MINUTES,…] [sealed]
-//	done KIND [err=REASON] [missing=N] [later] [and, for Fetch, as news]
+//	news [heard=STAGE] [proved=STAGE] [dealings=…] [anchors=…] [shares=…] [lost=…] [missed] [moves=MINUTES,…] [sealed]
+//	done KIND [err=REASON] [missing=N] [and, for Fetch, as news]
 //	secrets [key] [opening] [over]
 //	wait until=TIME              ticks whenever the seat asks to be woken
 //
@@ -125,7 +125,7 @@ func details(action seat.Action) (text string) {
 }
 
 func (s *scenario) done() seat.Done {
-	done := seat.Done{News: s.news(), Need: &api.AwaitNeedResponse{Later: s.directive.HasArg("later")}}
+	done := seat.Done{News: s.news(), Need: new(api.AwaitNeedResponse)}
 	for _, missing := range s.numbers("missing") {
 		done.Need.Missing = missing
 	}
@@ -151,7 +151,7 @@ func (s *scenario) news() seat.News {
 		makeVersion3(news.Proved, s.numbers("moves"), s.directive.HasArg("sealed"))
 	}
 	if heard := news.Heard; heard != nil {
-		heard.Lost, heard.BatchesSigned = s.numbers("lost"), s.numbers("signed")
+		heard.Lost = s.numbers("lost")
 		for _, member := range s.numbers("dealings") {
 			heard.Dealings = append(heard.Dealings, &api.Dealing{Member: member})
 		}

@@ -51,25 +51,21 @@ func contribute[M interface{ GetMember() uint32 }](s *Seat, kind Kind, accepted 
 // hasAnchors is true of a poll of version 2, even one that was carried into edition 3.
 func (s *Seat) hasAnchors() bool { return s.proved.Spec().Version == 0 }
 
-// whileVotingV2 anchors for either of two reasons. At the end of its epoch every
-// member does, so that the poll's own secret can take the epoch key's place. Near
-// the close some do, which leaves a twentieth of the work on a share for after it.
+// whileVotingV2 anchors at the end of the epoch, so that the poll's own secret can take the epoch key's place.
 func (s *Seat) whileVotingV2() Kind {
 	secrets := s.config.Secrets(s.proved)
 	anchored := s.round.done[Anchor] || (s.heard.AnchorOf(s.member) != nil && !s.round.unanchored)
 	switch {
-	case secrets.EpochOver && !secrets.Opening:
-		return Keep
-	case secrets.EpochOver && secrets.Key && s.keyLingers():
-		return VerifyAnchor
-	case secrets.EpochOver && !anchored:
-		return Anchor
-	case s.proved.Boxed() || !s.nearClose():
+	case !secrets.EpochOver:
 		return 0
-	case anchored:
-		return s.once(Prepare)
+	case !secrets.Opening:
+		return Keep
+	case secrets.Key && s.keyLingers():
+		return VerifyAnchor
+	case !anchored:
+		return Anchor
 	}
-	return s.inAnchoringTurn()
+	return 0
 }
 
 // keyLingers reports whether an epoch key has outlasted its epoch for long, on no more than
