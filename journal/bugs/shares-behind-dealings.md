@@ -7,6 +7,12 @@
 **Cause.** An operator ranks its work for the processor, but not its uploads. Each member sent 9 MB first: eight dealings, each to several replicas, and anchors. A share joins the back of that, in part inside the kernel.
 
 **Tried,** one run each. Sending a dealing to [fewer replicas at once](slow-dealing-sent-to-all.md) made it 66 s, and was undone. Keeping the kernel's queue short (`TCP_NOTSENT_LOWAT`, 32 KiB) made it 50 s, but by then only one of the eight had its key,
-where all had had theirs after 37 s. That was left out. A cure needs one queue for all of an operator's uploads, by deadline, that still passes a paused replica within a second.
+where all had had theirs after 37 s. That was left out.
 
-**Test.** `HEAVY=1 go test ./internal/node/operator -run TestBugSharesWaitBehindOtherPollsDealingsOnASlowUplink` is expected to fail. So is its small twin, `TestBugAnUrgentCallWaitsBehindUploadsThatHaveTime` in `internal/net/hedge`.
+**Fix.** A pool sends its large bodies one at a time, the soonest due first, and small calls never wait for them. The next begins when the replica [says that it has the last](slow-dealing-sent-to-all.md),
+or after 0.6 s if no replica has asked for it. So a share has one dealing ahead of it at most. On simulated links of 1 Mbit/s, with eight dealings waiting, a share took 1.0 s, and one of 565 KB 7.1 s.
+
+**Cost.** An operator that is far away sends one dealing in each two round trips or more.
+
+**Test.** `HEAVY=1 go test ./internal/node/operator -run TestBugSharesWaitBehindOtherPollsDealingsOnASlowUplink`, and in `internal/net/hedge`,
+`TestBugAnUrgentCallWaitsBehindUploadsThatHaveTime` and `TestSharesPassDealingsOnASlowUplink`.

@@ -17,6 +17,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/limit"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
+	"github.com/quorumglass/quorumglass/internal/sys/sched"
 )
 
 // BaseURL is what to give Connect clients that use a Pool.
@@ -50,6 +51,8 @@ type Config struct {
 type Pool struct {
 	*Health
 	hedgeAfter time.Duration
+	// uplink has one place, for the large body that is being sent.
+	uplink *sched.Scheduler
 
 	routing sync.Mutex // guards home, and the servers' URLs
 	home    int
@@ -59,7 +62,10 @@ type Pool struct {
 // New returns a pool of at least one server.
 func New(config Config) *Pool {
 	probe := func(ctx context.Context, server int) error { return config.Probe(Pin(ctx, server)) }
-	return &Pool{Health: NewHealth(len(config.Servers), probe), hedgeAfter: config.HedgeAfter, home: config.Home, servers: slices.Clone(config.Servers)}
+	return &Pool{
+		Health: NewHealth(len(config.Servers), probe), hedgeAfter: config.HedgeAfter, uplink: sched.New(1, func(int) {}),
+		home: config.Home, servers: slices.Clone(config.Servers),
+	}
 }
 
 type routeKey struct{}
@@ -199,11 +205,13 @@ func (p *Pool) Do(request *http.Request) (response *http.Response, err error) {
 	}
 	// Attempts may outlast this call, after which the request is its caller's again.
 	original, lastErr := request.Clone(ctx), errors.New("no answer")
+	original.ContentLength = int64(len(body))
+	original.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(body)), nil }
 	haste, _ := ctx.Value(hasteKey{}).(time.Duration)
-	err = Run(ctx, Call[*http.Response]{
+	call := Call[*http.Response]{
 		Peers: p.inTurn(ctx), Health: p.Health, Patience: p.hedgeAfter, Haste: haste, Insist: r.insist,
 		Ask: func(ctx context.Context, i int) (*http.Response, error) {
-			return p.attempt(i, original.Clone(ctx), body, moved)
+			return p.attempt(i, original.Clone(ctx), moved)
 		},
 		Weigh: func(server int, answer *http.Response, err error) Verdict {
 			if err != nil {
@@ -214,8 +222,20 @@ func (p *Pool) Do(request *http.Request) (response *http.Response, err error) {
 			note(ctx, server)
 			return Done
 		},
-	})
-	if err != nil {
+	}
+	if len(body) > rpc.LargeBody {
+		sending, done := context.WithCancel(ctx)
+		defer done()
+		upload, err := p.beginUpload(sending, body)
+		if err != nil {
+			return nil, err
+		}
+		call.Vouched = upload.vouchedUntil
+		call.Ask = func(ctx context.Context, i int) (*http.Response, error) {
+			return upload.sendTo(i, original.Clone(ctx), moved)
+		}
+	}
+	if err = Run(ctx, call); err != nil {
 		if context.Cause(ctx) == context.DeadlineExceeded {
 			err = context.DeadlineExceeded
 		}
@@ -240,14 +260,10 @@ func whileMoving(parent context.Context) (ctx context.Context, moved func() erro
 }
 
 // attempt reads the whole response, since a server can stall halfway through one.
-func (p *Pool) attempt(i int, request *http.Request, body []byte, moved func() error) (*http.Response, error) {
-	request.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(body)), nil }
-	request.Body, request.ContentLength = http.NoBody, int64(len(body))
-	if len(body) > 0 {
+func (p *Pool) attempt(i int, request *http.Request, moved func() error) (*http.Response, error) {
+	request.Body = http.NoBody
+	if request.ContentLength > 0 {
 		request.Body, _ = request.GetBody()
-	}
-	if len(body) > rpc.LargeBody {
-		request.Header.Set("Expect", "100-continue")
 	}
 	response, err := p.send(i, request)
 	if err != nil {

@@ -44,6 +44,8 @@ type Call[T any] struct {
 	Urgent bool
 	// Haste, if not zero, takes the place of Patience for the first attempt, unless the peers are swamped or all slow.
 	Haste time.Duration
+	// Vouched, if set, says until when a peer is to be counted on whatever its health.
+	Vouched func(peer int) time.Time
 
 	// Ask is called concurrently, and must return soon after ctx ends.
 	Ask func(ctx context.Context, peer int) (T, error)
@@ -165,6 +167,14 @@ func (r *running[T]) newAttempt(peer int, now time.Time) attempt {
 
 // countedUntil returns how long a pending peer can be counted on, by what is known now.
 func (r *running[T]) countedUntil(peer int) time.Time {
+	until := r.patientUntil(peer)
+	if r.Vouched == nil {
+		return until
+	}
+	return slices.MaxFunc([]time.Time{until, r.Vouched(peer)}, time.Time.Compare)
+}
+
+func (r *running[T]) patientUntil(peer int) time.Time {
 	a := r.pending[peer]
 	switch {
 	case a.ofSuspect && r.suspect[peer]:

@@ -9,15 +9,10 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 )
 
 // Eight dealings have minutes, and a share that follows them has 20 s. The uplink carries a megabit a second, in the order of writing.
 func TestBugAnUrgentCallWaitsBehindUploadsThatHaveTime(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		uplink := make(chan struct{}, 1)
 		carry := func(r *http.Request) (*http.Response, error) {

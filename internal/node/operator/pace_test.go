@@ -51,9 +51,6 @@ func (n *network) slowUplink(slow *atomic.Bool) string {
 // With no other polls, the same links decrypt it in about 3 s.
 func TestBugSharesWaitBehindOtherPollsDealingsOnASlowUplink(t *testing.T) {
 	bugtest.Heavy(t)
-	if bugtest.Open(t) {
-		return
-	}
 	n := start(t, devnet.Config{Profile: "standard", Ledgers: 3}, 11)
 	var slow atomic.Bool
 	for _, node := range n.Operators {

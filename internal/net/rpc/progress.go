@@ -1,0 +1,59 @@
+package rpc
+
+// A sender cannot tell its own slow link from a server that is paused, since a probe waits behind the upload.
+// So a server that is asked to says how much of a body it has had, in informational responses.
+
+import (
+	"io"
+	"net/http"
+	"net/http/httptrace"
+	"net/textproto"
+	"strconv"
+	"time"
+)
+
+const (
+	// progressHeader asks for reports in a request, and has the count of bytes in each.
+	progressHeader = "Quorumglass-Received"
+	// reportEvery is longer than a dealing takes on a quick link, which so gets one report.
+	reportEvery = 250 * time.Millisecond
+)
+
+// AskProgress returns a request whose body waits until the server is ready for it. Then heard
+// is called from time to time with the bytes that the server claims to have.
+func AskProgress(r *http.Request, heard func(received int)) *http.Request {
+	r.Header.Set("Expect", "100-continue")
+	r.Header.Set(progressHeader, "0")
+	trace := &httptrace.ClientTrace{Got1xxResponse: func(_ int, header textproto.MIMEHeader) error {
+		received, _ := strconv.Atoi(header.Get(progressHeader))
+		heard(received)
+		return nil
+	}}
+	return r.WithContext(httptrace.WithClientTrace(r.Context(), trace))
+}
+
+// ReportProgress answers [AskProgress]. The handler must read the body itself, before it writes.
+func ReportProgress(w http.ResponseWriter, r *http.Request) {
+	if r.Header.Get(progressHeader) != "" && r.ContentLength > LargeBody {
+		r.Body = &reportingBody{ReadCloser: r.Body, w: w, size: r.ContentLength, reported: time.Now()}
+	}
+}
+
+type reportingBody struct {
+	io.ReadCloser
+	w              http.ResponseWriter
+	size, received int64
+	reported       time.Time
+}
+
+func (b *reportingBody) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p)
+	b.received += int64(n)
+	if n > 0 && (b.received == b.size || time.Since(b.reported) >= reportEvery) {
+		b.w.Header().Set(progressHeader, strconv.FormatInt(b.received, 10))
+		b.w.WriteHeader(http.StatusProcessing)
+		b.w.Header().Del(progressHeader)
+		b.reported = time.Now()
+	}
+	return n, err
+}
