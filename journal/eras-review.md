@@ -18,13 +18,15 @@ Each test failed before its mend.
 
 Listing links newest first, as their author proposed, would have mended only the first of the two lists.
 
-## Open
+## Mended later
 
 **A loss that Q keepers signed may never be logged.** If the copy has a handover whose record nobody gives, `apply` counts the old roster's signatures, and the ledger counts the new one's. With the leaver among just Q signers, the floors move and the replicas wait for ever.
-Such a plan also seats the leaver again. The ledger's check must stay, or past keepers could reset it. The mend is for a plan to name the roster at its copy's end, which changes a signed file. A second plan, with the latest genesis and every keeper's signature, brought the network back in one trial. `TestBugALossThatEnoughKeepersSignedIsNeverLogged`.
+Such a plan also seats the leaver again. The ledger's check must stay, or past keepers could reset it. The mend is for a plan to name the roster at its copy's end, which changes a signed file. A second plan, with the latest genesis and every keeper's signature, brought the network back in one trial. 
+The plan now has that roster, found as the ledger finds it, and `apply` moves no floor until Q of it have signed. `TestALossWaitsForTheKeepersOfAHandoverThatOnlyItsCopyHas`.
 
 **Q past keepers can forge a receipt that `receipt check` passes,** even with the latest genesis. SECURITY.md said that they fool only a client that knows no later era.
-Refusing eras that the log never had would stop this test, but not Q old replica keys, which can sign any small log of a true era. The check should say what it takes on trust, as the audit of an archive does. `TestBugPastKeepersForgeAReceiptThatPassesTheOfflineCheck`.
+Refusing eras that the log never had would stop this test, but not Q old replica keys, which can sign any small log of a true era. The check should say what it takes on trust, as the audit of an archive does. 
+Both are done. No offline check can do more: a receipt is made before the next era, so it cannot have a proof that ties it to that. `TestPastKeepersCannotPassOffAReceiptAsThePresentOnes`.
 
 ## Tried, and sound
 

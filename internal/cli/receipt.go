@@ -62,6 +62,7 @@ type receiptView struct {
 	Turn       uint32          `json:"turn,omitempty"`
 	Standing   client.Standing `json:"standing,omitempty"`
 	ChangeCode string          `json:"change_code,omitempty"`
+	PastEra    bool            `json:"past_era,omitempty"`
 }
 
 // newReceiptView checks the receipt, offline.
@@ -79,6 +80,7 @@ func newReceiptView(g *client.Genesis, receipt *api.Receipt) (receiptView, error
 		Batch:        shown.Batch.GetNumber(),
 		Counted:      ledgerTime(shown.TimeMs),
 		Turn:         receipt.GetRow().GetRow().GetTurn(),
+		PastEra:      shown.PastEra,
 	}, nil
 }
 
@@ -90,6 +92,9 @@ func (v receiptView) writeText(w io.Writer) {
 	}
 	writeAnswers(w, v.Answers)
 	fmt.Fprintf(w, "Its digest, %s, is in the signed log.\n", v.BallotDigest)
+	if v.PastEra {
+		fmt.Fprintf(w, "That is the word of keepers from before the last change. To hold it to today's log, run \"quorumglass audit %d --receipt FILE\".\n", v.Poll)
+	}
 	if v.File != "" {
 		fmt.Fprintf(w, "The receipt is in %s.\n", v.File)
 	}

@@ -32,6 +32,8 @@ type charterView struct {
 	Settings  genesis.Settings  `json:"settings"`
 	// SignedBy numbers the present replicas whose keepers have signed.
 	SignedBy []int `json:"signed_by"`
+	// CopyRoster must sign too.
+	CopyRoster *genesis.Roster `json:"copy_roster,omitempty"`
 }
 
 func viewOfPlan(plan reset.Plan, verdict reset.Verdict) planView {
@@ -41,7 +43,7 @@ func viewOfPlan(plan reset.Plan, verdict reset.Verdict) planView {
 		view.NotBefore = waits[0]
 	}
 	if verdict.Loss != "" {
-		view.Charter = &charterView{eras.Name(next.EraID()), next.Signers, next.BeaconKey, next.Replicas, next.Settings, plan.SignedBy(verdict.Present.Roster())}
+		view.Charter = &charterView{eras.Name(next.EraID()), next.Signers, next.BeaconKey, next.Replicas, next.Settings, plan.SignedBy(verdict.Present.Roster()), plan.CopyRoster}
 	}
 	return view
 }
@@ -88,6 +90,9 @@ func (v planView) writeCharter(w io.Writer) {
 		fmt.Fprint(w, "\nIts settings are the source's word, so check them:\n")
 		writeSettings(w, c.Settings)
 		fmt.Fprintf(w, "\nThe keepers of replicas %v have signed its charter, and it takes %d.\n", c.SignedBy, v.Present.Signers)
+		if c.CopyRoster != nil {
+			fmt.Fprintf(w, "THE COPY HAS A CHANGE OF KEEPERS THAT THIS PLAN UNDOES. Plan again with the latest genesis file, or have %d of those keepers sign too.\n", c.CopyRoster.Signers)
+		}
 	}
 }
 

@@ -128,6 +128,13 @@ func (s *Stopped) Plan(reports []reset.Report, seating *genesis.Genesis) (reset.
 	// Nobody could sign on from a charter of a loss that was logged, but that the keepers have given up.
 	if err == nil && (verdict.Loss != "" || seating != nil || copied.Summary().Era.LossMs > known.Present().TimeMs()) {
 		after := max(known.Present().TimeMs(), book.Own().Charter().GetTimeMs(), copied.Summary().Era.TimeMs, lastNumber(known, reports))
+		fromCopy, chainErr := era.NewChain(copied.Network())
+		if chainErr != nil {
+			return plan, chainErr
+		}
+		if _, _ = fromCopy.Take(plan.Records...); fromCopy.Present().ID != known.Present().ID {
+			plan.CopyRoster = new(fromCopy.Present().Network.Roster())
+		}
 		plan.Charter, err = draftLoss(verdict.Present, seating, copied.Settings(), max(time.Now().UnixMilli(), after+1), plan.Copy)
 	}
 	plan.Sign(s.genesis, s.key)

@@ -13,6 +13,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/node/ledger/floor"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/reset"
+	"github.com/quorumglass/quorumglass/internal/protocol/era"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules"
 )
 
@@ -141,6 +142,11 @@ func (a application) beginEra() error {
 	}
 	if err := a.book.CheckLoss(command); err != nil {
 		return err
+	}
+	if a.CopyRoster != nil {
+		if err := era.CheckSigned(command.Era, *a.CopyRoster); err != nil {
+			return fmt.Errorf("the copy has a later roster than the genesis file, whose keepers must sign too: %w", err)
+		}
 	}
 	if dated := time.UnixMilli(command.Era.Charter.TimeMs); time.Until(dated) > rules.MaxCharterLead {
 		return fmt.Errorf("the charter is dated %s, which is ahead of this clock", dated.UTC().Format(time.RFC3339))

@@ -3,6 +3,7 @@ package evidence
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
@@ -115,5 +116,10 @@ func (n *Network) KeptReceipt(receipt *api.Receipt) (*Acknowledgement, error) {
 	if lost := n.Lost(then.Era(), receipt.Proof.Leaves[0].Index); lost != nil {
 		return nil, fmt.Errorf("the ballot does not count: it was %w", lost)
 	}
+	// Only a loss can bypass an era, so this one was made up by keepers who have since left.
+	if ours, err := n.eras.Lineage(n.Era()); err == nil && !slices.Contains(ours, then.Era()) && n.LossSince(then.Era()) == nil {
+		return nil, n.otherEra(nil)
+	}
+	shown.PastEra = then.Era() != n.Era()
 	return shown, nil
 }

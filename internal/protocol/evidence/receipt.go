@@ -12,7 +12,9 @@ import (
 
 // An Acknowledgement is what a receipt shows.
 type Acknowledgement struct {
-	TimeMs int64
+	// PastEra says that it rests on keys which have since been retired, and which could still sign anything.
+	PastEra bool
+	TimeMs  int64
 	// Exactly one of these is set: the batch that holds the ballot, or from edition 3 its row.
 	Batch *api.Batch
 	Row   *api.Row

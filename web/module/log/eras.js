@@ -133,6 +133,15 @@ export class Eras {
   }
 
   /**
+   * Only a loss can bypass an era. Any other that the log lacks was made up by keepers who had left.
+   * @param {Era} era
+   */
+  isMadeUp(era) {
+    const ours = this.#lineage(this.present);
+    return !ours.at(-1)?.leaf && !ours.includes(era) && !this.mayHaveLost(era);
+  }
+
+  /**
    * Whether the charters alone show that a reset has taken away a leaf of an era's log.
    * @type {(era: Era, index: number) => boolean}
    */

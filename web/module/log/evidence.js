@@ -126,7 +126,9 @@ export class Evidence {
   /** Checks a receipt in its own era, whose records it may carry. A reset may have lost it since. */
   keptReceipt(receipt) {
     this.eras.take(receipt?.eras);
-    return this.receipt(receipt, this.eras.of(receipt?.proof?.checkpoint)?.log);
+    const era = this.eras.of(receipt?.proof?.checkpoint);
+    if (era && this.eras.isMadeUp(era)) throw new Error('the receipt is of an era that the log never had');
+    return this.receipt(receipt, era?.log);
   }
 
   /** Checks that the log counts a receipt's ballot. */

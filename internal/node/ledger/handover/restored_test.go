@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
-	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/node/ledger"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/reset"
+	"github.com/quorumglass/quorumglass/internal/protocol/era"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
@@ -40,7 +40,8 @@ func loseAllAfter(t *testing.T, n *bubble.Network, h *bubble.Handover) (publishe
 }
 
 // resetRestored requires the replicas to serve again, after a loss that some keepers sign.
-func resetRestored(t *testing.T, g, seating *genesis.Genesis, replicas, keepers []*bubble.Node) (next *genesis.Genesis) {
+// If they come in several groups, the plan must be refused until the last has signed.
+func resetRestored(t *testing.T, g, seating *genesis.Genesis, replicas []*bubble.Node, keepers ...[]*bubble.Node) (next *genesis.Genesis) {
 	var stopped []*ledger.Stopped
 	var reports []reset.Report
 	for _, node := range replicas {
@@ -53,10 +54,15 @@ func resetRestored(t *testing.T, g, seating *genesis.Genesis, replicas, keepers 
 	}
 	plan := must(stopped[0].Plan(reports, seating))
 	verdict := must(plan.Judge(g))
-	for _, node := range keepers {
-		must(0, plan.SignCharter(verdict, must(keyfile.Read(filepath.Join(filepath.Dir(node.KeysDir), "keeper.key")))))
-	}
 	time.Sleep(reset.LongestRefusal)
+	for _, group := range keepers {
+		if _, err := stopped[0].Apply(plan, ledger.Consent{Loss: true}); !errors.Is(err, era.ErrUnsigned) {
+			t.Fatalf("with %d signatures, applying gives %v", len(plan.Keepers), err)
+		}
+		for _, node := range group {
+			must(0, plan.SignCharter(verdict, must(keyfile.Read(filepath.Join(filepath.Dir(node.KeysDir), "keeper.key")))))
+		}
+	}
 	for i, s := range stopped {
 		must(s.Apply(plan, ledger.Consent{Loss: true}))
 		replicas[i].Start()
@@ -98,15 +104,12 @@ func TestALossThatDropsASeatKeepsOlderPollsBallots(t *testing.T) {
 	})
 }
 
-func TestBugALossThatEnoughKeepersSignedIsNeverLogged(t *testing.T) {
+func TestALossWaitsForTheKeepersOfAHandoverThatOnlyItsCopyHas(t *testing.T) {
 	t.Parallel()
-	if bugtest.Open(t) {
-		return
-	}
 	bubble.Run(t, threeOfFour(0), func(t *testing.T, n *bubble.Network) {
 		h := n.PrepareHandover(4)
 		loseAllAfter(t, n, h)
-		resetRestored(t, n.Genesis, nil, append(n.Replicas[:3:3], leaverAsFounded(h)), append(n.Replicas[:2:2], h.Leavers...))
+		resetRestored(t, n.Genesis, nil, append(n.Replicas[:3:3], leaverAsFounded(h)), append(n.Replicas[:2:2], h.Leavers...), n.Replicas[2:3])
 	})
 }
 

@@ -84,6 +84,9 @@ type Plan struct {
 	// Proofs has, by its size, the consistency proof of each floor that the source says is on the copy.
 	Proofs  map[int64]tlog.TreeProof `json:"proofs"`
 	Records Records                  `json:"records,omitempty"`
+	// CopyRoster is the one that the copy takes for the present, if Records lack its era.
+	// The ledger takes a loss only from Q of its keepers, so they must sign too.
+	CopyRoster *genesis.Roster `json:"copy_roster,omitempty"`
 	// Charter is an api.Charter, if the plan is a loss.
 	Charter   []byte      `json:"charter,omitempty"`
 	Signature genesis.Hex `json:"signature,omitempty"`

@@ -15,6 +15,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/node/ledger/merklelog"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica"
 	"github.com/quorumglass/quorumglass/internal/protocol/authority"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
 )
@@ -96,11 +97,16 @@ func (s *State) overtaken(step step) bool {
 
 func isCharter(step step) bool { return step.Command.GetCharter() != nil }
 
-// applyGroup gives each charter a run of its own. It needs the root of all before it, and changes how all after it is checked.
+// standsAlone reports whether a step needs a run of its own. A charter needs the root of all before it, and
+// changes how all after it is checked. An amendment may stop the horizon, which must stop at one place on every replica.
+func standsAlone(step step) bool {
+	return isCharter(step) || step.Command.GetWrite().GetWrite().GetAmend() != nil
+}
+
 func (s *State) applyGroup(tx *replica.Tx, entries []replica.Entry) (answers []any, err error) {
 	for steps := s.decodeEntries(entries); len(steps) > 0; {
 		count := len(steps)
-		if at := slices.IndexFunc(steps, isCharter); at >= 0 {
+		if at := slices.IndexFunc(steps, standsAlone); at >= 0 {
 			count = max(at, 1)
 		}
 		more, err := s.applySteps(tx, entries[:count], steps[:count])
@@ -110,6 +116,13 @@ func (s *State) applyGroup(tx *replica.Tx, entries []replica.Entry) (answers []a
 		answers, entries, steps = append(answers, more...), entries[count:], steps[count:]
 	}
 	return answers, nil
+}
+
+// Network returns the network as it is in the era in force.
+func (s *State) Network() *genesis.Genesis {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.rules.Era()
 }
 
 // CheckLoss reports why the charter of a loss would be refused as the next entry, or nil.
