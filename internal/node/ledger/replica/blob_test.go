@@ -161,6 +161,21 @@ func TestUnwantedBlobsAreCollected(t *testing.T) {
 	}
 }
 
+func TestRestartsDoNotPutOffTheEndOfAnUnwantedBlob(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1)
+	data := randomBytes(1000)
+	orphan := c.put(0, data)
+	c.configs[0].BlobGrace, c.configs[0].BlobLifetime = 50*time.Millisecond, 3*time.Second
+	c.eventually("dropping the blob", func() error {
+		c.stop(0)
+		c.start(0)
+		c.leader()
+		time.Sleep(time.Second)
+		return unless(!c.processes[0].has(orphan, data), "it is still there")
+	})
+}
+
 func TestSizeLimits(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3)

@@ -1,15 +1,13 @@
 package blob
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"time"
 )
 
-// sweep forgets the blobs that earlier sweeps found unwanted too, once the log has passed
-// the last time at which an entry could name them. So a replica that has vouched for a blob
-// keeps it until that has been used or has expired, however long a liar holds it back.
+// sweep forgets the blobs that are not wanted, once the log has passed the last time at which
+// an entry could name them. The index has that time, so a restart does not put it off.
+// A replica that has vouched for a blob thus keeps it until that has been used or has expired, however long a liar holds it back.
 // It then frees the segments that are mostly dead.
 func (f *files) sweep(ctx context.Context, cfg Config) {
 	// Nothing more will be added to these, and after the flush all is indexed.
@@ -25,25 +23,21 @@ func (f *files) sweep(ctx context.Context, cfg Config) {
 		return
 	}
 
-	doomed := map[location]time.Time{}
 	for hash, at := range f.all() {
 		if ctx.Err() != nil {
 			return
 		}
 		now, applied := cfg.Times() // first, or an entry could slip in between the two
-		if !cfg.Keeps(hash) {
-			until, seen := f.doomed[at.place()]
-			if seen && applied.After(until) {
-				f.forget(hash, at)
-				continue
-			}
-			doomed[at.place()] = cmp.Or(until, now.Add(cfg.Lifetime))
+		if at.namedByMs == 0 {
+			f.amend(hash, at, func(at *location) { at.namedByMs = now.Add(cfg.Lifetime).UnixMilli() })
+		} else if applied.UnixMilli() > at.namedByMs && !cfg.Keeps(hash) {
+			f.forget(hash, at)
+			continue
 		}
 		if _, sealed := live[at.segment]; sealed {
 			live[at.segment] += span(at.size)
 		}
 	}
-	f.doomed = doomed
 
 	sparse := map[uint64]bool{}
 	for segment, bytes := range live {
