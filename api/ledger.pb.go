@@ -314,6 +314,8 @@ type GetStatusResponse struct {
 	Settings      uint64 `protobuf:"varint,50,opt,name=settings,proto3" json:"settings,omitempty"`
 	Edition       uint32 `protobuf:"varint,51,opt,name=edition,proto3" json:"edition,omitempty"`
 	LatestEdition uint32 `protobuf:"varint,52,opt,name=latest_edition,json=latestEdition,proto3" json:"latest_edition,omitempty"`
+	// Unset while all history is kept.
+	Horizon       *Horizon `protobuf:"bytes,107,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -481,6 +483,66 @@ func (x *GetStatusResponse) GetLatestEdition() uint32 {
 	return 0
 }
 
+func (x *GetStatusResponse) GetHorizon() *Horizon {
+	if x != nil {
+		return x.Horizon
+	}
+	return nil
+}
+
+// Horizon is the oldest poll whose rows are kept, and its request's leaf. No Bundled leaf before that is kept.
+type Horizon struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	Leaf          uint64                 `protobuf:"varint,2,opt,name=leaf,proto3" json:"leaf,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Horizon) Reset() {
+	*x = Horizon{}
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Horizon) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Horizon) ProtoMessage() {}
+
+func (x *Horizon) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Horizon.ProtoReflect.Descriptor instead.
+func (*Horizon) Descriptor() ([]byte, []int) {
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Horizon) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *Horizon) GetLeaf() uint64 {
+	if x != nil {
+		return x.Leaf
+	}
+	return 0
+}
+
 type GetSettingsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If set, 16 random bytes, which the answer's signatures then cover.
@@ -491,7 +553,7 @@ type GetSettingsRequest struct {
 
 func (x *GetSettingsRequest) Reset() {
 	*x = GetSettingsRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[6]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -503,7 +565,7 @@ func (x *GetSettingsRequest) String() string {
 func (*GetSettingsRequest) ProtoMessage() {}
 
 func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[6]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -516,7 +578,7 @@ func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettingsRequest.ProtoReflect.Descriptor instead.
 func (*GetSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{6}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetSettingsRequest) GetChallenge() []byte {
@@ -539,7 +601,7 @@ type GetSettingsResponse struct {
 
 func (x *GetSettingsResponse) Reset() {
 	*x = GetSettingsResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[7]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -551,7 +613,7 @@ func (x *GetSettingsResponse) String() string {
 func (*GetSettingsResponse) ProtoMessage() {}
 
 func (x *GetSettingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[7]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -564,7 +626,7 @@ func (x *GetSettingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettingsResponse.ProtoReflect.Descriptor instead.
 func (*GetSettingsResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{7}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetSettingsResponse) GetProof() *LogProof {
@@ -591,7 +653,7 @@ type GetQuoteRequest struct {
 
 func (x *GetQuoteRequest) Reset() {
 	*x = GetQuoteRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[8]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -603,7 +665,7 @@ func (x *GetQuoteRequest) String() string {
 func (*GetQuoteRequest) ProtoMessage() {}
 
 func (x *GetQuoteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[8]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -616,7 +678,7 @@ func (x *GetQuoteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetQuoteRequest.ProtoReflect.Descriptor instead.
 func (*GetQuoteRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{8}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetQuoteRequest) GetSpec() *JobSpec {
@@ -636,7 +698,7 @@ type GetQuoteResponse struct {
 
 func (x *GetQuoteResponse) Reset() {
 	*x = GetQuoteResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[9]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -648,7 +710,7 @@ func (x *GetQuoteResponse) String() string {
 func (*GetQuoteResponse) ProtoMessage() {}
 
 func (x *GetQuoteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[9]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -661,7 +723,7 @@ func (x *GetQuoteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetQuoteResponse.ProtoReflect.Descriptor instead.
 func (*GetQuoteResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{9}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetQuoteResponse) GetLeastFee() uint64 {
@@ -687,7 +749,7 @@ type GetAccountRequest struct {
 
 func (x *GetAccountRequest) Reset() {
 	*x = GetAccountRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[10]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -699,7 +761,7 @@ func (x *GetAccountRequest) String() string {
 func (*GetAccountRequest) ProtoMessage() {}
 
 func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[10]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -712,7 +774,7 @@ func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountRequest.ProtoReflect.Descriptor instead.
 func (*GetAccountRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{10}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetAccountRequest) GetAccount() []byte {
@@ -731,7 +793,7 @@ type GetAccountResponse struct {
 
 func (x *GetAccountResponse) Reset() {
 	*x = GetAccountResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[11]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -743,7 +805,7 @@ func (x *GetAccountResponse) String() string {
 func (*GetAccountResponse) ProtoMessage() {}
 
 func (x *GetAccountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[11]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -756,7 +818,7 @@ func (x *GetAccountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountResponse.ProtoReflect.Descriptor instead.
 func (*GetAccountResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetAccountResponse) GetBalance() uint64 {
@@ -778,7 +840,7 @@ type GetOperatorRequest struct {
 
 func (x *GetOperatorRequest) Reset() {
 	*x = GetOperatorRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[12]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -790,7 +852,7 @@ func (x *GetOperatorRequest) String() string {
 func (*GetOperatorRequest) ProtoMessage() {}
 
 func (x *GetOperatorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[12]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -803,7 +865,7 @@ func (x *GetOperatorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOperatorRequest.ProtoReflect.Descriptor instead.
 func (*GetOperatorRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetOperatorRequest) GetIdentity() []byte {
@@ -838,7 +900,7 @@ type GetOperatorResponse struct {
 
 func (x *GetOperatorResponse) Reset() {
 	*x = GetOperatorResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[13]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -850,7 +912,7 @@ func (x *GetOperatorResponse) String() string {
 func (*GetOperatorResponse) ProtoMessage() {}
 
 func (x *GetOperatorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[13]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -863,7 +925,7 @@ func (x *GetOperatorResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOperatorResponse.ProtoReflect.Descriptor instead.
 func (*GetOperatorResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetOperatorResponse) GetOperator() *Operator {
@@ -891,7 +953,7 @@ type ListOperatorsRequest struct {
 
 func (x *ListOperatorsRequest) Reset() {
 	*x = ListOperatorsRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[14]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -903,7 +965,7 @@ func (x *ListOperatorsRequest) String() string {
 func (*ListOperatorsRequest) ProtoMessage() {}
 
 func (x *ListOperatorsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[14]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -916,7 +978,7 @@ func (x *ListOperatorsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOperatorsRequest.ProtoReflect.Descriptor instead.
 func (*ListOperatorsRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListOperatorsRequest) GetPage() []byte {
@@ -944,7 +1006,7 @@ type ListOperatorsResponse struct {
 
 func (x *ListOperatorsResponse) Reset() {
 	*x = ListOperatorsResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[15]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -956,7 +1018,7 @@ func (x *ListOperatorsResponse) String() string {
 func (*ListOperatorsResponse) ProtoMessage() {}
 
 func (x *ListOperatorsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[15]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -969,7 +1031,7 @@ func (x *ListOperatorsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOperatorsResponse.ProtoReflect.Descriptor instead.
 func (*ListOperatorsResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListOperatorsResponse) GetOperators() []*Operator {
@@ -1007,7 +1069,7 @@ type GetJobRequest struct {
 
 func (x *GetJobRequest) Reset() {
 	*x = GetJobRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[16]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1019,7 +1081,7 @@ func (x *GetJobRequest) String() string {
 func (*GetJobRequest) ProtoMessage() {}
 
 func (x *GetJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[16]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1032,7 +1094,7 @@ func (x *GetJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetJobRequest.ProtoReflect.Descriptor instead.
 func (*GetJobRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetJobRequest) GetId() uint64 {
@@ -1112,7 +1174,7 @@ type GetJobResponse struct {
 
 func (x *GetJobResponse) Reset() {
 	*x = GetJobResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[17]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1124,7 +1186,7 @@ func (x *GetJobResponse) String() string {
 func (*GetJobResponse) ProtoMessage() {}
 
 func (x *GetJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[17]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1137,7 +1199,7 @@ func (x *GetJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetJobResponse.ProtoReflect.Descriptor instead.
 func (*GetJobResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetJobResponse) GetJob() *Job {
@@ -1213,7 +1275,7 @@ type ListJobsRequest struct {
 
 func (x *ListJobsRequest) Reset() {
 	*x = ListJobsRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[18]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1225,7 +1287,7 @@ func (x *ListJobsRequest) String() string {
 func (*ListJobsRequest) ProtoMessage() {}
 
 func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[18]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1238,7 +1300,7 @@ func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsRequest.ProtoReflect.Descriptor instead.
 func (*ListJobsRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListJobsRequest) GetBefore() uint64 {
@@ -1315,7 +1377,7 @@ type ListJobsResponse struct {
 
 func (x *ListJobsResponse) Reset() {
 	*x = ListJobsResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[19]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1327,7 +1389,7 @@ func (x *ListJobsResponse) String() string {
 func (*ListJobsResponse) ProtoMessage() {}
 
 func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[19]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1340,7 +1402,7 @@ func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsResponse.ProtoReflect.Descriptor instead.
 func (*ListJobsResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListJobsResponse) GetJobs() []*Job {
@@ -1391,7 +1453,7 @@ type WatchJobsRequest struct {
 
 func (x *WatchJobsRequest) Reset() {
 	*x = WatchJobsRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[20]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1403,7 +1465,7 @@ func (x *WatchJobsRequest) String() string {
 func (*WatchJobsRequest) ProtoMessage() {}
 
 func (x *WatchJobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[20]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1416,7 +1478,7 @@ func (x *WatchJobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchJobsRequest.ProtoReflect.Descriptor instead.
 func (*WatchJobsRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *WatchJobsRequest) GetIds() []uint64 {
@@ -1493,7 +1555,7 @@ type WatchPart struct {
 
 func (x *WatchPart) Reset() {
 	*x = WatchPart{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[21]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1505,7 +1567,7 @@ func (x *WatchPart) String() string {
 func (*WatchPart) ProtoMessage() {}
 
 func (x *WatchPart) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[21]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1518,7 +1580,7 @@ func (x *WatchPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchPart.ProtoReflect.Descriptor instead.
 func (*WatchPart) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *WatchPart) GetRevision() uint64 {
@@ -1558,7 +1620,7 @@ type WatchJobsResponse struct {
 
 func (x *WatchJobsResponse) Reset() {
 	*x = WatchJobsResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[22]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1570,7 +1632,7 @@ func (x *WatchJobsResponse) String() string {
 func (*WatchJobsResponse) ProtoMessage() {}
 
 func (x *WatchJobsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[22]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1583,7 +1645,7 @@ func (x *WatchJobsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchJobsResponse.ProtoReflect.Descriptor instead.
 func (*WatchJobsResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *WatchJobsResponse) GetUpdates() []*WatchJobsResponse_Update {
@@ -1659,7 +1721,7 @@ type AwaitNeedRequest struct {
 
 func (x *AwaitNeedRequest) Reset() {
 	*x = AwaitNeedRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[23]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1671,7 +1733,7 @@ func (x *AwaitNeedRequest) String() string {
 func (*AwaitNeedRequest) ProtoMessage() {}
 
 func (x *AwaitNeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[23]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1684,7 +1746,7 @@ func (x *AwaitNeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitNeedRequest.ProtoReflect.Descriptor instead.
 func (*AwaitNeedRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AwaitNeedRequest) GetJob() uint64 {
@@ -1711,7 +1773,7 @@ type AwaitNeedResponse struct {
 
 func (x *AwaitNeedResponse) Reset() {
 	*x = AwaitNeedResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[24]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1723,7 +1785,7 @@ func (x *AwaitNeedResponse) String() string {
 func (*AwaitNeedResponse) ProtoMessage() {}
 
 func (x *AwaitNeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[24]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1736,7 +1798,7 @@ func (x *AwaitNeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitNeedResponse.ProtoReflect.Descriptor instead.
 func (*AwaitNeedResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *AwaitNeedResponse) GetMissing() uint32 {
@@ -1759,7 +1821,7 @@ type ListBatchesRequest struct {
 
 func (x *ListBatchesRequest) Reset() {
 	*x = ListBatchesRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[25]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1771,7 +1833,7 @@ func (x *ListBatchesRequest) String() string {
 func (*ListBatchesRequest) ProtoMessage() {}
 
 func (x *ListBatchesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[25]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1784,7 +1846,7 @@ func (x *ListBatchesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBatchesRequest.ProtoReflect.Descriptor instead.
 func (*ListBatchesRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListBatchesRequest) GetJob() uint64 {
@@ -1826,7 +1888,7 @@ type ListBatchesResponse struct {
 
 func (x *ListBatchesResponse) Reset() {
 	*x = ListBatchesResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[26]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1838,7 +1900,7 @@ func (x *ListBatchesResponse) String() string {
 func (*ListBatchesResponse) ProtoMessage() {}
 
 func (x *ListBatchesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[26]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1851,7 +1913,7 @@ func (x *ListBatchesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBatchesResponse.ProtoReflect.Descriptor instead.
 func (*ListBatchesResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListBatchesResponse) GetBatches() []*Batch {
@@ -1881,7 +1943,7 @@ type ListRowsRequest struct {
 
 func (x *ListRowsRequest) Reset() {
 	*x = ListRowsRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[27]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1893,7 +1955,7 @@ func (x *ListRowsRequest) String() string {
 func (*ListRowsRequest) ProtoMessage() {}
 
 func (x *ListRowsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[27]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1906,7 +1968,7 @@ func (x *ListRowsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRowsRequest.ProtoReflect.Descriptor instead.
 func (*ListRowsRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListRowsRequest) GetJob() uint64 {
@@ -1943,7 +2005,7 @@ type ListRowsResponse struct {
 
 func (x *ListRowsResponse) Reset() {
 	*x = ListRowsResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[28]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1955,7 +2017,7 @@ func (x *ListRowsResponse) String() string {
 func (*ListRowsResponse) ProtoMessage() {}
 
 func (x *ListRowsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[28]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1968,7 +2030,7 @@ func (x *ListRowsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRowsResponse.ProtoReflect.Descriptor instead.
 func (*ListRowsResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListRowsResponse) GetRows() []*RowProof {
@@ -2003,7 +2065,7 @@ type GetRollRequest struct {
 
 func (x *GetRollRequest) Reset() {
 	*x = GetRollRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[29]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2015,7 +2077,7 @@ func (x *GetRollRequest) String() string {
 func (*GetRollRequest) ProtoMessage() {}
 
 func (x *GetRollRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[29]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2028,7 +2090,7 @@ func (x *GetRollRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRollRequest.ProtoReflect.Descriptor instead.
 func (*GetRollRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetRollRequest) GetId() uint64 {
@@ -2056,7 +2118,7 @@ type GetRollResponse struct {
 
 func (x *GetRollResponse) Reset() {
 	*x = GetRollResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[30]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2068,7 +2130,7 @@ func (x *GetRollResponse) String() string {
 func (*GetRollResponse) ProtoMessage() {}
 
 func (x *GetRollResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[30]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2081,7 +2143,7 @@ func (x *GetRollResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRollResponse.ProtoReflect.Descriptor instead.
 func (*GetRollResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetRollResponse) GetRoll() *VoterRoll {
@@ -2109,7 +2171,7 @@ type GetReceiptRequest struct {
 
 func (x *GetReceiptRequest) Reset() {
 	*x = GetReceiptRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[31]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2121,7 +2183,7 @@ func (x *GetReceiptRequest) String() string {
 func (*GetReceiptRequest) ProtoMessage() {}
 
 func (x *GetReceiptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[31]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2134,7 +2196,7 @@ func (x *GetReceiptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReceiptRequest.ProtoReflect.Descriptor instead.
 func (*GetReceiptRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetReceiptRequest) GetJob() uint64 {
@@ -2167,7 +2229,7 @@ type GetReceiptResponse struct {
 
 func (x *GetReceiptResponse) Reset() {
 	*x = GetReceiptResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[32]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2179,7 +2241,7 @@ func (x *GetReceiptResponse) String() string {
 func (*GetReceiptResponse) ProtoMessage() {}
 
 func (x *GetReceiptResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[32]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2192,7 +2254,7 @@ func (x *GetReceiptResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReceiptResponse.ProtoReflect.Descriptor instead.
 func (*GetReceiptResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetReceiptResponse) GetReceipt() *Receipt {
@@ -2212,7 +2274,7 @@ type GetBlobsRequest struct {
 
 func (x *GetBlobsRequest) Reset() {
 	*x = GetBlobsRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[33]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2224,7 +2286,7 @@ func (x *GetBlobsRequest) String() string {
 func (*GetBlobsRequest) ProtoMessage() {}
 
 func (x *GetBlobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[33]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2237,7 +2299,7 @@ func (x *GetBlobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlobsRequest.ProtoReflect.Descriptor instead.
 func (*GetBlobsRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetBlobsRequest) GetHashes() [][]byte {
@@ -2256,7 +2318,7 @@ type GetBlobsResponse struct {
 
 func (x *GetBlobsResponse) Reset() {
 	*x = GetBlobsResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[34]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2268,7 +2330,7 @@ func (x *GetBlobsResponse) String() string {
 func (*GetBlobsResponse) ProtoMessage() {}
 
 func (x *GetBlobsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[34]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2281,7 +2343,7 @@ func (x *GetBlobsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlobsResponse.ProtoReflect.Descriptor instead.
 func (*GetBlobsResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetBlobsResponse) GetBlobs() [][]byte {
@@ -2304,7 +2366,7 @@ type GetSlicesRequest struct {
 
 func (x *GetSlicesRequest) Reset() {
 	*x = GetSlicesRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[35]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2316,7 +2378,7 @@ func (x *GetSlicesRequest) String() string {
 func (*GetSlicesRequest) ProtoMessage() {}
 
 func (x *GetSlicesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[35]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2329,7 +2391,7 @@ func (x *GetSlicesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSlicesRequest.ProtoReflect.Descriptor instead.
 func (*GetSlicesRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetSlicesRequest) GetJob() uint64 {
@@ -2364,7 +2426,7 @@ type GetSlicesResponse struct {
 
 func (x *GetSlicesResponse) Reset() {
 	*x = GetSlicesResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[36]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2376,7 +2438,7 @@ func (x *GetSlicesResponse) String() string {
 func (*GetSlicesResponse) ProtoMessage() {}
 
 func (x *GetSlicesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[36]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2389,7 +2451,7 @@ func (x *GetSlicesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSlicesResponse.ProtoReflect.Descriptor instead.
 func (*GetSlicesResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetSlicesResponse) GetSlices() [][]byte {
@@ -2418,7 +2480,7 @@ type DealtSlice struct {
 
 func (x *DealtSlice) Reset() {
 	*x = DealtSlice{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[37]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2430,7 +2492,7 @@ func (x *DealtSlice) String() string {
 func (*DealtSlice) ProtoMessage() {}
 
 func (x *DealtSlice) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[37]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2443,7 +2505,7 @@ func (x *DealtSlice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DealtSlice.ProtoReflect.Descriptor instead.
 func (*DealtSlice) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *DealtSlice) GetSlice() []byte {
@@ -2475,7 +2537,7 @@ type GetCheckpointRequest struct {
 
 func (x *GetCheckpointRequest) Reset() {
 	*x = GetCheckpointRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[38]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2487,7 +2549,7 @@ func (x *GetCheckpointRequest) String() string {
 func (*GetCheckpointRequest) ProtoMessage() {}
 
 func (x *GetCheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[38]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2500,7 +2562,7 @@ func (x *GetCheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCheckpointRequest.ProtoReflect.Descriptor instead.
 func (*GetCheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetCheckpointRequest) GetSinceSize() uint64 {
@@ -2540,7 +2602,7 @@ type GetCheckpointResponse struct {
 
 func (x *GetCheckpointResponse) Reset() {
 	*x = GetCheckpointResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[39]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2552,7 +2614,7 @@ func (x *GetCheckpointResponse) String() string {
 func (*GetCheckpointResponse) ProtoMessage() {}
 
 func (x *GetCheckpointResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[39]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2565,7 +2627,7 @@ func (x *GetCheckpointResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCheckpointResponse.ProtoReflect.Descriptor instead.
 func (*GetCheckpointResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *GetCheckpointResponse) GetCheckpoint() string {
@@ -2606,7 +2668,7 @@ type GetLeavesRequest struct {
 
 func (x *GetLeavesRequest) Reset() {
 	*x = GetLeavesRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[40]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2618,7 +2680,7 @@ func (x *GetLeavesRequest) String() string {
 func (*GetLeavesRequest) ProtoMessage() {}
 
 func (x *GetLeavesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[40]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2631,7 +2693,7 @@ func (x *GetLeavesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLeavesRequest.ProtoReflect.Descriptor instead.
 func (*GetLeavesRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *GetLeavesRequest) GetFrom() uint64 {
@@ -2649,15 +2711,16 @@ func (x *GetLeavesRequest) GetLimit() uint32 {
 }
 
 type GetLeavesResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Proof         *LogProof              `protobuf:"bytes,1,opt,name=proof,proto3" json:"proof,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The next leaves, but for Bundled ones below the horizon.
+	Proof         *LogProof `protobuf:"bytes,1,opt,name=proof,proto3" json:"proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetLeavesResponse) Reset() {
 	*x = GetLeavesResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[41]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2669,7 +2732,7 @@ func (x *GetLeavesResponse) String() string {
 func (*GetLeavesResponse) ProtoMessage() {}
 
 func (x *GetLeavesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[41]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2682,7 +2745,7 @@ func (x *GetLeavesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLeavesResponse.ProtoReflect.Descriptor instead.
 func (*GetLeavesResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{41}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *GetLeavesResponse) GetProof() *LogProof {
@@ -2700,7 +2763,7 @@ type GetErasRequest struct {
 
 func (x *GetErasRequest) Reset() {
 	*x = GetErasRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[42]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2712,7 +2775,7 @@ func (x *GetErasRequest) String() string {
 func (*GetErasRequest) ProtoMessage() {}
 
 func (x *GetErasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[42]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2725,7 +2788,7 @@ func (x *GetErasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetErasRequest.ProtoReflect.Descriptor instead.
 func (*GetErasRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{42}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 type GetErasResponse struct {
@@ -2738,7 +2801,7 @@ type GetErasResponse struct {
 
 func (x *GetErasResponse) Reset() {
 	*x = GetErasResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[43]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2750,7 +2813,7 @@ func (x *GetErasResponse) String() string {
 func (*GetErasResponse) ProtoMessage() {}
 
 func (x *GetErasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[43]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2763,7 +2826,7 @@ func (x *GetErasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetErasResponse.ProtoReflect.Descriptor instead.
 func (*GetErasResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{43}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *GetErasResponse) GetRecords() []*LogProof {
@@ -2785,7 +2848,7 @@ type WatchJobsResponse_Update struct {
 
 func (x *WatchJobsResponse_Update) Reset() {
 	*x = WatchJobsResponse_Update{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[44]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2797,7 +2860,7 @@ func (x *WatchJobsResponse_Update) String() string {
 func (*WatchJobsResponse_Update) ProtoMessage() {}
 
 func (x *WatchJobsResponse_Update) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[44]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2810,7 +2873,7 @@ func (x *WatchJobsResponse_Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchJobsResponse_Update.ProtoReflect.Descriptor instead.
 func (*WatchJobsResponse_Update) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{22, 0}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{23, 0}
 }
 
 func (x *WatchJobsResponse_Update) GetJob() *Job {
@@ -2854,7 +2917,7 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"\aserials\x18\x02 \x01(\fR\aserials\x12,\n" +
 	"\x04rows\x18d \x03(\v2\x18.quorumglass.v1.RowProofR\x04rows\x12/\n" +
 	"\x05turns\x18e \x03(\v2\x19.quorumglass.v1.TurnProofR\x05turns\"\x12\n" +
-	"\x10GetStatusRequest\"\xb0\x04\n" +
+	"\x10GetStatusRequest\"\xe3\x04\n" +
 	"\x11GetStatusResponse\x12\x18\n" +
 	"\anetwork\x18\x01 \x01(\fR\anetwork\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\rR\areplica\x12\x16\n" +
@@ -2875,7 +2938,11 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"\x04rush\x18\x0f \x01(\bR\x04rush\x12\x1a\n" +
 	"\bsettings\x182 \x01(\x04R\bsettings\x12\x18\n" +
 	"\aedition\x183 \x01(\rR\aedition\x12%\n" +
-	"\x0elatest_edition\x184 \x01(\rR\rlatestEdition\"2\n" +
+	"\x0elatest_edition\x184 \x01(\rR\rlatestEdition\x121\n" +
+	"\ahorizon\x18k \x01(\v2\x17.quorumglass.v1.HorizonR\ahorizon\"/\n" +
+	"\aHorizon\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x12\n" +
+	"\x04leaf\x18\x02 \x01(\x04R\x04leaf\"2\n" +
 	"\x12GetSettingsRequest\x12\x1c\n" +
 	"\tchallenge\x18\x01 \x01(\fR\tchallenge\"\x88\x01\n" +
 	"\x13GetSettingsResponse\x12.\n" +
@@ -3078,7 +3145,7 @@ func file_quorumglass_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_quorumglass_v1_ledger_proto_rawDescData
 }
 
-var file_quorumglass_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_quorumglass_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_quorumglass_v1_ledger_proto_goTypes = []any{
 	(*SubmitRequest)(nil),            // 0: quorumglass.v1.SubmitRequest
 	(*SubmitResponse)(nil),           // 1: quorumglass.v1.SubmitResponse
@@ -3086,144 +3153,146 @@ var file_quorumglass_v1_ledger_proto_goTypes = []any{
 	(*GetFatesResponse)(nil),         // 3: quorumglass.v1.GetFatesResponse
 	(*GetStatusRequest)(nil),         // 4: quorumglass.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),        // 5: quorumglass.v1.GetStatusResponse
-	(*GetSettingsRequest)(nil),       // 6: quorumglass.v1.GetSettingsRequest
-	(*GetSettingsResponse)(nil),      // 7: quorumglass.v1.GetSettingsResponse
-	(*GetQuoteRequest)(nil),          // 8: quorumglass.v1.GetQuoteRequest
-	(*GetQuoteResponse)(nil),         // 9: quorumglass.v1.GetQuoteResponse
-	(*GetAccountRequest)(nil),        // 10: quorumglass.v1.GetAccountRequest
-	(*GetAccountResponse)(nil),       // 11: quorumglass.v1.GetAccountResponse
-	(*GetOperatorRequest)(nil),       // 12: quorumglass.v1.GetOperatorRequest
-	(*GetOperatorResponse)(nil),      // 13: quorumglass.v1.GetOperatorResponse
-	(*ListOperatorsRequest)(nil),     // 14: quorumglass.v1.ListOperatorsRequest
-	(*ListOperatorsResponse)(nil),    // 15: quorumglass.v1.ListOperatorsResponse
-	(*GetJobRequest)(nil),            // 16: quorumglass.v1.GetJobRequest
-	(*GetJobResponse)(nil),           // 17: quorumglass.v1.GetJobResponse
-	(*ListJobsRequest)(nil),          // 18: quorumglass.v1.ListJobsRequest
-	(*ListJobsResponse)(nil),         // 19: quorumglass.v1.ListJobsResponse
-	(*WatchJobsRequest)(nil),         // 20: quorumglass.v1.WatchJobsRequest
-	(*WatchPart)(nil),                // 21: quorumglass.v1.WatchPart
-	(*WatchJobsResponse)(nil),        // 22: quorumglass.v1.WatchJobsResponse
-	(*AwaitNeedRequest)(nil),         // 23: quorumglass.v1.AwaitNeedRequest
-	(*AwaitNeedResponse)(nil),        // 24: quorumglass.v1.AwaitNeedResponse
-	(*ListBatchesRequest)(nil),       // 25: quorumglass.v1.ListBatchesRequest
-	(*ListBatchesResponse)(nil),      // 26: quorumglass.v1.ListBatchesResponse
-	(*ListRowsRequest)(nil),          // 27: quorumglass.v1.ListRowsRequest
-	(*ListRowsResponse)(nil),         // 28: quorumglass.v1.ListRowsResponse
-	(*GetRollRequest)(nil),           // 29: quorumglass.v1.GetRollRequest
-	(*GetRollResponse)(nil),          // 30: quorumglass.v1.GetRollResponse
-	(*GetReceiptRequest)(nil),        // 31: quorumglass.v1.GetReceiptRequest
-	(*GetReceiptResponse)(nil),       // 32: quorumglass.v1.GetReceiptResponse
-	(*GetBlobsRequest)(nil),          // 33: quorumglass.v1.GetBlobsRequest
-	(*GetBlobsResponse)(nil),         // 34: quorumglass.v1.GetBlobsResponse
-	(*GetSlicesRequest)(nil),         // 35: quorumglass.v1.GetSlicesRequest
-	(*GetSlicesResponse)(nil),        // 36: quorumglass.v1.GetSlicesResponse
-	(*DealtSlice)(nil),               // 37: quorumglass.v1.DealtSlice
-	(*GetCheckpointRequest)(nil),     // 38: quorumglass.v1.GetCheckpointRequest
-	(*GetCheckpointResponse)(nil),    // 39: quorumglass.v1.GetCheckpointResponse
-	(*GetLeavesRequest)(nil),         // 40: quorumglass.v1.GetLeavesRequest
-	(*GetLeavesResponse)(nil),        // 41: quorumglass.v1.GetLeavesResponse
-	(*GetErasRequest)(nil),           // 42: quorumglass.v1.GetErasRequest
-	(*GetErasResponse)(nil),          // 43: quorumglass.v1.GetErasResponse
-	(*WatchJobsResponse_Update)(nil), // 44: quorumglass.v1.WatchJobsResponse.Update
-	(*SignedWrite)(nil),              // 45: quorumglass.v1.SignedWrite
-	(*Outcome)(nil),                  // 46: quorumglass.v1.Outcome
-	(*LogProof)(nil),                 // 47: quorumglass.v1.LogProof
-	(*RowProof)(nil),                 // 48: quorumglass.v1.RowProof
-	(*TurnProof)(nil),                // 49: quorumglass.v1.TurnProof
-	(*LogHead)(nil),                  // 50: quorumglass.v1.LogHead
-	(*Refusal_Signature)(nil),        // 51: quorumglass.v1.Refusal.Signature
-	(*JobSpec)(nil),                  // 52: quorumglass.v1.JobSpec
-	(*Operator)(nil),                 // 53: quorumglass.v1.Operator
-	(Stage)(0),                       // 54: quorumglass.v1.Stage
-	(*Job)(nil),                      // 55: quorumglass.v1.Job
-	(*Keeper)(nil),                   // 56: quorumglass.v1.Keeper
-	(*Batch)(nil),                    // 57: quorumglass.v1.Batch
-	(*VoterRoll)(nil),                // 58: quorumglass.v1.VoterRoll
-	(*Receipt)(nil),                  // 59: quorumglass.v1.Receipt
+	(*Horizon)(nil),                  // 6: quorumglass.v1.Horizon
+	(*GetSettingsRequest)(nil),       // 7: quorumglass.v1.GetSettingsRequest
+	(*GetSettingsResponse)(nil),      // 8: quorumglass.v1.GetSettingsResponse
+	(*GetQuoteRequest)(nil),          // 9: quorumglass.v1.GetQuoteRequest
+	(*GetQuoteResponse)(nil),         // 10: quorumglass.v1.GetQuoteResponse
+	(*GetAccountRequest)(nil),        // 11: quorumglass.v1.GetAccountRequest
+	(*GetAccountResponse)(nil),       // 12: quorumglass.v1.GetAccountResponse
+	(*GetOperatorRequest)(nil),       // 13: quorumglass.v1.GetOperatorRequest
+	(*GetOperatorResponse)(nil),      // 14: quorumglass.v1.GetOperatorResponse
+	(*ListOperatorsRequest)(nil),     // 15: quorumglass.v1.ListOperatorsRequest
+	(*ListOperatorsResponse)(nil),    // 16: quorumglass.v1.ListOperatorsResponse
+	(*GetJobRequest)(nil),            // 17: quorumglass.v1.GetJobRequest
+	(*GetJobResponse)(nil),           // 18: quorumglass.v1.GetJobResponse
+	(*ListJobsRequest)(nil),          // 19: quorumglass.v1.ListJobsRequest
+	(*ListJobsResponse)(nil),         // 20: quorumglass.v1.ListJobsResponse
+	(*WatchJobsRequest)(nil),         // 21: quorumglass.v1.WatchJobsRequest
+	(*WatchPart)(nil),                // 22: quorumglass.v1.WatchPart
+	(*WatchJobsResponse)(nil),        // 23: quorumglass.v1.WatchJobsResponse
+	(*AwaitNeedRequest)(nil),         // 24: quorumglass.v1.AwaitNeedRequest
+	(*AwaitNeedResponse)(nil),        // 25: quorumglass.v1.AwaitNeedResponse
+	(*ListBatchesRequest)(nil),       // 26: quorumglass.v1.ListBatchesRequest
+	(*ListBatchesResponse)(nil),      // 27: quorumglass.v1.ListBatchesResponse
+	(*ListRowsRequest)(nil),          // 28: quorumglass.v1.ListRowsRequest
+	(*ListRowsResponse)(nil),         // 29: quorumglass.v1.ListRowsResponse
+	(*GetRollRequest)(nil),           // 30: quorumglass.v1.GetRollRequest
+	(*GetRollResponse)(nil),          // 31: quorumglass.v1.GetRollResponse
+	(*GetReceiptRequest)(nil),        // 32: quorumglass.v1.GetReceiptRequest
+	(*GetReceiptResponse)(nil),       // 33: quorumglass.v1.GetReceiptResponse
+	(*GetBlobsRequest)(nil),          // 34: quorumglass.v1.GetBlobsRequest
+	(*GetBlobsResponse)(nil),         // 35: quorumglass.v1.GetBlobsResponse
+	(*GetSlicesRequest)(nil),         // 36: quorumglass.v1.GetSlicesRequest
+	(*GetSlicesResponse)(nil),        // 37: quorumglass.v1.GetSlicesResponse
+	(*DealtSlice)(nil),               // 38: quorumglass.v1.DealtSlice
+	(*GetCheckpointRequest)(nil),     // 39: quorumglass.v1.GetCheckpointRequest
+	(*GetCheckpointResponse)(nil),    // 40: quorumglass.v1.GetCheckpointResponse
+	(*GetLeavesRequest)(nil),         // 41: quorumglass.v1.GetLeavesRequest
+	(*GetLeavesResponse)(nil),        // 42: quorumglass.v1.GetLeavesResponse
+	(*GetErasRequest)(nil),           // 43: quorumglass.v1.GetErasRequest
+	(*GetErasResponse)(nil),          // 44: quorumglass.v1.GetErasResponse
+	(*WatchJobsResponse_Update)(nil), // 45: quorumglass.v1.WatchJobsResponse.Update
+	(*SignedWrite)(nil),              // 46: quorumglass.v1.SignedWrite
+	(*Outcome)(nil),                  // 47: quorumglass.v1.Outcome
+	(*LogProof)(nil),                 // 48: quorumglass.v1.LogProof
+	(*RowProof)(nil),                 // 49: quorumglass.v1.RowProof
+	(*TurnProof)(nil),                // 50: quorumglass.v1.TurnProof
+	(*LogHead)(nil),                  // 51: quorumglass.v1.LogHead
+	(*Refusal_Signature)(nil),        // 52: quorumglass.v1.Refusal.Signature
+	(*JobSpec)(nil),                  // 53: quorumglass.v1.JobSpec
+	(*Operator)(nil),                 // 54: quorumglass.v1.Operator
+	(Stage)(0),                       // 55: quorumglass.v1.Stage
+	(*Job)(nil),                      // 56: quorumglass.v1.Job
+	(*Keeper)(nil),                   // 57: quorumglass.v1.Keeper
+	(*Batch)(nil),                    // 58: quorumglass.v1.Batch
+	(*VoterRoll)(nil),                // 59: quorumglass.v1.VoterRoll
+	(*Receipt)(nil),                  // 60: quorumglass.v1.Receipt
 }
 var file_quorumglass_v1_ledger_proto_depIdxs = []int32{
-	45, // 0: quorumglass.v1.SubmitRequest.write:type_name -> quorumglass.v1.SignedWrite
-	46, // 1: quorumglass.v1.SubmitResponse.outcome:type_name -> quorumglass.v1.Outcome
-	47, // 2: quorumglass.v1.GetFatesResponse.proof:type_name -> quorumglass.v1.LogProof
-	48, // 3: quorumglass.v1.GetFatesResponse.rows:type_name -> quorumglass.v1.RowProof
-	49, // 4: quorumglass.v1.GetFatesResponse.turns:type_name -> quorumglass.v1.TurnProof
-	50, // 5: quorumglass.v1.GetStatusResponse.head:type_name -> quorumglass.v1.LogHead
-	47, // 6: quorumglass.v1.GetSettingsResponse.proof:type_name -> quorumglass.v1.LogProof
-	51, // 7: quorumglass.v1.GetSettingsResponse.signatures:type_name -> quorumglass.v1.Refusal.Signature
-	52, // 8: quorumglass.v1.GetQuoteRequest.spec:type_name -> quorumglass.v1.JobSpec
-	53, // 9: quorumglass.v1.GetOperatorResponse.operator:type_name -> quorumglass.v1.Operator
-	47, // 10: quorumglass.v1.GetOperatorResponse.proof:type_name -> quorumglass.v1.LogProof
-	53, // 11: quorumglass.v1.ListOperatorsResponse.operators:type_name -> quorumglass.v1.Operator
-	54, // 12: quorumglass.v1.GetJobRequest.at_least:type_name -> quorumglass.v1.Stage
-	55, // 13: quorumglass.v1.GetJobResponse.job:type_name -> quorumglass.v1.Job
-	47, // 14: quorumglass.v1.GetJobResponse.proof:type_name -> quorumglass.v1.LogProof
-	47, // 15: quorumglass.v1.GetJobResponse.notes:type_name -> quorumglass.v1.LogProof
-	56, // 16: quorumglass.v1.GetJobResponse.keepers:type_name -> quorumglass.v1.Keeper
-	55, // 17: quorumglass.v1.ListJobsResponse.jobs:type_name -> quorumglass.v1.Job
-	21, // 18: quorumglass.v1.WatchJobsRequest.after_part:type_name -> quorumglass.v1.WatchPart
-	44, // 19: quorumglass.v1.WatchJobsResponse.updates:type_name -> quorumglass.v1.WatchJobsResponse.Update
-	50, // 20: quorumglass.v1.WatchJobsResponse.head:type_name -> quorumglass.v1.LogHead
-	21, // 21: quorumglass.v1.WatchJobsResponse.part:type_name -> quorumglass.v1.WatchPart
-	54, // 22: quorumglass.v1.AwaitNeedRequest.stage:type_name -> quorumglass.v1.Stage
-	57, // 23: quorumglass.v1.ListBatchesResponse.batches:type_name -> quorumglass.v1.Batch
-	47, // 24: quorumglass.v1.ListBatchesResponse.proof:type_name -> quorumglass.v1.LogProof
-	48, // 25: quorumglass.v1.ListRowsResponse.rows:type_name -> quorumglass.v1.RowProof
-	47, // 26: quorumglass.v1.ListRowsResponse.proof:type_name -> quorumglass.v1.LogProof
-	58, // 27: quorumglass.v1.GetRollResponse.roll:type_name -> quorumglass.v1.VoterRoll
-	47, // 28: quorumglass.v1.GetRollResponse.proof:type_name -> quorumglass.v1.LogProof
-	59, // 29: quorumglass.v1.GetReceiptResponse.receipt:type_name -> quorumglass.v1.Receipt
-	37, // 30: quorumglass.v1.GetSlicesResponse.dealt:type_name -> quorumglass.v1.DealtSlice
-	47, // 31: quorumglass.v1.GetLeavesResponse.proof:type_name -> quorumglass.v1.LogProof
-	47, // 32: quorumglass.v1.GetErasResponse.records:type_name -> quorumglass.v1.LogProof
-	55, // 33: quorumglass.v1.WatchJobsResponse.Update.job:type_name -> quorumglass.v1.Job
-	47, // 34: quorumglass.v1.WatchJobsResponse.Update.proof:type_name -> quorumglass.v1.LogProof
-	0,  // 35: quorumglass.v1.LedgerService.Submit:input_type -> quorumglass.v1.SubmitRequest
-	4,  // 36: quorumglass.v1.LedgerService.GetStatus:input_type -> quorumglass.v1.GetStatusRequest
-	6,  // 37: quorumglass.v1.LedgerService.GetSettings:input_type -> quorumglass.v1.GetSettingsRequest
-	42, // 38: quorumglass.v1.LedgerService.GetEras:input_type -> quorumglass.v1.GetErasRequest
-	8,  // 39: quorumglass.v1.LedgerService.GetQuote:input_type -> quorumglass.v1.GetQuoteRequest
-	10, // 40: quorumglass.v1.LedgerService.GetAccount:input_type -> quorumglass.v1.GetAccountRequest
-	12, // 41: quorumglass.v1.LedgerService.GetOperator:input_type -> quorumglass.v1.GetOperatorRequest
-	14, // 42: quorumglass.v1.LedgerService.ListOperators:input_type -> quorumglass.v1.ListOperatorsRequest
-	16, // 43: quorumglass.v1.LedgerService.GetJob:input_type -> quorumglass.v1.GetJobRequest
-	18, // 44: quorumglass.v1.LedgerService.ListJobs:input_type -> quorumglass.v1.ListJobsRequest
-	20, // 45: quorumglass.v1.LedgerService.WatchJobs:input_type -> quorumglass.v1.WatchJobsRequest
-	23, // 46: quorumglass.v1.LedgerService.AwaitNeed:input_type -> quorumglass.v1.AwaitNeedRequest
-	25, // 47: quorumglass.v1.LedgerService.ListBatches:input_type -> quorumglass.v1.ListBatchesRequest
-	27, // 48: quorumglass.v1.LedgerService.ListRows:input_type -> quorumglass.v1.ListRowsRequest
-	29, // 49: quorumglass.v1.LedgerService.GetRoll:input_type -> quorumglass.v1.GetRollRequest
-	31, // 50: quorumglass.v1.LedgerService.GetReceipt:input_type -> quorumglass.v1.GetReceiptRequest
-	2,  // 51: quorumglass.v1.LedgerService.GetFates:input_type -> quorumglass.v1.GetFatesRequest
-	33, // 52: quorumglass.v1.LedgerService.GetBlobs:input_type -> quorumglass.v1.GetBlobsRequest
-	35, // 53: quorumglass.v1.LedgerService.GetSlices:input_type -> quorumglass.v1.GetSlicesRequest
-	38, // 54: quorumglass.v1.LedgerService.GetCheckpoint:input_type -> quorumglass.v1.GetCheckpointRequest
-	40, // 55: quorumglass.v1.LedgerService.GetLeaves:input_type -> quorumglass.v1.GetLeavesRequest
-	1,  // 56: quorumglass.v1.LedgerService.Submit:output_type -> quorumglass.v1.SubmitResponse
-	5,  // 57: quorumglass.v1.LedgerService.GetStatus:output_type -> quorumglass.v1.GetStatusResponse
-	7,  // 58: quorumglass.v1.LedgerService.GetSettings:output_type -> quorumglass.v1.GetSettingsResponse
-	43, // 59: quorumglass.v1.LedgerService.GetEras:output_type -> quorumglass.v1.GetErasResponse
-	9,  // 60: quorumglass.v1.LedgerService.GetQuote:output_type -> quorumglass.v1.GetQuoteResponse
-	11, // 61: quorumglass.v1.LedgerService.GetAccount:output_type -> quorumglass.v1.GetAccountResponse
-	13, // 62: quorumglass.v1.LedgerService.GetOperator:output_type -> quorumglass.v1.GetOperatorResponse
-	15, // 63: quorumglass.v1.LedgerService.ListOperators:output_type -> quorumglass.v1.ListOperatorsResponse
-	17, // 64: quorumglass.v1.LedgerService.GetJob:output_type -> quorumglass.v1.GetJobResponse
-	19, // 65: quorumglass.v1.LedgerService.ListJobs:output_type -> quorumglass.v1.ListJobsResponse
-	22, // 66: quorumglass.v1.LedgerService.WatchJobs:output_type -> quorumglass.v1.WatchJobsResponse
-	24, // 67: quorumglass.v1.LedgerService.AwaitNeed:output_type -> quorumglass.v1.AwaitNeedResponse
-	26, // 68: quorumglass.v1.LedgerService.ListBatches:output_type -> quorumglass.v1.ListBatchesResponse
-	28, // 69: quorumglass.v1.LedgerService.ListRows:output_type -> quorumglass.v1.ListRowsResponse
-	30, // 70: quorumglass.v1.LedgerService.GetRoll:output_type -> quorumglass.v1.GetRollResponse
-	32, // 71: quorumglass.v1.LedgerService.GetReceipt:output_type -> quorumglass.v1.GetReceiptResponse
-	3,  // 72: quorumglass.v1.LedgerService.GetFates:output_type -> quorumglass.v1.GetFatesResponse
-	34, // 73: quorumglass.v1.LedgerService.GetBlobs:output_type -> quorumglass.v1.GetBlobsResponse
-	36, // 74: quorumglass.v1.LedgerService.GetSlices:output_type -> quorumglass.v1.GetSlicesResponse
-	39, // 75: quorumglass.v1.LedgerService.GetCheckpoint:output_type -> quorumglass.v1.GetCheckpointResponse
-	41, // 76: quorumglass.v1.LedgerService.GetLeaves:output_type -> quorumglass.v1.GetLeavesResponse
-	56, // [56:77] is the sub-list for method output_type
-	35, // [35:56] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	46, // 0: quorumglass.v1.SubmitRequest.write:type_name -> quorumglass.v1.SignedWrite
+	47, // 1: quorumglass.v1.SubmitResponse.outcome:type_name -> quorumglass.v1.Outcome
+	48, // 2: quorumglass.v1.GetFatesResponse.proof:type_name -> quorumglass.v1.LogProof
+	49, // 3: quorumglass.v1.GetFatesResponse.rows:type_name -> quorumglass.v1.RowProof
+	50, // 4: quorumglass.v1.GetFatesResponse.turns:type_name -> quorumglass.v1.TurnProof
+	51, // 5: quorumglass.v1.GetStatusResponse.head:type_name -> quorumglass.v1.LogHead
+	6,  // 6: quorumglass.v1.GetStatusResponse.horizon:type_name -> quorumglass.v1.Horizon
+	48, // 7: quorumglass.v1.GetSettingsResponse.proof:type_name -> quorumglass.v1.LogProof
+	52, // 8: quorumglass.v1.GetSettingsResponse.signatures:type_name -> quorumglass.v1.Refusal.Signature
+	53, // 9: quorumglass.v1.GetQuoteRequest.spec:type_name -> quorumglass.v1.JobSpec
+	54, // 10: quorumglass.v1.GetOperatorResponse.operator:type_name -> quorumglass.v1.Operator
+	48, // 11: quorumglass.v1.GetOperatorResponse.proof:type_name -> quorumglass.v1.LogProof
+	54, // 12: quorumglass.v1.ListOperatorsResponse.operators:type_name -> quorumglass.v1.Operator
+	55, // 13: quorumglass.v1.GetJobRequest.at_least:type_name -> quorumglass.v1.Stage
+	56, // 14: quorumglass.v1.GetJobResponse.job:type_name -> quorumglass.v1.Job
+	48, // 15: quorumglass.v1.GetJobResponse.proof:type_name -> quorumglass.v1.LogProof
+	48, // 16: quorumglass.v1.GetJobResponse.notes:type_name -> quorumglass.v1.LogProof
+	57, // 17: quorumglass.v1.GetJobResponse.keepers:type_name -> quorumglass.v1.Keeper
+	56, // 18: quorumglass.v1.ListJobsResponse.jobs:type_name -> quorumglass.v1.Job
+	22, // 19: quorumglass.v1.WatchJobsRequest.after_part:type_name -> quorumglass.v1.WatchPart
+	45, // 20: quorumglass.v1.WatchJobsResponse.updates:type_name -> quorumglass.v1.WatchJobsResponse.Update
+	51, // 21: quorumglass.v1.WatchJobsResponse.head:type_name -> quorumglass.v1.LogHead
+	22, // 22: quorumglass.v1.WatchJobsResponse.part:type_name -> quorumglass.v1.WatchPart
+	55, // 23: quorumglass.v1.AwaitNeedRequest.stage:type_name -> quorumglass.v1.Stage
+	58, // 24: quorumglass.v1.ListBatchesResponse.batches:type_name -> quorumglass.v1.Batch
+	48, // 25: quorumglass.v1.ListBatchesResponse.proof:type_name -> quorumglass.v1.LogProof
+	49, // 26: quorumglass.v1.ListRowsResponse.rows:type_name -> quorumglass.v1.RowProof
+	48, // 27: quorumglass.v1.ListRowsResponse.proof:type_name -> quorumglass.v1.LogProof
+	59, // 28: quorumglass.v1.GetRollResponse.roll:type_name -> quorumglass.v1.VoterRoll
+	48, // 29: quorumglass.v1.GetRollResponse.proof:type_name -> quorumglass.v1.LogProof
+	60, // 30: quorumglass.v1.GetReceiptResponse.receipt:type_name -> quorumglass.v1.Receipt
+	38, // 31: quorumglass.v1.GetSlicesResponse.dealt:type_name -> quorumglass.v1.DealtSlice
+	48, // 32: quorumglass.v1.GetLeavesResponse.proof:type_name -> quorumglass.v1.LogProof
+	48, // 33: quorumglass.v1.GetErasResponse.records:type_name -> quorumglass.v1.LogProof
+	56, // 34: quorumglass.v1.WatchJobsResponse.Update.job:type_name -> quorumglass.v1.Job
+	48, // 35: quorumglass.v1.WatchJobsResponse.Update.proof:type_name -> quorumglass.v1.LogProof
+	0,  // 36: quorumglass.v1.LedgerService.Submit:input_type -> quorumglass.v1.SubmitRequest
+	4,  // 37: quorumglass.v1.LedgerService.GetStatus:input_type -> quorumglass.v1.GetStatusRequest
+	7,  // 38: quorumglass.v1.LedgerService.GetSettings:input_type -> quorumglass.v1.GetSettingsRequest
+	43, // 39: quorumglass.v1.LedgerService.GetEras:input_type -> quorumglass.v1.GetErasRequest
+	9,  // 40: quorumglass.v1.LedgerService.GetQuote:input_type -> quorumglass.v1.GetQuoteRequest
+	11, // 41: quorumglass.v1.LedgerService.GetAccount:input_type -> quorumglass.v1.GetAccountRequest
+	13, // 42: quorumglass.v1.LedgerService.GetOperator:input_type -> quorumglass.v1.GetOperatorRequest
+	15, // 43: quorumglass.v1.LedgerService.ListOperators:input_type -> quorumglass.v1.ListOperatorsRequest
+	17, // 44: quorumglass.v1.LedgerService.GetJob:input_type -> quorumglass.v1.GetJobRequest
+	19, // 45: quorumglass.v1.LedgerService.ListJobs:input_type -> quorumglass.v1.ListJobsRequest
+	21, // 46: quorumglass.v1.LedgerService.WatchJobs:input_type -> quorumglass.v1.WatchJobsRequest
+	24, // 47: quorumglass.v1.LedgerService.AwaitNeed:input_type -> quorumglass.v1.AwaitNeedRequest
+	26, // 48: quorumglass.v1.LedgerService.ListBatches:input_type -> quorumglass.v1.ListBatchesRequest
+	28, // 49: quorumglass.v1.LedgerService.ListRows:input_type -> quorumglass.v1.ListRowsRequest
+	30, // 50: quorumglass.v1.LedgerService.GetRoll:input_type -> quorumglass.v1.GetRollRequest
+	32, // 51: quorumglass.v1.LedgerService.GetReceipt:input_type -> quorumglass.v1.GetReceiptRequest
+	2,  // 52: quorumglass.v1.LedgerService.GetFates:input_type -> quorumglass.v1.GetFatesRequest
+	34, // 53: quorumglass.v1.LedgerService.GetBlobs:input_type -> quorumglass.v1.GetBlobsRequest
+	36, // 54: quorumglass.v1.LedgerService.GetSlices:input_type -> quorumglass.v1.GetSlicesRequest
+	39, // 55: quorumglass.v1.LedgerService.GetCheckpoint:input_type -> quorumglass.v1.GetCheckpointRequest
+	41, // 56: quorumglass.v1.LedgerService.GetLeaves:input_type -> quorumglass.v1.GetLeavesRequest
+	1,  // 57: quorumglass.v1.LedgerService.Submit:output_type -> quorumglass.v1.SubmitResponse
+	5,  // 58: quorumglass.v1.LedgerService.GetStatus:output_type -> quorumglass.v1.GetStatusResponse
+	8,  // 59: quorumglass.v1.LedgerService.GetSettings:output_type -> quorumglass.v1.GetSettingsResponse
+	44, // 60: quorumglass.v1.LedgerService.GetEras:output_type -> quorumglass.v1.GetErasResponse
+	10, // 61: quorumglass.v1.LedgerService.GetQuote:output_type -> quorumglass.v1.GetQuoteResponse
+	12, // 62: quorumglass.v1.LedgerService.GetAccount:output_type -> quorumglass.v1.GetAccountResponse
+	14, // 63: quorumglass.v1.LedgerService.GetOperator:output_type -> quorumglass.v1.GetOperatorResponse
+	16, // 64: quorumglass.v1.LedgerService.ListOperators:output_type -> quorumglass.v1.ListOperatorsResponse
+	18, // 65: quorumglass.v1.LedgerService.GetJob:output_type -> quorumglass.v1.GetJobResponse
+	20, // 66: quorumglass.v1.LedgerService.ListJobs:output_type -> quorumglass.v1.ListJobsResponse
+	23, // 67: quorumglass.v1.LedgerService.WatchJobs:output_type -> quorumglass.v1.WatchJobsResponse
+	25, // 68: quorumglass.v1.LedgerService.AwaitNeed:output_type -> quorumglass.v1.AwaitNeedResponse
+	27, // 69: quorumglass.v1.LedgerService.ListBatches:output_type -> quorumglass.v1.ListBatchesResponse
+	29, // 70: quorumglass.v1.LedgerService.ListRows:output_type -> quorumglass.v1.ListRowsResponse
+	31, // 71: quorumglass.v1.LedgerService.GetRoll:output_type -> quorumglass.v1.GetRollResponse
+	33, // 72: quorumglass.v1.LedgerService.GetReceipt:output_type -> quorumglass.v1.GetReceiptResponse
+	3,  // 73: quorumglass.v1.LedgerService.GetFates:output_type -> quorumglass.v1.GetFatesResponse
+	35, // 74: quorumglass.v1.LedgerService.GetBlobs:output_type -> quorumglass.v1.GetBlobsResponse
+	37, // 75: quorumglass.v1.LedgerService.GetSlices:output_type -> quorumglass.v1.GetSlicesResponse
+	40, // 76: quorumglass.v1.LedgerService.GetCheckpoint:output_type -> quorumglass.v1.GetCheckpointResponse
+	42, // 77: quorumglass.v1.LedgerService.GetLeaves:output_type -> quorumglass.v1.GetLeavesResponse
+	57, // [57:78] is the sub-list for method output_type
+	36, // [36:57] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_quorumglass_v1_ledger_proto_init() }
@@ -3242,7 +3311,7 @@ func file_quorumglass_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorumglass_v1_ledger_proto_rawDesc), len(file_quorumglass_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   45,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -3382,7 +3382,10 @@ type Event struct {
 	// What the write behind this leaf was charged, if anything.
 	Charge *Charge `protobuf:"bytes,53,opt,name=charge,proto3" json:"charge,omitempty"`
 	// The writes behind this leaf. docs/formats.md says which kind of leaf has which.
-	Signed        []*Signed `protobuf:"bytes,30,rep,name=signed,proto3" json:"signed,omitempty"`
+	Signed []*Signed `protobuf:"bytes,30,rep,name=signed,proto3" json:"signed,omitempty"`
+	// So many leaves just before this one are Bundled, so nothing else can be passed off as
+	// dropped history. A Bundled leaf leaves it out.
+	BundlesBefore uint64 `protobuf:"varint,107,opt,name=bundles_before,json=bundlesBefore,proto3" json:"bundles_before,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3686,6 +3689,13 @@ func (x *Event) GetSigned() []*Signed {
 		return x.Signed
 	}
 	return nil
+}
+
+func (x *Event) GetBundlesBefore() uint64 {
+	if x != nil {
+		return x.BundlesBefore
+	}
+	return 0
 }
 
 type isEvent_Kind interface {
@@ -5782,7 +5792,7 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\x06refund\x18\x02 \x01(\x04R\x06refund\x1a:\n" +
 	"\x06Payout\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\fR\aaccount\x12\x16\n" +
-	"\x06amount\x18\x02 \x01(\x04R\x06amount\"\x99\f\n" +
+	"\x06amount\x18\x02 \x01(\x04R\x06amount\"\xc0\f\n" +
 	"\x05Event\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x129\n" +
 	"\trequested\x18\x02 \x01(\v2\x19.quorumglass.v1.RequestedH\x00R\trequested\x12-\n" +
@@ -5815,7 +5825,8 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\froll_changed\x18h \x01(\v2\x1b.quorumglass.v1.RollChangedH\x00R\vrollChanged\x12'\n" +
 	"\x03era\x18i \x01(\v2\x13.quorumglass.v1.EraH\x00R\x03era\x12.\n" +
 	"\x06charge\x185 \x01(\v2\x16.quorumglass.v1.ChargeR\x06charge\x12.\n" +
-	"\x06signed\x18\x1e \x03(\v2\x16.quorumglass.v1.SignedR\x06signedB\x06\n" +
+	"\x06signed\x18\x1e \x03(\v2\x16.quorumglass.v1.SignedR\x06signed\x12%\n" +
+	"\x0ebundles_before\x18k \x01(\x04R\rbundlesBeforeB\x06\n" +
 	"\x04kind\"[\n" +
 	"\x06Charge\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\fR\aaccount\x12\x16\n" +

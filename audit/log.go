@@ -109,7 +109,7 @@ func newLogReader(g *genesis.Genesis, network *evidence.Network) *logReader {
 }
 
 func (r *logReader) read(event evidence.Event) {
-	r.events++
+	r.events = event.Index + 1
 	job := r.jobs[event.GetJob()]
 	signatures, err := r.network.CheckAuthors(job, event.Event)
 	r.signatures += signatures

@@ -150,3 +150,4 @@ before this repository and is not in it.
 | [the-two-designs](the-two-designs.md) | the boxes against version 2.1 with the old path deleted, and each workload's verdict |
 | [old-path-tests-ledger](old-path-tests-ledger.md) | the tests of batches, holds and the old voter, and what guards against each harm now |
 | [elections-in-the-browser](elections-in-the-browser.md) | counting and opening rankings in JavaScript, and the widest ballot's time |
+| [dropping-history](dropping-history.md) | the horizon, and how a reader knows that only bundles are missing |

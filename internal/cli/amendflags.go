@@ -37,6 +37,7 @@ func addSettingsFlags(flags *pflag.FlagSet, s *genesis.Settings) {
 	// Lets a network that one replica could fork have wide ballots, cross-tabs and ranked counts. Off, because a fork
 	// can then expose every ballot. Turn it on if all the replicas have one keeper (journal/edition-3.md).
 	flags.BoolVar(&s.AllowWidePolls, wideFlag, s.AllowWidePolls, "let polls decrypt over 256 values even if one replica could fork the ledger")
+	flags.BoolVar(&s.DropHistory, "drop-history", s.DropHistory, "forget who voted in a poll, and give no more receipts, once it has outlived the retention")
 }
 
 // millis is a flag that takes a duration.

@@ -102,7 +102,7 @@ func foundAlone(w io.Writer, folder string, g *genesis.Genesis, replicas, shardL
 func planningCommand(cmd *cobra.Command, run func(w io.Writer, folder string, g *genesis.Genesis, replicas []string) error) *cobra.Command {
 	g := genesis.New("quorumglass", "standard")
 	g.Settings = genesis.Recommended()
-	g.Capacity = defaultCapacity
+	g.Capacity, g.DropHistory = defaultCapacity, true
 	var replicas, gateways, funds []string
 	var retention, awayAfter time.Duration
 	cmd.Args = cobra.ExactArgs(1)

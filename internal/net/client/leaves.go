@@ -11,7 +11,7 @@ import (
 const leavesPerPage = 1000
 
 // Leaves fetches the proof of some of the log's leaves, in order from the one at
-// this index. The log must be known to have that one.
+// this index, but for bundles that have been dropped. The log must be known to have that one.
 func (c *Client) Leaves(ctx context.Context, from uint64) (*api.LogProof, error) {
 	return ask(ctx, c, question[*api.LogProof]{
 		first: rand.Uint64(),
@@ -29,11 +29,6 @@ func (c *Client) checkLeaves(from uint64, proof *api.LogProof) error {
 	if len(proof.GetLeaves()) == 0 {
 		return fmt.Errorf("event %d is kept back", from)
 	}
-	events, err := c.network.Events(proof)
-	for i, event := range events {
-		if want := from + uint64(i); event.Index != want {
-			return fmt.Errorf("event %d is given in place of %d", event.Index, want)
-		}
-	}
+	_, err := c.network.Page(from, proof)
 	return err
 }

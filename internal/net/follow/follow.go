@@ -104,7 +104,7 @@ func (f *Follower) checkpoint(ctx context.Context, ledger *ledgerclient.Client) 
 // Run gives handle every leaf after from, once and in order. From is zero, or from [Follower.Latest], or some run's
 // After; with no Hash it is just an index. A slow handler only slows the stream. Call Run once.
 //
-// It returns when ctx ends, when handle fails, or with [ledgerclient.ErrLogLost].
+// It returns when ctx ends, when handle fails, or with [ledgerclient.ErrLogLost] or a [DroppedError].
 func (f *Follower) Run(ctx context.Context, from tlog.Tree, handle func(*evidence.Run) error) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
@@ -133,6 +133,11 @@ func (f *Follower) Run(ctx context.Context, from tlog.Tree, handle func(*evidenc
 		}
 		if read := f.read.Load(); read.Hash != (tlog.Hash{}) && (errors.Is(err, errOtherLog) || api.ReasonOf(err) == api.Reason_REASON_NOT_FOUND) {
 			if err := f.checkKept(ctx, ledger, *read); errors.Is(err, ledgerclient.ErrLogLost) {
+				return err
+			}
+		}
+		if api.ReasonOf(err) == api.Reason_REASON_GONE {
+			if err := f.checkHorizon(ctx, ledger); err != nil {
 				return err
 			}
 		}

@@ -250,12 +250,7 @@ func (g *gateway) judgeBatches(request *api.ListBatchesRequest, response *api.Li
 }
 
 func (g *gateway) judgeLeaves(request *api.GetLeavesRequest, response *api.GetLeavesResponse) (worth, error) {
-	events, err := g.network.Events(response.Proof)
-	for i, event := range events {
-		if event.Index != request.From+uint64(i) {
-			return worth{}, errors.New("these are not the leaves that were asked for")
-		}
-	}
+	events, err := g.network.Page(request.From, response.Proof)
 	return worth{whole: len(events) > 0}, err
 }
 

@@ -92,3 +92,15 @@ func (n *Network) Events(proof *api.LogProof) ([]Event, error) {
 	}
 	return events, nil
 }
+
+// Page is [Network.Events] for the leaves from some index on. It fails if any is left out, unless that is a bundle.
+func (n *Network) Page(from uint64, proof *api.LogProof) ([]Event, error) {
+	events, err := n.Events(proof)
+	for _, event := range events {
+		if event.Index < from || event.Index-from > event.GetBundlesBefore() {
+			return nil, fmt.Errorf("event %d is given in place of %d", event.Index, from)
+		}
+		from = event.Index + 1
+	}
+	return events, err
+}

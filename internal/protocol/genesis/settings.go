@@ -52,13 +52,17 @@ type Settings struct {
 	DoublingLedgerGiB uint64 `json:"doubling_ledger_gib"`
 	DoublingMemberGiB uint64 `json:"doubling_member_gib"`
 
-	// These two are from edition 3, and are left out unless they are set.
+	// The rest are from edition 3, and are left out unless they are set.
 	// With no Shards there is one, inside the replicas.
 	Shards []Shard `json:"shards,omitempty"`
 	// AllowWidePolls lets a poll decrypt over 256 slots even if one replica could fork the log.
 	// It gains wide ballots, cross-tabs and ranked counts on networks of one party. It is off since
 	// a fork can then expose every ballot; turn it on if all replicas have one keeper (journal/edition-3.md).
 	AllowWidePolls bool `json:"allow_wide_polls,omitempty"`
+	// DropHistory has replicas drop the rows of polls that have outlived the retention, which are most of their disks.
+	// Founding turns it on. An upgraded network has promised receipts for good, so there it is
+	// off until the keepers have told their users (journal/dropping-history.md).
+	DropHistory bool `json:"drop_history,omitempty"`
 }
 
 // Nominal returns settings for trials, where a poll costs one coin and the rest is free.

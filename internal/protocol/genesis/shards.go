@@ -56,7 +56,7 @@ func (s Settings) AllShards() []Shard {
 
 // NeedsBoxEdition reports whether earlier editions lack one of the settings, or need a gateway's address that these lack.
 func (s Settings) NeedsBoxEdition() bool {
-	return len(s.Shards) > 0 || s.AllowWidePolls || slices.ContainsFunc(s.Gateways, func(g Gateway) bool { return g.Address == "" })
+	return len(s.Shards) > 0 || s.AllowWidePolls || s.DropHistory || slices.ContainsFunc(s.Gateways, func(g Gateway) bool { return g.Address == "" })
 }
 
 // BoxKeys returns the key of each keeper's box in a shard.

@@ -63,7 +63,6 @@ func (s *State) takeRows(bundle *api.Bundle, jobs []uint64) {
 	for _, held := range bundle.Helds {
 		leaf.Holders |= 1 << (held.Keeper - 1)
 	}
-	s.bundleCount++
 	s.log(&api.Event{Kind: &api.Event_Bundled{Bundled: leaf}})
 }
 

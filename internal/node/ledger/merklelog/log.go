@@ -97,8 +97,15 @@ func (a *Appender) Size() uint64 { return a.size }
 
 // Append writes the next leaf to w.
 func (a *Appender) Append(w pebble.Writer, data []byte) error {
+	if err := w.Set(key(LeafPrefix, a.size), data, nil); err != nil {
+		return err
+	}
+	return a.AppendHash(w, tlog.RecordHash(data))
+}
+
+// AppendHash is Append for a leaf whose data has been dropped.
+func (a *Appender) AppendHash(w pebble.Writer, root tlog.Hash) error {
 	index := a.size
-	root := tlog.RecordHash(data)
 	completed := slices.Clone(root[:])
 	for range bits.TrailingZeros64(index + 1) {
 		last := len(a.edge) - 1
@@ -108,7 +115,7 @@ func (a *Appender) Append(w pebble.Writer, data []byte) error {
 	}
 	a.edge = append(a.edge, root)
 	a.size++
-	return errors.Join(w.Set(key(LeafPrefix, index), data, nil), w.Set(key(HashPrefix, index), completed, nil))
+	return w.Set(key(HashPrefix, index), completed, nil)
 }
 
 // Head returns the log's present size and root hash.
@@ -137,4 +144,9 @@ func Leaf(db pebble.Reader, index uint64) ([]byte, error) {
 		return nil, fmt.Errorf("reading leaf %d: %w", index, err)
 	}
 	return slices.Clone(data), closer.Close()
+}
+
+// LeafHash returns the hash of one leaf, which outlasts its data.
+func LeafHash(db pebble.Reader, index uint64) (tlog.Hash, error) {
+	return (&hashReader{db: db}).subtree(0, index)
 }

@@ -48,7 +48,7 @@ func (t *Tree) Prove(indexes ...uint64) (leaves []*api.LogProof_Leaf, err error)
 
 // ProveLeaf returns one leaf with its path.
 func (t *Tree) ProveLeaf(index uint64) (*api.LogProof_Leaf, error) {
-	path, err := tlog.ProveRecord(t.size, int64(index), t.hashes)
+	path, err := t.Path(index)
 	if err != nil {
 		return nil, err
 	}
@@ -56,7 +56,13 @@ func (t *Tree) ProveLeaf(index uint64) (*api.LogProof_Leaf, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &api.LogProof_Leaf{Index: index, Data: data, Path: byteSlices(path)}, nil
+	return &api.LogProof_Leaf{Index: index, Data: data, Path: path}, nil
+}
+
+// Path returns the inclusion proof of one leaf.
+func (t *Tree) Path(index uint64) ([][]byte, error) {
+	path, err := tlog.ProveRecord(t.size, int64(index), t.hashes)
+	return byteSlices(path), err
 }
 
 // Extends proves that the tree of an earlier size is a prefix of this one. The

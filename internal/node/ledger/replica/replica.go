@@ -50,6 +50,8 @@ type Replica struct {
 	stop context.CancelCauseFunc
 	// calls is held for reading by each call that uses the database.
 	calls sync.RWMutex
+	// newSnapshot receives after the shelf has changed the one that it keeps.
+	newSnapshot chan struct{}
 }
 
 // Status is a replica's own view of the network, which may be stale.

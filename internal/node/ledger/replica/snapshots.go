@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bufio"
+	"context"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/peer"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/snapshot"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/store"
+	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
 const (
@@ -23,7 +25,7 @@ const (
 	streamBuffer = 256 << 10
 )
 
-// A History is the part of an application's keys that only ever grows, and that a
+// A History is the part of an application's keys that never changes once it is written, and that a
 // short head can vouch for. A snapshot holds just the head, so that making one does
 // not take longer as the network grows old. A peer is sent only the rest that it lacks.
 type History interface {
@@ -40,6 +42,8 @@ type History interface {
 	// may be lying, and must fail unless they are right. If it fails with ErrCutShort, what
 	// it has added is kept for the next attempt.
 	Receive(r *bufio.Reader, staged *pebble.DB, head []byte) error
+	// Drop deletes from db what Send needs neither for a head, which db has passed, nor for any later one.
+	Drop(ctx context.Context, db *pebble.DB, head []byte) error
 }
 
 // WriteField and ReadField frame the records of a History. ReadField fails with
@@ -57,6 +61,7 @@ func (noHistory) Head(pebble.Reader) ([]byte, error)                      { retu
 func (noHistory) Resume(*pebble.DB, pebble.Reader) (uint64, error)        { return 0, nil }
 func (noHistory) Send(*bufio.Writer, pebble.Reader, uint64, []byte) error { return nil }
 func (noHistory) Receive(*bufio.Reader, *pebble.DB, []byte) error         { return nil }
+func (noHistory) Drop(context.Context, *pebble.DB, []byte) error          { return nil }
 
 func shelfConfig(cfg Config, self int, disk *store.Disk) snapshot.Config {
 	shelf := snapshot.Config{Disk: disk, Dir: cfg.Dir, Logger: cfg.Logger, Era: Era{ID: cfg.Era, Signers: cfg.Signers}, OtherEras: cfg.OtherEras, Self: self, Key: cfg.Key}
@@ -70,7 +75,11 @@ func (r *Replica) openShelf(state core.State) {
 	cfg := shelfConfig(r.cfg, r.self, r.disk)
 	cfg.SyncState, cfg.Dormant = r.store.Sync, r.store.MayGoBack()
 	cfg.Tell = func(peer int, data []byte) { r.TellOne(peer, snapshotTopic, data) }
-	cfg.Kept = func(c snapshot.Claim) { r.loop.report(func(n *core.Node) { n.Saved(c.Index, c.Size) }) }
+	r.newSnapshot = make(chan struct{}, 1)
+	cfg.Kept = func(c snapshot.Claim) {
+		r.loop.report(func(n *core.Node) { n.Saved(c.Index, c.Size) })
+		sleep.Wake(r.newSnapshot)
+	}
 	r.shelf = snapshot.Open(cfg, state.Base.Index, state.Applied.Index)
 	r.loop.node.Saved(r.shelf.Signed().Index, r.shelf.Signed().Size)
 	if r.shelf.HasDraft() && r.shelf.Outvoted() == 0 {
@@ -92,6 +101,42 @@ func (r *Replica) save(index uint64) {
 		return
 	}
 	r.shelf.Save(index, cut)
+}
+
+// dropHistory goes by the signed snapshot and not by the state, since a peer needs all the history that this snapshot has.
+func (r *Replica) dropHistory() {
+	for {
+		if err := r.dropBeforeSnapshot(); err != nil && r.ctx.Err() == nil {
+			r.cfg.Logger.Warn("could not drop old history", "error", err)
+		}
+		select {
+		case <-r.newSnapshot:
+		case <-r.ctx.Done():
+			return
+		}
+	}
+}
+
+func (r *Replica) dropBeforeSnapshot() error {
+	if r.shelf.Signed().Index == 0 {
+		return nil
+	}
+	file, head, err := r.openSnapshot()
+	if err != nil {
+		return err
+	}
+	file.Close()
+	return r.cfg.History.Drop(r.ctx, r.store.DB(), head)
+}
+
+func (r *Replica) openSnapshot() (file *snapshot.File, head []byte, err error) {
+	if file, err = r.shelf.OpenKept(); err != nil {
+		return nil, nil, err
+	}
+	if head, err = store.ReadHead(bufio.NewReader(file.Body())); err != nil {
+		file.Close()
+	}
+	return file, head, err
 }
 
 func cutState(cfg Config, s *store.Store) (*store.Cut, error) {
@@ -119,15 +164,11 @@ func (r *Replica) serveSnapshot(w http.ResponseWriter, request *http.Request) {
 
 func (r *Replica) sendSnapshot(w io.Writer, from uint64, has snapshot.Part) error {
 	r.shelf.Mend()
-	file, err := r.shelf.OpenKept()
+	file, head, err := r.openSnapshot()
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	head, err := store.ReadHead(bufio.NewReader(file.Body()))
-	if err != nil {
-		return err
-	}
 	buffered := bufio.NewWriterSize(w, streamBuffer)
 	if err := file.Send(buffered, has); err != nil {
 		return err

@@ -3,11 +3,12 @@ package state
 import (
 	"bufio"
 	"bytes"
-	"encoding/binary"
+	"cmp"
 	"errors"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/mod/sumdb/tlog"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/quorumglass/quorumglass/api"
@@ -24,7 +25,10 @@ const (
 	historyBatch = 256
 )
 
-var errHistory = errors.New("the leaves are not those of the snapshot's log")
+var (
+	errHistory   = errors.New("the leaves are not those of the snapshot's log")
+	errOvertaken = errors.New("a later snapshot has let this one's history go")
+)
 
 // History is a [replica.History]: the Merkle log, and the indexes that follow from its
 // leaves alone. Only leaves and their rows travel. The receiver checks their roots and makes the rest again.
@@ -40,14 +44,20 @@ func (History) Tables() []byte {
 	}
 }
 
-// Head implements [replica.History]. It is the log's root and then its size.
+// Head implements [replica.History]. It is the log's root, its horizon if it has one, and then its size.
 func (History) Head(db pebble.Reader) ([]byte, error) {
 	log, err := merklelog.Open(db)
 	if err != nil {
 		return nil, err
 	}
-	return binary.BigEndian.AppendUint64(log.Head().Root, log.Size()), nil
+	horizon, err := get(db, horizon.at())
+	return appendNumbers(append(log.Head().Root, horizon...), log.Size()), err
 }
+
+func horizonOf(head []byte) Horizon { return decodeHorizon(head[tlog.HashSize : len(head)-8]) }
+
+// stagedFrom has, in a staging database, the size of the log that it continues.
+var stagedFrom = []byte{0}
 
 // Resume implements [replica.History]. A place is a number of leaves.
 func (History) Resume(staged *pebble.DB, db pebble.Reader) (uint64, error) {
@@ -58,18 +68,48 @@ func (History) Resume(staged *pebble.DB, db pebble.Reader) (uint64, error) {
 	if log.Size() > 0 {
 		return log.Size(), nil
 	}
+	own, err := merklelog.Open(db)
+	if err != nil {
+		return 0, err
+	}
+	if err := staged.Set(stagedFrom, appendNumbers(nil, own.Size()), pebble.NoSync); err != nil {
+		return 0, err
+	}
 	return merklelog.CopyEdge(staged, db)
 }
 
-// Send implements [replica.History].
+// Send implements [replica.History]. A leaf that has been dropped goes as an empty field, and then its hash.
 func (History) Send(w *bufio.Writer, db pebble.Reader, from uint64, head []byte) error {
 	return eachLeaf(db, from, lastNumber(head), func(index uint64, leaf []byte) error {
-		if err := replica.WriteField(w, leaf); err != nil || !isBundled(leaf) {
-			return err
+		if index < horizonOf(head).Leaf && isBundled(leaf) {
+			return nil
 		}
-		rows, err := get(db, leafRows.at(index))
-		return errors.Join(err, replica.WriteField(w, rows))
+		if from < index && index > horizonOf(head).Leaf {
+			return errOvertaken
+		}
+		for ; from < index; from++ {
+			hash, err := merklelog.LeafHash(db, from)
+			if err != nil {
+				return err
+			}
+			if err := errors.Join(replica.WriteField(w, nil), replica.WriteField(w, hash[:])); err != nil {
+				return err
+			}
+		}
+		from++
+		return sendLeaf(w, db, index, leaf)
 	})
+}
+
+func sendLeaf(w *bufio.Writer, db pebble.Reader, index uint64, leaf []byte) error {
+	if err := replica.WriteField(w, leaf); err != nil || !isBundled(leaf) {
+		return err
+	}
+	rows, err := get(db, leafRows.at(index))
+	if rows == nil {
+		return cmp.Or(err, errOvertaken)
+	}
+	return replica.WriteField(w, rows)
 }
 
 var bundledField = new(api.Event).ProtoReflect().Descriptor().Fields().ByName("bundled").Number()
@@ -101,13 +141,30 @@ func (h History) Receive(r *bufio.Reader, staged *pebble.DB, head []byte) error 
 		return errHistory
 	}
 
-	first := size
-	err = eachLeaf(staged, 0, size, func(index uint64, _ []byte) error {
-		first = index
-		return errStop
-	})
+	first, _, err := getNumber(staged, stagedFrom)
+	if err == nil {
+		err = checkGaps(staged, first, size, horizonOf(head))
+	}
 	for from := first; err == nil && from < size; from += historyBatch {
 		err = h.reindex(staged, from, from+historyBatch)
+	}
+	return err
+}
+
+// checkGaps fails unless all that is missing between two places is bundles below a horizon.
+func checkGaps(db pebble.Reader, from, to uint64, below Horizon) error {
+	err := eachLeaf(db, from, to, func(index uint64, leaf []byte) error {
+		gap := index - from
+		if from = index + 1; gap == 0 {
+			return nil
+		}
+		if event, _ := decode[api.Event](leaf); index > below.Leaf || gap > event.GetBundlesBefore() {
+			return errHistory
+		}
+		return nil
+	})
+	if err == nil && from < to {
+		return errHistory
 	}
 	return err
 }
@@ -119,6 +176,10 @@ func receiveLeaves(r *bufio.Reader, db *pebble.DB, log *merklelog.Appender, unti
 	var leaf []byte
 	for err == nil && log.Size() < until {
 		leaf, err = replica.ReadField(r, leaf, maxLeafSize)
+		if err == nil && len(leaf) == 0 {
+			err = receiveHash(r, batch, log)
+			continue
+		}
 		if err == nil && isBundled(leaf) {
 			err = receiveRows(r, batch, log.Size(), leaf)
 		}
@@ -127,6 +188,14 @@ func receiveLeaves(r *bufio.Reader, db *pebble.DB, log *merklelog.Appender, unti
 		}
 	}
 	return errors.Join(err, batch.Commit(pebble.NoSync))
+}
+
+func receiveHash(r *bufio.Reader, batch *pebble.Batch, log *merklelog.Appender) error {
+	hash, err := replica.ReadField(r, nil, tlog.HashSize)
+	if err != nil || len(hash) != tlog.HashSize {
+		return cmp.Or(err, errHistory)
+	}
+	return log.AppendHash(batch, tlog.Hash(hash))
 }
 
 // receiveRows stores the rows that follow a leaf, if they have its root.

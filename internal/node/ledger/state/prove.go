@@ -3,6 +3,7 @@ package state
 import (
 	"cmp"
 	"math"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/mod/sumdb/tlog"
@@ -52,20 +53,23 @@ func (s *State) Checkpoint(under Cosigned, request *api.GetCheckpointRequest) (*
 	})
 }
 
-// Leaves returns consecutive leaves under a checkpoint. It stops at limit, and
-// once their data exceeds maxBytes.
+// Leaves returns the next leaves under a checkpoint, but for the bundles that have been dropped. It stops
+// at limit, and once their data exceeds maxBytes.
 func (s *State) Leaves(under Cosigned, from uint64, limit, maxBytes int) (*api.LogProof, error) {
 	return read(s, func(db pebble.Reader) (*api.LogProof, error) {
 		tree, proof := merklelog.At(db, under.Size), &api.LogProof{Checkpoint: under.Checkpoint}
-		for index := from; index < under.Size && len(proof.Leaves) < limit && maxBytes > 0; index++ {
-			leaf, err := tree.ProveLeaf(index)
-			if err != nil {
-				return nil, err
+		return proof, eachLeaf(db, from, under.Size, func(index uint64, data []byte) error {
+			switch {
+			case len(proof.Leaves) >= limit || maxBytes <= 0:
+				return errStop
+			case index > from && isBundled(data): // it is about to go too, and cannot vouch for the gap
+				return nil
 			}
-			proof.Leaves = append(proof.Leaves, leaf)
-			maxBytes -= len(leaf.Data)
-		}
-		return proof, nil
+			path, err := tree.Path(index)
+			proof.Leaves = append(proof.Leaves, &api.LogProof_Leaf{Index: index, Data: slices.Clone(data), Path: path})
+			from, maxBytes = index+1, maxBytes-len(data)
+			return err
+		})
 	})
 }
 

@@ -19,15 +19,12 @@ type retention struct {
 	quietUntil time.Time
 }
 
-// expire drops all that is due at now, after the changes up to now are saved.
-func (r *retention) expire(w *writer, now time.Time) {
+// expire drops all that is due at now, after the changes up to now are saved. It reports whether anything was.
+func (r *retention) expire(w *writer, now time.Time) bool {
 	if now.Before(r.quietUntil) {
-		return
+		return false
 	}
-	cursor, err := get(w.tx, retained.at())
-	if w.fail(err); cursor == nil {
-		cursor = finalJobs.at()
-	}
+	cursor := w.firstRetained()
 	// A job that has yet to become final will be stamped with a whole millisecond.
 	r.quietUntil = now.Truncate(time.Millisecond).Add(r.period)
 	var due []uint64
@@ -46,6 +43,20 @@ func (r *retention) expire(w *writer, now time.Time) {
 	for _, id := range due {
 		w.dropBulk(id)
 	}
+	return len(due) > 0
+}
+
+func (s *State) hasOutlived(record *api.Job, now time.Time) bool {
+	return record.GetFinal() != nil && !now.Before(time.UnixMilli(record.Final.TimeMs).Add(s.genesis.Retention()))
+}
+
+// firstRetained returns the key of finalJobs from which none has expired.
+func (w *writer) firstRetained() []byte {
+	cursor, err := get(w.tx, retained.at())
+	if w.fail(err); cursor == nil {
+		return finalJobs.at()
+	}
+	return cursor
 }
 
 func (w *writer) dropBulk(id uint64) {
@@ -87,5 +98,5 @@ func (w *writer) releaseBlob(hash [32]byte) {
 func (s *State) Expired(record *api.Job) bool {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return record.Final != nil && !s.time.Before(time.UnixMilli(record.Final.TimeMs).Add(s.genesis.Retention()))
+	return s.hasOutlived(record, s.time)
 }

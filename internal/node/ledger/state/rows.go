@@ -1,6 +1,6 @@
 package state
 
-// Rows are history, like the leaves that they are kept beside. They are never deleted,
+// Rows are history, like the leaves that they are kept beside. They go with those, below the horizon,
 // and no savepoint hashes them: their leaves' roots stand for them.
 
 import (
@@ -58,7 +58,7 @@ func eachTurn(db pebble.Reader, job uint64, yield func(*api.Row) bool) error {
 
 // TurnTree reads all the turns of a sealed job.
 func (s *State) TurnTree(record *api.Job) (*intake.TurnTree, error) {
-	return read(s, func(db pebble.Reader) (*intake.TurnTree, error) {
+	return readRows(s, record.Id, func(db pebble.Reader) (*intake.TurnTree, error) {
 		var turns intake.Turns
 		batched, err := loadSerials(db, serials, record)
 		for serial := range uint32(8 * len(batched)) {
@@ -95,7 +95,7 @@ func proveRows(db pebble.Reader, leaf uint64, wanted func(*api.Row) bool) (proof
 // LastRow proves a voter's last row up to some turn, or returns nil.
 func (s *State) LastRow(job uint64, serial, turn uint32) (*api.RowProof, error) {
 	from, to := turnKey(job, serial, 0), turnKey(job, serial, min(turn, intake.MaxTurn)+1)
-	return read(s, func(db pebble.Reader) (last *api.RowProof, err error) {
+	return readRows(s, job, func(db pebble.Reader) (last *api.RowProof, err error) {
 		err = scanBack(db, from, to, func(key, value []byte) error {
 			proofs, err := proveRows(db, lastNumber(value), func(row *api.Row) bool {
 				return row.Job == job && row.Serial == serial && row.Turn == uint32(lastNumber(key))
@@ -116,7 +116,7 @@ func (s *State) ListRows(request *api.ListRowsRequest, maxLeaves, enoughRows int
 	if before == 0 {
 		before = math.MaxUint64
 	}
-	list, err = read(s, func(db pebble.Reader) (*api.ListRowsResponse, error) {
+	list, err = readRows(s, request.Job, func(db pebble.Reader) (*api.ListRowsResponse, error) {
 		list := new(api.ListRowsResponse)
 		return list, scan(db, bundleLeaves.at(request.Job, request.FromLeaf), bundleLeaves.at(request.Job, before), func(key, _ []byte) error {
 			leaf := lastNumber(key)
@@ -144,7 +144,9 @@ func (s *State) Follow(under Cosigned, from uint64, maxBytes int) (*api.FollowLo
 				rows, err = rowsAt(db, index)
 				response.Rows = append(response.Rows, &api.FollowLogResponse_Rows{Leaf: index, Rows: rows})
 			}
-			if err != nil {
+			if err != nil && index < s.Summary().Horizon.Leaf {
+				return nil, api.Refuse(api.Reason_REASON_GONE, "leaf %d is below the horizon", index)
+			} else if err != nil {
 				return nil, err
 			}
 			proof.Leaves = append(proof.Leaves, &api.LogProof_Leaf{Index: index, Data: data})

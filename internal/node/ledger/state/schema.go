@@ -40,6 +40,7 @@ const (
 	openJobs     table = 'o' // job →
 	finalJobs    table = 'f' // revision, job → the time at which it became final
 	retained     table = 'x' // → the first key of finalJobs whose bulky data is still kept
+	horizon      table = 'z' // → a Horizon, once there is one
 	references   table = 'u' // hash of a blob or registry → its references, kept at zero too
 	byOperator   table = 'm' // identity, job →
 	keepers      table = 'k' // job → an api.GetJobResponse with only its keepers

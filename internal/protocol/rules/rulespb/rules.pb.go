@@ -1312,7 +1312,7 @@ type Counters struct {
 	Edition  uint32              `protobuf:"varint,51,opt,name=edition,proto3" json:"edition,omitempty"`
 	// When the second edition began, unless the network did so in it.
 	SecondEditionMs int64 `protobuf:"varint,52,opt,name=second_edition_ms,json=secondEditionMs,proto3" json:"second_edition_ms,omitempty"`
-	// The Bundled leaves so far.
+	// The log ends with so many Bundled leaves.
 	Bundles       uint64 `protobuf:"varint,100,opt,name=bundles,proto3" json:"bundles,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
