@@ -408,7 +408,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [The state in a snapshot did not resume](snapshot-does-not-resume.md)
 - [During an upgrade, a snapshot that broke once began again from nothing](snapshot-from-version-two.md)
 - [After a committee's outage, a gateway waited as long again before it asked a spare](spares-wait-out-an-outage.md)
-- [Voters with tickets are lost if every gateway is out at the close](every-gateway-out-at-the-close.md) (open)
+- [Voters with tickets are lost if every gateway is out at the close](every-gateway-out-at-the-close.md)
 - [A final poll's notes were read stale](stale-notes.md)
 - [A good ballot was refused on an answer from before it came](stale-search-refuses-a-ballot.md)
 - [A share that a replica dropped late in its window was sent again too late](share-dropped-late-in-its-window.md)

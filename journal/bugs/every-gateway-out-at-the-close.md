@@ -1,9 +1,11 @@
-# Voters with tickets are lost if every gateway is out at the close (open)
+# Voters with tickets were lost if every gateway was out at the close
 
-**Showed.** In the simulation. The only gateway fails 50 ms before the close. Version 2 lost nobody if it was back within 10 s. Now an absence of 1.5 s loses nobody, and longer ones do. The result warns.
+**Showed.** In the simulation. The only gateway fails 50 ms before the close. Version 2 lost nobody if it was back within 10 s. Edition 3 bore only 1.5 s. The result warned.
 
-**Cause.** With no live gateway, a poll is sealed at its close + W. [The design](../edition-3.md) chose that over waiting until the close + G. P10 is not broken, since it asks that the gateway lasts.
+**Cause.** With no live gateway, a poll was sealed at its close + W. [The design](../edition-3.md) chose that over waiting until the close + G.
 
-**Fix.** None was tried. A longer wait would change the rules, and delay every seal of a network whose gateways are gone.
+**Fix.** While no gateway has been live for W, and a run of one is still remembered, the seal waits up to 15 s, as version 2's did. A network whose gateways are long gone still seals at the close + W.
 
-**Test.** `STRICT=1 go test ./internal/lab/sim -run TestBugVotersWithTicketsAreLost`, which is expected to fail.
+**Cost.** Such a seal waits even if no voter is missing, since the ledger cannot tell. So the lab's checker allows it: if every gateway was out, the seal is due 2 s after one has been back for 3 s, or after the close + 15 s. With any one gateway up, its limits are as they were.
+
+**Test.** `go test ./internal/lab/sim -run TestTheOnlyGatewayHasTime`.

@@ -12,6 +12,8 @@ const (
 	maxGrace = 300.0
 	// The seal is due so long after the last thing that could hold it up.
 	sealWithin, sealWithinIfStruck = 2.0, 4.0
+	// If every gateway has failed, it waits until one has been back for steadyAfter, or for longestAbsence from the close.
+	steadyAfter, longestAbsence = 3.0, 15.0
 	// A machine is overloaded when this share of its cores is busy, in a sample
 	// that ends no more than sampleSlack from the time in question.
 	saturated, sampleSlack = 0.9, 1.0
@@ -30,10 +32,24 @@ func (j *judge) sealDue(p *Poll) float64 {
 	due := able.firstStretch(settled, sealWithin)
 	for _, troubled := range j.troubled {
 		if troubled.touches(Span{p.Closes, due}) {
-			return min(able.firstStretch(settled, sealWithinIfStruck), p.sealsBy())
+			return min(max(able.firstStretch(settled, sealWithinIfStruck), able.firstStretch(j.awaitsGatewaysUntil(p), sealWithin)), p.sealsBy())
 		}
 	}
 	return min(due, p.sealsBy())
+}
+
+// awaitsGatewaysUntil returns the close, unless every gateway was out then, or only just back.
+func (j *judge) awaitsGatewaysUntil(p *Poll) float64 {
+	until := p.Closes + longestAbsence
+	for gateway := range j.troubled {
+		for _, live := range j.live[gateway] {
+			// One that fails again before a seal is due may not have cleared the poll.
+			if steady := max(p.Closes, live.From+steadyAfter); steady+sealWithin <= live.To {
+				until = min(until, steady)
+			}
+		}
+	}
+	return until
 }
 
 // heldOpen returns when a gateway that never releases a poll was live. No replica can tell it from one that has a line.

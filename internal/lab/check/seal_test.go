@@ -148,6 +148,11 @@ func TestWhenTheSealIsDue(t *testing.T) {
 			w.strike(workload.Slow, gateways[2:], 39, 41)
 			w.tooFewAt(x)
 		}},
+		{"2 s after a gateway has been back for 3, if all were out", 46.5, 46.4, func(w *world, x float64) {
+			w.strike(workload.Pause, gateways, 39.4, 39.5)
+			w.strike(workload.Slow, gateways[2:], 39, 41)
+			w.tooFewAt(x)
+		}},
 		{"after the last new receipt", 45, 44.9, func(w *world, x float64) {
 			w.casts[slices.IndexFunc(w.casts, w.sentOnce)].Answered = 41
 			w.tooFewAt(x)

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/lab/workload"
 )
 
@@ -279,23 +278,9 @@ func TestAGatewayThatStoodStillWithTheLedgerLeavesAWarning(t *testing.T) {
 	}
 }
 
-// Its voters have tickets, and nowhere else to go. It must be back a second before the close + W, or else the seal warns.
+// Its voters have tickets, and nowhere else to go.
 func TestTheOnlyGatewayHasTimeToComeBackForItsVoters(t *testing.T) {
 	t.Parallel()
-	wantNobodyLostToAnAbsenceOf(t, 1.5)
-}
-
-// Version 2 lost nobody to these.
-func TestBugVotersWithTicketsAreLostIfTheOnlyGatewayIsAwayForSeconds(t *testing.T) {
-	t.Parallel()
-	if bugtest.Open(t) {
-		return
-	}
-	wantNobodyLostToAnAbsenceOf(t, 10)
-}
-
-func wantNobodyLostToAnAbsenceOf(t *testing.T, seconds float64) {
-	t.Helper()
 	seed := uint64(0)
 	for _, harm := range []Harm{Kill, PowerCut, Pause, Cut} {
 		for _, lasts := range []float64{0.5, 1.5, 3.5, 6, 10} {
@@ -306,11 +291,7 @@ func wantNobodyLostToAnAbsenceOf(t *testing.T, seconds float64) {
 			s := Quiet(seed, size[0], size[1], float64(seed%3*40), 40)
 			s.Workload.Network.Gateways, s.Workload.Polls[0].Arrival, s.Workload.Polls[0].Windows.Decrypt = 1, workload.Surge, 600
 			s.Faults = []Fault{{At: 5.95, For: lasts, Do: harm, Whom: FirstGateway, Count: 1}}
-			if lasts <= seconds {
-				wantAllInLineCounted(t, s)
-			} else if !warns(passes(t, s)) {
-				t.Errorf("%vthe result has no warning", s)
-			}
+			wantAllInLineCounted(t, s)
 		}
 	}
 }

@@ -17,6 +17,8 @@ const (
 	W = 3 * time.Second
 	// V is for how long a voter who stalls is awaited, and a dead run remembered.
 	V = 30 * time.Second
+	// Absence is for how long after its close a poll awaits its gateways, if all have just failed.
+	Absence = 15 * time.Second
 	// LongestPause is the most for which a gateway sends a voter away.
 	LongestPause = 2 * time.Minute
 	// Lead is how long before a close a gateway's trouble counts against the poll.

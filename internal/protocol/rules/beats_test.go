@@ -53,7 +53,8 @@ func TestWhenAPollIsSealed(t *testing.T) {
 		"an earlier death":     {func(w *world) { w.passTo(id, 0, "b") }, "0s, a absent"},
 		"a pause that is over": {func(w *world) { w.pass(4*second, "b") }, "0s, a absent"},
 		"a short pause":        {func(w *world) { w.pass(second, "b") }, "0s"},
-		"all dead":             {func(w *world) { w.passTo(id, 9*second) }, "3s, a absent, b absent"},
+		"all dead":             {func(w *world) { w.passTo(id, 9*second) }, "13s, a absent, b absent"},
+		"all dead for long":    {func(w *world) { w.passTo(id, 20*second) }, "15s, a absent, b absent"},
 		"all just back":        {func(w *world) { w.passTo(id, -second) }, "3s, a absent, b absent"},
 		"a restart at the close": {func(w *world) {
 			w.passTo(id, -second, "a", "b")
