@@ -20,9 +20,13 @@ Nothing was found in the beats' detours, in a lone replica's allowance, or in th
 
 **Wrong guess.** Capping every pause before a close at 57 s would also cover closes that move. But 600 voters then came back at 15 a second where 10 were allowed, which is how the collapse began.
 
-## Seen only by reading
+## Seen only by reading, and mended later
 
-- If a close is moved while a pause of over a minute runs, and the gateway restarts, the voter can still be lost with no warning.
-- While a gateway's processors are crowded, a stranger who stalls a connection makes its bytes look old, and so holds seals for V, and now makes them warn. With 32 such connections they also use up the memory for reading ahead.
-- A stub that vanishes with no error is repeated after 4 s, or 64 in a large poll. Both are over W, so that gateway may give its voter up. The seal then warns.
-- After W of failures, a liar's pause still spaces the stubs at a sound gateway, by up to 16 s.
+| Fault | Mend | Test |
+|---|---|---|
+| If a close was moved during a pause of over a minute, and the gateway restarted, the voter was lost with no warning | A pause ends before any close that the request allows, if that is over a minute off. So only a poll that can be moved pays the cap of 57 s | `TestNoPauseOutlastsThatWarningIfTheCloseMoves` |
+| In a crowded gateway, a stranger who stalled a connection made its bytes look old, held seals for V, and made them warn | Time spent behind the sender's own request is not lag | `TestBytesAreDatedBeforeTheirTurn` |
+| A stub that vanished was repeated after 4 s, or 64 in a large poll. Both are over W | Where the last stub was answered, after 2 s, or as long as the last pause | the story "a stub vanishes after a pause" |
+| After W of failures, a liar's pause spaced the stubs at a sound gateway by up to 16 s | That takes the gateway's own pause, or two others'. With only two gateways, a crowd now tries a dead one each second | the story "one sends it away while the other is long gone" |
+
+**Left.** A stranger who floods a crowded gateway over HTTP/2 looks just like a proxy with a crowd behind it, and can still hold seals for V and make them warn. With 32 connections they can use up the memory for reading ahead, and bytes are then dated only when they are read. Neither has been shown by a test.

@@ -61,9 +61,9 @@ func (p *Policy) Room(gateway int, now time.Time) {
 // Paused notes that a stub has ended with the word to send it again after some time. Its gateway awaits the voter meanwhile.
 func (p *Policy) Paused(gateway int, pause time.Duration, now time.Time) {
 	if g := &p.gateways[gateway]; g.stub.open {
-		p.pause = min(max(pause, leastPause), intake.LongestPause)
+		g.pause = min(max(pause, leastPause), intake.LongestPause)
 		g.stub.open, g.stub.paused, g.hasRoom, g.unanswered = false, true, false, 0
-		g.stubAt, g.silentAt = now.Add(p.pause), now.Add(p.pause+p.silence())
+		g.stubAt, g.silentAt = now.Add(g.pause), now.Add(g.pause+p.silence())
 		if p.hear(g.stubAt); g.stubAt.After(p.backAt) {
 			p.backAt = g.stubAt
 		}
@@ -94,11 +94,20 @@ func (p *Policy) Broke(name Request, now time.Time) {
 }
 
 // end spaces the stubs at a gateway that keeps failing, but only in a crowd, which would otherwise all be there in its first second back.
-// A liar can say that there is one, so that begins only after the W for which a voter may be awaited.
+// That begins only after the W for which a voter may be awaited.
 func (p *Policy) end(g *gateway, r *request) {
 	if r.open = false; !g.stub.open {
-		g.stubAt = g.stub.sent.Add(max(repeatAfter, min(p.pause, repeatAfter<<g.unanswered/8)))
+		g.stubAt = g.stub.sent.Add(max(repeatAfter, min(p.crowd(g), repeatAfter<<g.unanswered/8)))
 	}
+}
+
+// crowd is the pause that a gateway gave itself, or that two have given. So no one liar keeps a voter from a sound gateway.
+func (p *Policy) crowd(g *gateway) time.Duration {
+	var longest, second time.Duration
+	for _, other := range p.gateways {
+		longest, second = max(longest, other.pause), max(second, min(longest, other.pause))
+	}
+	return max(g.pause, second)
 }
 
 // Refused notes a gateway's own refusal, whether or not it may pass.

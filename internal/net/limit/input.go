@@ -99,12 +99,25 @@ func (c *Conn) Read(buffer []byte) (n int, err error) {
 	}
 	if turn != nil {
 		<-turn
-		in.waited(came)
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.came = came
+	if c.came = came; turn != nil && came.Before(c.answered) {
+		in.waited(c.answered)
+	} else if turn != nil {
+		in.waited(came)
+	}
 	return n, err
+}
+
+// noteAnswered is for a connection that serves one request at a time. Bytes that were sent
+// behind it have waited by their sender's choice, and say nothing of how far the process lags.
+func (c *Conn) noteAnswered() {
+	if c != nil {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.answered = time.Now()
+	}
 }
 
 func (c *Conn) takeAhead(buffer []byte) (n int, came time.Time) {

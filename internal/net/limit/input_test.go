@@ -5,6 +5,8 @@ package limit
 import (
 	"io"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"testing"
 	"time"
 )
@@ -45,6 +47,13 @@ func TestBytesAreDatedBeforeTheirTurn(t *testing.T) {
 	}
 	if came := read("third "); came.Sub(between) < time.Second {
 		t.Errorf("bytes are dated %v before they were sent", time.Second-came.Sub(between))
+	}
+	time.Sleep(2 * time.Second)
+	answered := time.Now()
+	request := httptest.NewRequestWithContext(WithConn(t.Context(), conn), http.MethodGet, "/", nil)
+	(&Allowance{Memory: NewBudget(Bulky, Bulky)}).Serve(httptest.NewRecorder(), request, conn.caller, Route{Serve: Bodiless(http.NotFoundHandler())})
+	if came, oldest := read("un"), input.Oldest(); came.After(answered) || oldest.Before(answered) {
+		t.Errorf("bytes that waited behind their sender's own request until %v are dated %v, and the oldest %v", answered, came, oldest)
 	}
 	if conn.Close(); input.ahead.Load() != 0 {
 		t.Errorf("a closed connection holds %d bytes", input.ahead.Load())

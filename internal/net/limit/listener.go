@@ -83,9 +83,9 @@ type Conn struct {
 	closed  bool
 	onClose func()
 	// ahead has been taken from the socket, and awaits Read.
-	ahead             []chunk
-	aheadSize         int
-	came, lookedAhead time.Time
+	ahead                       []chunk
+	aheadSize                   int
+	came, lookedAhead, answered time.Time
 }
 
 // Keep moves the connection to a budget of callers that have proved who they are.

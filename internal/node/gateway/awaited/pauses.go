@@ -4,6 +4,7 @@ package awaited
 // Pauses grow with the crowd, so voters come back at a rate that does not depend on how many wait.
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/quorumglass/quorumglass/internal/protocol/intake"
@@ -44,12 +45,7 @@ func (c *Core) Pause(who Voter, standing Standing, left time.Duration, gateways 
 	crowd := min(c.reviews.Len(), p.size*c.peopled)
 	// They come back faster than they have been served, or the pace could never rise.
 	needed := time.Duration(crowd) * time.Second / time.Duration(max(c.cfg.Returns, c.pace.perSecond*3/2))
-	// A restart forgets who is away. If it is too early for the seal to warn of it, they must be back by the close.
-	longest := intake.LongestPause
-	if toClose := time.Duration(p.ClosesMs-c.nowMs) * time.Millisecond; toClose > intake.Lead {
-		longest = min(longest, toClose-intake.W)
-	}
-	needed = min(needed, max(needed/mostHaste, left*3/5), longest*2/3)
+	needed = min(needed, max(needed/mostHaste, left*3/5), p.longestPause(c.nowMs)*2/3)
 	v.pause = max(needed, firstPause, min(2*v.pause, usualPause))
 	// Equal pauses would bring them back in waves, and to all their gateways. So each is from a half to one and a half
 	// times that, and mostly long: the least of a voter's is then evenly spread, and they are counted before the rest end.
@@ -66,6 +62,17 @@ func (c *Core) Pause(who Voter, standing Standing, left time.Duration, gateways 
 		p.backBy = max(p.backBy, v.heard)
 	}
 	return pause
+}
+
+// longestPause allows for a restart, which forgets who is away. They must be
+// back by any close, present or possible, whose seal would not warn of that.
+func (t Terms) longestPause(nowMs int64) time.Duration {
+	unwarnedMs := nowMs + intake.Lead.Milliseconds()
+	if t.ClosesMs <= nowMs-intake.V.Milliseconds() || max(t.ClosesMs, t.LatestMs) <= unwarnedMs { // until V, a move may be unread
+		return intake.LongestPause
+	}
+	soonestMs := max(unwarnedMs, cmp.Or(t.EarliestMs, t.ClosesMs))
+	return min(intake.LongestPause, time.Duration(soonestMs-nowMs)*time.Millisecond-intake.W)
 }
 
 // TurnAway notes that a voter has found no room, and may come back at once.

@@ -74,6 +74,20 @@ func TestNoPauseOutlastsTheWarningOfARestart(t *testing.T) {
 	}
 }
 
+func TestNoPauseOutlastsThatWarningIfTheCloseMoves(t *testing.T) {
+	for name, terms := range map[string]Terms{
+		"earlier": {ClosesMs: 3_600_000, EarliestMs: closeMs - 100_000, LatestMs: closeMs + 3_600_000},
+		"later":   {ClosesMs: -60_000, EarliestMs: closeMs - 60_000, LatestMs: closeMs + 3_600_000},
+		"unread":  {ClosesMs: -62_000, EarliestMs: closeMs - 62_000, LatestMs: closeMs + 3_600_000},
+	} {
+		s := newStory(t, &terms).until(-61_000)
+		s.cfg.Returns = 1
+		for serial := range uint32(90) {
+			s.want(s.pause(number(serial), time.Hour) < 0, "the voter is back by a close that is moved "+name)
+		}
+	}
+}
+
 func TestAVoterWhoFindsTheMemoryFullIsInTheBeat(t *testing.T) {
 	for _, test := range []struct {
 		comes   int64

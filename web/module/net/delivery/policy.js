@@ -42,6 +42,8 @@ class Gateway {
   /** The stubs since it last gave room or a pause, or held anything. */
   unanswered = 0;
   hasRoom = false;
+  /** The latest that it gave. */
+  pause = 0;
   /** It has refused for good, or lied. */
   isOut = false;
   silentAt = -Infinity;
@@ -72,8 +74,6 @@ export class Policy {
   /** When all pauses have ended. */
   #backAt = -Infinity;
   #uploads = 0;
-  /** The latest that any gateway gave. */
-  #pause = 0;
   /** @type {Verdict[]} */
   #refusals = [];
 
@@ -138,9 +138,9 @@ export class Policy {
   paused(name, now, pauseMs) {
     const { gateway } = this.#find(name);
     if (!gateway.stub.isOpen) return;
-    this.#pause = Math.min(Math.max(pauseMs, leastPauseMs), longestPauseMs);
+    gateway.pause = Math.min(Math.max(pauseMs, leastPauseMs), longestPauseMs);
     [gateway.stub.isOpen, gateway.stub.isPaused, gateway.hasRoom, gateway.unanswered] = [false, true, false, 0];
-    [gateway.stubAt, gateway.silentAt] = [now + this.#pause, now + this.#pause + this.#silence];
+    [gateway.stubAt, gateway.silentAt] = [now + gateway.pause, now + gateway.pause + this.#silence];
     this.#hear(gateway.stubAt);
     this.#backAt = Math.max(this.#backAt, gateway.stubAt);
   }
@@ -152,12 +152,14 @@ export class Policy {
 
   /**
    * Spaces the stubs at a gateway that keeps failing, but only in a crowd, which would otherwise all be there in its first second back.
-   * A liar can say that there is one, so that begins only after the 3 s for which a voter may be awaited.
+   * That takes its own word or two others', and begins only after the 3 s for which a voter may be awaited.
    * @type {(gateway: Gateway, request: ReturnType<typeof newRequest>) => void}
    */
   #end(gateway, request) {
     request.isOpen = false;
-    if (!gateway.stub.isOpen) gateway.stubAt = gateway.stub.sent + Math.max(repeatAfterMs, Math.min(this.#pause, repeatAfterMs * 2 ** (gateway.unanswered - 3)));
+    const [, second = 0] = this.#gateways.map(({ pause }) => pause).sort((a, b) => b - a);
+    const crowd = Math.max(gateway.pause, second);
+    if (!gateway.stub.isOpen) gateway.stubAt = gateway.stub.sent + Math.max(repeatAfterMs, Math.min(crowd, repeatAfterMs * 2 ** (gateway.unanswered - 3)));
   }
 
   /** @type {(name: Name, now: number) => void} */
@@ -251,7 +253,9 @@ export class Policy {
       gateway.unanswered = Math.min(gateway.unanswered + 1, mostUnanswered);
       // A gateway that is slow must not get more stubs for it. Only one that had room a moment ago is soon asked again.
       const silences = 4 ** Math.min(gateway.unanswered + (gateway.hasRoom ? -1 : 3 * Number(this.#isLarge)), 3);
-      [gateway.stub, gateway.stubAt] = [newRequest(true, now), now + silences * this.#silence];
+      // One that answered the last stub awaits the voter for 3 s, and the crowd that it spoke of holds the seal for about a pause.
+      const latest = gateway.stub.isHeld ? Math.max(repeatAfterMs + this.#silence, gateway.pause) : Infinity;
+      [gateway.stub, gateway.stubAt] = [newRequest(true, now), now + Math.min(silences * this.#silence, latest)];
       sends.push({ gateway: number, isStub: true });
     }
     return sends;
