@@ -6,6 +6,6 @@
 
 **Fix.** While no gateway has been live for W, and a run of one is still remembered, the seal waits up to 15 s, as version 2's did. A network whose gateways are long gone still seals at the close + W.
 
-**Cost.** Such a seal waits even if no voter is missing, since the ledger cannot tell. So the lab's checker allows it: if every gateway was out, the seal is due 2 s after one has been back for 3 s, or after the close + 15 s. With any one gateway up, its limits are as they were. `TestAGatewayThatHasShutItsDoorClearsNoPoll`, whose only gateway stops, allows the same wait.
+**Cost.** Such a seal waits even if no voter is missing, since the ledger cannot tell. So the lab's checker allows it: if every gateway was out, the seal is due 2 s after one has been back for 3 s, or after the close + 15 s. With any one gateway up, its limits are as they were. `TestAGatewayThatHasShutItsDoorClearsNoPoll` and `TestALoneReplicaSealsWithNoGatewayLeft`, in which every gateway stops, now allow 15 s for 3. The second has a longer G, so that this is not what seals it.
 
 **Test.** `go test ./internal/lab/sim -run TestTheOnlyGatewayHasTime`.
