@@ -61,6 +61,8 @@ type Store struct {
 	stored, ciphertexts, copies *appender
 	appenders                   sync.WaitGroup
 
+	recent recent
+
 	mu sync.Mutex
 	state
 }
