@@ -51,6 +51,3 @@ func Pieces(data []byte) (stub, ciphertext, proof []byte, err error) {
 	s, _ := parts.hash()
 	return s.Bytes(), parts.Ciphertext, parts.Proof, nil
 }
-
-// CheckEachSigned is [Poll.CheckSigned] for several ballots, whose signatures it checks together.
-func (p *Poll) CheckEachSigned(ballots [][]byte) ([]*Signed, []error) { return p.checkSigned(ballots) }
