@@ -12,6 +12,8 @@ const (
 	mostAhead, mostAheadOfOne = 128 << 20, 4 << 20
 	// aheadEvery is how often a connection that has fallen behind is read ahead, and so how exact its dates are.
 	aheadEvery = 10 * time.Millisecond
+	// leastRead has room for some stubs.
+	leastRead = 4 << 10
 	// perChunk is what one takes besides its bytes.
 	perChunk = 64
 )
@@ -86,15 +88,14 @@ func (c *Conn) Read(buffer []byte) (n int, err error) {
 		return c.Conn.Read(buffer)
 	}
 	n, came := c.takeAhead(buffer)
-	behind := n > 0
-	if !behind {
-		if n, err = c.Conn.Read(buffer); n == 0 {
+	if n == 0 {
+		if n, came, err = c.readFresh(buffer); n == 0 {
 			return n, err
 		}
-		came = time.Now()
 	}
 	turn := in.queue.join(nil, c.caller, 0)
-	if behind || turn != nil {
+	behind := turn != nil || time.Since(came) >= aheadEvery
+	if behind {
 		c.readAhead()
 	}
 	if turn != nil {
@@ -102,12 +103,32 @@ func (c *Conn) Read(buffer []byte) (n int, err error) {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.came = came; turn != nil && came.Before(c.answered) {
+	if c.came = came; behind && came.Before(c.answered) {
 		in.waited(c.answered)
-	} else if turn != nil {
+	} else if behind {
 		in.waited(came)
 	}
 	return n, err
+}
+
+// readFresh waits for bytes. HTTP/2 asks for each frame in two parts, so what else has come is taken too.
+func (c *Conn) readFresh(buffer []byte) (n int, came time.Time, err error) {
+	if len(buffer) >= leastRead || c.listener.input.ahead.Load() >= mostAhead {
+		n, err = c.Conn.Read(buffer)
+		return n, time.Now(), err
+	}
+	if c.small == nil {
+		c.small = make([]byte, leastRead)
+	}
+	read, err := c.Conn.Read(c.small)
+	n, came = copy(buffer, c.small[:read]), time.Now()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if n < read && !c.closed {
+		c.ahead, err = append(c.ahead, chunk{c.small[n:read], came}), nil // the next read will find any error again
+		c.chargeAhead(read - n + perChunk)
+	}
+	return n, came, err
 }
 
 // noteAnswered is for a connection that serves one request at a time. Bytes that were sent

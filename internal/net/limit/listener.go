@@ -82,6 +82,8 @@ type Conn struct {
 	hold    *Hold
 	closed  bool
 	onClose func()
+	// small is the buffer of short reads. Only the reader uses it.
+	small []byte
 	// ahead has been taken from the socket, and awaits Read.
 	ahead                       []chunk
 	aheadSize                   int

@@ -8,8 +8,6 @@ import (
 )
 
 const (
-	// behindAfter is how many looks in a row must find work waiting.
-	behindAfter = 5
 	// A look that finds none makes up for so many that did.
 	idleWeight = 2
 	// mostDebt is made up for in two idle seconds.
@@ -20,12 +18,8 @@ const (
 // that it can measure, and need not delay its timers by much. But while there are any, it never runs out of work.
 // It is safe for concurrent use.
 type Backlog struct {
-	busyLooks atomic.Int64
-	since     atomic.Pointer[time.Time]
+	since atomic.Pointer[time.Time]
 }
-
-// Behind reports whether work has been waiting for a processor throughout the last tenth of a second or more.
-func (b *Backlog) Behind() bool { return b.busyLooks.Load() >= behindAfter }
 
 // Since returns since when the process has mostly been behind, or else the time now. Nothing has had to wait for longer.
 func (b *Backlog) Since() time.Time {
@@ -42,13 +36,9 @@ func (b *Backlog) Run(ctx context.Context) {
 		time.Sleep(interval)
 		if time.Now().After(due) && Runnable() > 0 { // on simulated time, work delays nothing
 			debt = min(debt+1, mostDebt)
-			b.busyLooks.Add(1)
 			b.since.CompareAndSwap(nil, &due)
-		} else {
-			b.busyLooks.Store(0)
-			if debt = max(0, debt-idleWeight); debt == 0 {
-				b.since.Store(nil)
-			}
+		} else if debt = max(0, debt-idleWeight); debt == 0 {
+			b.since.Store(nil)
 		}
 	}
 }
