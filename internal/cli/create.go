@@ -30,6 +30,11 @@ type creation struct {
 	paying    paymentFlags
 	// mail is only for a warning.
 	mail organiser.Mail
+
+	// These are for a poll of a standing roll.
+	registerPath string
+	standing     standingRegister
+	electorate   *plan.Electorate
 }
 
 func createCommand() *cobra.Command {
@@ -53,12 +58,14 @@ If it exits with 4, or is cut short, run the same command again: it finishes the
 work, and does not pay twice.`,
 		Example: `  quorumglass poll create --title "Lunch?" --option Soup --option Salad --voters 30 --closes 20m
   quorumglass poll create --title Board --kind stv --seats 2 --option Ada --option Bo --option Cy --voters 30
-  quorumglass poll create budget.yaml --roll members.csv`,
+  quorumglass poll create budget.yaml --roll members.csv
+  quorumglass poll create --title "Adopt the accounts" --kind motion --roll-id 7 --earliest-close 0s`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	cmd.Flags().SortFlags = false
 	cr.plan.addFlags(cmd.Flags())
 	cr.issuer.addFlags(cmd.Flags())
+	cmd.Flags().StringVar(&cr.registerPath, "register", "", "with --roll-id: "+standingRegisterHelp)
 	// Returns sooner. Off, because the poll may yet fail to get its key, and nobody can vote until it has. Turn it
 	// on in a script that checks later. Not measured, and no journal entry.
 	cmd.Flags().BoolVar(&cr.noWait, "no-wait", false, "do not wait for the poll's key")
@@ -90,6 +97,15 @@ func (cr *creation) run(ctx context.Context, s *session, flags *pflag.FlagSet) e
 	c, err := s.connect()
 	if err != nil {
 		return err
+	}
+	if cr.plan.RollID != 0 {
+		spec, err = cr.prepareOnRoll(ctx, s, c)
+		if cr.standing.Register != nil {
+			defer cr.standing.Close()
+		}
+		if err != nil {
+			return err
+		}
 	}
 	if cr.onlyQuote {
 		_, err := cr.quote(ctx, s, c, spec, list)
@@ -139,6 +155,9 @@ func (cr *creation) sign(ctx context.Context, s *session, c *client.Client, key 
 	ctx, cancel := s.limit(ctx)
 	defer cancel()
 	nonce := records.NewNonce()
+	if cr.electorate != nil {
+		return c.SignOnRoll(ctx, key, cr.standing.Registrar(), spec, cr.plan.Details(), nonce)
+	}
 	registrar := cr.issuer.newRegistrar(nonce)
 	spec.Registrar = keyfile.Public(registrar)
 	spec.ListDigest = organiser.FirstListDigest(cr.issuer.key, registrar, nonce, list.Roll)
@@ -208,6 +227,9 @@ func checkNotOver(ctx context.Context, s *session, c *client.Client, payment *pa
 
 // issue writes a paid poll's register and its passes.
 func (cr *creation) issue(ctx context.Context, s *session, c *client.Client, write *api.Write, id uint64, list rollView, resumed bool) (issuedView, error) {
+	if cr.electorate != nil {
+		return issuedView{Poll: id}, cr.standing.ListPoll(id)
+	}
 	config := organiser.RegisterConfig{Client: c, Job: &api.Job{Id: id, Requested: &api.Requested{Spec: write.GetRequest()}}, Dir: filepath.Dir(cr.issuer.path)}
 	copy(config.Nonce[:], write.GetNonce())
 	brief, cancel := context.WithTimeout(ctx, s.timeout)
@@ -233,10 +255,26 @@ func (cr *creation) check(g *client.Genesis, spec *api.JobSpec) error {
 		return usagef("--latest-close must be in the next %.0f days", records.MaxDuration.Hours()/24)
 	}
 	needed := client.WithDefaults(g, spec).GetMinBallots()
-	if expected := spec.GetRollSize() + cr.plan.GivenSpare.Number; expected < needed {
+	if expected := spec.GetRollSize() + cr.plan.GivenSpare.Number; expected < needed && cr.electorate == nil {
 		return usagef("the poll could only fail: it needs %d ballots (--min-ballots), and has %s", needed, count(expected, "voter"))
 	}
 	return nil
+}
+
+func (cr *creation) checkWeights(list rollView) error {
+	if cr.electorate == nil {
+		return explainExposed(cr.plan.CheckWeights(list.Roll), roundWeights)
+	}
+	return explainExposed(cr.plan.CheckWeightsOn(*cr.electorate), `"roll update", or --weight-column none`)
+}
+
+const roundWeights = "--round-weights 1"
+
+func explainExposed(err error, remedy string) error {
+	if err == nil {
+		return nil
+	}
+	return withHint(usageError{err}, "make the weights alike, as with %s; or give --votes-may-show, and the voting page tells the voters", remedy)
 }
 
 // quote says what a poll will cost, and returns a spec that pays no more.
@@ -244,8 +282,8 @@ func (cr *creation) quote(ctx context.Context, s *session, c *client.Client, spe
 	if err := cr.check(c.Genesis(), spec); err != nil {
 		return nil, err
 	}
-	if err := cr.plan.CheckWeights(list.Roll); err != nil {
-		return nil, withHint(usageError{err}, "make the weights alike, as with --round-weights 1; or give --votes-may-show, and the voting page tells the voters")
+	if err := cr.checkWeights(list); err != nil {
+		return nil, err
 	}
 	s.warnIfToy(c.Genesis())
 	ctx, cancel := s.limit(ctx)
@@ -275,6 +313,9 @@ func (cr *creation) quote(ctx context.Context, s *session, c *client.Client, spe
 func (cr *creation) prepare(s *session, flags *pflag.FlagSet) (*api.JobSpec, rollView, error) {
 	if err := cr.plan.settleQuestions(flags); err != nil {
 		return nil, rollView{}, err
+	}
+	if cr.plan.RollID != 0 { // which takes the network
+		return nil, rollView{}, cr.issuer.readKey(s)
 	}
 	list, err := cr.plan.rollSource.load()
 	if err != nil {

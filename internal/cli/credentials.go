@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/ed25519"
@@ -11,15 +10,11 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"runtime"
-	"slices"
 
 	"github.com/spf13/pflag"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/organiser"
-	"github.com/quorumglass/quorumglass/internal/sys/durable"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
@@ -32,7 +27,7 @@ type issuer struct {
 	sites []string
 }
 
-const registrarHelp = "the key `file` that signs passes (default a key for this poll alone, which is derived from --key)"
+const registrarHelp = "the key `file` that signs passes (default a key for this poll or roll alone, which is derived from --key)"
 
 func (i *issuer) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&i.registrarPath, "registrar", "", registrarHelp)
@@ -94,36 +89,12 @@ func (i *issuer) issue(ctx context.Context, s *session, c *client.Client, id uin
 	}
 	issued.Register = register.File
 	i.findSites(ctx, s, c, id)
-	report, clear := s.progress("Issuing")
-	defer clear()
-	header := []string{"serial", "name", "weight", "credential", "link", "second_link"}
-	if slices.ContainsFunc(voters, func(v organiser.Voter) bool { return v.Email != "" || v.Group != "" }) {
-		header = append(header, "email", "group")
-	}
-	rows := make([][]string, 1+len(voters))
-	rows[0] = header
-	var signing errgroup.Group // which is most of the time that a large roll takes
-	signing.SetLimit(runtime.GOMAXPROCS(0))
 	var weight uint64
-	for n, v := range voters {
+	for _, v := range voters {
 		weight += v.Weight
-		signing.Go(func() error {
-			pass := register.Pass(v)
-			link, second := client.Links(i.sites, pass)
-			rows[1+n] = []string{fmt.Sprint(pass.Serial), cell(v.Name), string(weighed(v.Weight, register.Decimals())), pass.Text(), link, second, cell(v.Email), cell(v.Group)}[:len(header)]
-			return nil
-		})
-		report(n+1, len(voters))
 	}
-	signing.Wait()
-	issued.Weight = weighed(weight, register.Decimals())
-	var text bytes.Buffer
-	organiser.WriteCSV(&text, rows) // a buffer cannot fail
-	issued.File = cmp.Or(i.path, fmt.Sprintf("poll-%d-credentials.csv", id))
-	if there, _ := os.ReadFile(issued.File); bytes.Equal(there, text.Bytes()) { // from a run that was cut short
-		return issued, nil
-	}
-	return issued, explainExisting(durable.CreateFile(issued.File, text.Bytes(), 0o600), issued.File)
+	issued.Weight, issued.File = weighed(weight, register.Decimals()), cmp.Or(i.path, fmt.Sprintf("poll-%d-credentials.csv", id))
+	return issued, i.writePasses(context.WithoutCancel(ctx), s, issued.File, register, oneBatch(voters)) // the timeout is for the network
 }
 
 type issuedView struct {

@@ -27,6 +27,8 @@ import (
 
 // An outreach is a command that follows a poll by its register, which remembers what was sent to whom.
 type outreach struct {
+	// isForRoll says that the number is a standing roll's.
+	isForRoll    bool
 	issuer       issuer
 	registerPath string
 	mail         organiser.Mail
@@ -60,11 +62,7 @@ func (o *outreach) withDesk(ctx context.Context, s *session, poll string, use fu
 	if err != nil {
 		return err
 	}
-	number, err := s.findPoll(ctx, c, poll)
-	if err != nil {
-		return err
-	}
-	desk, err := o.openRegister(ctx, s, c, number)
+	desk, err := o.openRegister(ctx, s, c, poll)
 	if err != nil {
 		return err
 	}
@@ -96,8 +94,22 @@ func (d *lentDesk) warnIfBehind(s *session, file string) error {
 	return err
 }
 
-func (o *outreach) openRegister(ctx context.Context, s *session, c *client.Client, poll uint64) (*organiser.Register, error) {
+func (o *outreach) openRegister(ctx context.Context, s *session, c *client.Client, number string) (*organiser.Register, error) {
 	if err := o.issuer.readKey(s); err != nil {
+		return nil, err
+	}
+	o.mail.Tested = o.mail.Host != ""
+	config := organiser.RegisterConfig{Client: c, File: o.registerPath, Mail: &o.mail}
+	if o.isForRoll {
+		id, err := parseRoll(number)
+		if err != nil {
+			return nil, err
+		}
+		standing, err := o.issuer.openStanding(ctx, s, id, config)
+		return standing.Register, err
+	}
+	poll, err := parsePoll(number)
+	if err != nil {
 		return nil, err
 	}
 	ctx, cancel := s.limit(ctx)
@@ -106,8 +118,7 @@ func (o *outreach) openRegister(ctx context.Context, s *session, c *client.Clien
 	if err != nil {
 		return nil, err
 	}
-	o.mail.Tested = o.mail.Host != ""
-	return o.issuer.openRegister(ctx, s, job, organiser.RegisterConfig{Client: c, File: o.registerPath, Mail: &o.mail})
+	return o.issuer.openRegister(ctx, s, job, config)
 }
 
 func (o *outreach) addMailFlags(cmd *cobra.Command, flags *pflag.FlagSet) {
@@ -144,17 +155,17 @@ func (o *outreach) reword(desk *organiser.Desk, id string, which func(*organiser
 	return desk.SetWording(id, status.Wording)
 }
 
-func inviteCommand() *cobra.Command {
-	var o outreach
+func inviteCommand(kind string) *cobra.Command {
+	o := outreach{isForRoll: kind == ofRoll}
 	var testTo string
 	cmd := &cobra.Command{
-		Use:   "invite POLL",
+		Use:   "invite " + strings.ToUpper(kind),
 		Short: "Send each voter their link by email",
 		Long: `Send each voter their link by email. Try it first with --test.
 
 Run it again after a crash, or after adding voters or replacing a pass: it sends only
-what has not been sent. "poll voters" shows what became of each message.`,
-		Example: `  quorumglass poll invite 7 --smtp-host smtp.example.org --smtp-user polls --sender polls@example.org --test me@example.org`,
+what has not been sent. "` + kind + ` voters" shows what became of each message.`,
+		Example: `  quorumglass ` + kind + ` invite 7 --smtp-host smtp.example.org --smtp-user polls --sender polls@example.org --test me@example.org`,
 	}
 	o.addMailFlags(cmd, cmd.Flags())
 	cmd.Flags().StringVar(&testTo, "test", "", "send only one message, with no real link, to this `address`")
@@ -357,15 +368,17 @@ func checkAllSent(before, after organiser.Status) error {
 	if after.Unsent > before.Unsent || slices.ContainsFunc(after.Reminders, isMissed) {
 		return api.Refuse(api.Reason_REASON_TOO_LATE, "the poll closed before all the messages were sent")
 	}
-	if refused := after.Messages["failed"] - before.Messages["failed"]; refused > 0 {
+	if refused := after.Messages["failed"] - before.Messages["failed"]; refused > 0 && after.IsRoll {
+		return withHint(fmt.Errorf("the mail server refused %s", count(refused, "message")), `"quorumglass roll voters %d --only failed" says why`, after.Number)
+	} else if refused > 0 {
 		return withHint(fmt.Errorf("the mail server refused %s", count(refused, "message")),
 			`"quorumglass poll voters %d --only failed" says why; "poll invite" tries them again, and "poll issue --replace" with --address corrects an address`, after.Number)
 	}
 	return nil
 }
 
-func votersCommand() *cobra.Command {
-	var o outreach
+func votersCommand(kind string) *cobra.Command {
+	o := outreach{isForRoll: kind == ofRoll}
 	var selection, linksPath, lettersPath string
 	var asCSV bool
 	cmd := &cobra.Command{
@@ -373,6 +386,9 @@ func votersCommand() *cobra.Command {
 		Short: "Show turnout by group and who has voted, or write letters or a mail merge",
 		Example: `  quorumglass poll voters 7 --only not-voted
   quorumglass poll voters 7 --only no-address --letters letters.html`,
+	}
+	if o.isForRoll {
+		cmd.Use, cmd.Short, cmd.Example = "voters ROLL", "List a standing roll's members, or write letters or a mail merge", "  quorumglass roll voters 7 --csv"
 	}
 	cmd.Flags().StringVar(&selection, "only", "all", "list these voters: all, voted, not-voted, no-address, or failed, whose message was refused")
 	// Gives a file for a spreadsheet. Off, because a terminal wants text. Turn it on to save the list. Not
@@ -446,7 +462,12 @@ func (v turnoutView) writeText(w io.Writer) {
 		})
 		fmt.Fprintln(w)
 	}
-	fmt.Fprintf(w, "%d of %d have voted in poll %d.\n", s.Voted, s.Voters, s.Number)
+	if s.IsRoll {
+		fmt.Fprintf(w, "Roll %d has %s.\n", s.Number, count(s.Voters, "member"))
+		s.Groups = nil
+	} else {
+		fmt.Fprintf(w, "%d of %d have voted in poll %d.\n", s.Voted, s.Voters, s.Number)
+	}
 	table(w, func(w io.Writer) {
 		for _, g := range s.Groups {
 			fmt.Fprintf(w, "  %s\t%d of %d\t%s\n", groupLabel(g.Breakdown, g.Group), g.Voted, g.Voters, bar(float64(g.Voted), float64(g.Voters)))

@@ -7,7 +7,6 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -51,12 +50,7 @@ func (l *lateIssue) finish(ctx context.Context, s *session, list rollView) error
 // finishAnother completes what a different command left unfinished, since that has the next numbers.
 func (l *lateIssue) finishAnother(ctx context.Context, s *session) error {
 	s.warn(`an earlier "poll issue" was cut short, so it is finished first`)
-	aside := *s
-	aside.out = s.notes
-	if s.json {
-		aside.out = io.Discard
-	}
-	failure := l.finish(ctx, &aside, rollView{})
+	failure := l.finish(ctx, s.aside(), rollView{})
 	switch u, err := l.register.Unfinished(); {
 	case failure == nil, err != nil:
 		return err

@@ -25,6 +25,7 @@ type pollFlags struct {
 	plan.Poll  `yaml:",inline"`
 	rollSource `yaml:",inline"`
 	GivenSpare optionalCount `yaml:"spare,omitempty"`
+	RollID     uint64        `yaml:"roll-id,omitempty"`
 
 	// flagged is the one question that flags can give.
 	flagged questionFlags
@@ -66,6 +67,7 @@ func (p *pollFlags) addFlags(flags *pflag.FlagSet) {
 	// Lets voters think again. Off, because a dishonest voting page could change a vote after it was checked. Turn it
 	// on if the body's rules require it. There is no gain to measure (journal/a-polls-life.md).
 	flags.Uint32Var(&p.Changes, "changes", 0, "how many `times` each voter may change their vote")
+	flags.Uint64Var(&p.RollID, "roll-id", 0, "the `number` of a standing roll, whose members vote with the links that they have")
 	p.rollSource.addFlags(flags)
 	addVotesMayShowFlag(flags, &p.VotesMayShow)
 	flags.Var(&p.GivenSpare, "spare", "how many more voters may be added later (default a tenth of the roll)")
@@ -210,10 +212,15 @@ func withoutGoTypes(complaint string) string {
 
 // spec returns the request for a poll whose first passes go to voters.
 func (p *pollFlags) spec(list rollView, registrar []byte) (*api.JobSpec, error) {
+	return p.specBy(func() (*api.JobSpec, error) { return p.Spec(list.Roll, list.Form, registrar) })
+}
+
+// specBy puts the errors of build in terms of the flags.
+func (p *pollFlags) specBy(build func() (*api.JobSpec, error)) (*api.JobSpec, error) {
 	if p.GivenSpare.Given {
 		p.Spare = &p.GivenSpare.Number
 	}
-	spec, err := p.Spec(list.Roll, list.Form, registrar)
+	spec, err := build()
 	switch {
 	case errors.Is(err, plan.ErrRankedWeights):
 		return nil, withHint(usageError{err}, "give --weight-column none, and every voter has one vote")

@@ -15,7 +15,7 @@ import (
 
 func pollCommand() *cobra.Command {
 	return group("poll", "Create polls, invite their voters, and follow them",
-		draftCommand(), previewCommand(), createCommand(), issueCommand(), inviteCommand(), remindCommand(), authoriseMailCommand(), votersCommand(), showCommand(), listCommand(), watchCommand(),
+		draftCommand(), previewCommand(), createCommand(), issueCommand(), inviteCommand(ofPoll), remindCommand(), authoriseMailCommand(), votersCommand(ofPoll), showCommand(), listCommand(), watchCommand(),
 		extendCommand(), closeCommand(), cancelCommand())
 }
 

@@ -96,7 +96,7 @@ func (r *rollSource) load() (rollView, error) {
 	case r.Voters > 0 && r.Roll != "":
 		return rollView{}, usagef("give either a number of voters or a roll, not both")
 	case r.Voters > records.MaxVoters:
-		return rollView{}, usagef("a poll has at most %d voters", records.MaxVoters)
+		return rollView{}, usagef(`a poll has at most %d voters, unless they are a standing roll: see "roll create"`, records.MaxVoters)
 	case r.Roll != "":
 		return r.read()
 	}
@@ -108,9 +108,6 @@ func (r *rollSource) load() (rollView, error) {
 }
 
 func (r *rollSource) read() (rollView, error) {
-	if r.WeightDecimals.Number > records.MaxWeightDecimals {
-		return rollView{}, usagef("weights can have at most %d decimals", records.MaxWeightDecimals)
-	}
 	data, err := os.ReadFile(r.Roll)
 	if err != nil {
 		return rollView{}, err
@@ -118,6 +115,13 @@ func (r *rollSource) read() (rollView, error) {
 	sheet, err := roll.Parse(data)
 	if err != nil {
 		return rollView{}, r.refusal(err, "")
+	}
+	return r.readSheet(sheet)
+}
+
+func (r *rollSource) readSheet(sheet *roll.Sheet) (rollView, error) {
+	if r.WeightDecimals.Number > records.MaxWeightDecimals {
+		return rollView{}, usagef("weights can have at most %d decimals", records.MaxWeightDecimals)
 	}
 	if !r.NoHeader {
 		sheet.DropTitles()
@@ -215,6 +219,16 @@ func (v *rollView) rescale(decimals counting.Decimals) (err error) {
 	}
 	v.Decimals = decimals
 	return nil
+}
+
+// conform puts latecomers in the form of the roll that they join.
+func (v *rollView) conform(form roll.Form) error {
+	for i, name := range v.Breakdowns {
+		if place := slices.Index(form.Breakdowns, name); place >= 0 && place != i { // their groups may have the same names
+			return usagef("give the group columns in the poll's order: %s", plain(strings.Join(form.Breakdowns, ", ")))
+		}
+	}
+	return v.rescale(form.Decimals)
 }
 
 // MarshalJSON gives each weight as the number that it stands for.
@@ -349,7 +363,7 @@ of numbers that is not read, or rows that a filter hides. Each refusal names its
 		Args: cobra.ExactArgs(1),
 	}
 	source.addColumnFlags(check.Flags())
-	return group("roll", "Check a list of voters", userCommand(check, func(_ context.Context, s *session, args []string) error {
+	userCommand(check, func(_ context.Context, s *session, args []string) error {
 		source.Roll = args[0]
 		v, err := source.read()
 		if err == nil {
@@ -359,5 +373,7 @@ of numbers that is not read, or rows that a filter hides. Each refusal names its
 			s.print(problemsView{source.Roll, problems}) // the error matters more than a failure to print
 		}
 		return err
-	}))
+	})
+	return group("roll", "Check a list of voters, or keep a standing roll for many polls", check, createRollCommand(),
+		addMembersCommand(), removeMembersCommand(), replaceLinkCommand(), updateRollCommand(), inviteCommand(ofRoll), votersCommand(ofRoll))
 }

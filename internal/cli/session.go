@@ -179,3 +179,11 @@ func parsePoll(text string) (uint64, error) {
 	}
 	return id, nil
 }
+
+// aside is for an outcome that is not this command's own.
+func (s session) aside() *session {
+	if s.out = s.notes; s.json {
+		s.out = io.Discard
+	}
+	return &s
+}

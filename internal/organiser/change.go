@@ -35,6 +35,13 @@ func (u *Issuing) Generation() uint32 {
 	return u.Change.Generation
 }
 
+func (u *Issuing) raised() []*api.Generation {
+	if u.Replaces == nil {
+		return nil
+	}
+	return []*api.Generation{{Serial: *u.Replaces, Generation: u.Generation()}}
+}
+
 // planRenewal is [census.planReplacement] in version 3.
 func (c census) planRenewal(serial uint32, email string) (*Issuing, error) {
 	holder, isHeld := c.holder(serial)
@@ -88,18 +95,22 @@ func (c census) digestWith(changed []Voter) []byte {
 }
 
 // changeRoll returns nil once the log shows this very change. It signs a write only if no earlier one can be made.
-func (u *Issuing) changeRoll(ctx context.Context, c *client.Client, payer, registrar ed25519.PrivateKey, id uint64, save func() error) (err error) {
-	planned := u.Change
+func (d *Desk) changeRoll(ctx context.Context, p *Poll, planned *Change, raised []*api.Generation, save func() error) error {
+	c, err := d.connect()
+	if err != nil {
+		return err
+	}
+	payer, err := d.payer()
+	if err != nil {
+		return err
+	}
 	if planned.Write != nil {
 		if _, err := c.Settle(ctx, planned.Write); api.ReasonOf(err) != api.Reason_REASON_EXPIRED {
 			return forGood(err)
 		}
 	}
-	change := &api.ChangeRoll{Roll: id, Follows: planned.Follows, Size: planned.Size, ListDigest: planned.Digest}
-	if u.Replaces != nil {
-		change.Generations = []*api.Generation{{Serial: *u.Replaces, Generation: planned.Generation}}
-	}
-	if planned.Write, err = c.SignChange(ctx, payer, registrar, change); err != nil {
+	change := &api.ChangeRoll{Roll: p.Number, Follows: planned.Follows, Size: planned.Size, ListDigest: planned.Digest, Generations: raised}
+	if planned.Write, err = c.SignChange(ctx, payer, d.registrar(p), change); err != nil {
 		return err
 	}
 	if err := save(); err != nil {

@@ -31,12 +31,16 @@ func Uncell(text string) string { return escaped.ReplaceAllString(text, "$1$2") 
 // ByteOrderMark tells Excel that a CSV file is in UTF-8. Without it, Excel garbles all that is not ASCII.
 const ByteOrderMark = "\ufeff"
 
+// NeedsByteOrderMark reports whether some cell is not plain ASCII.
+func NeedsByteOrderMark(cells []string) bool {
+	return slices.ContainsFunc(cells, func(cell string) bool {
+		return strings.ContainsFunc(cell, func(r rune) bool { return r > unicode.MaxASCII })
+	})
+}
+
 // WriteCSV writes rows that Excel reads rightly. Scripts read them too, and not all expect a byte-order mark, so plain ASCII gets none.
 func WriteCSV(w io.Writer, rows [][]string) error {
-	isWide := func(cell string) bool {
-		return strings.ContainsFunc(cell, func(r rune) bool { return r > unicode.MaxASCII })
-	}
-	if slices.ContainsFunc(rows, func(row []string) bool { return slices.ContainsFunc(row, isWide) }) {
+	if slices.ContainsFunc(rows, NeedsByteOrderMark) {
 		if _, err := io.WriteString(w, ByteOrderMark); err != nil {
 			return err
 		}
@@ -105,7 +109,7 @@ func (d *Desk) WriteLetters(w io.Writer, id string, voters []Voter) error {
 		all[n].Voter = v
 		all[n].Link, all[n].Second = i.links(v)
 	}
-	return letters.Execute(w, map[string]any{"Poll": i.job.Spec(), "Closes": i.closes().Format(dateFormat), "Letters": all})
+	return letters.Execute(w, map[string]any{"Poll": i.job.Spec(), "IsRoll": i.IsRoll, "Opens": i.opensLater(), "Closes": i.closes().Format(dateFormat), "Letters": all})
 }
 
 // codeImage returns a link's QR code as a data URL.

@@ -16,13 +16,18 @@ import (
 
 // tend brings a poll up to date, and does what is due in it.
 func (d *Desk) tend(ctx context.Context, p *Poll) {
-	if p.Stage() == Draft || p.isOver() {
+	if p.Stage() == Draft || p.isOver() || d.isRollAtRest(p) {
 		return
 	}
 	err := d.catchUp(ctx, p.ID)
 	if ctx.Err() == nil {
 		d.set(p.ID, func(p *Poll) { p.Trouble = Explain(err) })
 	}
+}
+
+// isRollAtRest spares the network a look at each standing roll every few seconds, for years.
+func (d *Desk) isRollAtRest(p *Poll) bool {
+	return p.IsRoll && p.Standing.Amendment == nil && p.Trouble == "" && d.refreshed.within(p.ID, freshFor)
 }
 
 // isOver reports whether the poll has ended, and all who voted are marked.
@@ -52,6 +57,9 @@ func (d *Desk) finishWrites(ctx context.Context, id string) error {
 		return err
 	}
 	p, err := getPoll(d.db, id)
+	if err == nil && p.IsRoll && p.Standing.Amendment != nil && p.Standing.Amendment.File == "" {
+		_, err = d.settleAmendment(ctx, id)
+	}
 	if err != nil || p.Issuing == nil || p.Issuing.File != "" { // which is for "poll issue" to finish
 		return err
 	}
@@ -84,6 +92,9 @@ func (d *Desk) Refresh(ctx context.Context, id string) error {
 	if err != nil {
 		return err
 	}
+	if p.IsRoll {
+		return d.refreshRoll(ctx, c, p)
+	}
 	job, refusal := c.Job(ctx, p.Number)
 	if api.ReasonOf(refusal) == api.Reason_REASON_NOT_FOUND {
 		c.Era(ctx) // if this fails, the refusal stands
@@ -114,6 +125,7 @@ func (d *Desk) Refresh(ctx context.Context, id string) error {
 	case err != nil:
 	case job.Spec().GetVersion() == 0:
 		err = d.readRevoked(ctx, c, id, job.GetRoll().GetRevoked(), false)
+	case p.Standing != nil && job.GetRoll().GetRevision() < p.Ledger.Revision: // the record stopped following at the close
 	case job.GetRoll().GetRevision() != p.Ledger.Revision:
 		err = d.readLedgerRoll(ctx, c, p)
 	}
@@ -157,7 +169,7 @@ func (d *Desk) enlarge(ctx context.Context, id string) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	p, err := getPoll(d.db, id)
-	if err != nil || p.Stage() != Voting {
+	if err != nil || p.Stage() != Voting || p.Standing != nil {
 		return err
 	}
 	var voters uint32
@@ -198,6 +210,9 @@ func CheckReminderTime(due, now time.Time) error {
 // Remind sets a reminder. One whose time has come goes at once.
 func (d *Desk) Remind(id string, due time.Time) error {
 	return d.changeIn(Voting, id, func(_ *sql.Tx, p *Poll) error {
+		if p.IsRoll {
+			return Problem("Reminders are for a poll, and this is a roll.")
+		}
 		if !due.Before(p.closes()) {
 			return Problem("The poll will have closed by then. Choose an earlier time.")
 		}

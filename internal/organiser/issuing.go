@@ -118,11 +118,7 @@ func (d *Desk) settleIssuing(ctx context.Context, id string) (refusal, err error
 	}
 	switch {
 	case u.Change != nil:
-		payer, err := d.payer()
-		if err != nil {
-			return nil, err
-		}
-		refusal = u.changeRoll(ctx, c, payer, d.registrar(p), p.Number, save)
+		refusal = d.changeRoll(ctx, p, u.Change, u.raised(), save)
 	case u.Replaces != nil:
 		refusal = u.revoke(ctx, c, d.registrar(p), p.job, save)
 	case u.Grows != nil:

@@ -34,14 +34,24 @@ type LedgerRoll struct {
 
 func (p *Poll) keepsNumbers() bool { return p.job.Spec().GetVersion() != 0 }
 
+func (p *Poll) rollNumber() uint64 {
+	if p.Standing != nil && !p.IsRoll {
+		return p.Standing.Number
+	}
+	return p.Number
+}
+
 // readLedgerRoll also takes up the new links that another copy has made, if it can.
 func (d *Desk) readLedgerRoll(ctx context.Context, c *client.Client, p *Poll) error {
-	proved, err := c.GetRoll(ctx, p.Number)
+	proved, err := c.GetRoll(ctx, p.rollNumber())
 	if err != nil {
 		return err
 	}
 	return d.change(p.ID, func(tx *sql.Tx, p *Poll) error {
 		l := &p.Ledger
+		if p.Standing != nil && proved.Revision < l.Revision { // from a gateway that is behind, since a reset ends such a roll
+			return nil
+		}
 		l.Revision, l.Size, l.Digest, l.Generations = proved.Revision, proved.Size, proved.ListDigest, proved.Generations
 		return p.takeUpLinks(tx, d.registrar(p))
 	})
@@ -50,6 +60,9 @@ func (d *Desk) readLedgerRoll(ctx context.Context, c *client.Client, p *Poll) er
 // takeUpLinks gives members the ledger's generations, but only if its list is this
 // store's. Otherwise a new link could go to the very address that it was taken from.
 func (p *Poll) takeUpLinks(tx *sql.Tx, registrar ed25519.PrivateKey) error {
+	if p.Standing != nil {
+		return p.takeUpStandingLinks(tx, registrar)
+	}
 	if len(p.Ledger.Generations) == 0 {
 		return nil
 	}

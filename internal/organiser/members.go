@@ -17,6 +17,8 @@ type Roll struct {
 	Registrar []byte `json:"-"`
 	// Nonce is that of the request for which the command line made the roll, in hex. Version 2.0 kept none.
 	Nonce string `json:"nonce,omitempty"`
+	// Standing is nil unless the roll serves many polls. If it does, only Ledger is used of what follows.
+	Standing *Standing `json:"standing,omitempty"`
 	// Issuing is the addition or replacement that is under way.
 	Issuing *Issuing   `json:"issuing,omitempty"`
 	Ledger  LedgerRoll `json:"ledger,omitzero"`
@@ -102,6 +104,20 @@ func (r *Roll) holders(s source, condition string, args ...any) ([]Voter, error)
 	},
 		"SELECT id, serial, generation, name, email, weight, grouping, source_row FROM members WHERE roll = ? "+condition+" ORDER BY id",
 		append([]any{r.rollID}, args...)...)
+}
+
+// inBatches is holders for a roll that need not fit in memory.
+func (r *Roll) inBatches(s source, condition string, take func([]Voter) error) error {
+	const batch = 1 << 14
+	var end int
+	err := s.QueryRow("SELECT ifnull(max(id) + 1, 0) FROM members WHERE roll = ?", r.rollID).Scan(&end)
+	for from := 0; from < end && err == nil; from += batch {
+		var members []Voter
+		if members, err = r.holders(s, "AND id >= ? AND id < ? "+condition, from, from+batch); err == nil {
+			err = take(members)
+		}
+	}
+	return err
 }
 
 // members returns all who are known to have a link.

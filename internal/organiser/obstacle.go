@@ -44,6 +44,11 @@ const (
 	Overtaken
 	OtherList
 	NumberWithdrawn
+	StaleRoll
+	BeingAmended
+	EndsMany
+	MayHaveMoved
+	OpenPollFull
 )
 
 const sendAgain = "{voter} is a voter already. If their link is lost, send it again or replace it."
@@ -81,7 +86,13 @@ var obstacleWords = map[Obstacle]string{
 	Overtaken:        "Another copy of this console has just changed the list of voters, so nothing was changed here. Try again, and use only one copy.",
 	OtherList:        "Links have been given out that this console does not know of, so it cannot tell who has one already.",
 	NumberWithdrawn:  "Voter number {number} has been revoked for good.",
-	NothingToRecall:  "This console knows of that link already. Open “Add a voter” again.",
+	StaleRoll: "This roll has been changed from another copy of this console, or since the backup that you restored. " +
+		"Use the latest copy. If that is lost, duplicate the roll, check its members, and send out the new links.",
+	BeingAmended:    "The roll is still being changed. Try again when the network has answered.",
+	EndsMany:        "This would end {count} members' links.",
+	MayHaveMoved:    "Some leave and some join while poll {count} is open, and one whose address has changed could vote twice.",
+	OpenPollFull:    "Poll {count} is open, and has no room for more. Try again once it has closed.",
+	NothingToRecall: "This console knows of that link already. Open “Add a voter” again.",
 }
 
 // A RollError is an [Obstacle] with what it concerns. It is also a [Problem], in the console's words. The command line has its own.
@@ -89,7 +100,7 @@ type RollError struct {
 	Obstacle Obstacle
 	Voter    roll.Voter
 	Number   uint32
-	// Count is of the voters who are not listed, or of the weight for which there is room.
+	// Count is of the voters who are not listed, or of the weight for which there is room. For a standing roll it may be a poll's number.
 	Count    uint64
 	Decimals count.Decimals
 }

@@ -158,7 +158,7 @@ func (r *Register) recall(ctx context.Context, tell func(*sql.Tx, census) (int, 
 }
 
 // Decimals is how many the poll's weights have.
-func (r *Register) Decimals() count.Decimals { return count.Decimals(r.job.Spec().GetWeightDecimals()) }
+func (r *Register) Decimals() count.Decimals { return r.decimals }
 
 // Pass returns a voter's, which is the same each time.
 func (r *Register) Pass(v Voter) client.Pass {

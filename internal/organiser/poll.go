@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/organiser/plan"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 )
@@ -45,6 +46,8 @@ type Poll struct {
 	Marked   uint32 `json:"marked,omitempty"`
 	// Notes is how many gateways' late counts of their lines the saved result has.
 	Notes int `json:"notes,omitempty"`
+	// Admitted is all who have had a link while a poll of a standing roll was open.
+	Admitted client.Size `json:"admitted,omitzero"`
 
 	job *api.Job
 }
@@ -52,6 +55,8 @@ type Poll struct {
 // Public is the part of a [Poll] that may be shown.
 type Public struct {
 	ID string `json:"id"`
+	// IsRoll marks a standing roll's own row.
+	IsRoll bool `json:"is_roll,omitempty"`
 	// Number is the network's, once the poll is launched.
 	Number  uint64    `json:"number,omitempty"`
 	Plan    plan.Poll `json:"plan"`
@@ -98,6 +103,9 @@ func (p *Poll) closes() time.Time { return time.UnixMilli(p.job.ClosesMs()) }
 func (p *Poll) form() roll.Form { return roll.FormOf(p.job.Spec()) }
 
 func (p *Poll) setJob(job *api.Job) (err error) {
+	if p.IsRoll {
+		p.describeRoll(job.Spec())
+	}
 	p.moveReminders(job)
 	p.job = job
 	p.Record, err = proto.Marshal(job)

@@ -14,6 +14,7 @@ import (
 	"strings"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/count"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/organiser/plan"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
@@ -36,9 +37,11 @@ type RegisterConfig struct {
 	// Mail is set for a register that is to follow the poll and send its mail, and nil for one that is to change its roll.
 	// One process at a time may do each.
 	Mail *Mail
+	// MayBeNew lets a standing roll's register be made. Job is then its [RollRecord]. For any poll of such a roll, Nonce is the roll's.
+	MayBeNew bool
 }
 
-// A Register is the command line's desk. It has one poll, and stores no key, pass or password.
+// A Register is the command line's desk. It has one poll or one standing roll, and stores no key, pass or password.
 // Its store lies beside the register file, which is a copy of the roll to keep or to take elsewhere.
 type Register struct {
 	*Desk
@@ -47,10 +50,11 @@ type Register struct {
 	// SetAside, unless it is empty, has what the store held before a register file from elsewhere took its place.
 	SetAside string
 
-	job    *api.Job
-	header registerHeader
-	origin origin
-	isNew  bool
+	job      *api.Job
+	header   registerHeader
+	origin   origin
+	isNew    bool
+	decimals count.Decimals
 }
 
 // ErrLostPasses says that an earlier poll has had this one's number and registrar.
@@ -70,6 +74,7 @@ func OpenRegister(ctx context.Context, config RegisterConfig) (*Register, error)
 	}
 	r := &Register{ID: fmt.Sprint(config.Job.GetId()), job: config.Job, header: newRegisterHeader(config, registrar)}
 	r.origin = origin{config.Key, registrar, config.Nonce, config.Job.Spec().GetListDigest()}
+	r.decimals = count.Decimals(config.Job.Spec().GetWeightDecimals())
 	if err := r.locate(config); err != nil {
 		return nil, err
 	}
@@ -91,7 +96,9 @@ func OpenRegister(ctx context.Context, config RegisterConfig) (*Register, error)
 	return r, nil
 }
 
-func storeBeside(file string) string { return strings.TrimSuffix(file, ".json") + ".sqlite" }
+func storeBeside(file string) string {
+	return strings.TrimSuffix(strings.TrimSuffix(file, ".sqlite"), ".json") + ".sqlite"
+}
 
 func exists(path string) bool {
 	_, err := os.Stat(path)
@@ -101,15 +108,18 @@ func exists(path string) bool {
 // locate is content with either the register file or its store.
 func (r *Register) locate(config RegisterConfig) error {
 	name := r.header.fileName()
+	if r.isStanding() {
+		name = storeBeside("roll" + strings.TrimPrefix(name, "poll"))
+	}
 	places := []string{filepath.Join(config.Dir, name), name}
-	if stem, isStore := strings.CutSuffix(config.File, ".sqlite"); isStore {
+	if stem, isStore := strings.CutSuffix(config.File, ".sqlite"); isStore && !r.isStanding() {
 		places = []string{stem + ".json"}
 	} else if config.File != "" {
 		places = []string{config.File}
 	}
 	found := slices.IndexFunc(places, func(file string) bool { return exists(file) || exists(storeBeside(file)) })
 	r.File = places[max(found, 0)]
-	if found < 0 && (config.File != "" || config.Mail != nil) {
+	if found < 0 && (config.File != "" || config.Mail != nil || (r.isStanding() && !config.MayBeNew)) {
 		return fmt.Errorf("%s %w", r.File, ErrNoRegister)
 	}
 	return nil
@@ -119,7 +129,11 @@ func (r *Register) openDesk(ctx context.Context, config Config) (*Desk, error) {
 	if config.Mail != nil {
 		return Open(config)
 	}
-	leave, err := lockfile.Lock(ctx, r.File)
+	turn := r.File
+	if r.isStanding() { // whose file is the store, and the lock of that is the mail's
+		turn += ".changing"
+	}
+	leave, err := lockfile.Lock(ctx, turn)
 	if err != nil {
 		return nil, fmt.Errorf("waiting for a turn at %s: %w", r.File, err)
 	}
@@ -143,6 +157,9 @@ func (r *Register) Close() error {
 
 // takeIn makes the poll's row if need be, and imports the register file unless the store has had it before.
 func (r *Register) takeIn(tx *sql.Tx) error {
+	if r.isStanding() {
+		return r.takeInStanding(tx)
+	}
 	polls, err := queryPolls(tx, "")
 	if err != nil {
 		return err

@@ -59,7 +59,7 @@ type registerEntry struct {
 }
 
 func newRegisterHeader(config RegisterConfig, registrar ed25519.PrivateKey) registerHeader {
-	h := registerHeader{Version: registerVersion, Network: fmt.Sprintf("%x", config.Client.Genesis().ID()), Poll: config.Job.GetId()}
+	h := registerHeader{Version: registerVersion, Network: fmt.Sprintf("%x", config.Client.Genesis().ID()), Poll: config.Job.RollID()}
 	if config.Nonce != (client.Nonce{}) {
 		h.Request = fmt.Sprintf("%x", config.Nonce[:])
 	}

@@ -24,6 +24,8 @@ type Status struct {
 	LatestCloseMs int64         `json:"latest_close_ms,omitempty"`
 	CannotClose   string        `json:"cannot_close,omitempty"`
 	Moves         []client.Move `json:"close_moves,omitempty"`
+	// Roll is the id of the standing roll, if there is one.
+	Roll string `json:"roll,omitempty"`
 	// Page is the public page, for sharing.
 	Page string `json:"page,omitempty"`
 	// Failure says why the poll failed, and Danger that it may.
@@ -84,7 +86,12 @@ func (p *Poll) summary() Status {
 		_, s.LatestCloseMs = spec.CloseRange()
 		s.CannotClose = Explain(client.CheckEarlyClose(job, time.Now()))
 	}
-	if sites := p.sites(); len(sites) > 0 {
+	if p.Standing != nil {
+		s.Roll, s.Voters = p.Standing.Front, int(cmp.Or(p.Admitted.Voters, p.Standing.Members))
+	}
+	if sites := p.sites(); len(sites) > 0 && p.IsRoll {
+		s.Page = sites[0]
+	} else if len(sites) > 0 {
 		s.Page = fmt.Sprintf("%s/results/%d", sites[0], p.Number)
 	}
 	return s
@@ -128,6 +135,10 @@ func (d *Desk) Status(id string) (Status, error) {
 			s.Unsent++
 		}
 		s.Weighted = s.Weighted || v.Weight != 1
+	}
+	if p.Standing != nil {
+		s.Voters = cmp.Or(int(p.Admitted.Voters), s.Voters)
+		return s, err
 	}
 	if p.Stage() == Voting {
 		c := d.census(p, voters, d.bestRoll(p))

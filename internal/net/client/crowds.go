@@ -1,6 +1,10 @@
 package client
 
-import "fmt"
+import (
+	"fmt"
+	"math"
+	"math/bits"
+)
 
 // LeastHolders is how many voters of a group must share each weight, unless the organiser accepts that votes
 // may show. Each ballot's weight and group are public, so a total of rare weights can be taken apart again.
@@ -18,17 +22,42 @@ type Crowds map[Crowd]int
 
 // Exposed counts the voters in crowds of fewer than [LeastHolders]. Where all weigh the same, weights expose nobody.
 func (c Crowds) Exposed() (voters int) {
-	weights := map[uint64]bool{}
-	for crowd, size := range c {
-		weights[crowd.Weight] = true
+	if !c.IsWeighted() {
+		return 0
+	}
+	for _, size := range c {
 		if size < LeastHolders {
 			voters += size
 		}
 	}
-	if len(weights) < 2 {
-		return 0
-	}
 	return voters
+}
+
+// IsWeighted reports whether some voters weigh more than others.
+func (c Crowds) IsWeighted() bool {
+	weights := map[uint64]bool{}
+	for crowd := range c {
+		weights[crowd.Weight] = true
+	}
+	return len(weights) > 1
+}
+
+// A Size is how many some voters are, and what they weigh.
+type Size struct {
+	Voters uint32 `json:"voters"`
+	Weight uint64 `json:"weight"`
+}
+
+// Size gives, for a weight that is vast, more than any poll holds.
+func (c Crowds) Size() (all Size) {
+	for crowd, size := range c {
+		over, weight := bits.Mul64(crowd.Weight, uint64(size))
+		if over > 0 {
+			weight = math.MaxInt64
+		}
+		all = Size{all.Voters + uint32(size), min(all.Weight+min(weight, math.MaxInt64), math.MaxInt64)}
+	}
+	return all
 }
 
 // RefuseExposed says why a roll with so many exposed voters is refused. It returns nil for none.

@@ -31,12 +31,17 @@ func (c *Client) Attach(request, details []byte) ([]byte, error) {
 
 // SignDescribed is [Client.SignRequestWith] for a poll whose options may have details. It names them and attaches them.
 func (c *Client) SignDescribed(ctx context.Context, key ed25519.PrivateKey, spec *api.JobSpec, details *api.Details, nonce Nonce) ([]byte, error) {
-	spec = proto.CloneOf(spec)
+	return c.SignOnRoll(ctx, key, key, spec, details, nonce)
+}
+
+// SignOnRoll is [Client.SignDescribed] for a request that names a standing roll, and so needs its registrar's word.
+func (c *Client) SignOnRoll(ctx context.Context, payer, registrar ed25519.PrivateKey, spec *api.JobSpec, details *api.Details, nonce Nonce) ([]byte, error) {
+	spec = WithDefaults(c.Genesis(), spec)
 	encoded, err := Describe(spec, details)
 	if err != nil {
 		return nil, err
 	}
-	request, err := c.SignRequestWith(ctx, key, spec, nonce)
+	request, err := c.countersign(ctx, payer, registrar, nonce, &api.Write{Action: &api.Write_Request{Request: spec}})
 	if err != nil {
 		return nil, err
 	}

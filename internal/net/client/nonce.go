@@ -34,3 +34,35 @@ func (c *Client) RequestNonce(ctx context.Context, id uint64) (Nonce, error) {
 		return nonce, nil
 	})
 }
+
+// SignRoll is [Client.Sign] for a new standing roll, whose registrar may be derived from the nonce.
+func (c *Client) SignRoll(ctx context.Context, payer ed25519.PrivateKey, roll *api.MakeRoll, nonce Nonce) ([]byte, error) {
+	return c.sign(ctx, payer, nonce, &api.Write{Action: &api.Write_MakeRoll{MakeRoll: roll}})
+}
+
+// StandingRollAsMade returns a standing roll as the log proves it to have begun, and the nonce of the write that made it.
+func (c *Client) StandingRollAsMade(ctx context.Context, id uint64) (made *api.VoterRoll, nonce Nonce, err error) {
+	event, err := read(ctx, c, func(ctx context.Context, g *gateway) (*api.Event, error) {
+		request := &api.GetRollRequest{Id: id}
+		response, err := g.ledger.GetRoll(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		if _, err := c.network.Roll(request, response); err != nil {
+			return nil, falseAnswer(err)
+		}
+		events, err := c.network.Events(response.GetProof())
+		if err != nil {
+			return nil, falseAnswer(err)
+		}
+		return events[0].Event, nil
+	})
+	if err != nil {
+		return nil, nonce, err
+	}
+	if event.GetRollMade() == nil || len(event.GetSigned()) == 0 {
+		return nil, nonce, api.Refuse(api.Reason_REASON_NOT_FOUND, "%d is a poll's number, and not a standing roll's", id)
+	}
+	copy(nonce[:], event.Signed[0].GetNonce())
+	return event.GetRollMade().GetRoll(), nonce, nil
+}

@@ -52,6 +52,9 @@ type Poll struct {
 	TieBreak string `yaml:"tie-break,omitempty" json:"tie_break,omitempty"`
 	// VotesMayShow admits the weights that [Poll.CheckWeights] refuses.
 	VotesMayShow bool `yaml:"votes-may-show,omitempty" json:"votes_may_show,omitempty"`
+	// Unweighted counts each member of a standing roll once, and Ungrouped gives no results by its groups.
+	Unweighted bool `yaml:"-" json:"unweighted,omitempty"`
+	Ungrouped  bool `yaml:"-" json:"ungrouped,omitempty"`
 }
 
 // ByLot breaks ties from the beacon of the poll's draw.
@@ -73,6 +76,18 @@ func (p *Poll) CheckWeights(voters roll.Roll) error {
 
 // Spec returns the request for a poll whose first passes go to voters. It names [Poll.Details], which are to be attached.
 func (p *Poll) Spec(voters roll.Roll, form roll.Form, registrar []byte) (*api.JobSpec, error) {
+	size := client.Size{Voters: uint32(len(voters)), Weight: voters.Weight()}
+	spec, err := p.sized(size, or(p.Spare, client.Spare(size.Voters)), form.Decimals)
+	if err != nil {
+		return nil, err
+	}
+	spec.Registrar = registrar
+	form.Describe(spec, voters)
+	return spec, checkRanked(spec, size)
+}
+
+// sized returns all of a request but its registrar and its groups.
+func (p *Poll) sized(size client.Size, spare uint32, decimals count.Decimals) (*api.JobSpec, error) {
 	questions, err := Questions(p.Questions)
 	switch {
 	case err != nil:
@@ -81,15 +96,13 @@ func (p *Poll) Spec(voters roll.Roll, form roll.Form, registrar []byte) (*api.Jo
 		return nil, errors.New("the poll has no question")
 	case p.TieBreak != "" && p.TieBreak != ByLot:
 		return nil, fmt.Errorf("the tie-break can only be %s, not %q", ByLot, p.TieBreak)
-	case p.MaxWeight > math.MaxUint64/form.Decimals.One():
+	case p.MaxWeight > math.MaxUint64/decimals.One():
 		return nil, fmt.Errorf("no poll holds a weight of %d", p.MaxWeight)
 	}
-	size := uint32(len(voters))
-	spare := or(p.Spare, client.Spare(size))
 	// Each spare voter has room for the roll's mean weight.
 	weight := uint64(spare)
-	if size > 0 {
-		weight = voters.Weight() + uint64(math.Ceil(float64(voters.Weight())*float64(spare)/float64(size)))
+	if size.Voters > 0 {
+		weight = size.Weight + uint64(math.Ceil(float64(size.Weight)*float64(spare)/float64(size.Voters)))
 	}
 	threshold := p.Threshold
 	if p.Committee > 0 { // or else the quote chooses both
@@ -109,10 +122,9 @@ func (p *Poll) Spec(voters roll.Roll, form roll.Form, registrar []byte) (*api.Jo
 		GroupMinimum:    p.GroupMinimum,
 		Committee:       p.Committee,
 		Threshold:       threshold,
-		Registrar:       registrar,
-		RollSize:        size,
-		MaxVoters:       size + spare,
-		MaxWeight:       cmp.Or(p.MaxWeight*form.Decimals.One(), weight),
+		RollSize:        size.Voters,
+		MaxVoters:       size.Voters + spare,
+		MaxWeight:       cmp.Or(p.MaxWeight*decimals.One(), weight),
 		MinBallots:      p.MinBallots,
 		Changes:         p.Changes,
 		KeygenWindowMs:  p.KeyWindow.Milliseconds(),
@@ -122,20 +134,19 @@ func (p *Poll) Spec(voters roll.Roll, form roll.Form, registrar []byte) (*api.Jo
 	if err := p.setTimes(spec, time.Now()); err != nil {
 		return nil, err
 	}
-	form.Describe(spec, voters)
-	if spec.Quorum, err = p.quorum(voters.Weight(), form.Decimals); err != nil {
+	if spec.Quorum, err = p.quorum(size.Weight, decimals); err != nil {
 		return nil, err
 	}
 	if _, err := client.Describe(spec, p.Details()); err != nil {
 		return nil, err
 	}
-	return spec, checkRanked(spec, voters)
+	return spec, nil
 }
 
-func checkRanked(spec *api.JobSpec, voters roll.Roll) error {
+func checkRanked(spec *api.JobSpec, size client.Size) error {
 	switch {
 	case question.IndexSTV(records.Questions(spec)) < 0:
-	case spec.WeightDecimals > 0 || voters.Weight() != uint64(len(voters)):
+	case spec.WeightDecimals > 0 || size.Weight != uint64(size.Voters):
 		return ErrRankedWeights
 	case len(spec.GroupNames()) > 0:
 		return ErrRankedGroups

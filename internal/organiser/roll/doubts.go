@@ -89,9 +89,17 @@ func (s *Sheet) Doubts(layout Layout, voters Roll, decided Decisions) (doubts Pr
 	if totals := voters.MayBeTotals(); len(totals) > 0 && !decided.NoTotals {
 		add(MayBeTotals, totals[0].Row, "%q, with weight %d, may be a row of totals%s", totals[0].Name, totals[0].Weight, andOthers(len(totals)))
 	}
-	for _, one := range s.Form(layout).apart(voters) {
-		if first, second, found := one.similarGroups(); found && !decided.GroupsAsWritten {
-			add(SimilarGroups, second.Row, "the group %q may be the same as %q in row %d", second.Group, first.Group, first.Row)
+	if !decided.GroupsAsWritten {
+		doubts = append(doubts, s.Form(layout).doubts(voters)...)
+	}
+	return doubts
+}
+
+func (f Form) doubts(voters Roll) (doubts Problems) {
+	for _, one := range f.apart(voters) {
+		if first, second, found := one.similarGroups(); found {
+			doubts.add(second.Row, "", "the group %q may be the same as %q in row %d", second.Group, first.Group, first.Row)
+			doubts[len(doubts)-1].Doubt = SimilarGroups
 		}
 	}
 	return doubts

@@ -129,8 +129,12 @@ func KeepsSpellings(spec *api.JobSpec) bool {
 // In returns the voter with their groups spelt as a poll has them, and the cell for their pass, if the poll has one for them.
 func (v Voter) In(spec *api.JobSpec) (spelt Voter, cell uint32, ok bool) {
 	if len(spec.GetBreakdowns()) < 2 {
-		cell, ok = v.GroupIn(spec.GroupNames())
-		return v.SpeltAs(spec.GroupNames()), cell, ok
+		names := spec.GetGroups()
+		if len(spec.GetBreakdowns()) == 1 { // which is in the pass even if this poll gives no results by it
+			names = spec.Breakdowns[0].GetGroups()
+		}
+		cell, ok = v.GroupIn(names)
+		return v.SpeltAs(names), cell, ok
 	}
 	names := client.SplitCell(v.Group)
 	for i := range min(len(names), len(spec.Breakdowns)) {

@@ -154,9 +154,12 @@ func tidy(cell string) string {
 	return strings.Join(strings.Fields(cell), " ")
 }
 
+// IsWorkbook needs only the start of a file.
+func IsWorkbook(data []byte) bool { return bytes.HasPrefix(data, []byte("PK\x03\x04")) }
+
 // Parse reads an XLSX workbook, or text with commas, semicolons or tabs between its cells.
 func Parse(data []byte) (*Sheet, error) {
-	if bytes.HasPrefix(data, []byte("PK\x03\x04")) {
+	if IsWorkbook(data) {
 		return parseWorkbook(data)
 	}
 	text, encoding, err := decode(data)

@@ -7,6 +7,7 @@ package durable
 
 import (
 	"errors"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -20,12 +21,24 @@ const temporary = ".tmp-"
 // WriteFile replaces the file at path. A crash leaves the old contents or the
 // new, never a mixture.
 func WriteFile(path string, data []byte, perm fs.FileMode) error {
-	return place(path, data, perm, os.Rename)
+	return place(path, all(data), perm, os.Rename)
 }
 
 // CreateFile is like WriteFile, but fails with fs.ErrExist if path is taken.
 func CreateFile(path string, data []byte, perm fs.FileMode) error {
-	return place(path, data, perm, func(from, to string) error { return moveToNew(from, to, os.Link) })
+	return CreateFileWith(path, all(data), perm)
+}
+
+// CreateFileWith is [CreateFile] for contents that need not fit in memory.
+func CreateFileWith(path string, write func(io.Writer) error, perm fs.FileMode) error {
+	return place(path, write, perm, func(from, to string) error { return moveToNew(from, to, os.Link) })
+}
+
+func all(data []byte) func(io.Writer) error {
+	return func(w io.Writer) error {
+		_, err := w.Write(data)
+		return err
+	}
 }
 
 // moveToNew never replaces a file. A disk with no hard links, such as a USB stick, has
@@ -52,13 +65,13 @@ func lacksLinks(err error) bool {
 	return errors.Is(err, fs.ErrPermission) || errors.Is(err, errors.ErrUnsupported) || runtime.GOOS == "windows"
 }
 
-func place(path string, data []byte, perm fs.FileMode, move func(from, to string) error) error {
+func place(path string, write func(io.Writer) error, perm fs.FileMode, move func(from, to string) error) error {
 	dir := filepath.Dir(path)
 	f, err := os.CreateTemp(dir, temporary+"*")
 	if err != nil {
 		return err
 	}
-	_, err = f.Write(data)
+	err = write(f)
 	if err = errors.Join(err, f.Chmod(perm), f.Sync(), f.Close()); err == nil {
 		err = move(f.Name(), path)
 	}

@@ -12,7 +12,7 @@ import (
 func TestADiskWithNoHardLinksTakesANewFileAndKeepsAnOldOne(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "me.key")
 	create := func(text string) error {
-		return place(path, []byte(text), 0o600, func(from, to string) error {
+		return place(path, all([]byte(text)), 0o600, func(from, to string) error {
 			return moveToNew(from, to, func(string, string) error { return syscall.EPERM }) // as FAT answers
 		})
 	}

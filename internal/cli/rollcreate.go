@@ -1,0 +1,152 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"io"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/organiser"
+	"github.com/quorumglass/quorumglass/internal/organiser/plan"
+	"github.com/quorumglass/quorumglass/internal/organiser/roll"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+)
+
+type rollCreation struct {
+	source  rollSource
+	written plan.Poll
+	issuer  issuer
+	paying  paymentFlags
+	restore uint64
+
+	// run sets these.
+	client  *client.Client
+	members *roll.List
+	sample  rollView
+}
+
+func createRollCommand() *cobra.Command {
+	var rc rollCreation
+	cmd := &cobra.Command{
+		Use:   "create FILE",
+		Short: "Make a standing roll, whose members have one link for all its polls",
+		Long: `Make a standing roll, paid from the account of --key, and write its members' passes and
+links to a CSV file. "poll create --roll-id" then makes polls that take those links.
+Its groups, and the decimals of its weights, are fixed for good.
+
+If it exits with 4, or is cut short, run the same command again: it finishes the
+work, and does not pay twice.`,
+		Example: `  quorumglass roll create members.csv --title "Our Club"`,
+		Args:    cobra.ExactArgs(1),
+	}
+	flags := cmd.Flags()
+	flags.SortFlags = false
+	flags.StringVar(&rc.written.Title, "title", "", "what messages and letters call the roll")
+	flags.StringVar(&rc.written.Organiser, "organiser", "", "the `name` of whoever sends those")
+	flags.StringVar(&rc.written.Contact, "contact", "", "how members can reach the organiser")
+	rc.source.addColumnFlags(flags)
+	addVotesMayShowFlag(flags, &rc.written.VotesMayShow)
+	flags.Uint64Var(&rc.restore, "restore", 0, "pay nothing, but make this `roll`'s lost register again from the file that it began with")
+	rc.issuer.addFlags(flags)
+	rc.paying.add(flags)
+	return userCommand(cmd, rc.run)
+}
+
+func (rc *rollCreation) run(ctx context.Context, s *session, args []string) (err error) {
+	if err := rc.issuer.readKey(s); err != nil {
+		return err
+	}
+	if rc.client, err = s.connect(); err != nil {
+		return err
+	}
+	rc.source.Roll = args[0]
+	if rc.members, rc.sample, err = rc.source.readList(partSize); err != nil {
+		return err
+	}
+	if rc.restore != 0 {
+		return rc.deliver(ctx, s, rc.restore)
+	}
+	key, err := s.key()
+	if err != nil {
+		return err
+	}
+	payment, err := s.beginPayment(ctx, rc.client, key, rc.paying, "roll", rc.members.Checksum, rc.issuer.key.Public())
+	if err != nil {
+		return err
+	}
+	defer payment.unlock()
+	id, err := payment.pay(ctx, s, rc.client, func() ([]byte, error) { return rc.sign(ctx, s, key) })
+	if err != nil {
+		return err
+	}
+	if err := rc.deliver(ctx, s, id); err != nil {
+		return withHint(err, "roll %d is paid for; mend that, and run the command again: it writes the passes, and does not pay twice", id)
+	}
+	return payment.conclude(ctx)
+}
+
+func (rc *rollCreation) sign(ctx context.Context, s *session, payer ed25519.PrivateKey) ([]byte, error) {
+	if err := rc.issuer.checkFile(); err != nil {
+		return nil, err
+	}
+	nonce := records.NewNonce()
+	write, crowds, err := organiser.RollToMake(rc.issuer.newRegistrar(nonce), rc.members)
+	if err != nil {
+		return nil, err
+	}
+	if err := rc.written.CheckWeightsOn(plan.Electorate{Crowds: crowds}); err != nil {
+		return nil, explainExposed(err, roundWeights)
+	}
+	s.warnIfToy(rc.client.Genesis())
+	ctx, cancel := s.limit(ctx)
+	defer cancel()
+	return rc.client.SignRoll(ctx, payer, write, nonce)
+}
+
+// deliver writes a paid roll's register, and its passes unless they may have been replaced since.
+func (rc *rollCreation) deliver(ctx context.Context, s *session, id uint64) error {
+	register, err := rc.issuer.openStanding(ctx, s, id, organiser.RegisterConfig{Client: rc.client, Dir: filepath.Dir(rc.issuer.path), MayBeNew: true})
+	if err != nil {
+		return err
+	}
+	defer register.Close()
+	rc.written.Title = cmp.Or(rc.written.Title, rc.written.Organiser, fmt.Sprint("Roll ", id))
+	if err := register.StartStanding(register.made, rc.members, rc.written); err != nil {
+		return register.explain(err)
+	}
+	v := createdRollView{Roll: id, Members: rc.members.Size, Register: register.File, sample: rc.sample}
+	if rc.restore == 0 {
+		v.File = cmp.Or(rc.issuer.path, fmt.Sprintf("roll-%d-credentials.csv", id))
+		if err := rc.issuer.writePasses(ctx, s, v.File, register.Register, register.Members); err != nil {
+			return err
+		}
+	}
+	return s.print(v)
+}
+
+type createdRollView struct {
+	Roll     uint64 `json:"roll"`
+	Members  int    `json:"members"`
+	File     string `json:"credentials_file,omitempty"`
+	Register string `json:"register_file"`
+
+	sample rollView
+}
+
+func (v createdRollView) writeText(w io.Writer) {
+	if v.File == "" {
+		fmt.Fprintf(w, "Roll %d's register is %s. If the roll has changed since it was made, give its present members to \"roll update\".\n", v.Roll, v.Register)
+		return
+	}
+	fmt.Fprintf(w, "Roll %[1]d has %[2]s. Make its polls with \"poll create --roll-id %[1]d\".\n", v.Roll, count(v.Members, "member"))
+	if v.sample.Voters == v.Members {
+		v.sample.writeSummary(w)
+	}
+	fmt.Fprintf(w, "Wrote their passes to %s. Whoever holds one can vote with it in every poll of the roll.\n", v.File)
+	fmt.Fprintf(w, "Keep %s, which has none of them: it takes its latest copy to make a poll or change the roll.\n", v.Register)
+}

@@ -1,0 +1,179 @@
+package organiser
+
+import (
+	"cmp"
+	"context"
+	"database/sql"
+	"errors"
+	"slices"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/organiser/roll"
+)
+
+// An Amendment is an [Edit] as it was worked out. Like an [Issuing], it is stored before
+// the network hears of it, and stays until its links can reach their members.
+type Amendment struct {
+	Tally
+	// Members are as they will be. So many of them are Entered in the table, and Steps are left for the rest.
+	Members []Voter `json:"members"`
+	Entered int     `json:"entered,omitempty"`
+	Steps   []step  `json:"steps,omitempty"`
+	// File and Asked are as in an [Issuing].
+	File  string `json:"file,omitempty"`
+	Asked string `json:"asked,omitempty"`
+}
+
+// A Tally counts the members of an [Amendment].
+type Tally struct {
+	Joined  int `json:"joined"`
+	Left    int `json:"left"`
+	Renewed int `json:"renewed"`
+}
+
+// A step is one write, for the members up to End. It has no Change if another copy of the store has made that.
+type step struct {
+	Change *Change `json:"change,omitempty"`
+	End    int     `json:"end"`
+}
+
+func (a *Amendment) isUnsettled() bool { return a != nil && len(a.Steps) > 0 }
+
+// raised returns the generations of the next step, as the ledger wants them.
+func (a *Amendment) raised() (raised []*api.Generation) {
+	for _, v := range a.Members[a.Entered:a.Steps[0].End] {
+		if v.Generation > 0 {
+			raised = append(raised, &api.Generation{Serial: v.Serial, Generation: v.Generation})
+		}
+	}
+	slices.SortFunc(raised, func(a, b *api.Generation) int { return cmp.Compare(a.Serial, b.Serial) })
+	return raised
+}
+
+// Amend changes a standing roll, given its id or that of one of its polls. If the network's answer is lost, [Desk.Run] finishes it.
+func (d *Desk) Amend(ctx context.Context, id string, edit Edit) error {
+	d.acting.Lock()
+	defer d.acting.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, 2*patience)
+	defer cancel()
+	p, err := getPoll(d.db, id)
+	if err != nil {
+		return err
+	}
+	if p.Standing == nil {
+		return Problem("That can be done only on a standing roll.")
+	}
+	edit.VotesMayShow = p.Plan.VotesMayShow
+	if err := d.beginAmendment(ctx, p.Standing.Front, edit, func(*Amendment, uint64) error { return nil }); err != nil {
+		return err
+	}
+	refusal, err := d.settleAmendment(ctx, p.Standing.Front)
+	if err != nil {
+		return problemf("The roll is not changed yet, and will be as soon as the network confirms it. %s", Explain(err))
+	}
+	return cmp.Or(refusal, d.Dismiss(p.Standing.Front)) // the caller is told, so no notice is needed
+}
+
+// beginAmendment needs d.acting, or a register's turn. Before it stores one, it shows it to check, with the revision that it follows.
+func (d *Desk) beginAmendment(ctx context.Context, front string, edit Edit, check func(*Amendment, uint64) error) error {
+	if r := edit.Renew; r != nil && r.Email != "" {
+		tidy, err := checked(roll.Voter{Email: r.Email, Weight: 1})
+		if r.Email = tidy.Email; err != nil {
+			return err
+		}
+	}
+	c, err := d.connect()
+	if err != nil {
+		return err
+	}
+	p, err := d.readStanding(ctx, c, front)
+	if err != nil {
+		return err
+	}
+	if err := d.readOpenPolls(ctx, c, p); err != nil {
+		return err
+	}
+	return d.changeIn(Voting, front, func(tx *sql.Tx, p *Poll) error {
+		if p.Standing.Amendment != nil {
+			return RollError{Obstacle: BeingAmended}
+		}
+		open, err := p.pollsUnderWay(tx)
+		if err != nil {
+			return err
+		}
+		e, err := newEditor(tx, p, d.registrar(p), edit)
+		if err != nil {
+			return err
+		}
+		if p.Standing.Amendment, err = e.plan(open); err != nil {
+			return err
+		}
+		for _, poll := range open {
+			err = errors.Join(err, putPoll(tx, poll))
+		}
+		return cmp.Or(err, check(p.Standing.Amendment, p.Ledger.Revision))
+	})
+}
+
+// pollsUnderWay returns those of a standing roll that were launched, and are not known to have closed.
+func (r *Roll) pollsUnderWay(s source) ([]*Poll, error) {
+	polls, err := queryPolls(s, "WHERE roll = ?", r.rollID)
+	return slices.DeleteFunc(polls, func(p *Poll) bool { return p.IsRoll || p.Stage() == Draft || p.hasClosed() }), err
+}
+
+func (d *Desk) readOpenPolls(ctx context.Context, c *client.Client, front *Poll) error {
+	open, err := front.pollsUnderWay(d.db)
+	for _, p := range open {
+		if err == nil && p.Number != 0 {
+			var job *api.Job
+			if job, err = c.Job(ctx, p.Number); err == nil {
+				err = d.noteRecord(p.ID, job)
+			}
+		}
+	}
+	return err
+}
+
+// settleAmendment needs what beginAmendment does. After an error it is still under way, and after a refusal the rest of it is given up.
+func (d *Desk) settleAmendment(ctx context.Context, front string) (refusal, err error) {
+	for refusal == nil && err == nil {
+		var p *Poll
+		if p, err = getPoll(d.db, front); err != nil {
+			return nil, err
+		}
+		switch a := p.Standing.Amendment; {
+		case a.isUnsettled():
+			refusal, err = d.takeStep(ctx, p)
+		case a != nil && a.File == "":
+			return nil, d.set(front, func(p *Poll) { p.Standing.Amendment = nil })
+		default:
+			return nil, nil
+		}
+	}
+	return refusal, err
+}
+
+func (d *Desk) takeStep(ctx context.Context, p *Poll) (refusal, err error) {
+	a := p.Standing.Amendment
+	next := a.Steps[0]
+	if next.Change != nil {
+		save := func() error { return d.set(p.ID, func(p *Poll) { p.Standing.Amendment = a }) }
+		refusal = d.changeRoll(ctx, p, next.Change, a.raised(), save)
+	}
+	if refusal != nil && !p.isHopeless(refusal) {
+		return nil, refusal
+	}
+	return refusal, d.change(p.ID, func(tx *sql.Tx, p *Poll) error {
+		if refusal != nil {
+			p.Standing.Amendment, p.Notice = nil, "The roll was not changed. "+Explain(refusal)
+			return nil
+		}
+		members := a.Members[a.Entered:next.End]
+		a.Entered, a.Steps, p.Standing.Amendment = next.End, a.Steps[1:], a
+		if err := p.putMembers(tx, members); err != nil {
+			return err
+		}
+		return cmp.Or(p.takeUpLinks(tx, d.registrar(p)), inviteNewLink(tx, p, members[0].ID))
+	})
+}

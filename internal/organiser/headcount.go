@@ -1,0 +1,88 @@
+package organiser
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/ed25519"
+	"crypto/hmac"
+	"crypto/sha256"
+	"crypto/subtle"
+	"encoding/binary"
+	"hash"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/organiser/roll"
+)
+
+// A headcount sums up a standing roll's members, taken one at a time and in any order.
+// One who has left has weight 0, and keeps their number, so that they cannot count twice by coming back.
+type headcount struct {
+	// numbers is how many have been given out.
+	numbers uint32
+	crowds  client.Crowds
+
+	groups *api.JobSpec
+	mac    hash.Hash
+	sum    [sha256.Size]byte
+	buffer []byte
+}
+
+func newHeadcount(registrar ed25519.PrivateKey, breakdowns []*api.Breakdown) *headcount {
+	key := append(registrar.Seed(), "quorumglass/v3/standing-list"...)
+	return &headcount{crowds: client.Crowds{}, groups: &api.JobSpec{Breakdowns: breakdowns}, mac: hmac.New(sha256.New, key)}
+}
+
+// countHeads is for a roll's own row. It shows each member to see, unless that is nil.
+func (p *Poll) countHeads(s source, registrar ed25519.PrivateKey, see func(Voter)) (*headcount, error) {
+	h := newHeadcount(registrar, p.job.Spec().GetBreakdowns())
+	return h, p.inBatches(s, "", func(members []Voter) error {
+		for _, v := range members {
+			if h.add(v); see != nil {
+				see(v)
+			}
+		}
+		return nil
+	})
+}
+
+// spelt returns a voter with their groups as the roll writes them.
+func (h *headcount) spelt(v roll.Voter) roll.Voter {
+	v, _, _ = v.In(h.groups)
+	return v
+}
+
+// crowdOf goes by what the ledger would see.
+func (h *headcount) crowdOf(v roll.Voter) client.Crowd {
+	if len(h.groups.Breakdowns) == 0 {
+		return client.Crowd{Weight: v.Weight}
+	}
+	return client.Crowd{Group: cmp.Or(h.spelt(v).Group, roll.NoGroup), Weight: v.Weight}
+}
+
+func (h *headcount) add(v Voter)    { h.count(v, 1) }
+func (h *headcount) remove(v Voter) { h.count(v, -1) }
+
+func (h *headcount) count(v Voter, change int) {
+	crowd, key := h.crowdOf(v.Voter), v.Key()
+	if h.crowds[crowd] += change; h.crowds[crowd] == 0 || v.Weight == 0 {
+		delete(h.crowds, crowd)
+	}
+	h.numbers, h.buffer = max(h.numbers, v.ID+1), append(h.buffer[:0], 'm')
+	for _, number := range []uint64{uint64(v.ID), v.Weight, uint64(len(key))} {
+		h.buffer = binary.AppendUvarint(h.buffer, number)
+	}
+	h.buffer = append(append(h.buffer, key...), crowd.Group...)
+	h.mac.Reset()
+	h.mac.Write(h.buffer)
+	subtle.XORBytes(h.sum[:], h.sum[:], h.mac.Sum(h.buffer[:0]))
+}
+
+// digest covers who has which place, weight and group, and no generation. It is keyed, so nobody else can test a guess at the list, or make two alike.
+func (h *headcount) digest() []byte {
+	h.mac.Reset()
+	h.mac.Write(append([]byte{'s'}, h.sum[:]...))
+	return h.mac.Sum(nil)
+}
+
+func (h *headcount) matches(digest []byte) bool { return bytes.Equal(h.digest(), digest) }

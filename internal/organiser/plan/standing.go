@@ -1,0 +1,64 @@
+package plan
+
+import (
+	"fmt"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/count"
+	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+)
+
+// An Electorate is a standing roll at one revision. Its Crowds leave out those who have left, whom the ledger cannot tell from the rest.
+type Electorate struct {
+	Roll     *api.VoterRoll
+	Crowds   client.Crowds
+	Decimals count.Decimals
+}
+
+// leastSpare is how many can join even a small roll while one of its polls is open.
+const leastSpare = 20
+
+// SpecOn is [Poll.Spec] for a standing roll.
+func (p *Poll) SpecOn(e Electorate) (*api.JobSpec, error) {
+	size := e.Crowds.Size()
+	if p.Unweighted {
+		size.Weight, e.Decimals = uint64(size.Voters), 0
+	}
+	spare := min(max(size.Voters/10, leastSpare), records.MaxRollSize-e.Roll.Size)
+	spec, err := p.sized(size, or(p.Spare, spare), e.Decimals)
+	if err != nil {
+		return nil, err
+	}
+	spec.MinBallots = client.WithDefaults(new(client.Genesis), spec).MinBallots // while the spec still has the roll's size
+	if size.Voters < spec.MinBallots {
+		return nil, fmt.Errorf("the poll could only fail: it needs %d ballots, and the roll's members number %d", spec.MinBallots, size.Voters)
+	}
+	spec.Roll, spec.RollRevision, spec.RollSize, spec.Registrar = e.Roll.Id, e.Roll.Revision, 0, e.Roll.Registrar
+	spec.Breakdowns, spec.WeightDecimals, spec.Unweighted = e.Roll.Breakdowns, uint32(e.Decimals), p.Unweighted
+	if !p.Ungrouped {
+		spec.UsedBreakdowns = Dividing(spec.Breakdowns)
+	}
+	if spec.UsedBreakdowns == nil {
+		spec.GroupMinimum, spec.CellMinimum = 0, 0
+	}
+	return spec, checkRanked(spec, size)
+}
+
+// CheckWeightsOn is [Poll.CheckWeights] for a standing roll, in which a weight becomes rare as members leave.
+func (p *Poll) CheckWeightsOn(e Electorate) error {
+	if p.VotesMayShow || p.Unweighted {
+		return nil
+	}
+	return client.RefuseExposed(e.Crowds.Exposed())
+}
+
+// Dividing returns the indexes of the breakdowns that have several groups.
+func Dividing(breakdowns []*api.Breakdown) (indexes []uint32) {
+	for i, breakdown := range breakdowns {
+		if len(breakdown.GetGroups()) > 1 {
+			indexes = append(indexes, uint32(i))
+		}
+	}
+	return indexes
+}

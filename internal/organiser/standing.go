@@ -1,0 +1,209 @@
+package organiser
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"database/sql"
+	"math/rand/v2"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/count"
+	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/organiser/plan"
+	"github.com/quorumglass/quorumglass/internal/organiser/roll"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
+)
+
+// A standing roll serves many polls with one link for each member. Its members are imported, listed and sent their links just
+// as a poll's voters are. So it has a row among the polls too, which IsRoll: one that asks nothing, and never closes.
+
+// Standing is what only a standing roll has.
+type Standing struct {
+	// Front is the id of the roll's own row among the polls, and Number is the network's, once the roll is made.
+	Front    string         `json:"front"`
+	Number   uint64         `json:"number,omitempty"`
+	Decimals count.Decimals `json:"decimals,omitempty"`
+	// Members does not count those who have left.
+	Members   uint32     `json:"members"`
+	Amendment *Amendment `json:"amendment,omitempty"`
+}
+
+var never = time.Date(2200, time.January, 1, 0, 0, 0, 0, time.UTC)
+
+// RollRecord returns what stands for a standing roll wherever a poll's record is wanted. It has the network's present gateways.
+func RollRecord(ctx context.Context, c *client.Client, made *api.VoterRoll) (*api.Job, error) {
+	settings, err := c.Settings(ctx)
+	if err != nil {
+		return nil, err
+	}
+	spec := &api.JobSpec{
+		Version: records.Version, Roll: made.Id, Registrar: made.Registrar, ClosesMs: never.UnixMilli(),
+		Breakdowns: made.Breakdowns, UsedBreakdowns: plan.Dividing(made.Breakdowns),
+	}
+	return &api.Job{Id: made.Id, Stage: api.Stage_STAGE_VOTING, Requested: &api.Requested{Spec: spec, Gateways: records.Gateways(settings.Gateways, nil)}}, nil
+}
+
+// describeRoll gives a [RollRecord] what only the store knows.
+func (p *Poll) describeRoll(spec *api.JobSpec) {
+	if spec == nil { // a reset came before the roll was first read
+		return
+	}
+	spec.Title, spec.Description, spec.Organiser, spec.Contact = p.Plan.Title, p.Plan.Description, p.Plan.Organiser, p.Plan.Contact
+	spec.WeightDecimals, p.Standing.Number = uint32(p.Standing.Decimals), spec.Roll
+}
+
+// refreshRoll is [Desk.Refresh] for a roll's own row.
+func (d *Desk) refreshRoll(ctx context.Context, c *client.Client, p *Poll) error {
+	c.Era(ctx) // a reset ends every standing roll; if this fails, the next refresh learns of it
+	p, err := d.forgetLost(c, p)
+	if err != nil || p.Stage() == Failed {
+		return err
+	}
+	made, _, err := c.StandingRollAsMade(ctx, p.Number)
+	if err != nil {
+		return err
+	}
+	record, err := RollRecord(ctx, c, made)
+	if err == nil {
+		err = d.noteRecord(p.ID, record)
+	}
+	if err == nil {
+		err = d.readLedgerRoll(ctx, c, p)
+	}
+	if err == nil {
+		d.refreshed.note(p.ID)
+	}
+	return err
+}
+
+// RollToMake returns the write for a standing roll of these members, and their crowds.
+func RollToMake(registrar ed25519.PrivateKey, members *roll.List) (*api.MakeRoll, client.Crowds, error) {
+	h := newHeadcount(registrar, members.Groups)
+	err := members.Each(func(place uint32, v roll.Voter) error {
+		h.add(Voter{ID: place, Voter: v})
+		return nil
+	})
+	return &api.MakeRoll{Registrar: keyfile.Public(registrar), Size: h.numbers, ListDigest: h.digest(), Breakdowns: members.Groups}, h.crowds, err
+}
+
+// enrolFirst lists the members that a standing roll is made with, and refuses any others. Which numbers
+// have voted is public, so they are shuffled, and by the registrar's key, so that a lost store can be made again.
+func (r *Roll) enrolFirst(tx *sql.Tx, registrar ed25519.PrivateKey, members *roll.List, digest []byte) (err error) {
+	serials := make([]uint32, members.Size)
+	lots := rand.NewChaCha8(sha256.Sum256(append(registrar.Seed(), "quorumglass/v3/roll-order"...)))
+	for i := range serials { // rand.Shuffle does not promise the same order in every version of Go
+		j := lots.Uint64() % uint64(i+1)
+		serials[i] = serials[j]
+		serials[j] = uint32(i)
+	}
+	// The index of numbers fills in no order, and is written out again and again unless it fits. SQLite takes only what it uses.
+	if _, err := tx.Exec("PRAGMA cache_size = -180000"); err != nil {
+		return err
+	}
+	h := newHeadcount(registrar, members.Groups)
+	var readErr error
+	err = r.enrol(tx, func(yield func(Voter) bool) {
+		readErr = members.Each(func(place uint32, v roll.Voter) error {
+			member := Voter{ID: place, Serial: serials[place], Voter: h.spelt(v)}
+			if h.add(member); !yield(member) {
+				return context.Canceled
+			}
+			return nil
+		})
+	})
+	switch {
+	case err != nil:
+		return err
+	case readErr == nil && !h.matches(digest):
+		return RollError{Obstacle: OtherFirstRoll}
+	}
+	r.Standing.Decimals, r.Standing.Members = members.Decimals, h.numbers
+	return readErr
+}
+
+// readStanding returns a poll with its standing roll, if it has one, as the ledger now has that.
+func (d *Desk) readStanding(ctx context.Context, c *client.Client, id string) (*Poll, error) {
+	p, err := getPoll(d.db, id)
+	if err != nil || p.Standing == nil || p.Standing.Number == 0 {
+		return p, err
+	}
+	if err := d.readLedgerRoll(ctx, c, p); err != nil {
+		return nil, err
+	}
+	return getPoll(d.db, id)
+}
+
+// electorate returns whom a new poll on a standing roll would be for, and refuses a store that cannot tell.
+func (d *Desk) electorate(front string) (e plan.Electorate, err error) {
+	err = d.transact(func(tx *sql.Tx) error {
+		p, err := getPoll(tx, front)
+		if err != nil {
+			return err
+		}
+		h, err := p.countHeads(tx, d.registrar(p), nil)
+		switch {
+		case err != nil:
+			return err
+		case p.Standing.Amendment.isUnsettled():
+			return RollError{Obstacle: BeingAmended}
+		case !h.matches(p.Ledger.Digest):
+			return RollError{Obstacle: StaleRoll}
+		}
+		spec := p.job.Spec()
+		e.Roll = &api.VoterRoll{Id: p.Number, Registrar: spec.GetRegistrar(), Breakdowns: spec.GetBreakdowns(), Revision: p.Ledger.Revision, Size: p.Ledger.Size}
+		e.Crowds, e.Decimals = h.crowds, p.Standing.Decimals
+		return nil
+	})
+	return e, err
+}
+
+// takeUpStandingLinks is [Poll.takeUpLinks] for a standing roll.
+func (p *Poll) takeUpStandingLinks(tx *sql.Tx, registrar ed25519.PrivateKey) error {
+	var behind []Voter
+	for serial, generation := range p.Ledger.Generations {
+		holders, err := p.holders(tx, "AND serial = ? AND generation < ?", serial, generation)
+		if err != nil {
+			return err
+		}
+		behind = append(behind, holders...)
+	}
+	if len(behind) == 0 {
+		return nil
+	}
+	front, err := getPoll(tx, p.Standing.Front)
+	if err != nil {
+		return err
+	}
+	h, err := front.countHeads(tx, registrar, nil)
+	if err != nil || !h.matches(p.Ledger.Digest) {
+		return err
+	}
+	for i, v := range behind {
+		behind[i].Generation = p.Ledger.Generations[v.Serial]
+	}
+	return p.putMembers(tx, behind)
+}
+
+// putMembers adds each, or changes one who has an earlier link. What was sent with that link no longer counts.
+func (r *Roll) putMembers(tx *sql.Tx, members []Voter) error {
+	for _, v := range members {
+		put, err := tx.Exec(`INSERT INTO members VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, ?9) ON CONFLICT (roll, id)
+			DO UPDATE SET generation = ?4, name = ?5, email = ?6, weight = ?7, grouping = ?8 WHERE generation < ?4`,
+			r.rollID, v.ID, v.Serial, v.Generation, v.Name, v.Email, int64(v.Weight), v.Group, v.Row)
+		if err != nil {
+			return err
+		}
+		if changed, _ := put.RowsAffected(); changed == 0 || v.Generation == 0 {
+			continue
+		}
+		_, err = tx.Exec(`UPDATE messages SET serial = ?, state = iif(state = 'waiting', 'dropped', state)
+			WHERE poll IN (SELECT id FROM polls WHERE roll = ?) AND voter = ?`, uint32(earlierLink), r.rollID, v.ID)
+		if err != nil {
+			return err
+		}
+	}
+	return tx.QueryRow("SELECT count(*) FROM members WHERE roll = ? AND weight > 0", r.rollID).Scan(&r.Standing.Members)
+}
