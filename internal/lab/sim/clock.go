@@ -54,7 +54,7 @@ func (pl *pool) endSurvey(moved bool) {
 }
 
 func (pl *pool) survey(done func(moved bool)) {
-	began, before := pl.w.now, pl.timeAt(bigBang)
+	before := pl.timeAt(bigBang)
 	var readings []ledgerclient.Reading
 	left := len(pl.peers)
 	end := func() {
@@ -64,19 +64,27 @@ func (pl *pool) survey(done func(moved bool)) {
 		}
 	}
 	pl.after(surveyPatience, end)
-	for peer := range pl.peers {
+	var readTime func(peer int)
+	readTime = func(peer int) {
+		began := pl.w.now
 		pinned(pl, peer, (*replica).getStatus, func(s status, _ error) {
 			if left < 0 {
 				return
 			}
 			if s.serving {
 				readings = append(readings, pl.read(s, began))
+			} else if pl.followLeader && !pl.clock.Known() {
+				pl.after(3*leastPause, func() { readTime(peer) })
+				return
 			}
 			left--
 			if pl.clock.Adjust(readings) || left == 0 {
 				end()
 			}
 		})
+	}
+	for peer := range pl.peers {
+		readTime(peer)
 	}
 }
 

@@ -2,6 +2,7 @@ package ledgerclient
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -85,5 +86,31 @@ func TestTimeIsNotKnownOnOneReplicasWord(t *testing.T) {
 	}
 	if err := c.LearnTime(t.Context()); err != nil || (time.Since(c.Now())-day).Abs() > time.Minute {
 		t.Errorf("ledger time is %v behind, with error %v", time.Since(c.Now()), err)
+	}
+}
+
+// An elector has no leader when it is first asked, and one that is cut off never answers.
+type elector struct {
+	teller
+	cutOff bool
+	asked  atomic.Bool
+}
+
+func (r *elector) GetStatus(ctx context.Context, request *api.GetStatusRequest) (*api.GetStatusResponse, error) {
+	if r.cutOff {
+		<-ctx.Done()
+	}
+	status, err := r.teller.GetStatus(ctx, request)
+	if !r.asked.Swap(true) {
+		status.Leader = 0
+	}
+	return status, err
+}
+
+func TestASurveyThatWaitsForALostLeaderLearnsTheTimeFromTheNext(t *testing.T) {
+	c := clientOf(t, &elector{cutOff: true}, new(elector), new(elector))
+	c.followLeader, c.clock.believes = true, 2
+	if c.survey(); !c.KnowsTime() {
+		t.Error("the time is not known")
 	}
 }
