@@ -200,11 +200,8 @@ func TestBugAnElectionTakesTheKeyWindowOfALateDraw(t *testing.T) {
 }
 
 // The poll closes 3 s after its request, and the leader's disk hangs from just before that.
-func TestBugAHungLeaderTakesTheDrawWindowOfAShortPoll(t *testing.T) {
+func TestAHungLeaderLeavesAShortPollItsDraw(t *testing.T) {
 	t.Parallel()
-	if bugtest.Open(t) {
-		return
-	}
 	passesInManyDraws(t, 14, func() *Schedule { return DrawHarsh(4114) })
 }
 
@@ -385,11 +382,8 @@ func TestBugAnElectionOnSlowLinksKeepsAReplicaAtTheGate(t *testing.T) {
 }
 
 // Every gateway comes back empty just before a close, while the leader is cut off. The poll has too few ballots.
-func TestBugGatewaysThatRestartWhileAReplicaIsCutOffPutOffAFailure(t *testing.T) {
+func TestGatewaysThatRestartDoNotWaitForAReplicaThatIsCutOff(t *testing.T) {
 	t.Parallel()
-	if bugtest.Open(t) {
-		return
-	}
 	passesInManyDraws(t, 20, func() *Schedule { return drawFaults(9092747) })
 }
 

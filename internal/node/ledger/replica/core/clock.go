@@ -113,11 +113,12 @@ func (n *Node) readClockOf(peer int) {
 }
 
 func (n *Node) pingPeer(peer int) {
-	ping := &peerpb.Ping{Boot: n.boot, Sent: int64(n.now.Mono)}
+	ping := &peerpb.Ping{Boot: n.boot, Sent: int64(n.now.Mono), Laggards: n.laggardsToName()}
 	n.send(peer, &peerpb.Control{Kind: &peerpb.Control_Ping{Ping: ping}})
 }
 
 func (n *Node) answerPing(from int, ping *peerpb.Ping) {
+	n.laggards.namedBy[from] = ping.GetLaggards()
 	pong := &peerpb.Pong{
 		Ping:          ping,
 		Wall:          n.now.Wall.UnixNano(),
@@ -140,6 +141,7 @@ func (n *Node) receivePong(from int, pong *peerpb.Pong) {
 	if sent > received || sent < received-int64(maxRoundTrip) || pong.GetWall() < 0 {
 		return
 	}
+	n.laggards.answered[from] = max(n.laggards.answered[from], time.Duration(sent))
 	n.clock.readings[from] = reading{
 		low:     pong.GetWall() - received,
 		high:    pong.GetWall() - sent,

@@ -3,8 +3,6 @@ package core
 import (
 	"testing"
 	"time"
-
-	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 )
 
 // streamLife is how long package peer bears with a stream that is not read.
@@ -220,10 +218,7 @@ func TestASlowFollowerKeepsItsLeaderWhenTheOtherFails(t *testing.T) {
 }
 
 // A leader that is cut off is replaced in about a second.
-func TestBugAJammedLeaderKeepsTheLeadForSeconds(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
+func TestAJammedLeaderLosesTheLead(t *testing.T) {
 	scenario(t, 3, func(w *world) {
 		leader := w.leader()
 		jamLinks(w, leader.id)

@@ -57,10 +57,12 @@ func (n *Node) startElectionTimer(first int) {
 	n.election = electionTimer{campaignAt: n.turnAfter(first - 1), favourite: first == n.cfg.Self}
 }
 
-// turnAfter orders the members in a ring, starting after the given one.
-func (n *Node) turnAfter(member int) time.Duration {
+func (n *Node) turnAfter(member int) time.Duration { return n.ringDelay(member) + n.upTo(jitter) }
+
+// ringDelay orders the members in a ring, starting after the given one.
+func (n *Node) ringDelay(member int) time.Duration {
 	rank := (n.cfg.Self - member - 1 + n.cfg.Members) % n.cfg.Members
-	return time.Duration(rank)*max(turn, n.distance*3/4) + n.upTo(jitter)
+	return time.Duration(rank) * max(turn, n.distance*3/4)
 }
 
 func (n *Node) upTo(d time.Duration) time.Duration {
@@ -75,7 +77,10 @@ func (n *Node) heardLeader(leader int) {
 
 // Disconnected reports that a peer closed its connection, as happens at once
 // when its process dies. If it was the leader, the election need not wait.
-func (n *Node) Disconnected(peer int) { n.abandon(peer) }
+func (n *Node) Disconnected(peer int) {
+	n.laggards.charge(peer, lagLimit*3/4) // twice in short order is enough
+	n.abandon(peer)
+}
 
 // abandon ends all loyalty to a member that no longer leads, if it is the leader here.
 // The end of a cut brings a leader's old heartbeats and the news of its fall together.

@@ -75,7 +75,8 @@ type frameReader struct {
 
 func (f *frameReader) next() (core.Message, error) {
 	m, err := f.frame()
-	if fences := m.Control.GetFences(); fences != nil && err == nil {
+	for err == nil && m.Control.GetFences() != nil {
+		fences := m.Control.GetFences()
 		m, err = f.frame()
 		m.Fences = core.Fences{Sender: fenceFromWire(fences.GetSender()), Receiver: fenceFromWire(fences.GetReceiver())}
 	}

@@ -931,7 +931,8 @@ func (x *Proposal) GetUnhurried() bool {
 type Ping struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Boot          uint64                 `protobuf:"fixed64,1,opt,name=boot,proto3" json:"boot,omitempty"`
-	Sent          int64                  `protobuf:"varint,2,opt,name=sent,proto3" json:"sent,omitempty"` // nanoseconds on the sender's monotonic clock
+	Sent          int64                  `protobuf:"varint,2,opt,name=sent,proto3" json:"sent,omitempty"`         // nanoseconds on the sender's monotonic clock
+	Laggards      uint32                 `protobuf:"varint,3,opt,name=laggards,proto3" json:"laggards,omitempty"` // a bit for each member that answers the sender far later than the rest
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -976,6 +977,13 @@ func (x *Ping) GetBoot() uint64 {
 func (x *Ping) GetSent() int64 {
 	if x != nil {
 		return x.Sent
+	}
+	return 0
+}
+
+func (x *Ping) GetLaggards() uint32 {
+	if x != nil {
+		return x.Laggards
 	}
 	return 0
 }
@@ -1146,10 +1154,11 @@ const file_quorumglass_peer_v1_peer_proto_rawDesc = "" +
 	"\x02id\x18\x03 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06oldest\x18\x04 \x01(\x04R\x06oldest\x12\x18\n" +
 	"\acommand\x18\x05 \x01(\fR\acommand\x12\x1c\n" +
-	"\tunhurried\x18\x06 \x01(\bR\tunhurried\".\n" +
+	"\tunhurried\x18\x06 \x01(\bR\tunhurried\"J\n" +
 	"\x04Ping\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x12\n" +
-	"\x04sent\x18\x02 \x01(\x03R\x04sent\"\xfe\x01\n" +
+	"\x04sent\x18\x02 \x01(\x03R\x04sent\x12\x1a\n" +
+	"\blaggards\x18\x03 \x01(\rR\blaggards\"\xfe\x01\n" +
 	"\x04Pong\x12-\n" +
 	"\x04ping\x18\x01 \x01(\v2\x19.quorumglass.peer.v1.PingR\x04ping\x12\x12\n" +
 	"\x04wall\x18\x02 \x01(\x03R\x04wall\x12\x12\n" +

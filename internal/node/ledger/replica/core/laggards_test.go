@@ -1,0 +1,97 @@
+package core
+
+import (
+	"testing"
+	"time"
+)
+
+// stutter pauses a machine for 700 ms in every 720.
+func stutter(w *world, id int) {
+	m := w.machines[id]
+	m.paused = true
+	w.after(700*time.Millisecond, m.resume)
+	w.after(720*time.Millisecond, func() { stutter(w, id) })
+}
+
+// breakStreams cuts a machine's streams again and again. Each takes a pause and three round trips to return.
+func breakStreams(w *world, id int) {
+	m := w.machines[id]
+	w.isolate(id)
+	for peer := range m.node.peers {
+		for _, ends := range [][2]*machine{{m, w.machines[peer]}, {w.machines[peer], m}} {
+			from, to := ends[0], ends[1]
+			to.later(w.oneWay(), func(n *Node) { n.Disconnected(from.id) })
+			from.later(20*time.Millisecond+6*w.oneWay(), func(n *Node) {
+				w.cut[from.id][to.id] = false
+				n.Connected(to.id, to.node.boot)
+			})
+		}
+	}
+	w.after(100*time.Millisecond+w.upTo(400*time.Millisecond), func() { breakStreams(w, id) })
+}
+
+func TestALeaderThatLagsIsReplacedAndNotElectedAgain(t *testing.T) {
+	for name, fault := range map[string]func(*world, int){"jammed": jamLinks, "stuttering": stutter, "with breaking streams": breakStreams} {
+		t.Run(name, func(t *testing.T) {
+			for _, size := range []size{{2, 3}, {3, 4}, {5, 7}} {
+				var slowest time.Duration
+				for seed := range uint64(10) {
+					err := size.world(seed).play(func(w *world) {
+						w.weather.distance, w.weather.diskDelay = 10*time.Millisecond, 20*time.Millisecond
+						w.bootAll()
+						w.run(2*time.Second + w.upTo(time.Second))
+						laggard, writer, began := w.leader(), w.follower(), w.now
+						fault(w, laggard.id)
+						for ; w.now < began+6*time.Second; w.run(moment) {
+							writer.propose()
+							if leader := writer.node.leader; leader >= 0 && leader != laggard.id {
+								continue
+							}
+							if slowest = max(slowest, w.now-began); w.now > began+2*time.Second {
+								violated("replica %d leads after %v", writer.node.leader, w.now-began)
+							}
+						}
+					})
+					if err != nil {
+						t.Errorf("%v, seed %d: %v", size, seed, err)
+					}
+				}
+				t.Logf("%v: another led after at most %v", size, slowest)
+			}
+		})
+	}
+}
+
+func TestALagThatFollowsTheLeadCausesFewElections(t *testing.T) {
+	scenario(t, 4, func(w *world) {
+		terms, followed := len(w.judge.leaders), [MaxMembers]time.Duration{}
+		w.intercept = func(m Message) bool {
+			leads := w.machines[m.From].node.leading != nil
+			if leads {
+				w.after(min(w.now-followed[m.From], time.Second)/2, func() { w.carry(m) })
+			} else {
+				followed[m.From] = w.now
+			}
+			return leads
+		}
+		w.run(2 * oustingRest)
+		if elections := len(w.judge.leaders) - terms; elections > 2 {
+			violated("there were %d", elections)
+		}
+	})
+}
+
+func TestOnePauseOfTheLeaderCostsNoElection(t *testing.T) {
+	scenario(t, 4, func(w *world) {
+		leader, terms := w.leader(), len(w.judge.leaders)
+		for range 3 {
+			w.run(2*time.Second + w.upTo(pingInterval))
+			leader.paused = true
+			w.run(loyalty - 2*heartbeatInterval)
+			leader.resume()
+		}
+		if w.run(time.Second); len(w.judge.leaders) != terms {
+			violated("there was one")
+		}
+	})
+}
