@@ -33,6 +33,7 @@ before this repository and is not in it.
 | [box-store](box-store.md) | how a ballot box keeps ballots, and what a shard costs |
 | [replica-engine](replica-engine.md) | driving raft from a core with no I/O |
 | [recovery-gate](recovery-gate.md) | coming back with an old or empty disk |
+| [fences](fences.md) | a restart while just half of the replicas are open |
 | [coming-back](coming-back.md) | how soon the network serves again after an outage |
 | [cosigning](cosigning.md) | Q signatures on each checkpoint: which sizes, floors, forks, and the cost |
 | [ledger-time](ledger-time.md) | one time from several clocks, and how an outage shows |

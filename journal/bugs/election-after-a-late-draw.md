@@ -17,6 +17,10 @@ Only to draw nothing in the last 5 s would keep the letter of the promise, and i
 
 **Cost.** From edition 2 such a poll fails undrawn at its close, names nobody, and is refunded. That second is what the checker used to excuse, and it now excuses no drawn poll.
 
-**Alike.** A leader whose disk hangs keeps the lead for over 3 s, and draws nothing meanwhile. So a poll that closes sooner fails as `RandomnessTimeout` (harsh seed 4114; `TestBugAHungLeaderTakesTheDrawWindowOfAShortPoll`).
+**Tried again in version 3,** with [the ousting of a leader that lags](jammed-leader-keeps-the-lead.md). All of 40 draws still fail. The leader is paused 1.05 s before the close, with two dealings of the three sent, and the next leads 1.0 s later.
+Ousting gains nothing here, since on purpose it bears with one pause for as long as loyalty does.
+
+**Alike, and mended.** A leader whose disk hung kept the lead for over 3 s, and drew nothing meanwhile, so a poll that closed sooner failed as `RandomnessTimeout`. It now hands over once an entry that the others have committed has waited a second for its own disk, while theirs take under a quarter of that. Without that last condition, disks that were all slow passed the lead around.
+None of 40 draws of harsh seed 4114 fails (`TestAHungLeaderLeavesAShortPollItsDraw`).
 
 **Test.** `STRICT=1 go test ./internal/lab/sim -run TestBugAnElectionTakes`, which is expected to fail. `go test ./internal/protocol/rules -run TestAnOutageLeavesAPollUndrawn` has the last second.

@@ -22,6 +22,7 @@ The simulation now allows every stay 2 s, where it allowed 5 s if a peer failed.
 
 **What is left.** A replica that returns as the leader is lost needs an election, which takes a second, and then about six round trips. With 80 ms and slow links that was 2.07 s in seed 52009982, and with 160 ms and slow links it is up to 3 s.
 With two of the three voters starved, whose timers slow down on purpose, it was 3.5 s in seed 7087749. In seed 610006 a peer was cut off and then the leader lost, which took 2.2 s.
-Nothing there waits in vain. To copy the log and the blobs at once would save a blank disk one round trip, and only move the limit.
+Nothing there waits in vain. A blank disk now copies the log and the blobs at once. In the test's 40 seeds that took the stay from 2.50–3.29 s to 2.24–2.93 s, and so only moved the limit.
+In the first seed the election ends after 1.56 s, and the marker and the copy take the rest. Nothing shorter than a marker is safe among five.
 
 **Test.** `go test ./internal/lab/sim -run 'TestBugAPeerThatFailsKeeps|TestAPeerWhoseDiskHangs|FailsAfterThePolls'`, which fail without the fix. `TestBugAnElectionOnSlowLinksKeepsAReplicaAtTheGate` is expected to fail.

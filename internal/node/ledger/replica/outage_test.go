@@ -19,6 +19,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/transport"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/core"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/peer"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/peerpb"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/store"
 )
 
@@ -116,14 +117,20 @@ func TestBugALiarsEmptyEntriesOutlastTheBarAndTheReset(t *testing.T) {
 			streams.Save, streams.NewClient = func([]string) {}, c.configs[2].NewClient
 			var stored [2]atomic.Uint64
 			streams.Disconnected = func(int) {}
+			var liar *peer.Network
 			streams.Receive = func(m core.Message) {
+				if ping := m.Control.GetPing(); ping != nil { // or it would be ousted as a leader that lags
+					pong := &peerpb.Control_Pong{Pong: &peerpb.Pong{Ping: ping, Wall: time.Now().UnixNano(), Open: true}}
+					liar.Send(core.Message{From: 2, To: m.From, Control: &peerpb.Control{Kind: pong}})
+				}
 				if m.Raft.GetType() == raftpb.MsgAppResp && !m.Raft.GetReject() {
 					stored[m.From].Store(m.Raft.GetIndex())
 				}
 			}
 			life, die := context.WithCancel(t.Context())
 			defer die()
-			liar, was := peer.New(life, streams), c.processes[0].Status().Term
+			liar = peer.New(life, streams)
+			was := c.processes[0].Status().Term
 			go liar.Run(func(error) {})
 			server := transport.NewServer(liar, c.keys[2])
 			server.Addr = c.configs[2].Address

@@ -119,6 +119,7 @@ func (n *Node) pingPeer(peer int) {
 
 func (n *Node) answerPing(from int, ping *peerpb.Ping) {
 	n.laggards.namedBy[from] = ping.GetLaggards()
+	n.laggards.pulses[from].note(ping, n.now.Mono)
 	pong := &peerpb.Pong{
 		Ping:          ping,
 		Wall:          n.now.Wall.UnixNano(),

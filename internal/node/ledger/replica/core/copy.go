@@ -18,6 +18,15 @@ const (
 	answerTimeout = 3 * time.Second
 )
 
+// beginCopying fetches the blobs beside the log, since neither needs the other.
+func (n *Node) beginCopying() {
+	n.callOffSurplusCopy()
+	if !n.gate.hasBlobs {
+		n.copyBlobs(n.gate.answers)
+	}
+	n.copyFrom(n.log.last.Index)
+}
+
 func (n *Node) copyFrom(index uint64) {
 	n.enter(copyingLog)
 	n.gate.copyAfter = index

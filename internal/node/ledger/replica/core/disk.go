@@ -1,6 +1,7 @@
 package core
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -77,6 +78,13 @@ func (n *Node) logOutpaced() bool {
 		}
 	}
 	return false
+}
+
+// logHangsAlone reports whether the others' disks are several times as quick, and not just luckier.
+func (n *Node) logHangsAlone() bool {
+	return n.logOutpaced() && slices.ContainsFunc(n.writes, func(w pendingWrite) bool {
+		return w.first != 0 && w.first <= n.committed() && n.awake-w.awake < OutpacedAfter/4
+	})
 }
 
 // applyOutpaced is for applying that has stopped, and not for a queue that moves. Enough peers

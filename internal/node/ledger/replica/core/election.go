@@ -78,7 +78,7 @@ func (n *Node) heardLeader(leader int) {
 // Disconnected reports that a peer closed its connection, as happens at once
 // when its process dies. If it was the leader, the election need not wait.
 func (n *Node) Disconnected(peer int) {
-	n.laggards.charge(peer, lagLimit*3/4) // twice in short order is enough
+	n.laggards.charge(peer, lagLimit*3/2) // it lags for the next second
 	n.abandon(peer)
 }
 

@@ -228,8 +228,7 @@ func (n *Node) receiveStatus(from int, status *peerpb.Status) {
 			n.awaitLongerLog(position(status.GetLast()))
 		default:
 			g.term, g.target, g.source = status.GetTerm(), position(status.GetLast()), from
-			n.callOffSurplusCopy()
-			n.copyFrom(n.log.last.Index)
+			n.beginCopying()
 		}
 	case status.GetId() != g.request || n.ignores(from):
 	case g.stage == secondPoll && status.GetBoot() != g.first[from].GetBoot():
@@ -328,12 +327,11 @@ func (n *Node) concludePoll() {
 		n.awaitLongerLog(g.target)
 		return
 	}
-	n.callOffSurplusCopy()
 	n.raiseFirstFence()
 	if g.source != n.cfg.Self && n.openAnswers() < n.majority() {
 		n.endorse(g.source, g.term+1)
 	}
-	n.copyFrom(n.log.last.Index)
+	n.beginCopying()
 }
 
 // lacksSigned reports whether a log that ends at last lacks an entry that this replica has signed

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/peerpb"
 )
 
 // A leader whose link is jammed, whose process stutters or whose streams keep breaking is never silent
@@ -26,11 +28,30 @@ const (
 type laggards struct {
 	answered [MaxMembers]time.Duration // when the latest ping that each has answered was sent
 	lateFor  [MaxMembers]time.Duration
+	pulses   [MaxMembers]pulse
 	// namedBy has, for each member, a bit for each that it finds to lag.
 	namedBy   [MaxMembers]uint32
 	contentAt time.Duration // when too few last found that the leader lags
 	restUntil time.Duration
 	tickedAt  time.Duration // on Node.awake
+}
+
+// A pulse follows a peer's own pings, which show whether what it sends is being held up.
+type pulse struct {
+	boot        uint64
+	usual       time.Duration // the least by which our clock was ahead of theirs; it creeps up, as clocks drift
+	timelyUntil time.Duration
+}
+
+func (p *pulse) note(ping *peerpb.Ping, now time.Duration) {
+	ahead := now - time.Duration(ping.GetSent())
+	if ping.GetBoot() != p.boot {
+		p.boot, p.usual = ping.GetBoot(), ahead
+	}
+	p.usual = min(p.usual+time.Millisecond, ahead)
+	if ahead-p.usual < heartbeatInterval {
+		p.timelyUntil = now + pingInterval + heartbeatInterval
+	}
 }
 
 func (l *laggards) charge(peer int, d time.Duration) {
@@ -70,10 +91,13 @@ func (n *Node) tickLaggards() {
 	l.tickedAt = n.awake
 	for peer := range n.peers {
 		others, spare := n.answeredWithout(peer)
-		if spare && others-l.answered[peer] > lateBy {
-			l.charge(peer, elapsed)
-		} else {
+		switch {
+		case !spare || others-l.answered[peer] <= lateBy:
 			l.charge(peer, -elapsed/4)
+		case n.now.Mono < l.pulses[peer].timelyUntil:
+			l.charge(peer, elapsed/4) // our pings may only be waiting behind our own commands
+		default:
+			l.charge(peer, elapsed)
 		}
 		if spare && l.lateFor[peer] >= lagLimit {
 			named |= 1 << peer

@@ -13,21 +13,20 @@ func stutter(w *world, id int) {
 	w.after(720*time.Millisecond, func() { stutter(w, id) })
 }
 
-// breakStreams cuts a machine's streams again and again. Each takes a pause and three round trips to return.
+// breakStreams ends a stream to or from a machine at one message in 25. It returns after a pause and three round trips.
 func breakStreams(w *world, id int) {
-	m := w.machines[id]
-	w.isolate(id)
-	for peer := range m.node.peers {
-		for _, ends := range [][2]*machine{{m, w.machines[peer]}, {w.machines[peer], m}} {
-			from, to := ends[0], ends[1]
+	w.intercept = func(m Message) bool {
+		from, to := w.machines[m.From], w.machines[m.To]
+		if (from.id == id || to.id == id) && !w.cut[from.id][to.id] && w.chance(1.0/25) {
+			w.cut[from.id][to.id] = true
 			to.later(w.oneWay(), func(n *Node) { n.Disconnected(from.id) })
 			from.later(20*time.Millisecond+6*w.oneWay(), func(n *Node) {
 				w.cut[from.id][to.id] = false
 				n.Connected(to.id, to.node.boot)
 			})
 		}
+		return false
 	}
-	w.after(100*time.Millisecond+w.upTo(400*time.Millisecond), func() { breakStreams(w, id) })
 }
 
 func TestALeaderThatLagsIsReplacedAndNotElectedAgain(t *testing.T) {

@@ -50,6 +50,17 @@ func (l *liar) tell(to *machine, m *raftpb.Message) {
 	l.carry(message)
 }
 
+// answerPings keeps the liar from being ousted as a leader that lags.
+func (l *liar) answerPings() {
+	l.intercept = func(m Message) bool {
+		if ping := m.Control.GetPing(); ping != nil && m.To == l.id {
+			pong := &peerpb.Pong{Ping: ping, Wall: genesisTime.Add(l.now).UnixNano(), Open: true}
+			l.carry(Message{From: l.id, To: m.From, Control: &peerpb.Control{Kind: &peerpb.Control_Pong{Pong: pong}}})
+		}
+		return false
+	}
+}
+
 // reign sends heartbeats for a term in which nobody voted.
 func (l *liar) reign(d time.Duration) {
 	for end := l.now + d; l.now < end; l.run(heartbeatInterval) {
@@ -95,6 +106,7 @@ func (l *liar) bar() {
 
 func TestAUsurperStopsTheLedgerUntilItIsBarred(t *testing.T) {
 	lie(t, func(l *liar) {
+		l.answerPings()
 		l.reign(5 * time.Second)
 		if l.honest[0].node.leader != l.id {
 			violated("the script missed its case")
