@@ -31,9 +31,13 @@ It counts as a lost disk until it is ready.`,
 	flags.StringVar(&config.Dir, "data", "data", "the `folder` for its ballots")
 	flags.StringSliceVar(&config.Ledgers, "ledgers", nil, ledgersHelp)
 	flags.DurationVar(&config.Tunables.ScrubRest, "scrub-rest", config.Tunables.ScrubRest, "the time between two checks of every stored ballot")
+	reserve := flags.Uint16("reserve-gib", uint16(config.Tunables.MostReserve>>30), "take no ballot with less disk free than this, or than a tenth of the disk if that is less")
 	return serveNode(cmd, ":7403", func(ctx context.Context, n node) (err error) {
 		if config.Tunables.ScrubRest <= 0 {
 			return usagef("--scrub-rest must be above zero")
+		}
+		if config.Tunables.MostReserve = uint64(*reserve) << 30; *reserve == 0 {
+			return usagef("--reserve-gib must be above zero")
 		}
 		if config.Identity, err = readIdentity(keys); err != nil {
 			return err
