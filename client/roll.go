@@ -14,8 +14,7 @@ import (
 // A Roll makes and revokes one poll's links. It is safe for concurrent use.
 //
 // It keeps no list of voters. It is for the caller to give each voter number to one person,
-// and always with the same weight and group. Only one ballot counts for each number. Nor can it tell
-// whether an added voter's weight is rare enough to give their vote away; see [Poll.VotesMayShow].
+// and always with the same weight and group. Only one ballot counts for each number.
 type Roll struct {
 	client   *inner.Client
 	key      ed25519.PrivateKey
@@ -26,6 +25,8 @@ type Roll struct {
 	shuffled func() []uint32
 	// byPlace says that the caller's voter numbers are places in the roll.
 	byPlace bool
+	// crowds is nil until [Roll.WithVoters].
+	crowds inner.Crowds
 }
 
 // Roll refuses a key that is not the one which signs this poll's passes, and a poll of a standing roll.
@@ -55,7 +56,35 @@ func (n *Network) Roll(ctx context.Context, key ed25519.PrivateKey, poll uint64)
 	shuffled := sync.OnceValue(func() []uint32 {
 		return inner.FirstNumbers(key, nonce, job.Spec().GetListDigest(), int(job.Spec().GetRollSize()))
 	})
-	return &Roll{n.client(), registrar, poll, job, gateways, shuffled, inner.GoesByPlace(key, nonce)}, nil
+	return &Roll{n.client(), registrar, poll, job, gateways, shuffled, inner.GoesByPlace(key, nonce), nil}, nil
+}
+
+// WithVoters returns a Roll that can add voters to a weighted poll. List everybody who is to have a link, old and new.
+// It then refuses a newcomer whose weight is rare enough to give their vote away; see [Poll.VotesMayShow].
+func (r *Roll) WithVoters(voters []Voter) *Roll {
+	knowing := *r
+	knowing.crowds = inner.Crowds{}
+	for _, voter := range voters {
+		knowing.crowds[inner.Crowd{Group: voter.Group, Weight: voter.weight(r.job.Spec())}]++
+	}
+	return &knowing
+}
+
+// checkNewcomer does for an added voter what [Network.Create] did for the first. Version 2's polls never had that check.
+func (r *Roll) checkNewcomer(voter Voter) error {
+	spec := r.job.Spec()
+	weight, one := voter.weight(spec), Voter{}.weight(spec)
+	switch {
+	case spec.GetVotesMayShow() || spec.GetVersion() == 0 || (weight == one && spec.GetMaxWeight() == one*uint64(spec.GetMaxVoters())):
+		return nil
+	case r.crowds == nil:
+		return errors.New("weights are public, and a rare one may show a vote: to add a voter, list the whole roll with WithVoters")
+	case r.crowds[inner.Crowd{Group: voter.Group, Weight: weight}] == 0:
+		return errors.New("the new voter is not among those given to WithVoters")
+	case r.crowds.IsWeighted() && r.crowds[inner.Crowd{Group: voter.Group, Weight: weight}] < inner.LeastHolders:
+		return inner.RefuseExposed(1)
+	}
+	return nil
 }
 
 // PublicNumber returns what passes, receipts and the log show for one of the caller's voter numbers. In a poll
@@ -97,6 +126,11 @@ func (r *Roll) Link(number uint32, voter Voter) (link, second string, err error)
 		return "", "", fmt.Errorf("poll %d has only %d voter numbers", r.poll, r.job.Spec().GetMaxVoters())
 	case !ok:
 		return "", "", fmt.Errorf("%q is none of the groups %q", voter.Group, r.job.Spec().GroupNames())
+	}
+	if number >= r.job.Spec().GetRollSize() {
+		if err := r.checkNewcomer(voter); err != nil {
+			return "", "", err
+		}
 	}
 	holder := inner.Voter{Serial: r.PublicNumber(number), Weight: voter.weight(r.job.Spec()), Group: cell}
 	link, second = inner.Links(r.gateways, r.client.PassFor(r.key, r.job, holder))

@@ -53,3 +53,40 @@ func TestAPollHasItsOwnRegistrarAndShuffledNumbers(t *testing.T) {
 		t.Errorf("the link that was to be revoked gets %v", err)
 	}
 }
+
+func TestAnAddedVoterMayNotHaveARareWeight(t *testing.T) {
+	t.Parallel()
+	running := devnettest.Start(t, devnet.Config{Gateways: 1, Stakes: devnet.EqualStakes(3)})
+	network, err := client.Connect(running.GenesisPath, running.GatewayURLs()...)
+	if err != nil {
+		t.Fatal(err)
+	}
+	common, rare := client.Voter{Weight: 10}, client.Voter{Weight: 7}
+	first := append(make([]client.Voter, 5), slices.Repeat([]client.Voter{common}, 5)...)
+	for _, mayShow := range []bool{false, true} {
+		number, _, err := network.Create(t.Context(), running.Treasury, client.Poll{
+			Questions: []client.Question{{Options: []string{"a", "b"}}}, Voters: first, Closes: time.Now().Add(time.Hour), Committee: 3, VotesMayShow: mayShow,
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		roll, err := network.Roll(t.Context(), running.Treasury, number)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for name, test := range map[string]struct {
+			roll  *client.Roll
+			voter client.Voter
+			safe  bool
+		}{
+			"with no list":    {roll, common, false},
+			"off the list":    {roll.WithVoters(first), rare, false},
+			"a rare weight":   {roll.WithVoters(append(slices.Clip(first), rare)), rare, false},
+			"a common weight": {roll.WithVoters(append(slices.Clip(first), common)), common, true},
+		} {
+			if _, _, err := test.roll.Link(10, test.voter); (err == nil) != (test.safe || mayShow) {
+				t.Errorf("%s, where votes may show is %v: %v", name, mayShow, err)
+			}
+		}
+	}
+}
