@@ -11,7 +11,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 )
 
-var kinds = []string{"ledger", "box", "gateway", "operator"}
+var kinds = []string{"ledger", "box", "gateway", "operator", "signin"}
 
 // systemd only warns of a setting that it cannot read, and goes on without it.
 func TestSystemdReadsEveryLineOfTheUnits(t *testing.T) {

@@ -13,7 +13,7 @@ const module = "github.com/quorumglass/quorumglass/"
 // layers lists the folders from the top down. A package may import those of its
 // own layer and of any layer below.
 var layers = [][]string{
-	{"cmd", "blackbox", "examples", "deploy", "web/browsertest", "web/moduletest"},
+	{"cmd", "blackbox", "deploy", "web/browsertest", "web/moduletest"},
 	{"internal/lab", "workloads"},
 	{"internal/cli"},
 	{"internal/organiser"},
@@ -62,8 +62,6 @@ func fault(from, to string) string {
 		return "imports must run down the layers"
 	case nodeOf(from) != "" && nodeOf(to) != "" && nodeOf(from) != nodeOf(to):
 		return "no node imports another"
-	case within(from, "examples") && within(to, "internal"):
-		return "an example must build outside this module"
 	case within(from, "internal/protocol") && within(to, "api/apiconnect"):
 		return "the protocol does no I/O"
 	}
@@ -103,7 +101,6 @@ func TestWrongImportsAreCaught(t *testing.T) {
 		{"internal/net/rpc", "client"},
 		{"internal/cli", "internal/lab/rogue"},
 		{"internal/elsewhere", "api"},
-		{"examples/members", "internal/net/client"},
 	} {
 		if fault(pair[0], pair[1]) == "" {
 			t.Errorf("%s may import %s", pair[0], pair[1])

@@ -152,3 +152,6 @@ before this repository and is not in it.
 | [old-path-tests-ledger](old-path-tests-ledger.md) | the tests of batches, holds and the old voter, and what guards against each harm now |
 | [elections-in-the-browser](elections-in-the-browser.md) | counting and opening rankings in JavaScript, and the widest ballot's time |
 | [dropping-history](dropping-history.md) | the horizon, and how a reader knows that only bundles are missing |
+| [mail-for-providers](mail-for-providers.md) | OAuth, throttling, greylisting and a daily budget |
+| [sign-in](sign-in.md) | who is a member, and why the site keeps no session |
+| [callbacks](callbacks.md) | a signed call at a poll's end, with the ledger as its queue |

@@ -62,7 +62,8 @@ func (o *outreach) withDesk(ctx context.Context, s *session, poll string, use fu
 	if err != nil {
 		return err
 	}
-	desk, err := o.openRegister(ctx, s, c, poll)
+	o.mail.Tested = o.mail.Host != ""
+	desk, err := o.openRegister(ctx, s, c, poll, &o.mail)
 	if err != nil {
 		return err
 	}
@@ -94,12 +95,11 @@ func (d *lentDesk) warnIfBehind(s *session, file string) error {
 	return err
 }
 
-func (o *outreach) openRegister(ctx context.Context, s *session, c *client.Client, number string) (*organiser.Register, error) {
+func (o *outreach) openRegister(ctx context.Context, s *session, c *client.Client, number string, mail *organiser.Mail) (*organiser.Register, error) {
 	if err := o.issuer.readKey(s); err != nil {
 		return nil, err
 	}
-	o.mail.Tested = o.mail.Host != ""
-	config := organiser.RegisterConfig{Client: c, File: o.registerPath, Mail: &o.mail}
+	config := organiser.RegisterConfig{Client: c, File: o.registerPath, Mail: mail}
 	if o.isForRoll {
 		id, err := parseRoll(number)
 		if err != nil {
@@ -342,7 +342,7 @@ func sendAll(ctx context.Context, s *session, desk *lentDesk) error {
 	running.Go(func() { desk.Run(ctx) })
 	report, clear := s.progress("Sending")
 	for ctx.Err() == nil {
-		status, err := desk.Status(desk.id)
+		status, err := desk.Sending(desk.id)
 		switch {
 		case err != nil:
 			return err
@@ -351,12 +351,15 @@ func sendAll(ctx context.Context, s *session, desk *lentDesk) error {
 			return withHint(organiser.Problem(status.MailTrouble), "nobody is lost: the same command goes on from here")
 		case !status.HasMailToSend():
 			clear()
+			if status, err = desk.Status(desk.id); err != nil {
+				return err
+			}
 			return cmp.Or(s.print(turnoutView{status: status}), checkAllSent(before, status))
 		case status.MailDelay != "" && time.Since(toldOfDelay) > time.Hour:
 			toldOfDelay = time.Now()
 			s.warn("mail is waiting, and will go on by itself; leave this running, or run it again later. %s", plain(status.MailDelay))
 		}
-		report(status.Voters-status.Messages["waiting"], status.Voters)
+		report(max(before.Voters-status.Messages["waiting"], 0), before.Voters)
 		time.Sleep(time.Second / 2)
 	}
 	return ctx.Err()

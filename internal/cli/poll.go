@@ -15,7 +15,7 @@ import (
 
 func pollCommand() *cobra.Command {
 	return group("poll", "Create polls, invite their voters, and follow them",
-		draftCommand(), previewCommand(), createCommand(), issueCommand(), inviteCommand(ofPoll), remindCommand(), authoriseMailCommand(), votersCommand(ofPoll), showCommand(), listCommand(), watchCommand(),
+		draftCommand(), previewCommand(), createCommand(), issueCommand(), inviteCommand(ofPoll), remindCommand(), authoriseMailCommand(), votersCommand(ofPoll), showCommand(), listCommand(), watchCommand(), notifyCommand(),
 		extendCommand(), closeCommand(), cancelCommand())
 }
 

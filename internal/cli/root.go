@@ -117,7 +117,7 @@ func newRoot() *cobra.Command {
 	}
 	root.PersistentFlags().String(configFlag, "", "read settings from this `file`")
 	addSection(root, "Try it:", demoCommand(), devnetCommand())
-	addSection(root, "Run a poll:", consoleCommand(), rollCommand(), pollCommand(), resultsCommand(), countCommand(), oddsCommand())
+	addSection(root, "Run a poll:", consoleCommand(), rollCommand(), pollCommand(), signinCommand(), resultsCommand(), countCommand(), oddsCommand())
 	addSection(root, "Vote:", voteCommand(), receiptCommand(), ballotCommand())
 	addSection(root, "Audit:", auditCommand(), exportCommand(), checkpointCommand())
 	addSection(root, "Keys and money:", genesisCommand(), keyCommand(), balanceCommand(), transferCommand())

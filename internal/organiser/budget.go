@@ -86,9 +86,6 @@ func (d *Desk) forecastMail(s *Status) error {
 	settings, gone, err := d.mailToday()
 	unsent := s.Progress.ToInvite + s.Progress.Inviting
 	s.SendingMs, s.MailWarning = settings.timeFor(unsent, gone).Milliseconds(), settings.Warning(unsent, gone, time.UnixMilli(s.ClosesMs))
-	if s.Messages["waiting"] > 0 {
-		s.MailDelay, _ = d.mailDelay.Load().(string)
-	}
 	return err
 }
 

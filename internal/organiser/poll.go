@@ -48,6 +48,8 @@ type Poll struct {
 	Notes int `json:"notes,omitempty"`
 	// Admitted is all who have had a link while a poll of a standing roll was open.
 	Admitted client.Size `json:"admitted,omitzero"`
+	// Called is the ID of the last callback that was taken, or that nobody was owed.
+	Called string `json:"called,omitempty"`
 
 	job *api.Job
 }
@@ -74,6 +76,8 @@ type Public struct {
 	Trouble     string `json:"trouble,omitempty"`
 	MailTrouble string `json:"mail_trouble,omitempty"`
 	Notice      string `json:"notice,omitempty"`
+	// CallbackTrouble says why the last try at the callback failed.
+	CallbackTrouble string `json:"callback_trouble,omitempty"`
 }
 
 // Stage goes by what was last heard from the network, and by the clock.
@@ -236,6 +240,9 @@ func (d *Desk) Delete(id string) error {
 		}
 		if !slices.Contains([]Stage{Draft, Complete, Failed}, p.Stage()) {
 			return Problem("A poll cannot be deleted while it is under way.")
+		}
+		if err := p.checkCalled(tx); err != nil {
+			return err
 		}
 		if _, err := tx.Exec("DELETE FROM polls WHERE id = ?", id); err != nil {
 			return err

@@ -26,6 +26,9 @@ func takeBackup(tx *sql.Tx) error {
 			return explainBackup(err)
 		}
 	}
+	if _, err := tx.Exec("INSERT OR IGNORE INTO main.signins SELECT * FROM backup.signins"); err != nil {
+		return explainBackup(err)
+	}
 	polls, err := queryPolls(tx, "")
 	for _, p := range polls {
 		if _, err := os.Stat(p.Archive.Path); err != nil {

@@ -190,6 +190,9 @@ func (p *Poll) takeUpStandingLinks(tx *sql.Tx, registrar ed25519.PrivateKey) err
 // putMembers adds each, or changes one who has an earlier link. What was sent with that link no longer counts.
 func (r *Roll) putMembers(tx *sql.Tx, members []Voter) error {
 	for _, v := range members {
+		if err := r.keepSignin(tx, v); err != nil {
+			return err
+		}
 		put, err := tx.Exec(`INSERT INTO members VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, ?9) ON CONFLICT (roll, id)
 			DO UPDATE SET generation = ?4, name = ?5, email = ?6, weight = ?7, grouping = ?8 WHERE generation < ?4`,
 			r.rollID, v.ID, v.Serial, v.Generation, v.Name, v.Email, int64(v.Weight), v.Group, v.Row)

@@ -119,9 +119,6 @@ func (d *Desk) Status(id string) (Status, error) {
 	if s.Progress, err = progressOf(d.db, id); err != nil {
 		return Status{}, err
 	}
-	if trouble, ok := d.unsavedTrouble.Load(id); ok {
-		s.MailTrouble = trouble.(string)
-	}
 	voters, err := queryVoters(d.db, id, "")
 	s.Voters, s.Messages = len(voters)+len(p.Recalled), map[string]int{}
 	s.Form, s.Groups = p.form(), p.turnoutByGroup(voters)
@@ -136,6 +133,10 @@ func (d *Desk) Status(id string) (Status, error) {
 		}
 		s.Weighted = s.Weighted || v.Weight != 1
 	}
+	d.explainWait(&s)
+	if p.Stage() == Voting {
+		err = cmp.Or(err, d.forecastMail(&s))
+	}
 	if p.Standing != nil {
 		s.Voters = cmp.Or(int(p.Admitted.Voters), s.Voters)
 		return s, err
@@ -143,12 +144,35 @@ func (d *Desk) Status(id string) (Status, error) {
 	if p.Stage() == Voting {
 		c := d.census(p, voters, d.bestRoll(p))
 		s.Unlisted, s.Untold = c.unlisted(), c.untold()
-		err = cmp.Or(err, d.forecastMail(&s))
 	}
 	if p.Issuing == nil {
 		s.Spare = d.census(p, voters, p.shownRoll()).spare()
 	}
 	return s, err
+}
+
+// Sending is for a caller that follows the mail closely. Of what [Desk.List] leaves out, it counts only
+// the messages that are waiting. On a large roll, [Desk.Status] would keep the sender from the store.
+func (d *Desk) Sending(id string) (Status, error) {
+	p, err := getPoll(d.db, id)
+	if err != nil {
+		return Status{}, err
+	}
+	s, waiting := p.summary(), 0
+	err = d.db.QueryRow("SELECT count(*) FROM messages WHERE poll = ? AND state = 'waiting'", id).Scan(&waiting)
+	s.Messages = map[string]int{"waiting": waiting}
+	d.explainWait(&s)
+	return s, err
+}
+
+// explainWait adds what only the running sender knows.
+func (d *Desk) explainWait(s *Status) {
+	if trouble, ok := d.unsavedTrouble.Load(s.ID); ok {
+		s.MailTrouble = trouble.(string)
+	}
+	if s.Messages["waiting"] > 0 && !s.Paused {
+		s.MailDelay, _ = d.mailDelay.Load().(string)
+	}
 }
 
 func (p *Poll) turnoutByGroup(voters []Voter) (groups []Turnout) {

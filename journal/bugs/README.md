@@ -557,3 +557,4 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [Before the upgrade, `doctor` found fault with boxes that did not exist yet](doctor-faults-boxes-before-the-upgrade.md)
 - [A ballot that was sent again was not waited for](resent-ballot-not-waited-for.md)
 - [Review of eras, resets and handovers](../eras-review.md)
+- [A few seconds of throttling paused the mail until a person came](throttling-paused-the-mail.md)

@@ -11,6 +11,11 @@ export interface Organiser {
    * is `Unsettled`, the poll may exist all the same. After any other, it does not and never will.
    */
   createPoll(plan: Plan, options?: Retrying): Promise<Issuer>;
+  /**
+   * Waits for a poll to end, and then posts a signed callback until that is answered with 2xx. The secret is one of
+   * Standard Webhooks, whose libraries check the call. After a crash, call it again: the repeat has the same webhook-id.
+   */
+  notify(id: number, to: { url: string; secret: string }, options?: { signal?: AbortSignal; onRetry?(why: Error): void }): Promise<void>;
   /** The first half of createPoll, which sends nothing. A program that must survive a crash saves the text, and then submits it. */
   signPoll(plan: Plan, options?: Retrying): Promise<string>;
   /** The second half. It may be called again at any time: one request makes at most one poll. */

@@ -2,11 +2,13 @@
 
 import { detailsFor, requestedQuestion } from "./asking.js";
 import { concat, equal, fromBase64, fromHex, toBase64, toHex, utf8 } from "./bytes.js";
+import { Receiver } from "./callback.js";
 import { formats } from "./crypto/ballot.js";
 import { issuePass } from "./crypto/pass.js";
 import { deriveRegistrar, goesByNumber, goesByPlace, newNonce, shuffledNumbers } from "./crypto/registrar.js";
 import { getPublicKey } from "./crypto/signature.js";
 import { encode } from "./log/encode.js";
+import { pause } from "./net/gateways.js";
 import { read } from "./net/read.js";
 import { settle, urlsOf } from "./net/settle.js";
 import { readBest } from "./net/witnesses.js";
@@ -77,6 +79,20 @@ class Organiser {
       const index = response.proof ? Number(response.proof.leaves[0].index ?? 0) : -1;
       return { settings: evidence.settings(response), index, isInForce: isSignedByQuorum(evidence.eras.present, said, response.signatures ?? []) };
     });
+  }
+
+  async notify(id, to, options) {
+    const receiver = new Receiver(to);
+    const { evidence, gateways, keys, link } = this.#network;
+    const ask = async (call) => {
+      const response = await call("GetJob", { id, withProof: true, atLeast: "STAGE_COMPLETE" });
+      return checked(() => evidence.record(id, response));
+    };
+    for (;;) {
+      const { final } = await read(gateways, link, ask, { ...options, keys });
+      if (final) return receiver.tell({ network: evidence.id, poll: id, outcome: final.failure || "Complete" }, options);
+      await pause(2000, options?.signal);
+    }
   }
 
   async createPoll(plan, options) {

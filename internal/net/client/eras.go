@@ -16,6 +16,9 @@ import (
 // ErrLost means that a receipt or a checkpoint was truly signed, and that a reset of the ledger has since taken it away.
 var ErrLost = evidence.ErrLost
 
+// NetworkID is the same in every era.
+func (c *Client) NetworkID() [32]byte { return c.network.ID }
+
 // Genesis returns the file that the client trusts, with the records of all the eras that it has learned of. Do not change it.
 func (c *Client) Genesis() *Genesis {
 	if eras := c.network.Eras(); len(eras.All()) > 1 {

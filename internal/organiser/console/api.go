@@ -78,6 +78,8 @@ func (c *Console) api() http.Handler {
 		"GET /api/ticket":     c.newTicket,
 
 		"POST /api/mail/authorise": c.authoriseMail,
+		"GET /api/callback":        showing(c.readCallback),
+		"PUT /api/callback":        c.saver.over("callback", c.readCallback, taking(func(_ call, url string) error { return d.SetCallback(url) })),
 
 		"POST /api/polls":                 c.newDraft,
 		"GET /api/polls/{poll}":           showing(c.readPoll),

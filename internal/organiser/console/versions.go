@@ -42,6 +42,12 @@ func (c *Console) readMail(call) (any, versions, error) {
 	}{m, v}, v, err
 }
 
+func (c *Console) readCallback(call) (any, versions, error) {
+	r, err := c.desk.Callback()
+	v := versions{"callback": versionOf(r.URL)}
+	return map[string]any{"url": r.URL, "secret": r.Secret, "versions": v}, v, err
+}
+
 // A reader returns what a page is sent, and the versions in that.
 type reader func(call) (any, versions, error)
 

@@ -9,7 +9,7 @@ import { sha256 } from "./chain.js";
  * @param {string} text
  * @returns {Uint8Array}
  */
-function hmac(secret, text) {
+export function hmac(secret, text) {
   const padded = (/** @type {number} */ pad) => Uint8Array.from({ length: 64 }, (_, i) => (secret[i] ?? 0) ^ pad);
   return sha256(concat(padded(0x5c), sha256(concat(padded(0x36), utf8(text)))));
 }

@@ -75,6 +75,7 @@ function stateOf(poll) {
     poll.trouble && notice("warn", poll.trouble, "The console keeps trying."),
     poll.mail_trouble && notice("warn", "Mail is held up", poll.mail_trouble, " Nobody is lost: their messages are waiting."),
     poll.mail_delay && notice("busy", "Mail is waiting, and will go on by itself", poll.mail_delay),
+    poll.callback_trouble && notice("warn", "The callback has not been taken", poll.callback_trouble, " The console keeps trying."),
     poll.notice && notice("warn", poll.notice, button("dismiss", "", "Dismiss", () => api("DELETE", `polls/${poll.id}/notice`))),
   ];
 }

@@ -5,6 +5,7 @@ import { duration, number } from "../explorer/format.js";
 import { card, heading } from "../explorer/parts.js";
 import { api, get, saveOver } from "./api.js";
 import { backupButton, restoreButton } from "./backup.js";
+import { callbackCard } from "./callback.js";
 import { button, copy, editing, form, live, reload } from "./controls.js";
 import { mailFields } from "./mail.js";
 
@@ -64,6 +65,7 @@ export async function settingsPage({ network }) {
         card("Backup", null,
           h("p.small", "Make one after each launch. It holds your keys, voters and mail password, encrypted. Whoever has it and its passphrase can vote for anybody."),
           h("div.actions", backupButton(".primary"), restoreButton())),
+        await callbackCard(),
         card("Network", null, facts(["Name", quoted(network.name)], ["Keeps ballots for", duration(network.retention_ms)]), h("pre", network.id),
           h("details", h("summary", "Has it moved?"), h("div.stack",
             form("add-address", "Add this address", addAddress, editing(moved, "moved").text("address", "Its new address", null, { required: true }))))),

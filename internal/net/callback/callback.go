@@ -1,0 +1,143 @@
+// Package callback tells an organiser's own server that a poll has ended. The call is signed as
+// Standard Webhooks says. Only an organiser's programs make it: no node calls an address that a user gave.
+package callback
+
+import (
+	"bytes"
+	"context"
+	"encoding/base64"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	webhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/outside"
+	"github.com/quorumglass/quorumglass/internal/sys/sleep"
+)
+
+const (
+	// SecretPrefix comes before a secret's base64.
+	SecretPrefix = "whsec_"
+
+	leastSecretBytes, mostSecretBytes = 24, 64
+)
+
+// A Receiver is a server that wants the calls.
+type Receiver struct {
+	URL    string `json:"url"`
+	Secret string `json:"secret"`
+}
+
+// Check says what is wrong with it, without calling it.
+func (r Receiver) Check() error {
+	_, err := r.signer()
+	return err
+}
+
+func (r Receiver) signer() (*webhooks.Webhook, error) {
+	if err := outside.CheckURL(r.URL); err != nil {
+		return nil, err
+	}
+	key, err := base64.StdEncoding.DecodeString(strings.TrimPrefix(r.Secret, SecretPrefix))
+	if err != nil || len(key) < leastSecretBytes || len(key) > mostSecretBytes {
+		return nil, fmt.Errorf("a callback's secret must be %d to %d random bytes, in base64", leastSecretBytes, mostSecretBytes)
+	}
+	return webhooks.NewWebhookRaw(key)
+}
+
+// An Ending is what a call says. web/module/callback.js makes the same.
+type Ending struct {
+	Network string `json:"network"`
+	Poll    uint64 `json:"poll"`
+	// Outcome is "Complete", or why the poll failed.
+	Outcome string `json:"outcome"`
+}
+
+// EndingOf takes the proved record of a poll that has ended.
+func EndingOf(c *client.Client, job *api.Job) Ending {
+	e := Ending{fmt.Sprintf("%x", c.NetworkID()), job.GetId(), "Complete"}
+	if job.GetStage() == api.Stage_STAGE_FAILED {
+		e.Outcome = job.GetFinal().GetFailure().Name()
+	}
+	return e
+}
+
+// ID is the same at every try and from every program, so a receiver can tell a repeat, and a sender need remember nothing.
+// It has the outcome, since a reset of the ledger can fail a poll that had ended otherwise.
+func (e Ending) ID() string { return fmt.Sprintf("%.16s-%d-%s", e.Network, e.Poll, e.Outcome) }
+
+// Try makes one call, and returns nil if the receiver took it.
+func (r Receiver) Try(ctx context.Context, e Ending) error {
+	signer, err := r.signer()
+	if err != nil {
+		return err
+	}
+	body, _ := json.Marshal(map[string]any{"type": "poll.ended", "data": e}) // strings and a number cannot fail
+	now := time.Now()
+	signature, err := signer.Sign(e.ID(), now, body)
+	if err != nil {
+		return err
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, r.URL, bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	request.Header.Set("Content-Type", "application/json")
+	request.Header.Set(webhooks.HeaderWebhookID, e.ID())
+	request.Header.Set(webhooks.HeaderWebhookTimestamp, fmt.Sprint(now.Unix()))
+	request.Header.Set(webhooks.HeaderWebhookSignature, signature)
+	response, err := outside.Client.Do(request)
+	if failed, ok := errors.AsType[*url.Error](err); ok { // as all its errors are; the URL in it may hold a secret
+		return fmt.Errorf("%s did not answer the callback: %w", request.URL.Host, failed.Err)
+	}
+	response.Body.Close()
+	if response.StatusCode/100 != 2 {
+		return fmt.Errorf("%s answered the callback with status %d", request.URL.Host, response.StatusCode)
+	}
+	return nil
+}
+
+// Wait is how long to wait after so many tries have failed: from two seconds to some four minutes.
+func Wait(tries int) time.Duration { return time.Second << min(tries, 8) }
+
+// Notify waits for a poll to end, and then calls until the receiver takes it. It tells failed of each try that does not do.
+func (r Receiver) Notify(ctx context.Context, c *client.Client, poll uint64, failed func(error)) (Ending, error) {
+	if err := r.Check(); err != nil {
+		return Ending{}, err
+	}
+	job, err := awaitEnd(ctx, c, poll)
+	if err != nil {
+		return Ending{}, err
+	}
+	ending := EndingOf(c, job)
+	for tries := 1; ; tries++ {
+		err := r.Try(ctx, ending)
+		if err == nil {
+			return ending, nil
+		}
+		failed(err)
+		if stopped := sleep.For(ctx, Wait(tries)); stopped != nil {
+			return ending, fmt.Errorf("%v: %w", err, stopped)
+		}
+	}
+}
+
+func awaitEnd(ctx context.Context, c *client.Client, poll uint64) (*api.Job, error) {
+	observer := c.NewObserver()
+	defer observer.Close()
+	result, err := observer.Await(ctx, poll)
+	if failed, ok := errors.AsType[*client.FailedError](err); ok {
+		return failed.Job, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	return result.Job, nil
+}

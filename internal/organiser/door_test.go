@@ -1,0 +1,135 @@
+package organiser
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/quorumglass/quorumglass/internal/organiser/roll"
+)
+
+func TestDoor(t *testing.T) {
+	inOffices(t, map[string]func(*office){
+		"an address takes no other's link":  addressesChange,
+		"it follows the organiser's roll":   doorFollowsTheRoll,
+		"a race has one winner":             doorsRace,
+		"a crash at any write does no harm": doorCrashes,
+	})
+}
+
+func (o *office) doorTo(path string) *Door {
+	config := o.config
+	config.Path = path
+	door, err := OpenDoor(config, o.poll().Number)
+	o.must(err)
+	o.Cleanup(func() { door.Close() })
+	return door
+}
+
+func visitor(subject, email string) Visitor {
+	return Visitor{Provider: "ours", Subject: subject, Email: email}
+}
+
+func (o *office) admits(door *Door, who Visitor, voter uint32) {
+	o.Helper()
+	if got, err := door.Admit(who); err != nil || got.Link != o.link(voter) {
+		o.Fatalf("%v is admitted as %q, and not as voter %d: %v", who, got.Voter, voter, err)
+	}
+}
+
+func (o *office) bars(door *Door, who Visitor, why error) {
+	o.Helper()
+	if got, err := door.Admit(who); err != why || got != (Admission{}) {
+		o.Fatalf("%v is admitted as %q: %v", who, got.Voter, err)
+	}
+}
+
+func addressesChange(o *office) {
+	o.open()
+	o.must(o.AddVoter(o.Context(), o.id, roll.Voter{Name: "id-7", Email: "kate@example.org", Weight: 1}))
+	var backup bytes.Buffer
+	o.must(o.Backup(&backup, passphrase))
+	door := o.doorTo(o.path)
+	for _, stranger := range []Visitor{visitor("x", ""), visitor("x", "%"), visitor("x", "\u212aate@example.org"), {Subject: "x", Name: "ID-7"}} {
+		o.bars(door, stranger, ErrNotAMember)
+	}
+	o.admits(door, Visitor{Subject: "kate", Name: "id-7"}, 30)
+	o.admits(door, visitor("ann", "V1@Example.org"), 1)
+
+	moved := o.doorTo(o.elsewhere().path)
+	_, err := o.Restore(&backup, typing(passphrase))
+	o.must(err)
+	for _, door := range []*Door{door, moved} {
+		o.admits(door, visitor("ann", address(2)), 1)
+		o.admits(door, visitor("ann", ""), 1)
+		o.bars(door, visitor("heir", address(1)), ErrOtherAccount)
+		o.admits(door, visitor("bob", address(2)), 2)
+	}
+}
+
+func doorFollowsTheRoll(o *office) {
+	o.open()
+	door := o.doorTo(o.path)
+	o.bars(door, visitor("late", "late@example.org"), ErrNotAMember)
+	o.must(o.AddVoter(o.Context(), o.id, roll.Voter{Email: "late@example.org", Weight: 1}))
+	o.admits(door, visitor("late", "late@example.org"), 30)
+
+	o.admits(door, visitor("wrong", address(3)), 3)
+	o.must(o.Replace(o.Context(), o.id, 3, "right@example.org"))
+	o.bars(door, visitor("wrong", address(3)), ErrNotAMember)
+	o.admits(door, visitor("right", "right@example.org"), 3)
+	o.bars(door, visitor("wrong", "right@example.org"), ErrOtherAccount)
+	o.must(o.vote(o.link(3)))
+}
+
+func doorsRace(o *office) {
+	o.open()
+	var racing sync.WaitGroup
+	var admitted [10]atomic.Int32
+	for rival := range 3 {
+		door := o.doorTo(o.path)
+		for voter := range admitted {
+			racing.Go(func() {
+				if _, err := door.Admit(visitor(fmt.Sprint(rival, voter), address(voter))); err == nil {
+					admitted[voter].Add(1)
+				} else if err != ErrOtherAccount {
+					o.Error(err)
+				}
+			})
+		}
+	}
+	racing.Wait()
+	for voter := range admitted {
+		if n := admitted[voter].Load(); n != 1 {
+			o.Errorf("%d accounts have the link of voter %d", n, voter)
+		}
+	}
+}
+
+func doorCrashes(o *office) {
+	o.open()
+	o.stop()
+	dir, err := filepath.EvalSymlinks(filepath.Dir(o.path))
+	o.must(err)
+	var left []string
+	crash := func() {
+		copied := o.TempDir()
+		o.must(os.CopyFS(copied, os.DirFS(dir)))
+		left = append(left, filepath.Join(copied, filepath.Base(o.path)))
+	}
+	watched.Store(dir, crash)
+	defer watched.Delete(dir)
+	o.admits(o.doorTo(o.path), visitor("ann", address(1)), 1)
+	if len(left) < 3 {
+		o.Fatalf("there were only %d writes", len(left))
+	}
+	for _, path := range left {
+		o.admits(o.doorTo(path), visitor("ann", address(1)), 1)
+	}
+	crash()
+	o.bars(o.doorTo(left[len(left)-1]), visitor("heir", address(1)), ErrOtherAccount)
+}

@@ -1,0 +1,127 @@
+package browsertest
+
+import (
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+
+	"github.com/quorumglass/quorumglass/internal/cli/devnet"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
+)
+
+// An entrance is "quorumglass signin", with a real provider.
+type entrance struct {
+	t       *testing.T
+	browser *browser
+	address string
+	command []string
+	log     *os.File
+	kill    func()
+}
+
+func awaitPort(t testing.TB, address string) {
+	t.Helper()
+	if !eventually(func() bool {
+		conn, err := net.Dial("tcp", address)
+		return err == nil && conn.Close() == nil
+	}) {
+		t.Fatalf("nothing listens at %s", address)
+	}
+}
+
+func (n *network) startSignin(t *testing.T, b *browser, flags ...string) *entrance {
+	if _, err := os.Stat("node_modules/oidc-provider"); err != nil {
+		bugtest.Lack(t, `oidc-provider; run "npm ci" in web/browsertest`)
+	}
+	// Each has an address of its own where the system allows it, so that the browser takes them for different sites.
+	provider, err := devnet.PrivatePorts()(nil)
+	must(t, err)
+	e := &entrance{t: t, browser: b, kill: func() {}}
+	e.address, err = devnet.PrivatePorts()(nil)
+	must(t, err)
+	e.log, err = os.Create(filepath.Join(t.TempDir(), "log"))
+	must(t, err)
+	t.Cleanup(func() {
+		if log, _ := os.ReadFile(e.log.Name()); t.Failed() || strings.Contains(string(log), "qg3") {
+			t.Errorf("the log has:\n%s", log)
+		}
+	})
+	service := exec.Command(needNode(t), "testdata/provider.js", "http://"+provider, "http://"+e.address)
+	service.Stderr = e.log
+	start(t, service)
+	awaitPort(t, provider)
+	e.command = append([]string{n.binary, "signin", "--listen", e.address, "--url", "http://" + e.address, "--genesis", n.GenesisPath, "--gateway", n.gateway,
+		"--oidc-issuer", "http://" + provider, "--oidc-client-id", "site", "--oidc-client-secret", "its secret"}, flags...)
+	return e
+}
+
+func (e *entrance) restart(env ...string) {
+	e.kill()
+	command := exec.Command(e.command[0], e.command[1:]...)
+	command.Env, command.Stdout, command.Stderr = append(os.Environ(), env...), e.log, e.log
+	e.kill = start(e.t, command)
+	awaitPort(e.t, e.address)
+}
+
+// arrive returns a new browser's tab, with the provider's form filled in.
+func (e *entrance) arrive(subject, email string, verified bool) *tab {
+	page := e.browser.incognito(e.t, "").open(e.t, phone, "http://"+e.address)
+	page.fill("sub", subject, "email", email, "verified", fmt.Sprint(verified))
+	return page
+}
+
+func (e *entrance) signIn(subject, email string, verified bool) *tab {
+	page := e.arrive(subject, email, verified)
+	page.click("#in")
+	return page
+}
+
+func (page *tab) givenLink() string {
+	page.t.Helper()
+	page.await("#vote", "Go on to vote")
+	return evaluate[string](page, `document.getElementById("vote").href`)
+}
+
+func TestMembersSignInBesideARunningConsole(t *testing.T) {
+	o := newSmallOffice(t, devnet.Config{})
+	o.launchAsItIs()
+	secret := "QUORUMGLASS_PASSPHRASE=" + o.passphrase()
+	e := o.startSignin(t, o.browser, "--console", o.dir, "--poll", "1")
+	e.restart(secret)
+
+	refused := e.signIn("eve", member(0), false)
+	refused.await("main", "address is verified")
+	refused.inspect("signin-refused")
+	e.signIn("guest", "guest@example.org", true).await("main", "not on the list")
+
+	ann := e.arrive("ann", member(0), true)
+	e.restart(secret)
+	ann.click("#in")
+	link := ann.givenLink()
+	ann.inspect("signin")
+
+	// Had that page been lost, she would reload it, and its code is used up.
+	e.restart(secret)
+	ann.do(chromedp.Reload())
+	ann.click("#again")
+	ann.fill("sub", "ann", "email", member(0), "verified", "true")
+	ann.click("#in")
+	e.signIn("eve", member(0), true).await("main", "Another account")
+	if ann.givenLink() != link || e.signIn("ann", member(1), true).givenLink() != link || e.signIn("bob", member(1), true).givenLink() == link {
+		t.Error("somebody has another link than their own")
+	}
+
+	ann.click("#vote", input("q0", 1))
+	if referrer := evaluate[string](ann, "document.referrer"); referrer != "" {
+		t.Errorf("the gateway was told of %s", referrer)
+	}
+	ann.encrypt()
+	ann.cast()
+	ann.awaitScreen("counted")
+}
