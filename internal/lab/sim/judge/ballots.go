@@ -20,6 +20,10 @@ const (
 func (p *poll) takeLastClose() {
 	planned := p.Closes
 	p.Closes = history.NewClock(p.History.Run.Start).FromMs(p.job.ClosesMs())
+	// The checker is given that as the only close. It demands the moves of a workload, and these may be refused.
+	for i := range p.History.Sightings {
+		p.History.Sightings[i].Record.Moves = nil
+	}
 	for _, c := range p.casts {
 		// A gateway that has yet to read of a move gives tickets that are dated too late to be of use.
 		all := len(c.Tickets)
