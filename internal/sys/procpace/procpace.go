@@ -1,9 +1,9 @@
-// Package procpace keeps a lightly loaded process to one processor.
+// Package procpace gives a process no more processors than it can keep busy.
 //
 // A message passes through half a dozen goroutines on its way in or out. With
 // processors to spare, the runtime wakes a thread at each of those steps, which
 // finds nothing to do and sleeps again. On a virtual machine that costs about as
-// much as the work itself. With one processor, the goroutines simply take turns.
+// much as the work itself. With few processors, the goroutines simply take turns.
 package procpace
 
 import (
@@ -14,18 +14,19 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/internal/sys/host"
+	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
 const (
-	// interval is how often a process with one processor looks whether it needs more.
+	// interval is how often the process looks whether it needs more.
 	interval = 50 * time.Millisecond
-	// longWait is how long a goroutine must have waited for its turn to bring
-	// every processor back. It is more than the runtime lets another one run.
+	// longWait is more than the runtime lets one goroutine keep another waiting.
 	longWait = 25 * time.Millisecond
-	// A process is lightly loaded after calmFor with no long wait, and no second
-	// in which it used more than lightLoad of a core.
-	calmFor   = 5 * time.Second
-	lightLoad = 0.35
+
+	// A long wait, or an interval in which the processors were fullLoad busy, multiplies them by growth.
+	fullLoad, growth = 0.85, 4
+	// After calmLooks with neither, they are halved if the rest would be under lightLoad.
+	calmLooks, lightLoad = 6, 0.6
 )
 
 // Run paces the whole process until ctx ends. It leaves the processors alone if
@@ -41,30 +42,15 @@ func Run(ctx context.Context) {
 		metrics.Read(waits)
 		return reading{time.Now(), host.CPUTime(), lateWakings + countFrom(waits[0].Value.Float64Histogram(), longWait)}
 	}
-	p, single := newPacer(read()), false
-	for {
-		pause := time.Second
-		if single {
-			pause = interval
-		}
-		due := time.Now().Add(pause)
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(pause):
-		}
+	p := newPacer(read(), runtime.GOMAXPROCS(0))
+	for slept := time.Now(); sleep.For(ctx, interval) == nil; slept = time.Now() {
 		// The runtime's own count misses the time for which the kernel keeps its thread waiting.
-		if time.Since(due) > longWait {
+		if time.Since(slept) > interval+longWait {
 			lateWakings++
 		}
 		// Each change stops the world.
-		switch light := p.light(read()); {
-		case light && !single:
-			single = true
-			runtime.GOMAXPROCS(1)
-		case !light && single:
-			single = false
-			runtime.SetDefaultGOMAXPROCS()
+		if had := p.processors; p.look(read()) != had {
+			runtime.GOMAXPROCS(p.processors)
 		}
 	}
 }
@@ -74,6 +60,11 @@ type reading struct {
 	at        time.Time
 	cpu       time.Duration
 	longWaits uint64
+}
+
+// coresSince is how many were busy, on average.
+func (r reading) coresSince(before reading) float64 {
+	return (r.cpu - before.cpu).Seconds() / r.at.Sub(before.at).Seconds()
 }
 
 func countFrom(h *metrics.Float64Histogram, least time.Duration) (total uint64) {
@@ -86,23 +77,29 @@ func countFrom(h *metrics.Float64Histogram, least time.Duration) (total uint64) 
 }
 
 type pacer struct {
-	second reading // at the start of the second that is being measured
-	busyAt time.Time
+	processors, most int
+	last, calmSince  reading
+	calm             int // looks since calmSince
 }
 
-func newPacer(first reading) *pacer { return &pacer{second: first, busyAt: first.at} }
+func newPacer(first reading, most int) *pacer {
+	return &pacer{processors: most, most: most, last: first, calmSince: first}
+}
 
-// light reports whether one processor is enough. A process that is starved by
+// look returns how many processors the process should have. One that is starved by
 // its neighbours uses little CPU however much work it has, but it is kept waiting.
-func (p *pacer) light(now reading) bool {
-	elapsed := now.at.Sub(p.second.at)
-	load := (now.cpu - p.second.cpu).Seconds() / max(elapsed, time.Second).Seconds()
-	busy := load > lightLoad || now.longWaits > p.second.longWaits
-	if busy {
-		p.busyAt = now.at
+func (p *pacer) look(now reading) int {
+	short := now.longWaits > p.last.longWaits || now.coresSince(p.last) > fullLoad*float64(p.processors)
+	p.last = now
+	p.calm++
+	switch half := (p.processors + 1) / 2; {
+	case short:
+		p.processors = min(growth*p.processors, p.most)
+	case p.calm < calmLooks:
+		return p.processors
+	case now.coresSince(p.calmSince) < lightLoad*float64(half):
+		p.processors = half
 	}
-	if busy || elapsed >= time.Second {
-		p.second = now
-	}
-	return now.at.Sub(p.busyAt) >= calmFor
+	p.calm, p.calmSince = 0, now
+	return p.processors
 }

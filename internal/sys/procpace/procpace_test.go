@@ -12,34 +12,34 @@ import (
 
 func TestPacer(t *testing.T) {
 	now := reading{at: time.Now()}
-	p := newPacer(now)
-	// run goes on at so many cores, and returns whether the load ends up light.
-	run := func(d time.Duration, cores float64) (light bool) {
+	p := newPacer(now, 32)
+	// run offers work for so many cores, and returns the processors that it ends with.
+	run := func(d time.Duration, cores float64) int {
 		for range d / interval {
-			now.at, now.cpu = now.at.Add(interval), now.cpu+time.Duration(cores*float64(interval))
-			light = p.light(now)
+			now.at, now.cpu = now.at.Add(interval), now.cpu+time.Duration(min(cores, float64(p.processors))*float64(interval))
+			p.look(now)
 		}
-		return light
+		return p.processors
 	}
-	want := func(what string, got, want bool) {
+	want := func(what string, got, want int) {
 		t.Helper()
 		if got != want {
-			t.Errorf("%s: light is %v", what, got)
+			t.Errorf("%s: %d processors, want %d", what, got, want)
 		}
 	}
-	want("just started", run(calmFor-time.Second, 0), false)
-	want("idle", run(time.Second, 0), true)
-	want("a light load", run(time.Minute, 0.2), true)
-	want("one short burst", run(interval, 1), true)
-	want("a whole core", run(time.Second/2, 1), false)
-	want("half a core", run(time.Minute, 0.5), false)
-	want("a lull", run(calmFor-2*time.Second, 0), false)
-	want("idle again", run(2*time.Second, 0), true)
+	want("just started", run(interval, 0), 32)
+	want("idle", run(2*time.Second, 0), 1)
+	want("half a core", run(time.Minute, 0.5), 1)
+	want("a rush", run(3*interval, 20), 32)
+	want("a long rush", run(time.Minute, 20), 32)
+	want("three cores", run(2*time.Second, 3), 8)
+	want("a whole core", run(time.Minute, 1), 2)
+	want("idle again", run(time.Second, 0), 1)
 	for range 20 {
 		now.longWaits++
-		want("starved", run(interval, 0.01), false)
-		want("starved a moment ago", run(time.Second, 0.01), false)
+		run(4*interval, 0.01)
 	}
+	want("starved", p.processors, 32)
 }
 
 func TestProcessorsComeBackForABacklog(t *testing.T) {
