@@ -144,7 +144,7 @@ func (c *Conn) Close() error {
 
 // CloseWrite lets an HTTP/1.1 server send its refusal before it hangs up on an unread body.
 func (c *Conn) CloseWrite() error {
-	if tcp, ok := c.Conn.(*net.TCPConn); ok {
+	if tcp, ok := c.Conn.(interface{ CloseWrite() error }); ok {
 		return tcp.CloseWrite()
 	}
 	return nil

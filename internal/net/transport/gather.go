@@ -1,74 +1,97 @@
 package transport
 
 import (
+	"bytes"
 	"net"
+	"net/http"
+	"runtime"
 	"sync"
-	"time"
+	"sync/atomic"
+
+	"github.com/quorumglass/quorumglass/internal/net/limit"
 )
 
-const (
-	// fullRecord is the size on the wire of a TLS 1.3 record with 16 KiB in it.
-	fullRecord = 5 + 16<<10 + 1 + 16
-	// maxGathered leaves room for an HTTP/2 frame.
-	maxGathered = 10 * fullRecord
-	// gatherWait is the delay of the rare message that ends with a full record.
-	gatherWait = 2 * time.Millisecond
-)
+// maxGathered has room for two full HTTP/2 frames.
+const maxGathered = 2*maxFrame + 1<<10
 
-var gatherBuffers = sync.Pool{New: func() any { return new([maxGathered]byte) }}
+var gatherBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
-// A gatheringConn lies beneath TLS, which writes each record by itself: a
-// system call, and a wake-up at the other end, for every 16 KiB. A full record
-// nearly always has another right behind it, so it is held until that comes.
+// A gatheringConn lies beneath TLS and HTTP/2, which write each frame and record by itself. That is a system
+// call, and a wake-up at the other end, five times or so for the smallest call. So what is written is held
+// until the goroutines that are ready have had their turns. An idle process holds nothing back.
+//
+// What is held at a close is lost, which HTTP/2 can bear, and HTTP/1.1 cannot.
 type gatheringConn struct {
 	net.Conn
+	direct atomic.Bool // it may be cleared, and never set again
 
-	mu     sync.Mutex
-	buffer *[maxGathered]byte // nil while nothing is held
-	held   int
-	timer  *time.Timer
-	err    error // a record has been lost, so no later one may be sent
+	mu   sync.Mutex
+	held *bytes.Buffer // nil unless sendSoon is to come
+	err  error         // some bytes have been lost, so no later ones may be sent
 }
 
-func (c *gatheringConn) Write(record []byte) (int, error) {
+func (c *gatheringConn) Write(p []byte) (int, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if len(record) > maxGathered-c.held {
-		c.flush()
+	if c.held != nil && c.held.Len()+len(p) > maxGathered {
+		c.send()
 	}
 	switch {
 	case c.err != nil:
 		return 0, c.err
-	case c.buffer == nil && len(record) != fullRecord:
-		return c.Conn.Write(record)
-	case c.buffer == nil:
-		c.buffer = gatherBuffers.Get().(*[maxGathered]byte)
-		c.timer = time.AfterFunc(gatherWait, c.flushLate)
+	case c.direct.Load() || len(p) > maxGathered:
+		return c.Conn.Write(p)
+	case c.held == nil:
+		c.held = gatherBuffers.Get().(*bytes.Buffer)
+		go c.sendSoon()
 	}
-	c.held += copy(c.buffer[c.held:], record)
-	if len(record) != fullRecord {
-		if c.flush(); c.err != nil {
-			return 0, c.err
-		}
-	}
-	return len(record), nil
+	return c.held.Write(p)
 }
 
-func (c *gatheringConn) flushLate() {
+func (c *gatheringConn) sendSoon() {
+	runtime.Gosched()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.flush(); c.err != nil {
+	if c.send(); c.err != nil {
 		c.Conn.Close() // the writer has gone on, and may be waiting for an answer
 	}
+	gatherBuffers.Put(c.held)
+	c.held = nil
 }
 
-// flush needs c.mu held.
-func (c *gatheringConn) flush() {
-	if c.buffer == nil {
-		return
+// send needs c.mu held. If it blocks, the deadline of the next write ends it.
+func (c *gatheringConn) send() {
+	if c.err == nil {
+		_, c.err = c.held.WriteTo(c.Conn)
 	}
-	c.timer.Stop()
-	_, c.err = c.Conn.Write(c.buffer[:c.held])
-	gatherBuffers.Put(c.buffer)
-	c.buffer, c.held = nil, 0
+	c.held.Reset()
+}
+
+// Gatherable returns a listener whose connections heed [Gather]. Give it to [limit.Listen].
+func Gatherable(inner net.Listener) net.Listener { return gatherable{inner} }
+
+type gatherable struct{ net.Listener }
+
+func (l gatherable) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if _, isTCP := conn.(*net.TCPConn); !isTCP {
+		return conn, err
+	}
+	c := &gatheringConn{Conn: conn}
+	c.direct.Store(true)
+	return c, nil
+}
+
+// CloseWrite is for HTTP/1.1, for which nothing is held.
+func (c *gatheringConn) CloseWrite() error {
+	return c.Conn.(interface{ CloseWrite() error }).CloseWrite()
+}
+
+// Gather has a request's connection gather its replies from now on. No caller is charged for that memory, so it is not for strangers.
+func Gather(r *http.Request) {
+	if conn := limit.ConnOf(r.Context()); conn != nil && r.ProtoMajor == 2 {
+		if c, ok := conn.Conn.(*gatheringConn); ok {
+			c.direct.Store(false)
+		}
+	}
 }

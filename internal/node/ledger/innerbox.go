@@ -24,7 +24,7 @@ func (l *limits) serve(ctx context.Context, cfg Config, identity ed25519.Private
 			server.Close()
 		}
 	})()
-	return transport.Serve(ctx, server, limit.Listen(cfg.Listener, l.connections[stranger]))
+	return transport.Serve(ctx, server, limit.Listen(transport.Gatherable(cfg.Listener), l.connections[stranger]))
 }
 
 // withBox shares the replica's port with a ballot box, which has its own limits on all but connections.
