@@ -77,10 +77,13 @@ func (s *State) chargeOutage(ms int64) {
 		if overlap <= 0 {
 			continue
 		}
-		j.lostMs = max(j.lostMs, s.lostToTheSeal(j)) + overlap
+		s.lose(j, max(j.lostMs, s.lostToTheSeal(j))+overlap)
 		s.changed.counters = true
 	}
 }
+
+// lose sets how much of an open job's window went to outages.
+func (s *State) lose(j *openJob, ms int64) { j.lostMs, s.losing[j.record.Id] = ms, j }
 
 // lostToTheSeal is half of the time from a job's close to its seal, in which members could do nothing.
 // With that, outages pass half of the window just when they pass half of the time from the seal on.
@@ -102,7 +105,7 @@ func (s *State) chargeSpell(began, ended int64) {
 			lost = max(lost, s.lostToTheSeal(j)+until-max(from, sealed))
 		}
 		if lost > j.lostMs {
-			j.lostMs = lost
+			s.lose(j, lost)
 			s.changed.counters = true
 		}
 	}

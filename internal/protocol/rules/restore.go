@@ -47,6 +47,7 @@ func Restore(g *genesis.Genesis, saved Saved) (*State, error) {
 		open:      make(map[uint64]*openJob),
 		drawing:   make(map[uint64]*openJob),
 		closing:   make(map[uint64]*openJob),
+		losing:    make(map[uint64]*openJob),
 		served:    make(map[key]map[uint64]*openJob),
 		rolls:     rolls{byID: make(map[uint64]*roll)},
 		runs:      newRuns(saved.Runs),
@@ -120,7 +121,7 @@ func (s *State) restoreJobs(saved Saved) error {
 		if !ok {
 			return fmt.Errorf("job: job %d is open, but was not saved", loss.Job)
 		}
-		j.lostMs = loss.Ms
+		s.lose(j, loss.Ms)
 	}
 	return nil
 }

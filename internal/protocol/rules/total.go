@@ -47,5 +47,5 @@ func (s *State) commitTotal(j *openJob, total *rulespb.Total) {
 	s.advance(j, api.Stage_STAGE_DECRYPTING, record.EndsMs())
 
 	// The wait for the boxes is the ledger's time, and never the members'.
-	j.lostMs = max(j.lostMs, s.lostToTheSeal(j)+s.step.now-record.Sealed.TimeMs)
+	s.lose(j, max(j.lostMs, s.lostToTheSeal(j)+s.step.now-record.Sealed.TimeMs))
 }
