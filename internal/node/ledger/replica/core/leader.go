@@ -19,14 +19,12 @@ const (
 	minOutage  = time.Second
 )
 
-// tickSpacing is the longest that a tick follows behind a command. The application
-// signs its state at ticks, so this trades a proof's delay against signing.
-const tickSpacing = 10 * time.Millisecond
-
-// Commands that can wait are gathered for up to gatherFor after a tick, or until there
-// are enoughGathered. They then share one round of messages, syncs and signatures,
-// which costs several times what a command does.
+// A round of messages, syncs and signatures costs many times what a command does. So commands
+// are stamped only with a tick, at which the application signs, and all since the last share its round.
 const (
+	// tickSpacing is the least time between two ticks, and the longest that a command waits for one.
+	tickSpacing = 10 * time.Millisecond
+	// gatherFor is how long a command that can wait does so, unless there are enoughGathered.
 	gatherFor      = 50 * time.Millisecond
 	enoughGathered = 32
 )
@@ -169,7 +167,7 @@ func (l *leadership) gathering() bool {
 func (n *Node) tickIsDue() bool {
 	l := n.leading
 	if l.gathering() {
-		l.nextTick = min(l.nextTick, l.lastTick+gatherFor)
+		l.nextTick = min(l.nextTick, n.now.Mono+gatherFor)
 	} else if len(l.queue) > 0 {
 		l.nextTick = min(l.nextTick, l.lastTick+tickSpacing)
 	}
@@ -193,11 +191,14 @@ func (n *Node) appendQueued() {
 		return // nothing could be cosigned, so this is an outage, and time stands still
 	}
 	n.appendSavepoint()
-	if n.tickIsDue() && n.mayStamp(nil) {
+	if !n.tickIsDue() {
+		return
+	}
+	if n.mayStamp(nil) {
 		l.queue = append(l.queue, record{kind: kindTick})
 		l.lastTick, l.nextTick = n.now.Mono, n.now.Mono+tickEvery
 	}
-	if len(l.queue) == 0 || l.gathering() {
+	if len(l.queue) == 0 {
 		return
 	}
 
