@@ -84,7 +84,7 @@ func (n *node) logBeats(ctx context.Context) {
 			proposals.Go(func() error {
 				ctx, cancel := context.WithTimeout(ctx, barrierTimeout)
 				defer cancel()
-				_, err := n.propose(ctx, beatsCommand(beats))
+				_, err := n.proposeWith(ctx, n.replica.ProposeUnhurried, beatsCommand(beats))
 				return err
 			})
 		}

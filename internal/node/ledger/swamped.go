@@ -163,7 +163,7 @@ func (n *node) reportSpells(ctx context.Context) {
 	var jam backlog.Jam
 	every(ctx, spellEvery, func() {
 		now := n.replica.Now()
-		spell := joined(n.stall.spell(now), spellOf(jam.Look(now, n.lag.Swamped(), n.openJobs())))
+		spell := joined(n.stall.spell(now), spellOf(jam.Look(now, n.lag.Swamped(), n.busyJobs())))
 		if spell != nil && n.whyNotServing() == nil {
 			n.tellSpell(spell)
 		}

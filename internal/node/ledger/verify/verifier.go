@@ -87,12 +87,7 @@ func (v *Verifier) DropIdle() {
 
 // DropEnded frees what belongs to jobs that have been neither open nor asked
 // about for the given time. It should be called several times in that.
-func (v *Verifier) DropEnded(open []*api.Job, linger time.Duration) {
-	ids := make(map[uint64]bool, len(open))
-	for _, job := range open {
-		ids[job.Id] = true
-	}
-	isOpen := func(job uint64) bool { return ids[job] }
+func (v *Verifier) DropEnded(isOpen func(job uint64) bool, linger time.Duration) {
 	v.contexts.DropUnneeded(linger, isOpen)
 	v.slices.DropUnneeded(linger, isOpen)
 	v.totals.DropUnneeded(linger, isOpen)

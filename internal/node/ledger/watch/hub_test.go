@@ -61,7 +61,7 @@ func TestWhoIsWokenAndWhen(t *testing.T) {
 		for _, w := range []*Watcher{mine, detailed, other} {
 			w.Close()
 		}
-		if left := h.Watchers() + len(h.open) + len(h.watchers) + len(h.byID) + len(h.byOperator); left != 0 {
+		if left := h.Watchers() + len(h.open.byID) + len(h.watchers) + len(h.byID) + len(h.byOperator); left != 0 {
 			t.Errorf("the hub still has %d things", left)
 		}
 	})

@@ -56,15 +56,8 @@ func (h *Hub) Watch(filter Filter) (*Watcher, Position, []Update, error) {
 		return nil, Position{}, nil, api.Refuse(api.Reason_REASON_OVERLOADED, "the replica has %d watchers, which is the limit; try again in 1 s", MaxWatchers)
 	}
 	h.add(w)
-	position, open := h.position, slices.Collect(maps.Values(h.open))
+	position, open := h.position, slices.Collect(maps.Values(h.open.picked(filter)))
 	h.mu.Unlock()
-
-	ids := slices.Sorted(slices.Values(filter.IDs))
-	open = slices.DeleteFunc(open, func(update Update) bool {
-		_, named := slices.BinarySearch(ids, update.Job.Id)
-		picked := filter.All() || named || update.Job.MemberNumber(filter.Operator) != 0
-		return !picked
-	})
 	sortByID(open)
 	return w, position, open, nil
 }

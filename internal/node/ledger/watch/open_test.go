@@ -1,0 +1,48 @@
+package watch
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+)
+
+func TestOnlyJobsWithWorkAtHandAreBusy(t *testing.T) {
+	h, now := NewHub(), time.Unix(1e9, 0)
+	put := func(id uint64, stage api.Stage, closesIn time.Duration) {
+		requested := &api.Requested{Spec: &api.JobSpec{ClosesMs: now.Add(closesIn).UnixMilli()}, Gateways: []*api.Gateway{{Key: []byte("g")}}}
+		drawn := &api.Drawn{Committee: []*api.Member{{Operator: []byte("a")}}}
+		h.Publish(Position{}, []Update{{Job: &api.Job{Id: id, Stage: stage, Requested: requested, Drawn: drawn}}})
+	}
+	want := func(what string, after time.Duration, want ...uint64) {
+		t.Helper()
+		var got []uint64
+		for _, job := range h.Busy(now.Add(after)) {
+			got = append(got, job.Id)
+		}
+		if slices.Sort(got); !slices.Equal(got, want) {
+			t.Errorf("%s: jobs %v are busy, want %v", what, got, want)
+		}
+	}
+	put(1, api.Stage_STAGE_KEYGEN, time.Hour)
+	put(2, api.Stage_STAGE_VOTING, time.Hour)
+	put(3, api.Stage_STAGE_VOTING, Lead)
+	want("at first", 0, 1, 3)
+	put(1, api.Stage_STAGE_VOTING, 2*time.Hour)
+	put(3, api.Stage_STAGE_FAILED, Lead)
+	want("with a key, and an end", 0)
+	want("as a close comes near", time.Hour-Lead, 2)
+	put(1, api.Stage_STAGE_VOTING, time.Hour)
+	put(2, api.Stage_STAGE_VOTING, 2*time.Hour)
+	want("with both closes moved", time.Hour-Lead, 1)
+
+	put(1, api.Stage_STAGE_FAILED, 0)
+	if got := h.Gateways(); !slices.Equal(got, []string{"g"}) {
+		t.Errorf("the last open job's gateways are %q", got)
+	}
+	put(2, api.Stage_STAGE_FAILED, 0)
+	if o := h.open; len(o.byID)+len(o.busy)+len(o.byMember)+len(o.byGateway) > 0 {
+		t.Errorf("with no job open it keeps %+v", o)
+	}
+}
