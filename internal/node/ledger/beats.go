@@ -13,12 +13,13 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/limit"
 	"github.com/quorumglass/quorumglass/internal/protocol/intake"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
+	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
 const (
-	// beatsEvery is just under the time between an idle leader's ticks. A command brings
-	// a tick with it, so beats take the place of those, and cost no round of their own.
-	beatsEvery = 240 * time.Millisecond
+	// Every replica proposes its beats at the same multiples of beatsEvery in ledger time, as gateways
+	// do their steady stores. They share one round, which takes the place of an idle leader's tick.
+	beatsEvery = 200 * time.Millisecond
 	// maxBeatCommands is how many commands of gathered beats may be on their way to the log.
 	maxBeatCommands = 32
 )
@@ -79,7 +80,7 @@ func (n *node) logBeats(ctx context.Context) {
 	var proposals errgroup.Group
 	proposals.SetLimit(maxBeatCommands)
 	defer proposals.Wait()
-	every(ctx, beatsEvery, func() {
+	for sleep.For(ctx, beatsEvery-time.Duration(n.replica.Now().UnixNano())%beatsEvery) == nil {
 		for _, beats := range n.beats.Take(func(key []byte) bool { return n.limits.roleOf(key) == gateway }) {
 			proposals.Go(func() error {
 				ctx, cancel := context.WithTimeout(ctx, barrierTimeout)
@@ -88,5 +89,5 @@ func (n *node) logBeats(ctx context.Context) {
 				return err
 			})
 		}
-	})
+	}
 }
