@@ -58,7 +58,7 @@ type Entry struct {
 	Outage time.Duration
 	// Command is what was proposed, and must not be modified. It is empty in a
 	// tick, which only moves time on. An idle ledger has four ticks a second, and
-	// one follows every command in the same round.
+	// one follows every command within 10 ms.
 	Command []byte
 	// Sender is the place in Members of the replica that proposed the command. That
 	// is only the leader's word: it is fit for a log line, and for no decision.

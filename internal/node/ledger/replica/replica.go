@@ -118,8 +118,8 @@ func (r *Replica) Propose(ctx context.Context, command []byte) (any, error) {
 	return r.propose(ctx, command, (*core.Node).Propose)
 }
 
-// ProposeUnhurried is [Replica.Propose] for a command that may wait a tenth of
-// a second to be committed with others.
+// ProposeUnhurried is [Replica.Propose] for a command that may wait some tens of
+// milliseconds to be committed with others.
 func (r *Replica) ProposeUnhurried(ctx context.Context, command []byte) (any, error) {
 	return r.propose(ctx, command, (*core.Node).ProposeUnhurried)
 }

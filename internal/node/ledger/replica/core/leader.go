@@ -19,10 +19,10 @@ const (
 	minOutage  = time.Second
 )
 
-// A round of messages, syncs and signatures costs many times what a command does. So commands
-// are stamped only with a tick, at which the application signs, and all since the last share its round.
+// A round of messages, syncs and signatures costs many times what a command does. So one that comes
+// soon after others waits for the next tick, at which the application signs, and shares its round.
 const (
-	// tickSpacing is the least time between two ticks, and the longest that a command waits for one.
+	// tickSpacing is the least time between two ticks, and the longest that one follows behind a command.
 	tickSpacing = 10 * time.Millisecond
 	// gatherFor is how long a command that can wait does so, unless there are enoughGathered.
 	gatherFor      = 50 * time.Millisecond
@@ -39,7 +39,7 @@ const maxProposers = 256
 // leadership is the state of a leader, which ends with its term.
 type leadership struct {
 	term        uint64
-	queue       []record // waiting for their stamps
+	queue       []record // waiting for their round
 	queuedBytes int
 	unhurried   int                              // how many of the queue can wait
 	proposers   [MaxMembers]map[uint64]*proposer // by boot id
@@ -53,6 +53,8 @@ type leadership struct {
 	lastStamp int64
 	nextTick  time.Duration
 	lastTick  time.Duration
+	// lastCommands is when some were last given to raft.
+	lastCommands time.Duration
 	// The probe is the oldest uncommitted entry that the leader is timing.
 	probeIndex uint64
 	probeAt    time.Duration
@@ -191,21 +193,28 @@ func (n *Node) appendQueued() {
 		return // nothing could be cosigned, so this is an outage, and time stands still
 	}
 	n.appendSavepoint()
-	if !n.tickIsDue() {
-		return
-	}
-	if n.mayStamp(nil) {
+	due := n.tickIsDue()
+	if due && n.mayStamp(nil) {
 		l.queue = append(l.queue, record{kind: kindTick})
 		l.lastTick, l.nextTick = n.now.Mono, n.now.Mono+tickEvery
 	}
-	if len(l.queue) == 0 {
+	if len(l.queue) == 0 || l.gathering() {
 		return
 	}
 
-	l.lastStamp = max(l.lastStamp, n.handed.Time, n.clock.at(n.now))
+	// The wait for a tick makes no command late.
+	for i := len(l.queue) - 1; i >= 0 && l.queue[i].stamp == 0; i-- {
+		l.lastStamp = max(l.lastStamp, n.handed.Time, n.clock.at(n.now))
+		l.queue[i].stamp = l.lastStamp
+	}
+	if !due && n.now.Mono-l.lastCommands < tickSpacing {
+		return
+	}
+	if l.queue[0].kind == kindCommand {
+		l.lastCommands = n.now.Mono
+	}
 	entries := make([]*raftpb.Entry, len(l.queue))
 	for i, r := range l.queue {
-		r.stamp = l.lastStamp
 		entries[i] = &raftpb.Entry{Data: r.encode()}
 	}
 	l.queue, l.queuedBytes, l.unhurried = nil, 0, 0

@@ -58,3 +58,18 @@ func TestUnhurriedCommandsShareATick(t *testing.T) {
 		}
 	})
 }
+
+func TestARunOfCommandsTakesOneRoundForEachTick(t *testing.T) {
+	scenario(t, 3, func(w *world) {
+		const ticks = 20
+		leader, ends := w.leader(), map[uint64]bool{}
+		for range 10 * ticks {
+			leader.propose()
+			leader.step(func(n *Node) { ends[n.log.last.Index] = true })
+			w.run(tickSpacing / 10)
+		}
+		if len(ends) > ticks+3 {
+			violated("%d ticks took %d rounds", ticks, len(ends))
+		}
+	})
+}
