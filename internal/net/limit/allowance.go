@@ -80,6 +80,8 @@ func (a *Allowance) Serve(w http.ResponseWriter, r *http.Request, caller Caller,
 	err := t.serve(r.WithContext(ctx), route)
 	if r.ProtoMajor == 1 {
 		t.conn.noteAnswered()
+	} else {
+		t.conn.noteShared()
 	}
 	err = cmp.Or(t.ended(), err)
 	if err == nil {

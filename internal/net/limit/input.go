@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 )
 
 const (
@@ -12,8 +14,6 @@ const (
 	mostAhead, mostAheadOfOne = 128 << 20, 4 << 20
 	// aheadEvery is how often a connection that has fallen behind is read ahead, and so how exact its dates are.
 	aheadEvery = 10 * time.Millisecond
-	// leastRead has room for some stubs.
-	leastRead = 4 << 10
 	// perChunk is what one takes besides its bytes.
 	perChunk = 64
 )
@@ -23,8 +23,9 @@ const (
 // A request that has been parsed takes a goroutine and tens of kilobytes. With thousands under way, the process's own
 // work waits seconds for a processor. As bytes in a buffer, it has its date for a microsecond's work, and can wait.
 type Input struct {
-	queue *Queue
-	ahead atomic.Int64
+	queue  *Queue
+	ahead  atomic.Int64
+	trunks *semaphore.Weighted
 
 	mu sync.Mutex
 	// Each has the oldest of the bytes that waited in some stretch of time. The second began with the first.
@@ -35,7 +36,9 @@ type Input struct {
 type wait struct{ came, until time.Time }
 
 // NewInput returns one that waits in a queue.
-func NewInput(queue *Queue) *Input { return &Input{queue: queue} }
+func NewInput(queue *Queue) *Input {
+	return &Input{queue: queue, trunks: semaphore.NewWeighted(mostTrunks)}
+}
 
 // Oldest estimates when the oldest bytes came that still wait for a turn. With none, that is now.
 func (in *Input) Oldest() time.Time {
@@ -111,21 +114,19 @@ func (c *Conn) Read(buffer []byte) (n int, err error) {
 	return n, err
 }
 
-// readFresh waits for bytes. HTTP/2 asks for each frame in two parts, so what else has come is taken too.
+// readFresh waits for bytes. Of a trunk it takes what else has come too.
 func (c *Conn) readFresh(buffer []byte) (n int, came time.Time, err error) {
-	if len(buffer) >= leastRead || c.listener.input.ahead.Load() >= mostAhead {
+	t := c.trunk.Load()
+	if t == nil {
 		n, err = c.Conn.Read(buffer)
 		return n, time.Now(), err
 	}
-	if c.small == nil {
-		c.small = make([]byte, leastRead)
-	}
-	read, err := c.Conn.Read(c.small)
-	n, came = copy(buffer, c.small[:read]), time.Now()
+	read, err := c.Conn.Read(t.unread[:])
+	n, came = copy(buffer, t.unread[:read]), time.Now()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if n < read && !c.closed {
-		c.ahead, err = append(c.ahead, chunk{c.small[n:read], came}), nil // the next read will find any error again
+		c.ahead, err = append(c.ahead, chunk{t.unread[n:read], came}), nil // the next read will find any error again
 		c.chargeAhead(read - n + perChunk)
 	}
 	return n, came, err

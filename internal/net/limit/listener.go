@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -77,13 +78,13 @@ type Conn struct {
 	net.Conn
 	listener *listener
 	caller   Caller
+	trunk    atomic.Pointer[trunk]
 
-	mu      sync.Mutex
-	hold    *Hold
-	closed  bool
-	onClose func()
-	// small is the buffer of short reads. Only the reader uses it.
-	small []byte
+	mu       sync.Mutex
+	hold     *Hold
+	closed   bool
+	onClose  func()
+	requests int
 	// ahead has been taken from the socket, and awaits Read.
 	ahead                       []chunk
 	aheadSize                   int
@@ -135,6 +136,9 @@ func (c *Conn) Close() error {
 	defer c.mu.Unlock()
 	if !c.closed && c.onClose != nil {
 		c.onClose()
+	}
+	if !c.closed && c.trunk.Load() != nil {
+		c.listener.input.trunks.Release(1)
 	}
 	c.closed, c.ahead = true, nil
 	c.chargeAhead(-c.aheadSize)
