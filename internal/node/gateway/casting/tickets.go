@@ -29,16 +29,21 @@ func parseTicket(text string) (*api.Ticket, error) {
 	return ticket, wire.Unmarshal(data, ticket)
 }
 
-// earliestTicket returns the earliest of firstMs and the times at which the poll's gateways say that they saw a
-// ballot. A false ticket is passed over, since a lying gateway may have given it to an honest voter.
+// earliestTicket returns the earliest of firstMs and the times at which the poll's gateways say that they saw a ballot,
+// or any of those that is before every close. A false ticket is passed over, since a lying gateway may have given it to an honest voter.
 func (p *Path) earliestTicket(shown []string, record *api.Job, digest awaited.Digest, firstMs int64) int64 {
+	// Any close may have moved to the earliest, in a leaf that is yet to be read.
+	earliestClose, _ := record.Spec().CloseRange()
 	for _, text := range shown {
+		if firstMs < min(earliestClose, record.ClosesMs()) {
+			break
+		}
 		ticket, err := parseTicket(text)
 		if err != nil || ticket.TimeMs >= firstMs || records.GatewayIndex(records.Gateways(p.polls.gateways(), record.Spec()), ticket.Gateway) < 0 {
 			continue
 		}
 		message := p.env.scope.Ticket(record.Drawn.JobDigest, digest[:], ticket.TimeMs)
-		if (signature.Claim{Key: ticket.Gateway, Message: message, Signature: ticket.Signature}).Holds() {
+		if p.signatures.whichHold([]signature.Claim{{Key: ticket.Gateway, Message: message, Signature: ticket.Signature, Recurs: true}})[0] {
 			firstMs = ticket.TimeMs
 		}
 	}
