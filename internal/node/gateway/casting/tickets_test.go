@@ -18,7 +18,7 @@ func FuzzTicket(f *testing.F) {
 		identity := ed25519.NewKeyFromSeed(bytes.Repeat([]byte{seed}, ed25519.SeedSize))
 		e := &env{Config: Config{Genesis: new(genesis.Genesis), Dialer: transport.Dialer{Identity: identity}}, key: keyfile.Public(identity)}
 		e.Genesis.Gateways = []genesis.Gateway{{Key: genesis.Hex(e.key)}}
-		return &Path{env: e, polls: newPolls(e)}
+		return &Path{signatures: newSignatures(0), env: e, polls: newPolls(e)}
 	}
 	job := func(digest byte) *api.Job { return &api.Job{Drawn: &api.Drawn{JobDigest: []byte{digest}}} }
 	p, digest := gateway(1), awaited.Digest{1}
