@@ -38,6 +38,8 @@ type step struct {
 	End    int     `json:"end"`
 }
 
+func (r *Roll) isBeingAmended() bool { return r.Standing != nil && r.Standing.Amendment != nil }
+
 func (a *Amendment) isUnsettled() bool { return a != nil && len(a.Steps) > 0 }
 
 // raised returns the generations of the next step, as the ledger wants them.
@@ -62,7 +64,7 @@ func (d *Desk) Amend(ctx context.Context, id string, edit Edit) error {
 		return err
 	}
 	if p.Standing == nil {
-		return Problem("That can be done only on a standing roll.")
+		return errNotARoll
 	}
 	edit.VotesMayShow = p.Plan.VotesMayShow
 	if err := d.beginAmendment(ctx, p.Standing.Front, edit, func(*Amendment, uint64) error { return nil }); err != nil {
@@ -73,6 +75,25 @@ func (d *Desk) Amend(ctx context.Context, id string, edit Edit) error {
 		return problemf("The roll is not changed yet, and will be as soon as the network confirms it. %s", Explain(err))
 	}
 	return cmp.Or(refusal, d.Dismiss(p.Standing.Front)) // the caller is told, so no notice is needed
+}
+
+// AmendMember is [Desk.Amend] for one member. They get a new link, or leave if the renewal is nil.
+func (d *Desk) AmendMember(ctx context.Context, id string, member uint32, renewal *Renewal) error {
+	v, err := getVoter(d.db, id, member)
+	if err != nil {
+		return err
+	}
+	if renewal == nil {
+		return d.Amend(ctx, id, Edit{Leave: []string{v.Label()}})
+	}
+	renewal.Who = v.Label()
+	return d.Amend(ctx, id, Edit{Renew: renewal})
+}
+
+// hasStandingRoll is false if the poll cannot be read, which the caller goes on to find.
+func (d *Desk) hasStandingRoll(id string) bool {
+	p, err := getPoll(d.db, id)
+	return err == nil && p.Standing != nil
 }
 
 // beginAmendment needs d.acting, or a register's turn. Before it stores one, it shows it to check, with the revision that it follows.

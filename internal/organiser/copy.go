@@ -20,6 +20,12 @@ func (d *Desk) Copy(id string) (string, error) {
 		if err != nil {
 			return err
 		}
+		if p.IsRoll {
+			copied = newRoll(copied.ID, p.Plan)
+		} else if p.Standing != nil {
+			copied.Plan, copied.Wording, copied.Roll, copied.InMeeting = p.Plan, p.Wording, p.Roll, p.InMeeting
+			return putPoll(tx, copied)
+		}
 		voters, err := queryVoters(tx, id, "")
 		if err != nil {
 			return err
@@ -30,7 +36,9 @@ func (d *Desk) Copy(id string) (string, error) {
 		}
 		copied.Plan, copied.Reading, copied.Wording = p.Plan, p.Reading, p.Wording
 		copied.Plan.Title += " (copy)"
-		if p.job.Spec() != nil && !d.knowsEveryLink(p, voters) {
+		if p.job.Spec() != nil && p.IsRoll {
+			copied.Notice = "This will be a new roll, with new links. Check its members before you make it."
+		} else if p.job.Spec() != nil && !d.knowsEveryLink(p, voters) {
 			copied.Notice = "In the poll that this is a copy of, voters were added or links replaced that this console does not know of. Check the list of voters before you launch."
 		}
 		if p.hasOutgrownItsFile(voters) {

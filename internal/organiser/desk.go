@@ -156,6 +156,7 @@ func (d *Desk) Run(ctx context.Context) {
 	work.Go(func() { d.visit(ctx, d.keep) })
 	work.Go(func() { d.visit(ctx, d.watchCommittee) })
 	work.Go(func() { d.visit(ctx, (&caller{desk: d}).call) })
+	work.Go(func() { d.awaitResults(ctx) })
 	work.Go(func() { d.send(ctx) })
 	work.Go(func() {
 		for ; ctx.Err() == nil; rest(ctx, lookForResetEvery) {

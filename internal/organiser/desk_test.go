@@ -229,11 +229,14 @@ func (o *office) link(voter uint32) string {
 	return link
 }
 
-func (o *office) vote(link string) error {
+func (o *office) vote(link string) error { return o.voteIn(0, link) }
+
+// voteIn takes the poll's number only for a standing roll's link.
+func (o *office) voteIn(number uint64, link string) error {
 	_, text, _ := strings.Cut(link, client.VotePath)
 	pass, err := client.ParsePass(text)
 	o.must(err)
-	poll, err := o.config.Client.Open(o.Context(), pass.RollID())
+	poll, err := o.config.Client.Open(o.Context(), cmp.Or(number, pass.RollID()))
 	o.must(err)
 	ballot, err := poll.Make(pass, []client.Answer{{1}})
 	o.must(err)

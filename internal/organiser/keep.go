@@ -109,6 +109,10 @@ func (d *Desk) saveResult(ctx context.Context, c *client.Client, p *Poll) error 
 	if err != nil {
 		return err
 	}
+	return d.putResult(p, result)
+}
+
+func (d *Desk) putResult(p *Poll, result *client.Result) error {
 	check := d.checkSameEnd
 	if !p.HasResult {
 		check = d.checkSamePoll

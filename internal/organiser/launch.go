@@ -22,16 +22,19 @@ func (d *Desk) Launch(ctx context.Context, id string, most uint64) error {
 	if err != nil {
 		return err
 	}
-	p, err := getPoll(d.db, id)
+	p, err := d.readStanding(ctx, c, id)
 	if err != nil || p.Stage() != Draft {
 		return err
 	}
-	proposed, err := propose(d.db, p, c.Genesis(), key)
+	if p.IsRoll {
+		return d.launchRoll(ctx, c, key, p)
+	}
+	proposed, err := d.proposalFor(p, c.Genesis(), key)
 	if err != nil {
 		return err
 	}
-	number, err := d.findEarlierLaunch(ctx, c, id, key, proposed.registrar)
-	if err == nil && number == 0 {
+	number, err := d.findEarlierLaunch(ctx, c, p, key, proposed.registrar)
+	if err == nil && number == 0 && p.Standing == nil {
 		number, err = d.findLaunchOfVersion2(ctx, c, p, key, proposed)
 	}
 	if err != nil {
@@ -50,6 +53,10 @@ func (d *Desk) Launch(ctx context.Context, id string, most uint64) error {
 		if number != 0 {
 			now.Notice = launchedBefore
 		}
+		if now.Standing != nil {
+			now.Admitted = proposed.crowds.Size()
+			return nil
+		}
 		return now.enrol(tx, numbered(proposed.voters, 0, client.ShuffledNumbers(proposed.registrar, len(proposed.voters))))
 	})
 	if err != nil {
@@ -64,15 +71,18 @@ const launchedBefore = "This draft was launched already, before a restore or by 
 
 // findEarlierLaunch is findPoll for a draft, which may be from a backup and have been launched since. That it
 // was not takes two gateways, unless the desk knows so itself: then one that is down costs only a short wait.
-func (d *Desk) findEarlierLaunch(ctx context.Context, c *client.Client, id string, account, registrar ed25519.PrivateKey) (uint64, error) {
-	_, isNew := d.newDrafts.Load(id)
+func (d *Desk) findEarlierLaunch(ctx context.Context, c *client.Client, p *Poll, account, registrar ed25519.PrivateKey) (uint64, error) {
+	_, isNew := d.newDrafts.Load(p.ID)
+	if isNew && p.InMeeting { // a room is not kept waiting for a gateway that is down
+		return 0, nil
+	}
 	wait := patience
 	if isNew {
 		wait = patience / 3
 	}
 	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
-	number, err := findPoll(ctx, c, account, registrar)
+	number, err := d.findLaunch(ctx, c, p, account, registrar)
 	switch {
 	case isNew && err != nil:
 		return 0, nil
@@ -101,6 +111,9 @@ func signRequest(ctx context.Context, c *client.Client, key ed25519.PrivateKey, 
 		return nil, problemf("This poll costs %d coins, and your account holds %d. Settings shows how to fund it. Your draft is saved.", cost, balance)
 	}
 	quote.Spec.MaxCharge = max(1, min(quote.Spec.MaxCharge, most-quote.Fee))
+	if proposed.spec.Roll != 0 {
+		return c.SignOnRoll(ctx, key, proposed.registrar, quote.Spec, proposed.details, proposed.nonce())
+	}
 	return c.SignDescribed(ctx, key, quote.Spec, proposed.details, proposed.nonce())
 }
 
@@ -118,7 +131,7 @@ func (d *Desk) settleLaunch(ctx context.Context, id string) error {
 	err = refusal
 	if isFinal(refusal) {
 		// This request made none, but a desk that was restored from a backup may have sent another.
-		number, err = findPoll(ctx, c, key, d.registrar(p))
+		number, err = d.findLaunch(ctx, c, p, key, d.registrar(p))
 	}
 	if err != nil {
 		return err
@@ -135,6 +148,9 @@ func (d *Desk) settleLaunch(ctx context.Context, id string) error {
 			return nil
 		}
 		p.Notice = "The poll was not launched. " + Explain(refusal)
+		if p.Standing != nil && !p.IsRoll {
+			return nil
+		}
 		_, err := tx.Exec("DELETE FROM members WHERE roll = ?", p.rollID)
 		return err
 	})

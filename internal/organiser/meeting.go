@@ -1,24 +1,142 @@
 package organiser
 
-import "github.com/quorumglass/quorumglass/internal/organiser/plan"
+import (
+	"context"
+	"crypto/ed25519"
+	"database/sql"
+	"errors"
+	"slices"
+	"sync"
+	"time"
 
-const rollInvitation = `Dear {name},
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/organiser/plan"
+	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
+)
 
-This is your link for every vote of “{title}”. Keep it: whenever a vote is open, it appears there. Your answers are encrypted on your own device, and only the totals are opened.
+// A Motion is what a chair puts to a meeting. The rest is as in a [plan.Poll].
+type Motion struct {
+	Text         string `json:"text"`
+	Majority     string `json:"majority"`
+	Quorum       string `json:"quorum"`
+	MinBallots   uint32 `json:"min_ballots"`
+	Unweighted   bool   `json:"unweighted"`
+	VotesMayShow bool   `json:"votes_may_show"`
+}
 
-{link}
+// NewDraftOn returns the id of a new draft, whose voters are a standing roll's members.
+func (d *Desk) NewDraftOn(front string, written plan.Poll) (string, error) {
+	return d.addDraftOn(front, newPoll(written))
+}
 
-This link is yours alone. Whoever has it can vote in your place, so do not forward this message.
+// NewMotion puts a draft on a meeting's agenda. The chair may close it at any time, and one that is forgotten closes by itself.
+// It has no results by group, which for the few who attend would mostly be withheld.
+func (d *Desk) NewMotion(front string, m Motion) (string, error) {
+	p := newPoll(plan.Poll{
+		Questions: []plan.Question{{Text: m.Text, Kind: "motion", Majority: m.Majority}}, Closes: "1h", Schedule: plan.Schedule{EarliestClose: "0s"},
+		Quorum: m.Quorum, MinBallots: m.MinBallots, Unweighted: m.Unweighted, VotesMayShow: m.VotesMayShow, Ungrouped: true,
+	})
+	p.InMeeting = true
+	return d.addDraftOn(front, p)
+}
 
-If that link does not open, try this one:
-{second_link}
+func (d *Desk) addDraftOn(front string, p *Poll) (string, error) {
+	d.newDrafts.Store(p.ID, nil)
+	return p.ID, d.changeIn(Voting, front, func(tx *sql.Tx, front *Poll) error {
+		if !front.IsRoll {
+			return errNotARoll
+		}
+		p.Roll, p.Plan.Organiser, p.Plan.Contact = front.Roll, front.Plan.Organiser, front.Plan.Contact
+		p.Plan.Committee, p.Plan.Unlisted, p.Plan.VotesMayShow = front.Plan.Committee, front.Plan.Unlisted, p.Plan.VotesMayShow || front.Plan.VotesMayShow
+		return putPoll(tx, p)
+	})
+}
 
-Questions? {contact}
-`
+const errNotARoll = Problem("That can be done only on a standing roll.")
 
-func newRoll(id string, written plan.Poll) *Poll {
-	p := newPoll(written)
-	p.ID, p.IsRoll, p.Standing = id, true, &Standing{Front: id}
-	p.Wording.Invitation = Text{"Your voting link: {title}", rollInvitation}
-	return p
+// PollsOn is [Desk.List] for a standing roll. Its own row comes last.
+func (d *Desk) PollsOn(front string) ([]Status, error) {
+	p, err := getPoll(d.db, front)
+	if err != nil {
+		return nil, err
+	}
+	return d.summaries(queryPolls(d.db, "WHERE roll = ? ORDER BY rowid DESC", p.rollID))
+}
+
+// proposeOnRoll goes by the roll as it was last read. The request names that revision, so the network refuses it if there is a later one.
+func (d *Desk) proposeOnRoll(p *Poll, g *client.Genesis) (*proposal, error) {
+	e, err := d.electorate(p.Standing.Front)
+	if err != nil {
+		return nil, err
+	}
+	if err := p.Plan.CheckWeightsOn(e); err != nil {
+		return nil, problemf("%s Change those members' weights; or, in this vote's settings, count each member once or accept that votes may show.", sentence(err.Error()))
+	}
+	spec, err := p.request(g, func(written plan.Poll) (*api.JobSpec, error) { return written.SpecOn(e) })
+	return &proposal{spec: spec, details: p.Plan.Details(), registrar: d.registrar(p), crowds: e.Crowds, draft: p.ID}, err
+}
+
+// findLaunch returns the number of the poll that a draft has made, or 0.
+func (d *Desk) findLaunch(ctx context.Context, c *client.Client, p *Poll, account, registrar ed25519.PrivateKey) (uint64, error) {
+	switch {
+	case p.Standing == nil:
+		return findPoll(ctx, c, account, registrar)
+	case p.IsRoll:
+		return 0, nil
+	}
+	// The polls of a standing roll share its registrar, so only the nonce tells which is this one.
+	known, err := queryPolls(d.db, "WHERE roll = ?", p.rollID)
+	if err != nil {
+		return 0, err
+	}
+	isOther := func(number uint64) bool {
+		return slices.ContainsFunc(known, func(p *Poll) bool { return p.Number == number })
+	}
+	return c.FindRequestWith(ctx, keyfile.Public(account), keyfile.Public(registrar), (&proposal{registrar: registrar, draft: p.ID}).nonce(), isOther)
+}
+
+// AwaitOpening notes a launched poll's key as soon as there is one, where [Desk.Run] would take a few seconds more.
+func (d *Desk) AwaitOpening(ctx context.Context, id string) error {
+	p, err := getPoll(d.db, id)
+	if err != nil || p.Stage() != Opening {
+		return err
+	}
+	if c, err := d.connect(); err == nil && !p.IsRoll {
+		ctx, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		c.Open(ctx, p.Number) // the refresh finds whatever is wrong
+	}
+	return d.Refresh(ctx, id)
+}
+
+// awaitResults saves the result of each poll that is about to close the moment it is published, since a room may be
+// waiting. [Desk.keep] would get to it only in its turn, behind other polls' archives, and does if this fails.
+func (d *Desk) awaitResults(ctx context.Context) {
+	var waits sync.WaitGroup
+	defer waits.Wait()
+	var begun moments
+	d.visit(ctx, func(ctx context.Context, p *Poll) {
+		if d.config.Render != nil && p.Stage() == Voting && time.Until(p.closes()) < 2*pace && !begun.within(p.ID, patience) {
+			begun.note(p.ID)
+			waits.Go(func() { d.awaitResult(ctx, p) })
+		}
+	})
+}
+
+func (d *Desk) awaitResult(ctx context.Context, p *Poll) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	c, err := d.connect()
+	if err != nil {
+		return
+	}
+	observer := c.NewObserver()
+	defer observer.Close()
+	result, err := observer.Await(ctx, p.Number)
+	if failed, ok := errors.AsType[*client.FailedError](err); ok {
+		d.noteRecord(p.ID, failed.Job)
+	} else if err == nil {
+		d.putResult(p, result)
+	}
 }

@@ -151,7 +151,7 @@ func (d *Desk) findLaunchOfVersion2(ctx context.Context, c *client.Client, p *Po
 	if registrar.Equal(proposed.registrar) {
 		return 0, nil
 	}
-	number, err := d.findEarlierLaunch(ctx, c, p.ID, account, registrar)
+	number, err := d.findEarlierLaunch(ctx, c, p, account, registrar)
 	if number != 0 {
 		proposed.registrar, proposed.voters = registrar, in.roll
 	}

@@ -59,6 +59,8 @@ type Public struct {
 	ID string `json:"id"`
 	// IsRoll marks a standing roll's own row.
 	IsRoll bool `json:"is_roll,omitempty"`
+	// InMeeting marks a poll that a chair opens and closes in front of a room.
+	InMeeting bool `json:"in_meeting,omitempty"`
 	// Number is the network's, once the poll is launched.
 	Number  uint64    `json:"number,omitempty"`
 	Plan    plan.Poll `json:"plan"`
@@ -209,8 +211,10 @@ func (d *Desk) set(id string, edit func(*Poll)) error {
 	})
 }
 
+func newID() string { return strings.ToLower(rand.Text()) }
+
 func newPoll(written plan.Poll) *Poll {
-	return &Poll{Public: Public{ID: strings.ToLower(rand.Text()), Plan: written, Wording: DefaultWording}}
+	return &Poll{Public: Public{ID: newID(), Plan: written, Wording: DefaultWording}}
 }
 
 // NewDraft returns the new poll's id.
@@ -231,20 +235,31 @@ func (d *Desk) SaveDraft(id string, written plan.Poll) error {
 // Dismiss clears a poll's notice.
 func (d *Desk) Dismiss(id string) error { return d.set(id, func(p *Poll) { p.Notice = "" }) }
 
-// Delete forgets a poll, and its roll unless another poll has that too. One that is under way is refused, since its key would be lost.
+func (p *Poll) isUnderWay() bool {
+	return !slices.Contains([]Stage{Draft, Complete, Failed}, p.Stage()) && !(p.IsRoll && p.Stage() == Voting)
+}
+
+// Delete forgets a poll with its own roll, or a standing roll with all its polls. One that is under way is refused, since its key would be lost.
 func (d *Desk) Delete(id string) error {
 	err := d.transact(func(tx *sql.Tx) error {
 		p, err := getPoll(tx, id)
 		if err != nil {
 			return err
 		}
-		if !slices.Contains([]Stage{Draft, Complete, Failed}, p.Stage()) {
-			return Problem("A poll cannot be deleted while it is under way.")
-		}
-		if err := p.checkCalled(tx); err != nil {
+		const which = "WHERE id = ? OR (? AND roll = ?)"
+		polls, err := queryPolls(tx, which, id, p.IsRoll, p.rollID)
+		if err != nil {
 			return err
 		}
-		if _, err := tx.Exec("DELETE FROM polls WHERE id = ?", id); err != nil {
+		if slices.ContainsFunc(polls, (*Poll).isUnderWay) {
+			return Problem("A poll cannot be deleted while it is under way.")
+		}
+		for _, p := range polls {
+			if err := p.checkCalled(tx); err != nil {
+				return err
+			}
+		}
+		if _, err := tx.Exec("DELETE FROM polls "+which, id, p.IsRoll, p.rollID); err != nil {
 			return err
 		}
 		_, err = tx.Exec("DELETE FROM rolls WHERE id NOT IN (SELECT roll FROM polls)")

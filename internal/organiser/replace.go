@@ -10,6 +10,9 @@ import (
 // Replace revokes a voter's link on the ledger, unless it has voted. Only then does it
 // make a new one, for this address. If the answer is lost, [Desk.Run] finishes it.
 func (d *Desk) Replace(ctx context.Context, id string, voter uint32, email string) error {
+	if d.hasStandingRoll(id) {
+		return d.AmendMember(ctx, id, voter, &Renewal{Email: email})
+	}
 	return d.issue(ctx, id, "The link is not replaced yet", func(c census) (*Issuing, error) {
 		place := slices.IndexFunc(c.voters, func(v Voter) bool { return v.ID == voter })
 		if place < 0 {

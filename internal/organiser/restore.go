@@ -29,7 +29,7 @@ func takeBackup(tx *sql.Tx) error {
 	if _, err := tx.Exec("INSERT OR IGNORE INTO main.signins SELECT * FROM backup.signins"); err != nil {
 		return explainBackup(err)
 	}
-	polls, err := queryPolls(tx, "")
+	polls, err := queryPolls(tx, "ORDER BY rowid DESC") // so a standing roll's own row has the last word on it
 	for _, p := range polls {
 		if _, err := os.Stat(p.Archive.Path); err != nil {
 			p.Archive = Archive{}
@@ -62,7 +62,11 @@ func spareHolders(s source) (map[string]holders, error) {
 	polls, err := queryPolls(s, "")
 	all := map[string]holders{}
 	for _, p := range polls {
-		if err == nil && p.job.Spec() != nil {
+		if err == nil && p.IsRoll && p.Number != 0 {
+			var h holders
+			h.voters, err = p.holders(s, "AND (generation > 0 OR serial = id)") // those who joined later are not shuffled
+			all[p.passKey()] = h
+		} else if err == nil && p.job.Spec() != nil && p.Standing == nil {
 			h := holders{recalled: p.Recalled, replaced: p.Replaced}
 			h.voters, err = queryVoters(s, p.ID, "AND (v.serial >= ? OR generation > 0)", p.job.Spec().GetRollSize())
 			all[p.passKey()] = h
@@ -72,6 +76,9 @@ func spareHolders(s source) (map[string]holders, error) {
 }
 
 func keepHolders(tx *sql.Tx, p *Poll, h holders) error {
+	if p.Standing != nil {
+		return p.keepMembers(tx, h.voters)
+	}
 	// A voter whom only the backup has recalled may be one of the holders, under another name, and would then count twice.
 	mayBeRecalled := slices.ContainsFunc(p.Recalled, func(v roll.Voter) bool { return !slices.Contains(h.recalled, v) })
 	if !mayBeRecalled {
@@ -101,6 +108,17 @@ func keepHolders(tx *sql.Tx, p *Poll, h holders) error {
 		p.Batches = 0 // who of them has voted is read again
 	}
 	return nil
+}
+
+// keepMembers also forgets a backup's unfinished amendment if the store had gone on from there.
+func (p *Poll) keepMembers(tx *sql.Tx, members []Voter) error {
+	if a := p.Standing.Amendment; a != nil && len(a.Members) > 0 {
+		last := a.Members[len(a.Members)-1]
+		if slices.ContainsFunc(members, func(v Voter) bool { return v.ID == last.ID && v.Generation >= last.Generation }) {
+			p.Standing.Amendment = nil
+		}
+	}
+	return p.putMembers(tx, members)
 }
 
 // dropIfDone forgets a backup's unfinished issuing if this holder shows that it was finished later.

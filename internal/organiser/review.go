@@ -27,6 +27,9 @@ type proposal struct {
 	voters    roll.Roll
 	registrar ed25519.PrivateKey
 	warnings  []string
+	// A poll of a standing roll has crowds in place of voters, and its draft's id to tell it from the others.
+	crowds client.Crowds
+	draft  string
 }
 
 // checkWritten refuses a draft that is not filled in.
@@ -52,6 +55,9 @@ func (p *Poll) request(g *client.Genesis, build func(plan.Poll) (*api.JobSpec, e
 	}
 	spec, err := build(p.Plan)
 	if errors.Is(err, plan.ErrRankedWeights) || errors.Is(err, plan.ErrRankedGroups) {
+		if p.Standing != nil {
+			return nil, problemf("%s Turn them off under Settings.", sentence(err.Error()))
+		}
 		return nil, problemf("%s Under Voters, choose no column for them.", sentence(err.Error()))
 	}
 	if err != nil {
@@ -112,7 +118,9 @@ func (d *Desk) CheckFit(id string) error {
 	}
 	in, err := readRoll(d.db, p)
 	switch {
-	case err != nil:
+	case err != nil, p.IsRoll:
+	case p.Standing != nil:
+		_, err = d.proposeOnRoll(p, c.Genesis())
 	case in == nil || len(in.roll) == 0:
 		_, err = p.request(c.Genesis(), plan.Poll.Preview)
 	default:
@@ -121,7 +129,8 @@ func (d *Desk) CheckFit(id string) error {
 	return err
 }
 
-func propose(s source, p *Poll, g *client.Genesis, account ed25519.PrivateKey) (*proposal, error) {
+// settledRoll refuses a draft's voters while anything about them is still to be decided.
+func settledRoll(s source, p *Poll) (*Import, error) {
 	in, err := readRoll(s, p)
 	switch {
 	case err != nil:
@@ -136,20 +145,41 @@ func propose(s source, p *Poll, g *client.Genesis, account ed25519.PrivateKey) (
 	if err := p.Plan.CheckWeights(in.roll); err != nil {
 		return nil, problemf("%s Under Voters, round the weights, or accept that votes may show.", sentence(err.Error()))
 	}
-	registrar := deriveRegistrar(account, p.ID, in.roll)
-	spec, err := p.requestFor(g, in, keyfile.Public(registrar))
+	return in, nil
+}
+
+func propose(s source, p *Poll, g *client.Genesis, account ed25519.PrivateKey) (*proposal, error) {
+	in, err := settledRoll(s, p)
 	if err != nil {
 		return nil, err
 	}
+	registrar := deriveRegistrar(account, p.ID, in.roll)
+	spec, err := p.requestFor(g, in, keyfile.Public(registrar))
+	return &proposal{spec: spec, details: p.Plan.Details(), voters: in.roll, registrar: registrar, warnings: in.Warnings}, err
+}
+
+// proposalFor is for a draft with either kind of roll.
+func (d *Desk) proposalFor(p *Poll, g *client.Genesis, account ed25519.PrivateKey) (proposed *proposal, err error) {
+	if p.Standing != nil {
+		proposed, err = d.proposeOnRoll(p, g)
+	} else {
+		proposed, err = propose(d.db, p, g, account)
+	}
+	if err != nil {
+		return nil, err
+	}
+	spec := proposed.spec
 	switch open := time.Until(time.UnixMilli(spec.ClosesMs)); {
 	case open <= 0:
 		return nil, Problem("The closing time has passed. Choose a later one.")
 	case open > records.MaxDuration:
 		return nil, problemf("A poll can stay open for %.0f days at most. Choose an earlier closing time.", records.MaxDuration.Hours()/24)
-	case spec.RollSize < spec.MinBallots:
+	case time.Until(time.UnixMilli(spec.LatestCloseMs)) > records.MaxDuration:
+		return nil, problemf("A poll can stay open for %.0f days at most. Choose an earlier limit for extending it.", records.MaxDuration.Hours()/24)
+	case spec.RollSize < spec.MinBallots && spec.Roll == 0:
 		return nil, problemf("The result is opened only if %d people vote, and the poll has %d voters. Add voters, or lower that number under More settings.", spec.MinBallots, spec.RollSize)
 	}
-	return &proposal{spec, p.Plan.Details(), in.roll, registrar, in.Warnings}, nil
+	return proposed, nil
 }
 
 // deriveRegistrar gives a draft the same key at every attempt, even from an old backup,
@@ -164,7 +194,7 @@ func deriveRegistrar(account ed25519.PrivateKey, id string, voters roll.Roll) ed
 
 // nonce is the same at every attempt, so that the ledger takes only one request, though two copies of the desk each send theirs.
 func (p *proposal) nonce() client.Nonce {
-	digest := sha256.Sum256(append(p.registrar.Seed(), "nonce"...))
+	digest := sha256.Sum256(append(p.registrar.Seed(), "nonce"+p.draft...))
 	return client.Nonce(digest[:])
 }
 
@@ -180,6 +210,11 @@ type Review struct {
 	Distinctive int    `json:"distinctive"`
 	ClosesMs    int64  `json:"closes_ms"`
 	Price       uint64 `json:"price"`
+	// The poll may close from EarliestCloseMs to LatestCloseMs, and ForExtension is what the latter adds to the price.
+	OpensMs         int64  `json:"opens_ms"`
+	EarliestCloseMs int64  `json:"earliest_close_ms"`
+	LatestCloseMs   int64  `json:"latest_close_ms"`
+	ForExtension    uint64 `json:"for_extension"`
 	// LeastPrice is below Price if gateways differ. The true one is taken.
 	LeastPrice uint64 `json:"least_price"`
 	// Refundable is the part of the price that comes back if the poll fails.
@@ -198,11 +233,14 @@ func (d *Desk) Review(ctx context.Context, id string) (*Review, error) {
 	if err != nil {
 		return nil, err
 	}
-	p, err := getPoll(d.db, id)
+	p, err := d.readStanding(ctx, c, id)
 	if err != nil {
 		return nil, err
 	}
-	proposed, err := propose(d.db, p, c.Genesis(), key)
+	if p.IsRoll {
+		return d.reviewRoll(ctx, c, p)
+	}
+	proposed, err := d.proposalFor(p, c.Genesis(), key)
 	if err != nil {
 		return nil, err
 	}
@@ -218,12 +256,21 @@ func (d *Desk) Review(ctx context.Context, id string) (*Review, error) {
 	if warning := mail.Warning(Addressed(proposed.voters), gone, time.UnixMilli(spec.ClosesMs)); warning != "" {
 		proposed.warnings = append(proposed.warnings, warning)
 	}
-	return &Review{
+	review := &Review{
 		Voters: spec.RollSize, Spare: spec.MaxVoters - spec.RollSize, Groups: spec.GroupNames(), MinBallots: spec.MinBallots,
 		GroupMinimum: spec.GroupMinimum, Warnings: proposed.warnings, Distinctive: proposed.voters.Distinctive(),
 		ClosesMs: spec.ClosesMs, Price: min(quote.Total(), max(quote.LeastTotal(), maxPageNumber)), LeastPrice: quote.LeastTotal(),
-		Refundable: quote.Fee, Odds: plan.Odds(spec),
-	}, nil
+		Refundable: quote.Fee, Odds: plan.Odds(spec), OpensMs: spec.OpensMs,
+	}
+	review.EarliestCloseMs, review.LatestCloseMs = spec.CloseRange()
+	if members := proposed.crowds.Size().Voters; members > 0 {
+		review.Voters, review.Spare = members, spec.MaxVoters-members
+	}
+	if !spec.Unweighted {
+		review.Distinctive += proposed.crowds.Exposed()
+	}
+	review.ForExtension, err = c.PriceOfExtension(ctx, quote)
+	return review, err
 }
 
 // AcceptThatVotesMayShow lets a poll that is open take voters of any weight.

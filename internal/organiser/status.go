@@ -82,6 +82,9 @@ func (p *Poll) summary() Status {
 		MinBallots: spec.GetMinBallots(), GroupMinimum: spec.GetGroupMinimum(), Revoked: job.GetRoll().GetRevoked(),
 		OpensMs: spec.GetOpensMs(), Moves: client.Moves(job),
 	}
+	if s.Title == "" && p.InMeeting && len(p.Plan.Questions) > 0 {
+		s.Title = p.Plan.Questions[0].Text
+	}
 	if s.Stage == Voting {
 		_, s.LatestCloseMs = spec.CloseRange()
 		s.CannotClose = Explain(client.CheckEarlyClose(job, time.Now()))
@@ -99,7 +102,10 @@ func (p *Poll) summary() Status {
 
 // List returns every poll, the newest first, without its groups and messages.
 func (d *Desk) List() ([]Status, error) {
-	polls, err := d.polls()
+	return d.summaries(d.polls())
+}
+
+func (d *Desk) summaries(polls []*Poll, err error) ([]Status, error) {
 	all := make([]Status, len(polls))
 	for i, p := range polls {
 		all[i] = p.summary()
@@ -138,7 +144,7 @@ func (d *Desk) Status(id string) (Status, error) {
 		err = cmp.Or(err, d.forecastMail(&s))
 	}
 	if p.Standing != nil {
-		s.Voters = cmp.Or(int(p.Admitted.Voters), s.Voters)
+		s.Voters = int(cmp.Or(p.Admitted.Voters, p.Standing.Members))
 		return s, err
 	}
 	if p.Stage() == Voting {

@@ -19,20 +19,25 @@ func (c *Client) SignRequestWith(ctx context.Context, key ed25519.PrivateKey, sp
 
 // RequestNonce returns the proved nonce of a poll's request, or zeros if the log has none.
 func (c *Client) RequestNonce(ctx context.Context, id uint64) (Nonce, error) {
-	return read(ctx, c, func(ctx context.Context, g *gateway) (nonce Nonce, err error) {
-		job, err := c.jobFrom(ctx, g, &api.GetJobRequest{Id: id, AtLeast: api.Stage_STAGE_DRAWING})
-		if err != nil {
-			return nonce, err
-		}
-		events, err := c.network.Events(job.answer.GetProof())
-		if err != nil {
-			return nonce, falseAnswer(err)
-		}
-		if signed := events[0].GetSigned(); len(signed) > 0 {
-			copy(nonce[:], signed[0].GetNonce())
-		}
-		return nonce, nil
+	return read(ctx, c, func(ctx context.Context, g *gateway) (Nonce, error) {
+		_, nonce, err := c.nonceFrom(ctx, g, id)
+		return nonce, err
 	})
+}
+
+func (c *Client) nonceFrom(ctx context.Context, g *gateway, id uint64) (_ *api.Job, nonce Nonce, err error) {
+	job, err := c.jobFrom(ctx, g, &api.GetJobRequest{Id: id, AtLeast: api.Stage_STAGE_DRAWING})
+	if err != nil {
+		return nil, nonce, err
+	}
+	events, err := c.network.Events(job.answer.GetProof())
+	if err != nil {
+		return nil, nonce, falseAnswer(err)
+	}
+	if signed := events[0].GetSigned(); len(signed) > 0 {
+		copy(nonce[:], signed[0].GetNonce())
+	}
+	return job.Record, nonce, nil
 }
 
 // SignRoll is [Client.Sign] for a new standing roll, whose registrar may be derived from the nonce.

@@ -115,6 +115,9 @@ func (c *Console) api() http.Handler {
 	} {
 		mux.Handle(pattern, e)
 	}
+	for pattern, e := range c.meetingAPI() {
+		mux.Handle(pattern, e)
+	}
 	return mux
 }
 
@@ -151,12 +154,14 @@ func (c *Console) newTicket(r call) (any, error) {
 	return c.ticket(file.EscapedPath(), file.Query(), time.Now().Add(ticketLife)), nil
 }
 
-func (c *Console) newDraft(call) (any, error) {
+func (c *Console) newDraft(call) (any, error) { return c.desk.NewDraft(c.blankDraft()) }
+
+func (c *Console) blankDraft() plan.Poll {
 	draft := plan.Poll{Closes: "7d", Questions: []plan.Question{{Kind: "pick"}}}
 	if c.demo != nil {
 		draft.Closes = c.demo.Closes
 	}
-	return c.desk.NewDraft(draft)
+	return draft
 }
 
 func (c *Console) importRoll(r call) (any, error) {

@@ -125,7 +125,7 @@ export function closeDialog() {
 export function dialog(title, ...contents) {
   closeDialog();
   const box = h("dialog.card", { "aria-label": title, onclose: () => box.remove() }, h("div.stack",
-    h("div.card-head", h("h2", title), h("button.slight", { id: "close", onclick: closeDialog }, "Close")), contents, h("div.outcome", { role: "status" })));
+    h("div.card-head", h("h2", title), h("button.slight", { id: "close", onclick: closeDialog }, "Back")), contents, h("div.outcome", { role: "status" })));
   document.body.append(box);
   box.showModal();
 }
@@ -156,7 +156,7 @@ export function settled() {
 }
 
 /** An element that is redrawn every so often and after each change, until the page is left. It must hold no field. */
-export function live(draw) {
+export function live(draw, everyMs = refreshMs) {
   const element = h("div.stack");
   let [asked, shown, pending] = [0, 0, 0];
   element.refresh = async () => {
@@ -170,7 +170,7 @@ export function live(draw) {
     if (mine > shown) patch(element, contents);
     shown = Math.max(shown, mine);
   };
-  const timer = setInterval(() => !document.hidden && pending === 0 && element.refresh(), refreshMs);
+  const timer = setInterval(() => !document.hidden && pending === 0 && element.refresh(), everyMs);
   addEventListener("changed", element.refresh);
   addEventListener("hashchange", () => {
     clearInterval(timer);

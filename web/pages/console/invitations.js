@@ -24,7 +24,7 @@ export async function invitationsTab({ home, poll, path, latest }) {
           h("details", { open: !mail.host || (!mail.tested && !home.demo) }, h("summary", "Mail server"), h("div.stack", mailFields(mail))),
           editing(test, "test").text("to", "Your own address", "The test's link cannot vote. It opens the poll's public page.", { type: "email", required: true }))),
       card("2. Send the invitations", null, live(sending)),
-      card("3. Remind those who have not voted", null, live(async () => reminders(await latest(), await get("mail"), path))),
+      !poll.is_roll && card("3. Remind those who have not voted", null, live(async () => reminders(await latest(), await get("mail"), path))),
     ),
     h("div.stack",
       card("Backup", null,
@@ -108,6 +108,6 @@ function wordingDialog({ wording, versions }, path) {
     return [edit.text("subject", `${name}: subject`), edit.prose("body", `${name}: text`, null, 6)];
   };
   dialog("The messages", form("save-wording", "Save", () => saveOver(versions, `${path}/wording`, wording).then(closeDialog),
-    h("p.muted.small", "These are filled in for each voter: {name}, {link}, {second_link}, {title}, {organiser}, {contact} and {closes}."),
+    h("p.muted.small", "These are filled in for each voter: {name}, {link}, {second_link}, {title}, {organiser}, {contact}, {opens} and {closes}."),
     fields("invitation", "Invitation"), fields("reminder", "Reminder")));
 }

@@ -3,10 +3,11 @@
 import { facts, h, notice, quoted } from "../common/dom.js";
 import { count, date, number } from "../explorer/format.js";
 import { card } from "../explorer/parts.js";
-import { api, get, Problem } from "./api.js";
+import { get, Problem } from "./api.js";
 import { button, live, reload } from "./controls.js";
 import { fundingCard } from "./settings.js";
 import { allSaved } from "./saving.js";
+import { launch, rollReview } from "./standing.js";
 
 export async function launchTab({ home, poll, path }) {
   let review;
@@ -17,6 +18,8 @@ export async function launchTab({ home, poll, path }) {
     if (!(error instanceof Problem)) throw error;
     return [notice("warn", "It is not ready to launch", error.message), h("div.actions", button("review-again", "", "Check again", reload))];
   }
+  if (poll.is_roll) return rollReview(review, path);
+  const { opens_ms, earliest_close_ms, latest_close_ms, for_extension } = review;
   const { voters, spare, groups, min_ballots, group_minimum, warnings, distinctive, closes_ms, price, least_price, refundable, odds } = review;
   const upTo = least_price < price ? "at most " : "";
   const balance = await get("balance").catch(() => Infinity); // the launch itself says what is wrong
@@ -28,12 +31,16 @@ export async function launchTab({ home, poll, path }) {
           ["Questions", number(poll.plan.questions.length)],
           ["Voters", `${number(voters)}, and room to add ${number(spare)}`],
           ["Results by group", groups ? quoted(groups.join(", ")) : "No"],
+          opens_ms > 0 && ["Opens", date(opens_ms)],
           ["Closes", date(closes_ms)],
+          ["You may close it early", earliest_close_ms < closes_ms ? `From ${date(earliest_close_ms)}` : poll.plan.changes ? "No" : "Once everybody has voted"],
+          ["You may extend it", latest_close_ms > closes_ms ? `Until ${date(latest_close_ms)}, for ${count(for_extension, "coin")} of the price` : "No"],
+          poll.plan.changes && ["Each voter may make", count(poll.plan.changes, "change")],
           ["A result needs", count(min_ballots, "vote")],
           groups && ["A group's result needs", count(group_minimum, "vote")],
         ),
-        h("p.muted.small", "After the launch, the questions and the closing time cannot be changed. No mail is sent until you say so."),
-        h("div.actions", button("launch", ".primary", `Launch, and pay ${upTo}${count(price, "coin")}`, () => api("POST", `${path}/launch?version=${review.version}`, price))),
+        h("p.muted.small", "After the launch, the questions and these limits cannot be changed. No mail is sent until you say so."),
+        h("div.actions", button("launch", ".primary", `Launch, and pay ${upTo}${count(price, "coin")}`, () => launch(path, review))),
       ),
       upTo && notice("warn", "The gateways differ on the price", `One says ${count(least_price, "coin")}. Only the true price is taken.`),
       balance < least_price && fundingCard(home.network),

@@ -6,6 +6,7 @@ import { get, logIn, Problem } from "./api.js";
 import { closeDialog, say, settled } from "./controls.js";
 import { pollsPage } from "./polls.js";
 import { pollPage } from "./poll.js";
+import { roomPage } from "./room.js";
 import { saved } from "./saving.js";
 import { joinPage, settingsPage } from "./settings.js";
 
@@ -25,6 +26,7 @@ async function draw(section, ...rest) {
     ? h("span.pill.warn", "Test network: votes are not secret")
     : h("span.pill.plain", home.network.name)));
   if (!home.network) return joinPage();
+  if (section === "room") return roomPage(...rest);
   if (section === "settings") return settingsPage(home);
   return section === "poll" ? pollPage(home, ...rest) : pollsPage(home);
 }

@@ -7,9 +7,12 @@ import { button, confirm, dialog, go, live, reload } from "./controls.js";
 import { importTab } from "./import.js";
 import { invitationsTab } from "./invitations.js";
 import { launchTab } from "./launch.js";
+import { meetingTab } from "./meeting.js";
 import { stagePill, titleOf } from "./polls.js";
 import { resultTab } from "./result.js";
 import { allSaved } from "./saving.js";
+import { aboutRollTab } from "./standing.js";
+import { moveButtons } from "./times.js";
 import { turnoutTab } from "./turnout.js";
 import { votersTab } from "./voters.js";
 import { writeTab } from "./write.js";
@@ -28,6 +31,16 @@ const tabsByStage = {
   failed: [turnout, voters],
 };
 
+const rollTabs = {
+  draft: [["write", "1. Name", aboutRollTab], ["import", "2. Members", importTab], ["launch", "3. Make the roll", launchTab]],
+  open: [["invitations", "Links", invitationsTab], ["meeting", "Meeting", meetingTab], ["voters", "Members", votersTab]],
+};
+
+function tabsOf({ stage, is_roll, roll }) {
+  if (is_roll) return rollTabs[stage] ?? [];
+  return roll && stage === "draft" ? [["write", "1. Questions", writeTab], ["launch", "2. Launch", launchTab]] : tabsByStage[stage];
+}
+
 const waits = {
   launching: ["Launching", "Waiting for the network to answer. It is safe to close this page: the poll will be launched and paid for only once."],
   opening: ["Opening the poll", "The network is making its key, which usually takes a few seconds."],
@@ -37,8 +50,8 @@ const waits = {
 export async function pollPage(home, id, wanted, detail) {
   const path = `polls/${id}`;
   const poll = await get(path);
-  const tabs = tabsByStage[poll.stage];
-  const current = tabs.find(([address]) => address === wanted) ?? tabs[poll.stage === "open" && poll.inviting ? 1 : 0];
+  const tabs = tabsOf(poll);
+  const current = tabs.find(([address]) => address === wanted) ?? tabs[poll.stage === "open" && (poll.inviting || home.polls.some((other) => !other.is_roll && other.roll && other.roll === poll.roll)) ? 1 : 0];
 
   // The tabs share one request for the poll's latest state.
   let asking;
@@ -52,7 +65,7 @@ export async function pollPage(home, id, wanted, detail) {
     return stateOf(now);
   });
   return [
-    h("div.top", h("div.heading", h("h1", titleOf(poll))), actions(poll, path)),
+    h("div.top", h("div.heading", h("h1", titleOf(poll))), actions(poll, path, latest)),
     state,
     current && h("nav.tabs", { "aria-label": "This poll" },
       tabs.map(([address, name]) => h("a", { id: `tab-${address}`, href: `#/poll/${id}/${address}`, "aria-current": address === current[0] && "page" }, name))),
@@ -67,10 +80,13 @@ function stateOf(poll) {
   const left = poll.closes_ms - Date.now();
   const when = poll.stage === "open" ? `Closes ${date(poll.closes_ms)}, in ${duration(Math.max(left, 1000))}` : left < 0 && `Closed ${date(poll.closes_ms)}`;
   return [
-    h("p.state", { id: "state" }, stagePill(poll), when && h("span.muted", when)),
+    h("p.state", { id: "state" }, stagePill(poll), h("span.muted", poll.is_roll ? count(poll.voters, "member") : [poll.opens_ms > Date.now() && `Opens ${date(poll.opens_ms)}. `, when]),
+      poll.roll && !poll.is_roll && h("a", { id: "to-roll", href: `#/poll/${poll.roll}/meeting` }, "Back to its roll")),
+    poll.close_moves && h("p.muted.small", { id: "moves" }, poll.close_moves.map(({ at, from, to }) => `On ${date(Date.parse(at))} the close was moved from ${date(Date.parse(from))} to ${date(Date.parse(to))}. `)),
     waits[poll.stage] && notice("busy", ...waits[poll.stage]),
     poll.presence && h("p.muted.small", { id: "presence" }, presenceOf(poll.presence)),
-    poll.failure && notice(poll.cancelled ? "warn" : "bad", "This poll has no result", poll.failure, ` Its fee of ${count(poll.fee, "coin")} was refunded. The network's charge was not.`),
+    poll.failure && poll.is_roll && notice("bad", "The network was reset, which ended this roll", "Duplicate it, and send out the new links."),
+    poll.failure && !poll.is_roll && notice(poll.cancelled ? "warn" : "bad", "This poll has no result", poll.failure, ` Its fee of ${count(poll.fee, "coin")} was refunded. The network's charge was not.`),
     poll.danger && notice("bad", "This poll is at risk", poll.danger),
     poll.trouble && notice("warn", poll.trouble, "The console keeps trying."),
     poll.mail_trouble && notice("warn", "Mail is held up", poll.mail_trouble, " Nobody is lost: their messages are waiting."),
@@ -80,7 +96,7 @@ function stateOf(poll) {
   ];
 }
 
-function actions({ id, stage, fee }, path) {
+function actions({ id, stage, fee, is_roll }, path, latest) {
   const preview = async () => {
     await allSaved();
     await get(`${path}/preview`); // which says what is wrong, if anything is
@@ -90,16 +106,16 @@ function actions({ id, stage, fee }, path) {
     await allSaved();
     go(`poll/${await api("POST", `${path}/copy`)}`);
   };
-  const remove = () => confirm("Delete this poll?", "Its voters and messages are removed from this computer. A saved archive, and what is public, stay.", "Delete", async () => {
+  const remove = () => confirm(is_roll ? "Delete this roll, and all its polls?" : "Delete this poll?", "Its voters and messages are removed from this computer. A saved archive, and what is public, stay.", "Delete", async () => {
     await api("DELETE", path);
     go("");
   });
   const refund = `You get back its fee of ${count(fee, "coin")}, but not the rest of the price, which was the network's charge.`;
   const cancel = () => confirm("Cancel this poll?", `Every link stops working. ${refund} You can cancel only until somebody votes.`, "Cancel the poll", () => api("POST", `${path}/cancel`));
   return h("div.actions",
-    button("preview", "", "Preview", preview),
+    !is_roll && button("preview", "", "Preview", preview),
     button("copy", "", "Duplicate", duplicate),
-    ["draft", "complete", "failed"].includes(stage) && button("delete", "", "Delete", remove),
-    stage === "open" && button("cancel", "", "Cancel poll", cancel),
+    (is_roll || ["draft", "complete", "failed"].includes(stage)) && button("delete", "", "Delete", remove),
+    stage === "open" && !is_roll && [moveButtons(path, latest), button("cancel", "", "Cancel poll", cancel)],
   );
 }

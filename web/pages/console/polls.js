@@ -1,7 +1,7 @@
 // The list of the organiser's polls.
 
 import { h, quoted } from "../common/dom.js";
-import { date, number } from "../explorer/format.js";
+import { count, date, number } from "../explorer/format.js";
 import { bar, card, heading, table } from "../explorer/parts.js";
 import { api, get } from "./api.js";
 import { button, go, live } from "./controls.js";
@@ -17,12 +17,15 @@ const stages = {
   failed: ["bad", "No result"],
 };
 
-export function stagePill({ stage, cancelled }) {
+export function stagePill(poll) {
+  const { stage, cancelled, is_roll, opens_ms } = poll;
+  if (is_roll && stage !== "draft") return h("span.pill.plain", stage === "failed" ? "Ended by a reset" : "Standing roll");
+  if (stage === "open" && opens_ms > Date.now()) return h("span.pill.plain", "Opens later");
   const [tone, label] = cancelled ? ["plain", "Cancelled"] : stages[stage];
   return h(`span.pill.${tone}`, label);
 }
 
-export const titleOf = ({ title }) => quoted(title || "Untitled poll");
+export const titleOf = (poll) => quoted(poll.title || (poll.is_roll ? "Untitled roll" : "Untitled poll"));
 
 function howItGoes() {
   const step = (title, text) => h("li", h("strong", title), h("span.muted.small", text));
@@ -34,14 +37,15 @@ function howItGoes() {
   ));
 }
 
-function pollList({ polls }) {
+function pollList({ polls: all }) {
+  const polls = all.filter(({ in_meeting }) => !in_meeting); // which their roll lists
   if (polls.length === 0) return null;
-  const turnout = ({ voted, voters }) => voters > 0 && h("div.turnout", bar(voted, voters), h("span", number(voted), h("span.muted", ` of ${number(voters)}`)));
+  const turnout = ({ voted, voters, is_roll }) => is_roll ? count(voters, "member") : voters > 0 && h("div.turnout", bar(voted, voters), h("span", number(voted), h("span.muted", ` of ${number(voters)}`)));
   return h("section.card", table("Your polls", [
     ["Poll", (poll) => h("a.row-link", { href: `#/poll/${poll.id}` }, titleOf(poll))],
     ["State", (poll) => (poll.danger ? h("span.pill.bad", "At risk") : stagePill(poll)), ".stage"],
     ["Turnout", turnout, ".wide.turnout-column"],
-    ["Closes", ({ closes_ms }) => closes_ms && date(closes_ms), ".wide.end.when"],
+    ["Closes", ({ closes_ms, is_roll }) => !is_roll && closes_ms && date(closes_ms), ".wide.end.when"],
   ], polls));
 }
 
@@ -49,7 +53,8 @@ export function pollsPage({ network, polls, demo }) {
   const create = async () => go(`poll/${await api("POST", "polls")}`);
   const isNewcomer = polls.every(({ stage }) => stage === "draft");
   return [
-    h("div.top", heading("Your polls", "Drafts are saved as you type."), button("new-poll", ".primary", "New poll", create)),
+    h("div.top", heading("Your polls", "Drafts are saved as you type."), h("div.actions",
+      button("new-roll", "", "New standing roll, for meetings", async () => go(`poll/${await api("POST", "rolls")}`)), button("new-poll", ".primary", "New poll", create))),
     live(async () => pollList(await get("home"))),
     isNewcomer && howItGoes(),
     isNewcomer && !demo && fundingCard(network),

@@ -6,6 +6,7 @@ import { card, pager, searchBox, table } from "../explorer/parts.js";
 import { api, get, openTab, save } from "./api.js";
 import { button, closeDialog, copy, dialog, editing, form, live } from "./controls.js";
 import { whyWaiting } from "./invitations.js";
+import { membership } from "./standing.js";
 
 const selections = { all: "Everyone", "not-voted": "Not voted", voted: "Voted", failed: "Mail refused", "no-address": "No address" };
 const states = { waiting: ["busy", "waiting"], sent: ["good", "sent"], failed: ["bad", "refused"], dropped: ["plain", "not sent"] };
@@ -30,33 +31,34 @@ export function votersTab({ poll, path, latest, detail }) {
   const list = live(async () => {
     const { total, page, first, voters } = await get(`${path}/voters`, view);
     const last = first + voters.length;
-    const mend = (voter) => !voter.voted && !voter.revoked && button(`voter-${voter.id}`, ".slight", ["Resend or replace…", labelOf(voter)], () => voterDialog(voter, poll.id, path, latest));
+    const mend = (voter) => !voter.voted && !voter.revoked && button(`voter-${voter.id}`, ".slight", [poll.is_roll ? "Link or membership…" : "Resend or replace…", labelOf(voter)], () => voterDialog(voter, poll, path, latest));
     return [
-      h("div.filters", { role: "group", "aria-label": "Which voters" }, Object.entries(selections).map(([selection, name]) =>
+      h("div.filters", { role: "group", "aria-label": "Which voters" }, Object.entries(selections).filter(([selection]) => !poll.is_roll || !selection.endsWith("voted")).map(([selection, name]) =>
         h("button", { id: `only-${selection}`, onclick: change({ selection, page: 0 }), "aria-pressed": String(selection === view.selection) }, name))),
       h("div.folds", table("Voters", [
         ["Voter", ({ name, email }) => h("div.who", h("strong", quoted(name || email)), name && email && h("span", quoted(email))), ".voter-column"],
         poll.groups && ["Group", ({ group }) => quoted(group ?? ""), ".wide.group-column"],
         poll.weighted && ["Weight", ({ weight }) => weighed(weight, poll.weight_decimals), ".wide"],
-        ["Vote", ({ voted, revoked }) => (voted ? h("span.pill.good", "Voted") : h("span.pill.plain", revoked ? "Not known" : "Not voted"))],
+        !poll.is_roll && ["Vote", ({ voted, revoked }) => (voted ? h("span.pill.good", "Voted") : h("span.pill.plain", revoked ? "Not known" : "Not voted"))],
         ["Latest message", delivery],
         open && [h("span.unseen", "Their link"), mend, ".end"],
       ].filter(Boolean), voters, "Nobody.")),
       pager(`${number(first + 1)}–${number(last)} of ${number(total)}`, page > 0 && change({ page: page - 1 }), last < total && change({ page: page + 1 })),
     ];
   });
-  return card("Voters",
+  return card(poll.is_roll ? "Members" : "Voters",
     h("div.actions",
       searchBox(poll.groups ? "Find a name or group" : "Find a voter", view, list.refresh),
       button("save-list", "", "Save this list", () => save(`${poll.id}/voters/list`, view)),
-      open && button("add-voter", ".primary", "Add a voter", async () => addDialog(await latest(), path))),
+      open && button("add-voter", ".primary", poll.roll ? "Add a member" : "Add a voter", async () => addDialog(await latest(), path))),
     list,
   );
 }
 
 /** Says how a voter gets a new link. */
 async function next(path, email) {
-  const poll = await get(path);
+  let poll = await get(path);
+  if (poll.roll && !poll.is_roll) poll = await get(`polls/${poll.roll}`); // which sends the new links
   return poll.inviting && email ? `Their invitation is waiting${whyWaiting(poll, await get("mail"))}` : "Find them in the list to hand over their link.";
 }
 
@@ -111,7 +113,8 @@ function addDialog(poll, path) {
   ));
 }
 
-function voterDialog(voter, id, path, latest) {
+function voterDialog(voter, poll, path, latest) {
+  const { id } = poll;
   const asked = { voter: voter.id, email: voter.email ?? "" };
   const resend = async () => {
     await api("POST", `${path}/resend`, asked);
@@ -132,7 +135,8 @@ function voterDialog(voter, id, path, latest) {
     h("hr"),
     h("h3", "Is the address wrong, or could someone else have it?"),
     form("replace", "Replace the link", replace,
-      h("p.small", "The old link is revoked, unless it has voted already. The public record shows that a link was replaced, but not whose."),
+      h("p.small", poll.roll ? "The old link is revoked, and any votes that it has cast stay counted. " : "The old link is revoked, unless it has voted already. ", "The public record shows that a link was replaced, but not whose."),
       editing(asked, "replace").text("email", "Send the new link to")),
+    poll.is_roll && membership(voter, labelOf(voter), poll, path, () => next(path, voter.email)),
   );
 }

@@ -7,6 +7,7 @@ import { button, editing, localInput, zone } from "./controls.js";
 import { fitNotice } from "./fit.js";
 import { optionFields } from "./options.js";
 import { saveSoon } from "./saving.js";
+import { movingFields, openingFields } from "./times.js";
 
 const seats = (edit, hint, placeholder) => edit.number("seats", "Seats to fill", hint, placeholder);
 const funds = (edit) => edit.number("funds", "Funds to award", "They go to the best options whose costs still fit.");
@@ -103,10 +104,10 @@ function closingFields(plan, changed) {
   const day = edit.text("date", "Date and time", `In your time zone, ${zone}.`, { type: "datetime-local" });
   day.hidden = isLength;
   const choices = [["date", "On a date"], ...lengths.map(([length, name]) => [length, `${name} after the launch`])];
-  return [edit.choice("after", "Voting closes", choices, "This cannot be changed after the launch."), day];
+  return [edit.choice("after", "Voting closes", choices), day];
 }
 
-export function writeTab({ poll: { id, plan, versions }, path }) {
+export function writeTab({ poll: { id, plan, versions, roll }, path }) {
   const fit = fitNotice(path);
   const changed = () => {
     fill(document.querySelector("h1"), plan.title || "Untitled poll");
@@ -135,12 +136,19 @@ export function writeTab({ poll: { id, plan, versions }, path }) {
         h("p.muted.small", "All that you write on this page becomes public at the launch."),
       ),
       list,
-      h("div.actions.spread-out", button("add-question", "", "Add a question", add), h("a.button.primary", { href: `#/poll/${id}/import` }, "Next: voters")),
+      h("div.actions.spread-out", button("add-question", "", "Add a question", add), h("a.button.primary", { href: `#/poll/${id}/${roll ? "launch" : "import"}` }, roll ? "Next: launch" : "Next: voters")),
       fit,
     ),
     h("div.stack",
       card("Settings", null,
+        openingFields(plan, changed),
         closingFields(plan, changed),
+        movingFields(plan, changed),
+        roll && [
+          edit.tick("unweighted", "Count each member once"),
+          edit.tick("ungrouped", "Give no results by group"),
+          edit.tick("votes_may_show", "Votes may show.", "Needed if fewer than five in a group have some weight."),
+        ],
         edit.text("quorum", "Quorum (optional)", "A number of votes, or a share of the voters' such as 50%. With less, nobody wins."),
         edit.choice("tie_break", "A tie that decides a place", [[undefined, "Is reported as a tie"], ["lot", "Is broken by lot"]]),
         edit.tick("shuffle", "Shuffle the options for each voter"),
@@ -149,6 +157,7 @@ export function writeTab({ poll: { id, plan, versions }, path }) {
           edit.number("min_ballots", "Fewest votes for a result", "With fewer, nothing is opened. If empty: ten; half of under 20 voters, but at least 3; a twentieth of over 200, up to 100."),
           edit.number("group_minimum", "Fewest votes for a group's result", "Votes cast, not voters. A lower number shows more groups, and hides each vote less well.", "20"),
           edit.number("cell_min", "Fewest votes where groups overlap", "Comparing results traces no answer to fewer voters than this.", "5"),
+          edit.number("changes", "Times a voter may change their vote", "Changes are public, and a dishonest voting page could make one unseen.", "0"),
           edit.number("spare", "Spare links", "For added voters. If empty: a tenth of the voters."),
           edit.number("committee", "Computers that guard the key", "More are safer, and cost more. If empty: 21, or 11 on a small network."),
         )),

@@ -1,0 +1,144 @@
+// The chair's page: open a motion, watch the turnout, close it.
+
+import { facts, h, notice } from "../common/dom.js";
+import { count, number } from "../explorer/format.js";
+import { headlineOf } from "../explorer/headline.js";
+import { card, table } from "../explorer/parts.js";
+import { api, get } from "./api.js";
+import { attempt, button, closeDialog, confirm, dialog, editing, form, go, live } from "./controls.js";
+import { stagePill, titleOf } from "./polls.js";
+import { isClosing, meetingPaceMs, progressOf, readMeeting, resultReader } from "./room.js";
+import { launch } from "./standing.js";
+
+/** @typedef {import("./times.js").Status} Status */
+/** @typedef {ReturnType<typeof resultReader>} ResultReader */
+
+/** @type {[string | undefined, string][]} */
+const majorities = [[undefined, "More for than against"], ["2/3", "Two thirds"], ["3/4", "Three quarters"]];
+
+/** @param {Status} [poll] */
+const isUnderWay = (poll) => ["launching", "opening", "open"].includes(poll?.stage ?? "");
+
+/** @param {{poll: Status, path: string}} context */
+export async function meetingTab({ poll: roll, path }) {
+  const readResult = resultReader();
+  const first = await readMeeting(roll.id);
+  const polls = async () => (await readMeeting(roll.id)).polls;
+  const next = card("Next motion", null, motionForm(roll, first.current));
+  const floor = live(async () => {
+    const { current } = await readMeeting(roll.id);
+    return current && card(h("span.motion", titleOf(current)), null, await progressOf(current, readResult), chairsControls(current));
+  }, meetingPaceMs);
+  return h("div.columns",
+    h("div.stack", { id: "meeting" }, floor, live(async () => agendaCard(roll, await polls())), next, live(async () => votesCard(await polls(), readResult))),
+    h("div.stack",
+      card("The room's screen", null,
+        h("p.small", "It shows the motion, the turnout and the checked result, and no names. Drag its window to the projector."),
+        h("div.actions", button("room", "", "Open the screen", () => void window.open(`/#/room/${roll.id}`, "room", "popup")))),
+      card("Between meetings", null,
+        h("p.small", "A poll of any kind and length can use the same links."),
+        h("div.actions", button("new-poll-on-roll", "", "New poll on this roll", async () => go(`poll/${await api("POST", `${path}/polls`)}`))))));
+}
+
+/** Each button names its own motion, so none can act on one that has since taken its place. @param {Status} poll */
+function chairsControls(poll) {
+  const { id, stage, voted, voters, min_ballots, cannot_close, trouble, danger } = poll;
+  const warnings = [danger && notice("bad", "This vote is at risk", danger), trouble && notice("warn", trouble, "The console keeps trying.")];
+  if (stage !== "open" || isClosing(poll)) return warnings;
+  const close = () => confirm("Close voting?", `${count(voters - voted, "member has", "members have")} not voted. They get three seconds more.`, "Close voting", () => api("POST", `polls/${id}/close`));
+  const withdraw = () => confirm("Withdraw this motion?", "You can until somebody votes.", "Withdraw it", () => api("POST", `polls/${id}/cancel`));
+  return [
+    warnings,
+    cannot_close && h("p.muted", { id: "cannot-close" }, voted < min_ballots ? `It can be closed once ${number(min_ballots)} have voted, so that each vote stays secret.` : cannot_close),
+    h("div.actions", !cannot_close && button("close-voting", ".primary.large", "Close voting…", close)),
+    voted === 0 && h("p", button("withdraw", ".slight", "Withdraw the motion…", withdraw)),
+  ];
+}
+
+/**
+ * Shows a motion as it will be put, and opens it once the chair agrees.
+ * @type {(roll: Status, id: string, opened?: () => void) => Promise<void>}
+ */
+async function offer(roll, id, opened) {
+  const [review, { polls, current }] = await Promise.all([get(`polls/${id}/review`, undefined), readMeeting(roll.id)]);
+  const motion = polls.find((poll) => poll.id === id);
+  const { questions: [{ kind, majority }], quorum, unweighted } = motion?.plan ?? {};
+  const open = async () => {
+    await launch(`polls/${id}`, review);
+    opened?.();
+    closeDialog();
+    scrollTo(0, 0);
+  };
+  dialog("Open voting?", form("confirm", "Open voting", open,
+    h("p.motion", titleOf({ title: motion?.title })),
+    isUnderWay(current) && notice("warn", "Another motion is still open", "Members will see both, and the room only this one."),
+    review.distinctive > 0 && notice("warn", "Votes may show", `The totals may show how ${count(review.distinctive, "member")} voted.`),
+    facts(
+      kind === "motion" && ["To carry", majorities.find(([value]) => value === majority)?.[1] ?? majority],
+      ["Members", `${number(review.voters)}${unweighted ? ", with one vote each" : ""}`],
+      quorum && ["Quorum", quorum],
+      ["A result needs", count(review.min_ballots, "vote")],
+      ["Price", count(review.price, "coin")])));
+}
+
+/**
+ * The rules of the last motion carry over, but not its majority, which is the one thing that differs between motions.
+ * @type {(roll: Status, last?: Status) => unknown}
+ */
+function motionForm(roll, last) {
+  const { quorum, min_ballots, unweighted } = last?.plan ?? {};
+  const motion = { text: "", majority: undefined, quorum, min_ballots, unweighted };
+  const edit = editing(motion, "motion");
+  const fields = h("div.stack",
+    edit.text("text", "The motion", "", { required: true, autocomplete: "off", placeholder: "That the accounts be adopted" }),
+    edit.choice("majority", "To carry, it needs", majorities, "Abstentions do not count towards that."));
+  /** The draft of what the form now holds. If the chair goes back to mend it, the next takes its place. @type {{id: string, of: string} | undefined} */
+  let draft;
+  const save = async () => {
+    const of = JSON.stringify(motion);
+    if (draft?.of === of) return draft.id;
+    if (draft && (await get(`polls/${draft.id}`, undefined).catch(() => null))?.stage === "draft") await api("DELETE", `polls/${draft.id}`);
+    return (draft = { id: await api("POST", `polls/${roll.id}/motions`, motion), of }).id;
+  };
+  const clear = () => {
+    [draft, motion.text, motion.majority] = [undefined, "", undefined];
+    fields.querySelector("input").value = "";
+    fields.querySelector("select").selectedIndex = 0;
+  };
+  const element = form("open-voting", "Open voting…", async () => offer(roll, await save(), clear), fields,
+    h("details", h("summary", { id: "more" }, "Rules"), h("div.stack",
+      edit.text("quorum", "Quorum (optional)", "A number of votes, or a share of the members' such as 50%.", {}),
+      edit.number("min_ballots", "Fewest votes for a result", "If empty: ten; half of under 20 members, but at least 3; a twentieth of over 200, up to 100.", ""),
+      roll.weighted && [edit.tick("unweighted", "Count each member once", ""), edit.tick("votes_may_show", "Votes may show.", "Needed if fewer than five in a group have some weight.")])));
+  const later = h("button", { id: "add-motion", type: "button", onclick: () => element.reportValidity() && attempt(later, () => save().then(clear)) }, "Add to the agenda");
+  element.querySelector(".actions").append(later);
+  return element;
+}
+
+/** @param {Status} poll */
+const isOnAgenda = ({ in_meeting, stage }) => in_meeting && stage === "draft";
+
+/** @param {Status} poll */
+const link = (poll) => h("a", { href: `#/poll/${poll.id}` }, titleOf(poll));
+
+/** @type {(roll: Status, polls: Status[]) => unknown} */
+function agendaCard(roll, polls) {
+  const agenda = polls.filter(isOnAgenda).reverse();
+  return agenda.length > 0 && card("Agenda", null, agenda.map((poll, i) =>
+    h("div.actions.spread-out", link(poll), button(`open-${i}`, "", ["Open voting…", poll.title], () => offer(roll, poll.id)))));
+}
+
+/** @type {(polls: Status[], readResult: ResultReader) => Promise<unknown>} */
+async function votesCard(polls, readResult) {
+  /** @param {Status} poll */
+  const verdict = async (poll) => {
+    if (!poll.has_result || !poll.in_meeting) return stagePill(poll);
+    if (poll.archive.audit === "faulty") return h("span.pill.bad", "Audit failed");
+    const { result: { questions: [question, ...more], quorum_met } } = await readResult(poll);
+    return question.carried === undefined || more.length > 0 ? stagePill(poll) : h("strong", headlineOf(question, 1, quorum_met).lines[0]);
+  };
+  const rows = await Promise.all(polls.filter((poll) => !isOnAgenda(poll)).map(async (poll) => [link(poll), await verdict(poll)]));
+  /** @param {number} i */
+  const cell = (i) => (/** @type {unknown[]} */ row) => row[i];
+  return rows.length > 0 && card("Votes of this roll", null, table("Votes of this roll", [["Vote", cell(0)], ["Outcome", cell(1), ".end"]], rows, ""));
+}

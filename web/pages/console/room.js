@@ -1,0 +1,83 @@
+// The screen that a meeting sees. It names no member, and has nothing to press.
+
+import { h, notice, quoted } from "../common/dom.js";
+import { answersCard } from "../explorer/answers.js";
+import { chart } from "../explorer/charts.js";
+import { number } from "../explorer/format.js";
+import { bar } from "../explorer/parts.js";
+import { get } from "./api.js";
+import { live } from "./controls.js";
+
+/** @typedef {import("./times.js").Status} Status */
+
+/** How often a meeting's pages ask the console, which answers from its own disk. */
+export const meetingPaceMs = 250;
+
+/** A poll that is this near its close has been closed by the chair, or might as well have been. */
+const closingMs = 6000;
+
+/** @param {Status} poll */
+export const isClosing = ({ closes_ms }) => closes_ms - Date.now() < closingMs;
+
+/** Returns a roll, its polls, and the motion that was opened last. @param {string} id */
+export async function readMeeting(id) {
+  /** @type {Status[]} */
+  const all = await get(`polls/${id}/polls`, undefined);
+  const polls = all.slice(0, -1);
+  /** @param {Status} poll */
+  const order = ({ number }) => number ?? Number.MAX_VALUE;
+  const current = polls.filter(({ in_meeting, stage }) => in_meeting && stage !== "draft").sort((a, b) => order(a) - order(b)).at(-1);
+  return { roll: all[polls.length], polls, current };
+}
+
+/** Returns a function that fetches each checked result once, with its questions. */
+export function resultReader() {
+  /** @type {Map<string, any[]>} */
+  const known = new Map();
+  return async (/** @type {Status} */ { id }) => {
+    const both = known.get(id) ?? (await Promise.all([get(`polls/${id}/result`, undefined), get(`polls/${id}/preview`, undefined)]));
+    known.set(id, both);
+    return { result: both[0], asked: both[1].questions };
+  };
+}
+
+/**
+ * How a motion stands, as both the chair and the room see it.
+ * @param {Status} poll
+ * @param {ReturnType<typeof resultReader>} readResult
+ */
+export async function progressOf(poll, readResult) {
+  const { stage, voted, voters } = poll;
+  if (stage === "launching" || stage === "opening") return notice("busy", "Voting is about to open");
+  if (stage === "failed") return notice("warn", poll.cancelled ? "Withdrawn" : "No result", !poll.cancelled && poll.failure);
+  if (poll.archive.audit === "faulty") return notice("bad", "The audit found a fault", "Do not rely on this result.");
+  if (poll.has_result) {
+    const { result, asked } = await readResult(poll);
+    return [
+      answersCard(result, asked),
+      result.questions.filter((/** @type {{kind: string}} */ { kind }) => kind === "motion").map((/** @type {any} */ question) => chart(question, result.weight, {}, () => {})),
+      result.unproved ? notice("warn", "These figures come without proofs") : h("p.muted", { id: "checked" }, "✓ Its proofs are checked. Anyone can check them again at ", h("code", poll.page)),
+    ];
+  }
+  const [tone, word] = stage !== "open" ? ["work", "Closed. Counting…"] : isClosing(poll) ? ["warn", "Closing now"] : ["busy", "Voting is open"];
+  return [
+    h("p", h(`span.pill.${tone}`, { id: "motion-state" }, word)),
+    h("p", { id: "motion-turnout" }, h("span.figure", number(voted)), h("span.muted", ` of ${number(voters)} have voted`)),
+    bar(voted, voters, ".tall"),
+  ];
+}
+
+/** @param {string} id */
+export async function roomPage(id) {
+  const readResult = resultReader();
+  const screen = async () => {
+    const { current } = await readMeeting(id);
+    if (!current) return [h("h2.motion", "No vote is open yet"), h("p.muted", "Open your link now. Each motion appears there when voting opens.")];
+    return [
+      h("h2.motion", quoted(current.title)),
+      await progressOf(current, readResult),
+      current.stage === "open" && (current.trouble ? notice("warn", "This count may be out of date") : h("p.muted", "Open your link to vote.")),
+    ];
+  };
+  return h("div.room.stack", h("h1", quoted((await readMeeting(id)).roll.title)), live(screen, meetingPaceMs));
+}

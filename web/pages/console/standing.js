@@ -1,0 +1,78 @@
+// Making a standing roll, and changing one of its members.
+
+import { facts, fill, h, notice, quoted } from "../common/dom.js";
+import { count, number } from "../explorer/format.js";
+import { card } from "../explorer/parts.js";
+import { api, saveOver } from "./api.js";
+import { button, closeDialog, confirm, editing, form } from "./controls.js";
+import { saveSoon } from "./saving.js";
+
+/** @typedef {import("./times.js").Status & {versions: object, breakdowns?: string[], groups?: {group: string}[]}} Roll */
+
+/** @param {{poll: Roll, path: string}} context */
+export function aboutRollTab({ poll: { id, plan, versions }, path }) {
+  const edit = editing(plan, "poll", () => {
+    fill(document.querySelector("h1"), plan.title || "Untitled roll");
+    saveSoon(() => saveOver(versions, `${path}/plan`, plan));
+  });
+  return h("div.columns",
+    h("div.stack",
+      card("About the roll", null,
+        edit.text("title", "Name", "Members see it in the message with their link.", { placeholder: "Harbour Club" }),
+        h("div.fields", edit.text("organiser", "Who is asking", "", {}), edit.text("contact", "How members can reach you", "", {})),
+        edit.tick("unlisted", "Leave its polls out of the public list.", "That does not make them secret."),
+        h("details", h("summary", { id: "more" }, "More settings"), h("div.stack",
+          edit.number("committee", "Computers that guard each poll's key", "If empty: 21, or 11 on a small network.", "")))),
+      h("div.actions", h("a.button.primary", { href: `#/poll/${id}/import` }, "Next: members"))),
+    card("One link for every vote", null,
+      h("p.small", "Each member gets a link once. It serves for every motion at a meeting, and every poll between meetings. Members can join and leave at any time.")));
+}
+
+/**
+ * Launches the draft that was reviewed, and waits for it to open.
+ * @type {(path: string, review: {version: string, price: number}) => Promise<void>}
+ */
+export async function launch(path, { version, price }) {
+  await api("POST", `${path}/launch?version=${version}`, price);
+  dispatchEvent(new Event("changed"));
+  await api("POST", `${path}/opening`).catch(() => {}); // the poll's own page says what is wrong
+}
+
+/** @type {(review: {voters: number, groups?: string[], warnings?: string[], least_price: number, version: string, price: number}, path: string) => unknown} */
+export function rollReview(review, path) {
+  return [
+    review.warnings?.map((warning) => notice("warn", "Check this first", warning)),
+    card("Ready to make the roll", null,
+      facts(["Members", number(review.voters)], ["Groups", review.groups ? quoted(review.groups.join(", ")) : "None"], ["Price", `From ${count(review.least_price, "coin")}, and then each poll's own`]),
+      h("p.muted.small", "No group can be added afterwards. No mail is sent until you say so."),
+      h("div.actions", button("launch", ".primary", "Make the roll", () => launch(path, review)))),
+  ];
+}
+
+/**
+ * What a member's dialog has beyond a voter's.
+ * @type {(member: {id: number, group?: string}, name: string, roll: Roll, path: string, next: () => Promise<string>) => unknown[]}
+ */
+export function membership(member, name, roll, path, next) {
+  const terms = { voter: member.id, weight: "", group: member.group };
+  const edit = editing(terms, "terms");
+  const change = async () => {
+    await api("PUT", `${path}/member`, terms);
+    closeDialog();
+    return `That is changed, and the old link can no longer vote. ${await next()}`;
+  };
+  const remove = () => confirm(`Remove ${name}?`, "Their link stops working. Votes that they have cast stay counted.", "Remove them", async () => {
+    await api("DELETE", `${path}/member`, { voter: member.id });
+    return `${name} is no longer a member.`;
+  });
+  const groups = roll.groups?.map(({ group }) => [group, group]);
+  return [
+    h("hr"),
+    h("details", h("summary", { id: "terms" }, groups ? "Change their weight or group" : "Change their weight"),
+      form("change-terms", "Change it, with a new link", change,
+        edit.text("weight", "New weight", "If empty, it stays the same.", { inputmode: "decimal" }),
+        groups && (roll.breakdowns ? edit.text("group", roll.breakdowns.join(" | "), "", {}) : edit.choice("group", "Group", groups, "")),
+        !roll.plan.votes_may_show && edit.tick("votes_may_show", "Their vote may show.", "Needed for a weight that fewer than five in their group have."))),
+    h("div.actions", button("remove-member", "", "Remove from the roll…", remove)),
+  ];
+}

@@ -1,0 +1,89 @@
+// When a poll opens, and moving its close.
+
+import { h } from "../common/dom.js";
+import { date } from "../explorer/format.js";
+import { api, Problem } from "./api.js";
+import { button, closeDialog, confirm, dialog, editing, form, localInput, zone } from "./controls.js";
+
+/**
+ * What these pages read of a poll's status.
+ * @typedef {object} Status
+ * @property {string} id
+ * @property {string} title
+ * @property {string} stage
+ * @property {number} [number]
+ * @property {number} voters
+ * @property {number} voted
+ * @property {number} min_ballots
+ * @property {number} closes_ms
+ * @property {number} latest_close_ms
+ * @property {string} [cannot_close]
+ * @property {{at: string, from: string, to: string}[]} [close_moves]
+ * @property {boolean} [in_meeting]
+ * @property {boolean} [weighted]
+ * @property {boolean} [cancelled]
+ * @property {boolean} has_result
+ * @property {{audit?: string}} archive
+ * @property {string} [failure]
+ * @property {string} [trouble]
+ * @property {string} [danger]
+ * @property {string} [page]
+ * @property {Record<string, any>} plan
+ */
+
+const dayMs = 24 * 3_600_000;
+
+/**
+ * Edits a time of a plan, which is one of some choices or else an instant.
+ * @param {Record<string, any>} plan
+ * @param {string} key
+ * @param {string} label
+ * @param {[string | undefined, string][]} choices the last of which is "date"
+ * @param {() => void} changed
+ */
+function timeFields(plan, key, label, choices, changed) {
+  const isChoice = choices.some(([value]) => value === plan[key]);
+  const typed = { choice: isChoice ? plan[key] : "date", date: localInput((!isChoice && Date.parse(plan[key])) || Date.now() + dayMs) };
+  const edit = editing(typed, key, () => {
+    day.hidden = typed.choice !== "date";
+    plan[key] = day.hidden ? typed.choice : (new Date(typed.date).toJSON() ?? "no date");
+    changed();
+  });
+  const day = edit.text("date", "Date and time", `In your time zone, ${zone}.`, { type: "datetime-local" });
+  day.hidden = isChoice;
+  return [edit.choice("choice", label, choices, undefined), day];
+}
+
+/** @type {(plan: Record<string, any>, changed: () => void) => unknown[]} */
+export const openingFields = (plan, changed) => timeFields(plan, "opens", "Voting opens", [[undefined, "At the launch"], ["date", "On a date"]], changed);
+
+/** @type {(plan: Record<string, any>, changed: () => void) => unknown[]} */
+export const movingFields = (plan, changed) => [
+  timeFields(plan, "earliest_close", "You may close it early", [[undefined, "Once everybody has voted"], ["0s", "At any time"], ["date", "From a date"]], changed),
+  timeFields(plan, "latest_close", "You may extend it", [[undefined, "By as long again, up to a week"], ["date", "Up to a date"]], changed),
+];
+
+/** @type {(path: string, latest: () => Promise<Status>) => unknown[]} */
+export function moveButtons(path, latest) {
+  const close = async () => {
+    const { cannot_close, voters, voted } = await latest();
+    if (cannot_close) throw new Problem(cannot_close);
+    confirm("Close this poll now?", `${voted} of ${voters} have voted. It closes in three seconds, for good.`, "Close the poll", () => api("POST", `${path}/close`));
+  };
+  return [button("extend", "", "Extend…", async () => extensionDialog(await latest(), path)), button("close-early", "", "Close now…", close)];
+}
+
+/** @type {(poll: Status, path: string) => void} */
+function extensionDialog({ closes_ms, latest_close_ms }, path) {
+  if (latest_close_ms <= closes_ms) throw new Problem("This poll cannot stay open any longer. That limit was fixed at its launch.");
+  const when = { at: localInput(Math.min(closes_ms + dayMs, latest_close_ms)) };
+  const extend = async () => {
+    const closes = new Date(when.at).getTime();
+    await api("POST", `${path}/extend`, closes);
+    closeDialog();
+    return `It now closes ${date(closes)}. Reminders that are still to come have moved with it.`;
+  };
+  dialog("Extend this poll", form("confirm", "Extend it", extend,
+    h("p.small", `It closes ${date(closes_ms)}, and can stay open until ${date(latest_close_ms)}. Voters see the new time, and the result shows each move.`),
+    editing(when, "extend").text("at", "The new close", `In your time zone, ${zone}.`, { type: "datetime-local", required: true })));
+}
