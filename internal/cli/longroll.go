@@ -4,7 +4,9 @@ import (
 	"bufio"
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
+	"iter"
 	"os"
 	"reflect"
 	"slices"
@@ -13,14 +15,14 @@ import (
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 )
 
-// partSize bounds how much of a standing roll's text is read at once. A part takes some fifteen times that in memory.
-const partSize = 8 << 20
+// readAtOnce bounds how much of a standing roll's text is being read, whole or in parts. Its rows take many times that in memory.
+const readAtOnce, partsAtOnce = 8 << 20, 4
 
 // readList reads a standing roll's first members. The view is of the first part, which is all but a very long file.
-func (r *rollSource) readList(partSize int) (*roll.List, rollView, error) {
+func (r *rollSource) readList(atOnce int) (*roll.List, rollView, error) {
 	var first *rollView
 	parts := func(take func(roll.Roll, roll.Form) error) error {
-		return r.eachPart(partSize, func(v rollView) error {
+		return r.eachPart(atOnce, func(v rollView) error {
 			if first == nil {
 				first = new(v)
 				first.Roll = v.Roll.MayBeTotals()
@@ -60,24 +62,32 @@ func (r *rollSource) eachPart(size int, take func(rollView) error) error {
 		}
 		return take(v)
 	}
-	headings, err := text.ReadBytes('\n')
-	for rowsAbove := 0; err == nil; {
-		rows, readErr := text.Peek(size)
-		if readErr == nil {
-			rows = rows[:roll.EndOfRows(rows)]
-		} else if !errors.Is(readErr, io.EOF) {
-			return readErr
-		} else if len(bytes.TrimSpace(rows)) == 0 {
-			return nil
-		}
-		var v rollView
-		if v, err = r.readPart(slices.Concat(headings, rows), rowsAbove); err == nil {
-			rowsAbove = v.Roll[len(v.Roll)-1].Row - 1
+	return inOrder(partsAtOnce, r.parts(text, size/partsAtOnce), take)
+}
+
+// parts gives the work of reading each, under the file's first line.
+func (r *rollSource) parts(text *bufio.Reader, size int) iter.Seq[func() (rollView, error)] {
+	return func(yield func(func() (rollView, error)) bool) {
+		headings, err := text.ReadBytes('\n')
+		for rowsAbove := 0; err == nil; {
+			var rows []byte
+			var count int
+			if rows, err = text.Peek(size); err == nil {
+				rows, count = roll.WholeRows(rows)
+			} else if len(bytes.TrimSpace(rows)) == 0 {
+				break
+			}
+			part, above := slices.Concat(headings, rows), rowsAbove
+			if !yield(func() (rollView, error) { return r.readPart(part, above) }) {
+				return
+			}
+			rowsAbove += count
 			text.Discard(len(rows)) // they are in its buffer
-			err = take(v)
+		}
+		if !errors.Is(err, io.EOF) || !bytes.HasSuffix(headings, []byte("\n")) {
+			yield(func() (rollView, error) { return rollView{}, fmt.Errorf("reading the lines of %s: %w", r.Roll, err) })
 		}
 	}
-	return err
 }
 
 func (r *rollSource) readPart(text []byte, rowsAbove int) (rollView, error) {

@@ -3,6 +3,7 @@ package cli
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/csv"
@@ -11,7 +12,6 @@ import (
 	"os"
 	"runtime"
 	"slices"
-	"sync"
 
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/organiser"
@@ -76,38 +76,45 @@ func (f *passFile) write(ctx context.Context, to io.Writer, report func(done, to
 		w.WriteString(organiser.ByteOrderMark)
 	}
 	csv.NewWriter(w).WriteAll([][]string{f.row("serial", "name", "weight", "credential", "link", "second_link", "email", "group")})
-	done := 0
-	return f.voters(func(voters []organiser.Voter) error {
-		for _, text := range f.sign(voters) {
-			text.WriteTo(w)
-		}
-		done += len(voters)
-		report(done, f.size)
-		if err := w.Flush(); err != nil {
-			return err
-		}
-		return ctx.Err()
-	})
-}
-
-// sign uses every core, since it is most of the time that a large roll takes.
-func (f *passFile) sign(voters []organiser.Voter) (texts []*bytes.Buffer) {
-	var signing sync.WaitGroup
-	defer signing.Wait()
-	for share := range slices.Chunk(voters, 1+len(voters)/runtime.GOMAXPROCS(0)) {
-		text := new(bytes.Buffer)
-		texts = append(texts, text)
-		signing.Go(func() {
-			rows := csv.NewWriter(text) // a buffer cannot fail
-			defer rows.Flush()
-			for _, v := range share {
-				pass := f.register.Pass(v)
-				link, second := client.Links(f.sites, pass)
-				rows.Write(f.row(fmt.Sprint(pass.Serial), cell(v.Name), string(weighed(v.Weight, f.register.Decimals())), pass.Text(), link, second, cell(v.Email), cell(v.Group)))
+	var done int
+	var readErr error
+	shares := func(yield func(func() (signedRows, error)) bool) {
+		readErr = f.voters(func(voters []organiser.Voter) error {
+			for share := range slices.Chunk(voters, passesAtOnce) {
+				if !yield(func() (signedRows, error) { return f.sign(share), ctx.Err() }) {
+					return context.Canceled
+				}
 			}
+			return nil
 		})
 	}
-	return texts
+	// Signing is most of the time that a large roll takes. So many shares keep every core busy while the next batch is read.
+	err := inOrder(4*runtime.GOMAXPROCS(0), shares, func(rows signedRows) error {
+		done += rows.count
+		report(done, f.size)
+		_, err := w.Write(rows.text)
+		return err
+	})
+	return cmp.Or(err, readErr, w.Flush())
+}
+
+const passesAtOnce = 1024
+
+type signedRows struct {
+	text  []byte
+	count int
+}
+
+func (f *passFile) sign(voters []organiser.Voter) signedRows {
+	var text bytes.Buffer
+	rows := csv.NewWriter(&text) // a buffer cannot fail
+	for _, v := range voters {
+		pass := f.register.Pass(v)
+		link, second := client.Links(f.sites, pass)
+		rows.Write(f.row(fmt.Sprint(pass.Serial), cell(v.Name), string(weighed(v.Weight, f.register.Decimals())), pass.Text(), link, second, cell(v.Email), cell(v.Group)))
+	}
+	rows.Flush()
+	return signedRows{text.Bytes(), len(voters)}
 }
 
 // row leaves out the address and the group if nobody has either.

@@ -65,7 +65,7 @@ func (rc *rollCreation) run(ctx context.Context, s *session, args []string) (err
 		return err
 	}
 	rc.source.Roll = args[0]
-	if rc.members, rc.sample, err = rc.source.readList(partSize); err != nil {
+	if rc.members, rc.sample, err = rc.source.readList(readAtOnce); err != nil {
 		return err
 	}
 	if rc.restore != 0 {

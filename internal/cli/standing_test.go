@@ -144,9 +144,9 @@ func FuzzALongRollReadsAsAShortOne(f *testing.F) {
 	f.Add("A,a@example.org,1\nB,b@example.org,2\nC,c@example.org,3\nD,d@example.org,1\nE,A@example.org,1\n")
 	f.Fuzz(func(t *testing.T, rows string) {
 		source := rollSource{Roll: filepath.Join(t.TempDir(), "roll.csv")}
-		os.WriteFile(source.Roll, []byte("name,email,weight\n"+rows), 0o600)
+		os.WriteFile(source.Roll, []byte(club(90, 96)+rows), 0o600)
 		whole, wholeErr := source.read()
-		list, _, err := source.readList(64)
+		list, _, err := source.readList(128)
 		if err != nil {
 			if wholeErr == nil && strings.HasPrefix(club(0, 30), "name,email,weight\n"+rows) {
 				t.Fatal(err)
@@ -158,9 +158,6 @@ func FuzzALongRollReadsAsAShortOne(f *testing.F) {
 			got = append(got, v)
 			return nil
 		})
-		for i := range min(len(got), len(whole.Roll)) {
-			got[i].Row = whole.Roll[i].Row // empty rows at the end of a part are not counted
-		}
 		if isRepeat := wholeErr != nil && strings.Contains(wholeErr.Error(), "also in row"); err == nil && (isRepeat || (wholeErr == nil && !reflect.DeepEqual(got, whole.Roll))) {
 			t.Errorf("in parts it is %v, and whole %v, %v", got, whole.Roll, wholeErr)
 		}

@@ -20,16 +20,16 @@ func Whole(voters Roll, form Form) Parts {
 	return func(take func(Roll, Form) error) error { return take(voters, form) }
 }
 
-// EndOfRows returns the length of the whole rows at the start of some CSV.
-func EndOfRows(text []byte) (end int) {
+// WholeRows returns those at the start of some CSV, and how many they are.
+func WholeRows(text []byte) (whole []byte, rows int) {
 	var read, quotes int
 	for line := range bytes.Lines(text) {
 		read, quotes = read+len(line), quotes+bytes.Count(line, []byte{'"'})
 		if quotes%2 == 0 && line[len(line)-1] == '\n' {
-			end = read
+			whole, rows = text[:read], rows+1
 		}
 	}
-	return end
+	return whole, rows
 }
 
 // A List is the first members of a standing roll, who need not fit in memory.

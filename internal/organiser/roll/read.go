@@ -199,6 +199,10 @@ func (r *reading) isDecimalMark(mark string) bool {
 }
 
 func (r *reading) weight(row int, text string) uint64 {
+	// Nearly all are plain digits, and the patterns below were two fifths of the time that a roll took to read.
+	if whole, err := strconv.ParseUint(text, 10, 64); err == nil && whole > 0 && whole <= MaxWeight/r.layout.Decimals.One() {
+		return whole * r.layout.Decimals.One()
+	}
 	text = inDigits(text)
 	match := number.FindStringSubmatch(text)
 	switch {
