@@ -82,6 +82,12 @@ type Poll struct {
 	Questions                              []Question
 	Voters                                 []Voter
 	Closes                                 time.Time
+	// No ballot is taken before Opens. The close can be moved from EarliestClose to LatestClose, which is paid for. Left at zero,
+	// the poll closes early only once everybody has voted, and can be extended by as long again, up to a week.
+	Opens, EarliestClose, LatestClose time.Time
+	// Changes is how often each voter may change their vote. It is off because a dishonest page could then change
+	// one later; set it if voters will check their receipts after the close (journal/changing-a-vote.md).
+	Changes uint32
 	// Committee is how many operators share the key, of whom a majority can open the total.
 	// Zero means 21 if 30 operators are present, and otherwise 11.
 	Committee uint32
@@ -121,7 +127,9 @@ func (p Poll) spec(key ed25519.PrivateKey) *api.JobSpec {
 		Committee: p.Committee, Registrar: key.Public().(ed25519.PublicKey), VotesMayShow: p.VotesMayShow,
 		ClosesMs: p.Closes.UnixMilli(), RollSize: size, MaxVoters: size + inner.Spare(size), MinBallots: p.MinBallots, GroupMinimum: p.GroupMinimum,
 		CellMinimum: p.CellMinimum, WeightDecimals: p.WeightDecimals, Quorum: p.Quorum, TiesByLot: p.TiesByLot,
+		OpensMs: msOf(p.Opens), EarliestCloseMs: msOf(p.EarliestClose), Changes: p.Changes,
 	}
+	spec.LatestCloseMs = cmp.Or(msOf(p.LatestClose), inner.DefaultLatestClose(spec, time.Now()))
 	for _, q := range p.Questions {
 		spec.Questions = append(spec.Questions, q.message())
 	}
@@ -144,28 +152,43 @@ func (p Poll) spec(key ed25519.PrivateKey) *api.JobSpec {
 	return spec
 }
 
+func msOf(t time.Time) int64 {
+	if t.IsZero() {
+		return 0
+	}
+	return t.UnixMilli()
+}
+
 // check refuses a poll that could give votes away, or only fail. The ledger would take it, and keep the charge.
 // It also names the details in the spec, since they are part of the price.
 func (n *Network) check(poll Poll, spec *api.JobSpec) error {
 	if _, err := inner.Describe(spec, poll.details()); err != nil {
 		return err
 	}
-	crowds, ranked := inner.Crowds{}, slices.ContainsFunc(poll.Questions, func(q Question) bool { return q.Kind == STV })
-	for _, v := range poll.Voters {
-		crowds[inner.Crowd{Group: v.Group, Weight: v.weight(spec)}]++
-		if _, ok := v.cell(spec); !ok {
-			return errors.New("some voters have a group, and some have none, or not one of each breakdown")
-		}
-		if ranked && v.weight(spec) != 1 {
-			return api.Refuse(api.Reason_REASON_INVALID_JOB, "a poll with a transferable vote counts every ballot once, and these voters have weights")
-		}
+	ranked := slices.ContainsFunc(poll.Questions, func(q Question) bool { return q.Kind == STV })
+	if ranked && slices.ContainsFunc(poll.Voters, func(v Voter) bool { return v.weight(spec) != 1 }) {
+		return api.Refuse(api.Reason_REASON_INVALID_JOB, "a poll with a transferable vote counts every ballot once, and these voters have weights")
 	}
-	if err := inner.RefuseExposed(crowds.Exposed()); err != nil && !poll.VotesMayShow {
-		return api.Refuse(api.Reason_REASON_INVALID_JOB, "%v; round the weights, or set VotesMayShow", err)
+	if err := checkVoters(poll.Voters, spec, poll.VotesMayShow); err != nil {
+		return err
 	}
 	spec = inner.WithDefaults(n.client().Genesis(), spec)
 	if spec.MinBallots > spec.MaxVoters {
 		return api.Refuse(api.Reason_REASON_INVALID_JOB, "the poll could only fail: it needs %d ballots (MinBallots), and has room for %d voters", spec.MinBallots, spec.MaxVoters)
+	}
+	return nil
+}
+
+func checkVoters(voters []Voter, spec *api.JobSpec, votesMayShow bool) error {
+	crowds := inner.Crowds{}
+	for _, v := range voters {
+		crowds[inner.Crowd{Group: v.Group, Weight: v.weight(spec)}]++
+		if _, ok := v.cell(spec); !ok {
+			return errors.New("some voters have a group, and some have none, or not one of each breakdown")
+		}
+	}
+	if err := inner.RefuseExposed(crowds.Exposed()); err != nil && !votesMayShow {
+		return api.Refuse(api.Reason_REASON_INVALID_JOB, "%v; round the weights, or set VotesMayShow", err)
 	}
 	return nil
 }
@@ -225,30 +248,4 @@ func (n *Network) Create(ctx context.Context, key ed25519.PrivateKey, poll Poll)
 		links = append(links, link)
 	}
 	return number, links, nil
-}
-
-// Cancel ends a poll in which nobody has voted, and has its fee refunded, but not its charge.
-func (n *Network) Cancel(ctx context.Context, key ed25519.PrivateKey, number uint64) error {
-	return n.client().Cancel(ctx, key, number)
-}
-
-// A Status says how far a poll has come. Until it has ended, Voted is one gateway's word.
-type Status struct {
-	Title         string
-	Closes        time.Time
-	Voters, Voted uint32
-	// Ended is set once [Network.Result] has nothing to wait for.
-	Ended bool
-}
-
-// Status does not wait for anything to happen.
-func (n *Network) Status(ctx context.Context, number uint64) (Status, error) {
-	job, err := n.client().Job(ctx, number)
-	if err != nil {
-		return Status{}, err
-	}
-	return Status{
-		Title: job.Spec().GetTitle(), Closes: time.UnixMilli(job.ClosesMs()),
-		Voters: job.RollSize(), Voted: job.GetTurnout().GetBallots(), Ended: job.GetStage().Final(),
-	}, nil
 }

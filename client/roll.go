@@ -105,11 +105,14 @@ func (r *Roll) NumberOf(place uint32) uint32 {
 	return r.shuffle(place)
 }
 
-func (r *Roll) shuffle(number uint32) uint32 {
-	if shuffled := r.shuffled(); int64(number) < int64(len(shuffled)) {
-		return shuffled[number]
+func (r *Roll) shuffle(number uint32) uint32 { return numberAt(r.shuffled(), number) }
+
+// numberAt leaves those who were added later in their order.
+func numberAt(first []uint32, place uint32) uint32 {
+	if int64(place) < int64(len(first)) {
+		return first[place]
 	}
-	return number
+	return place
 }
 
 // Room is how many voters of weight 1 the poll can take, spares included. Their numbers count from 0.

@@ -83,6 +83,16 @@ func (r *VoterRoll) apply(change *api.RollChanged) {
 	}
 }
 
+// After returns the roll as a change leaves it. The change may be nil.
+func (r *VoterRoll) After(change *api.ChangeRoll) *VoterRoll {
+	if change == nil {
+		return r
+	}
+	next := &VoterRoll{proto.CloneOf(r.VoterRoll), maps.Clone(r.Generations)}
+	next.apply(&api.RollChanged{Revision: r.Revision + 1, Size: max(r.Size, change.Size), ListDigest: change.ListDigest, Generations: change.Generations})
+	return next
+}
+
 // MakeRoll makes a standing roll at payer's cost, and returns its id once the log
 // shows it. After an [*UnsettledError], calling again could make a second.
 func (c *Client) MakeRoll(ctx context.Context, payer ed25519.PrivateKey, roll *api.MakeRoll) (uint64, error) {
@@ -130,19 +140,29 @@ func (c *Client) ChangeRoll(ctx context.Context, payer, registrar ed25519.Privat
 
 // RequestOnRoll is [Client.Request] for a poll of a standing roll. It is refused as Stale if the roll has changed since it was read.
 func (c *Client) RequestOnRoll(ctx context.Context, payer, registrar ed25519.PrivateKey, roll *VoterRoll, spec *api.JobSpec) (uint64, error) {
+	return c.RequestDescribedOnRoll(ctx, payer, registrar, roll, spec, nil)
+}
+
+// RequestDescribedOnRoll is for a poll whose options may have details. [Describe] must have named them in the spec.
+func (c *Client) RequestDescribedOnRoll(ctx context.Context, payer, registrar ed25519.PrivateKey, roll *VoterRoll, spec *api.JobSpec, details *api.Details) (uint64, error) {
+	quote, err := c.QuoteOnRoll(ctx, roll, spec)
+	if err != nil {
+		return 0, err
+	}
+	signed, err := c.SignOnRoll(ctx, payer, registrar, quote.Spec, details, records.NewNonce())
+	if err != nil {
+		return 0, err
+	}
+	return c.Settle(ctx, signed)
+}
+
+// QuoteOnRoll is [Client.Quote] for such a request.
+func (c *Client) QuoteOnRoll(ctx context.Context, roll *VoterRoll, spec *api.JobSpec) (*Quote, error) {
 	spec = proto.CloneOf(spec)
 	spec.Roll, spec.RollRevision, spec.Registrar, spec.Breakdowns = roll.Id, roll.Revision, roll.Registrar, roll.Breakdowns
 	// The defaults follow from the roll's size, which the request itself must leave out.
 	spec.RollSize = roll.Size
 	sized := WithDefaults(c.genesis, spec)
 	spec.RollSize, spec.MaxVoters, spec.MinBallots = 0, sized.MaxVoters, sized.MinBallots
-	quote, err := c.Quote(ctx, spec)
-	if err != nil {
-		return 0, err
-	}
-	signed, err := c.countersign(ctx, payer, registrar, records.NewNonce(), &api.Write{Action: &api.Write_Request{Request: quote.Spec}})
-	if err != nil {
-		return 0, err
-	}
-	return c.Settle(ctx, signed)
+	return c.Quote(ctx, spec)
 }

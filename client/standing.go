@@ -1,0 +1,254 @@
+package client
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
+	inner "github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
+)
+
+// Members is the caller's whole list of a [StandingRoll]'s voters. It is only checked, as a [Poll]'s is, and is not sent.
+type Members struct {
+	Voters []Voter
+	// These two are as in a [Poll]. A roll's groups are those of its first voters, for good.
+	Breakdowns   []string
+	VotesMayShow bool
+}
+
+// A StandingRoll serves many polls with one link for each member. It is safe for concurrent use.
+//
+// It is for the caller to keep the list, in which a member has one place for good, even once revoked.
+type StandingRoll struct {
+	network          *Network
+	networkID        [32]byte
+	payer, registrar ed25519.PrivateKey
+	gateways         []string
+	// shuffled returns the public numbers of the first members.
+	shuffled func() []uint32
+	// turn lets one write be made at a time. Side by side, all but one would be refused as Stale.
+	turn  *semaphore.Weighted
+	known atomic.Pointer[inner.VoterRoll]
+}
+
+// CreateRoll pays for a standing roll from key's account, and returns its number.
+func (n *Network) CreateRoll(ctx context.Context, key ed25519.PrivateKey, members Members) (uint64, error) {
+	spec := Poll{Voters: members.Voters, Breakdowns: members.Breakdowns}.spec(key)
+	if err := checkVoters(members.Voters, spec, members.VotesMayShow); err != nil {
+		return 0, err
+	}
+	nonce := records.NewNonce()
+	roll := &api.MakeRoll{
+		Registrar: keyfile.Public(inner.DeriveRegistrar(key, nonce[:])), Size: spec.RollSize, Breakdowns: inner.WithDefaults(n.client().Genesis(), spec).Breakdowns,
+	}
+	write, err := n.client().SignRoll(ctx, key, roll, nonce)
+	if err != nil {
+		return 0, err
+	}
+	return n.Settle(ctx, write)
+}
+
+// StandingRoll reads a roll that this package or the JavaScript module made with this key.
+// It learns of another program's changes only when it next writes.
+func (n *Network) StandingRoll(ctx context.Context, key ed25519.PrivateKey, number uint64) (*StandingRoll, error) {
+	first, nonce, err := n.client().StandingRollAsMade(ctx, number)
+	if err != nil {
+		return nil, err
+	}
+	registrar := inner.DeriveRegistrar(key, nonce[:])
+	if !slices.Equal(keyfile.Public(registrar), first.Registrar) {
+		return nil, fmt.Errorf("%w of roll %d", inner.ErrNotRegistrar, number)
+	}
+	if len(first.ListDigest) > 0 {
+		return nil, fmt.Errorf("the console or the command keeps the list of roll %d", number)
+	}
+	roll, err := n.client().GetRoll(ctx, number)
+	if err != nil {
+		return nil, err
+	}
+	settings, err := n.client().Settings(ctx)
+	if err != nil {
+		return nil, err
+	}
+	r := &StandingRoll{network: n, networkID: n.client().Genesis().ID(), payer: key, registrar: registrar, turn: semaphore.NewWeighted(1)}
+	r.shuffled = sync.OnceValue(func() []uint32 { return inner.ShuffledNumbers(registrar, int(first.Size)) })
+	r.known.Store(roll)
+	for _, gateway := range settings.Gateways {
+		r.gateways = append(r.gateways, gateway.URL)
+	}
+	return r, nil
+}
+
+// Size is how many places the roll has.
+func (r *StandingRoll) Size() uint32 { return r.known.Load().Size }
+
+// PublicNumber returns what receipts and the log show for a place in the list.
+func (r *StandingRoll) PublicNumber(place uint32) uint32 { return numberAt(r.shuffled(), place) }
+
+// Link is as for a [Roll]. It gives the same link each time, until that is replaced.
+func (r *StandingRoll) Link(place uint32, voter Voter) (link, second string, err error) {
+	roll := r.known.Load()
+	member, err := r.memberAt(roll, place)
+	if err != nil {
+		return "", "", err
+	}
+	spec := groupedAs(roll, new(api.JobSpec))
+	cell, ok := voter.cell(spec)
+	if !ok {
+		return "", "", fmt.Errorf("%q is none of the groups %q", voter.Group, spec.GroupNames())
+	}
+	terms := ballot.Terms{Roll: roll.Id, Serial: member.Serial, Generation: member.Generation, Group: cell, Weight: voter.weight(spec)}
+	link, second = inner.Links(r.gateways, ballot.DerivePass(r.registrar, r.networkID, terms))
+	return link, second, nil
+}
+
+func (r *StandingRoll) memberAt(roll *inner.VoterRoll, place uint32) (*api.Generation, error) {
+	serial := r.PublicNumber(place)
+	if place >= roll.Size || roll.Generations[serial] == inner.Withdrawn {
+		return nil, fmt.Errorf("roll %d has no member at place %d", roll.Id, place)
+	}
+	return &api.Generation{Serial: serial, Generation: roll.Generations[serial]}, nil
+}
+
+// Enlarge admits those who have been added to the end of the list, to the roll's open polls too.
+func (r *StandingRoll) Enlarge(ctx context.Context, members Members) error {
+	return r.change(ctx, func(roll *inner.VoterRoll) (*api.ChangeRoll, error) {
+		if len(members.Voters) <= int(roll.Size) {
+			return nil, nil
+		}
+		return &api.ChangeRoll{Size: uint32(len(members.Voters))}, checkVoters(r.present(roll, members.Voters), groupedAs(roll, new(api.JobSpec)), members.VotesMayShow)
+	})
+}
+
+// Replace withdraws a lost link, and [StandingRoll.Link] then gives a new one. A ballot that was counted stays counted.
+func (r *StandingRoll) Replace(ctx context.Context, place uint32) error {
+	return r.change(ctx, func(roll *inner.VoterRoll) (*api.ChangeRoll, error) {
+		member, err := r.memberAt(roll, place)
+		if err != nil {
+			return nil, err
+		}
+		member.Generation++
+		return &api.ChangeRoll{Generations: []*api.Generation{member}}, nil
+	})
+}
+
+// Revoke withdraws a member's link for good.
+func (r *StandingRoll) Revoke(ctx context.Context, place uint32) error {
+	return r.change(ctx, func(roll *inner.VoterRoll) (*api.ChangeRoll, error) {
+		if roll.Generations[r.PublicNumber(place)] == inner.Withdrawn {
+			return nil, nil
+		}
+		member, err := r.memberAt(roll, place)
+		return &api.ChangeRoll{Generations: []*api.Generation{{Serial: member.GetSerial(), Generation: inner.Withdrawn}}}, err
+	})
+}
+
+func (r *StandingRoll) change(ctx context.Context, plan func(*inner.VoterRoll) (*api.ChangeRoll, error)) error {
+	return r.following(ctx, func(roll *inner.VoterRoll) error {
+		var planned *api.ChangeRoll
+		roll, err := r.network.client().ChangeRoll(ctx, r.payer, r.registrar, roll, func(roll *inner.VoterRoll) (_ *api.ChangeRoll, err error) {
+			planned, err = plan(roll)
+			return planned, err
+		})
+		if err == nil {
+			r.known.Store(roll.After(planned))
+		}
+		return err
+	})
+}
+
+// following calls write with the roll as it is, and again whenever another writer has come first.
+func (r *StandingRoll) following(ctx context.Context, write func(*inner.VoterRoll) error) error {
+	if err := r.turn.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer r.turn.Release(1)
+	for stale := error(nil); ; {
+		roll, err := r.network.client().UpdateRoll(ctx, r.known.Load())
+		if err != nil {
+			return err
+		}
+		if last := r.known.Swap(roll); stale != nil && last.Revision == roll.Revision {
+			return stale
+		}
+		if stale = write(roll); api.ReasonOf(stale) != api.Reason_REASON_STALE {
+			return stale
+		}
+	}
+}
+
+// Price is [Network.Price] for [StandingRoll.Create].
+func (r *StandingRoll) Price(ctx context.Context, poll Poll) (price uint64, err error) {
+	err = r.following(ctx, func(roll *inner.VoterRoll) error {
+		spec, err := r.specOf(roll, poll)
+		if err != nil {
+			return err
+		}
+		quote, err := r.network.client().QuoteOnRoll(ctx, roll, spec)
+		if err == nil {
+			price = quote.Total()
+		}
+		return err
+	})
+	return price, err
+}
+
+// Create is [Network.Create] for a poll of this roll. Its Voters are the whole list. It counts weights, and gives
+// results by group, only if they have them.
+func (r *StandingRoll) Create(ctx context.Context, poll Poll) (number uint64, err error) {
+	err = r.following(ctx, func(roll *inner.VoterRoll) error {
+		spec, err := r.specOf(roll, poll)
+		if err != nil {
+			return err
+		}
+		number, err = r.network.client().RequestDescribedOnRoll(ctx, r.payer, r.registrar, roll, spec, poll.details())
+		return err
+	})
+	return number, err
+}
+
+func (r *StandingRoll) specOf(roll *inner.VoterRoll, poll Poll) (*api.JobSpec, error) {
+	switch {
+	case len(poll.Voters) != int(roll.Size):
+		return nil, fmt.Errorf("a poll of roll %d needs all its %d places as Voters", roll.Id, roll.Size)
+	case poll.WeightDecimals > 0:
+		return nil, errors.New("weights on a standing roll have no decimals")
+	}
+	poll.Voters, poll.Breakdowns = r.present(roll, poll.Voters), nil
+	spec := poll.spec(r.registrar)
+	spec.Groups, spec.GroupMinimum, spec.CellMinimum = nil, 0, 0
+	if len(roll.Breakdowns) > 0 && slices.ContainsFunc(poll.Voters, func(v Voter) bool { return v.Group != "" }) {
+		groupedAs(roll, spec).GroupMinimum, spec.CellMinimum = poll.GroupMinimum, poll.CellMinimum
+	}
+	spec.Unweighted = !slices.ContainsFunc(poll.Voters, func(v Voter) bool { return v.Weight > 1 })
+	return spec, r.network.check(poll, spec)
+}
+
+// present leaves out those who were revoked.
+func (r *StandingRoll) present(roll *inner.VoterRoll, list []Voter) (voters []Voter) {
+	for place, voter := range list {
+		if roll.Generations[r.PublicNumber(uint32(place))] != inner.Withdrawn {
+			voters = append(voters, voter)
+		}
+	}
+	return voters
+}
+
+// groupedAs has a spec give results by all of a roll's breakdowns.
+func groupedAs(roll *inner.VoterRoll, spec *api.JobSpec) *api.JobSpec {
+	spec.Breakdowns = roll.Breakdowns
+	for i := range roll.Breakdowns {
+		spec.UsedBreakdowns = append(spec.UsedBreakdowns, uint32(i))
+	}
+	return spec
+}
