@@ -1,6 +1,6 @@
 /** Creates Quorumglass polls and issues their passes. Whoever runs this holds the organiser's key, so keep it off voters' pages. */
 
-import type { ConnectOptions, Question, Refusal, Retrying } from "./quorumglass.js";
+import type { ConnectOptions, Poll, Question, Refusal, Result, Retrying } from "./quorumglass.js";
 
 /** key is the text of a key file. Its account pays for polls, and it signs their passes. */
 export function connectOrganiser(options: ConnectOptions & { key: string }): Promise<Organiser>;
@@ -28,9 +28,65 @@ export interface Organiser {
   quote(plan: Omit<Plan, "fee">, options?: Retrying & { onLoneWord?: (gateway: string) => void }): Promise<{ fee: number; maxCharge: number; committee?: number }>;
   /** Returns a poll that was created earlier with this key. */
   poll(id: number, options?: Retrying): Promise<Issuer>;
+
+  /** This key's polls, newest first, on one gateway's word. */
+  polls(options?: Retrying): AsyncGenerator<Listed>;
+  status(id: number, options?: Retrying): Promise<Status>;
+  /** Gives a poll's status now and as it changes, until it has ended. It may skip a stage, and sees the turnout every 10 s. */
+  watch(id: number, options?: Retrying): AsyncGenerator<Status>;
+  /** Waits for a poll to end, and returns what Network.result would. If it fails, the reason is PollFailed. */
+  wait(id: number, options?: Retrying): Promise<Result>;
+  /** Puts the close off, up to latestCloseMs. This and `close` return the new close, and are safe to repeat. */
+  extend(id: number, closesMs: number, options?: Retrying): Promise<number>;
+  /** Closes a poll some 3 s from now. It must have its minimum of ballots; and before earliestCloseMs, everybody's. */
+  close(id: number, options?: Retrying): Promise<number>;
+  /** Ends a poll in which nobody has voted, and has its fee refunded, but not its charge. */
+  cancel(id: number, options?: Retrying): Promise<void>;
+
+  /** Makes a standing roll, and returns its number. Its groups are fixed for good. */
+  createRoll(members: Members & Pick<Plan, "groups" | "breakdowns">, options?: Retrying): Promise<number>;
+  /** Returns a standing roll that this module or the Go client made with this key, as it is now. */
+  roll(id: number, options?: Retrying): Promise<StandingRoll>;
+
+  /** Finishes the request of any Unsettled error, at any time. It returns the number of the poll or roll. */
+  settle(request: string, options?: Retrying): Promise<number>;
 }
 
-/** It is not known yet whether a request has made a poll. Do not sign another: give this one to submitPoll. */
+export interface Listed extends Pick<Poll, "id" | "title" | "stage" | "failure" | "closesMs"> {
+  voters: number;
+  voted: number;
+}
+
+/** It is proved, except for voters and voted before the poll has ended. */
+export interface Status extends Listed, Pick<Poll, "roll" | "moves"> {}
+
+/** Your whole list, which is checked as a Plan's is, and not sent. */
+export type Members = Pick<Plan, "votesMayShow"> & { voters: Terms[] };
+
+/** Its voters are your whole list. The poll counts weights, and gives results by group, only if they have them. */
+export type RollPlan = Omit<Plan, "rollSize" | "groups" | "breakdowns" | "weightDecimals"> & Members;
+
+/** One link for each member serves all its polls. You keep the list, in which a member has one place for good, even once revoked. */
+export interface StandingRoll {
+  readonly id: number;
+  readonly size: number;
+  /** Makes a member's link, offline. It is the same each time, until it is replaced. Weights are whole numbers. */
+  issue(place: number, terms?: Terms): { pass: string; link: string; secondLink?: string };
+  /** The voter number that receipts and the log show for a place. */
+  numberOf(place: number): number;
+  /** Admits those who have been added to the end of the list, to its open polls too. */
+  enlarge(members: Members, options?: Retrying): Promise<void>;
+  /** Withdraws a lost link. `issue` then gives a new one. A ballot that was counted stays counted. */
+  replace(place: number, options?: Retrying): Promise<void>;
+  /** Withdraws a member's link for good. */
+  revoke(place: number, options?: Retrying): Promise<void>;
+  quote(plan: Omit<RollPlan, "fee">, options?: Retrying): ReturnType<Organiser["quote"]>;
+  createPoll(plan: RollPlan, options?: Retrying): Promise<{ id: number }>;
+  /** For Organiser.submitPoll, which refuses it as Stale if the roll has changed since. */
+  signPoll(plan: RollPlan, options?: Retrying): Promise<string>;
+}
+
+/** It is not known yet whether a call took effect. To call again could pay twice: give its request to settle, or a poll's to submitPoll. */
 export interface Unsettled extends Refusal {
   readonly reason: "Unavailable";
   readonly request: string;
@@ -81,6 +137,11 @@ export interface Plan {
 
   opensMs?: number;
   closesMs: number;
+  /** The close can be moved within these. By default not forward, and back by as long again, up to a week. The latest is paid for. */
+  earliestCloseMs?: number;
+  latestCloseMs?: number;
+  /** How often each voter may change their vote. It is off because a dishonest page could then change one later (journal/changing-a-vote.md). */
+  changes?: number;
   keygenWindowMs?: number;
   decryptWindowMs?: number;
   /** By default 21 if 30 operators are present, and otherwise 11. `quote` then says which. */
@@ -132,4 +193,10 @@ export interface Issuer {
    * however many passes it has. The second link, if the poll has another gateway, is for when the first is down.
    */
   issue(serial: number, terms?: Terms): { pass: string; link: string; secondLink?: string };
+  /** In a weighted poll, `issue` gives out a spare number only through this. List everybody, old and new: it refuses a weight that few of them share. */
+  withVoters(voters: Terms[]): Issuer;
+  /** Withdraws a voter number, in public and for good. If it has voted, the reason is AlreadyVoted. Its voter can then have a spare one. */
+  revoke(serial: number, options?: Retrying): Promise<void>;
+  /** Says how many voters there now are, for the public turnout. */
+  enlarge(voters: number, options?: Retrying): Promise<void>;
 }

@@ -8,21 +8,29 @@ import { issuePass } from "./crypto/pass.js";
 import { deriveRegistrar, goesByNumber, goesByPlace, newNonce, shuffledNumbers } from "./crypto/registrar.js";
 import { getPublicKey } from "./crypto/signature.js";
 import { encode } from "./log/encode.js";
-import { pause } from "./net/gateways.js";
 import { read } from "./net/read.js";
+import { firstRollFrom } from "./net/rolls.js";
 import { settle, urlsOf } from "./net/settle.js";
 import { readBest } from "./net/witnesses.js";
 import { checkClock, isSignedByQuorum, openWrite, settleWrite, signWrite, writeLifetimeMs } from "./net/write.js";
 import { unitsOf } from "./numbers.js";
+import { closeNow, defaultLatestClose, extend } from "./organising/closing.js";
+import { endOf, pollsOf, statusOf, watch } from "./organising/progress.js";
+import { RollBook } from "./organising/rollbook.js";
+import { StandingRoll } from "./organising/standing.js";
+import { cellOf, checkCrowds, checkNewcomer, crowdsOf, linksOf } from "./organising/voters.js";
+import { Writer } from "./organising/writer.js";
+import { rollSizeOf } from "./records.js";
 import { checked, Refusal } from "./refusal.js";
+import { readResult } from "./result.js";
 import { weighingOf } from "./weighing.js";
 
 const minuteMs = 60_000;
 const dayMs = 24 * 60 * minuteMs;
 const mostVoters = 2 ** 20;
-const leastHolders = 5;
 const [smallCommittee, largeCommittee, operatorsForLarge] = [11, 21, 30];
 
+const isWithin = (least, value, most) => Number.isInteger(value) && least <= value && value <= most;
 const between = (least, value, most) => Math.min(Math.max(least, value), most);
 
 export async function connectOrganiser({ key, ...options }) {
@@ -37,9 +45,11 @@ class Organiser {
   #network;
   #secret;
   #key;
+  #writer;
 
   constructor(network, secret) {
     [this.#network, this.#secret, this.#key] = [network, secret, toHex(getPublicKey(secret))];
+    this.#writer = new Writer(network, secret);
   }
 
   async quote(plan, options) {
@@ -83,30 +93,27 @@ class Organiser {
 
   async notify(id, to, options) {
     const receiver = new Receiver(to);
-    const { evidence, gateways, keys, link } = this.#network;
-    const ask = async (call) => {
-      const response = await call("GetJob", { id, withProof: true, atLeast: "STAGE_COMPLETE" });
-      return checked(() => evidence.record(id, response));
-    };
-    for (;;) {
-      const { final } = await read(gateways, link, ask, { ...options, keys });
-      if (final) return receiver.tell({ network: evidence.id, poll: id, outcome: final.failure || "Complete" }, options);
-      await pause(2000, options?.signal);
-    }
+    const { failure } = await endOf(this.#writer, id, options);
+    return receiver.tell({ network: this.#network.evidence.id, poll: id, outcome: failure ?? "Complete" }, options);
   }
 
   async createPoll(plan, options) {
     return this.submitPoll(await this.signPoll(plan, options), options);
   }
 
-  async signPoll(plan, options) {
+  signPoll(plan, options) {
+    return this.#sign(plan, options);
+  }
+
+  /** Only a poll of a standing roll is given a registrar's secret. Any other gets one of its own. */
+  async #sign(plan, options, ofRoll) {
     const { evidence, gateways, keys, link } = this.#network;
     await checkClock(this.#network, options);
     const { settings } = await read(gateways, link, (call) => this.#settingsFrom(call), { ...options, keys });
     if (!plan.committee) plan = { ...plan, committee: (await this.quote(plan, options)).committee };
     const nonce = newNonce(this.#secret);
-    const registrar = toHex(getPublicKey(deriveRegistrar(this.#secret, nonce)));
-    const signed = signWrite(this.#secret, evidence.id, { request: { ...this.#specOf(plan, settings), registrar } }, nonce);
+    const registrar = toHex(getPublicKey(ofRoll ?? deriveRegistrar(this.#secret, nonce)));
+    const signed = signWrite(this.#secret, evidence.id, { request: { ...this.#specOf(plan, settings), registrar } }, nonce, ofRoll);
     return JSON.stringify({ ...signed, savedAttachment: detailsFor(plan.questions)?.attachment });
   }
 
@@ -134,14 +141,68 @@ class Organiser {
     return this.#issuerOf(record, nonce);
   }
 
+  polls(options) {
+    return pollsOf(this.#writer, this.#key, options);
+  }
+
+  status(id, options) {
+    return statusOf(this.#writer, id, options);
+  }
+
+  watch(id, options) {
+    return watch(this.#writer, id, options);
+  }
+
+  async wait(id, options) {
+    await endOf(this.#writer, id, options);
+    return readResult((ask) => this.#writer.read(ask, options), this.#network.evidence, id);
+  }
+
+  extend(id, closesMs, options) {
+    return extend(this.#writer, id, closesMs, options);
+  }
+
+  close(id, options) {
+    return closeNow(this.#writer, id, options);
+  }
+
+  async cancel(id, options) {
+    await this.#writer.make({ cancel: { job: id } }, options);
+  }
+
+  async settle(request, options) {
+    const signed = JSON.parse(request);
+    return openWrite(signed).request ? (await this.submitPoll(request, options)).id : this.#writer.settle(signed, options);
+  }
+
+  async createRoll({ voters, votesMayShow, ...grouping }, options) {
+    if (votesMayShow !== true) checkCrowds(voters);
+    const [nonce, { breakdowns }] = [newNonce(this.#secret), asVersion3(grouping)];
+    for (const { group } of voters) cellOf(breakdowns.map(({ groups }) => groups), group); // since a roll's groups are fixed for good
+    const makeRoll = { registrar: toHex(getPublicKey(deriveRegistrar(this.#secret, nonce))), size: voters.length, breakdowns };
+    return this.#writer.make({ makeRoll }, options, undefined, nonce);
+  }
+
+  async roll(id, options) {
+    const { evidence } = this.#network;
+    const [first, { settings }] = await this.#writer.read((call) => Promise.all([firstRollFrom(call, evidence, id), this.#settingsFrom(call)]), options);
+    const registrar = deriveRegistrar(this.#secret, fromBase64(first.nonce));
+    if (!first.isStanding || toHex(getPublicKey(registrar)) !== first.registrar) throw new Refusal("NotAllowed", `${id} is not a standing roll of this key`);
+    if (first.listDigest) throw new Refusal("NotAllowed", `the console or the command keeps the list of roll ${id}`);
+    const book = new RollBook(this.#writer, id, registrar);
+    const requesting = { quote: this.quote.bind(this), sign: (plan, options) => this.#sign(plan, options, registrar), submit: this.submitPoll.bind(this) };
+    return new StandingRoll({ book, registrar, networkId: evidence.id, sites: urlsOf(settings), ...requesting }, await book.read(options));
+  }
+
   #specOf({ votesMayShow, tieBreak, ...written }, settings) {
     if (tieBreak !== undefined && tieBreak !== "lot") throw new TypeError('tieBreak can only be "lot"');
     const plan = withDefaults(written, settings);
-    const { voters, ...spec } = { ...plan, ...weighingOf(plan), tiesByLot: tieBreak === "lot" };
+    const { voters, ...spec } = { ...plan, ...weighingOf(plan), tiesByLot: tieBreak === "lot", votesMayShow: votesMayShow === true };
     if (votesMayShow !== true) checkWeights(spec, voters);
     // The ledger would take such a poll, and keep the charge.
     if (Number(spec.minBallots) > Number(spec.maxVoters)) throw new RangeError(`the poll could only fail: it needs ${spec.minBallots} ballots (minBallots), and has room for ${spec.maxVoters} voters`);
-    return { ...asVersion3(spec), questions: plan.questions.map(requestedQuestion), ...detailsFor(plan.questions)?.fields, registrar: this.#key };
+    const ofRoll = spec.roll ? { rollSize: 0 } : { registrar: this.#key };
+    return { ...asVersion3(spec), questions: plan.questions.map(requestedQuestion), ...detailsFor(plan.questions)?.fields, ...ofRoll };
   }
 
   async #request(call, id) {
@@ -152,6 +213,10 @@ class Organiser {
 
   #issuerOf({ id, requested }, nonce = "") {
     const { maxVoters, maxWeight, rollSize = 0, registrar, version = 2, roll = id, groups, breakdowns = [], weightDecimals = 0, unweighted } = requested.spec;
+    const refuse = () => {
+      throw new RangeError(`the voters of poll ${id} are those of standing roll ${roll}`);
+    };
+    if (Number(roll) !== id) return { id, voterNumbers: maxVoters, numberOf: refuse, issue: refuse, revoke: refuse, enlarge: refuse, withVoters: refuse };
     const groupLists = groups ? [groups] : breakdowns.map((breakdown) => breakdown.groups);
     const own = deriveRegistrar(this.#secret, fromBase64(nonce));
     const secret = [this.#secret, own].find((secret) => toHex(getPublicKey(secret)) === registrar);
@@ -161,38 +226,37 @@ class Organiser {
     // In a poll of the Go client, a number must mean the same voter here as it does there.
     const shown = goesByPlace(this.#secret, fromBase64(nonce)) ? shuffled : (serial) => serial;
     const numberOf = requested.spec.listDigest || goesByNumber(this.#secret, fromBase64(nonce)) ? shuffled : (place) => place;
-    const issue = (serial, { weight = 1, group } = {}) => {
-      if (Number(roll) !== id) throw new RangeError(`poll ${id} has a standing roll, whose passes this module does not issue`);
-      const isWithin = (least, value, most) => Number.isInteger(value) && least <= value && value <= most;
+    const checkNumber = (serial) => {
       if (!isWithin(0, serial, maxVoters - 1)) throw new RangeError(`the poll's voter numbers run from 0 to ${maxVoters - 1}`);
+    };
+    const issueAmong = (crowds) => (serial, { weight = 1, group } = {}) => {
+      checkNumber(serial);
       const [units, most, one] = [unitsOf(weight, weightDecimals), unweighted ? 1 : Number(maxWeight), 10 ** weightDecimals];
       if (!isWithin(1, units, most)) throw new RangeError(`a weight in this poll is ${1 / one} to ${most / one}`);
       const terms = { poll: id, serial: shown(serial), weight: units, group: cellOf(groupLists, group) };
+      const isPlain = units === one && Number(maxWeight) === one * maxVoters;
+      if (serial >= rollSizeOf({ requested }) && version > 2 && !requested.spec.votesMayShow && !isPlain) checkNewcomer({ weight, group }, crowds);
       const pass = issuePass(formats[version], secret, fromHex(this.#network.evidence.id), terms);
       return { pass, ...linksOf(urlsOf(requested), terms, pass) };
     };
-    return { id, voterNumbers: maxVoters, numberOf, issue };
+    const book = new RollBook(this.#writer, id, secret);
+    const revoke = async (serial, options) => {
+      checkNumber(serial);
+      await book.withdraw(shown(serial), options);
+    };
+    const enlarge = async (voters, options) => {
+      checkNumber(voters - 1);
+      await book.grow(voters, options);
+    };
+    const among = (crowds) => ({ id, voterNumbers: maxVoters, numberOf, issue: issueAmong(crowds), revoke, enlarge, withVoters: (voters) => among(crowdsOf(voters)) });
+    return among();
   }
-}
-
-/** The links name every gateway between them, and so do the second links of any one gateway's voters. */
-function linksOf(sites, { poll, serial }, pass) {
-  const [n, first] = [sites.length, poll + serial];
-  const linkAt = (i) => `${sites[i % n]}/vote#${pass}`;
-  return { link: linkAt(first), secondLink: n > 1 ? linkAt(first + 1 + (Math.floor(serial / n) % (n - 1))) : undefined };
 }
 
 /** The sum of docs/settings.md. */
 function leastFeeOf({ seat_fee: seatFee, voter_fee: voterFee }, { committee, maxVoters, closesMs, latestCloseMs = closesMs, decryptWindowMs }, nowMs) {
   const days = Math.max(Math.ceil((latestCloseMs + decryptWindowMs - nowMs) / dayMs), 1);
   return committee * (seatFee * days + voterFee * Math.ceil(maxVoters / 1000));
-}
-
-/** A pass's cell has a digit for each breakdown, the first lowest. */
-function cellOf(lists, group) {
-  const names = [group ?? []].flat();
-  if (names.length !== lists.length || lists.some((groups, i) => !groups.includes(names[i]))) throw new RangeError(`the poll's groups are ${JSON.stringify(lists.length === 1 ? lists[0] : lists)}`);
-  return lists.reduceRight((cell, groups, i) => cell * groups.length + groups.indexOf(names[i]), 0);
 }
 
 /**
@@ -203,12 +267,7 @@ function cellOf(lists, group) {
 function checkWeights({ rollSize, maxVoters, maxWeight }, voters) {
   if (!voters && Number(maxWeight) <= Number(maxVoters)) return;
   if (voters?.length !== Number(rollSize)) throw new RangeError("weights are public, and rare ones may show votes: list the whole roll as voters, or set votesMayShow");
-  const crowds = new Map();
-  for (const { weight = 1, group = "" } of voters) crowds.set(`${weight} ${group}`, (crowds.get(`${weight} ${group}`) ?? 0) + 1);
-  const exposed = [...crowds.values()].filter((size) => size < leastHolders).reduce((sum, size) => sum + size, 0);
-  if (exposed > 0 && new Set(voters.map(({ weight = 1 }) => weight)).size > 1) {
-    throw new RangeError(`weights are public, so the totals may show the votes of ${exposed} on the roll: fewer than ${leastHolders} in their group have their weight; round the weights, or set votesMayShow`);
-  }
+  checkCrowds(voters);
 }
 
 /** Makes a spec's groups its one breakdown, so that a pass's group is its cell. */
@@ -237,6 +296,7 @@ function withDefaults(plan, { min_window_ms: leastWindowMs }) {
   const decryptMinutes = between(10, Math.round((closesMs - Date.now()) / 2 / minuteMs), 12 * 60);
   const defaults = {
     maxVoters,
+    latestCloseMs: defaultLatestClose(plan),
     threshold: Math.floor(plan.committee / 2) + 1,
     minBallots: Math.max(between(3, Math.ceil(rollSize / 2), 10), Math.min(Math.ceil(rollSize / 20), 100)),
     groupMinimum: groups.length + breakdowns.length > 0 ? 20 : 0,

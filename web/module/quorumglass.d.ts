@@ -43,6 +43,14 @@ export interface Casting extends Retrying {
   tickets?: string[];
 }
 
+export interface Following extends Retrying {
+  /** Asks this often, and holds no connection in between. */
+  everyMs?: number;
+}
+
+/** One gateway's word on a poll. Network.poll proves it. */
+export type AgendaItem = Pick<Poll, "id" | "stage" | "title" | "opensMs" | "closesMs">;
+
 export interface Network {
   /** In hex. */
   readonly id: string;
@@ -50,10 +58,15 @@ export interface Network {
   /** A "toy" network is for tests: its ballots are not secret. */
   readonly profile: "standard" | "toy";
 
-  /** Fetches a poll, and checks its questions and key against the signed log. */
-  poll(id: number, options?: Retrying): Promise<Poll>;
+  /** Fetches a poll, and checks its questions and key against the signed log. A true record may be old: turn picks another gateway to ask first. */
+  poll(id: number, options?: Retrying & { turn?: number }): Promise<Poll>;
   /** Like poll, but waits until the poll has its key or has failed. */
   open(id: number, options?: Retrying): Promise<Poll>;
+  /**
+   * Gives a roll's polls, newest first: at once, whenever they change, and every 10 s besides. It ends when its signal aborts.
+   * Of those that have ended it has only a standing roll's last 50, and only since the gateway began.
+   */
+  agenda(roll: number, options?: Following): AsyncGenerator<AgendaItem[]>;
   /** Fetches all its options' descriptions and links, up to 1 MiB, and checks them against the signed log. After the retention they are Gone. */
   details(id: number, options?: Retrying): Promise<Detail[]>;
   /**
@@ -62,11 +75,13 @@ export interface Network {
    */
   cast(ballot: string, options?: Casting): Promise<Receipt>;
   /**
-   * Looks up and checks a voter's receipt. That there is none takes the poll's seal or a
+   * Looks up and checks the receipt of a voter's last ballot. That there is none takes the poll's seal or a
    * second gateway, unless firstWord is set; with neither it throws Unavailable. With firstWord, a pass that
    * is proved to be revoked is refused as Revoked. Give its generation too, or one that was replaced is not noticed.
    */
   findReceipt(poll: number, serial: number, options?: Retrying & { firstWord?: boolean; generation?: number }): Promise<Receipt | null>;
+  /** Fetches a receipt's sealed ballot from the poll's boxes, so that any device with the pass and the code can replace it. */
+  ballotOf(receipt: Receipt, options?: Retrying): Promise<string>;
   /** Checks a receipt's file, offline. Only currentReceipt tells whether a reset has lost it since. */
   checkReceipt(file: string): Receipt;
   /**
@@ -118,6 +133,12 @@ export interface Poll {
   readonly opensMs: number;
   /** As the organiser had last moved it. */
   readonly closesMs: number;
+  /** The organiser may move the close within these, so tell voters to vote by the earliest. */
+  readonly earliestCloseMs: number;
+  readonly latestCloseMs: number;
+  readonly moves: { atMs: number; fromMs: number; toMs: number }[];
+  /** The number of its standing roll, or else its own. */
+  readonly roll: number;
   /** How often a voter may replace their ballot. */
   readonly changes: number;
   readonly committee: number;
@@ -138,6 +159,8 @@ export interface Poll {
   weightOf(voter: Voter): number;
   /** Checks that the poll was open and that its organiser issued the pass. It sends nothing. */
   checkPass(pass: string): Voter;
+  /** Checks too that this pass and code can replace a sealed ballot. If not, the reason is NotAllowed or Malformed. */
+  checkChange(pass: string, change: { code: string; replaces: string }): void;
   /**
    * Whether a sealed ballot or a receipt that you have kept is of this poll. After a reset of the
    * network with loss, it may be of an earlier one that had the same number. It sends nothing.
@@ -222,6 +245,8 @@ export interface Receipt {
   /** From edition 3 there are no batches. This is then 0, and turn says how many of the voter's ballots came before. */
   batch: number;
   turn?: number;
+  /** From findReceipt, if the poll allows changes: whether it is proved that no later ballot can count. */
+  isFinal?: boolean;
   countedMs: number;
   /** The text of a file for "quorumglass receipt check". */
   file: string;
@@ -243,6 +268,8 @@ export interface Result {
   questions: QuestionResult[];
   /** A group that is withheld was never decrypted, and has no questions. No group's results decide anything. Its breakdown is named if the roll has several. */
   groups?: { breakdown?: string; group: string; ballots: number; weight: number; withheld: boolean; questions?: QuestionResult[] }[];
+  /** Only if the close was moved: when, from what time and to what time, in RFC 3339. */
+  close_moves?: { at: string; from: string; to: string }[];
   /** What was not checked, in words. Show it with the result. */
   trusted: readonly string[];
   /** The members on whose word the ballots were taken. The operator's key is in hex. From edition 3 there are none: it is the keepers' boxes that sign. */
@@ -327,6 +354,8 @@ export class Refusal extends Error {
   readonly isLoneWord?: true;
   /** With NotFound: if there was such a poll, a reset of the ledger has lost it. */
   readonly wasReset?: boolean;
+  /** With NotFound from poll: the number is proved to be a standing roll's. Network.agenda lists its polls. */
+  readonly standingRoll?: { id: number; hasIssued(pass: string): boolean };
   /** With a lone word on a ballot: what each gateway that refused it said. */
   readonly reasons?: Reason[];
   /** With PollFailed from result: why, as in Poll.failure. */
@@ -353,12 +382,13 @@ export type Reason =
   | "Ineligible"
   | "AlreadyVoted"
   | "OverWeight"
-  /** These five are for an organiser. The first means that this device's clock is minutes off, and that nothing was sent. */
+  /** These six are for an organiser. The first means that this device's clock is minutes off, and that nothing was sent. */
   | "WrongClock"
   | "InvalidJob"
   | "InsufficientFunds"
   | "NotAllowed"
   | "Expired"
+  | "Stale"
   /** What a gateway or a file says does not agree with the signed log. */
   | "FalseAnswer"
   /** The answers do not fit the questions. */

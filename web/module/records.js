@@ -45,6 +45,11 @@ export function closesMsOf({ requested, moves }) {
   return Number((moves?.at(-1) ?? requested.spec).closesMs);
 }
 
+/** Each move of a poll's close: when it was made, and the close before and after. */
+export function movesOf({ requested, moves = [] }) {
+  return moves.map(({ timeMs, closesMs }, i) => ({ atMs: Number(timeMs), fromMs: Number((moves[i - 1] ?? requested.spec).closesMs), toMs: Number(closesMs) }));
+}
+
 /** The groups by which a poll gives results, in the order of its turnout and counts. */
 export function groupNamesOf({ groups = [], breakdowns, usedBreakdowns = [] }) {
   return [...groups, ...usedBreakdowns.flatMap((used) => breakdowns[used].groups)];
@@ -61,7 +66,8 @@ export function describe(spec) {
   const { title = "", description = "", organiser = "", contact = "", shuffle = false, changes = 0, committee, threshold } = spec;
   const [opensMs, closesMs] = [spec.opensMs, spec.closesMs].map((ms) => Number(ms ?? 0));
   const isWeighted = !spec.unweighted && Number(spec.maxWeight) > Number(spec.maxVoters);
-  const more = { hasDetails: Boolean(spec.detailsHash), groupMinimum: spec.groupMinimum ?? 0, cellMin: spec.cellMinimum ?? 0 };
+  const [earliestCloseMs, latestCloseMs] = [spec.earliestCloseMs, spec.latestCloseMs].map((ms) => Number(ms ?? closesMs));
+  const more = { earliestCloseMs, latestCloseMs, hasDetails: Boolean(spec.detailsHash), groupMinimum: spec.groupMinimum ?? 0, cellMin: spec.cellMinimum ?? 0 };
   return { title, description, organiser, contact, questions: questionsOf(spec), shuffle, groups: groupNamesOf(spec), opensMs, closesMs, committee, threshold, isWeighted, changes, ...more };
 }
 
@@ -69,4 +75,11 @@ export function describe(spec) {
 export function rollSizeOf(job) {
   const { roll, rollBeginsEmpty, rollSize, maxVoters } = job.requested.spec;
   return (job.final?.roll ?? job.roll)?.size ?? (roll || rollBeginsEmpty ? 0 : (rollSize ?? maxVoters));
+}
+
+const stageRanks = { Drawing: 0, KeyGen: 1, Voting: 2, Decrypting: 3, Complete: 4, Failed: 4 };
+
+/** Compares two proved records of one poll. */
+export function isLaterThan(a, b) {
+  return (stageRanks[a.stage] - stageRanks[b.stage] || a.moves.length - b.moves.length) > 0;
 }

@@ -1,12 +1,14 @@
-// Lays out a complete poll's record as "quorumglass results --json" does. It checks nothing.
+// Fetches a complete poll's record, and lays it out as "quorumglass results --json" does.
 
 import { fromBase64 } from "./bytes.js";
 import { decide } from "./count/decide.js";
 import { boundsOf, shapeOf } from "./crypto/question.js";
 import { withDecimals } from "./numbers.js";
 import { outcomeOf } from "./outcome.js";
-import { groupNamesOf, questionsOf, rollSizeOf } from "./records.js";
+import { groupNamesOf, movesOf, questionsOf, rollSizeOf } from "./records.js";
+import { checked, provedRefusal, Refusal } from "./refusal.js";
 import { shutOutOf } from "./seal.js";
+import { fetchToOpen } from "./tally/open.js";
 
 /** What the signed log alone does not show of a result. */
 const trusted = Object.freeze([
@@ -15,7 +17,25 @@ const trusted = Object.freeze([
   "that the poll's key is the sum of valid dealings",
 ]);
 
-/** The counts and rankings are as tally/open.js gives them. */
+export async function endedFrom(call, evidence, id) {
+  // Asked for the last stage, a gateway takes no one replica's word that the poll has yet to end.
+  const response = await call("GetJob", { id, withProof: true, atLeast: "STAGE_COMPLETE" });
+  const record = checked(() => evidence.record(id, response));
+  if (!record.final) throw new Refusal("TooEarly", `poll ${id} has no result yet`);
+  return record;
+}
+
+/** read(ask) puts a question to one gateway after another. */
+export async function readResult(read, evidence, id) {
+  const { record, open } = await read(async (call) => {
+    const record = await endedFrom(call, evidence, id);
+    if (record.final.failure) throw Object.assign(provedRefusal("PollFailed", `poll ${id} failed: ${record.final.failure}`), { failure: record.final.failure });
+    return { record, open: await fetchToOpen(record, evidence.genesis.profile, call) };
+  });
+  return resultOf(record, await open());
+}
+
+/** The counts and rankings are as tally/open.js gives them. It checks nothing. */
 export function resultOf(job, { counts, rankings }) {
   const { requested: { spec }, final: { turnout = {} }, closed: { withheld = [] } } = job;
   const { weightDecimals = 0, breakdowns = [], usedBreakdowns = [] } = spec;
@@ -49,12 +69,16 @@ export function resultOf(job, { counts, rankings }) {
     ...(quorum > 0 && { quorum: weighed(quorum), quorum_met: poll.stands }),
     questions,
     ...(groups.length > 0 && { groups }),
+    ...(job.moves?.length > 0 && { close_moves: movesOf(job).map(({ atMs, fromMs, toMs }) => ({ at: timeOf(atMs), from: timeOf(fromMs), to: timeOf(toMs) })) }),
     trusted,
     signers: signersOf(job),
     ...(signs && { shut_out: signs }),
     ...(wasFull(job) && { full: true }),
   };
 }
+
+/** RFC 3339 as Go writes it, with no zeros at the end of a second. */
+const timeOf = (ms) => new Date(ms).toISOString().replace(/\.?0{1,3}Z$/, "Z");
 
 /** Whether a poll of version 3 ended with no room for some on its roll. */
 function wasFull(job) {

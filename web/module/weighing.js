@@ -3,7 +3,7 @@
 import { sum } from "./crypto/question.js";
 import { parseShare, unitsOf } from "./numbers.js";
 
-/** @typedef {import("./organiser.js").Plan & {maxVoters: number}} Plan */
+/** @typedef {import("./organiser.js").Plan & {maxVoters: number, usedBreakdowns?: number[]}} Plan */
 
 /**
  * The ledger does not know the roll's weight, so a share becomes a number here.
@@ -26,7 +26,7 @@ export function weighingOf(plan) {
   const maxWeight = plan.maxWeight === undefined ? usualCap : unitsOf(plan.maxWeight, weightDecimals);
   const hasWeights = weightDecimals > 0 || maxWeight > maxVoters || voters?.some(({ weight = 1 }) => weight !== 1);
   const isRanked = plan.questions.some(({ kind }) => kind === "stv");
-  if (isRanked && (hasWeights || plan.groups?.length || plan.breakdowns?.length)) throw new RangeError("a poll with a transferable vote counts every ballot once, and has no groups: turn them off");
+  if (isRanked && (hasWeights || plan.groups?.length || (plan.usedBreakdowns ?? plan.breakdowns)?.length)) throw new RangeError("a poll with a transferable vote counts every ballot once, and has no groups: turn them off");
   return {
     maxWeight,
     minWeight: unitsOf(plan.minWeight ?? 0, weightDecimals),

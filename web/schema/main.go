@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
@@ -31,15 +32,21 @@ var wanted = []struct {
 	{new(api.LogProof_Leaf), whole},
 	{new(api.RowProof), whole},
 	{new(api.Row), whole},
-	{new(api.Write), "network nonce expiresMs request"},
-	{new(api.Event), "job requested drawn keyed carried moved sealed closed final payment batch bundled revoked rollChanged leftInLine amended era signed"},
+	{new(api.Write), "network nonce expiresMs countersignature request cancel makeRoll changeRoll move"},
+	{new(api.Cancel), whole},
+	{new(api.Move), whole},
+	{new(api.MakeRoll), whole},
+	{new(api.ChangeRoll), whole},
+	{new(api.RollMade), "roll"},
+	{new(api.VoterRoll), "id registrar size listDigest breakdowns"},
+	{new(api.Event), "job requested drawn keyed carried moved sealed closed final payment batch bundled revoked rollMade rollChanged leftInLine amended era signed"},
 	{new(api.Era), whole},
 	{new(api.Era_Signature), whole},
 	{new(api.Charter), whole},
 	{new(api.Charter_Seat), whole},
-	{new(api.Signed), "nonce expiresMs"},
+	{new(api.Signed), "nonce expiresMs signature"},
 	{new(api.Revoked), "serials"},
-	{new(api.RollChanged), "roll generations"},
+	{new(api.RollChanged), "roll revision size generations listDigest"},
 	{new(api.Generation), whole},
 	{new(api.Amendment), "number settings"},
 	{new(api.Requested), whole},
@@ -113,14 +120,20 @@ func schema() string {
 	return fmt.Sprintf(layout, strings.Join(messages, ""), strings.Join(slices.Compact(enums), ""))
 }
 
-// fieldsOf gives them by rising number, which is the order in which the module encodes them.
+// fieldsOf gives them by rising number, with a oneof's last, which is the order in which the module encodes them.
 func fieldsOf(message protoreflect.MessageDescriptor, names string) (fields []protoreflect.FieldDescriptor) {
 	for i := range message.Fields().Len() {
 		if field := message.Fields().Get(i); names == whole || slices.Contains(strings.Fields(names), field.JSONName()) {
 			fields = append(fields, field)
 		}
 	}
-	slices.SortFunc(fields, func(a, b protoreflect.FieldDescriptor) int { return int(a.Number() - b.Number()) })
+	rank := func(field protoreflect.FieldDescriptor) int {
+		if field.ContainingOneof() != nil {
+			return int(field.Number() + protowire.MaxValidNumber)
+		}
+		return int(field.Number())
+	}
+	slices.SortFunc(fields, func(a, b protoreflect.FieldDescriptor) int { return rank(a) - rank(b) })
 	return fields
 }
 

@@ -2,6 +2,10 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { concat, fromBase64, toBase64, utf8 } from "../../module/bytes.js";
+import { chainOfBody, signatureSize } from "../../module/crypto/ballot.js";
+import { openPass } from "../../module/crypto/pass.js";
+import { sign } from "../../module/crypto/signature.js";
 import { Evidence } from "../../module/log/evidence.js";
 import { call } from "../../module/net/gateways.js";
 import { connect, newChangeCode, readPass } from "../../module/quorumglass.js";
@@ -27,9 +31,11 @@ const whileOpen = {
     const code = newChangeCode();
     const first = (await poll.makeBallot(passes[0], [[0], [3], [1, 2, -1]], { code })).seal();
     assert.equal((await network.cast(first)).turn, 0);
-    const forged = await poll.makeBallot(passes[0], answers, { code: newChangeCode(), replaces: first });
-    await assert.rejects(network.cast(forged.seal()), { reason: "BadSignature" });
+    await assert.rejects(poll.makeBallot(passes[0], answers, { code: newChangeCode(), replaces: first }), { reason: "NotAllowed" });
     const second = await poll.makeBallot(passes[0], answers, { code: code.toLowerCase(), replaces: first });
+    const body = fromBase64(second.seal()).subarray(0, -signatureSize);
+    const byThePass = sign(concat(utf8("quorumglass/v3/ballot-signature\n"), chainOfBody(body).digest), openPass(passes[0]).secret);
+    await assert.rejects(network.cast(toBase64(concat(body, byThePass))), { reason: "BadSignature" });
     const { turn, fingerprint } = await network.cast(second.seal());
     assert.deepEqual([turn, fingerprint], [1, second.fingerprint]);
     await assert.rejects(poll.makeBallot(passes[0], answers, { code, replaces: second.seal() }), { reason: "NotAllowed" });

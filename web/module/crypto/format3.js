@@ -35,3 +35,6 @@ export const format3 = {
   writeHeader: ({ poll, jobDigest, credential, turn, changeKey = zeros, parentDigest = zeros, ciphertextSize }) =>
     concat(littleEndian(poll, 7), Uint8Array.of(3), jobDigest, credential, Uint8Array.of(turn), changeKey, parentDigest, littleEndian(ciphertextSize, 2)),
 };
+
+/** @param {Uint8Array} header */
+export const changeKeyOf = (header) => header.subarray(turnAt + 1, turnAt + 1 + zeros.length);

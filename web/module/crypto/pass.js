@@ -3,6 +3,7 @@
 import { concat, fromBase64, toBase64, utf8 } from "../bytes.js";
 import { Refusal } from "../refusal.js";
 import { formats, keySize, signatureSize } from "./ballot.js";
+import { hmac } from "./registrar.js";
 import { getPublicKey, isSignedBy, sign } from "./signature.js";
 
 /** @typedef {import("./ballot.js").Format} Format */
@@ -56,7 +57,7 @@ export function isIssuedBy(registrar, networkId, { format, credential }) {
 }
 
 /**
- * Makes a key for a voter, and signs for it with the registrar's secret.
+ * Makes a key for a voter, and signs for it with the registrar's secret. It is the same each time, as in Go: a vote can be changed only with the very pass that cast it.
  * @param {Format} format
  * @param {Uint8Array} registrar
  * @param {Uint8Array} networkId
@@ -64,6 +65,6 @@ export function isIssuedBy(registrar, networkId, { format, credential }) {
  */
 export function issuePass(format, registrar, networkId, voter) {
   const terms = format.writeTerms(voter);
-  const secret = crypto.getRandomValues(new Uint8Array(keySize));
+  const secret = hmac(registrar, `quorumglass/v${format.version}/pass-seed\n`, networkId, terms);
   return textOf(format, concat(terms, secret, sign(toBeSigned(format, networkId, concat(terms, getPublicKey(secret))), registrar)));
 }

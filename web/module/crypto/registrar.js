@@ -7,11 +7,12 @@ import { sha256 } from "./chain.js";
  * HMAC-SHA-256.
  * @param {Uint8Array} secret of at most 64 bytes
  * @param {string} text
+ * @param {Uint8Array[]} more follows the text
  * @returns {Uint8Array}
  */
-export function hmac(secret, text) {
+export function hmac(secret, text, ...more) {
   const padded = (/** @type {number} */ pad) => Uint8Array.from({ length: 64 }, (_, i) => (secret[i] ?? 0) ^ pad);
-  return sha256(concat(padded(0x5c), sha256(concat(padded(0x36), utf8(text)))));
+  return sha256(concat(padded(0x5c), sha256(concat(padded(0x36), utf8(text), ...more))));
 }
 
 /**

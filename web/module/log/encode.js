@@ -1,4 +1,4 @@
-// Undoes decode, in the one encoding that the ledger takes: fields by rising number, and no zeros.
+// Undoes decode, in the one encoding that the ledger takes: fields in the schema's order, and no zeros.
 
 import { concat, fromBase64, fromHex, utf8 } from "../bytes.js";
 import { enums } from "./schema.js";

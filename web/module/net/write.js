@@ -43,9 +43,11 @@ async function dateAt(gateway) {
   return Date.parse(response.headers.get("Date"));
 }
 
-/** Returns a SignedWrite, as the API's JSON has it. */
-export function signWrite(secret, network, action, nonce) {
-  const write = encode("Write", { network, nonce: toBase64(nonce), expiresMs: Date.now() + writeLifetimeMs, ...action });
+/** Returns a SignedWrite, as the API's JSON has it. A registrar whose word it needs countersigns it. */
+export function signWrite(secret, network, action, nonce, registrar = secret) {
+  const fields = { network, nonce: toBase64(nonce), expiresMs: Date.now() + writeLifetimeMs, ...action };
+  if (registrar !== secret) fields.countersignature = toBase64(sign(concat(utf8("quorumglass/v3/countersignature\n"), getPublicKey(secret), encode("Write", fields)), registrar));
+  const write = encode("Write", fields);
   if (write.length > largestWrite) throw new Refusal("TooLarge", `the write has ${write.length} bytes; the limit is ${largestWrite}`);
   return { signer: toHex(getPublicKey(secret)), write: toBase64(write), signature: toBase64(sign(concat(utf8("quorumglass write v1\n"), write), secret)) };
 }

@@ -1,7 +1,7 @@
 // Which of a voter's ballots this is, who signs it, and who may change it: "Changes" in docs/cryptography-3-ballots.md.
 
 import { digestOf, stubOf, termsOf } from "../crypto/ballot.js";
-import { Chain3 } from "../crypto/chain.js";
+import { changeSecret } from "../crypto/change.js";
 import { getPublicKey } from "../crypto/signature.js";
 import { wipedLater } from "./field.js";
 
@@ -13,9 +13,9 @@ import { wipedLater } from "./field.js";
  */
 export function turnOf({ job: { changes = 0 }, code = "", replaces }, jobDigest, secret) {
   /** @param {number} turn */
-  const changeSecret = (turn) => wipedLater(new Chain3("change-key", jobDigest).absorbNumbers(turn).absorb(secret, code.replaceAll("-", "").toUpperCase()).digest);
+  const secretOf = (turn) => wipedLater(changeSecret(jobDigest, turn, secret, code));
   const turn = replaces ? termsOf(replaces).turn + 1 : 0;
-  const changeKey = code && turn < changes ? getPublicKey(changeSecret(turn)) : undefined;
+  const changeKey = code && turn < changes ? getPublicKey(secretOf(turn)) : undefined;
   if (!replaces) return { turn, changeKey, parent: new Uint8Array(), signer: secret };
-  return { turn, changeKey, parentDigest: digestOf(replaces), parent: stubOf(replaces, { asParent: true }), signer: changeSecret(turn - 1) };
+  return { turn, changeKey, parentDigest: digestOf(replaces), parent: stubOf(replaces, { asParent: true }), signer: secretOf(turn - 1) };
 }

@@ -9,6 +9,7 @@ import { rounds } from "./rounds.js";
 
 /** A ranking of more options has numbers, and not names, above its columns. */
 const mostNamedColumns = 6;
+const columnsAcross = 4;
 
 /** The options, and then the blank votes as if they were one. */
 export function rowsOf(question) {
@@ -116,12 +117,17 @@ function ranking(question) {
   ];
 }
 
+/** One of many columns comes in several tables, each of which fits a phone, and two a sheet of paper. */
 export function matrix(caption, columns, rows, cell, isNumbered = false) {
-  return h("div.scrolls", { tabindex: "0", role: "group", "aria-label": caption }, h("table.matrix",
-    h("caption.muted.small", caption),
-    h("thead", h("tr", h("td"), columns.map((title) => h("th.end", { scope: "col" }, title)))),
-    h("tbody", rows.map((row, at) => h("tr", h("th", { scope: "row" }, isNumbered && `${at + 1}. `, quoted(row.option || "Answers")), columns.map((_, i) => h("td.end", cell(row, i)))))),
+  const table = (label, shown) => h("div.scrolls", { tabindex: "0", role: "group", "aria-label": label }, h("table.matrix",
+    h("caption.muted.small", label),
+    h("thead", h("tr", h("td"), shown.map((i) => h("th.end", { scope: "col" }, columns[i])))),
+    h("tbody", rows.map((row, at) => h("tr", h("th", { scope: "row" }, isNumbered && `${at + 1}. `, quoted(row.option || "Answers")), shown.map((i) => h("td.end", cell(row, i)))))),
   ));
+  const all = [...columns.keys()];
+  if (all.length <= mostNamedColumns) return table(caption, all);
+  const parts = all.filter((i) => i % columnsAcross === 0).map((i) => all.slice(i, i + columnsAcross));
+  return h("div.stages", parts.map((part, i) => table(`${caption} (${i + 1} of ${parts.length})`, part)));
 }
 
 const kinds = { pick, scale, number: amount, budget, quadratic, ranking, borda: ranking, motion, stv: rounds };

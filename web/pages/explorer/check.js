@@ -2,13 +2,13 @@
 
 import { connect } from "../../module/quorumglass.js";
 import { h, notice } from "../common/dom.js";
-import { genesis } from "./live.js";
+import { genesis, technically } from "./live.js";
 
 /** A call that fails after this is not made again. One that is only slow runs on. */
 const retryForMs = 45_000;
 
-const refuse = (why) => ({ verdict: () => notice("bad", "This result is refused", `Do not rely on these figures. ${why}`) });
-const unfinished = (why) => ({ verdict: () => notice("warn", "The check could not be finished", `This says nothing of the result. Please try again. (${why})`) });
+const refuse = (why) => ({ verdict: () => notice("bad", "This result is refused", "Do not rely on these figures: they have failed your browser's check. Please tell the poll's organiser.", technically(why)) });
+const unfinished = (why) => ({ verdict: () => notice("warn", "The check could not be finished", "This says nothing of the result. Please try again.", technically(why)) });
 
 const outlived = {
   verdict: () => notice("warn", "The proofs can no longer be checked here",

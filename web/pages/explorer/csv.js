@@ -7,6 +7,7 @@ import { groupLabel } from "./words.js";
 /** @typedef {import("../../module/quorumglass.js").QuestionResult} Question */
 /** @typedef {Question["options"][number]} Option */
 /** @typedef {{breakdown?: string, group?: string, withheld?: boolean, questions?: Question[]}} Group */
+/** @typedef {{at: string, from: string, to: string}} Move */
 /** @typedef {string | number | undefined} Cell */
 
 const header = ["question", "option", "total", "mean", "median", "variance", "answered", "place", "counts", "group"];
@@ -17,21 +18,29 @@ const byteOrderMark = "\ufeff";
 /** Where one could begin. In many countries a spreadsheet splits CSV at semicolons, even within quotes. */
 const formula = /(^|[;\t\r\n])([ "]*[=+\-@])/g;
 
-/** @param {Group & {groups?: Group[]}} result */
+/** @param {Group & {groups?: Group[], close_moves?: Move[]}} result */
 export function csvOf(result) {
   const rows = [result, ...(result.groups ?? [])].flatMap(rowsOfGroup);
+  const figures = rows.filter(({ isWithheld }) => !isWithheld);
+  result.close_moves?.map(sentenceOf).forEach((sentence, i) => figures.forEach(({ labelled }) => labelled.set(`move ${i + 1}`, sentence)));
   const labels = [...new Set(rows.flatMap(({ labelled }) => [...labelled.keys()]))];
   const table = [[...header, ...labels], ...rows.map(({ cells, labelled }) => [...cells, ...labels.map((label) => labelled.get(label))])];
   return byteOrderMark + table.map((row) => `${row.map(cell).join(",")}\n`).join("");
 }
 
+/** @param {Move} move */
+function sentenceOf({ at, from, to }) {
+  const shown = (/** @type {string} */ time) => `${time.slice(0, 10)} ${time.slice(11, 19)} UTC`;
+  return `At ${shown(at)} the organiser ${Date.parse(to) < Date.parse(from) ? "brought the close forward" : "extended the poll"}, from ${shown(from)} to ${shown(to)}.`;
+}
+
 /**
  * @param {Group} group
- * @returns {{cells: Cell[], labelled: Map<string, Cell>}[]}
+ * @returns {{cells: Cell[], labelled: Map<string, Cell>, isWithheld?: boolean}[]}
  */
 function rowsOfGroup({ breakdown, group: name, withheld, questions = [] }) {
   const group = groupLabel(breakdown, name);
-  if (withheld) return [{ cells: ["", "(withheld)", ...Array(7).fill(""), group], labelled: new Map() }];
+  if (withheld) return [{ cells: ["", "(withheld)", ...Array(7).fill(""), group], labelled: new Map(), isWithheld: true }];
   return questions.flatMap((question) => /** @type {Option[]} */ (rowsOf(question)).map((row, i) => {
     const { option, total, mean, median, variance, answered, place, counts, beats } = row;
     return { cells: [question.text, option, total, mean, median, variance, answered, place, (counts ?? beats)?.join(" "), group], labelled: label(question, row, i) };

@@ -3,7 +3,7 @@
 // connections to a site.
 
 import { call, pause } from "../../module/net/gateways.js";
-import { h, patch } from "../common/dom.js";
+import { h, notice, patch } from "../common/dom.js";
 import { duration } from "./format.js";
 
 let ledgerAheadMs = 0;
@@ -69,14 +69,19 @@ function showConnection(tone, text) {
 
 /** Runs refresh again and again while the tab is in view, until it returns false or is refused for good. */
 export async function keepFresh(main, everyMs, refresh) {
+  const trouble = h("div", { id: "trouble", role: "status" });
+  main.before(trouble);
   for (;;) {
     while (document.hidden) await new Promise((resolve) => document.addEventListener("visibilitychange", resolve, { once: true }));
     try {
       const again = await refresh();
       showConnection("good", "Live");
+      patch(trouble);
       if (again === false) return;
     } catch (error) {
-      if (error.reason === "NotFound" || error.reason === "Malformed") return showMissing(main, error);
+      const isMissing = error.reason === "NotFound" || error.reason === "Malformed";
+      patch(trouble, !isMissing && notice("warn", "The network is not answering", "What is shown may be out of date. This page keeps trying."));
+      if (isMissing) return showMissing(main, error);
       if (!error.reason) console.error(error);
       showConnection("bad", "Reconnecting");
     }
@@ -85,5 +90,11 @@ export async function keepFresh(main, everyMs, refresh) {
 }
 
 export function showMissing(main, error) {
-  patch(main, h("div.heading", h("h1", "Nothing here"), h("p.muted", error.message), h("p", h("a", { href: "/" }, "See all polls"))));
+  patch(main, h("div.heading", h("h1", "Nothing here"), h("p.muted", "This network has nothing at this address. Check that you have the whole of it, and that it is for this site."),
+    h("p", h("a", { href: "/" }, "See all polls")), technically(error.message)));
+}
+
+/** Keeps the network's own words for whoever needs them. */
+export function technically(message) {
+  return h("details.muted.small", h("summary", "Technical details"), h("code", message));
 }

@@ -2,7 +2,7 @@
 
 import { fromBase64 } from "../../module/bytes.js";
 import { decode } from "../../module/log/wire.js";
-import { closesMsOf, groupNamesOf, isBoxed, nameOf, questionsOf, rollSizeOf } from "../../module/records.js";
+import { closesMsOf, groupNamesOf, isBoxed, movesOf, nameOf, questionsOf, rollSizeOf } from "../../module/records.js";
 import { holdsOf, shutOutOf } from "../../module/seal.js";
 import { facts, h, notice, patch, quoted } from "../common/dom.js";
 import { instruction } from "../form/form.js";
@@ -12,6 +12,7 @@ import { ask, keepFresh, readerOf, status } from "./live.js";
 import { bar, card, deadlineOf, stagePill } from "./parts.js";
 import { awayReader, presenceNotice } from "./presence.js";
 import { fetchResult, resultCard } from "./result.js";
+import { movesNotice, openingNotice } from "./schedule.js";
 import { sealCard, shutOutNotice } from "./seal.js";
 import { explainFailure, isCancelled, titleOf } from "./words.js";
 
@@ -60,6 +61,8 @@ function pollView(job, view, draw) {
         failure && failureNotice(job, failure),
         failure && job.sealed && shutOutNotice(shutOutOf(job)),
         presenceNotice(job),
+        !job.sealed && !job.final && openingNotice(job.requested.spec, closesMsOf(job)),
+        !job.result && movesNotice(movesOf(job)),
         job.final && !failure ? resultCard(job, view, draw) : questionsCard(job),
         job.sealed && sealCard(job),
         committeeCard(job),
@@ -70,8 +73,8 @@ function pollView(job, view, draw) {
 }
 
 function failureNotice(job, failure) {
-  const [tone, title] = isCancelled(job) ? ["warn", "This poll was cancelled"] : ["bad", `This poll failed: ${failure}`];
-  return notice(tone, title, explainFailure(failure), ` Its fee of ${count(job.requested.spec.fee, "coin")} was refunded. The network's charge was not.`);
+  const [tone, title] = isCancelled(job) ? ["warn", "This poll was cancelled"] : ["bad", "This poll ended without a result"];
+  return notice(tone, title, explainFailure(failure), ` Its fee of ${count(job.requested.spec.fee, "coin")} was refunded. The network's charge was not. `, h("code.muted", failure));
 }
 
 function timeline(job) {
@@ -81,7 +84,7 @@ function timeline(job) {
   const answers = (given, noun) => `${given?.length ?? 0} of ${count(spec.threshold, noun)}`;
   // Each step has a milestone, a name and a note once that is reached, and a name and a note until then.
   const steps = [
-    [job.requested, "Requested", () => `for ${count(spec.rollSize ?? spec.maxVoters, "voter")}`],
+    [job.requested, "Requested", () => `for ${spec.roll ? `standing roll ${spec.roll}` : count(spec.rollSize ?? spec.maxVoters, "voter")}`],
     [job.drawn, "Committee drawn", () => took(job.requested, job.drawn), "Draw", "Waiting for randomness"],
     [job.keyed, "Key made", () => took(job.drawn, job.keyed), "Key", answers(job.dealings, "dealing")],
     [job.closed, "Sealed", () => `with ${count(job.turnout?.ballots, "ballot")}`, "Voting", `until ${date(closesMsOf(job))}`],

@@ -7,6 +7,8 @@ import { ask, keepFresh, listAll, status } from "./live.js";
 import { heading, paged, pager, pollTable, searchBox, stages, tiles } from "./parts.js";
 
 const rowsPerPage = 12;
+const callsPerSearch = 20;
+const typingMs = 250;
 
 export function pollsPage(main) {
   const view = { page: 0, search: "", stage: null };
@@ -25,7 +27,7 @@ export function pollsPage(main) {
     introduction(),
     summary,
     h("section.card.stack", h("div.card-head", h("h2", "Live"), filters, searchBox("Find a live poll", view, draw)), list),
-    h("section.card.stack", h("h2", "All polls, newest first"), history.element),
+    h("section.card.stack", h("div.card-head", h("h2", "All polls, newest first"), history.search), history.element),
   );
   keepFresh(main, 2000, async () => {
     const open = listAll("ListJobs", { openOnly: true, listedOnly: true, brief: true, limit: 500 }, "jobs", "before");
@@ -77,19 +79,41 @@ function summaryOf({ jobs, operators = 0, operatorsAway = 0, head }, live) {
 
 /** The polls that match a filter, newest first, fetched a page at a time. */
 export function pollHistory(filter) {
-  const element = h("div");
+  const [element, view] = [h("div"), { search: "" }];
   let cursors = [undefined];
+  // A search may read every poll there is, so it is not repeated with the rest of the page.
+  let searched;
 
   async function refresh() {
-    const asked = cursors;
-    const { jobs = [], next } = await ask("ListJobs", { ...filter, listedOnly: true, brief: true, limit: rowsPerPage, before: asked.at(-1) });
-    if (asked !== cursors) return;
-    const turnTo = (trail) => () => {
-      cursors = trail;
-      refresh().catch(() => {}); // the page's own loop asks again, and says so if it cannot
-    };
-    const controls = pager(`Page ${asked.length}`, asked.length > 1 && turnTo(asked.slice(0, -1)), next && turnTo([...asked, next]));
-    patch(element, pollTable("Polls, newest first", jobs, "There are none yet."), controls);
+    const [asked, title] = [cursors, view.search];
+    if (asked === searched) return;
+    if (title) searched = asked;
+    const jobs = [];
+    let next = asked.at(-1);
+    // A replica reads only so many for one page, which may have no match.
+    for (let calls = 0; calls === 0 || (title && next && jobs.length < rowsPerPage && calls < callsPerSearch); calls++) {
+      const page = await ask("ListJobs", { ...filter, title: title || undefined, listedOnly: true, brief: true, limit: rowsPerPage - jobs.length, before: next }).catch((error) => {
+        searched = undefined;
+        throw error;
+      });
+      if (asked !== cursors) return;
+      jobs.push(...(page.jobs ?? []));
+      ({ next } = page);
+    }
+    const controls = pager(`Page ${asked.length}`, asked.length > 1 && (() => turnTo(asked.slice(0, -1))), next && (() => turnTo([...asked, next])));
+    const none = !title ? "There are none yet." : next ? "None so far has this name. Next looks among older polls." : "No listed poll has this name.";
+    patch(element, pollTable("Polls, newest first", jobs, none), controls);
   }
-  return { element, refresh };
+
+  function turnTo(trail) {
+    cursors = trail;
+    refresh().catch(() => {}); // the page's own loop asks again, and says so if it cannot
+  }
+
+  let typing;
+  const search = searchBox("Find any poll by name", view, () => {
+    clearTimeout(typing);
+    typing = setTimeout(turnTo, typingMs, [undefined]);
+  });
+  return { element, search, refresh };
 }

@@ -11,6 +11,7 @@ import { number } from "./format.js";
 import { hasFates, headlineOf } from "./headline.js";
 import { ask, genesis } from "./live.js";
 import { card } from "./parts.js";
+import { movesNoticeOf } from "./schedule.js";
 import { fullNotice, shutOutNotice } from "./seal.js";
 import { groupLabel } from "./words.js";
 
@@ -55,6 +56,7 @@ export function resultCard(job, view, draw) {
     quorumNotice(result),
     fullNotice(result),
     shutOutNotice(result.shut_out, result.questions),
+    movesNoticeOf(result),
     result.groups && groupChoice(result, view, draw),
     shown.weight !== shown.ballots && !shown.withheld && h("p.muted.small", `Votes are weighted: these ${number(shown.ballots)} ballots weigh ${number(shown.weight)}.`),
     shown.withheld

@@ -1,6 +1,6 @@
 // A poll's page for its voters and the public: the answer, and nothing of the machinery.
 
-import { closesMsOf, isBoxed, nameOf, rollSizeOf } from "../../module/records.js";
+import { closesMsOf, isBoxed, movesOf, nameOf, rollSizeOf } from "../../module/records.js";
 import { h, notice, patch, quoted } from "../common/dom.js";
 import { answersCard, breakdown } from "./answers.js";
 import { check } from "./check.js";
@@ -9,6 +9,7 @@ import { keepFresh, readerOf } from "./live.js";
 import { card } from "./parts.js";
 import { notesOn } from "./poll.js";
 import { fetchResult } from "./result.js";
+import { movesNotice, openingNotice } from "./schedule.js";
 import { explainFailure, titleOf } from "./words.js";
 
 export function sharePage(main, id) {
@@ -29,12 +30,14 @@ export function sharePage(main, id) {
 
 function shareView(job, view, draw) {
   const [{ title, organiser }, closesMs] = [job.requested.spec, closesMsOf(job)];
-  const revoked = job.roll?.revoked;
+  const revoked = !job.requested.spec.roll && job.roll?.revoked; // a standing roll counts those of all its polls
   return [
     h("div.heading",
       h("h1", quoted(titleOf(job.id, title))),
       h("p.muted", organiser && [quoted(organiser), " · "], `${job.sealed || job.final?.timeMs >= closesMs ? "Closed" : "Closes"} ${date(closesMs)}`)),
     outcome(job, view, draw),
+    !job.sealed && !job.final && openingNotice(job.requested.spec, closesMs),
+    !job.result && movesNotice(movesOf(job)),
     h("p.muted.small", revoked && `The organiser revoked ${count(revoked, "link")} before use. `, h("a", { href: `/polls/${Number(job.id)}` }, "The poll's technical record")),
   ];
 }

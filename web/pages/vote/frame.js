@@ -1,7 +1,7 @@
 // What surrounds every screen: the choice of language, and the footer. A screen is a function
 // that returns its contents, so that it can be drawn again in another language.
 
-import { digits, fill, h, notice, quoted } from "../common/dom.js";
+import { digits, fill, h, notice, patch, quoted } from "../common/dom.js";
 import { languages, preferredLanguage, say, speak } from "../common/say.js";
 import { chosenLanguage, rememberLanguage } from "./storage.js";
 
@@ -10,6 +10,9 @@ const main = document.querySelector("main");
 let network;
 let present;
 let isWaitingForWords = false;
+/** What has been learnt since the screen was chosen, and the parts of it that show that. */
+const news = {};
+let liveParts = [];
 
 /** Without a network, the page is a preview. */
 export function startFrame(connected) {
@@ -49,12 +52,33 @@ export function show(name, screen) {
   if (!isWaitingForWords) draw();
 }
 
+export const isShowing = (name) => present?.name === name;
+
+/** Returns a part of a screen that is drawn again with each piece of news. The rest, and the voter's place in it, stay as they are. */
+export function live(contents) {
+  const element = h("div.stack", { role: "status" }, [contents(news)]);
+  liveParts.push(() => patch(element, contents(news)));
+  return element;
+}
+
+export function tell(more) {
+  Object.assign(news, more);
+  liveParts.forEach((redraw) => redraw());
+}
+
+/** For a standing roll's link. The address is that of its list, unless that is shown. */
+export const setHall = (hall) => tell({ hall });
+
+const cutOff = ({ hall }) => hall?.isCutOff && notice("warn", say("refused.Unavailable"), say("agenda.cutOff"));
+const wayOut = ({ hall }) => hall?.address && h("a.button", { id: "to-agenda", href: hall.address }, say("agenda.all"));
+
 /** Takes keyboard and screen reader to the new heading. */
 function draw() {
   if (!present) return;
+  liveParts = [];
   const [{ above, heading, lead }, ...contents] = present.screen();
   const h1 = h("h1", { tabindex: "-1" }, heading);
-  fill(main, h("div.stack.tight", above, h1, lead && h("p.lead", lead)), contents);
+  fill(main, h("div.stack.tight", above, h1, lead && h("p.lead", lead)), news.hall && live(cutOff), contents, news.hall && !isShowing("sending") && !isShowing("retrying") && live(wayOut));
   main.dataset.screen = present.name;
   document.title = `${h1.textContent} · Quorumglass`;
   scrollTo(0, 0);

@@ -2,6 +2,7 @@ import { connect, readPass, Refusal } from "../../module/quorumglass.js";
 import { dropStrayTaps } from "../common/taps.js";
 import { Booth } from "./booth.js";
 import { startFrame } from "./frame.js";
+import { Hall } from "./hall.js";
 import { preview } from "./preview.js";
 import * as screens from "./screens.js";
 import { addressOf, Drawer, forgetPass, readAddress } from "./storage.js";
@@ -21,11 +22,17 @@ async function start() {
 
   const holder = pass && holderOf(pass);
   if (!voter && !holder) return screens.lookUp(Drawer.voters(network));
-  const address = addressOf(voter ?? holder);
-  history.replaceState(history.state, "", address);
-  // The tab's pass may be for another voter than the one being looked up.
-  const isHolder = holder && addressOf(holder) === address;
-  await new Booth(network, isHolder ? holder : voter, isHolder ? pass : null).enter();
+  const named = voter ?? holder;
+  history.replaceState(history.state, "", addressOf(named));
+  // The tab's pass may be for another voter than the one being looked up, or for another roll.
+  if (!holder || holder.serial !== named.serial) return new Booth(network, named, null).enter();
+  // The form does not wait for the prover. But it is fetched now, while this gateway is known to be up.
+  network.prepare();
+  const hall = new Hall(network, holder, pass);
+  const onStandingRoll = (roll) => (roll.hasIssued(pass) ? hall.enter() : Promise.reject(new Refusal("Ineligible", `roll ${roll.id} has no such pass`)));
+  if (holder.poll === named.poll) return new Booth(network, holder, pass, { onStandingRoll }).enter();
+  const poll = await network.poll(named.poll, { onRetry: screens.unreachable });
+  return poll.roll === holder.roll ? hall.enter(poll) : new Booth(network, named, null, { poll }).enter();
 }
 
 function holderOf(pass) {

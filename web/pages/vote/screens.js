@@ -4,9 +4,14 @@
 import { digits, download, facts, h, notice, quoted } from "../common/dom.js";
 import { canSay, say, sayDate } from "../common/say.js";
 import { answerList, ballotForm } from "../form/form.js";
-import { show } from "./frame.js";
+import { changeCard, changingNotice } from "./changing.js";
+import { live, show } from "./frame.js";
+import { resultCard } from "./meeting.js";
 import { isFinal, wordsFor } from "./refusals.js";
 import { addressOf } from "./storage.js";
+
+export { askForCode } from "./changing.js";
+export { tell } from "./frame.js";
 
 /** How long Cast ignores taps, so that one meant for the last screen's button does not cast. */
 const settleMs = 500;
@@ -16,7 +21,7 @@ const titleOf = (poll) => quoted(poll.title || say("poll.numbered", { poll: Stri
 const pollLink = (id, key) => h("a.button", { href: `/results/${id}` }, say(key));
 const dock = (status, button) => h("div.dock", h("p", status), button);
 const whyFailed = ({ failure }) => say(canSay(`failed.${failure}`) ? `failed.${failure}` : "failed.network");
-const notCast = (poll) => say(poll.isPreview ? "preview" : "notCast");
+const notCast = (poll, isChange) => say(poll.isPreview ? "preview" : isChange ? "change.notCast" : "notCast");
 
 function folded(summary, ...contents) {
   return h("details.card", h("summary", summary), h("div.stack", contents));
@@ -34,6 +39,20 @@ function organiserOf({ organiser, contact } = {}) {
   ];
 }
 
+/** What a voter must know of when their ballot can come. */
+function timing({ stage = "Voting", opensMs, closesMs, earliestCloseMs, moves = [] }) {
+  if (stage !== "Voting") return notice("warn", say("refused.TooLate"));
+  const isAnyTime = earliestCloseMs <= Math.max(Date.now(), opensMs);
+  return [
+    opensMs > Date.now() && notice("warn", say("refused.TooEarly"), say("poll.opens", { date: sayDate(opensMs) })),
+    moves.length > 0 && notice("warn", say("poll.moved"), say("poll.moved.text", { date: sayDate(closesMs) })),
+    earliestCloseMs < closesMs && notice("plain", isAnyTime ? say("poll.voteNow") : say("poll.voteBy", { date: sayDate(earliestCloseMs) }), say(isAnyTime ? "poll.voteNow.text" : "poll.voteBy.text")),
+  ];
+}
+
+/** How a standing roll's poll goes on, once the voter has had their turn. */
+const outcome = ({ hall, poll, result }) => hall && (result ? resultCard(result) : ["Decrypting", "Complete"].includes(poll?.stage) && notice("busy", say("counting")));
+
 export function unreachable() {
   show("unreachable", () => [{ heading: say("refused.Unavailable") }, notice("busy", say("stillTrying"), say("checkConnection"))]);
 }
@@ -42,7 +61,7 @@ export function aboutToOpen(poll) {
   show("waiting", () => [{ above: eyebrow(titleOf(poll)), heading: say("waiting") }, notice("busy", say("waiting.text"))]);
 }
 
-export function questions(poll, voter, draft, { onSubmit, ...handlers }) {
+export function questions(poll, voter, draft, { onSubmit, keep, ...handlers }) {
   const weight = poll.weightOf(voter);
   const isRanked = poll.questions.some(({ kind }) => kind === "stv");
   const secrecy = isRanked ? "questions.secretRanked" : poll.groups.length > 0 ? "questions.secretInGroups" : "questions.secret";
@@ -56,31 +75,35 @@ export function questions(poll, voter, draft, { onSubmit, ...handlers }) {
     return [
       { above: eyebrow(say("questions.step")), heading: titleOf(poll) },
       poll.description && h("p.description", { dir: "auto" }, poll.description),
-      facts(
-        ...organiserOf(poll),
-        poll.closesMs > 0 && [say("poll.closes"), sayDate(poll.closesMs)],
-        poll.groups.length > 0 && [say("poll.group"), poll.groupsOf(voter).map((group, i) => [i > 0 && " · ", quoted(group)])],
-        weight !== 1 && [say("poll.weight"), say("poll.weight.value", { weight })],
-      ),
-      poll.opensMs > Date.now() && notice("warn", say("refused.TooEarly"), say("poll.opens", { date: sayDate(poll.opensMs) })),
+      keep && changingNotice(keep),
+      live(({ poll: latest = poll }) => [
+        facts(
+          ...organiserOf(poll),
+          latest.closesMs > 0 && [say("poll.closes"), sayDate(latest.closesMs)],
+          poll.groups.length > 0 && [say("poll.group"), poll.groupsOf(voter).map((group, i) => [i > 0 && " · ", quoted(group)])],
+          weight !== 1 && [say("poll.weight"), say("poll.weight.value", { weight })],
+        ),
+        timing(latest),
+      ]),
       (poll.isWeighted || weight !== 1) && notice("warn", say("weighted"), say("weighted.text")),
       isRanked && notice("warn", say("ranked"), say("ranked.text")),
       poll.groups.length > 0 && poll.cellMin > 0 && notice("plain", say("grouped"), say("grouped.text", poll)),
-      ballotForm(poll.questions, draft, { ...handlers, onSubmit: submit }, dock(notCast(poll), button)),
+      ballotForm(poll.questions, draft, { ...handlers, onSubmit: submit }, dock(notCast(poll, keep), button)),
       h("p.muted.small", say(secrecy), " ", poll.threshold && say("questions.trust", poll)),
     ];
   });
 }
 
 /** A preview has no ballot. */
-export function review(poll, answers, ballot, { cast, change, challenge }) {
+export function review(poll, answers, ballot, { cast, change, challenge, changesLeft = poll.changes }) {
   show("review", () => {
     const button = h("button.primary", { id: "cast", "aria-disabled": "true", onclick: () => button.ariaDisabled === "true" || cast() }, say("review.cast"));
     if (ballot) setTimeout(() => (button.ariaDisabled = "false"), settleMs);
     return [
-      { above: eyebrow(say("review.step")), heading: say("review"), lead: say("review.text") },
+      { above: eyebrow(say("review.step")), heading: say("review"), lead: say(changesLeft > 0 ? "review.changeable" : "review.text", { changesLeft }) },
+      live(({ poll: latest = poll }) => timing(latest)),
       h("div.card.stack", h("h2", titleOf(poll)), answerList(poll.questions, answers)),
-      dock(notCast(poll), button),
+      dock(notCast(poll, changesLeft < poll.changes), button),
       h("button.wide", { id: "change", onclick: change }, say("review.change")),
       ballot && folded(say("review.doubt"),
         fingerprint(ballot.fingerprint, say("review.fingerprint")),
@@ -114,18 +137,21 @@ export function sending(poll, state, { isSaved, isEarlier }) {
   ]);
 }
 
-const saveReceipt = (poll, { serial, file }) => download(`poll-${poll.id}-serial-${serial}.receipt.json`, "application/json", file);
+const saveReceipt = (poll, { serial, turn, file }) => download(`poll-${poll.id}-serial-${serial}${turn > 0 ? `-change-${turn}` : ""}.receipt.json`, "application/json", file);
 
-/** The kind is "counted", "found" or "used". */
-export function receipt(kind, poll, { serial, countedMs, fingerprint: hex, file }) {
-  const save = () => saveReceipt(poll, { serial, file });
+/** The kind is "counted" or "found"; or, if this is not the ballot that the voter has just cast, "used", "replaced" or "unchanged". */
+export function receipt(kind, poll, { serial, turn, countedMs, fingerprint: hex, file }, { offer, isInHall }) {
+  const save = () => saveReceipt(poll, { serial, turn, file });
   const address = location.origin + addressOf({ poll: poll.id, serial });
+  const isGood = kind === "counted" || kind === "found";
+  const lead = isGood ? (isInHall ? "counted.stay" : "counted.text") : kind === "used" && offer ? "used.changeable" : `${kind}.text`;
   show(kind, () => [
-    { above: kind !== "used" && h("div.seal"), heading: say(kind), lead: say(kind === "used" ? "used.text" : "counted.text") },
-    poll.failure && notice("warn", say("failed"), whyFailed(poll)),
+    { above: isGood && h("div.seal"), heading: say(kind === "counted" && turn > 0 ? "changed" : kind), lead: say(lead) },
+    live(({ poll: latest = poll, ...news }) => [latest.failure && notice("warn", say("failed"), whyFailed(latest)), outcome({ ...news, poll: latest })]),
+    offer && changeCard(offer),
     h("div.card.stack.tight",
       h("h2", titleOf(poll)),
-      facts(...organiserOf(poll), [say("poll.number"), poll.id], [say("voter.number"), serial], [say("receipt.time"), sayDate(countedMs)]),
+      facts(...organiserOf(poll), [say("poll.number"), poll.id], [say("voter.number"), serial], [say("receipt.time"), sayDate(countedMs)], turn > 0 && [say("change.count"), turn]),
     ),
     h("button.wide", { id: "save", onclick: save }, say("receipt.save")),
     pollLink(poll.id, "receipt.follow"),
@@ -151,10 +177,11 @@ export function failed(poll) {
 }
 
 export function refused(error, poll, tryAgain = () => location.reload()) {
-  const key = `refused.${error.wasReset ? "Reset" : wordsFor(error.reason)}`;
+  const key = `refused.${error.wasReset ? "Reset" : error.standingRoll ? "NeedsLink" : wordsFor(error.reason)}`;
   const shown = error.isLoneWord ? "loneWord" : key;
   show("refused", () => [
     { above: poll && eyebrow(titleOf(poll)), heading: say(shown), lead: say(`${shown}.text`, { said: say(key) }) },
+    live(outcome),
     (poll?.organiser || poll?.contact) && facts(...organiserOf(poll)),
     !isFinal(error) && h("button.primary", { onclick: tryAgain }, say("tryAgain")),
     poll && ["TooLate", "NotCounted"].includes(error.reason) && pollLink(poll.id, "seePoll"),

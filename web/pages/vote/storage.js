@@ -1,10 +1,12 @@
 // What the voting page remembers. A pass can vote and a draft shows the answers, so they
 // stay in one tab's session and no longer than they are needed. A sealed ballot and a
 // receipt reveal nothing of the vote, so they stay on the device, shared by its tabs.
-// Openings are never stored.
+// So does a change code, which is of no use without the pass. Openings are never stored.
 
 const passKey = "quorumglass/pass";
+const offeredKey = "quorumglass/offered";
 const languageKey = "quorumglass/language";
+const mostPastPolls = 50;
 const addressPattern = /^(\d{1,15})\/(\d{1,9})$/;
 
 /** Storage throws when it is full or turned off. The page then makes do without. */
@@ -32,12 +34,30 @@ export function readAddress() {
   const voter = voterAt(fragment);
   if (voter || !fragment) return { voter, pass: attempt(() => sessionStorage.getItem(passKey)) };
   attempt(() => sessionStorage.setItem(passKey, fragment));
+  attempt(() => sessionStorage.removeItem(offeredKey));
   history.replaceState(null, "", "/vote");
   return { voter: null, pass: fragment };
 }
 
 export function forgetPass() {
   attempt(() => sessionStorage.removeItem(passKey));
+}
+
+export function offeredPolls() {
+  return attempt(() => JSON.parse(sessionStorage.getItem(offeredKey))) ?? [];
+}
+
+export function rememberOffered(polls) {
+  attempt(() => sessionStorage.setItem(offeredKey, JSON.stringify(polls)));
+}
+
+/** Adds to a roll's list the ended polls that this device has seen on it. A gateway forgets them when it restarts. */
+export function withPastPolls(network, roll, items) {
+  const key = `quorumglass/past/${network.id}/${roll}`;
+  const past = attempt(() => JSON.parse(localStorage.getItem(key))) ?? [];
+  const all = [...items, ...past.filter(({ id }) => !items.some((item) => item.id === id))].sort((a, b) => b.id - a.id);
+  attempt(() => localStorage.setItem(key, JSON.stringify(all.filter(({ stage }) => stage === "Complete" || stage === "Failed").slice(0, mostPastPolls))));
+  return all;
 }
 
 export function chosenLanguage() {
@@ -48,14 +68,14 @@ export function rememberLanguage(code) {
   attempt(() => localStorage.setItem(languageKey, code));
 }
 
-/** A Drawer holds one voter's draft until it is cast, the {ballot, tickets} until that is answered, and then the {receipt}. */
+/** A Drawer holds one voter's draft until it is cast, the {ballot, tickets} until that is answered, and then the {receipt}. A change waits beside the last receipt. */
 export class Drawer {
   #key;
 
   static voters(network) {
     const prefix = Drawer.#prefix(network);
     const keys = attempt(() => Object.keys(localStorage)) ?? [];
-    return keys.filter((key) => key.startsWith(prefix)).map((key) => voterAt(key.slice(prefix.length)));
+    return keys.filter((key) => key.startsWith(prefix)).map((key) => voterAt(key.slice(prefix.length))).filter(Boolean);
   }
 
   static #prefix(network) {
@@ -82,18 +102,36 @@ export class Drawer {
     return attempt(() => JSON.parse(localStorage.getItem(this.#key))) ?? {};
   }
 
-  /** Reports whether the contents will outlast the page. */
-  write(contents) {
-    return attempt(() => localStorage.setItem(this.#key, JSON.stringify(contents))) !== null;
+  #write(contents) {
+    const text = JSON.stringify(contents);
+    return attempt(() => (text === "{}" ? localStorage.removeItem(this.#key) : localStorage.setItem(this.#key, text))) !== null;
+  }
+
+  /** Reports whether the ballot will outlast the page. */
+  keepBallot(ballot) {
+    return this.#write({ receipt: this.read().receipt, ballot });
   }
 
   addTickets(ballot, tickets) {
-    if (this.read().ballot === ballot) this.write({ ballot, tickets });
+    if (this.read().ballot === ballot) this.#write({ ...this.read(), tickets });
   }
 
-  /** Drops a ballot, unless another tab has since put something else here. */
-  drop(ballot) {
-    if (this.read().ballot === ballot) attempt(() => localStorage.removeItem(this.#key));
+  /** Drops a ballot, unless another tab has since put its own here, and keeps its receipt if it has one. */
+  settle(ballot, receipt = this.read().receipt) {
+    this.#write({ ...(this.read().ballot !== ballot && this.read()), receipt });
+  }
+
+  /** The code is apart from the rest, so that two tabs' ballots have the same one, whichever is counted. */
+  readCode() {
+    return attempt(() => JSON.parse(localStorage.getItem(`${this.#key}/code`))) ?? undefined;
+  }
+
+  writeCode(code) {
+    attempt(() => localStorage.setItem(`${this.#key}/code`, JSON.stringify(code)));
+  }
+
+  dropCode() {
+    attempt(() => localStorage.removeItem(`${this.#key}/code`));
   }
 
   /** Calls back when another tab puts something here. */

@@ -1,0 +1,45 @@
+// Follows a roll's list of polls. A list is one gateway's word, and only says which polls to fetch.
+
+import { nameOf } from "../records.js";
+import { asItsFault } from "../refusal.js";
+import { call, pause, within } from "./gateways.js";
+
+/** @import { AgendaItem, Following } from "../quorumglass.js" */
+
+/** A gateway holds an answer for at most 10 s. */
+const silenceMs = 13_000;
+/** Between two questions, so that a gateway which never holds its answer cannot keep this device busy. */
+const leastGapMs = 200;
+const longestRetryMs = 5000;
+
+/** @type {(item: Record<string, any>) => AgendaItem} */
+const itemOf = ({ id, stage, title = "", opensMs = 0, closesMs }) => ({ id: Number(id), stage: nameOf(stage), title: String(title), opensMs: Number(opensMs), closesMs: Number(closesMs) });
+
+/**
+ * Stays with one gateway for as long as that answers.
+ * @param {{gateways: string[], link: import("./gateways.js").Link}} network
+ * @param {number} roll
+ * @param {Following} [options]
+ * @returns {AsyncGenerator<AgendaItem[]>}
+ */
+export async function* followAgenda({ gateways, link }, roll, { signal, onRetry, everyMs } = {}) {
+  const urls = [...new Set(gateways)];
+  let [at, failures] = [0, 0];
+  /** @type {string | undefined} */
+  let unlessDigest;
+  const ask = (/** @type {AbortSignal} */ signal) => call(urls[at], "GetAgenda", { roll, unlessDigest }, { signal, link });
+  while (!signal?.aborted) {
+    let items;
+    try {
+      const answer = await within(silenceMs + 3 * link.roundTrip, signal, ask);
+      items = (answer.items ?? []).map(itemOf);
+      [unlessDigest, failures] = [everyMs ? undefined : answer.digest, 0];
+    } catch (error) {
+      [at, unlessDigest] = [(at + 1) % urls.length, undefined];
+      if (++failures >= urls.length && !signal?.aborted) onRetry?.(asItsFault(error));
+    }
+    if (items && !signal?.aborted) yield items;
+    // A whole room loses its gateway at one moment, and should not come back at one.
+    await pause(items ? (everyMs ?? leastGapMs) : Math.random() * Math.min(leastGapMs * 2 ** failures, longestRetryMs), signal);
+  }
+}

@@ -1,0 +1,60 @@
+// Reads a roll from the log: "Rolls" in docs/formats-3.md.
+
+import { checked, Refusal } from "../refusal.js";
+
+/**
+ * @typedef {(method: string, request: object) => Promise<any>} Call
+ * @typedef {import("../log/evidence.js").Evidence} Evidence
+ * @typedef {{name: string, groups: string[]}} Breakdown
+ *
+ * @typedef {object} Roll is as the log proves it to have been at its revision.
+ * @property {number} id
+ * @property {boolean} isStanding
+ * @property {string} registrar
+ * @property {string} nonce that of the write which made it
+ * @property {Breakdown[]} breakdowns
+ * @property {number} firstSize
+ * @property {number} size
+ * @property {number} revision
+ * @property {string} [listDigest]
+ * @property {Map<number, number>} generations those that were raised, by voter number
+ */
+
+/** @type {(id: number, event: Record<string, any>) => Roll} */
+function rollMadeBy(id, { job, requested, rollMade, signed }) {
+  const own = Number(job) === id && requested?.spec.version && !requested.spec.roll && requested.spec;
+  if (!own && Number(rollMade?.roll.id) !== id) throw new Error(`the proof does not begin with the making of roll ${id}`);
+  const { registrar, breakdowns = [], listDigest } = own || rollMade.roll;
+  const size = own ? (own.rollSize ?? (own.rollBeginsEmpty ? 0 : own.maxVoters)) : (rollMade.roll.size ?? 0);
+  return { id, isStanding: !own, registrar, nonce: signed?.[0].nonce, breakdowns, firstSize: size, size, revision: 0, listDigest, generations: new Map() };
+}
+
+/**
+ * Returns a roll as it began.
+ * @type {(call: Call, evidence: Evidence, id: number) => Promise<Roll>}
+ */
+export async function firstRollFrom(call, evidence, id) {
+  const { proof } = await call("GetRoll", { id, afterRevision: Number.MAX_SAFE_INTEGER });
+  return checked(() => rollMadeBy(id, evidence.eras.events(proof)[0]));
+}
+
+/**
+ * Adds the changes that one gateway shows. It could hide the last few, but the ledger refuses a write that follows an old revision.
+ * @type {(call: Call, evidence: Evidence, known: Roll) => Promise<Roll>}
+ */
+export async function laterRollFrom(call, evidence, known) {
+  const roll = { ...known, generations: new Map(known.generations) };
+  /** @param {Record<string, any>} event */
+  const apply = ({ rollChanged: { roll: id, revision, size = 0, listDigest, generations = [] } }) => {
+    if (Number(id) !== roll.id || Number(revision) !== roll.revision + 1) throw new Error(`this is not the next change to roll ${roll.id}`);
+    Object.assign(roll, { revision: Number(revision), size, listDigest });
+    for (const { serial = 0, generation } of generations) roll.generations.set(serial, generation);
+  };
+  for (;;) {
+    const afterRevision = roll.revision;
+    const answer = await call("GetRoll", { id: roll.id, afterRevision });
+    checked(() => evidence.eras.events(answer.proof).slice(1).forEach(apply));
+    if (!(roll.revision < Number(answer.roll?.revision))) return roll;
+    if (roll.revision === afterRevision) throw new Refusal("Unavailable", `it does not yet prove the last change to roll ${roll.id}`);
+  }
+}

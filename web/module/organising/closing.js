@@ -1,0 +1,63 @@
+// Moves a poll's close, as internal/net/client/schedule.go does.
+
+import { checkClock, writeLifetimeMs } from "../net/write.js";
+import { Refusal } from "../refusal.js";
+import { statusOf } from "./progress.js";
+
+/** @import { Retrying } from "../quorumglass.js" */
+/** @import { Status } from "../organiser.js" */
+/** @import { Writer } from "./writer.js" */
+
+const dayMs = 86_400_000;
+/** The ledger takes no close that is nearer. */
+const noticeMs = 3000;
+/** How long a move is given to reach the ledger, at each try. A room is waiting for the result, so the first is short. */
+const marginsMs = [300, 2000, 15_000];
+/** The ledger's limit. */
+const mostMoves = 16;
+
+/** As long again as the poll is open, up to a week, and within the network's 90 days. @param {{opensMs?: number, closesMs: number}} plan */
+export function defaultLatestClose({ opensMs = 0, closesMs }) {
+  const [now, closes] = [Date.now(), Number(closesMs)];
+  const again = Math.min(closes - Math.max(now, Number(opensMs)), 7 * dayMs);
+  return Math.max(closes, Math.min(closes + again, now + 90 * dayMs - writeLifetimeMs));
+}
+
+/**
+ * Moves the close to the time that choose gives, if any. If another move comes first, choose is asked again.
+ * @type {(writer: Writer, id: number, choose: (status: Status) => Promise<number | false>, options?: Retrying) => Promise<number>}
+ */
+async function move(writer, id, choose, options) {
+  await checkClock(writer.network, options);
+  for (let turn = 0; ; turn++) {
+    const status = await statusOf(writer, id, options, { turn });
+    if (status.failure) throw Object.assign(new Refusal("PollFailed", `poll ${id} failed: ${status.failure}`), { failure: status.failure });
+    const closesMs = await choose(status);
+    if (!closesMs) return status.closesMs;
+    try {
+      await writer.settle(writer.sign({ move: { job: id, number: status.moves.length + 1, closesMs } }), options);
+      return closesMs;
+    } catch (error) {
+      if (!(error instanceof Refusal && error.reason === "Stale" && turn < mostMoves)) throw error;
+    }
+  }
+}
+
+/** @type {(writer: Writer, id: number, closesMs: number, options?: Retrying) => Promise<number>} */
+export function extend(writer, id, closesMs, options) {
+  return move(writer, id, async (status) => {
+    if (!Number.isSafeInteger(closesMs)) throw new TypeError("a close is a whole number of milliseconds");
+    if (closesMs < status.closesMs) throw new Refusal("InvalidJob", `that is before poll ${id}'s close, ${new Date(status.closesMs).toISOString()}`);
+    return closesMs > status.closesMs && closesMs;
+  }, options);
+}
+
+/** @type {(writer: Writer, id: number, options?: Retrying, margins?: number[]) => Promise<number>} */
+export function closeNow(writer, id, options, [marginMs, ...longer] = marginsMs) {
+  /** @param {Status} status */
+  const soon = async ({ closesMs }) => {
+    const nowMs = await writer.read(async (call) => Number(BigInt((await call("GetStatus", {})).timeMs)), options, longer.length);
+    return nowMs + noticeMs + marginMs < closesMs && nowMs + noticeMs + marginMs;
+  };
+  return move(writer, id, soon, options).catch((error) => (error.reason === "InvalidJob" && longer.length > 0 ? closeNow(writer, id, options, longer) : Promise.reject(error)));
+}

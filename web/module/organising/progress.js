@@ -1,0 +1,84 @@
+// How far an organiser's polls have come.
+
+import { followAgenda } from "../net/agenda.js";
+import { closesMsOf, movesOf, nameOf, rollSizeOf, isLaterThan } from "../records.js";
+import { checked, Refusal } from "../refusal.js";
+
+/** @import { Retrying } from "../quorumglass.js" */
+/** @import { Listed, Status } from "../organiser.js" */
+/** @import { Writer } from "./writer.js" */
+
+/**
+ * The latest record costs a call to every replica. One of at least some stage costs one.
+ * @type {(writer: Writer, id: number, options?: Retrying, known?: {stage?: string, turn?: number}) => Promise<Status>}
+ */
+export function statusOf(writer, id, options, { stage, turn } = {}) {
+  return writer.read(async (call) => {
+    const response = await call("GetJob", { id, withProof: true, atLeast: stage && `STAGE_${stage.toUpperCase()}` });
+    const record = checked(() => writer.network.evidence.record(id, response));
+    const { spec } = record.requested;
+    return {
+      ...listed({ ...record, roll: record.final ? undefined : response.job?.roll, turnout: (record.final ?? response.job)?.turnout }),
+      roll: Number(spec.roll ?? id),
+      moves: movesOf(record),
+    };
+  }, options, turn);
+}
+
+/** @type {(job: any) => Listed} */
+function listed(job) {
+  const { id, stage, requested, final, turnout } = job;
+  const shown = nameOf(stage).replace("Publishing", "Decrypting"); // which the log does not tell apart
+  return {
+    id: Number(id), title: requested.spec.title ?? "", stage: shown, failure: final?.failure && nameOf(final.failure),
+    closesMs: closesMsOf(job), voters: rollSizeOf(job), voted: turnout?.ballots ?? 0,
+  };
+}
+
+/**
+ * A gateway's list says when to look, and a different gateway is asked each time. So none can hold the news back for long.
+ * @param {Writer} writer
+ * @param {number} id
+ * @param {Retrying} [options]
+ */
+export async function* watch(writer, id, options) {
+  let [last, turn] = [await statusOf(writer, id, options), 0];
+  const hasEnded = () => last.stage === "Complete" || last.stage === "Failed";
+  yield last;
+  if (hasEnded()) return;
+  for await (const items of followAgenda(writer.network, last.roll, options)) {
+    const said = items.find((item) => item.id === id)?.stage;
+    const stage = ["Drawing", "KeyGen", "Voting", "Decrypting"].find((name) => name === said) ?? "Complete";
+    const next = await statusOf(writer, id, options, { stage, turn: turn++ });
+    if (isLaterThan(last, next) || JSON.stringify(next) === JSON.stringify(last)) continue;
+    yield (last = next);
+    if (hasEnded()) return;
+  }
+  options?.signal?.throwIfAborted();
+}
+
+/** @type {(writer: Writer, id: number, options?: Retrying) => Promise<Status | undefined>} */
+export async function endOf(writer, id, options) {
+  let last;
+  for await (const status of watch(writer, id, options)) last = status;
+  return last;
+}
+
+/**
+ * @param {Writer} writer
+ * @param {string} requester
+ * @param {Retrying} [options]
+ * @returns {AsyncGenerator<Listed>}
+ */
+export async function* pollsOf(writer, requester, options) {
+  let before = 0;
+  do {
+    const page = await writer.read(async (call) => {
+      const { jobs = [], next = 0 } = await call("ListJobs", { requester, before, brief: true });
+      if (!(Number(next) < (before || Infinity))) throw new Refusal("FalseAnswer", "its list does not move on");
+      return { polls: jobs.map(listed), next: Number(next) };
+    }, options);
+    yield* page.polls;
+    before = page.next;
+  } while (before > 0);
+}

@@ -1,0 +1,52 @@
+// What the voters of any roll have in common: their links, their groups, and the check of their weights.
+
+/** @import { Terms } from "../organiser.js" */
+
+const leastHolders = 5;
+
+/**
+ * The links name every gateway between them, and so do the second links of any one gateway's voters.
+ * @type {(sites: string[], voter: {poll: number, serial: number}, pass: string) => {link: string, secondLink?: string}}
+ */
+export function linksOf(sites, { poll, serial }, pass) {
+  const [n, first] = [sites.length, poll + serial];
+  const linkAt = (/** @type {number} */ i) => `${sites[i % n]}/vote#${pass}`;
+  return { link: linkAt(first), secondLink: n > 1 ? linkAt(first + 1 + (Math.floor(serial / n) % (n - 1))) : undefined };
+}
+
+/**
+ * A pass's cell has a digit for each breakdown, the first lowest.
+ * @type {(lists: string[][], group?: string | string[]) => number}
+ */
+export function cellOf(lists, group) {
+  const names = [group ?? []].flat();
+  if (names.length !== lists.length || lists.some((groups, i) => !groups.includes(names[i]))) throw new RangeError(`the poll's groups are ${JSON.stringify(lists.length === 1 ? lists[0] : lists)}`);
+  return lists.reduceRight((cell, groups, i) => cell * groups.length + groups.indexOf(names[i]), 0);
+}
+
+/** @param {Terms} voter */
+const crowdOf = ({ weight = 1, group = "" }) => JSON.stringify([weight, group].flat());
+
+/** Counts the voters whose ballots look alike in public. @param {Terms[]} voters */
+export function crowdsOf(voters) {
+  /** @type {Map<string, number>} */
+  const sizes = new Map();
+  for (const crowd of voters.map(crowdOf)) sizes.set(crowd, (sizes.get(crowd) ?? 0) + 1);
+  return { sizes, isWeighted: new Set(voters.map(({ weight = 1 }) => weight)).size > 1 };
+}
+
+/** Does for an added voter what a request did for the first. @type {(voter: Terms, crowds?: ReturnType<typeof crowdsOf>) => void} */
+export function checkNewcomer(voter, crowds) {
+  const size = crowds?.sizes.get(crowdOf(voter));
+  if (!crowds || !size) throw new RangeError("weights are public, and a rare one may show a vote: to add a voter, give withVoters the whole roll, with them on it");
+  if (crowds.isWeighted && size < leastHolders) throw new RangeError(`weights are public, so the totals may show this voter's vote: fewer than ${leastHolders} in their group have their weight`);
+}
+
+/** Refuses weights that too few in a group share. @param {Terms[]} voters */
+export function checkCrowds(voters) {
+  const { sizes, isWeighted } = crowdsOf(voters);
+  const exposed = [...sizes.values()].filter((size) => size < leastHolders).reduce((sum, size) => sum + size, 0);
+  if (exposed > 0 && isWeighted) {
+    throw new RangeError(`weights are public, so the totals may show the votes of ${exposed} on the roll: fewer than ${leastHolders} in their group have their weight; round the weights, or set votesMayShow`);
+  }
+}

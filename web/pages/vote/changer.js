@@ -1,0 +1,78 @@
+// One voter's change code, and the ballot that they are about to replace.
+
+import { newChangeCode } from "../../module/quorumglass.js";
+
+/** @import { Network, Poll, Receipt, Retrying } from "../../module/quorumglass.js" */
+
+export class Changer {
+  #network;
+  #drawer;
+  #pass;
+  /** @type {string | undefined} The one that this page has used, in case the drawer cannot keep it. */
+  #code;
+  /** @type {{sealed: string, turn: number} | undefined} Set while a change is being made. */
+  #parent;
+
+  /**
+   * @param {Network} network
+   * @param {import("./storage.js").Drawer} drawer
+   * @param {string} pass
+   */
+  constructor(network, drawer, pass) {
+    this.#network = network;
+    this.#drawer = drawer;
+    this.#pass = pass;
+  }
+
+  /** @returns {string | undefined} */
+  get code() {
+    return this.#code ?? this.#drawer.readCode();
+  }
+
+  get hasUnsavedCode() {
+    return this.code !== this.#drawer.readCode();
+  }
+
+  /** That of the ballot which is being made. */
+  get turn() {
+    return this.#parent ? this.#parent.turn + 1 : 0;
+  }
+
+  /** Returns what Poll.makeBallot takes. A new code is kept before any ballot can have it. @param {Poll} poll */
+  termsIn(poll) {
+    if (poll.changes > 0) this.#keep(this.code ?? newChangeCode());
+    return { code: this.#code, replaces: this.#parent?.sealed };
+  }
+
+  /**
+   * Begins to replace the voter's last ballot, wherever it was cast. It reports whether the code fits that.
+   * @type {(poll: Poll, last: Receipt, code: string | undefined, options: Retrying) => Promise<boolean>}
+   */
+  async start(poll, last, code = this.code, options = {}) {
+    if (!code) return false;
+    const sealed = await this.#network.ballotOf(last, options);
+    try {
+      poll.checkChange(this.#pass, { code, replaces: sealed });
+    } catch {
+      return false;
+    }
+    this.#keep(code);
+    this.#parent = { sealed, turn: last.turn ?? 0 };
+    return true;
+  }
+
+  stop() {
+    this.#parent = undefined;
+  }
+
+  forgetCode() {
+    this.#code = undefined;
+    this.#drawer.dropCode();
+  }
+
+  /** @param {string} code */
+  #keep(code) {
+    this.#code = code;
+    this.#drawer.writeCode(code);
+  }
+}

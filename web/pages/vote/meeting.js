@@ -1,0 +1,75 @@
+// What only a standing roll's link shows: the list of its polls, and each one's result.
+
+import { facts, h, notice, quoted } from "../common/dom.js";
+import { canSay, say, sayDate, sayNumber } from "../common/say.js";
+import { isShowing, live, show, tell } from "./frame.js";
+
+/** @import { AgendaItem, QuestionResult, Result } from "../../module/quorumglass.js" */
+/** @typedef {AgendaItem & {address: string, hasVoted: boolean}} Entry */
+
+/** @param {Entry} entry */
+function stateOf({ stage, opensMs, closesMs }) {
+  if (stage === "Drawing" || stage === "KeyGen") return say("waiting");
+  if (stage === "Voting") return opensMs > Date.now() ? say("poll.opens", { date: sayDate(opensMs) }) : `${say("poll.closes")}: ${sayDate(closesMs)}`;
+  return say(stage === "Complete" ? "result" : stage === "Failed" ? "failed" : "counting");
+}
+
+/** @param {Entry} entry */
+function line(entry) {
+  const { id, title, stage, opensMs, address, hasVoted } = entry;
+  const isDue = stage === "Voting" && opensMs <= Date.now() && !hasVoted;
+  return h("li", h("a.card.stack.tight", { href: address },
+    h("strong", quoted(title || say("poll.numbered", { poll: String(id) }))),
+    h("span.muted.small", stateOf(entry), hasVoted && ` · ${say("agenda.voted")}`),
+    isDue && h("span.button.primary", say("agenda.vote")),
+  ));
+}
+
+/**
+ * @param {Entry[] | undefined} entries none until a gateway has answered
+ * @param {() => void} leave
+ */
+export function agenda(entries, leave) {
+  tell({ entries });
+  if (isShowing("agenda")) return;
+  /** @param {{entries?: Entry[]}} news */
+  const list = ({ entries }) => entries && (entries.length > 0 ? h("ul.agenda.stack", entries.map(line)) : notice("busy", say("agenda.none")));
+  show("agenda", () => [
+    { heading: say("agenda"), lead: say("agenda.stay") },
+    live(list),
+    h("p.muted.small", say("agenda.secret")),
+    h("button.wide", { id: "leave", onclick: leave }, say("agenda.leave")),
+  ]);
+}
+
+/** @type {(question: QuestionResult, isQuorate?: boolean) => unknown[]} */
+function verdictOf({ carried, winners = [], tied = [], funds, by_lot }, isQuorate = true) {
+  /** @type {(key: string, names: string[]) => unknown} */
+  const named = (key, names) => names.length > 0 && h("p", h("strong", say(key)), " ", names.map((name, i) => [i > 0 && " · ", quoted(name)]));
+  if (carried !== undefined) return [h("p.verdict", say(carried ? "result.carried" : "result.lost"))];
+  return isQuorate ? [named(funds ? "result.funded" : "result.winners", winners), named("result.tied", tied), by_lot && h("p.small", say("result.byLot"))] : [];
+}
+
+/** A transferable vote's first preferences would mislead without its stages, which the result's own page has. @param {QuestionResult} question */
+function figuresOf({ kind, options, blank }) {
+  if (kind === "stv") return null;
+  /** @param {QuestionResult["options"][number]} row */
+  const figure = ({ total, mean, place = 0 }) => {
+    if (kind === "ranking") return say("result.place", { place });
+    if (kind !== "scale" && kind !== "number") return typeof total === "string" ? total : sayNumber(total);
+    return mean === undefined ? say("form.noAnswer") : say("result.mean", { mean: Math.round(100 * mean) / 100 });
+  };
+  const name = (/** @type {string} */ text) => (kind === "motion" && /^[A-Z]/.test(text) && canSay(`motion.${text}`) ? say(`motion.${text}`) : quoted(text));
+  return facts(...options.map((row) => [name(row.option), figure(row)]), blank && [say("pick.leftBlank"), sayNumber(blank)]);
+}
+
+/** @param {Result} result */
+export function resultCard(result) {
+  return h("section.card.stack.tight", { id: "result" },
+    h("h2", say("result"), result.title && [" · ", quoted(result.title)]),
+    result.quorum_met === false && notice("warn", say("result.noQuorum")),
+    (result.shut_out || result.full) && notice("warn", say("result.shutOut")),
+    result.questions.map((question) => [question.text && h("h3", quoted(question.text)), verdictOf(question, result.quorum_met), figuresOf(question)]),
+    h("p.muted.small", say("result.turnout", result), " ", say("result.checked"), " ", h("a", { href: `/results/${result.poll}`, target: "_blank" }, say("result.more"))),
+  );
+}
