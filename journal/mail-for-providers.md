@@ -39,4 +39,5 @@ The relays' headers against click tracking, the scopes and the daily limits are 
 | A poll's status | 1 to 2 ms | 650 to 830 ms |
 
 The status was the worst. `poll invite` read it after every half second of sleep, on the store's one connection, which the sender needs too.
-It now reads only the count that is waiting, in 12 to 14 ms. An open page of the console still reads the whole.
+It now reads only the count that is waiting, in 12 to 14 ms. With no limit on its rate, the command sent 75, 67 and 61 messages a second before,
+and 139, 168 and 139 after, in alternate runs of six seconds on 50,000 voters. An open page of the console still reads the whole.

@@ -13,6 +13,7 @@ The example with passwords had no TLS, no limit on guesses, and numbered members
 A group only narrows the roll. A link is derived and never stored, so a visit writes at most one row, and no crash can make a second link.
 
 - **The rows refer to no roll.** A restore replaces the rolls, and would have forgotten every sign-in since the backup. They are digests under the registrar's key, and a restore merges them.
+- **A new weight keeps the account.** On a standing roll it makes a new link, which would otherwise have been free for any account with the address.
 - **Case is ignored for ASCII only.** The roll's own folding turns the Kelvin sign into `k`.
 - **No sessions.** A table of them is lost at a restart or filled by strangers, and a signed cookie needs a key. State, nonce and verifier are derived from a random cookie.
 - **A page, and no redirect.** Proxies can log a `Location`, and a page has room for the second link.
@@ -31,4 +32,4 @@ The client is go-oidc. The provider in the tests is oidc-provider, which puts th
 | With the index, in a subquery | 8.4 ms | 6.7 ms |
 | A later sign-in | 0.7 ms | 1.3 ms |
 
-What is left is the synced commit. The indexes take 150 ms to make, once.
+What is left is the synced commit. The indexes take 150 ms to make, once. The process started in 0.14 s on a standing roll of 10, and in 0.32 s on one of 50,000.

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
 
@@ -124,4 +125,46 @@ func TestMembersSignInBesideARunningConsole(t *testing.T) {
 	ann.encrypt()
 	ann.cast()
 	ann.awaitScreen("counted")
+}
+
+// HEAVY=1 gives the roll 50,000 members.
+func TestMembersOfAStandingRollSignIn(t *testing.T) {
+	t.Parallel()
+	n, dir, size := startNetworkOf(t, devnet.Config{Gateways: 1, Stakes: devnet.EqualStakes(3)}), t.TempDir(), 10
+	if os.Getenv("HEAVY") != "" {
+		size = 50_000
+	}
+	run := func(line string) {
+		t.Helper()
+		command := exec.Command(n.binary, strings.Fields(line)...)
+		command.Dir, command.Env = dir, append(os.Environ(), n.Env()...)
+		if said, err := command.CombinedOutput(); err != nil {
+			t.Fatalf("%s: %s", line, said)
+		}
+	}
+	list := []byte("email,weight\n")
+	for i := range size {
+		list = fmt.Appendf(list, "%s,%d\n", member(i), 1+i%2)
+	}
+	must(t, os.WriteFile(filepath.Join(dir, "club.csv"), list, 0o600))
+	run("key new registrar.key")
+	run("roll create club.csv --registrar registrar.key")
+	register, err := filepath.Glob(filepath.Join(dir, "*.sqlite"))
+	must(t, err)
+	e := n.startSignin(t, startBrowser(t), "--roll-id", "1", "--register", register[0], "--registrar", filepath.Join(dir, "registrar.key"))
+	began := time.Now()
+	e.restart()
+	t.Logf("with %d members, it started in %v", size, time.Since(began))
+
+	first := e.signIn("ann", member(0), true).givenLink()
+	run("roll replace 1 " + member(0) + " --weight 2 --registrar registrar.key")
+	e.signIn("heir", member(0), true).await("main", "Another account")
+	ann := e.signIn("ann", member(1), true)
+	if ann.await("main", member(0)); ann.givenLink() == first {
+		t.Error("she has the link with her old weight")
+	}
+	run("poll create --title Adopt --kind motion --roll-id 1 --committee 3 --votes-may-show --registrar registrar.key")
+	run("vote --poll 2 " + ann.givenLink() + " For")
+	run("roll remove 1 " + member(0) + " --registrar registrar.key")
+	e.signIn("ann", member(0), true).await("main", "not on the list")
 }
