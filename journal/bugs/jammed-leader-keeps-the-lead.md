@@ -24,6 +24,8 @@ Until then nothing of the leader's is dropped. A laggard gets no pre-vote while 
 | It is paused for 700 ms in every 720 | 6 s | 1.71 s |
 | Each of its streams breaks at one message in 25 | 6 s | 1.23 s |
 
+On real processes (one run, 3 of 4, two cores), another led 1.6 s after a stutter began, and 0.6 s after connections began to break. The old leader was not elected again. A link of 2 Mbit/s was not played again.
+
 Our first test of broken streams broke them all at once, and passed without the fix: it is breaks at different moments that keep the leader in.
 Followers whose pings waited 1.4 s behind their own commands ousted a sound leader, so time counts a quarter while the leader's own pings arrive on time.
 A limit of 0.6 s, forgotten at half speed, took over 2 s for a stutter. At first only those who had stood or voted rested afterwards, and a lag that followed the lead made eight elections in 20 s. Now those who rest name nobody, and it makes two.

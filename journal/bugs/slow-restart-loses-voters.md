@@ -15,7 +15,17 @@ What is left is about 14 syncs in a row: nine of Pebble's, one of `PROMISES`, an
 A disk on which those outlast G makes [an outage that outlasts the seal](outage-that-outlasts-the-seal.md), so that much is still open.
 Fewer syncs would only move that bound: a vote, an entry and a floor must each be durable before a receipt is given, one after another, and the deadline is hard.
 
-**Cost.** After a split vote, the next campaign is later by as long as the vote took to write, and at most 0.8 s.
+**Tried again in version 3,** after [the eighth outside check](../outside-check-8.md#findings). It stays open.
 
-**Test.** `TestBugReplicasThatRestartOnSlowDisksLoseVoters` in `internal/lab/sim`, `TestSlowDisksElectALeaderAtTheFirstTry` in `replica/core`, and `go test ./internal/node/ledger/replica/store -run AStart`.
+- *Is a start wasteful?* We guessed so, and it is not. Alone, a replica reads a small folder in 55 to 68 ms, and uses 0.25 s of a processor in its first second.
+  Four that restarted on two cores, beside 12 operators, the gateways and the checker, had a leader after 1.0, 1.3 and 1.9 s, the last with one old disk. Those cores were 80 to 92% busy.
+  The profile is flat: page faults 15%, handshakes 8%, opening stores 6%, compaction 4%. So on a crowded machine the time is that of waiting for a processor. The check's one read of 5.4 s did not come again, and is not explained.
+- *Elections were still voided on slow disks.* One with a quick disk canvassed again, and the slow ones granted that as soon as their votes were written. Or the candidate itself stood again, and dropped its votes.
+  Now no pre-vote is given while a vote is being written, and a candidate waits three times as long as its own took. In the failing test's seed 3, the lasting leader came after 1.8 s, not 6.0.
+  Over 20 seeds, 116 voters were lost before, 103 with the first change and 83 with both. With writes of up to 0.8 s none is lost, before or after.
+- A blank disk copies blobs [beside the log](gate-waits-for-a-failed-peer.md).
+
+**Cost.** After a split vote, the next campaign is later by as long as the vote took to write, and at most 0.8 s. A candidate's is later by three times that.
+
+**Test.** `TestBugReplicasThatRestartOnSlowDisksLoseVoters` in `internal/lab/sim`, `TestSlowDisksElectALeaderAtTheFirstTry` and `TestAQuickDiskVoidsNoElection` in `replica/core`, and `go test ./internal/node/ledger/replica/store -run AStart`.
 `TestBugReplicasThatRestartOnVerySlowDisksLoseVoters` is expected to fail.

@@ -174,10 +174,20 @@ func (n *Node) writingVote() bool {
 	return slices.ContainsFunc(n.writes, func(w pendingWrite) bool { return w.votes })
 }
 
+// withholdsPreVote keeps a member with a quick disk from voiding an election that slower ones are
+// about to decide. Nor does a laggard get one: its log may be the longest, but the rest can do without it.
+func (n *Node) withholdsPreVote(candidate int) bool {
+	return n.writingVote() || n.laggards.names(n.cfg.Self, candidate)
+}
+
 // awaitOthersVotes allows the other voters as long again as this one took to write its vote.
+// A candidate allows more, since to stand again drops the votes that it has, and some must first copy its log.
 func (n *Node) awaitOthersVotes(took time.Duration) {
-	e := &n.election
-	e.campaignAt = max(e.campaignAt, e.silence+n.distance+turn+min(took, patience)+n.upTo(turn))
+	e, wait := &n.election, min(took, patience)
+	if n.raft != nil && n.raft.BasicStatus().RaftState == raft.StateCandidate {
+		wait *= 3
+	}
+	e.campaignAt = max(e.campaignAt, e.silence+n.distance+turn+wait+n.upTo(turn))
 }
 
 // awaitCandidate gives one who has been granted a pre-vote the time to ask for

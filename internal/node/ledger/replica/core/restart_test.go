@@ -166,3 +166,32 @@ func TestSlowDisksElectALeaderAtTheFirstTry(t *testing.T) {
 		})
 	}
 }
+
+// A member with a quicker disk once began another election while the slower ones were writing their votes.
+func TestAQuickDiskVoidsNoElection(t *testing.T) {
+	scenario(t, 5, func(w *world) {
+		w.run(tickEvery / 2) // so that no entry is being written
+		old := w.leader()
+		term, candidate := old.node.vote.Term, w.follower()
+		for i, ms := range []time.Duration{200, 0, 700, 700} {
+			m := w.machines[(candidate.id+i)%5]
+			m.logHangs = true
+			w.after(ms*time.Millisecond, func() { m.logHangs = false })
+		}
+		// The candidate is a little further off, so that it is the last to hear of its win.
+		w.intercept = func(m Message) bool {
+			if m.To == candidate.id {
+				w.after(tickInterval, func() { w.carry(m) })
+			}
+			return m.To == candidate.id
+		}
+		old.crash()
+		w.run(tickInterval)
+		for _, m := range w.machines {
+			m.step(func(n *Node) { n.Disconnected(old.id) })
+		}
+		if w.run(2 * time.Second); w.leader() != candidate || candidate.node.vote.Term != term+1 {
+			violated("it took %d terms", candidate.node.vote.Term-term)
+		}
+	})
+}
