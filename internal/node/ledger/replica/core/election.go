@@ -43,8 +43,9 @@ type electionTimer struct {
 	silence       time.Duration // since a leader was last heard
 	campaignAt    time.Duration // the silence at which to campaign
 	nextHeartbeat time.Duration
-	withdrawn     bool // from its latest campaign, in favour of a rival or of a fresh turn
-	resigned      bool // it led, and has heard no leader since
+	decidedBy     time.Duration // when its last vote should have been counted, and the winner heard
+	withdrawn     bool          // from its latest campaign, in favour of a rival or of a fresh turn
+	resigned      bool          // it led, and has heard no leader since
 	// favourite is set until its first campaign, on the member whose log the others copy.
 	favourite bool
 	// sent is the latest that each member was sent since a leader was last heard.
@@ -177,7 +178,7 @@ func (n *Node) writingVote() bool {
 // withholdsPreVote keeps a member with a quick disk from voiding an election that slower ones are
 // about to decide. Nor does a laggard get one: its log may be the longest, but the rest can do without it.
 func (n *Node) withholdsPreVote(candidate int) bool {
-	return n.writingVote() || n.laggards.names(n.cfg.Self, candidate)
+	return n.writingVote() || n.now.Mono < n.election.decidedBy || n.laggards.names(n.cfg.Self, candidate)
 }
 
 // awaitOthersVotes allows the other voters as long again as this one took to write its vote.
@@ -186,6 +187,9 @@ func (n *Node) awaitOthersVotes(took time.Duration) {
 	e, wait := &n.election, min(took, patience)
 	if n.raft != nil && n.raft.BasicStatus().RaftState == raft.StateCandidate {
 		wait *= 3
+	}
+	if n.vote.For != 0 && n.vote.For != raftID(n.cfg.Self) {
+		e.decidedBy = n.now.Mono + n.distance + turn/2
 	}
 	e.campaignAt = max(e.campaignAt, e.silence+n.distance+turn+wait+n.upTo(turn))
 }
