@@ -20,6 +20,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [Replicas that stop applying can have the members of a short window blamed](lag-blames-a-short-window.md)
 - [A replica waited 3 s at its gate for a peer that had just failed](gate-waits-for-a-failed-peer.md)
 - [A gateway that restarts waits 2 s for a replica that is cut off](restarted-gateway-waits-for-a-cut-replica.md)
+- [After an outage, a liar took every beat of a gateway](liar-takes-every-beat-after-an-outage.md)
 - [The balance of a busy account cannot be read](busy-balance-unavailable.md)
 - [Two limits on a receipt are missed by up to a fifth of a second](receipts-past-their-limits.md)
 - [The tally takes three or four round trips more than in version 2](tally-waits-for-the-boxes.md)

@@ -106,7 +106,7 @@ func (g *gateway) advance() {
 func (g *gateway) sendBeat(beat *api.Beat, news bool) {
 	w, sent, leader := g.w, g.w.time(), g.pool.leader
 	first := (leader + g.detours.Steps(sent, len(w.replicas), news)) % len(w.replicas)
-	peers, over := g.pool.order(first), false
+	peers, over := g.detours.Spread(sent, g.pool.order(first)), false
 	end := func(at *time.Duration) {
 		if !over {
 			over, *at = true, w.now
@@ -127,10 +127,8 @@ func (g *gateway) sendBeat(beat *api.Beat, news bool) {
 				if err != nil {
 					g.tracef("has a beat refused by replica-%d: %v", peer+1, err)
 				}
-				if err == nil && peer == first && first != leader {
-					g.detours.Taken(sent)
-				}
 				if err == nil {
+					g.detours.Taken(sent, peer, peer == first && first != leader)
 					g.core.BeatTaken(beat.TimeMs)
 					end(&g.inTouch)
 				}

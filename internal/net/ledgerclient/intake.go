@@ -71,13 +71,13 @@ func (c *Client) SendBeat(ctx context.Context, beat *api.Beat, news bool) error 
 	first := (leader + c.intake.detours.Steps(sent, c.Pool.Len(), news)) % c.Pool.Len()
 	var last error = api.Refuse(api.Reason_REASON_UNAVAILABLE, "no replica took the beat in time")
 	hedge.Run(ctx, hedge.Call[struct{}]{ // its error says less than the last replica's
-		Peers: c.Pool.From(uint64(first)), Health: c.Pool.Health, Patience: beatLife / 2,
+		Peers: c.intake.detours.Spread(sent, c.Pool.Sort(c.Pool.From(uint64(first)))), Insist: true, Health: c.Pool.Health, Patience: beatLife / 2,
 		Ask: func(ctx context.Context, replica int) (struct{}, error) {
 			return struct{}{}, c.beatThrough(ctx, replica, &api.SubmitBeatRequest{Beat: beat, News: news, LatestEdition: c.intake.latestEdition})
 		},
 		Weigh: func(replica int, _ struct{}, err error) hedge.Verdict {
-			if err == nil && replica == first && first != leader {
-				c.intake.detours.Taken(sent)
+			if err == nil {
+				c.intake.detours.Taken(sent, replica, replica == first && first != leader)
 			}
 			if last = err; err == nil {
 				return hedge.Done
