@@ -3,22 +3,30 @@ package operator
 import (
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
+
+	"github.com/quorumglass/quorumglass/internal/sys/host"
 )
 
 // stuckAfter is how long a disk may take over one thing before it is said to hang.
 const stuckAfter = 5 * time.Second
 
+// ampleRoom is so much that a disk will hardly fill between two heartbeats.
+const ampleRoom = 64 << 20
+
 // A folder knows whether its disk is full or hangs. It is safe for concurrent use.
 type folder struct {
-	name string
+	name, path string
 	// probe fails if there is no room. It syncs nothing, so a disk that hangs shows first in real work.
 	probe  func() error
 	probes singleflight.Group
 	// underWay has the times at which the work that has not ended began.
 	underWay sync.Map
+	// failed is whether the last work to end did.
+	failed atomic.Bool
 }
 
 // timed does some work on the folder's disk.
@@ -26,7 +34,9 @@ func (f *folder) timed(work func() error) error {
 	began := new(time.Now())
 	f.underWay.Store(began, nil)
 	defer f.underWay.Delete(began)
-	return work()
+	err := work()
+	f.failed.Store(err != nil)
+	return err
 }
 
 func (f *folder) hangs() bool {
@@ -36,6 +46,22 @@ func (f *folder) hangs() bool {
 		}
 	}
 	return false
+}
+
+// glance is trouble, but probes only if there is some sign of it. A probe costs more than a heartbeat.
+func (f *folder) glance() error {
+	if f.failed.Load() || f.hangs() {
+		return f.trouble()
+	}
+	var free uint64
+	f.timed(func() (err error) {
+		free, err = host.FreeBytes(f.path)
+		return err
+	})
+	if free < ampleRoom {
+		return f.trouble()
+	}
+	return nil
 }
 
 // trouble answers within stuckAfter. It names none of this machine's paths; the log has them once a write fails.
