@@ -149,7 +149,7 @@ func (r *running[T]) newAttempt(peer int, now time.Time) attempt {
 		r.Health.Sort(r.Peers) // for its probe of a suspect, once in each round
 	}
 	r.attempts++
-	r.latest, r.probeAt = now, now.Add(silence)
+	r.latest, r.probeAt = now, now.Add(min(r.Health.probeAfter(), rushSilences*silence))
 	if r.suspect[peer] {
 		// A suspect gets a chance, but holds nobody up. Nor must one that is
 		// slow to refuse bring the next attempt sooner than one that is quick.

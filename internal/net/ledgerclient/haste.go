@@ -14,7 +14,7 @@ const sealPatience = time.Second
 // probes for seconds and answers no such call, so another is soon asked too. That is not done
 // in a rush, when a late answer most likely stands in a queue.
 func (c *Client) BeforeSeal(ctx context.Context) context.Context {
-	if c.rush.Load() {
+	if c.Pool.Rush.Load() {
 		return ctx
 	}
 	return hedge.Hasten(ctx, sealPatience)
