@@ -50,28 +50,24 @@ func (f *folder) hangs() bool {
 
 // glance is trouble, but probes only if there is some sign of it. A probe costs more than a heartbeat.
 func (f *folder) glance() error {
-	if f.failed.Load() || f.hangs() {
-		return f.trouble()
-	}
-	var free uint64
-	f.timed(func() (err error) {
-		free, err = host.FreeBytes(f.path)
-		return err
+	return f.look(func() error {
+		if free, _ := host.FreeBytes(f.path); free >= ampleRoom && !f.failed.Load() {
+			return nil
+		}
+		return f.probe()
 	})
-	if free < ampleRoom {
-		return f.trouble()
-	}
-	return nil
 }
 
 // trouble answers within stuckAfter. It names none of this machine's paths; the log has them once a write fails.
-func (f *folder) trouble() error {
+func (f *folder) trouble() error { return f.look(f.probe) }
+
+func (f *folder) look(probe func() error) error {
 	hanging := fmt.Errorf("the %s folder's disk hangs: a write has taken seconds, and has not ended", f.name)
 	if f.hangs() {
 		return hanging
 	}
 	select {
-	case probed := <-f.probes.DoChan("", func() (any, error) { return nil, f.timed(f.probe) }):
+	case probed := <-f.probes.DoChan("", func() (any, error) { return nil, f.timed(probe) }):
 		if probed.Err != nil {
 			return fmt.Errorf("the %s folder cannot be written: is its disk full?", f.name)
 		}
