@@ -162,6 +162,9 @@ func (p *Pool) SetURL(i int, url string) {
 // in turn from the home server, or from the one that ctx prefers.
 func (p *Pool) Order(ctx context.Context) []int { return p.Sort(p.inTurn(ctx)) }
 
+// First returns the server that ctx prefers, or else the home server, whatever its health.
+func (p *Pool) First(ctx context.Context) int { return p.inTurn(ctx)[0] }
+
 func (p *Pool) inTurn(ctx context.Context) []int {
 	if r, ok := ctx.Value(routeKey{}).(route); ok {
 		return p.From(r.server)

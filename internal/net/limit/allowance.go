@@ -70,6 +70,8 @@ type Route struct {
 	Urgent bool
 	// Requests with a Rank wait only for those of a lower or equal one, and for the turns that are kept for the rest.
 	Rank uint64
+	// A Streamed request must declare its length, and Serve reads the body itself.
+	Streamed bool
 	// Serve is given the whole body, and may keep it.
 	Serve func(w http.ResponseWriter, r *http.Request, body []byte)
 }

@@ -67,7 +67,7 @@ func (t *ticket) serve(r *http.Request, route Route) error {
 		return err
 	}
 	// The body is read before any wait, since HTTP/2 would hold it meanwhile at nobody's charge.
-	body, err := t.read(r, route.MaxBody)
+	body, err := t.read(r, route)
 	if err == nil && !route.Urgent {
 		err = t.allowance.Queue.wait(r.Context(), t.allowance, t.caller, route.Rank)
 	}
@@ -94,8 +94,9 @@ func headerSize(r *http.Request) int {
 	return size
 }
 
-func (t *ticket) read(r *http.Request, most int) ([]byte, error) {
-	if r.ContentLength == 0 {
+func (t *ticket) read(r *http.Request, route Route) ([]byte, error) {
+	most := route.MaxBody
+	if r.ContentLength == 0 || (route.Streamed && 0 < r.ContentLength && r.ContentLength <= int64(most)) {
 		return nil, nil
 	}
 	if err := t.allowStride(); err != nil {

@@ -27,6 +27,11 @@ const LargeBody = 256 << 10
 // DefaultKeepalive is how often a watch speaks when it has no news, unless it is asked otherwise.
 const DefaultKeepalive = 2 * time.Second
 
+// PulsePath takes the heartbeats of an operator that is present, for a third of the cost of a write each. The operator is
+// known by its TLS key. The body declares PulsesPerCall bytes, sent one at a time: each is the latest edition that it
+// can run, and is answered with an api.Outcome after its length as a varint. The reply ends if a write is needed.
+const PulsePath, PulsesPerCall = "/pulse", 256
+
 // BulkyProcedures are the ledger's calls whose replies may be megabytes.
 var BulkyProcedures = []string{
 	apiconnect.LedgerServiceGetBlobsProcedure, apiconnect.LedgerServiceGetSlicesProcedure, apiconnect.LedgerServiceGetLeavesProcedure,

@@ -2,12 +2,19 @@ package ledger
 
 import (
 	"context"
+	"crypto/sha256"
+	"io"
+	"net/http"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protodelim"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/limit"
+	"github.com/quorumglass/quorumglass/internal/net/transport"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/presence"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
 )
@@ -39,6 +46,9 @@ func (n *node) heartbeat(ctx context.Context, w *rulespb.Write) (*api.Outcome, e
 	if err != nil {
 		return nil, err
 	}
+	if outcome == nil && w.Signed == nil {
+		return nil, api.Refuse(api.Reason_REASON_BAD_SIGNATURE, "only a signed heartbeat can enter the log")
+	}
 	n.presence.Hear(w.Signer, w.Write.GetHeartbeat().GetLatestEdition(), time.Now())
 	if outcome == nil {
 		if outcome, err = n.commit(ctx, w); err == nil {
@@ -52,6 +62,32 @@ func (n *node) heartbeat(ctx context.Context, w *rulespb.Write) (*api.Outcome, e
 		// An operator that is present comes to an honest replica again within that time.
 		Moves: n.state.Hub().Moves(w.Signer, n.replica.Now().Add(n.awayAfter()).UnixMilli()),
 	}, err
+}
+
+// servePulses serves [rpc.PulsePath]. It gives no reason for ending, since the write that follows is given one.
+func (n *node) servePulses(w http.ResponseWriter, r *http.Request, _ []byte) {
+	operator := transport.Caller(r)
+	if operator == nil || r.ProtoMajor < 2 {
+		return
+	}
+	defer context.AfterFunc(n.life, func() { r.Body.Close() })()
+	for edition := make([]byte, 1); ; {
+		if _, err := io.ReadFull(r.Body, edition); err != nil || n.astray() != nil {
+			return
+		}
+		limit.Work(r.Context(), limit.PerRequest)
+		write := &api.Write{
+			ExpiresMs: n.replica.Now().Add(records.MaxHeartbeatLifetime / 2).UnixMilli(),
+			Action:    &api.Write_Heartbeat{Heartbeat: &api.Heartbeat{LatestEdition: uint32(edition[0])}},
+		}
+		outcome, err := n.heartbeat(r.Context(), &rulespb.Write{Id: make([]byte, sha256.Size), Signer: operator, Write: write})
+		if err != nil {
+			return
+		}
+		if _, err := protodelim.MarshalTo(w, outcome); err != nil || http.NewResponseController(w).Flush() != nil {
+			return
+		}
+	}
 }
 
 // tellPeers passes on the heartbeats that came to this replica. News that is

@@ -48,9 +48,8 @@ func (m *membership) heartbeat(ctx context.Context, leaving chan<- struct{}) err
 
 // beat sends one heartbeat, which is given up when it expires.
 func (m *membership) beat(ctx context.Context, rota *ledgerclient.Rota, interval time.Duration, leaving chan<- struct{}) {
-	report := &api.Heartbeat{LatestEdition: rules.LatestEdition}
 	atReplica := rota.Next(ctx)
-	outcome, err := m.ledger.Write(atReplica, m.identity, &api.Write{Action: &api.Write_Heartbeat{Heartbeat: report}}, nil)
+	outcome, err := rota.Beat(atReplica, m.identity, rules.LatestEdition)
 	if err != nil && !api.ReasonOf(err).Retryable() {
 		m.lookSoon()         // it may have left
 		m.ledger.Status(ctx) // or its idea of the time may be wrong
