@@ -1,6 +1,8 @@
 package seat_test
 
 import (
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -182,5 +184,23 @@ func TestBugASpareThatIsLiveForFiveSecondsOfAnOverloadGivesItsShare(t *testing.T
 	}
 	if m.task == 0 {
 		t.Error("the first spare has not begun its share 4 s after the seal")
+	}
+}
+
+// Thousands of seats would otherwise fetch their polls just as the ledger has most to do.
+func TestASeatLooksElsewhereLaterIfTheLedgerIsSwampedButInTime(t *testing.T) {
+	job := record(api.Stage_STAGE_VOTING)
+	sealed, ends := time.UnixMilli(records.SealsBy(job.Spec())), time.UnixMilli(job.EndsMs())
+	s := seat.New(seat.Config{
+		Operator: []byte{1}, Secrets: func(*api.Job) seat.Secrets { return seat.Secrets{Key: true} },
+		RoundTrip: func() time.Duration { return 0 }, Swamped: func() bool { return true }, Random: rand.New(rand.NewPCG(1, 0)),
+	})
+	now := start
+	s.Step(seat.News{Heard: job, Proved: job}, now)
+	for !slices.ContainsFunc(s.Step(seat.Tick{}, now), func(a seat.Action) bool { return a.Kind == seat.Fetch }) {
+		now = s.Wake()
+	}
+	if wait, left := now.Sub(sealed), ends.Sub(sealed); wait < left/4 || wait > left/2+time.Second {
+		t.Errorf("with %v left, it looked after %v", left, wait)
 	}
 }

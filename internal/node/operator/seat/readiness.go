@@ -45,7 +45,7 @@ func (s *Seat) shouldBePrepared() bool {
 	r := &s.round.readiness
 	if r.at.IsZero() {
 		lead := records.PreparingLead(s.proved)
-		r.at = s.deadline().Add(s.upTo(lead/2) - lead)
+		r.at = s.deadline().Add(s.upTo(lead*3/4) - lead)
 	}
 	return workingRank(s.proved, s.heard, s.member) < s.firstToGo() && s.reached(r.at)
 }
