@@ -97,25 +97,29 @@ func (p *Policy) Broke(name Request, now time.Time) {
 // That begins only after the W for which a voter may be awaited.
 func (p *Policy) end(g *gateway, r *request) {
 	if r.open = false; !g.stub.open {
-		g.stubAt = g.stub.sent.Add(max(repeatAfter, min(p.crowd(g), repeatAfter<<g.unanswered/8)))
+		g.stubAt = g.stub.sent.Add(max(repeatAfter, min(max(g.pause, p.crowd()), repeatAfter<<g.unanswered/8)))
 	}
 }
 
-// crowd is the pause that a gateway gave itself, or that two have given. So no one liar keeps a voter from a sound gateway.
-func (p *Policy) crowd(g *gateway) time.Duration {
+// crowd is the longest pause that two gateways have given. So no one liar keeps a voter from a sound gateway.
+func (p *Policy) crowd() time.Duration {
 	var longest, second time.Duration
 	for _, other := range p.gateways {
 		longest, second = max(longest, other.pause), max(second, min(longest, other.pause))
 	}
-	return max(g.pause, second)
+	return second
 }
 
 // Refused notes a gateway's own refusal, whether or not it may pass.
 func (p *Policy) Refused(name Request, reason api.Reason, now time.Time) {
-	if _, r := p.find(name); !r.open {
+	g, r := p.find(name)
+	if !r.open {
 		return
 	}
 	p.hear(now)
+	if name.Stub && reason == api.Reason_REASON_OVERLOADED { // its crowd is too large even to be given pauses
+		g.pause = max(g.pause, longestWait)
+	}
 	if reason.Retryable() {
 		p.Broke(name, now)
 		return

@@ -18,6 +18,8 @@ const lostAfter = 4;
 const mostUnanswered = 7;
 /** The size from which voters ask for room first, near the close. That costs them a round trip. */
 const largePoll = 4096;
+/** At how many gateways a voter may wait before they are slow to try more. */
+const freelyTried = 4;
 /** Bounds on a pause, which a liar may choose. */
 const [leastPauseMs, longestPauseMs] = [100, 120_000];
 
@@ -70,6 +72,7 @@ export class Policy {
   #wait = leastWaitMs;
   #moveAt = -Infinity;
   #heardAt = -Infinity;
+  #triedAt = -Infinity;
   #refusedAt = -Infinity;
   /** When all pauses have ended. */
   #backAt = -Infinity;
@@ -157,8 +160,7 @@ export class Policy {
    */
   #end(gateway, request) {
     request.isOpen = false;
-    const [, second = 0] = this.#gateways.map(({ pause }) => pause).sort((a, b) => b - a);
-    const crowd = Math.max(gateway.pause, second);
+    const crowd = Math.max(gateway.pause, this.#crowd());
     if (!gateway.stub.isOpen) gateway.stubAt = gateway.stub.sent + Math.max(repeatAfterMs, Math.min(crowd, repeatAfterMs * 2 ** (gateway.unanswered - 3)));
   }
 
@@ -175,8 +177,11 @@ export class Policy {
 
   /** @type {(name: Name, now: number, reason: string) => void} */
   refused(name, now, reason) {
-    if (!this.#find(name).request.isOpen) return;
+    const { gateway, request } = this.#find(name);
+    if (!request.isOpen) return;
     this.#hear(now);
+    // Its crowd is too large even to be given pauses.
+    if (name.isStub && reason === "Overloaded") gateway.pause = Math.max(gateway.pause, longestWaitMs);
     if (isRetryable(reason)) return this.broke(name, now);
     this.lied(name);
     this.#refusedAt = now;
@@ -228,9 +233,10 @@ export class Policy {
    * @param {number} now
    */
   #tryNext(now) {
-    const next = this.#agreed() ? undefined : this.#untried.shift();
+    const next = this.#agreed() || now < this.#widenAt(now) ? undefined : this.#untried.shift();
     if (next === undefined) return false;
     this.#tried.push(next);
+    this.#triedAt = now;
     this.#hear(now);
     Object.assign(this.#gateways[next], { stubAt: now, silentAt: now + this.#silence });
     return true;
@@ -297,6 +303,22 @@ export class Policy {
     return { isDone: true, refusal: first && { ...first, isLone: this.#gateways.length > 1 } };
   }
 
+  /** Returns the longest pause that two gateways have given. */
+  #crowd() {
+    return this.#gateways.map(({ pause }) => pause).sort((a, b) => b - a)[1] ?? 0;
+  }
+
+  /**
+   * Returns the soonest that one more gateway may be tried. A slow network looks like many failed
+   * gateways, and if each voter of a crowd went on to them all, it would never be quick again.
+   * @param {number} now
+   */
+  #widenAt(now) {
+    const engaged = this.#gateways.filter((g) => g.isAlive(now) || g.stub.isOpen || g.upload.isOpen || g.pause > 0).length;
+    if (engaged < freelyTried || this.#untried.length === 0 || this.#refusals.length > 0) return -Infinity;
+    return this.#triedAt + (engaged - 2) * Math.max(this.#silence, this.#crowd());
+  }
+
   #awaitedUntil() {
     // No stub shows a false proof. A gateway that had no room for the ballot would give its voter up, and warn.
     const pauses = this.#agreed()?.reason === "BadProof" ? Math.min(Math.max(0, this.#backAt - this.#refusedAt), longestPauseMs) : 0;
@@ -314,6 +336,6 @@ export class Policy {
 
   /** @param {number} now */
   #wake(now) {
-    return sooner(now, this.#moveAt, this.#nearAt, this.#hopeEnds(), this.#awaitedUntil(), ...this.#gateways.flatMap(({ silentAt, stubAt }) => [silentAt, stubAt]));
+    return sooner(now, this.#moveAt, this.#nearAt, this.#widenAt(now), this.#hopeEnds(), this.#awaitedUntil(), ...this.#gateways.flatMap(({ silentAt, stubAt }) => [silentAt, stubAt]));
   }
 }
