@@ -16,6 +16,8 @@ const (
 	firstPause, usualPause = time.Second / 12, 2 * time.Second / 3
 	// mostHaste bounds how many times sooner a crowd is called back when its time is running out.
 	mostHaste = 2
+	// widestSpread is several times what a voter who is back needs to be counted.
+	widestSpread = 8 * time.Second
 	// mostTried is at how many gateways a voter in a crowd soon waits.
 	mostTried = 4
 )
@@ -47,16 +49,18 @@ func (c *Core) Pause(who Voter, standing Standing, left time.Duration, gateways 
 	needed := time.Duration(crowd) * time.Second / time.Duration(max(c.cfg.Returns, c.pace.perSecond*3/2))
 	// One who came back before the unread requests were done with would only be sent away again.
 	needed += 2 * c.lag
-	needed = min(needed, max(needed/mostHaste, left*3/5), p.longestPause(c.nowMs)*2/3)
+	needed = min(needed, max(needed/mostHaste, left*3/5), p.longestPause(c.nowMs)-widestSpread/2)
 	v.pause = max(needed, firstPause, min(2*v.pause, usualPause))
-	// Equal pauses would bring them back in waves, and to all their gateways. So each is from a half to one and a half
-	// times that, and mostly long: the least of a voter's is then evenly spread, and they are counted before the rest end.
+	// Equal pauses would bring them back in waves, and to all their gateways. So each is up to a half more or less
+	// than that, and mostly long: the least of a voter's is then evenly spread, and they are counted before the rest end.
 	c.spread = (c.spread + 633) % 1024 // steps of the golden ratio
-	sooner := v.pause
+	// A wider spread would leave a large crowd's last voters to trickle in, while the seal waits.
+	width := min(v.pause, widestSpread)
+	sooner := width
 	for range min(gateways, mostTried) {
 		sooner = sooner * c.spread / 1024
 	}
-	pause := v.pause*3/2 - sooner
+	pause := v.pause + width/2 - sooner
 	c.TurnAway(who)
 	v.backMs, v.heard = c.nowMs+pause.Milliseconds(), max(v.heard, c.worked+pause)
 	// A late stub is paused too. That is no sign of a busy ledger, and must not put off the questions to it.
