@@ -31,7 +31,7 @@ func TestSteadyTrafficGoesInRoundsUntilTheClose(t *testing.T) {
 		p.sealedCleanly(voters, 0, 2*prompt)
 		all.Wait()
 		leaves = r.metric(0, "log_read") - leaves
-		if first, slowest := slices.Max(took[:10]), slices.Max(took[:]); first > 2*prompt || slowest > round+2*prompt || leaves > (voters-steady)/2 {
+		if first, slowest := slices.Max(took[:10]), slices.Max(took[:]); first > round/3 || slowest > round+2*prompt || leaves > (voters-steady)/2 {
 			r.t.Errorf("the first receipts took up to %v, and the slowest %v; the last %d made %v leaves", first, slowest, voters-steady, leaves)
 		}
 	})

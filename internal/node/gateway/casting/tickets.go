@@ -1,7 +1,6 @@
 package casting
 
 import (
-	"crypto/ed25519"
 	"encoding/base64"
 
 	"google.golang.org/protobuf/proto"
@@ -15,7 +14,7 @@ import (
 
 // ticket is this gateway's word of when it first saw a ballot.
 func (p *Path) ticket(record *api.Job, seen awaited.Sighting) string {
-	signed := ed25519.Sign(p.env.Dialer.Identity, p.env.scope.Ticket(record.Drawn.JobDigest, seen.Digest[:], seen.HereMs))
+	signed := signature.Sign(p.env.Dialer.Identity, p.env.scope.Ticket(record.Drawn.JobDigest, seen.Digest[:], seen.HereMs))
 	data, _ := proto.Marshal(&api.Ticket{Gateway: p.env.key, TimeMs: seen.HereMs, Signature: signed}) // it has no field that can fail
 	return base64.RawURLEncoding.EncodeToString(data)
 }
