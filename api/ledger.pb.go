@@ -1546,9 +1546,11 @@ func (x *WatchJobsRequest) GetAfterPart() *WatchPart {
 
 // A WatchPart is the jobs of one revision, up to an id. One entry can end thousands.
 type WatchPart struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Revision      uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
-	LastId        uint64                 `protobuf:"varint,2,opt,name=last_id,json=lastId,proto3" json:"last_id,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Revision uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	LastId   uint64                 `protobuf:"varint,2,opt,name=last_id,json=lastId,proto3" json:"last_id,omitempty"`
+	// Where a watch that had no after_revision began. Jobs that had ended by then are left out.
+	BeganAt       uint64 `protobuf:"varint,3,opt,name=began_at,json=beganAt,proto3" json:"began_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1597,6 +1599,13 @@ func (x *WatchPart) GetLastId() uint64 {
 	return 0
 }
 
+func (x *WatchPart) GetBeganAt() uint64 {
+	if x != nil {
+		return x.BeganAt
+	}
+	return 0
+}
+
 type WatchJobsResponse struct {
 	state   protoimpl.MessageState      `protogen:"open.v1"`
 	Updates []*WatchJobsResponse_Update `protobuf:"bytes,1,rep,name=updates,proto3" json:"updates,omitempty"`
@@ -1612,7 +1621,7 @@ type WatchJobsResponse struct {
 	Rush    bool `protobuf:"varint,7,opt,name=rush,proto3" json:"rush,omitempty"`
 	// As in GetStatusResponse, but only if they differ from what this stream last said, or at first from the genesis.
 	Addresses []string `protobuf:"bytes,8,rep,name=addresses,proto3" json:"addresses,omitempty"`
-	// What has been sent of the next revision, while a resumed stream is bringing what its reader has missed.
+	// What has been sent of the next revision, while the stream is bringing the jobs that it begins with.
 	Part          *WatchPart `protobuf:"bytes,9,opt,name=part,proto3" json:"part,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3018,10 +3027,11 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"with_proof\x18\a \x01(\bR\twithProof\x12\x14\n" +
 	"\x05brief\x18\b \x01(\bR\x05brief\x128\n" +
 	"\n" +
-	"after_part\x18\t \x01(\v2\x19.quorumglass.v1.WatchPartR\tafterPart\"@\n" +
+	"after_part\x18\t \x01(\v2\x19.quorumglass.v1.WatchPartR\tafterPart\"[\n" +
 	"\tWatchPart\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x17\n" +
-	"\alast_id\x18\x02 \x01(\x04R\x06lastId\"\xc3\x03\n" +
+	"\alast_id\x18\x02 \x01(\x04R\x06lastId\x12\x19\n" +
+	"\bbegan_at\x18\x03 \x01(\x04R\abeganAt\"\xc3\x03\n" +
 	"\x11WatchJobsResponse\x12B\n" +
 	"\aupdates\x18\x01 \x03(\v2(.quorumglass.v1.WatchJobsResponse.UpdateR\aupdates\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x16\n" +

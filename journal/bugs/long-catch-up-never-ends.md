@@ -16,10 +16,11 @@ Polls that ended in one entry have one revision, so at first no stream could res
 Now they go in order of number, and each response has a second cursor, `part`, which a request gives back as `afterPart`. It names its own revision, so an old gateway that passes on a stale one makes nobody skip a poll.
 A new gateway uses it by itself, so old readers gain too. With an old gateway or replica it is as before.
 
-**Still open.** A watch with no `afterRevision` has nothing to resume from, and a gateway holds all that it begins with. With 5,400 open polls of 28 KB it was refused as `Overloaded`; the limit is 96 MiB, or some 3,400 of those. `afterRevision: 1` got all of them.
-A cure needs a third cursor, for the revision at which the watch began, and was not tried. `TestBugANewWatchHoldsAllThatItBeginsWith` is expected to fail.
+**A new watch** had nothing to resume from, so a gateway held all that it began with, and refused it at 96 MiB: some 3,400 polls of 28 KB.
+Now its polls come in order of revision too, and nothing is held. Resumed from an old poll's revision, it would be sent every poll that has ended since.
+So `part` has a third cursor, `beganAt`, and polls that had ended by then are left out. A reader that gives back no `part` gets those too, and misses nothing.
 
-**Cost.** Two fields in the API. A slow reader costs a replica the start of a watch for each 4 MiB. A final poll that a watch names is read twice. A watch no longer begins in order of number, which was never promised.
+**Cost.** Three fields in the API. A slow reader costs a replica the start of a watch for each 4 MiB. A final poll that a watch names is read twice. A watch no longer begins in order of number, which was never promised.
 `TestASlowReplicaKeepsItsReaderAndStopsWhenThatHasLeft` demanded that the revision stand still, and now that it stay below that of each poll yet to be sent.
 
-**Test.** `go test ./internal/node/ledger ./internal/node/gateway ./internal/net/ledgerclient -run 'GetsFurther|SkipsNoneOfItsPolls|OnlySoFarAhead|APacedWatch'`
+**Test.** `go test ./internal/node/ledger ./internal/node/gateway ./internal/net/ledgerclient -run 'GetsFurther|SkipsNoneOfItsPolls|OnlySoFarAhead|APacedWatch|ANewWatch'`

@@ -16,7 +16,6 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/api/apiconnect"
-	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/lab/slowlink"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
@@ -267,10 +266,7 @@ func TestAPacedWatchPausesAndResumesWithinAnEntry(t *testing.T) {
 }
 
 // A gateway has 96 MiB for all its watches.
-func TestBugANewWatchHoldsAllThatItBeginsWith(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
+func TestANewWatchDoesNotHoldAllThatItBeginsWith(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var sent atomic.Int32
 		c, _ := scriptedClient(func(ctx context.Context, _ int32, send func(*api.WatchJobsResponse)) {

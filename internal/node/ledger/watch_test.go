@@ -439,6 +439,40 @@ func TestAWatchThatBreaksWithinAnEntryGetsFurther(t *testing.T) {
 	}
 }
 
+func TestANewWatchThatBreaksGetsFurtherAndIsSparedTheHistory(t *testing.T) {
+	t.Parallel()
+	c, opened := newCluster(t, 1, nil), make(chan *node, 1)
+	c.replicas[0].stop()
+	c.replicas[0].opened = func(n *node) { opened <- n }
+	c.start(0)
+	c.register(3)
+	spec := c.spec(c.now().Add(time.Hour))
+	spec.Questions[0].Text = strings.Repeat("?", 1000)
+	first, ended := c.request(spec), c.request(spec)
+	c.accept(ended.cancel(c.treasury))
+	const others = 2 * watchChunk / 1000
+	inParallel(t, others, 64, func(int) error {
+		c.request(spec)
+		return nil
+	})
+	endedLast := c.request(spec)
+	c.accept(endedLast.cancel(c.treasury))
+
+	n, got, request := <-opened, map[uint64]bool{}, new(api.WatchJobsRequest)
+	breakAfter(t, n, 1, request, got)
+	if !got[first.job.Id] || len(got) > others {
+		t.Fatalf("the first response has %d polls, and the oldest: %v", len(got), got[first.job.Id])
+	}
+	c.accept(first.cancel(c.treasury))
+	delete(got, first.job.Id)
+	for range 10 {
+		breakAfter(t, n, 1, request, got)
+	}
+	if !got[first.job.Id] || got[ended.job.Id] || got[endedLast.job.Id] || len(got) != others+1 {
+		t.Errorf("it has %d of %d polls; the end of one that it had shown: %v; one that had ended before: %v", len(got), others+1, got[first.job.Id], got[endedLast.job.Id])
+	}
+}
+
 // The reader's revision is of the log before a reset, from a copy that lacked some idle entries.
 func TestAWatchThatResumesAcrossAResetIsToldOfThePollsThatHaveEnded(t *testing.T) {
 	t.Parallel()
