@@ -95,7 +95,7 @@ func (n *node) allBeforeClose(rows []*api.Row) bool {
 
 // proposeInTurn commits a verified bundle, once the intake has room. Its error may be the rules' refusal.
 func (n *node) proposeInTurn(ctx context.Context, command *rulespb.Command) (result rules.Result, err error) {
-	leave, err := n.intake.enter(ctx)
+	leave, err := n.intake.Enter(ctx)
 	if err != nil {
 		return result, err
 	}

@@ -63,7 +63,7 @@ func (n *node) draw(ctx context.Context) {
 		Combine:  n.checker.Beacons().Combine,
 	})}
 	d.pacer = backlog.NewPacer(func() backlog.View {
-		return backlog.View{Open: n.busyJobs(), Now: n.replica.Now(), RoundTrip: n.replica.Status().RoundTrip, Lag: n.lag.Lag()}
+		return backlog.View{Open: n.busyJobs(), Now: n.replica.Now(), RoundTrip: n.replica.Status().RoundTrip, Lag: n.load.Lag()}
 	})
 	defer d.proposals.Wait()
 	retry := time.NewTicker(drawRetry)

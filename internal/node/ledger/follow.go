@@ -6,13 +6,28 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/limit"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/state"
 )
 
 // followKeepalive lets a follower miss two before a second has passed.
 const followKeepalive = 300 * time.Millisecond
+
+// runBudget holds some seconds of the busiest log, and runGrowth is about how many times its encoding a run takes in memory.
+const runBudget, runGrowth = 16 << 20, 4
+
+// runOfLog reads and proves the next leaves once for all who are level with the log. They must not be changed.
+func (n *node) runOfLog(ctx context.Context, under state.Cosigned, from uint64) (*api.FollowLogResponse, error) {
+	return limit.InTurn(ctx, func() (*api.FollowLogResponse, error) {
+		return n.logRuns.Get(ctx, [2]uint64{from, under.Size}, func() (*api.FollowLogResponse, int, error) {
+			run, err := n.state.Follow(under, from, watchChunk)
+			return run, runGrowth * proto.Size(run), err
+		})
+	})
+}
 
 // FollowLog needs no barrier: all that it sends is cosigned, and a follower finds out from the others if it lags.
 func (n *node) FollowLog(ctx context.Context, request *api.FollowLogRequest, stream *connect.ServerStream[api.FollowLogResponse]) error {
@@ -31,7 +46,7 @@ func (n *node) FollowLog(ctx context.Context, request *api.FollowLogRequest, str
 	for {
 		response, latest := new(api.FollowLogResponse), n.cosigning.latest.Load()
 		if latest.covers(next + 1) {
-			response, err = limit.InTurn(ctx, func() (*api.FollowLogResponse, error) { return n.state.Follow(latest.Cosigned, next, watchChunk) })
+			response, err = n.runOfLog(ctx, latest.Cosigned, next)
 		} else {
 			select {
 			case <-ctx.Done():

@@ -5,10 +5,12 @@ import (
 	"crypto/ed25519"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/api/apiconnect"
+	"github.com/quorumglass/quorumglass/internal/net/limit"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 	"github.com/quorumglass/quorumglass/internal/net/transport"
 )
@@ -70,4 +72,20 @@ func TestARelayedCallHasNoAuthority(t *testing.T) {
 			t.Errorf("with relay %v: %v", relay, err)
 		}
 	}
+}
+
+func TestOnlyTheNetworksOwnBundlesAndTotalsGoAhead(t *testing.T) {
+	const bundle, total = apiconnect.IntakeServiceSubmitBundleProcedure, apiconnect.IntakeServiceSubmitTotalProcedure
+	synctest.Test(t, func(t *testing.T) {
+		l, flooder, other := newLimits(), limit.Key([]byte("a")), limit.Key([]byte("b"))
+		if l.isExpress(bundle, worker, other) || l.isExpress(total, stranger, other) || l.isExpress(apiconnect.LedgerServiceGetJobProcedure, gateway, other) {
+			t.Error("a call that anybody can pay for goes ahead")
+		}
+		for range 10_000 {
+			l.isExpress(bundle, gateway, flooder)
+		}
+		if l.isExpress(bundle, gateway, flooder) || !l.isExpress(bundle, gateway, other) || !l.isExpress(total, peer, other) {
+			t.Error("one gateway's flood should lose its own place, and no other's")
+		}
+	})
 }

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"context"
-	"time"
 
 	"github.com/quorumglass/quorumglass/api"
 )
@@ -10,32 +9,12 @@ import (
 // A replica whose log or database has just hung looks to a gateway like one with a long queue, and a
 // gateway must not send its bundles twice to those. Only the replica can tell, so it does.
 
-// paceEvery is how often a replica looks whether it is outpaced.
-const paceEvery = 100 * time.Millisecond
-
 var errOutpaced = api.Refuse(api.Reason_REASON_UNAVAILABLE, "the replica's disk has fallen behind the others; ask one of them")
-
-// watchPace keeps n.keepingPace up to date.
-func (n *node) watchPace(ctx context.Context) {
-	for ctx.Err() == nil {
-		keeping, end := context.WithCancel(ctx)
-		n.keepingPace.Store(&keeping)
-		n.awaitOutpaced(ctx, true)
-		end()
-		n.awaitOutpaced(ctx, false)
-	}
-}
-
-func (n *node) awaitOutpaced(ctx context.Context, want bool) {
-	for n.replica.Status().Outpaced != want && ctx.Err() == nil {
-		time.Sleep(paceEvery)
-	}
-}
 
 // unlessOutpaced serves a call that a seal or a deadline may be waiting for. If this replica falls behind,
 // it sends the caller on. A bundle may be counted all the same, as after any Unavailable.
 func unlessOutpaced[Request, Response any](ctx context.Context, n *node, serve func(context.Context, Request) (*Response, error), request Request) (*Response, error) {
-	keeping := *n.keepingPace.Load()
+	keeping := n.replica.KeepingPace()
 	if keeping.Err() != nil {
 		return nil, errOutpaced
 	}

@@ -9,59 +9,10 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
-	"github.com/quorumglass/quorumglass/internal/node/ledger/backlog"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/load"
 	"github.com/quorumglass/quorumglass/internal/protocol/intake"
-	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
 	"github.com/quorumglass/quorumglass/internal/sys/sched"
 )
-
-func TestNoOneReplicaShortensOrMakesUpASpell(t *testing.T) {
-	now := time.Unix(100, 0)
-	var heard spells
-	heard.put(0, &rulespb.Spell{SinceMs: 80_000, UntilMs: 100_000})
-	heard.put(1, &rulespb.Spell{SinceMs: 0, UntilMs: 90_000}) // which is over
-	if got := heard.longest(2, now); got != nil {
-		t.Errorf("one replica's word gives %v", got)
-	}
-	heard.put(1, &rulespb.Spell{SinceMs: 99_000, UntilMs: 100_000})
-	heard.put(2, &rulespb.Spell{SinceMs: 81_000, UntilMs: 99_000})
-	if got := heard.longest(2, now); len(got) != 2 || got[0].SinceMs != 80_000 || got[1].SinceMs != 81_000 {
-		t.Errorf("the longest two are not %v", got)
-	}
-}
-
-func TestASpellIsOnlyTimeInWhichEveryErrandWasLate(t *testing.T) {
-	at := func(seconds float64) time.Time { return time.UnixMilli(int64(1000 * seconds)) }
-	var s stall
-	want := func(now float64, spell *rulespb.Spell) {
-		t.Helper()
-		wantEqual(t, fmt.Sprint("the spell at ", now), s.spell(at(now)), spell)
-	}
-	s.setOut(at(10))
-	want(14, nil)
-	want(15, &rulespb.Spell{SinceMs: 10_000, UntilMs: 15_000})
-	s.cameBack(at(16))
-	s.setOut(at(16))
-	want(17, &rulespb.Spell{SinceMs: 10_000, UntilMs: 16_000}) // this one may yet be in time
-	want(18, &rulespb.Spell{SinceMs: 10_000, UntilMs: 18_000})
-	s.cameBack(at(18))
-	s.setOut(at(18))
-	s.cameBack(at(19))
-	want(30, nil)
-}
-
-func TestTwoSpellsJoinOnlyIfTheyTouch(t *testing.T) {
-	spell := func(since, until int64) *rulespb.Spell { return &rulespb.Spell{SinceMs: since, UntilMs: until} }
-	for _, test := range [][3]*rulespb.Spell{
-		{nil, nil, nil},
-		{spell(1, 7), nil, spell(1, 7)},
-		{spell(1, 7), spell(6, 12), spell(1, 12)},
-		{spell(1, 7), spell(8, 14), spell(8, 14)},
-	} {
-		wantEqual(t, "one way", joined(test[0], test[1]), test[2])
-		wantEqual(t, "the other way", joined(test[1], test[0]), test[2])
-	}
-}
 
 // newSwampedCluster has replicas that take themselves for swamped, and returns them too.
 func newSwampedCluster(t *testing.T) (c *cluster, nodes []*node) {
@@ -73,8 +24,8 @@ func newSwampedCluster(t *testing.T) (c *cluster, nodes []*node) {
 	for _, r := range c.replicas {
 		r.stop()
 		r.opened = func(n *node) {
-			n.lag.Crowd = func() int { return 1000 }
-			go every(n.life, 5*time.Millisecond, func() { n.lag.Note(time.Second) })
+			n.load.Crowd = func() int { return 1000 }
+			go every(n.life, 5*time.Millisecond, func() { n.load.Note(time.Second) })
 			opened <- n
 		}
 	}
@@ -132,7 +83,7 @@ func TestARushThatTheLedgerCannotDrainBlamesNoMember(t *testing.T) {
 	c, _ := newSwampedCluster(t)
 	c.register(threshold)
 	closes := c.now().Add(votingTime)
-	plays, made := make([]*play, polls), make([]*bfv.ShareProver, polls*threshold-backlog.RushShares)
+	plays, made := make([]*play, polls), make([]*bfv.ShareProver, polls*threshold-load.RushShares)
 	inParallel(t, polls, 8, func(i int) error {
 		spec := c.spec(closes)
 		spec.Title, spec.Committee, spec.Threshold, spec.DecryptWindowMs = fmt.Sprint(i), threshold, threshold, window.Milliseconds()

@@ -1,3 +1,4 @@
+// Package lag tells whether this process has more work than processors.
 package lag
 
 import (
@@ -8,6 +9,7 @@ import (
 )
 
 const (
+	interval = 20 * time.Millisecond
 	// A look that finds none makes up for so many that did.
 	idleWeight = 2
 	// mostDebt is made up for in two idle seconds.

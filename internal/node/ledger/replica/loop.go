@@ -31,6 +31,7 @@ type loop struct {
 	proposals, reads map[uint64]chan<- answer
 
 	callOffBlobs context.CancelFunc
+	losePace     context.CancelFunc
 	snapshotsOut atomic.Int32
 	reportAt     time.Duration
 
@@ -48,6 +49,8 @@ type view struct {
 	core.Status
 	at    time.Duration // when the loop published it, on the replica's monotonic clock
 	epoch time.Time     // ledger time when the replica's monotonic clock read zero
+	// keepingPace has ended if the replica is outpaced.
+	keepingPace context.Context
 }
 
 // A batcher keeps one task going at a time, and gathers what comes up meanwhile
@@ -214,9 +217,15 @@ func (l *loop) publish(now core.Instant) {
 		l.reportAt = now.Mono + core.ComplainEvery
 		l.r.cfg.Logger.Warn("replica is not serving yet", "why", status.Waiting)
 	}
+	keepingPace := l.published.keepingPace
+	if status.Outpaced {
+		l.losePace()
+	} else if keepingPace == nil || keepingPace.Err() != nil {
+		keepingPace, l.losePace = context.WithCancel(l.r.ctx)
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.published = view{Status: status, at: now.Mono, epoch: l.node.Time().Add(-now.Mono)}
+	l.published = view{keepingPace: keepingPace, Status: status, at: now.Mono, epoch: l.node.Time().Add(-now.Mono)}
 }
 
 func (l *loop) view() view {

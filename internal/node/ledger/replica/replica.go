@@ -225,6 +225,9 @@ func (r *Replica) Status() Status {
 	return status
 }
 
+// KeepingPace returns a context that ends once the replica is [Status.Outpaced].
+func (r *Replica) KeepingPace() context.Context { return r.loop.view().keepingPace }
+
 // Level says what a newcomer could not yet copy from this replica, if anything.
 func (r *Replica) Level() error {
 	if r.loop.view().LacksSnapshot {

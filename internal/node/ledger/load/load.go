@@ -1,9 +1,10 @@
-// Package lag measures how long this process is kept waiting for a processor,
-// whether by its own goroutines or by other processes on its machine.
+// Package load is all that a replica knows of being short of processors, and what it then does first.
 //
-// It is the one sign of overload that distance, a slow disk and a slow operator
-// do not also give. A replica that lags by much loses touch with its peers.
-package lag
+// There is one measure, the [Meter]'s lag: how long the process is kept waiting for a processor. Distance,
+// a slow disk and a slow operator do not raise it. There is one signal, [Meter.Swamped], which callers are
+// told, so that they wait and do not retry. The [Intake] bounds the bundles under way, the [Order] serves
+// members poll by poll, and the [Witness] finds the time in which they could not have been served.
+package load
 
 import (
 	"context"

@@ -1,4 +1,4 @@
-package backlog
+package load
 
 import (
 	"testing"
@@ -23,8 +23,8 @@ func (r sealing) longestJam() (longest int) {
 		given += r.shares(second)
 		var open []*api.Job
 		for id := given / 6; id < r.polls && second >= 0; id++ {
-			job := decrypting(sealed, max(0, given-6*id))
-			job.Spec().ClosesMs = sealed.UnixMilli() - 5000
+			spec := &api.JobSpec{Threshold: 6, ClosesMs: sealed.UnixMilli() - 5000}
+			job := &api.Job{Stage: api.Stage_STAGE_DECRYPTING, Requested: &api.Requested{Spec: spec}, Shares: make([]*api.Share, max(0, given-6*id))}
 			job.Id, job.DeadlineMs = uint64(id), sealed.UnixMilli()+1000*int64(r.window+id/10)
 			if now := sealed.UnixMilli() + 1000*int64(second); now < job.DeadlineMs {
 				open = append(open, job)

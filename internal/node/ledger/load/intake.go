@@ -1,4 +1,4 @@
-package ledger
+package load
 
 import (
 	"context"
@@ -15,16 +15,16 @@ import (
 // replica works on no more bundles than it has taken in the last second. The rest wait, and cost nothing.
 
 const (
-	// leastIntake is how many it may always work on.
-	leastIntake = 128
+	// LeastIntake is how many it may always work on.
+	LeastIntake = 128
 	intakeSpan  = time.Second
 	// A replica whose bundles wait for overdueAfter is swamped. Their senders must hear
 	// that before they lose patience, and send them to the other replicas too.
 	overdueAfter = 2 * time.Second
 )
 
-// An intakeLane is safe for concurrent use.
-type intakeLane struct {
+// An Intake is safe for concurrent use.
+type Intake struct {
 	lane    *limit.Lane
 	overdue func()
 	waiting atomic.Int64
@@ -35,12 +35,13 @@ type intakeLane struct {
 	since time.Time
 }
 
-func newIntake(overdue func()) *intakeLane {
-	return &intakeLane{lane: limit.NewLane(leastIntake), overdue: overdue}
+// NewIntake returns one that calls overdue when bundles have queued for seconds.
+func NewIntake(overdue func()) *Intake {
+	return &Intake{lane: limit.NewLane(LeastIntake), overdue: overdue}
 }
 
-// enter waits for a bundle's turn. Unless it fails, leave must be told whether the bundle was taken.
-func (in *intakeLane) enter(ctx context.Context) (leave func(taken bool), err error) {
+// Enter waits for a bundle's turn. Unless it fails, leave must be told whether the bundle was taken.
+func (in *Intake) Enter(ctx context.Context) (leave func(taken bool), err error) {
 	came := time.Now()
 	in.resize(false)
 	in.waiting.Add(1)
@@ -60,10 +61,10 @@ func (in *intakeLane) enter(ctx context.Context) (leave func(taken bool), err er
 }
 
 // Waiting counts the bundles that have yet to have their turn.
-func (in *intakeLane) Waiting() int { return int(in.waiting.Load()) }
+func (in *Intake) Waiting() int { return int(in.waiting.Load()) }
 
 // resize fits the lane to the last span, and returns for how long bundles have been taken without a pause.
-func (in *intakeLane) resize(oneMore bool) (takingFor time.Duration) {
+func (in *Intake) resize(oneMore bool) (takingFor time.Duration) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	now := time.Now()
@@ -76,6 +77,6 @@ func (in *intakeLane) resize(oneMore bool) (takingFor time.Duration) {
 	if oneMore {
 		in.taken = append(in.taken, now)
 	}
-	in.lane.Resize(max(leastIntake, len(in.taken)))
+	in.lane.Resize(max(LeastIntake, len(in.taken)))
 	return now.Sub(in.since)
 }

@@ -1,9 +1,10 @@
-package backlog
+package load
 
 import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/backlog"
 )
 
 // In a rush that the ledger cannot keep up with, every call of a member's may be answered, and its
@@ -38,8 +39,8 @@ func (j *Jam) Look(now time.Time, swamped bool, open []*api.Job) (since, until t
 	lacks, total := map[uint64]int{}, 0
 	for _, job := range open {
 		if job.Stage == api.Stage_STAGE_DECRYPTING && job.Spec().GetClosesMs() < j.swampedAt.UnixMilli() {
-			waiting, lacks[job.Id] = append(waiting, job), Missing(job)
-			total += Missing(job)
+			waiting, lacks[job.Id] = append(waiting, job), backlog.Missing(job)
+			total += backlog.Missing(job)
 		}
 	}
 	if total < RushShares {
@@ -49,7 +50,7 @@ func (j *Jam) Look(now time.Time, swamped bool, open []*api.Job) (since, until t
 	for _, job := range j.waiting {
 		// One that has gone at its deadline got nothing.
 		if now.UnixMilli() < job.DeadlineMs {
-			j.came += Missing(job) - lacks[job.Id]
+			j.came += backlog.Missing(job) - lacks[job.Id]
 		}
 	}
 	switch j.waiting = waiting; {
