@@ -130,6 +130,9 @@ func (cr *creation) run(ctx context.Context, s *session, flags *pflag.FlagSet) e
 
 // beginPayment knows a poll by its times as they were written, since "3h" is another moment at each run.
 func (cr *creation) beginPayment(ctx context.Context, s *session, c *client.Client, key ed25519.PrivateKey, spec *api.JobSpec, list rollView) (*payment, error) {
+	if cr.electorate != nil { // whose request differs if the roll has changed since the last run
+		return s.beginPayment(ctx, c, key, cr.paying, "poll", cr.plan.RollID, cr.plan.Poll)
+	}
 	timeless := proto.CloneOf(spec)
 	timeless.OpensMs, timeless.EarliestCloseMs, timeless.ClosesMs, timeless.LatestCloseMs = 0, 0, 0, 0
 	timeless.VotesMayShow = false // giving that flag makes no other poll

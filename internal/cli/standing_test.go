@@ -61,13 +61,15 @@ func TestAStandingRollOutlivesACrashAtEachStep(t *testing.T) {
 	s.says("results 2 --wait --json", `"option":"For","total":6}`, `"option":"Against","total":0}`)
 	s.says("audit 2", "passes")
 
+	s.killedOnceSent(createMotion + "--weight-column none")
+	s.run("roll replace 1 m6@example.org")
 	s.says(createMotion+"--weight-column none", "Poll 3 is open")
 	s.run("vote --poll 3 " + first["M5"] + " For")
 	s.says("poll show 3", "weighing 1;", "standing roll 1")
 	s.says("roll invite 1", "14 members", "14 sent")
 	s.run("roll replace 1 m4@example.org")
 	s.run("roll invite 1")
-	if sent := s.box.Messages(); len(sent) != 15 || !strings.HasSuffix(sent[14].Link(), changed(7)) {
+	if sent := s.box.Messages(); len(sent) != 15 || !strings.HasSuffix(sent[14].Link(), changed(8)) {
 		t.Errorf("%d messages were sent, or the last lacks the new link", len(sent))
 	}
 }

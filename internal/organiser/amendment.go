@@ -190,6 +190,9 @@ func (d *Desk) takeStep(ctx context.Context, p *Poll) (refusal, err error) {
 			p.Standing.Amendment, p.Notice = nil, "The roll was not changed. "+Explain(refusal)
 			return nil
 		}
+		if next.Change != nil {
+			p.Ledger.note(next.Change, a.raised())
+		}
 		members := a.Members[a.Entered:next.End]
 		a.Entered, a.Steps, p.Standing.Amendment = next.End, a.Steps[1:], a
 		if err := p.putMembers(tx, members); err != nil {

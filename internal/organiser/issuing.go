@@ -139,7 +139,7 @@ func (d *Desk) settleIssuing(ctx context.Context, id string) (refusal, err error
 			p.Issuing, u.Entered = u, true
 		}
 		if u.Change != nil {
-			p.Ledger.note(u)
+			p.Ledger.note(u.Change, u.raised())
 		}
 		return cmp.Or(u.enter(tx, p), p.takeUpLinks(tx, d.registrar(p)))
 	})

@@ -12,6 +12,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 )
 
@@ -130,9 +131,8 @@ func (c census) vouch() {
 	}
 }
 
-// note applies an issuing's change, which the log has shown, unless the roll has been read since.
-func (l *LedgerRoll) note(u *Issuing) {
-	change := u.Change
+// note applies a change which the log has shown, unless the roll has been read since.
+func (l *LedgerRoll) note(change *Change, raised []*api.Generation) {
 	if change.Own {
 		l.Vouched = change.Digest
 	}
@@ -140,8 +140,8 @@ func (l *LedgerRoll) note(u *Issuing) {
 		return
 	}
 	l.Revision, l.Size, l.Digest = l.Revision+1, max(l.Size, change.Size), change.Digest
-	if u.Replaces != nil {
-		l.Generations = withEntry(l.Generations, *u.Replaces, change.Generation)
+	for _, g := range raised {
+		l.Generations = withEntry(l.Generations, g.Serial, g.Generation)
 	}
 }
 

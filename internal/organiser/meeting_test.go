@@ -98,6 +98,7 @@ func TestARestoredRollMakesNoMotionTwiceAndIsRefusedIfStale(t *testing.T) {
 
 	o.must(o.AmendMember(t.Context(), front, 0, nil))
 	o.must(o.AddVoter(t.Context(), front, roll.Voter{Email: address(30), Weight: 1}))
+	o.must(o.CheckFit(o.motion(front)))
 	elsewhere.refused(elsewhere.Launch(t.Context(), elsewhere.motion(front), funds), "changed from another copy")
 	elsewhere.refused(elsewhere.AddVoter(t.Context(), front, roll.Voter{Email: address(30), Weight: 1}), "changed from another copy")
 	elsewhere.refused(elsewhere.Replace(t.Context(), front, 0, address(0)), "changed from another copy")

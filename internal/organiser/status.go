@@ -145,6 +145,7 @@ func (d *Desk) Status(id string) (Status, error) {
 	}
 	if p.Standing != nil {
 		s.Voters = int(cmp.Or(p.Admitted.Voters, p.Standing.Members))
+		s.Spare = uint32(max(0, int(p.job.Spec().GetMaxVoters())-s.Voters))
 		return s, err
 	}
 	if p.Stage() == Voting {

@@ -131,7 +131,7 @@ func (o *office) opened(selector string) *tab {
 	return page
 }
 
-// A poll cannot be closed early. So that no step is a race with the clock, the mail
+// So that no step is a race with the clock, the mail
 // is tried on a poll that is open for a week, and the result on a brief copy of it.
 func TestConsole(t *testing.T) {
 	if testing.Short() {

@@ -158,19 +158,22 @@ export function settled() {
 /** An element that is redrawn every so often and after each change, until the page is left. It must hold no field. */
 export function live(draw, everyMs = refreshMs) {
   const element = h("div.stack");
-  let [asked, shown, pending] = [0, 0, 0];
+  let [asked, shown, pending, restUntil] = [0, 0, 0, 0];
   element.refresh = async () => {
     const mine = ++asked;
+    const began = performance.now();
     pending++;
     const contents = await draw().catch((error) => {
       if (!(error instanceof Problem)) throw error;
       return notice("warn", error.message);
     });
     pending--;
+    // Counting a large roll holds the store, which the mail needs too.
+    restUntil = everyMs < refreshMs ? 0 : began + Math.min(8 * (performance.now() - began), 10 * refreshMs);
     if (mine > shown) patch(element, contents);
     shown = Math.max(shown, mine);
   };
-  const timer = setInterval(() => !document.hidden && pending === 0 && element.refresh(), everyMs);
+  const timer = setInterval(() => !document.hidden && pending === 0 && performance.now() > restUntil && element.refresh(), everyMs);
   addEventListener("changed", element.refresh);
   addEventListener("hashchange", () => {
     clearInterval(timer);

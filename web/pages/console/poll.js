@@ -10,6 +10,7 @@ import { launchTab } from "./launch.js";
 import { meetingTab } from "./meeting.js";
 import { stagePill, titleOf } from "./polls.js";
 import { resultTab } from "./result.js";
+import { readMeeting } from "./room.js";
 import { allSaved } from "./saving.js";
 import { aboutRollTab } from "./standing.js";
 import { moveButtons } from "./times.js";
@@ -57,7 +58,7 @@ export async function pollPage(home, id, wanted, detail) {
   let asking;
   const latest = () => (asking ??= get(path).finally(() => (asking = undefined)));
   const state = live(async () => {
-    const now = await latest();
+    const now = current?.[0] === "meeting" ? (await readMeeting(id)).roll : await latest(); // a chair does not wait while the mail is counted
     if (now.stage !== poll.stage && state.isConnected) {
       if (now.stage === "complete") history.replaceState(null, "", `#/poll/${id}`);
       reload();

@@ -19,6 +19,11 @@ const closingMs = 6000;
 /** @param {Status} poll */
 export const isClosing = ({ closes_ms }) => closes_ms - Date.now() < closingMs;
 
+const meetingMs = 12 * 3_600_000;
+
+/** @param {Status} poll */
+const isOfThisMeeting = ({ in_meeting, stage, closes_ms = Infinity }) => in_meeting && stage !== "draft" && closes_ms > Date.now() - meetingMs;
+
 /** Returns a roll, its polls, and the motion that was opened last. @param {string} id */
 export async function readMeeting(id) {
   /** @type {Status[]} */
@@ -26,7 +31,7 @@ export async function readMeeting(id) {
   const polls = all.slice(0, -1);
   /** @param {Status} poll */
   const order = ({ number }) => number ?? Number.MAX_VALUE;
-  const current = polls.filter(({ in_meeting, stage }) => in_meeting && stage !== "draft").sort((a, b) => order(a) - order(b)).at(-1);
+  const current = polls.filter(isOfThisMeeting).sort((a, b) => order(a) - order(b)).at(-1);
   return { roll: all[polls.length], polls, current };
 }
 
@@ -54,7 +59,7 @@ export async function progressOf(poll, readResult) {
   if (poll.has_result) {
     const { result, asked } = await readResult(poll);
     return [
-      answersCard(result, asked),
+      answersCard({ ...result, voters }, asked), // the network also counts those who have left
       result.questions.filter((/** @type {{kind: string}} */ { kind }) => kind === "motion").map((/** @type {any} */ question) => chart(question, result.weight, {}, () => {})),
       result.unproved ? notice("warn", "These figures come without proofs") : h("p.muted", { id: "checked" }, "✓ Its proofs are checked. Anyone can check them again at ", h("code", poll.page)),
     ];
