@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bufio"
 	"encoding/json"
 	"strings"
 	"sync"
@@ -127,5 +128,28 @@ func TestExtensionsThatRaceTheCloseHaveOneOutcome(t *testing.T) {
 		if told != logged[target(i).Unix()] {
 			t.Errorf("extension %d was told %v, and the log has %v", i, told, logged)
 		}
+	}
+}
+
+func TestAWaitingReminderIsPutOffWithTheClose(t *testing.T) {
+	s := newThirdEditionShell(t)
+	s.run(createPoll)
+	remind := s.command(s.Context(), "poll remind 1 --at 15s")
+	notes, _ := remind.StderrPipe()
+	if err := remind.Start(); err != nil {
+		t.Fatal(err)
+	}
+	defer remind.Wait()
+	defer remind.Process.Kill()
+	lines := bufio.NewScanner(notes)
+	waits := func() bool {
+		for lines.Scan() && !strings.HasPrefix(lines.Text(), "Waiting until") {
+		}
+		return lines.Text() != ""
+	}
+	waits()
+	s.run("poll extend 1 --closes 4h")
+	if !waits() || len(s.box.Messages()) > 0 {
+		t.Errorf("it did not wait again, and sent %d messages", len(s.box.Messages()))
 	}
 }

@@ -8,8 +8,10 @@ import (
 	"html/template"
 	"io"
 	"regexp"
+	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"unicode"
 
 	"github.com/skip2/go-qrcode"
@@ -76,11 +78,33 @@ func (d *Desk) WriteLinks(w io.Writer, id string, voters []Voter) error {
 		return err
 	}
 	rows := [][]string{{"number", "name", "email", "weight", "group", "link", "second_link"}}
-	for _, v := range voters {
-		link, second := i.links(v)
-		rows = append(rows, append(v.cells(i.form().Decimals), link, second))
+	for _, v := range i.linked(voters) {
+		rows = append(rows, append(v.cells(i.form().Decimals), v.Link, v.Second))
 	}
 	return WriteCSV(w, rows)
+}
+
+type linkedVoter struct {
+	Voter
+	Link, Second string
+}
+
+// linked signs on every core, since that is most of the time that a large roll takes.
+func (i *issuer) linked(voters []Voter) []linkedVoter {
+	all := make([]linkedVoter, len(voters))
+	for n, v := range voters {
+		all[n].Voter = v
+	}
+	var signing sync.WaitGroup
+	for share := range slices.Chunk(all, 1+len(all)/runtime.GOMAXPROCS(0)) {
+		signing.Go(func() {
+			for n, v := range share {
+				share[n].Link, share[n].Second = i.links(v.Voter)
+			}
+		})
+	}
+	signing.Wait()
+	return all
 }
 
 //go:embed letters.html
@@ -100,16 +124,7 @@ func (d *Desk) WriteLetters(w io.Writer, id string, voters []Voter) error {
 	if err != nil {
 		return err
 	}
-	type letter struct {
-		Voter
-		Link, Second string
-	}
-	all := make([]letter, len(voters))
-	for n, v := range voters {
-		all[n].Voter = v
-		all[n].Link, all[n].Second = i.links(v)
-	}
-	return letters.Execute(w, map[string]any{"Poll": i.job.Spec(), "IsRoll": i.IsRoll, "Opens": i.opensLater(), "Closes": i.closes().Format(dateFormat), "Letters": all})
+	return letters.Execute(w, map[string]any{"Poll": i.job.Spec(), "IsRoll": i.IsRoll, "Opens": i.opensLater(), "Closes": i.closes().Format(dateFormat), "Letters": i.linked(voters)})
 }
 
 // codeImage returns a link's QR code as a data URL.

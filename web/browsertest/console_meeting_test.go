@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/chromedp/chromedp"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/net/client"
@@ -18,6 +19,7 @@ import (
 
 var (
 	meetingSize    = flag.Int("meeting-size", 500, "how many members the console's meeting has, from 10")
+	meetingTurnout = flag.Int("meeting-turnout", 3, "how many vote on its first motion, from 3")
 	meetingProfile = flag.String("meeting-profile", "toy", "the profile of its network")
 )
 
@@ -84,6 +86,7 @@ func TestAChairRunsAMeeting(t *testing.T) {
 	room := o.opened("#room")
 	room.do(chromedp.EmulateViewport(1280, 720))
 	room.await(".room", "No vote is open yet")
+	held := o.browser.incognito(t, "").open(t, phone, links[0])
 
 	o.click("#more")
 	o.fill("motion-text", "That the rules be changed", "motion-majority", "3/4", "motion-min_ballots", "3")
@@ -100,11 +103,15 @@ func TestAChairRunsAMeeting(t *testing.T) {
 		room.await("#motion-state", "Voting is open")
 	})
 	room.await(".motion", "<b>accounts</b>")
+	held.await("main", "<b>accounts</b>")
 	o.await("#cannot-close", "once 3 have voted")
-	for i, option := range []int{0, 0, 1} {
-		must(t, o.castIn(2, links[i], option))
+	var voting errgroup.Group
+	voting.SetLimit(8)
+	for i := range *meetingTurnout {
+		voting.Go(func() error { return o.castIn(2, links[i], i%3/2) })
 	}
-	room.await("#motion-turnout", "3 of ")
+	must(t, voting.Wait())
+	room.await("#motion-turnout", fmt.Sprint(*meetingTurnout, " of "))
 	room.inspect("room-open")
 	o.inspectAtBothWidths("console-meeting")
 	o.click("#close-voting")
@@ -122,10 +129,15 @@ func TestAChairRunsAMeeting(t *testing.T) {
 		o.click("#remove-member", "#confirm")
 		o.await("#outcome", "no longer a member")
 	})
-	o.click("#tab-meeting", "#open-0")
+	o.click("#voter-4", "#terms")
+	o.fill("terms-weight", "2")
+	o.click("#change-terms")
+	o.await("dialog", "fewer than five in this voter's group")
+	o.click("#close", "#tab-meeting", "#open-0")
 	o.await("dialog", "Three quarters")
 	o.click("#confirm")
 	o.await("#motion-state", "Voting is open")
+	held.await("main", "That the rules be changed")
 	if o.castIn(3, links[2], 0) == nil {
 		t.Error("a member who was removed has voted")
 	}

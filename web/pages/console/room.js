@@ -58,8 +58,10 @@ export async function progressOf(poll, readResult) {
   if (poll.archive.audit === "faulty") return notice("bad", "The audit found a fault", "Do not rely on this result.");
   if (poll.has_result) {
     const { result, asked } = await readResult(poll);
+    // The room has just seen the chair close it. And the network's count of voters includes those who have left.
+    const close_moves = result.close_moves?.length > 1 || result.close_moves?.[0].to > result.close_moves?.[0].from ? result.close_moves : undefined;
     return [
-      answersCard({ ...result, voters }, asked), // the network also counts those who have left
+      answersCard({ ...result, voters, close_moves }, asked),
       result.questions.filter((/** @type {{kind: string}} */ { kind }) => kind === "motion").map((/** @type {any} */ question) => chart(question, result.weight, {}, () => {})),
       result.unproved ? notice("warn", "These figures come without proofs") : h("p.muted", { id: "checked" }, "✓ Its proofs are checked. Anyone can check them again at ", h("code", poll.page)),
     ];
