@@ -155,3 +155,5 @@ before this repository and is not in it.
 | [mail-for-providers](mail-for-providers.md) | OAuth, throttling, greylisting and a daily budget |
 | [sign-in](sign-in.md) | who is a member, and why the site keeps no session |
 | [callbacks](callbacks.md) | a signed call at a poll's end, with the ledger as its queue |
+| [a-polls-life](a-polls-life.md) | moving a close once, and a meeting's result within five seconds |
+| [standing-rolls](standing-rolls.md) | a roll in the organiser's store, stale copies, and ten million members |
