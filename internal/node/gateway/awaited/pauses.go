@@ -48,7 +48,7 @@ func (c *Core) Pause(who Voter, standing Standing, left time.Duration, gateways 
 	// They come back faster than they have been served, or the pace could never rise.
 	needed := time.Duration(crowd) * time.Second / time.Duration(max(c.cfg.Returns, c.pace.perSecond*3/2))
 	// One who came back before the unread requests were done with would only be sent away again.
-	needed += 2 * c.lag
+	needed += c.lag
 	needed = min(needed, max(needed/mostHaste, left*3/5), p.longestPause(c.nowMs)-widestSpread/2)
 	v.pause = max(needed, firstPause, min(2*v.pause, usualPause))
 	// Equal pauses would bring them back in waves, and to all their gateways. So each is up to a half more or less
