@@ -51,7 +51,7 @@ function timing({ stage = "Voting", opensMs, closesMs, earliestCloseMs, moves = 
 }
 
 /** How a standing roll's poll goes on, once the voter has had their turn. */
-const outcome = ({ hall, poll, result }) => hall && (result ? resultCard(result) : ["Decrypting", "Complete"].includes(poll?.stage) && notice("busy", say("counting")));
+const outcome = ({ hall, result, isCounting }) => hall && (result ? resultCard(result) : isCounting && notice("busy", say("counting")));
 
 export function unreachable() {
   show("unreachable", () => [{ heading: say("refused.Unavailable") }, notice("busy", say("stillTrying"), say("checkConnection"))]);
@@ -147,7 +147,7 @@ export function receipt(kind, poll, { serial, turn, countedMs, fingerprint: hex,
   const lead = isGood ? (isInHall ? "counted.stay" : "counted.text") : kind === "used" && offer ? "used.changeable" : `${kind}.text`;
   show(kind, () => [
     { above: isGood && h("div.seal"), heading: say(kind === "counted" && turn > 0 ? "changed" : kind), lead: say(lead) },
-    live(({ poll: latest = poll, ...news }) => [latest.failure && notice("warn", say("failed"), whyFailed(latest)), outcome({ ...news, poll: latest })]),
+    live(({ poll: latest = poll, ...news }) => [latest.failure && notice("warn", say("failed"), whyFailed(latest)), outcome(news)]),
     offer && changeCard(offer),
     h("div.card.stack.tight",
       h("h2", titleOf(poll)),

@@ -3,9 +3,9 @@
 import { isLaterThan } from "../../module/records.js";
 
 /** @import { AgendaItem, Network, Poll, Result } from "../../module/quorumglass.js" */
-/** @typedef {{wantsResult?: boolean, onNews(news: {poll: Poll, result?: Result}, hasJustEnded: boolean): void}} Listener */
+/** @typedef {{wantsResult?: boolean, isAnswering(): boolean, onNews(news: {poll: Poll, result?: Result, isCounting: boolean}, hasJustEnded: boolean): void}} Listener */
 
-/** @param {Poll} poll */
+/** @param {AgendaItem} poll */
 const hasEnded = ({ stage }) => stage === "Complete" || stage === "Failed";
 
 export class Tracker {
@@ -16,6 +16,8 @@ export class Tracker {
   /** @type {AgendaItem[] | undefined} A list that has yet to be acted on. */
   #unheeded;
   #isFetching = false;
+  /** On a gateway's word. */
+  #isCounting = false;
   /** A gateway that has shown an old record is not asked first again. */
   #turn = 0;
 
@@ -38,7 +40,7 @@ export class Tracker {
     const isLater = isLaterThan(next, this.poll);
     if (isLater) this.poll = next;
     if (isLater && next.stage === "Voting") this.opened = next;
-    this.#listener.onNews({ poll: this.poll, result: this.#result }, isLater && hasEnded(next));
+    this.#listener.onNews({ poll: this.poll, result: this.#result, isCounting: this.#isCounting || this.poll.stage === "Complete" }, isLater && hasEnded(next));
     return isLater;
   }
 
@@ -58,7 +60,10 @@ export class Tracker {
   /** @param {AgendaItem} [said] */
   async #catchUp(said) {
     const { id, stage, closesMs } = this.poll;
-    const isBehind = !hasEnded(this.poll) && (said?.stage !== stage || said.closesMs !== closesMs);
+    this.#isCounting = said?.stage === "Decrypting";
+    // Each record is fetched by a whole room at once, and one who has voted needs only the last.
+    const isWanted = !said || hasEnded(said) || this.#listener.isAnswering();
+    const isBehind = isWanted && !hasEnded(this.poll) && (said?.stage !== stage || said.closesMs !== closesMs);
     if (isBehind && !this.take(await this.#network.poll(id, { turn: this.#turn }))) this.#turn++;
     if (this.poll.stage === "Complete" && this.#listener.wantsResult) this.#result ??= await this.#network.result(id);
     this.take(this.poll); // the time alone can be news, as when the poll opens
