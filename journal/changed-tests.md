@@ -511,3 +511,5 @@ It counted 64. That is a real cost of the mend, and the test's limits on the fau
 
 **Read by a second person:** the held clocks of `TestARushThatTheLedgerCannotDrainBlamesNoMember`, and the liar's `split` and `copyLog`. Each changes only the staging, and keeps its window and assertions.
 So were the outside check's third and fourth allowances in [its eighth run](outside-check-8.md). The third follows from SECURITY.md, and the fourth from the upgrade's steps.
+
+**A change with the wrong code.** `TestEdition3` cast one, and wanted `BadSignature`. The module now refuses to make it. So the test wants that refusal, and casts a change that the pass has signed, which must still get `BadSignature`. No second person has read this.

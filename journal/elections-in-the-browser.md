@@ -46,6 +46,8 @@ With 5 s of reading, as the median and the worst of three:
 
 So the ranking misses the target, and the pick does on a crowded machine. What is left is spread thin, with SHA-256 the largest at 14 to 19%. Several workers for the Merkle leaves were not tried.
 
+**A shorter warm-up was tried, and dropped.** Three rehearsals on 16 options, in place of one whole ballot, took the pick from 4.06 s to 2.98 s for a voter who taps at once. But one who reads for 5 s went from 1.50 s to 1.73 s, and nobody answers 2,048 options sooner. The ranking then took 3.90 s and 2.18 s. Each is the median of three, in one run.
+
 ## Descriptions
 
 They are one file, fetched when a voter first asks. A file for each option would be smaller, but would tell the gateway which candidates a voter reads about.

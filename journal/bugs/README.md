@@ -46,6 +46,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 
 ## Mended
 
+- [A standing roll's withdrawn link was shown the questions](withdrawn-link-shown-the-questions.md)
 - [Members on slow links lost voters in line when some of them failed](slow-members-and-faults.md)
 - [Polls that stood still held another poll to a few places in a gateway's line](still-polls-shorten-a-line.md)
 - [After a reset with loss, the passes of a lost poll counted in the next](lost-polls-passes-count-again.md)
