@@ -21,9 +21,11 @@ const formula = /(^|[;\t\r\n])([ "]*[=+\-@])/g;
 /** @param {Group & {groups?: Group[], close_moves?: Move[]}} result */
 export function csvOf(result) {
   const rows = [result, ...(result.groups ?? [])].flatMap(rowsOfGroup);
-  const figures = rows.filter(({ isWithheld }) => !isWithheld);
-  result.close_moves?.map(sentenceOf).forEach((sentence, i) => figures.forEach(({ labelled }) => labelled.set(`move ${i + 1}`, sentence)));
   const labels = [...new Set(rows.flatMap(({ labelled }) => [...labelled.keys()]))];
+  for (const [i, move] of (result.close_moves ?? []).entries()) {
+    labels.push(`move ${i + 1}`);
+    for (const { labelled, isWithheld } of rows) if (!isWithheld) labelled.set(`move ${i + 1}`, sentenceOf(move));
+  }
   const table = [[...header, ...labels], ...rows.map(({ cells, labelled }) => [...cells, ...labels.map((label) => labelled.get(label))])];
   return byteOrderMark + table.map((row) => `${row.map(cell).join(",")}\n`).join("");
 }
