@@ -34,7 +34,7 @@ func (s *Store) Renew(row *api.Row, source Source, expiresMs int64) (has bool) {
 
 // IsChargedToAnother reports whether a ballot counts among the untaken bytes of some other source.
 func (s *Store) IsChargedToAnother(row *api.Row, source Source) bool {
-	e := s.entry(keyOf(row))
+	e := s.entry(s.db, keyOf(row))
 	return e.untaken() && e.Source != source
 }
 

@@ -86,7 +86,7 @@ func (s *Store) load() (err error) {
 	}
 	for _, table := range []byte{tableExpiries, tableBare, tableWhole} {
 		for k := range s.scan(numbered(table), nil) {
-			if e := s.entry(keyIn(k)); table != tableWhole || !e.wantsBare() { // or it is counted already
+			if e := s.entry(s.db, keyIn(k)); table != tableWhole || !e.wantsBare() { // or it is counted already
 				s.count(keyIn(k), e, +1)
 			}
 		}

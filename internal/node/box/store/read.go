@@ -38,7 +38,7 @@ type reading struct {
 
 func (s *Store) read(k key, withProof bool, buffer []byte) (reading, error) {
 	for {
-		e := s.entry(k)
+		e := s.entry(s.db, k)
 		if e.Segment == 0 {
 			return reading{}, cmp.Or(s.Err(), ErrLacking)
 		}
@@ -95,7 +95,7 @@ func (s *Store) Damages() uint64 { return s.damages.Load() }
 
 // Standing says whether the log has taken a ballot that is still kept, and whether the store should have more of it than it does.
 func (s *Store) Standing(row *api.Row) (taken, wanted bool) {
-	e := s.entry(keyOf(row))
+	e := s.entry(s.db, keyOf(row))
 	return e.Taken, e.wantsBare() || e.wantsWhole()
 }
 

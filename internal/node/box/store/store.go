@@ -61,8 +61,6 @@ type Store struct {
 	stored, ciphertexts, copies *appender
 	appenders                   sync.WaitGroup
 
-	recent recent
-
 	mu sync.Mutex
 	state
 }
