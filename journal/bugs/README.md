@@ -560,3 +560,4 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [A ballot that was sent again was not waited for](resent-ballot-not-waited-for.md)
 - [Review of eras, resets and handovers](../eras-review.md)
 - [A few seconds of throttling paused the mail until a person came](throttling-paused-the-mail.md)
+- [With many gateways, voters tried them all, and the network never recovered](voters-try-every-gateway.md)

@@ -13,6 +13,8 @@ import (
 	"github.com/quorumglass/quorumglass/internal/protocol/intake"
 )
 
+// Traffic here is taken to be light, so no store waits for a round. Only whole nodes have those.
+//
 // gatherFor is the least time between two stores, and resendAfter how long the log has to bear out a replica.
 const gatherFor, resendAfter = 40 * time.Millisecond, time.Second
 

@@ -31,6 +31,14 @@ func TestACrowdComesBackAtTheSameRateWhateverItsSize(t *testing.T) {
 	}
 }
 
+func TestACrowdsLastVotersDoNotTrickleIn(t *testing.T) {
+	s := usual(t).until(-1000)
+	s.cfg.Returns = 3
+	for serial := range uint32(90) {
+		s.want(s.pause(number(serial), time.Hour) <= 33_000, "each of 30 s of voters is back within 4 s of that")
+	}
+}
+
 func TestAPauseIsNeitherSilenceNorRoom(t *testing.T) {
 	s := usual(t).until(-1000)
 	s.cfg.Returns = 1

@@ -316,7 +316,8 @@ export class Policy {
   #widenAt(now) {
     const engaged = this.#gateways.filter((g) => g.isAlive(now) || g.stub.isOpen || g.upload.isOpen || g.pause > 0).length;
     if (engaged < freelyTried || this.#untried.length === 0 || this.#refusals.length > 0) return -Infinity;
-    return this.#triedAt + (engaged - 2) * Math.max(this.#silence, this.#crowd());
+    // Four liars, who can invent a crowd, so gain no more than the longest wait.
+    return this.#triedAt + (engaged - 2) * Math.max(this.#silence, Math.min(this.#crowd(), longestWaitMs / 2));
   }
 
   #awaitedUntil() {
