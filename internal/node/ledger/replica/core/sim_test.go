@@ -180,7 +180,7 @@ func (s *storm) absence(first *machine) {
 			}
 			s.cutWhere(func(from, to int) bool { return away(from) != away(to) })
 			if first.node != nil {
-				first.paused = s.chance(0.7) // or a leader would find that it is deaf
+				first.paused = s.chance(0.7) || first.paused // or a leader would find that it is deaf
 			}
 			s.spoilDisk(m)
 			m.boot()
