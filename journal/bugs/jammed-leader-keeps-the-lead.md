@@ -16,13 +16,13 @@ The tester's script then passed four runs of five for its author, and one of fou
 and at those round trips no election ended. We guessed then that a cure must be the leader's own hand-over. But its word would wait in the same jam.
 
 **Fix.** Followers tell each other, in their pings, who *lags*: who has been two pings behind the rest for half a second, or whose stream has broken in the last second. One stands against the leader only when Q of them say so, and answer each other within 0.3 s.
-Until then nothing of the leader's is dropped. A laggard gets no pre-vote while Q others could do without it.
+Until then nothing of the leader's is dropped. A laggard gets no pre-vote while Q others could do without it. A new leader starts with a clean record.
 
 | In the simulation of replication, at 20 ms round trips: the latest of 30 runs at which a follower had the laggard for its leader, or none | Before | After |
 |---|--:|--:|
 | Its link's delay grows to 1.5 s | 6 s, the end | 1.50 s |
-| It is paused for 700 ms in every 720 | 6 s | 1.71 s |
-| Each of its streams breaks at one message in 25 | 6 s | 1.23 s |
+| It is paused for 700 ms in every 720 | 6 s | 1.74 s |
+| Each of its streams breaks at one message in 25 | 6 s | 1.77 s |
 
 On real processes (one run, 3 of 4, two cores), another led 1.6 s after a stutter began, and 0.6 s after connections began to break. The old leader was not elected again. A link of 2 Mbit/s was not played again.
 

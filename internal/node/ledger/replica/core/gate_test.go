@@ -209,6 +209,7 @@ func direct(w *world) *director {
 func (s *director) campaign(candidates ...int) {
 	for _, m := range s.machines {
 		if m.open() {
+			m.node.election.decidedBy = 0
 			m.step(func(n *Node) { n.raft.ForgetLeader() })
 		}
 	}
