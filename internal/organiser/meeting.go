@@ -117,11 +117,20 @@ func (d *Desk) awaitResults(ctx context.Context) {
 	defer waits.Wait()
 	var begun moments
 	d.visit(ctx, func(ctx context.Context, p *Poll) {
-		if d.config.Render != nil && p.Stage() == Voting && time.Until(p.closes()) < 2*pace && !begun.within(p.ID, patience) {
+		if d.config.Render != nil && p.isClosing() && !begun.within(p.ID, patience) {
 			begun.note(p.ID)
 			waits.Go(func() { d.awaitResult(ctx, p) })
 		}
 	})
+}
+
+// isClosing does not trust this computer's clock to the second if the close was brought forward.
+func (p *Poll) isClosing() bool {
+	left := time.Until(p.closes())
+	if moves := client.Moves(p.job); len(moves) > 0 && p.closes().Before(moves[len(moves)-1].From) {
+		return !p.job.GetStage().Final() && left.Abs() < deferral
+	}
+	return p.Stage() == Voting && left < 2*pace
 }
 
 func (d *Desk) awaitResult(ctx context.Context, p *Poll) {

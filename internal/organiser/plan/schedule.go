@@ -8,6 +8,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
 // A Schedule says when a poll opens, and how far its close may be moved. Each time is for [ParseTime], or empty for the default.
@@ -36,6 +37,9 @@ func (p *Poll) setTimes(spec *api.JobSpec, now time.Time) error {
 			return err
 		}
 		*given.ms = then.UnixMilli()
+	}
+	if spec.EarliestCloseMs == now.UnixMilli() { // which must have come even if this computer's clock is fast
+		spec.EarliestCloseMs = now.Add(-records.MaxLifetime / 2).UnixMilli()
 	}
 	if p.EarliestClose != "" { // one before the opening means at any time
 		spec.EarliestCloseMs = max(spec.EarliestCloseMs, spec.OpensMs+1)

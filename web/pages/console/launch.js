@@ -33,7 +33,7 @@ export async function launchTab({ home, poll, path }) {
           ["Results by group", groups ? quoted(groups.join(", ")) : "No"],
           opens_ms > 0 && ["Opens", date(opens_ms)],
           ["Closes", date(closes_ms)],
-          ["You may close it early", earliest_close_ms < closes_ms ? `From ${date(earliest_close_ms)}` : poll.plan.changes ? "No" : "Once everybody has voted"],
+          ["You may close it early", earliest_close_ms < Date.now() ? "At any time" : earliest_close_ms < closes_ms ? `From ${date(earliest_close_ms)}` : poll.plan.changes ? "No" : "Once everybody has voted"],
           ["You may extend it", latest_close_ms > closes_ms ? `Until ${date(latest_close_ms)}, for ${count(for_extension, "coin")} of the price` : "No"],
           poll.plan.changes && ["Each voter may make", count(poll.plan.changes, "change")],
           ["A result needs", count(min_ballots, "vote")],

@@ -13,11 +13,8 @@ import { live } from "./controls.js";
 /** How often a meeting's pages ask the console, which answers from its own disk. */
 export const meetingPaceMs = 250;
 
-/** A poll that is this near its close has been closed by the chair, or might as well have been. */
-const closingMs = 6000;
-
-/** @param {Status} poll */
-export const isClosing = ({ closes_ms }) => closes_ms - Date.now() < closingMs;
+/** Whether the chair has closed it. This computer's clock is not to be trusted for that. @param {Status} poll */
+export const isClosing = ({ close_moves = [] }) => close_moves.slice(-1).some(({ from, to }) => Date.parse(to) < Date.parse(from));
 
 const meetingMs = 12 * 3_600_000;
 
@@ -59,7 +56,7 @@ export async function progressOf(poll, readResult) {
   if (poll.has_result) {
     const { result, asked } = await readResult(poll);
     // The room has just seen the chair close it. And the network's count of voters includes those who have left.
-    const close_moves = result.close_moves?.length > 1 || result.close_moves?.[0].to > result.close_moves?.[0].from ? result.close_moves : undefined;
+    const close_moves = isClosing(poll) && result.close_moves?.length === 1 ? undefined : result.close_moves;
     return [
       answersCard({ ...result, voters, close_moves }, asked),
       result.questions.filter((/** @type {{kind: string}} */ { kind }) => kind === "motion").map((/** @type {any} */ question) => chart(question, result.weight, {}, () => {})),
