@@ -135,7 +135,11 @@ func TestAPassIsReplacedWhileInvitationsAreGoingOut(t *testing.T) {
 func TestTheCommandHasWordsForEveryObstacle(t *testing.T) {
 	for obstacle := organiser.NoRoll; (organiser.RollError{Obstacle: obstacle}).Error() != ""; obstacle++ {
 		l := lateIssue{register: new(organiser.Register)}
-		if v := judge(l.explainObstacle(organiser.RollError{Obstacle: obstacle})); v.Code != exitUsage || strings.Contains(v.Error+v.Hint, "{") {
+		explain := l.explainObstacle
+		if obstacle >= organiser.StaleRoll { // which only a standing roll meets
+			explain = standingRegister{Register: l.register}.explain
+		}
+		if v := judge(explain(organiser.RollError{Obstacle: obstacle})); v.Code != exitUsage || strings.Contains(v.Error+v.Hint, "{") {
 			t.Errorf("obstacle %d gives %+v", obstacle, v)
 		}
 	}
