@@ -120,7 +120,9 @@ func (b *Box) Serve(ctx context.Context, listener net.Listener) error {
 	server.BaseContext = func(net.Listener) context.Context { return ctx }
 	transport.QueueHandshakes(server, limit.NewQueue().Admit)
 	group.Go(func() error { return b.Run(ctx) })
-	group.Go(func() error { return transport.Serve(ctx, server, limit.Listen(transport.Gatherable(listener), connections[stranger])) })
+	group.Go(func() error {
+		return transport.Serve(ctx, server, limit.Listen(transport.Gatherable(listener), connections[stranger]))
+	})
 	return group.Wait()
 }
 
