@@ -120,13 +120,15 @@ func (v movedView) writeText(w io.Writer) {
 
 type closeMoves []client.Move
 
-func (moves closeMoves) sentences() (all []string) {
+func (moves closeMoves) sentences() []string { return moves.sentencesWith(localTime) }
+
+func (moves closeMoves) sentencesWith(shown func(time.Time) string) (all []string) {
 	for _, m := range moves {
 		verb := "extended the poll"
 		if m.To.Before(m.From) {
 			verb = "brought the close forward"
 		}
-		all = append(all, fmt.Sprintf("At %s the organiser %s, from %s to %s.", localTime(m.At), verb, localTime(m.From), localTime(m.To)))
+		all = append(all, fmt.Sprintf("At %s the organiser %s, from %s to %s.", shown(m.At), verb, shown(m.From), shown(m.To)))
 	}
 	return all
 }

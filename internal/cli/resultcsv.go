@@ -5,6 +5,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/quorumglass/quorumglass/internal/organiser"
 )
@@ -30,7 +31,8 @@ func (v resultView) writeCSV(w io.Writer) error {
 	for _, g := range v.Groups {
 		sheet.addGroup(g)
 	}
-	for i, move := range v.Moves.sentences() {
+	inUTC := func(t time.Time) string { return t.UTC().Format(time.DateTime + " MST") } // so that the file is the same for everybody
+	for i, move := range v.Moves.sentencesWith(inUTC) {
 		sheet.addColumn(fmt.Sprint("move ", i+1), move)
 	}
 	rows := [][]string{slices.Concat(csvHeader, sheet.labels)}
