@@ -7,3 +7,4 @@
 1. **Does one log take the bundles of 16 gateways and 20 shards at the full rate, 80 ms apart, and what must each machine have?** Making the ballots alone takes over 32 cores.
    The rehearsal is a tenth as long, at the full rate, with five boxes to a machine. A tenth of the polls would be cheaper, and would not load the log.
 2. **Does the whole day pass?** That needs a disk for each of 100 boxes.
+   The first two rehearsals failed, so the third is made on those machines, and the day follows only if it passes.
