@@ -125,7 +125,7 @@ func (b *browser) open(t testing.TB, width int64, url string) *tab {
 func complaint(event any) any {
 	switch event := event.(type) {
 	case *runtime.EventExceptionThrown:
-		return event.ExceptionDetails
+		return fmt.Sprintf("%+v: %+v", event.ExceptionDetails, event.ExceptionDetails.Exception)
 	case *runtime.EventConsoleAPICalled:
 		if event.Type == "error" {
 			return event.Args[0].Description
