@@ -14,6 +14,8 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
+
+	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
 const (
@@ -35,23 +37,16 @@ func Run(ctx context.Context, ceiling uint64) {
 		return
 	}
 	defer debug.SetGCPercent(defaultPercent)
-	ticker := time.NewTicker(interval)
-	defer ticker.Stop()
 	p, percent := pacer{ceiling: ceiling}, defaultPercent
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case now := <-ticker.C:
-			metrics.Read(live)
-			// Setting it stops the world, so only when it has changed.
-			if next := p.percent(now, live[0].Value.Uint64()); next != percent {
-				percent = next
-				debug.SetGCPercent(percent)
-			}
+	sleep.Every(ctx, interval, func(time.Duration) {
+		metrics.Read(live)
+		// Setting it stops the world, so only when it has changed.
+		if next := p.percent(time.Now(), live[0].Value.Uint64()); next != percent {
+			percent = next
+			debug.SetGCPercent(percent)
 		}
-	}
+	})
 }
 
 type pacer struct {

@@ -6,6 +6,8 @@ import (
 	"runtime/metrics"
 	"sync/atomic"
 	"time"
+
+	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
 const (
@@ -33,16 +35,15 @@ func (b *Backlog) Since() time.Time {
 
 // Run looks until ctx ends.
 func (b *Backlog) Run(ctx context.Context) {
-	for debt := 0; ctx.Err() == nil; {
-		due := time.Now().Add(interval)
-		time.Sleep(interval)
-		if time.Now().After(due) && Runnable() > 0 { // on simulated time, work delays nothing
+	debt := 0
+	sleep.Every(ctx, interval, func(late time.Duration) {
+		if late > 0 && Runnable() > 0 { // on simulated time, work delays nothing
 			debt = min(debt+1, mostDebt)
-			b.since.CompareAndSwap(nil, &due)
+			b.since.CompareAndSwap(nil, new(time.Now().Add(-late)))
 		} else if debt = max(0, debt-idleWeight); debt == 0 {
 			b.since.Store(nil)
 		}
-	}
+	})
 }
 
 // Runnable counts the goroutines that wait for a processor.

@@ -43,16 +43,16 @@ func Run(ctx context.Context) {
 		return reading{time.Now(), host.CPUTime(), lateWakings + countFrom(waits[0].Value.Float64Histogram(), longWait)}
 	}
 	p := newPacer(read(), runtime.GOMAXPROCS(0))
-	for slept := time.Now(); sleep.For(ctx, interval) == nil; slept = time.Now() {
+	sleep.Every(ctx, interval, func(late time.Duration) {
 		// The runtime's own count misses the time for which the kernel keeps its thread waiting.
-		if time.Since(slept) > interval+longWait {
+		if late > longWait {
 			lateWakings++
 		}
 		// Each change stops the world.
 		if had := p.processors; p.look(read()) != had {
 			runtime.GOMAXPROCS(p.processors)
 		}
-	}
+	})
 }
 
 // A reading has the process's totals since it started.

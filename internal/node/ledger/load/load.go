@@ -11,6 +11,8 @@ import (
 	"runtime"
 	"sync/atomic"
 	"time"
+
+	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
 const (
@@ -52,12 +54,11 @@ func (m *Meter) Swamped() bool { return m.lingering.Load() > 0 }
 
 // Run measures until ctx ends.
 func (m *Meter) Run(ctx context.Context) {
-	for ctx.Err() == nil {
-		due := time.Now().Add(interval)
-		time.Sleep(interval)
+	sleep.Every(ctx, interval, func(late time.Duration) {
+		woke := time.Now()
 		runtime.Gosched() // a goroutine that a timer wakes jumps the queue
-		m.Note(time.Since(due))
-	}
+		m.Note(late + time.Since(woke))
+	})
 }
 
 // Note takes one sample of the wait.
