@@ -21,9 +21,7 @@
 // A job leaves memory in the entry that makes it final. A later write
 // for it is refused with an [*ArchivedError], upon
 // which the ledger reads the job's record from disk and gets the true answer from
-// [ArchivedError.Answer]. The rules keep no batches either: a retried batch is refused,
-// as AlreadyVoted or TooLate, and before passing on any refusal of a batch the
-// ledger looks up the stored batch of its first serial and asks [SameBatch].
+// [ArchivedError.Answer].
 //
 // # Refusals that last
 //

@@ -1,7 +1,6 @@
 package rules
 
 import (
-	"bytes"
 	"math/bits"
 	"slices"
 
@@ -196,12 +195,4 @@ func (s *State) acknowledge(j *openJob, certificate *api.Certificate, skipped []
 		record.BatchesSigned[signature.Member-1]++
 	}
 	s.log(&api.Event{Job: record.Id, Kind: &api.Event_Batch{Batch: logged}})
-}
-
-// SameBatch reports whether two certificates are for one batch, whoever signed them.
-func SameBatch(a, b *api.Certificate) bool {
-	sameEntry := func(x, y *api.Certificate_Entry) bool {
-		return x.GetSerial() == y.GetSerial() && x.GetWeight() == y.GetWeight() && bytes.Equal(x.GetBallotDigest(), y.GetBallotDigest())
-	}
-	return bytes.Equal(a.GetSumDigest(), b.GetSumDigest()) && slices.EqualFunc(a.GetEntries(), b.GetEntries(), sameEntry)
 }

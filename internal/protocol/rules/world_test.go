@@ -355,7 +355,7 @@ func (w *world) submit(command *rulespb.Command, outage time.Duration) rules.Res
 	result := w.apply(command, outage)
 	if batch := command.GetBatch(); batch != nil && result.Err != nil {
 		for _, event := range w.log {
-			if event.Job == batch.Job && event.GetBatch() != nil && rules.SameBatch(event.GetBatch().Certificate, batch.Certificate) {
+			if event.Job == batch.Job && event.GetBatch() != nil && sameBatch(event.GetBatch().Certificate, batch.Certificate) {
 				result.Outcome, result.Err = &api.Outcome{Job: batch.Job}, nil
 			}
 		}
@@ -415,4 +415,12 @@ func (w *world) votes(id uint64) []uint64 {
 		counts[option] += weight
 	}
 	return counts
+}
+
+// sameBatch reports whether two certificates are for one batch, whoever signed them.
+func sameBatch(a, b *api.Certificate) bool {
+	sameEntry := func(x, y *api.Certificate_Entry) bool {
+		return x.GetSerial() == y.GetSerial() && x.GetWeight() == y.GetWeight() && bytes.Equal(x.GetBallotDigest(), y.GetBallotDigest())
+	}
+	return bytes.Equal(a.GetSumDigest(), b.GetSumDigest()) && slices.EqualFunc(a.GetEntries(), b.GetEntries(), sameEntry)
 }
