@@ -92,8 +92,10 @@ func explainArgs(cmd *cobra.Command) {
 // release is set by the Makefile, from git.
 var release string
 
-// version is a tag, or a commit.
-func version() string {
+func version() string { return "3.0 (" + build() + ")" }
+
+// build is a tag, or a commit.
+func build() string {
 	if release != "" {
 		return release
 	}
