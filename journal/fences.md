@@ -36,6 +36,8 @@ A leader that first hears an old fence late, from a replica that was cut off, al
 
 ## Checks
 
+100,000 random schedules at 3 of 4 and 4 of 6, with up to half of the disks bad and keys restored, gave no violation or stall. An earlier run had one stall, which was the simulator's: it ended a pause without delivering what had waited.
+
 On real processes, with the outside check's `short-4` (two cores, 12 operators, 30% of its voters), one of four was down while another restarted, on its own disk and then on an empty one. No promise was broken in 10 polls. The empty one was open 1.2 s after its start.
 
 ```shell
