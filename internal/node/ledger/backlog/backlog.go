@@ -86,6 +86,8 @@ type queue struct {
 	// The backlog has stayed near level since levelSince.
 	level      int
 	levelSince time.Time
+	// fell is set if it was seen to come down to that level.
+	fell bool
 }
 
 // Stuck reports whether a job has waited longer than the backlog explains.
@@ -99,7 +101,9 @@ func (g *Gauge) Stuck(job *api.Job, now time.Time) bool {
 	}
 	// Before a quarter has come, silence only means that everyone is still proving.
 	stalled := now.Sub(q.levelSince) >= stallMessages*each && 4*q.missing <= 3*q.wanted
-	return stalled || age(job, now) >= min(time.Duration(q.missing+q.undrawn)*each, MaxAge)
+	// The last jobs of a rush look overdue, while what they lack is a moment from the log.
+	draining := q.fell && now.Sub(q.levelSince) < stallMessages*perShare/2
+	return stalled || age(job, now) >= MaxAge || (!draining && age(job, now) >= time.Duration(q.missing+q.undrawn)*each)
 }
 
 func (g *Gauge) queueOf(job *api.Job) (q *queue, each time.Duration) {
@@ -131,7 +135,7 @@ func (g *Gauge) count(now time.Time) {
 	for _, q := range queues {
 		level := q.missing + q.undrawn
 		if change := level - q.level; unwatched || max(change, -change) >= stallChange {
-			q.level, q.levelSince = level, now
+			q.level, q.levelSince, q.fell = level, now, !unwatched && change < 0
 		}
 	}
 	g.counted = now

@@ -97,3 +97,17 @@ func TestStalledBacklogHoldsNobodyUp(t *testing.T) {
 		}
 	}
 }
+
+func TestNoSpareIsCalledWhileTheBacklogIsFallingFast(t *testing.T) {
+	closed := time.UnixMilli(1e12)
+	open := slices.Repeat([]*api.Job{decrypting(closed, 0)}, 100)
+	gauge, now := Gauge{Open: func() []*api.Job { return open }}, closed.Add(time.Second)
+	gauge.Stuck(open[0], now)
+	open = slices.Repeat([]*api.Job{decrypting(closed, 5)}, 100)
+	if gauge.Stuck(open[0], now.Add(Freshness)) {
+		t.Error("a job is stuck, though 500 shares have just come")
+	}
+	if !gauge.Stuck(open[0], now.Add(Freshness+200*time.Millisecond)) {
+		t.Error("it is not stuck once they have stopped coming")
+	}
+}
