@@ -93,6 +93,7 @@ before this repository and is not in it.
 | [the-close](the-close.md) | from the close to a verified tally |
 | [cheap-ballots](cheap-ballots.md) | less CPU for each ballot |
 | [cheap-polls](cheap-polls.md) | less CPU for each poll; mostly what did not help |
+| [key-and-tally](key-and-tally.md) | what a key, a tally and an idle operator cost in version 3 |
 | [idle-operators](idle-operators.md) | five thousand idle operators on one machine |
 | [soak-memory](soak-memory.md) | why the soak's heaps rose, and what a node keeps of polls that have ended |
 | [scaling-out](scaling-out.md) | what distance and overload broke |

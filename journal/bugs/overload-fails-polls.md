@@ -105,3 +105,7 @@ The first [was kept](shares-wait-behind-every-poll.md). The second showed no gai
 | | mended | 3 of 3 | 0, 9 (0), 2 (0) | 4.9, 4.9, 7.5 | 0.16, 0.15, 0.15 | 10.7, 8.6, 9.7 |
 
 So the fixes cost time here: the slowest receipts of `rush-7` take several times as long. We did not find which fix does that.
+
+## With boxes
+
+`rush-4` has [passed on quiet cores](../key-and-tally.md), in its one run there. It still failed on cores that other work had slowed.
