@@ -261,3 +261,30 @@ func TestFencesCostAPowerCutNoElection(t *testing.T) {
 		}
 	}
 }
+
+// Its answer still counts as an open one's, so the gate would ask for ever for a marker that too few are left to commit.
+func TestAPeerThatAnswersAndDiesLeavesTheGateToTheFences(t *testing.T) {
+	for _, size := range []size{{3, 4}, {4, 6}} {
+		for after := time.Duration(0); after < 2*markerAfter; after += pollInterval / 4 {
+			err := size.world(1).play(func(w *world) {
+				w.weather.distance = 20 * time.Millisecond
+				w.bootAll()
+				w.run(2 * time.Second)
+				starting, dying := w.machines[a], w.machines[b]
+				for _, m := range w.machines[size.signers+1:] {
+					m.crash()
+				}
+				starting.restartWith(blankDisk)
+				w.run(after)
+				dying.crash()
+				if !w.runUntil(10*time.Second, starting.open) || !starting.commit(3*time.Second) {
+					violated("it commits nothing: %+v", starting.node.Status())
+				}
+				w.heal()
+			})
+			if err != nil {
+				t.Errorf("%v, with a death after %v: %v", size, after, err)
+			}
+		}
+	}
+}

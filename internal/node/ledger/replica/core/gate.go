@@ -123,7 +123,8 @@ func (n *Node) poll() {
 	overdue := n.now.Mono-g.since >= markerAfter
 	if silent := n.silent(); overdue && len(silent) > 0 {
 		g.waiting = fmt.Sprintf("waiting for replicas %v to answer", fromOne(silent))
-		g.wantsFences = g.wantsFences || (2*n.openAnswers() == n.cfg.Members && !n.condemned)
+		open := min(n.openAnswers(), len(n.answering())) // one that has answered may have died since
+		g.wantsFences = g.wantsFences || (2*open == n.cfg.Members && !n.condemned)
 	}
 	// Those who have answered are asked again, to see them open or restart.
 	for peer := range n.peers {
