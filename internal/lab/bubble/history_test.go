@@ -93,6 +93,71 @@ func TestOldEvidenceTiesAndNodesReturnOnceHistoryIsDropped(t *testing.T) {
 	})
 }
 
+func TestALongPollOutlivesDroppedHistoryAResetAndAHandover(t *testing.T) {
+	t.Parallel()
+	config := bubble.Config{Replicas: 3, Shards: 1, Genesis: func(g *genesis.Genesis) {
+		dropHistory(g)
+		g.RetentionMs = (30 * time.Second).Milliseconds()
+	}}
+	bubble.Run(t, config, func(t *testing.T, n *bubble.Network) {
+		// The early poll has rows on both sides of the horizon.
+		early := n.Request(n.Spec(20 * time.Second))
+		receipt := ok(early.Vote(0, client.Answer{0}))
+		long := n.Request(n.Spec(retention + 90*time.Second))
+		ok(early.Vote(1, client.Answer{0}))
+		crowd(t, long)()
+		awaitDrop(n, receipt)
+
+		n.Kill()
+		n.ResetTo(n.CopyLedger())
+		n.Boxes[2].Wipe()
+		n.Start()
+		h := n.PrepareHandover(2)
+		h.Begin()
+		h.Finish()
+		time.Sleep(time.Until(long.Closes))
+		wantTheCrowdsResult(t, n, long)
+		if !testing.Short() {
+			takeTheHorizonBack(t, n)
+		}
+		if log := ok(audit.Log(n.Context(), n.NewClient(), nil)); len(log.Findings) > 0 {
+			t.Errorf("the log's audit finds %v", log.Findings)
+		}
+	})
+}
+
+// awaitDrop returns once a receipt's bundle is left out of the log.
+func awaitDrop(n *bubble.Network, receipt *api.Receipt) {
+	leaf := receipt.Proof.Leaves[0].Index
+	time.Sleep(retention / 2)
+	n.Await(func(ctx context.Context) error {
+		page, err := n.Client.Leaves(ctx, leaf)
+		if err == nil && page.Leaves[0].Index == leaf {
+			time.Sleep(time.Second)
+			return fmt.Errorf("leaf %d is still there", leaf)
+		}
+		return err
+	})
+}
+
+// takeTheHorizonBack resets the ledger with loss, under a box that began at a horizon which the copy has not reached.
+func takeTheHorizonBack(t *testing.T, n *bubble.Network) {
+	old := n.CopyLedger()
+	receipt := ok(n.Request(n.Spec(20*time.Second)).Vote(0, client.Answer{0}))
+	n.Request(n.Spec(20 * time.Second))
+	awaitDrop(n, receipt)
+	n.Boxes[1].Wipe()
+	n.Start()
+
+	n.ResetTo(old)
+	n.Start()
+	n.Boxes[0].Kill()
+	time.Sleep(20 * time.Second) // for the operators' new keys
+	last := n.Request(n.Spec(30 * time.Second))
+	crowd(t, last)()
+	wantTheCrowdsResult(t, n, last)
+}
+
 // lacks looks through a box's ballots.
 func lacks(box *bubble.Node, digest []byte) error {
 	segments := ok(filepath.Glob(filepath.Join(box.DataDir, "segments", "*")))
