@@ -176,9 +176,11 @@ func (n *Node) writingVote() bool {
 }
 
 // withholdsPreVote keeps a member with a quick disk from voiding an election that slower ones are
-// about to decide. Nor does a laggard get one: its log may be the longest, but the rest can do without it.
+// about to decide. Nor does a laggard get one, until the rest have had the time to elect one of their own.
+// They may not reach each other, and its log may be the longest.
 func (n *Node) withholdsPreVote(candidate int) bool {
-	return n.writingVote() || n.now.Mono < n.election.decidedBy || n.laggards.names(n.cfg.Self, candidate)
+	shunned := n.laggards.names(n.cfg.Self, candidate) && n.election.silence < giveUp
+	return n.writingVote() || n.now.Mono < n.election.decidedBy || shunned
 }
 
 // awaitOthersVotes allows the other voters as long again as this one took to write its vote.

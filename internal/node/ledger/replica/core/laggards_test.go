@@ -94,3 +94,28 @@ func TestOnePauseOfTheLeaderCostsNoElection(t *testing.T) {
 		}
 	})
 }
+
+// a finds that b lags, and that c and d could do without it. But those two do not reach each other, and b has the best log.
+func TestALaggardLeadsIfNoOtherCan(t *testing.T) {
+	scenario(t, 4, func(w *world) {
+		b := w.leader()
+		a, c, d := w.machines[(b.id+1)%4], w.machines[(b.id+2)%4], w.machines[(b.id+3)%4]
+		for _, m := range []*machine{a, b, c} {
+			w.isolate(m.id)
+			b.propose()
+			w.run(moment)
+		}
+		w.run(3 * time.Second)
+		w.cut = [MaxMembers][MaxMembers]bool{}
+		w.intercept = func(m Message) bool {
+			slow := between(m, a.id, b.id)
+			if slow {
+				w.after(300*time.Millisecond, func() { w.carry(m) })
+			}
+			return slow || between(m, d.id, b.id) || between(m, d.id, c.id)
+		}
+		if !w.runUntil(time.Minute, func() bool { return w.leader() != nil }) || !b.commit(10*time.Second) {
+			violated("nothing commits: %+v", b.node.Status())
+		}
+	})
+}
