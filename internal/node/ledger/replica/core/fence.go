@@ -76,8 +76,8 @@ func (n *Node) fenceForPoll(from int, asker uint64) {
 			n.raiseFirstFence()
 		}
 	case n.usesFences() && asker != 0 && asker != n.fences.raisedFor[from]:
-		// A ledger that works without the asker is spared the election.
-		if n.members[from].openUntil = 0; !n.enoughCanSign() {
+		// A ledger that works without the asker is spared the election. Those that are heard here may not hear each other.
+		if n.members[from].openUntil = 0; !n.enoughCanSign() || n.election.silence >= giveUp {
 			n.fences.raisedFor[from] = asker
 			n.raiseFence()
 		}

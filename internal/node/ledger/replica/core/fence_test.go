@@ -288,3 +288,22 @@ func TestAPeerThatAnswersAndDiesLeavesTheGateToTheFences(t *testing.T) {
 		}
 	}
 }
+
+// b hears three that are open, but they cannot elect anybody: a has the best log, and reaches only b.
+func TestAMajorityWithNoLeaderRaisesFences(t *testing.T) {
+	scenario(t, 4, func(w *world) {
+		a := w.leader()
+		b, d := w.machines[(a.id+1)%4], w.machines[(a.id+2)%4]
+		for _, m := range w.machines {
+			w.isolate(m.id)
+		}
+		a.propose()
+		w.run(3 * time.Second)
+		w.cut = [MaxMembers][MaxMembers]bool{}
+		w.intercept = func(m Message) bool { return (m.From == a.id || m.To == a.id) && !between(m, a.id, b.id) }
+		d.restartWith(blankDisk)
+		if !w.runUntil(time.Minute, d.open) || !w.runUntil(giveUp, func() bool { return d.node.leader >= 0 }) || !d.commit(time.Second) {
+			violated("nothing commits: %+v", d.node.Status())
+		}
+	})
+}
