@@ -478,6 +478,9 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [CSV had no byte-order mark, and a ranking's figures no labels](csv-garbled-and-unlabelled.md)
 - [A restarted member that has waited over a minute for the ledger comes back late](member-late-after-a-long-wait.md)
 - [A member that has lost thousands of pieces takes minutes to rebuild them](large-repair-takes-minutes.md)
+- [A replica waited for ever for fences](fences-that-never-came.md)
+- [A laggard got no pre-vote even if no other could win](laggard-is-shunned-for-ever.md)
+- [The lab's voters forgot their tickets](lab-voters-forgot-their-tickets.md)
 
 ## Reviews of the fixes
 

@@ -16,7 +16,7 @@ The tester's script then passed four runs of five for its author, and one of fou
 and at those round trips no election ended. We guessed then that a cure must be the leader's own hand-over. But its word would wait in the same jam.
 
 **Fix.** Followers tell each other, in their pings, who *lags*: who has been two pings behind the rest for half a second, or whose stream has broken in the last second. One stands against the leader only when Q of them say so, and answer each other within 0.3 s.
-Until then nothing of the leader's is dropped. A laggard gets no pre-vote while Q others could do without it. A new leader starts with a clean record.
+Until then nothing of the leader's is dropped. A laggard gets no pre-vote while Q others could do without it, [for up to 2 s](laggard-is-shunned-for-ever.md). A new leader starts with a clean record.
 
 | In the simulation of replication, at 20 ms round trips: the latest of 30 runs at which a follower had the laggard for its leader, or none | Before | After |
 |---|--:|--:|
