@@ -151,6 +151,7 @@ before this repository and is not in it.
 | [old-path-tests-adversary](old-path-tests-adversary.md) | each attack on members' batches, and the one on boxes that took its place |
 | [overload-costs-time](overload-costs-time.md) | pauses in place of held stubs, and dating bytes before they are parsed |
 | [what-a-replica-pays-for](what-a-replica-pays-for.md) | rounds, wakings and open polls in a replica, and what each change gained |
+| [cheaper-ballot-path](cheaper-ballot-path.md) | rounds of stores, cheaper stubs, and what a ballot still costs |
 | [the-two-designs](the-two-designs.md) | the boxes against version 2.1 with the old path deleted, and each workload's verdict |
 | [old-path-tests-ledger](old-path-tests-ledger.md) | the tests of batches, holds and the old voter, and what guards against each harm now |
 | [elections-in-the-browser](elections-in-the-browser.md) | counting and opening rankings in JavaScript, and the widest ballot's time |

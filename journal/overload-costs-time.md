@@ -76,6 +76,8 @@ It did not collapse. Receipts came at 200 to 330 a second for most of the backlo
 
 ## What is left
 
+This is as it stood then. [Later work](cheaper-ballot-path.md) changed some of it.
+
 - **While the surge lasts, receipts fall to a sixth of the best rate,** since stubs go first. In `small-crush` they fall to under a half. Cheaper stubs are the cure. Checking signatures in batches, and joining writes, would each save about a tenth.
 - Three caps remain: input that lags by 30 s loses its dates, a stub is repeated after 64 s, and a pause lasts two minutes at most.
 - A small poll that closes during another's crush waits for the unread input: the median tally took 17 s.

@@ -1,6 +1,6 @@
 # Nodes that are short of processors fail polls whose ballots they acknowledged
 
-**Open.** Part of it is mended.
+**Open.** Part of it is mended. `crush` now [passes on a quiet machine](../cheaper-ballot-path.md#whole-workloads), but lost voters on one whose host was busy.
 
 **Showed.** `workloads/rush-4.json` is `rush` with all nodes on four cores. Nearly every poll failed, most as `DecryptionTimeout`, which blames members who were working.
 

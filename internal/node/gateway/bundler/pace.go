@@ -1,6 +1,6 @@
 package bundler
 
-// A store and its bundle cost the network as much as ten ballots. So steady traffic goes in rounds. Those
+// A store and its bundle cost the network as much as several ballots. So steady traffic goes in rounds. Those
 // begin at the same ledger times at every gateway, and so share the boxes' syncs and the ledger's commits.
 
 import (
