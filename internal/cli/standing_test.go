@@ -100,6 +100,25 @@ func TestAStaleCopyOfAStandingRollIsRefused(t *testing.T) {
 	s.run(createMotion)
 }
 
+func TestAMemberWhoseAddressChangesGetsNoSecondVote(t *testing.T) {
+	s := newThirdEditionShell(t)
+	const bob = "Old Bob,,1\n"
+	for name, text := range map[string]string{"club": club(0, 12) + bob, "moved": club(1, 12) + bob + "M0,moved@example.org,1\n", "crowd": club(20, 50),
+		"bob": club(0, 0) + "Old Bob,bob@example.org,1\n", "namesake": club(0, 0) + "M2,other@example.org,1\n"} {
+		s.write(name+".csv", text)
+	}
+	s.run("roll create club.csv")
+	s.write("copy.sqlite", s.read(s.standingRegister()))
+	s.run(createMotion)
+	s.refused(exitUsage, "vote twice", "roll update 1 moved.csv --register copy.sqlite")
+	s.refused(exitUsage, "no room", "roll add 1 crowd.csv --register copy.sqlite")
+
+	s.run("roll replace 1 m0@example.org --address moved@example.org")
+	s.refused(exitUsage, "second link", "roll add 1 club.csv")
+	s.refused(exitUsage, "second link", "roll add 1 bob.csv")
+	s.says("roll add 1 namesake.csv", "1 joined")
+}
+
 func TestAStandingRollKeepsTheSafeDefaults(t *testing.T) {
 	s := newThirdEditionShell(t)
 	for name, text := range map[string]string{"nine": club(0, 9), "ten": club(0, 10), "two": club(0, 2), "crowd": club(10, 40), "moved": club(0, 9) + "M9,moved@example.org,2\n",

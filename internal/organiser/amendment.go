@@ -115,6 +115,12 @@ func (d *Desk) beginAmendment(ctx context.Context, front string, edit Edit, chec
 	if err := d.readOpenPolls(ctx, c, p); err != nil {
 		return err
 	}
+	var unsealed []*api.Job
+	if edit.mayAdd() { // ending a stolen link waits for nothing that it can do without
+		if unsealed, err = c.UnsealedOf(ctx, p.Number); err != nil {
+			return err
+		}
+	}
 	return d.changeIn(Voting, front, func(tx *sql.Tx, p *Poll) error {
 		if p.Standing.Amendment != nil {
 			return RollError{Obstacle: BeingAmended}
@@ -123,11 +129,15 @@ func (d *Desk) beginAmendment(ctx context.Context, front string, edit Edit, chec
 		if err != nil {
 			return err
 		}
+		unknown, err := p.unknownPolls(tx, unsealed)
+		if err != nil {
+			return err
+		}
 		e, err := newEditor(tx, p, d.registrar(p), edit)
 		if err != nil {
 			return err
 		}
-		if p.Standing.Amendment, err = e.plan(open); err != nil {
+		if p.Standing.Amendment, err = e.plan(slices.Concat(open, unknown)); err != nil {
 			return err
 		}
 		for _, poll := range open {
@@ -141,6 +151,19 @@ func (d *Desk) beginAmendment(ctx context.Context, front string, edit Edit, chec
 func (r *Roll) pollsUnderWay(s source) ([]*Poll, error) {
 	polls, err := queryPolls(s, "WHERE roll = ?", r.rollID)
 	return slices.DeleteFunc(polls, func(p *Poll) bool { return p.IsRoll || p.Stage() == Draft || p.hasClosed() }), err
+}
+
+// unknownPolls returns those that another copy of the store has launched. That changes no member, so this copy still passes for the latest.
+func (r *Roll) unknownPolls(s source, jobs []*api.Job) (unknown []*Poll, err error) {
+	known, err := queryPolls(s, "WHERE roll = ?", r.rollID)
+	for _, job := range jobs {
+		if !slices.ContainsFunc(known, func(p *Poll) bool { return p.Number == job.GetId() }) {
+			p := &Poll{job: job}
+			p.Number = job.GetId()
+			unknown = append(unknown, p)
+		}
+	}
+	return unknown, err
 }
 
 func (d *Desk) readOpenPolls(ctx context.Context, c *client.Client, front *Poll) error {

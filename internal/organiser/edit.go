@@ -25,6 +25,9 @@ type Edit struct {
 	VotesMayShow, Many bool
 }
 
+// mayAdd reports whether it could bring an open poll more voters, or more weight.
+func (e Edit) mayAdd() bool { return len(e.Join) > 0 || (e.Renew != nil && e.Renew.Weight > 0) }
+
 // A Renewal gives a member a new link. What it leaves at zero stays as it is.
 type Renewal struct {
 	Who, Email, Group string
@@ -41,6 +44,8 @@ type editor struct {
 	// listed has, by key, the members whom the edit names. Absent are those whom a whole roll leaves out.
 	listed map[string]Voter
 	absent []Voter
+	// namesakes has, by name, present members who are not among those to join, but share a name with one of them.
+	namesakes map[string]Voter
 	// changes has those with a number first, and then the newcomers.
 	changes []memberChange
 }
@@ -52,9 +57,9 @@ type memberChange struct {
 }
 
 func newEditor(s source, front *Poll, registrar ed25519.PrivateKey, edit Edit) (e *editor, err error) {
-	isNamed := map[string]bool{}
+	isNamed, isJoining := map[string]bool{}, map[string]bool{}
 	for _, v := range edit.Join {
-		isNamed[v.Key()] = true
+		isNamed[v.Key()], isJoining[keyOf(v.Name)] = true, v.Name != ""
 	}
 	for _, who := range edit.Leave {
 		isNamed[keyOf(who)] = true
@@ -62,12 +67,14 @@ func newEditor(s source, front *Poll, registrar ed25519.PrivateKey, edit Edit) (
 	if r := edit.Renew; r != nil {
 		isNamed[keyOf(r.Who)], isNamed[keyOf(r.Email)] = true, true
 	}
-	e = &editor{Edit: edit, front: front, listed: map[string]Voter{}}
+	e = &editor{Edit: edit, front: front, listed: map[string]Voter{}, namesakes: map[string]Voter{}}
 	e.heads, err = front.countHeads(s, registrar, func(v Voter) {
 		if key := v.Key(); isNamed[key] {
 			e.listed[key] = v
 		} else if edit.IsWhole {
 			e.absent = append(e.absent, v)
+		} else if len(edit.Join) > 0 && v.Weight > 0 && isJoining[keyOf(v.Name)] {
+			e.namesakes[keyOf(v.Name)] = v
 		}
 	})
 	return e, err
@@ -87,7 +94,7 @@ func (e *editor) plan(open []*Poll) (*Amendment, error) {
 	a := e.amendment(ledger.Revision)
 	switch {
 	case isCurrent:
-		return a, cmp.Or(e.checkSafe(before, a), e.admitTo(open, before.Size(), a))
+		return a, cmp.Or(e.checkNamesakes(), e.checkSafe(before, a), e.admitTo(open, before.Size(), a))
 	case !e.heads.matches(ledger.Digest):
 		return nil, RollError{Obstacle: StaleRoll}
 	}
@@ -203,6 +210,19 @@ func (e *editor) amendment(revision uint64) *Amendment {
 }
 
 func (c memberChange) joins() bool { return c.before == nil || c.before.Weight == 0 }
+
+// checkNamesakes refuses a newcomer who looks like a member under another address. A name alone is not enough, since a large roll
+// has many alike. It is if one of the two has no address, or if the list repeats other members, and so should have had this one.
+func (e *editor) checkNamesakes() error {
+	repeatsMembers := slices.ContainsFunc(e.Join, func(v roll.Voter) bool { return e.listed[v.Key()].Weight > 0 })
+	for _, c := range e.changes {
+		member, isNamesake := e.namesakes[keyOf(c.after.Name)]
+		if isNamesake && c.joins() && (repeatsMembers || member.Email == "" || c.after.Email == "") {
+			return RollError{Obstacle: Namesake, Voter: member.Voter}
+		}
+	}
+	return nil
+}
 
 // checkSafe never keeps a member from leaving, though that can make a weight rare. The next poll is refused instead.
 func (e *editor) checkSafe(before client.Crowds, a *Amendment) error {

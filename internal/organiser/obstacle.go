@@ -49,6 +49,7 @@ const (
 	EndsMany
 	MayHaveMoved
 	OpenPollFull
+	Namesake
 )
 
 const sendAgain = "{voter} is a voter already. If their link is lost, send it again or replace it."
@@ -92,6 +93,7 @@ var obstacleWords = map[Obstacle]string{
 	EndsMany:        "This would end {count} members' links.",
 	MayHaveMoved:    "Some leave and some join while poll {count} is open, and one whose address has changed could vote twice.",
 	OpenPollFull:    "Poll {count} is open, and has no room for more. Try again once it has closed.",
+	Namesake:        "{voter} is a member already, and has this name. If it is the same person, replace their link. If not, write the name so that it tells them apart.",
 	NothingToRecall: "This console knows of that link already. Open “Add a voter” again.",
 }
 
