@@ -16,6 +16,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/outside"
 	"github.com/quorumglass/quorumglass/internal/organiser"
 	"github.com/quorumglass/quorumglass/internal/organiser/plan"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
@@ -231,7 +232,7 @@ func checkNotOver(ctx context.Context, s *session, c *client.Client, payment *pa
 // issue writes a paid poll's register and its passes.
 func (cr *creation) issue(ctx context.Context, s *session, c *client.Client, write *api.Write, id uint64, list rollView, resumed bool) (issuedView, error) {
 	if cr.electorate != nil {
-		return issuedView{Poll: id}, cr.standing.ListPoll(id)
+		return issuedView{Poll: id}, cmp.Or(cr.standing.ListPoll(id), cr.keepCallback(s, cr.standing.Register, id))
 	}
 	config := organiser.RegisterConfig{Client: c, Job: &api.Job{Id: id, Requested: &api.Requested{Spec: write.GetRequest()}}, Dir: filepath.Dir(cr.issuer.path)}
 	copy(config.Nonce[:], write.GetNonce())
@@ -246,7 +247,19 @@ func (cr *creation) issue(ctx context.Context, s *session, c *client.Client, wri
 	if err != nil {
 		return issuedView{}, err
 	}
+	if err := cr.keepCallback(s, register, id); err != nil {
+		return issuedView{}, err
+	}
 	return cr.issuer.issue(ctx, s, c, id, register, first, list)
+}
+
+// keepCallback leaves the call to another command, since this one ends long before the poll does.
+func (cr *creation) keepCallback(s *session, register *organiser.Register, id uint64) error {
+	if cr.plan.Callback == "" {
+		return nil
+	}
+	s.warn(`no node makes the callback: keep "quorumglass poll notify %d" running`, id)
+	return register.SetCallbackURL(id, cr.plan.Callback)
 }
 
 // check refuses a poll that could only fail.
@@ -316,6 +329,11 @@ func (cr *creation) quote(ctx context.Context, s *session, c *client.Client, spe
 func (cr *creation) prepare(s *session, flags *pflag.FlagSet) (*api.JobSpec, rollView, error) {
 	if err := cr.plan.settleQuestions(flags); err != nil {
 		return nil, rollView{}, err
+	}
+	if url := cr.plan.Callback; url != "" {
+		if err := outside.CheckURL(url); err != nil {
+			return nil, rollView{}, usageError{err}
+		}
 	}
 	if cr.plan.RollID != 0 { // which takes the network
 		return nil, rollView{}, cr.issuer.readKey(s)

@@ -8,10 +8,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quorumglass/quorumglass/internal/net/callback"
+	"github.com/quorumglass/quorumglass/internal/net/client"
 )
 
 func notifyCommand() *cobra.Command {
 	var receiver callback.Receiver
+	var kept outreach
 	cmd := &cobra.Command{
 		Use:   "notify POLL",
 		Short: "Wait for a poll to end, and tell your server with a signed callback",
@@ -22,16 +24,22 @@ If it is cut short, run it again: a repeat has the same webhook-id.`,
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: completePolls,
 	}
-	cmd.Flags().StringVar(&receiver.URL, "callback", "", "the `URL` to post to")
+	cmd.Flags().StringVar(&receiver.URL, "callback", "", "the `URL` to post to (default the poll's own, from its register)")
 	cmd.Flags().StringVar(&receiver.Secret, "callback-secret", "", `what signs it, such as "openssl rand -base64 32" prints; set QUORUMGLASS_CALLBACK_SECRET`)
-	cmd.MarkFlagRequired("callback")
+	cmd.Flags().StringVar(&kept.registerPath, "register", "", "that register's `file` (default the one in this folder)")
+	cmd.Flags().StringVar(&kept.issuer.registrarPath, "registrar", "", registrarHelp)
 	return userCommand(cmd, func(ctx context.Context, s *session, args []string) error {
-		if err := receiver.Check(); err != nil {
-			return usageError{err}
-		}
 		c, err := s.connect()
 		if err != nil {
 			return err
+		}
+		if receiver.URL == "" {
+			if receiver.URL, err = kept.callbackURL(ctx, s, c, args[0]); err != nil {
+				return withHint(err, "give the URL with --callback")
+			}
+		}
+		if err := receiver.Check(); err != nil {
+			return usageError{err}
 		}
 		poll, err := s.findPoll(ctx, c, args[0])
 		if err != nil {
@@ -43,6 +51,19 @@ If it is cut short, run it again: a repeat has the same webhook-id.`,
 		}
 		return s.print(notifiedView(ending))
 	})
+}
+
+func (o *outreach) callbackURL(ctx context.Context, s *session, c *client.Client, poll string) (string, error) {
+	register, err := o.openRegister(ctx, s, c, poll, nil)
+	if err != nil {
+		return "", err
+	}
+	defer register.Close()
+	url, err := register.CallbackURL()
+	if err == nil && url == "" {
+		err = usagef("poll %s's register has no callback", poll)
+	}
+	return url, err
 }
 
 type notifiedView callback.Ending

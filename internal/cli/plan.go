@@ -26,6 +26,7 @@ type pollFlags struct {
 	rollSource `yaml:",inline"`
 	GivenSpare optionalCount `yaml:"spare,omitempty"`
 	RollID     uint64        `yaml:"roll-id,omitempty"`
+	Callback   string        `yaml:"callback,omitempty"`
 
 	// flagged is the one question that flags can give.
 	flagged questionFlags
@@ -68,6 +69,7 @@ func (p *pollFlags) addFlags(flags *pflag.FlagSet) {
 	// on if the body's rules require it. There is no gain to measure (journal/a-polls-life.md).
 	flags.Uint32Var(&p.Changes, "changes", 0, "how many `times` each voter may change their vote")
 	flags.Uint64Var(&p.RollID, "roll-id", 0, "the `number` of a standing roll, whose members vote with the links that they have")
+	flags.StringVar(&p.Callback, "callback", "", "the `URL` that \"poll notify\" tells when the poll ends; only the register keeps it")
 	p.rollSource.addFlags(flags)
 	addVotesMayShowFlag(flags, &p.VotesMayShow)
 	flags.Var(&p.GivenSpare, "spare", "how many more voters may be added later (default a tenth of the roll)")

@@ -6,6 +6,7 @@ import (
 	"database/sql"
 	"encoding/base64"
 	"errors"
+	"fmt"
 
 	"github.com/quorumglass/quorumglass/internal/net/callback"
 )
@@ -51,6 +52,20 @@ func (d *Desk) SetCallback(url string) error {
 		}
 		return errors.Join(err, putSetting(tx, "callback", receiver))
 	})
+}
+
+// SetCallbackURL notes where the end of one of the register's polls is to be told.
+func (r *Register) SetCallbackURL(poll uint64, url string) error {
+	return r.set(fmt.Sprint(poll), func(p *Poll) { p.CallbackURL = url })
+}
+
+// CallbackURL is empty if the poll was given none.
+func (r *Register) CallbackURL() (string, error) {
+	p, err := getPoll(r.db, r.ID)
+	if err != nil {
+		return "", err
+	}
+	return p.CallbackURL, nil
 }
 
 // checkCalled keeps a poll from being deleted while a call is owed for it.

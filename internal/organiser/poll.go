@@ -50,6 +50,8 @@ type Poll struct {
 	Admitted client.Size `json:"admitted,omitzero"`
 	// Called is the ID of the last callback that was taken, or that nobody was owed.
 	Called string `json:"called,omitempty"`
+	// CallbackURL is only in a register. A console has one for all its polls.
+	CallbackURL string `json:"callback_url,omitempty"`
 
 	job *api.Job
 }
