@@ -2,7 +2,9 @@ package organiser
 
 import (
 	"cmp"
+	"encoding/json"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -125,20 +127,16 @@ func (d *Desk) Status(id string) (Status, error) {
 	if s.Progress, err = progressOf(d.db, id); err != nil {
 		return Status{}, err
 	}
-	voters, err := queryVoters(d.db, id, "")
-	s.Voters, s.Messages = len(voters)+len(p.Recalled), map[string]int{}
-	s.Form, s.Groups = p.form(), p.turnoutByGroup(voters)
-	for _, v := range voters {
-		state := cmp.Or(v.Message.State, "none")
-		if v.Email == "" {
-			state = "no-address"
-		}
-		s.Messages[state]++
-		if v.Message.Detail == closedFirst {
-			s.Unsent++
-		}
-		s.Weighted = s.Weighted || v.Weight != 1
+	batches, err := countVoters(d.db, id)
+	s.Form, s.Groups, s.Messages = p.form(), p.turnoutByGroup(batches), map[string]int{}
+	var size int
+	for _, b := range batches {
+		size += b.size
+		s.Messages[b.state] += b.size
+		s.Unsent += b.unsent
+		s.Weighted = s.Weighted || b.isWeighted
 	}
+	s.Voters = size + len(p.Recalled)
 	d.explainWait(&s)
 	if p.Stage() == Voting {
 		err = cmp.Or(err, d.forecastMail(&s))
@@ -148,14 +146,42 @@ func (d *Desk) Status(id string) (Status, error) {
 		s.Spare = uint32(max(0, int(p.job.Spec().GetMaxVoters())-s.Voters))
 		return s, err
 	}
+	c, unread := d.glance(p, size)
 	if p.Stage() == Voting {
-		c := d.census(p, voters, d.bestRoll(p))
 		s.Unlisted, s.Untold = c.unlisted(), c.untold()
 	}
-	if p.Issuing == nil {
-		s.Spare = d.census(p, voters, p.shownRoll()).spare()
+	if c.public = p.shownRoll(); p.Issuing == nil {
+		s.Spare = c.spare()
 	}
-	return s, err
+	return s, cmp.Or(err, unread)
+}
+
+// A voterCount is of those who have the same groups, and the same state of their latest message.
+type voterCount struct {
+	group, state string
+	size, unsent int
+	isWeighted   bool
+}
+
+func countVoters(s source, poll string) ([]voterCount, error) {
+	return list(s, func(c *voterCount) []any { return []any{&c.group, &c.state, &c.size, &c.unsent, &c.isWeighted} },
+		`SELECT grouping, iif(email = '', 'no-address', ifnull(state, 'none')), count(*), count(*) FILTER (WHERE detail = ?), max(weight != 1)
+		FROM voters v LEFT JOIN messages m ON m.id = (`+latestMessage+`) WHERE v.poll = ? GROUP BY 1, 2`, closedFirst, poll)
+}
+
+// glance is a census for a status, which is asked for often. Where voters keep their
+// numbers, it reads only those whose link was replaced, and the one with the last number.
+func (d *Desk) glance(p *Poll, size int) (census, error) {
+	condition, args := "", []any{}
+	if p.keepsNumbers() {
+		replaced, _ := json.Marshal(slices.Collect(maps.Keys(p.Ledger.Generations))) // numbers cannot fail
+		condition = "AND v.serial IN (SELECT value FROM json_each(?) UNION SELECT max(serial) FROM members WHERE roll = ?)"
+		args = []any{string(replaced), p.rollID}
+	}
+	voters, err := queryVoters(d.db, p.ID, condition, args...)
+	c := d.census(p, voters, d.bestRoll(p))
+	c.size = size
+	return c, err
 }
 
 // Sending is for a caller that follows the mail closely. Of what [Desk.List] leaves out, it counts only
@@ -182,7 +208,7 @@ func (d *Desk) explainWait(s *Status) {
 	}
 }
 
-func (p *Poll) turnoutByGroup(voters []Voter) (groups []Turnout) {
+func (p *Poll) turnoutByGroup(batches []voterCount) (groups []Turnout) {
 	form, places := p.form(), map[records.GroupName]int{}
 	for i, name := range records.GroupNames(p.job.Spec()) {
 		groups, places[name] = append(groups, Turnout{Breakdown: name.Breakdown, Group: name.Name}), i
@@ -190,14 +216,14 @@ func (p *Poll) turnoutByGroup(voters []Voter) (groups []Turnout) {
 			groups[i].Voted = int(voted[i])
 		}
 	}
-	for _, v := range voters {
-		for i, group := range form.Split(v.Voter) {
+	for _, b := range batches {
+		for i, group := range form.Split(roll.Voter{Group: b.group}) {
 			name := records.GroupName{Name: cmp.Or(group, roll.NoGroup)}
 			if i < len(form.Breakdowns) {
 				name.Breakdown = form.Breakdowns[i]
 			}
 			if place, ok := places[name]; ok {
-				groups[place].Voters++
+				groups[place].Voters += b.size
 			}
 		}
 	}
