@@ -65,7 +65,7 @@ func TestAPanelIsKeptAndItsPollsAreSteered(t *testing.T) {
 	ballot := client.Ballot{Link: link(4), Poll: number, Answers: [][]int{{1}}, Code: client.NewChangeCode()}
 	first, err := network.Cast(ctx, ballot)
 	want("", err)
-	_, err = network.Change(ctx, client.Ballot{Link: link(4), Poll: number, Answers: [][]int{{0}}, Code: client.NewChangeCode()})
+	_, err = network.Change(ctx, client.Ballot{Link: link(4), Poll: number, Answers: [][]int{{0}}, Code: client.NewChangeCode()}, first)
 	want("NotAllowed", err)
 
 	// Each call is given up a little later than the last, and so at another step. Together they must use one turn.
@@ -73,11 +73,21 @@ func TestAPanelIsKeptAndItsPollsAreSteered(t *testing.T) {
 	var second []byte
 	for patience := time.Millisecond; second == nil; patience += patience / 3 {
 		hurried, cancel := context.WithTimeout(ctx, patience)
-		if second, err = network.Change(hurried, ballot); err != nil {
+		if second, err = network.Change(hurried, ballot, first); err != nil {
 			want("Unavailable", err)
 		}
 		cancel()
 	}
+
+	// A program that restarts, and repeats a change of its own, must not undo that one.
+	restarted, err := client.Connect(running.GenesisPath, running.GatewayURLs()...)
+	want("", err)
+	defer restarted.Close()
+	ballot.Answers = [][]int{{0}}
+	_, err = restarted.Change(ctx, ballot, first)
+	want("AlreadyVoted", err)
+	second, err = restarted.LastReceipt(ctx, number, ballot.Link)
+	want("", err)
 
 	want("", network.Cancel(ctx, key, other))
 	for range 2 {

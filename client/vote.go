@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -46,23 +47,57 @@ func (n *Network) Cast(ctx context.Context, b Ballot) (receipt []byte, err error
 	return n.send(ctx, order{Ballot: b})
 }
 
-// Change replaces the voter's last ballot, wherever that was cast. It takes the same Link and Code, or the [Reason] is NotAllowed.
-// It is repeated as [Network.Vote] is. If another change has come first, or since, the reason is AlreadyVoted, and that one stands.
-func (n *Network) Change(ctx context.Context, b Ballot) (receipt []byte, err error) {
-	return n.send(ctx, order{Ballot: b, isChange: true})
+// Change replaces the ballot of a receipt. It takes that ballot's Link and Code, or the [Reason] is NotAllowed.
+//
+// A ballot is replaced only once, so a repeat of the call undoes no later change, even after a restart. If another change
+// has come first, or since, the reason is AlreadyVoted, and that one stands. After a restart, it may be this program's own.
+func (n *Network) Change(ctx context.Context, b Ballot, replaces []byte) (receipt []byte, err error) {
+	parent, err := n.checkReceipt(replaces)
+	if err != nil {
+		return nil, err
+	}
+	b.Poll = cmp.Or(b.Poll, parent.GetJob())
+	return n.send(ctx, order{b, parent})
+}
+
+// LastReceipt fetches that of a link's last ballot in a poll, wherever it was cast.
+func (n *Network) LastReceipt(ctx context.Context, poll uint64, link string) ([]byte, error) {
+	pass, err := passOf(link)
+	if err != nil {
+		return nil, err
+	}
+	proof, err := n.client().Receipt(ctx, poll, pass.Serial)
+	if err != nil {
+		return nil, err
+	}
+	return api.ToJSON(proof, "  ")
 }
 
 // Replaced reports whether a later ballot has taken the place of a receipt's. A yes is proved.
 // Until the poll is sealed a no is the word of two gateways, so ask again after the close.
 func (n *Network) Replaced(ctx context.Context, receipt []byte) (bool, error) {
-	proof := new(api.Receipt)
-	if err := api.FromJSON(receipt, proof); err != nil {
-		return false, fmt.Errorf("this is not a receipt: %w", err)
-	}
-	if _, err := inner.CheckReceipt(n.client().Genesis(), proof); err != nil {
+	proof, err := n.checkReceipt(receipt)
+	if err != nil {
 		return false, err
 	}
 	return n.isReplaced(ctx, proof)
+}
+
+func (n *Network) checkReceipt(receipt []byte) (*api.Receipt, error) {
+	proof := new(api.Receipt)
+	if err := api.FromJSON(receipt, proof); err != nil {
+		return nil, fmt.Errorf("this is not a receipt: %w", err)
+	}
+	_, err := inner.CheckReceipt(n.client().Genesis(), proof)
+	return proof, err
+}
+
+func passOf(link string) (inner.Pass, error) {
+	pass, err := inner.ParsePass(link[strings.LastIndex(link, "#")+1:])
+	if err != nil {
+		err = fmt.Errorf("this is not a voting link: %w", err)
+	}
+	return pass, err
 }
 
 func (n *Network) isReplaced(ctx context.Context, proof *api.Receipt) (bool, error) {
@@ -72,15 +107,19 @@ func (n *Network) isReplaced(ctx context.Context, proof *api.Receipt) (bool, err
 
 type order struct {
 	Ballot
-	isChange bool
+	// parent is set for a change.
+	parent *api.Receipt
 }
 
 func (n *Network) send(ctx context.Context, o order) (receipt []byte, err error) {
-	pass, err := inner.ParsePass(o.Link[strings.LastIndex(o.Link, "#")+1:])
+	pass, err := passOf(o.Link)
 	if err != nil {
-		return nil, fmt.Errorf("this is not a voting link: %w", err)
+		return nil, err
 	}
-	call := callID(sha256.Sum256(fmt.Appendln(nil, pass.Text(), o.Poll, o.Answers, o.isChange, o.Code)))
+	if o.parent != nil && (o.parent.GetJob() != o.Poll || o.parent.GetSerial() != pass.Serial) {
+		return nil, api.Refuse(api.Reason_REASON_NOT_ALLOWED, "that receipt is of another poll or another voter")
+	}
+	call := callID(sha256.Sum256(fmt.Appendln(nil, pass.Text(), o.Poll, o.Answers, o.parent != nil, o.parent.GetRow().GetRow().GetTurn(), o.Code)))
 	sent := n.unanswered.take(call)
 	isRepeat := sent.ballot != nil
 	if !isRepeat {
@@ -116,6 +155,9 @@ func (n *Network) makeBallot(ctx context.Context, pass inner.Pass, o order) (_ [
 	if err != nil {
 		return nil, err
 	}
+	if err := n.client().CheckOpened(ctx, poll.Job); err != nil {
+		return nil, err
+	}
 	made, err := n.encrypt(ctx, poll, pass, o)
 	if err != nil {
 		return nil, err
@@ -128,17 +170,17 @@ func (n *Network) encrypt(ctx context.Context, poll *inner.Poll, pass inner.Pass
 	for i, answer := range o.Answers {
 		answers[i] = answer
 	}
-	if o.Code == "" && !o.isChange {
+	if o.Code == "" && o.parent == nil {
 		return poll.Make(pass, answers)
 	}
 	code, err := ballot.ParseChangeCode(o.Code)
 	if err != nil {
 		return nil, err
 	}
-	if !o.isChange {
+	if o.parent == nil {
 		return poll.MakeChangeable(pass, code, answers)
 	}
-	parent, err := n.client().Replaceable(ctx, poll, pass.Serial)
+	parent, err := n.client().ParentOf(ctx, poll, o.parent)
 	if err != nil {
 		return nil, err
 	}

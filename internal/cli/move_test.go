@@ -153,3 +153,11 @@ func TestAWaitingReminderIsPutOffWithTheClose(t *testing.T) {
 		t.Errorf("it did not wait again, and sent %d messages", len(s.box.Messages()))
 	}
 }
+
+func TestAVoteBeforeTheOpeningBindsNobody(t *testing.T) {
+	s := newThirdEditionShell(t)
+	s.run(createPoll + "--opens 1h")
+	for _, answer := range []string{" 1", " 2"} {
+		s.refused(exitRefused, "nothing was sent", "vote "+s.pass("poll-1-credentials.csv")+answer)
+	}
+}

@@ -187,6 +187,11 @@ func (b *booth) make(ctx context.Context) (*madeBallot, error) {
 	if err != nil {
 		return nil, withHint(err, `nothing was cast; "quorumglass vote --help" says how to answer`)
 	}
+	if !b.challenge {
+		if err := b.client.CheckOpened(ctx, poll.Job); err != nil {
+			return nil, err
+		}
+	}
 	made, err := b.encrypt(poll, answers)
 	if errors.Is(err, client.ErrInvalidAnswer) {
 		return nil, withHint(usageError{err}, `nothing was cast; "quorumglass poll show %d" shows the questions`, b.id)

@@ -3,6 +3,9 @@ package organiser
 import (
 	"bytes"
 	"context"
+	"net/http"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -116,5 +119,38 @@ func TestAReminderKeepsItsDistanceFromTheClose(t *testing.T) {
 		if got := FollowMoves(at(c.due), []client.Move{{At: at(5), From: at(10), To: at(c.to)}}); !got.Equal(at(c.want)) {
 			t.Errorf("%+v: got %v", c, got.Unix()/3600)
 		}
+	}
+}
+
+// A farLink takes a second to ask the time, and notes when that was first done.
+type farLink struct{ askedMs atomic.Int64 }
+
+func (l *farLink) RoundTrip(r *http.Request) (*http.Response, error) {
+	if strings.HasSuffix(r.URL.Path, "/GetStatus") {
+		time.Sleep(time.Second)
+		l.askedMs.CompareAndSwap(0, time.Now().UnixMilli())
+	}
+	return http.DefaultTransport.RoundTrip(r)
+}
+
+func TestAClosingAllowsForTheDistance(t *testing.T) {
+	o, _ := newLoneOffice(t)
+	front := o.makeRoll()
+	link := o.link(1)
+	o.id = o.motion(front)
+	o.must(o.launching(t.Context()))
+	number := o.await(isOpen).Number
+	o.must(o.voteIn(number, link))
+	near, key, err := o.account()
+	o.must(err)
+	wire := new(farLink)
+	far, err := client.New(client.Config{Genesis: near.Genesis(), Gateways: o.poll().sites()[:1], HTTPClient: &http.Client{Transport: wire}})
+	o.must(err)
+	defer far.Close()
+	o.await(func(s Status) bool { return s.Voted == 1 })
+	job, err := far.CloseNow(t.Context(), key, number)
+	o.must(err)
+	if notice := job.ClosesMs() - wire.askedMs.Load(); notice < 3800 {
+		t.Errorf("the close is only %d ms after the time that was read", notice)
 	}
 }

@@ -39,7 +39,12 @@ func (c *Client) Replaceable(ctx context.Context, poll *Poll, serial uint32) (ba
 	if err != nil {
 		return ballot.Stub{}, err
 	}
-	row := last.GetRow().GetRow()
+	return c.ParentOf(ctx, poll, last)
+}
+
+// ParentOf is [Client.Replaceable] for the ballot of a receipt that has been checked.
+func (c *Client) ParentOf(ctx context.Context, poll *Poll, receipt *api.Receipt) (ballot.Stub, error) {
+	row := receipt.GetRow().GetRow()
 	if row.GetTurn() >= poll.Job.Spec().GetChanges() {
 		return ballot.Stub{}, api.Refuse(api.Reason_REASON_NOT_ALLOWED, "this vote has been changed as often as poll %d allows", poll.Job.Id)
 	}

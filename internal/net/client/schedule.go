@@ -75,8 +75,9 @@ func (c *Client) SignExtension(ctx context.Context, key ed25519.PrivateKey, job 
 	return c.signMove(ctx, key, job, closes)
 }
 
-// closingMargins are how long a move is given to reach the ledger, at each try. A room is waiting for the result, so the first is short.
-var closingMargins = []time.Duration{300 * time.Millisecond, 2 * time.Second, 15 * time.Second}
+// closingMargins are how long a move is given to reach the ledger at each try, beyond the round trip
+// that asking the time has just taken. A room is waiting for the result, so the first are short.
+var closingMargins = []time.Duration{300 * time.Millisecond, 700 * time.Millisecond, 2 * time.Second, 15 * time.Second}
 
 // CloseNow closes a poll as soon as the ledger allows, which is three seconds on, and returns its record.
 // It leaves one that closes by then anyway, so it is safe to repeat.
@@ -97,8 +98,8 @@ func (c *Client) signClosing(ctx context.Context, key ed25519.PrivateKey, job *a
 	if err := c.checkClock(ctx); err != nil { // now, so that it takes nothing from the margin
 		return nil, err
 	}
-	fast, err := read(ctx, c, c.clockErrorFrom)
-	closes := time.Now().Add(intake.W + margin - fast)
+	ahead, err := read(ctx, c, c.arrivalFrom)
+	closes := time.Now().Add(ahead + intake.W + margin)
 	if err != nil || job.ClosesMs() <= closes.UnixMilli() {
 		return nil, err
 	}
@@ -106,6 +107,28 @@ func (c *Client) signClosing(ctx context.Context, key ed25519.PrivateKey, job *a
 		return nil, err
 	}
 	return c.signMove(ctx, key, job, closes)
+}
+
+// arrivalFrom returns what to add to this computer's clock for the ledger time at which a write would arrive.
+// The time that a gateway gives has aged on its way here, and the write must go all the way back.
+func (c *Client) arrivalFrom(ctx context.Context, g *gateway) (time.Duration, error) {
+	asked := time.Now()
+	fast, err := c.clockErrorFrom(ctx, g)
+	return time.Since(asked) - fast, err
+}
+
+// CheckOpened refuses a poll that opens later. A ballot that was sent before then could be kept by
+// a gateway, and cast at the opening, though its voter had been told that it was refused.
+func (c *Client) CheckOpened(ctx context.Context, job *api.Job) error {
+	opens := job.Spec().GetOpensMs()
+	if opens <= time.Now().UnixMilli() {
+		return nil
+	}
+	ahead, err := read(ctx, c, c.arrivalFrom) // a slow clock must keep nobody from voting
+	if err == nil && opens > time.Now().Add(ahead).UnixMilli() {
+		return api.Refuse(api.Reason_REASON_TOO_EARLY, "poll %d opens at %s, so nothing was sent", job.GetId(), zoned(opens))
+	}
+	return err
 }
 
 // CheckEarlyClose says why the ledger would not bring a poll's close forward to some time, as far as its record shows.

@@ -11,8 +11,8 @@ import { statusOf } from "./progress.js";
 const dayMs = 86_400_000;
 /** The ledger takes no close that is nearer. */
 const noticeMs = 3000;
-/** How long a move is given to reach the ledger, at each try. A room is waiting for the result, so the first is short. */
-const marginsMs = [300, 2000, 15_000];
+/** How long a move is given to reach the ledger at each try, beyond a round trip. A room is waiting for the result, so the first are short. */
+const marginsMs = [300, 700, 2000, 15_000];
 /** The ledger's limit. */
 const mostMoves = 16;
 
@@ -56,8 +56,12 @@ export function extend(writer, id, closesMs, options) {
 export function closeNow(writer, id, options, [marginMs, ...longer] = marginsMs) {
   /** @param {Status} status */
   const soon = async ({ closesMs }) => {
-    const nowMs = await writer.read(async (call) => Number(BigInt((await call("GetStatus", {})).timeMs)), options, longer.length);
-    return nowMs + noticeMs + marginMs < closesMs && nowMs + noticeMs + marginMs;
+    const arrivalMs = await writer.read(async (call) => {
+      const asked = performance.now();
+      const { timeMs } = await call("GetStatus", {});
+      return Number(BigInt(timeMs)) + Math.ceil(performance.now() - asked);
+    }, options, longer.length);
+    return arrivalMs + noticeMs + marginMs < closesMs && arrivalMs + noticeMs + marginMs;
   };
   return move(writer, id, soon, options).catch((error) => (error.reason === "InvalidJob" && longer.length > 0 ? closeNow(writer, id, options, longer) : Promise.reject(error)));
 }
