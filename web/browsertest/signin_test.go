@@ -134,14 +134,7 @@ func TestMembersOfAStandingRollSignIn(t *testing.T) {
 	if os.Getenv("HEAVY") != "" {
 		size = 50_000
 	}
-	run := func(line string) {
-		t.Helper()
-		command := exec.Command(n.binary, strings.Fields(line)...)
-		command.Dir, command.Env = dir, append(os.Environ(), n.Env()...)
-		if said, err := command.CombinedOutput(); err != nil {
-			t.Fatalf("%s: %s", line, said)
-		}
-	}
+	run := n.shellIn(t, dir)
 	list := []byte("email,weight\n")
 	for i := range size {
 		list = fmt.Appendf(list, "%s,%d\n", member(i), 1+i%2)
@@ -167,4 +160,59 @@ func TestMembersOfAStandingRollSignIn(t *testing.T) {
 	run("vote --poll 2 " + ann.givenLink() + " For")
 	run("roll remove 1 " + member(0) + " --registrar registrar.key")
 	e.signIn("ann", member(0), true).await("main", "not on the list")
+}
+
+func TestMembersOfAConsolesStandingRollSignIn(t *testing.T) {
+	o := newSmallOffice(t, devnet.Config{})
+	links := o.makeRoll(10)
+	e := o.startSignin(t, o.browser, "--console", o.dir, "--roll-id", "1")
+	e.restart("QUORUMGLASS_PASSPHRASE=" + o.passphrase())
+	ann := e.signIn("ann", member(0), true)
+	if ann.givenLink() != links[0] {
+		t.Error("she has another link than the console's")
+	}
+	ann.click("#vote")
+	o.click("#tab-meeting")
+	o.fill("motion-text", "That we adjourn")
+	o.click("#open-voting", "#confirm")
+	ann.await("main", "That we adjourn")
+	ann.castOption(0)
+	ann.awaitScreen("counted")
+}
+
+func TestVotersOfOnePollsRegisterSignIn(t *testing.T) {
+	t.Parallel()
+	n, dir := startNetworkOf(t, devnet.Config{Gateways: 1, Stakes: devnet.EqualStakes(3)}), t.TempDir()
+	run := n.shellIn(t, dir)
+	list := fmt.Sprintf("email\n%s\n%s\n%s\n", member(0), member(1), member(2))
+	must(t, os.WriteFile(filepath.Join(dir, "club.csv"), []byte(list), 0o600))
+	run("key new registrar.key")
+	run("poll create --title <b>Adopt</b> --kind motion --roll club.csv --committee 3 --registrar registrar.key")
+	register, err := filepath.Glob(filepath.Join(dir, "poll-1-register-*.json"))
+	must(t, err)
+	e := n.startSignin(t, startBrowser(t), "--poll", "1", "--register", register[0], "--registrar", filepath.Join(dir, "registrar.key"))
+	e.restart()
+
+	ann := e.signIn("ann", member(0), true)
+	first := ann.givenLink()
+	ann.await("main", "<b>Adopt</b>")
+	run("poll issue 1 --replace " + member(0) + " --address heir@example.org --registrar registrar.key")
+	e.signIn("ann", member(0), true).await("main", "not on the list")
+	link := e.signIn("heir", "heir@example.org", true).givenLink()
+	if link == first {
+		t.Error("the link that was replaced is given out")
+	}
+	run("vote " + link + " For")
+}
+
+// shellIn returns what runs a command in a folder.
+func (n *network) shellIn(t *testing.T, dir string) func(line string) {
+	return func(line string) {
+		t.Helper()
+		command := exec.Command(n.binary, strings.Fields(line)...)
+		command.Dir, command.Env = dir, append(os.Environ(), n.Env()...)
+		if said, err := command.CombinedOutput(); err != nil {
+			t.Fatalf("%s: %s", line, said)
+		}
+	}
 }

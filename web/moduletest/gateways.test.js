@@ -7,6 +7,7 @@ import { text } from "node:stream/consumers";
 import { after, test } from "node:test";
 import { termsOf } from "../module/crypto/ballot.js";
 import { encode } from "../module/log/encode.js";
+import { followAgenda } from "../module/net/agenda.js";
 import { deliver } from "../module/net/delivery/delivery.js";
 import { Link } from "../module/net/gateways.js";
 import { orderOf } from "../module/net/order.js";
@@ -184,4 +185,13 @@ test("a result is asked for at its last stage, so that a gateway doubts one repl
   const network = await connect({ genesis, gateways: [`http://127.0.0.1:${server.address().port}`] });
   await assert.rejects(network.result(1), { reason: "NotFound" });
   assert.match(asked, /STAGE_COMPLETE/);
+});
+
+test("a gateway that stands in for another cannot hide a poll for good", async () => {
+  let asked = 0;
+  const honest = await serve((response) => (asked++ === 0 ? proxyError : json({ items: [{ id: "2", stage: "STAGE_VOTING" }] }))(response));
+  const gateways = [honest, await serve(json({ items: [] }))];
+  let found;
+  for await ([found] of followAgenda({ gateways, link: new Link() }, 1, { signal: AbortSignal.timeout(30_000) })) if (found) break;
+  assert.equal(found?.id, 2);
 });

@@ -16,7 +16,8 @@ const longestRetryMs = 5000;
 const itemOf = ({ id, stage, title = "", opensMs = 0, closesMs }) => ({ id: Number(id), stage: nameOf(stage), title: String(title), opensMs: Number(opensMs), closesMs: Number(closesMs) });
 
 /**
- * Stays with one gateway for as long as that answers.
+ * Stays with the first gateway, which is the caller's choice, for as long as that answers.
+ * A stand-in could leave a poll out, so it is kept only until another is seen to answer.
  * @param {{gateways: string[], link: import("./gateways.js").Link}} network
  * @param {number} roll
  * @param {Following} [options]
@@ -28,7 +29,20 @@ export async function* followAgenda({ gateways, link }, roll, { signal, onRetry,
   /** @type {string | undefined} */
   let unlessDigest;
   const ask = (/** @type {AbortSignal} */ signal) => call(urls[at], "GetAgenda", { roll, unlessDigest }, { signal, link });
+  /** @type {number | undefined} */
+  let relief;
+  let [probes, probedAt] = [0, -Infinity];
+  // This goes on beside the stand-in's call, so that a gateway which hangs delays no news.
+  const seekRelief = () => {
+    const others = [...urls.keys()].filter((other) => other !== at);
+    const other = others[probes++ % others.length];
+    probedAt = performance.now();
+    within(silenceMs, signal, (signal) => call(urls[other], "GetAgenda", { roll }, { signal })).then(() => (relief = other), () => {});
+  };
   while (!signal?.aborted) {
+    if (relief !== undefined && at > 0) [at, unlessDigest] = [relief, undefined];
+    relief = undefined;
+    if (at > 0 && failures === 0 && performance.now() - probedAt > silenceMs) seekRelief();
     let items;
     try {
       const answer = await within(silenceMs + 3 * link.roundTrip, signal, ask);
