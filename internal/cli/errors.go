@@ -73,7 +73,7 @@ var refusalHints = map[api.Reason]string{
 	api.Reason_REASON_TOO_EARLY:          `"quorumglass poll watch" follows a poll to its end`,
 	api.Reason_REASON_INELIGIBLE:         "check that the pass is whole and is for this network, or ask for a new one",
 	api.Reason_REASON_NOT_COUNTED:        "a gateway said that the ballot came in time, but the network could not count it before the seal; tell whoever runs the poll",
-	api.Reason_REASON_ALREADY_VOTED:      "only a pass's first ballot counts; if that was not yours, tell whoever runs the poll",
+	api.Reason_REASON_ALREADY_VOTED:      "only a pass's first ballot counts, unless its change code replaces it; if that was not yours, tell whoever runs the poll",
 }
 
 var failureHints = map[api.Failure]string{

@@ -47,7 +47,11 @@ func (b *booth) chooseTurn(ctx context.Context) error {
 func (b *booth) encrypt(poll *client.Poll, answers []client.Answer) (*client.Ballot, error) {
 	switch {
 	case b.turn > 0:
-		return poll.MakeChange(b.pass, b.code, b.parent, answers)
+		made, err := poll.MakeChange(b.pass, b.code, b.parent, answers)
+		if errors.Is(err, ballot.ErrBadChange) {
+			err = withHint(err, "give the link and the code of your first vote")
+		}
+		return made, err
 	case poll.Job.Spec().GetChanges() == 0:
 		return poll.Make(b.pass, answers)
 	}
