@@ -1,6 +1,8 @@
 package main
 
 import (
+	"bytes"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -8,14 +10,30 @@ import (
 )
 
 // It needs a dozen quiet cores, and 30 GB of memory.
-func TestBugARushOnFourCoresLosesPollsAndVoters(t *testing.T) {
+func TestARushOnFourCoresLosesNobody(t *testing.T) {
+	bugtest.Heavy(t)
+	report := filepath.Join(t.TempDir(), "rush-4.json")
+	err := command(t.Context(), t, "run", "../../workloads/rush-4.json", "--bin", product(t), "--dir", t.TempDir(), "--report", report)
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// This is crush as it was on a host that withheld some of its six cores.
+func TestBugACrushOnFourCoresLosesVoters(t *testing.T) {
 	bugtest.Heavy(t)
 	if bugtest.Open(t) {
 		return
 	}
-	report := filepath.Join(t.TempDir(), "rush-4.json")
-	err := command(t.Context(), t, "run", "../../workloads/rush-4.json", "--bin", product(t), "--dir", t.TempDir(), "--report", report)
+	crush, err := os.ReadFile("../../workloads/crush.json")
 	if err != nil {
+		t.Fatal(err)
+	}
+	workload := filepath.Join(t.TempDir(), "crush.json")
+	if err := os.WriteFile(workload, bytes.Replace(crush, []byte(`"node_cores": 6`), []byte(`"node_cores": 4`), 1), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if err := command(t.Context(), t, "run", workload, "--bin", product(t), "--dir", t.TempDir(), "--report", workload+".report"); err != nil {
 		t.Fatal(err)
 	}
 }

@@ -19,7 +19,7 @@
 
 **Cost.** See the four.
 
-**Test.** `HEAVY=1 STRICT=1 go test ./cmd/quorumglass-lab -run TestBugARushOnFourCores`, which is expected to fail.
+**Test.** `HEAVY=1 STRICT=1 go test ./cmd/quorumglass-lab -run TestBugACrushOnFourCores`, which is expected to fail. It has not been run: four cores stand in for [a host that withheld some of six](../cheaper-ballot-path.md).
 
 ## Later runs
 

@@ -17,4 +17,4 @@ that entry. Only an entry that commits after the newcomer's start rules that out
 **Cost.** The ledger waits until the other replica is back, replaced or barred. The documents had said that five replicas do not stop.
 
 **Test.** `STRICT=1 go test ./internal/node/ledger/replica/core -run TestBugRestartsWithGoodDisksStopTheLedger` fails, as expected. `TestARestoredDiskLooksLikeAGoodOne`
-plays the two cases. `TestBugAReplicaStaysAtTheGateOfAMajorityWithNoLeader`, in the simulation, has the election.
+plays the two cases. `TestAReplicaPassesTheGateOfAMajorityWithNoLeader`, in the simulation, has the election, and now passes.

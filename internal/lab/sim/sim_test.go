@@ -206,11 +206,8 @@ func TestAHungLeaderLeavesAShortPollItsDraw(t *testing.T) {
 }
 
 // A wiped replica returns, the leader loses its power 0.1 s later, and a third is paused before the election is over.
-func TestBugAReplicaStaysAtTheGateOfAMajorityWithNoLeader(t *testing.T) {
+func TestAReplicaPassesTheGateOfAMajorityWithNoLeader(t *testing.T) {
 	t.Parallel()
-	if bugtest.Open(t) {
-		return
-	}
 	passes(t, drawFaults(20233).lengthened())
 }
 
