@@ -19,7 +19,7 @@ const levelWithin = repairTime
 func (w *world) newShards() (flags []string) {
 	for range *shards {
 		var names, addresses []string
-		for range w.replicas {
+		for range w.replicas() {
 			n := w.newNode("box", len(w.boxes)+1)
 			w.boxes, names, addresses = append(w.boxes, n), append(names, n.name), append(addresses, n.ip+port)
 		}
@@ -29,7 +29,7 @@ func (w *world) newShards() (flags []string) {
 }
 
 func (w *world) shard(number int) (nodes []*node) {
-	for _, name := range w.Shards[number] {
+	for _, name := range w.roster().Shards[number] {
 		nodes = append(nodes, w.node(name))
 	}
 	return nodes
@@ -88,7 +88,7 @@ func (n *node) isLevel() bool {
 
 func (w *world) awaitLevel(when string) {
 	until := now() + levelWithin
-	for _, name := range slices.Concat(w.Shards...) {
+	for _, name := range slices.Concat(w.roster().Shards...) {
 		n := w.node(name)
 		for !n.isLevel() && now() < until {
 			nap(200)
@@ -104,14 +104,14 @@ func (w *world) awaitLevel(when string) {
 func (w *world) auditBoxes(polls []*Poll) {
 	restart := w.wipeAll(w.operators)
 	defer restart()
-	for turn, first := range []int{0, len(w.replicas) - (w.Signers - 1)} {
+	for turn, first := range []int{0, len(w.replicas()) - (w.roster().Signers - 1)} {
 		w.awaitLevel(fmt.Sprint("after the faults and ", turn, " more losses"))
 		var lost []*node
 		for number := range w.Shards {
-			lost = append(lost, w.shard(number)[first:][:w.Signers-1]...)
+			lost = append(lost, w.shard(number)[first:][:w.roster().Signers-1]...)
 		}
 		heal := strikeAll(lost, (*node).loseBox)
-		ready(w.servers, 30_000)
+		ready(w.servers(), 30_000)
 		w.auditAll(slices.DeleteFunc(slices.Clone(polls), func(p *Poll) bool { return p.Audit != 0 }))
 		heal()
 	}

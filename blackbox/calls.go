@@ -98,7 +98,7 @@ func passing(reason string) bool { return reason == "Unavailable" || reason == "
 func (w *world) persist(method string, timeoutMs int64, request, response proto.Message) string {
 	nodes := w.gateways
 	if w.LyingReplica != "" && !w.replicaReformed.Load() {
-		nodes = w.replicas
+		nodes = w.replicas()
 	}
 	for i, until := 0, now()+60_000; ; i++ {
 		if reason := call(nodes[i%len(nodes)], method, timeoutMs, request, response); !passing(reason) || now() > until {

@@ -18,6 +18,14 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 )
 
+// A keptBallot is what a voter has saved. It is a poll's latest of the highest turn, so no change has replaced it.
+type keptBallot struct {
+	booth   *booth
+	cast    Cast
+	ballot  []byte
+	receipt *api.Receipt
+}
+
 func (b *booth) send(c Cast, data []byte, path string, gateway int) (isCounted bool) {
 	c.Digest, c.Path, c.Sent = digestOf(data), path, now()
 	if *misuse {
@@ -57,10 +65,13 @@ func (b *booth) note(c Cast, data []byte, receipt *api.Receipt) {
 		b.saw(Read{fmt.Sprint("receipt/", c.Job, "/", c.Serial), "a receipt", c.Sent, c.Done, 1, true})
 		b.saw(Read{"log", "a receipt", c.Sent, c.Done, c.Index + 1, true})
 	}
-	again := Cast{Job: c.Job, Serial: c.Serial, Generation: c.Generation, Turn: c.Turn, Weight: c.Weight, Group: c.Group, Vote: c.Vote, Bad: c.Bad, Again: true}
+	again := c.again()
 	b.record(func() {
 		// Every refused ballot is sent again at the end, and an eighth of the others.
 		b.Casts = append(b.Casts, &c)
+		if kept := b.voters[c.Job]; !c.Again && c.Outcome == "receipt" && (kept == nil || kept.cast.Turn <= c.Turn) {
+			b.voters[c.Job] = &keptBallot{b, c, data, receipt}
+		}
 		if !c.Again && (c.Outcome != "receipt" || c.Digest[0] < '2') {
 			b.later = append(b.later, func() { b.send(again, data, "curl", int(c.Digest[1])) })
 		}
@@ -68,6 +79,10 @@ func (b *booth) note(c Cast, data []byte, receipt *api.Receipt) {
 	if !c.Again && c.Outcome == "receipt" && c.Digest[0] == 'f' && b.isUpgraded() { // and some at once
 		b.send(again, data, "curl", int(c.Digest[1]))
 	}
+}
+
+func (c Cast) again() Cast {
+	return Cast{Job: c.Job, Serial: c.Serial, Generation: c.Generation, Turn: c.Turn, Weight: c.Weight, Group: c.Group, Vote: c.Vote, Bad: c.Bad, Again: true}
 }
 
 const longestPause = 120_000 // docs/casting.md
@@ -106,6 +121,9 @@ func (b *booth) voteByCommand(c Cast, pass string, a [][]int, killAfter int64) {
 	dir := must(os.MkdirTemp(b.root, "vote"))
 	defer os.RemoveAll(dir)
 	args := []string{"vote", pass, string(rune('a' + a[0][0])), fmt.Sprint(a[1][0], ",", a[1][1]), fmt.Sprint(a[2][0]), "--save-in", dir, "--json", "--timeout", "90s"}
+	if b.job.GetRequested().GetSpec().GetRoll() != 0 {
+		args = append(args, "--poll", fmt.Sprint(c.Job))
+	}
 	c.Path, c.Sent = "command", now()
 	beganOld := !b.isUpgraded()
 	first := b.presentCommand(args...)

@@ -40,6 +40,7 @@ type checker struct {
 	roots            map[[2]int][]byte
 	era              *api.Era // that a loss began,
 	eraLeaf          int      // and its place in the log
+	terms            []term   // one for each roster
 }
 
 // A violation begins with the number of its promise in docs/promise-list.md.
@@ -66,7 +67,7 @@ func check(h *History) *checker {
 	for _, data := range h.Log {
 		e := new(api.Event)
 		must(0, proto.Unmarshal(data, e))
-		if e.GetEra() != nil {
+		if e.GetEra() != nil && c.era == nil && (h.Loss != nil || len(h.Handovers) == 0) { // a loss comes before any handover
 			c.era, c.eraLeaf = e.GetEra(), len(c.events)
 		}
 		c.events = append(c.events, e)
@@ -75,7 +76,10 @@ func check(h *History) *checker {
 	for _, cast := range h.Casts {
 		casts[cast.Job] = append(casts[cast.Job], cast)
 	}
+	c.findTerms()
 	c.findQuorums()
+	c.handovers()
+	c.droppedHistory()
 	for head := range h.Heads {
 		c.checkpoint(head)
 	}
@@ -112,7 +116,8 @@ func check(h *History) *checker {
 			c.fail("P7: job %d could not be opened at %+d ms, under %s: %s", p.ID, u.At-p.Close, c.context(u.At), u.Says)
 		}
 		c.finality(p)
-		c.move(p)
+		c.moves(p)
+		c.joins(p)
 		c.carried(p)
 		c.ballots(p, casts[p.ID])
 		c.deadlines(p)
@@ -138,16 +143,15 @@ func sizeOf(checkpoint string) int64 {
 // checkpoint checks that Q replicas signed a head, and that the final log, hashed here as RFC 6962 says, extends it.
 func (c *checker) checkpoint(note string) {
 	text, signatures, _ := strings.Cut(note, "\n\n")
-	signers := map[int]bool{}
+	signers, roster := map[int]bool{}, c.eraOf(text)
 	for line := range strings.Lines(signatures) {
 		words := strings.Fields(line)
 		number, data := must(strconv.Atoi(strings.TrimPrefix(words[1], "replica-"))), must(base64.StdEncoding.DecodeString(words[2]))
-		if ed25519.Verify(must(hex.DecodeString(c.ReplicaKeys[number-1])), fmt.Appendf(nil, "cosignature/v1\ntime %d\n%s\n", binary.BigEndian.Uint64(data[4:]), text), data[12:]) {
+		if number <= len(roster.ReplicaKeys) && ed25519.Verify(must(hex.DecodeString(roster.ReplicaKeys[number-1])), fmt.Appendf(nil, "cosignature/v1\ntime %d\n%s\n", binary.BigEndian.Uint64(data[4:]), text), data[12:]) {
 			signers[number] = true
 		}
 	}
-	c.eraOf(text)
-	if size := int(sizeOf(note)); len(signers) < c.Signers {
+	if size := int(sizeOf(note)); len(signers) < roster.Signers {
 		c.fail("P29: the checkpoint of size %d has only %d signers", size, len(signers))
 	} else if size > len(c.Log) || (size > 0 && strings.Split(text, "\n")[2] != base64.StdEncoding.EncodeToString(c.root(0, size))) {
 		c.fail("P29: the final log does not extend the signed checkpoint of size %d", size)
@@ -222,7 +226,7 @@ func (c *checker) service() {
 		if ms := c.longest(last, r.To, c.quorum); ms > servesWithin {
 			c.fail("P7: the ledger had a quorum and logged nothing for %d ms, from %d ms under %s", ms, last-c.Began, c.context(last))
 		} else if ms := c.longest(last, r.To, func(at int64) bool { return c.at(c.running, at) }); ms > servesWithin {
-			c.fail("P34: %d of %d replicas were running and in touch, and logged nothing for %d ms, under %s", c.Signers, len(c.Replicas), ms, c.context(last))
+			c.fail("P34: Q replicas were running and in touch, and logged nothing for %d ms, under %s", ms, c.context(last))
 		}
 		last = r.To
 	}
@@ -285,13 +289,16 @@ func (c *checker) audit(p *Poll) {
 	for _, r := range p.Reports {
 		if r.Command == "audit" {
 			c.verdict(p, "the audit, before more disks were taken,", r.Exit, r.At, r.Says)
+		} else if r.Command == "receipt check" && r.Exit != 0 {
+			c.fail("P9: a saved receipt of job %d fails its check, with %d: %.300s", p.ID, r.Exit, r.Says)
 		}
 	}
 }
 
-// verdict accepts "unavailable" only of ballots, and only if the disks of Q boxes were missing at once.
+// verdict accepts "unavailable" only of ballots, and only if the disks of Q boxes were missing at once; or after the retention.
 func (c *checker) verdict(p *Poll, name string, exit int, done int64, says string) {
 	excused := exit == 4 && slices.Equal(unavailablePart.FindAllString(says, -1), []string{"ballots unavailable "}) && c.lostBoxes(p, done)
+	excused = excused || (exit == 4 && c.hasOutlived(p, done))
 	if promise := map[int]string{4: "P30", 6: "P31"}[exit]; exit != 0 && !excused {
 		c.fail("%s: %s of job %d (%d of %d) exits with %d: %.900s", cmp.Or(promise, "P16"), name, p.ID, p.T, p.N, exit, says)
 	}

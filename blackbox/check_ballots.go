@@ -46,7 +46,7 @@ func (c *checker) ballots(p *Poll, casts []*Cast) {
 	}
 	if job.Final.Failure != api.Failure_FAILURE_CANCELLED {
 		c.uncounted(p, slices.DeleteFunc(slices.Clone(casts), func(cast *Cast) bool {
-			return cast.Bad || cast.Again || b.hasTurn(cast) || b.revokes(cast) || b.isFull(p, cast)
+			return cast.Bad || cast.Again || b.hasTurn(cast) || b.revokes(cast) || b.isFull(p, cast) || !c.admits(p, cast.Serial)
 		}))
 	}
 }
@@ -137,7 +137,7 @@ func (c *checker) uncounted(p *Poll, lost []*Cast) {
 		c.warning(p, shutOut)
 	}
 	c.troubles(p, hasVanished)
-	disturbed := slices.ContainsFunc(slices.Concat(c.Replicas, c.Gateways, c.boxesOf(p)), func(n string) bool { return c.faulty(n, p.Job.Requested.TimeMs-3000, sealed) })
+	disturbed := slices.ContainsFunc(slices.Concat(c.keepersNodes(p), c.Gateways), func(n string) bool { return c.faulty(n, p.Job.Requested.TimeMs-3000, sealed) })
 	if p.Job.Sealed.GetCutShort() && !disturbed && !p.Held {
 		c.fail("P21: job %d was cut short with no fault, under %s", p.ID, c.context(p.Close))
 	}
@@ -156,7 +156,7 @@ func (c *checker) warning(p *Poll, lost int) {
 		c.fail("P22: job %d shut out %d ballots (a gateway restarted: %v), and its result has no warning, under %s", p.ID, lost, restarted, c.context(p.Close))
 	}
 	for _, r := range p.Reports {
-		if r.Exit == 0 && p.Result.Err == "" && r.Warns != warns {
+		if r.Command != "receipt check" && r.Exit == 0 && p.Result.Err == "" && r.Warns != warns {
 			c.fail("P22: of job %d, the Go client warns: %v, but %s: %v", p.ID, warns, r.Command, r.Warns)
 		}
 	}
@@ -166,9 +166,9 @@ func (c *checker) warning(p *Poll, lost int) {
 func (c *checker) works(p *Poll, from, until int64) (ms int64) {
 	var since int64
 	for at := from - 2000; at < until; at += tick {
-		live := count(c.boxesOf(p), func(n string) bool { return c.sure(n, at) })
+		live := count(c.termAt(at).boxesOf(p), func(n string) bool { return c.sure(n, at) })
 		since += tick
-		if !c.quorum(at) || live < c.Signers || !slices.ContainsFunc(c.Gateways, func(g string) bool { return c.sure(g, at) }) {
+		if !c.quorum(at) || live < c.termAt(at).Signers || !slices.ContainsFunc(c.Gateways, func(g string) bool { return c.sure(g, at) }) {
 			since = 0
 		}
 		if at >= from && since > 2000 {
@@ -264,6 +264,8 @@ func (c *checker) refusals(p *Poll, b *box, cast *Cast, name string) {
 		switch {
 		case passing(r.Says):
 			c.fail("P11: %s had no answer in 90 s", name)
+		case r.Says == "Gone" && c.mayDrop(p.ID, r.At):
+			c.tally["ballots sent again after the retention"]++
 		case b.listed[cast.Digest] != nil:
 			c.fail("P18: %s was both counted and refused, by %s as %s at %+d ms, under %s", name, r.Gateway, r.Says, r.At-p.Close, c.context(r.At))
 		case cast.Bad && slices.Contains([]string{"BadSignature", "BadProof", "Malformed"}, r.Says):
@@ -271,7 +273,7 @@ func (c *checker) refusals(p *Poll, b *box, cast *Cast, name string) {
 			c.fail("P19: %s had a ticket, and was then refused by %s as TooLate at %+d ms, under %s", name, r.Gateway, r.At-p.Close, c.context(r.At))
 		case (r.Says == "TooLate" || r.Says == "NotCounted") && over:
 		case r.Says == "AlreadyVoted" && b.hasTurn(cast), r.Says == "Revoked" && b.revokes(cast):
-		case r.Says == "OverWeight" && b.isFull(p, cast):
+		case r.Says == "OverWeight" && b.isFull(p, cast), r.Says == "Ineligible" && !c.admits(p, cast.Serial):
 		default:
 			c.fail("P19: %s was refused by %s as %s at %+d ms, under %s", name, r.Gateway, r.Says, r.At-p.Close, c.context(r.At))
 		}

@@ -12,8 +12,8 @@ import (
 const silence, lastMinute = 3000, 60_000
 
 // boxesOf returns the nodes that have the boxes of a poll's shard.
-func (c *checker) boxesOf(p *Poll) []string {
-	return c.Shards[p.Job.Requested.Shard]
+func (t term) boxesOf(p *Poll) []string {
+	return t.Shards[p.Job.Requested.Shard]
 }
 
 func count(nodes []string, is func(string) bool) (n int) {
@@ -28,7 +28,8 @@ func count(nodes []string, is func(string) bool) (n int) {
 // lostBoxes is true if Q of a poll's boxes lacked ballots at once, between its key and some time.
 func (c *checker) lostBoxes(p *Poll, until int64) bool {
 	return p.Job.Keyed != nil && c.during(p.Job.Keyed.TimeMs, until, func(at int64) bool {
-		return count(c.boxesOf(p), func(b string) bool { return c.mayLackBallots(b, at) }) >= c.Signers
+		t := c.termAt(at)
+		return count(t.boxesOf(p), func(b string) bool { return c.mayLackBallots(b, at) }) >= t.Signers
 	}) > 0
 }
 
@@ -45,29 +46,6 @@ func (c *checker) mayLackBallots(box string, at int64) bool {
 	})
 }
 
-// firstClose is that of the request.
-func (p *Poll) firstClose() int64 {
-	if len(p.Job.GetMoves()) == 0 {
-		return p.Close
-	}
-	return p.Job.Requested.Spec.ClosesMs
-}
-
-// move checks that the close moved if its organiser was told so, and only then: P25.
-func (c *checker) move(p *Poll) {
-	var a Answer
-	if len(p.Move) > 0 {
-		a = c.oneAnswer("a move", p.Move)
-		c.tally["move "+a.Says]++
-	}
-	moves := p.Job.Moves
-	isMade := a.Says == "ok" && len(moves) == 1 && moves[0].ClosesMs == p.Close && moves[0].TimeMs < p.firstClose()
-	isRefused := a.Says == "" || a.expired() || (a.Says == "TooLate" && a.Done+slack >= p.Close)
-	if !isMade && (!isRefused || len(moves) > 0) {
-		c.fail("P25: job %d's move was answered %q at %+d ms, and its record has %v", p.ID, a.Says, a.Done-p.Close, moves)
-	}
-}
-
 // troubles checks that a seal names each gateway whose proxy was dead, and none that had no fault: P21 and P22.
 func (c *checker) troubles(p *Poll, hasVanished bool) {
 	job := p.Job
@@ -76,7 +54,7 @@ func (c *checker) troubles(p *Poll, hasVanished bool) {
 	}
 	// A run is found to be lost W after its last beat.
 	struck := func(n string) bool { return c.faulty(n, p.Close-lastMinute-silence-seenWithin, job.Sealed.TimeMs) }
-	c.newcomersTrouble(p, hasVanished || slices.ContainsFunc(slices.Concat(c.Gateways, c.Replicas, c.boxesOf(p)), struck))
+	c.newcomersTrouble(p, hasVanished || slices.ContainsFunc(slices.Concat(c.Gateways, c.keepersNodes(p)), struck))
 	for i, g := range c.Gateways { // those of the genesis stay first in the settings
 		var trouble *api.Trouble
 		for _, t := range job.Sealed.Troubles {
@@ -91,7 +69,7 @@ func (c *checker) troubles(p *Poll, hasVanished bool) {
 				c.fail("P22: job %d does not warn of %s, whose proxy was dead for %d ms, under %s", p.ID, g, dead, c.context(p.Close))
 			}
 		}
-		if g == c.Liar || slices.ContainsFunc(slices.Concat([]string{g}, c.Replicas, c.boxesOf(p)), struck) {
+		if g == c.Liar || slices.ContainsFunc(slices.Concat([]string{g}, c.keepersNodes(p)), struck) {
 			continue
 		}
 		if c.faulty(g, job.Keyed.TimeMs, p.Close) {

@@ -66,18 +66,19 @@ func (c *checker) deadlines(p *Poll) {
 		window = p.Close
 	}
 	// Once a poll has its key, a quorum is also Q boxes of its shard.
-	boxes, quorum := c.Replicas, c.quorum
+	nodes := c.replicasIn(window-seenWithin, until)
 	if job.Keyed != nil {
-		boxes = c.boxesOf(p)
-		quorum = func(at int64) bool {
-			return c.quorum(at) && count(boxes, func(b string) bool { return c.sure(b, at) }) >= c.Signers
-		}
+		nodes = c.keepersNodes(p)
 	}
+	hasQ := func(at int64, serves func(string) bool) bool {
+		t := c.termAt(at)
+		return count(t.Replicas, serves) >= t.Signers && (job.Keyed == nil || count(t.boxesOf(p), serves) >= t.Signers)
+	}
+	quorum := func(at int64) bool { return c.quorum(at) && hasQ(at, func(n string) bool { return c.sure(n, at) }) }
 	quorate, lacksBallots := c.during(window, until, quorum), job.Closed == nil && c.lostBoxes(p, until)
-	undisturbed := !lacksBallots && !slices.ContainsFunc(slices.Concat(c.Replicas, boxes), func(r string) bool { return c.faulty(r, window-seenWithin, until) })
+	undisturbed := !lacksBallots && !slices.ContainsFunc(nodes, func(r string) bool { return c.faulty(r, window-seenWithin, until) })
 	mayBeQuorum := c.during(window, until, func(at int64) bool {
-		mayServe := func(n string) bool { return !c.in(n, at, "dead", "paused", "cut") }
-		return count(c.Replicas, mayServe) >= c.Signers && count(boxes, mayServe) >= c.Signers
+		return hasQ(at, func(n string) bool { return !c.in(n, at, "dead", "paused", "cut") })
 	})
 	if job.Keyed != nil && job.Closed == nil && reason != "LEDGER_UNAVAILABLE" {
 		c.fail("P33: %s, though its members were given no total", name)

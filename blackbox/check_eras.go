@@ -56,19 +56,37 @@ var rightAnswers = map[string]struct {
 	failedAudit:     {true, "(?i)reset"},
 }
 
-func (c *checker) eraID() []byte {
-	return hash(must(proto.MarshalOptions{Deterministic: true}.Marshal(c.era.Charter)))
+func eraID(era *api.Era) []byte {
+	return hash(must(proto.MarshalOptions{Deterministic: true}.Marshal(era.Charter)))
 }
 
-// eraOf checks that a checkpoint names the era in force at its last leaf.
-func (c *checker) eraOf(checkpoint string) {
-	line, want := strings.Split(checkpoint, "\n")[3], "roster "
-	if c.era != nil && sizeOf(checkpoint) > int64(c.eraLeaf) {
-		want = "era " + hex.EncodeToString(c.eraID())
+func (c *checker) signedByKeepers(era *api.Era, before *Roster) {
+	signers := map[string]bool{}
+	for _, s := range era.Signatures {
+		keeper := hex.EncodeToString(s.Keeper)
+		if slices.Contains(before.Keepers, keeper) && ed25519.Verify(s.Keeper, append([]byte("quorumglass/v3/charter\n"), eraID(era)...), s.Signature) {
+			signers[keeper] = true
+		}
+	}
+	if len(signers) < before.Signers {
+		c.fail("P47: only %d keepers signed the charter", len(signers))
+	}
+}
+
+// eraOf checks that a checkpoint names the era in force at its last leaf, and returns that era's roster. Both sides of a handover sign for its own leaf.
+func (c *checker) eraOf(checkpoint string) *Roster {
+	line, size := strings.Split(checkpoint, "\n")[3], int(sizeOf(checkpoint))
+	t, want := c.termOf(size-1), "roster "
+	if next := c.termOf(size); line == "era "+hex.EncodeToString(next.id) {
+		t = next
+	}
+	if !bytes.Equal(t.id, c.Network) && size > c.eraLeaf {
+		want = "era " + hex.EncodeToString(t.id)
 	}
 	if !strings.HasPrefix(line, want) {
 		c.fail("P47: a checkpoint names the era %q, and not %q", line, want)
 	}
+	return t.Roster
 }
 
 // loss returns the last number that a poll had taken when it was over.
@@ -102,16 +120,8 @@ func (c *checker) loss(due map[string]int64) (jobs int64) {
 
 // charter checks that Q keepers signed for this very log, and that the run did lose some of the old one.
 func (c *checker) charter() {
-	charter, signers := c.era.Charter, map[string]bool{}
-	for _, s := range c.era.Signatures {
-		keeper := hex.EncodeToString(s.Keeper)
-		if slices.Contains(c.Keepers, keeper) && ed25519.Verify(s.Keeper, append([]byte("quorumglass/v3/charter\n"), c.eraID()...), s.Signature) {
-			signers[keeper] = true
-		}
-	}
-	if len(signers) < c.Signers {
-		c.fail("P47: only %d keepers signed the charter", len(signers))
-	}
+	charter := c.era.Charter
+	c.signedByKeepers(c.era, &c.Roster)
 	if !bytes.Equal(charter.Network, c.Network) || !bytes.Equal(c.era.Follows, c.Network) || charter.Cause != api.Charter_CAUSE_LOSS ||
 		int(charter.LogSize) != c.eraLeaf || !bytes.Equal(charter.LogRoot, c.root(0, c.eraLeaf)) || charter.TimeMs+slack < c.Loss.Stopped {
 		c.fail("P47: the charter at leaf %d is not that of a loss from this log", c.eraLeaf)

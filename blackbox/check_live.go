@@ -58,31 +58,33 @@ func (c *checker) longest(from, until int64, holds func(int64) bool) (most int64
 	return most
 }
 
-// findQuorums follows docs/promises.md: a restarted replica votes once it reaches all others, or a majority that may.
+// findQuorums follows docs/promises.md: a restarted replica votes once it reaches all others, or half of all that may. A handover restarts them all at once.
 func (c *checker) findQuorums() {
 	last, gated := c.Began, map[string]bool{}
 	for _, s := range c.Spans {
 		last = max(last, s.From, s.To%forever)
 	}
+	last = max(last, c.terms[len(c.terms)-1].from+tick)
 	for at := c.Began; at < last+2*tick; at += tick {
 		var up []string
-		voting := 0
-		for _, r := range c.Replicas {
-			gated[r] = gated[r] || c.faulty(r, at-tick, at, "dead")
-			if c.sure(r, at) {
+		voting, t := 0, c.termAt(at)
+		isRestarting := at < t.from+tick
+		for _, r := range t.Replicas {
+			gated[r] = gated[r] || isRestarting || c.faulty(r, at-tick, at, "dead")
+			if c.sure(r, at) && !isRestarting {
 				up = append(up, r)
 				if !gated[r] {
 					voting++
 				}
 			}
 		}
-		if 2*voting > len(c.Replicas) || len(up) == len(c.Replicas) {
+		if 2*voting >= len(t.Replicas) || len(up) == len(t.Replicas) {
 			for _, r := range up {
 				gated[r] = false
 			}
 			voting = len(up)
 		}
-		c.quorums, c.running = append(c.quorums, voting >= c.Signers), append(c.running, len(up) >= c.Signers)
+		c.quorums, c.running = append(c.quorums, voting >= t.Signers), append(c.running, len(up) >= t.Signers)
 	}
 }
 

@@ -61,13 +61,13 @@ func (c *checker) fee(p *Poll, due map[string]int64) {
 
 // keepersPart checks that each keeper is paid for a copy of every ballot that a poll can bring, as docs/settings.md says: P26.
 // These polls' ballots have 33 KB, could have 48 at their largest, and are held for 30 to 31 days. Room is sold by the MiB.
-func (c *checker) keepersPart(e *api.Event) {
+func (c *checker) keepersPart(e *api.Event, keepers int) {
 	spec := e.GetRequested().GetSpec()
 	if spec.GetVersion() < 3 {
 		return
 	}
 	perByteDay := roomCharge * float64(spec.MaxVoters) * float64(1+spec.Changes) / (1 << 30) / 30
-	least, most := math.Floor(perByteDay*33_000*30), math.Ceil(perByteDay*48_000*31+roomCharge/1024.0/float64(len(c.Keepers)))
+	least, most := math.Floor(perByteDay*33_000*30), math.Ceil(perByteDay*48_000*31+roomCharge/1024.0/float64(keepers))
 	if each := float64(e.Charge.EachKeeper); each < least || each > most {
 		c.fail("P26: job %d pays each keeper %v for its ballots' room, and not %v to %v", e.Job, each, least, most)
 	}
@@ -89,13 +89,14 @@ func (c *checker) money(due map[string]int64) {
 		if account := hex.EncodeToString(e.Charge.GetAccount()); e.Charge != nil {
 			due[account] -= int64(e.Charge.Amount)
 			charges[account]++
-			for _, keeper := range c.Keepers {
+			keepers := c.termOf(i).Keepers
+			for _, keeper := range keepers {
 				due[keeper] += int64(e.Charge.EachKeeper)
 			}
-			if each := e.Charge.EachKeeper; each > 0 && (e.GetRequested() == nil || each*uint64(len(c.Keepers))+drawCharge > e.Charge.Amount) {
+			if each := e.Charge.EachKeeper; each > 0 && (e.GetRequested() == nil || each*uint64(len(keepers))+drawCharge > e.Charge.Amount) {
 				c.fail("P26: leaf %d gives each keeper %d of a charge of %d", i, each, e.Charge.Amount)
 			}
-			c.keepersPart(e)
+			c.keepersPart(e, len(keepers))
 			price := writeCharge
 			if e.GetRollMade() != nil {
 				price = drawCharge

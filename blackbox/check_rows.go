@@ -71,11 +71,15 @@ func (c *checker) rows(p *Poll, b *box) {
 		if leaf == nil || int64(r.Row.Job) != p.ID || !bytes.Equal(leaf.Root, climb(rowBytes(r.Row), r.Place, leaf.Rows, r.Path)) {
 			c.fail("P2: job %d lists a row for serial %d that is not under leaf %d", p.ID, r.Row.Serial, r.Leaf)
 		}
-		if holders := bits.OnesCount32(leaf.GetHolders() & (1<<len(c.Replicas) - 1)); holders < c.Signers || leaf.GetShard() != p.Job.Requested.Shard {
+		t := c.termOf(int(r.Leaf))
+		if holders := bits.OnesCount32(leaf.GetHolders() & (1<<len(t.Replicas) - 1)); holders < t.Signers || leaf.GetShard() != p.Job.Requested.Shard {
 			c.fail("P9: job %d, of shard %d, took a row that %d boxes of shard %d hold", p.ID, p.Job.Requested.Shard, holders, leaf.GetShard())
 		}
 		if at := leaf.GetTimeMs(); at >= p.Close+grace(p) || (p.Job.Sealed != nil && at > p.Job.Sealed.TimeMs) {
 			c.fail("P2: job %d took a row too late, at %+d ms from its close", p.ID, at-p.Close)
+		}
+		if !c.admits(p, int64(r.Row.Serial)) {
+			c.fail("P56: job %d counted serial %d, which its roll lacked at the close", p.ID, r.Row.Serial)
 		}
 		digest = hash(digest, rowBytes(r.Row))
 		c.take(p, b, r.Row)
@@ -161,14 +165,16 @@ func (c *checker) revokedOnStandingRoll(p *Poll) map[int64]bool {
 }
 
 // standingRolls returns how many were made. Each takes a number from the polls' counter.
-func (c *checker) standingRolls() int64 {
-	if len(c.Roll) == 0 {
-		return 0
+func (c *checker) standingRolls() (made int64) {
+	for _, answers := range c.Rolls {
+		if len(answers) == 0 {
+			continue
+		}
+		if made++; c.oneAnswer("a roll", answers).Says != "ok" {
+			c.fail("P25: a sound roll was answered %v", answers)
+		}
 	}
-	if c.oneAnswer("a roll", c.Roll).Says != "ok" {
-		c.fail("P25: a sound roll was answered %v", c.Roll)
-	}
-	return 1
+	return made
 }
 
 // wasOvertaken is true if another change of the roll followed the revision that a revocation named.

@@ -14,7 +14,8 @@ const ampleTime = 1000
 
 // request checks that a poll was made if it was asked for in time, and only then: P25.
 func (c *checker) request(p *Poll) {
-	a := c.oneAnswer("a request", p.Answers)
+	answers := c.lastRequest(p)
+	a := c.oneAnswer("a request", answers)
 	if a.Says == "ok" {
 		if made := p.Job.GetRequested().GetTimeMs(); made > c.lastMoment(p, made) {
 			c.fail("P25: job %d was made only %d ms before its close", p.ID, p.Close-made)
@@ -24,9 +25,9 @@ func (c *checker) request(p *Poll) {
 	last := c.lastMoment(p, a.Done)
 	switch {
 	case a.Says == "InvalidJob" && a.Done+slack > last:
-		c.heldUp("a request", p.Answers, last)
+		c.heldUp("a request", answers, last)
 	case !a.expired():
-		c.fail("P25: a sound request was answered %v", p.Answers)
+		c.fail("P25: a sound request was answered %v", answers)
 	}
 }
 
@@ -51,7 +52,7 @@ func (c *checker) heldUp(what string, answers []Answer, until int64) {
 		sent = min(sent, a.Sent)
 	}
 	c.tally["held up until too late: "+what]++
-	faulty := slices.ContainsFunc(slices.Concat(c.Replicas, c.Gateways), func(n string) bool { return c.faulty(n, sent-seenWithin, until) })
+	faulty := c.isHandingOver(sent, until) || slices.ContainsFunc(slices.Concat(c.replicasIn(sent, until), c.Gateways), func(n string) bool { return c.faulty(n, sent-seenWithin, until) })
 	if (!faulty && until-sent >= ampleTime) || c.longest(sent, until, c.quorum) > servesWithin {
 		c.fail("P25: %s had %d ms to reach a ledger that had a quorum, and was refused as too late, under %s", what, until-sent, c.context(sent))
 	}
@@ -86,7 +87,7 @@ func (a Answer) expired() bool { return a.Says == "Expired" && a.Done+slack >= a
 
 // signed checks that a gateway's refusal is final: docs/api.md, "Writes". Version 2.0 signed none.
 func (c *checker) signed(what string, a Answer) {
-	if a.Says != "ok" && a.Sent >= c.Upgraded && slices.Contains(c.Gateways, a.Via) && a.Signers < c.Signers {
+	if a.Says != "ok" && a.Sent >= c.Upgraded && slices.Contains(c.Gateways, a.Via) && a.Signers < c.rosterAfter(a.Handovers).Signers {
 		c.fail("P25: %s refused %s as %s with only %d signatures", a.Via, what, a.Says, a.Signers)
 	}
 }

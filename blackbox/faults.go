@@ -43,10 +43,10 @@ func (w *world) newStrike(name string, closes int64, target *Poll, hold int64, r
 var whom = map[string]func(*strike) []*node{
 	"leader":    func(s *strike) []*node { return s.leaderFirst()[:1] },
 	"follower":  func(s *strike) []*node { return s.leaderFirst()[1:2] },
-	"spare":     func(s *strike) []*node { return s.leaderFirst()[:len(s.replicas)-s.Signers] }, // as many replicas as may be down
-	"followers": func(s *strike) []*node { return s.leaderFirst()[1:][:len(s.replicas)-s.Signers] },
-	"minority":  func(s *strike) []*node { return s.leaderFirst()[:(len(s.replicas)-1)/2] },
-	"majority":  func(s *strike) []*node { return s.leaderFirst()[:len(s.replicas)/2+1] },
+	"spare":     func(s *strike) []*node { return s.leaderFirst()[:len(s.replicas())-s.roster().Signers] }, // as many replicas as may be down
+	"followers": func(s *strike) []*node { return s.leaderFirst()[1:][:len(s.replicas())-s.roster().Signers] },
+	"minority":  func(s *strike) []*node { return s.leaderFirst()[:(len(s.replicas())-1)/2] },
+	"majority":  func(s *strike) []*node { return s.leaderFirst()[:len(s.replicas())/2+1] },
 	"ledger":    (*strike).leaderFirst,
 	"gateway":   func(s *strike) []*node { return s.gateways[int(s.target.ID)%len(s.gateways):][:1] }, // the target's first choice
 	"gateways":  func(s *strike) []*node { return s.gateways },
@@ -58,8 +58,8 @@ var whom = map[string]func(*strike) []*node{
 	"combiner":  (*strike).combiner,
 	"operators": func(s *strike) []*node { return s.operators },
 	"box":       func(s *strike) []*node { return s.boxesOf(1) },
-	"boxes":     func(s *strike) []*node { return s.boxesOf(s.Signers - 1) }, // as many as may lose their disks
-	"shard":     func(s *strike) []*node { return s.boxesOf(len(s.replicas)) },
+	"boxes":     func(s *strike) []*node { return s.boxesOf(s.roster().Signers - 1) }, // as many as may lose their disks
+	"shard":     func(s *strike) []*node { return s.boxesOf(len(s.replicas())) },
 	"whale":     func(s *strike) []*node { return s.operators[:1] },
 	"all":       func(s *strike) []*node { return s.all },
 }
@@ -105,6 +105,10 @@ var how = map[string]func(*strike, *node) (heal func()){
 	"behind":      skew(-1, false),
 	"startahead":  skew(1, true),
 	"startbehind": skew(-1, true),
+	"retire":      retire,
+	"lose":        loseKeeper,
+	"grow":        grow,
+	"fumble":      fumble,
 	"amend":       amend,
 	"contest":     contest,
 	"lie":         lieToPeers,
@@ -134,7 +138,7 @@ var how = map[string]func(*strike, *node) (heal func()){
 		copyFolder(n.path("old-keys"), n.path("keys"))
 	}),
 	"blackout": tamper("disk", func(s *strike, n *node) { // all are killed, and a minority come back with an empty or old disk
-		if place := (slices.Index(s.replicas, n) + int(s.target.ID)) % len(s.replicas); place < (len(s.replicas)-1)/2 {
+		if place := (slices.Index(s.replicas(), n) + int(s.target.ID)) % len(s.replicas()); place < (len(s.replicas())-1)/2 {
 			if (place+int(s.target.ID/2))%2 == 0 {
 				n.rollBack()
 			} else {
@@ -146,17 +150,17 @@ var how = map[string]func(*strike, *node) (heal func()){
 		if n.name != s.Nodes[0] {
 			return func() {}
 		}
-		each(s.replicas, 8, func(n *node) { n.kill(syscall.SIGKILL) })
+		each(s.replicas(), 8, func(n *node) { n.kill(syscall.SIGKILL) })
 		for _, name := range s.Nodes[1:] {
 			must(0, os.RemoveAll(s.node(name).path("data")))
 		}
-		s.applyReset(s.planReset(n, s.replicas), s.replicas)
-		return func() { each(s.replicas, 8, (*node).start) }
+		s.applyReset(s.planReset(n, s.replicas()), s.replicas())
+		return func() { each(s.replicas(), 8, (*node).start) }
 	},
 	"bar": func(s *strike, n *node) func() { // after a total outage it is barred; later it returns with no data, and the bar is lifted
 		var spans []*Span
-		others := slices.DeleteFunc(slices.Clone(s.replicas), func(m *node) bool { return m == n })
-		each(s.replicas, 8, func(m *node) { m.kill(syscall.SIGKILL) })
+		others := slices.DeleteFunc(slices.Clone(s.replicas()), func(m *node) bool { return m == n })
+		each(s.replicas(), 8, func(m *node) { m.kill(syscall.SIGKILL) })
 		for _, m := range others {
 			m.extra, spans = []string{"--bar", n.name[len("ledger-"):]}, append(spans, s.begin(m.name, "doubt"))
 			m.start()
@@ -202,40 +206,41 @@ var how = map[string]func(*strike, *node) (heal func()){
 		return func() { n.pin(&all); n.pin(&all); s.end(span) }
 	},
 	// Its callers still reach a node that is cut off from the replicas, as they do a stale leader.
-	"cut": func(s *strike, n *node) func() { return s.cut(n, s.replicas, "cut") },
+	"cut": func(s *strike, n *node) func() { return s.cut(n, s.replicas(), "cut") },
 	"split": func(s *strike, n *node) func() { // from half of the other replicas
-		others := slices.DeleteFunc(slices.Clone(s.replicas), func(m *node) bool { return m == n })
+		others := slices.DeleteFunc(slices.Clone(s.replicas()), func(m *node) bool { return m == n })
 		return s.cut(n, others[:len(others)/2], "doubt")
 	},
 	// Only the connections that it dials, or only those that the other replicas dial to it.
-	"mute": func(s *strike, n *node) func() { return flagged(&n.mute, s.cut(n, s.replicas, "doubt")) },
-	"deaf": func(s *strike, n *node) func() { return flagged(&n.deaf, s.cut(n, s.replicas, "doubt")) },
+	"mute": func(s *strike, n *node) func() { return flagged(&n.mute, s.cut(n, s.replicas(), "doubt")) },
+	"deaf": func(s *strike, n *node) func() { return flagged(&n.deaf, s.cut(n, s.replicas(), "doubt")) },
 	"flaky": func(s *strike, n *node) func() { // its connections keep breaking, so that requests and replies are lost
 		return flagged(&n.flaky, s.cut(n, nil, "doubt"))
 	},
-	"blind":   func(s *strike, n *node) func() { return s.cut(n, s.boxesOf(len(s.replicas)), "cut") }, // a gateway, from the boxes
+	"blind":   func(s *strike, n *node) func() { return s.cut(n, s.boxesOf(len(s.replicas())), "cut") }, // a gateway, from the boxes
 	"isolate": func(s *strike, n *node) func() { return s.cut(n, s.all, "cut") },
 	"hide":    func(s *strike, n *node) func() { return s.cut(n, s.gateways, "doubt") }, // a box, from the gateways
 }
 
 var menus = map[string]string{
-	"crash":    "kill-leader stop-leader term-leader restart-leader stop-followers kill-spare kill-spares stop-spares kill-toomany stop-toomany restart-committee kill-combiner stop-combiner",
-	"gateway":  "kill-gateway stop-gateway restart-gateway upgrade-gateway term-gateway",
-	"disks":    "wipe-leader old-leader wipe-minority old-minority flip-leader chop-leader flip-follower chop-follower rot-leader replace-leader wipe-three old-three flip-three chop-three",
-	"flaps":    "flap-leader wipeflap-leader oldflap-leader wipeflap-minority flap-ledger flap-spares wipeflap-three full-leader full-ledger full-spares full-committee",
-	"keys":     "lostkeys-spares lostkeys-toomany lostkeys-member",
-	"cuts":     "cut-leader cut-spare cut-follower split-leader split-follower mute-leader deaf-leader flaky-leader flaky-all cut-ledger cut-spares",
-	"gray":     "stutter-leader stutter-spares stutter-follower",
-	"syncs":    "hang-leader hang-follower hang-spares hang-ledger eio-leader eio-follower eio-ledger eio-spares eio-committee",
-	"reads":    "badread-ledger badread-leader badread-committee unread-leader unread-ledger unread-committee misread-leader misread-minority misread-three",
-	"power":    "power-leader power-majority power-ledger power-committee power-ledger+power-committee",
-	"clocks":   "ahead-leader behind-leader startahead-leader startbehind-follower ahead-gateway behind-gateway startahead-gateway startbehind-gateway ahead-committee behind-committee startahead-committee startbehind-committee",
-	"floods":   "flood-gateway flood-gateways flood-leader flood-ledger",
-	"changes":  "contest-leader contest-ledger contest-gateway contest-gateways contest-committee contest-follower",
-	"boxes":    "kill-box stop-box term-box restart-shard stop-shard kill-shard stutter-box flap-box cut-box hide-box isolate-box flaky-shard",
-	"boxdisks": "wipe-boxes old-boxes flip-boxes chop-boxes rot-box wipeflap-box full-box full-shard",
-	"boxsyncs": "power-shard power-box hang-box hang-shard eio-box eio-shard power-shard+power-ledger",
-	"outages":  "kill-ledger stop-ledger kill-majority stop-majority blackout-ledger kill-all",
+	"crash":     "kill-leader stop-leader term-leader restart-leader stop-followers kill-spare kill-spares stop-spares kill-toomany stop-toomany restart-committee kill-combiner stop-combiner",
+	"gateway":   "kill-gateway stop-gateway restart-gateway upgrade-gateway term-gateway",
+	"disks":     "wipe-leader old-leader wipe-minority old-minority flip-leader chop-leader flip-follower chop-follower rot-leader replace-leader wipe-three old-three flip-three chop-three",
+	"flaps":     "flap-leader wipeflap-leader oldflap-leader wipeflap-minority flap-ledger flap-spares wipeflap-three full-leader full-ledger full-spares full-committee",
+	"keys":      "lostkeys-spares lostkeys-toomany lostkeys-member",
+	"cuts":      "cut-leader cut-spare cut-follower split-leader split-follower mute-leader deaf-leader flaky-leader flaky-all cut-ledger cut-spares",
+	"gray":      "stutter-leader stutter-spares stutter-follower",
+	"syncs":     "hang-leader hang-follower hang-spares hang-ledger eio-leader eio-follower eio-ledger eio-spares eio-committee",
+	"reads":     "badread-ledger badread-leader badread-committee unread-leader unread-ledger unread-committee misread-leader misread-minority misread-three",
+	"power":     "power-leader power-majority power-ledger power-committee power-ledger+power-committee",
+	"clocks":    "ahead-leader behind-leader startahead-leader startbehind-follower ahead-gateway behind-gateway startahead-gateway startbehind-gateway ahead-committee behind-committee startahead-committee startbehind-committee",
+	"floods":    "flood-gateway flood-gateways flood-leader flood-ledger",
+	"changes":   "contest-leader contest-ledger contest-gateway contest-gateways contest-committee contest-follower",
+	"boxes":     "kill-box stop-box term-box restart-shard stop-shard kill-shard stutter-box flap-box cut-box hide-box isolate-box flaky-shard",
+	"boxdisks":  "wipe-boxes old-boxes flip-boxes chop-boxes rot-box wipeflap-box full-box full-shard",
+	"boxsyncs":  "power-shard power-box hang-box hang-shard eio-box eio-shard power-shard+power-ledger",
+	"handovers": "retire-leader retire-follower lose-leader lose-follower fumble-leader fumble-follower grow-leader",
+	"outages":   "kill-ledger stop-ledger kill-majority stop-majority blackout-ledger kill-all",
 }
 
 func tamper(kind string, change func(*strike, *node)) func(*strike, *node) func() {
@@ -373,13 +378,14 @@ func (s *strike) damage(n *node, folder string, flip bool) {
 }
 
 func (s *strike) leaderFirst() []*node {
-	order := slices.Clone(s.replicas)
+	seated := s.replicas()
+	order := slices.Clone(seated)
 	s.record(func() { s.rng.Shuffle(len(order), func(i, j int) { order[i], order[j] = order[j], order[i] }) })
 	for _, n := range order {
 		var status api.GetStatusResponse
 		call(n, "GetStatus", 100, &api.GetStatusRequest{}, &status)
-		if status.Leader > 0 {
-			at := slices.Index(order, s.replicas[status.Leader-1])
+		if status.Leader > 0 && int(status.Leader) <= len(seated) {
+			at := slices.Index(order, seated[status.Leader-1])
 			order[0], order[at] = order[at], order[0]
 			break
 		}
@@ -448,6 +454,9 @@ func (s *strike) combiner() []*node {
 }
 
 func (s *strike) run(verb, victims string, at int64) {
+	if slices.Contains(handoverVerbs, verb) {
+		at -= ceremonyTime
+	}
 	sleepUntil(at - 150)
 	nodes := whom[victims](s)
 	if len(nodes) == 0 {
@@ -465,7 +474,7 @@ func (s *strike) run(verb, victims string, at int64) {
 }
 
 func (s *strike) land(verb string, nodes []*node, at int64, alone bool) {
-	nodes = slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return n.left.Load() || (alone && n.busy.Swap(true)) })
+	nodes = slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return n.left.Load() || n.unseated.Load() || (alone && n.busy.Swap(true)) })
 	sleepUntil(at)
 	at = now()
 	s.record(func() {

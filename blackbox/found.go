@@ -10,7 +10,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 
 	"github.com/quorumglass/quorumglass/api"
 )
@@ -29,7 +28,7 @@ func (w *world) found(script []*plan) {
 	args := []string{"found", "alone", founding, "--allow-private", "--min-committee", "5", "--stake-delay", "2s", "--member-charge", fmt.Sprint(roomCharge), "--signers", fmt.Sprint(w.Signers)}
 	for i := range *replicas {
 		n := w.newNode("ledger", i+1)
-		w.replicas, w.Replicas, args = append(w.replicas, n), append(w.Replicas, n.name), append(args, "--replica", n.ip+port)
+		w.Replicas, args = append(w.Replicas, n.name), append(args, "--replica", n.ip+port)
 	}
 	args = append(args, w.newShards()...)
 	for i := range *gateways {
@@ -42,6 +41,12 @@ func (w *world) found(script []*plan) {
 	for i := range *operators {
 		n := w.newNode("operator", i+1)
 		w.operators, w.Operators[n.key], w.Funds[n.key] = append(w.operators, n), n.name, 2000
+	}
+	if w.handsOver {
+		w.newSuccessors()
+	}
+	if w.Retention > 0 {
+		args = append(args, "--retention", retention.String())
 	}
 	if *whale {
 		w.Funds[w.operators[0].key] = 1_001_000
@@ -61,12 +66,12 @@ func (w *world) found(script []*plan) {
 	for key, amount := range w.Funds {
 		args = append(args, "--fund", fmt.Sprint(key, "=", amount))
 	}
-	says, err := exec.Command(w.replicas[0].program(), args...).CombinedOutput()
+	says, err := exec.Command(w.replicas()[0].program(), args...).CombinedOutput()
 	if err != nil {
 		panic("found: " + string(says))
 	}
-	for i, n := range w.replicas {
-		for _, folder := range []string{"keys", "data"} {
+	for i, n := range w.replicas() {
+		for _, folder := range []string{"keys", "data", "keeper.key"} {
 			must(0, os.Rename(filepath.Join(founding, fmt.Sprint("replica-", i+1), folder), n.path(folder)))
 		}
 		copyFolder(n.path("keys"), n.path("old-keys")) // the offline copy
@@ -78,7 +83,8 @@ func (w *world) found(script []*plan) {
 	for _, n := range w.boxes {
 		must(0, os.Rename(filepath.Join(founding, n.name, "keys"), n.path("keys")))
 	}
-	w.servers = slices.Concat(w.replicas, w.gateways)
+	w.published = filepath.Join(founding, "published.json")
+	copyFolder(w.genesis, w.published)
 	if *lyingReplica {
 		w.node(w.LyingReplica).lieAsReplica()
 	}

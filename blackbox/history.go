@@ -11,17 +11,14 @@ import (
 // A History is all that clients sent and got back, and all that was done to the
 // processes. The checker reads nothing else. Times are Unix milliseconds.
 type History struct {
+	Roster       // of the genesis
 	Args         string
 	Began, Calm  int64 // Calm is when the last poll and fault were over
 	Upgraded     int64 // when a network of version 2 was killed, to be upgraded
 	Edition      int   // of the genesis
-	Signers      int
+	Retention    int64 // if it is short enough for history to be dropped
 	Doomed       bool
-	Replicas     []string
-	ReplicaKeys  []string
-	Keepers      []string // their accounts
 	Gateways     []string
-	Shards       [][]string        // the nodes that have the boxes of each
 	Operators    map[string]string // hex key → node
 	Funds        map[string]int64  // the genesis: hex key → amount
 	Network      []byte
@@ -31,8 +28,11 @@ type History struct {
 	Sink         string // an account that only receives
 
 	Loss      *Loss // what came before Began, if the run has a reset with loss
+	Handovers []*Handover
 	Polls     []*Poll
-	Roll      []Answer // to the write that makes a standing one
+	Rolls     [2][]Answer // to the writes that make the long polls' standing roll, and the meeting's
+	Joins     []*Revoke   // each raises a roll's size to admit its Serial
+	Recalls   []Recall
 	Casts     []*Cast
 	Revokes   []*Revoke
 	Transfers []*Transfer
@@ -49,7 +49,39 @@ type History struct {
 
 	Jobs     int64            // at the end
 	Holdings map[string]int64 // at the end: balance + stake
-	Log      [][]byte         // at the end
+	Log      [][]byte         // at the end; or as it grew, if history is dropped
+	Remains  []Remains
+}
+
+// A Roster is the keepers of one era.
+type Roster struct {
+	Signers     int
+	Replicas    []string
+	ReplicaKeys []string
+	Keepers     []string   // their accounts
+	Shards      [][]string // the nodes that have the boxes of each
+}
+
+// A Handover is a roster that keepers signed for, and when they submitted its charter.
+type Handover struct {
+	Roster
+	Era        []byte // the id that its ceremony printed
+	Sent, Done int64
+}
+
+// A Recall is what a node said when it was asked again for a receipt, or for a poll's rows: "ok", or a refusal.
+type Recall struct {
+	Job, At         int64
+	Call, Via, Says string
+	Same            bool // as the first time
+}
+
+// Remains are the leaves that one node gave after history had been dropped.
+type Remains struct {
+	Via    string
+	At     int64
+	Asked  int            // for so many of the first
+	Leaves map[int]string // index → the start of its hash
 }
 
 // An Answer is what one node said to a signed write: "ok" with a number, or a refusal.
@@ -58,7 +90,8 @@ type Answer struct {
 	Number     int64
 	Sent, Done int64
 	Expires    int64 // when the write does
-	Signers    int   // how many replicas truly signed the refusal
+	Signers    int   // how many replicas truly signed the refusal,
+	Handovers  int   `json:",omitempty"` // in the roster after so many
 }
 
 type Poll struct {
@@ -70,7 +103,8 @@ type Poll struct {
 	Close, KeyWin, DecWin int64
 	Answers               []Answer // to the one signed request
 	ID                    int64
-	Move                  []Answer // Close is the later one only if the first of these is "ok"
+	Requests              []*Revoke // in place of Answers, on a standing roll: one for each revision that was tried
+	Moves                 []*Move   // Close is that of the last which was answered "ok"
 	Cancel                []Answer
 	Unopened              *Word             // why a voter could not open it
 	Finals                map[string]string // reader → hash of the final record
@@ -86,7 +120,12 @@ type Poll struct {
 	Reports               []Report
 }
 
-// A Report is what the command "results" or "audit" said of a poll after the faults, before more disks were taken.
+type Move struct {
+	Number, Closes int64
+	Answers        []Answer
+}
+
+// A Report is what the command "results", "audit" or "receipt check" said of a poll that had ended, before more disks were taken.
 type Report struct {
 	Command, Says string
 	Exit          int
@@ -122,6 +161,8 @@ type Cast struct {
 	Outcome             string // "receipt" or a reason
 	Index               int64  // of the receipt's leaf
 	Leaf                string // and its hash
+
+	tickets []string // that its voter has saved
 }
 
 type Word struct {
@@ -129,6 +170,7 @@ type Word struct {
 	At            int64
 }
 
+// A Revoke is a write that names a revision of a roll.
 type Revoke struct {
 	Job, Serial int64
 	Follows     int64 // the revision of the roll

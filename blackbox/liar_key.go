@@ -75,7 +75,7 @@ func (n *node) misuseKey() {
 	t := &thief{n, &http.Client{Transport: &http.Transport{TLSClientConfig: config, ForceAttemptHTTP2: true}}, rand.Uint64()}
 	for ; !n.calm.Load(); nap(250) {
 		go t.forgeBundle()
-		if t.tell(anyOf(n.replicas...), "IntakeService/SubmitBeat", &api.SubmitBeatRequest{Beat: t.falseBeat(), News: true}, new(api.SubmitBeatResponse)) {
+		if t.tell(anyOf(n.replicas()...), "IntakeService/SubmitBeat", &api.SubmitBeatRequest{Beat: t.falseBeat(), News: true}, new(api.SubmitBeatResponse)) {
 			n.count(beatsTaken)
 		}
 	}
@@ -158,7 +158,7 @@ func (t *thief) forgeBundle() {
 	b.Signature = ed25519.Sign(t.secret(), statement("bundle", t.Network, store, b.LogRead))
 	var answer api.SubmitBundleResponse
 	var verdicts []string
-	t.tell(anyOf(t.replicas...), "IntakeService/SubmitBundle", &api.SubmitBundleRequest{Bundle: b}, &answer)
+	t.tell(anyOf(t.replicas()...), "IntakeService/SubmitBundle", &api.SubmitBundleRequest{Bundle: b}, &answer)
 	for _, reason := range answer.Verdicts {
 		verdicts = append(verdicts, reason.Name())
 	}

@@ -63,7 +63,7 @@ func lieToPeers(s *strike, n *node) (heal func()) {
 	s.record(func() { s.Detail = fmt.Sprintf(" (%s %s; victim %s)", n.name, d.name, d.victim.name) })
 	s.count("a replica that " + d.name)
 	var spans []*Span
-	for _, m := range s.replicas {
+	for _, m := range s.replicas() {
 		spans = append(spans, s.begin(m.name, "doubt"))
 	}
 	s.peerLiedUntil.Store(forever)
@@ -133,7 +133,7 @@ func (n *node) servePeers() {
 	l := newLiar(n)
 	n.impersonate(peersPort, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		key := hex.EncodeToString(r.TLS.PeerCertificates[0].PublicKey.(ed25519.PublicKey))
-		sender, proxy := n.replicas[slices.IndexFunc(n.replicas, func(m *node) bool { return m.key == key })], n.proxy(l.transport(r))
+		sender, proxy := n.replicas()[slices.IndexFunc(n.replicas(), func(m *node) bool { return m.key == key })], n.proxy(l.transport(r))
 		if path.Base(r.URL.Path) == "stream" {
 			r.Body = &frames{from: sender, to: n, Closer: r.Body, stream: bufio.NewReader(r.Body)}
 		} else {

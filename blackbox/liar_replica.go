@@ -142,9 +142,9 @@ func (l *liar) signRefusal(refusal *api.Refusal, body []byte) {
 	if proto.Unmarshal(body, &write) != nil || write.Write == nil {
 		return
 	}
-	signature := ed25519.Sign(l.identity, l.refusalText(&write, refusal.Reason))
+	signature := ed25519.Sign(l.identity, refusalText(l.era, &write, refusal.Reason))
 	refusal.Signatures = nil
-	for i := range anyOf(1, len(l.replicas)) {
+	for i := range anyOf(1, len(l.replicas())) {
 		refusal.Signatures = append(refusal.Signatures, &api.Refusal_Signature{Replica: uint32(i + 1), Signature: signature})
 	}
 }

@@ -47,7 +47,7 @@ func (w *world) lose() {
 	w.keepOldDisks()
 	l.afterCopy()
 	secrets := l.secrets()
-	each(w.replicas, 8, func(n *node) { n.kill(syscall.SIGKILL) })
+	each(w.replicas(), 8, func(n *node) { n.kill(syscall.SIGKILL) })
 	l.Stopped = now()
 	l.reset()
 	l.crowd.Wait()
@@ -146,7 +146,7 @@ func (l *loser) replacePass() *api.SubmitRequest {
 }
 
 func (l *loser) reset() {
-	keepers := l.replicas[:max(l.Signers, len(l.replicas)-1)]
+	keepers := l.replicas()[:max(l.Signers, len(l.replicas())-1)]
 	for _, n := range keepers {
 		copyFolder(n.path("old-data"), n.path("data"))
 	}
@@ -157,7 +157,7 @@ func (l *loser) reset() {
 	says, code = keepers[0].tryResetStep("apply", plan)
 	l.noteExit(unacceptedLoss, says, code)
 	l.applyReset(plan, keepers, "--accept-loss")
-	if absent := l.replicas[len(keepers):]; len(absent) > 0 {
+	if absent := l.replicas()[len(keepers):]; len(absent) > 0 {
 		startWithout(absent[0], keepers)
 		absent[0].start()
 		liftBars(keepers)

@@ -54,6 +54,8 @@ var (
 	errands      = flag.Bool("errands", false, "an organiser also creates polls and issues passes, with commands that are killed halfway")
 	from         = flag.String("from", "", "the folder of a build of version 2: found the network with that, kill it at the second close, and upgrade it")
 	withLoss     = flag.Bool("loss", false, "begin with a reset that loses polls, ballots and payments, and play the rest in the new era")
+	withMeeting  = flag.Bool("meeting", false, "each round also has a motion on one standing roll, whose members, votes and close change at the last moment")
+	retention    = flag.Duration("retention", 0, "found the network with this one, so that history is dropped during the run")
 	userClocks   = flag.Bool("user-clocks", false, "transfers by command often have a wrong clock; see clock.go")
 	slowReads    = flag.Duration("slow-reads", 0, "added to each call by which a voter opens a poll")
 	lyingReplica = flag.Bool("lying-replica", false, "replica 1 lies to gateways and operators throughout, with its key")
@@ -70,32 +72,36 @@ var (
 
 type world struct {
 	History
-	bin, root, genesis, subnet, treasury        string
-	proxied, watchesDisks, watchesReads         bool
-	peersLie, contested, unplugs                bool
-	all, replicas, gateways, operators, servers []*node
-	boxes                                       []*node // those that run apart
-	names                                       map[string]string
-	locks                                       map[string]*sync.Mutex
-	making, mu                                  sync.Mutex
-	founded, calm, over, replicaReformed        atomic.Bool
-	peerLiedUntil                               atomic.Int64
-	leadersLied                                 atomic.Uint64  // so that each lie has its turn
-	oldUsers                                    sync.WaitGroup // who have yet to do their part with the older build
-	requesting                                  sync.RWMutex   // the upgrade waits for requests of version 2
-	era                                         []byte         // the id of the present one
-	newcomer                                    *node          // a gateway that changes of the settings add and drop
-	highest                                     map[string]int64
-	known                                       map[string]knownBallot // by the digestOf a ballot, or of its stub
-	lastReceipt                                 *Cast
-	lastBallot                                  []byte // that got a receipt
-	passes                                      []string
-	payers                                      []ed25519.PrivateKey
-	registrar                                   ed25519.PrivateKey // of the standing roll
-	losersKey                                   ed25519.PrivateKey // the organiser whose polls and payments a loss takes
-	downloads                                   link               // from all the gateways
-	browser                                     context.Context
-	later                                       []func()
+	bin, root, subnet, treasury             string
+	genesis, published                      string // the file of the founding, and the one to which keepers add each handover
+	proxied, watchesDisks, watchesReads     bool
+	peersLie, contested, unplugs, handsOver bool
+	all, gateways, operators                []*node
+	present                                 atomic.Pointer[Roster]
+	successors                              [][]*node             // for each handover to come, a replica and its boxes
+	voters                                  map[int64]*keptBallot // one of each poll
+	boxes                                   []*node               // those that run apart
+	names                                   map[string]string
+	locks                                   map[string]*sync.Mutex
+	making, mu                              sync.Mutex
+	founded, calm, over, replicaReformed    atomic.Bool
+	peerLiedUntil                           atomic.Int64
+	leadersLied                             atomic.Uint64  // so that each lie has its turn
+	oldUsers                                sync.WaitGroup // who have yet to do their part with the older build
+	requesting                              sync.RWMutex   // the upgrade waits for requests of version 2
+	era                                     []byte         // the id of the present one
+	newcomer                                *node          // a gateway that changes of the settings add and drop
+	highest                                 map[string]int64
+	known                                   map[string]knownBallot // by the digestOf a ballot, or of its stub
+	lastReceipt                             *Cast
+	lastBallot                              []byte // that got a receipt
+	passes                                  []string
+	payers                                  []ed25519.PrivateKey
+	registrar                               ed25519.PrivateKey // of the standing roll
+	losersKey                               ed25519.PrivateKey // the organiser whose polls and payments a loss takes
+	downloads                               link               // from all the gateways
+	browser                                 context.Context
+	later                                   []func()
 }
 
 func (w *world) record(do func()) { w.mu.Lock(); defer w.mu.Unlock(); do() }
@@ -106,6 +112,7 @@ func (w *world) alarm(format string, args ...any) {
 	w.record(func() {
 		if text := fmt.Sprintf(format, args...); !slices.Contains(w.Alarms, text) {
 			w.Alarms = append(w.Alarms, text)
+			fmt.Println(text) // in case the run never finishes
 		}
 	})
 }
@@ -156,17 +163,21 @@ func run() (file string) {
 
 	w.Began = now()
 	var group, bank sync.WaitGroup
-	for _, n := range w.servers {
+	for _, n := range w.servers() {
 		go w.observe(n)
 	}
 	go w.watch(w.replicas)
 	if *lyingReplica {
 		go each(w.gateways, len(w.gateways), w.readRelayed)
 	} else {
-		go w.watch(w.gateways)
+		go w.watch(func() []*node { return w.gateways })
 	}
 	if *misuse {
 		go w.node(w.Liar).misuseKey()
+	}
+	if w.Retention > 0 {
+		bank.Go(w.followLog)
+		go w.recall()
 	}
 	go w.probe()
 	go w.watchProcessors()
@@ -187,7 +198,7 @@ func run() (file string) {
 		bank.Go(func() { w.pay(i, payer) })
 	}
 	for _, p := range script {
-		group.Go(func() { w.play(p) })
+		group.Go(func() { w.play(p); w.readInTime(p.Poll) })
 		if p.Kind == "target" && (*from == "" || p.round > upgradeRound) {
 			w.aim(p, menu, rng, &group)
 		}
@@ -227,10 +238,12 @@ func uses(menu []string, verbs ...string) bool {
 func newWorld(menu []string) *world {
 	w := &world{
 		bin: must(filepath.Abs(filepath.Join(*bin, "quorumglass"))), root: must(filepath.Abs(*out)), subnet: fmt.Sprintf("127.%d.%d", 64+rand.IntN(128), rand.IntN(256)),
-		locks: map[string]*sync.Mutex{"ledger": {}, "gateway": {}, "settings": {}}, names: map[string]string{}, highest: map[string]int64{}, known: map[string]knownBallot{},
-		History: History{Args: strings.Join(os.Args[1:], " "), Signers: max(*signers, *replicas/2+1), Operators: map[string]string{}, Funds: map[string]int64{}, Holdings: map[string]int64{}, Heads: map[string]bool{}, Figures: map[string]int{}},
+		locks: map[string]*sync.Mutex{"ledger": {}, "gateway": {}, "settings": {}}, names: map[string]string{}, highest: map[string]int64{}, known: map[string]knownBallot{}, voters: map[int64]*keptBallot{},
+		History: History{Args: strings.Join(os.Args[1:], " "), Roster: Roster{Signers: max(*signers, *replicas/2+1)}, Retention: retention.Milliseconds(), Operators: map[string]string{}, Funds: map[string]int64{}, Holdings: map[string]int64{}, Heads: map[string]bool{}, Figures: map[string]int{}},
 	}
 	w.peersLie, w.contested, w.unplugs = uses(menu, "lie"), uses(menu, "contest"), uses(menu, "unplug")
+	w.present.Store(&w.Roster)
+	w.handsOver = uses(menu, handoverVerbs...)
 	w.proxied = *delay > 0 || *lyingReplica || w.peersLie || uses(menu, "cut", "split", "blind", "hide", "mute", "deaf", "flaky", "isolate")
 	w.watchesReads = uses(menu, "badread", "unread", "misread")
 	w.watchesDisks = w.watchesReads || uses(menu, "hang", "eio", "power")
@@ -284,7 +297,7 @@ func (w *world) aim(p *plan, menu []string, rng *rand.Rand, group *sync.WaitGrou
 }
 
 func (w *world) keepOldDisks() {
-	for _, n := range slices.Concat(w.replicas, w.boxes, w.operators) {
+	for _, n := range slices.Concat(w.replicas(), w.boxes, w.operators) {
 		resume := n.pause() // or the copy would be torn, and seen to be damaged
 		nap(10)
 		for _, folder := range n.dataFolders() {

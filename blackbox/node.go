@@ -29,6 +29,7 @@ type node struct {
 	busy, mayExit, leaving, left atomic.Bool
 	mute, deaf, flaky, upgraded  atomic.Bool
 	unplugged                    atomic.Bool
+	unseated                     atomic.Bool            // before the handover that brings it, or after the one that it leaves by
 	disk                         *disk                  // if the run has faults that need one
 	deceit                       atomic.Pointer[deceit] // of a replica, while it lies to its peers
 	cutFrom                      atomic.Pointer[[]*node]
@@ -46,6 +47,7 @@ func (w *world) newNode(role string, i int) *node {
 	n.dir = filepath.Join(w.root, n.name)
 	must(0, os.MkdirAll(n.dir, 0o700))
 	must(0, os.WriteFile(n.path("clock"), make([]byte, 9), 0o600))
+	must(0, os.WriteFile(n.path("log"), nil, 0o600))
 	w.all, w.names[n.listedURL()] = append(w.all, n), n.name
 	if w.watchesDisks {
 		n.disk = newDisk(n)
@@ -89,7 +91,7 @@ func (n *node) url() string {
 
 // configure writes the node's file as docs/runbook.md does.
 func (n *node) configure(stake int64) {
-	text := fmt.Sprintf("genesis = %s\nadmin = %s\nkeys = %s\n", n.genesis, n.ip+adminPort, n.path("keys"))
+	text := fmt.Sprintf("genesis = %s\nadmin = %s\nkeys = %s\n", n.published, n.ip+adminPort, n.path("keys"))
 	switch n.role {
 	case "ledger":
 		text += fmt.Sprintf("listen = %s\ndata = %s\nlog-mib = %d\nscrub-rest = 5s\n", n.ip+port, n.path("data"), *logMiB)
@@ -113,7 +115,7 @@ func (n *node) configure(stake int64) {
 func (n *node) start() {
 	n.life.Lock()
 	defer n.life.Unlock()
-	n.wanted = !n.left.Load()
+	n.wanted = !n.left.Load() && !n.unseated.Load()
 	n.spawn()
 }
 
@@ -231,7 +233,7 @@ func (n *node) readyz() string {
 // ready waits for /readyz of every node, and returns one that is not ready in time.
 func ready(nodes []*node, within int64) *node {
 	for until := now() + within; len(nodes) > 0; {
-		if nodes[0].leaving.Load() || nodes[0].readyz() == "" {
+		if nodes[0].leaving.Load() || nodes[0].unseated.Load() || nodes[0].readyz() == "" {
 			nodes = nodes[1:]
 		} else if nap(100); now() > until {
 			return nodes[0]

@@ -178,6 +178,8 @@ func liesAbout(h *History) []lie {
 	switch {
 	case h.Upgraded != 0:
 		return upgradeLies
+	case len(h.Handovers) > 0 && h.Retention > 0 && slices.ContainsFunc(h.Polls, isFitMotion):
+		return slices.Concat(handoverLies, meetingLies, retentionLies)
 	case h.Loss != nil:
 		return slices.Concat(lies, boxLies, eraLies)
 	}
@@ -205,11 +207,11 @@ func tellLies(file string, honest []string) (caught int) {
 	for _, lie := range liesAbout(read(file)) {
 		h := read(file)
 		at := slices.IndexFunc(h.Polls, func(p *Poll) bool {
-			isFit := p.Result != nil && len(p.Result.ShutOut) == 0
+			isFit := p.Result != nil && len(p.Result.ShutOut) == 0 && p.Job.Requested.Spec.Roll == 0
 			if h.Upgraded != 0 {
 				isFit = len(p.Batches) > 0
 			}
-			return isFit && p.Job.GetStage() == api.Stage_STAGE_COMPLETE && len(p.Rows) > 10 && p.Audit == 0 && len(p.Result.Picks) > 0
+			return isFit && p.Job.GetStage() == api.Stage_STAGE_COMPLETE && len(p.Rows) > 10 && (p.Audit == 0 || h.Retention > 0) && len(p.Result.Picks) > 0
 		})
 		if at < 0 {
 			fmt.Println("no poll to tell lies about in", file)

@@ -114,8 +114,10 @@ var boxLies = []lie{
 		raise(h, p, p.Job.Roll.GetRevision()+1, 9999, 2)
 		raise(h, p, p.Job.Roll.GetRevision()+2, 9999, 1)
 	}},
-	{"a close moved unasked", "move was answered", func(h *History, p *Poll, c *Cast, t *Transfer) { p.Move, p.Job.Moves = nil, []*api.Moved{{Number: 1}} }},
-	{"a move confirmed and lost", "move was answered", func(h *History, p *Poll, c *Cast, t *Transfer) { p.Move, p.Job.Moves = []Answer{{Says: "ok"}}, nil }},
+	{"a close moved unasked", "that nobody was told of", func(h *History, p *Poll, c *Cast, t *Transfer) { p.Moves, p.Job.Moves = nil, []*api.Moved{{Number: 1}} }},
+	{"a move confirmed and lost", "move was answered", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		p.Moves, p.Job.Moves = []*Move{{1, p.Close, []Answer{{Says: "ok"}}}}, nil
+	}},
 	{"a pass counted after its standing roll replaced it", "revoked or late", func(h *History, p *Poll, c *Cast, t *Transfer) {
 		p.Job.Requested.Spec.Roll = uint64(p.ID)
 		raise(h, p, 99, c.Serial, 7)

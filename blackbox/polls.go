@@ -65,12 +65,16 @@ func plans(rng *rand.Rand) (all []*plan) {
 		// This one is requested about the previous close, so that its key is made under that round's fault.
 		add(r, "keyed-in-fault", period.Milliseconds()+rng.Int64N(600)-300, 20)
 		add(r, pick(rng, "cancel-at-close", "cancel-at-ballot", "capped"), 15000, 12)
+		if *withMeeting {
+			add(r, motion, period.Milliseconds()+rng.Int64N(3000), 30)
+		}
 		for range *rush * min(r, 1) {
 			add(r, "rush", period.Milliseconds(), 12)
 		}
 	}
-	add(*rounds-1, "long", forever, 100)
-	add(*rounds/2, "long", forever, 100)
+	longest := cmp.Or(retention.Milliseconds(), forever) // an open poll holds the horizon back
+	add(*rounds-1, "long", longest, 100)
+	add(*rounds/2, "long", longest, 100)
 	return all
 }
 
@@ -96,12 +100,7 @@ func (w *world) play(p *plan) {
 	}
 	sleepUntil(p.Close - p.lead)
 	spec, a := w.request(p)
-	isMoved := false
-	defer w.record(func() {
-		if !isMoved {
-			p.Close = spec.ClosesMs
-		}
-	})
+	defer w.record(func() { p.Close = cmp.Or(p.movedTo(), spec.ClosesMs) })
 	w.record(func() { p.ID = a.Number })
 	if p.ID == 0 {
 		return
@@ -139,9 +138,14 @@ func (w *world) play(p *plan) {
 	if b == nil {
 		return
 	}
-	if spec.ClosesMs != p.Close {
-		at := spec.ClosesMs - pick[int64](rng, 3000, 1500, 700, 300, 150, 60, 20, -5)
-		group.Go(func() { isMoved = w.move(p, at) })
+	b.revision.Store(int64(spec.RollRevision))
+	if p.Kind == motion {
+		b.holdMotion(p, spec.ClosesMs, leads, &group)
+		return
+	}
+	if spec.ClosesMs != p.Close { // its voters come for the later close, whatever the answer
+		at := spec.ClosesMs - lastMoment(rng)
+		group.Go(func() { w.move(p, at, 1, p.Close) })
 	}
 	for _, onDevices := range []bool{true, false} { // those take longer to get ready
 		for serial, lead := range leads {
@@ -158,6 +162,9 @@ func (w *world) request(p *plan) (*api.JobSpec, Answer) {
 	defer w.requesting.RUnlock()
 	p.Old = !w.isUpgraded()
 	spec := p.spec()
+	if p.roll != 0 {
+		return spec, w.requestOnRoll(p, spec)
+	}
 	return spec, w.submit(w.signRequest(p, spec), &p.Answers)
 }
 
@@ -197,6 +204,9 @@ func (p *plan) spec() *api.JobSpec {
 	spec.Version, spec.Changes = 3, uint32(p.Fee%2)
 	if p.Kind == "long" || (p.Kind == "plain" && p.lead > 20_000) {
 		spec.ClosesMs, spec.LatestCloseMs = p.Close-4000, p.Close
+	}
+	if p.Kind == motion {
+		p.asMotion(spec)
 	}
 	if p.roll != 0 {
 		spec.Roll, spec.Registrar, spec.Breakdowns = uint64(p.roll), p.registrar[32:], breakdowns
@@ -245,7 +255,7 @@ func (b *booth) vote(p *plan, serial int, lead int64, group *sync.WaitGroup) {
 		group.Go(func() { d.vote(isSlow(serial, lead), make) })
 		return
 	}
-	if x > 0.98 && lead > 2000 && p.roll == 0 { // the command cannot name a poll of a standing roll
+	if x > 0.98 && lead > 2000 {
 		after := rng.Int64N(300)
 		group.Go(func() { sleepUntil(at); b.voteByCommand(c, pass, answers, after) })
 		return

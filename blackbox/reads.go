@@ -73,7 +73,7 @@ func (w *world) observe(n *node) {
 	o := observer{n, map[*Poll]bool{}}
 	// What a gateway gives of the first five is proved, or the word of Q replicas.
 	asks, agreed := []func() ([]sight, string){o.balance, o.checkpoint, o.receipt, o.organisersList, o.milestone, o.stage, o.list}, 5
-	for i := 0; !w.over.Load(); i++ {
+	for i := 0; !w.over.Load() && !n.unseated.Load(); i++ {
 		at, from := i%len(asks), now()
 		isJudged := func() bool { return !n.isMisled(from) || (n.role == "gateway" && at < agreed) }
 		if at >= agreed && !isJudged() {
@@ -89,7 +89,7 @@ func (w *world) observe(n *node) {
 				w.saw(Read{s.key, n.name, from, now(), s.value, false})
 			}
 		}
-		nap(int64(12 * len(w.servers)))
+		nap(int64(12 * len(w.servers())))
 	}
 }
 
@@ -185,10 +185,10 @@ func (w *world) poll(id uint64) (p *Poll) {
 }
 
 // watch follows all polls on one stream, which it resumes at the next node whenever it breaks or falls silent.
-func (w *world) watch(nodes []*node) {
+func (w *world) watch(present func() []*node) {
 	var revision uint64
 	for i := 0; !w.over.Load(); i++ {
-		began := now()
+		began, nodes := now(), present()
 		ctx, cancel := context.WithCancel(context.Background())
 		silence := time.AfterFunc(1500*time.Millisecond, cancel)
 		request := must(proto.Marshal(&api.WatchJobsRequest{AfterRevision: revision, KeepaliveMs: 300}))

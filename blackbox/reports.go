@@ -5,18 +5,22 @@ package main
 import (
 	"encoding/json"
 	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/client"
 )
 
-// report reads a poll with the commands.
+// report reads a poll with the commands, and checks a receipt that a voter saved.
 func (w *world) report(p *Poll) {
 	var stage api.Stage
-	w.record(func() { stage = p.Job.GetStage() })
-	ask := func(name string, flags ...string) {
-		says, code := w.cli(append([]string{name, fmt.Sprint(p.ID), "--timeout", "20s"}, flags...)...)
+	var voter *keptBallot
+	w.record(func() { stage, voter = p.Job.GetStage(), w.voters[p.ID] })
+	ask := func(name string, args ...string) {
+		says, code := w.cli(slices.Concat(strings.Fields(name), args, []string{"--timeout", "20s"})...)
 		r := Report{Command: name, Exit: code, At: now(), Warns: strings.Contains(says, "may have been shut out")}
 		if code != 0 {
 			r.Says = strings.Join(strings.Fields(says), " ")
@@ -26,9 +30,19 @@ func (w *world) report(p *Poll) {
 		w.record(func() { p.Reports = append(p.Reports, r) })
 	}
 	if stage == api.Stage_STAGE_COMPLETE {
-		ask("results", "--json")
+		ask("results", fmt.Sprint(p.ID), "--json")
 	}
-	ask("audit")
+	if voter == nil {
+		ask("audit", fmt.Sprint(p.ID))
+		return
+	}
+	receipt := filepath.Join(w.root, fmt.Sprint(p.ID, ".receipt.json"))
+	var eras api.GetErasResponse
+	w.persist("GetEras", 3000, &api.GetErasRequest{}, &eras)
+	voter.receipt.Eras = eras.Records
+	must(0, os.WriteFile(receipt, must(api.ToJSON(voter.receipt, "")), 0o600))
+	ask("audit", fmt.Sprint(p.ID), "--receipt", receipt)
+	ask("receipt check", receipt)
 }
 
 func totalsOf(r *client.Result, groupCount int) [][]int64 {

@@ -44,7 +44,7 @@ func (w *world) planReset(source *node, keepers []*node) (plan string) {
 }
 
 func (w *world) signCharter(plan string) {
-	for i := range w.Signers {
+	for i := range w.roster().Signers {
 		w.mustCLI("ledger", "reset", "sign", plan, "--genesis", w.genesis, "--key", w.keeperKey(i))
 	}
 }

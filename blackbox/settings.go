@@ -67,7 +67,7 @@ func (w *world) fileOf(capacity int64) string {
 }
 
 func (w *world) keepersStep(args ...string) string {
-	says, code := w.cli(append([]string{"settings"}, args...)...)
+	says, code := w.asKeeper(append([]string{"settings"}, args...)...)
 	if code != 0 {
 		w.alarm("P40: settings %s exits with %d: %.300s", args[0], code, says)
 	}
@@ -76,13 +76,13 @@ func (w *world) keepersStep(args ...string) string {
 
 func (w *world) signProposal(file string, changes ...string) {
 	w.keepersStep(append([]string{"propose", file}, changes...)...)
-	for i := range w.Signers {
+	for i := range w.roster().Signers {
 		w.keepersStep("sign", file, "--key", w.keeperKey(i))
 	}
 }
 
 func (w *world) keeperKey(i int) string {
-	return filepath.Join(w.root, "founding", fmt.Sprint("replica-", i+1), "keeper.key")
+	return w.replicas()[i].path("keeper.key")
 }
 
 // amend changes the settings as the runbook says, and kills its victims while the change is submitted.

@@ -31,7 +31,7 @@ func (w *world) settle(script []*plan, bank *sync.WaitGroup) {
 	ended := w.endedEpochs()
 	bank.Wait()
 	w.locks["settings"].Lock() // the last change has been settled
-	if n := ready(w.servers, 30_000); n != nil {
+	if n := ready(w.servers(), 30_000); n != nil {
 		w.alarm("P7: the network never came back; %s says: %s %s", n.name, n.readyz(), n.lastWords())
 		return
 	}
@@ -46,10 +46,13 @@ func (w *world) settle(script []*plan, bank *sync.WaitGroup) {
 		w.readSlowly(polls)
 	}
 	w.secretsInLogs()
+	if w.Retention > 0 {
+		w.outliveRetention(polls)
+	}
 
 	w.replicaReformed.Store(true)
-	each(slices.Concat(w.servers, w.boxes), 16, func(n *node) { n.kill(syscall.SIGKILL) })
-	each(slices.Concat(w.servers, w.boxes), 16, (*node).start)
+	each(slices.Concat(w.servers(), w.boxes), 16, func(n *node) { n.kill(syscall.SIGKILL) })
+	each(slices.Concat(w.servers(), w.boxes), 16, (*node).start)
 	w.readFinals(polls, "after a power cut")
 	each(w.later, 16, func(do func()) { do() })
 	if says, code := w.cli("audit", "log", "--timeout", "20s"); code != 0 {
@@ -60,10 +63,19 @@ func (w *world) settle(script []*plan, bank *sync.WaitGroup) {
 	w.readState(polls)
 	w.over.Store(true)
 	nap(1200) // for the observers' last checkpoints
+	w.readLog()
+}
+
+// readLog reads the leaves that it lacks.
+func (w *world) readLog() {
 	for more := true; more; {
 		var r api.GetLeavesResponse
 		w.persist("GetLeaves", 5000, &api.GetLeavesRequest{From: uint64(len(w.Log)), Limit: 1000}, &r)
 		for _, leaf := range r.Proof.GetLeaves() {
+			if int(leaf.Index) != len(w.Log) {
+				w.alarm("P57: leaf %d was dropped within the retention", len(w.Log))
+				return
+			}
 			w.Log = append(w.Log, leaf.Data)
 		}
 		more = len(r.Proof.GetLeaves()) > 0
@@ -140,7 +152,7 @@ func (w *world) readFinals(polls []*Poll, when string) {
 	if n := ready(w.all, 30_000); n != nil {
 		w.alarm("P35: %s is not ready %s: %s %s", n.name, when, n.readyz(), n.lastWords())
 	}
-	each(slices.DeleteFunc(slices.Clone(w.servers), func(n *node) bool { return n.isMisled(now()) }), 8, func(n *node) {
+	each(slices.DeleteFunc(slices.Clone(w.servers()), func(n *node) bool { return n.isMisled(now()) }), 8, func(n *node) {
 		until := now() + 15_000
 		for _, p := range polls {
 			reason := w.readFinal(p, n, when)
@@ -184,6 +196,18 @@ func (w *world) auditAll(polls []*Poll) {
 	})
 }
 
+func (w *world) readRows(p *Poll) {
+	var rows []*api.RowProof
+	for more, from := true, uint64(0); more; more = from != 0 {
+		var r api.ListRowsResponse
+		if reason := w.persist("ListRows", 5000, &api.ListRowsRequest{Job: uint64(p.ID), FromLeaf: from}, &r); reason != "" {
+			w.alarm("run: ListRows: %s", reason)
+		}
+		rows, from = append(rows, r.Rows...), r.Next
+	}
+	w.record(func() { p.Rows = rows })
+}
+
 // readState reads every batch or row, and every account.
 func (w *world) readState(polls []*Poll) {
 	get := func(reason, what string) {
@@ -192,10 +216,8 @@ func (w *world) readState(polls []*Poll) {
 		}
 	}
 	for _, p := range polls {
-		for more, from := true, uint64(0); more; more = from != 0 {
-			var r api.ListRowsResponse
-			get(w.persist("ListRows", 5000, &api.ListRowsRequest{Job: uint64(p.ID), FromLeaf: from}, &r), "ListRows")
-			p.Rows, from = append(p.Rows, r.Rows...), r.Next
+		if w.Retention == 0 {
+			w.readRows(p)
 		}
 		for more := p.Old; more; {
 			var r api.ListBatchesResponse

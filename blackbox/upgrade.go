@@ -33,8 +33,8 @@ func (w *world) upgrade(rng *rand.Rand) {
 	w.requesting.Unlock()
 
 	off, late := w.operators[0], map[*node]bool{w.operators[0]: true, w.operators[1]: true}
-	if len(w.replicas) > w.Signers {
-		late[pick(rng, w.replicas...)] = true
+	if len(w.replicas()) > w.Signers {
+		late[pick(rng, w.replicas()...)] = true
 	}
 	for _, n := range w.all {
 		n.upgraded.Store(!late[n])
@@ -71,7 +71,7 @@ func (s *strike) upgradeLate(n *node) {
 func (w *world) awaitEdition() {
 	for until := now() + 30_000; now() < until; nap(20) {
 		var status api.GetStatusResponse
-		if call(anyOf(w.replicas...), "GetStatus", 200, &api.GetStatusRequest{}, &status); status.Edition == 3 {
+		if call(anyOf(w.replicas()...), "GetStatus", 200, &api.GetStatusRequest{}, &status); status.Edition == 3 {
 			return
 		}
 	}

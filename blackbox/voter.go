@@ -99,6 +99,18 @@ func (b *booth) changes(registrar ed25519.PrivateKey, c Cast, first [][]int, oth
 	return ballots
 }
 
+// chain returns a first ballot, and changes that each replace the one before.
+func (b *booth) chain(registrar ed25519.PrivateKey, c Cast, votes [][][]int) [][]byte {
+	b.making.Lock()
+	defer b.making.Unlock()
+	pass, code := b.passFor(registrar, c), format.NewChangeCode()
+	ballots := [][]byte{must(b.poll.MakeChangeable(pass, code, given(votes[0]))).Data}
+	for i, answers := range votes[1:] {
+		ballots = append(ballots, must(b.poll.MakeChange(pass, code, must(format.StubOf(ballots[i])), given(answers))).Data)
+	}
+	return ballots
+}
+
 // stubOf returns nil for a spoilt ballot.
 func (b *booth) stubOf(ballot []byte) []byte {
 	if b.poll == nil {
@@ -141,7 +153,8 @@ func (b *booth) cast(c *Cast, ballot []byte) (*api.Receipt, string) {
 			}
 		},
 	}
-	trace.Ticketed = func(tickets []string) { trace.Tickets = tickets }
+	trace.Tickets = c.tickets
+	trace.Ticketed = func(tickets []string) { trace.Tickets, c.tickets = tickets, tickets }
 	receipt, err := b.client.Cast(inner.WithCastTrace(ctx, trace), ballot)
 	for api.ReasonOf(err) == api.Reason_REASON_UNAVAILABLE && ctx.Err() == nil {
 		nap(200)

@@ -36,16 +36,28 @@ func idOf(write *api.SubmitRequest) []byte {
 }
 
 // refusalText is what a replica signs to refuse a write: docs/formats.md.
-func (w *world) refusalText(write *api.SubmitRequest, reason api.Reason) []byte {
-	return binary.BigEndian.AppendUint32(slices.Concat([]byte("quorumglass/v2/refusal\n"), w.era, idOf(write)), uint32(reason))
+func refusalText(era []byte, write *api.SubmitRequest, reason api.Reason) []byte {
+	return binary.BigEndian.AppendUint32(slices.Concat([]byte("quorumglass/v2/refusal\n"), era, idOf(write)), uint32(reason))
 }
 
-// signers counts the replicas that signed the refusal of a write.
-func (w *world) signers(write *api.SubmitRequest, refusal *api.Refusal) int {
-	text := w.refusalText(write, refusal.GetReason())
+// signers counts the replicas that signed the refusal of a write, in the era in which most did.
+func (w *world) signers(write *api.SubmitRequest, refusal *api.Refusal) (most, handovers int) {
+	var later []*Handover
+	w.record(func() { later = w.Handovers })
+	most = w.signersIn(w.era, write, refusal)
+	for i, h := range later {
+		if n := h.signersIn(h.Era, write, refusal); n > most {
+			most, handovers = n, i+1
+		}
+	}
+	return most, handovers
+}
+
+func (r *Roster) signersIn(era []byte, write *api.SubmitRequest, refusal *api.Refusal) int {
+	text := refusalText(era, write, refusal.GetReason())
 	signed := map[uint32]bool{}
 	for _, s := range refusal.GetSignatures() {
-		if s.Replica >= 1 && int(s.Replica) <= len(w.ReplicaKeys) && ed25519.Verify(must(hex.DecodeString(w.ReplicaKeys[s.Replica-1])), text, s.Signature) {
+		if s.Replica >= 1 && int(s.Replica) <= len(r.ReplicaKeys) && ed25519.Verify(must(hex.DecodeString(r.ReplicaKeys[s.Replica-1])), text, s.Signature) {
 			signed[s.Replica] = true
 		}
 	}
@@ -62,12 +74,14 @@ func (w *world) submit(write *api.SubmitRequest, answers *[]Answer) Answer {
 		a := Answer{Says: "Unavailable", Sent: now(), Expires: signed.ExpiresMs}
 		var r api.SubmitResponse
 		for until := now() + 90_000; passing(a.Says) && now() < until; at++ {
-			n, asked := w.servers[at%len(w.servers)], now()
+			servers := w.servers()
+			n, asked := servers[at%len(servers)], now()
 			if n.isLeftBehind() { // it cannot read a write of version 3
 				continue
 			}
 			reason, refusal := callFor(n, "Submit", 1000+(now()-a.Sent)/4, write, &r)
-			a.Via, a.Says, a.Signers = n.name, cmp.Or(reason, "ok"), w.signers(write, refusal)
+			a.Via, a.Says = n.name, cmp.Or(reason, "ok")
+			a.Signers, a.Handovers = w.signers(write, refusal)
 			if n.role == "ledger" && n.isMisled(asked) {
 				a.Says, r.Outcome = "Unavailable", nil
 			}
@@ -81,7 +95,7 @@ func (w *world) submit(write *api.SubmitRequest, answers *[]Answer) Answer {
 	}
 	at := int(write.Write.Signature[0])
 	go send(at)
-	go send(at + 1 + int(write.Write.Signature[1])%(len(w.servers)-1))
+	go send(at + 1 + int(write.Write.Signature[1])%(len(w.servers())-1))
 	w.record(func() {
 		w.later = append(w.later, func() {
 			if now() > signed.ExpiresMs || write.Write.Signature[2] < 64 || len(write.Write.Write) > 120 {

@@ -1,0 +1,57 @@
+//go:build linux
+
+package main
+
+import (
+	"encoding/hex"
+	"slices"
+	"strings"
+
+	"github.com/quorumglass/quorumglass/api"
+)
+
+// These lies are told of a run whose first handover replaced a keeper.
+var handoverLies = []lie{
+	eraLie("a handover that too few signed", "keepers signed", func(e *api.Era) { e.Signatures = e.Signatures[1:] }),
+	eraLie("a stranger seated", "not the roster", func(e *api.Era) { e.Charter.Seats[0].Key[0]++ }),
+	eraLie("a keeper's pay sent to a stranger", "not the roster", func(e *api.Era) { e.Charter.Seats[0].Keeper[0]++ }),
+	eraLie("a handover that lowers Q", "not the roster", func(e *api.Era) { e.Charter.Signers-- }),
+	eraLie("a handover from another era", "from the era before", func(e *api.Era) { e.Follows[0]++ }),
+	eraLie("a loss passed off as a handover", "from the era before", func(e *api.Era) { e.Charter.Cause = api.Charter_CAUSE_LOSS }),
+	{"a handover confirmed and lost", "handovers, and the log has", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		h.Handovers = append(h.Handovers, h.Handovers[0])
+	}},
+	{"a handover that nobody submitted", "handovers, and the log has", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		addLeaf(h, &api.Event{Kind: &api.Event_Era{Era: new(api.Era)}})
+	}},
+	{"old keys that sign in the new era", "has only", func(h *History, p *Poll, c *Cast, t *Transfer) { h.Handovers[0].ReplicaKeys = h.ReplicaKeys }},
+	{"checkpoints that hide a handover", "names the era", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		for head := range h.Heads {
+			h.Heads[strings.Replace(head, "era "+hex.EncodeToString(h.Handovers[0].Era), "roster 00", 1)] = true
+		}
+	}},
+	{"a leaver paid in the newcomer's place", "holds", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		for seat, leaver := range h.Keepers {
+			if newcomer := h.Handovers[0].Keepers[seat]; newcomer != leaver {
+				h.Holdings[leaver], h.Holdings[newcomer] = h.Holdings[leaver]+h.Holdings[newcomer], 0
+			}
+		}
+	}},
+	{"rows held by too few of a larger roster", "boxes of shard", func(h *History, p *Poll, c *Cast, t *Transfer) { h.Handovers[0].Signers++ }},
+	{"a handover that took four seconds", "paused the ledger", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		sent := h.Handovers[0].Sent
+		h.Spans, h.Reads = nil, slices.DeleteFunc(h.Reads, func(r Read) bool { return r.Key == "log" && r.To > sent && r.To < sent+4000 })
+	}},
+	{"a voter lost to a handover", "did not count", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		h.Spans, h.Handovers[0].Sent = nil, p.Close-200
+		addTicket(h, p, c, "NotCounted")
+	}},
+	{"a gateway blamed for a handover", "with no fault", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		h.Spans, h.Handovers[0].Sent = nil, p.Close-200
+		p.Job.Sealed.Troubles = []*api.Trouble{{Url: p.Job.Requested.Gateways[0].Url, Absent: true}}
+	}},
+	{"ballots that went with a leaver", "P30", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		h.Retention, p.Audit, p.AuditSays = 0, 4, "ballots unavailable in 2 bundles"
+	}},
+	{"a saved receipt that no longer checks", "saved receipt", func(h *History, p *Poll, c *Cast, t *Transfer) { p.Reports[len(p.Reports)-1].Exit = 6 }},
+}
