@@ -110,6 +110,7 @@ test("a receipt outlasts its poll", async () => {
   assert.deepEqual(await castTo([gone(json({ receipt: good }))]), good);
   await assert.rejects(castTo([gone(refuse("NotFound"))]), { reason: "Gone" });
   await assert.rejects(castTo([gone(refuse("NotFound"))], { tickets: ["giver earlier"] }), { reason: "NotCounted" });
+  await assert.rejects(castTo([gone(refuse("Gone"))], { tickets: ["giver earlier"] }), { reason: "Gone" });
 });
 
 test("a ticket goes to the next gateway, also if that has called the ballot late", async () => {

@@ -16,6 +16,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/audit"
+	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica"
@@ -204,6 +205,40 @@ func TestAReplicaKeepsUnder50KBOfAnExpiredPoll(t *testing.T) {
 		before := sizeAfterPoll()
 		if kept := sizeAfterPoll() - before; kept > 50_000 {
 			t.Errorf("it keeps %d bytes", kept)
+		}
+	})
+}
+
+func TestACountedBallotIsNotDeniedOnceItsRowIsDropped(t *testing.T) {
+	t.Parallel()
+	bubble.Run(t, bubble.Config{Gateways: 2, Genesis: dropHistory}, func(t *testing.T, n *bubble.Network) {
+		spec := n.Spec(20 * time.Second)
+		spec.Changes = 1
+		first := n.Request(spec)
+		pass, code := n.Client.PassFor(n.Treasury, first.Job, client.Voter{Weight: 1}), ballot.NewChangeCode()
+		vote := ok(first.MakeChangeable(pass, code, []client.Answer{{0}})).Data
+		turns := [][]byte{vote, ok(first.MakeChange(pass, code, ok(ballot.StubOf(vote)), []client.Answer{{1}})).Data}
+		traces := make([]client.CastTrace, len(turns))
+		for turn, data := range turns {
+			traces[turn].Ticketed = func(tickets []string) { traces[turn].Tickets = tickets }
+			if ok(n.Client.Cast(client.WithCastTrace(n.Context(), traces[turn]), data)); len(traces[turn].Tickets) == 0 {
+				t.Fatalf("turn %d got no ticket", turn)
+			}
+		}
+		n.Request(n.Spec(20 * time.Second)) // the horizon never passes the latest poll
+		time.Sleep(retention + time.Minute)
+		for _, gateways := range []string{"that counted it", "that have restarted"} {
+			for turn, data := range turns {
+				ctx, cancel := context.WithTimeout(n.Context(), time.Minute)
+				if _, err := n.Client.Cast(client.WithCastTrace(ctx, traces[turn]), data); api.ReasonOf(err) != api.Reason_REASON_GONE {
+					t.Errorf("through gateways %s, turn %d gets %v", gateways, turn, err)
+				}
+				cancel()
+			}
+			for _, gateway := range n.Gateways {
+				gateway.Kill()
+			}
+			n.Start()
 		}
 	})
 }

@@ -89,7 +89,7 @@ func (d *delivery) fateFrom(ctx context.Context, g *gateway) (fate, error) {
 	}
 	fates, err := d.client.boxedFatesFrom(ctx, g, d.route.request, serial)
 	if api.ReasonOf(err) == api.Reason_REASON_GONE {
-		return byReceipt() // those are kept for longer
+		return byReceipt() // those may be kept for longer
 	}
 	if err != nil {
 		return fate{}, err
@@ -134,12 +134,15 @@ func (d *delivery) conclude(ctx context.Context, verdict *policy.Refusal) (*api.
 	url, said := d.urls[verdict.Gateway], d.refusals[verdict.Gateway]
 	// It may be this very ballot that has voted, and only a receipt tells.
 	doubted := verdict.Lone || verdict.Reason == api.Reason_REASON_ALREADY_VOTED
+	hasNoReceipt := false // which is not known once the poll's rows are dropped
 	if doubted || verdict.Reason == api.Reason_REASON_GONE {
 		asking, cancel := WithStallTimeout(ctx, graveWait)
 		defer cancel()
-		if proved, err := read(asking, d.client, d.fateFrom); err == nil {
+		proved, err := read(asking, d.client, d.fateFrom)
+		if err == nil {
 			return d.outcome(proved)
 		}
+		hasNoReceipt = api.ReasonOf(err) == api.Reason_REASON_NOT_FOUND
 	}
 	// A liar's reason must not stand against a true one whose proof is only slow to come.
 	for gateway, refusal := range d.refusals {
@@ -150,7 +153,7 @@ func (d *delivery) conclude(ctx context.Context, verdict *policy.Refusal) (*api.
 	switch {
 	case verdict.Lone:
 		return nil, fmt.Errorf("%w (this is the word of only one gateway, %s)", said, url)
-	case verdict.Reason == api.Reason_REASON_TOO_LATE, verdict.Reason == api.Reason_REASON_GONE && len(d.tickets.texts) > 0:
+	case verdict.Reason == api.Reason_REASON_TOO_LATE, verdict.Reason == api.Reason_REASON_GONE && hasNoReceipt && len(d.tickets.texts) > 0:
 		return nil, d.ended()
 	}
 	return nil, said

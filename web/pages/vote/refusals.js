@@ -9,7 +9,6 @@ const sameAs = {
   InvalidAnswer: "other",
   Overloaded: "Unavailable",
   WrongNetwork: "NotFound",
-  Gone: "TooLate",
 };
 
 /** Returns the end of a key in pages/words. */

@@ -34,7 +34,7 @@ const (
 type finding struct {
 	// receipt is that of whichever ballot took their turn.
 	receipt *api.Receipt
-	// bar is why none ever will.
+	// bar is why none ever will, or Gone if the ledger has dropped the poll's rows.
 	bar api.Reason
 }
 
@@ -49,6 +49,8 @@ func (f finding) refusal(who awaited.Voter, timely bool) error {
 		return api.Refuse(f.bar, "the roll of poll %d has no voter %d", who.Poll, who.Serial)
 	case f.bar == api.Reason_REASON_OVER_WEIGHT:
 		return api.Refuse(f.bar, "poll %d cannot count any more voters, or so much more weight", who.Poll)
+	case f.bar == api.Reason_REASON_GONE:
+		return api.Refuse(f.bar, "poll %d has outlived the retention, and the ledger no longer knows who voted in it", who.Poll)
 	case timely:
 		return api.Refuse(api.Reason_REASON_NOT_COUNTED, "the ballot came in time, but poll %d ended without it", who.Poll)
 	}
@@ -204,14 +206,17 @@ func (f finder) find(ctx context.Context, record *api.Job, voters []awaited.Vote
 	return findings, nil
 }
 
-// findByReceipts is for a poll past its retention, of which the ledger keeps only those.
+// findByReceipts is for a poll past its retention, of which the ledger keeps those at most.
 func (f finder) findByReceipts(ctx context.Context, voters []awaited.Voter) (findings []finding, err error) {
 	findings = make([]finding, len(voters))
 	for i, who := range voters {
 		findings[i].receipt, err = f.receipt(ctx, who)
-		if api.ReasonOf(err) == api.Reason_REASON_NOT_FOUND {
+		switch reason := api.ReasonOf(err); {
+		case reason == api.Reason_REASON_NOT_FOUND:
 			findings[i].bar = api.Reason_REASON_TOO_LATE
-		} else if err != nil {
+		case reason == api.Reason_REASON_GONE:
+			findings[i].bar = reason
+		case err != nil:
 			return nil, err
 		}
 	}
@@ -291,6 +296,8 @@ func (f *fates) agreedReceipt(request context.Context, who awaited.Voter, patien
 	switch {
 	case api.ReasonOf(err) == api.Reason_REASON_NOT_FOUND:
 		return nil, nil
+	case api.ReasonOf(err) == api.Reason_REASON_GONE:
+		return nil, finding{bar: api.Reason_REASON_GONE}.refusal(who, false)
 	case err != nil && errors.Is(ctx.Err(), context.Canceled):
 		return nil, limit.Overloaded("the requests that wait for an earlier receipt", 0)
 	case err != nil:

@@ -159,7 +159,7 @@ class Delivery {
     const [{ voter }, { evidence }] = [this.#parcel, this.#network];
     const fate = await call("GetFates", { job: voter.poll, serials: [voter.serial] }).then(
       (fates) => checked(() => evidence.fate(voter, fates)),
-      (error) => (error.reason === "Gone" ? "taken" : Promise.reject(error)), // receipts are kept for longer
+      (error) => (error.reason === "Gone" ? "taken" : Promise.reject(error)), // receipts may be kept for longer
     );
     if (!fate) throw new Refusal("NotFound", `the log that it shows does not decide the fate of voter ${voter.serial}`);
     if (fate !== "taken") return fate;
@@ -172,16 +172,20 @@ class Delivery {
     const [said, { signal }] = [this.#refusals.get(gateway), this.#options];
     // It may be this very ballot that has voted, and only a receipt tells.
     const isDoubted = isLone || reason === "AlreadyVoted";
+    let hasNoReceipt = false; // which is not known once the poll's rows are dropped
     if (isDoubted || reason === "Gone") {
       const ask = (/** @type {AbortSignal} */ signal) => this.#network.read((call) => this.#fateFrom(call), { signal });
-      const fate = await within(lastProofWaitMs, signal, ask).catch(() => signal?.throwIfAborted());
+      const fate = await within(lastProofWaitMs, signal, ask).catch((error) => {
+        hasNoReceipt = error?.reason === "NotFound";
+        signal?.throwIfAborted();
+      });
       if (fate) return this.#outcome(fate);
     }
     // The others' silence may have been this device's own. Asking for proof has waited for its link.
     if (isLone && this.#parcel.loneVerdicts++ === 0) return undefined;
     if (isDoubted && this.#reasons().some(canLogShow)) throw new Refusal("Unavailable", `what became of the ballot is not known yet: no gateway proves what it says (${this.#reasons().join(", ")})`);
     if (isLone) throw Object.assign(asLoneWord(said), { reasons: this.#reasons() });
-    throw reason === "TooLate" || (reason === "Gone" && this.#parcel.tickets.shown.length > 0) ? this.#ended() : said;
+    throw reason === "TooLate" || (reason === "Gone" && hasNoReceipt && this.#parcel.tickets.shown.length > 0) ? this.#ended() : said;
   }
 
   #reasons() {
