@@ -83,3 +83,25 @@ sorted, so all four peers' workers queued for the same 16 hashes, and each 16 wa
 Passing on has a price: if the claimed copy turns out to be damaged, nobody else will fetch that blob. At first the claimer then asked the other peers itself (1531f0d).
 A reviewer saw that a peer which was still writing the blob could deny it, and then list it while it was still claimed. So after any miss, the peers are now gone through again, one at a time.
 We did not try leaving all the syncing to the end, which would need another bound on the memory for claims.
+
+## How version 3 spreads and repairs blobs
+
+Keys, dealings, anchors and share proofs are blobs, named by SHA-256. A blob is durable on a majority before an
+entry names it. It is offered to all peers, over connections apart from raft's, and those that are free take it. In a
+burst, which is more than 16 MiB a second for long enough to get 4 MiB ahead, only as many may as make a majority. If a
+push fails or is overdue, after 30 to 250 ms, one more peer may take it. A write waits for peers that are slow, within its
+own 30 s, but gives up after 10 s if too many of them are failing.
+
+A replica names each blob that it is sent by hashing it. A push may carry a question for each blob, which is how attestations are
+collected: the response's header says that the blobs are durable, and the answers follow one by one. Another peer is asked in place of one that
+declines, answers falsely, or has not answered after 2 s. A share is put to one spare peer from the start.
+
+Blobs are appended to a segment file, up to 2 MiB at a time and past the page cache where the file system allows, with one fsync
+for all that was written meanwhile. Only a 20-byte location goes into Pebble, and each blob
+has a header from which that can be found again.
+
+The replicated state counts references to each blob. Applying an entry never waits for one: a replica
+fetches what it lacks a second or two later, and meanwhile serves it from a peer. That repair gives way to a burst for up to
+10 s a round, and keeps to 48 MiB a second, so for a while after a burst a blob is on a bare majority. A copy that fails its
+checksum, when it is read or scrubbed, is fetched again. A blob with no reference
+at any sweep (they are ten minutes apart, or less with a short retention) is dropped once the log's time has passed the expiry of any write that it was attested for, and segments that are half dead are rewritten.

@@ -220,3 +220,11 @@ In the failed `disks` next to no receipt was given for 38 s after all replicas w
 
 The `deadlines` runs were late only after all replicas were killed, and not after a cut or a pause. Where logs were kept, reading the folders took 0.9 to 1.2 s of the 2 at 80 ms, and 0.6 to 0.7 at 200.
 It had taken 0.2 s in `outages`. We did not find where that time goes, and **it is not mended**.
+
+## Round trips in version 3
+
+A leader that has heard no majority for 0.7 s sends no heartbeat, and after 1.2 s steps down and campaigns at once, which frees its followers. So when a cut of
+the whole ledger ends, the next entry commits within about three round trips. A stream that has not been read for 3 s is dialled again,
+which adds up to three more.
+
+After a power cut of all replicas, the first entry commits six and a half round trips after they start. Missing blobs add to that, and so does a slow disk: a start waits for about ten syncs in a row, and the election and each entry for two more.

@@ -57,3 +57,21 @@ disk wiped before the repair: 132 cases. All ended serving, with no reset, and e
 - A condemned replica's log is copied only at a gate. If the others are open, lag and lack a quorum, one of them must be restarted. The condemned one's log says so.
 - Tables are read through the page cache.
 - Two copies of the state that are damaged in different places are not merged. Their histories are.
+
+## When version 3 rebuilds a database
+
+| Damaged or missing | What happens |
+|---|---|
+| a blob | it is fetched again. One that cannot be read is kept until then, and counts as missing, also after a restart |
+| `SNAPSHOT` | the leader is asked for a savepoint. It waits twice as long after each that did not help that replica. If a peer needs the file first, one bad block is made again from `SNAPSHOT.parity`. With worse damage, and too few that can run without it, it takes a reset, which loses nothing |
+| `PROMISES` | it is written again. If it cannot be read, and the database does not open either, the start fails and changes nothing |
+| the database, where the replica can work without it | `damaged` is 1. It serves on, until enough others are serving and level with it, and one of them is sound. Then it rebuilds |
+| the database, where it cannot | it starts again as *condemned*: `damaged` is 1, and it stays at the gate, where others can copy from it. It rebuilds once another replica is sound, and the gate would open without its log |
+| the database, so that it does not open at two tries, or even a condemned one fails | it rebuilds at once. Until it has begun to copy, each start tries one that did not open again, and its snapshot is kept |
+
+To *rebuild*, the process starts itself again, moves the database to `db.corrupt`, finds its blobs again from their headers, and copies the
+rest at the gate. A lone replica has nobody to copy from: it serves on if it can, and otherwise stops.
+
+Pebble opens without complaint on a write-ahead log or manifest that is cut short. So writes and the application's commits are numbered, and `PROMISES`, which is
+synced before any peer is told of a write, repeats the last write's number, the vote and the log's end. A database with a gap, or behind that file, is damaged. The file also shows the gate what a lost database
+had acknowledged. That is why three replicas recover by themselves from one lost database and one lost disk, provided that the third has all that the first had.

@@ -68,3 +68,10 @@ On the leader, the six signatures of each certificate are the largest cost, at 2
 
 With the quorum check taken out of `GetAccount` alone, Porcupine rejects the history of `TestProcessesUnderFaults`.
 `TestTheBankModelCanFail` holds the model to four histories that it must reject.
+
+## Why version 3 verifies few proofs
+
+The pool runs shares first, then dealings and anchors, which never take more than three quarters of the
+processors. A poll needs only t dealings and t shares, so a replica lets in no more than are still missing; the
+rest wait, and are usually refused as `TooLate` unverified. An operator that has sent a bad proof keeps nobody
+waiting, and its attachments are stored only after they are verified.

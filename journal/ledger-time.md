@@ -38,3 +38,14 @@ reported, and the start of a longer one can be reported up to half a second late
 
 `TestOneWrongClockMovesNothing`, `TestOutagesAreMarked` and `TestDeadlinesFireWithNoTraffic` in
 `internal/node/ledger/replica/core` check these in simulated time.
+
+## When version 3's leader stops stamping
+
+Nor does it stamp anything while fewer than Q replicas are through the gate and answering, for nothing could be cosigned. One whose
+log or floor has been syncing for a second says so, and does not count. Nor does one that takes longer than that to apply what it had when its gate opened, or that is two seconds behind in
+applying, and if it leads it hands over. So the ledger waits for a slow signer that it needs. While some poll's members have under 6 s for their part, a leader that is not starved bears with only two thirds of a second of that lag. The leader then appends only the gate's markers, which have no stamp. After 1.5 s of that,
+if another replica says that it hears enough signers, the leader hands over to it. Otherwise it stays, and an outage of any length adds nothing to the log.
+
+A replica whose log, database, blobs or floor has kept it waiting for 5 s is *stuck*. It answers no client, gives up the lead, and says so on `/readyz` and in `doctor`, until the disk goes on.
+A gateway does not wait for that: it sends a bundle to a second replica after 1 s. The replica itself sends writers on once it has spent a second on an entry that the others have committed, or that Q of them have applied.
+If it is the blobs, it answers no poll of a peer's gate either, and so counts there as down. The gate also tries to do without a peer that answers, and then fails to give its blobs.

@@ -57,3 +57,19 @@ checkpoint of all that it had applied. In 6,000 more, a liar sent random message
 ## What remains
 
 A liar can fill its peers' disks. Two replicas have no majority of clocks, so one wrong clock can stop them; the simulation gives that size none.
+
+## What a liar may send in version 3, and why it does no harm
+
+| A peer sends | It is |
+|---|---|
+| a kind of raft message that replicas do not exchange, or entries that are out of order, too large or too many | refused |
+| a term above 2^32 plus the milliseconds since 1970 | refused, so there is always a next term |
+| a commit index or an acknowledgement beyond this replica's log | refused |
+| an entry stamped in the future | refused, by raft's way or the gate's |
+| an entry that cannot be read | stored, and skipped by every replica |
+| another command under this replica's proposal id | applied, but its result is not given to the proposer |
+| a clock reading | only one vote: the estimate stays between honest clocks |
+| a snapshot of its own making | refused: it lacks Q signatures |
+| an address that is over 259 bytes, or not printable ASCII | ignored; a barred replica's address is forgotten |
+| pushes that it does not finish; requests whose replies it does not read | held to 192 MiB; to 64 MiB of blobs, one list and one snapshot; and to 4,096 requests |
+| word that this process has been replaced | believed only from a majority |

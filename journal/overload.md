@@ -73,3 +73,30 @@ While every replica is down, 2,000 operators spend four cores or more on trying 
 A probe that is lost, and not just late, is given up when its server moves, or answers a later request. If no request goes there, because
 other servers are well or because the probe is a voter's of a gateway, it can still keep its server last in line for 8 s. And one replica's word
 that it is swamped slows a caller's leaving of any replica, for up to 5 s. Both were found by reading, and not measured.
+
+## How the ledger's pacing was tuned in version 3
+
+Each draw sets a committee to work, and brings megabytes of dealings. So the leader holds draws back while a window's
+worth of dealings is on its way. The window is counted in slices, of which a poll at 6 of 10 has 60. It begins at 800, and
+widens to 2,000 unless the leader *lags*: has to wait 15 ms for a processor. Then it narrows, as far as 240. Beyond a round
+trip of 15 ms it grows in proportion. A poll that has lacked dealings for 10 s no longer counts. No poll is held for more than
+three quarters of its draw window (two minutes by default) or of its time to the close, or for more than half if that is under
+20 s. But while the leader lags, a poll with over 20 s to spare waits for room until its deadline: to draw more would make no keys at all. Its key window begins only at the draw.
+
+Gateways send bundles to the leader, and after a second to another replica too.
+A gateway has at most 512 under way. Of those that it has checked, a replica works on as many as it has taken in the last second, or 128. The rest wait there, by turns among the allowances and their callers, and if they wait 2 s it is swamped.
+
+A replica serves its peers first, and beats, the log's streams, and the network's own bundles and totals. While more goroutines are ready to run than four to a processor, other requests wait
+in a queue, where they cost no processor time, and callers take turns. The metrics `lag_seconds` and `requests_waiting` show both.
+A replica that lags by 25 ms with 200 waiting or watching is *swamped*, and says so in `GetStatus` and in its watches. Operators and gateways
+then bear six times as long with its silence before they ask another, and probe it only after 4 s of that. It calls spares later, and has 20 s in place of 2
+to catch up before it ends its watches. A replica that dies is still left at once.
+An operator leaves a replica that is silent, or fails a probe, only for one that has just passed a probe, or after 30 s; and not while its watch waits to begin at a swamped one.
+Nor, for two minutes, while the polls that its watch begins with are still arriving over a slow link.
+While the ledger is swamped it sends each heartbeat only once. New connections' handshakes wait in the queue too, but for those of peers, and callers wait 30 s for one, or 5 s if the machine stops answering.
+
+To be swamped excuses no member. A swamped replica sends probes the way of a share: through the queue, to a processor, and to a quorum. While each takes over 2 s it is out of touch, and serves nobody.
+A *jam* counts the same: sealed polls lack 200 shares or more, the replica has been swamped since they closed, and 20 more of their shares come at least every 10 s. Members' shares then stand in a queue. Strangers cannot make shares lack, and dead committees send none.
+Once k have served nobody, or been jammed, for 5 s the leader logs that each second, and the rules count it as an outage.
+
+`AwaitNeed` tells a poll's spare members when it is stuck, and not just queued. This is advice: after 3 s they go uncalled.
