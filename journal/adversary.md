@@ -65,3 +65,32 @@ and compaction makes a saw of the disk. Its limits were set before the first run
 
 Two things had to change in the ledger before there was anything to measure. Pebble's cache is in the Go heap and fills for a
 long time, so the replica now reports it. And blobs were swept only every ten minutes, whatever the retention.
+
+## The acts in version 3
+
+| Act | The liar | What must be seen |
+|---|---|---|
+| `commands` | commits rubbish, a transfer, a cancellation, an epoch key and bundles that their authors did not sign, an away list and a known beacon | every honest replica logs the same refusal at the same entry, and names the liar |
+| `key` | deals in a member's name; swaps a true dealing's key part and slices, and a share's value; forges totals, and commits a second one | the same, and no honest replica attests a forgery. The poll keeps its first total, and gives its voters' result |
+| `slices` | gives members a slice of its own making, and one from another poll | they refuse both, and open neither |
+| `polls` | invents a poll, and says that a true one has closed, on a total of its choosing | no member gives a share |
+| `erasure` | tells members that their poll has ended and that they have left | no key is erased |
+| `voters` | has a gateway show a false key and a false receipt | a client takes neither with fewer than Q signers |
+| `authors`, `refusals` | refuses transfers that it makes. Its box refuses good ballots; as leader it drops their bundles, gives false verdicts, and shows a false seal | the author is told the truth, and the voters get receipts |
+| `rows` | sends gateways false rows beside a true leaf | the voter gets a receipt |
+| `seal` | forges and alters an honest gateway's beats, and gives late voters false tickets | the beats are refused, and the voters stay late. Only a ticket that the liars' gateway has backdated gets a ballot counted |
+| `memory` | begins a gigabyte of pushes, and finishes none | the honest replica grows by under half of that |
+| `denials` | says that a counted ballot was not | its voter is never told so |
+| `cache` | puts a false stage in the answer that gateways keep of a poll | once it stops, a voter gets a receipt |
+| `address` | says that its address is 20,000 letters, or not text | no honest replica repeats it, and the ledger goes on |
+| `censorship` | drops one voter's bundles; in a second poll, also the beats that await that voter | the voter is not counted, and is told so. The first result is marked as cut short, and the second warns |
+| `time` | stamps entries a century ahead | no honest replica stores them |
+| `snapshot` | gives a lagging replica a state in which it owns the treasury | it is refused, and another replica's is taken |
+| `split` | has one replica count a ballot in a poll that the others see cancelled | at 4 of 5 that history gets no checkpoint. At 2 of 3 it does, and the audit names the liar |
+| `judgement` | | every node runs, no money has moved, and the whole log's audit passes |
+| `controls`, `last-controls` | is given the signatures that it lacked | the transfer, the bundle, the key part, the away list and the invented poll all get through |
+| `away` | says that it is swamped, and sits on heartbeats | no operator is marked away |
+| `epochs` | tells members that the ledger has their notes of stored slices | they erase their old epoch keys all the same |
+| `totals` | sends one member 1.2 GB of invented polls | it keeps to its memory |
+| `shares` | refuses shares for 28 s of a window of 45 | the poll completes |
+| `sweep` | has an accomplice's epoch key attested, and registers it two sweeps later | a poll that draws the accomplice gets its key |

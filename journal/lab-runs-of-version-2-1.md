@@ -5,7 +5,7 @@ Some had a compiler or another small network beside them. The builds were made w
 
 ## The new attacks, against version 2.0
 
-Each fails on 0762436, and for the reason that it was written for. [The manual](../docs/lab.md#raids) says what they do.
+Each fails on 0762436, and for the reason that it was written for. [Another entry](lab-faults-and-load.md) says what they do.
 
 | Raid | Version 2.0 | Version 2.1 |
 |---|---|---|
