@@ -52,7 +52,7 @@ The fourth passed, but the machine was also calmer, and calmer under attack than
 The 28 s are the observers' check, and not the tally. All ten ask from one address, which under attack had 1/257 of a gateway's rate. Downloads have since got a rate of their own,
 and what is left unread another, and the check now takes about 0.03 s. The review's attacks were not run again on version 1.
 
-[The manual](../docs/limits.md#measured) has the final runs. The first of those failed as the third above did, at a load average of 143. All its slow receipts fell in one spell of 3.8 s, at both gateways, in which ballots
+[The last section](#all-the-sieges-runs-on-version-20) has the final runs. The first of those failed as the third above did, at a load average of 143. All its slow receipts fell in one spell of 3.8 s, at both gateways, in which ballots
 were told "in line" within 10 ms, the nodes used no more CPU than usual, and answers came in three lumps. That looks like a disk that others were using, but nothing was watching the disk. In the next run on that machine
 a separate process synced a file twenty times a second. It stalled for 0.15 to 0.3 s during each of the four slow spells after the attack's first seconds. On a quiet machine six sieges had no spell: the slowest receipt took 0.37 s.
 So we blame the machine, without proof for that one run.
@@ -72,3 +72,16 @@ git grep -E 'time\.(Microsecond|Millisecond|Second|Minute|Hour)\b' -- '*.go' ':!
 
 It gives 248 for version 1 and 247 now; in the gateway, 44 and 13. A last pass through the list found only seven that were another's twin: the spacing of log lines, a watch's pauses and keepalive, and one timeout.
 Most of the rest are the replica's, the clients' and the pacing of a rush. Many have equal values and different reasons, and one name for those would lower the count and explain nothing. To reach 120, mechanisms must go.
+
+## All the siege's runs on version 2.0
+
+These runs are of version 2.0 (about 8951c76), on ten cores of an AMD EPYC, with the real limits. Version 2.1 (e750ed01) passed the whole siege once, on ten cores. Each run had 10 of 10 honest polls complete and lost none of their 3,420 ballots, while some 111,000 of the attackers' requests and connections were refused or cut off.
+
+| Machine | Runs | Receipt p99, s | With no attack | Peak MiB: replica; gateway; operator | An observer's check, s | Verdict |
+|---|--:|--:|--:|--:|--:|---|
+| quiet | 6 | 0.248 to 0.256 | 0.246 to 0.258 | 1,115; 801; 120 | 0.11 at most | passes |
+| crowded with other work | 1 | **2.43** | 0.248 | 1,104; 802; 143 | 0.03 | **fails**, on one spell of four seconds |
+| crowded, on eight cores, with `--read` | 1 | 1.04 | 1.24 | 834; 706; 120 | 0.02 | passes, but its p99 says little |
+
+The requester's 10,000 coins bought 13 polls. With `--read` the attackers take all that they ask for.
+`upgrade` completed 25 of 25 polls and lost none of 1,560 ballots, in one run. In that, and in one each of `rush`, `line` and `gateway-at-close`, no node logged `a caller has reached a limit`.

@@ -45,3 +45,24 @@ A flood of small polls still gets dear: 100 million coins buy 4,515, and take th
 
 **Not chosen.** A charge for the room that was used, with a refund of the rest, would be cheaper for polls with a low turnout. It needs a second settlement, and lets a flood book room for nothing.
 **Not solved.** Nothing mints coins, so these prices last about thirteen years. `doubling-member-gib` still counts by the operator, though operators no longer keep ballots.
+
+## What each default price bounds in version 3
+
+| What | Who can use it | Bound | Price | Refused as |
+|---|---|---|---|---|
+| Open polls | any account | 10,000 | the charge doubles with every 500 | `NetworkFull`, with when the first ends |
+| Ballots a second at a close | any account | `capacity` | the poll's charge | `NetworkFull`, with a closing time that fits |
+| A replica's disk, for a poll's dealings, proofs and rows | any account | what the request's committee and voters allow | 10 a MiB and month, doubling with every 1,024 GiB booked | `Underpaid`, `InsufficientFunds` |
+| A box's disk, for a poll's ballots | any account | a copy of each that its voters may cast; and a quota for each gateway, of those that the ledger has not taken | 10 a GiB and month, doubling with every 512 GiB booked for each operator | `Underpaid`, `InsufficientFunds` |
+| Members' work, and the beats of a request's own gateways | any account | 32 members, 4 own gateways, 90 days | the least fee; each gateway adds to the charge | `Underpaid` |
+| Draws, to choose a committee | any account | none | 100 or more each; `odds` adds it up | `InsufficientFunds` |
+| The log, by transfers, registering, raising a stake and handing over | any account; a leaver | none | 1 each | `InsufficientFunds` |
+| The log, by rotating keys | an operator | none | free once in six hours, with three to spare; then 1 | `InsufficientFunds` |
+| The log, by changing a roll | its registrar | none | 1 for each link that is replaced, beyond those that a poll has prepaid | `InsufficientFunds` |
+| Standing rolls, which replicas keep in memory | any account | none | 100, doubling with every 8,192 | `InsufficientFunds` |
+| The log, by going away and coming back | an operator | two leaves in each away time | free | |
+| Remembered answers, of refused writes too | any key | 262,144, and then only for the richer; ten minutes each, and twenty for the nonce of a request that was made | free, and rationed if refused | `Overloaded` |
+| Accounts that hold money, which replicas keep in memory | any account | what the money allows: about 2 million for 100 million coins | 1, doubling with every 262,144 | `InsufficientFunds` |
+| Places in the registry | any account | 50,000 | a stake of 1,000, held for a week after leaving | `NotAllowed` |
+| Seats, by an operator that does no work | an operator | three misses; then set aside | earns nothing | |
+| Changes of settings and eras; editions | Q keepers; Q replicas | one for each number | free | `BadSignature` |
