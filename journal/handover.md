@@ -46,3 +46,20 @@ The guess had been that the gate and the election would be most of it. They take
 
 - Requests were held back only by those who stay. Gateways took them to the leaver, and a stream of 25 a second put the charter off until it ended. The leavers are now given the charter too.
 - Bundles that were under way, and late copies of the charter, follow it in the log. They were reported as commands that no honest replica sends, which raises an alert. For five seconds after a charter or a start, they are now refused in silence. Checking them in the era before failed, since the state no longer has a leaver's boxes.
+
+## The files that it keeps, and the simulated pause of each kind
+
+| File | Has | Until |
+|---|---|---|
+| `handover-PLAN.key`, `.dealt` | the ceremony's secret | its last round |
+| `beacon-PLAN.key` | the share of the next era's beacon. A replica uses whichever share its era names | `handover finish` after the handover that follows |
+| `handover.json` | the charter that the keeper has joined | the next ceremony |
+
+A ceremony that is given up leaves its files, which sign for nothing.
+
+| Handover | Seconds |
+|---|--:|
+| one of four retires; the same with two shards apart | 2.0 to 2.1; 2.4 |
+| one of four is lost, or is stolen and barred | 1.7 to 2.1 |
+| from one keeper to four, to five, to seven | 1.8 to 2.7 |
+| one or two of seven retire | 1.7 to 2.0 |
