@@ -124,6 +124,9 @@ func (s *JobSpec) GroupNames() []string {
 // Boxed reports whether the job's ballots go to boxes, as all do from edition 3 on.
 func (j *Job) Boxed() bool { return j.Spec().GetVersion() != 0 || j.GetCarried() != nil }
 
+// Locked reports whether the result needs its organiser's release. It says nothing of whether that has come.
+func (s *JobSpec) Locked() bool { return len(s.GetLockKey()) > 0 }
+
 // RollID returns the roll that the job's passes name.
 func (j *Job) RollID() uint64 { return cmp.Or(j.Spec().GetRoll(), j.GetId()) }
 

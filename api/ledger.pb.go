@@ -118,6 +118,95 @@ func (x *SubmitResponse) GetOutcome() *Outcome {
 	return nil
 }
 
+type GetReleaseRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetReleaseRequest) Reset() {
+	*x = GetReleaseRequest{}
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetReleaseRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetReleaseRequest) ProtoMessage() {}
+
+func (x *GetReleaseRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetReleaseRequest.ProtoReflect.Descriptor instead.
+func (*GetReleaseRequest) Descriptor() ([]byte, []int) {
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *GetReleaseRequest) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+type GetReleaseResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The job's Unlocked. It is unset while there is none.
+	Proof         *LogProof `protobuf:"bytes,1,opt,name=proof,proto3" json:"proof,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetReleaseResponse) Reset() {
+	*x = GetReleaseResponse{}
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetReleaseResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetReleaseResponse) ProtoMessage() {}
+
+func (x *GetReleaseResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetReleaseResponse.ProtoReflect.Descriptor instead.
+func (*GetReleaseResponse) Descriptor() ([]byte, []int) {
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *GetReleaseResponse) GetProof() *LogProof {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
+}
+
 type GetFatesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Job   uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
@@ -129,7 +218,7 @@ type GetFatesRequest struct {
 
 func (x *GetFatesRequest) Reset() {
 	*x = GetFatesRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[2]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -141,7 +230,7 @@ func (x *GetFatesRequest) String() string {
 func (*GetFatesRequest) ProtoMessage() {}
 
 func (x *GetFatesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[2]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -154,7 +243,7 @@ func (x *GetFatesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFatesRequest.ProtoReflect.Descriptor instead.
 func (*GetFatesRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{2}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GetFatesRequest) GetJob() uint64 {
@@ -190,7 +279,7 @@ type GetFatesResponse struct {
 
 func (x *GetFatesResponse) Reset() {
 	*x = GetFatesResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[3]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -202,7 +291,7 @@ func (x *GetFatesResponse) String() string {
 func (*GetFatesResponse) ProtoMessage() {}
 
 func (x *GetFatesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[3]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -215,7 +304,7 @@ func (x *GetFatesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFatesResponse.ProtoReflect.Descriptor instead.
 func (*GetFatesResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{3}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GetFatesResponse) GetProof() *LogProof {
@@ -254,7 +343,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[4]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -266,7 +355,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[4]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -279,7 +368,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{4}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 type GetStatusResponse struct {
@@ -322,7 +411,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[5]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -334,7 +423,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[5]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -347,7 +436,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{5}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetStatusResponse) GetNetwork() []byte {
@@ -501,7 +590,7 @@ type Horizon struct {
 
 func (x *Horizon) Reset() {
 	*x = Horizon{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[6]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -513,7 +602,7 @@ func (x *Horizon) String() string {
 func (*Horizon) ProtoMessage() {}
 
 func (x *Horizon) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[6]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -526,7 +615,7 @@ func (x *Horizon) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Horizon.ProtoReflect.Descriptor instead.
 func (*Horizon) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{6}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Horizon) GetJob() uint64 {
@@ -553,7 +642,7 @@ type GetSettingsRequest struct {
 
 func (x *GetSettingsRequest) Reset() {
 	*x = GetSettingsRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[7]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -565,7 +654,7 @@ func (x *GetSettingsRequest) String() string {
 func (*GetSettingsRequest) ProtoMessage() {}
 
 func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[7]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -578,7 +667,7 @@ func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettingsRequest.ProtoReflect.Descriptor instead.
 func (*GetSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{7}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetSettingsRequest) GetChallenge() []byte {
@@ -601,7 +690,7 @@ type GetSettingsResponse struct {
 
 func (x *GetSettingsResponse) Reset() {
 	*x = GetSettingsResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[8]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -613,7 +702,7 @@ func (x *GetSettingsResponse) String() string {
 func (*GetSettingsResponse) ProtoMessage() {}
 
 func (x *GetSettingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[8]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -626,7 +715,7 @@ func (x *GetSettingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettingsResponse.ProtoReflect.Descriptor instead.
 func (*GetSettingsResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{8}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetSettingsResponse) GetProof() *LogProof {
@@ -653,7 +742,7 @@ type GetQuoteRequest struct {
 
 func (x *GetQuoteRequest) Reset() {
 	*x = GetQuoteRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[9]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -665,7 +754,7 @@ func (x *GetQuoteRequest) String() string {
 func (*GetQuoteRequest) ProtoMessage() {}
 
 func (x *GetQuoteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[9]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -678,7 +767,7 @@ func (x *GetQuoteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetQuoteRequest.ProtoReflect.Descriptor instead.
 func (*GetQuoteRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{9}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetQuoteRequest) GetSpec() *JobSpec {
@@ -698,7 +787,7 @@ type GetQuoteResponse struct {
 
 func (x *GetQuoteResponse) Reset() {
 	*x = GetQuoteResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[10]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -710,7 +799,7 @@ func (x *GetQuoteResponse) String() string {
 func (*GetQuoteResponse) ProtoMessage() {}
 
 func (x *GetQuoteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[10]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -723,7 +812,7 @@ func (x *GetQuoteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetQuoteResponse.ProtoReflect.Descriptor instead.
 func (*GetQuoteResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{10}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetQuoteResponse) GetLeastFee() uint64 {
@@ -749,7 +838,7 @@ type GetAccountRequest struct {
 
 func (x *GetAccountRequest) Reset() {
 	*x = GetAccountRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[11]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -761,7 +850,7 @@ func (x *GetAccountRequest) String() string {
 func (*GetAccountRequest) ProtoMessage() {}
 
 func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[11]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -774,7 +863,7 @@ func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountRequest.ProtoReflect.Descriptor instead.
 func (*GetAccountRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetAccountRequest) GetAccount() []byte {
@@ -793,7 +882,7 @@ type GetAccountResponse struct {
 
 func (x *GetAccountResponse) Reset() {
 	*x = GetAccountResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[12]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -805,7 +894,7 @@ func (x *GetAccountResponse) String() string {
 func (*GetAccountResponse) ProtoMessage() {}
 
 func (x *GetAccountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[12]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -818,7 +907,7 @@ func (x *GetAccountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountResponse.ProtoReflect.Descriptor instead.
 func (*GetAccountResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetAccountResponse) GetBalance() uint64 {
@@ -840,7 +929,7 @@ type GetOperatorRequest struct {
 
 func (x *GetOperatorRequest) Reset() {
 	*x = GetOperatorRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[13]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -852,7 +941,7 @@ func (x *GetOperatorRequest) String() string {
 func (*GetOperatorRequest) ProtoMessage() {}
 
 func (x *GetOperatorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[13]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -865,7 +954,7 @@ func (x *GetOperatorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOperatorRequest.ProtoReflect.Descriptor instead.
 func (*GetOperatorRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetOperatorRequest) GetIdentity() []byte {
@@ -900,7 +989,7 @@ type GetOperatorResponse struct {
 
 func (x *GetOperatorResponse) Reset() {
 	*x = GetOperatorResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[14]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -912,7 +1001,7 @@ func (x *GetOperatorResponse) String() string {
 func (*GetOperatorResponse) ProtoMessage() {}
 
 func (x *GetOperatorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[14]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -925,7 +1014,7 @@ func (x *GetOperatorResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOperatorResponse.ProtoReflect.Descriptor instead.
 func (*GetOperatorResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetOperatorResponse) GetOperator() *Operator {
@@ -953,7 +1042,7 @@ type ListOperatorsRequest struct {
 
 func (x *ListOperatorsRequest) Reset() {
 	*x = ListOperatorsRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[15]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -965,7 +1054,7 @@ func (x *ListOperatorsRequest) String() string {
 func (*ListOperatorsRequest) ProtoMessage() {}
 
 func (x *ListOperatorsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[15]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -978,7 +1067,7 @@ func (x *ListOperatorsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOperatorsRequest.ProtoReflect.Descriptor instead.
 func (*ListOperatorsRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListOperatorsRequest) GetPage() []byte {
@@ -1006,7 +1095,7 @@ type ListOperatorsResponse struct {
 
 func (x *ListOperatorsResponse) Reset() {
 	*x = ListOperatorsResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[16]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1018,7 +1107,7 @@ func (x *ListOperatorsResponse) String() string {
 func (*ListOperatorsResponse) ProtoMessage() {}
 
 func (x *ListOperatorsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[16]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1031,7 +1120,7 @@ func (x *ListOperatorsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOperatorsResponse.ProtoReflect.Descriptor instead.
 func (*ListOperatorsResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListOperatorsResponse) GetOperators() []*Operator {
@@ -1069,7 +1158,7 @@ type GetJobRequest struct {
 
 func (x *GetJobRequest) Reset() {
 	*x = GetJobRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[17]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1081,7 +1170,7 @@ func (x *GetJobRequest) String() string {
 func (*GetJobRequest) ProtoMessage() {}
 
 func (x *GetJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[17]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1094,7 +1183,7 @@ func (x *GetJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetJobRequest.ProtoReflect.Descriptor instead.
 func (*GetJobRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetJobRequest) GetId() uint64 {
@@ -1174,7 +1263,7 @@ type GetJobResponse struct {
 
 func (x *GetJobResponse) Reset() {
 	*x = GetJobResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[18]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1186,7 +1275,7 @@ func (x *GetJobResponse) String() string {
 func (*GetJobResponse) ProtoMessage() {}
 
 func (x *GetJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[18]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1199,7 +1288,7 @@ func (x *GetJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetJobResponse.ProtoReflect.Descriptor instead.
 func (*GetJobResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetJobResponse) GetJob() *Job {
@@ -1275,7 +1364,7 @@ type ListJobsRequest struct {
 
 func (x *ListJobsRequest) Reset() {
 	*x = ListJobsRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[19]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1287,7 +1376,7 @@ func (x *ListJobsRequest) String() string {
 func (*ListJobsRequest) ProtoMessage() {}
 
 func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[19]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1300,7 +1389,7 @@ func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsRequest.ProtoReflect.Descriptor instead.
 func (*ListJobsRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListJobsRequest) GetBefore() uint64 {
@@ -1377,7 +1466,7 @@ type ListJobsResponse struct {
 
 func (x *ListJobsResponse) Reset() {
 	*x = ListJobsResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[20]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1389,7 +1478,7 @@ func (x *ListJobsResponse) String() string {
 func (*ListJobsResponse) ProtoMessage() {}
 
 func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[20]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1402,7 +1491,7 @@ func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsResponse.ProtoReflect.Descriptor instead.
 func (*ListJobsResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListJobsResponse) GetJobs() []*Job {
@@ -1453,7 +1542,7 @@ type WatchJobsRequest struct {
 
 func (x *WatchJobsRequest) Reset() {
 	*x = WatchJobsRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[21]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1465,7 +1554,7 @@ func (x *WatchJobsRequest) String() string {
 func (*WatchJobsRequest) ProtoMessage() {}
 
 func (x *WatchJobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[21]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1478,7 +1567,7 @@ func (x *WatchJobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchJobsRequest.ProtoReflect.Descriptor instead.
 func (*WatchJobsRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *WatchJobsRequest) GetIds() []uint64 {
@@ -1557,7 +1646,7 @@ type WatchPart struct {
 
 func (x *WatchPart) Reset() {
 	*x = WatchPart{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[22]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1569,7 +1658,7 @@ func (x *WatchPart) String() string {
 func (*WatchPart) ProtoMessage() {}
 
 func (x *WatchPart) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[22]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1582,7 +1671,7 @@ func (x *WatchPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchPart.ProtoReflect.Descriptor instead.
 func (*WatchPart) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *WatchPart) GetRevision() uint64 {
@@ -1629,7 +1718,7 @@ type WatchJobsResponse struct {
 
 func (x *WatchJobsResponse) Reset() {
 	*x = WatchJobsResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[23]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1641,7 +1730,7 @@ func (x *WatchJobsResponse) String() string {
 func (*WatchJobsResponse) ProtoMessage() {}
 
 func (x *WatchJobsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[23]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1654,7 +1743,7 @@ func (x *WatchJobsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchJobsResponse.ProtoReflect.Descriptor instead.
 func (*WatchJobsResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *WatchJobsResponse) GetUpdates() []*WatchJobsResponse_Update {
@@ -1730,7 +1819,7 @@ type AwaitNeedRequest struct {
 
 func (x *AwaitNeedRequest) Reset() {
 	*x = AwaitNeedRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[24]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1742,7 +1831,7 @@ func (x *AwaitNeedRequest) String() string {
 func (*AwaitNeedRequest) ProtoMessage() {}
 
 func (x *AwaitNeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[24]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1755,7 +1844,7 @@ func (x *AwaitNeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitNeedRequest.ProtoReflect.Descriptor instead.
 func (*AwaitNeedRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *AwaitNeedRequest) GetJob() uint64 {
@@ -1782,7 +1871,7 @@ type AwaitNeedResponse struct {
 
 func (x *AwaitNeedResponse) Reset() {
 	*x = AwaitNeedResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[25]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1794,7 +1883,7 @@ func (x *AwaitNeedResponse) String() string {
 func (*AwaitNeedResponse) ProtoMessage() {}
 
 func (x *AwaitNeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[25]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1807,7 +1896,7 @@ func (x *AwaitNeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitNeedResponse.ProtoReflect.Descriptor instead.
 func (*AwaitNeedResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *AwaitNeedResponse) GetMissing() uint32 {
@@ -1830,7 +1919,7 @@ type ListBatchesRequest struct {
 
 func (x *ListBatchesRequest) Reset() {
 	*x = ListBatchesRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[26]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1842,7 +1931,7 @@ func (x *ListBatchesRequest) String() string {
 func (*ListBatchesRequest) ProtoMessage() {}
 
 func (x *ListBatchesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[26]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1855,7 +1944,7 @@ func (x *ListBatchesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBatchesRequest.ProtoReflect.Descriptor instead.
 func (*ListBatchesRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListBatchesRequest) GetJob() uint64 {
@@ -1897,7 +1986,7 @@ type ListBatchesResponse struct {
 
 func (x *ListBatchesResponse) Reset() {
 	*x = ListBatchesResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[27]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1909,7 +1998,7 @@ func (x *ListBatchesResponse) String() string {
 func (*ListBatchesResponse) ProtoMessage() {}
 
 func (x *ListBatchesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[27]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1922,7 +2011,7 @@ func (x *ListBatchesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBatchesResponse.ProtoReflect.Descriptor instead.
 func (*ListBatchesResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListBatchesResponse) GetBatches() []*Batch {
@@ -1952,7 +2041,7 @@ type ListRowsRequest struct {
 
 func (x *ListRowsRequest) Reset() {
 	*x = ListRowsRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[28]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1964,7 +2053,7 @@ func (x *ListRowsRequest) String() string {
 func (*ListRowsRequest) ProtoMessage() {}
 
 func (x *ListRowsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[28]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1977,7 +2066,7 @@ func (x *ListRowsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRowsRequest.ProtoReflect.Descriptor instead.
 func (*ListRowsRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListRowsRequest) GetJob() uint64 {
@@ -2014,7 +2103,7 @@ type ListRowsResponse struct {
 
 func (x *ListRowsResponse) Reset() {
 	*x = ListRowsResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[29]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2026,7 +2115,7 @@ func (x *ListRowsResponse) String() string {
 func (*ListRowsResponse) ProtoMessage() {}
 
 func (x *ListRowsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[29]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2039,7 +2128,7 @@ func (x *ListRowsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRowsResponse.ProtoReflect.Descriptor instead.
 func (*ListRowsResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListRowsResponse) GetRows() []*RowProof {
@@ -2074,7 +2163,7 @@ type GetRollRequest struct {
 
 func (x *GetRollRequest) Reset() {
 	*x = GetRollRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[30]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2086,7 +2175,7 @@ func (x *GetRollRequest) String() string {
 func (*GetRollRequest) ProtoMessage() {}
 
 func (x *GetRollRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[30]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2099,7 +2188,7 @@ func (x *GetRollRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRollRequest.ProtoReflect.Descriptor instead.
 func (*GetRollRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetRollRequest) GetId() uint64 {
@@ -2127,7 +2216,7 @@ type GetRollResponse struct {
 
 func (x *GetRollResponse) Reset() {
 	*x = GetRollResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[31]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2139,7 +2228,7 @@ func (x *GetRollResponse) String() string {
 func (*GetRollResponse) ProtoMessage() {}
 
 func (x *GetRollResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[31]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2152,7 +2241,7 @@ func (x *GetRollResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRollResponse.ProtoReflect.Descriptor instead.
 func (*GetRollResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetRollResponse) GetRoll() *VoterRoll {
@@ -2180,7 +2269,7 @@ type GetReceiptRequest struct {
 
 func (x *GetReceiptRequest) Reset() {
 	*x = GetReceiptRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[32]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2192,7 +2281,7 @@ func (x *GetReceiptRequest) String() string {
 func (*GetReceiptRequest) ProtoMessage() {}
 
 func (x *GetReceiptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[32]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2205,7 +2294,7 @@ func (x *GetReceiptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReceiptRequest.ProtoReflect.Descriptor instead.
 func (*GetReceiptRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetReceiptRequest) GetJob() uint64 {
@@ -2238,7 +2327,7 @@ type GetReceiptResponse struct {
 
 func (x *GetReceiptResponse) Reset() {
 	*x = GetReceiptResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[33]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2250,7 +2339,7 @@ func (x *GetReceiptResponse) String() string {
 func (*GetReceiptResponse) ProtoMessage() {}
 
 func (x *GetReceiptResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[33]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2263,7 +2352,7 @@ func (x *GetReceiptResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReceiptResponse.ProtoReflect.Descriptor instead.
 func (*GetReceiptResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetReceiptResponse) GetReceipt() *Receipt {
@@ -2283,7 +2372,7 @@ type GetBlobsRequest struct {
 
 func (x *GetBlobsRequest) Reset() {
 	*x = GetBlobsRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[34]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2295,7 +2384,7 @@ func (x *GetBlobsRequest) String() string {
 func (*GetBlobsRequest) ProtoMessage() {}
 
 func (x *GetBlobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[34]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2308,7 +2397,7 @@ func (x *GetBlobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlobsRequest.ProtoReflect.Descriptor instead.
 func (*GetBlobsRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetBlobsRequest) GetHashes() [][]byte {
@@ -2327,7 +2416,7 @@ type GetBlobsResponse struct {
 
 func (x *GetBlobsResponse) Reset() {
 	*x = GetBlobsResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[35]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2339,7 +2428,7 @@ func (x *GetBlobsResponse) String() string {
 func (*GetBlobsResponse) ProtoMessage() {}
 
 func (x *GetBlobsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[35]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2352,7 +2441,7 @@ func (x *GetBlobsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlobsResponse.ProtoReflect.Descriptor instead.
 func (*GetBlobsResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetBlobsResponse) GetBlobs() [][]byte {
@@ -2375,7 +2464,7 @@ type GetSlicesRequest struct {
 
 func (x *GetSlicesRequest) Reset() {
 	*x = GetSlicesRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[36]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2387,7 +2476,7 @@ func (x *GetSlicesRequest) String() string {
 func (*GetSlicesRequest) ProtoMessage() {}
 
 func (x *GetSlicesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[36]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2400,7 +2489,7 @@ func (x *GetSlicesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSlicesRequest.ProtoReflect.Descriptor instead.
 func (*GetSlicesRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetSlicesRequest) GetJob() uint64 {
@@ -2435,7 +2524,7 @@ type GetSlicesResponse struct {
 
 func (x *GetSlicesResponse) Reset() {
 	*x = GetSlicesResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[37]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2447,7 +2536,7 @@ func (x *GetSlicesResponse) String() string {
 func (*GetSlicesResponse) ProtoMessage() {}
 
 func (x *GetSlicesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[37]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2460,7 +2549,7 @@ func (x *GetSlicesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSlicesResponse.ProtoReflect.Descriptor instead.
 func (*GetSlicesResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetSlicesResponse) GetSlices() [][]byte {
@@ -2489,7 +2578,7 @@ type DealtSlice struct {
 
 func (x *DealtSlice) Reset() {
 	*x = DealtSlice{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[38]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2501,7 +2590,7 @@ func (x *DealtSlice) String() string {
 func (*DealtSlice) ProtoMessage() {}
 
 func (x *DealtSlice) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[38]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2514,7 +2603,7 @@ func (x *DealtSlice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DealtSlice.ProtoReflect.Descriptor instead.
 func (*DealtSlice) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *DealtSlice) GetSlice() []byte {
@@ -2546,7 +2635,7 @@ type GetCheckpointRequest struct {
 
 func (x *GetCheckpointRequest) Reset() {
 	*x = GetCheckpointRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[39]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2558,7 +2647,7 @@ func (x *GetCheckpointRequest) String() string {
 func (*GetCheckpointRequest) ProtoMessage() {}
 
 func (x *GetCheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[39]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2571,7 +2660,7 @@ func (x *GetCheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCheckpointRequest.ProtoReflect.Descriptor instead.
 func (*GetCheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *GetCheckpointRequest) GetSinceSize() uint64 {
@@ -2611,7 +2700,7 @@ type GetCheckpointResponse struct {
 
 func (x *GetCheckpointResponse) Reset() {
 	*x = GetCheckpointResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[40]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2623,7 +2712,7 @@ func (x *GetCheckpointResponse) String() string {
 func (*GetCheckpointResponse) ProtoMessage() {}
 
 func (x *GetCheckpointResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[40]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2636,7 +2725,7 @@ func (x *GetCheckpointResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCheckpointResponse.ProtoReflect.Descriptor instead.
 func (*GetCheckpointResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *GetCheckpointResponse) GetCheckpoint() string {
@@ -2677,7 +2766,7 @@ type GetLeavesRequest struct {
 
 func (x *GetLeavesRequest) Reset() {
 	*x = GetLeavesRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[41]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2689,7 +2778,7 @@ func (x *GetLeavesRequest) String() string {
 func (*GetLeavesRequest) ProtoMessage() {}
 
 func (x *GetLeavesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[41]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2702,7 +2791,7 @@ func (x *GetLeavesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLeavesRequest.ProtoReflect.Descriptor instead.
 func (*GetLeavesRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{41}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GetLeavesRequest) GetFrom() uint64 {
@@ -2729,7 +2818,7 @@ type GetLeavesResponse struct {
 
 func (x *GetLeavesResponse) Reset() {
 	*x = GetLeavesResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[42]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2741,7 +2830,7 @@ func (x *GetLeavesResponse) String() string {
 func (*GetLeavesResponse) ProtoMessage() {}
 
 func (x *GetLeavesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[42]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2754,7 +2843,7 @@ func (x *GetLeavesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLeavesResponse.ProtoReflect.Descriptor instead.
 func (*GetLeavesResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{42}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *GetLeavesResponse) GetProof() *LogProof {
@@ -2772,7 +2861,7 @@ type GetErasRequest struct {
 
 func (x *GetErasRequest) Reset() {
 	*x = GetErasRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[43]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2784,7 +2873,7 @@ func (x *GetErasRequest) String() string {
 func (*GetErasRequest) ProtoMessage() {}
 
 func (x *GetErasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[43]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2797,7 +2886,7 @@ func (x *GetErasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetErasRequest.ProtoReflect.Descriptor instead.
 func (*GetErasRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{43}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 type GetErasResponse struct {
@@ -2810,7 +2899,7 @@ type GetErasResponse struct {
 
 func (x *GetErasResponse) Reset() {
 	*x = GetErasResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[44]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2822,7 +2911,7 @@ func (x *GetErasResponse) String() string {
 func (*GetErasResponse) ProtoMessage() {}
 
 func (x *GetErasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[44]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2835,7 +2924,7 @@ func (x *GetErasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetErasResponse.ProtoReflect.Descriptor instead.
 func (*GetErasResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{44}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *GetErasResponse) GetRecords() []*LogProof {
@@ -2857,7 +2946,7 @@ type WatchJobsResponse_Update struct {
 
 func (x *WatchJobsResponse_Update) Reset() {
 	*x = WatchJobsResponse_Update{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[45]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2869,7 +2958,7 @@ func (x *WatchJobsResponse_Update) String() string {
 func (*WatchJobsResponse_Update) ProtoMessage() {}
 
 func (x *WatchJobsResponse_Update) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[45]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2882,7 +2971,7 @@ func (x *WatchJobsResponse_Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchJobsResponse_Update.ProtoReflect.Descriptor instead.
 func (*WatchJobsResponse_Update) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{23, 0}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{25, 0}
 }
 
 func (x *WatchJobsResponse_Update) GetJob() *Job {
@@ -2917,7 +3006,11 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"attachment\x18\x02 \x01(\fR\n" +
 	"attachment\"C\n" +
 	"\x0eSubmitResponse\x121\n" +
-	"\aoutcome\x18\x01 \x01(\v2\x17.quorumglass.v1.OutcomeR\aoutcome\"=\n" +
+	"\aoutcome\x18\x01 \x01(\v2\x17.quorumglass.v1.OutcomeR\aoutcome\"%\n" +
+	"\x11GetReleaseRequest\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\"D\n" +
+	"\x12GetReleaseResponse\x12.\n" +
+	"\x05proof\x18\x01 \x01(\v2\x18.quorumglass.v1.LogProofR\x05proof\"=\n" +
 	"\x0fGetFatesRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aserials\x18\x02 \x03(\rR\aserials\"\xbb\x01\n" +
@@ -3117,7 +3210,7 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"\x05proof\x18\x01 \x01(\v2\x18.quorumglass.v1.LogProofR\x05proof\"\x10\n" +
 	"\x0eGetErasRequest\"E\n" +
 	"\x0fGetErasResponse\x122\n" +
-	"\arecords\x18\x01 \x03(\v2\x18.quorumglass.v1.LogProofR\arecords2\xa8\x0e\n" +
+	"\arecords\x18\x01 \x03(\v2\x18.quorumglass.v1.LogProofR\arecords2\x82\x0f\n" +
 	"\rLedgerService\x12G\n" +
 	"\x06Submit\x12\x1d.quorumglass.v1.SubmitRequest\x1a\x1e.quorumglass.v1.SubmitResponse\x12U\n" +
 	"\tGetStatus\x12 .quorumglass.v1.GetStatusRequest\x1a!.quorumglass.v1.GetStatusResponse\"\x03\x90\x02\x01\x12[\n" +
@@ -3135,6 +3228,8 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"\vListBatches\x12\".quorumglass.v1.ListBatchesRequest\x1a#.quorumglass.v1.ListBatchesResponse\"\x03\x90\x02\x01\x12R\n" +
 	"\bListRows\x12\x1f.quorumglass.v1.ListRowsRequest\x1a .quorumglass.v1.ListRowsResponse\"\x03\x90\x02\x01\x12O\n" +
 	"\aGetRoll\x12\x1e.quorumglass.v1.GetRollRequest\x1a\x1f.quorumglass.v1.GetRollResponse\"\x03\x90\x02\x01\x12X\n" +
+	"\n" +
+	"GetRelease\x12!.quorumglass.v1.GetReleaseRequest\x1a\".quorumglass.v1.GetReleaseResponse\"\x03\x90\x02\x01\x12X\n" +
 	"\n" +
 	"GetReceipt\x12!.quorumglass.v1.GetReceiptRequest\x1a\".quorumglass.v1.GetReceiptResponse\"\x03\x90\x02\x01\x12R\n" +
 	"\bGetFates\x12\x1f.quorumglass.v1.GetFatesRequest\x1a .quorumglass.v1.GetFatesResponse\"\x03\x90\x02\x01\x12R\n" +
@@ -3155,154 +3250,159 @@ func file_quorumglass_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_quorumglass_v1_ledger_proto_rawDescData
 }
 
-var file_quorumglass_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_quorumglass_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_quorumglass_v1_ledger_proto_goTypes = []any{
 	(*SubmitRequest)(nil),            // 0: quorumglass.v1.SubmitRequest
 	(*SubmitResponse)(nil),           // 1: quorumglass.v1.SubmitResponse
-	(*GetFatesRequest)(nil),          // 2: quorumglass.v1.GetFatesRequest
-	(*GetFatesResponse)(nil),         // 3: quorumglass.v1.GetFatesResponse
-	(*GetStatusRequest)(nil),         // 4: quorumglass.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),        // 5: quorumglass.v1.GetStatusResponse
-	(*Horizon)(nil),                  // 6: quorumglass.v1.Horizon
-	(*GetSettingsRequest)(nil),       // 7: quorumglass.v1.GetSettingsRequest
-	(*GetSettingsResponse)(nil),      // 8: quorumglass.v1.GetSettingsResponse
-	(*GetQuoteRequest)(nil),          // 9: quorumglass.v1.GetQuoteRequest
-	(*GetQuoteResponse)(nil),         // 10: quorumglass.v1.GetQuoteResponse
-	(*GetAccountRequest)(nil),        // 11: quorumglass.v1.GetAccountRequest
-	(*GetAccountResponse)(nil),       // 12: quorumglass.v1.GetAccountResponse
-	(*GetOperatorRequest)(nil),       // 13: quorumglass.v1.GetOperatorRequest
-	(*GetOperatorResponse)(nil),      // 14: quorumglass.v1.GetOperatorResponse
-	(*ListOperatorsRequest)(nil),     // 15: quorumglass.v1.ListOperatorsRequest
-	(*ListOperatorsResponse)(nil),    // 16: quorumglass.v1.ListOperatorsResponse
-	(*GetJobRequest)(nil),            // 17: quorumglass.v1.GetJobRequest
-	(*GetJobResponse)(nil),           // 18: quorumglass.v1.GetJobResponse
-	(*ListJobsRequest)(nil),          // 19: quorumglass.v1.ListJobsRequest
-	(*ListJobsResponse)(nil),         // 20: quorumglass.v1.ListJobsResponse
-	(*WatchJobsRequest)(nil),         // 21: quorumglass.v1.WatchJobsRequest
-	(*WatchPart)(nil),                // 22: quorumglass.v1.WatchPart
-	(*WatchJobsResponse)(nil),        // 23: quorumglass.v1.WatchJobsResponse
-	(*AwaitNeedRequest)(nil),         // 24: quorumglass.v1.AwaitNeedRequest
-	(*AwaitNeedResponse)(nil),        // 25: quorumglass.v1.AwaitNeedResponse
-	(*ListBatchesRequest)(nil),       // 26: quorumglass.v1.ListBatchesRequest
-	(*ListBatchesResponse)(nil),      // 27: quorumglass.v1.ListBatchesResponse
-	(*ListRowsRequest)(nil),          // 28: quorumglass.v1.ListRowsRequest
-	(*ListRowsResponse)(nil),         // 29: quorumglass.v1.ListRowsResponse
-	(*GetRollRequest)(nil),           // 30: quorumglass.v1.GetRollRequest
-	(*GetRollResponse)(nil),          // 31: quorumglass.v1.GetRollResponse
-	(*GetReceiptRequest)(nil),        // 32: quorumglass.v1.GetReceiptRequest
-	(*GetReceiptResponse)(nil),       // 33: quorumglass.v1.GetReceiptResponse
-	(*GetBlobsRequest)(nil),          // 34: quorumglass.v1.GetBlobsRequest
-	(*GetBlobsResponse)(nil),         // 35: quorumglass.v1.GetBlobsResponse
-	(*GetSlicesRequest)(nil),         // 36: quorumglass.v1.GetSlicesRequest
-	(*GetSlicesResponse)(nil),        // 37: quorumglass.v1.GetSlicesResponse
-	(*DealtSlice)(nil),               // 38: quorumglass.v1.DealtSlice
-	(*GetCheckpointRequest)(nil),     // 39: quorumglass.v1.GetCheckpointRequest
-	(*GetCheckpointResponse)(nil),    // 40: quorumglass.v1.GetCheckpointResponse
-	(*GetLeavesRequest)(nil),         // 41: quorumglass.v1.GetLeavesRequest
-	(*GetLeavesResponse)(nil),        // 42: quorumglass.v1.GetLeavesResponse
-	(*GetErasRequest)(nil),           // 43: quorumglass.v1.GetErasRequest
-	(*GetErasResponse)(nil),          // 44: quorumglass.v1.GetErasResponse
-	(*WatchJobsResponse_Update)(nil), // 45: quorumglass.v1.WatchJobsResponse.Update
-	(*SignedWrite)(nil),              // 46: quorumglass.v1.SignedWrite
-	(*Outcome)(nil),                  // 47: quorumglass.v1.Outcome
-	(*LogProof)(nil),                 // 48: quorumglass.v1.LogProof
-	(*RowProof)(nil),                 // 49: quorumglass.v1.RowProof
-	(*TurnProof)(nil),                // 50: quorumglass.v1.TurnProof
-	(*LogHead)(nil),                  // 51: quorumglass.v1.LogHead
-	(*Refusal_Signature)(nil),        // 52: quorumglass.v1.Refusal.Signature
-	(*JobSpec)(nil),                  // 53: quorumglass.v1.JobSpec
-	(*Operator)(nil),                 // 54: quorumglass.v1.Operator
-	(Stage)(0),                       // 55: quorumglass.v1.Stage
-	(*Job)(nil),                      // 56: quorumglass.v1.Job
-	(*Keeper)(nil),                   // 57: quorumglass.v1.Keeper
-	(*Batch)(nil),                    // 58: quorumglass.v1.Batch
-	(*VoterRoll)(nil),                // 59: quorumglass.v1.VoterRoll
-	(*Receipt)(nil),                  // 60: quorumglass.v1.Receipt
+	(*GetReleaseRequest)(nil),        // 2: quorumglass.v1.GetReleaseRequest
+	(*GetReleaseResponse)(nil),       // 3: quorumglass.v1.GetReleaseResponse
+	(*GetFatesRequest)(nil),          // 4: quorumglass.v1.GetFatesRequest
+	(*GetFatesResponse)(nil),         // 5: quorumglass.v1.GetFatesResponse
+	(*GetStatusRequest)(nil),         // 6: quorumglass.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),        // 7: quorumglass.v1.GetStatusResponse
+	(*Horizon)(nil),                  // 8: quorumglass.v1.Horizon
+	(*GetSettingsRequest)(nil),       // 9: quorumglass.v1.GetSettingsRequest
+	(*GetSettingsResponse)(nil),      // 10: quorumglass.v1.GetSettingsResponse
+	(*GetQuoteRequest)(nil),          // 11: quorumglass.v1.GetQuoteRequest
+	(*GetQuoteResponse)(nil),         // 12: quorumglass.v1.GetQuoteResponse
+	(*GetAccountRequest)(nil),        // 13: quorumglass.v1.GetAccountRequest
+	(*GetAccountResponse)(nil),       // 14: quorumglass.v1.GetAccountResponse
+	(*GetOperatorRequest)(nil),       // 15: quorumglass.v1.GetOperatorRequest
+	(*GetOperatorResponse)(nil),      // 16: quorumglass.v1.GetOperatorResponse
+	(*ListOperatorsRequest)(nil),     // 17: quorumglass.v1.ListOperatorsRequest
+	(*ListOperatorsResponse)(nil),    // 18: quorumglass.v1.ListOperatorsResponse
+	(*GetJobRequest)(nil),            // 19: quorumglass.v1.GetJobRequest
+	(*GetJobResponse)(nil),           // 20: quorumglass.v1.GetJobResponse
+	(*ListJobsRequest)(nil),          // 21: quorumglass.v1.ListJobsRequest
+	(*ListJobsResponse)(nil),         // 22: quorumglass.v1.ListJobsResponse
+	(*WatchJobsRequest)(nil),         // 23: quorumglass.v1.WatchJobsRequest
+	(*WatchPart)(nil),                // 24: quorumglass.v1.WatchPart
+	(*WatchJobsResponse)(nil),        // 25: quorumglass.v1.WatchJobsResponse
+	(*AwaitNeedRequest)(nil),         // 26: quorumglass.v1.AwaitNeedRequest
+	(*AwaitNeedResponse)(nil),        // 27: quorumglass.v1.AwaitNeedResponse
+	(*ListBatchesRequest)(nil),       // 28: quorumglass.v1.ListBatchesRequest
+	(*ListBatchesResponse)(nil),      // 29: quorumglass.v1.ListBatchesResponse
+	(*ListRowsRequest)(nil),          // 30: quorumglass.v1.ListRowsRequest
+	(*ListRowsResponse)(nil),         // 31: quorumglass.v1.ListRowsResponse
+	(*GetRollRequest)(nil),           // 32: quorumglass.v1.GetRollRequest
+	(*GetRollResponse)(nil),          // 33: quorumglass.v1.GetRollResponse
+	(*GetReceiptRequest)(nil),        // 34: quorumglass.v1.GetReceiptRequest
+	(*GetReceiptResponse)(nil),       // 35: quorumglass.v1.GetReceiptResponse
+	(*GetBlobsRequest)(nil),          // 36: quorumglass.v1.GetBlobsRequest
+	(*GetBlobsResponse)(nil),         // 37: quorumglass.v1.GetBlobsResponse
+	(*GetSlicesRequest)(nil),         // 38: quorumglass.v1.GetSlicesRequest
+	(*GetSlicesResponse)(nil),        // 39: quorumglass.v1.GetSlicesResponse
+	(*DealtSlice)(nil),               // 40: quorumglass.v1.DealtSlice
+	(*GetCheckpointRequest)(nil),     // 41: quorumglass.v1.GetCheckpointRequest
+	(*GetCheckpointResponse)(nil),    // 42: quorumglass.v1.GetCheckpointResponse
+	(*GetLeavesRequest)(nil),         // 43: quorumglass.v1.GetLeavesRequest
+	(*GetLeavesResponse)(nil),        // 44: quorumglass.v1.GetLeavesResponse
+	(*GetErasRequest)(nil),           // 45: quorumglass.v1.GetErasRequest
+	(*GetErasResponse)(nil),          // 46: quorumglass.v1.GetErasResponse
+	(*WatchJobsResponse_Update)(nil), // 47: quorumglass.v1.WatchJobsResponse.Update
+	(*SignedWrite)(nil),              // 48: quorumglass.v1.SignedWrite
+	(*Outcome)(nil),                  // 49: quorumglass.v1.Outcome
+	(*LogProof)(nil),                 // 50: quorumglass.v1.LogProof
+	(*RowProof)(nil),                 // 51: quorumglass.v1.RowProof
+	(*TurnProof)(nil),                // 52: quorumglass.v1.TurnProof
+	(*LogHead)(nil),                  // 53: quorumglass.v1.LogHead
+	(*Refusal_Signature)(nil),        // 54: quorumglass.v1.Refusal.Signature
+	(*JobSpec)(nil),                  // 55: quorumglass.v1.JobSpec
+	(*Operator)(nil),                 // 56: quorumglass.v1.Operator
+	(Stage)(0),                       // 57: quorumglass.v1.Stage
+	(*Job)(nil),                      // 58: quorumglass.v1.Job
+	(*Keeper)(nil),                   // 59: quorumglass.v1.Keeper
+	(*Batch)(nil),                    // 60: quorumglass.v1.Batch
+	(*VoterRoll)(nil),                // 61: quorumglass.v1.VoterRoll
+	(*Receipt)(nil),                  // 62: quorumglass.v1.Receipt
 }
 var file_quorumglass_v1_ledger_proto_depIdxs = []int32{
-	46, // 0: quorumglass.v1.SubmitRequest.write:type_name -> quorumglass.v1.SignedWrite
-	47, // 1: quorumglass.v1.SubmitResponse.outcome:type_name -> quorumglass.v1.Outcome
-	48, // 2: quorumglass.v1.GetFatesResponse.proof:type_name -> quorumglass.v1.LogProof
-	49, // 3: quorumglass.v1.GetFatesResponse.rows:type_name -> quorumglass.v1.RowProof
-	50, // 4: quorumglass.v1.GetFatesResponse.turns:type_name -> quorumglass.v1.TurnProof
-	51, // 5: quorumglass.v1.GetStatusResponse.head:type_name -> quorumglass.v1.LogHead
-	6,  // 6: quorumglass.v1.GetStatusResponse.horizon:type_name -> quorumglass.v1.Horizon
-	48, // 7: quorumglass.v1.GetSettingsResponse.proof:type_name -> quorumglass.v1.LogProof
-	52, // 8: quorumglass.v1.GetSettingsResponse.signatures:type_name -> quorumglass.v1.Refusal.Signature
-	53, // 9: quorumglass.v1.GetQuoteRequest.spec:type_name -> quorumglass.v1.JobSpec
-	54, // 10: quorumglass.v1.GetOperatorResponse.operator:type_name -> quorumglass.v1.Operator
-	48, // 11: quorumglass.v1.GetOperatorResponse.proof:type_name -> quorumglass.v1.LogProof
-	54, // 12: quorumglass.v1.ListOperatorsResponse.operators:type_name -> quorumglass.v1.Operator
-	55, // 13: quorumglass.v1.GetJobRequest.at_least:type_name -> quorumglass.v1.Stage
-	56, // 14: quorumglass.v1.GetJobResponse.job:type_name -> quorumglass.v1.Job
-	48, // 15: quorumglass.v1.GetJobResponse.proof:type_name -> quorumglass.v1.LogProof
-	48, // 16: quorumglass.v1.GetJobResponse.notes:type_name -> quorumglass.v1.LogProof
-	57, // 17: quorumglass.v1.GetJobResponse.keepers:type_name -> quorumglass.v1.Keeper
-	56, // 18: quorumglass.v1.ListJobsResponse.jobs:type_name -> quorumglass.v1.Job
-	22, // 19: quorumglass.v1.WatchJobsRequest.after_part:type_name -> quorumglass.v1.WatchPart
-	45, // 20: quorumglass.v1.WatchJobsResponse.updates:type_name -> quorumglass.v1.WatchJobsResponse.Update
-	51, // 21: quorumglass.v1.WatchJobsResponse.head:type_name -> quorumglass.v1.LogHead
-	22, // 22: quorumglass.v1.WatchJobsResponse.part:type_name -> quorumglass.v1.WatchPart
-	55, // 23: quorumglass.v1.AwaitNeedRequest.stage:type_name -> quorumglass.v1.Stage
-	58, // 24: quorumglass.v1.ListBatchesResponse.batches:type_name -> quorumglass.v1.Batch
-	48, // 25: quorumglass.v1.ListBatchesResponse.proof:type_name -> quorumglass.v1.LogProof
-	49, // 26: quorumglass.v1.ListRowsResponse.rows:type_name -> quorumglass.v1.RowProof
-	48, // 27: quorumglass.v1.ListRowsResponse.proof:type_name -> quorumglass.v1.LogProof
-	59, // 28: quorumglass.v1.GetRollResponse.roll:type_name -> quorumglass.v1.VoterRoll
-	48, // 29: quorumglass.v1.GetRollResponse.proof:type_name -> quorumglass.v1.LogProof
-	60, // 30: quorumglass.v1.GetReceiptResponse.receipt:type_name -> quorumglass.v1.Receipt
-	38, // 31: quorumglass.v1.GetSlicesResponse.dealt:type_name -> quorumglass.v1.DealtSlice
-	48, // 32: quorumglass.v1.GetLeavesResponse.proof:type_name -> quorumglass.v1.LogProof
-	48, // 33: quorumglass.v1.GetErasResponse.records:type_name -> quorumglass.v1.LogProof
-	56, // 34: quorumglass.v1.WatchJobsResponse.Update.job:type_name -> quorumglass.v1.Job
-	48, // 35: quorumglass.v1.WatchJobsResponse.Update.proof:type_name -> quorumglass.v1.LogProof
-	0,  // 36: quorumglass.v1.LedgerService.Submit:input_type -> quorumglass.v1.SubmitRequest
-	4,  // 37: quorumglass.v1.LedgerService.GetStatus:input_type -> quorumglass.v1.GetStatusRequest
-	7,  // 38: quorumglass.v1.LedgerService.GetSettings:input_type -> quorumglass.v1.GetSettingsRequest
-	43, // 39: quorumglass.v1.LedgerService.GetEras:input_type -> quorumglass.v1.GetErasRequest
-	9,  // 40: quorumglass.v1.LedgerService.GetQuote:input_type -> quorumglass.v1.GetQuoteRequest
-	11, // 41: quorumglass.v1.LedgerService.GetAccount:input_type -> quorumglass.v1.GetAccountRequest
-	13, // 42: quorumglass.v1.LedgerService.GetOperator:input_type -> quorumglass.v1.GetOperatorRequest
-	15, // 43: quorumglass.v1.LedgerService.ListOperators:input_type -> quorumglass.v1.ListOperatorsRequest
-	17, // 44: quorumglass.v1.LedgerService.GetJob:input_type -> quorumglass.v1.GetJobRequest
-	19, // 45: quorumglass.v1.LedgerService.ListJobs:input_type -> quorumglass.v1.ListJobsRequest
-	21, // 46: quorumglass.v1.LedgerService.WatchJobs:input_type -> quorumglass.v1.WatchJobsRequest
-	24, // 47: quorumglass.v1.LedgerService.AwaitNeed:input_type -> quorumglass.v1.AwaitNeedRequest
-	26, // 48: quorumglass.v1.LedgerService.ListBatches:input_type -> quorumglass.v1.ListBatchesRequest
-	28, // 49: quorumglass.v1.LedgerService.ListRows:input_type -> quorumglass.v1.ListRowsRequest
-	30, // 50: quorumglass.v1.LedgerService.GetRoll:input_type -> quorumglass.v1.GetRollRequest
-	32, // 51: quorumglass.v1.LedgerService.GetReceipt:input_type -> quorumglass.v1.GetReceiptRequest
-	2,  // 52: quorumglass.v1.LedgerService.GetFates:input_type -> quorumglass.v1.GetFatesRequest
-	34, // 53: quorumglass.v1.LedgerService.GetBlobs:input_type -> quorumglass.v1.GetBlobsRequest
-	36, // 54: quorumglass.v1.LedgerService.GetSlices:input_type -> quorumglass.v1.GetSlicesRequest
-	39, // 55: quorumglass.v1.LedgerService.GetCheckpoint:input_type -> quorumglass.v1.GetCheckpointRequest
-	41, // 56: quorumglass.v1.LedgerService.GetLeaves:input_type -> quorumglass.v1.GetLeavesRequest
-	1,  // 57: quorumglass.v1.LedgerService.Submit:output_type -> quorumglass.v1.SubmitResponse
-	5,  // 58: quorumglass.v1.LedgerService.GetStatus:output_type -> quorumglass.v1.GetStatusResponse
-	8,  // 59: quorumglass.v1.LedgerService.GetSettings:output_type -> quorumglass.v1.GetSettingsResponse
-	44, // 60: quorumglass.v1.LedgerService.GetEras:output_type -> quorumglass.v1.GetErasResponse
-	10, // 61: quorumglass.v1.LedgerService.GetQuote:output_type -> quorumglass.v1.GetQuoteResponse
-	12, // 62: quorumglass.v1.LedgerService.GetAccount:output_type -> quorumglass.v1.GetAccountResponse
-	14, // 63: quorumglass.v1.LedgerService.GetOperator:output_type -> quorumglass.v1.GetOperatorResponse
-	16, // 64: quorumglass.v1.LedgerService.ListOperators:output_type -> quorumglass.v1.ListOperatorsResponse
-	18, // 65: quorumglass.v1.LedgerService.GetJob:output_type -> quorumglass.v1.GetJobResponse
-	20, // 66: quorumglass.v1.LedgerService.ListJobs:output_type -> quorumglass.v1.ListJobsResponse
-	23, // 67: quorumglass.v1.LedgerService.WatchJobs:output_type -> quorumglass.v1.WatchJobsResponse
-	25, // 68: quorumglass.v1.LedgerService.AwaitNeed:output_type -> quorumglass.v1.AwaitNeedResponse
-	27, // 69: quorumglass.v1.LedgerService.ListBatches:output_type -> quorumglass.v1.ListBatchesResponse
-	29, // 70: quorumglass.v1.LedgerService.ListRows:output_type -> quorumglass.v1.ListRowsResponse
-	31, // 71: quorumglass.v1.LedgerService.GetRoll:output_type -> quorumglass.v1.GetRollResponse
-	33, // 72: quorumglass.v1.LedgerService.GetReceipt:output_type -> quorumglass.v1.GetReceiptResponse
-	3,  // 73: quorumglass.v1.LedgerService.GetFates:output_type -> quorumglass.v1.GetFatesResponse
-	35, // 74: quorumglass.v1.LedgerService.GetBlobs:output_type -> quorumglass.v1.GetBlobsResponse
-	37, // 75: quorumglass.v1.LedgerService.GetSlices:output_type -> quorumglass.v1.GetSlicesResponse
-	40, // 76: quorumglass.v1.LedgerService.GetCheckpoint:output_type -> quorumglass.v1.GetCheckpointResponse
-	42, // 77: quorumglass.v1.LedgerService.GetLeaves:output_type -> quorumglass.v1.GetLeavesResponse
-	57, // [57:78] is the sub-list for method output_type
-	36, // [36:57] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	48, // 0: quorumglass.v1.SubmitRequest.write:type_name -> quorumglass.v1.SignedWrite
+	49, // 1: quorumglass.v1.SubmitResponse.outcome:type_name -> quorumglass.v1.Outcome
+	50, // 2: quorumglass.v1.GetReleaseResponse.proof:type_name -> quorumglass.v1.LogProof
+	50, // 3: quorumglass.v1.GetFatesResponse.proof:type_name -> quorumglass.v1.LogProof
+	51, // 4: quorumglass.v1.GetFatesResponse.rows:type_name -> quorumglass.v1.RowProof
+	52, // 5: quorumglass.v1.GetFatesResponse.turns:type_name -> quorumglass.v1.TurnProof
+	53, // 6: quorumglass.v1.GetStatusResponse.head:type_name -> quorumglass.v1.LogHead
+	8,  // 7: quorumglass.v1.GetStatusResponse.horizon:type_name -> quorumglass.v1.Horizon
+	50, // 8: quorumglass.v1.GetSettingsResponse.proof:type_name -> quorumglass.v1.LogProof
+	54, // 9: quorumglass.v1.GetSettingsResponse.signatures:type_name -> quorumglass.v1.Refusal.Signature
+	55, // 10: quorumglass.v1.GetQuoteRequest.spec:type_name -> quorumglass.v1.JobSpec
+	56, // 11: quorumglass.v1.GetOperatorResponse.operator:type_name -> quorumglass.v1.Operator
+	50, // 12: quorumglass.v1.GetOperatorResponse.proof:type_name -> quorumglass.v1.LogProof
+	56, // 13: quorumglass.v1.ListOperatorsResponse.operators:type_name -> quorumglass.v1.Operator
+	57, // 14: quorumglass.v1.GetJobRequest.at_least:type_name -> quorumglass.v1.Stage
+	58, // 15: quorumglass.v1.GetJobResponse.job:type_name -> quorumglass.v1.Job
+	50, // 16: quorumglass.v1.GetJobResponse.proof:type_name -> quorumglass.v1.LogProof
+	50, // 17: quorumglass.v1.GetJobResponse.notes:type_name -> quorumglass.v1.LogProof
+	59, // 18: quorumglass.v1.GetJobResponse.keepers:type_name -> quorumglass.v1.Keeper
+	58, // 19: quorumglass.v1.ListJobsResponse.jobs:type_name -> quorumglass.v1.Job
+	24, // 20: quorumglass.v1.WatchJobsRequest.after_part:type_name -> quorumglass.v1.WatchPart
+	47, // 21: quorumglass.v1.WatchJobsResponse.updates:type_name -> quorumglass.v1.WatchJobsResponse.Update
+	53, // 22: quorumglass.v1.WatchJobsResponse.head:type_name -> quorumglass.v1.LogHead
+	24, // 23: quorumglass.v1.WatchJobsResponse.part:type_name -> quorumglass.v1.WatchPart
+	57, // 24: quorumglass.v1.AwaitNeedRequest.stage:type_name -> quorumglass.v1.Stage
+	60, // 25: quorumglass.v1.ListBatchesResponse.batches:type_name -> quorumglass.v1.Batch
+	50, // 26: quorumglass.v1.ListBatchesResponse.proof:type_name -> quorumglass.v1.LogProof
+	51, // 27: quorumglass.v1.ListRowsResponse.rows:type_name -> quorumglass.v1.RowProof
+	50, // 28: quorumglass.v1.ListRowsResponse.proof:type_name -> quorumglass.v1.LogProof
+	61, // 29: quorumglass.v1.GetRollResponse.roll:type_name -> quorumglass.v1.VoterRoll
+	50, // 30: quorumglass.v1.GetRollResponse.proof:type_name -> quorumglass.v1.LogProof
+	62, // 31: quorumglass.v1.GetReceiptResponse.receipt:type_name -> quorumglass.v1.Receipt
+	40, // 32: quorumglass.v1.GetSlicesResponse.dealt:type_name -> quorumglass.v1.DealtSlice
+	50, // 33: quorumglass.v1.GetLeavesResponse.proof:type_name -> quorumglass.v1.LogProof
+	50, // 34: quorumglass.v1.GetErasResponse.records:type_name -> quorumglass.v1.LogProof
+	58, // 35: quorumglass.v1.WatchJobsResponse.Update.job:type_name -> quorumglass.v1.Job
+	50, // 36: quorumglass.v1.WatchJobsResponse.Update.proof:type_name -> quorumglass.v1.LogProof
+	0,  // 37: quorumglass.v1.LedgerService.Submit:input_type -> quorumglass.v1.SubmitRequest
+	6,  // 38: quorumglass.v1.LedgerService.GetStatus:input_type -> quorumglass.v1.GetStatusRequest
+	9,  // 39: quorumglass.v1.LedgerService.GetSettings:input_type -> quorumglass.v1.GetSettingsRequest
+	45, // 40: quorumglass.v1.LedgerService.GetEras:input_type -> quorumglass.v1.GetErasRequest
+	11, // 41: quorumglass.v1.LedgerService.GetQuote:input_type -> quorumglass.v1.GetQuoteRequest
+	13, // 42: quorumglass.v1.LedgerService.GetAccount:input_type -> quorumglass.v1.GetAccountRequest
+	15, // 43: quorumglass.v1.LedgerService.GetOperator:input_type -> quorumglass.v1.GetOperatorRequest
+	17, // 44: quorumglass.v1.LedgerService.ListOperators:input_type -> quorumglass.v1.ListOperatorsRequest
+	19, // 45: quorumglass.v1.LedgerService.GetJob:input_type -> quorumglass.v1.GetJobRequest
+	21, // 46: quorumglass.v1.LedgerService.ListJobs:input_type -> quorumglass.v1.ListJobsRequest
+	23, // 47: quorumglass.v1.LedgerService.WatchJobs:input_type -> quorumglass.v1.WatchJobsRequest
+	26, // 48: quorumglass.v1.LedgerService.AwaitNeed:input_type -> quorumglass.v1.AwaitNeedRequest
+	28, // 49: quorumglass.v1.LedgerService.ListBatches:input_type -> quorumglass.v1.ListBatchesRequest
+	30, // 50: quorumglass.v1.LedgerService.ListRows:input_type -> quorumglass.v1.ListRowsRequest
+	32, // 51: quorumglass.v1.LedgerService.GetRoll:input_type -> quorumglass.v1.GetRollRequest
+	2,  // 52: quorumglass.v1.LedgerService.GetRelease:input_type -> quorumglass.v1.GetReleaseRequest
+	34, // 53: quorumglass.v1.LedgerService.GetReceipt:input_type -> quorumglass.v1.GetReceiptRequest
+	4,  // 54: quorumglass.v1.LedgerService.GetFates:input_type -> quorumglass.v1.GetFatesRequest
+	36, // 55: quorumglass.v1.LedgerService.GetBlobs:input_type -> quorumglass.v1.GetBlobsRequest
+	38, // 56: quorumglass.v1.LedgerService.GetSlices:input_type -> quorumglass.v1.GetSlicesRequest
+	41, // 57: quorumglass.v1.LedgerService.GetCheckpoint:input_type -> quorumglass.v1.GetCheckpointRequest
+	43, // 58: quorumglass.v1.LedgerService.GetLeaves:input_type -> quorumglass.v1.GetLeavesRequest
+	1,  // 59: quorumglass.v1.LedgerService.Submit:output_type -> quorumglass.v1.SubmitResponse
+	7,  // 60: quorumglass.v1.LedgerService.GetStatus:output_type -> quorumglass.v1.GetStatusResponse
+	10, // 61: quorumglass.v1.LedgerService.GetSettings:output_type -> quorumglass.v1.GetSettingsResponse
+	46, // 62: quorumglass.v1.LedgerService.GetEras:output_type -> quorumglass.v1.GetErasResponse
+	12, // 63: quorumglass.v1.LedgerService.GetQuote:output_type -> quorumglass.v1.GetQuoteResponse
+	14, // 64: quorumglass.v1.LedgerService.GetAccount:output_type -> quorumglass.v1.GetAccountResponse
+	16, // 65: quorumglass.v1.LedgerService.GetOperator:output_type -> quorumglass.v1.GetOperatorResponse
+	18, // 66: quorumglass.v1.LedgerService.ListOperators:output_type -> quorumglass.v1.ListOperatorsResponse
+	20, // 67: quorumglass.v1.LedgerService.GetJob:output_type -> quorumglass.v1.GetJobResponse
+	22, // 68: quorumglass.v1.LedgerService.ListJobs:output_type -> quorumglass.v1.ListJobsResponse
+	25, // 69: quorumglass.v1.LedgerService.WatchJobs:output_type -> quorumglass.v1.WatchJobsResponse
+	27, // 70: quorumglass.v1.LedgerService.AwaitNeed:output_type -> quorumglass.v1.AwaitNeedResponse
+	29, // 71: quorumglass.v1.LedgerService.ListBatches:output_type -> quorumglass.v1.ListBatchesResponse
+	31, // 72: quorumglass.v1.LedgerService.ListRows:output_type -> quorumglass.v1.ListRowsResponse
+	33, // 73: quorumglass.v1.LedgerService.GetRoll:output_type -> quorumglass.v1.GetRollResponse
+	3,  // 74: quorumglass.v1.LedgerService.GetRelease:output_type -> quorumglass.v1.GetReleaseResponse
+	35, // 75: quorumglass.v1.LedgerService.GetReceipt:output_type -> quorumglass.v1.GetReceiptResponse
+	5,  // 76: quorumglass.v1.LedgerService.GetFates:output_type -> quorumglass.v1.GetFatesResponse
+	37, // 77: quorumglass.v1.LedgerService.GetBlobs:output_type -> quorumglass.v1.GetBlobsResponse
+	39, // 78: quorumglass.v1.LedgerService.GetSlices:output_type -> quorumglass.v1.GetSlicesResponse
+	42, // 79: quorumglass.v1.LedgerService.GetCheckpoint:output_type -> quorumglass.v1.GetCheckpointResponse
+	44, // 80: quorumglass.v1.LedgerService.GetLeaves:output_type -> quorumglass.v1.GetLeavesResponse
+	59, // [59:81] is the sub-list for method output_type
+	37, // [37:59] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_quorumglass_v1_ledger_proto_init() }
@@ -3321,7 +3421,7 @@ func file_quorumglass_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorumglass_v1_ledger_proto_rawDesc), len(file_quorumglass_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   46,
+			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

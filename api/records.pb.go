@@ -323,7 +323,7 @@ type Job struct {
 	Moves []*Moved `protobuf:"bytes,100,rep,name=moves,proto3" json:"moves,omitempty"`
 	// The members that have stored their opened slices, and so need their epoch keys no more.
 	Stored []uint32 `protobuf:"varint,101,rep,packed,name=stored,proto3" json:"stored,omitempty"`
-	// A milestone, after the payment.
+	// Only the rules see this, since a final record never changes. GetRelease proves it.
 	Unlocked *Unlocked `protobuf:"bytes,102,opt,name=unlocked,proto3" json:"unlocked,omitempty"`
 	// A milestone, at any place before sealed.
 	Carried       *Carried `protobuf:"bytes,103,opt,name=carried,proto3" json:"carried,omitempty"`
@@ -3231,12 +3231,12 @@ func (x *Final) GetMilestones() uint32 {
 	return 0
 }
 
-// Unlocked records the release of a locked result. Both blobs are kept for good.
+// Unlocked records the release of a locked result. It is a leaf beside the job's record, and no part of it.
 type Unlocked struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	TimeMs        int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
-	ReleaseHash   []byte                 `protobuf:"bytes,2,opt,name=release_hash,json=releaseHash,proto3" json:"release_hash,omitempty"`
-	PadHash       []byte                 `protobuf:"bytes,3,opt,name=pad_hash,json=padHash,proto3" json:"pad_hash,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	TimeMs int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// Names the release and its pad, end to end. That blob is kept for good.
+	ReleaseHash   []byte `protobuf:"bytes,2,opt,name=release_hash,json=releaseHash,proto3" json:"release_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3281,13 +3281,6 @@ func (x *Unlocked) GetTimeMs() int64 {
 func (x *Unlocked) GetReleaseHash() []byte {
 	if x != nil {
 		return x.ReleaseHash
-	}
-	return nil
-}
-
-func (x *Unlocked) GetPadHash() []byte {
-	if x != nil {
-		return x.PadHash
 	}
 	return nil
 }
@@ -5782,11 +5775,10 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\x04roll\x18\x0f \x01(\v2\x14.quorumglass.v1.RollR\x04roll\x12\x1e\n" +
 	"\n" +
 	"milestones\x18d \x01(\rR\n" +
-	"milestones\"a\n" +
+	"milestones\"F\n" +
 	"\bUnlocked\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12!\n" +
-	"\frelease_hash\x18\x02 \x01(\fR\vreleaseHash\x12\x19\n" +
-	"\bpad_hash\x18\x03 \x01(\fR\apadHash\"\x97\x01\n" +
+	"\frelease_hash\x18\x02 \x01(\fR\vreleaseHash\"\x97\x01\n" +
 	"\aPayment\x128\n" +
 	"\apayouts\x18\x01 \x03(\v2\x1e.quorumglass.v1.Payment.PayoutR\apayouts\x12\x16\n" +
 	"\x06refund\x18\x02 \x01(\x04R\x06refund\x1a:\n" +

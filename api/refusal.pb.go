@@ -66,6 +66,8 @@ const (
 	Reason_REASON_NETWORK_FULL Reason = 25
 	// The roll, or the job's close, has changed since the sender read it. Read it again.
 	Reason_REASON_STALE Reason = 26
+	// The result awaits its organiser's release. Only clients say this.
+	Reason_REASON_LOCKED Reason = 27
 )
 
 // Enum value maps for Reason.
@@ -98,6 +100,7 @@ var (
 		24: "REASON_UNDERPAID",
 		25: "REASON_NETWORK_FULL",
 		26: "REASON_STALE",
+		27: "REASON_LOCKED",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":        0,
@@ -127,6 +130,7 @@ var (
 		"REASON_UNDERPAID":          24,
 		"REASON_NETWORK_FULL":       25,
 		"REASON_STALE":              26,
+		"REASON_LOCKED":             27,
 	}
 )
 
@@ -309,7 +313,7 @@ const file_quorumglass_v1_refusal_proto_rawDesc = "" +
 	"\x05cause\x18\x05 \x01(\x0e2\x16.quorumglass.v1.ReasonR\x05cause\x1aC\n" +
 	"\tSignature\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\rR\areplica\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature*\xfb\x04\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature*\x8e\x05\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12REASON_UNAVAILABLE\x10\x01\x12\x15\n" +
@@ -338,7 +342,8 @@ const file_quorumglass_v1_refusal_proto_rawDesc = "" +
 	"\x0eREASON_REVOKED\x10\x17\x12\x14\n" +
 	"\x10REASON_UNDERPAID\x10\x18\x12\x17\n" +
 	"\x13REASON_NETWORK_FULL\x10\x19\x12\x10\n" +
-	"\fREASON_STALE\x10\x1aB(Z&github.com/quorumglass/quorumglass/apib\x06proto3"
+	"\fREASON_STALE\x10\x1a\x12\x11\n" +
+	"\rREASON_LOCKED\x10\x1bB(Z&github.com/quorumglass/quorumglass/apib\x06proto3"
 
 var (
 	file_quorumglass_v1_refusal_proto_rawDescOnce sync.Once

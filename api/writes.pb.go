@@ -1053,12 +1053,12 @@ func (x *NoteStored) GetJob() uint64 {
 	return 0
 }
 
-// Unlock has the release of a locked job attached. Anybody may send it, within the retention.
+// Unlock has the release of a locked job attached, and after it the pad that this gives.
+// Anybody may send it, once the job is complete and within the retention.
 type Unlock struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
 	ReleaseHash   []byte                 `protobuf:"bytes,2,opt,name=release_hash,json=releaseHash,proto3" json:"release_hash,omitempty"`
-	PadHash       []byte                 `protobuf:"bytes,3,opt,name=pad_hash,json=padHash,proto3" json:"pad_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1103,13 +1103,6 @@ func (x *Unlock) GetJob() uint64 {
 func (x *Unlock) GetReleaseHash() []byte {
 	if x != nil {
 		return x.ReleaseHash
-	}
-	return nil
-}
-
-func (x *Unlock) GetPadHash() []byte {
-	if x != nil {
-		return x.PadHash
 	}
 	return nil
 }
@@ -1802,11 +1795,10 @@ const file_quorumglass_v1_writes_proto_rawDesc = "" +
 	"\tcloses_ms\x18\x03 \x01(\x03R\bclosesMs\"\x1e\n" +
 	"\n" +
 	"NoteStored\x12\x10\n" +
-	"\x03job\x18\x01 \x01(\x04R\x03job\"X\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\"=\n" +
 	"\x06Unlock\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12!\n" +
-	"\frelease_hash\x18\x02 \x01(\fR\vreleaseHash\x12\x19\n" +
-	"\bpad_hash\x18\x03 \x01(\fR\apadHash\"P\n" +
+	"\frelease_hash\x18\x02 \x01(\fR\vreleaseHash\"P\n" +
 	"\x06Revoke\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aserials\x18\x02 \x03(\rR\aserials\x12\x1a\n" +

@@ -29,6 +29,8 @@ const (
 	proofFile      = "proof.json" // beside poll.json, and in each batch's folder
 	checkpointFile = "checkpoint.json"
 	notesFile      = "notes.json"
+	unlockedFile   = "unlocked.json"
+	releaseFile    = "release"
 	revokedFile    = "revoked.json" // in the folder of a batch that skipped a revoked serial
 	registryFile   = "registry"
 	detailsFile    = "details"
@@ -132,7 +134,7 @@ type archiveSource struct{ fs.FS }
 
 // isOfRecord leaves out stray files, the copy of the genesis, and slices, which no export has and nothing in the log vouches for.
 func isOfRecord(name string) bool {
-	fixed := []string{pollFile, proofFile, checkpointFile, notesFile, erasFile, registryFile, detailsFile, keyFile, totalFile}
+	fixed := []string{pollFile, proofFile, checkpointFile, notesFile, erasFile, registryFile, detailsFile, keyFile, totalFile, unlockedFile, releaseFile}
 	return slices.Contains(fixed, name) || (strings.HasPrefix(name, "member-") && path.Ext(name) != path.Ext(sliceFile(0)))
 }
 

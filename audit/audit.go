@@ -11,6 +11,7 @@ import (
 	"archive/zip"
 	"cmp"
 	"context"
+	"crypto/ed25519"
 	"fmt"
 	"io"
 	"io/fs"
@@ -53,6 +54,8 @@ type Options struct {
 	// Receipt, if set, adds to a full audit the check that its ballot was counted.
 	// [api.FromJSON] reads one from its file.
 	Receipt *api.Receipt
+	// Organiser, if set, is the key that requested a locked poll. It opens a result that has not been released.
+	Organiser ed25519.PrivateKey
 	// Progress, if set, is told how many of the poll's ballots are done. Calls
 	// never overlap.
 	Progress func(done, total int)
@@ -251,7 +254,12 @@ func examine(ctx context.Context, g *client.Genesis, s source, options Options) 
 	}
 	if e.complete() {
 		e.run("shares", e.checkShares)
-		e.run("result", e.checkResult)
+		if e.record.Spec().Locked() {
+			e.run("lock", func(c *check) { e.checkLock(c, options.Organiser) })
+		}
+		if !e.lacksPad() {
+			e.run("result", e.checkResult)
+		}
 	}
 	e.run("fee", e.checkFee)
 	if options.Receipt != nil {

@@ -52,11 +52,6 @@ func timelineOf(job *api.Job) (t timeline) {
 // checkVersion3 finds what a poll of version 3 cannot have.
 func (e *examination) checkVersion3(c *check) {
 	final := e.record.GetFinal()
-	if params, err := records.ParamsOf(e.network.Profile, e.record.GetId(), e.record.Spec()); err == nil {
-		if err := rules.CheckReserved(params); err != nil {
-			c.find(BrokenRule, "the request: %v", err)
-		}
-	}
 	if final.GetTurnout().GetBatches() > 0 || !slices.Equal(final.GetBatchesSigned(), make([]uint32, len(e.record.GetDrawn().GetCommittee()))) {
 		c.find(BrokenRule, "the record counts batches, and a poll of version 3 has none")
 	}

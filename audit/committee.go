@@ -83,7 +83,11 @@ func (e *examination) operatorKeys(c *check) (keys []*bfv.OperatorKey, ok bool) 
 		}
 		keys = append(keys, key)
 	}
-	return keys, true
+	keys, err := records.SeatKeys(e.network.Profile, e.record.Spec(), keys)
+	if err != nil {
+		c.find(WrongKey, "%v", err)
+	}
+	return keys, err == nil
 }
 
 // dealings returns the dealings that the record names, in its order, unverified.
@@ -195,7 +199,7 @@ func (e *examination) checkResult(c *check) {
 	if !ok {
 		return
 	}
-	opened, err := evidence.Open(e.job.Crypto.Params(), e.record, total, blobs)
+	opened, err := evidence.Open(e.job.Crypto.Params(), e.record, total, blobs, e.pad)
 	if err == nil {
 		err = e.recount(opened)
 	}

@@ -11,7 +11,6 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/audit"
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
-	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 	"github.com/quorumglass/quorumglass/internal/crypto/question"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
@@ -37,9 +36,6 @@ var ledgersLies = map[string]map[string]lie[*history]{
 		"no countersignature": {audit.Unsigned, "the request", func(h *history) { h.request().Signed[0].Countersignature = nil }},
 		"another's countersignature": {audit.Unsigned, "the request", func(h *history) {
 			h.signAs(h.request(), must(h.site.Replicas[0].Identity()), &api.Write{Action: &api.Write_Request{Request: h.job.Spec()}})
-		}},
-		"a reserved field": {audit.BrokenRule, "does not run", func(h *history) {
-			h.job.Spec().LockKey = must(bfv.GenerateOperatorSecret(bfv.Toy, [32]byte{})).PublicFor(bfv.V3).Bytes()
 		}},
 		"another shard":             {audit.WrongCommittee, "digest", func(h *history) { h.job.Requested.Shard++ }},
 		"another committee":         {audit.WrongCommittee, "the draw gives", func(h *history) { slices.Reverse(h.job.Drawn.Committee) }},

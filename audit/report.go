@@ -60,7 +60,7 @@ type Finding struct {
 
 // A Check is one part of an audit.
 type Check struct {
-	// Name is log, authors, rules, details, seal, draw, roll, key, ballots, shares, result, fee or receipt.
+	// Name is log, authors, rules, details, seal, draw, roll, key, ballots, shares, lock, result, fee or receipt.
 	Name    string  `json:"name"`
 	Verdict Verdict `json:"verdict"`
 	// Detail says what was shown, or what stood in the way.
@@ -90,6 +90,8 @@ type Report struct {
 	// acknowledged ballots, on nobody's word. Only a full audit can show that.
 	Established bool    `json:"established"`
 	Checks      []Check `json:"checks"`
+	// Locked says that the result has a lock, and that no release was found. An archive may be older than the release.
+	Locked bool `json:"locked,omitempty"`
 	// Trusted says in words what the verdict takes on trust.
 	Trusted []string `json:"trusted"`
 	// Signers are the members that signed for batches which this audit did not

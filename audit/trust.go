@@ -12,7 +12,7 @@ import (
 // sumUp says what the checks establish, and whose word stands for the rest.
 func (e *examination) sumUp() {
 	r, final := e.report, e.record.GetFinal()
-	r.Established = e.complete() && e.depth == Full && r.Verdict == OK
+	r.Established = e.complete() && e.depth == Full && r.Verdict == OK && !e.lacksPad()
 	r.Signers = evidence.Signers(e.record, e.unconfirmed)
 	if e.depth == Quick && e.complete() {
 		r.Trusted = append(r.Trusted, evidence.TrustedBallots, evidence.TrustedKey)

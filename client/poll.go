@@ -114,6 +114,9 @@ type Poll struct {
 	// It is off because it hides nothing from those who look; set it for a trial. Not measured, and no journal
 	// entry.
 	Unlisted bool
+	// Locked keeps the result for [Network.PrivateResult] until [Network.Release]. It is off because voters
+	// can then check no result unless the organiser lets them; set it for an embargo (journal/locked-results.md).
+	Locked bool
 	// VotesMayShow admits a weight that fewer than five voters of a group have. It is off because weights are
 	// public, so the totals may show how those voters voted; set it if the poll's rules need such weights
 	// (journal/safe-defaults.md).
@@ -127,7 +130,7 @@ func (p Poll) spec(key ed25519.PrivateKey) *api.JobSpec {
 		Committee: p.Committee, Registrar: key.Public().(ed25519.PublicKey), VotesMayShow: p.VotesMayShow,
 		ClosesMs: p.Closes.UnixMilli(), RollSize: size, MaxVoters: size + inner.Spare(size), MinBallots: p.MinBallots, GroupMinimum: p.GroupMinimum,
 		CellMinimum: p.CellMinimum, WeightDecimals: p.WeightDecimals, Quorum: p.Quorum, TiesByLot: p.TiesByLot,
-		OpensMs: msOf(p.Opens), EarliestCloseMs: msOf(p.EarliestClose), Changes: p.Changes,
+		OpensMs: msOf(p.Opens), EarliestCloseMs: msOf(p.EarliestClose), Changes: p.Changes, LockKey: inner.AskForLock(p.Locked),
 	}
 	spec.LatestCloseMs = cmp.Or(msOf(p.LatestClose), inner.DefaultLatestClose(spec, time.Now()))
 	for _, q := range p.Questions {

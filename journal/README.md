@@ -163,3 +163,4 @@ before this repository and is not in it.
 | [standing-rolls](standing-rolls.md) | a roll in the organiser's store, stale copies, and ten million members |
 | [a-meetings-pages](a-meetings-pages.md) | how 500 open pages learn of a motion, and which poll a link means |
 | [changing-a-vote](changing-a-vote.md) | the change code, the parent ballot, and why a repeat undoes nothing |
+| [locked-results](locked-results.md) | a release that comes after a record is final |

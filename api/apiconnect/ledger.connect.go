@@ -68,6 +68,9 @@ const (
 	LedgerServiceListRowsProcedure = "/quorumglass.v1.LedgerService/ListRows"
 	// LedgerServiceGetRollProcedure is the fully-qualified name of the LedgerService's GetRoll RPC.
 	LedgerServiceGetRollProcedure = "/quorumglass.v1.LedgerService/GetRoll"
+	// LedgerServiceGetReleaseProcedure is the fully-qualified name of the LedgerService's GetRelease
+	// RPC.
+	LedgerServiceGetReleaseProcedure = "/quorumglass.v1.LedgerService/GetRelease"
 	// LedgerServiceGetReceiptProcedure is the fully-qualified name of the LedgerService's GetReceipt
 	// RPC.
 	LedgerServiceGetReceiptProcedure = "/quorumglass.v1.LedgerService/GetReceipt"
@@ -113,6 +116,8 @@ type LedgerServiceClient interface {
 	ListRows(context.Context, *api.ListRowsRequest) (*api.ListRowsResponse, error)
 	// GetRoll gives a standing roll, or a job's own, and proves its changes.
 	GetRoll(context.Context, *api.GetRollRequest) (*api.GetRollResponse, error)
+	// GetRelease proves that a locked result has been released.
+	GetRelease(context.Context, *api.GetReleaseRequest) (*api.GetReleaseResponse, error)
 	GetReceipt(context.Context, *api.GetReceiptRequest) (*api.GetReceiptResponse, error)
 	// GetFates proves what has become of some serials.
 	GetFates(context.Context, *api.GetFatesRequest) (*api.GetFatesResponse, error)
@@ -237,6 +242,13 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		getRelease: connect.NewClient[api.GetReleaseRequest, api.GetReleaseResponse](
+			httpClient,
+			baseURL+LedgerServiceGetReleaseProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("GetRelease")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 		getReceipt: connect.NewClient[api.GetReceiptRequest, api.GetReceiptResponse](
 			httpClient,
 			baseURL+LedgerServiceGetReceiptProcedure,
@@ -299,6 +311,7 @@ type ledgerServiceClient struct {
 	listBatches   *connect.Client[api.ListBatchesRequest, api.ListBatchesResponse]
 	listRows      *connect.Client[api.ListRowsRequest, api.ListRowsResponse]
 	getRoll       *connect.Client[api.GetRollRequest, api.GetRollResponse]
+	getRelease    *connect.Client[api.GetReleaseRequest, api.GetReleaseResponse]
 	getReceipt    *connect.Client[api.GetReceiptRequest, api.GetReceiptResponse]
 	getFates      *connect.Client[api.GetFatesRequest, api.GetFatesResponse]
 	getBlobs      *connect.Client[api.GetBlobsRequest, api.GetBlobsResponse]
@@ -438,6 +451,15 @@ func (c *ledgerServiceClient) GetRoll(ctx context.Context, req *api.GetRollReque
 	return nil, err
 }
 
+// GetRelease calls quorumglass.v1.LedgerService.GetRelease.
+func (c *ledgerServiceClient) GetRelease(ctx context.Context, req *api.GetReleaseRequest) (*api.GetReleaseResponse, error) {
+	response, err := c.getRelease.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // GetReceipt calls quorumglass.v1.LedgerService.GetReceipt.
 func (c *ledgerServiceClient) GetReceipt(ctx context.Context, req *api.GetReceiptRequest) (*api.GetReceiptResponse, error) {
 	response, err := c.getReceipt.CallUnary(ctx, connect.NewRequest(req))
@@ -521,6 +543,8 @@ type LedgerServiceHandler interface {
 	ListRows(context.Context, *api.ListRowsRequest) (*api.ListRowsResponse, error)
 	// GetRoll gives a standing roll, or a job's own, and proves its changes.
 	GetRoll(context.Context, *api.GetRollRequest) (*api.GetRollResponse, error)
+	// GetRelease proves that a locked result has been released.
+	GetRelease(context.Context, *api.GetReleaseRequest) (*api.GetReleaseResponse, error)
 	GetReceipt(context.Context, *api.GetReceiptRequest) (*api.GetReceiptResponse, error)
 	// GetFates proves what has become of some serials.
 	GetFates(context.Context, *api.GetFatesRequest) (*api.GetFatesResponse, error)
@@ -641,6 +665,13 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
+	ledgerServiceGetReleaseHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceGetReleaseProcedure,
+		svc.GetRelease,
+		connect.WithSchema(ledgerServiceMethods.ByName("GetRelease")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
 	ledgerServiceGetReceiptHandler := connect.NewUnaryHandlerSimple(
 		LedgerServiceGetReceiptProcedure,
 		svc.GetReceipt,
@@ -715,6 +746,8 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceListRowsHandler.ServeHTTP(w, r)
 		case LedgerServiceGetRollProcedure:
 			ledgerServiceGetRollHandler.ServeHTTP(w, r)
+		case LedgerServiceGetReleaseProcedure:
+			ledgerServiceGetReleaseHandler.ServeHTTP(w, r)
 		case LedgerServiceGetReceiptProcedure:
 			ledgerServiceGetReceiptHandler.ServeHTTP(w, r)
 		case LedgerServiceGetFatesProcedure:
@@ -794,6 +827,10 @@ func (UnimplementedLedgerServiceHandler) ListRows(context.Context, *api.ListRows
 
 func (UnimplementedLedgerServiceHandler) GetRoll(context.Context, *api.GetRollRequest) (*api.GetRollResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quorumglass.v1.LedgerService.GetRoll is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) GetRelease(context.Context, *api.GetReleaseRequest) (*api.GetReleaseResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quorumglass.v1.LedgerService.GetRelease is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) GetReceipt(context.Context, *api.GetReceiptRequest) (*api.GetReceiptResponse, error) {

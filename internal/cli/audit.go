@@ -23,7 +23,7 @@ import (
 )
 
 func auditCommand() *cobra.Command {
-	var quick, counted bool
+	var quick, counted, unlock bool
 	var receiptPath string
 	cmd := &cobra.Command{
 		Use:   "audit POLL|ARCHIVE|log",
@@ -47,6 +47,9 @@ members or keepers that signed for the missing ballots.`,
 	// Shows spare voter numbers that were used; there is no gain to measure. Off, because the list is as long as
 	// the turnout. Turn it on to compare with the roll (journal/rolls.md).
 	cmd.Flags().BoolVar(&counted, "counted", false, "also list the voter numbers that were counted")
+	// Reads a result that was never released. Off, so that a report which is passed on gives no result away. Turn it
+	// on for an archive of your own poll (journal/locked-results.md).
+	cmd.Flags().BoolVar(&unlock, "unlock", false, "open a locked result with its organiser's --key; --json has the counts")
 	return userCommand(cmd, func(ctx context.Context, s *session, args []string) (err error) {
 		if args[0] == "log" {
 			return auditLog(ctx, s)
@@ -58,6 +61,11 @@ members or keepers that signed for the missing ballots.`,
 		options := s.auditOptions(report)
 		if quick {
 			options.Depth = audit.Quick
+		}
+		if unlock {
+			if options.Organiser, err = s.key(); err != nil {
+				return err
+			}
 		}
 		if receiptPath != "" {
 			options.Receipt, err = loadReceipt(receiptPath)
@@ -98,6 +106,10 @@ func runAudit(ctx context.Context, s *session, target string, options audit.Opti
 		}
 		return audit.Live(ctx, c, id, options)
 	}
+	return auditArchive(ctx, s, target, options)
+}
+
+func auditArchive(ctx context.Context, s *session, target string, options audit.Options) (*audit.Report, error) {
 	g, err := s.genesis()
 	if err != nil {
 		return nil, err
@@ -192,6 +204,8 @@ func (v auditView) writeText(w io.Writer) {
 		fmt.Fprintf(w, "T%s.\n", strings.TrimPrefix(unproven(v.Report), "t"))
 	case v.Established:
 		fmt.Fprintln(w, "The poll passes. Its result is established: it is the sum of the acknowledged ballots.")
+	case v.Locked:
+		fmt.Fprintln(w, "The poll passes so far. Its result is locked, and can be checked once its organiser releases it.")
 	case v.Poll.Failure != "":
 		fmt.Fprintln(w, "The poll passes: it failed by the rules, and has no result.")
 	default:
@@ -280,12 +294,7 @@ The network keeps ballots only for its retention period; an archive lasts.`,
 			return err
 		}
 		v := exportView{Poll: id, File: cmp.Or(path, fmt.Sprintf("poll-%d.zip", id))}
-		report, clear := s.progress("Fetching ballots")
-		err = streamToNewFile(v.File, func(w io.Writer) (err error) {
-			v.Unavailable, err = audit.Export(ctx, c, id, w, s.auditOptions(report))
-			return err
-		})
-		clear()
+		v.Unavailable, err = s.export(ctx, c, id, v.File)
 		if err != nil {
 			return err
 		}
@@ -299,6 +308,17 @@ The network keeps ballots only for its retention period; an archive lasts.`,
 		job, _ := c.Job(ctx, id) // without it nothing is known of the retention
 		return s.explainOutlived(lacking, job)
 	})
+}
+
+// export returns the names of the parts that could not be had.
+func (s *session) export(ctx context.Context, c *client.Client, id uint64, path string) (unavailable []string, err error) {
+	report, clear := s.progress("Fetching ballots")
+	defer clear()
+	err = streamToNewFile(path, func(w io.Writer) (err error) {
+		unavailable, err = audit.Export(ctx, c, id, w, s.auditOptions(report))
+		return err
+	})
+	return unavailable, err
 }
 
 // streamToNewFile never replaces a file, since an older archive may hold ballots

@@ -16,7 +16,7 @@ import (
 func pollCommand() *cobra.Command {
 	return group("poll", "Create polls, invite their voters, and follow them",
 		draftCommand(), previewCommand(), createCommand(), issueCommand(), inviteCommand(ofPoll), remindCommand(), authoriseMailCommand(), votersCommand(ofPoll), showCommand(), listCommand(), watchCommand(), notifyCommand(),
-		extendCommand(), closeCommand(), cancelCommand())
+		extendCommand(), closeCommand(), cancelCommand(), releaseCommand())
 }
 
 // pollCommandWith is networkCommand for a command whose one argument is a poll.

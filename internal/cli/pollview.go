@@ -64,6 +64,7 @@ type pollView struct {
 	LatestClose     time.Time      `json:"latest_close"`
 	Moves           closeMoves     `json:"close_moves,omitempty"`
 	Changes         uint32         `json:"changes,omitempty"`
+	HasLock         bool           `json:"has_lock,omitempty"`
 	Roll            uint64         `json:"roll_id,omitempty"`
 	Ended           time.Time      `json:"ended,omitzero"`
 	Deadline        time.Time      `json:"deadline,omitzero"`
@@ -130,6 +131,7 @@ func newPollView(job *api.Job) pollView {
 	earliest, latest := spec.CloseRange()
 	v.Opens, v.EarliestClose, v.LatestClose = ledgerTime(spec.GetOpensMs()), ledgerTime(earliest), ledgerTime(latest)
 	v.Moves, v.Changes, v.Roll = client.Moves(job), spec.GetChanges(), spec.GetRoll()
+	v.HasLock = spec.Locked()
 	if v.Opens.After(v.Opened) { // when it got its key is then of no interest
 		v.Opened = time.Time{}
 	}
@@ -194,6 +196,9 @@ func (v pollView) writeText(w io.Writer) {
 		}
 		for _, move := range v.Moves.sentences() {
 			fmt.Fprintf(w, "Moved\t%s\n", move)
+		}
+		if v.HasLock {
+			fmt.Fprintln(w, "Result\tlocked unless its organiser has released it")
 		}
 		if v.Changes > 0 {
 			fmt.Fprintf(w, "Changes\teach voter may make %s\n", count(v.Changes, "change"))

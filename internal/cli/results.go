@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 
@@ -23,7 +24,7 @@ func resultsCommand() *cobra.Command {
 be the decryption of the total committed at the close. That total is taken on the
 word of the members that it names. To check it too, ballot by ballot, use
 "quorumglass audit". Once the proofs have outlived the network's retention, it says
-so, and checks only the log.`,
+so, and checks only the log. A locked result needs its organiser's --key.`,
 		Aliases:           []string{"result"},
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: completePolls,
@@ -48,6 +49,9 @@ so, and checks only the log.`,
 			return err
 		}
 		result, err := fetchResult(ctx, s, c, id, wait)
+		if locked, ok := errors.AsType[*client.LockedError](err); ok {
+			result, err = openLocked(ctx, s, c, locked)
+		}
 		if err != nil {
 			return err
 		}

@@ -63,7 +63,7 @@ func TestEveryCommandKeepsItsTimeoutWithTooFewSigners(t *testing.T) {
 		"signin --poll 99 --oidc-client-id polls --url " + site.URL + " --oidc-issuer " + site.URL,
 		"results 1", "results 2", "audit 1", "audit 1 --quick", "audit log", "export 1", "odds", "balance", "transfer " + account[:64] + " 1",
 		createPoll, createPoll + "--quote", "poll draft copy.yaml --copy 1", "poll show 2", "poll list", "poll cancel 3", "poll watch 99",
-		"poll issue 2 --voters 1", "poll invite 3", "poll remind 4", "poll voters 5", "poll extend 2 --closes 4h", "poll close 2",
+		"poll issue 2 --voters 1", "poll invite 3", "poll remind 4", "poll voters 5", "poll extend 2 --closes 4h", "poll close 2", "poll release 99",
 		"roll create members.csv", "roll add 6 members.csv", "roll remove 7 ann@example.org", "roll replace 8 ann@example.org", "roll update 9 members.csv", "roll invite 6", "roll voters 7",
 		"vote " + ended + " For", "vote " + ended + " Against", "vote " + open + " For --challenge --save-in again", "ballot check " + challenge[len(challenge)-1], "receipt get 1 " + s.serial(0),
 		"checkpoint get", "checkpoint compare early.json late.json", "genesis fetch --genesis fetched.json",

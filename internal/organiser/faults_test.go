@@ -251,7 +251,7 @@ func dueWhileShut(o *office) {
 
 	archive := o.await(func(s Status) bool { return s.Archive.Audit == audit.OK }).Archive
 	dropBallots(o, archive.Path)
-	auditArchive(o.Context(), o.config.Client.Genesis(), &archive)
+	auditArchive(o.Context(), o.config.Client.Genesis(), nil, &archive)
 	if archive.Audit != audit.Faulty || !strings.Contains(archive.Finding, "dropped") {
 		o.Errorf("an archive without its ballot gets %+v", archive)
 	}

@@ -3,6 +3,7 @@ package organiser
 import (
 	"archive/zip"
 	"context"
+	"crypto/ed25519"
 	"database/sql"
 	"encoding/json"
 	"errors"
@@ -24,7 +25,9 @@ type Archive struct {
 	Missing int   `json:"missing,omitempty"`
 	UntilMs int64 `json:"until_ms,omitempty"`
 	TriedMs int64 `json:"tried_ms,omitempty"`
-	// Stale says that a gateway has logged its count since the file was saved.
+	// Released says that the file has a locked result's release, unless it is Stale.
+	Released bool `json:"released,omitempty"`
+	// Stale says that a release or a gateway's count has been logged since the file was saved.
 	Stale   bool   `json:"stale,omitempty"`
 	Trouble string `json:"trouble,omitempty"`
 	// Audit is the verdict of a full audit of the file as it now is, and Finding the first thing that was wrong.
@@ -34,26 +37,30 @@ type Archive struct {
 
 // keep saves a complete poll's result, then its archive, and then audits that.
 func (d *Desk) keep(ctx context.Context, p *Poll) {
-	c, err := d.connect()
+	c, key, err := d.account()
 	if err != nil || d.config.Render == nil || p.Stage() != Complete {
 		return
 	}
-	if d.hasLateNote(ctx, c, p) && d.saveResult(ctx, c, p) == nil {
+	if d.hasLateNote(ctx, c, p) && d.saveResult(ctx, c, key, p) == nil {
 		return
 	}
+	d.lookForRelease(ctx, c, p)
 	archive, now := p.Archive, time.Now().UnixMilli()
 	archive.UntilMs = p.job.GetFinal().GetTimeMs() + c.Genesis().RetentionMs
 	if archive.TriedMs > now { // the clock was fast then
 		archive.TriedMs = 0
 	}
+	if p.Released && !archive.Released {
+		archive.Released, archive.Stale, archive.TriedMs = true, true, 0
+	}
 	whole := archive.Path != "" && archive.Missing == 0 && !archive.Stale
 	switch {
 	case archive.Path != "" && archive.Audit == "":
-		auditArchive(ctx, c.Genesis(), &archive)
+		auditArchive(ctx, c.Genesis(), key, &archive)
 	case archive.TriedMs > archive.UntilMs:
 		return
 	case !p.HasResult:
-		err = d.saveResult(ctx, c, p)
+		err = d.saveResult(ctx, c, key, p)
 		if isFinal(err) {
 			archive.TriedMs = now
 		}
@@ -102,10 +109,10 @@ func (d *Desk) hasLateNote(ctx context.Context, c *client.Client, p *Poll) bool 
 }
 
 // saveResult replaces an earlier result only with one that has more of the gateways' counts.
-func (d *Desk) saveResult(ctx context.Context, c *client.Client, p *Poll) error {
+func (d *Desk) saveResult(ctx context.Context, c *client.Client, key ed25519.PrivateKey, p *Poll) error {
 	ctx, cancel := client.WithStallTimeout(ctx, longPatience)
 	defer cancel()
-	result, err := c.Result(ctx, p.Number)
+	result, err := c.ResultFor(ctx, key, p.Number)
 	if err != nil {
 		return err
 	}
@@ -168,14 +175,14 @@ func (d *Desk) Result(id, extension string) ([]byte, error) {
 }
 
 // auditArchive checks the saved file and not the network, so it also shows that the file can be relied on.
-func auditArchive(ctx context.Context, g *client.Genesis, archive *Archive) {
+func auditArchive(ctx context.Context, g *client.Genesis, organiser ed25519.PrivateKey, archive *Archive) {
 	file, err := zip.OpenReader(archive.Path)
 	if err != nil {
 		archive.Audit, archive.Finding = audit.Unavailable, "The file cannot be read."
 		return
 	}
 	defer file.Close()
-	report, err := audit.Archive(ctx, g, file, audit.Options{})
+	report, err := audit.Archive(ctx, g, file, audit.Options{Organiser: organiser})
 	if err != nil {
 		archive.Audit, archive.Finding = audit.Unavailable, sentence(err.Error())
 		return

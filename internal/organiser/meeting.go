@@ -23,6 +23,7 @@ type Motion struct {
 	MinBallots   uint32 `json:"min_ballots"`
 	Unweighted   bool   `json:"unweighted"`
 	VotesMayShow bool   `json:"votes_may_show"`
+	Locked       bool   `json:"locked"`
 }
 
 // NewDraftOn returns the id of a new draft, whose voters are a standing roll's members.
@@ -35,7 +36,7 @@ func (d *Desk) NewDraftOn(front string, written plan.Poll) (string, error) {
 func (d *Desk) NewMotion(front string, m Motion) (string, error) {
 	p := newPoll(plan.Poll{
 		Questions: []plan.Question{{Text: m.Text, Kind: "motion", Majority: m.Majority}}, Closes: "1h", Schedule: plan.Schedule{EarliestClose: "0s"},
-		Quorum: m.Quorum, MinBallots: m.MinBallots, Unweighted: m.Unweighted, VotesMayShow: m.VotesMayShow, Ungrouped: true,
+		Quorum: m.Quorum, MinBallots: m.MinBallots, Unweighted: m.Unweighted, VotesMayShow: m.VotesMayShow, Locked: m.Locked, Ungrouped: true,
 	})
 	p.InMeeting = true
 	return d.addDraftOn(front, p)

@@ -46,6 +46,8 @@ type Poll struct {
 	Marked   uint32 `json:"marked,omitempty"`
 	// Notes is how many gateways' late counts of their lines the saved result has.
 	Notes int `json:"notes,omitempty"`
+	// Released says that the log has shown the release of a locked result.
+	Released bool `json:"released,omitempty"`
 	// Admitted is all who have had a link while a poll of a standing roll was open.
 	Admitted client.Size `json:"admitted,omitzero"`
 	// Called is the ID of the last callback that was taken, or that nobody was owed.

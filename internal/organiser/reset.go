@@ -38,6 +38,7 @@ func (d *Desk) forgetLost(c *client.Client, p *Poll) (*Poll, error) {
 	}
 	d.refreshed.forget(p.ID)
 	err := d.change(p.ID, func(tx *sql.Tx, p *Poll) error {
+		p.Released = false // the release came after the end, and is looked for again
 		if p.ResetMs = reset.UnixMilli(); c.KeepsEnd(p.job) {
 			return nil
 		}

@@ -28,6 +28,8 @@ type Status struct {
 	Moves         []client.Move `json:"close_moves,omitempty"`
 	// Roll is the id of the standing roll, if there is one.
 	Roll string `json:"roll,omitempty"`
+	// Locked says that the result is for the organiser alone, and so for no room's screen.
+	Locked bool `json:"locked,omitempty"`
 	// Page is the public page, for sharing.
 	Page string `json:"page,omitempty"`
 	// Failure says why the poll failed, and Danger that it may.
@@ -82,7 +84,7 @@ func (p *Poll) summary() Status {
 		Failure: failures[job.GetFinal().GetFailure()], Cancelled: job.GetFinal().GetFailure() == api.Failure_FAILURE_CANCELLED, Fee: spec.GetFee(),
 		Turnout:    Turnout{Voters: int(job.RollSize()), Voted: int(job.GetTurnout().GetBallots())},
 		MinBallots: spec.GetMinBallots(), GroupMinimum: spec.GetGroupMinimum(), Revoked: job.GetRoll().GetRevoked(),
-		OpensMs: spec.GetOpensMs(), Moves: client.Moves(job),
+		OpensMs: spec.GetOpensMs(), Moves: client.Moves(job), Locked: p.isLocked(),
 	}
 	if s.Title == "" && p.InMeeting && len(p.Plan.Questions) > 0 {
 		s.Title = p.Plan.Questions[0].Text

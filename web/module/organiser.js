@@ -196,6 +196,7 @@ class Organiser {
 
   #specOf({ votesMayShow, tieBreak, ...written }, settings) {
     if (tieBreak !== undefined && tieBreak !== "lot") throw new TypeError('tieBreak can only be "lot"');
+    if (written.locked || written.lockKey) throw new TypeError("this module cannot lock a result; use the command, the console or the Go library");
     const plan = withDefaults(written, settings);
     const { voters, ...spec } = { ...plan, ...weighingOf(plan), tiesByLot: tieBreak === "lot", votesMayShow: votesMayShow === true };
     if (votesMayShow !== true) checkWeights(spec, voters);

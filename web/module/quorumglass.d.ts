@@ -145,6 +145,8 @@ export interface Poll {
   readonly threshold: number;
   /** Its cap on weight is above one for each voter number. Weights are public, so tell voters that a rare one may show their vote. */
   readonly isWeighted: boolean;
+  /** Its result is refused as Locked until its organiser releases it. */
+  readonly hasLock: boolean;
   /** The URLs that take its ballots. */
   readonly gateways: string[];
   /** How many consecutive voter numbers try the same gateway first. */
@@ -388,6 +390,7 @@ export type Reason =
   | "InsufficientFunds"
   | "NotAllowed"
   | "Expired"
+  | "Locked"
   | "Stale"
   /** What a gateway or a file says does not agree with the signed log. */
   | "FalseAnswer"

@@ -3,6 +3,7 @@
 import { fromBase64 } from "./bytes.js";
 import { decide } from "./count/decide.js";
 import { boundsOf, shapeOf } from "./crypto/question.js";
+import { blobFrom } from "./net/blobs.js";
 import { withDecimals } from "./numbers.js";
 import { outcomeOf } from "./outcome.js";
 import { groupNamesOf, movesOf, questionsOf, rollSizeOf } from "./records.js";
@@ -25,12 +26,20 @@ export async function endedFrom(call, evidence, id) {
   return record;
 }
 
+/** Returns the release of a complete poll, if it has a lock. That none has come is only a gateway's word. */
+export async function releaseFrom(call, evidence, { id, requested }) {
+  if (!requested.spec.lockKey) return undefined;
+  const response = await call("GetRelease", { job: id });
+  if (!response.proof) throw new Refusal("Locked", `the result of poll ${id} is locked: its organiser has not released it`);
+  return blobFrom(call, checked(() => evidence.releaseHash(Number(id), response)));
+}
+
 /** read(ask) puts a question to one gateway after another. */
 export async function readResult(read, evidence, id) {
   const { record, open } = await read(async (call) => {
     const record = await endedFrom(call, evidence, id);
     if (record.final.failure) throw Object.assign(provedRefusal("PollFailed", `poll ${id} failed: ${record.final.failure}`), { failure: record.final.failure });
-    return { record, open: await fetchToOpen(record, evidence.genesis.profile, call) };
+    return { record, open: await fetchToOpen(record, evidence.genesis.profile, call, await releaseFrom(call, evidence, record)) };
   });
   return resultOf(record, await open());
 }

@@ -61,6 +61,7 @@ function conclusion(report) {
   if (report.verdict === "faulty") return "The audit found a fault.";
   if (report.verdict === "unavailable") return "The result is not established, since something could not be had.";
   if (report.poll.failure) return "The poll failed, by the rules. It has no result.";
+  if (report.locked) return "The poll passes so far. Its result is locked, and can be checked once its organiser releases it.";
   if (report.quick) return "The poll passes a quick audit. Only a full one establishes its result.";
   return "The poll passes. Its result is established: it is the sum of the acknowledged ballots.";
 }

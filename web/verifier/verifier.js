@@ -8,6 +8,7 @@ import { checkLog, restoreLeftInLine } from "./audit/record.js";
 import { Finding, Report, requiring } from "./audit/report.js";
 import { checkRules, checkShape } from "./audit/rules.js";
 import { checkDetails } from "./audit/v3/details.js";
+import { checkLock } from "./audit/v3/lock.js";
 import { versionOf } from "./audit/versions.js";
 import { hex, need } from "./bytes.js";
 import { Log } from "./log/log.js";
@@ -74,9 +75,11 @@ async function audit(network, log, record, source, { quick, receipt }) {
     await run("ballots", version.checkBallots);
   }
   if (!poll.failure) {
-    if (quick) await checkSharesQuickly(poll, report, source);
-    else await run("shares", () => checkShares(poll, report, summedSlices(poll)));
-    await run("result", checkResult);
+    const onSlices = (name, check) => (quick ? checkQuickly(poll, report, name, check) : run(name, () => check(report, summedSlices(poll))));
+    const hasLock = poll.spec.lockKey.length > 0;
+    await onSlices("shares", (own, slicesOf) => checkShares(poll, own, slicesOf));
+    if (hasLock) await onSlices("lock", (_, slicesOf) => checkLock(poll, slicesOf));
+    if (!hasLock || poll.pad) await run("result", checkResult);
   }
   await run("fee", version.checkFee);
   if (receipt) await run("receipt", () => checkReceiptOrLoss(poll, receipt));
@@ -89,11 +92,12 @@ const summedSlices = (poll) => async (members) => {
 };
 
 // The log does not name the gateways' slices. So no member is blamed until they have been summed again from the dealings.
-async function checkSharesQuickly(poll, report, source) {
+async function checkQuickly(poll, report, name, check) {
+  const { source } = poll;
   const first = new Report();
-  await first.check("shares", () => checkShares(poll, first, (members) => source.slices(members)));
+  await first.check(name, () => check(first, (members) => source.slices(members)));
   if (first.verdict === "ok") return void report.checks.push(...first.checks);
-  await report.check("shares", () => checkShares(poll, report, summedSlices(poll)));
+  await report.check(name, () => check(report, summedSlices(poll)));
   if (first.verdict === "faulty" && report.checks.at(-1).verdict === "ok") source.blameForSlices();
 }
 
@@ -116,7 +120,8 @@ async function summary(poll, { verdict, checks, findings }, quick) {
   return {
     poll: { poll: Number(record.id), title: poll.spec.title, failure, ballots: turnout.ballots, weight: turnout.weight },
     verdict,
-    established: verdict === "ok" && !quick && !failure,
+    established: verdict === "ok" && !quick && !failure && !poll.isLocked,
+    ...(poll.isLocked && { locked: true }),
     quick,
     checks,
     findings,

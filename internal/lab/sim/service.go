@@ -90,7 +90,7 @@ func getCheckpoint(r *replica, reply func(size uint64, err error)) {
 // screen asks the rules whether a command is worth logging.
 func (r *replica) screen(command *rulespb.Command, done func(*api.Outcome, error)) {
 	lookUp(r, func() (*api.Outcome, bool, error) {
-		outcome, err := r.ledger.rules.Check(command, nil, r.now())
+		outcome, err := r.ledger.rules.Check(command, rules.Stored{}, r.now())
 		_, archived := errors.AsType[*rules.ArchivedError](err)
 		return outcome, err == nil || archived, err
 	}, done)

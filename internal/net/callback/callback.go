@@ -136,6 +136,9 @@ func awaitEnd(ctx context.Context, c *client.Client, poll uint64) (*api.Job, err
 	if failed, ok := errors.AsType[*client.FailedError](err); ok {
 		return failed.Job, nil
 	}
+	if locked, ok := errors.AsType[*client.LockedError](err); ok {
+		return locked.Job, nil
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -48,6 +48,7 @@ func WithDefaults(g *Genesis, spec *api.JobSpec) *api.JobSpec {
 	filled.Version = cmp.Or(filled.Version, records.Version)
 	filled.Unweighted = filled.Unweighted || records.Policy(filled).Ranked
 	fillBreakdowns(filled)
+	sizeBlankLock(g, filled)
 	return filled
 }
 

@@ -63,6 +63,10 @@ func (c *Client) countersign(ctx context.Context, payer, registrar ed25519.Priva
 	if err := c.checkClock(ctx); err != nil {
 		return nil, err
 	}
+	w, err := c.withLockKey(w, payer, nonce)
+	if err != nil {
+		return nil, err
+	}
 	signed, err := records.CountersignWrite(payer, registrar, c.network.ID, time.Now().Add(writeLifetime), nonce, w)
 	if err != nil {
 		return nil, err
@@ -204,6 +208,8 @@ func (c *Client) prove(ctx context.Context, g *gateway, w openWrite, outcome *ap
 		}
 	case *api.Write_MakeRoll, *api.Write_ChangeRoll, *api.Write_Move:
 		return true, c.proveLeaf(ctx, g, w, outcome)
+	case *api.Write_Unlock:
+		return true, c.proveUnlock(ctx, g, action.Unlock)
 	case *api.Write_Amend:
 		return c.proveAmend(ctx, g, action.Amend)
 	}

@@ -36,7 +36,7 @@ const PulsePath, PulsesPerCall = "/pulse", 256
 var BulkyProcedures = []string{
 	apiconnect.LedgerServiceGetBlobsProcedure, apiconnect.LedgerServiceGetSlicesProcedure, apiconnect.LedgerServiceGetLeavesProcedure,
 	apiconnect.LedgerServiceListJobsProcedure, apiconnect.LedgerServiceListBatchesProcedure, apiconnect.LedgerServiceListOperatorsProcedure,
-	apiconnect.LedgerServiceListRowsProcedure, apiconnect.LedgerServiceGetRollProcedure,
+	apiconnect.LedgerServiceListRowsProcedure, apiconnect.LedgerServiceGetRollProcedure, apiconnect.LedgerServiceGetReleaseProcedure,
 }
 
 // IsProcedure reports whether a path is under one of the ledger's services.

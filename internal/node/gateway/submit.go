@@ -24,7 +24,7 @@ func (g *gateway) relayWrite(ctx context.Context, request *api.SubmitRequest) (*
 		return nil, err
 	}
 	passOn := func() (*api.SubmitResponse, error) { return g.passWrite(ctx, w, request) }
-	if w.GetRequest() != nil || w.GetRevoke() != nil { // even refused, they cost a quote or many look-ups
+	if w.GetRequest() != nil || w.GetRevoke() != nil || w.GetUnlock() != nil { // even refused, they cost a quote or much reading
 		return inTurn(ctx, passOn)
 	}
 	return passOn()

@@ -94,7 +94,7 @@ func TestAResultOfVersion3IsCheckedAgainstItsOwnTotal(t *testing.T) {
 				t.Errorf("with another poll's total: %v", err)
 			}
 		}
-		if _, err := check.Finish(record); err != nil {
+		if _, err := check.Finish(record, nil); err != nil {
 			t.Error(err)
 		}
 		for name, alter := range map[string]func(*api.Job){
@@ -104,7 +104,7 @@ func TestAResultOfVersion3IsCheckedAgainstItsOwnTotal(t *testing.T) {
 		} {
 			altered := proto.CloneOf(record)
 			alter(altered)
-			if _, err := check.Finish(altered); !errors.Is(err, evidence.ErrWrongTotal) {
+			if _, err := check.Finish(altered, nil); !errors.Is(err, evidence.ErrWrongTotal) {
 				t.Errorf("with another %s in the record: %v", name, err)
 			}
 		}

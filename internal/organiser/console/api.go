@@ -95,6 +95,7 @@ func (c *Console) api() http.Handler {
 		"PUT /api/polls/{poll}/reading":   c.saver.over("reading", c.readPoll, taking(func(r call, how organiser.Reading) error { return d.SetReading(r.poll, how) })),
 		"GET /api/polls/{poll}/review":    c.review,
 		"POST /api/polls/{poll}/launch":   c.launch,
+		"POST /api/polls/{poll}/release":  func(r call) (any, error) { return nil, d.Release(r.ctx, r.poll) },
 		"POST /api/polls/{poll}/cancel":   func(r call) (any, error) { return nil, d.Cancel(r.ctx, r.poll) },
 
 		"PUT /api/polls/{poll}/wording":      c.saver.over("wording", c.readPoll, taking(func(r call, w organiser.Wording) error { return d.SetWording(r.poll, w) })),

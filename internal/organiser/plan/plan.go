@@ -50,6 +50,8 @@ type Poll struct {
 	Quorum string `yaml:"quorum,omitempty" json:"quorum,omitempty"`
 	// TieBreak is [ByLot], or empty to leave ties unbroken.
 	TieBreak string `yaml:"tie-break,omitempty" json:"tie_break,omitempty"`
+	// Locked keeps the result for the organiser, until they release it.
+	Locked bool `yaml:"locked,omitempty" json:"locked,omitempty"`
 	// VotesMayShow admits the weights that [Poll.CheckWeights] refuses.
 	VotesMayShow bool `yaml:"votes-may-show,omitempty" json:"votes_may_show,omitempty"`
 	// Unweighted counts each member of a standing roll once, and Ungrouped gives no results by its groups.
@@ -115,6 +117,7 @@ func (p *Poll) sized(size client.Size, spare uint32, decimals count.Decimals) (*
 		Contact:         p.Contact,
 		Shuffle:         p.Shuffle,
 		Unlisted:        p.Unlisted,
+		LockKey:         client.AskForLock(p.Locked),
 		VotesMayShow:    p.VotesMayShow,
 		Questions:       questions,
 		TiesByLot:       p.TieBreak == ByLot,

@@ -20,6 +20,7 @@ func Copy(spec *api.JobSpec, details *api.Details, closes string) Poll {
 	p := Poll{
 		Title: spec.GetTitle(), Description: spec.GetDescription(), Organiser: spec.GetOrganiser(), Contact: spec.GetContact(),
 		Shuffle: spec.GetShuffle(), Unlisted: spec.GetUnlisted(), Closes: closes, Committee: spec.GetCommittee(), Changes: spec.GetChanges(),
+		Locked: spec.Locked(),
 	}
 	if spec.GetThreshold() != client.Majority(p.Committee) {
 		p.Threshold = spec.GetThreshold()

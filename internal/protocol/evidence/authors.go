@@ -93,6 +93,9 @@ func deedsOf(job *api.Job, event *api.Event) (deeds []deed) {
 	case *api.Event_Moved:
 		move := &api.Move{Job: id, Number: kind.Moved.GetNumber(), ClosesMs: kind.Moved.GetClosesMs()}
 		return []deed{{what: "the move of the close", author: job.GetRequested().GetRequester(), write: &api.Write{Action: &api.Write_Move{Move: move}}}}
+	case *api.Event_Unlocked:
+		unlock := &api.Unlock{Job: id, ReleaseHash: kind.Unlocked.GetReleaseHash()}
+		return []deed{{what: "the release", author: at(event.Signed, 0).GetSigner(), write: &api.Write{Action: &api.Write_Unlock{Unlock: unlock}}}}
 	case *api.Event_RollMade:
 		roll := kind.RollMade.GetRoll()
 		made := &api.MakeRoll{Registrar: roll.GetRegistrar(), Size: roll.GetSize(), ListDigest: roll.GetListDigest(), Breakdowns: roll.GetBreakdowns()}

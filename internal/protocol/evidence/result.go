@@ -155,7 +155,8 @@ func (r *ResultCheck) offer(data []byte, withheld []uint32) *offeredTotal {
 
 // Finish checks the job's proven final record: that each of its shares was
 // verified against the committed total, and that they give its counts. It returns what they open.
-func (r *ResultCheck) Finish(record *api.Job) (records.Opened, error) {
+// Only a locked job has a pad.
+func (r *ResultCheck) Finish(record *api.Job, pad []byte) (records.Opened, error) {
 	if record.GetId() != r.job.Record.GetId() || record.GetStage() != api.Stage_STAGE_COMPLETE {
 		return records.Opened{}, fmt.Errorf("%w: poll %d is not complete", ErrWrongJob, r.job.Record.GetId())
 	}
@@ -180,7 +181,7 @@ func (r *ResultCheck) Finish(record *api.Job) (records.Opened, error) {
 	if total == nil {
 		return records.Opened{}, fmt.Errorf("%w: it has no share", ErrWrongResult)
 	}
-	return open(params, record, total.C0(), values)
+	return open(params, record, total.C0(), values, pad)
 }
 
 // isSame reports whether two records of a share give it one value.
@@ -194,10 +195,10 @@ func (r *ResultCheck) isSame(a, b *api.Share) bool {
 // Open returns what a complete job's shares give, and checks that its record has the same counts. It says
 // nothing of whether the shares are right; a [ResultCheck] does both. Only a wide job needs its total
 // and its shares' blobs, which must have the hashes that the record names.
-func Open(params *bfv.Params, record *api.Job, total []byte, blobs [][]byte) (records.Opened, error) {
+func Open(params *bfv.Params, record *api.Job, total []byte, blobs [][]byte, pad []byte) (records.Opened, error) {
 	shares := record.GetFinal().GetShares()
 	if !records.Wide(params) {
-		return open(params, record, record.GetClosed().GetTotalC0(), records.Values(shares))
+		return open(params, record, record.GetClosed().GetTotalC0(), records.Values(shares), pad)
 	}
 	parsed, err := records.Total(params, record, total)
 	if err != nil {
@@ -207,16 +208,16 @@ func Open(params *bfv.Params, record *api.Job, total []byte, blobs [][]byte) (re
 	for i, blob := range blobs {
 		values[i] = records.WholeShare(params, parsed, nil, blob).Value
 	}
-	return open(params, record, parsed.C0(), values)
+	return open(params, record, parsed.C0(), values, pad)
 }
 
-func open(params *bfv.Params, record *api.Job, c0 []byte, values [][]byte) (records.Opened, error) {
-	opened, err := records.Open(params, record, c0, values)
+func open(params *bfv.Params, record *api.Job, c0 []byte, values [][]byte, pad []byte) (records.Opened, error) {
+	opened, err := records.Open(params, record, c0, values, pad)
 	if err != nil {
 		return records.Opened{}, fmt.Errorf("%w: %v", ErrWrongResult, err)
 	}
 	logged := opened.Counts
-	if records.Wide(params) {
+	if !records.LogsCounts(params) {
 		logged = nil
 	}
 	if counts := record.GetFinal().GetCounts(); !slices.Equal(logged, counts) {

@@ -20,6 +20,9 @@ func BoxedRoomOf(spec *api.JobSpec, params *bfv.Params, keepers, operators int) 
 	if records.Wide(params) { // the shares' values, and a total that is as large as a few of them
 		fixed += 2 * params.Threshold * params.ShareValueSize()
 	}
+	if params.Locked() { // the key, in the record and in its leaf, and the release, whose write is free
+		fixed += 2*len(spec.GetLockKey()) + params.Profile.ReleaseSize() + params.PadSize()
+	}
 	ballots := records.MostBallots(spec)
 	room := Room{Ledger: uint64(fixed) + ballots*ledgerPerRow, Members: ballots * uint64(keepers*ballot.MaxSize(params))}
 	if spec.GetRoll() == 0 { // the changes that its own roll has prepaid

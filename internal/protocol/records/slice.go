@@ -34,7 +34,7 @@ func ProvedSlice(params *bfv.Params, keyed *api.Keyed, member int, dealt []*api.
 	}
 	slices := make([][]byte, len(dealt))
 	for i, dealing := range dealings {
-		if !isSliceOf(dealing, params.Members, member, dealt[i]) {
+		if !isSliceOf(dealing, params.Seats(), member, dealt[i]) {
 			return nil, api.Refuse(api.Reason_REASON_BAD_PROOF, "this is not the slice that member %d dealt to member %d", dealing.GetMember(), member)
 		}
 		slices[i] = dealt[i].GetSlice()
@@ -43,9 +43,9 @@ func ProvedSlice(params *bfv.Params, keyed *api.Keyed, member int, dealt []*api.
 	return sum, Refusal(err)
 }
 
-func isSliceOf(dealing *api.Dealing, members, member int, dealt *api.DealtSlice) bool {
+func isSliceOf(dealing *api.Dealing, seats, member int, dealt *api.DealtSlice) bool {
 	hashes := dealt.GetHashes()
-	if len(hashes) != members*sha256.Size {
+	if len(hashes) != seats*sha256.Size {
 		return false
 	}
 	all, own := sha256.Sum256(hashes), sha256.Sum256(dealt.GetSlice())

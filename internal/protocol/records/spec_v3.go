@@ -41,10 +41,10 @@ func cryptoSpecV3(profile bfv.Profile, id uint64, spec *api.JobSpec) (*bfv.Spec,
 		Questions: questions, Roll: cmp.Or(spec.Roll, id), IgnoreWeights: spec.Unweighted, Changes: uint8(spec.Changes),
 		Breakdowns: policy.Roll, Uses: policy.Uses, GroupMin: policy.GroupMinimum, CellMin: policy.CellMinimum,
 	}
-	if len(spec.LockKey) > 0 {
-		key, err := bfv.ParseOperatorKeyFor(bfv.V3, profile, spec.LockKey)
+	if spec.Locked() {
+		key, err := lockKey(profile, spec)
 		if err != nil {
-			return nil, invalid("the lock key cannot be read")
+			return nil, err
 		}
 		plain.LockKey = key.Digest()
 	}

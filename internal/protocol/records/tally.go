@@ -14,6 +14,9 @@ const inlineSlots = 2048
 // Wide reports whether a job keeps those out of its record, so that its readers tally.
 func Wide(params *bfv.Params) bool { return params.Version == bfv.V3 && params.Decrypted > inlineSlots }
 
+// LogsCounts reports whether a job's Publish and Final have its counts.
+func LogsCounts(params *bfv.Params) bool { return !Wide(params) && !params.Locked() }
+
 // LoggedC0 returns what a job's Closed has of its total's c0.
 func LoggedC0(params *bfv.Params, total *bfv.Total) []byte {
 	if Wide(params) {
@@ -72,21 +75,21 @@ func Values(shares []*api.Share) [][]byte {
 // Tally returns the counts that a closed job's record is to have, from exactly a threshold
 // of shares. It does not check their proofs.
 func Tally(params *bfv.Params, closed *api.Closed, shares []*api.Share) ([]uint64, error) {
-	if Wide(params) {
+	if !LogsCounts(params) {
 		return nil, nil
 	}
 	counts, err := params.Tally(closed.GetTotalC0(), closed.GetWithheld(), numbered(shares, Values(shares)))
 	return counts, Refusal(err)
 }
 
-// Open recombines a complete job's shares, given its total's c0 and their values. It does not check their proofs.
-func Open(params *bfv.Params, job *api.Job, c0 []byte, values [][]byte) (opened Opened, err error) {
+// Open recombines a complete job's shares, given its total's c0, their values, and its pad if it is locked. It does not check their proofs.
+func Open(params *bfv.Params, job *api.Job, c0 []byte, values [][]byte, pad []byte) (opened Opened, err error) {
 	shares := job.GetFinal().GetShares()
 	if len(values) != len(shares) {
 		return Opened{}, malformed("there are %d values for %d shares", len(values), len(shares))
 	}
-	opened.Wide = Wide(params)
-	slots, err := params.Recombine(c0, numbered(shares, values), nil)
+	opened.Wide = !LogsCounts(params)
+	slots, err := params.Recombine(c0, numbered(shares, values), pad)
 	if err == nil {
 		opened.Counts, err = params.ReadCounts(slots, job.GetClosed().GetWithheld())
 	}

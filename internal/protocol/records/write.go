@@ -178,6 +178,8 @@ func AttachmentHash(w *api.Write) []byte {
 		hash = w.GetSetAnchor().Hash
 	case w.GetGiveShare() != nil:
 		hash = w.GetGiveShare().ProofHash
+	case w.GetUnlock() != nil:
+		hash = w.GetUnlock().ReleaseHash
 	case EpochKeyOf(w) != nil:
 		hash = EpochKeyOf(w).Hash
 	case len(w.GetRequest().GetDetailsHash()) > 0:

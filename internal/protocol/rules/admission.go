@@ -12,23 +12,13 @@ import (
 // checkServable refuses, from edition 3, a request that the network could take and then not serve.
 func (s *State) checkServable(spec *api.JobSpec, params *bfv.Params) error {
 	const invalid = api.Reason_REASON_INVALID_JOB
-	switch reserved := CheckReserved(params); {
+	switch {
 	case spec.Version != records.Version:
 		return Lasting(api.Refuse(invalid, "this network takes only polls of version %d; upgrade the program that asks", records.Version))
-	case reserved != nil:
-		return reserved
 	case params.Decrypted > bfv.NarrowSlots && !s.genesis.AllowsWide(s.settings):
 		return api.Refuse(invalid, "%s: %d values, where the limit is %d", bfv.TooWide, params.Decrypted, bfv.NarrowSlots)
 	}
 	return cmp.Or(s.checkGateways(spec), s.checkStandingRoll(spec), s.checkRenewed(), s.checkCommittee(spec))
-}
-
-// CheckReserved refuses a request of version 3 for what the formats provide, and the rules do not yet run.
-func CheckReserved(params *bfv.Params) error {
-	if params.Locked() {
-		return api.Refuse(api.Reason_REASON_INVALID_JOB, "this ledger does not run polls with a lock")
-	}
-	return nil
 }
 
 func (s *State) checkGateways(spec *api.JobSpec) error {

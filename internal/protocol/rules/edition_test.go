@@ -275,7 +275,7 @@ func TestARefusedRevocationKeepsItsAnswerThroughTheClose(t *testing.T) {
 func TestTheFirstEditionRemembersNoRefusedRevocation(t *testing.T) {
 	w := oldWorld(t)
 	id := w.must(w.request("alice", w.spec())).Job
-	if _, err := w.state.Check(w.revoke("registrar", id, []uint64{2, 2, 2}), nil, w.now); api.ReasonOf(err) != api.Reason_REASON_MALFORMED {
+	if _, err := w.state.Check(w.revoke("registrar", id, []uint64{2, 2, 2}), rules.Stored{}, w.now); api.ReasonOf(err) != api.Reason_REASON_MALFORMED {
 		t.Errorf("it would be logged, or got %v", err)
 	}
 }

@@ -297,7 +297,7 @@ func (w *world) apply(command *rulespb.Command, outage time.Duration) rules.Resu
 	entry.Former = w.disk.operator(rules.FormerOf(command))
 	w.watch.lend(command)
 	deadlineDue := len(w.state.OpenJobs()) > 0 && !w.state.NextDeadline().After(w.now)
-	checked, checkErr := w.state.Check(command, entry.Former, w.now)
+	checked, checkErr := w.state.Check(command, rules.Stored{Former: entry.Former}, w.now)
 
 	result := w.disk.index(w.state.Apply(entry))
 	changes := w.state.TakeChanges()

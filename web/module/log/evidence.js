@@ -43,6 +43,13 @@ export class Evidence {
     return record;
   }
 
+  /** Returns the hash of a poll's release, as an answer to GetRelease proves it. */
+  releaseHash(id, { proof }) {
+    const [{ job, unlocked }] = this.eras.events(proof);
+    if (Number(job) !== id || !unlocked) throw new Error(`this is not the release of poll ${id}`);
+    return unlocked.releaseHash;
+  }
+
   /** Returns the nonce and the expiry of the write that requested a poll, from an answer that gave its record. */
   requestWrite({ proof }) {
     return this.eras.events(proof)[0].signed?.[0];
@@ -223,9 +230,10 @@ function lacksMilestone(record) {
 }
 
 /** What version 3 adds to a job. */
-function termsOfJob(poll, { roll = poll, breakdowns = [], usedBreakdowns: uses, groupMinimum, cellMinimum, minBallots, minWeight, unweighted, changes }) {
+function termsOfJob(poll, { roll = poll, breakdowns = [], usedBreakdowns: uses, groupMinimum, cellMinimum, minBallots, minWeight, unweighted, changes, lockKey }) {
   const sizes = breakdowns.map(({ groups }) => groups.length);
-  return { poll, roll: Number(roll), breakdowns: sizes, uses, groupMin: groupMinimum, cellMin: cellMinimum, minBallots, minWeight, ignoresWeights: unweighted, changes };
+  const lock = lockKey && { lockKey: new Chain("operator-key", fromBase64(lockKey)).digest };
+  return { poll, roll: Number(roll), breakdowns: sizes, uses, groupMin: groupMinimum, cellMin: cellMinimum, minBallots, minWeight, ignoresWeights: unweighted, changes, ...lock };
 }
 
 function requestDigest(network, id, { timeMs, requester, registryHash, gateways, shard, spec }) {

@@ -6,7 +6,7 @@ import { shapeOf, sum } from "../crypto/question.js";
 import { blobFrom } from "../net/blobs.js";
 import { pause } from "../net/gateways.js";
 import { addScaled, multiply, q as modulus, reduce, unpack, wipe } from "../prover/field.js";
-import { countersOf, powerCounter } from "../prover/slots.js";
+import { countersOf, powerCounter, profiles } from "../prover/slots.js";
 import { groupNamesOf, questionsOf } from "../records.js";
 import { checked } from "../refusal.js";
 import { inverse, numbersWithSums } from "./roots.js";
@@ -44,12 +44,14 @@ function rankingOf({ options, min, max }, number) {
  * @param {Record} record
  * @param {number} length
  * @param {import("../net/blobs.js").Call} call
+ * @param {Uint8Array} [pad]
  */
-async function decryptedSlots({ closed: { totalC0, totalHash }, final: { shares } }, length, call) {
+async function decryptedSlots({ closed: { totalC0, totalHash }, final: { shares } }, length, call, pad) {
   const [total, ...values] = totalC0
     ? [totalC0, ...shares.map(({ value }) => value)].map((text) => fromBase64(text))
     : await Promise.all([totalHash, ...shares.map(({ proofHash }) => proofHash)].map((hash) => blobFrom(call, hash)));
   const slots = unpack(total.subarray(-Math.ceil((51 * length) / 8)), length);
+  if (pad) addScaled(slots, unpack(pad, length), modulus - 1);
   shares.forEach(({ member }, i) => {
     const others = shares.map((share) => share.member).filter((other) => other !== member);
     addScaled(slots, unpack(values[i], length), others.reduce((factor, other) => reduce(multiply(reduce(multiply(factor, other)), inverse(other - member))), 1));
@@ -66,9 +68,10 @@ export const isOpenAlready = ({ requested: { spec }, final }) => Boolean(final.c
  * @param {Record} record a complete poll's
  * @param {string} profile the network's
  * @param {import("../net/blobs.js").Call} call
+ * @param {Uint8Array} [release] a locked poll's
  * @returns {Promise<() => Promise<Opened>>} the rest of the work, which can take seconds and needs no gateway
  */
-export async function fetchToOpen(record, profile, call) {
+export async function fetchToOpen(record, profile, call, release) {
   const { requested: { spec }, closed: { withheld = [] }, final: { counts = [], turnout } } = record;
   if (isOpenAlready(record)) return async () => ({ counts: counts.map(Number), rankings: [] });
 
@@ -80,7 +83,7 @@ export async function fetchToOpen(record, profile, call) {
   const counters = countersOf({ version, profile, threshold, maxBallots, maxWeight, uses, groups: 0, questions: questionsOf(spec).map(shapeOf) });
   const isReleased = [true, ...groupNamesOf(spec).map((_, group) => !withheld.includes(group))];
   const length = isReleased.filter(Boolean).length * sum(counters.map(({ slots }) => Number(slots))) + (ranked ? 3 * turnout.ballots : 0);
-  const slots = await decryptedSlots(record, length, call);
+  const slots = await decryptedSlots(record, length, call, release?.subarray(profiles[/** @type {keyof typeof profiles} */ (profile)].degree));
 
   return async () => {
     let at = 0;

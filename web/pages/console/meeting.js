@@ -86,8 +86,8 @@ async function offer(roll, id, opened) {
  * @type {(roll: Status, last?: Status) => unknown}
  */
 function motionForm(roll, last) {
-  const { quorum, min_ballots, unweighted } = last?.plan ?? {};
-  const motion = { text: "", majority: undefined, quorum, min_ballots, unweighted };
+  const { quorum, min_ballots, unweighted, locked } = last?.plan ?? {};
+  const motion = { text: "", majority: undefined, quorum, min_ballots, unweighted, locked };
   const edit = editing(motion, "motion");
   const fields = h("div.stack",
     edit.text("text", "The motion", "", { required: true, autocomplete: "off", placeholder: "That the accounts be adopted" }),
@@ -109,6 +109,7 @@ function motionForm(roll, last) {
     h("details", h("summary", { id: "more" }, "Rules"), h("div.stack",
       edit.text("quorum", "Quorum (optional)", "A number of votes, or a share of the members' such as 50%.", {}),
       edit.number("min_ballots", "Fewest votes for a result", "If empty: ten; half of under 20 members, but at least 3; a twentieth of over 200, up to 100.", ""),
+      edit.tick("locked", "Lock the result.", "Only you can read it until you release it."),
       roll.weighted && [edit.tick("unweighted", "Count each member once", ""), edit.tick("votes_may_show", "Votes may show.", "Needed if fewer than five in a group have some weight.")])));
   const later = h("button", { id: "add-motion", type: "button", onclick: () => element.reportValidity() && attempt(later, () => save().then(clear)) }, "Add to the agenda");
   element.querySelector(".actions").append(later);
@@ -132,7 +133,7 @@ function agendaCard(roll, polls) {
 async function votesCard(polls, readResult) {
   /** @param {Status} poll */
   const verdict = async (poll) => {
-    if (!poll.has_result || !poll.in_meeting) return stagePill(poll);
+    if (!poll.has_result || !poll.in_meeting || poll.locked) return stagePill(poll);
     if (poll.archive.audit === "faulty") return h("span.pill.bad", "Audit failed");
     const { result: { questions: [question, ...more], quorum_met } } = await readResult(poll);
     return question.carried === undefined || more.length > 0 ? stagePill(poll) : h("strong", headlineOf(question, 1, quorum_met).lines[0]);

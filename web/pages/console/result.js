@@ -4,12 +4,16 @@ import { h, notice } from "../common/dom.js";
 import { answersCard, breakdown } from "../explorer/answers.js";
 import { count, date } from "../explorer/format.js";
 import { card } from "../explorer/parts.js";
-import { get, openTab, save } from "./api.js";
-import { button, copy, live } from "./controls.js";
+import { api, get, openTab, save } from "./api.js";
+import { button, confirm, copy, live } from "./controls.js";
 
 export function resultTab({ poll: { id }, path, latest }) {
   const view = {};
   let result, spec;
+  const release = () => confirm("Release this result?", "Anybody can then read it. This cannot be undone.", "Release it", async () => {
+    await api("POST", `${path}/release`);
+    await page.refresh();
+  });
   const page = live(async () => {
     const poll = await latest();
     if (!poll.has_result) return notice(poll.archive.trouble ? "warn" : "busy", "Checking the result's proofs", poll.archive.trouble ?? "This takes a few seconds.");
@@ -22,19 +26,28 @@ export function resultTab({ poll: { id }, path, latest }) {
         answersCard(result, spec.questions), breakdown(result, view, () => page.refresh())),
       h("div.stack",
         auditCard(poll.archive, result),
-        card("Publish", null,
+        poll.locked ? lockCard(poll, release) : card("Publish", null,
           h("p.small", "This public page has the answer, the charts, the groups and a button to verify them. It names no voter."),
           h("p.small", h("a", { id: "public-page", href: poll.page, target: "_blank" }, h("code", poll.page))),
           h("div.actions",
             button("copy-page", ".primary", "Copy its address", () => copy(poll.page, "The address")),
-            button("report", "", "Printable report", () => openTab(`${id}/result/html`)),
-            button("csv", "", "CSV", () => save(`${id}/result/csv`)),
+            files(id),
             result.questions.some(({ stages }) => stages) && button("blt", "", "Ballots, as BLT", () => save(`${id}/result/blt`)))),
         archiveCard(poll),
       ),
     );
   });
   return page;
+}
+
+const files = (id) => [button("report", "", "Printable report", () => openTab(`${id}/result/html`)), button("csv", "", "CSV", () => save(`${id}/result/csv`))];
+
+function lockCard({ id, archive: { until_ms } }, release) {
+  const isLate = until_ms < Date.now(); // by this computer's clock, so the button stays
+  return card("Release", h("span.pill.warn", { id: "lock-state" }, "Locked"),
+    h("p.small", "Only you can read this result. Once you release it, anybody can read and check it."),
+    until_ms && notice(isLate ? "bad" : "warn", isLate ? `The time to release it ended on ${date(until_ms)}` : `Release it by ${date(until_ms)}`, "After that the network can no longer check a release, and the result stays locked for good."),
+    h("div.actions", button("release", ".primary", "Release", release), files(id)));
 }
 
 const auditPills = { ok: ["good", "Passed"], faulty: ["bad", "Failed"], unavailable: ["warn", "Incomplete"], waiting: ["busy", "To come"] };

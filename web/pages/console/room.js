@@ -53,6 +53,7 @@ export async function progressOf(poll, readResult) {
   if (stage === "launching" || stage === "opening") return notice("busy", "Voting is about to open");
   if (stage === "failed") return notice("warn", poll.cancelled ? "Withdrawn" : "No result", !poll.cancelled && poll.failure);
   if (poll.archive.audit === "faulty") return notice("bad", "The audit found a fault", "Do not rely on this result.");
+  if (poll.locked && stage === "complete") return notice("warn", "The result is locked", "It is shown here once the organiser releases it.");
   if (poll.has_result) {
     const { result, asked } = await readResult(poll);
     // The room has just seen the chair close it. And the network's count of voters includes those who have left.

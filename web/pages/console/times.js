@@ -23,6 +23,7 @@ import { button, closeDialog, confirm, dialog, editing, form, localInput, zone }
  * @property {boolean} [weighted]
  * @property {boolean} [cancelled]
  * @property {boolean} has_result
+ * @property {boolean} [locked]
  * @property {{audit?: string}} archive
  * @property {string} [failure]
  * @property {string} [trouble]

@@ -11,7 +11,7 @@ import { count, date, duration, hex, number, percent, timeOfDay } from "./format
 import { ask, keepFresh, readerOf, status } from "./live.js";
 import { bar, card, deadlineOf, stagePill } from "./parts.js";
 import { awayReader, presenceNotice } from "./presence.js";
-import { fetchResult, resultCard } from "./result.js";
+import { fetchResult, lockedNotice, resultCard } from "./result.js";
 import { movesNotice, openingNotice } from "./schedule.js";
 import { sealCard, shutOutNotice } from "./seal.js";
 import { explainFailure, isCancelled, titleOf } from "./words.js";
@@ -34,7 +34,7 @@ export function pollPage(main, id) {
     document.title = `${titleOf(job.id, job.requested.spec.title)} · Quorumglass`;
     draw();
     const awaitsNotes = holdsOf(job).some(({ release, leftInLine }) => !release && leftInLine === undefined);
-    return !job.final || (awaitsNotes && Date.now() - job.final.timeMs < notesWaitMs);
+    return !job.final || job.isLocked || (awaitsNotes && Date.now() - job.final.timeMs < notesWaitMs);
   });
 }
 
@@ -63,7 +63,8 @@ function pollView(job, view, draw) {
         presenceNotice(job),
         !job.sealed && !job.final && openingNotice(job.requested.spec, closesMsOf(job)),
         !job.result && movesNotice(movesOf(job)),
-        job.final && !failure ? resultCard(job, view, draw) : questionsCard(job),
+        job.isLocked && lockedNotice(),
+        job.final && !failure && !job.isLocked ? resultCard(job, view, draw) : questionsCard(job),
         job.sealed && sealCard(job),
         committeeCard(job),
       ),

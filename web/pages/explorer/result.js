@@ -1,7 +1,10 @@
 // A complete poll's result: the charts, the groups, the files, and the check in the browser.
 
+import { fromBase64 } from "../../module/bytes.js";
+import { decode } from "../../module/log/wire.js";
 import { isBoxed } from "../../module/records.js";
-import { resultOf } from "../../module/result.js";
+import { Refusal } from "../../module/refusal.js";
+import { releaseFrom, resultOf } from "../../module/result.js";
 import { fetchToOpen, isOpenAlready } from "../../module/tally/open.js";
 import { download, h, notice, quoted } from "../common/dom.js";
 import { chart } from "./charts.js";
@@ -17,12 +20,24 @@ import { groupLabel } from "./words.js";
 
 const checking = () => notice("busy", "Checking", "Fetching the proofs.");
 
-/** Returns the result of a poll, if it is complete. It takes the gateway's word for the record. */
+/** Returns the result of a poll, if it is complete and not locked. It takes the gateway's word for the record. */
 export async function fetchResult(job) {
   if (!job.final || job.final.failure) return undefined;
-  const open = await fetchToOpen(job, isOpenAlready(job) ? undefined : (await genesis()).profile, ask);
-  return resultOf(job, await open());
+  try {
+    const release = job.requested.spec.lockKey && (await releaseFrom(ask, unchecked, job));
+    const open = await fetchToOpen(job, isOpenAlready(job) ? undefined : (await genesis()).profile, ask, release);
+    return resultOf(job, await open());
+  } catch (error) {
+    job.isLocked = error instanceof Refusal && error.reason === "Locked";
+    if (!job.isLocked) throw error;
+    return undefined;
+  }
 }
+
+/** Reads a release's leaf on the gateway's word, like the record. The result's button checks both. */
+const unchecked = { releaseHash: (_, { proof }) => decode("Event", fromBase64(proof.leaves[0].data)).unlocked.releaseHash };
+
+export const lockedNotice = () => notice("warn", "The result is locked", "The votes have been counted. Only the organiser can read the result, until they release it.");
 
 export function quorumNotice({ quorum, quorum_met, weight }) {
   if (quorum === undefined) return null;

@@ -8,7 +8,7 @@ import { count, date, number } from "./format.js";
 import { keepFresh, readerOf } from "./live.js";
 import { card } from "./parts.js";
 import { notesOn } from "./poll.js";
-import { fetchResult } from "./result.js";
+import { fetchResult, lockedNotice } from "./result.js";
 import { movesNotice, openingNotice } from "./schedule.js";
 import { explainFailure, titleOf } from "./words.js";
 
@@ -21,10 +21,10 @@ export function sharePage(main, id) {
     const view = {};
     const draw = () => patch(main, shareView(job, view, draw));
     document.title = titleOf(job.id, job.requested.spec.title);
-    draw();
+    if (!job.requested.spec.lockKey) draw(); // or "Counting" would flash up at each look for the release
     job.result = await fetchResult(job);
     draw();
-    return !job.final;
+    return !job.final || Boolean(job.isLocked);
   });
 }
 
@@ -47,6 +47,7 @@ const checking = () => notice("busy", "Checking", "Fetching the proofs.");
 function outcome(job, view, draw) {
   if (job.final?.failure) return notice("bad", "This poll has no result", explainFailure(nameOf(job.final.failure)));
   if (!job.final) return notice("busy", "No result yet", `So far ${number(job.turnout?.ballots)} of ${number(rollSizeOf(job))} have voted. The votes stay encrypted until the close.`);
+  if (job.isLocked) return lockedNotice();
   if (!job.result) return notice("busy", "Counting", "This browser is working out the result. A large poll takes some seconds.");
   const result = view.proven ?? job.result;
   const onclick = async () => {

@@ -51,7 +51,7 @@ function timing({ stage = "Voting", opensMs, closesMs, earliestCloseMs, moves = 
 }
 
 /** How a standing roll's poll goes on, once the voter has had their turn. */
-const outcome = ({ hall, result, isCounting }) => hall && (result ? resultCard(result) : isCounting && notice("busy", say("counting")));
+const outcome = ({ hall, result, isCounting, isLocked }) => hall && (result ? resultCard(result) : isCounting && notice("busy", say(isLocked ? "locked" : "counting")));
 
 export function unreachable() {
   show("unreachable", () => [{ heading: say("refused.Unavailable") }, notice("busy", say("stillTrying"), say("checkConnection"))]);
@@ -86,6 +86,7 @@ export function questions(poll, voter, draft, { onSubmit, keep, ...handlers }) {
         timing(latest),
       ]),
       (poll.isWeighted || weight !== 1) && notice("warn", say("weighted"), say("weighted.text")),
+      poll.hasLock && notice("plain", say("locked")),
       isRanked && notice("warn", say("ranked"), say("ranked.text")),
       poll.groups.length > 0 && poll.cellMin > 0 && notice("plain", say("grouped"), say("grouped.text", poll)),
       ballotForm(poll.questions, draft, { ...handlers, onSubmit: submit }, dock(notCast(poll, keep), button)),

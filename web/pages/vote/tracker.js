@@ -1,9 +1,10 @@
 // One poll's latest proved record. A gateway's list only says when to fetch another.
 
 import { isLaterThan } from "../../module/records.js";
+import { Refusal } from "../../module/refusal.js";
 
 /** @import { AgendaItem, Network, Poll, Result } from "../../module/quorumglass.js" */
-/** @typedef {{wantsResult?: boolean, isAnswering(): boolean, onNews(news: {poll: Poll, result?: Result, isCounting: boolean}, hasJustEnded: boolean): void}} Listener */
+/** @typedef {{wantsResult?: boolean, isAnswering(): boolean, onNews(news: {poll: Poll, result?: Result, isCounting: boolean, isLocked: boolean}, hasJustEnded: boolean): void}} Listener */
 
 /** @param {AgendaItem} poll */
 const hasEnded = ({ stage }) => stage === "Complete" || stage === "Failed";
@@ -18,6 +19,7 @@ export class Tracker {
   #isFetching = false;
   /** On a gateway's word. */
   #isCounting = false;
+  #isLocked = false;
   /** A gateway that has shown an old record is not asked first again. */
   #turn = 0;
 
@@ -40,7 +42,7 @@ export class Tracker {
     const isLater = isLaterThan(next, this.poll);
     if (isLater) this.poll = next;
     if (isLater && next.stage === "Voting") this.opened = next;
-    this.#listener.onNews({ poll: this.poll, result: this.#result, isCounting: this.#isCounting || this.poll.stage === "Complete" }, isLater && hasEnded(next));
+    this.#listener.onNews({ poll: this.poll, result: this.#result, isLocked: this.#isLocked, isCounting: this.#isCounting || this.poll.stage === "Complete" }, isLater && hasEnded(next));
     return isLater;
   }
 
@@ -57,6 +59,16 @@ export class Tracker {
     this.#isFetching = false;
   }
 
+  async #fetchResult() {
+    try {
+      return await this.#network.result(this.poll.id);
+    } catch (error) {
+      this.#isLocked = error instanceof Refusal && error.reason === "Locked";
+      if (!this.#isLocked) throw error;
+      return undefined;
+    }
+  }
+
   /** @param {AgendaItem} [said] */
   async #catchUp(said) {
     const { id, stage, closesMs } = this.poll;
@@ -65,7 +77,7 @@ export class Tracker {
     const isWanted = !said || hasEnded(said) || this.#listener.isAnswering();
     const isBehind = isWanted && !hasEnded(this.poll) && (said?.stage !== stage || said.closesMs !== closesMs);
     if (isBehind && !this.take(await this.#network.poll(id, { turn: this.#turn }))) this.#turn++;
-    if (this.poll.stage === "Complete" && this.#listener.wantsResult) this.#result ??= await this.#network.result(id);
+    if (this.poll.stage === "Complete" && this.#listener.wantsResult) this.#result ??= await this.#fetchResult();
     this.take(this.poll); // the time alone can be news, as when the poll opens
   }
 }

@@ -3,15 +3,17 @@ import { equal, list, need } from "../bytes.js";
 import { decideAll } from "../count/decide.js";
 import { chain } from "../crypto/chain.js";
 import { verifyAnchor, verifyAnchoredShare, verifyPlainShare } from "../crypto/committee.js";
-import { pack, unpack } from "../crypto/field.js";
+import { pack, sub, unpack } from "../crypto/field.js";
 import { precinctOpeners } from "../crypto/v3/total.js";
 import { memberFile } from "./poll.js";
 import { blame, requiring } from "./report.js";
+import { lockKeyOf } from "./v3/lock.js";
 
 export async function checkKey(poll) {
   const { keyed } = poll.record;
   const job = await poll.job();
   const keys = await Promise.all(list(job.n, (i) => poll.operatorKey(i + 1)));
+  if (poll.spec.lockKey.length > 0) keys.push(lockKeyOf(poll, job));
   const { dealings, key } = await poll.dealings();
   keyed.dealings.forEach(({ member, slicesHash }, i) => {
     blame("wrong dealing", memberFile(member, "dealing"), () => {
@@ -72,15 +74,16 @@ export async function checkResult(poll) {
     need(closed.withheld.every((group) => group < poll.groups.length), "they withhold a group that the poll does not have");
     const { ballots } = poll.turnout;
     const slots = poll.version.decryptedSlots(job, closed.withheld) + (job.ranked ? 3 * ballots : 0);
-    const [c0, shares] = [unpack(packed, slots), final.shares.map(({ member }, i) => ({ member, value: unpack(given[i].value, slots) }))];
+    const c0 = unpack(packed, slots).map((element, i) => sub(element, poll.pad?.[i] ?? 0));
+    const shares = final.shares.map(({ member }, i) => ({ member, value: unpack(given[i].value, slots) }));
     return { counts: poll.version.tally(job, c0, shares, closed.withheld), precincts: job.ranked ? precinctOpeners(job, c0, shares, ballots) : [] };
   });
-  requiring("wrong result")(equal(job.wide ? [] : counts, final.counts), `the shares give [${counts.join(" ")}], not [${final.counts.join(" ")}]`);
+  requiring("wrong result")(equal(job.wide || poll.pad ? [] : counts, final.counts), `the shares give [${counts.join(" ")}], not [${final.counts.join(" ")}]`);
   const rankings = [];
   for (const [i, open] of precincts.entries()) {
     rankings.push(...blame("wrong result", `precinct ${i}`, open));
     await new Promise((resolve) => setTimeout(resolve)); // lets a page answer its reader
   }
   poll.result = { counts, questions: decideAll(poll, job, { counts, rankings }) };
-  return job.wide || job.ranked ? `the shares give ${counts.length} counts and ${rankings.length} rankings` : "the shares give the published counts";
+  return job.wide || job.ranked || poll.pad ? `the shares give ${counts.length} counts and ${rankings.length} rankings` : "the shares give the published counts";
 }

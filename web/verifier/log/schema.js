@@ -50,7 +50,7 @@ const messages = /** @type {const} */ ({
   GetErasResponse: "1 records []LogProof",
   Charge: "1 account hex, 2 amount uint64, 100 eachKeeper uint64",
   Moved: "1 timeMs int64, 2 number uint32, 3 closesMs int64",
-  Unlocked: "1 timeMs int64, 2 releaseHash bytes, 3 padHash bytes",
+  Unlocked: "1 timeMs int64, 2 releaseHash bytes",
   Carried: "1 timeMs int64",
   Bundled: "1 timeMs int64, 2 shard uint32, 3 holders uint32, 4 rows uint32, 5 root bytes",
   RollMade: "1 timeMs int64, 2 roll VoterRoll",
@@ -110,6 +110,7 @@ const messages = /** @type {const} */ ({
   GetCheckpointResponse: "1 checkpoint string, 2 consistency []bytes, 3 sinceRoot bytes, 4 wasReset bool",
   GetBlobsResponse: "1 blobs []bytes",
   GetSlicesResponse: "1 slices []bytes",
+  GetReleaseResponse: "1 proof LogProof",
   GetGenesisResponse: "1 genesis string",
 });
 

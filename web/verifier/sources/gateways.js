@@ -194,6 +194,18 @@ export class Gateways {
   proof = () => this.#job.proof;
   notes = () => this.#job.notes;
 
+  /** Gives the proof of the poll's release. That there is none is taken on the word of two gateways, or of the only one. */
+  async unlocked() {
+    const { id, record } = this.#job;
+    const denials = [];
+    const answer = await this.#ask("the release", "LedgerService/GetRelease", { job: id }, ({ proof }, url) => {
+      if (proof) blame("not in the log", "the release's proof", () => eventsOfKind({ log: this.#log, record }, "unlocked", proof));
+      else denials.push({ url });
+      return proof || this.#suffice(denials, record) ? { proof } : undefined;
+    });
+    return answer.proof;
+  }
+
   laterCheckpoint(earlier) {
     const request = { sinceSize: String(this.#log.head(earlier).size) };
     return this.#ask("a later checkpoint", "LedgerService/GetCheckpoint", request, (later) => {

@@ -136,6 +136,6 @@ func (s *State) CheckLoss(command *rulespb.Command, now time.Time) error {
 	if !bytes.Equal(command.GetCharter().GetEra().GetCharter().GetLogRoot(), s.Summary().Head.GetRoot()) {
 		return errors.New("the log is not the copy that the charter names; make a new plan")
 	}
-	_, err = s.rules.Check(command, nil, now)
+	_, err = s.rules.Check(command, rules.Stored{}, now)
 	return cmp.Or(err, checker.Check([]*rulespb.Command{command}, s.rules)[0])
 }

@@ -37,6 +37,9 @@ func (s *State) addStored(tx *replica.Tx, steps []step) (err error) {
 		if rules.IsLoss(step.Command) {
 			step.LogRoot = s.log.Head().Root
 		}
+		if step.Ended, err = endedFor(tx, step.Command); err != nil {
+			return err
+		}
 		identity := rules.FormerOf(step.Command)
 		if identity == nil {
 			continue

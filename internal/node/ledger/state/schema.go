@@ -31,6 +31,7 @@ const (
 	turnouts    table = 'T' // job → an api.Job with only the turnout and revision, which an open boxed job's record then lacks
 	rolls       table = 'D' // roll → api.VoterRoll
 	runs        table = 'N' // gateway → rulespb.Runs
+	releases    table = 'Y' // job → an api.Job with only its Unlocked, and that one's leaf
 )
 
 // What the ledger adds, in order to find things and to drop them in time.

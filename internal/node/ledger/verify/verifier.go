@@ -183,6 +183,16 @@ func (v *Verifier) Share(ctx context.Context, job *api.Job, read TotalReader, me
 	return Proof{Class: sched.Urgent, Check: check}, err
 }
 
+// Release gathers what it takes to check the release of a locked job.
+func (v *Verifier) Release(ctx context.Context, job *api.Job, release records.Release, pay Payer) (Proof, error) {
+	jobContext, err := v.context(ctx, job)
+	if err != nil {
+		return Proof{}, err
+	}
+	slices, err := v.Slices(ctx, job, pay)
+	return Proof{Check: func() error { return release.Check(jobContext, job.Spec(), slices[len(slices)-1]) }}, err
+}
+
 // total reads, checks and decodes a job's committed total, once for all its shares.
 func (v *Verifier) total(ctx context.Context, job *api.Job, params *bfv.Params, read TotalReader) (*bfv.Total, error) {
 	return v.totals.Get(ctx, job.Id, func() (*bfv.Total, int, error) {
@@ -221,7 +231,7 @@ func (v *Verifier) committeeKeys(ctx context.Context, job *api.Job) ([]*bfv.Oper
 			return nil, err
 		}
 	}
-	return keys, nil
+	return records.SeatKeys(v.network.Profile, job.Spec(), keys)
 }
 
 func (v *Verifier) operatorKey(ctx context.Context, hash [32]byte) (*bfv.OperatorKey, error) {

@@ -1,5 +1,6 @@
 // "The request" in docs/formats-3.md.
 import { need } from "../../bytes.js";
+import { chain } from "../../crypto/chain.js";
 import { admit } from "../../crypto/v3/job.js";
 import { enums } from "../../log/schema.js";
 
@@ -27,12 +28,11 @@ export function admitRequest(common, poll) {
     roll: rollId(poll),
     breakdowns: spec.breakdowns.map(({ groups }) => groups.length),
     uses: spec.usedBreakdowns,
-    lockKey: new Uint8Array(32),
+    lockKey: spec.lockKey.length > 0 ? chain("operator-key", spec.lockKey).digest : new Uint8Array(32),
     questions: spec.questions.map((question, i) => shapeOf(question, common.questions[i].options)),
   });
   checkLimits(spec);
   spec.questions.forEach(checkDecision);
-  need(spec.lockKey.length === 0, "it asks for something that is reserved");
   return parameters;
 }
 

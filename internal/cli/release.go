@@ -1,0 +1,116 @@
+package cli
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/audit"
+	"github.com/quorumglass/quorumglass/internal/net/client"
+)
+
+// openLocked opens a result for its organiser, and explains the lock to anybody else.
+func openLocked(ctx context.Context, s *session, c *client.Client, locked *client.LockedError) (*client.Result, error) {
+	id, until := locked.Job.GetId(), localTime(locked.Until)
+	explained := withHint(locked, `its organiser can read it with --key, and release it until %s`, until)
+	if client.Outlived(c.Genesis(), locked.Job) {
+		explained = withHint(locked, `it could be released only until %s; its organiser can still read an archive, with "quorumglass audit --unlock"`, until)
+	}
+	if s.keyPath == "" {
+		return nil, explained
+	}
+	key, err := s.key()
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := s.limitStall(ctx)
+	defer cancel()
+	result, err := c.ResultFor(ctx, key, id)
+	if is[*client.LockedError](err) {
+		return nil, explained
+	}
+	if err == nil && result.Private {
+		s.warn(`this result is locked, so nobody else can read or check it; "quorumglass poll release %d" must come before %s`, id, until)
+	}
+	return result, err
+}
+
+func releaseCommand() *cobra.Command {
+	var path string
+	cmd := &cobra.Command{
+		Use:   "release POLL",
+		Short: "Make a locked result public, for good",
+		Long: `Save an archive of a locked poll, and then make its result public, for good. It needs
+the --key that created the poll, and must come within the network's retention. It is
+free, and safe to run again.`,
+		Args:              cobra.ExactArgs(1),
+		ValidArgsFunction: completePolls,
+	}
+	cmd.Flags().StringVarP(&path, "output", "o", "", "the archive's `file` (default poll-N-locked.zip)")
+	return userCommand(cmd, func(ctx context.Context, s *session, args []string) error {
+		id, err := parsePoll(args[0])
+		if err != nil {
+			return err
+		}
+		key, err := s.key()
+		if err != nil {
+			return err
+		}
+		c, err := s.connect()
+		if err != nil {
+			return err
+		}
+		checking, cancel := s.limit(ctx)
+		defer cancel()
+		job, err := c.CheckReleasable(checking, key, id)
+		if err != nil {
+			return err
+		}
+		v := releasedView{Poll: id}
+		if !client.Outlived(c.Genesis(), job) { // or else there is nothing left to save
+			v.Archive = cmp.Or(path, fmt.Sprintf("poll-%d-locked.zip", id))
+			if err := keepArchive(ctx, s, c, job, v.Archive); err != nil {
+				return err
+			}
+		}
+		releasing, cancel := s.limitStall(ctx)
+		defer cancel()
+		if err := c.Release(releasing, key, id); err != nil {
+			return err
+		}
+		return s.print(v)
+	})
+}
+
+// keepArchive saves what the organiser would need if the release came too late. An earlier run's file will do.
+func keepArchive(ctx context.Context, s *session, c *client.Client, job *api.Job, path string) error {
+	if checkAbsent(path) == nil {
+		unavailable, err := s.export(ctx, c, job.GetId(), path)
+		if len(unavailable) > 0 {
+			s.warn("%s lacks %s, which could not be had", path, count(len(unavailable), "part"))
+		}
+		return err
+	}
+	saved, err := auditArchive(ctx, s, path, audit.Options{Depth: audit.Quick})
+	if err != nil || !bytes.Equal(saved.Job.GetRequested().GetDigest(), job.GetRequested().GetDigest()) {
+		return usagef("%s is there already, and is no archive of poll %d; name another file with --output", path, job.GetId())
+	}
+	return nil
+}
+
+type releasedView struct {
+	Poll    uint64 `json:"released"`
+	Archive string `json:"archive,omitempty"`
+}
+
+func (v releasedView) writeText(w io.Writer) {
+	fmt.Fprintf(w, "The result of poll %d is released. Anybody can now read and check it.\n", v.Poll)
+	if v.Archive != "" {
+		fmt.Fprintf(w, "%s was saved first. For an archive that has the release: quorumglass export %d\n", v.Archive, v.Poll)
+	}
+}

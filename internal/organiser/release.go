@@ -1,0 +1,39 @@
+package organiser
+
+import (
+	"context"
+	"crypto/ed25519"
+	"time"
+
+	"github.com/quorumglass/quorumglass/internal/net/client"
+)
+
+func (p *Poll) isLocked() bool { return p.job.Spec().Locked() && !p.Released }
+
+// Release makes a locked result public, for good.
+func (d *Desk) Release(ctx context.Context, id string) error {
+	return d.asRequester(ctx, id, func(_ context.Context, c *client.Client, key ed25519.PrivateKey, number uint64) error {
+		ctx, cancel := client.WithStallTimeout(ctx, longPatience) // the dealings take megabytes
+		defer cancel()
+		if err := c.Release(ctx, key, number); err != nil {
+			return err
+		}
+		return d.noteRelease(id)
+	})
+}
+
+func (d *Desk) noteRelease(id string) error { return d.set(id, func(p *Poll) { p.Released = true }) }
+
+// lookForRelease finds one whose reply was lost, or that another copy of the desk made. It looks ever more seldom.
+func (d *Desk) lookForRelease(ctx context.Context, c *client.Client, p *Poll) {
+	age := time.Since(time.UnixMilli(p.job.GetFinal().GetTimeMs()))
+	if !p.isLocked() || d.notesSought.within(p.ID, min(age/10, deferral)) {
+		return
+	}
+	d.notesSought.note(p.ID)
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if proof, err := c.ReleaseProof(ctx, p.Number); proof != nil && err == nil {
+		d.noteRelease(p.ID) // or else the next look does
+	}
+}
