@@ -16,6 +16,17 @@ One run each of e00eb388 and 69456b2b, in turn, on a virtual machine of 32 cores
 | `rush-4`, beside the next | not recorded | passes: none lost, worst tally 13.1 s of 30 |
 | `brownout` on 16 cores | loses owed ballots | passes: 291 lost, none owed, worst tally 15.0 s |
 
+Then `rush` on version 2.1 and 199a8bb1, alternately, on a host that was busier. There was time for only two rounds, and 2.1's first run was stopped at 155 s. The rest passed.
+
+| | 9bda0fe7 | 199a8bb1 | Ratio | Target |
+|---|--:|--:|--:|--:|
+| Steal, % | 3.0 | 1.4, 0.7 | | |
+| Tally, median, s | 1.87 | 2.37, 1.83 | | |
+| Tally, worst, s | 2.54 | 2.77, 2.02 | 1.09, 0.80 | 0.4 |
+| CPU s a poll | 2.65 | 1.43, 1.35 | 0.54, 0.51 | 0.45 |
+
+In the slower run the worst polls were three that needed their spares, 0.04 s behind the 99th percentile.
+
 ## Why `rush-4` failed
 
 Four cores give 560 CPU-seconds by the deadline, and the build needed about 570. A profile on a machine that other work made slower, and whose lab had only two cores, showed what made it worse.
