@@ -37,7 +37,7 @@ export async function* followAgenda({ gateways, link }, roll, { signal, onRetry,
     const others = [...urls.keys()].filter((other) => other !== at);
     const other = others[probes++ % others.length];
     probedAt = performance.now();
-    within(silenceMs, signal, (signal) => call(urls[other], "GetAgenda", { roll }, { signal })).then(() => (relief = other), () => {});
+    within(silenceMs, signal, (/** @type {AbortSignal} */ signal) => call(urls[other], "GetAgenda", { roll }, { signal })).then(() => (relief = other), () => {});
   };
   while (!signal?.aborted) {
     if (relief !== undefined && at > 0) [at, unlessDigest] = [relief, undefined];
