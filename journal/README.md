@@ -164,3 +164,4 @@ before this repository and is not in it.
 | [a-meetings-pages](a-meetings-pages.md) | how 500 open pages learn of a motion, and which poll a link means |
 | [changing-a-vote](changing-a-vote.md) | the change code, the parent ballot, and why a repeat undoes nothing |
 | [locked-results](locked-results.md) | a release that comes after a record is final |
+| [review-of-a-polls-life](review-of-a-polls-life.md) | second links, early votes and closing from far away |

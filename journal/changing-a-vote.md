@@ -21,7 +21,7 @@ The ledger takes one ballot for each turn, so old bytes are harmless. The danger
 
 - The page signs only at a tap on *Cast*. After a crash it sends the saved change, and says so if another came first.
 - `vote --change` sends its folder's last change again if that has the same answers. If it has been replaced since, the command fails.
-- Go's `Change` keeps an unanswered ballot in memory only. A program that restarts and calls it again makes a new change.
+- Go's `Change` takes the receipt of the ballot to replace. [At first](review-of-a-polls-life.md#voters) it did not.
 
 ## Wrong guesses
 

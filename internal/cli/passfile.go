@@ -44,6 +44,7 @@ func (i *issuer) writePasses(ctx context.Context, s *session, path string, regis
 	report, clear := s.progress("Issuing")
 	defer clear()
 	write := func(w io.Writer) error { return f.write(ctx, w, report) }
+	durable.SweepFor(path) // a killed run leaves live passes under a hidden name; if the folder is at fault, writing says so
 	if hasContents(path, write) {
 		return nil
 	}

@@ -67,7 +67,7 @@ var standingWords = map[organiser.Obstacle]struct{ what, hint string }{
 	organiser.EndsMany:       {"this would end {count} members' links, so nothing was changed", "see that it is the right file, and give --many"},
 	organiser.MayHaveMoved: {"some leave and some join while poll {count} is open, and one whose address has changed could vote twice",
 		`change an address with "roll replace --address"; use "roll remove" and "roll add" for the others, or wait for the close`},
-	organiser.Namesake: {"a newcomer has the name of the member {voter}, who could get a second link",
+	organiser.Namesake: {"a newcomer has the name or the former address of the member {voter}, who could get a second link",
 		`if it is one person, use "roll replace --address"; if they are two, put both in the file`},
 	organiser.OpenPollFull: {"poll {count} is open, and has no room for so many more voters or so much more weight", "wait for its close; a poll gets more room with --spare and --max-weight"},
 	organiser.Exposed:      obstacleWords[organiser.Exposed],

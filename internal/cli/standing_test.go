@@ -116,6 +116,8 @@ func TestAMemberWhoseAddressChangesGetsNoSecondVote(t *testing.T) {
 	s.run("roll replace 1 m0@example.org --address moved@example.org")
 	s.refused(exitUsage, "second link", "roll add 1 club.csv")
 	s.refused(exitUsage, "second link", "roll add 1 bob.csv")
+	s.write("bare.csv", "email,weight\nm0@example.org,1\nm1@example.org,2\n")
+	s.refused(exitUsage, "second link", "roll add 1 bare.csv")
 	s.says("roll add 1 namesake.csv", "1 joined")
 }
 

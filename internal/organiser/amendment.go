@@ -140,6 +140,7 @@ func (d *Desk) beginAmendment(ctx context.Context, front string, edit Edit, chec
 		if p.Standing.Amendment, err = e.plan(slices.Concat(open, unknown)); err != nil {
 			return err
 		}
+		p.Standing.noteFormer(edit.Renew)
 		for _, poll := range open {
 			err = errors.Join(err, putPoll(tx, poll))
 		}

@@ -44,7 +44,7 @@ type editor struct {
 	// listed has, by key, the members whom the edit names. Absent are those whom a whole roll leaves out.
 	listed map[string]Voter
 	absent []Voter
-	// namesakes has, by name, present members who are not among those to join, but share a name with one of them.
+	// namesakes has the present members who are not among those to join, by a name or a former address that one of those has.
 	namesakes map[string]Voter
 	// changes has those with a number first, and then the newcomers.
 	changes []memberChange
@@ -57,9 +57,12 @@ type memberChange struct {
 }
 
 func newEditor(s source, front *Poll, registrar ed25519.PrivateKey, edit Edit) (e *editor, err error) {
-	isNamed, isJoining := map[string]bool{}, map[string]bool{}
+	isNamed, isJoining, formerKeys := map[string]bool{}, map[string]bool{}, map[uint32]string{}
 	for _, v := range edit.Join {
 		isNamed[v.Key()], isJoining[keyOf(v.Name)] = true, v.Name != ""
+		if id, isFormer := front.Standing.Former[v.Key()]; isFormer {
+			formerKeys[id] = v.Key()
+		}
 	}
 	for _, who := range edit.Leave {
 		isNamed[keyOf(who)] = true
@@ -73,6 +76,8 @@ func newEditor(s source, front *Poll, registrar ed25519.PrivateKey, edit Edit) (
 			e.listed[key] = v
 		} else if edit.IsWhole {
 			e.absent = append(e.absent, v)
+		} else if former, isBack := formerKeys[v.ID]; isBack && v.Weight > 0 {
+			e.namesakes[former] = v
 		} else if len(edit.Join) > 0 && v.Weight > 0 && isJoining[keyOf(v.Name)] {
 			e.namesakes[keyOf(v.Name)] = v
 		}
@@ -216,8 +221,8 @@ func (c memberChange) joins() bool { return c.before == nil || c.before.Weight =
 func (e *editor) checkNamesakes() error {
 	repeatsMembers := slices.ContainsFunc(e.Join, func(v roll.Voter) bool { return e.listed[v.Key()].Weight > 0 })
 	for _, c := range e.changes {
-		member, isNamesake := e.namesakes[keyOf(c.after.Name)]
-		if isNamesake && c.joins() && (repeatsMembers || member.Email == "" || c.after.Email == "") {
+		member := cmp.Or(e.namesakes[c.after.Key()], e.namesakes[keyOf(c.after.Name)])
+		if member.Weight > 0 && c.joins() && (repeatsMembers || member.Email == "" || c.after.Email == "") {
 			return RollError{Obstacle: Namesake, Voter: member.Voter}
 		}
 	}

@@ -28,13 +28,26 @@ func (o *office) launching(ctx context.Context) error { return o.Launch(ctx, o.i
 
 // makeRoll makes a standing roll of the office's 30 voters.
 func (o *office) makeRoll() string {
+	o.draftRoll()
+	o.survives(o.launching, isOpen)
+	return o.id
+}
+
+// makeRollCalmly loses no reply.
+func (o *office) makeRollCalmly() string {
+	o.draftRoll()
+	o.run()
+	o.must(o.launching(o.Context()))
+	o.await(isOpen)
+	return o.id
+}
+
+func (o *office) draftRoll() {
 	file, err := getFile(o.db, o.id, rollFile)
 	o.must(err)
 	o.id, err = o.NewRoll(plan.Poll{Title: "Club", Committee: 3})
 	o.must(err)
 	o.must(o.Import(o.id, "list.txt", file))
-	o.survives(o.launching, isOpen)
-	return o.id
 }
 
 func (o *office) motion(front string) string {

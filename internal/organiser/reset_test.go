@@ -104,3 +104,23 @@ func officeIn(t *testing.T, n *bubble.Network) *office {
 	o.must(o.Import(o.id, "list.txt", []byte(address(0)+"\n"+address(1)+"\n"+address(2))))
 	return o
 }
+
+func TestAResetEndsAStandingRoll(t *testing.T) {
+	bubble.Run(t, bubble.Config{Gateways: 2}, func(t *testing.T, n *bubble.Network) {
+		o := officeIn(t, n)
+		front := o.makeRollCalmly()
+		o.stop() // a wait for the desk's lock would hold up simulated time
+		old := n.CopyLedger()
+		o.must(o.AmendMember(t.Context(), front, 0, nil))
+		motion := o.motion(front)
+		n.ResetTo(old)
+		n.Start()
+		time.Sleep(5 * pace)
+		// The ledger has forgotten that the member left.
+		if err := o.Launch(t.Context(), motion, funds); err == nil || api.ReasonOf(err).Retryable() {
+			t.Errorf("launching a motion gave %v", err)
+		}
+		o.run()
+		o.await(func(s Status) bool { return s.Stage == Failed })
+	})
+}

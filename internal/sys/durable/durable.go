@@ -7,6 +7,8 @@ package durable
 
 import (
 	"errors"
+	"fmt"
+	"hash/crc32"
 	"io"
 	"io/fs"
 	"os"
@@ -67,7 +69,7 @@ func lacksLinks(err error) bool {
 
 func place(path string, write func(io.Writer) error, perm fs.FileMode, move func(from, to string) error) error {
 	dir := filepath.Dir(path)
-	f, err := os.CreateTemp(dir, temporary+"*")
+	f, err := os.CreateTemp(dir, temporaryFor(path)+"*")
 	if err != nil {
 		return err
 	}
@@ -83,10 +85,19 @@ func place(path string, write func(io.Writer) error, perm fs.FileMode, move func
 }
 
 // Sweep removes what crashes in [WriteFile] and [CreateFile] have left in a folder. Neither may be running there.
-func Sweep(dir string) error {
+func Sweep(dir string) error { return sweep(dir, temporary) }
+
+// SweepFor is [Sweep] for one file, in a folder where others may be being written.
+func SweepFor(path string) error { return sweep(filepath.Dir(path), temporaryFor(path)) }
+
+func temporaryFor(path string) string {
+	return fmt.Sprintf("%s%08x-", temporary, crc32.ChecksumIEEE([]byte(filepath.Base(path))))
+}
+
+func sweep(dir, prefix string) error {
 	entries, err := os.ReadDir(dir)
 	for _, entry := range entries {
-		if strings.HasPrefix(entry.Name(), temporary) {
+		if strings.HasPrefix(entry.Name(), prefix) {
 			err = errors.Join(err, os.Remove(filepath.Join(dir, entry.Name())))
 		}
 	}

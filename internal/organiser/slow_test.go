@@ -1,0 +1,75 @@
+package organiser
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
+	"github.com/quorumglass/quorumglass/internal/net/client"
+)
+
+// An ocean adds a round trip of 600 ms to each call.
+type ocean struct{ http.RoundTripper }
+
+func (o ocean) RoundTrip(r *http.Request) (*http.Response, error) {
+	time.Sleep(300 * time.Millisecond)
+	defer time.Sleep(300 * time.Millisecond)
+	return o.RoundTripper.RoundTrip(r)
+}
+
+func TestBugAFarChairWaitsOverFiveSecondsForTheResult(t *testing.T) {
+	t.Parallel()
+	if bugtest.Open(t) {
+		return
+	}
+	o, _ := newLoneOffice(t)
+	front := o.makeRollCalmly()
+	link := o.link(1)
+	o.id = o.motion(front)
+	o.must(o.launching(t.Context()))
+	number := o.await(isOpen).Number
+	o.must(o.voteIn(number, link))
+	o.await(func(s Status) bool { return s.Voted == 1 })
+	near, key, err := o.account()
+	o.must(err)
+	far, err := client.New(client.Config{Genesis: near.Genesis(), Gateways: o.poll().sites(), HTTPClient: &http.Client{Transport: ocean{o}}})
+	o.must(err)
+	defer far.Close()
+	observer := far.NewObserver()
+	defer observer.Close()
+
+	began := time.Now()
+	_, err = far.CloseNow(t.Context(), key, number)
+	o.must(err)
+	_, err = observer.Await(t.Context(), number)
+	if o.must(err); time.Since(began) > 5*time.Second {
+		t.Errorf("it took %v", time.Since(began))
+	}
+}
+
+func TestBugAStatusCountsEveryVoterAgain(t *testing.T) {
+	t.Parallel()
+	if bugtest.Open(t) {
+		return
+	}
+	o, _ := newLoneOffice(t)
+	o.makeRoll()
+	o.stop()
+	quickest := func() time.Duration {
+		best := time.Hour
+		for range 5 {
+			began := time.Now()
+			o.status()
+			best = min(best, time.Since(began))
+		}
+		return best
+	}
+	small := quickest()
+	_, err := o.db.Exec(`WITH RECURSIVE n(i) AS (SELECT 30 UNION ALL SELECT i + 1 FROM n WHERE i < 9999)
+		INSERT INTO members SELECT ?, i, i, 0, '', i || '@example.org', 1, '', 0 FROM n`, o.poll().rollID)
+	o.must(err)
+	if large := quickest(); large > 5*small {
+		t.Errorf("30 voters take %v, and 10,000 take %v", small, large)
+	}
+}
