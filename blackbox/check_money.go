@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"encoding/hex"
 	"fmt"
 	"math"
@@ -60,14 +61,15 @@ func (c *checker) fee(p *Poll, due map[string]int64) {
 }
 
 // keepersPart checks that each keeper is paid for a copy of every ballot that a poll can bring, as docs/settings.md says: P26.
-// These polls' ballots have 33 KB, could have 48 at their largest, and are held for 30 to 31 days. Room is sold by the MiB.
+// These polls' ballots have 33 KB, could have 48 at their largest, and are held for the retention, or a day more. Room is sold by the MiB.
 func (c *checker) keepersPart(e *api.Event, keepers int) {
 	spec := e.GetRequested().GetSpec()
 	if spec.GetVersion() < 3 {
 		return
 	}
 	perByteDay := roomCharge * float64(spec.MaxVoters) * float64(1+spec.Changes) / (1 << 30) / 30
-	least, most := math.Floor(perByteDay*33_000*30), math.Ceil(perByteDay*48_000*31+roomCharge/1024.0/float64(keepers))
+	days := cmp.Or(float64(c.Retention)/86_400_000, 30)
+	least, most := math.Floor(perByteDay*33_000*days), math.Ceil(perByteDay*48_000*(days+1)+roomCharge/1024.0/float64(keepers))
 	if each := float64(e.Charge.EachKeeper); each < least || each > most {
 		c.fail("P26: job %d pays each keeper %v for its ballots' room, and not %v to %v", e.Job, each, least, most)
 	}

@@ -31,10 +31,9 @@ var handoverLies = []lie{
 		}
 	}},
 	{"a leaver paid in the newcomer's place", "holds", func(h *History, p *Poll, c *Cast, t *Transfer) {
-		for seat, leaver := range h.Keepers {
-			if newcomer := h.Handovers[0].Keepers[seat]; newcomer != leaver {
-				h.Holdings[leaver], h.Holdings[newcomer] = h.Holdings[leaver]+h.Holdings[newcomer], 0
-			}
+		addLeaf(h, &api.Event{Charge: &api.Charge{EachKeeper: 1}})
+		for _, founder := range h.Keepers {
+			h.Holdings[founder]++
 		}
 	}},
 	{"rows held by too few of a larger roster", "boxes of shard", func(h *History, p *Poll, c *Cast, t *Transfer) { h.Handovers[0].Signers++ }},

@@ -116,6 +116,10 @@ func (o observer) receipt() ([]sight, string) {
 		return nil, ""
 	}
 	reason := call(o.node, "GetReceipt", 15_000, &api.GetReceiptRequest{Job: uint64(c.Job), Serial: uint32(c.Serial)}, new(api.GetReceiptResponse))
+	if reason == "Gone" {
+		o.noteRecall(c.Job, "GetReceipt", reason, false)
+		return nil, reason
+	}
 	return []sight{{fmt.Sprint("receipt/", c.Job, "/", c.Serial), map[string]int64{"": 1}[reason]}}, reason
 }
 

@@ -48,18 +48,18 @@ func (w *world) recall() {
 	}
 }
 
-func (n *node) recallFor(c Cast) {
-	note := func(method, reason string, isSame bool) {
-		if !passing(reason) {
-			n.record(func() {
-				n.Recalls = append(n.Recalls, Recall{c.Job, now(), method, n.name, cmp.Or(reason, "ok"), isSame})
-			})
-		}
+func (n *node) noteRecall(job int64, method, reason string, isSame bool) {
+	if !passing(reason) {
+		r := Recall{job, now(), method, n.name, cmp.Or(reason, "ok"), isSame}
+		n.record(func() { n.Recalls = append(n.Recalls, r) })
 	}
+}
+
+func (n *node) recallFor(c Cast) {
 	var r api.GetReceiptResponse
 	reason := call(n, "GetReceipt", 500, &api.GetReceiptRequest{Job: uint64(c.Job), Serial: uint32(c.Serial), Turn: uint32(c.Turn)}, &r)
 	leaves := r.Receipt.GetProof().GetLeaves()
-	note("GetReceipt", reason, len(leaves) > 0 && leafHash(leaves[0].Data) == c.Leaf)
+	n.noteRecall(c.Job, "GetReceipt", reason, len(leaves) > 0 && leafHash(leaves[0].Data) == c.Leaf)
 
 	var rows []*api.RowProof
 	p := n.poll(uint64(c.Job))
@@ -70,7 +70,7 @@ func (n *node) recallFor(c Cast) {
 	if reason = call(n, "ListRows", 500, &api.ListRowsRequest{Job: uint64(c.Job)}, &list); list.Next != 0 {
 		rows = rows[:min(len(rows), len(list.Rows))]
 	}
-	note("ListRows", reason, slices.EqualFunc(rows, list.Rows, func(a, b *api.RowProof) bool { return proto.Equal(a, b) }))
+	n.noteRecall(c.Job, "ListRows", reason, slices.EqualFunc(rows, list.Rows, func(a, b *api.RowProof) bool { return proto.Equal(a, b) }))
 }
 
 // outliveRetention waits until every replica has dropped bundles. Then a minority lose their disks, with their boxes', and all is read again.
