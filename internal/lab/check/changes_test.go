@@ -44,6 +44,7 @@ func TestChangesAndMovesAreHeldToThePlan(t *testing.T) {
 		"more changes acknowledged":          func(h *history.History) { h.Casts[0].Turn = 2 },
 		"to ballots that were not":           func(h *history.History) { h.Casts[0].Serial = 77 },
 		"late changes":                       func(h *history.History) { h.Casts[0].Sent = closes + 1 },
+		"ballots over 5 s late":              func(h *history.History) { h.Casts[0].Scheduled = 25 },
 		"were owed a receipt":                func(h *history.History) { h.Casts[0].Receipt = "" },
 		"wrongly refused as AlreadyVoted":    func(h *history.History) { h.Casts[0].Receipt, h.Casts[0].Refusal = "", alreadyVoted },
 		"receipts for two different ballots": func(h *history.History) { h.Casts[1].Turn = 1 },

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/quorumglass/quorumglass/internal/lab/history"
+	"github.com/quorumglass/quorumglass/internal/lab/workload"
 )
 
 // payment checks what the record says of the fee: promise 5 by the ledger's word.
@@ -47,6 +48,9 @@ func (j *judge) balances() {
 	if len(before) == 0 || len(after) == 0 {
 		j.violate(FeeOnce, "the history lacks the balances from before or after the polls")
 		return
+	}
+	if replaced := count(j.history.Faults, func(f history.Fault) bool { return f.Do == workload.Replace }); len(forgone) > replaced {
+		j.violate(FeeOnce, "%d keepers went unpaid, and %d were replaced", len(forgone), replaced)
 	}
 	want := maps.Clone(before)
 	for _, keeper := range j.history.Run.Keepers {

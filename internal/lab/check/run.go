@@ -35,7 +35,7 @@ func (j *judge) traffic() {
 		began++
 		j.allWereSent(p)
 		for _, cast := range p.Casts {
-			if cast.Kind == plan.Valid && cast.Scheduled <= p.Closes-owedAfter {
+			if (cast.Kind == plan.Valid || cast.Kind == plan.Change) && cast.Scheduled <= p.Closes-owedAfter {
 				owed++
 				if cast.Sent-cast.Scheduled > owedAfter {
 					tardy++

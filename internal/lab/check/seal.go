@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/quorumglass/quorumglass/internal/lab/history"
+	"github.com/quorumglass/quorumglass/internal/lab/workload"
 )
 
 // These are in seconds.
@@ -14,6 +15,8 @@ const (
 	sealWithin, sealWithinIfStruck = 2.0, 4.0
 	// If every gateway has failed, it waits until one has been back for steadyAfter, or for longestAbsence from the close.
 	steadyAfter, longestAbsence = 3.0, 15.0
+	// A gateway that is paused or cut off for no longer than blink stays steady.
+	blink = 1.0
 	// A machine is overloaded when this share of its cores is busy, in a sample
 	// that ends no more than sampleSlack from the time in question.
 	saturated, sampleSlack = 0.9, 1.0
@@ -42,7 +45,7 @@ func (j *judge) sealDue(p *Poll) float64 {
 func (j *judge) awaitsGatewaysUntil(p *Poll) float64 {
 	until := p.Closes + longestAbsence
 	for gateway := range j.troubled {
-		for _, live := range j.live[gateway] {
+		for _, live := range j.beating(gateway) {
 			// One that fails again before a seal is due may not have cleared the poll.
 			if steady := max(p.Closes, live.From+steadyAfter); steady+sealWithin <= live.To {
 				until = min(until, steady)
@@ -50,6 +53,12 @@ func (j *judge) awaitsGatewaysUntil(p *Poll) float64 {
 		}
 	}
 	return until
+}
+
+// beating returns when a gateway was live, or away too briefly for the ledger to notice.
+func (j *judge) beating(gateway string) spans {
+	dead := j.struck(gateway, workload.Action.EndsProcess)
+	return slices.DeleteFunc(j.live[gateway].complement(), func(away Span) bool { return away.length() <= blink && !dead.touches(away) }).complement()
 }
 
 // heldOpen returns when a gateway that never releases a poll was live. No replica can tell it from one that has a line.

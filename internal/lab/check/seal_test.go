@@ -149,8 +149,18 @@ func TestWhenTheSealIsDue(t *testing.T) {
 			w.tooFewAt(x)
 		}},
 		{"2 s after a gateway has been back for 3, if all were out", 46.5, 46.4, func(w *world, x float64) {
+			w.strike(workload.Pause, gateways, 36, 39.5)
+			w.strike(workload.Slow, gateways[2:], 39, 41)
+			w.tooFewAt(x)
+		}},
+		{"but not if they only blinked", 46, 45.9, func(w *world, x float64) {
 			w.strike(workload.Pause, gateways, 39.4, 39.5)
 			w.strike(workload.Slow, gateways[2:], 39, 41)
+			w.tooFewAt(x)
+		}},
+		{"nor if they blinked in turn", 46, 45.9, func(w *world, x float64) {
+			w.strike(workload.Pause, gateways[:2], 41, 41.1)
+			w.strike(workload.Pause, gateways[2:], 41.5, 41.6)
 			w.tooFewAt(x)
 		}},
 		{"after the last new receipt", 45, 44.9, func(w *world, x float64) {
