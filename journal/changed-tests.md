@@ -512,4 +512,52 @@ It counted 64. That is a real cost of the mend, and the test's limits on the fau
 **Read by a second person:** the held clocks of `TestARushThatTheLedgerCannotDrainBlamesNoMember`, and the liar's `split` and `copyLog`. Each changes only the staging, and keeps its window and assertions.
 So were the outside check's third and fourth allowances in [its eighth run](outside-check-8.md). The third follows from SECURITY.md, and the fourth from the upgrade's steps.
 
-**A change with the wrong code.** `TestEdition3` cast one, and wanted `BadSignature`. The module now refuses to make it. So the test wants that refusal, and casts a change that the pass has signed, which must still get `BadSignature`. No second person has read this.
+**A change with the wrong code.** `TestEdition3` cast one, and wanted `BadSignature`. The module now refuses to make it. So the test wants that refusal, and casts a change that the pass has signed, which must still get `BadSignature`.
+
+## The lab's checker against version 2.1's
+
+Read by somebody who wrote none of it. Each tightening has a planted fault that passed before it, and is caught now.
+
+| Change | Verdict |
+|---|---|
+| A wide poll is judged by a reader's counts | As strict. They must equal the acknowledged votes. That a poll is wide is the reader's word, but no wrong count can pass by it |
+| `withheld.go` | Stricter: it is new, and follows docs/disclosure.md step by step |
+| Receipts for each voter and turn; `changes.go` | As strict for first ballots. **Looser in one thing, tightened:** a lab that sent its changes late still had a fair run |
+| `moves.go`; draws and keys end at the first close | Stricter. No fault excuses a move. Without moves nothing differs |
+| `forgone` | **Looser than it need be, tightened.** Any charter in the log excused not paying a keeper. Now no more may go unpaid than the run replaced. Which keeper it was, and the newcomer's pay, are still unchecked |
+| The gate opens at exactly half | Stricter. The ledger is taken to have a quorum sooner, and so owes more |
+| The seal waits up to 15 s if every gateway was out | **Looser than 2.1's checker and than the design's close + W.** It follows [a change of the rule](bugs/every-gateway-out-at-the-close.md), which docs/promises.md states. It puts off when too few ballots must fail a poll and, if the seal is that late, when members begin to owe. It excuses no lost voter. **Tightened:** pauses of 0.1 s earned it too, even in turn, with some gateway always up. A pause or cut of up to a second now earns nothing. Restarts and longer pauses in turn still do |
+| Voters keep their tickets when they cast again | Easier on the network, and right. The command, the Go client and the page all keep theirs, and the promise is to a voter with a ticket. The same ballots are owed |
+| The 21 given workloads | Equal to their masters, key for key |
+
+## Tests that changed between e00eb388 and 7af79feb
+
+By the same reader. Changes that only add cases, or follow a rename or a move, are not listed.
+
+| Test, and the change | Verdict |
+|---|---|
+| The two `SealedTogether` tests play version 3 | **Looser.** The same processors now have several times as long, so they did not fall short. Capacities of 0.8 and 0.4 miss no poll, and 0.35 misses all 300. The old demand is [an open bug's test](bugs/shares-put-off-without-an-overload.md) again, and the one that passes is renamed |
+| `TestAGatewayThatHasShutItsDoorClearsNoPoll`: 15 s for 3 | **Looser than the new rule, tightened** to 10 s. Its gateway is back at 6 s, and the seal came at 9.4 |
+| `TestALoneReplicaSealsWithNoGatewayLeft`; "all dead" in `TestWhenAPollIsSealed` | Looser by just the new rule. The second is exact |
+| `TestTheOnlyGatewayHasTimeToComeBackForItsVoters` | Stricter: it is the bug's test. It no longer asks for a warning after a long absence, which `TestWhenAPollIsSealed` does |
+| "A crowd, and one dead": 38 stubs for 11 | **Looser:** a real cost of [a mend](bugs/review-of-the-seal-under-overload.md). The count is exact, and the receipt comes when it did |
+| The tests of putting shares off, of word of an overload, and of turns to anchor are deleted; the seat's scenarios follow | They pinned rules that are gone |
+| `TestBugASpareThatIsLive…` takes member t + 3 | As strict. Member t + 1 would now pass without waiting |
+| `TestBugASlowUploadGoesToEveryServerAtOnce` | Stricter in its limit, one copy for three. Its servers now report progress, which is the mend. Nothing bounds the copies to servers that report none |
+| The reminder that is cut short is killed | Stricter: it can tidy nothing up |
+| `TestEdition3`'s forged change | Stricter. The forgery is one that a registrar could make |
+| The liars answer pings and repeat fences | As strict. They are stronger liars, and the assertions are the same |
+| `director.campaign` clears `decidedBy` | Stricter. It takes a guard away from the replicas, and a script that misses its case no longer counts as a catch |
+| `TestBugRestartsWithGoodDisksStopTheLedger` lost three cases | As strict. They pass as they were written. `TestOneMoreRestartsWhileAllThatMayBeAreDown` has those sizes, with 2 s for a minute, though the others fail earlier there |
+| The simulation hides its moves from the checker | As strict as it was: it judged by the last close before too. So only the lab's runs apply `moves.go` |
+| The simulation's clock survey and beats | They follow the product. No judge changed |
+| `TestAJobsLife` | As strict. Of the new `bundles_before` it asks only that it is not zero |
+| The loss that only a copy's keepers can sign | As strict. The old signatures must now be refused, and with one more the replicas must serve |
+| The receipt that past keepers forge | The test is stricter. **The harm is only half mended:** old replica keys can still forge one in a true era. `receipt check` passes it with a note, as SECURITY.md allows |
+| `TestBugVoteTakesAStandingRollForAPoll` became `TestOneLinkVotesInEachPollOfAStandingRoll` | Stricter |
+| The hung leader, the jammed leader, restarted gateways, the new watch, shares behind dealings, a member live for 5 s | As strict: the same bodies, no longer expected to fail |
+| `TestEachMemberVotesOnce` went with its example | As strict where there is a browser: sign-in's test demands the same link each time, and none for a stranger |
+| Gathered writes, the pacer, the backlog | Not fault tests. They follow new mechanisms. The first has bounds where it had exact sizes |
+
+**New skips.** Sign-in's browser tests need `oidc-provider`, the mail tests `exim4`, and the module's fuzzing `node`. Under `CI=true` each lack is a failure.
+The ledger's new tests of many polls are heavy. `make quick` leaves out the new tests of dropped history, which are also smaller under `-short`. No older test gained a skip.

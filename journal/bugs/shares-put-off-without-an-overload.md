@@ -14,3 +14,6 @@ if their members shared processors that fell short. Such polls exist only until 
 
 **Test.** `go test ./internal/node/operator/seat -run 'FiveSeconds|SealedTogether'`. The two `SealedTogether` tests could pass only if members waited for longer than the promise allows.
 They now play polls of version 3, from 30 s before the close, with the same processors, seal and window. The second allowed two polls in three to miss, and now allows none.
+
+**Open.** A second reader found that those processors no longer fall short: with the time before the seal, half as many suffice. With an eighth fewer than that, all 300 polls miss, and these are of version 3.
+That is in the test's model, where every seat gets an equal part of the processors. `TestBugPollsSealedTogetherAllMissIfProcessorsFallShort` keeps the old limit, at four fifths of what suffices.

@@ -48,7 +48,7 @@ func TestAGatewayThatHasShutItsDoorClearsNoPoll(t *testing.T) {
 		p.at(-time.Second / 2)
 		r.cast(0, p.ballot(1)).refused(api.Reason_REASON_UNAVAILABLE)
 		restart.Wait()
-		if p.sealed(1, 0, intake.Absence+prompt) == nil {
+		if p.sealed(1, 0, 3*intake.W+time.Second) == nil { // once it has been back for W
 			r.t.Error("the only gateway took nobody in the last second, and the seal has no warning")
 		}
 	})

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/node/operator/seat"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
@@ -64,7 +65,17 @@ func TestBugPollsSealedTogetherAreDecryptedIfProcessorsSuffice(t *testing.T) {
 	}
 }
 
-func TestPollsSealedTogetherDoNotAllMissIfProcessorsFallShort(t *testing.T) {
+// With the time before the seal, 0.4 suffices. This is four fifths of that.
+func TestBugPollsSealedTogetherAllMissIfProcessorsFallShort(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	if missed, most := decryptTogether(0.32); missed > polls*2/3 {
+		t.Errorf("%d of %d polls missed their deadline, and %d shares were being made at once", missed, polls, most)
+	}
+}
+
+func TestPollsSealedTogetherNeedFewerProcessorsForBeingPrepared(t *testing.T) {
 	if missed, most := decryptTogether(0.8); missed > 0 {
 		t.Errorf("%d of %d polls missed their deadline, and %d shares were being made at once", missed, polls, most)
 	}
