@@ -561,3 +561,17 @@ By the same reader. Changes that only add cases, or follow a rename or a move, a
 
 **New skips.** Sign-in's browser tests need `oidc-provider`, the mail tests `exim4`, and the module's fuzzing `node`. Under `CI=true` each lack is a failure.
 The ledger's new tests of many polls are heavy. `make quick` leaves out the new tests of dropped history, which are also smaller under `-short`. No older test gained a skip.
+
+### From there to 8e350d3f, and the outside check
+
+These were read and not run. Of the outside check's new files, only what older rules call was read.
+
+| Change | Verdict |
+|---|---|
+| `TestARushOnFourCoresLosesNobody`, `TestAReplicaPassesTheGateOfAMajorityWithNoLeader` | As strict: the same bodies, no longer expected to fail. The new `TestBugACrushOnFourCoresLosesVoters` is heavy, and has never been run |
+| The audit's lie "a reserved field" is deleted | That field is now the lock's key |
+| The outside check's quorums, signers and pay go by the roster in force; the gate opens at half | As strict with no handover, and stricter at even sizes |
+| `Gone`, and audits that are unavailable | Looser only after the retention, as designed |
+| A handover excuses a request that was held up; a voter whom the roll lacked is owed nothing | They apply only to the new kinds of run |
+| A refusal's signatures are counted in whichever era has most | **Looser than it need be,** after a handover: retired keys would pass. Not tightened |
+| Moves | Stricter on those that are logged. **Looser on refusals:** a move that the rules forbid may get any reason, where only `TooLate` or `Expired` passed. Not tightened |
