@@ -76,6 +76,9 @@ func Live(ctx context.Context, network Network, id uint64, options Options) (*Re
 	if err != nil {
 		return nil, err
 	}
+	if options.Organiser != nil && source.job.Spec().Locked() {
+		source.depth = Full // a lock is opened from the dealings
+	}
 	report, err := examine(ctx, c.Genesis(), source, options)
 	if err == nil && options.Depth == Quick && (report.Verdict == Faulty || source.lacksSlices) {
 		// The log does not name the slices, so gateways may have made them up.

@@ -81,7 +81,7 @@ func (e *examination) ownRelease(c *check, organiser ed25519.PrivateKey) records
 		c.cannot("it rests on the log and the key")
 		return nil
 	}
-	secret, err := client.LockSecret(e.network.Network, e.record.Spec(), events[0].Signed[0].GetNonce(), organiser)
+	secret, err := client.LockSecret(e.network.Network, e.record.Spec(), events[0].Signed[0], organiser)
 	if err != nil {
 		c.cannot("%v", err)
 		return nil

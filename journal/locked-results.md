@@ -26,11 +26,21 @@ An attestation cannot cover the job's digest, since the check of signatures has 
 
 ## The key
 
-It follows from the paying key and the request's nonce. Deriving it from the registrar would give it to whoever issues passes. A quote comes before the nonce, so until the signing a spec has
+It follows from the paying key and the request's nonce and expiry. Deriving it from the registrar would give it to whoever issues passes. A quote comes before the nonce, so until the signing a spec has
 zeros of a key's size. The one function that signs writes fills them in, so no caller can send a blank.
+
+## What a review found
+
+A second reader went through the rules, replicas, clients, console and both audits, and ran a poll on four replicas. They found no way for a stranger to read a result early, or for a false release to pass. These were mended:
+
+- **One key could serve two polls.** It first followed from the nonce alone, which the console keeps when it launches a draft again. No attack on that is known, since a release is made only from verified dealings, but the analysis assumes a new key.
+- **`results --json` gave a locked result with no mark**, since warnings are left out of JSON. A script that has the paying key, and publishes at the callback, could not tell. It now has `locked`. The other forms only warn.
+- **`poll release` took any earlier archive of the poll**, even one with no dealings, and said that it was saved. It now opens it.
+- `audit --quick --unlock` of a live poll fetched no dealings, and said that they could not be had.
 
 ## What is left
 
 - A release after the retention is refused, although an archive could prove it. Replicas would have to take back megabytes of dealings. `audit --unlock` reads such an archive for its organiser alone.
+- Only the console saves an archive unasked, and only while it runs. An organiser who neither releases nor exports within the retention loses the result.
 - The JavaScript module has no code for operator keys or dealings, so it cannot lock or release.
 - The key is 13 KB, in the request itself, so every reader of a locked poll's record fetches it.

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/ed25519"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -35,7 +37,7 @@ func openLocked(ctx context.Context, s *session, c *client.Client, locked *clien
 		return nil, explained
 	}
 	if err == nil && result.Private {
-		s.warn(`this result is locked, so nobody else can read or check it; "quorumglass poll release %d" must come before %s`, id, until)
+		s.warn(`this result is locked, so nobody else can read or check it; "quorumglass poll release %d" or "quorumglass export %[1]d" must come before %s, or it cannot be read again`, id, until)
 	}
 	return result, err
 }
@@ -74,7 +76,7 @@ free, and safe to run again.`,
 		v := releasedView{Poll: id}
 		if !client.Outlived(c.Genesis(), job) { // or else there is nothing left to save
 			v.Archive = cmp.Or(path, fmt.Sprintf("poll-%d-locked.zip", id))
-			if err := keepArchive(ctx, s, c, job, v.Archive); err != nil {
+			if err := keepArchive(ctx, s, c, key, job, v.Archive); err != nil {
 				return err
 			}
 		}
@@ -87,8 +89,8 @@ free, and safe to run again.`,
 	})
 }
 
-// keepArchive saves what the organiser would need if the release came too late. An earlier run's file will do.
-func keepArchive(ctx context.Context, s *session, c *client.Client, job *api.Job, path string) error {
+// keepArchive saves what the organiser would need if the release came too late. An earlier run's file will do, if it opens.
+func keepArchive(ctx context.Context, s *session, c *client.Client, key ed25519.PrivateKey, job *api.Job, path string) error {
 	if checkAbsent(path) == nil {
 		unavailable, err := s.export(ctx, c, job.GetId(), path)
 		if len(unavailable) > 0 {
@@ -96,9 +98,12 @@ func keepArchive(ctx context.Context, s *session, c *client.Client, job *api.Job
 		}
 		return err
 	}
-	saved, err := auditArchive(ctx, s, path, audit.Options{Depth: audit.Quick})
+	saved, err := auditArchive(ctx, s, path, audit.Options{Depth: audit.Quick, Organiser: key})
 	if err != nil || !bytes.Equal(saved.Job.GetRequested().GetDigest(), job.GetRequested().GetDigest()) {
 		return usagef("%s is there already, and is no archive of poll %d; name another file with --output", path, job.GetId())
+	}
+	if !slices.ContainsFunc(saved.Checks, func(check audit.Check) bool { return check.Name == "result" && check.Verdict == audit.OK }) {
+		return usagef("%s is there already, but the result cannot be read from it; name another file with --output", path)
 	}
 	return nil
 }

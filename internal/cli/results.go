@@ -74,7 +74,9 @@ so, and checks only the log. A locked result needs its organiser's --key.`,
 			v.writeShutOut(s.notes)
 			return v.writeCSV(s.out)
 		}
-		return s.print(newResultView(result))
+		v := newResultView(result)
+		v.Locked = result.Private
+		return s.print(v)
 	})
 }
 
@@ -112,6 +114,8 @@ type resultView struct {
 	Full    bool            `json:"full,omitempty"`
 	// Unproved says that the proofs have outlived their retention.
 	Unproved bool `json:"unproved,omitempty"`
+	// Locked tells a script, which sees no warning, that the result is not public yet. The console's saved copy outlives that, and leaves it out.
+	Locked bool `json:"locked,omitempty"`
 
 	shares int
 	boxed  bool

@@ -32,6 +32,8 @@ func TestALockedPollFromTheCommandLine(t *testing.T) {
 	says("poll release 1 --json", 3, "TooEarly")
 	s.succeed(s.binary, "poll", "close", "1")
 	says("results 1 --wait", 0, "3 of 3 voted")
+	says("results 1 --json", 0, `"locked":true`)
+	says("audit 1 --quick --unlock", 0, "Bo")
 	s.succeed(s.binary, "key", "new", "other.key")
 	says("results 1 --key other.key --json", 3, "Locked")
 	says("poll release 1 --key other.key --json", 3, "NotAllowed")
@@ -55,4 +57,5 @@ func TestALockedPollFromTheCommandLine(t *testing.T) {
 	must(0, os.CopyFS(filepath.Join(s.dir, "altered"), archive))
 	must(0, os.WriteFile(filepath.Join(s.dir, "altered", "release"), []byte("another"), 0o600))
 	s.compare(6, "altered")
+	says("poll release 1 --output altered", 2, "cannot be read from it")
 }

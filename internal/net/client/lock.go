@@ -19,8 +19,8 @@ import (
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
-// A poll's lock key follows from its requester's key and the request's nonce, so there is nothing
-// new to lose. Until the request is signed, a blank of zeros stands for it.
+// A poll's lock key follows from its requester's key and from what the log has of the request, so there
+// is nothing new to lose. Until the request is signed, a blank of zeros stands for it.
 
 // AskForLock returns the LockKey of a spec that is yet to be signed.
 func AskForLock(locked bool) []byte {
@@ -41,18 +41,19 @@ func sizeBlankLock(g *Genesis, spec *api.JobSpec) {
 	}
 }
 
-func deriveLock(network records.Network, key ed25519.PrivateKey, nonce []byte) (*bfv.OperatorSecret, error) {
+// deriveLock takes the expiry too, since a draft that is launched again after a reset keeps its nonce.
+func deriveLock(network records.Network, key ed25519.PrivateKey, nonce []byte, expiresMs int64) (*bfv.OperatorSecret, error) {
 	mac := hmac.New(sha256.New, key.Seed())
-	fmt.Fprintf(mac, "quorumglass/v3/request-lock\n%x\n", nonce)
+	fmt.Fprintf(mac, "quorumglass/v3/request-lock\n%x\n%d\n", nonce, expiresMs)
 	return bfv.NewOperatorSecret(network.Profile, network.ID, mac.Sum(nil))
 }
 
 // withLockKey fills in a request's blank, if it has one.
-func (c *Client) withLockKey(w *api.Write, key ed25519.PrivateKey, nonce Nonce) (*api.Write, error) {
+func (c *Client) withLockKey(w *api.Write, key ed25519.PrivateKey, nonce Nonce, expires time.Time) (*api.Write, error) {
 	if !hasBlankLock(w.GetRequest()) {
 		return w, nil
 	}
-	secret, err := deriveLock(c.network.Network, key, nonce[:])
+	secret, err := deriveLock(c.network.Network, key, nonce[:], expires.UnixMilli())
 	if err != nil {
 		return nil, err
 	}
@@ -65,9 +66,9 @@ func (c *Client) withLockKey(w *api.Write, key ed25519.PrivateKey, nonce Nonce) 
 // ErrNotOrganiser means that a key does not open a poll's lock.
 var ErrNotOrganiser = api.Refuse(api.Reason_REASON_NOT_ALLOWED, "only the key that requested this poll opens its lock")
 
-// LockSecret returns the secret of the lock in a request that has this nonce.
-func LockSecret(network records.Network, spec *api.JobSpec, nonce []byte, key ed25519.PrivateKey) (*bfv.OperatorSecret, error) {
-	secret, err := deriveLock(network, key, nonce)
+// LockSecret returns the secret of the lock in a request, given its logged signature.
+func LockSecret(network records.Network, spec *api.JobSpec, request *api.Signed, key ed25519.PrivateKey) (*bfv.OperatorSecret, error) {
+	secret, err := deriveLock(network, key, request.GetNonce(), request.GetExpiresMs())
 	if err == nil && !bytes.Equal(secret.PublicFor(bfv.V3).Bytes(), spec.GetLockKey()) {
 		return nil, ErrNotOrganiser
 	}
@@ -161,11 +162,14 @@ func (c *Client) openLock(ctx context.Context, job *evidence.Job, key ed25519.Pr
 		return nil, ErrNotOrganiser
 	}
 	record := job.Record
-	nonce, err := c.RequestNonce(ctx, record.Id)
+	request, err := read(ctx, c, func(ctx context.Context, g *gateway) (*api.Signed, error) {
+		_, signed, err := c.signatureFrom(ctx, g, record.Id)
+		return signed, err
+	})
 	if err != nil {
 		return nil, err
 	}
-	secret, err := LockSecret(c.network.Network, record.Spec(), nonce[:], key)
+	secret, err := LockSecret(c.network.Network, record.Spec(), request, key)
 	if err != nil {
 		return nil, err
 	}

@@ -120,6 +120,21 @@ func TestOnlyTheOrganiserReadsALockedResultAndOnlyItsReleasePasses(t *testing.T)
 	})
 }
 
+func TestARequestThatKeepsItsNonceGetsAnotherLockKey(t *testing.T) {
+	t.Parallel()
+	bubble.Run(t, bubble.Config{}, func(t *testing.T, n *bubble.Network) {
+		lockKey := func() []byte {
+			w, _, err := n.Client.ReadWrite(must(n.Client.SignRequestWith(n.Context(), n.Treasury, lockedSpec(n), client.Nonce{1})))
+			noError(t, err)
+			return w.GetRequest().GetLockKey()
+		}
+		first := lockKey()
+		if time.Sleep(time.Second); bytes.Equal(first, lockKey()) {
+			t.Error("two requests have one lock key")
+		}
+	})
+}
+
 func TestAReleaseThatIsCutShortAtAnyStepIsMadeOnce(t *testing.T) {
 	t.Parallel()
 	bubble.Run(t, bubble.Config{Replicas: 3}, func(t *testing.T, n *bubble.Network) {

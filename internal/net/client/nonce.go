@@ -26,18 +26,25 @@ func (c *Client) RequestNonce(ctx context.Context, id uint64) (Nonce, error) {
 }
 
 func (c *Client) nonceFrom(ctx context.Context, g *gateway, id uint64) (_ *api.Job, nonce Nonce, err error) {
+	job, signed, err := c.signatureFrom(ctx, g, id)
+	copy(nonce[:], signed.GetNonce())
+	return job, nonce, err
+}
+
+// signatureFrom returns a poll's proved record, and the signature of its request if the log has one.
+func (c *Client) signatureFrom(ctx context.Context, g *gateway, id uint64) (*api.Job, *api.Signed, error) {
 	job, err := c.jobFrom(ctx, g, &api.GetJobRequest{Id: id, AtLeast: api.Stage_STAGE_DRAWING})
 	if err != nil {
-		return nil, nonce, err
+		return nil, nil, err
 	}
 	events, err := c.network.Events(job.answer.GetProof())
 	if err != nil {
-		return nil, nonce, falseAnswer(err)
+		return nil, nil, falseAnswer(err)
 	}
 	if signed := events[0].GetSigned(); len(signed) > 0 {
-		copy(nonce[:], signed[0].GetNonce())
+		return job.Record, signed[0], nil
 	}
-	return job.Record, nonce, nil
+	return job.Record, nil, nil
 }
 
 // SignRoll is [Client.Sign] for a new standing roll, whose registrar may be derived from the nonce.

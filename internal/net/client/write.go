@@ -63,11 +63,12 @@ func (c *Client) countersign(ctx context.Context, payer, registrar ed25519.Priva
 	if err := c.checkClock(ctx); err != nil {
 		return nil, err
 	}
-	w, err := c.withLockKey(w, payer, nonce)
+	expires := time.Now().Add(writeLifetime)
+	w, err := c.withLockKey(w, payer, nonce, expires)
 	if err != nil {
 		return nil, err
 	}
-	signed, err := records.CountersignWrite(payer, registrar, c.network.ID, time.Now().Add(writeLifetime), nonce, w)
+	signed, err := records.CountersignWrite(payer, registrar, c.network.ID, expires, nonce, w)
 	if err != nil {
 		return nil, err
 	}
