@@ -80,7 +80,7 @@ func (w *world) found(script []*plan) {
 			n.servePeers()
 		}
 	}
-	for _, n := range w.boxes {
+	for _, n := range w.boxes[:*shards*len(w.Replicas)] { // the rest are successors
 		must(0, os.Rename(filepath.Join(founding, n.name, "keys"), n.path("keys")))
 	}
 	w.published = filepath.Join(founding, "published.json")
