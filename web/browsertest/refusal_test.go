@@ -23,6 +23,14 @@ func (w *world) voteLate(t *testing.T) {
 	pass := w.pass(w.briefPoll, 0)
 	w.phone(t).booth(pass).awaitRefusal("This poll has closed")
 
+	// Once the poll's rows are dropped, nothing shows that a voter was not counted.
+	longAfter := w.phone(t)
+	longAfter.set("GetReceipt", func(forward func() []byte) []byte {
+		forward()
+		return []byte(`{"code": "not_found", "message": "Gone: it has outlived the retention", "details": [{}]}`)
+	})
+	longAfter.booth(pass).awaitRefusal("This poll ended long ago")
+
 	// This voter got the questions while the poll was open, and then dawdled.
 	line := w.phone(t)
 	line.set("GetJob", func(func() []byte) []byte { return asJSON(w.whileOpen) })
