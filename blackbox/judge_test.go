@@ -6,12 +6,23 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 )
 
 // calm has the history of "-loss -replicas 4 -signers 3 -seed 0 -rounds 1 -load 60 -operators 14 -errands -faults none", and that of an upgrade,
 // with "-from OLD_BIN -rounds 3 -load 30" and no loss or errands. Save others if History changes.
 var calm = []string{"testdata/calm.json.gz", "testdata/upgrade.json.gz"}
+
+// handedOver is of "-replicas 4 -signers 3 -operators 14 -rounds 2 -period 20s -load 40 -meeting -retention 30s -faults retire-leader,retire-follower",
+// on a crowded machine.
+const handedOver = "testdata/handovers.json.gz"
+
+func TestASlowHandoverIsItsHistorysOnlyViolation(t *testing.T) {
+	if found := check(read(handedOver)).violations; len(found) != 1 || !strings.HasPrefix(found[0], "P54: a handover paused") {
+		t.Error(found)
+	}
+}
 
 func TestAnHonestHistoryPasses(t *testing.T) {
 	for _, file := range calm {
@@ -25,8 +36,8 @@ func TestPlantedLiesAreCaught(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it starts no goroutine, and is slow under the race detector")
 	}
-	for _, file := range calm {
-		if caught, told := tellLies(file, nil), len(liesAbout(read(file))); caught != told {
+	for _, file := range append(calm, handedOver) {
+		if caught, told := tellLies(file, check(read(file)).violations), len(liesAbout(read(file))); caught != told {
 			t.Errorf("%s: caught %d of %d", file, caught, told)
 		}
 	}
