@@ -10,3 +10,42 @@
    The first two rehearsals failed, so the third is made on those machines, and the day follows only if it passes.
 3. **Do 1, 2 and 4 full shards scale at 85% of linear?** Each box gets a machine of one core, so that boxes fill first. Filling four takes over 32 cores of voters and gateways.
 4. **Does `outages` pass with real power cuts, and with packets of 1,500 bytes?** A killed process keeps its page cache, so one machine cannot say.
+
+## The record
+
+Last time a tenth of it was lost with its machine. Now a history is written as whole zstd frames, one a second, so any prefix can be read, and the new bytes were copied off every 100 s.
+It is 86 bytes a ballot. The rehearsal's check took 34 s and 2.0 GB on two cores, so we expected six minutes and 20 GB for the day, and left the checker as it is.
+
+## Three rehearsals
+
+Each is `day-shards` with 5,000 voters a poll, in 210 s. The leader is killed from 70 to 100 s, a follower and a box are wiped at 120, and a gateway is killed at 195.
+There were always five replicas of eight cores and 16 gateways of four.
+
+| | First | Second | Third |
+|---|--:|--:|--:|
+| Build | 5b66ec62 | cc14bb59, with `--reserve-gib` | ebfb76eb |
+| Shards; the boxes' cores; the voters' | 20; 80; 64 | 24; 160; 112 | 24; 240; 104 |
+| The checker | **fails:** the lab lagged by 16 s | **fails:** a collapse | passes |
+| Acknowledged, of 1,500,000 | 1,475,881 | 1,215,087 | 1,499,570 |
+| Lost and owed | 0 | 238,741 | 0 |
+| Leaves | 207,000 | 228,000 | 102,000 |
+| Level again: the killed leader; the wiped follower | 9 s; 64 s | 31 s; 74 s | 7 s; 36 s |
+| CPU for a ballot | 10.7 ms | 15.0 ms | 8.3 ms |
+| Worst tally wait | 8.6 s | 35.7 s | 5.0 s |
+
+**Wrong guesses.** We feared 2,000 to 5,000 bundles a second. There were 1,200, on two or three of a replica's cores. We allowed a voter 4 ms, and on these machines it takes 6.6.
+Five boxes did not fit four cores: the five shards on the slowest machines had receipts at 5 s. A disk had 24 GiB for us, on a file system of 252, so the box's reserve of 16 GiB would have taken two thirds. It is now a setting, and the day has 24 shards.
+The second rehearsal had three false starts, since 2,000 operators need 45 s to register, and we stopped it by mistake with three audits and the last questions still to come.
+
+**The collapse.** In the second, the leader was not yet level when the follower was wiped, so there were too few signers for 11 s. The network never recovered.
+
+| Seconds | 110 | 125 | 135 | 150 | 165 | 190 |
+|---|--:|--:|--:|--:|--:|--:|
+| Receipts a second, from one of 14 machines | 601 | 0 | 551 | 398 | 250 | 97 |
+| Gateways that a voter had tried by their receipt | 1.0 | 6.6 | 4.4 | 12.8 | 16 | 15.7 |
+
+Gateways were 90% busy and boxes mostly idle. A voter took a slow gateway for a silent one and tried the next, so each soon cost all 16 a stub. Tests with four gateways cannot show that.
+Some hundreds of voters who had a gateway's ticket were also refused by it as `TooLate`. That is not mended.
+
+The third has the same faults. It passes because stores now go in rounds, which halved the log, so the leader was level in time. **That avoids the outage, and does not show that one is survived.**
+Voters have since been made slow to try a fifth gateway (60606aba). No run at this size has tested that.
