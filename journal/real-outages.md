@@ -4,7 +4,7 @@
 and the one pass had no margin ([its figures](version-1-many-machines.md#real-faults)). [Sealing](sealing.md) is meant to make that race needless. One machine cannot show it:
 a killed process keeps its page cache.
 
-**The runs.** Both measured, on the 19 machines of [the manual](../docs/many-machines.md), while the hosts took 8.5% and 12.6% of their time.
+**The runs.** Both measured, on the 19 machines of [the manual](version-2-many-machines.md), while the hosts took 8.5% and 12.6% of their time.
 
 | | 8cc3b17 | e00ff40 |
 |---|--:|--:|

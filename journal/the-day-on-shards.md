@@ -49,3 +49,43 @@ Some hundreds of voters who had a gateway's ticket were also refused by it as `T
 
 The third has the same faults. It passes because stores now go in rounds, which halved the log, so the leader was level in time. **That avoids the outage, and does not show that one is survived.**
 Voters have since been made slow to try a fifth gateway (60606aba). No run at this size has tested that.
+
+## The day
+
+One run, straight after the third rehearsal, with its build and machines. **It passed,** with all 39 faults landed; [the manual](../docs/many-machines.md#the-whole-day) has the figures. The record was 1.25 GB, and the check took 301 s and 21 GB on two cores.
+Boxes had `--reserve-gib 1`.
+
+- **The machine of box 67 vanished** between 1,000 and 1,100 s or so. A new one began empty at 1,362 s, and was level six minutes later. We did not tell the checker, so nothing was excused for it.
+  Its first history was lost, since only the voters' had been copied by then. That held no fault, so the report lacks only what that box had used.
+- 24 shards and 16 gateways share a factor, so each gateway was first choice for only three shards. With 25 it would serve up to 19, and send more and smaller bundles. That was not tried.
+- The log had 512,000 leaves, against version 2's 2.5 million. Replicas' machines were 12 to 31% busy at the full rate, in one look.
+- Against version 2's day, a ballot cost more CPU, 7.9 ms against 6.5, and twice the disk. Receipts and tallies were later too: 0.78 s against 0.60, and 1.8 against 1.3.
+- The audits read 1.03 GB a second, which is just the gateways' `rate`.
+
+## One, two and four shards
+
+One run each, with 5f32937a, in turn on the same machines. Replicas and gateways had four cores.
+
+| Shards | 1 | 2 | 4 |
+|---|--:|--:|--:|
+| Offered; answered, a second | 1,250; 863 | 2,750; 1,764 | 5,890; 3,542 |
+| CPU ms for a ballot: replicas; boxes; gateways | 1.5; 2.6; 4.0 | 1.4; 2.7; 4.1 | 1.2; 2.7; 4.5 |
+| Lost and owed | 0 | 0 | 0 |
+
+Over 100% of linear is the machines' noise. These shards are small, so this shows that they do not hinder each other, and says little of the log.
+In the first rehearsal, applying entries took 16% of one core at 8,700 ballots a second, so that serial step would fill at about 54,000. `nation` is at the edge of both that and a replica's eight cores.
+Its voters alone need some 500 cores, and its poll of 10,000 a second more than boxes of eight cores have.
+
+## The lab
+
+A ballot is now made ahead whenever the plan needs it, on as many cores as the ballots due in the next two minutes take. `rush-80`'s slow audit is most likely 300 polls' round trips, eight at a time, so small polls now go 32 at a time. Neither gain was measured by itself.
+
+## Real power cuts
+
+One run each, with 5f32937a and the faults of [version 2's](real-outages.md), which came within half a second of their times. [The manual](../docs/many-machines.md#real-power-cuts) has the table.
+With large packets `outages` passes. **With packets of 1,500 bytes it fails:** ten polls of the second wave lost 19 owed ballots. It was not run again, and is not mended.
+
+All replicas were started at 49 s, and were open 2 s later. The crowd was then served at 1,000 to 1,500 a second, while 750 more came, and was gone at about 63 s. The second wave's time ran out at 59.5.
+A guess, not checked: those voters were sitting out pauses, while open polls took their turns. The hosts took up to 25% of a machine's time.
+
+All these runs together took 684 core-hours.

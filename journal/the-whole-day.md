@@ -54,7 +54,7 @@ The checker took 20 s and 2.8 GB for the first history of 690 MB, so the whole d
 
 ## The run
 
-It was made once, at d461799, with the replicas' send buffers at 32 MiB. [The manual](../docs/many-machines.md#the-whole-day) has its figures. All 300 polls completed by 2,103 s, and nine voters' machines had ended their audits by 2,938 s.
+It was made once, at d461799, with the replicas' send buffers at 32 MiB. [The manual](version-2-many-machines.md#the-whole-day) has its figures. All 300 polls completed by 2,103 s, and nine voters' machines had ended their audits by 2,938 s.
 
 **Then we lost part of the record.** Four virtual machines were taken away or died, we do not know which: one of the ten with voters, and three of the 128 with operators. None was reported lost until after
 the other audits had ended. Each history was only on the machine that wrote it. That was our mistake: they should have been copied off as they grew. There was no budget left for another run.
@@ -77,5 +77,5 @@ Nobody else has reviewed it. The plan says how each of those voters voted, excep
 
 ## A poll of a million
 
-[The manual](../docs/many-machines.md#a-poll-of-a-million) has the run at ddd4d22. Its batches were full: 15,783 for the million. The earlier sitting had run it once, before stripes.
+[The manual](version-2-many-machines.md#a-poll-of-a-million) has the run at ddd4d22. Its batches were full: 15,783 for the million. The earlier sitting had run it once, before stripes.
 All that is left of that run is that it passed, with 999,917 counted, an exact tally and a good audit.
