@@ -30,7 +30,9 @@ type Config struct {
 	Patience time.Duration
 	// CacheBytes bounds the polls' keys that are kept. The default is 128 MiB.
 	CacheBytes int
-	Log        *slog.Logger
+	// Trim, if set, is called between runs now and then, to drop what the caller keeps of final jobs.
+	Trim func()
+	Log  *slog.Logger
 }
 
 // mostDoublings bounds how far patience grows while no replica gets a response through, as on a slow link.
@@ -117,6 +119,7 @@ func (f *Follower) Run(ctx context.Context, from tlog.Tree, handle func(*evidenc
 			return err
 		}
 		f.read.Store(new(run.After))
+		f.jobs.trim()
 		return nil
 	}
 

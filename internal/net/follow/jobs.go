@@ -7,8 +7,10 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/singleflight"
+	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quorumglass/quorumglass/api"
@@ -25,11 +27,16 @@ const (
 	finalBytes = 8 << 20
 	// keyGrowth is about how many times its encoding a key takes in memory.
 	keyGrowth = 6
+	// Linger is how long what is kept of a final job outlasts its last use.
+	Linger = time.Minute
 )
 
 // Known returns a job's record if that takes no call, and otherwise nil. It knows every open job
 // that was requested since Run began, or has been asked for. In a handler, it shows the whole run.
 func (f *Follower) Known(id uint64) *api.Job { return f.jobs.known(id) }
+
+// IsOpen reports whether a job is known, and not final.
+func (f *Follower) IsOpen(id uint64) bool { return f.jobs.isOpen(id) }
 
 // Record returns what a job's milestones prove: all those below [Follower.Read], and perhaps later ones. So call Read
 // first, if a beat or a bundle is to rest on both. It must not be changed. NotFound is the word of Q replicas.
@@ -83,6 +90,7 @@ type jobs struct {
 	final                 *cache.Cache[uint64, *api.Job]
 	polls                 *cache.Cache[uint64, *ballot.Poll]
 	recordCalls, keyCalls singleflight.Group
+	trimming              rate.Sometimes
 
 	mu   sync.RWMutex
 	open map[uint64]*job
@@ -95,7 +103,10 @@ type job struct {
 }
 
 func newJobs(cfg Config) *jobs {
-	return &jobs{cfg: cfg, open: map[uint64]*job{}, final: cache.New[uint64, *api.Job](finalBytes), polls: cache.New[uint64, *ballot.Poll](cfg.CacheBytes)}
+	return &jobs{
+		cfg: cfg, open: map[uint64]*job{}, trimming: rate.Sometimes{Interval: Linger / 10},
+		final: cache.New[uint64, *api.Job](finalBytes), polls: cache.New[uint64, *ballot.Poll](cfg.CacheBytes),
+	}
 }
 
 // add takes proved milestones, of which it may have some.
@@ -117,6 +128,23 @@ func (all *jobs) known(id uint64) *api.Job {
 	}
 	record, _ := all.final.Peek(id)
 	return record
+}
+
+func (all *jobs) isOpen(id uint64) bool {
+	all.mu.RLock()
+	defer all.mu.RUnlock()
+	return all.open[id] != nil
+}
+
+// trim keeps memory in step with the open jobs, and not with all that there have been.
+func (all *jobs) trim() {
+	all.trimming.Do(func() {
+		all.final.DropIdle(Linger)
+		all.polls.DropUnneeded(Linger, all.isOpen)
+		if all.cfg.Trim != nil {
+			all.cfg.Trim()
+		}
+	})
 }
 
 func (all *jobs) forgetOpen() {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
+	"github.com/quorumglass/quorumglass/internal/net/follow"
 	"github.com/quorumglass/quorumglass/internal/net/limit"
 	"github.com/quorumglass/quorumglass/internal/node/gateway/agenda"
 	"github.com/quorumglass/quorumglass/internal/node/gateway/awaited"
@@ -62,6 +63,12 @@ func newPolls(e *env) *polls {
 		rate: limit.NewRate(searchesPerSecond, searchesPerSecond), budget: limit.NewBudget(mostSearches, mostSearches),
 		settings: &evidence.Settings{Settings: e.Genesis.Settings}, searches: map[uint64]*search{}, own: map[uint64]int64{}, ownFromMs: awaited.Never,
 	}
+}
+
+func (ps *polls) trim() {
+	isOpen := ps.env.follower.IsOpen
+	ps.copies.DropUnneeded(follow.Linger, func(v version) bool { return isOpen(v.id) })
+	ps.checkers.DropUnneeded(follow.Linger, isOpen)
 }
 
 func hasEnded(record *api.Job) bool { return record.GetSealed() != nil || record.GetFinal() != nil }
