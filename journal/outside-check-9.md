@@ -34,10 +34,42 @@ The runs on 046b6ec9 are those of `blackbox/run.sh`, six to eight at once on 21 
 | | `all-gateways` | 90955 | 26 | 1,615 | 6 | pass |
 | | `loss` | 90955 | 26 | 1,625 | 6 | pass |
 | | `power` | 90955 | 40 | 2,374 | 12 | pass |
+| | `boxes` | 90955 | 50 | 2,455 | 12 | pass |
+| | `cuts` | 90955 | 61 | 2,797 | 15 | pass |
+| | `crash` | 90955 | 54 | 2,782 | 13 | pass |
+| | `flaps` | 90955 | 45 | 2,426 | 11 | pass |
+| | `misuse` | 90955 | 30 | 1,526 | 3 | pass |
+| | `lying-peer` | 90955 | 34 | 492 | 8 | pass |
+| | `lying-replica` | 90955 | 22 | 702 | 3 | pass |
+| | `liar` | 90955 | 34 | 1,968 | 5 | pass |
+| | `devices` | 90955 | 30 | 769 | 6 | pass |
+| | `boxsyncs` | 90955 | 30 | 1,492 | 8 | pass |
+| | `syncs` | 90955 | 35 | 1,991 | 8 | pass |
+| | `runbook` | 0 | 14 | 814 | 3 | pass |
+| | `hung-leader` | 0 | 18 | 1,097 | 4 | pass |
+| | `members-off` | 90955 | 14 | 811 | 3 | pass |
+| | `proxies` | 0 | 38 | 1,073 | 3 | pass |
+| | `settings` | 90955 | 18 | 1,020 | 4 | pass |
+| | `console` | 90955 | 30 | 364 | 6 | pass |
+| | `clocks` | 90955 | 50 | 2,453 | 12 | pass |
+| | `leave` | 0 | 18 | 1,095 | 4 | pass |
+| | `calm` | 0 | 6 | 410 | 0 | pass |
+| | `gateway` | 0 | 18 | 2,238 | 4 | pass |
+| | `slow-open` | 0 | 10 | 1,180 | 2 | pass |
+| | `gateway-cut` | 0 | 10 | 1,182 | 2 | pass |
+| | `gateway-term` | 0 | 9 | 1,127 | 4 | pass |
+| | `manifest` | 0 | 10 | 305 | 1 | pass |
+| | `rollback-1` | 0 | 6 | 408 | 1 | pass |
+| | `rollback-3` | 0 | 6 | 412 | 1 | pass |
+| | `short-3` | 0 | 6 | 388 | 1 | **P34**: 4 |
+| | `short-5` | 0 | 10 | 575 | 2 | pass |
+| | `short-7` | 0 | 10 | 577 | 2 | pass |
+| | `slow-links` | 90955 | 18 | 100 | 0 | pass |
+| | `misread` | 0 | 22 | 747 | 3 | pass |
 | | two retirements, a meeting, and a retention of 30 s | 90961 | 12 | 284 | 2 | **P54**: 3 |
 
 The first three used the checker as it was. The last was played for a history to save, and is saved with its violation.
-Time ran out during `boxes`, `cuts`, `crash`, `flaps`, `misuse`, `lying-peer`, which have no verdict. Not played: `lying-replica`, `liar`, `devices`, `boxsyncs`, `syncs`, `runbook`, `hung-leader`, `members-off`, `proxies`, `settings`, `console`, `clocks`, `leave`, `calm`, `gateway`, `slow-open`, `gateway-cut`, `gateway-term`, `manifest`, `rollback-1`, `rollback-3`, `short-3`, `short-5`, `short-7`, `reads`, `slow-links`, `misread`, `liar-of-two`, `floods`, `whale`, `starve`.
+Time ran out during `reads`, `liar-of-two`, which have no verdict. Not played: `floods`, `whale`, `starve`.
 
 ## Findings
 
@@ -46,6 +78,9 @@ Time ran out during `boxes`, `cuts`, `crash`, `flaps`, `misuse`, `lying-peer`, w
 | 1 | After the retention, [a counted ballot was denied](bugs/dropped-ballot-is-denied.md): gateways never answered, clients would have said `NotCounted`, and the page that none was counted | mended |
 | 2 | Replicas were slow to return, near closes with windows of 10 or 16 s. `disks` lost 94 voters and failed polls that were owed a result. `retention` lost 63, `outages` 56, and the two meetings 17 and 8. Each was told, and each result warned | open, as [the slow restart](bugs/slow-restart-loses-voters.md) |
 | 3 | Five handovers paused the ledger for 2.9, 3.1, 4.5, 6.0 and 6.5 s, where the runbook says a second or two. Nobody was lost. The six of `handovers-apart` took 1.5 s on average | open. A handover restarts every replica, so it is listed with the slow restart. **It has no failing test of its own** |
+| 4 | Three replicas stopped for 22 s when one restarted while another was down | open, [with no safe fix](bugs/restart-while-another-is-down.md). Four, five and seven now go on |
+
+On 046b6ec9 another 463 voters with tickets were lost to [outages that outlasted the seal](bugs/outage-that-outlasts-the-seal.md), and 16 who used plain HTTP with their gateway. The checker excuses both, as before.
 
 **Whose lateness is it?** Mostly the machine's. We first blamed the database's search for a flipped bit in a torn log, since four starts took 4.6 to 4.9 s to read a folder. But of the first 215 or so starts, the median took 0.16 s,
 and all 15 that took over 2 s fell within the same 51 s, in five separate networks. That was while other work filled the processors. Not all of it is, though:
@@ -62,16 +97,18 @@ The list gains P54 to P60, and four narrowings that the manual had and it lacked
 
 | | [As narrowed](../docs/promise-list.md#narrowed-by-edition-3) |
 |---|---|
-| Broken, and open | P4, P5, P10, P17; of P25 only that a request is made in time, and of P7 only that the ledger serves within 6 s (2). Of P54 only its pause (3) |
+| Broken, and open | P4, P5, P10, P17; of P25 only that a request is made in time, and of P7 only that the ledger serves within 6 s (2). Of P54 only its pause (3). P38, in the same outage as a P10 (2). P34, with three replicas (4) |
 | Broken, and mended | P11, P18, P57 (1) |
-| Not exercised | P12, P13, P42, P53, P58 to P60 |
+| Held | P1, P2, P6, P8, P9, P14 to P16, P19 to P24, P26 to P33, P35 to P37, P39, P40, P43, P45, P46, P48 to P52 |
+| Held in the part that was checked | P3, P41, P44, P47; P55 and P56, through the API alone |
+| Not exercised | P12, P13, P42, P53, P58 to P60; and that no share is put off in an overload |
 
 ## Is the checker looser?
 
 **Stricter.** The gate must open with half of the replicas. A saved receipt of every poll must pass `receipt check` and the audit. Every leaf's `bundles_before` is counted again. A move must obey each rule, and a refusal needs a cause.
 It catches 45 new planted lies: 17 about handovers, 15 about moves, changes and rolls, and 13 about dropped history. The seal's wait of 15 s needed no allowance.
 
-An earlier reader had found it too loose in two places. Warnings are judged while the settings change, and a lost box excuses at most 30 s, each with a planted lie. But only at the end of a run is a box required to be level in that time.
+An earlier reader had found it too loose in two places. Warnings are judged while the settings change, and a lost box excuses at most 30 s, each with a planted lie. But only at the end of a run was a box required to be level in that time. A rule that requires it throughout was written last. It found nothing new in the 46 histories of 046b6ec9 that had ended by then.
 
 **New allowances,** which no second reader has seen:
 
