@@ -575,3 +575,22 @@ These were read and not run. Of the outside check's new files, only what older r
 | A handover excuses a request that was held up; a voter whom the roll lacked is owed nothing | They apply only to the new kinds of run |
 | A refusal's signatures are counted in whichever era has most | **Looser than it need be,** after a handover: retired keys would pass. Not tightened |
 | Moves | Stricter on those that are logged. **Looser on refusals:** a move that the rules forbid may get any reason, where only `TooLate` or `Expired` passed. Not tightened |
+
+## The outside check from e00eb388 to 589515fb, and five commits
+
+By somebody who wrote none of it. Every changed line of the outside check was read, but not its saved histories. No test of these was run, and **nothing below has been tightened.**
+
+| Change | Verdict |
+|---|---|
+| The older kinds of run | Their faults, seeds and time limits are the same. Stricter in the gate, saved receipts and `bundles_before`. Looser in the reason for refusing a move, as above. The two long polls now vote by command too, which shifts their later draws, and retry a request that was truly stale |
+| A handover's pause may be 2.7 s | A new limit, and stricter than P7's 6 s. **Looser than P54's "a second or two".** It times the log's growth, not receipts. If a member is down at the charter, only the longest stretch with a quorum counts, and P34's 6 s |
+| A handover is an outage of 20 ms | **Looser about a handover.** The seal gets 2 s more, and the clocks of P5, P7 and P25 start again. A write may be held up from `submit` until 2.7 s after the charter. A voter lost with a ticket still fails the run, unless those 2 s leave them under 3 s of working network and reach the close + G |
+| A poll's nodes are those of every roster that it had | **Looser than [its account](outside-check-9.md#is-the-checker-looser) and docs/blackbox.md say.** The driver kills each leaver after `finish`, and `keepersNodes` counts that as a fault of every poll that was open at the handover. If it comes before the seal, it excuses a cut-short poll and false blame of a gateway (P21). Before the deadline, it excuses `LedgerUnavailable` as the reason (P33). P4, P10 and P17 still apply. The planted lie about blame erases all faults, and so misses this. A node's faults should count only while it is seated |
+| `Gone` after the retention | As strict without `-retention`. With it, looser by just the documented horizon, and 30 ms. But `Unavailable` is not recorded, so a node that never answers for an old receipt passes, if another says `Gone` |
+| An audit may be `unavailable` after the retention | **Looser than it need be,** with `-retention` only. Any part may be missing, the time is that of the audit's end, and no audit need end within the retention. So the audits with boxes wiped show nothing of P30 for older polls. Fraud still fails |
+| The saved receipt | Stricter. But the driver adds the present eras just before each check, so no file is checked as it was saved before a handover |
+| b6a173e9: blinks, and unpaid keepers | Stricter. The one case that changed is kept, with a limit 0.5 s tighter |
+| b6a173e9: changes sent late | Stricter for changes. **Looser for first ballots,** since both share one allowance of 1%. Beside 500 punctual changes, 15 of 1,000 first ballots may be late, where 10 might. They should be counted apart |
+| 96bfa2cd: the lab keeps history | The checker is as strict, and the network is as it was at e00eb388. **It covers less than the commit before.** Dropping is the default, and no workload can now have it, even the soak. So no soak tests it for leaks or under random faults. `lab/bubble` and the outside check's `retention` still drop history |
+| b2ffec7d | As strict where tests follow new signatures, and stricter in two new cases. "A reserved field" went rightly, with its rule. No forged request with a lock took its place in the audit's lies |
+| ceec2f22, f9badc98 | Stricter. They only add tests and assertions |
