@@ -94,6 +94,7 @@ before this repository and is not in it.
 | [cheap-ballots](cheap-ballots.md) | less CPU for each ballot |
 | [cheap-polls](cheap-polls.md) | less CPU for each poll; mostly what did not help |
 | [key-and-tally](key-and-tally.md) | what a key, a tally and an idle operator cost in version 3 |
+| [rush-and-noon](rush-and-noon.md) | three rounds of the rush against 2.1, and a `noon` that failed |
 | [idle-operators](idle-operators.md) | five thousand idle operators on one machine |
 | [soak-memory](soak-memory.md) | why the soak's heaps rose, and what a node keeps of polls that have ended |
 | [scaling-out](scaling-out.md) | what distance and overload broke |
