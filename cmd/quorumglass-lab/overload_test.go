@@ -38,6 +38,18 @@ func TestBugACrushOnFourCoresLosesVoters(t *testing.T) {
 	}
 }
 
+// It needs 32 cores, and 40 GB of disk.
+func TestBugThreeThousandPollsAtOneCloseMissTheirDeadline(t *testing.T) {
+	bugtest.Heavy(t)
+	if bugtest.Open(t) {
+		return
+	}
+	report := filepath.Join(t.TempDir(), "noon.json")
+	if err := command(t.Context(), t, "run", "../../workloads/noon.json", "--bin", product(t), "--dir", t.TempDir(), "--report", report); err != nil {
+		t.Fatal(err)
+	}
+}
+
 // It takes 31 minutes, and five cores.
 func TestBugReplicasGrowTooFastInTheSoak(t *testing.T) {
 	bugtest.Heavy(t)
