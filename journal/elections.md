@@ -32,6 +32,17 @@ Times are seconds. Those marked * overlapped another run's voting or a build.
 | Men 2018: 28 questions, 4 breakdowns | 1,615 | 1.5 | 0.14 | 60 | 0.10 | 1.1 | the same 91 percentages, in the three single choices that were compared |
 | Non-voters 2020: 31 questions, 5 breakdowns | 5,836 | 1.8 | 0.07 | 184 | 0.13 | 4.0 | none was compared |
 
+Six more were cast side by side on twelve crowded cores, with 9f6621f8. Each gave the published result, and passed its audit. Łódź has not been cast.
+
+| File | Ballots | `results` | `audit` |
+|---|--:|--:|--:|
+| Highland 2017, ward 10 | 5,001 | 0.48 | 2.2 |
+| East Renfrewshire 2017, ward 4 | 10,203 | 0.67 | 4.0 |
+| Edinburgh 2017, ward 1 | 14,207 | 0.63 | 4.8 |
+| Burlington 2009 | 8,980 | 0.48 | 3.5 |
+| San Francisco 2010, district 10 | 18,001 | 1.16 | 6.4 |
+| Wawer 2020 | 5,452 | 0.08 | 1.8 |
+
 Every released total was the sum of the file's ballots. The wards are from mggg/scot-elex, with gerrymulvenna/council17's transcribed stages, the budgets from Pabulib, and the surveys from FiveThirtyEight (CC BY 4.0).
 No command was slow enough to tune.
 

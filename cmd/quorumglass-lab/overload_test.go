@@ -51,7 +51,7 @@ func TestBugThreeThousandPollsAtOneCloseMissTheirDeadline(t *testing.T) {
 }
 
 // It takes 31 minutes, and five cores.
-func TestBugReplicasGrowTooFastInTheSoak(t *testing.T) {
+func TestBugASlowRestartLosesVotersInTheSoak(t *testing.T) {
 	bugtest.Heavy(t)
 	if bugtest.Open(t) {
 		return
