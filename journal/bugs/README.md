@@ -25,7 +25,6 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [Two limits on a receipt are missed by up to a fifth of a second](receipts-past-their-limits.md)
 - [The tally takes three or four round trips more than in version 2](tally-waits-for-the-boxes.md)
 - [A watch that had missed much could never resume through a gateway](long-catch-up-never-ends.md)
-- [Replicas grow faster than the soak allows](replicas-grow-in-the-soak.md)
 - [Ballots in line are lost to an outage that lasts until the close + G](outage-that-outlasts-the-seal.md)
 - [A replica that restarts while another is down may wait for it](restart-while-another-is-down.md)
 - [A liar and a replica that is down keep a restarted gateway from learning the time](liar-hides-the-time.md)
@@ -46,6 +45,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 
 ## Mended
 
+- [Replicas grow faster than the soak allows](replicas-grow-in-the-soak.md)
 - [A standing roll's withdrawn link was shown the questions](withdrawn-link-shown-the-questions.md)
 - [Members on slow links lost voters in line when some of them failed](slow-members-and-faults.md)
 - [Polls that stood still held another poll to a few places in a gateway's line](still-polls-shorten-a-line.md)
