@@ -143,3 +143,13 @@ One run of the race step in three died with a segmentation fault in `internal/ne
 No race was reported. We take it for a fault of the detector's runtime, and have not shown the cause.
 
 So whole networks on simulated time are skipped under `-race -short`. `make test` still runs them, and so does `-race` alone. The price is that CI no longer looks for races in those tests, which are most of those of edition 3's gateway.
+
+## A test that needed busy neighbours
+
+`TestProcessorsComeBackForABacklog` failed CI: "there are 16 processors, want 32". It offered work for eight cores and demanded all of them back.
+The pacer goes from 1 to 4 to 16, where eight busy goroutines are half a load, and rightly stops. So the test passed on up to 16 cores, and on 32 only when a neighbour made it wake late.
+We had looped it on two cores and run CI three times beside other work. We had never run it on a quiet large machine.
+
+It now offers twice as much work as there are processors, which fills them on a quiet machine and makes long waits on a busy one.
+Its first half, that an idle process falls to one processor, had the opposite need: 1.5 s with no late waking. That half is now `TestAnIdleProcessKeepsOneProcessor`, on simulated time.
+Both passed 20 times each on 2 and on 32 cores, with and without the race detector.

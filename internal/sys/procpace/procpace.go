@@ -35,6 +35,11 @@ func Run(ctx context.Context) {
 	if os.Getenv("GOMAXPROCS") != "" {
 		return
 	}
+	pace(ctx, runtime.GOMAXPROCS(0))
+}
+
+// pace starts from the processors that the process has, and gives it up to most.
+func pace(ctx context.Context, most int) {
 	defer runtime.SetDefaultGOMAXPROCS()
 	waits := []metrics.Sample{{Name: "/sched/latencies:seconds"}}
 	var lateWakings uint64
@@ -42,7 +47,7 @@ func Run(ctx context.Context) {
 		metrics.Read(waits)
 		return reading{time.Now(), host.CPUTime(), lateWakings + countFrom(waits[0].Value.Float64Histogram(), longWait)}
 	}
-	p := newPacer(read(), runtime.GOMAXPROCS(0))
+	p := newPacer(read(), runtime.GOMAXPROCS(0), most)
 	sleep.Every(ctx, interval, func(late time.Duration) {
 		// The runtime's own count misses the time for which the kernel keeps its thread waiting.
 		if late > longWait {
@@ -82,8 +87,8 @@ type pacer struct {
 	calm             int // looks since calmSince
 }
 
-func newPacer(first reading, most int) *pacer {
-	return &pacer{processors: most, most: most, last: first, calmSince: first}
+func newPacer(first reading, processors, most int) *pacer {
+	return &pacer{processors: processors, most: most, last: first, calmSince: first}
 }
 
 // look returns how many processors the process should have. One that is starved by

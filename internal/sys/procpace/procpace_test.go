@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
@@ -12,7 +13,7 @@ import (
 
 func TestPacer(t *testing.T) {
 	now := reading{at: time.Now()}
-	p := newPacer(now, 32)
+	p := newPacer(now, 32, 32)
 	// run offers work for so many cores, and returns the processors that it ends with.
 	run := func(d time.Duration, cores float64) int {
 		for range d / interval {
@@ -42,32 +43,52 @@ func TestPacer(t *testing.T) {
 	want("starved", p.processors, 32)
 }
 
-func TestProcessorsComeBackForABacklog(t *testing.T) {
+// allProcessors gives the process all that the machine has, and returns how many.
+func allProcessors(t *testing.T) int {
 	t.Setenv("GOMAXPROCS", "")
 	runtime.SetDefaultGOMAXPROCS()
 	all := runtime.GOMAXPROCS(0)
 	if all == 1 {
 		bugtest.Lack(t, "a second processor")
 	}
-	await := func(processors int) {
-		t.Helper()
-		for deadline := time.Now().Add(2 * time.Minute); runtime.GOMAXPROCS(0) != processors; time.Sleep(interval) {
-			if time.Now().After(deadline) {
-				t.Fatalf("there are %d processors, want %d", runtime.GOMAXPROCS(0), processors)
-			}
+	return all
+}
+
+func await(t *testing.T, processors int) {
+	t.Helper()
+	for deadline := time.Now().Add(2 * time.Minute); runtime.GOMAXPROCS(0) != processors; time.Sleep(interval) {
+		if time.Now().After(deadline) {
+			t.Fatalf("there are %d processors, want %d", runtime.GOMAXPROCS(0), processors)
 		}
 	}
+}
+
+// Time is simulated, since busy neighbours would make the process wake late.
+func TestAnIdleProcessKeepsOneProcessor(t *testing.T) {
+	all := allProcessors(t)
+	synctest.Test(t, func(t *testing.T) {
+		go Run(t.Context())
+		await(t, 1)
+	})
+	if got := runtime.GOMAXPROCS(0); got != all {
+		t.Errorf("Run left %d processors, want %d", got, all)
+	}
+}
+
+func TestProcessorsComeBackForABacklog(t *testing.T) {
+	all := allProcessors(t)
+	runtime.GOMAXPROCS(1)
 	ctx, stop := context.WithCancel(t.Context())
 	var running sync.WaitGroup
 	defer running.Wait()
 	defer stop()
-	running.Go(func() { Run(ctx) })
-	await(1)
-	for range 8 {
+	running.Go(func() { pace(ctx, all) })
+	// The pacer rightly stops short of all unless there is work for all.
+	for range 2 * all {
 		running.Go(func() {
 			for ctx.Err() == nil {
 			}
 		})
 	}
-	await(all)
+	await(t, all)
 }
