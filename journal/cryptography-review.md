@@ -97,7 +97,7 @@ No constant differs: q, the five rows, the tags, the salt, the nonce, the noise 
 
 # A second review: anchors
 
-[Anchors](../docs/cryptography.md#anchor) changed the scheme (b585b2f to 1b68cad), so they had a review of their own. Again the
+[Anchors](../audit/version-2.md#anchor) changed the scheme (b585b2f to 1b68cad), so they had a review of their own. Again the
 reviewer wrote none of it and spent under an hour: **it is not an audit.** No way was found to have a false share accepted,
 to get a true one refused, or to learn more than d_j.
 

@@ -13,7 +13,7 @@ An operator that had asked to leave stopped renewing its key, with the same effe
 | Anchor with a random opening, and sync each before it is sent | The first design. Anchors near a close would have to be synced too, as the epoch may end just after: 2,400 files of 129 KB in a rush of 300 polls, each synced twice and then overwritten (computed). |
 | **Derive the opening from the epoch key and the slice** | Nothing is written until an epoch ends with the poll open. An anchor that was sent earlier is opened by deriving it again. A member that restarts before the close now gives an anchored share, not a plain one. |
 
-The argument is in [cryptography.md](../docs/cryptography.md#opening).
+The argument is in [cryptography.md](../audit/version-2.md#opening).
 
 The file holds the whole anchor, proof and all. The seed alone would do with the ledger's copy of the anchor, but a member that had the opening, had lost the key, and had not yet got its anchor logged
 would then depend on one replica's word to know whether it could still decrypt.

@@ -42,7 +42,7 @@ Of a share's 53,000 trits, nearly all show what the member's key share is. Only 
 | A commitment with two polynomials of randomness | its hiding would rest on the key share itself; not a standard assumption |
 | **A commitment with three** | 3N + 2k trits, a ballot-sized proof, and only ring-LWE |
 
-Only the last was built. A member sets that commitment, its [anchor](../docs/cryptography.md#anchor), during the voting, with the
+Only the last was built. A member sets that commitment, its [anchor](../audit/version-2.md#anchor), during the voting, with the
 large proof. The ledger and the observer check it then. The plain share stays, so that nothing depends on an anchor: a member that
 restarted, or came late, gives one. The change had [its own review](cryptography-review.md), which found that my four fixed
 polynomials should be each network's own.

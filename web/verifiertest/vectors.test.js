@@ -1,4 +1,4 @@
-// The verifier against the vectors that docs/cryptography.md lists.
+// The verifier against the vectors that audit/version-2.md lists.
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import test from "node:test";

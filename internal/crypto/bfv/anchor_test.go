@@ -193,7 +193,7 @@ func TestEveryJobsAnchorsFitTheProofTable(t *testing.T) {
 	})
 }
 
-// TestAnchorBindingBound redoes the count in docs/cryptography.md, in bits for each coefficient.
+// TestAnchorBindingBound redoes the count in audit/version-2.md, in bits for each coefficient.
 func TestAnchorBindingBound(t *testing.T) {
 	bothProfiles(t, func(t *testing.T, profile Profile) {
 		q := math.Log2(field.Q)

@@ -5,7 +5,7 @@ import "github.com/quorumglass/quorumglass/internal/crypto/shortproof"
 // A Version fixes the formats of a job's messages. Zero stands for [V2].
 type Version uint8
 
-// The versions that a job may have. docs/cryptography.md describes the first, and
+// The versions that a job may have. audit/version-2.md describes the first, and
 // docs/cryptography-3-*.md what the second changes.
 const (
 	V2 Version = 2

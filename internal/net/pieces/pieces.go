@@ -8,7 +8,7 @@
 //
 // The batch's certificate holds a root of all the pieces' hashes, and each piece
 // carries its path to that root. Every signer works out the root for itself, so
-// one honest signer is enough to make it true. docs/formats.md has the encoding.
+// one honest signer is enough to make it true. audit/version-2.md has the encoding.
 package pieces
 
 import (

@@ -131,7 +131,7 @@ func TestAFalsePieceIsKnownAlone(t *testing.T) {
 	}
 }
 
-// This follows docs/formats.md, with nothing done in stripes or side by side.
+// This follows audit/version-2.md, with nothing done in stripes or side by side.
 func TestRootIsAsDocumented(t *testing.T) {
 	f := newFixture(3, 2, 2, 5000)
 	var level [][]byte

@@ -1,4 +1,4 @@
-// The layouts of version 2, which never change: "Wire formats" in docs/cryptography.md.
+// The layouts of version 2, which never change: "Wire formats" in audit/version-2.md.
 
 import { concat, littleEndian, viewOf } from "../bytes.js";
 import { Chain } from "./chain.js";

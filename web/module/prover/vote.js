@@ -1,4 +1,4 @@
-// Encrypts a vote, proves it legal, and signs it: "Ballots" in docs/cryptography.md, and docs/cryptography-3-ballots.md.
+// Encrypts a vote, proves it legal, and signs it: docs/cryptography-3-ballots.md.
 
 import { concat, littleEndian, utf8 } from "../bytes.js";
 import { chainOfBody } from "../crypto/ballot.js";

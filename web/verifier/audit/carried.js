@@ -1,4 +1,4 @@
-// "Carried polls" in docs/archives.md.
+// "Carried polls" in audit/version-2.md.
 import { equal, need } from "../bytes.js";
 import { ciphertextDigest, readBallot, verifyBallot } from "../crypto/ballot.js";
 import { addTo, pack, unpack } from "../crypto/field.js";

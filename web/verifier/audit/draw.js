@@ -1,4 +1,4 @@
-// "The draw" in docs/jobs.md, and "The request's digest" and "The beacon" in docs/formats.md.
+// "The draw" in docs/jobs.md, "The beacon" in docs/formats.md, and "The request's digest" in audit/version-2.md.
 import { equal, hex, list } from "../bytes.js";
 import { Chain, chain, chain3 } from "../crypto/chain.js";
 import { beaconSigned } from "../crypto/signature.js";

@@ -1,4 +1,4 @@
-// "Releases, lapses and the seal" in docs/formats.md. What the seal says of the ballots is checked with them.
+// "Releases, lapses and the seal" in audit/version-2.md. What the seal says of the ballots is checked with them.
 import { bigEndian } from "../bytes.js";
 import { signed } from "../crypto/signature.js";
 import { requiring } from "./report.js";
@@ -53,7 +53,7 @@ export function checkSeal(poll) {
 /** Gives a sentence that names some gateways, or false if there are none. */
 export const naming = (text, some) => some.length > 0 && `${text} ${some.map(({ url }) => url).join(", ")}.`;
 
-/** Says, by docs/formats.md, why voters who came in time may have been shut out. It is empty if nothing shows that. */
+/** Says, by audit/version-2.md, why voters who came in time may have been shut out. It is empty if nothing shows that. */
 export function shutOut({ record, spec }, notes) {
   if (!record.sealed) return [];
   const holds = record.sealed.holds.map((hold, i) => {

@@ -1,4 +1,4 @@
-// Where the audit of a poll depends on its version: "Format 2" in docs/archives.md.
+// Where the audit of a poll depends on its version: docs/archives.md and audit/version-2.md.
 import { ciphertextDigest } from "../crypto/ballot.js";
 import * as committee2 from "../crypto/committee.js";
 import * as job2 from "../crypto/job.js";
@@ -74,7 +74,7 @@ const version3 = {
   checkReceipt: rows3.checkReceipt,
 };
 
-/** "Carried polls" in docs/archives.md. @type {Record<keyof typeof version2, Function | undefined>} */
+/** "Carried polls" in audit/version-2.md. @type {Record<keyof typeof version2, Function | undefined>} */
 const carried = {
   ...version2,
   /** @param {Poll} poll */

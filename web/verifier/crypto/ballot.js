@@ -1,4 +1,4 @@
-// "Ballot" and "Batch" in docs/cryptography.md.
+// "Ballot" and "Batch" in audit/version-2.md.
 import { fromLittleEndian, join, list, littleEndian, need, Reader } from "../bytes.js";
 import { sha256 } from "../vendor/noble.js";
 import { chain } from "./chain.js";

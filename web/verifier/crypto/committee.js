@@ -1,4 +1,4 @@
-// The committee's messages: "Dealing", "Share" and "Anchor" in docs/cryptography.md, whose letters this keeps.
+// The committee's messages: "Dealing", "Share" and "Anchor" in audit/version-2.md, whose letters this keeps.
 import { join, list, Reader } from "../bytes.js";
 import { sha256 } from "../vendor/noble.js";
 import { chain } from "./chain.js";

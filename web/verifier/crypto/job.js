@@ -1,4 +1,4 @@
-// A job's parameters, and its tally: "Parameters and admission", "Groups" and "Tally" in docs/cryptography.md.
+// A job's parameters, and its tally: "Parameters and admission" and "Tally" in docs/cryptography.md, and "Groups" in audit/version-2.md.
 import { list, need } from "../bytes.js";
 import { chain } from "./chain.js";
 import { add, bigQ, inverse, mul, reduce, rows } from "./field.js";

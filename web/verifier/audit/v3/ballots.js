@@ -1,4 +1,4 @@
-// The check of the ballots: "Format 2" in docs/archives.md.
+// The check of the ballots: "The work" in docs/archives.md.
 import { equal, list, need } from "../../bytes.js";
 import { addTo, unpack } from "../../crypto/field.js";
 import { ballotDigest, readBallot, verifyBallot } from "../../crypto/v3/ballot.js";

@@ -1,4 +1,4 @@
-// The check of the roll: "Format 2" in docs/archives.md.
+// The check of the roll: "The work" in docs/archives.md.
 import { need } from "../../bytes.js";
 import { parse, same } from "../../log/protobuf.js";
 import { agreed, keptAction, wrote } from "../authors.js";

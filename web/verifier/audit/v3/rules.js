@@ -1,4 +1,4 @@
-// What "Format 2" in docs/archives.md adds to the check of the rules.
+// What "The record" in docs/archives.md adds to version 2's check of the rules.
 import { equal } from "../../bytes.js";
 import { same } from "../../log/protobuf.js";
 import { requiring } from "../report.js";
