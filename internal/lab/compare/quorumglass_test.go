@@ -8,6 +8,8 @@ import (
 	"github.com/quorumglass/quorumglass/internal/crypto/question"
 )
 
+const roll = 1
+
 var network = [32]byte{1}
 
 type quorumglass struct {
@@ -18,7 +20,7 @@ type quorumglass struct {
 	slices   [][]byte
 	passes   map[int]ballot.Pass
 	signer   ed25519.PrivateKey // the registrar's
-	total    *bfv.Ciphertext
+	total    *bfv.Total
 	shares   map[int]bfv.Share
 }
 
@@ -29,11 +31,12 @@ func (q *quorumglass) makeKey() {
 		identity, _, err := ed25519.GenerateKey(nil)
 		check(err)
 		secret := must(bfv.GenerateOperatorSecret(bfv.Standard, network))
-		key := secret.Public()
+		key := secret.PublicFor(bfv.V3)
 		q.secrets, q.keys = append(q.secrets, secret), append(q.keys, key)
 		seats = append(seats, bfv.Member{Identity: identity, KeyDigest: key.Digest()})
 	}
 	params := must(bfv.NewParams(bfv.Spec{
+		Version: bfv.V3, Roll: roll,
 		Profile: bfv.Standard, Members: members, Threshold: threshold, MaxBallots: maxVoters, MaxWeight: maxVoters,
 		Questions: []question.Question{{Options: options, Min: 1, Max: 1}},
 	}))
@@ -59,7 +62,7 @@ func (q *quorumglass) sumDealings() {
 
 func (q *quorumglass) makeBallot(voter, choice int) []byte {
 	if _, issued := q.passes[voter]; !issued {
-		q.passes[voter] = ballot.IssuePass(q.signer, network, ballot.Terms{Job: q.poll.Number, Serial: uint32(voter), Weight: 1})
+		q.passes[voter] = ballot.IssuePass(q.signer, network, ballot.Terms{Roll: roll, Serial: uint32(voter), Weight: 1})
 	}
 	data, _, err := q.poll.Make(q.passes[voter], []question.Answer{{choice}})
 	return must(data, err)
@@ -68,26 +71,32 @@ func (q *quorumglass) makeBallot(voter, choice int) []byte {
 func (q *quorumglass) verifyBallot(data []byte) { must(q.poll.Verify(data)) }
 
 func (q *quorumglass) add(ballots [][]byte) {
-	q.total = must(bfv.NewCiphertext(bfv.Standard, q.poll.Job.Params().Slots))
+	sum := must(bfv.NewCiphertext(bfv.Standard, q.poll.Job.Params().Slots))
 	for _, data := range ballots {
-		parts := must(ballot.Split(q.poll.Job.Params(), data))
-		q.total.Add(must(bfv.ParseCiphertext(bfv.Standard, q.poll.Job.Params().Slots, parts.Ciphertext)))
+		_, ciphertext, _, err := ballot.Pieces(data)
+		sum.Add(must(bfv.ParseCiphertext(bfv.Standard, q.poll.Job.Params().Slots, must(ciphertext, err))))
 	}
+	q.total = q.totalOf(sum)
+}
+
+func (q *quorumglass) totalOf(sum *bfv.Ciphertext) *bfv.Total {
+	params := q.poll.Job.Params()
+	return must(params.NewTotal(bfv.Digest{3}, []bfv.Sum{{SlotRange: bfv.SlotRange{To: params.Slots}, Ciphertext: sum}}))
 }
 
 func (q *quorumglass) decrypt() []uint64 {
 	for member := members - threshold + 1; member <= members; member++ {
 		prover := must(q.poll.Job.PrepareShare(q.poll.Key.Digest(), member, q.secrets[member-1], q.slices[member-1]))
-		q.shares[member] = must(prover.Finish(q.total, nil))
+		q.shares[member] = must(prover.Answer(q.total))
 	}
 	return q.tally(q.total)
 }
 
-func (q *quorumglass) tally(total *bfv.Ciphertext) []uint64 {
+func (q *quorumglass) tally(total *bfv.Total) []uint64 {
 	var values []bfv.MemberValue
 	for member, share := range q.shares {
 		verifier := must(q.poll.Job.NewShareVerifier(q.poll.Key.Digest(), member, q.keys[member-1], q.slices[member-1]))
-		check(verifier.Verify(total, nil, share))
+		check(verifier.VerifyAnswer(total, share))
 		values = append(values, bfv.MemberValue{Member: member, Value: share.Value})
 	}
 	return must(q.poll.Job.Params().Tally(total.C0(), nil, values))
@@ -106,5 +115,5 @@ func (q *quorumglass) audit(ballots [][]byte) []uint64 {
 		voted[b.Serial] = true
 		total.Add(b.Ciphertext)
 	}
-	return q.tally(total)
+	return q.tally(q.totalOf(total))
 }
