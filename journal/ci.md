@@ -153,3 +153,9 @@ We had looped it on two cores and run CI three times beside other work. We had n
 It now offers twice as much work as there are processors, which fills them on a quiet machine and makes long waits on a busy one.
 Its first half, that an idle process falls to one processor, had the opposite need: 1.5 s with no late waking. That half is now `TestAnIdleProcessKeepsOneProcessor`, on simulated time.
 Both passed 20 times each on 2 and on 32 cores, with and without the race detector.
+
+## A change of a ballot that came too late
+
+Looped on crowded cores, `TestVotesAreChangedAndACloseMoved` failed at once: two changes were "wrongly refused as TooEarly". Its seed has one voter's first ballot due 10 ms before the close, and another's first change 16 ms before.
+Both came late, and were rightly refused. The lab then sent each voter's next change, and `TooEarly` is the documented answer to a change of a ballot that was not counted.
+So the checker was wrong. It now allows that answer just when the ballot before has no receipt. Whether that ballot was owed one is judged as before.

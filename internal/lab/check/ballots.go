@@ -10,6 +10,7 @@ import (
 
 // The refusals that a good ballot may get.
 const (
+	tooEarly     = "TooEarly"
 	tooLate      = "TooLate"
 	notCounted   = "NotCounted"
 	overloaded   = "Overloaded"
@@ -66,6 +67,8 @@ func (p *Poll) unfairAnswer(cast history.Cast) string {
 	case voted && counted.Ballot == cast.Ballot:
 		return fmt.Sprintf("ballots that were acknowledged and also refused as %s", cast.Refusal)
 	case cast.Refusal == alreadyVoted && voted:
+		return ""
+	case cast.Refusal == tooEarly && p.lacksParent(cast):
 		return ""
 	case cast.Refusal == tooLate && cast.WasInLine():
 		return "ballots that were in line, and were refused as " + tooLate

@@ -27,15 +27,21 @@ func (p *Poll) acknowledge(cast history.Cast) {
 	}
 }
 
+// lacksParent reports whether cast changes a ballot that was never acknowledged.
+func (p *Poll) lacksParent(cast history.Cast) bool {
+	_, hasParent := p.receiptFor(turn{cast.Serial, cast.Turn - 1})
+	return cast.Turn > 0 && !hasParent
+}
+
 // wrongChange describes why a change should have had no receipt.
 func (p *Poll) wrongChange(cast history.Cast) string {
 	if cast.Turn == 0 || cast.Receipt == "" {
 		return ""
 	}
-	switch _, hasParent := p.receiptFor(turn{cast.Serial, cast.Turn - 1}); {
+	switch {
 	case cast.Turn > p.Group.Changes.Allowed:
 		return "more changes acknowledged than it allows"
-	case !hasParent:
+	case p.lacksParent(cast):
 		return "changes acknowledged to ballots that were not"
 	case cast.Sent >= p.Closes+clockSpread:
 		return "late changes that were acknowledged"

@@ -47,6 +47,7 @@ func TestChangesAndMovesAreHeldToThePlan(t *testing.T) {
 		"ballots over 5 s late":              func(h *history.History) { h.Casts[0].Scheduled = 25 },
 		"were owed a receipt":                func(h *history.History) { h.Casts[0].Receipt = "" },
 		"wrongly refused as AlreadyVoted":    func(h *history.History) { h.Casts[0].Receipt, h.Casts[0].Refusal = "", alreadyVoted },
+		"wrongly refused as TooEarly":        func(h *history.History) { h.Casts[0].Receipt, h.Casts[0].Refusal = "", tooEarly },
 		"receipts for two different ballots": func(h *history.History) { h.Casts[1].Turn = 1 },
 		"submissions were sent":              func(h *history.History) { h.Casts = h.Casts[1:] },
 		"could not have its close moved":     func(h *history.History) { h.Moves[0].Error = "Stale" },
@@ -59,6 +60,15 @@ func TestChangesAndMovesAreHeldToThePlan(t *testing.T) {
 		found := planted{history: func(h *history.History) { changeAndMove(h); plant(h) }}.judge(t).Violations
 		if slices.ContainsFunc(found, func(v Violation) bool { return strings.Contains(v.What, words) }) != (words != "") {
 			t.Errorf("want %q, got %v", words, found)
+		}
+	}
+}
+
+func TestOnlyAChangeOfAnUncountedBallotIsTooEarly(t *testing.T) {
+	p := &Poll{Acknowledged: map[int]history.Cast{1: {Serial: 1, Ballot: "first"}}}
+	for who, fair := range map[turn]bool{{1, 1}: false, {1, 2}: true, {2, 0}: false, {2, 1}: true} {
+		if what := p.unfairAnswer(history.Cast{Serial: who.serial, Turn: who.number, Refusal: tooEarly}); (what == "") != fair {
+			t.Errorf("%+v: got %q", who, what)
 		}
 	}
 }
