@@ -38,10 +38,9 @@ type appended struct {
 }
 
 // add queues a blob, and returns a channel that is closed when it is durable.
-// Until then data must not change. A second copy replaces the first, which
-// restarts its grace period.
-func (f *files) add(ctx context.Context, hash Hash, data []byte) (<-chan struct{}, error) {
-	at := location{size: uint32(len(data)), crc: crc32.Checksum(data, castagnoli)}
+// Until then data must not change. A second copy replaces the first, and has the later of their dates.
+func (f *files) add(ctx context.Context, hash Hash, data []byte, namedByMs int64) (<-chan struct{}, error) {
+	at := location{size: uint32(len(data)), crc: crc32.Checksum(data, castagnoli), namedByMs: namedByMs}
 	if f.room.Acquire(ctx, int64(span(at.size))) != nil {
 		return nil, context.Cause(ctx)
 	}
@@ -54,8 +53,8 @@ func (f *files) add(ctx context.Context, hash Hash, data []byte) (<-chan struct{
 }
 
 // save adds a blob and waits until it is durable.
-func (f *files) save(ctx context.Context, hash Hash, data []byte) error {
-	durable, err := f.add(ctx, hash, data)
+func (f *files) save(ctx context.Context, hash Hash, data []byte, namedByMs int64) error {
+	durable, err := f.add(ctx, hash, data, namedByMs)
 	if err != nil {
 		return err
 	}
@@ -173,8 +172,17 @@ func (f *files) index(groups []*group) {
 	defer batch.Close()
 	f.indexing.Lock()
 	defer f.indexing.Unlock()
+	dates := map[Hash]int64{} // of this batch, which lookUp does not see
 	for _, g := range groups {
 		for _, blob := range g.blobs {
+			if date, twice := dates[blob.hash]; twice {
+				blob.at.namedByMs = later(blob.at.namedByMs, date)
+			} else if blob.at.namedByMs != undated {
+				if old, held := f.lookUp(blob.hash); held {
+					blob.at.namedByMs = later(blob.at.namedByMs, old.namedByMs)
+				}
+			}
+			dates[blob.hash] = blob.at.namedByMs
 			f.sizes.Store(blob.at.segment, blob.at.offset+span(blob.at.size))
 			f.check(batch.Set(indexKey(blob.hash), blob.at.encode(), nil))
 		}

@@ -1,7 +1,6 @@
 package blob
 
 import (
-	"bufio"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -11,23 +10,14 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"strconv"
-	"sync"
-	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
-	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/core"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/peer"
 )
 
-const (
-	// hedgeAfter is how long one peer gets before the next is asked as well.
-	hedgeAfter = 100 * time.Millisecond
-	// copiesInFlight is for each peer. Most of them are waiting for one fsync.
-	copiesInFlight = 48
-)
+// hedgeAfter is how long one peer gets before the next is asked as well.
+const hedgeAfter = 100 * time.Millisecond
 
 func hexOf(hash Hash) string { return hex.EncodeToString(hash[:]) }
 
@@ -53,22 +43,6 @@ func (s *Store) serveBlob(w http.ResponseWriter, r *http.Request) {
 	default:
 		w.Header().Set("Content-Length", strconv.Itoa(len(data)))
 		w.Write(data)
-	}
-}
-
-// serveList sends the hash of every blob held, whether or not the log names it.
-func (s *Store) serveList(w http.ResponseWriter, r *http.Request) {
-	if err := await(r.Context(), s.files.flush()); err != nil {
-		http.Error(w, err.Error(), http.StatusServiceUnavailable)
-		return
-	}
-	for hash, at := range s.files.all() {
-		if !s.files.present(at) {
-			continue
-		}
-		if _, err := w.Write(hash[:]); err != nil {
-			return
-		}
 	}
 }
 
@@ -111,81 +85,4 @@ func (s *Store) fetchAny(ctx context.Context, hash Hash) (blob []byte, err error
 		return nil, context.Cause(ctx)
 	}
 	return nil, ErrNotFound
-}
-
-// CopyFrom makes durable here every blob that the given peers hold. They are all
-// asked at once, and share the work: after a power cut the whole ledger waits for this.
-func (s *Store) CopyFrom(ctx context.Context, members []int) error {
-	c := &copying{Store: s}
-	copies, together := errgroup.WithContext(ctx)
-	for _, member := range members {
-		copies.Go(func() error { return c.copyFrom(together, member) })
-	}
-	if err := copies.Wait(); err != nil || !c.missed.Load() {
-		return err
-	}
-	// Another peer may have a good copy, and have passed over it. Now none can.
-	for _, member := range members {
-		if err := c.copyFrom(ctx, member); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// A copying is one call of CopyFrom.
-type copying struct {
-	*Store
-	// claimed holds the hashes that are on their way. The peers' lists are much the
-	// same, so each blob comes from whichever gets to it first, and the rest pass on.
-	claimed sync.Map
-	// missed is set if a blob was swept or found damaged after it was listed.
-	missed atomic.Bool
-}
-
-func (c *copying) copyFrom(ctx context.Context, member int) error {
-	if err := c.copyListed(ctx, member); err != nil {
-		return &core.BlobsError{Member: member, Err: err}
-	}
-	return nil
-}
-
-func (c *copying) copyListed(ctx context.Context, member int) error {
-	fetches, ctx := errgroup.WithContext(ctx)
-	fetches.SetLimit(copiesInFlight)
-	body, err := c.cfg.Network.Do(ctx, member, "GET", "blobs", nil)
-	if err != nil {
-		return err
-	}
-	defer body.Close()
-	list := bufio.NewReader(body)
-	for {
-		var hash Hash
-		if _, err := io.ReadFull(list, hash[:]); err == io.EOF {
-			return fetches.Wait()
-		} else if err != nil {
-			return errors.Join(fetches.Wait(), err)
-		}
-		if c.files.has(hash) {
-			continue
-		}
-		if _, taken := c.claimed.LoadOrStore(hash, true); !taken {
-			fetches.Go(func() error {
-				defer c.claimed.Delete(hash)
-				return c.copyOne(ctx, member, hash)
-			})
-		}
-	}
-}
-
-func (c *copying) copyOne(ctx context.Context, member int, hash Hash) error {
-	data, err := c.fetch(ctx, member, hash)
-	if errors.Is(err, peer.ErrNotFound) {
-		c.missed.Store(true)
-		return nil
-	}
-	if err != nil {
-		return err
-	}
-	return c.files.save(ctx, hash, data)
 }

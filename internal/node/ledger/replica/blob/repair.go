@@ -136,7 +136,7 @@ func (s *Store) obtain(ctx context.Context, hash Hash) error {
 	if err != nil {
 		return err
 	}
-	if err := s.files.save(ctx, hash, data); err != nil {
+	if err := s.files.save(ctx, hash, data, undated); err != nil {
 		return err
 	}
 	sleep.For(ctx, time.Duration(len(data))*repairsInFlight*time.Second/repairRate)

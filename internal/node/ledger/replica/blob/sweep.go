@@ -3,7 +3,23 @@ package blob
 import (
 	"context"
 	"errors"
+	"time"
 )
+
+// undated is the date of a copy that no sweep has seen. It counts as later than any other.
+const undated = 0
+
+func later(aMs, bMs int64) int64 {
+	if aMs == undated || bMs == undated {
+		return undated
+	}
+	return max(aMs, bMs)
+}
+
+// expired reports whether the log has passed the last time at which an entry could name a copy.
+func expired(namedByMs int64, applied time.Time) bool {
+	return namedByMs != undated && applied.UnixMilli() > namedByMs
+}
 
 // sweep forgets the blobs that are not wanted, once the log has passed the last time at which
 // an entry could name them. The index has that time, so a restart does not put it off.
@@ -28,9 +44,9 @@ func (f *files) sweep(ctx context.Context, cfg Config) {
 			return
 		}
 		now, applied := cfg.Times() // first, or an entry could slip in between the two
-		if at.namedByMs == 0 {
+		if at.namedByMs == undated {
 			f.amend(hash, at, func(at *location) { at.namedByMs = now.Add(cfg.Lifetime).UnixMilli() })
-		} else if applied.UnixMilli() > at.namedByMs && !cfg.Keeps(hash) {
+		} else if expired(at.namedByMs, applied) && !cfg.Keeps(hash) {
 			f.forget(hash, at)
 			continue
 		}
@@ -64,7 +80,7 @@ func (f *files) vacate(ctx context.Context, segments map[uint64]bool) {
 			delete(segments, at.segment)
 			continue
 		}
-		if f.save(ctx, hash, data) != nil {
+		if f.save(ctx, hash, data, at.namedByMs) != nil {
 			return
 		}
 	}

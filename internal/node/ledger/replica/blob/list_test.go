@@ -1,0 +1,39 @@
+package blob
+
+import (
+	"bytes"
+	"io"
+	"slices"
+	"testing"
+	"time"
+)
+
+func FuzzReadList(f *testing.F) {
+	for _, date := range []int64{undated, -1, 1000, 1001} {
+		var list bytes.Buffer
+		datedList.write(&list, listed{Hash{1}, date})
+		f.Add(list.Bytes())
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		for _, form := range []listForm{datedList, bareList} {
+			blob, err := form.read(bytes.NewReader(data), time.UnixMilli(1000))
+			if (err == nil) != (len(data) >= form.size) || (err == io.EOF) != (len(data) == 0) {
+				t.Fatalf("%d bytes of %s: %v", len(data), form.name, err)
+			}
+			if blob.namedByMs < 0 || blob.namedByMs > 1000 || (form == bareList && blob.namedByMs != undated) {
+				t.Fatalf("%s gave the date %d", form.name, blob.namedByMs)
+			}
+		}
+	})
+}
+
+func TestInOrder(t *testing.T) {
+	kept := []Hash{{2}, {3}, {4}, {7}}
+	has, stop := inOrder(slices.Values(kept))
+	defer stop()
+	for _, hash := range []Hash{{1}, {2}, {4}, {5}, {7}, {8}, {9}} {
+		if got := has(hash); got != slices.Contains(kept, hash) {
+			t.Errorf("has(%d) = %v", hash[0], got)
+		}
+	}
+}
