@@ -565,3 +565,4 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [A few seconds of throttling paused the mail until a person came](throttling-paused-the-mail.md)
 - [With many gateways, voters tried them all, and the network never recovered](voters-try-every-gateway.md)
 - [A counted ballot was denied once its row had been dropped](dropped-ballot-is-denied.md)
+- [A pause left its voter no time to be counted](pause-leaves-no-time-to-be-counted.md)

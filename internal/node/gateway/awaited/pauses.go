@@ -45,11 +45,17 @@ func (c *Core) Pause(who Voter, standing Standing, left time.Duration, gateways 
 	// Polls take turns, so a small one's voters do not wait for all of a large one's.
 	p := v.poll
 	crowd := min(c.reviews.Len(), p.size*c.peopled)
-	// They come back faster than they have been served, or the pace could never rise.
-	needed := time.Duration(crowd) * time.Second / time.Duration(max(c.cfg.Returns, c.pace.perSecond*3/2))
-	// One who came back before the unread requests were done with would only be sent away again.
-	needed += c.lag
-	needed = min(needed, max(needed/mostHaste, left*3/5), p.longestPause(c.nowMs)-widestSpread/2)
+	needed := c.timeFor(crowd)
+	// One who is back still has to find room, upload, and wait for the boxes and the log.
+	left -= intake.W
+	if spare := left * 3 / 5; needed > spare {
+		if !v.hurried {
+			v.hurried, c.hurried = true, c.hurried+1
+		}
+		// Voters whose polls have time to spare are no reason to keep this one away until too late.
+		needed = max(spare, c.timeFor(min(crowd, c.hurried))/mostHaste)
+	}
+	needed = min(needed, p.longestPause(c.nowMs)-widestSpread/2)
 	v.pause = max(needed, firstPause, min(2*v.pause, usualPause))
 	// Equal pauses would bring them back in waves, and to all their gateways. So each is up to a half more or less
 	// than that, and mostly long: the least of a voter's is then evenly spread, and they are counted before the rest end.
@@ -68,6 +74,12 @@ func (c *Core) Pause(who Voter, standing Standing, left time.Duration, gateways 
 		p.backBy = max(p.backBy, v.heard)
 	}
 	return pause
+}
+
+// timeFor is that in which some voters should come back: faster than they have been served, or the pace could never
+// rise, but not before the unread requests are done with, or they would only be sent away again.
+func (c *Core) timeFor(voters int) time.Duration {
+	return time.Duration(voters)*time.Second/time.Duration(max(c.cfg.Returns, c.pace.perSecond*3/2)) + c.lag
 }
 
 // longestPause allows for a restart, which forgets who is away. They must be
