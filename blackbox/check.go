@@ -79,6 +79,7 @@ func check(h *History) *checker {
 	c.findTerms()
 	c.findQuorums()
 	c.handovers()
+	c.repairs()
 	c.droppedHistory()
 	for head := range h.Heads {
 		c.checkpoint(head)

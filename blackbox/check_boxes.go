@@ -46,6 +46,22 @@ func (c *checker) mayLackBallots(box string, at int64) bool {
 	})
 }
 
+// repairs checks that a box is level once it has had repairTime with its whole shard in reach: P30.
+func (c *checker) repairs() {
+	for _, box := range c.seatedIn(c.Began, c.Calm, func(t term) []string { return slices.Concat(t.Shards...) }) {
+		canRepair := func(at int64) bool {
+			return c.quorum(at) && slices.ContainsFunc(c.termAt(at).Shards, func(shard []string) bool {
+				return slices.Contains(shard, box) && count(shard, func(b string) bool { return c.sure(b, at) }) == len(shard)
+			})
+		}
+		for _, lost := range c.spans[ballotsOf(box)] {
+			if ms := c.longest(max(lost.From, c.Began), min(lost.To, c.Calm), canRepair); ms > repairTime {
+				c.fail("P30: the box of %s was not level after %d ms, under %s", box, ms, c.context(lost.From))
+			}
+		}
+	}
+}
+
 // troubles checks that a seal names each gateway whose proxy was dead, and none that had no fault: P21 and P22.
 func (c *checker) troubles(p *Poll, hasVanished bool) {
 	job := p.Job

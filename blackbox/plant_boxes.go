@@ -75,6 +75,10 @@ var boxLies = []lie{
 			h.Spans = append(h.Spans, &Span{name, "disk", p.Close - 61_000, p.Close - 60_000}, &Span{ballotsOf(name), "disk", p.Close - 61_000, p.Close})
 		}
 	}},
+	{"a box that took 31 s to refill", "was not level", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		h.Calm = max(h.Calm, h.Began+31_000)
+		h.Spans = []*Span{{ballotsOf(h.Shards[0][0]), "disk", h.Began, h.Began + 31_000}}
+	}},
 	{"members blamed for the boxes' total", "given no total", func(h *History, p *Poll, c *Cast, t *Transfer) { timeOut(h, p, 0); p.Job.Closed = nil }},
 	{"no total, with every box live", "wrong reason", func(h *History, p *Poll, c *Cast, t *Transfer) {
 		timeOut(h, p, 0)
