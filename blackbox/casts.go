@@ -24,6 +24,7 @@ type keptBallot struct {
 	cast    Cast
 	ballot  []byte
 	receipt *api.Receipt
+	oldest  *api.Receipt // of any voter of the poll
 }
 
 func (b *booth) send(c Cast, data []byte, path string, gateway int) (isCounted bool) {
@@ -70,7 +71,10 @@ func (b *booth) note(c Cast, data []byte, receipt *api.Receipt) {
 		// Every refused ballot is sent again at the end, and an eighth of the others.
 		b.Casts = append(b.Casts, &c)
 		if kept := b.voters[c.Job]; !c.Again && c.Outcome == "receipt" && (kept == nil || kept.cast.Turn <= c.Turn) {
-			b.voters[c.Job] = &keptBallot{b, c, data, receipt}
+			b.voters[c.Job] = &keptBallot{b, c, data, receipt, receipt}
+			if kept != nil {
+				b.voters[c.Job].oldest = kept.oldest
+			}
 		}
 		if !c.Again && (c.Outcome != "receipt" || c.Digest[0] < '2') {
 			b.later = append(b.later, func() { b.send(again, data, "curl", int(c.Digest[1])) })

@@ -3,7 +3,6 @@
 package main
 
 import (
-	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/base64"
@@ -12,7 +11,6 @@ import (
 	"fmt"
 	"maps"
 	"math/bits"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -77,8 +75,10 @@ func check(h *History) *checker {
 		casts[cast.Job] = append(casts[cast.Job], cast)
 	}
 	c.findTerms()
+	c.forgetLeavers()
 	c.findQuorums()
 	c.handovers()
+	c.oldReceipts()
 	c.repairs()
 	c.droppedHistory()
 	for head := range h.Heads {
@@ -280,27 +280,5 @@ func (c *checker) finality(p *Poll) {
 		if (a.Says == "ok") != cancelled || (a.Says != "ok" && !a.expired() && (a.Says != "TooLate" || !tooLate)) {
 			c.fail("P24: job %d's cancellation was answered %s at %+d ms, and it ended as %s %s", p.ID, a.Says, a.Done-p.Close, job.Stage, final.Failure)
 		}
-	}
-}
-
-var unavailablePart = regexp.MustCompile(`\w+ unavailable `)
-
-func (c *checker) audit(p *Poll) {
-	c.verdict(p, "the audit", p.Audit, p.AuditAt, p.AuditSays)
-	for _, r := range p.Reports {
-		if r.Command == "audit" {
-			c.verdict(p, "the audit, before more disks were taken,", r.Exit, r.At, r.Says)
-		} else if r.Command == "receipt check" && r.Exit != 0 {
-			c.fail("P9: a saved receipt of job %d fails its check, with %d: %.300s", p.ID, r.Exit, r.Says)
-		}
-	}
-}
-
-// verdict accepts "unavailable" only of ballots, and only if the disks of Q boxes were missing at once; or after the retention.
-func (c *checker) verdict(p *Poll, name string, exit int, done int64, says string) {
-	excused := exit == 4 && slices.Equal(unavailablePart.FindAllString(says, -1), []string{"ballots unavailable "}) && c.lostBoxes(p, done)
-	excused = excused || (exit == 4 && c.hasOutlived(p, done))
-	if promise := map[int]string{4: "P30", 6: "P31"}[exit]; exit != 0 && !excused {
-		c.fail("%s: %s of job %d (%d of %d) exits with %d: %.900s", cmp.Or(promise, "P16"), name, p.ID, p.T, p.N, exit, says)
 	}
 }

@@ -51,6 +51,31 @@ func (c *checker) findTerms() {
 	}
 }
 
+// forgetLeavers ends a node's faults when it loses its seat. So its end excuses nothing, even in a poll that it once served.
+func (c *checker) forgetLeavers() {
+	nodesOf := func(t term) []string { return slices.Concat(t.Replicas, slices.Concat(t.Shards...)) }
+	for i, t := range c.terms[1:] {
+		left := max(t.from, c.Handovers[i].Done)
+		for _, node := range nodesOf(c.terms[i]) {
+			if slices.Contains(nodesOf(t), node) {
+				continue
+			}
+			var seated []*Span
+			for _, s := range c.spans[node] {
+				if s.From < left {
+					seated = append(seated, &Span{node, s.Kind, s.From, min(s.To, left)})
+				}
+			}
+			c.spans[node] = seated
+		}
+	}
+}
+
+// isRetired is true of the roster after so many handovers, once the next one's pause is over.
+func (c *checker) isRetired(handovers int, at int64) bool {
+	return handovers+1 < len(c.terms) && at > max(c.terms[handovers+1].from, c.Handovers[handovers].Done)+longestHandover
+}
+
 func (c *checker) lastTerm(hasBegun func(term) bool) term {
 	for _, t := range slices.Backward(c.terms) {
 		if hasBegun(t) {
@@ -72,7 +97,7 @@ func (c *checker) rosterAfter(handovers int) *Roster {
 	return c.terms[min(handovers, len(c.terms)-1)].Roster
 }
 
-// seatedIn lists some nodes of each roster that was in force in a stretch of time. So a leaver's end excuses nothing later.
+// seatedIn lists some nodes of each roster that was in force in a stretch of time.
 func (c *checker) seatedIn(from, until int64, of func(term) []string) (nodes []string) {
 	for _, t := range c.terms {
 		if t.from <= until && t.firstLeaf >= c.termAt(from).firstLeaf {
@@ -126,5 +151,22 @@ func (c *checker) handovers() {
 		if ms > longestHandover {
 			c.fail("P54: a handover paused the ledger for %d ms, under %s", ms, c.context(t.from))
 		}
+	}
+}
+
+// oldReceipts checks that the run tried a receipt's file that knew nothing of the last handover.
+func (c *checker) oldReceipts() {
+	if len(c.terms) == 1 {
+		return
+	}
+	eras := len(c.terms) - 1
+	if c.era != nil {
+		eras++
+	}
+	isOld := func(r Report) bool {
+		return r.Command == "receipt check" && r.Eras < eras && r.At > c.terms[len(c.terms)-1].from
+	}
+	if !slices.ContainsFunc(c.Polls, func(p *Poll) bool { return slices.ContainsFunc(p.Reports, isOld) }) {
+		c.fail("run: no receipt was checked as it was saved before a handover")
 	}
 }

@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/quorumglass/quorumglass/api"
@@ -35,22 +36,27 @@ func (c *checker) votersBy(p *Poll, at int64) (n int) {
 	return n
 }
 
-// allows is true if a move was within the rules throughout a stretch of time.
-func (c *checker) allows(p *Poll, number int, closes, from, until int64) bool {
+// objections returns each reason of docs/api.md that was true of a move at some moment in a stretch of time.
+func (c *checker) objections(p *Poll, number int, closes, from, until int64) (reasons []string) {
 	spec, before := p.Job.Requested.Spec, p.closeAfter(number-1)
-	earliest, latest := spec.ClosesMs, max(spec.LatestCloseMs, spec.ClosesMs)
-	if spec.EarliestCloseMs != 0 {
-		earliest = spec.EarliestCloseMs
+	earliest, latest := cmp.Or(spec.EarliestCloseMs, spec.ClosesMs), max(spec.LatestCloseMs, spec.ClosesMs)
+	if p.Job.Keyed == nil || from < p.Job.Keyed.TimeMs {
+		reasons = append(reasons, "TooEarly")
 	}
-	return until < min(before, p.Job.Final.TimeMs) && closes >= until+silence && earliest <= closes && closes <= latest &&
-		(closes > before || c.votersBy(p, from) >= p.Min)
+	if until >= min(before, p.Job.Final.TimeMs) {
+		reasons = append(reasons, "TooLate")
+	}
+	if closes < until+silence || closes < earliest || closes > latest || (closes <= before && c.votersBy(p, from) < p.Min) {
+		reasons = append(reasons, "InvalidJob")
+	}
+	return reasons
 }
 
-// moves checks that the close moved just when its organiser was told so, only as the rules allow, and was refused only when they do not.
+// moves checks that the close moved just when its organiser was told so, only as the rules allow, and was refused only for a reason that was true.
 func (c *checker) moves(p *Poll) {
 	logged, told := p.Job.Moves, 0
 	for i, m := range logged {
-		if int(m.Number) != i+1 || !c.allows(p, i+1, m.ClosesMs, m.TimeMs, m.TimeMs) {
+		if int(m.Number) != i+1 || len(c.objections(p, i+1, m.ClosesMs, m.TimeMs, m.TimeMs)) > 0 {
 			c.fail("P55: job %d has a move that the rules forbid: %v", p.ID, m)
 		}
 	}
@@ -59,7 +65,14 @@ func (c *checker) moves(p *Poll) {
 		c.tally["move "+a.Says]++
 		isTaken := number <= len(logged)
 		isMade := isTaken && logged[number-1].ClosesMs == m.Closes
-		hasCause := a.Says == "" || a.expired() || (isTaken && logged[number-1].TimeMs <= a.Done+slack) || !c.allows(p, number, m.Closes, a.Sent-slack, a.Done+slack)
+		reasons := c.objections(p, number, m.Closes, a.Sent-slack, a.Done+slack)
+		if isTaken && logged[number-1].TimeMs <= a.Done+slack {
+			reasons = append(reasons, "Stale")
+		}
+		if a.Done+slack >= p.Close { // which a rival may have brought forward
+			reasons = append(reasons, "TooLate")
+		}
+		hasCause := a.Says == "" || a.expired() || slices.Contains(reasons, a.Says)
 		if a.Says == "ok" {
 			told++
 		}

@@ -56,8 +56,13 @@ func (c *checker) droppedHistory() {
 		if c.tally["bundles that a node dropped"] += dropped; dropped == 0 {
 			c.fail("P57: %s has dropped no history", r.Via)
 		}
+		for _, call := range []string{"GetReceipt", "ListRows"} {
+			if !slices.ContainsFunc(c.Recalls, func(a Recall) bool { return a.Via == r.Via && a.Call == call && a.Says == "Gone" }) {
+				c.fail("P57: %s never said Gone to %s", r.Via, call)
+			}
+		}
 	}
-	if c.Retention > 0 && (len(c.Remains) == 0 || !slices.ContainsFunc(c.Recalls, func(r Recall) bool { return r.Says == "Gone" })) {
+	if c.Retention > 0 && len(c.Remains) == 0 {
 		c.fail("run: nothing was asked for after it had been dropped")
 	}
 }

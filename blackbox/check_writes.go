@@ -87,7 +87,11 @@ func (a Answer) expired() bool { return a.Says == "Expired" && a.Done+slack >= a
 
 // signed checks that a gateway's refusal is final: docs/api.md, "Writes". Version 2.0 signed none.
 func (c *checker) signed(what string, a Answer) {
-	if a.Says != "ok" && a.Sent >= c.Upgraded && slices.Contains(c.Gateways, a.Via) && a.Signers < c.rosterAfter(a.Handovers).Signers {
+	switch {
+	case a.Says == "ok" || a.Sent < c.Upgraded || !slices.Contains(c.Gateways, a.Via):
+	case a.Signers < c.rosterAfter(a.Handovers).Signers:
 		c.fail("P25: %s refused %s as %s with only %d signatures", a.Via, what, a.Says, a.Signers)
+	case c.isRetired(a.Handovers, a.Sent):
+		c.fail("P47: %s refused %s as %s with the signatures of an era that had ended, under %s", a.Via, what, a.Says, c.context(a.Sent))
 	}
 }

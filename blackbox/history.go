@@ -114,7 +114,7 @@ type Poll struct {
 	Batches               []*api.Batch // that version 2 took
 	Rows                  []*api.RowProof
 	Audit                 int // exit code of "quorumglass audit"
-	AuditAt               int64
+	AuditAt, AuditTook    int64
 	AuditSays             string
 	Result                *Result // from the public Go client
 	Reports               []Report
@@ -129,7 +129,8 @@ type Move struct {
 type Report struct {
 	Command, Says string
 	Exit          int
-	At            int64
+	At, Took      int64
+	Eras          int       // how many records of eras the receipt's file had
 	Warns         bool      // that voters may have been shut out
 	Totals        [][]int64 // as in a Result
 }

@@ -49,8 +49,37 @@ var handoverLies = []lie{
 		h.Spans, h.Handovers[0].Sent = nil, p.Close-200
 		p.Job.Sealed.Troubles = []*api.Trouble{{Url: p.Job.Requested.Gateways[0].Url, Absent: true}}
 	}},
+	{"a gateway blamed for a leaver's end", "warns of", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		p = outlastLeaver(h)
+		p.Job.Sealed.Troubles = []*api.Trouble{{Url: p.Job.Requested.Gateways[0].Url, Absent: true}}
+	}},
+	{"a poll cut short by a leaver's end", "cut short with no fault", func(h *History, p *Poll, c *Cast, t *Transfer) { outlastLeaver(h).Job.Sealed.CutShort = true }},
+	{"a leaver's end called an outage", "wrong reason", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		p = outlastLeaver(h)
+		p.Job.Stage, p.Job.Final.Failure, p.Job.Final.TimeMs = api.Stage_STAGE_FAILED, api.Failure_FAILURE_LEDGER_UNAVAILABLE, p.Close+p.DecWin
+	}},
+	{"a refusal signed by retired keys", "era that had ended", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		h.Transfers = append(h.Transfers, &Transfer{ID: "x", From: t.From, Amount: 1e12, Answers: []Answer{{Via: h.Gateways[0], Says: "InsufficientFunds", Signers: h.Signers, Sent: h.Calm, Done: h.Calm}}})
+	}},
+	{"receipts that were given today's eras", "saved before a handover", func(h *History, _ *Poll, c *Cast, t *Transfer) {
+		for _, p := range h.Polls {
+			for i := range p.Reports {
+				p.Reports[i].Eras = len(h.Handovers)
+			}
+		}
+	}},
 	{"ballots that went with a leaver", "P30", func(h *History, p *Poll, c *Cast, t *Transfer) {
 		h.Retention, p.Audit, p.AuditSays = 0, 4, "ballots unavailable in 2 bundles"
 	}},
 	{"a saved receipt that no longer checks", "saved receipt", func(h *History, p *Poll, c *Cast, t *Transfer) { p.Reports[len(p.Reports)-1].Exit = 6 }},
+}
+
+// outlastLeaver leaves no fault but the first leaver's end, and returns a poll that was open from before that handover until after that.
+func outlastLeaver(h *History) *Poll {
+	first := h.Handovers[0]
+	leaver := h.Replicas[slices.IndexFunc(h.Replicas, func(r string) bool { return !slices.Contains(first.Replicas, r) })]
+	h.Spans = []*Span{{leaver, "dead", first.Done + 1, forever}}
+	return h.Polls[slices.IndexFunc(h.Polls, func(p *Poll) bool {
+		return p.Job.GetStage() == api.Stage_STAGE_COMPLETE && p.Job.Requested.TimeMs < first.Sent && p.Close > first.Done
+	})]
 }

@@ -23,6 +23,10 @@ var meetingLies = []lie{
 	motionLie("a sound move refused", "move was answered", func(h *History, p *Poll) {
 		p.Moves = append(p.Moves, &Move{int64(len(p.Job.Moves) + 1), p.Close + silence, []Answer{{Says: "TooLate", Sent: p.Close - 200, Done: p.Close - 100}}})
 	}),
+	moveLie("a forbidden move refused for want of money", "InsufficientFunds"),
+	moveLie("a forbidden move called too late in an open poll", "TooLate"),
+	moveLie("a forbidden move called too early in an open poll", "TooEarly"),
+	moveLie("a forbidden move called stale with no rival", "Stale"),
 	motionLie("a move left out of the seal", "seal counts", func(h *History, p *Poll) { p.Job.Sealed.Moves-- }),
 	motionLie("a last change that is not in the tally", "tally is", func(h *History, p *Poll) {
 		for _, c := range h.Casts {
@@ -60,4 +64,11 @@ func motionLie(name, caught string, tell func(*History, *Poll)) lie {
 	return lie{name, caught, func(h *History, _ *Poll, _ *Cast, _ *Transfer) {
 		tell(h, h.Polls[slices.IndexFunc(h.Polls, isFitMotion)])
 	}}
+}
+
+// moveLie adds the refusal of a move to beyond the latest close.
+func moveLie(name, says string) lie {
+	return motionLie(name, "move was answered", func(h *History, p *Poll) {
+		p.Moves = append(p.Moves, &Move{int64(len(p.Job.Moves) + 1), p.Close + 60_000, []Answer{{Says: says, Sent: p.Close - 200, Done: p.Close - 100}}})
+	})
 }

@@ -22,6 +22,21 @@ var retentionLies = []lie{
 	{"an audit that lacks proofs within the retention", "P30", func(h *History, p *Poll, c *Cast, t *Transfer) {
 		p.Audit, p.AuditAt = 4, p.Job.Final.TimeMs+h.Retention-100
 	}},
+	{"an audit that waits for lost ballots until the retention ends", "P30", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		p.Audit, p.AuditAt, p.AuditTook, p.AuditSays = 4, p.Job.Final.TimeMs+h.Retention, 20_000, "Gone: "
+	}},
+	{"a late audit that does not say why it fails", "P30", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		p.Audit, p.AuditAt, p.AuditSays = 4, h.Calm+900_000, "Unavailable: "
+	}},
+	{"a late audit that lacks what is kept for good", "P30", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		p.Audit, p.AuditAt, p.AuditSays = 4, h.Calm+900_000, "roll unavailable Gone: "
+	}},
+	{"a poll that was audited only when it was too late", "never audited", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		p.Reports = slices.DeleteFunc(p.Reports, func(r Report) bool { return r.Command == "audit" && r.Exit == 0 })
+	}},
+	{"a node that never answers for a dropped receipt", "never said", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		h.Recalls = slices.DeleteFunc(h.Recalls, func(r Recall) bool { return r.Via == h.Gateways[0] && r.Call == "GetReceipt" && r.Says == "Gone" })
+	}},
 	{"dropped history called fraud", "P31", func(h *History, p *Poll, c *Cast, t *Transfer) { p.Audit, p.AuditAt = 6, h.Calm+900_000 }},
 	{"a leaf dropped that is no bundle", "no bundles below", func(h *History, p *Poll, c *Cast, t *Transfer) { delete(h.Remains[0].Leaves, 0) }},
 	{"bundles dropped above the horizon", "no bundles below", func(h *History, p *Poll, c *Cast, t *Transfer) { h.Remains[0].At = h.Began }},

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strings"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/client"
 )
@@ -19,9 +21,11 @@ func (w *world) report(p *Poll) {
 	var stage api.Stage
 	var voter *keptBallot
 	w.record(func() { stage, voter = p.Job.GetStage(), w.voters[p.ID] })
+	eras := 0
 	ask := func(name string, args ...string) {
+		began := now()
 		says, code := w.cli(slices.Concat(strings.Fields(name), args, []string{"--timeout", "20s"})...)
-		r := Report{Command: name, Exit: code, At: now(), Warns: strings.Contains(says, "may have been shut out")}
+		r := Report{Command: name, Exit: code, At: now(), Took: now() - began, Eras: eras, Warns: strings.Contains(says, "may have been shut out")}
 		if code != 0 {
 			r.Says = strings.Join(strings.Fields(says), " ")
 		} else if name == "results" {
@@ -36,13 +40,28 @@ func (w *world) report(p *Poll) {
 		ask("audit", fmt.Sprint(p.ID))
 		return
 	}
-	receipt := filepath.Join(w.root, fmt.Sprint(p.ID, ".receipt.json"))
-	var eras api.GetErasResponse
-	w.persist("GetEras", 3000, &api.GetErasRequest{}, &eras)
-	voter.receipt.Eras = eras.Records
-	must(0, os.WriteFile(receipt, must(api.ToJSON(voter.receipt, "")), 0o600))
-	ask("audit", fmt.Sprint(p.ID), "--receipt", receipt)
-	ask("receipt check", receipt)
+	var all api.GetErasResponse
+	w.persist("GetEras", 3000, &api.GetErasRequest{}, &all)
+	file := filepath.Join(w.root, fmt.Sprint(p.ID, ".receipt.json"))
+	save := func(receipt *api.Receipt) {
+		receipt.Eras = erasUpTo(receipt.Proof.Checkpoint, all.Records)
+		eras = len(receipt.Eras)
+		must(0, os.WriteFile(file, must(api.ToJSON(receipt, "")), 0o600))
+	}
+	save(voter.receipt)
+	ask("audit", fmt.Sprint(p.ID), "--receipt", file)
+	ask("receipt check", file)
+	save(voter.oldest)
+	ask("receipt check", file, "--genesis", w.published)
+}
+
+// erasUpTo returns the records that a voter could have saved with a checkpoint, who knew of no later era.
+func erasUpTo(checkpoint string, records []*api.LogProof) []*api.LogProof {
+	return records[:1+slices.IndexFunc(records, func(r *api.LogProof) bool {
+		var e api.Event
+		must(0, proto.Unmarshal(r.Leaves[0].Data, &e))
+		return strings.Contains(checkpoint, fmt.Sprintf("\nera %x", eraID(e.GetEra())))
+	})]
 }
 
 func totalsOf(r *client.Result, groupCount int) [][]int64 {

@@ -43,23 +43,32 @@ func (w *world) recall() {
 	for ; !w.over.Load(); nap(150) {
 		var voters []*keptBallot
 		if w.record(func() { voters = slices.Collect(maps.Values(w.voters)) }); len(voters) > 0 {
-			anyOf(w.servers()...).recallFor(anyOf(voters...).cast)
+			anyOf(w.servers()...).recallFor(anyOf(voters...).cast, 0)
 		}
 	}
 }
 
 func (n *node) noteRecall(job int64, method, reason string, isSame bool) {
-	if !passing(reason) {
-		r := Recall{job, now(), method, n.name, cmp.Or(reason, "ok"), isSame}
-		n.record(func() { n.Recalls = append(n.Recalls, r) })
-	}
+	r := Recall{job, now(), method, n.name, cmp.Or(reason, "ok"), isSame}
+	n.record(func() { n.Recalls = append(n.Recalls, r) })
 }
 
-func (n *node) recallFor(c Cast) {
+// recallFor takes silence for an answer only once its patience, if it has any, has run out.
+func (n *node) recallFor(c Cast, patience int64) {
+	ask := func(method string, request, response proto.Message, isSame func() bool) {
+		reason := call(n, method, 500, request, response)
+		for until := now() + patience; passing(reason) && now() < until; nap(100) {
+			reason = call(n, method, 5000, request, response)
+		}
+		if !passing(reason) || patience > 0 {
+			n.noteRecall(c.Job, method, reason, isSame())
+		}
+	}
 	var r api.GetReceiptResponse
-	reason := call(n, "GetReceipt", 500, &api.GetReceiptRequest{Job: uint64(c.Job), Serial: uint32(c.Serial), Turn: uint32(c.Turn)}, &r)
-	leaves := r.Receipt.GetProof().GetLeaves()
-	n.noteRecall(c.Job, "GetReceipt", reason, len(leaves) > 0 && leafHash(leaves[0].Data) == c.Leaf)
+	ask("GetReceipt", &api.GetReceiptRequest{Job: uint64(c.Job), Serial: uint32(c.Serial), Turn: uint32(c.Turn)}, &r, func() bool {
+		leaves := r.Receipt.GetProof().GetLeaves()
+		return len(leaves) > 0 && leafHash(leaves[0].Data) == c.Leaf
+	})
 
 	var rows []*api.RowProof
 	p := n.poll(uint64(c.Job))
@@ -67,10 +76,12 @@ func (n *node) recallFor(c Cast) {
 		return
 	}
 	var list api.ListRowsResponse
-	if reason = call(n, "ListRows", 500, &api.ListRowsRequest{Job: uint64(c.Job)}, &list); list.Next != 0 {
-		rows = rows[:min(len(rows), len(list.Rows))]
-	}
-	n.noteRecall(c.Job, "ListRows", reason, slices.EqualFunc(rows, list.Rows, func(a, b *api.RowProof) bool { return proto.Equal(a, b) }))
+	ask("ListRows", &api.ListRowsRequest{Job: uint64(c.Job)}, &list, func() bool {
+		if list.Next != 0 {
+			rows = rows[:min(len(rows), len(list.Rows))]
+		}
+		return slices.EqualFunc(rows, list.Rows, func(a, b *api.RowProof) bool { return proto.Equal(a, b) })
+	})
 }
 
 // outliveRetention waits until every replica has dropped bundles. Then a minority lose their disks, with their boxes', and all is read again.
@@ -93,6 +104,7 @@ func (w *world) outliveRetention(polls []*Poll) {
 		w.Remains = append(w.Remains, n.remains())
 	}
 	each(slices.Collect(maps.Values(w.voters)), 16, func(v *keptBallot) {
+		each(w.servers(), 16, func(n *node) { n.recallFor(v.cast, 15_000) }) // the faults are over, so each must answer
 		again := v.cast.again()
 		again.tickets = v.cast.tickets
 		v.booth.send(again, v.ballot, "client", 0)

@@ -181,10 +181,13 @@ func (w *world) awaitLeavers() {
 func (w *world) auditAll(polls []*Poll) {
 	network := w.connect()
 	each(polls, 4, func(p *Poll) {
+		began := now()
 		says, code := w.cli("audit", fmt.Sprint(p.ID), "--timeout", "20s")
-		p.Audit, p.AuditAt = code, now()
+		p.Audit, p.AuditAt, p.AuditTook = code, now(), now()-began
 		if code != 0 {
 			p.AuditSays = strings.Join(strings.Fields(says), " ")
+		} else {
+			w.count("audits that passed with disks gone")
 		}
 		ctx, cancel := context.WithTimeout(context.Background(), 20*time.Second)
 		defer cancel()
