@@ -72,3 +72,18 @@ func TestOnlyAChangeOfAnUncountedBallotIsTooEarly(t *testing.T) {
 		}
 	}
 }
+
+func TestPunctualChangesExcuseNoLateFirstBallot(t *testing.T) {
+	found := planted{history: func(h *history.History) {
+		changeAndMove(h)
+		h.Casts[1].Scheduled = h.Casts[1].Sent - 2*owedAfter
+		for i := range 200 {
+			change := h.Casts[0]
+			change.Number += 1 + i
+			h.Casts = append(h.Casts, change)
+		}
+	}}.judge(t).Violations
+	if !slices.ContainsFunc(found, func(v Violation) bool { return strings.Contains(v.What, "ballots over 5 s late") }) {
+		t.Errorf("one first ballot in twenty was late, and the violations are %v", found)
+	}
+}

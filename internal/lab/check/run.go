@@ -27,7 +27,7 @@ func (j *judge) traffic() {
 	for _, trouble := range j.history.Troubles {
 		j.violate(FairRun, "at %.2f s: %s", trouble.At, trouble.What)
 	}
-	var began, owed, tardy int
+	began, owed, tardy := 0, map[plan.Kind]int{}, map[plan.Kind]int{}
 	for _, p := range j.Polls {
 		if p.Record == nil {
 			continue
@@ -35,10 +35,10 @@ func (j *judge) traffic() {
 		began++
 		j.allWereSent(p)
 		for _, cast := range p.Casts {
-			if (cast.Kind == plan.Valid || cast.Kind == plan.Change) && cast.Scheduled <= p.Closes-owedAfter {
-				owed++
+			if cast.Scheduled <= p.Closes-owedAfter {
+				owed[cast.Kind]++
 				if cast.Sent-cast.Scheduled > owedAfter {
-					tardy++
+					tardy[cast.Kind]++
 				}
 			}
 		}
@@ -46,8 +46,11 @@ func (j *judge) traffic() {
 	if began == 0 {
 		j.violate(FairRun, "too little traffic: no poll began")
 	}
-	if tardy > owed/100 {
-		j.violate(FairRun, "too little traffic: the lab sent %d of %d ballots over %v s late", tardy, owed, owedAfter)
+	// Each has its own allowance, so that punctual changes excuse no late first ballots.
+	for _, kind := range []plan.Kind{plan.Valid, plan.Change} {
+		if tardy[kind] > owed[kind]/100 {
+			j.violate(FairRun, "too little traffic: the lab sent %d of %d %s ballots over %v s late", tardy[kind], owed[kind], kind, owedAfter)
+		}
 	}
 }
 
