@@ -11,6 +11,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/audit"
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
+	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 	"github.com/quorumglass/quorumglass/internal/crypto/question"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
@@ -37,16 +38,19 @@ var ledgersLies = map[string]map[string]lie[*history]{
 		"another's countersignature": {audit.Unsigned, "the request", func(h *history) {
 			h.signAs(h.request(), must(h.site.Replicas[0].Identity()), &api.Write{Action: &api.Write_Request{Request: h.job.Spec()}})
 		}},
-		"another shard":             {audit.WrongCommittee, "digest", func(h *history) { h.job.Requested.Shard++ }},
-		"another committee":         {audit.WrongCommittee, "the draw gives", func(h *history) { slices.Reverse(h.job.Drawn.Committee) }},
-		"another key":               {audit.WrongKey, "sum of its dealings", func(h *history) { h.job.Keyed.KeyDigest[0] ^= 1 }},
-		"other slices":              {audit.WrongDealing, "slices", func(h *history) { h.job.Keyed.Dealings[0].SlicesHash[0] ^= 1 }},
-		"an unsigned move":          {audit.Unsigned, "the move", func(h *history) { h.job.Moves[0].ClosesMs-- }},
-		"a sudden close":            {audit.BrokenRule, "notice", func(h *history) { h.moveTo(h.move(), h.job.Moves[0].TimeMs+2999) }},
-		"a close too late":          {audit.BrokenRule, "does not allow", func(h *history) { h.moveTo(h.move(), h.job.Spec().ClosesMs+1) }},
-		"a move after the close":    {audit.BrokenRule, "after the close", func(h *history) { h.job.Moves[0].TimeMs = h.job.Spec().ClosesMs }},
-		"a move before the minimum": {audit.BrokenRule, "before it had its minimum", func(h *history) { h.put(h.move(), h.bundleOf(0, 0)) }},
-		"a move left out":           {audit.NotInLog, "milestone", func(h *history) { h.take(h.move()) }},
+		"a lock that nobody asked for": {audit.Unsigned, "the request", func(h *history) { h.job.Spec().LockKey = lockKey() }},
+		"a lock on a public result":    {audit.WrongResult, "has a lock, and yet", func(h *history) { h.requestLock(lockKey()) }},
+		"a lock that is no key":        {audit.BrokenRule, "lock key", func(h *history) { h.requestLock([]byte("key")) }},
+		"another shard":                {audit.WrongCommittee, "digest", func(h *history) { h.job.Requested.Shard++ }},
+		"another committee":            {audit.WrongCommittee, "the draw gives", func(h *history) { slices.Reverse(h.job.Drawn.Committee) }},
+		"another key":                  {audit.WrongKey, "sum of its dealings", func(h *history) { h.job.Keyed.KeyDigest[0] ^= 1 }},
+		"other slices":                 {audit.WrongDealing, "slices", func(h *history) { h.job.Keyed.Dealings[0].SlicesHash[0] ^= 1 }},
+		"an unsigned move":             {audit.Unsigned, "the move", func(h *history) { h.job.Moves[0].ClosesMs-- }},
+		"a sudden close":               {audit.BrokenRule, "notice", func(h *history) { h.moveTo(h.move(), h.job.Moves[0].TimeMs+2999) }},
+		"a close too late":             {audit.BrokenRule, "does not allow", func(h *history) { h.moveTo(h.move(), h.job.Spec().ClosesMs+1) }},
+		"a move after the close":       {audit.BrokenRule, "after the close", func(h *history) { h.job.Moves[0].TimeMs = h.job.Spec().ClosesMs }},
+		"a move before the minimum":    {audit.BrokenRule, "before it had its minimum", func(h *history) { h.put(h.move(), h.bundleOf(0, 0)) }},
+		"a move left out":              {audit.NotInLog, "milestone", func(h *history) { h.take(h.move()) }},
 		"seventeen moves": {audit.BrokenRule, "more than 16", func(h *history) {
 			for h.job.Sealed.Moves < 17 {
 				e := &entry{Event: proto.CloneOf(h.move().Event)}
@@ -188,6 +192,16 @@ var ledgersLies = map[string]map[string]lie[*history]{
 		"blame for slow boxes": {audit.BrokenRule, "over half", func(h *history) { h.job.Closed.TimeMs = (h.job.Sealed.TimeMs+h.job.EndsMs())/2 + 2 }},
 		"a total just in time": {"", "", func(h *history) { h.job.Closed.TimeMs = (h.job.Sealed.TimeMs + h.job.EndsMs()) / 2 }},
 	},
+}
+
+func lockKey() []byte {
+	return must(bfv.GenerateOperatorSecret(bfv.Toy, [32]byte{})).PublicFor(bfv.V3).Bytes()
+}
+
+// requestLock has the requester ask for a lock, in a poll that was run with none.
+func (h *history) requestLock(key []byte) {
+	h.job.Spec().LockKey = key
+	h.signAs(h.request(), h.site.registrar, &api.Write{Action: &api.Write_Request{Request: h.job.Spec()}})
 }
 
 // handlersLies take no key. They are told of the poll with a standing roll.
