@@ -101,6 +101,9 @@ func (c *checker) bundles() {
 	for _, e := range c.Errands {
 		listed += len(e.Voted)
 	}
+	for _, s := range c.Sittings {
+		listed += int(c.minutesOf(s).final.GetTurnout().GetBallots()) // which lockedRecord holds to the receipts
+	}
 	if logged != listed {
 		c.fail("P2: the log's bundles have %d rows, and the polls %d", logged, listed)
 	}

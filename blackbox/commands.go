@@ -135,11 +135,14 @@ func (w *world) rollSize(job int64) int {
 	return int(cmp.Or(r.Job.GetRoll().GetSize(), r.Job.GetRequested().GetSpec().GetRollSize()))
 }
 
-func (w *world) awaitKey(job int64) {
+func (w *world) awaitKey(job int64) { w.awaitStage(job, api.Stage_STAGE_VOTING) }
+
+func (w *world) awaitStage(job int64, stage api.Stage) (reached api.Stage) {
 	var r api.GetJobResponse
-	for until := now() + 90_000; r.Job.GetStage() < api.Stage_STAGE_VOTING && now() < until; nap(100) {
+	for until := now() + 90_000; r.Job.GetStage() < stage && now() < until; nap(100) {
 		w.persist("GetJob", 3000, &api.GetJobRequest{Id: uint64(job)}, &r)
 	}
+	return r.Job.GetStage()
 }
 
 // errand creates a poll with the command, adds voters, replaces passes and mails them, and then cancels it.
@@ -186,15 +189,27 @@ func (u *user) errand(e *Errand) {
 
 // passesIn reads every file of passes in a folder.
 func passesIn(dir string) (passes []Pass) {
-	for _, file := range must(filepath.Glob(filepath.Join(dir, "poll-*-credentials*.csv"))) {
-		rows, _ := csv.NewReader(bytes.NewReader(must(os.ReadFile(file)))).ReadAll()
-		for _, row := range rows[min(1, len(rows)):] {
-			number := must(strconv.ParseInt(row[0], 10, 64))
-			if link := votingLink.FindStringSubmatch(strings.Join(row, ",")); link != nil {
-				_, number = termsOf(link[1])
-			}
-			passes = append(passes, Pass{number, row[slices.Index(rows[0], "email")]})
+	for _, row := range credentials(filepath.Join(dir, "poll-*-credentials*.csv")) {
+		number := must(strconv.ParseInt(row["serial"], 10, 64))
+		if link := votingLink.FindStringSubmatch(row["link"]); link != nil {
+			_, number = termsOf(link[1])
 		}
+		passes = append(passes, Pass{number, row["email"]})
 	}
 	return passes
+}
+
+// credentials returns the rows of some files of passes, by heading.
+func credentials(pattern string) (all []map[string]string) {
+	for _, file := range must(filepath.Glob(pattern)) {
+		rows, _ := csv.NewReader(bytes.NewReader(must(os.ReadFile(file)))).ReadAll()
+		for _, row := range rows[min(1, len(rows)):] {
+			cells := map[string]string{}
+			for i, heading := range rows[0] {
+				cells[heading] = row[i]
+			}
+			all = append(all, cells)
+		}
+	}
+	return all
 }

@@ -3,6 +3,7 @@
 package main
 
 import (
+	"net/http"
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
@@ -37,6 +38,7 @@ type History struct {
 	Revokes   []*Revoke
 	Transfers []*Transfer
 	Errands   []*Errand
+	Sittings  []*Sitting
 	Proposals []*Proposal
 	Reads     []Read
 	ReadCount int
@@ -219,6 +221,32 @@ type Errand struct {
 	Reminded  bool     // and then left to close
 	Voted     []string // those who had a receipt when the reminder fell due
 	Reminders []Pass
+}
+
+// A Sitting is a club's locked poll, with the changes of its roll that came before.
+type Sitting struct {
+	Title     string
+	Job       int64
+	Steps     []Step
+	Callbacks []Callback
+}
+
+// A Step is what one command said in the end, however often it had to be run.
+type Step struct {
+	What, Reason, Says string
+	Exit               int
+	Sent, Done         int64
+	Choice             int // of a vote
+	Totals             []int64
+	Established        bool // by an audit
+}
+
+// A Callback is a call that the organiser's server got, and its answer.
+type Callback struct {
+	Header http.Header
+	Body   string
+	At     int64
+	Status int
 }
 
 // A Proposal is a change of the settings, known by its capacity, and what the command that submitted it said in the end.
