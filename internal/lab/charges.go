@@ -98,11 +98,14 @@ func (p *player) readStretch(ctx context.Context, from uint64, turn int) (s stre
 			return s, err
 		}
 		for _, leaf := range response.Proof.Leaves {
+			// Dropped bundles leave gaps, so a page may reach into the next stretch.
+			if s.leaves = min(leaf.Index-from+1, leavesPerPage); leaf.Index >= from+leavesPerPage {
+				break
+			}
 			event := new(api.Event)
 			if err := proto.Unmarshal(leaf.Data, event); err != nil {
 				return s, err
 			}
-			s.leaves++
 			if event.Charge == nil && event.GetEra() == nil {
 				continue
 			}

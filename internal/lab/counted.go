@@ -22,6 +22,12 @@ func (l *ballotList) add(serial uint32, digest []byte, timeMs int64) {
 	l.Serials, l.Ballots = append(l.Serials, int(serial)), append(l.Ballots, history.Short(digest))
 }
 
+// listsEarly reports whether a poll's rows may be dropped before the run ends, and so are read as soon as it has ended.
+// Otherwise that waits, so as not to load a network that is being measured.
+func (p *player) listsEarly() bool {
+	return p.network.Genesis.Retention() < history.Duration(p.plan.LastDeadline()+overtime+recovery)+auditWithin
+}
+
 func (p *player) listBallots(ctx context.Context, poll *plan.Poll) {
 	list := &ballotList{history.Counted{Poll: poll.Index}, p.tracker.Job(poll.Index)}
 	read := p.readBatches

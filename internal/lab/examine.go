@@ -59,9 +59,11 @@ func (p *player) examine(ctx context.Context) {
 func (p *player) examineShare(ctx context.Context, polls []*plan.Poll) {
 	var listing sync.WaitGroup
 	defer listing.Wait()
-	listing.Go(func() {
-		forEach(p.shareOf(polls, p.plan.Polls), callsAtOnce, func(poll *plan.Poll) { p.listBallots(ctx, poll) })
-	})
+	if !p.listsEarly() {
+		listing.Go(func() {
+			forEach(p.shareOf(polls, p.plan.Polls), callsAtOnce, func(poll *plan.Poll) { p.listBallots(ctx, poll) })
+		})
+	}
 	audited, spared := p.drawAudits()
 	if p.leads() && len(spared) > 0 {
 		p.log.Add(history.Event{Spared: &history.Spared{Polls: spared}})
@@ -160,6 +162,8 @@ func (p *player) audit(ctx context.Context, poll *plan.Poll) {
 	report, err := audit.Live(ctx, p.client, job.GetId(), audit.Options{Depth: audit.Full})
 	record.To = p.log.Now()
 	switch {
+	case api.ReasonOf(err) == api.Reason_REASON_GONE: // the checker allows that only after the retention
+		record.Verdict, record.Detail = history.AuditUnavailable, err.Error()
 	case err != nil:
 		record.Verdict, record.Detail = history.AuditError, err.Error()
 	case report.Verdict == audit.OK:

@@ -94,6 +94,9 @@ func (p *player) play(ctx context.Context) {
 				if p.request(ctx, poll) {
 					people.Go(func() { p.move(ctx, poll) })
 					p.observe(ctx, observer, poll)
+					if p.listsEarly() && p.tracker.Job(poll.Index) != nil {
+						p.listBallots(ctx, poll)
+					}
 				} else {
 					abandon()
 				}

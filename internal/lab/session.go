@@ -73,8 +73,7 @@ func (s *session) open(dir string, address func(*devnet.Node) (string, error)) (
 		Binary: s.Binary, Dir: dir, Retention: s.Retention, Address: address, Flags: s.flags,
 		Profile: w.Profile, Ledgers: w.Network.Ledgers, Gateways: w.Network.Gateways, Stakes: s.plan.Stakes(),
 		Shards: w.Network.Shards,
-		// The checker lists every poll's ballots at the end, which may be after its retention.
-		Cores: s.nodeCores, Priced: true, FoundFlags: append(s.priceFlags(), "--signers", strconv.Itoa(w.Network.Quorum()), "--drop-history=false"),
+		Cores:  s.nodeCores, Priced: true, FoundFlags: append(s.priceFlags(), "--signers", strconv.Itoa(w.Network.Quorum())),
 	})
 	if err != nil {
 		return err
