@@ -181,9 +181,14 @@ func TestKeepersGetTheirPartOfTheCharge(t *testing.T) {
 		{name: "one is short", words: "keeper-2 has 9, and should have 10", history: pay(10, 10, 9, 10)},
 		{name: "one is paid twice", words: "keeper-3 has 20, and should have 10", history: pay(10, 10, 10, 20)},
 		{name: "one is not asked", words: "balance of keeper-3 is not in the history", history: pay(10, 10, 10)},
-		{name: "one is unseated for nothing", words: "keepers went unpaid", history: func(h *history.History) {
+		{name: "one is unseated for nothing", words: "keeper-2 went unpaid", history: func(h *history.History) {
 			pay(10, 10, 0, 10)(h)
 			h.Balances[1].Forgone = map[string]uint64{"keeper-2": 10}
+		}},
+		{name: "one is unseated for another", words: "keeper-2 went unpaid", history: func(h *history.History) {
+			pay(10, 10, 0, 10)(h)
+			h.Balances[1].Forgone = map[string]uint64{"keeper-2": 10}
+			h.Faults = append(h.Faults, history.Fault{Do: workload.Replace, Nodes: replicas[:1]})
 		}},
 		{name: "money is made", words: "keepers were paid 33", history: pay(11, 11, 11, 11)},
 	} {

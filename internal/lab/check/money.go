@@ -49,9 +49,7 @@ func (j *judge) balances() {
 		j.violate(FeeOnce, "the history lacks the balances from before or after the polls")
 		return
 	}
-	if replaced := count(j.history.Faults, func(f history.Fault) bool { return f.Do == workload.Replace }); len(forgone) > replaced {
-		j.violate(FeeOnce, "%d keepers went unpaid, and %d were replaced", len(forgone), replaced)
-	}
+	j.onlyLeaversUnpaid(forgone)
 	want := maps.Clone(before)
 	for _, keeper := range j.history.Run.Keepers {
 		want[keeper] += eachKeeper - forgone[keeper]
@@ -75,6 +73,19 @@ func (j *judge) balances() {
 			j.violate(FeeOnce, "the last balance of %s is not in the history", account)
 		} else if got != want[account] {
 			j.violate(FeeOnce, "%s has %d, and should have %d", account, got, want[account])
+		}
+	}
+}
+
+// onlyLeaversUnpaid checks that a founder who forwent pay is one whom the run replaced.
+func (j *judge) onlyLeaversUnpaid(forgone map[string]uint64) {
+	seats := slices.DeleteFunc(slices.Clone(j.history.Run.Nodes), func(node history.Node) bool { return node.Kind != history.Ledger })
+	for seat, keeper := range j.history.Run.Keepers {
+		replaces := func(f history.Fault) bool {
+			return f.Do == workload.Replace && slices.Contains(f.Nodes, seats[seat].Name)
+		}
+		if forgone[keeper] > 0 && !slices.ContainsFunc(j.history.Faults, replaces) {
+			j.violate(FeeOnce, "%s went unpaid, and was not replaced", keeper)
 		}
 	}
 }
