@@ -134,6 +134,8 @@ before this repository and is not in it.
 | [outside-check-7](outside-check-7.md) | the seventh: the first of edition 3, and a review of the checkers' changes |
 | [outside-check-8](outside-check-8.md) | the eighth: version 3 alone, the upgrade from 2.1, and a reset with loss |
 | [outside-check-9](outside-check-9.md) | the ninth: handovers, meetings and dropped history |
+| [outside-check-allowances](outside-check-allowances.md) | all that the outside check allows, and what each of its runs does |
+| [promise-sources](promise-sources.md) | where each listed promise comes from, and how it is checked |
 | [last-runs](last-runs.md) | the runs of the last session: the rushes against version 2.0, the siege, the workloads, the soak and the simulation |
 | [lab-runs-of-version-2-1](lab-runs-of-version-2-1.md) | the new attacks against both versions, and every run of the siege, the workloads and the trials |
 | [casting-with-stubs](casting-with-stubs.md) | where a voter sends a ballot and its stub from edition 3 on, and what that costs |

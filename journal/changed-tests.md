@@ -524,7 +524,7 @@ Read by somebody who wrote none of it. Each tightening has a planted fault that 
 | `withheld.go` | Stricter: it is new, and follows docs/disclosure.md step by step |
 | Receipts for each voter and turn; `changes.go` | As strict for first ballots. **Looser in one thing, tightened:** a lab that sent its changes late still had a fair run |
 | `moves.go`; draws and keys end at the first close | Stricter. No fault excuses a move. Without moves nothing differs |
-| `forgone` | **Looser than it need be, tightened.** Any charter in the log excused not paying a keeper. Now no more may go unpaid than the run replaced. Which keeper it was, and the newcomer's pay, are still unchecked |
+| `forgone` | **Looser than it need be, tightened.** Any charter in the log excused not paying a keeper. Now no more may go unpaid than the run replaced. Which keeper it was is [now checked](#the-tightening); the newcomer's pay is not |
 | The gate opens at exactly half | Stricter. The ledger is taken to have a quorum sooner, and so owes more |
 | The seal waits up to 15 s if every gateway was out | **Looser than 2.1's checker and than the design's close + W.** It follows [a change of the rule](bugs/every-gateway-out-at-the-close.md), which docs/promises.md states. It puts off when too few ballots must fail a poll and, if the seal is that late, when members begin to owe. It excuses no lost voter. **Tightened:** pauses of 0.1 s earned it too, even in turn, with some gateway always up. A pause or cut of up to a second now earns nothing. Restarts and longer pauses in turn still do |
 | Voters keep their tickets when they cast again | Easier on the network, and right. The command, the Go client and the page all keep theirs, and the promise is to a voter with a ticket. The same ballots are owed |
@@ -573,12 +573,12 @@ These were read and not run. Of the outside check's new files, only what older r
 | The outside check's quorums, signers and pay go by the roster in force; the gate opens at half | As strict with no handover, and stricter at even sizes |
 | `Gone`, and audits that are unavailable | Looser only after the retention, as designed |
 | A handover excuses a request that was held up; a voter whom the roll lacked is owed nothing | They apply only to the new kinds of run |
-| A refusal's signatures are counted in whichever era has most | **Looser than it need be,** after a handover: retired keys would pass. Not tightened |
-| Moves | Stricter on those that are logged. **Looser on refusals:** a move that the rules forbid may get any reason, where only `TooLate` or `Expired` passed. Not tightened |
+| A refusal's signatures are counted in whichever era has most | **Looser than it need be,** after a handover: retired keys would pass. [Since tightened](#the-tightening) |
+| Moves | Stricter on those that are logged. **Looser on refusals:** a move that the rules forbid may get any reason, where only `TooLate` or `Expired` passed. [Since tightened](#the-tightening) |
 
 ## The outside check from e00eb388 to 589515fb, and five commits
 
-By somebody who wrote none of it. Every changed line of the outside check was read, but not its saved histories. No test of these was run, and **nothing below has been tightened.**
+By somebody who wrote none of it. Every changed line of the outside check was read, but not its saved histories. No test of these was run. [The next section](#the-tightening) says what has since been done about each.
 
 | Change | Verdict |
 |---|---|
@@ -594,3 +594,37 @@ By somebody who wrote none of it. Every changed line of the outside check was re
 | 96bfa2cd: the lab keeps history | The checker is as strict, and the network is as it was at e00eb388. **It covers less than the commit before.** Dropping is the default, and no workload can now have it, even the soak. So no soak tests it for leaks or under random faults. `lab/bubble` and the outside check's `retention` still drop history |
 | b2ffec7d | As strict where tests follow new signatures, and stricter in two new cases. "A reserved field" went rightly, with its rule. No forged request with a lock took its place in the audit's lies |
 | ceec2f22, f9badc98 | Stricter. They only add tests and assertions |
+
+## The tightening
+
+By somebody who wrote none of the product. Each lie below was told to the checker of 45faed55, which passed it, and is caught now. Nobody else has read these changes.
+
+| Was looser | Now | Planted |
+|---|---|---|
+| A leaver's end was a fault of every poll that it had served | A node's faults end when its charter has been taken | A gateway blamed, a poll cut short, and `LedgerUnavailable`, each with no fault but the leaver's end |
+| Retired keys could sign a refusal | Not for a write that was sent after the handover's pause | One such refusal |
+| A forbidden move could get any reason | `TooEarly`, `TooLate`, `Stale` and `InvalidJob` must each be true of the record, and no other passes | Four false reasons |
+| An audit that ended after the retention could lack anything | It must say `Gone`, lack nothing that is kept for good, and have begun at most 10 s before the retention's end. Every poll must also have been audited in time | One against each of the four |
+| A node could stay `Unavailable` for an old receipt | Each node must say `Gone` to both calls. Once the faults are over each is asked about every poll, and 15 s of silence is a wrong answer | A gateway that never says it |
+| Saved receipts were given today's eras | A file has only the eras up to its own checkpoint's. Each poll's oldest receipt is checked too, against the latest genesis file. A run with handovers must have checked one from before the last | A run whose files all had today's eras |
+| A box had to be level only at a run's end | It must be within 30 s, with its shard in reach | One that took 31 s |
+| The lab's changes and first ballots shared one allowance for lateness | Each has its own 1% | One late first ballot in twenty, beside 200 punctual changes |
+| Any keeper could go unpaid if one was replaced | Only that one may | Another's pay withheld |
+
+Two gaps were not in a checker.
+
+- **The audit's lies** have three forged requests with a lock: one that nobody signed, one on a result that is public, and one that is no key. Both verifiers already caught them.
+- **The lab drops history again,** as a network does by default. With a short retention it reads each poll's rows as soon as the poll ends, and it reads the log's charges across gaps.
+
+**Still looser, and why.**
+
+- A handover counts as an outage of 20 ms, and so restarts the clocks of P5, P7 and P25. Every replica does restart then, and the pause has a limit of its own.
+- In the run `retention`, older polls are gone before boxes are wiped for the audits. Only the other runs show P30 for every poll.
+- In the lab, gateways that restart in turn earn the seal its 15 s, as the rule says. A newcomer's pay is checked only from outside. Q lost disks excuse every missing ballot of a poll, even a later one.
+
+### Two changes of others
+
+| Change | Verdict |
+|---|---|
+| ab5fb9ff: the lab allows `TooEarly` for a change whose ballot has no receipt | The checker was wrong: docs/casting.md gives that answer. **As strict otherwise.** A first ballot, or a change of a counted one, still may not get it, and whether either ballot was owed a receipt is judged as before. docs/promises.md's list of refusals had left it out |
+| d1fd7624: `procpace`'s test of a backlog is split in two | The test was wrong: eight goroutines do not need 32 processors. It is not a fault test. The backlog's half wants the same outcome from more work. **The idle half covers less:** on simulated time nothing wakes late, so no test shows that a real idle process falls to one processor. Read, and not broken to see |
