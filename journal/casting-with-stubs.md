@@ -1,7 +1,7 @@
 # Casting with stubs
 
 **Problem.** From edition 3 a gateway awaits a voter for 3 s after any word from them, and nobody is told "in line". The old policy (440 lines, with knocks, copies and a race of gateways) uploaded the whole ballot to a second gateway to hold its place.
-That costs most when gateways have least to spare. [casting.md](../docs/casting.md#what-a-voter-does) has the new rule.
+That costs most when gateways have least to spare. [The casting policy](../internal/net/casting/README.md) has the new rule.
 
 **Options.** The figures of the first three rows are from models of the design, and not from nodes.
 

@@ -99,3 +99,14 @@ A target's 99 companions are a hypergeometric draw. These are the fewest with un
 
 Polls of 200 and 1,000 are harder to grind. So the earlier bound, three accomplices for each honest voter, is right for 2^40 tries, though the crowd thins well before that.
 We kept the rule. A registrar that invents so many voters can read a ranking by itself, as it can already read a padded group. A beacon would raise its price to over 100 invented voters for each real one, and not stop it.
+
+## Cost
+
+On one core of an AMD EPYC, with Go 1.26: `go test -run '^$' -bench . ./internal/crypto/disclosure`.
+
+| Poll | The plan | Every ballot's sums |
+|---|--:|--:|
+| ten million ballots in 288 cells | 0.04 ms | |
+| ten million in up to 65,536 | 8 to 18 ms | 1.4 s |
+| 25,000 ranked | 0.05 ms | 8 ms |
+| ten million ranked | 23 ms | 4.8 s, and 240 MB |

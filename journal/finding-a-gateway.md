@@ -1,6 +1,6 @@
 # How a voter finds a gateway
 
-[casting.md](../docs/casting.md) has the rule. This is why it is so.
+[The casting policy](../internal/net/casting/README.md) has the rule. This is why it is so.
 
 ## The problem
 

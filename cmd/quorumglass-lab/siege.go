@@ -55,7 +55,7 @@ func siegeCommand() *cobra.Command {
 	flags.DurationVar(&options.Length, "length", 2*time.Minute, "how long the siege lasts")
 	flags.IntVar(&options.Addresses, "addresses", 256, "how many loopback addresses the strangers have")
 	flags.IntVar(&options.Idle, "idle", 17, "idle connections from each address to each port; the lab needs three descriptors for each")
-	// Attacks the nodes' output; its one run passed (docs/limits.md), and how much more it finds was not measured.
+	// Attacks the nodes' output; its one run passed, and how much more it finds was not measured.
 	// Off, because replies that go unread are what tries their memory. Turn it on for a second run
 	// (journal/limits.md).
 	flags.BoolVar(&options.Read, "read", false, "have the attackers read all that they ask for")

@@ -87,7 +87,7 @@ func TestStories(t *testing.T) {
 		os.WriteFile(path, vectors, 0o644)
 	}
 	if recorded, err := os.ReadFile(path); err != nil || !bytes.Equal(recorded, vectors) {
-		t.Errorf("the policy has changed: run with -update, and change docs/casting.md and every port of it too (%v)", err)
+		t.Errorf("the policy has changed: run with -update, and change README.md and every port of it too (%v)", err)
 	}
 }
 

@@ -100,7 +100,7 @@ var (
 	freezes = until(1, always(word{after: 10, event: "held", ticket: true}), hung)
 )
 
-// A vector is one ballot's whole story, as docs/casting.md describes it.
+// A vector is one ballot's whole story, as README.md describes it.
 type vector struct {
 	Name      string `json:"name"`
 	Order     []int  `json:"order"`

@@ -1,4 +1,4 @@
-// The order in which a voter tries a poll's gateways: "Which gateway" in docs/casting.md.
+// The order in which a voter tries a poll's gateways: "Which gateway" in internal/net/casting/README.md.
 
 /** A stripe of serials brings its gateway so many ballots a second on average, within these sizes. */
 const [stripeRate, leastStripe, mostStripe] = [40, 4096, 65536];

@@ -1,5 +1,5 @@
 // Decides where a voter sends a ballot and its stub, and when. It has no I/O or
-// clock. "What a voter does" in docs/casting.md specifies it, and the Go client's vectors check it.
+// clock. internal/net/casting/README.md specifies it, and the Go client's vectors check it.
 
 import { isRetryable } from "../../refusal.js";
 import { sooner } from "../race.js";

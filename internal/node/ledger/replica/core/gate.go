@@ -11,7 +11,25 @@ import (
 // it last wrote to, so it may have promised votes and entries that it no longer
 // knows of. Before raft is started it therefore learns a term and a log that
 // cover all such promises, copies that log and the blobs, and spends its vote.
-// docs/ledger.md argues why that is enough.
+// docs/ledger.md lists the faults that this survives. Of n members, at most
+// f = n/2 have a blank or old disk. There are three ways to learn enough:
+//
+//   - Everyone answers. Poll all n, gated or not, and then all again, starting
+//     over if any has restarted. Take the highest term and the most up-to-date
+//     log, but wait if more than f disks are blank. A promise that mattered was
+//     shared by a majority, so somebody reports it. The second poll catches one
+//     that moved from a member not yet asked to one already asked.
+//   - A majority is open. Ask the leader to commit a marker with a fresh random
+//     number, and take its term and log. The asker is gated, so f+1 others stored
+//     the marker. A stale leader cannot do that, and a candidate who holds a
+//     forgotten vote can no longer win.
+//   - Just half are open, of four or six. Poll those twice, behind a fence, which
+//     fence.go explains.
+//
+// In each case the gate waits if that log ends before the entry that the floor
+// notes as committed, so the loss of anything cosigned keeps Q replicas here.
+// A barred member is not asked, and counts as blank. One that has lost its database
+// counts as blank only if the best log is behind the one that it had.
 
 const (
 	pollInterval = 100 * time.Millisecond
