@@ -61,6 +61,7 @@ type Options struct {
 	Progress func(done, total int)
 	// Timeout is how long any one part of the poll may fail to come. One that is
 	// coming, however slow the link, is waited for. The default is 45 seconds.
+	// If no gateway answers anything meanwhile, no further part is waited for.
 	// A batch has 2 seconds more for each ballot, in which a gateway gathers it.
 	Timeout time.Duration
 	// MemberWait is how long to wait, for all batches together, when too many of

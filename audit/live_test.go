@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"context"
 	"errors"
 	"net/http"
 	"testing"
@@ -33,6 +34,7 @@ func TestAFullBatchIsGivenTimeToBeGathered(t *testing.T) {
 		}
 		defer c.Close()
 		s := &liveSource{client: c, timeout: defaultTimeout, memberWait: defaultTimeout, inFlight: semaphore.NewWeighted(maxInFlight)}
+		s.patience.probe = func(context.Context) error { return nil }
 		batch := &api.Batch{Certificate: &api.Certificate{Entries: make([]*api.Certificate_Entry, 64)}}
 		began := time.Now()
 		_, err = s.batch(t.Context(), batch, new(api.LogProof))

@@ -9,7 +9,6 @@ import (
 	"sync"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
@@ -21,7 +20,7 @@ func (s *liveSource) roll(ctx context.Context, job *api.Job, found func(uint64, 
 	}
 	ended := timelineOf(job).ended
 	for revision := firstRollFile(job); ; {
-		limited, cancel := client.WithStallTimeout(ctx, s.timeout)
+		limited, cancel := s.patience.limit(ctx, s.timeout)
 		proof, err := s.client.RollLeaves(limited, job.RollID(), max(revision, 1)-1, job.GetFinal().GetRoll().GetRevision())
 		cancel()
 		if err != nil {
@@ -51,7 +50,7 @@ func (s *liveSource) ballotsOf(ctx context.Context, rows []evidence.TakenRow) (f
 		return nil, err
 	}
 	defer s.inFlight.Release(int64(len(rows)))
-	limited, cancel := client.WithStallTimeout(ctx, s.timeout)
+	limited, cancel := s.patience.limit(ctx, s.timeout)
 	defer cancel()
 	files := make(folder, len(rows))
 	// Whatever the error, the rows that are left are those whose ballots could not be had.
@@ -109,7 +108,7 @@ func (s *liveSource) exportRows(ctx context.Context, archive *zip.Writer, progre
 // exportProofs lists the rows a second time. Their proofs are too large to keep until a list has proved to be whole.
 func (s *liveSource) exportProofs(ctx context.Context, archive *zip.Writer, rows []evidence.TakenRow) error {
 	for len(rows) > 0 {
-		limited, cancel := client.WithStallTimeout(ctx, s.timeout)
+		limited, cancel := s.patience.limit(ctx, s.timeout)
 		page, err := s.client.ProveRows(limited, rows)
 		cancel()
 		if err != nil {

@@ -14,7 +14,7 @@ func (s *liveSource) addRelease(ctx context.Context, files folder) error {
 	if !s.job.Spec().Locked() || s.job.GetStage() != api.Stage_STAGE_COMPLETE {
 		return nil
 	}
-	limited, cancel := client.WithStallTimeout(ctx, s.timeout)
+	limited, cancel := s.patience.limit(ctx, s.timeout)
 	defer cancel()
 	proof, err := s.client.ReleaseProof(limited, s.job.GetId())
 	if proof == nil || err != nil {
@@ -24,7 +24,7 @@ func (s *liveSource) addRelease(ctx context.Context, files folder) error {
 	if err != nil {
 		return err
 	}
-	release, err := fetch(ctx, s.timeout, func(ctx context.Context) ([]byte, error) { return s.client.Blob(ctx, unlocked.ReleaseHash) })
+	release, err := fetch(ctx, &s.patience, s.timeout, func(ctx context.Context) ([]byte, error) { return s.client.Blob(ctx, unlocked.ReleaseHash) })
 	if err != nil {
 		return err
 	}
