@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -17,6 +18,9 @@ import (
 
 // An issuing stays in the register until its passes are written, so any "poll issue" can finish one that was cut short.
 
+// errHeld is [organiser.ErrHeld] in the command's words.
+var errHeld = errors.New("another copy of the register has issued passes meanwhile, perhaps to the same address, so no pass is issued yet")
+
 // finish does what is left of the register's unfinished issuing, and prints its outcome. List is what this command asked for, if it was this one.
 func (l *lateIssue) finish(ctx context.Context, s *session, list rollView) error {
 	refusal, err := l.register.Settle(ctx)
@@ -27,6 +31,8 @@ func (l *lateIssue) finish(ctx context.Context, s *session, list rollView) error
 	switch {
 	case u == nil:
 		return cmp.Or(readErr, err, refusal)
+	case errors.Is(err, organiser.ErrHeld):
+		return withHint(usageError{errHeld}, "tell this register of them with --recall; then run the unfinished command again")
 	case err != nil && u.Replaces != nil:
 		return withHint(err, "the old pass may be revoked, and there is no new one yet: run this command again")
 	case err != nil:
@@ -57,6 +63,10 @@ func (l *lateIssue) finishAnother(ctx context.Context, s *session) error {
 	case u == nil:
 		s.warn("it issued no pass: %v", l.explainObstacle(failure))
 		return nil
+	case errors.Is(failure, errHeld) && l.recall: // which is what it waits for
+		return nil
+	case errors.Is(failure, errHeld):
+		return failure
 	case u.Entered:
 		return withHint(failure, "make way for %s, and run this command again", u.File)
 	}

@@ -53,6 +53,9 @@ func (d *Desk) issue(ctx context.Context, id, notYet string, plan func(census) (
 		return err
 	}
 	refusal, err := d.settleIssuing(ctx, id)
+	if errors.Is(err, ErrHeld) {
+		return problemf("%s. %s", notYet, ErrHeld)
+	}
 	if err != nil {
 		return problemf("%s, and will be as soon as the network confirms it. %s", notYet, Explain(err))
 	}
@@ -124,6 +127,9 @@ func (d *Desk) settleIssuing(ctx context.Context, id string) (refusal, err error
 	case u.Grows != nil:
 		refusal = u.enlarge(ctx, c, d.registrar(p), p.job, save)
 	}
+	if refusal == nil {
+		refusal = d.checkAddressesAgain(ctx, p, u)
+	}
 	if errors.Is(refusal, client.ErrOvertaken) {
 		refusal = RollError{Obstacle: OtherCopy}
 	}
@@ -142,6 +148,33 @@ func (d *Desk) settleIssuing(ctx context.Context, id string) (refusal, err error
 			p.Ledger.note(u.Change, u.raised())
 		}
 		return cmp.Or(u.enter(tx, p), p.takeUpLinks(tx, d.registrar(p)))
+	})
+}
+
+// ErrHeld keeps an issuing under way until the store has been told what another copy has done meanwhile.
+const ErrHeld = Problem("Another copy of this console has given out links at the same time, perhaps to the same address. " +
+	"Open “Add a voter” and say where they went, and use only one copy.")
+
+// checkAddressesAgain comes between the write and the passes. In a poll of version 2 the network takes a write whatever
+// the roll has become since the census, so another copy may have given one of the new addresses a link by now.
+// Each copy looks after it has written, so of two at once at least one sees the other.
+func (d *Desk) checkAddressesAgain(ctx context.Context, p *Poll, u *Issuing) error {
+	hasNewAddress := u.Grows != nil && slices.ContainsFunc(u.Voters, func(v roll.Voter) bool { return v.Email != "" })
+	if u.Replaces != nil && u.Change == nil {
+		old, err := u.replaced(d.db, p)
+		if err != nil {
+			return err
+		}
+		hasNewAddress = old.Key() != u.Voters[0].Key()
+	}
+	if !hasNewAddress {
+		return nil
+	}
+	return d.takeCensus(ctx, p.ID, func(_ *sql.Tx, c census) error {
+		if err := c.checkNotListed(u.numbered(), c.Reached); err != nil || c.checkWhole() == nil {
+			return err
+		}
+		return ErrHeld
 	})
 }
 

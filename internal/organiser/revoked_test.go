@@ -1,8 +1,10 @@
 package organiser
 
 import (
+	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
@@ -108,9 +110,6 @@ func TestADeskSeesARevocationThatHasTakenALostOnesPlace(t *testing.T) {
 
 func TestBugAnUpgradedDeskAsksAboutItsOwnReplacementAfterAnAddition(t *testing.T) {
 	t.Parallel()
-	if bugtest.Open(t) {
-		return
-	}
 	onCarriedPoll(t, func(t *testing.T, o *office, _ *devnet.Network) {
 		o.must(o.Replace(t.Context(), o.id, 5, address(5)))
 		o.must(o.Replace(t.Context(), o.id, 5, address(5)))
@@ -122,21 +121,76 @@ func TestBugAnUpgradedDeskAsksAboutItsOwnReplacementAfterAnAddition(t *testing.T
 	})
 }
 
-func TestBugTwoDesksAtOnceGiveOneAddressTwoLinks(t *testing.T) {
+// wantHeld requires that the issuing under way gives no link yet.
+func (o *office) wantHeld() {
+	o.Helper()
+	if refusal, err := o.settleIssuing(o.Context(), o.id); refusal != nil || !errors.Is(err, ErrHeld) {
+		o.Fatalf("the refusal is %v, and the error is %v", refusal, err)
+	}
+	o.wantLinks("right@example.org", 0)
+}
+
+// wantLinks requires that so many of the desk's links for an address can vote.
+func (o *office) wantLinks(email string, want int) {
+	o.Helper()
+	voters, err := o.Voters(o.id, "all", email)
+	o.must(err)
+	live := slices.DeleteFunc(voters, func(v Voter) bool {
+		_, err := o.Link(o.id, v.ID)
+		return err != nil || o.vote(o.link(v.ID)) != nil
+	})
+	if len(live) != want {
+		o.Errorf("%s has %d links here, want %d", email, len(live), want)
+	}
+}
+
+// The other copy adds an address after this one has checked its own, and before it has moved a voter to that.
+func TestAReplacementWaitsToBeToldWhomAnotherCopyAddedMeanwhile(t *testing.T) {
 	t.Parallel()
+	for theirs, links := range map[string]int{"right@example.org": 0, "unrelated@example.org": 1} {
+		onCarriedPoll(t, func(t *testing.T, o *office, _ *devnet.Network) {
+			other := o.elsewhere()
+			o.must(o.beginIssuing(t.Context(), o.id, func(c census) (*Issuing, error) {
+				return c.planReplacement(c.voters[5].Serial, "right@example.org", nil)
+			}))
+			o.must(other.add(theirs))
+			o.wantHeld()
+			o.must(o.Recall(t.Context(), o.id, roll.Voter{Email: theirs, Weight: 1}))
+			o.must(o.finishWrites(t.Context(), o.id))
+			o.wantLinks("right@example.org", links)
+			other.wantLinks(theirs, 1)
+		})
+	}
+}
+
+func TestAnAdditionWaitsToBeToldWhomAnotherCopyMovedMeanwhile(t *testing.T) {
+	t.Parallel()
+	for theirs, links := range map[string]int{"right@example.org": 0, "unrelated@example.org": 1} {
+		onCarriedPoll(t, func(t *testing.T, o *office, _ *devnet.Network) {
+			other := o.elsewhere()
+			o.must(o.beginIssuing(t.Context(), o.id, func(c census) (*Issuing, error) {
+				return c.planAddition(Addition{Voters: roll.Roll{{Email: "right@example.org", Weight: 1}}})
+			}))
+			o.must(other.Replace(t.Context(), o.id, 5, theirs))
+			o.wantHeld()
+			o.must(o.RecallReplacement(o.id, 5, theirs))
+			o.must(o.finishWrites(t.Context(), o.id))
+			o.wantLinks("right@example.org", links)
+			other.wantLinks(theirs, 1)
+		})
+	}
+}
+
+// The latest copy has given right@example.org number 1, of which version 2 logs nothing.
+func TestBugAnOldStoreOfACarriedPollWithNoRollGivesASecondPass(t *testing.T) {
 	if bugtest.Open(t) {
 		return
 	}
-	onCarriedPoll(t, func(t *testing.T, o *office, _ *devnet.Network) {
-		other := o.elsewhere()
-		o.must(o.beginIssuing(t.Context(), o.id, func(c census) (*Issuing, error) {
-			return c.planReplacement(c.voters[5].Serial, "right@example.org", nil)
-		}))
-		o.must(other.add("right@example.org"))
-		refusal, err := o.settleIssuing(t.Context(), o.id)
-		o.must(err)
-		if refusal == nil && o.vote(o.link(5)) == nil && o.vote(other.link(100)) == nil {
-			t.Error("two links for one address have voted")
-		}
-	})
+	spec := &api.JobSpec{MaxVoters: 5, MaxWeight: 5, ClosesMs: time.Now().Add(time.Hour).UnixMilli()}
+	job := &api.Job{Id: 1, Stage: api.Stage_STAGE_VOTING, Requested: &api.Requested{Spec: spec}}
+	old := census{Poll: &Poll{job: job}, size: 1, voters: []Voter{{Voter: roll.Voter{Email: address(0), Weight: 1}}}}
+	old.Number = job.Id
+	if _, err := old.planAddition(Addition{Voters: roll.Roll{{Email: "right@example.org", Weight: 1}}, First: new(uint32(2))}); err == nil {
+		t.Error("one address gets two passes")
+	}
 }

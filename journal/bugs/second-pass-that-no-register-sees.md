@@ -1,4 +1,6 @@
-# A member can have a second pass that no register or console sees (open)
+# A member can have a second pass that no register or console sees
+
+**Mended, but for [one kind of poll that version 2 made](#in-version-3).**
 
 **Showed.** In three tests. Each pass is counted once, but one member has two.
 
@@ -17,11 +19,6 @@
 
 **Cost.** None. Use one copy, the latest. After a reset with loss, hold a poll again if passes were replaced in the lost time and its result could turn on them.
 
-**Test.** These are expected to fail.
-
-    STRICT=1 go test ./internal/organiser -run 'TestBugAVoterWhoseRevocationIsLost|TestBugALostReplacementThat|TestBugTwoDesksAtOnce'
-    STRICT=1 go test ./internal/cli -run TestBugAnOldRegisterOfAPollWithNoRollGivesAVoter
-
 ## Needless questions
 
 The tester x-last found both on real processes, after the last change to the product. No fix was tried.
@@ -29,4 +26,23 @@ The tester x-last found both on real processes, after the last change to the pro
 - After a reset has lost a replacement, the console's next addition skips the number that the replacement had used, and so enlarges the roll by two. It then asks who the other voter is. Naming a made-up one lets it go on.
 - A console that version 2.0 left with a link replaced twice asks about it after each addition, since its status compares the voters with the roll as it was witnessed before that addition.
 
-`STRICT=1 go test ./internal/organiser -run 'TestBugALostReplacementPuts|TestBugAnUpgradedDesk'`
+## In version 3
+
+Rolls on the ledger mend (2) and (3) in new polls, and a reset with loss now fails every open poll, which ends (1). Polls that were open at the upgrade keep version 2's writes.
+
+**(2) is mended there too, with no new rule.** Whoever gives a link to a new address counts again after the write, and before making the link. Of two copies at once, at least one then sees the other.
+It keeps its number, and waits to be told where the other's links went. If the address has one, it gives up.
+
+| Option | |
+|---|---|
+| Check again just before the write | Only narrows the race |
+| Give up whenever another copy came first | The old link is revoked by then, and most such races concern different people |
+| Wait to be told | **Chosen** |
+
+That costs one more count of the roll for each new address. An addition that is given up has still enlarged the roll, so the console then asks who that voter is.
+
+**(3) stays, in a carried poll.** Version 2 logs nothing when such a poll's pass is issued, so an old copy and the latest see the same network. Logging additions from now on would need a new rule, and would miss those made before the upgrade.
+
+The second needless question is mended: a store that knows more voters than were last witnessed lacks none.
+
+**Test.** `go test ./internal/organiser ./internal/cli -run 'WaitsToBeTold|OvertakenIssuesNothing|TestBugAnUpgradedDesk'`. `TestBugAnOldStoreOfACarriedPollWithNoRollGivesASecondPass` is expected to fail.
