@@ -40,7 +40,7 @@ Format 1 is migrated in one transaction. The tests open files that 2.0 and 2.1 m
 | Encrypt the whole file, below SQLite | Hides the roll too. But it needs a second file for the wrapped key, and a migration by copying |
 | Seal the columns with one key | **Chosen.** That key is in the key store, or wrapped by age under a passphrase |
 
-A backup is an age file of that key and the store, so no scratch file of one has a plain secret. Only Linux with a passphrase was run. The key store was tested with a stand-in.
+A backup is an age file of that key and the store, so no scratch file of one has a plain secret. Only Linux was run. The tests have a stand-in for the key store, and [a real one was tried by hand](bugs/secrets-in-plain-text.md).
 
 ## A key and an order for each roll
 

@@ -9,3 +9,11 @@
 **Left.** Backups that were made before are as they were.
 
 **Test.** `go test ./internal/organiser -run 'TestAnOldConsoleOpensWholeAndLosesItsPlainSecrets|TestABackupOpensOnlyWholeAndWithItsPassphrase'`
+
+**With a real key store.** `console` was run by hand against Debian's GNOME Keyring 42.1, on a bus of its own. No test repeats that, and macOS and Windows were not tried.
+
+| The key store | A new console | One whose key it has |
+|---|---|---|
+| Unlocked | keeps its key there | opens, also after the store's restart |
+| Locked with nobody to prompt, or not running | asks for a passphrase | is refused with the cause, and opens once that is mended |
+| Emptied | | is refused, and told to restore a backup |
