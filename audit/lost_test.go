@@ -35,12 +35,12 @@ func TestBugTheClientDropsTheMembersThatLostTheirKeys(t *testing.T) {
 	defer ledger.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	for records.DangerOf(must(ledger.GetJob(ctx, &api.GetJobRequest{Id: id})).GetJob()) != records.Doomed {
+	for records.PresenceOf(must(ledger.GetJob(ctx, &api.GetJobRequest{Id: id})).GetJob(), nil).Danger != records.Doomed {
 		time.Sleep(100 * time.Millisecond)
 	}
 	time.Sleep(2 * time.Second) // so that no gateway is behind
 
-	if job := must(s.honest.Job(ctx, id)); records.DangerOf(job) != records.Doomed {
+	if job := must(s.honest.Job(ctx, id)); records.PresenceOf(job, nil).Danger != records.Doomed {
 		t.Errorf("the ledger says that the poll is doomed, and the console's record has lost = %v", job.GetLost())
 	}
 	show := exec.CommandContext(ctx, binary, "poll", "show", fmt.Sprint(id))

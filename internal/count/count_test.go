@@ -2,7 +2,6 @@ package count
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -33,19 +32,6 @@ func TestSchulzeDropsTheWeakestVictoryOfACycle(t *testing.T) {
 	same(t, "places", Schulze([][]uint64{{0, 6, 2}, {4, 0, 7}, {8, 3, 0}}), []int{3, 1, 2})
 	even := Schulze([][]uint64{{0, 2, 1}, {1, 0, 2}, {2, 1, 0}})
 	same(t, "an even cycle", First(even, 1, nil), Decision{Tied: []int{0, 1, 2}})
-}
-
-func TestBorda(t *testing.T) {
-	totals, err := Borda(4, []uint64{5, 2, 1}, ballotsOf("2 ABC, 3 CA, 1 D"))
-	same(t, "totals", fmt.Sprint(totals, err), "[16 4 17 5] <nil>")
-	if _, err := Borda(4, []uint64{1}, ballotsOf("1 AB")); err == nil {
-		t.Error("a ballot ranked more than get points")
-	}
-	for _, points := range []uint64{2, 4} {
-		if _, err := Borda(1, []uint64{points}, []Ballot{{1 << 62, []int{0}}}); !errors.Is(err, ErrTooLarge) {
-			t.Errorf("%d times 2^62 gave %v", points, err)
-		}
-	}
 }
 
 func TestMotion(t *testing.T) {

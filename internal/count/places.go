@@ -1,10 +1,6 @@
 package count
 
-import (
-	"cmp"
-	"fmt"
-	"math/bits"
-)
+import "cmp"
 
 // Most gives the seats to the options with the highest totals. Winners come by falling total.
 func Most(totals []int64, seats int, lot Lot) Decision { return First(Places(totals), seats, lot) }
@@ -61,25 +57,4 @@ func placesBy(options int, above func(a, b int) bool) []int {
 		places[b] = 1 + len(where(options, func(a int) bool { return above(a, b) }))
 	}
 	return places
-}
-
-// Borda returns each option's total, where a ballot gives points[i] to the option at index i of its ranking.
-func Borda(options int, points []uint64, ballots []Ballot) ([]int64, error) {
-	if err := checkBallots(options, ballots); err != nil {
-		return nil, err
-	}
-	totals := make([]int64, options)
-	for i, ballot := range ballots {
-		if len(ballot.Ranking) > len(points) {
-			return nil, fmt.Errorf("ballot %d ranks %d candidates, and only %d get points", i+1, len(ballot.Ranking), len(points))
-		}
-		for rank, option := range ballot.Ranking {
-			high, score := bits.Mul64(points[rank], ballot.Weight)
-			if high != 0 || score > uint64(MaxTotal-totals[option]) {
-				return nil, ErrTooLarge
-			}
-			totals[option] += int64(score)
-		}
-	}
-	return totals, nil
 }

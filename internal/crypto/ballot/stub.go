@@ -134,9 +134,6 @@ func Bare(data []byte) ([]byte, error) {
 	return slices.Concat(s.Bytes(), parts.Ciphertext), nil
 }
 
-// MaxBareSize bounds the bare ballots of a job.
-func MaxBareSize(params *bfv.Params) int { return MaxStubSize + params.CiphertextSize() }
-
 // ParseBare decodes the result of [Bare], and checks that the ciphertext is the stub's. The caller
 // must compare the stub's row with one that it trusts. It keeps no reference to data.
 func ParseBare(params *bfv.Params, data []byte) (Stub, *bfv.Ciphertext, error) {

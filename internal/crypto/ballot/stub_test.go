@@ -71,7 +71,7 @@ func TestEveryEncodingGivesTheSameRow(t *testing.T) {
 		if !bytes.Equal(ciphertext.Bytes(), verified.Ciphertext.Bytes()) || must(Peek(data)) != verified.Stub.Credential {
 			t.Errorf("%+v: the bare ciphertext or the peeked credential is another", want)
 		}
-		if len(data) > MaxSize(params) || len(stub) > MaxStubSize || len(bare) > MaxBareSize(params) {
+		if len(data) > MaxSize(params) || len(stub) > MaxStubSize || len(bare) > MaxStubSize+params.CiphertextSize() {
 			t.Errorf("%+v: %d, %d and %d bytes are beyond the bounds", want, len(data), len(stub), len(bare))
 		}
 	})

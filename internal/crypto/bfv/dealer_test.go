@@ -127,7 +127,7 @@ func TestOneSeedServesBothVersions(t *testing.T) {
 				t.Error("a key's digest is not that of all its bytes")
 			}
 		}
-		_, err := ParseOperatorKey(profile, short)
+		_, err := ParseOperatorKeyFor(V2, profile, short)
 		wantError(t, "a new key for version 2", err, ErrMalformed)
 		_, err = ParseOperatorKeyFor(V3, profile, long[:2*len(short)])
 		wantError(t, "two thirds of a key", err, ErrMalformed)

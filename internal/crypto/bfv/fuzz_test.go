@@ -12,7 +12,7 @@ func fuzzCommittee() *committee { return newCommittee(testSpec(Toy, 3, 2)) }
 
 func FuzzOperatorKey(f *testing.F) {
 	bfvtest.Fuzz(f, fuzzCommittee().keys[0].Bytes(), func(data []byte) ([]byte, error) {
-		key, err := ParseOperatorKey(Toy, data)
+		key, err := ParseOperatorKeyFor(V2, Toy, data)
 		if err != nil {
 			return nil, err
 		}

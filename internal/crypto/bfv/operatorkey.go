@@ -124,11 +124,6 @@ func newOperatorKey(profile Profile, data []byte) *OperatorKey {
 	return &OperatorKey{profile: profile, data: data, digest: OperatorKeyDigest(data)}
 }
 
-// ParseOperatorKey is [ParseOperatorKeyFor] version 2.
-func ParseOperatorKey(profile Profile, data []byte) (*OperatorKey, error) {
-	return ParseOperatorKeyFor(V2, profile, data)
-}
-
 // ParseOperatorKeyFor checks that data encodes a key which can serve a job of this
 // version. It keeps data, and nothing else of any size.
 func ParseOperatorKeyFor(version Version, profile Profile, data []byte) (*OperatorKey, error) {

@@ -23,9 +23,6 @@ const Unpayable = math.MaxUint64
 // CopiesPerGateway is how often a member will store one voter's piece for one gateway.
 const CopiesPerGateway = 12
 
-// CopiesAlone is how many of those are kept for different ballots that each come in a batch of their own.
-const CopiesAlone = 4
-
 const (
 	// DayMs is a day of ledger time.
 	DayMs = int64(24 * time.Hour / time.Millisecond)

@@ -12,7 +12,7 @@ func TestAPollIsAtRiskBeforeItIsDoomed(t *testing.T) {
 	safe, risk := records.Safe, records.AtRisk
 	for lost, want := range []records.Danger{safe, safe, safe, risk, risk, risk, records.Doomed} {
 		job.Lost = make([]uint32, lost)
-		if got := records.DangerOf(job); got != want {
+		if got := records.PresenceOf(job, nil).Danger; got != want {
 			t.Errorf("with %d lost, the danger is %d, want %d", lost, got, want)
 		}
 	}

@@ -59,6 +59,3 @@ func PresenceOf(job *api.Job, away []uint32) Presence {
 	}
 	return p
 }
-
-// DangerOf judges a poll by its own record, which tells of lost keys, but not of who is away.
-func DangerOf(job *api.Job) Danger { return PresenceOf(job, nil).Danger }
