@@ -4,7 +4,7 @@
 // and any t members decrypt the sum once:
 //
 //	step          made by                  checked by
-//	operator key  GenerateOperatorSecret   ParseOperatorKey
+//	operator key  GenerateOperatorSecret   ParseOperatorKeyFor
 //	dealing       Job.Deal                 Job.VerifyDealing
 //	job key       SumKey, Params.SumSlices
 //	vote          Job.EncryptVote          Job.VerifyVote
