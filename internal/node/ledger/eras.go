@@ -56,7 +56,11 @@ func enterEra(book *eras.Book, passage *eras.Passage) error {
 	return fmt.Errorf("%w, %s", ErrNewEra, eras.Name(passage.To.ID))
 }
 
-func (n *node) GetEras(context.Context, *api.GetErasRequest) (*api.GetErasResponse, error) {
+func (n *node) GetEras(ctx context.Context, _ *api.GetErasRequest) (*api.GetErasResponse, error) {
+	caller, _ := ctx.Value(callerKey{}).(ed25519.PublicKey)
+	if records := n.parting.recordsFor(caller); records != nil {
+		return &api.GetErasResponse{Records: records}, nil
+	}
 	return &api.GetErasResponse{Records: n.eras.Records()}, nil
 }
 
@@ -87,7 +91,7 @@ func (n *node) beginEras(ctx context.Context) error {
 	for {
 		cosigned := n.cosigning.latest.Load().replaced
 		if err := n.recordEra(); err != nil {
-			return err
+			return n.parting.passOn(ctx, n.dialer, err)
 		}
 		select {
 		case <-ctx.Done():
@@ -150,12 +154,13 @@ func (n *node) takeRecords(records ...*api.LogProof) error {
 
 // seekEras asks one peer for its records whenever this replica cannot serve, since the others may have gone on without it.
 func (n *node) seekEras(ctx context.Context, peer int) error {
-	return eraSeeker{
+	err := eraSeeker{
 		dialer: n.dialer, key: n.genesis.Replicas[peer].Key,
 		address: func() string { return n.replica.Addresses()[peer] },
 		wanted:  func() bool { return n.healthy() != nil },
 		urgent:  n.succession.readyWord.given.held,
 	}.run(ctx, n.takeRecords)
+	return n.parting.passOn(ctx, n.dialer, err)
 }
 
 // An eraSeeker asks one replica for its records. One in a later era would refuse a peer, so it asks as a client.

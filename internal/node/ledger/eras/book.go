@@ -151,6 +151,9 @@ type Passage struct {
 	chain *era.Chain
 }
 
+// Records returns all that are known, with those that lead to the later era.
+func (p *Passage) Records() []*api.LogProof { return p.chain.Records() }
+
 // Take learns from anybody's records, and passes over those that do not hold. If they lead beyond the
 // replica's era it keeps none of them, since the replica must stop first, and returns the way there.
 func (b *Book) Take(records ...*api.LogProof) (*Passage, error) { return b.TakeAfter(nil, records) }

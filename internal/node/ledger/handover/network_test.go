@@ -206,6 +206,41 @@ func TestAKeeperIsLostWithItsKeys(t *testing.T) {
 	})
 }
 
+// A restart takes seconds on a crowded machine, and the ledger should wait out only one.
+func TestAllReplicasRestartTogether(t *testing.T) {
+	t.Parallel()
+	const restartTakes = 3 * time.Second
+	var mu sync.Mutex
+	var restarts []time.Time
+	started := map[*bubble.Node]bool{}
+	config := threeOfFour(0)
+	config.Replica = func(node *bubble.Node, _ *ledger.Config) {
+		mu.Lock()
+		again := started[node]
+		if started[node] = true; again {
+			restarts = append(restarts, time.Now())
+		}
+		mu.Unlock()
+		if again {
+			time.Sleep(restartTakes)
+		}
+	}
+	bubble.Run(t, config, func(t *testing.T, n *bubble.Network) {
+		h := n.PrepareHandover(4)
+		h.LoseLeavers()
+		h.Begin()
+		h.Finish()
+		mu.Lock()
+		defer mu.Unlock()
+		if len(restarts) != 4 {
+			t.Fatalf("%d replicas restarted", len(restarts))
+		}
+		if apart := restarts[3].Sub(restarts[0]); apart >= restartTakes {
+			t.Errorf("the last restarted %v after the first", apart)
+		}
+	})
+}
+
 func leader(n *bubble.Network) int { return int(must(n.Ledger.Status(n.Context())).Leader) }
 
 // The thief's replica runs on in the old era, with its keys and its data from before the charter.
