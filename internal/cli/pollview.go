@@ -255,10 +255,10 @@ func describeDanger(p records.Presence) string {
 	case records.AtRisk:
 		return fmt.Sprintf("%s. The poll will fail if it loses %s. Tell whoever runs the network.", missing, count(p.Present-p.Threshold+1, "more member"))
 	case records.TooFewPresent:
-		return fmt.Sprintf("%s, which leaves too few to take ballots or to decrypt. The poll will fail unless it gets %s back, with the same keys folder: tell whoever runs the network now.",
+		return fmt.Sprintf("%s, which leaves too few to decrypt. The poll will fail unless it gets %s back, with the same keys folder: tell whoever runs the network now.",
 			missing, count(p.Threshold-p.Present, "member"))
 	case records.Doomed:
-		return fmt.Sprintf("%s can no longer decrypt, which leaves too few. The poll takes no more ballots and will fail: open a new one.", lost)
+		return fmt.Sprintf("%s can no longer decrypt, which leaves too few. The poll will fail: open a new one.", lost)
 	}
 	return ""
 }

@@ -48,7 +48,7 @@ func warningOf(p records.Presence) string {
 		return fmt.Sprintf("Some of the computers that guard this poll's key are switched off, or have lost their part. If fewer than %d are left, the votes cannot be counted. "+
 			"Tell whoever runs the network now: the poll's technical record, on its public page, names those that are missing.", p.Threshold)
 	case records.TooFewPresent:
-		return "Too many of the computers that guard this poll's key are switched off. No vote can be taken or counted unless they come back. " +
+		return "Too many of the computers that guard this poll's key are switched off. The votes cannot be counted unless they come back. " +
 			"Tell whoever runs the network now. If they will not be back before the close, duplicate the poll, and launch the copy."
 	case records.Doomed:
 		return "Too many of the computers that guard this poll's key have lost their part, so the votes cannot be counted. Duplicate the poll, and launch the copy."

@@ -57,7 +57,7 @@ export function presenceNotice(job) {
   const { committee, threshold } = job.requested.spec;
   const [present, lost, spare] = [presentIn(job), job.lost?.length ?? 0, committee - threshold];
   if (!needsMembers(job) || present === committee || 2 * (committee - present) < spare) return null;
-  if (lost > spare) return notice("bad", `${count(lost, "member")} can no longer decrypt`, "That leaves too few. This poll takes no more ballots, and will fail.");
+  if (lost > spare) return notice("bad", `${count(lost, "member")} can no longer decrypt`, "That leaves too few. This poll will fail.");
   const title = job.away?.length ? `Only ${present} of ${committee} members ${present === 1 ? "is" : "are"} present` : `${count(lost, "member")} can no longer decrypt`;
   if (present < threshold) return notice("bad", title, `It takes ${threshold} to decrypt. Unless enough come back with their keys, this poll will have no result.`);
   return notice("warn", title, `This poll will fail if it loses ${count(present - threshold + 1, "more member")}.`);
