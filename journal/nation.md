@@ -7,6 +7,7 @@ It needs over 1,000 cores, and 316 core-hours were left. That is one whole run a
 
 1. **Does one shard of the largest machines, of eight cores, take 10,000 a second?** Making those ballots alone takes over 60 cores.
 2. **What do 36 gateways and 14 shards cost the log, and do they recover from 11 s without a quorum?** A sixth of the rate gives nearly as many bundles, and as many followers. It runs straight after the first, on the same machines.
+   The first collapsed and the second never began, so a second cluster asks both in one run, with the first mend, and with rounds of 200 ms.
 3. **Does `outages` pass with packets of 1,500 bytes,** now that [its cause](bugs/pause-leaves-no-time-to-be-counted.md) is mended? One machine has no real power cuts.
 4. **Does `nation` pass?**
 

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/quorumglass/quorumglass/internal/sys/lag"
 )
 
 const (
@@ -23,7 +25,9 @@ const (
 // A request that has been parsed takes a goroutine and tens of kilobytes. With thousands under way, the process's own
 // work waits seconds for a processor. As bytes in a buffer, it has its date for a microsecond's work, and can wait.
 type Input struct {
-	queue  *Queue
+	queue *Queue
+	// idle reports whether no goroutine waits for a processor.
+	idle   func() bool
 	ahead  atomic.Int64
 	trunks *semaphore.Weighted
 
@@ -37,7 +41,17 @@ type wait struct{ came, until time.Time }
 
 // NewInput returns one that waits in a queue.
 func NewInput(queue *Queue) *Input {
-	return &Input{queue: queue, trunks: semaphore.NewWeighted(mostTrunks)}
+	return &Input{queue: queue, idle: func() bool { return lag.Runnable() == 0 }, trunks: semaphore.NewWeighted(mostTrunks)}
+}
+
+// join returns nil if there is no need to wait. A turn is only one read, and an HTTP/2 request takes four or more.
+// So the queue's own looks let in some 5,000 requests a second, which would leave most of eight processors idle.
+func (in *Input) join(caller Caller) chan struct{} {
+	turn := in.queue.join(nil, caller, 0)
+	if turn != nil && in.idle() {
+		in.queue.lookNow()
+	}
+	return turn
 }
 
 // Oldest estimates when the oldest bytes came that still wait for a turn. With none, that is now.
@@ -96,7 +110,7 @@ func (c *Conn) Read(buffer []byte) (n int, err error) {
 			return n, err
 		}
 	}
-	turn := in.queue.join(nil, c.caller, 0)
+	turn := in.join(c.caller)
 	behind := turn != nil || time.Since(came) >= aheadEvery
 	if behind {
 		c.readAhead()

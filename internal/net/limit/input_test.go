@@ -7,7 +7,10 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -58,4 +61,29 @@ func TestBytesAreDatedBeforeTheirTurn(t *testing.T) {
 	if conn.Close(); input.ahead.Load() != 0 {
 		t.Errorf("a closed connection holds %d bytes", input.ahead.Load())
 	}
+}
+
+func TestAMomentsCrowdDoesNotKeepIdleProcessorsFromReading(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var room atomic.Int64
+		input := NewInput(&Queue{room: func() int { return int(room.Load()) }})
+		input.idle = func() bool { return room.Load() > 0 }
+		first, began := input.join(Remote("192.0.2.1:1")), time.Now()
+		room.Store(leastCrowd)
+		var readers sync.WaitGroup
+		for range 4 * leastCrowd {
+			readers.Go(func() {
+				for range 50 {
+					if turn := input.join(Remote("192.0.2.2:1")); turn != nil {
+						<-turn
+					}
+				}
+			})
+		}
+		readers.Wait()
+		if <-first; time.Since(began) > lookEvery {
+			t.Errorf("reads that take no time took %v", time.Since(began))
+		}
+		time.Sleep(2 * lookEvery) // for the queue's last look
+	})
 }

@@ -138,13 +138,25 @@ func (q *Queue) look() {
 		time.Sleep(lookEvery)
 		q.mu.Lock()
 		// At least one, so that a crowd of the process's own shuts nobody out for good.
-		for q.places = max(q.room(), 1); q.places > 0 && q.waiting > 0; q.places-- {
-			close(q.next())
-			q.waiting--
-		}
+		q.call(max(q.room(), 1))
 		looking = q.waiting > 0
 		q.looking = looking
 		q.mu.Unlock()
+	}
+}
+
+// lookNow does not wait for the next look.
+func (q *Queue) lookNow() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.call(q.room())
+}
+
+// call gives some places to those whose turn it is. It needs q.mu held.
+func (q *Queue) call(places int) {
+	for q.places = places; q.places > 0 && q.waiting > 0; q.places-- {
+		close(q.next())
+		q.waiting--
 	}
 }
 
