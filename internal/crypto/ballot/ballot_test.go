@@ -95,7 +95,11 @@ func TestBadBallots(t *testing.T) {
 	} {
 		_, err := e.Verify(test.data)
 		wantError(t, name, err, test.want)
+		if signed, err := e.CheckSigned(test.data); err == nil {
+			wantError(t, name+", for the verdict alone", e.CheckProof(signed), test.want)
+		}
 	}
+	wantError(t, "a sound proof after those", e.CheckProof(must(e.CheckSigned(data))), nil)
 	_, _, err := e.Make(pass, []question.Answer{{2, 2}, {0}, {0, 0}})
 	wantError(t, "making an illegal vote", err, question.ErrInvalidAnswer)
 }

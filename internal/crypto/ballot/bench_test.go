@@ -163,3 +163,26 @@ func BenchmarkCheckStub(b *testing.B) {
 		must(e.CheckStub(stub))
 	}
 }
+
+// BenchmarkCheckStore is what a box does with 32 ballots, in two parts.
+func BenchmarkCheckStore(b *testing.B) {
+	e := keyed(onRoll(vectorSpec(bfv.Standard, 50000, 50000, 0, question.Question{Options: 16, Min: 1, Max: 1})))
+	var polls []*Poll
+	var ballots [][]byte
+	for serial := range uint32(32) {
+		polls, ballots = append(polls, e.Poll), append(ballots, e.cast(rollPass(serial, 1, 0), []question.Answer{{1}}))
+	}
+	signed, _ := CheckEachSigned(polls, ballots)
+	b.Run("signatures", func(b *testing.B) {
+		for b.Loop() {
+			CheckEachSigned(polls, ballots)
+		}
+	})
+	b.Run("proofs", func(b *testing.B) {
+		for b.Loop() {
+			for _, s := range signed {
+				must(0, e.CheckProof(s))
+			}
+		}
+	})
+}

@@ -27,11 +27,13 @@ func ParseCiphertext(profile Profile, k int, data []byte) (*Ciphertext, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := unpack("a ciphertext", c.elements, data); err != nil {
+	if err := c.decode(data); err != nil {
 		return nil, err
 	}
 	return c, nil
 }
+
+func (c *Ciphertext) decode(data []byte) error { return unpack("a ciphertext", c.elements, data) }
 
 func (c *Ciphertext) c1() vector { return c.elements[:c.profile.Degree()] }
 func (c *Ciphertext) c0() vector { return c.elements[c.profile.Degree():] }

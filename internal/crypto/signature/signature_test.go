@@ -65,6 +65,9 @@ func TestASignatureFaresTheSameAloneAndInCompany(t *testing.T) {
 		if got := WhichHold([]Claim{honestClaim(1), c, honestClaim(2)}); !slices.Equal(got, []bool{true, want, true}) {
 			t.Errorf("%s, between two true claims: got %v, want %v in the middle", name, got, want)
 		}
+		if got := WhichHold(append(recurring(c), honestClaim(2))); !slices.Equal(got, []bool{want, true}) {
+			t.Errorf("%s, kept, beside a key that is not: got %v, want %v first", name, got, want)
+		}
 		if got := WhichHold(recurring(honestClaim(1), c, honestClaim(2))); !slices.Equal(got, []bool{true, want, true}) {
 			t.Errorf("%s, with keys that are kept: got %v, want %v in the middle", name, got, want)
 		}

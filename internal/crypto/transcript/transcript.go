@@ -8,6 +8,7 @@ import (
 	"crypto/cipher"
 	"crypto/sha256"
 	"encoding/binary"
+	"sync"
 
 	"github.com/quorumglass/quorumglass/internal/crypto/field"
 )
@@ -59,7 +60,19 @@ func (c *Chain) AbsorbVector(v []field.Element) { c.Absorb(field.AppendPacked(ni
 func (c Chain) Digest() [sha256.Size]byte { return c.h }
 
 // Draw advances the chain and returns the stream that the new state keys.
-func (c *Chain) Draw() *Stream {
+func (c *Chain) Draw() *Stream { return &Stream{fill: c.keystream()} }
+
+var streams = sync.Pool{New: func() any { return new(Stream) }}
+
+// DrawElements is [Chain.Draw] and then [Stream.Elements]. It reuses the stream's buffer, since a proof has many small draws.
+func (c *Chain) DrawElements(dst []field.Element) {
+	s := streams.Get().(*Stream)
+	defer streams.Put(s)
+	s.fill, s.unread = c.keystream(), nil
+	s.Elements(dst)
+}
+
+func (c *Chain) keystream() (fill func([]byte)) {
 	var input [1 + sha256.Size]byte
 	input[0] = drawTag
 	copy(input[1:], c.h[:])
@@ -71,8 +84,8 @@ func (c *Chain) Draw() *Stream {
 	}
 	var iv [aes.BlockSize]byte
 	counter := cipher.NewCTR(block, iv[:])
-	return &Stream{fill: func(p []byte) {
+	return func(p []byte) {
 		clear(p)
 		counter.XORKeyStream(p, p)
-	}}
+	}
 }
