@@ -6,29 +6,60 @@ import (
 	"io/fs"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/quorumglass/quorumglass/api"
 )
 
 // Read returns a bare ballot, and if whole is set its proof, or [ErrLacking].
 // A ballot that fails its checksum is lacking from then on.
 func (s *Store) Read(row *api.Row, whole bool) (bare, proof []byte, err error) {
-	r, err := s.read(keyOf(row), whole, nil)
-	if err != nil || (whole && r.ProofSize == 0) {
+	reader := s.NewReader()
+	defer reader.Close()
+	return reader.Read(row, whole, nil)
+}
+
+// A Reader reads a run of ballots, and opens a segment only once for those that lie together. It is for
+// one goroutine. Close it after each run, since an open segment keeps its room on the disk.
+type Reader struct {
+	s       *Store
+	file    vfs.File // nil if none is open
+	segment uint64
+}
+
+// NewReader returns one that has nothing open yet.
+func (s *Store) NewReader() *Reader { return &Reader{s: s} }
+
+// Read is [Store.Read]. The results may share the buffer, which may be nil.
+func (r *Reader) Read(row *api.Row, whole bool, buffer []byte) (bare, proof []byte, err error) {
+	found, err := r.read(keyOf(row), whole, buffer)
+	if err != nil || (whole && found.ProofSize == 0) {
 		return nil, nil, cmp.Or(err, ErrLacking)
 	}
 	if whole {
-		proof = r.data[r.BareSize:]
+		proof = found.data[found.BareSize:]
 	}
-	return r.data[:r.BareSize], proof, nil
+	return found.data[:found.BareSize], proof, nil
 }
 
-// ReadBare is [Store.Read] for one who reads many, and so brings a buffer. The result may share that.
-func (s *Store) ReadBare(row *api.Row, buffer []byte) ([]byte, error) {
-	r, err := s.read(keyOf(row), false, buffer)
-	if err != nil {
-		return nil, err
+// Close lets go of the open segment.
+func (r *Reader) Close() {
+	if r.file != nil {
+		r.file.Close()
+		r.file = nil
 	}
-	return r.data[:r.BareSize], nil
+}
+
+func (r *Reader) open(segment uint64) error {
+	if r.file != nil && r.segment == segment {
+		return nil
+	}
+	r.Close()
+	file, err := r.s.cfg.FS.Open(r.s.segmentPath(segment))
+	if err == nil {
+		r.file, r.segment = file, segment
+	}
+	return err
 }
 
 type reading struct {
@@ -37,12 +68,19 @@ type reading struct {
 }
 
 func (s *Store) read(k key, withProof bool, buffer []byte) (reading, error) {
+	reader := s.NewReader()
+	defer reader.Close()
+	return reader.read(k, withProof, buffer)
+}
+
+func (r *Reader) read(k key, withProof bool, buffer []byte) (reading, error) {
+	s := r.s
 	for {
 		e := s.entry(s.db, k)
 		if e.Segment == 0 {
 			return reading{}, cmp.Or(s.Err(), ErrLacking)
 		}
-		data, err := s.readAt(e.place, withProof || e.Damaged, buffer)
+		data, err := r.readAt(e.place, withProof || e.Damaged, buffer)
 		switch damaged := errors.Is(err, ErrLacking); {
 		case damaged == e.Damaged || (err != nil && !damaged):
 			return reading{e, data}, err
@@ -55,20 +93,18 @@ func (s *Store) read(k key, withProof bool, buffer []byte) (reading, error) {
 	}
 }
 
-func (s *Store) readAt(at place, withProof bool, buffer []byte) ([]byte, error) {
-	file, err := s.cfg.FS.Open(s.segmentPath(at.Segment))
-	if errors.Is(err, fs.ErrNotExist) {
+func (r *Reader) readAt(at place, withProof bool, buffer []byte) ([]byte, error) {
+	if err := r.open(at.Segment); errors.Is(err, fs.ErrNotExist) {
 		return nil, ErrLacking
 	} else if err != nil {
 		return nil, err
 	}
-	defer file.Close()
 	size := at.BareSize
 	if withProof {
 		size += at.ProofSize
 	}
 	data := slices.Grow(buffer[:0], int(size))[:size]
-	if n, _ := file.ReadAt(data, int64(at.Offset)+headerSize); n < len(data) || !at.matches(data) {
+	if n, _ := r.file.ReadAt(data, int64(at.Offset)+headerSize); n < len(data) || !at.matches(data) {
 		return nil, ErrLacking
 	}
 	return data, nil

@@ -457,3 +457,36 @@ func FuzzReadRecords(f *testing.F) {
 		}
 	})
 }
+
+type countingDisk struct {
+	vfs.FS
+	opened *int
+}
+
+func (d countingDisk) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	if d.PathDir(name) == segments {
+		*d.opened++
+	}
+	return d.FS.Open(name, options...)
+}
+
+func TestAReaderOpensEachSegmentOfARunOnce(t *testing.T) {
+	disk, opened := disktest.New(), 0
+	s := must(Open(configOf(countingDisk{disk, &opened}, "box")))
+	defer s.Close()
+	const count = 30
+	for serial := range uint32(count) {
+		must(0, s.Keep(t.Context(), []Ballot{sample(1, serial)}, gateway, 1000))
+	}
+	reader := s.NewReader()
+	defer reader.Close()
+	for serial := range uint32(count) {
+		want := sample(1, serial)
+		if bare, proof, err := reader.Read(want.Row, true, nil); err != nil || !bytes.Equal(bare, slices.Concat(want.Bare...)) || !bytes.Equal(proof, want.Proof) {
+			t.Fatalf("ballot %d reads back wrong: %v", serial, err)
+		}
+	}
+	if files := len(s.segments); files < 2 || opened != files {
+		t.Errorf("%d segments were opened %d times; want several, once each", files, opened)
+	}
+}
