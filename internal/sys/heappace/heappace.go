@@ -27,6 +27,9 @@ const (
 	defaultPercent = 100
 	// minLive is about what the runtime's own least goal is scaled from.
 	minLive = 4 << 20
+	// A small heap may grow by what is allocated in churnPeriod, up to a churnShare of the ceiling.
+	// A box throws away 100 KB for each ballot, and would otherwise collect several times a second.
+	churnPeriod, churnShare = 2 * time.Second, 4
 )
 
 // Run paces the whole process until ctx ends, so that its heap stays under
@@ -38,11 +41,12 @@ func Run(ctx context.Context, ceiling uint64) {
 	}
 	defer debug.SetGCPercent(defaultPercent)
 	p, percent := pacer{ceiling: ceiling}, defaultPercent
-	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
 	sleep.Every(ctx, interval, func(time.Duration) {
-		metrics.Read(live)
+		metrics.Read(heap)
+		p.noteAllocated(time.Now(), heap[1].Value.Uint64())
 		// Setting it stops the world, so only when it has changed.
-		if next := p.percent(time.Now(), live[0].Value.Uint64()); next != percent {
+		if next := p.percent(time.Now(), heap[0].Value.Uint64()); next != percent {
 			percent = next
 			debug.SetGCPercent(percent)
 		}
@@ -53,12 +57,22 @@ type pacer struct {
 	ceiling uint64
 	goal    uint64
 	needed  time.Time // when the live heap last called for a goal this high
+	// churn is what was allocated in the last whole period. The present one began at since, with allocated in all.
+	churn, allocated uint64
+	since            time.Time
+}
+
+func (p *pacer) noteAllocated(now time.Time, total uint64) {
+	if now.Sub(p.since) >= churnPeriod {
+		p.churn, p.allocated, p.since = total-p.allocated, total, now
+	}
 }
 
 // percent is how far the heap may grow beyond what is live.
 func (p *pacer) percent(now time.Time, live uint64) int {
 	live = max(live, minLive)
-	if usual := min(2*live, p.ceiling); usual >= p.goal || now.Sub(p.needed) > keepWarm {
+	usual := max(min(2*live, p.ceiling), min(live+p.churn, p.ceiling/churnShare))
+	if usual >= p.goal || now.Sub(p.needed) > keepWarm {
 		p.goal, p.needed = usual, now
 	}
 	return max(int(p.goal*100/live)-100, minPercent)

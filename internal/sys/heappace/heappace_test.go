@@ -27,3 +27,18 @@ func TestThePaceThroughABurst(t *testing.T) {
 		}
 	}
 }
+
+func TestASmallHeapThatChurnsIsCollectedSeldom(t *testing.T) {
+	const mb = 1 << 20
+	p, now, total := pacer{ceiling: 1000 * mb}, time.Unix(1e9, 0), uint64(0)
+	for _, step := range []struct {
+		allocated uint64
+		percent   int
+	}{{10 * mb, 100}, {150 * mb, 300}, {5000 * mb, 400}} {
+		now, total = now.Add(churnPeriod), total+step.allocated
+		p.noteAllocated(now, total)
+		if got := p.percent(now, 50*mb); got != step.percent {
+			t.Errorf("after %d MB: %d%%, want %d%%", step.allocated/mb, got, step.percent)
+		}
+	}
+}
