@@ -57,6 +57,9 @@ func (n *node) submitBeat(ctx context.Context, request *api.SubmitBeatRequest) (
 		}
 		return nil, err
 	}
+	if n.limits.roleOf(beat.Gateway) == gateway {
+		n.crowds.Note(beat, time.Now())
+	}
 	if !request.News || n.limits.newsOf(beat.Gateway).Take(limit.Key(beat.Gateway), 1) > 0 {
 		n.beats.Add(beat)
 		return new(api.SubmitBeatResponse), nil

@@ -88,9 +88,9 @@ func (n *node) beforeClose(job uint64) bool {
 	return record != nil && n.replica.Now().UnixMilli() < record.ClosesMs()
 }
 
-// allBeforeClose reports whether no seal can be waiting for some rows.
-func (n *node) allBeforeClose(rows []*api.Row) bool {
-	return !slices.ContainsFunc(intake.JobsOf(rows), func(job uint64) bool { return !n.beforeClose(job) })
+// holdNoSeal reports whether no seal would come sooner if some rows did.
+func (n *node) holdNoSeal(rows []*api.Row) bool {
+	return !slices.ContainsFunc(intake.JobsOf(rows), func(job uint64) bool { return !n.beforeClose(job) && !n.crowds.Awaited(job, time.Now()) })
 }
 
 // proposeInTurn commits a verified bundle, once the intake has room. Its error may be the rules' refusal.
