@@ -86,6 +86,31 @@ func TestAStubThatLayUnreadOverTheCloseIsTimely(t *testing.T) {
 	})
 }
 
+// Such a stub has no ticket, so nothing else would make its voter leave the upload that overtook it.
+func TestALateUploadIsNotHeldOnceItsStubProvesTimely(t *testing.T) {
+	run(t, bubble.Config{}, func(r *rig) {
+		p, s, uploading := r.poll(open), r.connect(), r.connect()
+		defer s.Close()
+		defer uploading.Close()
+		first, unread, slow := p.ballot(0), p.ballot(1), p.ballot(2)
+		upload := onTheWire(rpc.CastPath, unread)
+		uploading.Write(upload[:len(upload)-1])
+		p.at(-time.Second / 2)
+		ticket := r.stub(1, slow).room()
+		p.at(-3 * roundTrip)
+		<-r.cast(0, first).held
+		s.Write(slices.Concat(onTheWire(rpc.StubPath, stubOf(first)), onTheWire(rpc.StubPath, stubOf(unread))))
+		p.at(0)
+		uploading.Write(upload[len(upload)-1:])
+		if place, _ := uploading.answer(); place != rpc.Late || time.Since(p.Closes) > time.Second {
+			r.t.Fatalf("the upload has status %d, and was held until %v after the close", place, time.Since(p.Closes))
+		}
+		r.cast(0, unread).receipt()
+		r.cast(1, slow, ticket).receipt()
+		p.sealedCleanly(3, 0, intake.W)
+	})
+}
+
 // The late stub is given a pause, just after the timely one has come again.
 func TestAVoterWithALateStubTooHoldsTheSealOnlyForV(t *testing.T) {
 	run(t, bubble.Config{}, func(r *rig) {
