@@ -67,6 +67,10 @@ func (c *Core) Pause(who Voter, standing Standing, left time.Duration, gateways 
 		sooner = sooner * c.spread / 1024
 	}
 	pause := v.pause + width/2 - sooner
+	// One who asks again early keeps their place. Sent to the back each time, they would hold the seal long after the crowd.
+	if rest := time.Duration(v.backMs-c.nowMs) * time.Millisecond; v.backMs != 0 && rest > 2*usualPause {
+		pause = min(pause, rest)
+	}
 	c.TurnAway(who)
 	v.backMs, v.heard = c.nowMs+pause.Milliseconds(), max(v.heard, c.worked+pause)
 	// A late stub is paused too. That is no sign of a busy ledger, and must not put off the questions to it.

@@ -39,6 +39,18 @@ func TestACrowdsLastVotersDoNotTrickleIn(t *testing.T) {
 	}
 }
 
+// A voter asks again everywhere once one gateway has refused their ballot.
+func TestAVoterWhoAsksAgainEarlyKeepsTheirPlace(t *testing.T) {
+	s := usual(t).until(-30_000)
+	s.cfg.Returns = 3
+	for serial := range uint32(90) {
+		s.pause(number(100+serial), time.Hour)
+	}
+	back := s.pause(ann, time.Hour)
+	s.want(s.until(back-10_000).pause(ann, time.Hour) == back, "the second pause ends when the first would have")
+	s.want(s.until(back-10).pause(ann, time.Hour) > back+1000, "one who is back on time and finds no room waits anew")
+}
+
 func TestAPauseIsNeitherSilenceNorRoom(t *testing.T) {
 	s := usual(t).until(-1000)
 	s.cfg.Returns = 1
