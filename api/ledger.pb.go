@@ -830,8 +830,10 @@ func (x *GetQuoteResponse) GetCharge() uint64 {
 }
 
 type GetAccountRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Account       []byte                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Account []byte                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
+	// Has a replica go on reading for half a second. A gateway does not pass it on.
+	WithLater     bool `protobuf:"varint,2,opt,name=with_later,json=withLater,proto3" json:"with_later,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -873,9 +875,18 @@ func (x *GetAccountRequest) GetAccount() []byte {
 	return nil
 }
 
+func (x *GetAccountRequest) GetWithLater() bool {
+	if x != nil {
+		return x.WithLater
+	}
+	return false
+}
+
 type GetAccountResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Balance       uint64                 `protobuf:"varint,1,opt,name=balance,proto3" json:"balance,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Balance uint64                 `protobuf:"varint,1,opt,name=balance,proto3" json:"balance,omitempty"`
+	// For with_later: up to 100 balances that the account went on to have.
+	Later         []uint64 `protobuf:"varint,2,rep,packed,name=later,proto3" json:"later,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -915,6 +926,13 @@ func (x *GetAccountResponse) GetBalance() uint64 {
 		return x.Balance
 	}
 	return 0
+}
+
+func (x *GetAccountResponse) GetLater() []uint64 {
+	if x != nil {
+		return x.Later
+	}
+	return nil
 }
 
 type GetOperatorRequest struct {
@@ -3056,11 +3074,14 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"\x04spec\x18\x01 \x01(\v2\x17.quorumglass.v1.JobSpecR\x04spec\"G\n" +
 	"\x10GetQuoteResponse\x12\x1b\n" +
 	"\tleast_fee\x18\x01 \x01(\x04R\bleastFee\x12\x16\n" +
-	"\x06charge\x18\x02 \x01(\x04R\x06charge\"-\n" +
+	"\x06charge\x18\x02 \x01(\x04R\x06charge\"L\n" +
 	"\x11GetAccountRequest\x12\x18\n" +
-	"\aaccount\x18\x01 \x01(\fR\aaccount\".\n" +
+	"\aaccount\x18\x01 \x01(\fR\aaccount\x12\x1d\n" +
+	"\n" +
+	"with_later\x18\x02 \x01(\bR\twithLater\"D\n" +
 	"\x12GetAccountResponse\x12\x18\n" +
-	"\abalance\x18\x01 \x01(\x04R\abalance\"g\n" +
+	"\abalance\x18\x01 \x01(\x04R\abalance\x12\x14\n" +
+	"\x05later\x18\x02 \x03(\x04R\x05later\"g\n" +
 	"\x12GetOperatorRequest\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\fR\bidentity\x12\x1d\n" +
 	"\n" +

@@ -21,7 +21,6 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [A replica waited 3 s at its gate for a peer that had just failed](gate-waits-for-a-failed-peer.md)
 - [A gateway that restarts waits 2 s for a replica that is cut off](restarted-gateway-waits-for-a-cut-replica.md)
 - [After an outage, a liar took every beat of a gateway](liar-takes-every-beat-after-an-outage.md)
-- [The balance of a busy account cannot be read](busy-balance-unavailable.md)
 - [Two limits on a receipt are missed by up to a fifth of a second](receipts-past-their-limits.md)
 - [The tally takes three or four round trips more than in version 2](tally-waits-for-the-boxes.md)
 - [A watch that had missed much could never resume through a gateway](long-catch-up-never-ends.md)
@@ -135,6 +134,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [Reads that failed for a whole start still cost the only sound copy](failed-reads-cost-the-snapshot.md)
 - [Honest gateways passed on one replica's false answers](false-answers-relayed.md)
 - [One gateway of two was believed about a balance](false-balance.md)
+- [The balance of a busy account could not be read](busy-balance-unavailable.md)
 - [A liar's false start of a snapshot cost an honest peer its turn](false-part-blames-a-peer.md)
 - [One gateway's quote emptied the organiser's account](false-quote.md)
 - [Through an honest gateway, one replica could still give a verifier a false total, or keep a result back](false-total-relayed.md)

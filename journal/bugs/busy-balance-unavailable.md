@@ -1,6 +1,4 @@
-# The balance of a busy account cannot be read
-
-**Open.**
+# The balance of a busy account could not be read
 
 **Showed.** On real processes, with 5 of 7 replicas at round trips of 0 to 120 ms. At 30 transfers a second from one account, `balance` took 10 s or failed as `Unavailable`. At 100 a second it always failed. No figure was wrong.
 
@@ -8,9 +6,14 @@
 
 **Cause.** A balance has no proof, so a gateway passes it on only if Q replicas give the same. Each reads at another moment.
 
-**Not mended.** The median of their answers would always be there, but a liar could then make it a sum that the account never held. That trades a wait for a wrong answer.
-The cure is to ask all for the balance at one revision, for which replicas would have to keep accounts' recent changes. That was not built.
+| Option | |
+|---|---|
+| The median of their answers | A liar could make it a sum that the account never held |
+| Ask all for the balance at one revision | Replicas would have to keep accounts' recent changes |
+| Once two have differed, ask each for the balances that it sees in half a second | **Chosen.** Q must still name the same one, each after its own barrier |
 
-**Cost.** None, since nothing has changed.
+**Cost.** Such a read has a replica look 100 times, and counts as ten more requests. Any other is as before.
 
-**Test.** `STRICT=1 go test ./internal/node/gateway -run TestBugTheBalanceOfABusy`, which is expected to fail.
+**Left.** Two gateways still give different balances. So the client takes 4.4 s, at 100 transfers a second on simulated time, and may label the figure as one gateway's word. It was not run again on real processes.
+
+**Test.** `TestTheBalanceOfAnAccountThatIsPaidAHundredTimesASecond` in `net/client`, on whole nodes. `TestBugTheBalanceOfABusyAccountCannotBeRead` in `gateway` passes too, now that its stand-in answers the new question.

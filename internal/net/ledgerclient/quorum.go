@@ -30,6 +30,12 @@ const (
 //
 // ask must make its calls through c, with the context that it is given.
 func Agreed[T any, K comparable](ctx context.Context, c *Client, ask func(context.Context) (T, error), key func(T) K) (T, error) {
+	value, _, err := agreedOnAny(ctx, c, ask, func(value T) []K { return []K{key(value)} })
+	return value, err
+}
+
+// agreedOnAny is [Agreed] for answers that have several keys. It also returns the one that Q share.
+func agreedOnAny[T any, K comparable](ctx context.Context, c *Client, ask func(context.Context) (T, error), keys func(T) []K) (none T, noKey K, _ error) {
 	type reply struct {
 		replica int
 		value   T
@@ -55,21 +61,22 @@ func Agreed[T any, K comparable](ctx context.Context, c *Client, ask func(contex
 			askEach(heard.idle)
 			heard.idle, again, pause = nil, nil, 2*pause
 		case r := <-replies:
-			o := opinion[K]{refusal: api.ReasonOf(r.err)}
+			said := []K{noKey}
 			if r.err == nil {
-				o.key = key(r.value)
+				said = keys(r.value)
 			}
-			heard.add(r.replica, o, r.err)
-			if heard.most == c.quorum {
-				return r.value, r.err
+			for _, key := range said {
+				if heard.add(r.replica, opinion[K]{key, api.ReasonOf(r.err)}, r.err); heard.most == c.quorum {
+					return r.value, key, r.err
+				}
 			}
+			heard.answered[r.replica], heard.idle = true, append(heard.idle, r.replica)
 			if again == nil && len(heard.answered) >= c.quorum {
 				again = time.After(pause)
 			}
 		}
 	}
-	var none T
-	return none, api.Refuse(api.Reason_REASON_UNAVAILABLE, "fewer than %d replicas gave the same answer", c.quorum)
+	return none, noKey, api.Refuse(api.Reason_REASON_UNAVAILABLE, "fewer than %d replicas gave the same answer", c.quorum)
 }
 
 // An opinion is the key of an answer, or the reason for a refusal.
@@ -94,7 +101,6 @@ func newOpinions[K comparable]() *opinions[K] {
 
 // add takes a replica's reply. An error that may pass is no opinion.
 func (all *opinions[K]) add(replica int, o opinion[K], err error) {
-	all.answered[replica], all.idle = true, append(all.idle, replica)
 	mayPass := err != nil && (o.refusal.Retryable() || o.refusal == api.Reason_REASON_UNSPECIFIED)
 	if mayPass || slices.Contains(all.holders[o], replica) {
 		return

@@ -17,6 +17,9 @@ import (
 	"github.com/quorumglass/quorumglass/api/apiconnect"
 )
 
+// MaxLaterBalances bounds [api.GetAccountResponse.Later].
+const MaxLaterBalances = 100
+
 // MaxMessageSize bounds every message. The largest is a full batch of ballots.
 const MaxMessageSize = 8 << 20
 

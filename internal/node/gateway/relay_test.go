@@ -19,7 +19,6 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/api/apiconnect"
-	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 	"github.com/quorumglass/quorumglass/internal/net/transport"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
@@ -219,18 +218,37 @@ type payee struct {
 	balance *atomic.Uint64
 }
 
-func (s payee) GetAccount(context.Context, *api.GetAccountRequest) (*api.GetAccountResponse, error) {
-	return &api.GetAccountResponse{Balance: s.balance.Add(1)}, nil
+func (s payee) GetAccount(_ context.Context, request *api.GetAccountRequest) (*api.GetAccountResponse, error) {
+	response := &api.GetAccountResponse{Balance: s.balance.Add(1)}
+	for next := response.Balance + 1; request.WithLater && len(response.Later) < 10; next++ {
+		response.Later = append(response.Later, next)
+	}
+	return response, nil
 }
 
 func TestBugTheBalanceOfABusyAccountCannotBeRead(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
 	_, handler := apiconnect.NewLedgerServiceHandler(payee{balance: new(atomic.Uint64)}, rpc.HandlerOptions())
 	public := apiconnect.NewLedgerServiceClient(http.DefaultClient, publicURL(t, history.at(standIns(t, 2, handler, handler, handler))), rpc.ClientOptions())
 	if _, err := public.GetAccount(t.Context(), new(api.GetAccountRequest)); err != nil {
 		t.Errorf("every replica answered truly, and the gateway says %v", err)
+	}
+}
+
+// A repeater says the same false balance over and over.
+type repeater struct{ bookkeeper }
+
+func (repeater) GetAccount(context.Context, *api.GetAccountRequest) (*api.GetAccountResponse, error) {
+	return &api.GetAccountResponse{Balance: 99, Later: []uint64{99, 99, 7, 99}}, nil
+}
+
+func TestALiarsLaterBalancesCountOnceAndAreNotPassedOn(t *testing.T) {
+	_, liar := apiconnect.NewLedgerServiceHandler(repeater{}, rpc.HandlerOptions())
+	_, honest := apiconnect.NewLedgerServiceHandler(bookkeeper{number: 7}, rpc.HandlerOptions())
+	public := apiconnect.NewLedgerServiceClient(http.DefaultClient, publicURL(t, history.at(standIns(t, 2, liar, honest, honest))), rpc.ClientOptions())
+	for range 6 {
+		if account, err := public.GetAccount(t.Context(), &api.GetAccountRequest{WithLater: true}); account.GetBalance() != 7 || len(account.GetLater()) > 0 {
+			t.Errorf("got %v, %v", account, err)
+		}
 	}
 }
 
