@@ -48,11 +48,11 @@ func TestAGatewayIsNamedByItsKeyAndURL(t *testing.T) {
 }
 
 // A node does not start on a settings file that names what it does not know.
-func TestNodesTakeEverySettingOfVersion2(t *testing.T) {
+func TestNodesTakeEverySettingOfVersion2sManual(t *testing.T) {
 	for node, own := range map[string]string{
 		"ledger":   "advertise bar data listen log-mib scrub-rest",
 		"gateway":  "advertise client-header line listen listen-members rate tls-cert tls-key",
-		"operator": "backup-delay data direct-to-gateways epoch repair-every spare-delay stake",
+		"operator": "backup-delay data epoch repair-every spare-delay stake",
 	} {
 		cmd, _, _ := newRoot().Find([]string{node})
 		for name := range strings.FieldsSeq(own + " admin genesis keys ledgers log-format log-level proxy") {
