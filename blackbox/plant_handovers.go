@@ -49,13 +49,13 @@ var handoverLies = []lie{
 		h.Spans, h.Handovers[0].Sent = nil, p.Close-200
 		p.Job.Sealed.Troubles = []*api.Trouble{{Url: p.Job.Requested.Gateways[0].Url, Absent: true}}
 	}},
-	{"a gateway blamed for a leaver's end", "warns of", func(h *History, p *Poll, c *Cast, t *Transfer) {
-		p = outlastLeaver(h)
+	{"a gateway blamed for a leaver's end", "warns of", func(h *History, _ *Poll, c *Cast, t *Transfer) {
+		p := outlastLeaver(h)
 		p.Job.Sealed.Troubles = []*api.Trouble{{Url: p.Job.Requested.Gateways[0].Url, Absent: true}}
 	}},
 	{"a poll cut short by a leaver's end", "cut short with no fault", func(h *History, p *Poll, c *Cast, t *Transfer) { outlastLeaver(h).Job.Sealed.CutShort = true }},
-	{"a leaver's end called an outage", "wrong reason", func(h *History, p *Poll, c *Cast, t *Transfer) {
-		p = outlastLeaver(h)
+	{"a leaver's end called an outage", "wrong reason", func(h *History, _ *Poll, c *Cast, t *Transfer) {
+		p := outlastLeaver(h)
 		p.Job.Stage, p.Job.Final.Failure, p.Job.Final.TimeMs = api.Stage_STAGE_FAILED, api.Failure_FAILURE_LEDGER_UNAVAILABLE, p.Close+p.DecWin
 	}},
 	{"a refusal signed by retired keys", "era that had ended", func(h *History, p *Poll, c *Cast, t *Transfer) {
