@@ -152,6 +152,7 @@ before this repository and is not in it.
 | [old-path-tests-clients](old-path-tests-clients.md) | what became of the clients' tests of the old ballot path |
 | [eras-review](eras-review.md) | what a review of eras, resets and handovers found |
 | [nodes-review](nodes-review.md) | a review of the fences, the seal and dropped history: what broke, what held, and what was not read |
+| [review-of-the-last-changes](review-of-the-last-changes.md) | the same for the last changes to the nodes |
 | [following-eras](following-eras.md) | how nodes, clients and audits move to a later era |
 | [bugs](bugs.md) | a line for each bug that testing found |
 | [bugs/](bugs/README.md) | a file for each bug of version 2, and the reviews of their fixes |

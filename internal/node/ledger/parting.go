@@ -23,6 +23,8 @@ type parting struct {
 	passage atomic.Pointer[eras.Passage]
 }
 
+func (p *parting) begun() bool { return p.passage.Load() != nil }
+
 // recordsFor returns nil except to the next era's replicas. Others take a record to mean that its giver has entered.
 func (p *parting) recordsFor(caller ed25519.PublicKey) []*api.LogProof {
 	if passage := p.passage.Load(); passage != nil && passage.To.Network.Roster().Seat(caller) >= 0 {

@@ -13,6 +13,7 @@ import (
 
 // A replica is quiet while its log awaits one command: that which begins edition 3, or the charter of
 // a loss. It serves no client, and as leader it stamps nothing else. So ledger time stands still, and no deadline fires.
+// It also stands still during a [parting].
 
 // awaited says why the replica is quiet, and returns nil if it is not.
 func (n *node) awaited() error {
@@ -27,6 +28,9 @@ func (n *node) awaited() error {
 
 // mayStamp is [replica.Config.MayStamp].
 func (n *node) mayStamp(data []byte) bool {
+	if n.parting.begun() {
+		return false // it takes no beats, so the log must show an outage, or the gateways' runs would lapse
+	}
 	if !n.awaitsLoss() {
 		return n.awaited() == nil || n.beginsEdition3(data)
 	}

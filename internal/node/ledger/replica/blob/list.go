@@ -23,7 +23,7 @@ type listForm struct {
 	size int
 }
 
-// Replicas of version 2, which are peers during an upgrade, know only the list with no dates.
+// Replicas of version 2 know only the list with no dates. One that is upgraded late must not keep Q others at their gates.
 var datedList, bareList = listForm{"dated-blobs", listedSize}, listForm{"blobs", len(Hash{})}
 
 func (f listForm) write(w io.Writer, blob listed) error {
