@@ -12,3 +12,37 @@ It needs over 1,000 cores, and 316 core-hours were left. That is one whole run a
 4. **Does `nation` pass?**
 
 The toy profile looked like a cheap way to load the log in full. On one machine its ballot still cost the nodes 6.4 ms, so that was dropped.
+
+## Rehearsals
+
+Machines had eight cores, the most that a cluster gives, and were 80 ms apart. There were four keepers, of whom three sign. Each figure is from one run.
+None was run to its end or checked: rates are one voters' machine's, times their number.
+
+| | First | Second | Third |
+|---|---|---|---|
+| Load | 10,000 a second into one poll, for 45 s | 600 polls, and 11 s without the ledger | both, and a keeper killed |
+| Gateways; shards; cores in all | 8; 1; 248 | 36; 14; 248 | 36; 14; 440 |
+| Build | 45faed55, with the mend of pauses | the same | that, with the mend of reads, and rounds of 200 ms |
+| Outcome | **a collapse** | **never began** | **469 of 601 polls got no key** |
+| Core-hours | 12 | 11 | 34 |
+
+**The first** took 5,400 a second at best, and then about 200, with every machine partly idle. That was [a fault in the gateway](bugs/turns-to-read-leave-processors-idle.md), and is mended.
+A box also spent 0.7 of a core, in one goroutine, on writing 150 MB a second. We take that for a fresh virtual machine's first touch of each page. Later runs dropped full segments from the page cache, and then 220 MB took 0.4.
+
+**The second** was our mistake. We gave it 25 s to come up, funding 600 polls took longer, and we did not look until its end. Coming up takes 36 s.
+
+**The third** had all 500 operators on one machine, which ran out of processors and then of its 32 GB. That too was our mistake. The large poll had its key, so it still answered most of the questions:
+
+- **A shard of eight-core boxes takes about 6,500 a second.** With a keeper down, a box used 4.5 cores, or 0.69 ms a ballot, and its machine's tunnel 1.5. Over half of the box's time was checking, and no function had over 13%.
+  A poll lies in one shard, so 10,000 a second needs larger machines than these.
+- **The overload cost only time.** Receipts stayed near 8,000 a second, in all polls, while over 150,000 voters waited, at about four gateways each.
+- **The mend of [the day's collapse](the-day-on-shards.md) held.** With that crowd waiting, all replicas were paused for 11 s. Within 5 s of their return, receipts were at their old rate. But only 1,500 new voters came each second by then.
+- The leader's machine was a third busy, at 700 bundles a second with 92 followers.
+- Before the spike, at up to 2,000 a second, receipts took 0.57 s, with a p99 of 0.8. The day's took 0.78 and 1.17, with rounds of 400 ms.
+
+**Rounds of 200 ms were not kept** for over eight shards. They would double `nation`'s bundles, to over 2,000 a second, and the killed keeper has 30 s to get level before the leader dies. The large poll would miss the p99 either way.
+
+## Power cuts again
+
+`outages` ran once with f86a2690, on the same machines and with the same faults as when it failed, for 6 core-hours. **It passed.** The second wave's last seal came after 6.9 s of the 7.5, and all but 34 of its voters had their receipts within 5.5 s.
+The hosts took 8.5% of the time, against 25% before, but the crowd was served no faster: it was gone at 63 s in both.
