@@ -13,6 +13,9 @@ const (
 	// for each, are being fetched at once. From afar a poll takes a second, and
 	// hundreds must fit between their anchors and their close.
 	maxPreparing = 48
+	// maxOverdue bounds the closed polls that are asked for in vain in each recheckAfterClose.
+	// If thousands are late it is because the network is busy, and to ask for them all would keep it so.
+	maxOverdue = 32
 	// observerStreams is how many gateways send the same watch. Noticing that
 	// the only one had paused would take longer than a tally does.
 	observerStreams = 2
@@ -25,6 +28,7 @@ type Observer struct {
 	client    *Client
 	stop      context.CancelFunc
 	preparing chan struct{}
+	overdue   chan struct{}
 
 	mu      sync.Mutex
 	waiters map[uint64]map[*waiter]bool
@@ -47,6 +51,7 @@ func (c *Client) NewObserver() *Observer {
 		client:    c,
 		stop:      stop,
 		preparing: make(chan struct{}, maxPreparing),
+		overdue:   make(chan struct{}, maxOverdue),
 		waiters:   map[uint64]map[*waiter]bool{},
 	}
 	// Each stream has gateways of its own, or one failure would bring them together for good.
