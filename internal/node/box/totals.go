@@ -4,9 +4,11 @@ import (
 	"context"
 	"runtime"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/quorumglass/quorumglass/internal/node/box/line"
 	"github.com/quorumglass/quorumglass/internal/node/box/store"
 )
 
@@ -24,12 +26,15 @@ type totals struct {
 	// putOff has, for each poll that found no room for its sums, the rows at which it tries again.
 	putOff   map[uint64]uint64
 	sumBytes int64
+	line     *line.Line
+	// recall is set while polls wait in the line.
+	recall *time.Timer
 }
 
 func newTotals(life context.Context, o *opening) *totals {
 	processors := int64(runtime.NumCPU())
 	return &totals{
-		o: o, life: life, tallies: map[uint64]*tally{}, putOff: map[uint64]uint64{},
+		o: o, life: life, tallies: map[uint64]*tally{}, putOff: map[uint64]uint64{}, line: line.New(o.tunables.Decrypting),
 		sealed: semaphore.NewWeighted(processors), early: semaphore.NewWeighted((processors + 1) / 2),
 	}
 }
@@ -40,6 +45,13 @@ func (all *totals) note(jobs []uint64) {
 	defer all.mu.Unlock()
 	for _, job := range jobs {
 		poll, open := all.o.store.Poll(job)
+		if !open {
+			all.line.End(job)
+		} else if poll.Stage == store.Sealed {
+			// A box that has just started may not know the record, and then does not hold the poll back.
+			record := all.o.follower.Known(job)
+			all.line.Join(job, time.UnixMilli(record.GetSealed().GetTimeMs()), time.UnixMilli(record.EndsMs()))
+		}
 		switch t := all.tallies[job]; {
 		case !open || poll.Stage == store.Totalled:
 			if delete(all.putOff, job); t != nil {
@@ -51,6 +63,29 @@ func (all *totals) note(jobs []uint64) {
 			all.begin(job)
 		}
 	}
+	all.call()
+}
+
+// call wakes the tallies whose turn has come.
+func (all *totals) call() {
+	called, wake := all.line.Call(time.Now())
+	for _, job := range called {
+		if t := all.tallies[job]; t != nil {
+			t.wake()
+		}
+	}
+	if all.recall != nil {
+		all.recall.Stop()
+	}
+	if all.recall = nil; !wake.IsZero() && all.life.Err() == nil {
+		all.recall = time.AfterFunc(time.Until(wake), func() { all.note(nil) })
+	}
+}
+
+func (all *totals) called(job uint64) bool {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	return all.line.Called(job)
 }
 
 func (all *totals) begin(job uint64) {

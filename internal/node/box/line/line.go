@@ -1,0 +1,88 @@
+// Package line decides when a box offers the total of each sealed poll. It has no I/O, clock or goroutine.
+//
+// A total sets a whole committee to work, and starts the delays after which spares, backups and
+// retries add to that work. If thousands are committed together, the polls advance together, all
+// those delays run out, and every poll is late. So only so many polls are between their total and their
+// end at once. The rest wait here, where they cost nothing, and the rules do not count the time against their members.
+//
+// A shard's boxes read the same log, so they call the same polls without speaking to each other.
+package line
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+)
+
+// Patience is how long polls may keep others waiting while none ends. They then lack members, and not processors.
+const Patience = 5 * time.Second
+
+// A Line is for one goroutine at a time.
+type Line struct {
+	places int
+	// polls has all that have joined and not ended.
+	polls map[uint64]*poll
+	// waiting is by deadline, and may have polls that have ended.
+	waiting []*poll
+	// inside has the polls that hold a place, and when each was called.
+	inside map[uint64]time.Time
+	// moved is when a place was last taken.
+	moved time.Time
+}
+
+type poll struct {
+	id       uint64
+	deadline time.Time
+	called   bool
+}
+
+// New returns a line with places for so many polls.
+func New(places int) *Line {
+	return &Line{places: places, polls: map[uint64]*poll{}, inside: map[uint64]time.Time{}}
+}
+
+// Join adds a sealed poll, unless it has joined already. One that has no time to wait is called at once.
+func (l *Line) Join(id uint64, sealed, deadline time.Time) {
+	if l.polls[id] != nil {
+		return
+	}
+	p := &poll{id: id, deadline: deadline, called: deadline.Sub(sealed) < 2*Patience}
+	if l.polls[id] = p; p.called {
+		return
+	}
+	at, _ := slices.BinarySearchFunc(l.waiting, p, func(a, b *poll) int {
+		return cmp.Or(a.deadline.Compare(b.deadline), cmp.Compare(a.id, b.id))
+	})
+	l.waiting = slices.Insert(l.waiting, at, p)
+}
+
+// End forgets a poll that is final. Those that it has far overtaken are stuck, and give up their places too.
+func (l *Line) End(id uint64) {
+	delete(l.polls, id)
+	if called, ok := l.inside[id]; ok {
+		maps.DeleteFunc(l.inside, func(other uint64, at time.Time) bool { return other == id || called.Sub(at) >= Patience })
+	}
+}
+
+// Call returns the polls whose turn has come, and when to call again if nothing happens. That is zero if none waits.
+func (l *Line) Call(now time.Time) (called []uint64, wake time.Time) {
+	if now.Sub(l.moved) >= Patience {
+		clear(l.inside)
+	}
+	for ; len(l.waiting) > 0; l.waiting = l.waiting[1:] {
+		p := l.waiting[0]
+		if l.polls[p.id] != p {
+			continue
+		}
+		if len(l.inside) >= l.places {
+			return called, l.moved.Add(Patience)
+		}
+		p.called, l.inside[p.id], l.moved = true, now, now
+		called = append(called, p.id)
+	}
+	return called, time.Time{}
+}
+
+// Called reports whether a poll's total may be offered.
+func (l *Line) Called(id uint64) bool { return l.polls[id] != nil && l.polls[id].called }
