@@ -82,7 +82,7 @@ func (s *Seat) keyLingers() bool {
 }
 
 func (s *Seat) whilePublishing() Kind {
-	delay := time.Duration(publishingRank(s.heard.GetShares(), s.member)) * s.backupDelay()
+	delay := s.publishingDelay(publishingRank(s.heard.GetShares(), s.member))
 	if !s.reached(s.round.began.Add(delay)) {
 		return 0
 	}
