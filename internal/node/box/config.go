@@ -71,7 +71,7 @@ type Tunables struct {
 	// SumBytes bounds those sums. Half of it is kept for polls of LargePoll rows, which gain most.
 	AddAfter, LargePoll uint64
 	SumBytes            int64
-	// Decrypting is how many polls may be between their total and their end. See package line.
+	// Decrypting is how many polls of a rush may at first be between their total and their end. See package line.
 	Decrypting int
 }
 
@@ -82,6 +82,6 @@ func Defaults() *Tunables {
 		Rejoin: 50 * time.Millisecond, TidyEvery: 5 * time.Second, ScrubRest: 24 * time.Hour, ScrubRate: 32 << 20,
 		SegmentBytes: 256 << 20, SegmentAge: 10 * time.Minute, OldRest: time.Hour,
 		Quota: 1 << 30, OwnQuota: 128 << 20, MostReserve: 16 << 30,
-		AddAfter: 64, LargePoll: 1024, SumBytes: 256 << 20, Decrypting: min(max(16*runtime.NumCPU(), 64), 320),
+		AddAfter: 64, LargePoll: 1024, SumBytes: 256 << 20, Decrypting: min(max(16*runtime.NumCPU(), 100), 320),
 	}
 }

@@ -46,7 +46,7 @@ func (all *totals) note(jobs []uint64) {
 	for _, job := range jobs {
 		poll, open := all.o.store.Poll(job)
 		if !open {
-			all.line.End(job)
+			all.line.End(job, time.Now())
 		} else if poll.Stage == store.Sealed {
 			// A box that has just started may not know the record, and then does not hold the poll back.
 			record := all.o.follower.Known(job)
@@ -68,7 +68,7 @@ func (all *totals) note(jobs []uint64) {
 
 // call wakes the tallies whose turn has come.
 func (all *totals) call() {
-	called, wake := all.line.Call(time.Now())
+	called, wake := all.line.Call(time.Now(), all.o.ledger.Pool.Swamped())
 	for _, job := range called {
 		if t := all.tallies[job]; t != nil {
 			t.wake()

@@ -15,19 +15,29 @@ import (
 	"time"
 )
 
-// Patience is how long polls may keep others waiting while none ends. They then lack members, and not processors.
-const Patience = 5 * time.Second
+const (
+	// Patience is how long polls may keep others waiting while none ends. They then lack members, and not processors.
+	Patience = 5 * time.Second
+	// swampedPatience takes its place while the ledger says that it cannot keep up.
+	swampedPatience = 3 * Patience
+
+	// The places double with each round of polls that end within brisk of their call, and halve with
+	// each that does not. That is more than distance takes, and less than spares wait.
+	brisk                   = 2 * time.Second
+	leastPlaces, mostPlaces = 100, 1024
+)
 
 // A Line is for one goroutine at a time.
 type Line struct {
-	places int
+	// places begins at first for each rush.
+	first, places float64
 	// polls has all that have joined and not ended.
 	polls map[uint64]*poll
 	// waiting is by deadline, and may have polls that have ended.
 	waiting []*poll
 	// inside has the polls that hold a place, and when each was called.
 	inside map[uint64]time.Time
-	// moved is when a place was last taken.
+	// moved is when a place was last taken, or left by a poll that ended.
 	moved time.Time
 }
 
@@ -37,15 +47,18 @@ type poll struct {
 	called   bool
 }
 
-// New returns a line with places for so many polls.
+// New returns a line that at first has places for so many polls.
 func New(places int) *Line {
-	return &Line{places: places, polls: map[uint64]*poll{}, inside: map[uint64]time.Time{}}
+	return &Line{first: float64(places), polls: map[uint64]*poll{}, inside: map[uint64]time.Time{}}
 }
 
 // Join adds a sealed poll, unless it has joined already. One that has no time to wait is called at once.
 func (l *Line) Join(id uint64, sealed, deadline time.Time) {
 	if l.polls[id] != nil {
 		return
+	}
+	if len(l.waiting)+len(l.inside) == 0 {
+		l.places = l.first
 	}
 	p := &poll{id: id, deadline: deadline, called: deadline.Sub(sealed) < 2*Patience}
 	if l.polls[id] = p; p.called {
@@ -58,16 +71,29 @@ func (l *Line) Join(id uint64, sealed, deadline time.Time) {
 }
 
 // End forgets a poll that is final. Those that it has far overtaken are stuck, and give up their places too.
-func (l *Line) End(id uint64) {
+func (l *Line) End(id uint64, now time.Time) {
 	delete(l.polls, id)
-	if called, ok := l.inside[id]; ok {
-		maps.DeleteFunc(l.inside, func(other uint64, at time.Time) bool { return other == id || called.Sub(at) >= Patience })
+	called, ok := l.inside[id]
+	if !ok {
+		return
+	}
+	maps.DeleteFunc(l.inside, func(other uint64, at time.Time) bool { return other == id || called.Sub(at) >= Patience })
+	switch l.moved = now; {
+	case len(l.waiting) == 0: // so the places are not what sets the pace
+	case now.Sub(called) < brisk:
+		l.places = min(l.places+1, mostPlaces)
+	default:
+		l.places = max(l.places-0.5, min(leastPlaces, l.first))
 	}
 }
 
 // Call returns the polls whose turn has come, and when to call again if nothing happens. That is zero if none waits.
-func (l *Line) Call(now time.Time) (called []uint64, wake time.Time) {
-	if now.Sub(l.moved) >= Patience {
+func (l *Line) Call(now time.Time, swamped bool) (called []uint64, wake time.Time) {
+	patience := Patience
+	if swamped {
+		patience = swampedPatience
+	}
+	if now.Sub(l.moved) >= patience {
 		clear(l.inside)
 	}
 	for ; len(l.waiting) > 0; l.waiting = l.waiting[1:] {
@@ -75,8 +101,8 @@ func (l *Line) Call(now time.Time) (called []uint64, wake time.Time) {
 		if l.polls[p.id] != p {
 			continue
 		}
-		if len(l.inside) >= l.places {
-			return called, l.moved.Add(Patience)
+		if len(l.inside) >= int(l.places) {
+			return called, l.moved.Add(patience)
 		}
 		p.called, l.inside[p.id], l.moved = true, now, now
 		called = append(called, p.id)
