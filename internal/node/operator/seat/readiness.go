@@ -9,6 +9,9 @@ import (
 // noteDoublings bounds the pause between notes that have not freed a key, at some hours.
 const noteDoublings = 10
 
+// preparingPause is the least for which a swamped ledger puts off the preparing of a share.
+const preparingPause = 5 * time.Second
+
 // A readiness is what a member of a poll of version 3 remembers between the key and the total.
 type readiness struct {
 	// at is when to prepare a share for the present close, or zero if that is not settled yet.
@@ -47,7 +50,14 @@ func (s *Seat) shouldBePrepared() bool {
 		lead := records.PreparingLead(s.proved)
 		r.at = s.deadline().Add(s.upTo(lead*3/4) - lead)
 	}
-	return workingRank(s.proved, s.heard, s.member) < s.firstToGo() && s.reached(r.at)
+	if workingRank(s.proved, s.heard, s.member) >= s.firstToGo() {
+		return false
+	}
+	// A swamped ledger gains nothing from a quick share, and voters may need the same processors first.
+	if !r.begun && s.reached(r.at) && s.swamped() {
+		r.at = s.now.Add(preparingPause + s.upTo(preparingPause))
+	}
+	return s.reached(r.at)
 }
 
 // planToNoteAgain allows for a replica that drops a note, and so keeps the epoch key on the
