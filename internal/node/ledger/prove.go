@@ -11,8 +11,8 @@ import (
 	"github.com/quorumglass/quorumglass/internal/node/ledger/state"
 )
 
-// jobProofBudget holds the proofs of a rush's jobs, at a few kilobytes each.
-const jobProofBudget = 8 << 20
+// jobProofBudget holds the proofs of 3,000 jobs that close together, at several kilobytes each.
+const jobProofBudget = 32 << 20
 
 var errNotCosigned = api.Refuse(api.Reason_REASON_UNAVAILABLE, "too few replicas have signed the log")
 

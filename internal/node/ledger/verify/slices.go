@@ -132,16 +132,26 @@ func (v *Verifier) summed(ctx context.Context, job *api.Job) (*summed, error) {
 }
 
 func (v *Verifier) sum(ctx context.Context, job *api.Job, jobContext *bfv.Job) (sum *summed, size int, err error) {
-	dealings, err := v.readDealings(ctx, job)
-	if err != nil {
-		return nil, 0, err
-	}
 	sum = new(summed)
-	sum.slices, err = jobContext.Params().SumSlices(dealings)
+	if sum.slices = v.spill.get(job.Id); sum.slices == nil {
+		sum.slices, err = v.addDealings(ctx, job, jobContext.Params())
+	}
 	if err == nil && !job.Stage.Final() {
 		sum.verifiers, err = v.shareVerifiers(ctx, job, jobContext, sum.slices)
 	}
 	return sum, sum.size(), err
+}
+
+func (v *Verifier) addDealings(ctx context.Context, job *api.Job, params *bfv.Params) ([][]byte, error) {
+	dealings, err := v.readDealings(ctx, job)
+	if err != nil {
+		return nil, err
+	}
+	slices, err := params.SumSlices(dealings)
+	if err == nil && !job.Stage.Final() && v.slices.Bytes() > sliceBudget/2 {
+		v.spill.put(job.Id, slices)
+	}
+	return slices, err
 }
 
 func (v *Verifier) readDealings(ctx context.Context, job *api.Job) ([][]byte, error) {

@@ -53,6 +53,7 @@ type Verifier struct {
 	slices   *cache.Cache[uint64, *summed]
 	anchors  *cache.Cache[seat, *bfv.ShareVerifier]
 	totals   *cache.Cache[uint64, *bfv.Total]
+	spill    spill
 }
 
 type seat struct {
@@ -60,8 +61,8 @@ type seat struct {
 	member int
 }
 
-// New returns a verifier with empty caches.
-func New(network records.Network, pool *sched.Scheduler, blob BlobReader) *Verifier {
+// New returns a verifier with empty caches. It may keep a file with no name in dir, until it is closed.
+func New(network records.Network, pool *sched.Scheduler, blob BlobReader, dir string) *Verifier {
 	return &Verifier{
 		network:  network,
 		pool:     pool,
@@ -72,8 +73,12 @@ func New(network records.Network, pool *sched.Scheduler, blob BlobReader) *Verif
 		slices:   cache.New[uint64, *summed](sliceBudget),
 		anchors:  cache.New[seat, *bfv.ShareVerifier](anchorBudget),
 		totals:   cache.New[uint64, *bfv.Total](totalBudget),
+		spill:    spill{dir: dir},
 	}
 }
+
+// Close gives back what the verifier has on the disk.
+func (v *Verifier) Close() { v.spill.keepOnly(func(uint64) bool { return false }) }
 
 // DropIdle frees what has not been used for some minutes.
 func (v *Verifier) DropIdle() {
@@ -91,6 +96,7 @@ func (v *Verifier) DropEnded(isOpen func(job uint64) bool, linger time.Duration)
 	v.contexts.DropUnneeded(linger, isOpen)
 	v.slices.DropUnneeded(linger, isOpen)
 	v.totals.DropUnneeded(linger, isOpen)
+	v.spill.keepOnly(isOpen)
 	v.anchors.DropUnneeded(linger, func(s seat) bool { return isOpen(s.job) })
 }
 
