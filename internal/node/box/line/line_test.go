@@ -1,0 +1,99 @@
+package line
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+var noon = time.Date(2027, 1, 1, 12, 0, 0, 0, time.UTC)
+
+func lineOf(places, polls int) *Line {
+	l := New(places)
+	for id := polls; id > 0; id-- {
+		l.Join(uint64(id), noon, noon.Add(time.Minute))
+	}
+	return l
+}
+
+func expect(t *testing.T, l *Line, after time.Duration, swamped bool, want ...uint64) (wake time.Time) {
+	t.Helper()
+	called, wake := l.Call(noon.Add(after), swamped)
+	if !slices.Equal(called, want) {
+		t.Fatalf("after %v it called %v, and not %v", after, called, want)
+	}
+	return wake
+}
+
+func TestPollsAreCalledByDeadline(t *testing.T) {
+	l := lineOf(2, 5)
+	l.Join(6, noon, noon.Add(30*time.Second))
+	l.Join(7, noon, noon.Add(5*time.Second))
+	expect(t, l, 0, false, 6, 1)
+	if !l.Called(7) || l.Called(2) {
+		t.Error("only a poll with no time to wait goes without a place")
+	}
+	l.Join(1, noon, noon.Add(time.Minute))
+	l.End(2, noon) // the other boxes were ahead
+	expect(t, l, 0, false)
+	l.End(6, noon.Add(time.Second))
+	expect(t, l, time.Second, false, 3, 4)
+}
+
+func TestPollsThatAreStuckGiveUpTheirPlaces(t *testing.T) {
+	l := lineOf(2, 9)
+	if wake := expect(t, l, 0, false, 1, 2); wake != noon.Add(Patience) {
+		t.Errorf("it would wake at %v", wake)
+	}
+	expect(t, l, Patience, true)
+	expect(t, l, swampedPatience, true, 3, 4)
+	expect(t, l, swampedPatience+Patience, false, 5, 6)
+
+	l = lineOf(2, 9)
+	expect(t, l, 0, false, 1, 2)
+	for i, want := range [][]uint64{{3}, {4}, {5, 6}} { // poll 1 never ends
+		after := time.Duration(i+1) * 3 * time.Second
+		l.End(uint64(i+2), noon.Add(after))
+		expect(t, l, after, false, want...)
+	}
+}
+
+// drain counts the polls that end in some time. Those that are called share processors that can end so many a
+// second, and none ends sooner than distance allows.
+func drain(l *Line, perSecond float64, distance, within time.Duration) (ended int) {
+	const tick = 10 * time.Millisecond
+	type work struct {
+		id     uint64
+		called time.Time
+		done   float64
+	}
+	var under []*work
+	for now := noon; now.Sub(noon) < within; now = now.Add(tick) {
+		called, _ := l.Call(now, true)
+		for _, id := range called {
+			under = append(under, &work{id: id, called: now})
+		}
+		part := perSecond * tick.Seconds() / float64(len(under))
+		under = slices.DeleteFunc(under, func(w *work) bool {
+			if w.done += part; w.done < 1 || now.Sub(w.called) < distance {
+				return false
+			}
+			l.End(w.id, now)
+			ended++
+			return true
+		})
+	}
+	return ended
+}
+
+func TestProcessorsThatFallShortEndAsManyPollsAsTheyCan(t *testing.T) {
+	if ended := drain(lineOf(320, 3000), 30, 0, time.Minute); ended < 1700 {
+		t.Errorf("%d polls ended, and there was time for 1,800", ended)
+	}
+}
+
+func TestDistanceAloneCostsOnlyAFewRounds(t *testing.T) {
+	if ended := drain(lineOf(100, 3000), 1e6, time.Second, 7*time.Second); ended != 3000 {
+		t.Errorf("%d of 3,000 polls ended", ended)
+	}
+}

@@ -1,0 +1,49 @@
+package box_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/lab/bubble"
+	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/node/box"
+)
+
+// sealTwo has two polls close together, at boxes that have a place for one.
+func sealTwo(t *testing.T, test func(t *testing.T, n *bubble.Network, first, second *bubble.Poll)) {
+	config := bubble.Config{Replicas: 3, Box: func(_ *bubble.Node, c *box.Config) {
+		if c.Tunables == nil {
+			c.Tunables = box.Defaults()
+		}
+		c.Tunables.Decrypting = 1
+	}}
+	bubble.Run(t, config, func(t *testing.T, n *bubble.Network) {
+		early, late := n.Spec(30*time.Second), n.Spec(30*time.Second)
+		first, second := n.Request(early), n.Request(late)
+		must(first.Vote(1, client.Answer{0}))
+		must(second.Vote(1, client.Answer{0}))
+		test(t, n, first, second)
+	})
+}
+
+func TestATotalWaitsForAPlace(t *testing.T) {
+	sealTwo(t, func(t *testing.T, _ *bubble.Network, first, second *bubble.Poll) {
+		ended, totalled := first.Result().Job.Final.TimeMs, second.Result().Job.Closed.TimeMs
+		if wait := totalled - ended; wait < 0 || wait > 2000 {
+			t.Errorf("the second total came %d ms after the first poll's end", wait)
+		}
+	})
+}
+
+func TestAPollWithoutMembersKeepsNoOtherWaitingForLong(t *testing.T) {
+	sealTwo(t, func(t *testing.T, n *bubble.Network, _, second *bubble.Poll) {
+		for _, operator := range n.Operators {
+			operator.Stop()
+		}
+		job := n.AwaitStage(second.ID, api.Stage_STAGE_DECRYPTING)
+		if job.Closed == nil || job.Closed.TimeMs-job.Sealed.TimeMs > 8000 {
+			t.Errorf("it was sealed at %d, and had its total at %d", job.Sealed.TimeMs, job.Closed.GetTimeMs())
+		}
+	})
+}

@@ -1,0 +1,43 @@
+package verify
+
+import (
+	"os"
+	"path/filepath"
+	"reflect"
+	"testing"
+)
+
+func TestASpillGivesBackWhatWasPutOrNothing(t *testing.T) {
+	s := &spill{dir: t.TempDir()}
+	one, two, three := [][]byte{{1, 2}, {3, 4}}, [][]byte{{5}, {6}, {7}}, [][]byte{{8}, {9}}
+	expect := func(job uint64, want [][]byte) {
+		t.Helper()
+		if got := s.get(job); !reflect.DeepEqual(got, want) {
+			t.Errorf("job %d has %v, and not %v", job, got, want)
+		}
+	}
+	expect(1, nil)
+	s.put(1, one)
+	s.put(2, two)
+	expect(1, one)
+	expect(2, two)
+	if names, _ := os.ReadDir(s.dir); len(names) > 0 {
+		t.Errorf("a crash would leave %v", names)
+	}
+
+	s.end = maxSpill - 1
+	s.put(3, three)
+	expect(1, nil) // it has been written over
+	expect(3, three)
+
+	s.keepOnly(func(job uint64) bool { return job == 2 })
+	expect(2, two)
+	expect(3, nil)
+	if s.keepOnly(func(uint64) bool { return false }); s.file != nil {
+		t.Error("the file outlasts its last job")
+	}
+
+	s.dir = filepath.Join(s.dir, "missing")
+	s.put(1, one)
+	expect(1, nil)
+}
