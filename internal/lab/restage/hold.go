@@ -32,7 +32,7 @@ type Stage struct {
 	Binary, Dir string
 	// Committee and CellMinimum are the poll's.
 	Committee, CellMinimum uint32
-	// Open is how long the voters have.
+	// Open is how long the voters have. The poll closes as soon as all have voted.
 	Open time.Duration
 	// Log is told how long each step took.
 	Log io.Writer
@@ -47,9 +47,14 @@ func (s Stage) Hold(ctx context.Context, e *Election) (*Result, error) {
 	if err := s.vote(ctx, e.Voters, passes); err != nil {
 		return nil, err
 	}
+	closed := time.Now()
+	if _, err := s.run(ctx, "poll", "close", number); err != nil { // allowed at any time, since everybody has voted
+		return nil, err
+	}
 	if _, err := s.run(ctx, "results", number, "--wait"); err != nil {
 		return nil, err
 	}
+	fmt.Fprintf(s.Log, "closing, until the result: %.1f s\n", time.Since(closed).Seconds())
 	text, err := s.timed(ctx, "results", number, "--json")
 	if err != nil {
 		return nil, err
@@ -131,6 +136,10 @@ func (s Stage) timed(ctx context.Context, args ...string) ([]byte, error) {
 func (s Stage) run(ctx context.Context, args ...string) ([]byte, error) {
 	cmd := exec.CommandContext(ctx, s.Binary, args...)
 	cmd.Dir, cmd.Env = s.Dir, append(s.Network.Env(), "HOME="+s.Dir)
+	if args[0] == "vote" {
+		// Many short processes share the cores, so spare threads and collections would only get in each other's way.
+		cmd.Env = append(cmd.Env, "GOMAXPROCS=1", "GOGC=800")
+	}
 	output, err := cmd.Output()
 	if exit, ok := errors.AsType[*exec.ExitError](err); ok {
 		err = fmt.Errorf("quorumglass %s: %w\n%s", args[0], err, exit.Stderr)
