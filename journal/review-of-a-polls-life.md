@@ -42,6 +42,17 @@ The tally comes after that. At 350 ms one run had its result within 5 s, and at 
 We guessed that reading each voter out of the store was nearly all of its 0.65 s, with mail waiting for all. Counted in SQL, it took 0.2 s with no mail and 0.5 to 0.6 s with a message for each voter: most of the rest is finding each one's messages.
 Counts that are kept up by triggers would mend that, and would change the store's format. They were not built.
 
+Temporary triggers need no change of format. The desk now keeps counts in memory for each run of 128 voters, and such triggers drop those that a write touches. Another process's write drops them all.
+From `HEAVY=1 go test ./internal/organiser -v -run TimesOfMail`, in ms, with mail waiting for all 50,000:
+
+| Design | First, or after a change to all | After no change | After one message |
+|---|--:|--:|--:|
+| Count everybody, in two queries | 303, 517, 575 | the same | the same |
+| Runs of voter numbers, which all three tables have | 1,008 | 17 | 24 |
+| Runs in the list's order, which is chosen | 443, 447, 456 | 18 to 19 | 27 to 30 |
+
+Voter numbers are shuffled, so their runs read the store at random, and a command that asks once would have lost. One cache for the whole roll was not built: each message would drop it.
+
 ## What held
 
 Of 60 ways to save one roll, `roll create`, `add` and `update` read 45 rightly, and refused 15 with the cause. A waiting `results` and `poll watch` followed an extension. No repeat of `vote` undid a change, and neither did a new link.

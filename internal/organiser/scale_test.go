@@ -70,7 +70,13 @@ func timeOnARollOf(t *testing.T, size int) {
 		_, err := o.Sending(o.id)
 		o.must(err)
 	})
-	measure("the status", 1, func(int) { o.status() })
+	measure("the status after a change to all", 1, func(int) { o.status() })
+	measure("the status after none", 10, func(int) { o.status() })
+	measure("a message, and the status", 10, func(int) {
+		s.step(t.Context())
+		o.status()
+	})
+	s.hangUp()
 
 	receiver := o.receiver()
 	o.must(o.Cancel(t.Context(), o.id))

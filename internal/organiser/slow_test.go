@@ -47,29 +47,3 @@ func TestBugAFarChairWaitsOverFiveSecondsForTheResult(t *testing.T) {
 		t.Errorf("it took %v", time.Since(began))
 	}
 }
-
-func TestBugAStatusCountsEveryVoterAgain(t *testing.T) {
-	t.Parallel()
-	if bugtest.Open(t) {
-		return
-	}
-	o, _ := newLoneOffice(t)
-	o.makeRoll()
-	o.stop()
-	quickest := func() time.Duration {
-		best := time.Hour
-		for range 5 {
-			began := time.Now()
-			o.status()
-			best = min(best, time.Since(began))
-		}
-		return best
-	}
-	small := quickest()
-	_, err := o.db.Exec(`WITH RECURSIVE n(i) AS (SELECT 30 UNION ALL SELECT i + 1 FROM n WHERE i < 9999)
-		INSERT INTO members SELECT ?, i, i, 0, '', i || '@example.org', 1, '', 0 FROM n`, o.poll().rollID)
-	o.must(err)
-	if large := quickest(); large > 5*small {
-		t.Errorf("30 voters take %v, and 10,000 take %v", small, large)
-	}
-}

@@ -126,16 +126,14 @@ func (d *Desk) Status(id string) (Status, error) {
 	}
 	s := p.summary()
 	s.Presence, s.Danger = d.lookout.report(p)
-	if s.Progress, err = progressOf(d.db, id); err != nil {
-		return Status{}, err
-	}
-	batches, err := countVoters(d.db, id)
+	batches, err := d.counts.of(d.db, p)
 	s.Form, s.Groups, s.Messages = p.form(), p.turnoutByGroup(batches), map[string]int{}
 	var size int
 	for _, b := range batches {
 		size += b.size
 		s.Messages[b.state] += b.size
 		s.Unsent += b.unsent
+		s.Progress.add(b.progress)
 		s.Weighted = s.Weighted || b.isWeighted
 	}
 	s.Voters = size + len(p.Recalled)
@@ -156,19 +154,6 @@ func (d *Desk) Status(id string) (Status, error) {
 		s.Spare = c.spare()
 	}
 	return s, cmp.Or(err, unread)
-}
-
-// A voterCount is of those who have the same groups, and the same state of their latest message.
-type voterCount struct {
-	group, state string
-	size, unsent int
-	isWeighted   bool
-}
-
-func countVoters(s source, poll string) ([]voterCount, error) {
-	return list(s, func(c *voterCount) []any { return []any{&c.group, &c.state, &c.size, &c.unsent, &c.isWeighted} },
-		`SELECT grouping, iif(email = '', 'no-address', ifnull(state, 'none')), count(*), count(*) FILTER (WHERE detail = ?), max(weight != 1)
-		FROM voters v LEFT JOIN messages m ON m.id = (`+latestMessage+`) WHERE v.poll = ? GROUP BY 1, 2`, closedFirst, poll)
 }
 
 // glance is a census for a status, which is asked for often. Where voters keep their

@@ -1,0 +1,129 @@
+package organiser
+
+import (
+	"context"
+	"database/sql"
+	"fmt"
+
+	"github.com/ncruces/go-sqlite3"
+)
+
+// runLength is how many neighbours in the list are counted together, and so are counted again when one of them changes.
+const runLength = 128
+
+// A voterCount is of some who have the same groups, and the same state of their latest message.
+type voterCount struct {
+	group, state string
+	size, unsent int
+	isWeighted   bool
+	progress     Progress
+}
+
+// voterCounts spares a status from reading a large roll whole. It is only in memory: temporary triggers drop the
+// counts of each run that a write touches. It is used only by whoever holds the store's one connection.
+type voterCounts struct {
+	runs map[int64]map[pollOnRoll][]voterCount
+	// dataVersion is SQLite's, which moves when another process writes.
+	dataVersion int64
+	// isWatching says that the connection has the triggers.
+	isWatching bool
+}
+
+type pollOnRoll struct {
+	poll string
+	roll int64
+}
+
+// attach is for each new connection.
+func (c *voterCounts) attach(conn *sqlite3.Conn) error {
+	c.isWatching = false
+	return conn.CreateFunction("forget_count", 1, sqlite3.DIRECTONLY, func(_ sqlite3.Context, id ...sqlite3.Value) {
+		delete(c.runs, id[0].Int64()/runLength)
+	})
+}
+
+// watch returns a table's triggers. Each runs a query that has %s for the old row or the new.
+func watch(table, query string) string {
+	return fmt.Sprintf(`
+		CREATE TEMP TRIGGER IF NOT EXISTS %[1]s_inserted AFTER INSERT ON main.%[1]s BEGIN %[3]s; END;
+		CREATE TEMP TRIGGER IF NOT EXISTS %[1]s_updated AFTER UPDATE ON main.%[1]s BEGIN %[2]s; %[3]s; END;
+		CREATE TEMP TRIGGER IF NOT EXISTS %[1]s_deleted AFTER DELETE ON main.%[1]s BEGIN %[2]s; END;`,
+		table, fmt.Sprintf(query, "old"), fmt.Sprintf(query, "new"))
+}
+
+// A REPLACE fires no trigger for the row that it deletes, so these tables must take none.
+var countTriggers = watch("members", "SELECT forget_count(%s.id)") +
+	watch("messages", "SELECT forget_count(%s.voter)") +
+	watch("turnout", "SELECT forget_count(id) FROM members WHERE roll IN (SELECT id FROM rolls) AND serial = %s.serial")
+
+// dropUnwatched forgets everything if there may have been a write that no trigger saw.
+func (c *voterCounts) dropUnwatched(ctx context.Context, conn *sql.Conn) error {
+	seen := c.dataVersion
+	if err := conn.QueryRowContext(ctx, "PRAGMA data_version").Scan(&c.dataVersion); err != nil {
+		return err
+	}
+	if !c.isWatching || seen != c.dataVersion {
+		c.runs = map[int64]map[pollOnRoll][]voterCount{}
+	}
+	if !c.isWatching {
+		_, err := conn.ExecContext(ctx, countTriggers)
+		c.isWatching = err == nil // a store that takes no writes must still give its status
+	}
+	return nil
+}
+
+const countRun = `
+	SELECT grouping, iif(mailed, ifnull(state, 'none'), 'no-address'), count(*), count(*) FILTER (WHERE detail = ?4), max(weight != 1),
+		sum(mailed AND sent), sum(mailed AND invited), sum(mailed AND NOT invitations AND NOT voted),
+		sum(mailed AND inviting AND NOT invited AND NOT voted), sum(mailed AND NOT invited AND voted), sum(mailed AND reminding AND NOT voted)
+	FROM (SELECT grouping, weight, email != '' AS mailed, voted, max(m.id) AS latest,
+			count(*) FILTER (WHERE state = 'sent') AS sent,
+			count(*) FILTER (WHERE kind = ?5) AS invitations,
+			count(*) FILTER (WHERE kind = ?5 AND state = 'sent') AS invited,
+			count(*) FILTER (WHERE kind = ?5 AND state = 'waiting') AS inviting,
+			count(*) FILTER (WHERE kind = ?6 AND state = 'waiting') AS reminding
+		FROM voters v LEFT JOIN messages m INDEXED BY messages_by_voter ON m.poll = v.poll AND m.voter = v.id AND m.serial = v.serial
+		WHERE v.poll = ?1 AND v.id >= ?2 AND v.id < ?3 GROUP BY v.id)
+	LEFT JOIN messages ON id = latest GROUP BY 1, 2`
+
+func (c *voterCount) fields() []any {
+	p := &c.progress
+	return []any{&c.group, &c.state, &c.size, &c.unsent, &c.isWeighted, &p.Reached, &p.Invited, &p.ToInvite, &p.Inviting, &p.NotNeeded, &p.Reminding}
+}
+
+func (c *voterCounts) of(db *sql.DB, p *Poll) (all []voterCount, err error) {
+	ctx := context.Background()
+	conn, err := db.Conn(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer conn.Close()
+	if err := c.dropUnwatched(ctx, conn); err != nil {
+		return nil, err
+	}
+	var last int64
+	if err := conn.QueryRowContext(ctx, "SELECT ifnull(max(id), -1) FROM members WHERE roll = ?", p.rollID).Scan(&last); err != nil {
+		return nil, err
+	}
+	query, err := conn.PrepareContext(ctx, countRun)
+	if err != nil {
+		return nil, err
+	}
+	defer query.Close()
+	for run, key := int64(0), (pollOnRoll{p.ID, p.rollID}); run*runLength <= last; run++ {
+		if c.runs[run] == nil {
+			c.runs[run] = map[pollOnRoll][]voterCount{}
+		}
+		if c.runs[run][key] == nil {
+			rows, err := query.Query(p.ID, run*runLength, (run+1)*runLength, closedFirst, invitation, reminder)
+			if err != nil {
+				return nil, err
+			}
+			if c.runs[run][key], err = collect(rows, (*voterCount).fields); err != nil {
+				return nil, err
+			}
+		}
+		all = append(all, c.runs[run][key]...)
+	}
+	return all, nil
+}
