@@ -54,3 +54,32 @@ func TestNoPriceOverflows(t *testing.T) {
 		}
 	}
 }
+
+func TestALockIsChargedForAllThatItAddsToTheLedger(t *testing.T) {
+	secret, err := bfv.GenerateOperatorSecret(bfv.Standard, [32]byte{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	priced := func(lockKey []byte) (*bfv.Params, price.Room, uint64) {
+		spec := &api.JobSpec{
+			Version: records.Version, Questions: []*api.Question{{Options: []string{"a", "b"}, Min: 1, Max: 1}}, Registrar: make([]byte, 32), LockKey: lockKey,
+			Committee: 21, Threshold: 11, MaxVoters: 30, MaxWeight: 30, ClosesMs: price.DayMs, KeygenWindowMs: 60_000, DecryptWindowMs: 60_000,
+		}
+		params, err := records.ParamsOf(bfv.Standard, 1, spec)
+		if err != nil {
+			t.Fatal(err)
+		}
+		room := price.BoxedRoomOf(spec, params, 4, 100)
+		return params, room, price.Charge(genesis.Recommended(), room, genesis.DefaultRetention.Milliseconds(), price.Load{Operators: 100})
+	}
+	key := secret.PublicFor(bfv.V3).Bytes()
+	open, openRoom, openCharge := priced(nil)
+	locked, room, charge := priced(key)
+
+	slices := 11 * (locked.MaxDealingSize() - open.MaxDealingSize())
+	release := bfv.Standard.ReleaseSize() + locked.PadSize()
+	want := openRoom.Plus(price.Room{Ledger: uint64(slices + 2*len(key) + release)})
+	if slices <= 0 || room != want || charge <= openCharge {
+		t.Errorf("it takes %+v, not %+v, and costs %d against %d with no lock", room, want, charge, openCharge)
+	}
+}
