@@ -47,6 +47,21 @@ Three cores of a crowded EPYC ran the network, on loopback and with the standard
 The second table is from `go test ./web/browsertest -v -run TestAChairRuns -meeting-profile standard -meeting-size 50000 -meeting-turnout 500`.
 Neither has real distances. A write that takes over 0.3 s needs the second try, and then misses 5 s.
 
+| JavaScript; 3 replicas, 11 members, 3 ballots; one run each | Roll of 10 | Of 50,000 |
+|---|--:|--:|
+| `createRoll` | 0.19 | 0.41 |
+| `issue`, for everybody | 0.07 | 45, and now 25 |
+| `enlarge`, `replace` or `revoke` | 0.11–0.14 | 0.06–0.21 |
+| `quote`, and then `createPoll` | 0.44 | 0.47 |
+| `polls`, `status` or `watch` | 0.01–0.03 | 0.01–0.03 |
+| `extend` | 0.14 | 0.12 |
+| `cancel`, just after the request | 0.43 | 0.37 |
+| `close`, and then `wait` | 3.7 | 3.8 |
+| The explorer's search among a few polls, with its pause of 0.25 s for typing | 0.30 | 0.35 |
+
+That is `go test ./web/browsertest -run '^$' -bench Backend -benchtime 1x`. A link took three multiplications on the curve, in BigInt. Node now signs, which leaves the one for the voter's key.
+Node would be slower at that one: it takes 0.67 ms to import a key, and 0.05 to sign.
+
 ## Smaller choices
 
 - **Changes are off by default.** A dishonest page can pass every challenge, cast honestly, and change the vote later. Only a check after the seal catches that.

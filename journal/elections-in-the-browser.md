@@ -48,6 +48,29 @@ So the ranking misses the target, and the pick does on a crowded machine. What i
 
 **A shorter warm-up was tried, and dropped.** Three rehearsals on 16 options, in place of one whole ballot, took the pick from 4.06 s to 2.98 s for a voter who taps at once. But one who reads for 5 s went from 1.50 s to 1.73 s, and nobody answers 2,048 options sooner. The ranking then took 3.90 s and 2.18 s. Each is the median of three, in one run.
 
+### A second round
+
+No change alters a ballot's bytes. Each row adds one. They are ms in Node, as the best and the median of 15 ballots, made in turn from the same seeds on one core, at a load of about 120.
+
+| Change | Pick | Ranking | 16 options |
+|---|--:|--:|--:|
+| None | 167, 302 | 226, 386 | 84, 125 |
+| Merkle leaves are filled a row at a time, at a stride that is no power of two | 204, 279 | 238, 408 | 72, 121 |
+| Grinding and the secret stream hash one short buffer, with no new object | 170, 252 | 238, 365 | 59, 114 |
+| The sumcheck's first round stays in the base field, and three tables are only summed | 204, 243 | 214, 358 | 61, 93 |
+| A pick's inner loop has no iterator | 148, 239 | 197, 349 | 72, 104 |
+
+Together that is a fifth for the pick and a tenth for the ranking. No one of them is clear of the noise. We blamed the cache for the leaves' 14%, and were mostly wrong: it stayed, so it is probably the inlined transform.
+
+**The shorter warm-up came back,** as four small ballots, picks and rankings in turn, which stop at the voter's tap. Only a ballot of over 256 counters has it. In the slowed browser, as the median and the worst of three, in one run of each:
+
+| | Pick, after 5 s | At once | Ranking, after 5 s | At once |
+|---|--:|--:|--:|--:|
+| Before | 1.70, 1.85 s | 3.61, 3.67 s | 1.61, 1.91 s | 3.76, 3.96 s |
+| With all these changes | 1.43, 1.52 s | 2.25, 2.33 s | 1.45, 1.49 s | 2.79, 2.86 s |
+
+The old code met 2 s too on that day, so its earlier miss was partly the machine's. A tap in the instant that the form appears still misses, since it waits for the prover to load and be compiled. WebAssembly and several workers were not tried.
+
 ## Descriptions
 
 They are one file, fetched when a voter first asks. A file for each option would be smaller, but would tell the gateway which candidates a voter reads about.

@@ -99,6 +99,7 @@ func TestASecondTabOverwritesNothingUnseen(t *testing.T) {
 	stale.await("dialog", refused)
 
 	o.visit("#/settings")
+	o.await("#save-mail", "") // since the last page has the same fields
 	stale = another()
 	stale.fill("mail-from", "polls@example.org", "mail-host", "localhost")
 	o.fill("mail-from", "polls@example.org", "mail-host", "127.0.0.1")

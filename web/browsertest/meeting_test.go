@@ -132,6 +132,9 @@ func TestAMeeting(t *testing.T) {
 	explorer := b.open(t, phone, m.gateway)
 	explorer.await("section:last-of-type tbody", "Adjourn")
 	explorer.press("section:last-of-type [type=search]", "BOATH")
+	if width := evaluate[int](explorer, `[...document.querySelectorAll("[type=search]")].at(-1).offsetWidth`); width < phone/2 {
+		t.Errorf("the box for the search is %d px wide", width)
+	}
 	explorer.click("section:last-of-type tbody tr:only-child a")
 	explorer.await("h1", "Buy the boathouse")
 	for _, page := range []*tab{explorer, b.open(t, phone, fmt.Sprint(m.gateway, "/results/", first))} {

@@ -74,7 +74,7 @@ func TestModuleInNode(t *testing.T) {
 	n.counted(t, pass)
 }
 
-func (n *network) treasuryFile(t *testing.T) string {
+func (n *network) treasuryFile(t testing.TB) string {
 	text, err := os.ReadFile(n.TreasuryPath)
 	must(t, err)
 	return string(text)

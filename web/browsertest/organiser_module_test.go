@@ -23,7 +23,7 @@ import (
 
 // organise runs a script that has an organiser and a plan, and returns what it prints. The
 // organiser is given one gateway, and can reach those of the genesis unless it is alone.
-func (n *network) organise(t *testing.T, gateway string, alone bool, script string) string {
+func (n *network) organise(t testing.TB, gateway string, alone bool, script string) string {
 	dead := httptest.NewServer(http.NotFoundHandler())
 	t.Cleanup(dead.Close)
 	script = fmt.Sprintf(`import { connectOrganiser } from "../module/organiser.js";

@@ -3,7 +3,9 @@ import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { toHex } from "../module/bytes.js";
 import { digestOf, stubOf } from "../module/crypto/ballot.js";
-import { isLegal } from "../module/crypto/question.js";
+import { isLegal, leastAnswer } from "../module/crypto/question.js";
+import { sign, signOften } from "../module/crypto/signature.js";
+import { rehearsalsFor } from "../module/engine.js";
 import { Policy } from "../module/net/delivery/policy.js";
 import { orderOf, stripeOf } from "../module/net/order.js";
 import { multiply, pack, q, reduce, unpack, vector } from "../module/prover/field.js";
@@ -26,6 +28,21 @@ for (const { name, order, ballot, ballot_digest: digest, stub } of vectors3) {
     assert.ok(Buffer.from(makeBallot(order)).equals(ballot));
   });
 }
+
+test("only a wide ballot is rehearsed on small ones", () => {
+  const { order } = vectors3.find(({ order: { job }, turn }) => job.profile === "standard" && !turn);
+  const asking = (options) => ({ ...order.job, questions: [{ kind: "pick", options, min: 0, max: 1 }] });
+  assert.deepEqual(rehearsalsFor(asking(160)), [asking(160)]);
+  const sizes = rehearsalsFor(asking(1000)).map((job) => makeBallot({ ...order, job, answers: job.questions.map(leastAnswer) }).length);
+  assert.ok(sizes.length > 0 && Math.max(...sizes) < 40_000, String(sizes));
+});
+
+test("a secret that signs often gives the same signatures", () => {
+  const secrets = [1, 2].map((byte) => new Uint8Array(32).fill(byte));
+  for (const message of [new Uint8Array(), Uint8Array.of(7)]) {
+    for (const secret of secrets) assert.equal(toHex(signOften(message, secret)), toHex(sign(message, secret)));
+  }
+});
 
 test("an answer with a hole in it is not taken for the least value", () => {
   const [question, answer] = [{ kind: "number", options: 2, min: 3, max: 9 }, []];

@@ -4,7 +4,7 @@ import { concat, fromBase64, toBase64, utf8 } from "../bytes.js";
 import { Refusal } from "../refusal.js";
 import { formats, keySize, signatureSize } from "./ballot.js";
 import { hmac } from "./registrar.js";
-import { getPublicKey, isSignedBy, sign } from "./signature.js";
+import { getPublicKey, isSignedBy, signOften } from "./signature.js";
 
 /** @typedef {import("./ballot.js").Format} Format */
 
@@ -66,5 +66,5 @@ export function isIssuedBy(registrar, networkId, { format, credential }) {
 export function issuePass(format, registrar, networkId, voter) {
   const terms = format.writeTerms(voter);
   const secret = hmac(registrar, `quorumglass/v${format.version}/pass-seed\n`, networkId, terms);
-  return textOf(format, concat(terms, secret, sign(toBeSigned(format, networkId, concat(terms, getPublicKey(secret))), registrar)));
+  return textOf(format, concat(terms, secret, signOften(toBeSigned(format, networkId, concat(terms, getPublicKey(secret))), registrar)));
 }

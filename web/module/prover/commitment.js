@@ -2,11 +2,12 @@
 
 import { concat, viewOf } from "../bytes.js";
 import { sha256, tags } from "../crypto/chain.js";
-import { cut, toWords, vector, wipedLater } from "./field.js";
+import { toWords, vector, wipedLater } from "./field.js";
 import { evaluate } from "./ntt.js";
 
 const hashSize = 32;
 const elementSize = 7;
+const cacheLine = 64;
 
 // Starting from a copy of a fresh hash is quicker than making one for each of 8,000 nodes.
 const [fresh, reused] = [sha256.create(), sha256.create()];
@@ -15,32 +16,32 @@ function hashInto(level, index, message) {
   fresh._cloneInto(reused).update(message).digestInto(level.subarray(index * hashSize, (index + 1) * hashSize));
 }
 
+/** Writes each pair of words a stride after the last. */
+function scatter(view, at, stride, words) {
+  for (let i = 0; i < words.length; i += 2, at += stride) {
+    view.setInt32(at, words[i], true);
+    view.setInt32(at + 4, words[i + 1], true);
+  }
+}
+
 /** Evaluates the rows a block of points at a time, which skips the transform's first layers. */
 function leavesOf(rows, points) {
   const blockSize = 2 ** Math.ceil(Math.log2(rows[0].length));
-  const all = vector(rows.length * blockSize);
-  const values = cut(all, ...rows.map(() => blockSize));
-  const words = wipedLater(new Int32Array(2 * all.length));
-  // An element is written as eight bytes, of which the next overwrites the last.
-  const spare = wipedLater(new Uint8Array(1 + elementSize * rows.length + 1));
-  const [message, view] = [spare.subarray(0, -1), viewOf(spare)];
-  message[0] = tags.leaf;
+  const [values, words] = [vector(blockSize), wipedLater(new Int32Array(2 * blockSize))];
+  // An element is written as eight bytes, of which the next overwrites the last. Messages lie an odd
+  // number of cache lines apart, so that a row's writes do not evict each other.
+  const size = 1 + elementSize * rows.length;
+  const stride = cacheLine * (Math.ceil((size + 1) / cacheLine) | 1);
+  const bytes = wipedLater(new Uint8Array(blockSize * stride).fill(tags.leaf));
+  const [view, messages] = [viewOf(bytes), Array.from({ length: blockSize }, (_, column) => bytes.subarray(column * stride, column * stride + size))];
 
   const leaves = new Uint8Array(points * hashSize);
   for (let block = 0; block < points / blockSize; block++) {
-    all.fill(0);
     rows.forEach((row, i) => {
-      values[i].set(row);
-      evaluate(values[i], points / blockSize + block);
+      values.fill(0, row.length).set(row);
+      scatter(view, 1 + elementSize * i, stride, toWords(words, evaluate(values, points / blockSize + block)));
     });
-    toWords(words, all);
-    for (let column = 0; column < blockSize; column++) {
-      for (let at = 1, word = 2 * column; at < message.length; at += elementSize, word += 2 * blockSize) {
-        view.setInt32(at, words[word], true);
-        view.setInt32(at + 4, words[word + 1], true);
-      }
-      hashInto(leaves, block * blockSize + column, message);
-    }
+    messages.forEach((message, column) => hashInto(leaves, block * blockSize + column, message));
   }
   return leaves;
 }

@@ -80,9 +80,9 @@ export function addScaled(sum, source, factor, offset = 0) {
   return sum;
 }
 
-/** Adds times·a·b, entry by entry. times is 1 or 2. */
+/** Adds times·a·b to the front of sum, entry by entry. times is 1 or 2. */
 export function addProducts(sum, a, b, times = 1) {
-  for (let i = 0; i < sum.length; i++) sum[i] = reduce(sum[i] + times * multiply(a[i], b[i]));
+  for (let i = 0; i < a.length; i++) sum[i] = reduce(sum[i] + times * multiply(a[i], b[i]));
   return sum;
 }
 

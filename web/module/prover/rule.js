@@ -103,7 +103,7 @@ function pick(builder, question, picks) {
   // No pick may choose an address, so each meets every word of 16 options.
   const words = wipedLater(new Int32Array(Math.ceil(question.options / 16)));
   for (let word = 0; word < words.length; word++) {
-    for (const given of padded) words[word] |= equal(given >> 4, word) << (given & 15);
+    for (let i = 0; i < padded.length; i++) words[word] |= equal(padded[i] >> 4, word) << (padded[i] & 15);
   }
   const picked = range(question.options).map((option) => (words[option >> 4] >> (option & 15)) & 1);
   const bits = picked.map((value) => builder.count(builder.bit(value)));

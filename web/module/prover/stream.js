@@ -1,8 +1,8 @@
 // Uniform values from an endless run of bytes, which is read eight at a time.
 // Retries show in the time taken, but say nothing of the values that are kept.
 
-import { littleEndian, viewOf } from "../bytes.js";
-import { taggedHash, tags } from "../crypto/chain.js";
+import { concat, viewOf } from "../bytes.js";
+import { sha256, tags } from "../crypto/chain.js";
 import { keyStream } from "./aes.js";
 import { q, reduce, vector, wipedLater } from "./field.js";
 
@@ -13,8 +13,14 @@ export function drawFrom(chain) {
 
 /** Returns the stream of a chain that has absorbed a secret. */
 export function expand({ digest }) {
-  wipedLater(digest);
-  return new Stream(32, (block, number) => block.set(wipedLater(taggedHash(tags.expand, digest, littleEndian(number, 8)))));
+  const message = wipedLater(concat(Uint8Array.of(tags.expand), wipedLater(digest), new Uint8Array(8)));
+  const counter = viewOf(message.subarray(-8));
+  return new Stream(32, (block, number) => {
+    counter.setUint32(0, number, true); // no proof takes 2^32 blocks
+    const hash = sha256(message);
+    block.set(hash);
+    hash.fill(0);
+  });
 }
 
 const tritsPerWord = 20;

@@ -1,7 +1,7 @@
 // Steps 5 and 6 of the short proof: Σ eq(τ, i)·(z_i³ - z_i) = 0, one bit of i
 // in each round, the lowest first.
 
-import { addMultiple, eqTable, minus, one, plus, products, table, times, total } from "./extension.js";
+import { addMultiple, dot, eqTable, minus, one, plus, products, times, total } from "./extension.js";
 import { add, reduce, vector } from "./field.js";
 
 /**
@@ -17,11 +17,11 @@ export function sumcheck(z, tau, pads, { send, draw }) {
     rho.push(draw());
   };
 
-  let entries = [z, vector(z.length), vector(z.length)];
+  let entries = [z];
   for (let round = 1; round < tau.length; round++) {
     const { starts, slopes } = linesThrough(entries);
     sendMasked(cubicRound(starts, slopes, eqTable(one, tau.slice(round), starts[0].length)));
-    entries = addMultiple(starts, slopes, rho.at(-1));
+    entries = addMultiple([0, 1, 2].map((part) => starts[part] ?? vector(starts[0].length)), slopes, rho.at(-1));
   }
 
   // The last line gains R·X(1 - X), which hides its value at ρ_n.
@@ -37,7 +37,7 @@ export function sumcheck(z, tau, pads, { send, draw }) {
 /** Returns the line a + d·X through each two entries. An odd one out is paired with zero. */
 function linesThrough(entries) {
   const length = Math.ceil(entries[0].length / 2);
-  const [starts, slopes] = [table(length), table(length)];
+  const [starts, slopes] = [entries.map(() => vector(length)), entries.map(() => vector(length))];
   entries.forEach((plane, part) => {
     const [padded, start, slope] = [vector(2 * length), starts[part], slopes[part]];
     padded.set(plane);
@@ -51,10 +51,10 @@ function linesThrough(entries) {
 
 /** Returns coefficients 1 to 3 of Σ eq_i·((a + d·X)³ - (a + d·X)). */
 function cubicRound(a, d, eq) {
-  const weighted = products(eq, d);
-  const twice = products(weighted, d);
-  const tripled = (planes) => add(vector(3), total(planes), 3);
-  return [minus(tripled(products(products(weighted, a), a)), total(weighted)), tripled(products(twice, a)), total(products(twice, d))];
+  const weighted = products(d, eq);
+  const twice = products(d, weighted);
+  const tripled = (element) => add(vector(3), element, 3);
+  return [minus(tripled(dot(a, products(a, weighted))), total(weighted)), tripled(dot(a, twice)), dot(d, twice)];
 }
 
 function multiplyPolynomials(a, b) {
