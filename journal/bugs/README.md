@@ -569,3 +569,4 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [A crowd held a gateway to 5,000 requests a second, with most of its processors idle](turns-to-read-leave-processors-idle.md)
 - [The wait for a silent newcomer let gateways' runs lapse](parting-uses-up-the-runs.md)
 - [On a phone, the search among all polls had room for five letters](search-box-on-a-phone.md)
+- [The review before a launch did not say what rankings and breakdowns reveal](review-was-silent-on-rankings.md)

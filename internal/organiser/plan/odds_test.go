@@ -16,3 +16,21 @@ func TestOddsIncludeLosingTheThreshold(t *testing.T) {
 		}
 	}
 }
+
+func TestTheOddsSayWhatRankingsAndBreakdownsReveal(t *testing.T) {
+	sites := []*api.Breakdown{{Name: "site", Groups: []string{"north", "south"}}}
+	const rankings, groups, cells = "ranking is published", "its voter's groups", "as few as 4"
+	for spec, want := range map[*api.JobSpec]string{
+		{}: "",
+		{Questions: []*api.Question{{Kind: api.Question_KIND_STV}}}: rankings,
+		{Breakdowns: sites}: groups,
+		{Breakdowns: sites, UsedBreakdowns: []uint32{0}, GroupMinimum: 20, CellMinimum: 4}: groups + cells,
+	} {
+		spec.Committee, spec.Threshold = 3, 2
+		for _, words := range []string{rankings, groups, cells} {
+			if strings.Contains(Odds(spec), words) != strings.Contains(want, words) {
+				t.Errorf("%v has: %s", spec, Odds(spec))
+			}
+		}
+	}
+}

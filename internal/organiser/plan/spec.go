@@ -103,6 +103,7 @@ func CheckSize(profileName string, spec *api.JobSpec) error {
 }
 
 // Odds says how safe a poll's committee is against a faction with a tenth of the stake, and against its members' going for good.
+// It ends with what the poll reveals even if its committee is honest.
 func Odds(spec *api.JobSpec) string {
 	n, t := int(spec.GetCommittee()), int(spec.GetThreshold())
 	chances, err := sortition.OddsOf(n, t, 0.1)
@@ -113,7 +114,22 @@ func Odds(spec *api.JobSpec) string {
 	return fmt.Sprintf("The key is split among %d computers drawn by lot, and it takes %d of them to open anything. "+
 		"Someone who ran a tenth of the network would have %s of being able to read the votes. "+
 		"If fewer than %[2]d are left at the close, the votes can never be counted. That has %[4]s if a tenth of the network's computers go for good during the poll, and %[5]s if a fifth do.",
-		n, t, oneChanceIn(1/chances.Captured), oneChanceIn(1/chances.LacksThreshold), oneChanceIn(1/worse.LacksThreshold))
+		n, t, oneChanceIn(1/chances.Captured), oneChanceIn(1/chances.LacksThreshold), oneChanceIn(1/worse.LacksThreshold)) + revealed(spec)
+}
+
+func revealed(spec *api.JobSpec) (text string) {
+	policy := records.Policy(spec)
+	if policy.Ranked {
+		text += " Each ranking is published whole, in a mixed batch of at least 100, or with all the others if fewer vote. " +
+			"Whoever makes a voter choose an unusual order can look for it there."
+	}
+	if len(policy.Roll) > 0 {
+		text += " Each ballot shows its voter's groups."
+	}
+	if len(policy.Uses) > 0 {
+		text += fmt.Sprintf(" Comparing the groups' results can trace an answer to as few as %d of the voters. If those all answer alike, that shows.", policy.CellMinimum)
+	}
+	return text
 }
 
 func oneChanceIn(n float64) string {
