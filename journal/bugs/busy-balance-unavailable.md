@@ -12,7 +12,7 @@
 | Ask all for the balance at one revision | Replicas would have to keep accounts' recent changes |
 | Once two have differed, ask each for the balances that it sees in half a second | **Chosen.** Q must still name the same one, each after its own barrier |
 
-**Cost.** Such a read has a replica look 100 times, and counts as ten more requests. Any other is as before.
+**Cost.** Such a read has a replica look up to 100 times, or 20 if nothing changes, and counts as ten more requests. Any other is as before.
 
 **Left.** Two gateways still give different balances. So the client takes 4.4 s, at 100 transfers a second on simulated time, and may label the figure as one gateway's word. It was not run again on real processes.
 

@@ -10,8 +10,12 @@ import (
 	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
-// betweenBalances makes all the readings last longer than replicas that are far apart differ in when they are asked.
-const betweenBalances = 5 * time.Millisecond
+const (
+	// betweenBalances spreads the readings over half a second, so that those of replicas far apart overlap.
+	betweenBalances = 5 * time.Millisecond
+	// quietReadings in a row with no change show that an account is not busy.
+	quietReadings = 20
+)
 
 func (n *node) GetAccount(ctx context.Context, request *api.GetAccountRequest) (*api.GetAccountResponse, error) {
 	if err := checkKey("account", request.Account); err != nil {
@@ -26,12 +30,13 @@ func (n *node) GetAccount(ctx context.Context, request *api.GetAccountRequest) (
 		return response, nil
 	}
 	limit.Work(ctx, 10*limit.PerRequest)
-	for range rpc.MaxLaterBalances {
+	for readings, quiet := 0, 0; readings < rpc.MaxLaterBalances && quiet < quietReadings; readings++ {
 		if err := sleep.For(ctx, betweenBalances); err != nil {
 			return nil, named(err)
 		}
+		quiet++
 		if balance := n.state.Balance(request.Account); balance != last {
-			response.Later, last = append(response.Later, balance), balance
+			response.Later, last, quiet = append(response.Later, balance), balance, 0
 		}
 	}
 	return response, nil
