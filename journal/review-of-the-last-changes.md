@@ -48,3 +48,26 @@ With the seal at 10 or 15 s there was no difference. Nobody was lost either way,
 ## Reading while idle (f86a2690)
 
 No fault. Turns are given in the same order, under the same lock, and never to more than there is room for. Bytes are still dated before their turn.
+
+## The line of sealed polls (6983cd82, b2c19c8c)
+
+**One fault, mended:** [stuck polls could keep a sound one past its deadline](bugs/line-outlasts-a-deadline.md).
+
+It changes when a box signs, and never what. Boxes that read the seals in different batches can fill their places with different polls, so that none has Q. That ends when those give up their places.
+
+## The rest
+
+None of these has a fault that was found.
+
+| Commit | What was checked | Left |
+|---|---|---|
+| 7aff403b: pooled memory in a proof's check | One draw of many elements gives the same as several of few, rejections included. A pooled stream keeps nothing unread, and holds only public bytes. The ciphertext is wholly overwritten, and not returned. A kept key is verified by the same rule | |
+| eff8accd: one open segment for a run | A running store never uses a segment's number twice, so an open file is never another's. Each read has its checksum. Boxes and gateways still check every proof | |
+| 568bbaee: a backlog's bundles share rounds | A command is stamped before it waits, so none becomes late. Only the network's gateways are believed, and each for a second | A lying gateway can add 50 ms to a closed poll's bundles |
+| d09cff56: a late upload is ended | Only a timely request for the same ballot does that. An answered request has left the list, so none is answered twice. The voter is still awaited | |
+| e92d8547: asking again early | A pause can only shorten, and the time for which the voter is awaited cannot | |
+| 2440def1: a busy balance | Q replicas must still name one figure, each after its own barrier. A replica counts once, and for at most 101 figures | A gateway charges its caller less for such a read than replicas charge the gateway |
+| 4251061c: spilled slices | What is read back must have the hash that memory holds. Summed slices are all of one size, though dealt ones are not | It can take 2 GB of the replica's disk, and a full disk stops a replica |
+| 6a0f4bd3: overdue polls | Each turn is given back, even after an error. Results are proved as before | Each hint sends a poll to the back of that queue. So with over 32 overdue, a lying gateway can put off one's recheck, if the other stream is silent too |
+| acfafaac, b48665f4: a swamped ledger | A false word costs a backup at most 3 s, and a share only its head start | |
+| e81bfbaa: unused code | No check went with it | |

@@ -570,3 +570,4 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [The wait for a silent newcomer let gateways' runs lapse](parting-uses-up-the-runs.md)
 - [On a phone, the search among all polls had room for five letters](search-box-on-a-phone.md)
 - [The review before a launch did not say what rankings and breakdowns reveal](review-was-silent-on-rankings.md)
+- [A poll could wait in the boxes' line until after its deadline](line-outlasts-a-deadline.md)

@@ -101,13 +101,24 @@ func (l *Line) Call(now time.Time, swamped bool) (called []uint64, wake time.Tim
 		if l.polls[p.id] != p {
 			continue
 		}
-		if len(l.inside) >= int(l.places) {
-			return called, l.moved.Add(patience)
+		if len(l.inside) < int(l.places) {
+			l.inside[p.id], l.moved = now, now
+		} else if last := l.lastCall(p, swamped); now.Before(last) {
+			return called, slices.MinFunc([]time.Time{last, l.moved.Add(patience)}, time.Time.Compare)
 		}
-		p.called, l.inside[p.id], l.moved = true, now, now
-		called = append(called, p.id)
+		p.called, called = true, append(called, p.id)
 	}
 	return called, time.Time{}
+}
+
+// lastCall is when a poll goes without a place, or enough stuck ones would keep it past its deadline. A swamped
+// ledger would end fewer for that, so there it waits while the line moves. But that is only one replica's word.
+func (l *Line) lastCall(p *poll, swamped bool) time.Time {
+	last := p.deadline.Add(-2 * Patience)
+	if stuck := l.moved.Add(Patience); swamped && stuck.After(last) {
+		return stuck
+	}
+	return last
 }
 
 // Called reports whether a poll's total may be offered.

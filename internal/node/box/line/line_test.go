@@ -97,3 +97,23 @@ func TestDistanceAloneCostsOnlyAFewRounds(t *testing.T) {
 		t.Errorf("%d of 3,000 polls ended", ended)
 	}
 }
+
+// One replica can say that the ledger is swamped.
+func TestStuckPollsLeaveAnotherTimeToEnd(t *testing.T) {
+	for _, window := range []time.Duration{2 * Patience, 26 * time.Second, time.Minute} {
+		for swamped, least := range map[bool]time.Duration{false: 2 * Patience, true: Patience} {
+			const sound = 3000
+			l, deadline := New(leastPlaces), noon.Add(window)
+			for id := range uint64(sound + 1) {
+				l.Join(id, noon, deadline)
+			}
+			now := noon
+			for _, wake := l.Call(now, swamped); !l.Called(sound); _, wake = l.Call(now, swamped) {
+				now = wake
+			}
+			if left := deadline.Sub(now); left < least {
+				t.Errorf("swamped %v: it was called with %v left, of %v", swamped, left, window)
+			}
+		}
+	}
+}
