@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"slices"
+	"strings"
 )
 
 // errand judges an organiser whose commands or console were killed and run again: P25 and P43. It returns how many polls that made.
@@ -19,6 +20,10 @@ func (c *checker) errand(e *Errand, due map[string]int64) (made int64) {
 	}
 	if e.Reminded {
 		c.errandsFee(e, due)
+	}
+	if made == 0 && strings.Contains(e.Failure, `"reason":"Underpaid"`) && c.addsKeeper(e.Began, e.Ended) {
+		c.tally["requests that a new keeper made dearer than their quote"]++
+		return 0
 	}
 	if e.Failure != "" {
 		c.fail("P43: in %s, %s", name, e.Failure)

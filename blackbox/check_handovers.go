@@ -10,7 +10,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 )
 
-// longestHandover bounds the pause. The runbook says "a second or two", and docs/handover.md has figures of up to 2.7 s without an overload.
+// longestHandover bounds the pause. P54 says "a second or two", and docs/handover.md has figures of up to 2.7 s without an overload.
 const longestHandover = 2700
 
 // A term is the time and the leaves for which a roster was in force.
@@ -120,6 +120,16 @@ func (c *checker) keepersNodes(p *Poll) []string {
 func (c *checker) isHandingOver(from, until int64) bool {
 	for i, t := range c.terms[1:] {
 		if c.Handovers[i].Sent <= until && from < t.from+longestHandover {
+			return true
+		}
+	}
+	return false
+}
+
+// addsKeeper is true if the roster grew in a stretch of time. Each keeper is paid for a copy of the ballots, so that raises a poll's charge.
+func (c *checker) addsKeeper(from, until int64) bool {
+	for i, t := range c.terms[1:] {
+		if len(t.Keepers) > len(c.terms[i].Keepers) && t.from <= until && from <= c.Handovers[i].Done {
 			return true
 		}
 	}

@@ -119,6 +119,7 @@ func (w *world) organise(name string, run func(*Errand)) {
 	for i := 0; !w.calm.Load(); i++ {
 		e := &Errand{Title: fmt.Sprint(name, " ", i), Began: now()}
 		run(e)
+		e.Ended = now()
 		w.record(func() { w.Errands = append(w.Errands, e) })
 		nap(500)
 	}

@@ -207,7 +207,7 @@ type Try struct {
 // An Errand is a poll that was made with the command or the console, given more voters and new passes, and cancelled.
 type Errand struct {
 	Title, Failure     string
-	Began, Job         int64
+	Began, Ended, Job  int64
 	Voters             []string
 	Passes             []Pass // in all the files that were written
 	Replaced, RollSize int

@@ -68,6 +68,9 @@ var handoverLies = []lie{
 			}
 		}
 	}},
+	{"a quote refused with no more keepers to pay", "Underpaid", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		h.Errands = append(h.Errands, &Errand{Title: "x", Began: h.Began, Ended: h.Calm, Failure: `"reason":"Underpaid"`})
+	}},
 	{"ballots that went with a leaver", "P30", func(h *History, p *Poll, c *Cast, t *Transfer) {
 		h.Retention, p.Audit, p.AuditSays = 0, 4, "ballots unavailable in 2 bundles"
 	}},
