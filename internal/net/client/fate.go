@@ -153,7 +153,7 @@ func (d *delivery) conclude(ctx context.Context, verdict *policy.Refusal) (*api.
 	switch {
 	case verdict.Lone:
 		return nil, fmt.Errorf("%w (this is the word of only one gateway, %s)", said, url)
-	case verdict.Reason == api.Reason_REASON_TOO_LATE, verdict.Reason == api.Reason_REASON_GONE && hasNoReceipt && len(d.tickets.texts) > 0:
+	case verdict.Reason == api.Reason_REASON_TOO_LATE, verdict.Reason == api.Reason_REASON_NOT_COUNTED, verdict.Reason == api.Reason_REASON_GONE && hasNoReceipt && len(d.tickets.texts) > 0:
 		return nil, d.ended()
 	}
 	return nil, said

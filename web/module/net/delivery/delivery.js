@@ -185,7 +185,7 @@ class Delivery {
     if (isLone && this.#parcel.loneVerdicts++ === 0) return undefined;
     if (isDoubted && this.#reasons().some(canLogShow)) throw new Refusal("Unavailable", `what became of the ballot is not known yet: no gateway proves what it says (${this.#reasons().join(", ")})`);
     if (isLone) throw Object.assign(asLoneWord(said), { reasons: this.#reasons() });
-    throw reason === "TooLate" || (reason === "Gone" && hasNoReceipt && this.#parcel.tickets.shown.length > 0) ? this.#ended() : said;
+    throw reason === "TooLate" || reason === "NotCounted" || (reason === "Gone" && hasNoReceipt && this.#parcel.tickets.shown.length > 0) ? this.#ended() : said;
   }
 
   #reasons() {
