@@ -622,6 +622,23 @@ Two gaps were not in a checker.
 - In the run `retention`, older polls are gone before boxes are wiped for the audits. Only the other runs show P30 for every poll.
 - In the lab, gateways that restart in turn earn the seal its 15 s, as the rule says. A newcomer's pay is checked only from outside. Q lost disks excuse every missing ballot of a poll, even a later one.
 
+### Its runs, and two allowances that followed them
+
+All were on three cores. The first four rows had a build from just after 45faed55, and the last d35e5d94.
+
+| Run | Seed | Verdict |
+|---|--:|---|
+| `club`, which is new: the lock, callbacks and the `roll` commands, with 12 faults; `calm` | 71001 | pass. The checker catches 25 lies about a club. A first, shorter club failed only because the checker did not count its rows |
+| `retention`, beside a soak and builds | 71001 | **245 violations.** The cores were full for 64 s, polls failed, and rows were dropped before the driver had read them |
+| `floods`, `whale`; `starve` | 71002, 0; 0 | pass; **P4, P5, P33** as the cores stayed full, and one P19, which was [a bug](bugs/too-late-with-a-ticket.md) |
+| `handovers` and `handovers-apart` at once | 71002 | **P4, P7, P17, P21, P25, P43, P54:** pauses of up to 10.6 s on full cores, and 45 voters lost. The old checker counts the same |
+| `handovers`, and `retention`, each alone | 71001 | pass; **P47:** just after a handover, `genesis fetch` said that its file exists already. We infer that its first gateway had yet to learn of the era |
+
+| Allowance | Why | Second reader |
+|---|---|---|
+| An audit that says "another era meanwhile; begin again" is run once more, while handovers go on | It exits with 4, which means to ask again. The second answer is judged as the first was | accepted |
+| `poll create` may be refused as `Underpaid`, unpaid, while a keeper is added | Each keeper is paid for room, so the charge rose above its quote. A planted refusal with no new seat is caught | proposed it, and has not read the code |
+
 ### Two changes of others
 
 | Change | Verdict |
