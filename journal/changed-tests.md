@@ -632,7 +632,7 @@ All were on three cores. The first four rows had a build from just after 45faed5
 | `retention`, beside a soak and builds | 71001 | **245 violations.** The cores were full for 64 s, polls failed, and rows were dropped before the driver had read them |
 | `floods`, `whale`; `starve` | 71002, 0; 0 | pass; **P4, P5, P33** as the cores stayed full, and one P19, which was [a bug](bugs/too-late-with-a-ticket.md) |
 | `handovers` and `handovers-apart` at once | 71002 | **P4, P7, P17, P21, P25, P43, P54:** pauses of up to 10.6 s on full cores, and 45 voters lost. The old checker counts the same |
-| `handovers`, and `retention`, each alone | 71001 | pass; **P47:** just after a handover, `genesis fetch` said that its file exists already. We infer that its first gateway had yet to learn of the era |
+| `handovers`, `upgrade`; `retention`; each alone | 71001 | pass; **P47:** just after a handover, `genesis fetch` said that its file exists already. We infer that its first gateway had yet to learn of the era |
 
 | Allowance | Why | Second reader |
 |---|---|---|
