@@ -645,3 +645,21 @@ All were on three cores. The first four rows had a build from just after 45faed5
 |---|---|
 | ab5fb9ff: the lab allows `TooEarly` for a change whose ballot has no receipt | The checker was wrong: docs/casting.md gives that answer. **As strict otherwise.** A first ballot, or a change of a counted one, still may not get it, and whether either ballot was owed a receipt is judged as before. docs/promises.md's list of refusals had left it out |
 | d1fd7624: `procpace`'s test of a backlog is split in two | The test was wrong: eight goroutines do not need 32 processors. It is not a fault test. The backlog's half wants the same outcome from more work. **The idle half covers less:** on simulated time nothing wakes late, so no test shows that a real idle process falls to one processor. Read, and not broken to see |
+
+## The last changes to the nodes
+
+By [their reviewer](review-of-the-last-changes.md), who wrote none of these tests. "On 32" is `GOMAXPROCS=32` on four cores, and not a machine of 32. No run below failed.
+
+| Change | Verdict | By chance? |
+|---|---|---|
+| 2440def1: the busy balance's stand-in answers the new field | The old test asked the impossible, since no two answers ever shared a figure. **The new stand-in is easier,** as its lists overlap by construction. With the new test on whole nodes, which bounds the figure on both sides, the pair is stricter | No. 60 runs, and 8 on whole nodes |
+| 7aff403b: ballots and signatures | Stricter. It only adds assertions | No |
+| e81bfbaa: four tests lose a helper | As strict. Each has the helper's body in its place | No |
+| 7370d7bd, 7d0aa85c: blobs' dates | New. No lister in them lies or is rolled back | Hardly. They use real clocks, and would fail if two replicas' estimates of ledger time differed by more than a restart takes. 15 runs each on 32, and 8 under `-race` on a quarter of a core |
+| 2aa3335a: replicas restart together | New. It had no silent member, and so missed [a fault](bugs/parting-uses-up-the-runs.md) | Simulated time. 9 runs |
+| 783b0206, e92d8547, 568bbaee: pauses and crowds | New. The model of an outage has no latecomers. Nothing shows that a crowd's bundles do wait | Pure cores |
+| f86a2690: reading while idle | New. It stands in for the runtime's count, so it shows the logic and not the rate | Simulated time. 400 runs, on 1 and 32 |
+| d09cff56: a late upload | New. The test itself sends the ballot again, so no client is shown to | Simulated time. 20 runs on 32 |
+| eff8accd: open segments | New | It counts. 200 runs, on 1 and 32 |
+| 1936ce1b: the line, the spill, seats and overdue polls | New. No waiting poll came near its deadline, so it missed [a fault](bugs/line-outlasts-a-deadline.md). No share is checked against spilled slices | Cores and simulated time. The default places depend on the number of cores, but these tests set their own |
+| e9afedfd: the lock's price and release | New | The dealings are random. 300 runs |

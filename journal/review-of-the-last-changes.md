@@ -2,7 +2,7 @@
 
 **The problem.** The nodes were changed after 45faed55, with little time left for soaks and the outside check. So each commit under `internal/node`, `net`, `protocol` and `crypto` was read by a model that wrote none of them.
 It looked for lost or unsynced data, a fork, a check that had gone, a timely voter who is not awaited, a reused buffer, a race, an unbounded wait, and a stall by one liar or one dead node.
-What follows is from reading, unless it gives a run. [changed-tests.md](changed-tests.md) judges those commits' tests.
+What follows is from reading, unless it gives a run. [changed-tests.md](changed-tests.md#the-last-changes-to-the-nodes) judges those commits' tests.
 
 ## The gate copies no expired blob (7370d7bd)
 
@@ -66,7 +66,7 @@ None of these has a fault that was found.
 | 568bbaee: a backlog's bundles share rounds | A command is stamped before it waits, so none becomes late. Only the network's gateways are believed, and each for a second | A lying gateway can add 50 ms to a closed poll's bundles |
 | d09cff56: a late upload is ended | Only a timely request for the same ballot does that. An answered request has left the list, so none is answered twice. The voter is still awaited | |
 | e92d8547: asking again early | A pause can only shorten, and the time for which the voter is awaited cannot | |
-| 2440def1: a busy balance | Q replicas must still name one figure, each after its own barrier. A replica counts once, and for at most 101 figures | A gateway charges its caller less for such a read than replicas charge the gateway |
+| 2440def1, 7b8d0f20: a busy balance | Q replicas must still name one figure, each after its own barrier. A replica counts once, and for at most 101 figures | A gateway charges its caller less for such a read than replicas charge the gateway |
 | 4251061c: spilled slices | What is read back must have the hash that memory holds. Summed slices are all of one size, though dealt ones are not | It can take 2 GB of the replica's disk, and a full disk stops a replica |
 | 6a0f4bd3: overdue polls | Each turn is given back, even after an error. Results are proved as before | Each hint sends a poll to the back of that queue. So with over 32 overdue, a lying gateway can put off one's recheck, if the other stream is silent too |
 | acfafaac, b48665f4: a swamped ledger | A false word costs a backup at most 3 s, and a share only its head start | |
