@@ -173,3 +173,4 @@ before this repository and is not in it.
 | [changing-a-vote](changing-a-vote.md) | the change code, the parent ballot, and why a repeat undoes nothing |
 | [locked-results](locked-results.md) | a release that comes after a record is final |
 | [review-of-a-polls-life](review-of-a-polls-life.md) | second links, early votes and closing from far away |
+| [a-line-of-polls](a-line-of-polls.md) | why 3,000 polls at one close all ran late, and how they now end one after another |

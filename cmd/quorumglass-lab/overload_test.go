@@ -38,12 +38,9 @@ func TestBugACrushOnFourCoresLosesVoters(t *testing.T) {
 	}
 }
 
-// It needs 32 cores, and 40 GB of disk.
+// It needs 32 quiet cores, 100 GB of memory and 40 GB of disk.
 func TestBugThreeThousandPollsAtOneCloseMissTheirDeadline(t *testing.T) {
 	bugtest.Heavy(t)
-	if bugtest.Open(t) {
-		return
-	}
 	report := filepath.Join(t.TempDir(), "noon.json")
 	if err := command(t.Context(), t, "run", "../../workloads/noon.json", "--bin", product(t), "--dir", t.TempDir(), "--report", report); err != nil {
 		t.Fatal(err)

@@ -572,3 +572,4 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [The review before a launch did not say what rankings and breakdowns reveal](review-was-silent-on-rankings.md)
 - [A poll could wait in the boxes' line until after its deadline](line-outlasts-a-deadline.md)
 - [A voter with a ticket was told `TooLate`](too-late-with-a-ticket.md)
+- [Thousands of polls that closed together advanced together, and a third failed](thousands-of-polls-advance-together.md)
