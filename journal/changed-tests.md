@@ -613,7 +613,7 @@ By somebody who wrote none of the product. Each lie below was told to the checke
 
 Two gaps were not in a checker.
 
-- **The audit's lies** have three forged requests with a lock: one that nobody signed, one on a result that is public, and one that is no key. Both verifiers already caught them.
+- **The audit's lies** have three forged requests with a lock: one that nobody signed, one on a result that is public, and one that is no key. The Go audit already caught all three. The last showed that the second verifier never parsed a lock's key, and so broke `TestVersion3`: we had run only some of its cases before pushing.
 - **The lab drops history again,** as a network does by default. With a short retention it reads each poll's rows as soon as the poll ends, and it reads the log's charges across gaps.
 
 **Still looser, and why.**
@@ -637,7 +637,7 @@ All were on three cores. The first four rows had a build from just after 45faed5
 | Allowance | Why | Second reader |
 |---|---|---|
 | An audit that says "another era meanwhile; begin again" is run once more, while handovers go on | It exits with 4, which means to ask again. The second answer is judged as the first was | accepted |
-| `poll create` may be refused as `Underpaid`, unpaid, while a keeper is added | Each keeper is paid for room, so the charge rose above its quote. A planted refusal with no new seat is caught | proposed it, and has not read the code |
+| `poll create` may be refused as `Underpaid`, unpaid, while a keeper is added | Each keeper is paid for room, so the charge rose above its quote. A planted refusal with no new seat is caught | accepted |
 
 ### Two changes of others
 
