@@ -1,8 +1,10 @@
 // "The request" in docs/formats-3.md.
 import { need } from "../../bytes.js";
 import { chain } from "../../crypto/chain.js";
+import { readOperatorKey } from "../../crypto/v3/committee.js";
 import { admit } from "../../crypto/v3/job.js";
 import { enums } from "../../log/schema.js";
+import { blame } from "../report.js";
 
 /** @import { Question, Request } from "../../crypto/v3/job.js" */
 /** @import { Message } from "../../log/types.js" */
@@ -31,6 +33,7 @@ export function admitRequest(common, poll) {
     lockKey: spec.lockKey.length > 0 ? chain("operator-key", spec.lockKey).digest : new Uint8Array(32),
     questions: spec.questions.map((question, i) => shapeOf(question, common.questions[i].options)),
   });
+  if (spec.lockKey.length > 0) blame("broken rule", "the lock key", () => readOperatorKey(parameters, spec.lockKey));
   checkLimits(spec);
   spec.questions.forEach(checkDecision);
   return parameters;
