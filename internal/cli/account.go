@@ -9,10 +9,12 @@ import (
 	"io/fs"
 	"os"
 	"strconv"
+	"sync"
 
 	"github.com/spf13/cobra"
 
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/protocol/era"
 	"github.com/quorumglass/quorumglass/internal/sys/durable"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
@@ -233,9 +235,11 @@ func fetchGenesis(ctx context.Context, s *session, args []string) error {
 	if err != nil {
 		return err
 	}
-	if had, err := s.genesis(); err == nil && had.ID() == g.ID() && len(g.Eras) > 0 {
-		had.Eras = append(had.Eras, g.Eras...)
-		return s.addEras(had)
+	if had, err := s.genesis(); err == nil && had.ID() == g.ID() {
+		if s.gatherEras(ctx, g); len(g.Eras) > 0 {
+			had.Eras = append(had.Eras, g.Eras...)
+			return s.addEras(had)
+		}
 	}
 	if err := durable.CreateFile(s.genesisPath, g.Marshal(), 0o644); err != nil {
 		return explainExisting(err, s.genesisPath)
@@ -244,6 +248,26 @@ func fetchGenesis(ctx context.Context, s *session, args []string) error {
 		s.note("This is only the gateway's word. Compare the id with one from a source that you trust.")
 	}
 	return s.print(newGenesisView(g))
+}
+
+// gatherEras adds to g the eras that any gateway has. Just after a handover, some have yet to learn of it.
+func (s *session) gatherEras(ctx context.Context, g *client.Genesis) {
+	id := []string{newGenesisView(g).ID.String()}
+	offers := make([]*client.Genesis, len(s.gateways))
+	var asking sync.WaitGroup
+	for i, gateway := range s.gateways {
+		asking.Go(func() { offers[i], _ = s.genesisFrom(ctx, gateway, id) }) // one has answered already
+	}
+	asking.Wait()
+	for _, offer := range offers {
+		if offer == nil {
+			continue
+		}
+		// One gateway's false record must not keep the others' true ones out.
+		if eras, err := era.Open(offer); err == nil {
+			g.Eras = append(g.Eras, eras.Published().Eras...)
+		}
+	}
 }
 
 // genesisFrom wants the network whose id is in args, if one is.

@@ -2,9 +2,11 @@ package cli
 
 import (
 	"bytes"
+	"context"
 	"encoding/csv"
 	"errors"
 	"fmt"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -13,6 +15,10 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/api/apiconnect"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
 	"github.com/quorumglass/quorumglass/internal/net/client"
@@ -64,6 +70,15 @@ func (s *shell) passes(name string) (passes []string) {
 	return passes
 }
 
+func (s *shell) gatewayOfTheFirstEra() string {
+	server := httptest.NewServer(connect.NewUnaryHandlerSimple(apiconnect.GatewayServiceGetGenesisProcedure,
+		func(context.Context, *api.GetGenesisRequest) (*api.GetGenesisResponse, error) {
+			return &api.GetGenesisResponse{Genesis: string(s.network.Genesis.Marshal())}, nil
+		}))
+	s.Cleanup(server.Close)
+	return server.URL
+}
+
 // Version 2.1 counted both of Ann's passes, and the lost poll's three turned the next one's 5-0 into 2-3.
 func TestNoPassOutlivesAResetWithLoss(t *testing.T) {
 	t.Parallel()
@@ -110,6 +125,11 @@ func TestNoPassOutlivesAResetWithLoss(t *testing.T) {
 	s.run("genesis update " + filepath.Join(s.network.Ledgers[0].KeysDir, "eras.json") + fresh)
 	s.refused(exitCheckFailed, "lost when the ledger was reset", "receipt check "+receipt+fresh)
 	s.run("genesis fetch" + fresh)
+	s.write("stale.json", string(s.network.Genesis.Marshal()))
+	s.run("genesis fetch --genesis stale.json --gateway " + s.gatewayOfTheFirstEra() + "," + strings.Join(s.network.GatewayURLs(), ","))
+	if !strings.Contains(s.read("stale.json"), `"eras"`) {
+		t.Error("a gateway that had not learnt of the era hid it")
+	}
 	s.says("poll show 1", "LedgerReset")
 	s.says("audit log", "reset the ledger")
 	for _, line := range []string{"results 1", "results 2", "vote " + s.passes("poll-1-credentials.csv")[1] + " No", "audit 1 --receipt " + receipt} {
