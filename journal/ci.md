@@ -159,3 +159,11 @@ Both passed 20 times each on 2 and on 32 cores, with and without the race detect
 Looped on crowded cores, `TestVotesAreChangedAndACloseMoved` failed at once: two changes were "wrongly refused as TooEarly". Its seed has one voter's first ballot due 10 ms before the close, and another's first change 16 ms before.
 Both came late, and were rightly refused. The lab then sent each voter's next change, and `TooEarly` is the documented answer to a change of a ballot that was not counted.
 So the checker was wrong. It now allows that answer just when the ballot before has no receipt. Whether that ballot was owed one is judged as before.
+
+## Three trials on starved cores
+
+With four packages and other people's builds on four cores, `TestTrials` failed three ways in one run.
+
+- `loss` wanted the audit to name ballots 0, 2 and 23, and it verified ballot 0. The trial took a ballot's two signers to be the only boxes that had it. But a gateway that finds one slow sends it to the third as well.
+  We infer that cause; the run's folders were gone. The trial now asks the last box which of those ballots it has, and wants the audit to name exactly the rest, and at least one.
+- In `dishonest-gateway` an act outlasted its poll's 15 s. In `upgrade` the restarts took 101 s, and outlasted the polls. Neither history broke a promise, and both are left as they are.

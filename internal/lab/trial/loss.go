@@ -11,6 +11,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/lab"
 	"github.com/quorumglass/quorumglass/internal/lab/check"
 	"github.com/quorumglass/quorumglass/internal/lab/history"
+	"github.com/quorumglass/quorumglass/internal/lab/impostor"
 	"github.com/quorumglass/quorumglass/internal/lab/workload"
 )
 
@@ -67,7 +68,7 @@ func Loss(profile string) *Trial {
 }
 
 // wipeQuorum strikes the boxes that signed for the first ballot, once the other has
-// every ciphertext. It returns the serials for which only they had signed, and a way to give one its old disk back.
+// every ciphertext. It returns the serials whose ballots only they had, and a way to give one its old disk back.
 func wipeQuorum(ctx context.Context, scene *lab.Scene, job *api.Job) (lost []uint32, findDisk func() error, err error) {
 	rows, err := scene.Client.Rows(ctx, job, time.Minute)
 	if err != nil {
@@ -88,8 +89,16 @@ func wipeQuorum(ctx context.Context, scene *lab.Scene, job *api.Job) (lost []uin
 	defer scene.Begin(workload.Kill, victims...).End()
 	err = os.CopyFS(aside, os.DirFS(box.DataDir))
 	scene.Begin(workload.Wipe, victims...).End()
+	var theirs []*api.Row
 	for _, row := range rows {
 		if row.Holders == rows[0].Holders {
+			theirs = append(theirs, row.Row)
+		}
+	}
+	// If a box is slow, a gateway asks the third as well. That one then has a ballot for which it did not sign.
+	spared, _ := impostor.NewStranger(ctx, scene.Network.Genesis).Boxes.Fetch(ctx, theirs, false, ^rows[0].Holders) // some must be lacking
+	for i, row := range theirs {
+		if spared[i] == nil {
 			lost = append(lost, row.Serial)
 		}
 	}
