@@ -22,7 +22,7 @@ const copiesInFlight = 48
 // They are all asked at once, and share the work: after a power cut the whole ledger waits for this.
 func (s *Store) CopyFrom(ctx context.Context, members []int) error {
 	now, applied := s.cfg.Times()
-	c := &copying{Store: s, applied: applied, latest: now.Add(s.cfg.Lifetime), claimed: map[Hash]int64{}}
+	c := &copying{Store: s, applied: applied, latest: now.Add(s.cfg.Grace + s.cfg.Lifetime), claimed: map[Hash]int64{}}
 	copies, together := errgroup.WithContext(ctx)
 	for _, member := range members {
 		copies.Go(func() error { return c.copyFrom(together, member) })
@@ -43,7 +43,7 @@ func (s *Store) CopyFrom(ctx context.Context, members []int) error {
 // unwanted blob would outlive its other copies, and be copied back by each replica that restarts.
 type copying struct {
 	*Store
-	// latest is the last date that an honest peer can have given a blob.
+	// applied is the time that the log here has reached, and latest the date that its next sweep would give.
 	applied, latest time.Time
 	// missed is set if a blob was swept or found damaged after it was listed.
 	missed atomic.Bool
