@@ -50,9 +50,6 @@ func TestBugThreeThousandPollsAtOneCloseMissTheirDeadline(t *testing.T) {
 // It takes 31 minutes, and five cores.
 func TestBugASlowRestartLosesVotersInTheSoak(t *testing.T) {
 	bugtest.Heavy(t)
-	if bugtest.Open(t) {
-		return
-	}
 	report := filepath.Join(t.TempDir(), "soak.json")
 	err := command(t.Context(), t, "soak", "--seed", "208368124", "--bin", product(t), "--dir", t.TempDir(), "--report", report)
 	if err != nil {

@@ -44,6 +44,8 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 
 ## Mended
 
+- [A gate copied back the blobs that its replica had swept](gate-copies-expired-blobs.md)
+- [A handover waited out two restarts, one after the other](handover-restarts-in-series.md)
 - [Replicas grow faster than the soak allows](replicas-grow-in-the-soak.md)
 - [A standing roll's withdrawn link was shown the questions](withdrawn-link-shown-the-questions.md)
 - [Members on slow links lost voters in line when some of them failed](slow-members-and-faults.md)

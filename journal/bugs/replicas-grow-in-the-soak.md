@@ -17,6 +17,6 @@ One soak each with that seed, on four shared cores. The figures are bytes for ea
 Nothing between the two should have made the disk smaller, so **its pass is within the noise**.
 
 **Both runs failed the checker.** The first dropped history, so the lab could not list expired polls' ballots; the lab now keeps it.
-In the second, all three replicas were killed 15 s after one had come back wiped. They took 6.7 s from their start to serve, which lost 38 owed ballots and failed polls. Why was not found. A guess is that the wiped one was still copying, and the gate waited for it.
+In the second, all three replicas were killed 15 s after one had come back wiped. They took 6.7 s from their start to serve, which lost 38 owed ballots and failed polls. That was [a gate copying expired blobs](gate-copies-expired-blobs.md).
 
-**Test.** `HEAVY=1 STRICT=1 go test -timeout 1h ./cmd/quorumglass-lab -run TestBugASlowRestartLosesVotersInTheSoak` plays that soak, and is expected to fail for [that reason](slow-restart-loses-voters.md).
+**Test.** `HEAVY=1 STRICT=1 go test -timeout 1h ./cmd/quorumglass-lab -run TestBugASlowRestartLosesVotersInTheSoak` plays that soak.

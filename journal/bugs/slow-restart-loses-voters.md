@@ -24,6 +24,8 @@ Fewer syncs would only move that bound: a vote, an entry and a floor must each b
   Now no pre-vote is given while a vote is being written or counted, and a candidate waits three times as long as its own took. In the failing test's seed 3, the lasting leader came after 1.8 s, not 6.0.
   Over 20 seeds, 116 voters were lost before, 103 with the first change and 83 with both. With writes of up to 0.8 s none is lost, before or after.
 - A blank disk copies blobs [beside the log](gate-waits-for-a-failed-peer.md).
+- Two more causes were found and mended later: [a gate copied expired blobs](gate-copies-expired-blobs.md), and [a handover restarted its replicas in series](handover-restarts-in-series.md).
+- Not mended: while every replica is down, a gateway under the soak's load uses a fifth of a core, two fifths of that in dialling. On a shared machine that is taken from replicas that start.
 
 **Cost.** After a split vote, the next campaign is later by as long as the vote took to write, and at most 0.8 s. A candidate's is later by three times that.
 
