@@ -655,7 +655,7 @@ By [their reviewer](review-of-the-last-changes.md), who wrote none of these test
 | 2440def1: the busy balance's stand-in answers the new field | The old test asked the impossible, since no two answers ever shared a figure. **The new stand-in is easier,** as its lists overlap by construction. With the new test on whole nodes, which bounds the figure on both sides, the pair is stricter | No. 60 runs, and 8 on whole nodes |
 | 7aff403b: ballots and signatures | Stricter. It only adds assertions | No |
 | e81bfbaa: four tests lose a helper | As strict. Each has the helper's body in its place | No |
-| 7370d7bd, 7d0aa85c: blobs' dates | New. No lister in them lies or is rolled back | Hardly. They use real clocks, and would fail if two replicas' estimates of ledger time differed by more than a restart takes. 15 runs each on 32, and 8 under `-race` on a quarter of a core |
+| 7370d7bd, 7d0aa85c: blobs' dates | New. No lister in them lies or is rolled back | No longer. Until 19081c3d they would have failed if two replicas' clocks differed by more than a restart takes. Before that, 15 runs each on 32, and 8 under `-race` on a quarter of a core |
 | 2aa3335a: replicas restart together | New. It had no silent member, and so missed [a fault](bugs/parting-uses-up-the-runs.md) | Simulated time. 9 runs |
 | 783b0206, e92d8547, 568bbaee: pauses and crowds | New. The model of an outage has no latecomers. Nothing shows that a crowd's bundles do wait | Pure cores |
 | f86a2690: reading while idle | New. It stands in for the runtime's count, so it shows the logic and not the rate | Simulated time. 400 runs, on 1 and 32 |
@@ -663,3 +663,5 @@ By [their reviewer](review-of-the-last-changes.md), who wrote none of these test
 | eff8accd: open segments | New | It counts. 200 runs, on 1 and 32 |
 | 1936ce1b: the line, the spill, seats and overdue polls | New. No waiting poll came near its deadline, so it missed [a fault](bugs/line-outlasts-a-deadline.md). No share is checked against spilled slices | Cores and simulated time. The default places depend on the number of cores, but these tests set their own |
 | e9afedfd: the lock's price and release | New | The dealings are random. 300 runs |
+| c3c7ecfd: a ticket and `TooLate` | New. The JavaScript module's same change has none | No |
+| 5ae8d8d9: erasing after a rush | New. It tests the wait, and not that an epoch's end cuts it short | Simulated time, and its bounds hold for every draw. 2,000 runs |

@@ -71,3 +71,6 @@ None of these has a fault that was found.
 | 6a0f4bd3: overdue polls | Each turn is given back, even after an error. Results are proved as before | Each hint sends a poll to the back of that queue. So with over 32 overdue, a lying gateway can put off one's recheck, if the other stream is silent too |
 | acfafaac, b48665f4: a swamped ledger | A false word costs a backup at most 3 s, and a share only its head start | |
 | e81bfbaa: unused code | No check went with it | |
+| c3c7ecfd: a ticket and `TooLate` | It changes only the name of a verdict that two gateways gave | |
+| 5ea32104: erasing after a rush | The wait is at most 40 s, a restart takes it up again, and a leaver does not exit before it | An epoch may end in a pause, and the secret then outlasts its key by up to 10 s. The outside check allows 45 s for P44 |
+| 19081c3d: slack for a listed date | A liar gains only the time between two sweeps | It has no test |
