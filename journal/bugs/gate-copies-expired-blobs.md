@@ -29,7 +29,7 @@ One soak of each on four cores, sampled once a second. The two changes were not 
 | A replica's disk, bytes for each poll | 95,534 | 61,137 |
 | The checker | 19 violations | passes |
 
-That run says nothing of a replica's heap, whose floor the lab read as negative.
+The second build had cgo, and the first did not. Pebble's memory is then outside the heap, so that run says nothing of a replica's heap.
 
 **Not built.** To open before the blobs are copied would let one old disk after another wear their copies away. To remember what was swept would need a new stored record, and a rollback could hide a blob that was put again.
 
