@@ -575,3 +575,5 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [A poll could wait in the boxes' line until after its deadline](line-outlasts-a-deadline.md)
 - [A voter with a ticket was told `TooLate`](too-late-with-a-ticket.md)
 - [Thousands of polls that closed together advanced together, and a third failed](thousands-of-polls-advance-together.md)
+- [A voter and the seal waited for each other](late-upload-hides-a-timely-stub.md)
+- [A few false ballots held a seal after the crowd had gone](false-ballots-outlast-the-crowd.md)
