@@ -347,7 +347,7 @@ func (c *checker) receipts(p *Poll, b *box, casts []*Cast) []uint64 {
 }
 
 func (c *checker) result(p *Poll, b *box, tally []uint64) {
-	// docs/cryptography.md, "Groups".
+	// audit/version-2.md, "Groups".
 	order, hidden := []int{0, 1, 2}[:p.Groups], 0
 	totals := make([][]int64, 1+p.Groups)
 	for i := range totals {
