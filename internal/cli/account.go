@@ -250,7 +250,7 @@ func fetchGenesis(ctx context.Context, s *session, args []string) error {
 	return s.print(newGenesisView(g))
 }
 
-// gatherEras adds to g the eras that any gateway has. Just after a handover, some have yet to learn of it.
+// gatherEras gives g the true eras that any gateway has. Just after a handover, some have yet to learn of it.
 func (s *session) gatherEras(ctx context.Context, g *client.Genesis) {
 	id := []string{newGenesisView(g).ID.String()}
 	offers := make([]*client.Genesis, len(s.gateways))
@@ -259,15 +259,17 @@ func (s *session) gatherEras(ctx context.Context, g *client.Genesis) {
 		asking.Go(func() { offers[i], _ = s.genesisFrom(ctx, gateway, id) }) // one has answered already
 	}
 	asking.Wait()
-	for _, offer := range offers {
+	var sound [][]byte
+	for _, offer := range append(offers, g) {
 		if offer == nil {
 			continue
 		}
 		// One gateway's false record must not keep the others' true ones out.
 		if eras, err := era.Open(offer); err == nil {
-			g.Eras = append(g.Eras, eras.Published().Eras...)
+			sound = append(sound, eras.Published().Eras...)
 		}
 	}
+	g.Eras = sound
 }
 
 // genesisFrom wants the network whose id is in args, if one is.

@@ -70,10 +70,12 @@ func (s *shell) passes(name string) (passes []string) {
 	return passes
 }
 
-func (s *shell) gatewayOfTheFirstEra() string {
+func (s *shell) gatewayWithEras(eras [][]byte) string {
+	offer := *s.network.Genesis
+	offer.Eras = eras
 	server := httptest.NewServer(connect.NewUnaryHandlerSimple(apiconnect.GatewayServiceGetGenesisProcedure,
 		func(context.Context, *api.GetGenesisRequest) (*api.GetGenesisResponse, error) {
-			return &api.GetGenesisResponse{Genesis: string(s.network.Genesis.Marshal())}, nil
+			return &api.GetGenesisResponse{Genesis: string(offer.Marshal())}, nil
 		}))
 	s.Cleanup(server.Close)
 	return server.URL
@@ -125,10 +127,12 @@ func TestNoPassOutlivesAResetWithLoss(t *testing.T) {
 	s.run("genesis update " + filepath.Join(s.network.Ledgers[0].KeysDir, "eras.json") + fresh)
 	s.refused(exitCheckFailed, "lost when the ledger was reset", "receipt check "+receipt+fresh)
 	s.run("genesis fetch" + fresh)
-	s.write("stale.json", string(s.network.Genesis.Marshal()))
-	s.run("genesis fetch --genesis stale.json --gateway " + s.gatewayOfTheFirstEra() + "," + strings.Join(s.network.GatewayURLs(), ","))
-	if !strings.Contains(s.read("stale.json"), `"eras"`) {
-		t.Error("a gateway that had not learnt of the era hid it")
+	for _, eras := range [][][]byte{nil, {[]byte("no record")}} {
+		s.write("stale.json", string(s.network.Genesis.Marshal()))
+		s.run("genesis fetch --genesis stale.json --gateway " + s.gatewayWithEras(eras) + "," + strings.Join(s.network.GatewayURLs(), ","))
+		if !strings.Contains(s.read("stale.json"), `"eras"`) {
+			t.Errorf("a gateway that offers the eras %q hid the true one", eras)
+		}
 	}
 	s.says("poll show 1", "LedgerReset")
 	s.says("audit log", "reset the ledger")
