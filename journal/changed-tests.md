@@ -597,7 +597,7 @@ By somebody who wrote none of it. Every changed line of the outside check was re
 
 ## The tightening
 
-By somebody who wrote none of the product. Each lie below was told to the checker of 45faed55, which passed it, and is caught now. Nobody else has read these changes.
+By somebody who wrote none of the product. Each lie below was told to the checker of 45faed55, which passed it, and is caught now. They have had [a second reading](#a-second-reading-of-the-tightening-and-of-the-tools-tests).
 
 | Was looser | Now | Planted |
 |---|---|---|
@@ -665,3 +665,40 @@ By [their reviewer](review-of-the-last-changes.md), who wrote none of these test
 | e9afedfd: the lock's price and release | New | The dealings are random. 300 runs |
 | c3c7ecfd: a ticket and `TooLate` | New. The JavaScript module's same change has none | No |
 | 5ae8d8d9: erasing after a rush | New. It tests the wait, and not that an epoch's end cuts it short | Simulated time, and its bounds hold for every draw. 2,000 runs |
+
+## A second reading of the tightening, and of the tools' tests
+
+By a model that wrote none of them, from 45faed55 to c0cb4b26. Every changed line was read, but not the club's saved history. The outside check was not played, and no product was broken to try a test.
+
+| Change | Verdict |
+|---|---|
+| The nine rows of [the tightening](#the-tightening) | Stricter, each as its row says. One new excuse came with the moves: `TooLate` passes from the poll's last close on, which is true of it. A move before the key is now forbidden, so its refusal passes too |
+| The club | New. Any fault on any node, even one outside the committee, excuses a locked poll's failure. A run needs only one release |
+| An audit is run again after "another era meanwhile" | **Looser,** by one try, in runs with handovers. The command does fail there, and says to ask again |
+| `Underpaid` while a keeper is added | **Looser,** only if nothing was paid and the errand overlapped that handover. The checker does not see that the charge rose |
+| `run.sh` has one queue | The same runs, flags and seeds, and one more. They crowd each other otherwise: 13 at once on 32 cores, and one on 4, where it was three or four on either |
+| The lab's `TooEarly` | **Looser** by just the documented answer |
+| The lab drops history | It covers more. `Gone` from an audit is now "unavailable" and not an error, which passes after the retention, or after Q lost disks. With a short retention, rows are listed as each poll ends, so a later fault that changed them would show only in an audit |
+| The trial `loss` asks the last box what it has | **Looser.** Its list of lost ballots now rests on that box's answer, so it passes if gateways send most ballots to all three. It never claimed to test that. It still fails by chance if the last box has them all |
+| The busy balance's stand-in | **Looser alone,** as its lists overlap by construction. The old one could not be passed by any true answer. The test on whole nodes carries the claim, but accepts one gateway's word |
+| `TestBugTwoDesksAtOnce…` became two tests, and one for registers | Stricter: both orders, and an unrelated address must still get its link |
+| `TestBugAStatusCountsEveryVoterAgain` became two tests of counts | **Looser about time,** and stricter about the figures. Its limit, five times as long for 10,000 voters as for 30, is held by nothing. The new tests call the counter, and not `Status` |
+| `TestNodesTakeEverySettingOfVersion2` lost `direct-to-gateways` | **Looser:** a settings file that has it now stops an operator. Version 2's manual never named it, and the changelog has the step |
+| `TestAFullBatchIsGivenTime…`, `lost_test.go`, `TestASecondTab…`, `TestBugAnUpgradedDesk…` | As strict. They gain a stub or a wait, follow a rename, or are no longer expected to fail |
+| The lock's, the audit's, the plan's, the module's and the search box's new cases; `genesis fetch` | Stricter. They only add. The last missed [a fault](bugs/first-gateway-spoils-the-eras.md) |
+
+**Closed:** all that the two sections before the tightening called looser than it need be, or than its account said.
+
+**Not closed:**
+
+- the three under "Still looser" there, and a handover's 2.7 s against P54's "a second or two", which the list of promises now admits;
+- the [three tests that CI plays more loosely](#three-tests-of-real-processes-that-ci-plays-more-loosely-than-version-20), and the limits that only the simulation holds;
+- version 2's limits on the tally, the dead committee's window and the polls that are sealed together, which are known issues;
+- the liar's `refusals`, the voter who needs 8 s, and the simulation's hidden moves.
+
+The [harms that lost their only test](#harms-that-lost-their-only-test) were not gone through again.
+
+**By chance.** The new tests of the audit, the desks and the registers are on simulated time, or count. `TestReadersOfAPollWaitOneTimeoutInAll` allows 30 s, and took at most 25.6 in 12 runs with `GOMAXPROCS=32` on one core.
+Those with real processes or a browser gained no limit on time.
+
+**The module's quicker prover** has no new branch or index on a secret, by reading. It gave the old one's bytes for 65 ballots with new seeds, among them picks of 1 to 1,000 options.
