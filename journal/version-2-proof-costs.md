@@ -25,3 +25,23 @@ The ballot's rows were taken on a busy machine. With portable code, making and v
 the largest, of 256 slots, have 41.6 KB and take 0.3 to 0.4 ms to verify with AVX-512. `-bench Kinds` has each.
 
 [comparison.md](../docs/comparison.md) sets version 3's beside Belenios and stock Lattigo.
+
+## Beside other systems
+
+Version 2.0, by the commands in [comparison.md](../docs/comparison.md).
+
+| Pick one of | 16: Quorumglass | 16: ElGamal | 256: Quorumglass | 256: ElGamal |
+|---|--:|--:|--:|--:|
+| a ballot, bytes | 33,526 | 1,328 | 41,715 | 9,392 |
+| make it, ms | 3.2 | 1.2 | 3.5 | 11 |
+| verify it alone, ms | 0.19 | 0.48 | 0.29 | 3.7 |
+| verify it in a batch of 64, ms | 0.19 | 0.23 | 0.27 | 1.9 |
+
+| | Quorumglass, portable | Quorumglass, AVX-512 | Lattigo | Belenios |
+|---|--:|--:|--:|--:|
+| make a ballot, ms | 6.09 | 2.69 | 0.396 | 37.7 |
+| verify a ballot, ms | 0.588 | 0.207 | cannot | 15.9 |
+| a ballot, bytes | 32,716 | 33,068 | 33,086 | 7,746 |
+| make the key, all parties, ms | 287 | 78.5 | 7.54 | 1,199 |
+| decrypt, all parties, ms | 164 | 45.3 | 0.785 | 12,922 |
+| audit 100 ballots, ms | 68.6 | 38.4 | cannot | 1,766 |
