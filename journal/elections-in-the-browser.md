@@ -68,6 +68,7 @@ Together that is a fifth for the pick and a tenth for the ranking. No one of the
 |---|--:|--:|--:|--:|
 | Before | 1.70, 1.85 s | 3.61, 3.67 s | 1.61, 1.91 s | 3.76, 3.96 s |
 | With all these changes | 1.43, 1.52 s | 2.25, 2.33 s | 1.45, 1.49 s | 2.79, 2.86 s |
+| The same, later, at a load of about 50 | 1.32, 1.41 s | 2.06, 2.50 s | 1.45, 1.48 s | 2.49, 2.68 s |
 
 The old code met 2 s too on that day, so its earlier miss was partly the machine's. A tap in the instant that the form appears still misses, since it waits for the prover to load and be compiled. WebAssembly and several workers were not tried.
 

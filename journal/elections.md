@@ -32,7 +32,7 @@ Times are seconds. Those marked * overlapped another run's voting or a build.
 | Men 2018: 28 questions, 4 breakdowns | 1,615 | 1.5 | 0.14 | 60 | 0.10 | 1.1 | the same 91 percentages, in the three single choices that were compared |
 | Non-voters 2020: 31 questions, 5 breakdowns | 5,836 | 1.8 | 0.07 | 184 | 0.13 | 4.0 | none was compared |
 
-Six more were cast side by side on twelve crowded cores, with 9f6621f8. Each gave the published result, and passed its audit. Łódź has not been cast.
+Six more were cast side by side on twelve crowded cores, with 9f6621f8. Each gave the published result, and passed its audit.
 
 | File | Ballots | `results` | `audit` |
 |---|--:|--:|--:|
@@ -42,6 +42,12 @@ Six more were cast side by side on twelve crowded cores, with 9f6621f8. Each gav
 | Burlington 2009 | 8,980 | 0.48 | 3.5 |
 | San Francisco 2010, district 10 | 18,001 | 1.16 | 6.4 |
 | Wawer 2020 | 5,452 | 0.08 | 1.8 |
+
+Łódź 2022 was cast last: 90,494 ballots on 160 projects, in 46 minutes, on three or four cores that other tests shared. The voting was paused for four of them.
+Its 160 totals and 16 funded projects are the published ones. The result came 3.5 s after `poll close`, the audit took 32 s, and all the nodes kept 7.7 GB.
+We guessed that a wide ballot's proof was most of a vote's cost. A profile had 40% in the kernel, and Go's scheduler and collector next. With one thread and fewer collections for each voter's process, 600 votes took 10.6 s in place of 15.1, though only the slower run was profiled.
+
+Of the men's survey, `--cell-min 1` releases 8 groups of 12. In a second run all 1,604 published percentages of its questions, for those groups and for everyone, came out the same.
 
 Every released total was the sum of the file's ballots. The wards are from mggg/scot-elex, with gerrymulvenna/council17's transcribed stages, the budgets from Pabulib, and the surveys from FiveThirtyEight (CC BY 4.0).
 No command was slow enough to tune.
