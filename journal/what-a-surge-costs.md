@@ -1,7 +1,7 @@
 # What a surge costs, and why little more came off
 
 **The problem.** After [the last work on it](cheaper-ballot-path.md), a network kept about half of its best rate in a surge, against a target of 95%. A ballot took twice the processor time that it should.
-**Both targets are still missed.** The changes here take 3 to 6% off the replicas and 3 to 4 s off a backlog's end, and nothing off the gateways. The target for the network, 130 KB a ballot, is met at 2 of 3.
+**Both targets are still missed.** The changes here take 3 to 6% off the replicas, and nothing off the gateways. The target for the network, 130 KB a ballot, is met at 2 of 3.
 
 ## How it was measured
 
@@ -25,7 +25,7 @@ None of the stock workloads was run, since the lab needs 5 ms to make each ballo
 | A box opens a segment once for a run of ballots | Reading for the sums: from 2.8 to 4.1% of the replicas' profile to 1.5%, on different loads |
 | A small heap that churns is collected half as often | Brisk: 4% of the replicas' time for a ballot. Calm: nothing. A busy replica's heap may now grow to 250 MB |
 | A backlog's bundles share their rounds, as they do before the close | Surge: 28 syncs of the floor a second after the close, from 34. Its time was not measured alone |
-| [A voter who asks again early keeps their place](bugs/false-ballots-outlast-the-crowd.md) | Crush on four, from the last sound ballot to the seal: 8 and 9 s → 5 s |
+| [A voter who asks again early keeps their place](bugs/false-ballots-outlast-the-crowd.md) | Crush on four, from the last sound ballot to the seal: 8 and 9 s → 5 and 8 s, which may be chance |
 
 The first three are medians of five turns of `BenchmarkCheckStore`. The first four together took 1 to 2% off the replicas in Calm and Brisk, and nothing off the whole.
 
@@ -36,7 +36,7 @@ The first three are medians of five turns of `BenchmarkCheckStore`. The first fo
 | Crush on four, one after the other: ms a ballot; tally, s | 6.53; 52 | 6.45; 50 |
 
 So for each ballot, Surge's replicas gained only 3%. The voters whom it did not count were late, and none was owed a receipt. The last build has other changes of the same day.
-Both runs of Crush on four passed, with 8 and 10 s to spare. So did a third, in a quicker minute, at 5.50 ms.
+Both runs of Crush on four passed, with 8 and 10 s to spare. So did two more with the cheaper checks, at 5.50 and 6.42 ms, and 43 and 51 s. In those four, 630, 44, 43 and 733 voters who sent just before the close came late, and were not owed a receipt.
 
 ## What gained nothing
 
