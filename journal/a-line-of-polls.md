@@ -41,6 +41,17 @@ The four changes of the second row were not measured apart, and its host was far
 In the first run the machine was full long before the close, the lab sent a quarter of its ballots too late, and no poll ended in the last 20 s of the window.
 The last run used 33 GB of disk at its peak, and its largest replica 2.0 GB of memory. That build passed `rush-4` once, with a worst tally of 11.2 s, and 29 ballots lost of which none was owed.
 
+`rush` fits the line at once on 32 cores. These six runs alternated, with at most 0.1% steal, and all passed. The later build has other changes too.
+
+| `rush` | 45faed55 | 5ae8d8d9 | Ratio of medians |
+|---|--:|--:|--:|
+| Tally, worst, s | 1.75, 1.67, 1.72 | 1.46, 1.60, 1.41 | 0.85 |
+| Tally, median, s | 1.58, 1.38, 1.41 | 1.35, 1.47, 1.37 | 0.97 |
+| CPU s a poll | 1.63, 1.30, 1.35 | 1.27, 1.31, 1.27 | 0.94 |
+| Receipt, p99, s | 0.37, 0.34, 0.35 | 0.35, 0.34, 0.35 | 0.99 |
+
+Only the worst tally's gain is beyond the noise. Erasures that are put off may fall after the lab has stopped counting CPU.
+
 ## Why the line is at the boxes
 
 - **At the members,** it would break the promise to those that are live for 5 s, as [it did before](bugs/shares-put-off-without-an-overload.md).
