@@ -7,30 +7,33 @@ One file for each: how it showed, what caused it, the fix and its cost, and the 
 These are the [known issues](../../docs/known-issues.md), in its order.
 
 - [A member can have a second pass that no register or console sees](second-pass-that-no-register-sees.md)
-- [The page showed a ballot that a reset had lost as counted, and offered no second try](lost-ballot-shown-as-counted.md)
 - [Nodes that are short of processors fail polls whose ballots they acknowledged](overload-fails-polls.md)
 - [Replicas that restart together can take over 2 s to serve, and voters in line are lost](slow-restart-loses-voters.md)
 - [Shares were put off in a rush that was no overload](shares-put-off-without-an-overload.md)
 - [An election takes the key window of a late draw](election-after-a-late-draw.md)
+- [Replicas that stop applying can have the members of a short window blamed](lag-blames-a-short-window.md)
+- [A replica waited 3 s at its gate for a peer that had just failed](gate-waits-for-a-failed-peer.md)
+- [The tally takes three or four round trips more than in version 2](tally-waits-for-the-boxes.md)
+- [Two limits on a receipt are missed by up to a fifth of a second](receipts-past-their-limits.md)
+- [Ballots in line are lost to an outage that lasts until the close + G](outage-that-outlasts-the-seal.md)
+- [A replica that restarts while another is down may wait for it](restart-while-another-is-down.md)
+- [A liar and a replica that is down keep a restarted gateway from learning the time](liar-hides-the-time.md)
+- [A lone replica that outlives every gateway and member blames nobody](lone-replica-outlives-everybody.md)
+- [The ledger's own delay can excuse members who really were absent](dead-committee-is-excused.md)
+- [A voter whom a liar strung along asked the log only once](log-was-asked-only-once.md)
+
+## Mended since, or only in earlier versions
+
+- [The page showed a ballot that a reset had lost as counted, and offered no second try](lost-ballot-shown-as-counted.md)
 - [A leader whose link is jammed keeps the lead](jammed-leader-keeps-the-lead.md)
 - [On a slow uplink, shares wait behind other polls' dealings](shares-behind-dealings.md)
 - [A slow dealing is uploaded to every replica at once](slow-dealing-sent-to-all.md)
 - [A proposal that version 2.0 writes takes `batch-capacity` away](version-2.0-drops-batch-capacity.md)
 - [A network with no gateway sold polls in which nobody could vote](poll-with-no-gateway.md)
-- [Replicas that stop applying can have the members of a short window blamed](lag-blames-a-short-window.md)
-- [A replica waited 3 s at its gate for a peer that had just failed](gate-waits-for-a-failed-peer.md)
 - [A gateway that restarts waits 2 s for a replica that is cut off](restarted-gateway-waits-for-a-cut-replica.md)
 - [After an outage, a liar took every beat of a gateway](liar-takes-every-beat-after-an-outage.md)
-- [Two limits on a receipt are missed by up to a fifth of a second](receipts-past-their-limits.md)
-- [The tally takes three or four round trips more than in version 2](tally-waits-for-the-boxes.md)
 - [A watch that had missed much could never resume through a gateway](long-catch-up-never-ends.md)
-- [Ballots in line are lost to an outage that lasts until the close + G](outage-that-outlasts-the-seal.md)
-- [A replica that restarts while another is down may wait for it](restart-while-another-is-down.md)
-- [A liar and a replica that is down keep a restarted gateway from learning the time](liar-hides-the-time.md)
-- [The ledger's own delay can excuse members who really were absent](dead-committee-is-excused.md)
-- [A lone replica that outlives every gateway and member blames nobody](lone-replica-outlives-everybody.md)
 - [In edition 1, a race of two registers can leave a voter with no pass](registers-race-in-edition-1.md)
-- [A voter whom a liar strung along asked the log only once](log-was-asked-only-once.md)
 - [Version 2.0's audit faults a poll that was released with voters in line](version-2.0-faults-an-early-release.md)
 
 ## Gone with version 2's holds
