@@ -648,7 +648,7 @@ All were on three cores. The first four rows had a build from just after 45faed5
 
 ## The last changes to the nodes
 
-By [their reviewer](review-of-the-last-changes.md), who wrote none of these tests. "On 32" is `GOMAXPROCS=32` on four cores, and not a machine of 32. No run below failed.
+By [their reviewer](review-of-the-last-changes.md), who wrote none of these tests. "On 32" is `GOMAXPROCS=32` on four cores, and not a machine of 32. No run below failed. Nobody else has read the three tests that the review itself added.
 
 | Change | Verdict | By chance? |
 |---|---|---|

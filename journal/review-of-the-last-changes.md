@@ -52,6 +52,7 @@ No fault. Turns are given in the same order, under the same lock, and never to m
 ## The line of sealed polls (6983cd82, b2c19c8c)
 
 **One fault, mended:** [stuck polls could keep a sound one past its deadline](bugs/line-outlasts-a-deadline.md).
+**One is open:** [members who are live for only 5 s can miss their poll's turn](bugs/turn-comes-after-five-seconds.md), against promise 4. Its author pointed that out; the first reading had missed it.
 
 It changes when a box signs, and never what. Boxes that read the seals in different batches can fill their places with different polls, so that none has Q. That ends when those give up their places.
 

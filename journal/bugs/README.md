@@ -581,3 +581,4 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [A voter and the seal waited for each other](late-upload-hides-a-timely-stub.md)
 - [A few false ballots held a seal after the crowd had gone](false-ballots-outlast-the-crowd.md)
 - [The first gateway could keep `genesis fetch` from adding an era](first-gateway-spoils-the-eras.md)
+- [A poll's turn can come after its members' five seconds](turn-comes-after-five-seconds.md)

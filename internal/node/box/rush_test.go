@@ -6,19 +6,21 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/node/box"
 )
 
+var onePlace = bubble.Config{Replicas: 3, Box: func(_ *bubble.Node, c *box.Config) {
+	if c.Tunables == nil {
+		c.Tunables = box.Defaults()
+	}
+	c.Tunables.Decrypting = 1
+}}
+
 // sealTwo has two polls close together, at boxes that have a place for one.
 func sealTwo(t *testing.T, test func(t *testing.T, n *bubble.Network, first, second *bubble.Poll)) {
-	config := bubble.Config{Replicas: 3, Box: func(_ *bubble.Node, c *box.Config) {
-		if c.Tunables == nil {
-			c.Tunables = box.Defaults()
-		}
-		c.Tunables.Decrypting = 1
-	}}
-	bubble.Run(t, config, func(t *testing.T, n *bubble.Network) {
+	bubble.Run(t, onePlace, func(t *testing.T, n *bubble.Network) {
 		early, late := n.Spec(30*time.Second), n.Spec(30*time.Second)
 		first, second := n.Request(early), n.Request(late)
 		must(first.Vote(1, client.Answer{0}))
@@ -44,6 +46,27 @@ func TestAPollWithoutMembersKeepsNoOtherWaitingForLong(t *testing.T) {
 		job := n.AwaitStage(second.ID, api.Stage_STAGE_DECRYPTING)
 		if job.Closed == nil || job.Closed.TimeMs-job.Sealed.TimeMs > 8000 {
 			t.Errorf("it was sealed at %d, and had its total at %d", job.Sealed.TimeMs, job.Closed.GetTimeMs())
+		}
+	})
+}
+
+func TestBugAPollsTurnComesAfterItsMembersFiveSeconds(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	bubble.Run(t, onePlace, func(t *testing.T, n *bubble.Network) {
+		needsAll, needsTwo := n.Spec(30*time.Second), n.Spec(30*time.Second)
+		needsAll.Threshold = needsAll.Committee
+		stuck, sound := n.Request(needsAll), n.Request(needsTwo)
+		must(stuck.Vote(1, client.Answer{0}))
+		must(sound.Vote(1, client.Answer{0}))
+		n.Operators[0].Kill()
+		sealed := time.UnixMilli(n.AwaitStage(stuck.ID, api.Stage_STAGE_DECRYPTING).Sealed.TimeMs)
+		time.Sleep(time.Until(sealed.Add(5 * time.Second)))
+		n.Operators[1].Kill()
+		time.Sleep(time.Duration(needsTwo.DecryptWindowMs) * time.Millisecond)
+		if job := must(n.Ledger.GetJob(n.Context(), &api.GetJobRequest{Id: sound.ID})).Job; job.Stage != api.Stage_STAGE_COMPLETE {
+			t.Errorf("its members were live for 5 s from the seal, and it ended with %v", job.GetFinal().GetFailure())
 		}
 	})
 }
