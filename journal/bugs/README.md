@@ -18,6 +18,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [Ballots in line are lost to an outage that lasts until the close + G](outage-that-outlasts-the-seal.md)
 - [A replica that restarts while another is down may wait for it](restart-while-another-is-down.md)
 - [A liar and a replica that is down keep a restarted gateway from learning the time](liar-hides-the-time.md)
+- [With one replica lying and another out, a poll is late to fail](liar-and-absent-replica-delay-a-failure.md)
 - [A lone replica that outlives every gateway and member blames nobody](lone-replica-outlives-everybody.md)
 - [The ledger's own delay can excuse members who really were absent](dead-committee-is-excused.md)
 - [A voter whom a liar strung along asked the log only once](log-was-asked-only-once.md)

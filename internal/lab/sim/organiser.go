@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"google.golang.org/protobuf/proto"
+
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 	"github.com/quorumglass/quorumglass/internal/lab/history"
@@ -40,6 +42,13 @@ func (w *world) request(pl *pool, p *poll) {
 	p.quoted = quote.Charge
 	write := w.newWrite(requester, &api.Write{Action: &api.Write_Request{Request: p.spec}})
 	settle(pl, write, func(outcome *api.Outcome, err error) {
+		if revision := revisionIn(w.log, p.spec.Roll); api.ReasonOf(err) == api.Reason_REASON_STALE && revision > p.spec.RollRevision {
+			// Another poll's voter has had a new pass meanwhile. The real clients read the roll again too.
+			p.spec = proto.CloneOf(p.spec)
+			p.spec.RollRevision = revision
+			w.request(pl, p)
+			return
+		}
 		request.Answered, request.Job = w.seconds(), outcome.GetJob()
 		if err != nil {
 			request.Error, p.refused = err.Error(), true
@@ -77,16 +86,21 @@ func (w *world) moveClose(p *poll) {
 	})
 }
 
+func revisionIn(log []leaf, roll uint64) (revision uint64) {
+	for _, l := range log {
+		if changed := l.GetRollChanged(); changed != nil && changed.Roll == roll {
+			revision++
+		}
+	}
+	return revision
+}
+
 // replacePass raises a voter's generation. Several at once race for the roll's next revision.
 func (w *world) replacePass(v *vote, done func(replaced bool)) {
 	change := &api.ChangeRoll{
 		Roll: w.recordAt(v.poll, w.cosigned).RollID(), Registrar: registrar, Generations: []*api.Generation{{Serial: v.who.Serial, Generation: 1}},
 	}
-	for _, l := range w.log[:w.cosigned] {
-		if l.GetRollChanged().GetRoll() == change.Roll {
-			change.Follows++
-		}
-	}
+	change.Follows = revisionIn(w.log[:w.cosigned], change.Roll)
 	write := w.newWrite(registrar, &api.Write{Action: &api.Write_ChangeRoll{ChangeRoll: change}})
 	ask(w.organiser, w.organiser.home, submit(write), func(_ *api.Outcome, err error) {
 		if api.ReasonOf(err) == api.Reason_REASON_STALE {
