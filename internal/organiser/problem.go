@@ -78,15 +78,15 @@ func Explain(err error) string {
 }
 
 var (
-	// apiWords also matches quoted text, which is the user's own and stays as it is.
-	apiWords = regexp.MustCompile(`"[^"]*"|\b(?:job|serial)s?\b|\b(?:bfv: invalid job|invalid question|bfv|ballot|question): `)
+	// apiWords also matches quoted text and the names of files and hosts, which stay as they are.
+	apiWords = regexp.MustCompile(`"[^"]*"|[^\s"]*[-./\\]\w[^\s"]*|\b(?:job|serial)s?\b|\b(?:bfv: invalid job|invalid question|bfv|ballot|question): `)
 	ourWords = strings.NewReplacer("bfv: invalid job: ", "", "invalid question: ", "", "job", "poll", "serial", "voter number", "bfv: ", "", "ballot: ", "", "question: ", "")
 )
 
 // InOurWords puts a refusal into the words that organisers and voters are given elsewhere.
 func InOurWords(refusal string) string {
 	return apiWords.ReplaceAllStringFunc(refusal, func(word string) string {
-		if word[0] == '"' {
+		if strings.ContainsAny(word, `"-./\`) {
 			return word
 		}
 		return ourWords.Replace(word)

@@ -69,6 +69,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [A network founded with the defaults could be forked by one keeper](unsafe-founding-defaults.md)
 - [A poll was paid for with a roll that was misread](doubtful-rolls-were-paid-for.md)
 - [A second answer was told that it was counted](second-answer-said-counted.md)
+- [A refusal named a file that did not exist](refusals-reworded-file-names.md)
 - [Commands outran their timeout](retries-put-off-the-timeout.md)
 - [A gateway that had been out of reach blamed live members](absent-gateway-blames-members.md)
 - [A revocation or enlargement that took effect was refused when it was sent again](accepted-revocation-refused.md)
