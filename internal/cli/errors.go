@@ -25,7 +25,7 @@ const (
 
 const exitHelp = `Exit codes: 0 success; 1 an error on this machine; 2 a mistake in the command;
 3 refused; 4 unavailable or not known yet, so run the same command again;
-5 the poll failed; 6 a check found something false.`
+5 the poll failed; 6 a check found something false; 130 interrupted.`
 
 // A usageError is a mistake in the command line.
 type usageError struct{ error }
