@@ -584,3 +584,4 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [A few false ballots held a seal after the crowd had gone](false-ballots-outlast-the-crowd.md)
 - [The first gateway could keep `genesis fetch` from adding an era](first-gateway-spoils-the-eras.md)
 - [A poll's turn can come after its members' five seconds](turn-comes-after-five-seconds.md)
+- [A voter stayed a latecomer after the close was extended](latecomer-by-an-old-close.md)

@@ -381,3 +381,13 @@ func TestBeatsAgreeWithAPlainModel(t *testing.T) {
 		}
 	}
 }
+
+func TestAnExtensionThatIsLearntLateLeavesNoLatecomer(t *testing.T) {
+	s := usual(t).until(100)
+	s.want(s.hold(ann) == Late, "she is late by the old close")
+	// One who is awaited in vain makes the gateway wary of the next.
+	s.stub(number(8), -1)
+	s.Barred(number(8))
+	s.until(600).SetTerms(1, Terms{ClosesMs: closeMs + 500})
+	s.says(1, 0)
+}
