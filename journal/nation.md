@@ -10,6 +10,7 @@ It needs over 1,000 cores, and 316 core-hours were left. That is one whole run a
    The first collapsed and the second never began, so a second cluster asks both in one run, with the first mend, and with rounds of 200 ms.
 3. **Does `outages` pass with packets of 1,500 bytes,** now that [its cause](bugs/pause-leaves-no-time-to-be-counted.md) is mended? One machine has no real power cuts.
 4. **Does `nation` pass?**
+5. It did not, and 73 core-hours were left. **Does a quarter of it pass, with the same polls and faults, and 2.5 times the gateways for each voter?** That takes 500 cores, and is the most that is left to us.
 
 The toy profile looked like a cheap way to load the log in full. On one machine its ballot still cost the nodes 6.4 ms, so that was dropped.
 
