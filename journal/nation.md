@@ -1,7 +1,8 @@
 # Fifty thousand ballots a second
 
-**The problem.** `nation` has never been run. It is 7.8 million ballots in 200 s, of which 10,000 a second go into one poll for a minute, while a gateway, a keeper and the leader die.
+**The problem.** `nation` had never been run. It is 7.8 million ballots in 200 s, of which 10,000 a second go into one poll for a minute, while a gateway, a keeper and the leader die.
 It needs over 1,000 cores, and 316 core-hours were left. That is one whole run and a few small ones.
+**It was run once, and collapsed. A quarter of it passed the checker, and missed the p99 of 1 s.**
 
 ## The questions, written before each cluster
 
@@ -47,3 +48,44 @@ A box also spent 0.7 of a core, in one goroutine, on writing 150 MB a second. We
 
 `outages` ran once with f86a2690, on the same machines and with the same faults as when it failed, for 6 core-hours. **It passed.** The second wave's last seal came after 6.9 s of the 7.5, and all but 34 of its voters had their receipts within 5.5 s.
 The hosts took 8.5% of the time, against 25% before, but the crowd was served no faster: it was gone at 63 s in both.
+
+## The whole
+
+One run, with dec08767 and 14 shards, since 12 would have filled a disk. It had 176 machines: 4 replicas, 56 boxes, 32 gateways and 72 for voters, of eight cores, and 12 of four for the operators.
+Boxes had `--reserve-gib 1`, gateways `--rate 0`, and TCP no slow start after idling. **It failed.** These are from a ninth of the voters, and leave out those who were still waiting at 178 s.
+
+| Seconds | What began | Receipts a second | In the large poll | Median wait; p99 | Gateways tried |
+|---|---|--:|--:|--:|--:|
+| 45 to 70 | 41,000 a second | 40,900 | 340 | 0.88; 1.5 | 1.0 |
+| 75 to 100 | 51,000, and a gateway down | 43,900 | 5,300 | 1.2; 12 | 1.3 |
+| 100 to 110 | a keeper down, whose replica led | 36,200 | 5,000 | 2.6; 12 | 2.2 |
+| 110 to 120 | | 31,000 | 5,800 | 8.4; 20 | 4.7 |
+| 120 to 135 | it is back | 24,800 | 5,100 | 23; 43 | 7.5 |
+| 135 to 150 | 41,000 again | 21,800 | 4,400 | over 35 | 9.2 |
+| 150 to 175 | the next leader down | 16,800 | 2,400 | none answered | |
+
+[The gateways' lag fed itself](bugs/lag-feeds-itself.md), which is not mended. About 2.4 million voters were waiting at the close, and the 30 s until the seal would have served a sixth of them.
+We stopped it there, to keep enough for a smaller run. So no poll was tallied, and **the checker has not seen it.** It took 180 core-hours, of which a third went on starting the machines and copying the build.
+
+- **The log was not the limit, as we had feared.** At 41,000 a second and about 1,400 leaves, the leader's machine was 65% busy, and the followers' 30 to 37%. Later they reached 87%, with over a quarter of a replica's time in `GetFates`.
+- **The killed replica took 40 s to serve again,** so it was not level when the next leader died, 30 s after its start.
+- **The large poll's boxes were only 55% busy** at 5,300 a second. So the rehearsal's reading, that their processors are the limit, is at best part of it. We did not find the rest.
+- The p99 was over 1 s before any fault, on machines that were half idle.
+
+**Wrong guess:** that gateways which are half busy have enough to spare. The third rehearsal had the same crowd, and survived a longer outage, but it had a twentieth of the other voters. A fault makes each of those send four requests too.
+
+## A quarter
+
+`nation-quarter` has the same polls, operators and faults, with a quarter of the voters, 4 shards and 20 gateways. It ran once, with the same build and settings, on 496 cores, for 64 core-hours. **It passed,** with all four faults landed.
+[The manual](../docs/many-machines.md#the-whole-day) has its figures. There was time to audit only 60 polls, drawn at random. Here and in `outages` the lab's auditor was built to fetch 1,024 ballots at once, and not 192.
+That took the audit of `outages`' largest poll from 78 s to 24, and is not in the product.
+
+| Seconds | 45–70 | 70–90 | 90–100 | 100–120 | 120–133 | 133–150 | 150–165 | 165–195 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Down | | a gateway | | a keeper | | | the leader | |
+| Receipts a second | 10,200 | 12,100 | 12,700 | 12,600 | 12,600 | 10,300 | 10,200 | 10,100 |
+| Their p99 | 0.82 | 1.15 | 1.87 | 1.25 | 1.45 | 1.61 | 1.39 | 0.87 |
+
+**With nothing down the p99 was 1.42 s, which misses the target.** It is under 1 s only if the times after the gateway's and the keeper's return are left out too. The three gateways that we looked at were at most 36% busy.
+
+All these runs took 308 of the 316 core-hours.

@@ -82,8 +82,9 @@ A ballot is now made ahead whenever the plan needs it, on as many cores as the b
 
 ## Real power cuts
 
-One run each, with 5f32937a and the faults of [version 2's](real-outages.md), which came within half a second of their times. [The manual](../docs/many-machines.md#real-power-cuts) has the table.
-With large packets `outages` passes. **With packets of 1,500 bytes it fails:** ten polls of the second wave lost 19 owed ballots. It was not run again, and is not mended.
+One run each, with 5f32937a and the faults of [version 2's](real-outages.md), which came within half a second of their times. They ran on 19 or 21 machines. Power was cut to the leader from 24 to 32 s, to all keepers from 44 to 49, and to all operators from 68 to 72.
+The leader's clock was an hour ahead from 92 to 112. Two replicas, half the gateways and 30% of the operators were cut off from 134 to 156.
+With large packets `outages` passes. **With packets of 1,500 bytes it fails:** ten polls of the second wave lost 19 owed ballots. It was later [mended](bugs/pause-leaves-no-time-to-be-counted.md).
 
 All replicas were started at 49 s, and were open 2 s later. The crowd was then served at 1,000 to 1,500 a second, while 750 more came, and was gone at about 63 s. The second wave's time ran out at 59.5.
 A guess, not checked: those voters were sitting out pauses, while open polls took their turns. The hosts took up to 25% of a machine's time.

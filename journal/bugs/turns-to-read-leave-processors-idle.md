@@ -11,5 +11,6 @@ On one or two cores the processors fill first, which is why no run on one machin
 **Fix.** A reader that has to wait, while no goroutine waits for a processor, has the queue look at once. Replicas take one turn for a whole request, and are unchanged.
 
 In a loop of 112 readers with 20 µs of work each, on five crowded cores, turns a second rose from 35,000, 28,000 and 27,000 to 49,000, 38,000 and 41,000, alternately.
+Its gain on many machines was not measured alone, and it does not cure [a lag that feeds itself](lag-feeds-itself.md). In that later collapse a gateway used 3.7 cores, and its machine was 70% busy, against 2.3 and under half here.
 
 **Test.** `go test ./internal/net/limit -run AMomentsCrowd`.
