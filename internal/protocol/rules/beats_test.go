@@ -73,6 +73,18 @@ func TestWhenAPollIsSealed(t *testing.T) {
 			w.apply(nil, 30*second)
 			awaiting(w, 25*second)
 		}, "26s"},
+		"all dead, and back with the ledger": {func(w *world) {
+			w.passTo(id, -second)
+			w.now = w.now.Add(21 * second)
+			w.apply(nil, 21*second)
+			awaiting(w, 25*second)
+		}, "26s, a absent, b absent"},
+		"all dead, and not back with it": {func(w *world) {
+			w.passTo(id, -second)
+			w.now = w.now.Add(21 * second)
+			w.apply(nil, 21*second)
+			w.pass(10 * second)
+		}, "23s, a absent, b absent"},
 		"voters are given up": {func(w *world) {
 			awaiting(w, 2*second)
 			w.pass(second, "b")
@@ -111,6 +123,18 @@ func TestWhenAPollIsSealed(t *testing.T) {
 				t.Errorf("got %q, want %q", got, story.want)
 			}
 		})
+	}
+}
+
+func TestGatewaysThatWereNeverHeardAreAwaitedAfterAnOutage(t *testing.T) {
+	w := boxedWorld(t, boxedGenesis())
+	id := w.keyed(w.specV3())
+	w.passTo(id, -time.Second)
+	w.now = w.now.Add(6 * time.Second)
+	w.apply(nil, 6*time.Second)
+	w.pass(5*time.Second, "a", "b")
+	if got := describeBeatSeal(w.disk.job(id)); got != "9s, a absent, b absent" { // W after their first beats
+		t.Error(got)
 	}
 }
 
