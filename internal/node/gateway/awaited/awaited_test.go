@@ -391,3 +391,27 @@ func TestAnExtensionThatIsLearntLateLeavesNoLatecomer(t *testing.T) {
 	s.until(600).SetTerms(1, Terms{ClosesMs: closeMs + 500})
 	s.says(1, 0)
 }
+
+func TestAStubThatIsCheckedAfterItsUploadLeavesNoLatecomer(t *testing.T) {
+	s := usual(t).until(-10)
+	stub := s.Arrive(1, closeMs+s.now, 0)
+	s.want(s.until(10).hold(ann) == Late, "her upload is late")
+	s.stub(number(8), -1)
+	s.Barred(number(8))
+	_, err := s.Enter(ann, Sighting{HereMs: stub.AtMs, FirstMs: stub.CameMs})
+	s.want(err == nil, "her stub enters")
+	s.Checked(stub)
+	s.says(1, 0)
+}
+
+func TestALateVoterIsRememberedWhileAnExtensionMayBeUnread(t *testing.T) {
+	terms := Terms{Whole: true, LatestMs: closeMs + 500}
+	s, bob := newStory(t, &terms).until(100), number(8)
+	s.want(s.stub(ann) == Late && s.stub(bob) == Late, "they are late by the old close")
+	s.until(2000).stub(ann)
+	terms.ClosesMs = terms.LatestMs
+	s.until(200+w).SetTerms(1, terms)
+	s.says(1, 0)
+	s.want(s.stub(ann) == Timely, "she came before the new close")
+	s.want(s.Sightings(bob) == nil, "one who fell silent is forgotten")
+}
