@@ -38,7 +38,7 @@ func (j *Jam) Look(now time.Time, swamped bool, open []*api.Job) (since, until t
 	var waiting []*api.Job
 	lacks, total := map[uint64]int{}, 0
 	for _, job := range open {
-		if job.Stage == api.Stage_STAGE_DECRYPTING && job.Spec().GetClosesMs() < j.swampedAt.UnixMilli() {
+		if job.Stage == api.Stage_STAGE_DECRYPTING && job.ClosesMs() < j.swampedAt.UnixMilli() {
 			waiting, lacks[job.Id] = append(waiting, job), backlog.Missing(job)
 			total += backlog.Missing(job)
 		}

@@ -16,7 +16,8 @@ type sealing struct {
 }
 
 // longestJam plays the rush for 30 s, and returns a number of seconds. The polls get their shares one after another.
-func (r sealing) longestJam() (longest int) {
+// Their close has been moved by movedMs.
+func (r sealing) longestJam(movedMs int64) (longest int) {
 	var jam Jam
 	sealed, given := time.Unix(1000, 0), 0
 	for second := -10; second < 30; second++ {
@@ -26,6 +27,9 @@ func (r sealing) longestJam() (longest int) {
 			spec := &api.JobSpec{Threshold: 6, ClosesMs: sealed.UnixMilli() - 5000}
 			job := &api.Job{Stage: api.Stage_STAGE_DECRYPTING, Requested: &api.Requested{Spec: spec}, Shares: make([]*api.Share, max(0, given-6*id))}
 			job.Id, job.DeadlineMs = uint64(id), sealed.UnixMilli()+1000*int64(r.window+id/10)
+			if movedMs != 0 {
+				job.Moves, spec.ClosesMs = []*api.Moved{{ClosesMs: spec.ClosesMs}}, spec.ClosesMs-movedMs
+			}
 			if now := sealed.UnixMilli() + 1000*int64(second); now < job.DeadlineMs {
 				open = append(open, job)
 			}
@@ -64,8 +68,10 @@ func TestOnlyARushThatDrainsSlowlyIsAJam(t *testing.T) {
 		{"half of the members are dead", sealing{300, 60, between(0, 3, 300), always}, 2},
 		{"a share comes now and then", sealing{300, 60, between(0, 30, 1), always}, 0},
 	} {
-		if got := test.rush.longestJam(); got != test.want {
-			t.Errorf("%s: a jam of %d s, not %d", test.name, got, test.want)
+		for _, movedMs := range []int64{0, -60_000, 60_000} {
+			if got := test.rush.longestJam(movedMs); got != test.want {
+				t.Errorf("%s, moved by %d ms: a jam of %d s, not %d", test.name, movedMs, got, test.want)
+			}
 		}
 	}
 }
