@@ -702,3 +702,11 @@ The [harms that lost their only test](#harms-that-lost-their-only-test) were not
 Those with real processes or a browser gained no limit on time.
 
 **The module's quicker prover** has no new branch or index on a secret, by reading. It gave the old one's bytes for 65 ballots with new seeds, among them picks of 1 to 1,000 options.
+
+## The last mends
+
+| Commit | Verdict |
+|---|---|
+| 6ba02d69: the simulated organiser asks again | As strict, but for one thing. It does so only for `Stale`, and only if the log has a later revision, so a false refusal of a current request still fails. The Go library does the same. No checker or seed changed. **Slightly looser:** the history has only the last try, so the checker counts the time for a request from then |
+| e99080f3, 3aadfe70, 56ff5ce7 | Stricter. They only add tests, of pure code |
+| f9e402cc | Stricter, and on simulated time. It counts entries, and so does not show the lapse itself |

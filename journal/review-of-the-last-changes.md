@@ -75,3 +75,22 @@ None of these has a fault that was found.
 | c3c7ecfd: a ticket and `TooLate` | It changes only the name of a verdict that two gateways gave | |
 | 5ea32104: erasing after a rush | The wait is at most 40 s, a restart takes it up again, and a leaver does not exit before it | An epoch may end in a pause, and the secret then outlasts its key by up to 10 s. The outside check allows 45 s for P44 |
 | 19081c3d: slack for a listed date | A liar gains only the time between two sweeps | It has no test |
+
+## The mends of this review, and a close that moves
+
+Another model read these, and wrote none of them.
+
+| Commit | Verdict | Left |
+|---|---|---|
+| e99080f3: a latecomer | Right, but [three more of its kind](bugs/latecomer-by-an-old-close.md#three-more-of-the-kind) were left, and are mended. An early close can now make a latecomer, but only of one whose timely ticket is another gateway's, which awaits them | See below |
+| f9e402cc: no stamps while parting | No fault. Only a proved handover begins it, and it ends with the node, within 2 s | |
+| 3aadfe70: the last call | No fault. The line is by deadline, so its head's last call is the soonest. A poll that goes without a place takes none | Polls with one deadline all go in together, as they did before the line |
+| 56ff5ce7: names in a refusal | No fault. It changes only words | A host called just `jobs` is still reworded |
+
+**What else is fixed by a close.** Every use of one in `internal/node` and the rules was looked at. The seal, its warnings and a run's clearing go by the close as it is, and a beat clears nothing until it has read the last move.
+Held requests and ballots are judged again at a move. The rules use the requested close only before the key, or for polls of version 2, and neither can move. Two things in a gateway stay, from reading:
+
+- It stays wary after an extension. That only has a true latecomer vetted first, and the gateway that gave their ticket awaits them.
+- A voter whom it refuses for want of memory, and who is late by the old close, leaves no warning if an unread extension made them timely. They have no ticket.
+
+Nobody else has read the three mends, or [that of the seal's wait](bugs/outage-uses-up-the-wait-for-gateways.md).

@@ -13,6 +13,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [Shares were put off in a rush that was no overload](shares-put-off-without-an-overload.md)
 - [An election takes the key window of a late draw](election-after-a-late-draw.md)
 - [Replicas that stop applying can have the members of a short window blamed](lag-blames-a-short-window.md)
+- [The ledger's fault can have a sound gateway called absent](sound-gateway-is-called-absent.md)
 - [A replica waited 3 s at its gate for a peer that had just failed](gate-waits-for-a-failed-peer.md)
 - [The tally takes three or four round trips more than in version 2](tally-waits-for-the-boxes.md)
 - [Two limits on a receipt are missed by up to a fifth of a second](receipts-past-their-limits.md)
@@ -586,3 +587,4 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [The first gateway could keep `genesis fetch` from adding an era](first-gateway-spoils-the-eras.md)
 - [A poll's turn can come after its members' five seconds](turn-comes-after-five-seconds.md)
 - [A voter stayed a latecomer after the close was extended](latecomer-by-an-old-close.md)
+- [An outage used up the seal's wait for gateways](outage-uses-up-the-wait-for-gateways.md)

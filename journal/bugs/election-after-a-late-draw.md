@@ -23,4 +23,7 @@ Ousting gains nothing here, since on purpose it bears with one pause for as long
 **Alike, and mended.** A leader whose disk hung kept the lead for over 3 s, and drew nothing meanwhile, so a poll that closed sooner failed as `RandomnessTimeout`. It now hands over once an entry that the others have committed has waited a second for its own disk, while theirs take under a quarter of that. Without that last condition, disks that were all slow passed the lead around.
 None of 40 draws of harsh seed 4114 fails (`TestAHungLeaderLeavesAShortPollItsDraw`).
 
+**Alike, and open.** A leader that stops applying still stamps, and draws nothing. It is replaced after nearly 4 s, so a poll that closes 3 s after its request fails as `RandomnessTimeout`
+(`TestBugALaggingLeaderTakesAShortPollsDraw`). By default a network refuses a close that is under 10 s away.
+
 **Test.** `STRICT=1 go test ./internal/lab/sim -run TestBugAnElectionTakes`, which is expected to fail. `go test ./internal/protocol/rules -run TestAnOutageLeavesAPollUndrawn` has the last second.

@@ -11,3 +11,5 @@ The checker counts the liar towards the quorum, and so wants the seal within 2 s
 Two other seeds, 41002578 and 41079200, failed because the simulated organiser gave up on a request that was `Stale`. It now reads the roll again, as the Go library does, and both pass.
 
 **Test.** `STRICT=1 go test ./internal/lab/sim -run MakeAPollFailLate`.
+
+**Later.** [31 harsh schedules](../last-schedules-of-version-3.md) show the same with three, five or seven replicas, and up to 6.9 s past the limit. Only the close + G bounds it.

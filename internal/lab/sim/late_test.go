@@ -6,14 +6,34 @@ import (
 	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 )
 
+func playSeeds(t *testing.T, draw func(uint64) *Schedule, seeds ...uint64) {
+	for _, seed := range seeds {
+		if found := Run(draw(seed), nil).Violations; len(found) > 0 {
+			t.Errorf("seed %d: %v", seed, found)
+		}
+	}
+}
+
 // In each seed one replica of three refuses falsely, and another is out about the close.
 func TestBugALiarAndAnAbsentReplicaMakeAPollFailLate(t *testing.T) {
 	if bugtest.Open(t) {
 		return
 	}
-	for _, seed := range []uint64{41029599, 41040796, 41081105} {
-		if found := Run(Draw(seed), nil).Violations; len(found) > 0 {
-			t.Errorf("seed %d: %v", seed, found)
-		}
+	playSeeds(t, Draw, 41029599, 41040796, 41081105)
+}
+
+// Each poll closes 3 s after its request, and its leader stops applying as that comes.
+func TestBugALaggingLeaderTakesAShortPollsDraw(t *testing.T) {
+	if bugtest.Open(t) {
+		return
 	}
+	playSeeds(t, DrawHarsh, 42014980, 42042642)
+}
+
+// In the first two, the ledger goes out before it has logged a gateway's first beat. In the last, a lone replica lags as it restarts.
+func TestBugTheLedgersFaultHasASoundGatewayNamed(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	playSeeds(t, DrawHarsh, 42010089, 42052642, 42010552)
 }
