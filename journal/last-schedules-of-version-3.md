@@ -27,3 +27,6 @@ A model sorted them, from the faults, milestones and answers in their traces. On
 | A request is refused, since an election used the one second that it had to spare | | 2 | 42083064 | the schedule | left |
 | Members are blamed "with no quorum". But the total was logged with 3.5 s left, and two of three were cut off | | 1 | 42048772 | the checker | left |
 | A failure is "late". Every gateway was cut off before a lone replica's disk came back, and the checker takes them to have cleared the poll | | 1 | 42029993 | the checker | left |
+
+**After the mends,** none of 3,000 more plain schedules failed (from 44000001), and 3 of 4,000 harsh ones (from 43000001): two late beside a liar, and a refused request.
+All three fail without the mends too. No owed ballot was lost. The 200,000 were not played again.
