@@ -101,6 +101,7 @@ before this repository and is not in it.
 | [real-outages](real-outages.md) | sealing, under real power cuts on 19 machines |
 | [rush-at-a-distance](rush-at-a-distance.md) | 300 closes at once, 80 ms apart: the send buffer, and the leader |
 | [the-whole-day](the-whole-day.md) | 15 million ballots: too many batches, stripes, and the runs on many machines |
+| [version-2-performance](version-2-performance.md) | the figures of versions 2.0 and 2.1 on one machine, and their targets |
 | [version-2-many-machines](version-2-many-machines.md) | the figures of version 2's day, rushes, poll of a million and power cuts |
 | [the-day-on-shards](the-day-on-shards.md) | the whole day on the new path, how shards scale, and real power cuts |
 | [nation](nation.md) | 50,000 ballots a second, and its rehearsals |

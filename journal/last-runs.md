@@ -5,7 +5,7 @@ All machines were virtual, with 32 cores of an AMD EPYC.
 
 ## Against version 2.0
 
-On a quiet machine, with two workloads at a time, each on 16 cores. The builds ran in turn. [The manual](../docs/performance.md#version-21) has `rush` and `full-poll` on c24ab9dc.
+On a quiet machine, with two workloads at a time, each on 16 cores. The builds ran in turn. [Version 2's figures](version-2-performance.md#version-21) have `rush` and `full-poll` on c24ab9dc.
 
 | Workload | Build | Verdict | Complete | Lost (owed) | Worst tally, s | Worst receipt, s |
 |---|---|---|--:|--:|--:|--:|

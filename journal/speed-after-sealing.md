@@ -12,7 +12,7 @@ Figures are from a quiet 32-core machine unless marked. "Cut" is `rush` closing 
 | network a poll | 54.4 MB | 45.4 MB | 44 MB |
 | fewest cores for the nodes on which `rush` passes | | 10 | 4 |
 
-By the medians of three more runs of each, in turn (f12dae1 and c0ae78a), the tally took 1.52 times as long, and a poll 1.24 times the CPU. [The manual](../docs/performance.md#against-version-1) has the same for d461799.
+By the medians of three more runs of each, in turn (f12dae1 and c0ae78a), the tally took 1.52 times as long, and a poll 1.24 times the CPU. [Version 2's figures](version-2-performance.md#against-version-1) have the same for d461799.
 
 The profile is flat. No function of ours has a tenth of a replica, and a sampling profiler saw only a third of the time that the kernel charged to it.
 We take the rest to be wake-ups, which are dear on a virtual machine. So we looked for messages that could go away.
