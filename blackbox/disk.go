@@ -104,6 +104,19 @@ func (d *disk) launch(n *node, cmd *exec.Cmd) error {
 	for _, path := range n.files() {
 		d.note(path)
 	}
+	return d.start(cmd)
+}
+
+// output runs a command beside the node, so that a power cut spares just what that command has synced.
+func (d *disk) output(cmd *exec.Cmd) (string, int) {
+	var said bytes.Buffer
+	cmd.Stdout, cmd.Stderr = &said, &said
+	must(0, d.start(cmd))
+	cmd.Wait()
+	return string(bytes.TrimSpace(said.Bytes())), cmd.ProcessState.ExitCode()
+}
+
+func (d *disk) start(cmd *exec.Cmd) error {
 	done := make(chan error)
 	d.launches <- func() { done <- cmd.Start() }
 	return <-done

@@ -51,7 +51,13 @@ func (w *world) servers() []*node { return append(w.replicas(), w.gateways...) }
 
 // asKeeper runs a command with the latest genesis file. Other users keep the first.
 func (w *world) asKeeper(args ...string) (string, int) {
-	return w.cli(append(args, "--genesis", w.published)...)
+	cmd := w.command(append(args, "--genesis", w.published)...)
+	for _, n := range w.all {
+		if n.disk != nil && slices.Contains(args, n.path("keys")) {
+			return n.disk.output(cmd)
+		}
+	}
+	return output(cmd)
 }
 
 // retire replaces a keeper whose nodes run on until the newcomer is level.
