@@ -588,3 +588,4 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [A poll's turn can come after its members' five seconds](turn-comes-after-five-seconds.md)
 - [A voter stayed a latecomer after the close was extended](latecomer-by-an-old-close.md)
 - [An outage used up the seal's wait for gateways](outage-uses-up-the-wait-for-gateways.md)
+- [One replica's word made a gateway say that a poll was long gone](one-replica-says-a-key-is-gone.md)

@@ -99,6 +99,7 @@ type replica struct {
 	apiconnect.UnimplementedIntakeServiceHandler
 	log     *signedLog
 	lie     func(context.Context, *api.FollowLogResponse)
+	job     func(*api.GetJobRequest) (*api.GetJobResponse, error)
 	streams atomic.Int32
 }
 
@@ -139,6 +140,9 @@ func (r *replica) GetCheckpoint(_ context.Context, request *api.GetCheckpointReq
 
 // GetJob of a liar is the quickest, and leaves the move out.
 func (r *replica) GetJob(_ context.Context, request *api.GetJobRequest) (*api.GetJobResponse, error) {
+	if r.job != nil {
+		return r.job(request)
+	}
 	if r.lie != nil {
 		return &api.GetJobResponse{Proof: r.log.Prove(r.log.checkpoint, 0, 1, 2)}, nil
 	}
@@ -307,6 +311,35 @@ func TestARecordIsKeptOnlyIfNoLeafIsSkipped(t *testing.T) {
 			f.Run(ctx, log.heads[from], func(*evidence.Run) error { return errEnough })
 			if known := f.Known(1).ClosesMs() == 77; known != (from == 0) {
 				t.Errorf("from leaf %d it knows %v", from, f.Known(1))
+			}
+		})
+	}
+}
+
+func TestAKeyIsGoneOnlyOnTheWordOfQReplicas(t *testing.T) {
+	var cancelled checkpointtest.Log
+	for _, event := range []*api.Event{
+		{Kind: &api.Event_Requested{Requested: new(api.Requested)}}, {Kind: &api.Event_Drawn{Drawn: new(api.Drawn)}},
+		{Kind: &api.Event_Keyed{Keyed: new(api.Keyed)}}, {Kind: &api.Event_Final{Final: &api.Final{Failure: api.Failure_FAILURE_CANCELLED}}},
+		{Kind: &api.Event_Payment{Payment: new(api.Payment)}},
+	} {
+		event.Job = 1
+		cancelled.Append(must(proto.Marshal(event)))
+	}
+	proof := cancelled.Prove(checkpointtest.Sign(g, cancelled.Head(), keys[:2]...), 0, 1, 2, 3, 4)
+	for deniers, want := range map[int]api.Reason{1: api.Reason_REASON_UNAVAILABLE, 2: api.Reason_REASON_GONE} {
+		var replicas [3]*replica
+		for i := range replicas {
+			replicas[i] = &replica{log: newLog(logSize, 1), job: func(request *api.GetJobRequest) (*api.GetJobResponse, error) {
+				if request.WithKey && i >= deniers {
+					return nil, api.Refuse(api.Reason_REASON_UNAVAILABLE, "it is busy")
+				}
+				return &api.GetJobResponse{Proof: proof}, nil
+			}}
+		}
+		among(t, replicas, func(ctx context.Context, f *follow.Follower) {
+			if _, _, err := f.Poll(ctx, 1); api.ReasonOf(err) != want {
+				t.Errorf("with %d denying the key: %v, want %v", deniers, err, want)
 			}
 		})
 	}

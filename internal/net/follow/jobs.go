@@ -227,7 +227,7 @@ func (all *jobs) fetchMilestones(ctx context.Context, id uint64, atLeast api.Sta
 
 func (all *jobs) fetchKey(ctx context.Context, record *api.Job) (poll *ballot.Poll, size int, err error) {
 	ledger := all.ledger.Load()
-	pool := ledger.Pool
+	pool, quorum, denials := ledger.Pool, all.cfg.Network.Era().Network.Signers, 0
 	err = hedge.Run(ctx, hedge.Call[*api.GetJobResponse]{
 		Peers: pool.Order(ctx), Health: pool.Health, Patience: all.cfg.Patience / 2,
 		Ask: func(ctx context.Context, replica int) (*api.GetJobResponse, error) {
@@ -235,7 +235,10 @@ func (all *jobs) fetchKey(ctx context.Context, record *api.Job) (poll *ballot.Po
 		},
 		Weigh: func(_ int, response *api.GetJobResponse, err error) hedge.Verdict {
 			if err == nil && len(response.Key) == 0 && record.Stage.Final() {
-				return hedge.Done // one replica's word will do, since the voter then asks the log
+				if denials++; denials < quorum {
+					return hedge.Drop
+				}
+				return hedge.Done
 			}
 			if err == nil {
 				poll, err = all.cfg.Network.Poll(record, response.Key)
