@@ -37,3 +37,11 @@ func TestBugTheLedgersFaultHasASoundGatewayNamed(t *testing.T) {
 	}
 	playSeeds(t, DrawHarsh, 42010089, 42052642, 42010552)
 }
+
+// The only gateway has room for three or six ballots. One replica lies, and others hang.
+func TestBugALiarFillsALoneGatewaysQueue(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	playSeeds(t, DrawHarsh, 44068326, 44073402)
+}

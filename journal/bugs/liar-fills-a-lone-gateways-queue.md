@@ -1,0 +1,15 @@
+# A lying replica keeps ballots in a lone gateway's queue, and others are lost
+
+**Open.**
+
+**Showed.** In seven of 100,000 harsh schedules on 7a47e741, which lost 20 owed ballots: 44025467, 44026070, 44035092, 44068326, 44070226, 44073402 and 44099615. Their results warned. Plain seed 43019110 is like them.
+Each has one gateway, a standing roll and a lying replica. In all but 44035092 the gateway has room for at most 12 ballots, where a real one has 65,536.
+
+**Cause.** We read two of the traces, and proved neither by a fix.
+
+- In 44068326 two more replicas hang. A gateway lets a revoked ballot go only on the word of Q replicas, so such ballots stay, and fill the queue.
+- In 43019110 the liar is the gateway's home. Nearly every bundle goes there first, and on to another a second later, so the queue serves about 12 ballots a second.
+
+**Not tried:** leaving a home whose verdicts the log belies; and keeping a ballot that one replica has refused outside the queue's room.
+
+**Test.** `STRICT=1 go test ./internal/lab/sim -run FillsALoneGatewaysQueue`.
