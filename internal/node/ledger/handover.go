@@ -29,6 +29,9 @@ import (
 // handoverPoll is how often a replica looks for the next step of a handover that is under way. The whole network waits for it.
 const handoverPoll = 50 * time.Millisecond
 
+// wordLasts is how long a replica that has said it is ready expects the handover.
+const wordLasts = 2 * rules.ReadyLasts
+
 // A lease lasts until some time, which may be put off.
 type lease struct{ until atomic.Pointer[time.Time] }
 
@@ -47,6 +50,19 @@ type readyWord struct {
 	given lease
 }
 
+// recall is for a start. If the keeper has joined a handover that has not begun here, the last
+// process may have given its word, and the others may be waiting at the next era's gate.
+func (r *readyWord) recall() {
+	paper, err := handover.Read(filepath.Join(r.keysDir, agreedFile))
+	if err == nil && !r.hasBegun(paper) {
+		r.given.renew(wordLasts)
+	}
+}
+
+func (r *readyWord) hasBegun(paper handover.Paper) bool {
+	return paper.Era.GetCharter().GetTimeMs() <= r.genesis.Charter().GetTimeMs()
+}
+
 // sign does so only for the charter that the keeper has joined, and only if check passes.
 func (r *readyWord) sign(ctx context.Context, eraID []byte, now func() time.Time, check func() error) (*api.GetReadyResponse, error) {
 	identity, err := limit.InTurn(ctx, func() (ed25519.PrivateKey, error) {
@@ -54,7 +70,7 @@ func (r *readyWord) sign(ctx context.Context, eraID []byte, now func() time.Time
 		if err != nil || !bytes.Equal(new(paper.ID())[:], eraID) {
 			return nil, errors.New(`its keeper has not finished "handover join" for this charter`)
 		}
-		if paper.Era.Charter.TimeMs <= r.genesis.Charter().GetTimeMs() {
+		if r.hasBegun(paper) {
 			return nil, errors.New("that era has begun")
 		}
 		next, err := r.genesis.Under(paper.Era.Charter)
@@ -70,7 +86,7 @@ func (r *readyWord) sign(ctx context.Context, eraID []byte, now func() time.Time
 	if err != nil {
 		return nil, api.Refuse(api.Reason_REASON_UNAVAILABLE, "it is not ready: %v", err)
 	}
-	r.given.renew(2 * rules.ReadyLasts)
+	r.given.renew(wordLasts)
 	timeMs := now().UnixMilli()
 	return &api.GetReadyResponse{TimeMs: timeMs, Signature: ed25519.Sign(identity, authority.ReadyStatement([32]byte(eraID), timeMs))}, nil
 }

@@ -65,6 +65,7 @@ func openUnseated(cfg Config) (*unseated, error) {
 			return nil, err
 		}
 		u.awaited, u.why = &change, fmt.Errorf("it awaits the handover to era %s", eras.Name(change.ID()))
+		u.readyWord.recall()
 	default:
 		return nil, nil
 	}

@@ -1,6 +1,7 @@
 package handover_test
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"sync"
@@ -62,4 +63,39 @@ func TestTheWaitForASilentNewcomerIsAnOutage(t *testing.T) {
 			t.Errorf("the seal warns of %v", troubles)
 		}
 	})
+}
+
+// The others wait for it at their gates. A replica that expects no handover first asks for records after 2 s.
+func TestAReplicaThatMissedTheRecordAsksAsItStarts(t *testing.T) {
+	for _, name := range []string{"stayer", "newcomer"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			bubble.Run(t, threeOfFour(0), func(t *testing.T, n *bubble.Network) {
+				h := n.PrepareHandover(4)
+				seats, request := gather(n, h)
+				defer seats.Close()
+				victim := h.Newcomers[0]
+				if name == "stayer" {
+					victim = n.Replicas[2]
+				}
+				victim.Kill()
+				n.Await(func(ctx context.Context) error {
+					_, refusal := seats[0].Handover.SubmitCharter(ctx, request) // it may restart before it answers
+					if known, err := seats[0].Ledger.GetEras(ctx, new(api.GetErasRequest)); len(known.GetRecords()) == 0 {
+						return fmt.Errorf("the era has no record: %v, %v", refusal, err)
+					}
+					return nil
+				})
+				time.Sleep(5 * time.Second)
+				victim.Start()
+				time.Sleep(1900 * time.Millisecond)
+				if victim.Kill(); !hasEntered(h, victim) {
+					t.Error("it has yet to enter the era")
+				}
+				victim.Start()
+				h.Begin()
+				h.Finish()
+			})
+		})
+	}
 }
