@@ -710,3 +710,24 @@ Those with real processes or a browser gained no limit on time.
 | 6ba02d69: the simulated organiser asks again | As strict, but for one thing. It does so only for `Stale`, and only if the log has a later revision, so a false refusal of a current request still fails. The Go library does the same. No checker or seed changed. **Slightly looser:** the history has only the last try, so the checker counts the time for a request from then |
 | e99080f3, 3aadfe70, 56ff5ce7 | Stricter. They only add tests, of pure code |
 | f9e402cc | Stricter, and on simulated time. It counts entries, and so does not show the lapse itself |
+
+The rest are by another model, which wrote none of them. Its runs were on one core, with `GOMAXPROCS` at 1 or 32, and without `-race`.
+
+| Commit | Verdict |
+|---|---|
+| 7a47e741: the outside check sees the syncs of a keeper's commands | The check was wrong: its power cut took a file that had been synced. **As strict.** What a command has not synced is still taken, and the command now meets that disk's faults too. As before, whatever is there at a node's start counts as synced. Read, and not played |
+| 27d469c3, 1d7ef82e, 541152d4 | Stricter. They only add cases, of pure code |
+| 514e4107 | New, and on simulated time. Its outcome is the same in any order of answers. 200 runs passed |
+| ec3b0e3f | New. Its 1.9 s are simulated, so a slow machine cannot use them up. 20 runs passed |
+| ebf15da0 | New, and expected to fail, so neither outcome fails CI. Both seeds failed in each of six runs |
+
+## Skips and expected failures, from 45faed55 to ec3b0e3f
+
+No `t.Skip` or `bugtest.Heavy` was added or removed. Seven tests gained `bugtest.Open`, all of them new, and six lost it.
+
+| `bugtest.Open` | Tests |
+|---|---|
+| Added | `TestBugALiarAndAnAbsentReplicaMakeAPollFailLate`, `TestBugALaggingLeaderTakesAShortPollsDraw`, `TestBugTheLedgersFaultHasASoundGatewayNamed`, `TestBugALiarFillsALoneGatewaysQueue`, `TestBugVotersSendEverMoreToGatewaysThatLag`, `TestBugAPollsTurnComesAfterItsMembersFiveSeconds`, `TestBugAnOldStoreOfACarriedPollWithNoRollGivesASecondPass` |
+| Removed, so CI needs a pass | `TestBugTheBalanceOfABusyAccountCannotBeRead`, `TestBugAnUpgradedDeskAsksAboutItsOwnReplacementAfterAnAddition` |
+| Removed, but heavy, so CI runs neither | `TestBugThreeThousandPollsAtOneCloseMissTheirDeadline`, `TestBugASlowRestartLosesVotersInTheSoak` |
+| Removed with the test, which others replace | `TestBugTwoDesksAtOnce…`, `TestBugAStatusCountsEveryVoterAgain` |

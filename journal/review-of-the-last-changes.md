@@ -93,4 +93,20 @@ Held requests and ballots are judged again at a move. The rules use the requeste
 - It stays wary after an extension. That only has a true latecomer vetted first, and the gateway that gave their ticket awaits them.
 - A voter whom it refuses for want of memory, and who is late by the old close, leaves no warning if an unread extension made them timely. They have no ticket.
 
-Nobody else has read the three mends, or [that of the seal's wait](bugs/outage-uses-up-the-wait-for-gateways.md).
+## The last five mends
+
+A third model read these, and wrote none of them. It found no fork, no unbounded wait or memory, and no voter whom they lose.
+
+| Commit | Verdict | Left |
+|---|---|---|
+| 27d469c3: [the seal's wait](bugs/outage-uses-up-the-wait-for-gateways.md) | Safe, but not whole. A seal can only come later, and by the close + G. The lost time is saved, and counts from the close. Neither audit sees beats: of a seal's time, both ask that it follows the close, and is cut short just from + G | See below |
+| 1d7ef82e: a voter's earliest date | No fault. A late voter who is kept is in no beat, and goes after W of silence | They count toward the gateway's bound on voters meanwhile |
+| 541152d4: a jam, by the present close | No fault. It changes what a replica reports, and not how an entry is applied | |
+| 514e4107: a key that is gone | No fault. A replica's denial counts once, and the call has a time limit. Only a poll that has ended is affected | With under Q in reach, an expired poll is `Unavailable`, not `Gone` |
+| ec3b0e3f: a handover after a restart | No fault. The lease only sets how often records are asked for, and lasts two minutes. It signs nothing | |
+
+**The seal's wait has three gaps.** The first two are older than the mend, and were played on the rules alone, with no voters. Both seals called the gateways absent. No test keeps them.
+
+- An outage counts as time for which a gateway has been live. One was first heard 1 s before the close, another not yet, and the ledger was out until + 5 s. The poll was sealed at + 6 s, without the second. docs/ballot-path.md promised W there, and is corrected.
+- The W may all come before the outage. With every gateway dead, and the ledger out from + 4 s to + 20 s, its first entry sealed the poll. So a gateway that came back at + 5 s would not be awaited.
+- If no beat was logged before the outage, the seal now comes 3 to 4 s after the ledger's return, as the mend's own test shows. With no gateway under a fault, it is due in 2 s.
