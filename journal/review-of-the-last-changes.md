@@ -105,7 +105,7 @@ A third model read these, and wrote none of them. It found no fork, no unbounded
 | 514e4107: a key that is gone | No fault. A replica's denial counts once, and the call has a time limit. Only a poll that has ended is affected | With under Q in reach, an expired poll is `Unavailable`, not `Gone` |
 | ec3b0e3f: a handover after a restart | No fault. The lease only sets how often records are asked for, and lasts two minutes. It signs nothing | |
 
-**The seal's wait has three gaps.** The first two are older than the mend, and were played on the rules alone, with no voters. Both seals called the gateways absent. No test keeps them.
+**The seal's wait has three gaps.** The first two are older than the mend, and were played on the rules alone, with no voters. Both seals called the gateways absent. The first is a known issue, with a test.
 
 - An outage counts as time for which a gateway has been live. One was first heard 1 s before the close, another not yet, and the ledger was out until + 5 s. The poll was sealed at + 6 s, without the second. docs/ballot-path.md promised W there, and is corrected.
 - The W may all come before the outage. With every gateway dead, and the ledger out from + 4 s to + 20 s, its first entry sealed the poll. So a gateway that came back at + 5 s would not be awaited.
