@@ -27,7 +27,7 @@ func must[T any](value T, err error) T {
 func open(dir string) *Ring { return must(Open(dir, bfv.Toy, network)) }
 
 func seatOf(key *Key, job int) Seat {
-	return Seat{Job: uint64(job), Digest: bfv.Digest{byte(job), byte(job >> 8), byte(job >> 16)}, Epoch: key.Epoch, KeyDigest: key.Digest}
+	return Seat{Job: uint64(job), Digest: digestOf(job), Epoch: key.Epoch, KeyDigest: key.Digest}
 }
 
 func TestKeysSurviveARestart(t *testing.T) {
@@ -85,14 +85,14 @@ func TestOneTotalForEachJob(t *testing.T) {
 
 func TestDamageCondemnsTheKey(t *testing.T) {
 	damages := map[string]func([]byte) []byte{
-		"header":    func(b []byte) []byte { b[80] ^= 1; return b },
-		"answer":    func(b []byte) []byte { b[slotSize+3] ^= 1; return b },
+		"header":    func(b []byte) []byte { b[80] ^= 3; return b },
+		"answer":    func(b []byte) []byte { b[slotSize+3] ^= 3; return b },
 		"cut short": func(b []byte) []byte { return b[:slotSize+40] },
 		"empty":     func([]byte) []byte { return nil },
 	}
 	for name, damage := range damages {
 		ring := open(t.TempDir())
-		if err := ring.Answer(seatOf(must(ring.Generate(bfv.V2, 1, time.Now())), 1), bfv.Digest{2}); err != nil {
+		if err := ring.Answer(seatOf(must(ring.Generate(bfv.V2, 1, time.Now())), 1), digestOf(2)); err != nil {
 			t.Fatal(err)
 		}
 		os.WriteFile(ring.path(epochFormat, 1), damage(must(os.ReadFile(ring.path(epochFormat, 1)))), 0o600)

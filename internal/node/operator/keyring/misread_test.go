@@ -10,7 +10,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 )
 
-// The file is sound, and for a while each read of it has another bit flipped.
+// The file is sound, and for a while each read of it has two other bits flipped.
 func TestBugAMisreadCondemnsAKey(t *testing.T) {
 	ring := open(t.TempDir())
 	made := must(ring.Generate(bfv.V2, 1, time.Now()))
@@ -20,7 +20,7 @@ func TestBugAMisreadCondemnsAKey(t *testing.T) {
 			read := func(path string) ([]byte, error) {
 				contents, err := os.ReadFile(path)
 				if reads++; time.Since(began) < lasts {
-					contents[37*reads] ^= 1
+					contents[len(epochMagic)+reads] ^= 3
 				}
 				return contents, err
 			}

@@ -157,7 +157,8 @@ func (r *Ring) decodeKept(contents []byte) (*kept, error) {
 		return nil, err
 	}
 	k := &kept{digest: bfv.Digest(fields), length: int(binary.LittleEndian.Uint32(fields[64:]))}
-	if k.length > len(contents)-slotSize || sha256.Sum256(contents[slotSize:slotSize+k.length]) != [sha256.Size]byte(fields[32:]) {
+	hasItsHash := func(opening []byte) bool { return sha256.Sum256(opening) == [sha256.Size]byte(fields[32:]) }
+	if k.length > len(contents)-slotSize || !unflip(contents[slotSize:slotSize+k.length], hasItsHash) {
 		return nil, errDamaged
 	}
 	if k.file, err = decodeFile(contents, pollPrefixLen(k.length)); err != nil {

@@ -73,7 +73,7 @@ func TestADamagedOpeningIsNeverUsedAndCanBeReplaced(t *testing.T) {
 	seat := seatOf(must(ring.Generate(bfv.V2, 1, time.Now())), 9)
 	check(t, ring.Keep(seat, testOpening()))
 	contents := must(os.ReadFile(ring.path(pollFormat, 9)))
-	contents[slotSize+200] ^= 1
+	contents[slotSize+200] ^= 3
 	check(t, os.WriteFile(ring.path(pollFormat, 9), contents, 0o600))
 	if _, err := ring.ReadBack(seat); err == nil {
 		t.Error("the damage was not noticed")
