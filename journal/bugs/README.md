@@ -1,4 +1,4 @@
-# The bugs of version 2
+# The bugs
 
 One file for each: how it showed, what caused it, the fix and its cost, and the test that shows it.
 
@@ -51,6 +51,12 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 
 ## Mended
 
+- [One flipped bit had a box delete a file of sound ballots](header-bit-deletes-a-segment.md)
+- [A box that came back damaged said that it was level](damaged-box-says-level.md)
+- [A damaged proof kept a sound ciphertext from the total](damaged-proof-blocks-the-total.md)
+- [A running box did not mend a lost folder](lost-folder-is-not-mended.md)
+- [The disk's reserve kept a poll from its tally](reserve-blocks-the-total.md)
+- [One bit of padding cost a member its key](free-room-bit-costs-the-key.md)
 - [A gate copied back the blobs that its replica had swept](gate-copies-expired-blobs.md)
 - [A handover waited out two restarts, one after the other](handover-restarts-in-series.md)
 - [Replicas grow faster than the soak allows](replicas-grow-in-the-soak.md)

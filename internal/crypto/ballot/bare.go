@@ -1,6 +1,9 @@
 package ballot
 
-import "fmt"
+import (
+	"crypto/sha256"
+	"fmt"
+)
 
 // cutBare decodes a bare ballot by its own header, for one who does not know its poll.
 func cutBare(data []byte) (s Stub, ciphertext []byte, err error) {
@@ -18,14 +21,19 @@ func cutBare(data []byte) (s Stub, ciphertext []byte, err error) {
 
 // RowOfBare returns the row that a bare ballot claims, having checked that its ciphertext is its stub's.
 func RowOfBare(data []byte) (Row, error) {
-	s, ciphertext, err := cutBare(data)
+	s, err := checkBare(data)
 	if err != nil {
 		return Row{}, err
 	}
-	if formatOf(data).version.HashCiphertext(ciphertext).Digest() != s.ciphertext {
-		return Row{}, fmt.Errorf("%w: a bare ballot's ciphertext is not its stub's", ErrMalformed)
-	}
 	return s.Row(), nil
+}
+
+func checkBare(data []byte) (Stub, error) {
+	s, ciphertext, err := cutBare(data)
+	if err == nil && formatOf(data).version.HashCiphertext(ciphertext).Digest() != s.ciphertext {
+		err = fmt.Errorf("%w: a bare ballot's ciphertext is not its stub's", ErrMalformed)
+	}
+	return s, err
 }
 
 // Whole puts a proof back into a bare ballot. It hashes nothing.
@@ -51,3 +59,24 @@ func Pieces(data []byte) (stub, ciphertext, proof []byte, err error) {
 	s, _ := parts.hash()
 	return s.Bytes(), parts.Ciphertext, parts.Proof, nil
 }
+
+// LeadingBare returns the stub and the size of the bare ballot that data begins with, or a size of 0.
+// It is for searching damaged files, and so turns most other bytes down quickly.
+func LeadingBare(data []byte) (Stub, int) {
+	if len(data) <= versionAt || [versionAt]byte(data) == [versionAt]byte{} || (formatOf(data) == formatV2 && data[versionAt] != 0) {
+		return Stub{}, 0
+	}
+	h, err := PeekHeader(data)
+	size := h.stubSize() + h.ciphertextSize
+	if err != nil || size > len(data) {
+		return Stub{}, 0
+	}
+	s, err := checkBare(data[:size])
+	if err != nil {
+		return Stub{}, 0
+	}
+	return s, size
+}
+
+// HasProof reports whether some bytes are the proof that a stub names.
+func (s Stub) HasProof(proof []byte) bool { return sha256.Sum256(proof) == s.proof }

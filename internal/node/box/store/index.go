@@ -22,6 +22,7 @@ const (
 	tablePolls    = 'p' // job → Poll
 	tableEnds     = 'd' // time, job: when to release a final poll's ballots
 	tableSegments = 's' // number → segmentSizes
+	tableUnread   = 'u' // number → the offset from which a segment could not be parsed
 	tablePosition = 'h' // → Position
 )
 

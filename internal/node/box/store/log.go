@@ -130,6 +130,10 @@ func (n News) End(job uint64, keepUntilMs int64) {
 func (s *Store) Mark() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.markHere()
+}
+
+func (s *state) markHere() {
 	s.marked, s.mark, s.overdue = true, uint64(s.position.N), s.missing
 }
 

@@ -3,8 +3,8 @@ package store
 import (
 	"cmp"
 	"errors"
-	"io/fs"
 	"slices"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -12,7 +12,7 @@ import (
 )
 
 // Read returns a bare ballot, and if whole is set its proof, or [ErrLacking].
-// A ballot that fails its checksum is lacking from then on.
+// A part that fails its checksum is lacking until it is replaced, or reads rightly.
 func (s *Store) Read(row *api.Row, whole bool) (bare, proof []byte, err error) {
 	reader := s.NewReader()
 	defer reader.Close()
@@ -80,46 +80,56 @@ func (r *Reader) read(k key, withProof bool, buffer []byte) (reading, error) {
 		if e.Segment == 0 {
 			return reading{}, cmp.Or(s.Err(), ErrLacking)
 		}
-		data, err := r.readAt(e.place, withProof || e.Damaged, buffer)
-		switch damaged := errors.Is(err, ErrLacking); {
-		case damaged == e.Damaged || (err != nil && !damaged):
-			return reading{e, data}, err
-		case s.setDamaged(k, e.place, damaged):
-			return reading{e, data}, err
-		case s.Err() != nil:
-			return reading{}, s.Err()
+		data, found, err := r.readAt(e.place, withProof || e.Damage != undamaged, buffer)
+		switch {
+		case err != nil:
+			return reading{}, err
+		case found != e.Damage && !s.setDamage(k, e.place, found):
+			if s.Err() != nil {
+				return reading{}, s.Err()
+			}
+			// It was moved meanwhile.
+		case found == bareDamaged || (found == proofDamaged && withProof):
+			return reading{e, data}, ErrLacking
+		default:
+			return reading{e, data}, nil
 		}
-		// It was moved meanwhile.
 	}
 }
 
-func (r *Reader) readAt(at place, withProof bool, buffer []byte) ([]byte, error) {
-	if err := r.open(at.Segment); errors.Is(err, fs.ErrNotExist) {
-		return nil, ErrLacking
+// readAt fails only for want of descriptors. A segment that cannot be opened for any other reason is damaged.
+func (r *Reader) readAt(at place, withProof bool, buffer []byte) ([]byte, damage, error) {
+	if err := r.open(at.Segment); isShortOfFiles(err) {
+		return nil, undamaged, err
 	} else if err != nil {
-		return nil, err
+		return buffer, bareDamaged, nil
 	}
 	size := at.BareSize
 	if withProof {
 		size += at.ProofSize
 	}
 	data := slices.Grow(buffer[:0], int(size))[:size]
-	if n, _ := r.file.ReadAt(data, int64(at.Offset)+headerSize); n < len(data) || !at.matches(data) {
-		return nil, ErrLacking
-	}
-	return data, nil
+	_, err := forgivingFile{r.file}.ReadAt(data, int64(at.Offset)+headerSize)
+	return data, at.check(data), err
 }
 
-// setDamaged does nothing, and returns false, unless the ballot is still at that place.
-func (s *Store) setDamaged(k key, at place, damaged bool) (there bool) {
+func isShortOfFiles(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)
+}
+
+// setDamage does nothing, and returns false, unless the ballot is still at that place.
+func (s *Store) setDamage(k key, at place, found damage) (there bool) {
 	err := s.update(func(c *change) {
 		c.edit(k, func(e *entry) {
 			if there = e.place == at; there {
-				e.Damaged = damaged
+				e.Damage = found
 			}
 		})
+		if there && found != undamaged && s.marked {
+			s.markHere() // so it is not level, however late the ballot was taken
+		}
 	})
-	if there && damaged {
+	if there && found != undamaged {
 		s.damages.Add(1)
 		s.cfg.Log.Warn("a stored ballot is damaged", "poll", k.job(), "segment", at.Segment, "offset", at.Offset)
 	}

@@ -82,10 +82,25 @@ func checksum(data []byte) uint32 { return crc32.Checksum(data, castagnoli) }
 
 func (c contents) size() int64 { return headerSize + int64(c.BareSize) + int64(c.ProofSize) }
 
-// matches checks a record's bare ballot, and its proof if data goes on to that.
-func (c contents) matches(data []byte) bool {
-	bare, proof := data[:c.BareSize], data[c.BareSize:]
-	return checksum(bare) == c.BareCRC && (len(proof) == 0 || checksum(proof) == c.ProofCRC)
+// A damage is what has failed of a record. Its values are stored in the index.
+type damage uint8
+
+const (
+	undamaged damage = iota
+	bareDamaged
+	// proofDamaged leaves all that a total needs.
+	proofDamaged
+)
+
+// check judges a record's bare ballot, and its proof if data goes on to that.
+func (c contents) check(data []byte) damage {
+	switch bare, proof := data[:c.BareSize], data[c.BareSize:]; {
+	case checksum(bare) != c.BareCRC:
+		return bareDamaged
+	case len(proof) > 0 && checksum(proof) != c.ProofCRC:
+		return proofDamaged
+	}
+	return undamaged
 }
 
 type record struct {

@@ -1,17 +1,18 @@
 package store
 
 import (
-	"bufio"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"maps"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// recoverSegments indexes what the segments have beyond the index.
+// recoverSegments indexes what the segments have beyond the index. What could not be parsed before is tried again.
 func (s *Store) recoverSegments() error {
 	sizes, err := s.listSegments()
 	if err != nil {
@@ -22,11 +23,22 @@ func (s *Store) recoverSegments() error {
 			return fmt.Errorf("%w: segment %d has lost %d bytes", errBadIndex, number, segment.Size-sizes[number])
 		}
 	}
+	unread := map[uint64]int64{}
+	for k, offset := range s.scan(numbered(tableUnread), nil) {
+		unread[numberAt(k, 0)] = int64(binary.BigEndian.Uint64(offset))
+	}
+	if err := s.Err(); err != nil {
+		return err
+	}
 	for _, number := range slices.Sorted(maps.Keys(sizes)) {
 		if s.lastSegment = max(s.lastSegment, number); s.segments[number] == nil {
 			s.segments[number] = new(segment)
 		}
-		if indexed := s.segments[number].Size; indexed < sizes[number] {
+		indexed, again := unread[number]
+		if !again {
+			indexed = s.segments[number].Size
+		}
+		if indexed < sizes[number] {
 			if err := s.recoverTail(number, indexed, sizes[number]); err != nil {
 				return fmt.Errorf("recovering segment %d: %w", number, err)
 			}
@@ -55,61 +67,68 @@ func (s *Store) listSegments() (sizes map[uint64]int64, err error) {
 	return sizes, nil
 }
 
+// recoverTail indexes a segment from some offset on, and notes from where it could not be parsed.
 func (s *Store) recoverTail(number uint64, from, end int64) error {
+	var found []foundRecord
 	file, err := s.cfg.FS.OpenReadWrite(s.segmentPath(number), vfs.WriteCategoryUnspecified)
-	if err != nil {
+	if err == nil {
+		found, err = readTail(file, from, end)
+		if err = errors.Join(err, file.Close()); err != nil {
+			return err
+		}
+	} else if isShortOfFiles(err) || errors.Is(err, fs.ErrPermission) {
 		return err
 	}
-	defer file.Close()
-
-	// After a failed sync the last group can be read, and is marked clean, though the disk lacks it.
-	// The box would sign for a copy of such a ballot without writing it. So it is written once more.
-	doubtful := max(from, end-maxGroup)
-	if _, err := io.Copy(io.NewOffsetWriter(file, doubtful), io.NewSectionReader(file, doubtful, end-doubtful)); err != nil {
-		return err
+	parsed := from
+	for _, r := range found {
+		if !r.salvaged {
+			parsed = r.offset + r.size()
+		}
 	}
-	if err := file.SyncData(); err != nil {
-		return err
-	}
-	found, err := readRecords(bufio.NewReaderSize(io.NewSectionReader(file, from, end-from), 1<<20))
-	if err != nil {
-		return err
+	// A power cut can tear the last group, which is no damage.
+	if parsed < end-maxGroup || err != nil {
+		s.cfg.Log.Warn("a segment is damaged, and has been searched for ballots", "segment", number, "offset", parsed, "error", err)
 	}
 	return s.update(func(c *change) {
 		for _, r := range found {
-			if r.sound {
-				c.admit(number, r.header)
-			} else {
-				c.segment(number).Size += r.size()
-			}
+			c.index(number, r.offset, r.header, r.damage)
 		}
-		c.segment(number).Size = end
+		c.segment(number).Size, c.segment(number).unread = end, parsed < end
+		c.list(numbered(tableUnread, number), encode(parsed), parsed < end)
 	})
 }
 
-type foundRecord struct {
-	header
-	sound bool
+// readTail returns records that are synced. After a failed sync the last group can be read, and is marked clean, though
+// the disk lacks it. The box would sign for a copy of such a ballot without writing it. So it is written once more,
+// but only what has passed its checks: a misread must not become damage.
+func readTail(file vfs.File, from, end int64) (found []foundRecord, _ error) {
+	for r := range readRecords(io.NewSectionReader(forgivingFile{file}, from, end-from), end-from) {
+		r.offset += from
+		if last := r.offset + r.size(); last > end-maxGroup && r.damage == undamaged {
+			if r.salvaged {
+				r.data = r.data[headerSize:]
+			}
+			if _, err := file.WriteAt(r.data, last-int64(len(r.data))); err != nil {
+				return nil, err
+			}
+		}
+		r.data = nil
+		found = append(found, r)
+	}
+	return found, file.SyncData()
 }
 
-// readRecords stops at a header that is torn or damaged. It does not search
-// for the next, since a voter chooses a ballot's bytes and could plant one.
-func readRecords(r io.Reader) (found []foundRecord, err error) {
-	var buffer []byte
-	next := func(size int64) bool {
-		buffer = slices.Grow(buffer[:0], int(size))[:size]
-		_, err = io.ReadFull(r, buffer)
-		return err == nil
+// releaseUnread lets what could not be parsed be deleted, once the store is level and so needs none of it.
+func (s *Store) releaseUnread() error {
+	if !s.Progress().Level {
+		return nil
 	}
-	for next(headerSize) {
-		h, ok := parseHeader(buffer)
-		if !ok || !next(h.size()-headerSize) {
-			break
+	return s.update(func(c *change) {
+		for number, segment := range s.segments {
+			if segment.unread {
+				segment.unread = false
+				c.delete(numbered(tableUnread, number))
+			}
 		}
-		found = append(found, foundRecord{h, h.matches(buffer)})
-	}
-	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-		err = nil
-	}
-	return found, err
+	})
 }

@@ -77,7 +77,7 @@ type state struct {
 	// missing counts the ballots that are wanted, and overdue those of them that were taken before leaf number mark.
 	missing, overdue int64
 	mark             uint64
-	marked           bool
+	marked, scrubbed bool
 	// unflushed is about what a crash would have the next start read again.
 	unflushed int64
 }
@@ -144,7 +144,7 @@ func (s *Store) Stalled() time.Duration {
 // Figures describe a store at some moment.
 type Figures struct {
 	Position
-	// Level says that it is marked, and lacks nothing from before the mark.
+	// Level says that it is marked and scrubbed, and lacks nothing from before the mark.
 	Level   bool
 	Missing int64
 	// DiskBytes is the size of the segments, LiveBytes what is still needed of that, and UntakenBytes what no row needs yet.
@@ -155,7 +155,7 @@ type Figures struct {
 func (s *Store) Progress() Figures {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return Figures{Position: s.position, Level: s.marked && s.overdue == 0, Missing: s.missing}
+	return Figures{Position: s.position, Level: s.marked && s.scrubbed && s.overdue == 0, Missing: s.missing}
 }
 
 // Figures returns them all.

@@ -81,6 +81,12 @@ func (r *rig) openOn(disk *disktest.Disk, meanwhile ...func()) {
 	r.tell()
 }
 
+// Mark scrubs too, as a box does before it is level.
+func (r *rig) Mark() {
+	must(0, r.Scrub(r.t.Context(), func(int) error { return nil }))
+	r.Store.Mark()
+}
+
 func (r *rig) crash() { r.openOn(r.disk.AfterCrash(vfs.CrashCloneCfg{})) }
 
 func (r *rig) tell(leaves ...func(News)) {
@@ -305,7 +311,11 @@ func TestTheScrubFindsAFlippedBit(t *testing.T) {
 		r.openOn(r.disk)
 		r.Mark()
 		for _, need := range []Need{{}, {Job: 1}, {Whole: true}} {
-			if wants := must(r.Wants(need, nil, 9)); len(wants) != 1 || !proto.Equal(wants[0].Row, b.Row) || wants[0].Holders != mine {
+			if wants := must(r.Wants(need, nil, 9)); offset >= 400 && !need.Whole {
+				if len(wants) > 0 || !r.has(bareOf(b)) {
+					t.Fatalf("a flip in the proof, at %d, costs the ciphertext", offset)
+				}
+			} else if len(wants) != 1 || !proto.Equal(wants[0].Row, b.Row) || wants[0].Holders != mine {
 				t.Fatalf("after a flip at %d, %+v gives %v", offset, need, wants)
 			}
 		}
@@ -448,12 +458,16 @@ func TestThoseWhoWaitShareASync(t *testing.T) {
 
 func FuzzReadRecords(f *testing.F) {
 	f.Add(slices.Concat(append(newRecord(sample(1, 1), promise{9, gateway}).pieces, newRecord(Ballot{Row: sample(1, 1).Row}, promise{}).pieces...)...))
+	f.Add(slices.Concat(append([][]byte{{1}}, newRecord(encoded(1), promise{}).pieces...)...))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		for _, r := range must(readRecords(bytes.NewReader(data))) {
-			if r.size() > int64(len(data)) || r.sound != r.matches(data[headerSize:r.size()]) || keyOf(r.Key.row()) != key(data) {
-				t.Fatalf("%+v is not at the start of %x", r, data)
+		end := int64(0)
+		for r := range readRecords(bytes.NewReader(data), int64(len(data))) {
+			at := data[r.offset:]
+			if r.offset < end || r.size() > int64(len(at)) || r.damage != r.check(at[headerSize:r.size()]) ||
+				(!r.salvaged && (r.offset != end || keyOf(r.Key.row()) != key(at))) {
+				t.Fatalf("%+v is not next in %x", r, data)
 			}
-			data = data[r.size():]
+			end = r.offset + r.size()
 		}
 	})
 }

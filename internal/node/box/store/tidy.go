@@ -20,6 +20,9 @@ const (
 
 // Tidy deletes the ballots that the log has released, and frees their room. It must not run beside itself.
 func (s *Store) Tidy(ctx context.Context) error {
+	if err := cmp.Or(s.checkFiles(), s.releaseUnread()); err != nil {
+		return err
+	}
 	s.mu.Lock()
 	now, expire, flush := uint64(s.position.TimeMs), s.marked && len(s.untaken) > 0, s.unflushed > maxUnflushed
 	s.mu.Unlock()
@@ -55,7 +58,7 @@ func (s *Store) release(ctx context.Context, end []byte) error {
 		switch spared, isSpared := s.spared(job); {
 		case !e.Taken || (retained && e.Owed):
 		case isSpared && e.Segment != 0:
-			*e = entry{place: e.place, Damaged: e.Damaged, promise: spared}
+			*e = entry{place: e.place, Damage: e.Damage, promise: spared}
 		default:
 			*e = entry{}
 		}
@@ -82,9 +85,12 @@ func (s *Store) compact(ctx context.Context) error {
 	var empty, sparse []uint64
 	s.mu.Lock()
 	for number, segment := range s.segments {
-		if !segment.growing && segment.Live == 0 {
+		if segment.growing || segment.unread {
+			continue
+		}
+		if segment.Live == 0 {
 			empty = append(empty, number)
-		} else if !segment.growing && segment.Live <= segment.Size/2 {
+		} else if segment.Live <= segment.Size/2 {
 			sparse = append(sparse, number)
 		}
 	}
@@ -142,23 +148,6 @@ func (s *Store) remove(numbers []uint64) error {
 			delete(s.segments, number)
 			c.delete(numbered(tableSegments, number))
 		}
-	})
-}
-
-// Scrub reads every ballot once, so that a damaged one comes to be wanted. It calls pace with the size of each.
-func (s *Store) Scrub(ctx context.Context, pace func(bytes int) error) error {
-	var buffer []byte
-	return s.inStrides(ctx, numbered(tablePlaces), nil, func(places []pair) error {
-		for _, place := range places {
-			r, err := s.read(key(place.value), true, buffer)
-			if buffer = r.data; err == nil || errors.Is(err, ErrLacking) {
-				err = pace(int(r.size()))
-			}
-			if err != nil {
-				return err
-			}
-		}
-		return nil
 	})
 }
 
