@@ -6,6 +6,7 @@ One file for each: how it showed, what caused it, the fix and its cost, and the 
 
 These are the [known issues](../../docs/known-issues.md), in its order.
 
+- [A snapshot that nobody declares is not counted as a lost disk](undeclared-snapshot.md)
 - [A member can have a second pass that no register or console sees](second-pass-that-no-register-sees.md)
 - [Nodes that are short of processors fail polls whose ballots they acknowledged](overload-fails-polls.md)
 - [Gateways that lag get more requests, and so lag more](lag-feeds-itself.md)
@@ -57,6 +58,16 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [A running box did not mend a lost folder](lost-folder-is-not-mended.md)
 - [The disk's reserve kept a poll from its tally](reserve-blocks-the-total.md)
 - [One bit of padding cost a member its key](free-room-bit-costs-the-key.md)
+- [A bar beside a restored machine lost confirmed ballots and money](bar-beside-a-restored-machine.md)
+- [After a handover the offline copy did not start, or made a reset a loss](offline-copy-after-a-handover.md)
+- [A floor that was brought to an offline copy was lowered](brought-floor-is-lowered.md)
+- [Raising Q left earlier ballots on too few boxes](raised-q-leaves-ballots-short.md)
+- [A closed shard's levelness was guessed from who answered](closed-shard-levelness.md)
+- [Nodes did not find replicas that had moved](moved-replicas-are-not-found.md)
+- [A plan with an old floor file said that it lost nothing](old-floor-file-says-no-loss.md)
+- [A reset seated a box key that a handover had replaced](reset-seats-a-replaced-box.md)
+- [A leaver staked its money again after a reset with loss](leaver-rejoins-after-a-loss.md)
+- [`receipt check` confirmed a lost ballot, though it asked a gateway](gateway-confirms-a-lost-ballot.md)
 - [A gate copied back the blobs that its replica had swept](gate-copies-expired-blobs.md)
 - [A handover waited out two restarts, one after the other](handover-restarts-in-series.md)
 - [Replicas grow faster than the soak allows](replicas-grow-in-the-soak.md)
