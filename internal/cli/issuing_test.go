@@ -27,7 +27,7 @@ func TestAPassThatWasMovedAwayIsNotGivenToTheNextVoter(t *testing.T) {
 func TestAnIssueThatIsInterruptedAndRunAgainAddsOnce(t *testing.T) {
 	t.Parallel()
 	s := newShell(t)
-	s.run(createPoll + "--voters 10 --spare 5 --no-wait")
+	s.run("poll create --option For --option Against --voters 10 --spare 5 --no-wait")
 	s.stoppedAtItsReport("poll issue 1 --voters 1", "poll-1-credentials-from-10.csv", os.Interrupt)
 	s.run("poll issue 1 --voters 1")
 	if files, _ := filepath.Glob(filepath.Join(s.dir, "poll-1-credentials-from-*")); len(files) != 1 {
