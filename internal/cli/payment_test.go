@@ -296,3 +296,19 @@ func TestARerunWithAChangedFilePaysNothing(t *testing.T) {
 	s.refused(exitUsage, "a transfer of 100", "transfer "+ann+" 101 --reference may")
 	s.run("transfer " + bob + " 100 --reference may")
 }
+
+// A kill between the removal of a saved payment and the exit leaves just what an exit with 0 does. The test cannot aim at
+// those microseconds, so it takes a whole run for the killed one.
+func TestBugAKillInAPaymentsLastInstantPaysTwice(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	s := newShell(t)
+	payee := s.run("key new payee.key")
+	for range 2 {
+		s.run("transfer " + payee + " 100")
+	}
+	if got := s.run("balance --json " + payee); !strings.Contains(got, `"balance":100}`) {
+		t.Error(got)
+	}
+}
