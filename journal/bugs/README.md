@@ -6,6 +6,7 @@ One file for each: how it showed, what caused it, the fix and its cost, and the 
 
 These are the [known issues](../../docs/known-issues.md), in its order.
 
+- [A kill just after a payment's report made the same command pay again](paid-twice-after-the-report.md)
 - [A snapshot that nobody declares is not counted as a lost disk](undeclared-snapshot.md)
 - [A member can have a second pass that no register or console sees](second-pass-that-no-register-sees.md)
 - [Nodes that are short of processors fail polls whose ballots they acknowledged](overload-fails-polls.md)
@@ -349,7 +350,16 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [The page rounded totals beyond 2^53](page-rounded-large-totals.md)
 - [The page took receipts that the audit refuses](page-took-a-receipt-that-audit-refuses.md)
 - [An error after a payment made the same command pay again](paid-twice-after-a-late-error.md)
-- [A kill just after a payment's report made the same command pay again](paid-twice-after-the-report.md)
+- [One `--reference` paid for two polls](reference-pays-twice.md)
+- [`poll issue` did its work twice after a signal](issue-after-a-signal.md)
+- [Two latecomers got one pass](moved-file-gives-one-pass-twice.md)
+- [In the libraries, joiners shut out the first members, or counted as 1](joiners-shut-members-out.md)
+- [A place meant one voter to the module, and another to the command](place-means-two-voters.md)
+- [The libraries issued a weight that nobody had checked](library-issues-a-rare-weight.md)
+- [A repeated vote went to the next motion, or got the last one's receipt](repeated-vote-in-the-next-motion.md)
+- [An added gateway left open polls off its agenda](added-gateway-hides-open-polls.md)
+- [The libraries gave withdrawn links, or links to dropped gateways](libraries-give-dead-links.md)
+- [A write that was made was reported as failed](made-write-reported-as-failed.md)
 - [A deleted roll stayed in the console's `-wal` file](deleted-roll-in-the-log.md)
 - [The console kept its keys and mail password in plain text](secrets-in-plain-text.md)
 - [Voter numbers followed the roll, and the paying key signed passes](numbers-in-the-rolls-order.md)
