@@ -25,7 +25,7 @@ func must[T any](value T, err error) T {
 // A club is a standing roll of twenty on simulated time, kept by a program whose link can fail.
 type club struct {
 	*bubble.Network
-	library *client.Network
+	program *client.Network
 	roll    *client.StandingRoll
 
 	sound http.RoundTripper
@@ -39,10 +39,10 @@ const members = 20
 func inClub(t *testing.T, test func(*testing.T, *club)) {
 	bubble.Run(t, bubble.Config{}, func(t *testing.T, n *bubble.Network) {
 		c := &club{Network: n, sound: n.NewHTTPClient().Transport}
-		c.library = client.Over(must(inner.New(inner.Config{Genesis: n.Genesis, Gateways: []string{n.Genesis.Gateways[0].URL}, HTTPClient: &http.Client{Transport: c}})))
-		defer c.library.Close()
-		id := must(c.library.CreateRoll(n.Context(), n.Treasury, client.Members{Voters: make([]client.Voter, members)}))
-		c.roll = must(c.library.StandingRoll(n.Context(), n.Treasury, id))
+		c.program = client.Over(must(inner.New(inner.Config{Genesis: n.Genesis, Gateways: []string{n.Genesis.Gateways[0].URL}, HTTPClient: &http.Client{Transport: c}})))
+		defer c.program.Close()
+		id := must(c.program.CreateRoll(n.Context(), n.Treasury, client.Members{Voters: make([]client.Voter, members)}))
+		c.roll = must(c.program.StandingRoll(n.Context(), n.Treasury, id))
 		test(t, c)
 	})
 }
@@ -99,7 +99,7 @@ func TestNobodyJoinsWhomAnOpenPollWouldNotCountInFull(t *testing.T) {
 		enlarge(5, 3, "InvalidJob")
 		enlarge(20, 1, "")
 		enlarge(21, 1, "InvalidJob")
-		must(0, c.library.Cancel(c.Context(), c.Treasury, poll.Id))
+		must(0, c.program.Cancel(c.Context(), c.Treasury, poll.Id))
 		enlarge(21, 1, "")
 	})
 }
@@ -108,7 +108,7 @@ func TestAWriteThatWasMadeIsToldAsMade(t *testing.T) {
 	inClub(t, func(t *testing.T, c *club) {
 		poll, old := c.move(time.Hour).Id, must(c.link(0))
 		if err := c.failingAfter("GetLeaves", func(ctx context.Context) error {
-			return c.library.Extend(ctx, c.Treasury, poll, time.Now().Add(90*time.Minute))
+			return c.program.Extend(ctx, c.Treasury, poll, time.Now().Add(90*time.Minute))
 		}); err != nil {
 			t.Errorf("a move that was proved gives %v", err)
 		}
@@ -117,9 +117,9 @@ func TestAWriteThatWasMadeIsToldAsMade(t *testing.T) {
 			t.Fatalf("the replacement is unsettled: %t, and Link gives the error %v", ok, err)
 		}
 		must(c.link(1))
-		must(c.library.Settle(c.Context(), unsettled.Write))
+		must(c.program.Settle(c.Context(), unsettled.Write))
 		link := must(c.link(0))
-		if _, err := c.library.Vote(c.Context(), link, []int{0}); err != nil || link == old {
+		if _, err := c.program.Vote(c.Context(), link, []int{0}); err != nil || link == old {
 			t.Errorf("the link is the old one: %t, and gets %v", link == old, err)
 		}
 	})
@@ -131,7 +131,7 @@ func TestARepeatedVoteIsNotTakenForOneInTheNextMotion(t *testing.T) {
 		vote := func(place uint32, patience time.Duration) error {
 			ctx, cancel := context.WithTimeout(c.Context(), patience)
 			defer cancel()
-			_, err := c.library.Vote(ctx, must(c.link(place)), []int{0})
+			_, err := c.program.Vote(ctx, must(c.link(place)), []int{0})
 			return err
 		}
 		c.isDown.Store(true)
@@ -154,7 +154,7 @@ func TestARepeatedVoteIsNotTakenForOneInTheNextMotion(t *testing.T) {
 		wantMovedOn(0, 0)
 		for place := range uint32(2) {
 			must(0, vote(place, time.Minute))
-			must(c.library.LastReceipt(c.Context(), next, must(c.link(place))))
+			must(c.program.LastReceipt(c.Context(), next, must(c.link(place))))
 		}
 	})
 }
