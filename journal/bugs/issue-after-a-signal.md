@@ -6,7 +6,7 @@
 
 **Cause.** The issuing was forgotten without a look at signals.
 
-**Fix.** As for a payment, it is kept for 0.2 s after the report, and for the rerun after a signal. The same goes for a standing roll's amendment.
+**Fix.** As for a payment, it is kept for 0.2 s after the report, and for the rerun after a signal.
 
 **Cost.** 0.2 s for each command. SIGKILL between the forgetting and the exit is [as for a payment](paid-twice-after-the-report.md).
 
