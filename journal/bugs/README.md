@@ -55,6 +55,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 
 ## Mended
 
+- [Polls that the ledger sold outgrew the limits of other parts](admitted-polls-outgrow-limits.md)
 - [One flipped bit had a box delete a file of sound ballots](header-bit-deletes-a-segment.md)
 - [A box that came back damaged said that it was level](damaged-box-says-level.md)
 - [A damaged proof kept a sound ciphertext from the total](damaged-proof-blocks-the-total.md)
