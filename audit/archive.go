@@ -224,7 +224,7 @@ func (a archiveSource) filesUnder(dir string) (names []string, err error) {
 func (a archiveSource) read(dir string, names []string, budget int64) (folder, error) {
 	files := folder{}
 	for _, name := range names {
-		data, err := a.readFile(path.Join(dir, name), budget)
+		data, err := a.readFile(path.Join(dir, name), min(budget, records.MaxMessage))
 		if err != nil {
 			return nil, err
 		}
