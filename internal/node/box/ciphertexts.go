@@ -49,8 +49,8 @@ func (c *ciphertexts) first(ctx context.Context, rows ...*api.Row) (ballot.Stub,
 
 // borrow gets the first row's bare ballot from the other boxes. With it come those that are lacking of the next rows, and of the ballots that those replace.
 func (c *ciphertexts) borrow(ctx context.Context, rows []*api.Row) ([]byte, error) {
-	digest := string(rows[0].Digest)
-	if c.borrowed[digest] == nil {
+	digest := rows[0].Digest
+	if c.borrowed[string(digest)] == nil {
 		clear(c.borrowed)
 		parents, err := c.fetch(ctx, rows[:min(len(rows), intake.MaxRows)])
 		if err == nil {
@@ -60,7 +60,7 @@ func (c *ciphertexts) borrow(ctx context.Context, rows []*api.Row) ([]byte, erro
 			return nil, err
 		}
 	}
-	if bare := c.borrowed[digest]; bare != nil {
+	if bare := c.borrowed[string(digest)]; bare != nil {
 		return bare, nil
 	}
 	return nil, store.ErrLacking // it has just been stored after all
