@@ -6,6 +6,7 @@ One file for each: how it showed, what caused it, the fix and its cost, and the 
 
 These are the [known issues](../../docs/known-issues.md), in its order.
 
+- [Faults across a close lose voters, or leave no warning](faults-across-a-close.md)
 - [A kill just after a payment's report made the same command pay again](paid-twice-after-the-report.md)
 - [A snapshot that nobody declares is not counted as a lost disk](undeclared-snapshot.md)
 - [A member can have a second pass that no register or console sees](second-pass-that-no-register-sees.md)
