@@ -87,10 +87,9 @@ func TestNoPassOutlivesAResetWithLoss(t *testing.T) {
 	binary := devnettest.Binary(t)
 	s := shellOn(t, binary, devnettest.Start(t, devnet.Config{Binary: binary, Ledgers: 3, Gateways: 2, Stakes: devnet.EqualStakes(4)}))
 	s.run("poll create --title Kept --option Yes --option No --roll members.csv --closes 3h")
-	s.must(os.Mkdir(filepath.Join(s.dir, "lost"), 0o700))
 	s.losing(func() {
 		s.run("poll issue 1 --replace ann@example.org --credentials ann.csv")
-		s.run("vote " + s.passes("poll-1-credentials.csv")[1] + " No --save-in lost")
+		s.run("vote " + s.passes("poll-1-credentials.csv")[1] + " No")
 		s.run("poll create --title Lost --option Yes --option No --voters 5 --closes 3h")
 	})
 
@@ -105,11 +104,8 @@ func TestNoPassOutlivesAResetWithLoss(t *testing.T) {
 			t.Fatalf("no poll can be made after the reset: %v\n%s", err, output)
 		}
 	}
-	receipts, err := filepath.Glob(filepath.Join(s.dir, "lost", "*receipt*"))
-	s.must(err)
-	if said, err := s.try("receipt check " + receipts[0]); err == nil || !strings.Contains(fmt.Sprint(said, err), "does not count") {
-		t.Errorf("with the first genesis file and a gateway, the check of a lost ballot gives %v:\n%s", err, said)
-	}
+	// The first genesis file knows of no reset, but the gateways do.
+	s.refused(exitCheckFailed, "does not count", "receipt check poll-1-serial-"+s.serial(1)+receiptExtension)
 	for _, pass := range s.passes("poll-2-credentials.csv")[:3] {
 		s.refused(exitRefused, "lost when the ledger was reset", "vote "+pass+" No")
 	}
