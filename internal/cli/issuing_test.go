@@ -14,7 +14,7 @@ import (
 func TestAPassThatWasMovedAwayIsNotGivenToTheNextVoter(t *testing.T) {
 	t.Parallel()
 	s := newShell(t)
-	s.run(createPoll + "--spare 5 --no-wait")
+	s.run("poll create --option For --option Against --voters 10 --spare 5 --no-wait")
 	s.stoppedAtItsReport("poll issue 1 --voters 1 --credentials a.csv", "a.csv", os.Kill)
 	sent := s.pass("a.csv")
 	os.Remove(filepath.Join(s.dir, "a.csv"))
@@ -50,7 +50,7 @@ func (s *shell) stoppedAtItsReport(line, file string, signal os.Signal) {
 		written, _ = full.Write(make([]byte, 4<<20))
 	}
 	cmd := s.command(s.Context(), line)
-	cmd.Stdout = full
+	cmd.Stdout, cmd.Stderr = full, s.Output()
 	if err := cmd.Start(); err != nil {
 		s.Fatal(err)
 	}
