@@ -13,9 +13,10 @@ import (
 	"github.com/spf13/cobra"
 )
 
-// Main runs the command line and returns the exit code, with which the process must end at once.
+// Main runs the command line and returns the exit code.
 func Main() int {
-	ctx, end := withEnding(untilSignalled())
+	ctx, stop := untilSignalled()
+	defer stop()
 
 	root := newRoot()
 	// On Windows, a double click opens the console, where cobra would send the person to a terminal.
@@ -27,9 +28,6 @@ func Main() int {
 	noteRun(root, &ran)
 	explainArgs(root)
 	cmd, err := root.ExecuteContextC(ctx)
-	if ended := end.finish(); err == nil {
-		err = ended
-	}
 	if err == nil {
 		return 0
 	}
@@ -53,13 +51,13 @@ func Main() int {
 // QUORUMGLASS_NO_GRACE does that. With it, 5,000 operators had 3.5 threads each, and 250 without it had
 // 6.5 (journal/idle-operators.md). It is off because a node that is asked to stop then dies at once, and a
 // gateway does not serve its line first. Turn it on only for thousands of operators on one machine.
-func untilSignalled() context.Context {
+func untilSignalled() (context.Context, context.CancelFunc) {
 	if os.Getenv("QUORUMGLASS_NO_GRACE") != "" {
-		return context.Background()
+		return context.WithCancel(context.Background())
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // a second signal ends the process at once
-	return ctx
+	return ctx, stop
 }
 
 // noteRun makes every command set ran as it starts. Cobra has no other way to

@@ -275,8 +275,7 @@ func (b *booth) choose(ctx context.Context) error {
 	return b.chooseTurn(ctx)
 }
 
-func (b *booth) cast(ctx context.Context) (err error) {
-	defer func() { b.settleTry(ctx, err) }()
+func (b *booth) cast(ctx context.Context) error {
 	if err := b.choose(ctx); err != nil {
 		return err
 	}

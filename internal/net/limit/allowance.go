@@ -8,13 +8,11 @@ import (
 	"log/slog"
 	"math/bits"
 	"net/http"
-	"strings"
 	"sync/atomic"
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
-	"github.com/quorumglass/quorumglass/internal/protocol/wire"
 )
 
 const (
@@ -30,8 +28,8 @@ const (
 	maxRefusing = 1024
 
 	// A request that is not plain protobuf cannot be measured before it is decoded, so it
-	// must be short, and is charged for the worst. The strings in JSON are apart: they are only copied.
-	maxUnmeasured, unmeasuredGrowth, stringCopies = 256 << 10, 64, 4
+	// must be short, and is charged for the worst.
+	maxUnmeasured, unmeasuredGrowth = 256 << 10, 64
 )
 
 // An Allowance is what one kind of caller may use of a server.
@@ -151,14 +149,10 @@ func Decoded(next http.Handler) func(http.ResponseWriter, *http.Request, []byte)
 			next.ServeHTTP(w, rpc.Give(r, body, t.grow))
 			return
 		}
-		inStrings := 0
-		if strings.HasPrefix(r.Header.Get("Content-Type"), "application/json") {
-			inStrings = len(body) - wire.JSONStructure(body)
-		}
-		size := len(body) - inStrings + len(r.URL.RawQuery) // a GET has its message in the query
+		size := len(body) + len(r.URL.RawQuery) // a GET has its message in the query
 		err := tooLarge(maxUnmeasured)
 		if size <= maxUnmeasured {
-			err = t.grow(unmeasuredGrowth*size + stringCopies*inStrings)
+			err = t.grow(unmeasuredGrowth * size)
 		}
 		if err != nil {
 			rpc.Refuse(w, r, err)

@@ -73,10 +73,7 @@ func (s *Stopped) Apply(plan reset.Plan, consent Consent) (verdict reset.Verdict
 		return verdict, err
 	}
 	if verdict.Loss != "" {
-		if err := a.beginEra(); err != nil {
-			return verdict, err
-		}
-		return verdict, s.folders().Unmark() // it has promised nothing in the new era
+		return verdict, a.beginEra()
 	}
 	return verdict, a.stayInEra(s.keysDir)
 }

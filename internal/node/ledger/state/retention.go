@@ -4,8 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules"
 )
@@ -53,17 +51,11 @@ func (s *State) hasOutlived(record *api.Job, now time.Time) bool {
 }
 
 // firstRetained returns the key of finalJobs from which none has expired.
-func firstRetained(db pebble.Reader) ([]byte, error) {
-	cursor, err := get(db, retained.at())
-	if cursor == nil {
-		cursor = finalJobs.at()
-	}
-	return cursor, err
-}
-
 func (w *writer) firstRetained() []byte {
-	cursor, err := firstRetained(w.tx)
-	w.fail(err)
+	cursor, err := get(w.tx, retained.at())
+	if w.fail(err); cursor == nil {
+		return finalJobs.at()
+	}
 	return cursor
 }
 
