@@ -16,7 +16,7 @@ var mutants = []struct{ name, file, rule, without string }{
 	{"a bundler frees no room", "node/gateway/bundler/bundler.go", "defer l.cfg.Source.Free(ballots)", ""},
 	{"a box signs before it syncs", "node/box/store/append.go", "a.buffer.Flush(), a.file.SyncData()", "a.buffer.Flush()"},
 	{"a box fetches nothing", "node/box/fetcher.go", "f.o.store.Fill(ctx, ballots)", "f.o.store.Fill(ctx, ballots[:0])"},
-	{"a running sum keeps a changed vote", "node/box/tally.go", "_, replaced, err = t.read(from, records.Row(parent)); err != nil", "replaced, err = bfv.NewCiphertext(t.o.network.Profile, t.params.Slots); err != nil"},
+	{"a running sum keeps a changed vote", "node/box/tally.go", "_, replaced, err = from.first(ctx, records.Row(parent)); err != nil", "replaced, err = bfv.NewCiphertext(t.o.network.Profile, t.params.Slots); err != nil"},
 }
 
 // TestMutants shows that a sweep can fail. With no flag it only checks that each rule is still where it was.
