@@ -2475,7 +2475,9 @@ type GetSlicesRequest struct {
 	Members []uint32               `protobuf:"varint,2,rep,packed,name=members,proto3" json:"members,omitempty"`
 	// Give one member's slices as they were dealt, and not their sum. Nothing
 	// proves a sum, so whoever means to open it must ask for this.
-	Dealt         bool `protobuf:"varint,3,opt,name=dealt,proto3" json:"dealt,omitempty"`
+	Dealt bool `protobuf:"varint,3,opt,name=dealt,proto3" json:"dealt,omitempty"`
+	// With dealt, how many of the key's dealings to pass over.
+	FirstDealing  uint32 `protobuf:"varint,4,opt,name=first_dealing,json=firstDealing,proto3" json:"first_dealing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2531,10 +2533,18 @@ func (x *GetSlicesRequest) GetDealt() bool {
 	return false
 }
 
+func (x *GetSlicesRequest) GetFirstDealing() uint32 {
+	if x != nil {
+		return x.FirstDealing
+	}
+	return 0
+}
+
 type GetSlicesResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Slices [][]byte               `protobuf:"bytes,1,rep,name=slices,proto3" json:"slices,omitempty"`
-	// One for each of the key's dealings, in their order.
+	// One for each of the key's dealings, in their order, from first_dealing and
+	// for as many as fit one 8 MiB response.
 	Dealt         []*DealtSlice `protobuf:"bytes,2,rep,name=dealt,proto3" json:"dealt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3198,11 +3208,12 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"\x0fGetBlobsRequest\x12\x16\n" +
 	"\x06hashes\x18\x01 \x03(\fR\x06hashes\"(\n" +
 	"\x10GetBlobsResponse\x12\x14\n" +
-	"\x05blobs\x18\x01 \x03(\fR\x05blobs\"T\n" +
+	"\x05blobs\x18\x01 \x03(\fR\x05blobs\"y\n" +
 	"\x10GetSlicesRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\amembers\x18\x02 \x03(\rR\amembers\x12\x14\n" +
-	"\x05dealt\x18\x03 \x01(\bR\x05dealt\"]\n" +
+	"\x05dealt\x18\x03 \x01(\bR\x05dealt\x12#\n" +
+	"\rfirst_dealing\x18\x04 \x01(\rR\ffirstDealing\"]\n" +
 	"\x11GetSlicesResponse\x12\x16\n" +
 	"\x06slices\x18\x01 \x03(\fR\x06slices\x120\n" +
 	"\x05dealt\x18\x02 \x03(\v2\x1a.quorumglass.v1.DealtSliceR\x05dealt\":\n" +

@@ -19,6 +19,8 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+	"github.com/quorumglass/quorumglass/internal/protocol/wire"
 )
 
 // The layout of an archive, which docs/auditors.md describes for its readers.
@@ -51,9 +53,11 @@ func shareProofFile(member uint32) string  { return fmt.Sprintf("member-%02d.sha
 func ballotFile(serial uint32) string      { return fmt.Sprintf("%d.ballot", serial) }
 func batchDir(number uint32) string        { return fmt.Sprintf("%06d", number) }
 
-// maxFolderSize is above the largest committee's dealings, and bounds the memory
-// that a hostile archive can take.
-const maxFolderSize = 96 << 20
+// With [records.MaxArchivedRecord], these bound the memory that a hostile archive can take.
+const (
+	maxNameLength    = 256
+	maxJSONStructure = 1 << 20
+)
 
 // A folder maps file names to contents.
 type folder map[string][]byte
@@ -76,6 +80,9 @@ func (f folder) getJSON(name string, message proto.Message) error {
 	data, ok := f[name]
 	if !ok {
 		return fmt.Errorf("there is no %s", name)
+	}
+	if wire.JSONStructure(data) > maxJSONStructure {
+		return fmt.Errorf("%s has too many entries to be part of a poll", name)
 	}
 	if err := api.FromJSON(data, message); err != nil {
 		return fmt.Errorf("%s: %w", name, err)
@@ -155,7 +162,7 @@ func (a archiveSource) record(context.Context) (folder, error) {
 			names = append(names, entry.Name())
 		}
 	}
-	return a.read(".", names, maxFolderSize)
+	return a.read(".", names, records.MaxArchivedRecord)
 }
 
 // checkZipNames refuses names that programs unpack in different ways. One could hide a file behind the one that is audited.
@@ -169,6 +176,9 @@ func checkZipNames(archive fs.FS) error {
 	}
 	seen := map[string]bool{}
 	for _, file := range files {
+		if len(file.Name) > maxNameLength {
+			return fmt.Errorf("the zip file has a name of over %d bytes", maxNameLength)
+		}
 		name := strings.TrimSuffix(strings.TrimPrefix(file.Name, "./"), "/")
 		if name != "" && (name == "." || !fs.ValidPath(name) || strings.Contains(name, `\`) || seen[name]) {
 			return fmt.Errorf("the zip file has %q twice, or that is no plain name", file.Name)
@@ -214,7 +224,7 @@ func (a archiveSource) filesUnder(dir string) (names []string, err error) {
 func (a archiveSource) read(dir string, names []string, budget int64) (folder, error) {
 	files := folder{}
 	for _, name := range names {
-		data, err := a.readFile(path.Join(dir, name), budget)
+		data, err := a.readFile(path.Join(dir, name), min(budget, records.MaxMessage))
 		if err != nil {
 			return nil, err
 		}

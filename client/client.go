@@ -18,6 +18,7 @@ import (
 type Network struct {
 	handle
 	unanswered unanswered
+	rolls      rollBooks
 }
 
 type handle = inner.Handle
@@ -52,7 +53,12 @@ type UnsettledError = inner.UnsettledError
 // made. It may be called at any time, and returns the number of the poll that was made or changed.
 // A cancellation or revocation that has expired stays unsettled if another has done the same.
 func (n *Network) Settle(ctx context.Context, write []byte) (uint64, error) {
-	return n.client().Settle(ctx, write)
+	id, err := n.client().Settle(ctx, write)
+	if w, _, unread := n.client().ReadWrite(write); unread == nil && w.GetChangeRoll() != nil {
+		change := w.GetChangeRoll()
+		n.rolls.of(change.Roll, change.Registrar).note(change, err)
+	}
+	return id, err
 }
 
 // Reason names why the network refused a call, such as "AlreadyVoted" or "TooLate". It is empty for any other error.

@@ -124,11 +124,14 @@ type Poll struct {
 }
 
 func (p Poll) spec(key ed25519.PrivateKey) *api.JobSpec {
-	size := uint32(len(p.Voters))
+	return p.specWith(key, inner.Spare(uint32(len(p.Voters))))
+}
+
+func (p Poll) specWith(key ed25519.PrivateKey, spare uint32) *api.JobSpec {
 	spec := &api.JobSpec{
 		Title: p.Title, Description: p.Description, Organiser: p.Organiser, Contact: p.Contact, Shuffle: p.Shuffle, Unlisted: p.Unlisted,
 		Committee: p.Committee, Registrar: key.Public().(ed25519.PublicKey), VotesMayShow: p.VotesMayShow,
-		ClosesMs: p.Closes.UnixMilli(), RollSize: size, MaxVoters: size + inner.Spare(size), MinBallots: p.MinBallots, GroupMinimum: p.GroupMinimum,
+		ClosesMs: p.Closes.UnixMilli(), RollSize: uint32(len(p.Voters)), MinBallots: p.MinBallots, GroupMinimum: p.GroupMinimum,
 		CellMinimum: p.CellMinimum, WeightDecimals: p.WeightDecimals, Quorum: p.Quorum, TiesByLot: p.TiesByLot,
 		OpensMs: msOf(p.Opens), EarliestCloseMs: msOf(p.EarliestClose), Changes: p.Changes, LockKey: inner.AskForLock(p.Locked),
 	}
@@ -137,14 +140,12 @@ func (p Poll) spec(key ed25519.PrivateKey) *api.JobSpec {
 		spec.Questions = append(spec.Questions, q.message())
 	}
 	for _, v := range p.Voters {
-		spec.MaxWeight += v.weight(spec)
 		if v.Group != "" && !slices.Contains(spec.Groups, v.Group) {
 			spec.Groups = append(spec.Groups, v.Group)
 		}
 	}
-	if size > 0 { // each spare has room for the mean weight, rounded up
-		spec.MaxWeight += uint64(inner.Spare(size)) * ((spec.MaxWeight-1)/uint64(size) + 1)
-	}
+	room := crowdsOf(p.Voters, spec).Size().WithSpare(spare)
+	spec.MaxVoters, spec.MaxWeight = room.Voters, room.Weight
 	if len(p.Breakdowns) > 1 {
 		inner.SetBreakdowns(spec, p.Breakdowns, spec.Groups)
 		spec.Groups = nil
@@ -176,24 +177,30 @@ func (n *Network) check(poll Poll, spec *api.JobSpec) error {
 		return err
 	}
 	spec = inner.WithDefaults(n.client().Genesis(), spec)
-	if spec.MinBallots > spec.MaxVoters {
-		return api.Refuse(api.Reason_REASON_INVALID_JOB, "the poll could only fail: it needs %d ballots (MinBallots), and has room for %d voters", spec.MinBallots, spec.MaxVoters)
+	if spec.MinBallots > spec.RollSize {
+		return api.Refuse(api.Reason_REASON_INVALID_JOB, "the poll could only fail: it needs %d ballots (MinBallots), and has %d voters", spec.MinBallots, spec.RollSize)
 	}
 	return nil
 }
 
 func checkVoters(voters []Voter, spec *api.JobSpec, votesMayShow bool) error {
-	crowds := inner.Crowds{}
 	for _, v := range voters {
-		crowds[inner.Crowd{Group: v.Group, Weight: v.weight(spec)}]++
 		if _, ok := v.cell(spec); !ok {
 			return errors.New("some voters have a group, and some have none, or not one of each breakdown")
 		}
 	}
-	if err := inner.RefuseExposed(crowds.Exposed()); err != nil && !votesMayShow {
+	if err := inner.RefuseExposed(crowdsOf(voters, spec).Exposed()); err != nil && !votesMayShow {
 		return api.Refuse(api.Reason_REASON_INVALID_JOB, "%v; round the weights, or set VotesMayShow", err)
 	}
 	return nil
+}
+
+func crowdsOf(voters []Voter, spec *api.JobSpec) inner.Crowds {
+	crowds := inner.Crowds{}
+	for _, v := range voters {
+		crowds[inner.Crowd{Group: v.Group, Weight: v.weight(spec)}]++
+	}
+	return crowds
 }
 
 func (v Voter) weight(spec *api.JobSpec) uint64 {
@@ -239,7 +246,7 @@ func (n *Network) Create(ctx context.Context, key ed25519.PrivateKey, poll Poll)
 	if err != nil {
 		return 0, nil, err
 	}
-	roll, err := n.Roll(ctx, key, number)
+	roll, err := n.rollAsMade(ctx, key, number)
 	if err != nil {
 		return number, nil, err
 	}

@@ -25,12 +25,28 @@ type Roll struct {
 	shuffled func() []uint32
 	// byPlace says that the caller's voter numbers are places in the roll.
 	byPlace bool
-	// crowds is nil until [Roll.WithVoters].
+	// crowds and their weight are zero until [Roll.WithVoters].
 	crowds inner.Crowds
+	weight uint64
+	// generations has those of the passes that the command has replaced, by public number.
+	generations map[uint32]uint32
 }
 
 // Roll refuses a key that is not the one which signs this poll's passes, and a poll of a standing roll.
 func (n *Network) Roll(ctx context.Context, key ed25519.PrivateKey, poll uint64) (*Roll, error) {
+	r, err := n.rollAsMade(ctx, key, poll)
+	if err != nil || r.job.Spec().GetVersion() == 0 || r.job.GetStage() > api.Stage_STAGE_VOTING {
+		return r, err
+	}
+	changed, err := n.client().GetRoll(ctx, poll)
+	if err != nil {
+		return nil, err
+	}
+	r.generations = changed.Generations
+	return r, nil
+}
+
+func (n *Network) rollAsMade(ctx context.Context, key ed25519.PrivateKey, poll uint64) (*Roll, error) {
 	job, err := n.client().AnyRecord(ctx, poll)
 	if err != nil {
 		return nil, err
@@ -56,17 +72,15 @@ func (n *Network) Roll(ctx context.Context, key ed25519.PrivateKey, poll uint64)
 	shuffled := sync.OnceValue(func() []uint32 {
 		return inner.FirstNumbers(key, nonce, job.Spec().GetListDigest(), int(job.Spec().GetRollSize()))
 	})
-	return &Roll{n.client(), registrar, poll, job, gateways, shuffled, inner.GoesByPlace(key, nonce), nil}, nil
+	return &Roll{client: n.client(), key: registrar, poll: poll, job: job, gateways: gateways, shuffled: shuffled, byPlace: inner.GoesByPlace(key, nonce)}, nil
 }
 
 // WithVoters returns a Roll that can add voters to a weighted poll. List everybody who is to have a link, old and new.
-// It then refuses a newcomer whose weight is rare enough to give their vote away; see [Poll.VotesMayShow].
+// It then refuses a newcomer for whom there is no room, or whose weight is rare enough to give their vote away; see [Poll.VotesMayShow].
 func (r *Roll) WithVoters(voters []Voter) *Roll {
 	knowing := *r
-	knowing.crowds = inner.Crowds{}
-	for _, voter := range voters {
-		knowing.crowds[inner.Crowd{Group: voter.Group, Weight: voter.weight(r.job.Spec())}]++
-	}
+	knowing.crowds = crowdsOf(voters, r.job.Spec())
+	knowing.weight = knowing.crowds.Size().Weight
 	return &knowing
 }
 
@@ -130,12 +144,21 @@ func (r *Roll) Link(number uint32, voter Voter) (link, second string, err error)
 	case !ok:
 		return "", "", fmt.Errorf("%q is none of the groups %q", voter.Group, r.job.Spec().GroupNames())
 	}
-	if number >= r.job.Spec().GetRollSize() {
+	spec := r.job.Spec()
+	isNew := number >= spec.GetRollSize()
+	if isNew && !(inner.Size{Weight: r.weight}).Fits(spec) {
+		return "", "", fmt.Errorf("poll %d has room for a weight of %d, and these voters have %d: whoever voted last would be turned away", r.poll, spec.GetMaxWeight(), r.weight)
+	}
+	// In a poll that was launched without weights, nobody has checked the first voters' either.
+	if isNew || (voter.weight(spec) > 1 && spec.GetMaxWeight() <= uint64(spec.GetMaxVoters())) {
 		if err := r.checkNewcomer(voter); err != nil {
 			return "", "", err
 		}
 	}
 	holder := inner.Voter{Serial: r.PublicNumber(number), Weight: voter.weight(r.job.Spec()), Group: cell}
+	if generation := r.generations[holder.Serial]; generation != inner.Withdrawn {
+		holder.Generation = generation
+	}
 	link, second = inner.Links(r.gateways, r.client.PassFor(r.key, r.job, holder))
 	return link, second, nil
 }

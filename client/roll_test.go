@@ -61,8 +61,8 @@ func TestAnAddedVoterMayNotHaveARareWeight(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	common, rare := client.Voter{Weight: 10}, client.Voter{Weight: 7}
-	first := append(make([]client.Voter, 5), slices.Repeat([]client.Voter{common}, 5)...)
+	common, rare, heavy := client.Voter{Weight: 2}, client.Voter{Weight: 5}, client.Voter{Weight: 10}
+	first := slices.Repeat([]client.Voter{common, heavy}, 5)
 	for _, mayShow := range []bool{false, true} {
 		number, _, err := network.Create(t.Context(), running.Treasury, client.Poll{
 			Questions: []client.Question{{Options: []string{"a", "b"}}}, Voters: first, Closes: time.Now().Add(time.Hour), Committee: 3, VotesMayShow: mayShow,
@@ -73,6 +73,9 @@ func TestAnAddedVoterMayNotHaveARareWeight(t *testing.T) {
 		roll, err := network.Roll(t.Context(), running.Treasury, number)
 		if err != nil {
 			t.Fatal(err)
+		}
+		if _, _, err := roll.WithVoters(append(slices.Clip(first), heavy)).Link(10, heavy); err == nil {
+			t.Errorf("a voter for whom there is no room gets a link, where votes may show is %v", mayShow)
 		}
 		for name, test := range map[string]struct {
 			roll  *client.Roll

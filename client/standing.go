@@ -7,9 +7,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
-
-	"golang.org/x/sync/semaphore"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
@@ -33,12 +30,10 @@ type StandingRoll struct {
 	network          *Network
 	networkID        [32]byte
 	payer, registrar ed25519.PrivateKey
-	gateways         []string
+	settings         inner.Settings
 	// shuffled returns the public numbers of the first members.
 	shuffled func() []uint32
-	// turn lets one write be made at a time. Side by side, all but one would be refused as Stale.
-	turn  *semaphore.Weighted
-	known atomic.Pointer[inner.VoterRoll]
+	book     *rollBook
 }
 
 // CreateRoll pays for a standing roll from key's account, and returns its number.
@@ -72,32 +67,39 @@ func (n *Network) StandingRoll(ctx context.Context, key ed25519.PrivateKey, numb
 	if len(first.ListDigest) > 0 {
 		return nil, fmt.Errorf("the console or the command keeps the list of roll %d", number)
 	}
+	book := n.rolls.of(number, first.Registrar)
+	if err := book.turn.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer book.turn.Release(1)
+	before := book.known()
 	roll, err := n.client().GetRoll(ctx, number)
 	if err != nil {
 		return nil, err
 	}
+	book.advance(before, roll)
 	settings, err := n.client().Settings(ctx)
 	if err != nil {
 		return nil, err
 	}
-	r := &StandingRoll{network: n, networkID: n.client().Genesis().ID(), payer: key, registrar: registrar, turn: semaphore.NewWeighted(1)}
+	r := &StandingRoll{network: n, networkID: n.client().Genesis().ID(), payer: key, registrar: registrar, settings: settings, book: book}
 	r.shuffled = sync.OnceValue(func() []uint32 { return inner.ShuffledNumbers(registrar, int(first.Size)) })
-	r.known.Store(roll)
-	for _, gateway := range settings.Gateways {
-		r.gateways = append(r.gateways, gateway.URL)
-	}
 	return r, nil
 }
 
 // Size is how many places the roll has.
-func (r *StandingRoll) Size() uint32 { return r.known.Load().Size }
+func (r *StandingRoll) Size() uint32 { return r.book.known().Size }
 
 // PublicNumber returns what receipts and the log show for a place in the list.
 func (r *StandingRoll) PublicNumber(place uint32) uint32 { return numberAt(r.shuffled(), place) }
 
 // Link is as for a [Roll]. It gives the same link each time, until that is replaced.
+// It refuses a member whose replacement or revocation is unsettled.
 func (r *StandingRoll) Link(place uint32, voter Voter) (link, second string, err error) {
-	roll := r.known.Load()
+	roll, err := r.book.knownFor(r.PublicNumber(place))
+	if err != nil {
+		return "", "", err
+	}
 	member, err := r.memberAt(roll, place)
 	if err != nil {
 		return "", "", err
@@ -108,7 +110,7 @@ func (r *StandingRoll) Link(place uint32, voter Voter) (link, second string, err
 		return "", "", fmt.Errorf("%q is none of the groups %q", voter.Group, spec.GroupNames())
 	}
 	terms := ballot.Terms{Roll: roll.Id, Serial: member.Serial, Generation: member.Generation, Group: cell, Weight: voter.weight(spec)}
-	link, second = inner.Links(r.gateways, ballot.DerivePass(r.registrar, r.networkID, terms))
+	link, second = inner.Links(r.network.client().NetworkURLs(r.settings), ballot.DerivePass(r.registrar, r.networkID, terms))
 	return link, second, nil
 }
 
@@ -121,13 +123,42 @@ func (r *StandingRoll) memberAt(roll *inner.VoterRoll, place uint32) (*api.Gener
 }
 
 // Enlarge admits those who have been added to the end of the list, to the roll's open polls too.
+// If one of those could not count them all, at their weights, the [Reason] is InvalidJob.
 func (r *StandingRoll) Enlarge(ctx context.Context, members Members) error {
 	return r.change(ctx, func(roll *inner.VoterRoll) (*api.ChangeRoll, error) {
 		if len(members.Voters) <= int(roll.Size) {
 			return nil, nil
 		}
-		return &api.ChangeRoll{Size: uint32(len(members.Voters))}, checkVoters(r.present(roll, members.Voters), groupedAs(roll, new(api.JobSpec)), members.VotesMayShow)
+		if err := checkVoters(r.present(roll, roll.Revision, members.Voters), groupedAs(roll, new(api.JobSpec)), members.VotesMayShow); err != nil {
+			return nil, err
+		}
+		return &api.ChangeRoll{Size: uint32(len(members.Voters))}, r.checkRoom(ctx, roll, members.Voters)
 	})
+}
+
+// checkRoom refuses a list that one of the roll's open polls would not count in full.
+func (r *StandingRoll) checkRoom(ctx context.Context, roll *inner.VoterRoll, list []Voter) error {
+	for job, err := range r.network.client().Jobs(ctx, &api.ListJobsRequest{Requester: keyfile.Public(r.payer), OpenOnly: true}) {
+		if err != nil {
+			return err
+		}
+		spec := job.Spec()
+		if spec.GetRoll() != roll.Id || job.GetStage() > api.Stage_STAGE_VOTING {
+			continue
+		}
+		// If earlier members have weights, the poll was meant to leave weights out.
+		if spec.Unweighted && hasWeights(list[roll.Size:]) && !hasWeights(r.present(roll, spec.RollRevision, list[:roll.Size])) {
+			return api.Refuse(api.Reason_REASON_INVALID_JOB, "poll %d is open, and would count each new member as 1 whatever their weight; wait for its close", job.Id)
+		}
+		if !crowdsOf(r.present(roll, spec.RollRevision, list), spec).Size().Fits(spec) {
+			return api.Refuse(api.Reason_REASON_INVALID_JOB, "poll %d is open, and has no room for so many more voters or so much more weight; wait for its close", job.Id)
+		}
+	}
+	return nil
+}
+
+func hasWeights(voters []Voter) bool {
+	return slices.ContainsFunc(voters, func(v Voter) bool { return v.Weight > 1 })
 }
 
 // Replace withdraws a lost link, and [StandingRoll.Link] then gives a new one. A ballot that was counted stays counted.
@@ -156,29 +187,32 @@ func (r *StandingRoll) Revoke(ctx context.Context, place uint32) error {
 func (r *StandingRoll) change(ctx context.Context, plan func(*inner.VoterRoll) (*api.ChangeRoll, error)) error {
 	return r.following(ctx, func(roll *inner.VoterRoll) error {
 		var planned *api.ChangeRoll
-		roll, err := r.network.client().ChangeRoll(ctx, r.payer, r.registrar, roll, func(roll *inner.VoterRoll) (_ *api.ChangeRoll, err error) {
-			planned, err = plan(roll)
+		_, err := r.network.client().ChangeRoll(ctx, r.payer, r.registrar, roll, func(roll *inner.VoterRoll) (_ *api.ChangeRoll, err error) {
+			r.book.advance(nil, roll)
+			if planned, err = plan(roll); err != nil {
+				planned = nil
+			}
 			return planned, err
 		})
-		if err == nil {
-			r.known.Store(roll.After(planned))
-		}
+		r.book.note(planned, err)
 		return err
 	})
 }
 
 // following calls write with the roll as it is, and again whenever another writer has come first.
 func (r *StandingRoll) following(ctx context.Context, write func(*inner.VoterRoll) error) error {
-	if err := r.turn.Acquire(ctx, 1); err != nil {
+	if err := r.book.turn.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	defer r.turn.Release(1)
+	defer r.book.turn.Release(1)
+	r.network.client().LookForGateways(ctx)
 	for stale := error(nil); ; {
-		roll, err := r.network.client().UpdateRoll(ctx, r.known.Load())
+		last := r.book.known()
+		roll, err := r.network.client().UpdateRoll(ctx, last)
 		if err != nil {
 			return err
 		}
-		if last := r.known.Swap(roll); stale != nil && last.Revision == roll.Revision {
+		if r.book.advance(last, roll); stale != nil && last.Revision == roll.Revision {
 			return stale
 		}
 		if stale = write(roll); api.ReasonOf(stale) != api.Reason_REASON_STALE {
@@ -224,20 +258,20 @@ func (r *StandingRoll) specOf(roll *inner.VoterRoll, poll Poll) (*api.JobSpec, e
 	case poll.WeightDecimals > 0:
 		return nil, errors.New("weights on a standing roll have no decimals")
 	}
-	poll.Voters, poll.Breakdowns = r.present(roll, poll.Voters), nil
-	spec := poll.spec(r.registrar)
+	poll.Voters, poll.Breakdowns = r.present(roll, roll.Revision, poll.Voters), nil
+	spec := poll.specWith(r.registrar, inner.StandingSpare(uint32(len(poll.Voters)), roll.Size))
 	spec.Groups, spec.GroupMinimum, spec.CellMinimum = nil, 0, 0
 	if len(roll.Breakdowns) > 0 && slices.ContainsFunc(poll.Voters, func(v Voter) bool { return v.Group != "" }) {
 		groupedAs(roll, spec).GroupMinimum, spec.CellMinimum = poll.GroupMinimum, poll.CellMinimum
 	}
-	spec.Unweighted = !slices.ContainsFunc(poll.Voters, func(v Voter) bool { return v.Weight > 1 })
+	spec.Unweighted = !hasWeights(poll.Voters)
 	return spec, r.network.check(poll, spec)
 }
 
-// present leaves out those who were revoked.
-func (r *StandingRoll) present(roll *inner.VoterRoll, list []Voter) (voters []Voter) {
+// present leaves out those who had been revoked by a revision.
+func (r *StandingRoll) present(roll *inner.VoterRoll, revision uint64, list []Voter) (voters []Voter) {
 	for place, voter := range list {
-		if roll.Generations[r.PublicNumber(uint32(place))] != inner.Withdrawn {
+		if !roll.HadLeftBy(revision, r.PublicNumber(uint32(place))) {
 			voters = append(voters, voter)
 		}
 	}

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
@@ -16,7 +18,7 @@ import (
 // NoAnswer is the value of an option that the voter passes over, where the question allows that.
 const NoAnswer = inner.NoAnswer
 
-// Vote waits for the poll to open, and returns once the ballot is proved to be counted. There is an answer for each
+// Vote waits for the poll's key, and returns once the ballot is proved to be counted. There is an answer for each
 // question: the indexes of the options picked, or else a value for each option, which in a ranking is its place from 1.
 //
 // The receipt is the file that "quorumglass receipt check" takes. It does not reveal the vote.
@@ -28,6 +30,10 @@ const NoAnswer = inner.NoAnswer
 func (n *Network) Vote(ctx context.Context, link string, answers ...[]int) (receipt []byte, err error) {
 	return n.Cast(ctx, Ballot{Link: link, Answers: answers})
 }
+
+// A MovedOnError is for a call that names no poll and repeats one that had no verdict, when another poll of the standing roll
+// has opened since. It could mean either, so nothing is cast in the open one. The next call is taken for a new vote.
+type MovedOnError = inner.MovedOnError
 
 // A Ballot is one voter's answers, as [Network.Vote] takes them.
 type Ballot struct {
@@ -123,7 +129,11 @@ func (n *Network) send(ctx context.Context, o order) (receipt []byte, err error)
 	sent := n.unanswered.take(call)
 	isRepeat := sent.ballot != nil
 	if !isRepeat {
-		if sent.ballot, err = n.makeBallot(ctx, pass, o); err != nil {
+		now := time.Now()
+		if sent.ballot, err = n.makeBallot(ctx, pass, o, sent.firstTried); err != nil {
+			if o.Poll == 0 && (api.ReasonOf(err).Retryable() || ctx.Err() != nil) {
+				n.unanswered.keep(call, sending{firstTried: cmp.Or(sent.firstTried, now)})
+			}
 			return nil, err
 		}
 	}
@@ -132,6 +142,12 @@ func (n *Network) send(ctx context.Context, o order) (receipt []byte, err error)
 	var replaced bool
 	if err == nil && isRepeat && o.Code != "" {
 		replaced, err = n.isReplaced(ctx, proof)
+	}
+	if err == nil && isRepeat && o.Poll == 0 {
+		err = n.client().CheckNoneSince(ctx, pass.RollID(), proof.GetJob())
+	}
+	if _, hasMovedOn := errors.AsType[*MovedOnError](err); hasMovedOn {
+		return nil, err
 	}
 	if err != nil {
 		if reason := api.ReasonOf(err); reason.Retryable() || reason == api.Reason_REASON_UNSPECIFIED {
@@ -145,12 +161,15 @@ func (n *Network) send(ctx context.Context, o order) (receipt []byte, err error)
 	return api.ToJSON(proof, "  ")
 }
 
-func (n *Network) makeBallot(ctx context.Context, pass inner.Pass, o order) (_ []byte, err error) {
+func (n *Network) makeBallot(ctx context.Context, pass inner.Pass, o order, firstTried time.Time) (_ []byte, err error) {
 	var poll *inner.Poll
 	if o.Poll == 0 {
 		poll, err = n.client().OpenFor(ctx, pass)
 	} else {
 		poll, err = n.client().Open(ctx, o.Poll)
+	}
+	if err == nil && !firstTried.IsZero() {
+		err = n.client().CheckMeant(ctx, poll.Job, firstTried)
 	}
 	if err != nil {
 		return nil, err
@@ -197,6 +216,8 @@ type callID [sha256.Size]byte
 type sending struct {
 	ballot  []byte
 	tickets []string
+	// firstTried is set in their place if the call named no poll, and ended before it had a ballot.
+	firstTried time.Time
 }
 
 // unanswered keeps the ballots of calls that ended with no verdict.

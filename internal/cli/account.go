@@ -157,6 +157,7 @@ func transfer(ctx context.Context, s *session, paying paymentFlags, to ed25519.P
 	if err != nil {
 		return err
 	}
+	paying.about = to
 	payment, err := s.beginPayment(ctx, c, key, paying, "transfer", to, amount)
 	if err != nil {
 		return err

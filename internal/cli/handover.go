@@ -256,6 +256,11 @@ func handoverFinishCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		filed, err := era.Open(g)
+		if err != nil {
+			return err
+		}
+		_, _ = chain.Take(filed.Records()...) // for a replica that was down; its own come first, and may rule these out
 		present := *chain.Present().Network
 		if present.Charter() == nil {
 			return usagef("the replica with the keys in %s knows of no handover", *keys)

@@ -10,10 +10,12 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/organiser"
+	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 )
 
 // An issuing stays in the register until its passes are written, so any "poll issue" can finish one that was cut short.
@@ -23,6 +25,10 @@ var errHeld = errors.New("another copy of the register has issued passes meanwhi
 
 // finish does what is left of the register's unfinished issuing, and prints its outcome. List is what this command asked for, if it was this one.
 func (l *lateIssue) finish(ctx context.Context, s *session, list rollView) error {
+	before, err := l.register.Unfinished()
+	if err != nil {
+		return err
+	}
 	refusal, err := l.register.Settle(ctx)
 	if api.ReasonOf(refusal) == api.Reason_REASON_ALREADY_VOTED {
 		refusal = withHint(refusal, "a vote cannot be taken back, so no new pass was issued")
@@ -38,9 +44,17 @@ func (l *lateIssue) finish(ctx context.Context, s *session, list rollView) error
 	case err != nil:
 		return withHint(err, "no pass was issued; try again, with --first %d or just as before", u.First)
 	}
+	if u.Unwritten {
+		if err := l.register.SetUnwritten(false); err != nil {
+			return err
+		}
+	}
 	issuer := l.issuer
 	issuer.path = nearby(u.File)
 	issued, err := issuer.issue(ctx, s, l.client, l.job.GetId(), l.register, u, list)
+	if err != nil && (before.MayBeOut() || l.isWritten(u) || l.register.SetUnwritten(true) != nil) {
+		return withHint(err, "mend that, and run the same command again: it writes the same passes")
+	}
 	if err != nil {
 		return withHint(err, "no pass was written; mend that, or name another file with --credentials, and run the command again")
 	}
@@ -49,6 +63,9 @@ func (l *lateIssue) finish(ctx context.Context, s *session, list rollView) error
 	}
 	if err := s.print(issued); err != nil {
 		return err
+	}
+	if err := outlastReport(ctx); err != nil {
+		return withHint(err, "the passes in %s are good; the same command, run again, gives those and no more", issued.File)
 	}
 	return withHint(l.register.Done(), "the passes in %s are good all the same, and are not to be asked for again", issued.File)
 }
@@ -74,12 +91,21 @@ func (l *lateIssue) finishAnother(ctx context.Context, s *session) error {
 }
 
 // resumes reports whether this is the command that began an issuing. It may name another file only
-// if the first has no passes: "--voters 1" for the next voter looks just the same.
+// if the first never had the passes: "--voters 1" for the next voter looks just the same.
 func (l *lateIssue) resumes(u *organiser.Issuing) bool {
 	if u.Asked != l.digest() || (l.first != nil && *l.first != u.First && u.Generation() == 0) {
 		return false
 	}
-	return l.issuer.path == "" || absolute(l.issuer.path) == u.File || !l.isWritten(u)
+	if l.issuer.path == "" || absolute(l.issuer.path) == u.File {
+		return true
+	}
+	return !l.isWritten(u) && (l.namesVoters() || !u.MayBeOut())
+}
+
+// namesVoters reports whether the command says whose the passes are, so that it cannot be meant for anybody else.
+func (l *lateIssue) namesVoters() bool {
+	isNameless := func(v roll.Voter) bool { return v.Name == "" && v.Email == "" }
+	return l.replace != "" || l.first != nil || (l.source.Roll != "" && !slices.ContainsFunc(l.list.Roll, isNameless))
 }
 
 // isWritten reports whether an issuing's file has its passes, which somebody may then have been sent.

@@ -104,6 +104,8 @@ func TestNoPassOutlivesAResetWithLoss(t *testing.T) {
 			t.Fatalf("no poll can be made after the reset: %v\n%s", err, output)
 		}
 	}
+	// The first genesis file knows of no reset, but the gateways do.
+	s.refused(exitCheckFailed, "does not count", "receipt check poll-1-serial-"+s.serial(1)+receiptExtension)
 	for _, pass := range s.passes("poll-2-credentials.csv")[:3] {
 		s.refused(exitRefused, "lost when the ledger was reset", "vote "+pass+" No")
 	}

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -46,6 +45,7 @@ func (e *extension) run(ctx context.Context, s *session, c *client.Client, id ui
 	if err != nil {
 		return err
 	}
+	e.paying.about = id
 	payment, err := s.beginPayment(ctx, c, key, e.paying, "extension", id, e.closes)
 	if err != nil {
 		return err
@@ -53,7 +53,7 @@ func (e *extension) run(ctx context.Context, s *session, c *client.Client, id ui
 	defer payment.unlock()
 	job, err := c.Job(ctx, id)
 	if err == nil && job.ClosesMs() != closes.UnixMilli() {
-		job, err = payForMove(ctx, s, c, payment, func() ([]byte, error) { return c.SignExtension(ctx, key, job, closes) })
+		job, err = payForMove(ctx, s, c, payment, job, func() ([]byte, error) { return c.SignExtension(ctx, key, job, closes) })
 	}
 	if api.ReasonOf(err) == api.Reason_REASON_STALE {
 		return withHint(err, `another move came first, so this one was not made; "quorumglass poll show %d" has the close`, id)
@@ -61,19 +61,21 @@ func (e *extension) run(ctx context.Context, s *session, c *client.Client, id ui
 	if err != nil {
 		return err
 	}
-	return cmp.Or(s.print(newMovedView(job)), payment.conclude(ctx))
+	if err := s.print(newMovedView(job)); err != nil {
+		return err
+	}
+	return payment.conclude(ctx)
 }
 
-func payForMove(ctx context.Context, s *session, c *client.Client, payment *payment, sign func() ([]byte, error)) (*api.Job, error) {
-	id, err := payment.pay(ctx, s, c, sign)
-	if err != nil {
+func payForMove(ctx context.Context, s *session, c *client.Client, payment *payment, job *api.Job, sign func() ([]byte, error)) (*api.Job, error) {
+	if _, err := payment.pay(ctx, s, c, sign); err != nil {
 		return nil, err
 	}
 	write, _, err := c.ReadWrite(payment.write)
 	if err != nil {
 		return nil, err
 	}
-	return c.JobAfterMove(ctx, id, write.GetMove().GetNumber())
+	return c.JobWithMove(ctx, job, write.GetMove()), nil
 }
 
 func closeCommand() *cobra.Command {

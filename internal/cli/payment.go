@@ -40,24 +40,23 @@ type payment struct {
 	kept bool
 }
 
-const (
-	paymentSuffix = ".payment"
-	// afterReport is how long a payment stays saved once it has been reported. A report is what sets off many a
-	// kill, as when a program has read the line that it wanted, and that must not come while the payment is being forgotten.
-	afterReport = 200 * time.Millisecond
-)
+const paymentSuffix = ".payment"
 
-type paymentFlags struct{ dir, reference string }
+type paymentFlags struct {
+	dir, reference string
+	// about is the payee or the poll, if there is one. Each has references of its own, so that "may" can pay all the staff.
+	about any
+}
 
 func (f *paymentFlags) add(flags *pflag.FlagSet) {
 	flags.StringVar(&f.dir, "payments", "", "the `folder` in which a payment is kept until its outcome is known (default that of --key, or else your own settings folder)")
 	// Pays once whenever the command is killed, even in its last instant. Off, because only the caller can tell a second run
 	// from a second payment. Give one in any script that tries again by itself (journal/bugs/paid-twice-after-the-report.md).
-	flags.StringVar(&f.reference, "reference", "", "a `name` for this payment, such as an invoice's number; the same command with the same name never pays again")
+	flags.StringVar(&f.reference, "reference", "", "a `name` for this payment, such as an invoice's number; the command never pays again under that name")
 }
 
 // beginPayment waits for any other run of the same command, and finds what an earlier one left.
-// What is asked must tell this payment from any other of the account.
+// What is asked begins with its kind, and must tell this payment from any other of the account.
 func (s *session) beginPayment(ctx context.Context, c *client.Client, key ed25519.PrivateKey, flags paymentFlags, asked ...any) (*payment, error) {
 	if flags.reference != "" {
 		asked = append(asked, flags.reference)
@@ -72,15 +71,30 @@ func (s *session) beginPayment(ctx context.Context, c *client.Client, key ed2551
 	if p.kept {
 		prefix = "reference-" + account
 	}
-	if err := p.lock(ctx, fmt.Sprintf("%s%.12x%s", prefix, sha256.Sum256(text), paymentSuffix)); err != nil {
-		return nil, withHint(fmt.Errorf("a payment cannot be saved, so none was sent: %w", err), "name a folder that you can write to with --payments")
+	name, release := fmt.Sprintf("%s%.12x%s", prefix, sha256.Sum256(text), paymentSuffix), func() {}
+	if p.kept {
+		if release, err = p.claimReference(ctx, s, c, prefix, name, asked[0], flags); err != nil {
+			return nil, err
+		}
 	}
-	p.unlock = sync.OnceFunc(p.unlock)
+	if err := p.lock(ctx, name); err != nil {
+		release()
+		return nil, explainUnsaved(err)
+	}
+	unlock := p.unlock
+	p.unlock = sync.OnceFunc(func() {
+		unlock()
+		release()
+	})
 	if err := p.load(c); err != nil {
 		p.unlock()
 		return nil, err
 	}
 	return p, nil
+}
+
+func explainUnsaved(err error) error {
+	return withHint(fmt.Errorf("a payment cannot be saved, so none was sent: %w", err), "name a folder that you can write to with --payments")
 }
 
 // paymentDirs returns where a payment may be kept, best first. A key may lie in a folder that cannot be written, or come through a pipe.
@@ -165,34 +179,57 @@ func (p *payment) checkNoOtherPoll(ctx context.Context, s *session, c *client.Cl
 	return nil
 }
 
+// checkNoOtherRoll is checkNoOtherPoll for a standing roll.
+func (p *payment) checkNoOtherRoll(ctx context.Context, s *session, c *client.Client) error {
+	for _, path := range p.others() {
+		err := withMadePayment(ctx, s, c, path, func(w *api.Write) bool { return w.GetMakeRoll() != nil }, func(_ context.Context, _ *payment, roll uint64) error {
+			return withHint(usagef(`an earlier "roll create" paid for roll %d and did not finish, so this one has paid nothing`, roll),
+				`run that one again with the file as it was, and then "roll update %d"; to have both rolls, delete %s`, roll, path)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // unfinishedPoll settles a saved request, and returns its poll if that can still be voted in. Otherwise it forgets the request.
-func unfinishedPoll(ctx context.Context, s *session, c *client.Client, path string) (uint64, error) {
+func unfinishedPoll(ctx context.Context, s *session, c *client.Client, path string) (open uint64, err error) {
+	err = withMadePayment(ctx, s, c, path, func(w *api.Write) bool { return w.GetRequest() != nil }, func(ctx context.Context, saved *payment, poll uint64) error {
+		job, err := c.Job(ctx, poll)
+		if err != nil || job.GetStage() <= api.Stage_STAGE_VOTING {
+			open = poll
+			return err
+		}
+		return saved.forget()
+	})
+	return open, err
+}
+
+// withMadePayment settles another command's saved payment, if it matters, and calls then if it was made. One that never will be is forgotten.
+func withMadePayment(ctx context.Context, s *session, c *client.Client, path string, matters func(*api.Write) bool, then func(ctx context.Context, saved *payment, id uint64) error) error {
 	ctx, cancel := s.limit(ctx)
 	defer cancel()
 	unlock, err := lockfile.Lock(ctx, path)
 	if err != nil {
-		return 0, err
+		return err
 	}
 	defer unlock()
 	saved := &payment{path: path}
-	if err := saved.load(c); err != nil {
-		return 0, err
+	if err := saved.load(c); err != nil || saved.write == nil {
+		return err
 	}
-	if write, _, _ := c.ReadWrite(saved.write); write.GetRequest() == nil {
-		return 0, nil
+	if write, _, _ := c.ReadWrite(saved.write); !matters(write) {
+		return nil
 	}
-	poll, err := c.Settle(ctx, saved.write)
+	id, err := c.Settle(ctx, saved.write)
 	if is[*client.UnsettledError](err) {
-		return 0, saved.explainUnsettled(fmt.Errorf(`an earlier "poll create" comes first, so this one has paid nothing: %w`, err))
+		return saved.explainUnsettled(fmt.Errorf("an earlier command's payment comes first, so this one has paid nothing: %w", err))
 	}
 	if err != nil {
-		return 0, saved.forget()
+		return saved.forget()
 	}
-	job, err := c.Job(ctx, poll)
-	if err != nil || job.GetStage() <= api.Stage_STAGE_VOTING {
-		return poll, err
-	}
-	return 0, saved.forget()
+	return then(ctx, saved, id)
 }
 
 // pay settles the saved write. Only if there is none, or the network has refused it for good, does it call sign.
@@ -245,22 +282,15 @@ func (p *payment) explainUnsettled(err error) error {
 	return withHint(err, again)
 }
 
-// conclude comes once the outcome is reported, and must be the command's last act. From then on the same command
-// pays anew, yet whoever kills this one before it exits will run it again. So nothing follows the removal, not even
-// a sync. If a power cut undoes it, the next such command is taken for this one, and says so.
+// conclude comes once the outcome is reported. After this process, the same command pays anew.
 func (p *payment) conclude(ctx context.Context) error {
 	if p.kept {
 		return nil
 	}
-	time.Sleep(afterReport)
-	if err := ctx.Err(); err != nil { // a signal that we catch is a kill too, and timeout(1) reports it so whatever our exit code
+	if err := outlastReport(ctx); err != nil {
 		return err
 	}
-	p.unlock()
-	if err := os.Remove(p.path); !errors.Is(err, fs.ErrNotExist) { // which is if the same command was waiting, and has reported it too
-		return err
-	}
-	return nil
+	return removeAtExit(ctx, p.path)
 }
 
 // forget is for a payment that was never made, or whose poll is over.

@@ -270,3 +270,45 @@ func TestAPaymentWithAReferenceIsNeverMadeAgain(t *testing.T) {
 		s.refused(exitRefused, "another --reference", createPoll+"--reference agm")
 	}
 }
+
+func TestARerunWithAChangedFilePaysNothing(t *testing.T) {
+	t.Parallel()
+	s := newShell(t)
+	const members = "email\na@example.org\nb@example.org\nc@example.org\n"
+	const create = "poll create --title T --option A --option B --committee 3 --no-wait --roll members.csv --reference agm"
+	for _, c := range []struct{ line, refusal, finished string }{
+		{create, "has paid for poll 1", "Poll 1 "},
+		{"roll create members.csv --reference agm", "has paid for roll 2", "Roll 2 "},
+		{"roll create members.csv", "paid for roll 3", "Roll 3 "},
+	} {
+		s.write("members.csv", members)
+		s.killedOnceSent(c.line)
+		s.write("members.csv", members+"late@example.org\n")
+		s.refused(exitUsage, c.refusal, c.line)
+		s.write("members.csv", members)
+		if said := s.run(c.line); !strings.Contains(said, c.finished) {
+			t.Error(said)
+		}
+	}
+	ann, bob := s.run("key new ann.key"), s.run("key new bob.key")
+	s.refused(exitRefused, "", "transfer "+ann+" 9000000000000000000 --reference may") // which leaves the reference free
+	s.run("transfer " + ann + " 100 --reference may")
+	s.refused(exitUsage, "a transfer of 100", "transfer "+ann+" 101 --reference may")
+	s.run("transfer " + bob + " 100 --reference may")
+}
+
+// A kill between the removal of a saved payment and the exit leaves just what an exit with 0 does. The test cannot aim at
+// those microseconds, so it takes a whole run for the killed one.
+func TestBugAKillInAPaymentsLastInstantPaysTwice(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	s := newShell(t)
+	payee := s.run("key new payee.key")
+	for range 2 {
+		s.run("transfer " + payee + " 100")
+	}
+	if got := s.run("balance --json " + payee); !strings.Contains(got, `"balance":100}`) {
+		t.Error(got)
+	}
+}

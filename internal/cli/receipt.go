@@ -121,7 +121,7 @@ func receiptCommand() *cobra.Command {
 		Long: `Check, with nothing but the genesis file, that a receipt's ballot was counted. With
 a BALLOT file, also check that the receipt is for that very ballot.
 
-It knows of a reset of the ledger only if the genesis file was fetched after that.
+It knows of a reset of the ledger only if a gateway is named, or the genesis file was fetched after that.
 
 No receipt shows whether its ballot was replaced later. If a gateway is named, it is asked that.`,
 		Args: cobra.RangeArgs(1, 2),
@@ -157,23 +157,34 @@ func checkReceipt(ctx context.Context, s *session, args []string) error {
 			return checkError{fmt.Errorf("the receipt is sound, but it is not for the ballot in %s", args[1])}
 		}
 	}
-	v.Standing = s.standingOf(ctx, v)
+	if v.Standing, err = s.standingOf(ctx, receipt, v); err != nil {
+		return err
+	}
 	return s.print(v)
 }
 
 // standingOf asks only gateways that were named, and not for long: a receipt holds without them.
-func (s *session) standingOf(ctx context.Context, v receiptView) client.Standing {
+// It fails if they prove that today's log has lost the ballot, and gives a standing only if they prove that it has not.
+func (s *session) standingOf(ctx context.Context, receipt *api.Receipt, v receiptView) (client.Standing, error) {
 	if len(s.gateways) == 0 {
-		return client.Unchecked
+		return client.Unchecked, nil
 	}
 	c, err := s.connect()
 	if err != nil {
-		return client.Unchecked
+		return client.Unchecked, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, endWait)
 	defer cancel()
+	_, untied := c.Checkpoint(ctx, receipt.GetProof().GetCheckpoint())
+	if errors.Is(untied, client.ErrFork) {
+		return client.Unchecked, untied
+	}
+	// A loss may have taken the end of the receipt's log, and spared its ballot. The eras that were just learned tell.
+	if _, err := newReceiptView(c.Genesis(), receipt); err != nil || (untied != nil && !errors.Is(untied, client.ErrLost)) {
+		return client.Unchecked, err
+	}
 	standing, _ := c.StandingOf(ctx, v.Poll, v.Serial, v.Turn)
-	return standing
+	return standing, nil
 }
 
 func getReceipt(ctx context.Context, s *session, c *client.Client, args []string) error {

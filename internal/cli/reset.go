@@ -228,4 +228,7 @@ type floorView struct{ reset.Report }
 
 func (v floorView) writeText(w io.Writer) {
 	fmt.Fprintf(w, "Replica %d last signed a log of size %d. Keep it stopped until the reset is applied.\n", v.Replica, v.Floor.Size)
+	if v.Restored {
+		fmt.Fprintln(w, "It counts as restored from a copy, so it may have signed more. If its floor is the latest after all, see \"Restore a machine\" in the runbook.")
+	}
 }

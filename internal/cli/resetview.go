@@ -59,6 +59,12 @@ func (v planView) writeText(w io.Writer) {
 	default:
 		fmt.Fprintf(w, "WHAT WAS CONFIRMED MAY BE LOST: %s.\n", v.Loss)
 	}
+	if len(v.Early) > 0 && !v.Applied {
+		fmt.Fprintf(w, "The floors of replicas %v were written while others still ran. If the plan is a loss, or they have run since, write those again and make a new plan.\n", v.Early)
+	}
+	if len(v.Outdated) > 0 && !v.Applied {
+		fmt.Fprintf(w, "The floors of replicas %v are of an earlier era. Write them again with the latest genesis file, and make a new plan.\n", v.Outdated)
+	}
 	if v.Charter != nil {
 		v.writeCharter(w)
 	} else if len(v.Off) > 0 {

@@ -80,7 +80,12 @@ func (rc *rollCreation) run(ctx context.Context, s *session, args []string) (err
 		return err
 	}
 	defer payment.unlock()
-	id, err := payment.pay(ctx, s, rc.client, func() ([]byte, error) { return rc.sign(ctx, s, key) })
+	id, err := payment.pay(ctx, s, rc.client, func() ([]byte, error) {
+		if err := payment.checkNoOtherRoll(ctx, s, rc.client); err != nil {
+			return nil, err
+		}
+		return rc.sign(ctx, s, key)
+	})
 	if err != nil {
 		return err
 	}

@@ -13,10 +13,9 @@ import (
 	"github.com/spf13/cobra"
 )
 
-// Main runs the command line and returns the exit code.
+// Main runs the command line and returns the exit code, with which the process must end at once.
 func Main() int {
-	ctx, stop := untilSignalled()
-	defer stop()
+	ctx, end := withEnding(untilSignalled())
 
 	root := newRoot()
 	// On Windows, a double click opens the console, where cobra would send the person to a terminal.
@@ -28,6 +27,9 @@ func Main() int {
 	noteRun(root, &ran)
 	explainArgs(root)
 	cmd, err := root.ExecuteContextC(ctx)
+	if ended := end.finish(); err == nil {
+		err = ended
+	}
 	if err == nil {
 		return 0
 	}
@@ -51,13 +53,13 @@ func Main() int {
 // QUORUMGLASS_NO_GRACE does that. With it, 5,000 operators had 3.5 threads each, and 250 without it had
 // 6.5 (journal/idle-operators.md). It is off because a node that is asked to stop then dies at once, and a
 // gateway does not serve its line first. Turn it on only for thousands of operators on one machine.
-func untilSignalled() (context.Context, context.CancelFunc) {
+func untilSignalled() context.Context {
 	if os.Getenv("QUORUMGLASS_NO_GRACE") != "" {
-		return context.WithCancel(context.Background())
+		return context.Background()
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // a second signal ends the process at once
-	return ctx, stop
+	return ctx
 }
 
 // noteRun makes every command set ran as it starts. Cobra has no other way to

@@ -157,3 +157,22 @@ func TestOnlyTheCodeChangesAVoteAndNoRepeatUndoesIt(t *testing.T) {
 		}
 	})
 }
+
+func TestAVoteThatNeverFoundItsPollStaysOutOfTheNext(t *testing.T) {
+	inAssembly(t, func(t *testing.T, a assembly) {
+		prompt, late, first := booth{dir: t.TempDir()}, booth{dir: t.TempDir()}, a.open(90*time.Second, 0).Job.Id
+		a.Gateways[0].Kill()
+		a.wantRefusal("Unavailable", prompt, "red")
+		a.wantRefusal("Unavailable", late, "red")
+		a.Start()
+		if got, err := a.vote(prompt, "red"); err != nil || got.Poll != first {
+			t.Fatalf("while its poll is open, the rerun gets %+v, %v", got, err)
+		}
+		a.AwaitStage(first, api.Stage_STAGE_COMPLETE)
+		next := a.open(time.Hour, 0).Job.Id
+		a.wantRefusal("has opened since", late, "red")
+		if got, err := a.vote(booth{dir: late.dir, id: next}, "2"); err != nil || got.Poll != next {
+			t.Fatalf("with --poll, got %+v, %v", got, err)
+		}
+	})
+}

@@ -275,7 +275,8 @@ func (b *booth) choose(ctx context.Context) error {
 	return b.chooseTurn(ctx)
 }
 
-func (b *booth) cast(ctx context.Context) error {
+func (b *booth) cast(ctx context.Context) (err error) {
+	defer func() { b.settleTry(ctx, err) }()
 	if err := b.choose(ctx); err != nil {
 		return err
 	}

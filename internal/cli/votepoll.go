@@ -7,6 +7,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
+	"time"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/client"
@@ -15,6 +17,7 @@ import (
 
 // A standing roll's pass serves many polls. By the time that a command is run again, the next may be the open one,
 // and the same answers would be cast there. So a file names the poll until its ballot has a verdict.
+// Before the poll is known, another file has the time of the first try.
 
 func (b *booth) pendingPath() string {
 	return filepath.Join(b.dir, fmt.Sprintf("roll-%d-serial-%d.pending", b.pass.RollID(), b.pass.Serial))
@@ -25,6 +28,33 @@ func (b *booth) notePending() error {
 		return nil
 	}
 	return durable.WriteFile(b.pendingPath(), fmt.Append(nil, b.id), 0o600)
+}
+
+func (b *booth) triedPath() string { return strings.TrimSuffix(b.pendingPath(), ".pending") + ".tried" }
+
+func (b *booth) isCasting() bool { return len(b.args) > 0 && !b.challenge }
+
+// noteTry keeps the time of a vote's first try, and returns it if that was an earlier run.
+func (b *booth) noteTry() (first time.Time, err error) {
+	if !b.isCasting() {
+		return first, nil
+	}
+	text, err := os.ReadFile(b.triedPath())
+	if errors.Is(err, fs.ErrNotExist) {
+		return first, durable.WriteFile(b.triedPath(), time.Now().AppendFormat(nil, time.RFC3339Nano), 0o600)
+	}
+	if err == nil {
+		err = first.UnmarshalText(text)
+	}
+	return first, withHint(err, "%s cannot be read; name the poll with --poll", b.triedPath())
+}
+
+// settleTry is given how a run ended. It keeps the time only if the command is to be run again.
+func (b *booth) settleTry(ctx context.Context, err error) {
+	isCutShort := err != nil && (ctx.Err() != nil || api.ReasonOf(err).Retryable() || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, client.ErrFalseAnswer))
+	if b.isCasting() && !isCutShort {
+		os.Remove(b.triedPath()) // if it stays, a later run only asks for --poll
+	}
 }
 
 // settlePending is given how casting ended.
@@ -56,9 +86,19 @@ func (b *booth) choosePoll(ctx context.Context) error {
 	if b.id = b.pass.RollID(); b.hasBallot() {
 		return nil
 	}
+	firstTried, err := b.noteTry()
+	if err != nil {
+		return err
+	}
 	ctx, cancel := b.limitStall(ctx)
 	defer cancel()
 	b.poll, err = b.client.OpenFor(ctx, b.pass)
+	if err == nil && !firstTried.IsZero() {
+		err = b.client.CheckMeant(ctx, b.poll.Job, firstTried)
+	}
+	if movedOn, ok := errors.AsType[*client.MovedOnError](err); ok {
+		return withHint(usageError{err}, "if these answers are for that poll, give --poll %d", movedOn.Open.GetId())
+	}
 	if _, ok := errors.AsType[*client.ChoiceError](err); ok {
 		return withHint(usageError{err}, "nothing was cast; name a poll with --poll")
 	} else if err != nil {

@@ -17,7 +17,8 @@ const (
 )
 
 // MaxOptions bounds an election's options, since its stages take the square of that.
-const MaxOptions = 1000
+// It is as many as a poll's question may have.
+const MaxOptions = 2048
 
 // An Election fills seats by single transferable vote. With one seat that is instant runoff.
 type Election struct {

@@ -100,7 +100,7 @@ func TestUnsoundElectionsAreRefused(t *testing.T) {
 	for want, e := range map[string]Election{
 		"not 0":          {Options: 2},
 		"not 3":          {Options: 2, Seats: 3},
-		"not 1001":       {Options: 1001, Seats: 1},
+		"not 2049":       {Options: 2049, Seats: 1},
 		"withdrawn":      {Options: 2, Seats: 1, Withdrawn: []int{-1}},
 		"no candidate 3": {Options: 2, Seats: 1, Ballots: ballotsOf("1 C")},
 		"twice":          {Options: 2, Seats: 1, Ballots: ballotsOf("1 ABA")},

@@ -32,6 +32,19 @@ type Issuing struct {
 	File    string `json:"file,omitempty"`
 	Asked   string `json:"asked,omitempty"`
 	Entered bool   `json:"entered,omitempty"`
+	// Unwritten says that every try at writing File has failed. Otherwise entered passes may have been written, and moved away since.
+	Unwritten bool `json:"unwritten,omitempty"`
+}
+
+// MayBeOut reports whether somebody may have been given its passes. It is false of nil.
+func (u *Issuing) MayBeOut() bool { return u != nil && u.Entered && !u.Unwritten }
+
+// SetUnwritten sets that of the unfinished issuing.
+func (r *Register) SetUnwritten(unwritten bool) error {
+	if err := r.set(r.ID, func(p *Poll) { p.Issuing.Unwritten = unwritten }); err != nil {
+		return err
+	}
+	return r.export()
 }
 
 func (u *Issuing) end() uint32 { return u.First + uint32(len(u.Voters)) }

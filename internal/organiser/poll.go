@@ -152,6 +152,7 @@ func queryPolls(s source, condition string, args ...any) (polls []*Poll, err err
 		if err := proto.Unmarshal(p.Record, p.job); err != nil {
 			return nil, err
 		}
+		p.dropFalseLoss()
 		polls = append(polls, p)
 	}
 	return polls, err
@@ -245,7 +246,11 @@ func (p *Poll) isUnderWay() bool {
 
 // Delete forgets a poll with its own roll, or a standing roll with all its polls. One that is under way is refused, since its key would be lost.
 func (d *Desk) Delete(id string) error {
-	err := d.transact(func(tx *sql.Tx) error {
+	network, err := d.Network()
+	if err != nil {
+		return err
+	}
+	err = d.transact(func(tx *sql.Tx) error {
 		p, err := getPoll(tx, id)
 		if err != nil {
 			return err
@@ -259,6 +264,9 @@ func (d *Desk) Delete(id string) error {
 			return Problem("A poll cannot be deleted while it is under way.")
 		}
 		for _, p := range polls {
+			if p.awaitsRelease(network) {
+				return problemf("The result of poll %d is locked, and could not be released once deleted. Release it first, or delete it after the network's retention.", p.Number)
+			}
 			if err := p.checkCalled(tx); err != nil {
 				return err
 			}

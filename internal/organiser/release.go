@@ -10,6 +10,11 @@ import (
 
 func (p *Poll) isLocked() bool { return p.job.Spec().Locked() && !p.Released }
 
+// awaitsRelease reports whether the poll has a locked result whose release the network would still take.
+func (p *Poll) awaitsRelease(n *Network) bool {
+	return n != nil && p.Stage() == Complete && p.isLocked() && time.Now().UnixMilli() < p.job.GetFinal().GetTimeMs()+n.RetentionMs
+}
+
 // Release makes a locked result public, for good.
 func (d *Desk) Release(ctx context.Context, id string) error {
 	return d.asRequester(ctx, id, func(_ context.Context, c *client.Client, key ed25519.PrivateKey, number uint64) error {

@@ -33,7 +33,7 @@ func (d *Desk) lookForReset(ctx context.Context) {
 // log has kept the poll's end, the reset has failed it, and who had voted must be read again.
 func (d *Desk) forgetLost(c *client.Client, p *Poll) (*Poll, error) {
 	reset := c.LastReset()
-	if reset.IsZero() || p.job == nil || p.ResetMs >= reset.UnixMilli() || p.Number > uint64(reset.UnixMilli()) {
+	if reset.IsZero() || p.Number == 0 || p.ResetMs >= reset.UnixMilli() || p.Number > uint64(reset.UnixMilli()) {
 		return p, nil
 	}
 	d.refreshed.forget(p.ID)
@@ -56,6 +56,13 @@ func (d *Desk) forgetLost(c *client.Client, p *Poll) (*Poll, error) {
 		return nil, err
 	}
 	return getPoll(d.db, p.ID)
+}
+
+// dropFalseLoss undoes the note of a reset that version 3.0 gave to drafts. No true record is of poll 0.
+func (p *Poll) dropFalseLoss() {
+	if p.job.GetId() == 0 && p.job.GetFinal().GetFailure() == api.Failure_FAILURE_LEDGER_RESET {
+		p.job, p.Record, p.ResetMs, p.Trouble = new(api.Job), nil, 0, ""
+	}
 }
 
 // isLost reports whether the poll's record is only the desk's own note of a reset.

@@ -7,6 +7,8 @@ One file for each: how it showed, what caused it, the fix and its cost, and the 
 These are the [known issues](../../docs/known-issues.md), in its order.
 
 - [Faults across a close lose voters, or leave no warning](faults-across-a-close.md)
+- [A kill just after a payment's report made the same command pay again](paid-twice-after-the-report.md)
+- [A snapshot that nobody declares is not counted as a lost disk](undeclared-snapshot.md)
 - [A member can have a second pass that no register or console sees](second-pass-that-no-register-sees.md)
 - [Nodes that are short of processors fail polls whose ballots they acknowledged](overload-fails-polls.md)
 - [Gateways that lag get more requests, and so lag more](lag-feeds-itself.md)
@@ -29,6 +31,8 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 
 ## Mended since, or only in earlier versions
 
+- [After a reset with loss, the console called new polls failed](draft-failed-by-an-earlier-reset.md)
+- [The console deleted a locked result before its release](locked-result-deleted.md)
 - [The page showed a ballot that a reset had lost as counted, and offered no second try](lost-ballot-shown-as-counted.md)
 - [A leader whose link is jammed keeps the lead](jammed-leader-keeps-the-lead.md)
 - [On a slow uplink, shares wait behind other polls' dealings](shares-behind-dealings.md)
@@ -52,12 +56,23 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 
 ## Mended
 
+- [Polls that the ledger sold outgrew the limits of other parts](admitted-polls-outgrow-limits.md)
 - [One flipped bit had a box delete a file of sound ballots](header-bit-deletes-a-segment.md)
 - [A box that came back damaged said that it was level](damaged-box-says-level.md)
 - [A damaged proof kept a sound ciphertext from the total](damaged-proof-blocks-the-total.md)
 - [A running box did not mend a lost folder](lost-folder-is-not-mended.md)
 - [The disk's reserve kept a poll from its tally](reserve-blocks-the-total.md)
 - [One bit of padding cost a member its key](free-room-bit-costs-the-key.md)
+- [A bar beside a restored machine lost confirmed ballots and money](bar-beside-a-restored-machine.md)
+- [After a handover the offline copy did not start, or made a reset a loss](offline-copy-after-a-handover.md)
+- [A floor that was brought to an offline copy was lowered](brought-floor-is-lowered.md)
+- [Raising Q left earlier ballots on too few boxes](raised-q-leaves-ballots-short.md)
+- [A closed shard's levelness was guessed from who answered](closed-shard-levelness.md)
+- [Nodes did not find replicas that had moved](moved-replicas-are-not-found.md)
+- [A plan with an old floor file said that it lost nothing](old-floor-file-says-no-loss.md)
+- [A reset seated a box key that a handover had replaced](reset-seats-a-replaced-box.md)
+- [A leaver staked its money again after a reset with loss](leaver-rejoins-after-a-loss.md)
+- [`receipt check` confirmed a lost ballot, though it asked a gateway](gateway-confirms-a-lost-ballot.md)
 - [A gate copied back the blobs that its replica had swept](gate-copies-expired-blobs.md)
 - [A handover waited out two restarts, one after the other](handover-restarts-in-series.md)
 - [Replicas grow faster than the soak allows](replicas-grow-in-the-soak.md)
@@ -339,7 +354,16 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [The page rounded totals beyond 2^53](page-rounded-large-totals.md)
 - [The page took receipts that the audit refuses](page-took-a-receipt-that-audit-refuses.md)
 - [An error after a payment made the same command pay again](paid-twice-after-a-late-error.md)
-- [A kill just after a payment's report made the same command pay again](paid-twice-after-the-report.md)
+- [One `--reference` paid for two polls](reference-pays-twice.md)
+- [`poll issue` did its work twice after a signal](issue-after-a-signal.md)
+- [Two latecomers got one pass](moved-file-gives-one-pass-twice.md)
+- [In the libraries, joiners shut out the first members, or counted as 1](joiners-shut-members-out.md)
+- [A place meant one voter to the module, and another to the command](place-means-two-voters.md)
+- [The libraries issued a weight that nobody had checked](library-issues-a-rare-weight.md)
+- [A repeated vote went to the next motion, or got the last one's receipt](repeated-vote-in-the-next-motion.md)
+- [An added gateway left open polls off its agenda](added-gateway-hides-open-polls.md)
+- [The libraries gave withdrawn links, or links to dropped gateways](libraries-give-dead-links.md)
+- [A write that was made was reported as failed](made-write-reported-as-failed.md)
 - [A deleted roll stayed in the console's `-wal` file](deleted-roll-in-the-log.md)
 - [The console kept its keys and mail password in plain text](secrets-in-plain-text.md)
 - [Voter numbers followed the roll, and the paying key signed passes](numbers-in-the-rolls-order.md)

@@ -15,6 +15,10 @@
 
 **Cost.** Both commands take 0.2 s longer. The removal is not synced: if a power cut undoes it, the next identical command is taken for the earlier one, and says so.
 
-**Left.** With no `--reference`, a kill between that removal and the exit still pays twice.
+**Left.** With no `--reference`, a kill between that removal and the exit still pays twice. An independent test aimed SIGKILL at the removal, and hit.
+The removal was then made the last system call before the exit, with the file held open so that freeing it comes later. The same test hit at its 31st try, in one run.
+
+No exact fix exists while the same command, after an exit with 0, is a new payment. Whatever a process leaves, it has left before it exits, so a kill just then leaves the same.
+A second process could watch the exit code, but a container or a unit ends that one too, and the next payment would then be skipped in silence. A mark inside the file would only hide the moment from the test. `TestBugAKillInAPaymentsLastInstantPaysTwice` stands for it.
 
 **Test.** `go test ./internal/cli -run 'TestACommandThatIsKilledAfterItsReportPaysOnce|TestAPaymentWithAReferenceIsNeverMadeAgain'`

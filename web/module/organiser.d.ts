@@ -63,18 +63,18 @@ export interface Status extends Listed, Pick<Poll, "roll" | "moves"> {}
 /** Your whole list, which is checked as a Plan's is, and not sent. */
 export type Members = Pick<Plan, "votesMayShow"> & { voters: Terms[] };
 
-/** Its voters are your whole list. The poll counts weights, and gives results by group, only if they have them. */
+/** Its voters are your whole list. The poll counts weights, and gives results by group, only if they have them. A maxWeight above maxVoters has it count the weights of those who join. */
 export type RollPlan = Omit<Plan, "rollSize" | "groups" | "breakdowns" | "weightDecimals"> & Members;
 
 /** One link for each member serves all its polls. You keep the list, in which a member has one place for good, even once revoked. */
 export interface StandingRoll {
   readonly id: number;
   readonly size: number;
-  /** Makes a member's link, offline. It is the same each time, until it is replaced. Weights are whole numbers. */
+  /** Makes a member's link, offline. It is the same each time, until it is replaced. Weights are whole numbers. It throws while a change to that link is unsettled. */
   issue(place: number, terms?: Terms): { pass: string; link: string; secondLink?: string };
   /** The voter number that receipts and the log show for a place. */
   numberOf(place: number): number;
-  /** Admits those who have been added to the end of the list, to its open polls too. */
+  /** Admits those who have been added to the end of the list, to its open polls too. It throws a RangeError if one of those could not count them all, at their weights. */
   enlarge(members: Members, options?: Retrying): Promise<void>;
   /** Withdraws a lost link. `issue` then gives a new one. A ballot that was counted stays counted. */
   replace(place: number, options?: Retrying): Promise<void>;
@@ -111,9 +111,9 @@ export interface Plan {
   unlisted?: boolean;
 
   rollSize: number;
-  /** By default the roll and a tenth more. */
+  /** By default the roll and a tenth more; on a standing roll, at least 20 more. */
   maxVoters?: number;
-  /** The cap on the sum of all ballots' weights. By default it has room for `voters`, or else is maxVoters, so raise it if there are weights. */
+  /** The cap on the sum of all ballots' weights. By default it has room for `voters`, and their mean for each spare number; or else is maxVoters, so raise it if there are weights. */
   maxWeight?: number;
   /** How many decimals a weight may have, up to 6. Write every weight as the number that it is, such as 1.25. One with more decimals is refused. */
   weightDecimals?: number;
@@ -184,16 +184,21 @@ export interface Issuer {
   /** How many there are, spare ones included. They run from 0. */
   readonly voterNumbers: number;
   /**
-   * The number to `issue` to the voter at this place in your roll, from 0. It is the same each time. Which numbers have
-   * voted is public, so in the roll's own order they would tell anyone who has the list. Spare numbers stay in order.
+   * The number to `issue` to the voter at this place in your roll, from 0. That is the place itself,
+   * unless the poll was made by the command, or by version 3.0 of this module.
    */
   numberOf(place: number): number;
+  /**
+   * What the pass, receipts, the log and the command show for a number that you `issue`. Which numbers have voted is public,
+   * so in the roll's own order they would tell anyone who has the list. Spare numbers stay in order.
+   */
+  publicNumber(number: number): number;
   /**
    * Makes a pass, offline. Whoever has it can vote. Only the first ballot of a voter number counts,
    * however many passes it has. The second link, if the poll has another gateway, is for when the first is down.
    */
   issue(serial: number, terms?: Terms): { pass: string; link: string; secondLink?: string };
-  /** In a weighted poll, `issue` gives out a spare number only through this. List everybody, old and new: it refuses a weight that few of them share. */
+  /** In a weighted poll, `issue` gives out a spare number only through this. List everybody, old and new: it refuses a weight that few of them share, or for which the poll has no room. */
   withVoters(voters: Terms[]): Issuer;
   /** Withdraws a voter number, in public and for good. If it has voted, the reason is AlreadyVoted. Its voter can then have a spare one. */
   revoke(serial: number, options?: Retrying): Promise<void>;

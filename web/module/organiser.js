@@ -3,34 +3,30 @@
 import { detailsFor, requestedQuestion } from "./asking.js";
 import { concat, equal, fromBase64, fromHex, toBase64, toHex, utf8 } from "./bytes.js";
 import { Receiver } from "./callback.js";
-import { formats } from "./crypto/ballot.js";
-import { issuePass } from "./crypto/pass.js";
-import { deriveRegistrar, goesByNumber, goesByPlace, newNonce, shuffledNumbers } from "./crypto/registrar.js";
+import { deriveRegistrar, newNonce } from "./crypto/registrar.js";
 import { getPublicKey } from "./crypto/signature.js";
 import { encode } from "./log/encode.js";
 import { read } from "./net/read.js";
-import { firstRollFrom } from "./net/rolls.js";
-import { settle, urlsOf } from "./net/settle.js";
+import { firstRollFrom, laterRollFrom } from "./net/rolls.js";
+import { keysOf, settle, urlsOf } from "./net/settle.js";
 import { readBest } from "./net/witnesses.js";
 import { checkClock, isSignedByQuorum, openWrite, settleWrite, signWrite, writeLifetimeMs } from "./net/write.js";
-import { unitsOf } from "./numbers.js";
 import { closeNow, defaultLatestClose, extend } from "./organising/closing.js";
-import { endOf, pollsOf, statusOf, watch } from "./organising/progress.js";
+import { issuerOf } from "./organising/issuer.js";
+import { endOf, openPollsOf, pollsOf, statusOf, watch } from "./organising/progress.js";
 import { RollBook } from "./organising/rollbook.js";
+import { minBallotsOf, spareOf } from "./organising/room.js";
 import { StandingRoll } from "./organising/standing.js";
-import { cellOf, checkCrowds, checkNewcomer, crowdsOf, linksOf } from "./organising/voters.js";
+import { cellOf, checkCrowds } from "./organising/voters.js";
 import { Writer } from "./organising/writer.js";
-import { rollSizeOf } from "./records.js";
 import { checked, Refusal } from "./refusal.js";
 import { readResult } from "./result.js";
 import { weighingOf } from "./weighing.js";
 
 const minuteMs = 60_000;
 const dayMs = 24 * 60 * minuteMs;
-const mostVoters = 2 ** 20;
 const [smallCommittee, largeCommittee, operatorsForLarge] = [11, 21, 30];
 
-const isWithin = (least, value, most) => Number.isInteger(value) && least <= value && value <= most;
 const between = (least, value, most) => Math.min(Math.max(least, value), most);
 
 export async function connectOrganiser({ key, ...options }) {
@@ -46,6 +42,9 @@ class Organiser {
   #secret;
   #key;
   #writer;
+  #books = new Map();
+  /** The latest settings that a gateway has proved, and their number. */
+  #latest;
 
   constructor(network, secret) {
     [this.#network, this.#secret, this.#key] = [network, secret, toHex(getPublicKey(secret))];
@@ -87,8 +86,17 @@ class Organiser {
       number.setBigUint64(0, BigInt(evidence.settingsNumber(response)));
       const said = concat(utf8("quorumglass/v2/settings-in-force\n"), fromHex(evidence.eras.present.id), new Uint8Array(number.buffer), challenge);
       const index = response.proof ? Number(response.proof.leaves[0].index ?? 0) : -1;
-      return { settings: evidence.settings(response), index, isInForce: isSignedByQuorum(evidence.eras.present, said, response.signatures ?? []) };
+      const settings = evidence.settings(response);
+      this.#learn(settings, Number(evidence.settingsNumber(response)));
+      return { settings, index, isInForce: isSignedByQuorum(evidence.eras.present, said, response.signatures ?? []) };
     });
+  }
+
+  /** Links name the network's present gateways, and those are its witnesses. */
+  #learn(settings, number) {
+    if (number <= this.#latest?.number) return;
+    this.#latest = { settings, number };
+    Object.assign(this.#network, { gateways: [...new Set([...this.#network.gateways, ...urlsOf(settings)])], keys: keysOf(settings) });
   }
 
   async notify(id, to, options) {
@@ -124,7 +132,7 @@ class Organiser {
     if (signed.signer !== this.#key || write.network !== evidence.id || !write.request) throw new TypeError("this is not a request of this key, on this network");
     const record = await settleWrite(this.#network, signed, async (call, outcome) => {
       const id = Number(outcome?.job);
-      const response = await call("GetJob", { id, withProof: true, atLeast: "STAGE_DRAWING" });
+      const [response] = await Promise.all([call("GetJob", { id, withProof: true, atLeast: "STAGE_DRAWING" }), this.#settingsFrom(call)]);
       const record = checked(() => evidence.record(id, response));
       // An earlier poll may have the same requester and the same spec.
       const { nonce, expiresMs } = evidence.requestWrite(response) ?? {};
@@ -136,9 +144,8 @@ class Organiser {
   }
 
   async poll(id, options) {
-    const { gateways, keys, link } = this.#network;
-    const { record, nonce } = await read(gateways, link, (call) => this.#request(call, id), { ...options, keys });
-    return this.#issuerOf(record, nonce);
+    const [{ record, nonce, roll }] = await this.#writer.read((call) => Promise.all([this.#request(call, id), this.#settingsFrom(call)]), options);
+    return this.#issuerOf(record, nonce, roll);
   }
 
   polls(options) {
@@ -172,7 +179,10 @@ class Organiser {
 
   async settle(request, options) {
     const signed = JSON.parse(request);
-    return openWrite(signed).request ? (await this.submitPoll(request, options)).id : this.#writer.settle(signed, options);
+    const { request: spec, changeRoll } = openWrite(signed);
+    if (spec) return (await this.submitPoll(request, options)).id;
+    const outcome = this.#writer.settle(signed, options);
+    return this.#books.get(`${changeRoll?.roll} ${changeRoll?.registrar}`)?.settling(changeRoll, outcome) ?? outcome;
   }
 
   async createRoll({ voters, votesMayShow, ...grouping }, options) {
@@ -185,23 +195,26 @@ class Organiser {
 
   async roll(id, options) {
     const { evidence } = this.#network;
-    const [first, { settings }] = await this.#writer.read((call) => Promise.all([firstRollFrom(call, evidence, id), this.#settingsFrom(call)]), options);
+    const [first] = await this.#writer.read((call) => Promise.all([firstRollFrom(call, evidence, id), this.#settingsFrom(call)]), options);
     const registrar = deriveRegistrar(this.#secret, fromBase64(first.nonce));
     if (!first.isStanding || toHex(getPublicKey(registrar)) !== first.registrar) throw new Refusal("NotAllowed", `${id} is not a standing roll of this key`);
     if (first.listDigest) throw new Refusal("NotAllowed", `the console or the command keeps the list of roll ${id}`);
-    const book = new RollBook(this.#writer, id, registrar);
+    const book = this.#bookOf(id, registrar);
+    await book.readAfresh(options);
+    const openPolls = (options) => openPollsOf(this.#writer, this.#key, id, options);
     const requesting = { quote: this.quote.bind(this), sign: (plan, options) => this.#sign(plan, options, registrar), submit: this.submitPoll.bind(this) };
-    return new StandingRoll({ book, registrar, networkId: evidence.id, sites: urlsOf(settings), ...requesting }, await book.read(options));
+    return new StandingRoll({ book, registrar, networkId: evidence.id, sites: () => urlsOf(this.#latest.settings), openPolls, ...requesting });
   }
 
-  #specOf({ votesMayShow, tieBreak, ...written }, settings) {
+  #specOf({ votesMayShow, tieBreak, spare, ...written }, settings) {
     if (tieBreak !== undefined && tieBreak !== "lot") throw new TypeError('tieBreak can only be "lot"');
     if (written.locked || written.lockKey) throw new TypeError("this module cannot lock a result; use the command, the console or the Go library");
-    const plan = withDefaults(written, settings);
+    const plan = withDefaults(written, settings, spare);
     const { voters, ...spec } = { ...plan, ...weighingOf(plan), tiesByLot: tieBreak === "lot", votesMayShow: votesMayShow === true };
     if (votesMayShow !== true) checkWeights(spec, voters);
     // The ledger would take such a poll, and keep the charge.
-    if (Number(spec.minBallots) > Number(spec.maxVoters)) throw new RangeError(`the poll could only fail: it needs ${spec.minBallots} ballots (minBallots), and has room for ${spec.maxVoters} voters`);
+    const expected = written.maxVoters ?? spec.rollSize;
+    if (Number(spec.minBallots) > Number(expected)) throw new RangeError(`the poll could only fail: it needs ${spec.minBallots} ballots (minBallots), and expects at most ${expected} voters`);
     const ofRoll = spec.roll ? { rollSize: 0 } : { registrar: this.#key };
     return { ...asVersion3(spec), questions: plan.questions.map(requestedQuestion), ...detailsFor(plan.questions)?.fields, ...ofRoll };
   }
@@ -209,48 +222,31 @@ class Organiser {
   async #request(call, id) {
     const response = await call("GetJob", { id, withProof: true, atLeast: "STAGE_DRAWING" });
     const { evidence } = this.#network;
-    return checked(() => ({ record: evidence.record(id, response), nonce: evidence.requestWrite(response)?.nonce }));
+    const { record, nonce } = checked(() => ({ record: evidence.record(id, response), nonce: evidence.requestWrite(response)?.nonce }));
+    const { version, roll } = record.requested.spec;
+    const hasOpenRoll = version && !roll && !record.sealed && !record.final;
+    return { record, nonce, roll: hasOpenRoll ? await laterRollFrom(call, evidence, await firstRollFrom(call, evidence, record.id)) : undefined };
   }
 
-  #issuerOf({ id, requested }, nonce = "") {
-    const { maxVoters, maxWeight, rollSize = 0, registrar, version = 2, roll = id, groups, breakdowns = [], weightDecimals = 0, unweighted } = requested.spec;
-    const refuse = () => {
-      throw new RangeError(`the voters of poll ${id} are those of standing roll ${roll}`);
-    };
-    if (Number(roll) !== id) return { id, voterNumbers: maxVoters, numberOf: refuse, issue: refuse, revoke: refuse, enlarge: refuse, withVoters: refuse };
-    const groupLists = groups ? [groups] : breakdowns.map((breakdown) => breakdown.groups);
-    const own = deriveRegistrar(this.#secret, fromBase64(nonce));
-    const secret = [this.#secret, own].find((secret) => toHex(getPublicKey(secret)) === registrar);
-    if (!secret) throw new Refusal("NotAllowed", `this key does not issue the passes of poll ${id}`);
-    let order;
-    const shuffled = (place) => (order ??= shuffledNumbers(own, rollSize))[place] ?? place;
-    // In a poll of the Go client, a number must mean the same voter here as it does there.
-    const shown = goesByPlace(this.#secret, fromBase64(nonce)) ? shuffled : (serial) => serial;
-    const numberOf = requested.spec.listDigest || goesByNumber(this.#secret, fromBase64(nonce)) ? shuffled : (place) => place;
-    const checkNumber = (serial) => {
-      if (!isWithin(0, serial, maxVoters - 1)) throw new RangeError(`the poll's voter numbers run from 0 to ${maxVoters - 1}`);
-    };
-    const issueAmong = (crowds) => (serial, { weight = 1, group } = {}) => {
-      checkNumber(serial);
-      const [units, most, one] = [unitsOf(weight, weightDecimals), unweighted ? 1 : Number(maxWeight), 10 ** weightDecimals];
-      if (!isWithin(1, units, most)) throw new RangeError(`a weight in this poll is ${1 / one} to ${most / one}`);
-      const terms = { poll: id, serial: shown(serial), weight: units, group: cellOf(groupLists, group) };
-      const isPlain = units === one && Number(maxWeight) === one * maxVoters;
-      if (serial >= rollSizeOf({ requested }) && version > 2 && !requested.spec.votesMayShow && !isPlain) checkNewcomer({ weight, group }, crowds);
-      const pass = issuePass(formats[version], secret, fromHex(this.#network.evidence.id), terms);
-      return { pass, ...linksOf(urlsOf(requested), terms, pass) };
-    };
-    const book = new RollBook(this.#writer, id, secret);
-    const revoke = async (serial, options) => {
-      checkNumber(serial);
-      await book.withdraw(shown(serial), options);
-    };
-    const enlarge = async (voters, options) => {
-      checkNumber(voters - 1);
-      await book.grow(voters, options);
-    };
-    const among = (crowds) => ({ id, voterNumbers: maxVoters, numberOf, issue: issueAmong(crowds), revoke, enlarge, withVoters: (voters) => among(crowdsOf(voters)) });
-    return among();
+  #issuerOf(record, nonce, roll) {
+    const sites = () => this.#sitesOf(record.requested);
+    return issuerOf({ secret: this.#secret, sites, writer: this.#writer }, record, nonce, roll?.generations);
+  }
+
+  /** A poll's gateways are the network's present ones, and then its own. */
+  #sitesOf(requested) {
+    const { number, settings } = this.#latest;
+    if (number === 0) return urlsOf(requested);
+    const listed = settings.gateways ?? [];
+    const sites = urlsOf({ gateways: [...listed, ...(requested.spec.gateways ?? []).filter((own) => listed.every(({ key }) => key !== own.key))] });
+    return sites.length > 0 ? sites : urlsOf(requested);
+  }
+
+  /** All who open a standing roll share its book. It goes by the registrar too, since a reset can give a number to another roll. */
+  #bookOf(id, registrar) {
+    const name = `${id} ${toHex(getPublicKey(registrar))}`;
+    if (!this.#books.has(name)) this.#books.set(name, new RollBook(this.#writer, id, registrar));
+    return this.#books.get(name);
   }
 }
 
@@ -290,16 +286,16 @@ async function defaultCommittee(call, { threshold }) {
 }
 
 /** The same defaults as the Go client's. */
-function withDefaults(plan, { min_window_ms: leastWindowMs }) {
+function withDefaults(plan, { min_window_ms: leastWindowMs }, spare = spareOf(plan.rollSize)) {
   const { rollSize, closesMs, groups = [], breakdowns = [] } = plan;
   if (!(rollSize > 0 && closesMs > 0)) throw new TypeError("a poll needs rollSize and closesMs");
-  const maxVoters = plan.maxVoters ?? Math.min(rollSize + Math.ceil(rollSize / 10), mostVoters);
+  const maxVoters = plan.maxVoters ?? Number(rollSize) + spare;
   const decryptMinutes = between(10, Math.round((closesMs - Date.now()) / 2 / minuteMs), 12 * 60);
   const defaults = {
     maxVoters,
     latestCloseMs: defaultLatestClose(plan),
     threshold: Math.floor(plan.committee / 2) + 1,
-    minBallots: Math.max(between(3, Math.ceil(rollSize / 2), 10), Math.min(Math.ceil(rollSize / 20), 100)),
+    minBallots: minBallotsOf(rollSize),
     groupMinimum: groups.length + breakdowns.length > 0 ? 20 : 0,
     keygenWindowMs: Math.max(minuteMs, leastWindowMs),
     decryptWindowMs: Math.max(decryptMinutes * minuteMs, leastWindowMs),

@@ -2,6 +2,7 @@
 
 import { sum } from "./crypto/question.js";
 import { parseShare, unitsOf } from "./numbers.js";
+import { withSpare } from "./organising/room.js";
 
 /** @typedef {import("./organiser.js").Plan & {maxVoters: number, usedBreakdowns?: number[]}} Plan */
 
@@ -22,7 +23,7 @@ export function weighingOf(plan) {
   const { voters, rollSize, maxVoters, weightDecimals = 0 } = plan;
   const one = 10 ** weightDecimals;
   const weights = voters?.length === Number(rollSize) && voters.map(({ weight = 1 }) => unitsOf(weight, weightDecimals));
-  const usualCap = one * maxVoters + (weights ? Math.max(0, sum(weights) - one * rollSize) : 0);
+  const usualCap = weights ? withSpare({ voters: weights.length, weight: sum(weights) }, Math.max(0, maxVoters - rollSize)).weight : one * maxVoters;
   const maxWeight = plan.maxWeight === undefined ? usualCap : unitsOf(plan.maxWeight, weightDecimals);
   const hasWeights = weightDecimals > 0 || maxWeight > maxVoters || voters?.some(({ weight = 1 }) => weight !== 1);
   const isRanked = plan.questions.some(({ kind }) => kind === "stv");

@@ -8,6 +8,8 @@ import { isLegal, kinds } from "../module/crypto/question.js";
 import { isSignedBy } from "../module/crypto/signature.js";
 import { Evidence } from "../module/log/evidence.js";
 import { decode } from "../module/log/wire.js";
+import { minBallotsOf, spareOf, standingSpareOf, withSpare } from "../module/organising/room.js";
+import { linksOf } from "../module/organising/voters.js";
 import { outcomeOf } from "../module/outcome.js";
 import { makeBallot } from "../module/prover/vote.js";
 import { connect } from "../module/quorumglass.js";
@@ -23,6 +25,8 @@ const shapeOf = ({ Kind, Options, Min, Max, Optional, Variance, Ties }) =>
   ({ kind: kinds[Kind], options: Options, min: Min, max: Max, optional: Optional, variance: Variance, ties: Ties });
 
 const methods = {
+  room: ({ Size, Places }) => ({ Own: withSpare(Size, spareOf(Size.voters)), Standing: withSpare(Size, standingSpareOf(Size.voters, Places)), MinBallots: minBallotsOf(Size.voters) }),
+  links: ({ sites, pass, ...voter }) => Object.values(linksOf(sites, voter, pass)),
   decode: (bytes) => decode("Event", fromBase64(bytes)),
   signature: ({ Key, Message, Signature }) => isSignedBy(fromBase64(Key), fromBase64(Message), fromBase64(Signature)),
   receipt: ({ genesis, receipt }) => new Evidence(genesis).receipt(receipt).fingerprint,

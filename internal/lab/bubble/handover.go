@@ -32,10 +32,17 @@ type Handover struct {
 // PrepareHandover gives the seats of some numbers, from 1, to new keepers. It starts nothing.
 func (n *Network) PrepareHandover(numbers ...int) *Handover {
 	n.t.Helper()
+	return n.PrepareWish(handover.Wish{}, numbers...)
+}
+
+// PrepareWish is [Network.PrepareHandover] with the rest of a wish.
+func (n *Network) PrepareWish(wish handover.Wish, numbers ...int) *Handover {
+	n.t.Helper()
 	h := &Handover{network: n, replicas: slices.Clone(n.Replicas), Dialer: transport.Dialer{Network: n.Net.NewHost().Dial}}
 	inForce, err := n.Client.Settings(n.Context())
 	n.check(err)
-	wish, shards := handover.Wish{Newcomers: map[int]handover.Newcomer{}}, slices.Collect(slices.Chunk(slices.Clone(n.Boxes), len(n.Replicas)))
+	wish.Newcomers = map[int]handover.Newcomer{}
+	shards := slices.Collect(slices.Chunk(slices.Clone(n.Boxes), len(n.Replicas)))
 	for _, number := range numbers {
 		replica, address := h.seat(&h.replicas, number, "replica", n.replicaAt)
 		keeper, err := keyfile.Generate(replica.keeperPath())

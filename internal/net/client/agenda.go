@@ -46,8 +46,7 @@ func (c *Client) OpenFor(ctx context.Context, pass Pass) (*Poll, error) {
 		return nil, err
 	}
 	// One that opens later is meant only if there is no other.
-	isLater := func(job *api.Job) bool { return job.Spec().GetOpensMs() > time.Now().UnixMilli() }
-	if begun := slices.DeleteFunc(slices.Clone(open), isLater); len(begun) > 0 {
+	if begun := slices.DeleteFunc(slices.Clone(open), opensLater); len(begun) > 0 {
 		open = begun
 	}
 	if len(open) == 1 {
@@ -60,6 +59,51 @@ func (c *Client) OpenFor(ctx context.Context, pass Pass) (*Poll, error) {
 	}
 	return nil, &ChoiceError{pass.Roll, open}
 }
+
+// A MovedOnError says that answers were first given before a standing roll's open poll had opened, so they may be meant for another.
+type MovedOnError struct {
+	Open *api.Job
+	// Counted is the earlier poll in which they are counted, if any.
+	Counted uint64
+}
+
+func (e *MovedOnError) Error() string {
+	text := fmt.Sprintf("nothing was cast in poll %d, %q, which has opened since this vote was first tried", e.Open.GetId(), e.Open.Spec().GetTitle())
+	if e.Counted != 0 {
+		text += fmt.Sprintf("; that try is counted in poll %d", e.Counted)
+	}
+	return text
+}
+
+// CheckMeant is for a vote that is tried again, and whose first try never learnt which poll was open. It may give a [*MovedOnError].
+func (c *Client) CheckMeant(ctx context.Context, open *api.Job, firstTried time.Time) error {
+	if open.RollID() == open.GetId() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, witnessWait)
+	defer cancel()
+	ahead, _ := read(ctx, c, c.arrivalFrom) // with no answer, this computer's clock must do
+	if max(open.GetRequested().GetTimeMs(), open.Spec().GetOpensMs()) > firstTried.Add(ahead).UnixMilli() {
+		return &MovedOnError{Open: open}
+	}
+	return nil
+}
+
+// CheckNoneSince is for a vote that names no poll, and repeats one that is counted. It gives a [*MovedOnError] if a later poll is open.
+func (c *Client) CheckNoneSince(ctx context.Context, roll, counted uint64) error {
+	if roll == counted {
+		return nil
+	}
+	unsealed, err := c.UnsealedOf(ctx, roll)
+	for _, job := range unsealed {
+		if job.Id != counted && !opensLater(job) {
+			return &MovedOnError{job, counted}
+		}
+	}
+	return err
+}
+
+func opensLater(job *api.Job) bool { return job.Spec().GetOpensMs() > time.Now().UnixMilli() }
 
 // UnsealedOf returns the proved records of a roll's polls that have yet to be sealed, oldest first.
 // It joins two gateways' lists, since one could steer a vote to another poll by leaving the right one out.

@@ -36,6 +36,23 @@ func (l *listing) since(leaf uint64) (_ []genesis.Gateway, changed bool) {
 	return l.gateways, l.after > leaf
 }
 
+// NetworkURLs returns those of the network's gateways, by the latest settings that this client has seen proved.
+func (c *Client) NetworkURLs(known Settings) (urls []string) {
+	c.listing.mu.Lock()
+	defer c.listing.mu.Unlock()
+	gateways := known.Gateways
+	if c.listing.number > known.Number {
+		gateways = c.listing.gateways
+	}
+	for _, gateway := range gateways {
+		urls = append(urls, gateway.URL)
+	}
+	return urls
+}
+
+// LookForGateways has [Client.NetworkURLs] brought up to date, and does not wait for that.
+func (c *Client) LookForGateways(ctx context.Context) { c.lookForGateways(ctx) }
+
 // lookForGateways has the listing brought up to date, and returns a channel that is closed when it is.
 // All who call within witnessWait share one look, since voters in trouble come in crowds.
 func (c *Client) lookForGateways(ctx context.Context) <-chan struct{} {

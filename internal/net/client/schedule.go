@@ -161,18 +161,34 @@ func (c *Client) moveClose(ctx context.Context, id uint64, sign func(*api.Job) (
 			return job, err
 		}
 		_, refusal := c.Settle(ctx, write)
-		if refusal != nil && api.ReasonOf(refusal) != api.Reason_REASON_STALE {
+		if refusal == nil {
+			made, _, _ := c.ReadWrite(write) // it has just been settled
+			return c.JobWithMove(ctx, job, made.GetMove()), nil
+		}
+		if api.ReasonOf(refusal) != api.Reason_REASON_STALE {
 			return nil, refusal
 		}
-		if job, err = c.JobAfterMove(ctx, id, uint32(len(job.GetMoves())+1)); refusal == nil {
-			break
-		}
+		job, err = c.jobAfterMove(ctx, id, uint32(len(job.GetMoves())+1))
 	}
 	return job, err
 }
 
-// JobAfterMove is [Client.Job] for a poll that is known to have a move of this number.
-func (c *Client) JobAfterMove(ctx context.Context, id uint64, number uint32) (*api.Job, error) {
+// JobWithMove returns a poll's record after a move that is proved to have been made, and so it cannot fail.
+// If no gateway gives the record, the move is added to an earlier one, and dated by this computer's clock.
+func (c *Client) JobWithMove(ctx context.Context, earlier *api.Job, move *api.Move) *api.Job {
+	job, err := c.jobAfterMove(ctx, move.GetJob(), move.GetNumber())
+	if err == nil {
+		return job
+	}
+	job = proto.CloneOf(earlier)
+	if len(job.Moves) < int(move.GetNumber()) {
+		job.Moves = append(job.Moves, &api.Moved{TimeMs: time.Now().UnixMilli(), ClosesMs: move.GetClosesMs()})
+	}
+	return job
+}
+
+// jobAfterMove is [Client.Job] for a poll that is known to have a move of this number.
+func (c *Client) jobAfterMove(ctx context.Context, id uint64, number uint32) (*api.Job, error) {
 	return read(ctx, c, func(ctx context.Context, g *gateway) (*api.Job, error) {
 		job, err := c.jobFrom(ctx, g, &api.GetJobRequest{Id: id})
 		if err != nil {

@@ -1,6 +1,7 @@
 package erawatch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -54,10 +55,13 @@ func (e *Era) During(ctx context.Context) (context.Context, context.CancelFunc) 
 	}
 }
 
-// Ledger returns a client of this era's replicas. It sets the options' Addresses and OnOutage.
+// Ledger returns a client of this era's replicas. It sets the options' Addresses and OnOutage, and by default it succeeds the watch's last.
 func (e *Era) Ledger(options ledgerclient.Options) *ledgerclient.Client {
 	options.Addresses, options.OnOutage = e.addresses(), func() { sleep.Wake(e.watch.out) }
-	return ledgerclient.New(e.Network, options)
+	options.Succeeds = cmp.Or(options.Succeeds, e.watch.ledger.Load())
+	ledger := ledgerclient.New(e.Network, options)
+	e.watch.ledger.Store(ledger)
+	return ledger
 }
 
 // addresses keeps each configured one with its replica's key, until a charter gives that replica another.

@@ -9,11 +9,14 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"slices"
 	"sync"
+	"sync/atomic"
 
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
 	"github.com/quorumglass/quorumglass/internal/protocol/era"
 	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
@@ -51,6 +54,8 @@ type Watch struct {
 	filed *era.Era
 	// These receive when a checkpoint of an unknown era is met, and when a call finds every replica out.
 	unknown, out chan struct{}
+	// ledger is the last client that was made.
+	ledger atomic.Pointer[ledgerclient.Client]
 
 	saving sync.Mutex
 	saved  [2]int64 // how many records, and the time of the present era
@@ -74,7 +79,10 @@ func Open(cfg Config) (*Watch, error) {
 	}
 	cfg.Log = cmp.Or(cfg.Log, slog.Default())
 	w := &Watch{cfg: cfg, network: network, filed: filed.Present(), unknown: make(chan struct{}, 1), out: make(chan struct{}, 1)}
-	if given, want := len(cfg.Ledgers), len(w.filed.Network.Replicas); given != 0 && given != want {
+	// Seats keep their numbers as a roster grows, so a list from before that is good as far as it goes.
+	given, want := len(cfg.Ledgers), len(w.filed.Network.Replicas)
+	fits := func(e *era.Era) bool { return len(e.Network.Replicas) == given }
+	if given > want || (given != 0 && !slices.ContainsFunc(filed.All(), fits)) {
 		return nil, fmt.Errorf("%d addresses are given for %d replicas", given, want)
 	}
 	stored, _ := w.load() // Recall reports a fault

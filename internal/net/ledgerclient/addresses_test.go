@@ -175,3 +175,12 @@ func TestAMoveIsKnownAfterOneRound(t *testing.T) {
 		t.Errorf("the replica is called at %s, and is at %s", w.where(), moved)
 	}
 }
+
+func TestAReplicaIsFollowedFromAnAddressInTheSettings(t *testing.T) {
+	w := newTown(t)
+	w.client = New(w.genesis, Options{Addresses: []string{w.start(0), "", ""}})
+	defer w.client.Close()
+	w.replicas[0].stop()
+	moved := w.start(0)
+	w.hear(func() bool { return w.where() == moved }, 1)
+}

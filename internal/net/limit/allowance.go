@@ -8,11 +8,13 @@ import (
 	"log/slog"
 	"math/bits"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
+	"github.com/quorumglass/quorumglass/internal/protocol/wire"
 )
 
 const (
@@ -28,8 +30,8 @@ const (
 	maxRefusing = 1024
 
 	// A request that is not plain protobuf cannot be measured before it is decoded, so it
-	// must be short, and is charged for the worst.
-	maxUnmeasured, unmeasuredGrowth = 256 << 10, 64
+	// must be short, and is charged for the worst. The strings in JSON are apart: they are only copied.
+	maxUnmeasured, unmeasuredGrowth, stringCopies = 256 << 10, 64, 4
 )
 
 // An Allowance is what one kind of caller may use of a server.
@@ -149,10 +151,14 @@ func Decoded(next http.Handler) func(http.ResponseWriter, *http.Request, []byte)
 			next.ServeHTTP(w, rpc.Give(r, body, t.grow))
 			return
 		}
-		size := len(body) + len(r.URL.RawQuery) // a GET has its message in the query
+		inStrings := 0
+		if strings.HasPrefix(r.Header.Get("Content-Type"), "application/json") {
+			inStrings = len(body) - wire.JSONStructure(body)
+		}
+		size := len(body) - inStrings + len(r.URL.RawQuery) // a GET has its message in the query
 		err := tooLarge(maxUnmeasured)
 		if size <= maxUnmeasured {
-			err = t.grow(unmeasuredGrowth * size)
+			err = t.grow(unmeasuredGrowth*size + stringCopies*inStrings)
 		}
 		if err != nil {
 			rpc.Refuse(w, r, err)

@@ -15,13 +15,14 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/api/apiconnect"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
 // MaxLaterBalances bounds [api.GetAccountResponse.Later].
 const MaxLaterBalances = 100
 
-// MaxMessageSize bounds every message. The largest is a full batch of ballots.
-const MaxMessageSize = 8 << 20
+// MaxMessageSize bounds every message.
+const MaxMessageSize = records.MaxMessage
 
 // LargeBody is the size beyond which a request, such as a dealing, is sent only once
 // the server is ready to read it. That costs a round trip, and makes a refusal or a wait free.

@@ -2,12 +2,16 @@ package box
 
 import (
 	"context"
+	"math/bits"
 	"sync"
 
 	"github.com/quorumglass/quorumglass/internal/net/boxclient"
 	"github.com/quorumglass/quorumglass/internal/net/erawatch"
+	"github.com/quorumglass/quorumglass/internal/net/hedge"
 	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
 	"github.com/quorumglass/quorumglass/internal/net/transport"
+	"github.com/quorumglass/quorumglass/internal/protocol/intake"
+	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
 // A term is a box in one era, which says who its replicas and its peers are, and what it signs under.
@@ -45,11 +49,27 @@ func (t *term) run(ctx context.Context) error {
 	defer stop()
 	duties.Go(func() { t.era.AwaitEnd(ctx, t.ledger) })
 	duties.Go(func() { t.join(ctx) })
+	duties.Go(func() { t.findReplicas(ctx) })
 	return t.keepOpen(ctx)
+}
+
+// findReplicas asks each replica in turn where the others are, until the box has joined. That takes Q of them, and only a status tells of those that have moved.
+func (t *term) findReplicas(ctx context.Context) {
+	for replica := 0; sleep.For(ctx, t.tunables.Retry) == nil && !t.idle(); replica++ {
+		select {
+		case <-t.listed:
+			return
+		default:
+		}
+		asking, cancel := context.WithTimeout(hedge.Pin(ctx, replica%t.ledger.Pool.Len()), intake.W)
+		t.ledger.Status(asking) // the client learns from any answer
+		cancel()
+	}
 }
 
 // holdersNow renumbers a bundle's holders by their seats in this era, and leaves out those who have gone.
 // All who have come since are holders too, or one handover after another would wear the copies away.
+// If Q has risen and those are too few, others make it up, in turns that spread the load.
 func (t *term) holdersNow(leaf uint64, holders uint32) (now uint32) {
 	if leaf >= t.era.FirstLeaf() {
 		return holders
@@ -62,6 +82,10 @@ func (t *term) holdersNow(leaf uint64, holders uint32) (now uint32) {
 		if then := lineage.At(leaf).Network.Roster().Seat(replica.Key); then < 0 || holders>>then&1 == 1 {
 			now |= 1 << seat
 		}
+	}
+	seats := uint64(len(t.era.Network.Replicas))
+	for turn := leaf; bits.OnesCount32(now) < t.era.Network.Signers; turn++ {
+		now |= 1 << (turn % seats)
 	}
 	return now
 }

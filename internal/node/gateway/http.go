@@ -15,8 +15,8 @@ import (
 const (
 	// maxQuestion bounds a request that is not a write or a ballot.
 	maxQuestion = 64 << 10
-	// maxWrite is ample for what the public writes. Operators send dealings to the replicas.
-	maxWrite = 256<<10 + records.MaxDetails
+	// maxWrite is ample for what the public writes, with details in base64. Operators send dealings to the replicas.
+	maxWrite = 256<<10 + records.MaxDetails*4/3
 )
 
 // handler returns all that the gateway serves. Streams end when serving does.

@@ -46,10 +46,11 @@ func (n *node) enter(cfg Config, passage *eras.Passage) error {
 	if inForce := n.state.Summary().Era; inForce.ID == passage.To.ID {
 		passage.Entry = inForce.Entry
 	}
-	return enterEra(n.eras, passage)
+	return enterEra(n.eras, passage, n.secrets.identity)
 }
 
-func enterEra(book *eras.Book, passage *eras.Passage) error {
+func enterEra(book *eras.Book, passage *eras.Passage, identity ed25519.PrivateKey) error {
+	passage.Key = keyfile.Public(identity)
 	if err := book.Enter(passage); err != nil {
 		return err
 	}

@@ -316,6 +316,13 @@ func TestAPlanFromBeforeARefusalIsNotApplied(t *testing.T) {
 	}
 }
 
+// hideRestores has the replicas take the folders that they have for the originals.
+func (c *cluster) hideRestores() {
+	for i := range c.replicas {
+		must(0, Config{KeysDir: c.path(i, "keys"), DataDir: c.path(i, "data")}.folders().Note())
+	}
+}
+
 // refuseAt has one replica sign the refusal of a write.
 func (c *cluster) refuseAt(replica int, request *api.SubmitRequest) floor.Refusals {
 	eventually(c.t, "the refusal is signed", func() bool {
@@ -340,6 +347,7 @@ func TestAReplicaWithANewDiskSignsNoLogThatUndoesItsRefusal(t *testing.T) {
 	for i := range c.replicas {
 		must(0, os.Remove(c.path(i, "keys", floor.Name)))
 	}
+	c.hideRestores()
 	c.startAll()
 	c.accept(c.signed(c.treasury, transfer(payer, 100), nil))
 	c.accept(payment)

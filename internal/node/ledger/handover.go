@@ -8,12 +8,11 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/boxclient"
@@ -98,6 +97,14 @@ type succession struct {
 	innerBox  func() error
 	// closing is held while a charter waits for the last draws.
 	closing lease
+	// kept is by shard, and only for level.
+	kept [genesis.MaxShards]keptPoll
+}
+
+// A keptPoll is one that a closed shard was last found to keep, under some settings, or zero.
+type keptPoll struct {
+	known          bool
+	poll, settings uint64
 }
 
 func (s *succession) GetLevel(context.Context, *api.GetLevelRequest) (*api.GetLevelResponse, error) {
@@ -116,7 +123,7 @@ func (s *succession) GetReady(ctx context.Context, request *api.GetReadyRequest)
 func (s *succession) level() error {
 	n := s.node
 	_, err, _ := n.inFlight.Do("level", func() (any, error) {
-		if err := cmp.Or(n.healthy(), n.replica.Level()); err != nil {
+		if err := cmp.Or(n.whole(), n.replica.Level()); err != nil {
 			return nil, err
 		}
 		settings := n.state.Settings()
@@ -128,7 +135,7 @@ func (s *succession) level() error {
 		for number, listed := range settings.AllShards() {
 			shard, _ := boxes.Shard(uint32(number)) // the settings list it
 			asking.Go(func() {
-				if err := s.boxLevel(shard, listed); err != nil {
+				if err := s.boxLevel(shard, listed); err != nil && !s.isRetired(uint32(number), listed) {
 					errs[number] = fmt.Errorf("its box in shard %d: %w", number, err)
 				}
 			})
@@ -145,29 +152,32 @@ func (s *succession) boxLevel(shard *boxclient.Shard, listed genesis.Shard) erro
 	} else if listed.Inner() {
 		return s.innerBox()
 	}
-	status := func(keeper int) (*api.GetBoxStatusResponse, error) {
-		ctx, cancel := context.WithTimeout(s.node.life, touchTimeout)
-		defer cancel()
-		return shard.Status(ctx, uint32(keeper+1))
-	}
-	switch own, err := status(s.node.replica.Status().Self); {
-	case err == nil && !own.Level:
-		return fmt.Errorf("it is catching up, and knows of %d ballots that it lacks", own.Missing)
-	case err == nil || !listed.Closed:
+	ctx, cancel := context.WithTimeout(s.node.life, touchTimeout)
+	defer cancel()
+	own, err := shard.Status(ctx, uint32(s.node.replica.Status().Self+1))
+	switch charters := s.node.state.Summary().Era.Leaves; {
+	case err != nil:
 		return err
-	default:
-		// A closed shard is switched off after its last retention, and then by all its keepers.
-		var asking errgroup.Group
-		for keeper := range shard.Keepers() {
-			asking.Go(func() error {
-				if _, off := status(keeper); off != nil {
-					return nil
-				}
-				return err
-			})
-		}
-		return asking.Wait()
+	case !own.Level:
+		return fmt.Errorf("it is catching up, and knows of %d ballots that it lacks", own.Missing)
+	case len(charters) > 0 && own.LogRead <= slices.Max(charters):
+		return errors.New("it has yet to learn of this era")
 	}
+	return nil
+}
+
+// isRetired reports whether a shard is closed, and its last poll has outlived the retention. Its boxes may then be off.
+func (s *succession) isRetired(shard uint32, listed genesis.Shard) bool {
+	if !listed.Closed {
+		return false
+	}
+	// No poll comes to a closed shard, so one that had none has none until the settings change.
+	last, settings := &s.kept[shard], s.node.state.Amended().GetNumber()
+	if !last.known || last.poll != 0 || last.settings != settings {
+		poll, err := s.node.state.KeptIn(s.node.life, shard, last.poll)
+		*last = keptPoll{known: err == nil, poll: poll, settings: settings}
+	}
+	return last.known && last.poll == 0
 }
 
 func (s *succession) SubmitCharter(ctx context.Context, request *api.SubmitCharterRequest) (*api.SubmitCharterResponse, error) {

@@ -378,7 +378,12 @@ func TestAnOldReportHidesNoLoss(t *testing.T) {
 		if restored {
 			must(0, os.Remove(c.path(1, "keys", floor.Name)))
 		}
-		plan := c.planFrom(0, append(c.reports(0, 1), old...))
+		reports := append(c.reports(0, 1), old...)
+		if !restored && c.planFrom(0, reports).Charter == nil {
+			t.Error("the plan loses nothing, though a replica signed beyond its copy after the old report")
+		}
+		reports[1].Ran = time.Time{} // as version 3.0 writes it
+		plan := c.planFrom(0, reports)
 		if plan.Charter != nil {
 			t.Fatal("the test missed its case: the plan is a loss")
 		}
@@ -470,6 +475,7 @@ func TestAResetLeavesOutWhatADeposedLeaderNeverCommitted(t *testing.T) {
 			restoreKeys()
 			eventually(t, "the payment is refused in a later term", func() bool {
 				c.stopAll()
+				c.hideRestores()
 				c.startAll()
 				return c.refuseAt(0, payment).Term > tail[len(tail)-1].GetTerm()
 			})
@@ -484,6 +490,7 @@ func TestAResetLeavesOutWhatADeposedLeaderNeverCommitted(t *testing.T) {
 			waited := must(floor.ReadAll(c.path(0, "keys")))
 			waited.Refusals.UntilMs = 1
 			must(0, floor.Replace(c.path(0, "keys"), waited))
+			c.hideRestores()
 			plan := c.planFrom(0, c.reports(0))
 			if (plan.Charter != nil) != loses {
 				t.Errorf("the plan's verdict is %+v", must(plan.Judge(c.genesis)))

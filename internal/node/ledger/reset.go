@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -19,6 +20,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/node/ledger/merklelog"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/reset"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/restored"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/state"
 	"github.com/quorumglass/quorumglass/internal/protocol/authority"
 	"github.com/quorumglass/quorumglass/internal/protocol/era"
@@ -45,12 +47,19 @@ func OpenStopped(g *genesis.Genesis, keysDir, dataDir string, log *slog.Logger) 
 	return &Stopped{g, keysDir, dataDir, key, log}, replica.CheckStopped(dataDir)
 }
 
+func (s *Stopped) folders() restored.Folders {
+	return restored.Folders{Keys: s.keysDir, Data: s.dataDir}
+}
+
 // lock also keeps a running replica's floor from a step that was given the wrong data folder.
 func (s *Stopped) lock() (book *eras.Book, unlock func(), err error) {
 	if unlock, err = lockKeys(s.keysDir); err != nil {
 		return nil, nil, err
 	}
-	if book, err = eras.Open(s.genesis, s.keysDir); err != nil {
+	if book, err = openBook(s.genesis, s.folders(), keyfile.Public(s.key)); err == nil {
+		err = s.folders().Note()
+	}
+	if err != nil {
 		unlock()
 	}
 	return book, unlock, err
@@ -77,8 +86,8 @@ func (s *Stopped) readFloor() (floor.Contents, error) {
 	return found, err
 }
 
-// Report signs the replica's floor. One that is missing or damaged counts as restored.
-func (s *Stopped) Report(restored bool) (reset.Report, error) {
+// Report signs the replica's floor. One that is missing, damaged or marked counts as restored.
+func (s *Stopped) Report(fromCopy bool) (reset.Report, error) {
 	book, unlock, err := s.lock()
 	if err != nil {
 		return reset.Report{}, err
@@ -98,11 +107,16 @@ func (s *Stopped) Report(restored bool) (reset.Report, error) {
 	found, err := s.readFloor()
 	report := reset.Report{
 		Era: own[:], Replica: seat + 1, Floor: reset.HeadOf(found.Head), Refusals: found.Refusals,
-		Restored: restored || found.Head.N == 0, Made: time.Now().UTC(), Records: known.Records(),
+		Restored: fromCopy || found.Head.N == 0 || s.folders().Marked(), Made: time.Now().UTC(), Records: known.Records(),
+	}
+	if file, err := os.Stat(filepath.Join(s.keysDir, floor.Name)); err == nil && file.ModTime().Before(report.Made) {
+		report.Ran = file.ModTime().UTC()
 	}
 	report.Sign(s.genesis, s.key)
 	return report, err
 }
+
+var errOldReport = errors.New("this replica's floor has moved since its file was written; write that again")
 
 // Plan reads the whole data folder, and proposes it as the copy to start from. If
 // seating is set, the plan is a loss under which its replicas, signers, beacon and shards take over.
@@ -124,6 +138,10 @@ func (s *Stopped) Plan(reports []reset.Report, seating *genesis.Genesis) (reset.
 	if err != nil {
 		return plan, err
 	}
+	own, err := s.readFloor()
+	if report, reported := plan.ReportOf(plan.Source); err != nil || (reported && report.Floor != reset.HeadOf(own.Head)) {
+		return plan, cmp.Or(err, errOldReport)
+	}
 	verdict, err := plan.Weigh(s.genesis)
 	// Nobody could sign on from a charter of a loss that was logged, but that the keepers have given up.
 	if err == nil && (verdict.Loss != "" || seating != nil || copied.Summary().Era.LossMs > known.Present().TimeMs()) {
@@ -135,7 +153,7 @@ func (s *Stopped) Plan(reports []reset.Report, seating *genesis.Genesis) (reset.
 		if _, _ = fromCopy.Take(plan.Records...); fromCopy.Present().ID != known.Present().ID {
 			plan.CopyRoster = new(fromCopy.Present().Network.Roster())
 		}
-		plan.Charter, err = draftLoss(verdict.Present, seating, copied.Settings(), max(time.Now().UnixMilli(), after+1), plan.Copy)
+		plan.Charter, err = draftLoss(verdict.Present, seating, latestSettings(copied, verdict.Present), max(time.Now().UnixMilli(), after+1), plan.Copy)
 	}
 	plan.Sign(s.genesis, s.key)
 	return plan, err
@@ -155,7 +173,19 @@ func lastNumber(known *era.Chain, reports []reset.Report) (last int64) {
 	return last
 }
 
-// draftLoss keeps the copy's settings, but for shards that are not those of the roster.
+// latestSettings are the copy's, unless it is of an earlier era. Its boxes and gateways may then have been replaced since, for stolen keys.
+func latestSettings(copied *state.State, present *genesis.Genesis) genesis.Settings {
+	old, settings := copied.Settings(), present.Settings
+	if copied.Summary().Era.TimeMs >= present.Charter().GetTimeMs() {
+		return old
+	}
+	if kept := settings.AllShards(); len(old.Shards) > len(kept) { // a loss from a still older copy took some away
+		settings.Shards = slices.Concat(kept, old.Shards[len(kept):])
+	}
+	return settings
+}
+
+// draftLoss keeps the settings, but for shards that are not those of the roster.
 func draftLoss(present, seating *genesis.Genesis, settings genesis.Settings, timeMs int64, head reset.Head) ([]byte, error) {
 	next, shards := cmp.Or(seating, present), len(settings.AllShards())
 	if (seating != nil && len(seating.Shards) > 0) || next.Roster().CheckShards(settings.Shards) != nil {

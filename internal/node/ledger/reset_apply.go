@@ -73,7 +73,10 @@ func (s *Stopped) Apply(plan reset.Plan, consent Consent) (verdict reset.Verdict
 		return verdict, err
 	}
 	if verdict.Loss != "" {
-		return verdict, a.beginEra()
+		if err := a.beginEra(); err != nil {
+			return verdict, err
+		}
+		return verdict, s.folders().Unmark() // it has promised nothing in the new era
 	}
 	return verdict, a.stayInEra(s.keysDir)
 }

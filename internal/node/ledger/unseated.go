@@ -50,16 +50,20 @@ func openUnseated(cfg Config) (*unseated, error) {
 	if err != nil {
 		return nil, fmt.Errorf("reading the replica's keys: %w", err)
 	}
-	book, err := eras.Open(cfg.Genesis, cfg.KeysDir)
+	book, err := openBook(cfg.Genesis, cfg.folders(), keyfile.Public(identity))
 	seats := func(g *genesis.Genesis) bool { return g.Roster().Seat(keyfile.Public(identity)) >= 0 }
-	if err != nil || seats(book.Own()) {
+	if err != nil {
 		return nil, err
+	}
+	behind := seats(book.Own()) && hasOutlivedEra(cfg, book.Own())
+	if seats(book.Own()) && !behind {
+		return nil, nil
 	}
 	u := &unseated{cfg: cfg, identity: identity, eras: book, readyWord: readyWord{genesis: cfg.Genesis, keysDir: cfg.KeysDir}}
 	switch {
-	case slices.ContainsFunc(book.Others(), seats) && book.Own().Charter().GetCause() == api.Charter_CAUSE_HANDOVER:
+	case !behind && slices.ContainsFunc(book.Others(), seats) && book.Own().Charter().GetCause() == api.Charter_CAUSE_HANDOVER:
 		u.why = fmt.Errorf("it has no seat in era %s, and runs only for others to copy from", eras.Name(book.Own().EraID()))
-	case !slices.ContainsFunc(book.Others(), seats) && exists(filepath.Join(cfg.KeysDir, agreedFile)):
+	case behind, !slices.ContainsFunc(book.Others(), seats) && exists(filepath.Join(cfg.KeysDir, agreedFile)):
 		change, err := readAgreed(cfg.Genesis, cfg.KeysDir)
 		if err != nil {
 			return nil, err
@@ -70,6 +74,19 @@ func openUnseated(cfg Config) (*unseated, error) {
 		return nil, nil
 	}
 	return u, nil
+}
+
+// hasOutlivedEra reports whether a keys folder has only the secrets of the handover that its keeper has joined. It is
+// then an offline copy from which those of its own era were erased, and it must get the record as a newcomer does.
+func hasOutlivedEra(cfg Config, own *genesis.Genesis) bool {
+	if _, err := loadSecrets(cfg.KeysDir, own); err == nil {
+		return false
+	}
+	change, err := readAgreed(cfg.Genesis, cfg.KeysDir)
+	if err == nil {
+		_, err = loadSecrets(cfg.KeysDir, change.To)
+	}
+	return err == nil && change.To.Charter().GetTimeMs() > own.Charter().GetTimeMs()
 }
 
 func (u *unseated) run(ctx context.Context) (err error) {
@@ -102,7 +119,7 @@ func (u *unseated) run(ctx context.Context) (err error) {
 	group.Go(func() error { return limits.serve(ctx, u.cfg, u.identity, u.handler(limits)) })
 	err = group.Wait()
 	if later, ok := errors.AsType[laterEra](err); ok {
-		return enterEra(u.eras, later.Passage)
+		return enterEra(u.eras, later.Passage, u.identity)
 	}
 	return err
 }

@@ -9,10 +9,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
 	"github.com/quorumglass/quorumglass/internal/node/operator"
 	"github.com/quorumglass/quorumglass/internal/node/operator/keyring"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
+	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
 func ringOf(t *testing.T, n *bubble.Network, node *bubble.Node) *keyring.Ring {
@@ -92,6 +95,35 @@ func TestAnOperatorWithoutItsRecordsDoesNotGoBackToALostLog(t *testing.T) {
 		n.Await(func(context.Context) error { return member.Ready() })
 		if key := ringOf(t, n, member).Key(before.Latest()); key == nil || key.Digest != before.Key(before.Latest()).Digest {
 			t.Error("it has lost the key that it made after the reset")
+		}
+	})
+}
+
+func TestALeaverWhoseLastPollIsLostDoesNotStakeAgain(t *testing.T) {
+	config := bubble.Config{Genesis: func(g *genesis.Genesis) { g.StakeDelayMs = 1000 }}
+	bubble.Run(t, config, func(t *testing.T, n *bubble.Network) {
+		n.Request(n.Spec(time.Hour))
+		leaver := n.Operators[0]
+		identity, err := leaver.Identity()
+		if err == nil {
+			_, err = n.Ledger.Write(n.Context(), identity, &api.Write{Action: &api.Write_Leave{Leave: new(api.Leave)}}, nil)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		leaver.MayEnd()
+		time.Sleep(2 * time.Second)
+		old := n.CopyLedger()
+		gift := &api.Transfer{To: keyfile.Public(identity), Amount: 1}
+		if _, err := n.Ledger.Write(n.Context(), n.Treasury, &api.Write{Action: &api.Write_Transfer{Transfer: gift}}, nil); err != nil {
+			t.Fatal(err)
+		}
+		n.ResetTo(old)
+		n.Replicas[0].Start()
+		time.Sleep(30 * time.Second)
+		found, err := n.Ledger.GetOperator(n.Context(), &api.GetOperatorRequest{Identity: keyfile.Public(identity)})
+		if err != nil || !found.Operator.Left {
+			t.Errorf("after the loss, the leaver's record is %v, %v", found, err)
 		}
 	})
 }

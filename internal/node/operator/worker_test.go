@@ -13,6 +13,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 	"github.com/quorumglass/quorumglass/internal/crypto/field"
 	"github.com/quorumglass/quorumglass/internal/node/operator/seat"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/sys/sched"
 	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
@@ -27,7 +28,7 @@ func TestLittleIsKeptOfOneReplicasWord(t *testing.T) {
 	}{
 		"a poll that is proved":  {proved, 1 << 10, true},
 		"a poll with no proof":   {nil, 1 << 10, false},
-		"more than is ever true": {proved, maxHearsay + 1, false},
+		"more than is ever true": {proved, records.MaxMembersPart() + 1, false},
 	} {
 		w, data := &worker{seats: &seats{node: &node{public: me}}}, make([]byte, test.size)
 		heard := &api.Job{Stage: api.Stage_STAGE_DECRYPTING, Shares: []*api.Share{{Value: data}}, Requested: &api.Requested{Digest: data}}
@@ -45,7 +46,7 @@ func TestTrueSharesAndTotalsAreNotTooLongToKeep(t *testing.T) {
 	profile := bfv.Standard
 	const overhead = 512 // with its member's dealing and anchor
 	shares := bfv.MaxMembers * (field.PackedLen(profile.MaxSlots()) + overhead)
-	if total := field.PackedLen(profile.Degree() + profile.MaxSlots()); max(shares, total) > maxHearsay {
+	if total := field.PackedLen(profile.Degree() + profile.MaxSlots()); max(shares, total) > records.MaxMembersPart() {
 		t.Errorf("shares take %d bytes, and a total %d", shares, total)
 	}
 }

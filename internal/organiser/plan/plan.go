@@ -101,11 +101,7 @@ func (p *Poll) sized(size client.Size, spare uint32, decimals count.Decimals) (*
 	case p.MaxWeight > math.MaxUint64/decimals.One():
 		return nil, fmt.Errorf("no poll holds a weight of %d", p.MaxWeight)
 	}
-	// Each spare voter has room for the roll's mean weight.
-	weight := uint64(spare)
-	if size.Voters > 0 {
-		weight = size.Weight + uint64(math.Ceil(float64(size.Weight)*float64(spare)/float64(size.Voters)))
-	}
+	room := size.WithSpare(spare)
 	threshold := p.Threshold
 	if p.Committee > 0 { // or else the quote chooses both
 		threshold = cmp.Or(threshold, client.Majority(p.Committee))
@@ -126,8 +122,8 @@ func (p *Poll) sized(size client.Size, spare uint32, decimals count.Decimals) (*
 		Committee:       p.Committee,
 		Threshold:       threshold,
 		RollSize:        size.Voters,
-		MaxVoters:       size.Voters + spare,
-		MaxWeight:       cmp.Or(p.MaxWeight*decimals.One(), weight),
+		MaxVoters:       room.Voters,
+		MaxWeight:       cmp.Or(p.MaxWeight*decimals.One(), room.Weight),
 		MinBallots:      p.MinBallots,
 		Changes:         p.Changes,
 		KeygenWindowMs:  p.KeyWindow.Milliseconds(),

@@ -6,7 +6,6 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/count"
 	"github.com/quorumglass/quorumglass/internal/net/client"
-	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
 // An Electorate is a standing roll at one revision. Its Crowds leave out those who have left, whom the ledger cannot tell from the rest.
@@ -16,16 +15,13 @@ type Electorate struct {
 	Decimals count.Decimals
 }
 
-// leastSpare is how many can join even a small roll while one of its polls is open.
-const leastSpare = 20
-
 // SpecOn is [Poll.Spec] for a standing roll.
 func (p *Poll) SpecOn(e Electorate) (*api.JobSpec, error) {
 	size := e.Crowds.Size()
 	if p.Unweighted {
 		size.Weight, e.Decimals = uint64(size.Voters), 0
 	}
-	spare := min(max(size.Voters/10, leastSpare), records.MaxRollSize-e.Roll.Size)
+	spare := client.StandingSpare(size.Voters, e.Roll.Size)
 	spec, err := p.sized(size, or(p.Spare, spare), e.Decimals)
 	if err != nil {
 		return nil, err

@@ -23,7 +23,7 @@ export function hmac(secret, text, ...more) {
 export const deriveRegistrar = (secret, nonce) => hmac(secret, `quorumglass/v2/request-registrar\n${toHex(nonce)}\n`);
 
 /**
- * Says whether a request was made by the Go client, whose callers know voters by their places in the roll.
+ * Says whether a request was made by this module or the Go client, whose callers know voters by their places in the roll.
  * @param {Uint8Array} secret the organiser's
  * @param {Uint8Array} nonce the request's
  */
@@ -44,10 +44,10 @@ function marked(secret, nonce, mark) {
  * Returns the nonce for a request of this module.
  * @param {Uint8Array} secret the organiser's
  */
-export const newNonce = (secret) => marked(secret, crypto.getRandomValues(new Uint8Array(8)), "by-number");
+export const newNonce = (secret) => marked(secret, crypto.getRandomValues(new Uint8Array(8)), "by-place");
 
 /**
- * Says whether a nonce is this module's or the command's, whose callers name shuffled numbers. Version 2 shuffled none.
+ * Says whether a nonce is the command's or that of version 3.0's module, whose callers name shuffled numbers. Version 2 shuffled none.
  * @param {Uint8Array} secret the organiser's
  * @param {Uint8Array} nonce the request's
  */

@@ -18,6 +18,7 @@ import { checked, Refusal } from "../refusal.js";
  * @property {number} revision
  * @property {string} [listDigest]
  * @property {Map<number, number>} generations those that were raised, by voter number
+ * @property {Map<number, number>} raisedAt the revision at which each last was
  */
 
 /** @type {(id: number, event: Record<string, any>) => Roll} */
@@ -26,7 +27,7 @@ function rollMadeBy(id, { job, requested, rollMade, signed }) {
   if (!own && Number(rollMade?.roll.id) !== id) throw new Error(`the proof does not begin with the making of roll ${id}`);
   const { registrar, breakdowns = [], listDigest } = own || rollMade.roll;
   const size = own ? (own.rollSize ?? (own.rollBeginsEmpty ? 0 : own.maxVoters)) : (rollMade.roll.size ?? 0);
-  return { id, isStanding: !own, registrar, nonce: signed?.[0].nonce, breakdowns, firstSize: size, size, revision: 0, listDigest, generations: new Map() };
+  return { id, isStanding: !own, registrar, nonce: signed?.[0].nonce, breakdowns, firstSize: size, size, revision: 0, listDigest, generations: new Map(), raisedAt: new Map() };
 }
 
 /**
@@ -43,12 +44,11 @@ export async function firstRollFrom(call, evidence, id) {
  * @type {(call: Call, evidence: Evidence, known: Roll) => Promise<Roll>}
  */
 export async function laterRollFrom(call, evidence, known) {
-  const roll = { ...known, generations: new Map(known.generations) };
+  const roll = copyOf(known);
   /** @param {Record<string, any>} event */
   const apply = ({ rollChanged: { roll: id, revision, size = 0, listDigest, generations = [] } }) => {
     if (Number(id) !== roll.id || Number(revision) !== roll.revision + 1) throw new Error(`this is not the next change to roll ${roll.id}`);
-    Object.assign(roll, { revision: Number(revision), size, listDigest });
-    for (const { serial = 0, generation } of generations) roll.generations.set(serial, generation);
+    applyChange(roll, { size, listDigest, generations });
   };
   for (;;) {
     const afterRevision = roll.revision;
@@ -58,3 +58,21 @@ export async function laterRollFrom(call, evidence, known) {
     if (roll.revision === afterRevision) throw new Refusal("Unavailable", `it does not yet prove the last change to roll ${roll.id}`);
   }
 }
+
+/** @typedef {{size?: number, listDigest?: string, generations?: {serial?: number, generation: number}[]}} Change */
+
+/** @type {(roll: Roll) => Roll} */
+const copyOf = (roll) => ({ ...roll, generations: new Map(roll.generations), raisedAt: new Map(roll.raisedAt) });
+
+/** @type {(roll: Roll, change: Change) => Roll} */
+function applyChange(roll, { size = 0, listDigest, generations = [] }) {
+  Object.assign(roll, { revision: roll.revision + 1, size: Math.max(roll.size, size), listDigest });
+  for (const { serial = 0, generation } of generations) {
+    roll.generations.set(serial, generation);
+    roll.raisedAt.set(serial, roll.revision);
+  }
+  return roll;
+}
+
+/** Returns the roll as its next change leaves it. @type {(roll: Roll, change: Change) => Roll} */
+export const rollAfter = (roll, change) => applyChange(copyOf(roll), change);

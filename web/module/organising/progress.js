@@ -70,15 +70,31 @@ export async function endOf(writer, id, options) {
  * @param {Retrying} [options]
  * @returns {AsyncGenerator<Listed>}
  */
-export async function* pollsOf(writer, requester, options) {
+export function pollsOf(writer, requester, options) {
+  return listing(writer, { requester, brief: true }, listed, options);
+}
+
+/** @type {<T>(writer: Writer, request: object, shape: (job: any) => T, options?: Retrying) => AsyncGenerator<T>} */
+async function* listing(writer, request, shape, options) {
   let before = 0;
   do {
     const page = await writer.read(async (call) => {
-      const { jobs = [], next = 0 } = await call("ListJobs", { requester, before, brief: true });
+      const { jobs = [], next = 0 } = await call("ListJobs", { ...request, before });
       if (!(Number(next) < (before || Infinity))) throw new Refusal("FalseAnswer", "its list does not move on");
-      return { polls: jobs.map(listed), next: Number(next) };
+      return { polls: jobs.map(shape), next: Number(next) };
     }, options);
     yield* page.polls;
     before = page.next;
   } while (before > 0);
+}
+
+/** @typedef {{id: number, spec: {maxVoters: number, maxWeight: string, unweighted?: boolean, rollRevision?: string}}} OpenPoll */
+
+/** A roll's polls that may still take ballots, on one gateway's word. @type {(writer: Writer, requester: string, roll: number, options?: Retrying) => Promise<OpenPoll[]>} */
+export async function openPollsOf(writer, requester, roll, options) {
+  const open = [];
+  for await (const { id, sealed, final, requested } of listing(writer, { requester, openOnly: true }, (job) => job, options)) {
+    if (Number(requested?.spec?.roll) === roll && !sealed && !final) open.push({ id: Number(id), spec: requested.spec });
+  }
+  return open;
 }

@@ -2,12 +2,12 @@
 
 import { toHex } from "../bytes.js";
 import { getPublicKey } from "../crypto/signature.js";
-import { firstRollFrom, laterRollFrom } from "../net/rolls.js";
+import { firstRollFrom, laterRollFrom, rollAfter } from "../net/rolls.js";
 import { readBest } from "../net/witnesses.js";
 import { Refusal } from "../refusal.js";
 
 /** @import { Retrying } from "../quorumglass.js" */
-/** @import { Call, Roll } from "../net/rolls.js" */
+/** @import { Call, Change, Roll } from "../net/rolls.js" */
 
 /** The generation of a voter number that is revoked for good. */
 export const withdrawn = 2 ** 32 - 1;
@@ -18,6 +18,8 @@ export class RollBook {
   #registrar;
   /** @type {Roll | undefined} */
   #known;
+  /** A change that may have been made, and that #known lacks. @type {Change & {follows?: number | string} | undefined} */
+  #ahead;
   /** @type {Promise<unknown>} */
   #queue = Promise.resolve();
 
@@ -32,17 +34,34 @@ export class RollBook {
     this.#registrar = registrar;
   }
 
-  /** Returns the later of two gateways' rolls, of at least some revision. @type {(options?: Retrying, revision?: number) => Promise<Roll>} */
-  async read(options, revision = 0) {
+  /** The roll as it was last read or changed. It must have been read. */
+  get known() {
+    return /** @type {Roll} */ (this.#known);
+  }
+
+  /** Whether an unsettled change may have withdrawn a voter number's pass. @param {number} serial */
+  isInDoubt(serial) {
+    return Number(this.#ahead?.follows ?? 0) >= this.known.revision && this.#ahead?.generations?.some((raised) => (raised.serial ?? 0) === serial);
+  }
+
+  /** Reads the roll from its beginning, since a reset may have undone changes. @type {(options?: Retrying) => Promise<Roll>} */
+  readAfresh(options) {
+    return this.#inTurn(() => this.#read(options, 0, true));
+  }
+
+  /** Returns the later of two gateways' rolls, of at least some revision. @type {(options?: Retrying, revision?: number, afresh?: boolean) => Promise<Roll>} */
+  async #read(options, revision = 0, afresh = false) {
+    const before = this.#known;
     const { evidence } = this.#writer.network;
     /** @param {Call} call */
     const ask = async (call) => {
-      const roll = await laterRollFrom(call, evidence, this.#known ?? (await firstRollFrom(call, evidence, this.#id)));
+      const roll = await laterRollFrom(call, evidence, (!afresh && before) || (await firstRollFrom(call, evidence, this.#id)));
       if (roll.revision < revision) throw new Refusal("Unavailable", `it does not yet prove revision ${revision} of roll ${roll.id}`);
       return roll;
     };
     const roll = await readBest(this.#writer.network, ask, (/** @type {Roll} */ a, /** @type {Roll} */ b) => a.revision - b.revision, options);
-    return (this.#known = roll);
+    if (this.#known === before || roll.revision > this.known.revision) this.#known = roll; // a change may have been settled meanwhile
+    return this.known;
   }
 
   /**
@@ -50,29 +69,52 @@ export class RollBook {
    * @type {<T>(write: (roll: Roll) => Promise<T>, options?: Retrying) => Promise<T>}
    */
   following(write, options) {
-    const attempt = async () => {
-      for (let roll = await this.read(options); ; roll = await this.read(options, roll.revision + 1)) {
+    return this.#inTurn(async () => {
+      for (let roll = await this.#read(options); ; roll = await this.#read(options, roll.revision + 1)) {
         try {
           return await write(roll);
         } catch (error) {
           if (!(error instanceof Refusal && error.reason === "Stale")) throw error;
         }
       }
-    };
-    const done = this.#queue.then(attempt, attempt);
+    });
+  }
+
+  /** @type {<T>(work: () => Promise<T>) => Promise<T>} */
+  #inTurn(work) {
+    const done = this.#queue.then(work, work);
     this.#queue = done;
     return done;
   }
 
-  /** Makes the change that plan gives, if any, and returns the roll after it. @type {(plan: (roll: Roll) => object | false, options?: Retrying) => Promise<Roll>} */
+  /** Makes the change that plan gives, if any, and returns the roll after it. @type {(plan: (roll: Roll) => Change | false | Promise<Change | false>, options?: Retrying) => Promise<Roll>} */
   change(plan, options) {
     return this.following(async (roll) => {
-      const change = plan(roll);
+      const change = await plan(roll);
       if (!change) return roll;
       const changeRoll = { roll: roll.id, registrar: toHex(getPublicKey(this.#registrar)), follows: roll.revision, listDigest: roll.listDigest, ...change };
-      await this.#writer.make({ changeRoll }, options, this.#registrar);
-      return this.read(options, roll.revision + 1);
+      await this.settling(changeRoll, this.#writer.make({ changeRoll }, options, this.#registrar));
+      return this.known;
     }, options);
+  }
+
+  /**
+   * Takes in the outcome of a try at a change. It reads nothing, since a read could fail after the write was made.
+   * @type {(change: Change & {follows?: number | string}, outcome: Promise<number>) => Promise<number>}
+   */
+  async settling(change, outcome) {
+    const follows = Number(change.follows ?? 0);
+    const serialsOf = (/** @type {Change | undefined} */ of) => String(of?.generations?.map(({ serial = 0 }) => serial));
+    try {
+      const id = await outcome;
+      if (follows === this.#known?.revision) this.#known = rollAfter(this.known, change);
+      else if (follows > Number(this.#known?.revision)) this.#ahead = change;
+      return id;
+    } catch (error) {
+      if (error instanceof Refusal && "request" in error) this.#ahead = change;
+      else if (error instanceof Refusal && serialsOf(this.#ahead) === serialsOf(change)) this.#ahead = undefined;
+      throw error;
+    }
   }
 
   /** @type {(serial: number, options?: Retrying) => Promise<Roll>} */

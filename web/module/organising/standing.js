@@ -5,17 +5,20 @@ import { formats } from "../crypto/ballot.js";
 import { issuePass } from "../crypto/pass.js";
 import { shuffledNumbers } from "../crypto/registrar.js";
 import { withdrawn } from "./rollbook.js";
-import { cellOf, checkCrowds, linksOf } from "./voters.js";
+import { fits, standingSpareOf } from "./room.js";
+import { cellOf, checkCrowds, linksOf, sizeOf } from "./voters.js";
 
 /** @import { Retrying } from "../quorumglass.js" */
 /** @import { Members, Organiser, RollPlan, Terms } from "../organiser.js" */
 /** @import { Roll } from "../net/rolls.js" */
+/** @import { OpenPoll } from "./progress.js" */
 /**
  * @typedef {object} Desk is what a roll needs of its organiser.
  * @property {import("./rollbook.js").RollBook} book
  * @property {Uint8Array} registrar
  * @property {string} networkId
- * @property {string[]} sites
+ * @property {() => string[]} sites
+ * @property {(options?: Retrying) => Promise<OpenPoll[]>} openPolls
  * @property {(plan: any, options?: Retrying) => ReturnType<Organiser["quote"]>} quote
  * @property {(plan: object, options?: Retrying) => Promise<string>} sign
  * @property {Organiser["submitPoll"]} submit
@@ -23,18 +26,17 @@ import { cellOf, checkCrowds, linksOf } from "./voters.js";
 
 export class StandingRoll {
   #desk;
-  #roll;
   /** @type {number[] | undefined} */
   #order;
 
-  /**
-   * @param {Desk} desk
-   * @param {Roll} roll
-   */
-  constructor(desk, roll) {
+  /** @param {Desk} desk whose book has been read */
+  constructor(desk) {
     this.#desk = desk;
-    this.#roll = roll;
-    this.id = roll.id;
+    this.id = desk.book.known.id;
+  }
+
+  get #roll() {
+    return this.#desk.book.known;
   }
 
   get size() {
@@ -52,26 +54,42 @@ export class StandingRoll {
   issue(place, { weight = 1, group } = {}) {
     if (!(Number.isSafeInteger(weight) && weight > 0)) throw new RangeError("a weight on a standing roll is a whole number above zero");
     const serial = this.numberOf(place);
+    if (this.#desk.book.isInDoubt(serial)) throw new RangeError("this member's link may have been withdrawn: settle that change first");
     const terms = { poll: this.id, serial, generation: generationOf(this.#roll, serial), weight, group: cellOf(this.#roll.breakdowns.map(({ groups }) => groups), group) };
     const pass = issuePass(formats[3], this.#desk.registrar, fromHex(this.#desk.networkId), terms);
-    return { pass, ...linksOf(this.#desk.sites, terms, pass) };
+    return { pass, ...linksOf(this.#desk.sites(), terms, pass) };
   }
 
   /** @type {(members: Members, options?: Retrying) => Promise<void>} */
   async enlarge({ voters, votesMayShow }, options) {
-    if (votesMayShow !== true) checkCrowds(this.#present(this.#roll, voters));
-    this.#roll = await this.#desk.book.grow(voters.length, options);
+    const { book, openPolls } = this.#desk;
+    await book.change(async (roll) => {
+      if (votesMayShow !== true) checkCrowds(this.#present(roll, voters));
+      if (voters.length <= roll.size) return false;
+      for (const poll of await openPolls(options)) this.#checkRoom(roll, voters, poll);
+      return { size: voters.length };
+    }, options);
+  }
+
+  /** Refuses a list that an open poll would not count in full. @type {(roll: Roll, list: Terms[], poll: OpenPoll) => void} */
+  #checkRoom(roll, list, { id, spec }) {
+    const electorsAmong = (/** @type {Terms[]} */ some) => this.#present(roll, some, Number(spec.rollRevision ?? 0));
+    // If earlier members have weights, the poll was meant to leave weights out.
+    if (spec.unweighted && hasWeights(list.slice(roll.size)) && !hasWeights(electorsAmong(list.slice(0, roll.size)))) {
+      throw new RangeError(`poll ${id} is open, and would count each new member as 1 whatever their weight; wait for its close, and give a later poll a maxWeight`);
+    }
+    if (!fits(sizeOf(electorsAmong(list)), spec)) throw new RangeError(`poll ${id} is open, and has no room for so many more voters or so much more weight; wait for its close`);
   }
 
   /** @type {(place: number, options?: Retrying) => Promise<void>} */
   async replace(place, options) {
     const serial = this.numberOf(place);
-    this.#roll = await this.#desk.book.change((roll) => ({ generations: [{ serial, generation: generationOf(roll, serial) + 1 }] }), options);
+    await this.#desk.book.change((roll) => ({ generations: [{ serial, generation: generationOf(roll, serial) + 1 }] }), options);
   }
 
   /** @type {(place: number, options?: Retrying) => Promise<void>} */
   async revoke(place, options) {
-    this.#roll = await this.#desk.book.withdraw(this.numberOf(place), options);
+    await this.#desk.book.withdraw(this.numberOf(place), options);
   }
 
   /** @type {(plan: RollPlan, options?: Retrying) => ReturnType<Organiser["quote"]>} */
@@ -90,21 +108,23 @@ export class StandingRoll {
     return book.following(async (roll) => submit(await sign(this.#planOn(roll, plan), options), options), options);
   }
 
-  /** Leaves out those who were revoked. @type {(roll: Roll, voters: Terms[]) => Terms[]} */
-  #present({ generations, size }, voters) {
-    return generations.size === 0 ? voters : voters.filter((_, place) => place >= size || generations.get(this.numberOf(place)) !== withdrawn);
+  /** Leaves out those who had been revoked by a revision. @type {(roll: Roll, voters: Terms[], revision?: number) => Terms[]} */
+  #present({ generations, raisedAt, size }, voters, revision = Infinity) {
+    const hadLeft = (/** @type {number} */ serial) => generations.get(serial) === withdrawn && Number(raisedAt.get(serial)) <= revision;
+    return generations.size === 0 ? voters : voters.filter((_, place) => place >= size || !hadLeft(this.numberOf(place)));
   }
 
   /** @type {(roll: Roll, plan: RollPlan) => object} */
   #planOn(roll, plan) {
-    this.#roll = roll;
     if (plan.voters?.length !== roll.size) throw new RangeError(`a poll of this roll needs all its ${roll.size} places, as voters`);
     if ("weightDecimals" in plan) throw new RangeError("weights on a standing roll have no decimals");
     const voters = this.#present(roll, plan.voters);
+    const spare = standingSpareOf(voters.length, roll.size);
+    const maxVoters = plan.maxVoters ?? voters.length + spare;
     const isGrouped = voters.some(({ group }) => group !== undefined);
     return {
       ...plan, voters, rollSize: voters.length, roll: roll.id, rollRevision: roll.revision, registrar: roll.registrar, breakdowns: roll.breakdowns,
-      unweighted: voters.every(({ weight = 1 }) => weight === 1),
+      spare, unweighted: !hasWeights(voters) && (plan.maxWeight ?? maxVoters) === maxVoters,
       ...(!isGrouped && { usedBreakdowns: [], groupMinimum: 0 }),
     };
   }
@@ -115,3 +135,6 @@ function generationOf({ generations }, serial) {
   if (generations.get(serial) === withdrawn) throw new RangeError("this member has been revoked for good");
   return generations.get(serial) ?? 0;
 }
+
+/** @param {Terms[]} voters */
+const hasWeights = (voters) => voters.some(({ weight = 1 }) => weight !== 1);

@@ -1,5 +1,7 @@
 // What the voters of any roll have in common: their links, their groups, and the check of their weights.
 
+import { unitsOf } from "../numbers.js";
+
 /** @import { Terms } from "../organiser.js" */
 
 const leastHolders = 5;
@@ -35,10 +37,13 @@ export function crowdsOf(voters) {
   return { sizes, isWeighted: new Set(voters.map(({ weight = 1 }) => weight)).size > 1 };
 }
 
+/** @type {(voters: Terms[], decimals?: number) => import("./room.js").Size} */
+export const sizeOf = (voters, decimals = 0) => ({ voters: voters.length, weight: voters.reduce((sum, { weight = 1 }) => sum + unitsOf(weight, decimals), 0) });
+
 /** Does for an added voter what a request did for the first. @type {(voter: Terms, crowds?: ReturnType<typeof crowdsOf>) => void} */
 export function checkNewcomer(voter, crowds) {
   const size = crowds?.sizes.get(crowdOf(voter));
-  if (!crowds || !size) throw new RangeError("weights are public, and a rare one may show a vote: to add a voter, give withVoters the whole roll, with them on it");
+  if (!crowds || !size) throw new RangeError("weights are public, and a rare one may show a vote: for a new voter or a new weight, give withVoters the whole roll, with them on it");
   if (crowds.isWeighted && size < leastHolders) throw new RangeError(`weights are public, so the totals may show this voter's vote: fewer than ${leastHolders} in their group have their weight`);
 }
 

@@ -4,6 +4,7 @@ import { fromLittleEndian, join, need, Reader, text } from "../bytes.js";
 
 const largestFile = 96 << 20;
 const largestDirectory = 256 << 20;
+const longestName = 256;
 const endLength = 22;
 const locatorLength = 20;
 const inZip64 = 0xffffffff;
@@ -52,6 +53,7 @@ function readEntry(reader) {
   const header = reader.take(46);
   need(numberAt(header, 0, 4) === 0x02014b50, "the zip file's directory is damaged");
   const [name, extra] = [28, 30, 32].map((at) => reader.take(numberAt(header, at, 2)));
+  need(name.length <= longestName, `the zip file has a name of over ${longestName} bytes`);
   const entry = { name: text(name), method: numberAt(header, 10, 2) };
   const wide = new Reader(zip64Field(new Reader(extra)));
   for (const [field, at] of [["size", 24], ["storedSize", 20], ["from", 42]]) {

@@ -24,6 +24,7 @@ const (
 	tableSegments = 's' // number → segmentSizes
 	tableUnread   = 'u' // number → the offset from which a segment could not be parsed
 	tablePosition = 'h' // → Position
+	tableToppedUp = 'q' // → the time of the era in which earlier ballots were last topped up to Q holders
 )
 
 var errBadIndex = errors.New("the index is unusable")

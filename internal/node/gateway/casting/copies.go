@@ -89,10 +89,11 @@ func (ps *polls) provedPart(known *api.Job, response *api.GetJobResponse) (*api.
 	return &api.GetJobResponse{Job: record, Proof: proof, Key: response.Key}, nil
 }
 
-// discover finds the polls that were requested before this run began. One replica could leave some out, so it reads the lists of Q.
+// discover finds the polls that were requested before this gateway served them. One replica could leave some out, so it reads the lists of Q.
 func (ps *polls) discover(ctx context.Context, k *keepers, found func(*api.Job)) {
 	ctx, enough := context.WithCancel(ctx)
 	defer enough()
+	discovered := ps.discovery()
 	var lists atomic.Int64
 	var readers sync.WaitGroup
 	for replica := range k.Ledger.Pool.Len() {
@@ -101,7 +102,7 @@ func (ps *polls) discover(ctx context.Context, k *keepers, found func(*api.Job))
 				pause = min(2*pause, intake.V)
 			}
 			if int(lists.Add(1)) == k.Era.Network.Signers && ctx.Err() == nil {
-				ps.discovered.Store(true)
+				discovered.Store(true)
 				enough()
 			}
 		})
@@ -161,7 +162,7 @@ func (ps *polls) list(ctx context.Context, k *keepers) (listed []listing, err er
 
 // Agenda refuses if its list could lack an open poll, since a voter may take the only one there for the one that they mean.
 func (p *Path) Agenda(ctx context.Context, request *api.GetAgendaRequest) (*api.GetAgendaResponse, error) {
-	if !p.polls.discovered.Load() {
+	if !p.polls.discovery().Load() {
 		return nil, errStarting
 	}
 	return p.polls.agendas.Await(ctx, request.Roll, request.UnlessDigest), nil

@@ -45,12 +45,12 @@ type polls struct {
 	copying  *semaphore.Weighted
 	rate     *limit.Rate
 	budget   *limit.Budget
-	// discovered is set once the polls that were requested before this run are known.
-	discovered atomic.Bool
 
-	mu       sync.Mutex
-	settings *evidence.Settings
-	searches map[uint64]*search
+	mu sync.Mutex
+	// discovered is set once the polls are known that were requested before this run, or before the settings last gained this gateway.
+	discovered *atomic.Bool
+	settings   *evidence.Settings
+	searches   map[uint64]*search
 	// own has the earliest close of each unsealed poll that names this gateway, and ownFromMs the least of them.
 	own       map[uint64]int64
 	ownFromMs int64
@@ -59,7 +59,7 @@ type polls struct {
 func newPolls(e *env) *polls {
 	return &polls{
 		env: e, copies: cache.New[version, *api.GetJobResponse](copyBytes), checkers: cache.New[uint64, *ballot.Poll](checkerBytes),
-		copying: semaphore.NewWeighted(mostCopying), agendas: agenda.New(),
+		copying: semaphore.NewWeighted(mostCopying), agendas: agenda.New(), discovered: new(atomic.Bool),
 		rate: limit.NewRate(searchesPerSecond, searchesPerSecond), budget: limit.NewBudget(mostSearches, mostSearches),
 		settings: &evidence.Settings{Settings: e.Genesis.Settings}, searches: map[uint64]*search{}, own: map[uint64]int64{}, ownFromMs: awaited.Never,
 	}
@@ -77,16 +77,25 @@ func takesBallots(record *api.Job) bool {
 	return record.GetKeyed() != nil && record.Boxed() && !hasEnded(record)
 }
 
-// amend takes up some settings, and reports whether they are news.
-func (ps *polls) amend(settings evidence.Settings) bool {
+// amend takes up some settings, and reports whether they are news, and whether they make this gateway one of the network's.
+func (ps *polls) amend(settings evidence.Settings) (news, joined bool) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	if settings.Number <= ps.settings.Number {
-		return false
+		return false, false
+	}
+	if joined = ps.isAmong(settings.Gateways) && !ps.isAmong(ps.settings.Gateways); joined {
+		ps.discovered = new(atomic.Bool) // a search that is under way has the old one
 	}
 	ps.settings = &settings
 	ps.env.Log.Info("the network's settings have changed", "number", settings.Number, "gateways", len(settings.Gateways))
-	return true
+	return true, joined
+}
+
+func (ps *polls) discovery() *atomic.Bool {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	return ps.discovered
 }
 
 func (ps *polls) gateways() []genesis.Gateway { return ps.latest().Gateways }
@@ -97,8 +106,10 @@ func (ps *polls) latest() genesis.Settings {
 	return ps.settings.Settings
 }
 
-func (ps *polls) ofNetwork() bool {
-	return slices.ContainsFunc(ps.gateways(), func(g genesis.Gateway) bool { return bytes.Equal(g.Key, ps.env.key) })
+func (ps *polls) ofNetwork() bool { return ps.isAmong(ps.gateways()) }
+
+func (ps *polls) isAmong(gateways []genesis.Gateway) bool {
+	return slices.ContainsFunc(gateways, func(g genesis.Gateway) bool { return bytes.Equal(g.Key, ps.env.key) })
 }
 
 func (ps *polls) isOwn(record *api.Job) bool {

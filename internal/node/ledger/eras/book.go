@@ -22,6 +22,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/floor"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/restored"
 	"github.com/quorumglass/quorumglass/internal/protocol/era"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
@@ -147,6 +148,8 @@ type Passage struct {
 	LossMs int64
 	// Entry is that of its charter in the replicated log, if the replica knows. No record says.
 	Entry uint64
+	// Key is that of the replica which takes it, which says when it first had a seat.
+	Key []byte
 
 	chain *era.Chain
 }
@@ -184,7 +187,18 @@ func (b *Book) TakeAfter(agreed, records []*api.LogProof) (*Passage, error) {
 	return nil, nil
 }
 
-// Enter takes a stopped replica through a passage. Its floor becomes the head that proved the era.
+// Keeps reports whether all that the replica has signed for still stands beyond a passage.
+func (b *Book) Keeps(p *Passage) bool {
+	ownMs := b.own.Charter().GetTimeMs()
+	if b.Pending() != nil {
+		return p.LossMs == ownMs
+	}
+	satBefore := func(e *era.Era) bool { return e.TimeMs() < p.LossMs && e.Network.Roster().Seat(p.Key) >= 0 }
+	return p.LossMs <= ownMs || (p.Key != nil && !p.To.IsLoss() && !slices.ContainsFunc(p.chain.All(), satBefore))
+}
+
+// Enter takes a stopped replica through a passage. Its floor rises to the head that proved the era, and falls only at a loss.
+// It may be further on already, if it was brought from the old machine to an offline copy of the folder.
 func (b *Book) Enter(p *Passage) error {
 	prover, err := p.chain.Of(p.To.Record.Checkpoint)
 	if err != nil {
@@ -194,13 +208,20 @@ func (b *Book) Enter(p *Passage) error {
 	if err != nil {
 		return err
 	}
-	var next floor.Contents
-	if b.Pending() == nil && p.LossMs <= b.own.Charter().GetTimeMs() { // all that it has signed for still stands
-		if next, err = floor.ReadAll(b.keysDir); err != nil {
-			return err
+	next, err := floor.ReadAll(b.keysDir)
+	if !b.Keeps(p) {
+		err = nil
+		if next.Head.N > proved.Head.N { // nothing says whether it was signed before the loss or since
+			err = restored.Folders{Keys: b.keysDir}.Mark()
 		}
+		next = floor.Contents{}
 	}
-	next.Head, next.Entry = proved.Head, cmp.Or(p.Entry, next.Entry)
+	if err != nil {
+		return err
+	}
+	if next.Head.N <= proved.Head.N {
+		next.Head, next.Entry = proved.Head, cmp.Or(p.Entry, next.Entry)
+	}
 	return b.move(p.To.ID, next, RecordsName, &api.GetErasResponse{Records: p.chain.Records()})
 }
 

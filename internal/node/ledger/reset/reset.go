@@ -69,8 +69,10 @@ type Report struct {
 	// Refusals covers those that the replica has signed.
 	Refusals floor.Refusals `json:"refusals,omitzero"`
 	// Restored says that the keys folder is from a backup, so the replica may have signed more.
-	Restored  bool        `json:"restored"`
-	Made      time.Time   `json:"made"`
+	Restored bool      `json:"restored"`
+	Made     time.Time `json:"made"`
+	// Ran is when the floor was last written, if that is known. It can only make a verdict more wary, and no signature covers it.
+	Ran       time.Time   `json:"ran,omitzero"`
 	Records   Records     `json:"records,omitempty"`
 	Signature genesis.Hex `json:"signature,omitempty"`
 }
@@ -106,12 +108,15 @@ func message(g *genesis.Genesis, kind string, unsigned any) []byte {
 }
 
 func (r Report) message(g *genesis.Genesis) []byte {
-	r.Signature = nil
+	r.Signature, r.Ran = nil, time.Time{}
 	return message(g, "report", r)
 }
 
 func (p Plan) message(g *genesis.Genesis) []byte {
-	p.Signature, p.Keepers = nil, nil
+	p.Signature, p.Keepers, p.Reports = nil, nil, slices.Clone(p.Reports)
+	for i := range p.Reports {
+		p.Reports[i].Ran = time.Time{}
+	}
 	return message(g, "plan", p)
 }
 

@@ -110,6 +110,22 @@ func TestVerdicts(t *testing.T) {
 	}
 }
 
+func TestAReportFromBeforeAnotherReplicaLeftTheCopyDoesNotVouch(t *testing.T) {
+	n, noon := newNetwork(2, 3), time.Date(2030, 1, 1, 12, 0, 0, 0, time.UTC)
+	for made, want := range map[time.Time]string{noon.Add(-time.Second): "on [1] early [2] loss true", noon.Add(time.Second): "on [1 2] early [] loss false"} {
+		p := n.plan("abcd", "abcd", "abc", "abcde")
+		p.Reports[1].Made, p.Reports[2].Ran = made, noon
+		p.Reports[2].Made = noon
+		for i := range p.Reports {
+			p.Reports[i].Sign(n.Genesis, n.keys[i])
+		}
+		v, err := p.Weigh(n.Genesis)
+		if got := fmt.Sprintf("on %v early %v loss %t", v.On, v.Early, v.Loss != ""); err != nil || got != want {
+			t.Errorf("got %q (%v), want %q", got, err, want)
+		}
+	}
+}
+
 func TestTheSourceCannotSpeakForOthers(t *testing.T) {
 	n := newNetwork(2, 3)
 	for name, alter := range map[string]func(*Plan){

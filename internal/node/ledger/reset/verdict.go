@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/quorumglass/quorumglass/internal/node/ledger/eras"
+	"github.com/quorumglass/quorumglass/internal/protocol/era"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 )
 
@@ -23,6 +24,10 @@ type Verdict struct {
 	Unknown []int `json:"unknown"`
 	// Absent are the replicas that cannot apply the plan, and must be barred. Their numbers are those in Next.
 	Absent []int `json:"absent"`
+	// Early are those whose reports were made while another replica still ran, so that they may have signed more since. If that
+	// one is off the copy, they are Unknown too. Outdated are those whose reports are of an earlier era, for want of the latest genesis file.
+	Early    []int `json:"early,omitempty"`
+	Outdated []int `json:"outdated,omitempty"`
 	// Liars is how many of On may be lying with nothing confirmed being lost. If it is
 	// negative, something may be lost even if none is.
 	Liars int `json:"liars"`
@@ -75,12 +80,20 @@ func (p Plan) Weigh(g *genesis.Genesis) (Verdict, error) {
 	}
 	v, signers := Verdict{Present: g, Next: g}, 0
 	for seat, replica := range g.Replicas {
-		switch report, _ := p.ReportOf(replica.Key); {
+		report, _ := p.ReportOf(replica.Key)
+		early, beforeOff := p.ranAfter(report)
+		if early {
+			v.Early = append(v.Early, seat+1)
+		}
+		switch {
 		case !report.isOf(g):
+			if slices.ContainsFunc(chain.All(), func(e *era.Era) bool { return report.isOf(e.Network) }) {
+				v.Outdated = append(v.Outdated, seat+1)
+			}
 			v.Unknown, v.Absent = append(v.Unknown, seat+1), append(v.Absent, seat+1)
 		case !p.Covers(report.Floor) || p.mayOverturn(report):
 			v.Off, v.FurthestOff = append(v.Off, seat+1), max(v.FurthestOff, report.Floor.Size)
-		case report.Restored:
+		case report.Restored || beforeOff:
 			v.Unknown, signers = append(v.Unknown, seat+1), signers+1
 		default:
 			v.On, signers = append(v.On, seat+1), signers+1
@@ -96,6 +109,17 @@ func (p Plan) Weigh(g *genesis.Genesis) (Verdict, error) {
 		v.Loss = fmt.Sprintf("only %d replicas could sign the copy without leaving their floors", signers)
 	}
 	return v, nil
+}
+
+// ranAfter reports whether any replica ran after a report was made, and whether one did whose floor is
+// off the copy. The report cannot show that its replica did not sign that floor too. The source's is checked as it plans.
+func (p Plan) ranAfter(r Report) (some, off bool) {
+	for _, other := range p.Reports {
+		if r.Key != nil && !bytes.Equal(r.Key, p.Source) && other.Ran.After(r.Made) {
+			some, off = true, off || !p.Covers(other.Floor)
+		}
+	}
+	return some, off
 }
 
 func (r Report) isOf(g *genesis.Genesis) bool {

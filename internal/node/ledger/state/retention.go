@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules"
 )
@@ -51,11 +53,17 @@ func (s *State) hasOutlived(record *api.Job, now time.Time) bool {
 }
 
 // firstRetained returns the key of finalJobs from which none has expired.
-func (w *writer) firstRetained() []byte {
-	cursor, err := get(w.tx, retained.at())
-	if w.fail(err); cursor == nil {
-		return finalJobs.at()
+func firstRetained(db pebble.Reader) ([]byte, error) {
+	cursor, err := get(db, retained.at())
+	if cursor == nil {
+		cursor = finalJobs.at()
 	}
+	return cursor, err
+}
+
+func (w *writer) firstRetained() []byte {
+	cursor, err := firstRetained(w.tx)
+	w.fail(err)
 	return cursor
 }
 

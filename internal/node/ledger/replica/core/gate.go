@@ -28,8 +28,9 @@ import (
 //
 // In each case the gate waits if that log ends before the entry that the floor
 // notes as committed, so the loss of anything cosigned keeps Q replicas here.
-// A barred member is not asked, and counts as blank. One that has lost its database
-// counts as blank only if the best log is behind the one that it had.
+// A barred member is not asked, and counts as blank. So does one that was restored with its
+// floor, until it has been through the gate, though its log is copied if it is the best. One
+// that has lost its database counts as blank only if the best log is behind the one that it had.
 
 const (
 	pollInterval = 100 * time.Millisecond
@@ -130,6 +131,7 @@ func (n *Node) tickGate() {
 		n.awaitBlobs()
 	case spendingVote:
 		if len(n.writes) == 0 {
+			n.restored = false
 			n.startEngine()
 		}
 	}
@@ -205,7 +207,7 @@ func (n *Node) status(id uint64) *peerpb.Status {
 		// Copied entries reach the disk before the term that they came with.
 		Term:  max(n.vote.Term, n.log.last.Term),
 		Last:  n.log.last.wire(),
-		Blank: n.blank,
+		Blank: n.blank || n.restored,
 		Owed:  n.owed.wire(),
 		Open:  n.gate == nil,
 
@@ -339,7 +341,7 @@ func (n *Node) concludePoll() {
 		}
 	}
 	if blank := n.blankMembers(); len(blank) >= n.majority() {
-		n.restartGate(fmt.Sprintf("replicas %v are blank or barred, so confirmed entries may be lost; see the runbook on a reset", fromOne(blank)))
+		n.restartGate(fmt.Sprintf("replicas %v are blank or barred, or were restored from copies, so confirmed entries may be lost; bring back a barred one, or see the runbook on a reset", fromOne(blank)))
 		return
 	}
 	if n.lacksSigned(g.target) {

@@ -24,6 +24,7 @@ type machine struct {
 	// floorEntries has the entry that was noted with each floor.
 	floorEntries map[cosign.Head]Position
 	barred       []int
+	restored     bool // its folders are marked so
 	// What hangs is not finished until it no longer does.
 	floorHangs, logHangs, applyHangs, blobsHang, listHangs bool
 	// applyTakes is the least time for each round of applying.
@@ -75,6 +76,7 @@ func (m *machine) boot() {
 		Members:      len(w.machines),
 		Signers:      w.signers,
 		Barred:       m.barred,
+		Restored:     m.restored,
 		Disk:         &m.disk,
 		Rand:         rand.New(rand.NewPCG(w.rand.Uint64(), 0)),
 		Logger:       slog.New(slog.DiscardHandler),
@@ -220,7 +222,7 @@ func (m *machine) step(event func(*Node)) {
 	}
 	out := n.Output()
 	w.judge.observe(m, out)
-	m.bad = m.bad && !m.open()
+	m.bad, m.restored = m.bad && !m.open(), m.restored && !m.open()
 	for _, message := range out.Messages {
 		w.send(message)
 	}

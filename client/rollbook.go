@@ -1,0 +1,77 @@
+package client
+
+import (
+	"errors"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quorumglass/quorumglass/api"
+	inner "github.com/quorumglass/quorumglass/internal/net/client"
+)
+
+// A rollBook is what a Network knows of one standing roll. All its [StandingRoll]s share it, and [Network.Settle] keeps it up.
+type rollBook struct {
+	// turn lets one write be made at a time. Side by side, all but one would be refused as Stale.
+	turn *semaphore.Weighted
+
+	mu   sync.Mutex
+	roll *inner.VoterRoll
+	// ahead is a change that may have been made, and that roll lacks.
+	ahead *api.ChangeRoll
+}
+
+// rollBooks goes by the registrar too, since a reset can give a number to another roll.
+type rollBooks struct{ books sync.Map }
+
+func (all *rollBooks) of(id uint64, registrar []byte) *rollBook {
+	book, _ := all.books.LoadOrStore([2]any{id, string(registrar)}, &rollBook{turn: semaphore.NewWeighted(1)})
+	return book.(*rollBook)
+}
+
+func (b *rollBook) known() *inner.VoterRoll {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.roll
+}
+
+// knownFor refuses a voter number whose link may have been withdrawn.
+func (b *rollBook) knownFor(serial uint32) (*inner.VoterRoll, error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if slices.ContainsFunc(b.ahead.GetGenerations(), func(g *api.Generation) bool { return g.Serial == serial }) {
+		return nil, errors.New("this member's link may have been withdrawn: settle that change first")
+	}
+	return b.roll, nil
+}
+
+// advance takes the roll that was read when from was known. A change that was settled meanwhile is not undone.
+func (b *rollBook) advance(from, to *inner.VoterRoll) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.roll == from || to.Revision > b.roll.Revision {
+		b.roll = to
+	}
+	if b.roll.Revision > b.ahead.GetFollows() {
+		b.ahead = nil
+	}
+}
+
+// note is given how a try at a change ended.
+func (b *rollBook) note(change *api.ChangeRoll, err error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	_, isUnsettled := errors.AsType[*UnsettledError](err)
+	isSame := func(a, b *api.Generation) bool { return proto.Equal(a, b) }
+	switch {
+	case b.roll == nil || change == nil || change.Follows < b.roll.Revision:
+	case err == nil && change.Follows == b.roll.Revision:
+		b.roll, b.ahead = b.roll.After(change), nil
+	case err == nil || isUnsettled:
+		b.ahead = change
+	case slices.EqualFunc(b.ahead.GetGenerations(), change.Generations, isSame):
+		b.ahead = nil
+	}
+}
