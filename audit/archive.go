@@ -55,6 +55,7 @@ func batchDir(number uint32) string        { return fmt.Sprintf("%06d", number) 
 
 // With [records.MaxArchivedRecord], these bound the memory that a hostile archive can take.
 const (
+	maxFileSize      = 96 << 20
 	maxNameLength    = 256
 	maxJSONStructure = 1 << 20
 )
@@ -224,7 +225,7 @@ func (a archiveSource) filesUnder(dir string) (names []string, err error) {
 func (a archiveSource) read(dir string, names []string, budget int64) (folder, error) {
 	files := folder{}
 	for _, name := range names {
-		data, err := a.readFile(path.Join(dir, name), min(budget, records.MaxMessage))
+		data, err := a.readFile(path.Join(dir, name), min(budget, maxFileSize))
 		if err != nil {
 			return nil, err
 		}
