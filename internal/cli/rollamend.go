@@ -151,7 +151,7 @@ func updateRollCommand() *cobra.Command {
 		Use:   "update ROLL FILE",
 		Short: "Make a standing roll's members those of a file",
 		Long: `Make a standing roll's members those of a file. Those who are not in it leave. Newcomers,
-and those whose weight or group has changed, get new passes. All others keep theirs.`,
+and those whose name, weight or group has changed, get new passes. All others keep theirs.`,
 	}
 	// Lets much of a roll change at once; there is no gain to measure. Off, because the wrong file would end
 	// everybody's link for good. Turn it on when a refusal's figure is what you expect (journal/standing-rolls.md).

@@ -166,6 +166,8 @@ func (e *editor) join() error {
 			return err
 		case !isListed:
 			newcomers = append(newcomers, v)
+		case e.IsWhole && v.Name != "" && keyOf(v.Name) != keyOf(before.Name): // the address may have passed to a successor
+			e.reissue(before, v)
 		case e.heads.crowdOf(before.Voter) == e.heads.crowdOf(v):
 		case before.Weight == 0, e.IsWhole:
 			e.reissue(before, v)
@@ -238,8 +240,9 @@ func (e *editor) checkSafe(before client.Crowds, a *Amendment) error {
 	isRare := func(v Voter) bool { return v.Weight > 0 && after[e.heads.crowdOf(v.Voter)] < client.LeastHolders }
 	for _, c := range e.changes {
 		isNew := c.after.Weight > 0 && (c.before == nil || e.heads.crowdOf(c.before.Voter) != e.heads.crowdOf(c.after.Voter))
+		leavesFew := !c.joins() && isRare(*c.before) && after[e.heads.crowdOf(c.before.Voter)] > 0
 		// A second weight also exposes the small groups of a roll that had only one.
-		if isNew && !e.VotesMayShow && (isRare(c.after) || !before.IsWeighted()) && after.Exposed() > 0 {
+		if isNew && !e.VotesMayShow && (isRare(c.after) || leavesFew || !before.IsWeighted()) && after.Exposed() > 0 {
 			return RollError{Obstacle: Exposed}
 		}
 	}

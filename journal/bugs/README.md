@@ -33,6 +33,8 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 
 - [After a reset with loss, the console called new polls failed](draft-failed-by-an-earlier-reset.md)
 - [The console deleted a locked result before its release](locked-result-deleted.md)
+- [`roll update` kept a former member's name](update-kept-the-old-name.md)
+- [New weights left one member alone with the old one](new-weights-left-a-rare-one.md)
 - [The page showed a ballot that a reset had lost as counted, and offered no second try](lost-ballot-shown-as-counted.md)
 - [A leader whose link is jammed keeps the lead](jammed-leader-keeps-the-lead.md)
 - [On a slow uplink, shares wait behind other polls' dealings](shares-behind-dealings.md)
