@@ -312,11 +312,18 @@ func (cr *creation) quote(ctx context.Context, s *session, c *client.Client, spe
 		s.warn("%s", warning)
 	}
 	s.warnOfSmallGroups(quote.Spec, list.Groups(list.Roll))
-	v, err := newQuoteView(ctx, c, quote)
+	voters := list.Roll.Size()
+	if cr.electorate != nil {
+		voters = cr.electorate.Crowds.Size()
+	}
+	v, err := newQuoteView(ctx, c, quote, voters)
 	if err != nil {
 		return nil, err
 	}
 	if cr.onlyQuote {
+		if list.File != "" && !s.json {
+			list.writeSummary(s.notes)
+		}
 		v.Odds = plan.Odds(quote.Spec)
 		return nil, s.print(v)
 	}

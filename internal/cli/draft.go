@@ -44,7 +44,15 @@ It takes the flags of "poll create", however few, and pays nothing.`,
 				return err
 			}
 		}
-		if draft.hasFlaggedQuestion() {
+		stray := questionFlagIn(cmd.Flags())
+		if copyOf != "" && stray != "" && !draft.hasFlaggedQuestion() {
+			return withHint(usagef("--%s cannot change a question that is copied", stray),
+				"leave it out and edit the file, or give a whole new question with --kind or --option")
+		}
+		if copyOf != "" && draft.Quorum != "" && !cmd.Flags().Changed("quorum") {
+			s.warn("the quorum is copied as the number %s, even if poll %s had it as a share; for a share of the new roll, write the likes of 50%%", draft.Quorum, copyOf)
+		}
+		if draft.hasFlaggedQuestion() || stray != "" {
 			q, err := draft.flaggedQuestion(cmd.Flags())
 			if err != nil {
 				return err

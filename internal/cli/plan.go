@@ -145,6 +145,9 @@ func (p *pollFlags) decode(text []byte) error {
 	if err := yaml.Unmarshal(text, &tree); err != nil {
 		return err
 	}
+	if err := checkNotCut(&tree, ""); err != nil {
+		return err
+	}
 	if err := keepAsWritten(&tree); err != nil {
 		return err
 	}
@@ -168,6 +171,26 @@ func checkNoMore(file *yaml.Decoder) error {
 
 // shownKeys have the texts that voters read.
 var shownKeys = []string{"title", "description", "organiser", "contact", "text", "category"}
+
+// restOfAText is a comment with no space after its mark, as in "Accept offer #2".
+var restOfAText = regexp.MustCompile(`^#+[^\s#]`)
+
+// checkNotCut refuses a text for voters whose end YAML has taken for a comment. The node is the value of key.
+func checkNotCut(node *yaml.Node, key string) error {
+	isShown := slices.Contains(shownKeys, key) || key == "options" || key == "labels"
+	if isShown && node.Kind == yaml.ScalarNode && node.Style == 0 && restOfAText.MatchString(node.LineComment) {
+		return fmt.Errorf("line %d: %q would be left out as a comment; put the whole text in quotes, or a space after the # of a comment", node.Line, node.LineComment)
+	}
+	for i, child := range node.Content {
+		if node.Kind == yaml.MappingNode && i%2 == 0 {
+			key = child.Value
+		}
+		if err := checkNotCut(child, key); err != nil {
+			return err
+		}
+	}
+	return nil
+}
 
 var leadingZero = regexp.MustCompile(`^[-+]?0[\d_]`)
 

@@ -80,16 +80,25 @@ func (p *pollFlags) flaggedQuestion(flags *pflag.FlagSet) (plan.Question, error)
 	return q, nil
 }
 
+// questionFlagIn names a flag that was given, and that describes a question but does not make one by itself.
+func questionFlagIn(flags *pflag.FlagSet) string {
+	for _, name := range []string{"question", "min", "max", "score", "optional", "variance", "ties", "seats", "rule", "majority", "points", "cost", "max-cost", "funds"} {
+		if flags.Changed(name) {
+			return name
+		}
+	}
+	return ""
+}
+
 // settleQuestions keeps the file's questions, or else takes the one from the flags.
 func (p *pollFlags) settleQuestions(flags *pflag.FlagSet) error {
 	plans, byFlags := p.Questions, p.hasFlaggedQuestion()
-	ofAQuestion := []string{"question", "min", "max", "score", "optional", "variance", "ties", "seats", "rule", "majority", "points", "cost", "max-cost", "funds"}
-	stray := slices.IndexFunc(ofAQuestion, flags.Changed)
+	stray := questionFlagIn(flags)
 	switch {
 	case len(plans) > 0 && byFlags:
 		return usagef("give the questions either in the file or with --option, not both")
-	case len(plans) > 0 && stray >= 0:
-		return usagef("describe the questions either in the file or with flags such as --%s, not both", ofAQuestion[stray])
+	case len(plans) > 0 && stray != "":
+		return usagef("describe the questions either in the file or with flags such as --%s, not both", stray)
 	case len(plans) == 0 && !byFlags:
 		return usagef("the poll has no question: give --option for each choice, or a file")
 	case byFlags:

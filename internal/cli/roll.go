@@ -34,6 +34,9 @@ type rollSource struct {
 	SkipBadRows    bool          `yaml:"skip-bad-rows,omitempty"`
 
 	roll.Decisions `yaml:",inline"`
+
+	// first is how the roll that this file adds to was read.
+	first roll.Columns
 }
 
 // A columnList is written in a file as a list, or as its one column.
@@ -71,6 +74,7 @@ func (r *rollSource) addColumnFlags(flags *pflag.FlagSet) {
 	// Each of these settles a doubt; there is no gain to measure. They are off, because a wrong answer changes who
 	// votes. Give one when a refusal names it, having looked at the file (journal/rolls.md).
 	flags.TextVar(&r.HiddenRows, "hidden-rows", roll.Verdict(""), "whether to `keep|skip` the rows that a workbook hides")
+	flags.TextVar(&r.DecimalMark, "decimal-mark", roll.Mark(""), "whether a `point|comma` comes before the weights' decimals")
 	flags.BoolVar(&r.FirstSheet, "first-sheet", false, "a workbook's other sheets have no voters")
 	flags.BoolVar(&r.NoTotals, "no-totals", false, "the rows that may be totals are voters")
 	flags.BoolVar(&r.GroupsAsWritten, "groups-as-written", false, "each spelling of a group's name is a group of its own")
@@ -161,6 +165,7 @@ func (r *rollSource) readSheet(sheet *roll.Sheet) (rollView, error) {
 		voters = voters.Rounded(int(r.RoundWeights))
 	}
 	v := newRollView(r.Roll, sheet, layout, voters)
+	v.read.RoundWeights = r.RoundWeights
 	v.Skipped, v.Hidden = slices.Compact(skipped), hidden
 	err = v.rescale(voters.FewestDecimals(form.Decimals))
 	return v, err
@@ -171,10 +176,10 @@ func (r *rollSource) layout(sheet *roll.Sheet) (roll.Layout, error) {
 	if len(r.GroupColumns) > 0 {
 		choice.Group, choice.MoreGroups = r.GroupColumns[0], r.GroupColumns[1:]
 	}
-	layout, err := sheet.Layout(choice)
-	layout.Decimals, layout.Round = roll.MaxDecimals, r.RoundWeights > 0
+	layout, err := sheet.Layout(sheet.Like(r.first, choice))
+	layout.Decimals, layout.Round, layout.Mark = roll.MaxDecimals, r.RoundWeights > 0, r.DecimalMark
 	if chosen := r.WeightDecimals; chosen.Given {
-		layout.Decimals, layout.Round, layout.HasDecimals = counting.Decimals(chosen.Number), true, chosen.Number >= 3
+		layout.Decimals, layout.Round = counting.Decimals(chosen.Number), true
 	}
 	layout.Decimals = min(layout.Decimals, sheet.Decimals(layout))
 	return layout, err
@@ -210,6 +215,8 @@ type rollView struct {
 	Distinctive int         `json:"distinctive_weights"`
 	Roll        roll.Roll   `json:"-"`
 	roll.Form
+
+	read roll.Columns
 }
 
 // rescale holds the same weights with another number of decimals.
@@ -269,7 +276,7 @@ func (v rollView) weighed(units uint64) json.Number { return weighed(units, v.De
 func newRollView(file string, sheet *roll.Sheet, layout roll.Layout, voters roll.Roll) rollView {
 	v := rollView{
 		File: file, Voters: len(voters), TotalWeight: weighed(voters.Weight(), layout.Decimals), Encoding: sheet.Encoding, Separator: sheet.Separator,
-		Columns: layout, Ignored: []string{}, Distinctive: voters.Distinctive(), Form: sheet.Form(layout), Roll: voters,
+		Columns: layout, Ignored: []string{}, Distinctive: voters.Distinctive(), Form: sheet.Form(layout), Roll: voters, read: sheet.Columns(layout),
 	}
 	for i, cell := range sheet.Rows[0].Cells {
 		if !layout.Header {

@@ -126,12 +126,11 @@ func (rc *rollChange) fromFile(cmd *cobra.Command) *cobra.Command {
 	source.addColumnFlags(cmd.Flags())
 	addVotesMayShowFlag(cmd.Flags(), &rc.edit.VotesMayShow)
 	return rc.command(cmd, func(args []string) error {
-		source.Roll, source.GroupsAsWritten = args[0], source.GroupsAsWritten || roll.KeepsSpellings(rc.register.spec)
-		list, err := source.read()
-		if err != nil {
-			return err
+		source.Roll = args[0]
+		list, err := source.readLater(rc.register, cmd.Flags())
+		if asJSON, _ := cmd.Flags().GetBool(jsonFlag); err == nil && !asJSON {
+			list.writeSummary(cmd.ErrOrStderr())
 		}
-		err = list.conform(roll.Form{Breakdowns: roll.FormOf(rc.register.spec).Breakdowns, Decimals: rc.register.Decimals()})
 		rc.edit.Join, rc.edit.NoWeights = list.Roll, list.Columns.Weight == 0 && source.WeightColumn != roll.None
 		return err
 	})

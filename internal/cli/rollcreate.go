@@ -124,6 +124,9 @@ func (rc *rollCreation) deliver(ctx context.Context, s *session, id uint64) erro
 	if err := register.StartStanding(register.made, rc.members, rc.written); err != nil {
 		return register.explain(err)
 	}
+	if err := register.KeepColumns(rc.sample.read); err != nil {
+		return err
+	}
 	v := createdRollView{Roll: id, Members: rc.members.Size, Register: register.File, sample: rc.sample}
 	if rc.restore == 0 {
 		v.File = cmp.Or(rc.issuer.path, fmt.Sprintf("roll-%d-credentials.csv", id))

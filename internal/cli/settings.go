@@ -45,7 +45,7 @@ func applySettingsFile(cmd *cobra.Command, path string) error {
 	given := make(map[string]bool)
 	flags.Visit(func(flag *pflag.Flag) { given[flag.Name] = true })
 
-	for i, line := range strings.Split(string(text), "\n") {
+	for i, line := range strings.Split(strings.TrimPrefix(string(text), "\ufeff"), "\n") {
 		if line = strings.TrimSpace(line); line == "" || line[0] == '#' {
 			continue
 		}

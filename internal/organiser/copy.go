@@ -88,6 +88,6 @@ func asFile(voters roll.Roll, form roll.Form, before roll.Layout) ([]byte, Readi
 	for column := 5; column <= len(rows[0]); column++ {
 		layout.Group, layout.MoreGroups = 4, append(layout.MoreGroups, column)
 	}
-	decided := roll.Decisions{WeightChosen: true, NoTotals: true, GroupsAsWritten: true} // these have been a poll's voters
+	decided := roll.Decisions{WeightChosen: true, DecimalMark: roll.Point, NoTotals: true, GroupsAsWritten: true} // these have been a poll's voters
 	return file.Bytes(), Reading{File: "voters as corrected.csv", Layout: layout, Decisions: decided, WeightDecimals: &form.Decimals}
 }

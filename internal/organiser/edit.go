@@ -155,8 +155,10 @@ func (e *editor) renew() error {
 }
 
 func (e *editor) join() error {
-	if size := e.heads.crowds.Size(); e.NoWeights && size.Weight != uint64(size.Voters)*e.front.Standing.Decimals.One() {
-		return RollError{Obstacle: WeightUnknown}
+	for crowd, members := range e.heads.crowds {
+		if e.NoWeights && members > 0 && crowd.Weight != e.front.Standing.Decimals.One() {
+			return RollError{Obstacle: WeightUnknown}
+		}
 	}
 	var newcomers roll.Roll
 	for _, v := range e.Join {

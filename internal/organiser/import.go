@@ -5,7 +5,6 @@ import (
 	"database/sql"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -27,8 +26,9 @@ type Reading struct {
 	Layout roll.Layout `json:"layout"`
 	// Surname is a column to add to the name, or 0.
 	Surname int `json:"surname"`
-	// Regroup moves all the voters of one group to another.
-	Regroup map[string]string `json:"regroup"`
+	// Merges move all the voters of one group to another, by column. Regroup has those that were stored with no column.
+	Merges  map[int]map[string]string `json:"merges,omitempty"`
+	Regroup map[string]string         `json:"regroup"`
 	// Mended has new cells, by row and column.
 	Mended  map[int]map[int]string `json:"mended"`
 	LeftOut []int                  `json:"left_out"`
@@ -199,9 +199,9 @@ func readRoll(s source, p *Poll) (*Import, error) {
 	if sheet.HasUnclearTop() && !p.Reading.HeaderChosen {
 		in.Doubts = append(in.Doubts, topDoubt(sheet.Rows[0], layout))
 	}
-	layout.Decimals, layout.Round = defaultDecimals, true
+	layout.Decimals, layout.Round, layout.Mark = defaultDecimals, true, p.Reading.DecimalMark
 	if chosen := p.Reading.WeightDecimals; chosen != nil {
-		layout.Decimals, layout.HasDecimals = min(*chosen, roll.MaxDecimals), *chosen >= 3
+		layout.Decimals = min(*chosen, roll.MaxDecimals)
 	}
 	written := sheet.Decimals(layout)
 	if layout.Decimals = min(layout.Decimals, written); layout.Decimals < written {
@@ -213,7 +213,7 @@ func readRoll(s source, p *Poll) (*Import, error) {
 		in.Faults = takeFaults(sheet, problems)
 		in.roll, _ = sheet.Read(layout) // with none left, the faults say why
 	}
-	in.roll = in.Regroup(in.roll, p.Reading.regroup)
+	in.merge(p.Reading)
 	in.Doubts = append(in.Doubts, sheet.Doubts(layout, in.roll, p.Reading.Decisions)...)
 	if p.Reading.RoundWeights > 0 {
 		in.roll = in.roll.Rounded(int(p.Reading.RoundWeights))
@@ -233,27 +233,6 @@ func topDoubt(top roll.Row, layout roll.Layout) roll.Problem {
 		taken = "headings, and gets no link"
 	}
 	return roll.Problem{Doubt: unclearTop, Row: top.Number, What: fmt.Sprintf("“%.100s” is taken for %s", strings.Join(top.Cells, ", "), taken)}
-}
-
-// regroup makes the organiser's merges, and then joins spellings. A merge takes every spelling of its group,
-// since the one that is shown can change as rows are left out.
-func (r Reading) regroup(voters roll.Roll) roll.Roll {
-	merged, to := slices.Sorted(maps.Keys(r.Regroup)), map[string]string{}
-	for _, group := range voters.Groups() {
-		if i, ok := (roll.Voter{Group: group.Name}).GroupIn(merged); ok && len(merged) > 0 && !r.GroupsAsWritten {
-			to[group.Name] = r.Regroup[merged[i]]
-		}
-	}
-	maps.Copy(to, r.Regroup)
-	for i, v := range voters {
-		if name, moved := to[v.Group]; moved && r.Layout.Group > 0 {
-			voters[i].Group = name
-		}
-	}
-	if r.GroupsAsWritten {
-		return voters
-	}
-	return voters.JoinGroups()
 }
 
 func faultOf(layout roll.Layout) string {

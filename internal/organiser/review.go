@@ -1,6 +1,7 @@
 package organiser
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/hmac"
@@ -200,12 +201,13 @@ func (p *proposal) nonce() client.Nonce {
 
 // A Review is what to know before launching.
 type Review struct {
-	Voters       uint32   `json:"voters"`
-	Spare        uint32   `json:"spare"`
-	Groups       []string `json:"groups"`
-	MinBallots   uint32   `json:"min_ballots"`
-	GroupMinimum uint32   `json:"group_minimum"`
-	Warnings     []string `json:"warnings"`
+	Terms        []plan.Term `json:"terms"`
+	Voters       uint32      `json:"voters"`
+	Spare        uint32      `json:"spare"`
+	Groups       []string    `json:"groups"`
+	MinBallots   uint32      `json:"min_ballots"`
+	GroupMinimum uint32      `json:"group_minimum"`
+	Warnings     []string    `json:"warnings"`
 	// Distinctive counts the voters whose votes may show.
 	Distinctive int    `json:"distinctive"`
 	ClosesMs    int64  `json:"closes_ms"`
@@ -266,6 +268,7 @@ func (d *Desk) Review(ctx context.Context, id string) (*Review, error) {
 	if members := proposed.crowds.Size().Voters; members > 0 {
 		review.Voters, review.Spare = members, spec.MaxVoters-members
 	}
+	review.Terms = plan.Terms(spec, cmp.Or(proposed.crowds.Size(), proposed.voters.Size()))
 	if !spec.Unweighted {
 		review.Distinctive += proposed.crowds.Exposed()
 	}

@@ -71,7 +71,7 @@ func (p Question) addOptions(q *api.Question) error {
 		if o.Text == "" && o != (Option{}) {
 			return fmt.Errorf("needs a text for option %d", i+1)
 		}
-		q.Options = append(q.Options, o.Text)
+		q.Options = append(q.Options, unfolded(o.Text))
 		if o.Cost != nil {
 			q.Costs = append(q.Costs, *o.Cost)
 		}

@@ -8,8 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"regexp"
-	"strconv"
 	"strings"
 	"time"
 
@@ -107,10 +105,10 @@ func (p *Poll) sized(size client.Size, spare uint32, decimals count.Decimals) (*
 		threshold = cmp.Or(threshold, client.Majority(p.Committee))
 	}
 	spec := &api.JobSpec{
-		Title:           cmp.Or(p.Title, questions[0].GetText()),
+		Title:           cmp.Or(unfolded(p.Title), questions[0].GetText()),
 		Description:     strings.TrimSpace(p.Description),
-		Organiser:       p.Organiser,
-		Contact:         p.Contact,
+		Organiser:       unfolded(p.Organiser),
+		Contact:         unfolded(p.Contact),
 		Shuffle:         p.Shuffle,
 		Unlisted:        p.Unlisted,
 		LockKey:         client.AskForLock(p.Locked),
@@ -161,8 +159,11 @@ func (p *Poll) quorum(rollWeight uint64, decimals count.Decimals) (uint64, error
 		}
 		return share.Of(rollWeight), nil
 	}
-	units, exact, err := decimals.Parse(cmp.Or(p.Quorum, "0"))
-	if err != nil || !exact {
+	units, err := roll.ParseWeight(cmp.Or(p.Quorum, "0"), decimals)
+	if errors.Is(err, roll.ErrTwoReadings) {
+		return 0, fmt.Errorf("the quorum %w", err)
+	}
+	if err != nil {
 		return 0, fmt.Errorf("the quorum %q is neither a share such as 50%% or 2/3, nor a number with no more decimals than the weights", p.Quorum)
 	}
 	return units, nil
@@ -175,27 +176,4 @@ func (p Poll) Preview() (*api.JobSpec, error) {
 	}
 	p.Quorum, p.GroupMinimum, p.CellMinimum = "", 0, 0
 	return p.Spec(roll.Roll{{Weight: 1}}, roll.Form{}, make([]byte, ed25519.PublicKeySize))
-}
-
-var daysAndRest = regexp.MustCompile(`^(\d{1,4})d(\d.*)?$`)
-
-// ParseTime reads a time from now, such as 90m, 7d or 1d12h; a date and a time
-// in now's zone; or RFC 3339. Days are the calendar's, so 7d keeps the hour when the clocks change.
-func ParseTime(text string, now time.Time) (time.Time, error) {
-	days, rest := 0, text
-	if match := daysAndRest.FindStringSubmatch(text); match != nil {
-		days, _ = strconv.Atoi(match[1]) // it is four digits at most
-		rest = cmp.Or(match[2], "0s")
-	}
-	wait, err := time.ParseDuration(rest)
-	if err == nil {
-		return now.AddDate(0, 0, days).Add(wait), nil
-	}
-	for _, layout := range []string{"2006-01-02 15:04", "2006-01-02T15:04", time.DateTime, time.RFC3339} {
-		then, err := time.ParseInLocation(layout, text, now.Location())
-		if err == nil {
-			return then, nil
-		}
-	}
-	return time.Time{}, fmt.Errorf(`%q is not a time: want the likes of 90m, 7d or "2030-05-01 18:00"`, text)
 }

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/text/unicode/norm"
+
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/count"
 	"github.com/quorumglass/quorumglass/internal/crypto/question"
@@ -75,7 +77,7 @@ func (p Question) question() (*api.Question, error) {
 		p.Options = Options("For", "Against", "Abstain")
 	}
 	q := &api.Question{
-		Text: p.Text, Description: strings.TrimSpace(p.Description), Kind: api.Question_Kind(kind), Labels: p.Labels,
+		Text: unfolded(p.Text), Description: strings.TrimSpace(p.Description), Kind: api.Question_Kind(kind), Labels: p.Labels,
 		Optional: p.Optional, Variance: p.Variance, Ties: p.Ties, Points: p.Points, MaxCost: p.MaxCost, Seats: p.Seats, Funds: p.Funds,
 	}
 	return q, cmp.Or(p.addOptions(q), p.addRange(q), p.addRule(q), checkChoice(q))
@@ -145,12 +147,25 @@ func checkChoice(q *api.Question) error {
 	if q.Kind == api.Question_KIND_UNSPECIFIED && len(q.Options) == 1 && q.Min == 1 && !q.Optional {
 		return fmt.Errorf("leaves no choice but %q: give each option separately, or a min of 0", q.Options[0])
 	}
+	if q.Kind == api.Question_KIND_MOTION {
+		if err := count.CheckSides(q.Options); err != nil {
+			return err
+		}
+	}
 	for what, names := range map[string][]string{"option": q.Options, "label": q.Labels} {
-		for i, name := range names {
-			if name != "" && slices.Contains(names[:i], name) {
+		seen := map[string]bool{}
+		for _, name := range names {
+			if name != "" && seen[asSeen(name)] {
 				return fmt.Errorf("has the %s %q twice", what, name)
 			}
+			seen[asSeen(name)] = true
 		}
 	}
 	return nil
 }
+
+// asSeen is the same for texts that a voter cannot tell apart by their spaces or their Unicode form.
+func asSeen(text string) string { return norm.NFC.String(strings.Join(strings.Fields(text), " ")) }
+
+// unfolded drops the line end that YAML puts after a folded text.
+func unfolded(text string) string { return strings.TrimRight(text, "\n") }

@@ -12,6 +12,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 	"github.com/quorumglass/quorumglass/internal/crypto/sortition"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
@@ -25,8 +26,20 @@ func Copy(spec *api.JobSpec, details *api.Details, closes string) Poll {
 	if spec.GetThreshold() != client.Majority(p.Committee) {
 		p.Threshold = spec.GetThreshold()
 	}
+	usual := proto.CloneOf(spec)
+	usual.MinBallots, usual.GroupMinimum, usual.CellMinimum = 0, 0, 0
+	usual = client.WithDefaults(new(client.Genesis), usual)
+	if spec.GetRollSize() > 0 && spec.MinBallots != usual.MinBallots { // with no size, there is no telling what the default was
+		p.MinBallots = spec.MinBallots
+	}
+	if spec.GroupMinimum != usual.GroupMinimum {
+		p.GroupMinimum = spec.GroupMinimum
+	}
+	if spec.CellMinimum != usual.CellMinimum {
+		p.CellMinimum = spec.CellMinimum
+	}
 	if spec.GetQuorum() > 0 {
-		p.Quorum = count.Format(spec.Quorum, count.Decimals(spec.WeightDecimals))
+		p.Quorum = roll.FormatWeight(spec.Quorum, count.Decimals(spec.WeightDecimals))
 	}
 	if spec.GetTiesByLot() {
 		p.TieBreak = ByLot

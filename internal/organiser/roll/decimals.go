@@ -1,6 +1,9 @@
 package roll
 
 import (
+	"cmp"
+	"errors"
+	"fmt"
 	"regexp"
 	"slices"
 	"strings"
@@ -21,24 +24,103 @@ func (s *Sheet) Decimals(layout Layout) count.Decimals {
 	return most
 }
 
-// fractions also returns the marks that some weight shows to be decimal ones, as 0.75 does and 1.200 does not.
-func (s *Sheet) fractions(layout Layout) (most count.Decimals, marks map[string]bool) {
-	marks = map[string]bool{}
+// fractions also returns the decimal mark, if the weights show it, as 0.75 does and 1.200 does not. Whoever writes
+// 1,5 does not pad 12 to 12,000, so a few of the first kind say nothing of many of the second.
+func (s *Sheet) fractions(layout Layout) (most count.Decimals, mark Mark) {
+	showing, padded, padsToThree := map[Mark]int{}, 0, false
 	for _, row := range s.body(layout) {
-		text := row.Cell(layout.Weight)
-		if strings.Trim(text, "0123456789") == "" {
+		if strings.Trim(row.Cell(layout.Weight), "0123456789") == "" {
 			continue
 		}
-		match := number.FindStringSubmatch(inDigits(text))
+		text, known := layout.weightIn(row)
+		match := number.FindStringSubmatch(text)
 		if match == nil {
 			continue
 		}
 		decimals := count.Decimals(len(strings.TrimRight(match[3], "0")))
-		if most = max(most, decimals); decimals > 0 && !thousandsOrDecimals.MatchString(match[0]) {
-			marks[match[2]] = true
+		switch most = max(most, decimals); {
+		case known != "":
+		case thousandsOrDecimals.MatchString(text):
+			if decimals < 3 {
+				padded++
+			}
+		case decimals > 0:
+			mark, padsToThree = Mark(match[2]), padsToThree || len(match[3]) == 3
+			showing[mark]++
 		}
 	}
-	return most, marks
+	if len(showing) > 1 || (showing[mark] < padded && !padsToThree) {
+		return most, ""
+	}
+	return most, mark
+}
+
+// A Mark stands between a number's whole part and its decimals.
+type Mark string
+
+// The marks.
+const (
+	Point Mark = "."
+	Comma Mark = ","
+)
+
+var markNames = map[Mark]string{"": "", Point: "point", Comma: "comma"}
+
+// MarshalText gives its name.
+func (m Mark) MarshalText() ([]byte, error) { return []byte(markNames[m]), nil }
+
+// UnmarshalText takes its name.
+func (m *Mark) UnmarshalText(text []byte) error {
+	for mark, name := range markNames {
+		if name == string(text) {
+			*m = mark
+			return nil
+		}
+	}
+	return errors.New("want point or comma for the decimal mark")
+}
+
+// weightIn returns a row's weight in digits, and its decimal mark if the organiser or a workbook has said what that is.
+func (l Layout) weightIn(row Row) (text string, known Mark) {
+	text = inDigits(row.Cell(l.Weight))
+	if row.numbers.has(l.Weight) {
+		return text, Point
+	}
+	if l.Mark != "" && thousandsOrDecimals.MatchString(text) && !strings.Contains(text, string(l.Mark)) {
+		text = notDigits.ReplaceAllString(text, "")
+	}
+	return text, l.Mark
+}
+
+// unitsOf takes the parts of a [number].
+func unitsOf(match []string, decimals count.Decimals) (units uint64, exact bool, err error) {
+	return decimals.Parse(notDigits.ReplaceAllString(match[1], "") + "." + cmp.Or(match[3], "0"))
+}
+
+// ErrTwoReadings follows a number such as 1.000.
+var ErrTwoReadings = errors.New("could be thousands or decimals")
+
+// ParseWeight reads a weight that stands alone, such as a quorum, as one in a roll is read. It never rounds.
+func ParseWeight(text string, decimals count.Decimals) (uint64, error) {
+	text = inDigits(tidy(text))
+	if thousandsOrDecimals.MatchString(text) {
+		return 0, fmt.Errorf("%q %w: write %s, or %[1]s0", text, ErrTwoReadings, notDigits.ReplaceAllString(text, ""))
+	}
+	if match := number.FindStringSubmatch(text); match != nil {
+		if units, exact, err := unitsOf(match, decimals); err != nil || exact {
+			return units, err
+		}
+	}
+	return 0, fmt.Errorf("%q is not a number with at most %d decimals", text, decimals)
+}
+
+// FormatWeight writes a weight so that it has one reading.
+func FormatWeight(units uint64, decimals count.Decimals) string {
+	text := count.Format(units, decimals)
+	if thousandsOrDecimals.MatchString(text) {
+		return text + "0"
+	}
+	return text
 }
 
 // FewestDecimals returns how many it takes to hold weights that now have so many. Each one more widens every counter.

@@ -31,6 +31,8 @@ type Decisions struct {
 	HiddenRows Verdict `yaml:"hidden-rows,omitempty" json:"hidden_rows,omitempty"`
 	// WeightChosen says that the layout's weight column, or its having none, is the organiser's choice.
 	WeightChosen bool `yaml:"-" json:"weight_chosen,omitempty"`
+	// DecimalMark says whether 1.200 and 1,200 have decimals or thousands.
+	DecimalMark Mark `yaml:"decimal-mark,omitempty" json:"decimal_mark,omitempty"`
 	// NoTotals says that rows which may be totals are voters.
 	NoTotals bool `yaml:"no-totals,omitempty" json:"no_totals,omitempty"`
 	// GroupsAsWritten makes a group of each spelling.

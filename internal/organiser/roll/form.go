@@ -78,7 +78,7 @@ func (f Form) apart(r Roll) []Roll {
 	return rolls
 }
 
-// Regroup changes the groups of each breakdown by itself.
+// Regroup changes the groups of each breakdown by itself, in their order.
 func (f Form) Regroup(r Roll, change func(Roll) Roll) Roll {
 	rolls := f.apart(r)
 	for i := range rolls {

@@ -25,8 +25,8 @@ type Layout struct {
 	// Decimals is how many the weights are read with. One that has more is refused, unless Round is set.
 	Decimals count.Decimals `json:"-"`
 	Round    bool           `json:"-"`
-	// HasDecimals says that a weight such as 1.200 has decimals, though no other weight shows that.
-	HasDecimals bool `json:"-"`
+	// Mark is the weights' decimal mark, or empty if they must show it themselves.
+	Mark Mark `json:"-"`
 }
 
 // Groups returns the column of each breakdown.

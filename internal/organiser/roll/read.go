@@ -39,7 +39,7 @@ func (s *Sheet) Read(layout Layout) (Roll, error) {
 	r := reading{sheet: s, layout: layout, rowOf: map[string]int{}, groups: map[string]bool{}}
 	r.ragged = slices.ContainsFunc(rows, func(row Row) bool { return len(row.Cells) != len(rows[0].Cells) })
 	r.shortest = len(slices.MinFunc(rows, func(a, b Row) int { return len(a.Cells) - len(b.Cells) }).Cells)
-	_, r.marks = s.fractions(layout)
+	_, r.mark = s.fractions(layout)
 	voters := make(Roll, len(rows))
 	for i, row := range rows {
 		voters[i] = r.voter(row)
@@ -65,7 +65,7 @@ type reading struct {
 	problems Problems
 	rowOf    map[string]int // by a voter's key
 	groups   map[string]bool
-	marks    map[string]bool // that are known to be decimal ones
+	mark     Mark // that the weights show to be the decimal one
 }
 
 func (r *reading) voter(row Row) Voter {
@@ -85,7 +85,7 @@ func (r *reading) voter(row Row) Voter {
 	}
 	r.checkIdentity(v)
 	if r.layout.Weight != 0 {
-		v.Weight = r.weight(v.Row, row.Cell(r.layout.Weight))
+		v.Weight = r.weight(row)
 	}
 	if isTotals(v, r.above) {
 		r.problems.add(v.Row, "delete the row; if it is a voter, give them an address or another name", "%q looks like a row of totals", v.Name)
@@ -142,7 +142,7 @@ func (r *reading) checkIdentity(v Voter) {
 		r.problems.add(v.Row, "fill it in, or delete the row", "it has no address and no name")
 	case v.Email == "" && !strings.ContainsFunc(v.Name, func(c rune) bool { return unicode.In(c, unicode.L, unicode.N, unicode.So) }):
 		r.problems.add(v.Row, "fill it in, or delete the row", "it has no address, and %q is no name", v.Name)
-	case roleOf(v.Label()) != "":
+	case roleOf(v.Label()) != "", v.Email == "" && r.layout.Header && fold(v.Name) == fold(r.sheet.Rows[0].Cell(r.layout.Name)):
 		r.problems.add(v.Row, "delete the row", "%q looks like a heading", v.Label())
 	case v.Email != "" && !isAddress(v.Email):
 		r.problems.add(v.Row, "write one address, such as ann@example.org, and nothing else", "%q is not an email address", v.Email)
@@ -190,27 +190,20 @@ func inDigits(text string) string {
 	return match[1] + decimals[:power]
 }
 
-// isDecimalMark goes by the other weights, and only then by the organiser's word.
-func (r *reading) isDecimalMark(mark string) bool {
-	if len(r.marks) > 0 {
-		return len(r.marks) == 1 && r.marks[mark]
-	}
-	return r.layout.HasDecimals
-}
-
-func (r *reading) weight(row int, text string) uint64 {
+func (r *reading) weight(from Row) uint64 {
+	row, text := from.Number, from.Cell(r.layout.Weight)
 	// Nearly all are plain digits, and the patterns below were two fifths of the time that a roll took to read.
 	if whole, err := strconv.ParseUint(text, 10, 64); err == nil && whole > 0 && whole <= MaxWeight/r.layout.Decimals.One() {
 		return whole * r.layout.Decimals.One()
 	}
-	text = inDigits(text)
+	text, known := r.layout.weightIn(from)
 	match := number.FindStringSubmatch(text)
 	switch {
 	case text == "":
 		r.problems.add(row, "give every voter a weight, or leave the column out", "the weight is missing")
 		return 0
-	case thousandsOrDecimals.MatchString(text) && !r.isDecimalMark(match[2]):
-		r.problems.add(row, "format the column with no thousands separator, or with four decimals", "the weight %q could be thousands or decimals", text)
+	case thousandsOrDecimals.MatchString(text) && Mark(match[2]) != cmp.Or(known, r.mark):
+		r.problems.add(row, "format the column with no thousands separator, or say which is the decimal mark, as with --decimal-mark point", "the weight %q could be thousands or decimals", text)
 		return 0
 	case scientific.MatchString(text):
 		r.problems.add(row, "format the column as whole numbers, and save it again", "the weight %q has lost digits, or is not a whole number", text)
@@ -218,8 +211,11 @@ func (r *reading) weight(row int, text string) uint64 {
 	case match == nil:
 		r.problems.add(row, "write it in digits alone, such as 1200 or 0.75", "the weight %q is not a plain number", text)
 		return 0
+	case match[2] != "" && known != "" && Mark(match[2]) != known:
+		r.problems.add(row, "write all the weights with one decimal mark", "the weight %q does not have the decimal mark %q", text, known)
+		return 0
 	}
-	weight, exact, err := r.layout.Decimals.Parse(notDigits.ReplaceAllString(match[1], "") + "." + cmp.Or(match[3], "0"))
+	weight, exact, err := unitsOf(match, r.layout.Decimals)
 	switch {
 	case err != nil || weight > MaxWeight:
 		r.problems.add(row, "divide all the weights by 10 or 100", "the weight %s is above the limit of %s", text, count.Format(uint64(MaxWeight), r.layout.Decimals))

@@ -2,6 +2,7 @@ package roll
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"io"
@@ -57,7 +58,16 @@ type Row struct {
 	Cells  []string
 
 	hidden bool
+	// numbers has the cells that a workbook holds as numbers, and not as text.
+	numbers columnSet
 }
+
+// A columnSet can hold the first 64 columns.
+type columnSet uint64
+
+func only(column int) columnSet { return 1 << uint(column-1) }
+
+func (s columnSet) has(column int) bool { return s&only(column) != 0 }
 
 // Cell takes a column's number from 1, and gives nothing for one that is not there.
 func (r Row) Cell(column int) string {
@@ -100,6 +110,7 @@ func (s *Sheet) add(number int, cells []string) {
 func (r *Row) Set(column int, text string) {
 	r.Cells = append(r.Cells, make([]string, max(0, column-len(r.Cells)))...)
 	r.Cells[column-1] = tidy(text)
+	r.numbers &^= only(column)
 }
 
 // DropEmptyBeyond shortens a row to so many cells, unless that would lose some text.
@@ -177,13 +188,17 @@ func Parse(data []byte) (*Sheet, error) {
 	s := &Sheet{Encoding: encoding, Separator: string(separator)}
 	kept := 0
 	fits := func() bool { return len(s.Rows) <= maxRows && kept <= maxCells }
+	var swallowed error
 	err = split(text, separator, func(number int, cells []string) bool {
+		if swallowed = s.checkQuotes(number, cells); swallowed != nil {
+			return false
+		}
 		before := len(s.Rows)
 		s.add(number, cells)
 		kept += (len(s.Rows) - before) * len(cells)
 		return fits()
 	})
-	if err != nil {
+	if err := cmp.Or(err, swallowed); err != nil {
 		return nil, err
 	}
 	if !fits() {

@@ -41,3 +41,6 @@ func (r Roll) Rounded(digits int) Roll {
 	}
 	return rounded
 }
+
+// Size returns how many the voters are, and what they weigh.
+func (r Roll) Size() client.Size { return client.Size{Voters: uint32(len(r)), Weight: r.Weight()} }

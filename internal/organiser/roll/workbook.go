@@ -184,7 +184,7 @@ func (w *workbook) addRow(row workbookRow) error {
 			row.Cells[i].Value = nil
 		}
 	}
-	cells, err := placeCells(row.Cells, w.shared, w.dates)
+	cells, numbers, err := placeCells(row.Cells, w.shared, w.dates)
 	if err != nil {
 		return err
 	}
@@ -199,6 +199,7 @@ func (w *workbook) addRow(row workbookRow) error {
 	before := len(w.sheet.Rows)
 	w.sheet.add(w.lastRow, cells)
 	if len(w.sheet.Rows) > before {
+		w.sheet.Rows[before].numbers = numbers
 		w.sheet.Rows[before].hidden = row.Hidden || (row.Height != nil && *row.Height == 0)
 	}
 	return nil
@@ -246,14 +247,24 @@ func eachElement[T any](archive *zip.Reader, name, element string, found func(T)
 // A tab is a sheet's name, and that of the part which has its cells.
 type tab struct{ name, part string }
 
-// findRival names a sheet that begins like a roll, or beyond which none was looked into.
+// findRival names a sheet that begins like a roll, repeats a heading of the first, or is a table of the same width; or
+// one beyond which none was looked into.
 func (w *workbook) findRival(archive *zip.Reader, others []tab) string {
+	const leastTable = 3 // rows
 	errEnough := errors.New("no more rows are needed")
+	headings := w.sheet.widestNearTop()
+	suggestsVoters := func(cell string) bool {
+		return len(cell) <= 4*longText && (namesVoters(cell) || isAddress(tidy(cell)) ||
+			slices.ContainsFunc(headings, func(heading string) bool { return strings.EqualFold(heading, tidy(cell)) }))
+	}
 	for i, other := range others {
-		rows, found := 0, i+2 == maxTabs
+		rows, asWide, found := 0, 0, i+2 == maxTabs
 		eachElement(archive, other.part, "row", func(row workbookRow) error { // a chart has none, and a damaged sheet no voters
-			cells, _ := placeCells(row.Cells, w.shared, w.dates)
-			found = found || slices.ContainsFunc(cells, func(cell string) bool { return len(cell) <= 4*longText && (namesVoters(cell) || isAddress(tidy(cell))) })
+			cells, _, _ := placeCells(row.Cells, w.shared, w.dates)
+			if len(filled(cells)) == len(headings) {
+				asWide++
+			}
+			found = found || asWide == leastTable || slices.ContainsFunc(cells, suggestsVoters)
 			if rows++; found || rows == nearTop {
 				return errEnough
 			}
@@ -264,6 +275,20 @@ func (w *workbook) findRival(archive *zip.Reader, others []tab) string {
 		}
 	}
 	return ""
+}
+
+// widestNearTop returns the filled cells of the first row that has the most, which are the headings if there are any.
+func (s *Sheet) widestNearTop() (widest []string) {
+	for _, row := range s.Rows[:min(len(s.Rows), nearTop)] {
+		if cells := filled(row.Cells); len(cells) > len(widest) {
+			widest = cells
+		}
+	}
+	return widest
+}
+
+func filled(cells []string) []string {
+	return slices.DeleteFunc(slices.Clone(cells), func(cell string) bool { return !isFilled(cell) })
 }
 
 // visibleTabs returns at least one.
@@ -321,30 +346,45 @@ func columnOf(letters string) (column int) {
 }
 
 // placeCells puts each cell in its column, since a workbook leaves out empty ones.
-func placeCells(stored []workbookCell, shared []string, dates dates) (cells []string, err error) {
+func placeCells(stored []workbookCell, shared []string, dates dates) (cells []string, numbers columnSet, err error) {
 	for _, cell := range stored {
 		column := columnOf(strings.TrimRight(cell.Place, "0123456789"))
-		text := cell.value()
+		text, isNumber := cell.value(), false
 		switch cell.Type {
 		case "", "n":
 			style, _ := strconv.Atoi(cell.Style)                       // with none it has the first
 			if dates.cut && style >= len(dates.styles) && text != "" { // it may be a date
-				return nil, errWorkbook
+				return nil, 0, errWorkbook
 			}
-			text = dates.show(text, style)
+			text, isNumber = asTyped(dates.show(text, style)), true
 		case "inlineStr":
 			text = cell.Inline.String()
 		case "s":
 			index, err := strconv.Atoi(text)
 			if err != nil || index < 0 || index >= len(shared) {
-				return nil, errWorkbook
+				return nil, 0, errWorkbook
 			}
 			text = shared[index]
 		}
 		if column <= maxColumns && len(cells) < maxColumns {
 			cells = append(cells, make([]string, max(0, column-1-len(cells)))...)
 			cells = append(cells, text)
+			if isNumber {
+				numbers |= only(len(cells))
+			}
 		}
 	}
-	return cells, nil
+	return cells, numbers, nil
+}
+
+var storedFraction = regexp.MustCompile(`^-?\d+(\.\d+|(\.\d+)?[eE]-\d\d?)$`)
+
+// asTyped gives a stored number the 15 digits that a spreadsheet shows. A typed 0.07 is stored as 7.0000000000000007E-2.
+func asTyped(stored string) string {
+	if !storedFraction.MatchString(stored) {
+		return stored
+	}
+	value, _ := strconv.ParseFloat(stored, 64) // one out of range is infinite, and so no weight
+	value, _ = strconv.ParseFloat(strconv.FormatFloat(value, 'g', 15, 64), 64)
+	return strconv.FormatFloat(value, 'f', -1, 64)
 }

@@ -108,7 +108,7 @@ export function editing(object, prefix, changed = () => {}) {
     number: (key, label, hint, placeholder) => field(label, h("input", bind(key, whole, { type: "number", min: "0", value: object[key], placeholder, onchange: emptyIfUnread })), hint),
     numbers: (key, label, hint) => field(label, h("input", bind(key, wholes, { value: object[key]?.join(" "), onchange: emptyIfUnread })), hint),
     prose: (key, label, hint, rows = 2) => field(label, h("textarea", bind(key, typed, { rows }), object[key]), hint),
-    lines: (key, label, hint) => field(label, h("textarea", bind(key, lineByLine, { rows: 4 }), object[key]?.join("\n")), hint),
+    lines: (key, label, hint) => field(label, h("textarea", bind(key, lineByLine, { rows: 4 }), object[key]?.map((line) => line.text ?? line).join("\n")), hint),
     tick: (key, label, hint) => h("label.tick",
       h("input", bind(key, ({ checked }) => checked, { type: "checkbox", checked: Boolean(object[key]) })), h("span", label, hint && h("small", ` ${hint}`))),
     /** Choices are [value, name]. */
@@ -187,6 +187,29 @@ export function live(draw, everyMs = refreshMs) {
 export function localInput(time) {
   const date = new Date(time);
   return new Date(date - date.getTimezoneOffset() * 60_000).toISOString().slice(0, 16);
+}
+
+/** Undoes localInput, and refuses a time that the clocks skip or show twice. @param {string} typed */
+export function readLocal(typed) {
+  const date = new Date(typed);
+  if (Number.isNaN(date.getTime())) return date;
+  const shown = typed.replace("T", " ");
+  if (!typed.endsWith(date.toTimeString().slice(0, 5))) throw new Problem(`There is no ${shown} in ${zone}, since the clocks go forward then. Choose another time.`);
+  if ([30, 60, 120].some((minutes) => localInput(date.getTime() + minutes * 60_000) === typed)) {
+    throw new Problem(`${shown} comes twice in ${zone}, since the clocks go back then. Choose another time.`);
+  }
+  return date;
+}
+
+/** Is readLocal for a draft, which gets no time in place of one that is refused. @param {string} typed */
+export function instantOf(typed) {
+  try {
+    say();
+    return readLocal(typed).toJSON() ?? "";
+  } catch (error) {
+    report(error);
+    return "";
+  }
 }
 
 export function go(path) {

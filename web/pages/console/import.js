@@ -39,11 +39,11 @@ export async function importTab(context) {
   if (!first) return chooser(context);
   reading.mended ??= {};
   reading.left_out ??= [];
-  reading.regroup ??= {};
+  reading.merges ??= {};
   const [sample, outcome] = [h("div"), h("div.stack", { id: "import" })];
   const draw = (found) => {
     const focus = document.activeElement?.id;
-    rounding.hidden = decimals.hidden = !reading.layout.weight;
+    rounding.hidden = decimals.hidden = mark.hidden = !reading.layout.weight;
     fill(moreGroups, (reading.layout.group > 0 || reading.layout.more_groups?.length > 0) && furtherBreakdowns(reading.layout, columns, apply));
     fill(sample, sampleTable(found.top, reading));
     const isReady = !found.faults && !found.doubts && (found.distinctive === 0 || plan.votes_may_show);
@@ -69,6 +69,7 @@ export async function importTab(context) {
   const [layout, edit] = [editing(reading.layout, "column", chosen), editing(reading, "reading", apply)];
   const rounding = edit.choice("round_weights", "Round the weights", [[0, "No"], [2, "To two digits"], [1, "To one digit"]], "Makes voters harder to tell apart.");
   const decimals = edit.choice("weight_decimals", "Decimals in weights", [[undefined, "As written, up to 2"], ...[0, 1, 2, 3, 4, 5, 6].map((places) => [places, String(places)])], "With more, weights tell voters apart.");
+  const mark = edit.choice("decimal_mark", "Decimal mark", [[undefined, "As the weights show"], ["point", "A point: 1,200 is 1200"], ["comma", "A comma: 1.200 is 1200"]]);
   const moreGroups = h("div.fields");
   draw(first);
   return [
@@ -83,6 +84,7 @@ export async function importTab(context) {
       sample,
       h("div.fields",
         layout.tick("header", "The first row has headings"),
+        mark,
         decimals,
         rounding),
     ),
@@ -130,7 +132,7 @@ function findings(found, reading, apply) {
     found.doubts && doubtsCard(found.doubts, reading, apply),
     decisions.some((key) => reading[key]) && h("div.actions", button("undecide", ".slight", "Undo my decisions about this file", undecide)),
     found.warnings?.map((warning) => notice("warn", "Check this before you launch", warning)),
-    found.groups && groupsCard(found.groups.slice(0, shownRows), reading, apply),
+    found.groups && groupsCard(found.groups.slice(0, shownRows), found.breakdowns, reading, apply),
     leftOut.length > 0 && leftOutCard(leftOut, reading, apply),
   ];
 }
@@ -176,23 +178,25 @@ function weightsCard(distinctive, plan, save) {
   );
 }
 
-function groupsCard(groups, reading, apply) {
+function groupsCard(groups, breakdowns, reading, apply) {
+  const columns = [reading.layout.group, ...(reading.layout.more_groups ?? [])].filter(Boolean);
   const label = (name) => name || "No group";
   const mover = ({ name: from, breakdown: own }) => {
     const others = groups.filter(({ name, breakdown }) => name && name !== from && breakdown === own);
     const onchange = ({ target }) => {
-      for (const [earlier, to] of [...Object.entries(reading.regroup), [from, from]]) {
-        if (to === from) reading.regroup[earlier] = target.value;
+      const merges = (reading.merges[columns[breakdowns?.indexOf(own) ?? 0]] ??= {});
+      for (const [earlier, to] of [...Object.entries(merges), [from, from]]) {
+        if (to === from) merges[earlier] = target.value;
       }
       apply();
     };
     return others.length > 0 && h("select", { "aria-label": `Merge ${label(from)} into`, onchange }, h("option", "Merge into…"), others.map(({ name }) => h("option", { value: name }, name)));
   };
   const undo = () => {
-    reading.regroup = {};
+    [reading.merges, reading.regroup] = [{}, {}];
     return apply();
   };
-  return card("Groups", Object.keys(reading.regroup).length > 0 && button("unmerge", ".slight", "Undo the merges", undo), table("Groups", [
+  return card("Groups", Object.keys({ ...reading.merges, ...reading.regroup }).length > 0 && button("unmerge", ".slight", "Undo the merges", undo), table("Groups", [
     ["Group", ({ name, breakdown }) => quoted(groupLabel(breakdown, label(name)))],
     ["Voters", ({ voters }) => number(voters), ".end"],
     [h("span.unseen", "Merge"), mover, ".end"],

@@ -28,7 +28,7 @@ export async function launchTab({ home, poll, path }) {
       warnings?.map((warning) => notice("warn", "Check this before you launch", warning)),
       card("Ready to launch", null,
         facts(
-          ["Questions", number(poll.plan.questions.length)],
+          ...review.terms.map(({ name, text }) => [name, quoted(text)]),
           ["Voters", `${number(voters)}, and room to add ${number(spare)}`],
           ["Results by group", groups ? quoted(groups.join(", ")) : "No"],
           opens_ms > 0 && ["Opens", date(opens_ms)],

@@ -4,6 +4,7 @@ import { fill, h, quoted } from "../common/dom.js";
 import { count } from "../explorer/format.js";
 import { Problem } from "./api.js";
 import { button, editing, field } from "./controls.js";
+import { Retyping } from "./retyped.js";
 
 /** @typedef {{text: string, description?: string, link?: string, cost?: number, category?: string}} Option */
 /** @typedef {{min?: number, max?: number, max_cost?: number}} Limits */
@@ -43,9 +44,9 @@ class OptionEditor {
   #changed;
   /** @type {Option[]} */
   #options = [];
-  /** Options and limits that have gone keep what they had, since a line may be cut only to be pasted elsewhere. @type {Map<string, Option>} */
-  #known = new Map();
-  /** @type {Map<string, Limits>} */
+  #retyping = new Retyping();
+  #strayFields = h("div.stack");
+  /** Limits that have gone are kept, since a line may be cut only to be pasted elsewhere. @type {Map<string, Limits>} */
   #limits;
   #detailFields = h("div.stack");
   #limitFields = h("div.stack");
@@ -72,7 +73,9 @@ class OptionEditor {
       drawDetails();
       this.#changed();
     };
-    const texts = h("textarea", { id: `${this.#id}-options`, rows: 4, oninput: () => replace(this.#retyped(texts.value)) }, lines());
+    /** @type {() => void} */
+    const retype = () => replace(this.#retyped(texts.value, retype));
+    const texts = h("textarea", { id: `${this.#id}-options`, rows: 4, oninput: retype }, lines());
     const table = h("textarea", { id: `${this.#id}-table`, rows: 2 });
     const takeTable = () => {
       replace(optionsIn(table.value));
@@ -84,15 +87,25 @@ class OptionEditor {
       h("div.actions", button(`${this.#id}-take-table`, "", "Replace the options with these", takeTable)),
       this.#detailFields,
     ));
-    return [field("Options", texts, "One on each line."), more, this.#limitFields];
+    return [field("Options", texts, "One on each line."), this.#strayFields, more, this.#limitFields];
   }
 
-  /** A line keeps its details if it is moved, or edited in its place. @param {string} typed */
-  #retyped(typed) {
-    const texts = typed.split("\n").map((line) => line.trim()).filter(Boolean);
-    const isInPlace = texts.length === this.#options.length && texts.filter((text, i) => text !== this.#options[i].text).length <= 1;
-    if (!isInPlace) for (const option of this.#options) this.#known.set(option.text, option);
-    return texts.map((text, i) => ({ ...(isInPlace ? this.#options[i] : this.#known.get(text)), text }));
+  /**
+   * Returns the options that are typed, and asks whose the details are of each name that has gone.
+   * @param {string} typed
+   * @param {() => void} answered
+   */
+  #retyped(typed, answered) {
+    const { options, strays, free } = this.#retyping.match(this.#options, typed.split("\n").map((line) => line.trim()).filter(Boolean));
+    fill(this.#strayFields, strays.map(([option, name], i) => {
+      const answer = { owner: options.includes(option) ? option.text : "" };
+      const edit = editing(answer, `${this.#id}-stray${i}`, () => {
+        this.#retyping.given.set(option, answer.owner);
+        answered();
+      });
+      return edit.choice("owner", ["The details of “", quoted(name), "” go to"], [["", "Nobody"], ...free.map((line) => [line, line])], undefined);
+    }));
+    return options;
   }
 
   /** @param {Option[]} options */

@@ -3,7 +3,7 @@
 import { h } from "../common/dom.js";
 import { date } from "../explorer/format.js";
 import { api, Problem } from "./api.js";
-import { button, closeDialog, confirm, dialog, editing, form, localInput, zone } from "./controls.js";
+import { button, closeDialog, confirm, dialog, editing, form, instantOf, localInput, readLocal, zone } from "./controls.js";
 
 /**
  * What these pages read of a poll's status.
@@ -47,7 +47,7 @@ function timeFields(plan, key, label, choices, changed) {
   const typed = { choice: isChoice ? plan[key] : "date", date: localInput((!isChoice && Date.parse(plan[key])) || Date.now() + dayMs) };
   const edit = editing(typed, key, () => {
     day.hidden = typed.choice !== "date";
-    plan[key] = day.hidden ? typed.choice : (new Date(typed.date).toJSON() ?? "no date");
+    plan[key] = day.hidden ? typed.choice : instantOf(typed.date) || "no date";
     changed();
   });
   const day = edit.text("date", "Date and time", `In your time zone, ${zone}.`, { type: "datetime-local" });
@@ -79,7 +79,7 @@ function extensionDialog({ closes_ms, latest_close_ms }, path) {
   if (latest_close_ms <= closes_ms) throw new Problem("This poll cannot stay open any longer. That limit was fixed at its launch.");
   const when = { at: localInput(Math.min(closes_ms + dayMs, latest_close_ms)) };
   const extend = async () => {
-    const closes = new Date(when.at).getTime();
+    const closes = readLocal(when.at).getTime();
     await api("POST", `${path}/extend`, closes);
     closeDialog();
     return `It now closes ${date(closes)}. Reminders that are still to come have moved with it.`;

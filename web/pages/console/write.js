@@ -3,7 +3,7 @@
 import { fill, h } from "../common/dom.js";
 import { card } from "../explorer/parts.js";
 import { saveOver } from "./api.js";
-import { button, editing, localInput, zone } from "./controls.js";
+import { button, editing, instantOf, localInput, zone } from "./controls.js";
 import { fitNotice } from "./fit.js";
 import { optionFields } from "./options.js";
 import { saveSoon } from "./saving.js";
@@ -14,8 +14,11 @@ const funds = (edit) => edit.number("funds", "Funds to award", "They go to the b
 const optional = (edit) => edit.tick("optional", "Offer “no answer”");
 const ties = (edit) => edit.tick("ties", "Allow ties, and options left unranked");
 
-/** Where a question keeps its options while it is a motion. JSON leaves it out. */
-const setAside = Symbol("options");
+/** Where a question keeps what was written for its earlier kinds, which this one may lack. JSON leaves it out. */
+const setAside = Symbol("earlier kinds");
+
+/** The settings that mean the same in several kinds, and those kinds. */
+const sharedBy = { seats: ["pick", "stv", "ranking", "borda"], funds: ["pick", "budget", "borda"], ties: ["ranking", "borda"], optional: ["pick", "scale", "number"] };
 
 // Each kind has a name, what a question of it begins with, and its fields, given the maker of those for options.
 const kinds = {
@@ -28,7 +31,7 @@ const kinds = {
     h("div.fields", seats(edit, "With no seats or funds, nobody is named a winner."), funds(edit)),
     edit.tick("optional", "Let voters abstain"),
   ]],
-  motion: ["For, against or abstain", { options: undefined }, (edit) =>
+  motion: ["For, against or abstain", {}, (edit) =>
     edit.text("majority", "Majority needed", "Such as 2/3 or 75%, of the votes for and against.", { placeholder: "Over half" })],
   stv: ["Rank, with transfers (STV)", {}, (edit, options) => [
     options(),
@@ -62,12 +65,31 @@ const kinds = {
   ]],
 };
 
+/**
+ * Returns a question whose kind has just been changed, with all that the new kind can use.
+ * @param {Record<string | symbol, any>} question
+ * @param {string} was its kind before
+ */
+function withNewKind({ [setAside]: earlier, ...question }, was) {
+  const { text, description, kind } = question;
+  const aside = { ...earlier, [was]: question };
+  // The kinds that have only lines of text give each option its details back.
+  if (was !== "motion") aside.options = question.options?.map((option) => aside.options?.find((had) => had.text === option) ?? option);
+  const options = kind === "scale" || kind === "number" ? aside.options?.map((option) => option.text ?? option) : aside.options;
+  const changed = { ...kinds[kind][1], ...aside[kind], text, description, kind, options: kind === "motion" ? undefined : options, [setAside]: aside };
+  for (const [key, sharers] of Object.entries(sharedBy)) {
+    if (sharers.includes(was)) aside[key] = question[key];
+    if (sharers.includes(kind)) changed[key] = aside[key];
+  }
+  return changed;
+}
+
 function questionCard(questions, i, changed, redraw) {
   const question = questions[i];
+  const kindDrawn = question.kind;
   const edit = editing(question, `q${i}`, (key) => {
     if (key !== "kind") return changed();
-    const { text, description, kind, options = question[setAside] } = question;
-    questions[i] = { text, description, kind, options, [setAside]: options, ...kinds[kind][1] };
+    questions[i] = withNewKind(question, kindDrawn);
     redraw(`q${i}-kind`);
   });
   const name = `question ${i + 1}`;
@@ -98,7 +120,7 @@ function closingFields(plan, changed) {
   const form = { after: isLength ? plan.closes : "date", date: localInput((!isLength && Date.parse(plan.closes)) || Date.now() + weekMs) };
   const edit = editing(form, "closes", () => {
     day.hidden = form.after !== "date";
-    plan.closes = day.hidden ? form.after : (new Date(form.date).toJSON() ?? "");
+    plan.closes = day.hidden ? form.after : instantOf(form.date);
     changed();
   });
   const day = edit.text("date", "Date and time", `In your time zone, ${zone}.`, { type: "datetime-local" });

@@ -1,0 +1,59 @@
+package roll
+
+import "slices"
+
+// Columns is how a roll's first file was read, so that later files can be read alike. It goes by headings, since columns move.
+type Columns struct {
+	Email  string   `json:"email,omitempty"`
+	Name   string   `json:"name,omitempty"`
+	Weight string   `json:"weight,omitempty"`
+	Groups []string `json:"groups,omitempty"`
+	Unread []string `json:"unread,omitempty"`
+	// RoundWeights is a number of significant digits, or 0.
+	RoundWeights uint8 `json:"round_weights,omitempty"`
+}
+
+// Columns has no headings if the sheet has none.
+func (s *Sheet) Columns(layout Layout) Columns {
+	if !layout.Header {
+		return Columns{}
+	}
+	top := s.Rows[0]
+	c := Columns{Email: top.Cell(layout.Email), Name: top.Cell(layout.Name), Weight: top.Cell(layout.Weight)}
+	for _, column := range layout.Groups() {
+		c.Groups = append(c.Groups, top.Cell(column))
+	}
+	for i, heading := range top.Cells {
+		if heading != "" && !layout.Uses(i+1) {
+			c.Unread = append(c.Unread, heading)
+		}
+	}
+	return c
+}
+
+// Like fills in what a choice leaves open, so that each heading which the first file had is put to the same use, or to none.
+func (s *Sheet) Like(first Columns, choice Choice) Choice {
+	if len(s.Rows) == 0 || choice.NoHeader {
+		return choice
+	}
+	lacks := func(heading string) bool {
+		return !slices.ContainsFunc(s.Rows[0].Cells, func(cell string) bool { return isHeading(heading, cell) })
+	}
+	if choice.Group == "" && len(first.Groups) > 0 && !slices.ContainsFunc(first.Groups, lacks) {
+		choice.Group, choice.MoreGroups = first.Groups[0], first.Groups[1:]
+	}
+	fill := func(chosen *string, role, heading string) {
+		switch {
+		case *chosen != "":
+		case !lacks(heading):
+			*chosen = heading
+		case slices.ContainsFunc(first.Unread, func(unread string) bool { return roleOf(unread) == role }):
+			*chosen = None
+		}
+	}
+	fill(&choice.Email, "email", first.Email)
+	fill(&choice.Name, "name", first.Name)
+	fill(&choice.Weight, "weight", first.Weight)
+	fill(&choice.Group, "group", "")
+	return choice
+}
