@@ -11,7 +11,7 @@ import (
 )
 
 type quoteView struct {
-	Terms  []plan.Term `json:"terms"`
+	Terms  []plan.Term `json:"-"`
 	Fee    uint64      `json:"fee"`
 	Charge uint64      `json:"charge"`
 	Total  uint64      `json:"total"`

@@ -126,6 +126,7 @@ func newRoot() *cobra.Command {
 	addSection(root, "Audit:", auditCommand(), exportCommand(), checkpointCommand())
 	addSection(root, "Keys and money:", genesisCommand(), keyCommand(), balanceCommand(), transferCommand())
 	addSection(root, "Run a network:", foundCommand(), amendCommand(), handoverCommand(), withResetTools(ledgerCommand()), boxCommand(), withOperatorTools(operatorCommand()), gatewayCommand(), doctorCommand())
+	readInBaseTen(root)
 	return root
 }
 

@@ -176,3 +176,42 @@ func TestARollReadsAlikeHoweverItIsTyped(t *testing.T) {
 		t.Error("a latecomer's spelling finds no group")
 	}
 }
+
+func TestNobodyIsDroppedOrMadeUpInSilence(t *testing.T) {
+	for file, want := range map[string]string{
+		"email\tstreet\na@x.org\t\"\nb@x.org\tHigh St\nc@x.org\t\"\n":                    "runs on to the next quote",
+		"name,street,town\nAnn,\",York\nBo,\",Hull\n":                                    "runs on to the next quote",
+		"name,email\nAnn,a@x.org\n#SAKNAS,\n":                                            "has the error",
+		"name,email,weight\nAnn,a@x.org,2\nBo,b@x.org,3\nIs-gyfanswm,,5\nCy,c@x.org,4\n": `"Is-gyfanswm", with weight 5, may be`,
+		"name,weight\nNorth,5\nAnn,2\nBo,3\nSouth,11\nCy,4\nDi,7\n":                      `"North", with weight 5, may be`,
+		twoSheets("Member", "Member"):                                                    `the sheet "Two"`,
+		"name,address\nAnn,\"1 High St\nYork, UK\"\n":                                    "<nil> []",
+		"name,weight\nAnn,1\nBo,1\nCy,2\nDi,1\nEd,1\nFay,1\n":                            "<nil> []",
+	} {
+		var doubts []roll.Problem
+		sheet, err := roll.Parse([]byte(file))
+		if err == nil {
+			layout, unclear := sheet.Layout(roll.Choice{})
+			if unclear != nil {
+				layout.Name = 1
+			}
+			var voters roll.Roll
+			voters, err = sheet.Read(layout)
+			doubts = sheet.Doubts(layout, voters, roll.Decisions{})
+		}
+		if got := fmt.Sprintln(err, doubts); !strings.Contains(got, want) {
+			t.Errorf("%.80q gives %s, want %s", file, got, want)
+		}
+	}
+}
+
+func TestAWorkbooksNumbersAreReadAsTyped(t *testing.T) {
+	sheet, err := roll.Parse(workbookOf("<s/>", "<w><row>"+cells("Ann", "7.0000000000000007E-2", "1.1000000000000001")+"</row><row>"+cells("Bo", "1.125", "2")+"</row></w>"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	got, err := sheet.Read(roll.Layout{Name: 1, Weight: 2, Group: 3, Decimals: 3})
+	if want := (roll.Roll{{Row: 1, Name: "Ann", Weight: 70, Group: "1.1"}, {Row: 2, Name: "Bo", Weight: 1125, Group: "2"}}); !slices.Equal(got, want) {
+		t.Errorf("got %v, %v", got, err)
+	}
+}

@@ -62,7 +62,7 @@ function chairsControls(poll) {
 async function offer(roll, id, opened) {
   const [review, { polls, current }] = await Promise.all([get(`polls/${id}/review`, undefined), readMeeting(roll.id)]);
   const motion = polls.find((poll) => poll.id === id);
-  const { questions: [{ kind, majority }], quorum, unweighted } = motion?.plan ?? {};
+  const { unweighted } = motion?.plan ?? {};
   const open = async () => {
     await launch(`polls/${id}`, review);
     opened?.();
@@ -74,9 +74,8 @@ async function offer(roll, id, opened) {
     isUnderWay(current) && notice("warn", "Another motion is still open", "Members will see both, and the room only this one."),
     review.distinctive > 0 && notice("warn", "Votes may show", `The totals may show how ${count(review.distinctive, "member")} voted.`),
     facts(
-      kind === "motion" && ["To carry", majorities.find(([value]) => value === majority)?.[1] ?? majority],
+      ...review.terms.filter((/** @type {{text: string}} */ { text }) => text !== motion?.title).map((/** @type {{name: string, text: string}} */ { name, text }) => [name, text]),
       ["Members", `${number(review.voters)}${unweighted ? ", with one vote each" : ""}`],
-      quorum && ["Quorum", quorum],
       ["A result needs", count(review.min_ballots, "vote")],
       ["Price", count(review.price, "coin")])));
 }
