@@ -187,7 +187,7 @@ func (r *rollSource) layout(sheet *roll.Sheet) (roll.Layout, error) {
 
 func (r *rollSource) doubts(sheet *roll.Sheet, layout roll.Layout, voters roll.Roll) roll.Problems {
 	decided := r.Decisions
-	decided.WeightChosen = r.WeightColumn != ""
+	decided.WeightChosen = r.WeightColumn != "" || r.first.LeftUnread(sheet.Columns(layout).Unread)
 	doubts := sheet.Doubts(layout, voters, decided)
 	for i, doubt := range doubts {
 		doubts[i].Fix = settling[doubt.Doubt]

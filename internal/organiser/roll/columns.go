@@ -57,3 +57,8 @@ func (s *Sheet) Like(first Columns, choice Choice) Choice {
 	fill(&choice.Group, "group", "")
 	return choice
 }
+
+// LeftUnread reports whether there are some headings, and the first file had each without reading it.
+func (c Columns) LeftUnread(headings []string) bool {
+	return len(headings) > 0 && !slices.ContainsFunc(headings, func(heading string) bool { return !slices.Contains(c.Unread, heading) })
+}

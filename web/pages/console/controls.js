@@ -194,8 +194,8 @@ export function readLocal(typed) {
   const date = new Date(typed);
   if (Number.isNaN(date.getTime())) return date;
   const shown = typed.replace("T", " ");
-  if (!typed.endsWith(date.toTimeString().slice(0, 5))) throw new Problem(`There is no ${shown} in ${zone}, since the clocks go forward then. Choose another time.`);
-  if ([30, 60, 120].some((minutes) => localInput(date.getTime() + minutes * 60_000) === typed)) {
+  if (!typed.includes(`T${date.toTimeString().slice(0, 5)}`)) throw new Problem(`There is no ${shown} in ${zone}, since the clocks go forward then. Choose another time.`);
+  if ([30, 60, 120].some((minutes) => typed.startsWith(localInput(date.getTime() + minutes * 60_000)))) {
     throw new Problem(`${shown} comes twice in ${zone}, since the clocks go back then. Choose another time.`);
   }
   return date;
