@@ -34,7 +34,9 @@ type CastResponse struct {
 	// The last answer to a stub: send the ballot here now.
 	Room bool `protobuf:"varint,100,opt,name=room,proto3" json:"room,omitempty"`
 	// The last answer to a stub: send it again after so many milliseconds.
-	PauseMs       uint32 `protobuf:"varint,101,opt,name=pause_ms,json=pauseMs,proto3" json:"pause_ms,omitempty"`
+	PauseMs uint32 `protobuf:"varint,101,opt,name=pause_ms,json=pauseMs,proto3" json:"pause_ms,omitempty"`
+	// With a sign of life, room or a pause: this gateway cannot reach the ledger, so try the others too.
+	OutOfTouch    bool `protobuf:"varint,102,opt,name=out_of_touch,json=outOfTouch,proto3" json:"out_of_touch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -109,6 +111,13 @@ func (x *CastResponse) GetPauseMs() uint32 {
 		return x.PauseMs
 	}
 	return 0
+}
+
+func (x *CastResponse) GetOutOfTouch() bool {
+	if x != nil {
+		return x.OutOfTouch
+	}
+	return false
 }
 
 type GetBallotsRequest struct {
@@ -311,7 +320,9 @@ type GetAgendaRequest struct {
 	// A standing roll, or a poll that has its own.
 	Roll uint64 `protobuf:"varint,1,opt,name=roll,proto3" json:"roll,omitempty"`
 	// The digest of the last answer. While the list has it, the answer waits, for up to 10 s.
-	UnlessDigest  []byte `protobuf:"bytes,2,opt,name=unless_digest,json=unlessDigest,proto3" json:"unless_digest,omitempty"`
+	UnlessDigest []byte `protobuf:"bytes,2,opt,name=unless_digest,json=unlessDigest,proto3" json:"unless_digest,omitempty"`
+	// A gateway that hears no news then gives what it remembers, and does not refuse.
+	OrOld         bool `protobuf:"varint,3,opt,name=or_old,json=orOld,proto3" json:"or_old,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -360,11 +371,22 @@ func (x *GetAgendaRequest) GetUnlessDigest() []byte {
 	return nil
 }
 
+func (x *GetAgendaRequest) GetOrOld() bool {
+	if x != nil {
+		return x.OrOld
+	}
+	return false
+}
+
 type GetAgendaResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Newest first: all that have yet to end, and for a standing roll the last few whose end the gateway saw.
-	Items         []*GetAgendaResponse_Item `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
-	Digest        []byte                    `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	Items  []*GetAgendaResponse_Item `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
+	Digest []byte                    `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	// The list may lack an open poll, so the only one on it need not be the one that a voter means.
+	Old bool `protobuf:"varint,3,opt,name=old,proto3" json:"old,omitempty"`
+	// The ledger's time, as the gateway reckons it. It is set if the list is old.
+	TimeMs        int64 `protobuf:"varint,4,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -411,6 +433,20 @@ func (x *GetAgendaResponse) GetDigest() []byte {
 		return x.Digest
 	}
 	return nil
+}
+
+func (x *GetAgendaResponse) GetOld() bool {
+	if x != nil {
+		return x.Old
+	}
+	return false
+}
+
+func (x *GetAgendaResponse) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
 }
 
 type GetAgendaResponse_Item struct {
@@ -494,14 +530,16 @@ var File_quorumglass_v1_ballots_proto protoreflect.FileDescriptor
 
 const file_quorumglass_v1_ballots_proto_rawDesc = "" +
 	"\n" +
-	"\x1cquorumglass/v1/ballots.proto\x12\x0equorumglass.v1\x1a\x1cquorumglass/v1/records.proto\x1a\x1cquorumglass/v1/refusal.proto\x1a\x19quorumglass/v1/rows.proto\"\xd0\x01\n" +
+	"\x1cquorumglass/v1/ballots.proto\x12\x0equorumglass.v1\x1a\x1cquorumglass/v1/records.proto\x1a\x1cquorumglass/v1/refusal.proto\x1a\x19quorumglass/v1/rows.proto\"\xf2\x01\n" +
 	"\fCastResponse\x121\n" +
 	"\areceipt\x18\x01 \x01(\v2\x17.quorumglass.v1.ReceiptR\areceipt\x121\n" +
 	"\arefusal\x18\x02 \x01(\v2\x17.quorumglass.v1.RefusalR\arefusal\x12\x17\n" +
 	"\ain_line\x18\x03 \x01(\bR\x06inLine\x12\x12\n" +
 	"\x04late\x18\x04 \x01(\bR\x04late\x12\x12\n" +
 	"\x04room\x18d \x01(\bR\x04room\x12\x19\n" +
-	"\bpause_ms\x18e \x01(\rR\apauseMs\"d\n" +
+	"\bpause_ms\x18e \x01(\rR\apauseMs\x12 \n" +
+	"\fout_of_touch\x18f \x01(\bR\n" +
+	"outOfTouch\"d\n" +
 	"\x11GetBallotsRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x14\n" +
 	"\x05batch\x18\x02 \x01(\rR\x05batch\x12'\n" +
@@ -511,13 +549,16 @@ const file_quorumglass_v1_ballots_proto_rawDesc = "" +
 	"\x11GetGenesisRequest\x12\x14\n" +
 	"\x05brief\x18\x01 \x01(\bR\x05brief\".\n" +
 	"\x12GetGenesisResponse\x12\x18\n" +
-	"\agenesis\x18\x01 \x01(\tR\agenesis\"K\n" +
+	"\agenesis\x18\x01 \x01(\tR\agenesis\"b\n" +
 	"\x10GetAgendaRequest\x12\x12\n" +
 	"\x04roll\x18\x01 \x01(\x04R\x04roll\x12#\n" +
-	"\runless_digest\x18\x02 \x01(\fR\funlessDigest\"\xfd\x01\n" +
+	"\runless_digest\x18\x02 \x01(\fR\funlessDigest\x12\x15\n" +
+	"\x06or_old\x18\x03 \x01(\bR\x05orOld\"\xa8\x02\n" +
 	"\x11GetAgendaResponse\x12<\n" +
 	"\x05items\x18\x01 \x03(\v2&.quorumglass.v1.GetAgendaResponse.ItemR\x05items\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\fR\x06digest\x1a\x91\x01\n" +
+	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x10\n" +
+	"\x03old\x18\x03 \x01(\bR\x03old\x12\x17\n" +
+	"\atime_ms\x18\x04 \x01(\x03R\x06timeMs\x1a\x91\x01\n" +
 	"\x04Item\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\x05stage\x18\x02 \x01(\x0e2\x15.quorumglass.v1.StageR\x05stage\x12\x14\n" +

@@ -635,7 +635,9 @@ func (x *Horizon) GetLeaf() uint64 {
 type GetSettingsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If set, 16 random bytes, which the answer's signatures then cover.
-	Challenge     []byte `protobuf:"bytes,1,opt,name=challenge,proto3" json:"challenge,omitempty"`
+	Challenge []byte `protobuf:"bytes,1,opt,name=challenge,proto3" json:"challenge,omitempty"`
+	// A gateway then gives the latest that it has read, and asks no replica.
+	OrOld         bool `protobuf:"varint,10,opt,name=or_old,json=orOld,proto3" json:"or_old,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -677,13 +679,22 @@ func (x *GetSettingsRequest) GetChallenge() []byte {
 	return nil
 }
 
+func (x *GetSettingsRequest) GetOrOld() bool {
+	if x != nil {
+		return x.OrOld
+	}
+	return false
+}
+
 type GetSettingsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The last amendment or era. It is unset while the settings are those of the genesis.
 	Proof *LogProof `protobuf:"bytes,1,opt,name=proof,proto3" json:"proof,omitempty"`
 	// Replicas' word that these settings were in force when the challenge came, as in
 	// docs/formats.md. A replica gives its own. A gateway gives Q, or none.
-	Signatures    []*Refusal_Signature `protobuf:"bytes,2,rep,name=signatures,proto3" json:"signatures,omitempty"`
+	Signatures []*Refusal_Signature `protobuf:"bytes,2,rep,name=signatures,proto3" json:"signatures,omitempty"`
+	// The gateway hears no news, so another may know of later settings.
+	Old           bool `protobuf:"varint,10,opt,name=old,proto3" json:"old,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -730,6 +741,13 @@ func (x *GetSettingsResponse) GetSignatures() []*Refusal_Signature {
 		return x.Signatures
 	}
 	return nil
+}
+
+func (x *GetSettingsResponse) GetOld() bool {
+	if x != nil {
+		return x.Old
+	}
+	return false
 }
 
 type GetQuoteRequest struct {
@@ -1274,7 +1292,10 @@ type GetJobResponse struct {
 	// With the proof: what gateways have logged of the ballots that they left in line.
 	Notes *LogProof `protobuf:"bytes,9,opt,name=notes,proto3" json:"notes,omitempty"`
 	// Who has been entrusted with the ballots. There are none until a member leaves.
-	Keepers       []*Keeper `protobuf:"bytes,40,rep,name=keepers,proto3" json:"keepers,omitempty"`
+	Keepers []*Keeper `protobuf:"bytes,40,rep,name=keepers,proto3" json:"keepers,omitempty"`
+	// With a gateway's own copy of an open poll: the latest settings that it has read, if those are
+	// later than the request. They say where ballots go now.
+	Settings      *LogProof `protobuf:"bytes,120,opt,name=settings,proto3" json:"settings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1354,6 +1375,13 @@ func (x *GetJobResponse) GetNotes() *LogProof {
 func (x *GetJobResponse) GetKeepers() []*Keeper {
 	if x != nil {
 		return x.Keepers
+	}
+	return nil
+}
+
+func (x *GetJobResponse) GetSettings() *LogProof {
+	if x != nil {
+		return x.Settings
 	}
 	return nil
 }
@@ -3072,14 +3100,18 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"\ahorizon\x18k \x01(\v2\x17.quorumglass.v1.HorizonR\ahorizon\"/\n" +
 	"\aHorizon\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x12\n" +
-	"\x04leaf\x18\x02 \x01(\x04R\x04leaf\"2\n" +
+	"\x04leaf\x18\x02 \x01(\x04R\x04leaf\"I\n" +
 	"\x12GetSettingsRequest\x12\x1c\n" +
-	"\tchallenge\x18\x01 \x01(\fR\tchallenge\"\x88\x01\n" +
+	"\tchallenge\x18\x01 \x01(\fR\tchallenge\x12\x15\n" +
+	"\x06or_old\x18\n" +
+	" \x01(\bR\x05orOld\"\x9a\x01\n" +
 	"\x13GetSettingsResponse\x12.\n" +
 	"\x05proof\x18\x01 \x01(\v2\x18.quorumglass.v1.LogProofR\x05proof\x12A\n" +
 	"\n" +
 	"signatures\x18\x02 \x03(\v2!.quorumglass.v1.Refusal.SignatureR\n" +
-	"signatures\">\n" +
+	"signatures\x12\x10\n" +
+	"\x03old\x18\n" +
+	" \x01(\bR\x03old\">\n" +
 	"\x0fGetQuoteRequest\x12+\n" +
 	"\x04spec\x18\x01 \x01(\v2\x17.quorumglass.v1.JobSpecR\x04spec\"G\n" +
 	"\x10GetQuoteResponse\x12\x1b\n" +
@@ -3116,7 +3148,7 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"\fwith_serials\x18\x05 \x01(\bR\vwithSerials\x120\n" +
 	"\bat_least\x18\x06 \x01(\x0e2\x15.quorumglass.v1.StageR\aatLeast\x12!\n" +
 	"\fwith_keepers\x18( \x01(\bR\vwithKeepers\x12(\n" +
-	"\x10with_agreed_roll\x18) \x01(\bR\x0ewithAgreedRoll\"\x8b\x02\n" +
+	"\x10with_agreed_roll\x18) \x01(\bR\x0ewithAgreedRoll\"\xc1\x02\n" +
 	"\x0eGetJobResponse\x12%\n" +
 	"\x03job\x18\x01 \x01(\v2\x13.quorumglass.v1.JobR\x03job\x12.\n" +
 	"\x05proof\x18\x02 \x01(\v2\x18.quorumglass.v1.LogProofR\x05proof\x12\x10\n" +
@@ -3124,7 +3156,8 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"\x05total\x18\x04 \x01(\fR\x05total\x12\x18\n" +
 	"\aserials\x18\x05 \x01(\fR\aserials\x12.\n" +
 	"\x05notes\x18\t \x01(\v2\x18.quorumglass.v1.LogProofR\x05notes\x120\n" +
-	"\akeepers\x18( \x03(\v2\x16.quorumglass.v1.KeeperR\akeepers\"\x81\x02\n" +
+	"\akeepers\x18( \x03(\v2\x16.quorumglass.v1.KeeperR\akeepers\x124\n" +
+	"\bsettings\x18x \x01(\v2\x18.quorumglass.v1.LogProofR\bsettings\"\x81\x02\n" +
 	"\x0fListJobsRequest\x12\x16\n" +
 	"\x06before\x18\x01 \x01(\x04R\x06before\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x1b\n" +
@@ -3368,73 +3401,74 @@ var file_quorumglass_v1_ledger_proto_depIdxs = []int32{
 	50, // 16: quorumglass.v1.GetJobResponse.proof:type_name -> quorumglass.v1.LogProof
 	50, // 17: quorumglass.v1.GetJobResponse.notes:type_name -> quorumglass.v1.LogProof
 	59, // 18: quorumglass.v1.GetJobResponse.keepers:type_name -> quorumglass.v1.Keeper
-	58, // 19: quorumglass.v1.ListJobsResponse.jobs:type_name -> quorumglass.v1.Job
-	24, // 20: quorumglass.v1.WatchJobsRequest.after_part:type_name -> quorumglass.v1.WatchPart
-	47, // 21: quorumglass.v1.WatchJobsResponse.updates:type_name -> quorumglass.v1.WatchJobsResponse.Update
-	53, // 22: quorumglass.v1.WatchJobsResponse.head:type_name -> quorumglass.v1.LogHead
-	24, // 23: quorumglass.v1.WatchJobsResponse.part:type_name -> quorumglass.v1.WatchPart
-	57, // 24: quorumglass.v1.AwaitNeedRequest.stage:type_name -> quorumglass.v1.Stage
-	60, // 25: quorumglass.v1.ListBatchesResponse.batches:type_name -> quorumglass.v1.Batch
-	50, // 26: quorumglass.v1.ListBatchesResponse.proof:type_name -> quorumglass.v1.LogProof
-	51, // 27: quorumglass.v1.ListRowsResponse.rows:type_name -> quorumglass.v1.RowProof
-	50, // 28: quorumglass.v1.ListRowsResponse.proof:type_name -> quorumglass.v1.LogProof
-	61, // 29: quorumglass.v1.GetRollResponse.roll:type_name -> quorumglass.v1.VoterRoll
-	50, // 30: quorumglass.v1.GetRollResponse.proof:type_name -> quorumglass.v1.LogProof
-	62, // 31: quorumglass.v1.GetReceiptResponse.receipt:type_name -> quorumglass.v1.Receipt
-	40, // 32: quorumglass.v1.GetSlicesResponse.dealt:type_name -> quorumglass.v1.DealtSlice
-	50, // 33: quorumglass.v1.GetLeavesResponse.proof:type_name -> quorumglass.v1.LogProof
-	50, // 34: quorumglass.v1.GetErasResponse.records:type_name -> quorumglass.v1.LogProof
-	58, // 35: quorumglass.v1.WatchJobsResponse.Update.job:type_name -> quorumglass.v1.Job
-	50, // 36: quorumglass.v1.WatchJobsResponse.Update.proof:type_name -> quorumglass.v1.LogProof
-	0,  // 37: quorumglass.v1.LedgerService.Submit:input_type -> quorumglass.v1.SubmitRequest
-	6,  // 38: quorumglass.v1.LedgerService.GetStatus:input_type -> quorumglass.v1.GetStatusRequest
-	9,  // 39: quorumglass.v1.LedgerService.GetSettings:input_type -> quorumglass.v1.GetSettingsRequest
-	45, // 40: quorumglass.v1.LedgerService.GetEras:input_type -> quorumglass.v1.GetErasRequest
-	11, // 41: quorumglass.v1.LedgerService.GetQuote:input_type -> quorumglass.v1.GetQuoteRequest
-	13, // 42: quorumglass.v1.LedgerService.GetAccount:input_type -> quorumglass.v1.GetAccountRequest
-	15, // 43: quorumglass.v1.LedgerService.GetOperator:input_type -> quorumglass.v1.GetOperatorRequest
-	17, // 44: quorumglass.v1.LedgerService.ListOperators:input_type -> quorumglass.v1.ListOperatorsRequest
-	19, // 45: quorumglass.v1.LedgerService.GetJob:input_type -> quorumglass.v1.GetJobRequest
-	21, // 46: quorumglass.v1.LedgerService.ListJobs:input_type -> quorumglass.v1.ListJobsRequest
-	23, // 47: quorumglass.v1.LedgerService.WatchJobs:input_type -> quorumglass.v1.WatchJobsRequest
-	26, // 48: quorumglass.v1.LedgerService.AwaitNeed:input_type -> quorumglass.v1.AwaitNeedRequest
-	28, // 49: quorumglass.v1.LedgerService.ListBatches:input_type -> quorumglass.v1.ListBatchesRequest
-	30, // 50: quorumglass.v1.LedgerService.ListRows:input_type -> quorumglass.v1.ListRowsRequest
-	32, // 51: quorumglass.v1.LedgerService.GetRoll:input_type -> quorumglass.v1.GetRollRequest
-	2,  // 52: quorumglass.v1.LedgerService.GetRelease:input_type -> quorumglass.v1.GetReleaseRequest
-	34, // 53: quorumglass.v1.LedgerService.GetReceipt:input_type -> quorumglass.v1.GetReceiptRequest
-	4,  // 54: quorumglass.v1.LedgerService.GetFates:input_type -> quorumglass.v1.GetFatesRequest
-	36, // 55: quorumglass.v1.LedgerService.GetBlobs:input_type -> quorumglass.v1.GetBlobsRequest
-	38, // 56: quorumglass.v1.LedgerService.GetSlices:input_type -> quorumglass.v1.GetSlicesRequest
-	41, // 57: quorumglass.v1.LedgerService.GetCheckpoint:input_type -> quorumglass.v1.GetCheckpointRequest
-	43, // 58: quorumglass.v1.LedgerService.GetLeaves:input_type -> quorumglass.v1.GetLeavesRequest
-	1,  // 59: quorumglass.v1.LedgerService.Submit:output_type -> quorumglass.v1.SubmitResponse
-	7,  // 60: quorumglass.v1.LedgerService.GetStatus:output_type -> quorumglass.v1.GetStatusResponse
-	10, // 61: quorumglass.v1.LedgerService.GetSettings:output_type -> quorumglass.v1.GetSettingsResponse
-	46, // 62: quorumglass.v1.LedgerService.GetEras:output_type -> quorumglass.v1.GetErasResponse
-	12, // 63: quorumglass.v1.LedgerService.GetQuote:output_type -> quorumglass.v1.GetQuoteResponse
-	14, // 64: quorumglass.v1.LedgerService.GetAccount:output_type -> quorumglass.v1.GetAccountResponse
-	16, // 65: quorumglass.v1.LedgerService.GetOperator:output_type -> quorumglass.v1.GetOperatorResponse
-	18, // 66: quorumglass.v1.LedgerService.ListOperators:output_type -> quorumglass.v1.ListOperatorsResponse
-	20, // 67: quorumglass.v1.LedgerService.GetJob:output_type -> quorumglass.v1.GetJobResponse
-	22, // 68: quorumglass.v1.LedgerService.ListJobs:output_type -> quorumglass.v1.ListJobsResponse
-	25, // 69: quorumglass.v1.LedgerService.WatchJobs:output_type -> quorumglass.v1.WatchJobsResponse
-	27, // 70: quorumglass.v1.LedgerService.AwaitNeed:output_type -> quorumglass.v1.AwaitNeedResponse
-	29, // 71: quorumglass.v1.LedgerService.ListBatches:output_type -> quorumglass.v1.ListBatchesResponse
-	31, // 72: quorumglass.v1.LedgerService.ListRows:output_type -> quorumglass.v1.ListRowsResponse
-	33, // 73: quorumglass.v1.LedgerService.GetRoll:output_type -> quorumglass.v1.GetRollResponse
-	3,  // 74: quorumglass.v1.LedgerService.GetRelease:output_type -> quorumglass.v1.GetReleaseResponse
-	35, // 75: quorumglass.v1.LedgerService.GetReceipt:output_type -> quorumglass.v1.GetReceiptResponse
-	5,  // 76: quorumglass.v1.LedgerService.GetFates:output_type -> quorumglass.v1.GetFatesResponse
-	37, // 77: quorumglass.v1.LedgerService.GetBlobs:output_type -> quorumglass.v1.GetBlobsResponse
-	39, // 78: quorumglass.v1.LedgerService.GetSlices:output_type -> quorumglass.v1.GetSlicesResponse
-	42, // 79: quorumglass.v1.LedgerService.GetCheckpoint:output_type -> quorumglass.v1.GetCheckpointResponse
-	44, // 80: quorumglass.v1.LedgerService.GetLeaves:output_type -> quorumglass.v1.GetLeavesResponse
-	59, // [59:81] is the sub-list for method output_type
-	37, // [37:59] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	50, // 19: quorumglass.v1.GetJobResponse.settings:type_name -> quorumglass.v1.LogProof
+	58, // 20: quorumglass.v1.ListJobsResponse.jobs:type_name -> quorumglass.v1.Job
+	24, // 21: quorumglass.v1.WatchJobsRequest.after_part:type_name -> quorumglass.v1.WatchPart
+	47, // 22: quorumglass.v1.WatchJobsResponse.updates:type_name -> quorumglass.v1.WatchJobsResponse.Update
+	53, // 23: quorumglass.v1.WatchJobsResponse.head:type_name -> quorumglass.v1.LogHead
+	24, // 24: quorumglass.v1.WatchJobsResponse.part:type_name -> quorumglass.v1.WatchPart
+	57, // 25: quorumglass.v1.AwaitNeedRequest.stage:type_name -> quorumglass.v1.Stage
+	60, // 26: quorumglass.v1.ListBatchesResponse.batches:type_name -> quorumglass.v1.Batch
+	50, // 27: quorumglass.v1.ListBatchesResponse.proof:type_name -> quorumglass.v1.LogProof
+	51, // 28: quorumglass.v1.ListRowsResponse.rows:type_name -> quorumglass.v1.RowProof
+	50, // 29: quorumglass.v1.ListRowsResponse.proof:type_name -> quorumglass.v1.LogProof
+	61, // 30: quorumglass.v1.GetRollResponse.roll:type_name -> quorumglass.v1.VoterRoll
+	50, // 31: quorumglass.v1.GetRollResponse.proof:type_name -> quorumglass.v1.LogProof
+	62, // 32: quorumglass.v1.GetReceiptResponse.receipt:type_name -> quorumglass.v1.Receipt
+	40, // 33: quorumglass.v1.GetSlicesResponse.dealt:type_name -> quorumglass.v1.DealtSlice
+	50, // 34: quorumglass.v1.GetLeavesResponse.proof:type_name -> quorumglass.v1.LogProof
+	50, // 35: quorumglass.v1.GetErasResponse.records:type_name -> quorumglass.v1.LogProof
+	58, // 36: quorumglass.v1.WatchJobsResponse.Update.job:type_name -> quorumglass.v1.Job
+	50, // 37: quorumglass.v1.WatchJobsResponse.Update.proof:type_name -> quorumglass.v1.LogProof
+	0,  // 38: quorumglass.v1.LedgerService.Submit:input_type -> quorumglass.v1.SubmitRequest
+	6,  // 39: quorumglass.v1.LedgerService.GetStatus:input_type -> quorumglass.v1.GetStatusRequest
+	9,  // 40: quorumglass.v1.LedgerService.GetSettings:input_type -> quorumglass.v1.GetSettingsRequest
+	45, // 41: quorumglass.v1.LedgerService.GetEras:input_type -> quorumglass.v1.GetErasRequest
+	11, // 42: quorumglass.v1.LedgerService.GetQuote:input_type -> quorumglass.v1.GetQuoteRequest
+	13, // 43: quorumglass.v1.LedgerService.GetAccount:input_type -> quorumglass.v1.GetAccountRequest
+	15, // 44: quorumglass.v1.LedgerService.GetOperator:input_type -> quorumglass.v1.GetOperatorRequest
+	17, // 45: quorumglass.v1.LedgerService.ListOperators:input_type -> quorumglass.v1.ListOperatorsRequest
+	19, // 46: quorumglass.v1.LedgerService.GetJob:input_type -> quorumglass.v1.GetJobRequest
+	21, // 47: quorumglass.v1.LedgerService.ListJobs:input_type -> quorumglass.v1.ListJobsRequest
+	23, // 48: quorumglass.v1.LedgerService.WatchJobs:input_type -> quorumglass.v1.WatchJobsRequest
+	26, // 49: quorumglass.v1.LedgerService.AwaitNeed:input_type -> quorumglass.v1.AwaitNeedRequest
+	28, // 50: quorumglass.v1.LedgerService.ListBatches:input_type -> quorumglass.v1.ListBatchesRequest
+	30, // 51: quorumglass.v1.LedgerService.ListRows:input_type -> quorumglass.v1.ListRowsRequest
+	32, // 52: quorumglass.v1.LedgerService.GetRoll:input_type -> quorumglass.v1.GetRollRequest
+	2,  // 53: quorumglass.v1.LedgerService.GetRelease:input_type -> quorumglass.v1.GetReleaseRequest
+	34, // 54: quorumglass.v1.LedgerService.GetReceipt:input_type -> quorumglass.v1.GetReceiptRequest
+	4,  // 55: quorumglass.v1.LedgerService.GetFates:input_type -> quorumglass.v1.GetFatesRequest
+	36, // 56: quorumglass.v1.LedgerService.GetBlobs:input_type -> quorumglass.v1.GetBlobsRequest
+	38, // 57: quorumglass.v1.LedgerService.GetSlices:input_type -> quorumglass.v1.GetSlicesRequest
+	41, // 58: quorumglass.v1.LedgerService.GetCheckpoint:input_type -> quorumglass.v1.GetCheckpointRequest
+	43, // 59: quorumglass.v1.LedgerService.GetLeaves:input_type -> quorumglass.v1.GetLeavesRequest
+	1,  // 60: quorumglass.v1.LedgerService.Submit:output_type -> quorumglass.v1.SubmitResponse
+	7,  // 61: quorumglass.v1.LedgerService.GetStatus:output_type -> quorumglass.v1.GetStatusResponse
+	10, // 62: quorumglass.v1.LedgerService.GetSettings:output_type -> quorumglass.v1.GetSettingsResponse
+	46, // 63: quorumglass.v1.LedgerService.GetEras:output_type -> quorumglass.v1.GetErasResponse
+	12, // 64: quorumglass.v1.LedgerService.GetQuote:output_type -> quorumglass.v1.GetQuoteResponse
+	14, // 65: quorumglass.v1.LedgerService.GetAccount:output_type -> quorumglass.v1.GetAccountResponse
+	16, // 66: quorumglass.v1.LedgerService.GetOperator:output_type -> quorumglass.v1.GetOperatorResponse
+	18, // 67: quorumglass.v1.LedgerService.ListOperators:output_type -> quorumglass.v1.ListOperatorsResponse
+	20, // 68: quorumglass.v1.LedgerService.GetJob:output_type -> quorumglass.v1.GetJobResponse
+	22, // 69: quorumglass.v1.LedgerService.ListJobs:output_type -> quorumglass.v1.ListJobsResponse
+	25, // 70: quorumglass.v1.LedgerService.WatchJobs:output_type -> quorumglass.v1.WatchJobsResponse
+	27, // 71: quorumglass.v1.LedgerService.AwaitNeed:output_type -> quorumglass.v1.AwaitNeedResponse
+	29, // 72: quorumglass.v1.LedgerService.ListBatches:output_type -> quorumglass.v1.ListBatchesResponse
+	31, // 73: quorumglass.v1.LedgerService.ListRows:output_type -> quorumglass.v1.ListRowsResponse
+	33, // 74: quorumglass.v1.LedgerService.GetRoll:output_type -> quorumglass.v1.GetRollResponse
+	3,  // 75: quorumglass.v1.LedgerService.GetRelease:output_type -> quorumglass.v1.GetReleaseResponse
+	35, // 76: quorumglass.v1.LedgerService.GetReceipt:output_type -> quorumglass.v1.GetReceiptResponse
+	5,  // 77: quorumglass.v1.LedgerService.GetFates:output_type -> quorumglass.v1.GetFatesResponse
+	37, // 78: quorumglass.v1.LedgerService.GetBlobs:output_type -> quorumglass.v1.GetBlobsResponse
+	39, // 79: quorumglass.v1.LedgerService.GetSlices:output_type -> quorumglass.v1.GetSlicesResponse
+	42, // 80: quorumglass.v1.LedgerService.GetCheckpoint:output_type -> quorumglass.v1.GetCheckpointResponse
+	44, // 81: quorumglass.v1.LedgerService.GetLeaves:output_type -> quorumglass.v1.GetLeavesResponse
+	60, // [60:82] is the sub-list for method output_type
+	38, // [38:60] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_quorumglass_v1_ledger_proto_init() }

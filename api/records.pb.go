@@ -4768,7 +4768,9 @@ type Receipt struct {
 	// Set if the leaf is a bundle's.
 	Row *RowProof `protobuf:"bytes,100,opt,name=row,proto3" json:"row,omitempty"`
 	// The records of the eras up to that of its checkpoint. Whoever keeps a receipt adds them.
-	Eras          []*LogProof `protobuf:"bytes,110,rep,name=eras,proto3" json:"eras,omitempty"`
+	Eras []*LogProof `protobuf:"bytes,110,rep,name=eras,proto3" json:"eras,omitempty"`
+	// The ballot's stub, from which a change of it is made. A voter who keeps no ballot may add it.
+	Stub          []byte `protobuf:"bytes,120,opt,name=stub,proto3" json:"stub,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4841,6 +4843,13 @@ func (x *Receipt) GetRow() *RowProof {
 func (x *Receipt) GetEras() []*LogProof {
 	if x != nil {
 		return x.Eras
+	}
+	return nil
+}
+
+func (x *Receipt) GetStub() []byte {
+	if x != nil {
+		return x.Stub
 	}
 	return nil
 }
@@ -5902,14 +5911,15 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\x04Leaf\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x12\n" +
-	"\x04path\x18\x03 \x03(\fR\x04path\"\xe2\x01\n" +
+	"\x04path\x18\x03 \x03(\fR\x04path\"\xf6\x01\n" +
 	"\aReceipt\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\rR\x06serial\x12#\n" +
 	"\rballot_digest\x18\x03 \x01(\fR\fballotDigest\x12.\n" +
 	"\x05proof\x18\x04 \x01(\v2\x18.quorumglass.v1.LogProofR\x05proof\x12*\n" +
 	"\x03row\x18d \x01(\v2\x18.quorumglass.v1.RowProofR\x03row\x12,\n" +
-	"\x04eras\x18n \x03(\v2\x18.quorumglass.v1.LogProofR\x04eras*\xa7\x01\n" +
+	"\x04eras\x18n \x03(\v2\x18.quorumglass.v1.LogProofR\x04eras\x12\x12\n" +
+	"\x04stub\x18x \x01(\fR\x04stub*\xa7\x01\n" +
 	"\x05Stage\x12\x15\n" +
 	"\x11STAGE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSTAGE_DRAWING\x10\x01\x12\x10\n" +
