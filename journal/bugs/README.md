@@ -524,6 +524,8 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [A replica waited for ever for fences](fences-that-never-came.md)
 - [A laggard got no pre-vote even if no other could win](laggard-is-shunned-for-ever.md)
 - [The lab's voters forgot their tickets](lab-voters-forgot-their-tickets.md)
+- [The voting page said "counted" of other answers than the voter's](counted-of-other-answers.md)
+- [A long poll hid a motion from members, and a withdrawn link seemed to work](long-poll-hides-a-motion.md)
 
 ## Reviews of the fixes
 

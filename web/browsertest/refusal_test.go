@@ -54,7 +54,11 @@ func (w *world) voteEarly(t *testing.T) {
 	page.encrypt()
 	page.cast()
 	page.awaitRefusal("This poll is not open yet")
-	wantAll(t, page.stored(), "ballot") // to be sent when the link is opened again
+	if evaluate[int](page, "localStorage.length") > 0 {
+		t.Error("the refused ballot is still waiting to be sent")
+	}
+	page.click("button.primary")
+	page.await("main[data-screen=review]", "A market hall")
 }
 
 func (w *world) badLinks(t *testing.T) {

@@ -270,7 +270,9 @@ func (w *world) twoTabs(t *testing.T) {
 	second.await("main[data-screen=retrying]", "You cast it earlier")
 	line.set("cast", nil)
 	first.wantReceipt("counted", fingerprint)
-	second.wantReceipt("counted", fingerprint)
+	second.wantReceipt("unsent", fingerprint)
+	second.do(chromedp.Reload())
+	second.wantReceipt("unsent", fingerprint)
 	if len(slices.Compact(line.sent("cast"))) != 1 {
 		t.Error("the two tabs sent different ballots")
 	}

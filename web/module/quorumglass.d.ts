@@ -80,6 +80,8 @@ export interface Network {
    * is proved to be revoked is refused as Revoked. Give its generation too, or one that was replaced is not noticed.
    */
   findReceipt(poll: number, serial: number, options?: Retrying & { firstWord?: boolean; generation?: number }): Promise<Receipt | null>;
+  /** Whether the log proves that a pass of edition 3 has been replaced, or its holder removed from the roll. A gateway could hide that. */
+  isWithdrawn(pass: string, options?: Retrying): Promise<boolean>;
   /** Fetches a receipt's sealed ballot from the poll's boxes, so that any device with the pass and the code can replace it. */
   ballotOf(receipt: Receipt, options?: Retrying): Promise<string>;
   /** Checks a receipt's file, offline. Only currentReceipt tells whether a reset has lost it since. */

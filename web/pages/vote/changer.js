@@ -10,7 +10,7 @@ export class Changer {
   #pass;
   /** @type {string | undefined} The one that this page has used, in case the drawer cannot keep it. */
   #code;
-  /** @type {{sealed: string, turn: number} | undefined} Set while a change is being made. */
+  /** @type {{sealed: string, turn: number, code: string} | undefined} Set while a change is being made. */
   #parent;
 
   /**
@@ -40,8 +40,14 @@ export class Changer {
 
   /** Returns what Poll.makeBallot takes. A new code is kept before any ballot can have it. @param {Poll} poll */
   termsIn(poll) {
+    if (this.#parent) return { code: this.#parent.code, replaces: this.#parent.sealed };
     if (poll.changes > 0) this.#keep(this.code ?? newChangeCode());
-    return { code: this.#code, replaces: this.#parent?.sealed };
+    return { code: this.#code };
+  }
+
+  /** A typed code is kept only once a change is cast with it, since the receipt is what offers to forget it. */
+  commit() {
+    if (this.#parent) this.#keep(this.#parent.code);
   }
 
   /**
@@ -56,8 +62,7 @@ export class Changer {
     } catch {
       return false;
     }
-    this.#keep(code);
-    this.#parent = { sealed, turn: last.turn ?? 0 };
+    this.#parent = { sealed, turn: last.turn ?? 0, code };
     return true;
   }
 

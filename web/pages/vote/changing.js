@@ -32,8 +32,8 @@ export function changeCard({ isFinal, isOpen, begin, code, forgetCode }) {
       h("h2", say("change.code")),
       h("code.command.change-code", { id: "code" }, code),
       h("p.muted.small", say("change.code.text")),
-      h("button.wide", { id: "forget-code", onclick: forgetCode }, say("change.forget")),
     ],
+    code && h("button.wide", { id: "forget-code", onclick: () => confirm(say("change.forget.sure")) && forgetCode() }, say("change.forget")),
   );
 }
 

@@ -66,10 +66,12 @@ export function tell(more) {
   liveParts.forEach((redraw) => redraw());
 }
 
-/** For a standing roll's link. The address is that of its list, unless that is shown. */
+/** For a standing roll's link. The address is that of its list, unless that is shown. Those due are the other polls that await its vote. */
 export const setHall = (hall) => tell({ hall });
 
 const cutOff = ({ hall }) => hall?.isCutOff && notice("warn", say("refused.Unavailable"), say("agenda.cutOff"));
+const alsoOpen = ({ hall: { due, address } }) => due.length > 0 && h("a.button.primary", { id: "also-open", href: due.length > 1 ? address : due[0].address },
+  h("span", say("agenda.alsoOpen"), " ", due.map(({ id, title }, i) => [i > 0 && " · ", quoted(title || say("poll.numbered", { poll: String(id) }))])));
 const wayOut = ({ hall }) => hall?.address && h("a.button", { id: "to-agenda", href: hall.address }, say("agenda.all"));
 
 /** Takes keyboard and screen reader to the new heading. */
@@ -78,7 +80,8 @@ function draw() {
   liveParts = [];
   const [{ above, heading, lead }, ...contents] = present.screen();
   const h1 = h("h1", { tabindex: "-1" }, heading);
-  fill(main, h("div.stack.tight", above, h1, lead && h("p.lead", lead)), news.hall && live(cutOff), contents, news.hall && !isShowing("sending") && !isShowing("retrying") && live(wayOut));
+  const mayLeave = news.hall && !isShowing("sending") && !isShowing("retrying");
+  fill(main, mayLeave && live(alsoOpen), h("div.stack.tight", above, h1, lead && h("p.lead", lead)), news.hall && live(cutOff), contents, mayLeave && live(wayOut));
   main.dataset.screen = present.name;
   document.title = `${h1.textContent} · Quorumglass`;
   scrollTo(0, 0);

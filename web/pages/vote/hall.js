@@ -4,7 +4,7 @@ import { Booth } from "./booth.js";
 import { setHall } from "./frame.js";
 import { agenda } from "./meeting.js";
 import { followWhileShown } from "./news.js";
-import { addressOf, Drawer, forgetPass, offeredPolls, rememberOffered, withPastPolls } from "./storage.js";
+import { addressOf, Drawer, forgetPass, offeredPolls, rememberOffered, stateAt, withPastPolls } from "./storage.js";
 
 /** @import { AgendaItem, Network, Poll, Voter } from "../../module/quorumglass.js" */
 
@@ -21,7 +21,10 @@ export class Hall {
   #offered = new Set(offeredPolls());
   /** @type {Booth | undefined} Without one, the list is shown. */
   #booth;
+  #boothPoll = 0;
   #isCutOff = false;
+  /** @type {boolean | undefined} Set once it has been asked. */
+  #isWithdrawn;
   /** @type {ReturnType<typeof setTimeout> | undefined} */
   #nextOpening;
 
@@ -36,9 +39,12 @@ export class Hall {
     this.#pass = pass;
   }
 
-  /** @param {Poll} [poll] the one that the address names, if any */
-  async enter(poll) {
-    if (poll) this.#open(poll.id, { poll });
+  /**
+   * @param {Poll} [poll] the one that the address names, if any
+   * @param {boolean} [isRevisited]
+   */
+  async enter(poll, isRevisited) {
+    if (poll) this.#open(poll.id, { poll, isRevisited });
     this.#draw();
     const onRetry = () => {
       this.#isCutOff = true;
@@ -58,12 +64,12 @@ export class Hall {
    */
   #offer(isLive) {
     const voting = (this.#items ?? []).filter(({ stage }) => stage === "Voting");
-    const fresh = voting.filter(({ id, opensMs }) => opensMs <= Date.now() && !this.#offered.has(id) && !this.#hasVoted(id));
-    if (fresh.length > 0 && !this.#booth?.isBusy) {
+    const fresh = this.#due().filter(({ id }) => !this.#offered.has(id));
+    if (fresh.some((item) => !this.#booth?.isBusy || (isLive && this.#booth.yieldsTo(item)))) {
       this.#booth?.leave();
       this.#booth = undefined;
       this.#note(fresh.map(({ id }) => id));
-      history.replaceState(null, "", this.#addressOf(fresh.length === 1 ? fresh[0].id : this.#holder.poll));
+      history.replaceState(stateAt(0), "", this.#addressOf(fresh.length === 1 ? fresh[0].id : this.#holder.poll));
       if (fresh.length === 1) this.#open(fresh[0].id, { isNew: isLive });
     }
     this.#draw();
@@ -72,11 +78,25 @@ export class Hall {
     if (waitMs < longestTimerMs) this.#nextOpening = setTimeout(() => this.#offer(true), waitMs);
   }
 
-  /** @type {(id: number, known: {poll?: Poll, isNew?: boolean}) => void} */
+  /** @type {(id: number, known: {poll?: Poll, isNew?: boolean, isRevisited?: boolean}) => void} */
   #open(id, known) {
     this.#note([id]);
+    this.#boothPoll = id;
     this.#booth = new Booth(this.#network, { ...this.#holder, poll: id }, this.#pass, { ...known, isInHall: true });
     this.#booth.enter();
+  }
+
+  /** The polls that await this link's vote. */
+  #due() {
+    return (this.#items ?? []).filter(({ id, stage, opensMs }) => !this.#isWithdrawn && stage === "Voting" && opensMs <= Date.now() && !this.#hasVoted(id));
+  }
+
+  /** A booth learns this from its poll. The list has only the roll to go by. */
+  async #checkLink() {
+    if (this.#isWithdrawn !== undefined) return;
+    this.#isWithdrawn = false;
+    this.#isWithdrawn = await this.#network.isWithdrawn(this.#pass).catch(() => false);
+    this.#draw();
   }
 
   /** @param {number[]} ids */
@@ -97,8 +117,10 @@ export class Hall {
   }
 
   #draw() {
-    setHall({ address: this.#booth && this.#addressOf(this.#holder.poll), isCutOff: this.#isCutOff });
+    const due = this.#due().filter(({ id }) => this.#booth && id !== this.#boothPoll).map((item) => ({ ...item, address: this.#addressOf(item.id) }));
+    setHall({ address: this.#booth && this.#addressOf(this.#holder.poll), due, isCutOff: this.#isCutOff, isWithdrawn: this.#isWithdrawn });
     if (this.#booth) return;
+    this.#checkLink();
     const leave = () => {
       forgetPass();
       location.replace("/vote");

@@ -1,11 +1,11 @@
 import { connect, readPass, Refusal } from "../../module/quorumglass.js";
 import { dropStrayTaps } from "../common/taps.js";
 import { Booth } from "./booth.js";
-import { startFrame } from "./frame.js";
+import { isShowing, startFrame } from "./frame.js";
 import { Hall } from "./hall.js";
 import { preview } from "./preview.js";
 import * as screens from "./screens.js";
-import { addressOf, Drawer, forgetPass, readAddress } from "./storage.js";
+import { addressOf, Drawer, forgetPass, readAddress, rememberLink, stateAt } from "./storage.js";
 
 // The page came from the gateway, so it may as well bring the genesis, and save a request.
 const given = JSON.parse(document.getElementById("given").textContent);
@@ -23,16 +23,19 @@ async function start() {
   const holder = pass && holderOf(pass);
   if (!voter && !holder) return screens.lookUp(Drawer.voters(network));
   const named = voter ?? holder;
-  history.replaceState(history.state, "", addressOf(named));
+  if (holder) rememberLink(holder);
+  // Back may have led here from another voter's link at another gateway, of which this site knows nothing.
+  const isRevisited = loaded?.type === "back_forward" || history.state?.isRevisited;
+  history.replaceState({ ...stateAt(history.state?.step), isRevisited }, "", addressOf(named));
   // The tab's pass may be for another voter than the one being looked up, or for another roll.
-  if (!holder || holder.serial !== named.serial) return new Booth(network, named, null).enter();
+  if (!holder || holder.serial !== named.serial) return new Booth(network, named, null, { isRevisited }).enter();
   // The form does not wait for the prover. But it is fetched now, while this gateway is known to be up.
   network.prepare();
   const hall = new Hall(network, holder, pass);
   const onStandingRoll = (roll) => (roll.hasIssued(pass) ? hall.enter() : Promise.reject(new Refusal("Ineligible", `roll ${roll.id} has no such pass`)));
   if (holder.poll === named.poll) return new Booth(network, holder, pass, { onStandingRoll }).enter();
   const poll = await network.poll(named.poll, { onRetry: screens.unreachable });
-  return poll.roll === holder.roll ? hall.enter(poll) : new Booth(network, named, null, { poll }).enter();
+  return poll.roll === holder.roll ? hall.enter(poll, isRevisited) : new Booth(network, named, null, { poll, isRevisited }).enter();
 }
 
 function holderOf(pass) {
@@ -46,6 +49,11 @@ function holderOf(pass) {
 
 // Opening another voting link in this tab changes only the fragment.
 addEventListener("hashchange", () => location.reload());
+addEventListener("pageshow", ({ persisted }) => {
+  if (!persisted || !isShowing("counted")) return;
+  history.replaceState({ ...history.state, isRevisited: true }, "");
+  location.reload();
+});
 
 if (given.preview) preview(given.preview, given.details);
 else start().catch(screens.refused);

@@ -14,10 +14,10 @@ function stateOf({ stage, opensMs, closesMs }) {
   return say(stage === "Complete" ? "result" : stage === "Failed" ? "failed" : "counting");
 }
 
-/** @param {Entry} entry */
-function line(entry) {
+/** @type {(entry: Entry, isWithdrawn?: boolean) => HTMLElement} */
+function line(entry, isWithdrawn) {
   const { id, title, stage, opensMs, address, hasVoted } = entry;
-  const isDue = stage === "Voting" && opensMs <= Date.now() && !hasVoted;
+  const isDue = stage === "Voting" && opensMs <= Date.now() && !hasVoted && !isWithdrawn;
   return h("li", h("a.card.stack.tight", { href: address },
     h("strong", quoted(title || say("poll.numbered", { poll: String(id) }))),
     h("span.muted.small", stateOf(entry), hasVoted && ` · ${say("agenda.voted")}`),
@@ -32,12 +32,15 @@ function line(entry) {
 export function agenda(entries, leave) {
   tell({ entries });
   if (isShowing("agenda")) return;
-  /** @param {{entries?: Entry[]}} news */
-  const list = ({ entries }) => entries && (entries.length > 0 ? h("ul.agenda.stack", entries.map(line)) : notice("busy", say("agenda.none")));
+  /** @param {{entries?: Entry[], hall: {isWithdrawn?: boolean}}} news */
+  const list = ({ entries, hall: { isWithdrawn } }) => [
+    isWithdrawn && notice("warn", say("refused.Revoked"), say("refused.Revoked.text")),
+    entries && (entries.length > 0 ? h("ul.agenda.stack", entries.map((entry) => line(entry, isWithdrawn))) : notice("busy", say("agenda.none"))),
+    !isWithdrawn && h("p.muted.small", say("agenda.secret")),
+  ];
   show("agenda", () => [
     { heading: say("agenda"), lead: say("agenda.stay") },
     live(list),
-    h("p.muted.small", say("agenda.secret")),
     h("button.wide", { id: "leave", onclick: leave }, say("agenda.leave")),
   ]);
 }

@@ -140,14 +140,17 @@ export function sending(poll, state, { isSaved, isEarlier }) {
 
 const saveReceipt = (poll, { serial, turn, file }) => download(`poll-${poll.id}-serial-${serial}${turn > 0 ? `-change-${turn}` : ""}.receipt.json`, "application/json", file);
 
-/** The kind is "counted" or "found"; or, if this is not the ballot that the voter has just cast, "used", "replaced" or "unchanged". */
+/** Whether a kind of receipt has the green tick. */
+export const isGood = (kind) => kind === "counted" || kind === "found";
+
+/** If this is not the ballot of the voter's latest answers, the kind is "used", "replaced", "unchanged" or "unsent".
+ * It is "stands" if it is too late to begin a change, and "earlier" if the reader may be another voter. */
 export function receipt(kind, poll, { serial, turn, countedMs, fingerprint: hex, file }, { offer, isInHall }) {
   const save = () => saveReceipt(poll, { serial, turn, file });
   const address = location.origin + addressOf({ poll: poll.id, serial });
-  const isGood = kind === "counted" || kind === "found";
-  const lead = isGood ? (isInHall ? "counted.stay" : "counted.text") : kind === "used" && offer ? "used.changeable" : `${kind}.text`;
+  const lead = isGood(kind) ? (isInHall ? "counted.stay" : "counted.text") : kind === "used" && offer ? "used.changeable" : `${kind}.text`;
   show(kind, () => [
-    { above: isGood && h("div.seal"), heading: say(kind === "counted" && turn > 0 ? "changed" : kind), lead: say(lead) },
+    { above: isGood(kind) && h("div.seal"), heading: say(kind === "counted" && turn > 0 ? "changed" : kind), lead: say(lead, { serial: String(serial) }) },
     live(({ poll: latest = poll, ...news }) => [latest.failure && notice("warn", say("failed"), whyFailed(latest)), outcome(news)]),
     offer && changeCard(offer),
     h("div.card.stack.tight",

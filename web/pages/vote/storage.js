@@ -5,6 +5,7 @@
 
 const passKey = "quorumglass/pass";
 const offeredKey = "quorumglass/offered";
+const latestKey = "quorumglass/latest";
 const languageKey = "quorumglass/language";
 const mostPastPolls = 50;
 const addressPattern = /^(\d{1,15})\/(\d{1,9})$/;
@@ -16,6 +17,12 @@ function attempt(action) {
   } catch {
     return null;
   }
+}
+
+/** Reports whether it could. An empty value leaves no trace. */
+function store(storage, key, value) {
+  const text = JSON.stringify(value ?? {});
+  return attempt(() => (text === "{}" ? window[storage].removeItem(key) : window[storage].setItem(key, text))) !== null;
 }
 
 /** A voter's address names the poll and serial. It is no secret, and finds the receipt later. */
@@ -32,11 +39,30 @@ function voterAt(address) {
 export function readAddress() {
   const fragment = location.hash.slice(1);
   const voter = voterAt(fragment);
-  if (voter || !fragment) return { voter, pass: attempt(() => sessionStorage.getItem(passKey)) };
-  attempt(() => sessionStorage.setItem(passKey, fragment));
+  if (voter || !fragment) return { voter: successor() ?? voter, pass: attempt(() => sessionStorage.getItem(passKey)) };
+  keepPass(fragment);
   attempt(() => sessionStorage.removeItem(offeredKey));
   history.replaceState(null, "", "/vote");
   return { voter: null, pass: fragment };
+}
+
+/** Back must not lead from the tab's latest link to the receipt of an earlier one. If it has, this returns the latest's voter. */
+function successor() {
+  const [link, latest] = [history.state?.link, latestLink()];
+  return link && latest && link !== latest ? voterAt(latest) : null;
+}
+
+const latestLink = () => attempt(() => sessionStorage.getItem(latestKey));
+
+export function rememberLink({ poll, serial }) {
+  attempt(() => sessionStorage.setItem(latestKey, `${poll}/${serial}`));
+}
+
+/** Returns the state for an entry in the history. The questions are step 0. */
+export const stateAt = (step = 0) => ({ step, link: latestLink() });
+
+export function keepPass(pass) {
+  attempt(() => sessionStorage.setItem(passKey, pass));
 }
 
 export function forgetPass() {
@@ -86,16 +112,21 @@ export class Drawer {
     this.#key = `${Drawer.#prefix(network)}${poll}/${serial}`;
   }
 
-  readDraft() {
+  readSheet() {
     return attempt(() => JSON.parse(sessionStorage.getItem(this.#key)));
   }
 
-  writeDraft(draft) {
-    attempt(() => sessionStorage.setItem(this.#key, JSON.stringify(draft)));
+  writeSheet(sheet) {
+    store("sessionStorage", this.#key, sheet);
   }
 
-  dropDraft() {
-    attempt(() => sessionStorage.removeItem(this.#key));
+  /** The turn of the last change that was begun on this device. */
+  readBegun() {
+    return Number(attempt(() => localStorage.getItem(`${this.#key}/begun`)));
+  }
+
+  writeBegun(turn) {
+    store("localStorage", `${this.#key}/begun`, turn);
   }
 
   read() {
@@ -103,8 +134,7 @@ export class Drawer {
   }
 
   #write(contents) {
-    const text = JSON.stringify(contents);
-    return attempt(() => (text === "{}" ? localStorage.removeItem(this.#key) : localStorage.setItem(this.#key, text))) !== null;
+    return store("localStorage", this.#key, contents);
   }
 
   /** Reports whether the ballot will outlast the page. */

@@ -1,0 +1,79 @@
+// The answers that a voter is giving, and the memory that some were given and never cast.
+// While there is that memory, no receipt may pass for theirs.
+
+import { newDraft } from "../form/form.js";
+
+/** @import { Poll, Receipt } from "../../module/quorumglass.js" */
+
+export class Sheet {
+  #drawer;
+  /** @type {{turn?: number, draft?: object[], isTouched?: boolean}} The turn is that of the ballot which the draft is for. */
+  #state;
+
+  /** @param {import("./storage.js").Drawer} drawer */
+  constructor(drawer) {
+    this.#drawer = drawer;
+    const { turn, draft, isTouched } = drawer.readSheet() ?? {};
+    this.#state = { turn, draft, isTouched };
+  }
+
+  /** The form edits it in place. */
+  get draft() {
+    return this.#state.draft;
+  }
+
+  get isTouched() {
+    return Boolean(this.#state.isTouched);
+  }
+
+  /** Whether this tab is in the middle of replacing a receipt's ballot, or a later one. @param {Partial<Receipt>} [receipt] */
+  isChanging({ turn = 0 } = {}) {
+    return Boolean(this.draft) && (this.#state.turn ?? 0) > turn;
+  }
+
+  /** Carries on with the draft, if there is one. @type {(poll: Poll, turn: number) => void} */
+  begin(poll, turn) {
+    this.#write({ turn, draft: this.draft ?? newDraft(poll), isTouched: Boolean(this.draft) && this.isTouched });
+  }
+
+  /** @param {Poll} poll */
+  wipe(poll) {
+    this.#write({ ...this.#state, draft: newDraft(poll) });
+  }
+
+  /** Saves what the voter has done. That a change was begun outlasts the tab, since its old receipt does. */
+  touch() {
+    this.#write({ ...this.#state, isTouched: true });
+    if (this.#state.turn) this.#drawer.writeBegun(this.#state.turn);
+  }
+
+  /** Gives the answers up to a ballot. What it returns takes them back. */
+  handIn() {
+    const before = this.#state;
+    this.#write({});
+    return () => this.#write(before);
+  }
+
+  /** Forgets the answers, but not that there were some. */
+  drop() {
+    this.#write({ isTouched: this.isTouched || undefined });
+  }
+
+  /** For a voter who has chosen to keep their last ballot. */
+  abandon() {
+    this.#write({});
+    this.#drawer.writeBegun(undefined);
+  }
+
+  /** Says why a receipt is not that of the voter's latest answers, unless it is. @param {Receipt} receipt */
+  shortfallOf({ turn = 0 }) {
+    if (this.#drawer.readBegun() > turn) return "unchanged";
+    return this.isTouched ? "unsent" : undefined;
+  }
+
+  /** @param {{turn?: number, draft?: object[], isTouched?: boolean}} state */
+  #write(state) {
+    this.#state = state;
+    this.#drawer.writeSheet(state);
+  }
+}
