@@ -374,7 +374,9 @@ func (w *world) afterALostBallot(t *testing.T) {
 	page := line.booth(pass)
 	page.awaitScreen("lost")
 	page.inspect("lost")
-	w.cli(t, "receipt", "check", page.download("#save", fmt.Sprintf("poll-%d-serial-31.receipt.json", pass.RollID())))
+	// Only the phone's line knows of this reset. To the real gateway, the receipt's log is a fork.
+	offline := network{Network: w.Network, binary: w.binary}
+	offline.cli(t, "receipt", "check", page.download("#save", fmt.Sprintf("poll-%d-serial-31.receipt.json", pass.RollID())))
 	line.open(phone, "/vote#900/0").await("main", "This poll no longer exists")
 }
 
