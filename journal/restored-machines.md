@@ -24,6 +24,18 @@ The limit is a majority, as for blank disks, and not Q. Confirmed entries are on
 
 [A snapshot of a disk](bugs/undeclared-snapshot.md) keeps its births, so that must be declared.
 
+## A network that moves
+
+At first every copy counted. A lone replica whose stopped folders were copied to a new disk then never opened, nor did a whole network that was moved. Version 3.0 served both, and three tests that roll a network back showed it.
+
+| Option | What came of it |
+|---|---|
+| Have the keepers delete the mark | A step that 3.0 did not ask for, where nothing is wrong |
+| Excuse only a lone replica | A trial network of three in one folder is moved just the same |
+| **Open if every replica is a copy, and none is blank, barred or declared old** | Chosen. Nothing tells that from a restore of all, which was always beyond the allowance |
+
+That takes one more field in a status. A replica keeps saying it until it has a leader, or the first to open would shut the others out. Most but not all being copies still keeps the ledger closed: that is how separate restores look.
+
 ## Tried
 
 In the core's simulation, 1,000 schedules over six sizes spoilt up to Q replicas in the three ways. The 614 within the allowance opened with every cosigned leaf, and the 386 beyond it stayed closed.

@@ -626,3 +626,4 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [An outage used up the seal's wait for gateways](outage-uses-up-the-wait-for-gateways.md)
 - [One replica's word made a gateway say that a poll was long gone](one-replica-says-a-key-is-gone.md)
 - [A replica that was killed in a handover asked for its record only after 2 s](restart-forgets-the-handover.md)
+- [A network that was moved by copying stayed closed](moved-network-stays-closed.md)

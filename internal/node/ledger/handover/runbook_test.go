@@ -72,6 +72,24 @@ func TestAnEmptyDiskBesideARestoredMachineKeepsTheLedgerClosed(t *testing.T) {
 	})
 }
 
+func TestANetworkThatIsMovedByCopyingServes(t *testing.T) {
+	for _, replicas := range []int{1, 3} {
+		t.Run(fmt.Sprint("replicas=", replicas), func(t *testing.T) {
+			withKeepers(t, replicas/2+1, replicas, func(k *crew) {
+				open := openPoll(k.t, k.Network, time.Hour)
+				each(k.Replicas, (*bubble.Node).Stop)
+				for _, node := range k.Replicas {
+					home := filepath.Dir(node.KeysDir)
+					copyOver(home, copyOver(k.t.TempDir(), home))
+				}
+				start(k.Replicas...)
+				open.vote()
+				open.requireAll()
+			})
+		})
+	}
+}
+
 // snapshot is backUp by an image of the disk, which brings the very same files back.
 func snapshot(node *bubble.Node) (restore func()) {
 	node.Stop()

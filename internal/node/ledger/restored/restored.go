@@ -23,8 +23,9 @@ import (
 )
 
 const (
-	// MarkName is that of an empty file in the keys folder.
-	MarkName = "restored"
+	// MarkName is that of a file in the keys folder. It is empty if the folders are known to be old.
+	MarkName   = "restored"
+	copiedText = "Both folders are copies.\n"
 	// noteName is in the data folder.
 	noteName = "ORIGINALS"
 	// unborn stands for the birth of a file that is not there.
@@ -37,10 +38,16 @@ type Folders struct{ Keys, Data string }
 // Check marks folders that are both copies. It must come before any write to them.
 func (f Folders) Check() error {
 	noted, found := f.noted(), f.births()
-	if len(noted) == len(found) && noted[0] != found[0] && noted[1] != found[1] {
-		return f.Mark()
+	if len(noted) == len(found) && noted[0] != found[0] && noted[1] != found[1] && !f.Marked() {
+		return durable.WriteFile(filepath.Join(f.Keys, MarkName), []byte(copiedText), 0o600)
 	}
 	return nil
+}
+
+// OnlyCopied reports whether the mark is that of [Folders.Check], which cannot tell a restore from a move.
+func (f Folders) OnlyCopied() bool {
+	text, _ := os.ReadFile(filepath.Join(f.Keys, MarkName))
+	return string(text) == copiedText
 }
 
 // Marked is also true if the keys folder cannot be read.

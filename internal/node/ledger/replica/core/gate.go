@@ -2,6 +2,7 @@ package core
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/peerpb"
@@ -212,6 +213,7 @@ func (n *Node) status(id uint64) *peerpb.Status {
 		Open:  n.gate == nil,
 
 		Condemned: n.condemned,
+		Copied:    n.copied,
 	}
 }
 
@@ -384,7 +386,13 @@ func (n *Node) blankMembers() (members []int) {
 // countsAsBlank spares a member that lost its database, but knows that its log ended no later than the best.
 func (n *Node) countsAsBlank(member int, best Position) bool {
 	answer := n.gate.answers[member]
-	return n.barred(member) || answer.GetBlank() || best.Behind(position(answer.GetOwed()))
+	return n.barred(member) || (answer.GetBlank() && !n.gate.allCopied()) || best.Behind(position(answer.GetOwed()))
+}
+
+// allCopied reports whether the network was moved as a whole, as a lone replica always is.
+// No original is then left that could be waited for.
+func (g *gate) allCopied() bool {
+	return !slices.ContainsFunc(g.answers, func(answer *peerpb.Status) bool { return !answer.GetCopied() })
 }
 
 // spendVote records a vote for itself in any term in which this replica may

@@ -46,7 +46,7 @@ func TestBarsRestoresAndBlankDisksShareOneAllowance(t *testing.T) {
 					barred = append(barred, id)
 				case w.chance(0.6):
 					m.swapDisk(m.backups[0])
-					m.floor, m.restored = m.oldFloors[0], true
+					m.floor, m.restored, m.copied = m.oldFloors[0], true, true
 				default:
 					m.swapDisk(blankDisk)
 					m.floor = cosign.Head{}
@@ -75,4 +75,32 @@ func TestBarsRestoresAndBlankDisksShareOneAllowance(t *testing.T) {
 		}
 	})
 	t.Logf("%d schedules were within the allowance, and %d beyond it", within.Load(), beyond.Load())
+}
+
+// The first to open must not shut the rest out. One keeper's word that a copy is old keeps all closed.
+func TestANetworkThatIsCopiedWholeOpens(t *testing.T) {
+	sizes := []size{{1, 1}, {2, 2}, {2, 3}, {3, 4}, {4, 5}, {4, 6}, {5, 7}}
+	partOfTheSeeds(4, func(seed uint64) {
+		size := sizes[seed%uint64(len(sizes))]
+		w := size.world(seed)
+		w.cosign(0)
+		err := w.play(func(w *world) {
+			w.heal()
+			confirmed, declared := w.notary.cosigned, w.chance(0.3)
+			for _, m := range w.machines {
+				m.crash()
+				m.restored, m.copied = true, !declared || m.id > 0
+				w.after(w.upTo(time.Second), m.boot)
+			}
+			w.run(6 * time.Second)
+			for _, m := range w.machines {
+				if m.open() == declared || (m.open() && !w.notary.extends(confirmed, m.disk.head)) {
+					violated("declared: %t, and replica %d has %d of %d leaves: %+v", declared, m.id, m.disk.head.N, confirmed.N, m.node.Status())
+				}
+			}
+		})
+		if err != nil {
+			t.Errorf("%v; replay with -seed=%d -schedules=1: %v", size, seed, err)
+		}
+	})
 }

@@ -25,6 +25,7 @@ type machine struct {
 	floorEntries map[cosign.Head]Position
 	barred       []int
 	restored     bool // its folders are marked so
+	copied       bool // and only because they are copies
 	// What hangs is not finished until it no longer does.
 	floorHangs, logHangs, applyHangs, blobsHang, listHangs bool
 	// applyTakes is the least time for each round of applying.
@@ -77,6 +78,7 @@ func (m *machine) boot() {
 		Signers:      w.signers,
 		Barred:       m.barred,
 		Restored:     m.restored,
+		Copied:       m.restored && m.copied,
 		Disk:         &m.disk,
 		Rand:         rand.New(rand.NewPCG(w.rand.Uint64(), 0)),
 		Logger:       slog.New(slog.DiscardHandler),

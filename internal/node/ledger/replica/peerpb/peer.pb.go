@@ -558,6 +558,7 @@ type Status struct {
 	Owed          *Position              `protobuf:"bytes,7,opt,name=owed,proto3" json:"owed,omitempty"`                              // where its log ended before it lost its database, if it knows
 	Condemned     bool                   `protobuf:"varint,8,opt,name=condemned,proto3" json:"condemned,omitempty"`                   // its database will be given up, and until then can only be copied
 	FencedFor     uint64                 `protobuf:"fixed64,9,opt,name=fenced_for,json=fencedFor,proto3" json:"fenced_for,omitempty"` // the last of the asker's processes for which it has raised a fence
+	Copied        bool                   `protobuf:"varint,10,opt,name=copied,proto3" json:"copied,omitempty"`                        // its folders are copies that nobody has called old, and it has had no leader since
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -653,6 +654,13 @@ func (x *Status) GetFencedFor() uint64 {
 		return x.FencedFor
 	}
 	return 0
+}
+
+func (x *Status) GetCopied() bool {
+	if x != nil {
+		return x.Copied
+	}
+	return false
 }
 
 type LogRequest struct {
@@ -1122,7 +1130,7 @@ const file_quorumglass_peer_v1_peer_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1b\n" +
 	"\tfence_for\x18\x02 \x01(\x06R\bfenceFor\"\x1f\n" +
 	"\rMarkerRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x06R\x02id\"\x8d\x02\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\"\xa5\x02\n" +
 	"\x06Status\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04boot\x18\x02 \x01(\x06R\x04boot\x12\x12\n" +
@@ -1133,7 +1141,9 @@ const file_quorumglass_peer_v1_peer_proto_rawDesc = "" +
 	"\x04owed\x18\a \x01(\v2\x1d.quorumglass.peer.v1.PositionR\x04owed\x12\x1c\n" +
 	"\tcondemned\x18\b \x01(\bR\tcondemned\x12\x1d\n" +
 	"\n" +
-	"fenced_for\x18\t \x01(\x06R\tfencedFor\"2\n" +
+	"fenced_for\x18\t \x01(\x06R\tfencedFor\x12\x16\n" +
+	"\x06copied\x18\n" +
+	" \x01(\bR\x06copied\"2\n" +
 	"\n" +
 	"LogRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
