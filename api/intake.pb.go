@@ -193,9 +193,11 @@ type Beat struct {
 	LogRead uint64 `protobuf:"varint,4,opt,name=log_read,json=logRead,proto3" json:"log_read,omitempty"`
 	// The closed jobs that have a count above zero, by rising number.
 	Polls []*Beat_Poll `protobuf:"bytes,5,rep,name=polls,proto3" json:"polls,omitempty"`
-	// The keys of the gateways whose public URLs have failed for 3 s, its own included.
-	Unreachable   [][]byte `protobuf:"bytes,6,rep,name=unreachable,proto3" json:"unreachable,omitempty"`
-	Signature     []byte   `protobuf:"bytes,7,opt,name=signature,proto3" json:"signature,omitempty"`
+	// Only without service: the keys of the gateways whose public URLs have failed for 3 s, its own included.
+	Unreachable [][]byte `protobuf:"bytes,6,rep,name=unreachable,proto3" json:"unreachable,omitempty"`
+	Signature   []byte   `protobuf:"bytes,7,opt,name=signature,proto3" json:"signature,omitempty"`
+	// Refused before edition 4. A beat without it stays valid, and is judged by unreachable.
+	Service       *Service `protobuf:"bytes,200,opt,name=service,proto3" json:"service,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -279,6 +281,97 @@ func (x *Beat) GetSignature() []byte {
 	return nil
 }
 
+func (x *Beat) GetService() *Service {
+	if x != nil {
+		return x.Service
+	}
+	return nil
+}
+
+// Service is a run's evidence that it served. Each beat has all of it that can still bear on a
+// job that is not sealed, and replaces the last beat's. So a lost beat erases nothing.
+type Service struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Since when the run has been able to give tickets for its polls, but for the breaks.
+	SinceMs int64 `protobuf:"varint,1,opt,name=since_ms,json=sinceMs,proto3" json:"since_ms,omitempty"`
+	// Up to when the breaks and misses are complete: the beat's time, or the start of the
+	// oldest knock that is overdue. The beat clears no job that closes later.
+	UntilMs int64 `protobuf:"varint,2,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
+	// At most 256, in any order. A run that has more joins two of one gateway's, and drops none.
+	Breaks []*Service_Break `protobuf:"bytes,3,rep,name=breaks,proto3" json:"breaks,omitempty"`
+	// By rising number, one for each.
+	Misses []*Service_Miss `protobuf:"bytes,4,rep,name=misses,proto3" json:"misses,omitempty"`
+	// The shards at which the run's latest try found fewer than Q boxes that work, by rising index.
+	ShardsOut     []uint32 `protobuf:"varint,5,rep,packed,name=shards_out,json=shardsOut,proto3" json:"shards_out,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Service) Reset() {
+	*x = Service{}
+	mi := &file_quorumglass_v1_intake_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Service) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Service) ProtoMessage() {}
+
+func (x *Service) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_v1_intake_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Service.ProtoReflect.Descriptor instead.
+func (*Service) Descriptor() ([]byte, []int) {
+	return file_quorumglass_v1_intake_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Service) GetSinceMs() int64 {
+	if x != nil {
+		return x.SinceMs
+	}
+	return 0
+}
+
+func (x *Service) GetUntilMs() int64 {
+	if x != nil {
+		return x.UntilMs
+	}
+	return 0
+}
+
+func (x *Service) GetBreaks() []*Service_Break {
+	if x != nil {
+		return x.Breaks
+	}
+	return nil
+}
+
+func (x *Service) GetMisses() []*Service_Miss {
+	if x != nil {
+		return x.Misses
+	}
+	return nil
+}
+
+func (x *Service) GetShardsOut() []uint32 {
+	if x != nil {
+		return x.ShardsOut
+	}
+	return nil
+}
+
 // Ticket is a gateway's word that it saw a ballot, or its stub, at some time.
 type Ticket struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -291,7 +384,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_quorumglass_v1_intake_proto_msgTypes[3]
+	mi := &file_quorumglass_v1_intake_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -303,7 +396,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_intake_proto_msgTypes[3]
+	mi := &file_quorumglass_v1_intake_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -316,7 +409,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_intake_proto_rawDescGZIP(), []int{3}
+	return file_quorumglass_v1_intake_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Ticket) GetGateway() []byte {
@@ -356,7 +449,7 @@ type Summed struct {
 
 func (x *Summed) Reset() {
 	*x = Summed{}
-	mi := &file_quorumglass_v1_intake_proto_msgTypes[4]
+	mi := &file_quorumglass_v1_intake_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -368,7 +461,7 @@ func (x *Summed) String() string {
 func (*Summed) ProtoMessage() {}
 
 func (x *Summed) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_intake_proto_msgTypes[4]
+	mi := &file_quorumglass_v1_intake_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -381,7 +474,7 @@ func (x *Summed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Summed.ProtoReflect.Descriptor instead.
 func (*Summed) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_intake_proto_rawDescGZIP(), []int{4}
+	return file_quorumglass_v1_intake_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Summed) GetJob() uint64 {
@@ -430,7 +523,7 @@ type BoxSignature struct {
 
 func (x *BoxSignature) Reset() {
 	*x = BoxSignature{}
-	mi := &file_quorumglass_v1_intake_proto_msgTypes[5]
+	mi := &file_quorumglass_v1_intake_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -442,7 +535,7 @@ func (x *BoxSignature) String() string {
 func (*BoxSignature) ProtoMessage() {}
 
 func (x *BoxSignature) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_intake_proto_msgTypes[5]
+	mi := &file_quorumglass_v1_intake_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -455,7 +548,7 @@ func (x *BoxSignature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BoxSignature.ProtoReflect.Descriptor instead.
 func (*BoxSignature) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_intake_proto_rawDescGZIP(), []int{5}
+	return file_quorumglass_v1_intake_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *BoxSignature) GetKeeper() uint32 {
@@ -481,7 +574,7 @@ type SubmitBundleRequest struct {
 
 func (x *SubmitBundleRequest) Reset() {
 	*x = SubmitBundleRequest{}
-	mi := &file_quorumglass_v1_intake_proto_msgTypes[6]
+	mi := &file_quorumglass_v1_intake_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -493,7 +586,7 @@ func (x *SubmitBundleRequest) String() string {
 func (*SubmitBundleRequest) ProtoMessage() {}
 
 func (x *SubmitBundleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_intake_proto_msgTypes[6]
+	mi := &file_quorumglass_v1_intake_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -506,7 +599,7 @@ func (x *SubmitBundleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitBundleRequest.ProtoReflect.Descriptor instead.
 func (*SubmitBundleRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_intake_proto_rawDescGZIP(), []int{6}
+	return file_quorumglass_v1_intake_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SubmitBundleRequest) GetBundle() *Bundle {
@@ -527,7 +620,7 @@ type SubmitBundleResponse struct {
 
 func (x *SubmitBundleResponse) Reset() {
 	*x = SubmitBundleResponse{}
-	mi := &file_quorumglass_v1_intake_proto_msgTypes[7]
+	mi := &file_quorumglass_v1_intake_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -539,7 +632,7 @@ func (x *SubmitBundleResponse) String() string {
 func (*SubmitBundleResponse) ProtoMessage() {}
 
 func (x *SubmitBundleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_intake_proto_msgTypes[7]
+	mi := &file_quorumglass_v1_intake_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -552,7 +645,7 @@ func (x *SubmitBundleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitBundleResponse.ProtoReflect.Descriptor instead.
 func (*SubmitBundleResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_intake_proto_rawDescGZIP(), []int{7}
+	return file_quorumglass_v1_intake_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SubmitBundleResponse) GetVerdicts() []Reason {
@@ -575,7 +668,7 @@ type SubmitBeatRequest struct {
 
 func (x *SubmitBeatRequest) Reset() {
 	*x = SubmitBeatRequest{}
-	mi := &file_quorumglass_v1_intake_proto_msgTypes[8]
+	mi := &file_quorumglass_v1_intake_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -587,7 +680,7 @@ func (x *SubmitBeatRequest) String() string {
 func (*SubmitBeatRequest) ProtoMessage() {}
 
 func (x *SubmitBeatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_intake_proto_msgTypes[8]
+	mi := &file_quorumglass_v1_intake_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -600,7 +693,7 @@ func (x *SubmitBeatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitBeatRequest.ProtoReflect.Descriptor instead.
 func (*SubmitBeatRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_intake_proto_rawDescGZIP(), []int{8}
+	return file_quorumglass_v1_intake_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SubmitBeatRequest) GetBeat() *Beat {
@@ -625,14 +718,16 @@ func (x *SubmitBeatRequest) GetLatestEdition() uint32 {
 }
 
 type SubmitBeatResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The edition of the rules that is in force, on this replica's word. Version 3.0 leaves it out.
+	Edition       uint32 `protobuf:"varint,1,opt,name=edition,proto3" json:"edition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubmitBeatResponse) Reset() {
 	*x = SubmitBeatResponse{}
-	mi := &file_quorumglass_v1_intake_proto_msgTypes[9]
+	mi := &file_quorumglass_v1_intake_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -644,7 +739,7 @@ func (x *SubmitBeatResponse) String() string {
 func (*SubmitBeatResponse) ProtoMessage() {}
 
 func (x *SubmitBeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_intake_proto_msgTypes[9]
+	mi := &file_quorumglass_v1_intake_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -657,7 +752,14 @@ func (x *SubmitBeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitBeatResponse.ProtoReflect.Descriptor instead.
 func (*SubmitBeatResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_intake_proto_rawDescGZIP(), []int{9}
+	return file_quorumglass_v1_intake_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *SubmitBeatResponse) GetEdition() uint32 {
+	if x != nil {
+		return x.Edition
+	}
+	return 0
 }
 
 type SubmitTotalRequest struct {
@@ -671,7 +773,7 @@ type SubmitTotalRequest struct {
 
 func (x *SubmitTotalRequest) Reset() {
 	*x = SubmitTotalRequest{}
-	mi := &file_quorumglass_v1_intake_proto_msgTypes[10]
+	mi := &file_quorumglass_v1_intake_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -683,7 +785,7 @@ func (x *SubmitTotalRequest) String() string {
 func (*SubmitTotalRequest) ProtoMessage() {}
 
 func (x *SubmitTotalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_intake_proto_msgTypes[10]
+	mi := &file_quorumglass_v1_intake_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -696,7 +798,7 @@ func (x *SubmitTotalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitTotalRequest.ProtoReflect.Descriptor instead.
 func (*SubmitTotalRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_intake_proto_rawDescGZIP(), []int{10}
+	return file_quorumglass_v1_intake_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SubmitTotalRequest) GetSummed() *Summed {
@@ -728,7 +830,7 @@ type SubmitTotalResponse struct {
 
 func (x *SubmitTotalResponse) Reset() {
 	*x = SubmitTotalResponse{}
-	mi := &file_quorumglass_v1_intake_proto_msgTypes[11]
+	mi := &file_quorumglass_v1_intake_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -740,7 +842,7 @@ func (x *SubmitTotalResponse) String() string {
 func (*SubmitTotalResponse) ProtoMessage() {}
 
 func (x *SubmitTotalResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_intake_proto_msgTypes[11]
+	mi := &file_quorumglass_v1_intake_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -753,7 +855,7 @@ func (x *SubmitTotalResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitTotalResponse.ProtoReflect.Descriptor instead.
 func (*SubmitTotalResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_intake_proto_rawDescGZIP(), []int{11}
+	return file_quorumglass_v1_intake_proto_rawDescGZIP(), []int{12}
 }
 
 type GetFrozenSumRequest struct {
@@ -765,7 +867,7 @@ type GetFrozenSumRequest struct {
 
 func (x *GetFrozenSumRequest) Reset() {
 	*x = GetFrozenSumRequest{}
-	mi := &file_quorumglass_v1_intake_proto_msgTypes[12]
+	mi := &file_quorumglass_v1_intake_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -777,7 +879,7 @@ func (x *GetFrozenSumRequest) String() string {
 func (*GetFrozenSumRequest) ProtoMessage() {}
 
 func (x *GetFrozenSumRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_intake_proto_msgTypes[12]
+	mi := &file_quorumglass_v1_intake_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -790,7 +892,7 @@ func (x *GetFrozenSumRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFrozenSumRequest.ProtoReflect.Descriptor instead.
 func (*GetFrozenSumRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_intake_proto_rawDescGZIP(), []int{12}
+	return file_quorumglass_v1_intake_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetFrozenSumRequest) GetJob() uint64 {
@@ -810,7 +912,7 @@ type GetFrozenSumResponse struct {
 
 func (x *GetFrozenSumResponse) Reset() {
 	*x = GetFrozenSumResponse{}
-	mi := &file_quorumglass_v1_intake_proto_msgTypes[13]
+	mi := &file_quorumglass_v1_intake_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -822,7 +924,7 @@ func (x *GetFrozenSumResponse) String() string {
 func (*GetFrozenSumResponse) ProtoMessage() {}
 
 func (x *GetFrozenSumResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_intake_proto_msgTypes[13]
+	mi := &file_quorumglass_v1_intake_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -835,7 +937,7 @@ func (x *GetFrozenSumResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFrozenSumResponse.ProtoReflect.Descriptor instead.
 func (*GetFrozenSumResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_intake_proto_rawDescGZIP(), []int{13}
+	return file_quorumglass_v1_intake_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetFrozenSumResponse) GetSum() []byte {
@@ -854,7 +956,7 @@ type FollowLogRequest struct {
 
 func (x *FollowLogRequest) Reset() {
 	*x = FollowLogRequest{}
-	mi := &file_quorumglass_v1_intake_proto_msgTypes[14]
+	mi := &file_quorumglass_v1_intake_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -866,7 +968,7 @@ func (x *FollowLogRequest) String() string {
 func (*FollowLogRequest) ProtoMessage() {}
 
 func (x *FollowLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_intake_proto_msgTypes[14]
+	mi := &file_quorumglass_v1_intake_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -879,7 +981,7 @@ func (x *FollowLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowLogRequest.ProtoReflect.Descriptor instead.
 func (*FollowLogRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_intake_proto_rawDescGZIP(), []int{14}
+	return file_quorumglass_v1_intake_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FollowLogRequest) GetFrom() uint64 {
@@ -902,7 +1004,7 @@ type FollowLogResponse struct {
 
 func (x *FollowLogResponse) Reset() {
 	*x = FollowLogResponse{}
-	mi := &file_quorumglass_v1_intake_proto_msgTypes[15]
+	mi := &file_quorumglass_v1_intake_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -914,7 +1016,7 @@ func (x *FollowLogResponse) String() string {
 func (*FollowLogResponse) ProtoMessage() {}
 
 func (x *FollowLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_intake_proto_msgTypes[15]
+	mi := &file_quorumglass_v1_intake_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -927,7 +1029,7 @@ func (x *FollowLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowLogResponse.ProtoReflect.Descriptor instead.
 func (*FollowLogResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_intake_proto_rawDescGZIP(), []int{15}
+	return file_quorumglass_v1_intake_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FollowLogResponse) GetProof() *LogProof {
@@ -957,7 +1059,7 @@ type StoreRequest struct {
 
 func (x *StoreRequest) Reset() {
 	*x = StoreRequest{}
-	mi := &file_quorumglass_v1_intake_proto_msgTypes[16]
+	mi := &file_quorumglass_v1_intake_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -969,7 +1071,7 @@ func (x *StoreRequest) String() string {
 func (*StoreRequest) ProtoMessage() {}
 
 func (x *StoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_intake_proto_msgTypes[16]
+	mi := &file_quorumglass_v1_intake_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -982,7 +1084,7 @@ func (x *StoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreRequest.ProtoReflect.Descriptor instead.
 func (*StoreRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_intake_proto_rawDescGZIP(), []int{16}
+	return file_quorumglass_v1_intake_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StoreRequest) GetShard() uint32 {
@@ -1018,7 +1120,7 @@ type StoreResponse struct {
 
 func (x *StoreResponse) Reset() {
 	*x = StoreResponse{}
-	mi := &file_quorumglass_v1_intake_proto_msgTypes[17]
+	mi := &file_quorumglass_v1_intake_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1030,7 +1132,7 @@ func (x *StoreResponse) String() string {
 func (*StoreResponse) ProtoMessage() {}
 
 func (x *StoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_intake_proto_msgTypes[17]
+	mi := &file_quorumglass_v1_intake_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1043,7 +1145,7 @@ func (x *StoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreResponse.ProtoReflect.Descriptor instead.
 func (*StoreResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_intake_proto_rawDescGZIP(), []int{17}
+	return file_quorumglass_v1_intake_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StoreResponse) GetHeld() *Held {
@@ -1072,7 +1174,7 @@ type FetchRequest struct {
 
 func (x *FetchRequest) Reset() {
 	*x = FetchRequest{}
-	mi := &file_quorumglass_v1_intake_proto_msgTypes[18]
+	mi := &file_quorumglass_v1_intake_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1084,7 +1186,7 @@ func (x *FetchRequest) String() string {
 func (*FetchRequest) ProtoMessage() {}
 
 func (x *FetchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_intake_proto_msgTypes[18]
+	mi := &file_quorumglass_v1_intake_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1097,7 +1199,7 @@ func (x *FetchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchRequest.ProtoReflect.Descriptor instead.
 func (*FetchRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_intake_proto_rawDescGZIP(), []int{18}
+	return file_quorumglass_v1_intake_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FetchRequest) GetRows() []*Row {
@@ -1126,7 +1228,7 @@ type FetchResponse struct {
 
 func (x *FetchResponse) Reset() {
 	*x = FetchResponse{}
-	mi := &file_quorumglass_v1_intake_proto_msgTypes[19]
+	mi := &file_quorumglass_v1_intake_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1138,7 +1240,7 @@ func (x *FetchResponse) String() string {
 func (*FetchResponse) ProtoMessage() {}
 
 func (x *FetchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_intake_proto_msgTypes[19]
+	mi := &file_quorumglass_v1_intake_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1151,7 +1253,7 @@ func (x *FetchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchResponse.ProtoReflect.Descriptor instead.
 func (*FetchResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_intake_proto_rawDescGZIP(), []int{19}
+	return file_quorumglass_v1_intake_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FetchResponse) GetBallots() [][]byte {
@@ -1176,7 +1278,7 @@ type GetBoxStatusRequest struct {
 
 func (x *GetBoxStatusRequest) Reset() {
 	*x = GetBoxStatusRequest{}
-	mi := &file_quorumglass_v1_intake_proto_msgTypes[20]
+	mi := &file_quorumglass_v1_intake_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1188,7 +1290,7 @@ func (x *GetBoxStatusRequest) String() string {
 func (*GetBoxStatusRequest) ProtoMessage() {}
 
 func (x *GetBoxStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_intake_proto_msgTypes[20]
+	mi := &file_quorumglass_v1_intake_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1201,7 +1303,7 @@ func (x *GetBoxStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBoxStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetBoxStatusRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_intake_proto_rawDescGZIP(), []int{20}
+	return file_quorumglass_v1_intake_proto_rawDescGZIP(), []int{21}
 }
 
 type GetBoxStatusResponse struct {
@@ -1221,7 +1323,7 @@ type GetBoxStatusResponse struct {
 
 func (x *GetBoxStatusResponse) Reset() {
 	*x = GetBoxStatusResponse{}
-	mi := &file_quorumglass_v1_intake_proto_msgTypes[21]
+	mi := &file_quorumglass_v1_intake_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1233,7 +1335,7 @@ func (x *GetBoxStatusResponse) String() string {
 func (*GetBoxStatusResponse) ProtoMessage() {}
 
 func (x *GetBoxStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_intake_proto_msgTypes[21]
+	mi := &file_quorumglass_v1_intake_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1246,7 +1348,7 @@ func (x *GetBoxStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBoxStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetBoxStatusResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_intake_proto_rawDescGZIP(), []int{21}
+	return file_quorumglass_v1_intake_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetBoxStatusResponse) GetShard() uint32 {
@@ -1303,7 +1405,7 @@ type Beat_Poll struct {
 
 func (x *Beat_Poll) Reset() {
 	*x = Beat_Poll{}
-	mi := &file_quorumglass_v1_intake_proto_msgTypes[22]
+	mi := &file_quorumglass_v1_intake_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1315,7 +1417,7 @@ func (x *Beat_Poll) String() string {
 func (*Beat_Poll) ProtoMessage() {}
 
 func (x *Beat_Poll) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_intake_proto_msgTypes[22]
+	mi := &file_quorumglass_v1_intake_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1352,6 +1454,133 @@ func (x *Beat_Poll) GetGivenUp() uint32 {
 	return 0
 }
 
+// Break is a time in which voters may not have got through to a gateway: every knock at its
+// URL failed or, if it is the signer, the run stood still. It counts against a job if it lasts
+// 3 s and ends after service is owed, or if it touches the last 3 s before the close.
+type Service_Break struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Gateway []byte                 `protobuf:"bytes,1,opt,name=gateway,proto3" json:"gateway,omitempty"`
+	FromMs  int64                  `protobuf:"varint,2,opt,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"`
+	// For one that goes on, the beat's time.
+	UntilMs       int64 `protobuf:"varint,3,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Service_Break) Reset() {
+	*x = Service_Break{}
+	mi := &file_quorumglass_v1_intake_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Service_Break) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Service_Break) ProtoMessage() {}
+
+func (x *Service_Break) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_v1_intake_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Service_Break.ProtoReflect.Descriptor instead.
+func (*Service_Break) Descriptor() ([]byte, []int) {
+	return file_quorumglass_v1_intake_proto_rawDescGZIP(), []int{3, 0}
+}
+
+func (x *Service_Break) GetGateway() []byte {
+	if x != nil {
+		return x.Gateway
+	}
+	return nil
+}
+
+func (x *Service_Break) GetFromMs() int64 {
+	if x != nil {
+		return x.FromMs
+	}
+	return 0
+}
+
+func (x *Service_Break) GetUntilMs() int64 {
+	if x != nil {
+		return x.UntilMs
+	}
+	return 0
+}
+
+// Miss spans the look-ups of a job, or of a standing roll, that failed for want of the ledger. It counts
+// against that job, or that roll's jobs, if it touches the time from when service is owed to the close.
+type Service_Miss struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Jobs and rolls share one series of numbers.
+	Number        uint64 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	FromMs        int64  `protobuf:"varint,2,opt,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"`
+	UntilMs       int64  `protobuf:"varint,3,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Service_Miss) Reset() {
+	*x = Service_Miss{}
+	mi := &file_quorumglass_v1_intake_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Service_Miss) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Service_Miss) ProtoMessage() {}
+
+func (x *Service_Miss) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_v1_intake_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Service_Miss.ProtoReflect.Descriptor instead.
+func (*Service_Miss) Descriptor() ([]byte, []int) {
+	return file_quorumglass_v1_intake_proto_rawDescGZIP(), []int{3, 1}
+}
+
+func (x *Service_Miss) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Service_Miss) GetFromMs() int64 {
+	if x != nil {
+		return x.FromMs
+	}
+	return 0
+}
+
+func (x *Service_Miss) GetUntilMs() int64 {
+	if x != nil {
+		return x.UntilMs
+	}
+	return 0
+}
+
 type FollowLogResponse_Rows struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Leaf          uint64                 `protobuf:"varint,1,opt,name=leaf,proto3" json:"leaf,omitempty"`
@@ -1362,7 +1591,7 @@ type FollowLogResponse_Rows struct {
 
 func (x *FollowLogResponse_Rows) Reset() {
 	*x = FollowLogResponse_Rows{}
-	mi := &file_quorumglass_v1_intake_proto_msgTypes[23]
+	mi := &file_quorumglass_v1_intake_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1374,7 +1603,7 @@ func (x *FollowLogResponse_Rows) String() string {
 func (*FollowLogResponse_Rows) ProtoMessage() {}
 
 func (x *FollowLogResponse_Rows) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_intake_proto_msgTypes[23]
+	mi := &file_quorumglass_v1_intake_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1387,7 +1616,7 @@ func (x *FollowLogResponse_Rows) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowLogResponse_Rows.ProtoReflect.Descriptor instead.
 func (*FollowLogResponse_Rows) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_intake_proto_rawDescGZIP(), []int{15, 0}
+	return file_quorumglass_v1_intake_proto_rawDescGZIP(), []int{16, 0}
 }
 
 func (x *FollowLogResponse_Rows) GetLeaf() uint64 {
@@ -1420,7 +1649,7 @@ const file_quorumglass_v1_intake_proto_rawDesc = "" +
 	"\x05helds\x18\x04 \x03(\v2\x14.quorumglass.v1.HeldR\x05helds\x12\x18\n" +
 	"\agateway\x18\x05 \x01(\fR\agateway\x12\x19\n" +
 	"\blog_read\x18\x06 \x01(\x04R\alogRead\x12\x1c\n" +
-	"\tsignature\x18\a \x01(\fR\tsignature\"\xa6\x02\n" +
+	"\tsignature\x18\a \x01(\fR\tsignature\"\xda\x02\n" +
 	"\x04Beat\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\fR\agateway\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x06R\x03run\x12\x17\n" +
@@ -1428,11 +1657,27 @@ const file_quorumglass_v1_intake_proto_rawDesc = "" +
 	"\blog_read\x18\x04 \x01(\x04R\alogRead\x12/\n" +
 	"\x05polls\x18\x05 \x03(\v2\x19.quorumglass.v1.Beat.PollR\x05polls\x12 \n" +
 	"\vunreachable\x18\x06 \x03(\fR\vunreachable\x12\x1c\n" +
-	"\tsignature\x18\a \x01(\fR\tsignature\x1aM\n" +
+	"\tsignature\x18\a \x01(\fR\tsignature\x122\n" +
+	"\aservice\x18\xc8\x01 \x01(\v2\x17.quorumglass.v1.ServiceR\aservice\x1aM\n" +
 	"\x04Poll\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aawaited\x18\x02 \x01(\rR\aawaited\x12\x19\n" +
-	"\bgiven_up\x18\x03 \x01(\rR\agivenUp\"Y\n" +
+	"\bgiven_up\x18\x03 \x01(\rR\agivenUp\"\xf6\x02\n" +
+	"\aService\x12\x19\n" +
+	"\bsince_ms\x18\x01 \x01(\x03R\asinceMs\x12\x19\n" +
+	"\buntil_ms\x18\x02 \x01(\x03R\auntilMs\x125\n" +
+	"\x06breaks\x18\x03 \x03(\v2\x1d.quorumglass.v1.Service.BreakR\x06breaks\x124\n" +
+	"\x06misses\x18\x04 \x03(\v2\x1c.quorumglass.v1.Service.MissR\x06misses\x12\x1d\n" +
+	"\n" +
+	"shards_out\x18\x05 \x03(\rR\tshardsOut\x1aU\n" +
+	"\x05Break\x12\x18\n" +
+	"\agateway\x18\x01 \x01(\fR\agateway\x12\x17\n" +
+	"\afrom_ms\x18\x02 \x01(\x03R\x06fromMs\x12\x19\n" +
+	"\buntil_ms\x18\x03 \x01(\x03R\auntilMs\x1aR\n" +
+	"\x04Miss\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x17\n" +
+	"\afrom_ms\x18\x02 \x01(\x03R\x06fromMs\x12\x19\n" +
+	"\buntil_ms\x18\x03 \x01(\x03R\auntilMs\"Y\n" +
 	"\x06Ticket\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\fR\agateway\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x1c\n" +
@@ -1454,8 +1699,9 @@ const file_quorumglass_v1_intake_proto_rawDesc = "" +
 	"\x11SubmitBeatRequest\x12(\n" +
 	"\x04beat\x18\x01 \x01(\v2\x14.quorumglass.v1.BeatR\x04beat\x12\x12\n" +
 	"\x04news\x18\x02 \x01(\bR\x04news\x12%\n" +
-	"\x0elatest_edition\x18\x03 \x01(\rR\rlatestEdition\"\x14\n" +
-	"\x12SubmitBeatResponse\"\x96\x01\n" +
+	"\x0elatest_edition\x18\x03 \x01(\rR\rlatestEdition\".\n" +
+	"\x12SubmitBeatResponse\x12\x18\n" +
+	"\aedition\x18\x01 \x01(\rR\aedition\"\x96\x01\n" +
 	"\x12SubmitTotalRequest\x12.\n" +
 	"\x06summed\x18\x01 \x01(\v2\x16.quorumglass.v1.SummedR\x06summed\x12:\n" +
 	"\tsignature\x18\x02 \x01(\v2\x1c.quorumglass.v1.BoxSignatureR\tsignature\x12\x14\n" +
@@ -1520,74 +1766,80 @@ func file_quorumglass_v1_intake_proto_rawDescGZIP() []byte {
 	return file_quorumglass_v1_intake_proto_rawDescData
 }
 
-var file_quorumglass_v1_intake_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_quorumglass_v1_intake_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_quorumglass_v1_intake_proto_goTypes = []any{
 	(*Held)(nil),                   // 0: quorumglass.v1.Held
 	(*Bundle)(nil),                 // 1: quorumglass.v1.Bundle
 	(*Beat)(nil),                   // 2: quorumglass.v1.Beat
-	(*Ticket)(nil),                 // 3: quorumglass.v1.Ticket
-	(*Summed)(nil),                 // 4: quorumglass.v1.Summed
-	(*BoxSignature)(nil),           // 5: quorumglass.v1.BoxSignature
-	(*SubmitBundleRequest)(nil),    // 6: quorumglass.v1.SubmitBundleRequest
-	(*SubmitBundleResponse)(nil),   // 7: quorumglass.v1.SubmitBundleResponse
-	(*SubmitBeatRequest)(nil),      // 8: quorumglass.v1.SubmitBeatRequest
-	(*SubmitBeatResponse)(nil),     // 9: quorumglass.v1.SubmitBeatResponse
-	(*SubmitTotalRequest)(nil),     // 10: quorumglass.v1.SubmitTotalRequest
-	(*SubmitTotalResponse)(nil),    // 11: quorumglass.v1.SubmitTotalResponse
-	(*GetFrozenSumRequest)(nil),    // 12: quorumglass.v1.GetFrozenSumRequest
-	(*GetFrozenSumResponse)(nil),   // 13: quorumglass.v1.GetFrozenSumResponse
-	(*FollowLogRequest)(nil),       // 14: quorumglass.v1.FollowLogRequest
-	(*FollowLogResponse)(nil),      // 15: quorumglass.v1.FollowLogResponse
-	(*StoreRequest)(nil),           // 16: quorumglass.v1.StoreRequest
-	(*StoreResponse)(nil),          // 17: quorumglass.v1.StoreResponse
-	(*FetchRequest)(nil),           // 18: quorumglass.v1.FetchRequest
-	(*FetchResponse)(nil),          // 19: quorumglass.v1.FetchResponse
-	(*GetBoxStatusRequest)(nil),    // 20: quorumglass.v1.GetBoxStatusRequest
-	(*GetBoxStatusResponse)(nil),   // 21: quorumglass.v1.GetBoxStatusResponse
-	(*Beat_Poll)(nil),              // 22: quorumglass.v1.Beat.Poll
-	(*FollowLogResponse_Rows)(nil), // 23: quorumglass.v1.FollowLogResponse.Rows
-	(*Row)(nil),                    // 24: quorumglass.v1.Row
-	(Reason)(0),                    // 25: quorumglass.v1.Reason
-	(*LogProof)(nil),               // 26: quorumglass.v1.LogProof
-	(*Receipt)(nil),                // 27: quorumglass.v1.Receipt
+	(*Service)(nil),                // 3: quorumglass.v1.Service
+	(*Ticket)(nil),                 // 4: quorumglass.v1.Ticket
+	(*Summed)(nil),                 // 5: quorumglass.v1.Summed
+	(*BoxSignature)(nil),           // 6: quorumglass.v1.BoxSignature
+	(*SubmitBundleRequest)(nil),    // 7: quorumglass.v1.SubmitBundleRequest
+	(*SubmitBundleResponse)(nil),   // 8: quorumglass.v1.SubmitBundleResponse
+	(*SubmitBeatRequest)(nil),      // 9: quorumglass.v1.SubmitBeatRequest
+	(*SubmitBeatResponse)(nil),     // 10: quorumglass.v1.SubmitBeatResponse
+	(*SubmitTotalRequest)(nil),     // 11: quorumglass.v1.SubmitTotalRequest
+	(*SubmitTotalResponse)(nil),    // 12: quorumglass.v1.SubmitTotalResponse
+	(*GetFrozenSumRequest)(nil),    // 13: quorumglass.v1.GetFrozenSumRequest
+	(*GetFrozenSumResponse)(nil),   // 14: quorumglass.v1.GetFrozenSumResponse
+	(*FollowLogRequest)(nil),       // 15: quorumglass.v1.FollowLogRequest
+	(*FollowLogResponse)(nil),      // 16: quorumglass.v1.FollowLogResponse
+	(*StoreRequest)(nil),           // 17: quorumglass.v1.StoreRequest
+	(*StoreResponse)(nil),          // 18: quorumglass.v1.StoreResponse
+	(*FetchRequest)(nil),           // 19: quorumglass.v1.FetchRequest
+	(*FetchResponse)(nil),          // 20: quorumglass.v1.FetchResponse
+	(*GetBoxStatusRequest)(nil),    // 21: quorumglass.v1.GetBoxStatusRequest
+	(*GetBoxStatusResponse)(nil),   // 22: quorumglass.v1.GetBoxStatusResponse
+	(*Beat_Poll)(nil),              // 23: quorumglass.v1.Beat.Poll
+	(*Service_Break)(nil),          // 24: quorumglass.v1.Service.Break
+	(*Service_Miss)(nil),           // 25: quorumglass.v1.Service.Miss
+	(*FollowLogResponse_Rows)(nil), // 26: quorumglass.v1.FollowLogResponse.Rows
+	(*Row)(nil),                    // 27: quorumglass.v1.Row
+	(Reason)(0),                    // 28: quorumglass.v1.Reason
+	(*LogProof)(nil),               // 29: quorumglass.v1.LogProof
+	(*Receipt)(nil),                // 30: quorumglass.v1.Receipt
 }
 var file_quorumglass_v1_intake_proto_depIdxs = []int32{
-	24, // 0: quorumglass.v1.Bundle.rows:type_name -> quorumglass.v1.Row
+	27, // 0: quorumglass.v1.Bundle.rows:type_name -> quorumglass.v1.Row
 	0,  // 1: quorumglass.v1.Bundle.helds:type_name -> quorumglass.v1.Held
-	22, // 2: quorumglass.v1.Beat.polls:type_name -> quorumglass.v1.Beat.Poll
-	1,  // 3: quorumglass.v1.SubmitBundleRequest.bundle:type_name -> quorumglass.v1.Bundle
-	25, // 4: quorumglass.v1.SubmitBundleResponse.verdicts:type_name -> quorumglass.v1.Reason
-	2,  // 5: quorumglass.v1.SubmitBeatRequest.beat:type_name -> quorumglass.v1.Beat
-	4,  // 6: quorumglass.v1.SubmitTotalRequest.summed:type_name -> quorumglass.v1.Summed
-	5,  // 7: quorumglass.v1.SubmitTotalRequest.signature:type_name -> quorumglass.v1.BoxSignature
-	26, // 8: quorumglass.v1.FollowLogResponse.proof:type_name -> quorumglass.v1.LogProof
-	23, // 9: quorumglass.v1.FollowLogResponse.rows:type_name -> quorumglass.v1.FollowLogResponse.Rows
-	27, // 10: quorumglass.v1.StoreRequest.parents:type_name -> quorumglass.v1.Receipt
-	0,  // 11: quorumglass.v1.StoreResponse.held:type_name -> quorumglass.v1.Held
-	25, // 12: quorumglass.v1.StoreResponse.verdicts:type_name -> quorumglass.v1.Reason
-	24, // 13: quorumglass.v1.FetchRequest.rows:type_name -> quorumglass.v1.Row
-	24, // 14: quorumglass.v1.FollowLogResponse.Rows.rows:type_name -> quorumglass.v1.Row
-	6,  // 15: quorumglass.v1.IntakeService.SubmitBundle:input_type -> quorumglass.v1.SubmitBundleRequest
-	8,  // 16: quorumglass.v1.IntakeService.SubmitBeat:input_type -> quorumglass.v1.SubmitBeatRequest
-	10, // 17: quorumglass.v1.IntakeService.SubmitTotal:input_type -> quorumglass.v1.SubmitTotalRequest
-	12, // 18: quorumglass.v1.IntakeService.GetFrozenSum:input_type -> quorumglass.v1.GetFrozenSumRequest
-	14, // 19: quorumglass.v1.IntakeService.FollowLog:input_type -> quorumglass.v1.FollowLogRequest
-	16, // 20: quorumglass.v1.BoxService.Store:input_type -> quorumglass.v1.StoreRequest
-	18, // 21: quorumglass.v1.BoxService.Fetch:input_type -> quorumglass.v1.FetchRequest
-	20, // 22: quorumglass.v1.BoxService.GetBoxStatus:input_type -> quorumglass.v1.GetBoxStatusRequest
-	7,  // 23: quorumglass.v1.IntakeService.SubmitBundle:output_type -> quorumglass.v1.SubmitBundleResponse
-	9,  // 24: quorumglass.v1.IntakeService.SubmitBeat:output_type -> quorumglass.v1.SubmitBeatResponse
-	11, // 25: quorumglass.v1.IntakeService.SubmitTotal:output_type -> quorumglass.v1.SubmitTotalResponse
-	13, // 26: quorumglass.v1.IntakeService.GetFrozenSum:output_type -> quorumglass.v1.GetFrozenSumResponse
-	15, // 27: quorumglass.v1.IntakeService.FollowLog:output_type -> quorumglass.v1.FollowLogResponse
-	17, // 28: quorumglass.v1.BoxService.Store:output_type -> quorumglass.v1.StoreResponse
-	19, // 29: quorumglass.v1.BoxService.Fetch:output_type -> quorumglass.v1.FetchResponse
-	21, // 30: quorumglass.v1.BoxService.GetBoxStatus:output_type -> quorumglass.v1.GetBoxStatusResponse
-	23, // [23:31] is the sub-list for method output_type
-	15, // [15:23] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	23, // 2: quorumglass.v1.Beat.polls:type_name -> quorumglass.v1.Beat.Poll
+	3,  // 3: quorumglass.v1.Beat.service:type_name -> quorumglass.v1.Service
+	24, // 4: quorumglass.v1.Service.breaks:type_name -> quorumglass.v1.Service.Break
+	25, // 5: quorumglass.v1.Service.misses:type_name -> quorumglass.v1.Service.Miss
+	1,  // 6: quorumglass.v1.SubmitBundleRequest.bundle:type_name -> quorumglass.v1.Bundle
+	28, // 7: quorumglass.v1.SubmitBundleResponse.verdicts:type_name -> quorumglass.v1.Reason
+	2,  // 8: quorumglass.v1.SubmitBeatRequest.beat:type_name -> quorumglass.v1.Beat
+	5,  // 9: quorumglass.v1.SubmitTotalRequest.summed:type_name -> quorumglass.v1.Summed
+	6,  // 10: quorumglass.v1.SubmitTotalRequest.signature:type_name -> quorumglass.v1.BoxSignature
+	29, // 11: quorumglass.v1.FollowLogResponse.proof:type_name -> quorumglass.v1.LogProof
+	26, // 12: quorumglass.v1.FollowLogResponse.rows:type_name -> quorumglass.v1.FollowLogResponse.Rows
+	30, // 13: quorumglass.v1.StoreRequest.parents:type_name -> quorumglass.v1.Receipt
+	0,  // 14: quorumglass.v1.StoreResponse.held:type_name -> quorumglass.v1.Held
+	28, // 15: quorumglass.v1.StoreResponse.verdicts:type_name -> quorumglass.v1.Reason
+	27, // 16: quorumglass.v1.FetchRequest.rows:type_name -> quorumglass.v1.Row
+	27, // 17: quorumglass.v1.FollowLogResponse.Rows.rows:type_name -> quorumglass.v1.Row
+	7,  // 18: quorumglass.v1.IntakeService.SubmitBundle:input_type -> quorumglass.v1.SubmitBundleRequest
+	9,  // 19: quorumglass.v1.IntakeService.SubmitBeat:input_type -> quorumglass.v1.SubmitBeatRequest
+	11, // 20: quorumglass.v1.IntakeService.SubmitTotal:input_type -> quorumglass.v1.SubmitTotalRequest
+	13, // 21: quorumglass.v1.IntakeService.GetFrozenSum:input_type -> quorumglass.v1.GetFrozenSumRequest
+	15, // 22: quorumglass.v1.IntakeService.FollowLog:input_type -> quorumglass.v1.FollowLogRequest
+	17, // 23: quorumglass.v1.BoxService.Store:input_type -> quorumglass.v1.StoreRequest
+	19, // 24: quorumglass.v1.BoxService.Fetch:input_type -> quorumglass.v1.FetchRequest
+	21, // 25: quorumglass.v1.BoxService.GetBoxStatus:input_type -> quorumglass.v1.GetBoxStatusRequest
+	8,  // 26: quorumglass.v1.IntakeService.SubmitBundle:output_type -> quorumglass.v1.SubmitBundleResponse
+	10, // 27: quorumglass.v1.IntakeService.SubmitBeat:output_type -> quorumglass.v1.SubmitBeatResponse
+	12, // 28: quorumglass.v1.IntakeService.SubmitTotal:output_type -> quorumglass.v1.SubmitTotalResponse
+	14, // 29: quorumglass.v1.IntakeService.GetFrozenSum:output_type -> quorumglass.v1.GetFrozenSumResponse
+	16, // 30: quorumglass.v1.IntakeService.FollowLog:output_type -> quorumglass.v1.FollowLogResponse
+	18, // 31: quorumglass.v1.BoxService.Store:output_type -> quorumglass.v1.StoreResponse
+	20, // 32: quorumglass.v1.BoxService.Fetch:output_type -> quorumglass.v1.FetchResponse
+	22, // 33: quorumglass.v1.BoxService.GetBoxStatus:output_type -> quorumglass.v1.GetBoxStatusResponse
+	26, // [26:34] is the sub-list for method output_type
+	18, // [18:26] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_quorumglass_v1_intake_proto_init() }
@@ -1604,7 +1856,7 @@ func file_quorumglass_v1_intake_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorumglass_v1_intake_proto_rawDesc), len(file_quorumglass_v1_intake_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

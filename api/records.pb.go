@@ -291,6 +291,7 @@ type Job struct {
 	Stage    Stage  `protobuf:"varint,3,opt,name=stage,proto3,enum=quorumglass.v1.Stage" json:"stage,omitempty"`
 	// When the present stage ends at the latest; zero once the job is final. While
 	// voting it is the close, and from then on the time by which the job is sealed.
+	// From edition 4 that is put off, when it comes, by any time that went unserved.
 	DeadlineMs int64      `protobuf:"varint,4,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
 	Requested  *Requested `protobuf:"bytes,5,opt,name=requested,proto3" json:"requested,omitempty"`
 	Drawn      *Drawn     `protobuf:"bytes,6,opt,name=drawn,proto3" json:"drawn,omitempty"`
@@ -2560,7 +2561,12 @@ type Sealed struct {
 	// For a job that took batches before edition 3: the digest of their sum, which boxes add to the rows'.
 	FrozenDigest []byte `protobuf:"bytes,106,opt,name=frozen_digest,json=frozenDigest,proto3" json:"frozen_digest,omitempty"`
 	// The revision of the job's roll.
-	RollRevision  uint64 `protobuf:"varint,107,opt,name=roll_revision,json=rollRevision,proto3" json:"roll_revision,omitempty"`
+	RollRevision uint64 `protobuf:"varint,107,opt,name=roll_revision,json=rollRevision,proto3" json:"roll_revision,omitempty"`
+	// From edition 4: the job's last moment, as it stood at the seal. No row was taken from then on,
+	// and the seal is cut short just if it is no earlier. Unset, it is the close + G.
+	LastMomentMs int64 `protobuf:"varint,200,opt,name=last_moment_ms,json=lastMomentMs,proto3" json:"last_moment_ms,omitempty"`
+	// 4 if the job was requested under edition 4, and otherwise unset. It says by which rules the winners are found.
+	CountEdition  uint32 `protobuf:"varint,201,opt,name=count_edition,json=countEdition,proto3" json:"count_edition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2675,6 +2681,20 @@ func (x *Sealed) GetFrozenDigest() []byte {
 func (x *Sealed) GetRollRevision() uint64 {
 	if x != nil {
 		return x.RollRevision
+	}
+	return 0
+}
+
+func (x *Sealed) GetLastMomentMs() int64 {
+	if x != nil {
+		return x.LastMomentMs
+	}
+	return 0
+}
+
+func (x *Sealed) GetCountEdition() uint32 {
+	if x != nil {
+		return x.CountEdition
 	}
 	return 0
 }
@@ -5719,7 +5739,7 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\x05Moved\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\rR\x06number\x12\x1b\n" +
-	"\tcloses_ms\x18\x03 \x01(\x03R\bclosesMs\"\xb1\x03\n" +
+	"\tcloses_ms\x18\x03 \x01(\x03R\bclosesMs\"\xfe\x03\n" +
 	"\x06Sealed\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12*\n" +
 	"\x05holds\x18\x02 \x03(\v2\x14.quorumglass.v1.HoldR\x05holds\x12\x1b\n" +
@@ -5734,7 +5754,9 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\btroubles\x18h \x03(\v2\x17.quorumglass.v1.TroubleR\btroubles\x12\x14\n" +
 	"\x05moves\x18i \x01(\rR\x05moves\x12#\n" +
 	"\rfrozen_digest\x18j \x01(\fR\ffrozenDigest\x12#\n" +
-	"\rroll_revision\x18k \x01(\x04R\frollRevision\"Y\n" +
+	"\rroll_revision\x18k \x01(\x04R\frollRevision\x12%\n" +
+	"\x0elast_moment_ms\x18\xc8\x01 \x01(\x03R\flastMomentMs\x12$\n" +
+	"\rcount_edition\x18\xc9\x01 \x01(\rR\fcountEdition\"Y\n" +
 	"\n" +
 	"LeftInLine\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x18\n" +

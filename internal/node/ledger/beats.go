@@ -60,12 +60,13 @@ func (n *node) submitBeat(ctx context.Context, request *api.SubmitBeatRequest) (
 	if n.limits.roleOf(beat.Gateway) == gateway {
 		n.crowds.Note(beat, time.Now())
 	}
+	response := &api.SubmitBeatResponse{Edition: n.state.Summary().Edition}
 	if !request.News || n.limits.newsOf(beat.Gateway).Take(limit.Key(beat.Gateway), 1) > 0 {
 		n.beats.Add(beat)
-		return new(api.SubmitBeatResponse), nil
+		return response, nil
 	}
 	result, err := n.propose(ctx, alone)
-	return new(api.SubmitBeatResponse), cmp.Or(err, result.Err)
+	return response, cmp.Or(err, result.Err)
 }
 
 // checkLists refuses the empty entries by which a beat could make a command too dense to decode, and so spoil others' beats.

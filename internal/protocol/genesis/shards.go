@@ -13,6 +13,9 @@ import (
 // BoxEdition is the first edition of the rules in which keepers' boxes take the ballots.
 const BoxEdition = 3
 
+// ServiceEdition is the first edition of the rules in which beats carry evidence of service.
+const ServiceEdition = 4
+
 // MaxShards keeps the settings within one write.
 const MaxShards = 32
 

@@ -34,6 +34,8 @@ const (
 	MaxBeats = 64
 	// MaxBeatPolls is the most that a beat may list. No more can be open.
 	MaxBeatPolls = 50_000
+	// MaxBreaks is the most that a beat may list.
+	MaxBreaks = 256
 	// MaxTurn is the last that any poll can allow.
 	MaxTurn = 255
 )

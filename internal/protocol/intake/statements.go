@@ -83,11 +83,33 @@ func (s Scope) Bundle(store Store, logRead uint64) []byte {
 
 // Beat is what a gateway signs of a beat.
 func (s Scope) Beat(beat *api.Beat) []byte {
-	chain := begin("beat", s.Network[:]).numbers(beat.GetRun(), uint64(beat.GetTimeMs()), beat.GetLogRead(), uint64(len(beat.GetPolls())))
+	label := "beat"
+	if beat.GetService() != nil {
+		label = "beat-with-service"
+	}
+	chain := begin(label, s.Network[:]).numbers(beat.GetRun(), uint64(beat.GetTimeMs()), beat.GetLogRead(), uint64(len(beat.GetPolls())))
 	for _, poll := range beat.GetPolls() {
 		chain.numbers(poll.GetJob(), uint64(poll.GetAwaited()), uint64(poll.GetGivenUp()))
 	}
+	if service := beat.GetService(); service != nil {
+		chain.service(service)
+	}
 	return chain.fields(beat.GetUnreachable()...).message()
+}
+
+func (s *statement) service(service *api.Service) {
+	s.numbers(uint64(service.SinceMs), uint64(service.UntilMs), uint64(len(service.Breaks)))
+	for _, b := range service.Breaks {
+		s.fields(b.GetGateway()).numbers(uint64(b.GetFromMs()), uint64(b.GetUntilMs()))
+	}
+	s.numbers(uint64(len(service.Misses)))
+	for _, miss := range service.Misses {
+		s.numbers(miss.GetNumber(), uint64(miss.GetFromMs()), uint64(miss.GetUntilMs()))
+	}
+	s.numbers(uint64(len(service.ShardsOut)))
+	for _, shard := range service.ShardsOut {
+		s.numbers(uint64(shard))
+	}
 }
 
 // Ticket is what a gateway signs of a ballot that it has seen.

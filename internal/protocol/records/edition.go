@@ -5,25 +5,33 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 )
 
-// firstBoxField is the lowest number of any field that edition 3 adds to an older message.
-const firstBoxField = 100
+// These are the lowest numbers of the fields that editions 3 and 4 add to older messages.
+const (
+	firstBoxField     = 100
+	firstServiceField = 200
+)
 
 // NeedsBoxEdition reports whether a message of edition 2 has, at any depth, a field that
 // edition 3 added. The builds that ran earlier editions could not read it.
-func NeedsBoxEdition(m proto.Message) bool { return hasBoxField(m.ProtoReflect()) }
+func NeedsBoxEdition(m proto.Message) bool { return hasFieldFrom(firstBoxField, m.ProtoReflect()) }
 
-func hasBoxField(m protoreflect.Message) (found bool) {
+// NeedsServiceEdition is the same for edition 4.
+func NeedsServiceEdition(m proto.Message) bool {
+	return hasFieldFrom(firstServiceField, m.ProtoReflect())
+}
+
+func hasFieldFrom(first protoreflect.FieldNumber, m protoreflect.Message) (found bool) {
 	m.Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
 		switch {
-		case field.Number() >= firstBoxField:
+		case field.Number() >= first:
 			found = true
 		case field.Message() == nil:
 		case field.IsList():
 			for i := 0; i < value.List().Len() && !found; i++ {
-				found = hasBoxField(value.List().Get(i).Message())
+				found = hasFieldFrom(first, value.List().Get(i).Message())
 			}
 		default:
-			found = hasBoxField(value.Message())
+			found = hasFieldFrom(first, value.Message())
 		}
 		return !found
 	})
