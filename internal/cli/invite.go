@@ -16,6 +16,9 @@ import (
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/client"
@@ -149,6 +152,10 @@ func (o *outreach) reword(desk *organiser.Desk, id string, which func(*organiser
 		body, err := os.ReadFile(o.bodyPath)
 		if err != nil {
 			return err
+		}
+		body, _, err = transform.Bytes(unicode.BOMOverride(encoding.UTF8Validator), body)
+		if err != nil {
+			return usageError{fmt.Errorf("%s is not in UTF-8, so its accents would be garbled; save it as UTF-8", o.bodyPath)}
 		}
 		text.Body = strings.ReplaceAll(string(body), "\r\n", "\n")
 	}
@@ -335,11 +342,12 @@ func sendAll(ctx context.Context, s *session, desk *lentDesk) error {
 		s.warn("%s", before.MailWarning)
 	}
 	var toldOfDelay time.Time
+	var unheard error
 	var running sync.WaitGroup
 	defer running.Wait()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	running.Go(func() { desk.Run(ctx) })
+	running.Go(func() { desk.RunMailing(ctx, desk.id) })
 	report, clear := s.progress("Sending")
 	for ctx.Err() == nil {
 		status, err := desk.Sending(desk.id)
@@ -348,21 +356,38 @@ func sendAll(ctx context.Context, s *session, desk *lentDesk) error {
 			return err
 		case status.MailTrouble != "":
 			clear()
-			return withHint(organiser.Problem(status.MailTrouble), "nobody is lost: the same command goes on from here")
+			return withHint(organiser.Problem(status.MailTrouble), goesOn)
 		case !status.HasMailToSend():
 			clear()
 			if status, err = desk.Status(desk.id); err != nil {
 				return err
 			}
 			return cmp.Or(s.print(turnoutView{status: status}), checkAllSent(before, status))
+		case unheard != nil:
+			clear()
+			return withHint(unheard, goesOn)
 		case status.MailDelay != "" && time.Since(toldOfDelay) > time.Hour:
 			toldOfDelay = time.Now()
 			s.warn("mail is waiting, and will go on by itself; leave this running, or run it again later. %s", plain(status.MailDelay))
 		}
 		report(max(before.Voters-status.Messages["waiting"], 0), before.Voters)
 		time.Sleep(time.Second / 2)
+		unheard = desk.awaitTurnoutIfReminding(ctx, s, status)
 	}
 	return ctx.Err()
+}
+
+const goesOn = "nobody is lost: the same command goes on from here"
+
+// awaitTurnoutIfReminding waits no longer than the timeout. Invitations need no network.
+func (d *lentDesk) awaitTurnoutIfReminding(ctx context.Context, s *session, status organiser.Status) error {
+	reminding, err := d.IsReminding(d.id)
+	if err != nil || (!reminding && status.Messages["waiting"] > 0) {
+		return err
+	}
+	ctx, cancel := s.limit(ctx)
+	defer cancel()
+	return d.AwaitTurnout(ctx, d.id)
 }
 
 // checkAllSent is for when no message is waiting any more.

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -133,16 +134,17 @@ func (p *pollFlags) load(path string) error {
 }
 
 func (p *pollFlags) decode(text []byte) error {
+	var tree yaml.Node
+	file := yaml.NewDecoder(bytes.NewReader(text))
+	if err := file.Decode(&tree); err != nil {
+		return err
+	}
+	if err := cmp.Or(checkFewKeys(&tree), checkNoMore(file)); err != nil {
+		return err
+	}
 	strict := yaml.NewDecoder(bytes.NewReader(text))
 	strict.KnownFields(true) // which a tree cannot be decoded with
 	if err := strict.Decode(new(pollFlags)); err != nil {
-		return err
-	}
-	if err := checkNoMore(strict); err != nil {
-		return err
-	}
-	var tree yaml.Node
-	if err := yaml.Unmarshal(text, &tree); err != nil {
 		return err
 	}
 	if err := checkNotCut(&tree, ""); err != nil {
@@ -154,16 +156,39 @@ func (p *pollFlags) decode(text []byte) error {
 	return tree.Decode(p)
 }
 
+// checkFewKeys comes before decoding, which compares every pair of a mapping's keys, and keeps a complaint for each that match.
+func checkFewKeys(node *yaml.Node) error {
+	const mostKeys = 10_000
+	if node.Kind == yaml.MappingNode {
+		seen := map[string]int{}
+		for pair := range slices.Chunk(node.Content, 2) {
+			key := pair[0]
+			if line, ok := seen[key.Value]; ok {
+				return fmt.Errorf("line %d: mapping key %.40q already defined at line %d", key.Line, key.Value, line)
+			}
+			if seen[key.Value] = key.Line; len(seen) > mostKeys {
+				return fmt.Errorf("line %d: a mapping has over %d keys", node.Line, mostKeys)
+			}
+		}
+	}
+	for _, child := range node.Content {
+		if err := checkFewKeys(child); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // checkNoMore refuses anything after a line of three dashes, which would not be read.
 func checkNoMore(file *yaml.Decoder) error {
 	for {
-		var rest any
+		var rest yaml.Node
 		switch err := file.Decode(&rest); {
 		case errors.Is(err, io.EOF):
 			return nil
 		case err != nil:
 			return err
-		case rest != nil:
+		case rest.Content[0].ShortTag() != "!!null":
 			return errors.New("it has a second document, after a line of ---; a file is one poll, with all its questions in one list")
 		}
 	}

@@ -109,3 +109,48 @@ func TestADeletedRollIsGoneFromTheDiskWhileTheStoreIsOpen(t *testing.T) {
 		t.Errorf("%v still have addresses", left)
 	}
 }
+
+func TestABackupCannotAskForMoreWorkThanAConsoleGives(t *testing.T) {
+	t.Parallel()
+	o, backup := emptyConsole(t)
+	_, err := o.Restore(bytes.NewReader(bytes.Replace(backup, []byte(" 4\n"), []byte(" 19\n"), 1)), typing(passphrase))
+	if !errors.Is(err, errNotABackup) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func emptyConsole(t testing.TB) (d *Desk, backup []byte) {
+	d, err := Open(Config{Keys: testKeys, Path: filepath.Join(t.TempDir(), "desk.sqlite")})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { d.Close() })
+	var file bytes.Buffer
+	if err := d.Backup(&file, passphrase); err != nil {
+		t.Fatal(err)
+	}
+	return d, file.Bytes()
+}
+
+// FuzzBackup begins with a backup of version 2 too, which has no encryption to stop a changed byte.
+func FuzzBackup(f *testing.F) {
+	d, encrypted := emptyConsole(f)
+	plain, err := os.ReadFile(filepath.Join(unpack(f, "2.1"), "backup.sqlite"))
+	if err != nil {
+		f.Fatal(err)
+	}
+	f.Add(encrypted)
+	f.Add(plain)
+	f.Fuzz(func(t *testing.T, file []byte) {
+		before, _ := d.polls()
+		_, refusal := d.Restore(bytes.NewReader(file), typing(passphrase))
+		after, err := d.polls()
+		if err != nil || (refusal != nil && len(after) != len(before)) {
+			t.Fatalf("after a restore that gave %v, %d polls have become %d: %v", refusal, len(before), len(after), err)
+		}
+		saved, _ := filepath.Glob(filepath.Join(filepath.Dir(d.path), "before-restore-*"))
+		for _, path := range saved {
+			os.Remove(path)
+		}
+	})
+}

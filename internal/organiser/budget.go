@@ -62,12 +62,27 @@ func Addressed(voters roll.Roll) (n int) {
 	return n
 }
 
+// sendingsSchema has the last day's messages, which the provider remembers though their poll is deleted or a backup is restored.
+const sendingsSchema = `
+	CREATE TABLE IF NOT EXISTS sendings (time_ms INTEGER, message INTEGER, PRIMARY KEY (time_ms, message)) WITHOUT ROWID;`
+
+func noteSending(s source, message int64, now time.Time) error {
+	if _, err := s.Exec("DELETE FROM sendings WHERE time_ms < ?", now.Add(-day).UnixMilli()); err != nil {
+		return err
+	}
+	_, err := s.Exec("INSERT OR IGNORE INTO sendings VALUES (?, ?)", now.UnixMilli(), message)
+	return err
+}
+
 // sentToday counts the messages of every poll in the last day, and says when the first of them will be a day old.
 func sentToday(s source, now time.Time) (sent int, frees time.Time, err error) {
 	var first int64
 	// One that is dated far ahead went by a wrong clock, and must not hold the mail up until then.
-	err = s.QueryRow(`SELECT count(*), ifnull(min(time_ms), 0) FROM messages INDEXED BY messages_by_state
-		WHERE poll IN (SELECT id FROM polls) AND state = 'sent' AND time_ms > ? AND time_ms < ?`,
+	// What another computer sent is known only from the messages of its backup.
+	err = s.QueryRow(`SELECT count(*), ifnull(min(time_ms), 0) FROM (
+		SELECT time_ms, message FROM sendings WHERE time_ms > ?1 AND time_ms < ?2
+		UNION SELECT time_ms, id FROM messages INDEXED BY messages_by_state
+		WHERE poll IN (SELECT id FROM polls) AND state = 'sent' AND time_ms > ?1 AND time_ms < ?2)`,
 		now.Add(-day).UnixMilli(), now.Add(day).UnixMilli()).Scan(&sent, &first)
 	return sent, time.UnixMilli(first).Add(day), err
 }

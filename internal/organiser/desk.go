@@ -150,14 +150,17 @@ func (d *Desk) Close() error {
 
 // Run does what is due until ctx ends, beginning with whatever fell due while the desk was shut.
 // What goes wrong is shown with the poll that it concerns, and is tried again.
-func (d *Desk) Run(ctx context.Context) {
+func (d *Desk) Run(ctx context.Context) { d.RunMailing(ctx, "") }
+
+// RunMailing is [Desk.Run] for a command, which sends only its own poll's messages.
+func (d *Desk) RunMailing(ctx context.Context, id string) {
 	var work sync.WaitGroup
 	work.Go(func() { d.visit(ctx, d.tend) })
 	work.Go(func() { d.visit(ctx, d.keep) })
 	work.Go(func() { d.visit(ctx, d.watchCommittee) })
 	work.Go(func() { d.visit(ctx, (&caller{desk: d}).call) })
 	work.Go(func() { d.awaitResults(ctx) })
-	work.Go(func() { d.send(ctx) })
+	work.Go(func() { d.send(ctx, id) })
 	work.Go(func() {
 		for ; ctx.Err() == nil; rest(ctx, lookForResetEvery) {
 			d.lookForReset(ctx)

@@ -107,6 +107,9 @@ func (d *Desk) Refresh(ctx context.Context, id string) error {
 	if err := d.noteRecord(id, job); err != nil {
 		return err
 	}
+	if err := d.noteSites(ctx, c, p); err != nil {
+		return err
+	}
 	for from := p.Batches; from < job.GetTurnout().GetBatches(); {
 		page, err := c.Voted(ctx, p.Number, from)
 		if err != nil || page.Next == from {
@@ -228,6 +231,19 @@ func (d *Desk) IsReminding(id string) (waiting bool, err error) {
 	err = d.db.QueryRow(`SELECT count(*) > 0 FROM messages WHERE poll = ? AND kind = ?
 		AND (state = 'waiting' OR (state = 'failed' AND time_ms = ?))`, id, reminder, refusedBefore).Scan(&waiting)
 	return waiting, err
+}
+
+// AwaitTurnout returns once it is newly known who has voted, without which no reminder goes. If ctx ends first, it says why.
+func (d *Desk) AwaitTurnout(ctx context.Context, id string) error {
+	var last error
+	for !d.refreshed.within(id, 2*pace) {
+		if ctx.Err() != nil {
+			return cmp.Or(last, context.Cause(ctx))
+		}
+		last = d.Refresh(ctx, id)
+		rest(ctx, pace/4)
+	}
+	return nil
 }
 
 // KeepLastRefusals leaves a reminder unfinished if it ended in refusals after some time, since those may be a daily limit.

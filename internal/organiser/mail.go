@@ -53,7 +53,7 @@ func (d *Desk) SetMail(m Mail) error {
 		}
 		m.keepSecrets(old)
 		m.PerMinute = cmp.Or(max(m.PerMinute, 0), DefaultRate)
-		m.Tested = old.Tested && m.Server == old.Server
+		m.Tested = old.Tested && m.Server.SendsAs(old.Server)
 		return putSetting(tx, "mail", m)
 	})
 }

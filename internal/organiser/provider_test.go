@@ -75,6 +75,8 @@ func (o *office) reopen() *sender {
 func (o *office) age(by time.Duration) {
 	_, err := o.db.Exec("UPDATE messages SET time_ms = time_ms - ? WHERE time_ms > ?", by.Milliseconds(), refusedBefore)
 	o.must(err)
+	_, err = o.db.Exec("UPDATE sendings SET time_ms = time_ms - ?", by.Milliseconds())
+	o.must(err)
 }
 
 // sendFor runs a sender through a span of time, without waiting for it, and returns how many steps it took.

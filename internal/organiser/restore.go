@@ -34,12 +34,13 @@ func takeBackup(tx *sql.Tx) error {
 		if _, err := os.Stat(p.Archive.Path); err != nil {
 			p.Archive = Archive{}
 		}
-		if p.Stage() == Voting {
+		mayBeOpen := p.Number != 0 && !p.hasClosed() // its close may have been moved since the backup
+		if mayBeOpen {
 			p.Paused = true
 			p.MailTrouble = "This poll comes from a backup, which does not know what was sent or replaced after it was made. Going on may repeat some messages."
 		}
 		err = errors.Join(err, keepHolders(tx, p, holders[p.passKey()]), putPoll(tx, p))
-		if p.Stage() == Voting { // the backup has no message for those holders
+		if mayBeOpen { // the backup has no message for those holders
 			err = errors.Join(err, queueInvitations(tx, p))
 		}
 	}

@@ -26,6 +26,9 @@ func (d *Desk) readRows(ctx context.Context, c *client.Client, p *Poll, voters u
 			}
 			err := tx.QueryRow("SELECT count(*) FROM turnout WHERE poll = ?", p.ID).Scan(&marked)
 			p.NextLeaf, p.Marked = next, marked
+			if next == 0 { // the missing votes of a carried poll may be in its batches
+				p.Batches = 0
+			}
 			return err
 		})
 		if from = next; err != nil || next == 0 {

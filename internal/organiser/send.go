@@ -44,11 +44,14 @@ type sender struct {
 	budget    budget
 	// unmarked is the ID of a message that the server has taken, and that the disk would not let us mark.
 	unmarked string
+	// only is the one poll whose messages are sent, or is empty for all.
+	only string
 }
 
-func (d *Desk) send(ctx context.Context) {
-	s := sender{Desk: d}
+func (d *Desk) send(ctx context.Context, only string) {
+	s := sender{Desk: d, only: only}
 	defer s.hangUp()
+	s.learnSites(ctx)
 	for ctx.Err() == nil {
 		began := time.Now()
 		wait := s.step(ctx) - time.Since(began)
@@ -57,6 +60,26 @@ func (d *Desk) send(ctx context.Context) {
 		}
 		rest(ctx, wait)
 	}
+}
+
+// learnSites comes before the first message, since the gateways may have changed while the desk was shut.
+// Invitations do not wait for a network that is out of reach.
+func (s *sender) learnSites(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, 2*pace)
+	defer cancel()
+	for _, p := range s.pollsWithMail() {
+		if c, err := s.connect(); err == nil {
+			s.noteSites(ctx, c, p)
+		}
+	}
+}
+
+// pollsWithMail has polls take turns, unless one's next message has been hurried or put off.
+func (s *sender) pollsWithMail() []*Poll {
+	const earliest = "(SELECT min(time_ms) FROM messages WHERE poll = polls.id AND state = 'waiting')"
+	const lastTurn = "(SELECT max(time_ms) FROM messages WHERE poll = polls.id AND state = 'sent')"
+	polls, _ := queryPolls(s.db, "WHERE ? IN ('', polls.id) AND "+earliest+" IS NOT NULL ORDER BY "+earliest+", "+lastTurn+", rowid", s.only) // if the disk fails, so does every page
+	return slices.DeleteFunc(polls, func(p *Poll) bool { return p.Paused || p.Stage() != Voting })
 }
 
 func (s *sender) hangUp() {
@@ -69,10 +92,13 @@ func (s *sender) hangUp() {
 // step sends one message, if any is due, and returns how long after its start the next may go.
 func (s *sender) step(ctx context.Context) time.Duration {
 	settings, _ := s.mail(s.db) // if the disk fails, so does every page
-	const earliest = "(SELECT min(time_ms) FROM messages WHERE poll = polls.id AND state = 'waiting')"
-	polls, _ := queryPolls(s.db, "WHERE "+earliest+" IS NOT NULL ORDER BY "+earliest+", rowid")
-	for _, p := range polls {
-		if !settings.Tested || p.Paused || p.Stage() != Voting {
+	for _, p := range s.pollsWithMail() {
+		if !settings.Tested {
+			break
+		}
+		links, err := s.issuer(p.ID)
+		if err != nil { // which is this poll's own
+			s.report(p.ID, Explain(err))
 			continue
 		}
 		next, err := s.nextMessage(p)
@@ -88,7 +114,7 @@ func (s *sender) step(ctx context.Context) time.Duration {
 			break
 		}
 		if err == nil {
-			err = s.handle(ctx, settings.Server, p, next)
+			err = s.handle(ctx, settings.Server, links, next)
 		}
 		if err == nil {
 			s.outage = 0
@@ -126,7 +152,7 @@ func (s *sender) report(poll, trouble string) {
 type waiting struct {
 	id            int64
 	voter, serial uint32
-	kind          string
+	kind, detail  string
 	tries         int
 	failedBefore  bool
 }
@@ -142,16 +168,19 @@ func (s *sender) nextMessage(p *Poll) (m waiting, err error) {
 	if s.deferrals >= throttledAfter && s.deferrals%2 == 1 {
 		order = "tries = 0, " + order
 	}
-	err = s.db.QueryRow(`SELECT id, voter, serial, kind, tries, time_ms = ? FROM messages
+	err = s.db.QueryRow(`SELECT id, voter, serial, kind, detail, tries, time_ms = ? FROM messages
 		WHERE poll = ? AND state = 'waiting' AND (time_ms <= ? OR time_ms > ? + min(tries, ?) * ?) AND (kind != ? OR ?) ORDER BY `+order+` LIMIT 1`,
-		refusedBefore, p.ID, now.UnixMilli(), now.UnixMilli(), maxTries, deferral.Milliseconds(), reminder, mayRemind).Scan(&m.id, &m.voter, &m.serial, &m.kind, &m.tries, &m.failedBefore)
+		refusedBefore, p.ID, now.UnixMilli(), now.UnixMilli(), maxTries, deferral.Milliseconds(), reminder, mayRemind).Scan(&m.id, &m.voter, &m.serial, &m.kind, &m.detail, &m.tries, &m.failedBefore)
 	return m, err
 }
 
 // handle returns an error only if the message is not known to be to blame, and is still waiting.
-func (s *sender) handle(ctx context.Context, server post.Server, p *Poll, m waiting) error {
+func (s *sender) handle(ctx context.Context, server post.Server, i *issuer, m waiting) error {
+	p := i.Poll
 	v, err := getVoter(s.db, p.ID, m.voter)
 	switch {
+	case errors.Is(err, errNoSuchVoter):
+		return s.mark(p, m, "dropped", "They have left the roll.", time.Now())
 	case err != nil:
 		return err
 	case v.Voted:
@@ -160,10 +189,6 @@ func (s *sender) handle(ctx context.Context, server post.Server, p *Poll, m wait
 		return s.mark(p, m, "dropped", "The link was replaced.", time.Now())
 	case p.lacksLink(v):
 		return s.mark(p, m, "dropped", string(errRevoked), time.Now())
-	}
-	i, err := s.issuer(p.ID)
-	if err != nil {
-		return err
 	}
 	message := i.message(m.id, m.kind, v)
 	if message.ID != s.unmarked {
@@ -182,7 +207,9 @@ func (s *sender) handle(ctx context.Context, server post.Server, p *Poll, m wait
 			s.unmarked = message.ID
 		}
 		return err
-	case failure.Blame == post.Outage, failure.Blame == post.Busy:
+	case failure.Blame == post.Unconfirmed && (m.detail == failure.Text || m.tries >= maxTries):
+		return errors.Join(failure, s.mark(p, m, "failed", failure.Text+" It has been tried more than once, and is not sent again unless you ask.", time.Now()))
+	case failure.Blame == post.Outage, failure.Blame == post.Busy, failure.Blame == post.Unconfirmed:
 		if s.connection == nil {
 			return failure
 		}
@@ -259,8 +286,14 @@ func (s *sender) postpone(m waiting, detail string, now time.Time) error {
 }
 
 func (s *sender) mark(p *Poll, m waiting, state, detail string, when time.Time) error {
-	_, err := s.db.Exec("UPDATE messages SET state = ?, detail = ?, time_ms = ?, tries = tries + 1 WHERE id = ? AND poll = ? AND serial = ?",
-		state, detail, when.UnixMilli(), m.id, p.ID, m.serial)
+	err := s.transact(func(tx *sql.Tx) error {
+		_, err := tx.Exec("UPDATE messages SET state = ?, detail = ?, time_ms = ?, tries = tries + 1 WHERE id = ? AND poll = ? AND serial = ?",
+			state, detail, when.UnixMilli(), m.id, p.ID, m.serial)
+		if err != nil || state != "sent" {
+			return err
+		}
+		return noteSending(tx, m.id, when)
+	})
 	if err != nil || p.MailTrouble == "" {
 		return err
 	}

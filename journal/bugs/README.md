@@ -627,3 +627,16 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [One replica's word made a gateway say that a poll was long gone](one-replica-says-a-key-is-gone.md)
 - [A replica that was killed in a handover asked for its record only after 2 s](restart-forgets-the-handover.md)
 - [A network that was moved by copying stayed closed](moved-network-stays-closed.md)
+- [Removing a refused member stopped every poll's mail](leaver-jams-the-mail.md)
+- [An upgraded console sent no reminders](upgraded-console-never-reminds.md)
+- [AUTH LOGIN needed one exact prompt](login-needs-one-prompt.md)
+- [A new display name stopped the reminders](display-name-stops-reminders.md)
+- [A restore did not pause an extended poll's mail](restore-does-not-pause.md)
+- [A slow mail server got endless copies](slow-server-gets-copies.md)
+- [Deleting a poll reset the daily limit](deleting-resets-the-daily-limit.md)
+- [A body in Windows-1252 was mailed garbled](mail-body-garbled.md)
+- [Invitations linked to dropped gateways](mail-links-to-dropped-gateways.md)
+- [`poll remind` hung](remind-hangs.md)
+- [One caller's idle connections shut the sign-in site](idle-connections-shut-sign-in.md)
+- [Sign-in refused a member of one group](lone-group-is-refused.md)
+- [A small backup or poll's file took gigabytes](small-files-fill-memory.md)

@@ -82,10 +82,23 @@ func (c *Connection) logIn(s Server) error {
 	}
 	login := sasl.NewPlainClient("", s.User, s.Password)
 	if !c.client.SupportsAuth(sasl.Plain) {
-		login = sasl.NewLoginClient(s.User, s.Password)
+		login = loginAuth{s.User, s.Password}
 	}
 	return blame(c.client.Auth(login), Busy, Settings,
 		"The mail server refused the user name or password. Check them. Microsoft 365 and Google want OAuth instead, and some others an app password.")
+}
+
+// loginAuth is the mechanism LOGIN. Servers word the password's prompt as they like, and the library's client takes only one wording.
+type loginAuth struct{ user, password string }
+
+func (l loginAuth) Start() (string, []byte, error) { return sasl.Login, []byte(l.user), nil }
+
+// Next keeps the password from a server that has ignored the first response, and would log it as a name.
+func (l loginAuth) Next(prompt []byte) ([]byte, error) {
+	if strings.HasPrefix(strings.ToLower(string(prompt)), "user") {
+		return []byte(l.user), nil
+	}
+	return []byte(l.password), nil
 }
 
 // xoauth2 is the one mechanism for tokens that both Google and Microsoft take.

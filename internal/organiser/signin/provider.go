@@ -128,5 +128,5 @@ type claims map[string]any
 
 func (c claims) isIn(group string) bool {
 	groups, _ := c["groups"].([]any)
-	return slices.Contains(groups, any(group))
+	return slices.Contains(groups, any(group)) || c["groups"] == group // some providers give a lone group as a string
 }

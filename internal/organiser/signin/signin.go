@@ -15,8 +15,7 @@ import (
 	"net/http"
 	"time"
 
-	"golang.org/x/net/netutil"
-
+	"github.com/quorumglass/quorumglass/internal/net/limit"
 	"github.com/quorumglass/quorumglass/internal/organiser"
 )
 
@@ -70,7 +69,7 @@ func New(ctx context.Context, config Config) (*Site, error) {
 func (s *Site) Serve(ctx context.Context, listener net.Listener) error {
 	server := &http.Server{Handler: s, ReadTimeout: patience, WriteTimeout: 2 * patience, MaxHeaderBytes: 32 << 10}
 	defer context.AfterFunc(ctx, func() { server.Close() })()
-	if err := server.Serve(netutil.LimitListener(listener, mostConnections)); !errors.Is(err, http.ErrServerClosed) {
+	if err := server.Serve(limit.Listen(listener, limit.NewBudget(mostConnections, mostConnections))); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
 	return nil

@@ -60,6 +60,8 @@ func TestWhoIsAdmitted(t *testing.T) {
 		"by subject":                 {config: Config{Claim: "sub"}, token: thin, admitted: true},
 		"by subject, with no match":  {config: Config{Claim: "sub"}, token: claims{"sub": "8"}},
 		"in the group":               {config: Config{Group: "paid"}, info: claims{"sub": "7", "groups": []any{[]any{}, "paid"}}, admitted: true},
+		"in a lone group":            {config: Config{Group: "paid"}, token: claims{"groups": "paid"}, admitted: true},
+		"in another lone group":      {config: Config{Group: "paid"}, token: claims{"groups": "unpaid"}},
 		"not in the group":           {config: Config{Group: "paid"}, token: claims{"groups": []string{"unpaid"}}},
 		"in the group, off the roll": {config: Config{Group: "paid"}, token: claims{"groups": []string{"paid"}, "email": "x@example.org"}},
 	} {

@@ -10,7 +10,10 @@ import (
 
 // WorkFactor is the base-2 logarithm of what it costs to try a passphrase. It is age's
 // default, which takes about a second and 256 MB. Only tests change it.
-var WorkFactor = 18
+var WorkFactor = mostWork
+
+// mostWork bounds the memory that a file can ask for.
+const mostWork = 18
 
 // Encrypt writes plain as an age file, which the age command can open too.
 func Encrypt(w io.Writer, plain io.Reader, passphrase string) error {
@@ -42,6 +45,7 @@ func Decrypt(r io.Reader, passphrase string) (io.Reader, error) {
 	if err != nil { // it is empty
 		return nil, ErrWrongPassphrase
 	}
+	identity.SetMaxWorkFactor(mostWork)
 	plain, err := age.Decrypt(r, identity)
 	if _, ok := errors.AsType[*age.NoIdentityMatchError](err); ok {
 		return nil, ErrWrongPassphrase
