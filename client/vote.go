@@ -54,6 +54,7 @@ func (n *Network) Cast(ctx context.Context, b Ballot) (receipt []byte, err error
 }
 
 // Change replaces the ballot of a receipt. It takes that ballot's Link and Code, or the [Reason] is NotAllowed.
+// Given the receipt that casting returned, it can get its ticket while the ledger is out.
 //
 // A ballot is replaced only once, so a repeat of the call undoes no later change, even after a restart. If another change
 // has come first, or since, the reason is AlreadyVoted, and that one stands. After a restart, it may be this program's own.
@@ -130,14 +131,14 @@ func (n *Network) send(ctx context.Context, o order) (receipt []byte, err error)
 	isRepeat := sent.ballot != nil
 	if !isRepeat {
 		now := time.Now()
-		if sent.ballot, err = n.makeBallot(ctx, pass, o, sent.firstTried); err != nil {
+		if sent.ballot, sent.confirm, err = n.makeBallot(ctx, pass, o, sent.firstTried); err != nil {
 			if o.Poll == 0 && (api.ReasonOf(err).Retryable() || ctx.Err() != nil) {
 				n.unanswered.keep(call, sending{firstTried: cmp.Or(sent.firstTried, now)})
 			}
 			return nil, err
 		}
 	}
-	trace := inner.CastTrace{Tickets: sent.tickets, Ticketed: func(tickets []string) { sent.tickets = tickets }}
+	trace := inner.CastTrace{Tickets: sent.tickets, Ticketed: func(tickets []string) { sent.tickets = tickets }, Confirm: sent.confirm}
 	proof, err := n.client().Cast(inner.WithCastTrace(ctx, trace), sent.ballot)
 	var replaced bool
 	if err == nil && isRepeat && o.Code != "" {
@@ -146,11 +147,13 @@ func (n *Network) send(ctx context.Context, o order) (receipt []byte, err error)
 	if err == nil && isRepeat && o.Poll == 0 {
 		err = n.client().CheckNoneSince(ctx, pass.RollID(), proof.GetJob())
 	}
-	if _, hasMovedOn := errors.AsType[*MovedOnError](err); hasMovedOn {
+	_, hasMovedOn := errors.AsType[*MovedOnError](err)
+	if _, wasMisguessed := errors.AsType[*inner.ChoiceError](err); hasMovedOn || wasMisguessed {
 		return nil, err
 	}
 	if err != nil {
-		if reason := api.ReasonOf(err); reason.Retryable() || reason == api.Reason_REASON_UNSPECIFIED {
+		// A ballot that is counted is kept whatever the later read says, or a repeat would cast its answers anew.
+		if reason := api.ReasonOf(err); proof != nil || reason.Retryable() || reason == api.Reason_REASON_UNSPECIFIED {
 			n.unanswered.keep(call, sent)
 		}
 		return nil, err
@@ -158,10 +161,10 @@ func (n *Network) send(ctx context.Context, o order) (receipt []byte, err error)
 	if replaced {
 		return nil, api.Refuse(api.Reason_REASON_ALREADY_VOTED, "this ballot was counted, and a later one has replaced it")
 	}
-	return api.ToJSON(proof, "  ")
+	return api.ToJSON(inner.WithStub(proof, sent.ballot), "  ")
 }
 
-func (n *Network) makeBallot(ctx context.Context, pass inner.Pass, o order, firstTried time.Time) (_ []byte, err error) {
+func (n *Network) makeBallot(ctx context.Context, pass inner.Pass, o order, firstTried time.Time) (_ []byte, confirm func(context.Context) error, err error) {
 	var poll *inner.Poll
 	if o.Poll == 0 {
 		poll, err = n.client().OpenFor(ctx, pass)
@@ -172,16 +175,16 @@ func (n *Network) makeBallot(ctx context.Context, pass inner.Pass, o order, firs
 		err = n.client().CheckMeant(ctx, poll.Job, firstTried)
 	}
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if err := n.client().CheckOpened(ctx, poll.Job); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	made, err := n.encrypt(ctx, poll, pass, o)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return made.Data, nil
+	return made.Data, n.client().Confirmation(poll), nil
 }
 
 func (n *Network) encrypt(ctx context.Context, poll *inner.Poll, pass inner.Pass, o order) (*inner.Ballot, error) {
@@ -216,6 +219,8 @@ type callID [sha256.Size]byte
 type sending struct {
 	ballot  []byte
 	tickets []string
+	// confirm is set if its poll was chosen while the ledger was out.
+	confirm func(context.Context) error
 	// firstTried is set in their place if the call named no poll, and ended before it had a ballot.
 	firstTried time.Time
 }

@@ -76,7 +76,7 @@ func (b *booth) compareKeptAnswers(ctx context.Context, data []byte) (unchecked 
 	}
 	ctx, cancel := b.limit(ctx)
 	defer cancel()
-	job, err := b.client.AnyRecord(ctx, b.id)
+	job, err := b.request(ctx)
 	if err != nil {
 		return false, withHint(err, "nothing was cast; to send the ballot that was made before, with its own answers, give none")
 	}
@@ -86,6 +86,18 @@ func (b *booth) compareKeptAnswers(ctx context.Context, data []byte) (unchecked 
 		return false, err
 	}
 	return false, errOtherAnswers
+}
+
+// request needs no ledger while the poll is open. One that has failed, or ended long ago, has only a record.
+func (b *booth) request(ctx context.Context) (*api.Job, error) {
+	poll, err := b.open(ctx)
+	switch {
+	case err == nil:
+		return poll.Job, nil
+	case ctx.Err() != nil:
+		return nil, err
+	}
+	return b.client.AnyRecord(ctx, b.id)
 }
 
 // firstAnswerStands says AlreadyVoted only with proof, since the first ballot may never have left this machine.

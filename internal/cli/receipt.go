@@ -28,14 +28,19 @@ func saveReceipt(dir string, receipt *api.Receipt) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	name := filepath.Join(dir, ballotName(receipt.GetJob(), receipt.GetSerial()))
-	if turn := receipt.GetRow().GetRow().GetTurn(); turn > 0 {
-		name += fmt.Sprint("-change-", turn)
-	}
+	name := receiptName(dir, receipt.GetJob(), receipt.GetSerial(), receipt.GetRow().GetRow().GetTurn())
 	if there, err := loadReceipt(name + receiptExtension); err == nil && !bytes.Equal(there.GetBallotDigest(), receipt.GetBallotDigest()) {
 		name += fmt.Sprintf("-%.4x", receipt.GetBallotDigest())
 	}
 	return name + receiptExtension, durable.WriteFile(name+receiptExtension, append(text, '\n'), 0o644)
+}
+
+func receiptName(dir string, id uint64, serial, turn uint32) string {
+	name := filepath.Join(dir, ballotName(id, serial))
+	if turn > 0 {
+		name += fmt.Sprint("-change-", turn)
+	}
+	return name
 }
 
 func loadReceipt(path string) (*api.Receipt, error) {

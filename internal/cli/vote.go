@@ -19,6 +19,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/sys/durable"
+	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
 // A booth is one run of the vote command.
@@ -38,6 +39,8 @@ type booth struct {
 	code   client.ChangeCode
 	turn   uint8
 	parent ballot.Stub
+	// hasKeptParent says that the parent is the folder's, and isOvertaken that the ledger has a later one.
+	hasKeptParent, isOvertaken bool
 }
 
 func voteCommand() *cobra.Command {
@@ -142,13 +145,15 @@ const ticketsExtension = ".tickets"
 // endWait is how long a refusal waits to hear that the poll was cancelled.
 const endWait = 5 * time.Second
 
-func (b *booth) path(extension string) string {
+func (b *booth) path(extension string) string { return b.pathOf(b.turn, extension) }
+
+func (b *booth) pathOf(turn uint8, extension string) string {
 	name := ballotName(b.id, b.pass.Serial)
 	if b.pass.Generation > 0 { // the ballot of the pass that it replaced may be in the same folder
 		name += fmt.Sprint("-replacement-", b.pass.Generation)
 	}
-	if b.turn > 0 {
-		name += fmt.Sprint("-change-", b.turn)
+	if turn > 0 {
+		name += fmt.Sprint("-change-", turn)
 	}
 	return filepath.Join(b.dir, name+extension)
 }
@@ -210,6 +215,7 @@ func (b *booth) keptBallot(ctx context.Context) ([]byte, []answerView, error) {
 		if err != nil {
 			return nil, nil, err
 		}
+		os.Remove(b.path(ticketsExtension)) // any are of a ballot that was moved away, and would keep this one from getting its own
 		if err := b.keepMarks(made); err != nil {
 			return nil, nil, err
 		}
@@ -224,23 +230,48 @@ func (b *booth) keptBallot(ctx context.Context) ([]byte, []answerView, error) {
 }
 
 // send casts a ballot. The timeout is for reaching a gateway: once one has the
-// ballot, it waits as much longer as a poll can stay unsealed after its close.
+// ballot, it waits for as long as the poll can stay unsealed.
 func (b *booth) send(ctx context.Context, data []byte) (*api.Receipt, error) {
-	sending, cancel := context.WithTimeout(ctx, b.timeout+records.MaxGrace)
-	defer cancel()
-	sending, giveUp := context.WithCancelCause(sending)
+	trace := client.CastTrace{Tickets: b.keptTickets(), Ticketed: b.keepTickets}
+	// A later run sends the pending poll's ballot unasked, so a guess is noted only once it is confirmed.
+	if confirm := b.client.Confirmation(b.poll); confirm != nil {
+		trace.Confirm = func(ctx context.Context) error {
+			if err := confirm(ctx); err != nil {
+				return err
+			}
+			return b.notePending()
+		}
+	} else if err := b.notePending(); err != nil {
+		return nil, err
+	}
+	sending, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
 	reaching, reached := b.limit(ctx)
 	defer reached()
 	spare := context.AfterFunc(reaching, func() { giveUp(reaching.Err()) })
-	arrived := func(string) {
-		first := spare()
+	trace.InLine = func(string) {
+		if !spare() {
+			return
+		}
 		reached()
-		if first && !b.json {
+		wait := b.timeout + max(records.MaxGrace, time.Until(b.client.LatestEnd(b.id)))
+		go func() {
+			if sleep.For(sending, wait) == nil {
+				giveUp(context.DeadlineExceeded)
+			}
+		}()
+		if !b.json {
 			b.note("Sent, but not yet counted. Keep this running until the receipt, which may come after the close.")
 		}
 	}
-	trace := client.CastTrace{Tickets: b.keptTickets(), Ticketed: b.keepTickets, InLine: arrived}
 	return b.client.Cast(client.WithCastTrace(sending, trace), data)
+}
+
+// discard removes a ballot that can never be counted. If it stays, a later run only says to move it away.
+func (b *booth) discard(data []byte) {
+	for _, path := range []string{b.path(".ballot"), b.path(ticketsExtension), b.marksPath(data), b.codePath(data)} {
+		os.Remove(path)
+	}
 }
 
 // keptTickets returns those of an earlier run, which show that the ballot came in time.
@@ -293,11 +324,18 @@ func (b *booth) cast(ctx context.Context) (err error) {
 			b.note("Sending %s again, with the answers that it was made with.", b.path(".ballot"))
 		}
 	}
-	if err := b.notePending(); err != nil {
-		return err
-	}
 	receipt, err := b.send(ctx, data)
+	if b.wasOvertaken(data, err) {
+		b.settlePending(err)
+		return b.cast(ctx)
+	}
 	defer b.settlePending(err)
+	if _, ok := errors.AsType[*client.ChoiceError](err); ok {
+		if answers != nil { // it was made by this run, which sent only its stub
+			b.discard(data)
+		}
+		return withHint(usageError{err}, "nothing was cast; name a poll with --poll")
+	}
 	if b.turn > 0 && api.ReasonOf(err) == api.Reason_REASON_ALREADY_VOTED {
 		return withHint(err, "another change came first; to replace that, move %s away and run this command again", b.path(".ballot"))
 	}
@@ -327,7 +365,10 @@ func (b *booth) cast(ctx context.Context) (err error) {
 		return withHint(api.Refuse(api.Reason_REASON_ALREADY_VOTED, "the first answer stands, which is in %s, and nothing shows whether it is the one given now", b.path(".ballot")),
 			"the receipt for that ballot is in %s", v.File)
 	}
-	if b.describeChanges(ctx, &v, data, answers == nil); v.Standing == client.Replaced && len(b.args) > 0 {
+	if err := b.describeChanges(ctx, &v, data, answers == nil); api.ReasonOf(err).Retryable() && len(b.args) > 0 {
+		return withHint(err, "these answers were counted, but a later ballot may have replaced them; run the same command again")
+	}
+	if v.Standing == client.Replaced && len(b.args) > 0 {
 		return withHint(api.Refuse(api.Reason_REASON_ALREADY_VOTED, "these answers were cast before, and a later ballot has replaced them; that one stands"),
 			"to go back to them, give --change and another folder with --save-in")
 	}

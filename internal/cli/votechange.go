@@ -1,12 +1,14 @@
 package cli
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"math"
 	"os"
 
+	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/sys/durable"
@@ -36,11 +38,40 @@ func (b *booth) chooseTurn(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if b.parent, err = b.client.Replaceable(ctx, poll, b.pass.Serial); err != nil {
+	if kept := b.lastCounted(); kept != nil && !b.isOvertaken {
+		b.parent, err = b.client.ParentOf(ctx, poll, kept)
+		b.hasKeptParent = true
+	} else {
+		b.parent, err = b.client.Replaceable(ctx, poll, b.pass.Serial)
+	}
+	if err != nil {
 		return withHint(err, "nothing was cast; --change is for a vote that has been counted, in a poll that allows changes")
 	}
 	b.turn = b.parent.Turn + 1
 	return nil
+}
+
+// lastCounted returns the receipt of the folder's last ballot that has one, or nil. A change of that needs no ledger for its ticket.
+func (b *booth) lastCounted() *api.Receipt {
+	for turn := int(b.turn); turn >= 0; turn-- {
+		data, unread := os.ReadFile(b.pathOf(uint8(turn), ".ballot"))
+		receipt, err := loadReceipt(receiptName(b.dir, b.id, b.pass.Serial, uint32(turn)) + receiptExtension)
+		if digest := client.BallotDigest(data); unread == nil && err == nil && bytes.Equal(digest[:], receipt.BallotDigest) {
+			return client.WithStub(receipt, data)
+		}
+	}
+	return nil
+}
+
+// wasOvertaken reports whether a change has failed because the folder's last ballot is not the voter's, as after a change
+// on another machine. That change can never be counted, so it makes way for one of the ballot that the ledger shows.
+func (b *booth) wasOvertaken(data []byte, err error) bool {
+	if !b.hasKeptParent || api.ReasonOf(err) != api.Reason_REASON_ALREADY_VOTED {
+		return false
+	}
+	b.discard(data)
+	b.hasKeptParent, b.isOvertaken = false, true
+	return true
 }
 
 // encrypt saves a first ballot's change code before that ballot can be sent.
@@ -69,15 +100,16 @@ func (b *booth) codePath(data []byte) string {
 }
 
 // describeChanges adds to a ballot's receipt what its voter must know if it can be replaced. One of an earlier run may have been.
-func (b *booth) describeChanges(ctx context.Context, v *receiptView, data []byte, isEarlier bool) {
+func (b *booth) describeChanges(ctx context.Context, v *receiptView, data []byte, isEarlier bool) (err error) {
 	if header, err := ballot.PeekHeader(data); err != nil || !header.Changeable() {
-		return
+		return nil
 	}
 	code, _ := os.ReadFile(b.codePath(data)) // a change has none: its voter has just given it
 	v.ChangeCode, v.Standing = string(code), client.Latest
 	if isEarlier {
 		ctx, cancel := b.limit(ctx)
 		defer cancel()
-		v.Standing, _ = b.client.StandingOf(ctx, v.Poll, v.Serial, v.Turn) // the receipt holds without it
+		v.Standing, err = b.client.StandingOf(ctx, v.Poll, v.Serial, v.Turn)
 	}
+	return err
 }

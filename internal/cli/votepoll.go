@@ -23,8 +23,9 @@ func (b *booth) pendingPath() string {
 	return filepath.Join(b.dir, fmt.Sprintf("roll-%d-serial-%d.pending", b.pass.RollID(), b.pass.Serial))
 }
 
+// notePending keeps an earlier poll's note. A vote that names its poll must not have that one's answers cast in another.
 func (b *booth) notePending() error {
-	if b.id == b.pass.RollID() {
+	if _, err := os.Stat(b.pendingPath()); err == nil || b.id == b.pass.RollID() {
 		return nil
 	}
 	return durable.WriteFile(b.pendingPath(), fmt.Append(nil, b.id), 0o600)

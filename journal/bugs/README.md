@@ -58,6 +58,8 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 
 ## Mended
 
+- [A voter needed the ledger before they could ask for a ticket](tickets-needed-the-ledger.md)
+- [Voters with tickets were lost while a sound gateway stood idle](sound-gateway-never-tried.md)
 - [Polls that the ledger sold outgrew the limits of other parts](admitted-polls-outgrow-limits.md)
 - [One flipped bit had a box delete a file of sound ballots](header-bit-deletes-a-segment.md)
 - [A box that came back damaged said that it was level](damaged-box-says-level.md)

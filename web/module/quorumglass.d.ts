@@ -49,7 +49,10 @@ export interface Following extends Retrying {
 }
 
 /** One gateway's word on a poll. Network.poll proves it. */
-export type AgendaItem = Pick<Poll, "id" | "stage" | "title" | "opensMs" | "closesMs">;
+export type AgendaItem = Pick<Poll, "id" | "stage" | "title" | "opensMs" | "closesMs"> & {
+  /** The gateway has lost touch with the ledger, so the list may lack an open poll. Let the voter see the question, and never take the only poll unasked. */
+  mayBeOld?: true;
+};
 
 export interface Network {
   /** In hex. */

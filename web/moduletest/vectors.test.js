@@ -83,9 +83,10 @@ test("the policy does what Go's does", () => {
   assert.ok(stories.length > 0);
   for (const { name, order, closes = 0, voters = 0, roundTrip = 0, upload = 0, turns } of stories) {
     const policy = new Policy(order, { closes, voters, roundTrip, upload });
-    for (const { at = 0, event, gateway = 0, stub = false, reason, pause, ticket, stubs = [], uploads = [], movedOn = false, wake = 0, verdict = false, lone = false } of turns) {
+    for (const { at = 0, event, gateway = 0, stub = false, reason, pause, outOfTouch, ticket, stubs = [], uploads = [], movedOn = false, wake = 0, verdict = false, lone = false } of turns) {
       if (event === "receipt") break;
       if (event) policy[event]({ gateway, isStub: stub }, at, reason ?? pause);
+      if (outOfTouch) policy.outOfTouch({ gateway });
       if (ticket) policy.ticketed();
       const step = policy.step(at);
       const sends = [...stubs.map((gateway) => ({ gateway, isStub: true })), ...uploads.map((gateway) => ({ gateway, isStub: false }))];

@@ -41,6 +41,13 @@ func (p *Policy) Late(name Request, now time.Time) {
 	}
 }
 
+// OutOfTouch notes that a gateway's last word came with the news that it cannot reach the ledger. It still awaits
+// the voter, but the seal will not wait for it. That stands until it next gives room or a pause.
+func (p *Policy) OutOfTouch(gateway int) { p.gateways[gateway].outOfTouch = true }
+
+// Release lets a ballot that was withheld be uploaded.
+func (p *Policy) Release() { p.withheld = false }
+
 // Ticketed notes that the ballot has gained a ticket.
 func (p *Policy) Ticketed() {
 	for i := range p.gateways {
@@ -51,7 +58,7 @@ func (p *Policy) Ticketed() {
 // Room notes that a stub has ended with the word that its gateway would take the ballot.
 func (p *Policy) Room(gateway int, now time.Time) {
 	if g := &p.gateways[gateway]; g.stub.open {
-		g.hasRoom, g.unanswered = true, 0
+		g.hasRoom, g.outOfTouch, g.unanswered = true, false, 0
 		p.end(g, &g.stub)
 		p.hear(now)
 		g.silentAt = now.Add(repeatAfter + p.silence()) // it has nothing to answer until the next stub
@@ -62,7 +69,7 @@ func (p *Policy) Room(gateway int, now time.Time) {
 func (p *Policy) Paused(gateway int, pause time.Duration, now time.Time) {
 	if g := &p.gateways[gateway]; g.stub.open {
 		g.pause = min(max(pause, leastPause), intake.LongestPause)
-		g.stub.open, g.stub.paused, g.hasRoom, g.unanswered = false, true, false, 0
+		g.stub.open, g.stub.paused, g.hasRoom, g.outOfTouch, g.unanswered = false, true, false, false, 0
 		g.stubAt, g.silentAt = now.Add(g.pause), now.Add(g.pause+p.silence())
 		if p.hear(g.stubAt); g.stubAt.After(p.backAt) {
 			p.backAt = g.stubAt

@@ -18,11 +18,12 @@ func at(ms int) time.Time { return time.UnixMilli(int64(ms)) }
 
 // A word is something that comes of a request, so long after it was sent.
 type word struct {
-	after  int
-	event  string
-	reason api.Reason
-	ticket bool
-	pause  int
+	after      int
+	event      string
+	reason     api.Reason
+	ticket     bool
+	pause      int
+	outOfTouch bool
 }
 
 // A post is a request as its gateway sees it.
@@ -65,6 +66,15 @@ func withRoom(uploads conduct) conduct {
 		}
 		return uploads(p)
 	}
+}
+
+// cutOff answers voters, and cannot reach the ledger.
+func cutOff(p post) []word {
+	words := slices.Clone(swallows(p))
+	for i := range words {
+		words[i].outOfTouch = true
+	}
+	return words
 }
 
 func fullUntil(t int) conduct { return pausesUntil(t, 1500) }
@@ -112,13 +122,14 @@ type vector struct {
 }
 
 type turn struct {
-	At      int    `json:"at"`
-	Event   string `json:"event,omitempty"`
-	Gateway int    `json:"gateway,omitempty"`
-	Stub    bool   `json:"stub,omitempty"`
-	Reason  string `json:"reason,omitempty"`
-	Pause   int    `json:"pause,omitempty"`
-	Ticket  bool   `json:"ticket,omitempty"`
+	At         int    `json:"at"`
+	Event      string `json:"event,omitempty"`
+	Gateway    int    `json:"gateway,omitempty"`
+	Stub       bool   `json:"stub,omitempty"`
+	Reason     string `json:"reason,omitempty"`
+	Pause      int    `json:"pause,omitempty"`
+	Ticket     bool   `json:"ticket,omitempty"`
+	OutOfTouch bool   `json:"outOfTouch,omitempty"`
 
 	Stubs   []int  `json:"stubs,omitempty"`
 	Uploads []int  `json:"uploads,omitempty"`
@@ -193,6 +204,9 @@ func (p pending) tell(policy *Policy) turn {
 		told.Reason = p.reason.Name()
 	case "lied":
 		policy.Lied(p.from.Gateway)
+	}
+	if told.OutOfTouch = p.outOfTouch; p.outOfTouch {
+		policy.OutOfTouch(p.from.Gateway)
 	}
 	return told
 }

@@ -36,28 +36,80 @@ func (e *ChoiceError) Error() string {
 
 // OpenFor is [Client.Open] for the poll that a pass's holder must mean: that whose own roll
 // it names, or else the only open one of its standing roll. Failing that it gives a [*ChoiceError].
+//
+// It needs no ledger, so the choice may be only a guess. Cast its ballots with [Client.Confirmation].
 func (c *Client) OpenFor(ctx context.Context, pass Pass) (*Poll, error) {
-	poll, noPoll := c.Open(ctx, pass.RollID())
-	if api.ReasonOf(noPoll) != api.Reason_REASON_NOT_FOUND || pass.Roll == 0 {
+	if pass.Roll == 0 {
+		return c.Open(ctx, pass.RollID())
+	}
+	poll, noPoll := c.open(ctx, pass.Roll, c.pollUnlessRollFrom)
+	if poll != nil || (noPoll != nil && api.ReasonOf(noPoll) != api.Reason_REASON_NOT_FOUND) {
 		return poll, noPoll
 	}
-	open, err := c.UnsealedOf(ctx, pass.Roll)
+	list, err := c.agendaOf(ctx, &api.GetAgendaRequest{Roll: pass.Roll, OrOld: true})
+	if err == nil && list.oldMs != 0 && len(list.polls) == 0 {
+		list, err = c.agendaOf(ctx, &api.GetAgendaRequest{Roll: pass.Roll})
+	}
 	if err != nil {
 		return nil, err
 	}
 	// One that opens later is meant only if there is no other.
+	open := list.records()
 	if begun := slices.DeleteFunc(slices.Clone(open), opensLater); len(begun) > 0 {
 		open = begun
 	}
 	if len(open) == 1 {
-		return c.Open(ctx, open[0].Id)
+		return c.openListed(ctx, list, open[0].Id)
 	}
-	if len(open) == 0 {
+	if len(open) == 0 && noPoll != nil {
 		if _, err := c.RollLeaves(ctx, pass.Roll, 0, 0); err != nil {
 			return nil, noPoll
 		}
 	}
 	return nil, &ChoiceError{pass.Roll, open}
+}
+
+// pollUnlessRollFrom returns nil if the number is proved to be a standing roll's, by a poll that names it.
+func (c *Client) pollUnlessRollFrom(ctx context.Context, g *gateway, id uint64) (*Poll, error) {
+	poll, err := c.pollFrom(ctx, g, id)
+	if api.ReasonOf(err) != api.Reason_REASON_NOT_FOUND {
+		return poll, err
+	}
+	list, _ := c.agendaFrom(ctx, g, &api.GetAgendaRequest{Roll: id, OrOld: true}) // without it the refusal needs a witness
+	if slices.ContainsFunc(list.records(), func(job *api.Job) bool { return job.Id != id }) {
+		return nil, nil
+	}
+	return nil, err
+}
+
+// openListed fetches no key that came with the list.
+func (c *Client) openListed(ctx context.Context, list agenda, id uint64) (*Poll, error) {
+	poll, err := pollOf(list.polls[slices.IndexFunc(list.polls, func(job provenJob) bool { return job.Record.Id == id })])
+	if err != nil || poll.crypto == nil {
+		if poll, err = c.Open(ctx, id); err != nil {
+			return nil, err
+		}
+	}
+	poll.guessedMs = list.oldMs
+	return poll, nil
+}
+
+// Confirmation returns the Confirm of a [CastTrace], which is nil unless [Client.OpenFor] had to guess the poll.
+// It waits for a list that is up to date, and gives a [*ChoiceError] if another poll was open too.
+func (c *Client) Confirmation(poll *Poll) func(context.Context) error {
+	if poll == nil || poll.guessedMs == 0 {
+		return nil
+	}
+	return func(ctx context.Context) error {
+		unsealed, err := c.UnsealedOf(ctx, poll.Job.RollID())
+		rivals := slices.DeleteFunc(unsealed, func(job *api.Job) bool {
+			return job.Id == poll.Job.Id || max(job.Requested.TimeMs, job.Spec().GetOpensMs()) > poll.guessedMs
+		})
+		if err == nil && len(rivals) > 0 {
+			return &ChoiceError{poll.Job.RollID(), append([]*api.Job{poll.Job}, rivals...)}
+		}
+		return err
+	}
 }
 
 // A MovedOnError says that answers were first given before a standing roll's open poll had opened, so they may be meant for another.
@@ -106,38 +158,70 @@ func (c *Client) CheckNoneSince(ctx context.Context, roll, counted uint64) error
 func opensLater(job *api.Job) bool { return job.Spec().GetOpensMs() > time.Now().UnixMilli() }
 
 // UnsealedOf returns the proved records of a roll's polls that have yet to be sealed, oldest first.
-// It joins two gateways' lists, since one could steer a vote to another poll by leaving the right one out.
 func (c *Client) UnsealedOf(ctx context.Context, roll uint64) ([]*api.Job, error) {
-	jobs, err := ask(ctx, c, question[[]*api.Job]{
-		first: rand.Uint64(),
-		put:   func(ctx context.Context, g *gateway) ([]*api.Job, error) { return c.unsealedFrom(ctx, g, roll) },
-		doubt: always[[]*api.Job],
-		merge: func(a, b []*api.Job) []*api.Job { return slices.Concat(a, b) },
-	})
-	slices.SortFunc(jobs, func(a, b *api.Job) int { return cmp.Compare(a.Id, b.Id) })
-	return slices.CompactFunc(jobs, func(a, b *api.Job) bool { return a.Id == b.Id }), err
+	list, err := c.agendaOf(ctx, &api.GetAgendaRequest{Roll: roll})
+	return list.records(), err
 }
 
-func (c *Client) unsealedFrom(ctx context.Context, g *gateway, roll uint64) (jobs []*api.Job, err error) {
-	list, err := g.ballots.GetAgenda(ctx, &api.GetAgendaRequest{Roll: roll})
+// An agenda has a roll's unsealed polls, once for each gateway that has shown them.
+type agenda struct {
+	polls []provenJob
+	// oldMs is the ledger's time if the list may be old, and otherwise zero.
+	oldMs int64
+}
+
+func (a agenda) records() (jobs []*api.Job) {
+	for _, poll := range a.polls {
+		jobs = append(jobs, poll.Record)
+	}
+	slices.SortFunc(jobs, func(a, b *api.Job) int { return cmp.Compare(a.Id, b.Id) })
+	return slices.CompactFunc(jobs, func(a, b *api.Job) bool { return a.Id == b.Id })
+}
+
+// join leaves out an old list's polls if the other is fresh, since they may have ended. But that one then has no witness.
+func (a agenda) join(b agenda) agenda {
+	switch {
+	case a.oldMs != 0 && b.oldMs == 0:
+		a.polls = nil
+	case a.oldMs == 0 && b.oldMs != 0:
+		b.polls = nil
+	}
+	return agenda{slices.Concat(a.polls, b.polls), max(a.oldMs, b.oldMs)}
+}
+
+// agendaOf joins two gateways' lists, since one could steer a vote to another poll by leaving the right one out.
+func (c *Client) agendaOf(ctx context.Context, request *api.GetAgendaRequest) (agenda, error) {
+	return ask(ctx, c, question[agenda]{
+		first: rand.Uint64(),
+		put:   func(ctx context.Context, g *gateway) (agenda, error) { return c.agendaFrom(ctx, g, request) },
+		doubt: always[agenda],
+		merge: agenda.join,
+	})
+}
+
+func (c *Client) agendaFrom(ctx context.Context, g *gateway, request *api.GetAgendaRequest) (shown agenda, err error) {
+	list, err := g.ballots.GetAgenda(ctx, request)
 	if err != nil {
-		return nil, err
+		return agenda{}, err
+	}
+	if list.Old {
+		shown.oldMs = max(list.TimeMs, 1)
 	}
 	items := slices.DeleteFunc(list.Items, func(item *api.GetAgendaResponse_Item) bool { return item.GetStage() > api.Stage_STAGE_VOTING })
 	if len(items) > mostOpenOfARoll {
-		return nil, falseAnswer(errors.New("it lists more open polls than a roll can have"))
+		return agenda{}, falseAnswer(errors.New("it lists more open polls than a roll can have"))
 	}
 	for _, item := range items {
 		// Asked for the key too, a gateway answers from its own copy.
 		job, err := c.jobFrom(ctx, g, &api.GetJobRequest{Id: item.GetId(), WithKey: true, AtLeast: item.GetStage()})
 		switch {
 		case err != nil:
-			return nil, err
-		case job.Record.RollID() != roll:
-			return nil, falseAnswer(fmt.Errorf("poll %d is not of roll %d", item.GetId(), roll))
+			return agenda{}, err
+		case job.Record.RollID() != request.Roll:
+			return agenda{}, falseAnswer(fmt.Errorf("poll %d is not of roll %d", item.GetId(), request.Roll))
 		case job.Record.Stage <= api.Stage_STAGE_VOTING:
-			jobs = append(jobs, job.Record)
+			shown.polls = append(shown.polls, job)
 		}
 	}
-	return jobs, nil
+	return shown, nil
 }

@@ -53,6 +53,9 @@ type CastTrace struct {
 	// came in time. Whoever saves a ballot to cast it again saves them too, and gives them as Tickets.
 	Ticketed func(tickets []string)
 	Tickets  []string
+	// Confirm is called on a goroutine of its own. Until it returns, only the ballot's stub is sent,
+	// which gets tickets and cannot be counted. Its error ends the casting.
+	Confirm func(context.Context) error
 }
 
 type castTraceKey struct{}

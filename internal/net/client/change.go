@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -42,17 +43,30 @@ func (c *Client) Replaceable(ctx context.Context, poll *Poll, serial uint32) (ba
 	return c.ParentOf(ctx, poll, last)
 }
 
-// ParentOf is [Client.Replaceable] for the ballot of a receipt that has been checked.
+// ParentOf is [Client.Replaceable] for the ballot of a receipt that has been checked. After [WithStub] it needs no network.
 func (c *Client) ParentOf(ctx context.Context, poll *Poll, receipt *api.Receipt) (ballot.Stub, error) {
 	row := receipt.GetRow().GetRow()
 	if row.GetTurn() >= poll.Job.Spec().GetChanges() {
 		return ballot.Stub{}, api.Refuse(api.Reason_REASON_NOT_ALLOWED, "this vote has been changed as often as poll %d allows", poll.Job.Id)
+	}
+	if stub, err := ballot.ParseStub(receipt.GetStub()); err == nil {
+		if digest := stub.Digest(); bytes.Equal(digest[:], receipt.GetBallotDigest()) {
+			return stub, nil
+		}
 	}
 	ballots, err := c.BallotsOf(ctx, []*api.Row{row})
 	if err != nil {
 		return ballot.Stub{}, err
 	}
 	return ballot.StubOf(ballots[0])
+}
+
+// WithStub adds to a ballot's receipt what a change of it is made from, if it can be changed.
+func WithStub(receipt *api.Receipt, data []byte) *api.Receipt {
+	if stub, err := ballot.StubOf(data); err == nil && stub.Changeable() {
+		receipt.Stub = stub.Bytes()
+	}
+	return receipt
 }
 
 // A Standing says whether a ballot that has a receipt is the one that counts.

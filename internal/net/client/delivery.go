@@ -26,11 +26,19 @@ func (c *Client) castBoxed(ctx context.Context, data []byte, to route) (*api.Rec
 	}
 	trace, _ := ctx.Value(castTraceKey{}).(CastTrace)
 	kept := readTickets(trace.Tickets)
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	var confirmed chan error
+	if trace.Confirm != nil {
+		confirmed = make(chan error, 1)
+		go func(verdict chan<- error) { verdict <- trace.Confirm(ctx) }(confirmed)
+	}
 	for {
-		d := &delivery{client: c, data: data, stub: stub, route: to, urls: c.urlsOf(to), trace: trace, tickets: kept, reports: make(chan report)}
+		d := &delivery{confirmed: confirmed, client: c, data: data, stub: stub, route: to, urls: c.urlsOf(to), trace: trace, tickets: kept, reports: make(chan report)}
 		if receipt, err := d.run(ctx); !errors.Is(err, errRerouted) {
 			return receipt, err
 		}
+		confirmed = d.confirmed
 	}
 }
 
@@ -44,10 +52,12 @@ type delivery struct {
 	reports chan report
 
 	// The rest belong to run's goroutine.
-	trace   CastTrace
-	tickets *tickets
-	policy  *policy.Policy
-	hangUps map[policy.Request]context.CancelFunc
+	// confirmed is nil once the ballot may be uploaded.
+	confirmed chan error
+	trace     CastTrace
+	tickets   *tickets
+	policy    *policy.Policy
+	hangUps   map[policy.Request]context.CancelFunc
 	// refusals has each gateway's lasting one.
 	refusals map[int]error
 	lastErr  error
@@ -63,8 +73,10 @@ type report struct {
 	ticket string
 	room   bool
 	pause  time.Duration
-	fate   *fate
-	err    error
+	// outOfTouch comes with a sign of life, room or a pause.
+	outOfTouch bool
+	fate       *fate
+	err        error
 }
 
 func (d *delivery) run(ctx context.Context) (*api.Receipt, error) {
@@ -75,8 +87,10 @@ func (d *delivery) run(ctx context.Context) (*api.Receipt, error) {
 	d.policy = policy.New(policy.Config{
 		Order:  policy.Order(d.stub.Poll, d.stub.Credential.Serial, d.route.stripe, len(d.urls)),
 		Closes: d.route.earliestClose, Voters: int(d.route.request.Spec().GetMaxVoters()), RoundTrip: link.RoundTrip, Upload: link.Upload,
+		Withheld: d.confirmed != nil,
 	})
 	for ctx.Err() == nil {
+		relisted := d.client.listing.nextChange()
 		step := d.policy.Step(time.Now())
 		switch {
 		case step.Done:
@@ -95,6 +109,12 @@ func (d *delivery) run(ctx context.Context) (*api.Receipt, error) {
 				return d.outcome(*r.fate)
 			}
 			d.hear(ctx, r)
+		case err := <-d.confirmed:
+			if d.confirmed = nil; err != nil {
+				return nil, err
+			}
+			d.policy.Release()
+		case <-relisted:
 		case <-time.After(time.Until(step.Wake)):
 		case <-ctx.Done():
 		}
@@ -115,15 +135,16 @@ func (d *delivery) send(ctx context.Context, request policy.Request) {
 	}
 	post := rpc.Post{
 		Path: rpc.CastPath, Body: d.data, Tickets: d.tickets.shown(),
-		Held:  func(place rpc.Place, ticket string) { d.tell(ctx, report{from: request, held: place, ticket: ticket}) },
-		Alive: func() { d.tell(ctx, report{from: request, held: rpc.Still}) },
+		Held:       func(place rpc.Place, ticket string) { d.tell(ctx, report{from: request, held: place, ticket: ticket}) },
+		Alive:      func() { d.tell(ctx, report{from: request, held: rpc.Still}) },
+		OutOfTouch: func() { d.tell(ctx, report{from: request, held: rpc.Still, outOfTouch: true}) },
 	}
 	if request.Stub {
 		post.Path, post.Body = rpc.StubPath, d.stub.Bytes()
 	}
 	go func() {
 		answer, err := post.To(ctx, d.client.http, url)
-		r := report{from: request, room: answer.GetRoom(), pause: time.Duration(answer.GetPauseMs()) * time.Millisecond, err: err}
+		r := report{from: request, room: answer.GetRoom(), pause: time.Duration(answer.GetPauseMs()) * time.Millisecond, outOfTouch: answer.GetOutOfTouch(), err: err}
 		if receipt := answer.GetReceipt(); receipt != nil {
 			if r.err = d.checkReceipt(ctx, url, receipt); r.err == nil {
 				r.fate = &fate{receipt: receipt}
@@ -171,6 +192,9 @@ func (d *delivery) hear(ctx context.Context, r report) {
 		d.policy.Late(r.from, now)
 	default:
 		d.policy.Held(r.from, now)
+	}
+	if r.outOfTouch {
+		d.policy.OutOfTouch(r.from.Gateway)
 	}
 	if r.held == rpc.InLine && d.trace.InLine != nil {
 		d.trace.InLine(url)

@@ -2,9 +2,11 @@ package client
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync"
 	"time"
 
+	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 )
 
@@ -16,6 +18,7 @@ type listing struct {
 	after    uint64
 	number   uint64
 	gateways []genesis.Gateway
+	changed  chan struct{}
 
 	lookedAt time.Time
 	looked   chan struct{}
@@ -26,7 +29,21 @@ func (l *listing) note(leaf uint64, settings Settings) {
 	defer l.mu.Unlock()
 	if settings.Number > l.number { // a reset can take the leaf back, but not the number
 		l.number, l.after, l.gateways = settings.Number, leaf+1, settings.Gateways
+		if l.changed != nil {
+			close(l.changed)
+			l.changed = nil
+		}
 	}
+}
+
+// nextChange returns a channel that is closed when later settings are noted.
+func (l *listing) nextChange() <-chan struct{} {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.changed == nil {
+		l.changed = make(chan struct{})
+	}
+	return l.changed
 }
 
 // since returns the network's gateways, if the settings have changed since a leaf.
@@ -74,5 +91,41 @@ func (c *Client) hearSettings(ctx context.Context, heard chan<- struct{}) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, witnessWait)
 	defer cancel()
-	c.Settings(ctx) // each answer reaches the listing as it is proved
+	ask(ctx, c, question[Settings]{first: rand.Uint64(), mild: true, put: c.rememberedSettings, doubt: always[Settings]})
+}
+
+var errOldSettings = api.Refuse(api.Reason_REASON_UNAVAILABLE, "its settings may be out of date")
+
+// rememberedSettings needs no ledger. Even an answer that may be old reaches the listing, but it is no reason to stop asking.
+func (c *Client) rememberedSettings(ctx context.Context, g *gateway) (Settings, error) {
+	response, err := g.ledger.GetSettings(ctx, &api.GetSettingsRequest{OrOld: true})
+	if err != nil {
+		return Settings{}, err
+	}
+	settings, err := c.provedSettings(ctx, g, response.GetProof())
+	if err == nil && response.GetOld() {
+		err = errOldSettings
+	}
+	return settings, err
+}
+
+// provedSettings checks those that a gateway has shown.
+func (c *Client) provedSettings(ctx context.Context, g *gateway, proof *api.LogProof) (settings Settings, err error) {
+	err = c.learning(ctx, g.url, func() error {
+		settings, err = c.noteListing(proof)
+		return falseAnswer(err)
+	})
+	return settings, err
+}
+
+// noteListing takes up the gateways of some settings, if their proof holds.
+func (c *Client) noteListing(proof *api.LogProof) (Settings, error) {
+	settings, err := c.network.Settings(proof)
+	if err != nil {
+		return Settings{}, err
+	}
+	for _, leaf := range proof.GetLeaves() {
+		c.listing.note(leaf.GetIndex(), settings)
+	}
+	return settings, nil
 }

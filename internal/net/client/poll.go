@@ -39,15 +39,22 @@ type Poll struct {
 	Job *api.Job
 
 	crypto *ballot.Poll
+	// guessedMs is when it was chosen from a list that may have been old, if it was.
+	guessedMs int64
 }
 
 // Open waits until a poll has its key, and checks the key and the questions
 // against the signed log. A poll that has failed gives a [*FailedError]. One
 // that has closed opens all the same: it is for the ledger to refuse a ballot.
 func (c *Client) Open(ctx context.Context, id uint64) (*Poll, error) {
+	return c.open(ctx, id, c.pollFrom)
+}
+
+// open returns nil if from does.
+func (c *Client) open(ctx context.Context, id uint64, from func(context.Context, *gateway, uint64) (*Poll, error)) (*Poll, error) {
 	for {
-		p, err := read(ctx, c, func(ctx context.Context, g *gateway) (*Poll, error) { return c.pollFrom(ctx, g, id) })
-		if err != nil {
+		p, err := read(ctx, c, func(ctx context.Context, g *gateway) (*Poll, error) { return from(ctx, g, id) })
+		if p == nil || err != nil {
 			return nil, err
 		}
 		if err := failure(p.Job); err != nil {
@@ -73,12 +80,16 @@ func (c *Client) pollFrom(ctx context.Context, g *gateway, id uint64) (*Poll, er
 	if err != nil {
 		return nil, err
 	}
-	p := &Poll{Job: withProgress(job.Record, job.answer.GetJob())}
+	return pollOf(job)
+}
+
+func pollOf(job provenJob) (p *Poll, err error) {
+	p = &Poll{Job: withProgress(job.Record, job.answer.GetJob())}
 	if p.Job.GetKeyed() == nil || failure(p.Job) != nil {
 		return p, nil
 	}
 	if len(job.answer.GetKey()) == 0 && p.Job.GetStage().Final() {
-		return nil, api.Refuse(api.Reason_REASON_GONE, "poll %d ended so long ago that its key is no longer kept", id)
+		return nil, api.Refuse(api.Reason_REASON_GONE, "poll %d ended so long ago that its key is no longer kept", p.Job.Id)
 	}
 	p.crypto, err = job.Poll(job.answer.GetKey())
 	return p, falseAnswer(err)

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/wire"
 )
 
 // StubPath is where a gateway takes ballots' stubs.
@@ -28,6 +29,8 @@ type Post struct {
 	Held func(place Place, ticket string)
 	// Alive, if set, is called at each sign of life from the gateway.
 	Alive func()
+	// OutOfTouch, if set, is called after each that says so.
+	OutOfTouch func()
 }
 
 // To posts once. The answer has an unchecked receipt, or else, for a stub, Room or a pause. As with any call, an error
@@ -46,11 +49,34 @@ func (p Post) To(ctx context.Context, client connect.HTTPClient, gateway string)
 	if isPlace(response.StatusCode) && p.Held != nil {
 		p.Held(Place(response.StatusCode), ticketIn(response))
 	}
-	body, err := io.ReadAll(io.TeeReader(io.LimitReader(response.Body, maxCastAnswer), onWrite(p.Alive)))
+	heard := &signs{post: p}
+	body, err := io.ReadAll(io.TeeReader(io.LimitReader(response.Body, maxCastAnswer), heard))
 	if err != nil {
 		return nil, broken(err)
 	}
 	return p.parse(response.StatusCode, body)
+}
+
+// maxSigns is more than all the signs of life of one answer.
+const maxSigns = 1 << 10
+
+// signs is given an answer as it comes, and tells a post's listeners.
+type signs struct {
+	post  Post
+	front []byte
+}
+
+func (s *signs) Write(data []byte) (int, error) {
+	if s.post.Alive != nil {
+		s.post.Alive()
+	}
+	if s.post.OutOfTouch != nil && len(s.front) < maxSigns {
+		said := new(api.CastResponse)
+		if s.front = append(s.front, data...); wire.Unmarshal(s.front, said) == nil && said.OutOfTouch {
+			s.post.OutOfTouch()
+		}
+	}
+	return len(data), nil
 }
 
 func (p Post) parse(status int, body []byte) (*api.CastResponse, error) {
@@ -95,6 +121,13 @@ func (reply *Reply) Alive() {
 	if reply.told != 0 {
 		reply.write(&api.CastResponse{InLine: reply.told == InLine, Late: reply.told == Late})
 		http.NewResponseController(reply.w).Flush()
+	}
+}
+
+// OutOfTouch goes with the next sign of life.
+func (reply *Reply) OutOfTouch() {
+	if reply.told != 0 {
+		reply.write(&api.CastResponse{OutOfTouch: true})
 	}
 }
 

@@ -18,14 +18,25 @@ func (g *gateway) GetBallots(ctx context.Context, request *api.GetBallotsRequest
 
 // GetAgenda implements GatewayService. A gateway that hears no news says so, and its callers turn to another.
 func (r relay) GetAgenda(ctx context.Context, request *api.GetAgendaRequest) (*api.GetAgendaResponse, error) {
-	if err := r.ready(); err != nil {
-		return nil, api.Refuse(api.Reason_REASON_UNAVAILABLE, "this gateway's list of polls may be out of date: %v", err)
+	if !request.OrOld && !r.isCurrent() {
+		return nil, errOldAgenda
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(r.serving, cancel)()
-	return r.path.Agenda(ctx, request)
+	list, err := r.path.Agenda(ctx, request)
+	switch {
+	case err != nil || r.isCurrent():
+		return list, err
+	case !request.OrOld:
+		return nil, errOldAgenda
+	}
+	return &api.GetAgendaResponse{Items: list.Items, Digest: list.Digest, Old: true, TimeMs: r.ledger.Now().UnixMilli()}, nil
 }
+
+var errOldAgenda = api.Refuse(api.Reason_REASON_UNAVAILABLE, "this gateway's list of polls may be out of date, since it has lost touch with the ledger")
+
+func (g *gateway) isCurrent() bool { return g.ready() == nil && g.path.IsCurrent() }
 
 // GetGenesis implements GatewayService.
 func (g *gateway) GetGenesis(_ context.Context, request *api.GetGenesisRequest) (*api.GetGenesisResponse, error) {

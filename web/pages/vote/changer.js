@@ -1,6 +1,7 @@
 // One voter's change code, and the ballot that they are about to replace.
 
 import { newChangeCode } from "../../module/quorumglass.js";
+import { keptParents } from "./storage.js";
 
 /** @import { Network, Poll, Receipt, Retrying } from "../../module/quorumglass.js" */
 
@@ -56,7 +57,7 @@ export class Changer {
    */
   async start(poll, last, code = this.code, options = {}) {
     if (!code) return false;
-    const sealed = await this.#network.ballotOf(last, options);
+    const sealed = this.keptBallotOf(last) ?? (await this.#network.ballotOf(last, options));
     try {
       poll.checkChange(this.#pass, { code, replaces: sealed });
     } catch {
@@ -64,6 +65,11 @@ export class Changer {
     }
     this.#parent = { sealed, turn: last.turn ?? 0, code };
     return true;
+  }
+
+  /** @type {(receipt: Receipt) => string | undefined} */
+  keptBallotOf({ fingerprint }) {
+    return keptParents().find((/** @type {{fingerprint: string}} */ kept) => kept.fingerprint === fingerprint)?.sealed;
   }
 
   stop() {

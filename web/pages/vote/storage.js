@@ -7,7 +7,9 @@ const passKey = "quorumglass/pass";
 const offeredKey = "quorumglass/offered";
 const latestKey = "quorumglass/latest";
 const languageKey = "quorumglass/language";
+const parentsKey = "quorumglass/parents";
 const mostPastPolls = 50;
+const mostParents = 8;
 const addressPattern = /^(\d{1,15})\/(\d{1,9})$/;
 
 /** Storage throws when it is full or turned off. The page then makes do without. */
@@ -84,6 +86,16 @@ export function withPastPolls(network, roll, items) {
   const all = [...items, ...past.filter(({ id }) => !items.some((item) => item.id === id))].sort((a, b) => b.id - a.id);
   attempt(() => localStorage.setItem(key, JSON.stringify(all.filter(({ stage }) => stage === "Complete" || stage === "Failed").slice(0, mostPastPolls))));
   return all;
+}
+
+/** The device's last few sealed ballots that could be changed. A change is made from the one that it replaces. */
+export function keptParents() {
+  return attempt(() => JSON.parse(localStorage.getItem(parentsKey))) ?? [];
+}
+
+export function keepParent(fingerprint, sealed) {
+  const others = keptParents().filter((kept) => kept.fingerprint !== fingerprint);
+  store("localStorage", parentsKey, [{ fingerprint, sealed }, ...others].slice(0, mostParents));
 }
 
 export function chosenLanguage() {

@@ -113,6 +113,14 @@ func (b *Board) tidy(roll uint64) {
 	}
 }
 
+// IsStanding reports whether a number is known to be that of a standing roll, and so of no poll.
+func (b *Board) IsStanding(roll uint64) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	a := b.rolls[roll]
+	return a != nil && len(a.list.Items) > 0 && a.list.Items[0].Id != roll
+}
+
 // Await returns a roll's list once it lacks a digest, or after [Hold], or when ctx ends. It must not be changed.
 func (b *Board) Await(ctx context.Context, roll uint64, unless []byte) *api.GetAgendaResponse {
 	b.mu.Lock()

@@ -40,12 +40,75 @@ func (ps *polls) answer(ctx context.Context, id uint64) *api.GetJobResponse {
 	if !takesBallots(record) || !ps.serves(record) {
 		return nil
 	}
-	// If this fails the voter's question is passed on, and gets its own error.
+	// A copy from before the close was moved has the same key, and is better than none.
+	kept := ps.latestCopy(record)
+	if kept != nil {
+		var cancel func()
+		ctx, cancel = context.WithTimeout(ctx, ps.env.Alive)
+		defer cancel()
+	}
+	if len(kept.GetJob().GetMoves()) < len(record.Moves) || kept == nil {
+		fetched := make(chan *api.GetJobResponse, 1)
+		go func() { fetched <- ps.copyOf(ctx, record) }()
+		select {
+		case answer := <-fetched:
+			kept = cmp.Or(answer, kept)
+		case <-ctx.Done():
+		}
+	}
+	if kept == nil {
+		return nil // the voter's question is passed on, and gets its own error
+	}
+	answer := &api.GetJobResponse{Job: kept.Job, Proof: kept.Proof, Key: kept.Key}
+	if proof := ps.settingsProof(); len(proof.GetLeaves()) > 0 && proof.Leaves[0].Index > record.Leaves[0] {
+		answer.Settings = proof
+	}
+	return answer
+}
+
+// latestCopy never waits, and returns nil if there is none.
+func (ps *polls) latestCopy(record *api.Job) *api.GetJobResponse {
+	for v := ps.versionOf(record); v.moves >= 0; v.moves-- {
+		if answer, kept := ps.copies.Peek(v); kept {
+			return answer
+		}
+	}
+	return nil
+}
+
+// copyOf returns nil if the ledger gives none.
+func (ps *polls) copyOf(ctx context.Context, record *api.Job) *api.GetJobResponse {
 	answer, _ := ps.copies.Get(ctx, ps.versionOf(record), func() (*api.GetJobResponse, int, error) {
 		answer, err := ps.fetchCopy(record)
 		return answer, proto.Size(answer), err
 	})
 	return answer
+}
+
+// keepCopy returns once the gateway has a copy of a poll as it is now, or needs none. With that it
+// can show the poll and give tickets while the ledger is out. One call at a time does the work.
+func (ps *polls) keepCopy(id uint64) {
+	served := func() *api.Job {
+		if record := ps.env.follower.Known(id); takesBallots(record) && ps.serves(record) {
+			return record
+		}
+		return nil
+	}
+	record := served()
+	if record == nil {
+		return
+	}
+	wanted := ps.versionOf(record)
+	if _, begun := ps.wanted.LoadOrStore(wanted, nil); begun {
+		return
+	}
+	defer ps.wanted.Delete(wanted)
+	for ; record != nil && ps.versionOf(record) == wanted && ps.copying.Acquire(ps.env.ctx, 1) == nil; record = served() {
+		answer := ps.copyOf(ps.env.ctx, record)
+		if ps.copying.Release(1); answer != nil || sleep.For(ps.env.ctx, ps.env.Retry) != nil {
+			return
+		}
+	}
 }
 
 func (ps *polls) fetchCopy(record *api.Job) (answer *api.GetJobResponse, err error) {
@@ -82,11 +145,19 @@ func (ps *polls) provedPart(known *api.Job, response *api.GetJobResponse) (*api.
 	case !bytes.Equal(digest[:], known.Keyed.KeyDigest):
 		return nil, evidence.ErrWrongKey
 	}
-	proof := &api.LogProof{Checkpoint: ps.env.Network.Tidy(response.Proof.Checkpoint)}
-	for _, leaf := range response.Proof.Leaves {
+	return &api.GetJobResponse{Job: record, Proof: ps.env.tidyProof(response.Proof), Key: response.Key}, nil
+}
+
+// tidyProof returns one that has been checked, without any padding that a replica gave it.
+func (e *env) tidyProof(given *api.LogProof) *api.LogProof {
+	if given == nil {
+		return nil
+	}
+	proof := &api.LogProof{Checkpoint: e.Network.Tidy(given.Checkpoint)}
+	for _, leaf := range given.Leaves {
 		proof.Leaves = append(proof.Leaves, &api.LogProof_Leaf{Index: leaf.Index, Data: leaf.Data, Path: leaf.Path})
 	}
-	return &api.GetJobResponse{Job: record, Proof: proof, Key: response.Key}, nil
+	return proof
 }
 
 // discover finds the polls that were requested before this gateway served them. One replica could leave some out, so it reads the lists of Q.
@@ -158,12 +229,4 @@ func (ps *polls) list(ctx context.Context, k *keepers) (listed []listing, err er
 		}
 	}
 	return listed, nil
-}
-
-// Agenda refuses if its list could lack an open poll, since a voter may take the only one there for the one that they mean.
-func (p *Path) Agenda(ctx context.Context, request *api.GetAgendaRequest) (*api.GetAgendaResponse, error) {
-	if !p.polls.discovery().Load() {
-		return nil, errStarting
-	}
-	return p.polls.agendas.Await(ctx, request.Roll, request.UnlessDigest), nil
 }

@@ -45,12 +45,16 @@ type polls struct {
 	copying  *semaphore.Weighted
 	rate     *limit.Rate
 	budget   *limit.Budget
+	// wanted has the versions that are being copied.
+	wanted sync.Map
 
 	mu sync.Mutex
 	// discovered is set once the polls are known that were requested before this run, or before the settings last gained this gateway.
 	discovered *atomic.Bool
 	settings   *evidence.Settings
-	searches   map[uint64]*search
+	// proof is that of the settings, if one has been seen.
+	proof    *api.LogProof
+	searches map[uint64]*search
 	// own has the earliest close of each unsealed poll that names this gateway, and ownFromMs the least of them.
 	own       map[uint64]int64
 	ownFromMs int64
@@ -78,9 +82,12 @@ func takesBallots(record *api.Job) bool {
 }
 
 // amend takes up some settings, and reports whether they are news, and whether they make this gateway one of the network's.
-func (ps *polls) amend(settings evidence.Settings) (news, joined bool) {
+func (ps *polls) amend(settings evidence.Settings, proof *api.LogProof) (news, joined bool) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
+	if settings.Number >= ps.settings.Number {
+		ps.proof = proof
+	}
 	if settings.Number <= ps.settings.Number {
 		return false, false
 	}
@@ -96,6 +103,12 @@ func (ps *polls) discovery() *atomic.Bool {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	return ps.discovered
+}
+
+func (ps *polls) settingsProof() *api.LogProof {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	return ps.proof
 }
 
 func (ps *polls) gateways() []genesis.Gateway { return ps.latest().Gateways }
@@ -145,13 +158,7 @@ func (ps *polls) note(record *api.Job) {
 		ps.mu.Unlock()
 	}
 	if takesBallots(record) && ps.serves(record) {
-		// With its own copy, the gateway can show the poll and give tickets while the ledger is out.
-		go func() {
-			if ps.copying.Acquire(ps.env.ctx, 1) == nil {
-				defer ps.copying.Release(1)
-				ps.answer(ps.env.ctx, record.Id)
-			}
-		}()
+		go ps.keepCopy(record.Id)
 	}
 }
 
@@ -232,8 +239,8 @@ func (ps *polls) checker(record *api.Job) *ballot.Poll {
 	if checker, kept := ps.checkers.Peek(record.Id); kept {
 		return checker
 	}
-	answer, kept := ps.copies.Peek(ps.versionOf(record))
-	if !kept {
+	answer := ps.latestCopy(record)
+	if answer == nil {
 		return nil
 	}
 	// A key that fails is left to a search, which says why.

@@ -5,6 +5,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/erawatch"
 	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
 	"github.com/quorumglass/quorumglass/internal/node/gateway/bundler"
+	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
 // A Reach is how a gateway talks to the replicas of one era.
@@ -49,9 +50,18 @@ func (p *Path) HandOver(next Reach) {
 	defer p.amending.Unlock()
 	p.env.enter(next).close()
 	first, _ := next.Era.Evidence.Settings(nil) // with no proof, nothing can fail
-	p.takeSettings(first)
+	p.takeSettings(first, nil)
 	p.env.follower.HandOver(next.Ledger)
 	go p.discover()
+	go p.proveSettings(p.env.keepers())
+}
+
+// proveSettings fetches what shows voters the settings with which an era began.
+func (p *Path) proveSettings(k *keepers) {
+	ctx, stop := k.Era.During(p.env.ctx)
+	defer stop()
+	for p.hearSettings(ctx, k) != nil && sleep.For(ctx, p.env.Retry) == nil {
+	}
 }
 
 // Stop ends the path's work at once.

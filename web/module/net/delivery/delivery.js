@@ -99,7 +99,7 @@ class Delivery {
     if (step.isDone) return driver.resolve({ verdict: step.refusal });
     if (this.#isRerouted()) return driver.resolve({});
     if (step.hasMovedOn) {
-      this.#network.listing.look(this.#network.read);
+      driver.start("look", async (_, report) => this.#network.listing.look(this.#network.read, () => report(() => {})));
       if (!this.#isRetrying) this.#options.onProgress?.("retrying");
       this.#isRetrying = true;
     }
@@ -110,17 +110,22 @@ class Delivery {
   /** @type {(name: Name, driver: Driver, signal: AbortSignal, report: Report) => Promise<void>} */
   async #send(name, driver, signal, report) {
     const [url, { ballot, stub, voter, tickets }] = [this.#urls[name.gateway], this.#parcel];
-    const onHeld = (ticket = "") => report((now) => {
+    const onHeld = (ticket = "", isOutOfTouch = false) => report((now) => {
       this.#policy.held(name, now);
+      if (isOutOfTouch) this.#policy.outOfTouch(name);
       if (!tickets.keep(url, ticket)) return;
       this.#policy.ticketed();
       this.#options.onTickets?.(tickets.saved);
     });
-    const listeners = { onHeld, onRenewed: () => onHeld(), onLate: () => report((now) => this.#policy.late(name, now)) };
+    const listeners = { onHeld, onRenewed: (isOutOfTouch = false) => onHeld("", isOutOfTouch), onLate: () => report((now) => this.#policy.late(name, now)) };
     try {
-      const { receipt, room, pauseMs } = await sendBallot(url, name.isStub ? stub : ballot, { isStub: name.isStub, tickets: tickets.shown, signal, link: this.#network.link, ...listeners });
-      if (receipt) driver.resolve({ fate: checked(() => this.#network.evidence.receiptOf(voter, receipt)) });
-      else report((now) => (room ? this.#policy.room(name, now) : this.#policy.paused(name, now, pauseMs)));
+      const { receipt, room, pauseMs, outOfTouch } = await sendBallot(url, name.isStub ? stub : ballot, { isStub: name.isStub, tickets: tickets.shown, signal, link: this.#network.link, ...listeners });
+      if (receipt) return driver.resolve({ fate: checked(() => this.#network.evidence.receiptOf(voter, receipt)) });
+      report((now) => {
+        if (room) this.#policy.room(name, now);
+        else this.#policy.paused(name, now, pauseMs);
+        if (outOfTouch) this.#policy.outOfTouch(name);
+      });
     } catch (error) {
       report((now) => this.#hear(name, asItsFault(error), now, driver));
     }

@@ -19,6 +19,8 @@ export class Listing {
   #gateways = [];
   #lookedAt = -Infinity;
   #looked = Promise.resolve();
+  /** @type {(() => void)[]} */
+  #listeners = [];
 
   /**
    * @param {import("../../log/evidence.js").Evidence} evidence
@@ -44,23 +46,31 @@ export class Listing {
   /**
    * Resolves when the listing is as fresh as it can be made.
    * @param {import("./delivery.js").Read} read
+   * @param {() => void} [onAnswer] is called after each gateway's, since a second may never come
    */
-  look(read) {
+  look(read, onAnswer) {
     if (performance.now() - this.#lookedAt >= lookMs) {
-      this.#lookedAt = performance.now();
+      [this.#lookedAt, this.#listeners] = [performance.now(), []];
       this.#looked = within(lookMs, undefined, (/** @type {AbortSignal} */ signal) => read((call) => this.#hear(call), { signal })).catch(() => {});
     }
+    if (onAnswer) this.#listeners.push(onAnswer);
     return this.#looked;
   }
 
-  /** @param {import("./delivery.js").Call} call */
-  async #hear(call) {
-    const response = await call("GetSettings", {});
+  /** Takes up the gateways of some settings, and throws if their proof fails. @param {{proof: Message}} response */
+  note(response) {
     const { gateways } = checked(() => this.#evidence.settings(response));
     const leaf = response.proof ? Number(response.proof.leaves[0].index ?? 0) : -1;
     const number = Number(this.#evidence.settingsNumber(response)); // a reset can take the leaf back, but not this
     if (number > this.#number) [this.#number, this.#leaf, this.#gateways] = [number, leaf, gateways ?? []];
+  }
+
+  /** @param {import("./delivery.js").Call} call */
+  async #hear(call) {
+    const response = await call("GetSettings", { orOld: true });
+    this.note(response);
+    for (const listener of [...this.#listeners]) listener();
     // A read goes on until a second gateway has said the same.
-    throw new Refusal("NotFound", "it shows no later settings");
+    throw response.old ? new Refusal("Unavailable", "its settings may be out of date") : new Refusal("NotFound", "it shows no later settings");
   }
 }

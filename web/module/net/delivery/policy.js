@@ -46,6 +46,8 @@ class Gateway {
   hasRoom = false;
   /** The latest that it gave. */
   pause = 0;
+  /** Its own word that it cannot reach the ledger. */
+  isOutOfTouch = false;
   /** It has refused for good, or lied. */
   isOut = false;
   silentAt = -Infinity;
@@ -120,6 +122,14 @@ export class Policy {
     if (gateway === this.#current && !name.isStub) this.#current = undefined;
   }
 
+  /**
+   * It still awaits the voter, but the seal will not wait for it. That stands until it next gives room or a pause.
+   * @param {Name} name
+   */
+  outOfTouch({ gateway }) {
+    this.#gateways[gateway].isOutOfTouch = true;
+  }
+
   ticketed() {
     for (const { upload, stub } of this.#gateways) upload.lacksTicket = stub.lacksTicket = true;
   }
@@ -128,7 +138,7 @@ export class Policy {
   room(name, now) {
     const { gateway } = this.#find(name);
     if (!gateway.stub.isOpen) return;
-    [gateway.hasRoom, gateway.unanswered] = [true, 0];
+    [gateway.hasRoom, gateway.isOutOfTouch, gateway.unanswered] = [true, false, 0];
     this.#end(gateway, gateway.stub);
     this.#hear(now);
     gateway.silentAt = now + repeatAfterMs + this.#silence; // it has nothing to answer until the next stub
@@ -142,7 +152,7 @@ export class Policy {
     const { gateway } = this.#find(name);
     if (!gateway.stub.isOpen) return;
     gateway.pause = Math.min(Math.max(pauseMs, leastPauseMs), longestPauseMs);
-    [gateway.stub.isOpen, gateway.stub.isPaused, gateway.hasRoom, gateway.unanswered] = [false, true, false, 0];
+    [gateway.stub.isOpen, gateway.stub.isPaused, gateway.hasRoom, gateway.isOutOfTouch, gateway.unanswered] = [false, true, false, false, 0];
     [gateway.stubAt, gateway.silentAt] = [now + gateway.pause, now + gateway.pause + this.#silence];
     this.#hear(gateway.stubAt);
     this.#backAt = Math.max(this.#backAt, gateway.stubAt);
@@ -208,7 +218,7 @@ export class Policy {
     }
     const hasMovedOn = this.#moveOn(now);
     const best = this.#best(now);
-    if (best !== undefined && !this.#current) uploads.push(this.#upload(best, now));
+    if (best !== undefined && (!this.#current || (this.#current.isOutOfTouch && !this.#gateways[best].isOutOfTouch))) uploads.push(this.#upload(best, now));
     while (this.#lacksGateways(now) && this.#tryNext(now));
     const sends = [...this.#stubs(now), ...uploads]; // on a slow link, the small ones must not wait
     return this.#verdict(now) ?? { isDone: false, sends, hasMovedOn, wake: this.#wake(now) };
@@ -244,7 +254,7 @@ export class Policy {
 
   /** @param {number} now */
   #lacksGateways(now) {
-    return this.#gateways.filter((gateway) => gateway.isAlive(now)).length < (now >= this.#nearAt ? 2 : 1);
+    return this.#gateways.filter((gateway) => gateway.isAlive(now) && !gateway.isOutOfTouch).length < (now >= this.#nearAt ? 2 : 1);
   }
 
   /** @type {(now: number) => Name[]} */
@@ -279,7 +289,8 @@ export class Policy {
       const isOnItsWay = gateway.upload.isOpen && !gateway.upload.isHeld && now < gateway.upload.sent + patience;
       return gateway.hasRoom && gateway.isAlive(now) && !isOnItsWay && !(this.#agreed() && now >= this.#awaitedUntil());
     });
-    return ready.sort((a, b) => this.#gateways[a].uploads - this.#gateways[b].uploads)[0];
+    const inTouch = ready.filter((number) => !this.#gateways[number].isOutOfTouch);
+    return (inTouch.length > 0 ? inTouch : ready).sort((a, b) => this.#gateways[a].uploads - this.#gateways[b].uploads)[0];
   }
 
   /** @type {(number: number, now: number) => Name} */

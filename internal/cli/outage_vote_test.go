@@ -1,0 +1,84 @@
+package cli
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
+	"github.com/quorumglass/quorumglass/internal/lab/bubble"
+	"github.com/quorumglass/quorumglass/internal/net/client"
+)
+
+// cutOffAcross has the ledger out from 8 s before a close until some time after it, and returns 2 s before the close.
+func (a assembly) cutOffAcross(poll *bubble.Poll, after time.Duration) {
+	time.Sleep(time.Until(poll.Closes) - 8*time.Second)
+	a.Replicas[0].Cut()
+	time.AfterFunc(8*time.Second+after, a.Replicas[0].Heal)
+	time.Sleep(6 * time.Second)
+}
+
+func TestAVoteAndItsChangeNeedNoLedgerUntilAfterTheClose(t *testing.T) {
+	inAssembly(t, func(t *testing.T, a assembly) {
+		home := booth{dir: t.TempDir()}
+		poll := a.open(20*time.Second, 2)
+		first, err := a.vote(home, "red")
+		a.must(err)
+		home.code, _ = ballot.ParseChangeCode(first.ChangeCode)
+		_, err = a.vote(home, "green")
+		a.must(err)
+		a.cutOffAcross(poll, 3*time.Second)
+		if got, err := a.vote(home, "red"); err != nil || got.Turn != 2 {
+			t.Errorf("got %+v, %v", got, err)
+		}
+	})
+}
+
+func TestAChangeReplacesOneThatWasMadeElsewhere(t *testing.T) {
+	inAssembly(t, func(t *testing.T, a assembly) {
+		home := booth{dir: t.TempDir()}
+		a.open(time.Hour, 2)
+		first, err := a.vote(home, "red")
+		a.must(err)
+		home.code, _ = ballot.ParseChangeCode(first.ChangeCode)
+		_, err = a.vote(booth{dir: t.TempDir(), code: home.code}, "green")
+		a.must(err)
+		if got, err := a.vote(home, "red"); err != nil || got.Turn != 2 {
+			t.Errorf("got %+v, %v", got, err)
+		}
+	})
+}
+
+func TestAVoterInLineWaitsUntilThePollsDeadline(t *testing.T) {
+	inAssembly(t, func(t *testing.T, a assembly) {
+		spec := a.Spec(20 * time.Second)
+		spec.DecryptWindowMs = time.Hour.Milliseconds()
+		poll := a.Request(spec)
+		made, err := poll.Make(a.Client.Issue(a.Treasury, poll.ID, 0, 1), []client.Answer{{0}})
+		a.must(err)
+		b := booth{session: &session{json: true, timeout: 5 * time.Second}, client: a.Client, dir: t.TempDir(), id: poll.ID}
+		time.Sleep(time.Second)
+		a.Replicas[0].Kill()
+		ctx, cancel := context.WithTimeout(t.Context(), 6*time.Minute)
+		defer cancel()
+		if _, err := b.send(ctx, made.Data); ctx.Err() == nil {
+			t.Errorf("it gave up %v after the close: %v", time.Since(poll.Closes), err)
+		}
+	})
+}
+
+func TestAVoteThatNamesItsPollLeavesAnothersPending(t *testing.T) {
+	inAssembly(t, func(t *testing.T, a assembly) {
+		home := booth{dir: t.TempDir()}
+		first := a.open(time.Hour, 0)
+		time.Sleep(time.Second)
+		a.Replicas[0].Cut()
+		a.wantRefusal("", booth{dir: home.dir, id: first.ID}, "red")
+		a.Replicas[0].Heal()
+		_, err := a.vote(booth{dir: home.dir, id: a.open(time.Hour, 0).ID}, "green")
+		a.must(err)
+		if got, err := a.vote(home, "red"); err != nil || got.Poll != first.ID {
+			t.Errorf("got %+v, %v", got, err)
+		}
+	})
+}
