@@ -262,7 +262,9 @@ func examine(ctx context.Context, g *client.Genesis, s source, options Options) 
 			e.run("lock", func(c *check) { e.checkLock(c, options.Organiser) })
 		}
 		if !e.lacksPad() {
-			e.run("result", e.checkResult)
+			if err := e.try("result", func(c *check) error { return e.checkResult(ctx, c) }); err != nil {
+				return e.report, err
+			}
 		}
 	}
 	e.run("fee", e.checkFee)

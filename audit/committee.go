@@ -2,6 +2,7 @@ package audit
 
 import (
 	"bytes"
+	"context"
 	"crypto/sha256"
 	"errors"
 	"sync"
@@ -191,22 +192,26 @@ func (e *examination) isTotal(data []byte) bool {
 	return err == nil && equal(total.Digest(), closed.GetTotalDigest()) && bytes.Equal(total.C0(), closed.GetTotalC0())
 }
 
-func (e *examination) checkResult(c *check) {
+func (e *examination) checkResult(ctx context.Context, c *check) error {
 	if !e.bound(c) {
-		return
+		return nil
 	}
 	total, blobs, ok := e.wideParts(c)
 	if !ok {
-		return
+		return nil
 	}
 	opened, err := evidence.Open(e.job.Crypto.Params(), e.record, total, blobs, e.pad)
 	if err == nil {
-		err = e.recount(opened)
+		err = e.recount(ctx, opened)
+	}
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
 	}
 	if err != nil {
 		c.find(WrongResult, "%v", err)
 	}
 	c.show("the shares give the published counts")
+	return nil
 }
 
 // wideParts returns the total and the shares' blobs of a wide poll, whose record is not enough for a tally.

@@ -1,6 +1,8 @@
 package audit
 
 import (
+	"context"
+
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
@@ -14,8 +16,8 @@ type Question struct {
 }
 
 // recount reports what the shares open, and who wins by it. The record names no winners, and has no counts if the poll is wide.
-func (e *examination) recount(opened records.Opened) error {
-	_, decisions, err := records.Decide(e.record, opened)
+func (e *examination) recount(ctx context.Context, opened records.Opened) error {
+	_, decisions, err := records.Decide(ctx, e.record, opened)
 	if err != nil {
 		return err
 	}

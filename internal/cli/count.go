@@ -30,12 +30,15 @@ A tie that decides a seat is reported, and is broken only if you give --lot.`,
 	lot := cmd.Flags().BytesHex("lot", nil, "break ties by this seed, in `hex`, which nobody may have chosen to suit them")
 	var seats optionalCount
 	cmd.Flags().Var(&seats, "seats", "how many seats to fill (default what the file says)")
-	return userCommand(cmd, func(_ context.Context, s *session, paths []string) error {
+	return userCommand(cmd, func(ctx context.Context, s *session, paths []string) error {
 		file, err := readBLTs(paths, seats)
 		if err != nil {
 			return err
 		}
-		result, err := file.Count(counting.Rule(*rule), *lot)
+		result, err := file.CountContext(ctx, counting.Rule(*rule), *lot)
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
 		if err != nil {
 			return usageError{err}
 		}

@@ -111,3 +111,15 @@ func writeBLT(w io.Writer, result *client.Result) error {
 	_, err := w.Write(file.Bytes())
 	return err
 }
+
+// printBLT also says what such a file has no room for.
+func (v resultView) printBLT(s *session, result *client.Result) error {
+	if err := writeBLT(s.out, result); err != nil {
+		return err
+	}
+	v.warnBesideFile(s)
+	if slices.ContainsFunc(v.Questions, func(q questionResult) bool { return q.Stages != nil && q.ByLot }) {
+		s.warn("a tie was broken by lot; to count as the poll did, give --lot %x", result.Job.GetDrawn().GetBeacon().GetSignature())
+	}
+	return nil
+}

@@ -221,7 +221,7 @@ func (q questionResult) writeRanking(w io.Writer) {
 		method = "Borda score"
 	}
 	switch {
-	case !q.onlyOrders() || q.lacksQuorum:
+	case !q.onlyOrders() || q.lacksQuorum || q.Winners == nil: // as in a group's results
 	case len(first) > 1:
 		fmt.Fprintf(w, "  By %s, %s tie for first place.\n", method, strings.Join(first, " and "))
 	default:

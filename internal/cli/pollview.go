@@ -81,8 +81,8 @@ type pollView struct {
 	TieBreak        string         `json:"tie_break,omitempty"`
 	Questions       []questionView `json:"questions"`
 	Committee       []memberView   `json:"committee"`
-	// CanDecrypt counts the members that have not reported their keys lost, and Present those of
-	// them that are not away. It is nil if that is not known, or the poll no longer needs them.
+	// CanDecrypt counts the members that have not reported their keys lost, and are not known to be away.
+	// Present is the same, but nil if their presence is not known, or the poll no longer needs them.
 	CanDecrypt int    `json:"can_decrypt"`
 	Present    *int   `json:"present,omitempty"`
 	Warning    string `json:"warning,omitempty"`
@@ -152,7 +152,7 @@ func newPollView(job *api.Job) pollView {
 // setAway adds what the ledger says of the members' operators, which is not in the poll's own record.
 func (v *pollView) setAway(job *api.Job, away []uint32) {
 	presence := records.PresenceOf(job, away)
-	v.Present, v.Warning = &presence.Present, describeDanger(presence)
+	v.CanDecrypt, v.Present, v.Warning = presence.Present, &presence.Present, describeDanger(presence)
 	for _, member := range away {
 		v.Committee[member-1].Away = true
 	}

@@ -35,6 +35,12 @@ func (v resultView) writeCSV(w io.Writer) error {
 	for i, move := range v.Moves.sentencesWith(inUTC) {
 		sheet.addColumn(fmt.Sprint("move ", i+1), move)
 	}
+	if v.QuorumMet != nil {
+		sheet.addColumn("quorum", map[bool]string{true: "met", false: "not met, so nothing is decided"}[*v.QuorumMet])
+	}
+	if v.ShutOut != nil || v.Full {
+		sheet.addColumn("warning", "Voters who came in time may have been shut out.")
+	}
 	rows := [][]string{slices.Concat(csvHeader, sheet.labels)}
 	for _, row := range sheet.rows {
 		for _, label := range sheet.labels {
@@ -89,7 +95,7 @@ func (s *resultSheet) label(q questionResult, option int, o optionResult) map[st
 	if o.Cost != nil {
 		add("cost", *o.Cost)
 	}
-	if q.verdict() != nil && !q.onlyOrders() {
+	if q.verdict() != nil && (!q.onlyOrders() || q.ByLot) {
 		add("outcome", q.fate(option))
 	}
 	for stage, totals := range q.Stages {
@@ -109,6 +115,11 @@ func (s *resultSheet) label(q questionResult, option int, o optionResult) map[st
 			figure = ""
 		}
 		add(fmt.Sprintf("above option %d (%s)", other+1, q.Options[other].Option), figure)
+	}
+	if q.ByLot {
+		add("ties", "broken by lot")
+	} else if q.TooManyTies {
+		add("ties", "too many to follow")
 	}
 	return labelled
 }

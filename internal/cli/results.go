@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -55,26 +56,17 @@ so, and checks only the log. A locked result needs its organiser's --key.`,
 		if err != nil {
 			return err
 		}
-		if asBLT {
-			return writeBLT(s.out, result)
-		}
 		if asHTML {
 			return writeReport(s.out, result)
 		}
+		v := newResultView(result)
+		if asBLT {
+			return v.printBLT(s, result)
+		}
 		if asCSV {
-			signers := "members " + memberNumbers(result.Signers)
-			if result.Job.Boxed() {
-				signers = "the keepers' boxes"
-			}
-			s.warn(`the ballots were taken on the word of %s; "quorumglass audit %d" checks them`, signers, id)
-			if result.Unproved {
-				s.warn("the proofs have outlived the network's retention, so these figures are only the signed log's word")
-			}
-			v := newResultView(result)
-			v.writeShutOut(s.notes)
+			v.warnBesideFile(s)
 			return v.writeCSV(s.out)
 		}
-		v := newResultView(result)
 		v.Locked = result.Private
 		return s.print(v)
 	})
@@ -117,8 +109,9 @@ type resultView struct {
 	// Locked tells a script, which sees no warning, that the result is not public yet. The console's saved copy outlives that, and leaves it out.
 	Locked bool `json:"locked,omitempty"`
 
-	shares int
-	boxed  bool
+	shares  int
+	boxed   bool
+	margins []string
 }
 
 func newResultView(result *client.Result) resultView {
@@ -127,7 +120,7 @@ func newResultView(result *client.Result) resultView {
 	v.Trusted, v.Signers, v.Unproved = result.Trusted, result.Signers, result.Unproved
 	v.Full, v.boxed, v.Moves = client.WasFull(result.Job), result.Job.Boxed(), client.Moves(result.Job)
 	if result.ShutOut.Possible() {
-		v.ShutOut = &result.ShutOut
+		v.ShutOut, v.margins = &result.ShutOut, marginsOf(result)
 	}
 	spec := result.Job.Spec()
 	v.Decimals = counting.Decimals(spec.GetWeightDecimals())
@@ -214,9 +207,23 @@ func (v resultView) writeShutOut(w io.Writer) {
 		return
 	}
 	writeShutOut(w, *v.ShutOut)
-	for _, q := range v.Questions {
-		if margin, ok := q.outcome.Margin(); ok && q.Stages == nil { // where any stage may be the closest
-			fmt.Fprintf(w, "The narrowest margin between two options of %q is %s.\n", q.Text, weighed(margin, v.Decimals))
-		}
+	for _, sentence := range v.margins {
+		fmt.Fprintln(w, sentence)
 	}
+}
+
+// warnBesideFile says on standard error what the text would have said of how far to trust the figures.
+func (v resultView) warnBesideFile(s *session) {
+	signers := "members " + memberNumbers(v.Signers)
+	if v.boxed {
+		signers = "the keepers' boxes"
+	}
+	s.warn(`the ballots were taken on the word of %s; "quorumglass audit %d" checks them`, signers, v.Poll)
+	if v.Unproved {
+		s.warn("the proofs have outlived the network's retention, so these figures are only the signed log's word")
+	}
+	if v.QuorumMet != nil && !*v.QuorumMet {
+		fmt.Fprintln(s.notes, strings.TrimSpace(v.quorumNote()))
+	}
+	v.writeShutOut(s.notes)
 }

@@ -2,6 +2,7 @@ package count
 
 import (
 	"cmp"
+	"context"
 	"slices"
 )
 
@@ -15,7 +16,7 @@ type Project struct {
 // Winners come by falling total.
 func Fund(projects []Project, funds uint64, lot Lot) Decision {
 	start := budget{projects: projects, fates: make(fates, len(projects)), left: funds}
-	d, _ := decide(start.settled(), lot)
+	d, _ := decide(context.Background(), start.settled(), lot)
 	slices.SortStableFunc(d.Winners, func(a, b int) int { return cmp.Compare(projects[b].Total, projects[a].Total) })
 	return d
 }
@@ -47,7 +48,7 @@ func (b budget) settled() budget {
 		left := b.left
 		for _, p := range b.rivals {
 			if b.projects[p].Cost > left {
-				return b
+				return b.withoutTheTooDear()
 			}
 			left -= b.projects[p].Cost
 		}
@@ -57,5 +58,15 @@ func (b budget) settled() budget {
 		b.left = left
 	}
 	b.rivals = nil
+	return b
+}
+
+// withoutTheTooDear marks what no way of breaking a tie can fund, so that a search which gives up does not call it undecided.
+func (b budget) withoutTheTooDear() budget {
+	for _, p := range b.that(open) {
+		if b.projects[p].Cost > b.left {
+			b.fates[p] = lost
+		}
+	}
 	return b
 }

@@ -8,12 +8,17 @@ import (
 
 const meekDecimals, meekUnit = 9, 1_000_000_000
 
+// maxKnownTotals bounds the memory of balances, to some tens of megabytes.
+const maxKnownTotals = 1 << 19
+
 // meek is a position in a count by Meek's rule. Each stage is worked out afresh from who is
 // elected and who is excluded, so it does not depend on the order in which they were.
 type meek struct {
 	round
 	// margin allows for rounding: totals that differ by no more are level.
 	margin *big.Int
+	// known has the count's balances by their fates. A search of ties comes to each by many orders of exclusion.
+	known map[string]balance
 }
 
 func (m meek) moves() (options []int, isLoss bool) {
@@ -39,28 +44,55 @@ func (m meek) after(option int) meek {
 	return m.counted(Stage{Step: Exclusion, Option: option})
 }
 
-// counted lowers the share that each elected option keeps until none can fall further.
-// Those shares are whole numbers that never rise, so it ends.
 func (m meek) counted(stage Stage) meek {
+	b, ok := m.known[string(m.fates)]
+	if !ok {
+		b = m.balanced()
+	}
+	if !ok && len(m.known)*len(m.fates) < maxKnownTotals {
+		m.known[string(m.fates)] = b
+	}
+	m.totals, m.margin, stage.Quota = b.totals, b.margin, Votes{b.quota, meekDecimals}
+	m.finish(stage, sum(b.quota, b.margin))
+	return m
+}
+
+// A balance is where the votes come to rest, given who is elected and who is excluded.
+type balance struct {
+	totals        []*big.Int
+	quota, margin *big.Int
+}
+
+// balanced lowers the share that each elected option keeps until none can fall further.
+// Those shares are whole numbers that never rise, so it ends. That can take thousands of passes, which share their numbers.
+func (m meek) balanced() balance {
 	routes, elected := m.routes(), m.that(won)
 	keep := slices.Repeat([]uint64{meekUnit}, len(m.fates))
-	var quota *big.Int
+	b := balance{quota: new(big.Int), margin: product(m.valid, uint64(len(elected)))}
+	for range keep {
+		b.totals = append(b.totals, new(big.Int))
+	}
+	one, parts := integer(1), integer(uint64(m.seats+1))
+	var all, share, due, rest big.Int
 	for isFalling := true; isFalling; {
-		var all *big.Int
-		m.totals, all = distribute(routes, keep)
-		quota = sum(divideDown(all, integer(uint64(m.seats+1))), integer(1))
-		isFalling, m.margin = false, product(m.valid, uint64(len(elected)))
+		distribute(routes, keep, b.totals, &all)
+		b.quota.QuoRem(&all, parts, &rest)
+		b.quota.Add(b.quota, one)
+		isFalling = false
 		for _, option := range elected {
-			if total := m.totals[option]; total.Cmp(quota) > 0 {
-				lower := divideUp(times(quota, keep[option]), total).Uint64()
-				isFalling = isFalling || lower < keep[option]
-				keep[option], m.margin = lower, sum(m.margin, difference(total, quota))
+			if total := b.totals[option]; total.Cmp(b.quota) > 0 {
+				share.QuoRem(due.Mul(b.quota, share.SetUint64(keep[option])), total, &rest)
+				lower := share.Uint64() + uint64(rest.Sign()) // rounded up
+				isFalling, keep[option] = isFalling || lower < keep[option], lower
 			}
 		}
 	}
-	stage.Quota = Votes{quota, meekDecimals}
-	m.finish(stage, sum(quota, m.margin))
-	return m
+	for _, option := range elected {
+		if surplus := difference(b.totals[option], b.quota); surplus.Sign() > 0 {
+			b.margin.Add(b.margin, surplus)
+		}
+	}
+	return b
 }
 
 // A hop takes ballots from the end of an earlier route to one more option.
@@ -71,6 +103,8 @@ type hop struct{ from, option int }
 type route struct {
 	hop
 	weight uint64
+	// left is the value that each of its ballots still has at its end.
+	left uint64
 }
 
 func (m meek) routes() []route {
@@ -95,20 +129,21 @@ func (m meek) routes() []route {
 	return routes
 }
 
-// distribute returns each option's total, and their sum, if each keeps its share of what reaches it.
-func distribute(routes []route, keep []uint64) (totals []*big.Int, all *big.Int) {
-	for range keep {
-		totals = append(totals, new(big.Int))
+// distribute sets each option's total, and their sum, if each keeps its share of what reaches it.
+func distribute(routes []route, keep []uint64, totals []*big.Int, all *big.Int) {
+	for _, total := range totals {
+		total.SetUint64(0)
 	}
-	left := append(make([]uint64, 0, len(routes)), meekUnit)
+	all.SetUint64(0)
+	routes[0].left = meekUnit
 	var weight, value, votes big.Int
-	all = new(big.Int)
-	for _, r := range routes[1:] {
-		kept := (left[r.from]*keep[r.option] + meekUnit - 1) / meekUnit // the product is at most 10^18
-		left = append(left, left[r.from]-kept)
+	for i := 1; i < len(routes); i++ {
+		r := &routes[i]
+		reaching := routes[r.from].left
+		kept := (reaching*keep[r.option] + meekUnit - 1) / meekUnit // the product is at most 10^18
+		r.left = reaching - kept
 		votes.Mul(weight.SetUint64(r.weight), value.SetUint64(kept))
 		totals[r.option].Add(totals[r.option], &votes)
 		all.Add(all, &votes)
 	}
-	return totals, all
 }

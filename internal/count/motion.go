@@ -68,3 +68,21 @@ func (m Motion) Carried(majority Share, quorum uint64) bool {
 	}
 	return product(m.For, uint64(whole-part)).Cmp(product(m.Against, uint64(part))) >= 0
 }
+
+// Margin returns the least weight of further votes that would turn the outcome. There may be none.
+func (m Motion) Margin(majority Share, quorum uint64) (weight uint64, ok bool) {
+	was := m.Carried(majority, quorum)
+	turns := func(more uint64) bool {
+		if was {
+			return !Motion{m.For, m.Against + more, m.Abstain}.Carried(majority, quorum)
+		}
+		return Motion{m.For + more, m.Against, m.Abstain}.Carried(majority, quorum)
+	}
+	var harmless uint64
+	for step := uint64(1) << 62; step > 0; step /= 2 {
+		if !turns(harmless + step) {
+			harmless += step
+		}
+	}
+	return harmless + 1, harmless < MaxTotal
+}

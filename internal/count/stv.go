@@ -1,6 +1,7 @@
 package count
 
 import (
+	"context"
 	"fmt"
 	"math/big"
 	"slices"
@@ -75,7 +76,12 @@ func (e Election) Check() error {
 }
 
 // Count counts the election. The order of its ballots changes nothing.
-func (e Election) Count(rule Rule, lot Lot) (r Result, err error) {
+func (e Election) Count(rule Rule, lot Lot) (Result, error) {
+	return e.CountContext(context.Background(), rule, lot)
+}
+
+// CountContext is [Election.Count], but stops with its context. To follow many ties can take seconds.
+func (e Election) CountContext(ctx context.Context, rule Rule, lot Lot) (r Result, err error) {
 	if err := e.Check(); err != nil {
 		return r, err
 	}
@@ -93,11 +99,14 @@ func (e Election) Count(rule Rule, lot Lot) (r Result, err error) {
 	start.valid = r.Valid
 	switch rule {
 	case Scottish:
-		r.Decision, r.Stages = inStages(startScottish(start), lot)
+		r.Decision, r.Stages = inStages(ctx, startScottish(start), lot)
 	case Meek:
-		r.Decision, r.Stages = inStages(meek{round: start}.counted(Stage{Step: FirstPreferences}), lot)
+		r.Decision, r.Stages = inStages(ctx, meek{round: start, known: map[string]balance{}}.counted(Stage{Step: FirstPreferences}), lot)
 	default:
 		return Result{}, fmt.Errorf("the rule is %s or %s, not %q", Scottish, Meek, rule)
+	}
+	if ctx.Err() != nil {
+		return Result{}, fmt.Errorf("the count was not finished: %w", context.Cause(ctx))
 	}
 	return r, nil
 }
@@ -107,8 +116,8 @@ type stagedPosition[P any] interface {
 	lastStage() Stage
 }
 
-func inStages[P stagedPosition[P]](start P, lot Lot) (d Decision, stages []Stage) {
-	d, path := decide(start, lot)
+func inStages[P stagedPosition[P]](ctx context.Context, start P, lot Lot) (d Decision, stages []Stage) {
+	d, path := decide(ctx, start, lot)
 	for _, p := range path {
 		stages = append(stages, p.lastStage())
 	}

@@ -1,6 +1,9 @@
 package count
 
-import "slices"
+import (
+	"context"
+	"slices"
+)
 
 // A fate is what has become of an option. Over several ways of counting, it is the union of its fates in each.
 type fate = byte
@@ -45,13 +48,14 @@ type position[P any] interface {
 const maxTrials = 20_000
 
 // decide counts to the end, or with no lot to the first tie that matters. It also returns the positions on its way.
-func decide[P position[P]](p P, lot Lot) (d Decision, path []P) {
-	s := search[P]{known: map[string]fates{}}
+// What it returns means nothing once the context has ended.
+func decide[P position[P]](ctx context.Context, p P, lot Lot) (d Decision, path []P) {
+	s := search[P]{ctx: ctx, known: map[string]fates{}}
 	for {
 		path = append(path, p)
 		options, isLoss := p.moves()
 		switch {
-		case len(options) == 0:
+		case len(options) == 0 || ctx.Err() != nil:
 			d.Winners = p.standing().that(won)
 			return d, path
 		case len(options) == 1:
@@ -76,6 +80,7 @@ func decide[P position[P]](p P, lot Lot) (d Decision, path []P) {
 
 // A search follows ties every way. What it returns means nothing once trials is above maxTrials.
 type search[P position[P]] struct {
+	ctx    context.Context
 	known  map[string]fates
 	trials int
 }
@@ -84,7 +89,7 @@ type search[P position[P]] struct {
 func (s *search[P]) try(p P, options []int) (ends fates, matters bool) {
 	ends = make(fates, len(p.standing()))
 	for i, option := range options {
-		if s.trials++; s.trials > maxTrials {
+		if s.trials++; s.trials > maxTrials || s.ctx.Err() != nil {
 			break
 		}
 		these := s.ends(p.after(option))

@@ -528,6 +528,9 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [The lab's voters forgot their tickets](lab-voters-forgot-their-tickets.md)
 - [The voting page said "counted" of other answers than the voter's](counted-of-other-answers.md)
 - [A long poll hid a motion from members, and a withdrawn link seemed to work](long-poll-hides-a-motion.md)
+- [Schulze's method gave a seat that hung on a tie](schulze-hides-a-tie.md)
+- [The forms of a result disagreed](forms-of-a-result-disagree.md)
+- [Ten ballots by Meek's rule took two minutes, past the timeout and signals](meek-result-hangs.md)
 
 ## Reviews of the fixes
 

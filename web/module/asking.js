@@ -63,6 +63,7 @@ export function requestedQuestion(question) {
   if ((costs.length > 0 || maxCost || funds || categories.some((category) => category.maxCost)) && costs.length !== options.length) {
     throw new RangeError("a question with costs, a maxCost or funds needs a cost for every option");
   }
+  if ([funds, ...costs].some((amount) => typeof amount === "number" && amount > Number.MAX_SAFE_INTEGER)) throw new RangeError("give a cost or funds above 2^53 as a string of digits, since a number rounds it");
   return {
     ...question,
     ...rangeOf(question, options.length),

@@ -4,7 +4,7 @@ import { fromBase64, toBase64 } from "./bytes.js";
 import { hmac } from "./crypto/registrar.js";
 import { pause, within } from "./net/gateways.js";
 
-/** @typedef {{ network: string, poll: number, outcome: string }} Ending */
+/** @typedef {{ network: string, poll: number, outcome: string, shut_out?: boolean }} Ending */
 
 const patienceMs = 15_000;
 

@@ -28,3 +28,6 @@ export function unitsOf(weight, decimals) {
   if (Number(written) !== Number(weight)) throw new RangeError(`${weight} is not a number with at most ${decimals} decimals (weightDecimals)`);
   return Number(written.replace(".", ""));
 }
+
+/** Returns a whole number as a number if that is exact, and otherwise as its digits. @param {bigint | string} whole */
+export const exactly = (whole) => (Number.isSafeInteger(Number(whole)) ? Number(whole) : String(whole));

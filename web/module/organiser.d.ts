@@ -58,7 +58,10 @@ export interface Listed extends Pick<Poll, "id" | "title" | "stage" | "failure" 
 }
 
 /** It is proved, except for voters and voted before the poll has ended. */
-export interface Status extends Listed, Pick<Poll, "roll" | "moves"> {}
+export interface Status extends Listed, Pick<Poll, "roll" | "moves"> {
+  /** Set from the seal on, if voters who came in time may not have been counted. */
+  shutOut?: boolean;
+}
 
 /** Your whole list, which is checked as a Plan's is, and not sent. */
 export type Members = Pick<Plan, "votesMayShow"> & { voters: Terms[] };
@@ -169,7 +172,7 @@ export interface Option {
   /** Up to 4,096 bytes. */
   description?: string;
   link?: string;
-  cost?: number;
+  cost?: number | string;
   category?: string;
 }
 

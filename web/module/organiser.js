@@ -101,8 +101,8 @@ class Organiser {
 
   async notify(id, to, options) {
     const receiver = new Receiver(to);
-    const { failure } = await endOf(this.#writer, id, options);
-    return receiver.tell({ network: this.#network.evidence.id, poll: id, outcome: failure ?? "Complete" }, options);
+    const { failure, shutOut } = await endOf(this.#writer, id, options);
+    return receiver.tell({ network: this.#network.evidence.id, poll: id, outcome: failure ?? "Complete", shut_out: shutOut }, options);
   }
 
   async createPoll(plan, options) {

@@ -2,11 +2,9 @@
 // All its figures are weighted. Questions here have no words.
 
 import { mostVotes, sum } from "./crypto/question.js";
+import { exactly } from "./numbers.js";
 
 const range = (length) => Array.from({ length }, (_, i) => i);
-
-/** Returns a BigInt as a number if that is exact, and otherwise as its digits. */
-const exactly = (total) => (Number.isSafeInteger(Number(total)) ? Number(total) : String(total));
 
 /** Returns {totals}, and as the question's kind allows, {blank}, {values}, {places} and {beats}. */
 export function outcomeOf(question, counts, weight) {
@@ -49,11 +47,11 @@ function readRanking({ options, ties }, counts, weight) {
       else if (a > b) beats[a][b] = Math.max(0, weight - beats[b][a]);
     }
   }
-  return { totals: beats.map((row) => exactly(row.reduce((total, votes) => total + BigInt(votes), 0n))), places: schulze(beats), beats };
+  return { totals: beats.map((row) => exactly(row.reduce((total, votes) => total + BigInt(votes), 0n))), places: placesBy(options, schulzeOrder(beats)), beats };
 }
 
-/** Places a above b if the strongest path of victories from a to b is stronger than any back. */
-function schulze(beats) {
+/** Returns a test of whether a is above b, which it is if the strongest path of victories from a to b is stronger than any back. */
+export function schulzeOrder(beats) {
   const all = range(beats.length);
   const strongest = beats.map((row, a) => row.map((votes, b) => (votes > beats[b][a] ? votes : 0)));
   for (const via of all) {
@@ -61,7 +59,7 @@ function schulze(beats) {
       for (const b of all) strongest[a][b] = Math.max(strongest[a][b], Math.min(strongest[a][via], strongest[via][b]));
     }
   }
-  return placesBy(beats.length, (a, b) => strongest[a][b] > strongest[b][a]);
+  return (a, b) => strongest[a][b] > strongest[b][a];
 }
 
 /** Gives each option one more than the number of those above it. */

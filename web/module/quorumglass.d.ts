@@ -208,14 +208,14 @@ export interface Question {
   /** A number's result has its variance too. */
   variance: boolean;
   ties: boolean;
-  /** The rest are from edition 3, and are there only if the question uses them. A category's max or maxCost of 0 is no limit. */
-  costs?: number[];
+  /** The rest are from edition 3, and are there only if the question uses them. A category's max or maxCost of 0 is no limit. Costs and funds above 2⁵³ are in digits. */
+  costs?: (number | string)[];
   maxCost?: number;
   categories?: { name: string; options: number[]; min: number; max: number; maxCost: number }[];
   points?: number[];
   /** These say who wins, as in docs/counting.md. A majority is such as "2/3" or "75%". */
   seats?: number;
-  funds?: number;
+  funds?: number | string;
   majority?: string;
   rule?: "scottish" | "meek";
 }
@@ -298,7 +298,7 @@ export interface QuestionResult {
     /** Its picks; the sum of its values or points; its votes for, less those against; its Borda score; or its first preferences. */
     /** In decimal digits if it is beyond 2^53, where a number would be rounded. */
     total: number | string;
-    cost?: number;
+    cost?: number | string;
     answered?: number;
     mean?: number;
     median?: number;
@@ -321,9 +321,9 @@ export interface QuestionResult {
   carried?: boolean;
   majority?: string;
   seats?: number;
-  funds?: number;
+  funds?: number | string;
   /** What the winners cost, if anything. */
-  spent?: number;
+  spent?: number | string;
   /** The rest are for an stv. Each stage has every option's total after it, and a few words on what it did. */
   rule?: "scottish" | "meek";
   quota?: number;

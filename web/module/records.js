@@ -1,5 +1,7 @@
 // Reads the API's JSON, in which zeros are left out and 64-bit numbers are strings.
 
+import { exactly } from "./numbers.js";
+
 /** Turns "STAGE_KEYGEN" into "KeyGen", and "FAILURE_TOO_FEW_BALLOTS" into "TooFewBallots". A short name stays as it is. */
 export function nameOf(constant) {
   if (!constant.includes("_")) return constant;
@@ -18,14 +20,14 @@ export function questionsOf(spec) {
 /** A question has version 3's fields only if it uses them. */
 function newerFieldsOf({ points, costs, maxCost, categories }) {
   const category = ({ name = "", options, min = 0, max = 0, maxCost = 0 }) => ({ name, options, min, max, maxCost: Number(maxCost) });
-  return { ...(points && { points }), ...(costs && { costs: costs.map(Number) }), ...(maxCost && { maxCost: Number(maxCost) }), ...(categories && { categories: categories.map(category) }) };
+  return { ...(points && { points }), ...(costs && { costs: costs.map(exactly) }), ...(maxCost && { maxCost: Number(maxCost) }), ...(categories && { categories: categories.map(category) }) };
 }
 
 /** The fields that say who wins, as an organiser writes them. */
 function decidersOf(kind, { seats, funds, majority, rule }) {
   return {
     ...(seats && { seats }),
-    ...(funds && { funds: Number(funds) }),
+    ...(funds && { funds: exactly(funds) }),
     ...(majority && { majority: `${majority.numerator}/${majority.denominator}`.replace(/\/100$/, "%") }),
     ...(kind === "stv" && { rule: rule ? nameOf(rule).toLowerCase() : "scottish" }),
   };

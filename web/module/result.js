@@ -51,7 +51,7 @@ export function resultOf(job, { counts, rankings }) {
   // A total is in digits if a number would round it.
   const weighed = (units) => (typeof units === "string" ? String : Number)(withDecimals(units, weightDecimals));
   const [weight, quorum] = [Number(turnout.weight ?? 0), Number(spec.quorum ?? 0)];
-  const poll = { lot: spec.tiesByLot ? fromBase64(job.drawn.beacon.signature) : undefined, stands: weight >= quorum };
+  const poll = { lot: spec.tiesByLot ? fromBase64(job.drawn.beacon.signature) : undefined, stands: weight >= quorum, edition: job.sealed?.countEdition };
   const rest = [...counts];
   const nextOutcome = (question, units) => (question.kind === "stv"
     ? firstPreferences(question, rankings)

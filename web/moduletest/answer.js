@@ -57,6 +57,15 @@ const methods = {
       verifier: { ...rest, winners: winners?.map(String), tied: tied?.map(String) },
     };
   },
+  schulze({ question, counts, weight, lot, edition }) {
+    const seed = lot ? fromBase64(lot) : undefined;
+    const [asked] = questionsOf({ questions: [question] });
+    const { winners, tied } = recount(fromJSON("Question", question), { counts: counts.map(BigInt), weight: BigInt(weight) }, seed && lotOf(seed), edition);
+    return {
+      module: decide(asked, outcomeOf({ ...asked, options: asked.options.length }, counts, weight), { lot: seed, stands: true, edition }),
+      verifier: { winners: winners.map(String), tied: tied.map(String) },
+    };
+  },
   ballot({ spec, id, members, key, pass, answers, seed }) {
     const job = {
       version: 2,

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/google/go-cmp/cmp"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/count"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
 type decided struct {
@@ -83,7 +85,43 @@ func TestTheModuleAndTheVerifierCountAsGoDoes(t *testing.T) {
 	for i := range cases {
 		cases[i], wanted[i] = smallCount(random)
 	}
-	for i, got := range ask[struct{ Module, Verifier decided }](t, "decide", cases) {
+	wantDecided(t, "decide", cases, wanted)
+}
+
+func TestSchulzesSeatsGoByThePollsEdition(t *testing.T) {
+	t.Parallel()
+	var cases []object
+	var wanted []decided
+	add := func(options, seats int, counts []uint64, lot []byte, edition uint32) string {
+		q := &api.Question{Kind: api.Question_KIND_RANKING, Seats: uint32(seats), Options: strings.Split("0123456"[:options], "")}
+		job := &api.Job{
+			Requested: &api.Requested{Spec: &api.JobSpec{Questions: []*api.Question{q}, TiesByLot: lot != nil}}, Drawn: &api.Drawn{Beacon: &api.Beacon{Signature: lot}},
+			Sealed: &api.Sealed{CountEdition: edition}, Final: &api.Final{Turnout: &api.Turnout{Weight: 4}},
+		}
+		d := must(records.ReadOutcome(t.Context(), job, records.Opened{Counts: counts})).Decisions[0].Declare(q.Options)
+		cases = append(cases, object{"question": asJSON(q), "counts": counts, "weight": 4, "lot": lot, "edition": edition})
+		wanted = append(wanted, decided{Winners: d.Winners, Tied: d.Tied, ByLot: d.ByLot})
+		return fmt.Sprint(d.Winners, d.Tied)
+	}
+	for edition, want := range map[uint32]string{0: "[0 2] []", 4: "[0] [1 2]"} {
+		if got := add(3, 2, []uint64{4, 2, 2}, nil, edition); got != want {
+			t.Errorf("in edition %d, the winners and the tied are %s", edition, got)
+		}
+	}
+	random := rand.New(rand.NewPCG(3, 4))
+	for i := range 2000 {
+		options := 2 + random.IntN(6)
+		counts := make([]uint64, options*(options-1)/2)
+		for pair := range counts {
+			counts[pair] = []uint64{0, 1, 2, 2, 2, 2, 3, 4}[random.IntN(8)]
+		}
+		add(options, 1+random.IntN(options), counts, [][]byte{nil, {byte(i)}}[i%2], []uint32{0, 4, 4}[i%3])
+	}
+	wantDecided(t, "schulze", cases, wanted)
+}
+
+func wantDecided(t *testing.T, method string, cases []object, wanted []decided) {
+	for i, got := range ask[struct{ Module, Verifier decided }](t, method, cases) {
 		want := wanted[i]
 		diff := cmp.Diff(want, got.Value.Module, cmpopts.EquateEmpty())
 		// The verifier lists winners in the ballot's order, and does not say how ties were settled.

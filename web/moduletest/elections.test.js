@@ -4,8 +4,10 @@ import { detailsFor, requestedQuestion } from "../module/asking.js";
 import { decide } from "../module/count/decide.js";
 import { blobFrom } from "../module/net/blobs.js";
 import { q } from "../module/prover/field.js";
+import { questionsOf } from "../module/records.js";
 import { numbersWithSums } from "../module/tally/roots.js";
 import { weighingOf } from "../module/weighing.js";
+import { marginsOf } from "../pages/explorer/margin.js";
 import { rankingsOf } from "../verifier/crypto/v3/rankings.js";
 
 const question = { options: 14, min: 0, max: 13 };
@@ -58,4 +60,31 @@ test("a plan that would lose something is refused", () => {
   assert.throws(() => requestedQuestion({ options: ["A"], categories: { Parks: { max: 1 } } }), /Parks/);
   assert.throws(() => requestedQuestion({ kind: "motion", majority: "3/2" }), /share/);
   assert.throws(() => detailsFor([{ options: [{ text: "A", link: "example.org" }] }]), /web address/);
+});
+
+const funded = (funds, costs, totals) => decide(questionsOf({ questions: [{ options: costs.map((_, i) => `${i}`), funds, costs }] })[0], { totals }, { stands: true });
+
+test("costs above 2^53 are exact", () => {
+  const { winners, spent } = funded("1000000000000000000", ["666666666666666700", "333333333333333300", "100000000000000000"], [3, 2, 1]);
+  assert.deepEqual([winners, spent], [["0", "1"], "1000000000000000000"]);
+  assert.throws(() => requestedQuestion({ options: [{ text: "A", cost: 1 }], funds: 1e18 }), /string of digits/);
+});
+
+test("what cannot be funded is never tied", () => {
+  const { tied, too_many_ties } = funded("100000", ["90000", "80000", ...Array(18).fill("1111")], [2, 1, ...Array(18).fill(0)]);
+  assert.deepEqual([tied.length, too_many_ties], [18, true]);
+});
+
+test("a motion's margin is the least weight that turns it", () => {
+  for (const majority of [undefined, "1/3", "2/3", "60%", "1/1"]) {
+    for (let n = 0; n < 6 * 6 * 3; n++) {
+      const [ayes, noes, quorum] = [n % 6, Math.floor(n / 6) % 6, 5 * Math.floor(n / 36)];
+      const carries = (...totals) => decide({ kind: "motion", majority }, { totals }, { stands: totals[0] + totals[1] >= quorum }).carried;
+      const carried = carries(ayes, noes);
+      const least = [...Array(40).keys()].find((more) => (carried ? !carries(ayes, noes + more) : carries(ayes + more, noes)));
+      const question = { kind: "motion", carried, majority, options: [{ total: ayes / 10 }, { total: noes / 10 }] };
+      const said = marginsOf({ questions: [question], quorum: quorum / 10, weight: (ayes + noes) / 10, weight_decimals: 1 }).join();
+      assert.equal(/would turn .* is (.*)\.$/.exec(said)?.[1], least && String(least / 10), `${ayes} to ${noes} at ${majority}, of ${quorum}`);
+    }
+  }
 });

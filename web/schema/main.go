@@ -70,7 +70,7 @@ var wanted = []struct {
 	{new(api.Certificate), "entries"},
 	{new(api.Certificate_Entry), "serial ballotDigest"},
 	{new(api.Bundled), "timeMs rows root"},
-	{new(api.Sealed), "timeMs holds cutShort serialsHash turnsRoot troubles moves"},
+	{new(api.Sealed), "timeMs holds cutShort serialsHash turnsRoot troubles moves countEdition"},
 	{new(api.Trouble), "url absent unreachable givenUp awaited"},
 	{new(api.Hold), "release lapses"},
 	{new(api.Release), "turnedAway servingSinceMs leftInLine"},

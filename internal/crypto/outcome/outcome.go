@@ -154,13 +154,17 @@ func sum(values []uint64) (total uint64) {
 }
 
 // Margin returns the narrowest gap between two options: in a head-to-head contest
-// if there is Beats, and otherwise in their totals. There is none with only one option.
+// if there is Beats, and otherwise in their totals. There is none with only one option,
+// or if victories go in a circle, where the order hangs on their strengths.
 func (o Question) Margin() (margin uint64, ok bool) {
 	var gaps []uint64
 	for a, x := range o.Totals {
 		for b, y := range o.Totals[:a] {
 			gap := uint64(max(x, y) - min(x, y))
 			if o.Beats != nil {
+				if o.isOverruled(a, b) || o.isOverruled(b, a) {
+					return 0, false
+				}
 				gap = max(o.Beats[a][b], o.Beats[b][a]) - min(o.Beats[a][b], o.Beats[b][a])
 			}
 			gaps = append(gaps, gap)
@@ -170,4 +174,9 @@ func (o Question) Margin() (margin uint64, ok bool) {
 		return 0, false
 	}
 	return slices.Min(gaps), true
+}
+
+// isOverruled reports whether a beats b, and is not placed above it.
+func (o Question) isOverruled(a, b int) bool {
+	return o.Places != nil && o.Beats[a][b] > o.Beats[b][a] && o.Places[a] >= o.Places[b]
 }

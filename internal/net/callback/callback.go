@@ -19,6 +19,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/net/outside"
+	"github.com/quorumglass/quorumglass/internal/protocol/seal"
 	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
@@ -58,11 +59,13 @@ type Ending struct {
 	Poll    uint64 `json:"poll"`
 	// Outcome is "Complete", or why the poll failed.
 	Outcome string `json:"outcome"`
+	// ShutOut says that voters who came in time may not have been counted, as the result warns.
+	ShutOut bool `json:"shut_out,omitempty"`
 }
 
 // EndingOf takes the proved record of a poll that has ended.
 func EndingOf(c *client.Client, job *api.Job) Ending {
-	e := Ending{fmt.Sprintf("%x", c.NetworkID()), job.GetId(), "Complete"}
+	e := Ending{fmt.Sprintf("%x", c.NetworkID()), job.GetId(), "Complete", seal.Examine(job, nil).Possible()}
 	if job.GetStage() == api.Stage_STAGE_FAILED {
 		e.Outcome = job.GetFinal().GetFailure().Name()
 	}

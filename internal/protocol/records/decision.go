@@ -1,6 +1,7 @@
 package records
 
 import (
+	"context"
 	"encoding/json"
 	"slices"
 
@@ -69,7 +70,7 @@ func QuorumMet(job *api.Job) bool {
 }
 
 // Decide returns everyone's results from what a complete job opened, and what each question decides by them.
-func Decide(job *api.Job, opened Opened) ([]outcome.Question, []Decision, error) {
+func Decide(ctx context.Context, job *api.Job, opened Opened) ([]outcome.Question, []Decision, error) {
 	everyones := opened.Counts[:len(opened.Counts)/(1+len(job.Spec().GroupNames()))]
 	results, err := outcome.Read(Questions(job.Spec()), everyones, job.GetFinal().GetTurnout().GetWeight())
 	if err != nil {
@@ -81,7 +82,10 @@ func Decide(job *api.Job, opened Opened) ([]outcome.Question, []Decision, error)
 	}
 	decisions := make([]Decision, len(results))
 	for i, q := range job.Spec().GetQuestions() {
-		d, err := decide(q, results[i], opened.Precincts, lot)
+		d, err := decide(ctx, q, results[i], opened.Precincts, lot, job.GetSealed().GetCountEdition())
+		if err != nil && ctx.Err() != nil {
+			return nil, nil, err
+		}
 		if err != nil {
 			return nil, nil, malformed("question %d of job %d cannot be counted: %v", i+1, job.GetId(), err)
 		}
@@ -110,16 +114,18 @@ func (d *Decision) annul() {
 	}
 }
 
-func decide(q *api.Question, result outcome.Question, precincts [][]Preferences, lot count.Lot) (Decision, error) {
+func decide(ctx context.Context, q *api.Question, result outcome.Question, precincts [][]Preferences, lot count.Lot, edition uint32) (Decision, error) {
 	seats := int(max(q.Seats, 1))
 	switch {
 	case q.Kind == api.Question_KIND_MOTION:
 		return decideMotion(q, result.Totals)
 	case q.Kind == api.Question_KIND_STV:
-		r, err := Election(q, precincts).Count(CountingRule(q), lot)
+		r, err := Election(q, precincts).CountContext(ctx, CountingRule(q), lot)
 		return Decision{Elects: true, Decision: r.Decision, Stages: r.Stages, blank: r.Blank}, err
 	case q.Funds > 0:
 		return fund(q, result.Totals, lot), nil
+	case result.Beats != nil && edition >= 4:
+		return Decision{Elects: true, Decision: count.SchulzeSeats(result.Beats, seats, lot)}, nil
 	case result.Places != nil:
 		return Decision{Elects: true, Decision: count.First(result.Places, seats, lot)}, nil
 	case q.Seats > 0:
@@ -128,11 +134,16 @@ func decide(q *api.Question, result outcome.Question, precincts [][]Preferences,
 	return Decision{}, nil
 }
 
-func decideMotion(q *api.Question, totals []int64) (d Decision, err error) {
-	var majority count.Share
-	if q.Majority != nil {
-		majority, err = count.NewShare(q.Majority.Numerator, q.Majority.Denominator)
+// Majority returns the share that a motion needs.
+func Majority(q *api.Question) (count.Share, error) {
+	if q.Majority == nil {
+		return count.Share{}, nil
 	}
+	return count.NewShare(q.Majority.Numerator, q.Majority.Denominator)
+}
+
+func decideMotion(q *api.Question, totals []int64) (Decision, error) {
+	majority, err := Majority(q)
 	// The quorum is the whole poll's, and is applied to every kind alike.
 	carried := count.Motion{For: uint64(totals[0]), Against: uint64(totals[1])}.Carried(majority, 0)
 	return Decision{Carried: &carried}, err

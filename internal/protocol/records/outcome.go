@@ -1,6 +1,7 @@
 package records
 
 import (
+	"context"
 	"slices"
 
 	"github.com/quorumglass/quorumglass/api"
@@ -47,14 +48,14 @@ type GroupOutcome struct {
 }
 
 // ReadOutcome reads what a complete job opened, and says who wins. It checks no proof.
-func ReadOutcome(job *api.Job, opened Opened) (o Outcome, err error) {
+func ReadOutcome(ctx context.Context, job *api.Job, opened Opened) (o Outcome, err error) {
 	counts := opened.Counts
 	names, questions, turnout := GroupNames(job.Spec()), Questions(job.Spec()), job.GetFinal().GetTurnout()
 	size := len(counts) / (1 + len(names))
 	if len(counts) != size*(1+len(names)) || len(turnout.GetGroups()) != len(names) || len(turnout.GetGroupWeights()) != len(names) {
 		return o, malformed("the result of job %d does not fit its %d groups", job.GetId(), len(names))
 	}
-	if o.Questions, o.Decisions, err = Decide(job, opened); err != nil {
+	if o.Questions, o.Decisions, err = Decide(ctx, job, opened); err != nil {
 		return o, err
 	}
 	for i := 0; i < len(names) && err == nil; i++ {

@@ -1,13 +1,16 @@
 // Says what a question decides, by docs/counting.md, and as "quorumglass results --json" words it.
 
-import { sum } from "../crypto/question.js";
-import { parseShare, withDecimals } from "../numbers.js";
+import { exactly, parseShare, withDecimals } from "../numbers.js";
+import { schulzeOrder } from "../outcome.js";
 import { meek } from "./meek.js";
 import { scottish } from "./scottish.js";
-import { byLot, changed, countOut, open, won } from "./ties.js";
+import { byLot, changed, countOut, lost, open, won } from "./ties.js";
 
 /** @import { Question, QuestionResult } from "../quorumglass.js" */
 /** @import { Decision, Lot, Position } from "./ties.js" */
+
+/** @type {(costs: bigint[], projects: number[]) => bigint} */
+const costOf = (costs, projects) => projects.reduce((sum, project) => sum + costs[project], 0n);
 
 /** Groups the options by falling score. @param {number[]} scores */
 function tiersOf(scores) {
@@ -26,16 +29,26 @@ function fillSeats(scores, seats, lot) {
   return { winners, tied: [] };
 }
 
-/** @type {(totals: number[], costs: number[], funds: number, lot: Lot) => Decision} */
+/** Of two options with different places, neither need be above the other. @type {(beats: number[][], places: number[], seats: number, lot: Lot) => Decision} */
+function schulzeSeats(beats, places, seats, lot) {
+  const [all, isAbove] = [[...places.keys()], schulzeOrder(beats)];
+  const winners = all.filter((a) => all.filter((b) => !isAbove(a, b)).length <= seats);
+  const tied = all.filter((a) => places[a] <= seats && !winners.includes(a));
+  const waiting = lot ? byLot(lot, tied) : [];
+  while (waiting.length > 0 && winners.length < seats) winners.push(...waiting.splice(waiting.findIndex((b) => !waiting.some((a) => isAbove(a, b))), 1));
+  return { winners: winners.sort((a, b) => places[a] - places[b]), tied: lot ? [] : tied, byLot: lot && tied.length > 0 };
+}
+
+/** @type {(totals: number[], costs: bigint[], funds: bigint, lot: Lot) => Decision} */
 function fund(totals, costs, funds, lot) {
   const tiers = tiersOf(totals);
-  /** Funds projects up to the next tie that leaves one out. It writes to the fates. @type {(fates: number[], left: number) => Position<any>} */
+  /** Funds projects up to the next tie that leaves one out. It writes to the fates. @type {(fates: number[], left: bigint) => Position<any>} */
   const settled = (fates, left) => {
     /** @type {number[]} */
     let moves = [];
     for (let i = 0; i < tiers.length && moves.length === 0; i++) {
       const rivals = tiers[i].filter((project) => fates[project] === open && costs[project] <= left);
-      const cost = sum(rivals.map((project) => costs[project]));
+      const cost = costOf(costs, rivals);
       if (cost > left) {
         moves = rivals;
       } else {
@@ -43,6 +56,7 @@ function fund(totals, costs, funds, lot) {
         left -= cost;
       }
     }
+    fates = fates.map((fate, project) => (fate === open && costs[project] > left ? lost : fate));
     return { fates, moves, isLoss: false, isAnyOrderAlike: false, key: fates.join(""), after: (project) => settled(changed(fates, project, won), left - costs[project]) };
   };
   const { path, ...decision } = countOut(settled(totals.map(() => open), funds), lot);
@@ -82,27 +96,28 @@ function isCarried([ayes, noes], majority = "1/2") {
   return 2 * numerator === denominator ? ayes > noes : ayes > 0 && BigInt(ayes) * BigInt(denominator) >= BigInt(ayes + noes) * BigInt(numerator);
 }
 
-/** @type {(question: Question, votes: {totals: number[], places?: number[]}, lot: Lot) => Decision | undefined} */
-function decideByTotals({ seats, funds, costs = [] }, { totals, places }, lot) {
-  if (funds) return fund(totals, costs, funds, lot);
+/** @type {(question: Question, votes: {totals: number[], places?: number[], beats?: number[][]}, poll: {lot: Lot, edition?: number}) => Decision | undefined} */
+function decideByTotals({ seats, funds, costs = [] }, { totals, places, beats }, { lot, edition = 0 }) {
+  if (funds) return fund(totals, costs.map(BigInt), BigInt(funds), lot);
+  if (places && beats && edition >= 4) return schulzeSeats(beats, places, seats ?? 1, lot);
   if (places) return fillSeats(places.map((place) => -place), seats ?? 1, lot);
   return seats ? fillSeats(totals, seats, lot) : undefined;
 }
 
 /**
  * @param {Question} question
- * @param {{totals: number[], places?: number[], rankings: number[][]}} votes everyone's, in units of weight
- * @param {{lot: Lot, stands: boolean}} poll which stands if it met its quorum
+ * @param {{totals: number[], places?: number[], beats?: number[][], rankings: number[][]}} votes everyone's, in units of weight
+ * @param {{lot: Lot, stands: boolean, edition?: number}} poll which stands if it met its quorum
  * @returns {Partial<QuestionResult>}
  */
 export function decide(question, votes, poll) {
   const { kind, options, majority, seats, funds, rule, costs = [] } = question;
   if (kind === "motion") return { carried: poll.stands && isCarried(votes.totals, majority), ...(majority && { majority }) };
-  const { decision, rounds } = kind === "stv" ? transfer(question, votes.rankings, poll) : { decision: decideByTotals(question, votes, poll.lot), rounds: {} };
+  const { decision, rounds } = kind === "stv" ? transfer(question, votes.rankings, poll) : { decision: decideByTotals(question, votes, poll), rounds: {} };
   if (!decision) return {};
   /** @type {Decision} */
   const { winners, tied, byLot, tooManyTies } = poll.stands ? decision : { winners: [], tied: [] };
-  const spent = funds && sum(winners.map((winner) => costs[winner]));
+  const spent = funds && exactly(costOf(costs.map(BigInt), winners));
   const ifAny = { tied: tied.length > 0 && tied.map((option) => options[option]), by_lot: byLot, too_many_ties: tooManyTies, seats, funds, spent, rule };
   return { winners: winners.map((option) => options[option]), ...Object.fromEntries(Object.entries(ifAny).filter(([, value]) => value)), ...rounds };
 }

@@ -8,6 +8,7 @@ import { changed, lost, open, thatAre, won } from "./ties.js";
 
 const decimals = 9;
 const unit = 10n ** BigInt(decimals);
+const mostKnownTotals = 2 ** 19;
 
 /** There are far fewer routes than ballots. @type {(election: Election, fates: number[]) => Routes} */
 function routesOf({ ballots }, fates) {
@@ -58,9 +59,14 @@ function settle(election, fates) {
   }
 }
 
-/** @type {(election: Election, before: number[], step: Step) => Round} */
+/**
+ * A search of ties comes to the same fates by many orders of exclusion, so the election keeps what is known of each.
+ * @type {(election: Election & {known: Map<string, ReturnType<typeof settle>>}, before: number[], step: Step) => Round}
+ */
 function round(election, before, step) {
-  const { totals, quota, margin } = settle(election, before);
+  const { known } = election;
+  const { totals, quota, margin } = known.get(before.join("")) ?? settle(election, before);
+  if (known.size * before.length < mostKnownTotals) known.set(before.join(""), { totals, quota, margin });
   const { elected, fates, isOver, areSpare } = elect(election, before, totals, quota + margin);
   const [continuing, isLoss] = [thatAre(fates, open), elected.length === 0];
   const lowest = continuing.filter((option) => continuing.every((other) => totals[option] <= totals[other] + margin));
@@ -74,5 +80,5 @@ function round(election, before, step) {
 export const meek = {
   decimals,
   /** @param {Election} election */
-  start: (election) => round(election, Array(election.options).fill(open), { step: "first" }),
+  start: (election) => round({ ...election, known: new Map() }, Array(election.options).fill(open), { step: "first" }),
 };

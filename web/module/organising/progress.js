@@ -3,6 +3,7 @@
 import { followAgenda } from "../net/agenda.js";
 import { closesMsOf, movesOf, nameOf, rollSizeOf, isLaterThan } from "../records.js";
 import { checked, Refusal } from "../refusal.js";
+import { shutOutOf } from "../seal.js";
 
 /** @import { Retrying } from "../quorumglass.js" */
 /** @import { Listed, Status } from "../organiser.js" */
@@ -21,6 +22,7 @@ export function statusOf(writer, id, options, { stage, turn } = {}) {
       ...listed({ ...record, roll: record.final ? undefined : response.job?.roll, turnout: (record.final ?? response.job)?.turnout }),
       roll: Number(spec.roll ?? id),
       moves: movesOf(record),
+      ...(record.sealed && shutOutOf(record) && { shutOut: true }),
     };
   }, options, turn);
 }

@@ -17,14 +17,6 @@ export function rowsOf(question) {
   return blank === undefined ? options : [...options, { option: "(blank)", total: blank, isBlank: true }];
 }
 
-/** The narrowest gap between two options: head to head in a ranking, and otherwise in their totals. It is Infinity for one option, and where any stage may be the closest. */
-export function marginOf({ options, stages }) {
-  if (stages) return Infinity;
-  const exactly = options.some(({ total }) => String(total).includes(".")) ? Number : BigInt;
-  const gap = (a, b) => (options[a].beats ? options[a].beats[b] - options[b].beats[a] : Number(exactly(options[a].total) - exactly(options[b].total)));
-  return options.reduce((least, _, a) => Math.min(least, ...options.slice(0, a).map((_, b) => Math.abs(gap(a, b)))), Infinity);
-}
-
 export function chart(question, weight, view, draw, verdict) {
   const [note, ...contents] = kinds[question.kind](question, weight, view, draw);
   return h("div.question.stack", h("div", h("h3", quoted(question.text || "Question")), verdict, h("p.muted.small", note)), contents);
@@ -111,7 +103,7 @@ function ranking(question) {
     return row.beats[other] > options[other].beats[own] ? h("strong", number(row.beats[other])) : h("span.muted", number(row.beats[other]));
   };
   return [
-    [`${first.length > 1 ? "Tied first" : question.winners?.length === 1 && !question.funds ? "The winner" : "First"} ${method}: `, first.map((name, i) => [i > 0 && ", ", quoted(name)]), "."],
+    [`${first.length > 1 ? "Tied first" : question.winners?.length === 1 && !question.funds && !(question.seats > 1) ? "The winner" : "First"} ${method}: `, first.map((name, i) => [i > 0 && ", ", quoted(name)]), "."],
     bars(question, ({ place, total }) => [`No. ${place}`, count(total, "Borda point"), total / largest(question)], rows),
     kind === "ranking" && matrix("How many put each row above each column", rows.map(heading), rows, duel, isNumbered),
   ];

@@ -18,14 +18,18 @@ const byteOrderMark = "\ufeff";
 /** Where one could begin. In many countries a spreadsheet splits CSV at semicolons, even within quotes. */
 const formula = /(^|[;\t\r\n])([ "]*[=+\-@])/g;
 
-/** @param {Group & {groups?: Group[], close_moves?: Move[]}} result */
+/** @param {Group & {groups?: Group[], close_moves?: Move[], quorum_met?: boolean, shut_out?: object, full?: boolean}} result */
 export function csvOf(result) {
   const rows = [result, ...(result.groups ?? [])].flatMap(rowsOfGroup);
   const labels = [...new Set(rows.flatMap(({ labelled }) => [...labelled.keys()]))];
-  for (const [i, move] of (result.close_moves ?? []).entries()) {
-    labels.push(`move ${i + 1}`);
-    for (const { labelled, isWithheld } of rows) if (!isWithheld) labelled.set(`move ${i + 1}`, sentenceOf(move));
-  }
+  /** For what is true of the whole poll. @type {(label: string, text: string) => void} */
+  const addColumn = (label, text) => {
+    labels.push(label);
+    for (const { labelled, isWithheld } of rows) if (!isWithheld) labelled.set(label, text);
+  };
+  result.close_moves?.forEach((move, i) => addColumn(`move ${i + 1}`, sentenceOf(move)));
+  if (result.quorum_met !== undefined) addColumn("quorum", result.quorum_met ? "met" : "not met, so nothing is decided");
+  if (result.shut_out || result.full) addColumn("warning", "Voters who came in time may have been shut out.");
   const table = [[...header, ...labels], ...rows.map(({ cells, labelled }) => [...cells, ...labels.map((label) => labelled.get(label))])];
   return byteOrderMark + table.map((row) => `${row.map(cell).join(",")}\n`).join("");
 }
@@ -66,6 +70,7 @@ function label(question, option, own) {
   if (stages) labelled.set("quota", quota);
   counts?.forEach((weight, step) => labelled.set(`gave ${steps[step]}`, weight));
   beats?.forEach((weight, other) => labelled.set(`above option ${other + 1} (${options[other].option})`, other === own ? "" : weight));
+  if (question.by_lot || question.too_many_ties) labelled.set("ties", question.by_lot ? "broken by lot" : "too many to follow");
   return labelled;
 }
 

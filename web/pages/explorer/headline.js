@@ -39,7 +39,7 @@ export function headlineOf(question, picks, isQuorate = true) {
 const onlyOrders = ({ options, seats, funds }) => Boolean(options[0].place) && !seats && !funds;
 
 /** @param {Question} question */
-export const hasFates = (question) => question.carried !== undefined || (Boolean(question.winners) && !onlyOrders(question));
+export const hasFates = (question) => question.carried !== undefined || (Boolean(question.winners) && (!onlyOrders(question) || Boolean(question.by_lot)));
 
 /**
  * Says in a word what became of an option, if it won or tied.
@@ -63,12 +63,12 @@ function motionVerdict({ options, carried, majority }, isQuorate) {
 
 /** @type {(question: Question) => Headline} */
 function verdict(question) {
-  const { winners = [], tied = [], funds, spent, by_lot, too_many_ties } = question;
+  const { winners = [], tied = [], funds, spent = 0, by_lot, too_many_ties } = question;
   const lot = by_lot ? "A tie was broken by lot." : "";
   if (onlyOrders(question)) return tied.length > 0 ? { lines: [`A tie: ${tied.join(", ")}`] } : { lines: winners, note: lot || "Ranked first" };
   const ties = tied.length > 0 ? [`${too_many_ties ? "Undecided, among too many ties to follow" : "Tied"}: ${tied.join("; ")}`] : [];
   if (!funds) return { lines: [...(winners.length > 0 ? [`Elected: ${winners.join("; ")}`] : []), ...ties], note: lot };
-  return { lines: [`Funded: ${count(winners.length, "option")}, for ${number(spent)} of ${number(funds)}`, ...ties], note: [winners.join("; "), lot].filter(Boolean).join(". ") };
+  return { lines: [`Funded: ${count(winners.length, "option")}, for ${figure(spent)} of ${figure(funds)}`, ...ties], note: [winners.join("; "), lot].filter(Boolean).join(". ") };
 }
 
 /**

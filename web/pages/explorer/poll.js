@@ -7,7 +7,7 @@ import { holdsOf, shutOutOf } from "../../module/seal.js";
 import { facts, h, notice, patch, quoted } from "../common/dom.js";
 import { instruction } from "../form/form.js";
 import { committeeCard } from "./committee.js";
-import { count, date, duration, hex, number, percent, timeOfDay } from "./format.js";
+import { count, date, duration, hex, number, percent, timeOfDay, weighed } from "./format.js";
 import { ask, keepFresh, readerOf, status } from "./live.js";
 import { bar, card, deadlineOf, stagePill } from "./parts.js";
 import { awayReader, presenceNotice } from "./presence.js";
@@ -117,7 +117,7 @@ function turnoutCard(job) {
       h("p", h("span.figure", number(ballots)), h("span.muted", ` of ${count(voters, "voter")}`)),
       bar(ballots, voters),
     ),
-    facts(["Total weight", number(weight)], !isBoxed(job) && ["Batches", number(batches)], ["Ballots needed to decrypt", number(spec.minBallots)]),
+    facts(["Total weight", weighed(weight, spec.weightDecimals)], !isBoxed(job) && ["Batches", number(batches)], ["Ballots needed to decrypt", number(spec.minBallots)]),
     names.length > 0 && h("div", h("h3", "By group"), facts(...names.map((group, i) => [quoted(group), number(groups[i])]))),
   );
 }

@@ -46,7 +46,9 @@ export function quorumNotice({ quorum, quorum_met, weight }) {
 }
 
 function verdictOn(question, { quorum_met }) {
-  return hasFates(question) && h("p.description", h("strong", quoted(headlineOf(question, 1, quorum_met).lines.join("\n"))));
+  if (!hasFates(question)) return null;
+  const { lines, note } = headlineOf(question, 1, quorum_met);
+  return [h("p.description", h("strong", quoted(lines.join("\n")))), note && h("p.small", quoted(note))];
 }
 
 export function resultCard(job, view, draw) {
@@ -70,7 +72,7 @@ export function resultCard(job, view, draw) {
     h("div", { id: "verdict", role: "status" }, view.verdict?.()),
     quorumNotice(result),
     fullNotice(result),
-    shutOutNotice(result.shut_out, result.questions),
+    shutOutNotice(result.shut_out, result),
     movesNoticeOf(result),
     result.groups && groupChoice(result, view, draw),
     shown.weight !== shown.ballots && !shown.withheld && h("p.muted.small", `Votes are weighted: these ${number(shown.ballots)} ballots weigh ${number(shown.weight)}.`),

@@ -14,14 +14,15 @@ const stagesAcross = 3;
  * How things stand after each stage.
  * @param {Count} question
  */
-function standings({ options, stages, moves, quota: lastQuota, rule, seats = 1, winners = [], tied }) {
+function standings({ options, stages, moves, quota: lastQuota, rule, seats = 1, winners = [] }) {
   const outAt = options.map(({ option }) => moves.findIndex((move) => `${move}.`.startsWith(`${option} is excluded.`)));
   const elected = new Set();
   return stages.map((written, stage) => {
     const totals = written.map(Number);
     const quota = rule === "meek" ? sum(totals) / (seats + 1) : lastQuota;
+    const named = `; ${moves[stage].split(". Elected: ").slice(1).join(". Elected: ")}; `;
     const rows = options.map(({ option }, i) => {
-      if (winners.includes(option) && (totals[i] >= quota || (stage === stages.length - 1 && !tied))) elected.add(i);
+      if (winners.includes(option) && named.includes(`; ${option}; `)) elected.add(i);
       const before = Number(stages[stage - 1]?.[i] ?? totals[i]);
       return { option, total: totals[i], before, isElected: elected.has(i), isOut: outAt[i] >= 0 && outAt[i] <= stage, wasOut: outAt[i] >= 0 && outAt[i] < stage };
     });

@@ -3,18 +3,18 @@
 import { closesMsOf, isBoxed } from "../../module/records.js";
 import { holdsOf, shutOutSentences } from "../../module/seal.js";
 import { facts, h, notice, quoted } from "../common/dom.js";
-import { marginOf } from "./charts.js";
 import { count, date, duration, number } from "./format.js";
+import { marginsOf } from "./margin.js";
 import { card, table } from "./parts.js";
 
 const endings = { released: ["good", "Released"], lapsed: ["warn", "Fell silent"], held: ["bad", "Held"] };
 
-/** Gives the signs, if there are any, beside the margin of a result's questions. */
-export function shutOutNotice(signs, questions = []) {
+/** Gives the signs, if there are any, beside a result's margins. */
+export function shutOutNotice(signs, result) {
   const [first, ...others] = shutOutSentences(signs);
   if (!first) return null;
-  const margins = questions.filter((question) => marginOf(question) < Infinity).map((question) => h("li", quoted(question.text || "Question"), `: ${number(marginOf(question))}`));
-  return h("div", { id: "shut-out" }, notice("warn", first, others.join(" "), margins.length > 0 && [" The narrowest margin between two options:", h("ul", margins)]));
+  const margins = result ? marginsOf(result).map((sentence) => h("li", sentence)) : [];
+  return h("div", { id: "shut-out" }, notice("warn", first, others.join(" "), margins.length > 0 && h("ul", margins)));
 }
 
 export function fullNotice({ full }) {

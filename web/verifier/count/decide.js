@@ -19,6 +19,18 @@ function byPlace(options, isAbove, seats, lot) {
   return { winners: rising([...sure, ...(lot?.(level) ?? level)].slice(0, seats)), tied: [] };
 }
 
+/** Fills seats by a partial order, one at a time. @type {typeof byPlace} */
+function byOrder(options, isAbove, seats, lot) {
+  const all = list(options, (i) => i);
+  const mayWin = all.filter((b) => all.filter((a) => isAbove(a, b)).length < seats);
+  const unseated = mayWin.filter((a) => all.filter((b) => isAbove(a, b)).length < options - seats);
+  while (lot && unseated.length > 0 && mayWin.length - unseated.length < seats) {
+    const [next] = lot(unseated.filter((b) => unseated.every((a) => !isAbove(a, b))));
+    unseated.splice(unseated.indexOf(next), 1);
+  }
+  return { winners: mayWin.filter((option) => !unseated.includes(option)), tied: lot ? [] : unseated };
+}
+
 /** @type {(question: Message<"Question">, counts: bigint[], weight: bigint) => (a: number, b: number) => boolean} */
 function schulze({ options, ties }, counts, weight) {
   const all = [...options.keys()];
@@ -64,9 +76,10 @@ function transfer(question, rankings, lot) {
  * @param {Message<"Question">} question
  * @param {{counts: bigint[], rankings: number[][], weight: bigint}} votes with this question's counters
  * @param {Lot} lot
+ * @param {number} [edition] whose rules count the poll
  * @returns {Partial<Verdict> & Pick<Decision, "carried" | "quota" | "stages">}
  */
-export function decide(question, { counts, rankings, weight }, lot) {
+export function decide(question, { counts, rankings, weight }, lot, edition = 0) {
   const { options, seats, funds, costs, majority } = question;
   const kind = enums.Kind[question.kind];
   if (kind === "STV") return transfer(question, rankings, lot);
@@ -78,7 +91,7 @@ export function decide(question, { counts, rankings, weight }, lot) {
     const { winners, tied } = runCount(funding(counts, costs, funds), lot);
     return { winners, tied };
   }
-  if (kind === "RANKING") return byPlace(options.length, schulze(question, counts, weight), seats || 1, lot);
+  if (kind === "RANKING") return (edition >= 4 ? byOrder : byPlace)(options.length, schulze(question, counts, weight), seats || 1, lot);
   return seats || kind === "BORDA" ? byPlace(options.length, (a, b) => counts[a] > counts[b], seats || 1, lot) : {};
 }
 
@@ -94,7 +107,7 @@ export function decideAll({ spec, record, turnout: { weight } }, job, { counts, 
   const [rest, stands] = [[...counts], weight >= spec.quorum];
   return spec.questions.map((question, i) => {
     const own = rest.splice(0, ruleOf([job.questions[i]], spec.version || 2).counters.length);
-    const { winners, tied = [], carried, ...rounds } = decide(question, { counts: own, rankings, weight }, lot);
+    const { winners, tied = [], carried, ...rounds } = decide(question, { counts: own, rankings, weight }, lot, record.sealed.countEdition);
     const named = (/** @type {number[]} */ options) => (stands ? options.map((option) => question.options[option]) : []);
     return { text: question.text, ...(winners && { winners: named(winners), tied: named(tied) }), ...(carried !== undefined && { carried: carried && stands }), ...rounds };
   });

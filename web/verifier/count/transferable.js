@@ -7,6 +7,7 @@ import { list } from "../bytes.js";
 /** @typedef {{ranking: number[], value: bigint}} Paper */
 
 export const decimals = { scottish: 5, meek: 9 };
+const mostTotalsKept = 2 ** 19;
 
 /** @param {bigint[]} values */
 const sum = (values) => values.reduce((a, b) => a + b, 0n);
@@ -110,10 +111,13 @@ function converge({ options, seats, rankings }, { elected, continuing }) {
  * Gives a stage, by default the first.
  * @param {Election} election
  * @param {Standing} before
+ * @param {Map<string, ReturnType<typeof converge>>} converged which many orders of exclusion share
  * @returns {Position}
  */
-export function meek(election, before = { elected: [], continuing: list(election.options, (i) => i) }) {
-  const { totals, quota } = converge(election, before);
+export function meek(election, before = { elected: [], continuing: list(election.options, (i) => i) }, converged = new Map()) {
+  const standing = `${[...before.elected].sort()} ${before.continuing}`;
+  const { totals, quota } = converged.get(standing) ?? converge(election, before);
+  if (converged.size * election.options < mostTotalsKept) converged.set(standing, { totals, quota });
   const margin = sum(before.elected.map((option) => (totals[option] > quota ? totals[option] - quota : 0n) + BigInt(election.rankings.length)));
   const { elected, continuing } = endStage(election.seats, before, totals, quota + margin);
   const excludes = elected.length === before.elected.length;
@@ -122,6 +126,6 @@ export function meek(election, before = { elected: [], continuing: list(election
     ...{ won: elected, undecided: continuing, choices, excludes, stage: { totals, quota } },
     harmless: choices.every((option) => totals[option] === 0n) && elected.length + continuing.length - choices.length >= election.seats,
     key: `${[...elected].sort()} ${continuing} ${excludes}`,
-    after: (choice) => meek(election, { elected, continuing: continuing.filter((option) => option !== choice) }),
+    after: (choice) => meek(election, { elected, continuing: continuing.filter((option) => option !== choice) }, converged),
   };
 }
