@@ -360,13 +360,11 @@ type Trouble struct {
 	Url     string                 `protobuf:"bytes,2,opt,name=url,proto3" json:"url,omitempty"`
 	// It lost a run, or had none, at some time from a minute before the close.
 	Absent bool `protobuf:"varint,3,opt,name=absent,proto3" json:"absent,omitempty"`
-	// Its public URL failed in that time.
+	// In that time its public URL failed, or it stood still, or for want of the ledger it could not look the job up.
 	Unreachable bool `protobuf:"varint,4,opt,name=unreachable,proto3" json:"unreachable,omitempty"`
 	// The voters that it gave up, and those that it still awaited. Several gateways may count one voter.
-	GivenUp uint32 `protobuf:"varint,5,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
-	Awaited uint32 `protobuf:"varint,6,opt,name=awaited,proto3" json:"awaited,omitempty"`
-	// For want of the ledger, it could not tell somebody of the job, or of its roll, in the minute before the close.
-	Unanswered    bool `protobuf:"varint,200,opt,name=unanswered,proto3" json:"unanswered,omitempty"`
+	GivenUp       uint32 `protobuf:"varint,5,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
+	Awaited       uint32 `protobuf:"varint,6,opt,name=awaited,proto3" json:"awaited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -443,13 +441,6 @@ func (x *Trouble) GetAwaited() uint32 {
 	return 0
 }
 
-func (x *Trouble) GetUnanswered() bool {
-	if x != nil {
-		return x.Unanswered
-	}
-	return false
-}
-
 var File_quorumglass_v1_rows_proto protoreflect.FileDescriptor
 
 const file_quorumglass_v1_rows_proto_rawDesc = "" +
@@ -482,17 +473,14 @@ const file_quorumglass_v1_rows_proto_rawDesc = "" +
 	"\x04bits\x18\x03 \x01(\fR\x04bits\x12\x14\n" +
 	"\x05place\x18\x04 \x01(\rR\x05place\x12\x14\n" +
 	"\x05pages\x18\x05 \x01(\rR\x05pages\x12\x12\n" +
-	"\x04path\x18\x06 \x03(\fR\x04path\"\xc5\x01\n" +
+	"\x04path\x18\x06 \x03(\fR\x04path\"\xa4\x01\n" +
 	"\aTrouble\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\fR\agateway\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x16\n" +
 	"\x06absent\x18\x03 \x01(\bR\x06absent\x12 \n" +
 	"\vunreachable\x18\x04 \x01(\bR\vunreachable\x12\x19\n" +
 	"\bgiven_up\x18\x05 \x01(\rR\agivenUp\x12\x18\n" +
-	"\aawaited\x18\x06 \x01(\rR\aawaited\x12\x1f\n" +
-	"\n" +
-	"unanswered\x18\xc8\x01 \x01(\bR\n" +
-	"unansweredB(Z&github.com/quorumglass/quorumglass/apib\x06proto3"
+	"\aawaited\x18\x06 \x01(\rR\aawaitedB(Z&github.com/quorumglass/quorumglass/apib\x06proto3"
 
 var (
 	file_quorumglass_v1_rows_proto_rawDescOnce sync.Once

@@ -119,11 +119,13 @@ func (e *examination) checkMoves(c *check) {
 // checkBoxedSeal cannot tell whether the gateways had cleared the poll, since beats make no leaves.
 func (e *examination) checkBoxedSeal(c *check) {
 	spec, sealed, final := e.record.Spec(), e.record.GetSealed(), e.record.GetFinal()
-	carried := isVersion2(e.record)
+	carried, last := isVersion2(e.record), records.LoggedLastMoment(e.record)
 	switch closes, tooFew := e.record.ClosesMs(), records.TooFew(sealed.Turnout, spec); {
 	case sealed.TimeMs < closes:
 		c.find(WrongSeal, "the poll was sealed %d ms before its close", closes-sealed.TimeMs)
-	case sealed.CutShort != (sealed.TimeMs >= closes+records.GraceMs(spec)):
+	case last < records.LastMoment(e.record, 0) || last > records.LatestSeal(e.record):
+		c.find(WrongSeal, "the seal's last moment is %d ms after the close, which the poll's window does not allow", last-closes)
+	case sealed.CutShort != (sealed.TimeMs >= last):
 		c.find(WrongSeal, "the seal misstates whether the poll was cut short")
 	case len(sealed.Holds)+len(sealed.SerialsHash) > 0 || (len(sealed.FrozenDigest) > 0 && !carried):
 		c.find(WrongSeal, "the seal has parts that only a poll of version 2 can, before edition 3")

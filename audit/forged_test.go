@@ -166,6 +166,8 @@ var ledgersLies = map[string]map[string]lie[*history]{
 		"nothing":                       {"", "", func(*history) {}},
 		"a close before the last voter": {audit.BrokenRule, "not everybody", func(h *history) { h.put(h.move(), h.bundleOf(2, 0)) }},
 		"a used pass withdrawn":         {audit.BrokenRule, "which had voted", func(h *history) { h.put(h.revision(1), h.move()) }},
+		"a last moment too soon":        {audit.WrongSeal, "last moment", func(h *history) { h.job.Sealed.LastMomentMs = records.LastMoment(h.job, 0) - 1 }},
+		"a last moment too late":        {audit.WrongSeal, "last moment", func(h *history) { h.job.Sealed.LastMomentMs = records.LatestSeal(h.job) + 1 }},
 		"a needless warning":            {audit.WrongSeal, "everybody", func(h *history) { h.job.Sealed.Troubles = []*api.Trouble{{Gateway: make([]byte, 32), Absent: true}} }},
 	},
 	"too-few": {

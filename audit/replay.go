@@ -108,7 +108,7 @@ func (r *replay) checkLeaf(row evidence.TakenRow) {
 	switch {
 	case row.Leaf > r.timeline.ended || (sealed != nil && row.TimeMs > sealed.TimeMs):
 		r.check.find(BallotAdded, "%s was taken after the seal", ballotOf(row.Row))
-	case row.Leaf < max(r.timeline.keyed, r.timeline.carried) || row.TimeMs < spec.OpensMs || row.TimeMs >= r.record.ClosesMs()+records.GraceMs(spec):
+	case row.Leaf < max(r.timeline.keyed, r.timeline.carried) || row.TimeMs < spec.OpensMs || row.TimeMs >= records.LoggedLastMoment(r.record):
 		r.check.find(BallotAdded, "%s was taken outside the time for voting", ballotOf(row.Row))
 	}
 	if then := r.lineage.At(row.Leaf).Network; row.Shard != r.record.Requested.Shard || bits.OnesCount32(row.Holders) != then.Signers || bits.Len32(row.Holders) > len(then.Replicas) {
@@ -148,7 +148,7 @@ func (r *replay) conclude() {
 	case !checkTurnout(c, r.turnout, claimed) || !checkParts(c, r.turnout, claimed) || sealed == nil:
 	case !bytes.Equal(r.turns.Tree().Root(), sealed.TurnsRoot):
 		c.find(WrongSeal, "the seal does not name the turns that were taken")
-	case len(sealed.Troubles) > 0 && r.everybodyHasVoted():
+	case len(sealed.Troubles) > 0 && r.everybodyHasVoted() && records.NoTurnLeft(r.record.Spec(), r.rollSize, &r.turns):
 		c.find(WrongSeal, "the seal warns of voters shut out, though everybody had voted")
 	case !records.TooFew(r.turnout, r.record.Spec()) && !isVersion2(r.record):
 		plan, withheld, err := r.census.Plan()

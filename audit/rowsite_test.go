@@ -137,7 +137,7 @@ func (s *rowSite) standingPoll() *rowPoll {
 
 // ownPoll has a roll of its own with a replaced pass. Everybody votes, and it closes before its earliest close.
 func (s *rowSite) ownPoll() *rowPoll {
-	p := s.request(time.Minute, func(spec *api.JobSpec) { spec.RollSize = 3 })
+	p := s.request(time.Minute, func(spec *api.JobSpec) { spec.RollSize, spec.MaxVoters = 3, 3 })
 	s.changeRoll(&api.ChangeRoll{Roll: p.ID}, 1)
 	p.cast(p.first(client.Voter{}, 0), p.first(client.Voter{Serial: 1, Generation: 1}, 2))
 	p.cast(p.first(client.Voter{Serial: 2}, 2))

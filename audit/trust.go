@@ -44,6 +44,8 @@ func (e *examination) checkOutage(c *check) {
 		timeout = api.Failure_FAILURE_RANDOMNESS_TIMEOUT
 	case e.record.GetKeyed() == nil:
 		timeout = api.Failure_FAILURE_KEYGEN_TIMEOUT
+	case e.record.GetSealed().GetTurnout() != nil && e.record.Sealed.TimeMs >= e.record.EndsMs():
+		// A poll whose ballots went to boxes may lack some just because the ledger was out until its deadline.
 	case records.TooFew(final.GetTurnout(), e.record.Spec()):
 		c.find(BrokenRule, "the poll failed as LedgerUnavailable, and had too few ballots to need a decryption")
 	}

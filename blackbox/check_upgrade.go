@@ -32,7 +32,7 @@ func (c *checker) editions() {
 			c.fail("P45: leaf %d takes ballots as edition %d does not", i, edition)
 		}
 	}
-	if edition != 3 {
+	if edition < 3 {
 		c.fail("P45: the log ends in edition %d", edition)
 	}
 	crossed := false

@@ -71,7 +71,7 @@ func (s *strike) upgradeLate(n *node) {
 func (w *world) awaitEdition() {
 	for until := now() + 30_000; now() < until; nap(20) {
 		var status api.GetStatusResponse
-		if call(anyOf(w.replicas()...), "GetStatus", 200, &api.GetStatusRequest{}, &status); status.Edition == 3 {
+		if call(anyOf(w.replicas()...), "GetStatus", 200, &api.GetStatusRequest{}, &status); status.Edition >= 3 {
 			return
 		}
 	}

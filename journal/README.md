@@ -28,6 +28,7 @@ before this repository and is not in it.
 | [rows-in-the-replica](rows-in-the-replica.md) | how a replica stores rows and takes beats and totals, and how the log is followed |
 | [witness-for-a-timeout](witness-for-a-timeout.md) | what the log must show before members are blamed |
 | [edition-3](edition-3.md) | ballots in keepers' boxes, the seal by beats, and rolls on the ledger |
+| [edition-4](edition-4.md) | a seal that waits in doubt, counts only served time, and is clean only on evidence |
 | [gateway-3](gateway-3.md) | who a gateway awaits, its one queue, and what overload still costs |
 | [members-of-version-3](members-of-version-3.md) | when a member opens, notes and prepares, and how it learns of a moved close |
 | [box-store](box-store.md) | how a ballot box keeps ballots, and what a shard costs |

@@ -31,6 +31,9 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 
 ## Mended since, or only in earlier versions
 
+- [The seal came while voters with tickets were on their way](seal-came-too-soon.md)
+- [The seal left out true troubles, and named sound gateways](seal-forgot-its-troubles.md)
+- [Separate jams blamed sound members, and an outage was called too few ballots](jams-did-not-add-up.md)
 - [After a reset with loss, the console called new polls failed](draft-failed-by-an-earlier-reset.md)
 - [The console deleted a locked result before its release](locked-result-deleted.md)
 - [`roll update` kept a former member's name](update-kept-the-old-name.md)

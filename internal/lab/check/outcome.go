@@ -61,7 +61,8 @@ func (j *judge) outcome(p *Poll) {
 		if r.Failure == committeeUnreachable && r.Sealed != nil {
 			j.namesTheUnreachable(p)
 		}
-		if !lackedBallots(r) {
+		outThroughout := r.Failure == ledgerUnavailable && r.Sealed != nil && *r.Sealed >= p.Deadline()-tolerance && len(r.Absent) == 0
+		if !lackedBallots(r) && !outThroughout {
 			j.violateIn(p, Timeliness, "is below its minimum, and ended as %s %s", r.Stage, r.Failure)
 		}
 		j.failedBetween(p, p.Closes, j.sealDue(p))

@@ -22,8 +22,30 @@ const (
 	saturated, sampleSlack = 0.9, 1.0
 )
 
-// sealsBy returns when the poll is sealed whatever its gateways say: the close + G.
-func (p *Poll) sealsBy() float64 { return p.Closes + min(p.Group.Windows.Decrypt/2, maxGrace) }
+// grace is G, and doubt D.
+func (p *Poll) grace() float64 { return min(p.Group.Windows.Decrypt/2, maxGrace) }
+func (p *Poll) doubt() float64 { return max(0, p.grace()/10-steadyAfter) }
+
+// sealsBy returns the poll's last moment, if the network served at those times and no others.
+func (p *Poll) sealsBy(served spans) float64 {
+	last := p.Closes + p.grace()
+	for _, out := range served.complement() {
+		if out.From < last {
+			last += max(0, out.To-max(out.From, p.Closes))
+		}
+	}
+	return min(last, p.Deadline()-p.grace())
+}
+
+// surelyOut returns the outages that the ledger must have seen, given when the lab had a quorum running.
+func surelyOut(quorum spans) (out spans) {
+	for _, span := range quorum.complement() {
+		if span.length() > sealWithinIfStruck {
+			out = append(out, Span{span.From + sealWithinIfStruck, span.To})
+		}
+	}
+	return out
+}
 
 // sealDue returns when the poll should have been sealed.
 func (j *judge) sealDue(p *Poll) float64 {
@@ -32,18 +54,26 @@ func (j *judge) sealDue(p *Poll) float64 {
 		settled = max(settled, cast.Answered)
 	}
 	able := intersection(j.able(p), j.heldOpen().complement())
-	due := able.firstStretch(settled, sealWithin)
+	due, last := able.firstStretch(settled, sealWithin), p.sealsBy(j.able(p))
+	inDoubt := Span{p.Closes, due}
+	if p.doubt() > 0 {
+		inDoubt.From -= steadyAfter + p.doubt()
+	}
 	for _, troubled := range j.troubled {
-		if troubled.touches(Span{p.Closes, due}) {
-			return min(max(able.firstStretch(settled, sealWithinIfStruck), able.firstStretch(j.awaitsGatewaysUntil(p), sealWithin)), p.sealsBy())
+		if troubled.touches(inDoubt) {
+			struck := able.firstStretch(settled, sealWithinIfStruck+p.doubt())
+			return min(max(struck, able.firstStretch(j.awaitsGatewaysUntil(p), sealWithin)), last)
 		}
 	}
-	return min(due, p.sealsBy())
+	return min(due, last)
 }
 
 // awaitsGatewaysUntil returns the close, unless every gateway was out then, or only just back.
 func (j *judge) awaitsGatewaysUntil(p *Poll) float64 {
 	until := p.Closes + longestAbsence
+	if p.doubt() > 0 {
+		until = p.Deadline()
+	}
 	for gateway := range j.troubled {
 		for _, live := range j.beating(gateway) {
 			// One that fails again before a seal is due may not have cleared the poll.

@@ -112,10 +112,10 @@ func TestWhoIsOwedAReceipt(t *testing.T) {
 			w.flood(4000, x)
 			w.lose(38)
 		}},
-		{"G is five minutes at most", 334.9, 335.1, func(w *world, x float64) {
+		{"an outage puts the last moment off, until five minutes before the deadline", 3334.9, 3335.1, func(w *world, x float64) {
 			w.workload.Polls[0].Windows.Decrypt = 3600
 			w.strike(workload.Pause, replicas, 37, x)
-			w.sealAt(340)
+			w.sealAt(3340)
 			w.lose(38)
 		}},
 

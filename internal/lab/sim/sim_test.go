@@ -123,7 +123,7 @@ func TestALoneReplicaWithNoGatewayLeftStillBlamesTheDead(t *testing.T) {
 func TestALoneReplicaSealsWithNoGatewayLeft(t *testing.T) {
 	t.Parallel()
 	s := Quiet(1, 1, 1, 10, 10)
-	s.Faults, s.Workload.Polls[0].Windows.Decrypt = []Fault{{At: 5.9, For: 20, Do: PowerCut, Whom: Gateways, Count: 3}}, 600
+	s.Faults, s.Workload.Polls[0].Windows.Decrypt = []Fault{{At: 5.9, For: 20, Do: PowerCut, Whom: Gateways, Count: 3}}, 60
 	if p := passes(t, s).Polls[0]; *p.Record.Sealed > p.Closes+15 {
 		t.Errorf("it was sealed at %v s", *p.Record.Sealed)
 	}

@@ -88,7 +88,7 @@ func public(key ed25519.PrivateKey) []byte   { return key.Public().(ed25519.Publ
 
 func found(size workload.Network, leastWindow time.Duration) *network {
 	g := genesis.New("simulation", profile.String())
-	g.Edition = genesis.BoxEdition
+	g.Edition = genesis.NewEdition
 	g.Signers, g.MinStake, g.MinWindowMs = size.Quorum(), 1, max(leastWindow.Milliseconds(), 1)
 	g.Accounts = []genesis.Account{{Key: requester, Balance: funds}, {Key: registrar, Balance: funds}}
 	n := &network{genesis: g}

@@ -111,15 +111,18 @@ func TestBugATicketThatACutHoldsBackComesAfterTheSeal(t *testing.T) {
 }
 
 // Some of its ballots are invalid, and are never counted.
+// A window of over a minute adds D.
 func TestWithNobodyMissingADeadGatewayDelaysTheSealByUnderFourSeconds(t *testing.T) {
 	t.Parallel()
 	for seed := range seeds(20) {
-		s := Quiet(seed, 2, 3, float64(seed%3*40), 40)
-		group := &s.Workload.Polls[0]
-		group.Arrival, group.Windows.Decrypt, group.Misbehaving.Invalid = workload.Surge, 600, 0.3
-		s.Faults = []Fault{{At: 4 + float64(seed)/10, For: 30, Do: PowerCut, Whom: FirstGateway, Count: 1}}
-		if p := passes(t, s).Polls[0]; *p.Record.Sealed > p.Closes+4 {
-			t.Errorf("%vit is sealed at %.3f s", s, *p.Record.Sealed)
+		for window, doubt := range map[float64]float64{60: 0, 600: 27} {
+			s := Quiet(seed, 2, 3, float64(seed%3*40), 40)
+			group := &s.Workload.Polls[0]
+			group.Arrival, group.Windows.Decrypt, group.Misbehaving.Invalid = workload.Surge, window, 0.3
+			s.Faults = []Fault{{At: 4 + float64(seed)/10, For: 30 + doubt, Do: PowerCut, Whom: FirstGateway, Count: 1}}
+			if p := passes(t, s).Polls[0]; *p.Record.Sealed > p.Closes+4+doubt {
+				t.Errorf("%vit is sealed at %.3f s", s, *p.Record.Sealed)
+			}
 		}
 	}
 }

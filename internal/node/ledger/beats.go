@@ -73,8 +73,11 @@ func (n *node) submitBeat(ctx context.Context, request *api.SubmitBeatRequest) (
 func checkLists(beat *api.Beat) error {
 	isEmpty := func(poll *api.Beat_Poll) bool { return poll.Job == 0 || poll.Awaited|poll.GivenUp == 0 }
 	isNoKey := func(key []byte) bool { return len(key) != ed25519.PublicKeySize }
-	if slices.ContainsFunc(beat.GetPolls(), isEmpty) || slices.ContainsFunc(beat.GetUnreachable(), isNoKey) {
-		return api.Refuse(api.Reason_REASON_MALFORMED, "the beat lists a poll with no count, or a gateway with no key")
+	isNoBreak := func(b *api.Service_Break) bool { return isNoKey(b.Gateway) }
+	isNoMiss := func(miss *api.Service_Miss) bool { return miss.Number == 0 || miss.FromMs == 0 || miss.UntilMs == 0 }
+	if slices.ContainsFunc(beat.GetPolls(), isEmpty) || slices.ContainsFunc(beat.GetUnreachable(), isNoKey) ||
+		slices.ContainsFunc(beat.GetService().GetBreaks(), isNoBreak) || slices.ContainsFunc(beat.GetService().GetMisses(), isNoMiss) {
+		return api.Refuse(api.Reason_REASON_MALFORMED, "the beat lists a poll with no count or time, or a gateway with no key")
 	}
 	return nil
 }

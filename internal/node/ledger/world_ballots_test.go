@@ -84,10 +84,13 @@ func (p *play) reread() *api.Job {
 	return p.job
 }
 
-// seal puts the clocks forward until no gateway is awaited.
+// seal puts the clocks past the close, and clears the poll.
 func (w *world) seal(p *play) {
 	w.skipped.Add(int64(time.UnixMilli(p.reread().ClosesMs()).Sub(w.now()) + intake.W))
-	eventually(w.t, "the poll is sealed", func() bool { return p.reread().Sealed != nil })
+	eventually(w.t, "the poll is sealed", func() bool {
+		w.asGateway.SendBeat(w.ctx, w.beat(w.now()), false) // one that is lost is made up for
+		return p.reread().Sealed != nil
+	})
 }
 
 // totalOf has so many sums, of one slot each.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/disclosure"
+	"github.com/quorumglass/quorumglass/internal/protocol/intake"
 )
 
 const (
@@ -71,4 +72,9 @@ func MostBallots(spec *api.JobSpec) uint64 {
 // Admits reports whether a poll takes a voter number while its roll has some size.
 func Admits(spec *api.JobSpec, rollSize, serial uint32) bool {
 	return serial < max(spec.GetMaxVoters(), rollSize)
+}
+
+// NoTurnLeft reports whether every number that a poll admits has voted, spare ones too, and none may change.
+func NoTurnLeft(spec *api.JobSpec, rollSize uint32, turns *intake.Turns) bool {
+	return spec.GetChanges() == 0 && turns.HasAllBelow(max(spec.GetMaxVoters(), rollSize))
 }

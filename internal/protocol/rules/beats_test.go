@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/protocol/intake"
 )
 
@@ -136,21 +135,6 @@ func TestGatewaysThatWereNeverHeardAreAwaitedAfterAnOutage(t *testing.T) {
 	w.pass(5*time.Second, "a", "b")
 	if got := describeBeatSeal(w.disk.job(id)); got != "9s, a absent, b absent" { // W after their first beats
 		t.Error(got)
-	}
-}
-
-func TestBugAnOutageCountsAsTimeThatAGatewayWasLive(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
-	w := boxedWorld(t, boxedGenesis())
-	id := w.keyed(w.specV3())
-	w.passTo(id, -2*time.Second)
-	w.pass(time.Second, "a")
-	w.now = w.now.Add(6 * time.Second)
-	w.apply(nil, 6*time.Second)
-	if w.pass(2*time.Second, "a"); w.disk.job(id).Sealed != nil {
-		t.Errorf("b had under W in which to be heard: sealed at %s", describeBeatSeal(w.disk.job(id)))
 	}
 }
 

@@ -44,7 +44,7 @@ func TestRandomHistoriesOfTheThirdEdition(t *testing.T) {
 	}
 }
 
-var seeds = flag.Int("seeds", 10, "how many random histories of edition 3 to play")
+var seeds = flag.Int("seeds", 10, "how many random histories of editions 3 and 4 to play")
 
 // A boxedPlayer also keeps what the ledger has heard, to judge seals by.
 type boxedPlayer struct {
@@ -54,6 +54,8 @@ type boxedPlayer struct {
 	// beats has the last of each run, by gateway, and standing the standing rolls.
 	beats    map[string]map[uint64]*api.Beat
 	standing []uint64
+	// listedMs is when gateway a last joined the settings, in edition 4.
+	listedMs int64
 }
 
 func playBoxed(t *testing.T, seed uint64) (jobs []*api.Job) {
@@ -69,6 +71,12 @@ func playBoxed(t *testing.T, seed uint64) (jobs []*api.Job) {
 	}
 	for range 300 {
 		p.step()
+	}
+	if seed%2 == 1 {
+		p.must(&rulespb.Command{Kind: &rulespb.Command_Edition{Edition: &rulespb.Edition{Number: rules.FourthEdition}}})
+		for range 300 {
+			p.step()
+		}
 	}
 	for len(p.state.OpenJobs()) > 0 {
 		p.now = p.state.NextDeadline()
@@ -102,6 +110,9 @@ func (p *boxedPlayer) step() {
 	case kind < 6:
 		settings := p.state.Settings()
 		settings.Gateways = p.genesis.Gateways[p.below(2):]
+		if len(settings.Gateways) > len(p.state.Settings().Gateways) && p.state.Stats().Edition >= rules.FourthEdition {
+			p.listedMs = p.now.UnixMilli()
+		}
 		p.send(p.amend(p.state.Amended().GetNumber()+1, settings), 0)
 	case kind < 8:
 		made := &api.MakeRoll{Registrar: keyOf("registrar"), Size: p.below(8)}
@@ -203,6 +214,7 @@ func (p *boxedPlayer) checkWarnings(j *api.Job) {
 	}
 	for _, gateway := range records.Gateways(p.state.Settings().Gateways, j.Spec()) {
 		excused := slices.ContainsFunc(j.Sealed.Troubles, func(t *api.Trouble) bool { return t.Url == gateway.Url })
+		excused = excused || (nameOf(gateway.Key) == "a" && p.listedMs+3000 > j.ClosesMs())
 		for _, beat := range p.beats[nameOf(gateway.Key)] {
 			hasVoters := slices.ContainsFunc(beat.Polls, func(b *api.Beat_Poll) bool { return b.Job == j.Id && b.Awaited+b.GivenUp > 0 })
 			missedMove := slices.ContainsFunc(p.log[beat.LogRead:], func(e *api.Event) bool { return e.Job == j.Id && e.GetMoved() != nil })

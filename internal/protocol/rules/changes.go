@@ -15,6 +15,7 @@ import (
 type Changes struct {
 	Counters  *rulespb.Counters // nil if unchanged
 	Amended   *rulespb.Amended  // likewise
+	Past      *rulespb.Past     // likewise
 	Accounts  []Account
 	Operators []*api.Operator
 	Jobs      []Record
@@ -95,6 +96,7 @@ func Blobs(record *api.Job) [][32]byte {
 type changeSet struct {
 	counters            bool
 	amended             *rulespb.Amended
+	past                *rulespb.Past
 	accounts, operators []key
 	jobs                map[*openJob]parts
 	rolls               map[uint64]*roll
@@ -137,6 +139,7 @@ func (s *State) TakeChanges() Changes {
 
 	changes := Changes{
 		Amended:    set.amended,
+		Past:       set.past,
 		Answers:    set.answers,
 		Forgotten:  slices.DeleteFunc(set.forgotten, s.answers.hasID), // a request's nonce can come back
 		Registries: set.registries,

@@ -30,7 +30,7 @@ func (s *State) fireDeadlines() {
 func (s *State) timeOut(j *openJob, failure api.Failure, absent []uint32) {
 	from, until := j.window()
 	switch call := s.reachOfCall(j, absent); {
-	case 2*j.lostMs > until-from || s.drawnTooLate(j) || call == callUnread:
+	case 2*s.lostOf(j) > until-from || s.drawnTooLate(j) || call == callUnread:
 		failure, absent = api.Failure_FAILURE_LEDGER_UNAVAILABLE, nil
 	case call == callUnknown:
 		j.lostMs = until - from // none of it counts toward a miss
@@ -68,6 +68,10 @@ func absentFrom[M interface{ GetMember() uint32 }](messages []M, members int) []
 // chargeOutage books an outage that has just ended to the windows it overlapped.
 func (s *State) chargeOutage(ms int64) {
 	if ms <= 0 {
+		return
+	}
+	if s.edition >= FourthEdition {
+		s.noteUnserved(s.step.now - ms)
 		return
 	}
 	s.runs.allowFor(ms, s.step.now)

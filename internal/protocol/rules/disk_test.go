@@ -47,6 +47,9 @@ func (d *disk) store(c rules.Changes) {
 	if c.Counters != nil {
 		d.rows[row{table: "counters"}] = marshal(c.Counters)
 	}
+	if c.Past != nil {
+		d.rows[row{table: "past"}] = marshal(c.Past)
+	}
 	if c.Amended != nil {
 		d.rows[row{table: "amended"}] = marshal(c.Amended)
 	}
@@ -146,6 +149,8 @@ func (d *disk) saved() rules.Saved {
 		switch at.table {
 		case "counters":
 			saved.Counters = unmarshal(data, new(rulespb.Counters))
+		case "past":
+			saved.Past = unmarshal(data, new(rulespb.Past))
 		case "amended":
 			saved.Amended = unmarshal(data, new(rulespb.Amended))
 		case "account":

@@ -1,4 +1,4 @@
 package rules
 
 // LatestEdition is the latest edition of the rules that this build can run.
-const LatestEdition = 3
+const LatestEdition = 4

@@ -23,6 +23,7 @@ type Saved struct {
 	Unreleased []*rulespb.Unreleased
 	Rolls      []Roll // the standing ones, and those of open jobs
 	Runs       []*rulespb.Runs
+	Past       *rulespb.Past
 	// Registries must include those of the jobs that are drawing.
 	Registries []Registry
 }
@@ -51,6 +52,7 @@ func Restore(g *genesis.Genesis, saved Saved) (*State, error) {
 		served:    make(map[key]map[uint64]*openJob),
 		rolls:     rolls{byID: make(map[uint64]*roll)},
 		runs:      newRuns(saved.Runs),
+		past:      saved.Past,
 		roster:    roster{idleLeavers: make(map[key]struct{})},
 	}
 	if saved.Counters == nil {

@@ -21,6 +21,8 @@ type runs struct {
 	changed   map[key]struct{}
 	// nextForgetMs is no later than when the next run is to be forgotten.
 	nextForgetMs int64
+	// firstLapseMs takes its place from edition 4, and is no later than any run's lapse.
+	firstLapseMs int64
 }
 
 func newRuns(saved []*rulespb.Runs) runs {
@@ -49,6 +51,8 @@ func (r *runs) takeChanges() (changed []*rulespb.Runs) {
 	return changed
 }
 
+func (r *runs) of(gateway []byte) []*rulespb.Runs_Run { return r.byGateway[key(gateway)].GetRuns() }
+
 func placeOfRun(record *rulespb.Runs, id uint64) int {
 	return slices.IndexFunc(record.GetRuns(), func(run *rulespb.Runs_Run) bool { return run.Beat.Run == id })
 }
@@ -68,10 +72,14 @@ func (r *runs) isNews(beat *api.Beat, now int64) bool {
 	return at < 0 || beat.TimeMs > record.Runs[at].Beat.TimeMs
 }
 
+func newRun(beat *api.Beat, now int64) *rulespb.Runs_Run {
+	kept := &api.Beat{Run: beat.Run, TimeMs: beat.TimeMs, LogRead: beat.LogRead, Polls: beat.Polls, Service: beat.Service}
+	return &rulespb.Runs_Run{Beat: kept, LiveUntilMs: now + intake.W.Milliseconds()}
+}
+
 func (r *runs) hear(beat *api.Beat, unreachable [][]byte, now int64) {
 	record := r.edit(beat.Gateway)
-	kept := &api.Beat{Run: beat.Run, TimeMs: beat.TimeMs, LogRead: beat.LogRead, Polls: beat.Polls}
-	run := &rulespb.Runs_Run{Beat: kept, LiveUntilMs: now + intake.W.Milliseconds()}
+	run := newRun(beat, now)
 	at := placeOfRun(record, beat.Run)
 	if !hasLiveRun(record, now) || (at >= 0 && record.Runs[at].LiveUntilMs <= now) {
 		record.SteadySinceMs = now
@@ -81,9 +89,14 @@ func (r *runs) hear(beat *api.Beat, unreachable [][]byte, now int64) {
 	} else if record.Runs = append(record.Runs, run); len(record.Runs) > maxRuns {
 		dropRun(record, 0, now)
 	}
+	noteUnreachable(record, unreachable, now-troubleMemoryMs, now)
+}
+
+// noteUnreachable takes the word of a beat that has no service, and forgets what was said before some time.
+func noteUnreachable(record *rulespb.Runs, unreachable [][]byte, forgetBefore, now int64) {
 	for _, gateway := range unreachable {
 		record.Unreachable = slices.DeleteFunc(record.Unreachable, func(u *rulespb.Runs_Unreachable) bool {
-			return bytes.Equal(u.Gateway, gateway) || u.TimeMs < now-troubleMemoryMs
+			return bytes.Equal(u.Gateway, gateway) || u.TimeMs < forgetBefore
 		})
 		record.Unreachable = append(record.Unreachable, &rulespb.Runs_Unreachable{Gateway: gateway, TimeMs: now})
 	}
@@ -153,20 +166,43 @@ func (r *runs) steadyFor(gateway []byte, now int64) int64 {
 	return 0
 }
 
-// countsOf returns what a beat says of a job, or nil.
-func countsOf(beat *api.Beat, job uint64) *api.Beat_Poll {
-	at, found := slices.BinarySearchFunc(beat.Polls, job, func(p *api.Beat_Poll, job uint64) int { return cmp.Compare(p.Job, job) })
+// findBy searches a list that is by rising number. It returns nil if the number is not there.
+func findBy[T any](list []*T, number uint64, numberOf func(*T) uint64) *T {
+	at, found := slices.BinarySearchFunc(list, number, func(entry *T, number uint64) int { return cmp.Compare(numberOf(entry), number) })
 	if !found {
 		return nil
 	}
-	return beat.Polls[at]
+	return list[at]
+}
+
+// countsOf returns what a beat says of a job, or nil.
+func countsOf(beat *api.Beat, job uint64) *api.Beat_Poll {
+	return findBy(beat.Polls, job, (*api.Beat_Poll).GetJob)
+}
+
+func addCounts(trouble *api.Trouble, counts *api.Beat_Poll) {
+	trouble.GivenUp += min(counts.GetGivenUp(), math.MaxUint32-trouble.GivenUp)
+	trouble.Awaited += min(counts.GetAwaited(), math.MaxUint32-trouble.Awaited)
+}
+
+// clears reports whether a beat shows that its run can await no voter of a closed job.
+func clears(beat *api.Beat, j *openJob) bool {
+	if beat.Service != nil && beat.Service.UntilMs < j.record.ClosesMs() {
+		return false
+	}
+	mayAwait := beat.TimeMs < j.record.ClosesMs() || j.movedSince(beat.LogRead) || countsOf(beat, j.record.Id).GetAwaited() > 0
+	return !mayAwait
 }
 
 // haveCleared reports whether no live run of a gateway can still await a voter of a closed job.
 func (r *runs) haveCleared(gateway []byte, j *openJob, now int64) bool {
-	return !slices.ContainsFunc(r.byGateway[key(gateway)].GetRuns(), func(run *rulespb.Runs_Run) bool {
-		beat := run.Beat
-		return now < run.LiveUntilMs && (beat.TimeMs < j.record.ClosesMs() || j.movedSince(beat.LogRead) || countsOf(beat, j.record.Id).GetAwaited() > 0)
+	return !slices.ContainsFunc(r.of(gateway), func(run *rulespb.Runs_Run) bool { return now < run.LiveUntilMs && !clears(run.Beat, j) })
+}
+
+// foundUnreachable reports whether a witness's beats without service have named a gateway since some time.
+func (r *runs) foundUnreachable(witness, gateway []byte, since int64) bool {
+	return slices.ContainsFunc(r.byGateway[key(witness)].GetUnreachable(), func(failed *rulespb.Runs_Unreachable) bool {
+		return failed.TimeMs > since && bytes.Equal(failed.Gateway, gateway)
 	})
 }
 
@@ -176,15 +212,9 @@ func (r *runs) trouble(gateway *api.Gateway, all []*api.Gateway, job uint64, sin
 	trouble := &api.Trouble{Gateway: gateway.Key, Url: gateway.Url, Absent: !hasLiveRun(record, now) || record.SteadySinceMs > since}
 	for _, run := range record.GetRuns() {
 		trouble.Absent = trouble.Absent || (since < run.LiveUntilMs && run.LiveUntilMs <= now)
-		counts := countsOf(run.Beat, job)
-		trouble.GivenUp += min(counts.GetGivenUp(), math.MaxUint32-trouble.GivenUp)
-		trouble.Awaited += min(counts.GetAwaited(), math.MaxUint32-trouble.Awaited)
+		addCounts(trouble, countsOf(run.Beat, job))
 	}
-	for _, witness := range all {
-		for _, failed := range r.byGateway[key(witness.Key)].GetUnreachable() {
-			trouble.Unreachable = trouble.Unreachable || (failed.TimeMs > since && bytes.Equal(failed.Gateway, gateway.Key))
-		}
-	}
+	trouble.Unreachable = slices.ContainsFunc(all, func(witness *api.Gateway) bool { return r.foundUnreachable(witness.Key, gateway.Key, since) })
 	if !trouble.Absent && !trouble.Unreachable && trouble.GivenUp == 0 && trouble.Awaited == 0 {
 		return nil
 	}

@@ -49,11 +49,7 @@ func (s *State) planAmend(w *rulespb.Write, amendment *api.Amendment) (plan, err
 func (s *State) putSettings(settings genesis.Settings, number, leaf uint64, losses []*rulespb.Amended_Loss) {
 	before := s.settings.Gateways
 	s.settings = settings
-	for _, gateway := range before {
-		if !s.isNetworkGateway(gateway.Key) {
-			s.runs.drop(gateway.Key, gateway.URL)
-		}
-	}
+	s.noteListings(before)
 	s.amended = &rulespb.Amended{Number: number, Settings: settings.Text(), Leaf: leaf, Charter: s.genesis.Charter(), Losses: losses}
 	s.changed.amended = s.amended
 }

@@ -46,6 +46,12 @@ func (s *State) commitTotal(j *openJob, total *rulespb.Total) {
 	s.logMilestone(j, &api.Event{Kind: &api.Event_Closed{Closed: record.Closed}})
 	s.advance(j, api.Stage_STAGE_DECRYPTING, record.EndsMs())
 
-	// The wait for the boxes is the ledger's time, and never the members'.
-	s.lose(j, max(j.lostMs, s.lostToTheSeal(j)+s.step.now-record.Sealed.TimeMs))
+	if s.edition < FourthEdition { // from then on lostOf works it out
+		s.lose(j, max(j.lostMs, s.lostToTheTotal(j)))
+	}
+}
+
+// lostToTheTotal adds the wait for the boxes, which is the ledger's time, and never the members'.
+func (s *State) lostToTheTotal(j *openJob) int64 {
+	return s.lostToTheSeal(j) + j.record.Closed.TimeMs - j.record.Sealed.TimeMs
 }

@@ -9,7 +9,7 @@ import (
 
 // Troubles are what a seal of edition 3 says went wrong at a poll's gateways, which they name by URL.
 type Troubles struct {
-	// Absent lost a run or had none, and Unreachable failed at their public URLs, from a minute before the close.
+	// Absent lost a run or had none, and Unreachable failed at their public URLs or could not look the poll up, from a minute before the close.
 	Absent      []string `json:"absent,omitempty"`
 	Unreachable []string `json:"unreachable,omitempty"`
 	// GivenUp and Awaited add up the gateways' own counts of voters, so one voter may be counted more than once.

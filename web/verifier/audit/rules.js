@@ -86,7 +86,7 @@ function outOfReach({ record, spec }) {
 
 // Says whether the record allows the failure that it gives.
 function failureAllowed(poll, reached) {
-  const { final } = poll.record;
+  const { sealed, final } = poll.record;
   const { absent } = final;
   const late = final.timeMs >= deadline(poll, reached);
   const stalling = (members) => members.length > poll.spec.committee - poll.spec.threshold;
@@ -109,7 +109,8 @@ function failureAllowed(poll, reached) {
     case "Cancelled":
       return reached <= 2 && poll.turnout.ballots === 0 && nobody;
     case "LedgerUnavailable":
-      return late && nobody && (reached < 2 || enoughBallots(poll));
+      // A poll whose ballots went to boxes may lack some just because the ledger was out until its deadline.
+      return late && nobody && (reached < 2 || enoughBallots(poll) || (fellShort && Boolean(sealed.turnout) && sealed.timeMs >= deadline(poll, reached)));
     case "LedgerReset":
       return Boolean(poll.reset) && nobody;
     default:

@@ -68,7 +68,7 @@ const messages = /** @type {const} */ ({
   MemberSignature: "1 member uint32, 2 signature bytes",
   Revoked: "1 timeMs int64, 2 serials []uint32, 3 numbersUsed uint32",
   Sealed: `1 timeMs int64, 2 holds []Hold, 3 cutShort bool, 4 serialsHash bytes, 100 turnout Turnout, 101 turnsRoot bytes, 102 planDigest bytes,
-    103 withheld []uint32, 104 troubles []Trouble, 105 moves uint32, 106 frozenDigest bytes, 107 rollRevision uint64, 201 countEdition uint32`,
+    103 withheld []uint32, 104 troubles []Trouble, 105 moves uint32, 106 frozenDigest bytes, 107 rollRevision uint64, 200 lastMomentMs int64, 201 countEdition uint32`,
   Trouble: "1 gateway hex, 2 url string, 3 absent bool, 4 unreachable bool, 5 givenUp uint32, 6 awaited uint32",
   Hold: "1 release Release, 2 lapses []Lapse, 3 report Release",
   Release: "1 turnedAway uint32, 2 servingSinceMs int64, 3 signature bytes, 50 unreached uint32, 51 leftInLine uint32",

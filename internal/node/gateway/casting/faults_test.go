@@ -137,7 +137,7 @@ func TestARestartAtTheCloseLosesNoTicketAndLetsNoStrangerHoldThePoll(t *testing.
 		r.cast(0, owed, ticket).receipt()
 		replayed.receipt()
 		r.stub(0, counted, first.ticket).receipt()
-		if troubles := p.sealed(2, time.Second, intake.W+3*prompt); len(troubles) != 1 || !troubles[0].Absent || troubles[0].GivenUp > 0 {
+		if troubles := p.sealed(2, time.Second+intake.W, time.Second+intake.W+5*prompt); len(troubles) != 1 || !troubles[0].Absent || troubles[0].GivenUp > 0 {
 			r.t.Errorf("the seal warns of %v", troubles)
 		}
 	})

@@ -26,7 +26,7 @@ func hasShortWindow(job *api.Job, now int64) bool {
 	case api.Stage_STAGE_KEYGEN:
 		return job.DeadlineMs-job.Drawn.TimeMs < shortWindowMs
 	case api.Stage_STAGE_VOTING:
-		return now >= job.ClosesMs() && job.EndsMs()-min(now, job.ClosesMs()+records.GraceMs(spec)) < shortWindowMs
+		return now >= job.ClosesMs() && job.EndsMs()-min(now, records.LatestSeal(job)) < shortWindowMs
 	case api.Stage_STAGE_DECRYPTING:
 		return job.DeadlineMs-job.Sealed.TimeMs < shortWindowMs
 	}

@@ -18,6 +18,7 @@ type table byte
 const (
 	counters    table = 'C' // → jobpb.Counters
 	amended     table = 'G' // → rulespb.Amended
+	past        table = 'P' // → rulespb.Past
 	accounts    table = 'A' // account → balance
 	operators   table = 'O' // identity → api.Operator
 	answers     table = 'W' // write id → jobpb.Answer

@@ -457,10 +457,11 @@ type Runs struct {
 	// Oldest first.
 	Runs []*Runs_Run `protobuf:"bytes,2,rep,name=runs,proto3" json:"runs,omitempty"`
 	// Since when it has always had a live run, and lost none but those that still show above.
+	// From edition 4: when a run last came back from a lapse, or one that no longer shows was lost.
 	SteadySinceMs int64 `protobuf:"varint,3,opt,name=steady_since_ms,json=steadySinceMs,proto3" json:"steady_since_ms,omitempty"`
 	// When it last found each gateway's URL failing.
 	Unreachable []*Runs_Unreachable `protobuf:"bytes,4,rep,name=unreachable,proto3" json:"unreachable,omitempty"`
-	// Its URL, if it has left the settings.
+	// Before edition 4: its URL, if it has left the settings.
 	DroppedUrl    string `protobuf:"bytes,5,opt,name=dropped_url,json=droppedUrl,proto3" json:"dropped_url,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -531,6 +532,131 @@ func (x *Runs) GetDroppedUrl() string {
 	return ""
 }
 
+// Past is what has lately befallen the network, as far as it bears on open jobs. It begins with edition 4.
+type Past struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The ledger's outages, and its only replica's solitude.
+	Unserved []*Span `protobuf:"bytes,1,rep,name=unserved,proto3" json:"unserved,omitempty"`
+	// What Swamped has booked.
+	Jams []*Span `protobuf:"bytes,2,rep,name=jams,proto3" json:"jams,omitempty"`
+	// By index. Those at the end that have never been out are left off.
+	Shards        []*Past_Shard   `protobuf:"bytes,3,rep,name=shards,proto3" json:"shards,omitempty"`
+	Listings      []*Past_Listing `protobuf:"bytes,4,rep,name=listings,proto3" json:"listings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Past) Reset() {
+	*x = Past{}
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Past) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Past) ProtoMessage() {}
+
+func (x *Past) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Past.ProtoReflect.Descriptor instead.
+func (*Past) Descriptor() ([]byte, []int) {
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Past) GetUnserved() []*Span {
+	if x != nil {
+		return x.Unserved
+	}
+	return nil
+}
+
+func (x *Past) GetJams() []*Span {
+	if x != nil {
+		return x.Jams
+	}
+	return nil
+}
+
+func (x *Past) GetShards() []*Past_Shard {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+func (x *Past) GetListings() []*Past_Listing {
+	if x != nil {
+		return x.Listings
+	}
+	return nil
+}
+
+// Span is the time from one moment up to another.
+type Span struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FromMs        int64                  `protobuf:"varint,1,opt,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"`
+	UntilMs       int64                  `protobuf:"varint,2,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Span) Reset() {
+	*x = Span{}
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Span) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Span) ProtoMessage() {}
+
+func (x *Span) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Span.ProtoReflect.Descriptor instead.
+func (*Span) Descriptor() ([]byte, []int) {
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Span) GetFromMs() int64 {
+	if x != nil {
+		return x.FromMs
+	}
+	return 0
+}
+
+func (x *Span) GetUntilMs() int64 {
+	if x != nil {
+		return x.UntilMs
+	}
+	return 0
+}
+
 // Write carries a signed write. Checked: its signature and network and, if it has
 // an attachment, k replicas' attestations.
 type Write struct {
@@ -552,7 +678,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[5]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -564,7 +690,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[5]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -577,7 +703,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{5}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Write) GetSigned() *api.SignedWrite {
@@ -641,7 +767,7 @@ type Attestation struct {
 
 func (x *Attestation) Reset() {
 	*x = Attestation{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[6]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -653,7 +779,7 @@ func (x *Attestation) String() string {
 func (*Attestation) ProtoMessage() {}
 
 func (x *Attestation) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[6]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -666,7 +792,7 @@ func (x *Attestation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attestation.ProtoReflect.Descriptor instead.
 func (*Attestation) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{6}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Attestation) GetReplica() uint32 {
@@ -698,7 +824,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[7]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -710,7 +836,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[7]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -723,7 +849,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{7}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Batch) GetJob() uint64 {
@@ -765,7 +891,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[8]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -777,7 +903,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[8]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -790,7 +916,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{8}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Seal) GetJobs() []*Seal_Job {
@@ -814,7 +940,7 @@ type Unreleased struct {
 
 func (x *Unreleased) Reset() {
 	*x = Unreleased{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[9]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -826,7 +952,7 @@ func (x *Unreleased) String() string {
 func (*Unreleased) ProtoMessage() {}
 
 func (x *Unreleased) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[9]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -839,7 +965,7 @@ func (x *Unreleased) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unreleased.ProtoReflect.Descriptor instead.
 func (*Unreleased) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{9}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Unreleased) GetJob() uint64 {
@@ -874,7 +1000,7 @@ type Draw struct {
 
 func (x *Draw) Reset() {
 	*x = Draw{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[10]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -886,7 +1012,7 @@ func (x *Draw) String() string {
 func (*Draw) ProtoMessage() {}
 
 func (x *Draw) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[10]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -899,7 +1025,7 @@ func (x *Draw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Draw.ProtoReflect.Descriptor instead.
 func (*Draw) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{10}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Draw) GetEntries() []*Draw_Entry {
@@ -920,7 +1046,7 @@ type Away struct {
 
 func (x *Away) Reset() {
 	*x = Away{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[11]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -932,7 +1058,7 @@ func (x *Away) String() string {
 func (*Away) ProtoMessage() {}
 
 func (x *Away) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[11]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -945,7 +1071,7 @@ func (x *Away) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Away.ProtoReflect.Descriptor instead.
 func (*Away) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{11}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Away) GetSilences() []*Silence {
@@ -968,7 +1094,7 @@ type Silence struct {
 
 func (x *Silence) Reset() {
 	*x = Silence{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[12]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -980,7 +1106,7 @@ func (x *Silence) String() string {
 func (*Silence) ProtoMessage() {}
 
 func (x *Silence) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[12]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -993,7 +1119,7 @@ func (x *Silence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Silence.ProtoReflect.Descriptor instead.
 func (*Silence) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{12}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Silence) GetUntilMs() int64 {
@@ -1028,7 +1154,7 @@ type Unheard struct {
 
 func (x *Unheard) Reset() {
 	*x = Unheard{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[13]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1040,7 +1166,7 @@ func (x *Unheard) String() string {
 func (*Unheard) ProtoMessage() {}
 
 func (x *Unheard) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[13]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1053,7 +1179,7 @@ func (x *Unheard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unheard.ProtoReflect.Descriptor instead.
 func (*Unheard) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{13}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Unheard) GetSinceMs() int64 {
@@ -1074,7 +1200,7 @@ type Swamped struct {
 
 func (x *Swamped) Reset() {
 	*x = Swamped{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[14]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1086,7 +1212,7 @@ func (x *Swamped) String() string {
 func (*Swamped) ProtoMessage() {}
 
 func (x *Swamped) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[14]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1099,7 +1225,7 @@ func (x *Swamped) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Swamped.ProtoReflect.Descriptor instead.
 func (*Swamped) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{14}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Swamped) GetSpells() []*Spell {
@@ -1121,7 +1247,7 @@ type Spell struct {
 
 func (x *Spell) Reset() {
 	*x = Spell{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[15]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1133,7 +1259,7 @@ func (x *Spell) String() string {
 func (*Spell) ProtoMessage() {}
 
 func (x *Spell) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[15]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1146,7 +1272,7 @@ func (x *Spell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Spell.ProtoReflect.Descriptor instead.
 func (*Spell) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{15}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Spell) GetSinceMs() int64 {
@@ -1181,7 +1307,7 @@ type Edition struct {
 
 func (x *Edition) Reset() {
 	*x = Edition{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[16]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1193,7 +1319,7 @@ func (x *Edition) String() string {
 func (*Edition) ProtoMessage() {}
 
 func (x *Edition) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[16]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1206,7 +1332,7 @@ func (x *Edition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edition.ProtoReflect.Descriptor instead.
 func (*Edition) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{16}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Edition) GetNumber() uint32 {
@@ -1237,7 +1363,7 @@ type Amended struct {
 
 func (x *Amended) Reset() {
 	*x = Amended{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[17]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1249,7 +1375,7 @@ func (x *Amended) String() string {
 func (*Amended) ProtoMessage() {}
 
 func (x *Amended) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[17]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1262,7 +1388,7 @@ func (x *Amended) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Amended.ProtoReflect.Descriptor instead.
 func (*Amended) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{17}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Amended) GetNumber() uint64 {
@@ -1322,7 +1448,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[18]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1334,7 +1460,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[18]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1347,7 +1473,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{18}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Counters) GetJobs() uint64 {
@@ -1428,7 +1554,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[19]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1440,7 +1566,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[19]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1453,7 +1579,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{19}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Answer) GetId() []byte {
@@ -1501,7 +1627,7 @@ type Charter_Ready struct {
 
 func (x *Charter_Ready) Reset() {
 	*x = Charter_Ready{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[20]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1513,7 +1639,7 @@ func (x *Charter_Ready) String() string {
 func (*Charter_Ready) ProtoMessage() {}
 
 func (x *Charter_Ready) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[20]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1547,15 +1673,17 @@ type Runs_Run struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Its latest, less the key and the signature.
 	Beat *api.Beat `protobuf:"bytes,1,opt,name=beat,proto3" json:"beat,omitempty"`
-	// It is live before this time, and forgotten 30 s after it.
-	LiveUntilMs   int64 `protobuf:"varint,2,opt,name=live_until_ms,json=liveUntilMs,proto3" json:"live_until_ms,omitempty"`
+	// It is live before this time. From edition 4 that leaves out any outage since its beat.
+	LiveUntilMs int64 `protobuf:"varint,2,opt,name=live_until_ms,json=liveUntilMs,proto3" json:"live_until_ms,omitempty"`
+	// When its first beat was logged, or its first after a lapse.
+	FirstMs       int64 `protobuf:"varint,200,opt,name=first_ms,json=firstMs,proto3" json:"first_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Runs_Run) Reset() {
 	*x = Runs_Run{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[21]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1567,7 +1695,7 @@ func (x *Runs_Run) String() string {
 func (*Runs_Run) ProtoMessage() {}
 
 func (x *Runs_Run) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[21]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1597,6 +1725,13 @@ func (x *Runs_Run) GetLiveUntilMs() int64 {
 	return 0
 }
 
+func (x *Runs_Run) GetFirstMs() int64 {
+	if x != nil {
+		return x.FirstMs
+	}
+	return 0
+}
+
 type Runs_Unreachable struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Gateway       []byte                 `protobuf:"bytes,1,opt,name=gateway,proto3" json:"gateway,omitempty"`
@@ -1607,7 +1742,7 @@ type Runs_Unreachable struct {
 
 func (x *Runs_Unreachable) Reset() {
 	*x = Runs_Unreachable{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[22]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1619,7 +1754,7 @@ func (x *Runs_Unreachable) String() string {
 func (*Runs_Unreachable) ProtoMessage() {}
 
 func (x *Runs_Unreachable) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[22]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1649,6 +1784,119 @@ func (x *Runs_Unreachable) GetTimeMs() int64 {
 	return 0
 }
 
+type Past_Shard struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Out           []*Span                `protobuf:"bytes,1,rep,name=out,proto3" json:"out,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Past_Shard) Reset() {
+	*x = Past_Shard{}
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Past_Shard) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Past_Shard) ProtoMessage() {}
+
+func (x *Past_Shard) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Past_Shard.ProtoReflect.Descriptor instead.
+func (*Past_Shard) Descriptor() ([]byte, []int) {
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{5, 0}
+}
+
+func (x *Past_Shard) GetOut() []*Span {
+	if x != nil {
+		return x.Out
+	}
+	return nil
+}
+
+// Listing says when a gateway last joined the settings, and last left them, if either was lately.
+type Past_Listing struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Gateway       []byte                 `protobuf:"bytes,1,opt,name=gateway,proto3" json:"gateway,omitempty"`
+	Url           string                 `protobuf:"bytes,2,opt,name=url,proto3" json:"url,omitempty"`
+	ListedMs      int64                  `protobuf:"varint,3,opt,name=listed_ms,json=listedMs,proto3" json:"listed_ms,omitempty"`
+	DroppedMs     int64                  `protobuf:"varint,4,opt,name=dropped_ms,json=droppedMs,proto3" json:"dropped_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Past_Listing) Reset() {
+	*x = Past_Listing{}
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Past_Listing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Past_Listing) ProtoMessage() {}
+
+func (x *Past_Listing) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Past_Listing.ProtoReflect.Descriptor instead.
+func (*Past_Listing) Descriptor() ([]byte, []int) {
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{5, 1}
+}
+
+func (x *Past_Listing) GetGateway() []byte {
+	if x != nil {
+		return x.Gateway
+	}
+	return nil
+}
+
+func (x *Past_Listing) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
+func (x *Past_Listing) GetListedMs() int64 {
+	if x != nil {
+		return x.ListedMs
+	}
+	return 0
+}
+
+func (x *Past_Listing) GetDroppedMs() int64 {
+	if x != nil {
+		return x.DroppedMs
+	}
+	return 0
+}
+
 type Seal_Job struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Job   uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
@@ -1660,7 +1908,7 @@ type Seal_Job struct {
 
 func (x *Seal_Job) Reset() {
 	*x = Seal_Job{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[23]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1672,7 +1920,7 @@ func (x *Seal_Job) String() string {
 func (*Seal_Job) ProtoMessage() {}
 
 func (x *Seal_Job) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[23]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1685,7 +1933,7 @@ func (x *Seal_Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal_Job.ProtoReflect.Descriptor instead.
 func (*Seal_Job) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{8, 0}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{10, 0}
 }
 
 func (x *Seal_Job) GetJob() uint64 {
@@ -1712,7 +1960,7 @@ type Draw_Entry struct {
 
 func (x *Draw_Entry) Reset() {
 	*x = Draw_Entry{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[24]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1724,7 +1972,7 @@ func (x *Draw_Entry) String() string {
 func (*Draw_Entry) ProtoMessage() {}
 
 func (x *Draw_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[24]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1737,7 +1985,7 @@ func (x *Draw_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Draw_Entry.ProtoReflect.Descriptor instead.
 func (*Draw_Entry) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{10, 0}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{12, 0}
 }
 
 func (x *Draw_Entry) GetJob() uint64 {
@@ -1765,7 +2013,7 @@ type Amended_Loss struct {
 
 func (x *Amended_Loss) Reset() {
 	*x = Amended_Loss{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[25]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1777,7 +2025,7 @@ func (x *Amended_Loss) String() string {
 func (*Amended_Loss) ProtoMessage() {}
 
 func (x *Amended_Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[25]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1790,7 +2038,7 @@ func (x *Amended_Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Amended_Loss.ProtoReflect.Descriptor instead.
 func (*Amended_Loss) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{17, 0}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{19, 0}
 }
 
 func (x *Amended_Loss) GetTimeMs() int64 {
@@ -1818,7 +2066,7 @@ type Counters_Loss struct {
 
 func (x *Counters_Loss) Reset() {
 	*x = Counters_Loss{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[26]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1830,7 +2078,7 @@ func (x *Counters_Loss) String() string {
 func (*Counters_Loss) ProtoMessage() {}
 
 func (x *Counters_Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[26]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1843,7 +2091,7 @@ func (x *Counters_Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters_Loss.ProtoReflect.Descriptor instead.
 func (*Counters_Loss) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{18, 0}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{20, 0}
 }
 
 func (x *Counters_Loss) GetJob() uint64 {
@@ -1872,7 +2120,7 @@ type Counters_Booking struct {
 
 func (x *Counters_Booking) Reset() {
 	*x = Counters_Booking{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[27]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1884,7 +2132,7 @@ func (x *Counters_Booking) String() string {
 func (*Counters_Booking) ProtoMessage() {}
 
 func (x *Counters_Booking) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[27]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1897,7 +2145,7 @@ func (x *Counters_Booking) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters_Booking.ProtoReflect.Descriptor instead.
 func (*Counters_Booking) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{18, 1}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{20, 1}
 }
 
 func (x *Counters_Booking) GetDay() int64 {
@@ -1955,20 +2203,37 @@ const file_quorumglass_rules_v1_rules_proto_rawDesc = "" +
 	"\arecords\x18\x03 \x03(\v2\x18.quorumglass.v1.LogProofR\arecords\x1ae\n" +
 	"\x05Ready\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12C\n" +
-	"\vattestation\x18\x02 \x01(\v2!.quorumglass.rules.v1.AttestationR\vattestation\"\xfe\x02\n" +
+	"\vattestation\x18\x02 \x01(\v2!.quorumglass.rules.v1.AttestationR\vattestation\"\x9a\x03\n" +
 	"\x04Runs\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\fR\agateway\x122\n" +
 	"\x04runs\x18\x02 \x03(\v2\x1e.quorumglass.rules.v1.Runs.RunR\x04runs\x12&\n" +
 	"\x0fsteady_since_ms\x18\x03 \x01(\x03R\rsteadySinceMs\x12H\n" +
 	"\vunreachable\x18\x04 \x03(\v2&.quorumglass.rules.v1.Runs.UnreachableR\vunreachable\x12\x1f\n" +
 	"\vdropped_url\x18\x05 \x01(\tR\n" +
-	"droppedUrl\x1aS\n" +
+	"droppedUrl\x1ao\n" +
 	"\x03Run\x12(\n" +
 	"\x04beat\x18\x01 \x01(\v2\x14.quorumglass.v1.BeatR\x04beat\x12\"\n" +
-	"\rlive_until_ms\x18\x02 \x01(\x03R\vliveUntilMs\x1a@\n" +
+	"\rlive_until_ms\x18\x02 \x01(\x03R\vliveUntilMs\x12\x1a\n" +
+	"\bfirst_ms\x18\xc8\x01 \x01(\x03R\afirstMs\x1a@\n" +
 	"\vUnreachable\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\fR\agateway\x12\x17\n" +
-	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"\x94\x02\n" +
+	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"\x92\x03\n" +
+	"\x04Past\x126\n" +
+	"\bunserved\x18\x01 \x03(\v2\x1a.quorumglass.rules.v1.SpanR\bunserved\x12.\n" +
+	"\x04jams\x18\x02 \x03(\v2\x1a.quorumglass.rules.v1.SpanR\x04jams\x128\n" +
+	"\x06shards\x18\x03 \x03(\v2 .quorumglass.rules.v1.Past.ShardR\x06shards\x12>\n" +
+	"\blistings\x18\x04 \x03(\v2\".quorumglass.rules.v1.Past.ListingR\blistings\x1a5\n" +
+	"\x05Shard\x12,\n" +
+	"\x03out\x18\x01 \x03(\v2\x1a.quorumglass.rules.v1.SpanR\x03out\x1aq\n" +
+	"\aListing\x12\x18\n" +
+	"\agateway\x18\x01 \x01(\fR\agateway\x12\x10\n" +
+	"\x03url\x18\x02 \x01(\tR\x03url\x12\x1b\n" +
+	"\tlisted_ms\x18\x03 \x01(\x03R\blistedMs\x12\x1d\n" +
+	"\n" +
+	"dropped_ms\x18\x04 \x01(\x03R\tdroppedMs\":\n" +
+	"\x04Span\x12\x17\n" +
+	"\afrom_ms\x18\x01 \x01(\x03R\x06fromMs\x12\x19\n" +
+	"\buntil_ms\x18\x02 \x01(\x03R\auntilMs\"\x94\x02\n" +
 	"\x05Write\x123\n" +
 	"\x06signed\x18\x06 \x01(\v2\x1b.quorumglass.v1.SignedWriteR\x06signed\x12\x19\n" +
 	"\bkey_part\x18\x04 \x01(\fR\akeyPart\x12\x1f\n" +
@@ -2065,99 +2330,108 @@ func file_quorumglass_rules_v1_rules_proto_rawDescGZIP() []byte {
 	return file_quorumglass_rules_v1_rules_proto_rawDescData
 }
 
-var file_quorumglass_rules_v1_rules_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_quorumglass_rules_v1_rules_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_quorumglass_rules_v1_rules_proto_goTypes = []any{
 	(*Command)(nil),          // 0: quorumglass.rules.v1.Command
 	(*Beats)(nil),            // 1: quorumglass.rules.v1.Beats
 	(*Total)(nil),            // 2: quorumglass.rules.v1.Total
 	(*Charter)(nil),          // 3: quorumglass.rules.v1.Charter
 	(*Runs)(nil),             // 4: quorumglass.rules.v1.Runs
-	(*Write)(nil),            // 5: quorumglass.rules.v1.Write
-	(*Attestation)(nil),      // 6: quorumglass.rules.v1.Attestation
-	(*Batch)(nil),            // 7: quorumglass.rules.v1.Batch
-	(*Seal)(nil),             // 8: quorumglass.rules.v1.Seal
-	(*Unreleased)(nil),       // 9: quorumglass.rules.v1.Unreleased
-	(*Draw)(nil),             // 10: quorumglass.rules.v1.Draw
-	(*Away)(nil),             // 11: quorumglass.rules.v1.Away
-	(*Silence)(nil),          // 12: quorumglass.rules.v1.Silence
-	(*Unheard)(nil),          // 13: quorumglass.rules.v1.Unheard
-	(*Swamped)(nil),          // 14: quorumglass.rules.v1.Swamped
-	(*Spell)(nil),            // 15: quorumglass.rules.v1.Spell
-	(*Edition)(nil),          // 16: quorumglass.rules.v1.Edition
-	(*Amended)(nil),          // 17: quorumglass.rules.v1.Amended
-	(*Counters)(nil),         // 18: quorumglass.rules.v1.Counters
-	(*Answer)(nil),           // 19: quorumglass.rules.v1.Answer
-	(*Charter_Ready)(nil),    // 20: quorumglass.rules.v1.Charter.Ready
-	(*Runs_Run)(nil),         // 21: quorumglass.rules.v1.Runs.Run
-	(*Runs_Unreachable)(nil), // 22: quorumglass.rules.v1.Runs.Unreachable
-	(*Seal_Job)(nil),         // 23: quorumglass.rules.v1.Seal.Job
-	(*Draw_Entry)(nil),       // 24: quorumglass.rules.v1.Draw.Entry
-	(*Amended_Loss)(nil),     // 25: quorumglass.rules.v1.Amended.Loss
-	(*Counters_Loss)(nil),    // 26: quorumglass.rules.v1.Counters.Loss
-	(*Counters_Booking)(nil), // 27: quorumglass.rules.v1.Counters.Booking
-	(*api.Bundle)(nil),       // 28: quorumglass.v1.Bundle
-	(*api.Beat)(nil),         // 29: quorumglass.v1.Beat
-	(*api.Summed)(nil),       // 30: quorumglass.v1.Summed
-	(*api.BoxSignature)(nil), // 31: quorumglass.v1.BoxSignature
-	(*api.Era)(nil),          // 32: quorumglass.v1.Era
-	(*api.LogProof)(nil),     // 33: quorumglass.v1.LogProof
-	(*api.SignedWrite)(nil),  // 34: quorumglass.v1.SignedWrite
-	(*api.Write)(nil),        // 35: quorumglass.v1.Write
-	(*api.Certificate)(nil),  // 36: quorumglass.v1.Certificate
-	(*api.Charter)(nil),      // 37: quorumglass.v1.Charter
-	(*api.Outcome)(nil),      // 38: quorumglass.v1.Outcome
-	(*api.Refusal)(nil),      // 39: quorumglass.v1.Refusal
-	(*api.Hold)(nil),         // 40: quorumglass.v1.Hold
-	(*api.Beacon)(nil),       // 41: quorumglass.v1.Beacon
+	(*Past)(nil),             // 5: quorumglass.rules.v1.Past
+	(*Span)(nil),             // 6: quorumglass.rules.v1.Span
+	(*Write)(nil),            // 7: quorumglass.rules.v1.Write
+	(*Attestation)(nil),      // 8: quorumglass.rules.v1.Attestation
+	(*Batch)(nil),            // 9: quorumglass.rules.v1.Batch
+	(*Seal)(nil),             // 10: quorumglass.rules.v1.Seal
+	(*Unreleased)(nil),       // 11: quorumglass.rules.v1.Unreleased
+	(*Draw)(nil),             // 12: quorumglass.rules.v1.Draw
+	(*Away)(nil),             // 13: quorumglass.rules.v1.Away
+	(*Silence)(nil),          // 14: quorumglass.rules.v1.Silence
+	(*Unheard)(nil),          // 15: quorumglass.rules.v1.Unheard
+	(*Swamped)(nil),          // 16: quorumglass.rules.v1.Swamped
+	(*Spell)(nil),            // 17: quorumglass.rules.v1.Spell
+	(*Edition)(nil),          // 18: quorumglass.rules.v1.Edition
+	(*Amended)(nil),          // 19: quorumglass.rules.v1.Amended
+	(*Counters)(nil),         // 20: quorumglass.rules.v1.Counters
+	(*Answer)(nil),           // 21: quorumglass.rules.v1.Answer
+	(*Charter_Ready)(nil),    // 22: quorumglass.rules.v1.Charter.Ready
+	(*Runs_Run)(nil),         // 23: quorumglass.rules.v1.Runs.Run
+	(*Runs_Unreachable)(nil), // 24: quorumglass.rules.v1.Runs.Unreachable
+	(*Past_Shard)(nil),       // 25: quorumglass.rules.v1.Past.Shard
+	(*Past_Listing)(nil),     // 26: quorumglass.rules.v1.Past.Listing
+	(*Seal_Job)(nil),         // 27: quorumglass.rules.v1.Seal.Job
+	(*Draw_Entry)(nil),       // 28: quorumglass.rules.v1.Draw.Entry
+	(*Amended_Loss)(nil),     // 29: quorumglass.rules.v1.Amended.Loss
+	(*Counters_Loss)(nil),    // 30: quorumglass.rules.v1.Counters.Loss
+	(*Counters_Booking)(nil), // 31: quorumglass.rules.v1.Counters.Booking
+	(*api.Bundle)(nil),       // 32: quorumglass.v1.Bundle
+	(*api.Beat)(nil),         // 33: quorumglass.v1.Beat
+	(*api.Summed)(nil),       // 34: quorumglass.v1.Summed
+	(*api.BoxSignature)(nil), // 35: quorumglass.v1.BoxSignature
+	(*api.Era)(nil),          // 36: quorumglass.v1.Era
+	(*api.LogProof)(nil),     // 37: quorumglass.v1.LogProof
+	(*api.SignedWrite)(nil),  // 38: quorumglass.v1.SignedWrite
+	(*api.Write)(nil),        // 39: quorumglass.v1.Write
+	(*api.Certificate)(nil),  // 40: quorumglass.v1.Certificate
+	(*api.Charter)(nil),      // 41: quorumglass.v1.Charter
+	(*api.Outcome)(nil),      // 42: quorumglass.v1.Outcome
+	(*api.Refusal)(nil),      // 43: quorumglass.v1.Refusal
+	(*api.Hold)(nil),         // 44: quorumglass.v1.Hold
+	(*api.Beacon)(nil),       // 45: quorumglass.v1.Beacon
 }
 var file_quorumglass_rules_v1_rules_proto_depIdxs = []int32{
-	5,  // 0: quorumglass.rules.v1.Command.write:type_name -> quorumglass.rules.v1.Write
-	7,  // 1: quorumglass.rules.v1.Command.batch:type_name -> quorumglass.rules.v1.Batch
-	8,  // 2: quorumglass.rules.v1.Command.seal:type_name -> quorumglass.rules.v1.Seal
-	10, // 3: quorumglass.rules.v1.Command.draw:type_name -> quorumglass.rules.v1.Draw
-	11, // 4: quorumglass.rules.v1.Command.away:type_name -> quorumglass.rules.v1.Away
-	16, // 5: quorumglass.rules.v1.Command.edition:type_name -> quorumglass.rules.v1.Edition
-	13, // 6: quorumglass.rules.v1.Command.unheard:type_name -> quorumglass.rules.v1.Unheard
-	14, // 7: quorumglass.rules.v1.Command.swamped:type_name -> quorumglass.rules.v1.Swamped
-	28, // 8: quorumglass.rules.v1.Command.bundle:type_name -> quorumglass.v1.Bundle
+	7,  // 0: quorumglass.rules.v1.Command.write:type_name -> quorumglass.rules.v1.Write
+	9,  // 1: quorumglass.rules.v1.Command.batch:type_name -> quorumglass.rules.v1.Batch
+	10, // 2: quorumglass.rules.v1.Command.seal:type_name -> quorumglass.rules.v1.Seal
+	12, // 3: quorumglass.rules.v1.Command.draw:type_name -> quorumglass.rules.v1.Draw
+	13, // 4: quorumglass.rules.v1.Command.away:type_name -> quorumglass.rules.v1.Away
+	18, // 5: quorumglass.rules.v1.Command.edition:type_name -> quorumglass.rules.v1.Edition
+	15, // 6: quorumglass.rules.v1.Command.unheard:type_name -> quorumglass.rules.v1.Unheard
+	16, // 7: quorumglass.rules.v1.Command.swamped:type_name -> quorumglass.rules.v1.Swamped
+	32, // 8: quorumglass.rules.v1.Command.bundle:type_name -> quorumglass.v1.Bundle
 	1,  // 9: quorumglass.rules.v1.Command.beats:type_name -> quorumglass.rules.v1.Beats
 	2,  // 10: quorumglass.rules.v1.Command.total:type_name -> quorumglass.rules.v1.Total
 	3,  // 11: quorumglass.rules.v1.Command.charter:type_name -> quorumglass.rules.v1.Charter
-	29, // 12: quorumglass.rules.v1.Beats.beats:type_name -> quorumglass.v1.Beat
-	30, // 13: quorumglass.rules.v1.Total.summed:type_name -> quorumglass.v1.Summed
-	31, // 14: quorumglass.rules.v1.Total.signatures:type_name -> quorumglass.v1.BoxSignature
-	6,  // 15: quorumglass.rules.v1.Total.attestations:type_name -> quorumglass.rules.v1.Attestation
-	32, // 16: quorumglass.rules.v1.Charter.era:type_name -> quorumglass.v1.Era
-	20, // 17: quorumglass.rules.v1.Charter.ready:type_name -> quorumglass.rules.v1.Charter.Ready
-	33, // 18: quorumglass.rules.v1.Charter.records:type_name -> quorumglass.v1.LogProof
-	21, // 19: quorumglass.rules.v1.Runs.runs:type_name -> quorumglass.rules.v1.Runs.Run
-	22, // 20: quorumglass.rules.v1.Runs.unreachable:type_name -> quorumglass.rules.v1.Runs.Unreachable
-	34, // 21: quorumglass.rules.v1.Write.signed:type_name -> quorumglass.v1.SignedWrite
-	6,  // 22: quorumglass.rules.v1.Write.attestations:type_name -> quorumglass.rules.v1.Attestation
-	35, // 23: quorumglass.rules.v1.Write.write:type_name -> quorumglass.v1.Write
-	36, // 24: quorumglass.rules.v1.Batch.certificate:type_name -> quorumglass.v1.Certificate
-	23, // 25: quorumglass.rules.v1.Seal.jobs:type_name -> quorumglass.rules.v1.Seal.Job
-	24, // 26: quorumglass.rules.v1.Draw.entries:type_name -> quorumglass.rules.v1.Draw.Entry
-	12, // 27: quorumglass.rules.v1.Away.silences:type_name -> quorumglass.rules.v1.Silence
-	6,  // 28: quorumglass.rules.v1.Silence.attestation:type_name -> quorumglass.rules.v1.Attestation
-	15, // 29: quorumglass.rules.v1.Swamped.spells:type_name -> quorumglass.rules.v1.Spell
-	6,  // 30: quorumglass.rules.v1.Spell.attestation:type_name -> quorumglass.rules.v1.Attestation
-	6,  // 31: quorumglass.rules.v1.Edition.attestations:type_name -> quorumglass.rules.v1.Attestation
-	37, // 32: quorumglass.rules.v1.Amended.charter:type_name -> quorumglass.v1.Charter
-	25, // 33: quorumglass.rules.v1.Amended.losses:type_name -> quorumglass.rules.v1.Amended.Loss
-	26, // 34: quorumglass.rules.v1.Counters.losses:type_name -> quorumglass.rules.v1.Counters.Loss
-	27, // 35: quorumglass.rules.v1.Counters.bookings:type_name -> quorumglass.rules.v1.Counters.Booking
-	38, // 36: quorumglass.rules.v1.Answer.outcome:type_name -> quorumglass.v1.Outcome
-	39, // 37: quorumglass.rules.v1.Answer.refusal:type_name -> quorumglass.v1.Refusal
-	6,  // 38: quorumglass.rules.v1.Charter.Ready.attestation:type_name -> quorumglass.rules.v1.Attestation
-	29, // 39: quorumglass.rules.v1.Runs.Run.beat:type_name -> quorumglass.v1.Beat
-	40, // 40: quorumglass.rules.v1.Seal.Job.holds:type_name -> quorumglass.v1.Hold
-	41, // 41: quorumglass.rules.v1.Draw.Entry.beacon:type_name -> quorumglass.v1.Beacon
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	33, // 12: quorumglass.rules.v1.Beats.beats:type_name -> quorumglass.v1.Beat
+	34, // 13: quorumglass.rules.v1.Total.summed:type_name -> quorumglass.v1.Summed
+	35, // 14: quorumglass.rules.v1.Total.signatures:type_name -> quorumglass.v1.BoxSignature
+	8,  // 15: quorumglass.rules.v1.Total.attestations:type_name -> quorumglass.rules.v1.Attestation
+	36, // 16: quorumglass.rules.v1.Charter.era:type_name -> quorumglass.v1.Era
+	22, // 17: quorumglass.rules.v1.Charter.ready:type_name -> quorumglass.rules.v1.Charter.Ready
+	37, // 18: quorumglass.rules.v1.Charter.records:type_name -> quorumglass.v1.LogProof
+	23, // 19: quorumglass.rules.v1.Runs.runs:type_name -> quorumglass.rules.v1.Runs.Run
+	24, // 20: quorumglass.rules.v1.Runs.unreachable:type_name -> quorumglass.rules.v1.Runs.Unreachable
+	6,  // 21: quorumglass.rules.v1.Past.unserved:type_name -> quorumglass.rules.v1.Span
+	6,  // 22: quorumglass.rules.v1.Past.jams:type_name -> quorumglass.rules.v1.Span
+	25, // 23: quorumglass.rules.v1.Past.shards:type_name -> quorumglass.rules.v1.Past.Shard
+	26, // 24: quorumglass.rules.v1.Past.listings:type_name -> quorumglass.rules.v1.Past.Listing
+	38, // 25: quorumglass.rules.v1.Write.signed:type_name -> quorumglass.v1.SignedWrite
+	8,  // 26: quorumglass.rules.v1.Write.attestations:type_name -> quorumglass.rules.v1.Attestation
+	39, // 27: quorumglass.rules.v1.Write.write:type_name -> quorumglass.v1.Write
+	40, // 28: quorumglass.rules.v1.Batch.certificate:type_name -> quorumglass.v1.Certificate
+	27, // 29: quorumglass.rules.v1.Seal.jobs:type_name -> quorumglass.rules.v1.Seal.Job
+	28, // 30: quorumglass.rules.v1.Draw.entries:type_name -> quorumglass.rules.v1.Draw.Entry
+	14, // 31: quorumglass.rules.v1.Away.silences:type_name -> quorumglass.rules.v1.Silence
+	8,  // 32: quorumglass.rules.v1.Silence.attestation:type_name -> quorumglass.rules.v1.Attestation
+	17, // 33: quorumglass.rules.v1.Swamped.spells:type_name -> quorumglass.rules.v1.Spell
+	8,  // 34: quorumglass.rules.v1.Spell.attestation:type_name -> quorumglass.rules.v1.Attestation
+	8,  // 35: quorumglass.rules.v1.Edition.attestations:type_name -> quorumglass.rules.v1.Attestation
+	41, // 36: quorumglass.rules.v1.Amended.charter:type_name -> quorumglass.v1.Charter
+	29, // 37: quorumglass.rules.v1.Amended.losses:type_name -> quorumglass.rules.v1.Amended.Loss
+	30, // 38: quorumglass.rules.v1.Counters.losses:type_name -> quorumglass.rules.v1.Counters.Loss
+	31, // 39: quorumglass.rules.v1.Counters.bookings:type_name -> quorumglass.rules.v1.Counters.Booking
+	42, // 40: quorumglass.rules.v1.Answer.outcome:type_name -> quorumglass.v1.Outcome
+	43, // 41: quorumglass.rules.v1.Answer.refusal:type_name -> quorumglass.v1.Refusal
+	8,  // 42: quorumglass.rules.v1.Charter.Ready.attestation:type_name -> quorumglass.rules.v1.Attestation
+	33, // 43: quorumglass.rules.v1.Runs.Run.beat:type_name -> quorumglass.v1.Beat
+	6,  // 44: quorumglass.rules.v1.Past.Shard.out:type_name -> quorumglass.rules.v1.Span
+	44, // 45: quorumglass.rules.v1.Seal.Job.holds:type_name -> quorumglass.v1.Hold
+	45, // 46: quorumglass.rules.v1.Draw.Entry.beacon:type_name -> quorumglass.v1.Beacon
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_quorumglass_rules_v1_rules_proto_init() }
@@ -2185,7 +2459,7 @@ func file_quorumglass_rules_v1_rules_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorumglass_rules_v1_rules_proto_rawDesc), len(file_quorumglass_rules_v1_rules_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   28,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -130,7 +130,8 @@ export class Count {
     sealing(this.hasLoggedRows, "the record has the digest of other rows");
     if (!sealed) return;
     sealing(equal(turnsRoot([...this.voters.values()].flat()), sealed.turnsRoot), "the seal misstates who voted");
-    sealing(sealed.troubles.length === 0 || !this.#everybodyVoted(), "the seal warns of voters shut out, though everybody voted");
+    const spareIsLeft = this.voters.size < Math.max(this.#poll.spec.maxVoters, this.#roll.size);
+    sealing(sealed.troubles.length === 0 || !this.#everybodyVoted() || spareIsLeft, "the seal warns of voters shut out, though everybody voted");
   }
 
   comparePlan() {

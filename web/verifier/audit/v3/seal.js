@@ -27,7 +27,10 @@ export function checkSeal(poll) {
   const { sealed, final } = poll.record;
   const { timeMs, cutShort, planDigest, withheld, troubles } = sealed;
   sealing(timeMs >= poll.closesMs, "the poll was sealed before its close");
-  sealing(cutShort === timeMs >= poll.sealsBy, `the poll is ${cutShort ? "wrongly" : "not"} marked as cut short`);
+  const lastMoment = sealed.lastMomentMs || poll.sealsBy;
+  const reserve = poll.sealsBy - poll.closesMs;
+  sealing(lastMoment >= poll.sealsBy && lastMoment <= poll.closesMs + poll.spec.decryptWindowMs - reserve, "the poll's window does not allow the seal's last moment");
+  sealing(cutShort === timeMs >= lastMoment, `the poll is ${cutShort ? "wrongly" : "not"} marked as cut short`);
   sealing(sealed.holds.length + sealed.serialsHash.length === 0, "the seal has parts of another version's");
   const carried = !poll.spec.version;
   sealing(sealed.frozenDigest.length > 0 === (carried && enoughBallots(poll) && poll.turnout.batches > 0), "the seal lacks its frozen sum, or should have none");

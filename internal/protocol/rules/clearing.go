@@ -1,0 +1,107 @@
+package rules
+
+// When a closed poll is sealed, from edition 4. In doubt the seal waits, and only served time counts.
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/intake"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
+)
+
+// A post is one gateway's duty to one closed job.
+type post struct {
+	*api.Gateway
+	runs []*rulespb.Runs_Run
+	// owedMs is from when it had to serve. That is after the close if it was listed too late to owe anything.
+	owedMs int64
+	// droppedMs is set if it left the settings while service was owed, and gone if it has not come back.
+	droppedMs int64
+	gone      bool
+}
+
+// postsOf lists a job's gateways, and then those that have left the settings too lately.
+func (s *State) postsOf(j *openJob) []post {
+	spec, owed := j.record.Spec(), j.serviceOwedMs()
+	gateways := records.Gateways(s.settings.Gateways, spec)
+	posts := make([]post, len(gateways))
+	for i, gateway := range gateways {
+		posts[i] = post{Gateway: gateway, runs: s.runs.of(gateway.Key), owedMs: owed}
+	}
+	for _, listing := range s.past.GetListings() {
+		dropped := listing.DroppedMs
+		if dropped <= owed {
+			dropped = 0
+		}
+		switch at := records.GatewayIndex(gateways, listing.Gateway); {
+		case records.GatewayIndex(spec.Gateways, listing.Gateway) >= 0: // a poll's own serves it whatever the settings say
+		case at >= 0:
+			posts[at].owedMs, posts[at].droppedMs = max(owed, listing.ListedMs+intake.W.Milliseconds()), dropped
+		case dropped != 0:
+			gateway := &api.Gateway{Key: listing.Gateway, Url: listing.Url}
+			posts = append(posts, post{Gateway: gateway, runs: s.runs.of(gateway.Key), owedMs: owed, droppedMs: dropped, gone: true})
+		}
+	}
+	// A late listing is no excuse if voters had nowhere else to go.
+	if !slices.ContainsFunc(posts, func(p post) bool { return p.owedMs == owed }) {
+		for i := range posts {
+			posts[i].owedMs = owed
+		}
+	}
+	return posts
+}
+
+// lastMoment returns when a closed job is sealed whatever its gateways say, if the network serves from now on.
+func (s *State) lastMoment(j *openJob) int64 {
+	return max(j.record.DeadlineMs, records.LastMoment(j.record, s.unservedSinceClose(j)))
+}
+
+// awaitsNobody reports whether a closed job may be sealed before its last moment.
+func (s *State) awaitsNobody(j *openJob) bool {
+	posts := s.postsOf(j)
+	if slices.ContainsFunc(posts, func(p post) bool { return s.holdsSeal(p, j) }) {
+		return false
+	}
+	// Voters whose gateway has failed need W at another, and one that has only just come may be the first of several.
+	closes, wait := j.record.ClosesMs(), intake.W
+	for _, p := range posts {
+		for _, run := range p.runs {
+			ready := max(run.FirstMs, run.Beat.Service.GetSinceMs())
+			if !p.gone && s.isLive(run) && s.servedSince(ready) >= intake.W {
+				return true
+			}
+			if s.lapseOf(run) > closes-intake.V.Milliseconds() {
+				wait = intake.Absence
+			}
+		}
+	}
+	if len(posts) > 0 && records.Doubt(j.record.Spec()) > 0 {
+		return false // it has the time to wait for one
+	}
+	return s.servedSince(closes) >= wait
+}
+
+func (s *State) servedSince(ms int64) time.Duration {
+	return time.Duration(s.unserved().Outside(ms, s.step.now)) * time.Millisecond
+}
+
+// holdsSeal reports whether a gateway awaits voters of a job, or has failed so lately that they may be on their way back.
+func (s *State) holdsSeal(p post, j *openJob) bool {
+	doubt, closes, anyLive := records.Doubt(j.record.Spec()), j.record.ClosesMs(), false
+	for _, run := range p.runs {
+		ended := s.lapseOf(run)
+		if p.gone {
+			ended = min(ended, p.droppedMs)
+		}
+		live := s.step.now < ended
+		inDoubt := ended > j.record.Keyed.TimeMs && s.servedSince(ended) < doubt
+		if (live || inDoubt) && !clears(run.Beat, j) {
+			return true
+		}
+		anyLive = anyLive || live
+	}
+	return !anyLive && !p.gone && p.owedMs <= closes && s.servedSince(closes) < doubt
+}

@@ -1,0 +1,108 @@
+package rules
+
+// From edition 4 a result is clean only on evidence that every gateway served through the close.
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/intake"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
+)
+
+// serviceOwedMs returns from when a gateway's trouble counts against a closed job.
+func (j *openJob) serviceOwedMs() int64 {
+	record, closes := j.record, j.record.ClosesMs()
+	// A poll's own gateways cannot beat until they have read its request.
+	began := max(record.Requested.TimeMs+intake.W.Milliseconds(), record.Spec().OpensMs)
+	return max(closes-intake.Lead.Milliseconds(), min(began, closes))
+}
+
+// unproved lists the gateways that are not shown to have served all of a job's timely voters.
+func (s *State) unproved(j *openJob) []*api.Trouble {
+	if j.roll != nil && records.NoTurnLeft(j.record.Spec(), j.record.Roll.Size, &j.turns) {
+		return nil
+	}
+	posts := s.postsOf(j)
+	troubles := make([]*api.Trouble, len(posts))
+	// One that was itself cut off finds every URL dead. The result names it, so its word can be spared.
+	var witnesses []post
+	for i, p := range posts {
+		if troubles[i] = s.ownTrouble(p, j); !troubles[i].Absent && !troubles[i].Unreachable {
+			witnesses = append(witnesses, p)
+		}
+	}
+	for i, p := range posts {
+		if p.missed(j) || slices.ContainsFunc(witnesses, func(witness post) bool { return s.sawBreak(witness, p, j) }) {
+			troubles[i].Unreachable = true
+		}
+	}
+	return slices.DeleteFunc(troubles, func(t *api.Trouble) bool {
+		return !t.Absent && !t.Unreachable && t.GivenUp == 0 && t.Awaited == 0
+	})
+}
+
+// ownTrouble is what the log and a gateway's own beats say against it.
+func (s *State) ownTrouble(p post, j *openJob) *api.Trouble {
+	trouble := &api.Trouble{Gateway: p.Key, Url: p.Url, Unreachable: s.sawBreak(p, p, j)}
+	closes := j.record.ClosesMs()
+	trouble.Absent = p.droppedMs != 0 || (p.owedMs <= closes && !s.ranThroughout(p))
+	for _, run := range p.runs {
+		addCounts(trouble, countsOf(run.Beat, j.record.Id))
+	}
+	return trouble
+}
+
+// missed reports whether a gateway failed to look a job or its roll up, while service was owed.
+func (p post) missed(j *openJob) bool {
+	for _, run := range p.runs {
+		for _, number := range []uint64{j.record.Id, cmp.Or(j.record.Spec().Roll, j.record.Id)} {
+			miss := findBy(run.Beat.Service.GetMisses(), number, (*api.Service_Miss).GetNumber)
+			if miss != nil && miss.UntilMs >= p.owedMs && miss.FromMs < j.record.ClosesMs() {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// ranThroughout reports whether one run of a gateway has lasted since its service was owed, and none was lost.
+func (s *State) ranThroughout(p post) bool {
+	lasted := false
+	for _, run := range p.runs {
+		if s.isLive(run) {
+			lasted = lasted || s.servingSince(run) <= p.owedMs
+		} else if s.lapseOf(run) > p.owedMs {
+			return false
+		}
+	}
+	return lasted && s.runs.byGateway[key(p.Key)].SteadySinceMs <= p.owedMs
+}
+
+// servingSince takes a run's word for its start only if the log could not have heard of it much sooner.
+func (s *State) servingSince(run *rulespb.Runs_Run) int64 {
+	if service := run.Beat.Service; service != nil && s.unserved().Outside(service.SinceMs, run.FirstMs) < intake.W.Milliseconds() {
+		return service.SinceMs
+	}
+	return run.FirstMs
+}
+
+// sawBreak reports whether a witness found a gateway out of reach at a time that counts against a job.
+func (s *State) sawBreak(witness, p post, j *openJob) bool {
+	closes, w := j.record.ClosesMs(), intake.W.Milliseconds()
+	if p.owedMs > closes {
+		return false
+	}
+	for _, run := range witness.runs {
+		for _, b := range run.Beat.Service.GetBreaks() {
+			long, atTheClose := b.UntilMs-b.FromMs >= w, b.UntilMs >= closes-w && b.FromMs < closes
+			if (long || atTheClose) && b.UntilMs > p.owedMs && bytes.Equal(b.Gateway, p.Key) {
+				return true
+			}
+		}
+	}
+	return s.runs.foundUnreachable(witness.Key, p.Key, p.owedMs)
+}
