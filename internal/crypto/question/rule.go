@@ -16,6 +16,16 @@ type Rule struct {
 	Ranking Form
 }
 
+// Memory is about how many bytes the rule takes.
+func (r *Rule) Memory() int {
+	const ruleBytes, formBytes, termBytes = 512, 32, 16
+	terms := cap(r.Ranking.Terms)
+	for _, f := range slices.Concat(r.Trits, r.Counters) {
+		terms += cap(f.Terms)
+	}
+	return ruleBytes + formBytes*(cap(r.Trits)+cap(r.Counters)) + termBytes*terms
+}
+
 // A Form is a constant plus multiples of some bits.
 type Form struct {
 	Constant int64

@@ -92,7 +92,7 @@ var errMovedOn = api.Refuse(api.Reason_REASON_UNAVAILABLE, "the job has just cha
 // may have all that it needs from other replicas; then it returns errMovedOn.
 func (n *node) verify(ctx context.Context, w *rulespb.Write, member int, proof verify.Proof) error {
 	r := roundOf(w.Write)
-	return n.pool.Do(ctx, proof.Class, func() error {
+	return n.verifier.InTurn(ctx, proof, func() error {
 		if n.state.Hub().Open(r.job).Job.GetStage() != r.stage {
 			n.metrics.spared.Inc()
 			return errMovedOn

@@ -45,6 +45,7 @@ type TotalReader func(ctx context.Context, job *api.Job) ([]byte, error)
 type Verifier struct {
 	network records.Network
 	pool    *sched.Scheduler
+	room    *sched.Room
 	blob    BlobReader
 
 	contexts *cache.Cache[uint64, *bfv.Job]
@@ -66,6 +67,7 @@ func New(network records.Network, pool *sched.Scheduler, blob BlobReader, dir st
 	return &Verifier{
 		network:  network,
 		pool:     pool,
+		room:     sched.NewRoom(checkingBudget),
 		blob:     blob,
 		contexts: cache.New[uint64, *bfv.Job](contextBudget),
 		keys:     cache.New[[32]byte, *bfv.OperatorKey](keyBudget),
@@ -121,10 +123,20 @@ func (v *Verifier) EpochKey(named *api.EpochKey, data []byte) error {
 type Proof struct {
 	// Class is how urgent the check is.
 	Class sched.Class
+	// Memory is about what Check takes, if that can be much.
+	Memory int64
 	// Check takes milliseconds of one processor, and waits for nothing.
 	Check func() error
 	// KeyPart and SlicesHash are what the ledger's state takes from a dealing.
 	KeyPart, SlicesHash []byte
+}
+
+// checkingBudget is the memory for the large proofs that are being checked.
+const checkingBudget = 640 << 20
+
+// InTurn calls work, which may check a proof, once there is memory and a processor for that.
+func (v *Verifier) InTurn(ctx context.Context, proof Proof, work func() error) error {
+	return v.room.Do(ctx, proof.Memory, func() error { return v.pool.Do(ctx, proof.Class, work) })
 }
 
 // Dealing gathers what it takes to check a member's dealing.
@@ -143,7 +155,7 @@ func (v *Verifier) Dealing(ctx context.Context, job *api.Job, member int, dealin
 	keys, err := v.committeeKeys(ctx, job)
 	check := func() error { return records.Refusal(jobContext.VerifyDealing(member, keys, dealing)) }
 	slicesHash := sha256.Sum256(records.SliceHashes(parts.Slices))
-	return Proof{Class: sched.Bulk, Check: check, KeyPart: parts.KeyPart, SlicesHash: slicesHash[:]}, err
+	return Proof{Class: sched.Bulk, Memory: jobContext.Params().DealingMemory(), Check: check, KeyPart: parts.KeyPart, SlicesHash: slicesHash[:]}, err
 }
 
 // Anchor gathers what it takes to check a member's anchor.
