@@ -111,10 +111,10 @@ func (c *conn) Write(data []byte) (int, error) {
 		return 0, net.ErrClosed
 	case passed(c.writeBy):
 		return 0, os.ErrDeadlineExceeded
-	case c.peer.closed && passed(c.inbox[len(c.inbox)-1].arrives):
+	case c.peer.closed && len(c.inbox) > 0 && passed(c.inbox[len(c.inbox)-1].arrives):
 		return 0, &net.OpError{Op: "write", Net: "tcp", Err: syscall.EPIPE}
 	case len(data) > 0:
-		c.peer.receive(packet{data: slices.Clone(data)})
+		c.send(packet{data: slices.Clone(data)})
 	}
 	return len(data), nil
 }
@@ -123,7 +123,7 @@ func (c *conn) close() {
 	if !c.closed {
 		c.closed, c.inbox = true, nil
 		delete(c.host.network.conns, c.number)
-		c.peer.receive(packet{last: true})
+		c.send(packet{last: true})
 		c.changed.Broadcast()
 	}
 }

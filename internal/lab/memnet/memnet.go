@@ -1,7 +1,7 @@
 // Package memnet is a network in memory, with a round trip and partitions. It waits only in ways that
 // [testing/synctest] knows, so real servers and clients can use it on simulated time.
 //
-// It has no limit on bandwidth, and a write never waits. TLS and HTTP/2 write while they hold
+// A write never waits, even on a thin link. TLS and HTTP/2 write while they hold
 // a mutex, and simulated time stands still for as long as anybody waits for one of those.
 package memnet
 
@@ -44,6 +44,8 @@ type Host struct {
 	side     int // it reaches the hosts of the same side
 	shunned  []*Host
 	lag      time.Duration
+	up, down *pipe   // nil unless its link is thin
+	far      []*Host // those beyond that link
 }
 
 // NewHost adds a machine. Servers see its calls come from an IP address of its own.

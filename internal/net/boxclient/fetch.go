@@ -2,6 +2,7 @@ package boxclient
 
 import (
 	"context"
+	"net/http/httptrace"
 	"slices"
 	"sync"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
 	"github.com/quorumglass/quorumglass/internal/protocol/intake"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
+	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
 // patience is how long a box has to answer a fetch before another is asked too.
@@ -21,11 +23,12 @@ const patience = 300 * time.Millisecond
 // Fetch returns the ballots of up to [intake.MaxRows] rows that the ledger has taken, whole or bare, each
 // checked against its row. It asks one box after another for those that it still lacks, until all have
 // answered or ctx ends. It begins with the boxes in holders, which is as in [api.Bundled], or 0.
+// Boxes that are sending at the same time share the rows out.
 //
 // With an error it still returns the ballots that it got, and nil for the rest. The error is Gone
 // if every box is level and denies them, and otherwise Unavailable.
 func (s *Shard) Fetch(ctx context.Context, rows []*api.Row, bare bool, holders uint32) ([][]byte, error) {
-	f := &fetch{rows: rows, bare: bare, ballots: make([][]byte, len(rows))}
+	f := &fetch{rows: rows, bare: bare, portion: &s.portion, ballots: make([][]byte, len(rows)), claims: map[*claim]bool{}}
 	if err := intake.CheckRows(rows); err != nil {
 		return f.ballots, err
 	}
@@ -36,7 +39,7 @@ func (s *Shard) Fetch(ctx context.Context, rows []*api.Row, bare bool, holders u
 		Ask: func(ctx context.Context, peer int) (bool, error) { return f.ask(ctx, s.boxes[peer]) },
 		Weigh: func(peer int, level bool, err error) hedge.Verdict {
 			answered[peer] = true
-			switch _, lacking := f.state(0); {
+			switch _, lacking := f.state(); {
 			case len(lacking) == 0:
 				return hedge.Done
 			case err != nil:
@@ -49,7 +52,7 @@ func (s *Shard) Fetch(ctx context.Context, rows []*api.Row, bare bool, holders u
 		},
 		GiveUp: func() bool { return len(answered) == len(s.others) },
 	})
-	switch ballots, lacking := f.state(0); {
+	switch ballots, lacking := f.state(); {
 	case len(lacking) == 0:
 		return ballots, nil
 	case denials == len(s.others):
@@ -74,18 +77,20 @@ func (s *Shard) order(holders uint32) []int {
 
 // A fetch gathers ballots from several boxes at once.
 type fetch struct {
-	rows []*api.Row
-	bare bool
+	rows    []*api.Row
+	bare    bool
+	portion *portion
 
 	mu      sync.Mutex
 	ballots [][]byte
+	claims  map[*claim]bool
 }
 
-// state returns the ballots so far, and the places of those that are lacking, from some place on.
-func (f *fetch) state(from int) (ballots [][]byte, lacking []int) {
+// state returns the ballots so far, and the places of those that are lacking.
+func (f *fetch) state() (ballots [][]byte, lacking []int) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	for place := from; place < len(f.rows); place++ {
+	for place := range f.rows {
 		if f.ballots[place] == nil {
 			lacking = append(lacking, place)
 		}
@@ -96,28 +101,53 @@ func (f *fetch) state(from int) (ballots [][]byte, lacking []int) {
 // ask takes all that one box has, in as many calls as that needs. It reports whether the box denies the rest.
 func (f *fetch) ask(ctx context.Context, b *box) (level bool, err error) {
 	level = true
-	for _, places := f.state(0); len(places) > 0; {
-		request := &api.FetchRequest{Bare: f.bare}
-		for _, place := range places {
-			request.Rows = append(request.Rows, f.rows[place])
+	answered := make([]bool, len(f.rows))
+	var last time.Duration
+	for repeats := 0; ; {
+		c := f.claim(answered, repeats)
+		// One that is slow too leaves the link to those whose rows it would repeat, for most of the time.
+		if c != nil && c.repeats && last > patience {
+			f.release(c)
+			sleep.For(ctx, 4*last)
+			c = f.claim(answered, repeats)
 		}
-		response, err := b.Fetch(ctx, request)
+		if c == nil {
+			return level, nil
+		}
+		if c.repeats {
+			repeats++
+		}
+		response, err := f.call(ctx, b, c)
 		if err != nil {
 			return false, err
 		}
-		given := len(response.Ballots)
-		if given == 0 || given > len(places) {
-			return false, api.Refuse(api.Reason_REASON_MALFORMED, "a box answered for %d rows of %d", given, len(places))
+		for _, place := range c.places[:len(response.Ballots)] {
+			answered[place] = true
 		}
-		for i, data := range response.Ballots {
-			if len(data) > 0 && !f.take(places[i], data) {
-				return false, api.Refuse(api.Reason_REASON_MALFORMED, "a box gave a ballot that is not its row's")
-			}
-		}
-		level = level && response.Level
-		_, places = f.state(places[given-1] + 1)
+		level, last = level && response.Level, c.took()
 	}
-	return level, nil
+}
+
+// call asks for the rows of a claim, keeps what is given, and ends the claim.
+func (f *fetch) call(ctx context.Context, b *box, c *claim) (*api.FetchResponse, error) {
+	defer f.release(c)
+	request := &api.FetchRequest{Bare: f.bare}
+	for _, place := range c.places {
+		request.Rows = append(request.Rows, f.rows[place])
+	}
+	response, err := b.Fetch(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotFirstResponseByte: c.begin}), request)
+	if err != nil {
+		return nil, err
+	}
+	if given := len(response.Ballots); given == 0 || given > len(c.places) {
+		return nil, api.Refuse(api.Reason_REASON_MALFORMED, "a box answered for %d rows of %d", given, len(c.places))
+	}
+	for i, data := range response.Ballots {
+		if len(data) > 0 && !f.take(c.places[i], data) {
+			return nil, api.Refuse(api.Reason_REASON_MALFORMED, "a box gave a ballot that is not its row's")
+		}
+	}
+	return response, nil
 }
 
 // take keeps a ballot, if it is its row's.

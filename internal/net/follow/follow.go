@@ -167,7 +167,7 @@ func (f *Follower) stay(ctx context.Context, ledger *ledgerclient.Client, replic
 		return false, errHandedOver
 	}
 	var waits stopwatch
-	watching.Go(func() { leave(f.awaitLag(ctx, ledger, replica, &waits)) })
+	watching.Go(func() { leave(f.awaitLag(ctx, ledger, replica, patience, &waits)) })
 
 	pool := ledger.Pool
 	silence := time.AfterFunc(pool.Allow(patience), func() { leave(errSilent) })

@@ -71,7 +71,7 @@ func (f *Follower) Poll(ctx context.Context, id uint64) (*api.Job, *ballot.Poll,
 // shared makes one call for all who want the same job. It outlasts any of them.
 func shared[T any](ctx context.Context, calls *singleflight.Group, id uint64, call func(context.Context, uint64) (T, error)) (none T, err error) {
 	done := calls.DoChan(strconv.FormatUint(id, 10), func() (any, error) {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), intake.HeldLife)
+		ctx, cancel := hedge.WhileMoving(context.WithoutCancel(ctx), intake.HeldLife)
 		defer cancel()
 		return call(ctx, id)
 	})

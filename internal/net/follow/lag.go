@@ -12,15 +12,20 @@ import (
 
 // awaitLag returns once the followed replica is shown to keep leaves back, or ctx ends. No
 // stream can show that by itself, so the other replicas are asked in turn how long the log is.
-func (f *Follower) awaitLag(ctx context.Context, ledger *ledgerclient.Client, followed int, waits *stopwatch) error {
-	pool := ledger.Pool
+// The first leaves have the stream's own patience, which grows while no replica gives any: it may be this node's link that is slow.
+func (f *Follower) awaitLag(ctx context.Context, ledger *ledgerclient.Client, followed int, first time.Duration, waits *stopwatch) error {
+	pool, from := ledger.Pool, f.Read()
 	for turn := 0; sleep.For(ctx, f.cfg.Patience) == nil; turn++ {
 		if pool.Len() == 1 {
 			continue
 		}
 		signed := f.signedAt(ctx, ledger, (followed+1+turn%(pool.Len()-1))%pool.Len())
 		for began := waits.total(); f.Read() < signed && sleep.For(ctx, f.cfg.Patience/4) == nil; {
-			if f.Read() < signed && waits.total()-began >= pool.Allow(f.cfg.Patience/2) {
+			patience := f.cfg.Patience
+			if f.Read() == from {
+				patience = first
+			}
+			if f.Read() < signed && waits.total()-began >= pool.Allow(patience/2) {
 				return errLags
 			}
 		}

@@ -23,9 +23,8 @@ import (
 // BaseURL is what to give Connect clients that use a Pool.
 const BaseURL = "http://pool"
 
-// A call whose context has no deadline has maxWait, and as long again from each stride
-// of an answer, since one that was asked for anew would be no quicker. longestCall bounds it all.
-const maxWait, longestCall = time.Minute, 10 * time.Minute
+// maxWait is how long a call whose context has no deadline may stand still.
+const maxWait = time.Minute
 
 // Server is one member of a pool.
 type Server struct {
@@ -200,10 +199,9 @@ func (p *Pool) Do(request *http.Request) (response *http.Response, err error) {
 	if err != nil {
 		return nil, err
 	}
-	moved := func() error { return nil }
 	if _, bounded := ctx.Deadline(); !bounded {
 		var cancel context.CancelFunc
-		ctx, moved, cancel = whileMoving(ctx)
+		ctx, cancel = WhileMoving(ctx, maxWait)
 		defer cancel()
 	}
 	// Attempts may outlast this call, after which the request is its caller's again.
@@ -214,7 +212,7 @@ func (p *Pool) Do(request *http.Request) (response *http.Response, err error) {
 	call := Call[*http.Response]{
 		Peers: p.inTurn(ctx), Health: p.Health, Patience: p.hedgeAfter, Haste: haste, Insist: r.insist,
 		Ask: func(ctx context.Context, i int) (*http.Response, error) {
-			return p.attempt(i, original.Clone(ctx), moved)
+			return p.attempt(i, original.Clone(ctx))
 		},
 		Weigh: func(server int, answer *http.Response, err error) Verdict {
 			if err != nil {
@@ -235,7 +233,7 @@ func (p *Pool) Do(request *http.Request) (response *http.Response, err error) {
 		}
 		call.Vouched = upload.vouchedUntil
 		call.Ask = func(ctx context.Context, i int) (*http.Response, error) {
-			return upload.sendTo(i, original.Clone(ctx), moved)
+			return upload.sendTo(i, original.Clone(ctx))
 		}
 	}
 	if err = Run(ctx, call); err != nil {
@@ -247,23 +245,8 @@ func (p *Pool) Do(request *http.Request) (response *http.Response, err error) {
 	return response, nil
 }
 
-// whileMoving returns a context that ends when moved has not been called for maxWait, or after longestCall.
-func whileMoving(parent context.Context) (ctx context.Context, moved func() error, cancel context.CancelFunc) {
-	ctx, end := context.WithCancelCause(parent)
-	last := time.Now().Add(longestCall)
-	timer := time.AfterFunc(maxWait, func() { end(context.DeadlineExceeded) })
-	moved = func() error {
-		timer.Reset(min(maxWait, time.Until(last)))
-		return nil
-	}
-	return ctx, moved, func() {
-		timer.Stop()
-		end(nil)
-	}
-}
-
 // attempt reads the whole response, since a server can stall halfway through one.
-func (p *Pool) attempt(i int, request *http.Request, moved func() error) (*http.Response, error) {
+func (p *Pool) attempt(i int, request *http.Request) (*http.Response, error) {
 	request.Body = http.NoBody
 	if request.ContentLength > 0 {
 		request.Body, _ = request.GetBody()
@@ -272,7 +255,7 @@ func (p *Pool) attempt(i int, request *http.Request, moved func() error) (*http.
 	if err != nil {
 		return nil, err
 	}
-	answer, err := readAll(request.Context(), limit.Strides(response.Body, moved), response.ContentLength)
+	answer, err := readAll(request.Context(), response.Body, response.ContentLength)
 	if err != nil {
 		return nil, err
 	}
@@ -307,6 +290,7 @@ func (p *Pool) send(i int, request *http.Request) (*http.Response, error) {
 		p.Suspect(i)
 		return nil, err
 	}
+	response.Body = Moving(request.Context(), response.Body)
 	if response.StatusCode != http.StatusServiceUnavailable {
 		p.Heard(i)
 	}

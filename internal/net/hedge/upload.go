@@ -92,7 +92,7 @@ func (u *upload) hasArrived() bool {
 }
 
 // sendTo is [Pool.attempt] for a copy. To ask a server costs only headers, since the body waits for the server's call.
-func (u *upload) sendTo(server int, request *http.Request, moved func() error) (*http.Response, error) {
+func (u *upload) sendTo(server int, request *http.Request) (*http.Response, error) {
 	defer u.change(func() { delete(u.copies, server) })
 	request = rpc.AskProgress(request, func(received int) {
 		u.change(func() {
@@ -106,7 +106,7 @@ func (u *upload) sendTo(server int, request *http.Request, moved func() error) (
 	request.GetBody = func() (io.ReadCloser, error) {
 		return io.NopCloser(io.MultiReader(start{request.Context(), u, server}, bytes.NewReader(u.body))), nil
 	}
-	return u.pool.attempt(server, request, moved)
+	return u.pool.attempt(server, request)
 }
 
 func (u *upload) change(do func()) {

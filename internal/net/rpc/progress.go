@@ -23,6 +23,11 @@ const (
 // is called from time to time with the bytes that the server claims to have.
 func AskProgress(r *http.Request, heard func(received int)) *http.Request {
 	r.Header.Set("Expect", "100-continue")
+	return WatchProgress(r, heard)
+}
+
+// WatchProgress is [AskProgress] for a body that sets out at once.
+func WatchProgress(r *http.Request, heard func(received int)) *http.Request {
 	r.Header.Set(progressHeader, "0")
 	trace := &httptrace.ClientTrace{Got1xxResponse: func(_ int, header textproto.MIMEHeader) error {
 		received, _ := strconv.Atoi(header.Get(progressHeader))
@@ -34,7 +39,7 @@ func AskProgress(r *http.Request, heard func(received int)) *http.Request {
 
 // ReportProgress answers [AskProgress]. The handler must read the body itself, before it writes.
 func ReportProgress(w http.ResponseWriter, r *http.Request) {
-	if r.Header.Get(progressHeader) != "" && r.ContentLength > LargeBody {
+	if r.Header.Get(progressHeader) != "" {
 		r.Body = &reportingBody{ReadCloser: r.Body, w: w, size: r.ContentLength, reported: time.Now()}
 	}
 }
@@ -49,7 +54,7 @@ type reportingBody struct {
 func (b *reportingBody) Read(p []byte) (int, error) {
 	n, err := b.ReadCloser.Read(p)
 	b.received += int64(n)
-	if n > 0 && (b.received == b.size || time.Since(b.reported) >= reportEvery) {
+	if n > 0 && ((b.received == b.size && b.size > LargeBody) || time.Since(b.reported) >= reportEvery) {
 		b.w.Header().Set(progressHeader, strconv.FormatInt(b.received, 10))
 		b.w.WriteHeader(http.StatusProcessing)
 		b.w.Header().Del(progressHeader)

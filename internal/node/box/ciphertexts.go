@@ -10,6 +10,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
+	"github.com/quorumglass/quorumglass/internal/net/hedge"
 	"github.com/quorumglass/quorumglass/internal/node/box/store"
 	"github.com/quorumglass/quorumglass/internal/protocol/intake"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
@@ -77,7 +78,7 @@ func (c *ciphertexts) fetch(ctx context.Context, rows []*api.Row) (parents []*ap
 	if len(lacking) == 0 {
 		return nil, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, c.o.tunables.LongestRetry)
+	ctx, cancel := hedge.WhileMoving(ctx, c.o.tunables.LongestRetry)
 	defer cancel()
 	fetched, err := c.o.fetcher.peers.Fetch(ctx, lacking, true, 0)
 	if err != nil {

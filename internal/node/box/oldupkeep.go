@@ -9,6 +9,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/boxclient"
+	"github.com/quorumglass/quorumglass/internal/net/hedge"
 	"github.com/quorumglass/quorumglass/internal/net/pieces"
 	"github.com/quorumglass/quorumglass/internal/node/box/store"
 )
@@ -111,7 +112,7 @@ func (r *round) copyPage(ctx context.Context, keeper uint32, p oldPoll, page uin
 	if err != nil || len(lacking) == 0 {
 		return err
 	}
-	asking, cancel := context.WithTimeout(ctx, r.o.tunables.LongestRetry)
+	asking, cancel := hedge.WhileMoving(ctx, r.o.tunables.LongestRetry)
 	theirs, err := r.peers.HandIn(keeper).ListWanted(asking, &api.ListWantedRequest{Job: p.Id, Page: page})
 	cancel()
 	partial := map[uint32]pieces.Seats{}
@@ -136,7 +137,7 @@ func (r *round) copyPage(ctx context.Context, keeper uint32, p oldPoll, page uin
 }
 
 func (r *round) copyPart(ctx context.Context, keeper uint32, p oldPoll, batch uint32, seat int) error {
-	asking, cancel := context.WithTimeout(ctx, r.o.tunables.LongestRetry)
+	asking, cancel := hedge.WhileMoving(ctx, r.o.tunables.LongestRetry)
 	defer cancel()
 	switch response, err := r.peers.HandIn(keeper).FetchBatch(asking, &api.FetchBatchRequest{Job: p.Id, Batch: batch, Seat: uint32(seat)}); {
 	case err != nil:

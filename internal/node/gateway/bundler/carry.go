@@ -24,6 +24,11 @@ func (l *lane) carry(ballots []*Ballot, answered func()) {
 			if kept = l.storeOrSplit(ctx, ballots, answered); kept == nil {
 				return
 			}
+			// If the first word has expired before the last came, the store is too large for the link.
+			if kept.life() <= 0 && !kept.Era.Ended() && len(kept.ballots) > 1 {
+				l.carryHalves(kept.ballots, answered)
+				return
+			}
 		}
 		logRead, timely := l.cfg.Source.Timely(kept.ballots)
 		if !timely {
@@ -46,6 +51,15 @@ func (l *lane) carry(ballots []*Ballot, answered func()) {
 		try++
 		sleep.For(ctx, pause)
 	}
+}
+
+// carryHalves carries one half of some ballots, and the other once the ledger has been heard on those.
+func (l *lane) carryHalves(ballots []*Ballot, answered func()) {
+	var second sync.WaitGroup
+	defer second.Wait()
+	next := sync.OnceFunc(func() { second.Go(func() { l.carry(ballots[len(ballots)/2:], answered) }) })
+	defer next()
+	l.carry(ballots[:len(ballots)/2], next)
 }
 
 // untilDone returns a context that ends when all of some ballots are done with.

@@ -22,21 +22,30 @@ type window struct {
 
 	mu                    sync.Mutex
 	size, ballots, stores int
+	// allowed is the most that the link can bear.
+	allowed int
 }
 
 func newWindow(most int, target time.Duration) *window {
-	return &window{most: most, target: target, size: min(most, intake.MaxRows)}
+	return &window{most: most, allowed: most, target: target, size: min(most, intake.MaxRows)}
 }
 
 // spare returns how many ballots the next store may have: at most half, so that boxes work while answers travel.
 func (w *window) spare() int {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	size := min(w.size, w.allowed)
 	// A sliver is not worth a store, and a full window would break up into ever more of them.
-	if spare := min(w.size-w.ballots, w.size/2, intake.MaxRows); w.stores < mostStores && spare >= min(w.size/4, leastWindow) {
+	if spare := min(size-w.ballots, size/2, intake.MaxRows); w.stores < mostStores && spare >= min(size/4, leastWindow) {
 		return spare
 	}
 	return 0
+}
+
+func (w *window) allow(ballots int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.allowed = ballots
 }
 
 // enter counts a store. It returns what to call, once, with the time that it took.

@@ -5,12 +5,13 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/boxclient"
+	"github.com/quorumglass/quorumglass/internal/net/hedge"
 	"github.com/quorumglass/quorumglass/internal/protocol/intake"
 )
 
 // Batch returns the ballots of a batch that was taken before edition 3, from the boxes of the first shard.
 func (p *Path) Batch(ctx context.Context, id uint64, number uint32) ([][]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, intake.HeldLife)
+	ctx, cancel := hedge.WhileMoving(ctx, intake.HeldLife)
 	defer cancel()
 	certificates, err := p.env.keepers().Relayed.Certificates(ctx, p.env.Network, id, number, 1)
 	if err != nil {
