@@ -2,12 +2,15 @@ package sim
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
 	"github.com/quorumglass/quorumglass/internal/node/gateway/awaited"
+	"github.com/quorumglass/quorumglass/internal/node/gateway/logbook"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/protocol/intake"
 )
 
@@ -28,6 +31,7 @@ type gateway struct {
 	// unstarted has the requests that wait for that.
 	unstarted []func()
 	desk
+	book  *logbook.Book
 	lanes map[uint32]*lane
 
 	alarm    alarm
@@ -45,6 +49,7 @@ func bootGateway(p *process) {
 	g := &gateway{process: p, key: public(p.w.gatewayKeys[p.index]), pool: newPool(p, true), lanes: map[uint32]*lane{}, inTouch: -intake.W}
 	p.w.gateways[p.index] = g
 	g.openDesk()
+	g.book = logbook.New(logbook.Config{Key: g.key, Standstill: 2 * beatEvery, ClosesIn: g.core.ClosesIn})
 	g.alarm = alarm{in: p, ring: g.advance}
 	g.trackLedger()
 	g.pool.learnTime(leastPause, func() { g.pool.survey(func(bool) { g.findHead() }) })
@@ -86,13 +91,13 @@ func (g *gateway) findHead() {
 // advance moves the cores' time on, and beats if that is due or there is news.
 func (g *gateway) advance() {
 	g.core.Advance(g.pool.now().UnixMilli())
+	g.book.Advance(g.pool.now().UnixMilli())
+	g.book.SetServing(true)
 	g.queue.Advance(g.w.time())
 	if news := g.core.HasNews(); news || g.w.now-g.lastBeat >= beatEvery {
 		beat := g.core.Beat()
 		beat.Gateway, beat.Run, beat.LogRead, g.lastBeat = g.key, uint64(g.started), g.log.read, g.w.now
-		if g.core.StoodStill() {
-			beat.Unreachable = [][]byte{g.key}
-		}
+		g.attest(beat)
 		g.sendBeat(g.falseBeat(beat), news || g.w.now-g.inTouch >= intake.W)
 	}
 	idle := time.Duration(min(g.core.NextCloseMs()-g.pool.now().UnixMilli(), beatEvery.Milliseconds())) * time.Millisecond
@@ -100,6 +105,21 @@ func (g *gateway) advance() {
 		idle = 0
 	}
 	g.alarm.set(max(stepEvery, min(idle, g.lastBeat+beatEvery-g.w.now)))
+}
+
+// attest has no knocks to tell of, since these gateways have no URLs.
+func (g *gateway) attest(beat *api.Beat) {
+	g.book.Advance(beat.TimeMs)
+	if g.w.genesis.Edition < genesis.ServiceEdition {
+		beat.Unreachable = g.book.Unreachable(g.core.FirstCloseMs() - intake.Lead.Milliseconds())
+		return
+	}
+	beat.Service = g.book.Service()
+	for _, number := range slices.Sorted(maps.Keys(g.lanes)) {
+		if g.queue.IsOut(number) {
+			beat.Service.ShardsOut = append(beat.Service.ShardsOut, number)
+		}
+	}
 }
 
 // sendBeat goes to the leader, but now and then to another, and only to one that has been heard lately.
@@ -129,7 +149,6 @@ func (g *gateway) sendBeat(beat *api.Beat, news bool) {
 				}
 				if err == nil {
 					g.detours.Taken(sent, peer, peer == first && first != leader)
-					g.core.BeatTaken(beat.TimeMs)
 					end(&g.inTouch)
 				}
 				next()

@@ -200,11 +200,14 @@ func (c *Client) agendaOf(ctx context.Context, request *api.GetAgendaRequest) (a
 }
 
 func (c *Client) agendaFrom(ctx context.Context, g *gateway, request *api.GetAgendaRequest) (shown agenda, err error) {
-	list, err := g.ballots.GetAgenda(ctx, request)
-	if err != nil {
+	// A gateway that had to refuse would take it that a voter was shut out.
+	list, err := g.ballots.GetAgenda(ctx, &api.GetAgendaRequest{Roll: request.Roll, OrOld: true})
+	switch {
+	case err != nil:
 		return agenda{}, err
-	}
-	if list.Old {
+	case list.Old && !request.OrOld:
+		return agenda{}, api.Refuse(api.Reason_REASON_UNAVAILABLE, "its list of polls may be out of date")
+	case list.Old:
 		shown.oldMs = max(list.TimeMs, 1)
 	}
 	items := slices.DeleteFunc(list.Items, func(item *api.GetAgendaResponse_Item) bool { return item.GetStage() > api.Stage_STAGE_VOTING })

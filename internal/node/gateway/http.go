@@ -45,7 +45,7 @@ func (g *gateway) handler(serving context.Context) http.Handler {
 
 	g.routePath(serving, mux)
 	call(rpc.StubPath, limit.Route{Serve: refuseMethod})
-	mux.Handle("HEAD "+rpc.CastPath, l.crossOrigin(l.knocks, limit.Route{Serve: answerKnock}))
+	mux.Handle("HEAD "+rpc.CastPath, l.crossOrigin(l.knocks, limit.Route{Serve: g.path.AnswerKnock}))
 	call(rpc.CastPath, limit.Route{Serve: refuseMethod})
 	mux.Handle("/", l.charge(l.pages, limit.Route{Serve: limit.Bodiless(web.Handler(g.genesis.Brief(), g.key))}))
 

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/node/gateway/casting"
 )
 
 // GetBallots implements GatewayService.
@@ -12,13 +13,14 @@ func (g *gateway) GetBallots(ctx context.Context, request *api.GetBallotsRequest
 		ballots, err := g.path.Batch(ctx, request.Job, request.Batch)
 		return &api.GetBallotsResponse{Ballots: ballots}, err
 	}
-	ballots, err := g.path.Ballots(ctx, request.Job, request.Rows)
+	ballots, err := forChange(g, request.Job, func() ([][]byte, error) { return g.path.Ballots(ctx, request.Job, request.Rows) })
 	return &api.GetBallotsResponse{Ballots: ballots}, err
 }
 
 // GetAgenda implements GatewayService. A gateway that hears no news says so, and its callers turn to another.
 func (r relay) GetAgenda(ctx context.Context, request *api.GetAgendaRequest) (*api.GetAgendaResponse, error) {
 	if !request.OrOld && !r.isCurrent() {
+		r.path.LookUp(casting.ToChoose, request.Roll)(errOldAgenda)
 		return nil, errOldAgenda
 	}
 	ctx, cancel := context.WithCancel(ctx)

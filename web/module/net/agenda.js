@@ -38,7 +38,7 @@ export async function* followAgenda({ gateways, link }, roll, { signal, onRetry,
     const others = [...urls.keys()].filter((other) => other !== at);
     const other = others[probes++ % others.length];
     probedAt = performance.now();
-    within(silenceMs, signal, (/** @type {AbortSignal} */ signal) => call(urls[other], "GetAgenda", { roll }, { signal })).then(() => (relief = other), () => {});
+    within(silenceMs, signal, (/** @type {AbortSignal} */ signal) => call(urls[other], "GetAgenda", { roll, orOld: true }, { signal })).then(({ old }) => old || (relief = other), () => {});
   };
   while (!signal?.aborted) {
     if (relief !== undefined && at > 0) [at, unlessDigest] = [relief, undefined];

@@ -49,3 +49,9 @@ func (p *Path) Agenda(ctx context.Context, request *api.GetAgendaRequest) (*api.
 
 // Settings returns the proof of the latest that the gateway has read.
 func (p *Path) Settings() (*api.LogProof, error) { return p.polls.settingsProof(), p.Ready() }
+
+// HasCopy reports whether [Path.OpenPoll] can do without the ledger.
+func (p *Path) HasCopy(id uint64) bool {
+	record := p.env.follower.Known(id)
+	return takesBallots(record) && p.polls.latestCopy(record) != nil
+}

@@ -1,0 +1,41 @@
+package casting
+
+import (
+	"context"
+	"sync/atomic"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
+	"github.com/quorumglass/quorumglass/internal/protocol/intake"
+	"github.com/quorumglass/quorumglass/internal/sys/sleep"
+)
+
+// An edition knows whether the rules take evidence of service. Before that they refuse a beat that has it.
+type edition struct{ begun atomic.Bool }
+
+func (e *edition) takesService() bool { return e.begun.Load() }
+
+// prove takes the number of one that has begun.
+func (e *edition) prove(number uint32) {
+	if number >= genesis.ServiceEdition {
+		e.begun.Store(true)
+	}
+}
+
+// learnEdition finds out about one that began before this run. It takes Q replicas' word, or a liar could have every beat refused.
+func (p *Path) learnEdition(ctx context.Context) {
+	for pause := p.env.Beat; !p.env.edition.takesService(); pause = min(2*pause, intake.V) {
+		ledger := p.env.keepers().Ledger
+		asking, cancel := context.WithTimeout(ctx, intake.W)
+		ask := func(ctx context.Context) (*api.GetStatusResponse, error) {
+			return ledger.GetStatus(ctx, new(api.GetStatusRequest))
+		}
+		if status, err := ledgerclient.Agreed(asking, ledger, ask, (*api.GetStatusResponse).GetEdition); err == nil {
+			p.env.edition.prove(status.Edition)
+		}
+		if cancel(); sleep.For(ctx, pause) != nil {
+			return
+		}
+	}
+}

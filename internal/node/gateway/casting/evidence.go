@@ -1,0 +1,166 @@
+package casting
+
+// The desk's logbook: what it is told, and what beats take from it.
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/node/gateway/logbook"
+	"github.com/quorumglass/quorumglass/internal/protocol/intake"
+	"github.com/quorumglass/quorumglass/internal/sys/sleep"
+)
+
+// attest adds the evidence to a beat, or as much of it as the rules in force can take.
+func (d *desk) attest(beat *api.Beat) {
+	d.book.Advance(beat.TimeMs)
+	if d.attestedMs = d.book.UntilMs(); !d.env.edition.takesService() {
+		// One beat that was taken is not enough, since its replica may drop it.
+		beat.Unreachable = d.book.Unreachable(d.toldMs)
+		return
+	}
+	beat.Service = d.book.Service()
+	for _, shard := range d.closedShards(0) {
+		if d.silentShards[shard] || d.failsStores(shard) {
+			beat.Service.ShardsOut = append(beat.Service.ShardsOut, shard)
+		}
+	}
+}
+
+// hasEvidence reports whether that has come for which the last beat kept a poll from being cleared.
+func (d *desk) hasEvidence() bool { return d.core.ClosesIn(d.attestedMs+1, d.book.UntilMs()) }
+
+// review says whether the run serves. If it has read all of the log, it also forgets what can bear on no seal.
+func (d *desk) review(serving, current bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.book.SetServing(serving); !current {
+		return
+	}
+	// A close may have been moved in a leaf that is on its way.
+	d.book.Forget(min(d.core.FirstCloseMs(), d.env.keepers().Ledger.Now().Add(-intake.W).UnixMilli()))
+}
+
+// watch reports whether some doors should be knocked at now, and returns the closes that are about to come.
+func (d *desk) watch(doors []logbook.Door) (watching bool, soonMs []int64) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	now := d.env.keepers().Ledger.Now()
+	if watching = d.core.Awaits() || d.core.MayCloseBy(now.Add(intake.Lead+intake.W).UnixMilli()); !watching {
+		doors = nil
+	}
+	d.book.KeepDoors(doors)
+	return watching, d.core.ClosesBy(now.Add(intake.W + d.env.Retry).UnixMilli())
+}
+
+// knock notes that one is being sent, and returns what takes its end.
+func (d *desk) knock(door logbook.Door) (end func(cameMs int64, err error)) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.book.Advance(d.nowMs())
+	k, lag := d.book.Knock(door), time.Since(d.env.input.Since())
+	return func(cameMs int64, err error) {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		if d.book.Advance(d.nowMs()); err != nil {
+			d.book.Failed(k)
+		} else {
+			d.book.Answered(k, cameMs, max(lag, time.Since(d.env.input.Since())))
+		}
+		if d.hasEvidence() {
+			sleep.Wake(d.stirred)
+		}
+	}
+}
+
+func (d *desk) roundTrip(door logbook.Door) time.Duration {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.book.RoundTrip(door)
+}
+
+func (d *desk) doubtsLink(link logbook.Door) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return time.Since(d.inTouch) > d.env.Beat+2*d.env.Step || d.book.InDoubt(link)
+}
+
+// isDeaf reports whether a voter's silence may be the network's.
+func (d *desk) isDeaf() bool { return d.losesBeats() || d.book.MayBeOutOfReach() }
+
+// lookUp notes that a voter may be waiting for the ledger's word on a poll or a roll, and returns what takes the outcome.
+// Only a loss of touch makes that count, so no caller can put a warning on a result by themselves.
+func (d *desk) lookUp(number uint64) (end func(error)) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.tick()
+	l := d.book.LookUp(number)
+	return func(err error) {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		d.book.LookedUp(l, d.losesBeats() && api.ReasonOf(err) == api.Reason_REASON_UNAVAILABLE)
+	}
+}
+
+// A Need is why a voter would ask the ledger about a number.
+type Need int
+
+const (
+	// ToOpen is for a poll's record and key.
+	ToOpen Need = iota
+	// ToChoose is for a roll's list of polls.
+	ToChoose
+	// ToChange is for the ballot that a change replaces.
+	ToChange
+)
+
+// LookUp must surround a question that the gateway cannot answer from memory, and without which a voter may get no ticket.
+func (p *Path) LookUp(need Need, number uint64) (end func(error)) {
+	switch record := p.env.follower.Known(number); {
+	case need == ToChoose && p.polls.agendas.IsStanding(number):
+	case record == nil || record.Final != nil || !p.polls.serves(record):
+		return func(error) {}
+	case need == ToOpen: // one who names no poll opens all of the roll's
+		number = record.RollID()
+	case need != ToChange || record.Spec().GetChanges() == 0:
+		return func(error) {}
+	}
+	return p.desk.lookUp(number)
+}
+
+// failsStores reports whether a shard has lately let ballots be dropped, and none has been counted since. A voter who waits uploads again well within V.
+func (d *desk) failsStores(shard uint32) bool { return time.Since(d.droppedAt[shard]) < intake.V }
+
+// closedShards returns those of the unsealed polls that have been closed for some time, in order.
+func (d *desk) closedShards(since time.Duration) []uint32 {
+	shards := map[uint32]bool{}
+	for _, id := range d.core.ClosedBy(d.nowMs() - since.Milliseconds()) {
+		shards[lineOf(d.env.follower.Known(id)).Shard] = true
+	}
+	return slices.Sorted(maps.Keys(shards))
+}
+
+// probeShards tries those of the polls whose seals are late, even with no voter. The seal keeps its patience only while all gateways find a shard out.
+func (p *Path) probeShards(ctx context.Context) {
+	d := p.desk
+	for sleep.For(ctx, p.env.Retry) == nil {
+		d.mu.Lock()
+		shards := d.closedShards(p.env.Retry)
+		maps.DeleteFunc(d.silentShards, func(shard uint32, _ bool) bool { return !slices.Contains(shards, shard) })
+		d.mu.Unlock()
+		var probes sync.WaitGroup
+		for _, shard := range shards {
+			probes.Go(func() {
+				silent := !p.bundler.InReach(shard)
+				d.mu.Lock()
+				defer d.mu.Unlock()
+				d.silentShards[shard] = silent
+			})
+		}
+		probes.Wait()
+	}
+}

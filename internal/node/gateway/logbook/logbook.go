@@ -1,0 +1,143 @@
+// Package logbook keeps a run's evidence of service, which its beats carry. It is state, and not news: each beat
+// has all that can still bear on a seal, so a lost one erases nothing. It does no I/O and reads no clock. Times are the ledger's.
+package logbook
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/intake"
+)
+
+// Config describes a [Book].
+type Config struct {
+	// Key is this gateway's.
+	Key []byte
+	// Standstill is the gap between two calls of [Book.Advance] from which the run is taken to have stood still.
+	Standstill time.Duration
+	// ClosesIn reports whether an unsealed poll's close is between two times. It must not call the book.
+	ClosesIn func(fromMs, untilMs int64) bool
+}
+
+// A Book is not safe for concurrent use.
+type Book struct {
+	cfg   Config
+	nowMs int64
+	// sinceMs is zero while the run does not serve.
+	sinceMs int64
+	breaks  []gap
+	doors   map[Door]*door
+	lookUps map[*LookUp]struct{}
+	misses  map[uint64]span
+}
+
+type span struct{ fromMs, untilMs int64 }
+
+func (s span) join(other span) span {
+	return span{min(s.fromMs, other.fromMs), max(s.untilMs, other.untilMs)}
+}
+
+func (s span) isLong() bool { return s.untilMs-s.fromMs >= intake.W.Milliseconds() }
+
+// A gap is a time in which voters may not have got through to a gateway.
+type gap struct {
+	gateway string
+	span
+}
+
+// New returns the book of a run that does not serve yet.
+func New(cfg Config) *Book {
+	return &Book{cfg: cfg, doors: map[Door]*door{}, lookUps: map[*LookUp]struct{}{}, misses: map[uint64]span{}}
+}
+
+// Advance moves time on. It must be called several times in each Standstill.
+func (b *Book) Advance(nowMs int64) {
+	if b.nowMs != 0 && nowMs-b.nowMs >= b.cfg.Standstill.Milliseconds() {
+		b.breaks = withGap(b.breaks, gap{string(b.cfg.Key), span{b.nowMs, nowMs}})
+	}
+	b.nowMs = max(b.nowMs, nowMs)
+}
+
+// SetServing says whether the run knows its polls, and beats.
+func (b *Book) SetServing(serving bool) {
+	if b.sinceMs = cmp.Or(b.sinceMs, b.nowMs); !serving {
+		b.sinceMs = 0
+	}
+}
+
+// withGap adds one to a list, which it may change. A full list makes room by joining the oldest two of one gateway.
+func withGap(gaps []gap, next gap) []gap {
+	if gaps = append(gaps, next); len(gaps) <= intake.MaxBreaks {
+		return gaps
+	}
+	first := map[string]int{}
+	for i, later := range gaps {
+		if at, seen := first[later.gateway]; seen {
+			gaps[at].span = gaps[at].join(later.span)
+			return slices.Delete(gaps, i, i+1)
+		}
+		first[later.gateway] = i
+	}
+	return gaps[1:] // there are never so many gateways at once, and a result names one that was dropped in any case
+}
+
+// A LookUp is a question that a voter must have answered before they can ask for a ticket.
+type LookUp struct {
+	number  uint64
+	beganMs int64
+}
+
+// LookUp notes that the ledger is being asked one about a poll or a roll, until [Book.LookedUp].
+func (b *Book) LookUp(number uint64) *LookUp {
+	l := &LookUp{number, b.nowMs}
+	b.lookUps[l] = struct{}{}
+	return l
+}
+
+// LookedUp ends a look-up. Missed says that it has failed for want of the ledger.
+func (b *Book) LookedUp(l *LookUp, missed bool) {
+	if delete(b.lookUps, l); missed {
+		b.miss(l)
+	}
+}
+
+// LostTouch notes that the look-ups under way are held up for want of the ledger.
+func (b *Book) LostTouch() {
+	for l := range b.lookUps {
+		b.miss(l)
+	}
+}
+
+func (b *Book) miss(l *LookUp) {
+	missed := span{l.beganMs, b.nowMs}
+	b.misses[l.number] = missed.join(cmp.Or(b.misses[l.number], missed))
+}
+
+// Forget drops what cannot bear on a poll that closes at some time, or later.
+func (b *Book) Forget(closesMs int64) {
+	owedMs := closesMs - intake.Lead.Milliseconds()
+	b.breaks = slices.DeleteFunc(b.breaks, func(g gap) bool {
+		return g.untilMs < owedMs || (!g.isLong() && g.untilMs < closesMs-intake.W.Milliseconds())
+	})
+	maps.DeleteFunc(b.misses, func(_ uint64, missed span) bool { return missed.untilMs < owedMs })
+}
+
+// Service returns the evidence as it stands, without the shards.
+func (b *Book) Service() *api.Service {
+	service, gaps := &api.Service{SinceMs: cmp.Or(b.sinceMs, b.nowMs), UntilMs: b.UntilMs()}, slices.Clone(b.breaks)
+	for _, name := range slices.SortedFunc(maps.Keys(b.doors), Door.compare) {
+		if since := b.doors[name].failingMs; since != 0 {
+			gaps = withGap(gaps, gap{name.Gateway, span{since, max(since, b.nowMs)}})
+		}
+	}
+	for _, g := range gaps {
+		service.Breaks = append(service.Breaks, &api.Service_Break{Gateway: []byte(g.gateway), FromMs: g.fromMs, UntilMs: g.untilMs})
+	}
+	for _, number := range slices.Sorted(maps.Keys(b.misses)) {
+		service.Misses = append(service.Misses, &api.Service_Miss{Number: number, FromMs: b.misses[number].fromMs, UntilMs: b.misses[number].untilMs})
+	}
+	return service
+}
