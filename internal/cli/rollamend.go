@@ -84,9 +84,11 @@ func (rc *rollChange) run(ctx context.Context, s *session) error {
 
 // finish does what is left of the register's amendment, and prints its outcome.
 func (rc *rollChange) finish(ctx context.Context, s *session, file string) error {
-	brief, cancel := s.limit(ctx)
-	refusal, err := rc.register.SettleAmendment(brief)
-	if cancel(); err != nil || refusal != nil {
+	refusal, err := rc.register.SettleAmendment(ctx, s.limit)
+	if is[organiser.HalfMadeError](err) {
+		return withHint(err, "mend that, and run this command again: it finishes the change, and writes all its passes; until then the roll makes no poll")
+	}
+	if err != nil || refusal != nil {
 		return cmp.Or(refusal, withHint(err, "links may have been ended, and there are no new ones yet: run this command again"))
 	}
 	a, err := rc.register.Amendment()
@@ -102,6 +104,9 @@ func (rc *rollChange) finish(ctx context.Context, s *session, file string) error
 	}
 	if err := s.print(v); err != nil {
 		return err
+	}
+	if err := outlastReport(ctx); err != nil {
+		return withHint(err, "the roll is changed; the same command, run again, says so and changes no more")
 	}
 	return rc.register.EndAmendment()
 }
@@ -124,6 +129,7 @@ func (rc *rollChange) fromFile(cmd *cobra.Command) *cobra.Command {
 	var source rollSource
 	cmd.Args = cobra.ExactArgs(2)
 	source.addColumnFlags(cmd.Flags())
+	addDifferentPeopleFlag(cmd.Flags(), &rc.edit.DifferentPeople)
 	addVotesMayShowFlag(cmd.Flags(), &rc.edit.VotesMayShow)
 	return rc.command(cmd, func(args []string) error {
 		source.Roll = args[0]

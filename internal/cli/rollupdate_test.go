@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 )
@@ -20,4 +22,67 @@ func TestANewWeightLeavesNoRareOneBehind(t *testing.T) {
 	s.write("club.csv", club(0, 10))
 	s.run("roll create club.csv")
 	s.refused(exitUsage, "--votes-may-show", "roll replace 1 m0@example.org --weight 2")
+}
+
+func TestACopyThatMissedANewNameIsOutOfDate(t *testing.T) {
+	s := newThirdEditionShell(t)
+	s.write("club.csv", club(0, 10))
+	s.write("now.csv", strings.Replace(club(0, 10), "M0,", "Successor,", 1))
+	s.run("roll create club.csv")
+	s.write("old.sqlite", s.read(s.standingRegister()))
+	s.run("roll update 1 now.csv")
+	s.refused(exitUsage, "out of date", createMotion+"--register old.sqlite")
+}
+
+func TestALostRegisterIsRemadeAfterAnyHistory(t *testing.T) {
+	s := newThirdEditionShell(t)
+	s.write("club.csv", club(0, 14))
+	s.write("late.csv", club(14, 17))
+	s.write("now.csv", club(2, 14)+"M16,m16@example.org,1\nM0,moved@example.org,1\n")
+	for _, line := range []string{
+		"roll create club.csv", "roll add 1 late.csv --credentials late-passes.csv", "roll remove 1 m1@example.org m14@example.org m15@example.org",
+		"roll replace 1 m0@example.org --address moved@example.org --credentials moved.csv", createMotion,
+	} {
+		s.run(line)
+	}
+	os.Remove(filepath.Join(s.dir, s.standingRegister()))
+	s.run("roll create club.csv --restore 1")
+	s.refused(exitUsage, "vote twice in poll 2", "roll update 1 now.csv --many")
+	s.run("poll cancel 2")
+	s.refused(exitUsage, "ends 5 links", "roll update 1 now.csv")
+	s.says("roll update 1 now.csv --many --credentials again.csv", "Wrote 2 passes")
+	s.run(createMotion)
+	first, again := s.passesByName("roll-1-credentials.csv"), s.passesByName("again.csv")
+	for _, ended := range []string{first["M0"], first["M1"], s.pass("moved.csv"), s.passesByName("late-passes.csv")["M16"]} {
+		s.refused(exitRefused, "Revoked", "vote --poll 3 "+ended+" For")
+	}
+	for _, pass := range []string{first["M2"], again["M0"], again["M16"]} {
+		s.run("vote --poll 3 " + pass + " For")
+	}
+	s.says("poll voters 3", "3 of 14")
+}
+
+func TestAReplacementThatIsStoppedAfterItsReportIsMadeOnce(t *testing.T) {
+	s := newThirdEditionShell(t)
+	s.run("roll create members.csv")
+	const line = "roll replace 1 ann@example.org"
+	cmd := s.command(t.Context(), line)
+	report, _ := cmd.StdoutPipe()
+	if err := cmd.Start(); err != nil {
+		t.Fatal(err)
+	}
+	report.Read(make([]byte, 1))
+	cmd.Process.Signal(os.Interrupt)
+	cmd.Wait()
+	s.says(line, "credentials-change-1.csv")
+}
+
+func TestMembersWhoGainNamesKeepTheirLinks(t *testing.T) {
+	s := newThirdEditionShell(t)
+	s.write("bare.csv", "email,group\nann@example.org,North\nbob@example.org,North\ncy@example.org,South\n")
+	s.run("roll create bare.csv")
+	s.says("roll update 1 members.csv", "0 got a new link")
+	s.says("roll voters 1 --csv", "Ann,ann@")
+	s.run(createMotion)
+	s.run("vote --poll 2 " + s.pass("roll-1-credentials.csv") + " For")
 }

@@ -118,7 +118,8 @@ func TestAMemberWhoseAddressChangesGetsNoSecondVote(t *testing.T) {
 	s.refused(exitUsage, "second link", "roll add 1 bob.csv")
 	s.write("bare.csv", "email,weight\nm0@example.org,1\nm1@example.org,2\n")
 	s.refused(exitUsage, "second link", "roll add 1 bare.csv")
-	s.says("roll add 1 namesake.csv", "1 joined")
+	s.refused(exitUsage, "second link", "roll add 1 namesake.csv")
+	s.says("roll add 1 namesake.csv --different-people", "1 joined")
 }
 
 func TestAStandingRollKeepsTheSafeDefaults(t *testing.T) {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"database/sql"
-	"errors"
 	"slices"
 
 	"github.com/quorumglass/quorumglass/api"
@@ -20,6 +19,12 @@ type Amendment struct {
 	Members []Voter `json:"members"`
 	Entered int     `json:"entered,omitempty"`
 	Steps   []step  `json:"steps,omitempty"`
+	// Named are members who had no name, and get one. They keep their links.
+	Named []Voter `json:"named,omitempty"`
+	// Admitted is what the open polls' will be, by their ids.
+	Admitted map[string]client.Size `json:"admitted,omitempty"`
+	// Remakes says that the store had missed changes.
+	Remakes bool `json:"remakes,omitempty"`
 	// File and Asked are as in an [Issuing].
 	File  string `json:"file,omitempty"`
 	Asked string `json:"asked,omitempty"`
@@ -32,25 +37,18 @@ type Tally struct {
 	Renewed int `json:"renewed"`
 }
 
-// A step is one write, for the members up to End. It has no Change if another copy of the store has made that.
-type step struct {
-	Change *Change `json:"change,omitempty"`
-	End    int     `json:"end"`
-}
-
 func (r *Roll) isBeingAmended() bool { return r.Standing != nil && r.Standing.Amendment != nil }
 
 func (a *Amendment) isUnsettled() bool { return a != nil && len(a.Steps) > 0 }
 
-// raised returns the generations of the next step, as the ledger wants them.
-func (a *Amendment) raised() (raised []*api.Generation) {
-	for _, v := range a.Members[a.Entered:a.Steps[0].End] {
-		if v.Generation > 0 {
-			raised = append(raised, &api.Generation{Serial: v.Serial, Generation: v.Generation})
+// noteAdmitted passes over the polls that this store lacks.
+func (a *Amendment) noteAdmitted(tx *sql.Tx) error {
+	for id, size := range a.Admitted {
+		if err := putJSON(tx, "UPDATE polls SET record = json_set(record, '$.admitted', json(?2)) WHERE id = ?1", id, size); err != nil {
+			return err
 		}
 	}
-	slices.SortFunc(raised, func(a, b *api.Generation) int { return cmp.Compare(a.Serial, b.Serial) })
-	return raised
+	return nil
 }
 
 // Amend changes a standing roll, given its id or that of one of its polls. If the network's answer is lost, [Desk.Run] finishes it.
@@ -66,11 +64,11 @@ func (d *Desk) Amend(ctx context.Context, id string, edit Edit) error {
 	if p.Standing == nil {
 		return errNotARoll
 	}
-	edit.VotesMayShow = p.Plan.VotesMayShow
+	edit.VotesMayShow = edit.VotesMayShow || p.Plan.VotesMayShow
 	if err := d.beginAmendment(ctx, p.Standing.Front, edit, func(*Amendment, uint64) error { return nil }); err != nil {
 		return err
 	}
-	refusal, err := d.settleAmendment(ctx, p.Standing.Front)
+	refusal, err := d.settleAmendment(ctx, p.Standing.Front, context.WithCancel)
 	if err != nil {
 		return problemf("The roll is not changed yet, and will be as soon as the network confirms it. %s", Explain(err))
 	}
@@ -87,7 +85,7 @@ func (d *Desk) AmendMember(ctx context.Context, id string, member uint32, renewa
 		return d.Amend(ctx, id, Edit{Leave: []string{v.Label()}})
 	}
 	renewal.Who = v.Label()
-	return d.Amend(ctx, id, Edit{Renew: renewal})
+	return d.Amend(ctx, id, Edit{Renew: renewal, VotesMayShow: renewal.VotesMayShow})
 }
 
 // hasStandingRoll is false if the poll cannot be read, which the caller goes on to find.
@@ -112,7 +110,7 @@ func (d *Desk) beginAmendment(ctx context.Context, front string, edit Edit, chec
 	if err != nil {
 		return err
 	}
-	if err := d.readOpenPolls(ctx, c, p); err != nil {
+	if err := d.readOpenPolls(ctx, c, p, len(edit.Join) > 0); err != nil {
 		return err
 	}
 	var unsealed []*api.Job
@@ -133,18 +131,15 @@ func (d *Desk) beginAmendment(ctx context.Context, front string, edit Edit, chec
 		if err != nil {
 			return err
 		}
-		e, err := newEditor(tx, p, d.registrar(p), edit)
+		open = append(open, unknown...)
+		e, err := newEditor(tx, p, d.registrar(p), edit, open)
 		if err != nil {
 			return err
 		}
-		if p.Standing.Amendment, err = e.plan(slices.Concat(open, unknown)); err != nil {
+		if p.Standing.Amendment, err = e.plan(open); err != nil {
 			return err
 		}
-		p.Standing.noteFormer(edit.Renew)
-		for _, poll := range open {
-			err = errors.Join(err, putPoll(tx, poll))
-		}
-		return cmp.Or(err, check(p.Standing.Amendment, p.Ledger.Revision))
+		return check(p.Standing.Amendment, p.Ledger.Revision)
 	})
 }
 
@@ -159,7 +154,7 @@ func (r *Roll) unknownPolls(s source, jobs []*api.Job) (unknown []*Poll, err err
 	known, err := queryPolls(s, "WHERE roll = ?", r.rollID)
 	for _, job := range jobs {
 		if !slices.ContainsFunc(known, func(p *Poll) bool { return p.Number == job.GetId() }) {
-			p := &Poll{job: job}
+			p := &Poll{Roll: *r, job: job}
 			p.Number = job.GetId()
 			unknown = append(unknown, p)
 		}
@@ -167,61 +162,26 @@ func (r *Roll) unknownPolls(s source, jobs []*api.Job) (unknown []*Poll, err err
 	return unknown, err
 }
 
-func (d *Desk) readOpenPolls(ctx context.Context, c *client.Client, front *Poll) error {
+// readOpenPolls reads who has voted only if some may join, and members have changed since the poll's launch.
+func (d *Desk) readOpenPolls(ctx context.Context, c *client.Client, front *Poll, mayJoin bool) error {
 	open, err := front.pollsUnderWay(d.db)
+	if err != nil {
+		return err
+	}
 	for _, p := range open {
-		if err == nil && p.Number != 0 {
-			var job *api.Job
-			if job, err = c.Job(ctx, p.Number); err == nil {
-				err = d.noteRecord(p.ID, job)
-			}
+		if p.Number == 0 {
+			continue
 		}
-	}
-	return err
-}
-
-// settleAmendment needs what beginAmendment does. After an error it is still under way, and after a refusal the rest of it is given up.
-func (d *Desk) settleAmendment(ctx context.Context, front string) (refusal, err error) {
-	for refusal == nil && err == nil {
-		var p *Poll
-		if p, err = getPoll(d.db, front); err != nil {
-			return nil, err
+		job, err := c.Job(ctx, p.Number)
+		if err == nil {
+			err = d.noteRecord(p.ID, job)
 		}
-		switch a := p.Standing.Amendment; {
-		case a.isUnsettled():
-			refusal, err = d.takeStep(ctx, p)
-		case a != nil && a.File == "":
-			return nil, d.set(front, func(p *Poll) { p.Standing.Amendment = nil })
-		default:
-			return nil, nil
+		if err == nil && mayJoin && job.GetStage() == api.Stage_STAGE_VOTING && job.Spec().GetRollRevision() < front.Ledger.Revision {
+			err = d.Refresh(ctx, p.ID)
 		}
-	}
-	return refusal, err
-}
-
-func (d *Desk) takeStep(ctx context.Context, p *Poll) (refusal, err error) {
-	a := p.Standing.Amendment
-	next := a.Steps[0]
-	if next.Change != nil {
-		save := func() error { return d.set(p.ID, func(p *Poll) { p.Standing.Amendment = a }) }
-		refusal = d.changeRoll(ctx, p, next.Change, a.raised(), save)
-	}
-	if refusal != nil && !p.isHopeless(refusal) {
-		return nil, refusal
-	}
-	return refusal, d.change(p.ID, func(tx *sql.Tx, p *Poll) error {
-		if refusal != nil {
-			p.Standing.Amendment, p.Notice = nil, "The roll was not changed. "+Explain(refusal)
-			return nil
-		}
-		if next.Change != nil {
-			p.Ledger.note(next.Change, a.raised())
-		}
-		members := a.Members[a.Entered:next.End]
-		a.Entered, a.Steps, p.Standing.Amendment = next.End, a.Steps[1:], a
-		if err := p.putMembers(tx, members); err != nil {
+		if err != nil {
 			return err
 		}
-		return cmp.Or(p.takeUpLinks(tx, d.registrar(p)), inviteNewLink(tx, p, members[0].ID))
-	})
+	}
+	return nil
 }

@@ -61,7 +61,7 @@ type Desk struct {
 	// mirror, if set, copies an issuing elsewhere too, before the network hears of it.
 	mirror func() error
 	// acting is held from writing down a change to the ledger until it is ticked off.
-	acting sync.Mutex
+	acting turn
 
 	// refreshed says when it was last learnt who has voted, and notesSought when a gateway's late count was last looked for.
 	refreshed, notesSought moments
@@ -109,7 +109,7 @@ func Open(config Config) (*Desk, error) {
 
 // openInTurn calls leave if it fails, and otherwise [Desk.Close] does.
 func openInTurn(config Config, leave func()) (d *Desk, err error) {
-	d = &Desk{config: config, leave: sync.OnceFunc(leave)}
+	d = &Desk{acting: make(turn, 1), config: config, leave: sync.OnceFunc(leave)}
 	d.store, err = openStore(config.Path, config.Keys)
 	if err != nil {
 		leave()
@@ -198,3 +198,9 @@ func rest(ctx context.Context, wait time.Duration) {
 	case <-time.After(wait):
 	}
 }
+
+// A turn is a mutex that is held across talks with the network. Simulated time would stand still while one waited for a [sync.Mutex].
+type turn chan struct{}
+
+func (t turn) Lock()   { t <- struct{}{} }
+func (t turn) Unlock() { <-t }

@@ -34,6 +34,7 @@ type Visitor struct {
 const (
 	ErrNotAMember    = Problem("This account is not on the list of voters. Sign in with the one that the organiser knows, or ask them to add you.")
 	ErrOtherAccount  = Problem("Another account has signed in as this voter before. If that was not you, or it is no longer yours, ask the organiser to replace your link.")
+	ErrHasVoted      = Problem("This account has had another link, which has voted in a poll that is still open. Sign in again once that has closed.")
 	ErrLinkWithdrawn = Problem("Your link has been withdrawn. Ask the organiser.")
 )
 
@@ -154,8 +155,21 @@ func (i *issuer) recognise(tx *sql.Tx, visitor Visitor) (Voter, error) {
 	if isTaken {
 		return Voter{}, ErrOtherAccount
 	}
+	if err := checkUnvoted(tx, i.rollID, account, v); err != nil {
+		return Voter{}, err
+	}
 	_, err = tx.Exec("REPLACE INTO signins VALUES (?, ?, ?, ?, ?)", i.job.RollID(), v.Serial, scope, v.Generation, account)
 	return v, err
+}
+
+// checkUnvoted keeps an account from moving to this member's number while a poll is open in which its last is known to have voted.
+func checkUnvoted(tx *sql.Tx, roll int64, account []byte, v Voter) error {
+	voted, err := queryPolls(tx, `WHERE roll = ? AND EXISTS (SELECT 1 FROM turnout WHERE poll = polls.id
+		AND serial = (SELECT serial FROM signins WHERE account = ? AND serial != ?))`, roll, account, v.Serial)
+	if slices.ContainsFunc(voted, func(p *Poll) bool { return p.Standing != nil && p.Stage() == Voting }) {
+		return ErrHasVoted
+	}
+	return err
 }
 
 // findMember ignores the case of ASCII letters only. Unicode's rules would let the Kelvin sign pass for somebody's k.

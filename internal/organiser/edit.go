@@ -3,7 +3,6 @@ package organiser
 import (
 	"cmp"
 	"crypto/ed25519"
-	"maps"
 	"slices"
 
 	"github.com/quorumglass/quorumglass/internal/net/client"
@@ -22,7 +21,10 @@ type Edit struct {
 	// NoWeights says that Join has only default weights, which will not do for a roll that has others.
 	NoWeights bool
 	// VotesMayShow admits weights that too few have, and Many admits a whole roll that ends over a tenth of the links.
+	// It also lets a whole roll end the links that a store which has missed changes cannot account for.
 	VotesMayShow, Many bool
+	// DifferentPeople is as in a [Consent]. AreNew refuses any in Join who is a member already.
+	DifferentPeople, AreNew bool `json:"-"`
 }
 
 // mayAdd reports whether it could bring an open poll more voters, or more weight.
@@ -32,6 +34,10 @@ func (e Edit) mayAdd() bool { return len(e.Join) > 0 || (e.Renew != nil && e.Ren
 type Renewal struct {
 	Who, Email, Group string
 	Weight            uint64
+	// DropsEmail leaves them with no address.
+	DropsEmail bool `json:",omitempty"`
+	// VotesMayShow is for [Desk.AmendMember] to pass on.
+	VotesMayShow bool `json:"-"`
 }
 
 func keyOf(who string) string { return roll.Voter{Name: who}.Key() }
@@ -44,8 +50,15 @@ type editor struct {
 	// listed has, by key, the members whom the edit names. Absent are those whom a whole roll leaves out.
 	listed map[string]Voter
 	absent []Voter
-	// namesakes has the present members who are not among those to join, by a name or a former address that one of those has.
-	namesakes map[string]Voter
+	// named is as in an [Amendment].
+	named []Voter
+	// doubted are those whose link another copy of the store has changed.
+	doubted []Voter
+	// unmailed has the keys of those with no address, if the edit drops one.
+	unmailed map[string]uint32
+	suspects *suspects
+	// shifts has those of each open poll.
+	shifts map[*Poll]map[uint32]shift
 	// changes has those with a number first, and then the newcomers.
 	changes []memberChange
 }
@@ -56,13 +69,10 @@ type memberChange struct {
 	after  Voter
 }
 
-func newEditor(s source, front *Poll, registrar ed25519.PrivateKey, edit Edit) (e *editor, err error) {
-	isNamed, isJoining, formerKeys := map[string]bool{}, map[string]bool{}, map[uint32]string{}
+func newEditor(s source, front *Poll, registrar ed25519.PrivateKey, edit Edit, open []*Poll) (e *editor, err error) {
+	isNamed := map[string]bool{}
 	for _, v := range edit.Join {
-		isNamed[v.Key()], isJoining[keyOf(v.Name)] = true, v.Name != ""
-		if id, isFormer := front.Standing.Former[v.Key()]; isFormer {
-			formerKeys[id] = v.Key()
-		}
+		isNamed[v.Key()] = true
 	}
 	for _, who := range edit.Leave {
 		isNamed[keyOf(who)] = true
@@ -70,44 +80,58 @@ func newEditor(s source, front *Poll, registrar ed25519.PrivateKey, edit Edit) (
 	if r := edit.Renew; r != nil {
 		isNamed[keyOf(r.Who)], isNamed[keyOf(r.Email)] = true, true
 	}
-	e = &editor{Edit: edit, front: front, listed: map[string]Voter{}, namesakes: map[string]Voter{}}
+	e = &editor{
+		Edit: edit, front: front, listed: map[string]Voter{}, unmailed: map[string]uint32{},
+		suspects: newSuspects(edit.Join, front.Standing.Former), shifts: map[*Poll]map[uint32]shift{},
+	}
+	for _, p := range open {
+		if e.shifts[p], err = p.shifts(s); err != nil {
+			return nil, err
+		}
+	}
 	e.heads, err = front.countHeads(s, registrar, func(v Voter) {
-		if key := v.Key(); isNamed[key] {
+		key := v.Key()
+		if isNamed[key] {
 			e.listed[key] = v
 		} else if edit.IsWhole {
 			e.absent = append(e.absent, v)
-		} else if former, isBack := formerKeys[v.ID]; isBack && v.Weight > 0 {
-			e.namesakes[former] = v
-		} else if len(edit.Join) > 0 && v.Weight > 0 && isJoining[keyOf(v.Name)] {
-			e.namesakes[keyOf(v.Name)] = v
+		} else {
+			e.suspects.see(v)
+		}
+		if edit.Renew != nil && edit.Renew.DropsEmail && v.Email == "" {
+			e.unmailed[key] = v.ID
+		}
+		if front.Ledger.Generations[v.Serial] > v.Generation {
+			e.doubted = append(e.doubted, v)
 		}
 	})
 	return e, err
 }
 
-// plan refuses a store that has missed changes, unless the edit gives it the ledger's very list. Then nothing is left to send.
-// It counts what the edit adds against the roll's open polls.
+// plan counts what the edit adds against the roll's open polls. A store that has missed changes can only catch up, or remake the roll.
 func (e *editor) plan(open []*Poll) (*Amendment, error) {
-	ledger, before := e.front.Ledger, maps.Clone(e.heads.crowds)
-	isCurrent := e.heads.matches(ledger.Digest)
+	isCurrent := e.heads.matches(e.front.Ledger.Digest)
 	if err := cmp.Or(e.leave(), e.renew(), e.join()); err != nil {
-		if !isCurrent {
+		if !isCurrent && !e.IsWhole {
 			err = RollError{Obstacle: StaleRoll}
 		}
 		return nil, err
 	}
-	a := e.amendment(ledger.Revision)
+	a, after := e.amendment()
 	switch {
 	case isCurrent:
-		return a, cmp.Or(e.checkNamesakes(), e.checkSafe(before, a), e.admitTo(open, before.Size(), a))
-	case !e.heads.matches(ledger.Digest):
+		return a, cmp.Or(e.checkNewcomers(open, a), e.checkSafe(after.crowds, a), e.admitTo(open, a))
+	case after.matches(e.front.Ledger.Digest):
+		return e.catchUp(a), nil
+	case !e.IsWhole:
 		return nil, RollError{Obstacle: StaleRoll}
 	}
-	for i, v := range a.Members {
-		a.Members[i].Generation = ledger.Generations[v.Serial]
+	if err := e.remake(open); err != nil {
+		return nil, err
 	}
-	a.Steps = []step{{End: len(a.Members)}}
-	return a, nil
+	a, after = e.amendment()
+	a.Remakes = true
+	return a, e.checkSafe(after.crowds, a)
 }
 
 func (e *editor) reissue(before Voter, as roll.Voter) {
@@ -146,7 +170,17 @@ func (e *editor) renew() error {
 	}
 	v := before.Voter
 	v.Email, v.Group, v.Weight = cmp.Or(r.Email, v.Email), cmp.Or(r.Group, v.Group), cmp.Or(r.Weight, v.Weight)
-	if other, isTaken := e.listed[v.Key()]; isTaken && other.ID != before.ID {
+	if r.DropsEmail {
+		if v.Email = ""; v.Name == "" {
+			return Problem("This member has no name, and so needs an address.")
+		}
+		if other, isTaken := e.unmailed[v.Key()]; isTaken && other != before.ID {
+			return RollError{Obstacle: AddressTaken, Voter: v}
+		}
+	}
+	if other, isTaken := e.listed[v.Key()]; isTaken && other.Weight == 0 {
+		return RollError{Obstacle: LeaversAddress, Voter: v}
+	} else if isTaken && other.ID != before.ID {
 		return RollError{Obstacle: AddressTaken, Voter: v}
 	}
 	v, err := e.placed(v)
@@ -168,10 +202,16 @@ func (e *editor) join() error {
 			return err
 		case !isListed:
 			newcomers = append(newcomers, v)
+		case e.IsWhole && v.Name != "" && before.Name == "" && e.heads.crowdOf(before.Voter) == e.heads.crowdOf(v):
+			before.Name = v.Name
+			e.named = append(e.named, before)
 		case e.IsWhole && v.Name != "" && keyOf(v.Name) != keyOf(before.Name): // the address may have passed to a successor
 			e.reissue(before, v)
+		case before.Weight > 0 && (e.AreNew || (v.Name != "" && before.Name != "" && v.Likeness() != before.Likeness())):
+			return RollError{Obstacle: HasNumber, Voter: v, Number: before.Serial}
 		case e.heads.crowdOf(before.Voter) == e.heads.crowdOf(v):
 		case before.Weight == 0, e.IsWhole:
+			v.Name = cmp.Or(v.Name, before.Name)
 			e.reissue(before, v)
 		default:
 			return RollError{Obstacle: HasNumber, Voter: v, Number: before.Serial}
@@ -194,14 +234,26 @@ func (e *editor) placed(v roll.Voter) (roll.Voter, error) {
 	return spelt, nil
 }
 
-// amendment takes the headcount through the changes, and notes its digest after as many as one write can hold.
-func (e *editor) amendment(revision uint64) *Amendment {
-	a := new(Amendment)
+// amendment takes a headcount through the changes, and notes its digest after as many as one write can hold.
+func (e *editor) amendment() (*Amendment, *headcount) {
+	a, heads, ledger := &Amendment{Named: e.named}, e.heads.clone(), e.front.Ledger
+	addStep := func() {
+		change := &Change{Follows: ledger.Revision + uint64(len(a.Steps)), Size: max(heads.numbers, ledger.Size), Digest: heads.namedDigest()}
+		a.Steps = append(a.Steps, step{change, len(a.Members)})
+	}
+	for _, v := range e.named {
+		heads.add(v)
+		v.Name = ""
+		heads.remove(v)
+	}
+	if len(e.named) > 0 && len(e.changes) == 0 {
+		addStep()
+	}
 	for i, c := range e.changes {
 		if c.before != nil {
-			e.heads.remove(*c.before)
+			heads.remove(*c.before)
 		}
-		e.heads.add(c.after)
+		heads.add(c.after)
 		switch a.Members = append(a.Members, c.after); {
 		case c.after.Weight == 0:
 			a.Left++
@@ -210,35 +262,21 @@ func (e *editor) amendment(revision uint64) *Amendment {
 		default:
 			a.Renewed++
 		}
-		if isFull := c.before != nil && (i+1)%records.MaxGenerations == 0; isFull || i+1 == len(e.changes) {
-			change := &Change{Follows: revision + uint64(len(a.Steps)), Size: e.heads.numbers, Digest: e.heads.digest()}
-			a.Steps = append(a.Steps, step{change, i + 1})
+		if isFull := c.after.Generation > 0 && (i+1)%records.MaxGenerations == 0; isFull || i+1 == len(e.changes) {
+			addStep()
 		}
 	}
-	return a
+	return a, heads
 }
 
 func (c memberChange) joins() bool { return c.before == nil || c.before.Weight == 0 }
 
-// checkNamesakes refuses a newcomer who looks like a member under another address. A name alone is not enough, since a large roll
-// has many alike. It is if one of the two has no address, or if the list repeats other members, and so should have had this one.
-func (e *editor) checkNamesakes() error {
-	repeatsMembers := slices.ContainsFunc(e.Join, func(v roll.Voter) bool { return e.listed[v.Key()].Weight > 0 })
-	for _, c := range e.changes {
-		member := cmp.Or(e.namesakes[c.after.Key()], e.namesakes[keyOf(c.after.Name)])
-		if member.Weight > 0 && c.joins() && (repeatsMembers || member.Email == "" || c.after.Email == "") {
-			return RollError{Obstacle: Namesake, Voter: member.Voter}
-		}
-	}
-	return nil
-}
-
 // checkSafe never keeps a member from leaving, though that can make a weight rare. The next poll is refused instead.
-func (e *editor) checkSafe(before client.Crowds, a *Amendment) error {
+func (e *editor) checkSafe(after client.Crowds, a *Amendment) error {
+	before := e.heads.crowds
 	if ended := a.Left + a.Renewed; e.IsWhole && !e.Many && ended > max(int(before.Size().Voters)/10, 1) {
 		return RollError{Obstacle: EndsMany, Count: uint64(ended)}
 	}
-	after := e.heads.crowds
 	isRare := func(v Voter) bool { return v.Weight > 0 && after[e.heads.crowdOf(v.Voter)] < client.LeastHolders }
 	for _, c := range e.changes {
 		isNew := c.after.Weight > 0 && (c.before == nil || e.heads.crowdOf(c.before.Voter) != e.heads.crowdOf(c.after.Voter))
@@ -252,23 +290,28 @@ func (e *editor) checkSafe(before client.Crowds, a *Amendment) error {
 }
 
 // admitTo refuses more than an open poll has room for, since whoever voted last would be turned away. One who leaves may have voted, and so frees none.
-func (e *editor) admitTo(open []*Poll, before client.Size, a *Amendment) error {
-	var more uint64
-	for _, c := range e.changes {
-		if more += c.after.Weight; c.before != nil {
-			more -= min(c.before.Weight, c.after.Weight)
-		}
-	}
+func (e *editor) admitTo(open []*Poll, a *Amendment) error {
+	before := e.heads.crowds.Size()
+	a.Admitted = map[string]client.Size{}
 	for _, p := range open {
-		p.Admitted = client.Size{Voters: max(p.Admitted.Voters, before.Voters) + uint32(a.Joined), Weight: max(p.Admitted.Weight, before.Weight) + more}
+		var more client.Size
+		for _, c := range e.changes {
+			held := e.shifts[p][c.after.ID].then.Weight
+			if c.before != nil {
+				held = max(held, c.before.Weight)
+			}
+			if more.Weight += c.after.Weight - min(held, c.after.Weight); held == 0 {
+				more.Voters++
+			}
+		}
+		all := client.Size{Voters: max(p.Admitted.Voters, before.Voters) + more.Voters, Weight: max(p.Admitted.Weight, before.Weight) + more.Weight}
 		switch spec := p.job.Spec(); {
 		case spec == nil:
 			return Problem("A poll of this roll is just being launched. Try again in a moment.")
-		case e.IsWhole && a.Joined > 0 && a.Left > 0: // which is how a changed address looks, and that member could vote twice
-			return RollError{Obstacle: MayHaveMoved, Count: p.Number}
-		case a.Joined > 0 && p.Admitted.Voters > spec.MaxVoters, more > 0 && !spec.Unweighted && p.Admitted.Weight > spec.MaxWeight:
+		case more.Voters > 0 && all.Voters > spec.MaxVoters, more.Weight > 0 && !spec.Unweighted && all.Weight > spec.MaxWeight:
 			return RollError{Obstacle: OpenPollFull, Count: p.Number}
 		}
+		a.Admitted[p.ID] = all
 	}
 	return nil
 }

@@ -124,7 +124,7 @@ func (d *Desk) WriteLetters(w io.Writer, id string, voters []Voter) error {
 	if err != nil {
 		return err
 	}
-	return letters.Execute(w, map[string]any{"Poll": i.job.Spec(), "IsRoll": i.IsRoll, "Opens": i.opensLater(), "Closes": i.closes().Format(dateFormat), "Letters": i.linked(voters)})
+	return letters.Execute(w, map[string]any{"Poll": i.job.Spec(), "IsRoll": i.IsRoll, "Opened": i.opened(), "Opens": i.opensLater(), "Closes": i.closes().Format(dateFormat), "Letters": i.linked(voters)})
 }
 
 // codeImage returns a link's QR code as a data URL.

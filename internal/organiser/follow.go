@@ -32,8 +32,13 @@ func (d *Desk) isRollAtRest(p *Poll) bool {
 
 // isOver reports whether the poll has ended, and all who voted are marked.
 func (p *Poll) isOver() bool {
-	lacksRows := p.job.Boxed() && p.Marked < p.job.GetTurnout().GetBallots()
-	return p.job.GetStage().Final() && p.Batches >= p.job.GetTurnout().GetBatches() && !lacksRows && p.Issuing == nil && p.Trouble == ""
+	return p.job.GetStage().Final() && !p.lacksTurnout() && p.Issuing == nil && p.Trouble == ""
+}
+
+// lacksTurnout reports whether the poll's record counts voters who are not marked.
+func (p *Poll) lacksTurnout() bool {
+	turnout := p.job.GetTurnout()
+	return p.Batches < turnout.GetBatches() || (p.job.Boxed() && p.Marked < turnout.GetBallots())
 }
 
 func (d *Desk) catchUp(ctx context.Context, id string) error {
@@ -58,7 +63,7 @@ func (d *Desk) finishWrites(ctx context.Context, id string) error {
 	}
 	p, err := getPoll(d.db, id)
 	if err == nil && p.IsRoll && p.Standing.Amendment != nil && p.Standing.Amendment.File == "" {
-		_, err = d.settleAmendment(ctx, id)
+		_, err = d.settleAmendment(ctx, id, context.WithCancel)
 	}
 	if err != nil || p.Issuing == nil || p.Issuing.File != "" { // which is for "poll issue" to finish
 		return err
@@ -109,6 +114,9 @@ func (d *Desk) Refresh(ctx context.Context, id string) error {
 	}
 	if err := d.noteSites(ctx, c, p); err != nil {
 		return err
+	}
+	if client.Outlived(c.Genesis(), job) { // who voted can no longer be read
+		return nil
 	}
 	for from := p.Batches; from < job.GetTurnout().GetBatches(); {
 		page, err := c.Voted(ctx, p.Number, from)

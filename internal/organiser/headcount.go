@@ -9,6 +9,8 @@ import (
 	"crypto/subtle"
 	"encoding/binary"
 	"hash"
+	"maps"
+	"slices"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/client"
@@ -22,10 +24,10 @@ type headcount struct {
 	numbers uint32
 	crowds  client.Crowds
 
-	groups *api.JobSpec
-	mac    hash.Hash
-	sum    [sha256.Size]byte
-	buffer []byte
+	groups     *api.JobSpec
+	mac        hash.Hash
+	sum, names [sha256.Size]byte
+	buffer     []byte
 }
 
 func newHeadcount(registrar ed25519.PrivateKey, breakdowns []*api.Breakdown) *headcount {
@@ -73,9 +75,24 @@ func (h *headcount) count(v Voter, change int) {
 		h.buffer = binary.AppendUvarint(h.buffer, number)
 	}
 	h.buffer = append(append(h.buffer, key...), crowd.Group...)
+	h.toggle(&h.sum)
+	if v.Email != "" && v.Name != "" {
+		h.buffer = append(binary.AppendUvarint(append(h.buffer[:0], 'n'), uint64(v.ID)), keyOf(v.Name)...)
+		h.toggle(&h.names)
+	}
+}
+
+// toggle adds the buffer's hash to a sum, or takes it out again.
+func (h *headcount) toggle(sum *[sha256.Size]byte) {
 	h.mac.Reset()
 	h.mac.Write(h.buffer)
-	subtle.XORBytes(h.sum[:], h.sum[:], h.mac.Sum(h.buffer[:0]))
+	subtle.XORBytes(sum[:], sum[:], h.mac.Sum(h.buffer[:0]))
+}
+
+func (h *headcount) clone() *headcount {
+	other := *h
+	other.crowds = maps.Clone(h.crowds)
+	return &other
 }
 
 // digest covers who has which place, weight and group, and no generation. It is keyed, so nobody else can test a guess at the list, or make two alike.
@@ -85,4 +102,14 @@ func (h *headcount) digest() []byte {
 	return h.mac.Sum(nil)
 }
 
-func (h *headcount) matches(digest []byte) bool { return bytes.Equal(h.digest(), digest) }
+// namedDigest is what a change leaves on the ledger. It covers names too, since sign-in can go by them.
+func (h *headcount) namedDigest() []byte {
+	h.mac.Reset()
+	h.mac.Write(slices.Concat([]byte{'t'}, h.sum[:], h.names[:]))
+	return h.mac.Sum(nil)
+}
+
+// matches also takes the digest of a new roll, which is that of version 3.0's changes too.
+func (h *headcount) matches(digest []byte) bool {
+	return bytes.Equal(h.namedDigest(), digest) || bytes.Equal(h.digest(), digest)
+}

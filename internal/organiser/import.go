@@ -2,6 +2,7 @@ package organiser
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"database/sql"
 	"errors"
 	"fmt"
@@ -22,7 +23,9 @@ const defaultDecimals = 2
 
 // A Reading is how the organiser wants an imported file to be read. Rows and columns count from 1.
 type Reading struct {
-	File   string      `json:"file"`
+	File string `json:"file"`
+	// Digest tells the file from another of the same name. One that version 3.0 imported has none.
+	Digest string      `json:"digest,omitempty"`
 	Layout roll.Layout `json:"layout"`
 	// Surname is a column to add to the name, or 0.
 	Surname int `json:"surname"`
@@ -40,6 +43,9 @@ type Reading struct {
 	roll.Decisions
 	// HeaderChosen says that Layout.Header is the organiser's choice, and no guess.
 	HeaderChosen bool `json:"header_chosen,omitempty"`
+
+	// mergesEverywhere applies Regroup to every column, as version 3.0 did.
+	mergesEverywhere bool
 }
 
 // Import gives a draft its file of voters, and guesses its columns. A file that cannot be read changes nothing.
@@ -54,6 +60,7 @@ func (d *Desk) Import(id, name string, content []byte) error {
 	}
 	return d.changeIn(Draft, id, func(tx *sql.Tx, p *Poll) error {
 		p.Reading = guessReading(name, sheet)
+		p.Reading.Digest = fmt.Sprintf("%.16x", sha256.Sum256(content))
 		return putFile(tx, id, rollFile, content)
 	})
 }
@@ -61,6 +68,9 @@ func (d *Desk) Import(id, name string, content []byte) error {
 // SetReading changes how a draft's file is read.
 func (d *Desk) SetReading(id string, reading Reading) error {
 	return d.changeIn(Draft, id, func(_ *sql.Tx, p *Poll) error {
+		if reading.Digest = cmp.Or(reading.Digest, p.Reading.Digest); reading.Digest != p.Reading.Digest {
+			return Problem("Another file has been imported since, so your change was not saved. Reload this page.")
+		}
 		p.Reading = reading
 		return nil
 	})

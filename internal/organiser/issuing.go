@@ -250,6 +250,7 @@ func (u *Issuing) enter(tx *sql.Tx, p *Poll) error {
 	if err != nil {
 		return err
 	}
+	p.Corrected.note(old, u.Voters[0])
 	if u.Change != nil {
 		old.Email, old.Generation = u.Voters[0].Email, u.Generation()
 		return cmp.Or(p.renew(tx, old), inviteNewLink(tx, p, old.ID))

@@ -167,6 +167,13 @@ func (d *Desk) wasProved(id string) bool {
 
 // Result returns a checked result as it was rendered.
 func (d *Desk) Result(id, extension string) ([]byte, error) {
+	p, err := getPoll(d.db, id)
+	if err != nil {
+		return nil, err
+	}
+	if p.Stage() == Failed { // a reset can fail a poll whose result was saved
+		return nil, problemf("This poll has no result. %s", p.summary().Failure)
+	}
 	content, err := getFile(d.db, id, "result."+extension)
 	if err == nil && content == nil {
 		return nil, Problem("This poll has no result yet.")

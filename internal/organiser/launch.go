@@ -37,6 +37,9 @@ func (d *Desk) Launch(ctx context.Context, id string, most uint64) error {
 	if err == nil && number == 0 && p.Standing == nil {
 		number, err = d.findLaunchOfVersion2(ctx, c, p, key, proposed)
 	}
+	if err == nil && number == 0 && p.Standing == nil {
+		number, err = d.findLaunchOfVersion3(ctx, c, p, key, proposed)
+	}
 	if err != nil {
 		return err
 	}

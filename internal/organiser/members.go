@@ -34,6 +34,8 @@ type Roll struct {
 	Reached     []string `json:"reached,omitempty"`
 	// Former says who held each replaced number, where that is known.
 	Former map[uint32]roll.Voter `json:"former,omitempty"`
+	// Corrected keeps a voter from being added again at the address that they had.
+	Corrected FormerKeys `json:"corrected,omitempty"`
 	// Revoking has the numbers that the command of version 2.0 may have revoked, and had not replaced.
 	Revoking []uint32 `json:"revoking,omitempty"`
 }

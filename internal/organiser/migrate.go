@@ -147,13 +147,17 @@ func (d *Desk) findLaunchOfVersion2(ctx context.Context, c *client.Client, p *Po
 			in.roll[i].Group = name
 		}
 	}
-	registrar := deriveRegistrar(account, p.ID, in.roll)
+	return d.findLaunchFor(ctx, c, p, account, proposed, in.roll)
+}
+
+func (d *Desk) findLaunchFor(ctx context.Context, c *client.Client, p *Poll, account ed25519.PrivateKey, proposed *proposal, voters roll.Roll) (uint64, error) {
+	registrar := deriveRegistrar(account, p.ID, voters)
 	if registrar.Equal(proposed.registrar) {
 		return 0, nil
 	}
 	number, err := d.findEarlierLaunch(ctx, c, p, account, registrar)
 	if number != 0 {
-		proposed.registrar, proposed.voters = registrar, in.roll
+		proposed.registrar, proposed.voters = registrar, voters
 	}
 	return number, err
 }

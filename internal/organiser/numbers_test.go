@@ -461,6 +461,5 @@ func TestALatecomersRareWeightNeedsConsent(t *testing.T) {
 	o.open()
 	late := roll.Voter{Email: "late@example.org", Weight: 2}
 	o.refused(o.AddVoter(t.Context(), o.id, late), "may show")
-	o.must(o.AcceptThatVotesMayShow(o.id))
-	o.must(o.AddVoter(t.Context(), o.id, late))
+	o.must(o.AddVoterWith(t.Context(), o.id, late, Consent{VotesMayShow: true}))
 }

@@ -50,7 +50,13 @@ const (
 	MayHaveMoved
 	OpenPollFull
 	Namesake
+	MayBeBack
+	LeaversAddress
+	RemakeMustWait
+	RemakeEndsLinks
 )
+
+const tickDifferent = "tick “This is a different person”."
 
 const sendAgain = "{voter} is a voter already. If their link is lost, send it again or replace it."
 
@@ -93,7 +99,11 @@ var obstacleWords = map[Obstacle]string{
 	EndsMany:        "This would end {count} members' links.",
 	MayHaveMoved:    "Some leave and some join while poll {count} is open, and one whose address has changed could vote twice.",
 	OpenPollFull:    "Poll {count} is open, and has no room for more. Try again once it has closed.",
-	Namesake:        "{voter} is a member already, and has this name. If it is the same person, replace their link. If not, write the name so that it tells them apart.",
+	Namesake:        "{voter} has a link already, and has this name or had this address. If it is the same person, replace their link. If not, " + tickDifferent,
+	MayBeBack:       "{voter} has left, and may have voted in poll {count}, which is open. If it is the same person, add them as they were, and then replace their link. If not, " + tickDifferent,
+	LeaversAddress:  "{voter} was the address of a member who has left. To bring them back, add them.",
+	RemakeMustWait:  "This copy of the roll is out of date, and cannot be remade while poll {count} is open.",
+	RemakeEndsLinks: "This copy of the roll is out of date, and to remake it would end {count} links.",
 	NothingToRecall: "This console knows of that link already. Open “Add a voter” again.",
 }
 

@@ -50,7 +50,7 @@ type Poll struct {
 	Notes int `json:"notes,omitempty"`
 	// Released says that the log has shown the release of a locked result.
 	Released bool `json:"released,omitempty"`
-	// Admitted is all who have had a link while a poll of a standing roll was open.
+	// Admitted is the room that is taken, by all who have had a link while a poll of a standing roll was open.
 	Admitted client.Size `json:"admitted,omitzero"`
 	// Called is the ID of the last callback that was taken, or that nobody was owed.
 	Called string `json:"called,omitempty"`
@@ -274,6 +274,9 @@ func (d *Desk) Delete(id string) error {
 			}
 		}
 		if _, err := tx.Exec("DELETE FROM polls "+which, id, p.IsRoll, p.rollID); err != nil {
+			return err
+		}
+		if _, err := tx.Exec("DELETE FROM history WHERE ? AND registrar = ?", p.IsRoll, p.job.Spec().GetRegistrar()); err != nil {
 			return err
 		}
 		_, err = tx.Exec("DELETE FROM rolls WHERE id NOT IN (SELECT roll FROM polls)")

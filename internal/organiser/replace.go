@@ -3,6 +3,7 @@ package organiser
 import (
 	"context"
 	"slices"
+	"strings"
 
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 )
@@ -11,7 +12,8 @@ import (
 // make a new one, for this address. If the answer is lost, [Desk.Run] finishes it.
 func (d *Desk) Replace(ctx context.Context, id string, voter uint32, email string) error {
 	if d.hasStandingRoll(id) {
-		return d.AmendMember(ctx, id, voter, &Renewal{Email: email})
+		email = strings.TrimSpace(email)
+		return d.AmendMember(ctx, id, voter, &Renewal{Email: email, DropsEmail: email == ""})
 	}
 	return d.issue(ctx, id, "The link is not replaced yet", func(c census) (*Issuing, error) {
 		place := slices.IndexFunc(c.voters, func(v Voter) bool { return v.ID == voter })

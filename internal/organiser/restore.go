@@ -26,7 +26,7 @@ func takeBackup(tx *sql.Tx) error {
 			return explainBackup(err)
 		}
 	}
-	if _, err := tx.Exec("INSERT OR IGNORE INTO main.signins SELECT * FROM backup.signins"); err != nil {
+	if _, err := tx.Exec("INSERT OR IGNORE INTO main.signins SELECT * FROM backup.signins; INSERT OR IGNORE INTO main.history SELECT * FROM backup.history"); err != nil {
 		return explainBackup(err)
 	}
 	polls, err := queryPolls(tx, "ORDER BY rowid DESC") // so a standing roll's own row has the last word on it
@@ -117,6 +117,9 @@ func (p *Poll) keepMembers(tx *sql.Tx, members []Voter) error {
 		last := a.Members[len(a.Members)-1]
 		if slices.ContainsFunc(members, func(v Voter) bool { return v.ID == last.ID && v.Generation >= last.Generation }) {
 			p.Standing.Amendment = nil
+			if err := forgetStep(tx, p.Standing.Front); err != nil {
+				return err
+			}
 		}
 	}
 	return p.putMembers(tx, members)

@@ -276,11 +276,6 @@ func (d *Desk) Review(ctx context.Context, id string) (*Review, error) {
 	return review, err
 }
 
-// AcceptThatVotesMayShow lets a poll that is open take voters of any weight.
-func (d *Desk) AcceptThatVotesMayShow(id string) error {
-	return d.set(id, func(p *Poll) { p.Plan.VotesMayShow = true })
-}
-
 // DraftDigest changes with anything that a launch goes by: the plan, the voters' file, and how that is read.
 func (d *Desk) DraftDigest(id string) (string, error) {
 	p, err := getPoll(d.db, id)

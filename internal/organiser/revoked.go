@@ -71,7 +71,7 @@ func (p *Poll) lacksLink(v Voter) bool {
 
 // withLinks leaves out the voters whose links are revoked, and fails if that is all of them.
 func (p *Poll) withLinks(voters []Voter) ([]Voter, error) {
-	live := slices.DeleteFunc(slices.Clone(voters), func(v Voter) bool { return p.lacksLink(v) })
+	live := slices.DeleteFunc(slices.Clone(voters), func(v Voter) bool { return v.Left || p.lacksLink(v) })
 	if len(live) == 0 && len(voters) > 0 {
 		return nil, errRevoked
 	}

@@ -15,7 +15,7 @@ import (
 
 const rollInvitation = `Dear {name},
 
-This is your link for every vote of “{title}”. Keep it: whenever a vote is open, it appears there. Your answers are encrypted on your own device, and only the totals are opened.
+This is your link for every vote of “{title}”. Keep it: whenever a vote is open, it appears there. Your answers are encrypted on your own device, and ` + onlyTotals + `.
 
 {link}
 

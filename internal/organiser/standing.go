@@ -29,18 +29,9 @@ type Standing struct {
 	// Members does not count those who have left.
 	Members   uint32     `json:"members"`
 	Amendment *Amendment `json:"amendment,omitempty"`
-	// Former has the ids of members whose address was corrected, by their earlier keys.
-	Former map[string]uint32 `json:"former,omitempty"`
-}
-
-func (s *Standing) noteFormer(r *Renewal) {
-	if r == nil || r.Email == "" || keyOf(r.Email) == keyOf(r.Who) {
-		return
-	}
-	if s.Former == nil {
-		s.Former = map[string]uint32{}
-	}
-	s.Former[keyOf(r.Who)] = s.Amendment.Members[0].ID
+	Former    FormerKeys `json:"former,omitempty"`
+	// HistoryFrom is the revision since which the history has every change. It is nil until that has one.
+	HistoryFrom *uint64 `json:"history_from,omitempty"`
 }
 
 var never = time.Date(2200, time.January, 1, 0, 0, 0, 0, time.UTC)

@@ -105,8 +105,8 @@ func (r *Register) Amendment() (*Amendment, error) {
 }
 
 // SettleAmendment has the network make it. After an error it is still under way, and after a refusal it is given up.
-func (r *Register) SettleAmendment(ctx context.Context) (refusal, err error) {
-	return r.settleAmendment(ctx, r.ID)
+func (r *Register) SettleAmendment(ctx context.Context, limit Limit) (refusal, err error) {
+	return r.settleAmendment(ctx, r.ID, limit)
 }
 
 // EndAmendment forgets it, once its passes are written.

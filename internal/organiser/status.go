@@ -94,7 +94,7 @@ func (p *Poll) summary() Status {
 		s.CannotClose = Explain(client.CheckEarlyClose(job, time.Now()))
 	}
 	if p.Standing != nil {
-		s.Roll, s.Voters = p.Standing.Front, int(cmp.Or(p.Admitted.Voters, p.Standing.Members))
+		s.Roll, s.Voters = p.Standing.Front, p.standingVoters(nil)
 	}
 	if sites := p.sites(); len(sites) > 0 && p.IsRoll {
 		s.Page = sites[0]
@@ -114,6 +114,10 @@ func (d *Desk) summaries(polls []*Poll, err error) ([]Status, error) {
 	for i, p := range polls {
 		all[i] = p.summary()
 		all[i].Presence, all[i].Danger = d.lookout.report(p)
+		if p.Standing != nil {
+			shifts, unread := p.shifts(d.db)
+			all[i].Voters, err = p.standingVoters(shifts), cmp.Or(err, unread)
+		}
 	}
 	return all, err
 }
@@ -142,9 +146,10 @@ func (d *Desk) Status(id string) (Status, error) {
 		err = cmp.Or(err, d.forecastMail(&s))
 	}
 	if p.Standing != nil {
-		s.Voters = int(cmp.Or(p.Admitted.Voters, p.Standing.Members))
+		shifts, unread := p.shifts(d.db)
+		s.Voters, s.Groups = p.standingVoters(shifts), p.turnoutByGroup(slices.Concat(batches, corrections(shifts)))
 		s.Spare = uint32(max(0, int(p.job.Spec().GetMaxVoters())-s.Voters))
-		return s, err
+		return s, cmp.Or(err, unread)
 	}
 	c, unread := d.glance(p, size)
 	if p.Stage() == Voting {

@@ -18,6 +18,10 @@ type Voter struct {
 	Voted bool `json:"voted"`
 	// Revoked says that the desk lacks their present link, and so cannot tell if they have voted. Only [Desk.Voters] sets it.
 	Revoked bool `json:"revoked,omitempty"`
+	// Unread says that the poll has closed, and the desk lacks some who voted, of whom this may be one. Left says that
+	// they are no longer a member of the standing roll. Only [Desk.Voters] sets these too.
+	Unread bool `json:"unread,omitempty"`
+	Left   bool `json:"left,omitempty"`
 	// Message is the latest that was meant for their present link.
 	Message Delivery `json:"message,omitzero"`
 }
@@ -27,7 +31,7 @@ func (v Voter) HasVoted() string {
 	switch {
 	case v.Voted:
 		return "yes"
-	case v.Revoked:
+	case v.Revoked, v.Unread:
 		return "unknown"
 	}
 	return "no"
@@ -70,7 +74,7 @@ func getVoter(s source, poll string, id uint32) (Voter, error) {
 var Selections = map[string]func(Voter) bool{
 	"all":        func(Voter) bool { return true },
 	"voted":      func(v Voter) bool { return v.Voted },
-	"not-voted":  func(v Voter) bool { return !v.Voted && !v.Revoked },
+	"not-voted":  func(v Voter) bool { return v.HasVoted() == "no" },
 	"no-address": func(v Voter) bool { return v.Email == "" },
 	"failed":     func(v Voter) bool { return v.Message.State == "failed" },
 }
@@ -86,8 +90,15 @@ func (d *Desk) Voters(id, selection, search string) ([]Voter, error) {
 		return nil, err
 	}
 	voters, err := queryVoters(d.db, id, "")
+	if err != nil {
+		return nil, err
+	}
+	shifts, err := p.shifts(d.db)
+	voters = p.votersAmong(voters, shifts)
+	lacksSome := (p.hasClosed() && p.lacksTurnout()) || (!p.hasClosed() && p.Stage() == Counting)
 	for i, v := range voters {
-		voters[i].Revoked = p.lacksLink(v) && !p.Issuing.replaces(v.Serial)
+		voters[i].Unread = lacksSome && !v.Voted
+		voters[i].Revoked = !v.Left && p.lacksLink(v) && !p.Issuing.replaces(v.Serial)
 	}
 	search = strings.ToLower(strings.TrimSpace(search))
 	return slices.DeleteFunc(voters, func(v Voter) bool {

@@ -37,6 +37,18 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [After a reset with loss, the console called new polls failed](draft-failed-by-an-earlier-reset.md)
 - [The console deleted a locked result before its release](locked-result-deleted.md)
 - [`roll update` kept a former member's name](update-kept-the-old-name.md)
+- [Turnout was wrong once anybody had left a standing roll](turnout-after-a-leaver.md)
+- [The console served a result that a reset had failed](failed-poll-kept-its-result.md)
+- [Voters were listed as absent when their votes could not be read](voters-listed-as-absent.md)
+- [Invitations promised a secrecy that rankings lack](invitation-promised-secret-rankings.md)
+- [One "Their vote may show" covered every later voter and motion](one-consent-covered-all.md)
+- [One tab's correction landed on another tab's file](stale-tab-edited-another-file.md)
+- [A new link went to an address that had been emptied](emptied-address-got-the-link.md)
+- [`roll replace` replaced twice after a signal](replaced-twice-after-a-signal.md)
+- [One person got two links that both counted](one-person-got-two-links.md)
+- [A lost register could not be remade](lost-register-was-never-remade.md)
+- [A large `roll update` timed out, and blamed the network](large-update-blamed-the-network.md)
+- [A refused `roll update` was half made](refused-update-was-half-made.md)
 - [New weights left one member alone with the old one](new-weights-left-a-rare-one.md)
 - [The page showed a ballot that a reset had lost as counted, and offered no second try](lost-ballot-shown-as-counted.md)
 - [A leader whose link is jammed keeps the lead](jammed-leader-keeps-the-lead.md)

@@ -150,7 +150,7 @@ func TestMembersOfAStandingRollSignIn(t *testing.T) {
 	t.Logf("with %d members, it started in %v", size, time.Since(began))
 
 	first := e.signIn("ann", member(0), true).givenLink()
-	run("roll replace 1 " + member(0) + " --weight 2 --registrar registrar.key")
+	run("roll replace 1 " + member(0) + " --weight 2 --votes-may-show --registrar registrar.key")
 	e.signIn("heir", member(0), true).await("main", "Another account")
 	ann := e.signIn("ann", member(1), true)
 	if ann.await("main", member(0)); ann.givenLink() == first {

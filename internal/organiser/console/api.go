@@ -176,8 +176,8 @@ func (c *Console) importRoll(r call) (any, error) {
 type newcomer struct {
 	roll.Voter
 	// Written is the weight as people write it, such as 1.5.
-	Written      json.Number `json:"weight"`
-	VotesMayShow bool        `json:"votes_may_show"`
+	Written json.Number `json:"weight"`
+	organiser.Consent
 }
 
 // takingVoter is taking for a voter, whose weight it puts in the poll's units.
@@ -191,12 +191,7 @@ func (c *Console) takingVoter(do func(call, newcomer) error) endpoint {
 }
 
 func (c *Console) addVoter(r call, v newcomer) error {
-	if v.VotesMayShow {
-		if err := c.desk.AcceptThatVotesMayShow(r.poll); err != nil {
-			return err
-		}
-	}
-	return c.desk.AddVoter(r.ctx, r.poll, v.Voter)
+	return c.desk.AddVoterWith(r.ctx, r.poll, v.Voter, v.Consent)
 }
 
 func (c *Console) importSample(r call) (any, error) {

@@ -59,6 +59,9 @@ func (c *Console) archive(w http.ResponseWriter, r *http.Request, poll string) e
 	if err != nil {
 		return err
 	}
+	if status.Stage == organiser.Failed { // a reset can fail a poll whose archive was saved
+		return organiser.Problem(status.Failure)
+	}
 	if !strings.HasSuffix(status.Archive.Path, ".zip") {
 		return organiser.Problem("The archive has not been saved yet.")
 	}

@@ -39,12 +39,9 @@ type memberTerms struct {
 }
 
 func (c *Console) changeMember(r call, terms memberTerms) (err error) {
-	renewal := &organiser.Renewal{Group: terms.Group}
+	renewal := &organiser.Renewal{Group: terms.Group, VotesMayShow: terms.VotesMayShow}
 	if terms.Weight != "" {
 		renewal.Weight, err = c.desk.Units(r.poll, terms.Weight)
-	}
-	if err == nil && terms.VotesMayShow {
-		err = c.desk.AcceptThatVotesMayShow(r.poll)
 	}
 	if err != nil {
 		return err

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 
@@ -39,6 +40,8 @@ func Terms(spec *api.JobSpec, voters client.Size) []Term {
 	return append(terms, Term{"Total weight", whole}, Term{"Quorum", quorum}, Term{"Ties", ties}, Term{"Locked", lock})
 }
 
+var shareWords = map[string]string{"2/3": "Two thirds", "3/4": "Three quarters"}
+
 func (p Question) terms() (terms []Term) {
 	add := func(applies bool, name string, text ...any) {
 		if applies {
@@ -58,7 +61,7 @@ func (p Question) terms() (terms []Term) {
 		needed := "More for than against"
 		if share, err := count.ParseShare(p.Majority); err == nil {
 			if part, whole := share.Fraction(); part != whole-part {
-				needed = "At least " + p.Majority + " of the votes for and against"
+				needed = cmp.Or(shareWords[p.Majority], p.Majority) + " of the votes for and against, or more"
 			}
 		}
 		add(true, "To carry", needed)

@@ -12,6 +12,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"unicode"
 	"unicode/utf8"
 
 	"golang.org/x/text/unicode/norm"
@@ -41,6 +42,19 @@ func (v Voter) Label() string {
 		return v.Email
 	}
 	return v.Name
+}
+
+// Likeness is the same for names that differ only in case, accents, punctuation or the order of their words.
+func (v Voter) Likeness() string {
+	bare := strings.Map(func(r rune) rune {
+		if unicode.Is(unicode.Inherited, r) { // the accents that scripts share, and no script's own vowel signs
+			return -1
+		}
+		return unicode.ToLower(r)
+	}, norm.NFKD.String(v.Name))
+	words := strings.FieldsFunc(bare, func(r rune) bool { return unicode.IsSpace(r) || unicode.IsPunct(r) })
+	slices.Sort(words)
+	return strings.Join(words, " ")
 }
 
 func fold(text string) string { return norm.NFC.String(strings.ToLower(text)) }

@@ -11,7 +11,8 @@ import { membership } from "./standing.js";
 const selections = { all: "Everyone", "not-voted": "Not voted", voted: "Voted", failed: "Mail refused", "no-address": "No address" };
 const states = { waiting: ["busy", "waiting"], sent: ["good", "sent"], failed: ["bad", "refused"], dropped: ["plain", "not sent"] };
 
-function delivery({ email, message, revoked }) {
+function delivery({ email, message, revoked, left }) {
+  if (left) return h("span.muted", "No longer a member");
   if (revoked) return h("span.muted", "Another copy of this console replaced their link");
   if (!message) return h("span.muted", email ? "Nothing sent" : "No address");
   const [tone, word] = states[message.state];
@@ -31,7 +32,7 @@ export function votersTab({ poll, path, latest, detail }) {
   const list = live(async () => {
     const { total, page, first, voters } = await get(`${path}/voters`, view);
     const last = first + voters.length;
-    const mend = (voter) => !voter.voted && !voter.revoked && button(`voter-${voter.id}`, ".slight", [poll.is_roll ? "Link or membership…" : "Resend or replace…", labelOf(voter)], () => voterDialog(voter, poll, path, latest));
+    const mend = (voter) => !voter.voted && !voter.revoked && !voter.left && button(`voter-${voter.id}`, ".slight", [poll.is_roll ? "Link or membership…" : "Resend or replace…", labelOf(voter)], () => voterDialog(voter, poll, path, latest));
     return [
       h("div.filters", { role: "group", "aria-label": "Which voters" }, Object.entries(selections).filter(([selection]) => !poll.is_roll || !selection.endsWith("voted")).map(([selection, name]) =>
         h("button", { id: `only-${selection}`, onclick: change({ selection, page: 0 }), "aria-pressed": String(selection === view.selection) }, name))),
@@ -39,7 +40,7 @@ export function votersTab({ poll, path, latest, detail }) {
         ["Voter", ({ name, email }) => h("div.who", h("strong", quoted(name || email)), name && email && h("span", quoted(email))), ".voter-column"],
         poll.groups && ["Group", ({ group }) => quoted(group ?? ""), ".wide.group-column"],
         poll.weighted && ["Weight", ({ weight }) => weighed(weight, poll.weight_decimals), ".wide"],
-        !poll.is_roll && ["Vote", ({ voted, revoked }) => (voted ? h("span.pill.good", "Voted") : h("span.pill.plain", revoked ? "Not known" : "Not voted"))],
+        !poll.is_roll && ["Vote", ({ voted, revoked, unread }) => (voted ? h("span.pill.good", "Voted") : h("span.pill.plain", revoked || unread ? "Not known" : "Not voted"))],
         ["Latest message", delivery],
         open && [h("span.unseen", "Their link"), mend, ".end"],
       ].filter(Boolean), voters, "Nobody.")),
@@ -110,6 +111,7 @@ function addDialog(poll, path) {
       ? edit.text("weight", "Weight", "With a point before any decimals.", { inputmode: "decimal", required: true, pattern: `(0|[1-9]\\d*)(\\.\\d{1,${poll.weight_decimals}})?` })
       : poll.weighted && edit.number("weight", "Weight"),
     poll.weighted && !unlisted && !poll.plan.votes_may_show && edit.tick("votes_may_show", "Their vote may show.", "Needed for a weight that fewer than five in their group have."),
+    !unlisted && edit.tick("different_people", "This is a different person.", "Needed only if the console asks whether they have had a link."),
   ));
 }
 

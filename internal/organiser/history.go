@@ -1,0 +1,127 @@
+package organiser
+
+import (
+	"cmp"
+	"database/sql"
+	"math"
+	"slices"
+)
+
+// The voters of a standing roll's poll are those who had a link at any time from its launch to its close.
+// The table of members has only the present, so each change leaves in the history what its members were until then.
+
+// historySchema has a member's weight and group from one revision until another. The weight is 0 while they are no member.
+// Like the sign-ins, its rows name nobody and refer to no other table, so they outlast a restore and take no new format.
+const historySchema = `
+	CREATE TABLE IF NOT EXISTS history (
+		registrar BLOB, id INTEGER, since INTEGER NOT NULL, until INTEGER, weight INTEGER NOT NULL, grouping TEXT NOT NULL,
+		PRIMARY KEY (registrar, id, until)) WITHOUT ROWID;
+	CREATE INDEX IF NOT EXISTS history_by_end ON history (registrar, until);`
+
+// noteHistory comes before the members are changed. A store that has missed changes can only begin its history again.
+func (p *Poll) noteHistory(tx *sql.Tx, change *Change, members []Voter, hasMissed bool) error {
+	revision := p.Ledger.Revision
+	if change != nil {
+		revision = change.Follows + 1
+	}
+	if hasMissed || change == nil {
+		p.Standing.HistoryFrom = &revision
+	} else if p.Standing.HistoryFrom == nil {
+		p.Standing.HistoryFrom = &change.Follows
+	}
+	insert, err := tx.Prepare(`INSERT OR IGNORE INTO history
+		SELECT ?1, ?2, (SELECT ifnull(max(until), 0) FROM history WHERE registrar = ?1 AND id = ?2 AND until < ?3), ?3, ifnull(weight, 0), ifnull(grouping, '')
+		FROM (SELECT 1) LEFT JOIN members ON roll = ?4 AND id = ?2`)
+	if err != nil {
+		return err
+	}
+	defer insert.Close()
+	for _, v := range members {
+		if _, err := insert.Exec(p.job.Spec().GetRegistrar(), v.ID, int64(revision), p.rollID); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// A shift is a member who has changed since a poll's launch. Then has the most that they weighed while it was open, which is 0 if they were none of its voters.
+type shift struct{ now, then Voter }
+
+// shifts is by id. Only the polls of a standing roll have any.
+func (p *Poll) shifts(s source) (map[uint32]shift, error) {
+	spec := p.job.Spec()
+	if p.Standing == nil || p.IsRoll || spec == nil {
+		return nil, nil
+	}
+	last := uint64(math.MaxUint64)
+	if p.hasClosed() {
+		last = max(spec.RollRevision, p.job.GetRoll().GetRevision(), p.job.GetFinal().GetRoll().GetRevision())
+	}
+	type period struct {
+		now                  Voter
+		since, until, weight uint64
+		group                string
+	}
+	periods, err := list(s, func(h *period) []any {
+		v := &h.now
+		return []any{&v.ID, &v.Serial, &v.Generation, &v.Name, &v.Email, &v.Weight, &v.Group, &v.Voted, &h.since, &h.until, &h.weight, &h.group}
+	}, `SELECT m.id, serial, generation, name, email, m.weight, m.grouping, EXISTS (SELECT 1 FROM turnout t WHERE poll = ? AND t.serial = m.serial),
+			since, until, h.weight, h.grouping
+		FROM history h INDEXED BY history_by_end CROSS JOIN members m ON m.roll = ? AND m.id = h.id WHERE registrar = ? AND until > ? ORDER BY until DESC`,
+		p.ID, p.rollID, spec.Registrar, int64(spec.RollRevision))
+	all := map[uint32]shift{}
+	for _, h := range periods {
+		moved, isSeen := all[h.now.ID]
+		if !isSeen {
+			if moved = (shift{h.now, h.now}); h.until > last {
+				moved.then.Weight = 0
+			}
+		}
+		if h.since <= last && h.weight > moved.then.Weight {
+			moved.then.Weight, moved.then.Group = h.weight, h.group
+		}
+		all[h.now.ID] = moved
+	}
+	return all, err
+}
+
+// votersAmong turns the present members into the poll's voters. While it is open, links are made from these, so members stay as they are now.
+func (p *Poll) votersAmong(members []Voter, shifts map[uint32]shift) []Voter {
+	for i, v := range members {
+		if moved, ok := shifts[v.ID]; ok && p.hasClosed() {
+			members[i].Weight, members[i].Group = moved.then.Weight, moved.then.Group
+		}
+	}
+	for _, moved := range shifts {
+		if moved.then.Left = true; moved.now.Weight == 0 {
+			members = append(members, moved.then)
+		}
+	}
+	slices.SortFunc(members, func(a, b Voter) int { return cmp.Compare(a.ID, b.ID) })
+	return slices.DeleteFunc(members, func(v Voter) bool { return v.Weight == 0 })
+}
+
+// corrections turn counts of the present members into counts of the poll's voters.
+func corrections(shifts map[uint32]shift) (all []voterCount) {
+	for _, moved := range shifts {
+		if moved.now.Weight > 0 {
+			all = append(all, voterCount{group: moved.now.Group, size: -1})
+		}
+		if moved.then.Weight > 0 {
+			all = append(all, voterCount{group: moved.then.Group, size: 1})
+		}
+	}
+	return all
+}
+
+// standingVoters is how many voters a standing roll or one of its polls has.
+func (p *Poll) standingVoters(shifts map[uint32]shift) int {
+	if knownFrom := *cmp.Or(p.Standing.HistoryFrom, &p.Ledger.Revision); p.Admitted.Voters > 0 && p.job.Spec().GetRollRevision() < knownFrom {
+		return int(p.Admitted.Voters)
+	}
+	voters := int(p.Standing.Members)
+	for _, c := range corrections(shifts) {
+		voters += c.size
+	}
+	return max(voters, int(p.job.GetTurnout().GetBallots()))
+}

@@ -1,0 +1,126 @@
+package organiser
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/quorumglass/quorumglass/internal/organiser/roll"
+)
+
+// The network knows only voter numbers, so one person under two addresses would count twice. Nothing here can tell that from
+// two people. Where it may be so, the change is refused until the organiser has said that they are different people.
+
+// A Consent has the organiser's answers to the doubts about one change.
+type Consent struct {
+	// VotesMayShow admits weights that too few have.
+	VotesMayShow bool `json:"votes_may_show"`
+	// DifferentPeople says that no newcomer has had a link under another name or address.
+	DifferentPeople bool `json:"different_people"`
+}
+
+// FormerKeys has the ids of members whose address was corrected, by their earlier keys.
+type FormerKeys map[string]uint32
+
+func (f *FormerKeys) note(before Voter, after roll.Voter) {
+	if before.Key() == "" || before.Key() == after.Key() {
+		return
+	}
+	if *f == nil {
+		*f = FormerKeys{}
+	}
+	(*f)[before.Key()] = before.ID
+}
+
+// suspects finds the members whom a list may repeat: it has their name or a former address, and lacks their present one.
+type suspects struct {
+	isListed map[string]bool
+	// These have the keys of the list's voters.
+	byName map[string][]string
+	byID   map[uint32][]string
+	// found has such a member by the key of each voter who resembles one.
+	found map[string]roll.Voter
+}
+
+func newSuspects(list roll.Roll, former FormerKeys) *suspects {
+	s := &suspects{map[string]bool{}, map[string][]string{}, map[uint32][]string{}, map[string]roll.Voter{}}
+	for _, v := range list {
+		key := v.Key()
+		s.isListed[key] = true
+		if name := v.Likeness(); name != "" {
+			s.byName[name] = append(s.byName[name], key)
+		}
+		if id, isFormer := former[key]; isFormer {
+			s.byID[id] = append(s.byID[id], key)
+		}
+	}
+	return s
+}
+
+func (s *suspects) see(member Voter) {
+	if member.Weight == 0 || len(s.isListed) == 0 || s.isListed[member.Key()] {
+		return
+	}
+	name := member.Likeness()
+	for _, key := range slices.Concat(s.byID[member.ID], s.byName[name]) {
+		s.found[key] = member.Voter
+	}
+	delete(s.byName, name)
+}
+
+func (s *suspects) check(newcomers roll.Roll) error {
+	for _, v := range newcomers {
+		if member, ok := s.found[v.Key()]; ok {
+			member.Row = v.Row
+			return RollError{Obstacle: Namesake, Voter: member}
+		}
+	}
+	return nil
+}
+
+// checkNamesakes is for a poll's own roll.
+func (c census) checkNamesakes(a Addition, newcomers roll.Roll) error {
+	if a.DifferentPeople {
+		return nil
+	}
+	s := newSuspects(a.Voters, c.Corrected)
+	for _, v := range c.voters {
+		s.see(v)
+	}
+	for _, v := range c.Recalled {
+		s.see(Voter{ID: c.job.Spec().GetMaxVoters(), Voter: v}) // which is nobody's id
+	}
+	return s.check(newcomers)
+}
+
+// checkNewcomers is for a standing roll, where one who has left may also have voted in an open poll.
+func (e *editor) checkNewcomers(open []*Poll, a *Amendment) error {
+	var newcomers roll.Roll
+	isBack := map[uint32]bool{}
+	for _, c := range e.changes {
+		if c.after.Weight > 0 && (c.joins() || c.before.Likeness() != c.after.Likeness()) {
+			newcomers, isBack[c.after.ID] = append(newcomers, c.after.Voter), true
+		}
+	}
+	if e.DifferentPeople || len(newcomers) == 0 {
+		return nil
+	}
+	for _, p := range open {
+		if a.Left > 0 { // which is how a changed address looks in a whole roll
+			return RollError{Obstacle: MayHaveMoved, Count: p.Number}
+		}
+		var gone []Voter
+		mayVote := len(newcomers)
+		for id, moved := range e.shifts[p] {
+			if isBack[id] && moved.now.Voted {
+				mayVote--
+			} else if !isBack[id] && moved.now.Weight == 0 && moved.then.Weight > 0 && (moved.now.Voted || p.lacksTurnout()) {
+				gone = append(gone, moved.then)
+			}
+		}
+		if mayVote > 0 && len(gone) > 0 {
+			first := slices.MinFunc(gone, func(a, b Voter) int { return cmp.Compare(a.ID, b.ID) })
+			return RollError{Obstacle: MayBeBack, Voter: first.Voter, Count: p.Number}
+		}
+	}
+	return e.suspects.check(newcomers)
+}
