@@ -243,6 +243,11 @@ func (cr *creation) issue(ctx context.Context, s *session, c *client.Client, wri
 		return issuedView{}, err
 	}
 	defer register.Close()
+	if list.File != "" {
+		if err := register.KeepColumns(list.read); err != nil {
+			return issuedView{}, err
+		}
+	}
 	first, err := register.Start(brief, list.Roll, resumed)
 	if err != nil {
 		return issuedView{}, err

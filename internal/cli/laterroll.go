@@ -12,10 +12,10 @@ import (
 )
 
 // follow has the file read as the first of a register's roll was, but for what the flags say.
-func (r *rollSource) follow(register *organiser.Register, spec *api.JobSpec, flags *pflag.FlagSet) (err error) {
+func (r *rollSource) follow(register *organiser.Register, spec *api.JobSpec) (err error) {
 	r.first, err = register.Columns()
 	r.GroupsAsWritten = r.GroupsAsWritten || roll.KeepsSpellings(spec)
-	if !flags.Changed("round-weights") {
+	if !r.roundsAnew {
 		r.RoundWeights = r.first.RoundWeights
 	}
 	return err
@@ -24,7 +24,8 @@ func (r *rollSource) follow(register *organiser.Register, spec *api.JobSpec, fla
 // readLater reads a file of members for a standing roll that exists. It refuses to weigh or group them otherwise
 // than the others only because of what its columns are called.
 func (r *rollSource) readLater(register standingRegister, flags *pflag.FlagSet) (rollView, error) {
-	if err := r.follow(register.Register, register.spec, flags); err != nil {
+	r.roundsAnew = flags.Changed("round-weights")
+	if err := r.follow(register.Register, register.spec); err != nil {
 		return rollView{}, err
 	}
 	list, err := r.read()

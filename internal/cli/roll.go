@@ -37,6 +37,8 @@ type rollSource struct {
 
 	// first is how the roll that this file adds to was read.
 	first roll.Columns
+	// roundsAnew says that RoundWeights was given, even if as 0.
+	roundsAnew bool
 }
 
 // A columnList is written in a file as a list, or as its one column.

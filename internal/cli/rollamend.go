@@ -21,6 +21,8 @@ type rollChange struct {
 	registerPath string
 	edit         organiser.Edit
 	register     standingRegister
+	// columns is how a whole roll was read.
+	columns *roll.Columns
 }
 
 // command calls describe, with the arguments after the roll's number, to fill in the edit once the register is open.
@@ -70,7 +72,7 @@ func (rc *rollChange) run(ctx context.Context, s *session) error {
 	err := rc.register.BeginAmendment(brief, rc.edit, func(a *organiser.Amendment, revision uint64) error {
 		to := rc.issuer
 		to.path = cmp.Or(to.path, fmt.Sprintf("roll-%s-credentials-change-%d.csv", rc.register.ID, revision+1))
-		a.Asked, a.File, file = asked, absolute(to.path), to.path
+		a.Asked, a.File, a.Columns, file = asked, absolute(to.path), rc.columns, to.path
 		if a.Joined+a.Renewed == 0 {
 			return nil
 		}
@@ -136,6 +138,9 @@ func (rc *rollChange) fromFile(cmd *cobra.Command) *cobra.Command {
 		list, err := source.readLater(rc.register, cmd.Flags())
 		if asJSON, _ := cmd.Flags().GetBool(jsonFlag); err == nil && !asJSON {
 			list.writeSummary(cmd.ErrOrStderr())
+		}
+		if rc.edit.IsWhole {
+			rc.columns = &list.read
 		}
 		rc.edit.Join, rc.edit.NoWeights = list.Roll, list.Columns.Weight == 0 && source.WeightColumn != roll.None
 		return err

@@ -86,3 +86,25 @@ func TestMembersWhoGainNamesKeepTheirLinks(t *testing.T) {
 	s.run(createMotion)
 	s.run("vote --poll 2 " + s.pass("roll-1-credentials.csv") + " For")
 }
+
+func TestNewcomersAreReadAsTheLatestWholeRollWas(t *testing.T) {
+	s := newThirdEditionShell(t)
+	s.write("club.csv", "email,shares,votes\nann@example.org,100,2\n")
+	s.write("late.csv", "email,shares,votes\nbob@example.org,100,2\n")
+	s.run("roll create club.csv --weight-column shares")
+	s.run("roll update 1 club.csv --weight-column votes")
+	s.run("roll add 1 late.csv --votes-may-show")
+	s.says("roll voters 1 --csv", "bob@example.org,2,")
+}
+
+func TestAPollsLatecomersAreReadAsItsRollWas(t *testing.T) {
+	s := newThirdEditionShell(t)
+	s.write("members.csv", "name,branch\nAnn,North\nBob,South\nCy,\n")
+	s.write("late.csv", "name,branch\nDi,North\n")
+	s.write("bare.csv", "name\nEd\n")
+	s.run(createPoll + "--group-column branch --spare 2")
+	s.backUpRegister()()
+	s.refused(exitUsage, "--group-column", "poll issue 1 --roll bare.csv")
+	s.run("poll issue 1 --roll late.csv")
+	s.says("poll voters 1 --csv", "Di,,1,North")
+}

@@ -25,6 +25,8 @@ type Amendment struct {
 	Admitted map[string]client.Size `json:"admitted,omitempty"`
 	// Remakes says that the store had missed changes.
 	Remakes bool `json:"remakes,omitempty"`
+	// Columns, if set, become the roll's at the end.
+	Columns *roll.Columns `json:"columns,omitempty"`
 	// File and Asked are as in an [Issuing].
 	File  string `json:"file,omitempty"`
 	Asked string `json:"asked,omitempty"`

@@ -30,7 +30,13 @@ func wiredOfficeIn(t *testing.T, n *bubble.Network) *office {
 // inClub gives a test a draft for Ann, Bo and Cy, who has no address.
 func inClub(t *testing.T, test func(*office, *bubble.Network)) {
 	t.Parallel()
-	bubble.Run(t, bubble.Config{Gateways: 2, Genesis: func(g *genesis.Genesis) { g.WriteCharge = 1 }}, func(t *testing.T, n *bubble.Network) {
+	charging := func(g *genesis.Genesis) {
+		g.WriteCharge = 1
+		for i := range g.Accounts {
+			g.Accounts[i].Balance++
+		}
+	}
+	bubble.Run(t, bubble.Config{Gateways: 2, Genesis: charging}, func(t *testing.T, n *bubble.Network) {
 		o := wiredOfficeIn(t, n)
 		o.must(o.Import(o.id, "list.csv", []byte("name,email\nAnn Berg,ann@example.org\nBo,bo@example.org\nCy Lée,\n")))
 		test(o, n)
@@ -161,7 +167,6 @@ func TestNobodyIsCalledAbsentWhoseVoteCanNoLongerBeRead(t *testing.T) {
 		want("yes no")
 		_, err := o.Restore(&backup, typing(passphrase))
 		o.must(err)
-		want("unknown unknown")
 		o.gone.Store(new("/ListRows"))
 		o.refused(o.Refresh(o.Context(), o.id), "no longer keeps")
 		want("unknown unknown")

@@ -2,7 +2,7 @@ package organiser
 
 import "github.com/quorumglass/quorumglass/internal/organiser/roll"
 
-// KeepColumns notes how the roll's first file was read.
+// KeepColumns notes how the latest file of the whole roll was read.
 func (r *Register) KeepColumns(columns roll.Columns) error {
 	return r.set(r.ID, func(p *Poll) { p.Columns = &columns })
 }

@@ -17,7 +17,7 @@ type Roll struct {
 	Registrar []byte `json:"-"`
 	// Nonce is that of the request for which the command line made the roll, in hex. Version 2.0 kept none.
 	Nonce string `json:"nonce,omitempty"`
-	// Columns is how the command line read the first file, or nil if that is not known.
+	// Columns is how the command line read the latest file of the whole roll, or nil if that is not known.
 	Columns *roll.Columns `json:"columns,omitempty"`
 	// Standing is nil unless the roll serves many polls. If it does, only Ledger is used of what follows.
 	Standing *Standing `json:"standing,omitempty"`

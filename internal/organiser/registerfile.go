@@ -44,11 +44,13 @@ type registerFile struct {
 	Revoked []uint32 `json:"revoked,omitempty"`
 	Renewed []uint32 `json:"renewed,omitempty"`
 	// These are as in a [Roll].
-	Revoking   []uint32   `json:"revoking,omitempty"`
-	Recalled   roll.Roll  `json:"recalled,omitempty"`
-	Reached    []string   `json:"reached,omitempty"`
-	Ledger     LedgerRoll `json:"ledger,omitzero"`
-	Unfinished *Issuing   `json:"unfinished,omitempty"`
+	Revoking   []uint32      `json:"revoking,omitempty"`
+	Recalled   roll.Roll     `json:"recalled,omitempty"`
+	Reached    []string      `json:"reached,omitempty"`
+	Ledger     LedgerRoll    `json:"ledger,omitzero"`
+	Columns    *roll.Columns `json:"columns,omitempty"`
+	Corrected  FormerKeys    `json:"corrected,omitempty"`
+	Unfinished *Issuing      `json:"unfinished,omitempty"`
 }
 
 type registerEntry struct {
@@ -156,7 +158,7 @@ func (r *Register) importFile(tx *sql.Tx, p *Poll) error {
 func (f *registerFile) asRoll(id int64) Roll {
 	r := Roll{
 		rollID: id, Nonce: f.Request, Issuing: f.Unfinished, Recalled: f.Recalled, Reached: f.Reached, Ledger: f.Ledger,
-		Replaced: f.Revoked, Revocations: f.Revoked, Revoking: f.Revoking, Former: map[uint32]roll.Voter{},
+		Replaced: f.Revoked, Revocations: f.Revoked, Revoking: f.Revoking, Former: map[uint32]roll.Voter{}, Columns: f.Columns, Corrected: f.Corrected,
 	}
 	for _, serial := range f.Revoked {
 		if int(serial) < len(f.Voters) && f.Voters[serial].Weight > 0 {
@@ -208,6 +210,7 @@ func replaceMembers(tx *sql.Tx, p *Poll, had, members []Voter) error {
 func (r *Register) describe(p *Poll, holders []Voter) *registerFile {
 	f := &registerFile{registerHeader: r.header, Revoked: p.retired(), Revoking: p.Revoking, Recalled: slices.Clone(p.Recalled), Reached: p.Reached, Ledger: p.Ledger}
 	f.Request, f.Voters = p.Nonce, make([]registerEntry, 0, len(holders)+len(p.Former))
+	f.Columns, f.Corrected = p.Columns, p.Corrected
 	put := func(serial uint32, entry registerEntry) {
 		f.Voters = append(f.Voters, make([]registerEntry, max(0, int(serial)+1-len(f.Voters)))...)
 		f.Voters[serial] = entry

@@ -2,6 +2,7 @@ package organiser
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"database/sql"
@@ -111,5 +112,5 @@ func (r *Register) SettleAmendment(ctx context.Context, limit Limit) (refusal, e
 
 // EndAmendment forgets it, once its passes are written.
 func (r *Register) EndAmendment() error {
-	return r.set(r.ID, func(p *Poll) { p.Standing.Amendment = nil })
+	return r.set(r.ID, func(p *Poll) { p.Columns, p.Standing.Amendment = cmp.Or(p.Standing.Amendment.Columns, p.Columns), nil })
 }

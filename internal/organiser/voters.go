@@ -95,7 +95,7 @@ func (d *Desk) Voters(id, selection, search string) ([]Voter, error) {
 	}
 	shifts, err := p.shifts(d.db)
 	voters = p.votersAmong(voters, shifts)
-	lacksSome := (p.hasClosed() && p.lacksTurnout()) || (!p.hasClosed() && p.Stage() == Counting)
+	lacksSome := p.hasClosed() && p.lacksTurnout()
 	for i, v := range voters {
 		voters[i].Unread = lacksSome && !v.Voted
 		voters[i].Revoked = !v.Left && p.lacksLink(v) && !p.Issuing.replaces(v.Serial)
