@@ -321,6 +321,7 @@ func TestIssueDoesNotGuess(t *testing.T) {
 		t.Errorf("a replacement takes none of the four spare numbers:\n%s", shown)
 	}
 
+	s.editRegister(`"columns":null`) // as version 3.0 wrote it
 	s.write("late.csv", "name,Shares\n4,40\n")
 	s.refused(exitUsage, "--weight-column", "poll issue 1 --roll late.csv")
 	s.run("poll issue 1 --roll late.csv --weight-column Shares")
@@ -332,6 +333,9 @@ func TestALatecomerToAPollOfEqualVotesGetsNoWeightUnasked(t *testing.T) {
 	s := newShell(t)
 	s.write("members.csv", "name,weight\nAnn,4\nBob,5\nCy,6\n")
 	s.run(createPoll + "--weight-column none --spare 20")
+	s.write("late.csv", "name,weight\nFay,9\n")
+	s.says("poll issue 1 --roll late.csv", "each of weight 1")
+	s.editRegister(`"columns":null`) // as version 3.0 wrote it
 	s.write("late.csv", "name,weight\nDee,9\n")
 	s.refused(exitUsage, "--weight-column none", "poll issue 1 --roll late.csv")
 	if said := s.run("poll issue 1 --roll late.csv --weight-column none"); !strings.Contains(said, "each of weight 1") {

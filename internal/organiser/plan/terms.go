@@ -1,7 +1,6 @@
 package plan
 
 import (
-	"cmp"
 	"fmt"
 	"strings"
 
@@ -40,8 +39,6 @@ func Terms(spec *api.JobSpec, voters client.Size) []Term {
 	return append(terms, Term{"Total weight", whole}, Term{"Quorum", quorum}, Term{"Ties", ties}, Term{"Locked", lock})
 }
 
-var shareWords = map[string]string{"2/3": "Two thirds", "3/4": "Three quarters"}
-
 func (p Question) terms() (terms []Term) {
 	add := func(applies bool, name string, text ...any) {
 		if applies {
@@ -61,7 +58,7 @@ func (p Question) terms() (terms []Term) {
 		needed := "More for than against"
 		if share, err := count.ParseShare(p.Majority); err == nil {
 			if part, whole := share.Fraction(); part != whole-part {
-				needed = cmp.Or(shareWords[p.Majority], p.Majority) + " of the votes for and against, or more"
+				needed = "At least " + p.Majority + " of the votes for and against"
 			}
 		}
 		add(true, "To carry", needed)

@@ -16,6 +16,9 @@ import { launch } from "./standing.js";
 /** @type {[string | undefined, string][]} */
 const majorities = [[undefined, "More for than against"], ["2/3", "Two thirds"], ["3/4", "Three quarters"]];
 
+/** @type {(written: string, share: string) => string} */
+const inWords = (written, share) => majorities.find(([value]) => value === share)?.[1] ?? written;
+
 /** @param {Status} [poll] */
 const isUnderWay = (poll) => ["launching", "opening", "open"].includes(poll?.stage ?? "");
 
@@ -74,7 +77,7 @@ async function offer(roll, id, opened) {
     isUnderWay(current) && notice("warn", "Another motion is still open", "Members will see both, and the room only this one."),
     review.distinctive > 0 && notice("warn", "Votes may show", `The totals may show how ${count(review.distinctive, "member")} voted.`),
     facts(
-      ...review.terms.filter((/** @type {{text: string}} */ { text }) => text !== motion?.title).map((/** @type {{name: string, text: string}} */ { name, text }) => [name, text]),
+      ...review.terms.filter((/** @type {{text: string}} */ { text }) => text !== motion?.title).map((/** @type {{name: string, text: string}} */ { name, text }) => [name, name === "To carry" ? text.replace(/^At least (\S+)/, inWords) : text]),
       ["Members", `${number(review.voters)}${unweighted ? ", with one vote each" : ""}`],
       ["A result needs", count(review.min_ballots, "vote")],
       ["Price", count(review.price, "coin")])));
