@@ -147,7 +147,9 @@ func (r *rollSource) readSheet(sheet *roll.Sheet) (rollView, error) {
 	voters, err := sheet.Read(layout)
 	if problems, ok := errors.AsType[roll.Problems](err); ok && r.SkipBadRows {
 		for _, problem := range problems {
-			skipped = append(skipped, problem.Row)
+			if problem.Doubt == "" {
+				skipped = append(skipped, problem.Row)
+			}
 		}
 		sheet.Take(skipped)
 		voters, err = sheet.Read(layout)
@@ -181,7 +183,7 @@ func (r *rollSource) layout(sheet *roll.Sheet) (roll.Layout, error) {
 	layout, err := sheet.Layout(sheet.Like(r.first, choice))
 	layout.Decimals, layout.Round, layout.Mark = roll.MaxDecimals, r.RoundWeights > 0, r.DecimalMark
 	if chosen := r.WeightDecimals; chosen.Given {
-		layout.Decimals, layout.Round = counting.Decimals(chosen.Number), true
+		layout.Decimals, layout.Round, layout.ExpectsThousandths = counting.Decimals(chosen.Number), true, chosen.Number >= 3
 	}
 	layout.Decimals = min(layout.Decimals, sheet.Decimals(layout))
 	return layout, err

@@ -211,7 +211,7 @@ func readRoll(s source, p *Poll) (*Import, error) {
 	}
 	layout.Decimals, layout.Round, layout.Mark = defaultDecimals, true, p.Reading.DecimalMark
 	if chosen := p.Reading.WeightDecimals; chosen != nil {
-		layout.Decimals = min(*chosen, roll.MaxDecimals)
+		layout.Decimals, layout.ExpectsThousandths = min(*chosen, roll.MaxDecimals), *chosen >= 3
 	}
 	written := sheet.Decimals(layout)
 	if layout.Decimals = min(layout.Decimals, written); layout.Decimals < written {

@@ -437,6 +437,12 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [A restore dropped the voters added since, if the backup had a recalled voter](restore-dropped-voters-beside-a-recalled-one.md)
 - [A register or console that had missed a replacement gave that member a second pass](missed-replacement-gave-a-second-pass.md)
 - [A row of totals got a pass](totals-row-got-a-pass.md)
+- [Questions, statements and groups were changed in silence](draft-changed-in-silence.md)
+- [A later file was read otherwise than the first](later-file-read-otherwise.md)
+- [Rolls that version 3.0 read rightly were refused](sound-rolls-were-refused.md)
+- [Members were dropped from a roll, and subtotals got passes](members-dropped-and-subtotals-admitted.md)
+- [`--skip-bad-rows` left out every member who weighed 2.500](three-decimals-were-skipped.md)
+- [A quorum of `1.000` was 1, and 12,000 shares were 12](numbers-with-two-readings.md)
 - [`poll invite` did not say that a replaced link was new](invite-did-not-say-new-link.md)
 - [After a restore, a new message could have an old one's Message-ID](message-ids-repeated.md)
 - [A restore forgot the links that had been replaced since the backup](restore-forgot-replacements.md)

@@ -1,6 +1,9 @@
 package roll
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // Columns is how a roll's first file was read, so that later files can be read alike. It goes by headings, since columns move.
 type Columns struct {
@@ -47,8 +50,8 @@ func (s *Sheet) Like(first Columns, choice Choice) Choice {
 		case *chosen != "":
 		case !lacks(heading):
 			*chosen = heading
-		case slices.ContainsFunc(first.Unread, func(unread string) bool { return roleOf(unread) == role }):
-			*chosen = None
+		case slices.ContainsFunc(first.Unread, func(unread string) bool { return roleOf(unread) == role && !lacks(unread) }):
+			*chosen = cmp.Or(heading, None) // a heading that is missing is refused by name
 		}
 	}
 	fill(&choice.Email, "email", first.Email)

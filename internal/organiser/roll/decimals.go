@@ -18,6 +18,9 @@ const MaxDecimals = count.Decimals(records.MaxWeightDecimals)
 // number has a whole part such as 1200, 1 200 or 1'200, and then perhaps a point or a comma, and decimals.
 var number = regexp.MustCompile(`^(\d+|\d{1,3}(?:[ '’]\d{3})+)(?:([.,])(\d{1,30}))?$`)
 
+// inThousands has a whole part such as 1,200 or 1.200.000, and then perhaps decimals.
+var inThousands = regexp.MustCompile(`^([1-9]\d{0,2}(?:(?:,\d{3})+|(?:\.\d{3})+))([.,]\d+)?$`)
+
 // Decimals returns how many it takes to hold every weight as it is written, which may be above [MaxDecimals].
 func (s *Sheet) Decimals(layout Layout) count.Decimals {
 	most, _ := s.fractions(layout)
@@ -49,10 +52,31 @@ func (s *Sheet) fractions(layout Layout) (most count.Decimals, mark Mark) {
 			showing[mark]++
 		}
 	}
+	if len(showing) == 0 && layout.ExpectsThousandths {
+		return most, s.localMark(layout)
+	}
 	if len(showing) > 1 || (showing[mark] < padded && !padsToThree) {
 		return most, ""
 	}
 	return most, mark
+}
+
+// localMark is the decimal mark of the spreadsheets that write this file's separator. There is none if the whole weights
+// suggest thousands, as 350 does beside 1.234, 50 beside 1.200, and 5 beside 1.000.
+func (s *Sheet) localMark(layout Layout) Mark {
+	var digits, zeros int
+	for _, row := range s.body(layout) {
+		switch text := inDigits(row.Cell(layout.Weight)); {
+		case thousandsOrDecimals.MatchString(text):
+			zeros = max(zeros, len(text)-len(strings.TrimRight(text, "0")))
+		case len(text) <= 3 && !notDigits.MatchString(text):
+			digits = max(digits, len(text))
+		}
+	}
+	if digits == 3 || digits+zeros > 3 {
+		return ""
+	}
+	return map[string]Mark{",": Point, ";": Comma}[s.Separator]
 }
 
 // A Mark stands between a number's whole part and its decimals.
@@ -86,8 +110,8 @@ func (l Layout) weightIn(row Row) (text string, known Mark) {
 	if row.numbers.has(l.Weight) {
 		return text, Point
 	}
-	if l.Mark != "" && thousandsOrDecimals.MatchString(text) && !strings.Contains(text, string(l.Mark)) {
-		text = notDigits.ReplaceAllString(text, "")
+	if match := inThousands.FindStringSubmatch(text); l.Mark != "" && match != nil && !strings.Contains(match[1], string(l.Mark)) {
+		text = notDigits.ReplaceAllString(match[1], "") + match[2]
 	}
 	return text, l.Mark
 }

@@ -22,6 +22,8 @@ const (
 	UnreadNumbers Doubt = "unread_numbers"
 	MayBeTotals   Doubt = "may_be_totals"
 	SimilarGroups Doubt = "similar_groups"
+	// UnclearMark comes from [Sheet.Read], since no weight can be given until it is settled. Its row is no bad one, to be left out.
+	UnclearMark Doubt = "unclear_mark"
 )
 
 // Decisions are an organiser's answers to doubts. The zero value has none.

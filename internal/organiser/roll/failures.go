@@ -11,7 +11,7 @@ const unsaved = "#NO_VALUE!"
 
 // failure is what a spreadsheet shows for a formula that failed, or a column that is too narrow.
 // A CSV file has it in the language of whoever saved it: #REF!, #BEZUG!, #¡REF!.
-var failure = regexp.MustCompile(`(^| )(#(\p{Lu}/\p{Lu}|n/a|N\.D\.|NV|YOK|HIÁNYZIK|NENÍ_K_DISPOZICI|Error|GETTING_DATA|[¡¿]?[\p{Lu}_/0]{3,}[!?]|##+)|Err:\d{3})( |$)|^#[¡¿]?\p{Lu}[\p{Lu}_/.0]{2,}[!?]?$`)
+var failure = regexp.MustCompile(`(^| )(#(\p{Lu}/\p{Lu}|n/a|N\.D\.|NV|YOK|SAKNAS|PUUTTUU|NEDOSTUPNÝ|HIÁNYZIK|NENÍ_K_DISPOZICI|Error|GETTING_DATA|[¡¿]?[\p{Lu}_/0]{3,}[!?]|##+)|Err:\d{3})( |$)|^#[¡¿]?\p{Lu}[\p{Lu}_/.0]{2,}[!?]$`)
 
 func isFailure(cell string) bool { return strings.ContainsAny(cell, "#:") && failure.MatchString(cell) }
 

@@ -27,6 +27,8 @@ type Layout struct {
 	Round    bool           `json:"-"`
 	// Mark is the weights' decimal mark, or empty if they must show it themselves.
 	Mark Mark `json:"-"`
+	// ExpectsThousandths says that the organiser has asked for three decimals or more.
+	ExpectsThousandths bool `json:"-"`
 }
 
 // Groups returns the column of each breakdown.

@@ -1,15 +1,24 @@
 package roll
 
-import (
-	"slices"
-	"strings"
-)
+import "strings"
 
-// checkQuotes refuses a row of text in which two stray quotes, such as ditto marks, have made one cell of all that lies between them.
-func (s *Sheet) checkQuotes(number int, cells []string) error {
+// A quoteCheck finds where two stray quotes, such as ditto marks, have made one cell of all that lies between them.
+type quoteCheck struct {
+	*Sheet
+	// spaced says that the file puts a space after its separators, as prose does.
+	spaced bool
+}
+
+func newQuoteCheck(s *Sheet, text string) quoteCheck {
+	first, _, _ := strings.Cut(text, "\n")
+	return quoteCheck{s, s.Separator == "\t" || (strings.Contains(first, s.Separator) && strings.Count(first, s.Separator) == strings.Count(first, s.Separator+" "))}
+}
+
+// check is given each row before it is added to the sheet.
+func (q quoteCheck) check(number int, cells []string) error {
 	for i, cell := range cells {
-		joinsTwoCells := cell == s.Separator && len(s.Rows) > 0 && len(cells) < len(s.Rows[0].Cells)
-		if joinsTwoCells || (strings.Contains(cell, "\n") && s.holdsRows(cell, i, len(cells))) {
+		joinsTwoCells := cell == q.Separator && len(q.Rows) > 0 && len(cells) < len(q.Rows[0].Cells)
+		if joinsTwoCells || (strings.Contains(cell, "\n") && q.holdsRows(cells, i)) {
 			return refuse(number, `write out what a ditto mark (") stands for, or put the cell on one line`,
 				"the quote in cell %s runs on to the next quote, and takes in what look like other cells or rows", nameCell(i+1, number))
 		}
@@ -17,26 +26,53 @@ func (s *Sheet) checkQuotes(number int, cells []string) error {
 	return nil
 }
 
-// holdsRows tells rows from a postal address or a note. The cell has several lines, and so many others before it in a row of that width.
-func (s *Sheet) holdsRows(cell string, before, width int) bool {
-	cell = strings.Trim(cell, " ")
-	opensAlone := strings.HasPrefix(cell, s.Separator) || cell[0] == '\n'
-	closesAlone := strings.HasSuffix(cell, s.Separator)
+// holdsRows tells rows from a postal address or a note, in a cell of several lines.
+func (q quoteCheck) holdsRows(cells []string, index int) bool {
+	cell, width := strings.Trim(cells[index], " "), len(cells)
+	opensAlone := strings.HasPrefix(cell, q.Separator) || cell[0] == '\n'
+	closesAlone := strings.HasSuffix(cell, q.Separator)
 	if opensAlone && closesAlone {
 		return true
 	}
+	if width > 1 && !strings.Contains(cell, q.Separator) {
+		return false
+	}
+	if !q.spaced {
+		cell = strings.ReplaceAll(cell, q.Separator+" ", " ")
+	}
 	// These are the lines as they would be if the quotes were mere text.
-	lines := strings.Repeat(s.Separator, before) + cell + strings.Repeat(s.Separator, width-before-1)
-	rows, hasAddress := 0, false
-	for line := range strings.SplitSeq(lines, "\n") {
-		if strings.Trim(line, " ") == "" {
+	lines := strings.Split(cell, "\n")
+	var filled, fitting, nearlyFitting int
+	for i, line := range lines {
+		parts, before, after := strings.Split(line, q.Separator), 0, 0
+		if i == 0 {
+			before = index
+		} else if i == len(lines)-1 {
+			after = width - index - 1
+		} else if strings.Trim(line, " ") == "" {
 			continue
 		}
-		if strings.Count(line, s.Separator) != width-1 {
-			return false
+		for j, part := range parts {
+			if isAddress(tidy(part)) && q.hasAddressAt(cells, before+j) {
+				return true
+			}
 		}
-		rows++
-		hasAddress = hasAddress || (rows > 1 && slices.ContainsFunc(strings.Split(line, s.Separator), func(text string) bool { return isAddress(tidy(text)) }))
+		filled++
+		spare := before + len(parts) + after - width
+		if spare == 0 {
+			fitting++
+		}
+		if endsLine := len(parts) == 2 && tidy(parts[1]) == ""; len(parts) > 1 && !endsLine && max(spare, -spare) <= 1 {
+			nearlyFitting++
+		}
 	}
-	return rows > 2 || (rows == 2 && (opensAlone || closesAlone || hasAddress || s.Separator == "\t"))
+	if fitting == filled && (opensAlone || closesAlone || q.Separator == "\t") && width > 1 {
+		return true
+	}
+	return nearlyFitting > 1 || (fitting == filled && (nearlyFitting > 0 || (width == 1 && filled > 2)))
+}
+
+// hasAddressAt reports whether a row, or the one above it, has an address at an index.
+func (q quoteCheck) hasAddressAt(cells []string, index int) bool {
+	return (index < len(cells) && isAddress(tidy(cells[index]))) || (len(q.Rows) > 0 && isAddress(q.Rows[len(q.Rows)-1].Cell(index+1)))
 }

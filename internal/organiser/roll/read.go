@@ -203,7 +203,10 @@ func (r *reading) weight(from Row) uint64 {
 		r.problems.add(row, "give every voter a weight, or leave the column out", "the weight is missing")
 		return 0
 	case thousandsOrDecimals.MatchString(text) && Mark(match[2]) != cmp.Or(known, r.mark):
-		r.problems.add(row, "format the column with no thousands separator, or say which is the decimal mark, as with --decimal-mark point", "the weight %q could be thousands or decimals", text)
+		r.doubtMark(row, "the weight %q could be thousands or decimals", text)
+		return 0
+	case match == nil && known == "" && inThousands.MatchString(text):
+		r.doubtMark(row, "the weight %q is not a plain number", text)
 		return 0
 	case scientific.MatchString(text):
 		r.problems.add(row, "format the column as whole numbers, and save it again", "the weight %q has lost digits, or is not a whole number", text)
@@ -213,6 +216,7 @@ func (r *reading) weight(from Row) uint64 {
 		return 0
 	case match[2] != "" && known != "" && Mark(match[2]) != known:
 		r.problems.add(row, "write all the weights with one decimal mark", "the weight %q does not have the decimal mark %q", text, known)
+		r.problems[len(r.problems)-1].Doubt = UnclearMark
 		return 0
 	}
 	weight, exact, err := unitsOf(match, r.layout.Decimals)
@@ -227,4 +231,9 @@ func (r *reading) weight(from Row) uint64 {
 		r.problems.add(row, "delete the row of someone who has no vote", "the weight is 0")
 	}
 	return weight
+}
+
+func (r *reading) doubtMark(row int, format, weight string) {
+	r.problems.add(row, "format the column with no thousands separator, or say which is the decimal mark, as with --decimal-mark point", format, weight)
+	r.problems[len(r.problems)-1].Doubt = UnclearMark
 }

@@ -189,8 +189,9 @@ func Parse(data []byte) (*Sheet, error) {
 	kept := 0
 	fits := func() bool { return len(s.Rows) <= maxRows && kept <= maxCells }
 	var swallowed error
+	quotes := newQuoteCheck(s, text)
 	err = split(text, separator, func(number int, cells []string) bool {
-		if swallowed = s.checkQuotes(number, cells); swallowed != nil {
+		if swallowed = quotes.check(number, cells); swallowed != nil {
 			return false
 		}
 		before := len(s.Rows)
