@@ -670,3 +670,4 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [One caller's idle connections shut the sign-in site](idle-connections-shut-sign-in.md)
 - [Sign-in refused a member of one group](lone-group-is-refused.md)
 - [A small backup or poll's file took gigabytes](small-files-fill-memory.md)
+- [No election ended at round trips of 2 s](no-election-on-slow-links.md)

@@ -9,7 +9,7 @@ import (
 
 const (
 	pingInterval = 200 * time.Millisecond
-	maxRoundTrip = time.Second // a slower pong says too little
+	maxRoundTrip = time.Second // a slower pong only bounds its sender's clock
 	// stampSlack is how far two replicas' estimates can honestly differ.
 	stampSlack  = maxRoundTrip
 	readingLife = 2 * time.Second
@@ -33,6 +33,11 @@ type reading struct {
 	expires   time.Duration
 }
 
+func (r reading) took() time.Duration { return time.Duration(r.high - r.low) }
+
+// isPrompt reports whether the reading is fresh, and came quickly.
+func (r reading) isPrompt(now Instant) bool { return now.Mono < r.expires && r.took() <= maxRoundTrip }
+
 // newClock starts from the last known ledger time, as if none had passed since.
 // The local wall clock would be a worse guess: it may be the wrong one.
 func newClock(members int, last int64, now Instant) clock {
@@ -49,7 +54,7 @@ func (c *clock) update(now Instant, majority int) {
 		if now.Mono >= r.expires {
 			continue
 		}
-		if r.low <= own && own <= r.high {
+		if r.isPrompt(now) && r.low <= own && own <= r.high {
 			// For all the round trip can tell, the two clocks are the same.
 			r.low, r.high = own, own
 		}
@@ -68,8 +73,8 @@ func (c *clock) update(now Instant, majority int) {
 // roundTrip returns the shortest of the latest pings, or zero if there are none.
 func (c *clock) roundTrip(now Instant) (least time.Duration) {
 	for _, r := range c.readings {
-		if took := time.Duration(r.high - r.low); now.Mono < r.expires && (least == 0 || took < least) {
-			least = took
+		if r.isPrompt(now) && (least == 0 || r.took() < least) {
+			least = r.took()
 		}
 	}
 	return least
@@ -139,15 +144,20 @@ func (n *Node) receivePong(from int, pong *peerpb.Pong) {
 		return
 	}
 	n.heardPong(from, pong)
-	if sent > received || sent < received-int64(maxRoundTrip) || pong.GetWall() < 0 {
+	if sent > received || sent < 0 || pong.GetWall() < 0 {
 		return
 	}
-	n.laggards.answered[from] = max(n.laggards.answered[from], time.Duration(sent))
-	n.clock.readings[from] = reading{
-		low:     pong.GetWall() - received,
-		high:    pong.GetWall() - sent,
-		expires: n.now.Mono + readingLife,
+	if last := &n.members[from].echo; time.Duration(sent) >= last.sent {
+		*last = echo{time.Duration(sent), n.now.Mono}
 	}
-	n.distance = min(n.clock.roundTrip(n.now), maxDistance)
+	r := reading{low: pong.GetWall() - received, high: pong.GetWall() - sent, expires: n.now.Mono + readingLife}
+	switch {
+	case r.isPrompt(n.now):
+		n.laggards.answered[from] = max(n.laggards.answered[from], time.Duration(sent))
+		n.clock.readings[from] = r
+		n.distance = min(n.clock.roundTrip(n.now), maxDistance)
+	case !n.clock.readings[from].isPrompt(n.now):
+		n.clock.readings[from] = r
+	}
 	n.clock.update(n.now, n.majority())
 }

@@ -42,7 +42,7 @@ func (n *Node) copyLog() {
 	case !n.log.last.Behind(g.target):
 		n.enter(awaitingBlobs)
 		n.awaitBlobs()
-	case n.now.Mono-g.since > answerTimeout:
+	case n.now.Mono-g.since > answerTimeout && !n.answerIsOnItsWay(g.source, g.since):
 		n.startGate()
 	case n.now.Mono >= g.retryAt:
 		// The source sends a whole chunk for each request, so the pause doubles.

@@ -44,6 +44,8 @@ type electionTimer struct {
 	campaignAt    time.Duration // the silence at which to campaign
 	nextHeartbeat time.Duration
 	decidedBy     time.Duration // when its last vote should have been counted, and the winner heard
+	actedAt       time.Duration // when it last canvassed, voted or yielded
+	yielded       bool          // to a far candidate, since its own last campaign
 	withdrawn     bool          // from its latest campaign, in favour of a rival or of a fresh turn
 	resigned      bool          // it led, and has heard no leader since
 	// favourite is set until its first campaign, on the member whose log the others copy.
@@ -72,7 +74,7 @@ func (n *Node) upTo(d time.Duration) time.Duration {
 
 func (n *Node) heardLeader(leader int) {
 	n.election.silence, n.election.favourite, n.election.resigned = 0, false, false
-	n.election.campaignAt = patience + n.turnAfter(leader)
+	n.election.campaignAt, n.election.yielded = patience+n.turnAfter(leader), false
 	clear(n.election.sent[:])
 }
 
@@ -164,6 +166,7 @@ func (n *Node) hearsMajority() bool {
 // failed in a partition say nothing of that, so it starts afresh when one ends.
 func (n *Node) postponeCampaign() {
 	e := &n.election
+	e.actedAt = n.now.Mono
 	failing := min(e.silence, n.now.Mono-(n.recoversBy-recoveryTime))
 	wait := min(turn+failing/8, patience)
 	e.campaignAt = max(e.campaignAt, e.silence+n.distance+wait+n.upTo(wait))
@@ -204,6 +207,9 @@ func (n *Node) awaitCandidate(candidate int) {
 	if candidate < n.cfg.Self && n.raft.BasicStatus().RaftState == raft.StatePreCandidate {
 		e.withdrawn = true
 	}
+	if !e.yielded {
+		e.yielded, e.actedAt = true, n.now.Mono
+	}
 	e.campaignAt = max(e.campaignAt, e.silence+n.distance+turn/2)
 }
 
@@ -212,6 +218,7 @@ func (n *Node) tickElection(elapsed time.Duration) {
 	if n.leading != nil {
 		n.heardLeader(n.cfg.Self)
 		n.tickHandOver()
+		n.vouchForFarFollowers()
 		if n.now.Mono >= e.nextHeartbeat && !n.logStuck() {
 			e.nextHeartbeat = n.now.Mono + heartbeatInterval
 			n.raft.Tick()
@@ -224,12 +231,16 @@ func (n *Node) tickElection(elapsed time.Duration) {
 		_ = n.raft.ForgetLeader() // fails for no follower
 	}
 	if e.silence >= e.campaignAt && !n.logStuck() && !n.writingVote() {
+		if n.awaitsFarAnswers(e.actedAt) {
+			e.campaignAt = e.silence + n.upTo(turn)
+			return
+		}
 		n.postponeCampaign()
 		if e.favourite {
 			// Its request waits at the others' gates. To begin again would void their answers.
 			e.campaignAt += patience
 		}
-		e.withdrawn, e.favourite = false, false
+		e.withdrawn, e.favourite, e.yielded = false, false, false
 		_ = n.raft.Campaign()
 		n.countEndorsements()
 	}

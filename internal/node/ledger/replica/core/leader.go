@@ -47,6 +47,8 @@ type leadership struct {
 	readsSent   uint64                           // the most reads that a heartbeat has asked to have confirmed
 	enoughAt    time.Duration                    // on Node.awake: when Config.Signers members could last sign
 	heardAt     time.Duration                    // on Node.awake: when a majority last counted as answering
+	// since is when it was elected, and vouchedAt when it last told raft that its followers are only far.
+	since, vouchedAt time.Duration
 
 	saving    bool // a savepoint of its own has yet to be handed out
 	begun     bool // it has stamped an entry
