@@ -36,6 +36,10 @@ At first every copy counted. A lone replica whose stopped folders were copied to
 
 That takes one more field in a status. A replica keeps saying it until it has a leader, or the first to open would shut the others out. Most but not all being copies still keeps the ledger closed: that is how separate restores look.
 
+## Each folder by itself
+
+The first form kept one note, and [four kinds of restore got past it](bugs/restores-that-left-no-mark.md). Times of change are now compared too: since a network of copies opens, a `chown -R` everywhere no longer closes it.
+
 ## Tried
 
 In the core's simulation, 1,000 schedules over six sizes spoilt up to Q replicas in the three ways. The 614 within the allowance opened with every cosigned leaf, and the 386 beyond it stayed closed.

@@ -671,3 +671,8 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [Sign-in refused a member of one group](lone-group-is-refused.md)
 - [A small backup or poll's file took gigabytes](small-files-fill-memory.md)
 - [No election ended at round trips of 2 s](no-election-on-slow-links.md)
+- [Four ways of restoring a machine left no mark](restores-that-left-no-mark.md)
+- [Applying a past loss again made an empty disk count as sound](past-loss-applied-again.md)
+- [A data folder from before a loss never rejoined](data-from-before-a-loss.md)
+- [An operator exited when a loss undid its rejoining, or its raised stake](loss-undoes-a-stake.md)
+- [Nodes with `ledgers` never found a replica that had moved back](replica-moves-back.md)

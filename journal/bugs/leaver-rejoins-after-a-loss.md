@@ -8,6 +8,6 @@
 
 **Fix.** The operator writes `leaving` before it erases them, and deletes that once it finds itself still registered. Writing it when the `Leave` is first seen would miss an operator that had not yet looked.
 
-**Cost.** One whose rejoining the loss has undone exits, and must be started again.
+**Cost.** At first [a rejoiner exited too](loss-undoes-a-stake.md).
 
 **Test.** `go test ./internal/node/operator -run DoesNotStakeAgain`

@@ -2,7 +2,7 @@
 
 **Found by.** The developer who mended [the bar](bar-beside-a-restored-machine.md).
 
-**Showed.** That bug's steps, with the very same files put back in place of copies, and no `keys/restored`. The ledger opens without a confirmed ballot. A restore that overwrites the old files in place, or a backup from before version 3.1, is as invisible. So is a restore of every replica, which is taken for a move.
+**Showed.** That bug's steps, with the very same files put back in place of copies, and no `keys/restored`. The ledger opens without a confirmed ballot. A copy that does not keep files' times is as invisible, if it overwrites the old files in place or is of a backup from before version 3.1. So is a restore of every replica, which is taken for a move.
 
 **Cause.** The machine is then exactly as it would be had it been switched off when the snapshot was taken, and in that case the ledger must open.
 

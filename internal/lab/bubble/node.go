@@ -19,6 +19,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/cli/keeper"
 	"github.com/quorumglass/quorumglass/internal/lab/memnet"
 	"github.com/quorumglass/quorumglass/internal/node/ledger"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/replica"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
@@ -92,7 +93,8 @@ func (n *Node) Start() {
 	go func() {
 		defer close(p.ended)
 		err := n.program(ctx, p)
-		if errors.Is(err, ledger.ErrNewEra) && ctx.Err() == nil { // at which the command starts itself again
+		afresh := errors.Is(err, ledger.ErrNewEra) || (errors.Is(err, replica.ErrDamaged) && p.mayEnd.Load())
+		if afresh && ctx.Err() == nil { // at which the command starts itself again
 			defer n.Start()
 			p.sever()
 		}
@@ -113,7 +115,7 @@ func (p *Process) sever() {
 	})
 }
 
-// MayEnd lets the running process end by itself with no error, as an operator does that has left.
+// MayEnd lets the running process end by itself with no error, as an operator does that has left. A replica may give up its database.
 func (n *Node) MayEnd() { n.process.Load().mayEnd.Store(true) }
 
 // Stop asks the node to shut down, and waits until it has.

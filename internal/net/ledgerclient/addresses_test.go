@@ -184,3 +184,14 @@ func TestAReplicaIsFollowedFromAnAddressInTheSettings(t *testing.T) {
 	moved := w.start(0)
 	w.hear(func() bool { return w.where() == moved }, 1)
 }
+
+func TestAReplicaIsFollowedBackToItsFoundingAddress(t *testing.T) {
+	w := newTown(t)
+	founding := w.genesis.Replicas[0].Address
+	w.client = New(w.genesis, Options{Addresses: []string{w.start(0), "", ""}})
+	defer w.client.Close()
+	w.client.status(hedge.Pin(w.Context(), 1))
+	w.replicas[0].stop()
+	w.addresses[0].Store(&founding)
+	w.hear(func() bool { return w.where() == founding }, 1)
+}

@@ -319,7 +319,7 @@ func TestAPlanFromBeforeARefusalIsNotApplied(t *testing.T) {
 // hideRestores has the replicas take the folders that they have for the originals.
 func (c *cluster) hideRestores() {
 	for i := range c.replicas {
-		must(0, Config{KeysDir: c.path(i, "keys"), DataDir: c.path(i, "data")}.folders().Note())
+		must(0, Config{KeysDir: c.path(i, "keys"), DataDir: c.path(i, "data")}.folders().Settle())
 	}
 }
 

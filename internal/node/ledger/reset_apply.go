@@ -13,6 +13,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/node/ledger/floor"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/reset"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/restored"
 	"github.com/quorumglass/quorumglass/internal/protocol/era"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules"
 )
@@ -44,6 +45,7 @@ type application struct {
 	reset.Plan
 	verdict  reset.Verdict
 	book     *eras.Book
+	folders  restored.Folders
 	settings replica.Config
 	floor    floor.Contents
 }
@@ -65,7 +67,7 @@ func (s *Stopped) Apply(plan reset.Plan, consent Consent) (verdict reset.Verdict
 	if err != nil {
 		return verdict, err
 	}
-	a := application{Plan: plan, verdict: verdict, book: book}
+	a := application{Plan: plan, verdict: verdict, book: book, folders: s.folders()}
 	if a.settings, err = s.settings(known, verdict.Next); err != nil {
 		return verdict, err
 	}
@@ -73,12 +75,9 @@ func (s *Stopped) Apply(plan reset.Plan, consent Consent) (verdict reset.Verdict
 		return verdict, err
 	}
 	if verdict.Loss != "" {
-		if err := a.beginEra(); err != nil {
-			return verdict, err
-		}
-		return verdict, s.folders().Unmark() // it has promised nothing in the new era
+		return verdict, a.beginEra()
 	}
-	return verdict, a.stayInEra(s.keysDir)
+	return verdict, errors.Join(a.stayInEra(), a.folders.Note())
 }
 
 // covers goes by this keeper's clock. Q keepers do so, and a majority's clocks make ledger time.
@@ -113,7 +112,7 @@ func (a application) checkReport() error {
 
 // stayInEra keeps the floor's head. Only a replica that vouches owes the copy. Any other is
 // left blank, so the gate opens only if enough do vouch, whatever the plan says of them.
-func (a application) stayInEra(keysDir string) error {
+func (a application) stayInEra() error {
 	if err := a.checkReport(); err != nil {
 		return err
 	}
@@ -131,17 +130,17 @@ func (a application) stayInEra(keysDir string) error {
 	if err != nil {
 		return err
 	}
-	return floor.Replace(keysDir, a.floorAt(a.floor.Head))
+	return floor.Replace(a.folders.Keys, a.floorAt(a.floor.Head))
 }
 
-// beginEra moves the floor to the copy. A replica that wrote no report may do so too, for it has promised nothing in the new era.
+// beginEra moves the floor to the copy. A replica that wrote no report may do so too.
 func (a application) beginEra() error {
 	command, copied := a.Command(a.verdict), tlog.Tree{N: a.Copy.Size, Hash: a.Copy.Root}
 	if a.book.Own().EraID() == a.verdict.Next.EraID() {
 		if a.floor.Head != copied {
 			return replica.ErrRunSince
 		}
-		return a.oweCopy()
+		return a.readyData()
 	}
 	if err := a.book.CheckLoss(command); err != nil {
 		return err
@@ -159,10 +158,29 @@ func (a application) beginEra() error {
 			return err
 		}
 	}
-	if err := a.oweCopy(); err != nil {
+	if err := a.readyData(); err != nil {
 		return err
 	}
 	return a.book.Adopt(command, a.floorAt(copied))
+}
+
+// readyData leaves a replica blank, and any mark on it, unless it can have promised nothing in the new era.
+func (a application) readyData() error {
+	known, err := a.book.With(a.book.Filed()...)
+	if err != nil {
+		return err
+	}
+	_, reported := a.ReportOf(a.settings.Identity)
+	late := !reported && a.verdict.Present.Roster().Seat(a.settings.Identity) >= 0
+	again := a.book.Own().EraID() == a.verdict.Next.EraID()
+	begun := known.Present().TimeMs() >= a.verdict.Next.Charter().GetTimeMs()
+	if (late || again || begun) && (a.folders.Marked() || !a.folders.HasData() || a.folders.HasCopiedKeys()) {
+		return replica.Blank(a.settings, a.Restart)
+	}
+	if err := a.oweCopy(); err != nil {
+		return err
+	}
+	return a.folders.Settle()
 }
 
 func (a application) oweCopy() error {

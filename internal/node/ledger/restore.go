@@ -43,9 +43,6 @@ func openBook(g *genesis.Genesis, folders restored.Folders, identity ed25519.Pub
 	if passage == nil || err != nil {
 		return book, err
 	}
-	if err := folders.Note(); err != nil {
-		return nil, err
-	}
 	passage.Key = identity
 	if err := book.Enter(passage); err != nil {
 		return nil, err
@@ -112,8 +109,8 @@ func (n *node) settle(ctx context.Context) {
 			head, _ := floor.Read(n.folders.Keys)
 			return uint64(head.N) >= size
 		}
-		if n.restored.Load() && await(signed) {
-			err = errors.Join(err, n.folders.Unmark())
+		if await(signed) {
+			err = errors.Join(err, n.folders.Settle())
 			n.restored.Store(false)
 		}
 	}

@@ -2,10 +2,12 @@ package operator_test
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -126,4 +128,46 @@ func TestALeaverWhoseLastPollIsLostDoesNotStakeAgain(t *testing.T) {
 			t.Errorf("after the loss, the leaver's record is %v, %v", found, err)
 		}
 	})
+}
+
+func TestAnOperatorServesThoughALossUndoesItsStaking(t *testing.T) {
+	for _, undone := range []string{"rejoining", "raise"} {
+		t.Run(undone, func(t *testing.T) {
+			var more atomic.Uint64
+			config := bubble.Config{
+				Genesis:  func(g *genesis.Genesis) { g.StakeDelayMs = 1000 },
+				Operator: func(_ *bubble.Node, c *operator.Config) { c.Stake += more.Load() },
+			}
+			bubble.Run(t, config, func(t *testing.T, n *bubble.Network) {
+				node := n.Operators[0]
+				identity, err := node.Identity()
+				write := func(key ed25519.PrivateKey, w *api.Write) {
+					if _, failure := n.Ledger.Write(n.Context(), key, w, nil); err != nil || failure != nil {
+						t.Fatal(err, failure)
+					}
+				}
+				gift := func() *api.Write {
+					return &api.Write{Action: &api.Write_Transfer{Transfer: &api.Transfer{To: keyfile.Public(identity), Amount: 2 * bubble.Stake}}}
+				}
+				if undone == "rejoining" {
+					write(n.Treasury, gift())
+					node.MayEnd()
+					write(identity, &api.Write{Action: &api.Write_Leave{Leave: new(api.Leave)}})
+					time.Sleep(30 * time.Second)
+				} else {
+					more.Store(bubble.Stake)
+				}
+				old := n.CopyLedger()
+				write(n.Treasury, gift())
+				node.Stop()
+				node.Start()
+				node.AwaitReady()
+				n.ResetTo(old)
+				n.Replicas[0].Start()
+				time.Sleep(30 * time.Second)
+				node.AwaitReady()
+				n.Request(n.Spec(time.Hour))
+			})
+		})
+	}
 }

@@ -110,6 +110,12 @@ func (b *Book) Pending() *rulespb.Charter {
 // Records returns all that are known, for followers.
 func (b *Book) Records() []*api.LogProof { return b.chain.Load().Records() }
 
+// LossMs returns the time of the last loss that has a record, or zero.
+func (b *Book) LossMs() int64 {
+	chain := b.chain.Load()
+	return chain.LossMs(chain.Present())
+}
+
 // Filed returns the records of the genesis file. They may be later than those of a keys folder that was restored.
 func (b *Book) Filed() []*api.LogProof { return b.filed }
 
@@ -249,7 +255,10 @@ func (b *Book) move(to [32]byte, next floor.Contents, name string, content proto
 	if err := b.write(name, content); err != nil {
 		return err
 	}
-	return floor.TakeStaged(b.keysDir, to)
+	if err := floor.TakeStaged(b.keysDir, to); err != nil {
+		return err
+	}
+	return restored.NoteFloor(b.keysDir)
 }
 
 func (b *Book) write(name string, content proto.Message) error {

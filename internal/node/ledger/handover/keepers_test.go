@@ -192,6 +192,11 @@ func (k *crew) stopped(node *bubble.Node) *ledger.Stopped {
 
 // apply has every keeper apply a plan, and start again.
 func (k *crew) apply(plan reset.Plan, verdict reset.Verdict) {
+	k.applyStopped(&plan, verdict)
+	start(k.Replicas...)
+}
+
+func (k *crew) applyStopped(plan *reset.Plan, verdict reset.Verdict) {
 	for _, node := range k.Replicas {
 		if verdict.Loss != "" {
 			must(0, plan.SignCharter(verdict, must(keyfile.Read(filepath.Join(filepath.Dir(node.KeysDir), "keeper.key")))))
@@ -201,9 +206,8 @@ func (k *crew) apply(plan reset.Plan, verdict reset.Verdict) {
 		time.Sleep(time.Until(until))
 	}
 	for _, node := range k.Replicas {
-		must(k.stopped(node).Apply(plan, ledger.Consent{Loss: verdict.Loss != ""}))
+		must(k.stopped(node).Apply(*plan, ledger.Consent{Loss: verdict.Loss != ""}))
 	}
-	start(k.Replicas...)
 }
 
 // requireAll fails unless the ledger has every ballot that got a receipt.

@@ -4,13 +4,14 @@ import (
 	"fmt"
 	"os"
 	"syscall"
+	"time"
 )
 
-// birth tells a file from its copies.
-func birth(path string) string {
+func originOf(path string) origin {
 	info, err := os.Stat(path)
 	if err != nil {
-		return unborn
+		return origin{}
 	}
-	return fmt.Sprint(info.Sys().(*syscall.Stat_t).Birthtimespec.Nano())
+	stat := info.Sys().(*syscall.Stat_t)
+	return origin{fmt.Sprint(stat.Birthtimespec.Nano()), info.ModTime(), time.Unix(stat.Ctimespec.Unix())}
 }

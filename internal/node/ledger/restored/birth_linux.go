@@ -2,19 +2,21 @@ package restored
 
 import (
 	"fmt"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-// birth tells a file from its copies. Inode numbers are used again, so they serve only where no time is kept.
-func birth(path string) string {
-	var full unix.Statx_t
-	if err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME, &full); err == nil && full.Mask&unix.STATX_BTIME != 0 {
-		return fmt.Sprintf("%d.%09d", full.Btime.Sec, full.Btime.Nsec)
-	}
+// originOf goes by inode numbers only where no time of birth is kept, since they are used again.
+func originOf(path string) origin {
 	var plain unix.Stat_t
 	if unix.Stat(path, &plain) != nil {
-		return unborn
+		return origin{}
 	}
-	return fmt.Sprint(plain.Ino)
+	o := origin{fmt.Sprint(plain.Ino), time.Unix(plain.Mtim.Unix()), time.Unix(plain.Ctim.Unix())}
+	var full unix.Statx_t
+	if err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME, &full); err == nil && full.Mask&unix.STATX_BTIME != 0 {
+		o.birth = fmt.Sprintf("%d.%09d", full.Btime.Sec, full.Btime.Nsec)
+	}
+	return o
 }

@@ -6,11 +6,11 @@ import (
 	"syscall"
 )
 
-// birth tells a file from its copies.
-func birth(path string) string {
+func originOf(path string) origin {
 	info, err := os.Stat(path)
 	if err != nil {
-		return unborn
+		return origin{}
 	}
-	return fmt.Sprint(info.Sys().(*syscall.Win32FileAttributeData).CreationTime.Nanoseconds())
+	born := info.Sys().(*syscall.Win32FileAttributeData).CreationTime
+	return origin{fmt.Sprint(born.Nanoseconds()), info.ModTime(), info.ModTime()}
 }

@@ -1,9 +1,9 @@
 // Package restored tells whether a replica's folders were put back from a backup.
 //
 // An old data folder is shown up by the floor, and an old floor does no harm beside the latest data.
-// When both are old they agree, and nothing in their bytes says so. But a file that is copied is born
-// anew, so the data folder notes when the two files that change with every promise were born. If neither
-// is the file that was noted, the keys folder is marked. The gate then counts the replica as a lost disk,
+// When both are old they agree, and nothing in their bytes says so. But the file system tells a copy from
+// its original, so each folder notes where it came from. One that is a copy stays so until the replica has
+// caught up. Once both are, the keys folder is marked. The gate then counts the replica as a lost disk,
 // and a reset takes its floor for unknown, until it has caught up and signed.
 //
 // A snapshot of a whole disk keeps its files' births. The keeper who puts one back makes the mark.
@@ -14,8 +14,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
-	"strings"
 
 	"github.com/quorumglass/quorumglass/internal/node/ledger/floor"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/store"
@@ -26,22 +24,32 @@ const (
 	// MarkName is that of a file in the keys folder. It is empty if the folders are known to be old.
 	MarkName   = "restored"
 	copiedText = "Both folders are copies.\n"
-	// noteName is in the data folder.
-	noteName = "ORIGINALS"
-	// unborn stands for the birth of a file that is not there.
-	unborn = "none"
 )
 
 // Folders are one replica's. The caller must have locked the keys folder.
 type Folders struct{ Keys, Data string }
 
-// Check marks folders that are both copies. It must come before any write to them.
+// Check notes each folder that is a copy, and marks the replica once both are. It must come before any write to them.
 func (f Folders) Check() error {
-	noted, found := f.noted(), f.births()
-	if len(noted) == len(found) && noted[0] != found[0] && noted[1] != found[1] && !f.Marked() {
-		return durable.WriteFile(filepath.Join(f.Keys, MarkName), []byte(copiedText), 0o600)
+	keys, data := f.keys().isCopy(), f.HasData() && f.data().isCopy()
+	if data {
+		head, _ := floor.Read(f.Keys)
+		keys = keys || head.N == 0 // an offline copy from the founding has no floor
+		if err := f.data().note(copyNote); err != nil {
+			return err
+		}
 	}
-	return nil
+	switch {
+	case !keys:
+		return nil
+	case !data:
+		return f.keys().note(copyNote)
+	case !f.Marked():
+		if err := durable.WriteFile(filepath.Join(f.Keys, MarkName), []byte(copiedText), 0o600); err != nil {
+			return err
+		}
+	}
+	return f.keys().adopt() // the mark now says it, so that a keeper can take it back
 }
 
 // OnlyCopied reports whether the mark is that of [Folders.Check], which cannot tell a restore from a move.
@@ -59,32 +67,26 @@ func (f Folders) Marked() bool {
 // Mark says that the replica may have promised more than its folders show.
 func (f Folders) Mark() error { return durable.WriteFile(filepath.Join(f.Keys, MarkName), nil, 0o600) }
 
-// Unmark takes that back.
-func (f Folders) Unmark() error {
-	err := os.Remove(filepath.Join(f.Keys, MarkName))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	return errors.Join(err, durable.SyncDir(f.Keys))
-}
+// Note follows the replica's own making or replacing of files, which would otherwise look like copying.
+// A folder that [Folders.Check] found to be a copy stays one.
+func (f Folders) Note() error { return errors.Join(NoteFloor(f.Keys), f.data().follow()) }
 
-// Note takes the present files for the originals. It follows [Folders.Check].
-func (f Folders) Note() error {
-	found := f.births()
-	if !f.HasData() || slices.Equal(found, f.noted()) {
-		return nil
+// NoteFloor is [Folders.Note] for a keys folder alone.
+func NoteFloor(keysDir string) error { return Folders{Keys: keysDir}.keys().follow() }
+
+// Settle says that the folders now show all that the replica has promised.
+func (f Folders) Settle() error {
+	if err := errors.Join(f.keys().adopt(), f.data().adopt()); err != nil || !f.Marked() {
+		return err
 	}
-	return durable.WriteFile(filepath.Join(f.Data, noteName), []byte(strings.Join(found, " ")+"\n"), 0o600)
+	return errors.Join(os.Remove(filepath.Join(f.Keys, MarkName)), durable.SyncDir(f.Keys))
 }
 
 // HasData reports whether the data folder has ever been written to.
-func (f Folders) HasData() bool { return f.births()[1] != unborn }
+func (f Folders) HasData() bool { return f.data().exists() }
 
-func (f Folders) noted() []string {
-	text, _ := os.ReadFile(filepath.Join(f.Data, noteName)) // a new folder has none
-	return strings.Fields(string(text))
-}
+// HasCopiedKeys reports whether the keys folder is a copy that has yet to settle.
+func (f Folders) HasCopiedKeys() bool { return f.keys().isCopy() }
 
-func (f Folders) births() []string {
-	return []string{birth(filepath.Join(f.Keys, floor.Name)), birth(filepath.Join(f.Data, store.PromisesName))}
-}
+func (f Folders) keys() tracer { return tracer(filepath.Join(f.Keys, floor.Name)) }
+func (f Folders) data() tracer { return tracer(filepath.Join(f.Data, store.PromisesName)) }

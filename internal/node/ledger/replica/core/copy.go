@@ -159,6 +159,11 @@ func (n *Node) receiveLogChunk(from int, chunk *peerpb.LogChunk) {
 		known := chunk.GetCommitted() - min(chunk.GetCommitted(), previous.Index)
 		entries = entries[:min(uint64(len(entries)), known)]
 	}
+	if n.cfg.PredatesLoss && !short && previous.Index <= n.applied.Index && previous != n.applied.Position {
+		n.out.Rebuild = true
+		n.restartGate("giving up a database from before the reset")
+		return
+	}
 	needsSnapshot := chunk.GetCompacted() && previous.Index > n.log.last.Index
 	if previous.Index < n.applied.Index || (short && len(entries) == 0 && !needsSnapshot) {
 		n.passOver("no replica gives the rest of the best log")

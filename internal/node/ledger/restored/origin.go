@@ -1,0 +1,67 @@
+package restored
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/quorumglass/quorumglass/internal/sys/durable"
+)
+
+const (
+	// noteName is in each folder. It holds the origin of that folder's tracer, or copyNote.
+	noteName = "ORIGIN"
+	copyNote = "a copy\n"
+)
+
+// An origin is what the file system knows of a file, and no copy keeps. A missing file has the zero origin.
+type origin struct {
+	birth            string
+	written, changed time.Time
+}
+
+func (o origin) note() string { return fmt.Sprintln(o.birth, o.changed.UnixMicro()) }
+
+// A tracer is the path of a file that is written in place with every promise, and so stands for its folder.
+type tracer string
+
+func (t tracer) notePath() string { return filepath.Join(filepath.Dir(string(t)), noteName) }
+
+func (t tracer) noted() string {
+	text, _ := os.ReadFile(t.notePath()) // a new folder has none, and nor has one of version 3.0
+	return string(text)
+}
+
+func (t tracer) exists() bool { return originOf(string(t)).birth != "" }
+
+// isCopy holds for a file that was born anew, and for one that was dated back, as copying tools do.
+func (t tracer) isCopy() bool {
+	noted, found := t.noted(), originOf(string(t))
+	reborn := noted != "" && !strings.HasPrefix(noted, found.birth+" ")
+	return reborn || (noted != found.note() && found.changed.After(found.written))
+}
+
+func (t tracer) note(text string) error {
+	if text == t.noted() {
+		return nil
+	}
+	return durable.WriteFile(t.notePath(), []byte(text), 0o600)
+}
+
+// adopt takes the present file for the original.
+func (t tracer) adopt() error {
+	if !t.isCopy() && (t.noted() != "" || !t.exists()) {
+		return nil
+	}
+	return t.note(originOf(string(t)).note())
+}
+
+// follow is adopt, unless the folder has been found to be a copy.
+func (t tracer) follow() error {
+	if t.noted() == copyNote {
+		return nil
+	}
+	return t.adopt()
+}
