@@ -676,3 +676,4 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [A data folder from before a loss never rejoined](data-from-before-a-loss.md)
 - [An operator exited when a loss undid its rejoining, or its raised stake](loss-undoes-a-stake.md)
 - [Nodes with `ledgers` never found a replica that had moved back](replica-moves-back.md)
+- [One death as a handover began stopped the ledger](death-in-a-handover.md)

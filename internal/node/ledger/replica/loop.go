@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -166,8 +167,8 @@ func (l *loop) advance() core.Instant {
 }
 
 func (l *loop) carryOut(out core.Output) {
-	if out.Fatal != nil {
-		l.r.stop(out.Fatal)
+	if err := cmp.Or(out.Fatal, l.r.memory.Keep(out.Memory)); err != nil {
+		l.r.stop(err)
 	}
 	if out.Rebuild {
 		l.r.stop(l.r.store.GiveUp(errors.New("the others can spare this replica now")))
