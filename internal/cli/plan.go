@@ -64,7 +64,7 @@ func (p *pollFlags) addFlags(flags *pflag.FlagSet) {
 	flags.BoolVar(&p.Unlisted, "unlisted", false, "leave the poll out of the explorer's list, which does not make it secret")
 	// Lets the organiser see the result first. Off, because voters can then check no result unless the organiser
 	// lets them. Turn it on for an embargo (journal/locked-results.md).
-	flags.BoolVar(&p.Locked, "locked", false, `keep the result for --key alone until "poll release", which must come within the network's retention`)
+	flags.BoolVar(&p.Locked, "locked", false, `keep the result for --key alone until "poll release"`)
 	flags.StringVar(&p.Closes, "closes", "1h", "when voting ends: a `time` from now such as 90m or 7d, or \"2030-05-01 18:00\" in this machine's zone")
 	flags.StringVar(&p.Opens, "opens", "", "the `time` when voting begins; links can go out before (default at once)")
 	flags.StringVar(&p.EarliestClose, "earliest-close", "", "the `time` from which \"poll close\" may end it; 0s is any time (default only once everybody has voted)")

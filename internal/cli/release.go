@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -18,11 +19,7 @@ import (
 
 // openLocked opens a result for its organiser, and explains the lock to anybody else.
 func openLocked(ctx context.Context, s *session, c *client.Client, locked *client.LockedError) (*client.Result, error) {
-	id, until := locked.Job.GetId(), localTime(locked.Until)
-	explained := withHint(locked, `its organiser can read it with --key, and release it until %s`, until)
-	if client.Outlived(c.Genesis(), locked.Job) {
-		explained = withHint(locked, `it could be released only until %s; its organiser can still read an archive, with "quorumglass audit --unlock"`, until)
-	}
+	id, explained := locked.Job.GetId(), withHint(locked, `its organiser can read it with --key, and release it`)
 	if s.keyPath == "" {
 		return nil, explained
 	}
@@ -33,11 +30,13 @@ func openLocked(ctx context.Context, s *session, c *client.Client, locked *clien
 	ctx, cancel := s.limitStall(ctx)
 	defer cancel()
 	result, err := c.ResultFor(ctx, key, id)
-	if is[*client.LockedError](err) {
+	if locked, still := errors.AsType[*client.LockedError](err); still && locked.Lost {
+		return nil, withHint(locked, `the network dropped what opens it before version 3.1; you can still read an archive, with "quorumglass audit --unlock"`)
+	} else if still {
 		return nil, explained
 	}
 	if err == nil && result.Private {
-		s.warn(`this result is locked, so nobody else can read or check it; "quorumglass poll release %d" or "quorumglass export %[1]d" must come before %s, or it cannot be read again`, id, until)
+		s.warn(`this result is locked, so nobody else can read or check it until "quorumglass poll release %d"`, id)
 	}
 	return result, err
 }
@@ -89,7 +88,7 @@ free, and safe to run again.`,
 	})
 }
 
-// keepArchive saves what the organiser would need if the release came too late. An earlier run's file will do, if it opens.
+// keepArchive saves the ballots and proofs, which may be near the end of their retention. An earlier run's file will do, if it opens.
 func keepArchive(ctx context.Context, s *session, c *client.Client, key ed25519.PrivateKey, job *api.Job, path string) error {
 	if checkAbsent(path) == nil {
 		unavailable, err := s.export(ctx, c, job.GetId(), path)

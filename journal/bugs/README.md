@@ -31,6 +31,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 
 ## Mended since, or only in earlier versions
 
+- [A locked result was lost with the retention](locked-result-lost-with-the-retention.md)
 - [The seal came while voters with tickets were on their way](seal-came-too-soon.md)
 - [The seal left out true troubles, and named sound gateways](seal-forgot-its-troubles.md)
 - [Separate jams blamed sound members, and an outage was called too few ballots](jams-did-not-add-up.md)

@@ -80,8 +80,8 @@ func LockSecret(network records.Network, spec *api.JobSpec, request *api.Signed,
 type LockedError struct {
 	// Job is the poll's proven final record.
 	Job *api.Job
-	// Until is the end of the retention, after which it cannot be released.
-	Until time.Time
+	// Lost is set if its organiser asked, and its retention had ended before edition 4. It cannot then be released.
+	Lost bool
 }
 
 func (e *LockedError) Error() string { return e.Unwrap().Error() }
@@ -122,8 +122,8 @@ func (c *Client) padOf(ctx context.Context, record *api.Job, key ed25519.Private
 	if private = err == nil && release == nil; private {
 		release, err = c.openLock(ctx, job, key)
 	}
-	if errors.Is(err, ErrNotOrganiser) || (private && api.ReasonOf(err) == api.Reason_REASON_GONE && Outlived(c.genesis, record)) {
-		err = &LockedError{record, time.UnixMilli(record.Final.TimeMs).Add(c.genesis.Retention())}
+	if lost := private && api.ReasonOf(err) == api.Reason_REASON_GONE && Outlived(c.genesis, record); lost || errors.Is(err, ErrNotOrganiser) {
+		err = &LockedError{record, lost}
 	}
 	return release.Pad(c.network.Profile), private, err
 }

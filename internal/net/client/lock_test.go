@@ -195,7 +195,7 @@ func TestAReleaseThatAResetLostCanBeMadeAgain(t *testing.T) {
 	})
 }
 
-func TestAReleaseOutlivesTheRetentionAndCannotFollowIt(t *testing.T) {
+func TestAReleaseOutlivesTheRetentionAndCanFollowIt(t *testing.T) {
 	t.Parallel()
 	const retention = time.Minute
 	config := bubble.Config{Genesis: func(g *genesis.Genesis) { g.RetentionMs, g.AllowWidePolls = retention.Milliseconds(), true }}
@@ -211,15 +211,19 @@ func TestAReleaseOutlivesTheRetentionAndCannotFollowIt(t *testing.T) {
 		}
 		noError(t, c.Release(n.Context(), n.Treasury, released.Id))
 		late := holdLocked(n, lockedSpec(n))
-		release := must(c.OpenLock(n.Context(), n.Treasury, late))
 		var saved bytes.Buffer
 		must(audit.Export(n.Context(), c, late.Id, &saved, audit.Options{}))
 		time.Sleep(3 * retention)
 		n.Replicas[0].Restart()
 
-		refusedAs(t, c.Unlock(n.Context(), n.Treasury, late.Id, release), api.Reason_REASON_TOO_LATE)
-		refusedAs(t, c.Release(n.Context(), n.Treasury, late.Id), api.Reason_REASON_TOO_LATE)
 		wantLocked(t, n, late.Id)
+		wantCounts(t, must(c.ResultFor(n.Context(), n.Treasury, late.Id)).Counts)
+		noError(t, c.Release(n.Context(), n.Treasury, late.Id))
+		wantCounts(t, must(c.Result(n.Context(), late.Id)).Counts)
+		for _, job := range []*api.Job{released, late} {
+			_, err := c.Blob(n.Context(), job.Keyed.Dealings[0].Hash)
+			refusedAs(t, err, api.Reason_REASON_GONE)
+		}
 		archive := must(zip.NewReader(bytes.NewReader(saved.Bytes()), int64(saved.Len())))
 		wantCounts(t, must(audit.Archive(n.Context(), n.Genesis, archive, audit.Options{Organiser: n.Treasury})).Counts)
 

@@ -76,12 +76,7 @@ func Blobs(record *api.Job) [][32]byte {
 	if details := record.Spec().GetDetailsHash(); len(details) > 0 {
 		hashes = append(hashes, hash(details))
 	}
-	for _, member := range record.GetDrawn().GetCommittee() {
-		hashes = append(hashes, hash(member.Key.Hash))
-	}
-	for _, dealing := range record.GetDealings() {
-		hashes = append(hashes, hash(dealing.Hash))
-	}
+	hashes = append(hashes, LockBlobs(record)...)
 	for _, anchor := range record.GetAnchors() {
 		hashes = append(hashes, hash(anchor.Hash))
 	}
@@ -174,7 +169,7 @@ func (s *State) TakeChanges() Changes {
 func (s *State) counters() *rulespb.Counters {
 	counters := &rulespb.Counters{Jobs: s.jobCount, Leaves: s.leafCount, Burnt: s.burnt, Bookings: s.bookings, Edition: s.edition}
 	counters.SecondEditionMs, counters.Bundles = s.secondEditionMs, s.trailingBundles
-	counters.JobsBeforeFourth = s.jobsBeforeFourth
+	counters.JobsBeforeFourth, counters.FourthEditionMs = s.jobsBeforeFourth, s.fourthEditionMs
 	for _, j := range slices.SortedFunc(maps.Values(s.losing), byDeadline) {
 		if j.lostMs != 0 {
 			counters.Losses = append(counters.Losses, &rulespb.Counters_Loss{Job: j.record.Id, Ms: j.lostMs})

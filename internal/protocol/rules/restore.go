@@ -66,7 +66,7 @@ func Restore(g *genesis.Genesis, saved Saved) (*State, error) {
 	s.jobCount, s.leafCount, s.burnt = saved.Counters.Jobs, saved.Counters.Leaves, saved.Counters.Burnt
 	s.edition, s.bookings, s.amended = saved.Counters.Edition, saved.Counters.Bookings, saved.Amended
 	s.secondEditionMs, s.trailingBundles = saved.Counters.SecondEditionMs, saved.Counters.Bundles
-	s.jobsBeforeFourth = saved.Counters.JobsBeforeFourth
+	s.jobsBeforeFourth, s.fourthEditionMs = saved.Counters.JobsBeforeFourth, saved.Counters.FourthEditionMs
 	if err := s.Halted(); err != nil {
 		return nil, err
 	}

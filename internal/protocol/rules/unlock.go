@@ -14,6 +14,24 @@ func EndedOf(command *rulespb.Command) (job uint64, needed bool) {
 	return unlock.GetJob(), unlock != nil
 }
 
+// KeepsLock reports whether a final job's [LockBlobs] outlast its retention, until its release.
+// They do unless that retention ended before edition 4.
+func (s *State) KeepsLock(ended *api.Job) bool {
+	return s.edition >= FourthEdition && ended.Spec().Locked() && ended.Stage == api.Stage_STAGE_COMPLETE &&
+		ended.Final.TimeMs+s.genesis.RetentionMs > s.fourthEditionMs
+}
+
+// LockBlobs lists what it takes to make or check a job's release: its members' keys, and their dealings.
+func LockBlobs(record *api.Job) (hashes [][32]byte) {
+	for _, member := range record.GetDrawn().GetCommittee() {
+		hashes = append(hashes, hash(member.Key.Hash))
+	}
+	for _, dealing := range record.GetDealings() {
+		hashes = append(hashes, hash(dealing.Hash))
+	}
+	return hashes
+}
+
 // planUnlock logs a release, which k replicas have verified. It leaves the job's record alone.
 func (s *State) planUnlock(unlock *api.Unlock, ended *api.Job, now int64) (plan, error) {
 	id := unlock.GetJob()
@@ -32,7 +50,7 @@ func (s *State) planUnlock(unlock *api.Unlock, ended *api.Job, now int64) (plan,
 		return done(id), nil
 	case ended.Unlocked != nil:
 		return refuseForGood(api.Reason_REASON_BAD_PROOF, "this is not the release of job %d", id)
-	case now >= ended.Final.TimeMs+s.genesis.RetentionMs:
+	case now >= ended.Final.TimeMs+s.genesis.RetentionMs && !s.KeepsLock(ended):
 		return refuseForGood(api.Reason_REASON_TOO_LATE, "the dealings of job %d have outlived their retention, so no release can be checked", id)
 	}
 	return will(id, func() {

@@ -175,7 +175,7 @@ export function writeTab({ poll: { id, plan, versions, roll }, path }) {
         edit.choice("tie_break", "A tie that decides a place", [[undefined, "Is reported as a tie"], ["lot", "Is broken by lot"]]),
         edit.tick("shuffle", "Shuffle the options for each voter"),
         edit.tick("unlisted", "Leave it out of the public list.", "That does not make it secret."),
-        edit.tick("locked", "Lock the result.", "Only you can read it until you release it. That must come before the network drops the poll's votes, so open the console soon after the close."),
+        edit.tick("locked", "Lock the result.", "Only you can read it until you release it."),
         h("details", h("summary", { id: "more" }, "More settings"), h("div.stack",
           edit.number("min_ballots", "Fewest votes for a result", "With fewer, nothing is opened. If empty: ten; half of under 20 voters, but at least 3; a twentieth of over 200, up to 100."),
           edit.number("group_minimum", "Fewest votes for a group's result", "Votes cast, not voters. A lower number shows more groups, and hides each vote less well.", "20"),

@@ -61,3 +61,40 @@ func (s *State) ReleaseLeaves(job uint64) ([]uint64, error) {
 	released, err := read(s, func(db pebble.Reader) (*api.Job, error) { return getMessage[api.Job](db, releases.at(job)) })
 	return released.GetLeaves(), err
 }
+
+// keepLock holds on to what opens a job's result, unless that has been released.
+func (w *writer) keepLock(record *api.Job) {
+	released, err := get(w.tx, releases.at(record.Id))
+	if w.fail(err); released != nil {
+		return
+	}
+	w.set(keptLocks.at(record.Id), nil)
+	for _, hash := range rules.LockBlobs(record) {
+		w.keepBlob(hash)
+	}
+}
+
+// dropLock undoes any keepLock.
+func (w *writer) dropLock(id uint64) {
+	kept, err := get(w.tx, keptLocks.at(id))
+	if w.fail(err); kept == nil {
+		return
+	}
+	w.delete(keptLocks.at(id))
+	record, err := storedJob(w.tx, id)
+	w.fail(err)
+	for _, hash := range rules.LockBlobs(record) {
+		w.releaseBlob(hash)
+	}
+}
+
+// HasDealings reports whether a job's dealings are still kept.
+func (s *State) HasDealings(record *api.Job) (bool, error) {
+	if !s.Expired(record) {
+		return true, nil
+	}
+	released, err := s.ReleaseLeaves(record.Id)
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return len(released) == 0 && s.rules.KeepsLock(record), err // keptLocks may lag behind the rules' time
+}

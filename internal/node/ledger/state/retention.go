@@ -11,7 +11,8 @@ import (
 )
 
 // retention drops a job's dealings, anchors, share proofs, epoch keys and registry once
-// it has been final for the period. Its record, key, total and leaves stay.
+// it has been final for the period. Its record, key, total and leaves stay, and so does
+// what opens a locked result, until that is released.
 //
 // Jobs become final in the order of ledger time, so one cursor into finalJobs
 // separates those that have expired from the rest.
@@ -22,7 +23,7 @@ type retention struct {
 }
 
 // expire drops all that is due at now, after the changes up to now are saved. It reports whether anything was.
-func (r *retention) expire(w *writer, now time.Time) bool {
+func (r *retention) expire(w *writer, now time.Time, keepsLock func(*api.Job) bool) bool {
 	if now.Before(r.quietUntil) {
 		return false
 	}
@@ -43,7 +44,7 @@ func (r *retention) expire(w *writer, now time.Time) bool {
 		w.set(retained.at(), cursor)
 	}
 	for _, id := range due {
-		w.dropBulk(id)
+		w.dropBulk(id, keepsLock)
 	}
 	return len(due) > 0
 }
@@ -67,7 +68,7 @@ func (w *writer) firstRetained() []byte {
 	return cursor
 }
 
-func (w *writer) dropBulk(id uint64) {
+func (w *writer) dropBulk(id uint64, keepsLock func(*api.Job) bool) {
 	record, err := storedJob(w.tx, id)
 	if err != nil {
 		w.fail(err)
@@ -75,6 +76,9 @@ func (w *writer) dropBulk(id uint64) {
 	}
 	w.deleteSerials(serialMap{serials, id})
 	w.deleteSerials(serialMap{revocations, id})
+	if keepsLock(record) {
+		w.keepLock(record)
+	}
 	for _, hash := range rules.Blobs(record) {
 		w.releaseBlob(hash)
 	}

@@ -42,6 +42,7 @@ const (
 	openJobs     table = 'o' // job →
 	finalJobs    table = 'f' // revision, job → the time at which it became final
 	retained     table = 'x' // → the first key of finalJobs whose bulky data is still kept
+	keptLocks    table = 'w' // job →, while it awaits its release past the retention
 	horizon      table = 'z' // → a Horizon, once there is one
 	references   table = 'u' // hash of a blob or registry → its references, kept at zero too
 	byOperator   table = 'm' // identity, job →
