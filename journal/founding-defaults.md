@@ -25,6 +25,19 @@ The rules count all of them. Counting fewer, or draining for longer than five mi
 
 The prices are unchanged. At 300 such polls a day, version 2.1's charge rose from 2,685 to 687,360, and the runbook's billion coins were gone on day 26. Keepers who expect that load must raise the doubling sizes.
 
+### In version 3.1
+
+A design review called 60,000 a bug: it sold closes that nothing had been shown to serve, and all of it could fall on one shard.
+
+| Option | Polls of 55,000 at one close | |
+|---|--:|---|
+| 60,000 | 327 | `nation` collapsed at 51,000 |
+| 12,000, which `nation-quarter` served | 65 | that took four shards, and a network is founded with one |
+| **5,000** | 27 | chosen: one shard served 5,300 to 6,500, with a keeper down |
+
+A day of 300 such polls fits if its closes are spread over an hour. 300 at one instant fit up to 5,000 voter numbers each. Keepers who have more machines raise it.
+A setting for each shard's capacity was rejected, since programs of version 3.0 refuse a genesis with a field that they do not know. So a shard gets its even part, and never less than 5,000: adding shards must not shrink the largest poll.
+
 ## HTTPS
 
 The check is in the one function that reads `KEY,URL,ADDRESS`, for founding and for proposals. In the genesis's own check it would have stopped networks that exist. `--allow-private` lifts it, since that already marks a network as not public.

@@ -17,11 +17,6 @@ import (
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
-// The default capacity sells what a network is designed for, and little more: 300 polls of 50,000 voters, with a
-// tenth spare, that close together. The rules reckon those at 55,000 ballots a second
-// (journal/founding-defaults.md).
-const defaultCapacity = 60_000
-
 func foundCommand() *cobra.Command {
 	plan := planningCommand(&cobra.Command{
 		Use:   "plan FOLDER --replica ADDRESS... --fund KEY=AMOUNT...",
@@ -102,7 +97,7 @@ func foundAlone(w io.Writer, folder string, g *genesis.Genesis, replicas, shardL
 func planningCommand(cmd *cobra.Command, run func(w io.Writer, folder string, g *genesis.Genesis, replicas []string) error) *cobra.Command {
 	g := genesis.New("quorumglass", "standard")
 	g.Settings = genesis.Recommended()
-	g.Capacity, g.DropHistory = defaultCapacity, true
+	g.Capacity, g.DropHistory = genesis.ShardCapacity, true // journal/founding-defaults.md
 	var replicas, gateways, funds []string
 	var retention, awayAfter time.Duration
 	cmd.Args = cobra.ExactArgs(1)

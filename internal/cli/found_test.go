@@ -83,7 +83,7 @@ func TestAPublicGatewayNeedsHTTPS(t *testing.T) {
 	}
 }
 
-func TestTheDefaultCapacitiesSell300LargePollsAndFewMore(t *testing.T) {
+func TestTheDefaultCapacitySellsADayOfLargePollsAndOnlyWhatAShardServesAtOnce(t *testing.T) {
 	g, err := founded(t, "plan", 1)
 	if err != nil {
 		t.Fatal(err)
@@ -96,16 +96,22 @@ func TestTheDefaultCapacitiesSell300LargePollsAndFewMore(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	closes, sold := time.Now().Add(24*time.Hour), -1
-	for ; err == nil && sold < 35; sold++ {
-		_, err = c.Request(t.Context(), network.Treasury, &api.JobSpec{
+	request := func(closes time.Time) error {
+		_, err := c.Request(t.Context(), network.Treasury, &api.JobSpec{
 			Questions: []*api.Question{{Options: []string{"a", "b"}, Min: 1, Max: 1}},
 			Committee: 3, Threshold: 2, Registrar: keyfile.Public(network.Treasury),
 			MaxVoters: 55_000, MaxWeight: 55_000, MinBallots: 100,
 			ClosesMs: closes.UnixMilli(), KeygenWindowMs: (10 * time.Minute).Milliseconds(),
 		})
+		return err
 	}
-	if sold < 30 || api.ReasonOf(err) != api.Reason_REASON_NETWORK_FULL {
-		t.Errorf("after %d polls: %v", sold, err)
+	first := time.Now().Add(24 * time.Hour)
+	for i := range 30 {
+		if err := request(first.Add(time.Duration(i/2) * 6 * time.Minute)); err != nil {
+			t.Fatalf("poll %d: %v", i+1, err)
+		}
+	}
+	if err := request(first); api.ReasonOf(err) != api.Reason_REASON_NETWORK_FULL {
+		t.Errorf("a third poll at one close, which stands for 5,500 ballots a second, got %v", err)
 	}
 }

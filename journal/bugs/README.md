@@ -76,6 +76,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 
 ## Mended
 
+- [The default capacity sold more than had ever been served](default-capacity-oversold.md)
 - [Large polls took nodes past their memory](large-polls-fill-memory.md)
 - [A thin link was taken for dead boxes](slow-link-taken-for-dead.md)
 - [A voter needed the ledger before they could ask for a ticket](tickets-needed-the-ledger.md)

@@ -16,6 +16,9 @@ const BoxEdition = 3
 // ServiceEdition is the first edition of the rules in which beats carry evidence of service.
 const ServiceEdition = 4
 
+// ShardCapacity is the ballots a second that one shard has been shown to serve, with a keeper down. Edition 4's rules depend on it.
+const ShardCapacity = 5000
+
 // MaxShards keeps the settings within one write.
 const MaxShards = 32
 

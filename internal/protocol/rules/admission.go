@@ -48,14 +48,3 @@ func (s *State) checkWidePolls(g *genesis.Genesis, next genesis.Settings) error 
 	}
 	return nil
 }
-
-// leastBooked returns the shard whose open polls can bring the fewest ballots, or the first such.
-func (s *State) leastBooked() uint32 {
-	least := -1
-	for number, shard := range s.settings.AllShards() {
-		if !shard.Closed && (least < 0 || s.shardBallots[number] < s.shardBallots[least]) {
-			least = number
-		}
-	}
-	return uint32(least)
-}
