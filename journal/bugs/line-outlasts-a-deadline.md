@@ -9,6 +9,7 @@ With the ledger said to be swamped, which is one replica's word, that was 390 s.
 So many operators' absence could fail polls whose own members were all there. By the same sums, 100 stuck polls and one lying replica were enough for a window of 15 s.
 
 **Fix.** A poll with 10 s left goes without a place, as one that joins with less always did. If the ledger is swamped it goes only once the line has not moved for 5 s, since to let all in together would end fewer.
-A liar beside a trickle of polls that do end can therefore still hold one back. The box goes by its own clock here.
 
-**Test.** `go test ./internal/node/box/line -run StuckPollsLeave`.
+**In version 3.1.** A review of this journal noted that a liar, beside a trickle of polls that do end, could still hold one back. Its word is now set aside once more polls have lost their places without ending than have ended. The line also goes by the ledger's time, and not by the box's clock. Neither costs anything in a true overload, where polls end in their places.
+
+**Test.** `go test ./internal/node/box/line -run 'StuckPollsLeave|ATrickle'`.

@@ -46,7 +46,7 @@ func (all *totals) note(jobs []uint64) {
 	for _, job := range jobs {
 		poll, open := all.o.store.Poll(job)
 		if !open {
-			all.line.End(job, time.Now())
+			all.line.End(job, all.o.ledger.Now())
 		} else if poll.Stage == store.Sealed {
 			// A box that has just started may not know the record, and then does not hold the poll back.
 			record := all.o.follower.Known(job)
@@ -68,7 +68,8 @@ func (all *totals) note(jobs []uint64) {
 
 // call wakes the tallies whose turn has come.
 func (all *totals) call() {
-	called, wake := all.line.Call(time.Now(), all.o.ledger.Pool.Swamped())
+	now := all.o.ledger.Now() // as the deadlines are
+	called, wake := all.line.Call(now, all.o.ledger.Pool.Swamped())
 	for _, job := range called {
 		if t := all.tallies[job]; t != nil {
 			t.wake()
@@ -78,7 +79,7 @@ func (all *totals) call() {
 		all.recall.Stop()
 	}
 	if all.recall = nil; !wake.IsZero() && all.life.Err() == nil {
-		all.recall = time.AfterFunc(time.Until(wake), func() { all.note(nil) })
+		all.recall = time.AfterFunc(wake.Sub(now), func() { all.note(nil) })
 	}
 }
 

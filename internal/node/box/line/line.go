@@ -39,6 +39,8 @@ type Line struct {
 	inside map[uint64]time.Time
 	// moved is when a place was last taken, or left by a poll that ended.
 	moved time.Time
+	// ended counts the polls of this rush that have ended after their call, and unended those that have not.
+	ended, unended int
 }
 
 type poll struct {
@@ -58,10 +60,11 @@ func (l *Line) Join(id uint64, sealed, deadline time.Time) {
 		return
 	}
 	if len(l.waiting)+len(l.inside) == 0 {
-		l.places = l.first
+		l.places, l.ended = l.first, 0
 	}
 	p := &poll{id: id, deadline: deadline, called: deadline.Sub(sealed) < 2*Patience}
 	if l.polls[id] = p; p.called {
+		l.unended++
 		return
 	}
 	at, _ := slices.BinarySearchFunc(l.waiting, p, func(a, b *poll) int {
@@ -72,6 +75,9 @@ func (l *Line) Join(id uint64, sealed, deadline time.Time) {
 
 // End forgets a poll that is final. Those that it has far overtaken are stuck, and give up their places too.
 func (l *Line) End(id uint64, now time.Time) {
+	if l.Called(id) {
+		l.ended, l.unended = l.ended+1, l.unended-1
+	}
 	delete(l.polls, id)
 	called, ok := l.inside[id]
 	if !ok {
@@ -107,15 +113,18 @@ func (l *Line) Call(now time.Time, swamped bool) (called []uint64, wake time.Tim
 			return called, slices.MinFunc([]time.Time{last, l.moved.Add(patience)}, time.Time.Compare)
 		}
 		p.called, called = true, append(called, p.id)
+		l.unended++
 	}
 	return called, time.Time{}
 }
 
 // lastCall is when a poll goes without a place, or enough stuck ones would keep it past its deadline. A swamped
-// ledger would end fewer for that, so there it waits while the line moves. But that is only one replica's word.
+// ledger would end fewer for that, so there it waits while the line moves. But that is only one replica's word,
+// which the log belies if more polls have lost their places without ending than have ended.
 func (l *Line) lastCall(p *poll, swamped bool) time.Time {
 	last := p.deadline.Add(-2 * Patience)
-	if stuck := l.moved.Add(Patience); swamped && stuck.After(last) {
+	belied := l.ended > 0 && l.unended-len(l.inside) > l.ended
+	if stuck := l.moved.Add(Patience); swamped && !belied && stuck.After(last) {
 		return stuck
 	}
 	return last

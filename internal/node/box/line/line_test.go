@@ -117,3 +117,21 @@ func TestStuckPollsLeaveAnotherTimeToEnd(t *testing.T) {
 		}
 	}
 }
+
+// A liar says that the ledger is swamped. Nearly all polls lack members, but one ends every 4 s.
+func TestATrickleOfEndsKeepsNoPollPastItsDeadline(t *testing.T) {
+	const sound = 3000
+	l, latest := lineOf(leastPlaces, sound), uint64(0)
+	for second := range 56 {
+		now := noon.Add(time.Duration(second) * time.Second)
+		if second%4 == 3 {
+			l.End(latest, now)
+		}
+		if called, _ := l.Call(now, true); len(called) > 0 {
+			latest = called[0]
+		}
+	}
+	if !l.Called(sound) {
+		t.Error("with 5 s left, the last poll has not been called")
+	}
+}
