@@ -133,7 +133,14 @@ func (j *Job) RollID() uint64 { return cmp.Or(j.Spec().GetRoll(), j.GetId()) }
 // Warns reports whether voters who came in time may have been shut out.
 func (s *Sealed) Warns() bool { return s.GetCutShort() || len(s.GetTroubles()) > 0 }
 
-// RollSize returns how many voters the job's roll has, which turnout is a part of.
+// Voters returns how many could vote in the job, which turnout is a part of.
+func (j *Job) Voters() uint32 {
+	size, vacant := j.RollSize(), cmp.Or(j.GetFinal().GetRoll(), j.GetRoll()).GetVacant()
+	ballots := max(j.GetTurnout().GetBallots(), j.GetFinal().GetTurnout().GetBallots())
+	return size - min(vacant, size-min(ballots, size))
+}
+
+// RollSize returns how many voters the job's roll has had, with those who have left it.
 func (j *Job) RollSize() uint32 {
 	size := cmp.Or(j.GetFinal().GetRoll().GetSize(), j.GetRoll().GetSize())
 	if spec := j.Spec(); spec.GetRoll() == 0 && !spec.GetRollBeginsEmpty() {

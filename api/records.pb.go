@@ -551,7 +551,9 @@ type Roll struct {
 	// How many serials the registrar has revoked.
 	Revoked uint32 `protobuf:"varint,2,opt,name=revoked,proto3" json:"revoked,omitempty"`
 	// From version 3: that of the job's VoterRoll. A standing roll's later changes do not show after the close.
-	Revision      uint64 `protobuf:"varint,100,opt,name=revision,proto3" json:"revision,omitempty"`
+	Revision uint64 `protobuf:"varint,100,opt,name=revision,proto3" json:"revision,omitempty"`
+	// From edition 4, for a standing roll: the fewest of its voter numbers that had no member while the job was open.
+	Vacant        uint32 `protobuf:"varint,200,opt,name=vacant,proto3" json:"vacant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -603,6 +605,13 @@ func (x *Roll) GetRevoked() uint32 {
 func (x *Roll) GetRevision() uint64 {
 	if x != nil {
 		return x.Revision
+	}
+	return 0
+}
+
+func (x *Roll) GetVacant() uint32 {
+	if x != nil {
+		return x.Vacant
 	}
 	return 0
 }
@@ -5516,11 +5525,12 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\x05moves\x18d \x03(\v2\x15.quorumglass.v1.MovedR\x05moves\x12\x16\n" +
 	"\x06stored\x18e \x03(\rR\x06stored\x124\n" +
 	"\bunlocked\x18f \x01(\v2\x18.quorumglass.v1.UnlockedR\bunlocked\x121\n" +
-	"\acarried\x18g \x01(\v2\x17.quorumglass.v1.CarriedR\acarried\"P\n" +
+	"\acarried\x18g \x01(\v2\x17.quorumglass.v1.CarriedR\acarried\"i\n" +
 	"\x04Roll\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\rR\x04size\x12\x18\n" +
 	"\arevoked\x18\x02 \x01(\rR\arevoked\x12\x1a\n" +
-	"\brevision\x18d \x01(\x04R\brevision\"G\n" +
+	"\brevision\x18d \x01(\x04R\brevision\x12\x17\n" +
+	"\x06vacant\x18\xc8\x01 \x01(\rR\x06vacant\"G\n" +
 	"\aGateway\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x18\n" +

@@ -209,6 +209,7 @@ func (x *Breakdown) GetGroups() []string {
 }
 
 // Generation says that a voter number's passes of any lower generation cast no first ballot.
+// One whose low 16 bits are all set has no pass: the number is vacant, since its member has left.
 type Generation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Serial        uint32                 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`

@@ -83,6 +83,7 @@ var ledgersLies = map[string]map[string]lie[*history]{
 		"a stale request":          {audit.BrokenRule, "revision 2", func(h *history) { h.put(h.revision(2), h.request()) }},
 		"a change that is hidden":  {audit.BrokenRule, "revision 3", func(h *history) { h.job.Sealed.RollRevision, h.job.Final.Roll.Revision = 2, 2 }},
 		"a larger roll at the end": {audit.BrokenRule, "the record says 13", func(h *history) { h.job.Final.Roll.Size++ }},
+		"leavers who never left":   {audit.BrokenRule, "0 vacant", func(h *history) { h.job.Final.Roll.Vacant++ }},
 		"fewer passes withdrawn":   {audit.BrokenRule, "12 and 2", func(h *history) { h.job.Final.Roll.Revoked-- }},
 		"a guard ignored": {audit.BrokenRule, "which had voted", func(h *history) {
 			h.rechange(3, h.site.registrar, func(c *api.ChangeRoll) { c.UnlessVotedIn = []uint64{h.ID} })

@@ -29,7 +29,7 @@ func statusOf(job *api.Job, err error) (Status, error) {
 	}
 	return Status{
 		Number: job.GetId(), Title: job.Spec().GetTitle(), Closes: time.UnixMilli(job.ClosesMs()),
-		Voters: job.RollSize(), Voted: job.GetTurnout().GetBallots(), Ended: job.GetStage().Final(),
+		Voters: job.Voters(), Voted: job.GetTurnout().GetBallots(), Ended: job.GetStage().Final(),
 	}, nil
 }
 

@@ -33,6 +33,15 @@ The list is the organiser's word, as in any update. An exact match of the digest
 | Note each change in every earlier poll | no: changes times polls |
 | Note what a member was, between which revisions | chosen. A poll's record has its first and last revision |
 
+The public count needs the ledger to know of leavers.
+
+| Option | Verdict |
+|---|---|
+| A count in the request | no: version 3.0's module encodes the request again to hash it, and could not vote |
+| A count in the change | no: version 3.0's verifiers do the same with that, and would call it unsigned |
+| Readers work it out from the roll's changes | no: every page that shows turnout would fetch the whole history |
+| A mark in the generation, which the ledger counts | chosen. No signed form changes, and the libraries' last generation has the mark already |
+
 ## One person, two addresses
 
 Refusing every newcomer after any removal would have stopped most meetings. A revoked link casts no first ballot, so once the log has the removal it is settled whether that member voted. Only if they did is the organiser asked.

@@ -214,7 +214,7 @@ func describeProgress(job *api.Job) string {
 	case api.Stage_STAGE_KEYGEN:
 		return fmt.Sprintf("%d of %d dealings", len(job.GetDealings()), spec.GetThreshold())
 	case api.Stage_STAGE_VOTING:
-		voted := fmt.Sprintf("%d of %d have voted", job.GetTurnout().GetBallots(), job.RollSize())
+		voted := fmt.Sprintf("%d of %d have voted", job.GetTurnout().GetBallots(), job.Voters())
 		if len(job.GetMoves()) > 0 {
 			return voted + ", and the close is now " + localTime(ledgerTime(job.ClosesMs()))
 		}

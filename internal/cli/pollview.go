@@ -33,7 +33,7 @@ func summarize(job *api.Job) summary {
 		Title:   plain(job.Spec().GetTitle()),
 		Stage:   job.GetStage().Name(),
 		Closes:  ledgerTime(job.ClosesMs()),
-		Voters:  job.RollSize(),
+		Voters:  job.Voters(),
 		Ballots: job.GetTurnout().GetBallots(),
 		Weight:  weighed(job.GetTurnout().GetWeight(), roll.FormOf(job.Spec()).Decimals),
 	}
@@ -104,7 +104,7 @@ type memberView struct {
 
 func newPollView(job *api.Job) pollView {
 	spec := job.Spec()
-	used := job.RollSize()
+	used := job.Voters()
 	if spec.GetVersion() == 0 { // where each replacement takes a number
 		used += job.GetRoll().GetRevoked()
 	}

@@ -2,9 +2,12 @@ package cli
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 )
 
 func TestAnUpdateTakesANewNameAndEndsTheOldLink(t *testing.T) {
@@ -107,4 +110,27 @@ func TestAPollsLatecomersAreReadAsItsRollWas(t *testing.T) {
 	s.refused(exitUsage, "--group-column", "poll issue 1 --roll bare.csv")
 	s.run("poll issue 1 --roll late.csv")
 	s.says("poll voters 1 --csv", "Di,,1,North")
+}
+
+func TestPublicTurnoutIsOfThoseWhoWereMembers(t *testing.T) {
+	s := newThirdEditionShell(t)
+	s.write("bob.csv", "name,email,group\nBob,bob@example.org,North\n")
+	s.run("roll create members.csv")
+	s.run("roll remove 1 bob@example.org cy@example.org")
+	s.run(createMotion + "--spare 1")
+	s.run("vote --poll 2 " + s.passesByName("roll-1-credentials.csv")["Ann"] + " For")
+	s.says("poll show 2", "1 of 1")
+	s.run("roll add 1 bob.csv --credentials back.csv")
+	s.run("vote --poll 2 " + s.pass("back.csv") + " For")
+	s.run("roll remove 1 ann@example.org")
+	s.run("poll close 2")
+	if said := s.says("results 2 --wait", "2 of 2 voted"); strings.Contains(said, "was full") {
+		t.Error(said)
+	}
+	s.says("audit 2", "passes")
+	s.run("export 2")
+	second := exec.CommandContext(t.Context(), bugtest.Tool(t, "node"), "../../web/verifier/audit.mjs", filepath.Join(s.dir, "poll-2.zip"), "--genesis", s.network.GenesisPath)
+	if said, err := second.CombinedOutput(); err != nil {
+		t.Errorf("the second verifier: %v\n%s", err, said)
+	}
 }

@@ -235,3 +235,20 @@ func TestARestoredDraftWhoseMergeCrossedColumnsIsNotPaidTwice(t *testing.T) {
 		o.wantOnePoll()
 	})
 }
+
+func TestAnUpdateMarksThoseWhoLeftInVersion3(t *testing.T) {
+	inClub(t, func(o *office, _ *bubble.Network) {
+		front, ctx := o.makeRollCalmly(), o.Context()
+		o.must(o.beginAmendment(ctx, front, Edit{Leave: []string{"Cy Lée"}}, func(a *Amendment, _ uint64) error {
+			a.Members[0].Generation = 1
+			return nil
+		}))
+		o.await(hasVoters(2))
+		o.must(o.Amend(ctx, front, Edit{IsWhole: true, Join: roll.Roll{{Email: "ann@example.org", Weight: 1}, {Email: "bo@example.org", Weight: 1}}}))
+		o.id = o.motion(front)
+		o.must(o.launching(ctx))
+		if o.await(isOpen); o.poll().job.Voters() != 2 {
+			o.Errorf("the poll's roll is %v", o.poll().job.Roll)
+		}
+	})
+}

@@ -136,7 +136,7 @@ func (e *editor) plan(open []*Poll) (*Amendment, error) {
 
 func (e *editor) reissue(before Voter, as roll.Voter) {
 	after := before
-	after.Voter, after.Generation = as, max(before.Generation, e.front.Ledger.Generations[before.Serial])+1
+	after.Voter, after.Generation = as, records.NextGeneration(max(before.Generation, e.front.Ledger.Generations[before.Serial]), as.Weight == 0)
 	e.changes = append(e.changes, memberChange{&before, after})
 }
 
@@ -151,7 +151,7 @@ func (e *editor) leave() error {
 		}
 	}
 	for _, v := range e.absent {
-		if gone := v.Voter; gone.Weight > 0 {
+		if gone := v.Voter; gone.Weight > 0 || !records.IsVacant(v.Generation) { // version 3.0 did not mark its leavers
 			gone.Weight = 0
 			e.reissue(v, gone)
 		}
@@ -255,6 +255,7 @@ func (e *editor) amendment() (*Amendment, *headcount) {
 		}
 		heads.add(c.after)
 		switch a.Members = append(a.Members, c.after); {
+		case c.after.Weight == 0 && c.joins(): // was no member before either
 		case c.after.Weight == 0:
 			a.Left++
 		case c.joins():
@@ -300,7 +301,7 @@ func (e *editor) admitTo(open []*Poll, a *Amendment) error {
 			if c.before != nil {
 				held = max(held, c.before.Weight)
 			}
-			if more.Weight += c.after.Weight - min(held, c.after.Weight); held == 0 {
+			if more.Weight += c.after.Weight - min(held, c.after.Weight); held == 0 && c.after.Weight > 0 {
 				more.Voters++
 			}
 		}

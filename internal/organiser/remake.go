@@ -2,6 +2,7 @@ package organiser
 
 import (
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
 // Every change to a member raises their generation. So a store that has missed changes still knows who holds each number
@@ -28,7 +29,7 @@ func (e *editor) remake(open []*Poll) error {
 	asked := e.changes
 	for i, c := range asked {
 		if isChanged[c.after.ID] = true; c.before == nil && c.after.ID < ledger.Size {
-			asked[i].after.Generation = ledger.Generations[c.after.Serial] + 1
+			asked[i].after.Generation = records.NextGeneration(ledger.Generations[c.after.Serial], false)
 		}
 	}
 	e.changes, e.named = nil, nil // those who lack a name get it at the next update
@@ -40,7 +41,7 @@ func (e *editor) remake(open []*Poll) error {
 	e.changes = append(e.changes, asked...)
 	for id := e.heads.numbers; id < ledger.Size; id++ {
 		if !isChanged[id] {
-			e.changes = append(e.changes, memberChange{after: Voter{ID: id, Serial: id, Generation: ledger.Generations[id] + 1}})
+			e.changes = append(e.changes, memberChange{after: Voter{ID: id, Serial: id, Generation: records.NextGeneration(ledger.Generations[id], true)}})
 		}
 	}
 	var ended uint64

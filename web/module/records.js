@@ -73,10 +73,12 @@ export function describe(spec) {
   return { title, description, organiser, contact, questions: questionsOf(spec), shuffle, groups: groupNamesOf(spec), opensMs, closesMs, committee, threshold, isWeighted, changes, ...more };
 }
 
-/** How many voters the roll has, which turnout is a part of. Spare voter numbers are not among them. */
+/** How many voters the roll has, which turnout is a part of. Spare voter numbers, and those of members who had left, are not among them. */
 export function rollSizeOf(job) {
   const { roll, rollBeginsEmpty, rollSize, maxVoters } = job.requested.spec;
-  return (job.final?.roll ?? job.roll)?.size ?? (roll || rollBeginsEmpty ? 0 : (rollSize ?? maxVoters));
+  const { size = roll || rollBeginsEmpty ? 0 : (rollSize ?? maxVoters), vacant = 0 } = job.final?.roll ?? job.roll ?? {};
+  const { ballots = 0 } = job.final?.turnout ?? job.turnout ?? {};
+  return Math.max(size - vacant, Math.min(ballots, size));
 }
 
 const stageRanks = { Drawing: 0, KeyGen: 1, Voting: 2, Decrypting: 3, Complete: 4, Failed: 4 };

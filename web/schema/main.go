@@ -80,7 +80,7 @@ var wanted = []struct {
 	{new(api.Final), "timeMs failure counts shares turnout batchesSigned roll"},
 	{new(api.Share), "member value proofHash"},
 	{new(api.Turnout), "ballots weight groups groupWeights"},
-	{new(api.Roll), "size"},
+	{new(api.Roll), "size vacant"},
 	{new(api.Payment), "refund"},
 }
 

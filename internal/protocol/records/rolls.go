@@ -78,3 +78,32 @@ func Admits(spec *api.JobSpec, rollSize, serial uint32) bool {
 func NoTurnLeft(spec *api.JobSpec, rollSize uint32, turns *intake.Turns) bool {
 	return spec.GetChanges() == 0 && turns.HasAllBelow(max(spec.GetMaxVoters(), rollSize))
 }
+
+// vacantBits mark a generation that has no pass, since its member has left. They can come back with a higher one.
+const vacantBits = 1<<16 - 1
+
+// IsVacant reports whether a voter number of this generation has no member.
+func IsVacant(generation uint32) bool { return generation&vacantBits == vacantBits }
+
+// NextGeneration returns the one for a member's new pass, or for their leaving.
+func NextGeneration(last uint32, leaves bool) uint32 {
+	switch next := last + 1; {
+	case leaves:
+		return next | vacantBits
+	case IsVacant(next):
+		return next + 1
+	default:
+		return next
+	}
+}
+
+// VacantAfter returns how many voter numbers are vacant once one has gone from a generation to the next.
+func VacantAfter(vacant, last, next uint32) uint32 {
+	if IsVacant(last) {
+		vacant--
+	}
+	if IsVacant(next) {
+		vacant++
+	}
+	return vacant
+}

@@ -22,6 +22,7 @@ const (
 type roll struct {
 	record      *api.VoterRoll    // replaced, never changed
 	generations map[uint32]uint32 // by serial, of those that were raised
+	vacant      uint32            // how many of them are
 	jobs        []*openJob
 }
 
@@ -43,6 +44,7 @@ func (all *rolls) add(record *api.VoterRoll) *roll {
 func (all *rolls) raise(r *roll, generations []*api.Generation) {
 	all.generations -= len(r.generations)
 	for _, g := range generations {
+		r.vacant = records.VacantAfter(r.vacant, r.generations[g.Serial], g.Generation)
 		r.generations[g.Serial] = g.Generation
 	}
 	all.generations += len(r.generations)
@@ -78,8 +80,8 @@ func (all *rolls) close(r *roll) {
 }
 
 // summary is the roll as its jobs' records show it.
-func (r *roll) summary() *api.Roll {
-	return &api.Roll{Size: r.record.Size, Revoked: r.record.Raised, Revision: r.record.Revision}
+func (r *roll) summary(vacant uint32) *api.Roll {
+	return &api.Roll{Size: r.record.Size, Revoked: r.record.Raised, Revision: r.record.Revision, Vacant: vacant}
 }
 
 func (s *State) planMakeRoll(payer []byte, wanted *api.MakeRoll) (plan, error) {
@@ -234,7 +236,7 @@ func (s *State) changeRoll(r *roll, change *api.ChangeRoll, prepaid uint32) (lea
 	s.changed.markRoll(r)
 	for _, j := range r.jobs {
 		if s.step.now < j.record.ClosesMs() {
-			s.edit(j).Roll = r.summary()
+			s.edit(j).Roll = r.summary(min(r.vacant, j.record.Roll.GetVacant()))
 		}
 	}
 	return s.log(&api.Event{Kind: &api.Event_RollChanged{RollChanged: &api.RollChanged{

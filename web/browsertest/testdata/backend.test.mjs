@@ -76,5 +76,5 @@ export async function run(organiser, given) {
   assert.equal((await organiser.status(own.id)).voters, 11);
   await organiser.cancel(own.id);
   await assert.rejects(organiser.wait(own.id), { reason: "PollFailed", failure: "Cancelled" });
-  assert.deepEqual((await all(organiser.polls())).map(({ title, stage, voters }) => [title, stage, voters]), [["Once", "Failed", 11], ["Wave 1", "Complete", 5]]);
+  assert.deepEqual((await all(organiser.polls())).map(({ title, stage, voters }) => [title, stage, voters]), [["Once", "Failed", 11], ["Wave 1", "Complete", 4]]);
 }

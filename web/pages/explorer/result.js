@@ -41,7 +41,7 @@ export const lockedNotice = () => notice("warn", "The result is locked", "The vo
 
 export function quorumNotice({ quorum, quorum_met, weight }) {
   if (quorum === undefined) return null;
-  const figures = `It needed ${number(quorum)}, and had ${number(weight)}.`;
+  const figures = `It needed ${number(quorum)}, and had ${number(weight)}. The quorum was fixed at the launch.`;
   return quorum_met ? h("p.muted.small", `The quorum was met. ${figures}`) : notice("warn", "The quorum was not met, so nothing is decided", figures);
 }
 

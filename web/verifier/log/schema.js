@@ -32,7 +32,7 @@ const messages = /** @type {const} */ ({
   Majority: "1 numerator uint32, 2 denominator uint32",
   Breakdown: "1 name string, 2 groups []string",
   Gateway: "1 key hex, 2 url string, 3 address string",
-  Roll: "1 size uint32, 2 revoked uint32, 100 revision uint64",
+  Roll: "1 size uint32, 2 revoked uint32, 100 revision uint64, 200 vacant uint32",
   VoterRoll: `1 id uint64, 2 registrar hex, 3 size uint32, 4 revision uint64, 5 listDigest bytes, 6 breakdowns []Breakdown, 7 standing bool,
     8 beganEmpty bool, 9 raised uint32, 10 prepaid uint32`,
   Generation: "1 serial uint32, 2 generation uint32",

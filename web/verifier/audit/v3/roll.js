@@ -15,11 +15,15 @@ const rule = requiring("broken rule");
 const authored = requiring("not signed by its author");
 const logged = requiring("not in the log");
 
+/** @param {number} generation */
+const isVacant = (generation) => generation % 2 ** 16 === 2 ** 16 - 1;
+
 /** A Roll is a roll as some of its changes have left it. */
 export class Roll {
   /** @type {Map<number, number>} */
   #generations = new Map();
   raised = 0;
+  vacant = 0;
 
   /** @param {number} size */
   constructor(size) {
@@ -36,7 +40,10 @@ export class Roll {
   apply({ size, generations }) {
     this.size = size;
     this.raised += generations.length;
-    for (const { serial, generation } of generations) this.#generations.set(serial, generation);
+    for (const { serial, generation } of generations) {
+      this.vacant += Number(isVacant(generation)) - Number(isVacant(this.generationOf(serial)));
+      this.#generations.set(serial, generation);
+    }
   }
 }
 
@@ -93,7 +100,7 @@ function checkChange({ network, spec }, roll, { rollChanged: change, signed: [wr
 export async function provedRoll(poll) {
   const { record, spec } = poll;
   const { events } = await poll.proved();
-  const ended = record.final.roll ?? { size: 0, revoked: 0, revision: 0n };
+  const ended = record.final.roll ?? { size: 0, revoked: 0, revision: 0n, vacant: 0 };
   const made = spec.roll ? await leafOf(poll, 0n) : undefined;
   logged(made || !spec.roll, "the making of the roll is missing");
   if (made) {
@@ -104,10 +111,13 @@ export async function provedRoll(poll) {
   const roll = new Roll(size);
   /** @type {Change[]} */
   const changes = [];
+  let vacant = 0;
   for (let revision = 1n; ; revision++) {
+    if (revision - 1n <= spec.rollRevision || roll.vacant < vacant) vacant = roll.vacant;
     const counts = revision <= ended.revision;
     if (revision === ended.revision + 1n) {
       rule(roll.size === ended.size && roll.raised === ended.revoked && ended.revision >= spec.rollRevision, "the record misstates how the roll ended");
+      rule(ended.vacant === 0 || ended.vacant === vacant, "the record misstates how many had left the roll"); // editions before the fourth count none
     }
     const leaf = await leafOf(poll, revision);
     logged(leaf || !counts, `revision ${revision} of the roll is missing`);
