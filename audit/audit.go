@@ -90,7 +90,7 @@ func Live(ctx context.Context, network Network, id uint64, options Options) (*Re
 	if err := source.checkOneEra(); err != nil {
 		return nil, err
 	}
-	if err != nil && (report == nil || !source.isForked(ctx, options.Receipt)) {
+	if err != nil && (report == nil || !(source.isForked(ctx, options.Receipt) || source.reportRival(ctx, report, options.Receipt))) {
 		return nil, err
 	}
 	source.reportFork(ctx, report, options.Receipt)

@@ -385,6 +385,7 @@ func TestALiveAudit(t *testing.T) {
 		}
 	})
 	t.Run("fork", f.testAReceiptOfAnotherHistoryNamesItsSigners)
+	t.Run("longer fork", f.testAReceiptOfALongerHistoryNamesItsSigners)
 	t.Run("boxes down", f.testBoxesDown)
 	t.Run("ballots lost", f.testBallotsLost) // last, since it wipes the boxes
 }

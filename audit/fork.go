@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"bytes"
 	"context"
 	"slices"
 
@@ -35,4 +36,28 @@ func (s *liveSource) isForked(ctx context.Context, receipt *api.Receipt) bool {
 		s.client.Checkpoint(ctx, receipt.GetProof().GetCheckpoint()) // the client keeps any fork that this shows
 	}
 	return s.client.Fork() != nil
+}
+
+// reportRival is for a receipt of a longer history than the ledger's, which nobody can hold to a proof of consistency.
+// It is of another history all the same if its leaf comes after the poll's end, or if the log has another in that place.
+func (s *liveSource) reportRival(ctx context.Context, report *Report, receipt *api.Receipt) bool {
+	network, rival := s.client.Evidence(), s.proven.Proof
+	if _, err := network.Receipt(receipt); err != nil || receipt.GetJob() != s.job.GetId() {
+		return false
+	}
+	if leaf := receipt.Proof.Leaves[0]; leaf.Index <= slices.Max(s.job.Leaves) {
+		ctx, cancel := context.WithTimeout(ctx, s.timeout)
+		defer cancel()
+		page, err := s.client.Leaves(ctx, leaf.Index)
+		if err != nil || page.Leaves[0].Index != leaf.Index || bytes.Equal(page.Leaves[0].Data, leaf.Data) {
+			return false
+		}
+		rival = page
+	}
+	c := new(check)
+	c.find(ReceiptNotCounted, "the ledger signed this receipt, and the audited history rules its ballot out; both histories are signed by %s",
+		network.SignedBoth(receipt.Proof.Checkpoint, rival.GetCheckpoint()))
+	report.add("history", c)
+	report.Established = false
+	return true
 }

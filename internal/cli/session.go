@@ -2,6 +2,8 @@ package cli
 
 import (
 	"bufio"
+	"bytes"
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"encoding/json"
@@ -10,6 +12,7 @@ import (
 	"io"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -35,6 +38,8 @@ type session struct {
 	// Results go to out. What is only for the person watching goes to notes.
 	out, notes io.Writer
 	in         io.Reader
+	// loneWord is set once an answer has rested on one gateway. It is nil until the session connects.
+	loneWord *atomic.Bool
 }
 
 // userCommand gives cmd the common settings, and makes it call run.
@@ -118,6 +123,7 @@ func (s *session) connect() (*client.Client, error) {
 	if len(s.gateways) == 0 {
 		return nil, errNoGateway
 	}
+	s.loneWord = cmp.Or(s.loneWord, new(atomic.Bool))
 	c, err := client.New(client.Config{Genesis: g, Gateways: s.gateways, OnLoneWord: s.labelLoneWord})
 	if err != nil {
 		return nil, usageError{err}
@@ -139,11 +145,27 @@ type view interface {
 
 func (s *session) print(v view) error {
 	if s.json {
-		return writeJSON(s.out, v)
+		return s.printJSON(v)
 	}
 	buffered := bufio.NewWriter(s.out) // which keeps the first error
 	v.writeText(buffered)
 	return buffered.Flush()
+}
+
+// printJSON marks an object that rests on one gateway's word, as a warning marks the text.
+func (s *session) printJSON(v view) error {
+	var line bytes.Buffer
+	if err := writeJSON(&line, v); err != nil {
+		return err
+	}
+	fields, isObject := bytes.CutPrefix(line.Bytes(), []byte(`{"`))
+	if isObject && s.loneWord != nil && s.loneWord.Load() {
+		fields = append([]byte(`{"lone_word":true,"`), fields...)
+	} else {
+		fields = line.Bytes()
+	}
+	_, err := s.out.Write(fields)
+	return err
 }
 
 // writeJSON writes one line, so that a stream of values can be read line by line.
@@ -163,6 +185,7 @@ func (s *session) warn(format string, args ...any) {
 }
 
 func (s *session) labelLoneWord(gateway string) {
+	s.loneWord.Store(true)
 	s.warn("no second gateway bears out %s, so some of this is its word alone", gateway)
 }
 

@@ -679,3 +679,13 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [An operator exited when a loss undid its rejoining, or its raised stake](loss-undoes-a-stake.md)
 - [Nodes with `ledgers` never found a replica that had moved back](replica-moves-back.md)
 - [One death as a handover began stopped the ledger](death-in-a-handover.md)
+- [One gateway undid a reset with loss](one-gateway-undoes-a-reset.md)
+- [One gateway faked a close, or chose it](one-gateway-fakes-a-close.md)
+- [One gateway had a poll run twice](one-gateway-says-keys-are-lost.md)
+- [A dropped gateway went on getting links](dropped-gateway-gets-links.md)
+- [One gateway stopped every new poll](one-gateway-sizes-the-committee.md)
+- [Three bytes from a gateway had sound boxes blamed](unknown-field-blames-the-boxes.md)
+- [One replica had honest gateways called liars](replica-makes-gateways-liars.md)
+- [One gateway's word was not marked](lone-word-is-not-marked.md)
+- [The two verifiers gave different verdicts](verifiers-differ-on-spoilt-archives.md)
+- [An audit missed a fork whose receipt was of the longer history](audit-misses-a-longer-history.md)

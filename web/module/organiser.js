@@ -8,10 +8,12 @@ import { getPublicKey } from "./crypto/signature.js";
 import { encode } from "./log/encode.js";
 import { read } from "./net/read.js";
 import { firstRollFrom, laterRollFrom } from "./net/rolls.js";
+import { hearTwo } from "./net/second.js";
 import { keysOf, settle, urlsOf } from "./net/settle.js";
 import { readBest } from "./net/witnesses.js";
 import { checkClock, isSignedByQuorum, openWrite, settleWrite, signWrite, writeLifetimeMs } from "./net/write.js";
 import { closeNow, defaultLatestClose, extend } from "./organising/closing.js";
+import { defaultCommittee, provesOnlySmall } from "./organising/committee.js";
 import { issuerOf } from "./organising/issuer.js";
 import { endOf, openPollsOf, pollsOf, statusOf, watch } from "./organising/progress.js";
 import { RollBook } from "./organising/rollbook.js";
@@ -24,8 +26,8 @@ import { readResult } from "./result.js";
 import { weighingOf } from "./weighing.js";
 
 const minuteMs = 60_000;
+const confirmWaitMs = 15_000;
 const dayMs = 24 * 60 * minuteMs;
-const [smallCommittee, largeCommittee, operatorsForLarge] = [11, 21, 30];
 
 const between = (least, value, most) => Math.min(Math.max(least, value), most);
 
@@ -45,6 +47,7 @@ class Organiser {
   #books = new Map();
   /** The latest settings that a gateway has proved, and their number. */
   #latest;
+  #isInForce = false;
 
   constructor(network, secret) {
     [this.#network, this.#secret, this.#key] = [network, secret, toHex(getPublicKey(secret))];
@@ -59,7 +62,14 @@ class Organiser {
     const lone = ({ fee, isInForce }) => {
       if (fee > 0 && !isInForce) throw new Refusal("Unavailable", "one gateway has quoted a fee, and does not prove that its prices are still in force");
     };
-    const { fee, maxCharge, committee } = await readBest(this.#network, (call) => this.#offerFrom(call, plan), compare, options, lone);
+    let smallest = Infinity;
+    const offerFrom = async (call) => {
+      const offer = await this.#offerFrom(call, plan);
+      smallest = Math.min(smallest, offer.committee);
+      return offer;
+    };
+    const { fee, maxCharge, committee } = await readBest(this.#network, offerFrom, compare, options, lone);
+    if (smallest < committee && (await provesOnlySmall(this.#network, options))) return { ...(await this.quote({ ...plan, committee: smallest }, options)), committee: smallest };
     return { fee, maxCharge, ...(!plan.committee && { committee }) };
   }
 
@@ -88,8 +98,14 @@ class Organiser {
       const index = response.proof ? Number(response.proof.leaves[0].index ?? 0) : -1;
       const settings = evidence.settings(response);
       this.#learn(settings, Number(evidence.settingsNumber(response)));
-      return { settings, index, isInForce: isSignedByQuorum(evidence.eras.present, said, response.signatures ?? []) };
+      this.#isInForce = isSignedByQuorum(evidence.eras.present, said, response.signatures ?? []);
+      return { settings, index, isInForce: this.#isInForce };
     });
+  }
+
+  /** Comes before links are made. A gateway that was dropped could show the settings that list it, and so be sent passes. */
+  async #confirmSettings() {
+    if (!this.#isInForce) await hearTwo(this.#network, (call) => this.#settingsFrom(call), { signal: AbortSignal.timeout(confirmWaitMs) });
   }
 
   /** Links name the network's present gateways, and those are its witnesses. */
@@ -140,11 +156,13 @@ class Organiser {
       if (!isSame || nonce !== write.nonce || expiresMs !== write.expiresMs) throw new Refusal("FalseAnswer", `poll ${id} is not the one that was asked for`);
       return record;
     }, options);
+    await this.#confirmSettings(); // the poll is made, so no signal may fail this call
     return this.#issuerOf(record, write.nonce);
   }
 
   async poll(id, options) {
     const [{ record, nonce, roll }] = await this.#writer.read((call) => Promise.all([this.#request(call, id), this.#settingsFrom(call)]), options);
+    await this.#confirmSettings();
     return this.#issuerOf(record, nonce, roll);
   }
 
@@ -200,7 +218,7 @@ class Organiser {
     if (!first.isStanding || toHex(getPublicKey(registrar)) !== first.registrar) throw new Refusal("NotAllowed", `${id} is not a standing roll of this key`);
     if (first.listDigest) throw new Refusal("NotAllowed", `the console or the command keeps the list of roll ${id}`);
     const book = this.#bookOf(id, registrar);
-    await book.readAfresh(options);
+    await Promise.all([book.readAfresh(options), this.#confirmSettings()]);
     const openPolls = (options) => openPollsOf(this.#writer, this.#key, id, options);
     const requesting = { quote: this.quote.bind(this), sign: (plan, options) => this.#sign(plan, options, registrar), submit: this.submitPoll.bind(this) };
     return new StandingRoll({ book, registrar, networkId: evidence.id, sites: () => urlsOf(this.#latest.settings), openPolls, ...requesting });
@@ -272,17 +290,6 @@ function asVersion3({ groups = [], breakdowns = [], cellMin, ...spec }) {
   if (groups.length > 0 && breakdowns.length > 0) throw new TypeError("a poll has groups or breakdowns, and not both");
   if (groups.length > 0) breakdowns = [{ name: "Group", groups }];
   return { breakdowns, usedBreakdowns: [...breakdowns.keys()], cellMinimum: cellMin ?? Math.min(5, spec.groupMinimum), ...spec, version: 3 };
-}
-
-/**
- * As the Go client has it. A threshold that is given alone is of the small committee, unless it is too large for that.
- * @param {(method: string) => Promise<{operators?: number, operatorsAway?: number}>} call
- * @param {{threshold?: number}} plan
- */
-async function defaultCommittee(call, { threshold }) {
-  if (threshold) return threshold > smallCommittee ? largeCommittee : smallCommittee;
-  const { operators = 0, operatorsAway = 0 } = await call("GetStatus");
-  return operators - operatorsAway >= operatorsForLarge ? largeCommittee : smallCommittee;
 }
 
 /** The same defaults as the Go client's. */

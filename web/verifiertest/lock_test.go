@@ -3,6 +3,7 @@ package verifiertest
 import (
 	"archive/zip"
 	"encoding/csv"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -57,5 +58,21 @@ func TestALockedPollFromTheCommandLine(t *testing.T) {
 	must(0, os.CopyFS(filepath.Join(s.dir, "altered"), archive))
 	must(0, os.WriteFile(filepath.Join(s.dir, "altered", "release"), []byte("another"), 0o600))
 	s.compare(6, "altered")
+	const withoutADealing = `rm "$(ls *.dealing | head -1)" && echo >>`
+	edit := func(file, change string) string {
+		return fmt.Sprintf(`node -e 'it = JSON.parse(fs.readFileSync("%s")); %s; fs.writeFileSync("%[1]s", JSON.stringify(it))'`, file, change)
+	}
+	for spoil, verdict := range map[string]int{
+		edit("unlocked.json", "it.leaves.push(it.leaves[0])"):                         6,
+		edit("checkpoint.json", `it.sinceRoot = Buffer.alloc(32).toString("base64")`): 0,
+		withoutADealing + "total":                           6,
+		withoutADealing + "release":                         6,
+		withoutADealing + `"$(ls *.share-proof | head -1)"`: 6,
+	} {
+		spoilt := t.TempDir()
+		must(0, os.CopyFS(spoilt, archive))
+		s.succeed("sh", "-c", `cd "$0" && `+spoil, spoilt)
+		s.compare(verdict, spoilt)
+	}
 	says("poll release 1 --output altered", 2, "cannot be read from it")
 }

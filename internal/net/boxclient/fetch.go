@@ -156,7 +156,9 @@ func (f *fetch) take(place int, data []byte) bool {
 	if f.bare {
 		rowOf = ballot.RowOfBare
 	}
-	if row, err := rowOf(data); err != nil || !proto.Equal(records.Row(row), f.rows[place]) {
+	asked := proto.CloneOf(f.rows[place])
+	asked.ProtoReflect().SetUnknown(nil) // or whoever asks could have sound boxes shunned
+	if row, err := rowOf(data); err != nil || !proto.Equal(records.Row(row), asked) {
 		return false
 	}
 	f.mu.Lock()

@@ -68,7 +68,7 @@ func WithCastTrace(ctx context.Context, trace CastTrace) context.Context {
 // Receipt looks up the verified receipt of the ballot that was counted for a
 // serial, which is its last if the vote was changed. If none was, the error's reason is NotFound.
 func (c *Client) Receipt(ctx context.Context, id uint64, serial uint32) (*api.Receipt, error) {
-	first, err := read(ctx, c, func(ctx context.Context, g *gateway) (*api.Receipt, error) {
+	first, err := readPresent(ctx, c, func(ctx context.Context, g *gateway) (*api.Receipt, error) {
 		return c.receiptFrom(ctx, g, id, serial, 0)
 	})
 	if err != nil || first.GetRow() == nil {

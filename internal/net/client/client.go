@@ -23,6 +23,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net/http"
+	"sync/atomic"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
@@ -87,6 +88,8 @@ type Client struct {
 	successors successors
 	onLoneWord func(string)
 	clock      clockCheck
+	// erasHeardMs is when two gateways were last asked for the eras.
+	erasHeardMs atomic.Int64
 	// streams carries watches. What they say is only ever a reason to look.
 	streams *ledgerclient.Client
 
@@ -146,4 +149,9 @@ func (c *Client) Close() { c.http.CloseIdleConnections() }
 // so that asking again gets past a gateway that tells an old truth.
 func read[T any](ctx context.Context, c *Client, put func(context.Context, *gateway) (T, error)) (T, error) {
 	return ask(ctx, c, question[T]{put: put, first: rand.Uint64()})
+}
+
+// readPresent is [read] for an answer that a reset with loss would undo.
+func readPresent[T any](ctx context.Context, c *Client, put func(context.Context, *gateway) (T, error)) (T, error) {
+	return ask(ctx, c, question[T]{put: put, first: rand.Uint64(), present: true})
 }

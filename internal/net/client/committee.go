@@ -3,6 +3,10 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/quorumglass/quorumglass/api"
 )
@@ -35,4 +39,43 @@ func fillCommittee(ctx context.Context, g *gateway, spec *api.JobSpec, least uin
 	}
 	spec.Threshold = cmp.Or(spec.Threshold, Majority(spec.Committee))
 	return nil
+}
+
+// provesOnlySmall reports whether two gateways prove enough operators for the small committee, and too few for the large.
+// That settles it where two differ, so that a liar can neither shrink the committee nor ask for one that cannot be drawn.
+func (c *Client) provesOnlySmall(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, graveWait)
+	defer cancel()
+	count, _ := ask(ctx, c, ofTwo(c.provedOperators, func(a, b int) int { return max(a, b) })) // with no answer, none is proved
+	return count >= SmallCommittee && count < operatorsForLarge
+}
+
+func (c *Client) provedOperators(ctx context.Context, g *gateway) (int, error) {
+	const mostListed = 1000
+	page, err := g.ledger.ListOperators(ctx, &api.ListOperatorsRequest{Limit: mostListed})
+	if err != nil {
+		return 0, err
+	}
+	listed := slices.DeleteFunc(page.Operators, (*api.Operator).GetLeft)
+	proved := make([]string, min(len(listed), operatorsForLarge))
+	asking, ctx := errgroup.WithContext(ctx)
+	for i := range proved {
+		asking.Go(func() error {
+			response, err := g.ledger.GetOperator(ctx, &api.GetOperatorRequest{Identity: listed[i].GetIdentity(), WithProof: true})
+			if err != nil {
+				return err
+			}
+			events, err := c.network.Events(response.GetProof())
+			if err == nil && (len(events) == 0 || events[0].GetOperator() == nil || events[0].GetOperator().Left) {
+				err = errors.New("it lists an operator that the log does not show")
+			}
+			if err == nil {
+				proved[i] = string(events[0].GetOperator().Identity)
+			}
+			return falseAnswer(err)
+		})
+	}
+	err = asking.Wait()
+	slices.Sort(proved)
+	return len(slices.Compact(proved)), err
 }

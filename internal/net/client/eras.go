@@ -36,6 +36,44 @@ func (c *Client) Era(ctx context.Context) (*era.Era, error) {
 	return c.network.Era(), err
 }
 
+// inPresentEra keeps one gateway from hiding a reset with loss, by repeating what it could prove before.
+// Two are asked for the eras beside get, which is called again if they show one.
+func inPresentEra[T any](ctx context.Context, c *Client, get func() (T, error)) (T, error) {
+	began, known := time.Now(), c.LastReset()
+	if len(c.gateways) == 1 || began.Sub(time.UnixMilli(c.erasHeardMs.Load())).Abs() < defaultPatience {
+		return get()
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	heard := make(chan error, 1)
+	go func() {
+		_, err := ask(ctx, c, ofTwo(c.erasFrom, func(a, _ struct{}) struct{} { return a }))
+		heard <- err
+	}()
+	value, err := get()
+	if err != nil {
+		return value, err
+	}
+	if err := <-heard; err != nil {
+		return value, err
+	}
+	c.erasHeardMs.Store(began.UnixMilli())
+	if !c.LastReset().Equal(known) {
+		return get()
+	}
+	return value, nil
+}
+
+func (c *Client) erasFrom(ctx context.Context, g *gateway) (struct{}, error) {
+	return struct{}{}, c.learnEras(ctx, g.url)
+}
+
+// NeedWitness fails with [ErrNoWitness] if the client has several gateways, and reaches only one.
+func (c *Client) NeedWitness(ctx context.Context) error {
+	_, err := ask(ctx, c, question[struct{}]{grave: true, put: c.erasFrom, doubt: always[struct{}]})
+	return err
+}
+
 // LastReset returns when the ledger was last reset with loss, as far as the client has learned. It is zero if never.
 func (c *Client) LastReset() time.Time {
 	if ms := c.network.Eras().LossMs(c.network.Era()); ms != 0 {
@@ -60,6 +98,8 @@ func (c *Client) KeepsEnd(job *api.Job) bool {
 	return c.network.Lost(began, slices.Max(job.Leaves)) == nil
 }
 
+var errEarlierEra = api.Refuse(api.Reason_REASON_UNAVAILABLE, "its answer is from an earlier era of the network")
+
 // learning runs a check of a gateway's answer. If that meets an era which the client
 // does not know, it asks the same gateway for the records, and runs it again.
 func (c *Client) learning(ctx context.Context, url string, check func() error) error {
@@ -70,7 +110,7 @@ func (c *Client) learning(ctx context.Context, url string, check func() error) e
 		}
 	}
 	if errors.Is(err, evidence.ErrOtherEra) && !errors.Is(err, era.ErrUnknown) { // an honest gateway may be a moment behind
-		return api.Refuse(api.Reason_REASON_UNAVAILABLE, "its answer is from an earlier era of the network")
+		return errEarlierEra
 	}
 	return err
 }

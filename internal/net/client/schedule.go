@@ -1,8 +1,10 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -56,7 +58,11 @@ func Moves(job *api.Job) (moves []Move) {
 
 // Extend puts off a poll's close, and returns its record. If that is its close already it does nothing, so it is safe to repeat.
 func (c *Client) Extend(ctx context.Context, key ed25519.PrivateKey, id uint64, closes time.Time) (*api.Job, error) {
-	return c.moveClose(ctx, id, func(job *api.Job) ([]byte, error) {
+	job, err := c.jobToMove(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	return c.moveClose(ctx, job, func(job *api.Job) ([]byte, error) {
 		if job.ClosesMs() == closes.UnixMilli() {
 			return nil, nil
 		}
@@ -81,32 +87,59 @@ var closingMargins = []time.Duration{300 * time.Millisecond, 700 * time.Millisec
 
 // CloseNow closes a poll as soon as the ledger allows, which is three seconds on, and returns its record.
 // It leaves one that closes by then anyway, so it is safe to repeat.
-func (c *Client) CloseNow(ctx context.Context, key ed25519.PrivateKey, id uint64) (job *api.Job, err error) {
-	for _, margin := range closingMargins {
-		job, err = c.moveClose(ctx, id, func(job *api.Job) ([]byte, error) { return c.signClosing(ctx, key, job, margin) })
-		if api.ReasonOf(err) != api.Reason_REASON_INVALID_JOB {
-			break
-		}
-	}
-	return job, err
-}
-
-func (c *Client) signClosing(ctx context.Context, key ed25519.PrivateKey, job *api.Job, margin time.Duration) ([]byte, error) {
-	if job.GetStage() > api.Stage_STAGE_VOTING {
-		return nil, failure(job)
+func (c *Client) CloseNow(ctx context.Context, key ed25519.PrivateKey, id uint64) (*api.Job, error) {
+	job, err := c.jobToMove(ctx, id)
+	if err != nil || job.GetStage() > api.Stage_STAGE_VOTING {
+		return job, cmp.Or(err, failure(job))
 	}
 	if err := c.checkClock(ctx); err != nil { // now, so that it takes nothing from the margin
 		return nil, err
 	}
-	ahead, err := read(ctx, c, c.arrivalFrom)
-	closes := time.Now().Add(ahead + intake.W + margin)
-	if err != nil || job.ClosesMs() <= closes.UnixMilli() {
+	arrivals, err := c.arrivals(ctx)
+	if err != nil {
 		return nil, err
+	}
+	var closed *api.Job
+	for _, lead := range closingLeads(arrivals) {
+		closed, err = c.moveClose(ctx, job, func(job *api.Job) ([]byte, error) { return c.signClosing(ctx, key, job, time.Now().Add(lead)) })
+		if api.ReasonOf(err) != api.Reason_REASON_INVALID_JOB {
+			break
+		}
+	}
+	return closed, err
+}
+
+// closingLeads returns how far ahead of this computer's clock to put the close at each try. The ledger
+// refuses one that is too near, so with the nearest first, a gateway that lies about the time only costs tries.
+func closingLeads(arrivals []time.Duration) (leads []time.Duration) {
+	earliest, latest := slices.Min(arrivals), slices.Max(arrivals)
+	for _, margin := range closingMargins {
+		leads = append(leads, earliest+intake.W+margin)
+		if latest-earliest > closingMargins[1] {
+			leads = append(leads, latest+intake.W+margin)
+		}
+	}
+	slices.Sort(leads)
+	return leads
+}
+
+func (c *Client) signClosing(ctx context.Context, key ed25519.PrivateKey, job *api.Job, closes time.Time) ([]byte, error) {
+	if job.GetStage() > api.Stage_STAGE_VOTING || job.ClosesMs() <= closes.UnixMilli() {
+		return nil, failure(job)
 	}
 	if err := CheckEarlyClose(job, closes); err != nil {
 		return nil, err
 	}
 	return c.signMove(ctx, key, job, closes)
+}
+
+// arrivals returns [Client.arrivalFrom] of two gateways, if two are up.
+func (c *Client) arrivals(ctx context.Context) ([]time.Duration, error) {
+	put := func(ctx context.Context, g *gateway) ([]time.Duration, error) {
+		ahead, err := c.arrivalFrom(ctx, g)
+		return []time.Duration{ahead}, err
+	}
+	return ask(ctx, c, ofTwo(put, func(a, b []time.Duration) []time.Duration { return slices.Concat(a, b) }))
 }
 
 // arrivalFrom returns what to add to this computer's clock for the ledger time at which a write would arrive.
@@ -124,8 +157,8 @@ func (c *Client) CheckOpened(ctx context.Context, job *api.Job) error {
 	if opens <= time.Now().UnixMilli() {
 		return nil
 	}
-	ahead, err := read(ctx, c, c.arrivalFrom) // a slow clock must keep nobody from voting
-	if err == nil && opens > time.Now().Add(ahead).UnixMilli() {
+	ahead, err := c.arrivals(ctx) // a slow clock must keep nobody from voting
+	if err == nil && opens > time.Now().Add(slices.Min(ahead)).UnixMilli() {
 		return api.Refuse(api.Reason_REASON_TOO_EARLY, "poll %d opens at %s, so nothing was sent", job.GetId(), zoned(opens))
 	}
 	return err
@@ -152,9 +185,14 @@ func (c *Client) signMove(ctx context.Context, key ed25519.PrivateKey, job *api.
 	return c.Sign(ctx, key, &api.Write{Action: &api.Write_Move{Move: move}})
 }
 
+// jobToMove takes the turnout by which a poll could close, so that it is the ledger that refuses, and not one gateway.
+func (c *Client) jobToMove(ctx context.Context, id uint64) (*api.Job, error) {
+	return c.latestJob(ctx, id, func(job, _ *api.Job) bool { return CheckEarlyClose(job, time.Now().Add(intake.W)) == nil })
+}
+
 // moveClose makes the move that sign returns for a poll's record, if any. If another move comes first, sign is asked again.
-func (c *Client) moveClose(ctx context.Context, id uint64, sign func(*api.Job) ([]byte, error)) (*api.Job, error) {
-	job, err := c.Job(ctx, id)
+func (c *Client) moveClose(ctx context.Context, job *api.Job, sign func(*api.Job) ([]byte, error)) (_ *api.Job, err error) {
+	id := job.GetId()
 	for err == nil {
 		var write []byte
 		if write, err = sign(job); write == nil || err != nil {

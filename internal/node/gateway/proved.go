@@ -54,7 +54,7 @@ func passProved[Request, Response any](ctx context.Context, g *gateway, call pro
 	defer enough()
 	var best bestAnswer[Response]
 	checked := func(ctx context.Context, request *Request) (*Response, error) {
-		response, err := call(ctx, request)
+		response, err := tidying(g, call)(ctx, request)
 		if err != nil {
 			return nil, err
 		}

@@ -64,6 +64,7 @@ func (p proved) row(job uint64, row *api.RowProof) (ProvedRow, error) {
 	if err != nil {
 		return ProvedRow{}, err
 	}
+	row.Row.ProtoReflect().SetUnknown(nil) // which no proof covers
 	return ProvedRow{row.Row, leaf, RowReceipt(row, p.alone(at))}, nil
 }
 

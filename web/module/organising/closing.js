@@ -6,6 +6,7 @@ import { statusOf } from "./progress.js";
 
 /** @import { Retrying } from "../quorumglass.js" */
 /** @import { Status } from "../organiser.js" */
+/** @import { Call } from "../net/rolls.js" */
 /** @import { Writer } from "./writer.js" */
 
 const dayMs = 86_400_000;
@@ -30,7 +31,7 @@ export function defaultLatestClose({ opensMs = 0, closesMs }) {
 async function move(writer, id, choose, options) {
   await checkClock(writer.network, options);
   for (let turn = 0; ; turn++) {
-    const status = await statusOf(writer, id, options, { turn });
+    const status = await statusOf(writer, id, options);
     if (status.failure) throw Object.assign(new Refusal("PollFailed", `poll ${id} failed: ${status.failure}`), { failure: status.failure });
     const closesMs = await choose(status);
     if (!closesMs) return status.closesMs;
@@ -52,16 +53,31 @@ export function extend(writer, id, closesMs, options) {
   }, options);
 }
 
-/** @type {(writer: Writer, id: number, options?: Retrying, margins?: number[]) => Promise<number>} */
-export function closeNow(writer, id, options, [marginMs, ...longer] = marginsMs) {
-  /** @param {Status} status */
-  const soon = async ({ closesMs }) => {
-    const arrivalMs = await writer.read(async (call) => {
-      const asked = performance.now();
-      const { timeMs } = await call("GetStatus", {});
-      return Number(BigInt(timeMs)) + Math.ceil(performance.now() - asked);
-    }, options, longer.length);
-    return arrivalMs + noticeMs + marginMs < closesMs && arrivalMs + noticeMs + marginMs;
+/** What to add to `performance.now()` for the ledger time at which a write would arrive. @param {Call} call */
+async function arrivalFrom(call) {
+  const asked = performance.now();
+  const { timeMs } = await call("GetStatus", {});
+  const arrival = Number(BigInt(timeMs)) - asked;
+  // This computer's clock has been checked, so a time that is further off than a write lasts is false.
+  const own = Date.now() - asked;
+  return Math.abs(arrival - own) < writeLifetimeMs ? arrival : own;
+}
+
+/**
+ * The ledger refuses a close that is too near. So with the nearest first, a gateway that lies about the time only costs tries.
+ * @type {(writer: Writer, id: number, options?: Retrying) => Promise<number>}
+ */
+export async function closeNow(writer, id, options) {
+  const arrivals = await writer.readTwo(arrivalFrom, options);
+  const [earliest, latest] = [Math.min(...arrivals), Math.max(...arrivals)];
+  const believed = latest - earliest > marginsMs[1] ? [earliest, latest] : [earliest];
+  /** @type {(leads: number[]) => Promise<number>} */
+  const attempt = ([lead, ...longer]) => {
+    const soon = async (/** @type {Status} */ { closesMs }) => {
+      const soonMs = Math.ceil(performance.now() + lead);
+      return soonMs < closesMs && soonMs;
+    };
+    return move(writer, id, soon, options).catch((error) => (error.reason === "InvalidJob" && longer.length > 0 ? attempt(longer) : Promise.reject(error)));
   };
-  return move(writer, id, soon, options).catch((error) => (error.reason === "InvalidJob" && longer.length > 0 ? closeNow(writer, id, options, longer) : Promise.reject(error)));
+  return attempt(believed.flatMap((arrival) => marginsMs.map((marginMs) => arrival + noticeMs + marginMs)).sort((a, b) => a - b));
 }

@@ -1,30 +1,37 @@
 // How far an organiser's polls have come.
 
 import { followAgenda } from "../net/agenda.js";
+import { inPresentEra } from "../net/second.js";
 import { closesMsOf, movesOf, nameOf, rollSizeOf, isLaterThan } from "../records.js";
 import { checked, Refusal } from "../refusal.js";
 import { shutOutOf } from "../seal.js";
 
 /** @import { Retrying } from "../quorumglass.js" */
 /** @import { Listed, Status } from "../organiser.js" */
+/** @import { Call } from "../net/rolls.js" */
 /** @import { Writer } from "./writer.js" */
+
+/** The later of two gateways' records, since either may leave the last events out. @type {(writer: Writer, id: number, options?: Retrying) => Promise<Status>} */
+export function statusOf(writer, id, options) {
+  const ask = (/** @type {Call} */ call) => statusFrom(call, writer, id);
+  const latest = async () => (await writer.readTwo(ask, options)).reduce((a, b) => (isLaterThan(b, a) ? b : a));
+  return inPresentEra(writer.network, latest, options);
+}
 
 /**
  * The latest record costs a call to every replica. One of at least some stage costs one.
- * @type {(writer: Writer, id: number, options?: Retrying, known?: {stage?: string, turn?: number}) => Promise<Status>}
+ * @type {(call: Call, writer: Writer, id: number, stage?: string) => Promise<Status>}
  */
-export function statusOf(writer, id, options, { stage, turn } = {}) {
-  return writer.read(async (call) => {
-    const response = await call("GetJob", { id, withProof: true, atLeast: stage && `STAGE_${stage.toUpperCase()}` });
-    const record = checked(() => writer.network.evidence.record(id, response));
-    const { spec } = record.requested;
-    return {
-      ...listed({ ...record, roll: record.final ? undefined : response.job?.roll, turnout: (record.final ?? response.job)?.turnout }),
-      roll: Number(spec.roll ?? id),
-      moves: movesOf(record),
-      ...(record.sealed && shutOutOf(record) && { shutOut: true }),
-    };
-  }, options, turn);
+async function statusFrom(call, writer, id, stage) {
+  const response = await call("GetJob", { id, withProof: true, atLeast: stage && `STAGE_${stage.toUpperCase()}` });
+  const record = checked(() => writer.network.evidence.record(id, response));
+  const { spec } = record.requested;
+  return {
+    ...listed({ ...record, roll: record.final ? undefined : response.job?.roll, turnout: (record.final ?? response.job)?.turnout }),
+    roll: Number(spec.roll ?? id),
+    moves: movesOf(record),
+    ...(record.sealed && shutOutOf(record) && { shutOut: true }),
+  };
 }
 
 /** @type {(job: any) => Listed} */
@@ -45,13 +52,14 @@ function listed(job) {
  */
 export async function* watch(writer, id, options) {
   let [last, turn] = [await statusOf(writer, id, options), 0];
-  const hasEnded = () => last.stage === "Complete" || last.stage === "Failed";
+  const hasEnded = ({ stage } = last) => stage === "Complete" || stage === "Failed";
   yield last;
   if (hasEnded()) return;
   for await (const items of followAgenda(writer.network, last.roll, options)) {
     const said = items.find((item) => item.id === id)?.stage;
     const stage = ["Drawing", "KeyGen", "Voting", "Decrypting"].find((name) => name === said) ?? "Complete";
-    const next = await statusOf(writer, id, options, { stage, turn: turn++ });
+    const seen = await writer.read((call) => statusFrom(call, writer, id, stage), options, turn++);
+    const next = hasEnded(seen) ? await statusOf(writer, id, options) : seen;
     if (isLaterThan(last, next) || JSON.stringify(next) === JSON.stringify(last)) continue;
     yield (last = next);
     if (hasEnded()) return;

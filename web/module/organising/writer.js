@@ -1,6 +1,7 @@
 // Makes an organiser's writes, other than requests, and has each one proved.
 
 import { read } from "../net/read.js";
+import { hearTwo } from "../net/second.js";
 import { checkClock, openWrite, settleWrite, signWrite } from "../net/write.js";
 import { checked, Refusal } from "../refusal.js";
 
@@ -24,6 +25,13 @@ export class Writer {
   read(ask, options, turn = 0) {
     const { gateways, link, keys } = this.network;
     return read(gateways.map((_, i) => gateways[(i + turn) % gateways.length]), link, ask, { ...options, keys });
+  }
+
+  /** Gives the answers of two gateways if two are up, and at least one. @type {<T>(ask: (call: Call) => Promise<T>, options?: Retrying) => Promise<T[]>} */
+  async readTwo(ask, options) {
+    const answers = await hearTwo(this.network, ask, options);
+    options?.signal?.throwIfAborted();
+    return answers.length > 0 ? answers : [await this.read(ask, options)];
   }
 
   /** @type {(action: object, registrar?: Uint8Array, nonce?: Uint8Array) => Record<string, string>} */

@@ -53,7 +53,10 @@ export async function checkShare(poll, { member, value, proofHash, anchorHash },
 export async function checkShares(poll, report, slicesOf) {
   const { shares } = poll.record.final;
   requiring("wrong share")(shares.length <= poll.spec.committee && shares.every(({ member }) => poll.operator(member)), "a share is of no member");
-  const [total, slices] = await Promise.all([poll.total(), slicesOf(shares.map((share) => share.member))]);
+  // The files are compared with the record first, since that needs no dealing.
+  const total = await poll.total();
+  await Promise.all(shares.map(({ member, proofHash }) => report.attempt(() => poll.blob(memberFile(member, "share-proof"), proofHash, "wrong share"))));
+  const slices = await slicesOf(shares.map((share) => share.member));
   await Promise.all(shares.map((share, i) => report.attempt(() => poll.version.checkShare(poll, share, slices[i], total))));
   return `${shares.length} shares are proved to be of the committed total`;
 }

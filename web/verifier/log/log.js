@@ -90,13 +90,15 @@ export class Log {
     const later = this.head(checkpoint);
     need(earlier.size > 0n && later.size >= earlier.size, "the later checkpoint is of a shorter log");
     if (later.size === earlier.size) return need(consistency.length === 0, "the proof of consistency is too long");
-    const root = sinceRoot.length > 0 ? sinceRoot : earlier.root;
     let [index, last] = [earlier.size - 1n, later.size - 1n];
     while (index % 2n === 1n) [index, last] = [index >> 1n, last >> 1n];
-    const [start, ...path] = index === 0n ? [root, ...consistency] : consistency;
-    need(start?.length === 32, "the proof of consistency is cut short");
-    const reached = climb(index, last, start, path);
-    need(equal(reached.prefix, root) && equal(reached.whole, later.root), "the later checkpoint does not extend the log");
+    const root = [earlier.root, sinceRoot].filter(({ length }) => length > 0).find((root) => {
+      const [start, ...path] = index === 0n ? [root, ...consistency] : consistency;
+      need(start?.length === 32, "the proof of consistency is cut short");
+      const reached = climb(index, last, start, path);
+      return equal(reached.prefix, root) && equal(reached.whole, later.root);
+    });
+    need(root, "the later checkpoint does not extend the log");
     this.#agree({ size: earlier.size, root });
   }
 }

@@ -20,9 +20,14 @@ export async function checkLock(poll, slicesOf) {
   const proof = await poll.source.unlocked();
   poll.isLocked = !proof;
   if (!proof) return "locked: no release was found, so only the organiser can read the result";
-  const [{ unlocked }] = blame("not in the log", "the release's proof", () => eventsOfKind(poll, "unlocked", proof));
+  const [{ unlocked }] = blame("not in the log", "the release's proof", () => {
+    const events = eventsOfKind(poll, "unlocked", proof);
+    need(events.length === 1, "it must have one leaf");
+    return events;
+  });
   const job = await poll.job();
-  const [release, [slice]] = await Promise.all([poll.blob("release", unlocked.releaseHash, "wrong result"), slicesOf([job.seats])]);
+  const release = await poll.blob("release", unlocked.releaseHash, "wrong result"); // which may be spoilt though a dealing is missing
+  const [slice] = await slicesOf([job.seats]);
   const key = lockKeyOf(poll, job);
   poll.pad = blame("wrong result", "the release", () => {
     const pad = verifyRelease(job, key, unpack(slice, job.slice.length), release.subarray(0, job.N));

@@ -1,0 +1,20 @@
+package cli
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestOneGatewayOfTwoIsMarkedAndIssuesNothing(t *testing.T) {
+	t.Parallel()
+	s := newShell(t)
+	s.run(createPoll)
+	both := " --gateway " + strings.Join(s.network.GatewayURLs(), ",")
+	if output := s.run("balance --json" + both); strings.Contains(output, "lone_word") {
+		t.Errorf("with two gateways: %s", output)
+	}
+	s.network.Gateways[1].Kill()
+	s.says("balance --json"+both, `{"lone_word":true,"`)
+	s.refused(exitUnavailable, "no pass was issued", "poll issue 1 --replace ann@example.org"+both)
+	s.run("poll issue 1 --replace ann@example.org --gateway " + s.network.GatewayURLs()[0])
+}

@@ -1,0 +1,52 @@
+// One gateway can prove an old truth, and hide what came later. These ask a second, as internal/net/client does.
+
+import { call } from "./gateways.js";
+
+/** @import { Retrying } from "../quorumglass.js" */
+/** @import { Call } from "./rolls.js" */
+/** @import { Network } from "../organising/writer.js" */
+
+const atOnce = 3;
+const waitMs = 5000;
+
+/**
+ * Returns the answers of gateways until two distinct ones have given one. Each is tried once, and a silent one
+ * is waited for only some seconds, so there may be fewer, or none.
+ * @type {<T>(network: Omit<Network, "evidence">, ask: (call: Call) => Promise<T>, options?: Retrying) => Promise<T[]>}
+ */
+export async function hearTwo({ gateways, keys, link }, ask, options = {}) {
+  const done = new AbortController();
+  const signal = options.signal ? AbortSignal.any([options.signal, done.signal]) : done.signal;
+  const [unasked, witnesses] = [[...new Set(gateways)], new Set()];
+  /** @type {Awaited<ReturnType<typeof ask>>[]} */
+  const answers = [];
+  /** @type {ReturnType<typeof setTimeout> | undefined} */
+  let timer;
+  const hear = async (/** @type {string} */ gateway) => {
+    answers.push(await ask((method, request) => call(gateway, method, request, { signal, link })));
+    if (keys.has(gateway) && witnesses.add(keys.get(gateway)).size >= 2) done.abort();
+  };
+  const work = async () => {
+    for (let gateway = unasked.shift(); gateway && !signal.aborted; gateway = unasked.shift()) {
+      await hear(gateway).catch(() => {}); // whatever it says instead, it is no witness
+      timer ??= setTimeout(() => done.abort(), waitMs + 3 * link.roundTrip);
+    }
+  };
+  await Promise.all(Array.from({ length: atOnce }, work));
+  clearTimeout(timer);
+  return answers;
+}
+
+/**
+ * Returns what get gives, once a second gateway has had its chance to show a reset that undoes it.
+ * @type {<T>(network: Network, get: () => Promise<T>, options?: Retrying) => Promise<T>}
+ */
+export async function inPresentEra(network, get, options) {
+  const { eras } = network.evidence;
+  const era = eras.present;
+  const value = await get();
+  if (value === null) return value;
+  await hearTwo(network, (call) => call("GetEras", {}), options);
+  options?.signal?.throwIfAborted();
+  return eras.present === era ? value : get();
+}
