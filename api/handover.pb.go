@@ -64,7 +64,9 @@ type GetLevelResponse struct {
 	// Empty if it is level, and otherwise the reason, in words for its keeper.
 	WhyNot string `protobuf:"bytes,2,opt,name=why_not,json=whyNot,proto3" json:"why_not,omitempty"`
 	// About how much a newcomer must copy before it votes.
-	LedgerBytes   uint64 `protobuf:"varint,3,opt,name=ledger_bytes,json=ledgerBytes,proto3" json:"ledger_bytes,omitempty"`
+	LedgerBytes uint64 `protobuf:"varint,3,opt,name=ledger_bytes,json=ledgerBytes,proto3" json:"ledger_bytes,omitempty"`
+	// A bit for each shard that is still needed, and in which its keeper's box is not level.
+	WantingShards uint64 `protobuf:"varint,4,opt,name=wanting_shards,json=wantingShards,proto3" json:"wanting_shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -116,6 +118,13 @@ func (x *GetLevelResponse) GetWhyNot() string {
 func (x *GetLevelResponse) GetLedgerBytes() uint64 {
 	if x != nil {
 		return x.LedgerBytes
+	}
+	return 0
+}
+
+func (x *GetLevelResponse) GetWantingShards() uint64 {
+	if x != nil {
+		return x.WantingShards
 	}
 	return 0
 }
@@ -310,11 +319,12 @@ var File_quorumglass_v1_handover_proto protoreflect.FileDescriptor
 const file_quorumglass_v1_handover_proto_rawDesc = "" +
 	"\n" +
 	"\x1dquorumglass/v1/handover.proto\x12\x0equorumglass.v1\x1a\x19quorumglass/v1/eras.proto\"\x11\n" +
-	"\x0fGetLevelRequest\"`\n" +
+	"\x0fGetLevelRequest\"\x87\x01\n" +
 	"\x10GetLevelResponse\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\fR\x03era\x12\x17\n" +
 	"\awhy_not\x18\x02 \x01(\tR\x06whyNot\x12!\n" +
-	"\fledger_bytes\x18\x03 \x01(\x04R\vledgerBytes\"#\n" +
+	"\fledger_bytes\x18\x03 \x01(\x04R\vledgerBytes\x12%\n" +
+	"\x0ewanting_shards\x18\x04 \x01(\x04R\rwantingShards\"#\n" +
 	"\x0fGetReadyRequest\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\fR\x03era\"I\n" +
 	"\x10GetReadyResponse\x12\x17\n" +

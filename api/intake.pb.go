@@ -1316,7 +1316,13 @@ type GetBoxStatusResponse struct {
 	// The ballots that it should have, and lacks.
 	Missing uint64 `protobuf:"varint,5,opt,name=missing,proto3" json:"missing,omitempty"`
 	// The batches from before edition 3 that it has yet to rebuild.
-	OldMissing    uint64 `protobuf:"varint,20,opt,name=old_missing,json=oldMissing,proto3" json:"old_missing,omitempty"`
+	OldMissing uint64 `protobuf:"varint,20,opt,name=old_missing,json=oldMissing,proto3" json:"old_missing,omitempty"`
+	// Whom it needs and cannot reach, in words for its keeper, or empty.
+	CutOff string `protobuf:"bytes,21,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
+	// It is not level only for ballots that every other box of the shard lacks too.
+	Lost bool `protobuf:"varint,22,opt,name=lost,proto3" json:"lost,omitempty"`
+	// With that: a box of the last era may have them, and has not answered.
+	LeaverSilent  bool `protobuf:"varint,23,opt,name=leaver_silent,json=leaverSilent,proto3" json:"leaver_silent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1391,6 +1397,27 @@ func (x *GetBoxStatusResponse) GetOldMissing() uint64 {
 		return x.OldMissing
 	}
 	return 0
+}
+
+func (x *GetBoxStatusResponse) GetCutOff() string {
+	if x != nil {
+		return x.CutOff
+	}
+	return ""
+}
+
+func (x *GetBoxStatusResponse) GetLost() bool {
+	if x != nil {
+		return x.Lost
+	}
+	return false
+}
+
+func (x *GetBoxStatusResponse) GetLeaverSilent() bool {
+	if x != nil {
+		return x.LeaverSilent
+	}
+	return false
 }
 
 type Beat_Poll struct {
@@ -1732,7 +1759,7 @@ const file_quorumglass_v1_intake_proto_rawDesc = "" +
 	"\rFetchResponse\x12\x18\n" +
 	"\aballots\x18\x01 \x03(\fR\aballots\x12\x14\n" +
 	"\x05level\x18\x02 \x01(\bR\x05level\"\x15\n" +
-	"\x13GetBoxStatusRequest\"\xb0\x01\n" +
+	"\x13GetBoxStatusRequest\"\x82\x02\n" +
 	"\x14GetBoxStatusResponse\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06keeper\x18\x02 \x01(\rR\x06keeper\x12\x19\n" +
@@ -1740,7 +1767,10 @@ const file_quorumglass_v1_intake_proto_rawDesc = "" +
 	"\x05level\x18\x04 \x01(\bR\x05level\x12\x18\n" +
 	"\amissing\x18\x05 \x01(\x04R\amissing\x12\x1f\n" +
 	"\vold_missing\x18\x14 \x01(\x04R\n" +
-	"oldMissing2\xcb\x03\n" +
+	"oldMissing\x12\x17\n" +
+	"\acut_off\x18\x15 \x01(\tR\x06cutOff\x12\x12\n" +
+	"\x04lost\x18\x16 \x01(\bR\x04lost\x12#\n" +
+	"\rleaver_silent\x18\x17 \x01(\bR\fleaverSilent2\xcb\x03\n" +
 	"\rIntakeService\x12Y\n" +
 	"\fSubmitBundle\x12#.quorumglass.v1.SubmitBundleRequest\x1a$.quorumglass.v1.SubmitBundleResponse\x12S\n" +
 	"\n" +

@@ -689,3 +689,8 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [One gateway's word was not marked](lone-word-is-not-marked.md)
 - [The two verifiers gave different verdicts](verifiers-differ-on-spoilt-archives.md)
 - [An audit missed a fork whose receipt was of the longer history](audit-misses-a-longer-history.md)
+- [A newcomer said that it was ready, and could not start](newcomer-is-ready-and-dies.md)
+- [A ballot that every box had lost held up all handovers](lost-ballot-blocks-handovers.md)
+- [A box that could not call out said that it was ready](cut-off-box-says-ready.md)
+- [`doctor` passed a dead closed shard, and a gateway's dead URL](doctor-passes-the-dead.md)
+- [A gateway without a certificate said that it was ready](certificate-fails-in-silence.md)

@@ -193,7 +193,11 @@ func (e examination) identity(ctx context.Context) []Finding {
 	gateways := settings.Gateways
 	for i, gateway := range gateways {
 		if public.Equal(ed25519.PublicKey(gateway.Key)) {
-			return []Finding{well("identity", "gateway %d, which voters reach at %s", i+1, gateway.URL)}
+			findings := []Finding{well("identity", "gateway %d, which voters reach at %s", i+1, gateway.URL)}
+			if !slices.Contains(e.Gateways, gateway.URL) {
+				findings = append(findings, e.gateway(ctx, gateway.URL))
+			}
+			return findings
 		}
 	}
 

@@ -43,6 +43,10 @@ func TestExamine(t *testing.T) {
 		{"identity: no operator, nor a gateway", func(c *doctor.Config) { c.KeysDir = unlisted }},
 		{"identity: no registered operator", func(c *doctor.Config) { c.KeysDir, c.DataDir = unlisted, unlisted }},
 		{"box 1 of shard 0: takes no ballots", func(*doctor.Config) { network.Boxes[0].Kill() }},
+		{"gateway " + network.GatewayURLs()[0] + ": unreachable", func(c *doctor.Config) {
+			c.Gateways, c.KeysDir = nil, network.Gateways[0].KeysDir
+			network.Gateways[0].Kill()
+		}},
 	} {
 		config := doctor.Config{Genesis: new(*network.Genesis), Gateways: network.GatewayURLs(), KeysDir: operator.KeysDir, Now: time.Now}
 		test.spoil(&config)

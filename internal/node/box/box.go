@@ -214,7 +214,11 @@ func (b *Box) use(f func(*opening)) error {
 // Ready returns nil if the box takes ballots and is level. Until then it counts as a lost disk.
 func (b *Box) Ready() (err error) {
 	closed := b.use(func(o *opening) {
-		if progress := o.store.Progress(); !progress.Level {
+		if why := o.health.cutOff(); why != nil {
+			err = why
+		} else if lost := o.onlyLost(); lost != nil {
+			err = lost
+		} else if progress := o.store.Progress(); !progress.Level {
 			err = fmt.Errorf("the ballot box is catching up, and knows of %d ballots that it lacks", progress.Missing)
 		} else if o.upkeep.behind.Load() {
 			err = cmp.Or(o.old.checkRoom(), errors.New("the ballot box is catching up on batches from before edition 3"))

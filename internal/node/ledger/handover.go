@@ -109,23 +109,48 @@ type keptPoll struct {
 
 func (s *succession) GetLevel(context.Context, *api.GetLevelRequest) (*api.GetLevelResponse, error) {
 	response := &api.GetLevelResponse{Era: s.node.scope.Era[:], LedgerBytes: s.node.replica.DiskBytes()}
-	if err := s.level(); err != nil {
+	wanting, err := s.level(false)
+	if response.WantingShards = wanting; err != nil {
 		response.WhyNot = strings.ToValidUTF8(err.Error(), "?")
 	}
 	return response, nil
 }
 
 func (s *succession) GetReady(ctx context.Context, request *api.GetReadyRequest) (*api.GetReadyResponse, error) {
-	return s.readyWord.sign(ctx, request.Era, s.node.replica.Now, s.level)
+	return s.readyWord.sign(ctx, request.Era, s.node.replica.Now, func() error {
+		_, err := s.level(s.hasDismissedLeavers())
+		return err
+	})
 }
 
-// level says what the replica or one of its boxes has yet to copy, if anything. Callers share one round of questions.
-func (s *succession) level() error {
-	n := s.node
-	_, err, _ := n.inFlight.Do("level", func() (any, error) {
-		if err := cmp.Or(n.whole(), n.replica.Level()); err != nil {
-			return nil, err
+// hasDismissedLeavers reports whether the keeper has no keys of the era before, as after "handover finish".
+func (s *succession) hasDismissedLeavers() bool {
+	before := s.node.eras.HandedOver()
+	if before == nil {
+		return true
+	}
+	_, err := loadSecrets(s.readyWord.keysDir, before)
+	return err != nil
+}
+
+// level says what the replica or one of its boxes has yet to copy, if anything, and has a bit for each such box's shard.
+// Ballots that nobody has are not waited for.
+func (s *succession) level(leaversGone bool) (wanting uint64, first error) {
+	if err := cmp.Or(s.node.whole(), s.node.replica.Level()); err != nil {
+		return 0, err
+	}
+	for shard, err := range s.askBoxes() {
+		if lost, ok := errors.AsType[*boxclient.LostError](err); err != nil && (!ok || (lost.LeaverSilent && !leaversGone)) {
+			wanting, first = wanting|1<<shard, cmp.Or(first, err)
 		}
+	}
+	return wanting, first
+}
+
+// askBoxes says, by shard, why the keeper's box is not level. Callers share one round of questions.
+func (s *succession) askBoxes() []error {
+	n := s.node
+	answers, _, _ := n.inFlight.Do("level", func() (any, error) {
 		settings := n.state.Settings()
 		boxes := boxclient.New(n.genesis, n.dialer, nil)
 		defer boxes.Close()
@@ -141,9 +166,9 @@ func (s *succession) level() error {
 			})
 		}
 		asking.Wait()
-		return nil, cmp.Or(errs...)
+		return errs, nil
 	})
-	return err
+	return answers.([]error)
 }
 
 func (s *succession) boxLevel(shard *boxclient.Shard, listed genesis.Shard) error {
@@ -158,10 +183,12 @@ func (s *succession) boxLevel(shard *boxclient.Shard, listed genesis.Shard) erro
 	switch charters := s.node.state.Summary().Era.Leaves; {
 	case err != nil:
 		return err
-	case !own.Level:
+	case !own.Level && !own.Lost:
 		return fmt.Errorf("it is catching up, and knows of %d ballots that it lacks", own.Missing)
 	case len(charters) > 0 && own.LogRead <= slices.Max(charters):
 		return errors.New("it has yet to learn of this era")
+	case !own.Level:
+		return &boxclient.LostError{LeaverSilent: own.LeaverSilent}
 	}
 	return nil
 }

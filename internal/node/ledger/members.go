@@ -30,20 +30,12 @@ func (n *node) locate(addresses []string, members []replica.Member) error {
 // bar marks the members that cfg bars. A number means a key, that of its seat in the era
 // that is named. So a bar outlasts a change of era, and never passes to the seat's next holder.
 func (n *node) bar(cfg Config, members []replica.Member) error {
-	numbered := cfg.Genesis
-	if cfg.BarredIn != "" {
-		known := append(n.eras.Others(), n.genesis)
-		at := slices.IndexFunc(known, func(g *genesis.Genesis) bool { return eras.Name(g.EraID()) == cfg.BarredIn })
-		if at < 0 {
-			return fmt.Errorf("the bars are of era %q, which this replica does not know; it is in era %s", cfg.BarredIn, eras.Name(n.scope.Era))
-		}
-		numbered = known[at]
+	keys, err := cfg.barredKeys(append([]*genesis.Genesis{n.genesis}, n.eras.Others()...))
+	if err != nil {
+		return err
 	}
-	for _, number := range cfg.Barred {
-		if number < 1 || number > len(numbered.Replicas) {
-			return fmt.Errorf("there is no replica %d to bar", number)
-		}
-		seat := n.genesis.Roster().Seat(numbered.Replicas[number-1].Key)
+	for i, number := range cfg.Barred {
+		seat := n.genesis.Roster().Seat(keys[i])
 		if seat >= 0 {
 			members[seat].Barred = true
 		}
@@ -52,4 +44,23 @@ func (n *node) bar(cfg Config, members []replica.Member) error {
 		}
 	}
 	return nil
+}
+
+// barredKeys is given the eras that the replica knows, with its own first.
+func (cfg Config) barredKeys(known []*genesis.Genesis) (keys [][]byte, err error) {
+	numbered := cfg.Genesis
+	if cfg.BarredIn != "" {
+		at := slices.IndexFunc(known, func(g *genesis.Genesis) bool { return eras.Name(g.EraID()) == cfg.BarredIn })
+		if at < 0 {
+			return nil, fmt.Errorf("the bars are of era %q, which this replica does not know; it is in era %s", cfg.BarredIn, eras.Name(known[0].EraID()))
+		}
+		numbered = known[at]
+	}
+	for _, number := range cfg.Barred {
+		if number < 1 || number > len(numbered.Replicas) {
+			return nil, fmt.Errorf("there is no replica %d to bar", number)
+		}
+		keys = append(keys, numbered.Replicas[number-1].Key)
+	}
+	return keys, nil
 }

@@ -9,8 +9,10 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -39,6 +41,7 @@ type unseated struct {
 	eras      *eras.Book
 	why       error
 	readyWord readyWord
+	checking  sync.Mutex
 	// awaited is a newcomer's handover, and blobs are a leaver's.
 	awaited *handover.Change
 	blobs   *replica.Blobs
@@ -160,7 +163,35 @@ func (u *unseated) GetEras(context.Context, *api.GetErasRequest) (*api.GetErasRe
 }
 
 func (u *unseated) GetReady(ctx context.Context, request *api.GetReadyRequest) (*api.GetReadyResponse, error) {
-	return u.readyWord.sign(ctx, request.Era, time.Now, func() error { return durable.MkdirAll(u.cfg.DataDir) })
+	return u.readyWord.sign(ctx, request.Era, time.Now, u.checkStart)
+}
+
+// checkStart finds beforehand what would keep a newcomer from starting in its era.
+func (u *unseated) checkStart() error {
+	u.checking.Lock()
+	defer u.checking.Unlock()
+	known, err := u.eras.With(u.awaited.Records...)
+	if err != nil {
+		return err
+	}
+	networks := []*genesis.Genesis{u.awaited.To}
+	for _, e := range known.All() {
+		networks = append(networks, e.Network)
+	}
+	_, err = u.cfg.barredKeys(networks)
+	if err = cmp.Or(err, u.cfg.checkAccounts(), durable.MkdirAll(u.cfg.DataDir)); err != nil {
+		return err
+	}
+	probe := filepath.Join(u.cfg.DataDir, "probe")
+	if err := cmp.Or(durable.WriteFile(probe, []byte{0}, 0o600), os.Remove(probe)); err != nil || !u.cfg.folders().HasData() {
+		return err
+	}
+	settings := replicaConfig(u.awaited.To, u.cfg.DataDir, u.identity)
+	settings.Logger = u.cfg.Log
+	if err := replica.CheckFolder(settings); err != nil {
+		return fmt.Errorf("%w; give the newcomer an empty data folder", err)
+	}
+	return nil
 }
 
 func (u *unseated) GetBlobs(ctx context.Context, request *api.GetBlobsRequest) (*api.GetBlobsResponse, error) {

@@ -175,3 +175,13 @@ func (s *Store) Marked() bool {
 	defer s.mu.Unlock()
 	return s.marked
 }
+
+// Overdue counts the ballots that alone keep the store from being level.
+func (s *Store) Overdue() int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.marked || !s.scrubbed {
+		return 0
+	}
+	return s.overdue
+}

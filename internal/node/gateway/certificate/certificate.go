@@ -3,6 +3,7 @@
 package certificate
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -42,9 +43,10 @@ const (
 
 // A Source is safe for concurrent use.
 type Source struct {
-	load    func() (*tls.Certificate, error)
-	manager *autocert.Manager // nil with files
-	current atomic.Pointer[tls.Certificate]
+	load     func() (*tls.Certificate, error)
+	manager  *autocert.Manager // nil with files
+	current  atomic.Pointer[tls.Certificate]
+	refusals refusals
 }
 
 // New returns nil if there is to be no certificate. Files must be usable at once.
@@ -76,15 +78,18 @@ func fromAuthority(config Config) (*Source, error) {
 	if err := os.MkdirAll(config.Folder, 0o700); err != nil {
 		return nil, fmt.Errorf("acme-host needs a folder for its certificate: %w", err)
 	}
-	manager := &autocert.Manager{
+	s, client := new(Source), *cmp.Or(config.Client, http.DefaultClient)
+	s.refusals.RoundTripper, client.Transport = cmp.Or(client.Transport, http.DefaultTransport), &s.refusals
+	s.manager = &autocert.Manager{
 		Prompt:     autocert.AcceptTOS,
-		Cache:      autocert.DirCache(config.Folder),
+		Cache:      folder{autocert.DirCache(config.Folder)},
 		HostPolicy: autocert.HostWhitelist(config.Host),
-		Client:     &acme.Client{DirectoryURL: config.Directory, HTTPClient: config.Client},
+		Client:     &acme.Client{DirectoryURL: config.Directory, HTTPClient: &client},
 	}
 	// Only this hello ever orders a certificate, so no stranger's can. The manager renews what it has given out.
 	hello := &tls.ClientHelloInfo{ServerName: config.Host, CipherSuites: []uint16{tls.TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256}}
-	return &Source{manager: manager, load: func() (*tls.Certificate, error) { return manager.GetCertificate(hello) }}, nil
+	s.load = func() (*tls.Certificate, error) { return s.manager.GetCertificate(hello) }
+	return s, nil
 }
 
 func (s *Source) refresh() error {
@@ -97,7 +102,15 @@ func (s *Source) refresh() error {
 
 // Run takes up each new certificate until ctx ends. The first from an authority needs the gateway to be serving.
 func (s *Source) Run(ctx context.Context, log *slog.Logger) {
+	var warned time.Time
 	for retry, wait := reloadEvery, time.Duration(0); sleep.For(ctx, wait) == nil; {
+		if refusal := s.refusals.last.Swap(nil); refusal != nil {
+			log.Warn("a call to the certificate's authority failed", "err", *refusal)
+		}
+		if time.Since(warned) > longestRetry && s.isOverdue() {
+			warned = time.Now()
+			log.Warn("the TLS certificate has not been renewed; an authority must reach this gateway on port 443", "expires", s.Expiry())
+		}
 		if err := s.refresh(); err != nil {
 			log.Warn("cannot get a new TLS certificate; will try again", "in", retry, "err", err)
 			if wait = retry; s.manager != nil {
@@ -115,6 +128,20 @@ func (s *Source) Expiry() time.Time {
 		return current.Leaf.NotAfter
 	}
 	return time.Unix(0, 0)
+}
+
+// isOverdue reports whether an authority's certificate is in the last tenth of its life. A challenge that fails is no failed call.
+func (s *Source) isOverdue() bool {
+	current := s.current.Load()
+	return s.manager != nil && current != nil && time.Until(current.Leaf.NotAfter) < current.Leaf.NotAfter.Sub(current.Leaf.NotBefore)/10
+}
+
+// Ready fails while browsers would get no certificate, or one that has expired. The Source may be nil.
+func (s *Source) Ready() error {
+	if s != nil && time.Now().After(s.Expiry()) {
+		return errors.New("it has no TLS certificate that is still valid")
+	}
+	return nil
 }
 
 // TLS returns the server's configuration.

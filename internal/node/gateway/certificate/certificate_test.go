@@ -1,6 +1,7 @@
 package certificate_test
 
 import (
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
@@ -14,7 +15,9 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
@@ -124,4 +127,39 @@ func TestFilesAndAHostTogetherAreRefused(t *testing.T) {
 	if _, err := certificate.New(certificate.Config{CertFile: "cert.pem", Host: host}); err == nil {
 		t.Error("both were taken")
 	}
+}
+
+type logLines chan string
+
+func (l logLines) Write(line []byte) (int, error) {
+	l <- string(line)
+	return len(line), nil
+}
+
+type refusingAuthority struct{}
+
+func (refusingAuthority) RoundTrip(*http.Request) (*http.Response, error) {
+	return &http.Response{StatusCode: http.StatusForbidden, Body: io.NopCloser(strings.NewReader("not today"))}, nil
+}
+
+// An empty key once kept the gateway from so much as calling the authority.
+func TestARefusalIsLoggedThoughTheAccountsKeyIsEmpty(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		config := certificate.Config{Host: host, Directory: "https://" + host, Folder: t.TempDir(), Client: &http.Client{Transport: refusingAuthority{}}}
+		must(0, os.WriteFile(filepath.Join(config.Folder, "acme_account+key"), nil, 0o600))
+		source, lines := must(certificate.New(config)), make(logLines, 100)
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+		defer cancel()
+		source.Run(ctx, slog.New(slog.NewTextHandler(lines, nil)))
+		close(lines)
+		if source.Ready() == nil {
+			t.Error("it is ready with no certificate")
+		}
+		for line := range lines {
+			if strings.Contains(line, "authority failed") && strings.Contains(line, "not today") {
+				return
+			}
+		}
+		t.Error("the log lacks the authority's reason")
+	})
 }

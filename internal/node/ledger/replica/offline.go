@@ -73,6 +73,18 @@ func withFolder(cfg Config, use func(*store.Disk, *store.Store, core.State) erro
 	})
 }
 
+// CheckFolder fails if a stopped replica could not start on its data folder. Damage is no obstacle, since that is mended.
+func CheckFolder(cfg Config) error {
+	cfg, _, err := cfg.withDefaults()
+	if err == nil {
+		err = withFolder(cfg, func(*store.Disk, *store.Store, core.State) error { return nil })
+	}
+	if errors.Is(err, store.ErrCorrupt) {
+		return nil
+	}
+	return err
+}
+
 // Inspect checks that a stopped replica's folder is a copy that others could start from.
 // It shows look the application's keys as they would be with the whole log applied.
 //
