@@ -9,6 +9,7 @@ package client
 import (
 	"context"
 	"crypto/ed25519"
+	"errors"
 
 	"github.com/quorumglass/quorumglass/api"
 	inner "github.com/quorumglass/quorumglass/internal/net/client"
@@ -63,6 +64,9 @@ func (n *Network) Settle(ctx context.Context, write []byte) (uint64, error) {
 
 // Reason names why the network refused a call, such as "AlreadyVoted" or "TooLate". It is empty for any other error.
 func Reason(err error) string {
+	if _, ok := errors.AsType[*MovedOnError](err); ok {
+		return api.Reason_REASON_STALE.Name()
+	}
 	if reason := api.ReasonOf(err); reason != api.Reason_REASON_UNSPECIFIED {
 		return reason.Name()
 	}

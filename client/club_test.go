@@ -30,8 +30,8 @@ type club struct {
 
 	sound http.RoundTripper
 	// The link is down once it has carried a call of the method last.
-	last                 atomic.Pointer[string]
-	isDown, losesBallots atomic.Bool
+	last                              atomic.Pointer[string]
+	isDown, losesBallots, losesWrites atomic.Bool
 }
 
 const members = 20
@@ -50,6 +50,9 @@ func inClub(t *testing.T, test func(*testing.T, *club)) {
 func (c *club) RoundTrip(request *http.Request) (*http.Response, error) {
 	if c.isDown.Load() || (c.losesBallots.Load() && strings.HasPrefix(request.URL.Path, "/cast")) {
 		return nil, errors.New("the link is down")
+	}
+	if c.losesWrites.Load() && strings.HasSuffix(request.URL.Path, "Submit") {
+		return nil, errors.New("the write is lost")
 	}
 	if last := c.last.Load(); last != nil && strings.HasSuffix(request.URL.Path, *last) {
 		c.isDown.Store(true)
@@ -141,20 +144,59 @@ func TestARepeatedVoteIsNotTakenForOneInTheNextMotion(t *testing.T) {
 		vote(1, 5*time.Second)
 		c.losesBallots.Store(false)
 
-		next := c.move(time.Hour).Id
+		next := c.move(time.Minute).Id
 		wantMovedOn := func(place uint32, counted uint64) {
 			t.Helper()
 			err := vote(place, time.Minute)
-			if movedOn, ok := errors.AsType[*client.MovedOnError](err); !ok || movedOn.Open.Id != next || movedOn.Counted != counted {
+			if movedOn, ok := errors.AsType[*client.MovedOnError](err); !ok || movedOn.Open.Id != next || movedOn.Counted != counted || client.Reason(err) != "Stale" {
 				t.Errorf("member %d gets %v", place, err)
 			}
 		}
 		wantMovedOn(1, first)
 		c.AwaitStage(first, api.Stage_STAGE_COMPLETE)
 		wantMovedOn(0, 0)
+		for range 2 {
+			wantMovedOn(0, 0)
+			wantMovedOn(1, first)
+		}
+		must(c.program.Cast(c.Context(), client.Ballot{Link: must(c.link(0)), Poll: next, Answers: [][]int{{0}}}))
+		c.AwaitStage(next, api.Stage_STAGE_COMPLETE)
+		third := c.move(time.Hour).Id
 		for place := range uint32(2) {
 			must(0, vote(place, time.Minute))
-			must(c.program.LastReceipt(c.Context(), next, must(c.link(place))))
+			must(c.program.LastReceipt(c.Context(), third, must(c.link(place))))
+		}
+	})
+}
+
+func TestNoNewWeightIsAdmittedThatAnOpenPollWouldNotCountInFull(t *testing.T) {
+	inClub(t, func(t *testing.T, c *club) {
+		list := make([]client.Voter, members)
+		for _, weight := range []uint64{2, 200} { // in a poll with no weights, and then in one with too little room
+			poll := must(c.roll.Create(c.Context(), client.Poll{Questions: []client.Question{{Text: "Adopt", Kind: client.Motion}}, Voters: list, Closes: time.Now().Add(time.Hour), Committee: 3}))
+			for place := range uint32(5) {
+				list[place].Weight = weight
+				must(0, c.roll.Replace(c.Context(), place))
+			}
+			if err := c.roll.Enlarge(c.Context(), client.Members{Voters: list}); client.Reason(err) != "InvalidJob" {
+				t.Errorf("the weight %d gets %v", weight, err)
+			}
+			must(0, c.program.Cancel(c.Context(), c.Treasury, poll))
+			must(0, c.roll.Enlarge(c.Context(), client.Members{Voters: list}))
+		}
+	})
+}
+
+func TestASecondUnsettledChangeDoesNotHideTheFirst(t *testing.T) {
+	inClub(t, func(t *testing.T, c *club) {
+		c.losesWrites.Store(true)
+		for place := range uint32(2) {
+			c.failingAfter("nothing", func(ctx context.Context) error { return c.roll.Replace(ctx, place) })
+		}
+		for place, isInDoubt := range []bool{true, true, false} {
+			if _, err := c.link(uint32(place)); (err != nil) != isInDoubt {
+				t.Errorf("place %d gives the error %v", place, err)
+			}
 		}
 	})
 }

@@ -150,7 +150,8 @@ func (r *Roll) Link(number uint32, voter Voter) (link, second string, err error)
 		return "", "", fmt.Errorf("poll %d has room for a weight of %d, and these voters have %d: whoever voted last would be turned away", r.poll, spec.GetMaxWeight(), r.weight)
 	}
 	// In a poll that was launched without weights, nobody has checked the first voters' either.
-	if isNew || (voter.weight(spec) > 1 && spec.GetMaxWeight() <= uint64(spec.GetMaxVoters())) {
+	showsWeights := spec.GetMaxWeight() > uint64(spec.GetRollSize()) && spec.GetMaxWeight() != uint64(spec.GetMaxVoters())
+	if isNew || (voter.weight(spec) > 1 && !showsWeights) {
 		if err := r.checkNewcomer(voter); err != nil {
 			return "", "", err
 		}

@@ -19,8 +19,8 @@ type rollBook struct {
 
 	mu   sync.Mutex
 	roll *inner.VoterRoll
-	// ahead is a change that may have been made, and that roll lacks.
-	ahead *api.ChangeRoll
+	// ahead has the changes that may have been made, and that roll lacks.
+	ahead []*api.ChangeRoll
 }
 
 // rollBooks goes by the registrar too, since a reset can give a number to another roll.
@@ -41,8 +41,10 @@ func (b *rollBook) known() *inner.VoterRoll {
 func (b *rollBook) knownFor(serial uint32) (*inner.VoterRoll, error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if slices.ContainsFunc(b.ahead.GetGenerations(), func(g *api.Generation) bool { return g.Serial == serial }) {
-		return nil, errors.New("this member's link may have been withdrawn: settle that change first")
+	for _, change := range b.ahead {
+		if slices.ContainsFunc(change.Generations, func(g *api.Generation) bool { return g.Serial == serial }) {
+			return nil, errors.New("this member's link may have been withdrawn: settle that change first")
+		}
 	}
 	return b.roll, nil
 }
@@ -52,11 +54,13 @@ func (b *rollBook) advance(from, to *inner.VoterRoll) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.roll == from || to.Revision > b.roll.Revision {
-		b.roll = to
+		b.take(to)
 	}
-	if b.roll.Revision > b.ahead.GetFollows() {
-		b.ahead = nil
-	}
+}
+
+func (b *rollBook) take(roll *inner.VoterRoll) {
+	b.roll = roll
+	b.ahead = slices.DeleteFunc(b.ahead, func(change *api.ChangeRoll) bool { return change.Follows < roll.Revision })
 }
 
 // note is given how a try at a change ended.
@@ -64,14 +68,16 @@ func (b *rollBook) note(change *api.ChangeRoll, err error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	_, isUnsettled := errors.AsType[*UnsettledError](err)
-	isSame := func(a, b *api.Generation) bool { return proto.Equal(a, b) }
+	isSame := func(other *api.ChangeRoll) bool {
+		return other.Follows == change.Follows && slices.EqualFunc(other.Generations, change.Generations, func(a, b *api.Generation) bool { return proto.Equal(a, b) })
+	}
 	switch {
 	case b.roll == nil || change == nil || change.Follows < b.roll.Revision:
 	case err == nil && change.Follows == b.roll.Revision:
-		b.roll, b.ahead = b.roll.After(change), nil
+		b.take(b.roll.After(change))
 	case err == nil || isUnsettled:
-		b.ahead = change
-	case slices.EqualFunc(b.ahead.GetGenerations(), change.Generations, isSame):
-		b.ahead = nil
+		b.ahead = append(slices.DeleteFunc(b.ahead, isSame), change)
+	default:
+		b.ahead = slices.DeleteFunc(b.ahead, isSame)
 	}
 }

@@ -126,18 +126,27 @@ func (r *StandingRoll) memberAt(roll *inner.VoterRoll, place uint32) (*api.Gener
 // If one of those could not count them all, at their weights, the [Reason] is InvalidJob.
 func (r *StandingRoll) Enlarge(ctx context.Context, members Members) error {
 	return r.change(ctx, func(roll *inner.VoterRoll) (*api.ChangeRoll, error) {
-		if len(members.Voters) <= int(roll.Size) {
+		if len(members.Voters) < int(roll.Size) {
 			return nil, nil
 		}
 		if err := checkVoters(r.present(roll, roll.Revision, members.Voters), groupedAs(roll, new(api.JobSpec)), members.VotesMayShow); err != nil {
 			return nil, err
 		}
-		return &api.ChangeRoll{Size: uint32(len(members.Voters))}, r.checkRoom(ctx, roll, members.Voters)
+		if err := r.checkRoom(ctx, roll, members.Voters); err != nil || len(members.Voters) == int(roll.Size) {
+			return nil, err
+		}
+		return &api.ChangeRoll{Size: uint32(len(members.Voters))}, nil
 	})
 }
 
 // checkRoom refuses a list that one of the roll's open polls would not count in full.
 func (r *StandingRoll) checkRoom(ctx context.Context, roll *inner.VoterRoll, list []Voter) error {
+	var withFirstLinks []Voter
+	for place, voter := range list[:roll.Size] {
+		if roll.Generations[r.PublicNumber(uint32(place))] == 0 {
+			withFirstLinks = append(withFirstLinks, voter)
+		}
+	}
 	for job, err := range r.network.client().Jobs(ctx, &api.ListJobsRequest{Requester: keyfile.Public(r.payer), OpenOnly: true}) {
 		if err != nil {
 			return err
@@ -146,11 +155,12 @@ func (r *StandingRoll) checkRoom(ctx context.Context, roll *inner.VoterRoll, lis
 		if spec.GetRoll() != roll.Id || job.GetStage() > api.Stage_STAGE_VOTING {
 			continue
 		}
-		// If earlier members have weights, the poll was meant to leave weights out.
-		if spec.Unweighted && hasWeights(list[roll.Size:]) && !hasWeights(r.present(roll, spec.RollRevision, list[:roll.Size])) {
-			return api.Refuse(api.Reason_REASON_INVALID_JOB, "poll %d is open, and would count each new member as 1 whatever their weight; wait for its close", job.Id)
+		electors := r.present(roll, spec.RollRevision, list)
+		// If members who have their first links have weights, the poll was meant to leave weights out.
+		if spec.Unweighted && hasWeights(electors) && !hasWeights(withFirstLinks) {
+			return api.Refuse(api.Reason_REASON_INVALID_JOB, "poll %d is open, and would count each member as 1 whatever their weight; wait for its close", job.Id)
 		}
-		if !crowdsOf(r.present(roll, spec.RollRevision, list), spec).Size().Fits(spec) {
+		if !crowdsOf(electors, spec).Size().Fits(spec) {
 			return api.Refuse(api.Reason_REASON_INVALID_JOB, "poll %d is open, and has no room for so many more voters or so much more weight; wait for its close", job.Id)
 		}
 	}
@@ -162,6 +172,7 @@ func hasWeights(voters []Voter) bool {
 }
 
 // Replace withdraws a lost link, and [StandingRoll.Link] then gives a new one. A ballot that was counted stays counted.
+// Before a link with a new weight, give [StandingRoll.Enlarge] the new list.
 func (r *StandingRoll) Replace(ctx context.Context, place uint32) error {
 	return r.change(ctx, func(roll *inner.VoterRoll) (*api.ChangeRoll, error) {
 		member, err := r.memberAt(roll, place)

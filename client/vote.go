@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -32,7 +33,8 @@ func (n *Network) Vote(ctx context.Context, link string, answers ...[]int) (rece
 }
 
 // A MovedOnError is for a call that names no poll and repeats one that had no verdict, when another poll of the standing roll
-// has opened since. It could mean either, so nothing is cast in the open one. The next call is taken for a new vote.
+// has opened since. It could mean either, so nothing is cast in the open one. Its [Reason] is Stale, and every repeat gets it
+// while that poll is open. To vote there, name it to [Network.Cast].
 type MovedOnError = inner.MovedOnError
 
 // A Ballot is one voter's answers, as [Network.Vote] takes them.
@@ -127,35 +129,42 @@ func (n *Network) send(ctx context.Context, o order) (receipt []byte, err error)
 		return nil, api.Refuse(api.Reason_REASON_NOT_ALLOWED, "that receipt is of another poll or another voter")
 	}
 	call := callID(sha256.Sum256(fmt.Appendln(nil, pass.Text(), o.Poll, o.Answers, o.parent != nil, o.parent.GetRow().GetRow().GetTurn(), o.Code)))
-	sent := n.unanswered.take(call)
+	sent := n.unanswered.find(call)
 	isRepeat := sent.ballot != nil
 	if !isRepeat {
 		now := time.Now()
-		if sent.ballot, sent.confirm, err = n.makeBallot(ctx, pass, o, sent.firstTried); err != nil {
-			if o.Poll == 0 && (api.ReasonOf(err).Retryable() || ctx.Err() != nil) {
-				n.unanswered.keep(call, sending{firstTried: cmp.Or(sent.firstTried, now)})
+		if sent.ballot, sent.confirm, err = n.makeBallot(ctx, pass, o, sent); err != nil {
+			if movedOn, ok := errors.AsType[*MovedOnError](err); ok {
+				n.unanswered.keep(call, sending{movedOn: movedOn})
+			} else if o.Poll == 0 && (api.ReasonOf(err).Retryable() || ctx.Err() != nil) {
+				n.unanswered.keep(call, sending{firstTried: cmp.Or(sent.firstTried, now), movedOn: sent.movedOn})
+			} else if sent.movedOn == nil {
+				n.unanswered.forget(call)
 			}
 			return nil, err
 		}
 	}
-	trace := inner.CastTrace{Tickets: sent.tickets, Ticketed: func(tickets []string) { sent.tickets = tickets }, Confirm: sent.confirm}
+	trace := inner.CastTrace{Tickets: slices.Clone(sent.tickets), Ticketed: func(tickets []string) { sent.tickets = tickets }, Confirm: sent.confirm}
 	proof, err := n.client().Cast(inner.WithCastTrace(ctx, trace), sent.ballot)
 	var replaced bool
 	if err == nil && isRepeat && o.Code != "" {
 		replaced, err = n.isReplaced(ctx, proof)
 	}
 	if err == nil && isRepeat && o.Poll == 0 {
-		err = n.client().CheckNoneSince(ctx, pass.RollID(), proof.GetJob())
+		err = n.client().CheckNoneSince(ctx, pass.RollID(), proof.GetJob(), nil)
 	}
-	_, hasMovedOn := errors.AsType[*MovedOnError](err)
-	if _, wasMisguessed := errors.AsType[*inner.ChoiceError](err); hasMovedOn || wasMisguessed {
-		return nil, err
+	movedOn, hasMovedOn := errors.AsType[*MovedOnError](err)
+	_, wasMisguessed := errors.AsType[*inner.ChoiceError](err)
+	// A ballot that is counted is kept whatever the later read says, or a repeat would cast its answers anew.
+	switch reason := api.ReasonOf(err); {
+	case hasMovedOn:
+		n.unanswered.keep(call, sending{movedOn: movedOn})
+	case err != nil && !wasMisguessed && (proof != nil || reason.Retryable() || reason == api.Reason_REASON_UNSPECIFIED):
+		n.unanswered.keep(call, sent)
+	default:
+		n.unanswered.forget(call)
 	}
 	if err != nil {
-		// A ballot that is counted is kept whatever the later read says, or a repeat would cast its answers anew.
-		if reason := api.ReasonOf(err); proof != nil || reason.Retryable() || reason == api.Reason_REASON_UNSPECIFIED {
-			n.unanswered.keep(call, sent)
-		}
 		return nil, err
 	}
 	if replaced {
@@ -164,15 +173,18 @@ func (n *Network) send(ctx context.Context, o order) (receipt []byte, err error)
 	return api.ToJSON(inner.WithStub(proof, sent.ballot), "  ")
 }
 
-func (n *Network) makeBallot(ctx context.Context, pass inner.Pass, o order, firstTried time.Time) (_ []byte, confirm func(context.Context) error, err error) {
+func (n *Network) makeBallot(ctx context.Context, pass inner.Pass, o order, earlier sending) (_ []byte, confirm func(context.Context) error, err error) {
 	var poll *inner.Poll
 	if o.Poll == 0 {
 		poll, err = n.client().OpenFor(ctx, pass)
 	} else {
 		poll, err = n.client().Open(ctx, o.Poll)
 	}
-	if err == nil && !firstTried.IsZero() {
-		err = n.client().CheckMeant(ctx, poll.Job, firstTried)
+	if err == nil && earlier.movedOn != nil && earlier.movedOn.Open.Id == poll.Job.Id {
+		err = earlier.movedOn
+	}
+	if err == nil && !earlier.firstTried.IsZero() {
+		err = n.client().CheckMeant(ctx, poll.Job, earlier.firstTried)
 	}
 	if err != nil {
 		return nil, nil, err
@@ -223,6 +235,8 @@ type sending struct {
 	confirm func(context.Context) error
 	// firstTried is set in their place if the call named no poll, and ended before it had a ballot.
 	firstTried time.Time
+	// movedOn is set in their place once the call has been refused so.
+	movedOn *MovedOnError
 }
 
 // unanswered keeps the ballots of calls that ended with no verdict.
@@ -231,11 +245,16 @@ type unanswered struct {
 	kept map[callID]sending
 }
 
-func (u *unanswered) take(call callID) sending {
+func (u *unanswered) find(call callID) sending {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	defer delete(u.kept, call)
 	return u.kept[call]
+}
+
+func (u *unanswered) forget(call callID) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	delete(u.kept, call)
 }
 
 func (u *unanswered) keep(call callID, sent sending) {
@@ -244,6 +263,7 @@ func (u *unanswered) keep(call callID, sent sending) {
 	if u.kept == nil {
 		u.kept = map[callID]sending{}
 	}
+	delete(u.kept, call)
 	for other := range u.kept { // which drops one at random
 		if len(u.kept) < maxUnanswered {
 			break

@@ -121,6 +121,9 @@ func (cr *creation) run(ctx context.Context, s *session, flags *pflag.FlagSet) e
 		if err := payment.checkNoOtherPoll(ctx, s, c); err != nil {
 			return nil, err
 		}
+		if err := payment.checkNoUnclaimedPoll(ctx, s, c, spec); err != nil {
+			return nil, err
+		}
 		return cr.sign(ctx, s, c, key, spec, list)
 	})
 	if err != nil {
@@ -186,7 +189,7 @@ func (cr *creation) deliver(ctx context.Context, s *session, c *client.Client, p
 	if err != nil {
 		return withHint(err, "poll %d is paid for; mend that, or name another file with --credentials, and run the command again: it writes the passes, and does not pay twice", id)
 	}
-	created := createdView{issuedView: issued, Resumed: payment.resumed, Opens: ledgerTime(spec.GetOpensMs()), Closes: ledgerTime(spec.GetClosesMs())}
+	created := createdView{issuedView: issued, Skipped: list.Skipped, Resumed: payment.resumed, Opens: ledgerTime(spec.GetOpensMs()), Closes: ledgerTime(spec.GetClosesMs())}
 	if !cr.noWait {
 		openCtx, cancel := context.WithTimeout(ctx, time.Duration(spec.GetKeygenWindowMs())*time.Millisecond+s.timeout)
 		defer cancel()
@@ -329,7 +332,7 @@ func (cr *creation) quote(ctx context.Context, s *session, c *client.Client, spe
 		if list.File != "" && !s.json {
 			list.writeSummary(s.notes)
 		}
-		v.Odds = plan.Odds(quote.Spec)
+		v.Odds, v.Skipped = plan.Odds(quote.Spec), list.Skipped
 		return nil, s.print(v)
 	}
 	if !s.json {
@@ -363,6 +366,7 @@ func (cr *creation) prepare(s *session, flags *pflag.FlagSet) (*api.JobSpec, rol
 
 type createdView struct {
 	issuedView
+	Skipped []int `json:"skipped_rows,omitempty"`
 	// Resumed says that an earlier run of the command had requested it.
 	Resumed bool `json:"resumed,omitempty"`
 	// Open says that it has its key. It takes ballots from when it Opens.

@@ -5,8 +5,9 @@ import (
 	"errors"
 	"io/fs"
 	"os"
-	"runtime"
 	"time"
+
+	"github.com/quorumglass/quorumglass/internal/sys/lockfile"
 )
 
 // Whoever stops a command will run it again. So a command forgets its work as late as it can, and not at all after a signal.
@@ -46,7 +47,9 @@ func removeAtExit(ctx context.Context, path string) error {
 	if !ok {
 		return (&ending{signalled: ctx, saved: path}).finish()
 	}
-	e.saved = path
+	// The lock beside the file ends before the process does, and this one shows meanwhile that the file is not abandoned.
+	// Being open, the file's blocks are also freed after the exit code is fixed, and not before.
+	e.saved, e.held = path, lockfile.Hold(path)
 	return nil
 }
 
@@ -55,9 +58,6 @@ func removeAtExit(ctx context.Context, path string) error {
 func (e *ending) finish() error {
 	if e.saved == "" {
 		return nil
-	}
-	if runtime.GOOS != "windows" { // which removes no open file
-		e.held, _ = os.Open(e.saved) // so that its blocks are freed after the exit code is fixed, and not before
 	}
 	if err := e.signalled.Err(); err != nil {
 		return err

@@ -11,6 +11,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -29,9 +30,9 @@ import (
 type payment struct {
 	path   string
 	unlock func()
-	// The account's saved payments are in these folders, and their names begin with prefix.
-	dirs   []string
-	prefix string
+	// The account's saved payments are in these folders, and their names begin with prefix, or keptPrefix if they have a reference.
+	dirs               []string
+	prefix, keptPrefix string
 	// write is nil until one has been signed.
 	write []byte
 	// resumed says that an earlier run signed it.
@@ -66,10 +67,10 @@ func (s *session) beginPayment(ctx context.Context, c *client.Client, key ed2551
 		return nil, err
 	}
 	account := fmt.Sprintf("%.4x-%.4x-", c.Genesis().ID(), keyfile.Public(key))
-	p := &payment{dirs: s.paymentDirs(flags.dir), prefix: "unsettled-" + account, kept: flags.reference != ""}
+	p := &payment{dirs: s.paymentDirs(flags.dir), prefix: "unsettled-" + account, keptPrefix: "reference-" + account, kept: flags.reference != ""}
 	prefix := p.prefix
 	if p.kept {
-		prefix = "reference-" + account
+		prefix = p.keptPrefix
 	}
 	name, release := fmt.Sprintf("%s%.12x%s", prefix, sha256.Sum256(text), paymentSuffix), func() {}
 	if p.kept {
@@ -151,13 +152,16 @@ func (p *payment) load(c *client.Client) error {
 }
 
 // others lists the account's other saved payments that no running command is seeing to.
-func (p *payment) others() (paths []string) {
+func (p *payment) others() []string {
+	return slices.DeleteFunc(p.files(p.prefix, paymentSuffix), lockfile.IsHeld)
+}
+
+func (p *payment) files(prefix, suffix string) (paths []string) {
 	for _, dir := range p.dirs {
 		entries, _ := os.ReadDir(dir) // it need not exist
 		for _, entry := range entries {
-			path := filepath.Join(dir, entry.Name())
-			if strings.HasPrefix(entry.Name(), p.prefix) && strings.HasSuffix(path, paymentSuffix) && !lockfile.IsHeld(path) {
-				paths = append(paths, path)
+			if strings.HasPrefix(entry.Name(), prefix) && strings.HasSuffix(entry.Name(), suffix) {
+				paths = append(paths, filepath.Join(dir, entry.Name()))
 			}
 		}
 	}

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -310,5 +311,59 @@ func TestBugAKillInAPaymentsLastInstantPaysTwice(t *testing.T) {
 	}
 	if got := s.run("balance --json " + payee); !strings.Contains(got, `"balance":100}`) {
 		t.Error(got)
+	}
+}
+
+func TestAPaymentIsNotAbandonedWhileItsProcessEnds(t *testing.T) {
+	p := &payment{dirs: []string{t.TempDir()}}
+	ctx, end := withEnding(t.Context())
+	if err := p.lock(ctx, "saved"+paymentSuffix); err != nil {
+		t.Fatal(err)
+	}
+	if err := errors.Join(os.WriteFile(p.path, nil, 0o600), p.conclude(ctx)); err != nil {
+		t.Fatal(err)
+	}
+	p.unlock()
+	if others := p.others(); len(others) != 0 {
+		t.Errorf("another command would be refused for %v", others)
+	}
+	end.held.Close() // as a kill does
+	if len(p.others()) != 1 {
+		t.Error("a killed command's payment is overlooked")
+	}
+}
+
+// paidByVersion3 runs a command as version 3.0 did, which left no claim. The file of members then gains a row.
+func (s *shell) paidByVersion3(line string) {
+	const members = "email\na@example.org\nb@example.org\nc@example.org\n"
+	s.write("members.csv", members)
+	s.run(line)
+	claims, _ := filepath.Glob(filepath.Join(s.dir, "paid", "*"+claimSuffix))
+	if len(claims) != 1 || os.Remove(claims[0]) != nil {
+		s.Fatalf("the claims are %q", claims)
+	}
+	s.write("members.csv", members+"late@example.org\n")
+}
+
+func TestAReferenceOfVersion3PaysForNoSecondPoll(t *testing.T) {
+	t.Parallel()
+	s := newShell(t)
+	const create = "poll create --kind motion --committee 3 --no-wait --roll members.csv --payments paid"
+	s.paidByVersion3(create + " --title AGM --reference agm")
+	s.refused(exitUsage, "poll 1 is open", create+" --title AGM --reference agm")
+	s.run(create + " --title Other --reference other")
+	s.run("poll cancel 1")
+	s.run(create + " --title AGM --reference again")
+}
+
+func TestBugAReferenceOfVersion3PaysForASecondRoll(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	s := newShell(t)
+	const create = "roll create members.csv --payments paid --reference club"
+	s.paidByVersion3(create)
+	if said, err := s.try(create); err == nil {
+		t.Error(said)
 	}
 }

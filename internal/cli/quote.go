@@ -11,10 +11,11 @@ import (
 )
 
 type quoteView struct {
-	Terms  []plan.Term `json:"-"`
-	Fee    uint64      `json:"fee"`
-	Charge uint64      `json:"charge"`
-	Total  uint64      `json:"total"`
+	Terms   []plan.Term `json:"terms"`
+	Skipped []int       `json:"skipped_rows,omitempty"`
+	Fee     uint64      `json:"fee"`
+	Charge  uint64      `json:"charge"`
+	Total   uint64      `json:"total"`
 	// ForExtension is the part of the total that pays for the time from the close to the LatestClose.
 	ForExtension uint64    `json:"for_extension"`
 	LatestClose  time.Time `json:"latest_close,omitzero"`

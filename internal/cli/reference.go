@@ -8,18 +8,24 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/sys/durable"
 )
 
+const claimSuffix = ".claim"
+
 // claimReference refuses a reference under which something else was paid. The same command asks for something else
 // once a file that it reads has changed. So a claim, which is named for the reference alone, holds the name of its payment.
 func (p *payment) claimReference(ctx context.Context, s *session, c *client.Client, prefix, name string, kind any, flags paymentFlags) (unlock func(), err error) {
 	claim := &payment{dirs: p.dirs}
 	digest := sha256.Sum256(fmt.Appendf(nil, "%v %v %q", kind, flags.about, flags.reference))
-	if err := claim.lock(ctx, fmt.Sprintf("%s%.12x.claim", prefix, digest)); err != nil {
+	if err := claim.lock(ctx, fmt.Sprintf("%s%.12x%s", prefix, digest, claimSuffix)); err != nil {
 		return nil, explainUnsaved(err)
 	}
 	holder, err := os.ReadFile(claim.path)
@@ -50,6 +56,44 @@ func (p *payment) checkNeverMade(ctx context.Context, s *session, c *client.Clie
 			continue
 		}
 		if err := withMadePayment(ctx, s, c, path, func(*api.Write) bool { return true }, refuse); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// unclaimed lists the payments whose references are not known, since version 3.0 wrote no claims.
+func (p *payment) unclaimed() []string {
+	paths, isClaimed := p.files(p.keptPrefix, paymentSuffix), map[string]bool{} // in this order, since a claim is written before its payment
+	for _, path := range p.files(p.keptPrefix, claimSuffix) {
+		holder, _ := os.ReadFile(path) // without it, one more payment is looked at
+		isClaimed[string(holder)] = true
+	}
+	return slices.DeleteFunc(paths, func(path string) bool { return isClaimed[filepath.Base(path)] })
+}
+
+// checkNoUnclaimedPoll refuses to ask what an open poll asks, if this reference may have paid for that one.
+func (p *payment) checkNoUnclaimedPoll(ctx context.Context, s *session, c *client.Client, spec *api.JobSpec) error {
+	if !p.kept {
+		return nil
+	}
+	asked := func(of *api.JobSpec) *api.JobSpec {
+		return &api.JobSpec{Title: of.GetTitle(), Questions: of.GetQuestions(), Roll: of.GetRoll()}
+	}
+	asksTheSame := func(w *api.Write) bool {
+		_, latest := w.GetRequest().CloseRange()
+		return latest > time.Now().UnixMilli() && proto.Equal(asked(w.GetRequest()), asked(spec))
+	}
+	for _, path := range p.unclaimed() {
+		err := withMadePayment(ctx, s, c, path, asksTheSame, func(ctx context.Context, _ *payment, poll uint64) error {
+			job, err := c.Job(ctx, poll)
+			if err != nil || job.GetStage() > api.Stage_STAGE_VOTING {
+				return err
+			}
+			return withHint(usagef("poll %d is open, asks the same, and may have been paid for under this reference, so this command has paid nothing", poll),
+				"run that poll's command again with its flags and files as they were, which pays nothing and tells its reference; or, to have both polls, name an empty folder with --payments")
+		})
+		if err != nil {
 			return err
 		}
 	}

@@ -169,7 +169,7 @@ func (r *rollSource) readSheet(sheet *roll.Sheet) (rollView, error) {
 		voters = voters.Rounded(int(r.RoundWeights))
 	}
 	v := newRollView(r.Roll, sheet, layout, voters)
-	v.read.RoundWeights = r.RoundWeights
+	v.read.RoundWeights, v.read.RoundDecimals = r.RoundWeights, r.roundDecimals()
 	v.Skipped, v.Hidden = slices.Compact(skipped), hidden
 	err = v.rescale(voters.FewestDecimals(form.Decimals))
 	return v, err
@@ -182,11 +182,18 @@ func (r *rollSource) layout(sheet *roll.Sheet) (roll.Layout, error) {
 	}
 	layout, err := sheet.Layout(sheet.Like(r.first, choice))
 	layout.Decimals, layout.Round, layout.Mark = roll.MaxDecimals, r.RoundWeights > 0, r.DecimalMark
-	if chosen := r.WeightDecimals; chosen.Given {
-		layout.Decimals, layout.Round, layout.ExpectsThousandths = counting.Decimals(chosen.Number), true, chosen.Number >= 3
+	if decimals := r.roundDecimals(); decimals != nil {
+		layout.Decimals, layout.Round, layout.ExpectsThousandths = counting.Decimals(*decimals), true, r.WeightDecimals.Number >= 3
 	}
 	layout.Decimals = min(layout.Decimals, sheet.Decimals(layout))
 	return layout, err
+}
+
+func (r *rollSource) roundDecimals() *uint32 {
+	if r.WeightDecimals.Given {
+		return new(r.WeightDecimals.Number)
+	}
+	return r.first.RoundDecimals
 }
 
 func (r *rollSource) doubts(sheet *roll.Sheet, layout roll.Layout, voters roll.Roll) roll.Problems {

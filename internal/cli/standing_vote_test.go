@@ -176,3 +176,23 @@ func TestAVoteThatNeverFoundItsPollStaysOutOfTheNext(t *testing.T) {
 		}
 	})
 }
+
+func TestAVoteInTheNextMotionIsNotGivenTheLastOnesReceipt(t *testing.T) {
+	inAssembly(t, func(t *testing.T, a assembly) {
+		home, first := booth{dir: t.TempDir()}, a.open(10*time.Second, 0).Job.Id
+		killed := booth{dir: home.dir, id: first}
+		killed.pass.Roll = a.roll.Id
+		for range 2 {
+			if got, err := a.vote(home, "red"); err != nil || got.Poll != first {
+				t.Fatalf("got %+v, %v", got, err)
+			}
+			a.must(killed.notePending()) // as if that run had been killed once its ballot was sent
+		}
+		a.AwaitStage(first, api.Stage_STAGE_COMPLETE)
+		next := a.open(time.Hour, 0).Job.Id
+		a.wantRefusal("has opened since", home, "red")
+		if got, err := a.vote(booth{dir: home.dir, id: next}, "red"); err != nil || got.Poll != next {
+			t.Fatalf("with --poll, got %+v, %v", got, err)
+		}
+	})
+}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -17,15 +18,25 @@ import (
 )
 
 // plain makes a stranger's text safe to show. Control characters could command
-// the terminal, and changes of direction could reorder the rest of the line.
+// the terminal, and an override of direction spells words backwards. The other marks of direction come with
+// pasted Arabic and Hebrew. They are kept, and closed so that they end with the text.
 func plain(text string) string {
-	return strings.Map(func(r rune) rune {
-		changesDirection := (r >= '\u202a' && r <= '\u202e') || (r >= '\u2066' && r <= '\u2069')
-		if unicode.IsControl(r) || changesDirection {
+	var closers []rune
+	text = strings.Map(func(r rune) rune {
+		switch last := len(closers) - 1; {
+		case unicode.IsControl(r), r == '\u202d', r == '\u202e':
 			return unicode.ReplacementChar
+		case r == '\u202a', r == '\u202b':
+			closers = append(closers, '\u202c')
+		case r >= '\u2066' && r <= '\u2068':
+			closers = append(closers, '\u2069')
+		case last >= 0 && r == closers[last]:
+			closers = closers[:last]
 		}
 		return r
 	}, text)
+	slices.Reverse(closers)
+	return text + string(closers)
 }
 
 func cell(text string) string { return organiser.Cell(text) }

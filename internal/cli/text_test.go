@@ -170,3 +170,11 @@ func TestRanges(t *testing.T) {
 		t.Errorf("got %q", got)
 	}
 }
+
+func TestMarksOfDirectionAreKeptAndEndWithTheirText(t *testing.T) {
+	for text, closers := range map[string]string{"\u202bسارة\u202c": "", "\u2067a\u2069": "", "\u202ba\u2066b": "\u2069\u202c", "\u202c\u202b": "\u202c"} {
+		if got := plain(text); got != text+closers {
+			t.Errorf("%+q is shown as %+q", text, got)
+		}
+	}
+}

@@ -35,6 +35,8 @@ type booth struct {
 	// id is the poll's number, once that is known. poll is set only if it had to be fetched.
 	id   uint64
 	poll *client.Poll
+	// carriesOn says that an earlier run chose the poll.
+	carriesOn bool
 	// These are set for a change of vote. There is no parent if a kept change is only sent again.
 	code   client.ChangeCode
 	turn   uint8
@@ -329,6 +331,12 @@ func (b *booth) cast(ctx context.Context) (err error) {
 		b.settlePending(err)
 		return b.cast(ctx)
 	}
+	var movedOn *client.MovedOnError
+	if err == nil {
+		if movedOn, err = b.movedOn(ctx); err != nil {
+			return err
+		}
+	}
 	defer b.settlePending(err)
 	if _, ok := errors.AsType[*client.ChoiceError](err); ok {
 		if answers != nil { // it was made by this run, which sent only its stub
@@ -361,6 +369,9 @@ func (b *booth) cast(ctx context.Context) (err error) {
 		return withHint(err, `the ballot was counted; "quorumglass receipt get %d %d" fetches its receipt`, v.Poll, v.Serial)
 	}
 	os.Remove(b.path(ticketsExtension)) // the receipt shows more
+	if movedOn != nil {
+		return explainMovedOn(movedOn)
+	}
 	if unchecked {
 		return withHint(api.Refuse(api.Reason_REASON_ALREADY_VOTED, "the first answer stands, which is in %s, and nothing shows whether it is the one given now", b.path(".ballot")),
 			"the receipt for that ballot is in %s", v.File)

@@ -80,6 +80,7 @@ func (b *booth) choosePoll(ctx context.Context) error {
 			return fmt.Errorf("%s: %w", b.pendingPath(), err)
 		}
 		b.note("Carrying on with poll %d, whose ballot has no receipt yet. For another, give --poll.", b.id)
+		b.carriesOn = true
 		return nil
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -98,7 +99,7 @@ func (b *booth) choosePoll(ctx context.Context) error {
 		err = b.client.CheckMeant(ctx, b.poll.Job, firstTried)
 	}
 	if movedOn, ok := errors.AsType[*client.MovedOnError](err); ok {
-		return withHint(usageError{err}, "if these answers are for that poll, give --poll %d", movedOn.Open.GetId())
+		return explainMovedOn(movedOn)
 	}
 	if _, ok := errors.AsType[*client.ChoiceError](err); ok {
 		return withHint(usageError{err}, "nothing was cast; name a poll with --poll")
@@ -109,6 +110,26 @@ func (b *booth) choosePoll(ctx context.Context) error {
 		b.note("Voting in poll %d: %s", b.id, plain(b.poll.Job.Spec().GetTitle()))
 	}
 	return nil
+}
+
+func explainMovedOn(err *client.MovedOnError) error {
+	return withHint(usageError{err}, "if these answers are for that poll, give --poll %d", err.Open.GetId())
+}
+
+// movedOn is for a ballot that is counted. If an earlier run chose its poll, this run's answers may be meant for a later one.
+func (b *booth) movedOn(ctx context.Context) (*client.MovedOnError, error) {
+	if !b.carriesOn || !b.isCasting() {
+		return nil, nil
+	}
+	ctx, cancel := b.limit(ctx)
+	defer cancel()
+	err := b.client.CheckNoneSince(ctx, b.pass.RollID(), b.id, func(poll uint64) bool {
+		return (&booth{dir: b.dir, pass: b.pass, id: poll}).hasBallot()
+	})
+	if movedOn, ok := errors.AsType[*client.MovedOnError](err); ok {
+		return movedOn, nil
+	}
+	return nil, withHint(err, "the ballot is counted in poll %d, but a later poll may be open; run the same command again", b.id)
 }
 
 func (b *booth) hasBallot() bool {

@@ -12,21 +12,27 @@ import (
 // Sides says what a motion's options count as. That goes by their places, whatever their texts.
 var Sides = [3]string{"for", "against", "an abstention"}
 
-// sideNames has the usual texts for each of the [Sides].
-var sideNames = [3]string{
+// SideNames has the usual texts for each of the [Sides].
+var SideNames = [3]string{
 	"for|yes|aye|yea|in favour|in favor|approve|agree|accept|adopt|support|pro|ja|dafür|zustimmung|oui|pour|sí|si|sì|sim|a favor|favorevole|voor|för|kyllä|tak|za|ano|igen|evet|da|да|за|так|ναι|υπέρ|نعم|موافق|כן|בעד|はい|賛成|赞成|同意|찬성",
-	"against|no|nay|not in favour|not in favor|reject|disagree|disapprove|oppose|opposed|nein|dagegen|ablehnung|non|contre|contra|en contra|não|contrario|nee|tegen|nej|nei|mot|ei|nie|przeciw|ne|proti|nem|hayır|нет|против|ні|проти|όχι|κατά|لا|ضد|לא|נגד|いいえ|反対|反对|反對|반대",
+	"against|no|nay|not in favour|not in favor|reject|disagree|disapprove|oppose|opposed|nein|dagegen|gegen|ablehnung|non|contre|contra|en contra|não|contrario|nee|tegen|nej|nei|mot|ei|nie|przeciw|ne|proti|nem|hayır|нет|против|ні|проти|όχι|κατά|لا|ضد|לא|נגד|いいえ|反対|反对|反對|반대",
 	"abstain|abstention|abstentions|abstained|blank|no opinion|enthaltung|enthalten|blanc|abstención|en blanco|abstenção|astenuto|astensione|onthouding|avstår|wstrzymuję się|zdržel se|tartózkodom|çekimser|воздержался|утримався|αποχή|امتناع|ممتنع|נמנע|棄権|弃权|棄權|기권",
 }
 
 // fillers say nothing of a side, as in "I vote for the motion".
 var fillers = strings.Fields("i vote of the this motion resolution proposal amendment")
 
+// openers name their side whatever follows, as in "Against the sale". "For" is none, since both sides may be for something.
+var openers = strings.Fields("against abstain gegen contre tegen")
+
 // CheckSides refuses a motion's options if one of them names another side than it would count as.
 func CheckSides(options []string) error {
 	for place, option := range options[:min(len(options), len(Sides))] {
 		if side := sideOf(option); side >= 0 && side != place {
 			return fmt.Errorf("would count %q as %s: a motion's options go in the order for, against, abstain", option, Sides[place])
+		}
+		if slices.Contains(options[:place], option) {
+			return fmt.Errorf("has the option %q twice", option)
 		}
 	}
 	return nil
@@ -37,7 +43,10 @@ func sideOf(option string) int {
 	for clause := range strings.FieldsFuncSeq(norm.NFC.String(strings.ToLower(option)), unicode.IsPunct) {
 		words := strings.FieldsFunc(clause, func(c rune) bool { return !unicode.IsLetter(c) })
 		if name := strings.Join(slices.DeleteFunc(words, func(word string) bool { return slices.Contains(fillers, word) }), " "); len(name) > 1 {
-			return slices.IndexFunc(sideNames[:], func(names string) bool { return slices.Contains(strings.Split(names, "|"), name) })
+			if first, _, _ := strings.Cut(name, " "); slices.Contains(openers, first) {
+				name = first
+			}
+			return slices.IndexFunc(SideNames[:], func(names string) bool { return slices.Contains(strings.Split(names, "|"), name) })
 		}
 	}
 	return -1

@@ -28,6 +28,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [A lone replica that outlives every gateway and member blames nobody](lone-replica-outlives-everybody.md)
 - [The ledger's own delay can excuse members who really were absent](dead-committee-is-excused.md)
 - [A voter whom a liar strung along asked the log only once](log-was-asked-only-once.md)
+- [One `--reference` paid for two polls](reference-pays-twice.md)
 
 ## Mended since, or only in earlier versions
 
@@ -379,7 +380,6 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [The page rounded totals beyond 2^53](page-rounded-large-totals.md)
 - [The page took receipts that the audit refuses](page-took-a-receipt-that-audit-refuses.md)
 - [An error after a payment made the same command pay again](paid-twice-after-a-late-error.md)
-- [One `--reference` paid for two polls](reference-pays-twice.md)
 - [`poll issue` did its work twice after a signal](issue-after-a-signal.md)
 - [Two latecomers got one pass](moved-file-gives-one-pass-twice.md)
 - [In the libraries, joiners shut out the first members, or counted as 1](joiners-shut-members-out.md)
@@ -439,6 +439,12 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [A restore dropped the voters added since, if the backup had a recalled voter](restore-dropped-voters-beside-a-recalled-one.md)
 - [A register or console that had missed a replacement gave that member a second pass](missed-replacement-gave-a-second-pass.md)
 - [A row of totals got a pass](totals-row-got-a-pass.md)
+- [Ordinary input was refused or garbled](ordinary-input-refused-or-garbled.md)
+- [The module agreed to any charge](module-paid-any-charge.md)
+- [A payment looked abandoned while its command was exiting](finished-payment-looked-abandoned.md)
+- [Heavier links shut other members out, and a withdrawn link was given](heavier-links-shut-members-out.md)
+- [The module refused weights that a paid poll had listed](listed-weights-were-not-issued.md)
+- [A motion was carried by 1 to 4](motion-carried-by-its-opponents.md)
 - [Questions, statements and groups were changed in silence](draft-changed-in-silence.md)
 - [A later file was read otherwise than the first](later-file-read-otherwise.md)
 - [Rolls that version 3.0 read rightly were refused](sound-rolls-were-refused.md)

@@ -10,4 +10,7 @@
 
 **Cost.** One more file for each reference. One that 3.0 used gets its claim only when its command is next run unchanged.
 
-**Test.** `TestARerunWithAChangedFilePaysNothing`
+**References of version 3.0.** A second test of the clients had one pay again, after the upgrade and a changed roll. Its name is only in a hash, with the old roll. So a poll is refused while an unclaimed payment has an open one with the same title and questions.
+A roll has nothing to compare and never ends, so that refusal would stop every later roll. It stays open.
+
+**Test.** `TestAReferenceOfVersion3PaysForNoSecondPoll`, `TestBugAReferenceOfVersion3PaysForASecondRoll`, `TestARerunWithAChangedFilePaysNothing`

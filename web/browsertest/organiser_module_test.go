@@ -218,3 +218,13 @@ func TestTheModuleQuotesByNoOldPrices(t *testing.T) {
 		t.Errorf("before the prices fell, after it, and with an honest gateway in reach: got %v, want %s", got, want)
 	}
 }
+
+func TestTheModuleSignsNoRequestWithoutALimitOnItsCharge(t *testing.T) {
+	t.Parallel()
+	n := startNetworkOf(t, devnet.Config{Gateways: 1, Stakes: devnet.EqualStakes(3)})
+	got := n.organise(t, n.gateway, false, `const { openWrite } = await import("../module/net/write.js");
+		for (const maxCharge of [undefined, 7]) console.log(String(openWrite(JSON.parse(await organiser.signPoll({ ...plan, maxCharge }))).request.maxCharge));`)
+	if got != "2\n7" {
+		t.Errorf("where the quote is 1, the limits are %q", got)
+	}
+}

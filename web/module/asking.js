@@ -1,6 +1,7 @@
 // Turns questions as an organiser writes them into those of a request, and their details. The defaults are the command's.
 
 import { toBase64, utf8 } from "./bytes.js";
+import { checkSides } from "./count/sides.js";
 import { sha256 } from "./crypto/chain.js";
 import { kinds } from "./crypto/question.js";
 import { encode } from "./log/encode.js";
@@ -17,7 +18,7 @@ function optionsOf({ kind, options = kind === "motion" ? ["For", "Against", "Abs
     if (typeof option === "string") return { text: option };
     const { text, description, link, cost, category, ...rest } = option;
     if (!text || Object.keys(rest).length > 0) throw new TypeError(`an option has a text, and any of description, link, cost and category; not ${JSON.stringify(Object.keys(option))}`);
-    return option;
+    return { text, description: description ?? undefined, link: link ?? undefined, cost, category: category ?? undefined }; // as a database gives them, they may be null
   });
 }
 
@@ -58,6 +59,7 @@ export function requestedQuestion(question) {
   if (rule !== undefined && (kind !== "stv" || !["scottish", "meek"].includes(rule))) throw new TypeError('only the kind stv has a rule, which is "scottish" or "meek"');
   const options = optionsOf(question);
   if ((question.seats || funds || kind === "stv") && new Set(options.map(({ text }) => text)).size < options.length) throw new RangeError("winners are named by their texts, so no two options may have the same");
+  if (kind === "motion") checkSides(options.map(({ text }) => text));
   const categories = categoriesOf(question, options);
   const costs = question.costs ?? options.flatMap(({ cost }) => cost ?? []);
   if ((costs.length > 0 || maxCost || funds || categories.some((category) => category.maxCost)) && costs.length !== options.length) {

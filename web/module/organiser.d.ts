@@ -79,7 +79,7 @@ export interface StandingRoll {
   numberOf(place: number): number;
   /** Admits those who have been added to the end of the list, to its open polls too. It throws a RangeError if one of those could not count them all, at their weights. */
   enlarge(members: Members, options?: Retrying): Promise<void>;
-  /** Withdraws a lost link. `issue` then gives a new one. A ballot that was counted stays counted. */
+  /** Withdraws a lost link. `issue` then gives a new one. A ballot that was counted stays counted. Before you issue a new weight, give `enlarge` the new list. */
   replace(place: number, options?: Retrying): Promise<void>;
   /** Withdraws a member's link for good. */
   revoke(place: number, options?: Retrying): Promise<void>;
@@ -153,7 +153,7 @@ export interface Plan {
   threshold?: number;
   /** For the committee, and refunded if the poll fails. `quote` gives the least. */
   fee: number;
-  /** The most that the network may charge besides, which is never refunded. By default any amount. */
+  /** The most that the network may charge besides, which is never refunded. By default twice what it quotes when the request is signed. */
   maxCharge?: number;
 }
 

@@ -17,7 +17,7 @@ import { defaultCommittee, provesOnlySmall } from "./organising/committee.js";
 import { issuerOf } from "./organising/issuer.js";
 import { endOf, openPollsOf, pollsOf, statusOf, watch } from "./organising/progress.js";
 import { RollBook } from "./organising/rollbook.js";
-import { minBallotsOf, spareOf } from "./organising/room.js";
+import { minBallotsOf, showsWeights, spareOf } from "./organising/room.js";
 import { StandingRoll } from "./organising/standing.js";
 import { cellOf, checkCrowds } from "./organising/voters.js";
 import { Writer } from "./organising/writer.js";
@@ -25,6 +25,8 @@ import { checked, Refusal } from "./refusal.js";
 import { readResult } from "./result.js";
 import { weighingOf } from "./weighing.js";
 
+/** The charge rises with each poll that is sold, so one that was only quoted may be this many times more. */
+const chargeHeadroom = 2;
 const minuteMs = 60_000;
 const confirmWaitMs = 15_000;
 const dayMs = 24 * 60 * minuteMs;
@@ -134,7 +136,10 @@ class Organiser {
     const { evidence, gateways, keys, link } = this.#network;
     await checkClock(this.#network, options);
     const { settings } = await read(gateways, link, (call) => this.#settingsFrom(call), { ...options, keys });
-    if (!plan.committee) plan = { ...plan, committee: (await this.quote(plan, options)).committee };
+    if (!plan.committee || !plan.maxCharge) {
+      const { committee, maxCharge } = await this.quote(plan, options);
+      plan = { ...plan, committee: plan.committee || committee, maxCharge: plan.maxCharge || Math.min(chargeHeadroom * maxCharge, Number.MAX_SAFE_INTEGER) };
+    }
     const nonce = newNonce(this.#secret);
     const registrar = toHex(getPublicKey(ofRoll ?? deriveRegistrar(this.#secret, nonce)));
     const signed = signWrite(this.#secret, evidence.id, { request: { ...this.#specOf(plan, settings), registrar } }, nonce, ofRoll);
@@ -280,7 +285,7 @@ function leastFeeOf({ seat_fee: seatFee, voter_fee: voterFee }, { committee, max
  * @param {{ weight?: number, group?: string }[]} [voters]
  */
 function checkWeights({ rollSize, maxVoters, maxWeight }, voters) {
-  if (!voters && Number(maxWeight) <= Number(maxVoters)) return;
+  if (!voters && !showsWeights({ rollSize, maxVoters, maxWeight })) return;
   if (voters?.length !== Number(rollSize)) throw new RangeError("weights are public, and rare ones may show votes: list the whole roll as voters, or set votesMayShow");
   checkCrowds(voters);
 }

@@ -24,7 +24,10 @@ export function weighingOf(plan) {
   const one = 10 ** weightDecimals;
   const weights = voters?.length === Number(rollSize) && voters.map(({ weight = 1 }) => unitsOf(weight, weightDecimals));
   const usualCap = weights ? withSpare({ voters: weights.length, weight: sum(weights) }, Math.max(0, maxVoters - rollSize)).weight : one * maxVoters;
-  const maxWeight = plan.maxWeight === undefined ? usualCap : unitsOf(plan.maxWeight, weightDecimals);
+  const cap = plan.maxWeight === undefined ? usualCap : unitsOf(plan.maxWeight, weightDecimals);
+  if (weights && sum(weights) > cap) throw new RangeError(`the voters weigh ${sum(weights) / one}, which is above maxWeight: whoever voted last would be turned away`);
+  // A cap of 1 for each voter number is how a request says that it has no weights.
+  const maxWeight = weights && sum(weights) > weights.length && cap === maxVoters ? cap + 1 : cap;
   const hasWeights = weightDecimals > 0 || maxWeight > maxVoters || voters?.some(({ weight = 1 }) => weight !== 1);
   const isRanked = plan.questions.some(({ kind }) => kind === "stv");
   if (isRanked && (hasWeights || plan.groups?.length || (plan.usedBreakdowns ?? plan.breakdowns)?.length)) throw new RangeError("a poll with a transferable vote counts every ballot once, and has no groups: turn them off");

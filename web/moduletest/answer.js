@@ -2,6 +2,7 @@
 // It prints a list of {value} or {error}.
 
 import { readFileSync } from "node:fs";
+import { requestedQuestion } from "../module/asking.js";
 import { fromBase64, toBase64 } from "../module/bytes.js";
 import { decide } from "../module/count/decide.js";
 import { isLegal, kinds } from "../module/crypto/question.js";
@@ -26,6 +27,7 @@ const shapeOf = ({ Kind, Options, Min, Max, Optional, Variance, Ties }) =>
 
 const methods = {
   room: ({ Size, Places }) => ({ Own: withSpare(Size, spareOf(Size.voters)), Standing: withSpare(Size, standingSpareOf(Size.voters, Places)), MinBallots: minBallotsOf(Size.voters) }),
+  motion: (options) => requestedQuestion({ kind: "motion", options }).options,
   links: ({ sites, pass, ...voter }) => Object.values(linksOf(sites, voter, pass)),
   decode: (bytes) => decode("Event", fromBase64(bytes)),
   signature: ({ Key, Message, Signature }) => isSignedBy(fromBase64(Key), fromBase64(Message), fromBase64(Signature)),

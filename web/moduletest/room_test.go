@@ -53,3 +53,5 @@ func TestAPassHasTheSameLinksAsInGo(t *testing.T) {
 		}
 	}
 }
+
+func TestWeightsAndUnsettledChanges(t *testing.T) { runTests(t, "organising.test.js") }

@@ -141,14 +141,15 @@ func (c *Client) CheckMeant(ctx context.Context, open *api.Job, firstTried time.
 	return nil
 }
 
-// CheckNoneSince is for a vote that names no poll, and repeats one that is counted. It gives a [*MovedOnError] if a later poll is open.
-func (c *Client) CheckNoneSince(ctx context.Context, roll, counted uint64) error {
+// CheckNoneSince is for a vote that names no poll, and repeats one that is counted. It gives a [*MovedOnError] if a later poll is open,
+// unless the caller knows that the voter has answered that one.
+func (c *Client) CheckNoneSince(ctx context.Context, roll, counted uint64, isAnswered func(poll uint64) bool) error {
 	if roll == counted {
 		return nil
 	}
 	unsealed, err := c.UnsealedOf(ctx, roll)
 	for _, job := range unsealed {
-		if job.Id != counted && !opensLater(job) {
+		if job.Id != counted && (isAnswered == nil || !isAnswered(job.Id)) && !opensLater(job) {
 			return &MovedOnError{job, counted}
 		}
 	}

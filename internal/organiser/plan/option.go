@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/crypto/question"
 )
 
 // An Option is written as its text alone, or as a map.
@@ -84,7 +85,7 @@ func (p Question) addOptions(q *api.Question) error {
 		category := categoryOf(q, o.Category)
 		category.Options = append(category.Options, uint32(i))
 	}
-	needsCosts := len(q.Costs) > 0 || p.MaxCost > 0 || p.Funds > 0
+	highestLimit := p.MaxCost
 	for _, name := range slices.Sorted(maps.Keys(p.Categories)) {
 		limits, category := p.Categories[name], categoryOf(q, name)
 		switch {
@@ -96,8 +97,12 @@ func (p Question) addOptions(q *api.Question) error {
 			return fmt.Errorf("allows nothing of the category %q: leave its options out, or its limit", name)
 		}
 		category.Min, category.Max, category.MaxCost = limits.Min, min(or(limits.Max, 0), uint32(len(category.Options))), or(limits.MaxCost, 0)
-		needsCosts = needsCosts || category.MaxCost > 0
+		highestLimit = max(highestLimit, category.MaxCost)
 	}
+	if highest := slices.Max(append([]uint64{highestLimit}, q.Costs...)); highestLimit > 0 && highest > question.MaxValue {
+		return fmt.Errorf("limits what a voter spends, so no amount can be above %d, as %d is: give them all in a larger unit", question.MaxValue, highest)
+	}
+	needsCosts := len(q.Costs) > 0 || highestLimit > 0 || p.Funds > 0
 	if lacking := slices.IndexFunc(p.Options, func(o Option) bool { return o.Cost == nil }); needsCosts && lacking >= 0 {
 		return fmt.Errorf("needs a cost for every option, and %q has none", p.Options[lacking].Text)
 	}

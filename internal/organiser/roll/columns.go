@@ -14,6 +14,8 @@ type Columns struct {
 	Unread []string `json:"unread,omitempty"`
 	// RoundWeights is a number of significant digits, or 0.
 	RoundWeights uint8 `json:"round_weights,omitempty"`
+	// RoundDecimals is how many the weights were rounded to, if they were.
+	RoundDecimals *uint32 `json:"round_decimals,omitempty"`
 }
 
 // Columns has no headings if the sheet has none.

@@ -31,11 +31,11 @@ func Lock(ctx context.Context, path string) (unlock func(), err error) {
 	}
 }
 
-// IsHeld reports whether somebody has the lock on path just now.
+// IsHeld reports whether somebody has the lock on path just now, or the file from [Hold].
 func IsHeld(path string) bool {
 	file, err := take(path + ".lock")
 	if err == nil {
 		release(file)
 	}
-	return err == errTaken
+	return err == errTaken || isKeptOpen(path)
 }

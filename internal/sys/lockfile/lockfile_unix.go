@@ -41,3 +41,22 @@ func isAt(file *os.File, path string) bool {
 	named, err := os.Stat(path)
 	return err == nil && os.SameFile(opened, named)
 }
+
+// Hold keeps [IsHeld] true until the file is closed, and leaves nothing to remove. The caller has its turn at path.
+// It returns nil if the file cannot be opened.
+func Hold(path string) *os.File {
+	file, err := os.Open(path)
+	if err == nil {
+		syscall.Flock(int(file.Fd()), syscall.LOCK_SH) // which waits only for a look by isKeptOpen
+	}
+	return file
+}
+
+func isKeptOpen(path string) bool {
+	file, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	return errors.Is(host.TryLock(file), syscall.EWOULDBLOCK)
+}

@@ -9,7 +9,7 @@ import { unitsOf } from "../numbers.js";
 import { rollSizeOf } from "../records.js";
 import { Refusal } from "../refusal.js";
 import { RollBook, withdrawn } from "./rollbook.js";
-import { fits } from "./room.js";
+import { fits, showsWeights } from "./room.js";
 import { cellOf, checkNewcomer, crowdsOf, linksOf, sizeOf } from "./voters.js";
 
 /** @import { Issuer, Terms } from "../organiser.js" */
@@ -78,7 +78,7 @@ function admittedWeight(requested, number, voter, listed) {
   if (!isWithin(1, units, most)) throw new RangeError(`a weight in this poll is ${1 / one} to ${most / one}`);
   const isNew = number >= rollSizeOf({ requested });
   // In a poll that was launched without weights, nobody has checked the first voters' either.
-  const isUnchecked = isNew ? units !== one || Number(maxWeight) !== one * maxVoters : units > 1 && Number(maxWeight) <= maxVoters;
+  const isUnchecked = isNew ? units !== one || Number(maxWeight) !== one * maxVoters : units > 1 && !showsWeights(requested.spec);
   if (isUnchecked && version > 2 && !votesMayShow) checkNewcomer(voter, listed?.crowds);
   if ((isNew || isUnchecked) && listed && !fits({ voters: 0, weight: listed.weight }, requested.spec)) {
     throw new RangeError(`the poll has room for a weight of ${most / one}, and these voters have ${listed.weight / one}: whoever voted last would be turned away`);

@@ -18,8 +18,8 @@ export class RollBook {
   #registrar;
   /** @type {Roll | undefined} */
   #known;
-  /** A change that may have been made, and that #known lacks. @type {Change & {follows?: number | string} | undefined} */
-  #ahead;
+  /** The changes that may have been made, and that #known lacked. @type {Map<string, {follows: number, serials: number[]}>} */
+  #ahead = new Map();
   /** @type {Promise<unknown>} */
   #queue = Promise.resolve();
 
@@ -41,7 +41,8 @@ export class RollBook {
 
   /** Whether an unsettled change may have withdrawn a voter number's pass. @param {number} serial */
   isInDoubt(serial) {
-    return Number(this.#ahead?.follows ?? 0) >= this.known.revision && this.#ahead?.generations?.some((raised) => (raised.serial ?? 0) === serial);
+    for (const [name, { follows }] of this.#ahead) if (follows < this.known.revision) this.#ahead.delete(name);
+    return [...this.#ahead.values()].some(({ serials }) => serials.includes(serial));
   }
 
   /** Reads the roll from its beginning, since a reset may have undone changes. @type {(options?: Retrying) => Promise<Roll>} */
@@ -104,15 +105,16 @@ export class RollBook {
    */
   async settling(change, outcome) {
     const follows = Number(change.follows ?? 0);
-    const serialsOf = (/** @type {Change | undefined} */ of) => String(of?.generations?.map(({ serial = 0 }) => serial));
+    const serials = change.generations?.map(({ serial = 0 }) => serial) ?? [];
+    const name = `${follows} ${serials}`;
     try {
       const id = await outcome;
       if (follows === this.#known?.revision) this.#known = rollAfter(this.known, change);
-      else if (follows > Number(this.#known?.revision)) this.#ahead = change;
+      else if (follows > Number(this.#known?.revision)) this.#ahead.set(name, { follows, serials });
       return id;
     } catch (error) {
-      if (error instanceof Refusal && "request" in error) this.#ahead = change;
-      else if (error instanceof Refusal && serialsOf(this.#ahead) === serialsOf(change)) this.#ahead = undefined;
+      if (error instanceof Refusal && "request" in error) this.#ahead.set(name, { follows, serials });
+      else if (error instanceof Refusal) this.#ahead.delete(name);
       throw error;
     }
   }

@@ -18,5 +18,8 @@ export const withSpare = ({ voters, weight }, spare) => ({ voters: voters + spar
 /** @param {number} voters */
 export const minBallotsOf = (voters) => Math.max(3, Math.min(Math.ceil(voters / 2), 10), Math.min(Math.ceil(voters / 20), 100));
 
+/** Whether a request shows that its first voters have weights, which were then checked. @type {(spec: {rollSize?: number, maxVoters: number, maxWeight: number | string}) => boolean} */
+export const showsWeights = ({ rollSize = 0, maxVoters, maxWeight }) => Number(maxWeight) > Number(rollSize) && Number(maxWeight) !== Number(maxVoters);
+
 /** Whether a poll would count the ballots of all these voters. @type {(size: Size, spec: {maxVoters: number, maxWeight: number | string, unweighted?: boolean}) => boolean} */
 export const fits = ({ voters, weight }, { maxVoters, maxWeight, unweighted = false }) => voters <= maxVoters && (unweighted || weight <= Number(maxWeight));

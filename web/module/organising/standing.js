@@ -65,18 +65,19 @@ export class StandingRoll {
     const { book, openPolls } = this.#desk;
     await book.change(async (roll) => {
       if (votesMayShow !== true) checkCrowds(this.#present(roll, voters));
-      if (voters.length <= roll.size) return false;
+      if (voters.length < roll.size) return false;
       for (const poll of await openPolls(options)) this.#checkRoom(roll, voters, poll);
-      return { size: voters.length };
+      return voters.length > roll.size && { size: voters.length };
     }, options);
   }
 
   /** Refuses a list that an open poll would not count in full. @type {(roll: Roll, list: Terms[], poll: OpenPoll) => void} */
   #checkRoom(roll, list, { id, spec }) {
     const electorsAmong = (/** @type {Terms[]} */ some) => this.#present(roll, some, Number(spec.rollRevision ?? 0));
-    // If earlier members have weights, the poll was meant to leave weights out.
-    if (spec.unweighted && hasWeights(list.slice(roll.size)) && !hasWeights(electorsAmong(list.slice(0, roll.size)))) {
-      throw new RangeError(`poll ${id} is open, and would count each new member as 1 whatever their weight; wait for its close, and give a later poll a maxWeight`);
+    const withFirstLinks = list.slice(0, roll.size).filter((_, place) => !roll.generations.get(this.numberOf(place)));
+    // If those have weights, the poll was meant to leave weights out.
+    if (spec.unweighted && hasWeights(electorsAmong(list)) && !hasWeights(withFirstLinks)) {
+      throw new RangeError(`poll ${id} is open, and would count each member as 1 whatever their weight; wait for its close, and give a later poll a maxWeight`);
     }
     if (!fits(sizeOf(electorsAmong(list)), spec)) throw new RangeError(`poll ${id} is open, and has no room for so many more voters or so much more weight; wait for its close`);
   }

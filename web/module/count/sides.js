@@ -1,0 +1,31 @@
+// A motion's options count by their places, whatever their texts. This is internal/count/sides.go, and web/moduletest holds it to that.
+
+const sides = ["for", "against", "an abstention"];
+
+/** The usual texts for each side. */
+const sideNames = [
+  "for|yes|aye|yea|in favour|in favor|approve|agree|accept|adopt|support|pro|ja|dafür|zustimmung|oui|pour|sí|si|sì|sim|a favor|favorevole|voor|för|kyllä|tak|za|ano|igen|evet|da|да|за|так|ναι|υπέρ|نعم|موافق|כן|בעד|はい|賛成|赞成|同意|찬성",
+  "against|no|nay|not in favour|not in favor|reject|disagree|disapprove|oppose|opposed|nein|dagegen|gegen|ablehnung|non|contre|contra|en contra|não|contrario|nee|tegen|nej|nei|mot|ei|nie|przeciw|ne|proti|nem|hayır|нет|против|ні|проти|όχι|κατά|لا|ضد|לא|נגד|いいえ|反対|反对|反對|반대",
+  "abstain|abstention|abstentions|abstained|blank|no opinion|enthaltung|enthalten|blanc|abstención|en blanco|abstenção|astenuto|astensione|onthouding|avstår|wstrzymuję się|zdržel se|tartózkodom|çekimser|воздержался|утримався|αποχή|امتناع|ممتنع|נמנע|棄権|弃权|棄權|기권",
+].map((names) => names.split("|"));
+
+const fillers = "i vote of the this motion resolution proposal amendment".split(" ");
+const openers = "against abstain gegen contre tegen".split(" ");
+
+/** Goes by an option's first clause, and gives -1 if that is not known. @param {string} option */
+function sideOf(option) {
+  for (const clause of option.toLowerCase().normalize("NFC").split(/\p{P}/u)) {
+    const words = clause.split(/\P{L}/u).filter((word) => word && !fillers.includes(word));
+    const name = openers.includes(words[0]) ? words[0] : words.join(" ");
+    if (!/^[a-z]?$/.test(name)) return sideNames.findIndex((names) => names.includes(name));
+  }
+  return -1;
+}
+
+/** Refuses a motion's options if one of them names another side than it would count as. @param {string[]} options */
+export function checkSides(options) {
+  for (const [place, option] of options.slice(0, sides.length).entries()) {
+    if (![-1, place].includes(sideOf(option))) throw new RangeError(`a motion would count "${option}" as ${sides[place]}: its options go in the order for, against, abstain`);
+    if (options.indexOf(option) < place) throw new RangeError(`a motion has the option "${option}" twice`);
+  }
+}

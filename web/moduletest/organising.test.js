@@ -1,0 +1,48 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { detailsFor } from "../module/asking.js";
+import { toHex } from "../module/bytes.js";
+import { getPublicKey } from "../module/crypto/signature.js";
+import { issuerOf } from "../module/organising/issuer.js";
+import { RollBook } from "../module/organising/rollbook.js";
+import { StandingRoll } from "../module/organising/standing.js";
+import { Refusal } from "../module/refusal.js";
+import { weighingOf } from "../module/weighing.js";
+
+const secret = new Uint8Array(32).fill(7);
+const listOf = (size, weight) => Array.from({ length: size }, (_, place) => ({ weight: place < 5 ? weight : 1 }));
+
+test("the weights that a plan lists are issued, whatever its maxWeight", () => {
+  const issue = (maxWeight, voters) => {
+    const plan = { questions: [], rollSize: 100, maxVoters: 110, maxWeight, voters };
+    const spec = { ...plan, ...weighingOf(plan), version: 3, registrar: toHex(getPublicKey(secret)) };
+    const desk = { secret, sites: () => ["https://a.example"], writer: { network: { evidence: { id: toHex(secret) } } } };
+    return issuerOf(desk, { id: 1, requested: { spec } }).issue(0, { weight: 2 });
+  };
+  for (const maxWeight of [105, 110, 111, undefined]) assert.match(issue(maxWeight, listOf(100, 2)).pass, /^qg3/);
+  for (const maxWeight of [100, 110, undefined]) assert.throws(() => issue(maxWeight), /withVoters/);
+  assert.throws(() => issue(104, listOf(100, 2)), /turned away/);
+});
+
+test("no new weight is admitted that an open poll would not count in full", async () => {
+  const replaced = new Map();
+  const known = { id: 1, size: 15, firstSize: 15, generations: replaced, raisedAt: replaced };
+  const rollWith = (spec) => new StandingRoll({ registrar: secret, book: { known, change: (plan) => plan(known) }, openPolls: async () => [{ id: 2, spec }] });
+  for (let place = 0; place < 5; place++) replaced.set(rollWith().numberOf(place), 1);
+  const enlarge = (spec) => rollWith({ maxVoters: 35, ...spec }).enlarge({ voters: listOf(15, 200) });
+  await assert.rejects(enlarge({ maxWeight: 35, unweighted: true }), /as 1/);
+  await assert.rejects(enlarge({ maxWeight: 1009 }), /no room/);
+  await enlarge({ maxWeight: 1010 });
+});
+
+test("a second unsettled change does not hide the first", async () => {
+  const book = Object.defineProperty(new RollBook(undefined, 1, secret), "known", { value: { revision: 0 } });
+  const ends = (serial, error) => assert.rejects(book.settling({ generations: [{ serial, generation: 1 }] }, Promise.reject(error)));
+  for (const serial of [0, 1, 2]) await ends(serial, Object.assign(new Refusal("Unavailable", "no answer"), { request: "{}" }));
+  await ends(2, new Refusal("Expired", "never made"));
+  assert.deepEqual([0, 1, 2].map((serial) => book.isInDoubt(serial)), [true, true, false]);
+});
+
+test("null is no description", () => {
+  for (const kind of ["pick", "ranking"]) assert.equal(detailsFor([{ kind, options: [{ text: "A", description: null, link: null, category: null }] }]), undefined);
+});

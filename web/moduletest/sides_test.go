@@ -1,0 +1,36 @@
+package moduletest
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/quorumglass/quorumglass/internal/count"
+)
+
+func TestAMotionInAnotherOrderIsRefusedAsInGo(t *testing.T) {
+	isRefused := map[[3]string]bool{
+		{"Against the sale", "For the sale", "Abstain"}: true,
+		{"B) I vote no, keep it", "Sell", "Pass"}:       true,
+		{"Sell", "Sell", "Pass"}:                        true,
+		{"For the sale", "Against the sale", "Abstain"}: false,
+		{"No objection", "For another way", "Pass"}:     false,
+	}
+	for side, names := range count.SideNames {
+		for name := range strings.SplitSeq(names, "|") {
+			for place := range count.Sides {
+				options := [3]string{"Sell", "Keep", "Pass"}
+				options[place] = name
+				isRefused[options] = place != side
+			}
+		}
+	}
+	var cases [][3]string
+	for options := range isRefused {
+		cases = append(cases, options)
+	}
+	for i, got := range ask[[]string](t, "motion", cases) {
+		if want, inGo := isRefused[cases[i]], count.CheckSides(cases[i][:]); (got.Value == nil) != want || (inGo != nil) != want {
+			t.Errorf("%q gives %v in Go, and %+v in JavaScript", cases[i], inGo, got)
+		}
+	}
+}
