@@ -1,11 +1,14 @@
 package cli
 
 import (
+	"errors"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 )
@@ -70,12 +73,25 @@ func TestAReplacementThatIsStoppedAfterItsReportIsMadeOnce(t *testing.T) {
 	s.run("roll create members.csv")
 	const line = "roll replace 1 ann@example.org"
 	cmd := s.command(t.Context(), line)
-	report, _ := cmd.StdoutPipe()
-	if err := cmd.Start(); err != nil {
+	report, out, err := os.Pipe()
+	if err != nil {
 		t.Fatal(err)
 	}
-	report.Read(make([]byte, 1))
+	defer report.Close()
+	// A full pipe holds the command at its report.
+	out.SetWriteDeadline(time.Now().Add(time.Second))
+	out.Write(make([]byte, 1<<22))
+	cmd.Stdout = out
+	if err := errors.Join(cmd.Start(), out.Close()); err != nil {
+		t.Fatal(err)
+	}
+	for end := time.Now().Add(2 * time.Minute); time.Now().Before(end); time.Sleep(20 * time.Millisecond) {
+		if _, err := os.Stat(filepath.Join(s.dir, "roll-1-credentials-change-1.csv")); err == nil {
+			break
+		}
+	}
 	cmd.Process.Signal(os.Interrupt)
+	io.Copy(io.Discard, report)
 	cmd.Wait()
 	s.says(line, "credentials-change-1.csv")
 }

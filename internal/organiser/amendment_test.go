@@ -252,3 +252,21 @@ func TestAnUpdateMarksThoseWhoLeftInVersion3(t *testing.T) {
 		}
 	})
 }
+
+func TestAMotionsListStandsThoughVersion3ChangedTheRoll(t *testing.T) {
+	inClub(t, func(o *office, _ *bubble.Network) {
+		front, link, ctx := o.makeRollCalmly(), o.link(0), o.Context()
+		o.id = o.motion(front)
+		o.must(o.launching(ctx))
+		o.must(o.voteIn(o.await(isOpen).Number, link))
+		o.must(o.CloseNow(ctx, o.id))
+		o.await(func(Status) bool { return o.poll().isOver() })
+		o.must(errors.Join(o.AmendMember(ctx, front, 0, nil), o.adding("Di", "")))
+		_, err := o.db.Exec("DELETE FROM history")
+		o.must(errors.Join(err, o.set(front, func(p *Poll) { p.Standing.HistoryFrom = nil })))
+		voters, err := o.Voters(o.id, "all", "")
+		if o.must(err); len(voters) != 3 || !voters[0].Voted || voters[2].Name != "Cy Lée" {
+			o.Errorf("%+v", voters)
+		}
+	})
+}

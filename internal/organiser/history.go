@@ -82,7 +82,40 @@ func (p *Poll) shifts(s source) (map[uint32]shift, error) {
 		}
 		all[h.now.ID] = moved
 	}
+	if err == nil && p.lacksHistory() {
+		err = p.shiftsByLog(s, all)
+	}
 	return all, err
+}
+
+// lacksHistory reports whether the roll was changed after a poll's launch by version 3.0, or by another copy of the store.
+func (p *Poll) lacksHistory() bool {
+	return p.job.Spec().GetRollRevision() < *cmp.Or(p.Standing.HistoryFrom, &p.Ledger.Revision)
+}
+
+// shiftsByLog adds what the log shows: whoever voted was a voter, and whoever got a number after the close was none.
+// A leaver's weight is lost, and is taken for 1.
+func (p *Poll) shiftsByLog(s source, all map[uint32]shift) error {
+	for id, moved := range all {
+		if moved.then.Weight == 0 && id < p.job.RollSize() && (moved.now.Voted || moved.now.Generation == 0) {
+			delete(all, id)
+		}
+	}
+	gone, err := p.holders(s, "AND weight = 0 AND serial IN (SELECT serial FROM turnout WHERE poll = ?)", p.ID)
+	for _, v := range gone {
+		v.Voted = true
+		moved := shift{v, v}
+		moved.then.Weight = cmp.Or(all[v.ID].then.Weight, p.Standing.Decimals.One())
+		all[v.ID] = moved
+	}
+	if err != nil || !p.hasClosed() || p.isLost() {
+		return err
+	}
+	late, err := p.holders(s, "AND id >= ?", p.job.RollSize())
+	for _, v := range late {
+		all[v.ID] = shift{now: v}
+	}
+	return err
 }
 
 // votersAmong turns the present members into the poll's voters. While it is open, links are made from these, so members stay as they are now.
@@ -116,7 +149,7 @@ func corrections(shifts map[uint32]shift) (all []voterCount) {
 
 // standingVoters is how many voters a standing roll or one of its polls has.
 func (p *Poll) standingVoters(shifts map[uint32]shift) int {
-	if knownFrom := *cmp.Or(p.Standing.HistoryFrom, &p.Ledger.Revision); p.Admitted.Voters > 0 && p.job.Spec().GetRollRevision() < knownFrom {
+	if p.Admitted.Voters > 0 && p.lacksHistory() {
 		return int(p.Admitted.Voters)
 	}
 	voters := int(p.Standing.Members)

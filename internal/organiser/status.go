@@ -114,7 +114,7 @@ func (d *Desk) summaries(polls []*Poll, err error) ([]Status, error) {
 	for i, p := range polls {
 		all[i] = p.summary()
 		all[i].Presence, all[i].Danger = d.lookout.report(p)
-		if p.Standing != nil {
+		if p.Standing != nil && !p.lacksHistory() {
 			shifts, unread := p.shifts(d.db)
 			all[i].Voters, err = p.standingVoters(shifts), cmp.Or(err, unread)
 		}
