@@ -68,7 +68,7 @@ func (d *Desk) Amend(ctx context.Context, id string, edit Edit) error {
 	}
 	edit.VotesMayShow = edit.VotesMayShow || p.Plan.VotesMayShow
 	if err := d.beginAmendment(ctx, p.Standing.Front, edit, func(*Amendment, uint64) error { return nil }); err != nil {
-		return err
+		return notBegun(err)
 	}
 	refusal, err := d.settleAmendment(ctx, p.Standing.Front, context.WithCancel)
 	if err != nil {

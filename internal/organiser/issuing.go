@@ -63,7 +63,7 @@ func (d *Desk) issue(ctx context.Context, id, notYet string, plan func(census) (
 	ctx, cancel := context.WithTimeout(ctx, 2*patience)
 	defer cancel()
 	if err := d.beginIssuing(ctx, id, plan); err != nil {
-		return err
+		return notBegun(err)
 	}
 	refusal, err := d.settleIssuing(ctx, id)
 	if errors.Is(err, ErrHeld) {

@@ -46,6 +46,9 @@ func (d *Desk) Mail() (Mail, error) {
 
 // SetMail keeps the stored secrets if none are given, but never for another server, user or application.
 func (d *Desk) SetMail(m Mail) error {
+	if _, err := mail.ParseAddress(m.From); err != nil && m.From != "" {
+		return Problem("The sender must be an address, such as polls@example.org, or Our Club <polls@example.org>.")
+	}
 	return d.transact(func(tx *sql.Tx) error {
 		old, err := d.mail(tx)
 		if err != nil {
@@ -162,17 +165,17 @@ func (d *Desk) Pause(id string, paused bool) error {
 
 // Resend queues one voter's invitation again, with the same link.
 func (d *Desk) Resend(id string, voter uint32) error {
-	return d.changeIn(Voting, id, func(tx *sql.Tx, _ *Poll) error {
+	return d.changeIn(Voting, id, func(tx *sql.Tx, p *Poll) error {
 		v, err := getVoter(tx, id, voter)
 		switch {
 		case err != nil:
 			return err
-		case v.Voted:
+		case v.Voted && p.job.Spec().GetChanges() == 0:
 			return Problem("They have voted, so nothing was sent.")
 		case v.Email == "":
 			return Problem("They have no address, so nothing was sent.")
 		}
-		_, err = queue(tx, id, invitation, "v.id = ? AND ifnull(m.state, '') != 'waiting'", voter)
+		_, err = queueAny(tx, id, invitation, "v.id = ? AND ifnull(m.state, '') != 'waiting'", voter)
 		if err != nil {
 			return err
 		}
@@ -218,12 +221,16 @@ func queueReminders(tx *sql.Tx, poll string) (int64, error) {
 
 // queue adds a message for the voters v who have an address, have not voted, and meet a condition, in which m is their latest message.
 func queue(tx *sql.Tx, poll, kind, condition string, args ...any) (int64, error) {
+	return queueAny(tx, poll, kind, "NOT v.voted AND "+condition, args...)
+}
+
+func queueAny(tx *sql.Tx, poll, kind, condition string, args ...any) (int64, error) {
 	if err := skipUsedIDs(tx); err != nil {
 		return 0, err
 	}
 	result, err := tx.Exec(`INSERT INTO messages (kind, poll, voter, serial)
 		SELECT ?, v.poll, v.id, v.serial FROM voters v LEFT JOIN messages m ON m.id = (`+latestMessage+`)
-		WHERE v.poll = ? AND v.email != '' AND NOT v.voted AND `+condition+` ORDER BY v.id`, append([]any{kind, poll}, args...)...)
+		WHERE v.poll = ? AND v.email != '' AND `+condition+` ORDER BY v.id`, append([]any{kind, poll}, args...)...)
 	if err != nil {
 		return 0, err
 	}

@@ -39,7 +39,50 @@ func (d *Desk) NewMotion(front string, m Motion) (string, error) {
 		Quorum: m.Quorum, MinBallots: m.MinBallots, Unweighted: m.Unweighted, VotesMayShow: m.VotesMayShow, Locked: m.Locked, Ungrouped: true,
 	})
 	p.InMeeting = true
+	if err := d.checkMotion(front, p); err != nil {
+		return "", err
+	}
 	return d.addDraftOn(front, p)
+}
+
+// checkMotion goes by the store's members. If the network has others, the review says so.
+func (d *Desk) checkMotion(front string, p *Poll) error {
+	if !d.hasStandingRoll(front) {
+		return errNotARoll
+	}
+	e, err := d.electorate(front)
+	if e.Roll == nil {
+		return err
+	}
+	c, err := d.connect()
+	if err == nil {
+		_, err = p.request(c.Genesis(), func(written plan.Poll) (*api.JobSpec, error) { return motionSpec(written, e) })
+	}
+	return err
+}
+
+// motionSpec also refuses a quorum that only newcomers could meet, as they might in a longer poll.
+func motionSpec(written plan.Poll, e plan.Electorate) (*api.JobSpec, error) {
+	spec, err := written.SpecOn(e)
+	size := e.Crowds.Size()
+	if written.Unweighted {
+		size.Weight = uint64(size.Voters)
+	}
+	if spec.GetQuorum() > size.Weight {
+		return nil, errors.New("the quorum is more than all the members' votes")
+	}
+	return spec, err
+}
+
+// SetAside takes a motion off the meeting's floor. The network neither closes a poll below its minimum nor cancels one that has votes.
+func (d *Desk) SetAside(id string) error { return d.set(id, func(p *Poll) { p.SetAside = true }) }
+
+// newsMs is when the chair last opened the poll or moved its close, by the ledger's clock.
+func (p *Poll) newsMs() int64 {
+	if moves := p.job.GetMoves(); len(moves) > 0 {
+		return moves[len(moves)-1].GetTimeMs()
+	}
+	return p.job.GetRequested().GetTimeMs()
 }
 
 func (d *Desk) addDraftOn(front string, p *Poll) (string, error) {

@@ -98,6 +98,14 @@ func sentence(text string) string {
 	return string(unicode.ToUpper(first)) + text[size:] + "."
 }
 
+// notBegun is for the error of a change that was never stored. Once one is, the console finishes it unasked, so the organiser must be told which it was.
+func notBegun(err error) error {
+	if _, isProblem := errors.AsType[Problem](err); isProblem || isFinal(err) {
+		return err
+	}
+	return errors.Join(problemf("That was not done, and the console will not try it again by itself. %s", Explain(err)), err)
+}
+
 // isFinal reports whether the network has refused something for good. After any other error it may yet happen.
 func isFinal(err error) bool {
 	reason := api.ReasonOf(err)

@@ -15,6 +15,12 @@ func (p *Poll) awaitsRelease(n *Network) bool {
 	return n != nil && p.Stage() == Complete && p.isLocked() && time.Now().UnixMilli() < p.job.GetFinal().GetTimeMs()+n.RetentionMs
 }
 
+// archiveAwaitsRelease reports whether the saved archive is from before the release, and is about to be replaced.
+func (p *Poll) archiveAwaitsRelease() bool {
+	a := p.Archive
+	return p.Released && (!a.Released || a.Stale) && a.Trouble == "" && a.TriedMs <= a.UntilMs
+}
+
 // Release makes a locked result public, for good.
 func (d *Desk) Release(ctx context.Context, id string) error {
 	return d.asRequester(ctx, id, func(_ context.Context, c *client.Client, key ed25519.PrivateKey, number uint64) error {

@@ -13,6 +13,8 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/organiser/plan"
@@ -102,6 +104,8 @@ func (d *Desk) Preview(id string) (*api.JobSpec, error) {
 		return nil, err
 	}
 	if spec := p.job.Spec(); spec != nil {
+		spec = proto.CloneOf(spec)
+		spec.ClosesMs = p.job.ClosesMs()
 		return spec, nil
 	}
 	return p.request(c.Genesis(), plan.Poll.Preview)

@@ -183,7 +183,7 @@ func (s *sender) handle(ctx context.Context, server post.Server, i *issuer, m wa
 		return s.mark(p, m, "dropped", "They have left the roll.", time.Now())
 	case err != nil:
 		return err
-	case v.Voted:
+	case v.Voted && (m.kind == reminder || p.job.Spec().GetChanges() == 0): // a change needs the link
 		return s.mark(p, m, "dropped", "They had voted already.", time.Now())
 	case v.Serial != m.serial:
 		return s.mark(p, m, "dropped", "The link was replaced.", time.Now())

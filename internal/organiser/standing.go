@@ -140,6 +140,7 @@ func (d *Desk) readStanding(ctx context.Context, c *client.Client, id string) (*
 }
 
 // electorate returns whom a new poll on a standing roll would be for, and refuses a store that cannot tell.
+// Beside a [RollError] it still gives those whom the store has.
 func (d *Desk) electorate(front string) (e plan.Electorate, err error) {
 	err = d.transact(func(tx *sql.Tx) error {
 		p, err := getPoll(tx, front)
@@ -147,17 +148,18 @@ func (d *Desk) electorate(front string) (e plan.Electorate, err error) {
 			return err
 		}
 		h, err := p.countHeads(tx, d.registrar(p), nil)
-		switch {
-		case err != nil:
+		if err != nil {
 			return err
+		}
+		spec := p.job.Spec()
+		e.Roll = &api.VoterRoll{Id: p.Number, Registrar: spec.GetRegistrar(), Breakdowns: spec.GetBreakdowns(), Revision: p.Ledger.Revision, Size: p.Ledger.Size}
+		e.Crowds, e.Decimals = h.crowds, p.Standing.Decimals
+		switch {
 		case p.Standing.Amendment.isUnsettled():
 			return RollError{Obstacle: BeingAmended}
 		case !h.matches(p.Ledger.Digest):
 			return RollError{Obstacle: StaleRoll}
 		}
-		spec := p.job.Spec()
-		e.Roll = &api.VoterRoll{Id: p.Number, Registrar: spec.GetRegistrar(), Breakdowns: spec.GetBreakdowns(), Revision: p.Ledger.Revision, Size: p.Ledger.Size}
-		e.Crowds, e.Decimals = h.crowds, p.Standing.Decimals
 		return nil
 	})
 	return e, err

@@ -26,10 +26,13 @@ type Status struct {
 	LatestCloseMs int64         `json:"latest_close_ms,omitempty"`
 	CannotClose   string        `json:"cannot_close,omitempty"`
 	Moves         []client.Move `json:"close_moves,omitempty"`
+	NewsMs        int64         `json:"news_ms,omitempty"`
 	// Roll is the id of the standing roll, if there is one.
 	Roll string `json:"roll,omitempty"`
 	// Locked says that the result is for the organiser alone, and so for no room's screen.
 	Locked bool `json:"locked,omitempty"`
+	// Resaving says that the archive lacks the release, and will soon have it.
+	Resaving bool `json:"resaving,omitempty"`
 	// Page is the public page, for sharing.
 	Page string `json:"page,omitempty"`
 	// Failure says why the poll failed, and Danger that it may.
@@ -83,8 +86,8 @@ func (p *Poll) summary() Status {
 		Public: p.Public, Stage: p.Stage(), Title: cmp.Or(spec.GetTitle(), p.Plan.Title), ClosesMs: job.ClosesMs(),
 		Failure: failures[job.GetFinal().GetFailure()], Cancelled: job.GetFinal().GetFailure() == api.Failure_FAILURE_CANCELLED, Fee: spec.GetFee(),
 		Turnout:    Turnout{Voters: int(job.RollSize()), Voted: int(job.GetTurnout().GetBallots())},
-		MinBallots: spec.GetMinBallots(), GroupMinimum: spec.GetGroupMinimum(), Revoked: job.GetRoll().GetRevoked(),
-		OpensMs: spec.GetOpensMs(), Moves: client.Moves(job), Locked: p.isLocked(),
+		MinBallots: spec.GetMinBallots(), GroupMinimum: spec.GetGroupMinimum(), Revoked: cmp.Or(job.GetFinal().GetRoll(), job.GetRoll()).GetRevoked(),
+		OpensMs: spec.GetOpensMs(), Moves: client.Moves(job), NewsMs: p.newsMs(), Locked: p.isLocked(), Resaving: p.archiveAwaitsRelease(),
 	}
 	if s.Title == "" && p.InMeeting && len(p.Plan.Questions) > 0 {
 		s.Title = p.Plan.Questions[0].Text

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
 // A Voter belongs to a launched poll.
@@ -100,8 +101,8 @@ func (d *Desk) Voters(id, selection, search string) ([]Voter, error) {
 		voters[i].Unread = lacksSome && !v.Voted
 		voters[i].Revoked = !v.Left && p.lacksLink(v) && !p.Issuing.replaces(v.Serial)
 	}
-	search = strings.ToLower(strings.TrimSpace(search))
+	search = records.Searchable(strings.TrimSpace(search))
 	return slices.DeleteFunc(voters, func(v Voter) bool {
-		return !selected(v) || !strings.Contains(strings.ToLower(v.Name+"\n"+v.Email+"\n"+v.Group), search)
+		return !selected(v) || (search != "" && !strings.Contains(records.Searchable(v.Name+"\n"+v.Email+"\n"+v.Group), search))
 	}), err
 }

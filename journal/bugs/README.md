@@ -564,6 +564,8 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [Schulze's method gave a seat that hung on a tie](schulze-hides-a-tie.md)
 - [The forms of a result disagreed](forms-of-a-result-disagree.md)
 - [Ten ballots by Meek's rule took two minutes, past the timeout and signals](meek-result-hangs.md)
+- [A chair lost a motion, locked one unawares, or could not end one](chair-is-stuck.md)
+- [A paragraph was left out of invitations, and screens said what was not so](screens-say-what-is-not-so.md)
 
 ## Reviews of the fixes
 

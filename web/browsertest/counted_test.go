@@ -108,6 +108,7 @@ func TestCountedIsSaidOnlyOfTheseAnswers(t *testing.T) {
 		m.close(poll)
 		_, err := m.chair.Result(t.Context(), poll)
 		must(t, err)
+		evaluate[chromedp.Void](page, `localStorage.removeItem("quorumglass/parents")`) // with which the page would wait only a second for the ledger
 		page.click("#change-vote")
 		page.wantReceipt("stands", second)
 	})

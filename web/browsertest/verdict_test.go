@@ -35,7 +35,7 @@ func TestThePagesSayWhatWasDecided(t *testing.T) {
 
 	page := o.browser.open(t, desktop, fmt.Sprint(o.gateway, "/polls/", first.poll.Job.Id))
 	page.await(".question", "A tie was broken by lot")
-	wantAll(t, page.text("main"), "Elected", "Total weight5B", "a majority of 4/5", "is 1.25.")
+	wantAll(t, page.text("main"), "Elected", "Total weight5B", "a majority of 4/5", "turn Agreed?: 1.25")
 	page.inspect("verdict-lot")
 
 	page = o.browser.open(t, desktop, fmt.Sprint(o.gateway, "/polls/", second.poll.Job.Id))

@@ -83,8 +83,8 @@ test("a motion's margin is the least weight that turns it", () => {
       const carried = carries(ayes, noes);
       const least = [...Array(40).keys()].find((more) => (carried ? !carries(ayes, noes + more) : carries(ayes + more, noes)));
       const question = { kind: "motion", carried, majority, options: [{ total: ayes / 10 }, { total: noes / 10 }] };
-      const said = marginsOf({ questions: [question], quorum: quorum / 10, weight: (ayes + noes) / 10, weight_decimals: 1 }).join();
-      assert.equal(/would turn .* is (.*)\.$/.exec(said)?.[1], least && String(least / 10), `${ayes} to ${noes} at ${majority}, of ${quorum}`);
+      const said = marginsOf({ questions: [question], quorum: quorum / 10, weight: (ayes + noes) / 10, weight_decimals: 1 }).find(({ what }) => what.endsWith("turn"));
+      assert.equal(said?.figure, least && String(least / 10), `${ayes} to ${noes} at ${majority}, of ${quorum}`);
     }
   }
 });

@@ -65,6 +65,9 @@ func (c *Console) archive(w http.ResponseWriter, r *http.Request, poll string) e
 	if !strings.HasSuffix(status.Archive.Path, ".zip") {
 		return organiser.Problem("The archive has not been saved yet.")
 	}
+	if status.Resaving {
+		return organiser.Problem("The archive is being saved again, with the release. Try again in a moment.")
+	}
 	saveAs(w, fmt.Sprintf("poll-%d.zip", status.Number))
 	http.ServeFile(w, r, status.Archive.Path)
 	return nil

@@ -1,6 +1,6 @@
 // Saving a backup, and restoring one.
 
-import { h } from "../common/dom.js";
+import { h, notice } from "../common/dom.js";
 import { api, get, Problem, save } from "./api.js";
 import { button, closeDialog, dialog, editing, filePicker, form, go, reload } from "./controls.js";
 
@@ -37,7 +37,14 @@ export function restoreButton() {
 function askToRestore(file) {
   const typed = { passphrase: "" };
   const restore = async () => {
-    await api("POST", "restore", file, { "Backup-Passphrase": encodeURIComponent(typed.passphrase) });
+    /** @type {{id: string, title: string}[]} */
+    const before = (await get("home")).polls ?? [];
+    const copy = await api("POST", "restore", file, { "Backup-Passphrase": encodeURIComponent(typed.passphrase) });
+    /** @type {typeof before} */
+    const after = (await get("home")).polls ?? [];
+    const dropped = before.filter(({ id }) => !after.some((poll) => poll.id === id)).map(({ title }) => `“${title || "Untitled"}”`);
+    if (dropped.length > 0) sessionStorage.setItem("dropped", `${dropped.join(", ")}. The console as it was is saved in ${copy}.`);
+    else sessionStorage.removeItem("dropped");
     closeDialog();
     go("");
     reload();
@@ -45,4 +52,10 @@ function askToRestore(file) {
   dialog("Restore this backup?", form("confirm", "Restore", restore,
     h("p", "It replaces every poll and key in this console. What is here now is first saved to a file in the console's folder."),
     editing(typed, "restore").text("passphrase", "Its passphrase", "Leave it empty if it is this console's, or if the backup is from version 2.", { type: "password", autocomplete: "off" })));
+}
+
+/** Names the polls that this tab's last restore took away. */
+export function droppedNotice() {
+  const dropped = sessionStorage.getItem("dropped");
+  return dropped && notice("warn", "The backup lacks some polls that were here", dropped);
 }

@@ -102,12 +102,18 @@ function reminders(poll, mail, path) {
   ];
 }
 
-function wordingDialog({ wording, versions }, path) {
+function wordingDialog(poll, path) {
+  const wording = structuredClone(poll.wording);
+  const saveWording = async () => {
+    await saveOver(poll.versions, `${path}/wording`, wording);
+    poll.wording = wording;
+    closeDialog();
+  };
   const fields = (kind, name) => {
     const edit = editing(wording[kind], kind);
     return [edit.text("subject", `${name}: subject`), edit.prose("body", `${name}: text`, null, 6)];
   };
-  dialog("The messages", form("save-wording", "Save", () => saveOver(versions, `${path}/wording`, wording).then(closeDialog),
+  dialog("The messages", form("save-wording", "Save", saveWording,
     h("p.muted.small", "These are filled in for each voter: {name}, {link}, {second_link}, {title}, {organiser}, {contact}, {opens} and {closes}."),
     fields("invitation", "Invitation"), fields("reminder", "Reminder")));
 }

@@ -8,7 +8,7 @@ import { button, editing, live } from "./controls.js";
 
 const providers = [[undefined, "A password"], ["microsoft", "Microsoft 365 (OAuth)"], ["google", "Google (OAuth)"], ["other", "Another provider's OAuth"]];
 const secret = { type: "password", autocomplete: "off" };
-const keptIfEmpty = "Leave it empty to keep the saved one.";
+const keptIfEmpty = "Leave it empty to keep the saved one, unless you change the server, the user name or the client.";
 
 /**
  * Returns the fields of the mail settings, which edit the object.

@@ -3,6 +3,7 @@
 import { fill, h, notice } from "../common/dom.js";
 import { dropStrayTaps } from "../common/taps.js";
 import { get, logIn, Problem } from "./api.js";
+import { droppedNotice } from "./backup.js";
 import { closeDialog, say, settled } from "./controls.js";
 import { pollsPage } from "./polls.js";
 import { pollPage } from "./poll.js";
@@ -28,7 +29,7 @@ async function draw(section, ...rest) {
   if (!home.network) return joinPage();
   if (section === "room") return roomPage(...rest);
   if (section === "settings") return settingsPage(home);
-  return section === "poll" ? pollPage(home, ...rest) : pollsPage(home);
+  return section === "poll" ? pollPage(home, ...rest) : [await pollsPage(home), droppedNotice()];
 }
 
 async function show() {

@@ -1,13 +1,13 @@
 // The chair's page: open a motion, watch the turnout, close it.
 
 import { facts, h, notice } from "../common/dom.js";
-import { count, number } from "../explorer/format.js";
+import { count, date, number } from "../explorer/format.js";
 import { headlineOf } from "../explorer/headline.js";
 import { card, table } from "../explorer/parts.js";
 import { api, get } from "./api.js";
 import { attempt, button, closeDialog, confirm, dialog, editing, form, go, live } from "./controls.js";
 import { stagePill, titleOf } from "./polls.js";
-import { isClosing, meetingPaceMs, progressOf, readMeeting, resultReader } from "./room.js";
+import { isClosing, isUnderWay, meetingPaceMs, progressOf, readMeeting, resultReader } from "./room.js";
 import { launch } from "./standing.js";
 
 /** @typedef {import("./times.js").Status} Status */
@@ -19,9 +19,6 @@ const majorities = [[undefined, "More for than against"], ["2/3", "Two thirds"],
 /** @type {(written: string, share: string) => string} */
 const inWords = (written, share) => majorities.find(([value]) => value === share)?.[1] ?? written;
 
-/** @param {Status} [poll] */
-const isUnderWay = (poll) => ["launching", "opening", "open"].includes(poll?.stage ?? "");
-
 /** @param {{poll: Status, path: string}} context */
 export async function meetingTab({ poll: roll, path }) {
   const readResult = resultReader();
@@ -29,8 +26,9 @@ export async function meetingTab({ poll: roll, path }) {
   const polls = async () => (await readMeeting(roll.id)).polls;
   const next = card("Next motion", null, motionForm(roll, first.current));
   const floor = live(async () => {
-    const { current } = await readMeeting(roll.id);
-    return current && card(h("span.motion", titleOf(current)), null, await progressOf(current, readResult), chairsControls(current));
+    const { current, alsoOpen } = await readMeeting(roll.id);
+    return current && Promise.all([current, ...alsoOpen].map(async (poll, i) =>
+      card(h("span.motion", titleOf(poll)), null, await progressOf(poll, readResult), chairsControls(poll, i > 0 ? `-${i}` : ""))));
   }, meetingPaceMs);
   return h("div.columns",
     h("div.stack", { id: "meeting" }, floor, live(async () => agendaCard(roll, await polls())), next, live(async () => votesCard(await polls(), readResult))),
@@ -43,38 +41,39 @@ export async function meetingTab({ poll: roll, path }) {
         h("div.actions", button("new-poll-on-roll", "", "New poll on this roll", async () => go(`poll/${await api("POST", `${path}/polls`)}`))))));
 }
 
-/** Each button names its own motion, so none can act on one that has since taken its place. @param {Status} poll */
-function chairsControls(poll) {
+/** Each button names its own motion, so none can act on one that has since taken its place. @type {(poll: Status, suffix: string) => unknown[]} */
+function chairsControls(poll, suffix) {
   const { id, stage, voted, voters, min_ballots, cannot_close, trouble, danger } = poll;
   const warnings = [danger && notice("bad", "This vote is at risk", danger), trouble && notice("warn", trouble, "The console keeps trying.")];
   if (stage !== "open" || isClosing(poll)) return warnings;
   const close = () => confirm("Close voting?", `${count(voters - voted, "member has", "members have")} not voted. They get three seconds more.`, "Close voting", () => api("POST", `polls/${id}/close`));
   const withdraw = () => confirm("Withdraw this motion?", "You can until somebody votes.", "Withdraw it", () => api("POST", `polls/${id}/cancel`));
+  const lapses = `It leaves this page and the room's screen. The network cannot end it yet, so members can still vote on it until ${date(poll.closes_ms)}. If too few have by then, it has no result.`;
+  const setAside = () => confirm("Set this motion aside?", lapses, "Set it aside", () => api("POST", `polls/${id}/aside`));
   return [
     warnings,
     cannot_close && h("p.muted", { id: "cannot-close" }, voted < min_ballots ? `It can be closed once ${number(min_ballots)} have voted, so that each vote stays secret.` : cannot_close),
-    h("div.actions", !cannot_close && button("close-voting", ".primary.large", "Close voting…", close)),
-    voted === 0 && h("p", button("withdraw", ".slight", "Withdraw the motion…", withdraw)),
+    h("div.actions", !cannot_close && button(`close-voting${suffix}`, ".primary.large", "Close voting…", close), cannot_close && voted > 0 && button(`set-aside${suffix}`, "", "Set it aside…", setAside)),
+    voted === 0 && h("p", button(`withdraw${suffix}`, ".slight", "Withdraw the motion…", withdraw)),
   ];
 }
 
 /**
  * Shows a motion as it will be put, and opens it once the chair agrees.
- * @type {(roll: Status, id: string, opened?: () => void) => Promise<void>}
+ * @type {(roll: Status, id: string) => Promise<void>}
  */
-async function offer(roll, id, opened) {
-  const [review, { polls, current }] = await Promise.all([get(`polls/${id}/review`, undefined), readMeeting(roll.id)]);
+async function offer(roll, id) {
+  const [review, { polls, current, alsoOpen }] = await Promise.all([get(`polls/${id}/review`, undefined), readMeeting(roll.id)]);
   const motion = polls.find((poll) => poll.id === id);
   const { unweighted } = motion?.plan ?? {};
   const open = async () => {
     await launch(`polls/${id}`, review);
-    opened?.();
     closeDialog();
     scrollTo(0, 0);
   };
   dialog("Open voting?", form("confirm", "Open voting", open,
     h("p.motion", titleOf({ title: motion?.title })),
-    isUnderWay(current) && notice("warn", "Another motion is still open", "Members will see both, and the room only this one."),
+    (isUnderWay(current) || alsoOpen.length > 0) && notice("warn", "Another motion is still open", "Members and the room will see both."),
     review.distinctive > 0 && notice("warn", "Votes may show", `The totals may show how ${count(review.distinctive, "member")} voted.`),
     facts(
       ...review.terms.filter((/** @type {{text: string}} */ { text }) => text !== motion?.title).map((/** @type {{name: string, text: string}} */ { name, text }) => [name, name === "To carry" ? text.replace(/^At least (\S+)/, inWords) : text]),
@@ -84,36 +83,33 @@ async function offer(roll, id, opened) {
 }
 
 /**
- * The rules of the last motion carry over, but not its majority, which is the one thing that differs between motions.
+ * The rules of the last motion carry over, but not its majority or its lock, which differ between motions.
  * @type {(roll: Status, last?: Status) => unknown}
  */
 function motionForm(roll, last) {
-  const { quorum, min_ballots, unweighted, locked } = last?.plan ?? {};
-  const motion = { text: "", majority: undefined, quorum, min_ballots, unweighted, locked };
+  const { quorum, min_ballots, unweighted } = last?.plan ?? {};
+  const motion = { text: "", majority: undefined, quorum, min_ballots, unweighted, locked: false };
   const edit = editing(motion, "motion");
   const fields = h("div.stack",
     edit.text("text", "The motion", "", { required: true, autocomplete: "off", placeholder: "That the accounts be adopted" }),
     edit.choice("majority", "To carry, it needs", majorities, "Abstentions do not count towards that."));
-  /** The draft of what the form now holds. If the chair goes back to mend it, the next takes its place. @type {{id: string, of: string} | undefined} */
-  let draft;
+  /** Puts it on the agenda, where it stays if the chair goes back. */
   const save = async () => {
-    const of = JSON.stringify(motion);
-    if (draft?.of === of) return draft.id;
-    if (draft && (await get(`polls/${draft.id}`, undefined).catch(() => null))?.stage === "draft") await api("DELETE", `polls/${draft.id}`);
-    return (draft = { id: await api("POST", `polls/${roll.id}/motions`, motion), of }).id;
-  };
-  const clear = () => {
-    [draft, motion.text, motion.majority] = [undefined, "", undefined];
+    const id = await api("POST", `polls/${roll.id}/motions`, motion);
+    Object.assign(motion, { text: "", majority: undefined, locked: false });
     fields.querySelector("input").value = "";
     fields.querySelector("select").selectedIndex = 0;
+    element.querySelector("#motion-locked").checked = false;
+    dispatchEvent(new Event("changed"));
+    return id;
   };
-  const element = form("open-voting", "Open voting…", async () => offer(roll, await save(), clear), fields,
+  const element = form("open-voting", "Open voting…", async () => offer(roll, await save()), fields,
     h("details", h("summary", { id: "more" }, "Rules"), h("div.stack",
       edit.text("quorum", "Quorum (optional)", "A number of votes, or a share of the members' such as 50%.", {}),
       edit.number("min_ballots", "Fewest votes for a result", "If empty: ten; half of under 20 members, but at least 3; a twentieth of over 200, up to 100.", ""),
       edit.tick("locked", "Lock the result.", "Only you can read it until you release it."),
       roll.weighted && [edit.tick("unweighted", "Count each member once", ""), edit.tick("votes_may_show", "Votes may show.", "Needed if fewer than five in a group have some weight.")])));
-  const later = h("button", { id: "add-motion", type: "button", onclick: () => element.reportValidity() && attempt(later, () => save().then(clear)) }, "Add to the agenda");
+  const later = h("button", { id: "add-motion", type: "button", onclick: () => element.reportValidity() && attempt(later, async () => void (await save())) }, "Add to the agenda");
   element.querySelector(".actions").append(later);
   return element;
 }
@@ -128,7 +124,9 @@ const link = (poll) => h("a", { href: `#/poll/${poll.id}` }, titleOf(poll));
 function agendaCard(roll, polls) {
   const agenda = polls.filter(isOnAgenda).reverse();
   return agenda.length > 0 && card("Agenda", null, agenda.map((poll, i) =>
-    h("div.actions.spread-out", link(poll), button(`open-${i}`, "", ["Open voting…", poll.title], () => offer(roll, poll.id)))));
+    h("div.actions.spread-out", link(poll), h("div.actions",
+      button(`remove-${i}`, ".slight", ["Remove…", poll.title], () => confirm("Take this motion off the agenda?", poll.title, "Remove it", () => api("DELETE", `polls/${poll.id}`))),
+      button(`open-${i}`, "", ["Open voting…", poll.title], () => offer(roll, poll.id))))));
 }
 
 /** @type {(polls: Status[], readResult: ResultReader) => Promise<unknown>} */

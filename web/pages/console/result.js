@@ -65,7 +65,9 @@ function auditCard({ audit = "waiting", finding }, { ballots, unproved }) {
   return card("Audit", h(`span.pill.${tone}`, { id: "audit-state" }, word), h("p.small", words[audit]));
 }
 
-function archiveCard({ id, archive: { path, missing, until_ms, trouble } }) {
+function archiveCard({ id, resaving, archive }) {
+  const { missing, until_ms, trouble } = archive;
+  const path = !resaving && archive.path;
   return card("Archive", h(`span.pill.${path && !missing ? "good" : "warn"}`, { id: "archive-state" }, path ? (missing ? "Incomplete" : "Saved") : "Not saved yet"),
     h("p.small", "With it anyone can audit this poll, vote by encrypted vote.", until_ms && ` The network keeps those until ${date(until_ms)}.`),
     missing && h("p.small", "Some parts could not be had. The console asks for them again until then."),

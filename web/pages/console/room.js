@@ -19,17 +19,20 @@ export const isClosing = ({ close_moves = [] }) => close_moves.slice(-1).some(({
 const meetingMs = 12 * 3_600_000;
 
 /** @param {Status} poll */
-const isOfThisMeeting = ({ in_meeting, stage, closes_ms = Infinity }) => in_meeting && stage !== "draft" && closes_ms > Date.now() - meetingMs;
+const isOfThisMeeting = ({ in_meeting, set_aside, stage, closes_ms = Infinity }) => in_meeting && !set_aside && stage !== "draft" && closes_ms > Date.now() - meetingMs;
 
-/** Returns a roll, its polls, and the motion that was opened last. @param {string} id */
+/** @param {Status} [poll] */
+export const isUnderWay = (poll) => ["launching", "opening", "open"].includes(poll?.stage ?? "");
+
+/** Returns a roll, its polls, the motion that was last opened or closed, and any others that are under way. @param {string} id */
 export async function readMeeting(id) {
   /** @type {Status[]} */
   const all = await get(`polls/${id}/polls`, undefined);
   const polls = all.slice(0, -1);
   /** @param {Status} poll */
-  const order = ({ number }) => number ?? Number.MAX_VALUE;
-  const current = polls.filter(isOfThisMeeting).sort((a, b) => order(a) - order(b)).at(-1);
-  return { roll: all[polls.length], polls, current };
+  const order = ({ news_ms }) => news_ms ?? Number.MAX_VALUE;
+  const [current, ...others] = polls.filter(isOfThisMeeting).sort((a, b) => order(b) - order(a));
+  return { roll: all[polls.length], polls, current, alsoOpen: others.filter(isUnderWay) };
 }
 
 /** Returns a function that fetches each checked result once, with its questions. */
@@ -76,13 +79,17 @@ export async function progressOf(poll, readResult) {
 export async function roomPage(id) {
   const readResult = resultReader();
   const screen = async () => {
-    const { current } = await readMeeting(id);
+    const { current, alsoOpen } = await readMeeting(id);
     if (!current) return [h("h2.motion", "No vote is open yet"), h("p.muted", "Open your link now. Each motion appears there when voting opens.")];
     return [
       h("h2.motion", quoted(current.title)),
       await progressOf(current, readResult),
       current.stage === "open" && (current.trouble ? notice("warn", "This count may be out of date") : h("p.muted", "Open your link to vote.")),
+      alsoOpen.map(({ title, voted, voters }) => notice("busy", ["Still open: ", quoted(title)], `${number(voted)} of ${number(voters)} have voted.`)),
     ];
   };
-  return h("div.room.stack", h("h1", quoted((await readMeeting(id)).roll.title)), live(screen, meetingPaceMs));
+  const room = h("div.room.stack", h("h1", quoted((await readMeeting(id)).roll.title)), live(screen, meetingPaceMs));
+  // Nobody can scroll a wall.
+  new ResizeObserver(() => (room.style.scale = Math.min(1, (0.98 * innerHeight - room.offsetTop) / room.offsetHeight))).observe(room);
+  return room;
 }

@@ -4,26 +4,28 @@ import { Problem } from "./api.js";
 import { report } from "./controls.js";
 
 const retryMs = 3000;
-let wanted;
+/** Each draft's latest change, and those that could not be saved. One draft's trouble holds up no other. */
+const [wanted, failed] = [new Map(), new Map()];
 let running;
 
-export function saveSoon(work) {
-  wanted = work;
+const shownDraft = () => location.hash.split("/")[2];
+
+export function saveSoon(work, draft = shownDraft()) {
+  wanted.set(draft, work);
+  failed.delete(draft);
   running ??= drain();
 }
 
 async function drain() {
-  while (wanted) {
-    const work = wanted;
-    wanted = undefined;
+  for (const [draft, work] of wanted) {
+    wanted.delete(draft);
     try {
       await work();
     } catch (error) {
-      report(error);
+      if (!shownDraft() || draft === shownDraft()) report(error);
       // Unless a later change has taken its place, this one is tried again.
-      const failed = (wanted ??= work);
-      setTimeout(() => wanted === failed && saveSoon(failed), retryMs);
-      break;
+      if (!wanted.has(draft)) failed.set(draft, work);
+      setTimeout(() => failed.get(draft) === work && saveSoon(work, draft), retryMs);
     }
   }
   running = undefined;
@@ -33,12 +35,13 @@ export async function saved() {
   await running;
 }
 
-/** Like saved, but throws if a change could not be. It is for what would go on with the older draft. */
+/** Like saved, but throws if a change to the draft that is shown could not be. It is for what would go on with the older draft. */
 export async function allSaved() {
+  const draft = shownDraft();
   await running;
-  if (wanted) saveSoon(wanted);
+  if (failed.has(draft)) saveSoon(failed.get(draft), draft);
   await running;
-  if (wanted) throw new Problem("Your last change to a draft could not be saved. Make it again, or reload this page to do without it.");
+  if (failed.has(draft)) throw new Problem("Your last change to a draft could not be saved. Make it again, or reload this page to do without it.");
 }
 
-addEventListener("beforeunload", (event) => (wanted || running) && event.preventDefault());
+addEventListener("beforeunload", (event) => (failed.size > 0 || running) && event.preventDefault());

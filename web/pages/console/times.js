@@ -20,6 +20,8 @@ import { button, closeDialog, confirm, dialog, editing, form, instantOf, localIn
  * @property {string} [cannot_close]
  * @property {{at: string, from: string, to: string}[]} [close_moves]
  * @property {boolean} [in_meeting]
+ * @property {boolean} [set_aside]
+ * @property {number} [news_ms]
  * @property {boolean} [weighted]
  * @property {boolean} [cancelled]
  * @property {boolean} has_result

@@ -8,7 +8,7 @@ import { live } from "./controls.js";
 
 export const turnoutTab = ({ latest }) => live(async () => turnout(await latest()));
 
-function turnout({ id, stage, voters, voted, groups, messages, progress, revoked, spare, min_ballots, group_minimum }) {
+function turnout({ id, roll, stage, voters, voted, groups, messages, progress, revoked, spare, min_ballots, group_minimum }) {
   const line = ({ breakdown, group, voters, voted }) =>
     h("li", h("span", quoted(groupLabel(breakdown, group))), h("span.muted", `${number(voted)} of ${number(voters)}`), h("strong", percent(voted, voters)), bar(voted, voters, ".tall"));
   const open = stage === "open";
@@ -17,7 +17,7 @@ function turnout({ id, stage, voters, voted, groups, messages, progress, revoked
       ["Turnout", percent(voted, voters), `${number(voted)} of ${count(voters, "voter")}`],
       [open ? "Yet to vote" : "Did not vote", number(voters - voted), h("a", { href: `#/poll/${id}/voters/not-voted` }, "See who")],
       ["Reached by email", number(progress.reached), `${number(messages?.waiting)} waiting, ${number(messages?.failed)} refused`],
-      ["Links replaced", number(revoked), open && `${count(spare, "voter")} can still be added`],
+      [roll ? "Links revoked on this roll" : "Links replaced", number(revoked), open && `${count(spare, "voter")} can still be added`],
     ),
     open && voted < min_ballots && notice("warn", `A result needs ${count(min_ballots, "vote")}.`, "With fewer, the votes are never opened, so that each stays secret."),
     card(groups ? "Turnout by group" : "Turnout", open && h("span.muted.small", "The votes stay encrypted until the close"),

@@ -3,7 +3,7 @@
 import { h, quoted } from "../common/dom.js";
 import { count, date, number, weighed } from "../explorer/format.js";
 import { card, pager, searchBox, table } from "../explorer/parts.js";
-import { api, get, openTab, save } from "./api.js";
+import { api, get, openTab, Problem, save } from "./api.js";
 import { button, closeDialog, copy, dialog, editing, form, live } from "./controls.js";
 import { whyWaiting } from "./invitations.js";
 import { membership } from "./standing.js";
@@ -32,7 +32,7 @@ export function votersTab({ poll, path, latest, detail }) {
   const list = live(async () => {
     const { total, page, first, voters } = await get(`${path}/voters`, view);
     const last = first + voters.length;
-    const mend = (voter) => !voter.voted && !voter.revoked && !voter.left && button(`voter-${voter.id}`, ".slight", [poll.is_roll ? "Link or membership…" : "Resend or replace…", labelOf(voter)], () => voterDialog(voter, poll, path, latest));
+    const mend = (voter) => (!voter.voted || poll.plan.changes > 0) && !voter.revoked && !voter.left && button(`voter-${voter.id}`, ".slight", [poll.is_roll ? "Link or membership…" : "Resend or replace…", labelOf(voter)], () => voterDialog(voter, poll, path, latest));
     return [
       h("div.filters", { role: "group", "aria-label": "Which voters" }, Object.entries(selections).filter(([selection]) => !poll.is_roll || !selection.endsWith("voted")).map(([selection, name]) =>
         h("button", { id: `only-${selection}`, onclick: change({ selection, page: 0 }), "aria-pressed": String(selection === view.selection) }, name))),
@@ -119,6 +119,7 @@ function voterDialog(voter, poll, path, latest) {
   const { id } = poll;
   const asked = { voter: voter.id, email: voter.email ?? "" };
   const resend = async () => {
+    if (asked.email.trim() !== voter.email) throw new Problem("The same link goes only to the same address. To use the one that you have typed, replace the link.");
     await api("POST", `${path}/resend`, asked);
     closeDialog();
     return `A message with the same link is waiting${whyWaiting(await latest(), await get("mail"))}`;

@@ -1,4 +1,4 @@
-// How close a result is, so that a reader can tell whether missing ballots could matter. internal/cli/margin.go has the same sentences.
+// How close a result is, so that a reader can tell whether missing ballots could matter. internal/cli/margin.go has the same rule.
 
 import { parseShare } from "../../module/numbers.js";
 import { weighed } from "./format.js";
@@ -10,16 +10,16 @@ import { weighed } from "./format.js";
 export function marginsOf({ questions, quorum = 0, weight, weight_decimals: decimals = 0 }) {
   /** @type {Units} */
   const units = (figure) => BigInt((typeof figure === "string" ? figure : figure.toFixed(decimals)).replace(".", ""));
-  /** @type {(what: string, margin?: bigint, unit?: string) => string[]} */
-  const said = (what, margin, unit = "") => (margin === undefined ? [] : [`The ${what} is ${weighed(margin, decimals)}${unit}.`]);
+  /** @type {(what: string, name: string, margin?: bigint, unit?: string) => {what: string, name: string, figure: string}[]} */
+  const said = (what, name, margin, unit = "") => (margin === undefined ? [] : [{ what, name, figure: weighed(margin, decimals) + unit }]);
   const shortfall = units(quorum) - units(weight);
   const ofQuestions = questions.flatMap((question) => {
-    const name = `"\u2068${question.text || "Question"}\u2069"`;
-    if (question.kind === "motion") return said(`margin of further votes that would turn ${name}`, toTurn(question, shortfall, units));
+    const name = question.text || "Question";
+    if (question.kind === "motion") return said("The further votes that would turn", name, toTurn(question, shortfall, units));
     const unit = ["pick", "ranking"].includes(question.kind) ? "" : ", in points, of which one ballot can give several";
-    return said(`narrowest margin between two options of ${name}`, narrowestGap(question, units), unit);
+    return said("The narrowest margin between two options of", name, narrowestGap(question, units), unit);
   });
-  return [...(shortfall > 0 ? said("margin by which the quorum was missed", shortfall) : []), ...ofQuestions];
+  return [...(shortfall > 0 ? said("The further votes that would meet", "the quorum", shortfall) : []), ...ofQuestions];
 }
 
 /** @type {(motion: QuestionResult, shortfall: bigint, units: Units) => bigint | undefined} */

@@ -2,6 +2,7 @@
 
 import { closesMsOf, nameOf } from "../../module/records.js";
 import { fill, h, patch } from "../common/dom.js";
+import { searchable } from "../common/search.js";
 import { number } from "./format.js";
 import { ask, keepFresh, listAll, status } from "./live.js";
 import { heading, paged, pager, pollTable, searchBox, stages, tiles } from "./parts.js";
@@ -48,7 +49,7 @@ function introduction() {
 }
 
 function matches(job, { search, stage }) {
-  const isFound = job.id === search || (job.requested.spec.title ?? "").toLowerCase().includes(search);
+  const isFound = job.id === search || searchable(job.requested.spec.title ?? "").includes(searchable(search));
   return isFound && (!stage || nameOf(job.stage) === stage);
 }
 
@@ -77,6 +78,12 @@ function summaryOf({ jobs, operators = 0, operatorsAway = 0, head }, live) {
   );
 }
 
+/** Returns the poll whose number has been typed, if there is one. */
+async function listedPoll(id) {
+  const { job } = /^[1-9]\d{0,14}$/.test(id) ? await ask("GetJob", { id }).catch(() => ({})) : {};
+  return job && !job.requested.spec.unlisted && job;
+}
+
 /** The polls that match a filter, newest first, fetched a page at a time. */
 export function pollHistory(filter) {
   const [element, view] = [h("div"), { search: "" }];
@@ -100,6 +107,9 @@ export function pollHistory(filter) {
       jobs.push(...(page.jobs ?? []));
       ({ next } = page);
     }
+    const numbered = asked.length === 1 && Object.keys(filter).length === 0 && (await listedPoll(title));
+    if (asked !== cursors) return;
+    if (numbered && !jobs.some(({ id }) => id === numbered.id)) jobs.unshift(numbered);
     const controls = pager(`Page ${asked.length}`, asked.length > 1 && (() => turnTo(asked.slice(0, -1))), next && (() => turnTo([...asked, next])));
     const none = !title ? "There are none yet." : next ? "None so far has this name. Next looks among older polls." : "No listed poll has this name.";
     patch(element, pollTable("Polls, newest first", jobs, none), controls);

@@ -13,7 +13,7 @@ const endings = { released: ["good", "Released"], lapsed: ["warn", "Fell silent"
 export function shutOutNotice(signs, result) {
   const [first, ...others] = shutOutSentences(signs);
   if (!first) return null;
-  const margins = result ? marginsOf(result).map((sentence) => h("li", sentence)) : [];
+  const margins = result ? marginsOf(result).map(({ what, name, figure }) => h("li", `${what} `, h("em", quoted(name)), `: ${figure}`)) : [];
   return h("div", { id: "shut-out" }, notice("warn", first, others.join(" "), margins.length > 0 && h("ul", margins)));
 }
 

@@ -34,7 +34,7 @@ function shareView(job, view, draw) {
   return [
     h("div.heading",
       h("h1", quoted(titleOf(job.id, title))),
-      h("p.muted", organiser && [quoted(organiser), " · "], `${job.sealed || job.final?.timeMs >= closesMs ? "Closed" : "Closes"} ${date(closesMs)}`)),
+      h("p.muted", organiser && [quoted(organiser), " · "], job.final && !job.sealed ? `Ended ${date(job.final.timeMs)}` : `${job.sealed ? "Closed" : "Closes"} ${date(closesMs)}`)),
     outcome(job, view, draw),
     !job.sealed && !job.final && openingNotice(job.requested.spec, closesMs),
     !job.result && movesNotice(movesOf(job)),

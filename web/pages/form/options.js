@@ -2,6 +2,7 @@
 
 import { fill, h, quoted } from "../common/dom.js";
 import { say } from "../common/say.js";
+import { searchable } from "../common/search.js";
 
 /** @import { Detail, Question } from "../../module/quorumglass.js" */
 
@@ -15,9 +16,6 @@ export const isLong = ({ options }) => options.length > mostWithoutSearch;
  * @type {(question: Question, option: number) => HTMLElement}
  */
 export const nameOf = ({ options, costs }, option) => h("span", quoted(options[option]), costs && [h("br"), h("small.muted", say("pick.cost", { cost: costs[option] }))]);
-
-/** Lets "cafe" find "Café". @param {string} text */
-const plain = (text) => text.toLowerCase().normalize("NFD").replace(/\p{M}/gu, "");
 
 export class OptionList {
   #question;
@@ -35,7 +33,7 @@ export class OptionList {
   /** @param {Question} question */
   constructor(question) {
     this.#question = question;
-    this.#texts = question.options.map((text, i) => plain(`${text} ${question.categories?.find(({ options }) => options.includes(i))?.name ?? ""}`));
+    this.#texts = question.options.map((text, i) => searchable(`${text} ${question.categories?.find(({ options }) => options.includes(i))?.name ?? ""}`));
   }
 
   /**
@@ -70,7 +68,7 @@ export class OptionList {
   describe(details) {
     this.#offer.remove();
     this.#details = new Map(details.map((detail) => [detail.option, detail]));
-    for (const { option, description } of details) this.#texts[option] += ` ${plain(description)}`;
+    for (const { option, description } of details) this.#texts[option] += ` ${searchable(description)}`;
     for (const [option, { about }] of this.#rows) fill(about, this.#about(option));
     this.#filter();
   }
@@ -104,7 +102,7 @@ export class OptionList {
 
   /** @param {string} typed */
   #seek(typed) {
-    this.#sought = plain(typed).split(/\s+/).filter(Boolean);
+    this.#sought = searchable(typed).split(/\s+/).filter(Boolean);
     this.#filter();
   }
 

@@ -73,8 +73,13 @@ function controls(question, entry, name, changed, rows) {
     tied.splice(at, 1);
     return idOf("add", ranked.splice(at, 1)[0]);
   };
-  const swap = (at, other) => {
-    if (other in ranked) [ranked[at], ranked[other]] = [ranked[other], ranked[at]];
+  /** An option leaves its own tie, or passes the whole of the next. So a move changes no other two options' order. */
+  const move = (at, step) => {
+    const places = ranking.answer(question, entry);
+    const option = ranked[at];
+    if (tied[at] || tied[at + 1]) places[option] += step / 2;
+    else if (at + step in ranked) places[option] = places[ranked[at + step]] + step / 2;
+    ranked.sort((a, b) => places[a] - places[b]).forEach((some, i) => (tied[i] = places[some] === places[ranked[i - 1]]));
   };
   const toggleTie = (at) => {
     tied[at] = !tied[at];
@@ -90,8 +95,8 @@ function controls(question, entry, name, changed, rows) {
       ...attributes,
     }, sign);
     return h("li", h("span.place", sayNumber(places[option])), h("span.name", quoted(question.options[option])), h("span.moves",
-      button("up", "↑", () => swap(at, at - 1), { "aria-disabled": String(at === 0) }),
-      button("down", "↓", () => swap(at, at + 1), { "aria-disabled": String(at === ranked.length - 1) }),
+      button("up", "↑", () => move(at, -1), { "aria-disabled": String(at === 0 && !tied[1]) }),
+      button("down", "↓", () => move(at, 1), { "aria-disabled": String(at === ranked.length - 1 && !tied[at]) }),
       question.ties && button("tie", "=", () => toggleTie(at), { "aria-pressed": String(tied[at]), "aria-disabled": String(at === 0) }),
       button("remove", "✕", () => remove(at)),
     ));

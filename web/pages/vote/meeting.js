@@ -46,10 +46,10 @@ export function agenda(entries, leave) {
 }
 
 /** @type {(question: QuestionResult, isQuorate?: boolean) => unknown[]} */
-function verdictOf({ carried, winners = [], tied = [], funds, by_lot }, isQuorate = true) {
+function verdictOf({ carried, majority, winners = [], tied = [], funds, by_lot }, isQuorate = true) {
   /** @type {(key: string, names: string[]) => unknown} */
   const named = (key, names) => names.length > 0 && h("p", h("strong", say(key)), " ", names.map((name, i) => [i > 0 && " · ", quoted(name)]));
-  if (carried !== undefined) return [h("p.verdict", say(carried ? "result.carried" : "result.lost"))];
+  if (carried !== undefined) return [h("p.verdict", say(carried ? "result.carried" : "result.lost")), majority && h("p.small", say("motion.majority", { majority }))];
   return isQuorate ? [named(funds ? "result.funded" : "result.winners", winners), named("result.tied", tied), by_lot && h("p.small", say("result.byLot"))] : [];
 }
 
@@ -73,6 +73,6 @@ export function resultCard(result) {
     result.quorum_met === false && notice("warn", say("result.noQuorum")),
     (result.shut_out || result.full) && notice("warn", say("result.shutOut")),
     result.questions.map((question) => [question.text && h("h3", quoted(question.text)), verdictOf(question, result.quorum_met), figuresOf(question)]),
-    h("p.muted.small", say("result.turnout", result), " ", say("result.checked"), " ", h("a", { href: `/results/${result.poll}`, target: "_blank" }, say("result.more"))),
+    h("p.muted.small", say("result.turnout", result), " ", result.weight !== result.ballots && [say("result.weighted", result), " "], say("result.checked"), " ", h("a", { href: `/results/${result.poll}`, target: "_blank" }, say("result.more"))),
   );
 }

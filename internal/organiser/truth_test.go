@@ -1,0 +1,70 @@
+package organiser
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quorumglass/quorumglass/internal/cli/mailbox"
+	"github.com/quorumglass/quorumglass/internal/organiser/post"
+)
+
+func TestTheConsoleSaysWhatIsSo(t *testing.T) {
+	inOffices(t, map[string]func(*office){
+		"an organiser's own paragraph is sent": func(o *office) {
+			o.open()
+			i, err := o.issuer(o.id)
+			o.must(err)
+			i.job.Spec().Contact = ""
+			body := i.fill(Text{Body: "Vote by {closes}, or ask {contact}." + howToVote}, Voter{}, "link", "").Body
+			if !strings.HasPrefix(body, "Vote by "+i.closes().Format(dateFormat)) || strings.Contains(body, "Questions?") {
+				o.Error(body)
+			}
+		},
+		"a replacement that was never begun": func(o *office) {
+			o.open()
+			o.cut.Store(true)
+			ctx, cancel := context.WithTimeout(o.Context(), time.Second)
+			defer cancel()
+			o.refused(o.Replace(ctx, o.id, 1, "moved@example.org"), "will not try it again")
+		},
+		"the preview of an extended poll": func(o *office) {
+			o.open()
+			closes := o.poll().closes().Add(time.Minute)
+			o.must(o.Extend(o.Context(), o.id, closes))
+			spec, err := o.Preview(o.id)
+			if o.must(err); spec.ClosesMs != closes.UnixMilli() {
+				o.Error("it has the old close")
+			}
+		},
+		"an archive from before the release": func(o *office) {
+			for archive, want := range map[Archive]bool{{}: true, {Released: true, Stale: true}: true, {Released: true}: false, {Trouble: "The disk is full."}: false} {
+				p := o.poll()
+				if p.Released, p.Archive = true, archive; p.summary().Resaving != want {
+					o.Errorf("%+v is withheld: %t", archive, !want)
+				}
+			}
+		},
+		"a sender that is no address": func(o *office) {
+			o.refused(o.SetMail(Mail{Server: post.Server{From: "not an address"}}), "must be an address")
+		},
+		"the link of one who may change their vote": func(o *office) {
+			o.must(o.set(o.id, func(p *Poll) { p.Plan.Changes = 1 }))
+			o.open()
+			o.mailbox(func(mailbox.Message) error { return nil })
+			_, err := o.db.Exec("INSERT INTO turnout SELECT poll, serial FROM voters WHERE id = 1")
+			o.must(err)
+			o.must(o.Resend(o.id, 1))
+			o.await(func(s Status) bool { return s.Messages["sent"] == 1 })
+		},
+		"an agenda takes only what can be put": func(o *office) {
+			front := o.makeRollCalmly()
+			for _, motion := range []Motion{{Text: " "}, {Text: strings.Repeat("long ", 2000)}, {Text: "Adjourn", Quorum: "1000000"}} {
+				if _, err := o.NewMotion(front, motion); err == nil {
+					o.Errorf("it took %.30v", motion)
+				}
+			}
+		},
+	})
+}
