@@ -77,6 +77,9 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 
 ## Mended
 
+- [A gateway that had slept took votes after the close](gateway-slept-through-a-close.md)
+- [A poll's own gateway was called sound with a dead URL, and absent after an outage](own-gateway-misjudged.md)
+- [A gateway exited after a pause longer than the retention](gateway-exits-below-the-horizon.md)
 - [The default capacity sold more than had ever been served](default-capacity-oversold.md)
 - [Large polls took nodes past their memory](large-polls-fill-memory.md)
 - [A thin link was taken for dead boxes](slow-link-taken-for-dead.md)

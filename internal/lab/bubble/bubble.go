@@ -51,6 +51,8 @@ type Config struct {
 	RoundTrip time.Duration
 	// Time is when the test begins. The default is now.
 	Time time.Time
+	// GatewayAddress, if set, gives the one at which a gateway listens, and leaves that of its URL to a proxy.
+	GatewayAddress func(listed string) string
 	// Stopped leaves it to the test to start the nodes.
 	Stopped bool
 

@@ -180,8 +180,11 @@ func (n *Network) runGateway(ctx context.Context, p *Process) (err error) {
 	if config.Identity, err = p.Identity(); err != nil {
 		return err
 	}
-	listed := n.Genesis.Gateways[p.Index]
-	if config.Listener, err = p.Host.Listen(strings.TrimPrefix(listed.URL, "http://")); err != nil {
+	address := strings.TrimPrefix(n.Genesis.Gateways[p.Index].URL, "http://")
+	if n.config.GatewayAddress != nil {
+		address = n.config.GatewayAddress(address)
+	}
+	if config.Listener, err = p.Host.Listen(address); err != nil {
 		return err
 	}
 	if n.config.Gateway != nil {

@@ -1,126 +1,100 @@
 package closes
 
 import (
-	"context"
-	"sync"
-	"sync/atomic"
+	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
-	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/lab/bubble"
 	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
-	"github.com/quorumglass/quorumglass/internal/lab/memnet"
-	"github.com/quorumglass/quorumglass/internal/net/client"
 )
 
-// latecomers is how many vote during the fault.
-const latecomers = 3
+const step = 300 * time.Millisecond
 
-// A fault strikes a network, and returns what ends it.
-type fault func(*bubble.Network) (heal func())
+var lengths = []time.Duration{900 * time.Millisecond, 2500 * time.Millisecond, 9 * time.Second, 40 * time.Second}
 
-// A story gives its times from the close, in this order.
-type story struct {
-	fault                fault
-	strikes, vote, heals time.Duration
-}
-
-type ending struct {
-	lost   int32
-	warned bool
-}
-
-// cutOff parts some nodes from everybody else, and not from each other.
-func cutOff(nodes func(*bubble.Network) []*bubble.Node) fault {
-	return func(n *bubble.Network) func() {
-		var hosts []*memnet.Host
-		for _, node := range nodes(n) {
-			hosts = append(hosts, node.Host)
-		}
-		n.Net.Cut(hosts...)
-		return func() { n.Net.Heal(hosts...) }
+// sweep has each fault begin at each step across the close, for each length, and then each pair at drawn times.
+func sweep() (stories []story) {
+	random := rand.New(rand.NewPCG(1, 1))
+	add := func(blows ...blow) {
+		s := story{blows: blows, gateways: 1 + random.IntN(3), early: random.IntN(2) == 0, direct: random.IntN(2) == 0}
+		// With no proxy outside it, nothing within a site can tell that voters have been cut off from all of it.
+		s.direct = s.direct && !strings.Contains(s.String(), "prox") && !strings.Contains(s.String(), siteCut.name)
+		stories = append(stories, s)
 	}
-}
-
-func replicas(n *bubble.Network) []*bubble.Node { return n.Replicas }
-func gateways(n *bubble.Network) []*bubble.Node { return n.Gateways }
-
-// play has one voter vote before the fault, and the latecomers during it. They keep trying until they are told.
-func (s story) play(t *testing.T) (end ending) {
-	const window = time.Hour
-	bubble.Run(t, bubble.Config{Replicas: 3}, func(t *testing.T, n *bubble.Network) {
-		check := func(err error) {
-			if t.Helper(); err != nil {
-				t.Fatal(err)
+	draw := func(f fault) blow {
+		from := time.Duration(random.IntN(80)-60) * step / 3
+		return blow{f, from, from + lengths[random.IntN(len(lengths))]}
+	}
+	for i, f := range faults {
+		for from := -14 * step; from <= step; from += step {
+			for _, length := range lengths {
+				add(blow{f, from, from + length})
 			}
 		}
-		spec := n.Spec(30 * time.Second)
-		spec.DecryptWindowMs = window.Milliseconds()
-		poll := n.Request(spec)
-		until := func(fromClose time.Duration) { time.Sleep(time.Until(poll.Closes.Add(fromClose))) }
-		_, err := poll.Vote(latecomers, client.Answer{0})
-		check(err)
-
-		until(s.strikes)
-		heal := s.fault(n)
-		until(s.vote)
-		ctx, cancel := context.WithDeadline(t.Context(), poll.Closes.Add(window))
-		defer cancel()
-		var voting sync.WaitGroup
-		var lost atomic.Int32
-		for serial := range uint32(latecomers) {
-			ballot, err := poll.Make(n.Client.PassFor(n.Treasury, poll.Job, client.Voter{Serial: serial, Weight: 1}), []client.Answer{{1}})
-			check(err)
-			voting.Go(func() {
-				if _, err := n.Client.Cast(ctx, ballot.Data); err != nil {
-					lost.Add(1)
-				}
-			})
+		for _, other := range faults[:i] {
+			for range 6 {
+				add(draw(f), draw(other))
+			}
 		}
-		until(s.heals)
-		heal()
-		voting.Wait()
-		signs, err := n.Client.ShutOut(n.Context(), n.AwaitStage(poll.ID, api.Stage_STAGE_COMPLETE))
-		check(err)
-		end = ending{lost.Load(), signs.Possible()}
-	})
-	return end
+	}
+	random.Shuffle(len(stories), func(i, j int) { stories[i], stories[j] = stories[j], stories[i] })
+	return stories
 }
 
-func (s story) wantCountedOrWarned(t *testing.T) {
-	if end := s.play(t); end.lost > 0 && !end.warned {
-		t.Errorf("%d of %d voters who tried before the close are lost, and the result does not warn", end.lost, latecomers)
+// A voter who tries before the close is counted, or else the result warns. One with a ticket is counted
+// if the network works again in time. No sound gateway is blamed.
+func TestEveryFaultAcrossAClose(t *testing.T) {
+	bugtest.Heavy(t)
+	for _, s := range sweep() {
+		t.Run(s.String(), s.play)
 	}
 }
 
-func (s story) wantCounted(t *testing.T) {
-	if end := s.play(t); end.lost > 0 {
-		t.Errorf("%d of %d voters who reached a gateway in time are lost", end.lost, latecomers)
+func TestSomeFaultsAcrossAClose(t *testing.T) {
+	count := 32
+	if testing.Short() {
+		count = 4
 	}
+	for _, s := range sweep()[:count] {
+		t.Run(s.String(), s.play)
+	}
+}
+
+func TestWithNoFaultAllAreCounted(t *testing.T) {
+	story{blows: []blow{{noFault, 0, 0}}, gateways: 3, early: true, losesNobody: true}.play(t)
 }
 
 func TestAShortOutageLosesNobody(t *testing.T) {
-	story{cutOff(replicas), -10 * time.Second, -5 * time.Second, 5 * time.Second}.wantCounted(t)
+	story{blows: []blow{{ledgerCut, -10 * time.Second, 5 * time.Second}}, gateways: 1, direct: true, losesNobody: true}.play(t)
 }
 
-func TestBugACutOfTheWholeSiteLeavesNoWarning(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
-	story{cutOff((*bubble.Network).Nodes), -20 * time.Second, -10 * time.Second, 5 * time.Second}.wantCountedOrWarned(t)
-}
-
-func TestBugAFaultInTheLastSecondsLeavesNoWarning(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
-	story{cutOff(gateways), -1500 * time.Millisecond, -time.Second, 500 * time.Millisecond}.wantCountedOrWarned(t)
+func TestAnOutageSpendsNoneOfTheSealsPatience(t *testing.T) {
+	story{blows: []blow{{ledgerSplit, -10 * time.Second, 302 * time.Second}}, gateways: 1, direct: true, losesNobody: true}.play(t)
 }
 
 func TestBugAnOutageSpendsTheSealsPatience(t *testing.T) {
 	if bugtest.Open(t) {
 		return
 	}
-	story{cutOff(replicas), -10 * time.Second, -5 * time.Second, 302 * time.Second}.wantCounted(t)
+	story{blows: []blow{{ledgerCut, -10 * time.Second, 302 * time.Second}}, gateways: 1, direct: true, losesNobody: true}.play(t)
+}
+
+func TestAShardsOutageSpendsNoneOfTheSealsPatience(t *testing.T) {
+	story{blows: []blow{{boxesDown, -10 * time.Second, 310 * time.Second}}, gateways: 2, losesNobody: true}.play(t)
+}
+
+func TestACutOfTheWholeSiteLeavesAWarning(t *testing.T) {
+	story{blows: []blow{{siteCut, -20 * time.Second, 5 * time.Second}}, gateways: 1}.play(t)
+}
+
+func TestAFaultInTheLastSecondsLeavesAWarning(t *testing.T) {
+	story{blows: []blow{{allCut, -1500 * time.Millisecond, 500 * time.Millisecond}}, gateways: 1, direct: true}.play(t)
+}
+
+func TestBugACutThatOnlyVotersMeetLeavesNoWarning(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	story{blows: []blow{{siteCut, -20 * time.Second, 5 * time.Second}}, gateways: 1, direct: true}.play(t)
 }

@@ -24,11 +24,11 @@ func TestLiarsCannotMoveTheClock(t *testing.T) {
 		before, honest := c.offset, rapid.IntRange(0, 7).Draw(t, "honest")
 		var readings []Reading
 		for range honest {
-			readings = append(readings, Reading{-delay.Draw(t, "back"), delay.Draw(t, "out")})
+			readings = append(readings, Reading{least: -delay.Draw(t, "back"), most: delay.Draw(t, "out")})
 		}
 		for range rapid.IntRange(0, c.believes-1).Draw(t, "liars") {
 			lie := anyTime.Draw(t, "lie")
-			readings = append(readings, Reading{lie, lie + delay.Draw(t, "wait")})
+			readings = append(readings, Reading{least: lie, most: lie + delay.Draw(t, "wait")})
 		}
 		c.Adjust(readings)
 		if miss := c.offset.Abs(); miss > oneWay && (honest >= c.believes || miss > before.Abs()) {

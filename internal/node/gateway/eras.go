@@ -2,7 +2,7 @@ package gateway
 
 // A gateway value serves in one era. Its successor takes over the port and the limits. After a
 // handover it also takes over the ballots' path, with its voters and its run. After a loss it takes
-// nothing that came from the log.
+// nothing that came from the log, and nor does it if the ledger has dropped leaves that were yet to be read.
 
 import (
 	"context"
@@ -31,6 +31,9 @@ type lasting struct {
 	log     *slog.Logger
 	limits  *limits
 	metrics *admin.Scope
+	// stranded is the last path to have fallen below the horizon, and retire ends the present gateway value.
+	stranded atomic.Pointer[casting.Path]
+	retire   atomic.Pointer[context.CancelCauseFunc]
 }
 
 // A succession serves through the gateway of the present era.
@@ -54,7 +57,7 @@ func (s *succession) begin(ctx context.Context, g *gateway, config Config, halt 
 	go g.trackLedger(g.watched)
 	go g.tend()
 	go func() {
-		if g.era.AwaitEnd(g.ctx, g.ledger); !g.era.Ended() {
+		if g.era.AwaitEnd(g.ctx, g.ledger); !g.era.Ended() && context.Cause(g.ctx) != errStranded {
 			return
 		}
 		next := g.successor(config)
@@ -67,7 +70,7 @@ func (s *succession) begin(ctx context.Context, g *gateway, config Config, halt 
 
 func (g *gateway) successor(config Config) *gateway {
 	next := g.enter(config, g.ledger)
-	if next.era.LossMs != g.era.LossMs {
+	if next.era.LossMs != g.era.LossMs || g.stranded.Load() == g.path {
 		g.path.Stop()
 		g.metrics.Clear()
 		next.path = next.newPath(config)
@@ -84,7 +87,9 @@ func (l *lasting) enter(config Config, last *ledgerclient.Client) *gateway {
 	g := &gateway{lasting: l, era: l.eras.Present(), clockSet: make(chan struct{})}
 	g.genesis, g.network = g.era.Network, g.era.Evidence
 	ctx, cancel := g.era.During(g.life)
+	ctx, retire := context.WithCancelCause(ctx)
 	g.ctx = ctx
+	l.retire.Store(&retire)
 	context.AfterFunc(ctx, cancel)
 	ledger := func(dialer transport.Dialer, followLeader bool) *ledgerclient.Client {
 		return g.era.Ledger(ledgerclient.Options{Dialer: dialer, FollowLeader: followLeader, LatestEdition: rules.LatestEdition, Succeeds: last})

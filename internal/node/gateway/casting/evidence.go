@@ -34,11 +34,21 @@ func (d *desk) attest(beat *api.Beat) {
 // hasEvidence reports whether that has come for which the last beat kept a poll from being cleared.
 func (d *desk) hasEvidence() bool { return d.core.ClosesIn(d.attestedMs+1, d.book.UntilMs()) }
 
-// review says whether the run serves. If it has read all of the log, it also forgets what can bear on no seal.
-func (d *desk) review(serving, current bool) {
+// review says whether the run serves, and of which polls it has no evidence.
+// If it has read all of the log, it also forgets what can bear on no seal.
+func (d *desk) review(serving, current bool, unwatched []uint64) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.book.SetServing(serving); !current {
+	d.book.Advance(d.nowMs())
+	for _, id := range unwatched {
+		d.book.LookedUp(d.book.LookUp(id), true)
+	}
+	if serving && d.beganMs == 0 {
+		d.beganMs, d.tookOver = d.nowMs(), d.core.FirstCloseMs() < d.nowMs()+intake.Lead.Milliseconds()
+	}
+	// Voters who hold the last run's tickets cannot have come back yet, so the seal must not count on this one.
+	isUnreached := d.tookOver && d.book.NeverReached() && d.nowMs() < d.beganMs+intake.Lead.Milliseconds()
+	if d.book.SetServing(serving && !isUnreached); !current {
 		return
 	}
 	// A close may have been moved in a leaf that is on its way.
@@ -103,6 +113,15 @@ func (d *desk) lookUp(number uint64) (end func(error)) {
 		d.mu.Lock()
 		defer d.mu.Unlock()
 		d.book.LookedUp(l, d.losesBeats() && api.ReasonOf(err) == api.Reason_REASON_UNAVAILABLE)
+	}
+}
+
+// miss notes that somebody who named a poll was turned away for want of the ledger.
+func (d *desk) miss(id uint64) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if takesBallots(d.env.follower.Known(id)) {
+		d.book.LookedUp(d.book.LookUp(id), true)
 	}
 }
 

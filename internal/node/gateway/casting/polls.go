@@ -6,6 +6,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -58,6 +59,11 @@ type polls struct {
 	// own has the earliest close of each unsealed poll that names this gateway, and ownFromMs the least of them.
 	own       map[uint64]int64
 	ownFromMs int64
+	// unwatched has those of them that send voters to a URL at which this gateway does not knock.
+	unwatched map[uint64]bool
+	// droppedMs has when each gateway was seen to leave the settings. One that left before this run did so by startedMs.
+	droppedMs map[string]int64
+	startedMs int64
 }
 
 func newPolls(e *env) *polls {
@@ -66,6 +72,7 @@ func newPolls(e *env) *polls {
 		copying: semaphore.NewWeighted(mostCopying), agendas: agenda.New(), discovered: new(atomic.Bool),
 		rate: limit.NewRate(searchesPerSecond, searchesPerSecond), budget: limit.NewBudget(mostSearches, mostSearches),
 		settings: &evidence.Settings{Settings: e.Genesis.Settings}, searches: map[uint64]*search{}, own: map[uint64]int64{}, ownFromMs: awaited.Never,
+		unwatched: map[uint64]bool{}, droppedMs: map[string]int64{},
 	}
 }
 
@@ -85,7 +92,8 @@ func takesBallots(record *api.Job) bool {
 func (ps *polls) amend(settings evidence.Settings, proof *api.LogProof) (news, joined bool) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
-	if settings.Number >= ps.settings.Number {
+	nowMs := ps.env.keepers().Ledger.Now().UnixMilli()
+	if ps.startedMs = cmp.Or(ps.startedMs, nowMs); settings.Number >= ps.settings.Number {
 		ps.proof = proof
 	}
 	if settings.Number <= ps.settings.Number {
@@ -93,6 +101,9 @@ func (ps *polls) amend(settings evidence.Settings, proof *api.LogProof) (news, j
 	}
 	if joined = ps.isAmong(settings.Gateways) && !ps.isAmong(ps.settings.Gateways); joined {
 		ps.discovered = new(atomic.Bool) // a search that is under way has the old one
+	}
+	for _, gateway := range ps.settings.Gateways {
+		ps.droppedMs[string(gateway.Key)] = nowMs // unless it is still among them
 	}
 	ps.settings = &settings
 	ps.env.Log.Info("the network's settings have changed", "number", settings.Number, "gateways", len(settings.Gateways))
@@ -153,6 +164,10 @@ func (ps *polls) note(record *api.Job) {
 		earliest, _ := record.Spec().CloseRange()
 		if ps.own[record.Id] = min(earliest, record.ClosesMs()); hasEnded(record) {
 			delete(ps.own, record.Id)
+			delete(ps.unwatched, record.Id)
+		} else if !ps.unwatched[record.Id] && !ps.watches(record) {
+			ps.unwatched[record.Id] = true
+			ps.env.Log.Warn("a poll names a URL for this gateway that it does not check, so its result will warn; if the URL is right, start the gateway with it as --url", "poll", record.Id)
 		}
 		ps.ownFromMs = slices.Min(slices.AppendSeq([]int64{awaited.Never}, maps.Values(ps.own)))
 		ps.mu.Unlock()
@@ -160,6 +175,35 @@ func (ps *polls) note(record *api.Job) {
 	if takesBallots(record) && ps.serves(record) {
 		go ps.keepCopy(record.Id)
 	}
+}
+
+// watches reports whether voters of a poll that names this gateway come by a way that it checks. It never knocks
+// at a URL on an organiser's word alone, since that could be anybody's.
+func (ps *polls) watches(record *api.Job) bool {
+	own := record.Spec().GetGateways()
+	site := strings.TrimRight(own[records.GatewayIndex(own, ps.env.key)].Url, "/")
+	return ps.isAmong(ps.settings.Gateways) || site == strings.TrimRight(ps.env.URL, "/") || ps.env.IsDirect(site)
+}
+
+func (ps *polls) unwatchedPolls() []uint64 {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	return slices.Collect(maps.Keys(ps.unwatched))
+}
+
+// honours reports whether a gateway's tickets are good in a poll. Those of one that has left the settings are
+// for as long as the result names it. After that it could let latecomers in unseen, and it may have been dropped for lying.
+func (ps *polls) honours(gateway []byte, record *api.Job) bool {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	if records.GatewayIndex(records.Gateways(ps.settings.Gateways, record.Spec()), gateway) >= 0 {
+		return true
+	}
+	droppedMs := ps.droppedMs[string(gateway)]
+	if records.GatewayIndex(record.Requested.GetGateways(), gateway) >= 0 {
+		droppedMs = cmp.Or(droppedMs, ps.startedMs) // a run so young is named itself
+	}
+	return droppedMs > record.ClosesMs()-intake.Lead.Milliseconds() && droppedMs > record.Requested.GetTimeMs()
 }
 
 // A search is the fetching of one poll, for all the requests that name it.

@@ -74,7 +74,10 @@ func (p *Path) discover() {
 	defer stop()
 	select {
 	case <-p.started:
-		p.polls.discover(ctx, k, p.desk.open)
+		if p.polls.discover(ctx, k, p.desk.open); p.polls.discovery().Load() {
+			p.knowsPolls.Store(true)
+			p.review()
+		}
 	case <-ctx.Done():
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/signature"
 	"github.com/quorumglass/quorumglass/internal/node/gateway/awaited"
-	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/protocol/wire"
 )
 
@@ -38,7 +37,7 @@ func (p *Path) earliestTicket(shown []string, record *api.Job, digest awaited.Di
 			break
 		}
 		ticket, err := parseTicket(text)
-		if err != nil || ticket.TimeMs >= firstMs || records.GatewayIndex(records.Gateways(p.polls.gateways(), record.Spec()), ticket.Gateway) < 0 {
+		if err != nil || ticket.TimeMs >= firstMs || !p.polls.honours(ticket.Gateway, record) {
 			continue
 		}
 		message := p.env.scope.Ticket(record.Drawn.JobDigest, digest[:], ticket.TimeMs)

@@ -99,16 +99,27 @@ func (b *Book) UntilMs() int64 {
 	return untilMs
 }
 
-// InDoubt reports whether a door is failing, or has left a knock unanswered for a Standstill.
+// InDoubt reports whether a door's last knock has had no answer, or one has waited for a Standstill.
 func (b *Book) InDoubt(at Door) bool {
 	d := cmp.Or(b.doors[at], new(door))
 	return d.failingMs != 0 || (len(d.unanswered) > 0 && b.nowMs-d.unanswered[0].sentMs >= b.cfg.Standstill.Milliseconds()+d.quickestMs)
 }
 
-// MayBeOutOfReach reports whether a door of this gateway's own is in doubt.
+// MayBeOutOfReach reports whether a door of this gateway's own is in doubt. A URL that has
+// never answered does not count, since some routers let no machine reach its own public address.
 func (b *Book) MayBeOutOfReach() bool {
-	for name := range b.doors {
-		if name.Gateway == string(b.cfg.Key) && b.InDoubt(name) {
+	for name, d := range b.doors {
+		if name.Gateway == string(b.cfg.Key) && d.quickestMs != 0 && b.InDoubt(name) {
+			return true
+		}
+	}
+	return false
+}
+
+// NeverReached reports whether a door of this gateway's own has failed, and has yet to answer.
+func (b *Book) NeverReached() bool {
+	for name, d := range b.doors {
+		if name.Gateway == string(b.cfg.Key) && name.URL != "" && d.quickestMs == 0 && b.InDoubt(name) {
 			return true
 		}
 	}

@@ -100,11 +100,21 @@ class Delivery {
     if (this.#isRerouted()) return driver.resolve({});
     if (step.hasMovedOn) {
       driver.start("look", async (_, report) => this.#network.listing.look(this.#network.read, () => report(() => {})));
-      if (!this.#isRetrying) this.#options.onProgress?.("retrying");
-      this.#isRetrying = true;
+      this.#noteRetry();
     }
     for (const name of step.sends) driver.start(JSON.stringify(name), (signal, report) => this.#send(name, driver, signal, report));
     return step.wake;
+  }
+
+  #noteRetry() {
+    if (!this.#isRetrying) this.#options.onProgress?.("retrying");
+    this.#isRetrying = true;
+  }
+
+  /** @param {Name} name */
+  #passBy(name) {
+    this.#policy.outOfTouch(name);
+    this.#noteRetry();
   }
 
   /** @type {(name: Name, driver: Driver, signal: AbortSignal, report: Report) => Promise<void>} */
@@ -112,7 +122,7 @@ class Delivery {
     const [url, { ballot, stub, voter, tickets }] = [this.#urls[name.gateway], this.#parcel];
     const onHeld = (ticket = "", isOutOfTouch = false) => report((now) => {
       this.#policy.held(name, now);
-      if (isOutOfTouch) this.#policy.outOfTouch(name);
+      if (isOutOfTouch) this.#passBy(name);
       if (!tickets.keep(url, ticket)) return;
       this.#policy.ticketed();
       this.#options.onTickets?.(tickets.saved);
@@ -124,7 +134,7 @@ class Delivery {
       report((now) => {
         if (room) this.#policy.room(name, now);
         else this.#policy.paused(name, now, pauseMs);
-        if (outOfTouch) this.#policy.outOfTouch(name);
+        if (outOfTouch) this.#passBy(name);
       });
     } catch (error) {
       report((now) => this.#hear(name, asItsFault(error), now, driver));

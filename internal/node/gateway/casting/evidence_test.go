@@ -1,0 +1,116 @@
+package casting_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/lab/bubble"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
+	"github.com/quorumglass/quorumglass/internal/protocol/intake"
+)
+
+// killLedger has it down between two times from the close, and returns at the second.
+func (p *poll) killLedger(from, until time.Duration) {
+	p.at(from)
+	for _, replica := range p.r.Replicas {
+		replica.Kill()
+	}
+	p.at(until)
+	for _, replica := range p.r.Replicas {
+		replica.Start()
+	}
+}
+
+func TestALookUpThatWantsTheLedgerWarnsInItsPollAlone(t *testing.T) {
+	run(t, bubble.Config{}, func(r *rig) {
+		changeable := func(spec *api.JobSpec) { spec.Changes = 1 }
+		p, other := r.poll(20*time.Second, changeable), r.poll(20*time.Second, changeable)
+		r.cast(0, p.ballot(0)).receipt()
+		r.cast(0, other.ballot(0)).receipt()
+		go func() {
+			p.at(-5 * time.Second)
+			ctx, cancel := context.WithTimeout(r.t.Context(), 4*time.Second)
+			defer cancel()
+			r.Client.Replaceable(ctx, p.Poll.Poll, 0)
+		}()
+		p.killLedger(-8*time.Second, 2*time.Second)
+		if p.sealed(1, 0, intake.V) == nil {
+			r.t.Error("a voter could not fetch the ballot to change, and the seal does not warn")
+		}
+		other.sealedCleanly(1, 0, intake.V)
+	})
+}
+
+func TestADroppedGatewaysTicketsStayGoodWhileTheResultNamesIt(t *testing.T) {
+	run(t, bubble.Config{}, func(r *rig) {
+		soon, later := r.poll(open), r.poll(intake.Lead+open)
+		ballots := [][]byte{soon.ballot(0), later.ballot(0)}
+		tickets := []string{r.stub(0, ballots[0]).room(), r.stub(0, ballots[1]).room()}
+		settings := r.Genesis.Settings
+		settings.Gateways = settings.Gateways[1:]
+		r.amend(1, settings)
+		for i, p := range []*poll{soon, later} {
+			p.at(-time.Second / 2)
+			r.stub(1, p.ballot(1)).room() // which holds the seal
+			p.at(time.Second)
+			if call := r.cast(1, ballots[i], tickets[i]); p == soon {
+				call.receipt()
+			} else {
+				call.refused(api.Reason_REASON_TOO_LATE)
+			}
+		}
+	})
+}
+
+func TestAPollsOwnGatewayVouchesOnlyForAURLThatItChecks(t *testing.T) {
+	run(t, bubble.Config{Gateways: 1}, func(r *rig) {
+		own, listed := r.ownGateway()
+		own.Start()
+		own.AwaitReady()
+		sound := r.poll(open, func(s *api.JobSpec) { s.Gateways = listed })
+		astray := r.poll(open, func(s *api.JobSpec) { s.Gateways = []*api.Gateway{{Key: listed[0].Key, Url: "http://127.255.9.9:1"}} })
+		r.cast(0, sound.ballot(0)).receipt()
+		r.cast(0, astray.ballot(0)).receipt()
+		sound.sealedCleanly(1, 0, prompt)
+		if troubles := astray.sealed(1, 0, prompt); len(troubles) != 1 || !troubles[0].Unreachable {
+			r.t.Errorf("the seal warns of %v", troubles)
+		}
+	})
+}
+
+func TestAnOutageAsAPollsOwnGatewayBeginsToBeatDoesNotNameIt(t *testing.T) {
+	run(t, bubble.Config{Gateways: 1}, func(r *rig) {
+		own, listed := r.ownGateway()
+		own.Start()
+		own.AwaitReady()
+		p := r.poll(intake.Lead+20*time.Second, func(s *api.JobSpec) { s.Gateways = listed })
+		r.cast(0, p.ballot(0)).receipt()
+		p.killLedger(-intake.Lead-10*time.Second, -intake.Lead+10*time.Second)
+		p.sealedCleanly(1, 0, prompt)
+	})
+}
+
+func TestAGatewayBelowTheHorizonBeginsAgain(t *testing.T) {
+	brief := func(g *genesis.Genesis) { g.RetentionMs, g.DropHistory = 20_000, true }
+	run(t, bubble.Config{Genesis: brief}, func(r *rig) {
+		r.Gateways[0].Cut()
+		p := r.poll(open)
+		r.cast(1, p.ballot(0)).receipt()
+		r.AwaitStage(p.ID, api.Stage_STAGE_COMPLETE)
+		next := r.poll(time.Hour)
+		time.Sleep(40 * time.Second)
+		for _, replica := range r.Replicas { // history is dropped at a savepoint
+			replica.Stop()
+			replica.Start()
+			replica.AwaitReady()
+		}
+		if must(r.Ledger.Status(r.Context())).Horizon.GetLeaf() == 0 {
+			r.t.Fatal("nothing has been dropped")
+		}
+		r.Gateways[0].Heal()
+		time.Sleep(intake.V)
+		r.cast(0, next.ballot(0)).receipt()
+	})
+}
