@@ -47,11 +47,15 @@ var packed embed.FS
 // signers can rebuild it. Its polls are "ended"; "grouped", which is voting; and "long", which is too, and has 66 batches.
 const Wide = "2.1-wide"
 
-// Names lists the recordings, but for [Wide]. Each is named for its version, its edition, and how it ended.
+// Boxed names the recording of version 3.0, whose retention is ten minutes. Of the polls above it has "complete", "too few", "keygen",
+// "voting", "unsealed", "decrypting" and "publishing". It also has "locked", which awaits its release, and "troubled", whose seal warns.
+const Boxed = "3.0-edition3-killed"
+
+// Names lists the recordings of version 2, but for [Wide]. Each is named for its version, its edition, and how it ended.
 func Names() (names []string) {
 	entries, _ := packed.ReadDir("testdata")
 	for _, entry := range entries {
-		if name := strings.TrimSuffix(entry.Name(), suffix); name != Wide {
+		if name := strings.TrimSuffix(entry.Name(), suffix); name != Wide && name != Boxed {
 			names = append(names, name)
 		}
 	}

@@ -97,11 +97,11 @@ func (u *upgrade) admin(node *devnet.Node) string {
 
 func (u *upgrade) roll(ctx context.Context, next string) error {
 	n := u.Network
-	last := n.Ledgers[len(n.Ledgers)-1]
+	last, first := n.Ledgers[len(n.Ledgers)-1], n.Genesis.Edition
 	for _, node := range slices.Concat(n.Gateways[1:], n.Operators[1:], n.Ledgers) {
 		if node == last {
 			inForce := u.editionAt(ctx, last)
-			u.Expect(inForce == rules.LatestEdition, "the last old replica still runs, beside four new ones", "at edition %d", inForce)
+			u.Expect(inForce == first, "the last old replica still runs, beside four new ones", "at edition %d", inForce)
 		}
 		if err := u.restart(ctx, node, next); err != nil {
 			return err
@@ -110,13 +110,13 @@ func (u *upgrade) roll(ctx context.Context, next string) error {
 	for _, late := range []*devnet.Node{n.Gateways[0], n.Operators[0]} {
 		u.Log.Sleep(ctx, u.Log.Now()+3*edition.TellEvery.Seconds())
 		inForce := u.editionAt(ctx, last)
-		u.Expect(inForce == rules.LatestEdition, "the replicas wait for "+late.Name, "at edition %d", inForce)
+		u.Expect(inForce == first, "the replicas wait for "+late.Name, "at edition %d", inForce)
 		if err := u.restart(ctx, late, next); err != nil {
 			return err
 		}
 	}
 	for _, replica := range n.Ledgers {
-		err := until(ctx, replica.Name+" follows the next edition", func() (bool, error) { return u.editionAt(ctx, replica) == rules.LatestEdition+1, nil })
+		err := until(ctx, replica.Name+" follows the next edition", func() (bool, error) { return u.editionAt(ctx, replica) == first+1, nil })
 		if err != nil {
 			return err
 		}

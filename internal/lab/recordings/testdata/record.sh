@@ -1,29 +1,40 @@
 #!/usr/bin/env bash
-# Makes the named recordings again, or all of them, from the commits of versions 2.0 and 2.1.
+# Makes the named recordings again, or all of them, from the commits of versions 2.0, 2.1 and 3.0.
 # Each takes a minute. It needs Linux, git, Go, GNU tar and zstd. Run the package's tests afterwards.
 set -euo pipefail
 cd "$(dirname "$0")"
 work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
 
-build() {
+unpack() {
 	local tree=$work/$1 commit=$2
 	mkdir -p "$tree/internal/lab/recordings"
 	git -C "$(git rev-parse --show-toplevel)" archive "$commit" | tar -x -C "$tree"
-	cp -r ../manifest.go recorder "$tree/internal/lab/recordings"
-	CGO_ENABLED=0 go build -C "$tree" -trimpath -o bin/ ./cmd/quorumglass ./internal/lab/recordings/recorder
+	cp -r ../manifest.go recorder recorder3 "$tree/internal/lab/recordings"
 }
-build 2.0 0762436
-build 2.1 9bda0fe7
+unpack 2.0 0762436
+unpack 2.1 9bda0fe7
+unpack 3.0 00e7411c
 
-[ $# -gt 0 ] || set -- 2.0-edition1-stopped 2.1-edition1-killed 2.1-edition2-{stopped,killed} 2.1-wide
-for name; do
+record2() {
+	for version in 2.0 2.1; do
+		CGO_ENABLED=0 go build -C "$work/$version" -trimpath -o bin/ ./cmd/quorumglass ./internal/lab/recordings/recorder
+	done
 	bin=$work/${name%%-*}/bin
 	flags=(--dir "$work/$name" --binary "$bin/quorumglass")
 	[[ $name != 2.1-edition1-* ]] || flags+=(--founder "$work/2.0/bin/quorumglass")
 	[[ $name != *-killed ]] || flags+=(--kill)
 	[[ $name != *-wide ]] || flags+=(--wide)
 	HOME=$work "$bin/recorder" "${flags[@]}"
+}
+
+record3() {
+	TMPDIR=$work go test -C "$work/3.0" -trimpath ./internal/lab/recordings/recorder3 -dir "$work/$name"
+}
+
+[ $# -gt 0 ] || set -- 2.0-edition1-stopped 2.1-edition1-killed 2.1-edition2-{stopped,killed} 2.1-wide 3.0-edition3-killed
+for name; do
+	"record${name%%.*}"
 	# The long window finds what the replicas have in common.
 	tar -c -C "$work/$name" --sort=name --owner=0 --group=0 --numeric-owner . | zstd -19 --long=26 --force -o "$name.tar.zst"
 done
