@@ -327,7 +327,9 @@ type Job struct {
 	// Only the rules see this, since a final record never changes. GetRelease proves it.
 	Unlocked *Unlocked `protobuf:"bytes,102,opt,name=unlocked,proto3" json:"unlocked,omitempty"`
 	// A milestone, at any place before sealed.
-	Carried       *Carried `protobuf:"bytes,103,opt,name=carried,proto3" json:"carried,omitempty"`
+	Carried *Carried `protobuf:"bytes,103,opt,name=carried,proto3" json:"carried,omitempty"`
+	// Until the seal: how many of its rows the log shows as refused.
+	Refusals      uint32 `protobuf:"varint,200,opt,name=refusals,proto3" json:"refusals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -542,6 +544,13 @@ func (x *Job) GetCarried() *Carried {
 		return x.Carried
 	}
 	return nil
+}
+
+func (x *Job) GetRefusals() uint32 {
+	if x != nil {
+		return x.Refusals
+	}
+	return 0
 }
 
 // Roll is how many may vote, as the registrar last said.
@@ -3400,6 +3409,7 @@ type Event struct {
 	//	*Event_RollMade
 	//	*Event_RollChanged
 	//	*Event_Era
+	//	*Event_Refused
 	Kind isEvent_Kind `protobuf_oneof:"kind"`
 	// What the write behind this leaf was charged, if anything.
 	Charge *Charge `protobuf:"bytes,53,opt,name=charge,proto3" json:"charge,omitempty"`
@@ -3699,6 +3709,15 @@ func (x *Event) GetEra() *Era {
 	return nil
 }
 
+func (x *Event) GetRefused() *Refused {
+	if x != nil {
+		if x, ok := x.Kind.(*Event_Refused); ok {
+			return x.Refused
+		}
+	}
+	return nil
+}
+
 func (x *Event) GetCharge() *Charge {
 	if x != nil {
 		return x.Charge
@@ -3833,6 +3852,10 @@ type Event_Era struct {
 	Era *Era `protobuf:"bytes,105,opt,name=era,proto3,oneof"`
 }
 
+type Event_Refused struct {
+	Refused *Refused `protobuf:"bytes,200,opt,name=refused,proto3,oneof"`
+}
+
 func (*Event_Requested) isEvent_Kind() {}
 
 func (*Event_Drawn) isEvent_Kind() {}
@@ -3886,6 +3909,8 @@ func (*Event_RollMade) isEvent_Kind() {}
 func (*Event_RollChanged) isEvent_Kind() {}
 
 func (*Event_Era) isEvent_Kind() {}
+
+func (*Event_Refused) isEvent_Kind() {}
 
 // Charge is money that is never refunded. What the keepers do not get is burnt.
 type Charge struct {
@@ -5496,7 +5521,7 @@ var File_quorumglass_v1_records_proto protoreflect.FileDescriptor
 
 const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\n" +
-	"\x1cquorumglass/v1/records.proto\x12\x0equorumglass.v1\x1a\x19quorumglass/v1/eras.proto\x1a\x1aquorumglass/v1/rolls.proto\x1a\x19quorumglass/v1/rows.proto\"\xbe\b\n" +
+	"\x1cquorumglass/v1/records.proto\x12\x0equorumglass.v1\x1a\x19quorumglass/v1/eras.proto\x1a\x1aquorumglass/v1/rolls.proto\x1a\x19quorumglass/v1/rows.proto\"\xdb\b\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12+\n" +
@@ -5525,7 +5550,8 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\x05moves\x18d \x03(\v2\x15.quorumglass.v1.MovedR\x05moves\x12\x16\n" +
 	"\x06stored\x18e \x03(\rR\x06stored\x124\n" +
 	"\bunlocked\x18f \x01(\v2\x18.quorumglass.v1.UnlockedR\bunlocked\x121\n" +
-	"\acarried\x18g \x01(\v2\x17.quorumglass.v1.CarriedR\acarried\"i\n" +
+	"\acarried\x18g \x01(\v2\x17.quorumglass.v1.CarriedR\acarried\x12\x1b\n" +
+	"\brefusals\x18\xc8\x01 \x01(\rR\brefusals\"i\n" +
 	"\x04Roll\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\rR\x04size\x12\x18\n" +
 	"\arevoked\x18\x02 \x01(\rR\arevoked\x12\x1a\n" +
@@ -5825,7 +5851,7 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\x06refund\x18\x02 \x01(\x04R\x06refund\x1a:\n" +
 	"\x06Payout\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\fR\aaccount\x12\x16\n" +
-	"\x06amount\x18\x02 \x01(\x04R\x06amount\"\xc0\f\n" +
+	"\x06amount\x18\x02 \x01(\x04R\x06amount\"\xf6\f\n" +
 	"\x05Event\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x129\n" +
 	"\trequested\x18\x02 \x01(\v2\x19.quorumglass.v1.RequestedH\x00R\trequested\x12-\n" +
@@ -5856,7 +5882,8 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\abundled\x18f \x01(\v2\x17.quorumglass.v1.BundledH\x00R\abundled\x127\n" +
 	"\troll_made\x18g \x01(\v2\x18.quorumglass.v1.RollMadeH\x00R\brollMade\x12@\n" +
 	"\froll_changed\x18h \x01(\v2\x1b.quorumglass.v1.RollChangedH\x00R\vrollChanged\x12'\n" +
-	"\x03era\x18i \x01(\v2\x13.quorumglass.v1.EraH\x00R\x03era\x12.\n" +
+	"\x03era\x18i \x01(\v2\x13.quorumglass.v1.EraH\x00R\x03era\x124\n" +
+	"\arefused\x18\xc8\x01 \x01(\v2\x17.quorumglass.v1.RefusedH\x00R\arefused\x12.\n" +
 	"\x06charge\x185 \x01(\v2\x16.quorumglass.v1.ChargeR\x06charge\x12.\n" +
 	"\x06signed\x18\x1e \x03(\v2\x16.quorumglass.v1.SignedR\x06signed\x12%\n" +
 	"\x0ebundles_before\x18k \x01(\x04R\rbundlesBeforeB\x06\n" +
@@ -6056,7 +6083,8 @@ var file_quorumglass_v1_records_proto_goTypes = []any{
 	(*RollMade)(nil),              // 65: quorumglass.v1.RollMade
 	(*RollChanged)(nil),           // 66: quorumglass.v1.RollChanged
 	(*Era)(nil),                   // 67: quorumglass.v1.Era
-	(*RowProof)(nil),              // 68: quorumglass.v1.RowProof
+	(*Refused)(nil),               // 68: quorumglass.v1.Refused
+	(*RowProof)(nil),              // 69: quorumglass.v1.RowProof
 }
 var file_quorumglass_v1_records_proto_depIdxs = []int32{
 	0,  // 0: quorumglass.v1.Job.stage:type_name -> quorumglass.v1.Stage
@@ -6135,20 +6163,21 @@ var file_quorumglass_v1_records_proto_depIdxs = []int32{
 	65, // 73: quorumglass.v1.Event.roll_made:type_name -> quorumglass.v1.RollMade
 	66, // 74: quorumglass.v1.Event.roll_changed:type_name -> quorumglass.v1.RollChanged
 	67, // 75: quorumglass.v1.Event.era:type_name -> quorumglass.v1.Era
-	39, // 76: quorumglass.v1.Event.charge:type_name -> quorumglass.v1.Charge
-	43, // 77: quorumglass.v1.Event.signed:type_name -> quorumglass.v1.Signed
-	60, // 78: quorumglass.v1.Amendment.signatures:type_name -> quorumglass.v1.Amendment.Signature
-	15, // 79: quorumglass.v1.Operator.key:type_name -> quorumglass.v1.EpochKey
-	43, // 80: quorumglass.v1.Operator.key_signed:type_name -> quorumglass.v1.Signed
-	61, // 81: quorumglass.v1.LogProof.leaves:type_name -> quorumglass.v1.LogProof.Leaf
-	50, // 82: quorumglass.v1.Receipt.proof:type_name -> quorumglass.v1.LogProof
-	68, // 83: quorumglass.v1.Receipt.row:type_name -> quorumglass.v1.RowProof
-	50, // 84: quorumglass.v1.Receipt.eras:type_name -> quorumglass.v1.LogProof
-	85, // [85:85] is the sub-list for method output_type
-	85, // [85:85] is the sub-list for method input_type
-	85, // [85:85] is the sub-list for extension type_name
-	85, // [85:85] is the sub-list for extension extendee
-	0,  // [0:85] is the sub-list for field type_name
+	68, // 76: quorumglass.v1.Event.refused:type_name -> quorumglass.v1.Refused
+	39, // 77: quorumglass.v1.Event.charge:type_name -> quorumglass.v1.Charge
+	43, // 78: quorumglass.v1.Event.signed:type_name -> quorumglass.v1.Signed
+	60, // 79: quorumglass.v1.Amendment.signatures:type_name -> quorumglass.v1.Amendment.Signature
+	15, // 80: quorumglass.v1.Operator.key:type_name -> quorumglass.v1.EpochKey
+	43, // 81: quorumglass.v1.Operator.key_signed:type_name -> quorumglass.v1.Signed
+	61, // 82: quorumglass.v1.LogProof.leaves:type_name -> quorumglass.v1.LogProof.Leaf
+	50, // 83: quorumglass.v1.Receipt.proof:type_name -> quorumglass.v1.LogProof
+	69, // 84: quorumglass.v1.Receipt.row:type_name -> quorumglass.v1.RowProof
+	50, // 85: quorumglass.v1.Receipt.eras:type_name -> quorumglass.v1.LogProof
+	86, // [86:86] is the sub-list for method output_type
+	86, // [86:86] is the sub-list for method input_type
+	86, // [86:86] is the sub-list for extension type_name
+	86, // [86:86] is the sub-list for extension extendee
+	0,  // [0:86] is the sub-list for field type_name
 }
 
 func init() { file_quorumglass_v1_records_proto_init() }
@@ -6187,6 +6216,7 @@ func file_quorumglass_v1_records_proto_init() {
 		(*Event_RollMade)(nil),
 		(*Event_RollChanged)(nil),
 		(*Event_Era)(nil),
+		(*Event_Refused)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

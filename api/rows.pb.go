@@ -196,6 +196,68 @@ func (x *Bundled) GetRoot() []byte {
 	return nil
 }
 
+// Refused shows that the ledger will never take some rows of a bundle, nor any others of their
+// passes. They are first ballots, without their digests. Edition 4 logs it before that bundle's Bundled.
+type Refused struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TimeMs        int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	Revoked       []*Row                 `protobuf:"bytes,2,rep,name=revoked,proto3" json:"revoked,omitempty"`
+	OverWeight    []*Row                 `protobuf:"bytes,3,rep,name=over_weight,json=overWeight,proto3" json:"over_weight,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Refused) Reset() {
+	*x = Refused{}
+	mi := &file_quorumglass_v1_rows_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Refused) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Refused) ProtoMessage() {}
+
+func (x *Refused) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_v1_rows_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Refused.ProtoReflect.Descriptor instead.
+func (*Refused) Descriptor() ([]byte, []int) {
+	return file_quorumglass_v1_rows_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Refused) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *Refused) GetRevoked() []*Row {
+	if x != nil {
+		return x.Revoked
+	}
+	return nil
+}
+
+func (x *Refused) GetOverWeight() []*Row {
+	if x != nil {
+		return x.OverWeight
+	}
+	return nil
+}
+
 // RowProof shows that a row is under the root of a Bundled leaf.
 type RowProof struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -210,7 +272,7 @@ type RowProof struct {
 
 func (x *RowProof) Reset() {
 	*x = RowProof{}
-	mi := &file_quorumglass_v1_rows_proto_msgTypes[2]
+	mi := &file_quorumglass_v1_rows_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -222,7 +284,7 @@ func (x *RowProof) String() string {
 func (*RowProof) ProtoMessage() {}
 
 func (x *RowProof) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_rows_proto_msgTypes[2]
+	mi := &file_quorumglass_v1_rows_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -235,7 +297,7 @@ func (x *RowProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowProof.ProtoReflect.Descriptor instead.
 func (*RowProof) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_rows_proto_rawDescGZIP(), []int{2}
+	return file_quorumglass_v1_rows_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RowProof) GetRow() *Row {
@@ -283,7 +345,7 @@ type TurnProof struct {
 
 func (x *TurnProof) Reset() {
 	*x = TurnProof{}
-	mi := &file_quorumglass_v1_rows_proto_msgTypes[3]
+	mi := &file_quorumglass_v1_rows_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -295,7 +357,7 @@ func (x *TurnProof) String() string {
 func (*TurnProof) ProtoMessage() {}
 
 func (x *TurnProof) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_rows_proto_msgTypes[3]
+	mi := &file_quorumglass_v1_rows_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -308,7 +370,7 @@ func (x *TurnProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TurnProof.ProtoReflect.Descriptor instead.
 func (*TurnProof) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_rows_proto_rawDescGZIP(), []int{3}
+	return file_quorumglass_v1_rows_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *TurnProof) GetPage() uint64 {
@@ -371,7 +433,7 @@ type Trouble struct {
 
 func (x *Trouble) Reset() {
 	*x = Trouble{}
-	mi := &file_quorumglass_v1_rows_proto_msgTypes[4]
+	mi := &file_quorumglass_v1_rows_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -383,7 +445,7 @@ func (x *Trouble) String() string {
 func (*Trouble) ProtoMessage() {}
 
 func (x *Trouble) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_rows_proto_msgTypes[4]
+	mi := &file_quorumglass_v1_rows_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -396,7 +458,7 @@ func (x *Trouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trouble.ProtoReflect.Descriptor instead.
 func (*Trouble) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_rows_proto_rawDescGZIP(), []int{4}
+	return file_quorumglass_v1_rows_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Trouble) GetGateway() []byte {
@@ -461,7 +523,12 @@ const file_quorumglass_v1_rows_proto_rawDesc = "" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x18\n" +
 	"\aholders\x18\x03 \x01(\rR\aholders\x12\x12\n" +
 	"\x04rows\x18\x04 \x01(\rR\x04rows\x12\x12\n" +
-	"\x04root\x18\x05 \x01(\fR\x04root\"o\n" +
+	"\x04root\x18\x05 \x01(\fR\x04root\"\x87\x01\n" +
+	"\aRefused\x12\x17\n" +
+	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12-\n" +
+	"\arevoked\x18\x02 \x03(\v2\x13.quorumglass.v1.RowR\arevoked\x124\n" +
+	"\vover_weight\x18\x03 \x03(\v2\x13.quorumglass.v1.RowR\n" +
+	"overWeight\"o\n" +
 	"\bRowProof\x12%\n" +
 	"\x03row\x18\x01 \x01(\v2\x13.quorumglass.v1.RowR\x03row\x12\x12\n" +
 	"\x04leaf\x18\x02 \x01(\x04R\x04leaf\x12\x14\n" +
@@ -494,21 +561,24 @@ func file_quorumglass_v1_rows_proto_rawDescGZIP() []byte {
 	return file_quorumglass_v1_rows_proto_rawDescData
 }
 
-var file_quorumglass_v1_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_quorumglass_v1_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_quorumglass_v1_rows_proto_goTypes = []any{
 	(*Row)(nil),       // 0: quorumglass.v1.Row
 	(*Bundled)(nil),   // 1: quorumglass.v1.Bundled
-	(*RowProof)(nil),  // 2: quorumglass.v1.RowProof
-	(*TurnProof)(nil), // 3: quorumglass.v1.TurnProof
-	(*Trouble)(nil),   // 4: quorumglass.v1.Trouble
+	(*Refused)(nil),   // 2: quorumglass.v1.Refused
+	(*RowProof)(nil),  // 3: quorumglass.v1.RowProof
+	(*TurnProof)(nil), // 4: quorumglass.v1.TurnProof
+	(*Trouble)(nil),   // 5: quorumglass.v1.Trouble
 }
 var file_quorumglass_v1_rows_proto_depIdxs = []int32{
-	0, // 0: quorumglass.v1.RowProof.row:type_name -> quorumglass.v1.Row
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	0, // 0: quorumglass.v1.Refused.revoked:type_name -> quorumglass.v1.Row
+	0, // 1: quorumglass.v1.Refused.over_weight:type_name -> quorumglass.v1.Row
+	0, // 2: quorumglass.v1.RowProof.row:type_name -> quorumglass.v1.Row
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_quorumglass_v1_rows_proto_init() }
@@ -522,7 +592,7 @@ func file_quorumglass_v1_rows_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorumglass_v1_rows_proto_rawDesc), len(file_quorumglass_v1_rows_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

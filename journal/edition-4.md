@@ -22,6 +22,7 @@ Two rounds had patched such cases one by one. A review of the design found three
 | Time | One set of unserved spans, from which every wait is worked out when it is needed | Moving each stored time on at each outage, as edition 3 does. That is how one was missed, and spells that are reported twice cannot be added up |
 | A lost run's counts | Keep the run while any unsealed poll looks back to it | Copying them into each poll: one lapse would rewrite up to 50,000 records |
 | A shard's outage | It stops G while every live run of the settings' gateways says so | Counting a poll's own gateways, which lets an organiser veto it. Letting it hold with no live run, which is true of nobody |
+| Replicas that are cut off together, and keep their quorum | G stops once no gateway is live and every operator is away, which takes about 30 s | Letting G run whenever no gateway is live. That was the design, and the first test on real nodes lost 3 of 3 voters to it. Stopping G for every such time would leave a 12-hour poll's members five minutes |
 | A failed look-up | It is logged as `unreachable` | A field of its own. Version 3.0's JavaScript verifier would have shown no warning, and both of its audits would call the seal wrong |
 | Which rules count a poll | `count_edition`, in the seal | A field of the request. Its digest covers every field, and operators and clients of 3.0 would work out another |
 | Too few ballots after an outage | `LedgerUnavailable`, if the seal comes only at the deadline | The same for any seal that was cut short after more outage than service. Two simulated schedules then failed before their deadlines under a reason that promises not to |

@@ -24,7 +24,6 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [Ballots in line are lost to an outage that lasts until the close + G](outage-that-outlasts-the-seal.md)
 - [A replica that restarts while another is down may wait for it](restart-while-another-is-down.md)
 - [A liar and a replica that is down keep a restarted gateway from learning the time](liar-hides-the-time.md)
-- [With one replica lying and another out, a poll is late to fail](liar-and-absent-replica-delay-a-failure.md)
 - [A lone replica that outlives every gateway and member blames nobody](lone-replica-outlives-everybody.md)
 - [The ledger's own delay can excuse members who really were absent](dead-committee-is-excused.md)
 - [A voter whom a liar strung along asked the log only once](log-was-asked-only-once.md)
@@ -33,6 +32,10 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 ## Mended since, or only in earlier versions
 
 - [A locked result was lost with the retention](locked-result-lost-with-the-retention.md)
+- [With one replica lying and another out, a poll is late to fail](liar-and-absent-replica-delay-a-failure.md)
+- [A lasting refusal had no proof](refusal-had-no-proof.md)
+- [Replicas that restarted kept dead operators in the draw](restarts-kept-dead-operators.md)
+- [A change to a roll rewrote each of its open polls](roll-change-rewrote-polls.md)
 - [The seal came while voters with tickets were on their way](seal-came-too-soon.md)
 - [The seal left out true troubles, and named sound gateways](seal-forgot-its-troubles.md)
 - [Separate jams blamed sound members, and an outage was called too few ballots](jams-did-not-add-up.md)

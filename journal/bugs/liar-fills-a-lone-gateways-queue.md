@@ -1,6 +1,6 @@
 # A lying replica keeps ballots in a lone gateway's queue, and others are lost
 
-**Open.**
+**Open in part.** With [a proof of each lasting refusal](refusal-had-no-proof.md), only 44070226 of these seeds still fails.
 
 **Showed.** In seven of 100,000 harsh schedules on 7a47e741, which lost 20 owed ballots: 44025467, 44026070, 44035092, 44068326, 44070226, 44073402 and 44099615. Their results warned. Plain seed 43019110 is like them.
 Each has one gateway, a standing roll and a lying replica. In all but 44035092 the gateway has room for at most 12 ballots, where a real one has 32,768.

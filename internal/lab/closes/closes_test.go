@@ -73,10 +73,7 @@ func TestAnOutageSpendsNoneOfTheSealsPatience(t *testing.T) {
 	story{blows: []blow{{ledgerSplit, -10 * time.Second, 302 * time.Second}}, gateways: 1, direct: true, losesNobody: true}.play(t)
 }
 
-func TestBugAnOutageSpendsTheSealsPatience(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
+func TestALedgerThatNobodyReachesSpendsLittleOfTheSealsPatience(t *testing.T) {
 	story{blows: []blow{{ledgerCut, -10 * time.Second, 302 * time.Second}}, gateways: 1, direct: true, losesNobody: true}.play(t)
 }
 

@@ -193,6 +193,9 @@ func (g *gateway) read(leaves []leaf) {
 		if p := g.w.pollOf(l.Job); p != nil {
 			g.setTerms(p, l.GetKeyed() != nil)
 		}
+		for row, reason := range intake.Refusals(l.GetRefused()) {
+			g.learn(awaited.Voter{Poll: row.Job, Serial: row.Serial, Generation: row.Generation, Weight: row.Weight}, fate{bar: reason})
+		}
 		for place, row := range l.Rows {
 			for _, who := range g.core.Taken(row.Job, row.Serial, row.Turn, false) {
 				g.settle(who, fate{receipt: receiptOf(l, place)})

@@ -15,10 +15,7 @@ func playSeeds(t *testing.T, draw func(uint64) *Schedule, seeds ...uint64) {
 }
 
 // In each seed one replica of three refuses falsely, and another is out about the close.
-func TestBugALiarAndAnAbsentReplicaMakeAPollFailLate(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
+func TestALiarAndAnAbsentReplicaHoldNoSealForARefusedBallot(t *testing.T) {
 	playSeeds(t, Draw, 41029599, 41040796, 41081105)
 }
 
@@ -43,5 +40,9 @@ func TestBugALiarFillsALoneGatewaysQueue(t *testing.T) {
 	if bugtest.Open(t) {
 		return
 	}
-	playSeeds(t, DrawHarsh, 44068326, 44073402)
+	playSeeds(t, DrawHarsh, 44070226)
+}
+
+func TestRefusedBallotsLeaveALoneGatewaysQueuePastALiar(t *testing.T) {
+	playSeeds(t, DrawHarsh, 44025467, 44026070, 44068326, 44073402)
 }

@@ -19,7 +19,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
 )
 
-// Replicas tell each other whom they have heard, and tell the leader whom they have not.
+// Replicas tell each other whom they have heard, and whom they have not.
 const (
 	heardTopic   = "heard"
 	silenceTopic = "silence"
@@ -107,24 +107,32 @@ func (n *node) hearNews(_ int, news []byte) { n.presence.HearNews(news, time.Now
 func (n *node) markAway(ctx context.Context) {
 	followedAt := time.Now()
 	every(ctx, n.presenceInterval(), func() {
-		own := n.attestSilence()
+		peers := n.peersSilences()
+		own := n.attestSilence(peers)
+		n.tellSilence(own)
 		switch status := n.replica.Status(); {
 		case status.Leader != status.Self:
 			followedAt = time.Now()
-			n.tellSilence(status.Leader, own)
 		case own != nil && time.Since(followedAt) >= n.awayAfter()/2:
-			n.proposeAway(ctx, own)
+			n.proposeAway(ctx, append(peers, own))
 		}
 	})
 }
 
-// attestSilence returns nil if there is nobody whose silence this replica can vouch
-// for. Silence counts only while it was listening: it must have been steady throughout.
-func (n *node) attestSilence() *rulespb.Silence {
-	now, until := time.Now(), n.replica.Now()
+// attestSilence returns nil if there is nobody whose silence this replica can vouch for. Silence counts
+// only while it was listening. After a break it vouches for half of the away time, and takes a peer's word for the rest.
+func (n *node) attestSilence(peers []*rulespb.Silence) *rulespb.Silence {
+	now, until, summary := time.Now(), n.replica.Now(), n.state.Summary()
 	cutoff := now.Add(-n.awayAfter())
+	throughout := summary.SteadySince(cutoff)
+	if !throughout {
+		cutoff = now.Add(-n.awayAfter() / 2)
+	}
 	silent := n.presence.SilentSince(cutoff, n.state.Operators(), now)
-	if len(silent) == 0 || !n.state.Summary().SteadySince(cutoff) || n.whyNotServing() != nil {
+	if !throughout {
+		silent = rules.Attested([]*rulespb.Silence{{Operators: rules.Attested(peers, 1)}, {Operators: silent}}, 2)
+	}
+	if len(silent) == 0 || !summary.SteadySince(cutoff) || n.whyNotServing() != nil {
 		return nil
 	}
 	silence := &rulespb.Silence{UntilMs: until.UnixMilli(), Operators: silent[:min(len(silent), presence.MaxSilent)]}
@@ -132,30 +140,30 @@ func (n *node) attestSilence() *rulespb.Silence {
 	return silence
 }
 
-func (n *node) tellSilence(leader int, silence *rulespb.Silence) {
-	if leader < 0 || silence == nil {
-		return
-	}
-	data, err := proto.Marshal(silence)
-	if err == nil {
-		n.replica.TellOne(leader, silenceTopic, data)
+func (n *node) tellSilence(silence *rulespb.Silence) {
+	if data, err := proto.Marshal(silence); silence != nil && err == nil {
+		n.replica.Tell(silenceTopic, data)
 	}
 }
 
 func (n *node) hearSilence(from int, data []byte) { n.silences.Put(from, data) }
 
-func (n *node) proposeAway(ctx context.Context, own *rulespb.Silence) {
-	silences := []*rulespb.Silence{own}
+// peersSilences returns those that have come since the last call, and are signed and fresh.
+func (n *node) peersSilences() (silences []*rulespb.Silence) {
 	// Half of what the rules allow, which leaves the rest for the command's way to the log.
-	slack := (n.awayAfter() / 4).Milliseconds()
+	now, slack := n.replica.Now().UnixMilli(), (n.awayAfter() / 4).Milliseconds()
 	for from, silence := range n.silences.Take() {
 		switch {
 		case int(silence.Attestation.GetReplica()) != from+1 || !n.checker.Holds(n.checker.SilenceStatement(silence), silence.Attestation):
 			n.refuseFrom(from, faultySilence, errNotItsSignature)
-		case silence.UntilMs >= own.UntilMs-slack && silence.UntilMs <= own.UntilMs+slack:
+		case silence.UntilMs >= now-slack && silence.UntilMs <= now+slack:
 			silences = append(silences, silence)
 		}
 	}
+	return silences
+}
+
+func (n *node) proposeAway(ctx context.Context, silences []*rulespb.Silence) {
 	away := rules.Attested(silences, n.genesis.Attesters())
 	if len(away) == 0 {
 		return

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
+	"iter"
 	"slices"
 
 	"golang.org/x/mod/sumdb/tlog"
@@ -114,4 +115,19 @@ func DecodeRows(data []byte) (rows []*api.Row, err error) {
 		})
 	}
 	return rows, nil
+}
+
+// Refusals yields each row of a leaf, which may be nil, with its reason.
+func Refusals(leaf *api.Refused) iter.Seq2[*api.Row, api.Reason] {
+	return func(yield func(*api.Row, api.Reason) bool) {
+		for i, row := range slices.Concat(leaf.GetRevoked(), leaf.GetOverWeight()) {
+			reason := api.Reason_REASON_OVER_WEIGHT
+			if i < len(leaf.Revoked) {
+				reason = api.Reason_REASON_REVOKED
+			}
+			if !yield(row, reason) {
+				return
+			}
+		}
+	}
 }

@@ -14,7 +14,7 @@ import (
 // taken is the verdict on a row that the ledger takes.
 const taken = api.Reason_REASON_UNSPECIFIED
 
-// planBundle takes the first row for each voter's next turn. The others leave no trace.
+// planBundle takes the first row for each voter's next turn.
 func (s *State) planBundle(bundle *api.Bundle, now int64) (plan, error) {
 	if err := intake.CheckRows(bundle.GetRows()); err != nil {
 		return plan{}, err
@@ -56,6 +56,9 @@ func (s *State) takeRows(bundle *api.Bundle, jobs []uint64) {
 		j.census.Count(turnouts[at], row, s.step.now >= j.record.ClosesMs())
 		s.step.rows = append(s.step.rows, row)
 	}
+	if s.edition >= FourthEdition {
+		s.logRefusals(bundle.Rows)
+	}
 	if len(s.step.rows) == 0 {
 		return
 	}
@@ -64,6 +67,30 @@ func (s *State) takeRows(bundle *api.Bundle, jobs []uint64) {
 		leaf.Holders |= 1 << (held.Keeper - 1)
 	}
 	s.log(&api.Event{Kind: &api.Event_Bundled{Bundled: leaf}})
+}
+
+// logRefusals gives a proof to those that last, since generations and turnouts only rise. A voter can
+// send one pass without end, so a job has only so many. Past that, a refusal takes Q replicas' word.
+func (s *State) logRefusals(rows []*api.Row) {
+	leaf := &api.Refused{TimeMs: s.step.now}
+	for i, row := range rows {
+		var list *[]*api.Row
+		switch s.step.verdicts[i] {
+		case api.Reason_REASON_REVOKED:
+			list = &leaf.Revoked
+		case api.Reason_REASON_OVER_WEIGHT:
+			list = &leaf.OverWeight
+		default:
+			continue
+		}
+		if j := s.open[row.Job]; j.record.Refusals < j.record.Spec().MaxVoters+intake.MaxRows {
+			s.edit(j).Refusals++
+			*list = append(*list, &api.Row{Job: row.Job, Serial: row.Serial, Generation: row.Generation, Cell: row.Cell, Weight: row.Weight})
+		}
+	}
+	if len(leaf.Revoked)+len(leaf.OverWeight) > 0 {
+		s.log(&api.Event{Kind: &api.Event_Refused{Refused: leaf}})
+	}
 }
 
 // editTurnout is [State.edit] for a change to the turnout alone, which is far cheaper to store.

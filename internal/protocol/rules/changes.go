@@ -53,6 +53,8 @@ type Record struct {
 
 	// TurnoutOnly is set, in [Changes], if nothing of the job has changed but its turnout and its revision.
 	TurnoutOnly bool
+	// RollWithTurnout means that the job's Roll may then have changed too. It is the same all its life.
+	RollWithTurnout bool
 	// Rows yields, in [Saved] and in any order, those that a job has taken. It is read only if the job is
 	// not sealed, and only for each one's serial, turn and cell. The same message may be yielded each time.
 	Rows iter.Seq[*api.Row]
@@ -161,7 +163,9 @@ func (s *State) TakeChanges() Changes {
 	}
 	byID := func(a, b *openJob) int { return cmp.Compare(a.record.Id, b.record.Id) }
 	for _, j := range slices.SortedFunc(maps.Keys(set.jobs), byID) {
-		changes.Jobs = append(changes.Jobs, j.export(set.jobs[j]))
+		record := j.export(set.jobs[j])
+		record.RollWithTurnout = s.isOfFourth(j)
+		changes.Jobs = append(changes.Jobs, record)
 	}
 	return changes
 }

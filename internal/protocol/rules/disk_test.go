@@ -118,6 +118,9 @@ func (d *disk) storeJob(record rules.Record) {
 	if record.TurnoutOnly {
 		stored := d.job(record.Job.Id)
 		stored.Turnout, stored.Revision = record.Job.Turnout, record.Job.Revision
+		if record.RollWithTurnout {
+			stored.Roll = record.Job.Roll
+		}
 		record.Job = stored
 	}
 	d.rows[row{"job", id}] = marshal(record.Job)

@@ -236,7 +236,9 @@ func (s *State) changeRoll(r *roll, change *api.ChangeRoll, prepaid uint32) (lea
 	s.changed.markRoll(r)
 	for _, j := range r.jobs {
 		if s.step.now < j.record.ClosesMs() {
-			s.edit(j).Roll = r.summary(min(r.vacant, j.record.Roll.GetVacant()))
+			j.record = s.copyJob(j.record)
+			j.record.Roll = r.summary(min(r.vacant, j.record.Roll.GetVacant()))
+			s.changed.markJob(j, parts{turnoutOnly: s.isOfFourth(j)})
 		}
 	}
 	return s.log(&api.Event{Kind: &api.Event_RollChanged{RollChanged: &api.RollChanged{

@@ -1,6 +1,7 @@
 package rules_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
+	"github.com/quorumglass/quorumglass/internal/protocol/intake"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
 )
@@ -184,6 +186,12 @@ func TestOutagesSpendNoneOfTheSealsTime(t *testing.T) {
 		}, "6m0s, cut short, a awaited 1"},
 		"one gateway's word for that": {func(c *closing) { c.awaits("a", 1); c.shardIsOut("a"); c.until(300, "a", "b") }, "5m0s, cut short, a awaited 1"},
 		"dead gateways' word":         {func(c *closing) { c.shardIsOut("a", "b"); c.until(-10, "a", "b"); c.until(300) }, "5m0s, cut short, a absent, b absent"},
+		"a ledger that nobody reaches": {func(c *closing) {
+			c.until(9)
+			c.must(c.away("op1", "op2", "op3", "op4", "op5"))
+			c.until(1000)
+			c.expectVerdicts(c.bundle("a", rowOf(1, 2, 0)), "")
+		}, "16m44s, a absent, b absent"},
 		"a jam": {func(c *closing) {
 			c.awaits("a", 1)
 			c.until(200, "a", "b")
@@ -314,5 +322,32 @@ func TestEdition4BeginsWhileAPollAwaitsItsSeal(t *testing.T) {
 	}
 	if before, after := w.disk.job(old).Sealed.CountEdition, w.disk.job(later).Sealed.CountEdition; before != 0 || after != rules.FourthEdition {
 		t.Errorf("they are counted by editions %d and %d", before, after)
+	}
+}
+
+func TestALastingRefusalIsLoggedUpToALimit(t *testing.T) {
+	c := newClosing(t, time.Minute)
+	c.must(c.changeRoll("alice", &api.ChangeRoll{Roll: 1, Generations: []*api.Generation{{Serial: 2, Generation: 1}}}))
+	heavy := rowOf(1, 3, 0)
+	heavy.Weight = 19
+	logged := map[string]int{}
+	for range 200 {
+		for _, event := range c.submit(c.bundle("a", rowOf(1, 0, 0), rowOf(1, 2, 0), heavy, rowOf(1, 99, 0)), 0).Events {
+			for row, reason := range intake.Refusals(event.GetRefused()) {
+				logged[fmt.Sprint(row.Serial, reason.Name())]++
+			}
+		}
+	}
+	if half := (20 + intake.MaxRows) / 2; len(logged) != 2 || logged["2Revoked"] != half || logged["3OverWeight"] != half {
+		t.Errorf("the log has %v", logged)
+	}
+}
+
+func TestAChangeToARollRewritesNoPoll(t *testing.T) {
+	c := newClosing(t, time.Minute)
+	change := c.changeRoll("alice", &api.ChangeRoll{Roll: 1, Size: 3})
+	c.state.Apply(rules.Entry{Time: c.now, Command: change})
+	if jobs := c.state.TakeChanges().Jobs; len(jobs) != 1 || !jobs[0].TurnoutOnly || !jobs[0].RollWithTurnout || jobs[0].Job.Roll.Size != 3 {
+		t.Errorf("it stores %v", jobs)
 	}
 }

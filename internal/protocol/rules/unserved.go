@@ -64,6 +64,7 @@ func (s *State) outagesOfShard(shard uint32) spans.Set {
 
 // noteShards begins and ends the shards' outages. One lasts while some gateway of the settings
 // is live, and all their live runs say so. So one honest gateway keeps the clock running.
+// Replicas that no gateway and no operator reaches may be cut off together, so then every shard counts as out.
 func (s *State) noteShards() {
 	live, reports := 0, make(map[uint32]int)
 	for _, gateway := range s.settings.Gateways {
@@ -79,7 +80,7 @@ func (s *State) noteShards() {
 	for shard := range uint32(len(s.settings.AllShards())) {
 		out := s.outagesOfShard(shard)
 		last := len(out) - 1
-		switch was, is := last >= 0 && out[last].UntilMs == stillOut, live > 0 && reports[shard] == live; {
+		switch was, is := last >= 0 && out[last].UntilMs == stillOut, reports[shard] == live && (live > 0 || s.roster.away == s.roster.count); {
 		case is && !was:
 			s.putOutagesOfShard(shard, out.With(s.step.now, stillOut).Since(s.sealsLookBackTo()).AtMost(maxShardSpans))
 		case was && !is:

@@ -14,8 +14,8 @@ const (
 	maxSilenceSize = MaxSilent*(2+len(identity{})) + 128
 )
 
-// Silences holds the latest silence that each peer has sent to this replica as
-// its leader. The zero value is ready, and safe for concurrent use.
+// Silences holds the latest silence that each peer has sent to this replica.
+// The zero value is ready, and safe for concurrent use.
 type Silences struct {
 	mu     sync.Mutex
 	latest map[int][]byte

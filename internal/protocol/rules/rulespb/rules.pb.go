@@ -1082,7 +1082,7 @@ func (x *Away) GetSilences() []*Silence {
 }
 
 // Silence is a replica's word that it has been listening throughout the away time,
-// and has heard nothing of some operators.
+// and has heard nothing of some operators. For the first half it may take a peer's word.
 type Silence struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	UntilMs       int64                  `protobuf:"varint,1,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
