@@ -708,3 +708,5 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [A box that could not call out said that it was ready](cut-off-box-says-ready.md)
 - [`doctor` passed a dead closed shard, and a gateway's dead URL](doctor-passes-the-dead.md)
 - [A gateway without a certificate said that it was ready](certificate-fails-in-silence.md)
+- [A replica that ran on 2.0 after the upgrade went astray](late-replica-of-version-2.md)
+- [A lone replica's fast clock does lasting harm (open for a start)](lone-replicas-fast-clock.md)

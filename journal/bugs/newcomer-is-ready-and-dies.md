@@ -6,8 +6,8 @@
 
 **Cause.** `Ready` checked only that the folder could be made.
 
-**Fix.** It now makes a start's checks: the genesis file's accounts, the bars, that it can write, and whose the database is.
+**Fix.** It now makes a start's checks: the genesis file's accounts, the bars, that it can write, and whose the database is. That of its stopped predecessor is no obstacle: the newcomer sets it aside as the era begins.
 
 **Cost.** None.
 
-**Test.** `TestANewcomerOnAnothersFolderIsNotReady`
+**Test.** `TestANewcomerTakesOverOnlyItsPredecessorsFolder`

@@ -42,7 +42,7 @@ func (n *node) whyNotServing() error {
 	if !status.Open {
 		return fmt.Errorf("it is not open: %s", status.Waiting)
 	}
-	if err := cmp.Or(n.astray(), n.awaited(), n.outsideEra()); err != nil {
+	if err := cmp.Or(n.astray(), n.leaps.Check(), n.awaited(), n.outsideEra()); err != nil {
 		return err
 	}
 	if !n.standing.proven.Load() {

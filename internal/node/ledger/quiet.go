@@ -28,7 +28,7 @@ func (n *node) awaited() error {
 
 // mayStamp is [replica.Config.MayStamp].
 func (n *node) mayStamp(data []byte) bool {
-	if n.parting.begun() {
+	if n.parting.begun() || n.leaps.Check() != nil {
 		return false // it takes no beats, so the log must show an outage, or the gateways' runs would lapse
 	}
 	if !n.awaitsLoss() {

@@ -1,16 +1,20 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"log/slog"
 	"path/filepath"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/eras"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/floor"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/replica"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/restored"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
+	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
@@ -117,4 +121,33 @@ func (n *node) settle(ctx context.Context) {
 	if err != nil {
 		n.log.Warn("cannot note whether the folders are copies", "error", err)
 	}
+}
+
+// openAfresh does as the runbook does with a replica that has gone astray. That is safe after
+// [replica.ErrMisapplied], since Q replicas had left version 2, and so could not sign its log too.
+func openAfresh(life context.Context, cfg Config, why error) (*node, error) {
+	_, settings, err := cfg.offline()
+	if err := cmp.Or(err, cfg.folders().Mark()); err != nil {
+		return nil, err
+	}
+	settings.Logger.Warn("setting the database and the floor aside, and copying from the others", "why", why)
+	if err := floor.Replace(cfg.KeysDir, floor.Contents{}); err != nil {
+		return nil, err
+	}
+	if err := replica.SetAside(settings); err != nil { // last, since it takes the evidence away
+		return nil, err
+	}
+	return open(life, cfg)
+}
+
+// offline returns what it takes to work on the data folder before the replica runs.
+func (cfg Config) offline() (*eras.Book, replica.Config, error) {
+	identity, keyErr := keyfile.Read(filepath.Join(cfg.KeysDir, identityFile))
+	book, err := eras.Open(cfg.Genesis, cfg.KeysDir)
+	if err := cmp.Or(keyErr, err); err != nil {
+		return nil, replica.Config{}, err
+	}
+	settings := replicaConfig(book.Own(), cfg.DataDir, identity)
+	settings.Logger = cmp.Or(cfg.Log, slog.Default())
+	return book, settings, nil
 }

@@ -188,10 +188,35 @@ func (u *unseated) checkStart() error {
 	}
 	settings := replicaConfig(u.awaited.To, u.cfg.DataDir, u.identity)
 	settings.Logger = u.cfg.Log
-	if err := replica.CheckFolder(settings); err != nil {
+	if err := replica.CheckFolder(settings); err != nil && !isPredecessors(settings, u.awaited.From, u.awaited.To) {
 		return fmt.Errorf("%w; give the newcomer an empty data folder", err)
 	}
 	return nil
+}
+
+// isPredecessors reports whether a newcomer's data folder is that of the stopped replica whose seat it takes.
+func isPredecessors(settings replica.Config, from, to *genesis.Genesis) bool {
+	seat := to.Roster().Seat(settings.Identity)
+	if from == nil || seat < 0 || seat >= len(from.Replicas) {
+		return false
+	}
+	settings.Identity, settings.Members = ed25519.PublicKey(from.Replicas[seat].Key), slices.Clone(settings.Members)
+	settings.Members[seat].Identity = settings.Identity
+	return replica.CheckFolder(settings) == nil
+}
+
+// openInherited sets the database of a newcomer's predecessor aside. For any other's it fails with foreign.
+func openInherited(life context.Context, cfg Config, foreign error) (*node, error) {
+	book, settings, err := cfg.offline()
+	if err != nil || !isPredecessors(settings, book.HandedOver(), book.Own()) {
+		return nil, cmp.Or(err, foreign)
+	}
+	settings.Logger.Warn("the data folder is that of the seat's last holder; setting its database aside")
+	settings.Inherits = true
+	if err := replica.SetAside(settings); err != nil {
+		return nil, err
+	}
+	return open(life, cfg)
 }
 
 func (u *unseated) GetBlobs(ctx context.Context, request *api.GetBlobsRequest) (*api.GetBlobsResponse, error) {

@@ -18,18 +18,21 @@ import (
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 )
 
-func TestANewcomerOnAnothersFolderIsNotReady(t *testing.T) {
+func TestANewcomerTakesOverOnlyItsPredecessorsFolder(t *testing.T) {
 	withKeepers(t, 2, 3, func(k *crew) {
 		old, h := k.Replicas[2], k.PrepareHandover(3)
+		k.Replicas[0].Stop()
+		copyOver(h.Newcomers[0].DataDir, k.Replicas[0].DataDir)
+		start(k.Replicas[0])
 		old.Stop()
-		copyOver(h.Newcomers[0].DataDir, old.DataDir)
 		ctx, cancel := context.WithTimeout(k.Context(), 20*time.Second)
 		defer cancel()
 		if err := h.Try(ctx); !strings.Contains(fmt.Sprint(err), "give the newcomer an empty data folder") {
 			k.t.Fatalf("the handover gives %v", err)
 		}
-		must(0, os.RemoveAll(h.Newcomers[0].DataDir))
+		copyOver(h.Newcomers[0].DataDir, old.DataDir)
 		h.Begin()
+		start(k.Replicas...)
 	})
 }
 

@@ -195,3 +195,23 @@ func TestAQuickDiskVoidsNoElection(t *testing.T) {
 		}
 	})
 }
+
+func TestBugALoneReplicaThatStartsOnAFastClockFreezesTime(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	err := newWorld(1, 1).play(func(w *world) {
+		m := w.machines[0]
+		for _, m.skew = range []time.Duration{0, time.Hour, 0} {
+			m.crash()
+			m.boot()
+			w.run(time.Second)
+		}
+		if ahead := time.Unix(0, m.disk.Applied.Time).Sub(m.instant().Wall); ahead > stampSlack {
+			violated("ledger time is still %v ahead", ahead)
+		}
+	})
+	if err != nil {
+		t.Error(err)
+	}
+}

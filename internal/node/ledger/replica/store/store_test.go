@@ -327,3 +327,22 @@ func TestACommandsBytesAreNeverReplayedAsARecord(t *testing.T) {
 		s.Close()
 	}
 }
+
+func TestAnOldFolderThatHasAppliedANewCommandIsFound(t *testing.T) {
+	cfg := config(vfs.NewMem(), "data")
+	s, _ := mustOpen(t, cfg)
+	logged := entries(1, 1, 3)
+	logged[1].Data = append([]byte{0: 2, 25: 0}, "new"...) // a command's header
+	s.Write([]core.Write{{Entries: logged}})
+	if err := errors.Join(s.db.Set(stampKey, append([]byte{oldFormat}, s.stamp()[1:]...), pebble.Sync), s.Close()); err != nil {
+		t.Fatal(err)
+	}
+	cfg.RaisesFormat = func(command []byte) bool { return string(command) == "new" }
+	s, state := mustOpen(t, cfg)
+	defer s.Close()
+	for state.Applied.Index = range uint64(4) {
+		if got := s.Misapplied(state); got != (state.Applied.Index >= 2) {
+			t.Errorf("with %d applied, it says %t", state.Applied.Index, got)
+		}
+	}
+}
