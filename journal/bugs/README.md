@@ -710,3 +710,4 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [A gateway without a certificate said that it was ready](certificate-fails-in-silence.md)
 - [A replica that ran on 2.0 after the upgrade went astray](late-replica-of-version-2.md)
 - [A lone replica's fast clock does lasting harm (open for a start)](lone-replicas-fast-clock.md)
+- [Suspects in the ledger](suspects-in-the-ledger.md)

@@ -201,6 +201,9 @@ func TestALossAfterOneThatWasDatedAheadReusesNoNumber(t *testing.T) {
 	}
 	lost := makeRoll()
 	c.loseDataOf(func() { lost = max(makeRoll(), makeRoll()) })
+	if last := lastNumber(must(eras.Known(c.genesis, c.path(0, "keys"))), []reset.Report{{Restored: true}}); uint64(last) < lost {
+		t.Errorf("roll %d was lost, and restored floors put the last at %d", lost, last)
+	}
 	c.apply(c.planFrom(0, c.reports(0)), 0)
 	c.start(0)
 	if next := makeRoll(); next <= lost {

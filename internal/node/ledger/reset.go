@@ -162,11 +162,14 @@ func (s *Stopped) Plan(reports []reset.Report, seating *genesis.Genesis) (reset.
 // lastNumber bounds the numbers that polls and rolls have had since the last loss. Each took a leaf, and they count on from
 // that loss's time. If it was dated ahead, the clock has yet to pass them. The cap keeps a false floor from putting a reset off.
 func lastNumber(known *era.Chain, reports []reset.Report) (last int64) {
-	lossMs := known.LossMs(known.Present())
+	lossMs, most := known.LossMs(known.Present()), rules.MaxCharterLead.Milliseconds()
+	if !slices.ContainsFunc(reports, func(r reset.Report) bool { return !r.Restored }) {
+		return lossMs + most // no floor tells
+	}
 	for _, e := range known.All() {
 		for _, report := range reports {
 			if e.TimeMs() == lossMs {
-				last = max(last, lossMs+min(report.Floor.Size-int64(e.FirstLeaf()), rules.MaxCharterLead.Milliseconds()))
+				last = max(last, lossMs+min(report.Floor.Size-int64(e.FirstLeaf()), most))
 			}
 		}
 	}

@@ -168,6 +168,9 @@ func (u *unseated) GetReady(ctx context.Context, request *api.GetReadyRequest) (
 
 // checkStart finds beforehand what would keep a newcomer from starting in its era.
 func (u *unseated) checkStart() error {
+	if u.eras.Own().Roster().Seat(keyfile.Public(u.identity)) >= 0 {
+		return errors.New("it has a seat already, and lacks the secrets to take it and be level")
+	}
 	u.checking.Lock()
 	defer u.checking.Unlock()
 	known, err := u.eras.With(u.awaited.Records...)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -120,6 +121,22 @@ func TestABoxThatCannotFetchWhatItLacksIsNotReady(t *testing.T) {
 		time.Sleep(30 * time.Second)
 		if err := n.Boxes[1].Ready(); !strings.Contains(fmt.Sprint(err), "cannot reach the boxes") {
 			t.Errorf("it says %v", err)
+		}
+	})
+}
+
+func TestAStayerThatCannotTakeItsSeatIsNotReady(t *testing.T) {
+	withKeepers(t, 2, 3, func(k *crew) {
+		stayer := k.Replicas[0]
+		secrets := must(filepath.Glob(stayer.KeysDir + "/beacon*.key"))
+		h := k.PrepareHandover(3)
+		stayer.Stop()
+		must(0, os.Remove(secrets[0]))
+		stayer.Start()
+		ctx, cancel := context.WithTimeout(k.Context(), 20*time.Second)
+		defer cancel()
+		if err := h.Try(ctx); !strings.Contains(fmt.Sprint(err), "lacks the secrets") {
+			k.t.Fatalf("the handover gives %v", err)
 		}
 	})
 }

@@ -2,21 +2,29 @@ package verify
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"maps"
 	"os"
 	"slices"
 	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // maxSpill holds the slices of 5,000 polls with committees of 10.
 const maxSpill = 2 << 30
+
+// leastFree is far more than the log grows by while a close's slices are kept.
+const leastFree = 1 << 30
 
 // A spill keeps summed slices in a file with no name, when more polls are closing than memory holds.
 // They are an eighth of the dealings that would else be read and added up again. Whatever
 // goes wrong with it costs only that. It is safe for concurrent use.
 type spill struct {
 	dir string
+	// reserved is how much of the disk it leaves free, if not leastFree.
+	reserved uint64
 
 	mu sync.Mutex
 	// file is nil while no job has a place.
@@ -33,10 +41,19 @@ type spilled struct {
 
 // put keeps a job's slices, which are all of one size. A full file is written over from its start.
 func (s *spill) put(job uint64, parts [][]byte) {
+	if !s.hasRoom() {
+		return
+	}
 	data := bytes.Join(parts, nil)
 	if file, offset := s.reserve(job, spilled{size: len(data), seats: len(parts), hash: sha256.Sum256(data)}); file != nil {
 		file.WriteAt(data, offset) // if that fails, so does the hash
 	}
+}
+
+// hasRoom keeps the spill from being what fills the disk, which would stop the replica.
+func (s *spill) hasRoom() bool {
+	usage, err := vfs.Default.GetDiskUsage(cmp.Or(s.dir, os.TempDir()))
+	return err == nil && usage.AvailBytes > cmp.Or(s.reserved, leastFree)
 }
 
 func (s *spill) reserve(job uint64, place spilled) (*os.File, int64) {

@@ -41,3 +41,10 @@ func TestASpillGivesBackWhatWasPutOrNothing(t *testing.T) {
 	s.put(1, one)
 	expect(1, nil)
 }
+
+func TestASpillLeavesANearlyFullDiskAlone(t *testing.T) {
+	s := &spill{dir: t.TempDir(), reserved: 1 << 62}
+	if s.put(1, [][]byte{{1}}); s.file != nil {
+		t.Error("it took room that is reserved")
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/core"
@@ -23,6 +24,7 @@ const copiesInFlight = 48
 func (s *Store) CopyFrom(ctx context.Context, members []int) error {
 	now, applied := s.cfg.Times()
 	c := &copying{Store: s, applied: applied, latest: now.Add(s.cfg.Grace + s.cfg.Lifetime), claimed: map[Hash]int64{}}
+	defer c.syncDates()
 	copies, together := errgroup.WithContext(ctx)
 	for _, member := range members {
 		copies.Go(func() error { return c.copyFrom(together, member) })
@@ -47,11 +49,19 @@ type copying struct {
 	applied, latest time.Time
 	// missed is set if a blob was swept or found damaged after it was listed.
 	missed atomic.Bool
+	// prolonged is set if a date has been put off, which is synced only at the end.
+	prolonged atomic.Bool
 
 	mu sync.Mutex
 	// claimed holds the blobs that are on their way, with their latest dates. The peers' lists are much
 	// the same, so each blob comes from whichever gets to it first, and the rest pass on.
 	claimed map[Hash]int64
+}
+
+func (c *copying) syncDates() {
+	if c.prolonged.Load() {
+		c.files.check(c.files.db.LogData(nil, pebble.Sync))
+	}
 }
 
 func (c *copying) copyFrom(ctx context.Context, member int) error {
@@ -95,6 +105,8 @@ func (c *copying) prolong(blob listed) bool {
 	at, held := c.files.lookUp(blob.hash)
 	if held && !expired(blob.namedByMs, c.applied) && later(at.namedByMs, blob.namedByMs) != at.namedByMs {
 		c.files.prolong(blob)
+		c.prolonged.Store(true)
+		at, held = c.files.lookUp(blob.hash) // a sweep may have come first
 	}
 	return held && c.files.sound(at)
 }

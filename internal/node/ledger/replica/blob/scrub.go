@@ -51,6 +51,8 @@ func (s *Store) scrubOne(hash Hash, at location) {
 	data, err := s.readLocal(hash)
 	if err == nil && sha256.Sum256(data) != hash {
 		s.cfg.Logger.Error("a blob does not have its hash", "hash", hexOf(hash))
+		current, _ := s.files.lookUp(hash)
+		at.namedByMs = current.namedByMs
 		s.files.forget(hash, at)
 		s.Want([]Hash{hash})
 	}
