@@ -19,6 +19,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/outside"
 	"github.com/quorumglass/quorumglass/internal/organiser"
 	"github.com/quorumglass/quorumglass/internal/organiser/plan"
+	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
@@ -327,6 +328,9 @@ func (cr *creation) quote(ctx context.Context, s *session, c *client.Client, spe
 	v, err := newQuoteView(ctx, c, quote, voters)
 	if err != nil {
 		return nil, err
+	}
+	if list.Encoding == roll.Windows1252 {
+		v.Terms = append(v.Terms, plan.Term{Name: "Roll read as", Text: list.Encoding + `; if its groups have other letters, save it as "CSV UTF-8"`})
 	}
 	if cr.onlyQuote {
 		if list.File != "" && !s.json {

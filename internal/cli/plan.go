@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
@@ -121,6 +122,7 @@ func (p *pollFlags) load(path string) error {
 	if err != nil {
 		return err
 	}
+	hasRollFlag := p.Roll != ""
 	if err := p.decode(text); err != nil {
 		if typeErr, ok := err.(*yaml.TypeError); ok {
 			return withHint(usagef("%s: %s", path, withoutGoTypes(typeErr.Errors[0])), `"quorumglass poll create --help" lists what the file may have`)
@@ -130,7 +132,20 @@ func (p *pollFlags) load(path string) error {
 		}
 		return usagef("%s: %s", path, strings.TrimPrefix(err.Error(), "yaml: "))
 	}
-	return nil
+	if hasRollFlag || p.Roll == "" || filepath.IsAbs(p.Roll) {
+		return nil
+	}
+	return checkOneRoll(p.Roll, filepath.Join(filepath.Dir(path), p.Roll))
+}
+
+// checkOneRoll refuses to take the working folder's roll while another of that name lies beside the poll's file.
+func checkOneRoll(here, beside string) error {
+	first, noFirst := os.Stat(here)
+	second, noSecond := os.Stat(beside)
+	if noFirst != nil || noSecond != nil || os.SameFile(first, second) {
+		return nil
+	}
+	return withHint(usagef("the roll could be %s or %s", here, beside), "name it with --roll, or run this in the folder of the poll's file")
 }
 
 func (p *pollFlags) decode(text []byte) error {

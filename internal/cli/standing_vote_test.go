@@ -3,6 +3,7 @@ package cli
 import (
 	"bytes"
 	"context"
+	"crypto/ed25519"
 	"encoding/json"
 	"io"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
@@ -193,6 +195,31 @@ func TestAVoteInTheNextMotionIsNotGivenTheLastOnesReceipt(t *testing.T) {
 		a.wantRefusal("has opened since", home, "red")
 		if got, err := a.vote(booth{dir: home.dir, id: next}, "red"); err != nil || got.Poll != next {
 			t.Fatalf("with --poll, got %+v, %v", got, err)
+		}
+	})
+}
+
+func TestALinkIsReadWithoutWhatFollowsIt(t *testing.T) {
+	want := ballot.DerivePass(ed25519.NewKeyFromSeed(make([]byte, 32)), [32]byte{}, ballot.Terms{Roll: 1, Weight: 1})
+	for _, more := range []string{"", ".", "?utm_source=mail", ",North"} {
+		b := booth{session: new(session)}
+		if err := b.readPass("https://vote.example/vote#" + want.Text() + more); err != nil || b.pass != want {
+			t.Errorf("with %q: %v", more, err)
+		}
+	}
+}
+
+func TestBugAVotersFolderAndPassShowTheirVote(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	inAssembly(t, func(t *testing.T, a assembly) {
+		home := booth{dir: t.TempDir(), id: a.open(time.Hour, 0).Job.Id}
+		_, err := a.vote(home, "red")
+		a.must(err)
+		_, right := a.vote(home, "red")
+		if _, wrong := a.vote(home, "green"); (right == nil) != (wrong == nil) {
+			t.Errorf("a right guess gets %v, and a wrong one %v", right, wrong)
 		}
 	})
 }

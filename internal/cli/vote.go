@@ -119,8 +119,8 @@ func (b *booth) readPass(text string) (err error) {
 	}
 	text = strings.TrimSpace(text)
 	if gateway, credential, isLink := strings.Cut(text, client.VotePath); isLink {
-		gateway = gateway[strings.LastIndex(gateway, ",")+1:] // of a whole line of the credentials file
-		text, _, _ = strings.Cut(credential, ",")
+		gateway = gateway[strings.LastIndex(gateway, ",")+1:]          // of a whole line of the credentials file
+		text = credential[:strings.IndexAny(credential+",", ",.?&)>")] // a sentence or a mail program may add to a link
 		if len(b.gateways) == 0 {
 			b.gateways = append(b.networkGateways(), gateway)
 		}

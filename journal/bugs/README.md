@@ -28,6 +28,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [The ledger's own delay can excuse members who really were absent](dead-committee-is-excused.md)
 - [A voter whom a liar strung along asked the log only once](log-was-asked-only-once.md)
 - [One `--reference` paid for two polls](reference-pays-twice.md)
+- [A second answer was told that it was counted](second-answer-said-counted.md)
 
 ## Mended since, or only in earlier versions
 
@@ -125,7 +126,6 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [Behind a stock proxy, clients chose their addresses or counted as one](proxy-lets-clients-choose-addresses.md)
 - [A network founded with the defaults could be forked by one keeper](unsafe-founding-defaults.md)
 - [A poll was paid for with a roll that was misread](doubtful-rolls-were-paid-for.md)
-- [A second answer was told that it was counted](second-answer-said-counted.md)
 - [A refusal named a file that did not exist](refusals-reworded-file-names.md)
 - [Commands outran their timeout](retries-put-off-the-timeout.md)
 - [A gateway that had been out of reach blamed live members](absent-gateway-blames-members.md)
@@ -445,6 +445,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [A restore dropped the voters added since, if the backup had a recalled voter](restore-dropped-voters-beside-a-recalled-one.md)
 - [A register or console that had missed a replacement gave that member a second pass](missed-replacement-gave-a-second-pass.md)
 - [A row of totals got a pass](totals-row-got-a-pass.md)
+- [Leads on input and the clients](leads-on-input-and-clients.md)
 - [Ordinary input was refused or garbled](ordinary-input-refused-or-garbled.md)
 - [The module agreed to any charge](module-paid-any-charge.md)
 - [A payment looked abandoned while its command was exiting](finished-payment-looked-abandoned.md)

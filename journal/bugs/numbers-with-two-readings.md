@@ -6,7 +6,7 @@
 
 **Cause.** Quorums, single weights, integer flags and times each had a reader of their own, and each guessed. Asking for three decimals made either mark a decimal one.
 
-**Fix.** `roll.ParseWeight` reads every weight that stands alone, and refuses two readings. `--decimal-mark` decides for a roll, and then `1,200,000` is read too. Flags are in base ten. A time that the clocks skip or repeat is refused.
+**Fix.** `roll.ParseWeight` reads every weight that stands alone, and refuses two readings. `--decimal-mark` decides for a roll. Flags are in base ten. A time that the clocks skip or repeat is refused.
 
 **Cost.** Some rolls [need the new flag](three-decimals-were-skipped.md). Flags take no hexadecimal.
 

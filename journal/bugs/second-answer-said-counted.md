@@ -10,4 +10,7 @@ Keeping the answers, or a plain hash, would show the vote to whoever reads the f
 
 **Cost.** Whoever has both the file and the pass can try every answer. Any way of telling the same command from another allows that.
 
+**Left.** An independent list of the promises counts that as a leak by default. The command itself is the leak: it must give a receipt for the same answers and refuse others, so whoever can run it in that folder can guess.
+Deleting the marks once there is a receipt would end that. But a script that lost the output would then be told that a counted vote was refused. So they stay, readable only by their owner. `TestBugAVotersFolderAndPassShowTheirVote` stands for it.
+
 **Test.** `go test ./internal/cli -run TestASecondAnswer`.

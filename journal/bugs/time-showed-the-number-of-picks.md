@@ -6,6 +6,6 @@
 
 **Fix.** The picks are padded to the question's maximum first, and an abstention takes the same steps. Every answer to that question now takes 9 to 12 ms, on a busy core. No byte of a ballot changes.
 
-**Left.** The JavaScript prover pads its picks too, but has no test of a wide pick's time. Its check of an answer still takes a step for each pick, and ends early for an abstention.
+**Left.** The JavaScript prover pads its picks too, but has no test of a wide pick's time. Its check of an answer still takes a step for each pick.
 
 **Test.** `TestTimingOfAnswers/wide`, in `make test-timing`.

@@ -122,10 +122,24 @@ func (c *Client) latestFates(ctx context.Context, job *api.Job, serial uint32) (
 func (c *Client) lastReceipt(ctx context.Context, job *api.Job, serial uint32) (*api.Receipt, error) {
 	fates, err := c.latestFates(ctx, job, serial)
 	switch {
+	case api.ReasonOf(err) == api.Reason_REASON_GONE:
+		return c.lastKeptReceipt(ctx, job, serial)
 	case err != nil:
 		return nil, err
 	case fates.Voters[serial].Last == nil:
 		return nil, api.Refuse(api.Reason_REASON_NOT_FOUND, "no ballot of voter %d has been counted in poll %d", serial, job.GetId())
 	}
 	return fates.Voters[serial].Last, nil
+}
+
+// lastKeptReceipt is for after the retention, when only receipts are left. That a later turn has none is then unproved.
+func (c *Client) lastKeptReceipt(ctx context.Context, job *api.Job, serial uint32) (*api.Receipt, error) {
+	for turn := job.Spec().GetChanges(); ; turn-- {
+		receipt, err := read(ctx, c, func(ctx context.Context, g *gateway) (*api.Receipt, error) {
+			return c.receiptFrom(ctx, g, job.GetId(), serial, turn)
+		})
+		if turn == 0 || api.ReasonOf(err) != api.Reason_REASON_NOT_FOUND {
+			return receipt, err
+		}
+	}
 }

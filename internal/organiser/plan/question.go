@@ -152,6 +152,9 @@ func checkChoice(q *api.Question) error {
 			return err
 		}
 	}
+	if blank := slices.IndexFunc(q.Options, func(option string) bool { return asSeen(option) == "" }); blank >= 0 && len(q.Options) > 1 {
+		return fmt.Errorf("needs a text for option %d", blank+1)
+	}
 	for what, names := range map[string][]string{"option": q.Options, "label": q.Labels} {
 		seen := map[string]bool{}
 		for _, name := range names {

@@ -31,6 +31,7 @@ func (s *Sheet) Decimals(layout Layout) count.Decimals {
 // 1,5 does not pad 12 to 12,000, so a few of the first kind say nothing of many of the second.
 func (s *Sheet) fractions(layout Layout) (most count.Decimals, mark Mark) {
 	showing, padded, padsToThree := map[Mark]int{}, 0, false
+	ruledOut := map[Mark]bool{}
 	for _, row := range s.body(layout) {
 		if strings.Trim(row.Cell(layout.Weight), "0123456789") == "" {
 			continue
@@ -42,7 +43,9 @@ func (s *Sheet) fractions(layout Layout) (most count.Decimals, mark Mark) {
 		}
 		decimals := count.Decimals(len(strings.TrimRight(match[3], "0")))
 		switch most = max(most, decimals); {
-		case known != "":
+		case row.numbers.has(layout.Weight):
+		case known != "": // beside 1,200,000, the comma of 1,200 is no decimal one
+			ruledOut[known.other()] = true
 		case thousandsOrDecimals.MatchString(text):
 			if decimals < 3 {
 				padded++
@@ -53,9 +56,9 @@ func (s *Sheet) fractions(layout Layout) (most count.Decimals, mark Mark) {
 		}
 	}
 	if len(showing) == 0 && layout.ExpectsThousandths {
-		return most, s.localMark(layout)
+		mark, padsToThree = s.localMark(layout), true
 	}
-	if len(showing) > 1 || (showing[mark] < padded && !padsToThree) {
+	if len(showing) > 1 || ruledOut[mark] || (showing[mark] < padded && !padsToThree) {
 		return most, ""
 	}
 	return most, mark
@@ -88,6 +91,13 @@ const (
 	Comma Mark = ","
 )
 
+func (m Mark) other() Mark {
+	if m == Point {
+		return Comma
+	}
+	return Point
+}
+
 var markNames = map[Mark]string{"": "", Point: "point", Comma: "comma"}
 
 // MarshalText gives its name.
@@ -104,14 +114,19 @@ func (m *Mark) UnmarshalText(text []byte) error {
 	return errors.New("want point or comma for the decimal mark")
 }
 
-// weightIn returns a row's weight in digits, and its decimal mark if the organiser or a workbook has said what that is.
+// weightIn returns a row's weight in digits, and its decimal mark if the organiser or a workbook has said what that is, or it is like 1,200.5.
 func (l Layout) weightIn(row Row) (text string, known Mark) {
 	text = inDigits(row.Cell(l.Weight))
 	if row.numbers.has(l.Weight) {
 		return text, Point
 	}
-	if match := inThousands.FindStringSubmatch(text); l.Mark != "" && match != nil && !strings.Contains(match[1], string(l.Mark)) {
-		text = notDigits.ReplaceAllString(match[1], "") + match[2]
+	match := inThousands.FindStringSubmatch(text)
+	if match == nil {
+		return text, l.Mark
+	}
+	ifThousands := Mark(notDigits.FindString(match[1])).other()
+	if l.Mark == ifThousands || (l.Mark == "" && !thousandsOrDecimals.MatchString(text)) {
+		return notDigits.ReplaceAllString(match[1], "") + match[2], ifThousands
 	}
 	return text, l.Mark
 }

@@ -54,7 +54,7 @@ func NewList(parts Parts, decided Decisions) (*List, error) {
 		l.Size, l.Breakdowns, l.Decimals = l.Size+len(voters), form.Breakdowns, max(l.Decimals, form.Decimals)
 		for _, v := range voters {
 			key := v.Key()
-			keys = append(keys, maphash.String(seed, key))
+			keys = append(keys, maphash.String(seed, v.looseKey()))
 			fmt.Fprintln(checksum, len(key), key, v.Weight, form.Decimals, v.Group)
 			if !isSeen[v.Group] {
 				firsts, isSeen[v.Group] = append(firsts, v), true
@@ -95,7 +95,7 @@ func (l *List) checkRepeats(seed maphash.Seed, keys []uint64) error {
 	}
 	r := reading{sheet: new(Sheet), rowOf: map[string]int{}}
 	return l.Each(func(_ uint32, v Voter) error {
-		if suspect[maphash.String(seed, v.Key())] {
+		if suspect[maphash.String(seed, v.looseKey())] {
 			r.checkIdentity(v)
 		}
 		if r.problems != nil {

@@ -135,8 +135,11 @@ func (v Voter) Checked() (Voter, error) {
 	return read[0], nil
 }
 
+// looseKey also sees through full-width letters, and the quotes that mail programs put around an address. Registers store Key, so that cannot.
+func (v Voter) looseKey() string { return strings.Trim(width.Fold.String(v.Key()), "'") }
+
 func (r *reading) checkIdentity(v Voter) {
-	earlier, repeated := r.rowOf[v.Key()]
+	earlier, repeated := r.rowOf[v.looseKey()]
 	switch {
 	case v.Key() == "":
 		r.problems.add(v.Row, "fill it in, or delete the row", "it has no address and no name")
@@ -154,7 +157,7 @@ func (r *reading) checkIdentity(v Voter) {
 	case repeated:
 		r.problems.add(v.Row, "delete one of the rows, or tell the two apart by name or address", "%q is also in row %d", v.Name, earlier)
 	default:
-		r.rowOf[v.Key()] = v.Row
+		r.rowOf[v.looseKey()] = v.Row
 	}
 }
 
@@ -203,20 +206,16 @@ func (r *reading) weight(from Row) uint64 {
 		r.problems.add(row, "give every voter a weight, or leave the column out", "the weight is missing")
 		return 0
 	case thousandsOrDecimals.MatchString(text) && Mark(match[2]) != cmp.Or(known, r.mark):
-		r.doubtMark(row, "the weight %q could be thousands or decimals", text)
-		return 0
-	case match == nil && known == "" && inThousands.MatchString(text):
-		r.doubtMark(row, "the weight %q is not a plain number", text)
+		r.doubtMark(row, "format the column with no thousands separator, or say which is the decimal mark, as with --decimal-mark point", "the weight %q could be thousands or decimals", text)
 		return 0
 	case scientific.MatchString(text):
 		r.problems.add(row, "format the column as whole numbers, and save it again", "the weight %q has lost digits, or is not a whole number", text)
 		return 0
-	case match == nil:
+	case match == nil && (known == "" || !inThousands.MatchString(text)):
 		r.problems.add(row, "write it in digits alone, such as 1200 or 0.75", "the weight %q is not a plain number", text)
 		return 0
-	case match[2] != "" && known != "" && Mark(match[2]) != known:
-		r.problems.add(row, "write all the weights with one decimal mark", "the weight %q does not have the decimal mark %q", text, known)
-		r.problems[len(r.problems)-1].Doubt = UnclearMark
+	case match == nil, match[2] != "" && known != "" && Mark(match[2]) != known:
+		r.doubtMark(row, "write all the weights with one decimal mark", "the weight %q does not have the decimal mark %q", text, known)
 		return 0
 	}
 	weight, exact, err := unitsOf(match, r.layout.Decimals)
@@ -233,7 +232,7 @@ func (r *reading) weight(from Row) uint64 {
 	return weight
 }
 
-func (r *reading) doubtMark(row int, format, weight string) {
-	r.problems.add(row, "format the column with no thousands separator, or say which is the decimal mark, as with --decimal-mark point", format, weight)
+func (r *reading) doubtMark(row int, fix, format string, args ...any) {
+	r.problems.add(row, fix, format, args...)
 	r.problems[len(r.problems)-1].Doubt = UnclearMark
 }

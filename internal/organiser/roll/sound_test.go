@@ -78,6 +78,10 @@ func TestThreeDecimalsAreReadOnlyWhereNothingSuggestsThousands(t *testing.T) {
 		{"\t", "1.250 2.500 1", "", unclear},
 		{",", "1.234 350", "", unclear},
 		{",", "1.200 50", "", unclear},
+		{",", "1.200 1.200.000", "", unclear},
+		{",", "1,234.5 0.75 2,000,000", "", "[1234500 750 2000000000]"},
+		{";", "1.234,5 0,75", "", "[1234500 750]"},
+		{";", "1.234,5", roll.Point, "does not have the decimal mark"},
 		{",", "1.000 5", "", unclear},
 		{",", "1,200,000 1,200.5 1.200", roll.Point, "[1200000000 1200500 1200]"},
 	} {
@@ -105,5 +109,13 @@ func TestALaterFileDoesNotLoseItsAddressesInSilence(t *testing.T) {
 	first := roll.Columns{Name: "name", Email: "work", Unread: []string{"email"}}
 	if _, err := sheet.Layout(sheet.Like(first, roll.Choice{})); !strings.Contains(fmt.Sprint(err), `no column "work"`) {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestOneMailboxInTwoSpellingsIsARepeat(t *testing.T) {
+	for _, again := range []string{"'m4@x.org'", "ｍ4@x.org"} {
+		if _, err := read("email\nm4@x.org\n"+again, roll.Choice{}); !strings.Contains(fmt.Sprint(err), "is also in row 2") {
+			t.Errorf("%s gives %v", again, err)
+		}
 	}
 }

@@ -71,8 +71,8 @@ export function isLegal(question, answer) {
   if (!Array.isArray(answer) || ![...answer].every(Number.isInteger)) return false; // every() alone passes over holes
   const within = (least, most, orNone) => answer.every((x) => ((least <= x) & (x <= most)) | (orNone & (x === noAnswer)));
   const isDistinct = () => new Set(answer).size === answer.length;
-  const isKept = (limit) => limit.least <= spentOn(limit, answer) && spentOn(limit, answer) <= limit.most;
-  if (kind === "pick") return (optional && answer.length === 0) || (within(0, options - 1) && isDistinct() && limitsOf(question).every(isKept));
+  const isKept = (limit) => (limit.least <= spentOn(limit, answer)) & (spentOn(limit, answer) <= limit.most);
+  if (kind === "pick") return (within(0, options - 1) && isDistinct() && limitsOf(question).map(isKept).every(Boolean)) || Boolean(optional && answer.length === 0); // an abstention takes every step too
   if (answer.length !== options) return false;
   if (topPlaces(question) > 0) {
     const given = answer.filter((place) => place !== noAnswer);

@@ -39,7 +39,7 @@ function voterAt(address) {
 
 /** Returns the tab's pass and the voter in the address, and moves a pass out of the address bar. */
 export function readAddress() {
-  const fragment = location.hash.slice(1);
+  const fragment = location.hash.slice(1).replace(/^(qg[\w-]+).*/, "$1"); // a sentence or a mail program may add to a link
   const voter = voterAt(fragment);
   if (voter || !fragment) return { voter: successor() ?? voter, pass: attempt(() => sessionStorage.getItem(passKey)) };
   keepPass(fragment);
