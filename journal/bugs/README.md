@@ -29,6 +29,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [A voter whom a liar strung along asked the log only once](log-was-asked-only-once.md)
 - [One `--reference` paid for two polls](reference-pays-twice.md)
 - [A second answer was told that it was counted](second-answer-said-counted.md)
+- [Ordinary input was refused or garbled](ordinary-input-refused-or-garbled.md)
 
 ## Mended since, or only in earlier versions
 
@@ -446,7 +447,6 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [A register or console that had missed a replacement gave that member a second pass](missed-replacement-gave-a-second-pass.md)
 - [A row of totals got a pass](totals-row-got-a-pass.md)
 - [Leads on input and the clients](leads-on-input-and-clients.md)
-- [Ordinary input was refused or garbled](ordinary-input-refused-or-garbled.md)
 - [The module agreed to any charge](module-paid-any-charge.md)
 - [A payment looked abandoned while its command was exiting](finished-payment-looked-abandoned.md)
 - [Heavier links shut other members out, and a withdrawn link was given](heavier-links-shut-members-out.md)

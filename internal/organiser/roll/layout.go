@@ -85,10 +85,12 @@ func namesVoters(cell string) bool {
 // nearTop is how many rows are searched for headings that are not in the first.
 const nearTop = 20
 
+func (s *Sheet) top() []Row { return s.Rows[:min(len(s.Rows), nearTop)] }
+
 // unclearTop is the refusal of a sheet whose first row has no heading.
 func (s *Sheet) unclearTop() error {
 	first := s.Rows[0].Number
-	for _, row := range s.Rows[:min(len(s.Rows), nearTop)] {
+	for _, row := range s.top() {
 		if slices.ContainsFunc(row.Cells, namesVoters) {
 			return refuse(first, "delete the rows above the headings, or move them below if they are voters",
 				"the headings seem to be in row %d, and there is no telling whether this is a title or a voter", row.Number)

@@ -119,3 +119,24 @@ func TestOneMailboxInTwoSpellingsIsARepeat(t *testing.T) {
 		}
 	}
 }
+
+func TestNotesAndSummariesBesideAddressesAreNoSecondRoll(t *testing.T) {
+	sheetOf := func(text string) string {
+		var rows string
+		for row := range strings.SplitSeq(text, ";") {
+			rows += "<row>" + cells(strings.Split(row, ",")...) + "</row>"
+		}
+		return "<w>" + rows + "</w>"
+	}
+	for second, isDoubted := range map[string]bool{"Branch,Count,Share;North,1,50;South,1,50": false, "Member,Street;Bob,High Street": true} {
+		_, doubts := examine(t, zipOf(map[string]string{
+			"xl/workbook.xml":            `<w><sheets><sheet id="1" name="One"/><sheet id="2" name="Two"/></sheets></w>`,
+			"xl/_rels/workbook.xml.rels": `<r><Relationship Id="1" Target="1.xml"/><Relationship Id="2" Target="2.xml"/></r>`,
+			"xl/1.xml":                   sheetOf("Member,Email,Branch;Ann,a@x.org,North"),
+			"xl/2.xml":                   sheetOf(second),
+		}), roll.Decisions{})
+		if (doubts != nil) != isDoubted {
+			t.Errorf("%s gives %v", second, []roll.Problem(doubts))
+		}
+	}
+}

@@ -248,23 +248,37 @@ func eachElement[T any](archive *zip.Reader, name, element string, found func(T)
 type tab struct{ name, part string }
 
 // findRival names a sheet that begins like a roll, repeats a heading of the first, or is a table of the same width; or
-// one beyond which none was looked into.
+// one beyond which none was looked into. If the first has addresses, a sheet with none is more likely notes or a summary.
+// So it must then repeat the first heading, or two.
 func (w *workbook) findRival(archive *zip.Reader, others []tab) string {
 	const leastTable = 3 // rows
 	errEnough := errors.New("no more rows are needed")
 	headings := w.sheet.widestNearTop()
-	suggestsVoters := func(cell string) bool {
-		return len(cell) <= 4*longText && (namesVoters(cell) || isAddress(tidy(cell)) ||
-			slices.ContainsFunc(headings, func(heading string) bool { return strings.EqualFold(heading, tidy(cell)) }))
+	hasAddresses := slices.ContainsFunc(w.sheet.top(), func(row Row) bool {
+		return slices.ContainsFunc(row.Cells, func(cell string) bool { return len(cell) <= longText && isAddress(cell) })
+	})
+	suggestsVoters := func(cells []string) bool {
+		repeated := 0
+		return slices.ContainsFunc(cells, func(cell string) bool {
+			if len(cell) > 4*longText {
+				return false
+			}
+			cell = tidy(cell)
+			column := slices.IndexFunc(headings, func(heading string) bool { return strings.EqualFold(heading, cell) })
+			if column >= 0 {
+				repeated++
+			}
+			return namesVoters(cell) || isAddress(cell) || column == 0 || repeated > 1 || (repeated > 0 && !hasAddresses)
+		})
 	}
 	for i, other := range others {
 		rows, asWide, found := 0, 0, i+2 == maxTabs
 		eachElement(archive, other.part, "row", func(row workbookRow) error { // a chart has none, and a damaged sheet no voters
 			cells, _, _ := placeCells(row.Cells, w.shared, w.dates)
-			if len(filled(cells)) == len(headings) {
+			if len(filled(cells)) == len(headings) && !hasAddresses {
 				asWide++
 			}
-			found = found || asWide == leastTable || slices.ContainsFunc(cells, suggestsVoters)
+			found = found || asWide == leastTable || suggestsVoters(cells)
 			if rows++; found || rows == nearTop {
 				return errEnough
 			}
@@ -279,7 +293,7 @@ func (w *workbook) findRival(archive *zip.Reader, others []tab) string {
 
 // widestNearTop returns the filled cells of the first row that has the most, which are the headings if there are any.
 func (s *Sheet) widestNearTop() (widest []string) {
-	for _, row := range s.Rows[:min(len(s.Rows), nearTop)] {
+	for _, row := range s.top() {
 		if cells := filled(row.Cells); len(cells) > len(widest) {
 			widest = cells
 		}

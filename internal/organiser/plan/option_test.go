@@ -1,0 +1,17 @@
+package plan
+
+import (
+	"testing"
+
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
+)
+
+func TestBugALimitOfTwelveMillionInCentsIsRefused(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	const limit uint64 = 1_200_000_000
+	if _, err := Questions([]Question{{MaxCost: limit, Options: []Option{{Text: "Pool", Cost: new(limit)}, {Text: "Park", Cost: new(uint64(500))}}}}); err != nil {
+		t.Error(err)
+	}
+}
