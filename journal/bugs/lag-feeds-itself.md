@@ -1,6 +1,6 @@
 # Gateways that lag get more requests, and so lag more
 
-**Open.** It breaks the promise that overload costs only time.
+**Open, and narrowed in version 3.1.** It breaks the promise that overload costs only time.
 
 **Showed.** In [`nation`](../nation.md#the-whole), with 32 gateways of eight cores. They were 35 to 50% busy at 41,000 ballots a second, and about 70% once one poll's voters had to wait.
 Then the leader's keeper died. Receipts fell for the rest of the run, to about 14,000 a second, even after the load was back to 41,000. Boxes were by then about a fifth busy.
@@ -24,4 +24,23 @@ The lab's voters share connections, as behind a proxy. Phones with their own may
 
 **Remedy.** With 2.5 times the gateways for each voter, and no poll overloaded, the same faults delayed no receipt by over 3.4 s. Nothing between was tried.
 
-**Test.** `TestBugVotersSendEverMoreToGatewaysThatLag` gives that table, and is expected to fail. It shows the cause, and not the collapse.
+## In version 3.1
+
+A model shows the collapse: real policies, and 32 gateways that work in order. A stub costs a third of an upload, which is our estimate from that run's rates. All gateways stall once.
+The table has how busy they may be, in steps of 5%, and still catch up within five minutes.
+
+| Stall | Large polls, 11 s | 45 s | Small polls, 11 s | 45 s |
+|---|--:|--:|--:|--:|
+| Version 3.0 | 25% | 15% | 20% | 10% |
+| The wait for one more gateway doubles, and unread stubs are not repeated | 40% | 25% | 25% | 15% |
+| and one program casts all the ballots, and learns the lag from them | 65% | 50% | 65% | 40% |
+
+`nation`'s voters were of the last kind. They took a second's silence for death while every answer that their own process got was 20 s late. It has not been run again.
+Treating that lag only as a round trip, which is capped at 4 s, gave 55%, 40%, 50% and 30%.
+
+**Cost.** Far from a close, a voter in a large poll waits 5 s for a third gateway if two hang, and 13 s for a fourth. In the last 30 s only the learnt lag applies.
+
+**What is left.** A device that casts one ballot cannot tell 32 gateways that lag from 31 that hang, and is promised that one honest gateway is enough. So its requests must grow with the lag. They now grow by one as it doubles.
+The old test asked that they level off, and was replaced by one of that bound. Only a cheaper way to drop a stale request would do more.
+
+**Tests.** `TestGatewaysWorkOffAStall` and `TestAVoterSendsOneMoreRequestEachTimeThatTheLagDoubles`. `TestBugVotersWhoCastAloneKeepBusyGatewaysBehind` is expected to fail.

@@ -3,8 +3,6 @@ package casting
 import (
 	"slices"
 	"testing"
-
-	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 )
 
 // requestsAtLag counts what a voter sends to 32 gateways, each of which reads its requests so many milliseconds late.
@@ -24,13 +22,11 @@ func requestsAtLag(lag int) (requests int) {
 	return requests
 }
 
-// Unless a voter's requests level off, no spare capacity is sure to work a lag off.
-func TestBugVotersSendEverMoreToGatewaysThatLag(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
-	few, many := requestsAtLag(5000), requestsAtLag(45_000)
-	if many > few {
-		t.Errorf("a voter sends %d request with no lag, %d at 2 s, %d at 5 s and %d at 45 s", requestsAtLag(0), requestsAtLag(2000), few, many)
+// They cannot level off: 32 gateways that lag look like 31 that hang, and one honest one must be enough.
+func TestAVoterSendsOneMoreRequestEachTimeThatTheLagDoubles(t *testing.T) {
+	for lag := 12_000; lag <= 48_000; lag *= 2 {
+		if few, many := requestsAtLag(lag), requestsAtLag(2*lag); many > few+1 {
+			t.Errorf("a voter sends %d requests at a lag of %d ms, and %d at twice that", few, lag, many)
+		}
 	}
 }

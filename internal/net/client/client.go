@@ -26,6 +26,7 @@ import (
 	"sync/atomic"
 
 	"github.com/quorumglass/quorumglass/api"
+	policy "github.com/quorumglass/quorumglass/internal/net/casting"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
 	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
 	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
@@ -98,6 +99,7 @@ type Client struct {
 	listing         listing
 	ownRolls        ownRolls
 	link            *linkMeter
+	lags            policy.Lags
 }
 
 // New returns a client. It makes no connection yet.

@@ -86,8 +86,8 @@ func (d *delivery) run(ctx context.Context) (*api.Receipt, error) {
 	d.hangUps, d.refusals = map[policy.Request]context.CancelFunc{}, map[int]error{}
 	d.policy = policy.New(policy.Config{
 		Order:  policy.Order(d.stub.Poll, d.stub.Credential.Serial, d.route.stripe, len(d.urls)),
-		Closes: d.route.earliestClose, Voters: int(d.route.request.Spec().GetMaxVoters()), RoundTrip: link.RoundTrip, Upload: link.Upload,
-		Withheld: d.confirmed != nil,
+		Closes: d.route.earliestClose, Voters: int(d.route.request.Spec().GetMaxVoters()),
+		RoundTrip: link.RoundTrip, Lag: d.client.lags.Usual(time.Now()), Upload: link.Upload, Withheld: d.confirmed != nil,
 	})
 	for ctx.Err() == nil {
 		relisted := d.client.listing.nextChange()
@@ -133,9 +133,15 @@ func (d *delivery) send(ctx context.Context, request policy.Request) {
 	if d.trace.Sent != nil {
 		d.trace.Sent(url)
 	}
+	sent := time.Now()
 	post := rpc.Post{
 		Path: rpc.CastPath, Body: d.data, Tickets: d.tickets.shown(),
-		Held:       func(place rpc.Place, ticket string) { d.tell(ctx, report{from: request, held: place, ticket: ticket}) },
+		Held: func(place rpc.Place, ticket string) {
+			if place == rpc.InLine { // which a gateway says as soon as it has read the request
+				d.client.lags.Note(url, sent, time.Now())
+			}
+			d.tell(ctx, report{from: request, held: place, ticket: ticket})
+		},
 		Alive:      func() { d.tell(ctx, report{from: request, held: rpc.Still}) },
 		OutOfTouch: func() { d.tell(ctx, report{from: request, held: rpc.Still, outOfTouch: true}) },
 	}

@@ -20,6 +20,8 @@ const mostUnanswered = 7;
 const largePoll = 4096;
 /** At how many gateways a voter may wait before they are slow to try more. */
 const freelyTried = 4;
+/** Bounds the doubling of the wait before one more gateway is tried. */
+const mostLagging = 5;
 /** Bounds on a pause, which a liar may choose. */
 const [leastPauseMs, longestPauseMs] = [100, 120_000];
 
@@ -36,6 +38,9 @@ const newRequest = (isOpen = false, sent = -Infinity) => ({ isOpen, sent, isHeld
  * @param {Verdict} verdict
  */
 const gistOf = ({ reason }) => (reason === "NotCounted" ? "TooLate" : reason);
+
+/** @param {{isOpen: boolean, isHeld: boolean}} request */
+const isUnread = (request) => request.isOpen && !request.isHeld;
 
 class Gateway {
   upload = newRequest();
@@ -260,12 +265,13 @@ export class Policy {
   /** @type {(now: number) => Name[]} */
   #stubs(now) {
     const sends = [];
+    const holdsBack = this.#lagging(now) > 0 && !this.#isLarge && this.#untried.length > 0;
     for (const number of this.#tried) {
       const gateway = this.#gateways[number];
       for (const request of [gateway.upload, gateway.stub]) {
         if (request.isLate && request.lacksTicket) [request.isOpen, request.isLate, gateway.stubAt] = [false, false, now];
       }
-      if (gateway.isOut || now < gateway.stubAt) continue;
+      if (gateway.isOut || now < gateway.stubAt || (holdsBack && isUnread(gateway.stub))) continue;
       gateway.unanswered = Math.min(gateway.unanswered + 1, mostUnanswered);
       // A gateway that is slow must not get more stubs for it. Only one that had room a moment ago is soon asked again.
       const silences = 4 ** Math.min(gateway.unanswered + (gateway.hasRoom ? -1 : 3 * Number(this.#isLarge)), 3);
@@ -326,9 +332,22 @@ export class Policy {
    */
   #widenAt(now) {
     const engaged = this.#gateways.filter((g) => g.isAlive(now) || g.stub.isOpen || g.upload.isOpen || g.pause > 0).length;
-    if (engaged < freelyTried || this.#untried.length === 0 || this.#refusals.length > 0) return -Infinity;
+    if (this.#untried.length === 0 || this.#refusals.length > 0) return -Infinity;
     // Four liars, who can invent a crowd, so gain no more than the longest wait.
-    return this.#triedAt + (engaged - 2) * Math.max(this.#silence, Math.min(this.#crowd(), longestWaitMs / 2));
+    const crowded = engaged < freelyTried ? 0 : (engaged - 2) * Math.max(this.#silence, Math.min(this.#crowd(), longestWaitMs / 2));
+    const lagging = this.#lagging(now);
+    const wait = Math.max(crowded, lagging > 0 ? this.#silence * 2 ** Math.min(lagging, mostLagging) : 0);
+    return wait > 0 ? this.#triedAt + wait : -Infinity;
+  }
+
+  /**
+   * Is above zero, and grows, once so many gateways have left requests unanswered that all are most likely behind.
+   * @param {number} now
+   */
+  #lagging(now) {
+    const unread = this.#gateways.filter((g) => isUnread(g.upload) || isUnread(g.stub)).length;
+    if (now >= this.#nearAt || unread < 2) return 0;
+    return this.#isLarge ? unread : Math.max(0, unread - freelyTried);
   }
 
   #awaitedUntil() {
