@@ -637,6 +637,10 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [A member's mutex could hang a test on simulated time](members-mutex-stops-simulated-time.md)
 - [A gateway that left the settings at a close lost its voters with no warning](removed-gateway-leaves-no-mark.md)
 - [A disk that was full for a second stopped a box for good](full-disk-stops-a-box-for-good.md)
+- [A box filled its disk by compacting](box-fills-its-disk.md)
+- [A full or read-only disk shut a box to reads](full-disk-shuts-a-box.md)
+- [A bad sector in a box's index or stamp stopped it for good](bad-sector-stops-a-box.md)
+- [A box adopted another's folder whose stamp was damaged](box-adopts-anothers-folder.md)
 - [A damaged stamp stopped a box for good](damaged-stamp-stops-a-box.md)
 - [After a power cut, the boxes came back seconds after the ledger](boxes-open-late.md)
 - [In edition 3, waiting voters crowd out their own ballots](waiting-voters-crowd-out-ballots.md)

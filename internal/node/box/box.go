@@ -85,9 +85,7 @@ func (b *Box) Run(ctx context.Context) error {
 func (t *term) keepOpen(ctx context.Context) error {
 	// A key's place never changes within an era. So a box that its first settings list reads its folder while the ledger is still starting.
 	if t.settings.now().keeper == 0 {
-		if err := t.giveAway(ctx); err != nil {
-			t.log.Error("the ballot box cannot give its ballots to its successors", "why", err)
-		}
+		t.giveAway(ctx)
 		await(ctx, t.listed)
 	}
 	for worked := time.Now(); ctx.Err() == nil; {

@@ -2,6 +2,8 @@ package box
 
 import (
 	"context"
+	"errors"
+	"time"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/boxclient"
@@ -15,11 +17,27 @@ var errLeft = api.Refuse(api.Reason_REASON_UNAVAILABLE, "this ballot box has bee
 
 // giveAway is for a box that its era's first settings do not list. If its folder is from before a handover, it
 // serves fetches from that until ctx ends or the box is listed. It reads no more of the log, so it deletes nothing.
-func (t *term) giveAway(ctx context.Context) (err error) {
+func (t *term) giveAway(ctx context.Context) {
 	stamp, stamped := store.ReadStamp(t.cfg.Disk, t.cfg.Dir, t.era.Evidence.ID)
 	if !stamped || t.era.IsLoss() || stamp.EraMs >= t.era.TimeMs() {
-		return nil
+		return
 	}
+	for {
+		if err := t.giveFrom(ctx, stamp); err != nil && ctx.Err() == nil {
+			t.log.Error("the ballot box cannot give its ballots to its successors", "why", err)
+		}
+		select {
+		case <-t.listed:
+			return
+		case <-ctx.Done():
+			return
+		case <-time.After(t.tunables.Stall):
+		}
+	}
+}
+
+// giveFrom is one opening of a leaver's folder.
+func (t *term) giveFrom(ctx context.Context, stamp store.Stamp) (err error) {
 	o := &opening{term: t, shard: stamp.Shard}
 	if o.store, err = t.openStore(stamp); err != nil {
 		return err
@@ -29,10 +47,15 @@ func (t *term) giveAway(ctx context.Context) (err error) {
 	t.set(o, nil)
 	t.endStart()
 	t.log.Info(errLeft.Error())
-	await(ctx, t.listed)
+	select {
+	case <-t.listed:
+	case <-ctx.Done():
+	case <-o.store.Failed():
+	}
 	t.set(nil, errLeft)
 	o.users.Wait()
-	return o.store.Close()
+	t.badIndex = errors.Is(o.store.Err(), store.ErrBadIndex)
+	return errors.Join(o.store.Err(), o.store.Close())
 }
 
 func (o *opening) hasLeft() bool { return o.keeper == 0 }

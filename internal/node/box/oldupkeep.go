@@ -32,9 +32,11 @@ func newOldUpkeep(old *oldBallots, peers *boxclient.Shard) *oldUpkeep {
 }
 
 // note takes a poll's first batch in the log. It must come before the box records that it has read that far.
-func (u *oldUpkeep) note(job uint64) error {
+func (u *oldUpkeep) note(job uint64) {
 	u.behind.Store(true)
-	return u.shelf.Note(job)
+	if err := u.shelf.Note(job); err != nil {
+		u.o.store.StopWriting(err)
+	}
 }
 
 // run makes rounds less and less often, since nearly all pieces come in soon after the upgrade.
@@ -75,7 +77,7 @@ func (u *oldUpkeep) round(ctx context.Context) error {
 		err = cmp.Or(err, r.tend(ctx, job))
 	}
 	u.missing.Store(r.left)
-	if err == nil && (r.left == 0 || u.peers.Keepers()-len(r.failed) >= u.o.era.Network.Signers) {
+	if err == nil && u.o.store.Unwritable() == nil && (r.left == 0 || u.peers.Keepers()-len(r.failed) >= u.o.era.Network.Signers) {
 		u.behind.Store(false)
 	}
 	return err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/bits"
 	"sync"
+	"time"
 
 	"github.com/quorumglass/quorumglass/internal/net/boxclient"
 	"github.com/quorumglass/quorumglass/internal/net/erawatch"
@@ -23,6 +24,9 @@ type term struct {
 	forerunners *forerunners
 	// These are closed once the settings in force list the box, and once it knows the ledger's time.
 	listed, timed chan struct{}
+	// Each opening leaves these to the next: whether its index failed, and how long to bear with a disk that takes no writes.
+	badIndex bool
+	diskRest time.Duration
 }
 
 // newTerm is given the client of the term before, or nil.

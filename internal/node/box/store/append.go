@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"context"
 	"errors"
-	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -19,7 +18,7 @@ const maxGroup = 16 << 20
 // Renew reports whether the store has a ballot whole and sound. If so it will not delete that before
 // the expiry. To make that last, give [Store.Keep] the row with no pieces.
 func (s *Store) Renew(row *api.Row, source Source, expiresMs int64) (has bool) {
-	if _, _, err := s.Read(row, true); err != nil {
+	if _, _, err := s.Read(row, true); err != nil || s.Unwritable() != nil {
 		return false
 	}
 	err := s.update(func(c *change) {
@@ -116,6 +115,8 @@ func (a *appender) append(ctx context.Context, records []record) error {
 			return nil
 		case <-a.s.Failed():
 			return a.s.Err()
+		case <-a.s.StoppedWriting():
+			return a.s.Unwritable()
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
@@ -124,13 +125,14 @@ func (a *appender) append(ctx context.Context, records []record) error {
 
 func (a *appender) run() {
 	defer a.finish()
-	for a.s.Err() == nil {
+	for a.s.Err() == nil && a.s.Unwritable() == nil {
 		select {
 		case first := <-a.requests:
 			a.serve(first)
 		case <-a.aged:
 			a.finish()
 		case <-a.s.Failed():
+		case <-a.s.StoppedWriting():
 		}
 	}
 }
@@ -155,10 +157,8 @@ func (a *appender) serve(first request) {
 		}
 	}
 	for len(records) > 0 {
-		written, err := a.write(records)
-		if err != nil {
-			// A second sync would prove nothing, since the kernel may have dropped the pages.
-			a.s.fail(fmt.Errorf("writing ballots: %w", err))
+		var written int
+		if !a.s.write(func() (err error) { written, err = a.write(records); return err }) {
 			return
 		}
 		records = records[written:]
@@ -215,7 +215,9 @@ func (a *appender) finish() {
 	if a.file == nil {
 		return
 	}
-	a.s.check(a.file.Close())
+	if err := a.file.Close(); err != nil {
+		a.s.StopWriting(err)
+	}
 	a.file, a.buffer, a.aged = nil, nil, nil
 	a.s.mu.Lock()
 	defer a.s.mu.Unlock()

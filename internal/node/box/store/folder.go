@@ -14,7 +14,8 @@ import (
 const (
 	formatVersion = 1
 
-	stampFile, lockFile     = "BOX", "LOCK"
+	stampFile, stampCopy    = "BOX", "BOX.copy"
+	lockFile                = "LOCK"
 	indexDir, segmentsDir   = "index", "segments"
 	segmentName, stampLimit = "%012d.seg", 256
 )
@@ -46,14 +47,27 @@ func (s Stamp) prefix() string {
 // ReadStamp returns that of a folder, if it has a sound one of some network.
 func ReadStamp(disk vfs.FS, dir string, network [32]byte) (_ Stamp, ok bool) {
 	s := Stamp{Network: network}
-	file, err := disk.Open(disk.PathJoin(dir, stampFile))
-	if err != nil {
-		return s, false
+	found, _ := soundStamp(disk, dir, stampFile, stampCopy)
+	_, _ = fmt.Sscanf(found, s.prefix()+shardField+eraFields, &s.Shard, &s.Keeper, &s.EraMs, &s.LossMs) // era 0's ends early
+	return s, s.text() == found
+}
+
+// soundStamp returns the text of the first of some files that can be read and has its checksum, or nothing.
+func soundStamp(disk vfs.FS, dir string, names ...string) (string, error) {
+	for _, name := range names {
+		file, err := disk.Open(disk.PathJoin(dir, name))
+		if isShortOfFiles(err) || errors.Is(err, fs.ErrPermission) {
+			return "", err
+		} else if err != nil {
+			continue
+		}
+		found, _ := io.ReadAll(io.LimitReader(file, stampLimit))
+		file.Close()
+		if line, _, _ := strings.Cut(string(found), "\n"); withChecksum(line) == string(found) {
+			return string(found), nil
+		}
 	}
-	defer file.Close()
-	found, _ := io.ReadAll(io.LimitReader(file, stampLimit))
-	_, _ = fmt.Sscanf(string(found), s.prefix()+shardField+eraFields, &s.Shard, &s.Keeper, &s.EraMs, &s.LossMs) // era 0's ends early
-	return s, s.text() == string(found)
+	return "", nil
 }
 
 const shardField, eraFields = "shard %d, keeper ", "%d, era of %d, loss of %d"
@@ -63,57 +77,53 @@ func withChecksum(line string) string {
 	return fmt.Sprintf("%s\n%08x\n", line, checksum([]byte(line)))
 }
 
-// claim locks a folder, and stamps it or checks its stamp.
-func claim(disk vfs.FS, dir string, stamp Stamp) (io.Closer, error) {
+func lockFolder(disk vfs.FS, dir string) (io.Closer, error) {
 	if err := makeDir(disk, dir); err != nil {
 		return nil, err
 	}
 	lock, err := disk.Lock(disk.PathJoin(dir, lockFile))
-	if err != nil {
+	if err != nil && !isDiskFault(err) {
 		return nil, fmt.Errorf("another box may be using the folder: %w", err)
 	}
-	if err = checkStamp(disk, dir, stamp); err == nil {
-		err = errors.Join(disk.MkdirAll(disk.PathJoin(dir, segmentsDir), 0o700), syncDir(disk, dir))
-	}
-	if err != nil {
-		return nil, errors.Join(err, lock.Close())
-	}
-	return lock, nil
+	return lock, err
 }
 
-// checkStamp takes a damaged stamp for a missing one.
-func checkStamp(disk vfs.FS, dir string, stamp Stamp) error {
-	path, want := disk.PathJoin(dir, stampFile), stamp.text()
-	var old Stamp
-	restamp := func() error {
-		if old.LossMs != stamp.LossMs { // the index may have rows that the log has lost
-			if err := errors.Join(disk.RemoveAll(disk.PathJoin(dir, indexDir)), syncDir(disk, dir)); err != nil {
-				return err
-			}
+// claim checks the folder's stamp, and brings it up to date. It is kept twice, so that damage does not make the folder anybody's.
+func (s *Store) claim() error {
+	disk, dir, want := s.cfg.FS, s.cfg.Dir, s.cfg.Stamp.text()
+	found, err := soundStamp(disk, dir, stampFile, stampCopy)
+	if err != nil {
+		return err
+	}
+	lossMs, err := s.cfg.Stamp.follows(found)
+	if err != nil {
+		return err
+	}
+	if s.cfg.Rebuild || lossMs != s.cfg.Stamp.LossMs { // the index may have rows that the log has lost
+		s.indexDisk.discard()
+	}
+	for _, name := range []string{stampFile, stampCopy} {
+		if has, _ := soundStamp(disk, dir, name); has != want {
+			s.write(func() error { return replaceFile(disk, s.path(name), []byte(want)) })
 		}
-		return replaceFile(disk, path, []byte(want))
 	}
-	file, err := disk.Open(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return restamp()
-	} else if err != nil {
-		return err
+	s.write(func() error { return errors.Join(disk.MkdirAll(s.path(segmentsDir), 0o700), syncDir(disk, dir)) })
+	return nil
+}
+
+// follows fails unless s may take over a folder that has some stamp, or none. It returns the last loss that the folder knows of.
+func (s Stamp) follows(found string) (lossMs int64, _ error) {
+	var old Stamp
+	fields, _ := fmt.Sscanf(found, s.lasting()+eraFields, &old.Keeper, &old.EraMs, &old.LossMs) // era 0's has only the first
+	switch {
+	case found == s.text():
+		return s.LossMs, nil
+	case found == "" || (fields > 0 && old.EraMs < s.EraMs):
+		return old.LossMs, nil
+	case old.EraMs > s.EraMs:
+		return 0, errors.New("the folder has been in a later era of the network, whose record the box has yet to get")
 	}
-	defer file.Close()
-	found, err := io.ReadAll(io.LimitReader(file, stampLimit))
-	if err != nil || string(found) == want {
-		return err
-	}
-	if line, _, _ := strings.Cut(string(found), "\n"); withChecksum(line) != string(found) {
-		return restamp()
-	}
-	fields, _ := fmt.Sscanf(string(found), stamp.lasting()+eraFields, &old.Keeper, &old.EraMs, &old.LossMs) // era 0's has only the first
-	if fields > 0 && old.EraMs < stamp.EraMs {
-		return restamp()
-	} else if old.EraMs > stamp.EraMs {
-		return errors.New("the folder has been in a later era of the network, whose record the box has yet to get")
-	}
-	return fmt.Errorf("%w: it is stamped %q, and not %q", ErrForeign, found, want)
+	return 0, fmt.Errorf("%w: it is stamped %q, and not %q", ErrForeign, found, s.text())
 }
 
 // replaceFile leaves it to its caller to sync the folder.

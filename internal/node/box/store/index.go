@@ -27,8 +27,6 @@ const (
 	tableToppedUp = 'q' // → the time of the era in which earlier ballots were last topped up to Q holders
 )
 
-var errBadIndex = errors.New("the index is unusable")
-
 func numbered(table byte, numbers ...uint64) []byte {
 	k := append(make([]byte, 0, 1+8*len(numbers)), table)
 	for _, number := range numbers {
@@ -53,8 +51,8 @@ func (s *Store) openIndex() (err error) {
 		CacheSize: 48 << 20, MemTableSize: 8 << 20, MemTableStopWritesThreshold: 4, L0StopWritesThreshold: 100,
 		Logger: indexLogger{s},
 		EventListener: &pebble.EventListener{
-			BackgroundError: s.fail,
-			DataCorruption:  func(info pebble.DataCorruptionInfo) { s.failIndex(info.Details) },
+			BackgroundError: s.check,
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { s.check(info.Details) },
 		},
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
@@ -62,13 +60,8 @@ func (s *Store) openIndex() (err error) {
 	if s.db, err = pebble.Open(s.path(indexDir), options); err == nil {
 		err = s.load()
 	}
-	if s.indexDisk.frozen.Load() { // which is no fault of the index
-		return s.Err()
-	}
-	if err != nil {
-		return fmt.Errorf("%w: %w", errBadIndex, err)
-	}
-	return nil
+	s.check(err)
+	return s.Err()
 }
 
 // load takes time with the open polls, the segments, and the ballots that are lacking or not taken; not with the rest.
@@ -96,21 +89,15 @@ func (s *Store) load() (err error) {
 	return errors.Join(err, s.Err())
 }
 
-// failIndex stops the store, and has its index rebuilt when it is next opened.
-func (s *Store) failIndex(err error) {
-	if s.indexDisk.frozen.Load() { // it has looked for a write that was dropped
-		return
-	}
-	s.corrupt.Store(true)
-	s.fail(fmt.Errorf("%w: %w", errBadIndex, err))
-}
-
 // check stops the store at an error from its index. Whoever acts on what was read must then ask [Store.Err].
+// The index meets no failed write, so it is damaged or unreadable, unless the process is short of descriptors.
 func (s *Store) check(err error) {
-	if pebble.IsCorruptionError(err) {
-		s.failIndex(err)
-	} else if err != nil {
+	switch {
+	case err == nil || s.Err() != nil:
+	case isShortOfFiles(err):
 		s.fail(err)
+	default:
+		s.fail(fmt.Errorf("%w: %w", ErrBadIndex, err))
 	}
 }
 
@@ -156,7 +143,7 @@ func (s *Store) closeIndex() (err error) {
 	if s.db != nil {
 		err = s.db.Close()
 	}
-	if s.corrupt.Load() {
+	if errors.Is(s.Err(), ErrBadIndex) && !s.unsure {
 		return s.cfg.FS.RemoveAll(s.path(indexDir))
 	}
 	return err

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -19,8 +20,13 @@ func (s *Store) recoverSegments() error {
 		return err
 	}
 	for number, segment := range s.segments {
-		if s.lastSegment = max(s.lastSegment, number); sizes[number] < segment.Size && segment.Live > 0 {
-			return fmt.Errorf("%w: segment %d has lost %d bytes", errBadIndex, number, segment.Size-sizes[number])
+		s.lastSegment = max(s.lastSegment, number)
+		if size, there := sizes[number]; !there {
+			if err := s.forget(number); err != nil {
+				return err
+			}
+		} else if size < segment.Size && segment.Live > 0 {
+			return fmt.Errorf("%w: segment %d has lost %d bytes", ErrBadIndex, number, segment.Size-size)
 		}
 	}
 	unread := map[uint64]int64{}
@@ -47,9 +53,26 @@ func (s *Store) recoverSegments() error {
 	return nil
 }
 
+// forget takes out of the index a segment that has gone. The store may have removed it when the index could not be written.
+func (s *Store) forget(number uint64) error {
+	err := s.inStrides(s.life, numbered(tablePlaces, number), nil, func(places []pair) error {
+		return s.update(func(c *change) {
+			c.segment(number).Size = 0 // if it comes back after a crash, it is read afresh
+			c.delete(numbered(tableUnread, number))
+			for _, at := range places {
+				c.edit(key(at.value), func(e *entry) { e.place, e.Damage, e.promise = place{}, undamaged, promise{} })
+			}
+		})
+	})
+	if err != nil {
+		return err
+	}
+	return s.unlist(number)
+}
+
 func (s *Store) listSegments() (sizes map[uint64]int64, err error) {
 	names, err := s.cfg.FS.List(s.path(segmentsDir))
-	if err != nil {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
 	sizes = map[uint64]int64{}
@@ -58,11 +81,14 @@ func (s *Store) listSegments() (sizes map[uint64]int64, err error) {
 		if _, err := fmt.Sscanf(name, segmentName, &number); err != nil || name != fmt.Sprintf(segmentName, number) {
 			continue
 		}
-		info, err := s.cfg.FS.Stat(s.segmentPath(number))
-		if err != nil {
+		switch info, err := s.cfg.FS.Stat(s.segmentPath(number)); {
+		case err == nil:
+			sizes[number] = info.Size()
+		case errors.Is(err, fs.ErrPermission):
 			return nil, err
+		default: // its ballots will fail their reads, and be fetched again
+			sizes[number] = cmp.Or(s.segments[number], new(segment)).Size
 		}
-		sizes[number] = info.Size()
 	}
 	return sizes, nil
 }
@@ -70,12 +96,10 @@ func (s *Store) listSegments() (sizes map[uint64]int64, err error) {
 // recoverTail indexes a segment from some offset on, and notes from where it could not be parsed.
 func (s *Store) recoverTail(number uint64, from, end int64) error {
 	var found []foundRecord
-	file, err := s.cfg.FS.OpenReadWrite(s.segmentPath(number), vfs.WriteCategoryUnspecified)
+	file, err := s.openTail(number)
 	if err == nil {
-		found, err = readTail(file, from, end)
-		if err = errors.Join(err, file.Close()); err != nil {
-			return err
-		}
+		found = s.readTail(file, from, end)
+		file.Close()
 	} else if isShortOfFiles(err) || errors.Is(err, fs.ErrPermission) {
 		return err
 	}
@@ -98,24 +122,48 @@ func (s *Store) recoverTail(number uint64, from, end int64) error {
 	})
 }
 
-// readTail returns records that are synced. After a failed sync the last group can be read, and is marked clean, though
+// openTail opens a segment for writing too, if the disk allows that.
+func (s *Store) openTail(number uint64) (vfs.File, error) {
+	file, err := s.cfg.FS.Open(s.segmentPath(number))
+	if err != nil || s.unsure {
+		return file, err
+	}
+	writable, err := s.cfg.FS.OpenReadWrite(s.segmentPath(number), vfs.WriteCategoryUnspecified)
+	if s.doubt(err); err != nil {
+		return file, nil
+	}
+	file.Close()
+	return writable, nil
+}
+
+// doubt takes a failure to sync records that can be read. They are given out, but no index on the disk may name them.
+func (s *Store) doubt(err error) {
+	if err != nil {
+		s.unsure = true
+		s.StopWriting(err)
+	}
+}
+
+// readTail syncs the records that it returns. After a failed sync the last group can be read, and is marked clean, though
 // the disk lacks it. The box would sign for a copy of such a ballot without writing it. So it is written once more,
 // but only what has passed its checks: a misread must not become damage.
-func readTail(file vfs.File, from, end int64) (found []foundRecord, _ error) {
+func (s *Store) readTail(file vfs.File, from, end int64) (found []foundRecord) {
 	for r := range readRecords(io.NewSectionReader(forgivingFile{file}, from, end-from), end-from) {
 		r.offset += from
-		if last := r.offset + r.size(); last > end-maxGroup && r.damage == undamaged {
+		if last := r.offset + r.size(); last > end-maxGroup && r.damage == undamaged && !s.unsure {
 			if r.salvaged {
 				r.data = r.data[headerSize:]
 			}
-			if _, err := file.WriteAt(r.data, last-int64(len(r.data))); err != nil {
-				return nil, err
-			}
+			_, err := file.WriteAt(r.data, last-int64(len(r.data)))
+			s.doubt(err)
 		}
 		r.data = nil
 		found = append(found, r)
 	}
-	return found, file.SyncData()
+	if !s.unsure {
+		s.doubt(file.SyncData())
+	}
+	return found
 }
 
 // releaseUnread lets what could not be parsed be deleted, once the store is level and so needs none of it.

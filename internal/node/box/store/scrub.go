@@ -35,6 +35,9 @@ func (s *Store) Scrub(ctx context.Context, pace func(bytes int) error) error {
 // Opening it again puts that right.
 func (s *Store) checkFiles() error {
 	least := map[string]int64{s.path(stampFile): 0, s.path(indexDir): 0, s.path(segmentsDir): 0}
+	if s.Unwritable() != nil { // it may not have been able to make them
+		clear(least)
+	}
 	s.mu.Lock()
 	for number, segment := range s.segments {
 		if segment.Live > 0 || (segment.growing && segment.Size > 0) {

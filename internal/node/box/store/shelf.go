@@ -131,11 +131,14 @@ func (s *Shelf) Get(p Part) ([]byte, error) {
 	file, err := s.disk.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, ErrLacking
-	} else if err != nil {
+	} else if err != nil && !isDiskFault(err) {
 		return nil, err
 	}
-	data, err := io.ReadAll(io.LimitReader(file, rpc.MaxMessageSize))
-	file.Close()
+	var data []byte
+	if err == nil {
+		data, err = io.ReadAll(io.LimitReader(file, rpc.MaxMessageSize))
+		file.Close()
+	}
 	if end := len(data) - crc32.Size; end >= 0 && string(data[end:]) == string(p.trailer(data[:end])) {
 		return data[:end], nil
 	}

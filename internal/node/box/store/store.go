@@ -3,7 +3,7 @@
 // Ballots are appended to segments, with one sync for all that were waiting. Nothing else is synced on their
 // way. The index is a database with no write-ahead log, so a crash takes it back to some earlier moment; the
 // segments' tails and the ledger's log then bring it up again. Two rules make that safe: the index learns of
-// a record only once it is synced, and a segment is removed only once an index that needs none of it is.
+// a record only once it is synced, and a segment is removed only once the log, or a synced copy, has released all of it.
 package store
 
 import (
@@ -26,11 +26,13 @@ var (
 	ErrLacking = errors.New("the box lacks this ballot")
 	// ErrForeign means that a folder is not this box's.
 	ErrForeign = errors.New("the folder is another box's, or of another format")
+	// ErrBadIndex means that the index must be rebuilt from the segments and the log.
+	ErrBadIndex = errors.New("the index is unusable")
 
 	errClosed = errors.New("the box's folder is closed")
 )
 
-// Config describes a folder. Every field must be set.
+// Config describes a folder. Every field but Rebuild must be set.
 type Config struct {
 	FS    vfs.FS
 	Dir   string
@@ -41,20 +43,27 @@ type Config struct {
 	SegmentBytes int64
 	SegmentAge   time.Duration
 	Log          *slog.Logger
+	// Rebuild discards the index. Set it after [ErrBadIndex], since a disk that takes no writes keeps the bad one.
+	Rebuild bool
 }
 
-// A Store is safe for concurrent use. After its first failure to write, it takes nothing more until it is opened again.
+// A Store is safe for concurrent use. After its first failure to write, it takes nothing more until it is opened again, but can still be read.
 type Store struct {
 	cfg       Config
 	lock      io.Closer
 	db        *pebble.DB
 	indexDisk indexDisk
-	// life ends with the first failure, or when the store is closed.
+	// life ends when the store can no longer be read, or is closed.
 	life context.Context
 	fail context.CancelCauseFunc
-	// corrupt says that the index must be rebuilt, and wedged that it cannot even be closed.
-	corrupt, wedged atomic.Bool
-	damages         atomic.Uint64
+	// writing ends with the first write that fails.
+	writing    context.Context
+	endWriting context.CancelCauseFunc
+	// unsure says that the folder could not be locked, or has records that could not be synced. Nothing is then deleted.
+	unsure bool
+	// wedged says that the index cannot even be closed.
+	wedged  atomic.Bool
+	damages atomic.Uint64
 
 	// Ciphertexts are kept only briefly, so they have their own segments. Whole ballots that
 	// are fetched or moved have theirs so that no gateway waits for them.
@@ -84,14 +93,17 @@ type state struct {
 
 // Open opens a folder, or makes one. It rebuilds an index that is damaged, or names what the segments lack.
 func Open(cfg Config) (*Store, error) {
-	lock, err := claim(cfg.FS, cfg.Dir, cfg.Stamp)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", cfg.Dir, err)
+	lock, lockErr := lockFolder(cfg.FS, cfg.Dir)
+	if lockErr != nil && !isDiskFault(lockErr) {
+		return nil, fmt.Errorf("%s: %w", cfg.Dir, lockErr)
+	} else if lockErr != nil {
+		lock = io.NopCloser(nil) // a store that changes nothing needs none
 	}
-	s, err := open(cfg)
-	if errors.Is(err, errBadIndex) {
+	s, err := open(cfg, lockErr)
+	if errors.Is(err, ErrBadIndex) {
 		cfg.Log.Warn("rebuilding the box's index", "why", err)
-		s, err = open(cfg)
+		cfg.Rebuild = true
+		s, err = open(cfg, lockErr)
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w", cfg.Dir, err), lock.Close())
@@ -101,18 +113,24 @@ func Open(cfg Config) (*Store, error) {
 	return s, nil
 }
 
-func open(cfg Config) (*Store, error) {
+func open(cfg Config, lockErr error) (*Store, error) {
 	s := &Store{cfg: cfg}
 	s.life, s.fail = context.WithCancelCause(context.Background())
-	s.indexDisk.FS, s.indexDisk.fail = cfg.FS, s.fail
+	s.writing, s.endWriting = context.WithCancelCause(context.Background())
+	s.indexDisk = indexDisk{FS: cfg.FS, s: s, memory: vfs.NewMem()}
 	s.state = state{polls: map[uint64]Poll{}, ownGateways: map[string]int{}, segments: map[uint64]*segment{}, untaken: map[Source]int64{}, untakenIn: map[uint64]int64{}}
+	if s.unsure = lockErr != nil; s.unsure {
+		s.StopWriting(lockErr)
+	}
+	if err := s.claim(); err != nil {
+		return nil, err
+	}
 	err := s.openIndex()
 	if err == nil {
 		err = s.recoverSegments()
 	}
 	if err != nil {
 		s.fail(err)
-		s.corrupt.Store(errors.Is(err, errBadIndex))
 		return nil, errors.Join(err, s.closeIndex())
 	}
 	return s, nil
@@ -121,7 +139,7 @@ func open(cfg Config) (*Store, error) {
 // Close must not run beside any other call.
 func (s *Store) Close() error {
 	var err error
-	if s.Err() == nil {
+	if s.Err() == nil && s.Unwritable() == nil {
 		err = s.flush()
 	}
 	s.fail(errClosed)
@@ -129,7 +147,7 @@ func (s *Store) Close() error {
 	return errors.Join(err, s.closeIndex(), s.lock.Close())
 }
 
-// Failed is closed at the store's first failure.
+// Failed is closed once the store can no longer be read.
 func (s *Store) Failed() <-chan struct{} { return s.life.Done() }
 
 // Err returns that failure, if there has been one.
@@ -155,7 +173,7 @@ type Figures struct {
 func (s *Store) Progress() Figures {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return Figures{Position: s.position, Level: s.marked && s.scrubbed && s.overdue == 0, Missing: s.missing}
+	return Figures{Position: s.position, Level: s.marked && s.scrubbed && !s.unsure && s.overdue == 0, Missing: s.missing}
 }
 
 // Figures returns them all.

@@ -308,7 +308,9 @@ func TestTheScrubFindsAFlippedBit(t *testing.T) {
 		r.Mark()
 		r.disk.Flip(r.disk.Files(segments, "")[0], headerSize+offset)
 		must(0, r.Scrub(t.Context(), func(int) error { return nil }))
-		r.openOn(r.disk)
+		if r.openOn(r.disk); r.Progress().Missing != 1 {
+			t.Fatalf("a restart forgets the flip at %d", offset)
+		}
 		r.Mark()
 		for _, need := range []Need{{}, {Job: 1}, {Whole: true}} {
 			if wants := must(r.Wants(need, nil, 9)); offset >= 400 && !need.Whole {
@@ -385,6 +387,9 @@ func TestSegmentsThatAreOlderThanTheIndexAreNoticedAtOnce(t *testing.T) {
 	r.openOn(r.disk, func() {
 		r.disk.Edit(r.disk.Files(segments, "")[0], func(data []byte) []byte { return data[:len(data)-1] })
 	})
+	if r.Progress().Missing != 1 {
+		t.Fatal("it takes a scrub to notice")
+	}
 	r.Mark()
 	if progress := r.Progress(); progress.Level || progress.Missing != 1 || !r.has(first) {
 		t.Errorf("with its last byte gone: %+v", progress)

@@ -99,14 +99,20 @@ func (s *Store) compact(ctx context.Context) error {
 
 	err := s.remove(empty)
 	for _, number := range sparse {
-		if err == nil {
-			err = s.inStrides(ctx, numbered(tablePlaces, number), nil, func(places []pair) error { return s.move(ctx, places) })
-		}
-		if err == nil {
-			err = s.remove([]uint64{number})
+		if s.hasRoomToMove(number) {
+			moveErr := s.inStrides(ctx, numbered(tablePlaces, number), nil, func(places []pair) error { return s.move(ctx, places) })
+			err = cmp.Or(err, moveErr, s.remove([]uint64{number}))
 		}
 	}
 	return err
+}
+
+// hasRoomToMove lets a move borrow from the disk's reserve, since it gives back twice as much, but leaves most for a replica that shares the disk.
+func (s *Store) hasRoomToMove(number uint64) bool {
+	usage, err := s.cfg.FS.GetDiskUsage(s.cfg.Dir)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return err == nil && s.Unwritable() == nil && uint64(s.segments[number].Live) <= usage.AvailBytes/4
 }
 
 // move writes some records anew. One that is deleted meanwhile comes back as not taken, and expires.
@@ -129,24 +135,34 @@ func (s *Store) remove(numbers []uint64) error {
 	s.mu.Lock()
 	numbers = slices.DeleteFunc(numbers, func(number uint64) bool { return s.segments[number].Live > 0 })
 	s.mu.Unlock()
-	if len(numbers) == 0 {
+	if len(numbers) == 0 || s.unsure {
 		return nil
 	}
 	if err := s.flush(); err != nil {
 		return err
 	}
+	var removed []uint64
+	var stuck error // one that cannot be removed keeps no other
 	for _, number := range numbers {
-		if err := s.cfg.FS.Remove(s.segmentPath(number)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
+		if err := s.cfg.FS.Remove(s.segmentPath(number)); err == nil || errors.Is(err, fs.ErrNotExist) {
+			removed = append(removed, number)
+		} else {
+			stuck = err
 		}
 	}
 	if err := syncDir(s.cfg.FS, s.path(segmentsDir)); err != nil {
 		return err
 	}
+	return cmp.Or(s.unlist(removed...), stuck)
+}
+
+// unlist is for segments that have gone, and that no entry names.
+func (s *Store) unlist(numbers ...uint64) error {
 	return s.update(func(c *change) {
 		for _, number := range numbers {
 			delete(s.segments, number)
 			c.delete(numbered(tableSegments, number))
+			c.delete(numbered(tableUnread, number))
 		}
 	})
 }
