@@ -3,7 +3,6 @@ package certificate
 import (
 	"bytes"
 	"context"
-	"encoding/pem"
 	"fmt"
 	"io"
 	"net/http"
@@ -17,15 +16,6 @@ import (
 
 // A folder is the library's, made to outlast a power cut.
 type folder struct{ autocert.DirCache }
-
-// Get takes a damaged file for none, since all that it keeps can be had again.
-func (f folder) Get(ctx context.Context, name string) ([]byte, error) {
-	data, err := f.DirCache.Get(ctx, name)
-	if block, _ := pem.Decode(data); err == nil && block == nil {
-		return nil, autocert.ErrCacheMiss
-	}
-	return data, err
-}
 
 func (f folder) Put(_ context.Context, name string, data []byte) error {
 	return durable.WriteFile(filepath.Join(string(f.DirCache), filepath.Base(name)), data, 0o600)

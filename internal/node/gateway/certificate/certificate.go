@@ -45,6 +45,7 @@ const (
 type Source struct {
 	load     func() (*tls.Certificate, error)
 	manager  *autocert.Manager // nil with files
+	cache    *cache            // likewise
 	current  atomic.Pointer[tls.Certificate]
 	refusals refusals
 }
@@ -74,15 +75,16 @@ func fromFiles(config Config) *Source {
 }
 
 func fromAuthority(config Config) (*Source, error) {
-	// The library passes over a folder that it cannot write, and restarts would then use up the name's quota.
+	// With no folder, restarts would use up the name's quota.
 	if err := os.MkdirAll(config.Folder, 0o700); err != nil {
 		return nil, fmt.Errorf("acme-host needs a folder for its certificate: %w", err)
 	}
 	s, client := new(Source), *cmp.Or(config.Client, http.DefaultClient)
 	s.refusals.RoundTripper, client.Transport = cmp.Or(client.Transport, http.DefaultTransport), &s.refusals
+	s.cache = newCache(folder{autocert.DirCache(config.Folder)})
 	s.manager = &autocert.Manager{
 		Prompt:     autocert.AcceptTOS,
-		Cache:      folder{autocert.DirCache(config.Folder)},
+		Cache:      s.cache,
 		HostPolicy: autocert.HostWhitelist(config.Host),
 		Client:     &acme.Client{DirectoryURL: config.Directory, HTTPClient: &client},
 	}
@@ -118,6 +120,11 @@ func (s *Source) Run(ctx context.Context, log *slog.Logger) {
 			}
 		} else {
 			retry, wait = reloadEvery, min(reloadEvery, max(time.Second, time.Until(s.Expiry())/10))
+		}
+		if s.cache != nil {
+			if err := s.cache.save(ctx); err != nil {
+				log.Warn("cannot save the TLS certificate, so a restart would order another", "err", err)
+			}
 		}
 	}
 }
