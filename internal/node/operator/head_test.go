@@ -3,6 +3,7 @@ package operator
 import (
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"golang.org/x/mod/sumdb/tlog"
@@ -38,5 +39,14 @@ func TestBugAFlippedBitInTheHeadFileStopsTheOperator(t *testing.T) {
 		if got, err := readHead(path); got != (tlog.Tree{}) || err != nil {
 			t.Errorf("%q was read as %v, %v", text, got, err)
 		}
+	}
+}
+
+func TestAnUnreadableHeadIsAMissingOne(t *testing.T) {
+	path := filepath.Join(t.TempDir(), headFile)
+	sure(0, os.WriteFile(path, []byte(formatHead(tlog.Tree{N: 7})), 0o600))
+	tree, err := readHeadWith(func(string) ([]byte, error) { return nil, syscall.EIO }, path)
+	if _, gone := os.Stat(path); err != nil || tree.N != 0 || gone == nil {
+		t.Errorf("it has %v, with %v, or has left the file", tree, err)
 	}
 }

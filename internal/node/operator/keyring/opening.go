@@ -4,14 +4,14 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"maps"
-	"os"
 	"slices"
 
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 )
 
 // A poll's prefix is one slot (the magic, the network, the job digest, and the
-// opening's SHA-256 and length), and then the opening, padded to whole slots.
+// opening's SHA-256, length and locator), and then the opening, padded to whole slots.
+// Before version 3.1 the locator was zero.
 const (
 	pollFormat = "poll-%d.key"
 	pollMagic  = "QGOPEN_1"
@@ -71,12 +71,16 @@ func (r *Ring) Keep(seat Seat, opening *bfv.Opening) error {
 func (r *Ring) newKept(seat Seat, opening *bfv.Opening) *kept {
 	data := opening.Bytes()
 	defer clear(data)
-	hash, length := sha256.Sum256(data), binary.LittleEndian.AppendUint32(nil, uint32(len(data)))
 	prefix := make([]byte, pollPrefixLen(len(data)))
-	copy(prefix, seal([]byte(pollMagic), r.network[:], seat.Digest[:], hash[:], length))
+	copy(prefix, r.pollHeader(seat.Digest, data))
 	copy(prefix[slotSize:], data)
 	f := &file{path: r.path(pollFormat, seat.Job), prefix: prefix, answered: make(map[bfv.Digest]entry)}
 	return &kept{digest: seat.Digest, length: len(data), file: f}
+}
+
+func (r *Ring) pollHeader(job bfv.Digest, opening []byte) []byte {
+	hash, order := sha256.Sum256(opening), binary.LittleEndian
+	return seal([]byte(pollMagic), r.network[:], job[:], hash[:], order.AppendUint32(nil, uint32(len(opening))), order.AppendUint64(nil, locator(opening)))
 }
 
 func pollPrefixLen(opening int) int { return (opening + 2*slotSize - 1) / slotSize * slotSize }
@@ -123,6 +127,7 @@ func (k *kept) opening() (*bfv.Opening, error) {
 
 // Forget destroys a job's opening, if there is one. Only the log can show when that is safe.
 func (r *Ring) Forget(job uint64) error {
+	r.giveUp(r.path(pollFormat, job))
 	r.mu.Lock()
 	k := r.openings[job]
 	r.mu.Unlock()
@@ -143,12 +148,12 @@ func (r *Ring) Forget(job uint64) error {
 // is about to be erased on the strength of it.
 func (r *Ring) loadKept(job uint64) (*kept, error) {
 	path := r.path(pollFormat, job)
-	k, err := load(os.ReadFile, path, r.decodeKept)
+	k, err := load(readFile, path, r.decodeKept)
 	if err != nil {
 		return nil, err
 	}
 	k.path = path
-	return k, syncFile(path)
+	return k, k.sync()
 }
 
 func (r *Ring) decodeKept(contents []byte) (*kept, error) {
@@ -157,12 +162,39 @@ func (r *Ring) decodeKept(contents []byte) (*kept, error) {
 		return nil, err
 	}
 	k := &kept{digest: bfv.Digest(fields), length: int(binary.LittleEndian.Uint32(fields[64:]))}
-	hasItsHash := func(opening []byte) bool { return sha256.Sum256(opening) == [sha256.Size]byte(fields[32:]) }
-	if k.length > len(contents)-slotSize || !unflip(contents[slotSize:slotSize+k.length], hasItsHash) {
+	located := binary.LittleEndian.Uint64(fields[68:])
+	if k.length > len(contents)-slotSize || !restoreOpening(contents[slotSize:slotSize+k.length], [sha256.Size]byte(fields[32:]), located) {
 		return nil, errDamaged
 	}
 	if k.file, err = decodeFile(contents, pollPrefixLen(k.length)); err != nil {
 		return nil, err
 	}
+	if k.outdated = located == 0; k.outdated {
+		copy(k.prefix, r.pollHeader(k.digest, contents[slotSize:slotSize+k.length]))
+	}
 	return k, nil
+}
+
+// locator is the exclusive or of the numbers of all bits that are set, so a flipped bit changes it by its own number. It is never zero.
+func locator(data []byte) uint64 {
+	sum := uint64(1 << 63)
+	for bit := range 8 * uint64(len(data)) {
+		sum ^= bit * uint64(data[bit/8]>>(bit%8)&1)
+	}
+	return sum
+}
+
+// restoreOpening reports whether an opening has its hash, once a flipped bit is put back.
+func restoreOpening(opening []byte, hash [sha256.Size]byte, located uint64) bool {
+	hasItsHash := func(data []byte) bool { return sha256.Sum256(data) == hash }
+	if located == 0 {
+		return unflip(opening, hasItsHash)
+	}
+	if hasItsHash(opening) {
+		return true
+	}
+	if bit := located ^ locator(opening); bit/8 < uint64(len(opening)) {
+		opening[bit/8] ^= 1 << (bit % 8)
+	}
+	return hasItsHash(opening)
 }

@@ -16,28 +16,32 @@ const (
 	// answerSize is that of a job's digest and its total's.
 	answerSize = 2 * len(bfv.Digest{})
 	// maxUnflipped bounds the search for a flipped bit, whose time grows with the square of the size.
-	maxUnflipped = 8 << 10
+	maxUnflipped = 32 << 10
 )
 
 // load reads a file and decodes it. To call a secret damaged is to give it up for good, so that takes
 // the same bytes several times running. Reads that go on differing are the machine's fault, and not the file's.
 func load[T any](read func(string) ([]byte, error), path string, decode func([]byte) (*T, error)) (*T, error) {
 	var last [sha256.Size]byte
+	var secret *T
+	var verdict error
 	for try, alike := 0, 0; try < maxReads; try++ {
 		contents, err := read(path)
 		if err != nil {
 			return nil, err
 		}
-		secret, err := decode(contents)
 		sum := sha256.Sum256(contents)
+		if sum != last {
+			secret, verdict = decode(contents)
+		}
 		clear(contents)
 		if try > 0 && sum != last {
 			alike = 0
 			time.Sleep(rereadPause)
 		}
 		last, alike = sum, alike+1
-		if !errors.Is(err, errDamaged) || alike == readsToCondemn {
-			return secret, err
+		if !errors.Is(verdict, errDamaged) || alike == readsToCondemn {
+			return secret, verdict
 		}
 	}
 	return nil, errUnsteady
@@ -99,29 +103,16 @@ func unflip(data []byte, check func([]byte) bool) bool {
 }
 
 // headerFields returns what follows the magic in a file's first slot. The last
-// byte of a magic is its version.
+// byte of a magic is its version. Every version must seal that slot, since only so is it told from damage.
 func headerFields(contents []byte, magic string) ([]byte, error) {
-	if ofAnotherVersion(contents, magic) {
+	version := len(magic) - 1
+	switch {
+	case len(contents) < slotSize || !unflip(contents[:slotSize], sound) || !bytes.HasPrefix(contents, []byte(magic[:version])):
+		return nil, errDamaged
+	case contents[version] != magic[version]:
 		return nil, errVersion
 	}
-	if len(contents) < slotSize || !unflip(contents[:slotSize], sound) || !bytes.HasPrefix(contents, []byte(magic)) {
-		return nil, errDamaged
-	}
 	return contents[len(magic):checksumAt], nil
-}
-
-// ofAnotherVersion tells a file whose magic ends in another version from one of
-// ours that is damaged just there.
-func ofAnotherVersion(contents []byte, magic string) bool {
-	version := len(magic) - 1
-	if len(contents) < len(magic) || string(contents[:version]) != magic[:version] || contents[version] == magic[version] {
-		return false
-	}
-	var mended [slotSize]byte
-	defer clear(mended[:])
-	copy(mended[:], contents)
-	mended[version] = magic[version]
-	return !sound(mended[:])
 }
 
 // seal makes a slot of the fields.
