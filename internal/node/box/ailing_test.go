@@ -65,7 +65,7 @@ func TestABoxThatCannotWriteGivesBallotsAndTotals(t *testing.T) {
 	}
 }
 
-// The box opens without reading the sector, and meets it in its scrub.
+// The box can open without the sector. Its scrub meets that, or a compaction of the index does.
 func TestABadSectorInTheIndexHasItRebuilt(t *testing.T) {
 	runAiling(t, func(r *rig, ail func(disktest.Ailment)) {
 		p := r.request(30 * time.Second)
@@ -87,7 +87,7 @@ func TestABadSectorInTheIndexHasItRebuilt(t *testing.T) {
 			return nil
 		})
 		r.node(1).Start()
-		r.until("it meets the sector", func(context.Context) bool { return r.counter(1, "failures_total") > 0 })
+		r.until("it meets the sector", func(context.Context) bool { return removed.Load() })
 		r.awaitLevel(1)
 		r.node(2).Kill()
 		p.wantCounts(100, 0, 0)

@@ -54,8 +54,7 @@ func (t *term) giveFrom(ctx context.Context, stamp store.Stamp) (err error) {
 	}
 	t.set(nil, errLeft)
 	o.users.Wait()
-	t.badIndex = errors.Is(o.store.Err(), store.ErrBadIndex)
-	return errors.Join(o.store.Err(), o.store.Close())
+	return errors.Join(o.store.Err(), o.closeStore())
 }
 
 func (o *opening) hasLeft() bool { return o.keeper == 0 }
