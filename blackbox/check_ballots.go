@@ -53,9 +53,14 @@ func (c *checker) ballots(p *Poll, casts []*Cast) {
 
 func grace(p *Poll) int64 { return min(p.DecWin/2, 300_000) }
 
+// sealsBy takes the seal's word for any outage, within what the poll's window allows.
+func sealsBy(p *Poll) int64 {
+	return min(max(p.Close+grace(p), p.Job.GetSealed().GetLastMomentMs()), p.Close+p.DecWin-grace(p))
+}
+
 // uncounted judges the good ballots of voters who were not counted: P10, P17, P21, P22 and P38.
 func (c *checker) uncounted(p *Poll, lost []*Cast) {
-	end, found, shutOut := p.Close+grace(p), map[string][]string{}, 0
+	end, found, shutOut := sealsBy(p), map[string][]string{}, 0
 	sealed, hasVanished := cmp.Or(p.Job.Sealed.GetTimeMs(), end), false
 	cameBack := c.works(p, end-tick, end) > 0 // so the outage did not outlast the seal
 	for _, cast := range lost {

@@ -41,12 +41,12 @@ func (c *checker) deadlines(p *Poll) {
 	if job.Keyed != nil {
 		passed("key")
 		// The 5 s count from the seal. That the seal itself was not late is judged below.
-		from, until, timeout, answered = cmp.Or(job.Sealed.GetTimeMs(), p.Close+grace(p)), p.Close+p.DecWin, "DECRYPTION_TIMEOUT", map[int]int64{}
+		from, until, timeout, answered = cmp.Or(job.Sealed.GetTimeMs(), sealsBy(p)), p.Close+p.DecWin, "DECRYPTION_TIMEOUT", map[int]int64{}
 		for _, s := range job.Shares {
 			answered[int(s.Member)] = s.TimeMs
 		}
 		c.sealedInTime(p, from, until)
-		from = min(from, p.Close+grace(p))
+		from = min(from, sealsBy(p))
 	}
 	if reason == "UNSPECIFIED" {
 		passed("result")
@@ -134,16 +134,20 @@ func (c *checker) seenInTime(p *Poll, name string, deadline int64) {
 }
 
 func (c *checker) sealedInTime(p *Poll, from, until int64) {
-	if late := c.longest(p.Close+grace(p), min(from, until), c.quorum); late > seenWithin {
-		c.fail("P5: job %d was not sealed for %d ms of quorum after the close + G, under %s", p.ID, late, c.context(p.Close))
+	if late := c.longest(sealsBy(p), min(from, until), c.quorum); late > seenWithin {
+		c.fail("P5: job %d was not sealed for %d ms of quorum after its last moment, under %s", p.ID, late, c.context(p.Close))
 	}
-	from = min(from, p.Close+grace(p))
+	from = min(from, sealsBy(p))
 	last, due := p.Close, int64(2000)
 	for _, at := range c.takenAt(p) {
 		last = max(last, at)
 	}
-	if slices.ContainsFunc(c.Gateways, func(g string) bool { return c.faulty(g, p.Close, from) }) {
-		due = 4000
+	doubt, since := max(0, grace(p)/10-3000), p.Close
+	if doubt > 0 {
+		since -= 3000 + doubt
+	}
+	if slices.ContainsFunc(c.Gateways, func(g string) bool { return c.faulty(g, since, from) }) {
+		due = 4000 + doubt
 	}
 	if ms := c.works(p, last, from); p.Job.Sealed != nil && ms > due+seenWithin && !p.Held { // SECURITY.md lets a liar hold it until the close + G
 		c.fail("P4: job %d's seal was overdue, by %d ms of a working network, under %s", p.ID, ms-due, c.context(p.Close))
@@ -171,5 +175,5 @@ func (c *checker) tooFew(p *Poll, name string, few bool) {
 	if ended < p.Close {
 		c.fail("P5: %s, %d ms before its deadline", name, p.Close-ended)
 	}
-	c.seenInTime(p, name, min(ended, p.Close+grace(p)))
+	c.seenInTime(p, name, min(ended, sealsBy(p)))
 }

@@ -75,7 +75,7 @@ func (c *checker) rows(p *Poll, b *box) {
 		if holders := bits.OnesCount32(leaf.GetHolders() & (1<<len(t.Replicas) - 1)); holders < t.Signers || leaf.GetShard() != p.Job.Requested.Shard {
 			c.fail("P9: job %d, of shard %d, took a row that %d boxes of shard %d hold", p.ID, p.Job.Requested.Shard, holders, leaf.GetShard())
 		}
-		if at := leaf.GetTimeMs(); at >= p.Close+grace(p) || (p.Job.Sealed != nil && at > p.Job.Sealed.TimeMs) {
+		if at := leaf.GetTimeMs(); at >= sealsBy(p) || (p.Job.Sealed != nil && at > p.Job.Sealed.TimeMs) {
 			c.fail("P2: job %d took a row too late, at %+d ms from its close", p.ID, at-p.Close)
 		}
 		if !c.admits(p, int64(r.Row.Serial)) {

@@ -45,6 +45,24 @@ These follow from the rules, and the rules' tests show each to the second.
 - The audits of version 3.0 do not know the seal's new fields. They refuse such an archive, and would call a seal after the close + G wrong.
 - A poll with spare voter numbers now warns of a gateway's trouble even if its whole roll has voted.
 
+## How it was brought in
+
+Until the edition begins, a command with any of its fields is only a tick, as it is to a replica of 3.0, which cannot decode it. A plain refusal would differ: a tick seals polls, and a refused write does not.
+
+The upgrade trial was run once from the programs of 00e7411c (`quorumglass-lab upgrade --bin OLD --next NEW --profile toy --spare 60s`), with 18 nodes on one machine. Old and new replicas ran side by side, the edition began at 34.5 s, and all 45 polls completed with no promise broken.
+`internal/lab/recordings` has a network of that commit too. It has no poll that awaits its draw.
+
+## Panics inside Apply
+
+The review listed four, each of which would stop every replica. No input reaches them:
+
+- A plan fails only for a policy that admission has refused, or a cell that `judgeRow` has.
+- A committee is refused only for a repeated member or a malformed key. The draw repeats nobody, and `checkNextKey` has checked each key.
+- A registry is refused only if it is out of order, or a stake is zero or overflows. The roster is kept sorted, the least stake is 1, and all money is under 2⁶³.
+- A registry has no text, so it can always be encoded.
+
+They stay as panics: code that failed the poll instead could never be tested. The rules' fuzzer ran only edition 2, so `FuzzCommandAtASealOfEdition4` was added.
+
 ## What it leaves
 
 An outage that reaches the reserve still loses voters. With a window of up to ten minutes the reserve begins at the close + G, so those polls gain no time.

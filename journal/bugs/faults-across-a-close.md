@@ -8,6 +8,6 @@
 
 **Fix.** Beats carry [evidence of service](../a-gateways-evidence.md), which edition 4 judges in served time.
 
-**Still open.** A cut that parts voters from every node and proxy at once leaves each node just what it would see had those voters not come, so no rule can warn of it. And if the replicas keep their quorum but reach no gateway, G runs.
+**Still open.** A cut that parts voters from every node and proxy at once leaves each node just what it would see had those voters not come, so no rule can warn of it.
 
 **Test.** `internal/lab/closes`. `HEAVY=1` plays its whole sweep.

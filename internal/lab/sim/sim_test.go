@@ -476,7 +476,9 @@ func TestBugReplicasThatHangInAWindowOfASecondBlameItsMembers(t *testing.T) {
 	if bugtest.Open(t) {
 		return
 	}
-	wantNoBlame(t, hangingAtTheDraw(1))
+	s := hangingAtTheDraw(1)
+	s.Workload.Network.RoundTripMs, s.Faults = 80, hanging(0.47)
+	wantNoBlame(t, s)
 }
 
 func hanging(at float64) []Fault {

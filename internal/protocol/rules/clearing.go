@@ -3,10 +3,10 @@ package rules
 // When a closed poll is sealed, from edition 4. In doubt the seal waits, and only served time counts.
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
-	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/protocol/intake"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
@@ -14,7 +14,8 @@ import (
 
 // A post is one gateway's duty to one closed job.
 type post struct {
-	*api.Gateway
+	key  []byte
+	url  string
 	runs []*rulespb.Runs_Run
 	// owedMs is from when it had to serve. That is after the close if it was listed too late to owe anything.
 	owedMs int64
@@ -26,23 +27,26 @@ type post struct {
 // postsOf lists a job's gateways, and then those that have left the settings too lately.
 func (s *State) postsOf(j *openJob) []post {
 	spec, owed := j.record.Spec(), j.serviceOwedMs()
-	gateways := records.Gateways(s.settings.Gateways, spec)
-	posts := make([]post, len(gateways))
-	for i, gateway := range gateways {
-		posts[i] = post{Gateway: gateway, runs: s.runs.of(gateway.Key), owedMs: owed}
+	posts := make([]post, 0, len(s.settings.Gateways)+len(spec.Gateways))
+	for _, gateway := range s.settings.Gateways {
+		posts = append(posts, post{key: gateway.Key, url: gateway.URL, runs: s.runs.of(gateway.Key), owedMs: owed})
+	}
+	for _, own := range spec.Gateways {
+		if !s.isNetworkGateway(own.Key) {
+			posts = append(posts, post{key: own.Key, url: own.Url, runs: s.runs.of(own.Key), owedMs: owed})
+		}
 	}
 	for _, listing := range s.past.GetListings() {
 		dropped := listing.DroppedMs
 		if dropped <= owed {
 			dropped = 0
 		}
-		switch at := records.GatewayIndex(gateways, listing.Gateway); {
+		switch at := slices.IndexFunc(posts, func(p post) bool { return bytes.Equal(p.key, listing.Gateway) }); {
 		case records.GatewayIndex(spec.Gateways, listing.Gateway) >= 0: // a poll's own serves it whatever the settings say
 		case at >= 0:
 			posts[at].owedMs, posts[at].droppedMs = max(owed, listing.ListedMs+intake.W.Milliseconds()), dropped
 		case dropped != 0:
-			gateway := &api.Gateway{Key: listing.Gateway, Url: listing.Url}
-			posts = append(posts, post{Gateway: gateway, runs: s.runs.of(gateway.Key), owedMs: owed, droppedMs: dropped, gone: true})
+			posts = append(posts, post{key: listing.Gateway, url: listing.Url, runs: s.runs.of(listing.Gateway), owedMs: owed, droppedMs: dropped, gone: true})
 		}
 	}
 	// A late listing is no excuse if voters had nowhere else to go.

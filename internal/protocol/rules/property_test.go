@@ -11,6 +11,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
 )
@@ -257,12 +258,40 @@ func FuzzCommand(f *testing.F) {
 	} {
 		f.Add([]byte(marshal(command)))
 	}
+	fuzzCommands(f, jobsInEveryStage)
+}
+
+func FuzzCommandAtASealOfEdition4(f *testing.F) {
+	atTheClose := func(t failer) *world {
+		c := newClosing(t, time.Hour)
+		c.outageUntil(-1)
+		c.awaits("a", 1)
+		c.until(1, "a", "b")
+		c.keyed(c.specV3())
+		return c.world
+	}
+	w := atTheClose(f)
+	beat := w.beat("a", 2, &api.Beat_Poll{Job: 1, GivenUp: 1})
+	beat.GetBeats().Beats[0].Service = &api.Service{
+		SinceMs: 1, UntilMs: 2, ShardsOut: []uint32{0},
+		Breaks: []*api.Service_Break{{Gateway: keyOf("b"), FromMs: 1, UntilMs: 2}}, Misses: []*api.Service_Miss{{Number: 1, FromMs: 1, UntilMs: 2}},
+	}
+	for _, command := range []*rulespb.Command{
+		beat, w.bundle("a", rowOf(1, 2, 0), rowOf(2, 0, 0)), w.total(1, 0), w.move(2, 1, time.Minute), jam(1, 2), w.amend(1, genesis.Nominal()),
+		w.changeRoll("alice", &api.ChangeRoll{Roll: 2, Size: 5}), w.request("alice", w.specV3()),
+	} {
+		f.Add([]byte(marshal(command)))
+	}
+	fuzzCommands(f, func(t *testing.T) *world { return atTheClose(t) })
+}
+
+func fuzzCommands(f *testing.F, newWorld func(*testing.T) *world) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		command := new(rulespb.Command)
 		if proto.Unmarshal(data, command) != nil {
 			return
 		}
-		w := jobsInEveryStage(t)
+		w := newWorld(t)
 		if result := w.submit(command, 0); result.Err != nil && api.ReasonOf(result.Err) == api.Reason_REASON_UNSPECIFIED {
 			t.Errorf("a refusal has no name: %v", result.Err)
 		}

@@ -39,7 +39,9 @@ func (s *State) hearService(beat *api.Beat) {
 	if len(record.Runs) > maxRuns {
 		s.forgetRun(record, slices.MinFunc(record.Runs, func(a, b *rulespb.Runs_Run) int { return cmp.Compare(heardMs(a), heardMs(b)) }))
 	}
-	noteUnreachable(record, s.knownUnreachable(beat), s.sealsLookBackTo(), now)
+	if len(beat.Unreachable) > 0 {
+		noteUnreachable(record, s.knownUnreachable(beat), s.sealsLookBackTo(), now)
+	}
 }
 
 // forgetRun keeps of a run only the time at which it was lost.

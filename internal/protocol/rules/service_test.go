@@ -23,7 +23,7 @@ type closing struct {
 }
 
 // newClosing stops two minutes before the close.
-func newClosing(t *testing.T, window time.Duration) *closing {
+func newClosing(t failer, window time.Duration) *closing {
 	g := boxedGenesis()
 	g.Edition = rules.FourthEdition
 	c := &closing{world: boxedWorld(t, g), says: map[string]*api.Beat{}}

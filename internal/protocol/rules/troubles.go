@@ -47,7 +47,7 @@ func (s *State) unproved(j *openJob) []*api.Trouble {
 
 // ownTrouble is what the log and a gateway's own beats say against it.
 func (s *State) ownTrouble(p post, j *openJob) *api.Trouble {
-	trouble := &api.Trouble{Gateway: p.Key, Url: p.Url, Unreachable: s.sawBreak(p, p, j)}
+	trouble := &api.Trouble{Gateway: p.key, Url: p.url, Unreachable: s.sawBreak(p, p, j)}
 	closes := j.record.ClosesMs()
 	trouble.Absent = p.droppedMs != 0 || (p.owedMs <= closes && !s.ranThroughout(p))
 	for _, run := range p.runs {
@@ -79,7 +79,7 @@ func (s *State) ranThroughout(p post) bool {
 			return false
 		}
 	}
-	return lasted && s.runs.byGateway[key(p.Key)].SteadySinceMs <= p.owedMs
+	return lasted && s.runs.byGateway[key(p.key)].SteadySinceMs <= p.owedMs
 }
 
 // servingSince takes a run's word for its start only if the log could not have heard of it much sooner.
@@ -99,10 +99,10 @@ func (s *State) sawBreak(witness, p post, j *openJob) bool {
 	for _, run := range witness.runs {
 		for _, b := range run.Beat.Service.GetBreaks() {
 			long, atTheClose := b.UntilMs-b.FromMs >= w, b.UntilMs >= closes-w && b.FromMs < closes
-			if (long || atTheClose) && b.UntilMs > p.owedMs && bytes.Equal(b.Gateway, p.Key) {
+			if (long || atTheClose) && b.UntilMs > p.owedMs && bytes.Equal(b.Gateway, p.key) {
 				return true
 			}
 		}
 	}
-	return s.runs.foundUnreachable(witness.Key, p.Key, p.owedMs)
+	return s.runs.foundUnreachable(witness.key, p.key, p.owedMs)
 }
