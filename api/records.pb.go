@@ -2580,10 +2580,11 @@ type Sealed struct {
 	FrozenDigest []byte `protobuf:"bytes,106,opt,name=frozen_digest,json=frozenDigest,proto3" json:"frozen_digest,omitempty"`
 	// The revision of the job's roll.
 	RollRevision uint64 `protobuf:"varint,107,opt,name=roll_revision,json=rollRevision,proto3" json:"roll_revision,omitempty"`
-	// From edition 4: the job's last moment, if unserved time had put that off from the close + G.
+	// From edition 4: the job's last moment, if unserved time kept it open past the close + G.
 	// No row was taken from then on, and the seal is cut short just if it is no earlier.
 	LastMomentMs int64 `protobuf:"varint,200,opt,name=last_moment_ms,json=lastMomentMs,proto3" json:"last_moment_ms,omitempty"`
-	// 4 if the job was requested under edition 4, and otherwise unset. It says by which rules the winners are found.
+	// 4 if the job was requested under edition 4 and has a ranking for several seats, and otherwise unset.
+	// It says by which rules the winners are found.
 	CountEdition  uint32 `protobuf:"varint,201,opt,name=count_edition,json=countEdition,proto3" json:"count_edition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

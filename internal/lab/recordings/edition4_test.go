@@ -43,8 +43,8 @@ func TestANetworkOfVersion3EntersEdition4WithItsPollsOpen(t *testing.T) {
 
 		fresh := r.Request(r.Spec(10 * time.Second))
 		_, err := fresh.Vote(0, client.Answer{2})
-		if old, next := r.record(r.poll("voting")).Sealed, fresh.Result().Job.Sealed; err != nil || old.CountEdition != 0 || next.CountEdition != rules.FourthEdition {
-			r.t.Errorf("an open poll is counted by edition %d, and a new one by %d; %v", old.CountEdition, next.CountEdition, err)
+		if counts := fresh.Result().Counts; err != nil || !slices.Equal(counts, []uint64{0, 0, 1}) {
+			r.t.Errorf("a new poll counted %v; %v", counts, err)
 		}
 
 		r.Kill() // idle nodes would only slow the test

@@ -11,6 +11,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/protocol/intake"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
 )
@@ -111,6 +112,9 @@ func tell(t *testing.T, window time.Duration, stories map[string]sealStory) {
 			c.until(float64(c.now.UnixMilli()-c.at(0))/1000+50, listed...)
 			if got := describeBeatSeal(c.disk.job(1)); got != story.want {
 				t.Errorf("got %q, want %q", got, story.want)
+			}
+			if job := c.disk.job(1); job.Sealed.GetCutShort() != (job.Sealed.GetTimeMs() >= records.LoggedLastMoment(job)) {
+				t.Errorf("an audit would refuse the seal %v", job.Sealed)
 			}
 		})
 	}
@@ -301,9 +305,13 @@ func TestWhatCanBearOnNoSealIsForgotten(t *testing.T) {
 
 func TestEdition4BeginsWhileAPollAwaitsItsSeal(t *testing.T) {
 	w := boxedWorld(t, boxedGenesis())
-	spec := w.specV3()
-	spec.DecryptWindowMs = time.Hour.Milliseconds()
-	old := w.keyed(spec)
+	ranking := func(seats uint32) uint64 {
+		spec := w.specV3()
+		spec.Questions = []*api.Question{{Kind: api.Question_KIND_RANKING, Options: []string{"soup", "pie", "salad"}, Seats: seats}}
+		spec.DecryptWindowMs = time.Hour.Milliseconds()
+		return w.keyed(spec)
+	}
+	old := ranking(2)
 	w.passTo(old, -10*time.Second, "a", "b")
 	w.pass(4*time.Second, "b")
 	w.passTo(old, -time.Second, "a", "b")
@@ -315,13 +323,15 @@ func TestEdition4BeginsWhileAPollAwaitsItsSeal(t *testing.T) {
 	w.must(&rulespb.Command{Kind: &rulespb.Command_Edition{Edition: &rulespb.Edition{Number: rules.FourthEdition}}})
 	w.now = w.now.Add(10 * time.Minute)
 	w.apply(nil, 10*time.Minute)
-	later := w.keyed(w.specV3())
+	later, plain := ranking(2), ranking(1)
 	w.passTo(later, 0, "a", "b")
 	if got := describeBeatSeal(w.disk.job(old)) + "; " + describeBeatSeal(w.disk.job(later)); got != "10m1s, a absent; 0s" {
 		t.Error(got)
 	}
-	if before, after := w.disk.job(old).Sealed.CountEdition, w.disk.job(later).Sealed.CountEdition; before != 0 || after != rules.FourthEdition {
-		t.Errorf("they are counted by editions %d and %d", before, after)
+	for id, want := range map[uint64]uint32{old: 0, later: rules.FourthEdition, plain: 0} {
+		if got := w.disk.job(id).Sealed.CountEdition; got != want {
+			t.Errorf("poll %d is counted by edition %d, not %d", id, got, want)
+		}
 	}
 }
 
