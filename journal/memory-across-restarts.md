@@ -26,3 +26,5 @@ Only the last was built.
 ## Tried
 
 `TestSimulationWithMemories` adds reboots, restarts beside absentees, and moves to a new machine and back, to the core's random faults. `TestAMemoryLetsInNoReplicaThatHasForgotten` has a case for each of the two conditions.
+
+Of 8,000 schedules all passed, and in 1,189 a replica was vouched for. So did 4,000 handovers with a death. With either condition taken out, the scripted case fails, but 250 random schedules do not, so those are weak evidence.
