@@ -28,7 +28,7 @@ func (r *rollSource) readLater(register standingRegister, flags *pflag.FlagSet) 
 	if err := r.follow(register.Register, register.spec); err != nil {
 		return rollView{}, err
 	}
-	list, err := r.read()
+	list, err := r.readWhole(longFile)
 	if err != nil {
 		return list, err
 	}

@@ -12,6 +12,7 @@ import (
 	"slices"
 
 	counting "github.com/quorumglass/quorumglass/internal/count"
+	"github.com/quorumglass/quorumglass/internal/organiser"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 )
 
@@ -107,5 +108,30 @@ func (r *rollSource) readPart(text []byte, rowsAbove int) (rollView, error) {
 	if err == nil && (!v.Columns.Header || sheet.Rows[0].Number != rowsAbove+1) {
 		err = errUntidy
 	}
+	return v, err
+}
+
+// longFile is a number of lines that one sheet can still hold.
+const longFile = 1_000_000
+
+// readWhole holds all of a file's members in memory. It reads a file of more than so many lines in parts.
+func (r *rollSource) readWhole(lines int) (rollView, error) {
+	data, err := os.ReadFile(r.Roll)
+	if err != nil {
+		return rollView{}, err
+	}
+	if bytes.Count(data, []byte("\n")) <= lines {
+		return r.readData(data)
+	}
+	list, v, err := r.readList(readAtOnce)
+	if err != nil {
+		return v, err
+	}
+	v.Roll, v.Form, v.Voters = make(roll.Roll, 0, list.Size), list.Form, list.Size
+	err = list.Each(func(_ uint32, member roll.Voter) error {
+		v.Roll = append(v.Roll, member)
+		return nil
+	})
+	v.TotalWeight, v.NoAddress, v.Distinctive = v.weighed(v.Roll.Weight()), len(v.Roll)-organiser.Addressed(v.Roll), v.Roll.Distinctive()
 	return v, err
 }

@@ -118,6 +118,10 @@ func (r *rollSource) read() (rollView, error) {
 	if err != nil {
 		return rollView{}, err
 	}
+	return r.readData(data)
+}
+
+func (r *rollSource) readData(data []byte) (rollView, error) {
 	sheet, err := roll.Parse(data)
 	if err != nil {
 		return rollView{}, r.refusal(err, "")

@@ -44,6 +44,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [After a reset with loss, the console called new polls failed](draft-failed-by-an-earlier-reset.md)
 - [The console deleted a locked result before its release](locked-result-deleted.md)
 - [`roll update` kept a former member's name](update-kept-the-old-name.md)
+- [A roll of over a million members could not be updated or remade](long-roll-could-not-be-updated.md)
 - [A restored draft with an old merge could be paid twice](restored-merge-paid-twice.md)
 - [Later files were read by outdated columns, or by none](later-files-missed-the-columns.md)
 - [Turnout was wrong once anybody had left a standing roll](turnout-after-a-leaver.md)
