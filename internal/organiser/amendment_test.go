@@ -11,6 +11,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
@@ -267,6 +268,24 @@ func TestAMotionsListStandsThoughVersion3ChangedTheRoll(t *testing.T) {
 		voters, err := o.Voters(o.id, "all", "")
 		if o.must(err); len(voters) != 3 || !voters[0].Voted || voters[2].Name != "Cy Lée" {
 			o.Errorf("%+v", voters)
+		}
+	})
+}
+
+func TestBugPublicTurnoutMissesOneWhoReturns(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	inClub(t, func(o *office, n *bubble.Network) {
+		front, ctx := o.makeRollCalmly(), o.Context()
+		o.must(o.AmendMember(ctx, front, 1, nil))
+		o.id = o.motion(front)
+		o.must(o.launching(ctx))
+		number := o.await(isOpen).Number
+		o.must(errors.Join(o.AmendMember(ctx, front, 0, nil), o.adding("Bo", "bo@example.org")))
+		job, err := n.Client.Job(ctx, number)
+		if o.must(err); job.Voters() != 3 {
+			o.Errorf("three could vote, and turnout is of %d", job.Voters())
 		}
 	})
 }
