@@ -173,7 +173,9 @@ type Refusal struct {
 	Signatures []*Refusal_Signature `protobuf:"bytes,4,rep,name=signatures,proto3" json:"signatures,omitempty"`
 	// With NotFound for a receipt: Revoked, if some pass of that voter number was revoked or
 	// replaced. It is only a reason to ask GetFates for the proof.
-	Cause         Reason `protobuf:"varint,5,opt,name=cause,proto3,enum=quorumglass.v1.Reason" json:"cause,omitempty"`
+	Cause Reason `protobuf:"varint,5,opt,name=cause,proto3,enum=quorumglass.v1.Reason" json:"cause,omitempty"`
+	// With a ballot's Revoked or OverWeight: the log's Refused leaf, if the gateway has just read it.
+	Proof         *LogProof `protobuf:"bytes,6,opt,name=proof,proto3" json:"proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -243,6 +245,13 @@ func (x *Refusal) GetCause() Reason {
 	return Reason_REASON_UNSPECIFIED
 }
 
+func (x *Refusal) GetProof() *LogProof {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
+}
+
 // Signature is a replica's word that no copy of the refused write was made, and
 // that none ever will be. docs/formats.md says what is signed.
 type Refusal_Signature struct {
@@ -302,7 +311,7 @@ var File_quorumglass_v1_refusal_proto protoreflect.FileDescriptor
 
 const file_quorumglass_v1_refusal_proto_rawDesc = "" +
 	"\n" +
-	"\x1cquorumglass/v1/refusal.proto\x12\x0equorumglass.v1\"\xa3\x02\n" +
+	"\x1cquorumglass/v1/refusal.proto\x12\x0equorumglass.v1\x1a\x1cquorumglass/v1/records.proto\"\xd3\x02\n" +
 	"\aRefusal\x12.\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x16.quorumglass.v1.ReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x18\n" +
@@ -310,7 +319,8 @@ const file_quorumglass_v1_refusal_proto_rawDesc = "" +
 	"\n" +
 	"signatures\x18\x04 \x03(\v2!.quorumglass.v1.Refusal.SignatureR\n" +
 	"signatures\x12,\n" +
-	"\x05cause\x18\x05 \x01(\x0e2\x16.quorumglass.v1.ReasonR\x05cause\x1aC\n" +
+	"\x05cause\x18\x05 \x01(\x0e2\x16.quorumglass.v1.ReasonR\x05cause\x12.\n" +
+	"\x05proof\x18\x06 \x01(\v2\x18.quorumglass.v1.LogProofR\x05proof\x1aC\n" +
 	"\tSignature\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\rR\areplica\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature*\x8e\x05\n" +
@@ -363,16 +373,18 @@ var file_quorumglass_v1_refusal_proto_goTypes = []any{
 	(Reason)(0),               // 0: quorumglass.v1.Reason
 	(*Refusal)(nil),           // 1: quorumglass.v1.Refusal
 	(*Refusal_Signature)(nil), // 2: quorumglass.v1.Refusal.Signature
+	(*LogProof)(nil),          // 3: quorumglass.v1.LogProof
 }
 var file_quorumglass_v1_refusal_proto_depIdxs = []int32{
 	0, // 0: quorumglass.v1.Refusal.reason:type_name -> quorumglass.v1.Reason
 	2, // 1: quorumglass.v1.Refusal.signatures:type_name -> quorumglass.v1.Refusal.Signature
 	0, // 2: quorumglass.v1.Refusal.cause:type_name -> quorumglass.v1.Reason
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	3, // 3: quorumglass.v1.Refusal.proof:type_name -> quorumglass.v1.LogProof
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_quorumglass_v1_refusal_proto_init() }
@@ -380,6 +392,7 @@ func file_quorumglass_v1_refusal_proto_init() {
 	if File_quorumglass_v1_refusal_proto != nil {
 		return
 	}
+	file_quorumglass_v1_records_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -13,7 +13,6 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [Nodes that are short of processors fail polls whose ballots they acknowledged](overload-fails-polls.md)
 - [Gateways that lag get more requests, and so lag more](lag-feeds-itself.md)
 - [Replicas that restart together can take over 2 s to serve, and voters in line are lost](slow-restart-loses-voters.md)
-- [A lying replica keeps ballots in a lone gateway's queue, and others are lost](liar-fills-a-lone-gateways-queue.md)
 - [Shares were put off in a rush that was no overload](shares-put-off-without-an-overload.md)
 - [An election takes the key window of a late draw](election-after-a-late-draw.md)
 - [Replicas that stop applying can have the members of a short window blamed](lag-blames-a-short-window.md)
@@ -26,7 +25,6 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [A liar and a replica that is down keep a restarted gateway from learning the time](liar-hides-the-time.md)
 - [A lone replica that outlives every gateway and member blames nobody](lone-replica-outlives-everybody.md)
 - [The ledger's own delay can excuse members who really were absent](dead-committee-is-excused.md)
-- [A voter whom a liar strung along asked the log only once](log-was-asked-only-once.md)
 - [One `--reference` paid for two polls](reference-pays-twice.md)
 - [A second answer was told that it was counted](second-answer-said-counted.md)
 - [Ordinary input was refused or garbled](ordinary-input-refused-or-garbled.md)
@@ -83,6 +81,9 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 
 ## Mended
 
+- [A lying replica keeps ballots in a lone gateway's queue, and others are lost](liar-fills-a-lone-gateways-queue.md)
+- [A voter whom a liar strung along asked the log only once](log-was-asked-only-once.md)
+- [The module took every pause for a broken answer](module-heard-no-pause.md)
 - [A gateway that had slept took votes after the close](gateway-slept-through-a-close.md)
 - [A poll's own gateway was called sound with a dead URL, and absent after an outage](own-gateway-misjudged.md)
 - [A gateway exited after a pause longer than the retention](gateway-exits-below-the-horizon.md)

@@ -10,4 +10,4 @@
 Until the poll ends, an `OverWeight` and an "in line" cannot be told apart: no proof shows that a ballot is in none of an open poll's batches. The voter waits, and is then told `NotCounted`.
 
 **Test.** `go test ./internal/net/client -run TestTheLogIsAskedUntilItEndsACasting` and `go test ./web/browsertest -run TestOddDevicesAndOneLiar`. Both fail without the fix.
-The wait while the poll is open is `TestBugALiarPutsOffARefusalThatHasNoProof`, which is expected to fail.
+The wait while the poll is open ended when such refusals [gained a proof](refusal-had-no-proof.md): `TestOneGatewaysProofTellsAVoterThatThePollIsFull`.

@@ -7,9 +7,11 @@ import { text } from "node:stream/consumers";
 import { after, test } from "node:test";
 import { termsOf } from "../module/crypto/ballot.js";
 import { encode } from "../module/log/encode.js";
+import { Evidence } from "../module/log/evidence.js";
+import { decode } from "../module/log/wire.js";
 import { followAgenda } from "../module/net/agenda.js";
 import { deliver } from "../module/net/delivery/delivery.js";
-import { Link } from "../module/net/gateways.js";
+import { Link, sendBallot } from "../module/net/gateways.js";
 import { orderOf } from "../module/net/order.js";
 import { read } from "../module/net/read.js";
 import { makeBallot } from "../module/prover/vote.js";
@@ -195,4 +197,24 @@ test("a gateway that stands in for another cannot hide a poll for good", async (
   let found;
   for await ([found] of followAgenda({ gateways, link: new Link() }, 1, { signal: AbortSignal.timeout(30_000) })) if (found) break;
   assert.equal(found?.id, 2);
+});
+
+test("a voter hears of a pause, and that a gateway is out of touch", async () => {
+  const signs = Uint8Array.from([...heldBytes, ...encode("CastResponse", { outOfTouch: true })]);
+  const heard = [];
+  const ignore = () => {};
+  const send = async (script) => sendBallot(await serve(script), ballot, { isStub: true, tickets: [], onHeld: ignore, onRenewed: (isOutOfTouch) => heard.push(isOutOfTouch) });
+  assert.equal((await send(answer({ pauseMs: 5000 }))).pauseMs, 5000);
+  assert.ok(!heard.includes(true));
+  await send((response) => response.writeHead(202).write(signs, () => response.end(encode("CastResponse", { room: true }))));
+  assert.ok(heard.includes(true));
+});
+
+test("a leaf that refuses one pass proves nothing of another", () => {
+  const voter = { poll: 7, serial: 0, generation: 0, group: 2, weight: 5, turn: 0 };
+  const eras = { events: () => [decode("Event", encode("Event", { refused: { overWeight: [{ job: 7, cell: 2, weight: 5 }] } }))] };
+  const shown = (terms) => Evidence.prototype.refusalOf.call({ eras }, { ...termsOf(ballot), ...voter, ...terms }, {});
+  assert.deepEqual(Object.keys(voter).filter((term) => !(term in termsOf(ballot))), []);
+  assert.equal(shown({}), "full");
+  for (const term of Object.keys(voter)) assert.equal(shown({ [term]: 1 }), undefined, term);
 });

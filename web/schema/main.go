@@ -24,8 +24,8 @@ var wanted = []struct {
 	message proto.Message
 	fields  string
 }{
-	{new(api.CastResponse), "receipt refusal room"},
-	{new(api.Refusal), "reason message signatures cause"},
+	{new(api.CastResponse), "receipt refusal room pauseMs outOfTouch"},
+	{new(api.Refusal), "reason message signatures cause proof"},
 	{new(api.Refusal_Signature), whole},
 	{new(api.Receipt), whole},
 	{new(api.LogProof), whole},
@@ -39,7 +39,7 @@ var wanted = []struct {
 	{new(api.ChangeRoll), whole},
 	{new(api.RollMade), "roll"},
 	{new(api.VoterRoll), "id registrar size listDigest breakdowns"},
-	{new(api.Event), "job requested drawn keyed carried moved sealed closed final payment unlocked batch bundled revoked rollMade rollChanged leftInLine amended era signed operator"},
+	{new(api.Event), "job requested drawn keyed carried moved sealed closed final payment unlocked batch bundled refused revoked rollMade rollChanged leftInLine amended era signed operator"},
 	{new(api.Operator), "identity left"},
 	{new(api.Era), whole},
 	{new(api.Era_Signature), whole},
@@ -71,6 +71,7 @@ var wanted = []struct {
 	{new(api.Certificate), "entries"},
 	{new(api.Certificate_Entry), "serial ballotDigest"},
 	{new(api.Bundled), "timeMs rows root"},
+	{new(api.Refused), "revoked overWeight"},
 	{new(api.Sealed), "timeMs holds cutShort serialsHash turnsRoot troubles moves countEdition"},
 	{new(api.Trouble), "url absent unreachable givenUp awaited"},
 	{new(api.Hold), "release lapses"},

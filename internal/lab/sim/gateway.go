@@ -38,6 +38,7 @@ type gateway struct {
 	lastBeat time.Duration
 	// inTouch is when a replica last took a beat, and outOfTouch when none did.
 	inTouch, outOfTouch time.Duration
+	distrust            ledgerclient.Distrust
 	detours             ledgerclient.Detours
 	// wanted has the voters that the ledger is about to be asked about.
 	wanted []awaited.Voter

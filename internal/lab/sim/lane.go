@@ -148,6 +148,9 @@ func (l *lane) send(batch []*queued, stored *api.Bundle, try int) {
 	if g.w.trace != nil {
 		g.tracef("bundles %v, try %d", judge.VotersOf(stored.Rows), try)
 	}
+	if try == 0 {
+		try = g.distrust.Steps(g.w.time())
+	}
 	askBy(g.pool, g.pool.beforeSeal(g.pool.home+try), submitBundle(dated(stored, g.log.read)), func(response *api.SubmitBundleResponse, err error) {
 		pause := beatEvery
 		for i, verdict := range response.GetVerdicts() {
@@ -161,7 +164,12 @@ func (l *lane) send(batch []*queued, stored *api.Bundle, try int) {
 		if api.ReasonOf(err) == api.Reason_REASON_EXPIRED {
 			g.after(pause, func() { l.carry(batch, try+1) })
 		} else {
-			g.after(pause, func() { l.send(batch, stored, try+1) })
+			g.after(pause, func() {
+				if pause == resendAfter && len(unsettled(batch)) > 0 {
+					g.distrust.Belied(g.w.time(), try)
+				}
+				l.send(batch, stored, try+1)
+			})
 		}
 	})
 }

@@ -27,20 +27,22 @@ func TestBugALaggingLeaderTakesAShortPollsDraw(t *testing.T) {
 	playSeeds(t, DrawHarsh, 42014980, 42042642)
 }
 
-// In the first two, the ledger goes out before it has logged a gateway's first beat. In the last, a lone replica lags as it restarts.
+func TestAnOutageBeforeAGatewaysFirstBeatDoesNotNameIt(t *testing.T) {
+	playSeeds(t, DrawHarsh, 42010089, 42052642)
+}
+
+// A lone replica lags as it restarts.
 func TestBugTheLedgersFaultHasASoundGatewayNamed(t *testing.T) {
 	if bugtest.Open(t) {
 		return
 	}
-	playSeeds(t, DrawHarsh, 42010089, 42052642, 42010552)
+	playSeeds(t, DrawHarsh, 42010552)
 }
 
 // The only gateway has room for three or six ballots. One replica lies, and others hang.
-func TestBugALiarFillsALoneGatewaysQueue(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
-	playSeeds(t, DrawHarsh, 44070226)
+func TestBundlesPassByALeaderThatLies(t *testing.T) {
+	playSeeds(t, Draw, 43019110)
+	playSeeds(t, DrawHarsh, 44070226, 44035092, 44099615)
 }
 
 func TestRefusedBallotsLeaveALoneGatewaysQueuePastALiar(t *testing.T) {

@@ -17,7 +17,6 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
-	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 )
@@ -165,22 +164,5 @@ func TestALookAtTheLogEndsNoCastingThatIsCounted(t *testing.T) {
 	}})
 	if _, err := w.via(liar, slow).Cast(t.Context(), w.ballot(poll, 0)); err != nil {
 		t.Error(err)
-	}
-}
-
-// One gateway of two says truly that the poll has no room for the ballot, and the poll is open for an hour.
-func TestBugALiarPutsOffARefusalThatHasNoProof(t *testing.T) {
-	t.Parallel()
-	if bugtest.Open(t) {
-		return
-	}
-	w := startWorld(t, devnet.Config{Gateways: 1, Stakes: devnet.EqualStakes(3)})
-	data := w.ballot(w.open(t.Context(), time.Hour), 0)
-	refuser, _ := w.liar(t, refuses("cast", api.Reason_REASON_OVER_WEIGHT))
-	liar, _ := w.liar(t, swallows)
-	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
-	defer cancel()
-	if _, err := w.via(liar, refuser).Cast(ctx, data); api.ReasonOf(err) != api.Reason_REASON_OVER_WEIGHT {
-		t.Errorf("the voter is told %v", err)
 	}
 }

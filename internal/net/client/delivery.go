@@ -151,6 +151,7 @@ func (d *delivery) send(ctx context.Context, request policy.Request) {
 	go func() {
 		answer, err := post.To(ctx, d.client.http, url)
 		r := report{from: request, room: answer.GetRoom(), pause: time.Duration(answer.GetPauseMs()) * time.Millisecond, outOfTouch: answer.GetOutOfTouch(), err: err}
+		r.fate = d.provedBy(err)
 		if receipt := answer.GetReceipt(); receipt != nil {
 			if r.err = d.checkReceipt(ctx, url, receipt); r.err == nil {
 				r.fate = &fate{receipt: receipt}

@@ -2,12 +2,17 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/quorumglass/quorumglass/api"
 	policy "github.com/quorumglass/quorumglass/internal/net/casting"
 	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
+	"github.com/quorumglass/quorumglass/internal/protocol/intake"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
@@ -18,6 +23,8 @@ const longestProofGap = 5 * time.Minute
 type fate struct {
 	receipt *api.Receipt
 	revoked bool
+	// full says that the poll has no place for them.
+	full bool
 }
 
 func (d *delivery) outcome(f fate) (*api.Receipt, error) {
@@ -26,8 +33,32 @@ func (d *delivery) outcome(f fate) (*api.Receipt, error) {
 		return f.receipt, nil
 	case f.revoked:
 		return nil, api.Refuse(api.Reason_REASON_REVOKED, "this pass has been revoked")
+	case f.full:
+		return nil, api.Refuse(api.Reason_REASON_OVER_WEIGHT, "poll %d cannot count any more voters, or so much more weight", d.stub.Poll)
 	}
 	return nil, d.ended()
+}
+
+// provedBy returns nil unless a gateway's refusal comes with a leaf that refuses this very pass.
+func (d *delivery) provedBy(err error) *fate {
+	refusal, _ := errors.AsType[*api.Refusal](err)
+	if refusal.GetProof() == nil {
+		return nil
+	}
+	own := records.Row(d.stub.Row())
+	own.Digest = nil
+	events, err := d.client.network.Events(refusal.Proof)
+	if err != nil {
+		return nil
+	}
+	for _, event := range events {
+		for row, reason := range intake.Refusals(event.GetRefused()) {
+			if proto.Equal(row, own) {
+				return &fate{revoked: reason == api.Reason_REASON_REVOKED, full: reason == api.Reason_REASON_OVER_WEIGHT}
+			}
+		}
+	}
+	return nil
 }
 
 // ended is the error for a poll that was sealed without the ballot.

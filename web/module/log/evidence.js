@@ -130,6 +130,14 @@ export class Evidence {
     return hasEnded ? "ended" : undefined;
   }
 
+  /** Reads the proof that came with a refusal. It shows "revoked" or "full" of this very pass, or nothing. */
+  refusalOf({ poll, serial, generation = 0, group, weight, turn }, proof) {
+    const isOwn = (row) => String([row.job, row.serial ?? 0, row.generation ?? 0, row.cell ?? 0, row.weight, 0]) === String([poll, serial, generation, group, weight, turn]);
+    const leaves = this.eras.events(proof).map(({ refused }) => refused ?? {});
+    if (leaves.some(({ revoked }) => revoked?.some(isOwn))) return "revoked";
+    return leaves.some(({ overWeight }) => overWeight?.some(isOwn)) ? "full" : undefined;
+  }
+
   /** Checks a receipt in its own era, whose records it may carry. A reset may have lost it since. */
   keptReceipt(receipt) {
     this.eras.take(receipt?.eras);

@@ -19,6 +19,7 @@ func (l *lane) carry(ballots []*Ballot, answered func()) {
 	ctx, cancel := untilDone(l.ctx, ballots)
 	defer cancel()
 	var kept *stored
+	first := l.distrust.Steps(time.Now())
 	for try := 0; ctx.Err() == nil; {
 		if kept == nil || kept.life() <= 0 {
 			if kept = l.storeOrSplit(ctx, ballots, answered); kept == nil {
@@ -38,18 +39,21 @@ func (l *lane) carry(ballots []*Ballot, answered func()) {
 		if try > 0 {
 			l.resent.Inc()
 		}
-		pause := l.cfg.Patience
-		switch verdicts, err := l.send(ctx, kept, logRead, try); {
+		pause, settling := l.cfg.Patience, false
+		switch verdicts, err := l.send(ctx, kept, logRead, first+try); {
 		case api.ReasonOf(err) == api.Reason_REASON_EXPIRED:
 			kept = nil
 		case err == nil:
-			if answered(); l.weigh(kept.ballots, verdicts) {
+			answered()
+			if settling = l.weigh(kept.ballots, verdicts); settling {
 				pause = kept.Ledger.Pool.Allow(l.cfg.Resend)
 			}
 			pause <<= min(try, mostDoublings)
 		}
+		if sleep.For(ctx, pause) == nil && settling && !kept.Ledger.Pool.Swamped() {
+			l.distrust.Belied(time.Now(), first+try)
+		}
 		try++
-		sleep.For(ctx, pause)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
+	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/protocol/intake"
 )
@@ -112,5 +113,19 @@ func TestAGatewayBelowTheHorizonBeginsAgain(t *testing.T) {
 		r.Gateways[0].Heal()
 		time.Sleep(intake.V)
 		r.cast(0, next.ballot(0)).receipt()
+	})
+}
+
+func TestOneGatewaysProofTellsAVoterThatThePollIsFull(t *testing.T) {
+	run(t, bubble.Config{}, func(r *rig) {
+		p := r.poll(time.Hour)
+		heavy := must(p.Make(r.Client.Issue(r.Treasury, p.ID, 0, p.Job.Spec().MaxWeight), []client.Answer{{1}}))
+		r.cast(0, heavy.Data).receipt()
+		r.Gateways[1].Host.Shun(r.replicaHosts()...) // so it holds ballots for ever, as a liar might
+		ctx, cancel := context.WithTimeout(r.t.Context(), 10*time.Second)
+		defer cancel()
+		if _, err := r.Client.Cast(ctx, p.ballot(1)); api.ReasonOf(err) != api.Reason_REASON_OVER_WEIGHT {
+			r.t.Errorf("the voter is told %v", err)
+		}
 	})
 }

@@ -36,10 +36,18 @@ type finding struct {
 	receipt *api.Receipt
 	// bar is why none ever will, or Gone if the ledger has dropped the poll's rows.
 	bar api.Reason
+	// proof is set if a leaf shows that.
+	proof *api.LogProof
 }
 
 // refusal is the answer to a ballot that the finding has no receipt for.
 func (f finding) refusal(who awaited.Voter, timely bool) error {
+	refusal := f.words(who, timely)
+	refusal.Proof = f.proof
+	return refusal
+}
+
+func (f finding) words(who awaited.Voter, timely bool) *api.Refusal {
 	switch {
 	case f.receipt != nil:
 		return api.Refuse(api.Reason_REASON_ALREADY_VOTED, "another ballot of voter %d has been counted", who.Serial)

@@ -16,7 +16,7 @@ import { Tickets } from "./tickets.js";
  * @typedef {(ask: (call: Call) => Promise<any>, options: {signal?: AbortSignal}) => Promise<any>} Read asks one gateway after another.
  * @typedef {{gateways: string[], stripe: number, leaf: number, spec: import("../../log/rows.js").Message}} Route is as the poll's request has it.
  * @typedef {{evidence: import("../../log/evidence.js").Evidence, link: import("../gateways.js").Link, listing: import("./listing.js").Listing, read: Read}} Network
- * @typedef {Receipt | "revoked" | "ended"} Fate is which ballot took a voter's turn, or why theirs never can.
+ * @typedef {Receipt | "revoked" | "full" | "ended"} Fate is which ballot took a voter's turn, or why theirs never can.
  * @typedef {{fate?: Fate, verdict?: import("./policy.js").Verdict}} Ending
  * @typedef {(event: (now: number) => void) => void} Report
  * @typedef {{start(name: string, attempt: (signal: AbortSignal, report: Report) => Promise<void>): void, resolve(ending: Ending): void}} Driver
@@ -137,7 +137,18 @@ class Delivery {
         if (outOfTouch) this.#passBy(name);
       });
     } catch (error) {
-      report((now) => this.#hear(name, asItsFault(error), now, driver));
+      const fate = this.#provedBy(asItsFault(error));
+      if (fate) driver.resolve({ fate });
+      else report((now) => this.#hear(name, asItsFault(error), now, driver));
+    }
+  }
+
+  /** @type {(refusal: Refusal & {proof?: object}) => Fate | undefined} */
+  #provedBy({ proof }) {
+    try {
+      return proof && this.#network.evidence.refusalOf(this.#parcel.voter, proof);
+    } catch {
+      return undefined; // it is then only that gateway's word
     }
   }
 
@@ -210,6 +221,7 @@ class Delivery {
   /** @param {Fate} fate */
   #outcome(fate) {
     if (fate === "revoked") throw provedRefusal("Revoked", "this pass has been revoked");
+    if (fate === "full") throw provedRefusal("OverWeight", `poll ${this.#parcel.voter.poll} cannot count any more voters, or so much more weight`);
     if (fate === "ended") throw this.#ended();
     return fate;
   }
