@@ -89,6 +89,10 @@ func TestAFaultInTheLastSecondsLeavesAWarning(t *testing.T) {
 	story{blows: []blow{{allCut, -1500 * time.Millisecond, 500 * time.Millisecond}}, gateways: 1, direct: true}.play(t)
 }
 
+func TestGatewaysThatAreCutOffTogetherLeaveAWarning(t *testing.T) {
+	story{blows: []blow{{allCut, -200 * time.Millisecond, 2 * time.Second}}, gateways: 3, direct: true}.play(t)
+}
+
 func TestBugACutThatOnlyVotersMeetLeavesNoWarning(t *testing.T) {
 	if bugtest.Open(t) {
 		return
