@@ -236,13 +236,16 @@ func fetchGenesis(ctx context.Context, s *session, args []string) error {
 	if err != nil {
 		return err
 	}
-	if had, err := s.genesis(); err == nil && had.ID() == g.ID() {
-		if s.gatherEras(ctx, g); len(g.Eras) > 0 {
-			had.Eras = append(had.Eras, g.Eras...)
-			return s.addEras(had)
-		}
+	s.gatherEras(ctx, g)
+	if had, err := s.genesis(); err == nil && had.ID() == g.ID() && len(g.Eras) > 0 {
+		had.Eras = append(had.Eras, g.Eras...)
+		return s.addEras(had)
 	}
-	if err := durable.CreateFile(s.genesisPath, g.Marshal(), 0o644); err != nil {
+	eras, err := era.Open(g)
+	if err != nil {
+		return checkError{err}
+	}
+	if err := durable.CreateFile(s.genesisPath, eras.Published().Marshal(), 0o644); err != nil {
 		return explainExisting(err, s.genesisPath)
 	}
 	if len(args) == 0 {
@@ -253,6 +256,8 @@ func fetchGenesis(ctx context.Context, s *session, args []string) error {
 
 // gatherEras gives g the true eras that any gateway has. Just after a handover, some have yet to learn of it.
 func (s *session) gatherEras(ctx context.Context, g *client.Genesis) {
+	ctx, cancel := context.WithTimeout(ctx, quietFor)
+	defer cancel()
 	id := []string{newGenesisView(g).ID.String()}
 	offers := make([]*client.Genesis, len(s.gateways))
 	var asking sync.WaitGroup

@@ -94,7 +94,7 @@ func proposeCommand() *cobra.Command {
 	addSettingsFlags(cmd.Flags(), new(genesis.Settings))
 	cmd.Flags().VisitAll(func(flag *pflag.Flag) { flag.DefValue = "0" }) // which shows no default
 	cmd.Flags().StringArrayVar(&added, "add-gateway", nil, "a new gateway, as `KEY,URL`")
-	cmd.Flags().StringArrayVar(&dropped, "drop-gateway", nil, "the `URL` of a gateway that new polls should not have")
+	cmd.Flags().StringArrayVar(&dropped, "drop-gateway", nil, "the `URL` of a gateway to take out of every poll, open ones too")
 	shards.addFlags(cmd.Flags())
 	return networkCommand(cmd, func(ctx context.Context, s *session, c *client.Client, args []string) error {
 		next, err := c.Settings(ctx)

@@ -131,9 +131,11 @@ func TestNoPassOutlivesAResetWithLoss(t *testing.T) {
 	s.run("genesis fetch" + fresh)
 	for _, eras := range [][][]byte{nil, {[]byte("no record")}} {
 		s.write("stale.json", string(s.network.Genesis.Marshal()))
-		s.run("genesis fetch --genesis stale.json --gateway " + s.gatewayWithEras(eras) + "," + strings.Join(s.network.GatewayURLs(), ","))
-		if !strings.Contains(s.read("stale.json"), `"eras"`) {
-			t.Errorf("a gateway that offers the eras %q hid the true one", eras)
+		for _, file := range []string{"stale.json", fmt.Sprint("new", len(eras), ".json")} {
+			s.run("genesis fetch --genesis " + file + " --gateway " + s.gatewayWithEras(eras) + "," + strings.Join(s.network.GatewayURLs(), ","))
+			if !strings.Contains(s.read(file), `"eras"`) {
+				t.Errorf("a gateway that offers the eras %q hid the true one from %s", eras, file)
+			}
 		}
 	}
 	s.says("poll show 1", "LedgerReset")

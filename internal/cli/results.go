@@ -23,7 +23,7 @@ func resultsCommand() *cobra.Command {
 		Short: "Check a poll's decryption, and print its result",
 		Long: `Print a poll's result, having checked that it is in the signed log and is proved to
 be the decryption of the total committed at the close. That total is taken on the
-word of the members that it names. To check it too, ballot by ballot, use
+word of the signers that it names. To check it too, ballot by ballot, use
 "quorumglass audit". Once the proofs have outlived the network's retention, it says
 so, and checks only the log. A locked result needs its organiser's --key.`,
 		Aliases:           []string{"result"},

@@ -721,3 +721,4 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [A replica that ran on 2.0 after the upgrade went astray](late-replica-of-version-2.md)
 - [A lone replica's fast clock does lasting harm (open for a start)](lone-replicas-fast-clock.md)
 - [Suspects in the ledger](suspects-in-the-ledger.md)
+- [A new genesis file had only the first gateway's eras](new-genesis-lacks-eras.md)
