@@ -144,6 +144,10 @@ No race was reported. We take it for a fault of the detector's runtime, and have
 
 So whole networks on simulated time are skipped under `-race -short`. `make test` still runs them, and so does `-race` alone. The price is that CI no longer looks for races in those tests, which are most of those of edition 3's gateway.
 
+**Traced since.** In Go 1.26.8 all the timers of a bubble share one context of the detector (`unlockAndRun` in `runtime/time.go`), and a goroutine that receives from a timer which is already due runs it on its own thread. Two can then use that context at once.
+Eight goroutines that each receive from `time.After(0)` 20,000 times in a bubble, with none of our code, failed in 10 runs of 10 with four processors, and in none of 10 with one.
+So CI runs two whole networks under the detector again, with `GOMAXPROCS=1`. All of them would take too long on one processor.
+
 ## A test that needed busy neighbours
 
 `TestProcessorsComeBackForABacklog` failed CI: "there are 16 processors, want 32". It offered work for eight cores and demanded all of them back.

@@ -94,7 +94,7 @@ type Network struct {
 func Run(t *testing.T, config Config, test func(*testing.T, *Network)) {
 	t.Helper()
 	if raceDetector && testing.Short() {
-		t.Skip("the race detector itself now and then crashes on simulated time (journal/ci.md); leave out -short to run this under it")
+		t.Skip("the race detector itself now and then crashes on simulated time (journal/ci.md); leave out -short, and set GOMAXPROCS=1, to run this under it")
 	}
 	start := cmp.Or(config.Time, time.Now())
 	if config.Dir == "" {
