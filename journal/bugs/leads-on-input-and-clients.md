@@ -8,8 +8,8 @@
 |---|---|---|---|
 | `'m4@example.org'`, or a full-width letter, got a second pass | Repeats went by the stored key | Within a file they go by a looser one | `TestOneMailboxInTwoSpellingsIsARepeat` |
 | `roll: members.csv` in `sub/agm.yaml` took the working folder's file | Paths in the file are read like flags | It is refused if both exist. To read the other would change what old commands do | `readings.txtar` |
-| An option with no text was launched | Only the console dropped them | Refused, unless it is the only one | `readings.txtar` |
-| A link with a full stop or `?utm_source=x` after it was incomplete | All after `#` was the pass | The command and the page stop at the pass's end | `TestALinkIsReadWithoutWhatFollowsIt` |
+| An option with no text was launched | Nothing checked that | Refused, unless it is the only one | `readings.txtar` |
+| A link with a full stop or `?utm_source=x` after it was incomplete | All after `#` was the pass | The command and the page stop at the pass's end | `TestALinkIsReadWithoutWhatFollowsIt`, and the browser's `voteTwice` |
 | After the retention, `receipt get` was told to ask for the receipt | With changes, the last turn came from records that expire | It then asks for each turn, from the latest | `TestTheLastReceiptOutlastsTheRetention` |
 | `1,234.5` was refused, and so could be skipped | No separator of thousands was read | It has one reading, and is read | `TestThreeDecimalsAreReadOnlyWhereNothingSuggestsThousands` |
 | The module published a description of `null` as "null" | Only a missing one was none | Both are | `TestWeightsAndUnsettledChanges` |

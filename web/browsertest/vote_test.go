@@ -256,6 +256,7 @@ func (w *world) voteTwice(t *testing.T) {
 	second.wantReceipt("used", fingerprint)
 	second.inspect("used")
 	w.phone(t).booth(pass).wantReceipt("used", fingerprint)
+	w.phone(t).open(phone, "/vote#"+pass.Text()+"?utm_source=mail.").wantReceipt("used", fingerprint)
 }
 
 func (w *world) twoTabs(t *testing.T) {

@@ -1,6 +1,11 @@
 package roll
 
-import "strings"
+import (
+	"regexp"
+	"strings"
+)
+
+var commaInANumber = regexp.MustCompile(`\d,\d`)
 
 // A quoteCheck finds where two stray quotes, such as ditto marks, have made one cell of all that lies between them.
 type quoteCheck struct {
@@ -34,7 +39,11 @@ func (q quoteCheck) holdsRows(cells []string, index int) bool {
 	if opensAlone && closesAlone {
 		return true
 	}
-	if width > 1 && !strings.Contains(cell, q.Separator) {
+	splitting := cell
+	if !q.hasNumbersSideBySide(cells) {
+		splitting = commaInANumber.ReplaceAllString(cell, "")
+	}
+	if width > 1 && !strings.Contains(splitting, q.Separator) {
 		return false
 	}
 	if !q.spaced {
@@ -42,7 +51,7 @@ func (q quoteCheck) holdsRows(cells []string, index int) bool {
 	}
 	// These are the lines as they would be if the quotes were mere text.
 	lines := strings.Split(cell, "\n")
-	var filled, fitting, nearlyFitting int
+	filled, nearlyFitting, endsFit := 0, 0, true
 	for i, line := range lines {
 		parts, before, after := strings.Split(line, q.Separator), 0, 0
 		if i == 0 {
@@ -59,17 +68,33 @@ func (q quoteCheck) holdsRows(cells []string, index int) bool {
 		}
 		filled++
 		spare := before + len(parts) + after - width
-		if spare == 0 {
-			fitting++
+		if len(q.Rows) > 0 && width+spare == len(q.Rows[0].Cells) { // quotes in two columns change this row's width
+			spare = 0
+		}
+		if spare != 0 && (i == 0 || i == len(lines)-1) {
+			endsFit = false
 		}
 		if endsLine := len(parts) == 2 && tidy(parts[1]) == ""; len(parts) > 1 && !endsLine && max(spare, -spare) <= 1 {
 			nearlyFitting++
 		}
 	}
-	if fitting == filled && (opensAlone || closesAlone || q.Separator == "\t") && width > 1 {
+	if endsFit && (opensAlone || closesAlone || q.Separator == "\t") && width > 1 {
 		return true
 	}
-	return nearlyFitting > 1 || (fitting == filled && (nearlyFitting > 0 || (width == 1 && filled > 2)))
+	return nearlyFitting > 1 || (endsFit && (nearlyFitting > 0 || (width == 1 && filled > 2)))
+}
+
+// hasNumbersSideBySide reports whether a separator stands between digits in a row, or in the one above it.
+func (q quoteCheck) hasNumbersSideBySide(cells []string) bool {
+	has := func(cells []string) bool {
+		for i, cell := range cells[1:] {
+			if before := cells[i]; before != "" && cell != "" && commaInANumber.MatchString(before[len(before)-1:]+","+cell[:1]) {
+				return true
+			}
+		}
+		return false
+	}
+	return has(cells) || (len(q.Rows) > 0 && has(q.Rows[len(q.Rows)-1].Cells))
 }
 
 // hasAddressAt reports whether a row, or the one above it, has an address at an index.

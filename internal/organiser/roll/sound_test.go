@@ -17,6 +17,7 @@ func TestASoundRollNeedsNoDecision(t *testing.T) {
 		"name,address\nAnn,\"1 High St,\nHeadingley,\nLeeds,\nUK\"\nBob,York\nCy,Hull\nDi,Ely\n",
 		"name,email,note\nAnn,a@x.org,\"Away, so ask\nproxy@x.org\"\nBob,,\nCy,,\nDi,,\n",
 		"name,email\n\"Smith, Ann\nc/o Bob\",a@x.org\nBob,b@x.org\nCy,\nDi,\n",
+		"note,name\n\"Paid 1,200\nowes 3,5\",Ann\n,Bob\n,Cy\n,Di\n",
 		"name\nAnn\n#ABC\nCy\nDi\n",
 	} {
 		if voters, doubts := examine(t, file, roll.Decisions{}); len(voters) != 4 || doubts != nil {
@@ -56,6 +57,9 @@ func TestStrayQuotesSwallowNoRowOfAnyWidth(t *testing.T) {
 		"name,weight,note\nAnn,1,\"paid\nBob,2\nCy,3,late\"\n",
 		"name,note\nAnn,\"paid\nBob,late\"\n",
 		"name,note\nAnn,\"paid\nBob,\nCy,late\"\n",
+		"name,note\nAnn,\"paid\nBob\nCy,late\"\n",
+		"name,weight\n\"Flat 1,5\nFlat 2\",7\n",
+		"note,town,name,weight\n\"paid,York,Ann,2\nlate,Ely,Bob\",2\n",
 		"name\n\"Ann\nBob\nCy\"\n",
 	} {
 		if _, err := roll.Parse([]byte(file)); !strings.Contains(fmt.Sprint(err), "runs on to the next quote") {
