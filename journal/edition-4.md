@@ -41,7 +41,7 @@ These follow from the rules, and the rules' tests show each to the second.
 | Every gateway is out | + 15 s | 3 s after one is back, or + 5 min |
 
 - Members who leave while a seal waits give no share. Lost voters are worse.
-- With a window of over ten minutes the last moment can pass the close + G. A lying gateway can let late voters in for as long as a real outage lasts. No tally exists by then, and `after_close` counts them.
+- With a window of over ten minutes the last moment can pass the close + G. A lying gateway can let late voters in for as long as a real outage lasts. If it is the only live one, it can feign its shard's outage until the reserve. No tally exists by then, and `after_close` counts them.
 - Version 3.0's audit calls a poll faulty if its seal has a new field. At first every new poll had `count_edition`, and a run of that audit showed the harm. Now each field is set only where it changes something: a ranking for several seats, or a seal after the close + G.
 - A poll with spare voter numbers now warns of a gateway's trouble even if its whole roll has voted.
 
