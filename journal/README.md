@@ -182,6 +182,7 @@ before this repository and is not in it.
 | [locked-results](locked-results.md) | a release that comes after a record is final |
 | [review-of-a-polls-life](review-of-a-polls-life.md) | second links, early votes and closing from far away |
 | [a-box-that-cannot-write](a-box-that-cannot-write.md) | how a box on a full or read-only disk still gives ballots and totals |
+| [suspects-on-disks](suspects-on-disks.md) | what was suspected of boxes and members, and what came of each |
 | [a-line-of-polls](a-line-of-polls.md) | why 3,000 polls at one close all ran late, and how they now end one after another |
 | [the-final-figures](the-final-figures.md) | every run of one late build, beside 2.1 and in overload |
 | [a-newcomer-to-version-3](a-newcomer-to-version-3.md) | version 2's programs, an upgrade by hand, and which commands and pages got slower |
