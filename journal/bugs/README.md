@@ -646,6 +646,7 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [One flipped bit still cost a member a real poll's key](one-bit-costs-a-large-opening.md)
 - [Trouble with one file kept a member from all its polls](one-key-file-stops-a-member.md)
 - [A damaged file or a full disk cost a gateway its certificate](disk-costs-a-gateway-its-certificate.md)
+- [Restarted boxes forgot where a leaver's box was](boxes-forget-where-a-leavers-is.md)
 - [A damaged stamp stopped a box for good](damaged-stamp-stops-a-box.md)
 - [After a power cut, the boxes came back seconds after the ledger](boxes-open-late.md)
 - [In edition 3, waiting voters crowd out their own ballots](waiting-voters-crowd-out-ballots.md)

@@ -77,6 +77,15 @@ func dialForerunners(chain *era.Chain, present *era.Era, dialer transport.Dialer
 	return &forerunners{boxes, lineage[1].FirstLeaf(), present.FirstLeaf()}
 }
 
+// recall takes the amendments that the box read before this opening.
+func (f *forerunners) recall(from *store.Store) {
+	for leaf, text := range from.Amendments {
+		if settings, err := genesis.ParseSettings(text); err == nil { // as it was when it was read
+			f.note(leaf, settings)
+		}
+	}
+}
+
 // note takes an amendment, which may have added or moved some of them.
 func (f *forerunners) note(leaf uint64, settings genesis.Settings) {
 	if f != nil && leaf >= f.from && leaf < f.to {

@@ -23,6 +23,7 @@ const (
 	tableEnds     = 'd' // time, job: when to release a final poll's ballots
 	tableSegments = 's' // number → segmentSizes
 	tableUnread   = 'u' // number → the offset from which a segment could not be parsed
+	tableAmended  = 'a' // leaf → the text of the settings that it put in force
 	tablePosition = 'h' // → Position
 	tableToppedUp = 'q' // → the time of the era in which earlier ballots were last topped up to Q holders
 )

@@ -78,6 +78,11 @@ func (s *Store) Advance(to tlog.Tree, tell func(News)) (polls []uint64, err erro
 // Time notes a leaf's time.
 func (n News) Time(ms int64) { n.c.s.position.TimeMs = max(n.c.s.position.TimeMs, ms) }
 
+// Amend notes the settings that a leaf puts in force.
+func (n News) Amend(leaf uint64, settings string) {
+	n.c.set(numbered(tableAmended, leaf), []byte(settings))
+}
+
 func (n News) put(job uint64, p Poll) { n.c.s.polls[job], n.touched[job] = p, true }
 
 // Begin notes a poll of this shard.
@@ -167,6 +172,15 @@ func (s *Store) Rows(job, from uint64, most int) (rows []*api.Row, err error) {
 		}
 	}
 	return rows, s.Err()
+}
+
+// Amendments yields what [News.Amend] has been told, in the log's order.
+func (s *Store) Amendments(yield func(leaf uint64, settings string) bool) {
+	for k, settings := range s.scan(numbered(tableAmended), nil) {
+		if !yield(numberAt(k, 0), string(settings)) {
+			return
+		}
+	}
 }
 
 // Marked reports whether [Store.Mark] has been called.
