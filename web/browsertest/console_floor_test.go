@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
 
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 )
@@ -27,10 +28,10 @@ func TestAChairCanEndEveryMotion(t *testing.T) {
 	o.click("#open-voting", "#close")
 	open := func(text string) {
 		o.fill("motion-text", text)
-		o.click("#open-voting")
-		o.await("dialog", text)
+		o.press("#open-voting", kb.Enter)
+		o.await("dialog[open]", text)
 		wantAll(t, o.text("dialog"), "LockedNo")
-		o.click("#confirm")
+		o.press("#confirm", kb.Enter)
 		room.await(".room:has(#motion-state) .motion", text)
 		o.await("body:not(:has(dialog[open]))", "")
 	}
@@ -46,10 +47,19 @@ func TestAChairCanEndEveryMotion(t *testing.T) {
 	}
 	must(t, o.castIn(3, links[0], 0))
 
-	o.click("#close-voting", "#confirm")
+	// The motions move about the page as their news comes, so each dialog must name its own.
+	end := func(button, motion string) {
+		o.await(".card:has("+button+") .motion", motion)
+		o.press(button, kb.Enter)
+		o.await("dialog[open]", motion)
+		o.press("#confirm", kb.Enter)
+		o.await("body:not(:has(dialog[open]))", "")
+	}
+	end("#close-voting", "The later")
 	room.await("#checked", "")
 	wantAll(t, room.text(".room"), "Against: 3", "Still open: Poorly attended", "Still open: That the earlier")
-	o.click("#set-aside-1", "#confirm", "#close-voting-1", "#confirm")
+	end("#set-aside-1", "Poorly attended")
+	end("#close-voting-1", earlier)
 	room.await("#answers", "For: 3")
 	room.await(".room:not(:has(.notice.busy))", "the quorum was not met")
 	if !eventually(func() bool {

@@ -46,9 +46,9 @@ function chairsControls(poll, suffix) {
   const { id, stage, voted, voters, min_ballots, cannot_close, trouble, danger } = poll;
   const warnings = [danger && notice("bad", "This vote is at risk", danger), trouble && notice("warn", trouble, "The console keeps trying.")];
   if (stage !== "open" || isClosing(poll)) return warnings;
-  const close = () => confirm("Close voting?", `${count(voters - voted, "member has", "members have")} not voted. They get three seconds more.`, "Close voting", () => api("POST", `polls/${id}/close`));
-  const withdraw = () => confirm("Withdraw this motion?", "You can until somebody votes.", "Withdraw it", () => api("POST", `polls/${id}/cancel`));
-  const lapses = `It leaves this page and the room's screen. The network cannot end it yet, so members can still vote on it until ${date(poll.closes_ms)}. If too few have by then, it has no result.`;
+  const close = () => confirm("Close voting?", `${count(voters - voted, "member has", "members have")} not voted on “${poll.title}”. They get three seconds more.`, "Close voting", () => api("POST", `polls/${id}/close`));
+  const withdraw = () => confirm("Withdraw this motion?", `You can until somebody votes on “${poll.title}”.`, "Withdraw it", () => api("POST", `polls/${id}/cancel`));
+  const lapses = `“${poll.title}” leaves this page and the room's screen. The network cannot end it yet, so members can still vote on it until ${date(poll.closes_ms)}. If too few have by then, it has no result.`;
   const setAside = () => confirm("Set this motion aside?", lapses, "Set it aside", () => api("POST", `polls/${id}/aside`));
   return [
     warnings,
