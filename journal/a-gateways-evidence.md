@@ -20,7 +20,7 @@ We first let another gateway's answer do as well, so that a ledger whose machine
 
 ## Whose silence
 
-The first sweep lost voters with tickets 30 s into any fault of every proxy, since their gateway had room all along. Room and silence now count only while the gateway can be reached. A URL that has never answered is left out of that, or behind some routers each vanished voter would hold a seal for G. But a run that starts near a close with such a URL does not say that it serves, for a minute: one that restarted inside a cut site had let the seal come at + 1.2 s.
+The first sweep lost voters with tickets 30 s into any fault of every proxy, since their gateway had room all along. Room and silence now count only while the gateway can be reached, and not for as long again, up to V, since a voter's tries grow further apart. A URL that has never answered is left out of that, or behind some routers each vanished voter would hold a seal for G. But a run that starts near a close with such a URL does not say that it serves, for a minute: one that restarted inside a cut site had let the seal come at + 1.2 s.
 
 ## A poll's own gateway
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
+	library "github.com/quorumglass/quorumglass/client"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/net/casting"
 	"github.com/quorumglass/quorumglass/internal/net/client"
@@ -233,4 +234,31 @@ func (o *outage) ticketedAtTheClose(t *testing.T) {
 		wantAll(t, page.text("#shut-out"), "boathouse become?: 1", result.ShutOut.Sentences()[1])
 	}
 	page.inspect("shut-out")
+}
+
+func TestAStandingLinkAndAChangeGetTicketsWithNoLedger(t *testing.T) {
+	inBrowser(t)
+	b, m := startBrowser(t), startNetwork(t, "toy", 3, 2).convene(t, 10)
+	m.move(library.Poll{Title: "Buy the boathouse", Changes: 1})
+	seat := func(place uint32) *tab {
+		page := b.incognito(t, "").open(t, phone, m.gateway+m.pathOf(place))
+		page.await("h1", "Buy the boathouse")
+		return page
+	}
+	changer := seat(0)
+	changer.wantReceipt("counted", changer.castOption(0))
+
+	resume := pause(t, m.Ledgers...)
+	time.Sleep(6 * time.Second) // until no gateway takes its list for fresh
+	changer.click("#change-vote")
+	pages := []*tab{changer, seat(1)}
+	var fingerprints []string
+	for _, page := range pages {
+		fingerprints = append(fingerprints, page.castOption(1))
+		page.awaitTicket()
+	}
+	resume()
+	for i, page := range pages {
+		page.wantReceipt("counted", fingerprints[i])
+	}
 }

@@ -99,3 +99,12 @@ func TestBugACutThatOnlyVotersMeetLeavesNoWarning(t *testing.T) {
 	}
 	story{blows: []blow{{siteCut, -20 * time.Second, 5 * time.Second}}, gateways: 1, direct: true}.play(t)
 }
+
+func TestBugALedgerWhoseMachinesAllFallSilentHasSoundGatewaysNamed(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	blameless := ledgerSplit
+	blameless.spoils = 0
+	story{blows: []blow{{blameless, -2 * time.Second, 2 * time.Second}}, gateways: 2, direct: true}.play(t)
+}

@@ -100,7 +100,16 @@ func (d *desk) doubtsLink(link logbook.Door) bool {
 }
 
 // isDeaf reports whether a voter's silence may be the network's.
-func (d *desk) isDeaf() bool { return d.losesBeats() || d.book.MayBeOutOfReach() }
+func (d *desk) isDeaf() bool { return d.losesBeats() || !time.Now().After(d.deafUntil) }
+
+// mindReach gives voters as long to come back as they were cut off, up to V. Their tries, like TCP's, have grown that far apart.
+func (d *desk) mindReach() {
+	if now := time.Now(); d.book.MayBeOutOfReach() {
+		d.deafUntil = now.Add(min(now.Sub(d.reached), intake.V))
+	} else {
+		d.reached = now
+	}
+}
 
 // lookUp notes that a voter may be waiting for the ledger's word on a poll or a roll, and returns what takes the outcome.
 // Only a loss of touch makes that count, so no caller can put a warning on a result by themselves.

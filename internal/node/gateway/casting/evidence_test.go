@@ -129,3 +129,18 @@ func TestOneGatewaysProofTellsAVoterThatThePollIsFull(t *testing.T) {
 		}
 	})
 }
+
+func TestAVoterHasAsLongToComeBackAsTheyWereCutOff(t *testing.T) {
+	run(t, bubble.Config{Gateways: 1}, func(r *rig) {
+		p := r.poll(open, func(spec *api.JobSpec) { spec.DecryptWindowMs = time.Hour.Milliseconds() })
+		data := p.ballot(0)
+		p.at(-prompt)
+		ticket := r.stub(0, data).room()
+		p.at(prompt)
+		r.Gateways[0].Cut()
+		p.at(20 * time.Second)
+		r.Gateways[0].Heal()
+		p.at(35 * time.Second)
+		r.cast(0, data, ticket).receipt()
+	})
+}
