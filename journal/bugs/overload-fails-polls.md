@@ -109,3 +109,23 @@ So the fixes cost time here: the slowest receipts of `rush-7` take several times
 ## With boxes
 
 `rush-4` has [passed on quiet cores](../key-and-tally.md), in its one run there. It still failed on cores that other work had slowed.
+
+## In version 3.1
+
+On four Xeon cores at 2.1 GHz, version 3.0 completed 205 of `rush-4`'s 300 polls, and lost 1,988 owed ballots. We profiled half of it on two cores: 150 polls, 11,760 ballots and 500 operators.
+Other work shared those cores, and the same operators took 75 to 93 processor-seconds. So these three runs, which all failed, do not show that either build is better.
+
+| | Complete | Owed and lost | Median seal, s | Gateways' processor-seconds |
+|---|--:|--:|--:|--:|
+| Voters take a second's silence for death | 98 | 996 | 10.4 | 57 |
+| [They learn the gateways' lag](lag-feeds-itself.md#in-version-31) | 150 | 534 | 5.2 | 44 |
+| The same, with [a line that widens when idle](turn-comes-after-five-seconds.md), which it did not | 100 | 1,225 | 8.4 | 55 |
+
+In the first run, after the close, a gateway answered ten stubs for each receipt of an upload, and spent 4% of its time on proofs. No function stood out.
+Small polls were sealed late, so their tallies began with a third of the window gone.
+
+**The arithmetic.** In the second run the first hundred tallies took 10 s, and the other fifty 6. The 2,262 ballots that waited at the close needed 5 s more, at the 430 a second that were served before it.
+That is 21 s of the window's 30. But ballots must fit its first 15, and there the first tallies took the cores from them. In the third run a hundred tallies took 20 s, so the tallies alone needed the whole window.
+Holding tallies back for ballots might thus have saved the second run's voters, and would have cost the third most of its polls. It was not done.
+
+**Not tried.** Gateways lost over half of their beats to a ledger that took over a second to answer, and then told voters that they were out of touch. And they let 250 voters a second return for each processor, even if others are using it.

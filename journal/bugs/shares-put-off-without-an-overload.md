@@ -17,3 +17,4 @@ They now play polls of version 3, from 30 s before the close, with the same proc
 
 **Open.** A second reader found that those processors no longer fall short: with the time before the seal, half as many suffice. With an eighth fewer than that, all 300 polls miss, and these are of version 3.
 That is in the test's model, where every seat gets an equal part of the processors. `TestBugPollsSealedTogetherAllMissIfProcessorsFallShort` keeps the old limit, at four fifths of what suffices.
+Putting the boxes' real line into that model changed nothing: all 300 still miss, since the 2,100 shares that are being prepared advance together.

@@ -6,7 +6,6 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
-	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/node/box"
 )
@@ -50,10 +49,7 @@ func TestAPollWithoutMembersKeepsNoOtherWaitingForLong(t *testing.T) {
 	})
 }
 
-func TestBugAPollsTurnComesAfterItsMembersFiveSeconds(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
+func TestOnIdleMachinesAPollsTurnComesWithinItsMembersFiveSeconds(t *testing.T) {
 	bubble.Run(t, onePlace, func(t *testing.T, n *bubble.Network) {
 		needsAll, needsTwo := n.Spec(30*time.Second), n.Spec(30*time.Second)
 		needsAll.Threshold = needsAll.Committee

@@ -12,6 +12,9 @@ import (
 	"github.com/quorumglass/quorumglass/internal/node/box/store"
 )
 
+// The line is looked at so often while polls wait. A look that comes lateLook late shows that this machine is busy.
+const lookEvery, lateLook = 50 * time.Millisecond, 10 * time.Millisecond
+
 // totals gives a [tally] to each poll that is sealed, or has rows enough to be worth adding up beforehand.
 // The others cost nothing: their few ciphertexts are read at the seal.
 type totals struct {
@@ -28,7 +31,8 @@ type totals struct {
 	sumBytes int64
 	line     *line.Line
 	// recall is set while polls wait in the line.
-	recall *time.Timer
+	recall   *time.Timer
+	recallAt time.Time
 }
 
 func newTotals(life context.Context, o *opening) *totals {
@@ -69,7 +73,9 @@ func (all *totals) note(jobs []uint64) {
 // call wakes the tallies whose turn has come.
 func (all *totals) call() {
 	now := all.o.ledger.Now() // as the deadlines are
-	called, wake := all.line.Call(now, all.o.ledger.Pool.Swamped())
+	swamped := all.o.ledger.Pool.Swamped()
+	all.line.NoteLoad(now, swamped || (all.recall != nil && time.Since(all.recallAt) >= lateLook))
+	called, wake := all.line.Call(now, swamped)
 	for _, job := range called {
 		if t := all.tallies[job]; t != nil {
 			t.wake()
@@ -79,7 +85,8 @@ func (all *totals) call() {
 		all.recall.Stop()
 	}
 	if all.recall = nil; !wake.IsZero() && all.life.Err() == nil {
-		all.recall = time.AfterFunc(wake.Sub(now), func() { all.note(nil) })
+		wait := min(wake.Sub(now), lookEvery)
+		all.recall, all.recallAt = time.AfterFunc(wait, func() { all.note(nil) }), time.Now().Add(wait)
 	}
 }
 

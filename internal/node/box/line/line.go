@@ -25,6 +25,8 @@ const (
 	// each that does not. That is more than distance takes, and less than spares wait.
 	brisk                   = 2 * time.Second
 	leastPlaces, mostPlaces = 100, 1024
+	// idleGrowth takes them from the least to the most within a member's 5 s.
+	idleGrowth = 4
 )
 
 // A Line is for one goroutine at a time.
@@ -39,6 +41,8 @@ type Line struct {
 	inside map[uint64]time.Time
 	// moved is when a place was last taken, or left by a poll that ended.
 	moved time.Time
+	// stirred is when the machines were last found busy, or the places were last widened for their being idle.
+	stirred time.Time
 	// ended counts the polls of this rush that have ended after their call, and unended those that have not.
 	ended, unended int
 }
@@ -90,6 +94,16 @@ func (l *Line) End(id uint64, now time.Time) {
 		l.places = min(l.places+1, mostPlaces)
 	default:
 		l.places = max(l.places-0.5, min(leastPlaces, l.first))
+	}
+}
+
+// NoteLoad is told several times a second, while polls wait, whether any machine is known to be busy. If none has
+// been for as long as a poll takes, and yet no poll has ended, the places are held for want of members. So there are more.
+func (l *Line) NoteLoad(now time.Time, busy bool) {
+	if busy {
+		l.stirred = now
+	} else if len(l.inside) >= int(l.places) && min(now.Sub(l.stirred), now.Sub(l.moved)) >= brisk {
+		l.places, l.stirred = min(idleGrowth*l.places, mostPlaces), now
 	}
 }
 

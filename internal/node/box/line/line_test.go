@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 )
 
 var noon = time.Date(2027, 1, 1, 12, 0, 0, 0, time.UTC)
@@ -133,5 +135,30 @@ func TestATrickleOfEndsKeepsNoPollPastItsDeadline(t *testing.T) {
 	}
 	if !l.Called(sound) {
 		t.Error("with 5 s left, the last poll has not been called")
+	}
+}
+
+// waitBehind returns how long a poll waits behind so many that lack members.
+func waitBehind(stuck int, busy bool) (wait time.Duration) {
+	for l := lineOf(leastPlaces, stuck+1); ; wait += 100 * time.Millisecond {
+		l.NoteLoad(noon.Add(wait), busy)
+		if l.Call(noon.Add(wait), false); l.Called(uint64(stuck + 1)) {
+			return wait
+		}
+	}
+}
+
+func TestOnlyIdleMachinesLetMorePollsPastStuckOnes(t *testing.T) {
+	if few, many, busy := waitBehind(300, false), waitBehind(1000, false), waitBehind(100, true); few != brisk || many != 2*brisk || busy != Patience {
+		t.Errorf("a poll waits %v behind 300, %v behind 1,000, and on busy machines %v behind 100", few, many, busy)
+	}
+}
+
+func TestBugAPollsTurnComesAfterItsMembersFiveSeconds(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	if idle, busy := waitBehind(2000, false), waitBehind(300, true); max(idle, busy) >= 5*time.Second {
+		t.Errorf("a poll waits %v behind 2,000 stuck ones, and on busy machines %v behind 300", idle, busy)
 	}
 }
