@@ -18,6 +18,8 @@ Its knock at its own URL may never leave its site. A ledger that works sees it l
 
 We first let another gateway's answer do as well, so that a ledger whose machines had all gone would blame nobody. The sweep refuted that: gateways that were cut off together for 2.5 s lost voters with no warning. Excusing only silences over W failed too, once the ledger was killed at the same time. So only replicas count. The price is a false warning if no keeper's machine can be reached for W of the last minute.
 
+That failed the whole-node simulation for a lone replica, whose every power cut named all gateways. One machine's silence says little, so there we go by the other gateways' knocks, or with none by silences under W alone. It would be better for the rules to count this doubt only in served time, but a beat cannot yet tell it from a dead URL.
+
 ## Whose silence
 
 The first sweep lost voters with tickets 30 s into any fault of every proxy, since their gateway had room all along. Room and silence now count only while the gateway can be reached, and not for as long again, up to V, since a voter's tries grow further apart. A URL that has never answered is left out of that, or behind some routers each vanished voter would hold a seal for G. But a run that starts near a close with such a URL does not say that it serves, for a minute: one that restarted inside a cut site had let the seal come at + 1.2 s.

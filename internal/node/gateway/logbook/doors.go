@@ -7,7 +7,19 @@ import (
 )
 
 // A Door is a way in to a gateway, by its key and a URL. With no URL it is this gateway's link to the outside.
-type Door struct{ Gateway, URL string }
+type Door struct {
+	Gateway, URL string
+	// Brief has only a failure of under W count as a break.
+	Brief bool
+}
+
+// with adds a time in which a door failed to some gaps, if it counts.
+func (d Door) with(gaps []gap, failed span) []gap {
+	if d.Brief && failed.isLong() {
+		return gaps
+	}
+	return withGap(gaps, gap{d.Gateway, failed})
+}
 
 func (d Door) compare(other Door) int {
 	return cmp.Or(cmp.Compare(d.Gateway, other.Gateway), cmp.Compare(d.URL, other.URL))
@@ -58,7 +70,7 @@ func (b *Book) Answered(k *Knock, cameMs int64, lag time.Duration) {
 	// Links lose packets. A short delay makes a voter late only if it ends at a close, or leaves no time to go on.
 	mayMakeLate := delay.isLong() || b.cfg.ClosesIn(delay.fromMs, delay.untilMs+2*b.cfg.Standstill.Milliseconds())
 	if d.failingMs != 0 || (delay.untilMs-delay.fromMs > usualMs && mayMakeLate) {
-		b.breaks = withGap(b.breaks, gap{k.Gateway, delay})
+		b.breaks = k.with(b.breaks, delay)
 	}
 	tookMs := max(1, b.nowMs-k.sentMs)
 	d.unanswered, d.failingMs, d.quickestMs = d.unanswered[place+1:], 0, min(tookMs, cmp.Or(d.quickestMs, tookMs))
@@ -78,7 +90,7 @@ func (b *Book) KeepDoors(kept []Door) {
 			continue
 		}
 		if delete(b.doors, name); d.failingMs != 0 {
-			b.breaks = withGap(b.breaks, gap{name.Gateway, span{d.failingMs, b.nowMs}})
+			b.breaks = name.with(b.breaks, span{d.failingMs, b.nowMs})
 		}
 	}
 }

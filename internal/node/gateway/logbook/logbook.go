@@ -130,7 +130,7 @@ func (b *Book) Service() *api.Service {
 	service, gaps := &api.Service{SinceMs: cmp.Or(b.sinceMs, b.nowMs), UntilMs: b.UntilMs()}, slices.Clone(b.breaks)
 	for _, name := range slices.SortedFunc(maps.Keys(b.doors), Door.compare) {
 		if since := b.doors[name].failingMs; since != 0 {
-			gaps = withGap(gaps, gap{name.Gateway, span{since, max(since, b.nowMs)}})
+			gaps = name.with(gaps, span{since, max(since, b.nowMs)})
 		}
 	}
 	for _, g := range gaps {

@@ -10,7 +10,7 @@ import (
 
 const closesMs = 100_000
 
-var peer = Door{"peer", "https://peer"}
+var peer = Door{Gateway: "peer", URL: "https://peer"}
 
 // A watch is a book whose run never stands still unless it is told to.
 type watch struct{ *Book }
