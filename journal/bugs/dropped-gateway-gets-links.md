@@ -6,6 +6,6 @@
 
 **Cause.** The module took one gateway's settings.
 
-**Fix.** Unless Q replicas have signed that they are in force, a second gateway is asked, and the later settings are kept.
+**Fix.** Unless Q replicas have signed that they are in force, a second gateway is asked, and the later settings are kept. A later era's count as later whatever their number, which was found by reading and has no test.
 
 **Test.** `TestTheModuleActsOnNoLoneWord`

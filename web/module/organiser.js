@@ -112,8 +112,9 @@ class Organiser {
 
   /** Links name the network's present gateways, and those are its witnesses. */
   #learn(settings, number) {
-    if (number <= this.#latest?.number) return;
-    this.#latest = { settings, number };
+    const era = this.#network.evidence.eras.present;
+    if (era === this.#latest?.era && number <= this.#latest.number) return; // a reset can take numbers back
+    this.#latest = { settings, number, era };
     Object.assign(this.#network, { gateways: [...new Set([...this.#network.gateways, ...urlsOf(settings)])], keys: keysOf(settings) });
   }
 
