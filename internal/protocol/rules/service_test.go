@@ -361,3 +361,15 @@ func TestAChangeToARollRewritesNoPoll(t *testing.T) {
 		t.Errorf("it stores %v", jobs)
 	}
 }
+
+// No leaf proves the count, so it has no place in a final record.
+func TestAPollThatEndsUnsealedKeepsNoCountOfRefusals(t *testing.T) {
+	c := newClosing(t, time.Minute)
+	id := c.keyed(c.specV3())
+	heavy := rowOf(id, 0, 0)
+	heavy.Weight = 21
+	c.expectVerdicts(c.bundle("a", heavy), "OverWeight")
+	if c.must(c.cancel("alice", id)); c.disk.job(id).Refusals != 0 {
+		t.Errorf("it counts %d", c.disk.job(id).Refusals)
+	}
+}
