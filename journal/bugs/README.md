@@ -81,6 +81,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 
 ## Mended
 
+- [Four gaps in a gateway's new evidence](gaps-in-a-gateways-evidence.md)
 - [A lying replica keeps ballots in a lone gateway's queue, and others are lost](liar-fills-a-lone-gateways-queue.md)
 - [A voter whom a liar strung along asked the log only once](log-was-asked-only-once.md)
 - [The module took every pause for a broken answer](module-heard-no-pause.md)

@@ -93,6 +93,10 @@ func TestGatewaysThatAreCutOffTogetherLeaveAWarning(t *testing.T) {
 	story{blows: []blow{{allCut, -200 * time.Millisecond, 2 * time.Second}}, gateways: 3, direct: true}.play(t)
 }
 
+func TestAProxyThatStartsAfterItsGatewayLosesNoTicket(t *testing.T) {
+	story{blows: []blow{{allKilled, 0, 25 * time.Second}, {proxiesKilled, 0, 33 * time.Second}}, gateways: 1}.play(t)
+}
+
 func TestBugACutThatOnlyVotersMeetLeavesNoWarning(t *testing.T) {
 	if bugtest.Open(t) {
 		return

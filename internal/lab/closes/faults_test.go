@@ -125,13 +125,14 @@ func (s *site) killProxies(count int) func() {
 func (s *site) leader() []*bubble.Node { return s.Replicas[s.leads : s.leads+1] }
 
 var (
-	noFault     = fault{"nothing", 0, func(*site) func() { return func() {} }}
-	siteCut     = fault{"site cut", all, func(s *site) func() { return s.cut(s.Nodes()) }}
-	ledgerCut   = fault{"ledger cut", all, func(s *site) func() { return s.cut(s.Replicas) }}
-	ledgerSplit = fault{"ledger split", all, func(s *site) func() { return s.split(s.Replicas) }}
-	allCut      = fault{"gateways cut", all, func(s *site) func() { return s.cut(s.Gateways) }}
-	allKilled   = fault{"gateways killed", all, func(s *site) func() { return s.kill(s.Gateways) }}
-	boxesDown   = fault{"boxes killed", 0, func(s *site) func() { return s.kill(s.Boxes) }}
+	noFault       = fault{"nothing", 0, func(*site) func() { return func() {} }}
+	siteCut       = fault{"site cut", all, func(s *site) func() { return s.cut(s.Nodes()) }}
+	ledgerCut     = fault{"ledger cut", all, func(s *site) func() { return s.cut(s.Replicas) }}
+	ledgerSplit   = fault{"ledger split", all, func(s *site) func() { return s.split(s.Replicas) }}
+	allCut        = fault{"gateways cut", all, func(s *site) func() { return s.cut(s.Gateways) }}
+	allKilled     = fault{"gateways killed", all, func(s *site) func() { return s.kill(s.Gateways) }}
+	boxesDown     = fault{"boxes killed", 0, func(s *site) func() { return s.kill(s.Boxes) }}
+	proxiesKilled = fault{"proxies killed", all, func(s *site) func() { return s.killProxies(all) }}
 
 	faults = []fault{
 		siteCut, ledgerCut, ledgerSplit, allCut, allKilled, boxesDown,
@@ -141,6 +142,6 @@ var (
 		{"gateway killed", 1, func(s *site) func() { return s.kill(s.Gateways[:1]) }},
 		{"gateway stranded", 1, func(s *site) func() { return s.strand(s.Gateways[:1]) }},
 		{"proxy killed", 1, func(s *site) func() { return s.killProxies(1) }},
-		{"proxies killed", all, func(s *site) func() { return s.killProxies(all) }},
+		proxiesKilled,
 	}
 )

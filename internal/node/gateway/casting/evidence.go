@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/node/gateway/awaited"
 	"github.com/quorumglass/quorumglass/internal/node/gateway/logbook"
 	"github.com/quorumglass/quorumglass/internal/protocol/intake"
 	"github.com/quorumglass/quorumglass/internal/sys/sleep"
@@ -60,7 +61,10 @@ func (d *desk) watch(doors []logbook.Door) (watching bool, soonMs []int64) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	now := d.env.keepers().Ledger.Now()
-	if watching = d.core.Awaits() || d.core.MayCloseBy(now.Add(intake.Lead+intake.W).UnixMilli()); !watching {
+	// Only a URL that has once answered can later show that voters are cut off.
+	firstMs := d.core.FirstCloseMs()
+	watching = firstMs <= now.UnixMilli() || (firstMs != awaited.Never && d.book.Unproved(doors))
+	if watching = watching || d.core.Awaits() || d.core.MayCloseBy(now.Add(intake.Lead+intake.W).UnixMilli()); !watching {
 		doors = nil
 	}
 	d.book.KeepDoors(doors)
@@ -112,7 +116,7 @@ func (d *desk) mindReach() {
 }
 
 // lookUp notes that a voter may be waiting for the ledger's word on a poll or a roll, and returns what takes the outcome.
-// Only a loss of touch makes that count, so no caller can put a warning on a result by themselves.
+// Only a fault that the gateway sees for itself makes that count, so no caller can put a warning on a result by themselves.
 func (d *desk) lookUp(number uint64) (end func(error)) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -121,7 +125,41 @@ func (d *desk) lookUp(number uint64) (end func(error)) {
 	return func(err error) {
 		d.mu.Lock()
 		defer d.mu.Unlock()
-		d.book.LookedUp(l, d.losesBeats() && api.ReasonOf(err) == api.Reason_REASON_UNAVAILABLE)
+		failed := api.ReasonOf(err) == api.Reason_REASON_UNAVAILABLE
+		if d.book.LookedUp(l, failed && d.losesBeats()); failed {
+			d.unanswered[number] = true
+		}
+	}
+}
+
+// checkLookUps finds out why some have failed or are waiting. Beats still get through if only boxes are lacking,
+// or signers. It goes by questions of its own, since a caller can make theirs fail.
+func (p *Path) checkLookUps(ctx context.Context) {
+	d := p.desk
+	for sleep.For(ctx, p.env.Retry) == nil {
+		d.mu.Lock()
+		numbers := slices.AppendSeq(d.book.Asked(), maps.Keys(d.unanswered))
+		clear(d.unanswered)
+		d.mu.Unlock()
+		byShard := map[uint32][]uint64{}
+		for _, number := range numbers {
+			if record := p.env.follower.Known(number); takesBallots(record) {
+				byShard[record.Requested.Shard] = append(byShard[record.Requested.Shard], number)
+			}
+		}
+		var checks sync.WaitGroup
+		for shard, ids := range byShard {
+			checks.Go(func() {
+				asking, cancel := context.WithTimeout(ctx, intake.W)
+				defer cancel()
+				if _, err := p.env.follower.Latest(asking); err != nil || !p.bundler.InReach(shard) {
+					for _, id := range ids {
+						d.miss(id)
+					}
+				}
+			})
+		}
+		checks.Wait()
 	}
 }
 

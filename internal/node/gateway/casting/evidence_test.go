@@ -144,3 +144,40 @@ func TestAVoterHasAsLongToComeBackAsTheyWereCutOff(t *testing.T) {
 		r.cast(0, data, ticket).receipt()
 	})
 }
+
+// keepAsking looks for the ballot that a voter would change, between two times from the close.
+func (p *poll) keepAsking(from, until time.Duration) {
+	p.at(from)
+	ctx, cancel := context.WithTimeout(p.r.t.Context(), until-from)
+	defer cancel()
+	for ; ctx.Err() == nil; time.Sleep(prompt) {
+		p.r.Client.Replaceable(ctx, p.Poll.Poll, 0)
+	}
+}
+
+func TestALookUpThatFailsWithTimeToSpareLeavesNoWarning(t *testing.T) {
+	run(t, bubble.Config{}, func(r *rig) {
+		p := r.poll(30*time.Second, func(spec *api.JobSpec) { spec.Changes = 1 })
+		r.cast(0, p.ballot(0)).receipt()
+		go p.keepAsking(-21*time.Second, -10*time.Second)
+		p.killLedger(-20*time.Second, -17*time.Second)
+		p.sealedCleanly(1, 0, prompt)
+	})
+}
+
+func TestALookUpThatWantsTheBoxesLeavesAWarning(t *testing.T) {
+	run(t, bubble.Config{Shards: 1}, func(r *rig) {
+		p := r.poll(20*time.Second, func(spec *api.JobSpec) { spec.Changes = 1 })
+		r.cast(0, p.ballot(0)).receipt()
+		for _, box := range r.Boxes {
+			box.Cut()
+		}
+		p.keepAsking(-14*time.Second, time.Second)
+		for _, box := range r.Boxes {
+			box.Heal()
+		}
+		if p.sealed(1, 0, prompt) == nil {
+			r.t.Error("a voter could not fetch the ballot to change, and the seal does not warn")
+		}
+	})
+}

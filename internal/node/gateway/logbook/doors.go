@@ -72,6 +72,7 @@ func (b *Book) Answered(k *Knock, cameMs int64, lag time.Duration) {
 	if d.failingMs != 0 || (delay.untilMs-delay.fromMs > usualMs && mayMakeLate) {
 		b.breaks = k.with(b.breaks, delay)
 	}
+	b.reached = b.reached || b.isOwnURL(k.Door)
 	tookMs := max(1, b.nowMs-k.sentMs)
 	d.unanswered, d.failingMs, d.quickestMs = d.unanswered[place+1:], 0, min(tookMs, cmp.Or(d.quickestMs, tookMs))
 }
@@ -121,17 +122,24 @@ func (b *Book) InDoubt(at Door) bool {
 // never answered does not count, since some routers let no machine reach its own public address.
 func (b *Book) MayBeOutOfReach() bool {
 	for name, d := range b.doors {
-		if name.Gateway == string(b.cfg.Key) && d.quickestMs != 0 && b.InDoubt(name) {
+		if name.Gateway == string(b.cfg.Key) && (d.quickestMs != 0 || b.reached) && b.InDoubt(name) {
 			return true
 		}
 	}
 	return false
 }
 
+func (b *Book) isOwnURL(d Door) bool { return d.Gateway == string(b.cfg.Key) && d.URL != "" }
+
+// Unproved reports whether this gateway's own URL is among some doors, and has yet to answer.
+func (b *Book) Unproved(doors []Door) bool {
+	return !b.reached && slices.ContainsFunc(doors, b.isOwnURL)
+}
+
 // NeverReached reports whether a door of this gateway's own has failed, and has yet to answer.
 func (b *Book) NeverReached() bool {
-	for name, d := range b.doors {
-		if name.Gateway == string(b.cfg.Key) && name.URL != "" && d.quickestMs == 0 && b.InDoubt(name) {
+	for name := range b.doors {
+		if b.isOwnURL(name) && !b.reached && b.InDoubt(name) {
 			return true
 		}
 	}

@@ -28,6 +28,8 @@ type Book struct {
 	nowMs int64
 	// sinceMs is zero while the run does not serve.
 	sinceMs int64
+	// reached is set once this gateway's own URL has answered.
+	reached bool
 	breaks  []gap
 	doors   map[Door]*door
 	lookUps map[*LookUp]struct{}
@@ -111,6 +113,14 @@ func (b *Book) LostTouch() {
 	}
 }
 
+// Asked returns the numbers that are being looked up.
+func (b *Book) Asked() (numbers []uint64) {
+	for l := range b.lookUps {
+		numbers = append(numbers, l.number)
+	}
+	return numbers
+}
+
 func (b *Book) miss(l *LookUp) {
 	missed := span{l.beganMs, b.nowMs}
 	b.misses[l.number] = missed.join(cmp.Or(b.misses[l.number], missed))
@@ -122,7 +132,8 @@ func (b *Book) Forget(closesMs int64) {
 	b.breaks = slices.DeleteFunc(b.breaks, func(g gap) bool {
 		return g.untilMs < owedMs || (!g.isLong() && g.untilMs < closesMs-intake.W.Milliseconds())
 	})
-	maps.DeleteFunc(b.misses, func(_ uint64, missed span) bool { return missed.untilMs < owedMs })
+	// A voter whose look-up failed earlier has had time to repeat it. Anybody can make one in an outage.
+	maps.DeleteFunc(b.misses, func(_ uint64, missed span) bool { return missed.untilMs < closesMs-intake.W.Milliseconds() })
 }
 
 // Service returns the evidence as it stands, without the shards.

@@ -91,3 +91,15 @@ func TestOnlyALookUpThatWantedTheLedgerIsMissed(t *testing.T) {
 		t.Errorf("got %v", misses)
 	}
 }
+
+func TestAURLThatOnceAnsweredIsRemembered(t *testing.T) {
+	w, own := newWatch(), Door{Gateway: "own", URL: "https://own"}
+	if w.Failed(w.at(1000).Knock(own)); w.MayBeOutOfReach() || !w.Unproved([]Door{own}) {
+		t.Error("a URL that has never answered is taken to have worked")
+	}
+	w.Answered(w.Knock(own), 0, 0)
+	w.KeepDoors(nil)
+	if w.Failed(w.at(50_000).Knock(own)); !w.MayBeOutOfReach() {
+		t.Error("its failure is taken for the router's")
+	}
+}
