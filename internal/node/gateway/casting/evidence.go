@@ -64,7 +64,7 @@ func (d *desk) watch(doors []logbook.Door) (watching bool, soonMs []int64) {
 	// Only a URL that has once answered can later show that voters are cut off.
 	firstMs := d.core.FirstCloseMs()
 	watching = firstMs <= now.UnixMilli() || (firstMs != awaited.Never && d.book.Unproved(doors))
-	if watching = watching || d.core.Awaits() || d.core.MayCloseBy(now.Add(intake.Lead+intake.W).UnixMilli()); !watching {
+	if watching = watching || d.core.Awaits() || d.core.Expects(awaited.Never) || d.core.MayCloseBy(now.Add(intake.Lead+intake.W).UnixMilli()); !watching {
 		doors = nil
 	}
 	d.book.KeepDoors(doors)

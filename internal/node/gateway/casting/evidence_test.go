@@ -2,6 +2,11 @@ package casting_test
 
 import (
 	"context"
+	"net"
+	"net/http"
+	"net/http/httputil"
+	"net/url"
+	"strings"
 	"testing"
 	"time"
 
@@ -179,5 +184,27 @@ func TestALookUpThatWantsTheBoxesLeavesAWarning(t *testing.T) {
 		if p.sealed(1, 0, prompt) == nil {
 			r.t.Error("a voter could not fetch the ballot to change, and the seal does not warn")
 		}
+	})
+}
+
+func TestAURLThatDiesLongBeforeTheCloseLosesNoTicket(t *testing.T) {
+	const hidden = "10.0.0.1:1"
+	run(t, bubble.Config{Gateways: 1, Stopped: true, GatewayAddress: func(string) string { return hidden }}, func(r *rig) {
+		host := r.Net.NewHost()
+		proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: hidden})
+		proxy.Transport = &http.Transport{DialContext: func(ctx context.Context, _, address string) (net.Conn, error) { return host.Dial(ctx, address) }}
+		startProxy := func() {
+			go http.Serve(must(host.Listen(strings.TrimPrefix(r.Genesis.Gateways[0].URL, "http://"))), proxy)
+		}
+		startProxy()
+		r.Start()
+		p := r.poll(intake.Lead+15*time.Second, func(spec *api.JobSpec) { spec.DecryptWindowMs = time.Hour.Milliseconds() })
+		data := p.ballot(0)
+		p.at(-intake.Lead - 10*time.Second)
+		ticket := r.stub(0, data).room()
+		host.Reset()
+		p.at(10 * time.Second)
+		startProxy()
+		r.cast(0, data, ticket).receipt()
 	})
 }
