@@ -44,7 +44,7 @@ before this repository and is not in it.
 | [signed-snapshots](signed-snapshots.md) | a snapshot that one liar cannot poison |
 | [reset](reset.md) | starting again from one copy, and proving what that loses |
 | [restored-machines](restored-machines.md) | telling a restored replica from a sound one, and counting it with bars and empty disks |
-| [memory-across-restarts](memory-across-restarts.md) | letting a replica restart, and a handover go on, while another is down |
+| [memory-across-restarts](memory-across-restarts.md) | a failed attempt to let a replica restart, and a handover go on, while another is down |
 | [blobs](blobs.md) | keeping bulky data out of the log |
 | [checking-commands](checking-commands.md) | every replica checks every command, and what an attack on the design found |
 | [batches-a-second](batches-a-second.md) | how many batches the ledger takes, and when gateways use followers |

@@ -1,4 +1,4 @@
-# Memory across restarts
+# Memory across restarts (undone)
 
 ## The problem
 
@@ -13,18 +13,28 @@ Only the last was built.
 | Trust the disk, or a counter in the keys folder | A restored machine then loses confirmed entries |
 | Trust folders that [are no copies](restored-machines.md) | A snapshot is none, so it would lose them with no other disk bad |
 | Pass the state on through the handover's `exec` | It does nothing for a crash or an upgrade |
-| **Keep the last promise in a file in `/dev/shm`, and have peers vouch that no other process has run** | Chosen, as a review of the design proposed |
+| **Keep the last promise in a file in `/dev/shm`, and have peers vouch that no other process has run** | Built, as a review of the design proposed, and undone |
 
-[memory.go](../internal/node/ledger/replica/core/memory.go) has the argument. It is tried only after 300 ms, and only if no majority is open, so other starts go as before. It costs one write to memory for each write of the log, and no sync. Version 3.0 vouches for nobody, and its polls end a line.
+Each process inherited a number, its line, from the file. A replica whose disk bore the file out passed the gate with a bare majority, itself included, if those peers had met no process of another line.
 
-## What is left
+## Why it failed
 
-- A reboot, a container that is made afresh, and any system but Linux wait as before.
-- At a handover fewer peers vouch than would prove that no other process has run. To fool them, the replica must be moved in the middle of the handover, and then started again on its old machine, which the runbook forbids.
-- A process of version 3.0 leaves the file as it is. It would take a replica and all who vouch for it going back to 3.0 together, and then a snapshot with no reboot, to make use of that.
+A review [lost confirmed data with it in two ways](bugs/memory-vouches-for-an-old-disk.md). Each broke one of our guesses.
 
-## Tried
+- We took it that no backup holds memory. A snapshot of a virtual machine does, with the boot's id. And since the line was inherited, peers vouched for every earlier state of it.
+- We took it that some voucher would have met any other process. A barred peer is never polled, so it goes on vouching for the machine that the replica has left.
 
-`TestSimulationWithMemories` adds reboots, restarts beside absentees, and moves to a new machine and back, to the core's random faults. `TestAMemoryLetsInNoReplicaThatHasForgotten` has a case for each of the two conditions.
+The core's simulation had passed 8,000 schedules, with a replica vouched for in 1,189, and 4,000 handovers with a death. But 250 random schedules also passed with either of the two conditions taken out, which should have told us how little that proved.
 
-Of 8,000 schedules all passed, and in 1,189 a replica was vouched for. So did 4,000 handovers with a death. With either condition taken out, the scripted case fails, but 250 random schedules do not, so those are weak evidence.
+## Mends that were weighed
+
+None was built.
+
+| Mend | Why not |
+|---|---|
+| Vouch for the last process, not for a line | The voucher may have been down since the snapshot |
+| Need vouchers that meet every majority without the asker | Of three that is both peers, so it gains nothing there |
+| Make it an option | The loss would stay for whoever chose it |
+| Keep it for handovers, passed through `exec` with no file | It may be sound, since the memory would end with its process. It needs an argument and a review of its own, and is the next thing to try |
+
+The old bugs cost only time, and the new ones cost data, so the change was undone whole.

@@ -704,7 +704,8 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [A data folder from before a loss never rejoined](data-from-before-a-loss.md)
 - [An operator exited when a loss undid its rejoining, or its raised stake](loss-undoes-a-stake.md)
 - [Nodes with `ledgers` never found a replica that had moved back](replica-moves-back.md)
-- [One death as a handover began stopped the ledger](death-in-a-handover.md)
+- [One death as a handover begins stops the ledger](death-in-a-handover.md) (open)
+- [A machine's memory let an old disk through the gate](memory-vouches-for-an-old-disk.md)
 - [One gateway undid a reset with loss](one-gateway-undoes-a-reset.md)
 - [One gateway faked a close, or chose it](one-gateway-fakes-a-close.md)
 - [One gateway had a poll run twice](one-gateway-says-keys-are-lost.md)

@@ -1,4 +1,4 @@
-# One death as a handover began stopped the ledger
+# One death as a handover begins stops the ledger (open)
 
 **Found by.** A reading of the documents, and then an independent test on real processes.
 
@@ -6,8 +6,8 @@
 
 **Cause.** Every replica restarts at a handover, and with none open the gate heard from all.
 
-**Fix.** Those that stay [know that their disks are the latest](../memory-across-restarts.md). They open once they are enough to meet every majority of the last era, and let the newcomer in as usual.
+**Fix.** None. [The machine's memory](../memory-across-restarts.md) mended it from four replicas up, but lost confirmed data elsewhere, and was undone.
 
-**Cost.** Of three, the leaver and a stayer that dies may alone have an entry, so the rest [still wait](restart-while-another-is-down.md).
+**Cost.** The ledger waits until the replica is back, or barred. Nothing is lost.
 
-**Test.** `TestAHandoverOutlivesADeath` in the core's simulation, and `TestAStayerThatFallsSilentAsAnEraBeginsStopsNobody`.
+**Test.** `STRICT=1 go test ./internal/node/ledger/handover -run TestBugAStayerThatFallsSilentAsAnEraBeginsStopsTheLedger` fails, as expected.

@@ -1,6 +1,6 @@
 # A replica that restarts while another is down may wait for it (open)
 
-**Mended at 3 of 4 and 4 of 6** for one restart, by [fences](../fences.md). **Mended for processes** by [the machine's memory](../memory-across-restarts.md). It stays wherever reboots leave under half open.
+**Mended at 3 of 4 and 4 of 6** for one restart, by [fences](../fences.md). It stays wherever under half are left open. [The machine's memory](../memory-across-restarts.md) was tried for that, lost confirmed data, and was undone.
 
 **Showed.** With every disk good and Q replicas running, nothing commits: at 2 of 3 and 3 of 4 with one down and one restarted, at 4 of 5 with two restarted, and at 5 of
 7 with two down and two restarted, or one and three.

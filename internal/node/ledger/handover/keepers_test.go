@@ -31,8 +31,6 @@ type crew struct {
 	t *testing.T
 	// offline has each replica's offline copy of its keys folder.
 	offline map[*bubble.Node]string
-	// memory stands for that of machines which never reboot.
-	memory string
 
 	// The rest is what the replicas' settings say at their next start.
 	mu        sync.Mutex
@@ -44,7 +42,7 @@ type crew struct {
 
 func withKeepers(t *testing.T, signers, replicas int, test func(*crew)) {
 	t.Parallel()
-	k := &crew{memory: t.TempDir(), offline: map[*bubble.Node]string{}, moved: map[*bubble.Node]string{}}
+	k := &crew{offline: map[*bubble.Node]string{}, moved: map[*bubble.Node]string{}}
 	config := bubble.Config{Replicas: replicas, Genesis: func(g *genesis.Genesis) { g.Signers = signers }, Replica: k.configure}
 	bubble.Run(t, config, func(t *testing.T, n *bubble.Network) {
 		k.Network, k.t = n, t
@@ -57,7 +55,6 @@ func withKeepers(t *testing.T, signers, replicas int, test func(*crew)) {
 func (k *crew) configure(node *bubble.Node, cfg *ledger.Config) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	cfg.MemoryDir = k.memory
 	if k.published != nil {
 		cfg.Genesis = k.published
 	}

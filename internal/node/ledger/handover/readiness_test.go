@@ -19,22 +19,37 @@ import (
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 )
 
+func TestANewcomerOnAnothersFolderIsReadyOnceThatIsEmptied(t *testing.T) {
+	withKeepers(t, 2, 3, func(k *crew) {
+		h := k.refusedForAnothersFolder()
+		must(0, os.RemoveAll(h.Newcomers[0].DataDir))
+		h.Begin()
+	})
+}
+
 func TestANewcomerTakesOverOnlyItsPredecessorsFolder(t *testing.T) {
 	withKeepers(t, 2, 3, func(k *crew) {
-		old, h := k.Replicas[2], k.PrepareHandover(3)
-		k.Replicas[0].Stop()
-		copyOver(h.Newcomers[0].DataDir, k.Replicas[0].DataDir)
-		start(k.Replicas[0])
-		old.Stop()
-		ctx, cancel := context.WithTimeout(k.Context(), 20*time.Second)
-		defer cancel()
-		if err := h.Try(ctx); !strings.Contains(fmt.Sprint(err), "give the newcomer an empty data folder") {
-			k.t.Fatalf("the handover gives %v", err)
-		}
+		old := k.Replicas[2]
+		h := k.refusedForAnothersFolder()
 		copyOver(h.Newcomers[0].DataDir, old.DataDir)
 		h.Begin()
 		start(k.Replicas...)
 	})
+}
+
+// refusedForAnothersFolder stops the third replica, and tries to give its seat to a newcomer that has the first's data.
+func (k *crew) refusedForAnothersFolder() *bubble.Handover {
+	old, h := k.Replicas[2], k.PrepareHandover(3)
+	k.Replicas[0].Stop()
+	copyOver(h.Newcomers[0].DataDir, k.Replicas[0].DataDir)
+	start(k.Replicas[0])
+	old.Stop()
+	ctx, cancel := context.WithTimeout(k.Context(), 20*time.Second)
+	defer cancel()
+	if err := h.Try(ctx); !strings.Contains(fmt.Sprint(err), "give the newcomer an empty data folder") {
+		k.t.Fatalf("the handover gives %v", err)
+	}
+	return h
 }
 
 func TestBallotsThatEveryBoxHasLostHoldUpNoHandover(t *testing.T) {

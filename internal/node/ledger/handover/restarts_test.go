@@ -8,24 +8,15 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/eras"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/handover"
 )
 
-func TestReplicasRestartWhileAnotherIsDown(t *testing.T) {
-	withKeepers(t, 2, 3, func(k *crew) {
-		open := openPoll(k.t, k.Network, time.Hour)
-		k.Replicas[2].Kill()
-		for restarting := 1; restarting <= 2; restarting++ {
-			each(k.Replicas[:restarting], (*bubble.Node).Kill)
-			start(k.Replicas[:2]...)
-			open.vote()
-		}
-		open.requireAll()
-	})
-}
-
-func TestAStayerThatFallsSilentAsAnEraBeginsStopsNobody(t *testing.T) {
+func TestBugAStayerThatFallsSilentAsAnEraBeginsStopsTheLedger(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
 	withKeepers(t, 3, 4, func(k *crew) {
 		open := openPoll(k.t, k.Network, time.Hour)
 		h, old := k.PrepareWish(handover.Wish{}, 4), slices.Clone(k.Replicas)
@@ -43,6 +34,20 @@ func TestAStayerThatFallsSilentAsAnEraBeginsStopsNobody(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		start(old[0], old[1], h.Newcomers[0])
 		open.vote()
+		open.requireAll()
+	})
+}
+
+func TestAnOldDiskAndALaggardWaitForTheReplicaThatIsDown(t *testing.T) {
+	withKeepers(t, 2, 3, func(k *crew) {
+		open := k.loseTwoOfThree(snapshot)
+		k.Replicas[0].Start()
+		k.Replicas[2].Start()
+		time.Sleep(10 * time.Second)
+		if k.Replicas[0].Ready() == nil || k.Replicas[2].Ready() == nil {
+			k.t.Fatal("the ledger opened without a confirmed ballot")
+		}
+		k.Start()
 		open.requireAll()
 	})
 }

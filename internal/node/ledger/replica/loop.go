@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -167,8 +166,8 @@ func (l *loop) advance() core.Instant {
 }
 
 func (l *loop) carryOut(out core.Output) {
-	if err := cmp.Or(out.Fatal, l.r.memory.Keep(out.Memory)); err != nil {
-		l.r.stop(err)
+	if out.Fatal != nil {
+		l.r.stop(out.Fatal)
 	}
 	if out.Rebuild {
 		l.r.stop(l.r.store.GiveUp(errors.New("the others can spare this replica now")))

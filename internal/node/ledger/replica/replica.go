@@ -12,7 +12,6 @@ import (
 
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/blob"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/core"
-	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/memory"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/peer"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/snapshot"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/store"
@@ -29,7 +28,6 @@ const (
 
 // A Replica is safe for concurrent use.
 type Replica struct {
-	memory  *memory.File
 	cfg     Config
 	self    int
 	started time.Time

@@ -2,7 +2,6 @@ package blob
 
 import (
 	"context"
-	"encoding/binary"
 	"hash/crc32"
 	"math/rand/v2"
 
@@ -188,10 +187,5 @@ func (f *files) index(groups []*group) {
 			f.check(batch.Set(indexKey(blob.hash), blob.at.encode(), nil))
 		}
 	}
-	f.writes++
-	f.check(batch.Set(writesKey, binary.AppendUvarint(nil, f.writes), nil))
 	f.check(batch.Commit(pebble.Sync))
-	if f.wrote != nil {
-		f.disk.Check(f.wrote(f.writes))
-	}
 }

@@ -134,7 +134,6 @@ func (n *Node) answerPing(from int, ping *peerpb.Ping) {
 		LacksSnapshot: n.lacksSnapshot(),
 		CannotSign:    n.cannotSign(),
 		LacksSigners:  !n.enoughCanSign(),
-		Line:          n.memory.Line,
 	}
 	n.send(from, &peerpb.Control{Kind: &peerpb.Control_Pong{Pong: pong}})
 }

@@ -22,9 +22,7 @@ type pendingWrite struct {
 	awake time.Duration // Node.awake when it was issued
 	first uint64        // the index of its first entry, or zero
 	votes bool          // it changes the term or the vote
-	vote  Vote          // as it is afterwards
-	last  Position
-	then  []Message // promises that may be made only once it is durable
+	then  []Message     // promises that may be made only once it is durable
 }
 
 type pendingApply struct {
@@ -44,7 +42,6 @@ func (n *Node) write(w Write) {
 		n.log.append(w.Entries)
 		pending.first = w.Entries[0].GetIndex()
 	}
-	pending.vote, pending.last = n.vote, n.log.last
 	n.writes = append(n.writes, pending)
 	n.out.Writes = append(n.out.Writes, w)
 }
@@ -129,7 +126,6 @@ func (n *Node) Written(count int) {
 	done := n.writes[:count]
 	n.writes = n.writes[count:]
 	for _, w := range done {
-		n.memory.Vote, n.memory.Last = w.vote, w.last
 		if w.votes {
 			n.awaitOthersVotes(n.awake - w.awake)
 		}

@@ -13,7 +13,7 @@ import (
 // knows of. Before raft is started it therefore learns a term and a log that
 // cover all such promises, copies that log and the blobs, and spends its vote.
 // docs/ledger.md lists the faults that this survives. Of n members, at most
-// f = n/2 have a blank or old disk. There are four ways to learn enough:
+// f = n/2 have a blank or old disk. There are three ways to learn enough:
 //
 //   - Everyone answers. Poll all n, gated or not, and then all again, starting
 //     over if any has restarted. Take the highest term and the most up-to-date
@@ -26,8 +26,6 @@ import (
 //     forgotten vote can no longer win.
 //   - Just half are open, of four or six. Poll those twice, behind a fence, which
 //     fence.go explains.
-//   - Fewer are open, but the machine's memory shows that nothing was forgotten.
-//     Poll those that can vouch for that, as memory.go explains.
 //
 // In each case the gate waits if that log ends before the entry that the floor
 // notes as committed, so the loss of anything cosigned keeps Q replicas here.
@@ -66,7 +64,7 @@ type gate struct {
 
 	first, answers []*peerpb.Status // the first poll's and the current one's, by member
 
-	wantsMarker, wantsFences, wantsVouchers bool
+	wantsMarker, wantsFences bool
 
 	// What the gate has learned.
 	term   uint64
@@ -148,7 +146,6 @@ func (n *Node) poll() {
 		g.waiting = fmt.Sprintf("waiting for replicas %v to answer", fromOne(silent))
 		open := min(n.openAnswers(), len(n.answering())) // one that has answered may have died since
 		g.wantsFences = g.wantsFences || (2*open == n.cfg.Members && !n.condemned)
-		g.wantsVouchers = g.wantsVouchers || open < n.majority()
 	}
 	// Those who have answered are asked again, to see them open or restart.
 	for peer := range n.peers {
@@ -169,7 +166,7 @@ func (n *Node) askForMarker() {
 }
 
 func (n *Node) askStatus(peer int) {
-	request := &peerpb.StatusRequest{Id: n.gate.request, Line: n.memory.Line}
+	request := &peerpb.StatusRequest{Id: n.gate.request}
 	if n.gate.wantsFences {
 		request.FenceFor = n.boot
 	}
@@ -235,7 +232,7 @@ func (n *Node) answerPoll(peer int) {
 // before it has written them, and the asker may have acknowledged those.
 func (n *Node) sendStatus(to int, id uint64) {
 	status := n.status(id)
-	status.FencedFor, status.VouchesFor = n.fences.raisedFor[to], n.memory.Lines[to]
+	status.FencedFor = n.fences.raisedFor[to]
 	n.whenDurable(Message{From: n.cfg.Self, To: to, Control: &peerpb.Control{Kind: &peerpb.Control_Status{Status: status}}})
 }
 
@@ -301,7 +298,7 @@ func (n *Node) heardEnough() bool {
 			vouching++
 		}
 	}
-	return len(n.silent()) == 0 || (g.wantsFences && n.meetsEveryMajority(vouching)) || (g.wantsVouchers && n.isVouchedFor())
+	return len(n.silent()) == 0 || (g.wantsFences && n.meetsEveryMajority(vouching))
 }
 
 // prefersMarker reports whether the ledger may be working, so that a fence would cost it an election.

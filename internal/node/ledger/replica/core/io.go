@@ -120,7 +120,6 @@ type Outcome struct {
 
 // Output is the work that a Node asks of its driver.
 type Output struct {
-	Memory   Memory    // to keep before anything else is done
 	Messages []Message // may be lost
 	Writes   []Write   // to make durable in order, and report with Written
 	Applies  []Apply   // to execute in order, and report with Applied

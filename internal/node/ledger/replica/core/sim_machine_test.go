@@ -26,8 +26,6 @@ type machine struct {
 	barred       []int
 	restored     bool // its folders are marked so
 	copied       bool // and only because they are copies
-	memory       Memory
-	memoryBlobs  uint64 // those that its disk had when it last stored one
 	// What hangs is not finished until it no longer does.
 	floorHangs, logHangs, applyHangs, blobsHang, listHangs bool
 	// applyTakes is the least time for each round of applying.
@@ -74,13 +72,7 @@ func (m *machine) boot() {
 		confirmed: map[uint64]bool{},
 		reads:     map[uint64]uint64{},
 	}
-	if !w.memories || m.memoryBlobs&^m.disk.blobs != 0 {
-		m.memory, m.memoryBlobs = Memory{}, 0
-	}
 	m.node = New(Config{
-		Memory:       m.memory,
-		Era:          w.era,
-		HandedOver:   w.handedOver,
 		Self:         m.id,
 		Members:      len(w.machines),
 		Signers:      w.signers,
@@ -232,7 +224,6 @@ func (m *machine) step(event func(*Node)) {
 	}
 	out := n.Output()
 	w.judge.observe(m, out)
-	m.memory = out.Memory
 	m.bad, m.restored = m.bad && !m.open(), m.restored && !m.open()
 	for _, message := range out.Messages {
 		w.send(message)
@@ -372,7 +363,6 @@ func (m *machine) fetchBlobs(from []int) {
 	boots, unread := map[int]uint64{}, len(from)
 	finish := func(n *Node) {
 		m.disk.changeAndSync(func(im *image) { im.blobs |= blobs })
-		m.memoryBlobs = m.disk.blobs
 		if len(boots) < len(from) {
 			silent := slices.IndexFunc(from, func(id int) bool { _, listed := boots[id]; return !listed })
 			n.FetchFailed(&BlobsError{from[silent], errFetch})
@@ -436,7 +426,6 @@ func (m *machine) putBlob() {
 	}
 	for _, holder := range holders[:majority] {
 		holder.disk.changeAndSync(func(im *image) { im.blobs |= 1 << w.judge.blobs })
-		holder.memoryBlobs = holder.disk.blobs
 	}
 	w.judge.blobs++
 }

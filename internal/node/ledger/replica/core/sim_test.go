@@ -52,7 +52,6 @@ type storm struct {
 	absent     bool // an absence is under way
 	faults     []func(*machine)
 	wrongClock *machine
-	former     [MaxMembers]*formerMachine
 }
 
 func randomSchedule(w *world) {
@@ -86,9 +85,6 @@ func randomSchedule(w *world) {
 	}
 	if w.absences {
 		s.faults = append(s.faults, s.absence, s.absence, s.absence)
-	}
-	if w.memories {
-		s.faults = append(s.faults, s.restartBesideAbsentees, s.restartBesideAbsentees, s.reboot, s.changeMachine, s.changeMachine)
 	}
 	w.intercept = s.ambush(pick(w, 0, 0.05, 0.5), pick(w, 0, 0.002, 0.02), pick(w, 0, 0.5))
 	w.handshakes = w.chance(0.7)

@@ -42,16 +42,14 @@ type world struct {
 	weather  weather
 	logBytes uint64
 	// shortLog makes a random schedule's log so short that even a peer for which it is held falls out.
-	shortLog        bool
-	logAge          time.Duration
-	notary          *notary // if set, the machines cosign
-	signers         int
-	rot             bool // random schedules damage disks too
-	condemns        bool // and some of that damage is run into
-	disksHang       bool // and they hang
-	absences        bool // and machines restart while others are out of reach
-	memories        bool // a process is given the Memory of the last on its machine
-	era, handedOver [32]byte
+	shortLog  bool
+	logAge    time.Duration
+	notary    *notary // if set, the machines cosign
+	signers   int
+	rot       bool // random schedules damage disks too
+	condemns  bool // and some of that damage is run into
+	disksHang bool // and they hang
+	absences  bool // and machines restart while others are out of reach
 
 	cut [MaxMembers][MaxMembers]bool // from, to
 	// handshakes tells each process of its peers' as it starts, as well as polls do.

@@ -452,7 +452,6 @@ type StatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	FenceFor      uint64                 `protobuf:"fixed64,2,opt,name=fence_for,json=fenceFor,proto3" json:"fence_for,omitempty"` // the asking process, if it wants an answer from behind a fence
-	Line          uint64                 `protobuf:"fixed64,3,opt,name=line,proto3" json:"line,omitempty"`                         // that of the processes which the asker continues, if any
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -497,13 +496,6 @@ func (x *StatusRequest) GetId() uint64 {
 func (x *StatusRequest) GetFenceFor() uint64 {
 	if x != nil {
 		return x.FenceFor
-	}
-	return 0
-}
-
-func (x *StatusRequest) GetLine() uint64 {
-	if x != nil {
-		return x.Line
 	}
 	return 0
 }
@@ -561,13 +553,12 @@ type Status struct {
 	Boot          uint64                 `protobuf:"fixed64,2,opt,name=boot,proto3" json:"boot,omitempty"` // random for each start of the process
 	Term          uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	Last          *Position              `protobuf:"bytes,4,opt,name=last,proto3" json:"last,omitempty"`
-	Blank         bool                   `protobuf:"varint,5,opt,name=blank,proto3" json:"blank,omitempty"`                               // never founded, and never through the gate
-	Open          bool                   `protobuf:"varint,6,opt,name=open,proto3" json:"open,omitempty"`                                 // through the gate since it started
-	Owed          *Position              `protobuf:"bytes,7,opt,name=owed,proto3" json:"owed,omitempty"`                                  // where its log ended before it lost its database, if it knows
-	Condemned     bool                   `protobuf:"varint,8,opt,name=condemned,proto3" json:"condemned,omitempty"`                       // its database will be given up, and until then can only be copied
-	FencedFor     uint64                 `protobuf:"fixed64,9,opt,name=fenced_for,json=fencedFor,proto3" json:"fenced_for,omitempty"`     // the last of the asker's processes for which it has raised a fence
-	Copied        bool                   `protobuf:"varint,10,opt,name=copied,proto3" json:"copied,omitempty"`                            // its folders are copies that nobody has called old, and it has had no leader since
-	VouchesFor    uint64                 `protobuf:"fixed64,11,opt,name=vouches_for,json=vouchesFor,proto3" json:"vouches_for,omitempty"` // the asker's line, if it has met no process of the asker's from outside that
+	Blank         bool                   `protobuf:"varint,5,opt,name=blank,proto3" json:"blank,omitempty"`                           // never founded, and never through the gate
+	Open          bool                   `protobuf:"varint,6,opt,name=open,proto3" json:"open,omitempty"`                             // through the gate since it started
+	Owed          *Position              `protobuf:"bytes,7,opt,name=owed,proto3" json:"owed,omitempty"`                              // where its log ended before it lost its database, if it knows
+	Condemned     bool                   `protobuf:"varint,8,opt,name=condemned,proto3" json:"condemned,omitempty"`                   // its database will be given up, and until then can only be copied
+	FencedFor     uint64                 `protobuf:"fixed64,9,opt,name=fenced_for,json=fencedFor,proto3" json:"fenced_for,omitempty"` // the last of the asker's processes for which it has raised a fence
+	Copied        bool                   `protobuf:"varint,10,opt,name=copied,proto3" json:"copied,omitempty"`                        // its folders are copies that nobody has called old, and it has had no leader since
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -670,13 +661,6 @@ func (x *Status) GetCopied() bool {
 		return x.Copied
 	}
 	return false
-}
-
-func (x *Status) GetVouchesFor() uint64 {
-	if x != nil {
-		return x.VouchesFor
-	}
-	return 0
 }
 
 type LogRequest struct {
@@ -1022,7 +1006,6 @@ type Pong struct {
 	LacksSnapshot bool                   `protobuf:"varint,6,opt,name=lacks_snapshot,json=lacksSnapshot,proto3" json:"lacks_snapshot,omitempty"` // it would like a savepoint
 	CannotSign    bool                   `protobuf:"varint,7,opt,name=cannot_sign,json=cannotSign,proto3" json:"cannot_sign,omitempty"`          // one of its disks hangs, or it is far behind in applying
 	LacksSigners  bool                   `protobuf:"varint,8,opt,name=lacks_signers,json=lacksSigners,proto3" json:"lacks_signers,omitempty"`    // it hears too few that can sign, so time would not run if it led
-	Line          uint64                 `protobuf:"fixed64,9,opt,name=line,proto3" json:"line,omitempty"`                                       // the same in each process that has kept all the promises of the one before
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1113,13 +1096,6 @@ func (x *Pong) GetLacksSigners() bool {
 	return false
 }
 
-func (x *Pong) GetLine() uint64 {
-	if x != nil {
-		return x.Line
-	}
-	return 0
-}
-
 var File_quorumglass_peer_v1_peer_proto protoreflect.FileDescriptor
 
 const file_quorumglass_peer_v1_peer_proto_rawDesc = "" +
@@ -1149,13 +1125,12 @@ const file_quorumglass_peer_v1_peer_proto_rawDesc = "" +
 	"\x04data\x18\x02 \x01(\fR\x04data\"4\n" +
 	"\bPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"P\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"<\n" +
 	"\rStatusRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1b\n" +
-	"\tfence_for\x18\x02 \x01(\x06R\bfenceFor\x12\x12\n" +
-	"\x04line\x18\x03 \x01(\x06R\x04line\"\x1f\n" +
+	"\tfence_for\x18\x02 \x01(\x06R\bfenceFor\"\x1f\n" +
 	"\rMarkerRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x06R\x02id\"\xc6\x02\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\"\xa5\x02\n" +
 	"\x06Status\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04boot\x18\x02 \x01(\x06R\x04boot\x12\x12\n" +
@@ -1168,9 +1143,7 @@ const file_quorumglass_peer_v1_peer_proto_rawDesc = "" +
 	"\n" +
 	"fenced_for\x18\t \x01(\x06R\tfencedFor\x12\x16\n" +
 	"\x06copied\x18\n" +
-	" \x01(\bR\x06copied\x12\x1f\n" +
-	"\vvouches_for\x18\v \x01(\x06R\n" +
-	"vouchesFor\"2\n" +
+	" \x01(\bR\x06copied\"2\n" +
 	"\n" +
 	"LogRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
@@ -1195,7 +1168,7 @@ const file_quorumglass_peer_v1_peer_proto_rawDesc = "" +
 	"\x04Ping\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\x03R\x04sent\x12\x1a\n" +
-	"\blaggards\x18\x03 \x01(\rR\blaggards\"\x92\x02\n" +
+	"\blaggards\x18\x03 \x01(\rR\blaggards\"\xfe\x01\n" +
 	"\x04Pong\x12-\n" +
 	"\x04ping\x18\x01 \x01(\v2\x19.quorumglass.peer.v1.PingR\x04ping\x12\x12\n" +
 	"\x04wall\x18\x02 \x01(\x03R\x04wall\x12\x12\n" +
@@ -1205,8 +1178,7 @@ const file_quorumglass_peer_v1_peer_proto_rawDesc = "" +
 	"\x0elacks_snapshot\x18\x06 \x01(\bR\rlacksSnapshot\x12\x1f\n" +
 	"\vcannot_sign\x18\a \x01(\bR\n" +
 	"cannotSign\x12#\n" +
-	"\rlacks_signers\x18\b \x01(\bR\flacksSigners\x12\x12\n" +
-	"\x04line\x18\t \x01(\x06R\x04lineBHZFgithub.com/quorumglass/quorumglass/internal/node/ledger/replica/peerpbb\x06proto3"
+	"\rlacks_signers\x18\b \x01(\bR\flacksSignersBHZFgithub.com/quorumglass/quorumglass/internal/node/ledger/replica/peerpbb\x06proto3"
 
 var (
 	file_quorumglass_peer_v1_peer_proto_rawDescOnce sync.Once

@@ -13,7 +13,7 @@ import (
 // A key's first byte says what it is. The order matters: a snapshot carries
 // everything from prefixProgress up, and replaces everything from prefixLog up.
 const (
-	Local          = 0x00 // the stamp, the vote, the peers' addresses, the last commit's number, and two keys of package blob's
+	Local          = 0x00 // the stamp, the vote, the peers' addresses, the last commit's number, and a key of package blob's
 	BlobIndex      = 0x01 // package blob's
 	prefixLog      = 0x02 // alone, the log's base; with an index, an entry
 	prefixSerial   = 0x03 // with the number of the last write
