@@ -706,6 +706,10 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [Nodes with `ledgers` never found a replica that had moved back](replica-moves-back.md)
 - [One death as a handover begins stops the ledger](death-in-a-handover.md) (open)
 - [A machine's memory let an old disk through the gate](memory-vouches-for-an-old-disk.md)
+- [Touching a replica's own mark declared nothing](touch-declared-nothing.md)
+- [A new network never opened if most of its folders were copied](founding-copies-never-opened.md)
+- [A change of owner after a crash counts as a restore](chown-counts-as-a-restore.md) (open)
+- [A moved network that is killed as it opens stays closed](moved-network-is-killed-early.md) (open)
 - [One gateway undid a reset with loss](one-gateway-undoes-a-reset.md)
 - [One gateway faked a close, or chose it](one-gateway-fakes-a-close.md)
 - [One gateway had a poll run twice](one-gateway-says-keys-are-lost.md)

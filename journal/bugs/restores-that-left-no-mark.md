@@ -8,6 +8,6 @@
 
 **Fix.** Each folder has its own note, and one that is a copy stays so until the replica has signed the latest log. A file that was changed later than it was written counts as a copy too, which needs no note.
 
-**Cost.** A `chown -R` of stopped folders looks like a move. A copy that keeps neither births apart nor times, such as a plain `cp` over the old files, [must still be declared](undeclared-snapshot.md).
+**Cost.** A `chown -R` [can look like a move](chown-counts-as-a-restore.md). A copy that keeps neither births apart nor times, such as a plain `cp` over the old files, [must still be declared](undeclared-snapshot.md).
 
 **Test.** `TestEveryWayOfCopyingAMachineBackIsSeen`

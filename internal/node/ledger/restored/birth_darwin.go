@@ -13,5 +13,5 @@ func originOf(path string) origin {
 		return origin{}
 	}
 	stat := info.Sys().(*syscall.Stat_t)
-	return origin{fmt.Sprint(stat.Birthtimespec.Nano()), info.ModTime(), time.Unix(stat.Ctimespec.Unix())}
+	return origin{fmt.Sprint(stat.Birthtimespec.Nano()), info.ModTime(), time.Unix(stat.Ctimespec.Unix()), stat.Birthtimespec.Sec > 0}
 }

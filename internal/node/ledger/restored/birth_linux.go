@@ -13,10 +13,10 @@ func originOf(path string) origin {
 	if unix.Stat(path, &plain) != nil {
 		return origin{}
 	}
-	o := origin{fmt.Sprint(plain.Ino), time.Unix(plain.Mtim.Unix()), time.Unix(plain.Ctim.Unix())}
+	o := origin{fmt.Sprint(plain.Ino), time.Unix(plain.Mtim.Unix()), time.Unix(plain.Ctim.Unix()), false}
 	var full unix.Statx_t
 	if err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME, &full); err == nil && full.Mask&unix.STATX_BTIME != 0 {
-		o.birth = fmt.Sprintf("%d.%09d", full.Btime.Sec, full.Btime.Nsec)
+		o.birth, o.unique = fmt.Sprintf("%d.%09d", full.Btime.Sec, full.Btime.Nsec), true
 	}
 	return o
 }

@@ -12,5 +12,5 @@ func originOf(path string) origin {
 		return origin{}
 	}
 	born := info.Sys().(*syscall.Win32FileAttributeData).CreationTime
-	return origin{fmt.Sprint(born.Nanoseconds()), info.ModTime(), info.ModTime()}
+	return origin{fmt.Sprint(born.Nanoseconds()), info.ModTime(), info.ModTime(), false}
 }

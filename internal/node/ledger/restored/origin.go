@@ -20,6 +20,7 @@ const (
 type origin struct {
 	birth            string
 	written, changed time.Time
+	unique           bool // no later file has the same birth
 }
 
 func (o origin) note() string { return fmt.Sprintln(o.birth, o.changed.UnixMicro()) }
@@ -27,10 +28,15 @@ func (o origin) note() string { return fmt.Sprintln(o.birth, o.changed.UnixMicro
 // A tracer is the path of a file that is written in place with every promise, and so stands for its folder.
 type tracer string
 
-func (t tracer) notePath() string { return filepath.Join(filepath.Dir(string(t)), noteName) }
+func (t tracer) beside(name string) string { return filepath.Join(filepath.Dir(string(t)), name) }
 
-func (t tracer) noted() string {
-	text, _ := os.ReadFile(t.notePath()) // a new folder has none, and nor has one of version 3.0
+func (t tracer) notePath() string { return t.beside(noteName) }
+
+// noted is empty for a new folder, and for one of version 3.0.
+func (t tracer) noted() string { return textOf(t.notePath()) }
+
+func textOf(path string) string {
+	text, _ := os.ReadFile(path)
 	return string(text)
 }
 

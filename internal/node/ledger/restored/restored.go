@@ -14,6 +14,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/quorumglass/quorumglass/internal/node/ledger/floor"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/store"
@@ -21,20 +22,29 @@ import (
 )
 
 const (
-	// MarkName is that of a file in the keys folder. It is empty if the folders are known to be old.
+	// MarkName is that of a file in the keys folder.
 	MarkName   = "restored"
 	copiedText = "Both folders are copies.\n"
+	// markedForName, in the keys folder, holds the birth of the last data that [Folders.Check] made a mark for.
+	markedForName = "MARKED-FOR"
 )
+
+// copiedDate is that of the mark which [Folders.Check] makes. A keeper's touch changes nothing but the date.
+var copiedDate = time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC)
 
 // Folders are one replica's. The caller must have locked the keys folder.
 type Folders struct{ Keys, Data string }
 
 // Check notes each folder that is a copy, and marks the replica once both are. It must come before any write to them.
 func (f Folders) Check() error {
+	if err := f.data().resume(); err != nil {
+		return err
+	}
+	markedFor, birth := filepath.Join(f.Keys, markedForName), originOf(string(f.data())).birth
 	keys, data := f.keys().isCopy(), f.HasData() && f.data().isCopy()
 	if data {
 		head, _ := floor.Read(f.Keys)
-		keys = keys || head.N == 0 // an offline copy from the founding has no floor
+		keys = keys || (head.N == 0 && textOf(markedFor) != birth) // an offline copy from the founding has no floor
 		if err := f.data().note(copyNote); err != nil {
 			return err
 		}
@@ -45,17 +55,28 @@ func (f Folders) Check() error {
 	case !data:
 		return f.keys().note(copyNote)
 	case !f.Marked():
-		if err := durable.WriteFile(filepath.Join(f.Keys, MarkName), []byte(copiedText), 0o600); err != nil {
+		if err := f.markCopied(); err != nil {
 			return err
 		}
 	}
-	return f.keys().adopt() // the mark now says it, so that a keeper can take it back
+	// The mark now says it, so that a keeper can take it back.
+	return errors.Join(durable.WriteFile(markedFor, []byte(birth), 0o600), f.keys().adopt())
 }
 
-// OnlyCopied reports whether the mark is that of [Folders.Check], which cannot tell a restore from a move.
+func (f Folders) markCopied() error {
+	mark := filepath.Join(f.Keys, MarkName)
+	draft := mark + ".new"
+	if err := errors.Join(durable.WriteFile(draft, []byte(copiedText), 0o600), os.Chtimes(draft, time.Time{}, copiedDate)); err != nil {
+		return err
+	}
+	return errors.Join(os.Rename(draft, mark), durable.SyncDir(f.Keys))
+}
+
+// OnlyCopied reports whether the mark is that of [Folders.Check], which cannot tell a restore from a move,
+// and no keeper has touched it since.
 func (f Folders) OnlyCopied() bool {
-	text, _ := os.ReadFile(filepath.Join(f.Keys, MarkName))
-	return string(text) == copiedText
+	mark := filepath.Join(f.Keys, MarkName)
+	return textOf(mark) == copiedText && originOf(mark).written.Equal(copiedDate)
 }
 
 // Marked is also true if the keys folder cannot be read.

@@ -343,7 +343,7 @@ func (n *Node) concludePoll() {
 		}
 	}
 	if blank := n.blankMembers(); len(blank) >= n.majority() {
-		n.restartGate(fmt.Sprintf("replicas %v are blank or barred, or were restored from copies, so confirmed entries may be lost; bring back a barred one, or see the runbook on a reset", fromOne(blank)))
+		n.restartGate(fmt.Sprintf("replicas %v are blank or barred, or were restored from copies, so confirmed entries may be lost; bring back a barred one, or see the runbook on a reset, and on keys/restored", fromOne(blank)))
 		return
 	}
 	if n.lacksSigned(g.target) {
@@ -386,13 +386,21 @@ func (n *Node) blankMembers() (members []int) {
 // countsAsBlank spares a member that lost its database, but knows that its log ended no later than the best.
 func (n *Node) countsAsBlank(member int, best Position) bool {
 	answer := n.gate.answers[member]
-	return n.barred(member) || (answer.GetBlank() && !n.gate.allCopied()) || best.Behind(position(answer.GetOwed()))
+	return n.barred(member) || (answer.GetBlank() && !n.gate.allCopied() && !n.gate.allAsFounded()) || best.Behind(position(answer.GetOwed()))
 }
 
 // allCopied reports whether the network was moved as a whole, as a lone replica always is.
 // No original is then left that could be waited for.
 func (g *gate) allCopied() bool {
 	return !slices.ContainsFunc(g.answers, func(answer *peerpb.Status) bool { return !answer.GetCopied() })
+}
+
+// allAsFounded reports whether the network has yet to hold an election, and no disk is blank or known to be old.
+// Its folders were made in one place, so any of them may have been copied to its machine.
+func (g *gate) allAsFounded() bool {
+	return !slices.ContainsFunc(g.answers, func(answer *peerpb.Status) bool {
+		return answer.GetTerm() != 1 || answer.GetLast().GetIndex() > 0 || (answer.GetBlank() && !answer.GetCopied())
+	})
 }
 
 // spendVote records a vote for itself in any term in which this replica may

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/internal/node/ledger/cosign"
+
+	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/peerpb"
 )
 
 // Some replicas miss a write, and then all stop. Each comes back as it was, blank with no floor, or restored with
@@ -103,4 +105,23 @@ func TestANetworkThatIsCopiedWholeOpens(t *testing.T) {
 			t.Errorf("%v; replay with -seed=%d -schedules=1: %v", size, seed, err)
 		}
 	})
+}
+
+func TestCopiesCountAsBlankOnlyOnceTheNetworkMayHaveRun(t *testing.T) {
+	copied := &peerpb.Status{Term: 1, Blank: true, Copied: true}
+	for name, c := range map[string]struct {
+		first *peerpb.Status
+		blank int
+	}{
+		"as founded":   {&peerpb.Status{Term: 1}, 0},
+		"has voted":    {&peerpb.Status{Term: 2}, 2},
+		"has an entry": {&peerpb.Status{Term: 1, Last: &peerpb.Position{Term: 1, Index: 1}}, 2},
+		"is silent":    {nil, 2},
+		"declared old": {&peerpb.Status{Term: 1, Blank: true}, 3},
+	} {
+		n := &Node{gate: &gate{answers: []*peerpb.Status{c.first, copied, copied}}}
+		if blank := n.blankMembers(); len(blank) != c.blank {
+			t.Errorf("%s: %v count as blank", name, blank)
+		}
+	}
 }

@@ -1,0 +1,88 @@
+package handover_test
+
+import (
+	"io/fs"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/quorumglass/quorumglass/internal/lab/bubble"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/restored"
+)
+
+func foldersOf(node *bubble.Node) restored.Folders {
+	return restored.Folders{Keys: node.KeysDir, Data: node.DataDir}
+}
+
+// moveAll leaves every replica stopped on copies of its folders, with the mark that a start would make.
+func (k *crew) moveAll() {
+	openPoll(k.t, k.Network, time.Hour)
+	each(k.Replicas, (*bubble.Node).Stop)
+	for _, node := range k.Replicas {
+		home := filepath.Dir(node.KeysDir)
+		copyOver(home, copyOver(k.t.TempDir(), home))
+		must(0, foldersOf(node).Check())
+	}
+}
+
+func TestTouchingAReplicasOwnMarkDeclaresItOld(t *testing.T) {
+	withKeepers(t, 2, 3, func(k *crew) {
+		k.moveAll()
+		for _, node := range k.Replicas {
+			now := must(os.Stat(node.KeysDir)).ModTime() // by the file system's clock
+			must(0, os.Chtimes(filepath.Join(node.KeysDir, restored.MarkName), now, now))
+		}
+		k.requireClosed(k.Replicas...)
+	})
+}
+
+func TestBugAMovedNetworkThatIsKilledAsItOpensStaysClosed(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	withKeepers(t, 2, 3, func(k *crew) {
+		k.moveAll()
+		must(0, foldersOf(k.Replicas[0]).Settle()) // as the first to sign does
+		start(k.Replicas...)
+	})
+}
+
+// setModesAgain does to files' times what chown -R does.
+func setModesAgain(node *bubble.Node) {
+	must(0, filepath.Walk(filepath.Dir(node.KeysDir), func(path string, info fs.FileInfo, err error) error {
+		return os.Chmod(path, must(info, err).Mode())
+	}))
+}
+
+func newModesBesideAnEmptyDisk(t *testing.T, crashed bool) {
+	withKeepers(t, 2, 3, func(k *crew) {
+		open := openPoll(k.t, k.Network, time.Hour)
+		each(k.Replicas, (*bubble.Node).Stop)
+		stopped := filepath.Join(k.Replicas[0].DataDir, "STOPPED")
+		if crashed {
+			must(0, os.Remove(stopped))
+		} else if len(must(os.ReadFile(stopped))) == 0 {
+			k.t.Log("this file system keeps no times of birth, so there is nothing to check")
+			start(k.Replicas...)
+			return
+		}
+		must(0, os.RemoveAll(k.Replicas[2].DataDir))
+		each(k.Replicas[1:], (*bubble.Node).Start)
+		time.Sleep(time.Second)
+		setModesAgain(k.Replicas[0])
+		start(k.Replicas...)
+		open.vote()
+		open.requireAll()
+	})
+}
+
+func TestAChangeOfModeAfterAStopIsNoRestore(t *testing.T) { newModesBesideAnEmptyDisk(t, false) }
+
+func TestBugAChangeOfModeAfterACrashCountsAsARestore(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	newModesBesideAnEmptyDisk(t, true)
+}
