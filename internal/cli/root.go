@@ -94,7 +94,7 @@ func explainArgs(cmd *cobra.Command) {
 // release is set by the Makefile, from git.
 var release string
 
-func version() string { return "3.0 (" + build() + ")" }
+func version() string { return "3.1 (" + build() + ")" }
 
 // build is a tag, or a commit.
 func build() string {
