@@ -10,4 +10,4 @@
 
 **Cost.** [A restart beside a dead replica](restart-while-another-is-down.md) and [a death in a handover](death-in-a-handover.md) stop the ledger, as in version 3.0.
 
-**Test.** `TestAnOldDiskAndALaggardWaitForTheReplicaThatIsDown`.
+**Test.** `TestAnOldDiskAndALaggardWaitForTheReplicaThatIsDown` plays the snapshot of the disk. There is no memory left for it to put back, so it also passes on the code that was undone. The review's two cases were run again on real processes, and lose nothing.
