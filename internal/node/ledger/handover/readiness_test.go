@@ -49,6 +49,7 @@ func (k *crew) refusedForAnothersFolder() *bubble.Handover {
 	if err := h.Try(ctx); !strings.Contains(fmt.Sprint(err), "give the newcomer an empty data folder") {
 		k.t.Fatalf("the handover gives %v", err)
 	}
+	h.Newcomers[0].Stop() // as a keeper does before changing its folder
 	return h
 }
 
