@@ -210,3 +210,17 @@ func TestAVoteThatAnOldConsolePassedOverIsFound(t *testing.T) {
 		}
 	})
 }
+
+func TestADeadGatewayDelaysNoRefresh(t *testing.T) {
+	bubble.Run(t, bubble.Config{Gateways: 2}, func(t *testing.T, n *bubble.Network) {
+		o := officeIn(t, n)
+		o.launchQuietly()
+		n.Gateways[1].Kill()
+		time.Sleep(10 * time.Second)
+		began := time.Now()
+		o.must(o.Refresh(t.Context(), o.id))
+		if took := time.Since(began); took > 2*time.Second {
+			t.Errorf("it took %v", took)
+		}
+	})
+}

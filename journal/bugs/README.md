@@ -729,3 +729,4 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [A lone replica's fast clock does lasting harm (open for a start)](lone-replicas-fast-clock.md)
 - [Suspects in the ledger](suspects-in-the-ledger.md)
 - [A new genesis file had only the first gateway's eras](new-genesis-lacks-eras.md)
+- [Review of the mends of trust and mail](review-of-trust-and-mail.md)

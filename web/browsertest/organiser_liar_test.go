@@ -28,6 +28,12 @@ func TestTheModuleActsOnNoLoneWord(t *testing.T) {
 		assert.equal((await organiser.status(made.id)).moves.length, 1);
 		assert.ok((await organiser.close(made.id)) < Date.now() + 60_000);`)
 
+	n.organise(t, n.gateway, false, liar+`let hung = 0;
+		globalThis.fetch = (url, options) => url.startsWith(given) ? trueFetch(url, options)
+			: new Promise((_, reject) => (hung++, options.signal.addEventListener("abort", () => reject(options.signal.reason))));
+		await organiser.status(1);
+		assert.equal(hung, 1, "a gateway that hangs is waited for once");`)
+
 	settings := n.Genesis.Settings
 	settings.Gateways = settings.Gateways[1:]
 	must(t, n.client.Amend(t.Context(), devnettest.FirstAmendment(t, n.Network, settings)))

@@ -17,7 +17,9 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/audit"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
 // A falsehood gives what a gateway says in place of a true answer.
@@ -183,4 +185,37 @@ func TestOneGatewayCannotSizeTheCommittee(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A laggard holds each call to one gateway.
+type laggard struct {
+	http.RoundTripper
+	url string
+}
+
+func (l laggard) RoundTrip(r *http.Request) (*http.Response, error) {
+	if strings.HasPrefix(r.URL.String(), l.url) {
+		if err := sleep.For(r.Context(), 3*time.Second); err != nil {
+			return nil, err
+		}
+	}
+	return l.RoundTripper.RoundTrip(r)
+}
+
+func TestBugALiarIsBelievedBesideASlowGateway(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	bubble.Run(t, bubble.Config{Gateways: 2}, func(t *testing.T, n *bubble.Network) {
+		poll, link := n.Request(n.Spec(time.Hour)), n.NewHTTPClient()
+		defer link.CloseIdleConnections()
+		urls := []string{n.Genesis.Gateways[0].URL, n.Genesis.Gateways[1].URL}
+		liar := forger{laggard{link.Transport, urls[1]}, urls[0], editing("GetJob", func(r *api.GetJobResponse) { r.Job.Lost = []uint32{1, 2} })}
+		c := must(client.New(client.Config{Genesis: n.Genesis, Gateways: urls, HTTPClient: &http.Client{Transport: liar}}))
+		for range liarsTurns {
+			if lost := must(c.Job(n.Context(), poll.ID)).Lost; len(lost) > 0 {
+				t.Fatalf("the keys of %v are lost", lost)
+			}
+		}
+	})
 }

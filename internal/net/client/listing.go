@@ -91,7 +91,7 @@ func (c *Client) hearSettings(ctx context.Context, heard chan<- struct{}) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, witnessWait)
 	defer cancel()
-	ask(ctx, c, question[Settings]{first: rand.Uint64(), mild: true, put: c.rememberedSettings, doubt: always[Settings]})
+	ask(ctx, c, question[Settings]{first: rand.Uint64(), mild: true, brisk: true, put: c.rememberedSettings, doubt: always[Settings]})
 }
 
 var errOldSettings = api.Refuse(api.Reason_REASON_UNAVAILABLE, "its settings may be out of date")

@@ -8,6 +8,10 @@ import { call } from "./gateways.js";
 
 const atOnce = 3;
 const waitMs = 5000;
+/** A job has several steps, and must not wait for the same gateway at each. */
+const restMs = 30_000;
+/** For each link, until when the gateways that did not answer in time are passed over. @type {WeakMap<object, Map<string, number>>} */
+const resting = new WeakMap();
 
 /**
  * Returns the answers of gateways until two distinct ones have given one. Each is tried once, and a silent one
@@ -17,7 +21,14 @@ const waitMs = 5000;
 export async function hearTwo({ gateways, keys, link }, ask, options = {}) {
   const done = new AbortController();
   const signal = options.signal ? AbortSignal.any([options.signal, done.signal]) : done.signal;
-  const [unasked, witnesses] = [[...new Set(gateways)], new Set()];
+  const rests = resting.get(link) ?? new Map();
+  resting.set(link, rests);
+  const unasked = [...new Set(gateways)].filter((gateway) => !(rests.get(gateway) > performance.now()));
+  const [pending, witnesses] = [new Set(), new Set()];
+  const giveUp = () => {
+    for (const gateway of pending) rests.set(gateway, performance.now() + restMs);
+    done.abort();
+  };
   /** @type {Awaited<ReturnType<typeof ask>>[]} */
   const answers = [];
   /** @type {ReturnType<typeof setTimeout> | undefined} */
@@ -28,8 +39,10 @@ export async function hearTwo({ gateways, keys, link }, ask, options = {}) {
   };
   const work = async () => {
     for (let gateway = unasked.shift(); gateway && !signal.aborted; gateway = unasked.shift()) {
+      pending.add(gateway);
       await hear(gateway).catch(() => {}); // whatever it says instead, it is no witness
-      timer ??= setTimeout(() => done.abort(), waitMs + 3 * link.roundTrip);
+      pending.delete(gateway);
+      timer ??= setTimeout(giveUp, waitMs + 3 * link.roundTrip);
     }
   };
   await Promise.all(Array.from({ length: atOnce }, work));
