@@ -84,6 +84,9 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [Four gaps in a gateway's new evidence](gaps-in-a-gateways-evidence.md)
 - [A lying replica keeps ballots in a lone gateway's queue, and others are lost](liar-fills-a-lone-gateways-queue.md)
 - [A voter whom a liar strung along asked the log only once](log-was-asked-only-once.md)
+- [A box with no index folder, on a disk that took none, gave nothing](index-in-memory-needed-a-folder.md)
+- [A passing read error after a crash hid a box's ballots](read-error-hides-a-tail.md)
+- [A passing read error made a member give up its sound keys](read-error-condemns-a-key.md)
 - [The module took every pause for a broken answer](module-heard-no-pause.md)
 - [A gateway that had slept took votes after the close](gateway-slept-through-a-close.md)
 - [A poll's own gateway was called sound with a dead URL, and absent after an outage](own-gateway-misjudged.md)

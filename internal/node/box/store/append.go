@@ -72,6 +72,8 @@ type segment struct {
 	growing bool
 	// unread says that some of it could not be parsed. It is not compacted until the store is level without that.
 	unread bool
+	// failedRead is set if the disk gave an error while the tail was read.
+	failedRead *failedRead
 }
 
 // segmentSizes are how much of a segment is indexed, and how much of that is needed.

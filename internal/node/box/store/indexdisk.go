@@ -101,6 +101,15 @@ func (d *indexDisk) MkdirAll(dir string, mode fs.FileMode) error {
 	return nil
 }
 
+// GetDiskUsage answers for memory if the folder could not be made. Pebble would report that as the index's failure.
+func (d *indexDisk) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	usage, err := d.FS.GetDiskUsage(path)
+	if err != nil && d.s.Unwritable() != nil {
+		return vfs.DiskUsage{AvailBytes: maxSpilled, TotalBytes: maxSpilled}, nil
+	}
+	return usage, err
+}
+
 func (d *indexDisk) OpenDir(path string) (vfs.File, error) {
 	if d.s.Unwritable() != nil {
 		return d.memory.OpenDir("")

@@ -96,9 +96,14 @@ func (s *Store) listSegments() (sizes map[uint64]int64, err error) {
 // recoverTail indexes a segment from some offset on, and notes from where it could not be parsed.
 func (s *Store) recoverTail(number uint64, from, end int64) error {
 	var found []foundRecord
+	failed := &failedRead{from: from, at: from, end: end}
 	file, err := s.openTail(number)
 	if err == nil {
-		found = s.readTail(file, from, end)
+		noting := &notingFile{File: file, failedAt: end}
+		found = s.readTail(noting, from, end)
+		if failed.at = noting.failedAt; failed.at == end {
+			failed = nil
+		}
 		file.Close()
 	} else if isShortOfFiles(err) || errors.Is(err, fs.ErrPermission) {
 		return err
@@ -119,7 +124,53 @@ func (s *Store) recoverTail(number uint64, from, end int64) error {
 		}
 		c.segment(number).Size, c.segment(number).unread = end, parsed < end
 		c.list(numbered(tableUnread, number), encode(parsed), parsed < end)
+		c.segment(number).failedRead = failed
 	})
+}
+
+// A failedRead is a segment's tail, and the first offset in it at which the disk gave an error.
+type failedRead struct{ from, at, end int64 }
+
+// A notingFile lowers failedAt to each offset at which a read fails.
+type notingFile struct {
+	vfs.File
+	failedAt int64
+}
+
+func (f *notingFile) ReadAt(p []byte, offset int64) (int, error) {
+	read, err := f.File.ReadAt(p, offset)
+	if err != nil {
+		f.failedAt = min(f.failedAt, offset+int64(read))
+	}
+	return read, err
+}
+
+// rereadTails indexes the tails whose read errors have passed. One that lasts costs the read of a byte.
+func (s *Store) rereadTails() (err error) {
+	tails := map[uint64]failedRead{}
+	s.mu.Lock()
+	for number, segment := range s.segments {
+		if segment.unread && segment.failedRead != nil {
+			tails[number] = *segment.failedRead
+		}
+	}
+	s.mu.Unlock()
+	for _, number := range slices.Sorted(maps.Keys(tails)) {
+		if tail := tails[number]; s.canRead(number, tail.at) {
+			err = cmp.Or(err, s.recoverTail(number, tail.from, tail.end))
+		}
+	}
+	return err
+}
+
+func (s *Store) canRead(number uint64, offset int64) bool {
+	file, err := s.cfg.FS.Open(s.segmentPath(number))
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	read, _ := file.ReadAt(make([]byte, 1), offset)
+	return read == 1
 }
 
 // openTail opens a segment for writing too, if the disk allows that.
@@ -139,7 +190,9 @@ func (s *Store) openTail(number uint64) (vfs.File, error) {
 // doubt takes a failure to sync records that can be read. They are given out, but no index on the disk may name them.
 func (s *Store) doubt(err error) {
 	if err != nil {
+		s.mu.Lock()
 		s.unsure = true
+		s.mu.Unlock()
 		s.StopWriting(err)
 	}
 }

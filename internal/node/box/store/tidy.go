@@ -20,7 +20,7 @@ const (
 
 // Tidy deletes the ballots that the log has released, and frees their room. It must not run beside itself.
 func (s *Store) Tidy(ctx context.Context) error {
-	if err := cmp.Or(s.checkFiles(), s.releaseUnread()); err != nil {
+	if err := cmp.Or(s.checkFiles(), s.rereadTails(), s.releaseUnread()); err != nil {
 		return err
 	}
 	s.mu.Lock()

@@ -158,3 +158,48 @@ func TestDamageToAStampLeavesTheFolderItsOwners(t *testing.T) {
 		}
 	}
 }
+
+func TestATailIsReadAgainOnceItsReadErrorHasPassed(t *testing.T) {
+	for _, fails := range []errorfs.OpKind{errorfs.OpOpen, errorfs.OpFileReadAt} {
+		r, ballot := newRig(t), sample(1, 1)
+		r.keep(10, ballot)
+		r.take(mine, ballot)
+		var well atomic.Bool
+		r.ail(r.disk.AfterCrash(vfs.CrashCloneCfg{}), func(op errorfs.Op) error {
+			if op.Kind == fails && strings.HasPrefix(op.Path, segments+"/") && !well.Load() {
+				return syscall.EIO
+			}
+			return nil
+		})
+		r.Mark()
+		r.tidyAt(20)
+		r.want(false, "while reads fail", ballot)
+		well.Store(true)
+		r.tidyAt(30)
+		if r.want(true, "once the disk is well", ballot); !r.Progress().Level {
+			t.Errorf("it is not level: %+v", r.Progress())
+		}
+		r.crash()
+		r.want(true, "after another crash", ballot)
+	}
+}
+
+// A statfsDisk, like a real one, gives no usage for a folder that it lacks.
+type statfsDisk struct{ vfs.FS }
+
+func (d statfsDisk) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	if _, err := d.Stat(path); err != nil {
+		return vfs.DiskUsage{}, err
+	}
+	return d.FS.GetDiskUsage(path)
+}
+
+func TestAnIndexInMemoryNeedsNoFolder(t *testing.T) {
+	r, _ := holding(t, sample(1, 1))
+	r.Close()
+	must(0, r.disk.RemoveAll("box/index"))
+	r.Store = must(Open(configOf(statfsDisk{disktest.Ailing(r.disk, disktest.ReadOnly)}, "box")))
+	r.tell()
+	must(0, r.flush())
+	r.want(true, "with no folder for the index", sample(1, 1))
+}

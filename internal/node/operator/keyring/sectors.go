@@ -12,7 +12,10 @@ import (
 // blockSize is the most that one bad sector keeps from being read.
 const blockSize = 4 << 10
 
-// readFile gives a bad sector as damage, so that it costs no more than other damage there would.
+// errBadSector comes with contents, of which some could not be read. The next read may give them.
+var errBadSector = errors.New("the disk gives a read error, which may pass")
+
+// readFile gives a bad sector as damage, so that it costs no more than other damage there would, and with [errBadSector].
 func readFile(path string) ([]byte, error) {
 	in, err := os.Open(path)
 	if err != nil {
@@ -23,7 +26,28 @@ func readFile(path string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return readBlocks(in, info.Size())
+	return readNoting(in, info.Size())
+}
+
+// readNoting is [readBlocks], but tells of a bad block.
+func readNoting(in io.ReaderAt, size int64) ([]byte, error) {
+	noting := &notingReader{ReaderAt: in}
+	contents, err := readBlocks(noting, size)
+	if err == nil && noting.failed {
+		err = errBadSector
+	}
+	return contents, err
+}
+
+type notingReader struct {
+	io.ReaderAt
+	failed bool
+}
+
+func (r *notingReader) ReadAt(p []byte, offset int64) (int, error) {
+	read, err := r.ReaderAt.ReadAt(p, offset)
+	r.failed = r.failed || err != nil
+	return read, err
 }
 
 // readBlocks fills a bad block with ones. Zeros would pass for free room, and an answer might be forgotten.

@@ -27,7 +27,7 @@ func load[T any](read func(string) ([]byte, error), path string, decode func([]b
 	var verdict error
 	for try, alike := 0, 0; try < maxReads; try++ {
 		contents, err := read(path)
-		if err != nil {
+		if err != nil && !errors.Is(err, errBadSector) {
 			return nil, err
 		}
 		sum := sha256.Sum256(contents)
@@ -40,8 +40,10 @@ func load[T any](read func(string) ([]byte, error), path string, decode func([]b
 			time.Sleep(rereadPause)
 		}
 		last, alike = sum, alike+1
-		if !errors.Is(verdict, errDamaged) || alike == readsToCondemn {
+		if !errors.Is(verdict, errDamaged) || (alike == readsToCondemn && err == nil) {
 			return secret, verdict
+		} else if alike == readsToCondemn {
+			return nil, err
 		}
 	}
 	return nil, errUnsteady

@@ -69,7 +69,7 @@ func readsSteadily(path string) bool {
 	defer clear(first)
 	second, _ := readFile(path)
 	defer clear(second)
-	return err == nil && subtle.ConstantTimeCompare(first, second) == 1
+	return (err == nil || errors.Is(err, errBadSector)) && subtle.ConstantTimeCompare(first, second) == 1
 }
 
 // giveUp comes before a file is erased, so that its secret is not read back meanwhile.

@@ -147,3 +147,17 @@ func TestNoOpenPollsAnswerNeedsMoreOfTheDisk(t *testing.T) {
 		t.Errorf("answers are lost, or the file grew from %d to %d bytes", before, after)
 	}
 }
+
+func TestAReadErrorCondemnsNoKey(t *testing.T) {
+	ring := open(t.TempDir())
+	key := must(ring.Generate(bfv.V3, 1, time.Now()))
+	disk := &badSector{key.contents(), 0}
+	read := func(string) ([]byte, error) { return readNoting(disk, key.size) }
+	if got, err := load(read, key.path, ring.decodeKey); got != nil || !isPassing(err) {
+		t.Errorf("a secret that cannot be read would not be read again: %v", err)
+	}
+	disk.at = blockSize
+	if _, err := load(read, key.path, ring.decodeKey); err != nil {
+		t.Errorf("a bad sector in free room costs the key: %v", err)
+	}
+}
