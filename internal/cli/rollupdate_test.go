@@ -150,3 +150,45 @@ func TestPublicTurnoutIsOfThoseWhoWereMembers(t *testing.T) {
 		t.Errorf("the second verifier: %v\n%s", err, said)
 	}
 }
+
+func TestAnUpdateAsksAboutOneWhoHasHadALink(t *testing.T) {
+	s := newThirdEditionShell(t)
+	const again = "M0,own@example.org,1\n"
+	succeeded := strings.Replace(club(0, 10), "M0,", "Successor,", 1)
+	s.write("club.csv", club(0, 10))
+	s.write("twice.csv", club(0, 10)+again)
+	s.write("both.csv", succeeded+again)
+	s.write("former.csv", strings.Replace(club(0, 10), "M1,", "Other,", 1)+"M1,moved@example.org,1\n")
+	s.run("roll create club.csv")
+	s.refused(exitUsage, "second link", "roll update 1 twice.csv")
+	s.run(createMotion)
+	s.run("vote --poll 2 " + s.passesByName("roll-1-credentials.csv")["M0"] + " For")
+	s.refused(exitUsage, "second link", "roll update 1 twice.csv")
+	s.refused(exitUsage, "second link", "roll update 1 both.csv")
+	s.run("roll replace 1 m1@example.org --address moved@example.org")
+	s.refused(exitUsage, "second link", "roll update 1 former.csv")
+	s.says("roll update 1 former.csv --different-people", "1 joined")
+}
+
+func TestAnAddressPassesToASuccessorUnaskedBetweenPolls(t *testing.T) {
+	s := newThirdEditionShell(t)
+	s.write("club.csv", club(0, 10))
+	s.write("now.csv", strings.Replace(club(0, 10), "M0,", "Successor,", 1)+"M0,own@example.org,1\n")
+	s.run("roll create club.csv")
+	s.says("roll update 1 now.csv", "1 joined")
+}
+
+func TestBugOneWhoseAddressHasPassedOnIsAddedUnasked(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	s := newThirdEditionShell(t)
+	s.write("club.csv", club(0, 10))
+	s.write("now.csv", strings.Replace(club(0, 10), "M0,", "Successor,", 1))
+	s.write("again.csv", club(0, 0)+"M0,own@example.org,1\n")
+	s.run("roll create club.csv")
+	s.run(createMotion)
+	s.run("vote --poll 2 " + s.passesByName("roll-1-credentials.csv")["M0"] + " For")
+	s.run("roll update 1 now.csv")
+	s.refused(exitUsage, "--different-people", "roll add 1 again.csv")
+}

@@ -57,7 +57,14 @@ func newSuspects(list roll.Roll, former FormerKeys) *suspects {
 }
 
 func (s *suspects) see(member Voter) {
-	if member.Weight == 0 || len(s.isListed) == 0 || s.isListed[member.Key()] {
+	if len(s.isListed) > 0 && !s.isListed[member.Key()] {
+		s.compare(member)
+	}
+}
+
+// compare notes who resembles the member, whether or not the list has their present address.
+func (s *suspects) compare(member Voter) {
+	if member.Weight == 0 {
 		return
 	}
 	name := member.Likeness()
@@ -122,5 +129,19 @@ func (e *editor) checkNewcomers(open []*Poll, a *Amendment) error {
 			return RollError{Obstacle: MayBeBack, Voter: first.Voter, Count: p.Number}
 		}
 	}
+	if e.IsWhole {
+		e.compareListed(len(open) > 0)
+	}
 	return e.suspects.check(newcomers)
+}
+
+// compareListed is for a whole roll, which has a member's address whether or not it repeats them.
+// One whose address passes to a successor loses their link, and so matters only while a poll is open.
+func (e *editor) compareListed(isPollOpen bool) {
+	for _, v := range e.Join {
+		member := e.listed[v.Key()]
+		if isPollOpen || v.Name == "" || member.Name == "" || v.Likeness() == member.Likeness() {
+			e.suspects.compare(member)
+		}
+	}
 }

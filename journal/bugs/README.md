@@ -54,6 +54,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [A new link went to an address that had been emptied](emptied-address-got-the-link.md)
 - [`roll replace` replaced twice after a signal](replaced-twice-after-a-signal.md)
 - [One person got two links that both counted](one-person-got-two-links.md)
+- [An update of a roll gave a second vote (open in two steps)](update-gave-a-second-vote.md)
 - [A lost register could not be remade](lost-register-was-never-remade.md)
 - [A large `roll update` timed out, and blamed the network](large-update-blamed-the-network.md)
 - [A refused `roll update` was half made](refused-update-was-half-made.md)
