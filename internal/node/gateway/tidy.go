@@ -27,7 +27,9 @@ func (g *gateway) tidy(m protoreflect.Message) {
 		case field.Kind() == protoreflect.MessageKind:
 			g.tidy(value.Message())
 		case field.Kind() == protoreflect.StringKind && field.Name() == "checkpoint":
-			m.Set(field, protoreflect.ValueOfString(g.network.Tidy(value.String())))
+			if tidied := g.network.Tidy(value.String()); tidied != value.String() {
+				m.Set(field, protoreflect.ValueOfString(tidied))
+			}
 		}
 	}
 }
