@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"io"
+	"net"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -37,9 +38,9 @@ as honest as whoever runs it. That suits trials, and networks of one organisatio
 	}
 	alone.Flags().StringArrayVar(&shards, "shard", nil, "the `ADDRESS,...` of each replica's box in a shard that runs apart; with any, no box is inside the replicas")
 	planningCommand(alone, func(w io.Writer, folder string, g *genesis.Genesis, replicas []string) error {
-		// Whoever holds every key can fork the ledger anyway.
+		// A machine that runs every replica can read the ballots anyway. One that runs a single replica must not gain that.
 		if !alone.Flags().Changed(wideFlag) {
-			g.AllowWidePolls = true
+			g.AllowWidePolls = onOneMachine(replicas)
 		}
 		return foundAlone(w, folder, g, replicas, shards)
 	})
@@ -47,6 +48,18 @@ as honest as whoever runs it. That suits trials, and networks of one organisatio
 	found.Long = `Found a network. Do it once. A replica with an empty disk never founds a network by
 itself, since that would look just like the loss of everything.`
 	return found
+}
+
+func onOneMachine(addresses []string) bool {
+	hosts := make(map[string]bool)
+	for _, address := range addresses {
+		host, _, _ := net.SplitHostPort(address)
+		if net.ParseIP(host).IsLoopback() {
+			host = "localhost"
+		}
+		hosts[host] = true
+	}
+	return len(hosts) == 1
 }
 
 func planNetwork(w io.Writer, folder string, g *genesis.Genesis, replicas []string) (err error) {
@@ -84,6 +97,9 @@ func foundAlone(w io.Writer, folder string, g *genesis.Genesis, replicas, shardL
 		return err
 	}
 	fmt.Fprintf(w, "Founded network %x\nIts genesis file is %s\n", g.ID(), filepath.Join(folder, "genesis.json"))
+	if !g.AllowsWide(g.Settings) {
+		fmt.Fprintf(w, "One replica could fork it, so it takes no poll of over 256 values without the setting %s\n", wideFlag)
+	}
 	for i, address := range replicas {
 		fmt.Fprintf(w, "Move the keys and data in %s, which is secret, to %s\n", filepath.Join(folder, fmt.Sprint("replica-", i+1)), address)
 	}

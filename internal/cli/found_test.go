@@ -115,3 +115,17 @@ func TestTheDefaultCapacitySellsADayOfLargePollsAndOnlyWhatAShardServesAtOnce(t 
 		t.Errorf("a third poll at one close, which stands for 5,500 ballots a second, got %v", err)
 	}
 }
+
+func TestNoOneMachineOfSeveralCanExposeAWidePollByDefault(t *testing.T) {
+	for flags, want := range map[string]bool{
+		"--replica=a:1,b:1,c:1":                         false,
+		"--replica=a:1,b:1,c:1 --allow-wide-polls":      true,
+		"--replica=a:1,b:1,c:1,d:1":                     true,
+		"--replica=a:1,a:2,a:3":                         true,
+		"--replica=127.0.0.1:1,127.0.0.2:2,localhost:3": true,
+	} {
+		if g, err := founded(t, "alone", 0, strings.Fields(flags)...); err != nil || g.AllowsWide(g.Settings) != want {
+			t.Errorf("%s: want %t: %v", flags, want, err)
+		}
+	}
+}
