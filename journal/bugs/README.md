@@ -713,7 +713,7 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [Touching a replica's own mark declared nothing](touch-declared-nothing.md)
 - [A new network never opened if most of its folders were copied](founding-copies-never-opened.md)
 - [A change of owner after a crash counts as a restore](chown-counts-as-a-restore.md) (open)
-- [A moved network that is killed as it opens stays closed](moved-network-is-killed-early.md) (open)
+- [A moved network that was killed as it opened stayed closed](moved-network-is-killed-early.md)
 - [One gateway undid a reset with loss](one-gateway-undoes-a-reset.md)
 - [One gateway faked a close, or chose it](one-gateway-fakes-a-close.md)
 - [One gateway had a poll run twice](one-gateway-says-keys-are-lost.md)
@@ -730,7 +730,9 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [`doctor` passed a dead closed shard, and a gateway's dead URL](doctor-passes-the-dead.md)
 - [A gateway without a certificate said that it was ready](certificate-fails-in-silence.md)
 - [A replica that ran on 2.0 after the upgrade went astray](late-replica-of-version-2.md)
-- [A lone replica's fast clock does lasting harm (open for a start)](lone-replicas-fast-clock.md)
+- [A lone replica's fast clock does lasting harm (open for a boot with no time service)](lone-replicas-fast-clock.md)
 - [Suspects in the ledger](suspects-in-the-ledger.md)
+- [A replica that was upgraded late gave up a sound database](sound-folder-taken-for-misapplied.md)
+- [`found alone` let one machine of three expose a wide poll](found-alone-allowed-wide-polls.md)
 - [A new genesis file had only the first gateway's eras](new-genesis-lacks-eras.md)
 - [Review of the mends of trust and mail](review-of-trust-and-mail.md)

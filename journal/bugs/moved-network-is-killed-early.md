@@ -1,4 +1,4 @@
-# A moved network that is killed as it opens stays closed (open)
+# A moved network that was killed as it opened stayed closed
 
 **Found by.** An adversarial review of the gate, on real processes.
 
@@ -6,8 +6,9 @@
 
 **Cause.** Each drops its mark when it has signed. Two copies beside an original are also how two separate restores look.
 
-**Fix.** None. Each replica would have to record that these very files have been through the gate, before it votes. Excusing them without that would let two restores lose data.
+**Fix.** The move now has two steps. Before a peer hears of its first vote, a replica notes that this very mark and this very data have been through the gate. From then on it counts as no blank disk, as was already so while it ran. Nobody signs before a majority has voted. So at any moment either all are marked, or a majority has the note.
+The note is void once either folder is replaced or dated back, or the keeper touches the mark. To go by the vote's term alone needs no file, but a later backup, copied over an earlier one, would then pass for a vote.
 
-**Cost.** The keepers must delete the marks. Nothing is lost.
+**Cost.** One synced file at a copy's first vote.
 
-**Test.** `TestBugAMovedNetworkThatIsKilledAsItOpensStaysClosed` fails, as expected. It sets the marks as the kill leaves them, so a fix must make it play the opening too.
+**Test.** `TestAMovedNetworkThatIsKilledAsItOpensOpensAgain`, which plays the opening and the kill where the expected failure only set the marks. `TestAnOpeningExcusesOnlyTheFilesThatWentThroughIt`.

@@ -15,6 +15,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/quorumglass/quorumglass/internal/node/ledger/leap"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
@@ -46,6 +47,7 @@ type running struct {
 	listener *sharedListener
 	adjust   func(*replica.Config)
 	opened   func(*node)
+	machine  func() leap.Machine
 
 	metrics *prometheus.Registry
 	stop    func()
@@ -114,6 +116,7 @@ func (c *cluster) start(i int) {
 		Listener:          r.listener.lend(),
 		Log:               slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})),
 		Metrics:           r.metrics,
+		Machine:           r.machine,
 		testingOnlyOpened: r.opened,
 		testingOnlyAdjust: func(cfg *replica.Config) {
 			if cfg.WallClock = c.now; adjust != nil {

@@ -91,6 +91,12 @@ func (n *node) whole() error {
 	return err
 }
 
+func (n *node) noteOpening() {
+	if err := n.folders.NoteOpening(); err != nil {
+		n.log.Warn("cannot note that the copied folders have caught up", "error", err)
+	}
+}
+
 // settle notes which files are the originals, and takes the mark off restored folders once they have caught up.
 func (n *node) settle(ctx context.Context) {
 	if n.restored.Load() {

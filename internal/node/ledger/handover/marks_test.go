@@ -38,13 +38,28 @@ func TestTouchingAReplicasOwnMarkDeclaresItOld(t *testing.T) {
 	})
 }
 
-func TestBugAMovedNetworkThatIsKilledAsItOpensStaysClosed(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
+func TestAMovedNetworkThatIsKilledAsItOpensOpensAgain(t *testing.T) {
 	withKeepers(t, 2, 3, func(k *crew) {
 		k.moveAll()
-		must(0, foldersOf(k.Replicas[0]).Settle()) // as the first to sign does
+		for _, node := range k.Replicas {
+			time.Sleep(37 * time.Millisecond) // so that each looks at its mark at other moments
+			node.Start()
+		}
+		marked := func() (count int) {
+			for _, node := range k.Replicas {
+				if foldersOf(node).Marked() {
+					count++
+				}
+			}
+			return count
+		}
+		for began := time.Now(); marked() == 3 && time.Since(began) < 10*time.Second; {
+			time.Sleep(time.Millisecond)
+		}
+		each(k.Replicas, (*bubble.Node).Kill)
+		if marked() != 2 {
+			k.t.Fatalf("the kill left %d marks, and not two", marked())
+		}
 		start(k.Replicas...)
 	})
 }

@@ -1,10 +1,11 @@
 // Package leap guards a lone replica against its own clock, since ledger time never goes back.
 //
-// With no peer to outvote a wall clock that leaps ahead, the machine's monotonic clock is the only second opinion.
-// Either may be the wrong one, so while they differ the replica stops.
+// It has no peer to outvote a wall clock that leaps ahead. Its second opinions are the time since the machine's boot,
+// and the kernel's word that a time service has set the clock. While those leave a doubt, the replica stops.
 package leap
 
 import (
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -17,19 +18,29 @@ const Slack = time.Minute
 type Guard struct {
 	wall    func() time.Time
 	slept   func() time.Duration
+	machine func() Machine
 	started time.Time
+	// path is that of the note, if one is kept.
+	path string
 
 	mu sync.Mutex
 	// origin is the latest that a believed reading has put the start at, and sleptThen is the machine's sleep that this includes.
 	origin    time.Time
 	sleptThen time.Duration
+	// vouched is whether a time service has agreed with origin in this run.
+	vouched bool
+	// awaitedUntil is when a machine that has just booted stops waiting for its time service.
+	awaitedUntil time.Time
 	// doubtedAt is zero unless a leap is in doubt.
 	doubtedAt time.Time
+
+	noted note
 }
 
 // New believes the first reading of wall.
 func New(wall func() time.Time) *Guard {
-	return &Guard{wall: wall, slept: slept, started: time.Now(), origin: wall().Round(0), sleptThen: slept()}
+	silent := func() Machine { return Machine{} }
+	return &Guard{wall: wall, slept: slept, machine: silent, started: time.Now(), origin: wall().Round(0), sleptThen: slept()}
 }
 
 // Now is the wall clock, less any leap that is in doubt.
@@ -43,14 +54,15 @@ func (g *Guard) Check() error {
 	if g == nil {
 		return nil
 	}
-	if _, leap := g.read(); leap > 0 {
-		return fmt.Errorf("its clock has leapt %v ahead; set it, or restart the replica if it is right", leap.Round(time.Second))
-	}
-	return nil
+	_, doubt := g.read()
+	return doubt
 }
 
+var errUnset = errors.New("its machine has just booted, and the time service has yet to set the clock")
+
 // read believes a leap once it has stood for its own length, so that it at most doubles the time that was lost anyway.
-func (g *Guard) read() (now time.Time, doubted time.Duration) {
+// A time service's first setting of the clock is believed at once.
+func (g *Guard) read() (now time.Time, doubt error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	now = g.wall().Round(0)
@@ -63,9 +75,16 @@ func (g *Guard) read() (now time.Time, doubted time.Duration) {
 	if leap > Slack && g.doubtedAt.IsZero() {
 		g.doubtedAt = time.Now()
 	}
-	if leap > Slack && time.Since(g.doubtedAt) < leap {
-		return now.Add(-leap), leap
+	switch {
+	case leap <= Slack:
+	case !g.vouched && g.machine().Synchronised:
+		now, g.vouched = g.wall().Round(0), true // it may have been set since that reading
+		g.origin, leap = now.Add(-time.Since(g.started)), 0
+	case time.Now().Before(g.awaitedUntil):
+		return now.Add(-leap), errUnset
+	case g.awaitedUntil.IsZero() && time.Since(g.doubtedAt) < leap:
+		return now.Add(-leap), fmt.Errorf("its clock has leapt %v ahead; set it, or if it is right delete data/%s and restart the replica", leap.Round(time.Second), NoteName)
 	}
-	g.origin, g.doubtedAt = g.origin.Add(max(leap, 0)), time.Time{}
-	return now, 0
+	g.origin, g.doubtedAt, g.awaitedUntil = g.origin.Add(max(leap, 0)), time.Time{}, time.Time{}
+	return now, nil
 }

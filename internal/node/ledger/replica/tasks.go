@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/core"
@@ -19,6 +20,9 @@ func (l *loop) stopWith(err error) event {
 
 func (l *loop) write(writes []core.Write) event {
 	l.r.store.Write(writes)
+	if l.r.cfg.Voted != nil && slices.ContainsFunc(writes, func(w core.Write) bool { return w.Vote != nil }) {
+		l.r.cfg.Voted()
+	}
 	return func(n *core.Node) { n.Written(len(writes)) }
 }
 

@@ -25,6 +25,8 @@ type origin struct {
 
 func (o origin) note() string { return fmt.Sprintln(o.birth, o.changed.UnixMicro()) }
 
+func (o origin) datedBack() bool { return o.changed.After(o.written) }
+
 // A tracer is the path of a file that is written in place with every promise, and so stands for its folder.
 type tracer string
 
@@ -46,7 +48,7 @@ func (t tracer) exists() bool { return originOf(string(t)).birth != "" }
 func (t tracer) isCopy() bool {
 	noted, found := t.noted(), originOf(string(t))
 	reborn := noted != "" && !strings.HasPrefix(noted, found.birth+" ")
-	return reborn || (noted != found.note() && found.changed.After(found.written))
+	return reborn || (noted != found.note() && found.datedBack())
 }
 
 func (t tracer) note(text string) error {

@@ -37,7 +37,7 @@ type Folders struct{ Keys, Data string }
 
 // Check notes each folder that is a copy, and marks the replica once both are. It must come before any write to them.
 func (f Folders) Check() error {
-	if err := f.data().resume(); err != nil {
+	if err := errors.Join(f.data().resume(), f.doubtOpening()); err != nil {
 		return err
 	}
 	markedFor, birth := filepath.Join(f.Keys, markedForName), originOf(string(f.data())).birth

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 )
 
 func TestAMarkOnKeysWithNoFloorCanBeWithdrawn(t *testing.T) {
@@ -19,5 +20,29 @@ func TestAMarkOnKeysWithNoFloorCanBeWithdrawn(t *testing.T) {
 	f.Keys = t.TempDir()
 	if err := f.Check(); err != nil || !f.Marked() {
 		t.Fatalf("another offline copy is not marked: %v", err)
+	}
+}
+
+func TestAnOpeningExcusesOnlyTheFilesThatWentThroughIt(t *testing.T) {
+	replace := func(path string) error {
+		return errors.Join(os.WriteFile(path+".new", []byte(textOf(path)), 0o600), os.Chtimes(path+".new", time.Time{}, time.Now().Add(time.Hour)), os.Rename(path+".new", path))
+	}
+	for name, since := range map[string]func(Folders) error{
+		"the keeper's mark":  Folders.Mark,
+		"other keys":         Folders.markCopied,
+		"other data":         func(f Folders) error { return replace(string(f.data())) },
+		"a backup over data": func(f Folders) error { return os.Chtimes(string(f.data()), time.Time{}, copiedDate) },
+	} {
+		f := Folders{Keys: t.TempDir(), Data: t.TempDir()}
+		err := errors.Join(os.WriteFile(string(f.data()), nil, 0o600), f.data().note("born elsewhere\n"), f.Check())
+		if err != nil || !f.Forgetful() {
+			t.Fatalf("a copy is believed: %v", err)
+		}
+		if err := errors.Join(f.NoteOpening(), f.Check()); err != nil || f.Forgetful() || !f.Marked() {
+			t.Fatalf("a copy that has opened must be believed, and keep its mark: %v", err)
+		}
+		if err := errors.Join(since(f), f.Check()); err != nil || !f.Forgetful() {
+			t.Errorf("it is still believed after %s: %v", name, err)
+		}
 	}
 }
