@@ -53,3 +53,14 @@ func TestShowWarnsBeforeTooFewMembersCanDecrypt(t *testing.T) {
 		}
 	}
 }
+
+func TestMembersWhoAreAwayAreNotCountedAsAbleToDecrypt(t *testing.T) {
+	job := &api.Job{Stage: api.Stage_STAGE_VOTING, Requested: &api.Requested{Spec: &api.JobSpec{Committee: 5, Threshold: 3}}, Drawn: new(api.Drawn), Lost: []uint32{1}}
+	for range 5 {
+		job.Drawn.Committee = append(job.Drawn.Committee, &api.Member{Operator: make([]byte, 32)})
+	}
+	v := newPollView(job)
+	if v.setAway(job, []uint32{1, 2, 3}); v.CanDecrypt != 2 {
+		t.Errorf("three of five are away, and can_decrypt is %d", v.CanDecrypt)
+	}
+}

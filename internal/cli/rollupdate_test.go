@@ -178,10 +178,7 @@ func TestAnAddressPassesToASuccessorUnaskedBetweenPolls(t *testing.T) {
 	s.says("roll update 1 now.csv", "1 joined")
 }
 
-func TestBugOneWhoseAddressHasPassedOnIsAddedUnasked(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
+func TestOneWhoseAddressHasPassedOnIsAskedAbout(t *testing.T) {
 	s := newThirdEditionShell(t)
 	s.write("club.csv", club(0, 10))
 	s.write("now.csv", strings.Replace(club(0, 10), "M0,", "Successor,", 1))
@@ -191,4 +188,41 @@ func TestBugOneWhoseAddressHasPassedOnIsAddedUnasked(t *testing.T) {
 	s.run("vote --poll 2 " + s.passesByName("roll-1-credentials.csv")["M0"] + " For")
 	s.run("roll update 1 now.csv")
 	s.refused(exitUsage, "--different-people", "roll add 1 again.csv")
+}
+
+// copyRegister keeps the roll's register as it is now, in old.sqlite.
+func (s *shell) copyRegister() {
+	files, _ := filepath.Glob(filepath.Join(s.dir, "roll-1-register-*.sqlite"))
+	s.write("old.sqlite", s.read(filepath.Base(files[0])))
+}
+
+func TestARemakeAsksAboutOneWhoIsListedTwice(t *testing.T) {
+	s := newThirdEditionShell(t)
+	s.write("club.csv", club(0, 10))
+	s.write("more.csv", club(0, 11))
+	s.run("roll create club.csv")
+	s.copyRegister()
+	s.run("roll update 1 more.csv")
+	const remake = "roll update 1 twice.csv --register old.sqlite --many"
+	for _, name := range []string{"M0", "M10"} {
+		s.write("twice.csv", club(0, 11)+name+",own@example.org,1\n")
+		s.refused(exitUsage, "second link", remake)
+	}
+	s.says(remake+" --different-people", "2 joined")
+}
+
+func TestACopyThatHasCaughtUpAsksAboutAPredecessorWhomItNeverKnew(t *testing.T) {
+	s := newThirdEditionShell(t)
+	s.write("club.csv", club(0, 10))
+	s.write("more.csv", club(0, 11))
+	s.write("now.csv", strings.Replace(club(0, 11), "M10,", "Successor,", 1))
+	s.write("again.csv", club(0, 0)+"M10,own@example.org,1\n")
+	s.run("roll create club.csv")
+	s.run(createMotion)
+	s.copyRegister()
+	s.run("roll update 1 more.csv --credentials late.csv")
+	s.run("vote --poll 2 " + s.pass("late.csv") + " For")
+	s.run("roll update 1 now.csv")
+	s.run("roll update 1 now.csv --register old.sqlite --credentials same.csv")
+	s.refused(exitUsage, "whoever had m10@example.org", "roll add 1 again.csv --register old.sqlite")
 }

@@ -68,7 +68,7 @@ var standingWords = map[organiser.Obstacle]struct{ what, hint string }{
 	organiser.EndsMany:       {"this would end {count} members' links, so nothing was changed", "see that it is the right file, and give --many"},
 	organiser.MayHaveMoved: {"some leave and some join while poll {count} is open, and one whose address has changed could vote twice",
 		`change an address with "roll replace --address"; if no newcomer is one of those who leave, give --different-people`},
-	organiser.Namesake: {"a newcomer has the name or the former address of the member {voter}, who could get a second link",
+	organiser.Namesake: {"a newcomer has a name or address like that of the member {voter}, who could get a second link",
 		`if it is one person, use "roll replace --address"; if they are two, give --different-people`},
 	organiser.MayBeBack: {"{voter} has left and may have voted in poll {count}, which is open, so under another address they could vote twice",
 		`if a newcomer is that person, add them as they were and use "roll replace --address"; if none is, give --different-people`},

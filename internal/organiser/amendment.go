@@ -21,6 +21,8 @@ type Amendment struct {
 	Steps   []step  `json:"steps,omitempty"`
 	// Named are members who had no name, and get one. They keep their links.
 	Named []Voter `json:"named,omitempty"`
+	// Predecessors are those whose places pass to others.
+	Predecessors []Voter `json:"predecessors,omitempty"`
 	// Admitted is what the open polls' will be, by their ids.
 	Admitted map[string]client.Size `json:"admitted,omitempty"`
 	// Remakes says that the store had missed changes.

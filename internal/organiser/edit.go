@@ -57,8 +57,9 @@ type editor struct {
 	// unmailed has the keys of those with no address, if the edit drops one.
 	unmailed map[string]uint32
 	suspects *suspects
-	// shifts has those of each open poll.
-	shifts map[*Poll]map[uint32]shift
+	// shifts and predecessors have those of each open poll.
+	shifts       map[*Poll]map[uint32]shift
+	predecessors map[*Poll][]Voter
 	// changes has those with a number first, and then the newcomers.
 	changes []memberChange
 }
@@ -82,10 +83,13 @@ func newEditor(s source, front *Poll, registrar ed25519.PrivateKey, edit Edit, o
 	}
 	e = &editor{
 		Edit: edit, front: front, listed: map[string]Voter{}, unmailed: map[string]uint32{},
-		suspects: newSuspects(edit.Join, front.Standing.Former), shifts: map[*Poll]map[uint32]shift{},
+		suspects: newSuspects(edit.Join, front.Standing.Former), shifts: map[*Poll]map[uint32]shift{}, predecessors: map[*Poll][]Voter{},
 	}
 	for _, p := range open {
 		if e.shifts[p], err = p.shifts(s); err != nil {
+			return nil, err
+		}
+		if e.predecessors[p], err = p.predecessors(s, e.shifts[p]); err != nil {
 			return nil, err
 		}
 	}
@@ -131,7 +135,7 @@ func (e *editor) plan(open []*Poll) (*Amendment, error) {
 	}
 	a, after = e.amendment()
 	a.Remakes = true
-	return a, e.checkSafe(after.crowds, a)
+	return a, cmp.Or(e.checkNewcomers(open, a), e.checkSafe(after.crowds, a))
 }
 
 func (e *editor) reissue(before Voter, as roll.Voter) {
@@ -252,6 +256,9 @@ func (e *editor) amendment() (*Amendment, *headcount) {
 	for i, c := range e.changes {
 		if c.before != nil {
 			heads.remove(*c.before)
+		}
+		if c.isSuccession() {
+			a.Predecessors = append(a.Predecessors, *c.before)
 		}
 		heads.add(c.after)
 		switch a.Members = append(a.Members, c.after); {

@@ -31,23 +31,27 @@ func (f *FormerKeys) note(before Voter, after roll.Voter) {
 	(*f)[before.Key()] = before.ID
 }
 
-// suspects finds the members whom a list may repeat: it has their name or a former address, and lacks their present one.
+// suspects finds the members whom a list may repeat: it has a former address of theirs, or somebody who resembles them.
 type suspects struct {
 	isListed map[string]bool
 	// These have the keys of the list's voters.
-	byName map[string][]string
-	byID   map[uint32][]string
+	bySign, byAlias map[string][]string
+	byID            map[uint32][]string
 	// found has such a member by the key of each voter who resembles one.
 	found map[string]roll.Voter
 }
 
 func newSuspects(list roll.Roll, former FormerKeys) *suspects {
-	s := &suspects{map[string]bool{}, map[string][]string{}, map[uint32][]string{}, map[string]roll.Voter{}}
+	s := &suspects{map[string]bool{}, map[string][]string{}, map[string][]string{}, map[uint32][]string{}, map[string]roll.Voter{}}
 	for _, v := range list {
 		key := v.Key()
 		s.isListed[key] = true
-		if name := v.Likeness(); name != "" {
-			s.byName[name] = append(s.byName[name], key)
+		signs, aliases := v.Signs()
+		for _, sign := range signs {
+			s.bySign[sign] = append(s.bySign[sign], key)
+		}
+		for _, alias := range aliases {
+			s.byAlias[alias] = append(s.byAlias[alias], key)
 		}
 		if id, isFormer := former[key]; isFormer {
 			s.byID[id] = append(s.byID[id], key)
@@ -67,11 +71,28 @@ func (s *suspects) compare(member Voter) {
 	if member.Weight == 0 {
 		return
 	}
-	name := member.Likeness()
-	for _, key := range slices.Concat(s.byID[member.ID], s.byName[name]) {
+	for _, key := range s.byID[member.ID] {
 		s.found[key] = member.Voter
 	}
-	delete(s.byName, name)
+	signs, aliases := member.Signs()
+	s.match(member.Voter, s.bySign, signs)
+	s.match(member.Voter, s.byAlias, signs)
+	s.match(member.Voter, s.bySign, aliases)
+}
+
+// match takes those whom it finds out of the index, so that many namesakes cost no more than as many strangers.
+func (s *suspects) match(member roll.Voter, index map[string][]string, signs []string) {
+	for _, sign := range signs {
+		keys := index[sign]
+		delete(index, sign)
+		for _, key := range keys {
+			if key == member.Key() {
+				index[sign] = []string{key}
+			} else {
+				s.found[key] = member
+			}
+		}
+	}
 }
 
 func (s *suspects) check(newcomers roll.Roll) error {
@@ -115,7 +136,7 @@ func (e *editor) checkNewcomers(open []*Poll, a *Amendment) error {
 		if a.Left > 0 { // which is how a changed address looks in a whole roll
 			return RollError{Obstacle: MayHaveMoved, Count: p.Number}
 		}
-		var gone []Voter
+		gone := e.predecessors[p]
 		mayVote := len(newcomers)
 		for id, moved := range e.shifts[p] {
 			if isBack[id] && moved.now.Voted {
@@ -132,7 +153,18 @@ func (e *editor) checkNewcomers(open []*Poll, a *Amendment) error {
 	if e.IsWhole {
 		e.compareListed(len(open) > 0)
 	}
-	return e.suspects.check(newcomers)
+	if a.Remakes { // any of the newcomers may be a member whom this store has missed
+		for _, c := range e.changes {
+			e.suspects.compare(c.after)
+		}
+	}
+	if err := e.suspects.check(newcomers); err != nil {
+		return err
+	}
+	if len(open) > 0 && len(a.Predecessors) > 0 && len(newcomers) > 1 { // one of whom is the successor
+		return RollError{Obstacle: MayHaveMoved, Count: open[0].Number}
+	}
+	return nil
 }
 
 // compareListed is for a whole roll, which has a member's address whether or not it repeats them.

@@ -54,6 +54,7 @@ const (
 	LeaversAddress
 	RemakeMustWait
 	RemakeEndsLinks
+	NumbersUnseen
 )
 
 const tickDifferent = "tick “This is a different person”."
@@ -99,11 +100,12 @@ var obstacleWords = map[Obstacle]string{
 	EndsMany:        "This would end {count} members' links.",
 	MayHaveMoved:    "Some leave and some join while poll {count} is open, and one whose address has changed could vote twice.",
 	OpenPollFull:    "Poll {count} is open, and has no room for more. Try again once it has closed.",
-	Namesake:        "{voter} has a link already, and has this name or had this address. If it is the same person, replace their link. If not, " + tickDifferent,
+	Namesake:        "{voter} has a link already, and has had this name or address, or one like it. If it is the same person, replace their link. If not, " + tickDifferent,
 	MayBeBack:       "{voter} has left, and may have voted in poll {count}, which is open. If it is the same person, add them as they were, and then replace their link. If not, " + tickDifferent,
 	LeaversAddress:  "{voter} was the address of a member who has left. To bring them back, add them.",
 	RemakeMustWait:  "This copy of the roll is out of date, and cannot be remade while poll {count} is open.",
 	RemakeEndsLinks: "This copy of the roll is out of date, and to remake it would end {count} links.",
+	NumbersUnseen:   "Voter numbers from {number} on may have been given out elsewhere, and {voter} may have one of them.",
 	NothingToRecall: "This console knows of that link already. Open “Add a voter” again.",
 }
 

@@ -26,8 +26,8 @@ func (r *Register) Add(ctx context.Context, a Addition, to Destination) error {
 }
 
 // ReplacePass begins to replace that of a voter who is named by number, address or name.
-// The address is empty if it stays the same, and first is as in an [Addition].
-func (r *Register) ReplacePass(ctx context.Context, who, address string, first *uint32, to Destination) error {
+// The address is empty if it stays the same, and first and differentPeople are as in an [Addition].
+func (r *Register) ReplacePass(ctx context.Context, who, address string, first *uint32, differentPeople bool, to Destination) error {
 	return r.begin(ctx, to, func(c census) (*Issuing, error) {
 		if len(c.voters) == 0 {
 			return nil, RollError{Obstacle: NoRoll}
@@ -37,7 +37,11 @@ func (r *Register) ReplacePass(ctx context.Context, who, address string, first *
 			return nil, err
 		}
 		holder, _ := c.holder(old) // a number with none is refused below
-		return c.planReplacement(old, cmp.Or(address, holder.Email), first)
+		u, err := c.planReplacement(old, cmp.Or(address, holder.Email), first)
+		if err == nil && !differentPeople && u.Voters[0].Key() != holder.Key() {
+			err = c.checkFollowsOn(u.First, u.Voters)
+		}
+		return u, err
 	})
 }
 

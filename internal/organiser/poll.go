@@ -280,7 +280,7 @@ func (d *Desk) Delete(id string) error {
 		if _, err := tx.Exec("DELETE FROM history WHERE ? AND registrar = ?", p.IsRoll, p.job.Spec().GetRegistrar()); err != nil {
 			return err
 		}
-		_, err = tx.Exec("DELETE FROM rolls WHERE id NOT IN (SELECT roll FROM polls)")
+		_, err = tx.Exec(dropStraySuccessions + "DELETE FROM rolls WHERE id NOT IN (SELECT roll FROM polls)")
 		return err
 	})
 	if err != nil {

@@ -12,6 +12,10 @@ import (
 func (e *editor) catchUp(a *Amendment) *Amendment {
 	for i, v := range a.Members {
 		a.Members[i].Generation = e.front.Ledger.Generations[v.Serial]
+		if v.Weight > 0 && a.Members[i].Generation > v.Generation { // it was changed more often than this store has seen
+			v.Name = "whoever had " + v.Label() + " before"
+			a.Predecessors = append(a.Predecessors, v)
+		}
 	}
 	a.Steps = []step{{End: len(a.Members)}}
 	return a

@@ -29,6 +29,9 @@ func takeBackup(tx *sql.Tx) error {
 	if _, err := tx.Exec("INSERT OR IGNORE INTO main.signins SELECT * FROM backup.signins; INSERT OR IGNORE INTO main.history SELECT * FROM backup.history"); err != nil {
 		return explainBackup(err)
 	}
+	if _, err := tx.Exec("INSERT OR IGNORE INTO main.successions SELECT * FROM backup.successions;" + dropStraySuccessions); err != nil {
+		return explainBackup(err)
+	}
 	polls, err := queryPolls(tx, "ORDER BY rowid DESC") // so a standing roll's own row has the last word on it
 	for _, p := range polls {
 		if _, err := os.Stat(p.Archive.Path); err != nil {

@@ -8,7 +8,6 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
-	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 )
 
@@ -182,15 +181,22 @@ func TestAnAdditionWaitsToBeToldWhomAnotherCopyMovedMeanwhile(t *testing.T) {
 }
 
 // The latest copy has given right@example.org number 1, of which version 2 logs nothing.
-func TestBugAnOldStoreOfACarriedPollWithNoRollGivesASecondPass(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
+func TestAnOldStoreOfACarriedPollWithNoRollGivesNoSecondPass(t *testing.T) {
 	spec := &api.JobSpec{MaxVoters: 5, MaxWeight: 5, ClosesMs: time.Now().Add(time.Hour).UnixMilli()}
 	job := &api.Job{Id: 1, Stage: api.Stage_STAGE_VOTING, Requested: &api.Requested{Spec: spec}}
 	old := census{Poll: &Poll{job: job}, size: 1, voters: []Voter{{Voter: roll.Voter{Email: address(0), Weight: 1}}}}
 	old.Number = job.Id
 	if _, err := old.planAddition(Addition{Voters: roll.Roll{{Email: "right@example.org", Weight: 1}}, First: new(uint32(2))}); err == nil {
 		t.Error("one address gets two passes")
+	}
+	late := roll.Roll{{Email: "late@example.org", Weight: 1}}
+	for name, a := range map[string]Addition{
+		"the next number":    {Voters: late, First: new(uint32(1))},
+		"with consent":       {Voters: late, First: new(uint32(2)), DifferentPeople: true},
+		"for nobody by name": {Voters: roll.Roll{{Weight: 1}}, First: new(uint32(2))},
+	} {
+		if _, err := old.planAddition(a); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
 	}
 }

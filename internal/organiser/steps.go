@@ -181,7 +181,10 @@ func (p *Poll) enterSteps(tx *sql.Tx, registrar ed25519.PrivateKey, a *Amendment
 			return err
 		}
 	}
-	if a.Steps, a.Named = a.Steps[made:], nil; len(a.Members) == 0 {
+	if err := p.noteSuccessions(tx, a.Predecessors); err != nil {
+		return err
+	}
+	if a.Steps, a.Named, a.Predecessors = a.Steps[made:], nil, nil; len(a.Members) == 0 {
 		return nil
 	}
 	before, err := p.holders(tx, "AND id = ?", a.Members[first].ID) // an address is corrected for one member at a time

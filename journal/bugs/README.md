@@ -9,7 +9,6 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [Faults across a close lose voters, or leave no warning](faults-across-a-close.md)
 - [A kill just after a payment's report made the same command pay again](paid-twice-after-the-report.md)
 - [A snapshot that nobody declares is not counted as a lost disk](undeclared-snapshot.md)
-- [A member can have a second pass that no register or console sees](second-pass-that-no-register-sees.md)
 - [Nodes that are short of processors fail polls whose ballots they acknowledged](overload-fails-polls.md)
 - [Gateways that lag get more requests, and so lag more](lag-feeds-itself.md)
 - [Replicas that restart together can take over 2 s to serve, and voters in line are lost](slow-restart-loses-voters.md)
@@ -54,7 +53,8 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [A new link went to an address that had been emptied](emptied-address-got-the-link.md)
 - [`roll replace` replaced twice after a signal](replaced-twice-after-a-signal.md)
 - [One person got two links that both counted](one-person-got-two-links.md)
-- [An update of a roll gave a second vote (open in two steps)](update-gave-a-second-vote.md)
+- [An update of a roll gave a second vote](update-gave-a-second-vote.md)
+- [A member can have a second pass that no register or console sees](second-pass-that-no-register-sees.md)
 - [A lost register could not be remade](lost-register-was-never-remade.md)
 - [A large `roll update` timed out, and blamed the network](large-update-blamed-the-network.md)
 - [A refused `roll update` was half made](refused-update-was-half-made.md)
@@ -566,6 +566,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [The console told of mail that never went](console-told-of-mail-that-never-went.md)
 - [Cancelling seemed to promise the whole price back](cancelling-promised-too-much.md)
 - [Members that were switched off were shown as able to decrypt](absent-members-shown-as-able.md)
+- [`can_decrypt` counted members who were away](can-decrypt-counted-the-absent.md)
 - [Operators with full disks were still drawn](full-disks-were-drawn.md)
 - [CSV had no byte-order mark, and a ranking's figures no labels](csv-garbled-and-unlabelled.md)
 - [A restarted member that has waited over a minute for the ledger comes back late](member-late-after-a-long-wait.md)

@@ -1,6 +1,6 @@
 # A member can have a second pass that no register or console sees
 
-**Mended, but for [one kind of poll that version 2 made](#in-version-3).**
+**Mended [in version 3](#in-version-3).**
 
 **Showed.** In three tests. Each pass is counted once, but one member has two.
 
@@ -41,8 +41,10 @@ It keeps its number, and waits to be told where the other's links went. If the a
 
 That costs one more count of the roll for each new address. An addition that is given up has still enlarged the roll, so the console then asks who that voter is.
 
-**(3) stays, in a carried poll.** Version 2 logs nothing when such a poll's pass is issued, so an old copy and the latest see the same network. Logging additions from now on would need a new rule, and would miss those made before the upgrade.
+**(3) was thought to have no fix in a carried poll.** Version 2 logs nothing when such a poll's pass is issued, so an old copy and the latest see the same network. Logging additions from now on would need a new rule, and would miss those made before the upgrade.
+That overlooked `--first`, which must be above every pass that was made. An old copy is thus asked to skip numbers, and the latest is not. A store that is asked for any but its own next number now gives none to a new name or address, until `--different-people`.
+An organiser who leaves gaps on purpose needs that flag too. A `--first` that is too low still repeats a pass, [as before](old-register-with-no-roll.md).
 
 The second needless question is mended: a store that knows more voters than were last witnessed lacks none.
 
-**Test.** `go test ./internal/organiser ./internal/cli -run 'WaitsToBeTold|OvertakenIssuesNothing|TestBugAnUpgradedDesk'`. `TestBugAnOldStoreOfACarriedPollWithNoRollGivesASecondPass` is expected to fail.
+**Test.** `go test ./internal/organiser ./internal/cli -run 'WaitsToBeTold|OvertakenIssuesNothing|TestBugAnUpgradedDesk'`. For (3), `TestAnOldStoreOfACarriedPollWithNoRollGivesNoSecondPass`.
