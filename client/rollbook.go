@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
@@ -16,6 +17,8 @@ import (
 type rollBook struct {
 	// turn lets one write be made at a time. Side by side, all but one would be refused as Stale.
 	turn *semaphore.Weighted
+	// admitted is nil until this program has shown a list. It changes only in a turn.
+	admitted atomic.Pointer[admitted]
 
 	mu   sync.Mutex
 	roll *inner.VoterRoll

@@ -94,7 +94,7 @@ func (r *StandingRoll) Size() uint32 { return r.book.known().Size }
 func (r *StandingRoll) PublicNumber(place uint32) uint32 { return numberAt(r.shuffled(), place) }
 
 // Link is as for a [Roll]. It gives the same link each time, until that is replaced.
-// It refuses a member whose replacement or revocation is unsettled.
+// It refuses a member whose replacement or revocation is unsettled, and more weight than this program has listed for them in a poll that may be open.
 func (r *StandingRoll) Link(place uint32, voter Voter) (link, second string, err error) {
 	roll, err := r.book.knownFor(r.PublicNumber(place))
 	if err != nil {
@@ -108,6 +108,9 @@ func (r *StandingRoll) Link(place uint32, voter Voter) (link, second string, err
 	cell, ok := voter.cell(spec)
 	if !ok {
 		return "", "", fmt.Errorf("%q is none of the groups %q", voter.Group, spec.GroupNames())
+	}
+	if err := r.book.admitted.Load().check(place, voter.weight(spec)); err != nil {
+		return "", "", err
 	}
 	terms := ballot.Terms{Roll: roll.Id, Serial: member.Serial, Generation: member.Generation, Group: cell, Weight: voter.weight(spec)}
 	link, second = inner.Links(r.network.client().NetworkURLs(r.settings), ballot.DerivePass(r.registrar, r.networkID, terms))
@@ -141,20 +144,21 @@ func (r *StandingRoll) Enlarge(ctx context.Context, members Members) error {
 
 // checkRoom refuses a list that one of the roll's open polls would not count in full.
 func (r *StandingRoll) checkRoom(ctx context.Context, roll *inner.VoterRoll, list []Voter) error {
+	list = r.book.admitted.Load().atLeast(list)
 	var withFirstLinks []Voter
 	for place, voter := range list[:roll.Size] {
 		if roll.Generations[r.PublicNumber(uint32(place))] == 0 {
 			withFirstLinks = append(withFirstLinks, voter)
 		}
 	}
-	for job, err := range r.network.client().Jobs(ctx, &api.ListJobsRequest{Requester: keyfile.Public(r.payer), OpenOnly: true}) {
-		if err != nil {
-			return err
-		}
+	open, err := r.openPolls(ctx)
+	if err != nil {
+		return err
+	}
+	var fits *admitted
+	for _, job := range open {
 		spec := job.Spec()
-		if spec.GetRoll() != roll.Id || job.GetStage() > api.Stage_STAGE_VOTING {
-			continue
-		}
+		fits = fits.with(list, spec)
 		electors := r.present(roll, spec.RollRevision, list)
 		// If members who have their first links have weights, the poll was meant to leave weights out.
 		if spec.Unweighted && hasWeights(electors) && !hasWeights(withFirstLinks) {
@@ -164,7 +168,21 @@ func (r *StandingRoll) checkRoom(ctx context.Context, roll *inner.VoterRoll, lis
 			return api.Refuse(api.Reason_REASON_INVALID_JOB, "poll %d is open, and has no room for so many more voters or so much more weight; wait for its close", job.Id)
 		}
 	}
+	r.book.admitted.Store(fits)
 	return nil
+}
+
+// openPolls returns those of the roll that may still take ballots.
+func (r *StandingRoll) openPolls(ctx context.Context) (open []*api.Job, err error) {
+	for job, err := range r.network.client().Jobs(ctx, &api.ListJobsRequest{Requester: keyfile.Public(r.payer), OpenOnly: true}) {
+		if err != nil {
+			return nil, err
+		}
+		if job.Spec().GetRoll() == r.book.known().Id && job.GetStage() <= api.Stage_STAGE_VOTING {
+			open = append(open, job)
+		}
+	}
+	return open, nil
 }
 
 func hasWeights(voters []Voter) bool {
@@ -180,7 +198,7 @@ func (r *StandingRoll) Replace(ctx context.Context, place uint32) error {
 			return nil, err
 		}
 		member.Generation++
-		return &api.ChangeRoll{Generations: []*api.Generation{member}}, nil
+		return &api.ChangeRoll{Generations: []*api.Generation{member}}, r.forgetClosed(ctx)
 	})
 }
 
@@ -256,7 +274,13 @@ func (r *StandingRoll) Create(ctx context.Context, poll Poll) (number uint64, er
 		if err != nil {
 			return err
 		}
+		if err := r.forgetClosed(ctx); err != nil {
+			return err
+		}
 		number, err = r.network.client().RequestDescribedOnRoll(ctx, r.payer, r.registrar, roll, spec, poll.details())
+		if _, isUnsettled := errors.AsType[*UnsettledError](err); err == nil || isUnsettled {
+			r.book.admitted.Store(r.book.admitted.Load().with(poll.Voters, spec))
+		}
 		return err
 	})
 	return number, err

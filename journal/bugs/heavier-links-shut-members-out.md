@@ -8,6 +8,24 @@
 
 **Fix.** Both check every list against the open polls, and keep every unsettled change.
 
-**Cost.** A read of the open polls. The libraries keep no list, so they cannot stop a program that issues a weight which it has never shown them. Nor do they know that a member whose weight falls has voted with the old one.
+**Cost.** A read of the open polls.
 
 **Test.** `TestNoNewWeightIsAdmittedThatAnOpenPollWouldNotCountInFull`, `TestASecondUnsettledChangeDoesNotHideTheFirst`, `TestWeightsAndUnsettledChanges`
+
+## Without `enlarge`
+
+A program could still skip that check, since a link is made offline from whatever weight it is given. And weight that was taken from one who had voted could be given to another.
+
+| Option | Verdict |
+|---|---|
+| Read the old weight from the ledger | impossible: it has none until that member votes |
+| Give no weighted link during a poll until a list has been shown | no: a program that starts only to send a lost link again would stop working |
+| Remember the list that each poll was made or enlarged with | chosen |
+
+A heavier link is now refused until `enlarge` has passed it, or no poll can be open. A weight that falls frees no room.
+
+**Cost.** Eight bytes for each member, and a read of the open polls at a replacement or a new poll.
+
+**Still open** in a program that has shown no list since it began. Its call is just that of one which gives the old weight again.
+
+**Test.** `TestNoLinkIsHeavierThanAnOpenPollWasToldOf` and `TestWeightsAndUnsettledChanges`. `TestBugAProgramThatHasShownNoListGivesAHeavierLink` is expected to fail.

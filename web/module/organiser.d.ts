@@ -73,7 +73,7 @@ export type RollPlan = Omit<Plan, "rollSize" | "groups" | "breakdowns" | "weight
 export interface StandingRoll {
   readonly id: number;
   readonly size: number;
-  /** Makes a member's link, offline. It is the same each time, until it is replaced. Weights are whole numbers. It throws while a change to that link is unsettled. */
+  /** Makes a member's link, offline. It is the same each time, until it is replaced. Weights are whole numbers. It throws while a change to that link is unsettled, and for more weight than this program has listed for them in a poll that may be open. */
   issue(place: number, terms?: Terms): { pass: string; link: string; secondLink?: string };
   /** The voter number that receipts and the log show for a place. */
   numberOf(place: number): number;

@@ -46,3 +46,24 @@ test("a second unsettled change does not hide the first", async () => {
 test("null is no description", () => {
   for (const kind of ["pick", "ranking"]) assert.equal(detailsFor([{ kind, options: [{ text: "A", description: null, link: null, category: null }] }]), undefined);
 });
+
+test("no link is heavier than an open poll was told of", async () => {
+  const known = { id: 1, size: 15, firstSize: 15, generations: new Map(), breakdowns: [] };
+  const closesMs = Date.now() + 3_600_000;
+  const open = [{ id: 2, spec: { maxVoters: 35, maxWeight: 700, closesMs } }];
+  const book = { known, change: (plan) => plan(known), following: (write) => write(known), isInDoubt: () => false };
+  const roll = new StandingRoll({ registrar: secret, networkId: toHex(secret), sites: () => ["https://a.example"], book, openPolls: async () => open, sign: async () => "" });
+  const voters = listOf(15, 100);
+  await roll.signPoll({ voters, closesMs });
+  await roll.replace(9);
+  roll.issue(9);
+  voters[9].weight = 100;
+  assert.throws(() => roll.issue(9, voters[9]), /enlarge/);
+  await roll.enlarge({ voters });
+  roll.issue(9, voters[9]);
+  await assert.rejects(roll.enlarge({ voters: voters.toReversed() }), /no room/);
+  assert.throws(() => roll.issue(9, { weight: 900 }), /enlarge/);
+  open.pop();
+  await roll.replace(9);
+  roll.issue(9, { weight: 900 });
+});

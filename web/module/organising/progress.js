@@ -98,7 +98,7 @@ async function* listing(writer, request, shape, options) {
   } while (before > 0);
 }
 
-/** @typedef {{id: number, spec: {maxVoters: number, maxWeight: string, unweighted?: boolean, rollRevision?: string}}} OpenPoll */
+/** @typedef {{id: number, spec: {maxVoters: number, maxWeight: string, unweighted?: boolean, rollRevision?: string, closesMs: string, latestCloseMs?: string}}} OpenPoll */
 
 /** A roll's polls that may still take ballots, on one gateway's word. @type {(writer: Writer, requester: string, roll: number, options?: Retrying) => Promise<OpenPoll[]>} */
 export async function openPollsOf(writer, requester, roll, options) {

@@ -13,6 +13,8 @@ import { Refusal } from "../refusal.js";
 export const withdrawn = 2 ** 32 - 1;
 
 export class RollBook {
+  /** A standing roll's, once this program has shown a list. @type {import("./admitted.js").Admitted | undefined} */
+  admitted;
   #writer;
   #id;
   #registrar;

@@ -4,6 +4,8 @@ import { fromHex } from "../bytes.js";
 import { formats } from "../crypto/ballot.js";
 import { issuePass } from "../crypto/pass.js";
 import { shuffledNumbers } from "../crypto/registrar.js";
+import { Admitted } from "./admitted.js";
+import { defaultLatestClose } from "./closing.js";
 import { withdrawn } from "./rollbook.js";
 import { fits, standingSpareOf } from "./room.js";
 import { cellOf, checkCrowds, linksOf, sizeOf } from "./voters.js";
@@ -55,6 +57,7 @@ export class StandingRoll {
     if (!(Number.isSafeInteger(weight) && weight > 0)) throw new RangeError("a weight on a standing roll is a whole number above zero");
     const serial = this.numberOf(place);
     if (this.#desk.book.isInDoubt(serial)) throw new RangeError("this member's link may have been withdrawn: settle that change first");
+    this.#desk.book.admitted?.check(place, weight);
     const terms = { poll: this.id, serial, generation: generationOf(this.#roll, serial), weight, group: cellOf(this.#roll.breakdowns.map(({ groups }) => groups), group) };
     const pass = issuePass(formats[3], this.#desk.registrar, fromHex(this.#desk.networkId), terms);
     return { pass, ...linksOf(this.#desk.sites(), terms, pass) };
@@ -66,7 +69,11 @@ export class StandingRoll {
     await book.change(async (roll) => {
       if (votesMayShow !== true) checkCrowds(this.#present(roll, voters));
       if (voters.length < roll.size) return false;
-      for (const poll of await openPolls(options)) this.#checkRoom(roll, voters, poll);
+      const list = book.admitted?.atLeast(voters) ?? voters;
+      const open = await openPolls(options);
+      for (const poll of open) this.#checkRoom(roll, list, poll);
+      const closes = open.filter(({ spec }) => !spec.unweighted).map(({ spec }) => Number(spec.latestCloseMs ?? spec.closesMs));
+      book.admitted = new Admitted().with(list, Math.max(0, ...closes));
       return voters.length > roll.size && { size: voters.length };
     }, options);
   }
@@ -85,7 +92,26 @@ export class StandingRoll {
   /** @type {(place: number, options?: Retrying) => Promise<void>} */
   async replace(place, options) {
     const serial = this.numberOf(place);
-    await this.#desk.book.change((roll) => ({ generations: [{ serial, generation: generationOf(roll, serial) + 1 }] }), options);
+    await this.#desk.book.change(async (roll) => {
+      await this.#forgetClosed(options);
+      return { generations: [{ serial, generation: generationOf(roll, serial) + 1 }] };
+    }, options);
+  }
+
+  /** Drops what was admitted once no poll is open. @type {(options?: Retrying) => Promise<void>} */
+  async #forgetClosed(options) {
+    const { book, openPolls } = this.#desk;
+    if (book.admitted?.holds && (await openPolls(options)).length === 0) book.admitted = undefined;
+  }
+
+  /** A request may be submitted at any time once it is signed. @type {(roll: Roll, plan: RollPlan, options?: Retrying) => Promise<string>} */
+  async #sign(roll, plan, options) {
+    const { book, sign } = this.#desk;
+    const whole = this.#planOn(roll, plan);
+    await this.#forgetClosed(options);
+    const request = await sign(whole, options);
+    if (!whole.unweighted) book.admitted = (book.admitted ?? new Admitted()).with(plan.voters, Number(plan.latestCloseMs ?? defaultLatestClose(plan)));
+    return request;
   }
 
   /** @type {(place: number, options?: Retrying) => Promise<void>} */
@@ -100,13 +126,13 @@ export class StandingRoll {
 
   /** @type {(plan: RollPlan, options?: Retrying) => Promise<string>} */
   signPoll(plan, options) {
-    return this.#desk.book.following((roll) => this.#desk.sign(this.#planOn(roll, plan), options), options);
+    return this.#desk.book.following((roll) => this.#sign(roll, plan, options), options);
   }
 
   /** @type {(plan: RollPlan, options?: Retrying) => Promise<{id: number}>} */
   createPoll(plan, options) {
-    const { book, sign, submit } = this.#desk;
-    return book.following(async (roll) => submit(await sign(this.#planOn(roll, plan), options), options), options);
+    const { book, submit } = this.#desk;
+    return book.following(async (roll) => submit(await this.#sign(roll, plan, options), options), options);
   }
 
   /** Leaves out those who had been revoked by a revision. @type {(roll: Roll, voters: Terms[], revision?: number) => Terms[]} */
@@ -115,7 +141,7 @@ export class StandingRoll {
     return generations.size === 0 ? voters : voters.filter((_, place) => place >= size || !hadLeft(this.numberOf(place)));
   }
 
-  /** @type {(roll: Roll, plan: RollPlan) => object} */
+  /** @type {(roll: Roll, plan: RollPlan) => Record<string, unknown>} */
   #planOn(roll, plan) {
     if (plan.voters?.length !== roll.size) throw new RangeError(`a poll of this roll needs all its ${roll.size} places, as voters`);
     if ("weightDecimals" in plan) throw new RangeError("weights on a standing roll have no decimals");
