@@ -8,7 +8,7 @@
 
 **Fix.** A workbook's numbers get the 15 digits that it shows. The readers take those forms. Marks of direction are kept and closed; only overrides are replaced.
 
-**Left.** Every ballot proves that it keeps to `max-cost`, and the proof holds numbers up to a billion. Dividing the costs by a common factor would change the rules and both audits, and one odd cent would defeat it. So the refusal now says to use a larger unit, and `TestBugALimitOfTwelveMillionInCentsIsRefused` stands for it.
+**The limit on cost** was at first left, and [is mended apart](cost-above-a-billion.md).
 
 **Cost.** None.
 

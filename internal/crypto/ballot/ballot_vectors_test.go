@@ -34,8 +34,8 @@ type questionVector struct {
 	Ties     bool          `json:"ties"`
 
 	Points     []int            `json:"points,omitempty"`
-	Costs      []int            `json:"costs,omitempty"`
-	MaxCost    int              `json:"max_cost,omitempty"`
+	Costs      []int64          `json:"costs,omitempty"`
+	MaxCost    int64            `json:"max_cost,omitempty"`
 	Categories []categoryVector `json:"categories,omitempty"`
 }
 
@@ -43,7 +43,7 @@ type categoryVector struct {
 	Options []int `json:"options"`
 	Min     int   `json:"min"`
 	Max     int   `json:"max"`
-	MaxCost int   `json:"max_cost"`
+	MaxCost int64 `json:"max_cost"`
 }
 
 type memberVector struct {

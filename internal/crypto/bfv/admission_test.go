@@ -106,7 +106,7 @@ func TestVersion3AdmitsAsWritten(t *testing.T) {
 }
 
 func TestVersion3SaysWhatWouldFit(t *testing.T) {
-	budgeted := question.Question{Options: 2048, Max: 9, Costs: make([]int, 2048), MaxCost: 1, Categories: []question.Category{{Options: []int{0, 2047}, Min: 2}}}
+	budgeted := question.Question{Options: 2048, Max: 9, Costs: make([]int64, 2048), MaxCost: 1, Categories: []question.Category{{Options: []int{0, 2047}, Min: 2}}}
 	for want, spec := range map[string]Spec{
 		"with only the first question, or with 48 options in question 1": asking(1000, oneOf(2000), oneOf(2000)),
 		"with 1024 options in question 1, or with":                       asking(50000, budgeted),

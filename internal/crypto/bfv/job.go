@@ -111,19 +111,19 @@ func absorbTerms(state *transcript.Chain, s Spec) {
 func absorbLimits(state *transcript.Chain, q question.Question) {
 	absorbList(state, q.Points)
 	absorbList(state, q.Costs)
-	absorbInts(state, q.MaxCost, len(q.Categories))
+	absorbInts(state, q.MaxCost, int64(len(q.Categories)))
 	for _, c := range q.Categories {
 		absorbList(state, c.Options)
-		absorbInts(state, c.Min, c.Max, c.MaxCost)
+		absorbInts(state, int64(c.Min), int64(c.Max), c.MaxCost)
 	}
 }
 
-func absorbList[T int | uint32](state *transcript.Chain, list []T) {
+func absorbList[T int | int64 | uint32](state *transcript.Chain, list []T) {
 	absorbInts(state, len(list))
 	absorbInts(state, list...)
 }
 
-func absorbInts[T int | uint32](state *transcript.Chain, numbers ...T) {
+func absorbInts[T int | int64 | uint32](state *transcript.Chain, numbers ...T) {
 	for _, number := range numbers {
 		state.AbsorbUint(uint64(number))
 	}

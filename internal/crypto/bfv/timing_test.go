@@ -79,7 +79,7 @@ func TestTimingOfAnswers(t *testing.T) {
 		"budget":    {question.Question{Kind: question.Budget, Options: 3, Max: 100}, [2]question.Answer{{0, 0, 0}, {21, 70, 9}}},
 		"quadratic": {question.Question{Kind: question.Quadratic, Options: 2, Max: 50}, [2]question.Answer{{0, 0}, {-5, 5}}},
 		"ranking":   {question.Question{Kind: question.Ranking, Options: 4, Ties: true}, [2]question.Answer{{none, none, none, none}, {3, 1, 4, 2}}},
-		"limits":    {question.Question{Options: 4, Max: 2, Optional: true, Costs: []int{0, 0, 9, 6}, MaxCost: 15}, [2]question.Answer{{0, 1}, {3, 2}}},
+		"limits":    {question.Question{Options: 4, Max: 2, Optional: true, Costs: []int64{0, 0, 9, 6}, MaxCost: 15}, [2]question.Answer{{0, 1}, {3, 2}}},
 		"wide":      {question.Question{Options: 2048, Max: 4, Optional: true}, [2]question.Answer{{}, {9, 700, 3, 2047}}},
 		"stv":       {question.Question{Kind: question.STV, Options: 4, Max: 4}, [2]question.Answer{{none, none, none, none}, {3, 1, 4, 2}}},
 	} {

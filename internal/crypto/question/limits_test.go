@@ -16,18 +16,18 @@ import (
 
 // randomLimits returns a small pick whose fields are each valid, and whose limits may not be met.
 func randomLimits(random *rand.Rand) Question {
-	q := Question{Options: 2 + random.IntN(5), Optional: random.IntN(2) == 0, MaxCost: 1 + random.IntN(15)}
+	q := Question{Options: 2 + random.IntN(5), Optional: random.IntN(2) == 0, MaxCost: 1 + int64(random.IntN(15))}
 	q.Max = 1 + random.IntN(q.Options)
 	q.Min = random.IntN(q.Max + 1)
 	members := make([][]int, 3)
 	for option := range q.Options {
 		c := random.IntN(3)
-		q.Costs, members[c] = append(q.Costs, random.IntN(6)), append(members[c], option)
+		q.Costs, members[c] = append(q.Costs, int64(random.IntN(6))), append(members[c], option)
 	}
 	for _, options := range members[1:] {
 		if n := len(options); n > 0 {
 			most := 1 + random.IntN(n)
-			q.Categories = append(q.Categories, question.Category{Options: options, Min: random.IntN(most + 1), Max: most % n, MaxCost: random.IntN(8)})
+			q.Categories = append(q.Categories, question.Category{Options: options, Min: random.IntN(most + 1), Max: most % n, MaxCost: int64(random.IntN(8))})
 		}
 	}
 	return q
@@ -58,7 +58,7 @@ func TestLimitsAreRefusedExactlyWhenNoPicksMeetThem(t *testing.T) {
 }
 
 func TestAFormMayNotReach2To39(t *testing.T) {
-	costly := Question{Options: 1000, Max: 1, Costs: slices.Repeat([]int{549_000_000}, 1000), MaxCost: 377_906_943}
+	costly := Question{Options: 1000, Max: 1, Costs: slices.Repeat([]int64{549_000_000}, 1000), MaxCost: 377_906_943}
 	costly.Costs[0], costly.Costs[1], costly.Costs[2] = 0, 823_500_000, 823_500_000
 	budget := Question{Kind: question.Budget, Options: 2046, Max: 1<<28 - 1}
 	for _, q := range []Question{costly, budget} {
@@ -82,12 +82,12 @@ func TestInvalidQuestionsOfVersion3(t *testing.T) {
 		"an unknown kind":           {Kind: question.STV + 1, Options: 2},
 		"too many options":          {Options: 2049, Max: 1},
 		"an optional budget":        {Kind: question.Budget, Options: 2, Max: 1, Optional: true},
-		"costs on a budget":         {Kind: question.Budget, Options: 1, Max: 1, Costs: []int{1}, MaxCost: 1},
-		"costs with no cap":         {Options: 1, Max: 1, Costs: []int{1}},
-		"a cap with too few costs":  {Options: 2, Max: 1, Costs: []int{1}, MaxCost: 1},
-		"a cost that pays back":     {Options: 2, Max: 2, Costs: []int{2, -1}, MaxCost: 1},
-		"a negative cap":            {Options: 1, Max: 1, Costs: []int{0}, MaxCost: -1},
-		"a vast cap":                {Options: 1, Max: 1, Costs: []int{0}, MaxCost: math.MaxInt},
+		"costs on a budget":         {Kind: question.Budget, Options: 1, Max: 1, Costs: []int64{1}, MaxCost: 1},
+		"costs with no cap":         {Options: 1, Max: 1, Costs: []int64{1}},
+		"a cap with too few costs":  {Options: 2, Max: 1, Costs: []int64{1}, MaxCost: 1},
+		"a cost that pays back":     {Options: 2, Max: 2, Costs: []int64{2, -1}, MaxCost: 1},
+		"a negative cap":            {Options: 1, Max: 1, Costs: []int64{0}, MaxCost: -1},
+		"a vast cap":                {Options: 1, Max: 1, Costs: []int64{0}, MaxCost: math.MaxInt},
 		"an empty category":         in(c{}),
 		"no such option":            in(c{Options: []int{3}}),
 		"options out of order":      in(c{Options: []int{1, 0}}),
@@ -164,10 +164,13 @@ func FuzzCheck(f *testing.F) {
 		}
 		q := Question{
 			Kind: question.Kind(kind), Options: int(options % 20), Min: int(least), Max: int(most), Optional: optional,
-			Costs: ints(costs), MaxCost: int(maxCost), Points: ints(points),
+			MaxCost: int64(maxCost), Points: ints(points),
+		}
+		for _, cost := range ints(costs) {
+			q.Costs = append(q.Costs, int64(cost))
 		}
 		for options := range slices.Chunk(ints(members), 3) {
-			q.Categories = append(q.Categories, question.Category{Options: options, Min: int(cMin), Max: int(cMax), MaxCost: int(cCost)})
+			q.Categories = append(q.Categories, question.Category{Options: options, Min: int(cMin), Max: int(cMax), MaxCost: int64(cCost)})
 		}
 		if question.Check([]Question{q}) != nil {
 			return

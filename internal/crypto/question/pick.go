@@ -13,29 +13,36 @@ type Category struct {
 	Options []int // in rising order
 	Min     int
 	// Max and MaxCost are 0 for no limit.
-	Max, MaxCost int
+	Max     int
+	MaxCost int64
 }
 
 func (q Question) limitsPicks() bool {
 	return len(q.Costs) > 0 || q.MaxCost != 0 || len(q.Categories) > 0
 }
 
+// HasLargeCosts reports whether a limit on cost, or a cost beside one, is above [MaxValue]. Version 3.0 knows no such question.
+func (q Question) HasLargeCosts() bool {
+	return slices.ContainsFunc(q.Costs, func(cost int64) bool { return cost > MaxValue }) ||
+		slices.ContainsFunc(q.limits(), func(l limit) bool { return l.onCost && l.most > MaxValue })
+}
+
 // A limit keeps the number of picks among some options, or their cost, within a range.
 type limit struct {
 	category    int // from 1, or 0 for all the options
 	onCost      bool
-	least, most int
+	least, most int64
 }
 
 // limits lists all that a Pick asks of a voter who does not abstain, in the order of its forms.
 func (q Question) limits() []limit {
-	limits := []limit{{least: q.Min, most: q.Max}}
+	limits := []limit{{least: int64(q.Min), most: int64(q.Max)}}
 	if q.MaxCost != 0 {
 		limits = append(limits, limit{onCost: true, most: q.MaxCost})
 	}
 	for i, c := range q.Categories {
 		if c.Min != 0 || c.Max != 0 {
-			limits = append(limits, limit{category: i + 1, least: c.Min, most: c.mostPicks()})
+			limits = append(limits, limit{category: i + 1, least: int64(c.Min), most: int64(c.mostPicks())})
 		}
 		if c.MaxCost != 0 {
 			limits = append(limits, limit{category: i + 1, onCost: true, most: c.MaxCost})
@@ -76,7 +83,7 @@ func (q Question) cost(option int) int64 {
 	if len(q.Costs) == 0 {
 		return 0
 	}
-	return int64(q.Costs[option])
+	return q.Costs[option]
 }
 
 func (q Question) checkLimits() error {
@@ -118,23 +125,25 @@ func (q Question) checkCategories() error {
 }
 
 func (q Question) checkCosts() error {
+	const mostCost int64 = maxReach - 1
+	outOfReach := func(cost int64) bool { return cost < 0 || cost > mostCost }
 	caps := slices.DeleteFunc(q.limits(), func(l limit) bool { return !l.onCost })
 	switch {
 	case len(caps) == 0 && len(q.Costs) > 0:
 		return errors.New("has costs, and no limit on them")
-	case len(caps) > 0 && (len(q.Costs) != q.Options || !allWithin(q.Costs, 0, MaxValue, false)):
-		return fmt.Errorf("limits the cost, and so needs a cost from 0 to %d for each option", MaxValue)
+	case len(caps) > 0 && (len(q.Costs) != q.Options || slices.ContainsFunc(q.Costs, outOfReach)):
+		return fmt.Errorf("limits the cost, and so needs a cost from 0 to %d for each option", mostCost)
 	}
 	for _, l := range caps {
-		if l.most < 1 || l.most > MaxValue {
-			return fmt.Errorf("limits the cost to %d; a limit is 1 to %d", l.most, MaxValue)
+		if l.most < 1 || l.most > mostCost/2 {
+			return fmt.Errorf("limits the cost to %d; a limit is 1 to %d, so give large amounts in a larger unit", l.most, mostCost/2)
 		}
 		var total int64
 		for _, t := range q.limited(l, 0).Terms {
 			total += t.Times
 		}
 		if reach(total, 0, l.most) >= maxReach {
-			return fmt.Errorf("has costs that add up to %d, which is too much; give them in larger units", total)
+			return fmt.Errorf("has costs that add up to %d, which is too much beside a limit of %d; give them all in a larger unit", total, l.most)
 		}
 	}
 	return nil
@@ -161,7 +170,7 @@ func (q Question) cheapest(n int) Answer {
 	takeWhile := func(wanted func(*basket) bool) {
 		for _, option := range byCost {
 			b := baskets[option]
-			fits := b.picks < b.mostPicks() && (b.MaxCost == 0 || b.cost+q.cost(option) <= int64(b.MaxCost))
+			fits := b.picks < b.mostPicks() && (b.MaxCost == 0 || b.cost+q.cost(option) <= b.MaxCost)
 			if !picked[option] && fits && wanted(b) {
 				picks, picked[option] = append(picks, option), true
 				b.picks, b.cost = b.picks+1, b.cost+q.cost(option)
@@ -200,7 +209,7 @@ func (q Question) checkPicks(picks Answer) error {
 // checkPicked takes a bit for each option, and checks every limit but that on their number. answered is 0 for an abstention.
 func (q Question) checkPicked(picked Vote, answered int64) error {
 	for _, l := range q.limits()[1:] {
-		if got := q.limited(l, 0).Of(picked); got < answered*int64(l.least) || got > int64(l.most) {
+		if got := q.limited(l, 0).Of(picked); got < answered*l.least || got > l.most {
 			return l.broken(got)
 		}
 	}
@@ -245,14 +254,14 @@ func (q Question) appendPicked(vote Vote, picks Answer) Vote {
 // provedLimits are the limits as the rule has them: whoever may abstain, and does not, picks something.
 func (q Question) provedLimits() []limit {
 	limits := q.limits()
-	limits[0].least = max(q.Min, one(q.Optional))
+	limits[0].least = int64(max(q.Min, one(q.Optional)))
 	return limits
 }
 
 func (q Question) pickSize() Size {
 	s := Size{Bits: q.Options + one(q.Optional), Counters: q.Options + one(q.Optional)}
 	for _, l := range q.provedLimits() {
-		s.Bits, s.Trits = s.Bits+bits.Len(uint(l.most-l.least)), s.Trits+2
+		s.Bits, s.Trits = s.Bits+bits.Len64(uint64(l.most-l.least)), s.Trits+2
 	}
 	return s
 }

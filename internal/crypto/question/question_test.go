@@ -99,7 +99,7 @@ func TestKnownNumbersOfAnswers(t *testing.T) {
 		{Question{Kind: question.Pick, Options: 4, Min: 1, Max: 2}, 10},
 		{Question{Kind: question.Scale, Options: 2, Max: 2, Optional: true}, 16},
 		{Question{Kind: question.Pick, Options: 4, Min: 2, Max: 2, Optional: true}, 7},
-		{Question{Kind: question.Pick, Options: 3, Max: 3, Costs: []int{1, 2, 3}, MaxCost: 3}, 5},
+		{Question{Kind: question.Pick, Options: 3, Max: 3, Costs: []int64{1, 2, 3}, MaxCost: 3}, 5},
 		{Question{Kind: question.Borda, Options: 4, Points: []int{2, 1}}, 17},
 		{Question{Kind: question.Borda, Options: 4, Min: 2, Points: []int{3, 2, 1}}, 36},
 		{Question{Kind: question.Number, Options: 1, Min: 3, Max: 9}, 7},

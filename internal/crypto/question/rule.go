@@ -100,12 +100,12 @@ func (b *builder) count(f Form) { b.counters = append(b.counters, f) }
 
 // number adds the bits of a value from 0 to most. The top bit's place value is
 // whatever brings the largest number up to most, so no bits can say more.
-func (b *builder) number(value int64, most int) (f Form) {
+func (b *builder) number(value, most int64) (f Form) {
 	if most == 0 {
 		return f
 	}
-	low := bits.Len(uint(most)) - 1
-	topPlace, top := int64(most)+1-(1<<low), 1-less(value, 1<<low)
+	low := bits.Len64(uint64(most)) - 1
+	topPlace, top := most+1-(1<<low), 1-less(value, 1<<low)
 	rest := value - top*topPlace
 	for i := range low {
 		f.add(1<<i, b.bit((rest>>i)&1))
@@ -140,12 +140,12 @@ func (b *builder) add(q Question, answer Answer) {
 }
 
 func (b *builder) requireBetween(f Form, least, most int) {
-	b.requireBetweenIf(constant(1), f, least, most)
+	b.requireBetweenIf(constant(1), f, int64(least), int64(most))
 }
 
 // requireBetweenIf adds a slack that tops f up to most. Where the bit gate is not set, it has f, which is never negative, be zero.
-func (b *builder) requireBetweenIf(gate, f Form, least, most int) {
-	excess := f.plus(-int64(most), gate)
+func (b *builder) requireBetweenIf(gate, f Form, least, most int64) {
+	excess := f.plus(-most, gate)
 	slack := b.number(-excess.Of(b.vote), most-least)
 	b.requireEqual(excess.plus(1, slack), 0)
 }
@@ -169,7 +169,7 @@ func (b *builder) addNumber(q Question, value int64) {
 	if q.Optional {
 		answered = b.bit(1 - equal(value, NoAnswer))
 	}
-	excess := b.number(answered.Of(b.vote)*(value-least), q.Max-q.Min)
+	excess := b.number(answered.Of(b.vote)*(value-least), int64(q.Max-q.Min))
 	if q.Optional {
 		for _, t := range excess.Terms {
 			b.requireBit(answered.plus(-1, t.alone()))
@@ -203,7 +203,7 @@ func (b *builder) square(number Form) (f Form) {
 func (b *builder) addBudget(q Question, answer Answer) {
 	var spent Form
 	for _, value := range answer {
-		points := b.number(int64(value), q.Max)
+		points := b.number(int64(value), int64(q.Max))
 		b.count(points)
 		spent.add(1, points)
 	}

@@ -9,7 +9,6 @@ import (
 	"strings"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/crypto/question"
 )
 
 // An Option is written as its text alone, or as a map.
@@ -98,9 +97,6 @@ func (p Question) addOptions(q *api.Question) error {
 		}
 		category.Min, category.Max, category.MaxCost = limits.Min, min(or(limits.Max, 0), uint32(len(category.Options))), or(limits.MaxCost, 0)
 		highestLimit = max(highestLimit, category.MaxCost)
-	}
-	if highest := slices.Max(append([]uint64{highestLimit}, q.Costs...)); highestLimit > 0 && highest > question.MaxValue {
-		return fmt.Errorf("limits what a voter spends, so no amount can be above %d, as %d is: give them all in a larger unit", question.MaxValue, highest)
 	}
 	needsCosts := len(q.Costs) > 0 || highestLimit > 0 || p.Funds > 0
 	if lacking := slices.IndexFunc(p.Options, func(o Option) bool { return o.Cost == nil }); needsCosts && lacking >= 0 {

@@ -43,12 +43,14 @@ func Question(q *api.Question) question.Question {
 // small keeps a number within an int, which may have only 32 bits. No valid one is changed.
 func small[N uint32 | uint64](x N) int { return int(min(x, math.MaxInt32)) }
 
+func signed(cost uint64) int64 { return int64(min(cost, math.MaxInt64)) }
+
 // limitPicks leaves the costs out unless they limit a ballot: they may only say what can be funded.
 func limitPicks(plain *question.Question, q *api.Question) {
-	plain.MaxCost = small(q.GetMaxCost())
+	plain.MaxCost = signed(q.GetMaxCost())
 	costly := plain.MaxCost != 0
 	for _, c := range q.GetCategories() {
-		category := question.Category{Min: small(c.GetMin()), Max: small(c.GetMax()), MaxCost: small(c.GetMaxCost())}
+		category := question.Category{Min: small(c.GetMin()), Max: small(c.GetMax()), MaxCost: signed(c.GetMaxCost())}
 		for _, option := range c.GetOptions() {
 			category.Options = append(category.Options, small(option))
 		}
@@ -56,7 +58,7 @@ func limitPicks(plain *question.Question, q *api.Question) {
 	}
 	if costly {
 		for _, cost := range q.GetCosts() {
-			plain.Costs = append(plain.Costs, small(cost))
+			plain.Costs = append(plain.Costs, signed(cost))
 		}
 	}
 }

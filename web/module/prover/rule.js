@@ -35,6 +35,16 @@ export function valuesOf(forms, unknowns) {
 const less = (a, b) => (a - b) >>> 31;
 const equal = (a, b) => 1 - (less(a, b) | less(b, a));
 
+// A cost may need 39 bits. So that it stays small too, a secret amount is a pair: its lowest 20 bits, and the rest with the sign.
+/** @typedef {[number, number]} Amount */
+const lowBits = 20;
+/** @type {(low: number, high?: number) => Amount} */
+const amount = (low, high = 0) => [low & ((1 << lowBits) - 1), high + (low >> lowBits)];
+/** @type {(to: Amount, bit: number, known: number) => Amount} */
+const addIf = ([low, high], bit, known) => amount(low + (-bit & (known % 2 ** lowBits)), high + (-bit & Math.trunc(known / 2 ** lowBits)));
+/** @type {(of: Amount, place: number) => number} */
+const bitAt = ([low, high], place) => (place < lowBits ? low >> place : high >> (place - lowBits)) & 1;
+
 const range = (length) => Array.from({ length }, (_, i) => i);
 const constant = (value) => ({ constant: value, terms: [] });
 const alone = (bit) => ({ constant: 0, terms: [{ bit, times: 1 }] });
@@ -68,13 +78,13 @@ class Builder {
     return alone(this.length++);
   }
 
-  /** The top bit's place value is whatever brings the largest number up to most, so no bits can say more. */
+  /** Adds an amount's bits. The top one's place value is whatever brings the largest number up to most, so no bits can say more. */
   number(value, most) {
     if (most === 0) return constant(0);
-    const low = 31 - Math.clz32(most);
-    const [topPlace, top] = [most + 1 - (1 << low), 1 - less(value, 1 << low)];
-    const rest = value - (-top & topPlace);
-    return total([...range(low).map((i) => scaled(1 << i, this.bit((rest >> i) & 1))), scaled(topPlace, this.bit(top))]);
+    const low = most.toString(2).length - 1;
+    const [topPlace, top] = [most + 1 - 2 ** low, 1 - less(addIf(value, 1, -(2 ** low))[1], 0)];
+    const rest = addIf(value, top, -topPlace);
+    return total([...range(low).map((i) => scaled(2 ** i, this.bit(bitAt(rest, i)))), scaled(topPlace, this.bit(top))]);
   }
 
   count(form) {
@@ -90,9 +100,9 @@ class Builder {
     this.trits.push(plus(form, 1, constant(1 - value)), plus(form, 1, constant(-1 - value)));
   }
 
-  /** Adds a slack that tops the form, which has this value, up to most. If the voter abstains, that is up to 0. */
-  requireBetween(form, value, least, most, answered = constant(1), isAnswered = 1) {
-    this.requireEqual(total([form, this.number((-isAnswered & most) - value, most - least), scaled(-most, answered)]), 0);
+  /** Adds the slack, an amount that tops the form up to most. If the voter abstains, that is up to 0. */
+  requireBetween(form, slack, least, most, answered = constant(1)) {
+    this.requireEqual(total([form, this.number(slack, most - least), scaled(-most, answered)]), 0);
   }
 }
 
@@ -111,8 +121,8 @@ function pick(builder, question, picks) {
   const answered = question.optional ? builder.count(builder.bit(isAnswered)) : constant(1);
   for (const { options, costs, least, most } of limitsOf(question)) {
     const costOf = (option) => costs?.[option] ?? 1;
-    const spent = options.reduce((sum, option) => sum + (-picked[option] & costOf(option)), 0);
-    builder.requireBetween(total(options.map((option) => scaled(costOf(option), bits[option]))), spent, least, most, answered, isAnswered);
+    const left = options.reduce((rest, option) => addIf(rest, picked[option], -costOf(option)), addIf(amount(0), isAnswered, most));
+    builder.requireBetween(total(options.map((option) => scaled(costOf(option), bits[option]))), left, least, most, answered);
   }
   picked.fill(0);
 }
@@ -126,7 +136,7 @@ function rating(builder, { min, max, optional }, value) {
 function number(builder, { min, max, optional, variance }, value) {
   const isGiven = 1 - equal(value, noAnswer);
   const given = optional ? builder.bit(isGiven) : constant(1);
-  const excess = builder.number(-isGiven & (value - min), max - min);
+  const excess = builder.number(amount(-isGiven & (value - min)), max - min);
   if (optional) excess.terms.forEach(({ bit }) => builder.requireBit(plus(given, -1, alone(bit))));
   builder.count(plus(excess, min, given));
   if (variance) builder.count(total([square(builder, excess), scaled(2 * min, excess), scaled(min * min, given)]));
@@ -144,8 +154,8 @@ function square(builder, { terms }) {
 }
 
 function budget(builder, { min, max }, points) {
-  const spent = total(points.map((value) => builder.count(builder.number(value, max))));
-  builder.requireBetween(spent, points.reduce((sum, value) => sum + value), min, max);
+  const spent = total(points.map((value) => builder.count(builder.number(amount(value), max))));
+  builder.requireBetween(spent, amount(points.reduce((rest, value) => rest - value, max)), min, max);
 }
 
 /** Counts each option's votes plus the most that it can be given, so that no counter falls below zero. */
@@ -157,7 +167,7 @@ function quadratic(builder, question, answer) {
     builder.count(total(steps.map((bit, raised) => scaled(raised, bit))));
     return steps.map((bit, raised) => scaled((raised - most) ** 2, bit));
   });
-  builder.requireBetween(total(costs), answer.reduce((sum, votes) => sum + Math.imul(votes, votes), 0), 0, question.max);
+  builder.requireBetween(total(costs), amount(answer.reduce((rest, votes) => rest - Math.imul(votes, votes), question.max)), 0, question.max);
 }
 
 function ranking(builder, { kind, options, ties }, answer) {

@@ -53,7 +53,7 @@ class Rule {
   }
 
   number(upTo) {
-    const h = 32 - Math.clz32(upTo);
+    const h = upTo === 0 ? 0 : upTo.toString(2).length;
     return list(h, (i) => times(i < h - 1 ? 2 ** i : upTo + 1 - 2 ** (h - 1), this.bit())).flat();
   }
 

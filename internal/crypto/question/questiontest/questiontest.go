@@ -31,9 +31,9 @@ var EveryKind = []question.Question{
 var EveryNewKind = []question.Question{
 	{Kind: question.Pick, Options: 4, Min: 2, Max: 2, Optional: true},
 	{Kind: question.Pick, Options: 3, Max: 2, Optional: true},
-	{Kind: question.Pick, Options: 4, Max: 4, Costs: []int{5, 0, 3, 4}, MaxCost: 7},
+	{Kind: question.Pick, Options: 4, Max: 4, Costs: []int64{5, 0, 3, 4}, MaxCost: 7},
 	{
-		Kind: question.Pick, Options: 6, Min: 2, Max: 3, Optional: true, Costs: []int{1, 2, 3, 1, 2, 1}, MaxCost: 5,
+		Kind: question.Pick, Options: 6, Min: 2, Max: 3, Optional: true, Costs: []int64{1, 2, 3, 1, 2, 1}, MaxCost: 5,
 		Categories: []question.Category{{Options: []int{0, 2}, Min: 1, Max: 1}, {Options: []int{1, 3, 4}, MaxCost: 3}},
 	},
 	{Kind: question.Borda, Options: 4, Points: []int{5, 2}},
@@ -97,11 +97,11 @@ func WithinLimits(q question.Question, picks question.Answer) bool {
 			if slices.Contains(c.Options, option) {
 				picked++
 				if c.MaxCost > 0 {
-					cost += int64(q.Costs[option])
+					cost += q.Costs[option]
 				}
 			}
 		}
-		if picked < c.Min || (c.Max > 0 && picked > c.Max) || cost > int64(c.MaxCost) {
+		if picked < c.Min || (c.Max > 0 && picked > c.Max) || cost > c.MaxCost {
 			return false
 		}
 	}

@@ -17,7 +17,7 @@ const affordable = (costs, cap) => cap === 0 || costs.reduce((sum, cost) => sum 
 export function checkPickLimits(pick) {
   const { options, costs, maxCost, categories } = pick;
   const caps = [maxCost, ...categories.map((category) => category.maxCost)];
-  need([...costs, ...caps].every((cost) => cost <= 1e9), "a cost or a cap is too large");
+  need([...costs, ...caps].every((cost) => cost < 2 ** 39), "a cost or a cap is too large");
   need(costs.length === (caps.some(Boolean) ? options : 0), "there must be a cost for each option just if there is a cap");
   const grouped = categories.flatMap((category) => category.options);
   need(new Set(grouped).size === grouped.length, "an option is in two categories");
