@@ -20,10 +20,12 @@ Only to draw nothing in the last 5 s would keep the letter of the promise, and i
 **Tried again in version 3,** with [the ousting of a leader that lags](jammed-leader-keeps-the-lead.md). All of 40 draws still fail. The leader is paused 1.05 s before the close, with two dealings of the three sent, and the next leads 1.0 s later.
 Ousting gains nothing here, since on purpose it bears with one pause for as long as loyalty does.
 
+**Traced again in version 3.1.** The next leader's first entry comes 1.11 s after the pause, and so after the close. Only two dealings of three had been sent by the pause, so even to log at once all that the old leader held would make no key. Nothing was changed.
+
 **Alike, and mended.** A leader whose disk hung kept the lead for over 3 s, and drew nothing meanwhile, so a poll that closed sooner failed as `RandomnessTimeout`. It now hands over once an entry that the others have committed has waited a second for its own disk, while theirs take under a quarter of that. Without that last condition, disks that were all slow passed the lead around.
 None of 40 draws of harsh seed 4114 fails (`TestAHungLeaderLeavesAShortPollItsDraw`).
 
-**Alike, and open.** A leader that stops applying still stamps, and draws nothing. It is replaced after nearly 4 s, so a poll that closes 3 s after its request fails as `RandomnessTimeout`
-(`TestBugALaggingLeaderTakesAShortPollsDraw`). By default a network refuses a close that is under 10 s away.
+**Alike, and mended too.** A leader that stops applying still stamps, and drew nothing. It is replaced after nearly 4 s, so a poll that closed 3 s after its request failed as `RandomnessTimeout`. But any replica may propose a draw. If the leader has given no part of a beacon half a second after it was made, the first replica that did now proposes it. Behind a leader that lags, a draw may so be logged twice, to no effect.
+`TestAPollIsDrawnThoughItsLeaderTakesNoPart` shows it on real replicas. `TestALaggingLeaderLeavesAShortPollItsDraw` has the two schedules, with the simulation's driver changed to match.
 
 **Test.** `STRICT=1 go test ./internal/lab/sim -run TestBugAnElectionTakes`, which is expected to fail. `go test ./internal/protocol/rules -run TestAnOutageLeavesAPollUndrawn` has the last second.

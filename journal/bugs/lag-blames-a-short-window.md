@@ -1,6 +1,6 @@
 # Replicas that stop applying can have the members of a short window blamed
 
-**Mended, but for windows of about a second.**
+**Mended,** but for the cases under "What is left".
 
 **Showed.** In the simulation, with more faults than are drawn. Two replicas of three stopped applying just as a poll was drawn or sealed, so no member could have a proof of that. With a window of up to 5 s
 the poll failed as a timeout, and named live members. So did one with 8 s to decrypt, whose seal had been held for 4 s.
@@ -16,8 +16,11 @@ Of 40 simulated runs for each window from 2 s to 10 s, with two of three hanging
 
 **Cost.** Work that comes in the next 1.5 s of such a lag is no longer logged, so up to 3 of those 40 polls fail that would have got their key. With no fault, round trips of up to 400 ms and syncs of 100 ms, a key came within 11 ms of when it does in a longer window.
 
-**What is left.** A window of 1 s is over before a lag can be told from a round trip and a sync. In one of 2 s, a single replica that stops applying can still [keep its members too long](stopped-replica-holds-dealings.md). With a starved leader it is as before.
+**A window of 1 s** is over before a lag can be told from a round trip and a sync, so the log still shows under half of it as out. But nobody had read the call either, and the rules took the gateways' silence for their death.
+From edition 4, an outage in the second half of the members' time explains that silence, and the poll fails as `LedgerUnavailable`. The cost: a dead committee goes unnamed if no gateway read its call and the ledger was out too. It got no miss before.
+
+**What is left.** In a window of 2 s, a single replica that stops applying can still [keep its members too long](stopped-replica-holds-dealings.md). With a starved leader it is as before.
 A network's least window is 10 s by default, and no miss is counted for one of under a minute.
 
-**Test.** `go test ./internal/lab/sim -run 'TestBugReplicasThatHangInAShortWindow|InAShortWindowOnAFarNetwork'`. The first fails without the fix. `TestBugReplicasThatHangInAWindowOfASecondBlameItsMembers` is expected to fail.
+**Test.** `go test ./internal/lab/sim -run 'TestBugReplicasThatHangInAShortWindow|InAShortWindowOnAFarNetwork'`. The first fails without the fix. So does `TestReplicasThatHangInAWindowOfASecondBlameNoMember`.
 It was not staged on real processes.

@@ -2,8 +2,6 @@ package sim
 
 import (
 	"testing"
-
-	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 )
 
 func playSeeds(t *testing.T, draw func(uint64) *Schedule, seeds ...uint64) {
@@ -20,10 +18,7 @@ func TestALiarAndAnAbsentReplicaHoldNoSealForARefusedBallot(t *testing.T) {
 }
 
 // Each poll closes 3 s after its request, and its leader stops applying as that comes.
-func TestBugALaggingLeaderTakesAShortPollsDraw(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
+func TestALaggingLeaderLeavesAShortPollItsDraw(t *testing.T) {
 	playSeeds(t, DrawHarsh, 42014980, 42042642)
 }
 
@@ -32,10 +27,7 @@ func TestAnOutageBeforeAGatewaysFirstBeatDoesNotNameIt(t *testing.T) {
 }
 
 // A lone replica lags as it restarts.
-func TestBugTheLedgersFaultHasASoundGatewayNamed(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
+func TestALoneReplicaThatLagsAsItRestartsNamesNoGateway(t *testing.T) {
 	playSeeds(t, DrawHarsh, 42010552)
 }
 

@@ -471,11 +471,8 @@ func TestBugReplicasThatHangInAShortWindowBlameItsMembers(t *testing.T) {
 }
 
 // The window is over before the lag can be told from a round trip and a sync.
-func TestBugReplicasThatHangInAWindowOfASecondBlameItsMembers(t *testing.T) {
+func TestReplicasThatHangInAWindowOfASecondBlameNoMember(t *testing.T) {
 	t.Parallel()
-	if bugtest.Open(t) {
-		return
-	}
 	s := hangingAtTheDraw(1)
 	s.Workload.Network.RoundTripMs, s.Faults = 80, hanging(0.47)
 	wantNoBlame(t, s)

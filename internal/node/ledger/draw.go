@@ -52,7 +52,7 @@ type drawer struct {
 	proposals sync.WaitGroup
 }
 
-// draw has the replicas make each new job's beacon, and the leader propose it. A
+// draw has the replicas make each new job's beacon, and one of them propose it. A
 // job that is given its beacon twice, by an old leader and a new, comes to no
 // harm: it has only one.
 func (n *node) draw(ctx context.Context) {
@@ -98,8 +98,8 @@ func (d *drawer) step(ctx context.Context) (again <-chan struct{}) {
 	for _, replica := range liars {
 		d.refuseFrom(replica, faultyPart, errFalsePart)
 	}
-	if d.leads() && d.awaited() == nil {
-		d.proposeDraws(ctx, waiting)
+	if status := d.replica.Status(); status.Open && d.awaited() == nil {
+		d.proposeDraws(ctx, waiting, status.Leader)
 	}
 	if !worked {
 		return cosigned.replaced
@@ -120,10 +120,10 @@ func (d *drawer) tell(parts []drawing.Part) {
 
 func (d *drawer) receive(heard heardParts) { d.table.Receive(heard.from, heard.parts) }
 
-func (d *drawer) proposeDraws(ctx context.Context, waiting []*api.Job) {
+func (d *drawer) proposeDraws(ctx context.Context, waiting []*api.Job, leader int) {
 	for _, record := range waiting {
 		beacon := d.table.Beacon(record.Id)
-		if beacon == nil {
+		if !d.table.Proposes(record.Id, leader, time.Now()) {
 			continue
 		}
 		if _, underWay := d.proposing.LoadOrStore(record.Id, nil); underWay {

@@ -14,7 +14,7 @@ type callReach int
 const (
 	// callRead means that a member has answered, or that a gateway's beat has read the call.
 	callRead callReach = iota
-	// callUnread means that nobody has, though a gateway was in touch after half of the members' time.
+	// callUnread means that nobody has, though after half of the members' time a gateway was in touch, or the ledger was out.
 	callUnread
 	// callUnknown means that nobody has been in touch. All may be dead, or the ledger cut off from them.
 	callUnknown
@@ -28,6 +28,9 @@ func (s *State) reachOfCall(j *openJob, absent []uint32) callReach {
 	record, reach := j.record, callUnknown
 	call := record.Leaves[len(record.Leaves)-1]
 	halfway := (max(record.Drawn.TimeMs, record.Closed.GetTimeMs()) + record.DeadlineMs) / 2
+	if s.edition >= FourthEdition && s.unserved().Inside(halfway, record.DeadlineMs) > 0 {
+		reach = callUnread
+	}
 	for _, gateway := range records.Gateways(s.settings.Gateways, record.Spec()) {
 		for _, run := range s.runs.byGateway[key(gateway.Key)].GetRuns() {
 			if run.Beat.LogRead > call {

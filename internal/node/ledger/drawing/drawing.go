@@ -1,5 +1,5 @@
 // Package drawing gathers the replicas' parts of each waiting job's beacon. It has
-// no I/O, clock or goroutine, and knows nothing of leaders: every replica tells
+// no I/O, clock or goroutine. Whoever leads, every replica tells
 // every other, so each has verified a beacon by the time that it must apply it, and
 // a new leader has it at once.
 //
@@ -14,6 +14,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/protocol/beacon"
@@ -22,6 +23,9 @@ import (
 // maxAhead bounds the jobs for which parts are kept before this replica has
 // applied their requests.
 const maxAhead = 1024
+
+// StandInAfter is how long a beacon waits for a leader that has given no part of it.
+const StandInAfter = 500 * time.Millisecond
 
 // Config describes one replica. Replicas are numbered from 0.
 type Config struct {
@@ -51,6 +55,8 @@ type row struct {
 	heard  []bool
 	tried  bool // these very parts gave no beacon
 	beacon *api.Beacon
+	// readyAt is when [Table.Proposes] first found the beacon.
+	readyAt time.Time
 }
 
 // New returns an empty table.
@@ -133,6 +139,20 @@ func (t *Table) Beacon(job uint64) *api.Beacon {
 		return r.beacon
 	}
 	return nil
+}
+
+// Proposes reports whether this replica is to propose a job's beacon now. The leader does. But one that is behind in
+// applying goes on taking commands, and knows nothing of the job. So the first of those that gave a part stands in for it.
+func (t *Table) Proposes(job uint64, leader int, now time.Time) bool {
+	r := t.rows[job]
+	if t.Beacon(job) == nil || leader < 0 {
+		return false
+	}
+	if r.readyAt.IsZero() {
+		r.readyAt = now
+	}
+	standsIn := !r.heard[leader] && slices.Index(r.heard, true) == t.cfg.Self && now.Sub(r.readyAt) >= StandInAfter
+	return leader == t.cfg.Self || standsIn
 }
 
 // On the wire a part is its job's number, in 8 bytes, and then its point.

@@ -191,7 +191,7 @@ func (n *Node) appendQueued() {
 		return
 	}
 	n.appendMarkers()
-	if !n.enoughCanSign() || (n.strict && !n.enoughKeepUp()) {
+	if !n.enoughCanSign() || (n.strict && !n.enoughKeepUp()) || n.hasYetToServe() {
 		return // nothing could be cosigned, so this is an outage, and time stands still
 	}
 	n.appendSavepoint()

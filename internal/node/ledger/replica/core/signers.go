@@ -62,6 +62,13 @@ func (n *Node) catchingUp() bool {
 	return slowStart || n.applied.Index < n.overdue()
 }
 
+// hasYetToServe reports whether a leader that is needed to sign is slow to apply its first entry. It refuses
+// its callers until then, so the lag that is borne with in one that serves would here be logged as service.
+func (n *Node) hasYetToServe() bool {
+	l := n.leading
+	return n.applied.Term < l.term && l.begun && n.now.Mono-l.since > stallAfter && len(n.signers()) < n.cfg.Signers
+}
+
 // A chore is work on a disk that the driver does by itself, one piece at a time.
 type chore struct {
 	id    uint64        // zero if none is under way
