@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"encoding/json"
@@ -98,7 +99,7 @@ func proposeCommand() *cobra.Command {
 	shards.addFlags(cmd.Flags())
 	return networkCommand(cmd, func(ctx context.Context, s *session, c *client.Client, args []string) error {
 		next, err := c.Settings(ctx)
-		if err != nil {
+		if err = cmp.Or(err, next.CheckWhole()); err != nil {
 			return err
 		}
 		next.Number++

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -92,7 +93,7 @@ func handoverPlanCommand() *cobra.Command {
 		}
 		wish.Signers = *signers
 		inForce, err := c.Settings(ctx)
-		if err != nil {
+		if err = cmp.Or(err, inForce.CheckWhole()); err != nil {
 			return err
 		}
 		plan, err := handover.Plan(c.Evidence().Eras(), inForce, wish, time.Now())

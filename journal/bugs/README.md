@@ -733,6 +733,8 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [A replica that ran on 2.0 after the upgrade went astray](late-replica-of-version-2.md)
 - [A lone replica's fast clock does lasting harm (open for a boot with no time service)](lone-replicas-fast-clock.md)
 - [Suspects in the ledger](suspects-in-the-ledger.md)
+- [`handover submit` failed if it was repeated in a later era](repeated-handover-is-unknown.md)
+- [A share at a handover was refused as forged](work-at-a-handover-is-called-forged.md)
 - [A limit of twelve million in cents was refused](cost-above-a-billion.md)
 - [A replica that was upgraded late gave up a sound database](sound-folder-taken-for-misapplied.md)
 - [`found alone` let one machine of three expose a wide poll](found-alone-allowed-wide-polls.md)

@@ -17,3 +17,5 @@ The steps of the upgrade have keepers' commands go first. Check with this versio
 **Test.** `STRICT=1 go test ./internal/protocol/rules -run TestBugAProposalOfVersion20`, which is expected to fail.
 
 **Closed in version 3,** and its open test deleted. Edition 3 does not read that setting.
+
+**Its kind is mended in version 3.1.** `settings propose` and `handover plan` refuse if the network has a setting that they do not know (`TestALaterVersionsSettingIsFollowedButNotDropped`).

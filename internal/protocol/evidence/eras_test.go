@@ -25,3 +25,13 @@ func TestPastKeepersCannotPassOffAReceiptAsThePresentOnes(t *testing.T) {
 		t.Errorf("in the era of %d, a ballot of an era that its log never had is said to count", l.Era().TimeMs())
 	}
 }
+
+func TestALaterVersionsSettingIsFollowedButNotDropped(t *testing.T) {
+	known := newLedger().genesis.Settings.Text()
+	for text, whole := range map[string]bool{known: true, `{"of_version_9":1,` + known[1:]: false} {
+		settings := must(parseSettings(1, text))
+		if err := settings.CheckWhole(); settings.Text() != known || (err == nil) != whole {
+			t.Errorf("%s is read as %s, with %v", text, settings.Text(), err)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package evidence
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/quorumglass/quorumglass/api"
@@ -12,6 +13,21 @@ import (
 type Settings struct {
 	Number uint64 `json:"number"`
 	genesis.Settings
+	// Partial says that the network has some more, which this build does not know.
+	Partial bool `json:"-"`
+}
+
+func parseSettings(number uint64, text string) (Settings, error) {
+	settings, err := genesis.ParseSettings(text)
+	return Settings{number, settings, settings.Text() != text}, err
+}
+
+// CheckWhole fails if a change that starts from these settings would take others away.
+func (s Settings) CheckWhole() error {
+	if s.Partial {
+		return errors.New("the network has a setting that this version does not know, and would drop; upgrade this program")
+	}
+	return nil
 }
 
 // Settings returns those that a proof shows, or with no proof those with which the era began.
@@ -19,7 +35,10 @@ type Settings struct {
 func (n *Network) Settings(proof *api.LogProof) (Settings, error) {
 	e := n.Era()
 	if n = n.In(e); proof == nil {
-		return Settings{e.Network.Charter().GetSettingsNumber(), e.Network.Settings}, nil
+		if charter := e.Network.Charter(); charter != nil {
+			return parseSettings(charter.SettingsNumber, charter.Settings)
+		}
+		return Settings{Settings: e.Network.Settings}, nil
 	}
 	events, err := n.Events(proof)
 	if err != nil {
@@ -35,8 +54,7 @@ func (n *Network) Settings(proof *api.LogProof) (Settings, error) {
 	if err := n.checkAmendment(amendment); err != nil {
 		return Settings{}, err
 	}
-	settings, err := genesis.ParseSettings(amendment.Settings)
-	return Settings{amendment.Number, settings}, err
+	return parseSettings(amendment.Number, amendment.Settings)
 }
 
 // InForce reports whether Q replicas have signed that settings were still the latest when they were sent a challenge.

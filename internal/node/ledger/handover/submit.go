@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -166,10 +167,16 @@ func (c Change) hasBegun(ctx context.Context, seats Seats, chain *era.Chain) boo
 	defer enough()
 	_ = seats.each(ctx, func(ctx context.Context, _ int, seat Seat) error { // any one record is proof
 		response, err := seat.Ledger.GetEras(ctx, new(api.GetErasRequest))
-		if _, _ = chain.Take(response.GetRecords()...); chain.Present().ID == c.ID() {
+		if _, _ = chain.Take(response.GetRecords()...); c.isIn(chain) {
 			enough()
 		}
 		return err
 	})
-	return chain.Present().ID == c.ID()
+	return c.isIn(chain)
+}
+
+// isIn reports whether the change led to a chain's present era, or to one that it follows from.
+func (c Change) isIn(chain *era.Chain) bool {
+	lineage, _ := chain.Lineage(chain.Present())
+	return chain.Present().ID == c.ID() || slices.ContainsFunc(lineage, func(e *era.Era) bool { return e.ID == c.ID() })
 }
