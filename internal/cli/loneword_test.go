@@ -13,7 +13,9 @@ func TestOneGatewayOfTwoIsMarkedAndIssuesNothing(t *testing.T) {
 	if output := s.run("balance --json" + both); strings.Contains(output, "lone_word") {
 		t.Errorf("with two gateways: %s", output)
 	}
+	s.run("roll create members.csv")
 	s.network.Gateways[1].Kill()
+	s.refused(exitUnavailable, "no pass was issued", "roll replace 2 ann@example.org"+both)
 	s.says("balance --json"+both, `{"lone_word":true,"`)
 	s.refused(exitUnavailable, "no pass was issued", "poll issue 1 --replace ann@example.org"+both)
 	s.run("poll issue 1 --replace ann@example.org --gateway " + s.network.GatewayURLs()[0])

@@ -47,6 +47,11 @@ func (rc *rollChange) command(cmd *cobra.Command, describe func(args []string) e
 		if err := describe(args[1:]); err != nil {
 			return err
 		}
+		if len(rc.edit.Leave) == 0 {
+			if err := needWitness(ctx, s, c); err != nil {
+				return err
+			}
+		}
 		return rc.register.explain(rc.run(ctx, s))
 	})
 }

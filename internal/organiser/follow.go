@@ -130,7 +130,7 @@ func (d *Desk) Refresh(ctx context.Context, id string) error {
 	}
 	hasAll := true
 	if job.Boxed() {
-		hasAll, err = d.readRows(ctx, c, p, job.GetTurnout().GetBallots())
+		hasAll, err = d.readRows(ctx, c, p, job)
 	}
 	switch {
 	case err != nil:

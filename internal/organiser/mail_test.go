@@ -21,6 +21,7 @@ func TestEachMessageGoesOnce(t *testing.T) {
 		"a poll with no site holds no other up":     pollWithNoSite,
 		"a daily limit outlasts its messages":       limitOutlastsMessages,
 		"an unconfirmed message goes twice at most": neverConfirmed,
+		"unconfirmed messages use the daily limit":  unconfirmedUseTheLimit,
 		"a new display name needs no test":          renamedSender,
 	})
 }
@@ -135,6 +136,29 @@ func neverConfirmed(o *office) {
 	o.must(err)
 	if len(copies) != 2 || len(v) != 1 || !strings.Contains(v[0].Message.Detail, "may have gone") || o.status().Messages["sent"] != 29 {
 		o.Errorf("it went %d times, and these have failed: %+v", len(copies), v)
+	}
+}
+
+func unconfirmedUseTheLimit(o *office) {
+	o.open()
+	o.stop()
+	copies := make(chan string, 100)
+	o.mailbox(func(m mailbox.Message) error {
+		if m.To == "me@example.org" {
+			return nil
+		}
+		copies <- m.To
+		return &smtp.SMTPError{Code: 1, EnhancedCode: smtp.NoEnhancedCode, Message: "which is no reply"}
+	})
+	settings, err := o.Mail()
+	o.must(err)
+	settings.PerDay = 3
+	o.must(o.SetMail(settings))
+	o.must(o.Invite(o.id))
+	for range 2 {
+		if o.sendFor(o.reopen(), 5*time.Minute); len(copies) != settings.PerDay {
+			o.Fatalf("the server has taken %d", len(copies))
+		}
 	}
 }
 

@@ -4,16 +4,21 @@ import (
 	"context"
 	"database/sql"
 
+	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 )
 
 // readRows marks who has voted in a poll whose ballots go to boxes, and reports whether it has now marked so many.
-func (d *Desk) readRows(ctx context.Context, c *client.Client, p *Poll, voters uint32) (hasAll bool, err error) {
-	for from, marked := p.NextLeaf, p.Marked; marked < voters; {
+func (d *Desk) readRows(ctx context.Context, c *client.Client, p *Poll, job *api.Job) (hasAll bool, err error) {
+	// Until the seal the turnout is one gateway's word, and so is no reason to stop reading.
+	voters, isProved := job.GetTurnout().GetBallots(), job.GetStage() > api.Stage_STAGE_VOTING
+	for from, marked := p.NextLeaf, p.Marked; marked < voters || !isProved; {
 		serials, next, err := c.VotedSince(ctx, p.Number, from)
 		switch {
 		case err != nil:
 			return false, err
+		case next == from && marked >= voters:
+			return true, nil
 		case next == p.NextLeaf:
 			// Nothing is new, and yet some are missing. A gateway may have left rows out of an earlier page.
 			next = 0

@@ -195,6 +195,9 @@ func (s *sender) handle(ctx context.Context, server post.Server, i *issuer, m wa
 		err = s.deliver(ctx, server, message)
 	}
 	failure, _ := errors.AsType[*post.Error](err)
+	if failure != nil && failure.Blame == post.Unconfirmed {
+		return errors.Join(failure, s.unconfirmed(p, m, failure))
+	}
 	switch {
 	case failure == nil && err != nil:
 		return err
@@ -207,9 +210,7 @@ func (s *sender) handle(ctx context.Context, server post.Server, i *issuer, m wa
 			s.unmarked = message.ID
 		}
 		return err
-	case failure.Blame == post.Unconfirmed && (m.detail == failure.Text || m.tries >= maxTries):
-		return errors.Join(failure, s.mark(p, m, "failed", failure.Text+" It has been tried more than once, and is not sent again unless you ask.", time.Now()))
-	case failure.Blame == post.Outage, failure.Blame == post.Busy, failure.Blame == post.Unconfirmed:
+	case failure.Blame == post.Outage, failure.Blame == post.Busy:
 		if s.connection == nil {
 			return failure
 		}
@@ -223,6 +224,16 @@ func (s *sender) handle(ctx context.Context, server post.Server, i *issuer, m wa
 		return s.deferred(p, m, failure)
 	}
 	return s.refused(p, m, failure)
+}
+
+// unconfirmed counts a message toward the daily limit, as the provider may have. It goes once more, since a copy does less harm than no link.
+func (s *sender) unconfirmed(p *Poll, m waiting, failure *post.Error) error {
+	s.budget.spend()
+	err := noteSending(s.db, m.id, time.Now())
+	if m.detail == failure.Text || m.tries >= maxTries {
+		return errors.Join(err, s.mark(p, m, "failed", failure.Text+" It has been tried more than once, and is not sent again unless you ask.", time.Now()))
+	}
+	return errors.Join(err, s.postpone(m, failure.Text, time.Now()))
 }
 
 // deferred returns the failure once the server seems busy, so that the whole sender backs off.

@@ -723,6 +723,11 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [Three bytes from a gateway had sound boxes blamed](unknown-field-blames-the-boxes.md)
 - [One replica had honest gateways called liars](replica-makes-gateways-liars.md)
 - [One gateway's word was not marked](lone-word-is-not-marked.md)
+- [A liar was believed beside a slow gateway](slow-witness-given-up.md)
+- [Operators who were away counted for a liar](away-operators-count-for-a-liar.md)
+- [A false turnout had voters reminded](false-turnout-reminds-voters.md)
+- [Unconfirmed mail passed the daily limit](unconfirmed-mail-passes-the-limit.md)
+- [Leads on trust](leads-on-trust.md)
 - [The two verifiers gave different verdicts](verifiers-differ-on-spoilt-archives.md)
 - [An audit missed a fork whose receipt was of the longer history](audit-misses-a-longer-history.md)
 - [A newcomer said that it was ready, and could not start](newcomer-is-ready-and-dies.md)

@@ -6,6 +6,6 @@
 
 **Cause.** Of two offers, the larger committee won.
 
-**Fix.** Where they differ, 30 operators must be proved from the log. Falling back whenever the other gateway refuses the large committee was rejected, since a liar could then shrink it. A liar can still count operators that have left, by their old leaves; `--committee` gets past that.
+**Fix.** Where they differ, 30 operators must be proved from the log. Falling back whenever the other gateway refuses the large committee was rejected, since a liar could then shrink it. A liar could [still count those who had gone](away-operators-count-for-a-liar.md).
 
 **Test.** `TestOneGatewayCannotSizeTheCommittee`

@@ -132,10 +132,19 @@ func (c *Client) CheckMeant(ctx context.Context, open *api.Job, firstTried time.
 	if open.RollID() == open.GetId() {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, witnessWait)
+	isLater := func(ahead time.Duration) bool {
+		return max(open.GetRequested().GetTimeMs(), open.Spec().GetOpensMs()) > firstTried.Add(ahead).UnixMilli()
+	}
+	agrees := func(ahead time.Duration) bool { return isLater(ahead) == isLater(0) }
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	ahead, _ := read(ctx, c, c.arrivalFrom) // with no answer, this computer's clock must do
-	if max(open.GetRequested().GetTimeMs(), open.Spec().GetOpensMs()) > firstTried.Add(ahead).UnixMilli() {
+	defer time.AfterFunc(witnessWait, cancel).Stop() // a deadline would halve a witness's time
+	// This computer's clock must do, unless all the gateways that answer say otherwise.
+	var ahead time.Duration
+	if heard, _ := ask(ctx, c, c.arrivals(agrees)); len(heard) > 0 && !slices.ContainsFunc(heard, agrees) {
+		ahead = heard[0]
+	}
+	if isLater(ahead) {
 		return &MovedOnError{Open: open}
 	}
 	return nil

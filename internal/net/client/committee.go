@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -41,41 +43,89 @@ func fillCommittee(ctx context.Context, g *gateway, spec *api.JobSpec, least uin
 	return nil
 }
 
-// provesOnlySmall reports whether two gateways prove enough operators for the small committee, and too few for the large.
+// provesOnlySmall reports whether two gateways prove too few operators present for the large committee.
 // That settles it where two differ, so that a liar can neither shrink the committee nor ask for one that cannot be drawn.
 func (c *Client) provesOnlySmall(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, graveWait)
 	defer cancel()
-	count, _ := ask(ctx, c, ofTwo(c.provedOperators, func(a, b int) int { return max(a, b) })) // with no answer, none is proved
-	return count >= SmallCommittee && count < operatorsForLarge
+	claimed, err := ask(ctx, c, ofTwo(c.presentOperatorsFrom, operatorLeaves.join))
+	if err != nil || claimed.present() < operatorsForLarge {
+		return err == nil
+	}
+	// A leaf may be from before its operator went away, and then the other gateway has a later one.
+	latest, err := ask(ctx, c, ofTwo(func(ctx context.Context, g *gateway) (operatorLeaves, error) {
+		return c.operatorLeavesFrom(ctx, g, slices.Collect(maps.Keys(claimed)))
+	}, operatorLeaves.join))
+	return err == nil && claimed.join(latest).present() < operatorsForLarge
 }
 
-func (c *Client) provedOperators(ctx context.Context, g *gateway) (int, error) {
+// operatorLeaves has the latest that is known of each operator, by identity.
+type operatorLeaves map[string]operatorLeaf
+
+type operatorLeaf struct {
+	index     uint64
+	isPresent bool
+}
+
+func (a operatorLeaves) join(b operatorLeaves) operatorLeaves {
+	joined := maps.Clone(a)
+	for identity, leaf := range b {
+		if leaf.index >= joined[identity].index {
+			joined[identity] = leaf
+		}
+	}
+	return joined
+}
+
+func (a operatorLeaves) present() (count int) {
+	for _, leaf := range a {
+		if leaf.isPresent {
+			count++
+		}
+	}
+	return count
+}
+
+func isPresent(operator *api.Operator) bool { return !operator.GetLeft() && !operator.GetAway() }
+
+// presentOperatorsFrom proves no more than the large committee needs.
+func (c *Client) presentOperatorsFrom(ctx context.Context, g *gateway) (operatorLeaves, error) {
 	const mostListed = 1000
 	page, err := g.ledger.ListOperators(ctx, &api.ListOperatorsRequest{Limit: mostListed})
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
-	listed := slices.DeleteFunc(page.Operators, (*api.Operator).GetLeft)
-	proved := make([]string, min(len(listed), operatorsForLarge))
+	var identities []string
+	for _, operator := range page.Operators {
+		if isPresent(operator) && len(identities) < operatorsForLarge {
+			identities = append(identities, string(operator.GetIdentity()))
+		}
+	}
+	return c.operatorLeavesFrom(ctx, g, identities)
+}
+
+func (c *Client) operatorLeavesFrom(ctx context.Context, g *gateway, identities []string) (operatorLeaves, error) {
+	var mu sync.Mutex
+	leaves := operatorLeaves{}
 	asking, ctx := errgroup.WithContext(ctx)
-	for i := range proved {
+	for _, identity := range identities {
 		asking.Go(func() error {
-			response, err := g.ledger.GetOperator(ctx, &api.GetOperatorRequest{Identity: listed[i].GetIdentity(), WithProof: true})
+			response, err := g.ledger.GetOperator(ctx, &api.GetOperatorRequest{Identity: []byte(identity), WithProof: true})
 			if err != nil {
 				return err
 			}
 			events, err := c.network.Events(response.GetProof())
-			if err == nil && (len(events) == 0 || events[0].GetOperator() == nil || events[0].GetOperator().Left) {
+			if err == nil && (len(events) == 0 || events[0].GetOperator() == nil || string(events[0].GetOperator().Identity) != identity) {
 				err = errors.New("it lists an operator that the log does not show")
 			}
-			if err == nil {
-				proved[i] = string(events[0].GetOperator().Identity)
+			if err != nil {
+				return falseAnswer(err)
 			}
-			return falseAnswer(err)
+			mu.Lock()
+			defer mu.Unlock()
+			leaves[identity] = operatorLeaf{response.Proof.Leaves[0].GetIndex(), isPresent(events[0].GetOperator())}
+			return nil
 		})
 	}
-	err = asking.Wait()
-	slices.Sort(proved)
-	return len(slices.Compact(proved)), err
+	return leaves, asking.Wait()
 }

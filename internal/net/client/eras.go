@@ -46,10 +46,7 @@ func inPresentEra[T any](ctx context.Context, c *Client, get func() (T, error)) 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	heard := make(chan error, 1)
-	go func() {
-		_, err := ask(ctx, c, ofTwo(c.erasFrom, func(a, _ struct{}) struct{} { return a }))
-		heard <- err
-	}()
+	go func() { heard <- c.hearEras(ctx) }()
 	value, err := get()
 	if err != nil {
 		return value, err
@@ -64,13 +61,50 @@ func inPresentEra[T any](ctx context.Context, c *Client, get func() (T, error)) 
 	return value, nil
 }
 
-func (c *Client) erasFrom(ctx context.Context, g *gateway) (struct{}, error) {
-	return struct{}{}, c.learnEras(ctx, g.url)
+// hearEras asks two gateways. If the second is late, Q replicas' signatures on a challenge
+// will do in its place, so that one gateway which hangs keeps no result waiting.
+func (c *Client) hearEras(ctx context.Context) error {
+	prompt := ofTwo(func(ctx context.Context, g *gateway) ([]*gateway, error) {
+		return []*gateway{g}, c.erasFrom(ctx, g)
+	}, func(a, b []*gateway) []*gateway { return slices.Concat(a, b) })
+	prompt.thorough = false
+	if heard, err := ask(ctx, c, prompt); err != nil || c.witnesses.suffice(heard, c.gateways) {
+		return unlessRefused(err)
+	}
+	patient := ofTwo(c.provesEraPresent, func(a, b bool) bool { return a || b })
+	patient.doubt = func(isProved bool) bool { return !isProved }
+	_, err := ask(ctx, c, patient)
+	return unlessRefused(err)
+}
+
+func (c *Client) provesEraPresent(ctx context.Context, g *gateway) (bool, error) {
+	if err := c.erasFrom(ctx, g); err != nil {
+		return false, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, defaultPatience+2*c.link.estimate(0).RoundTrip)
+	defer cancel()
+	shown, _ := c.showSettings(ctx, g, newChallenge()) // the ledger may be out
+	return shown.signed, nil
+}
+
+func (c *Client) erasFrom(ctx context.Context, g *gateway) error {
+	response, err := g.ledger.GetEras(ctx, new(api.GetErasRequest))
+	_, _ = c.network.Eras().Take(response.GetRecords()...) // whatever rests on a false one fails its own check
+	return err
+}
+
+// unlessRefused drops a final refusal to list the eras, which says no more than an empty list.
+func unlessRefused(err error) error {
+	if unreached(err) || api.ReasonOf(err).Retryable() {
+		return err
+	}
+	return nil
 }
 
 // NeedWitness fails with [ErrNoWitness] if the client has several gateways, and reaches only one.
 func (c *Client) NeedWitness(ctx context.Context) error {
-	_, err := ask(ctx, c, question[struct{}]{grave: true, put: c.erasFrom, doubt: always[struct{}]})
+	put := func(ctx context.Context, g *gateway) (struct{}, error) { return struct{}{}, c.erasFrom(ctx, g) }
+	_, err := ask(ctx, c, question[struct{}]{grave: true, put: put, doubt: always[struct{}]})
 	return err
 }
 
@@ -120,12 +154,7 @@ func (c *Client) learnEras(ctx context.Context, url string) error {
 	if err != nil {
 		return err
 	}
-	response, err := g.ledger.GetEras(ctx, new(api.GetErasRequest))
-	if unreached(err) || api.ReasonOf(err).Retryable() {
-		return err
-	}
-	_, _ = c.network.Eras().Take(response.GetRecords()...) // whatever rests on a false one fails its own check
-	return nil
+	return unlessRefused(c.erasFrom(ctx, g))
 }
 
 // withEras makes a receipt fit to be kept: it can then be checked with any copy of the genesis.

@@ -42,6 +42,8 @@ type flow struct {
 	// repeats is how many of the bytes an earlier attempt had got too. Only those beyond are news, here and further out.
 	repeats int64
 	onNews  func(bytes int64)
+	// stall is the period of [WithStallTimeout], if this flow is its.
+	stall time.Duration
 }
 
 type flowKey struct{}
@@ -82,6 +84,7 @@ func isFlowing(bytes int64, period time.Duration) bool {
 // much. The time is given again for as long as bytes keep coming, but not for those that a retry fetches again.
 func WithStallTimeout(ctx context.Context, period time.Duration) (context.Context, context.CancelFunc) {
 	ctx, f := withFlow(ctx)
+	f.stall = period
 	ctx, cancel := context.WithCancelCause(ctx)
 	timer := time.AfterFunc(period, func() { cancel(context.DeadlineExceeded) })
 	end := time.Now().Add(maxPeriods * min(period, math.MaxInt64/maxPeriods))

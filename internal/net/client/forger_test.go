@@ -17,9 +17,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/audit"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
-	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/client"
-	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
 // A falsehood gives what a gateway says in place of a true answer.
@@ -187,35 +185,24 @@ func TestOneGatewayCannotSizeTheCommittee(t *testing.T) {
 	}
 }
 
-// A laggard holds each call to one gateway.
-type laggard struct {
-	http.RoundTripper
-	url string
-}
-
-func (l laggard) RoundTrip(r *http.Request) (*http.Response, error) {
-	if strings.HasPrefix(r.URL.String(), l.url) {
-		if err := sleep.For(r.Context(), 3*time.Second); err != nil {
-			return nil, err
+func TestOperatorsThatAreAwayDoNotCountForALiar(t *testing.T) {
+	bubble.Run(t, bubble.Config{Gateways: 2, Operators: 30}, func(t *testing.T, n *bubble.Network) {
+		spec, replay := n.Spec(24*time.Hour), replaying()
+		spec.Committee, spec.Threshold, spec.Fee = 0, 0, 0
+		quote := func(claimed uint32) uint32 {
+			count := editing("GetStatus", func(s *api.GetStatusResponse) { s.Operators, s.OperatorsAway = claimed, 0 })
+			return must(besideALiar(t, n, 0, func(method string, request, answer []byte) []byte {
+				if strings.Contains(method, "Operator") {
+					return replay(method, request, answer)
+				}
+				return count(method, request, answer)
+			}).Quote(n.Context(), spec)).Spec.Committee
 		}
-	}
-	return l.RoundTripper.RoundTrip(r)
-}
-
-func TestBugALiarIsBelievedBesideASlowGateway(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
-	bubble.Run(t, bubble.Config{Gateways: 2}, func(t *testing.T, n *bubble.Network) {
-		poll, link := n.Request(n.Spec(time.Hour)), n.NewHTTPClient()
-		defer link.CloseIdleConnections()
-		urls := []string{n.Genesis.Gateways[0].URL, n.Genesis.Gateways[1].URL}
-		liar := forger{laggard{link.Transport, urls[1]}, urls[0], editing("GetJob", func(r *api.GetJobResponse) { r.Job.Lost = []uint32{1, 2} })}
-		c := must(client.New(client.Config{Genesis: n.Genesis, Gateways: urls, HTTPClient: &http.Client{Transport: liar}}))
-		for range liarsTurns {
-			if lost := must(c.Job(n.Context(), poll.ID)).Lost; len(lost) > 0 {
-				t.Fatalf("the keys of %v are lost", lost)
-			}
+		before := quote(11) // and the liar keeps each operator's leaf
+		n.Operators[0].Kill()
+		time.Sleep(3 * time.Duration(n.Genesis.AwayAfterMs) * time.Millisecond)
+		if after := quote(30); before != client.LargeCommittee || after != client.SmallCommittee {
+			t.Errorf("the committee is of %d with all present, and of %d with one away", before, after)
 		}
 	})
 }

@@ -21,6 +21,7 @@ type gateway struct {
 	url     string
 	ledger  apiconnect.LedgerServiceClient
 	ballots apiconnect.GatewayServiceClient
+	silence silence
 }
 
 func newGateway(address string, httpClient connect.HTTPClient) (*gateway, error) {
@@ -40,6 +41,11 @@ func newGateway(address string, httpClient connect.HTTPClient) (*gateway, error)
 func newHealth(gateways []*gateway, httpClient *http.Client) *hedge.Health {
 	return hedge.NewHealth(len(gateways), func(ctx context.Context, i int) error {
 		_, err := gateways[i].preflight(ctx, httpClient)
+		if err == nil {
+			gateways[i].silence.forget()
+		} else if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+			gateways[i].silence.note()
+		}
 		return err
 	})
 }

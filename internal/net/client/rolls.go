@@ -40,9 +40,10 @@ func (c *Client) GetRoll(ctx context.Context, id uint64) (*VoterRoll, error) {
 // UpdateRoll is [Client.GetRoll], but fetches only the changes since a roll was read.
 func (c *Client) UpdateRoll(ctx context.Context, known *VoterRoll) (*VoterRoll, error) {
 	return ask(ctx, c, question[*VoterRoll]{
-		first: rand.Uint64(),
-		put:   func(ctx context.Context, g *gateway) (*VoterRoll, error) { return c.rollFrom(ctx, g, known) },
-		doubt: always[*VoterRoll],
+		first:    rand.Uint64(),
+		put:      func(ctx context.Context, g *gateway) (*VoterRoll, error) { return c.rollFrom(ctx, g, known) },
+		doubt:    always[*VoterRoll],
+		thorough: true,
 		merge: func(a, b *VoterRoll) *VoterRoll {
 			if b.Revision > a.Revision {
 				return b

@@ -74,7 +74,8 @@ func (c *Client) rowPage(ctx context.Context, id, from, first uint64, known []ev
 			return rowPage{rows, response.GetNext()}, falseAnswer(err)
 		},
 		// A row beyond the end would be one that was acknowledged and not counted.
-		doubt: func(page rowPage) bool { return known == nil && page.next == 0 },
+		doubt:    func(page rowPage) bool { return known == nil && page.next == 0 },
+		thorough: true,
 		merge: func(a, b rowPage) rowPage {
 			if len(b.rows) > len(a.rows) {
 				return b

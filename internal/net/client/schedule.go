@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
 	"github.com/quorumglass/quorumglass/internal/protocol/intake"
 	"github.com/quorumglass/quorumglass/internal/protocol/price"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
@@ -58,7 +59,7 @@ func Moves(job *api.Job) (moves []Move) {
 
 // Extend puts off a poll's close, and returns its record. If that is its close already it does nothing, so it is safe to repeat.
 func (c *Client) Extend(ctx context.Context, key ed25519.PrivateKey, id uint64, closes time.Time) (*api.Job, error) {
-	job, err := c.jobToMove(ctx, id)
+	job, err := c.glanceAtJob(ctx, id)
 	if err != nil {
 		return nil, err
 	}
@@ -88,14 +89,14 @@ var closingMargins = []time.Duration{300 * time.Millisecond, 700 * time.Millisec
 // CloseNow closes a poll as soon as the ledger allows, which is three seconds on, and returns its record.
 // It leaves one that closes by then anyway, so it is safe to repeat.
 func (c *Client) CloseNow(ctx context.Context, key ed25519.PrivateKey, id uint64) (*api.Job, error) {
-	job, err := c.jobToMove(ctx, id)
+	job, err := c.glanceAtJob(ctx, id)
 	if err != nil || job.GetStage() > api.Stage_STAGE_VOTING {
 		return job, cmp.Or(err, failure(job))
 	}
 	if err := c.checkClock(ctx); err != nil { // now, so that it takes nothing from the margin
 		return nil, err
 	}
-	arrivals, err := c.arrivals(ctx)
+	arrivals, err := ask(ctx, c, c.arrivals(func(ahead time.Duration) bool { return ahead.Abs() <= closingMargins[1] }))
 	if err != nil {
 		return nil, err
 	}
@@ -133,13 +134,15 @@ func (c *Client) signClosing(ctx context.Context, key ed25519.PrivateKey, job *a
 	return c.signMove(ctx, key, job, closes)
 }
 
-// arrivals returns [Client.arrivalFrom] of two gateways, if two are up.
-func (c *Client) arrivals(ctx context.Context) ([]time.Duration, error) {
+// arrivals asks for [Client.arrivalFrom] of two gateways, unless this computer's clock bears one out.
+func (c *Client) arrivals(isBorneOut func(ahead time.Duration) bool) question[[]time.Duration] {
 	put := func(ctx context.Context, g *gateway) ([]time.Duration, error) {
 		ahead, err := c.arrivalFrom(ctx, g)
 		return []time.Duration{ahead}, err
 	}
-	return ask(ctx, c, ofTwo(put, func(a, b []time.Duration) []time.Duration { return slices.Concat(a, b) }))
+	q := ofTwo(put, func(a, b []time.Duration) []time.Duration { return slices.Concat(a, b) })
+	q.doubt = func(ahead []time.Duration) bool { return !isBorneOut(ahead[0]) }
+	return q
 }
 
 // arrivalFrom returns what to add to this computer's clock for the ledger time at which a write would arrive.
@@ -157,8 +160,11 @@ func (c *Client) CheckOpened(ctx context.Context, job *api.Job) error {
 	if opens <= time.Now().UnixMilli() {
 		return nil
 	}
-	ahead, err := c.arrivals(ctx) // a slow clock must keep nobody from voting
-	if err == nil && opens > time.Now().Add(slices.Min(ahead)).UnixMilli() {
+	isEarly := func(ahead time.Duration) bool { return opens > time.Now().Add(ahead).UnixMilli() }
+	q := c.arrivals(isEarly)
+	q.thorough = false
+	ahead, err := ask(ctx, c, q) // a slow clock must keep nobody from voting
+	if err == nil && slices.ContainsFunc(ahead, isEarly) {
 		return api.Refuse(api.Reason_REASON_TOO_EARLY, "poll %d opens at %s, so nothing was sent", job.GetId(), zoned(opens))
 	}
 	return err
@@ -186,16 +192,34 @@ func (c *Client) signMove(ctx context.Context, key ed25519.PrivateKey, job *api.
 }
 
 // jobToMove takes the turnout by which a poll could close, so that it is the ledger that refuses, and not one gateway.
-func (c *Client) jobToMove(ctx context.Context, id uint64) (*api.Job, error) {
-	return c.latestJob(ctx, id, func(job, _ *api.Job) bool { return CheckEarlyClose(job, time.Now().Add(intake.W)) == nil })
+func (c *Client) jobToMove(id uint64) question[*api.Job] {
+	return c.latestJob(id, func(job, _ *api.Job) bool { return CheckEarlyClose(job, time.Now().Add(intake.W)) == nil })
+}
+
+// glanceAtJob waits for no slow gateway. That will do to try a move by, since the ledger refuses one that goes by an old record.
+func (c *Client) glanceAtJob(ctx context.Context, id uint64) (*api.Job, error) {
+	q := c.jobToMove(id)
+	q.thorough = false
+	return ask(ctx, c, q)
 }
 
 // moveClose makes the move that sign returns for a poll's record, if any. If another move comes first, sign is asked again.
+// So it is if it makes none, with a record that a second gateway has had its time to better.
 func (c *Client) moveClose(ctx context.Context, job *api.Job, sign func(*api.Job) ([]byte, error)) (_ *api.Job, err error) {
 	id := job.GetId()
 	for err == nil {
 		var write []byte
-		if write, err = sign(job); write == nil || err != nil {
+		if write, err = sign(job); write == nil && (err == nil || api.ReasonOf(err) == api.Reason_REASON_INVALID_JOB) {
+			witnessed, unheard := ask(ctx, c, c.jobToMove(id))
+			if unheard != nil {
+				return nil, unheard
+			}
+			if !evidence.Later(job, witnessed) {
+				job = witnessed
+			}
+			write, err = sign(job)
+		}
+		if write == nil || err != nil {
 			return job, err
 		}
 		_, refusal := c.Settle(ctx, write)

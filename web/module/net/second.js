@@ -8,13 +8,15 @@ import { call } from "./gateways.js";
 
 const atOnce = 3;
 const waitMs = 5000;
+/** One broken connection does not show that a gateway is down. */
+const [tries, pauseMs] = [3, 40];
 /** A job has several steps, and must not wait for the same gateway at each. */
 const restMs = 30_000;
 /** For each link, until when the gateways that did not answer in time are passed over. @type {WeakMap<object, Map<string, number>>} */
 const resting = new WeakMap();
 
 /**
- * Returns the answers of gateways until two distinct ones have given one. Each is tried once, and a silent one
+ * Returns the answers of gateways until two distinct ones have given one. Each has a few tries, and a silent one
  * is waited for only some seconds, so there may be fewer, or none.
  * @type {<T>(network: Omit<Network, "evidence">, ask: (call: Call) => Promise<T>, options?: Retrying) => Promise<T[]>}
  */
@@ -37,10 +39,16 @@ export async function hearTwo({ gateways, keys, link }, ask, options = {}) {
     answers.push(await ask((method, request) => call(gateway, method, request, { signal, link })));
     if (keys.has(gateway) && witnesses.add(keys.get(gateway)).size >= 2) done.abort();
   };
+  /** Whatever it says instead of an answer, it is no witness. @type {(gateway: string, left: number) => Promise<void>} */
+  const attempt = (gateway, left) => hear(gateway).catch(async (error) => {
+    if (!error?.retryable || left === 1 || signal.aborted) return;
+    await new Promise((resolve) => setTimeout(resolve, pauseMs));
+    if (!signal.aborted) await attempt(gateway, left - 1);
+  });
   const work = async () => {
     for (let gateway = unasked.shift(); gateway && !signal.aborted; gateway = unasked.shift()) {
       pending.add(gateway);
-      await hear(gateway).catch(() => {}); // whatever it says instead, it is no witness
+      await attempt(gateway, tries);
       pending.delete(gateway);
       timer ??= setTimeout(giveUp, waitMs + 3 * link.roundTrip);
     }

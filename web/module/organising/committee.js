@@ -19,28 +19,45 @@ export async function defaultCommittee(call, { threshold }) {
   return operators - operatorsAway >= operatorsForLarge ? largeCommittee : smallCommittee;
 }
 
+/** The latest that is known of each operator, by identity. @typedef {Map<string, {index: number, isPresent: boolean}>} Leaves */
+
+/** @param {{left?: boolean, away?: boolean}} operator */
+const isPresent = ({ left, away }) => !left && !away;
+/** @param {Leaves} leaves */
+const areTooFew = (leaves) => [...leaves.values()].filter((leaf) => leaf.isPresent).length < operatorsForLarge;
+/** @type {(all: Leaves[]) => Leaves} */
+const join = (all) => new Map(all.flatMap((leaves) => [...leaves]).sort(([, a], [, b]) => a.index - b.index));
+
 /**
- * Whether two gateways prove enough operators for the small committee, and too few for the large.
+ * Whether two gateways prove too few operators present for the large committee.
  * @type {(network: import("./writer.js").Network, options?: import("../quorumglass.js").Retrying) => Promise<boolean>}
  */
 export async function provesOnlySmall(network, options = {}) {
   const signal = AbortSignal.any([AbortSignal.timeout(proofWaitMs), ...(options.signal ? [options.signal] : [])]);
-  const counts = await hearTwo(network, (call) => provedOperators(call, network.evidence), { signal });
+  const heard = await hearTwo(network, (call) => presentOperatorsFrom(call, network.evidence), { signal });
+  const claimed = join(heard);
+  // A leaf may be from before its operator went away, and then the other gateway has a later one.
+  if (!areTooFew(claimed)) heard.push(...(await hearTwo(network, (call) => leavesFrom(call, network.evidence, [...claimed.keys()]), { signal })));
   options.signal?.throwIfAborted();
-  const count = Math.max(...counts);
-  return count >= smallCommittee && count < operatorsForLarge;
+  return heard.length > 0 && areTooFew(join(heard));
 }
 
-/** @type {(call: Call, evidence: Evidence) => Promise<number>} */
-async function provedOperators(call, evidence) {
-  /** @type {{operators?: {identity: string, left?: boolean}[]}} */
+/** @type {(call: Call, evidence: Evidence) => Promise<Leaves>} */
+async function presentOperatorsFrom(call, evidence) {
+  /** @type {{operators?: {identity: string, left?: boolean, away?: boolean}[]}} */
   const { operators = [] } = await call("ListOperators", { limit: mostListed });
-  const [listed, proved] = [operators.filter(({ left }) => !left).slice(0, operatorsForLarge), new Set()];
-  while (listed.length > 0) {
-    await Promise.all(listed.splice(0, atOnce).map(async ({ identity }) => {
-      const [{ operator }] = evidence.eras.events((await call("GetOperator", { identity, withProof: true })).proof);
-      if (!operator.left) proved.add(operator.identity);
+  return leavesFrom(call, evidence, operators.filter(isPresent).slice(0, operatorsForLarge).map(({ identity }) => identity));
+}
+
+/** @type {(call: Call, evidence: Evidence, unasked: string[]) => Promise<Leaves>} */
+async function leavesFrom(call, evidence, unasked) {
+  const leaves = new Map();
+  while (unasked.length > 0) {
+    await Promise.all(unasked.splice(0, atOnce).map(async (identity) => {
+      const { proof } = await call("GetOperator", { identity, withProof: true });
+      const [{ operator }] = evidence.eras.events(proof);
+      leaves.set(operator.identity, { index: Number(proof.leaves[0].index ?? 0), isPresent: isPresent(operator) });
     }));
   }
-  return proved.size;
+  return leaves;
 }
