@@ -62,6 +62,7 @@ type Options struct {
 	// Timeout is how long any one part of the poll may fail to come. One that is
 	// coming, however slow the link, is waited for. The default is 45 seconds.
 	// If no gateway answers anything meanwhile, no further part is waited for.
+	// Nor are further ballots, or further proofs, if nothing comes of several.
 	// A batch has 2 seconds more for each ballot, in which a gateway gathers it.
 	Timeout time.Duration
 	// MemberWait is how long to wait, for all batches together, when too many of

@@ -24,7 +24,7 @@ func (s *liveSource) addRelease(ctx context.Context, files folder) error {
 	if err != nil {
 		return err
 	}
-	release, err := fetch(ctx, &s.patience, s.timeout, func(ctx context.Context) ([]byte, error) { return s.client.Blob(ctx, unlocked.ReleaseHash) })
+	release, err := fetch(ctx, s.patience.limit, s.timeout, func(ctx context.Context) ([]byte, error) { return s.client.Blob(ctx, unlocked.ReleaseHash) })
 	if err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -36,3 +37,44 @@ func (p *patience) limit(ctx context.Context, timeout time.Duration) (context.Co
 		end()
 	}
 }
+
+// A series is many parts of one kind, such as ballots, which gateways may hold back while they answer all else.
+// Once several have been waited for and no byte of any has come, no more are.
+type series struct {
+	*patience
+
+	mu        sync.Mutex
+	lastBytes time.Time
+	// missing counts the parts that are under way, and lapsed those that have timed out since lastBytes.
+	missing, lapsed int
+	isHeldBack      bool
+}
+
+func (s *series) limit(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.isHeldBack {
+		return context.WithTimeout(ctx, 0)
+	}
+	s.missing++
+	part, cancel := s.patience.limit(ctx, timeout)
+	return client.WithProgress(part, s.noteBytes), func() {
+		cancel()
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.missing--
+		if context.Cause(part) == context.DeadlineExceeded && time.Since(s.lastBytes) > timeout/2 {
+			s.lapsed++
+			s.isHeldBack = s.missing+s.lapsed > 1
+		}
+	}
+}
+
+func (s *series) noteBytes() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.lastBytes, s.lapsed = time.Now(), 0
+}
+
+// A limiter is the limit of a patience or a series.
+type limiter func(context.Context, time.Duration) (context.Context, context.CancelFunc)

@@ -107,3 +107,17 @@ func TestReadersOfAPollWaitOneTimeoutInAll(t *testing.T) {
 		}
 	})
 }
+
+func TestPartsThatAreHeldBackShareATimeout(t *testing.T) {
+	t.Parallel()
+	bubble.Run(t, bubble.Config{Gateways: 2, Operators: 7}, func(t *testing.T, n *bubble.Network) {
+		spec := n.Spec(8 * time.Second)
+		spec.Committee, spec.Threshold = 7, 4
+		poll := n.Request(spec)
+		must(poll.Vote(0, client.Answer{0}))
+		n.AwaitStage(poll.ID, api.Stage_STAGE_COMPLETE)
+		wantOneTimeout(t, "with gateways that hold parts back", poll.ID, func() *client.Client {
+			return hangingIf(t, n, func(call string) bool { return call == "GetBlobs" || call == "GetCheckpoint" || call == "GetSlices" })
+		})
+	})
+}

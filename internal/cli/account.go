@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -10,10 +11,12 @@ import (
 	"os"
 	"strconv"
 	"sync"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/hedge"
 	"github.com/quorumglass/quorumglass/internal/protocol/era"
 	"github.com/quorumglass/quorumglass/internal/sys/durable"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
@@ -226,13 +229,7 @@ func fetchGenesis(ctx context.Context, s *session, args []string) error {
 	if len(s.gateways) == 0 {
 		return errNoGateway
 	}
-	g, err := s.genesisFrom(ctx, s.gateways[0], args)
-	for _, next := range s.gateways[1:] {
-		if err != nil && ctx.Err() == nil {
-			s.warn("%v; trying %s", err, next)
-			g, err = s.genesisFrom(ctx, next, args)
-		}
-	}
+	g, err := s.genesisFromAny(ctx, args)
 	if err != nil {
 		return err
 	}
@@ -252,6 +249,29 @@ func fetchGenesis(ctx context.Context, s *session, args []string) error {
 		s.note("This is only the gateway's word. Compare the id with one from a source that you trust.")
 	}
 	return s.print(newGenesisView(g))
+}
+
+// genesisFromAny asks the gateways in their order, and the next as well if one is slow.
+func (s *session) genesisFromAny(ctx context.Context, args []string) (g *client.Genesis, err error) {
+	health, left := hedge.NewHealth(len(s.gateways), nil), len(s.gateways)
+	ended := hedge.Run(ctx, hedge.Call[*client.Genesis]{
+		Peers:    health.From(0),
+		Health:   health,
+		Patience: min(quietFor, s.timeout/time.Duration(2*left)),
+		Ask: func(ctx context.Context, i int) (*client.Genesis, error) {
+			return s.genesisFrom(ctx, s.gateways[i], args)
+		},
+		Weigh: func(_ int, offered *client.Genesis, failure error) hedge.Verdict {
+			if g, err = offered, failure; err == nil {
+				return hedge.Done
+			}
+			if left--; left > 0 {
+				s.warn("%v; trying another gateway", err)
+			}
+			return hedge.Drop
+		},
+	})
+	return g, cmp.Or(err, ended)
 }
 
 // gatherEras gives g the true eras that any gateway has. Just after a handover, some have yet to learn of it.

@@ -146,6 +146,7 @@ func judge(err error) verdict {
 	if hinted, ok := errors.AsType[hintedError](err); ok {
 		v.Hint = hinted.hint
 	}
+	v.Error, v.Hint = secrets.ReplaceAllString(v.Error, "$1..."), secrets.ReplaceAllString(v.Hint, "$1...")
 	return v
 }
 
@@ -160,3 +161,6 @@ func (v verdict) writeText(w io.Writer) {
 		fmt.Fprintln(w, "quorumglass: hint:", v.Hint)
 	}
 }
+
+// secrets finds a pass or a secret key that was given in the wrong place. Errors end up in logs and in reports of bugs.
+var secrets = regexp.MustCompile(`(qg[23]|QUORUMGLASS-SECRET-KEY-1-)[\w-]{60,}`)

@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 )
@@ -19,4 +21,12 @@ func TestOneGatewayOfTwoIsMarkedAndIssuesNothing(t *testing.T) {
 	s.says("balance --json"+both, `{"lone_word":true,"`)
 	s.refused(exitUnavailable, "no pass was issued", "poll issue 1 --replace ann@example.org"+both)
 	s.run("poll issue 1 --replace ann@example.org --gateway " + s.network.GatewayURLs()[0])
+}
+
+func TestAFirstGatewayThatHangsDoesNotHoldUpTheGenesis(t *testing.T) {
+	t.Parallel()
+	s := newShell(t)
+	hung := httptest.NewUnstartedServer(http.NotFoundHandler())
+	defer hung.Close()
+	s.run("genesis fetch --timeout 1h --genesis fetched.json --gateway http://" + hung.Listener.Addr().String() + "," + s.network.GatewayURLs()[0])
 }

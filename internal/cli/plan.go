@@ -154,7 +154,7 @@ func (p *pollFlags) decode(text []byte) error {
 	if err := file.Decode(&tree); err != nil {
 		return err
 	}
-	if err := cmp.Or(checkFewKeys(&tree), checkNoMore(file)); err != nil {
+	if err := cmp.Or(checkFewKeys(&tree), checkFewAliases(&tree), checkNoMore(file)); err != nil {
 		return err
 	}
 	strict := yaml.NewDecoder(bytes.NewReader(text))
@@ -171,9 +171,10 @@ func (p *pollFlags) decode(text []byte) error {
 	return tree.Decode(p)
 }
 
+const mostKeys = 10_000
+
 // checkFewKeys comes before decoding, which compares every pair of a mapping's keys, and keeps a complaint for each that match.
 func checkFewKeys(node *yaml.Node) error {
-	const mostKeys = 10_000
 	if node.Kind == yaml.MappingNode {
 		seen := map[string]int{}
 		for pair := range slices.Chunk(node.Content, 2) {
@@ -190,6 +191,32 @@ func checkFewKeys(node *yaml.Node) error {
 		if err := checkFewKeys(child); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// checkFewAliases bounds those pairs in all, since a mapping's are compared again for each of its aliases.
+func checkFewAliases(tree *yaml.Node) error {
+	const tooMany = 2 * mostKeys * mostKeys
+	known := map[*yaml.Node]int64{nil: 0}
+	var pairsIn func(*yaml.Node) int64
+	pairsIn = func(node *yaml.Node) int64 {
+		pairs, isKnown := known[node]
+		if isKnown {
+			return pairs
+		}
+		known[node] = 0 // the decoder refuses a node that contains itself
+		if keys := int64(len(node.Content) / 2); node.Kind == yaml.MappingNode {
+			pairs = keys * keys
+		}
+		for _, child := range node.Content {
+			pairs += pairsIn(child)
+		}
+		known[node] = min(pairs+pairsIn(node.Alias), tooMany)
+		return known[node]
+	}
+	if pairsIn(tree) == tooMany {
+		return errors.New("it has too many keys, counting those that its aliases repeat")
 	}
 	return nil
 }

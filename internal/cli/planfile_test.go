@@ -19,6 +19,18 @@ func TestAPollsFileWithManyKeysGetsOneComplaint(t *testing.T) {
 	}
 }
 
+func TestAliasesOfALargeMappingAreRefusedUndecoded(t *testing.T) {
+	var text strings.Builder
+	text.WriteString("questions: [&q {")
+	for i := range 9000 {
+		fmt.Fprintf(&text, "k%d: a, ", i)
+	}
+	text.WriteString("}" + strings.Repeat(", *q", 3000) + "]")
+	if err := new(pollFlags).decode([]byte(text.String())); err == nil || !strings.Contains(err.Error(), "its aliases repeat") {
+		t.Errorf("it gave %.300v", err)
+	}
+}
+
 func FuzzPollsFile(f *testing.F) {
 	f.Add("title: Budget #2\nquestions:\n  - &q {text: Which?, options: [a, {text: b, cost: 010}]}\n  - <<: *q\n---\n")
 	f.Add("closes: 1h\nquestions:\n  - text: >\n      Adopt?\n    options: [For, Against]\n    categories: {parks: {}}\n")

@@ -723,6 +723,7 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [Three bytes from a gateway had sound boxes blamed](unknown-field-blames-the-boxes.md)
 - [One replica had honest gateways called liars](replica-makes-gateways-liars.md)
 - [One gateway's word was not marked](lone-word-is-not-marked.md)
+- [An audit waited a timeout for each part that was held back](held-parts-cost-a-timeout-each.md)
 - [A liar was believed beside a slow gateway](slow-witness-given-up.md)
 - [Operators who were away counted for a liar](away-operators-count-for-a-liar.md)
 - [A false turnout had voters reminded](false-turnout-reminds-voters.md)

@@ -8,6 +8,8 @@
 
 **Fix.** A position's balance is kept, in Go and in both counts in JavaScript, and Go's passes share their numbers. That count takes under 2 s on one core, and stops with its context. A bound on passes was not chosen, since it would leave undecided what is decided today.
 
-**Cost.** Up to some tens of megabytes during a search. JavaScript still cannot be interrupted within a count.
+**Cost.** Up to some tens of megabytes during a search.
 
-**Test.** `go test ./internal/count -run TestALongSearchOfTies`.
+**In JavaScript** the count kept the thread, so no signal could fire and a page froze. It now gives way every 50 ms, between two steps, and stops with its signal.
+
+**Test.** `go test ./internal/count -run TestALongSearchOfTies`, and `TestRankingsAndPlans` in `web/moduletest`.

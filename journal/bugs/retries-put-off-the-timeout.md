@@ -22,6 +22,6 @@
 | Ask whether the gateways answer, once a part has timed out | Two timeouts |
 | Ask that halfway through a part's time, and wait for no more parts if neither comes | **Chosen.** All three take 20.2 s |
 
-**Left.** Gateways that go on answering, and hold back several parts, still cost a timeout for each.
+**Left.** Gateways that go on answering, and hold back several parts, still cost a timeout for each, [until later](held-parts-cost-a-timeout-each.md).
 
 **Test.** `TestReadersOfAPollWaitOneTimeoutInAll` in `audit`, on simulated time, which gave these figures but for the 5 s.

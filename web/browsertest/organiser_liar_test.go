@@ -39,5 +39,10 @@ func TestTheModuleActsOnNoLoneWord(t *testing.T) {
 	must(t, n.client.Amend(t.Context(), devnettest.FirstAmendment(t, n.Network, settings)))
 	n.organise(t, n.gateway, false, liar+`lies.GetSettings = () => ({});
 		const roll = await organiser.roll(await organiser.createRoll({ voters: Array(10).fill({}) }));
-		for (let place = 0; place < 10; place++) assert.ok(!roll.issue(place).link.startsWith(given + "/"));`)
+		for (let place = 0; place < 10; place++) assert.ok(!roll.issue(place).link.startsWith(given + "/"));
+
+		const lying = globalThis.fetch;
+		globalThis.fetch = async (url, options) => (url.endsWith("/GetSettings") ? Response.json({}) : lying(url, options));
+		const issuer = await organiser.poll(1);
+		for (let place = 0; place < 10; place++) assert.ok(!issuer.issue(place).link.startsWith(given + "/"), "old settings undo no later ones");`)
 }

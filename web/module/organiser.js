@@ -112,9 +112,8 @@ class Organiser {
 
   /** Links name the network's present gateways, and those are its witnesses. */
   #learn(settings, number) {
-    const era = this.#network.evidence.eras.present;
-    if (era === this.#latest?.era && number <= this.#latest.number) return; // a reset can take numbers back
-    this.#latest = { settings, number, era };
+    if (number <= this.#latest?.number) return; // even a reset with loss numbers its settings above all before
+    this.#latest = { settings, number };
     Object.assign(this.#network, { gateways: [...new Set([...this.#network.gateways, ...urlsOf(settings)])], keys: keysOf(settings) });
   }
 
@@ -186,7 +185,7 @@ class Organiser {
 
   async wait(id, options) {
     await endOf(this.#writer, id, options);
-    return readResult((ask) => this.#writer.read(ask, options), this.#network.evidence, id);
+    return readResult((ask) => this.#writer.read(ask, options), this.#network.evidence, id, options?.signal);
   }
 
   extend(id, closesMs, options) {

@@ -35,31 +35,32 @@ export async function releaseFrom(call, evidence, { id, requested }) {
 }
 
 /** read(ask) puts a question to one gateway after another. */
-export async function readResult(read, evidence, id) {
+export async function readResult(read, evidence, id, signal) {
   const { record, open } = await read(async (call) => {
     const record = await endedFrom(call, evidence, id);
     if (record.final.failure) throw Object.assign(provedRefusal("PollFailed", `poll ${id} failed: ${record.final.failure}`), { failure: record.final.failure });
     return { record, open: await fetchToOpen(record, evidence.genesis.profile, call, await releaseFrom(call, evidence, record)) };
   });
-  return resultOf(record, await open());
+  return resultOf(record, await open(), signal);
 }
 
 /** The counts and rankings are as tally/open.js gives them. It checks nothing. */
-export function resultOf(job, { counts, rankings }) {
+export async function resultOf(job, { counts, rankings }, signal = undefined) {
   const { requested: { spec }, final: { turnout = {} }, closed: { withheld = [] } } = job;
   const { weightDecimals = 0, breakdowns = [], usedBreakdowns = [] } = spec;
   // A total is in digits if a number would round it.
   const weighed = (units) => (typeof units === "string" ? String : Number)(withDecimals(units, weightDecimals));
   const [weight, quorum] = [Number(turnout.weight ?? 0), Number(spec.quorum ?? 0)];
-  const poll = { lot: spec.tiesByLot ? fromBase64(job.drawn.beacon.signature) : undefined, stands: weight >= quorum, edition: job.sealed?.countEdition };
+  const poll = { lot: spec.tiesByLot ? fromBase64(job.drawn.beacon.signature) : undefined, stands: weight >= quorum, edition: job.sealed?.countEdition, signal };
   const rest = [...counts];
   const nextOutcome = (question, units) => (question.kind === "stv"
     ? firstPreferences(question, rankings)
     : outcomeOf(shapeOf(question), rest.splice(0, boundsOf(shapeOf(question)).length), units));
-  const questions = questionsOf(spec).map((question) => {
+  const questions = [];
+  for (const question of questionsOf(spec)) {
     const outcome = nextOutcome(question, weight);
-    return { ...layOut(question, outcome, weighed), ...decide(question, { ...outcome, rankings }, poll) };
-  });
+    questions.push({ ...layOut(question, outcome, weighed), ...(await decide(question, { ...outcome, rankings }, poll)) });
+  }
   const breakdownOf = usedBreakdowns.flatMap((used) => breakdowns[used].groups.map(() => breakdowns.length > 1 && breakdowns[used].name));
   const groups = groupNamesOf(spec).map((group, i) => {
     const units = Number(turnout.groupWeights[i]);

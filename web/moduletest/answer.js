@@ -51,20 +51,20 @@ const methods = {
   isLegal: ({ question, answer }) => Boolean(isLegal(shapeOf(question), answer)),
   outcome: ({ question, counts, weight }) => outcomeOf(shapeOf(question), counts, weight),
   shutOut: ({ job, notes }) => shutOutSentences(shutOutOf({ ...job, notes })),
-  decide({ question, totals, rankings, lot }) {
+  async decide({ question, totals, rankings, lot }) {
     const seed = lot ? fromBase64(lot) : undefined;
     const { winners, tied, ...rest } = recount(fromJSON("Question", question), { counts: totals.map(BigInt), rankings }, seed && lotOf(seed));
     return {
-      module: decide(questionsOf({ questions: [question] })[0], { totals, rankings }, { lot: seed, stands: true }),
+      module: await decide(questionsOf({ questions: [question] })[0], { totals, rankings }, { lot: seed, stands: true }),
       verifier: { ...rest, winners: winners?.map(String), tied: tied?.map(String) },
     };
   },
-  schulze({ question, counts, weight, lot, edition }) {
+  async schulze({ question, counts, weight, lot, edition }) {
     const seed = lot ? fromBase64(lot) : undefined;
     const [asked] = questionsOf({ questions: [question] });
     const { winners, tied } = recount(fromJSON("Question", question), { counts: counts.map(BigInt), weight: BigInt(weight) }, seed && lotOf(seed), edition);
     return {
-      module: decide(asked, outcomeOf({ ...asked, options: asked.options.length }, counts, weight), { lot: seed, stands: true, edition }),
+      module: await decide(asked, outcomeOf({ ...asked, options: asked.options.length }, counts, weight), { lot: seed, stands: true, edition }),
       verifier: { winners: winners.map(String), tied: tied.map(String) },
     };
   },

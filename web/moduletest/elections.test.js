@@ -31,10 +31,17 @@ test("both find rankings from their sums, with repeats and blanks, and refuse fa
   for (const illegal of [[2, 2], [-1, 3]]) assert.throws(() => rankingsOf(question, sumsOf([numberOf(illegal)])), /allows/);
 });
 
-test("a tie too large to follow decides nothing", () => {
+test("a tie too large to follow decides nothing", async () => {
   const options = Array.from({ length: 20 }, (_, i) => `${i}`);
-  const { winners, tied, too_many_ties } = decide({ kind: "stv", options, seats: 3 }, { rankings: options.map((_, i) => [i]) }, { stands: true });
+  const { winners, tied, too_many_ties } = await decide({ kind: "stv", options, seats: 3 }, { rankings: options.map((_, i) => [i]) }, { stands: true });
   assert.deepEqual([winners, tied, too_many_ties], [[], options, true]);
+});
+
+test("a signal stops a long count", async () => {
+  const rankings = [[36, 4, 16], [31, 28], [41, 24, 13, 6, 31, 1, 42, 27], [28], [14, 37, 6, 20, 1], [1],
+    [0, 24, 13, 27, 1, 33, 14, 28, 31], [14, 22, 43, 41, 29, 18, 1, 26, 35], [11, 40], [7, 21, 32, 27, 42]];
+  const question = { kind: "stv", rule: "meek", options: Array.from({ length: 44 }, (_, i) => `${i}`), seats: 36 };
+  await assert.rejects(async () => decide(question, { rankings }, { stands: true, signal: AbortSignal.timeout(1) }), { name: "TimeoutError" });
 });
 
 test("a file that the log does not name is a false answer", async () => {
@@ -64,24 +71,25 @@ test("a plan that would lose something is refused", () => {
 
 const funded = (funds, costs, totals) => decide(questionsOf({ questions: [{ options: costs.map((_, i) => `${i}`), funds, costs }] })[0], { totals }, { stands: true });
 
-test("costs above 2^53 are exact", () => {
-  const { winners, spent } = funded("1000000000000000000", ["666666666666666700", "333333333333333300", "100000000000000000"], [3, 2, 1]);
+test("costs above 2^53 are exact", async () => {
+  const { winners, spent } = await funded("1000000000000000000", ["666666666666666700", "333333333333333300", "100000000000000000"], [3, 2, 1]);
   assert.deepEqual([winners, spent], [["0", "1"], "1000000000000000000"]);
   assert.throws(() => requestedQuestion({ options: [{ text: "A", cost: 1 }], funds: 1e18 }), /string of digits/);
 });
 
-test("what cannot be funded is never tied", () => {
-  const { tied, too_many_ties } = funded("100000", ["90000", "80000", ...Array(18).fill("1111")], [2, 1, ...Array(18).fill(0)]);
+test("what cannot be funded is never tied", async () => {
+  const { tied, too_many_ties } = await funded("100000", ["90000", "80000", ...Array(18).fill("1111")], [2, 1, ...Array(18).fill(0)]);
   assert.deepEqual([tied.length, too_many_ties], [18, true]);
 });
 
-test("a motion's margin is the least weight that turns it", () => {
+test("a motion's margin is the least weight that turns it", async () => {
   for (const majority of [undefined, "1/3", "2/3", "60%", "1/1"]) {
     for (let n = 0; n < 6 * 6 * 3; n++) {
       const [ayes, noes, quorum] = [n % 6, Math.floor(n / 6) % 6, 5 * Math.floor(n / 36)];
-      const carries = (...totals) => decide({ kind: "motion", majority }, { totals }, { stands: totals[0] + totals[1] >= quorum }).carried;
-      const carried = carries(ayes, noes);
-      const least = [...Array(40).keys()].find((more) => (carried ? !carries(ayes, noes + more) : carries(ayes + more, noes)));
+      const carries = async (...totals) => (await decide({ kind: "motion", majority }, { totals }, { stands: totals[0] + totals[1] >= quorum })).carried;
+      const carried = await carries(ayes, noes);
+      const withMore = await Promise.all([...Array(40).keys()].map((more) => (carried ? carries(ayes, noes + more) : carries(ayes + more, noes))));
+      const least = [...withMore.keys()].find((more) => withMore[more] !== carried);
       const question = { kind: "motion", carried, majority, options: [{ total: ayes / 10 }, { total: noes / 10 }] };
       const said = marginsOf({ questions: [question], quorum: quorum / 10, weight: (ayes + noes) / 10, weight_decimals: 1 }).find(({ what }) => what.endsWith("turn"));
       assert.equal(said?.figure, least && String(least / 10), `${ayes} to ${noes} at ${majority}, of ${quorum}`);

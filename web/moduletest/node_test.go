@@ -63,6 +63,8 @@ func TestVectors(t *testing.T) { runTests(t, "vectors.test.js") }
 
 func TestGatewaysThatHangOrLie(t *testing.T) { runTests(t, "gateways.test.js") }
 
+func TestALiarCannotSizeACommittee(t *testing.T) { runTests(t, "committee.test.js") }
+
 func TestASlowLinkCostsOnlyTime(t *testing.T) { runTests(t, "slow.test.js") }
 
 func runTests(t *testing.T, file string) {

@@ -43,14 +43,14 @@ func fillCommittee(ctx context.Context, g *gateway, spec *api.JobSpec, least uin
 	return nil
 }
 
-// provesOnlySmall reports whether two gateways prove too few operators present for the large committee.
+// provesOnlySmall reports whether two gateways prove enough operators for the small committee, and too few present for the large.
 // That settles it where two differ, so that a liar can neither shrink the committee nor ask for one that cannot be drawn.
 func (c *Client) provesOnlySmall(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, graveWait)
 	defer cancel()
-	claimed, err := ask(ctx, c, ofTwo(c.presentOperatorsFrom, operatorLeaves.join))
+	claimed, err := ask(ctx, c, ofTwo(c.listedOperatorsFrom, operatorLeaves.join))
 	if err != nil || claimed.present() < operatorsForLarge {
-		return err == nil
+		return err == nil && len(claimed) >= SmallCommittee
 	}
 	// A leaf may be from before its operator went away, and then the other gateway has a later one.
 	latest, err := ask(ctx, c, ofTwo(func(ctx context.Context, g *gateway) (operatorLeaves, error) {
@@ -88,20 +88,23 @@ func (a operatorLeaves) present() (count int) {
 
 func isPresent(operator *api.Operator) bool { return !operator.GetLeft() && !operator.GetAway() }
 
-// presentOperatorsFrom proves no more than the large committee needs.
-func (c *Client) presentOperatorsFrom(ctx context.Context, g *gateway) (operatorLeaves, error) {
+// listedOperatorsFrom proves no more than the large committee needs, with those who are present first.
+func (c *Client) listedOperatorsFrom(ctx context.Context, g *gateway) (operatorLeaves, error) {
 	const mostListed = 1000
 	page, err := g.ledger.ListOperators(ctx, &api.ListOperatorsRequest{Limit: mostListed})
 	if err != nil {
 		return nil, err
 	}
-	var identities []string
+	var present, away []string
 	for _, operator := range page.Operators {
-		if isPresent(operator) && len(identities) < operatorsForLarge {
-			identities = append(identities, string(operator.GetIdentity()))
+		if isPresent(operator) {
+			present = append(present, string(operator.GetIdentity()))
+		} else if !operator.GetLeft() {
+			away = append(away, string(operator.GetIdentity()))
 		}
 	}
-	return c.operatorLeavesFrom(ctx, g, identities)
+	listed := append(present, away...)
+	return c.operatorLeavesFrom(ctx, g, listed[:min(len(listed), operatorsForLarge)])
 }
 
 func (c *Client) operatorLeavesFrom(ctx context.Context, g *gateway, identities []string) (operatorLeaves, error) {

@@ -101,6 +101,13 @@ func WithStallTimeout(ctx context.Context, period time.Duration) (context.Contex
 	}
 }
 
+// WithProgress has onBytes called whenever a [Client]'s calls get some that are not a retry's repeats.
+func WithProgress(ctx context.Context, onBytes func()) context.Context {
+	ctx, f := withFlow(ctx)
+	f.onNews = func(int64) { onBytes() }
+	return ctx
+}
+
 // A reach is the most bytes that any attempt has got, of one gateway's answer to one question.
 type reach struct{ bytes atomic.Int64 }
 

@@ -7,7 +7,7 @@ import { scottish } from "./scottish.js";
 import { byLot, changed, countOut, lost, open, won } from "./ties.js";
 
 /** @import { Question, QuestionResult } from "../quorumglass.js" */
-/** @import { Decision, Lot, Position } from "./ties.js" */
+/** @import { Counting, Decision, Lot, Position } from "./ties.js" */
 
 /** @type {(costs: bigint[], projects: number[]) => bigint} */
 const costOf = (costs, projects) => projects.reduce((sum, project) => sum + costs[project], 0n);
@@ -39,8 +39,8 @@ function schulzeSeats(beats, places, seats, lot) {
   return { winners: winners.sort((a, b) => places[a] - places[b]), tied: lot ? [] : tied, byLot: lot && tied.length > 0 };
 }
 
-/** @type {(totals: number[], costs: bigint[], funds: bigint, lot: Lot) => Decision} */
-function fund(totals, costs, funds, lot) {
+/** @type {(totals: number[], costs: bigint[], funds: bigint, counting: Counting) => Promise<Decision>} */
+async function fund(totals, costs, funds, counting) {
   const tiers = tiersOf(totals);
   /** Funds projects up to the next tie that leaves one out. It writes to the fates. @type {(fates: number[], left: bigint) => Position<any>} */
   const settled = (fates, left) => {
@@ -59,7 +59,7 @@ function fund(totals, costs, funds, lot) {
     fates = fates.map((fate, project) => (fate === open && costs[project] > left ? lost : fate));
     return { fates, moves, isLoss: false, isAnyOrderAlike: false, key: fates.join(""), after: (project) => settled(changed(fates, project, won), left - costs[project]) };
   };
-  const { path, ...decision } = countOut(settled(totals.map(() => open), funds), lot);
+  const { path, ...decision } = await countOut(settled(totals.map(() => open), funds), counting);
   decision.winners.sort((a, b) => totals[b] - totals[a]);
   return decision;
 }
@@ -68,14 +68,14 @@ function fund(totals, costs, funds, lot) {
  * Counts a transferable vote.
  * @param {Question} question
  * @param {number[][]} rankings
- * @param {{lot: Lot, stands: boolean}} poll
+ * @param {Counting & {stands: boolean}} poll
  */
-function transfer({ options, seats = 1, rule }, rankings, { lot, stands }) {
+async function transfer({ options, seats = 1, rule }, rankings, { stands, ...counting }) {
   const valid = rankings.filter((ranking) => ranking.length > 0);
   const alike = new Map(valid.map((ranking) => [String(ranking), { ranking, weight: 0 }]));
   for (const ranking of valid) /** @type {{weight: number}} */ (alike.get(String(ranking))).weight++;
   const { start, decimals } = rule === "meek" ? meek : scottish;
-  const { path, ...decision } = countOut(start({ options: options.length, seats, ballots: [...alike.values()], valid: valid.length }), lot);
+  const { path, ...decision } = await countOut(start({ options: options.length, seats, ballots: [...alike.values()], valid: valid.length }), counting);
   const stages = path.map(({ stage }) => stage);
   /** @param {import("./round.js").Stage} stage */
   const inWords = ({ step, option = 0, elected }) => {
@@ -96,9 +96,9 @@ function isCarried([ayes, noes], majority = "1/2") {
   return 2 * numerator === denominator ? ayes > noes : ayes > 0 && BigInt(ayes) * BigInt(denominator) >= BigInt(ayes + noes) * BigInt(numerator);
 }
 
-/** @type {(question: Question, votes: {totals: number[], places?: number[], beats?: number[][]}, poll: {lot: Lot, edition?: number}) => Decision | undefined} */
-function decideByTotals({ seats, funds, costs = [] }, { totals, places, beats }, { lot, edition = 0 }) {
-  if (funds) return fund(totals, costs.map(BigInt), BigInt(funds), lot);
+/** @type {(question: Question, votes: {totals: number[], places?: number[], beats?: number[][]}, poll: Counting & {edition?: number}) => Promise<Decision | undefined>} */
+async function decideByTotals({ seats, funds, costs = [] }, { totals, places, beats }, { lot, signal, edition = 0 }) {
+  if (funds) return fund(totals, costs.map(BigInt), BigInt(funds), { lot, signal });
   if (places && beats && edition >= 4) return schulzeSeats(beats, places, seats ?? 1, lot);
   if (places) return fillSeats(places.map((place) => -place), seats ?? 1, lot);
   return seats ? fillSeats(totals, seats, lot) : undefined;
@@ -107,13 +107,13 @@ function decideByTotals({ seats, funds, costs = [] }, { totals, places, beats },
 /**
  * @param {Question} question
  * @param {{totals: number[], places?: number[], beats?: number[][], rankings: number[][]}} votes everyone's, in units of weight
- * @param {{lot: Lot, stands: boolean, edition?: number}} poll which stands if it met its quorum
- * @returns {Partial<QuestionResult>}
+ * @param {Counting & {stands: boolean, edition?: number}} poll which stands if it met its quorum
+ * @returns {Promise<Partial<QuestionResult>>}
  */
-export function decide(question, votes, poll) {
+export async function decide(question, votes, poll) {
   const { kind, options, majority, seats, funds, rule, costs = [] } = question;
   if (kind === "motion") return { carried: poll.stands && isCarried(votes.totals, majority), ...(majority && { majority }) };
-  const { decision, rounds } = kind === "stv" ? transfer(question, votes.rankings, poll) : { decision: decideByTotals(question, votes, poll), rounds: {} };
+  const { decision, rounds } = kind === "stv" ? await transfer(question, votes.rankings, poll) : { decision: await decideByTotals(question, votes, poll), rounds: {} };
   if (!decision) return {};
   /** @type {Decision} */
   const { winners, tied, byLot, tooManyTies } = poll.stands ? decision : { winners: [], tied: [] };

@@ -3,9 +3,11 @@
 
 import { concat, littleEndian, toHex, utf8 } from "../bytes.js";
 import { sha256 } from "../crypto/chain.js";
+import { pause } from "../net/gateways.js";
 
 /** @typedef {{winners: number[], tied: number[], byLot?: boolean, tooManyTies?: boolean}} Decision */
 /** @typedef {Uint8Array | undefined} Lot its seed */
+/** @typedef {{lot: Lot, signal?: AbortSignal}} Counting */
 
 /**
  * @template P
@@ -22,6 +24,8 @@ import { sha256 } from "../crypto/chain.js";
 export const [open, won, lost] = [0, 1, 2];
 
 const mostTrials = 20_000;
+/** For how long a count keeps the thread at a time. */
+const turnMs = 50;
 
 /** @type {(fates: number[], fate: number) => number[]} */
 export const thatAre = (fates, fate) => [...fates.keys()].filter((option) => fates[option] === fate);
@@ -39,14 +43,15 @@ export function byLot(seed, options) {
  * Counts to the end, or with no lot to the first tie that matters. It also returns the positions on its way.
  * @template {Position<P>} P
  * @param {P} position
- * @param {Lot} lot
- * @returns {Decision & {path: P[]}}
+ * @param {Counting} counting
+ * @returns {Promise<Decision & {path: P[]}>}
  */
-export function countOut(position, lot) {
-  const [path, search] = [[position], new Search()];
+export async function countOut(position, { lot, signal }) {
+  const [path, search] = [[position], new Search(signal)];
   while (position.moves.length > 0) {
+    await search.giveWay();
     if (position.moves.length > 1 && !lot && !position.isAnyOrderAlike) {
-      const { ends, matters } = search.tryEach(position, position.moves);
+      const { ends, matters } = await search.tryEach(position, position.moves);
       if (search.trials > mostTrials) return { winners: thatAre(position.fates, won), tied: thatAre(position.fates, open), tooManyTies: true, path };
       if (matters) return { winners: thatAre(ends, won), tied: thatAre(ends, won | lost), path };
     }
@@ -61,27 +66,43 @@ class Search {
   /** @type {Map<string, number[]>} */
   #known = new Map();
   trials = 0;
+  #signal;
+  #turnBegan = performance.now();
+
+  /** @param {AbortSignal} [signal] */
+  constructor(signal) {
+    this.#signal = signal;
+  }
+
+  /** Lets timers and a page's reader have their turn, without which no signal could be given. */
+  async giveWay() {
+    if (performance.now() - this.#turnBegan < turnMs) return;
+    await pause(0);
+    this.#signal?.throwIfAborted();
+    this.#turnBegan = performance.now();
+  }
 
   /**
    * Returns how the count can end after any of these moves, and whether that depends on the move.
    * @param {Position<any>} position
    * @param {number[]} options
    */
-  tryEach(position, options) {
+  async tryEach(position, options) {
     let [ends, matters] = [position.fates.map(() => open), false];
     for (const option of options) {
       if (++this.trials > mostTrials) break;
-      const these = this.#endsOf(position.after(option));
+      await this.giveWay();
+      const these = await this.#endsOf(position.after(option));
       matters ||= option !== options[0] && String(these) !== String(ends);
       ends = ends.map((fate, i) => fate | these[i]);
     }
     return { ends, matters };
   }
 
-  /** @type {(position: Position<any>) => number[]} */
-  #endsOf(position) {
+  /** @type {(position: Position<any>) => Promise<number[]>} */
+  async #endsOf(position) {
     const { key, moves, fates, isAnyOrderAlike } = position;
-    const ends = this.#known.get(key) ?? (moves.length === 0 ? fates.map((fate) => fate || lost) : this.tryEach(position, isAnyOrderAlike ? moves.slice(-1) : moves).ends);
+    const ends = this.#known.get(key) ?? (moves.length === 0 ? fates.map((fate) => fate || lost) : (await this.tryEach(position, isAnyOrderAlike ? moves.slice(-1) : moves)).ends);
     this.#known.set(key, ends);
     return ends;
   }

@@ -29,24 +29,25 @@ const areTooFew = (leaves) => [...leaves.values()].filter((leaf) => leaf.isPrese
 const join = (all) => new Map(all.flatMap((leaves) => [...leaves]).sort(([, a], [, b]) => a.index - b.index));
 
 /**
- * Whether two gateways prove too few operators present for the large committee.
+ * Whether two gateways prove enough operators for the small committee, and too few present for the large.
  * @type {(network: import("./writer.js").Network, options?: import("../quorumglass.js").Retrying) => Promise<boolean>}
  */
 export async function provesOnlySmall(network, options = {}) {
   const signal = AbortSignal.any([AbortSignal.timeout(proofWaitMs), ...(options.signal ? [options.signal] : [])]);
-  const heard = await hearTwo(network, (call) => presentOperatorsFrom(call, network.evidence), { signal });
+  const heard = await hearTwo(network, (call) => listedOperatorsFrom(call, network.evidence), { signal });
   const claimed = join(heard);
   // A leaf may be from before its operator went away, and then the other gateway has a later one.
   if (!areTooFew(claimed)) heard.push(...(await hearTwo(network, (call) => leavesFrom(call, network.evidence, [...claimed.keys()]), { signal })));
   options.signal?.throwIfAborted();
-  return heard.length > 0 && areTooFew(join(heard));
+  return claimed.size >= smallCommittee && areTooFew(join(heard));
 }
 
 /** @type {(call: Call, evidence: Evidence) => Promise<Leaves>} */
-async function presentOperatorsFrom(call, evidence) {
+async function listedOperatorsFrom(call, evidence) {
   /** @type {{operators?: {identity: string, left?: boolean, away?: boolean}[]}} */
   const { operators = [] } = await call("ListOperators", { limit: mostListed });
-  return leavesFrom(call, evidence, operators.filter(isPresent).slice(0, operatorsForLarge).map(({ identity }) => identity));
+  const listed = [...operators.filter(isPresent), ...operators.filter(({ left, away }) => away && !left)];
+  return leavesFrom(call, evidence, listed.slice(0, operatorsForLarge).map(({ identity }) => identity));
 }
 
 /** @type {(call: Call, evidence: Evidence, unasked: string[]) => Promise<Leaves>} */

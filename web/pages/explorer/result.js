@@ -26,7 +26,7 @@ export async function fetchResult(job) {
   try {
     const release = job.requested.spec.lockKey && (await releaseFrom(ask, unchecked, job));
     const open = await fetchToOpen(job, isOpenAlready(job) ? undefined : (await genesis()).profile, ask, release);
-    return resultOf(job, await open());
+    return await resultOf(job, await open());
   } catch (error) {
     job.isLocked = error instanceof Refusal && error.reason === "Locked";
     if (!job.isLocked) throw error;
