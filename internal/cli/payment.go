@@ -186,7 +186,7 @@ func (p *payment) checkNoOtherPoll(ctx context.Context, s *session, c *client.Cl
 // checkNoOtherRoll is checkNoOtherPoll for a standing roll.
 func (p *payment) checkNoOtherRoll(ctx context.Context, s *session, c *client.Client) error {
 	for _, path := range p.others() {
-		err := withMadePayment(ctx, s, c, path, func(w *api.Write) bool { return w.GetMakeRoll() != nil }, func(_ context.Context, _ *payment, roll uint64) error {
+		err := withMadePayment(ctx, s, c, path, makesRoll, func(_ context.Context, _ *payment, roll uint64) error {
 			return withHint(usagef(`an earlier "roll create" paid for roll %d and did not finish, so this one has paid nothing`, roll),
 				`run that one again with the file as it was, and then "roll update %d"; to have both rolls, delete %s`, roll, path)
 		})

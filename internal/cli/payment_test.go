@@ -356,14 +356,17 @@ func TestAReferenceOfVersion3PaysForNoSecondPoll(t *testing.T) {
 	s.run(create + " --title AGM --reference again")
 }
 
-func TestBugAReferenceOfVersion3PaysForASecondRoll(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
+func TestAReferenceOfVersion3PaysForNoSecondRoll(t *testing.T) {
+	t.Parallel()
 	s := newShell(t)
 	const create = "roll create members.csv --payments paid --reference club"
 	s.paidByVersion3(create)
-	if said, err := s.try(create); err == nil {
-		t.Error(said)
+	s.refused(exitUsage, "roll update 1", create)
+	s.write("choir.csv", "email\na@example.org\nx@example.org\ny@example.org\n")
+	s.says("roll create choir.csv --payments paid --reference choir", "Roll 2 has")
+	registers, _ := filepath.Glob(filepath.Join(s.dir, "roll-1-register-*.sqlite"))
+	if err := os.Remove(registers[0]); err != nil {
+		t.Fatal(err)
 	}
+	s.refused(exitUsage, "roll update 1", create)
 }

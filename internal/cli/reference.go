@@ -100,6 +100,28 @@ func (p *payment) checkNoUnclaimedPoll(ctx context.Context, s *session, c *clien
 	return nil
 }
 
+// checkNoUnclaimedRoll is checkNoUnclaimedPoll for a standing roll. isOther reports whether one is plainly not this command's.
+func (p *payment) checkNoUnclaimedRoll(ctx context.Context, s *session, c *client.Client, isOther func(ctx context.Context, roll uint64) bool) error {
+	if !p.kept {
+		return nil
+	}
+	for _, path := range p.unclaimed() {
+		err := withMadePayment(ctx, s, c, path, makesRoll, func(ctx context.Context, _ *payment, roll uint64) error {
+			if isOther(ctx, roll) {
+				return nil
+			}
+			return withHint(usagef("roll %d may have these members, and may have been paid for under this reference, so this command has paid nothing", roll),
+				`change that roll with "roll update %d"; to have both, first run its command again with the file as it was, which pays nothing and tells its reference, or else delete %s`, roll, path)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func makesRoll(w *api.Write) bool { return w.GetMakeRoll() != nil }
+
 func describePaid(write *api.Write, id uint64) string {
 	switch {
 	case write.GetTransfer() != nil:

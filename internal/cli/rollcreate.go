@@ -5,8 +5,10 @@ import (
 	"context"
 	"crypto/ed25519"
 	"fmt"
+	"hash/maphash"
 	"io"
 	"path/filepath"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -84,6 +86,10 @@ func (rc *rollCreation) run(ctx context.Context, s *session, args []string) (err
 		if err := payment.checkNoOtherRoll(ctx, s, rc.client); err != nil {
 			return nil, err
 		}
+		isOther := func(ctx context.Context, id uint64) bool { return rc.isUnlike(ctx, s, id) }
+		if err := payment.checkNoUnclaimedRoll(ctx, s, rc.client, isOther); err != nil {
+			return nil, err
+		}
 		return rc.sign(ctx, s, key)
 	})
 	if err != nil {
@@ -93,6 +99,33 @@ func (rc *rollCreation) run(ctx context.Context, s *session, args []string) (err
 		return withHint(err, "roll %d is paid for; mend that, and run the command again: it writes the passes, and does not pay twice", id)
 	}
 	return payment.conclude(ctx)
+}
+
+// isUnlike reports whether a roll's register shows that it shares under half of its members with these, and these with it.
+// It is false if there is none to read, as after a command that was cut short.
+func (rc *rollCreation) isUnlike(ctx context.Context, s *session, id uint64) bool {
+	other := rc.issuer
+	register, err := other.openStanding(ctx, s, id, organiser.RegisterConfig{Client: rc.client, Dir: filepath.Dir(other.path)})
+	if err != nil {
+		return false
+	}
+	defer register.Close()
+	seed, shared := maphash.MakeSeed(), 0
+	var keys []uint64
+	err = register.Members(func(members []organiser.Voter) error {
+		for _, v := range members {
+			keys = append(keys, maphash.String(seed, v.Key()))
+		}
+		return nil
+	})
+	slices.Sort(keys)
+	err = cmp.Or(err, rc.members.Each(func(_ uint32, v roll.Voter) error {
+		if _, isShared := slices.BinarySearch(keys, maphash.String(seed, v.Key())); isShared {
+			shared++
+		}
+		return nil
+	}))
+	return err == nil && 2*shared < min(len(keys), rc.members.Size)
 }
 
 func (rc *rollCreation) sign(ctx context.Context, s *session, payer ed25519.PrivateKey) ([]byte, error) {

@@ -5,6 +5,9 @@ import (
 	"database/sql"
 	"math"
 	"slices"
+
+	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
 // The voters of a standing roll's poll are those who had a link at any time from its launch to its close.
@@ -41,6 +44,30 @@ func (p *Poll) noteHistory(tx *sql.Tx, change *Change, members []Voter, hasMisse
 			return err
 		}
 	}
+	return nil
+}
+
+// dateLeavers enters those whom version 3.0 removed, once. It kept no history, but the log has the revision that ended each link.
+// Their weight is lost, and is taken for 1.
+func (p *Poll) dateLeavers(tx *sql.Tx, proved *client.VoterRoll) error {
+	if p.Standing == nil || p.Standing.LeaversDated || p.job.Spec() == nil {
+		return nil
+	}
+	gone, err := p.holders(tx, "AND weight = 0")
+	if err != nil {
+		return err
+	}
+	for _, v := range gone {
+		if records.IsVacant(v.Generation) || v.Generation != proved.Generations[v.Serial] {
+			continue
+		}
+		_, err := tx.Exec("INSERT OR IGNORE INTO history VALUES (?, ?, 0, ?, ?, ?)",
+			p.job.Spec().GetRegistrar(), v.ID, int64(proved.RaisedAt[v.Serial]), int64(p.Standing.Decimals.One()), v.Group)
+		if err != nil {
+			return err
+		}
+	}
+	p.Standing.LeaversDated = true
 	return nil
 }
 

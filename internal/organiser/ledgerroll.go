@@ -54,7 +54,7 @@ func (d *Desk) readLedgerRoll(ctx context.Context, c *client.Client, p *Poll) er
 			return nil
 		}
 		l.Revision, l.Size, l.Digest, l.Generations = proved.Revision, proved.Size, proved.ListDigest, proved.Generations
-		return p.takeUpLinks(tx, d.registrar(p))
+		return cmp.Or(p.dateLeavers(tx, proved), p.takeUpLinks(tx, d.registrar(p)))
 	})
 }
 

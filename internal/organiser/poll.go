@@ -248,12 +248,14 @@ func (p *Poll) isUnderWay() bool {
 }
 
 // Delete forgets a poll with its own roll, or a standing roll with all its polls. One that is under way is refused, since its key would be lost.
-func (d *Desk) Delete(id string) error {
-	network, err := d.Network()
-	if err != nil {
-		return err
-	}
-	err = d.transact(func(tx *sql.Tx) error {
+// So is a result that is still locked, which can be released however old it is.
+func (d *Desk) Delete(id string) error { return d.delete(id, false) }
+
+// DeleteUnreleased is [Desk.Delete] for an organiser who has said that locked results are to stay so for good.
+func (d *Desk) DeleteUnreleased(id string) error { return d.delete(id, true) }
+
+func (d *Desk) delete(id string, evenIfLocked bool) error {
+	err := d.transact(func(tx *sql.Tx) error {
 		p, err := getPoll(tx, id)
 		if err != nil {
 			return err
@@ -267,8 +269,8 @@ func (d *Desk) Delete(id string) error {
 			return Problem("A poll cannot be deleted while it is under way.")
 		}
 		for _, p := range polls {
-			if p.awaitsRelease(network) {
-				return problemf("The result of poll %d is locked, and could not be released once deleted. Release it first, or delete it after the network's retention.", p.Number)
+			if p.Stage() == Complete && p.isLocked() && !evenIfLocked {
+				return problemf("The result of poll %d is locked, and could not be released once deleted. Release it first, or tick “Never release”.", p.Number)
 			}
 			if err := p.checkCalled(tx); err != nil {
 				return err

@@ -10,11 +10,6 @@ import (
 
 func (p *Poll) isLocked() bool { return p.job.Spec().Locked() && !p.Released }
 
-// awaitsRelease reports whether the poll has a locked result whose release the network would still take.
-func (p *Poll) awaitsRelease(n *Network) bool {
-	return n != nil && p.Stage() == Complete && p.isLocked() && time.Now().UnixMilli() < p.job.GetFinal().GetTimeMs()+n.RetentionMs
-}
-
 // archiveAwaitsRelease reports whether the saved archive is from before the release, and is about to be replaced.
 func (p *Poll) archiveAwaitsRelease() bool {
 	a := p.Archive

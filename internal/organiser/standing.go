@@ -30,6 +30,8 @@ type Standing struct {
 	Members   uint32     `json:"members"`
 	Amendment *Amendment `json:"amendment,omitempty"`
 	Former    FormerKeys `json:"former,omitempty"`
+	// LeaversDated says that the history has those whom version 3.0 removed.
+	LeaversDated bool `json:"leavers_dated,omitempty"`
 	// HistoryFrom is the revision since which the history has every change. It is nil until that has one.
 	HistoryFrom *uint64 `json:"history_from,omitempty"`
 }

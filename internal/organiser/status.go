@@ -158,7 +158,9 @@ func (d *Desk) Status(id string) (Status, error) {
 	if p.Stage() == Voting {
 		s.Unlisted, s.Untold = c.unlisted(), c.untold()
 	}
-	if c.public = p.shownRoll(); p.Issuing == nil {
+	c.public = p.shownRoll()
+	s.Voters += c.unlisted() // they can vote, though this store cannot name them
+	if p.Issuing == nil {
 		s.Spare = c.spare()
 	}
 	return s, cmp.Or(err, unread)

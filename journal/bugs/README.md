@@ -24,7 +24,6 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [A liar and a replica that is down keep a restarted gateway from learning the time](liar-hides-the-time.md)
 - [A lone replica that outlives every gateway and member blames nobody](lone-replica-outlives-everybody.md)
 - [The ledger's own delay can excuse members who really were absent](dead-committee-is-excused.md)
-- [One `--reference` paid for two polls](reference-pays-twice.md)
 - [A second answer was told that it was counted](second-answer-said-counted.md)
 - [Ordinary input was refused or garbled](ordinary-input-refused-or-garbled.md)
 
@@ -55,6 +54,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [One person got two links that both counted](one-person-got-two-links.md)
 - [An update of a roll gave a second vote](update-gave-a-second-vote.md)
 - [A member can have a second pass that no register or console sees](second-pass-that-no-register-sees.md)
+- [One `--reference` paid for two polls](reference-pays-twice.md)
 - [A lost register could not be remade](lost-register-was-never-remade.md)
 - [A large `roll update` timed out, and blamed the network](large-update-blamed-the-network.md)
 - [A refused `roll update` was half made](refused-update-was-half-made.md)

@@ -9,6 +9,6 @@
 **Fix.** From edition 4, replicas keep a complete, locked poll's dealings and its members' keys until its release. That covers older polls too, unless their retention had already ended.
 To keep only the lock's slice would take less room. But the organiser would then open a slice whose dealings they cannot verify, which is a change to the cryptography.
 
-**Cost.** A poll that is never released keeps its dealings on every replica for good, and has paid only for the retention. The console still lets an organiser delete its copy of an unreleased poll after the retention.
+**Cost.** A poll that is never released keeps its dealings on every replica for good, and has paid only for the retention.
 
 **Test.** `TestAReleaseOutlivesTheRetentionAndCanFollowIt`, in `internal/net/client`.

@@ -11,6 +11,7 @@
 **Cost.** One more file for each reference. One that 3.0 used gets its claim only when its command is next run unchanged.
 
 **References of version 3.0.** A second test of the clients had one pay again, after the upgrade and a changed roll. Its name is only in a hash, with the old roll. So a poll is refused while an unclaimed payment has an open one with the same title and questions.
-A roll has nothing to compare and never ends, so that refusal would stop every later roll. It stays open.
+A roll never ends, and the ledger has nothing of it to compare. So its register is read: a roll is refused if it shares half its members with an unclaimed one, or that one's register is not there.
+Working the hash out again from the register was rejected, since that keeps neither a leaver's weight nor a group as it was typed. The price is that a like roll under a new reference is refused too, until the old one is claimed or its payment deleted.
 
-**Test.** `TestAReferenceOfVersion3PaysForNoSecondPoll`, `TestBugAReferenceOfVersion3PaysForASecondRoll`, `TestARerunWithAChangedFilePaysNothing`
+**Test.** `TestAReferenceOfVersion3PaysForNoSecondPoll`, `TestAReferenceOfVersion3PaysForNoSecondRoll`, `TestARerunWithAChangedFilePaysNothing`

@@ -22,13 +22,13 @@ type VoterRoll struct {
 	*api.VoterRoll
 	// Generations has those that were raised, by voter number.
 	Generations map[uint32]uint32
-	// left has the revision that withdrew each number.
-	left map[uint32]uint64
+	// RaisedAt has the revision at which each of those last was.
+	RaisedAt map[uint32]uint64
 }
 
 // HadLeftBy reports whether a voter number was withdrawn at or before a revision. One that left later may have voted in a poll of that revision.
 func (r *VoterRoll) HadLeftBy(revision uint64, serial uint32) bool {
-	return r.Generations[serial] == Withdrawn && r.left[serial] <= revision
+	return r.Generations[serial] == Withdrawn && r.RaisedAt[serial] <= revision
 }
 
 // GetRoll reads a roll of version 3. That it has no later revision is the word of two gateways, or of
@@ -54,7 +54,7 @@ func (c *Client) UpdateRoll(ctx context.Context, known *VoterRoll) (*VoterRoll, 
 }
 
 func (c *Client) rollFrom(ctx context.Context, g *gateway, known *VoterRoll) (*VoterRoll, error) {
-	roll := &VoterRoll{proto.CloneOf(known.VoterRoll), map[uint32]uint32{}, maps.Clone(known.left)}
+	roll := &VoterRoll{proto.CloneOf(known.VoterRoll), map[uint32]uint32{}, maps.Clone(known.RaisedAt)}
 	maps.Copy(roll.Generations, known.Generations)
 	for {
 		request := &api.GetRollRequest{Id: roll.Id, AfterRevision: roll.Revision}
@@ -88,13 +88,10 @@ func (r *VoterRoll) apply(change *api.RollChanged) {
 	r.Prepaid -= min(max(raised, 1), r.Prepaid)
 	for _, g := range change.Generations {
 		r.Generations[g.GetSerial()] = g.GetGeneration()
-		if g.GetGeneration() != Withdrawn {
-			continue
+		if r.RaisedAt == nil {
+			r.RaisedAt = map[uint32]uint64{}
 		}
-		if r.left == nil {
-			r.left = map[uint32]uint64{}
-		}
-		r.left[g.GetSerial()] = change.Revision
+		r.RaisedAt[g.GetSerial()] = change.Revision
 	}
 }
 
@@ -103,7 +100,7 @@ func (r *VoterRoll) After(change *api.ChangeRoll) *VoterRoll {
 	if change == nil {
 		return r
 	}
-	next := &VoterRoll{proto.CloneOf(r.VoterRoll), maps.Clone(r.Generations), maps.Clone(r.left)}
+	next := &VoterRoll{proto.CloneOf(r.VoterRoll), maps.Clone(r.Generations), maps.Clone(r.RaisedAt)}
 	next.apply(&api.RollChanged{Revision: r.Revision + 1, Size: max(r.Size, change.Size), ListDigest: change.ListDigest, Generations: change.Generations})
 	return next
 }
@@ -176,7 +173,12 @@ func (c *Client) QuoteOnRoll(ctx context.Context, roll *VoterRoll, spec *api.Job
 	spec = proto.CloneOf(spec)
 	spec.Roll, spec.RollRevision, spec.Registrar, spec.Breakdowns = roll.Id, roll.Revision, roll.Registrar, roll.Breakdowns
 	// The defaults follow from the number of present members, which the request itself must leave out.
-	spec.RollSize = roll.Size - uint32(len(roll.left))
+	spec.RollSize = roll.Size
+	for _, generation := range roll.Generations {
+		if generation == Withdrawn {
+			spec.RollSize--
+		}
+	}
 	sized := WithDefaults(c.genesis, spec)
 	spec.RollSize, spec.MaxVoters, spec.MinBallots = 0, sized.MaxVoters, sized.MinBallots
 	return c.Quote(ctx, spec)

@@ -83,7 +83,7 @@ func (c *Console) api() http.Handler {
 
 		"POST /api/polls":                 c.newDraft,
 		"GET /api/polls/{poll}":           showing(c.readPoll),
-		"DELETE /api/polls/{poll}":        func(r call) (any, error) { return nil, d.Delete(r.poll) },
+		"DELETE /api/polls/{poll}":        c.delete,
 		"DELETE /api/polls/{poll}/notice": func(r call) (any, error) { return nil, d.Dismiss(r.poll) },
 		"POST /api/polls/{poll}/copy":     func(r call) (any, error) { return d.Copy(r.poll) },
 		"PUT /api/polls/{poll}/plan":      c.saver.over("plan", c.readPoll, taking(func(r call, p plan.Poll) error { return d.SaveDraft(r.poll, p) })),
@@ -129,6 +129,13 @@ func (c *Console) home(call) (any, error) {
 	}
 	polls, err := c.desk.List()
 	return map[string]any{"network": network, "polls": polls, "demo": c.demo, "has_passphrase": c.knownPassphrase() != ""}, err
+}
+
+func (c *Console) delete(r call) (any, error) {
+	if r.FormValue("unreleased") == "true" {
+		return nil, c.desk.DeleteUnreleased(r.poll)
+	}
+	return nil, c.desk.Delete(r.poll)
 }
 
 // A newReminder with no time is for now.

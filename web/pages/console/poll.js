@@ -3,7 +3,7 @@
 import { h, notice } from "../common/dom.js";
 import { count, date, duration } from "../explorer/format.js";
 import { api, get, ticket } from "./api.js";
-import { button, confirm, dialog, go, live, reload } from "./controls.js";
+import { button, confirm, dialog, editing, form, go, live, reload } from "./controls.js";
 import { importTab } from "./import.js";
 import { invitationsTab } from "./invitations.js";
 import { launchTab } from "./launch.js";
@@ -107,10 +107,18 @@ function actions({ id, stage, fee, is_roll }, path, latest) {
     await allSaved();
     go(`poll/${await api("POST", `${path}/copy`)}`);
   };
-  const remove = () => confirm(is_roll ? "Delete this roll, and all its polls?" : "Delete this poll?", "Its voters and messages are removed from this computer. A saved archive, and what is public, stay.", "Delete", async () => {
-    await api("DELETE", path);
-    go("");
-  });
+  const remove = async () => {
+    const polls = is_roll ? (await readMeeting(id)).polls : [await get(path)];
+    const consent = { unreleased: false };
+    const work = async () => {
+      await api("DELETE", `${path}?${new URLSearchParams(consent)}`);
+      go("");
+    };
+    dialog(is_roll ? "Delete this roll, and all its polls?" : "Delete this poll?", form("confirm", "Delete", work,
+      h("p", "Its voters and messages are removed from this computer. A saved archive, and what is public, stay."),
+      polls.some((poll) => poll.locked && poll.stage === "complete")
+        && editing(consent, "delete").tick("unreleased", "Never release.", "A result that is locked will stay so, and this console will no longer show it.")));
+  };
   const refund = `You get back its fee of ${count(fee, "coin")}, but not the rest of the price, which was the network's charge.`;
   const cancel = () => confirm("Cancel this poll?", `Every link stops working. ${refund} You can cancel only until somebody votes.`, "Cancel the poll", () => api("POST", `${path}/cancel`));
   return h("div.actions",

@@ -1,0 +1,56 @@
+package organiser
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/quorumglass/quorumglass/internal/lab/bubble"
+)
+
+// removeAsVersion3 leaves no history, and no mark in the generation.
+func (o *office) removeAsVersion3(front, who string) {
+	o.must(o.beginAmendment(o.Context(), front, Edit{Leave: []string{who}}, func(a *Amendment, _ uint64) error {
+		a.Members[0].Generation = 1
+		return nil
+	}))
+	o.await(func(Status) bool { return !o.poll().isBeingAmended() })
+	_, err := o.db.Exec("DELETE FROM history")
+	o.must(errors.Join(err, o.set(front, func(p *Poll) { p.Standing.HistoryFrom = nil })))
+}
+
+func TestAMotionListsOneWhoDidNotVoteAndWhomVersion3ThenRemoved(t *testing.T) {
+	inClub(t, func(o *office, _ *bubble.Network) {
+		front := o.makeRollCalmly()
+		o.removeAsVersion3(front, "Cy Lée")
+		o.openMotionWith(front, 0)
+		o.must(o.CloseNow(o.Context(), o.id))
+		o.await(func(Status) bool { return o.poll().isOver() })
+		o.removeAsVersion3(front, "bo@example.org")
+		o.must(errors.Join(o.set(front, func(p *Poll) { p.Standing.LeaversDated = false }), o.Refresh(o.Context(), front)))
+		voters, err := o.Voters(o.id, "all", "")
+		if o.must(err); len(voters) != 2 || voters[1].Name != "Bo" || voters[1].Voted {
+			o.Errorf("%+v", voters)
+		}
+	})
+}
+
+func TestTurnoutAfterARestoreIsOfAllWhoHaveALink(t *testing.T) {
+	inClub(t, func(o *office, _ *bubble.Network) {
+		o.open()
+		restored := o.elsewhere()
+		o.must(o.adding("Di", ""))
+		o.must(restored.Refresh(o.Context(), o.id))
+		if s, err := restored.Status(o.id); err != nil || s.Voters != 4 {
+			o.Errorf("four have a link, and turnout is of %d: %v", s.Voters, err)
+		}
+	})
+}
+
+func TestALeaversAddressIsNotCalledAVoters(t *testing.T) {
+	inClub(t, func(o *office, _ *bubble.Network) {
+		front := o.makeRollCalmly()
+		o.must(o.AmendMember(o.Context(), front, 0, nil))
+		o.refused(o.Replace(o.Context(), front, 1, "ann@example.org"), "who has left")
+		o.must(o.adding("", "ann@example.org"))
+	})
+}
