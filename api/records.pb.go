@@ -561,7 +561,7 @@ type Roll struct {
 	Revoked uint32 `protobuf:"varint,2,opt,name=revoked,proto3" json:"revoked,omitempty"`
 	// From version 3: that of the job's VoterRoll. A standing roll's later changes do not show after the close.
 	Revision uint64 `protobuf:"varint,100,opt,name=revision,proto3" json:"revision,omitempty"`
-	// From edition 4, for a standing roll: the fewest of its voter numbers that had no member while the job was open.
+	// From edition 4, for a standing roll: how many of its voter numbers had no member at any time while the job was open.
 	Vacant        uint32 `protobuf:"varint,200,opt,name=vacant,proto3" json:"vacant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

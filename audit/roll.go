@@ -23,8 +23,6 @@ type rollChange struct {
 	leaf uint64
 	// guarded means that it was to be refused if one of its voters had voted in this poll.
 	guarded bool
-	// vacant is how many voter numbers it left with no member.
-	vacant uint32
 }
 
 // A rollReader checks a roll's leaves by rising revision.
@@ -33,10 +31,10 @@ type rollReader struct {
 	check    *check
 	timeline timeline
 
-	history      rollHistory
-	leaf         uint64 // the last that was read
-	size, vacant uint32
-	generations  map[uint32]uint32
+	history     rollHistory
+	leaf        uint64 // the last that was read
+	size        uint32
+	generations map[uint32]uint32
 }
 
 func (e *examination) checkRoll(ctx context.Context, c *check, s source) error {
@@ -114,12 +112,11 @@ func (r *rollReader) readChange(event evidence.Event) {
 		if i >= records.MaxGenerations || (i > 0 && g.Serial <= change.Generations[i-1].Serial) || g.Generation <= r.generations[g.Serial] {
 			r.check.find(BrokenRule, "revision %d of the roll cannot give voter number %d generation %d", change.Revision, g.Serial, g.Generation)
 		}
-		r.vacant = records.VacantAfter(r.vacant, r.generations[g.Serial], g.Generation)
 		r.generations[g.Serial] = g.Generation
 	}
 	r.leaf, r.size = event.Index, change.Size
 	guarded := spec.Roll == 0 || slices.Contains(asked.UnlessVotedIn, r.record.Id)
-	r.history.changes = append(r.history.changes, rollChange{change, event.Index, guarded, r.vacant})
+	r.history.changes = append(r.history.changes, rollChange{change, event.Index, guarded})
 }
 
 func (r *rollReader) isInPlace(event evidence.Event) bool {
@@ -142,10 +139,14 @@ func (r *rollReader) conclude() {
 		return
 	}
 	size, raised := r.history.made.Size, uint64(0)
-	var vacant uint32
+	isVacant := map[uint32]bool{} // from the request on
 	for _, change := range changes[:claimed.GetRevision()] {
-		if change.Revision <= r.record.Spec().GetRollRevision() || change.vacant < vacant {
-			vacant = change.vacant
+		for _, g := range change.Generations {
+			if records.IsVacant(g.Generation) && change.Revision <= r.record.Spec().GetRollRevision() {
+				isVacant[g.Serial] = true
+			} else {
+				delete(isVacant, g.Serial)
+			}
 		}
 		size, raised = change.Size, raised+uint64(len(change.Generations))
 	}
@@ -153,7 +154,7 @@ func (r *rollReader) conclude() {
 		r.check.find(BrokenRule, "the roll had %d voter numbers and %d replaced passes, and the record says %d and %d", size, raised, claimed.GetSize(), claimed.GetRevoked())
 		return
 	}
-	if claimed.GetVacant() != 0 && claimed.GetVacant() != vacant { // editions before the fourth count none
+	if vacant := uint32(len(isVacant)); claimed.GetVacant() != 0 && claimed.GetVacant() != vacant { // editions before the fourth count none
 		r.check.find(BrokenRule, "the roll had %d vacant numbers, and the record says %d", vacant, claimed.GetVacant())
 		return
 	}

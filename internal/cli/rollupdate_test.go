@@ -143,11 +143,31 @@ func TestPublicTurnoutIsOfThoseWhoWereMembers(t *testing.T) {
 	if said := s.says("results 2 --wait", "2 of 2 voted"); strings.Contains(said, "was full") {
 		t.Error(said)
 	}
+	s.auditTwice()
+}
+
+func TestBothAuditsCountOneWhoReturnsAfterAnotherHasLeft(t *testing.T) {
+	s := newThirdEditionShell(t)
+	s.write("club.csv", club(0, 0)+"M0,m0@example.org,1\nM1,m1@example.org,1\nM2,m2@example.org,1\nM3,m3@example.org,1\n")
+	s.write("back.csv", "email\nm3@example.org\n")
+	s.run("roll create club.csv")
+	s.run("roll remove 1 m2@example.org m3@example.org")
+	s.run(createMotion)
+	s.run("vote --poll 2 " + s.passesByName("roll-1-credentials.csv")["M0"] + " For")
+	s.run("roll remove 1 m1@example.org")
+	s.run("roll add 1 back.csv")
+	s.run("poll close 2")
+	s.says("results 2 --wait", "1 of 3 voted")
+	s.auditTwice()
+}
+
+// auditTwice has both verifiers check poll 2.
+func (s *shell) auditTwice() {
 	s.says("audit 2", "passes")
 	s.run("export 2")
-	second := exec.CommandContext(t.Context(), bugtest.Tool(t, "node"), "../../web/verifier/audit.mjs", filepath.Join(s.dir, "poll-2.zip"), "--genesis", s.network.GenesisPath)
+	second := exec.CommandContext(s.Context(), bugtest.Tool(s.T, "node"), "../../web/verifier/audit.mjs", filepath.Join(s.dir, "poll-2.zip"), "--genesis", s.network.GenesisPath)
 	if said, err := second.CombinedOutput(); err != nil {
-		t.Errorf("the second verifier: %v\n%s", err, said)
+		s.Errorf("the second verifier: %v\n%s", err, said)
 	}
 }
 

@@ -272,10 +272,7 @@ func TestAMotionsListStandsThoughVersion3ChangedTheRoll(t *testing.T) {
 	})
 }
 
-func TestBugPublicTurnoutMissesOneWhoReturns(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
+func TestPublicTurnoutCountsOneWhoReturns(t *testing.T) {
 	inClub(t, func(o *office, n *bubble.Network) {
 		front, ctx := o.makeRollCalmly(), o.Context()
 		o.must(o.AmendMember(ctx, front, 1, nil))
@@ -286,6 +283,41 @@ func TestBugPublicTurnoutMissesOneWhoReturns(t *testing.T) {
 		job, err := n.Client.Job(ctx, number)
 		if o.must(err); job.Voters() != 3 {
 			o.Errorf("three could vote, and turnout is of %d", job.Voters())
+		}
+	})
+}
+
+func TestPublicTurnoutOutlastsARestartOfTheLedger(t *testing.T) {
+	inClub(t, func(o *office, n *bubble.Network) {
+		front, ctx := o.makeRollCalmly(), o.Context()
+		o.must(errors.Join(o.adding("Di", ""), o.AmendMember(ctx, front, 1, nil)))
+		o.id = o.motion(front)
+		o.must(o.launching(ctx))
+		number := o.await(isOpen).Number
+		o.must(o.AmendMember(ctx, front, 0, nil))
+		for _, replica := range n.Replicas {
+			replica.Restart()
+			replica.AwaitReady()
+		}
+		for i, returner := range []string{"ann@example.org", "bo@example.org"} {
+			o.must(o.adding("", returner))
+			job, err := n.Client.Job(ctx, number)
+			if o.must(err); int(job.Voters()) != 3+i {
+				o.Errorf("once %s is back, turnout is of %d", returner, job.Voters())
+			}
+		}
+	})
+}
+
+func TestBugPublicTurnoutCountsThoseWhomVersion3Removed(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	inClub(t, func(o *office, _ *bubble.Network) {
+		front := o.makeRollCalmly()
+		o.removeAsVersion3(front, "Cy Lée")
+		if o.openMotionWith(front, 0); o.poll().job.Voters() != 2 {
+			o.Errorf("the poll's roll is %v", o.poll().job.Roll)
 		}
 	})
 }

@@ -4,10 +4,18 @@
 - **How it showed.** Two of six were removed and put back, and turnout was of 8. A finished motion lost a voter who left later, and listed a later newcomer as absent. In public, 12 of 12 was 12 of 13, and a poll in which all had voted was said to have turned others away.
 - **Cause.** The store had only the present members, and showed the room that a poll had given out as its voters. The ledger could not tell a leaver from a replaced link.
 - **Fix.** The store keeps what each member was before each change. A poll's voters are those who had a link while it was open. A leaver's generation is marked, and edition 4 counts those in each poll's record. [The design](../changing-a-roll.md) has the options.
-- **Cost.** One small row for each change of a member. Changes from before version 3.1 have none, so those polls keep their figures, list a leaver with weight 1, and those leavers stay in the public count until a `roll update`, which a console lacks. The log shows which numbers have left. If one leaves a poll unvoted and an earlier leaver then returns, the public count is one below the organiser's.
+- **Cost.** One small row for each change of a member. Changes from before version 3.1 have none, so those polls keep their figures, list a leaver with weight 1, and those leavers stay in the public count until a `roll update`, which a console lacks. The log shows which numbers have left.
 - **Test.** `TestOnePersonIsOneVoterInAnyOrder`, `TestAMotionsListStandsThoughVersion3ChangedTheRoll` and `TestPublicTurnoutIsOfThoseWhoWereMembers`.
 
 ## Those whom version 3.0 removed
 
 An independent test of the upgrade found 12 names for 13 voters: a closed poll's list lacked one who had not voted, and whom 3.0 had then removed. The log has the revision that ended each link, so the store now enters those in its history, once. `TestAMotionListsOneWhoDidNotVoteAndWhomVersion3ThenRemoved` shows it.
 An earlier spell away looks like two replaced links in the log, so one who left under 3.0 and came back is listed in the polls between.
+
+## One who returns
+
+The record first had the fewest vacant numbers at any one time. So if one left during a poll and an earlier leaver then came back, three could vote and turnout was of two.
+It now has those that were vacant throughout. For that a replica knows which revision vacated each number. A list in each poll's record would have had no bound, and a new table was needless: at a start it follows from the indexes of the log.
+`TestPublicTurnoutCountsOneWhoReturns`, `TestPublicTurnoutOutlastsARestartOfTheLedger` and `TestBothAuditsCountOneWhoReturnsAfterAnotherHasLeft` show it.
+
+**Still open:** version 3.0's leavers look like replaced links to the ledger. Only a paid write can mark them, which a launch has not quoted. `TestBugPublicTurnoutCountsThoseWhomVersion3Removed` is expected to fail.

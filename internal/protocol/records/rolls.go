@@ -96,14 +96,3 @@ func NextGeneration(last uint32, leaves bool) uint32 {
 		return next
 	}
 }
-
-// VacantAfter returns how many voter numbers are vacant once one has gone from a generation to the next.
-func VacantAfter(vacant, last, next uint32) uint32 {
-	if IsVacant(last) {
-		vacant--
-	}
-	if IsVacant(next) {
-		vacant++
-	}
-	return vacant
-}

@@ -64,6 +64,8 @@ type Record struct {
 type Roll struct {
 	Record      *api.VoterRoll
 	Generations []*api.Generation
+	// VacatedAt has, by serial, the revision that gave each of those that is vacant.
+	VacatedAt map[uint32]uint64
 }
 
 // A Registry is an encoded api.Registry and its SHA-256.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
 )
@@ -104,6 +105,9 @@ func (d *disk) index(result rules.Result) rules.Result {
 	for _, event := range result.Events {
 		if changed := event.GetRollChanged(); changed != nil {
 			d.rows[row{"generations", fmt.Sprint(changed.Roll)}] += marshal(changed)
+			for _, g := range changed.Generations {
+				d.rows[row{"raised at", fmt.Sprint(changed.Roll, g.Serial)}] = marshal(&api.RollChanged{Revision: changed.Revision, Generations: []*api.Generation{g}})
+			}
 		}
 	}
 	return result
@@ -170,7 +174,13 @@ func (d *disk) saved() rules.Saved {
 		case "roll":
 			if roll := unmarshal(data, new(api.VoterRoll)); roll.Standing || !d.job(roll.Id).Stage.Final() {
 				raised := unmarshal(string(d.part("generations", roll.Id)), new(api.RollChanged))
-				saved.Rolls = append(saved.Rolls, rules.Roll{Record: roll, Generations: raised.Generations})
+				vacatedAt := map[uint32]uint64{}
+				for _, g := range raised.Generations {
+					if last := unmarshal(d.rows[row{"raised at", fmt.Sprint(roll.Id, g.Serial)}], new(api.RollChanged)); records.IsVacant(last.Generations[0].Generation) {
+						vacatedAt[g.Serial] = last.Revision
+					}
+				}
+				saved.Rolls = append(saved.Rolls, rules.Roll{Record: roll, Generations: raised.Generations, VacatedAt: vacatedAt})
 			}
 		case "registry":
 			saved.Registries = append(saved.Registries, rules.Registry{Hash: [32]byte([]byte(at.key)), Data: []byte(data)})

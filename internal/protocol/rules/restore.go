@@ -3,6 +3,7 @@ package rules
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/quorumglass/quorumglass/api"
@@ -98,6 +99,7 @@ func Restore(g *genesis.Genesis, saved Saved) (*State, error) {
 	for _, r := range saved.Rolls {
 		if added := s.rolls.add(r.Record); !r.Record.Closed {
 			s.rolls.raise(added, r.Generations)
+			maps.Copy(added.vacatedAt, r.VacatedAt)
 		}
 	}
 	if err := s.restoreJobs(saved); err != nil {

@@ -22,7 +22,7 @@ const (
 type roll struct {
 	record      *api.VoterRoll    // replaced, never changed
 	generations map[uint32]uint32 // by serial, of those that were raised
-	vacant      uint32            // how many of them are
+	vacatedAt   map[uint32]uint64 // by serial, the revision that last raised each that is vacant
 	jobs        []*openJob
 }
 
@@ -33,7 +33,7 @@ type rolls struct {
 }
 
 func (all *rolls) add(record *api.VoterRoll) *roll {
-	r := &roll{record: record, generations: make(map[uint32]uint32)}
+	r := &roll{record: record, generations: make(map[uint32]uint32), vacatedAt: make(map[uint32]uint64)}
 	all.byID[record.Id] = r
 	if record.Standing && !record.Closed {
 		all.standing++
@@ -44,7 +44,6 @@ func (all *rolls) add(record *api.VoterRoll) *roll {
 func (all *rolls) raise(r *roll, generations []*api.Generation) {
 	all.generations -= len(r.generations)
 	for _, g := range generations {
-		r.vacant = records.VacantAfter(r.vacant, r.generations[g.Serial], g.Generation)
 		r.generations[g.Serial] = g.Generation
 	}
 	all.generations += len(r.generations)
@@ -75,6 +74,7 @@ func (all *rolls) close(r *roll) {
 	all.standing--
 	all.generations -= len(r.generations)
 	clear(r.generations)
+	clear(r.vacatedAt)
 	r.record = proto.CloneOf(r.record)
 	r.record.Closed = true
 }
@@ -233,15 +233,36 @@ func (s *State) changeRoll(r *roll, change *api.ChangeRoll, prepaid uint32) (lea
 	record.Prepaid -= prepaid
 	r.record = record
 	s.rolls.raise(r, change.Generations)
+	var refilled []uint64 // since when each had been vacant
+	for _, g := range change.Generations {
+		if since, wasVacant := r.vacatedAt[g.Serial]; wasVacant {
+			refilled = append(refilled, since)
+			delete(r.vacatedAt, g.Serial)
+		}
+		if records.IsVacant(g.Generation) {
+			r.vacatedAt[g.Serial] = record.Revision
+		}
+	}
 	s.changed.markRoll(r)
 	for _, j := range r.jobs {
 		if s.step.now < j.record.ClosesMs() {
 			j.record = s.copyJob(j.record)
-			j.record.Roll = r.summary(min(r.vacant, j.record.Roll.GetVacant()))
+			j.record.Roll = r.summary(stillVacant(j.record, refilled))
 			s.changed.markJob(j, parts{turnoutOnly: s.isOfFourth(j)})
 		}
 	}
 	return s.log(&api.Event{Kind: &api.Event_RollChanged{RollChanged: &api.RollChanged{
 		TimeMs: s.step.now, Roll: record.Id, Revision: record.Revision, Size: record.Size, Generations: change.Generations, ListDigest: record.ListDigest,
 	}}})
+}
+
+// stillVacant takes from a job's vacant numbers those that are refilled, of which it is given since when they were vacant.
+func stillVacant(job *api.Job, refilled []uint64) uint32 {
+	vacant := job.Roll.GetVacant() // which is 0 if it was requested before edition 4
+	for _, since := range refilled {
+		if vacant > 0 && since <= job.Spec().RollRevision {
+			vacant--
+		}
+	}
+	return vacant
 }

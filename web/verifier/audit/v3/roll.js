@@ -23,7 +23,6 @@ export class Roll {
   /** @type {Map<number, number>} */
   #generations = new Map();
   raised = 0;
-  vacant = 0;
 
   /** @param {number} size */
   constructor(size) {
@@ -40,10 +39,7 @@ export class Roll {
   apply({ size, generations }) {
     this.size = size;
     this.raised += generations.length;
-    for (const { serial, generation } of generations) {
-      this.vacant += Number(isVacant(generation)) - Number(isVacant(this.generationOf(serial)));
-      this.#generations.set(serial, generation);
-    }
+    for (const { serial, generation } of generations) this.#generations.set(serial, generation);
   }
 }
 
@@ -111,13 +107,12 @@ export async function provedRoll(poll) {
   const roll = new Roll(size);
   /** @type {Change[]} */
   const changes = [];
-  let vacant = 0;
+  const vacant = new Set(); // from the request on
   for (let revision = 1n; ; revision++) {
-    if (revision - 1n <= spec.rollRevision || roll.vacant < vacant) vacant = roll.vacant;
     const counts = revision <= ended.revision;
     if (revision === ended.revision + 1n) {
       rule(roll.size === ended.size && roll.raised === ended.revoked && ended.revision >= spec.rollRevision, "the record misstates how the roll ended");
-      rule(ended.vacant === 0 || ended.vacant === vacant, "the record misstates how many had left the roll"); // editions before the fourth count none
+      rule(ended.vacant === 0 || ended.vacant === vacant.size, "the record misstates how many had left the roll"); // editions before the fourth count none
     }
     const leaf = await leafOf(poll, revision);
     logged(leaf || !counts, `revision ${revision} of the roll is missing`);
@@ -129,6 +124,10 @@ export async function provedRoll(poll) {
     rule(counts ? leaf.index < (events.sealed ?? events.final).index : made, `revision ${revision} of the roll came after the poll`);
     rule(!record.sealed || counts === leaf.rollChanged.timeMs < poll.closesMs, `revision ${revision} of the roll is on the wrong side of the close`);
     roll.apply(leaf.rollChanged);
+    for (const { serial, generation } of leaf.rollChanged.generations) {
+      if (isVacant(generation) && revision <= spec.rollRevision) vacant.add(serial);
+      else vacant.delete(serial);
+    }
     changes.push({ ...leaf, guarded: !made || unlessVotedIn.includes(record.id) });
   }
 }
