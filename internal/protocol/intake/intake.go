@@ -43,3 +43,6 @@ const (
 func malformed(format string, args ...any) error {
 	return api.Refuse(api.Reason_REASON_MALFORMED, format, args...)
 }
+
+// MostKeepers takes the place of a gateway's key in a break during which its signer reached no majority of the keepers' machines.
+var MostKeepers [32]byte

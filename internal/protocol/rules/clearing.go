@@ -69,6 +69,9 @@ func (s *State) awaitsNobody(j *openJob) bool {
 	if slices.ContainsFunc(posts, func(p post) bool { return s.holdsSeal(p, j) }) {
 		return false
 	}
+	if len(posts) > 0 && !slices.ContainsFunc(posts, func(p post) bool { return p.droppedMs != 0 || p.owedMs != j.serviceOwedMs() || !s.ranThroughout(p) }) {
+		return true // none has failed, even if an outage has kept the log from hearing them
+	}
 	// Voters whose gateway has failed need W at another, and one that has only just come may be the first of several.
 	closes, wait := j.record.ClosesMs(), intake.W
 	for _, p := range posts {

@@ -31,6 +31,9 @@ func (s *State) hearService(beat *api.Beat) {
 	switch at := placeOfRun(record, beat.Run); {
 	case at < 0:
 		record.Runs = append(record.Runs, run)
+	case isOvertaken(record, at, beat):
+		run.FirstMs, run.LiveUntilMs, record.Runs[at] = record.Runs[at].FirstMs, record.Runs[at].LiveUntilMs, run
+		run.LiveUntilMs = max(run.LiveUntilMs, record.Runs[at+1].FirstMs+intake.W.Milliseconds())
 	case s.isLive(record.Runs[at]):
 		run.FirstMs, record.Runs[at] = record.Runs[at].FirstMs, run
 	default: // a lapse is a break, whatever the run says
@@ -42,6 +45,12 @@ func (s *State) hearService(beat *api.Beat) {
 	if len(beat.Unreachable) > 0 {
 		noteUnreachable(record, s.knownUnreachable(beat), s.sealsLookBackTo(), now)
 	}
+}
+
+// isOvertaken reports whether a beat is from before the gateway's next run was heard, as when a paused replica has kept it.
+// It then shows no life since.
+func isOvertaken(record *rulespb.Runs, at int, beat *api.Beat) bool {
+	return at+1 < len(record.Runs) && beat.TimeMs < min(record.Runs[at+1].FirstMs, record.Runs[at+1].Beat.Service.GetSinceMs())
 }
 
 // forgetRun keeps of a run only the time at which it was lost.

@@ -151,6 +151,16 @@ func TestAShortWindowHasNoTimeForDoubt(t *testing.T) {
 		"each new run gets W":  {func(c *closing) { c.until(-1, "a", "b"); c.until(0); c.start("a", "b") }, "4s, a absent, b absent"},
 		"every gateway is out": {func(c *closing) { c.until(20) }, "15s, a absent, b absent"},
 		"and then the ledger":  {func(c *closing) { c.until(4); c.outageUntil(14); c.until(29) }, "25s, a absent, b absent"},
+		"a dead run's beat is logged late": {func(c *closing) {
+			c.until(-3, "a", "b")
+			kept := proto.CloneOf(c.says["a"])
+			kept.TimeMs = c.at(-2.9)
+			c.until(-2, "b")
+			c.start("a")
+			c.until(-1, "a", "b")
+			c.until(0, "a")
+			c.must(&rulespb.Command{Kind: &rulespb.Command_Beats{Beats: &rulespb.Beats{Beats: []*api.Beat{kept}}}})
+		}, "2s, a absent"},
 		"an outage is not time that a gateway was live": {func(c *closing) {
 			c.until(-2)
 			c.until(-1, "a")
@@ -217,7 +227,12 @@ func TestAResultIsCleanOnlyOnEvidence(t *testing.T) {
 			c.says["a"].Service.Misses = []*api.Service_Miss{{Number: number, FromMs: c.at(from), UntilMs: c.at(until)}}
 		}
 	}
+	lostKeepers := func(c *closing) {
+		c.says["a"].Service.Breaks = []*api.Service_Break{{Gateway: intake.MostKeepers[:], FromMs: c.at(-20), UntilMs: c.at(-9)}}
+	}
 	tell(t, time.Hour, map[string]sealStory{
+		"most keepers are lost":       {lostKeepers, "0s, a unreachable"},
+		"since they are out":          {func(c *closing) { c.outageUntil(-10); lostKeepers(c) }, "0s"},
 		"a break within an outage":    {func(c *closing) { c.outageUntil(10); c.sawBreak("a", "a", -15, -10) }, "11s, a unreachable"},
 		"a short break":               {func(c *closing) { c.sawBreak("a", "a", -25, -23) }, "0s"},
 		"a short break at the close":  {func(c *closing) { c.until(-1, "a", "b"); c.sawBreak("b", "a", -2, -1.75) }, "0s, a unreachable"},
@@ -247,6 +262,15 @@ func TestAResultIsCleanOnlyOnEvidence(t *testing.T) {
 			c.until(-10, "b")
 		}, "0s"},
 	})
+}
+
+func TestGatewaysThatAnOutageKeptFromTheLogPutOffNoSeal(t *testing.T) {
+	c := newClosing(t, time.Minute)
+	c.outageUntil(5)
+	c.until(20, "a", "b")
+	if got := describeBeatSeal(c.disk.job(1)); got != "6s" {
+		t.Error(got)
+	}
 }
 
 func TestAPollThatHadNoGatewayInItsLastMinuteWarns(t *testing.T) {

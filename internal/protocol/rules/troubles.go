@@ -47,7 +47,7 @@ func (s *State) unproved(j *openJob) []*api.Trouble {
 
 // ownTrouble is what the log and a gateway's own beats say against it.
 func (s *State) ownTrouble(p post, j *openJob) *api.Trouble {
-	trouble := &api.Trouble{Gateway: p.key, Url: p.url, Unreachable: s.sawBreak(p, p, j)}
+	trouble := &api.Trouble{Gateway: p.key, Url: p.url, Unreachable: s.sawBreak(p, p, j) || s.wasCutOff(p, j)}
 	closes := j.record.ClosesMs()
 	trouble.Absent = p.droppedMs != 0 || (p.owedMs <= closes && !s.ranThroughout(p))
 	for _, run := range p.runs {
@@ -92,17 +92,31 @@ func (s *State) servingSince(run *rulespb.Runs_Run) int64 {
 
 // sawBreak reports whether a witness found a gateway out of reach at a time that counts against a job.
 func (s *State) sawBreak(witness, p post, j *openJob) bool {
+	return len(witness.breaksOf(p.key, p.owedMs, j)) > 0 || (p.owedMs <= j.record.ClosesMs() && s.runs.foundUnreachable(witness.key, p.key, p.owedMs))
+}
+
+// wasCutOff reports whether a gateway lost most of the keepers' machines while, for the most part, the ledger served.
+// A lone replica's short silence always counts, since no other machine can speak for the gateway.
+func (s *State) wasCutOff(p post, j *openJob) bool {
+	return slices.ContainsFunc(p.breaksOf(intake.MostKeepers[:], p.owedMs, j), func(b *api.Service_Break) bool {
+		lengthMs := b.UntilMs - b.FromMs
+		return 2*s.unserved().Inside(b.FromMs, b.UntilMs) < lengthMs || (len(s.genesis.Replicas) == 1 && lengthMs < intake.W.Milliseconds())
+	})
+}
+
+// breaksOf returns those under some key in a gateway's beats that count against a job, if service is owed from some time.
+func (p post) breaksOf(gateway []byte, owedMs int64, j *openJob) (breaks []*api.Service_Break) {
 	closes, w := j.record.ClosesMs(), intake.W.Milliseconds()
-	if p.owedMs > closes {
-		return false
+	if owedMs > closes {
+		return nil
 	}
-	for _, run := range witness.runs {
+	for _, run := range p.runs {
 		for _, b := range run.Beat.Service.GetBreaks() {
 			long, atTheClose := b.UntilMs-b.FromMs >= w, b.UntilMs >= closes-w && b.FromMs < closes
-			if (long || atTheClose) && b.UntilMs > p.owedMs && bytes.Equal(b.Gateway, p.key) {
-				return true
+			if (long || atTheClose) && b.UntilMs > owedMs && bytes.Equal(b.Gateway, gateway) {
+				breaks = append(breaks, b)
 			}
 		}
 	}
-	return s.runs.foundUnreachable(witness.key, p.key, p.owedMs)
+	return breaks
 }
