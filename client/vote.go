@@ -66,7 +66,13 @@ func (n *Network) Change(ctx context.Context, b Ballot, replaces []byte) (receip
 		return nil, err
 	}
 	b.Poll = cmp.Or(b.Poll, parent.GetJob())
-	return n.send(ctx, order{b, parent})
+	return n.send(ctx, order{b, true, parent})
+}
+
+// ChangeLast replaces a link's last ballot, wherever it was cast. It needs no receipt, and can get its ticket while the ledger is out.
+// Unlike [Network.Change], a repeat after a restart is a new change, which would undo any that was made elsewhere since.
+func (n *Network) ChangeLast(ctx context.Context, b Ballot) (receipt []byte, err error) {
+	return n.send(ctx, order{Ballot: b, isChange: true})
 }
 
 // LastReceipt fetches that of a link's last ballot in a poll, wherever it was cast.
@@ -116,7 +122,8 @@ func (n *Network) isReplaced(ctx context.Context, proof *api.Receipt) (bool, err
 
 type order struct {
 	Ballot
-	// parent is set for a change.
+	isChange bool
+	// parent is nil for a change of whichever ballot is the last.
 	parent *api.Receipt
 }
 
@@ -128,12 +135,13 @@ func (n *Network) send(ctx context.Context, o order) (receipt []byte, err error)
 	if o.parent != nil && (o.parent.GetJob() != o.Poll || o.parent.GetSerial() != pass.Serial) {
 		return nil, api.Refuse(api.Reason_REASON_NOT_ALLOWED, "that receipt is of another poll or another voter")
 	}
-	call := callID(sha256.Sum256(fmt.Appendln(nil, pass.Text(), o.Poll, o.Answers, o.parent != nil, o.parent.GetRow().GetRow().GetTurn(), o.Code)))
+	call := callID(sha256.Sum256(fmt.Appendln(nil, pass.Text(), o.Poll, o.Answers, o.isChange, o.parent.GetRow().GetRow().GetTurn(), o.Code)))
 	sent := n.unanswered.find(call)
 	isRepeat := sent.ballot != nil
+	keep := func(tickets []string) { sent.tickets = tickets }
 	if !isRepeat {
 		now := time.Now()
-		if sent.ballot, sent.confirm, err = n.makeBallot(ctx, pass, o, sent); err != nil {
+		if sent.ballot, sent.confirm, err = n.makeBallot(inner.WithCastTrace(ctx, inner.CastTrace{Ticketed: keep}), pass, o, sent); err != nil {
 			if movedOn, ok := errors.AsType[*MovedOnError](err); ok {
 				n.unanswered.keep(call, sending{movedOn: movedOn})
 			} else if o.Poll == 0 && (api.ReasonOf(err).Retryable() || ctx.Err() != nil) {
@@ -144,7 +152,7 @@ func (n *Network) send(ctx context.Context, o order) (receipt []byte, err error)
 			return nil, err
 		}
 	}
-	trace := inner.CastTrace{Tickets: slices.Clone(sent.tickets), Ticketed: func(tickets []string) { sent.tickets = tickets }, Confirm: sent.confirm}
+	trace := inner.CastTrace{Tickets: slices.Clone(sent.tickets), Ticketed: keep, Confirm: sent.confirm}
 	proof, err := n.client().Cast(inner.WithCastTrace(ctx, trace), sent.ballot)
 	var replaced bool
 	if err == nil && isRepeat && o.Code != "" {
@@ -204,15 +212,18 @@ func (n *Network) encrypt(ctx context.Context, poll *inner.Poll, pass inner.Pass
 	for i, answer := range o.Answers {
 		answers[i] = answer
 	}
-	if o.Code == "" && o.parent == nil {
+	if o.Code == "" && !o.isChange {
 		return poll.Make(pass, answers)
 	}
 	code, err := ballot.ParseChangeCode(o.Code)
 	if err != nil {
 		return nil, err
 	}
-	if o.parent == nil {
+	if !o.isChange {
 		return poll.MakeChangeable(pass, code, answers)
+	}
+	if o.parent == nil {
+		return n.client().MakeChangeOfLast(ctx, poll, pass, code, answers)
 	}
 	parent, err := n.client().ParentOf(ctx, poll, o.parent)
 	if err != nil {

@@ -18,7 +18,7 @@ Its knock at its own URL may never leave its site. A ledger that works sees it l
 
 We first let another gateway's answer do as well, so that a ledger whose machines had all gone would blame nobody. The sweep refuted that: gateways that were cut off together for 2.5 s lost voters with no warning. Excusing only silences over W failed too, once the ledger was killed at the same time. So only replicas count. The price is a false warning if no keeper's machine can be reached for W of the last minute.
 
-That failed the whole-node simulation for a lone replica, whose every power cut named all gateways. One machine's silence says little, so there we go by the other gateways' knocks, or with none by silences under W alone. It would be better for the rules to count this doubt only in served time, but a beat cannot yet tell it from a dead URL.
+That failed the whole-node simulation for a lone replica, whose every power cut named all gateways. One machine's silence says little, so there we go by the other gateways' knocks, or with none by silences under W alone. It would be better for the rules to count this doubt only in served time, and [they now do](bugs/gateways-cut-and-silent-keepers.md).
 
 ## Whose silence
 

@@ -34,6 +34,21 @@ func TestAVoteAndItsChangeNeedNoLedgerUntilAfterTheClose(t *testing.T) {
 	})
 }
 
+func TestAChangeFromAnotherDeviceNeedsNoLedgerUntilAfterTheClose(t *testing.T) {
+	inAssembly(t, func(t *testing.T, a assembly) {
+		poll := a.open(20*time.Second, 2)
+		first, err := a.vote(booth{dir: t.TempDir()}, "red")
+		a.must(err)
+		code, _ := ballot.ParseChangeCode(first.ChangeCode)
+		_, err = a.vote(booth{dir: t.TempDir(), code: code}, "green")
+		a.must(err)
+		a.cutOffAcross(poll, 3*time.Second)
+		if got, err := a.vote(booth{dir: t.TempDir(), code: code}, "red"); err != nil || got.Turn != 2 {
+			t.Errorf("got %+v, %v", got, err)
+		}
+	})
+}
+
 func TestAChangeReplacesOneThatWasMadeElsewhere(t *testing.T) {
 	inAssembly(t, func(t *testing.T, a assembly) {
 		home := booth{dir: t.TempDir()}

@@ -37,10 +37,15 @@ type booth struct {
 	poll *client.Poll
 	// carriesOn says that an earlier run chose the poll.
 	carriesOn bool
+	// isTold says that the voter has been asked to keep the command running.
+	isTold bool
 	// These are set for a change of vote. There is no parent if a kept change is only sent again.
 	code   client.ChangeCode
 	turn   uint8
 	parent ballot.Stub
+	// change takes the place of a parent that had to be fetched. tickets are those that it got meanwhile.
+	change  *client.Ballot
+	tickets []string
 	// hasKeptParent says that the parent is the folder's, and isOvertaken that the ledger has a later one.
 	hasKeptParent, isOvertaken bool
 }
@@ -200,12 +205,20 @@ func (b *booth) make(ctx context.Context) (*madeBallot, error) {
 		}
 	}
 	made, err := b.encrypt(poll, answers)
-	if errors.Is(err, client.ErrInvalidAnswer) {
-		return nil, withHint(usageError{err}, `nothing was cast; "quorumglass poll show %d" shows the questions`, b.id)
-	} else if err != nil {
-		return nil, err
+	if err != nil {
+		return nil, b.explainUnmade(err)
 	}
 	return &madeBallot{made, questions, answers}, nil
+}
+
+func (b *booth) explainUnmade(err error) error {
+	switch {
+	case errors.Is(err, client.ErrInvalidAnswer):
+		return withHint(usageError{err}, `nothing was cast; "quorumglass poll show %d" shows the questions`, b.id)
+	case errors.Is(err, ballot.ErrBadChange):
+		return withHint(err, "give the link and the code of your first vote")
+	}
+	return err
 }
 
 // keptBallot returns the ballot from an earlier run, or else makes and keeps one.
@@ -218,6 +231,9 @@ func (b *booth) keptBallot(ctx context.Context) ([]byte, []answerView, error) {
 			return nil, nil, err
 		}
 		os.Remove(b.path(ticketsExtension)) // any are of a ballot that was moved away, and would keep this one from getting its own
+		if b.tickets != nil {
+			b.keepTickets(b.tickets)
+		}
 		if err := b.keepMarks(made); err != nil {
 			return nil, nil, err
 		}
@@ -231,8 +247,6 @@ func (b *booth) keptBallot(ctx context.Context) ([]byte, []answerView, error) {
 	return data, nil, nil
 }
 
-// send casts a ballot. The timeout is for reaching a gateway: once one has the
-// ballot, it waits for as long as the poll can stay unsealed.
 func (b *booth) send(ctx context.Context, data []byte) (*api.Receipt, error) {
 	trace := client.CastTrace{Tickets: b.keptTickets(), Ticketed: b.keepTickets}
 	// A later run sends the pending poll's ballot unasked, so a guess is noted only once it is confirmed.
@@ -246,10 +260,16 @@ func (b *booth) send(ctx context.Context, data []byte) (*api.Receipt, error) {
 	} else if err := b.notePending(); err != nil {
 		return nil, err
 	}
+	ctx, stop := b.awaitingGateways(ctx, trace)
+	defer stop()
+	return b.client.Cast(ctx, data)
+}
+
+// awaitingGateways returns a context with a trace. Its timeout is for reaching a gateway: once
+// one awaits the voter, it lasts for as long as the poll can stay unsealed.
+func (b *booth) awaitingGateways(ctx context.Context, trace client.CastTrace) (_ context.Context, stop func()) {
 	sending, giveUp := context.WithCancelCause(ctx)
-	defer giveUp(nil)
 	reaching, reached := b.limit(ctx)
-	defer reached()
 	spare := context.AfterFunc(reaching, func() { giveUp(reaching.Err()) })
 	trace.InLine = func(string) {
 		if !spare() {
@@ -262,11 +282,15 @@ func (b *booth) send(ctx context.Context, data []byte) (*api.Receipt, error) {
 				giveUp(context.DeadlineExceeded)
 			}
 		}()
-		if !b.json {
+		if !b.json && !b.isTold {
+			b.isTold = true
 			b.note("Sent, but not yet counted. Keep this running until the receipt, which may come after the close.")
 		}
 	}
-	return b.client.Cast(client.WithCastTrace(sending, trace), data)
+	return client.WithCastTrace(sending, trace), func() {
+		reached()
+		giveUp(nil)
+	}
 }
 
 // discard removes a ballot that can never be counted. If it stays, a later run only says to move it away.

@@ -32,23 +32,41 @@ func (b *booth) chooseTurn(ctx context.Context) error {
 			return err
 		}
 	}
-	ctx, cancel := b.limitStall(ctx)
+	asking, cancel := b.limitStall(ctx)
 	defer cancel()
-	poll, err := b.open(ctx)
+	poll, err := b.open(asking)
 	if err != nil {
 		return err
 	}
-	if kept := b.lastCounted(); kept != nil && !b.isOvertaken {
-		b.parent, err = b.client.ParentOf(ctx, poll, kept)
+	answers, unread := parseAnswers(newQuestionViews(poll.Job.Spec()), b.args) // booth.make explains that
+	switch kept := b.lastCounted(); {
+	case kept != nil && !b.isOvertaken:
+		b.parent, err = b.client.ParentOf(asking, poll, kept)
 		b.hasKeptParent = true
-	} else {
-		b.parent, err = b.client.Replaceable(ctx, poll, b.pass.Serial)
+	case unread == nil && !b.challenge:
+		if err = b.changeLast(ctx, poll, answers); err == nil || errors.Is(err, ballot.ErrBadChange) || errors.Is(err, client.ErrInvalidAnswer) {
+			return b.explainUnmade(err)
+		}
+	default:
+		b.parent, err = b.client.Replaceable(asking, poll, b.pass.Serial)
 	}
 	if err != nil {
 		return withHint(err, "nothing was cast; --change is for a vote that has been counted, in a poll that allows changes")
 	}
 	b.turn = b.parent.Turn + 1
 	return nil
+}
+
+// changeLast makes the change of a ballot that the folder lacks. That needs no ledger for its ticket either.
+func (b *booth) changeLast(ctx context.Context, poll *client.Poll, answers []client.Answer) (err error) {
+	ctx, stop := b.awaitingGateways(ctx, client.CastTrace{Ticketed: func(tickets []string) { b.tickets = tickets }})
+	defer stop()
+	if b.change, err = b.client.MakeChangeOfLast(ctx, poll, b.pass, b.code, answers); err != nil {
+		return err
+	}
+	header, err := ballot.PeekHeader(b.change.Data)
+	b.turn = header.Turn
+	return err
 }
 
 // lastCounted returns the receipt of the folder's last ballot that has one, or nil. A change of that needs no ledger for its ticket.
@@ -77,12 +95,10 @@ func (b *booth) wasOvertaken(data []byte, err error) bool {
 // encrypt saves a first ballot's change code before that ballot can be sent.
 func (b *booth) encrypt(poll *client.Poll, answers []client.Answer) (*client.Ballot, error) {
 	switch {
+	case b.change != nil:
+		return b.change, nil
 	case b.turn > 0:
-		made, err := poll.MakeChange(b.pass, b.code, b.parent, answers)
-		if errors.Is(err, ballot.ErrBadChange) {
-			err = withHint(err, "give the link and the code of your first vote")
-		}
-		return made, err
+		return poll.MakeChange(b.pass, b.code, b.parent, answers)
 	case poll.Job.Spec().GetChanges() == 0:
 		return poll.Make(b.pass, answers)
 	}

@@ -7,6 +7,7 @@ One file for each: how it showed, what caused it, the fix and its cost, and the 
 These are the [known issues](../../docs/known-issues.md), in its order.
 
 - [Faults across a close lose voters, or leave no warning](faults-across-a-close.md)
+- [A change from another device was lost unwarned](change-from-another-device.md)
 - [A kill just after a payment's report made the same command pay again](paid-twice-after-the-report.md)
 - [A snapshot that nobody declares is not counted as a lost disk](undeclared-snapshot.md)
 - [Nodes that are short of processors fail polls whose ballots they acknowledged](overload-fails-polls.md)
@@ -83,6 +84,8 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 ## Mended
 
 - [Four gaps in a gateway's new evidence](gaps-in-a-gateways-evidence.md)
+- [A gateway took its own cut for the keepers' silence, and the reverse](gateways-cut-and-silent-keepers.md)
+- [Two late seals after an outage](late-seals-after-an-outage.md)
 - [A lying replica keeps ballots in a lone gateway's queue, and others are lost](liar-fills-a-lone-gateways-queue.md)
 - [A voter whom a liar strung along asked the log only once](log-was-asked-only-once.md)
 - [A box with no index folder, on a disk that took none, gave nothing](index-in-memory-needed-a-folder.md)

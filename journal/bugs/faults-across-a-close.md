@@ -10,6 +10,6 @@
 
 **Still open.** A cut that parts voters from every node and proxy at once leaves each node just what it would see had those voters not come, so no rule can warn of it.
 
-The reverse is new with this fix. If every replica's machine falls silent, the gateways and the log see the same whether or not the gateways were cut off too. We chose the false warning over the silent loss. The whole-node simulation's checker rightly objects in 3 of 100 seeds, such as 9.
+The reverse is new with this fix. If every replica's machine falls silent, the gateways and the log see the same whether or not the gateways were cut off too. We chose the false warning over the silent loss. [Boxes that run apart](gateways-cut-and-silent-keepers.md) now settle the doubt, where there are any.
 
 **Test.** `internal/lab/closes`. `HEAVY=1` plays its whole sweep.

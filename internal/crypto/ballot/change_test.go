@@ -141,3 +141,16 @@ func TestEveryTurnHasAFreshSeed(t *testing.T) {
 		}
 	}
 }
+
+func TestANoticeFitsOnlyItsOwnChange(t *testing.T) {
+	e, pass, code := keyed(rollSpec()), rollPass(1, 2, 3), NewChangeCode()
+	first := must(StubOf(made(e.MakeChangeable(pass, code, testAnswers))))
+	notice, finish, err := e.MakeNotice(pass, code, testAnswers)
+	if err != nil || !must(e.CheckStub(notice.Bytes())).IsNotice() || first.IsNotice() {
+		t.Fatalf("a notice cannot be told from a ballot's stub: %v", err)
+	}
+	own, other := must(e.Verify(made(finish(first)))).Stub, must(StubOf(made(e.MakeChange(pass, code, first, testAnswers))))
+	if own.NoticeDigest() != notice.NoticeDigest() || other.NoticeDigest() == notice.NoticeDigest() {
+		t.Error("its tickets would not date its own change, or would date one that was encrypted later")
+	}
+}

@@ -35,15 +35,19 @@ func (p *Poll) Make(pass Pass, answers []question.Answer) ([]byte, Opening, erro
 
 // fill gives every ballot a fresh seed. Two from one seed would show the difference of their votes.
 func (p *Poll) fill(d draft, answers []question.Answer) ([]byte, Opening, error) {
-	if d.header.Credential.Version() != p.Job.Params().Version {
-		return nil, Opening{}, errOtherVersion
-	}
 	var opening Opening
 	rand.Read(opening.Seed[:])
 	for _, answer := range answers {
 		opening.Answers = append(opening.Answers, append(question.Answer{}, answer...))
 	}
-	ciphertext, proof, err := p.Job.EncryptVote(p.Key, d.header.AsVoter(), answers, opening.Seed)
+	return p.fillFrom(d, opening)
+}
+
+func (p *Poll) fillFrom(d draft, opening Opening) ([]byte, Opening, error) {
+	if d.header.Credential.Version() != p.Job.Params().Version {
+		return nil, Opening{}, errOtherVersion
+	}
+	ciphertext, proof, err := p.Job.EncryptVote(p.Key, d.header.AsVoter(), opening.Answers, opening.Seed)
 	if err != nil {
 		return nil, Opening{}, err
 	}

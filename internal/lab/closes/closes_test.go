@@ -2,10 +2,10 @@ package closes
 
 import (
 	"math/rand/v2"
-	"strings"
 	"testing"
 	"time"
 
+	"github.com/quorumglass/quorumglass/internal/lab/bubble"
 	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 )
 
@@ -17,9 +17,9 @@ var lengths = []time.Duration{900 * time.Millisecond, 2500 * time.Millisecond, 9
 func sweep() (stories []story) {
 	random := rand.New(rand.NewPCG(1, 1))
 	add := func(blows ...blow) {
-		s := story{blows: blows, gateways: 1 + random.IntN(3), early: random.IntN(2) == 0, direct: random.IntN(2) == 0}
+		s := story{blows: blows, gateways: 1 + random.IntN(3), lone: random.IntN(3) == 0, early: random.IntN(2) == 0, direct: random.IntN(2) == 0}
 		// With no proxy outside it, nothing within a site can tell that voters have been cut off from all of it.
-		s.direct = s.direct && !strings.Contains(s.String(), "prox") && !strings.Contains(s.String(), siteCut.name)
+		s.direct = s.direct && !s.strikes("proxy", "proxies", "site")
 		stories = append(stories, s)
 	}
 	draw := func(f fault) blow {
@@ -95,6 +95,51 @@ func TestGatewaysThatAreCutOffTogetherLeaveAWarning(t *testing.T) {
 
 func TestAProxyThatStartsAfterItsGatewayLosesNoTicket(t *testing.T) {
 	story{blows: []blow{{allKilled, 0, 25 * time.Second}, {proxiesKilled, 0, 33 * time.Second}}, gateways: 1}.play(t)
+}
+
+func TestAChangeFromAnotherDeviceNeedsNoKeeperForItsTicket(t *testing.T) {
+	for _, f := range []fault{ledgerKilled, ledgerPaused, boxesDown, boxesPaused} {
+		t.Run(f.name, story{blows: []blow{{f, -1500 * time.Millisecond, 4 * time.Second}}, gateways: 3, direct: true, losesNobody: true}.play)
+	}
+}
+
+func TestANoticesTicketOutlivesItsGateways(t *testing.T) {
+	story{blows: []blow{{ledgerKilled, -4 * time.Second, 3 * time.Second}, {allKilled, time.Second, 2 * time.Second}}, gateways: 2, direct: true, losesNobody: true}.play(t)
+}
+
+func TestALookUpThatOneSilentBoxMakesLateLeavesAWarning(t *testing.T) {
+	story{blows: []blow{{leaderPaused, -3 * time.Second, 6 * time.Second}}, gateways: 3, direct: true}.play(t)
+}
+
+func TestALoneReplicasGatewaysThatAreCutOffTogetherLeaveAWarning(t *testing.T) {
+	story{blows: []blow{{allCut, -time.Second, time.Second}}, gateways: 2, lone: true, direct: true}.play(t)
+}
+
+func TestBoxesThatAnswerClearTheGatewaysOfASilentLedger(t *testing.T) {
+	blameless := ledgerSplit
+	blameless.spoils = 0
+	story{blows: []blow{{blameless, -2 * time.Second, 2 * time.Second}}, gateways: 2, direct: true, boxesApart: true}.play(t)
+}
+
+func TestBugAChangeThatGivesNoNoticeNeedsTheLedger(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	story{blows: []blow{{ledgerKilled, -2 * time.Second, 2 * time.Second}}, gateways: 1, direct: true, losesNobody: true, losesNoLookUp: true}.play(t)
+}
+
+func TestAShortCutOfEveryGatewayWithOneReplicaLeavesAWarning(t *testing.T) {
+	cut := fault{"gateways cut with a replica", all, func(s *site) func() {
+		return s.cut([]*bubble.Node{s.Gateways[0], s.Replicas[(s.leads+1)%len(s.Replicas)]})
+	}}
+	story{blows: []blow{{cut, -500 * time.Millisecond, time.Second}}, gateways: 1, direct: true}.play(t)
+}
+
+func TestBugAnOutageOfALoneReplicaHidesACutOfEveryGateway(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	story{blows: []blow{{ledgerKilled, -2 * time.Second, 4 * time.Second}, {allCut, -time.Second, 3 * time.Second}}, gateways: 1, lone: true, direct: true}.play(t)
 }
 
 func TestBugACutThatOnlyVotersMeetLeavesNoWarning(t *testing.T) {

@@ -99,6 +99,17 @@ func (s *site) kill(nodes []*bubble.Node) func() {
 	}
 }
 
+// pause stops all that some nodes say and hear. Their timers run on, since goroutines cannot be stopped.
+func pause(hosts []*memnet.Host) func() {
+	set := func(paused bool) {
+		for _, host := range hosts {
+			host.SetPaused(paused)
+		}
+	}
+	set(true)
+	return func() { set(false) }
+}
+
 // strand parts some gateways from the keepers alone.
 func (s *site) strand(gateways []*bubble.Node) func() {
 	for _, node := range gateways {
@@ -133,15 +144,22 @@ var (
 	allKilled     = fault{"gateways killed", all, func(s *site) func() { return s.kill(s.Gateways) }}
 	boxesDown     = fault{"boxes killed", 0, func(s *site) func() { return s.kill(s.Boxes) }}
 	proxiesKilled = fault{"proxies killed", all, func(s *site) func() { return s.killProxies(all) }}
+	ledgerKilled  = fault{"ledger killed", 0, func(s *site) func() { return s.kill(s.Replicas) }}
+	ledgerPaused  = fault{"ledger paused", 0, func(s *site) func() { return pause(hostsOf(s.Replicas)) }}
+	leaderPaused  = fault{"leader paused", 0, func(s *site) func() { return pause(hostsOf(s.leader())) }}
+	boxesPaused   = fault{"boxes paused", 0, func(s *site) func() { return pause(hostsOf(s.Boxes)) }}
 
 	faults = []fault{
 		siteCut, ledgerCut, ledgerSplit, allCut, allKilled, boxesDown,
-		{"ledger killed", 0, func(s *site) func() { return s.kill(s.Replicas) }},
+		ledgerKilled,
 		{"leader cut", 0, func(s *site) func() { return s.cut(s.leader()) }},
 		{"gateway cut", 1, func(s *site) func() { return s.cut(s.Gateways[:1]) }},
 		{"gateway killed", 1, func(s *site) func() { return s.kill(s.Gateways[:1]) }},
 		{"gateway stranded", 1, func(s *site) func() { return s.strand(s.Gateways[:1]) }},
 		{"proxy killed", 1, func(s *site) func() { return s.killProxies(1) }},
-		proxiesKilled,
+		proxiesKilled, ledgerPaused, boxesPaused, leaderPaused,
+		{"gateway paused", 1, func(s *site) func() { return pause(hostsOf(s.Gateways[:1])) }},
+		{"gateways paused", all, func(s *site) func() { return pause(hostsOf(s.Gateways)) }},
+		{"proxies paused", all, func(s *site) func() { return pause(s.proxies) }},
 	}
 )

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -40,20 +41,29 @@ type blow struct {
 type story struct {
 	blows    []blow
 	gateways int
+	// lone has one replica, in place of three.
+	lone bool
+	// boxesApart gives them machines of their own, as does any fault of theirs.
+	boxesApart bool
 	// early has the polls closed by their chair, at the least notice before the first blow or the close.
 	early bool
 	// direct has no proxies, so a gateway's knock at its own URL never leaves its machine.
 	direct bool
-	// losesNobody owes every voter what is otherwise owed to those with tickets.
-	losesNobody bool
+	// losesNobody owes every voter what is otherwise owed to those with tickets. Those who look their votes up need losesNoLookUp too.
+	losesNobody, losesNoLookUp bool
 }
 
 func (s story) String() string {
-	text := fmt.Sprintf("%d gateways,early=%t,direct=%t", s.gateways, s.early, s.direct)
+	text := fmt.Sprintf("%d gateways,lone=%t,early=%t,direct=%t", s.gateways, s.lone, s.early, s.direct)
 	for _, b := range s.blows {
 		text += fmt.Sprintf(",%s from %v to %v", b.name, b.from, b.until)
 	}
 	return text
+}
+
+// strikes reports whether some fault has one of these words in its name.
+func (s story) strikes(words ...string) bool {
+	return slices.ContainsFunc(s.blows, func(b blow) bool { return slices.Contains(words, strings.Fields(b.name)[0]) })
 }
 
 // A way is what a voter has when they come, and so what they must do.
@@ -62,6 +72,8 @@ type way string
 const (
 	byLink    way = "with a standing link"
 	byChange  way = "to change their vote"
+	byNotice  way = "to change their vote from another device"
+	byLookUp  way = "to look their vote up, and change it"
 	byBallot  way = "with a ballot"
 	byTrickle way = "with a ballot that takes 2 s to send"
 )
@@ -71,22 +83,26 @@ type voter struct {
 	way
 	comes time.Duration
 
-	ticketed bool
-	err      error
+	tickets []string
+	err     error
 }
 
 var voters = []voter{
 	{way: byLink, comes: -5 * time.Second}, {way: byTrickle, comes: -4 * time.Second}, {way: byChange, comes: -3 * time.Second},
 	{way: byBallot, comes: -2200 * time.Millisecond}, {way: byLink, comes: -1500 * time.Millisecond}, {way: byChange, comes: -time.Second},
 	{way: byTrickle, comes: -700 * time.Millisecond}, {way: byBallot, comes: -400 * time.Millisecond}, {way: byTrickle, comes: -150 * time.Millisecond},
+	{way: byNotice, comes: -2700 * time.Millisecond}, {way: byNotice, comes: -800 * time.Millisecond},
 }
+
+// elsewhere have lost the ballots that they change. They have a poll of their own, so that its warning hides no other loss.
+var elsewhere = []voter{{way: byLookUp, comes: -3500 * time.Millisecond}, {way: byLookUp, comes: -1300 * time.Millisecond}, {way: byLookUp, comes: -600 * time.Millisecond}}
 
 type poll struct {
 	*bubble.Poll
 	voters []voter
 }
 
-func (s *site) open(closes time.Time, window time.Duration, early bool) *poll {
+func (s *site) open(closes time.Time, window time.Duration, early bool, voters []voter) *poll {
 	id := must(s.Client.MakeRoll(s.Context(), s.Treasury, &api.MakeRoll{Registrar: keyfile.Public(s.Treasury), Size: 20}))
 	spec := s.Spec(0)
 	spec.ClosesMs, spec.DecryptWindowMs, spec.Changes, spec.MinBallots = closes.UnixMilli(), window.Milliseconds(), 1, 1
@@ -103,13 +119,13 @@ func (s *site) prepare(p *poll, serial int) func(context.Context) error {
 	pass, code, answers := c.PassFor(s.Treasury, p.Job, client.Voter{Serial: uint32(serial), Weight: 1}), ballot.NewChangeCode(), []client.Answer{{1}}
 	data := must(p.MakeChangeable(pass, code, answers)).Data
 	switch v.way {
-	case byChange:
+	case byChange, byNotice, byLookUp:
 		must(s.Client.Cast(s.Context(), data))
 	case byBallot, byTrickle:
 		must(c.Open(s.Context(), p.ID))
 	}
 	return func(ctx context.Context) error {
-		trace := client.CastTrace{Ticketed: func([]string) { v.ticketed = true }}
+		trace := client.CastTrace{Ticketed: func(tickets []string) { v.tickets = tickets }}
 		switch v.way {
 		case byLink, byChange:
 			opened, err := c.OpenFor(ctx, pass)
@@ -119,6 +135,29 @@ func (s *site) prepare(p *poll, serial int) func(context.Context) error {
 			if trace.Confirm = c.Confirmation(opened); v.way == byChange {
 				data = must(opened.MakeChange(pass, code, must(ballot.StubOf(data)), answers)).Data
 			}
+		case byNotice:
+			opened, err := c.OpenFor(ctx, pass)
+			if err != nil {
+				return err
+			}
+			made, err := c.MakeChangeOfLast(client.WithCastTrace(ctx, trace), opened, pass, code, answers)
+			if err != nil {
+				return err
+			}
+			data, trace.Tickets, trace.Confirm = made.Data, v.tickets, c.Confirmation(opened)
+		case byLookUp:
+			opened, err := c.Open(ctx, p.ID)
+			if err != nil {
+				return err
+			}
+			parent, err := c.Replaceable(ctx, opened, pass.Serial)
+			for api.ReasonOf(err).Retryable() && sleep.For(ctx, time.Second) == nil {
+				parent, err = c.Replaceable(ctx, opened, pass.Serial)
+			}
+			if err != nil {
+				return err
+			}
+			data = must(opened.MakeChange(pass, code, parent, answers)).Data
 		case byTrickle:
 			trace.Confirm = func(ctx context.Context) error { return sleep.For(ctx, 2*time.Second) }
 		}
@@ -136,7 +175,10 @@ type event struct {
 func (s story) play(t *testing.T) {
 	t.Parallel()
 	config := bubble.Config{Replicas: 3, Gateways: s.gateways, RoundTrip: roundTrip, Stopped: true}
-	if slices.ContainsFunc(s.blows, func(b blow) bool { return b.name == boxesDown.name }) {
+	if s.lone {
+		config.Replicas = 1
+	}
+	if s.boxesApart || s.strikes("boxes") {
 		config.Shards = 1
 	}
 	if !s.direct {
@@ -159,8 +201,8 @@ func (s story) play(t *testing.T) {
 			events = append(events, event{b.from, func() { heal = b.strike(at) }}, event{b.until, func() { heal() }})
 			begins, ends, notice = min(begins, b.from), max(ends, b.until), min(notice, b.from-time.Second/2)
 		}
-		closes := time.Now().Add(5*time.Second - begins).Truncate(time.Millisecond)
-		polls := []*poll{at.open(closes, longWindow, s.early), at.open(closes, shortWindow, s.early)}
+		closes := time.Now().Add(7*time.Second - begins).Truncate(time.Millisecond)
+		polls := []*poll{at.open(closes, longWindow, s.early, voters), at.open(closes, shortWindow, s.early, voters), at.open(closes, longWindow, s.early, elsewhere)}
 		at.leads = int(must(n.Ledger.Status(n.Context())).Leader) - 1
 
 		ctx, cancel := context.WithDeadline(t.Context(), closes.Add(ends+bubble.Patience))
@@ -213,12 +255,12 @@ func (s story) judge(at *site, p *poll, works time.Time) {
 		fail("it has failed as %v", record.Final.GetFailure())
 	}
 	for _, v := range p.voters {
-		if v.err == nil || v.way == byChange {
+		if v.err == nil || v.way == byChange || v.way == byNotice || v.way == byLookUp {
 			counted++
 		}
 		switch {
 		case v.err == nil:
-		case (v.ticketed || s.losesNobody) && inTime:
+		case (v.tickets != nil || (s.losesNobody && (v.way != byLookUp || s.losesNoLookUp))) && inTime:
 			fail("one who came at %v %s is owed a receipt, and lost: %v", v.comes, v.way, v.err)
 		case !warned && record.Stage == api.Stage_STAGE_COMPLETE:
 			fail("one who came at %v %s is lost with no warning: %v", v.comes, v.way, v.err)
@@ -227,8 +269,10 @@ func (s story) judge(at *site, p *poll, works time.Time) {
 	if counted != record.Turnout.GetBallots() {
 		fail("%d voters have receipts, and %d are counted", counted, record.Turnout.GetBallots())
 	}
+	// A look-up that the keepers held up is logged against the gateway that was asked.
+	mayMiss := p.voters[0].way == byLookUp && s.strikes("ledger", "leader", "boxes")
 	for _, trouble := range sealed.GetTroubles() {
-		if index := at.indexOf(trouble); (trouble.Absent || trouble.Unreachable) && index >= s.spoils() {
+		if index := at.indexOf(trouble); (trouble.Absent || (trouble.Unreachable && !mayMiss)) && index >= s.spoils() {
 			fail("the sound gateway %d is blamed", index+1)
 		}
 	}
@@ -240,7 +284,9 @@ func (s *site) indexOf(trouble *api.Trouble) int {
 
 func (s story) spoils() (count int) {
 	for _, b := range s.blows {
-		count = max(count, b.spoils)
+		if count = max(count, b.spoils); s.lone && b.name == "leader cut" {
+			count = max(count, ledgerCut.spoils) // it is the same fault
+		}
 	}
 	return count
 }

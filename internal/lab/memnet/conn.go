@@ -42,7 +42,7 @@ func (h *Host) newConn(address netip.AddrPort) *conn {
 
 // arrival is when a packet that sets out now will be here.
 func (c *conn) arrival() time.Time {
-	if !c.host.reaches(c.peer.host) {
+	if !c.host.reaches(c.peer.host) || c.host.paused || c.peer.host.paused {
 		return time.Time{}
 	}
 	return time.Now().Add(c.host.network.oneWay + c.host.lag + c.peer.host.lag)

@@ -43,6 +43,7 @@ type Host struct {
 	lastPort uint16
 	side     int // it reaches the hosts of the same side
 	shunned  []*Host
+	paused   bool
 	lag      time.Duration
 	up, down *pipe   // nil unless its link is thin
 	far      []*Host // those beyond that link
@@ -79,6 +80,14 @@ func (h *Host) Shun(others ...*Host) {
 	h.network.mu.Lock()
 	defer h.network.mu.Unlock()
 	h.shunned = others
+	h.network.reroute()
+}
+
+// SetPaused has a host look as if its process were stopped: it takes connections, but makes none, and nothing passes on any.
+func (h *Host) SetPaused(paused bool) {
+	h.network.mu.Lock()
+	defer h.network.mu.Unlock()
+	h.paused = paused
 	h.network.reroute()
 }
 
@@ -147,7 +156,7 @@ func (h *Host) Dial(ctx context.Context, address string) (net.Conn, error) {
 		switch l := n.listeners[address]; {
 		case ctx.Err() != nil:
 			return nil, &net.OpError{Op: "dial", Net: "tcp", Err: ctx.Err()}
-		case time.Now().Before(answered) || (l != nil && !h.reaches(l.host)):
+		case time.Now().Before(answered) || h.paused || (l != nil && !h.reaches(l.host)):
 			n.changed.Wait()
 		case l == nil || l.closed:
 			return nil, &net.OpError{Op: "dial", Net: "tcp", Err: syscall.ECONNREFUSED}

@@ -23,7 +23,11 @@ func (p *Poll) MakeChangeable(pass Pass, code ChangeCode, answers []Answer) (*Ba
 // MakeChange makes the ballot that replaces the voter's last, whose stub is the parent. Cast it only once
 // that has its receipt. It takes the very pass and code that made the parent, even if the voter has a newer pass.
 func (p *Poll) MakeChange(pass Pass, code ChangeCode, parent ballot.Stub, answers []Answer) (*Ballot, error) {
-	made, err := p.make(pass, func() ([]byte, ballot.Opening, error) { return p.crypto.MakeChange(pass, code, parent, answers) })
+	return p.makeChange(pass, func() ([]byte, ballot.Opening, error) { return p.crypto.MakeChange(pass, code, parent, answers) })
+}
+
+func (p *Poll) makeChange(pass Pass, encrypt func() ([]byte, ballot.Opening, error)) (*Ballot, error) {
+	made, err := p.make(pass, encrypt)
 	if errors.Is(err, ballot.ErrBadChange) {
 		return nil, fmt.Errorf("%w: %w", api.Refuse(api.Reason_REASON_NOT_ALLOWED, "the vote stays as it was"), err)
 	}

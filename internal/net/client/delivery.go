@@ -24,6 +24,10 @@ func (c *Client) castBoxed(ctx context.Context, data []byte, to route) (*api.Rec
 	if err != nil {
 		return nil, records.Refusal(err)
 	}
+	return c.deliver(ctx, data, stub, to)
+}
+
+func (c *Client) deliver(ctx context.Context, data []byte, stub ballot.Stub, to route) (*api.Receipt, error) {
 	trace, _ := ctx.Value(castTraceKey{}).(CastTrace)
 	kept := readTickets(trace.Tickets)
 	ctx, stop := context.WithCancel(ctx)
@@ -105,10 +109,11 @@ func (d *delivery) run(ctx context.Context) (*api.Receipt, error) {
 		}
 		select {
 		case r := <-d.reports:
-			if r.fate != nil {
+			if r.fate == nil {
+				d.hear(ctx, r)
+			} else if !d.stub.IsNotice() { // which the first ballot's receipt does not end
 				return d.outcome(*r.fate)
 			}
-			d.hear(ctx, r)
 		case err := <-d.confirmed:
 			if d.confirmed = nil; err != nil {
 				return nil, err

@@ -13,7 +13,7 @@ func (g *gateway) GetBallots(ctx context.Context, request *api.GetBallotsRequest
 		ballots, err := g.path.Batch(ctx, request.Job, request.Batch)
 		return &api.GetBallotsResponse{Ballots: ballots}, err
 	}
-	ballots, err := forChange(g, request.Job, func() ([][]byte, error) { return g.path.Ballots(ctx, request.Job, request.Rows) })
+	ballots, err := forChange(ctx, g, request.Job, func() ([][]byte, error) { return g.path.Ballots(ctx, request.Job, request.Rows) })
 	return &api.GetBallotsResponse{Ballots: ballots}, err
 }
 

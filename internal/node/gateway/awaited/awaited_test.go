@@ -294,7 +294,7 @@ func TestAReplacedPassIsAnotherVoter(t *testing.T) {
 func TestOnlyTheBallotThatWasSeenIsTimely(t *testing.T) {
 	s := usual(t).until(-100)
 	s.stub(ann)
-	seen, err := s.until(0).Enter(ann, Sighting{Digest{1}, closeMs, Never})
+	seen, err := s.until(0).Enter(ann, Sighting{Digest: Digest{1}, HereMs: closeMs, FirstMs: Never})
 	s.want(err == nil && s.Standing(ann, seen.FirstMs) == Late, "another ballot of the voter is late")
 }
 

@@ -100,7 +100,7 @@ func (d *desk) roundTrip(door logbook.Door) time.Duration {
 func (d *desk) doubtsLink(link logbook.Door) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return time.Since(d.inTouch) > d.env.Beat+2*d.env.Step || d.book.InDoubt(link)
+	return time.Since(d.inTouch) > d.env.Beat+2*d.env.Step || d.book.InDoubt(link) || d.book.RoundTrip(link) == 0
 }
 
 // isDeaf reports whether a voter's silence may be the network's.
@@ -113,89 +113,6 @@ func (d *desk) mindReach() {
 	} else {
 		d.reached = now
 	}
-}
-
-// lookUp notes that a voter may be waiting for the ledger's word on a poll or a roll, and returns what takes the outcome.
-// Only a fault that the gateway sees for itself makes that count, so no caller can put a warning on a result by themselves.
-func (d *desk) lookUp(number uint64) (end func(error)) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.tick()
-	l := d.book.LookUp(number)
-	return func(err error) {
-		d.mu.Lock()
-		defer d.mu.Unlock()
-		failed := api.ReasonOf(err) == api.Reason_REASON_UNAVAILABLE
-		if d.book.LookedUp(l, failed && d.losesBeats()); failed {
-			d.unanswered[number] = true
-		}
-	}
-}
-
-// checkLookUps finds out why some have failed or are waiting. Beats still get through if only boxes are lacking,
-// or signers. It goes by questions of its own, since a caller can make theirs fail.
-func (p *Path) checkLookUps(ctx context.Context) {
-	d := p.desk
-	for sleep.For(ctx, p.env.Retry) == nil {
-		d.mu.Lock()
-		numbers := slices.AppendSeq(d.book.Asked(), maps.Keys(d.unanswered))
-		clear(d.unanswered)
-		d.mu.Unlock()
-		byShard := map[uint32][]uint64{}
-		for _, number := range numbers {
-			if record := p.env.follower.Known(number); takesBallots(record) {
-				byShard[record.Requested.Shard] = append(byShard[record.Requested.Shard], number)
-			}
-		}
-		var checks sync.WaitGroup
-		for shard, ids := range byShard {
-			checks.Go(func() {
-				asking, cancel := context.WithTimeout(ctx, intake.W)
-				defer cancel()
-				if _, err := p.env.follower.Latest(asking); err != nil || !p.bundler.InReach(shard) {
-					for _, id := range ids {
-						d.miss(id)
-					}
-				}
-			})
-		}
-		checks.Wait()
-	}
-}
-
-// miss notes that somebody who named a poll was turned away for want of the ledger.
-func (d *desk) miss(id uint64) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if takesBallots(d.env.follower.Known(id)) {
-		d.book.LookedUp(d.book.LookUp(id), true)
-	}
-}
-
-// A Need is why a voter would ask the ledger about a number.
-type Need int
-
-const (
-	// ToOpen is for a poll's record and key.
-	ToOpen Need = iota
-	// ToChoose is for a roll's list of polls.
-	ToChoose
-	// ToChange is for the ballot that a change replaces.
-	ToChange
-)
-
-// LookUp must surround a question that the gateway cannot answer from memory, and without which a voter may get no ticket.
-func (p *Path) LookUp(need Need, number uint64) (end func(error)) {
-	switch record := p.env.follower.Known(number); {
-	case need == ToChoose && p.polls.agendas.IsStanding(number):
-	case record == nil || record.Final != nil || !p.polls.serves(record):
-		return func(error) {}
-	case need == ToOpen: // one who names no poll opens all of the roll's
-		number = record.RollID()
-	case need != ToChange || record.Spec().GetChanges() == 0:
-		return func(error) {}
-	}
-	return p.desk.lookUp(number)
 }
 
 // failsStores reports whether a shard has lately let ballots be dropped, and none has been counted since. A voter who waits uploads again well within V.
@@ -221,7 +138,7 @@ func (p *Path) probeShards(ctx context.Context) {
 		var probes sync.WaitGroup
 		for _, shard := range shards {
 			probes.Go(func() {
-				silent := !p.bundler.InReach(shard)
+				silent := !p.bundler.InReach(ctx, shard)
 				d.mu.Lock()
 				defer d.mu.Unlock()
 				d.silentShards[shard] = silent

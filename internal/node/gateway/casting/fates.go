@@ -288,6 +288,18 @@ func (f *fates) parent(request context.Context, header ballot.Header, patience t
 	return receipt, nil
 }
 
+// mayChange is [fates.parent] for a notice: only the pass that cast the first ballot may give one.
+func (f *fates) mayChange(request context.Context, first awaited.Voter, patience time.Duration) error {
+	receipt, err := f.agreedReceipt(request, first, patience)
+	switch {
+	case api.ReasonOf(err) == api.Reason_REASON_UNAVAILABLE:
+		return errParentUnshown
+	case err == nil && (receipt == nil || voterOf(receipt.Row.Row) != first):
+		return api.Refuse(api.Reason_REASON_TOO_EARLY, "no ballot of this pass has been counted, so there is none to change")
+	}
+	return err
+}
+
 // agreedReceipt fetches that of a voter's turn, at the cost of a request's caller. It returns nil if the replicas agree that there is none.
 func (f *fates) agreedReceipt(request context.Context, who awaited.Voter, patience time.Duration) (*api.Receipt, error) {
 	ctx, cancel := context.WithTimeout(limit.ChargedAs(f.env.ctx, request), patience)

@@ -29,7 +29,7 @@ func parseTicket(text string) (*api.Ticket, error) {
 
 // earliestTicket returns the earliest of firstMs and the times at which the poll's gateways say that they saw a ballot,
 // or any of those that is before every close. A false ticket is passed over, since a lying gateway may have given it to an honest voter.
-func (p *Path) earliestTicket(shown []string, record *api.Job, digest awaited.Digest, firstMs int64) int64 {
+func (p *Path) earliestTicket(shown []string, record *api.Job, seen awaited.Sighting, firstMs int64) int64 {
 	// Any close may have moved to the earliest, in a leaf that is yet to be read.
 	earliestClose, _ := record.Spec().CloseRange()
 	for _, text := range shown {
@@ -40,8 +40,11 @@ func (p *Path) earliestTicket(shown []string, record *api.Job, digest awaited.Di
 		if err != nil || ticket.TimeMs >= firstMs || !p.polls.honours(ticket.Gateway, record) {
 			continue
 		}
-		message := p.env.scope.Ticket(record.Drawn.JobDigest, digest[:], ticket.TimeMs)
-		if p.signatures.whichHold([]signature.Claim{{Key: ticket.Gateway, Message: message, Signature: ticket.Signature, Recurs: true}})[0] {
+		names := func(digest awaited.Digest) bool {
+			message := p.env.scope.Ticket(record.Drawn.JobDigest, digest[:], ticket.TimeMs)
+			return p.signatures.whichHold([]signature.Claim{{Key: ticket.Gateway, Message: message, Signature: ticket.Signature, Recurs: true}})[0]
+		}
+		if names(seen.Digest) || (seen.Notice != awaited.Digest{} && names(seen.Notice)) {
 			firstMs = ticket.TimeMs
 		}
 	}

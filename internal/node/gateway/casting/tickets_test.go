@@ -22,7 +22,9 @@ func FuzzTicket(f *testing.F) {
 	}
 	job := func(digest byte) *api.Job { return &api.Job{Drawn: &api.Drawn{JobDigest: []byte{digest}}} }
 	p, digest := gateway(1), awaited.Digest{1}
-	read := func(text string) int64 { return p.earliestTicket([]string{text}, job(1), digest, awaited.Never) }
+	read := func(text string) int64 {
+		return p.earliestTicket([]string{text}, job(1), awaited.Sighting{Digest: digest}, awaited.Never)
+	}
 	good := p.ticket(job(1), awaited.Sighting{Digest: digest, HereMs: 1000})
 	if read(good) != 1000 || len(good) > 256 {
 		f.Fatalf("the ticket %q is not honoured, or is too long", good)

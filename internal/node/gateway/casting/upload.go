@@ -57,6 +57,6 @@ func (u *upload) Read(buffer []byte) (int, error) {
 func (u *upload) showsTicket() bool {
 	record := u.path.env.follower.Known(u.who.Poll)
 	return takesBallots(record) && slices.ContainsFunc(u.path.desk.sightings(u.who), func(s awaited.Sighting) bool {
-		return u.path.earliestTicket(rpc.Tickets(u.request), record, s.Digest, awaited.Never) < awaited.Never
+		return u.path.earliestTicket(rpc.Tickets(u.request), record, s, awaited.Never) < awaited.Never
 	})
 }

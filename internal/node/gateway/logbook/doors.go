@@ -6,20 +6,12 @@ import (
 	"time"
 )
 
-// A Door is a way in to a gateway, by its key and a URL. With no URL it is this gateway's link to the outside.
-type Door struct {
-	Gateway, URL string
-	// Brief has only a failure of under W count as a break.
-	Brief bool
-}
+// A Door is a way in to a gateway, by its key and a URL. With no URL it is this gateway's link to the
+// outside: to any keeper under its own key, or to most of them under intake.MostKeepers.
+type Door struct{ Gateway, URL string }
 
-// with adds a time in which a door failed to some gaps, if it counts.
-func (d Door) with(gaps []gap, failed span) []gap {
-	if d.Brief && failed.isLong() {
-		return gaps
-	}
-	return withGap(gaps, gap{d.Gateway, failed})
-}
+// with adds a time in which a door failed to some gaps.
+func (d Door) with(gaps []gap, failed span) []gap { return withGap(gaps, gap{d.Gateway, failed}) }
 
 func (d Door) compare(other Door) int {
 	return cmp.Or(cmp.Compare(d.Gateway, other.Gateway), cmp.Compare(d.URL, other.URL))
@@ -122,7 +114,7 @@ func (b *Book) InDoubt(at Door) bool {
 // never answered does not count, since some routers let no machine reach its own public address.
 func (b *Book) MayBeOutOfReach() bool {
 	for name, d := range b.doors {
-		if name.Gateway == string(b.cfg.Key) && (d.quickestMs != 0 || b.reached) && b.InDoubt(name) {
+		if (name.Gateway == string(b.cfg.Key) || name.URL == "") && (d.quickestMs != 0 || b.reached) && b.InDoubt(name) {
 			return true
 		}
 	}

@@ -92,6 +92,9 @@ type LookUp struct {
 	beganMs int64
 }
 
+// BeganMs is when it was put.
+func (l *LookUp) BeganMs() int64 { return l.beganMs }
+
 // LookUp notes that the ledger is being asked one about a poll or a roll, until [Book.LookedUp].
 func (b *Book) LookUp(number uint64) *LookUp {
 	l := &LookUp{number, b.nowMs}
@@ -113,10 +116,23 @@ func (b *Book) LostTouch() {
 	}
 }
 
-// Asked returns the numbers that are being looked up.
-func (b *Book) Asked() (numbers []uint64) {
+// HeldUp is [Book.LostTouch] for the look-ups of one number that had begun by some time.
+func (b *Book) HeldUp(number uint64, byMs int64) {
 	for l := range b.lookUps {
-		numbers = append(numbers, l.number)
+		if l.number == number && l.beganMs <= byMs {
+			b.miss(l)
+		}
+	}
+}
+
+// MissedSince reports whether a look-up of some number has missed after a time.
+func (b *Book) MissedSince(number uint64, ms int64) bool { return b.misses[number].untilMs > ms }
+
+// Asked returns the numbers that are being looked up.
+func (b *Book) Asked() map[uint64]bool {
+	numbers := map[uint64]bool{}
+	for l := range b.lookUps {
+		numbers[l.number] = true
 	}
 	return numbers
 }

@@ -1,0 +1,31 @@
+package rpc
+
+import (
+	"context"
+
+	"connectrpc.com/connect"
+)
+
+// noticeHeader is not a field of the requests, since gateways of version 3.0 would refuse that.
+const noticeHeader = "Quorumglass-Notice"
+
+type noticeKey struct{}
+
+// WithNotice marks the calls of a voter who gets a ticket even if they fail, so that no result need warn of that.
+func WithNotice(ctx context.Context) context.Context {
+	return context.WithValue(ctx, noticeKey{}, true)
+}
+
+// HasNotice reports whether a call has that mark, at either end.
+func HasNotice(ctx context.Context) bool { return ctx.Value(noticeKey{}) != nil }
+
+func carryNotice(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		if request.Header().Get(noticeHeader) != "" {
+			ctx = WithNotice(ctx)
+		} else if HasNotice(ctx) {
+			request.Header().Set(noticeHeader, "given")
+		}
+		return next(ctx, request)
+	}
+}

@@ -1,0 +1,187 @@
+package casting
+
+// A voter who waits for a look-up has no ticket yet, so the result must warn if the keepers hold one up at a close.
+// Only a fault that the gateway sees for itself counts, or any caller could put a warning on a result.
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/hedge"
+	"github.com/quorumglass/quorumglass/internal/node/gateway/awaited"
+	"github.com/quorumglass/quorumglass/internal/node/gateway/logbook"
+	"github.com/quorumglass/quorumglass/internal/protocol/intake"
+	"github.com/quorumglass/quorumglass/internal/sys/sleep"
+)
+
+// A doubt is whether the keepers have held up one poll's look-ups.
+type doubt struct {
+	// hold keeps the poll from being cleared meanwhile, if the doubt arose before its close.
+	hold *awaited.Arrival
+	// hindered is the first of them that has failed, or was slow.
+	hindered *logbook.LookUp
+}
+
+// lookUp notes that a voter may be waiting for the ledger's word on a poll or a roll, and returns what takes the outcome.
+func (d *desk) lookUp(number uint64) (end func(error)) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.tick()
+	l := d.book.LookUp(number)
+	d.doubt(number, nil)
+	return func(err error) {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		failed := api.ReasonOf(err) == api.Reason_REASON_UNAVAILABLE
+		hindered := failed || d.nowMs()-l.BeganMs() >= d.env.Beat.Milliseconds()
+		d.tick()
+		if d.book.LookedUp(l, (failed && d.losesBeats()) || (hindered && d.keepersWereLate(number, l))); hindered {
+			d.doubt(number, l)
+		}
+	}
+}
+
+// keepersWereLate reports whether a poll's have left the gateway's own questions unanswered since a look-up began.
+func (d *desk) keepersWereLate(id uint64, l *logbook.LookUp) bool {
+	record := d.env.follower.Known(id)
+	return record != nil && d.lateMs[lineOf(record).Shard] > l.BeganMs()
+}
+
+func (d *desk) doubt(id uint64, hindered *logbook.LookUp) {
+	if !takesBallots(d.env.follower.Known(id)) {
+		return
+	}
+	if d.doubts[id] == nil {
+		d.doubts[id] = &doubt{hold: d.core.Arrive(id, d.nowMs(), 0)}
+		if d.book.MissedSince(id, d.nowMs()-d.env.Retry.Milliseconds()) { // a seal that it could delay warns already
+			d.core.Checked(d.doubts[id].hold)
+		}
+		sleep.Wake(d.doubted)
+	}
+	if d.doubts[id].hindered == nil {
+		d.doubts[id].hindered = hindered
+	}
+}
+
+// takeDoubts returns them by shard and poll, and ends those whose look-ups have all been answered.
+func (d *desk) takeDoubts() (byShard map[uint32]map[uint64]*doubt, nearAClose bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	byShard, asked := map[uint32]map[uint64]*doubt{}, d.book.Asked()
+	for id, open := range d.doubts {
+		shard := lineOf(d.env.follower.Known(id)).Shard
+		switch {
+		case open.hindered == nil && !asked[id]:
+			d.core.Checked(open.hold)
+		case byShard[shard] == nil:
+			byShard[shard] = map[uint64]*doubt{id: open}
+		default:
+			byShard[shard][id] = open
+		}
+	}
+	clear(d.doubts)
+	return byShard, d.core.ClosesIn(d.nowMs()-intake.W.Milliseconds(), d.nowMs()+intake.W.Milliseconds())
+}
+
+// settleDoubts takes the outcome of the questions that the gateway put at some time.
+func (d *desk) settleDoubts(doubts map[uint64]*doubt, askedMs int64, answered bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.tick()
+	asked := d.book.Asked()
+	for id, open := range doubts {
+		if !answered {
+			d.lateMs[lineOf(d.env.follower.Known(id)).Shard] = d.nowMs()
+			d.book.HeldUp(id, askedMs)
+		}
+		for _, each := range []*doubt{open, d.doubts[id]} { // the second has arisen meanwhile
+			if each != nil && each.hindered != nil {
+				d.book.LookedUp(each.hindered, d.keepersWereLate(id, each.hindered))
+			}
+		}
+		if asked[id] {
+			d.doubt(id, nil)
+		}
+		d.core.Checked(open.hold)
+	}
+}
+
+// checkLookUps finds out why some have failed or are waiting. Beats still get through if only boxes are lacking, or signers.
+func (p *Path) checkLookUps(ctx context.Context) {
+	for gap := p.env.Step; sleep.For(ctx, gap) == nil; {
+		select {
+		case <-p.desk.doubted:
+		case <-ctx.Done():
+		}
+		byShard, nearAClose := p.desk.takeDoubts()
+		askedMs := p.desk.nowMs()
+		var checks sync.WaitGroup
+		for shard, doubts := range byShard {
+			checks.Go(func() { p.desk.settleDoubts(doubts, askedMs, p.keepersAnswer(ctx, shard)) })
+		}
+		checks.Wait()
+		if gap = p.env.Retry; nearAClose {
+			gap = p.env.Step
+		}
+	}
+}
+
+// keepersAnswer reports whether Q replicas, and Q boxes of a shard, answer about as promptly as a knock must be answered.
+func (p *Path) keepersAnswer(ctx context.Context, shard uint32) bool {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	const roundTrips = 4 // a box may need a new connection
+	go hedge.Expire(ctx, p.env.Beat+roundTrips*p.env.keepers().Ledger.RoundTrip()+time.Since(p.env.input.Since()), cancel)
+	boxes, err := p.env.keepers().archive.Shard(shard)
+	if err != nil {
+		return false
+	}
+	var inReach bool
+	var probes sync.WaitGroup
+	probes.Go(func() { inReach = p.bundler.InReach(ctx, shard) })
+	for box := range boxes.Keepers() {
+		if !boxes.Health.IsSuspect(box) { // until it is, a download waits for one that is silent
+			probes.Go(func() { boxes.Health.Passes(ctx, box) })
+		}
+	}
+	_, err = p.env.follower.Latest(ctx)
+	probes.Wait()
+	return err == nil && inReach && ctx.Err() == nil
+}
+
+// miss notes that somebody who named a poll was turned away for want of the ledger.
+func (d *desk) miss(id uint64) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if takesBallots(d.env.follower.Known(id)) {
+		d.book.LookedUp(d.book.LookUp(id), true)
+	}
+}
+
+// A Need is why a voter would ask the ledger about a number.
+type Need int
+
+const (
+	// ToOpen is for a poll's record and key.
+	ToOpen Need = iota
+	// ToChoose is for a roll's list of polls.
+	ToChoose
+	// ToChange is for the ballot that a change replaces.
+	ToChange
+)
+
+// LookUp must surround a question that the gateway cannot answer from memory, and without which a voter may get no ticket.
+func (p *Path) LookUp(need Need, number uint64) (end func(error)) {
+	switch record := p.env.follower.Known(number); {
+	case need == ToChoose && p.polls.agendas.IsStanding(number):
+	case record == nil || record.Final != nil || !p.polls.serves(record):
+		return func(error) {}
+	case need == ToOpen: // one who names no poll opens all of the roll's
+		number = record.RollID()
+	case need != ToChange || record.Spec().GetChanges() == 0:
+		return func(error) {}
+	}
+	return p.desk.lookUp(number)
+}

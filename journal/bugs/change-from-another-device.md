@@ -1,0 +1,21 @@
+# A change from another device was lost unwarned
+
+**Open in part.** Found by a developer's reading, and then by the property test of closes, once it had such voters.
+
+**Showed.** A voter with only their link and code came 3.5 s before a close, while the boxes were paused. They were told `TooLate`, and the seal came at + 10 ms, clean. One silent box of three did that to a voter who came at − 0.6 s.
+
+**Cause.** A change carries its parent, which only the keepers have, so it had no stub and no ticket. The gateway was to warn instead. But it looked once a second, waited 3 s for its own question, dated the miss after the close, and cleared the poll meanwhile. And the client gave up at once on boxes that were down.
+
+**Fix.** The command and Go send [a notice](../../docs/casting.md#with-no-ledger), which gets the ticket and has the voter awaited. For other clients, a gateway puts its own questions at once, keeps the poll uncleared until they are answered or overdue, and dates a miss from the look-up.
+
+| Not chosen | Why |
+|---|---|
+| Gateways keep every voter's last stub | Memory for each voter at each gateway, to be filled again at each start. A bound would bring the bug back |
+| Date a change by its voter's look-up | It needs no new client, but anybody can ask, and the vote could be chosen after the close |
+| Withdraw a miss once the voter's row is logged | That beat would race the seal. The client's header says at once that no warning is needed, and can harm only its sender |
+
+**Cost.** A change whose parent takes over 200 ms is proved twice. Both proofs are of one ciphertext, and nothing of the first is sent. A seal may wait for the gateway's questions, a quarter of a second and four round trips at most. A notice with a wrong code, in the last minute, puts a warning on the result, as does any stub with no ballot.
+
+**Still open.** The page and the module send no notice. The page learns that a link has voted only from the ledger, so it would need a new screen. Their changes are lost, with a warning.
+
+**Test.** `go test ./internal/lab/closes ./internal/cli ./client -run 'AnotherDevice|Notice|LookUpThat|WithNoReceipt'`.
