@@ -98,6 +98,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [The default capacity sold more than had ever been served](default-capacity-oversold.md)
 - [Large polls took nodes past their memory](large-polls-fill-memory.md)
 - [A thin link was taken for dead boxes](slow-link-taken-for-dead.md)
+- [Relayed reads, blobs, hand-ins and beats were given up while they moved](fixed-waits-on-thin-links.md)
 - [A voter needed the ledger before they could ask for a ticket](tickets-needed-the-ledger.md)
 - [Voters with tickets were lost while a sound gateway stood idle](sound-gateway-never-tried.md)
 - [Polls that the ledger sold outgrew the limits of other parts](admitted-polls-outgrow-limits.md)

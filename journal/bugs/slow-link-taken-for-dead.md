@@ -22,6 +22,6 @@ Letting the window shrink to one ballot was rejected by reading: a ledger that i
 
 **Cost.** A gateway's first crowd, and a box's first large fetch, take one more round trip. If more boxes hang than there are spares, the spares are asked after 1.5 s, and not 0.25. Boxes of version 3.0 give no reports.
 
-**Not changed.** A gateway's relayed reads, a replica's fetch of a blob from its peers, and an operator's hand-in still have limits on their length.
+**Elsewhere.** Relayed reads, replicas' blobs, hand-ins and beats [had the same mistake](fixed-waits-on-thin-links.md).
 
 **Tests.** `TestACrowdIsCountedOverAThinLink` and `TestABoxCatchesUpOverAThinLink`.

@@ -41,8 +41,13 @@ func Moving(ctx context.Context, body io.ReadCloser) io.ReadCloser {
 // WhileMoving is [context.WithTimeout] for calls that may carry much: the time is given again at each stride.
 // When it runs out, the context's cause is [context.DeadlineExceeded].
 func WhileMoving(parent context.Context, stall time.Duration) (context.Context, context.CancelFunc) {
+	return WhileMovingUpTo(parent, stall, max(stall, longestCall))
+}
+
+// WhileMovingUpTo is [WhileMoving] with a bound of the caller's own on the whole.
+func WhileMovingUpTo(parent context.Context, stall, longest time.Duration) (context.Context, context.CancelFunc) {
 	ctx, end := context.WithCancelCause(parent)
-	last := time.Now().Add(max(stall, longestCall))
+	last := time.Now().Add(longest)
 	timer := time.AfterFunc(stall, func() { end(context.DeadlineExceeded) })
 	return OnMove(ctx, func() { timer.Reset(min(stall, time.Until(last))) }), func() {
 		timer.Stop()

@@ -7,7 +7,7 @@ import (
 )
 
 // detourEvery leaves enough of a run's life for an outage that is too short for the ledger to allow for.
-const detourEvery = beatLife / 2
+const detourEvery = BeatLife / 2
 
 // Detours sends every other beat round the replicas that do not lead. So one that falsely claims to lead, and
 // drops beats, cannot end a run. It reads no clock, is safe for concurrent use, and its zero value is ready.

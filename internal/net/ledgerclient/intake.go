@@ -7,6 +7,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,11 +17,18 @@ import (
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
+	rules "github.com/quorumglass/quorumglass/internal/protocol/intake"
 	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
-// beatLife is for how long a beat is worth sending, and how lately its replica must have been heard.
-const beatLife = time.Second
+const (
+	// BeatLife is for how long a beat is worth sending, and how lately its replica must have been heard.
+	BeatLife = time.Second
+	// beatAnswerWait is as long as a replica works on a beat.
+	beatAnswerWait = rules.W
+)
+
+var errStaleBeat = errors.New("a later beat has taken this one's place")
 
 type intake struct {
 	service  apiconnect.IntakeServiceClient
@@ -37,7 +45,7 @@ func (c *contact) note() { c.last.Store(new(time.Now())) }
 
 func (c *contact) fresh() bool {
 	last := c.last.Load()
-	return last != nil && time.Since(*last) < beatLife
+	return last != nil && time.Since(*last) < BeatLife
 }
 
 // fromLeader returns the replica that comes so many after the one that was last said to lead.
@@ -62,20 +70,27 @@ func (c *Client) SendBundle(ctx context.Context, bundle *api.Bundle, try int) ([
 	return response.GetVerdicts(), err
 }
 
-// SendBeat gives a beat to one replica that has been heard within a second, and returns within a second. Do not
+// SendBeat gives a beat to one replica that has been heard within a second. After [BeatLife] it asks no
+// other, but a slow one's answer is still awaited, since to hang up would undo its work. Do not
 // wait for it before the next beat, or send it again. One with news, such as a cleared poll, is logged at once.
 func (c *Client) SendBeat(ctx context.Context, beat *api.Beat, news bool) error {
-	ctx, cancel := context.WithTimeout(ctx, beatLife)
+	ctx, cancel := context.WithTimeout(ctx, beatAnswerWait)
 	defer cancel()
 	sent, leader := time.Now(), c.fromLeader(ctx, 0)
 	first := (leader + c.intake.detours.Steps(sent, c.Pool.Len(), news)) % c.Pool.Len()
 	var last error = api.Refuse(api.Reason_REASON_UNAVAILABLE, "no replica took the beat in time")
 	hedge.Run(ctx, hedge.Call[struct{}]{ // its error says less than the last replica's
-		Peers: c.intake.detours.Spread(sent, c.Pool.Sort(c.Pool.From(uint64(first)))), Insist: true, Health: c.Pool.Health, Patience: beatLife / 2,
+		Peers: c.intake.detours.Spread(sent, c.Pool.Sort(c.Pool.From(uint64(first)))), Insist: true, Health: c.Pool.Health, Patience: BeatLife / 2,
 		Ask: func(ctx context.Context, replica int) (struct{}, error) {
+			if time.Since(sent) >= BeatLife {
+				return struct{}{}, errStaleBeat
+			}
 			return struct{}{}, c.beatThrough(ctx, replica, &api.SubmitBeatRequest{Beat: beat, News: news, LatestEdition: c.intake.latestEdition})
 		},
 		Weigh: func(replica int, _ struct{}, err error) hedge.Verdict {
+			if err == errStaleBeat {
+				return hedge.Drop
+			}
 			if err == nil {
 				c.intake.detours.Taken(sent, replica, replica == first && first != leader)
 			}

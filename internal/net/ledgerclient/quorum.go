@@ -41,7 +41,7 @@ func agreedOnAny[T any, K comparable](ctx context.Context, c *Client, ask func(c
 		value   T
 		err     error
 	}
-	ctx, cancel := context.WithTimeout(ctx, agreementTimeout)
+	ctx, cancel := hedge.WhileMoving(ctx, agreementTimeout)
 	defer cancel()
 	replies := make(chan reply, c.Pool.Len())
 	askEach := func(replicas []int) {

@@ -50,7 +50,7 @@ func passProved[Request, Response any](ctx context.Context, g *gateway, call pro
 	if g.relayed.Pool.Len() == 1 {
 		return pass(ctx, g, call, request)
 	}
-	ctx, enough := context.WithTimeout(ctx, relayTimeout)
+	ctx, enough := hedge.WhileMoving(ctx, relayTimeout)
 	defer enough()
 	var best bestAnswer[Response]
 	checked := func(ctx context.Context, request *Request) (*Response, error) {

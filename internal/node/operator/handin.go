@@ -11,6 +11,7 @@ import (
 	"github.com/quorumglass/quorumglass/api/apiconnect"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 	"github.com/quorumglass/quorumglass/internal/net/boxclient"
+	"github.com/quorumglass/quorumglass/internal/net/hedge"
 	"github.com/quorumglass/quorumglass/internal/net/pieces"
 	"github.com/quorumglass/quorumglass/internal/net/transport"
 	"github.com/quorumglass/quorumglass/internal/node/operator/piecestore"
@@ -21,8 +22,9 @@ import (
 const (
 	// offerEvery is the longest pause between two tries at anything that concerns old pieces.
 	offerEvery = time.Hour
-	// handInTimeout lets the largest piece go to several boxes at once through a link of a megabit.
-	handInTimeout = 10 * time.Minute
+	// handInTimeout is how long a lot may stand still. longestHandIn is more than
+	// the largest takes at the least pace that a box accepts.
+	handInTimeout, longestHandIn = 10 * time.Minute, 24 * time.Hour
 	// lotBytes is the size at which pieces are sent without waiting for more.
 	lotBytes = 256 << 10
 )
@@ -145,7 +147,7 @@ func (o *offer) send(ctx context.Context) error {
 	if len(o.lot.Pieces) == 0 {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, handInTimeout)
+	ctx, cancel := hedge.WhileMovingUpTo(ctx, handInTimeout, longestHandIn)
 	defer cancel()
 	for {
 		_, err := o.box.HandIn(ctx, o.lot)

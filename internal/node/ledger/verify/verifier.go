@@ -11,6 +11,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
+	"github.com/quorumglass/quorumglass/internal/net/hedge"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/sys/cache"
 	"github.com/quorumglass/quorumglass/internal/sys/sched"
@@ -268,5 +269,5 @@ func (v *Verifier) operatorKey(ctx context.Context, hash [32]byte) (*bfv.Operato
 
 // detach is for filling a cache: others may be waiting when the first caller gives up.
 func detach(ctx context.Context) (context.Context, context.CancelFunc) {
-	return context.WithTimeout(context.WithoutCancel(ctx), loadTimeout)
+	return hedge.WhileMoving(context.WithoutCancel(ctx), loadTimeout)
 }

@@ -9,6 +9,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
@@ -16,8 +17,14 @@ import (
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/peer"
 )
 
-// hedgeAfter is how long one peer gets before the next is asked as well.
-const hedgeAfter = 100 * time.Millisecond
+const (
+	// hedgeAfter is how long one peer gets before the next is asked as well, if somebody waits for the blob.
+	hedgeAfter = 100 * time.Millisecond
+	// repairPatience takes its place in the background, where second copies would only fill a thin link.
+	repairPatience = 5 * time.Second
+	// mostPatiences bounds for how long a peer that trickles is counted on.
+	mostPatiences = 6
+)
 
 func hexOf(hash Hash) string { return hex.EncodeToString(hash[:]) }
 
@@ -56,7 +63,7 @@ func (s *Store) fetch(ctx context.Context, member int, hash Hash) ([]byte, error
 		return nil, fmt.Errorf("replica %d offered a blob of %d bytes", member+1, body.Size)
 	}
 	data := make([]byte, body.Size)
-	if _, err := io.ReadFull(body, data); err != nil {
+	if _, err := io.ReadFull(hedge.Moving(ctx, body), data); err != nil {
 		return nil, err
 	}
 	if sha256.Sum256(data) != hash {
@@ -65,11 +72,23 @@ func (s *Store) fetch(ctx context.Context, member int, hash Hash) ([]byte, error
 	return data, nil
 }
 
-// fetchAny asks the peers in turn, without waiting long for a slow one.
-func (s *Store) fetchAny(ctx context.Context, hash Hash) (blob []byte, err error) {
+// fetchAny asks the peers in turn. Each gets its patience again at a stride of any blob, since this one may wait behind it.
+func (s *Store) fetchAny(ctx context.Context, hash Hash, patience time.Duration) (blob []byte, err error) {
+	noted := time.Now()
+	last := noted.Add(mostPatiences * patience)
 	err = hedge.Run(ctx, hedge.Call[[]byte]{
-		Peers: rand.Perm(len(s.peers)), Health: s.health, Patience: hedgeAfter,
-		Ask: func(ctx context.Context, i int) ([]byte, error) { return s.fetch(ctx, s.peers[i], hash) },
+		Peers: rand.Perm(len(s.peers)), Health: s.health, Patience: patience,
+		Vouched: func(i int) time.Time {
+			moved := s.health.MovedAt(i)
+			if moved.After(noted) {
+				noted = moved
+				hedge.Moved(ctx) // so that the caller waits too
+			}
+			return slices.MinFunc([]time.Time{moved.Add(patience), last}, time.Time.Compare)
+		},
+		Ask: func(ctx context.Context, i int) ([]byte, error) {
+			return s.fetch(hedge.OnMove(ctx, func() { s.health.Moved(i) }), s.peers[i], hash)
+		},
 		Weigh: func(_ int, data []byte, err error) hedge.Verdict {
 			if err != nil {
 				return hedge.Drop

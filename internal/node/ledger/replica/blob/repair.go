@@ -127,7 +127,7 @@ func (s *Store) obtain(ctx context.Context, hash Hash) error {
 	if s.files.has(hash) {
 		return nil // a reader has fetched it meanwhile
 	}
-	data, err := s.fetchAny(ctx, hash)
+	data, err := s.fetchAny(ctx, hash, repairPatience)
 	if errors.Is(err, ErrNotFound) && s.cfg.Elsewhere != nil {
 		if data = s.cfg.Elsewhere(ctx, hash); data != nil {
 			err = nil

@@ -5,11 +5,17 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"sync/atomic"
 	"time"
+
+	"github.com/quorumglass/quorumglass/internal/net/limit"
 )
 
 // stallAfter ends a request to a peer that is up but makes no progress with it.
 const stallAfter = 15 * time.Second
+
+// longestQueue bounds how long a download may stand behind others.
+const longestQueue = 10 * time.Minute
 
 // A Body is a peer's answer, which the caller must close.
 type Body struct {
@@ -32,7 +38,8 @@ func (n *Network) Do(ctx context.Context, member int, method, name string, body 
 		unhook()
 		cancel()
 	}
-	watchdog := time.AfterFunc(stallAfter, cancel)
+	download := method == http.MethodGet
+	watchdog := s.watch(download, cancel)
 	defer watchdog.Stop()
 	if body != nil {
 		body = upload{body, watchdog}
@@ -48,7 +55,27 @@ func (n *Network) Do(ctx context.Context, member int, method, name string, body 
 		release()
 		return nil, err
 	}
+	if download {
+		response.Body = limit.Strides(response.Body, func() error {
+			s.downloaded.Store(new(time.Now()))
+			return nil
+		})
+	}
 	return &Body{Size: response.ContentLength, body: response.Body, watchdog: watchdog, release: release}, nil
+}
+
+// watch returns a timer that ends a request. It spares a download while others from the peer move, since they share a connection.
+func (s *session) watch(download bool, end func()) *time.Timer {
+	var watchdog atomic.Pointer[time.Timer]
+	began := time.Now()
+	watchdog.Store(time.AfterFunc(stallAfter, func() {
+		if at := s.downloaded.Load(); download && at != nil && time.Since(*at) < stallAfter && time.Since(began) < longestQueue {
+			watchdog.Load().Reset(stallAfter)
+		} else {
+			end()
+		}
+	}))
+	return watchdog.Load()
 }
 
 // An upload is a request's body. That more of it is asked for is progress.

@@ -56,6 +56,8 @@ type session struct {
 	outbox  *outbox
 	bulk    *http.Client
 	conns   sync.Map // the connections in use, as a set
+	// downloaded is when the answer to any GET last got further.
+	downloaded atomic.Pointer[time.Time]
 }
 
 // own closes a connection when the session ends. Cancelling its requests is not
