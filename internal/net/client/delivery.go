@@ -30,7 +30,7 @@ func (c *Client) castBoxed(ctx context.Context, data []byte, to route) (*api.Rec
 func (c *Client) deliver(ctx context.Context, data []byte, stub ballot.Stub, to route) (*api.Receipt, error) {
 	trace, _ := ctx.Value(castTraceKey{}).(CastTrace)
 	kept := readTickets(trace.Tickets)
-	ctx, stop := context.WithCancel(ctx)
+	ctx, stop := context.WithCancel(rpc.WithNotice(ctx))
 	defer stop()
 	var confirmed chan error
 	if trace.Confirm != nil {

@@ -11,7 +11,7 @@ const noticeHeader = "Quorumglass-Notice"
 
 type noticeKey struct{}
 
-// WithNotice marks the calls of a voter who gets a ticket even if they fail, so that no result need warn of that.
+// WithNotice marks the calls of a voter who is sending a stub or a notice. That gets their ticket, so no result need warn if the calls fail.
 func WithNotice(ctx context.Context) context.Context {
 	return context.WithValue(ctx, noticeKey{}, true)
 }
