@@ -91,10 +91,10 @@ func (c *checker) troubles(p *Poll, hasVanished bool) {
 		if c.faulty(g, job.Keyed.TimeMs, p.Close) {
 			c.tally["early faults of a gateway that a seal must not name"]++
 		}
-		// Voters who were sent to and fro by another gateway's fault may be given up here, and a gateway that is cut off cannot knock.
+		// Voters who were sent to and fro by another gateway's fault may be given up here.
 		othersStruck := slices.ContainsFunc(c.Gateways, struck)
-		isAccused := c.LiarHasKey && trouble.GetUnreachable() && (hasVanished || trouble.GivenUp+trouble.Awaited == 0) // SECURITY.md lets any gateway say that
-		if trouble.GetAbsent() || (!othersStruck && !isAccused && (trouble.GetUnreachable() || (trouble != nil && !hasVanished))) {
+		isAccused := c.LiarHasKey && trouble.GetUnreachable() && (hasVanished || othersStruck || trouble.GivenUp+trouble.Awaited == 0) // SECURITY.md lets any gateway say that
+		if trouble.GetAbsent() || (!isAccused && (trouble.GetUnreachable() || (trouble != nil && !hasVanished && !othersStruck))) {
 			c.fail("P21: job %d warns of %s with no fault, under %s: %v", p.ID, g, c.context(p.Close), trouble)
 		}
 	}

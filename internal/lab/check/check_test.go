@@ -87,6 +87,10 @@ var wrongHistories = []planted{
 	{name: "one member's shares twice", rule: Secrecy, words: "fewer than 6", world: func(w *world) { w.record.Shares[1].Member = operator(1) }},
 	{name: "too few ballots decrypted", rule: Secrecy, words: "its minimum is 21", world: func(w *world) { w.workload.Polls[0].MinBallots = 21 }},
 
+	{name: "too few ballots put down to a sound ledger", rule: Timeliness, words: "is below its minimum", world: func(w *world) {
+		w.tooFewAt(deadline)
+		w.record.Failure = ledgerUnavailable
+	}},
 	{name: "failed though a threshold was live", rule: Timeliness, words: "though 6 members were live", world: func(w *world) {
 		w.strike(workload.Kill, operators(7, 10), 30, 90)
 		w.fail(decryptionTimeout, deadline, operators(1, 5))
@@ -239,6 +243,11 @@ var rightHistories = []planted{
 	{name: "failed when the ledger came back", world: func(w *world) {
 		w.strike(workload.Kill, replicas, 39.999, 60)
 		w.fail(ledgerUnavailable, 61.9, nil)
+	}},
+	{name: "below the minimum, with the ledger out until the deadline", world: func(w *world) {
+		w.strike(workload.Kill, replicas, 39.999, 60)
+		w.tooFewAt(61)
+		w.record.Failure = ledgerUnavailable
 	}},
 	{name: "below the minimum", world: func(w *world) {
 		w.workload.Polls[0].MinBallots, w.record.Closed = 21, nil

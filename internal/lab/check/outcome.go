@@ -61,7 +61,8 @@ func (j *judge) outcome(p *Poll) {
 		if r.Failure == committeeUnreachable && r.Sealed != nil {
 			j.namesTheUnreachable(p)
 		}
-		outThroughout := r.Failure == ledgerUnavailable && r.Sealed != nil && *r.Sealed >= p.Deadline()-tolerance && len(r.Absent) == 0
+		outThroughout := r.Failure == ledgerUnavailable && r.Sealed != nil && *r.Sealed >= p.Deadline()-tolerance && len(r.Absent) == 0 &&
+			!j.ledgerWhole.covers(Span{p.Deadline() - p.grace() - failWithin, p.Deadline()})
 		if !lackedBallots(r) && !outThroughout {
 			j.violateIn(p, Timeliness, "is below its minimum, and ended as %s %s", r.Stage, r.Failure)
 		}

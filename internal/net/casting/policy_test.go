@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/protocol/intake"
 )
 
@@ -94,6 +95,18 @@ func TestStories(t *testing.T) {
 	}
 	if recorded, err := os.ReadFile(path); err != nil || !bytes.Equal(recorded, vectors) {
 		t.Errorf("the policy has changed: run with -update, and change README.md and every port of it too (%v)", err)
+	}
+}
+
+// The first gateway's crowd is gone after 2 s, and the seal is due 2 s later. It awaits this voter until it has seen their proof fail.
+func TestBugAFalseBallotsPauseOutlastsTheCrowd(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	v := vector{Closes: near}
+	v.play([]conduct{until(2000, pausesUntil(2000, 10_000), badProof), badProof, badProof})
+	if got := v.ending(); got.at > 4000 {
+		t.Errorf("the voter is awaited for %d ms", got.at)
 	}
 }
 

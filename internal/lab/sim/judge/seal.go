@@ -6,7 +6,6 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/lab/history"
 	"github.com/quorumglass/quorumglass/internal/lab/plan"
-	"github.com/quorumglass/quorumglass/internal/lab/workload"
 )
 
 // troubleOf returns what the seal says of a gateway, or nil. The history has the gateways in the request's order.
@@ -36,16 +35,12 @@ func (p *poll) checkSeal() {
 	struck := func(name string) bool {
 		return slices.ContainsFunc(p.History.Faults, func(f history.Fault) bool { return slices.Contains(f.Nodes, name) })
 	}
-	cutOff := func(name string) bool {
-		return slices.ContainsFunc(p.History.Faults, func(f history.Fault) bool { return f.Do == workload.Cut && slices.Contains(f.Nodes, name) })
-	}
 	for _, name := range p.gateways() {
 		switch trouble := p.troubleOf(name); {
 		case name == p.Liar && holds && trouble == nil && !allVoted:
 			p.violate("sealing", "was held by %s, and does not name it", name)
 		case name == p.Liar:
-		// To a gateway that is cut off, the others are out of reach.
-		case !struck(name) && (trouble.GetAbsent() || (trouble.GetUnreachable() && !slices.ContainsFunc(p.gateways(), cutOff))):
+		case !struck(name) && (trouble.GetAbsent() || trouble.GetUnreachable()):
 			p.violate("sealing", "says that %s was absent or out of reach, which was never at fault", name)
 		case trouble != nil && faultless:
 			p.violate("sealing", "names %s, with no fault anywhere: it awaited %d, and gave up %d", name, trouble.Awaited, trouble.GivenUp)

@@ -1,0 +1,31 @@
+# What the checkers still allow
+
+A review listed each allowance that the checkers gained while version 3.0 was built. An allowance that outlives its bug hides that bug's return, so we went through them.
+
+## Taken back
+
+| Checker | It allowed | Now |
+|---|---|---|
+| simulation | A sound gateway named as out of reach, if another was cut off | Never. A gateway that was cut off is no witness |
+| outside | The same, if another had any fault | Only beside a liar |
+| lab | `LedgerUnavailable` below the minimum, for any seal at the deadline | Only if a replica was under a fault when the last moment came, or later |
+
+That last reason is right: voters enough may have been waiting, and `TooFewBallots` would blame the turnout. A late seal was already caught by the limit on time, except in windows of a few seconds.
+
+## Kept
+
+| Checker | Allowance | Why |
+|---|---|---|
+| lab | The seal is 15 s later if every gateway was out | It is the rule for short windows, and saves voters |
+| lab | `TooEarly` for a change whose parent has no receipt; voters keep their tickets | The checker was wrong. Real clients do so |
+| lab | A replaced keeper may go unpaid; Q lost disks excuse all of a poll's ballots | No bug was behind them. They are gaps in the checker |
+| trials | `loss` trusts the last box's list | Nothing else knows what that box had synced |
+| trials | The liar gives no ticket after the close | Clients still check no ticket, so it would turn `TooLate` into `NotCounted` |
+| simulation | A dead committee's 5 s, and the limits on the tally | [Open bugs](../docs/known-issues.md) |
+| simulation | A slow voter's stub takes no time | Its windows are under a minute, where the seal has no time for doubt |
+| simulation | A close is put off by only 1 s beside a struck gateway; the organiser asks again after `Stale` | A request cannot pass a cut sooner, and the real client asks again too |
+| outside | A handover's pause | An open bug |
+| outside | An audit begins again in a new era; `Underpaid` while a keeper is added | The product still does both |
+| outside | A floor is deleted before a reset after a liar | The runbook still says to |
+| outside | A liar may hold a poll, and accuse any gateway | No rule can tell it from an honest one |
+| outside | `unavailable` after the retention; any fault excuses a club's poll; a keeper's syncs count | No bug was behind them |
