@@ -743,6 +743,9 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [A replica that ran on 2.0 after the upgrade went astray](late-replica-of-version-2.md)
 - [A lone replica's fast clock does lasting harm (open for a boot with no time service)](lone-replicas-fast-clock.md)
 - [Suspects in the ledger](suspects-in-the-ledger.md)
+- [Version 2's ballots were offered only once](old-ballots-offered-once.md)
+- [A member whose keys were restored can answer a fork twice (open)](restored-member-answers-twice.md)
+- [A voter heard of a loss a minute late](stub-waits-on-a-stopped-path.md)
 - [`handover submit` failed if it was repeated in a later era](repeated-handover-is-unknown.md)
 - [A share at a handover was refused as forged](work-at-a-handover-is-called-forged.md)
 - [A limit of twelve million in cents was refused](cost-above-a-billion.md)

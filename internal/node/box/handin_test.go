@@ -146,6 +146,22 @@ func TestOldBallotsOutliveThreeOperatorsAndEveryBoxsDisk(t *testing.T) {
 	})
 }
 
+func TestOperatorsOfferOldBallotsAgainOnceEveryBoxHasLostThem(t *testing.T) {
+	runUpgraded(t, func(u upgraded) {
+		u.Start()
+		u.awaitAllBatches(1, 2, 3, 4)
+		for _, node := range u.Replicas {
+			node.Kill()
+			u.disks.Delete(node)
+		}
+		for _, node := range u.Replicas {
+			node.Start()
+		}
+		u.awaitAllBatches(1, 2, 3, 4)
+		u.wantAudit(u.ended, audit.OK, len(u.ended.Counted))
+	})
+}
+
 func TestABoxTakesOnlyTruePiecesAndPoolsThemWithTheOthers(t *testing.T) {
 	runUpgraded(t, func(u upgraded) {
 		signers, first := u.signers(u.ended), u.shard(0).HandIn(1)

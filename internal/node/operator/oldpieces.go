@@ -3,6 +3,7 @@ package operator
 import (
 	"context"
 	"math"
+	"sync"
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
@@ -15,6 +16,9 @@ func (n *node) handOver(ctx context.Context, leaving <-chan struct{}) error {
 		if err := n.handIn(ctx); err != nil {
 			return err
 		}
+		var again sync.WaitGroup
+		defer again.Wait()
+		again.Go(func() { n.keepOffering(ctx) })
 	}
 	for try := 0; ; try++ {
 		select {
@@ -25,6 +29,18 @@ func (n *node) handOver(ctx context.Context, leaving <-chan struct{}) error {
 		// Any one replica may drop the write.
 		if err := n.sayHandedOver(n.ledger.Elsewhere(ctx, try%n.config.Genesis.Signers)); err != nil && ctx.Err() == nil {
 			n.log.Warn("cannot yet tell the ledger that this operator keeps no ballots", "error", err)
+		}
+	}
+}
+
+// firstReoffer is the least time between two rounds of offers that no box has asked for.
+const firstReoffer = 20 * time.Second
+
+// keepOffering goes on, ever less often, while there are pieces, since every box may yet lose its disk.
+func (n *node) keepOffering(ctx context.Context) {
+	for since := time.Now(); sleep.For(ctx, firstReoffer+retryPauseSince(since)) == nil; {
+		if jobs, err := n.store.Jobs(); (len(jobs) == 0 && err == nil) || n.handIn(ctx) != nil {
+			return
 		}
 	}
 }
