@@ -164,7 +164,9 @@ func Decoded(next http.Handler) func(http.ResponseWriter, *http.Request, []byte)
 			rpc.Refuse(w, r, err)
 			return
 		}
-		r.Body = io.NopCloser(bytes.NewReader(body))
+		if r.Body = io.NopCloser(bytes.NewReader(body)); rpc.IsJSON(r) {
+			r = rpc.GiveJSON(r, body)
+		}
 		next.ServeHTTP(w, r)
 	}
 }

@@ -2,7 +2,9 @@ package rpc
 
 import (
 	"context"
+	"io"
 	"net/http"
+	"strings"
 	"slices"
 
 	"connectrpc.com/connect"
@@ -22,6 +24,7 @@ type bodyKey struct{}
 type given struct {
 	data   []byte
 	charge func(bytes int) error
+	isJSON bool
 }
 
 // IsPlain reports whether a unary request is in its body, binary and uncompressed.
@@ -34,8 +37,20 @@ func IsPlain(r *http.Request) bool {
 // been set up with [HandlerOptions]. Before it is decoded, charge is asked for the memory.
 func Give(r *http.Request, data []byte, charge func(bytes int) error) *http.Request {
 	// Connect decodes an empty message, which fillFromBody completes.
-	r = r.WithContext(context.WithValue(r.Context(), bodyKey{}, given{data, charge}))
+	r = r.WithContext(context.WithValue(r.Context(), bodyKey{}, given{data: data, charge: charge}))
 	r.Body = http.NoBody
+	return r
+}
+
+// IsJSON is [IsPlain] for JSON.
+func IsJSON(r *http.Request) bool {
+	return r.Method == http.MethodPost && strings.HasPrefix(r.Header.Get("Content-Type"), "application/json") && r.Header.Get("Content-Encoding") == ""
+}
+
+// GiveJSON is [Give] for JSON, whose memory has been charged. Connect's own refusal of bad JSON would name no reason.
+func GiveJSON(r *http.Request, data []byte) *http.Request {
+	r = r.WithContext(context.WithValue(r.Context(), bodyKey{}, given{data: data, isJSON: true}))
+	r.Body = io.NopCloser(strings.NewReader("{}"))
 	return r
 }
 
@@ -50,9 +65,11 @@ func fillFromBody(next connect.UnaryFunc) connect.UnaryFunc {
 	}
 }
 
-func (g given) decode(m proto.Message) error {
-	size, err := wire.Measure(g.data, m)
-	if err == nil {
+func (g given) decode(m proto.Message) (err error) {
+	var size int
+	if g.isJSON {
+		err = api.FromLaterJSON(g.data, m)
+	} else if size, err = wire.Measure(g.data, m); err == nil {
 		if refusal := g.charge(size); refusal != nil {
 			return refusal
 		}
