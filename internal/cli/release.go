@@ -15,6 +15,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/audit"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/organiser"
 )
 
 // openLocked opens a result for its organiser, and explains the lock to anybody else.
@@ -47,8 +48,8 @@ func releaseCommand() *cobra.Command {
 		Use:   "release POLL",
 		Short: "Make a locked result public, for good",
 		Long: `Save an archive of a locked poll, and then make its result public, for good. It needs
-the --key that created the poll, and must come within the network's retention. It is
-free, and safe to run again.`,
+the --key that created the poll. It is free, and safe to run again. After the network's
+retention there is nothing to save: name your archive with --output, and it gets the release.`,
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: completePolls,
 	}
@@ -83,6 +84,15 @@ free, and safe to run again.`,
 		defer cancel()
 		if err := c.Release(releasing, key, id); err != nil {
 			return err
+		}
+		if v.Archive == "" && path != "" && checkAbsent(path) != nil {
+			if err := keepArchive(ctx, s, c, key, job, path); err != nil {
+				return withHint(err, "the result is released all the same")
+			}
+			if err := organiser.AddRelease(ctx, c, path); err != nil {
+				return withHint(err, "the result is released, and %s is unchanged", path)
+			}
+			s.note("%s now has the release.", path)
 		}
 		return s.print(v)
 	})

@@ -28,7 +28,10 @@ const pollFile, proofFile, checkpointFile, unavailableSuffix = "poll.json", "pro
 
 // saveArchive adds what the network has to what was saved before.
 func (d *Desk) saveArchive(ctx context.Context, c *client.Client, p *Poll, archive *Archive) error {
-	dir := filepath.Join(filepath.Dir(d.config.Path), "archives")
+	if archive.lacksRelease() && client.Outlived(c.Genesis(), p.job) {
+		return d.joinRelease(ctx, c, p, archive)
+	}
+	dir := d.archivesDir()
 	if err := durable.MkdirAll(dir); err != nil {
 		return err
 	}
@@ -73,6 +76,46 @@ func (d *Desk) saveArchive(ctx context.Context, c *client.Client, p *Poll, archi
 	}
 	archive.Path, archive.Missing, archive.Audit, archive.Stale = path, countMissing(parts), "", false
 	return durable.SyncDir(dir)
+}
+
+// joinRelease is for a release that follows the retention, when the network has nothing else to add.
+func (d *Desk) joinRelease(ctx context.Context, c *client.Client, p *Poll, archive *Archive) error {
+	ctx, cancel := context.WithTimeout(ctx, longPatience)
+	defer cancel()
+	job, err := c.AnyRecord(ctx, p.Number)
+	if err == nil {
+		err = d.checkSameEnd(p, job)
+	}
+	if err == nil {
+		err = AddRelease(ctx, c, archive.Path)
+	}
+	if api.ReasonOf(err) == api.Reason_REASON_TOO_LATE {
+		archive.Stale = false
+		return Problem("The network's keepers have changed since this archive was saved, so it cannot take the release. Only you can audit its result.")
+	}
+	if err == nil {
+		archive.Audit, archive.Stale = "", false
+	}
+	return err
+}
+
+// AddRelease gives a saved archive the release of its poll.
+func AddRelease(ctx context.Context, c *client.Client, path string) error {
+	saved, err := zip.OpenReader(path)
+	if err != nil {
+		return err
+	}
+	joined := path + ".joined"
+	defer os.Remove(joined)
+	err = writeSynced(joined, func(w io.Writer) error { return audit.WithRelease(ctx, c, &saved.Reader, w, audit.Options{}) })
+	saved.Close() // Windows renames no file that is open
+	if err != nil {
+		return err
+	}
+	if err := os.Rename(joined, path); err != nil {
+		return err
+	}
+	return durable.SyncDir(filepath.Dir(path))
 }
 
 // placeArchive returns the first name that is free or has this poll's archive, and what was saved before, if anything.

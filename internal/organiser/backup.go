@@ -22,10 +22,10 @@ import (
 
 const errNotABackup = Problem("This file is not a backup of a Quorumglass console, or it is damaged. Nothing was changed.")
 
-// A backup is an age file. It holds the secret of the store's key, and then a copy of the store.
+// A backup is an age file. It holds the secret of the store's key, a copy of the store, and the archives.
 // So the secrets stay sealed in every file that making or restoring one puts on the disk.
 
-// Backup writes all but the archives, encrypted. Whoever has it and its passphrase can spend the account and vote for anybody.
+// Backup writes everything, encrypted. Whoever has it and its passphrase can spend the account and vote for anybody.
 func (d *Desk) Backup(w io.Writer, passphrase string) error {
 	if passphrase == "" {
 		return Problem("A backup needs a passphrase.")
@@ -40,7 +40,14 @@ func (d *Desk) Backup(w io.Writer, passphrase string) error {
 		return err
 	}
 	defer file.Close()
-	return vault.Encrypt(w, io.MultiReader(bytes.NewReader(d.key.Secret[:]), file), passphrase)
+	polls, err := d.polls()
+	if err != nil {
+		return err
+	}
+	archives, packing := io.Pipe()
+	defer archives.Close()
+	go func() { packing.CloseWithError(packArchives(packing, polls)) }()
+	return vault.Encrypt(w, io.MultiReader(bytes.NewReader(d.key.Secret[:]), file, archives), passphrase)
 }
 
 // The names of the store's copies in its own folder.
@@ -76,7 +83,9 @@ func (d *Desk) Restore(backup io.Reader, passphrase func() (string, error)) (sav
 		return "", err
 	}
 	defer os.Remove(file.Name())
-	keys, err := d.unpack(file, bufio.NewReader(backup), passphrase)
+	archives := unpackedArchives{}
+	defer archives.removeUnused(d)
+	keys, err := d.unpack(file, archives, bufio.NewReader(backup), passphrase)
 	if err := cmp.Or(err, file.Close()); err != nil {
 		return "", err
 	}
@@ -93,11 +102,11 @@ func (d *Desk) Restore(backup io.Reader, passphrase func() (string, error)) (sav
 		os.Remove(saved)
 		return "", err
 	}
-	return saved, d.transact(takeBackup)
+	return saved, d.transact(func(tx *sql.Tx) error { return takeBackup(tx, archives) })
 }
 
 // unpack writes a backup's store to w, and returns the way to its key.
-func (d *Desk) unpack(w io.Writer, backup *bufio.Reader, ask func() (string, error)) (Keys, error) {
+func (d *Desk) unpack(w io.Writer, archives unpackedArchives, backup *bufio.Reader, ask func() (string, error)) (Keys, error) {
 	if !vault.IsEncrypted(backup) {
 		_, err := io.Copy(w, backup)
 		return d.ownKey, err
@@ -114,7 +123,9 @@ func (d *Desk) unpack(w io.Writer, backup *bufio.Reader, ask func() (string, err
 	if _, err := io.ReadFull(plain, key.Secret[:]); err != nil {
 		return nil, explainBackup(err)
 	}
-	_, err = io.Copy(w, plain)
+	if err = copyStore(w, plain); err == nil {
+		err = archives.unpack(d.archivesDir(), plain)
+	}
 	return func(*vault.Lock) (*vault.Key, error) { return key, nil }, explainBackup(err)
 }
 

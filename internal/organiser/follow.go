@@ -46,7 +46,7 @@ func (d *Desk) catchUp(ctx context.Context, id string) error {
 	if err := d.Refresh(ctx, id); err != nil {
 		return cmp.Or(unfinished, err)
 	}
-	if err := d.change(id, queueWhatIsDue); err != nil {
+	if err := cmp.Or(d.change(id, queueWhatIsDue), d.keepGateways()); err != nil {
 		return err
 	}
 	return cmp.Or(unfinished, d.enlarge(ctx, id))

@@ -35,6 +35,8 @@ type Archive struct {
 	Finding string        `json:"finding,omitempty"`
 }
 
+func (a *Archive) lacksRelease() bool { return a.Released && a.Stale && a.Path != "" }
+
 // keep saves a complete poll's result, then its archive, and then audits that.
 func (d *Desk) keep(ctx context.Context, p *Poll) {
 	c, key, err := d.account()
@@ -57,7 +59,7 @@ func (d *Desk) keep(ctx context.Context, p *Poll) {
 	switch {
 	case archive.Path != "" && archive.Audit == "":
 		auditArchive(ctx, c.Genesis(), key, &archive)
-	case archive.TriedMs > archive.UntilMs:
+	case archive.TriedMs > archive.UntilMs && !archive.lacksRelease(): // a release is kept for good
 		return
 	case !p.HasResult:
 		err = d.saveResult(ctx, c, key, p)

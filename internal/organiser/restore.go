@@ -11,7 +11,7 @@ import (
 )
 
 // takeBackup puts the attached backup in the place of the store.
-func takeBackup(tx *sql.Tx) error {
+func takeBackup(tx *sql.Tx, archives unpackedArchives) error {
 	holders, err := spareHolders(tx)
 	if err != nil {
 		return err
@@ -35,6 +35,9 @@ func takeBackup(tx *sql.Tx) error {
 	polls, err := queryPolls(tx, "ORDER BY rowid DESC") // so a standing roll's own row has the last word on it
 	for _, p := range polls {
 		if _, err := os.Stat(p.Archive.Path); err != nil {
+			p.Archive.Path = archives[p.ID].path
+		}
+		if p.Archive.Path == "" {
 			p.Archive = Archive{}
 		}
 		mayBeOpen := p.Number != 0 && !p.hasClosed() // its close may have been moved since the backup

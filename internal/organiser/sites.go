@@ -2,6 +2,7 @@ package organiser
 
 import (
 	"context"
+	"database/sql"
 	"slices"
 	"strings"
 
@@ -29,4 +30,32 @@ func (d *Desk) noteSites(ctx context.Context, c *client.Client, p *Poll) error {
 		return err
 	}
 	return d.set(p.ID, func(p *Poll) { p.Sites = sites })
+}
+
+// keepGateways has a console itself use those that the keepers have listed since it joined, as the first ones may all go.
+func (d *Desk) keepGateways() error {
+	c, err := d.connect()
+	if err != nil {
+		return err
+	}
+	isNew := false
+	err = d.transact(func(tx *sql.Tx) error {
+		var m membership
+		if err := getSetting(tx, "network", &m); err != nil || m.Seed == nil { // a register is told its gateways
+			return err
+		}
+		for _, url := range c.NetworkURLs(client.Settings{}) {
+			if !slices.Contains(m.Gateways, url) {
+				m.Gateways, isNew = append(m.Gateways, url), true
+			}
+		}
+		if !isNew {
+			return nil
+		}
+		return putSetting(tx, "network", m)
+	})
+	if isNew && err == nil {
+		d.disconnect()
+	}
+	return err
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
@@ -97,6 +98,9 @@ func (d *Desk) Voters(id, selection, search string) ([]Voter, error) {
 	shifts, err := p.shifts(d.db)
 	voters = p.votersAmong(voters, shifts)
 	lacksSome := p.hasClosed() && p.lacksTurnout()
+	if lacksSome && strings.HasSuffix(selection, "voted") && d.isOutlived(p) {
+		return nil, Problem("The network no longer keeps who voted, and not all were read in time, so that list would be short. The list of everyone says what is known.")
+	}
 	for i, v := range voters {
 		voters[i].Unread = lacksSome && !v.Voted
 		voters[i].Revoked = !v.Left && p.lacksLink(v) && !p.Issuing.replaces(v.Serial)
@@ -105,4 +109,9 @@ func (d *Desk) Voters(id, selection, search string) ([]Voter, error) {
 	return slices.DeleteFunc(voters, func(v Voter) bool {
 		return !selected(v) || (search != "" && !strings.Contains(records.Searchable(v.Name+"\n"+v.Email+"\n"+v.Group), search))
 	}), err
+}
+
+func (d *Desk) isOutlived(p *Poll) bool {
+	c, err := d.connect()
+	return err == nil && client.Outlived(c.Genesis(), p.job)
 }

@@ -56,6 +56,10 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [An update of a roll gave a second vote](update-gave-a-second-vote.md)
 - [A member can have a second pass that no register or console sees](second-pass-that-no-register-sees.md)
 - [One `--reference` paid for two polls](reference-pays-twice.md)
+- [A release after the retention never reached the archive](late-release-never-reached-the-archive.md)
+- [A console's backup left out the archives](backup-left-out-the-archives.md)
+- [A list of those who voted was short after the retention](short-list-after-the-retention.md)
+- [A console used only the gateways that it had joined with](console-kept-its-first-gateways.md)
 - [A lost register could not be remade](lost-register-was-never-remade.md)
 - [A large `roll update` timed out, and blamed the network](large-update-blamed-the-network.md)
 - [A refused `roll update` was half made](refused-update-was-half-made.md)

@@ -33,11 +33,14 @@ func TestALockedResultShowsOnlyInTheConsoleUntilItIsReleased(t *testing.T) {
 			t.Fatalf("a page shows the result: %s", page.text("body"))
 		}
 	}
-	o.await("#meeting", "Locked: release by")
+	o.await("#meeting", "Locked until released")
 	o.click("#meeting table a")
 	o.await("#answers", "Carried")
 	o.await("#audit-state", "Passed")
 	o.inspect("console-locked")
+	o.click("#delete", "#confirm")
+	o.await("dialog:has(#delete-unreleased)", "Release it first")
+	o.click("#close")
 	o.click("#release", "#confirm")
 	o.await("#public-page", "/results/2")
 	for _, page := range pages {

@@ -21,7 +21,22 @@ func (c *Console) knownPassphrase() string {
 
 func (c *Console) backup(w http.ResponseWriter, _ *http.Request, _ string) error {
 	saveAs(w, "quorumglass-backup-"+time.Now().Format(time.DateOnly)+".age")
-	return c.desk.Backup(w, c.knownPassphrase())
+	out := &begun{Writer: w}
+	err := c.desk.Backup(out, c.knownPassphrase())
+	if err != nil && out.hasBegun {
+		panic(http.ErrAbortHandler) // so that the browser does not save a part as the whole
+	}
+	return err
+}
+
+type begun struct {
+	io.Writer
+	hasBegun bool
+}
+
+func (b *begun) Write(data []byte) (int, error) {
+	b.hasBegun = true
+	return b.Writer.Write(data)
 }
 
 func (c *Console) restore(r call) (any, error) {

@@ -30,7 +30,7 @@ const (
 	ticketLife = 5 * time.Minute
 	maxJSON    = 8 << 20
 	maxRoll    = 64 << 20
-	maxBackup  = 2 << 30
+	maxBackup  = 1 << 40
 )
 
 // Demo is what the console offers on the demo's network.

@@ -21,7 +21,7 @@ export function stagePill(poll) {
   const { stage, cancelled, is_roll, opens_ms } = poll;
   if (is_roll && stage !== "draft") return h("span.pill.plain", stage === "failed" ? "Ended by a reset" : "Standing roll");
   if (stage === "open" && opens_ms > Date.now()) return h("span.pill.plain", "Opens later");
-  if (stage === "complete" && poll.locked) return h("span.pill.warn", poll.archive.until_ms > Date.now() ? `Locked: release by ${date(poll.archive.until_ms)}` : "Locked");
+  if (stage === "complete" && poll.locked) return h("span.pill.warn", "Locked until released");
   const [tone, label] = cancelled ? ["plain", "Cancelled"] : stages[stage];
   return h(`span.pill.${tone}`, label);
 }

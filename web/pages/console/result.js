@@ -42,11 +42,9 @@ export function resultTab({ poll: { id }, path, latest }) {
 
 const files = (id) => [button("report", "", "Printable report", () => openTab(`${id}/result/html`)), button("csv", "", "CSV", () => save(`${id}/result/csv`))];
 
-function lockCard({ id, archive: { until_ms } }, release) {
-  const isLate = until_ms < Date.now(); // by this computer's clock, so the button stays
+function lockCard({ id }, release) {
   return card("Release", h("span.pill.warn", { id: "lock-state" }, "Locked"),
     h("p.small", "Only you can read this result. Once you release it, anybody can read and check it."),
-    until_ms && notice(isLate ? "bad" : "warn", isLate ? `The time to release it ended on ${date(until_ms)}` : `Release it by ${date(until_ms)}`, "After that the network can no longer check a release, and the result stays locked for good."),
     h("div.actions", button("release", ".primary", "Release", release), files(id)));
 }
 
