@@ -60,6 +60,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [A console's backup left out the archives](backup-left-out-the-archives.md)
 - [A list of those who voted was short after the retention](short-list-after-the-retention.md)
 - [A console used only the gateways that it had joined with](console-kept-its-first-gateways.md)
+- [Suspects in the organiser's tools](suspects-in-the-organisers-tools.md)
 - [A lost register could not be remade](lost-register-was-never-remade.md)
 - [A large `roll update` timed out, and blamed the network](large-update-blamed-the-network.md)
 - [A refused `roll update` was half made](refused-update-was-half-made.md)

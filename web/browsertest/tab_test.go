@@ -14,6 +14,7 @@ import (
 	cdpbrowser "github.com/chromedp/cdproto/browser"
 	"github.com/chromedp/cdproto/cdp"
 	"github.com/chromedp/cdproto/emulation"
+	"github.com/chromedp/cdproto/inspector"
 	cdplog "github.com/chromedp/cdproto/log"
 	"github.com/chromedp/cdproto/runtime"
 	"github.com/chromedp/cdproto/target"
@@ -130,6 +131,8 @@ func complaint(event any) any {
 		if event.Type == "error" {
 			return event.Args[0].Description
 		}
+	case *inspector.EventTargetCrashed:
+		return "the tab's process crashed, or was killed"
 	case *cdplog.EventEntryAdded:
 		if event.Entry.Level == "error" && event.Entry.Source != "network" { // a refusal is a network error
 			return event.Entry.Text

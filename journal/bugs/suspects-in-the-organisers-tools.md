@@ -1,0 +1,33 @@
+# Suspects in the organiser's tools
+
+**Found by.** Independent tests of the pages, the clients and the limits, and a reading of this journal. Each was seen once, or only by reading.
+
+## Mended
+
+| What happened | Cause | Fix | Test |
+|---|---|---|---|
+| A POST of bad JSON got an error with no reason | Connect decoded it before any interceptor | It is decoded where binary bodies are, and refused as `Malformed`. A bad message in a GET or a stream still gets Connect's own error | `TestBadJSONIsRefusedByName` |
+| After a restore, turnout was of 8 where 9 had links | It counted only those whom the store can name | It adds those whom the ledger shows | `TestTurnoutAfterARestoreIsOfAllWhoHaveALink` |
+| A leaver's address was "a voter already" | Leavers were looked up like members | It was mended with the rolls, and lacked a test | `TestALeaversAddressIsNotCalledAVoters` |
+
+## Tried, and not shown
+
+| Suspect | What was found |
+|---|---|
+| Raw errors reach the console's page | Of 950 calls with bad bodies, on a draft, a poll, a roll and no poll, one kind gave one: asking for a link with no voter's number. The page never does |
+| Counting 100 seats among 1,000 candidates takes gigabytes, or never ends | For 3,000 random rankings of ten, on three crowded cores: 9 s by the Scottish rule, 18 s by Meek's, and at most 310 MB. The first report's own ballots were not tried |
+
+## Not changed, after reading
+
+| Suspect | Why |
+|---|---|
+| Two programs that each `enlarge` by one give two people one link | The call says how long the list is, and is safe to repeat. Two such programs send just what one sends twice. The caller keeps the list, and must give each place to one person |
+| An operator's 20,000 seats, and a watcher's 10,000 unsent records, are under the 50,000 polls that can be open | A proved poll gets a seat past that bound. A watcher that passes its own is told to resume |
+| One poll with a very short window books all the capacity, and so refuses those around it | It is true, and is the documented rule. Each refusal is unpaid, and names a close that fits. To let a long window absorb a short one needs nodes that serve by deadline |
+| An address changes hands before its first sign-in | The roll names nothing but the address, so an invitation would go the same way. `roll update` with the new name ends that link |
+| Rolls of millions are held in memory | The manual says so. It costs room and time |
+| A replacement that is asked for while the gateways are paused is not tried again | Nothing was stored, and the console says so. One that was stored is finished |
+| A motion that is set aside still takes votes | To end a poll that has votes and lacks its minimum would let a chair who sees who has voted call it off. The dialog says that it stays open |
+| `poll create` is `Underpaid` while a keeper is added | The price rose above the one that was shown. Nothing is paid |
+
+A false release that once had no answer for 12 s was not looked into. Some 2,500 more had not repeated it.
