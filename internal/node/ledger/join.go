@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/restored"
 	"github.com/quorumglass/quorumglass/internal/protocol/founding"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/sys/durable"
@@ -125,10 +126,10 @@ func (f Founder) party(plan *genesis.Genesis, files ceremonyFiles) (*founding.Pa
 
 // stamp marks the data folder as one that has never promised anything.
 func (f Founder) stamp(g *genesis.Genesis, identity ed25519.PrivateKey) error {
-	if err := replica.Found(replicaConfig(g, f.DataDir, identity)); !errors.Is(err, replica.ErrAlreadyFounded) {
+	if err := replica.Found(replicaConfig(g, f.DataDir, identity)); err != nil && !errors.Is(err, replica.ErrAlreadyFounded) {
 		return err
 	}
-	return nil
+	return restored.Folders{Keys: f.KeysDir, Data: f.DataDir}.NoteFounding()
 }
 
 // eraseSeed ends a ceremony. With the seed, the sealed values in the public deals could be opened, and the folder stamped again.

@@ -101,3 +101,23 @@ func TestBugAChangeOfModeAfterACrashCountsAsARestore(t *testing.T) {
 	}
 	newModesBesideAnEmptyDisk(t, true)
 }
+
+func TestAMovedLaggardDoesNotPassTwoRestoresOffAsAMove(t *testing.T) {
+	withKeepers(t, 2, 3, func(k *crew) {
+		homes := map[string]string{}
+		for _, node := range k.Replicas {
+			node.Stop()
+			home := filepath.Dir(node.KeysDir)
+			homes[home] = copyOver(k.t.TempDir(), home)
+			if node != k.Replicas[2] {
+				start(node)
+			}
+			openPoll(k.t, k.Network, time.Hour)
+		}
+		each(k.Replicas, (*bubble.Node).Stop)
+		for home, copied := range homes {
+			copyOver(home, copied)
+		}
+		k.requireClosed(k.Replicas...)
+	})
+}

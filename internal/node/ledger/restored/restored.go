@@ -92,6 +92,14 @@ func (f Folders) Mark() error { return durable.WriteFile(filepath.Join(f.Keys, M
 // A folder that [Folders.Check] found to be a copy stays one.
 func (f Folders) Note() error { return errors.Join(NoteFloor(f.Keys), f.data().follow()) }
 
+// NoteFounding takes a new data folder for the original, so that any copy of it is seen.
+func (f Folders) NoteFounding() error {
+	if f.data().noted() != "" {
+		return nil
+	}
+	return f.data().adopt()
+}
+
 // NoteFloor is [Folders.Note] for a keys folder alone.
 func NoteFloor(keysDir string) error { return Folders{Keys: keysDir}.keys().follow() }
 

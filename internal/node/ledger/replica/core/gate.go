@@ -202,7 +202,7 @@ func (n *Node) openAnswers() (count int) {
 }
 
 func (n *Node) status(id uint64) *peerpb.Status {
-	return &peerpb.Status{
+	status := &peerpb.Status{
 		Id:   id,
 		Boot: n.boot,
 		// Copied entries reach the disk before the term that they came with.
@@ -215,6 +215,10 @@ func (n *Node) status(id uint64) *peerpb.Status {
 		Condemned: n.condemned,
 		Copied:    n.copied,
 	}
+	if n.copied {
+		status.Applied = n.applied.wire()
+	}
+	return status
 }
 
 // answerPoll is silent while this replica could not list its blobs. The asker would wait
@@ -390,9 +394,22 @@ func (n *Node) countsAsBlank(member int, best Position) bool {
 }
 
 // allCopied reports whether the network was moved as a whole, as a lone replica always is.
-// No original is then left that could be waited for.
+// No original is then left that could be waited for. But what one has applied was
+// on a majority, so if most lack that, they are old backups and this is no move.
 func (g *gate) allCopied() bool {
-	return !slices.ContainsFunc(g.answers, func(answer *peerpb.Status) bool { return !answer.GetCopied() })
+	return !slices.ContainsFunc(g.answers, func(answer *peerpb.Status) bool {
+		return !answer.GetCopied() || !g.mostReach(position(answer.GetApplied()))
+	})
+}
+
+func (g *gate) mostReach(entry Position) bool {
+	reaching := 0
+	for _, answer := range g.answers {
+		if !position(answer.GetLast()).Behind(entry) || !position(answer.GetOwed()).Behind(entry) {
+			reaching++
+		}
+	}
+	return 2*reaching > len(g.answers)
 }
 
 // allAsFounded reports whether the network has yet to hold an election, and no disk is blank or known to be old.

@@ -559,6 +559,7 @@ type Status struct {
 	Condemned     bool                   `protobuf:"varint,8,opt,name=condemned,proto3" json:"condemned,omitempty"`                   // its database will be given up, and until then can only be copied
 	FencedFor     uint64                 `protobuf:"fixed64,9,opt,name=fenced_for,json=fencedFor,proto3" json:"fenced_for,omitempty"` // the last of the asker's processes for which it has raised a fence
 	Copied        bool                   `protobuf:"varint,10,opt,name=copied,proto3" json:"copied,omitempty"`                        // its folders are copies that nobody has called old, and it has had no leader since
+	Applied       *Position              `protobuf:"bytes,11,opt,name=applied,proto3" json:"applied,omitempty"`                       // set only beside copied
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -661,6 +662,13 @@ func (x *Status) GetCopied() bool {
 		return x.Copied
 	}
 	return false
+}
+
+func (x *Status) GetApplied() *Position {
+	if x != nil {
+		return x.Applied
+	}
+	return nil
 }
 
 type LogRequest struct {
@@ -1130,7 +1138,7 @@ const file_quorumglass_peer_v1_peer_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1b\n" +
 	"\tfence_for\x18\x02 \x01(\x06R\bfenceFor\"\x1f\n" +
 	"\rMarkerRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x06R\x02id\"\xa5\x02\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\"\xde\x02\n" +
 	"\x06Status\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04boot\x18\x02 \x01(\x06R\x04boot\x12\x12\n" +
@@ -1143,7 +1151,8 @@ const file_quorumglass_peer_v1_peer_proto_rawDesc = "" +
 	"\n" +
 	"fenced_for\x18\t \x01(\x06R\tfencedFor\x12\x16\n" +
 	"\x06copied\x18\n" +
-	" \x01(\bR\x06copied\"2\n" +
+	" \x01(\bR\x06copied\x127\n" +
+	"\aapplied\x18\v \x01(\v2\x1d.quorumglass.peer.v1.PositionR\aapplied\"2\n" +
 	"\n" +
 	"LogRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
@@ -1224,15 +1233,16 @@ var file_quorumglass_peer_v1_peer_proto_depIdxs = []int32{
 	2,  // 11: quorumglass.peer.v1.Fences.receiver:type_name -> quorumglass.peer.v1.Fence
 	4,  // 12: quorumglass.peer.v1.Status.last:type_name -> quorumglass.peer.v1.Position
 	4,  // 13: quorumglass.peer.v1.Status.owed:type_name -> quorumglass.peer.v1.Position
-	4,  // 14: quorumglass.peer.v1.LogChunk.last:type_name -> quorumglass.peer.v1.Position
-	4,  // 15: quorumglass.peer.v1.LogChunk.previous:type_name -> quorumglass.peer.v1.Position
-	10, // 16: quorumglass.peer.v1.LogChunk.entries:type_name -> quorumglass.peer.v1.Entry
-	12, // 17: quorumglass.peer.v1.Pong.ping:type_name -> quorumglass.peer.v1.Ping
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	4,  // 14: quorumglass.peer.v1.Status.applied:type_name -> quorumglass.peer.v1.Position
+	4,  // 15: quorumglass.peer.v1.LogChunk.last:type_name -> quorumglass.peer.v1.Position
+	4,  // 16: quorumglass.peer.v1.LogChunk.previous:type_name -> quorumglass.peer.v1.Position
+	10, // 17: quorumglass.peer.v1.LogChunk.entries:type_name -> quorumglass.peer.v1.Entry
+	12, // 18: quorumglass.peer.v1.Pong.ping:type_name -> quorumglass.peer.v1.Ping
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_quorumglass_peer_v1_peer_proto_init() }
