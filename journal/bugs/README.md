@@ -748,6 +748,7 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [A replica that ran on 2.0 after the upgrade went astray](late-replica-of-version-2.md)
 - [A lone replica's fast clock does lasting harm (open for a boot with no time service)](lone-replicas-fast-clock.md)
 - [Suspects in the ledger](suspects-in-the-ledger.md)
+- [More suspects in the nodes and the rules](more-suspects-in-nodes.md)
 - [Two restores and one move passed for a move (open if they agree)](restores-passed-for-a-move.md)
 - [A copy of newly founded folders passed for a sound disk](founding-copy-was-not-marked.md)
 - [Version 2's ballots were offered only once](old-ballots-offered-once.md)

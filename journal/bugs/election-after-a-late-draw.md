@@ -21,6 +21,7 @@ Only to draw nothing in the last 5 s would keep the letter of the promise, and i
 Ousting gains nothing here, since on purpose it bears with one pause for as long as loyalty does.
 
 **Traced again in version 3.1.** The next leader's first entry comes 1.11 s after the pause, and so after the close. Only two dealings of three had been sent by the pause, so even to log at once all that the old leader held would make no key. Nothing was changed.
+Harsh seeds 44000355, 44006166, 44008735 and 51009100 are alike: the draw comes 2 to 3 s before the close, and members watch a replica that has just fallen silent. They leave it when a keepalive, due every 2.5 s, is late. A shorter one would only move the limit, and is most of what an idle operator costs.
 
 **Alike, and mended.** A leader whose disk hung kept the lead for over 3 s, and drew nothing meanwhile, so a poll that closed sooner failed as `RandomnessTimeout`. It now hands over once an entry that the others have committed has waited a second for its own disk, while theirs take under a quarter of that. Without that last condition, disks that were all slow passed the lead around.
 None of 40 draws of harsh seed 4114 fails (`TestAHungLeaderLeavesAShortPollItsDraw`).

@@ -9,3 +9,6 @@
 **Cost.** That poll's result warns of them even if they are counted later. To keep the memory full now takes a stub for each place every 3 or 4 s.
 
 **Test.** `go test ./internal/node/gateway/casting -run TestStubsOfSomePollsShutNoOtherOut`.
+
+**Stubs that keep coming** were then found, by an independent reading of this page, to shut a fifth poll out all the same. Now a poll with less than its share takes the place of such a voter, if that has nothing under way and over a minute until the close (`TestStubsThatKeepComingShutNoOtherPollOut`).
+Nearer their close the voters keep their places, since they hold tickets. So polls in their last minute can still fill the memory, and the one that is shut out warns.

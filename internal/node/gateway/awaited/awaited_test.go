@@ -316,6 +316,26 @@ func TestOnePollCannotFillTheMemoryForVoters(t *testing.T) {
 	s.want(s.reviews.Len() == 200, "there is a bound on all")
 }
 
+func TestStubsThatKeepComingShutNoOtherPollOut(t *testing.T) {
+	for before, wanted := range map[int64]uint32{100_000: 100 / 5, 10_000: 0} {
+		s := usual(t).until(-before)
+		fill := func(poll uint64) (count uint32) {
+			s.SetTerms(poll, Terms{ClosesMs: closeMs})
+			for ; ; count++ {
+				who := Voter{Poll: poll, Serial: count}
+				if _, err := s.Enter(who, Sighting{}); err != nil {
+					return count
+				}
+				s.Leave(who)
+			}
+		}
+		s.want(fill(1)+fill(2)+fill(3)+fill(4) >= 200, "four polls take every place")
+		if got := fill(5); got != wanted || s.reviews.Len() != 200 {
+			t.Errorf("%d ms before their close, a fifth poll gets %d places of %d; want %d", before, got, s.reviews.Len(), wanted)
+		}
+	}
+}
+
 // The beats are compared with a plain model, which keeps every voter and counts them anew each time.
 func TestBeatsAgreeWithAPlainModel(t *testing.T) {
 	type model struct {
