@@ -50,7 +50,7 @@ func (s *liveSource) ballotsOf(ctx context.Context, rows []evidence.TakenRow) (f
 		return nil, err
 	}
 	defer s.inFlight.Release(int64(len(rows)))
-	limited, cancel := s.ballotSeries.limit(ctx, s.timeout)
+	limited, cancel := s.ballotSeries.limit(ctx, &s.patience, s.timeout)
 	defer cancel()
 	files := make(folder, len(rows))
 	// Whatever the error, the rows that are left are those whose ballots could not be had.

@@ -41,8 +41,6 @@ func (p *patience) limit(ctx context.Context, timeout time.Duration) (context.Co
 // A series is many parts of one kind, such as ballots, which gateways may hold back while they answer all else.
 // Once several have been waited for and no byte of any has come, no more are.
 type series struct {
-	*patience
-
 	mu        sync.Mutex
 	lastBytes time.Time
 	// missing counts the parts that are under way, and lapsed those that have timed out since lastBytes.
@@ -50,14 +48,20 @@ type series struct {
 	isHeldBack      bool
 }
 
-func (s *series) limit(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+func (s *series) within(p *patience) limiter {
+	return func(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+		return s.limit(ctx, p, timeout)
+	}
+}
+
+func (s *series) limit(ctx context.Context, p *patience, timeout time.Duration) (context.Context, context.CancelFunc) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.isHeldBack {
 		return context.WithTimeout(ctx, 0)
 	}
 	s.missing++
-	part, cancel := s.patience.limit(ctx, timeout)
+	part, cancel := p.limit(ctx, timeout)
 	return client.WithProgress(part, s.noteBytes), func() {
 		cancel()
 		s.mu.Lock()

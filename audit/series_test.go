@@ -14,13 +14,13 @@ func TestASeriesIsGivenUpOnlyWhenSeveralPartsAreHeldBack(t *testing.T) {
 	const parts = 1000
 	for _, test := range []struct{ held, atOnce, timeouts int }{{1, 1, 1}, {1, 3, 1}, {parts, 1, 2}, {parts, 3, 1}} {
 		synctest.Test(t, func(t *testing.T) {
-			s, began := series{patience: &patience{probe: func(context.Context) error { return nil }}}, time.Now()
+			limit, began := new(series).within(&patience{probe: func(context.Context) error { return nil }}), time.Now()
 			var fetching errgroup.Group
 			var got atomic.Int64
 			fetching.SetLimit(test.atOnce)
 			for part := range parts {
 				fetching.Go(func() error {
-					one, err := fetch(t.Context(), s.limit, time.Minute, func(ctx context.Context) (int64, error) {
+					one, err := fetch(t.Context(), limit, time.Minute, func(ctx context.Context) (int64, error) {
 						if part < test.held {
 							<-ctx.Done()
 						}
