@@ -65,6 +65,8 @@ type Desk struct {
 
 	// refreshed says when it was last learnt who has voted, and notesSought when a gateway's late count was last looked for.
 	refreshed, notesSought moments
+	// releaseSought is when a locked poll's release was last looked for.
+	releaseSought moments
 
 	// newDrafts has the ids of those that were begun since the desk was last opened, backed up or restored.
 	// It is not saved, since the file may be copied.

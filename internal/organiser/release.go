@@ -33,10 +33,10 @@ func (d *Desk) noteRelease(id string) error { return d.set(id, func(p *Poll) { p
 // lookForRelease finds one whose reply was lost, or that another copy of the desk made. It looks ever more seldom.
 func (d *Desk) lookForRelease(ctx context.Context, c *client.Client, p *Poll) {
 	age := time.Since(time.UnixMilli(p.job.GetFinal().GetTimeMs()))
-	if !p.isLocked() || d.notesSought.within(p.ID, min(age/10, deferral)) {
+	if !p.isLocked() || d.releaseSought.within(p.ID, min(age/10, deferral)) {
 		return
 	}
-	d.notesSought.note(p.ID)
+	d.releaseSought.note(p.ID)
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	if proof, err := c.ReleaseProof(ctx, p.Number); proof != nil && err == nil {

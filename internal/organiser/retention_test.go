@@ -112,3 +112,17 @@ func TestAConsoleKeepsTheGatewaysThatTheKeepersList(t *testing.T) {
 		}
 	})
 }
+
+func TestALookForNotesPutsOffNoLookForTheRelease(t *testing.T) {
+	pastRetention(t, func(o *office, _ *bubble.Network, _ *bytes.Buffer) {
+		o.stop()
+		c, key, err := o.account()
+		o.must(err)
+		o.must(c.Release(o.Context(), key, o.poll().Number)) // as by another copy
+		time.Sleep(time.Minute)
+		o.notesSought.note(o.id)
+		if o.lookForRelease(o.Context(), c, o.poll()); !o.poll().Released {
+			o.Error("the release was not found")
+		}
+	})
+}
