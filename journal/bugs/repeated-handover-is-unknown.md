@@ -11,3 +11,5 @@
 **Cost.** None. It still needs one of that charter's replicas to answer.
 
 **Test.** `TestACharterIsStillKnownToBeLoggedInALaterEra`
+
+**Alike.** An independent test of the keepers' tools saw a leaver's second `handover finish` fail on the identity that the first had erased. With no secret left, it now has nothing to do (`TestALeaverCanFinishTwice`).

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/quorumglass/quorumglass/internal/node/ledger/restored"
 )
@@ -12,6 +13,7 @@ import (
 func TestACopyOfNewlyFoundedFoldersIsSeenWithoutTheirTimes(t *testing.T) {
 	t.Parallel()
 	original, copied := foundCluster(t, 3, nil).replicas[0].dir, t.TempDir()
+	time.Sleep(20 * time.Millisecond) // files that are made in one tick of the kernel's clock have one birth
 	err := os.CopyFS(copied, os.DirFS(original))
 	for _, home := range []string{original, copied} {
 		folders := restored.Folders{Keys: filepath.Join(home, "keys"), Data: filepath.Join(home, "data")}

@@ -123,8 +123,11 @@ func erase(keysDir string, paths ...string) error {
 // of the beacon, and a leaver's identity. It returns their paths. The replica may be running.
 func ErasePast(keysDir string, chain *era.Chain) (paths []string, _ error) {
 	identityPath := filepath.Join(keysDir, identityFile)
+	shares, _ := readBeaconShares(keysDir) // one that cannot be read is not known to be old
 	identity, err := keyfile.Read(identityPath)
-	if err != nil {
+	if !exists(identityPath) && len(shares) == 0 {
+		return nil, nil // a leaver has finished before
+	} else if err != nil {
 		return nil, err
 	}
 	present := chain.Present().Network
@@ -134,7 +137,6 @@ func ErasePast(keysDir string, chain *era.Chain) (paths []string, _ error) {
 			return nil, err
 		}
 	}
-	shares, _ := readBeaconShares(keysDir) // one that cannot be read is not known to be old
 	hadSeat := false
 	for _, past := range chain.All() {
 		seat := past.Network.Roster().Seat(keyfile.Public(identity))

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 )
 
 // Times in these stories are milliseconds from the close.
@@ -316,24 +317,31 @@ func TestOnePollCannotFillTheMemoryForVoters(t *testing.T) {
 	s.want(s.reviews.Len() == 200, "there is a bound on all")
 }
 
-func TestStubsThatKeepComingShutNoOtherPollOut(t *testing.T) {
-	for before, wanted := range map[int64]uint32{100_000: 100 / 5, 10_000: 0} {
-		s := usual(t).until(-before)
-		fill := func(poll uint64) (count uint32) {
-			s.SetTerms(poll, Terms{ClosesMs: closeMs})
-			for ; ; count++ {
-				who := Voter{Poll: poll, Serial: count}
-				if _, err := s.Enter(who, Sighting{}); err != nil {
-					return count
-				}
-				s.Leave(who)
+func wantAShareBesideFourPolls(t *testing.T, beforeClose int64) {
+	s := usual(t).until(-beforeClose)
+	fill := func(poll uint64) (count uint32) {
+		s.SetTerms(poll, Terms{ClosesMs: closeMs})
+		for ; ; count++ {
+			who := Voter{Poll: poll, Serial: count}
+			if _, err := s.Enter(who, Sighting{}); err != nil {
+				return count
 			}
-		}
-		s.want(fill(1)+fill(2)+fill(3)+fill(4) >= 200, "four polls take every place")
-		if got := fill(5); got != wanted || s.reviews.Len() != 200 {
-			t.Errorf("%d ms before their close, a fifth poll gets %d places of %d; want %d", before, got, s.reviews.Len(), wanted)
+			s.Leave(who)
 		}
 	}
+	s.want(fill(1)+fill(2)+fill(3)+fill(4) >= 200, "four polls take every place")
+	if got := fill(5); got != 100/5 || s.reviews.Len() != 200 {
+		t.Errorf("a fifth poll gets %d places of %d", got, s.reviews.Len())
+	}
+}
+
+func TestStubsThatKeepComingShutNoOtherPollOut(t *testing.T) { wantAShareBesideFourPolls(t, 100_000) }
+
+func TestBugPollsInTheirLastMinuteTakeEveryPlace(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	wantAShareBesideFourPolls(t, 10_000)
 }
 
 // The beats are compared with a plain model, which keeps every voter and counts them anew each time.

@@ -4,6 +4,9 @@ import (
 	"context"
 	"testing"
 	"time"
+
+	"github.com/quorumglass/quorumglass/internal/node/ledger"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/eras"
 )
 
 func TestACharterIsStillKnownToBeLoggedInALaterEra(t *testing.T) {
@@ -18,5 +21,20 @@ func TestACharterIsStillKnownToBeLoggedInALaterEra(t *testing.T) {
 		if err := first.Try(ctx); err != nil {
 			k.t.Error(err)
 		}
+	})
+}
+
+func TestALeaverCanFinishTwice(t *testing.T) {
+	withKeepers(t, 2, 3, func(k *crew) {
+		leaver, h := k.Replicas[0], k.PrepareHandover(1)
+		h.Begin()
+		k.Replicas[1].AwaitReady()
+		chain := must(eras.Known(k.Genesis, k.Replicas[1].KeysDir))
+		for _, want := range []int{2, 0} {
+			if erased, err := ledger.ErasePast(leaver.KeysDir, chain); err != nil || len(erased) != want {
+				k.t.Errorf("it erased %q, and not %d files: %v", erased, want, err)
+			}
+		}
+		h.Finish()
 	})
 }

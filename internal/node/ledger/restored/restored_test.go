@@ -41,6 +41,7 @@ func TestAnOpeningExcusesOnlyTheFilesThatWentThroughIt(t *testing.T) {
 		if err := errors.Join(f.NoteOpening(), f.Check()); err != nil || f.Forgetful() || !f.Marked() {
 			t.Fatalf("a copy that has opened must be believed, and keep its mark: %v", err)
 		}
+		time.Sleep(20 * time.Millisecond) // files that are made in one tick of the kernel's clock have one birth
 		if err := errors.Join(since(f), f.Check()); err != nil || !f.Forgetful() {
 			t.Errorf("it is still believed after %s: %v", name, err)
 		}
