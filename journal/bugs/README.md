@@ -27,6 +27,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [The ledger's own delay can excuse members who really were absent](dead-committee-is-excused.md)
 - [A second answer was told that it was counted](second-answer-said-counted.md)
 - [Ordinary input was refused or garbled](ordinary-input-refused-or-garbled.md)
+- [A member whose keys folder is read-only gives no share](read-only-keys-give-no-share.md)
 
 ## Mended since, or only in earlier versions
 
@@ -96,6 +97,12 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [A box with no index folder, on a disk that took none, gave nothing](index-in-memory-needed-a-folder.md)
 - [A passing read error after a crash hid a box's ballots](read-error-hides-a-tail.md)
 - [A passing read error made a member give up its sound keys](read-error-condemns-a-key.md)
+- [A passing failure of `stat` made a box delete receipted ballots](failed-stat-deletes-a-segment.md)
+- [A bad sector kept a box from reading again what lay beyond it](bad-sector-hides-what-follows.md)
+- [A passing read error set version 2's ballots aside for good](read-error-shelves-old-ballots.md)
+- [After a long read error a member did not read its sound keys for minutes](keys-wait-for-registration.md)
+- [A read error while a replica made its index again cost it sound blobs](read-error-at-a-reindex.md)
+- [A leaver with a full disk never said that it had handed over](full-leaver-never-hands-over.md)
 - [The module took every pause for a broken answer](module-heard-no-pause.md)
 - [A gateway that had slept took votes after the close](gateway-slept-through-a-close.md)
 - [A poll's own gateway was called sound with a dead URL, and absent after an outage](own-gateway-misjudged.md)

@@ -8,6 +8,6 @@
 
 **Fix.** The store notes the first offset that failed. Until it is level, each tidying reads one byte there, and indexes the tail again if that works.
 
-**Cost.** One failed read at each tidying, for each such segment. If that first sector stays bad, what a passing error hid beyond it still waits for a restart or another box.
+**Cost.** One failed read at each tidying, for each such segment. A first sector that stayed bad hid what lay beyond it, until [a later mend](bad-sector-hides-what-follows.md).
 
 **Test.** `TestATailIsReadAgainOnceItsReadErrorHasPassed`.

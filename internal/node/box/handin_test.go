@@ -222,6 +222,29 @@ func TestABoxTakesOnlyTruePiecesAndPoolsThemWithTheOthers(t *testing.T) {
 	})
 }
 
+// Each file is left as a read error leaves it, and no operator is there to hand its piece in again.
+func TestSoundOldBallotsThatWereSetAsideAreTakenBack(t *testing.T) {
+	runUpgraded(t, func(u upgraded) {
+		setAside := func() {
+			for keeper := uint32(1); keeper <= 4; keeper++ {
+				for _, path := range u.disk(keeper).Files(fmt.Sprintf("box/old/%d/0", u.ended.ID), "") {
+					u.check(u.disk(keeper).Rename(path, path+".damaged"))
+				}
+			}
+		}
+		rebuilt := func(context.Context) bool { return u.wanted(1, u.ended) == nil }
+		signers := u.signers(u.ended)
+		visit(signers[:2]...)
+		setAside()
+		visit(signers[2])
+		u.until("the pieces are put together", rebuilt)
+		time.Sleep(time.Minute)
+		setAside()
+		u.until("the batch is back", rebuilt)
+		must(u.Client.Ballots(u.Context(), u.ended.ID, u.firstBatch(u.ended)))
+	})
+}
+
 func TestOldBallotsGoAtTheEndOfTheirRetention(t *testing.T) {
 	t.Parallel()
 	recording := recordings.Unpack(t, recordings.Wide)
@@ -267,5 +290,23 @@ func TestALeaverHandsOverOnceNoBoxWantsItsPieces(t *testing.T) {
 		leaver.MayEnd()
 		u.disk(4).Free.Store(disktest.Size / 2)
 		u.until("it hands over", func(context.Context) bool { return record().KeepsUntilMs == 0 })
+	})
+}
+
+func TestALeaverWhoseDiskIsFullStillHandsOver(t *testing.T) {
+	runUpgraded(t, func(u upgraded) {
+		leaver := u.signers(u.ended)[0]
+		identity := must(leaver.Identity())
+		record := func() *api.Operator { return must(u.Client.Operator(u.Context(), []byte(identity[32:]))) }
+		u.Start()
+		leaver.MayEnd()
+		u.until("its probes fail", func(context.Context) bool { return os.Mkdir(filepath.Join(leaver.KeysDir, ".probe"), 0o700) == nil })
+		time.Sleep(2 * time.Minute)
+		u.until("it is away", func(context.Context) bool { return record().Away })
+		u.Open(u.long.ID).Result()
+		must(u.Ledger.Write(u.Context(), identity, &api.Write{Action: &api.Write_Leave{Leave: new(api.Leave)}}, nil))
+		if time.Sleep(3 * time.Minute); record().KeepsUntilMs != 0 {
+			u.t.Error("it has not handed over")
+		}
 	})
 }

@@ -97,13 +97,29 @@ func (r *round) tend(ctx context.Context, job uint64) error {
 	}
 	p, err := r.poll(ctx, job)
 	for page := range p.pages() {
+		restoreErr := r.restorePage(ctx, p, page)
 		for keeper := uint32(1); err == nil && int(keeper) <= r.peers.Keepers(); keeper++ {
 			if keeper != r.o.keeper && !r.failed[keeper] {
 				err = r.copyPage(ctx, keeper, p, page)
 			}
 		}
 		lacking, listErr := r.lacking(p, page)
-		r.left, err = r.left+int64(len(lacking)), cmp.Or(err, listErr)
+		r.left, err = r.left+int64(len(lacking)), cmp.Or(err, restoreErr, listErr)
+	}
+	return err
+}
+
+// restorePage takes back the parts that were set aside, and read rightly now.
+func (r *round) restorePage(ctx context.Context, p oldPoll, page uint32) error {
+	parts, err := r.shelf.Aside(p.Id, page)
+	for _, part := range parts {
+		switch data, readErr := r.read(part); {
+		case readErr != nil:
+		case part.Seat == store.Whole:
+			err = cmp.Or(err, r.shelf.Restore(part))
+		default: // it may be the last that its batch needs
+			err = cmp.Or(err, r.takePiece(ctx, p, part.Batch, data))
+		}
 	}
 	return err
 }

@@ -35,6 +35,9 @@ func (m *membership) heartbeat(ctx context.Context, leaving chan<- struct{}) err
 		beats.Go(func() {
 			if m.fitToBeDrawn(inspect) {
 				m.beat(ctx, rota, interval, leaving)
+			} else if inspect { // no beat's answer will say that it is leaving, or has left
+				sleep.Wake(leaving)
+				m.lookSoon()
 			}
 		})
 		if inspect || m.unfit.Load() {
@@ -80,6 +83,24 @@ func (m *membership) fitToBeDrawn(inspect bool) bool {
 		m.log.Info("the keys folder can be written again; sending heartbeats")
 	}
 	return err == nil
+}
+
+// awaitSecrets returns nil once no file is left that could not be read at the start. It waits for
+// nothing else, since to register without them takes a new key, and that a disk which can be written.
+func (m *membership) awaitSecrets(ctx context.Context) error {
+	for unread := m.keys.Unread(); unread > 0; {
+		if err := sleep.For(ctx, minRecheck); err != nil {
+			return err
+		}
+		m.keys.ReadAgain() // mendKeys reports a file that turns out to be foreign
+		if left := m.keys.Unread(); left < unread {
+			unread = left
+			m.log.Info("files of secrets can be read again", "unread", unread)
+			m.lookSoon()
+			m.seats.secretsChanged()
+		}
+	}
+	return nil
 }
 
 func (n *node) mendKeys() {

@@ -70,10 +70,8 @@ func (s *Store) appendAside(ctx context.Context, records []record) error {
 type segment struct {
 	segmentSizes
 	growing bool
-	// unread says that some of it could not be parsed. It is not compacted until the store is level without that.
-	unread bool
-	// failedRead is set if the disk gave an error while the tail was read.
-	failedRead *failedRead
+	// unread is nil if the index names all that is needed of it.
+	unread *unreadTail
 }
 
 // segmentSizes are how much of a segment is indexed, and how much of that is needed.

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -25,7 +24,7 @@ func (s *Store) recoverSegments() error {
 			if err := s.forget(number); err != nil {
 				return err
 			}
-		} else if size < segment.Size && segment.Live > 0 {
+		} else if size != unknownSize && size < segment.Size && segment.Live > 0 {
 			return fmt.Errorf("%w: segment %d has lost %d bytes", ErrBadIndex, number, segment.Size-size)
 		}
 	}
@@ -44,7 +43,9 @@ func (s *Store) recoverSegments() error {
 		if !again {
 			indexed = s.segments[number].Size
 		}
-		if indexed < sizes[number] {
+		if sizes[number] == unknownSize {
+			s.segments[number].unread = &unreadTail{from: indexed, mayReturn: true}
+		} else if indexed < sizes[number] {
 			if err := s.recoverTail(number, indexed, sizes[number]); err != nil {
 				return fmt.Errorf("recovering segment %d: %w", number, err)
 			}
@@ -70,6 +71,9 @@ func (s *Store) forget(number uint64) error {
 	return s.unlist(number)
 }
 
+// unknownSize stands for one that the disk would not give.
+const unknownSize = -1
+
 func (s *Store) listSegments() (sizes map[uint64]int64, err error) {
 	names, err := s.cfg.FS.List(s.path(segmentsDir))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -86,8 +90,9 @@ func (s *Store) listSegments() (sizes map[uint64]int64, err error) {
 			sizes[number] = info.Size()
 		case errors.Is(err, fs.ErrPermission):
 			return nil, err
-		default: // its ballots will fail their reads, and be fetched again
-			sizes[number] = cmp.Or(s.segments[number], new(segment)).Size
+		default:
+			s.cfg.Log.Warn("a segment cannot be read, and will be tried again", "segment", number, "error", err)
+			sizes[number] = unknownSize
 		}
 	}
 	return sizes, nil
@@ -96,14 +101,10 @@ func (s *Store) listSegments() (sizes map[uint64]int64, err error) {
 // recoverTail indexes a segment from some offset on, and notes from where it could not be parsed.
 func (s *Store) recoverTail(number uint64, from, end int64) error {
 	var found []foundRecord
-	failed := &failedRead{from: from, at: from, end: end}
+	var failed blockRuns
 	file, err := s.openTail(number)
 	if err == nil {
-		noting := &notingFile{File: file, failedAt: end}
-		found = s.readTail(noting, from, end)
-		if failed.at = noting.failedAt; failed.at == end {
-			failed = nil
-		}
+		found = s.readTail(notingFile{file, &failed}, from, end)
 		file.Close()
 	} else if isShortOfFiles(err) || errors.Is(err, fs.ErrPermission) {
 		return err
@@ -118,59 +119,25 @@ func (s *Store) recoverTail(number uint64, from, end int64) error {
 	if parsed < end-maxGroup || err != nil {
 		s.cfg.Log.Warn("a segment is damaged, and has been searched for ballots", "segment", number, "offset", parsed, "error", err)
 	}
+	left := &unreadTail{from: parsed, mayReturn: err != nil || len(failed) > 0, failed: failed}
+	for _, r := range found {
+		if left.mayReturn && r.damage != undamaged {
+			left.from = min(left.from, r.offset)
+		}
+	}
+	if left.from == end {
+		left = nil
+	}
 	return s.update(func(c *change) {
 		for _, r := range found {
 			c.index(number, r.offset, r.header, r.damage)
 		}
-		c.segment(number).Size, c.segment(number).unread = end, parsed < end
-		c.list(numbered(tableUnread, number), encode(parsed), parsed < end)
-		c.segment(number).failedRead = failed
+		segment := c.segment(number)
+		segment.Size = end
+		if segment.unread == nil || segment.unread.from >= from { // or an earlier record was displaced meanwhile
+			c.setUnread(number, left)
+		}
 	})
-}
-
-// A failedRead is a segment's tail, and the first offset in it at which the disk gave an error.
-type failedRead struct{ from, at, end int64 }
-
-// A notingFile lowers failedAt to each offset at which a read fails.
-type notingFile struct {
-	vfs.File
-	failedAt int64
-}
-
-func (f *notingFile) ReadAt(p []byte, offset int64) (int, error) {
-	read, err := f.File.ReadAt(p, offset)
-	if err != nil {
-		f.failedAt = min(f.failedAt, offset+int64(read))
-	}
-	return read, err
-}
-
-// rereadTails indexes the tails whose read errors have passed. One that lasts costs the read of a byte.
-func (s *Store) rereadTails() (err error) {
-	tails := map[uint64]failedRead{}
-	s.mu.Lock()
-	for number, segment := range s.segments {
-		if segment.unread && segment.failedRead != nil {
-			tails[number] = *segment.failedRead
-		}
-	}
-	s.mu.Unlock()
-	for _, number := range slices.Sorted(maps.Keys(tails)) {
-		if tail := tails[number]; s.canRead(number, tail.at) {
-			err = cmp.Or(err, s.recoverTail(number, tail.from, tail.end))
-		}
-	}
-	return err
-}
-
-func (s *Store) canRead(number uint64, offset int64) bool {
-	file, err := s.cfg.FS.Open(s.segmentPath(number))
-	if err != nil {
-		return false
-	}
-	defer file.Close()
-	read, _ := file.ReadAt(make([]byte, 1), offset)
-	return read == 1
 }
 
 // openTail opens a segment for writing too, if the disk allows that.
@@ -217,19 +184,4 @@ func (s *Store) readTail(file vfs.File, from, end int64) (found []foundRecord) {
 		s.doubt(file.SyncData())
 	}
 	return found
-}
-
-// releaseUnread lets what could not be parsed be deleted, once the store is level and so needs none of it.
-func (s *Store) releaseUnread() error {
-	if !s.Progress().Level {
-		return nil
-	}
-	return s.update(func(c *change) {
-		for number, segment := range s.segments {
-			if segment.unread {
-				segment.unread = false
-				c.delete(numbered(tableUnread, number))
-			}
-		}
-	})
 }

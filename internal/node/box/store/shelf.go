@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -35,6 +36,8 @@ type Shelf struct {
 	dir  string
 	// making keeps a folder from being used before it is durable.
 	making sync.Mutex
+	// restoring keeps a reader from missing a file under both of its names.
+	restoring sync.RWMutex
 }
 
 // A Part is one seat's piece of a batch, or with the seat [Whole] its ballots.
@@ -100,14 +103,18 @@ func (s *Shelf) Page(job uint64, page uint32) (map[uint32]pieces.Seats, error) {
 	names, err := s.list(s.pageDir(job, page))
 	kept := map[uint32]pieces.Seats{}
 	for _, name := range names {
-		first, second, _ := strings.Cut(name, "-")
-		batch, batchErr := strconv.ParseUint(first, 10, 32)
-		seat, seatErr := strconv.ParseUint(second, 10, 6)
-		if batchErr == nil && seatErr == nil {
-			kept[uint32(batch)] |= 1 << seat
+		if p, ok := partNamed(job, name); ok {
+			kept[p.Batch] |= 1 << p.Seat
 		}
 	}
 	return kept, err
+}
+
+func partNamed(job uint64, name string) (_ Part, ok bool) {
+	first, second, _ := strings.Cut(name, "-")
+	batch, batchErr := strconv.ParseUint(first, 10, 32)
+	seat, seatErr := strconv.ParseUint(second, 10, 6)
+	return Part{Job: job, Batch: uint32(batch), Seat: int(seat)}, batchErr == nil && seatErr == nil
 }
 
 // Put returns nil once a part is synced.
@@ -125,9 +132,25 @@ func (s *Shelf) Put(p Part, data []byte) error {
 	return nil
 }
 
-// Get fails with [ErrLacking] or [ErrDamaged]. A damaged file is not deleted, since most of its ballots may be sound.
+// Get fails with [ErrLacking] or [ErrDamaged]. A file that fails a read is set aside, so that it comes to be wanted.
+// The fault may pass, so it is still tried for as long as nothing has replaced it.
 func (s *Shelf) Get(p Part) ([]byte, error) {
+	s.restoring.RLock()
+	defer s.restoring.RUnlock()
 	path := s.path(p)
+	data, err := s.read(p, path)
+	if errors.Is(err, ErrDamaged) {
+		return nil, errors.Join(err, s.disk.Rename(path, path+damagedSuffix))
+	}
+	if errors.Is(err, ErrLacking) {
+		if data, err = s.read(p, path+damagedSuffix); errors.Is(err, ErrDamaged) {
+			return nil, ErrLacking
+		}
+	}
+	return data, err
+}
+
+func (s *Shelf) read(p Part, path string) ([]byte, error) {
 	file, err := s.disk.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, ErrLacking
@@ -142,7 +165,27 @@ func (s *Shelf) Get(p Part) ([]byte, error) {
 	if end := len(data) - crc32.Size; end >= 0 && string(data[end:]) == string(p.trailer(data[:end])) {
 		return data[:end], nil
 	}
-	return nil, errors.Join(fmt.Errorf("%w: %s", ErrDamaged, path), err, s.disk.Rename(path, path+damagedSuffix))
+	return nil, errors.Join(fmt.Errorf("%w: %s", ErrDamaged, path), err)
+}
+
+// Aside lists the parts on a page that have been set aside, and that nothing has replaced.
+func (s *Shelf) Aside(job uint64, page uint32) (parts []Part, err error) {
+	names, err := s.list(s.pageDir(job, page))
+	has := func(p Part) bool { return slices.Contains(names, s.disk.PathBase(s.path(p))) }
+	for _, name := range names {
+		name, aside := strings.CutSuffix(name, damagedSuffix)
+		if p, ok := partNamed(job, name); aside && ok && !has(p) && !has(Part{job, p.Batch, Whole}) {
+			parts = append(parts, p)
+		}
+	}
+	return parts, err
+}
+
+// Restore puts back a part that was set aside, and that [Shelf.Get] has since given. It takes no room.
+func (s *Shelf) Restore(p Part) error {
+	s.restoring.Lock()
+	defer s.restoring.Unlock()
+	return s.disk.Rename(s.path(p)+damagedSuffix, s.path(p))
 }
 
 // Size returns about the memory that [Shelf.Get] would take.

@@ -85,7 +85,7 @@ func (s *Store) compact(ctx context.Context) error {
 	var empty, sparse []uint64
 	s.mu.Lock()
 	for number, segment := range s.segments {
-		if segment.growing || segment.unread {
+		if segment.growing || segment.unread != nil {
 			continue
 		}
 		if segment.Live == 0 {
@@ -133,7 +133,7 @@ func (s *Store) move(ctx context.Context, places []pair) error {
 // remove deletes those of some finished segments that nothing needs.
 func (s *Store) remove(numbers []uint64) error {
 	s.mu.Lock()
-	numbers = slices.DeleteFunc(numbers, func(number uint64) bool { return s.segments[number].Live > 0 })
+	numbers = slices.DeleteFunc(numbers, func(number uint64) bool { return s.segments[number].Live > 0 || s.segments[number].unread != nil })
 	s.mu.Unlock()
 	if len(numbers) == 0 || s.unsure {
 		return nil

@@ -48,8 +48,20 @@ func (r *Ring) Trouble() (err error) {
 	return err
 }
 
-// readAgain tries the files that could not be read, since their owner or their disk may have been put right.
-func (r *Ring) readAgain() (err error) {
+// Unread counts the files that have given no secret, and yet may.
+func (r *Ring) Unread() (files int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, trouble := range r.troubles {
+		if isPassing(trouble) {
+			files++
+		}
+	}
+	return files
+}
+
+// ReadAgain tries the files that could not be read, since their owner or their disk may have been put right.
+func (r *Ring) ReadAgain() (err error) {
 	r.rereading.Lock()
 	defer r.rereading.Unlock()
 	r.mu.Lock()

@@ -38,6 +38,11 @@ func (f *files) sweep(ctx context.Context, cfg Config) {
 	if await(ctx, f.flush()) != nil {
 		return
 	}
+	for segment := range live {
+		if f.reindexUnread(segment) {
+			delete(live, segment) // the index cannot say how much of it is dead
+		}
+	}
 
 	for hash, at := range f.all() {
 		if ctx.Err() != nil {
