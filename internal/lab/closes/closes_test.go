@@ -115,6 +115,10 @@ func TestALoneReplicasGatewaysThatAreCutOffTogetherLeaveAWarning(t *testing.T) {
 	story{blows: []blow{{allCut, -time.Second, time.Second}}, gateways: 2, lone: true, direct: true}.play(t)
 }
 
+func TestAGatewayThatIsBrieflyCutOffAccusesNoOther(t *testing.T) {
+	story{blows: []blow{{gatewayCut, -800 * time.Millisecond, -250 * time.Millisecond}}, gateways: 3, direct: true}.play(t)
+}
+
 func TestBoxesThatAnswerClearTheGatewaysOfASilentLedger(t *testing.T) {
 	blameless := ledgerSplit
 	blameless.spoils = 0

@@ -147,13 +147,14 @@ var (
 	ledgerKilled  = fault{"ledger killed", 0, func(s *site) func() { return s.kill(s.Replicas) }}
 	ledgerPaused  = fault{"ledger paused", 0, func(s *site) func() { return pause(hostsOf(s.Replicas)) }}
 	leaderPaused  = fault{"leader paused", 0, func(s *site) func() { return pause(hostsOf(s.leader())) }}
+	gatewayCut    = fault{"gateway cut", 1, func(s *site) func() { return s.cut(s.Gateways[:1]) }}
 	boxesPaused   = fault{"boxes paused", 0, func(s *site) func() { return pause(hostsOf(s.Boxes)) }}
 
 	faults = []fault{
 		siteCut, ledgerCut, ledgerSplit, allCut, allKilled, boxesDown,
 		ledgerKilled,
 		{"leader cut", 0, func(s *site) func() { return s.cut(s.leader()) }},
-		{"gateway cut", 1, func(s *site) func() { return s.cut(s.Gateways[:1]) }},
+		gatewayCut,
 		{"gateway killed", 1, func(s *site) func() { return s.kill(s.Gateways[:1]) }},
 		{"gateway stranded", 1, func(s *site) func() { return s.strand(s.Gateways[:1]) }},
 		{"proxy killed", 1, func(s *site) func() { return s.killProxies(1) }},
