@@ -143,3 +143,30 @@ The queue has since lost its waiters, and seed 1 catches the mutant that replace
 | A gateway honours no ticket; a bundler frees no room | 6; 5 |
 | A box signs before it syncs; fetches nothing; keeps a changed vote in its sum | 2; 5; 3 |
 | A gateway takes a change for its parent | **none of 45,** which is all that were tried |
+
+## Edition 4
+
+| On 85b605f7, from seed | Schedules | Failed | Owed ballots lost |
+|---|--:|--:|--:|
+| 43000001 | 100,000 | 6, where 3.0 had 7 | 0 |
+| `--harsh` 44000001 | 100,000 | 29, where 3.0 had 64 | 1 |
+| 50000001 | 15,000 | 2 | 0 |
+| `--harsh` 51000001 | 15,000 | 6 | 0 |
+
+None gave a wrong sum, a fork or an unwarned loss. Version 3.0's failed seeds were not kept, and would now play out otherwise, so we ran their whole ranges.
+
+| Kind | Count | Such as | |
+|---|--:|---|---|
+| A replica falls silent or lags while a poll has about 3 s for its draw and key | 12 | 44000355 | [known](bugs/election-after-a-late-draw.md). In 44008735 it is a follower |
+| A lagging leader takes the draw | 7 | 44006345 | all pass on later builds |
+| A lying replica, beside another fault | 8 | 51001016 | more than is promised. In 44059491 it [keeps a restarted gateway from serving](bugs/liar-hides-the-time.md), and one voter is lost, with a warning |
+| A replica is kept at the gate | 5 | 43084117 | by their messages, [known](bugs/gate-waits-for-a-failed-peer.md). Only that one was traced |
+| A lone replica outlives everybody | 5 | 44000427 | [known](bugs/lone-replica-outlives-everybody.md) |
+| Every gateway restarts, and an election interrupts the new runs' W | 3 | 43020536 | under a second past the checker's limit. The rules count served time, and the checker counts an election as a quorum |
+| Gateways are up only while the ledger is out | 2 | 44047036 | the checker takes it that they could have cleared the poll. It is unchanged |
+| A dead run's beat is logged late | 1 | 50007001 | [mended](bugs/late-seals-after-an-outage.md) |
+
+**No schedule has a window of over 30 s, so none meets D.** With the windows changed to 90, 200, 600 and 3,600 s, 3 of 13,000 harsh ones failed after that mend, and no owed ballot was lost. One had a liar, and one missed its key. In the third a seal was 3.4 s overdue after a keys folder had hung; its cause was not found.
+
+On whole nodes, 6 of seeds 1 to 250 named a sound gateway. In five, [all or most replicas fell silent](bugs/gateways-cut-and-silent-keepers.md), with their boxes inside them. The sixth was a brief cut of another gateway, which is in the same entry.
+Seeds did not replay there, nor did seed 10 of version 3.0 on the same busy machine. Two runs made the same system calls until two goroutines swapped places, and we did not find why.
