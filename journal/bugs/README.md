@@ -98,6 +98,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [A passing read error after a crash hid a box's ballots](read-error-hides-a-tail.md)
 - [A passing read error made a member give up its sound keys](read-error-condemns-a-key.md)
 - [A passing failure of `stat` made a box delete receipted ballots](failed-stat-deletes-a-segment.md)
+- [A box went on lacking a sound ballot that had once failed a read](misread-ballot-stays-wanted.md)
 - [A bad sector kept a box from reading again what lay beyond it](bad-sector-hides-what-follows.md)
 - [A passing read error set version 2's ballots aside for good](read-error-shelves-old-ballots.md)
 - [After a long read error a member did not read its sound keys for minutes](keys-wait-for-registration.md)

@@ -73,3 +73,22 @@ func TestABoxWithNoRoomAtAllStillAddsUp(t *testing.T) {
 		}
 	})
 }
+
+func TestABoxThatMisreadTheLastCopyIsLevelOnceItReadsRightly(t *testing.T) {
+	run(t, apart, func(r *rig) {
+		p := r.request(10 * time.Second)
+		r.cast(1, 2, p.ballot(0, 0))
+		p.wantCounts(1, 0, 0)
+		time.Sleep(15 * time.Second) // after which no box has the ciphertext alone
+		r.node(2).Kill()
+		r.node(1).Stop()
+		flip := func() { r.disk(1).Flip(r.disk(1).Files(segments, "")[0], 1000) }
+		flip()
+		r.node(1).Start()
+		if time.Sleep(30 * time.Second); r.status(1).GetLevel() {
+			r.t.Fatal("it is level without its ballot")
+		}
+		flip()
+		r.awaitLevel(1)
+	})
+}

@@ -121,7 +121,7 @@ func (s *Store) recoverTail(number uint64, from, end int64) error {
 	}
 	left := &unreadTail{from: parsed, mayReturn: err != nil || len(failed) > 0, failed: failed}
 	for _, r := range found {
-		if left.mayReturn && r.damage != undamaged {
+		if r.damage != undamaged { // it may have been misread, and the index may name a lesser copy
 			left.from = min(left.from, r.offset)
 		}
 	}

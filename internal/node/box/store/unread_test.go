@@ -89,6 +89,20 @@ func TestACiphertextThatIsFetchedDuringAReadErrorCostsNoProof(t *testing.T) {
 	}
 }
 
+func TestACiphertextThatIsFetchedDuringAMisreadCostsNoProof(t *testing.T) {
+	ballot := sample(1, 1)
+	r, file := holding(t, ballot)
+	flip := func() { r.disk.Flip(file, headerSize) }
+	r.openOn(r.disk, flip)
+	r.Mark()
+	must(0, r.Fill(t.Context(), []Ballot{bareOf(ballot)}))
+	if r.tidyAt(20); r.disk.Files(segments, "")[0] != file {
+		t.Fatal("it has deleted its only proof")
+	}
+	r.openOn(r.disk, flip)
+	r.want(true, "once it reads rightly", ballot)
+}
+
 func TestAReadErrorCostsNoBallotThatALossTookFromTheLog(t *testing.T) {
 	r, ballot := newRig(t), sample(1, 1)
 	r.keep(10, ballot)
