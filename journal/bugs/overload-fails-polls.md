@@ -128,4 +128,19 @@ Small polls were sealed late, so their tallies began with a third of the window 
 That is 21 s of the window's 30. But ballots must fit its first 15, and there the first tallies took the cores from them. In the third run a hundred tallies took 20 s, so the tallies alone needed the whole window.
 Holding tallies back for ballots might thus have saved the second run's voters, and would have cost the third most of its polls. It was not done.
 
-**Not tried.** Gateways lost over half of their beats to a ledger that took over a second to answer, and then told voters that they were out of touch. And they let 250 voters a second return for each processor, even if others are using it.
+Gateways lost over half of their beats to a ledger that took over a second to answer. [They now wait for three](fixed-waits-on-thin-links.md).
+
+**Not tried.** Gateways let 250 voters a second return for each processor, even if others are using it.
+
+### Seals that wait 15 s
+
+Later, 85b605f7 passed a like load three times of three on two shared cores: 150 polls, 10,682 ballots and 500 operators. So it was raised to 200 polls and 16,742 ballots. Every poll completed in these four runs, which do not show that either build is better.
+
+| Build | Owed and lost | Cut short | Worst tally, s | Beats that one gateway lost | Operators' processor-seconds |
+|---|--:|--:|--:|--:|--:|
+| 85b605f7 | 2, 57 | 8, 19 | 22.9, 22.1 | 56, 19 | 79, 77 |
+| 3dcc3da8, which waits for beats | 173, 0 | 26, 0 | 28.5, 20.1 | 6, 25 | 88, 76 |
+
+We looked in them for [the seals that waited 15 s](../last-checks-of-version-3.md) as if no gateway was heard. In these workloads 15 s is also the seal's last moment. Of the 53 polls that were cut short, 52 named voters whom a gateway still awaited, so those gateways were heard. The other was not traced, and the old run cannot be.
+
+In the first run, receipts fell from 500 a second to under 100 within 6 s of the close, while members made their first shares. The kernel gives each of 500 operators as much of the two cores as a gateway. Nothing stood out in the replicas' profiles.

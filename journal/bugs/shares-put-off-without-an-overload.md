@@ -18,3 +18,14 @@ They now play polls of version 3, from 30 s before the close, with the same proc
 **Open.** A second reader found that those processors no longer fall short: with the time before the seal, half as many suffice. With an eighth fewer than that, all 300 polls miss, and these are of version 3.
 That is in the test's model, where every seat gets an equal part of the processors. `TestBugPollsSealedTogetherAllMissIfProcessorsFallShort` keeps the old limit, at four fifths of what suffices.
 Putting the boxes' real line into that model changed nothing: all 300 still miss, since the 2,100 shares that are being prepared advance together.
+
+**Tried, and not kept:** the two eager spares prepare only after the t members that are needed, in the last quarter of their time. These are the polls that miss, of 300, in that model.
+
+| Processors, in the test's unit | 0.40 | 0.36 | 0.32 | 0.28 | 0.24 |
+|---|--:|--:|--:|--:|--:|
+| The test, whose seats all have one seed | 0 | 300 | 300 | 300 | 300 |
+| with spares last | 0 | 0 | 0 | 300 | 300 |
+| A seed for each seat | 0 | 0 | 300 | 300 | 300 |
+| with spares last | 0 | 50 | 141 | 195 | 300 |
+
+It would pass the test, but only moves the edge, fails polls that complete today, and puts the spares' work into the voters' last rush.
