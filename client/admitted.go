@@ -11,7 +11,8 @@ import (
 
 // admitted has, by place, the weights for which a standing roll's open polls are known to have room. It never changes.
 type admitted struct {
-	weights []uint64
+	// weights has the least that any of those polls was told of, and heaviest the most.
+	weights, heaviest []uint64
 	// untilMs is the latest that those polls can close.
 	untilMs int64
 }
@@ -25,10 +26,12 @@ func (a *admitted) with(list []Voter, spec *api.JobSpec) *admitted {
 	for place, voter := range list {
 		next.weights[place] = voter.weight(spec)
 	}
+	next.heaviest = slices.Clone(next.weights)
 	if _, next.untilMs = spec.CloseRange(); a.holds() {
 		next.untilMs = max(next.untilMs, a.untilMs)
 		for place := range min(len(list), len(a.weights)) {
 			next.weights[place] = min(next.weights[place], a.weights[place])
+			next.heaviest[place] = max(next.heaviest[place], a.heaviest[place])
 		}
 	}
 	return next
@@ -43,7 +46,7 @@ func (a *admitted) atLeast(list []Voter) []Voter {
 	}
 	list = slices.Clone(list)
 	for place := range min(len(list), len(a.weights)) {
-		list[place].Weight = max(list[place].Weight, a.weights[place])
+		list[place].Weight = max(list[place].Weight, a.heaviest[place])
 	}
 	return list
 }

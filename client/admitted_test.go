@@ -57,3 +57,14 @@ func TestBugAProgramThatHasShownNoListGivesAHeavierLink(t *testing.T) {
 		}
 	})
 }
+
+func TestASecondPollFreesNoWeightThatMayHaveVotedInTheFirst(t *testing.T) {
+	inClub(t, func(t *testing.T, c *club) {
+		c.openWeighted()
+		list := append(slices.Repeat([]client.Voter{{Weight: 150}}, 5), make([]client.Voter, members-5)...) // which by itself would fit
+		must(c.roll.Create(c.Context(), client.Poll{Questions: []client.Question{{Text: "Buy", Kind: client.Motion}}, Voters: list, Closes: time.Now().Add(time.Hour), Committee: 3}))
+		if err := c.roll.Enlarge(c.Context(), client.Members{Voters: list}); client.Reason(err) != "InvalidJob" {
+			t.Errorf("the list gets %v", err)
+		}
+	})
+}

@@ -22,10 +22,10 @@ A program could still skip that check, since a link is made offline from whateve
 | Give no weighted link during a poll until a list has been shown | no: a program that starts only to send a lost link again would stop working |
 | Remember the list that each poll was made or enlarged with | chosen |
 
-A heavier link is now refused until `enlarge` has passed it, or no poll can be open. A weight that falls frees no room.
+A heavier link is now refused until `enlarge` has passed it, or no poll can be open. A weight that falls frees no room. The first try kept only each member's least weight, so a second poll with a lighter list freed it after all. An independent test of the fix found that.
 
-**Cost.** Eight bytes for each member, and a read of the open polls at a replacement or a new poll.
+**Cost.** Sixteen bytes for each member, and a read of the open polls at a replacement or a new poll.
 
-**Still open** in a program that has shown no list since it began. Its call is just that of one which gives the old weight again.
+**Still open** in a program that did not make the poll. Its call is just that of one which gives the old weight again, and its `enlarge` cannot tell whose weight has fallen.
 
-**Test.** `TestNoLinkIsHeavierThanAnOpenPollWasToldOf` and `TestWeightsAndUnsettledChanges`. `TestBugAProgramThatHasShownNoListGivesAHeavierLink` is expected to fail.
+**Test.** `TestNoLinkIsHeavierThanAnOpenPollWasToldOf`, `TestASecondPollFreesNoWeightThatMayHaveVotedInTheFirst` and `TestWeightsAndUnsettledChanges`. `TestBugAProgramThatHasShownNoListGivesAHeavierLink` is expected to fail.

@@ -16,6 +16,7 @@
 | Suspect | What was found |
 |---|---|
 | Raw errors reach the console's page | Of 950 calls with bad bodies, on a draft, a poll, a roll and no poll, one kind gave one: asking for a link with no voter's number. The page never does |
+| In one run of `TestAChairCanEndEveryMotion`, the chair's tab stopped answering | 44 more passed, 36 of them three at a time on three crowded cores. Reading found no endless loop. A tab whose process is killed would look the same, so the tests now report a crash |
 | Counting 100 seats among 1,000 candidates takes gigabytes, or never ends | For 3,000 random rankings of ten, on three crowded cores: 9 s by the Scottish rule, 18 s by Meek's, and at most 310 MB. The first report's own ballots were not tried |
 
 ## Not changed, after reading

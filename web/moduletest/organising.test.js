@@ -62,6 +62,8 @@ test("no link is heavier than an open poll was told of", async () => {
   await roll.enlarge({ voters });
   roll.issue(9, voters[9]);
   await assert.rejects(roll.enlarge({ voters: voters.toReversed() }), /no room/);
+  await roll.signPoll({ voters: voters.toReversed(), closesMs });
+  await assert.rejects(roll.enlarge({ voters: voters.toReversed() }), /no room/);
   assert.throws(() => roll.issue(9, { weight: 900 }), /enlarge/);
   open.pop();
   await roll.replace(9);

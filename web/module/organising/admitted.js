@@ -3,8 +3,10 @@
 /** @import { Terms } from "../organiser.js" */
 
 export class Admitted {
-  /** By place. @type {number[]} */
+  /** By place, the least that any of those polls was told of. @type {number[]} */
   #weights = [];
+  /** The most. @type {number[]} */
+  #heaviest = [];
   /** The latest that those polls can close. */
   #untilMs = 0;
 
@@ -21,13 +23,14 @@ export class Admitted {
   with(list, untilMs) {
     const next = new Admitted();
     next.#weights = list.map(({ weight = 1 }, place) => Math.min(Number(weight), this.#at(place) ?? Infinity));
+    next.#heaviest = this.atLeast(list).map(({ weight }) => Number(weight));
     next.#untilMs = Math.max(untilMs, this.#untilMs);
     return next;
   }
 
   /** Gives members back the weight that they have lost, since they may have voted with it. @type {(list: Terms[]) => Terms[]} */
   atLeast(list) {
-    return list.map((terms, place) => ({ ...terms, weight: Math.max(Number(terms.weight ?? 1), this.#at(place) ?? 0) }));
+    return list.map((terms, place) => ({ ...terms, weight: Math.max(Number(terms.weight ?? 1), (this.holds && this.#heaviest[place]) || 0) }));
   }
 
   /** @type {(place: number, weight: number) => void} */
