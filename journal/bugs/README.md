@@ -767,5 +767,9 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [A limit of twelve million in cents was refused](cost-above-a-billion.md)
 - [A replica that was upgraded late gave up a sound database](sound-folder-taken-for-misapplied.md)
 - [`found alone` let one machine of three expose a wide poll](found-alone-allowed-wide-polls.md)
+- [An old connection hid a URL that no new voter could use](old-connection-hides-a-dead-url.md)
+- [Any gateway could answer a knock](wrong-gateway-answers-the-knock.md)
+- [A poll's own gateway vouched for its URL after it had left the settings](dropped-own-gateway-vouches.md)
+- [A restarted gateway did not learn of a handover](restarted-gateway-misses-a-handover.md)
 - [A new genesis file had only the first gateway's eras](new-genesis-lacks-eras.md)
 - [Review of the mends of trust and mail](review-of-trust-and-mail.md)

@@ -59,7 +59,8 @@ type polls struct {
 	// own has the earliest close of each unsealed poll that names this gateway, and ownFromMs the least of them.
 	own       map[uint64]int64
 	ownFromMs int64
-	// unwatched has those of them that send voters to a URL at which this gateway does not knock.
+	// sites has the URL to which each of them sends voters, and unwatched those at whose URL nobody knocks.
+	sites     map[uint64]string
 	unwatched map[uint64]bool
 	// droppedMs has when each gateway was seen to leave the settings. One that left before this run did so by startedMs.
 	droppedMs map[string]int64
@@ -72,7 +73,7 @@ func newPolls(e *env) *polls {
 		copying: semaphore.NewWeighted(mostCopying), agendas: agenda.New(), discovered: new(atomic.Bool),
 		rate: limit.NewRate(searchesPerSecond, searchesPerSecond), budget: limit.NewBudget(mostSearches, mostSearches),
 		settings: &evidence.Settings{Settings: e.Genesis.Settings}, searches: map[uint64]*search{}, own: map[uint64]int64{}, ownFromMs: awaited.Never,
-		unwatched: map[uint64]bool{}, droppedMs: map[string]int64{},
+		sites: map[uint64]string{}, unwatched: map[uint64]bool{}, droppedMs: map[string]int64{},
 	}
 }
 
@@ -106,6 +107,9 @@ func (ps *polls) amend(settings evidence.Settings, proof *api.LogProof) (news, j
 		ps.droppedMs[string(gateway.Key)] = nowMs // unless it is still among them
 	}
 	ps.settings = &settings
+	for id := range ps.sites {
+		ps.checkWatched(id)
+	}
 	ps.env.Log.Info("the network's settings have changed", "number", settings.Number, "gateways", len(settings.Gateways))
 	return true, joined
 }
@@ -132,8 +136,10 @@ func (ps *polls) latest() genesis.Settings {
 
 func (ps *polls) ofNetwork() bool { return ps.isAmong(ps.gateways()) }
 
-func (ps *polls) isAmong(gateways []genesis.Gateway) bool {
-	return slices.ContainsFunc(gateways, func(g genesis.Gateway) bool { return bytes.Equal(g.Key, ps.env.key) })
+func (ps *polls) isAmong(gateways []genesis.Gateway) bool { return hasKey(gateways, ps.env.key) }
+
+func hasKey(gateways []genesis.Gateway, key []byte) bool {
+	return slices.ContainsFunc(gateways, func(g genesis.Gateway) bool { return bytes.Equal(g.Key, key) })
 }
 
 func (ps *polls) isOwn(record *api.Job) bool {
@@ -165,9 +171,11 @@ func (ps *polls) note(record *api.Job) {
 		if ps.own[record.Id] = min(earliest, record.ClosesMs()); hasEnded(record) {
 			delete(ps.own, record.Id)
 			delete(ps.unwatched, record.Id)
-		} else if !ps.unwatched[record.Id] && !ps.watches(record) {
-			ps.unwatched[record.Id] = true
-			ps.env.Log.Warn("a poll names a URL for this gateway that it does not check, so its result will warn; if the URL is right, start the gateway with it as --url", "poll", record.Id)
+			delete(ps.sites, record.Id)
+		} else {
+			own := record.Spec().GetGateways()
+			ps.sites[record.Id] = strings.TrimRight(own[records.GatewayIndex(own, ps.env.key)].Url, "/")
+			ps.checkWatched(record.Id)
 		}
 		ps.ownFromMs = slices.Min(slices.AppendSeq([]int64{awaited.Never}, maps.Values(ps.own)))
 		ps.mu.Unlock()
@@ -177,12 +185,15 @@ func (ps *polls) note(record *api.Job) {
 	}
 }
 
-// watches reports whether voters of a poll that names this gateway come by a way that it checks. It never knocks
+// checkWatched notes whether voters of a poll that names this gateway come by a way that it checks. It never knocks
 // at a URL on an organiser's word alone, since that could be anybody's.
-func (ps *polls) watches(record *api.Job) bool {
-	own := record.Spec().GetGateways()
-	site := strings.TrimRight(own[records.GatewayIndex(own, ps.env.key)].Url, "/")
-	return ps.isAmong(ps.settings.Gateways) || site == strings.TrimRight(ps.env.URL, "/") || ps.env.IsDirect(site)
+func (ps *polls) checkWatched(id uint64) {
+	if site := ps.sites[id]; ps.isAmong(ps.settings.Gateways) || site == strings.TrimRight(ps.env.URL, "/") || ps.env.IsDirect(site) {
+		delete(ps.unwatched, id)
+	} else if !ps.unwatched[id] {
+		ps.unwatched[id] = true
+		ps.env.Log.Warn("a poll names a URL for this gateway that it does not check, so its result will warn; if the URL is right, start the gateway with it as --url", "poll", id)
+	}
 }
 
 func (ps *polls) unwatchedPolls() []uint64 {

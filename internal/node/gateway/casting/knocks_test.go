@@ -1,0 +1,113 @@
+package casting_test
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"net/http/httputil"
+	"net/url"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/lab/bubble"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
+	"github.com/quorumglass/quorumglass/internal/protocol/intake"
+)
+
+// A front is the proxy at a gateway's URL. While it is full it takes no new connection.
+type front struct {
+	to   atomic.Value
+	full atomic.Bool
+}
+
+// runFronted has one gateway, behind a proxy.
+func runFronted(t *testing.T, test func(*rig, *front)) {
+	const hidden = "10.0.0.1:1"
+	run(t, bubble.Config{Gateways: 1, Stopped: true, GatewayAddress: func(string) string { return hidden }}, func(r *rig) {
+		f, host := new(front), r.Net.NewHost()
+		f.to.Store(hidden)
+		server := &http.Server{
+			Handler: &httputil.ReverseProxy{
+				Rewrite:   func(p *httputil.ProxyRequest) { p.SetURL(&url.URL{Scheme: "http", Host: f.to.Load().(string)}) },
+				Transport: &http.Transport{DialContext: func(ctx context.Context, _, address string) (net.Conn, error) { return host.Dial(ctx, address) }},
+			},
+			ConnState: func(conn net.Conn, state http.ConnState) {
+				if state == http.StateNew && f.full.Load() {
+					conn.Close()
+				}
+			},
+		}
+		go server.Serve(must(host.Listen(strings.TrimPrefix(r.Genesis.Gateways[0].URL, "http://"))))
+		r.Start()
+		test(r, f)
+	})
+}
+
+// sealedOutOfReach checks that the seal of a poll with one voter finds one gateway out of reach.
+func (p *poll) sealedOutOfReach() {
+	p.r.t.Helper()
+	if troubles := p.sealed(1, 0, intake.V); len(troubles) != 1 || !troubles[0].Unreachable {
+		p.r.t.Errorf("the seal warns of %v", troubles)
+	}
+}
+
+// startSpare returns a running gateway that is not in the settings, and settings that have it alone.
+func (r *rig) startSpare() (*bubble.Node, genesis.Settings) {
+	spare, listed := r.ownGateway()
+	spare.Start()
+	spare.AwaitReady()
+	settings := r.Genesis.Settings
+	settings.Gateways = []genesis.Gateway{{Key: listed[0].Key, URL: listed[0].Url}}
+	return spare, settings
+}
+
+func TestAURLThatTakesNoNewConnectionLeavesAWarning(t *testing.T) {
+	runFronted(t, func(r *rig, f *front) {
+		sound, p := r.poll(open), r.poll(2*open)
+		r.cast(0, sound.ballot(0)).receipt()
+		r.cast(0, p.ballot(0)).receipt()
+		sound.sealedCleanly(1, 0, prompt)
+		p.at(-time.Second)
+		f.full.Store(true)
+		p.sealedOutOfReach()
+	})
+}
+
+func TestAURLThatLeadsToAnUnlistedGatewayLeavesAWarning(t *testing.T) {
+	runFronted(t, func(r *rig, f *front) {
+		r.startSpare()
+		p := r.poll(open)
+		r.cast(0, p.ballot(0)).receipt()
+		f.to.Store(ownAddress)
+		p.sealedOutOfReach()
+	})
+}
+
+func TestAPollsOwnGatewayStopsVouchingForItsURLOnceItIsDropped(t *testing.T) {
+	runFronted(t, func(r *rig, _ *front) {
+		_, settings := r.startSpare()
+		first := r.Genesis.Gateways[0]
+		p := r.poll(2*open, func(s *api.JobSpec) { s.Gateways = []*api.Gateway{{Key: first.Key, Url: first.URL}} })
+		r.cast(0, p.ballot(0)).receipt()
+		r.amend(1, settings)
+		p.sealedOutOfReach()
+	})
+}
+
+func TestAGatewayThatRestartsWithAnOldGenesisFileFindsThePresentEra(t *testing.T) {
+	run(t, bubble.Config{Gateways: 1}, func(r *rig) {
+		handover := r.PrepareHandover(3)
+		handover.Begin()
+		handover.Finish()
+		r.Replicas[1].Kill()
+		time.Sleep(intake.V)
+		r.Gateways[0].Restart()
+		time.Sleep(intake.W)
+		if err := r.Gateways[0].Ready(); err != nil {
+			r.t.Error(err)
+		}
+	})
+}
