@@ -740,6 +740,9 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [Three bytes from a gateway had sound boxes blamed](unknown-field-blames-the-boxes.md)
 - [One replica had honest gateways called liars](replica-makes-gateways-liars.md)
 - [One gateway's word was not marked](lone-word-is-not-marked.md)
+- [The next motion hid a lost vote](next-motion-hides-a-lost-vote.md)
+- [After the retention, a replaced ballot was called counted](replaced-ballot-counts-again.md)
+- [A meeting's page knew only the first gateways](meeting-knows-only-first-gateways.md)
 - [An audit waited a timeout for each part that was held back](held-parts-cost-a-timeout-each.md)
 - [A liar was believed beside a slow gateway](slow-witness-given-up.md)
 - [Operators who were away counted for a liar](away-operators-count-for-a-liar.md)

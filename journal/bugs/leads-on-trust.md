@@ -11,7 +11,7 @@
 | A gateway that refused to list the eras counted as a witness | A final refusal was taken for an empty list | It is none | `TestAGatewayThatRefusesTheErasIsNoWitness` |
 | 90 KB of YAML took 16 s to be refused | The decoder compares a mapping's keys again for each alias | The pairs are bounded in all, before it runs | `TestAliasesOfALargeMappingAreRefusedUndecoded` |
 | A pass given as a poll's number, or a secret key as a file's name, was printed in the error | Errors quote their input | They cut either short | `TestAnErrorRepeatsNoSecret` |
-| With over 32 polls overdue, a liar's hints kept one from being checked | Each hint sent it to the back of the line | It keeps its place | `TestHintsDoNotCostALatePollItsTurn` |
+| With over 32 polls overdue, a liar's hints might keep one from being checked | Each hint sent it to the back of the line | It keeps its place | None: with 200 waits and ten hints a second, it did not show |
 | `genesis fetch` waited its whole timeout for a first gateway that hung | It asked one at a time | The next is asked too, within 5 s | `TestAFirstGatewayThatHangsDoesNotHoldUpTheGenesis` |
 | A gateway called its certificate authority past `--proxy` | That client was the default one | It has the proxy | `TestTheAuthorityIsCalledThroughTheProxy` |
 | nginx would log a failed request's address and ticket | Only the access log was off | Nor are errors about requests logged | None; the file is run as before |

@@ -13,7 +13,7 @@ import (
 
 func TestCountedIsSaidOnlyOfTheseAnswers(t *testing.T) {
 	inBrowser(t)
-	b, m := startBrowser(t), startNetwork(t, "toy", 3, 2).convene(t, 8)
+	b, m := startBrowser(t), startNetwork(t, "toy", 3, 2).convene(t, 10)
 	poll, links, err := m.chair.Create(t.Context(), m.Treasury, library.Poll{
 		Title: "Lunch", Questions: []library.Question{{Options: []string{"Soup", "Salad", "Pie"}}}, Voters: m.members, Committee: 3, MinBallots: 1,
 		EarliestClose: time.Now(), Closes: time.Now().Add(time.Hour), Changes: 3,
@@ -60,6 +60,18 @@ func TestCountedIsSaidOnlyOfTheseAnswers(t *testing.T) {
 		other.wantReceipt("counted", second)
 		page.click("#change-vote", "#keep")
 		page.wantReceipt("replaced", second)
+	})
+	t.Run("a vote stays replaced after the retention", func(t *testing.T) {
+		const without = `{ const inner = fetch;
+			globalThis.fetch = (url, options) => String(url).endsWith("/METHOD") ? Promise.resolve(Response.json({ message: "Gone: it is", details: [{}] }, { status: 400 })) : inner(url, options); }`
+		page, _ := vote(t, 9)
+		other := borrow(t, 9, page.text("#code"))
+		second := other.castOption(1)
+		other.wantReceipt("counted", second)
+		for _, method := range []string{"GetFates", "GetReceipt"} {
+			page.reopen(strings.Replace(without, "METHOD", method, 1), links[9])
+			page.wantReceipt("replaced", second)
+		}
 	})
 	t.Run("a typed code is not left behind", func(t *testing.T) {
 		page, _ := vote(t, 3)

@@ -2,7 +2,6 @@ package client_test
 
 import (
 	"context"
-	"errors"
 	"io"
 	"net/http"
 	"path"
@@ -91,13 +90,12 @@ func TestASlowGatewayStillShowsAReset(t *testing.T) {
 		old := n.CopyLedger()
 		must(poll.Vote(0, client.Answer{1}))
 		poll.Result()
-		must(besideALaggard(t, n, replay).Result(n.Context(), poll.ID))
+		must(besideALaggard(t, n, replay).Job(n.Context(), poll.ID))
 		n.ResetTo(old)
 		n.Start()
 		time.Sleep(time.Minute)
-		_, err := besideALaggard(t, n, replay).Result(n.Context(), poll.ID)
-		if _, failed := errors.AsType[*client.FailedError](err); !failed {
-			t.Errorf("the result gave %v", err)
+		if job := must(besideALaggard(t, n, replay).Job(n.Context(), poll.ID)); job.Stage != api.Stage_STAGE_FAILED {
+			t.Errorf("the poll is %s", job.Stage.Name())
 		}
 	})
 }

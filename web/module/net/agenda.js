@@ -19,12 +19,12 @@ const itemOf = ({ id, stage, title = "", opensMs = 0, closesMs }) => ({ id: Numb
  * Stays with the first gateway, which is the caller's choice, for as long as that answers.
  * A stand-in could leave a poll out, so it is kept only until another is seen to answer.
  * A list that may be old is given only as the first, so that a voter can get a ticket while the ledger is out.
- * @param {{gateways: string[], link: import("./gateways.js").Link}} network
+ * @param {{gateways: string[], link: import("./gateways.js").Link, listing?: import("./delivery/listing.js").Listing}} network
  * @param {number} roll
  * @param {Following} [options]
  * @returns {AsyncGenerator<AgendaItem[]>}
  */
-export async function* followAgenda({ gateways, link }, roll, { signal, onRetry, everyMs } = {}) {
+export async function* followAgenda({ gateways, link, listing }, roll, { signal, onRetry, everyMs } = {}) {
   const urls = [...new Set(gateways)];
   let [at, failures, hasYielded] = [0, 0, false];
   /** @type {string | undefined} */
@@ -33,6 +33,7 @@ export async function* followAgenda({ gateways, link }, roll, { signal, onRetry,
   /** @type {number | undefined} */
   let relief;
   let [probes, probedAt] = [0, -Infinity];
+  const noteListed = () => urls.push(...[...(listing?.keys.keys() ?? [])].filter((url) => !urls.includes(url)));
   // This goes on beside the stand-in's call, so that a gateway which hangs delays no news.
   const seekRelief = () => {
     const others = [...urls.keys()].filter((other) => other !== at);
@@ -55,6 +56,7 @@ export async function* followAgenda({ gateways, link }, roll, { signal, onRetry,
       hasYielded = true;
       [unlessDigest, failures] = [everyMs ? undefined : answer.digest, 0];
     } catch (error) {
+      noteListed();
       [at, unlessDigest] = [(at + 1) % urls.length, undefined];
       if (++failures >= urls.length && !signal?.aborted) onRetry?.(asItsFault(error));
     }

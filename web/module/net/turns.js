@@ -13,7 +13,8 @@ import { checked, Refusal } from "../refusal.js";
  */
 export async function lastReceiptFrom(call, evidence, first, changes) {
   const { poll, serial } = first;
-  const fates = await call("GetFates", { job: poll, serials: [serial] });
+  const fates = await call("GetFates", { job: poll, serials: [serial] }).catch((error) => (error.reason === "Gone" ? undefined : Promise.reject(error)));
+  if (!fates) return lastKeptFrom(call, evidence, first, changes);
   const turn = fates.rows?.[0].row.turn ?? 0;
   const given = turn > 0 && (await call("GetReceipt", { job: poll, serial, turn }));
   return checked(() => {
@@ -21,6 +22,19 @@ export async function lastReceiptFrom(call, evidence, first, changes) {
     const next = given ? turn + 1 : 1;
     return { ...last, isFinal: next > changes || evidence.endsWithout({ poll, serial, turn: next }, fates) };
   });
+}
+
+/**
+ * After the retention only receipts are left. That a later turn has none is then unproved.
+ * @type {typeof lastReceiptFrom}
+ */
+async function lastKeptFrom(call, evidence, first, changes) {
+  const { poll, serial } = first;
+  for (let turn = changes; turn > 0; turn--) {
+    const given = await call("GetReceipt", { job: poll, serial, turn }).catch((error) => (error.reason === "NotFound" ? undefined : Promise.reject(error)));
+    if (given) return { ...checked(() => evidence.receiptOf({ poll, serial, turn }, given.receipt)), isFinal: turn === changes };
+  }
+  return { ...first, isFinal: false };
 }
 
 /**

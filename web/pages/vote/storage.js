@@ -141,6 +141,15 @@ export class Drawer {
     store("localStorage", `${this.#key}/begun`, turn);
   }
 
+  /** The receipt of a change that was made elsewhere, which the network may cease to show. */
+  readLater() {
+    return attempt(() => JSON.parse(localStorage.getItem(`${this.#key}/later`)));
+  }
+
+  writeLater(receipt) {
+    store("localStorage", `${this.#key}/later`, receipt);
+  }
+
   read() {
     return attempt(() => JSON.parse(localStorage.getItem(this.#key))) ?? {};
   }

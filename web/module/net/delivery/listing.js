@@ -2,7 +2,7 @@
 
 import { checked, Refusal } from "../../refusal.js";
 import { within } from "../gateways.js";
-import { urlsOf } from "../settle.js";
+import { keysOf, urlsOf } from "../settle.js";
 
 /** @typedef {import("../../log/rows.js").Message} Message */
 
@@ -29,6 +29,11 @@ export class Listing {
   constructor(evidence, reachAt) {
     this.#evidence = evidence;
     this.#reachAt = reachAt;
+  }
+
+  /** The listed gateways' keys, by URL. */
+  get keys() {
+    return /** @type {Map<string, string>} */ (keysOf({ gateways: this.#gateways }, this.#reachAt));
   }
 
   /**
