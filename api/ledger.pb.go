@@ -694,7 +694,9 @@ type GetSettingsResponse struct {
 	// docs/formats.md. A replica gives its own. A gateway gives Q, or none.
 	Signatures []*Refusal_Signature `protobuf:"bytes,2,rep,name=signatures,proto3" json:"signatures,omitempty"`
 	// The gateway hears no news, so another may know of later settings.
-	Old           bool `protobuf:"varint,10,opt,name=old,proto3" json:"old,omitempty"`
+	Old bool `protobuf:"varint,10,opt,name=old,proto3" json:"old,omitempty"`
+	// The gateways that have left the settings so lately that it can bear on a seal. It has no proof.
+	Dropped       []*GetSettingsResponse_Dropped `protobuf:"bytes,11,rep,name=dropped,proto3" json:"dropped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -748,6 +750,13 @@ func (x *GetSettingsResponse) GetOld() bool {
 		return x.Old
 	}
 	return false
+}
+
+func (x *GetSettingsResponse) GetDropped() []*GetSettingsResponse_Dropped {
+	if x != nil {
+		return x.Dropped
+	}
+	return nil
 }
 
 type GetQuoteRequest struct {
@@ -2990,6 +2999,58 @@ func (x *GetErasResponse) GetRecords() []*LogProof {
 	return nil
 }
 
+type GetSettingsResponse_Dropped struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Gateway       []byte                 `protobuf:"bytes,1,opt,name=gateway,proto3" json:"gateway,omitempty"`
+	TimeMs        int64                  `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetSettingsResponse_Dropped) Reset() {
+	*x = GetSettingsResponse_Dropped{}
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[47]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetSettingsResponse_Dropped) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetSettingsResponse_Dropped) ProtoMessage() {}
+
+func (x *GetSettingsResponse_Dropped) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[47]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetSettingsResponse_Dropped.ProtoReflect.Descriptor instead.
+func (*GetSettingsResponse_Dropped) Descriptor() ([]byte, []int) {
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{10, 0}
+}
+
+func (x *GetSettingsResponse_Dropped) GetGateway() []byte {
+	if x != nil {
+		return x.Gateway
+	}
+	return nil
+}
+
+func (x *GetSettingsResponse_Dropped) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
 type WatchJobsResponse_Update struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Job   *Job                   `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
@@ -3002,7 +3063,7 @@ type WatchJobsResponse_Update struct {
 
 func (x *WatchJobsResponse_Update) Reset() {
 	*x = WatchJobsResponse_Update{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[47]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3014,7 +3075,7 @@ func (x *WatchJobsResponse_Update) String() string {
 func (*WatchJobsResponse_Update) ProtoMessage() {}
 
 func (x *WatchJobsResponse_Update) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[47]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3104,14 +3165,18 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"\x12GetSettingsRequest\x12\x1c\n" +
 	"\tchallenge\x18\x01 \x01(\fR\tchallenge\x12\x15\n" +
 	"\x06or_old\x18\n" +
-	" \x01(\bR\x05orOld\"\x9a\x01\n" +
+	" \x01(\bR\x05orOld\"\x9f\x02\n" +
 	"\x13GetSettingsResponse\x12.\n" +
 	"\x05proof\x18\x01 \x01(\v2\x18.quorumglass.v1.LogProofR\x05proof\x12A\n" +
 	"\n" +
 	"signatures\x18\x02 \x03(\v2!.quorumglass.v1.Refusal.SignatureR\n" +
 	"signatures\x12\x10\n" +
 	"\x03old\x18\n" +
-	" \x01(\bR\x03old\">\n" +
+	" \x01(\bR\x03old\x12E\n" +
+	"\adropped\x18\v \x03(\v2+.quorumglass.v1.GetSettingsResponse.DroppedR\adropped\x1a<\n" +
+	"\aDropped\x12\x18\n" +
+	"\agateway\x18\x01 \x01(\fR\agateway\x12\x17\n" +
+	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\">\n" +
 	"\x0fGetQuoteRequest\x12+\n" +
 	"\x04spec\x18\x01 \x01(\v2\x17.quorumglass.v1.JobSpecR\x04spec\"G\n" +
 	"\x10GetQuoteResponse\x12\x1b\n" +
@@ -3315,160 +3380,162 @@ func file_quorumglass_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_quorumglass_v1_ledger_proto_rawDescData
 }
 
-var file_quorumglass_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
+var file_quorumglass_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_quorumglass_v1_ledger_proto_goTypes = []any{
-	(*SubmitRequest)(nil),            // 0: quorumglass.v1.SubmitRequest
-	(*SubmitResponse)(nil),           // 1: quorumglass.v1.SubmitResponse
-	(*GetReleaseRequest)(nil),        // 2: quorumglass.v1.GetReleaseRequest
-	(*GetReleaseResponse)(nil),       // 3: quorumglass.v1.GetReleaseResponse
-	(*GetFatesRequest)(nil),          // 4: quorumglass.v1.GetFatesRequest
-	(*GetFatesResponse)(nil),         // 5: quorumglass.v1.GetFatesResponse
-	(*GetStatusRequest)(nil),         // 6: quorumglass.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),        // 7: quorumglass.v1.GetStatusResponse
-	(*Horizon)(nil),                  // 8: quorumglass.v1.Horizon
-	(*GetSettingsRequest)(nil),       // 9: quorumglass.v1.GetSettingsRequest
-	(*GetSettingsResponse)(nil),      // 10: quorumglass.v1.GetSettingsResponse
-	(*GetQuoteRequest)(nil),          // 11: quorumglass.v1.GetQuoteRequest
-	(*GetQuoteResponse)(nil),         // 12: quorumglass.v1.GetQuoteResponse
-	(*GetAccountRequest)(nil),        // 13: quorumglass.v1.GetAccountRequest
-	(*GetAccountResponse)(nil),       // 14: quorumglass.v1.GetAccountResponse
-	(*GetOperatorRequest)(nil),       // 15: quorumglass.v1.GetOperatorRequest
-	(*GetOperatorResponse)(nil),      // 16: quorumglass.v1.GetOperatorResponse
-	(*ListOperatorsRequest)(nil),     // 17: quorumglass.v1.ListOperatorsRequest
-	(*ListOperatorsResponse)(nil),    // 18: quorumglass.v1.ListOperatorsResponse
-	(*GetJobRequest)(nil),            // 19: quorumglass.v1.GetJobRequest
-	(*GetJobResponse)(nil),           // 20: quorumglass.v1.GetJobResponse
-	(*ListJobsRequest)(nil),          // 21: quorumglass.v1.ListJobsRequest
-	(*ListJobsResponse)(nil),         // 22: quorumglass.v1.ListJobsResponse
-	(*WatchJobsRequest)(nil),         // 23: quorumglass.v1.WatchJobsRequest
-	(*WatchPart)(nil),                // 24: quorumglass.v1.WatchPart
-	(*WatchJobsResponse)(nil),        // 25: quorumglass.v1.WatchJobsResponse
-	(*AwaitNeedRequest)(nil),         // 26: quorumglass.v1.AwaitNeedRequest
-	(*AwaitNeedResponse)(nil),        // 27: quorumglass.v1.AwaitNeedResponse
-	(*ListBatchesRequest)(nil),       // 28: quorumglass.v1.ListBatchesRequest
-	(*ListBatchesResponse)(nil),      // 29: quorumglass.v1.ListBatchesResponse
-	(*ListRowsRequest)(nil),          // 30: quorumglass.v1.ListRowsRequest
-	(*ListRowsResponse)(nil),         // 31: quorumglass.v1.ListRowsResponse
-	(*GetRollRequest)(nil),           // 32: quorumglass.v1.GetRollRequest
-	(*GetRollResponse)(nil),          // 33: quorumglass.v1.GetRollResponse
-	(*GetReceiptRequest)(nil),        // 34: quorumglass.v1.GetReceiptRequest
-	(*GetReceiptResponse)(nil),       // 35: quorumglass.v1.GetReceiptResponse
-	(*GetBlobsRequest)(nil),          // 36: quorumglass.v1.GetBlobsRequest
-	(*GetBlobsResponse)(nil),         // 37: quorumglass.v1.GetBlobsResponse
-	(*GetSlicesRequest)(nil),         // 38: quorumglass.v1.GetSlicesRequest
-	(*GetSlicesResponse)(nil),        // 39: quorumglass.v1.GetSlicesResponse
-	(*DealtSlice)(nil),               // 40: quorumglass.v1.DealtSlice
-	(*GetCheckpointRequest)(nil),     // 41: quorumglass.v1.GetCheckpointRequest
-	(*GetCheckpointResponse)(nil),    // 42: quorumglass.v1.GetCheckpointResponse
-	(*GetLeavesRequest)(nil),         // 43: quorumglass.v1.GetLeavesRequest
-	(*GetLeavesResponse)(nil),        // 44: quorumglass.v1.GetLeavesResponse
-	(*GetErasRequest)(nil),           // 45: quorumglass.v1.GetErasRequest
-	(*GetErasResponse)(nil),          // 46: quorumglass.v1.GetErasResponse
-	(*WatchJobsResponse_Update)(nil), // 47: quorumglass.v1.WatchJobsResponse.Update
-	(*SignedWrite)(nil),              // 48: quorumglass.v1.SignedWrite
-	(*Outcome)(nil),                  // 49: quorumglass.v1.Outcome
-	(*LogProof)(nil),                 // 50: quorumglass.v1.LogProof
-	(*RowProof)(nil),                 // 51: quorumglass.v1.RowProof
-	(*TurnProof)(nil),                // 52: quorumglass.v1.TurnProof
-	(*LogHead)(nil),                  // 53: quorumglass.v1.LogHead
-	(*Refusal_Signature)(nil),        // 54: quorumglass.v1.Refusal.Signature
-	(*JobSpec)(nil),                  // 55: quorumglass.v1.JobSpec
-	(*Operator)(nil),                 // 56: quorumglass.v1.Operator
-	(Stage)(0),                       // 57: quorumglass.v1.Stage
-	(*Job)(nil),                      // 58: quorumglass.v1.Job
-	(*Keeper)(nil),                   // 59: quorumglass.v1.Keeper
-	(*Batch)(nil),                    // 60: quorumglass.v1.Batch
-	(*VoterRoll)(nil),                // 61: quorumglass.v1.VoterRoll
-	(*Receipt)(nil),                  // 62: quorumglass.v1.Receipt
+	(*SubmitRequest)(nil),               // 0: quorumglass.v1.SubmitRequest
+	(*SubmitResponse)(nil),              // 1: quorumglass.v1.SubmitResponse
+	(*GetReleaseRequest)(nil),           // 2: quorumglass.v1.GetReleaseRequest
+	(*GetReleaseResponse)(nil),          // 3: quorumglass.v1.GetReleaseResponse
+	(*GetFatesRequest)(nil),             // 4: quorumglass.v1.GetFatesRequest
+	(*GetFatesResponse)(nil),            // 5: quorumglass.v1.GetFatesResponse
+	(*GetStatusRequest)(nil),            // 6: quorumglass.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),           // 7: quorumglass.v1.GetStatusResponse
+	(*Horizon)(nil),                     // 8: quorumglass.v1.Horizon
+	(*GetSettingsRequest)(nil),          // 9: quorumglass.v1.GetSettingsRequest
+	(*GetSettingsResponse)(nil),         // 10: quorumglass.v1.GetSettingsResponse
+	(*GetQuoteRequest)(nil),             // 11: quorumglass.v1.GetQuoteRequest
+	(*GetQuoteResponse)(nil),            // 12: quorumglass.v1.GetQuoteResponse
+	(*GetAccountRequest)(nil),           // 13: quorumglass.v1.GetAccountRequest
+	(*GetAccountResponse)(nil),          // 14: quorumglass.v1.GetAccountResponse
+	(*GetOperatorRequest)(nil),          // 15: quorumglass.v1.GetOperatorRequest
+	(*GetOperatorResponse)(nil),         // 16: quorumglass.v1.GetOperatorResponse
+	(*ListOperatorsRequest)(nil),        // 17: quorumglass.v1.ListOperatorsRequest
+	(*ListOperatorsResponse)(nil),       // 18: quorumglass.v1.ListOperatorsResponse
+	(*GetJobRequest)(nil),               // 19: quorumglass.v1.GetJobRequest
+	(*GetJobResponse)(nil),              // 20: quorumglass.v1.GetJobResponse
+	(*ListJobsRequest)(nil),             // 21: quorumglass.v1.ListJobsRequest
+	(*ListJobsResponse)(nil),            // 22: quorumglass.v1.ListJobsResponse
+	(*WatchJobsRequest)(nil),            // 23: quorumglass.v1.WatchJobsRequest
+	(*WatchPart)(nil),                   // 24: quorumglass.v1.WatchPart
+	(*WatchJobsResponse)(nil),           // 25: quorumglass.v1.WatchJobsResponse
+	(*AwaitNeedRequest)(nil),            // 26: quorumglass.v1.AwaitNeedRequest
+	(*AwaitNeedResponse)(nil),           // 27: quorumglass.v1.AwaitNeedResponse
+	(*ListBatchesRequest)(nil),          // 28: quorumglass.v1.ListBatchesRequest
+	(*ListBatchesResponse)(nil),         // 29: quorumglass.v1.ListBatchesResponse
+	(*ListRowsRequest)(nil),             // 30: quorumglass.v1.ListRowsRequest
+	(*ListRowsResponse)(nil),            // 31: quorumglass.v1.ListRowsResponse
+	(*GetRollRequest)(nil),              // 32: quorumglass.v1.GetRollRequest
+	(*GetRollResponse)(nil),             // 33: quorumglass.v1.GetRollResponse
+	(*GetReceiptRequest)(nil),           // 34: quorumglass.v1.GetReceiptRequest
+	(*GetReceiptResponse)(nil),          // 35: quorumglass.v1.GetReceiptResponse
+	(*GetBlobsRequest)(nil),             // 36: quorumglass.v1.GetBlobsRequest
+	(*GetBlobsResponse)(nil),            // 37: quorumglass.v1.GetBlobsResponse
+	(*GetSlicesRequest)(nil),            // 38: quorumglass.v1.GetSlicesRequest
+	(*GetSlicesResponse)(nil),           // 39: quorumglass.v1.GetSlicesResponse
+	(*DealtSlice)(nil),                  // 40: quorumglass.v1.DealtSlice
+	(*GetCheckpointRequest)(nil),        // 41: quorumglass.v1.GetCheckpointRequest
+	(*GetCheckpointResponse)(nil),       // 42: quorumglass.v1.GetCheckpointResponse
+	(*GetLeavesRequest)(nil),            // 43: quorumglass.v1.GetLeavesRequest
+	(*GetLeavesResponse)(nil),           // 44: quorumglass.v1.GetLeavesResponse
+	(*GetErasRequest)(nil),              // 45: quorumglass.v1.GetErasRequest
+	(*GetErasResponse)(nil),             // 46: quorumglass.v1.GetErasResponse
+	(*GetSettingsResponse_Dropped)(nil), // 47: quorumglass.v1.GetSettingsResponse.Dropped
+	(*WatchJobsResponse_Update)(nil),    // 48: quorumglass.v1.WatchJobsResponse.Update
+	(*SignedWrite)(nil),                 // 49: quorumglass.v1.SignedWrite
+	(*Outcome)(nil),                     // 50: quorumglass.v1.Outcome
+	(*LogProof)(nil),                    // 51: quorumglass.v1.LogProof
+	(*RowProof)(nil),                    // 52: quorumglass.v1.RowProof
+	(*TurnProof)(nil),                   // 53: quorumglass.v1.TurnProof
+	(*LogHead)(nil),                     // 54: quorumglass.v1.LogHead
+	(*Refusal_Signature)(nil),           // 55: quorumglass.v1.Refusal.Signature
+	(*JobSpec)(nil),                     // 56: quorumglass.v1.JobSpec
+	(*Operator)(nil),                    // 57: quorumglass.v1.Operator
+	(Stage)(0),                          // 58: quorumglass.v1.Stage
+	(*Job)(nil),                         // 59: quorumglass.v1.Job
+	(*Keeper)(nil),                      // 60: quorumglass.v1.Keeper
+	(*Batch)(nil),                       // 61: quorumglass.v1.Batch
+	(*VoterRoll)(nil),                   // 62: quorumglass.v1.VoterRoll
+	(*Receipt)(nil),                     // 63: quorumglass.v1.Receipt
 }
 var file_quorumglass_v1_ledger_proto_depIdxs = []int32{
-	48, // 0: quorumglass.v1.SubmitRequest.write:type_name -> quorumglass.v1.SignedWrite
-	49, // 1: quorumglass.v1.SubmitResponse.outcome:type_name -> quorumglass.v1.Outcome
-	50, // 2: quorumglass.v1.GetReleaseResponse.proof:type_name -> quorumglass.v1.LogProof
-	50, // 3: quorumglass.v1.GetFatesResponse.proof:type_name -> quorumglass.v1.LogProof
-	51, // 4: quorumglass.v1.GetFatesResponse.rows:type_name -> quorumglass.v1.RowProof
-	52, // 5: quorumglass.v1.GetFatesResponse.turns:type_name -> quorumglass.v1.TurnProof
-	53, // 6: quorumglass.v1.GetStatusResponse.head:type_name -> quorumglass.v1.LogHead
+	49, // 0: quorumglass.v1.SubmitRequest.write:type_name -> quorumglass.v1.SignedWrite
+	50, // 1: quorumglass.v1.SubmitResponse.outcome:type_name -> quorumglass.v1.Outcome
+	51, // 2: quorumglass.v1.GetReleaseResponse.proof:type_name -> quorumglass.v1.LogProof
+	51, // 3: quorumglass.v1.GetFatesResponse.proof:type_name -> quorumglass.v1.LogProof
+	52, // 4: quorumglass.v1.GetFatesResponse.rows:type_name -> quorumglass.v1.RowProof
+	53, // 5: quorumglass.v1.GetFatesResponse.turns:type_name -> quorumglass.v1.TurnProof
+	54, // 6: quorumglass.v1.GetStatusResponse.head:type_name -> quorumglass.v1.LogHead
 	8,  // 7: quorumglass.v1.GetStatusResponse.horizon:type_name -> quorumglass.v1.Horizon
-	50, // 8: quorumglass.v1.GetSettingsResponse.proof:type_name -> quorumglass.v1.LogProof
-	54, // 9: quorumglass.v1.GetSettingsResponse.signatures:type_name -> quorumglass.v1.Refusal.Signature
-	55, // 10: quorumglass.v1.GetQuoteRequest.spec:type_name -> quorumglass.v1.JobSpec
-	56, // 11: quorumglass.v1.GetOperatorResponse.operator:type_name -> quorumglass.v1.Operator
-	50, // 12: quorumglass.v1.GetOperatorResponse.proof:type_name -> quorumglass.v1.LogProof
-	56, // 13: quorumglass.v1.ListOperatorsResponse.operators:type_name -> quorumglass.v1.Operator
-	57, // 14: quorumglass.v1.GetJobRequest.at_least:type_name -> quorumglass.v1.Stage
-	58, // 15: quorumglass.v1.GetJobResponse.job:type_name -> quorumglass.v1.Job
-	50, // 16: quorumglass.v1.GetJobResponse.proof:type_name -> quorumglass.v1.LogProof
-	50, // 17: quorumglass.v1.GetJobResponse.notes:type_name -> quorumglass.v1.LogProof
-	59, // 18: quorumglass.v1.GetJobResponse.keepers:type_name -> quorumglass.v1.Keeper
-	50, // 19: quorumglass.v1.GetJobResponse.settings:type_name -> quorumglass.v1.LogProof
-	58, // 20: quorumglass.v1.ListJobsResponse.jobs:type_name -> quorumglass.v1.Job
-	24, // 21: quorumglass.v1.WatchJobsRequest.after_part:type_name -> quorumglass.v1.WatchPart
-	47, // 22: quorumglass.v1.WatchJobsResponse.updates:type_name -> quorumglass.v1.WatchJobsResponse.Update
-	53, // 23: quorumglass.v1.WatchJobsResponse.head:type_name -> quorumglass.v1.LogHead
-	24, // 24: quorumglass.v1.WatchJobsResponse.part:type_name -> quorumglass.v1.WatchPart
-	57, // 25: quorumglass.v1.AwaitNeedRequest.stage:type_name -> quorumglass.v1.Stage
-	60, // 26: quorumglass.v1.ListBatchesResponse.batches:type_name -> quorumglass.v1.Batch
-	50, // 27: quorumglass.v1.ListBatchesResponse.proof:type_name -> quorumglass.v1.LogProof
-	51, // 28: quorumglass.v1.ListRowsResponse.rows:type_name -> quorumglass.v1.RowProof
-	50, // 29: quorumglass.v1.ListRowsResponse.proof:type_name -> quorumglass.v1.LogProof
-	61, // 30: quorumglass.v1.GetRollResponse.roll:type_name -> quorumglass.v1.VoterRoll
-	50, // 31: quorumglass.v1.GetRollResponse.proof:type_name -> quorumglass.v1.LogProof
-	62, // 32: quorumglass.v1.GetReceiptResponse.receipt:type_name -> quorumglass.v1.Receipt
-	40, // 33: quorumglass.v1.GetSlicesResponse.dealt:type_name -> quorumglass.v1.DealtSlice
-	50, // 34: quorumglass.v1.GetLeavesResponse.proof:type_name -> quorumglass.v1.LogProof
-	50, // 35: quorumglass.v1.GetErasResponse.records:type_name -> quorumglass.v1.LogProof
-	58, // 36: quorumglass.v1.WatchJobsResponse.Update.job:type_name -> quorumglass.v1.Job
-	50, // 37: quorumglass.v1.WatchJobsResponse.Update.proof:type_name -> quorumglass.v1.LogProof
-	0,  // 38: quorumglass.v1.LedgerService.Submit:input_type -> quorumglass.v1.SubmitRequest
-	6,  // 39: quorumglass.v1.LedgerService.GetStatus:input_type -> quorumglass.v1.GetStatusRequest
-	9,  // 40: quorumglass.v1.LedgerService.GetSettings:input_type -> quorumglass.v1.GetSettingsRequest
-	45, // 41: quorumglass.v1.LedgerService.GetEras:input_type -> quorumglass.v1.GetErasRequest
-	11, // 42: quorumglass.v1.LedgerService.GetQuote:input_type -> quorumglass.v1.GetQuoteRequest
-	13, // 43: quorumglass.v1.LedgerService.GetAccount:input_type -> quorumglass.v1.GetAccountRequest
-	15, // 44: quorumglass.v1.LedgerService.GetOperator:input_type -> quorumglass.v1.GetOperatorRequest
-	17, // 45: quorumglass.v1.LedgerService.ListOperators:input_type -> quorumglass.v1.ListOperatorsRequest
-	19, // 46: quorumglass.v1.LedgerService.GetJob:input_type -> quorumglass.v1.GetJobRequest
-	21, // 47: quorumglass.v1.LedgerService.ListJobs:input_type -> quorumglass.v1.ListJobsRequest
-	23, // 48: quorumglass.v1.LedgerService.WatchJobs:input_type -> quorumglass.v1.WatchJobsRequest
-	26, // 49: quorumglass.v1.LedgerService.AwaitNeed:input_type -> quorumglass.v1.AwaitNeedRequest
-	28, // 50: quorumglass.v1.LedgerService.ListBatches:input_type -> quorumglass.v1.ListBatchesRequest
-	30, // 51: quorumglass.v1.LedgerService.ListRows:input_type -> quorumglass.v1.ListRowsRequest
-	32, // 52: quorumglass.v1.LedgerService.GetRoll:input_type -> quorumglass.v1.GetRollRequest
-	2,  // 53: quorumglass.v1.LedgerService.GetRelease:input_type -> quorumglass.v1.GetReleaseRequest
-	34, // 54: quorumglass.v1.LedgerService.GetReceipt:input_type -> quorumglass.v1.GetReceiptRequest
-	4,  // 55: quorumglass.v1.LedgerService.GetFates:input_type -> quorumglass.v1.GetFatesRequest
-	36, // 56: quorumglass.v1.LedgerService.GetBlobs:input_type -> quorumglass.v1.GetBlobsRequest
-	38, // 57: quorumglass.v1.LedgerService.GetSlices:input_type -> quorumglass.v1.GetSlicesRequest
-	41, // 58: quorumglass.v1.LedgerService.GetCheckpoint:input_type -> quorumglass.v1.GetCheckpointRequest
-	43, // 59: quorumglass.v1.LedgerService.GetLeaves:input_type -> quorumglass.v1.GetLeavesRequest
-	1,  // 60: quorumglass.v1.LedgerService.Submit:output_type -> quorumglass.v1.SubmitResponse
-	7,  // 61: quorumglass.v1.LedgerService.GetStatus:output_type -> quorumglass.v1.GetStatusResponse
-	10, // 62: quorumglass.v1.LedgerService.GetSettings:output_type -> quorumglass.v1.GetSettingsResponse
-	46, // 63: quorumglass.v1.LedgerService.GetEras:output_type -> quorumglass.v1.GetErasResponse
-	12, // 64: quorumglass.v1.LedgerService.GetQuote:output_type -> quorumglass.v1.GetQuoteResponse
-	14, // 65: quorumglass.v1.LedgerService.GetAccount:output_type -> quorumglass.v1.GetAccountResponse
-	16, // 66: quorumglass.v1.LedgerService.GetOperator:output_type -> quorumglass.v1.GetOperatorResponse
-	18, // 67: quorumglass.v1.LedgerService.ListOperators:output_type -> quorumglass.v1.ListOperatorsResponse
-	20, // 68: quorumglass.v1.LedgerService.GetJob:output_type -> quorumglass.v1.GetJobResponse
-	22, // 69: quorumglass.v1.LedgerService.ListJobs:output_type -> quorumglass.v1.ListJobsResponse
-	25, // 70: quorumglass.v1.LedgerService.WatchJobs:output_type -> quorumglass.v1.WatchJobsResponse
-	27, // 71: quorumglass.v1.LedgerService.AwaitNeed:output_type -> quorumglass.v1.AwaitNeedResponse
-	29, // 72: quorumglass.v1.LedgerService.ListBatches:output_type -> quorumglass.v1.ListBatchesResponse
-	31, // 73: quorumglass.v1.LedgerService.ListRows:output_type -> quorumglass.v1.ListRowsResponse
-	33, // 74: quorumglass.v1.LedgerService.GetRoll:output_type -> quorumglass.v1.GetRollResponse
-	3,  // 75: quorumglass.v1.LedgerService.GetRelease:output_type -> quorumglass.v1.GetReleaseResponse
-	35, // 76: quorumglass.v1.LedgerService.GetReceipt:output_type -> quorumglass.v1.GetReceiptResponse
-	5,  // 77: quorumglass.v1.LedgerService.GetFates:output_type -> quorumglass.v1.GetFatesResponse
-	37, // 78: quorumglass.v1.LedgerService.GetBlobs:output_type -> quorumglass.v1.GetBlobsResponse
-	39, // 79: quorumglass.v1.LedgerService.GetSlices:output_type -> quorumglass.v1.GetSlicesResponse
-	42, // 80: quorumglass.v1.LedgerService.GetCheckpoint:output_type -> quorumglass.v1.GetCheckpointResponse
-	44, // 81: quorumglass.v1.LedgerService.GetLeaves:output_type -> quorumglass.v1.GetLeavesResponse
-	60, // [60:82] is the sub-list for method output_type
-	38, // [38:60] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	51, // 8: quorumglass.v1.GetSettingsResponse.proof:type_name -> quorumglass.v1.LogProof
+	55, // 9: quorumglass.v1.GetSettingsResponse.signatures:type_name -> quorumglass.v1.Refusal.Signature
+	47, // 10: quorumglass.v1.GetSettingsResponse.dropped:type_name -> quorumglass.v1.GetSettingsResponse.Dropped
+	56, // 11: quorumglass.v1.GetQuoteRequest.spec:type_name -> quorumglass.v1.JobSpec
+	57, // 12: quorumglass.v1.GetOperatorResponse.operator:type_name -> quorumglass.v1.Operator
+	51, // 13: quorumglass.v1.GetOperatorResponse.proof:type_name -> quorumglass.v1.LogProof
+	57, // 14: quorumglass.v1.ListOperatorsResponse.operators:type_name -> quorumglass.v1.Operator
+	58, // 15: quorumglass.v1.GetJobRequest.at_least:type_name -> quorumglass.v1.Stage
+	59, // 16: quorumglass.v1.GetJobResponse.job:type_name -> quorumglass.v1.Job
+	51, // 17: quorumglass.v1.GetJobResponse.proof:type_name -> quorumglass.v1.LogProof
+	51, // 18: quorumglass.v1.GetJobResponse.notes:type_name -> quorumglass.v1.LogProof
+	60, // 19: quorumglass.v1.GetJobResponse.keepers:type_name -> quorumglass.v1.Keeper
+	51, // 20: quorumglass.v1.GetJobResponse.settings:type_name -> quorumglass.v1.LogProof
+	59, // 21: quorumglass.v1.ListJobsResponse.jobs:type_name -> quorumglass.v1.Job
+	24, // 22: quorumglass.v1.WatchJobsRequest.after_part:type_name -> quorumglass.v1.WatchPart
+	48, // 23: quorumglass.v1.WatchJobsResponse.updates:type_name -> quorumglass.v1.WatchJobsResponse.Update
+	54, // 24: quorumglass.v1.WatchJobsResponse.head:type_name -> quorumglass.v1.LogHead
+	24, // 25: quorumglass.v1.WatchJobsResponse.part:type_name -> quorumglass.v1.WatchPart
+	58, // 26: quorumglass.v1.AwaitNeedRequest.stage:type_name -> quorumglass.v1.Stage
+	61, // 27: quorumglass.v1.ListBatchesResponse.batches:type_name -> quorumglass.v1.Batch
+	51, // 28: quorumglass.v1.ListBatchesResponse.proof:type_name -> quorumglass.v1.LogProof
+	52, // 29: quorumglass.v1.ListRowsResponse.rows:type_name -> quorumglass.v1.RowProof
+	51, // 30: quorumglass.v1.ListRowsResponse.proof:type_name -> quorumglass.v1.LogProof
+	62, // 31: quorumglass.v1.GetRollResponse.roll:type_name -> quorumglass.v1.VoterRoll
+	51, // 32: quorumglass.v1.GetRollResponse.proof:type_name -> quorumglass.v1.LogProof
+	63, // 33: quorumglass.v1.GetReceiptResponse.receipt:type_name -> quorumglass.v1.Receipt
+	40, // 34: quorumglass.v1.GetSlicesResponse.dealt:type_name -> quorumglass.v1.DealtSlice
+	51, // 35: quorumglass.v1.GetLeavesResponse.proof:type_name -> quorumglass.v1.LogProof
+	51, // 36: quorumglass.v1.GetErasResponse.records:type_name -> quorumglass.v1.LogProof
+	59, // 37: quorumglass.v1.WatchJobsResponse.Update.job:type_name -> quorumglass.v1.Job
+	51, // 38: quorumglass.v1.WatchJobsResponse.Update.proof:type_name -> quorumglass.v1.LogProof
+	0,  // 39: quorumglass.v1.LedgerService.Submit:input_type -> quorumglass.v1.SubmitRequest
+	6,  // 40: quorumglass.v1.LedgerService.GetStatus:input_type -> quorumglass.v1.GetStatusRequest
+	9,  // 41: quorumglass.v1.LedgerService.GetSettings:input_type -> quorumglass.v1.GetSettingsRequest
+	45, // 42: quorumglass.v1.LedgerService.GetEras:input_type -> quorumglass.v1.GetErasRequest
+	11, // 43: quorumglass.v1.LedgerService.GetQuote:input_type -> quorumglass.v1.GetQuoteRequest
+	13, // 44: quorumglass.v1.LedgerService.GetAccount:input_type -> quorumglass.v1.GetAccountRequest
+	15, // 45: quorumglass.v1.LedgerService.GetOperator:input_type -> quorumglass.v1.GetOperatorRequest
+	17, // 46: quorumglass.v1.LedgerService.ListOperators:input_type -> quorumglass.v1.ListOperatorsRequest
+	19, // 47: quorumglass.v1.LedgerService.GetJob:input_type -> quorumglass.v1.GetJobRequest
+	21, // 48: quorumglass.v1.LedgerService.ListJobs:input_type -> quorumglass.v1.ListJobsRequest
+	23, // 49: quorumglass.v1.LedgerService.WatchJobs:input_type -> quorumglass.v1.WatchJobsRequest
+	26, // 50: quorumglass.v1.LedgerService.AwaitNeed:input_type -> quorumglass.v1.AwaitNeedRequest
+	28, // 51: quorumglass.v1.LedgerService.ListBatches:input_type -> quorumglass.v1.ListBatchesRequest
+	30, // 52: quorumglass.v1.LedgerService.ListRows:input_type -> quorumglass.v1.ListRowsRequest
+	32, // 53: quorumglass.v1.LedgerService.GetRoll:input_type -> quorumglass.v1.GetRollRequest
+	2,  // 54: quorumglass.v1.LedgerService.GetRelease:input_type -> quorumglass.v1.GetReleaseRequest
+	34, // 55: quorumglass.v1.LedgerService.GetReceipt:input_type -> quorumglass.v1.GetReceiptRequest
+	4,  // 56: quorumglass.v1.LedgerService.GetFates:input_type -> quorumglass.v1.GetFatesRequest
+	36, // 57: quorumglass.v1.LedgerService.GetBlobs:input_type -> quorumglass.v1.GetBlobsRequest
+	38, // 58: quorumglass.v1.LedgerService.GetSlices:input_type -> quorumglass.v1.GetSlicesRequest
+	41, // 59: quorumglass.v1.LedgerService.GetCheckpoint:input_type -> quorumglass.v1.GetCheckpointRequest
+	43, // 60: quorumglass.v1.LedgerService.GetLeaves:input_type -> quorumglass.v1.GetLeavesRequest
+	1,  // 61: quorumglass.v1.LedgerService.Submit:output_type -> quorumglass.v1.SubmitResponse
+	7,  // 62: quorumglass.v1.LedgerService.GetStatus:output_type -> quorumglass.v1.GetStatusResponse
+	10, // 63: quorumglass.v1.LedgerService.GetSettings:output_type -> quorumglass.v1.GetSettingsResponse
+	46, // 64: quorumglass.v1.LedgerService.GetEras:output_type -> quorumglass.v1.GetErasResponse
+	12, // 65: quorumglass.v1.LedgerService.GetQuote:output_type -> quorumglass.v1.GetQuoteResponse
+	14, // 66: quorumglass.v1.LedgerService.GetAccount:output_type -> quorumglass.v1.GetAccountResponse
+	16, // 67: quorumglass.v1.LedgerService.GetOperator:output_type -> quorumglass.v1.GetOperatorResponse
+	18, // 68: quorumglass.v1.LedgerService.ListOperators:output_type -> quorumglass.v1.ListOperatorsResponse
+	20, // 69: quorumglass.v1.LedgerService.GetJob:output_type -> quorumglass.v1.GetJobResponse
+	22, // 70: quorumglass.v1.LedgerService.ListJobs:output_type -> quorumglass.v1.ListJobsResponse
+	25, // 71: quorumglass.v1.LedgerService.WatchJobs:output_type -> quorumglass.v1.WatchJobsResponse
+	27, // 72: quorumglass.v1.LedgerService.AwaitNeed:output_type -> quorumglass.v1.AwaitNeedResponse
+	29, // 73: quorumglass.v1.LedgerService.ListBatches:output_type -> quorumglass.v1.ListBatchesResponse
+	31, // 74: quorumglass.v1.LedgerService.ListRows:output_type -> quorumglass.v1.ListRowsResponse
+	33, // 75: quorumglass.v1.LedgerService.GetRoll:output_type -> quorumglass.v1.GetRollResponse
+	3,  // 76: quorumglass.v1.LedgerService.GetRelease:output_type -> quorumglass.v1.GetReleaseResponse
+	35, // 77: quorumglass.v1.LedgerService.GetReceipt:output_type -> quorumglass.v1.GetReceiptResponse
+	5,  // 78: quorumglass.v1.LedgerService.GetFates:output_type -> quorumglass.v1.GetFatesResponse
+	37, // 79: quorumglass.v1.LedgerService.GetBlobs:output_type -> quorumglass.v1.GetBlobsResponse
+	39, // 80: quorumglass.v1.LedgerService.GetSlices:output_type -> quorumglass.v1.GetSlicesResponse
+	42, // 81: quorumglass.v1.LedgerService.GetCheckpoint:output_type -> quorumglass.v1.GetCheckpointResponse
+	44, // 82: quorumglass.v1.LedgerService.GetLeaves:output_type -> quorumglass.v1.GetLeavesResponse
+	61, // [61:83] is the sub-list for method output_type
+	39, // [39:61] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_quorumglass_v1_ledger_proto_init() }
@@ -3487,7 +3554,7 @@ func file_quorumglass_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorumglass_v1_ledger_proto_rawDesc), len(file_quorumglass_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   48,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

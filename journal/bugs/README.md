@@ -774,5 +774,8 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [Any gateway could answer a knock](wrong-gateway-answers-the-knock.md)
 - [A poll's own gateway vouched for its URL after it had left the settings](dropped-own-gateway-vouches.md)
 - [A restarted gateway did not learn of a handover](restarted-gateway-misses-a-handover.md)
+- [A restarted gateway refused a dropped gateway's tickets](restarted-gateway-refuses-tickets.md)
+- [An early close called a poll's own gateway absent](early-close-blames-own-gateway.md)
+- [A gateway that has not heard of its drop gives tickets](dropped-gateway-gives-tickets.md)
 - [A new genesis file had only the first gateway's eras](new-genesis-lacks-eras.md)
 - [Review of the mends of trust and mail](review-of-trust-and-mail.md)

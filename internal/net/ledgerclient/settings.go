@@ -14,6 +14,7 @@ import (
 
 // SignedSettings returns settings that Q replicas have signed as being in force, in answer
 // to a challenge, with their signatures. Replicas of version 2.0 give none.
+// It lists only the dropped gateways that all the signers do.
 func (c *Client) SignedSettings(ctx context.Context, network *evidence.Network, challenge []byte) (*api.GetSettingsResponse, error) {
 	type signed struct {
 		number uint64
@@ -21,6 +22,7 @@ func (c *Client) SignedSettings(ctx context.Context, network *evidence.Network, 
 	}
 	var mu sync.Mutex
 	heard := map[uint64]map[uint32]*api.Refusal_Signature{} // by the settings' number, and by signer
+	dropped := map[uint64][]*api.GetSettingsResponse_Dropped{}
 	ask := func(ctx context.Context) (signed, error) {
 		response, err := c.GetSettings(ctx, &api.GetSettingsRequest{Challenge: challenge})
 		if err != nil {
@@ -35,7 +37,13 @@ func (c *Client) SignedSettings(ctx context.Context, network *evidence.Network, 
 		defer mu.Unlock()
 		if heard[settings.Number] == nil {
 			heard[settings.Number] = map[uint32]*api.Refusal_Signature{}
+			dropped[settings.Number] = response.Dropped
 		}
+		dropped[settings.Number] = slices.DeleteFunc(slices.Clone(dropped[settings.Number]), func(d *api.GetSettingsResponse_Dropped) bool {
+			return !slices.ContainsFunc(response.Dropped, func(other *api.GetSettingsResponse_Dropped) bool {
+				return d.TimeMs == other.TimeMs && slices.Equal(d.Gateway, other.Gateway)
+			})
+		})
 		heard[settings.Number][response.Signatures[0].Replica] = response.Signatures[0]
 		return signed{settings.Number, response.Proof}, nil
 	}
@@ -45,7 +53,7 @@ func (c *Client) SignedSettings(ctx context.Context, network *evidence.Network, 
 	}
 	mu.Lock()
 	defer mu.Unlock()
-	response := &api.GetSettingsResponse{Proof: agreed.proof}
+	response := &api.GetSettingsResponse{Proof: agreed.proof, Dropped: dropped[agreed.number]}
 	for _, replica := range slices.Sorted(maps.Keys(heard[agreed.number])) {
 		response.Signatures = append(response.Signatures, &api.Refusal_Signature{Replica: replica, Signature: heard[agreed.number][replica].Signature})
 	}

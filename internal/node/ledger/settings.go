@@ -12,7 +12,7 @@ func (n *node) GetSettings(ctx context.Context, request *api.GetSettingsRequest)
 	if err := n.barrier(ctx); err != nil {
 		return nil, err
 	}
-	amended, response := n.state.Amended(), new(api.GetSettingsResponse)
+	amended, response := n.state.Amended(), &api.GetSettingsResponse{Dropped: n.state.LatelyDropped()}
 	if len(request.Challenge) == records.ChallengeSize {
 		inForce := records.InForce{Era: n.scope.Era, Number: amended.GetNumber(), Challenge: request.Challenge}
 		response.Signatures = append(response.Signatures, inForce.Sign(n.secrets.identity, n.replica.Status().Self+1))

@@ -55,7 +55,24 @@ func (s *State) postsOf(j *openJob) []post {
 			posts[i].owedMs = owed
 		}
 	}
+	for i, p := range posts {
+		if !p.gone && !s.isNetworkGateway(p.key) {
+			posts[i].owedMs = max(p.owedMs, j.ownGatewaysWarnedMs())
+		}
+	}
 	return posts
+}
+
+// ownGatewaysWarnedMs is zero unless a job's close was moved to before its earliest, once everybody had voted.
+// Its own gateways may not have been let beat until then, and this is by when they had to.
+func (j *openJob) ownGatewaysWarnedMs() int64 {
+	earliest, _ := j.record.Spec().CloseRange()
+	for _, move := range j.record.Moves {
+		if move.ClosesMs < earliest {
+			return min(move.TimeMs+intake.W.Milliseconds(), earliest-intake.Lead.Milliseconds())
+		}
+	}
+	return 0
 }
 
 // lastMoment returns when a closed job is sealed whatever its gateways say, if the network serves from now on.

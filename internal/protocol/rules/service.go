@@ -105,6 +105,16 @@ func (s *State) listingOf(gateway []byte) *rulespb.Past_Listing {
 	return nil
 }
 
+// LatelyDropped returns the gateways whose leaving the settings can still bear on a seal.
+func (s *State) LatelyDropped() (dropped []*api.GetSettingsResponse_Dropped) {
+	for _, listing := range s.past.GetListings() {
+		if listing.DroppedMs != 0 {
+			dropped = append(dropped, &api.GetSettingsResponse_Dropped{Gateway: listing.Gateway, TimeMs: listing.DroppedMs})
+		}
+	}
+	return dropped
+}
+
 // putListing takes zero for a time that is to stay as it is.
 func (s *State) putListing(gateway []byte, url string, listedMs, droppedMs int64) {
 	old := s.listingOf(gateway)

@@ -397,3 +397,24 @@ func TestAPollThatEndsUnsealedKeepsNoCountOfRefusals(t *testing.T) {
 		t.Errorf("it counts %d", c.disk.job(id).Refusals)
 	}
 }
+
+func TestAPollsOwnGatewayOwesNothingBeforeItMayBeat(t *testing.T) {
+	for late, want := range map[time.Duration]int{0: 0, 2 * intake.W: 1} {
+		g := boxedGenesis()
+		g.Edition = rules.FourthEdition
+		c := &closing{world: boxedWorld(t, g), says: map[string]*api.Beat{}}
+		c.start("a", "b")
+		spec := c.specV3()
+		spec.RollSize, spec.ClosesMs, spec.Gateways = 2, c.now.Add(5*time.Minute).UnixMilli(), []*api.Gateway{{Key: keyOf("c"), Url: "https://c"}}
+		c.keyed(spec)
+		c.expectVerdicts(c.bundle("a", rowOf(1, 0, 0), rowOf(1, 1, 0)), "", "")
+		c.until(-200, "a", "b")
+		c.must(c.move(1, 1, 10*time.Second))
+		c.until(late.Seconds()-10, "a", "b")
+		c.start("c")
+		c.until(0, "a", "b", "c")
+		if sealed := c.disk.job(1).Sealed; sealed == nil || len(sealed.Troubles) != want {
+			t.Errorf("it began %v after the move, and the seal is %v", late, sealed)
+		}
+	}
+}

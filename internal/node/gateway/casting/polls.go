@@ -114,6 +114,15 @@ func (ps *polls) amend(settings evidence.Settings, proof *api.LogProof) (news, j
 	return true, joined
 }
 
+// noteDropped takes Q replicas' word of the gateways that left before this run could see it.
+func (ps *polls) noteDropped(dropped []*api.GetSettingsResponse_Dropped) {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	for _, d := range dropped {
+		ps.droppedMs[string(d.Gateway)] = max(ps.droppedMs[string(d.Gateway)], d.TimeMs)
+	}
+}
+
 func (ps *polls) discovery() *atomic.Bool {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()

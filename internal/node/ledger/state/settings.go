@@ -19,6 +19,13 @@ func (s *State) Settings() genesis.Settings {
 	return s.rules.Settings()
 }
 
+// LatelyDropped is [rules.State.LatelyDropped].
+func (s *State) LatelyDropped() []*api.GetSettingsResponse_Dropped {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.rules.LatelyDropped()
+}
+
 // Amended returns the last change to the settings, or nil.
 func (s *State) Amended() *rulespb.Amended {
 	s.mu.RLock()
