@@ -44,6 +44,9 @@ const (
 	Overtaken
 	OtherList
 	NumberWithdrawn
+	NumbersUnseen
+
+	// From here on, the obstacles are those of a standing roll.
 	StaleRoll
 	BeingAmended
 	EndsMany
@@ -54,7 +57,6 @@ const (
 	LeaversAddress
 	RemakeMustWait
 	RemakeEndsLinks
-	NumbersUnseen
 )
 
 const tickDifferent = "tick “This is a different person”."
