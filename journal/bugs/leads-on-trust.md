@@ -32,4 +32,4 @@
 | No audit shows a revoked pass in a carried poll, or who was left out of a registry; retired keys can forge a receipt offline | Each takes a quorum of liars, past or present. Nothing was tried |
 | An address changes hands before its voter first signs in | The roll knows a voter only by address, and their invitation would go to the same person |
 | A refresh token that works once is lost by `poll invite`, or by a console that is killed as it renews | The commands keep no secret, and the provider ends the old token before the new one can be stored. No mail is lost: sign in again |
-| A backup has no archives | They can take gigabytes. The guide now says to copy them |
+| A backup has no archives | They can take gigabytes. It was [mended later](backup-left-out-the-archives.md) |
