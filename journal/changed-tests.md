@@ -731,3 +731,35 @@ No `t.Skip` or `bugtest.Heavy` was added or removed. Seven tests gained `bugtest
 | Removed, so CI needs a pass | `TestBugTheBalanceOfABusyAccountCannotBeRead`, `TestBugAnUpgradedDeskAsksAboutItsOwnReplacementAfterAnAddition` |
 | Removed, but heavy, so CI runs neither | `TestBugThreeThousandPollsAtOneCloseMissTheirDeadline`, `TestBugASlowRestartLosesVotersInTheSoak` |
 | Removed with the test, which others replace | `TestBugTwoDesksAtOnce…`, `TestBugAStatusCountsEveryVoterAgain` |
+
+## From 85b605f7 to 5544b77a
+
+Read by a model that wrote none of them. **Two changes are weaker, both in the lab, and one cannot be compared.** No workload, trial, mutant or test vector changed, and no test gained a skip.
+
+### The checkers and the simulation
+
+| Change | Verdict |
+|---|---|
+| outside: `troubles` | Stricter. With no other gateway struck the condition is the same, and beside one it now fails a false `unreachable`. Read, and not played |
+| `lab/check`: `LedgerUnavailable` below the minimum | Stricter. It needs a replica's fault, and a planted history shows each side |
+| `sim/judge`: a sound gateway beside a cut one | Stricter. The excuse is gone |
+| `sim`: another replica stands in for the leader's draw | **Weaker, as a model.** It follows `drawing.Table.Proposes`, and shares its half second. But it reads its peers' progress from their memory, so it cannot show a part that is lost or late. `TestALaggingLeaderLeavesAShortPollItsDraw` keeps its seeds, but passes by this copy, and would pass without the product's mend. Only `TestAPollIsDrawnThoughItsLeaderTakesNoPart`, on real replicas, was seen to hold that |
+| `closes`: CI's 32 stories | **Weaker, for the old faults.** The seed is the same, but one more draw and six more faults give other stories, and a third of them have one replica. The sweep as a whole is wider. Polls also close 2 s later. The three old files, unchanged, pass on 5544b77a, so no failure of CI's was drawn away |
+| `closes`: two voters with notices join each poll | **Not comparable.** They are owed as much as the others. But one warning covers a whole poll, so one that they cause could hide another voter's unwarned loss. Those who look their vote up have a poll of their own for that reason |
+| `closes`: `unreachable` in the look-up poll, under a keeper's fault | New poll, so nothing is looser. But it excuses a sound gateway, against P51, and does not ask that a look-up was in fact held up |
+| `closes`: a lone leader's cut counts as the ledger's | As strict. It is the same fault, and with three replicas nothing changed |
+| `memnet`: pauses | Only an addition. A paused node's timers run on, unlike a stopped process's |
+
+### The tests
+
+| Change | Verdict |
+|---|---|
+| Nine expected failures became ordinary tests with their old bodies | Stricter, since CI needs a pass. Those of a reference and of an old store assert more. `TestALiarIsNotBelievedBesideASlowGateway` only moved |
+| The tenth, `TestAMovedNetworkThatIsKilledAsItOpensOpensAgain`, plays the kill | As strict. It used to clear one mark by hand, and now demands that a real kill leaves just two. It no longer covers folders that an earlier build left in that state, which lack the new note |
+| `readings.txtar`: the refused `max-cost` is 1,000 times larger | As strict. The old figure is now valid, which `TestALimitOfTwelveMillionInCentsIsTaken` holds, and `TestAFormMayNotReach2To39` has the edge |
+| `lock_test.go`: "Locked until released" | Stricter. The old words named a deadline that is gone, and it now tries to delete too |
+| `rules/disk_test.go` restores `VacatedAt` | As strict. It is the fake's own logic, so the real disk's rests on `TestPublicTurnoutOutlastsARestartOfTheLedger` |
+| `elections.test.js` and `answer.js` await `decide` | As strict. Every call is awaited, and the margin's search finds the same figure |
+| `counted_test.go` has ten members; `loneword_test.go`, `organiser_liar_test.go` and `tab_test.go` | Stricter. They only add cases, and a crashed tab is reported |
+| Costs as `int64`; `FuzzTicket` and a `Sighting`; the helpers `hide` and `auditTwice`; the cluster's `machine` | The same values and assertions |
+| `slow.txt` | Only new tests were added to it |
