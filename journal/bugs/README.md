@@ -29,6 +29,18 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [Ordinary input was refused or garbled](ordinary-input-refused-or-garbled.md)
 - [A member whose keys folder is read-only gives no share](read-only-keys-give-no-share.md)
 
+These have no test yet:
+
+- [A backup or a restore can still lose the only archive](backup-still-loses-archives.md)
+- [Two gateways of version 3.0 end a notice](notice-meets-old-gateways.md)
+- [A change with a ticket is given up 30 s into an outage](notice-given-up-in-an-outage.md)
+- [Slight packet loss names sound gateways](lost-packets-name-sound-gateways.md)
+- [A change that is rightly refused makes the result warn](refused-change-warns.md)
+- [A poll's own gateways behind shared proxies are both named](own-gateways-behind-one-proxy.md)
+- [A handover to copied folders closes a serving ledger](copied-newcomers-close-the-ledger.md)
+- [One lying gateway sets the pace of turnout and reminders](short-pages-slow-reminders.md)
+- [One dead gateway of two keeps a link from being ended](dead-gateway-blocks-a-removal.md)
+
 ## Mended since, or only in earlier versions
 
 - [A locked result was lost with the retention](locked-result-lost-with-the-retention.md)
