@@ -3,8 +3,11 @@ package ballot
 import (
 	"crypto/ed25519"
 	"crypto/rand"
+	"fmt"
 
+	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 	"github.com/quorumglass/quorumglass/internal/crypto/question"
+	"github.com/quorumglass/quorumglass/internal/crypto/transcript"
 )
 
 // A draft is a ballot that has yet to get its vote, with the key that is to sign it.
@@ -33,10 +36,21 @@ func (p *Poll) Make(pass Pass, answers []question.Answer) ([]byte, Opening, erro
 	return p.fill(p.firstDraft(pass), answers)
 }
 
-// fill gives every ballot a fresh seed. Two from one seed would show the difference of their votes.
+// seedFor returns a fresh seed. Two ballots from one would show the difference of their votes, and a challenge of
+// either would open both. A cloned machine can repeat its random bytes, so all that may differ is hashed in too.
+func (d draft) seedFor(answers []question.Answer) [bfv.SeedSize]byte {
+	var random [bfv.SeedSize]byte
+	rand.Read(random[:])
+	state := transcript.New(formatV3.labels + "ballot-seed")
+	state.Absorb(random[:])
+	state.Absorb(d.signer)
+	state.Absorb(d.header.encode())
+	state.Absorb(fmt.Append(nil, answers))
+	return state.Digest()
+}
+
 func (p *Poll) fill(d draft, answers []question.Answer) ([]byte, Opening, error) {
-	var opening Opening
-	rand.Read(opening.Seed[:])
+	opening := Opening{Seed: d.seedFor(answers)}
 	for _, answer := range answers {
 		opening.Answers = append(opening.Answers, append(question.Answer{}, answer...))
 	}

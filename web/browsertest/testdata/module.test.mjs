@@ -48,6 +48,18 @@ test("a ballot is cast or challenged, never both", async () => {
   await assert.rejects(network.cast(file.ballot), ({ reason }) => ["BadSignature", "Malformed"].includes(reason));
 });
 
+test("a cloned machine gives no two ballots one seed", async (t) => {
+  const seeds = new Set();
+  for (const machine of [1, 2]) {
+    t.mock.method(crypto, "getRandomValues", (bytes) => bytes.fill(machine));
+    for (const [pass, first] of [[passes[0], [0]], [passes[0], [1]], [passes[1], [0]]]) {
+      seeds.add(JSON.parse((await poll.makeBallot(pass, answers.with(0, first))).challenge()).seed);
+    }
+    t.mock.restoreAll();
+  }
+  assert.equal(seeds.size, 6);
+});
+
 test("refusals have names", async () => {
   await assert.rejects(poll.makeBallot(passes[1], [[0, 1], [0], [0, 0]]), { reason: "InvalidAnswer" });
   await assert.rejects(poll.makeBallot(closedPass, answers), { reason: "Ineligible" });
