@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
 // mostOpenOfARoll is the rules' limit.
@@ -53,6 +54,9 @@ func (c *Client) OpenFor(ctx context.Context, pass Pass) (*Poll, error) {
 	if err != nil {
 		return nil, err
 	}
+	if len(list.polls) == 0 { // so there is no ticket to hurry for
+		list = c.withWitness(ctx, pass.Roll, list, graveWait)
+	}
 	// One that opens later is meant only if there is no other.
 	open := list.records()
 	if begun := slices.DeleteFunc(slices.Clone(open), opensLater); len(begun) > 0 {
@@ -90,25 +94,42 @@ func (c *Client) openListed(ctx context.Context, list agenda, id uint64) (*Poll,
 			return nil, err
 		}
 	}
-	poll.guessedMs = list.oldMs
+	if list.oldMs != 0 || !c.witnesses.suffice(list.from, c.gateways) {
+		// A liar could date its list before the poll that it hides.
+		poll.guess = &guess{list, max(list.oldMs, time.Now().UnixMilli())}
+	}
 	return poll, nil
 }
 
+// A guess is the choice of a poll from a list that may have been old, or was one gateway's word.
+type guess struct {
+	list   agenda
+	timeMs int64
+}
+
 // Confirmation returns the Confirm of a [CastTrace], which is nil unless [Client.OpenFor] had to guess the poll.
-// It waits for a list that is up to date, and gives a [*ChoiceError] if another poll was open too.
+// It waits for a list that is up to date, and for a slow gateway's. It gives a [*ChoiceError] if another poll was open too.
 func (c *Client) Confirmation(poll *Poll) func(context.Context) error {
-	if poll == nil || poll.guessedMs == 0 {
+	if poll == nil || poll.guess == nil {
 		return nil
 	}
-	return func(ctx context.Context) error {
-		unsealed, err := c.UnsealedOf(ctx, poll.Job.RollID())
-		rivals := slices.DeleteFunc(unsealed, func(job *api.Job) bool {
-			return job.Id == poll.Job.Id || max(job.Requested.TimeMs, job.Spec().GetOpensMs()) > poll.guessedMs
-		})
-		if err == nil && len(rivals) > 0 {
-			return &ChoiceError{poll.Job.RollID(), append([]*api.Job{poll.Job}, rivals...)}
+	return func(ctx context.Context) (err error) {
+		roll, list := poll.Job.RollID(), poll.guess.list
+		if list.oldMs != 0 {
+			if list, err = c.agendaOf(ctx, &api.GetAgendaRequest{Roll: roll}); err != nil {
+				return err
+			}
 		}
-		return err
+		// The poll may close at any moment, and then awaits this voter only for its grace.
+		grace := time.Duration(records.GraceMs(poll.Job.Spec())) * time.Millisecond
+		list = c.withWitness(ctx, roll, list, min(grace/2, graveWait))
+		rivals := slices.DeleteFunc(list.records(), func(job *api.Job) bool {
+			return job.Id == poll.Job.Id || max(job.Requested.TimeMs, job.Spec().GetOpensMs()) > poll.guess.timeMs
+		})
+		if len(rivals) > 0 {
+			return &ChoiceError{roll, append([]*api.Job{poll.Job}, rivals...)}
+		}
+		return ctx.Err()
 	}
 }
 
@@ -170,7 +191,10 @@ func opensLater(job *api.Job) bool { return job.Spec().GetOpensMs() > time.Now()
 // UnsealedOf returns the proved records of a roll's polls that have yet to be sealed, oldest first.
 func (c *Client) UnsealedOf(ctx context.Context, roll uint64) ([]*api.Job, error) {
 	list, err := c.agendaOf(ctx, &api.GetAgendaRequest{Roll: roll})
-	return list.records(), err
+	if err != nil {
+		return nil, err
+	}
+	return c.withWitness(ctx, roll, list, graveWait).records(), nil
 }
 
 // An agenda has a roll's unsealed polls, once for each gateway that has shown them.
@@ -178,6 +202,7 @@ type agenda struct {
 	polls []provenJob
 	// oldMs is the ledger's time if the list may be old, and otherwise zero.
 	oldMs int64
+	from  []*gateway
 }
 
 func (a agenda) records() (jobs []*api.Job) {
@@ -196,10 +221,11 @@ func (a agenda) join(b agenda) agenda {
 	case a.oldMs == 0 && b.oldMs != 0:
 		b.polls = nil
 	}
-	return agenda{slices.Concat(a.polls, b.polls), max(a.oldMs, b.oldMs)}
+	return agenda{slices.Concat(a.polls, b.polls), max(a.oldMs, b.oldMs), slices.Concat(a.from, b.from)}
 }
 
 // agendaOf joins two gateways' lists, since one could steer a vote to another poll by leaving the right one out.
+// A voter may still lack a ticket, so it soon gives up on a slow gateway. [Client.withWitness] makes up for that.
 func (c *Client) agendaOf(ctx context.Context, request *api.GetAgendaRequest) (agenda, error) {
 	return ask(ctx, c, question[agenda]{
 		first: rand.Uint64(),
@@ -209,29 +235,78 @@ func (c *Client) agendaOf(ctx context.Context, request *api.GetAgendaRequest) (a
 	})
 }
 
-func (c *Client) agendaFrom(ctx context.Context, g *gateway, request *api.GetAgendaRequest) (shown agenda, err error) {
+// withWitness adds to one gateway's list the polls that a slower one can prove within a limit. It needs no ledger.
+func (c *Client) withWitness(ctx context.Context, roll uint64, list agenda, limit time.Duration) agenda {
+	if c.witnesses.suffice(list.from, c.gateways) {
+		return list
+	}
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	// A witness's time need only do for one call. The proofs come after, if it has any to add.
+	claims, _ := ask(ctx, c, ofTwo(func(ctx context.Context, g *gateway) ([]claim, error) {
+		claimed, err := claimOf(ctx, g, &api.GetAgendaRequest{Roll: roll})
+		return []claim{claimed}, err
+	}, func(a, b []claim) []claim { return slices.Concat(a, b) }))
+	for _, claimed := range claims {
+		if slices.Contains(list.from, claimed.from) {
+			continue // or it could use up the time
+		}
+		claimed.items = slices.DeleteFunc(claimed.items, func(item *api.GetAgendaResponse_Item) bool {
+			return slices.ContainsFunc(list.polls, func(job provenJob) bool { return job.Record.Id == item.GetId() })
+		})
+		c.learning(ctx, claimed.from.url, func() error { // one that fails is no witness, and adds nothing
+			more, err := c.proveClaim(ctx, roll, claimed)
+			list = list.join(more)
+			return err
+		})
+	}
+	return list
+}
+
+// A claim is a gateway's list of a roll's unsealed polls, with no proof.
+type claim struct {
+	from  *gateway
+	items []*api.GetAgendaResponse_Item
+	oldMs int64
+}
+
+func claimOf(ctx context.Context, g *gateway, request *api.GetAgendaRequest) (claim, error) {
+	claimed := claim{from: g}
 	// A gateway that had to refuse would take it that a voter was shut out.
 	list, err := g.ballots.GetAgenda(ctx, &api.GetAgendaRequest{Roll: request.Roll, OrOld: true})
 	switch {
 	case err != nil:
-		return agenda{}, err
+		return claim{}, err
 	case list.Old && !request.OrOld:
-		return agenda{}, api.Refuse(api.Reason_REASON_UNAVAILABLE, "its list of polls may be out of date")
+		return claim{}, api.Refuse(api.Reason_REASON_UNAVAILABLE, "its list of polls may be out of date")
 	case list.Old:
-		shown.oldMs = max(list.TimeMs, 1)
+		claimed.oldMs = max(list.TimeMs, 1)
 	}
-	items := slices.DeleteFunc(list.Items, func(item *api.GetAgendaResponse_Item) bool { return item.GetStage() > api.Stage_STAGE_VOTING })
-	if len(items) > mostOpenOfARoll {
-		return agenda{}, falseAnswer(errors.New("it lists more open polls than a roll can have"))
+	claimed.items = slices.DeleteFunc(list.Items, func(item *api.GetAgendaResponse_Item) bool { return item.GetStage() > api.Stage_STAGE_VOTING })
+	if len(claimed.items) > mostOpenOfARoll {
+		return claim{}, falseAnswer(errors.New("it lists more open polls than a roll can have"))
 	}
-	for _, item := range items {
+	return claimed, nil
+}
+
+func (c *Client) agendaFrom(ctx context.Context, g *gateway, request *api.GetAgendaRequest) (agenda, error) {
+	claimed, err := claimOf(ctx, g, request)
+	if err != nil {
+		return agenda{}, err
+	}
+	return c.proveClaim(ctx, request.Roll, claimed)
+}
+
+func (c *Client) proveClaim(ctx context.Context, roll uint64, claimed claim) (agenda, error) {
+	shown := agenda{oldMs: claimed.oldMs, from: []*gateway{claimed.from}}
+	for _, item := range claimed.items {
 		// Asked for the key too, a gateway answers from its own copy.
-		job, err := c.jobFrom(ctx, g, &api.GetJobRequest{Id: item.GetId(), WithKey: true, AtLeast: item.GetStage()})
+		job, err := c.jobFrom(ctx, claimed.from, &api.GetJobRequest{Id: item.GetId(), WithKey: true, AtLeast: item.GetStage()})
 		switch {
 		case err != nil:
 			return agenda{}, err
-		case job.Record.RollID() != request.Roll:
-			return agenda{}, falseAnswer(fmt.Errorf("poll %d is not of roll %d", item.GetId(), request.Roll))
+		case job.Record.RollID() != roll:
+			return agenda{}, falseAnswer(fmt.Errorf("poll %d is not of roll %d", item.GetId(), roll))
 		case job.Record.Stage <= api.Stage_STAGE_VOTING:
 			shown.polls = append(shown.polls, job)
 		}

@@ -39,8 +39,8 @@ type Poll struct {
 	Job *api.Job
 
 	crypto *ballot.Poll
-	// guessedMs is when it was chosen from a list that may have been old, if it was.
-	guessedMs int64
+	// guess is set if its choice has yet to be confirmed.
+	guess *guess
 }
 
 // Open waits until a poll has its key, and checks the key and the questions

@@ -1,0 +1,84 @@
+package client_test
+
+import (
+	"errors"
+	"net/http"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/lab/bubble"
+	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
+	"github.com/quorumglass/quorumglass/internal/sys/sleep"
+)
+
+// motions opens polls of one new standing roll.
+func motions(n *bubble.Network, specs ...*api.JobSpec) (polls []*bubble.Poll) {
+	roll := must(n.Client.MakeRoll(n.Context(), n.Treasury, &api.MakeRoll{Registrar: keyfile.Public(n.Treasury), Size: 10}))
+	for _, spec := range specs {
+		polls = append(polls, n.Open(must(n.Client.RequestOnRoll(n.Context(), n.Treasury, n.Treasury, must(n.Client.GetRoll(n.Context(), roll)), spec))))
+	}
+	return polls
+}
+
+// voteByLink votes with a pass of a poll's roll, and names no poll.
+func voteByLink(n *bubble.Network, c *client.Client, of *bubble.Poll, serial uint32) error {
+	pass := n.Client.PassFor(n.Treasury, of.Job, client.Voter{Serial: serial, Weight: 1})
+	poll, err := c.OpenFor(n.Context(), pass)
+	if err != nil {
+		return err
+	}
+	ctx := client.WithCastTrace(n.Context(), client.CastTrace{Confirm: c.Confirmation(poll)})
+	_, err = c.Cast(ctx, must(poll.Make(pass, []client.Answer{{1}})).Data)
+	return err
+}
+
+func TestALiarBesideASlowGatewaySteersNoVote(t *testing.T) {
+	bubble.Run(t, bubble.Config{Gateways: 2}, func(t *testing.T, n *bubble.Network) {
+		polls := motions(n, n.Spec(time.Hour), n.Spec(time.Hour))
+		time.Sleep(time.Second)
+		serial := uint32(0)
+		for name, lie := range map[string]func(*api.GetAgendaResponse){
+			"hides one":                  func(r *api.GetAgendaResponse) { r.Items = r.Items[:1] },
+			"hides both":                 func(r *api.GetAgendaResponse) { r.Items = nil },
+			"dates its list before both": func(r *api.GetAgendaResponse) { r.Items, r.Old, r.TimeMs = r.Items[:1], true, 1 },
+		} {
+			serial++
+			err := voteByLink(n, besideALaggard(t, n, editing("GetAgenda", lie)), polls[0], serial)
+			if choice, ok := errors.AsType[*client.ChoiceError](err); !ok || len(choice.Open) != 2 {
+				t.Errorf("if it %s: got %v; want a choice of two polls", name, err)
+			}
+		}
+		time.Sleep(10 * time.Second)
+		for _, poll := range polls {
+			if cast := must(n.Client.Job(n.Context(), poll.ID)).Turnout.GetBallots(); cast != 0 {
+				t.Errorf("poll %d has %d ballots", poll.ID, cast)
+			}
+		}
+	})
+}
+
+func TestTheWaitForAWitnessCostsAStandingLinkNoVote(t *testing.T) {
+	bubble.Run(t, bubble.Config{Gateways: 2}, func(t *testing.T, n *bubble.Network) {
+		for name, fault := range map[string]func(*http.Request) (*http.Response, error){
+			"hangs":   func(r *http.Request) (*http.Response, error) { return nil, sleep.For(r.Context(), time.Hour) },
+			"is dead": func(*http.Request) (*http.Response, error) { return nil, syscall.ECONNREFUSED },
+		} {
+			for i, window := range []time.Duration{8 * time.Second, 8 * time.Second, 10 * time.Minute, 10 * time.Minute} {
+				spec := n.Spec(time.Minute)
+				spec.DecryptWindowMs = window.Milliseconds()
+				poll := motions(n, spec)[0]
+				c := behind(t, n, nil, func(link http.RoundTripper, urls []string) http.RoundTripper {
+					return hindrance{link, urls[i%2], fault}
+				})
+				time.Sleep(time.Until(time.UnixMilli(spec.ClosesMs)) - 3500*time.Millisecond)
+				if err := voteByLink(n, c, poll, 0); err != nil {
+					t.Errorf("gateway %d %s, and the window is %v: %v", i%2, name, window, err)
+				}
+			}
+		}
+		time.Sleep(time.Minute) // for the probes to end
+	})
+}
