@@ -8,6 +8,6 @@
 
 **Fix.** The founding notes it, and so does a handover that stamps its newcomers.
 
-**Cost.** None at [a first opening](founding-copies-never-opened.md). If most of a handover's replicas are new, and their folders are copied after `handover join`, their keepers must delete the marks, as they had to after `cp -a`.
+**Cost.** None at [a first opening](founding-copies-never-opened.md). A handover to copied folders [closed the ledger](copied-newcomers-close-the-ledger.md), until that was mended too.
 
 **Test.** `TestACopyOfNewlyFoundedFoldersIsSeenWithoutTheirTimes`

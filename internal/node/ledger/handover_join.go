@@ -78,10 +78,7 @@ func (f Founder) keeperIn(g *genesis.Genesis, plan handover.Paper) (ed25519.Publ
 
 // agree leaves the replica able to say that it is ready for the charter.
 func (f Founder) agree(change handover.Change, identity ed25519.PrivateKey) error {
-	// A newcomer counts as a lost disk until it has copied the ledger. But no gate opens
-	// on a majority of those, so if they are one they begin as founders do.
-	seats, stays := len(change.To.Replicas), change.From.Roster().Seat(keyfile.Public(identity)) >= 0
-	if !stays && seats-len(change.Staying()) >= genesis.Majority(seats) {
+	if change.BeginsAsFounder(keyfile.Public(identity)) {
 		if err := f.stamp(change.To, identity); err != nil {
 			return err
 		}

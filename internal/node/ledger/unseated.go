@@ -9,10 +9,8 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
-	"os"
 	"path/filepath"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -21,12 +19,10 @@ import (
 	"github.com/quorumglass/quorumglass/api/apiconnect"
 	"github.com/quorumglass/quorumglass/internal/net/limit"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
-	"github.com/quorumglass/quorumglass/internal/net/transport"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/eras"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/handover"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
-	"github.com/quorumglass/quorumglass/internal/sys/durable"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
@@ -41,7 +37,7 @@ type unseated struct {
 	eras      *eras.Book
 	why       error
 	readyWord readyWord
-	checking  sync.Mutex
+	preparing chan struct{} // a lock, which is held across calls
 	// awaited is a newcomer's handover, and blobs are a leaver's.
 	awaited *handover.Change
 	blobs   *replica.Blobs
@@ -62,7 +58,7 @@ func openUnseated(cfg Config) (*unseated, error) {
 	if seats(book.Own()) && !behind {
 		return nil, nil
 	}
-	u := &unseated{cfg: cfg, identity: identity, eras: book, readyWord: readyWord{genesis: cfg.Genesis, keysDir: cfg.KeysDir}}
+	u := &unseated{cfg: cfg, identity: identity, eras: book, preparing: make(chan struct{}, 1), readyWord: readyWord{genesis: cfg.Genesis, keysDir: cfg.KeysDir}}
 	switch {
 	case !behind && slices.ContainsFunc(book.Others(), seats) && book.Own().Charter().GetCause() == api.Charter_CAUSE_HANDOVER:
 		u.why = fmt.Errorf("it has no seat in era %s, and runs only for others to copy from", eras.Name(book.Own().EraID()))
@@ -100,12 +96,8 @@ func (u *unseated) run(ctx context.Context) (err error) {
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	if u.awaited != nil {
-		dialer := transport.Dialer{Identity: u.identity, Proxy: u.cfg.Proxy, Network: u.cfg.Network}
-		for seat, peer := range u.awaited.To.Replicas {
-			if len(u.cfg.Ledgers) == len(u.awaited.To.Replicas) {
-				peer.Address = cmp.Or(u.cfg.Ledgers[seat], peer.Address)
-			}
-			seeker := eraSeeker{dialer: dialer, key: peer.Key, address: func() string { return peer.Address }, urgent: u.readyWord.given.held, wanted: func() bool { return true }}
+		for _, peer := range u.nextRoster() {
+			seeker := eraSeeker{dialer: u.dialer(), key: peer.Key, address: func() string { return peer.Address }, urgent: u.readyWord.given.held, wanted: func() bool { return true }}
 			group.Go(func() error { return seeker.run(ctx, u.takeRecords) })
 		}
 	} else if u.blobs, err = replica.OpenBlobs(u.cfg.DataDir, u.cfg.Genesis.ID(), keyfile.Public(u.identity), log); err != nil {
@@ -121,6 +113,7 @@ func (u *unseated) run(ctx context.Context) (err error) {
 	limits.roles.Store(&roles)
 	group.Go(func() error { return limits.serve(ctx, u.cfg, u.identity, u.handler(limits)) })
 	err = group.Wait()
+	u.preparing <- struct{}{} // no call that lingers may touch the folders from now on
 	if later, ok := errors.AsType[laterEra](err); ok {
 		return enterEra(u.eras, later.Passage, u.identity)
 	}
@@ -163,38 +156,7 @@ func (u *unseated) GetEras(context.Context, *api.GetErasRequest) (*api.GetErasRe
 }
 
 func (u *unseated) GetReady(ctx context.Context, request *api.GetReadyRequest) (*api.GetReadyResponse, error) {
-	return u.readyWord.sign(ctx, request.Era, time.Now, u.checkStart)
-}
-
-// checkStart finds beforehand what would keep a newcomer from starting in its era.
-func (u *unseated) checkStart() error {
-	if u.eras.Own().Roster().Seat(keyfile.Public(u.identity)) >= 0 {
-		return errors.New("it has a seat already, and lacks the secrets to take it and be level")
-	}
-	u.checking.Lock()
-	defer u.checking.Unlock()
-	known, err := u.eras.With(u.awaited.Records...)
-	if err != nil {
-		return err
-	}
-	networks := []*genesis.Genesis{u.awaited.To}
-	for _, e := range known.All() {
-		networks = append(networks, e.Network)
-	}
-	_, err = u.cfg.barredKeys(networks)
-	if err = cmp.Or(err, u.cfg.checkAccounts(), durable.MkdirAll(u.cfg.DataDir)); err != nil {
-		return err
-	}
-	probe := filepath.Join(u.cfg.DataDir, "probe")
-	if err := cmp.Or(durable.WriteFile(probe, []byte{0}, 0o600), os.Remove(probe)); err != nil || !u.cfg.folders().HasData() {
-		return err
-	}
-	settings := replicaConfig(u.awaited.To, u.cfg.DataDir, u.identity)
-	settings.Logger = u.cfg.Log
-	if err := replica.CheckFolder(settings); err != nil && !isPredecessors(settings, u.awaited.From, u.awaited.To) {
-		return fmt.Errorf("%w; give the newcomer an empty data folder", err)
-	}
-	return nil
+	return u.readyWord.sign(ctx, request.Era, time.Now, func() error { return u.prepareStart(ctx) })
 }
 
 // isPredecessors reports whether a newcomer's data folder is that of the stopped replica whose seat it takes.

@@ -127,6 +127,13 @@ func (c Change) Staying() (seats []int) {
 	return seats
 }
 
+// BeginsAsFounder reports whether a replica is one of a majority of newcomers. A newcomer counts as a lost
+// disk until it has copied the ledger. But no gate opens on a majority of those, so these begin as founders do.
+func (c Change) BeginsAsFounder(key ed25519.PublicKey) bool {
+	seats := len(c.To.Replicas)
+	return c.From.Roster().Seat(key) < 0 && seats-len(c.Staying()) >= genesis.Majority(seats)
+}
+
 // Leavers returns the replicas of one era that have no seat in another.
 func Leavers(from, to *genesis.Genesis) []genesis.Replica {
 	return slices.DeleteFunc(slices.Clone(from.Replicas), func(r genesis.Replica) bool { return to.Roster().Seat(r.Key) >= 0 })

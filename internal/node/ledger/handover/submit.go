@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
@@ -94,6 +95,40 @@ func Level(ctx context.Context, dialer transport.Dialer, g *genesis.Genesis) (le
 		return nil
 	})
 	return ledgerBytes, err
+}
+
+// CheckPending returns nil only if the charter had not been logged when it was called. A replica gives a
+// checkpoint only once it has caught up, and only if the log is still in its era. Next is the next roster, as the caller reaches it.
+func (c Change) CheckPending(ctx context.Context, dialer transport.Dialer, next []genesis.Replica) error {
+	chain, err := eras.Follow(c.From, c.Records)
+	if err != nil {
+		return err
+	}
+	present := slices.Clone(c.From.Replicas)
+	for _, seat := range c.Staying() {
+		present[c.From.Roster().Seat(next[seat].Key)] = next[seat]
+	}
+	seats := Dial(dialer, present...)
+	defer seats.Close()
+	// Whoever asked the caller waits for a CallTimeout, and should be told why.
+	ctx, enough := context.WithTimeout(ctx, CallTimeout*4/5)
+	defer enough()
+	var wanted atomic.Int64
+	wanted.Store(int64(2*c.From.Signers - len(present))) // as many as it takes to fork
+	err = seats.each(ctx, func(ctx context.Context, _ int, seat Seat) error {
+		response, err := seat.Ledger.GetCheckpoint(ctx, new(api.GetCheckpointRequest))
+		if err != nil {
+			return rpc.Refusal(err)
+		}
+		if _, err = chain.Present().Format.Open(response.Checkpoint); err == nil && wanted.Add(-1) == 0 {
+			enough()
+		}
+		return err
+	})
+	if wanted.Load() <= 0 {
+		return nil
+	}
+	return err
 }
 
 // Submit has a signed charter logged, and returns once it has the era's record. It may be
