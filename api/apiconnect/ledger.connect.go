@@ -89,7 +89,7 @@ const (
 
 // LedgerServiceClient is a client for the quorumglass.v1.LedgerService service.
 type LedgerServiceClient interface {
-	// Submit returns once the write is durable on a majority and applied.
+	// Submit returns once the write is applied, and a quorum of replicas has cosigned a log that has it.
 	Submit(context.Context, *api.SubmitRequest) (*api.SubmitResponse, error)
 	// GetStatus gives one replica's own view, and is answered without a quorum.
 	GetStatus(context.Context, *api.GetStatusRequest) (*api.GetStatusResponse, error)
@@ -516,7 +516,7 @@ func (c *ledgerServiceClient) GetLeaves(ctx context.Context, req *api.GetLeavesR
 
 // LedgerServiceHandler is an implementation of the quorumglass.v1.LedgerService service.
 type LedgerServiceHandler interface {
-	// Submit returns once the write is durable on a majority and applied.
+	// Submit returns once the write is applied, and a quorum of replicas has cosigned a log that has it.
 	Submit(context.Context, *api.SubmitRequest) (*api.SubmitResponse, error)
 	// GetStatus gives one replica's own view, and is answered without a quorum.
 	GetStatus(context.Context, *api.GetStatusRequest) (*api.GetStatusResponse, error)

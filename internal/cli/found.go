@@ -34,7 +34,8 @@ its opening funds. It holds no secret. Send it to every keeper, who reads it and
 everybody needs, and a secret folder for each replica.
 
 This machine sees every key, so however many replicas there are, the network is only
-as honest as whoever runs it. That suits trials, and networks of one organisation.`,
+as honest as whoever runs it. That suits trials. An organisation that keeps such a
+network still needs at least four replicas, of which three must sign.`,
 	}
 	alone.Flags().StringArrayVar(&shards, "shard", nil, "the `ADDRESS,...` of each replica's box in a shard that runs apart; with any, no box is inside the replicas")
 	planningCommand(alone, func(w io.Writer, folder string, g *genesis.Genesis, replicas []string) error {

@@ -112,7 +112,7 @@ func (l *lateIssue) namesVoters() bool {
 func (l *lateIssue) isWritten(u *organiser.Issuing) bool {
 	text, err := os.ReadFile(u.File)
 	if err != nil {
-		return false
+		return isMisread(err)
 	}
 	first := organiser.Voter{Serial: u.First, Generation: u.Generation(), Voter: u.Voters[0]}
 	if len(u.Serials) > 0 {

@@ -119,6 +119,8 @@ func (p *payment) lock(ctx context.Context, name string) error {
 	for _, dir := range p.dirs {
 		if _, err := os.Stat(filepath.Join(dir, name)); err == nil {
 			dirs = []string{dir}
+		} else if isMisread(err) {
+			return err
 		}
 	}
 	err := errors.New("the key is in no folder")
@@ -152,25 +154,33 @@ func (p *payment) load(c *client.Client) error {
 }
 
 // others lists the account's other saved payments that no running command is seeing to.
-func (p *payment) others() []string {
-	return slices.DeleteFunc(p.files(p.prefix, paymentSuffix), lockfile.IsHeld)
+func (p *payment) others() ([]string, error) {
+	paths, err := p.files(p.prefix, paymentSuffix)
+	return slices.DeleteFunc(paths, lockfile.IsHeld), err
 }
 
-func (p *payment) files(prefix, suffix string) (paths []string) {
+func (p *payment) files(prefix, suffix string) (paths []string, _ error) {
 	for _, dir := range p.dirs {
-		entries, _ := os.ReadDir(dir) // it need not exist
+		entries, err := os.ReadDir(dir)
+		if isMisread(err) {
+			return nil, fmt.Errorf("earlier payments cannot be listed, so none was sent: %w", err)
+		}
 		for _, entry := range entries {
 			if strings.HasPrefix(entry.Name(), prefix) && strings.HasSuffix(entry.Name(), suffix) {
 				paths = append(paths, filepath.Join(dir, entry.Name()))
 			}
 		}
 	}
-	return paths
+	return paths, nil
 }
 
 // checkNoOtherPoll refuses while a poll is paid for whose command never finished. This may be that command again, with a mended roll or time.
 func (p *payment) checkNoOtherPoll(ctx context.Context, s *session, c *client.Client) error {
-	for _, path := range p.others() {
+	others, err := p.others()
+	if err != nil {
+		return err
+	}
+	for _, path := range others {
 		poll, err := unfinishedPoll(ctx, s, c, path)
 		if err != nil {
 			return err
@@ -185,7 +195,11 @@ func (p *payment) checkNoOtherPoll(ctx context.Context, s *session, c *client.Cl
 
 // checkNoOtherRoll is checkNoOtherPoll for a standing roll.
 func (p *payment) checkNoOtherRoll(ctx context.Context, s *session, c *client.Client) error {
-	for _, path := range p.others() {
+	others, err := p.others()
+	if err != nil {
+		return err
+	}
+	for _, path := range others {
 		err := withMadePayment(ctx, s, c, path, makesRoll, func(_ context.Context, _ *payment, roll uint64) error {
 			return withHint(usagef(`an earlier "roll create" paid for roll %d and did not finish, so this one has paid nothing`, roll),
 				`run that one again with the file as it was, and then "roll update %d"; to have both rolls, delete %s`, roll, path)
@@ -250,7 +264,11 @@ func (p *payment) pay(ctx context.Context, s *session, c *client.Client, sign fu
 	if err != nil {
 		return 0, err
 	}
-	for _, other := range p.others() {
+	others, err := p.others()
+	if err != nil {
+		return 0, err
+	}
+	for _, other := range others {
 		s.warn("another payment of this account is not settled (%s); running its command again settles it", other)
 	}
 	if err := durable.WriteFile(p.path, write, 0o600); err != nil {

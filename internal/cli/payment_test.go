@@ -324,11 +324,11 @@ func TestAPaymentIsNotAbandonedWhileItsProcessEnds(t *testing.T) {
 		t.Fatal(err)
 	}
 	p.unlock()
-	if others := p.others(); len(others) != 0 {
+	if others, err := p.others(); err != nil || len(others) != 0 {
 		t.Errorf("another command would be refused for %v", others)
 	}
 	end.held.Close() // as a kill does
-	if len(p.others()) != 1 {
+	if others, _ := p.others(); len(others) != 1 {
 		t.Error("a killed command's payment is overlooked")
 	}
 }

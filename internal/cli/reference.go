@@ -63,13 +63,18 @@ func (p *payment) checkNeverMade(ctx context.Context, s *session, c *client.Clie
 }
 
 // unclaimed lists the payments whose references are not known, since version 3.0 wrote no claims.
-func (p *payment) unclaimed() []string {
-	paths, isClaimed := p.files(p.keptPrefix, paymentSuffix), map[string]bool{} // in this order, since a claim is written before its payment
-	for _, path := range p.files(p.keptPrefix, claimSuffix) {
+func (p *payment) unclaimed() ([]string, error) {
+	paths, err := p.files(p.keptPrefix, paymentSuffix)
+	if err != nil {
+		return nil, err
+	}
+	claims, err := p.files(p.keptPrefix, claimSuffix) // in this order, since a claim is written before its payment
+	isClaimed := map[string]bool{}
+	for _, path := range claims {
 		holder, _ := os.ReadFile(path) // without it, one more payment is looked at
 		isClaimed[string(holder)] = true
 	}
-	return slices.DeleteFunc(paths, func(path string) bool { return isClaimed[filepath.Base(path)] })
+	return slices.DeleteFunc(paths, func(path string) bool { return isClaimed[filepath.Base(path)] }), err
 }
 
 // checkNoUnclaimedPoll refuses to ask what an open poll asks, if this reference may have paid for that one.
@@ -84,7 +89,11 @@ func (p *payment) checkNoUnclaimedPoll(ctx context.Context, s *session, c *clien
 		_, latest := w.GetRequest().CloseRange()
 		return latest > time.Now().UnixMilli() && proto.Equal(asked(w.GetRequest()), asked(spec))
 	}
-	for _, path := range p.unclaimed() {
+	unclaimed, err := p.unclaimed()
+	if err != nil {
+		return err
+	}
+	for _, path := range unclaimed {
 		err := withMadePayment(ctx, s, c, path, asksTheSame, func(ctx context.Context, _ *payment, poll uint64) error {
 			job, err := c.Job(ctx, poll)
 			if err != nil || job.GetStage() > api.Stage_STAGE_VOTING {
@@ -105,7 +114,11 @@ func (p *payment) checkNoUnclaimedRoll(ctx context.Context, s *session, c *clien
 	if !p.kept {
 		return nil
 	}
-	for _, path := range p.unclaimed() {
+	unclaimed, err := p.unclaimed()
+	if err != nil {
+		return err
+	}
+	for _, path := range unclaimed {
 		err := withMadePayment(ctx, s, c, path, makesRoll, func(ctx context.Context, _ *payment, roll uint64) error {
 			if isOther(ctx, roll) {
 				return nil

@@ -248,7 +248,11 @@ func (b *booth) keptBallot(ctx context.Context) ([]byte, []answerView, error) {
 }
 
 func (b *booth) send(ctx context.Context, data []byte) (*api.Receipt, error) {
-	trace := client.CastTrace{Tickets: b.keptTickets(), Ticketed: b.keepTickets}
+	tickets, err := b.keptTickets()
+	if err != nil {
+		return nil, err
+	}
+	trace := client.CastTrace{Tickets: tickets, Ticketed: b.keepTickets}
 	// A later run sends the pending poll's ballot unasked, so a guess is noted only once it is confirmed.
 	if confirm := b.client.Confirmation(b.poll); confirm != nil {
 		trace.Confirm = func(ctx context.Context) error {
@@ -301,9 +305,12 @@ func (b *booth) discard(data []byte) {
 }
 
 // keptTickets returns those of an earlier run, which show that the ballot came in time.
-func (b *booth) keptTickets() []string {
-	text, _ := os.ReadFile(b.path(ticketsExtension))
-	return strings.FieldsFunc(string(text), func(r rune) bool { return r == '\n' }) // a liar's may have spaces
+func (b *booth) keptTickets() ([]string, error) {
+	text, err := os.ReadFile(b.path(ticketsExtension))
+	if isMisread(err) {
+		return nil, withHint(err, "run the same command again; if that file stays unreadable, move it away")
+	}
+	return strings.FieldsFunc(string(text), func(r rune) bool { return r == '\n' }), nil // a liar's may have spaces
 }
 
 func (b *booth) keepTickets(tickets []string) {

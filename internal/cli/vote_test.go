@@ -18,7 +18,7 @@ import (
 func TestALiarsTicketIsSavedAsOne(t *testing.T) {
 	b, tickets := &booth{dir: t.TempDir()}, []string{"0:junk 1:more\u00a0junk", "1:honest"}
 	b.keepTickets(tickets)
-	if kept := b.keptTickets(); !slices.Equal(kept, tickets) {
+	if kept, err := b.keptTickets(); err != nil || !slices.Equal(kept, tickets) {
 		t.Errorf("got %q", kept)
 	}
 }

@@ -120,7 +120,10 @@ func (b *booth) describeChanges(ctx context.Context, v *receiptView, data []byte
 	if header, err := ballot.PeekHeader(data); err != nil || !header.Changeable() {
 		return nil
 	}
-	code, _ := os.ReadFile(b.codePath(data)) // a change has none: its voter has just given it
+	code, unread := os.ReadFile(b.codePath(data)) // a change has none: its voter has just given it
+	if isMisread(unread) {
+		b.note("The change code could not be read, so run this command again to see it: %v", unread)
+	}
 	v.ChangeCode, v.Standing = string(code), client.Latest
 	if isEarlier {
 		ctx, cancel := b.limit(ctx)

@@ -27,6 +27,8 @@ func (b *booth) pendingPath() string {
 func (b *booth) notePending() error {
 	if _, err := os.Stat(b.pendingPath()); err == nil || b.id == b.pass.RollID() {
 		return nil
+	} else if isMisread(err) {
+		return err
 	}
 	return durable.WriteFile(b.pendingPath(), fmt.Append(nil, b.id), 0o600)
 }

@@ -130,7 +130,7 @@ func (s *succession) hasDismissedLeavers() bool {
 		return true
 	}
 	_, err := loadSecrets(s.readyWord.keysDir, before)
-	return err != nil
+	return err != nil && !isUnread(err)
 }
 
 // level says what the replica or one of its boxes has yet to copy, if anything, and has a bit for each such box's shard.

@@ -61,6 +61,8 @@ func (f Founder) keeperIn(g *genesis.Genesis, plan handover.Paper) (ed25519.Publ
 	has := 0 // the number of the replica whose keys these are
 	if identity, err := keyfile.Read(filepath.Join(f.KeysDir, identityFile)); err == nil {
 		has = present.Roster().Seat(keyfile.Public(identity)) + 1
+	} else if isUnread(err) {
+		return nil, err
 	}
 	switch seat := seats[f.Number-1]; {
 	case len(seat.GetKey()) > 0 && has != f.Number:

@@ -164,6 +164,12 @@ func exchange[T any](f Founder, progress *Progress, kind string, own T) ([]T, er
 	return all, nil
 }
 
+// isUnread reports whether an error says that a file, which may be there, could not be read. Bad contents are another matter.
+func isUnread(err error) bool {
+	failed, ok := errors.AsType[*fs.PathError](err)
+	return ok && !errors.Is(failed, fs.ErrNotExist)
+}
+
 func exists(path string) bool {
 	_, err := os.Stat(path)
 	return !errors.Is(err, fs.ErrNotExist)

@@ -7,7 +7,6 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -70,14 +69,25 @@ func errNoSeat(g *genesis.Genesis, path string) error {
 
 // readBeaconShares returns, by path, all that can be read. Each handover adds one, until the old are erased.
 func readBeaconShares(keysDir string) (_ map[string]*beacon.Share, faults error) {
-	names, _ := fs.Glob(os.DirFS(keysDir), "beacon*.key") // the pattern is sound
+	entries, err := os.ReadDir(keysDir)
+	if err != nil {
+		return nil, err
+	}
+	var names []string
+	for _, entry := range entries {
+		if name := entry.Name(); strings.HasPrefix(name, "beacon") && strings.HasSuffix(name, ".key") {
+			names = append(names, name)
+		}
+	}
 	if len(names) == 0 {
 		names = []string{beaconKeyFile} // for its error
 	}
 	shares := map[string]*beacon.Share{}
 	for _, name := range names {
 		path := filepath.Join(keysDir, name)
-		if share, err := readBeaconShare(path); err != nil {
+		if share, err := readBeaconShare(path); isUnread(err) {
+			faults = errors.Join(err, faults) // first, where isUnread finds it
+		} else if err != nil {
 			faults = errors.Join(faults, err)
 		} else {
 			shares[path] = share
@@ -123,7 +133,10 @@ func erase(keysDir string, paths ...string) error {
 // of the beacon, and a leaver's identity. It returns their paths. The replica may be running.
 func ErasePast(keysDir string, chain *era.Chain) (paths []string, _ error) {
 	identityPath := filepath.Join(keysDir, identityFile)
-	shares, _ := readBeaconShares(keysDir) // one that cannot be read is not known to be old
+	shares, err := readBeaconShares(keysDir)
+	if isUnread(err) { // it may be an old one. One that is damaged gives nothing away
+		return nil, err
+	}
 	identity, err := keyfile.Read(identityPath)
 	if !exists(identityPath) && len(shares) == 0 {
 		return nil, nil // a leaver has finished before

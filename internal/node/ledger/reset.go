@@ -109,7 +109,9 @@ func (s *Stopped) Report(fromCopy bool) (reset.Report, error) {
 		Era: own[:], Replica: seat + 1, Floor: reset.HeadOf(found.Head), Refusals: found.Refusals,
 		Restored: fromCopy || found.Head.N == 0 || s.folders().Marked(), Made: time.Now().UTC(), Records: known.Records(),
 	}
-	if file, err := os.Stat(filepath.Join(s.keysDir, floor.Name)); err == nil && file.ModTime().Before(report.Made) {
+	if file, err := os.Stat(filepath.Join(s.keysDir, floor.Name)); isUnread(err) {
+		return reset.Report{}, err
+	} else if err == nil && file.ModTime().Before(report.Made) {
 		report.Ran = file.ModTime().UTC()
 	}
 	report.Sign(s.genesis, s.key)

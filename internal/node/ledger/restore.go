@@ -64,7 +64,9 @@ func filedHandover(g *genesis.Genesis, book *eras.Book, keysDir string, identity
 	suits := book.Keeps
 	if book.Own().Roster().Seat(identity) < 0 {
 		change, err := readAgreed(g, keysDir)
-		if err != nil {
+		if isUnread(err) {
+			return nil, err
+		} else if err != nil {
 			return nil, nil // it is no newcomer
 		}
 		agreed = change.Records

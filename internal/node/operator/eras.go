@@ -80,9 +80,14 @@ func headPath(dir string, lossMs int64) string {
 // eraseLost erases all that is from before the last loss. That failed every open poll, and no key from before it is drawn again.
 func (n *node) eraseLost() error {
 	// The loss may have freed a leaver's stake. Without its keys it would look like one that is started in order to rejoin.
-	_, err := os.Stat(filepath.Join(n.config.KeysDir, leftFile))
-	if rejoins := err == nil; !rejoins && len(n.keys.Epochs()) > 0 && n.keys.LossMs() < n.era.LossMs {
-		n.mark(leavingFile)
+	if len(n.keys.Epochs()) > 0 && n.keys.LossMs() < n.era.LossMs {
+		_, rejoins, err := n.readNote(leftFile)
+		if err != nil {
+			return err
+		}
+		if !rejoins {
+			_ = n.noteLeaving() // if it has left, finishLeaving tries again, and reports
+		}
 	}
 	erased, err := n.keys.EraseBefore(n.era.LossMs)
 	if erased > 0 {

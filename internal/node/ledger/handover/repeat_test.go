@@ -2,11 +2,15 @@ package handover_test
 
 import (
 	"context"
+	"errors"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/quorumglass/quorumglass/internal/node/ledger"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/eras"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/handover"
 )
 
 func TestACharterIsStillKnownToBeLoggedInALaterEra(t *testing.T) {
@@ -36,5 +40,18 @@ func TestALeaverCanFinishTwice(t *testing.T) {
 			}
 		}
 		h.Finish()
+	})
+}
+
+func TestFinishingAHandoverFailsWhileAnOldShareCannotBeRead(t *testing.T) {
+	withKeepers(t, 1, 1, func(k *crew) {
+		k.PrepareWish(handover.Wish{Signers: 2}, 2, 3).Begin()
+		start(k.Replicas...)
+		keys := k.Replicas[0].KeysDir
+		old := filepath.Join(keys, "beacon.key")
+		must(0, errors.Join(os.Remove(old), os.Symlink(old, old)))
+		if _, err := ledger.ErasePast(keys, must(eras.Known(k.Genesis, keys))); err == nil {
+			k.t.Error("it reports that no old secret is left")
+		}
 	})
 }

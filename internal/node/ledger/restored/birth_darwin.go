@@ -10,7 +10,7 @@ import (
 func originOf(path string) origin {
 	info, err := os.Stat(path)
 	if err != nil {
-		return origin{}
+		return unseen(err)
 	}
 	stat := info.Sys().(*syscall.Stat_t)
 	return origin{fmt.Sprint(stat.Birthtimespec.Nano()), info.ModTime(), time.Unix(stat.Ctimespec.Unix()), stat.Birthtimespec.Sec > 0}

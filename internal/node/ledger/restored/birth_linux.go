@@ -10,8 +10,8 @@ import (
 // originOf goes by inode numbers only where no time of birth is kept, since they are used again.
 func originOf(path string) origin {
 	var plain unix.Stat_t
-	if unix.Stat(path, &plain) != nil {
-		return origin{}
+	if err := unix.Stat(path, &plain); err != nil {
+		return unseen(err)
 	}
 	o := origin{fmt.Sprint(plain.Ino), time.Unix(plain.Mtim.Unix()), time.Unix(plain.Ctim.Unix()), false}
 	var full unix.Statx_t

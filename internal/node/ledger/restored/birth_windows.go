@@ -9,7 +9,7 @@ import (
 func originOf(path string) origin {
 	info, err := os.Stat(path)
 	if err != nil {
-		return origin{}
+		return unseen(err)
 	}
 	born := info.Sys().(*syscall.Win32FileAttributeData).CreationTime
 	return origin{fmt.Sprint(born.Nanoseconds()), info.ModTime(), info.ModTime(), false}

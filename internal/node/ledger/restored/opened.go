@@ -31,7 +31,7 @@ func (f Folders) opening() string {
 // doubtOpening withdraws the note if a backup may have gone over the very files that it names.
 func (f Folders) doubtOpening() error {
 	note := f.data().beside(openedName)
-	if textOf(note) == "" || !originOf(string(f.data())).datedBack() {
+	if originOf(note) == (origin{}) || !originOf(string(f.data())).datedBack() {
 		return nil
 	}
 	return errors.Join(os.Remove(note), durable.SyncDir(f.Data))

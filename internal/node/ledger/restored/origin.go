@@ -1,7 +1,9 @@
 package restored
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -23,9 +25,20 @@ type origin struct {
 	unique           bool // no later file has the same birth
 }
 
+// unknown is the origin of a file that may be there, and so may be a copy.
+var unknown = origin{birth: "unknown"}
+
+// unseen is the origin of a file whose status could not be read.
+func unseen(err error) origin {
+	if errors.Is(err, fs.ErrNotExist) {
+		return origin{}
+	}
+	return unknown
+}
+
 func (o origin) note() string { return fmt.Sprintln(o.birth, o.changed.UnixMicro()) }
 
-func (o origin) datedBack() bool { return o.changed.After(o.written) }
+func (o origin) datedBack() bool { return o == unknown || o.changed.After(o.written) }
 
 // A tracer is the path of a file that is written in place with every promise, and so stands for its folder.
 type tracer string
@@ -34,9 +47,16 @@ func (t tracer) beside(name string) string { return filepath.Join(filepath.Dir(s
 
 func (t tracer) notePath() string { return t.beside(noteName) }
 
-// noted is empty for a new folder, and for one of version 3.0.
-func (t tracer) noted() string { return textOf(t.notePath()) }
+// noted is empty for a new folder, and for one of version 3.0. A note that cannot be read may be that of a copy.
+func (t tracer) noted() string {
+	text, err := os.ReadFile(t.notePath())
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return copyNote
+	}
+	return string(text)
+}
 
+// textOf is only for files whose absence excuses nothing.
 func textOf(path string) string {
 	text, _ := os.ReadFile(path)
 	return string(text)
@@ -52,7 +72,7 @@ func (t tracer) isCopy() bool {
 }
 
 func (t tracer) note(text string) error {
-	if text == t.noted() {
+	if text == textOf(t.notePath()) {
 		return nil
 	}
 	return durable.WriteFile(t.notePath(), []byte(text), 0o600)
@@ -63,7 +83,11 @@ func (t tracer) adopt() error {
 	if !t.isCopy() && (t.noted() != "" || !t.exists()) {
 		return nil
 	}
-	return t.note(originOf(string(t)).note())
+	found := originOf(string(t))
+	if found == unknown {
+		return fmt.Errorf("cannot read the status of %s", t)
+	}
+	return t.note(found.note())
 }
 
 // follow is adopt, unless the folder has been found to be a copy.

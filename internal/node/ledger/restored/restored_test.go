@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"testing"
 	"time"
+
+	"github.com/quorumglass/quorumglass/internal/node/ledger/floor"
 )
 
 func TestAMarkOnKeysWithNoFloorCanBeWithdrawn(t *testing.T) {
@@ -44,6 +46,29 @@ func TestAnOpeningExcusesOnlyTheFilesThatWentThroughIt(t *testing.T) {
 		time.Sleep(20 * time.Millisecond) // files that are made in one tick of the kernel's clock have one birth
 		if err := errors.Join(since(f), f.Check()); err != nil || !f.Forgetful() {
 			t.Errorf("it is still believed after %s: %v", name, err)
+		}
+	}
+}
+
+func TestAReadErrorHidesNoCopy(t *testing.T) {
+	for name, failing := range map[string]func(Folders) string{
+		"the floor":       func(f Folders) string { return string(f.keys()) },
+		"the data":        func(f Folders) string { return string(f.data()) },
+		"the keys' note":  func(f Folders) string { return f.keys().notePath() },
+		"the data's note": func(f Folders) string { return f.data().notePath() },
+	} {
+		f := Folders{Keys: t.TempDir(), Data: t.TempDir()}
+		var signed floor.Contents
+		signed.Head.N = 1
+		path := failing(f)
+		err := errors.Join(floor.Replace(f.Keys, signed), os.WriteFile(string(f.data()), nil, 0o600),
+			f.keys().note("born elsewhere\n"), f.data().note("born elsewhere\n"),
+			os.Remove(path), os.Symlink(path, path)) // not even root can read a link to itself
+		if err != nil {
+			t.Fatal(err)
+		}
+		if err := f.Check(); !f.Marked() {
+			t.Errorf("the copy is not marked if %s cannot be read: %v", name, err)
 		}
 	}
 }
