@@ -34,9 +34,7 @@ These have no test yet:
 - [A backup or a restore can still lose the only archive](backup-still-loses-archives.md)
 - [Two gateways of version 3.0 end a notice](notice-meets-old-gateways.md)
 - [A change with a ticket is given up 30 s into an outage](notice-given-up-in-an-outage.md)
-- [Slight packet loss names sound gateways](lost-packets-name-sound-gateways.md)
 - [A change that is rightly refused makes the result warn](refused-change-warns.md)
-- [A poll's own gateways behind shared proxies are both named](own-gateways-behind-one-proxy.md)
 - [A handover to copied folders closes a serving ledger](copied-newcomers-close-the-ledger.md)
 - [One lying gateway sets the pace of turnout and reminders](short-pages-slow-reminders.md)
 - [One dead gateway of two keeps a link from being ended](dead-gateway-blocks-a-removal.md)
@@ -787,6 +785,9 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [`found alone` let one machine of three expose a wide poll](found-alone-allowed-wide-polls.md)
 - [An old connection hid a URL that no new voter could use](old-connection-hides-a-dead-url.md)
 - [Any gateway could answer a knock](wrong-gateway-answers-the-knock.md)
+- [Slight packet loss named sound gateways](lost-packets-name-sound-gateways.md)
+- [A poll's own gateways behind shared proxies were both named](own-gateways-behind-one-proxy.md)
+- [A gateway that was cut off for a moment named sound ones](brief-cut-names-sound-gateways.md)
 - [A poll's own gateway vouched for its URL after it had left the settings](dropped-own-gateway-vouches.md)
 - [A restarted gateway did not learn of a handover](restarted-gateway-misses-a-handover.md)
 - [A restarted gateway refused a dropped gateway's tickets](restarted-gateway-refuses-tickets.md)

@@ -8,7 +8,7 @@ Found by the property test of closes, once it had a lone replica, and by seeds 9
 
 **Fix.** Q boxes that run apart are witnesses too. And a beat tells, under a key of zeros, when the gateway reached no majority of the replicas' machines. The rules count that if the ledger served for over half of it, since the fault was then the gateway's. A lone replica's silence of under W counts in any case, as it did for a lone gateway.
 
-Seed 188 then showed a gateway that was cut off for 0.4 s accusing the sound ones. It had knocked at them, but not at its own link, so it took their silence for theirs. It now knocks at both through the last seconds. The two are timed differently, so by reading, a cut within a few round trips of the threshold can still do that.
+Seed 188 then showed a gateway that was cut off for 0.4 s accusing the sound ones. It had knocked at them, but not at its own link, so it took their silence for theirs. It now knocks at both through the last seconds. The two are timed differently, so a cut within a few round trips of the threshold [could still do that](brief-cut-names-sound-gateways.md).
 
 **Not chosen.** To excuse the silence of *every* keeper whenever the ledger was out. One failed switch does both, and loses voters. So with boxes inside the replicas, [that false warning stays](faults-across-a-close.md).
 

@@ -102,7 +102,7 @@ func (d *desk) doubtsLink(link logbook.Door) bool {
 	defer d.mu.Unlock()
 	// Near a close even a brief cut fails the knocks at other gateways, so it must fail one of this gateway's own too.
 	isFirst := link.Gateway == string(d.env.key) || d.env.keepers().Ledger.Pool.Len() == 1
-	if isFirst && d.core.ClosesIn(d.nowMs(), d.nowMs()+(intake.W+d.env.Retry).Milliseconds()) {
+	if isFirst && d.core.ClosesIn(d.nowMs()-d.env.Retry.Milliseconds(), d.nowMs()+(intake.W+d.env.Retry).Milliseconds()) {
 		return true
 	}
 	return time.Since(d.inTouch) > d.env.Beat+2*d.env.Step || d.book.InDoubt(link) || d.book.RoundTrip(link) == 0

@@ -2,19 +2,26 @@ package casting_test
 
 import (
 	"context"
+	"crypto/ed25519"
+	"fmt"
 	"net"
 	"net/http"
 	"net/http/httputil"
 	"net/url"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
+	"github.com/quorumglass/quorumglass/internal/node/gateway"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/protocol/intake"
+	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
 // A front is the proxy at a gateway's URL. While it is full it takes no new connection.
@@ -94,6 +101,82 @@ func TestAPollsOwnGatewayStopsVouchingForItsURLOnceItIsDropped(t *testing.T) {
 		r.cast(0, p.ballot(0)).receipt()
 		r.amend(1, settings)
 		p.sealedOutOfReach()
+	})
+}
+
+func TestLostPacketsNameNoGateway(t *testing.T) {
+	var lossy atomic.Bool
+	// Every 100 ms, a connection to each address loses its first packet, which TCP sends again a second later.
+	lose := func(_ *bubble.Node, c *gateway.Config) {
+		dial, losses := c.Network, new(sync.Map)
+		c.Network = func(ctx context.Context, address string) (net.Conn, error) {
+			if due, _ := losses.LoadOrStore(address, rate.NewLimiter(10, 1)); lossy.Load() && due.(*rate.Limiter).Allow() {
+				sleep.For(ctx, time.Second)
+			}
+			return dial(ctx, address)
+		}
+	}
+	run(t, bubble.Config{Gateways: 3, Gateway: lose}, func(r *rig) {
+		for range 3 {
+			p := r.poll(open)
+			r.cast(0, p.ballot(0)).receipt()
+			lossy.Store(true)
+			p.sealedCleanly(1, 0, 2*prompt)
+		}
+	})
+}
+
+func TestAGatewayThatIsFarFromTheKeepersAndBrieflyCutOffNamesOnlyItself(t *testing.T) {
+	run(t, bubble.Config{Gateways: 3, Stopped: true}, func(r *rig) {
+		for _, replica := range r.Replicas {
+			replica.Host.SetLag(100 * time.Millisecond)
+		}
+		r.Start()
+		for _, cut := range []time.Duration{400 * time.Millisecond, 600 * time.Millisecond} {
+			p := r.poll(open)
+			r.cast(0, p.ballot(0)).receipt()
+			p.at(-time.Second)
+			r.Gateways[0].Cut()
+			time.Sleep(cut)
+			r.Net.Heal(r.Gateways[0].Host)
+			for _, trouble := range p.sealed(1, 0, intake.W) {
+				if trouble.Url != r.Genesis.Gateways[0].URL {
+					r.t.Errorf("a cut of %v has the sound gateway %s named", cut, trouble.Url)
+				}
+			}
+		}
+	})
+}
+
+// startCrossed returns two running gateways that are not in the settings. Each one's URL leads to the other.
+func (r *rig) startCrossed() (listed []*api.Gateway) {
+	for i := range 2 {
+		key, identity, _ := ed25519.GenerateKey(nil)
+		address, url := fmt.Sprintf("10.0.1.%d:1", 1+i), fmt.Sprintf("http://10.0.1.%d:1", 2-i)
+		node := r.Add("gateway", len(r.Gateways)+i, func(ctx context.Context, p *bubble.Process) error {
+			return gateway.Run(ctx, gateway.Config{
+				Genesis: r.Genesis, Identity: identity, Line: 100, Network: p.Dial, Log: p.Log, Metrics: p.Metrics, Ready: p.SetReady,
+				Listener: must(p.Host.Listen(address)), URL: url,
+			})
+		})
+		node.Start()
+		node.AwaitReady()
+		listed = append(listed, &api.Gateway{Key: key, Url: url})
+	}
+	return listed
+}
+
+func TestAPollsOwnGatewaysMayAnswerForEachOther(t *testing.T) {
+	run(t, bubble.Config{Gateways: 1}, func(r *rig) {
+		listed := r.startCrossed()
+		both := r.poll(open, func(s *api.JobSpec) { s.Gateways = listed })
+		r.cast(0, both.ballot(0)).receipt()
+		both.sealedCleanly(1, 0, prompt)
+
+		one := r.poll(open, func(s *api.JobSpec) { s.Gateways = listed[:1] })
+		r.poll(2*open, func(s *api.JobSpec) { s.Gateways = listed })
+		r.cast(0, one.ballot(0)).receipt()
+		one.sealedOutOfReach()
 	})
 }
 

@@ -205,6 +205,24 @@ func (ps *polls) checkWatched(id uint64) {
 	}
 }
 
+// isPartner reports whether another gateway is named by every poll that sends this one's voters to a URL.
+func (ps *polls) isPartner(key []byte, url string) (named bool) {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	if ps.isAmong(ps.settings.Gateways) {
+		return false // all polls send voters there
+	}
+	for id, site := range ps.sites {
+		if site != strings.TrimRight(url, "/") {
+			continue
+		}
+		if named = records.GatewayIndex(ps.env.follower.Known(id).Spec().GetGateways(), key) >= 0; !named {
+			break
+		}
+	}
+	return named
+}
+
 func (ps *polls) unwatchedPolls() []uint64 {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/quorumglass/quorumglass/internal/protocol/intake"
 )
 
 // A Door is a way in to a gateway, by its key and a URL. With no URL it is this gateway's link to the
@@ -63,6 +65,9 @@ func (b *Book) Answered(k *Knock, cameMs int64, lag time.Duration) {
 	mayMakeLate := delay.isLong() || b.cfg.ClosesIn(delay.fromMs, delay.untilMs+2*b.cfg.Standstill.Milliseconds())
 	if d.failingMs != 0 || (delay.untilMs-delay.fromMs > usualMs && mayMakeLate) {
 		b.breaks = k.with(b.breaks, delay)
+	}
+	if h := d.hitch(delay.fromMs, b.nowMs); b.isLink(k.Door) && h.lostMs >= b.cfg.Standstill.Milliseconds()/2/hitchShare {
+		b.hitches = append(b.hitches[max(0, len(b.hitches)+1-intake.MaxBreaks):], h)
 	}
 	b.reached = b.reached || b.isOwnURL(k.Door)
 	tookMs := max(1, b.nowMs-k.sentMs)

@@ -31,6 +31,7 @@ type Book struct {
 	// reached is set once this gateway's own URL has answered.
 	reached bool
 	breaks  []gap
+	hitches []hitch
 	doors   map[Door]*door
 	lookUps map[*LookUp]struct{}
 	misses  map[uint64]span
@@ -155,6 +156,7 @@ func (b *Book) Forget(closesMs int64) {
 // Service returns the evidence as it stands, without the shards.
 func (b *Book) Service() *api.Service {
 	service, gaps := &api.Service{SinceMs: cmp.Or(b.sinceMs, b.nowMs), UntilMs: b.UntilMs()}, slices.Clone(b.breaks)
+	b.ownUp(gaps)
 	for _, name := range slices.SortedFunc(maps.Keys(b.doors), Door.compare) {
 		if since := b.doors[name].failingMs; since != 0 {
 			gaps = name.with(gaps, span{since, max(since, b.nowMs)})

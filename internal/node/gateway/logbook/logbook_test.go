@@ -103,3 +103,20 @@ func TestAURLThatOnceAnsweredIsRemembered(t *testing.T) {
 		t.Error("its failure is taken for the router's")
 	}
 }
+
+func TestAShortGapIsThisGatewaysOwnOnlyIfItsLinkLostTimeToo(t *testing.T) {
+	link := Door{Gateway: "own"}
+	for linkMs, want := range map[int64]string{210: "peer 99000-99400;", 600: "own 99000-99400;"} {
+		w := newWatch()
+		k := w.at(90_000).Knock(link)
+		w.at(90_200).Answered(k, 0, 0)
+		far, near := w.at(99_000).Knock(link), w.Knock(peer)
+		if linkMs < 400 {
+			w.at(99_000+linkMs).Answered(far, 0, 0)
+		}
+		w.at(99_400).Answered(near, 99_400, 0)
+		w.wantBreaks(t, want)
+		w.at(99_600).Answered(far, 0, 0)
+		w.wantBreaks(t, want)
+	}
+}
