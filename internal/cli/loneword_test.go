@@ -23,6 +23,16 @@ func TestOneGatewayOfTwoIsMarkedAndIssuesNothing(t *testing.T) {
 	s.run("poll issue 1 --replace ann@example.org --gateway " + s.network.GatewayURLs()[0])
 }
 
+func TestAnUpdateThatOnlyRemovesNeedsNoSecondGateway(t *testing.T) {
+	t.Parallel()
+	s := newShell(t)
+	s.write("three.csv", "email\nann@example.org\nbo@example.org\ncy@example.org\n")
+	s.write("two.csv", "email\nann@example.org\nbo@example.org\n")
+	s.run("roll create three.csv")
+	s.network.Gateways[1].Kill()
+	s.says("roll update 1 two.csv --many --gateway "+strings.Join(s.network.GatewayURLs(), ","), "0 joined, 1 left")
+}
+
 func TestAFirstGatewayThatHangsDoesNotHoldUpTheGenesis(t *testing.T) {
 	t.Parallel()
 	s := newShell(t)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/organiser"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 )
@@ -47,16 +48,11 @@ func (rc *rollChange) command(cmd *cobra.Command, describe func(args []string) e
 		if err := describe(args[1:]); err != nil {
 			return err
 		}
-		if len(rc.edit.Leave) == 0 {
-			if err := needWitness(ctx, s, c); err != nil {
-				return err
-			}
-		}
-		return rc.register.explain(rc.run(ctx, s))
+		return rc.register.explain(rc.run(ctx, s, c))
 	})
 }
 
-func (rc *rollChange) run(ctx context.Context, s *session) error {
+func (rc *rollChange) run(ctx context.Context, s *session, c *client.Client) error {
 	text, _ := json.Marshal(rc.edit) // it cannot fail
 	asked := fmt.Sprintf("%.16x", sha256.Sum256(text))
 	switch earlier, err := rc.register.Amendment(); {
@@ -81,7 +77,10 @@ func (rc *rollChange) run(ctx context.Context, s *session) error {
 		if a.Joined+a.Renewed == 0 {
 			return nil
 		}
-		return to.checkFile()
+		if err := to.checkFile(); err != nil {
+			return err
+		}
+		return needWitness(ctx, s, c)
 	})
 	if err != nil {
 		return err

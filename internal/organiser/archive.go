@@ -26,6 +26,8 @@ import (
 // These are of an archive's layout, which docs/auditors.md has.
 const pollFile, proofFile, checkpointFile, unavailableSuffix = "poll.json", "proof.json", "checkpoint.json", ".unavailable"
 
+func archivePrefix(p *Poll) string { return fmt.Sprintf("poll-%d-", p.Number) }
+
 // saveArchive adds what the network has to what was saved before.
 func (d *Desk) saveArchive(ctx context.Context, c *client.Client, p *Poll, archive *Archive) error {
 	if archive.lacksRelease() && client.Outlived(c.Genesis(), p.job) {
@@ -35,7 +37,7 @@ func (d *Desk) saveArchive(ctx context.Context, c *client.Client, p *Poll, archi
 	if err := durable.MkdirAll(dir); err != nil {
 		return err
 	}
-	stem := filepath.Join(dir, fmt.Sprintf("poll-%d-%.4x", p.Number, c.Genesis().ID()))
+	stem := filepath.Join(dir, fmt.Sprintf("%s%.4x", archivePrefix(p), c.Genesis().ID()))
 	fetched, joined := stem+".zip.part", stem+".zip.joined"
 	defer os.Remove(fetched)
 	defer os.Remove(joined)

@@ -46,7 +46,7 @@ func (d *Desk) Backup(w io.Writer, passphrase string) error {
 	}
 	archives, packing := io.Pipe()
 	defer archives.Close()
-	go func() { packing.CloseWithError(packArchives(packing, polls)) }()
+	go func() { packing.CloseWithError(d.packArchives(packing, polls)) }()
 	return vault.Encrypt(w, io.MultiReader(bytes.NewReader(d.key.Secret[:]), file, archives), passphrase)
 }
 
@@ -83,9 +83,15 @@ func (d *Desk) Restore(backup io.Reader, passphrase func() (string, error)) (sav
 		return "", err
 	}
 	defer os.Remove(file.Name())
-	archives := unpackedArchives{}
-	defer archives.removeUnused(d)
-	keys, err := d.unpack(file, archives, bufio.NewReader(backup), passphrase)
+	keys, added, err := d.unpack(file, bufio.NewReader(backup), passphrase)
+	defer func() {
+		if err != nil {
+			for _, path := range added {
+				os.Remove(path)
+			}
+		}
+		d.findArchivesAgain()
+	}()
 	if err := cmp.Or(err, file.Close()); err != nil {
 		return "", err
 	}
@@ -102,31 +108,31 @@ func (d *Desk) Restore(backup io.Reader, passphrase func() (string, error)) (sav
 		os.Remove(saved)
 		return "", err
 	}
-	return saved, d.transact(func(tx *sql.Tx) error { return takeBackup(tx, archives) })
+	return saved, d.transact(takeBackup)
 }
 
-// unpack writes a backup's store to w, and returns the way to its key.
-func (d *Desk) unpack(w io.Writer, archives unpackedArchives, backup *bufio.Reader, ask func() (string, error)) (Keys, error) {
+// unpack writes a backup's store to w, and returns the way to its key, and the archives that it has added.
+func (d *Desk) unpack(w io.Writer, backup *bufio.Reader, ask func() (string, error)) (keys Keys, added []string, err error) {
 	if !vault.IsEncrypted(backup) {
 		_, err := io.Copy(w, backup)
-		return d.ownKey, err
+		return d.ownKey, nil, err
 	}
 	passphrase, err := ask()
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	plain, err := vault.Decrypt(backup, passphrase)
 	if err != nil {
-		return nil, explainBackup(err)
+		return nil, nil, explainBackup(err)
 	}
 	key := new(vault.Key)
 	if _, err := io.ReadFull(plain, key.Secret[:]); err != nil {
-		return nil, explainBackup(err)
+		return nil, nil, explainBackup(err)
 	}
 	if err = copyStore(w, plain); err == nil {
-		err = archives.unpack(d.archivesDir(), plain)
+		added, err = d.unpackArchives(plain)
 	}
-	return func(*vault.Lock) (*vault.Key, error) { return key, nil }, explainBackup(err)
+	return func(*vault.Lock) (*vault.Key, error) { return key, nil }, added, explainBackup(err)
 }
 
 // ownKey is the [Keys] of this store's copies, and of those that have no key yet.

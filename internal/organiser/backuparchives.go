@@ -2,37 +2,38 @@ package organiser
 
 import (
 	"archive/tar"
-	"crypto/sha256"
 	"encoding/binary"
-	"errors"
-	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
-
-	"github.com/quorumglass/quorumglass/internal/sys/durable"
 )
 
 // After the retention an archive is the only copy of its ballots. So in a backup the store is followed
-// by a tar file of the archives, each named for its poll's id. One that an earlier version made ends with the store.
+// by a tar file of the archives. One that an earlier version made ends with the store.
 
-func (d *Desk) archivesDir() string { return filepath.Join(filepath.Dir(d.config.Path), "archives") }
-
-// packArchives passes over any that the organiser has taken away, and writes nothing if there is none.
-func packArchives(w io.Writer, polls []*Poll) error {
-	packed := tar.NewWriter(w)
+// packArchives takes every file of the folder, whether or not a poll names it, and any that a poll has elsewhere.
+// It writes nothing if there is none.
+func (d *Desk) packArchives(w io.Writer, polls []*Poll) error {
+	paths, err := d.listArchives()
+	if err != nil {
+		return err
+	}
 	for _, p := range polls {
-		if err := packArchive(packed, p); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return fmt.Errorf("the archive of poll %d: %w", p.Number, err)
+		if d.isElsewhere(p.Archive.Path) {
+			paths = append(paths, p.Archive.Path)
+		}
+	}
+	packed := tar.NewWriter(w)
+	for _, path := range paths {
+		if err := packArchive(packed, path); err != nil {
+			return err
 		}
 	}
 	return packed.Flush()
 }
 
-func packArchive(packed *tar.Writer, p *Poll) error {
-	file, err := os.Open(p.Archive.Path)
+func packArchive(packed *tar.Writer, path string) error {
+	file, err := os.Open(path)
 	if err != nil {
 		return err
 	}
@@ -41,7 +42,7 @@ func packArchive(packed *tar.Writer, p *Poll) error {
 	if err != nil {
 		return err
 	}
-	if err := packed.WriteHeader(&tar.Header{Name: p.ID, Size: info.Size(), Mode: 0o600}); err != nil {
+	if err := packed.WriteHeader(&tar.Header{Name: filepath.Base(path), Size: info.Size(), Mode: 0o600}); err != nil {
 		return err
 	}
 	_, err = io.Copy(packed, file)
@@ -59,57 +60,22 @@ func copyStore(w io.Writer, r io.Reader) error {
 	return err
 }
 
-// unpackedArchives is by their polls' ids.
-type unpackedArchives map[string]unpackedArchive
-
-type unpackedArchive struct {
-	path  string
-	isNew bool
-}
-
-func (u unpackedArchives) unpack(dir string, r io.Reader) error {
+// unpackArchives returns the files that it has added, even if it fails.
+func (d *Desk) unpackArchives(r io.Reader) (added []string, err error) {
 	for packed := tar.NewReader(r); ; {
 		header, err := packed.Next()
 		if err == io.EOF {
-			return nil
-		}
-		if err == nil {
-			u[header.Name], err = unpackArchive(dir, packed)
+			return added, nil
 		}
 		if err != nil {
-			return err
+			return added, err
 		}
-	}
-}
-
-// unpackArchive names it for its contents, so that it takes the place of no other.
-func unpackArchive(dir string, r io.Reader) (a unpackedArchive, err error) {
-	if err := durable.MkdirAll(dir); err != nil {
-		return a, err
-	}
-	part, digest := filepath.Join(dir, "restored.zip.part"), sha256.New()
-	defer os.Remove(part)
-	err = writeSynced(part, func(w io.Writer) error {
-		_, err := io.Copy(io.MultiWriter(w, digest), r)
-		return err
-	})
-	if err != nil {
-		return a, err
-	}
-	a.path = filepath.Join(dir, fmt.Sprintf("restored-%.16x.zip", digest.Sum(nil)))
-	a.isNew = !exists(a.path)
-	if err := os.Rename(part, a.path); err != nil {
-		return a, err
-	}
-	return a, durable.SyncDir(dir)
-}
-
-// removeUnused removes those that no poll of the store has taken, if it can tell.
-func (u unpackedArchives) removeUnused(d *Desk) {
-	polls, err := d.polls()
-	for _, a := range u {
-		if err == nil && a.isNew && !slices.ContainsFunc(polls, func(p *Poll) bool { return p.Archive.Path == a.path }) {
-			os.Remove(a.path)
+		path, isNew, err := d.addArchive(header.Name, packed)
+		if isNew {
+			added = append(added, path)
+		}
+		if err != nil {
+			return added, err
 		}
 	}
 }

@@ -71,6 +71,10 @@ type Desk struct {
 	// newDrafts has the ids of those that were begun since the desk was last opened, backed up or restored.
 	// It is not saved, since the file may be copied.
 	newDrafts sync.Map
+	// archivesSought has the ids of the polls whose files were looked for since the desk was opened or restored.
+	archivesSought sync.Map
+	// filing is held while an archive is copied into the folder.
+	filing sync.Mutex
 	// witnessed has each poll's client.Roll as two gateways last gave it.
 	witnessed sync.Map
 	// unsavedTrouble has a poll's MailTrouble while the disk will not take that.

@@ -21,6 +21,8 @@ import (
 // An Archive is the file with which anyone can audit a poll after the network has dropped its ballots.
 type Archive struct {
 	Path string `json:"path,omitempty"`
+	// Lost says that the file has gone or been damaged, and is yet to be saved again.
+	Lost bool `json:"lost,omitempty"`
 	// Missing is how many parts the network could not supply. They are asked for again until UntilMs.
 	Missing int   `json:"missing,omitempty"`
 	UntilMs int64 `json:"until_ms,omitempty"`
@@ -43,6 +45,7 @@ func (d *Desk) keep(ctx context.Context, p *Poll) {
 	if err != nil || d.config.Render == nil || p.Stage() != Complete {
 		return
 	}
+	d.findArchive(p)
 	if d.hasLateNote(ctx, c, p) && d.saveResult(ctx, c, key, p) == nil {
 		return
 	}
@@ -73,9 +76,21 @@ func (d *Desk) keep(ctx context.Context, p *Poll) {
 		err = d.saveArchive(ctx, c, p, &archive)
 	}
 	archive.Trouble = Explain(err)
-	if ctx.Err() == nil {
-		d.set(p.ID, func(p *Poll) { p.Archive = archive })
+	if archive.Lost = archive.Lost && archive.Path == ""; archive.Lost && err != nil {
+		archive.Trouble = archiveLost + " " + archive.Trouble
 	}
+	if ctx.Err() == nil {
+		d.noteArchive(p, archive)
+	}
+}
+
+// noteArchive leaves a record that has got another file meanwhile, as by a restore.
+func (d *Desk) noteArchive(was *Poll, archive Archive) error {
+	return d.set(was.ID, func(p *Poll) {
+		if p.Archive.Path == was.Archive.Path {
+			p.Archive = archive
+		}
+	})
 }
 
 // checkSameEnd refuses the record of another poll that has got this one's number, or of this one if it has since ended anew.

@@ -66,3 +66,43 @@ func TestAFalseTurnoutHidesNoVote(t *testing.T) {
 		}
 	})
 }
+
+// A miser has one gateway list only the first row of each page, and late.
+type miser belittler
+
+func (m miser) RoundTrip(r *http.Request) (*http.Response, error) {
+	r = r.Clone(r.Context())
+	r.Header.Set("Accept-Encoding", "identity")
+	response, err := m.RoundTripper.RoundTrip(r)
+	if err != nil || path.Base(r.URL.Path) != "ListRows" || !strings.HasPrefix(r.URL.String(), m.url) {
+		return response, err
+	}
+	defer response.Body.Close()
+	answer, err := io.ReadAll(response.Body)
+	if said := new(api.ListRowsResponse); err == nil && proto.Unmarshal(answer, said) == nil && len(said.Rows) > 1 {
+		said.Rows, said.Next = said.Rows[:1], said.Rows[1].Leaf
+		answer, err = proto.Marshal(said)
+	}
+	rest(r.Context(), 2*time.Second)
+	forged := *response
+	forged.Body, forged.ContentLength = io.NopCloser(bytes.NewReader(answer)), -1
+	return &forged, err
+}
+
+func TestShortPagesDoNotSetThePaceOfTurnout(t *testing.T) {
+	bubble.Run(t, bubble.Config{Gateways: 2}, func(t *testing.T, n *bubble.Network) {
+		o := wiredOfficeIn(t, n)
+		o.transport = miser{o.transport, n.Genesis.Gateways[0].URL}
+		o.open()
+		o.stop()
+		for voter := range uint32(3) {
+			o.must(o.vote(o.link(voter)))
+			time.Sleep(time.Second)
+		}
+		began := time.Now()
+		o.must(o.Refresh(t.Context(), o.id))
+		if took := time.Since(began); took > 3*time.Second || o.poll().Marked != 3 {
+			t.Errorf("%d of 3 are marked after %v", o.poll().Marked, took)
+		}
+	})
+}

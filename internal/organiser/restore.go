@@ -4,14 +4,13 @@ import (
 	"database/sql"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 )
 
 // takeBackup puts the attached backup in the place of the store.
-func takeBackup(tx *sql.Tx, archives unpackedArchives) error {
+func takeBackup(tx *sql.Tx) error {
 	holders, err := spareHolders(tx)
 	if err != nil {
 		return err
@@ -34,12 +33,6 @@ func takeBackup(tx *sql.Tx, archives unpackedArchives) error {
 	}
 	polls, err := queryPolls(tx, "ORDER BY rowid DESC") // so a standing roll's own row has the last word on it
 	for _, p := range polls {
-		if _, err := os.Stat(p.Archive.Path); err != nil {
-			p.Archive.Path = archives[p.ID].path
-		}
-		if p.Archive.Path == "" {
-			p.Archive = Archive{}
-		}
 		mayBeOpen := p.Number != 0 && !p.hasClosed() // its close may have been moved since the backup
 		if mayBeOpen {
 			p.Paused = true

@@ -13,7 +13,8 @@ func (d *Desk) readRows(ctx context.Context, c *client.Client, p *Poll, job *api
 	// Until the seal the turnout is one gateway's word, and so is no reason to stop reading.
 	voters, isProved := job.GetTurnout().GetBallots(), job.GetStage() > api.Stage_STAGE_VOTING
 	for from, marked := p.NextLeaf, p.Marked; marked < voters || !isProved; {
-		serials, next, err := c.VotedSince(ctx, p.Number, from)
+		page, err := c.VotedSince(ctx, p.Number, from)
+		next := page.Next
 		switch {
 		case err != nil:
 			return false, err
@@ -26,7 +27,7 @@ func (d *Desk) readRows(ctx context.Context, c *client.Client, p *Poll, job *api
 			return false, nil // the rest are yet to be cosigned
 		}
 		err = d.change(p.ID, func(tx *sql.Tx, p *Poll) error {
-			if err := addTurnout(tx, p.ID, serials); err != nil {
+			if err := addTurnout(tx, p.ID, page.Serials); err != nil {
 				return err
 			}
 			err := tx.QueryRow("SELECT count(*) FROM turnout WHERE poll = ?", p.ID).Scan(&marked)
@@ -36,7 +37,7 @@ func (d *Desk) readRows(ctx context.Context, c *client.Client, p *Poll, job *api
 			}
 			return err
 		})
-		if from = next; err != nil || next == 0 {
+		if from = next; err != nil || next == 0 || (!page.More && marked >= voters) {
 			return marked >= voters, err
 		}
 	}

@@ -31,13 +31,10 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 
 These have no test yet:
 
-- [A backup or a restore can still lose the only archive](backup-still-loses-archives.md)
 - [Two gateways of version 3.0 end a notice](notice-meets-old-gateways.md)
 - [A change with a ticket is given up 30 s into an outage](notice-given-up-in-an-outage.md)
 - [A change that is rightly refused makes the result warn](refused-change-warns.md)
 - [A handover to copied folders closes a serving ledger](copied-newcomers-close-the-ledger.md)
-- [One lying gateway sets the pace of turnout and reminders](short-pages-slow-reminders.md)
-- [One dead gateway of two keeps a link from being ended](dead-gateway-blocks-a-removal.md)
 
 ## Mended since, or only in earlier versions
 
@@ -69,6 +66,9 @@ These have no test yet:
 - [One `--reference` paid for two polls](reference-pays-twice.md)
 - [A release after the retention never reached the archive](late-release-never-reached-the-archive.md)
 - [A console's backup left out the archives](backup-left-out-the-archives.md)
+- [One dead gateway of two keeps a link from being ended](dead-gateway-blocks-a-removal.md)
+- [One lying gateway sets the pace of turnout and reminders](short-pages-slow-reminders.md)
+- [A backup or a restore could still lose the only archive](backup-still-loses-archives.md)
 - [A list of those who voted was short after the retention](short-list-after-the-retention.md)
 - [A console used only the gateways that it had joined with](console-kept-its-first-gateways.md)
 - [Suspects in the organiser's tools](suspects-in-the-organisers-tools.md)

@@ -1,4 +1,4 @@
-# A backup or a restore can still lose the only archive
+# A backup or a restore could still lose the only archive
 
 **Found by.** An independent test of the mends of disks, archives and witnesses, on real processes at e6c661f3.
 
@@ -11,6 +11,15 @@
 
 **Cause,** by reading. `Archive.Path` is absolute, `packArchives` passes over a missing file, `takeBackup` takes the backup's copy only if no file is there, and nothing looks in `archives/` after the retention. So [the first mend](backup-left-out-the-archives.md) is incomplete.
 
-**Open.** No fix was tried. Copy `archives/` beside each backup.
+**Fix.** The folder now says which archives there are, and a record only hints.
 
-**Test.** None yet.
+- A backup takes every archive in the folder, whether or not a poll names it.
+- A restore adds each that is not there byte for byte, and replaces or deletes none.
+- At each start and restore, a poll's record is pointed at the best of its files: a sound one before a damaged one, and one with more parts before one with fewer. A file in another folder is first copied in.
+- If there is none, the console no longer shows the audit as passed. It saves the archive again, or says to restore it.
+
+A relative path alone was rejected, since it mends only the first two ways.
+
+**Cost.** A backup also has the archives of deleted polls, and damaged files, until somebody removes them from the folder. A start opens each archive's list of parts, and reads whole only those that have a rival.
+
+**Test.** `TestNoBackupOrRestoreLosesTheOnlyArchive` and `TestAnArchiveThatHasGoneIsNotShownAsPassed`.

@@ -6,6 +6,10 @@
 
 **Cause,** by reading. Since fdcf821f, [new links need a witness](leads-on-trust.md), on purpose. But such an update issues none: `rollChange.command` goes by `len(edit.Leave)`, which an update never sets.
 
-**Open.** No fix was tried. Name the live gateway alone, as the hint says.
+**Fix.** The witness is asked for once the change is worked out, and only if it gives somebody a link.
 
-**Test.** None yet.
+`roll add` and `roll replace` are still refused, as the guide has promised since version 3.0: with one of several gateways in reach, nobody is added or given a new link. Their hint says to name the live one alone.
+
+**Cost.** That refusal comes some seconds later, after the roll is read.
+
+**Test.** `TestAnUpdateThatOnlyRemovesNeedsNoSecondGateway`

@@ -6,6 +6,10 @@
 
 **Cause,** by reading. Since fdcf821f [two gateways' pages are joined](false-turnout-reminds-voters.md). `joinRows` ends with the shorter, and drops the honest gateway's proved rows.
 
-**Open.** No fix was tried.
+**Fix.** Every proved row of both is kept. The next page begins after the shorter only if that is full, by its own count of rows and leaves. To begin after the longer in every case would let a liar skip the rows that follow an honest full page.
 
-**Test.** None yet.
+Reading also ends with the first page that is not full. It used to wait for an empty one, which a slow gateway could put off for as long as votes kept coming.
+
+**Cost.** None. A liar can still add 5 s to each full page, of 500 leaves or 4,096 rows.
+
+**Test.** `TestShortPagesDoNotSetThePaceOfTurnout` and `TestNoPageSkipsWhatFollowsAFullOne`.

@@ -1,14 +1,12 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
 	"slices"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
@@ -80,42 +78,6 @@ func (c *Client) Voted(ctx context.Context, id uint64, from uint32) (VotedPage, 
 		}
 	}
 	return page, err
-}
-
-// VotedSince returns the voter numbers in one page of a poll's rows, from a leaf on. Call it again
-// with next, until that is from. Each is proved. That none is left out is the word of two gateways, if two are up.
-func (c *Client) VotedSince(ctx context.Context, id, from uint64) (serials []uint32, next uint64, err error) {
-	q := ofTwo(func(ctx context.Context, g *gateway) ([]evidence.ProvedRow, error) {
-		request := &api.ListRowsRequest{Job: id, FromLeaf: from}
-		response, err := g.ledger.ListRows(ctx, request)
-		if err != nil {
-			return nil, err
-		}
-		rows, err := c.network.Rows(request, response)
-		return rows, falseAnswer(err)
-	}, joinRows)
-	q.large = true
-	rows, err := ask(ctx, c, q)
-	next = from
-	for _, row := range rows {
-		serials, next = append(serials, row.Serial), row.Receipt.GetRow().GetLeaf()+1
-	}
-	return serials, next, err
-}
-
-// joinRows ends with the shorter of two pages, since beyond it the other has no witness. An empty page is no such limit.
-func joinRows(a, b []evidence.ProvedRow) []evidence.ProvedRow {
-	leafOf := func(row evidence.ProvedRow) uint64 { return row.Receipt.GetRow().GetLeaf() }
-	order := func(a, b evidence.ProvedRow) int {
-		return cmp.Or(cmp.Compare(leafOf(a), leafOf(b)), cmp.Compare(a.Serial, b.Serial))
-	}
-	rows := slices.Concat(a, b)
-	if len(a) > 0 && len(b) > 0 {
-		end := min(leafOf(a[len(a)-1]), leafOf(b[len(b)-1]))
-		rows = slices.DeleteFunc(rows, func(row evidence.ProvedRow) bool { return leafOf(row) > end })
-	}
-	slices.SortFunc(rows, order)
-	return slices.CompactFunc(rows, func(a, b evidence.ProvedRow) bool { return order(a, b) == 0 })
 }
 
 // IsRevoked reports whether a pass has been withdrawn. A yes is proved, and a no is the word of two gateways.

@@ -13,7 +13,7 @@ import (
 
 const (
 	// These keep a page within pageBytes.
-	rowsPage, rollChangesPage = 4096, 64
+	rowsPage, rollChangesPage = evidence.RowsOfAFullPage, 64
 	// perRowProof is for hashing the rows of one leaf, and perTurn for each turn that is read in a scan.
 	perRowProof, perTurn = 2 * perCheck, perKey / 8
 	// perTurnPage is the memory of one page in a tree of turns.
@@ -102,7 +102,7 @@ func (n *node) ListRows(ctx context.Context, request *api.ListRowsRequest) (*api
 		}
 		var leaves []uint64
 		list, err := limit.InTurn(ctx, func() (list *api.ListRowsResponse, err error) {
-			list, leaves, err = n.state.ListRows(request, maxBatchesPage, rowsPage)
+			list, leaves, err = n.state.ListRows(request, evidence.LeavesOfAFullPage, rowsPage)
 			limit.Work(ctx, perRowProof*len(leaves))
 			return list, err
 		})

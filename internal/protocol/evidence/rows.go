@@ -92,6 +92,9 @@ func (n *Network) Rows(request *api.ListRowsRequest, response *api.ListRowsRespo
 	return rows, nil
 }
 
+// A page of rows is the last unless it has one of these many.
+const LeavesOfAFullPage, RowsOfAFullPage = 500, 4096
+
 // BoxedFates is what the log shows of some voters in a job whose ballots go to boxes.
 // Until the job has ended, nothing shows that a row or a revocation is not left out.
 type BoxedFates struct {

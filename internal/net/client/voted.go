@@ -1,0 +1,53 @@
+package client
+
+import (
+	"context"
+	"slices"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
+)
+
+// VotedRows has the voter numbers in a page of a poll's rows. A number may be there twice.
+type VotedRows struct {
+	Serials []uint32
+	// Next is the leaf to read on from, and More says that there may be rows there already.
+	Next uint64
+	More bool
+}
+
+// VotedSince reads one page, from a leaf on. Each row is proved. That none is left out is the word of two gateways, if two are up.
+func (c *Client) VotedSince(ctx context.Context, id, from uint64) (VotedRows, error) {
+	q := ofTwo(func(ctx context.Context, g *gateway) (VotedRows, error) {
+		request := &api.ListRowsRequest{Job: id, FromLeaf: from}
+		response, err := g.ledger.ListRows(ctx, request)
+		if err != nil {
+			return VotedRows{}, err
+		}
+		rows, err := c.network.Rows(request, response)
+		page, leaves := VotedRows{Next: from}, 0
+		for _, row := range rows {
+			page.Serials = append(page.Serials, row.Serial)
+			if leaf := row.Taken().Leaf; leaf >= page.Next {
+				page.Next, leaves = leaf+1, leaves+1
+			}
+		}
+		// If this went by the gateway's word, a liar's short pages would set the pace.
+		page.More = leaves >= evidence.LeavesOfAFullPage || len(rows) >= evidence.RowsOfAFullPage
+		return page, falseAnswer(err)
+	}, joinRows)
+	q.large = true
+	return ask(ctx, c, q)
+}
+
+// joinRows reads on from the end of a full page, since the other may have left out what follows that.
+func joinRows(a, b VotedRows) VotedRows {
+	if a.Next > b.Next {
+		a, b = b, a
+	}
+	joined := VotedRows{Serials: slices.Concat(a.Serials, b.Serials), Next: b.Next, More: a.More || b.More}
+	if a.More {
+		joined.Next = a.Next
+	}
+	return joined
+}

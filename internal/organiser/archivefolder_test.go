@@ -1,0 +1,97 @@
+package organiser
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/quorumglass/quorumglass/audit"
+	"github.com/quorumglass/quorumglass/internal/lab/bubble"
+)
+
+func (o *office) folder() string { return filepath.Dir(o.config.Path) }
+
+// moveTo shuts the desk, has prepare do what it likes with the old folder and a new one, and opens that.
+func (o *office) moveTo(prepare func(from, to string) error) {
+	config, to := o.config, filepath.Join(o.TempDir(), "console")
+	config.Path = filepath.Join(to, filepath.Base(config.Path))
+	o.must(o.Close())
+	o.must(prepare(o.folder(), to))
+	var err error
+	o.Desk, err = Open(config)
+	o.must(err)
+}
+
+func (o *office) backedUp() []byte {
+	var backup bytes.Buffer
+	o.must(o.Backup(&backup, passphrase))
+	return backup.Bytes()
+}
+
+func (o *office) restoreFrom(backup []byte) {
+	_, err := o.Restore(bytes.NewReader(backup), typing(passphrase))
+	o.must(err)
+}
+
+func TestNoBackupOrRestoreLosesTheOnlyArchive(t *testing.T) {
+	pastRetention(t, func(o *office, _ *bubble.Network, early *bytes.Buffer) {
+		o.stop()
+		want := o.contentsOf(o.poll().Archive.Path)
+		restoreOver := func(damaged []byte) {
+			backup := o.backedUp()
+			o.must(os.WriteFile(o.poll().Archive.Path, damaged, 0o600))
+			o.restoreFrom(backup)
+		}
+		for _, c := range []struct {
+			name string
+			do   func()
+		}{
+			{"a renamed folder", func() { o.moveTo(os.Rename) }},
+			{"a restore beside the old folder", func() {
+				backup, old := o.backedUp(), o.folder()
+				o.moveTo(func(_, _ string) error { return nil })
+				o.restoreFrom(backup)
+				o.must(os.RemoveAll(old))
+			}},
+			{"a store that was copied alone", func() {
+				old := o.folder()
+				o.moveTo(func(from, to string) error { return os.CopyFS(to, os.DirFS(from)) })
+				o.must(os.RemoveAll(o.archivesDir()))
+				o.keep(o.Context(), o.poll())
+				o.must(os.RemoveAll(old))
+			}},
+			{"a file that was cut short", func() { restoreOver(want[:1000]) }},
+			{"a hole in the file", func() {
+				changed := bytes.Clone(want)
+				clear(changed[len(changed)/2:][:1000])
+				restoreOver(changed)
+			}},
+			{"a backup from before the close", func() { o.restoreFrom(early.Bytes()) }},
+		} {
+			c.do()
+			backup := o.backedUp()
+			o.moveTo(func(from, _ string) error { return os.RemoveAll(from) })
+			o.restoreFrom(backup)
+			o.run()
+			got := o.await(func(s Status) bool { return s.Archive.Audit != "" || s.Archive.Trouble != "" }).Archive
+			o.stop()
+			if has, _ := os.ReadFile(got.Path); got.Audit != audit.OK || !bytes.Equal(has, want) {
+				o.Fatalf("after %s, the archive has %d of %d bytes: %+v", c.name, len(has), len(want), got)
+			}
+		}
+	})
+}
+
+func TestAnArchiveThatHasGoneIsNotShownAsPassed(t *testing.T) {
+	pastRetention(t, func(o *office, _ *bubble.Network, _ *bytes.Buffer) {
+		o.stop()
+		o.must(os.Truncate(o.poll().Archive.Path, 1000))
+		o.moveTo(os.Rename)
+		o.run()
+		if got := o.await(func(s Status) bool { return s.Archive.Trouble != "" }).Archive; got.Audit != "" || !strings.Contains(got.Trouble, "Restore a backup") {
+			o.Errorf("it is shown as %+v", got)
+		}
+	})
+}
