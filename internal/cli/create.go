@@ -164,6 +164,9 @@ func (cr *creation) sign(ctx context.Context, s *session, c *client.Client, key 
 	defer cancel()
 	nonce := records.NewNonce()
 	if cr.electorate != nil {
+		if spec.RollRevision, err = cr.standing.MarkLeavers(ctx, cr.standing.ID, spec.RollRevision); err != nil {
+			return nil, withHint(cr.standing.explain(err), "no poll was paid for; run this command again")
+		}
 		return c.SignOnRoll(ctx, key, cr.standing.Registrar(), spec, cr.plan.Details(), nonce)
 	}
 	registrar := cr.issuer.newRegistrar(nonce)
@@ -324,6 +327,13 @@ func (cr *creation) quote(ctx context.Context, s *session, c *client.Client, spe
 	voters := list.Roll.Size()
 	if cr.electorate != nil {
 		voters = cr.electorate.Crowds.Size()
+		marks, err := cr.standing.PriceOfMarks(ctx, cr.standing.ID)
+		if err != nil {
+			return nil, err
+		}
+		if marks > 0 {
+			s.warn("members left this roll under version 3.0; telling the ledger, so that turnout leaves them out, costs %d more, once", marks)
+		}
 	}
 	v, err := newQuoteView(ctx, c, quote, voters)
 	if err != nil {

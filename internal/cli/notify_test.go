@@ -21,7 +21,7 @@ func TestAPollsFileNamesItsCallback(t *testing.T) {
 	defer server.Close()
 	s.write("club.csv", club(0, 10))
 	s.run("roll create club.csv")
-	for i, voters := range []string{"roll-id: 1", "voters: 10"} {
+	for i, voters := range []string{"roll-id: 1", "voters: 10", "voters: 0\nspare: 20"} {
 		poll := 2 + i
 		s.write("poll.yaml", fmt.Sprintf("%s\ncallback: %s/%d\nquestions: [{text: Adopt, kind: motion}]", voters, server.URL, poll))
 		s.refused(exitUsage, "http", "poll create poll.yaml --callback nowhere")

@@ -93,6 +93,8 @@ retention there is nothing to save: name your archive with --output, and it gets
 				return withHint(err, "the result is released, and %s is unchanged", path)
 			}
 			s.note("%s now has the release.", path)
+		} else if v.Archive == "" && path != "" {
+			s.warn("no archive has the release: %s is not there, and it is too late to save one", path)
 		}
 		return s.print(v)
 	})

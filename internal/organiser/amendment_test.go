@@ -309,15 +309,54 @@ func TestPublicTurnoutOutlastsARestartOfTheLedger(t *testing.T) {
 	})
 }
 
-func TestBugPublicTurnoutCountsThoseWhomVersion3Removed(t *testing.T) {
+func TestPublicTurnoutLeavesOutThoseWhomVersion3Removed(t *testing.T) {
+	inClub(t, func(o *office, n *bubble.Network) {
+		front := o.makeRollCalmly()
+		o.removeAsVersion3(front, "Cy Lée")
+		copied := o.elsewhere()
+		balance := func() uint64 {
+			coins, err := n.Client.Balance(o.Context(), keyfile.Public(n.Treasury))
+			o.must(err)
+			return coins
+		}
+		for _, o := range []*office{o, copied} {
+			o.id = o.motion(front)
+			review, err := o.Review(o.Context(), o.id)
+			o.must(err)
+			before := balance()
+			o.must(errors.Join(o.Launch(o.Context(), o.id, review.Price), o.Refresh(o.Context(), o.id)))
+			if job, paid := o.poll().job, before-balance(); job.Voters() != 2 || job.Spec().RollRevision != 2 || paid > review.Price {
+				o.Errorf("the poll's roll is %v, and %d was paid for a price of %d", job.Roll, paid, review.Price)
+			}
+		}
+	})
+}
+
+// wantListWithoutAReturner has Bo away during a motion, with no history kept. Cy's link has been replaced so often.
+func (o *office) wantListWithoutAReturner(replacements int) {
+	front := o.makeRollCalmly()
+	for range replacements {
+		o.must(o.AmendMember(o.Context(), front, 2, new(Renewal)))
+	}
+	o.removeAsVersion3(front, "bo@example.org")
+	o.openMotionWith(front, 0)
+	o.must(o.CloseNow(o.Context(), o.id))
+	o.await(func(Status) bool { return o.poll().isOver() })
+	o.must(o.AddVoter(o.Context(), front, member("Bo", "bo@example.org")))
+	_, err := o.db.Exec("DELETE FROM history")
+	o.must(errors.Join(err, o.set(front, func(p *Poll) { p.Standing.HistoryFrom = nil })))
+	if voters, err := o.Voters(o.id, "all", ""); err != nil || len(voters) != 2 || voters[1].Name != "Cy Lée" {
+		o.Errorf("%+v, %v", voters, err)
+	}
+}
+
+func TestAMotionDoesNotListOneWhoWasAwayUnderVersion3(t *testing.T) {
+	inClub(t, func(o *office, _ *bubble.Network) { o.wantListWithoutAReturner(0) })
+}
+
+func TestBugASpellAwayUnderVersion3PassesForTwoReplacedLinks(t *testing.T) {
 	if bugtest.Open(t) {
 		return
 	}
-	inClub(t, func(o *office, _ *bubble.Network) {
-		front := o.makeRollCalmly()
-		o.removeAsVersion3(front, "Cy Lée")
-		if o.openMotionWith(front, 0); o.poll().job.Voters() != 2 {
-			o.Errorf("the poll's roll is %v", o.poll().job.Roll)
-		}
-	})
+	inClub(t, func(o *office, _ *bubble.Network) { o.wantListWithoutAReturner(2) })
 }

@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/quorumglass/quorumglass/internal/lab/bubble"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 )
 
@@ -132,4 +134,16 @@ func doorCrashes(o *office) {
 	}
 	crash()
 	o.bars(o.doorTo(left[len(left)-1]), visitor("heir", address(1)), ErrOtherAccount)
+}
+
+func TestBugAnAddressThatChangesHandsBeforeASignInTakesTheLink(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	inClub(t, func(o *office, _ *bubble.Network) {
+		o.open()
+		if got, err := o.doorTo(o.path).Admit(visitor("heir", "ann@example.org")); err == nil {
+			o.Errorf("the address's new holder has the link of %s", got.Voter)
+		}
+	})
 }

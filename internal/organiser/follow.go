@@ -115,9 +115,16 @@ func (d *Desk) Refresh(ctx context.Context, id string) error {
 	if err := d.noteSites(ctx, c, p); err != nil {
 		return err
 	}
-	if client.Outlived(c.Genesis(), job) { // who voted can no longer be read
+	err = d.readVoters(ctx, c, p, job)
+	if api.ReasonOf(err) == api.Reason_REASON_GONE && client.Outlived(c.Genesis(), job) {
 		return nil
 	}
+	return err
+}
+
+// readVoters learns who has voted, and whose link was replaced. The log may keep that long after the retention.
+func (d *Desk) readVoters(ctx context.Context, c *client.Client, p *Poll, job *api.Job) (err error) {
+	id := p.ID
 	for from := p.Batches; from < job.GetTurnout().GetBatches(); {
 		page, err := c.Voted(ctx, p.Number, from)
 		if err != nil || page.Next == from {

@@ -82,7 +82,7 @@ func (p *Poll) shifts(s source) (map[uint32]shift, error) {
 	}
 	last := uint64(math.MaxUint64)
 	if p.hasClosed() {
-		last = max(spec.RollRevision, p.job.GetRoll().GetRevision(), p.job.GetFinal().GetRoll().GetRevision())
+		last = p.lastRevision()
 	}
 	type period struct {
 		now                  Voter
@@ -115,6 +115,11 @@ func (p *Poll) shifts(s source) (map[uint32]shift, error) {
 	return all, err
 }
 
+// lastRevision is the roll's at a poll's close.
+func (p *Poll) lastRevision() uint64 {
+	return max(p.job.Spec().GetRollRevision(), p.job.GetRoll().GetRevision(), p.job.GetFinal().GetRoll().GetRevision())
+}
+
 // lacksHistory reports whether the roll was changed after a poll's launch by version 3.0, or by another copy of the store.
 func (p *Poll) lacksHistory() bool {
 	return p.job.Spec().GetRollRevision() < *cmp.Or(p.Standing.HistoryFrom, &p.Ledger.Revision)
@@ -141,6 +146,29 @@ func (p *Poll) shiftsByLog(s source, all map[uint32]shift) error {
 	late, err := p.holders(s, "AND id >= ?", p.job.RollSize())
 	for _, v := range late {
 		all[v.ID] = shift{now: v}
+	}
+	if err != nil {
+		return err
+	}
+	return p.shiftThoseAway(s, all)
+}
+
+// shiftThoseAway takes out those who left before a closed poll and came back after it. In the log that looks like two
+// replaced links. So it does so only if all who could have been away are just as many as the poll's list has too many.
+func (p *Poll) shiftThoseAway(s source, all map[uint32]shift) error {
+	surplus := p.listedVoters(all) - int(p.Admitted.Voters)
+	if p.Admitted.Voters == 0 || surplus <= 0 || p.lastRevision() > p.job.Spec().GetRollRevision() { // another copy may have admitted more
+		return nil
+	}
+	away, err := p.holders(s, "AND generation > 1 AND serial NOT IN (SELECT serial FROM turnout WHERE poll = ?)", p.ID)
+	away = slices.DeleteFunc(away, func(v Voter) bool {
+		moved, hasMoved := all[v.ID]
+		return (hasMoved && moved.then.Weight == 0) || (!hasMoved && v.Weight == 0)
+	})
+	if len(away) == surplus {
+		for _, v := range away {
+			all[v.ID] = shift{now: v}
+		}
 	}
 	return err
 }
@@ -179,9 +207,13 @@ func (p *Poll) standingVoters(shifts map[uint32]shift) int {
 	if p.Admitted.Voters > 0 && p.lacksHistory() {
 		return int(p.Admitted.Voters)
 	}
+	return max(p.listedVoters(shifts), int(p.job.GetTurnout().GetBallots()))
+}
+
+func (p *Poll) listedVoters(shifts map[uint32]shift) int {
 	voters := int(p.Standing.Members)
 	for _, c := range corrections(shifts) {
 		voters += c.size
 	}
-	return max(voters, int(p.job.GetTurnout().GetBallots()))
+	return voters
 }

@@ -45,7 +45,7 @@ func (d *Desk) Launch(ctx context.Context, id string, most uint64) error {
 	}
 	var request []byte
 	if number == 0 {
-		request, err = signRequest(ctx, c, key, proposed, most)
+		request, err = d.signRequest(ctx, c, key, p, proposed, most)
 		if err != nil {
 			return err
 		}
@@ -96,13 +96,17 @@ func (d *Desk) findEarlierLaunch(ctx context.Context, c *client.Client, p *Poll,
 	return number, err
 }
 
-func signRequest(ctx context.Context, c *client.Client, key ed25519.PrivateKey, proposed *proposal, most uint64) ([]byte, error) {
+func (d *Desk) signRequest(ctx context.Context, c *client.Client, key ed25519.PrivateKey, p *Poll, proposed *proposal, most uint64) ([]byte, error) {
 	quote, err := c.Quote(ctx, proposed.spec)
 	if err != nil {
 		return nil, err
 	}
+	marks, err := d.PriceOfMarks(ctx, p.ID)
+	if err != nil {
+		return nil, err
+	}
 	// Where gateways differ, the ledger decides: it takes the true charge, or refuses.
-	cost := quote.LeastTotal()
+	cost := quote.LeastTotal() + marks
 	if cost > most {
 		return nil, problemf("The price has risen to %d coins. Nothing was paid. Reload this page to launch at that price.", cost)
 	}
@@ -113,8 +117,11 @@ func signRequest(ctx context.Context, c *client.Client, key ed25519.PrivateKey, 
 	if err == nil && balance < cost {
 		return nil, problemf("This poll costs %d coins, and your account holds %d. Settings shows how to fund it. Your draft is saved.", cost, balance)
 	}
-	quote.Spec.MaxCharge = max(1, min(quote.Spec.MaxCharge, most-quote.Fee))
+	quote.Spec.MaxCharge = max(1, min(quote.Spec.MaxCharge, most-marks-quote.Fee))
 	if proposed.spec.Roll != 0 {
+		if quote.Spec.RollRevision, err = d.MarkLeavers(ctx, p.Standing.Front, quote.Spec.RollRevision); err != nil {
+			return nil, err
+		}
 		return c.SignOnRoll(ctx, key, proposed.registrar, quote.Spec, proposed.details, proposed.nonce())
 	}
 	return c.SignDescribed(ctx, key, quote.Spec, proposed.details, proposed.nonce())

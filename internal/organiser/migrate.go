@@ -81,8 +81,9 @@ func migratePoll(tx *sql.Tx, record []byte) error {
 		return err
 	}
 	// Format 1 did not count a voter's replacements, so one who has had any is of generation 1.
-	_, err := tx.Exec(`INSERT INTO members SELECT ?, id, serial, serial != id AND serial >= ?, name, email, weight, grouping, 0
-		FROM old_voters WHERE poll = ?`, p.rollID, p.job.Spec().GetRollSize(), p.ID)
+	// Nobody has, in a poll whose record was never read.
+	_, err := tx.Exec(`INSERT INTO members SELECT ?, id, serial, ? AND serial != id AND serial >= ?, name, email, weight, grouping, 0
+		FROM old_voters WHERE poll = ?`, p.rollID, p.job.Spec() != nil, p.job.Spec().GetRollSize(), p.ID)
 	if err != nil {
 		return err
 	}

@@ -336,3 +336,19 @@ func FuzzRegisterFile(f *testing.F) {
 		}
 	})
 }
+
+func TestAnOldPollThatWasNeverReadHasNoReplacedLinks(t *testing.T) {
+	t.Parallel()
+	o := oldOffice{&office{T: t}, unpack(t, "2.1")}
+	old, err := sql.Open("sqlite3", filepath.Join(o.dir, "console", "console.sqlite"))
+	o.must(err)
+	_, err = old.Exec("UPDATE polls SET record = json_remove(CAST(record AS TEXT), '$.record')")
+	o.must(errors.Join(err, old.Close()))
+	o.openConsole("console")
+	want := o.account("console")
+	for _, v := range o.wantVoters(want.ID, want.Listed) {
+		if v.Generation != 0 && v.Name != "Bob" {
+			o.Errorf("%s would be told of a new link", v.Name)
+		}
+	}
+}

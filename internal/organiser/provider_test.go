@@ -15,6 +15,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
 	"github.com/quorumglass/quorumglass/internal/cli/mailbox"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/lab/mailtest"
 )
 
@@ -218,5 +219,62 @@ func TestHowLongMailTakes(t *testing.T) {
 		if m.Host = test.host; m.timeFor(test.messages, test.gone) != test.want {
 			t.Errorf("%v takes %v", test, m.timeFor(test.messages, test.gone))
 		}
+	}
+}
+
+func TestBugARefreshTokenThatWorksOnceIsLostByACommand(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	o, _ := newLoneOffice(t)
+	o.provider().Tokens.Once.Store(true)
+	lent, err := o.mail(o.db)
+	o.must(err)
+	for run := range 2 {
+		o.config.Mail = new(lent)
+		o.reopen()
+		if err := o.SendTest(o.Context(), o.id, "me@example.org"); err != nil {
+			o.Errorf("run %d: %v", run+1, err)
+		}
+	}
+}
+
+func TestBugARefreshTokenThatWorksOnceIsLostWithItsRenewal(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	o, _ := newLoneOffice(t)
+	p := o.provider()
+	p.Tokens.Once.Store(true)
+	p.Tokens.Lose.Store(1) // which is all that the provider sees of a kill
+	o.reopen()
+	o.SendTest(o.Context(), o.id, "me@example.org")
+	o.reopen()
+	if err := o.SendTest(o.Context(), o.id, "me@example.org"); err != nil {
+		o.Error(err)
+	}
+}
+
+func TestBugAServerThatConfirmsNothingGivesSeveralVotersTwoCopies(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	o, _ := newLoneOffice(t)
+	o.open()
+	o.stop()
+	var seen sync.Map
+	repeats := make(chan string, 100)
+	o.mailbox(func(m mailbox.Message) error {
+		if m.To == "me@example.org" {
+			return nil
+		}
+		if _, again := seen.LoadOrStore(m.To, nil); again {
+			repeats <- m.To
+		}
+		return &smtp.SMTPError{Code: 1, EnhancedCode: smtp.NoEnhancedCode, Message: "which is no reply"}
+	})
+	o.must(o.Invite(o.id))
+	if o.sendFor(o.reopen(), 3*time.Hour); len(repeats) > 1 {
+		o.Errorf("%d voters have two copies", len(repeats))
 	}
 }

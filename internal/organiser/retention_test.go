@@ -13,6 +13,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/audit"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 )
@@ -20,9 +21,13 @@ import (
 // pastRetention gives a test a locked poll in which all three voted, and whose archive the running desk has saved.
 // Early is a backup from before the votes.
 func pastRetention(t *testing.T, test func(o *office, n *bubble.Network, early *bytes.Buffer)) {
+	pastRetentionOn(t, 1, test)
+}
+
+func pastRetentionOn(t *testing.T, replicas int, test func(o *office, n *bubble.Network, early *bytes.Buffer)) {
 	t.Parallel()
 	brief := func(g *genesis.Genesis) { g.RetentionMs = time.Minute.Milliseconds() }
-	bubble.Run(t, bubble.Config{Gateways: 2, Genesis: brief}, func(t *testing.T, n *bubble.Network) {
+	bubble.Run(t, bubble.Config{Replicas: replicas, Gateways: 2, Genesis: brief}, func(t *testing.T, n *bubble.Network) {
 		o, locked := wiredOfficeIn(t, n), draft("3m")
 		o.config.Render = func(*client.Result) (map[string][]byte, error) { return nil, nil }
 		locked.Locked = true
@@ -123,6 +128,32 @@ func TestALookForNotesPutsOffNoLookForTheRelease(t *testing.T) {
 		o.notesSought.note(o.id)
 		if o.lookForRelease(o.Context(), c, o.poll()); !o.poll().Released {
 			o.Error("the release was not found")
+		}
+	})
+}
+
+func TestWhoVotedIsReadAfterTheRetentionWhileTheLogHasIt(t *testing.T) {
+	pastRetention(t, func(o *office, _ *bubble.Network, early *bytes.Buffer) {
+		o.stop()
+		o.gone.Store(nil)
+		o.restoreFrom(early.Bytes())
+		o.must(o.Refresh(o.Context(), o.id))
+		if voted, err := o.Voters(o.id, "voted", ""); len(voted) != 3 {
+			o.Errorf("%d of 3 are listed: %v", len(voted), err)
+		}
+	})
+}
+
+func TestBugAReleaseAfterTheRetentionAndAHandoverMissesTheArchive(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	pastRetentionOn(t, 3, func(o *office, n *bubble.Network, _ *bytes.Buffer) {
+		o.stop()
+		n.PrepareHandover(3).Begin()
+		o.must(o.Release(o.Context(), o.id))
+		if err := AddRelease(o.Context(), o.config.Client, o.poll().Archive.Path); err != nil {
+			o.Error(err)
 		}
 	})
 }

@@ -268,6 +268,11 @@ func (d *Desk) Review(ctx context.Context, id string) (*Review, error) {
 		ClosesMs: spec.ClosesMs, Price: min(quote.Total(), max(quote.LeastTotal(), maxPageNumber)), LeastPrice: quote.LeastTotal(),
 		Refundable: quote.Fee, Odds: plan.Odds(spec), OpensMs: spec.OpensMs,
 	}
+	marks, err := d.PriceOfMarks(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	review.Price, review.LeastPrice = review.Price+marks, review.LeastPrice+marks
 	review.EarliestCloseMs, review.LatestCloseMs = spec.CloseRange()
 	if members := proposed.crowds.Size().Voters; members > 0 {
 		review.Voters, review.Spare = members, spec.MaxVoters-members

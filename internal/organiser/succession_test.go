@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 )
 
@@ -95,4 +96,17 @@ func TestAMemberIsKnownUnderANewAddress(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestBugAMemberUnderAnUnlikeNameAndAddressVotesAgain(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	inClub(t, func(o *office, _ *bubble.Network) {
+		o.open()
+		o.must(o.vote(o.link(0)))
+		if o.adding("Mrs Holm", "treasurer@new.example") == nil && o.vote(o.link(3)) == nil {
+			o.Error("Ann Berg has voted again under her married name")
+		}
+	})
 }

@@ -28,4 +28,6 @@ A heavier link is now refused until `enlarge` has passed it, or no poll can be o
 
 **Still open** in a program that did not make the poll. Its call is just that of one which gives the old weight again, and its `enlarge` cannot tell whose weight has fallen.
 
+No check in such a program can mend it. Two lists in which two members swap weights leave the same ledger, so the same call must be refused after one and served after the other. It would take each member's weight on the network, encrypted, which is a new signed format; or refusing every weighted link until a list is shown, which strands the member whose old link a documented program has just withdrawn.
+
 **Test.** `TestNoLinkIsHeavierThanAnOpenPollWasToldOf`, `TestASecondPollFreesNoWeightThatMayHaveVotedInTheFirst` and `TestWeightsAndUnsettledChanges`. `TestBugAProgramThatHasShownNoListGivesAHeavierLink` is expected to fail.

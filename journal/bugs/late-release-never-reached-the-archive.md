@@ -6,3 +6,4 @@
 - **Fix.** The release and its proof are fetched by themselves, and added to the saved file. The deadline is gone from the words.
 - **Cost.** An archive holds proofs of one era. After a handover it is left as it is, and the organiser is told so.
 - **Test.** `TestAReleaseAfterTheRetentionJoinsTheArchive`.
+- **Still open** after a handover. The release is then proved only in the new era, and the old era's bundles can no longer be. To mix them takes a new format of archives, in both verifiers. `TestBugAReleaseAfterTheRetentionAndAHandoverMissesTheArchive` is expected to fail.

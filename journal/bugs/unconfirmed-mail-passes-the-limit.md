@@ -8,4 +8,4 @@
 
 **Fix.** An unconfirmed one is counted too, in the store. Each still goes once more, so several voters can get two copies from such a server. No sender can tell whether it went, and a copy does less harm than no link.
 
-**Test.** `TestEachMessageGoesOnce`
+**Test.** `TestEachMessageGoesOnce`. `TestBugAServerThatConfirmsNothingGivesSeveralVotersTwoCopies` is expected to fail.

@@ -18,6 +18,8 @@ import (
 type Tokens struct {
 	// Lose is how many of its next replies are lost, and Given how many tokens it has made.
 	Lose, Given atomic.Int32
+	// Once has a refresh token end as it is used.
+	Once atomic.Bool
 
 	admit           func(accessToken string)
 	mu              sync.Mutex
@@ -48,6 +50,8 @@ func (s *Tokens) give(w http.ResponseWriter, r *http.Request) {
 	switch used := r.FormValue("refresh_token"); {
 	case r.FormValue("code") == s.code && oauth2.S256ChallengeFromVerifier(r.FormValue("code_verifier")) == s.challenge:
 		s.challenge = ""
+	case slices.Contains(s.live, used) && s.Once.Load():
+		s.live = nil
 	case slices.Contains(s.live, used):
 		s.live = []string{used}
 	default:

@@ -1,0 +1,74 @@
+package organiser
+
+import (
+	"context"
+	"database/sql"
+	"slices"
+
+	"github.com/quorumglass/quorumglass/internal/protocol/price"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+)
+
+// Version 3.0 ended a leaver's link just as it replaced one, so the ledger counts them among a poll's voters. They are
+// marked before the roll's next poll. That changes no member, so nothing is stored first: the store takes up what the log shows.
+
+// unmarkedLeavers returns them with the generations that would mark them.
+func (p *Poll) unmarkedLeavers(s source) ([]Voter, error) {
+	if p.Standing == nil || len(p.Ledger.Generations) == 0 {
+		return nil, nil
+	}
+	gone, err := p.holders(s, "AND weight = 0")
+	gone = slices.DeleteFunc(gone, func(v Voter) bool { return records.IsVacant(p.Ledger.Generations[v.Serial]) })
+	for i, v := range gone {
+		gone[i].Generation = records.NextGeneration(p.Ledger.Generations[v.Serial], true)
+	}
+	return gone, err
+}
+
+// PriceOfMarks is what [Desk.MarkLeavers] will cost.
+func (d *Desk) PriceOfMarks(ctx context.Context, id string) (uint64, error) {
+	p, err := getPoll(d.db, id)
+	if err != nil {
+		return 0, err
+	}
+	gone, err := p.unmarkedLeavers(d.db)
+	if err != nil || len(gone) == 0 {
+		return 0, err
+	}
+	c, err := d.connect()
+	if err != nil {
+		return 0, err
+	}
+	settings, err := c.Settings(ctx)
+	return price.Generations(settings.Settings, uint32(len(gone)), 0), err
+}
+
+// MarkLeavers is given a revision at which the store's list was found to be the ledger's. It returns the one for the new poll.
+func (d *Desk) MarkLeavers(ctx context.Context, front string, revision uint64) (uint64, error) {
+	p, err := getPoll(d.db, front)
+	if err != nil || p.Ledger.Revision != revision { // the ledger will refuse that poll as stale
+		return revision, err
+	}
+	gone, err := p.unmarkedLeavers(d.db)
+	if err != nil {
+		return 0, err
+	}
+	for some := range slices.Chunk(gone, records.MaxGenerations) {
+		change := &Change{Follows: revision, Size: p.Ledger.Size, Digest: p.Ledger.Digest}
+		if err := d.changeRoll(ctx, p, change, raisedBy(some), func() error { return nil }); err != nil {
+			return 0, err
+		}
+		err := d.change(front, func(tx *sql.Tx, p *Poll) error {
+			if p.Standing.HistoryFrom == nil {
+				p.Standing.HistoryFrom = &change.Follows
+			}
+			p.Ledger.note(change, raisedBy(some))
+			return p.putMembers(tx, some)
+		})
+		if err != nil {
+			return 0, err
+		}
+		revision++
+	}
+	return revision, nil
+}
