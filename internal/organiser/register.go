@@ -146,7 +146,8 @@ func (r *Register) Close() error {
 	defer r.leave()
 	var isEmpty bool
 	if r.isNew {
-		const query = "SELECT NOT EXISTS (SELECT 1 FROM members) AND NOT EXISTS (SELECT 1 FROM rolls WHERE record -> 'issuing' IS NOT NULL)"
+		const query = `SELECT NOT EXISTS (SELECT 1 FROM members) AND NOT EXISTS (SELECT 1 FROM rolls WHERE record -> 'issuing' IS NOT NULL)
+			AND NOT EXISTS (SELECT 1 FROM polls WHERE record -> 'callback_url' IS NOT NULL)`
 		r.db.QueryRow(query).Scan(&isEmpty) // if this fails, the file stays
 	}
 	if err := r.db.Close(); err != nil || !isEmpty {
