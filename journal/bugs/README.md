@@ -121,6 +121,7 @@ These have no test yet:
 - [A gateway exited after a pause longer than the retention](gateway-exits-below-the-horizon.md)
 - [The default capacity sold more than had ever been served](default-capacity-oversold.md)
 - [Large polls took nodes past their memory](large-polls-fill-memory.md)
+- [A voter on a full link was given up in the middle of an upload](voter-on-a-full-link.md)
 - [A thin link was taken for dead boxes](slow-link-taken-for-dead.md)
 - [Relayed reads, blobs, hand-ins and beats were given up while they moved](fixed-waits-on-thin-links.md)
 - [A voter needed the ledger before they could ask for a ticket](tickets-needed-the-ledger.md)

@@ -160,6 +160,7 @@ func TestHowLongASealWaitsForAnUpload(t *testing.T) {
 				p.at(-prompt)
 				ticket := r.stub(0, data).room()
 				if c.stranger {
+					r.http = r.NewHTTPClient()
 					r.trickle(data, "", c.takes)
 				} else {
 					r.trickle(data, ticket, c.takes)

@@ -1,62 +1,79 @@
 package casting
 
 import (
+	"cmp"
+	"context"
 	"io"
 	"net/http"
 	"slices"
-	"time"
 
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
+	"github.com/quorumglass/quorumglass/internal/net/limit"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 	"github.com/quorumglass/quorumglass/internal/node/gateway/awaited"
+	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
 // frontSize is more than any ballot's header.
 const frontSize = ballot.MaxStubSize / 2
 
 // Upload returns the body to read in place of that of a request to [rpc.CastPath]. It fails with a refusal as soon
-// as its first bytes show that there is no room. While it is slow in coming, it keeps its voter awaited.
-func (p *Path) Upload(r *http.Request) io.ReadCloser {
-	return &upload{ReadCloser: r.Body, path: p, request: r, told: time.Now()}
+// as its first bytes show that there is no room. Until it has come or broken off, it keeps its voter awaited.
+func (p *Path) Upload(r *http.Request, from limit.Caller) io.ReadCloser {
+	u := &upload{ReadCloser: r.Body, path: p, request: r, from: from}
+	u.coming, u.end = context.WithCancel(r.Context())
+	return u
 }
 
 type upload struct {
 	io.ReadCloser
 	path    *Path
 	request *http.Request
+	from    limit.Caller
 
-	front []byte
-	who   awaited.Voter
-	// told is when the desk last heard of it, and proved says that it is known to be the voter's.
-	told   time.Time
-	proved bool
+	coming context.Context
+	end    context.CancelFunc
+	front  []byte
 }
 
-func (u *upload) Read(buffer []byte) (int, error) {
-	n, err := u.ReadCloser.Read(buffer)
+func (u *upload) Read(buffer []byte) (n int, err error) {
+	n, err = u.ReadCloser.Read(buffer)
 	if lacking := frontSize - len(u.front); lacking > 0 {
-		if u.front = append(u.front, buffer[:min(n, lacking)]...); n < lacking {
-			return n, err
-		}
-		// A header that cannot be read names no poll, and is refused with the whole.
-		header, _ := ballot.PeekHeader(u.front)
-		u.who = claimedBy(header)
-		if refusal := u.path.desk.admits(u.who, u.path.env.follower.Known(header.Poll)); refusal != nil {
-			return n, refusal
+		if u.front = append(u.front, buffer[:min(n, lacking)]...); n >= lacking {
+			err = cmp.Or(u.admit(), err)
 		}
 	}
-	if n > 0 && time.Since(u.told) >= u.path.env.Alive {
-		if u.told, u.proved = time.Now(), u.proved || u.showsTicket(); u.proved {
-			u.path.desk.heard(u.who)
-		}
+	if err != nil {
+		u.end()
 	}
 	return n, err
 }
 
-// showsTicket tells the voter from a stranger, who can copy their header but has no ticket for their ballot.
-func (u *upload) showsTicket() bool {
-	record := u.path.env.follower.Known(u.who.Poll)
-	return takesBallots(record) && slices.ContainsFunc(u.path.desk.sightings(u.who), func(s awaited.Sighting) bool {
-		return u.path.earliestTicket(rpc.Tickets(u.request), record, s, awaited.Never) < awaited.Never
+func (u *upload) admit() error {
+	// A header that cannot be read names no poll, and is refused with the whole.
+	header, _ := ballot.PeekHeader(u.front)
+	who := claimedBy(header)
+	if err := u.path.desk.admits(who, u.path.env.follower.Known(who.Poll)); err != nil {
+		return err
+	}
+	go u.keepAwaited(who)
+	return nil
+}
+
+// keepAwaited does not go by the bytes that come. On a full link, one lost packet holds them all back for longer than W.
+func (u *upload) keepAwaited(who awaited.Voter) {
+	for isOwn := false; sleep.For(u.coming, u.path.env.Alive) == nil; {
+		if isOwn = isOwn || u.isFrom(who); isOwn {
+			u.path.desk.heard(who)
+		}
+	}
+}
+
+// isFrom tells the voter from a stranger, who can copy their header. The voter shows a ticket for their ballot.
+// An upload that left beside its stub has none yet, but comes from the same address.
+func (u *upload) isFrom(who awaited.Voter) bool {
+	record := u.path.env.follower.Known(who.Poll)
+	return takesBallots(record) && slices.ContainsFunc(u.path.desk.sightings(who), func(s awaited.Sighting) bool {
+		return s.From == u.from || u.path.earliestTicket(rpc.Tickets(u.request), record, s, awaited.Never) < awaited.Never
 	})
 }
