@@ -39,6 +39,7 @@ type minutes struct {
 	*Sitting
 	requests, unlocks int64
 	closes            int64
+	sealed            *api.Sealed
 	final             *api.Final
 	totals            []int64
 	isReleased        bool
@@ -51,6 +52,8 @@ func (c *checker) minutesOf(s *Sitting) *minutes {
 		case spec.GetTitle() == s.Title:
 			m.requests, m.closes = m.requests+1, spec.ClosesMs
 		case int64(e.Job) != s.Job:
+		case e.GetSealed() != nil:
+			m.sealed = e.GetSealed()
 		case e.GetFinal() != nil:
 			m.final = e.GetFinal()
 		case e.GetUnlocked() != nil:
@@ -164,6 +167,7 @@ func (c *checker) callbacks(m *minutes, ids map[string]int64) {
 			Data struct {
 				Network, Outcome string
 				Poll             int64
+				ShutOut          bool `json:"shut_out"`
 			}
 		}
 		decoder := json.NewDecoder(strings.NewReader(call.Body))
@@ -171,6 +175,9 @@ func (c *checker) callbacks(m *minutes, ids map[string]int64) {
 		if decoder.Decode(&body) != nil || body.Type != "poll.ended" || body.Data.Network != hex.EncodeToString(c.Network) || body.Data.Poll != m.Job ||
 			!strings.EqualFold(body.Data.Outcome, outcome) || call.At+slack < m.final.GetTimeMs() {
 			c.fail("P59: job %d ended as %s, and %d ms later its callback said %s", m.Job, outcome, call.At-m.final.GetTimeMs(), call.Body)
+		}
+		if warns := m.sealed.GetCutShort() || len(m.sealed.GetTroubles()) > 0; body.Data.ShutOut != warns {
+			c.fail("P22: job %d's seal shows that voters may have been shut out: %v, but its callback: %v", m.Job, warns, body.Data.ShutOut)
 		}
 		id := call.Header.Get("webhook-id")
 		if id != m.Callbacks[0].Header.Get("webhook-id") || (ids[id] != 0 && ids[id] != m.Job) {

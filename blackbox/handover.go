@@ -4,6 +4,7 @@ package main
 
 import (
 	"encoding/hex"
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -118,6 +119,7 @@ type handover struct {
 	follows       []byte // the present era's id
 	seat          int
 	going, coming []*node // a replica, and then its keeper's boxes
+	submitted     int64   // when that was over, and any mishap too
 }
 
 // newHandover gives a leaver's seat to the next successor, or with no leaver a new one. It returns nil if no successor is left.
@@ -156,7 +158,7 @@ func (h *handover) run(meanwhile func()) (finish func()) {
 	sleepUntil(h.From + ceremonyTime)
 	var mishap sync.WaitGroup
 	mishap.Go(meanwhile)
-	defer mishap.Wait()
+	defer func() { mishap.Wait(); h.submitted = now() }()
 	h.record(func() { h.next.Sent, h.Handovers = now(), append(h.Handovers, h.next) })
 	if _, ok := h.step("submit", charters...); !ok {
 		return func() {}
@@ -254,14 +256,32 @@ func (h *handover) sign() (charters []string) {
 	return charters
 }
 
-// finish publishes the era, has each keeper erase old keys as soon as the command lets them, and then destroys the leaver's disks.
-func (h *handover) finish() {
+// publish adds the era to the latest genesis file. Gateways learn of it only when the pause is over, and until then the command must say so.
+func (h *handover) publish() {
 	fetched := filepath.Join(h.folder, "genesis.json")
 	copyFolder(h.published, fetched)
-	if says, code := h.cli("genesis", "fetch", "--genesis", fetched); code != 0 {
-		h.alarm("P47: genesis fetch exits with %d after a handover: %.300s", code, says)
+	for until := h.submitted + longestHandover; ; nap(300) {
+		isLate := now() > until
+		says, code := h.cli("genesis", "fetch", "--genesis", fetched)
+		if code == 0 && erasIn(fetched) > erasIn(h.published) {
+			break
+		} else if code != 0 || !strings.Contains(says, "no era was added") || isLate {
+			h.alarm("P47: genesis fetch exits with %d after a handover, and has not added its era: %.300s", code, says)
+			break
+		}
 	}
 	must(0, os.Rename(fetched, h.published))
+}
+
+func erasIn(genesis string) int {
+	var file struct{ Eras []json.RawMessage }
+	must(0, json.Unmarshal(must(os.ReadFile(genesis)), &file))
+	return len(file.Eras)
+}
+
+// finish publishes the era, has each keeper erase old keys as soon as the command lets them, and then destroys the leaver's disks.
+func (h *handover) finish() {
+	h.publish()
 	keepers := h.replicas()
 	if len(h.going) > 0 && !h.going[0].unseated.Load() {
 		keepers = slices.Insert(keepers, 0, h.going[0])

@@ -47,6 +47,12 @@ var clubLies = []lie{
 	sittingLie("a callback with a locked result's counts", "its callback said", func(h *History, s *Sitting) {
 		s.Callbacks[0].Body = strings.Replace(s.Callbacks[0].Body, "{", `{"counts": [1, 2, 3], `, 1)
 	}),
+	sittingLie("a callback with a false warning", "but its callback: true", func(h *History, s *Sitting) {
+		s.Callbacks[0].Body = strings.Replace(s.Callbacks[0].Body, `"outcome"`, `"shut_out": true, "outcome"`, 1)
+	}),
+	sittingLie("a callback that leaves a warning out", "but its callback: false", func(h *History, s *Sitting) {
+		editLeaf(h, func(e *api.Event) bool { return int64(e.Job) == s.Job && e.GetSealed() != nil }, func(e *api.Event) { e.GetSealed().CutShort = true })
+	}),
 	sittingLie("a repeat under another id", "one id of their own", func(h *History, s *Sitting) { s.Callbacks[1].Header.Set("webhook-id", "x") }),
 	sittingLie("one id for all polls", "one id of their own", func(h *History, _ *Sitting) {
 		for _, s := range h.Sittings {

@@ -184,11 +184,13 @@ type genesisView struct {
 	ID      hexBytes `json:"id"`
 	Name    string   `json:"name"`
 	Profile string   `json:"profile"`
+	// Unchanged says that a fetch found no era that the file lacked.
+	Unchanged bool `json:"unchanged,omitempty"`
 }
 
 func newGenesisView(g *client.Genesis) genesisView {
 	id := g.ID()
-	return genesisView{id[:], plain(g.Name), g.Profile}
+	return genesisView{ID: id[:], Name: plain(g.Name), Profile: g.Profile}
 }
 
 func (v genesisView) writeText(w io.Writer) {
@@ -234,9 +236,8 @@ func fetchGenesis(ctx context.Context, s *session, args []string) error {
 		return err
 	}
 	s.gatherEras(ctx, g)
-	if had, err := s.genesis(); err == nil && had.ID() == g.ID() && len(g.Eras) > 0 {
-		had.Eras = append(had.Eras, g.Eras...)
-		return s.addEras(had)
+	if had, err := s.genesis(); err == nil && had.ID() == g.ID() {
+		return s.addOfferedEras(had, g.Eras)
 	}
 	eras, err := era.Open(g)
 	if err != nil {

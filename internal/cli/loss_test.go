@@ -128,7 +128,7 @@ func TestNoPassOutlivesAResetWithLoss(t *testing.T) {
 	s.write("fresh.json", string(s.network.Genesis.Marshal()))
 	s.run("genesis update " + filepath.Join(s.network.Ledgers[0].KeysDir, "eras.json") + fresh)
 	s.refused(exitCheckFailed, "lost when the ledger was reset", "receipt check "+receipt+fresh)
-	s.run("genesis fetch" + fresh)
+	s.says("genesis fetch"+fresh, "no era was added")
 	for _, eras := range [][][]byte{nil, {[]byte("no record")}} {
 		s.write("stale.json", string(s.network.Genesis.Marshal()))
 		for _, file := range []string{"stale.json", fmt.Sprint("new", len(eras), ".json")} {

@@ -712,6 +712,7 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [Thousands of polls that closed together advanced together, and a third failed](thousands-of-polls-advance-together.md)
 - [A voter and the seal waited for each other](late-upload-hides-a-timely-stub.md)
 - [A few false ballots held a seal after the crowd had gone](false-ballots-outlast-the-crowd.md)
+- [`genesis fetch` did not say that it had added no era](fetch-that-added-no-era.md)
 - [The first gateway could keep `genesis fetch` from adding an era](first-gateway-spoils-the-eras.md)
 - [A poll's turn can come after its members' five seconds](turn-comes-after-five-seconds.md)
 - [A voter stayed a latecomer after the close was extended](latecomer-by-an-old-close.md)
