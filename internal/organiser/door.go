@@ -1,12 +1,18 @@
 package organiser
 
 import (
+	"context"
 	"crypto/hmac"
 	"crypto/sha256"
 	"database/sql"
 	"errors"
 	"fmt"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/client"
 )
 
 // signinsSchema ties each link to the account that first signed in for it. Its rows are keyed digests that refer to no
@@ -35,11 +41,13 @@ const (
 	ErrNotAMember    = Problem("This account is not on the list of voters. Sign in with the one that the organiser knows, or ask them to add you.")
 	ErrOtherAccount  = Problem("Another account has signed in as this voter before. If that was not you, or it is no longer yours, ask the organiser to replace your link.")
 	ErrHasVoted      = Problem("This account has had another link, which has voted in a poll that is still open. Sign in again once that has closed.")
+	errMayHaveVoted  = Problem("This account has had another link, and the network cannot say just now whether that has voted. Try again in a moment.")
 	ErrLinkWithdrawn = Problem("Your link has been withdrawn. Ask the organiser.")
 )
 
 // A Door gives members who have signed in their links. It only looks up what the roll has and never changes that, so no crash
-// or race can make a second link. It needs no network, and holds no turn at the store, which a console or a command may go on using.
+// or race can make a second link. It needs the network only for an account that moves to another number.
+// It holds no turn at the store, which a console or a command may go on using.
 type Door struct {
 	desk *Desk
 	id   string
@@ -101,11 +109,23 @@ type Admission struct {
 
 // Admit returns a member's present links. The first account that asks for a link keeps it, whatever becomes of its address.
 // It gets no other, and no other account gets this one, until the organiser replaces the link.
-func (d *Door) Admit(visitor Visitor) (admission Admission, err error) {
+func (d *Door) Admit(visitor Visitor) (Admission, error) {
 	c, err := d.desk.connect()
 	if err != nil {
 		return Admission{}, err
 	}
+	admission, err := d.admit(c, visitor, nil)
+	if last, isMoving := errors.AsType[lastNumber](err); isMoving {
+		if err := last.checkUnvoted(c); err != nil {
+			return Admission{}, err
+		}
+		return d.admit(c, visitor, &last)
+	}
+	return admission, err
+}
+
+// admit moves an account only from a number that is known not to have voted.
+func (d *Door) admit(c *client.Client, visitor Visitor, unvoted *lastNumber) (admission Admission, err error) {
 	err = d.desk.transact(func(tx *sql.Tx) error {
 		p, err := getPoll(tx, d.id)
 		if err != nil {
@@ -115,7 +135,7 @@ func (d *Door) Admit(visitor Visitor) (admission Admission, err error) {
 		if err != nil {
 			return err
 		}
-		v, err := i.recognise(tx, visitor)
+		v, err := i.recognise(tx, visitor, unvoted)
 		if err != nil {
 			return err
 		}
@@ -132,7 +152,7 @@ func (d *Door) Admit(visitor Visitor) (admission Admission, err error) {
 	return admission, nil
 }
 
-func (i *issuer) recognise(tx *sql.Tx, visitor Visitor) (Voter, error) {
+func (i *issuer) recognise(tx *sql.Tx, visitor Visitor, unvoted *lastNumber) (Voter, error) {
 	scope, account := i.signinDigest(visitor.Provider), i.signinDigest(visitor.Provider, visitor.Subject)
 	found, err := queryVoters(tx, i.ID, `AND v.serial = (SELECT serial FROM signins WHERE account = ?2)
 		AND v.generation <= (SELECT generation FROM signins WHERE account = ?2)`, account)
@@ -155,21 +175,52 @@ func (i *issuer) recognise(tx *sql.Tx, visitor Visitor) (Voter, error) {
 	if isTaken {
 		return Voter{}, ErrOtherAccount
 	}
-	if err := checkUnvoted(tx, i.rollID, account, v); err != nil {
+	had, err := list(tx, func(n *lastNumber) []any { return []any{&n.roll, &n.serial} },
+		"SELECT roll_number, serial FROM signins WHERE account = ? AND roll_number = ? AND serial != ?", account, i.job.RollID(), v.Serial)
+	if err != nil {
+		return Voter{}, err
+	}
+	if i.Standing != nil && len(had) > 0 && (unvoted == nil || *unvoted != had[0]) {
+		return Voter{}, had[0]
+	}
+	// The account that had this number before keeps its row, under a scope of its own, since it may have voted.
+	_, err = tx.Exec("UPDATE signins SET scope = account WHERE roll_number = ? AND serial = ? AND scope = ?", i.job.RollID(), v.Serial, scope)
+	if err != nil {
 		return Voter{}, err
 	}
 	_, err = tx.Exec("REPLACE INTO signins VALUES (?, ?, ?, ?, ?)", i.job.RollID(), v.Serial, scope, v.Generation, account)
 	return v, err
 }
 
-// checkUnvoted keeps an account from moving to this member's number while a poll is open in which its last is known to have voted.
-func checkUnvoted(tx *sql.Tx, roll int64, account []byte, v Voter) error {
-	voted, err := queryPolls(tx, `WHERE roll = ? AND EXISTS (SELECT 1 FROM turnout WHERE poll = polls.id
-		AND serial = (SELECT serial FROM signins WHERE account = ? AND serial != ?))`, roll, account, v.Serial)
-	if slices.ContainsFunc(voted, func(p *Poll) bool { return p.Standing != nil && p.Stage() == Voting }) {
-		return ErrHasVoted
+// A lastNumber is the one that an account had on a standing roll, until that link was ended.
+type lastNumber struct {
+	roll   uint64
+	serial uint32
+}
+
+func (lastNumber) Error() string { return "this account has had another voter number" }
+
+// checkUnvoted asks the network about the roll's open polls, since the store knows only the votes that somebody has read.
+func (n lastNumber) checkUnvoted(c *client.Client) error {
+	ctx, cancel := context.WithTimeout(context.Background(), 2*patience)
+	defer cancel()
+	open, err := c.UnsealedOf(ctx, n.roll)
+	if err != nil {
+		return errMayHaveVoted
 	}
-	return err
+	asking, ctx := errgroup.WithContext(ctx)
+	for _, job := range open {
+		asking.Go(func() error {
+			switch _, err := c.Receipt(ctx, job.GetId(), n.serial); {
+			case err == nil:
+				return ErrHasVoted
+			case api.ReasonOf(err) != api.Reason_REASON_NOT_FOUND:
+				return errMayHaveVoted
+			}
+			return nil
+		})
+	}
+	return asking.Wait()
 }
 
 // findMember ignores the case of ASCII letters only. Unicode's rules would let the Kelvin sign pass for somebody's k.

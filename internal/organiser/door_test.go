@@ -2,6 +2,7 @@ package organiser
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -145,5 +146,35 @@ func TestBugAnAddressThatChangesHandsBeforeASignInTakesTheLink(t *testing.T) {
 		if got, err := o.doorTo(o.path).Admit(visitor("heir", "ann@example.org")); err == nil {
 			o.Errorf("the address's new holder has the link of %s", got.Voter)
 		}
+	})
+}
+
+func TestAnAccountWhoseVoteNobodyHasReadGetsNoOtherNumber(t *testing.T) {
+	inClub(t, func(o *office, n *bubble.Network) {
+		front := o.makeRollCalmly()
+		o.must(o.adding("", "secretary@example.org"))
+		door := o.doorTo(o.path)
+		o.admits(door, visitor("ann", "ann@example.org"), 0)
+		o.admits(door, visitor("bo", "bo@example.org"), 1)
+		o.stop()
+		motion, later := o.motion(front), o.motion(front)
+		o.must(o.set(later, func(p *Poll) { p.Plan.Opens, p.Plan.Closes = "20h", "21h" }))
+		o.must(errors.Join(o.Launch(o.Context(), motion, funds), o.Launch(o.Context(), later, funds)))
+		o.must(o.voteIn(2, o.link(0)))
+		for voter := range uint32(2) {
+			o.must(o.AmendMember(o.Context(), front, voter, new(Renewal)))
+		}
+		ann, bo := visitor("ann", "secretary@example.org"), visitor("bo", "secretary@example.org")
+		o.bars(door, ann, ErrHasVoted)
+		o.admits(door, visitor("heir", "ann@example.org"), 0)
+		o.bars(door, ann, ErrHasVoted)
+
+		o.cut.Store(true)
+		o.bars(door, ann, errMayHaveVoted)
+		o.admits(door, visitor("heir", "ann@example.org"), 0)
+		o.cut.Store(false)
+		n.Gateways[1].Kill()
+		o.bars(door, ann, ErrHasVoted)
+		o.admits(door, bo, 3)
 	})
 }

@@ -66,6 +66,7 @@ These have no test yet:
 - [One `--reference` paid for two polls](reference-pays-twice.md)
 - [A release after the retention never reached the archive](late-release-never-reached-the-archive.md)
 - [A console's backup left out the archives](backup-left-out-the-archives.md)
+- [Sign-in gave a second number to an account that had voted](sign-in-missed-a-vote.md)
 - [Who voted was not read after the retention, though the log had it](voters-unread-after-the-retention.md)
 - [One dead gateway of two keeps a link from being ended](dead-gateway-blocks-a-removal.md)
 - [One lying gateway sets the pace of turnout and reminders](short-pages-slow-reminders.md)
