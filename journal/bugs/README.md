@@ -761,6 +761,7 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [A liar was believed beside a slow gateway](slow-witness-given-up.md)
 - [A liar beside a slow gateway steered a standing link's vote](liar-steers-a-standing-link.md)
 - [A cloned machine gave two ballots one seed](cloned-machine-repeats-a-seed.md)
+- [An organiser's gateways turned chosen voters away](own-gateways-were-two-witnesses.md)
 - [Operators who were away counted for a liar](away-operators-count-for-a-liar.md)
 - [A false turnout had voters reminded](false-turnout-reminds-voters.md)
 - [Unconfirmed mail passed the daily limit](unconfirmed-mail-passes-the-limit.md)

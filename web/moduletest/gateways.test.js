@@ -52,14 +52,14 @@ const evidence = {
   },
 };
 
-/** Casts for a voter who tries the gateways in this order. Each is a script or a URL. */
-async function castTo(scripts, options) {
+/** Casts for a voter who tries the gateways in this order. Each is a script or a URL. The first few may be the poll's own. */
+async function castTo(scripts, { own = 0, ...options } = {}) {
   const urls = await Promise.all(scripts.map((script) => (typeof script === "string" ? script : serve(script))));
   const [{ poll, serial }, stripe, link] = [termsOf(ballot), 4096, new Link()];
   const order = orderOf(poll, serial, stripe, urls.length);
   const gateways = urls.map((_, gateway) => urls[order.indexOf(gateway)]);
   const network = { evidence, link, listing: { urlsOf: () => gateways, look() {} }, read: (ask, options) => read(urls, link, ask, options) };
-  return deliver(ballot, { gateways, stripe, spec: { closesMs: Date.now() + 3_600_000 } }, network, options);
+  return deliver(ballot, { gateways, own: urls.slice(0, own), stripe, spec: { closesMs: Date.now() + 3_600_000 } }, network, options);
 }
 
 async function readFrom(scripts) {
@@ -101,6 +101,10 @@ test("one honest gateway is enough for a receipt", { concurrency: true }, (t) =>
   return Promise.all(Object.entries(faults).map(([name, fault]) => t.test(`the first ${name}`, async () => {
     assert.deepEqual(await castTo([fault, answer({ receipt: good })]), good);
   })));
+});
+
+test("an organiser's gateways turn no voter away", async () => {
+  assert.deepEqual(await castTo([refuse("Ineligible"), refuse("Ineligible"), answer({ receipt: good })], { own: 2 }), good);
 });
 
 test("an earlier ballot's receipt is fetched", async () => {

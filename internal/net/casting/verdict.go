@@ -25,7 +25,7 @@ func (p *Policy) verdict(now time.Time) (refusal *Refusal, done bool) {
 	if agreed := p.agreed(); agreed != nil {
 		return agreed, !p.isAwaited(now)
 	}
-	anyLeft := slices.ContainsFunc(p.gateways, func(g gateway) bool { return !g.out })
+	anyLeft := p.anyLeft()
 	if len(p.refusals) == 0 {
 		return nil, !anyLeft
 	}
@@ -35,6 +35,10 @@ func (p *Policy) verdict(now time.Time) (refusal *Refusal, done bool) {
 	lone := p.refusals[0]
 	lone.Lone = len(p.gateways) > 1
 	return &lone, true
+}
+
+func (p *Policy) anyLeft() bool {
+	return slices.ContainsFunc(p.gateways, func(g gateway) bool { return !g.out })
 }
 
 // isAwaited reports whether a gateway may be about to ask for the ballot. A liar could be so for ever.
@@ -54,10 +58,14 @@ func (p *Policy) awaitedUntil() time.Time {
 
 func (p *Policy) hopeEnds() time.Time { return p.heardAt.Add(lostAfter * p.silence()) }
 
-// agreed returns the first refusal that repeats an earlier one, or nil.
+// agreed returns the first refusal that repeats another party's earlier one, or nil.
 func (p *Policy) agreed() *Refusal {
 	for i, later := range p.refusals {
-		if slices.ContainsFunc(p.refusals[:i], func(r Refusal) bool { return gist(r.Reason) == gist(later.Reason) }) {
+		bearsOut := func(r Refusal) bool {
+			bothOwn := slices.Contains(p.own, r.Gateway) && slices.Contains(p.own, later.Gateway)
+			return gist(r.Reason) == gist(later.Reason) && !(bothOwn && p.anyLeft())
+		}
+		if slices.ContainsFunc(p.refusals[:i], bearsOut) {
 			return &later
 		}
 	}

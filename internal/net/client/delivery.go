@@ -90,6 +90,7 @@ func (d *delivery) run(ctx context.Context) (*api.Receipt, error) {
 	d.hangUps, d.refusals = map[policy.Request]context.CancelFunc{}, map[int]error{}
 	d.policy = policy.New(policy.Config{
 		Order:  policy.Order(d.stub.Poll, d.stub.Credential.Serial, d.route.stripe, len(d.urls)),
+		Own:    d.route.ownAmong(d.urls),
 		Closes: d.route.earliestClose, Voters: int(d.route.request.Spec().GetMaxVoters()),
 		RoundTrip: link.RoundTrip, Lag: d.client.lags.Usual(time.Now()), Upload: link.Upload, Withheld: d.confirmed != nil,
 	})

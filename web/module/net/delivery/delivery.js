@@ -14,7 +14,7 @@ import { Tickets } from "./tickets.js";
  * @typedef {import("./policy.js").Name} Name
  * @typedef {(method: string, request: object) => Promise<any>} Call
  * @typedef {(ask: (call: Call) => Promise<any>, options: {signal?: AbortSignal}) => Promise<any>} Read asks one gateway after another.
- * @typedef {{gateways: string[], stripe: number, leaf: number, spec: import("../../log/rows.js").Message}} Route is as the poll's request has it.
+ * @typedef {{gateways: string[], own?: string[], stripe: number, leaf: number, spec: import("../../log/rows.js").Message}} Route is as the poll's request has it.
  * @typedef {{evidence: import("../../log/evidence.js").Evidence, link: import("../gateways.js").Link, listing: import("./listing.js").Listing, read: Read}} Network
  * @typedef {Receipt | "revoked" | "full" | "ended"} Fate is which ballot took a voter's turn, or why theirs never can.
  * @typedef {{fate?: Fate, verdict?: import("./policy.js").Verdict}} Ending
@@ -75,7 +75,8 @@ class Delivery {
     this.#urls = network.listing.urlsOf(route);
     const closes = Math.round(performance.now()) + Number(route.spec.earliestCloseMs ?? route.spec.closesMs) - Date.now();
     const order = orderOf(parcel.voter.poll, parcel.voter.serial, route.stripe, this.#urls.length);
-    this.#policy = new Policy(order, { closes, voters: Number(route.spec.maxVoters ?? 0), roundTrip: network.link.roundTrip, upload: network.link.uploadOf(parcel.ballot.length) });
+    const own = order.filter((gateway) => route.own?.includes(this.#urls[gateway]));
+    this.#policy = new Policy(order, { own, closes, voters: Number(route.spec.maxVoters ?? 0), roundTrip: network.link.roundTrip, upload: network.link.uploadOf(parcel.ballot.length) });
   }
 
   /** Returns nothing if it is to be begun again, as when the poll's gateways have changed. The word of one that the keepers have dropped counts for nothing. */

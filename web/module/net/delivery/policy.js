@@ -68,6 +68,7 @@ class Gateway {
 export class Policy {
   #gateways;
   #untried;
+  #own;
   /** @type {number[]} */
   #tried = [];
   #delay;
@@ -89,9 +90,11 @@ export class Policy {
 
   /**
    * @param {number[]} order has the poll's gateways as this voter tries them
-   * @param {{closes: number, voters: number, roundTrip: number, upload: number}} terms The first two are the poll's earliest close, and the most that it can count.
+   * @param {{closes: number, voters: number, roundTrip: number, upload: number, own?: number[]}} terms The first two are the poll's earliest close, and the most that it can count.
+   * The last has the gateways that its organiser named, which are one witness between them while any is left.
    */
-  constructor(order, { closes, voters, roundTrip, upload }) {
+  constructor(order, { closes, voters, roundTrip, upload, own = [] }) {
+    this.#own = own;
     this.#gateways = order.map(() => new Gateway());
     this.#untried = [...order];
     this.#delay = 2 * Math.min(roundTrip, longestDelayMs) + Math.min(upload, longestDelayMs);
@@ -362,7 +365,8 @@ export class Policy {
 
   /** Returns the first refusal that repeats an earlier one. */
   #agreed() {
-    return this.#refusals.find((later, i) => this.#refusals.slice(0, i).some((earlier) => gistOf(earlier) === gistOf(later)));
+    const areOne = (/** @type {Verdict[]} */ ...both) => both.every(({ gateway }) => this.#own.includes(gateway)) && this.#gateways.some(({ isOut }) => !isOut);
+    return this.#refusals.find((later, i) => this.#refusals.slice(0, i).some((earlier) => gistOf(earlier) === gistOf(later) && !areOne(earlier, later)));
   }
 
   /** @param {number} now */
