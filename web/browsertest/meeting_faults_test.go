@@ -44,3 +44,19 @@ func TestAMeetingGoesOnAtAGatewayThatWasListedLater(t *testing.T) {
 		await network.poll(%d, { signal });
 		network.close();`, settings.Gateways[1].URL, m.id, motion))
 }
+
+func TestAMeetingGoesOnAfterAVoteOnAnotherDevice(t *testing.T) {
+	inBrowser(t)
+	b, m := startBrowser(t), startNetwork(t, "toy", 3, 2).convene(t, 10)
+	first := m.move(library.Poll{Title: "Buy the boathouse"})
+	device := func() *tab { return b.incognito(t, "").open(t, phone, m.gateway+m.pathOf(0)) }
+	quick, slow := device(), device()
+	slow.click(input("q0", 0))
+	slow.encrypt()
+	quick.wantReceipt("counted", quick.castOption(0))
+	slow.cast()
+	slow.await("h1", "already voted")
+	m.close(first)
+	m.move(library.Poll{Title: "Paint it red"})
+	slow.await("h1", "Paint it red")
+}
