@@ -5,11 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/cosign"
-	"github.com/quorumglass/quorumglass/internal/node/ledger/drawing"
-	"github.com/quorumglass/quorumglass/internal/protocol/rules"
-	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
 )
 
 // cosignPatience is how long a call waits for its leaves to be signed.
@@ -90,47 +86,4 @@ func prove[T any](r *replica, leaves []uint64, answer T, reply func(T, error)) {
 		r.provers = append(r.provers, waiting)
 		r.after(cosignPatience, func() { reply(none, errUnavailable) })
 	}
-}
-
-// draw has the leader propose a beacon for each cosigned request, once its peers' parts could have come.
-// Another stands in for one that has given no part.
-func (r *replica) draw() {
-	if r.leads() {
-		r.drawBetween(0, r.cosigned)
-	} else if cosigned := r.cosigned; len(r.ledger.rules.AwaitingBeacon()) > 0 {
-		r.after(drawing.StandInAfter, func() { r.standIn(cosigned) })
-	}
-}
-
-// standIn draws the requests before some leaf for which neither the leader nor an earlier replica has given a part.
-func (r *replica) standIn(before uint64) {
-	if !r.open() || r.status.Leader < 0 {
-		return
-	}
-	var given uint64
-	for i, peer := range r.w.replicas {
-		if peer != nil && (i < r.index || i == r.status.Leader) {
-			given = max(given, peer.cosigned)
-		}
-	}
-	r.drawBetween(given, before)
-}
-
-func (r *replica) drawBetween(from, before uint64) {
-	if r.drawing {
-		return
-	}
-	draw := new(rulespb.Draw)
-	for _, job := range r.ledger.rules.AwaitingBeacon() {
-		if from <= job.Leaves[0] && job.Leaves[0] < before {
-			draw.Entries = append(draw.Entries, &rulespb.Draw_Entry{Job: job.Id, Beacon: &api.Beacon{Signature: hashOf("beacon", r.w.Seed, job.Id)}})
-		}
-	}
-	if draw.Entries == nil {
-		return
-	}
-	r.drawing = true
-	r.after(r.w.oneWay(), func() {
-		r.propose(&rulespb.Command{Kind: &rulespb.Command_Draw{Draw: draw}}, func(rules.Result) { r.drawing = false })
-	})
 }

@@ -18,7 +18,7 @@ import (
 const (
 	heartbeat, checkEvery = 500 * time.Millisecond, 130 * time.Millisecond
 	stepEvery, beatEvery  = 20 * time.Millisecond, 250 * time.Millisecond
-	beatLife              = time.Second
+	beatLife              = ledgerclient.BeatLife
 )
 
 // A gateway is one run. It is the least that feeds packages awaited and queue, and no copy of
@@ -38,8 +38,10 @@ type gateway struct {
 	lastBeat time.Duration
 	// inTouch is when a replica last took a beat, and outOfTouch when none did.
 	inTouch, outOfTouch time.Duration
-	distrust            ledgerclient.Distrust
-	detours             ledgerclient.Detours
+	// takenMs is the time of the latest beat that was taken.
+	takenMs  int64
+	distrust ledgerclient.Distrust
+	detours  ledgerclient.Detours
 	// wanted has the voters that the ledger is about to be asked about.
 	wanted []awaited.Voter
 	// hoard has the ballots that a dishonest gateway may use again.
@@ -101,11 +103,7 @@ func (g *gateway) advance() {
 		g.attest(beat)
 		g.sendBeat(g.falseBeat(beat), news || g.w.now-g.inTouch >= intake.W)
 	}
-	idle := time.Duration(min(g.core.NextCloseMs()-g.pool.now().UnixMilli(), beatEvery.Milliseconds())) * time.Millisecond
-	if g.core.Awaits() || g.core.Away() > 0 {
-		idle = 0
-	}
-	g.alarm.set(max(stepEvery, min(idle, g.lastBeat+beatEvery-g.w.now)))
+	g.alarm.set(max(stepEvery, g.core.Rest(g.pool.now().UnixMilli(), g.lastBeat+beatEvery-g.w.now, stepEvery)))
 }
 
 // attest has no knocks to tell of, since these gateways have no URLs.
@@ -124,42 +122,40 @@ func (g *gateway) attest(beat *api.Beat) {
 }
 
 // sendBeat goes to the leader, but now and then to another, and only to one that has been heard lately.
+// After a beat's life it asks no other, but awaits a slow one's answer until W.
 func (g *gateway) sendBeat(beat *api.Beat, news bool) {
 	w, sent, leader := g.w, g.w.time(), g.pool.leader
 	first := (leader + g.detours.Steps(sent, len(w.replicas), news)) % len(w.replicas)
-	peers, over := g.detours.Spread(sent, g.pool.order(first)), false
-	end := func(at *time.Duration) {
-		if !over {
-			over, *at = true, w.now
-		}
-	}
+	peers, taken := g.detours.Spread(sent, g.pool.order(first)), false
+	over := func() bool { return taken || w.time().Sub(sent) >= beatLife }
 	var next func()
 	next = func() {
-		if over || len(peers) == 0 {
+		if over() || len(peers) == 0 {
 			return
 		}
 		peer := peers[0]
 		peers = peers[1:]
 		g.pool.ifHeard(peer, next, func() {
-			if over {
+			if taken || w.time().Sub(sent) >= intake.W {
 				return
 			}
 			pinned(g.pool, peer, submitBeat(beat, news), func(_ *struct{}, err error) {
 				if err != nil {
 					g.tracef("has a beat refused by replica-%d: %v", peer+1, err)
-				}
-				if err == nil {
+				} else if !taken && w.time().Sub(sent) < intake.W {
 					g.detours.Taken(sent, peer, peer == first && first != leader)
-					end(&g.inTouch)
+					taken, g.inTouch, g.takenMs = true, w.now, max(g.takenMs, beat.TimeMs)
 				}
 				next()
 			})
 		})
 	}
 	next()
-	g.after(beatLife/2, func() {
-		if next(); !over {
-			g.after(beatLife/2, func() { end(&g.outOfTouch) })
+	g.after(beatLife/2, next)
+	g.after(beatLife, func() {
+		// While the answers to earlier beats are still coming, the ledger is slow, and not out.
+		if behindOthers := beat.TimeMs > g.takenMs && w.now-g.inTouch < beatLife; !taken && !behindOthers {
+			g.outOfTouch = w.now
 		}
 	})
 }

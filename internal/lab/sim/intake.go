@@ -23,6 +23,7 @@ func (r *replica) startTicking() {
 			r.node.SetStrict(!r.starved && backlog.AnyShortWindow(r.ledger.jobs, r.now()))
 			r.mindSolitude()
 			r.notify()
+			r.tellParts(r.table.Given())
 			r.draw()
 		})
 	})

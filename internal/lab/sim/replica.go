@@ -90,6 +90,7 @@ type replica struct {
 	// hurried sends on the calls that a seal or a deadline may be waiting for.
 	hurried []func()
 	fitness
+	drawer
 	// floorSyncs and blobWrites have a number for each that is under way, oldest first.
 	floorSyncs, blobWrites []uint64
 	chores                 uint64
@@ -98,7 +99,6 @@ type replica struct {
 	solitude solitude.Watch
 	totals   totals.Signatures
 	backlog  backlog.Gauge
-	drawing  bool
 	streams  []*stream
 	tails    []*tail
 }
@@ -123,6 +123,7 @@ func bootReplica(p *process) {
 	r.alarm = alarm{in: p, ring: func() { r.step(nil) }}
 	r.backlog.Open = r.ledger.rules.OpenJobs
 	r.startCosigning()
+	r.startDrawing()
 	r.startTicking()
 	r.step(nil)
 	r.keepInTouch()
