@@ -13,6 +13,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/audit"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 )
@@ -45,6 +46,10 @@ func readersOf(id uint64) map[string]func(context.Context, *client.Client) error
 
 // wantOneTimeout leaves half as much again for the parts that do come.
 func wantOneTimeout(t *testing.T, fault string, id uint64, connect func() *client.Client) {
+	wantWithin(t, patienceTimeout*3/2, fault, id, connect)
+}
+
+func wantWithin(t *testing.T, limit time.Duration, fault string, id uint64, connect func() *client.Client) {
 	var reading sync.WaitGroup
 	for name, read := range readersOf(id) {
 		c := connect()
@@ -53,7 +58,7 @@ func wantOneTimeout(t *testing.T, fault string, id uint64, connect func() *clien
 			err := read(t.Context(), c)
 			took := time.Since(began)
 			t.Logf("%s, %s took %v: %v", fault, name, took, err)
-			if took > patienceTimeout*3/2 || (err != nil && api.ReasonOf(err) != api.Reason_REASON_UNAVAILABLE) {
+			if took > limit || (err != nil && api.ReasonOf(err) != api.Reason_REASON_UNAVAILABLE) {
 				t.Fail()
 			}
 		})
@@ -120,4 +125,36 @@ func TestPartsThatAreHeldBackShareATimeout(t *testing.T) {
 			return hangingIf(t, n, func(call string) bool { return call == "GetBlobs" || call == "GetCheckpoint" || call == "GetSlices" })
 		})
 	})
+}
+
+func TestBugReadersOutrunTheirTimeoutWithTooFewSigners(t *testing.T) {
+	t.Parallel()
+	if bugtest.Open(t) {
+		return
+	}
+	config := bubble.Config{Replicas: 3, Gateways: 2, Genesis: func(g *genesis.Genesis) { g.Signers = 3 }}
+	bubble.Run(t, config, func(t *testing.T, n *bubble.Network) {
+		id := completePoll(n)
+		n.Replicas[2].Kill()
+		wantWithin(t, patienceTimeout+2*time.Second, "with too few signers", id, n.NewClient)
+	})
+}
+
+func TestBugHeldBallotsCostAnAuditASecondTimeout(t *testing.T) {
+	t.Parallel()
+	if bugtest.Open(t) {
+		return
+	}
+	bubble.Run(t, bubble.Config{Gateways: 2}, func(t *testing.T, n *bubble.Network) {
+		wantOneTimeout(t, "with gateways that hold proofs and ballots back", completePoll(n), func() *client.Client {
+			return hangingIf(t, n, func(call string) bool { return call == "GetBlobs" || call == "GetBallots" })
+		})
+	})
+}
+
+func completePoll(n *bubble.Network) uint64 {
+	poll := n.Request(n.Spec(8 * time.Second))
+	must(poll.Vote(0, client.Answer{0}))
+	n.AwaitStage(poll.ID, api.Stage_STAGE_COMPLETE)
+	return poll.ID
 }

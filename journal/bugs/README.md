@@ -35,6 +35,7 @@ These have no test yet:
 - [A change with a ticket is given up 30 s into an outage](notice-given-up-in-an-outage.md)
 - [A change that is rightly refused makes the result warn](refused-change-warns.md)
 - [A handover to copied folders closes a serving ledger](copied-newcomers-close-the-ledger.md)
+- [What liars can still do, and other leads that now have tests](what-liars-can-still-do.md)
 
 ## Mended since, or only in earlier versions
 
@@ -762,6 +763,7 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [A liar beside a slow gateway steered a standing link's vote](liar-steers-a-standing-link.md)
 - [A cloned machine gave two ballots one seed](cloned-machine-repeats-a-seed.md)
 - [An organiser's gateways turned chosen voters away](own-gateways-were-two-witnesses.md)
+- [A meeting's page stopped following after "already voted"](meeting-stops-after-a-second-device.md)
 - [Operators who were away counted for a liar](away-operators-count-for-a-liar.md)
 - [A false turnout had voters reminded](false-turnout-reminds-voters.md)
 - [Unconfirmed mail passed the daily limit](unconfirmed-mail-passes-the-limit.md)

@@ -11,3 +11,5 @@ To shorten each later wait was rejected, since on a slow link it would give up p
 **Cost.** Up to three more downloads share the link. Gateways that hold back both the record's parts and the ballots cost a timeout for each of the two.
 
 **Tests.** `TestPartsThatAreHeldBackShareATimeout`, `TestASeriesIsGivenUpOnlyWhenSeveralPartsAreHeldBack`
+
+**Left.** `TestBugHeldBallotsCostAnAuditASecondTimeout` takes 41 s of 20. One wait for both would cost an archive its ballots whenever its proofs were held back.

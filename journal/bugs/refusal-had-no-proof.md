@@ -11,6 +11,6 @@ Of eleven simulated schedules that once failed, five still did without it, and o
 
 **Cost.** About 15 bytes of the log for each such row, for good, up to `max_voters` + 256 rows for a poll. One voter can use those up, and then Q replicas' word is needed again.
 
-The gateway passes that leaf on with its refusal, so a voter needs no second gateway. One who casts the same pass again later gets no proof, and does. Room is still freed by the batch, since a batch holds all of its ballots' bytes.
+The gateway passes that leaf on with its refusal, so a voter needs no second gateway. Once the limit is reached there is no proof, and a liar can put the verdict off: `TestBugALiarPutsOffAnOverWeightThatHasNoProof`. Room is still freed by the batch, since a batch holds all of its ballots' bytes.
 
 **Test.** `TestRefusedBallotsLeaveALoneGatewaysQueuePastALiar` in `internal/lab/sim`, and `TestALastingRefusalIsLoggedUpToALimit` in `internal/protocol/rules`.

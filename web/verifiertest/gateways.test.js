@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import test from "node:test";
 import { Gateways } from "../verifier/sources/gateways.js";
 import { sha256 } from "../verifier/vendor/noble.js";
+import { timed } from "./timed.js";
 
 test("a gateway that trickles holds up one call, and not each", async (t) => {
   let now = 0;
@@ -20,32 +21,6 @@ test("a record is asked for at its last stage, so that a gateway doubts one repl
   await assert.rejects(new Gateways(["http://gateway"]).record(null, 1), /has not ended/);
   assert.match(decodeURIComponent(fetch.mock.calls[0].arguments[0]) + fetch.mock.calls[0].arguments[1]?.body, /STAGE_COMPLETE/);
 });
-
-/** Runs work in simulated time, with gateways that send {status, body} at so many bytes a second. One with no body never ends. */
-async function timed(t, serve, work) {
-  let now = 0;
-  t.mock.timers.enable({ apis: ["setTimeout", "setInterval"] });
-  t.mock.method(performance, "now", () => now);
-  t.mock.method(globalThis, "fetch", async (url, { signal }) => {
-    const { status, body, rate } = serve(url);
-    let left = body && new TextEncoder().encode(JSON.stringify(body));
-    const pull = async (stream) => {
-      await new Promise((resolve) => setTimeout(resolve, 1000));
-      signal.throwIfAborted();
-      stream.enqueue(left?.subarray(0, rate) ?? new Uint8Array(rate));
-      left = left?.subarray(rate);
-      if (left?.length === 0) stream.close();
-    };
-    return new Response(new ReadableStream({ pull }), { status });
-  });
-  let outcome;
-  work().then((value) => (outcome = { value }), (error) => (outcome = { error }));
-  for (; !outcome; now += 1000) {
-    await new Promise(setImmediate);
-    t.mock.timers.tick(1000);
-  }
-  return { ...outcome, minutes: now / 60_000 };
-}
 
 const refuses = { status: 404, body: {}, rate: 100 };
 

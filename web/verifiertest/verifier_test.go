@@ -48,6 +48,13 @@ func TestVectorsOfVersion3(t *testing.T) { runNodeTest(t, "vectors-3.test.js") }
 
 func TestGateways(t *testing.T) { runNodeTest(t, "gateways.test.js") }
 
+func TestBugALoneGatewayThatTricklesHoldsTheSecondVerifier(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	runNodeTest(t, "trickler.js")
+}
+
 func runNodeTest(t *testing.T, file string) {
 	needNode(t)
 	output, err := exec.CommandContext(t.Context(), "node", "--test", file).CombinedOutput()

@@ -9,6 +9,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 	"github.com/quorumglass/quorumglass/internal/sys/sleep"
@@ -80,5 +81,22 @@ func TestTheWaitForAWitnessCostsAStandingLinkNoVote(t *testing.T) {
 			}
 		}
 		time.Sleep(time.Minute) // for the probes to end
+	})
+}
+
+func TestBugAClosedMotionIsCalledOpenUntilItsSeal(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	bubble.Run(t, bubble.Config{Gateways: 3}, func(t *testing.T, n *bubble.Network) {
+		closing := n.Spec(20 * time.Second)
+		closing.DecryptWindowMs = (10 * time.Minute).Milliseconds()
+		polls := motions(n, closing, n.Spec(time.Hour))
+		time.Sleep(time.Until(time.UnixMilli(closing.ClosesMs)) - time.Second)
+		n.Gateways[0].Kill()
+		time.Sleep(5 * time.Second)
+		if err := voteByLink(n, n.NewClient(), polls[1], 0); err != nil {
+			t.Error(err)
+		}
 	})
 }
