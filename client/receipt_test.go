@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -52,6 +53,29 @@ func TestAChangeWithNoReceiptOutlastsAnOutageAcrossTheClose(t *testing.T) {
 		ballot.Answers = [][]int{{1}}
 		if _, err := program.ChangeLast(n.Context(), ballot); err != nil || !must(program.Replaced(n.Context(), first)) {
 			t.Errorf("the first ballot stands: %v", err)
+		}
+	})
+}
+
+func TestAChangeWithNoReceiptKeepsItsTicketBetweenCalls(t *testing.T) {
+	bubble.Run(t, bubble.Config{}, func(t *testing.T, n *bubble.Network) {
+		program, closes := client.Over(n.Client), time.Now().Add(20*time.Second)
+		_, links, err := program.Create(n.Context(), n.Treasury, client.Poll{
+			Questions: []client.Question{{Text: "Adopt", Kind: client.Motion}}, Voters: make([]client.Voter, 3), Closes: closes, Committee: 3, Changes: 2,
+		})
+		must(0, err)
+		ballot := client.Ballot{Link: links[0], Answers: [][]int{{0}}, Code: client.NewChangeCode()}
+		must(program.Cast(n.Context(), ballot))
+		time.Sleep(time.Until(closes) - 2*time.Second)
+		n.Replicas[0].Kill()
+		time.AfterFunc(5*time.Second, n.Replicas[0].Start)
+		brief, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+		defer cancel()
+		if _, err := program.ChangeLast(brief, ballot); err == nil {
+			t.Fatal("it needed no ledger")
+		}
+		if _, err := program.ChangeLast(n.Context(), ballot); err != nil {
+			t.Error(err)
 		}
 	})
 }

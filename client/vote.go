@@ -138,20 +138,24 @@ func (n *Network) send(ctx context.Context, o order) (receipt []byte, err error)
 	call := callID(sha256.Sum256(fmt.Appendln(nil, pass.Text(), o.Poll, o.Answers, o.isChange, o.parent.GetRow().GetRow().GetTurn(), o.Code)))
 	sent := n.unanswered.find(call)
 	isRepeat := sent.ballot != nil
-	keep := func(tickets []string) { sent.tickets = tickets }
 	if !isRepeat {
 		now := time.Now()
-		if sent.ballot, sent.confirm, err = n.makeBallot(inner.WithCastTrace(ctx, inner.CastTrace{Ticketed: keep}), pass, o, sent); err != nil {
+		if sent.ballot, sent.confirm, err = n.makeBallot(ctx, pass, o, &sent); err != nil {
+			isCutShort := api.ReasonOf(err).Retryable() || ctx.Err() != nil
 			if movedOn, ok := errors.AsType[*MovedOnError](err); ok {
 				n.unanswered.keep(call, sending{movedOn: movedOn})
-			} else if o.Poll == 0 && (api.ReasonOf(err).Retryable() || ctx.Err() != nil) {
-				n.unanswered.keep(call, sending{firstTried: cmp.Or(sent.firstTried, now), movedOn: sent.movedOn})
+			} else if o.Poll == 0 && isCutShort {
+				n.unanswered.keep(call, sending{firstTried: cmp.Or(sent.firstTried, now), movedOn: sent.movedOn, notice: sent.notice})
+			} else if isCutShort && sent.notice.Salt != "" {
+				n.unanswered.keep(call, sending{notice: sent.notice})
 			} else if sent.movedOn == nil {
 				n.unanswered.forget(call)
 			}
 			return nil, err
 		}
+		sent.tickets = sent.notice.Tickets
 	}
+	keep := func(tickets []string) { sent.tickets = tickets }
 	trace := inner.CastTrace{Tickets: slices.Clone(sent.tickets), Ticketed: keep, Confirm: sent.confirm}
 	proof, err := n.client().Cast(inner.WithCastTrace(ctx, trace), sent.ballot)
 	var replaced bool
@@ -181,7 +185,7 @@ func (n *Network) send(ctx context.Context, o order) (receipt []byte, err error)
 	return api.ToJSON(inner.WithStub(proof, sent.ballot), "  ")
 }
 
-func (n *Network) makeBallot(ctx context.Context, pass inner.Pass, o order, earlier sending) (_ []byte, confirm func(context.Context) error, err error) {
+func (n *Network) makeBallot(ctx context.Context, pass inner.Pass, o order, earlier *sending) (_ []byte, confirm func(context.Context) error, err error) {
 	var poll *inner.Poll
 	if o.Poll == 0 {
 		poll, err = n.client().OpenFor(ctx, pass)
@@ -200,14 +204,14 @@ func (n *Network) makeBallot(ctx context.Context, pass inner.Pass, o order, earl
 	if err := n.client().CheckOpened(ctx, poll.Job); err != nil {
 		return nil, nil, err
 	}
-	made, err := n.encrypt(ctx, poll, pass, o)
+	made, err := n.encrypt(ctx, poll, pass, o, &earlier.notice)
 	if err != nil {
 		return nil, nil, err
 	}
 	return made.Data, n.client().Confirmation(poll), nil
 }
 
-func (n *Network) encrypt(ctx context.Context, poll *inner.Poll, pass inner.Pass, o order) (*inner.Ballot, error) {
+func (n *Network) encrypt(ctx context.Context, poll *inner.Poll, pass inner.Pass, o order, notice *inner.Notice) (*inner.Ballot, error) {
 	answers := make([]inner.Answer, len(o.Answers))
 	for i, answer := range o.Answers {
 		answers[i] = answer
@@ -223,7 +227,7 @@ func (n *Network) encrypt(ctx context.Context, poll *inner.Poll, pass inner.Pass
 		return poll.MakeChangeable(pass, code, answers)
 	}
 	if o.parent == nil {
-		return n.client().MakeChangeOfLast(ctx, poll, pass, code, answers)
+		return n.client().MakeChangeOfLast(ctx, poll, inner.ChangeOfLast{Pass: pass, Code: code, Answers: answers, Notice: notice})
 	}
 	parent, err := n.client().ParentOf(ctx, poll, o.parent)
 	if err != nil {
@@ -242,6 +246,8 @@ type callID [sha256.Size]byte
 type sending struct {
 	ballot  []byte
 	tickets []string
+	// notice is all that there is of a change whose parent has yet to come.
+	notice inner.Notice
 	// confirm is set if its poll was chosen while the ledger was out.
 	confirm func(context.Context) error
 	// firstTried is set in their place if the call named no poll, and ended before it had a ballot.

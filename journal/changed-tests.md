@@ -747,6 +747,7 @@ Read by a model that wrote none of them. **Two changes are weaker, both in the l
 | `closes`: CI's 32 stories | **Weaker, for the old faults.** The seed is the same, but one more draw and six more faults give other stories, and a third of them have one replica. The sweep as a whole is wider. Polls also close 2 s later. The three old files, unchanged, pass on 5544b77a, so no failure of CI's was drawn away |
 | `closes`: two voters with notices join each poll | **Not comparable.** They are owed as much as the others. But one warning covers a whole poll, so one that they cause could hide another voter's unwarned loss. Those who look their vote up have a poll of their own for that reason |
 | `closes`: `unreachable` in the look-up poll, under a keeper's fault | New poll, so nothing is looser. But it excuses a sound gateway, against P51, and does not ask that a look-up was in fact held up |
+| `closes`, since this review | All three are undone. CI runs the old 32 stories as well as the new. Voters with notices have polls of their own, so the close is 4 s later again. The excuse is gone, since [the product no longer needs it](bugs/change-from-another-device.md) |
 | `closes`: a lone leader's cut counts as the ledger's | As strict. It is the same fault, and with three replicas nothing changed |
 | `memnet`: pauses | Only an addition. A paused node's timers run on, unlike a stopped process's |
 

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -60,6 +61,42 @@ func TestAChangeReplacesOneThatWasMadeElsewhere(t *testing.T) {
 		a.must(err)
 		if got, err := a.vote(home, "red"); err != nil || got.Turn != 2 {
 			t.Errorf("got %+v, %v", got, err)
+		}
+	})
+}
+
+func TestAChangeOfOneMadeElsewhereNeedsNoLedgerUntilAfterTheClose(t *testing.T) {
+	inAssembly(t, func(t *testing.T, a assembly) {
+		home := booth{dir: t.TempDir()}
+		poll := a.open(20*time.Second, 2)
+		first, err := a.vote(home, "red")
+		a.must(err)
+		home.code, _ = ballot.ParseChangeCode(first.ChangeCode)
+		_, err = a.vote(booth{dir: t.TempDir(), code: home.code}, "green")
+		a.must(err)
+		a.cutOffAcross(poll, 3*time.Second)
+		if got, err := a.vote(home, "red"); err != nil || got.Turn != 2 {
+			t.Errorf("got %+v, %v", got, err)
+		}
+	})
+}
+
+func TestAChangeThatIsRunAgainAfterTheCloseKeepsItsTicket(t *testing.T) {
+	inAssembly(t, func(t *testing.T, a assembly) {
+		poll := a.open(20*time.Second, 2)
+		first, err := a.vote(booth{dir: t.TempDir()}, "red")
+		a.must(err)
+		away := booth{dir: t.TempDir()}
+		away.code, _ = ballot.ParseChangeCode(first.ChangeCode)
+		a.cutOffAcross(poll, 3*time.Second)
+		if _, err := a.voteFor(3*time.Second, away, "green"); err == nil {
+			t.Fatal("it needed no ledger")
+		}
+		if got, err := a.vote(away, "green"); err != nil || got.Turn != 1 {
+			t.Errorf("got %+v, %v", got, err)
+		}
+		if left, _ := filepath.Glob(filepath.Join(away.dir, "*.notice")); left != nil {
+			t.Errorf("%v is left, which with the code shows the vote", left)
 		}
 	})
 }

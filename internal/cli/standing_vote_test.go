@@ -60,12 +60,16 @@ type printedReceipt struct {
 }
 
 // vote runs the command for the roll's first member. It is killed after 20 s.
-func (a assembly) vote(b booth, answers ...string) (printed printedReceipt, err error) {
+func (a assembly) vote(b booth, answers ...string) (printedReceipt, error) {
+	return a.voteFor(20*time.Second, b, answers...)
+}
+
+func (a assembly) voteFor(life time.Duration, b booth, answers ...string) (printed printedReceipt, err error) {
 	var out bytes.Buffer
 	b.session, b.client, b.args = &session{json: true, timeout: time.Minute}, a.NewClient(), answers
 	b.out, b.notes = &out, io.Discard
 	b.pass = ballot.DerivePass(a.Treasury, a.Genesis.ID(), ballot.Terms{Roll: a.roll.Id, Weight: 1})
-	ctx, kill := context.WithTimeout(a.Context(), 20*time.Second)
+	ctx, kill := context.WithTimeout(a.Context(), life)
 	defer kill()
 	if err = b.cast(ctx); err == nil {
 		err = json.Unmarshal(out.Bytes(), &printed)

@@ -43,11 +43,9 @@ type booth struct {
 	code   client.ChangeCode
 	turn   uint8
 	parent ballot.Stub
-	// change takes the place of a parent that had to be fetched. tickets are those that it got meanwhile.
-	change  *client.Ballot
-	tickets []string
-	// hasKeptParent says that the parent is the folder's, and isOvertaken that the ledger has a later one.
-	hasKeptParent, isOvertaken bool
+	// change takes the place of a parent, if it is to be cast. notice has the tickets that it got while that was fetched.
+	change *client.Ballot
+	notice client.Notice
 }
 
 func voteCommand() *cobra.Command {
@@ -231,8 +229,8 @@ func (b *booth) keptBallot(ctx context.Context) ([]byte, []answerView, error) {
 			return nil, nil, err
 		}
 		os.Remove(b.path(ticketsExtension)) // any are of a ballot that was moved away, and would keep this one from getting its own
-		if b.tickets != nil {
-			b.keepTickets(b.tickets)
+		if b.notice.Tickets != nil {
+			b.keepTickets(b.notice.Tickets)
 		}
 		if err := b.keepMarks(made); err != nil {
 			return nil, nil, err
@@ -348,6 +346,9 @@ func (b *booth) cast(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	if b.turn > 0 {
+		os.Remove(b.noticePath()) // the ballot has its tickets now
+	}
 	var unchecked bool
 	if answers == nil {
 		if unchecked, err = b.checkKeptAnswers(ctx, data); err != nil {
@@ -358,10 +359,6 @@ func (b *booth) cast(ctx context.Context) (err error) {
 		}
 	}
 	receipt, err := b.send(ctx, data)
-	if b.wasOvertaken(data, err) {
-		b.settlePending(err)
-		return b.cast(ctx)
-	}
 	var movedOn *client.MovedOnError
 	if err == nil {
 		if movedOn, err = b.movedOn(ctx); err != nil {

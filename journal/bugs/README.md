@@ -34,6 +34,8 @@ These have no test yet:
 - [Two gateways of version 3.0 end a notice](notice-meets-old-gateways.md)
 - [A change with a ticket is given up 30 s into an outage](notice-given-up-in-an-outage.md)
 - [A change that is rightly refused makes the result warn](refused-change-warns.md)
+- [Slight packet loss names sound gateways](lost-packets-name-sound-gateways.md)
+- [A poll's own gateways behind shared proxies are both named](own-gateways-behind-one-proxy.md)
 - [A handover to copied folders closes a serving ledger](copied-newcomers-close-the-ledger.md)
 - [What liars can still do, and other leads that now have tests](what-liars-can-still-do.md)
 
@@ -798,6 +800,12 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [A poll's own gateway vouched for its URL after it had left the settings](dropped-own-gateway-vouches.md)
 - [A restarted gateway did not learn of a handover](restarted-gateway-misses-a-handover.md)
 - [A restarted gateway refused a dropped gateway's tickets](restarted-gateway-refuses-tickets.md)
+- [A change that is rightly refused makes the result warn](refused-change-warns.md)
+- [A change with a ticket is given up 30 s into an outage](notice-given-up-in-an-outage.md)
+- [Two gateways of version 3.0 end a notice](notice-meets-old-gateways.md)
+- [A change on the first device, after one elsewhere, was lost unwarned](overtaken-change-lost-unwarned.md)
+- [A voter's earlier change ended their later notice](earlier-change-ends-a-notice.md)
+- [A change that was tried again lost the tickets of its notice](retry-dropped-a-notice.md)
 - [An early close called a poll's own gateway absent](early-close-blames-own-gateway.md)
 - [A gateway that has not heard of its drop gives tickets](dropped-gateway-gives-tickets.md)
 - [A new genesis file had only the first gateway's eras](new-genesis-lacks-eras.md)

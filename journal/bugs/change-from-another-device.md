@@ -14,7 +14,9 @@
 | Date a change by its voter's look-up | It needs no new client, but anybody can ask, and the vote could be chosen after the close |
 | Withdraw a miss once the voter's row is logged | That beat would race the seal. The client's header says at once that no warning is needed, and can harm only its sender |
 
-**Cost.** A change whose parent takes over 200 ms is proved twice. Both proofs are of one ciphertext, and nothing of the first is sent. A seal may wait for the gateway's questions, a quarter of a second and four round trips at most. One silent box can make the result warn, if any other client's look-up is slow in the last seconds. A notice with a wrong code, in the last minute, puts a warning on the result, as does any stub with no ballot.
+**Cost.** A change whose parent takes over 200 ms is proved twice. Both proofs are of one ciphertext, and nothing of the first is sent. A seal may wait for the gateway's questions, a quarter of a second and four round trips at most. One silent box can make the result warn, if any other client's look-up is slow in the last seconds.
+
+**A regression, mended.** An independent test paused one replica of three at a close, and the result said that a sound gateway could not be reached. The property test had excused that. A held-up look-up of a ballot now counts as one voter given up, which is all that the gateway knows, and the excuse is gone. It may still warn of a change that was counted.
 
 **Still open.** The page and the module send no notice. The page learns that a link has voted only from the ledger, so it would need a new screen. Their changes are lost, with a warning.
 

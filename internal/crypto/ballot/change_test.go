@@ -145,9 +145,21 @@ func TestEveryTurnHasAFreshSeed(t *testing.T) {
 func TestANoticeFitsOnlyItsOwnChange(t *testing.T) {
 	e, pass, code := keyed(rollSpec()), rollPass(1, 2, 3), NewChangeCode()
 	first := must(StubOf(made(e.MakeChangeable(pass, code, testAnswers))))
-	notice, finish, err := e.MakeNotice(pass, code, testAnswers)
+	notice, finish, err := e.MakeNotice(pass, code, testAnswers, "salt")
 	if err != nil || !must(e.CheckStub(notice.Bytes())).IsNotice() || first.IsNotice() {
 		t.Fatalf("a notice cannot be told from a ballot's stub: %v", err)
+	}
+	again, _, _ := e.MakeNotice(pass, code, testAnswers, "salt")
+	resalted, _, _ := e.MakeNotice(pass, code, testAnswers, "pepper")
+	recoded, _, _ := e.MakeNotice(pass, NewChangeCode(), testAnswers, "salt")
+	if again.Digest() != notice.Digest() || resalted.ciphertext == notice.ciphertext || recoded.ciphertext == notice.ciphertext {
+		t.Error("it cannot be made again from its salt and code, or can be without them")
+	}
+	if back := must(e.CheckStub(notice.Withdrawal(pass).Bytes())); !back.IsWithdrawal() || notice.IsWithdrawal() || back.NoticeDigest() != notice.NoticeDigest() {
+		t.Error("its withdrawal cannot be told from it, or does not name it")
+	}
+	if _, err := e.CheckStub(notice.Withdrawal(rollPass(2, 2, 3)).Bytes()); err == nil {
+		t.Error("another pass can withdraw it")
 	}
 	own, other := must(e.Verify(made(finish(first)))).Stub, must(StubOf(made(e.MakeChange(pass, code, first, testAnswers))))
 	if own.NoticeDigest() != notice.NoticeDigest() || other.NoticeDigest() == notice.NoticeDigest() {

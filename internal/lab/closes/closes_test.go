@@ -2,6 +2,7 @@ package closes
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -14,10 +15,11 @@ const step = 300 * time.Millisecond
 var lengths = []time.Duration{900 * time.Millisecond, 2500 * time.Millisecond, 9 * time.Second, 40 * time.Second}
 
 // sweep has each fault begin at each step across the close, for each length, and then each pair at drawn times.
-func sweep() (stories []story) {
+// With someLone, a third of its stories have one replica.
+func sweep(faults []fault, someLone bool) (stories []story) {
 	random := rand.New(rand.NewPCG(1, 1))
 	add := func(blows ...blow) {
-		s := story{blows: blows, gateways: 1 + random.IntN(3), lone: random.IntN(3) == 0, early: random.IntN(2) == 0, direct: random.IntN(2) == 0}
+		s := story{blows: blows, gateways: 1 + random.IntN(3), lone: someLone && random.IntN(3) == 0, early: random.IntN(2) == 0, direct: random.IntN(2) == 0}
 		// With no proxy outside it, nothing within a site can tell that voters have been cut off from all of it.
 		s.direct = s.direct && !s.strikes("proxy", "proxies", "site")
 		stories = append(stories, s)
@@ -46,7 +48,7 @@ func sweep() (stories []story) {
 // if the network works again in time. No sound gateway is blamed.
 func TestEveryFaultAcrossAClose(t *testing.T) {
 	bugtest.Heavy(t)
-	for _, s := range sweep() {
+	for _, s := range slices.Concat(sweep(cutsAndKills, false), sweep(faults, true)) {
 		t.Run(s.String(), s.play)
 	}
 }
@@ -56,7 +58,7 @@ func TestSomeFaultsAcrossAClose(t *testing.T) {
 	if testing.Short() {
 		count = 4
 	}
-	for _, s := range sweep()[:count] {
+	for _, s := range slices.Concat(sweep(cutsAndKills, false)[:count], sweep(faults, true)[:count]) {
 		t.Run(s.String(), s.play)
 	}
 }

@@ -3,6 +3,7 @@ package closes
 import (
 	"io"
 	"net"
+	"slices"
 	"strings"
 	"testing"
 
@@ -150,7 +151,7 @@ var (
 	gatewayCut    = fault{"gateway cut", 1, func(s *site) func() { return s.cut(s.Gateways[:1]) }}
 	boxesPaused   = fault{"boxes paused", 0, func(s *site) func() { return pause(hostsOf(s.Boxes)) }}
 
-	faults = []fault{
+	cutsAndKills = []fault{
 		siteCut, ledgerCut, ledgerSplit, allCut, allKilled, boxesDown,
 		ledgerKilled,
 		{"leader cut", 0, func(s *site) func() { return s.cut(s.leader()) }},
@@ -158,7 +159,11 @@ var (
 		{"gateway killed", 1, func(s *site) func() { return s.kill(s.Gateways[:1]) }},
 		{"gateway stranded", 1, func(s *site) func() { return s.strand(s.Gateways[:1]) }},
 		{"proxy killed", 1, func(s *site) func() { return s.killProxies(1) }},
-		proxiesKilled, ledgerPaused, boxesPaused, leaderPaused,
+		proxiesKilled,
+	}
+	faults = slices.Concat(cutsAndKills, pauses)
+	pauses = []fault{
+		ledgerPaused, boxesPaused, leaderPaused,
 		{"gateway paused", 1, func(s *site) func() { return pause(hostsOf(s.Gateways[:1])) }},
 		{"gateways paused", all, func(s *site) func() { return pause(hostsOf(s.Gateways)) }},
 		{"proxies paused", all, func(s *site) func() { return pause(s.proxies) }},

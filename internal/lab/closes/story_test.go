@@ -91,11 +91,13 @@ var voters = []voter{
 	{way: byLink, comes: -5 * time.Second}, {way: byTrickle, comes: -4 * time.Second}, {way: byChange, comes: -3 * time.Second},
 	{way: byBallot, comes: -2200 * time.Millisecond}, {way: byLink, comes: -1500 * time.Millisecond}, {way: byChange, comes: -time.Second},
 	{way: byTrickle, comes: -700 * time.Millisecond}, {way: byBallot, comes: -400 * time.Millisecond}, {way: byTrickle, comes: -150 * time.Millisecond},
-	{way: byNotice, comes: -2700 * time.Millisecond}, {way: byNotice, comes: -800 * time.Millisecond},
 }
 
-// elsewhere have lost the ballots that they change. They have a poll of their own, so that its warning hides no other loss.
-var elsewhere = []voter{{way: byLookUp, comes: -3500 * time.Millisecond}, {way: byLookUp, comes: -1300 * time.Millisecond}, {way: byLookUp, comes: -600 * time.Millisecond}}
+// These have lost the ballots that they change. Each kind has polls of its own, so that its warning hides no other loss.
+var (
+	notifiers = []voter{{way: byNotice, comes: -2700 * time.Millisecond}, {way: byNotice, comes: -800 * time.Millisecond}}
+	elsewhere = []voter{{way: byLookUp, comes: -3500 * time.Millisecond}, {way: byLookUp, comes: -1300 * time.Millisecond}, {way: byLookUp, comes: -600 * time.Millisecond}}
+)
 
 type poll struct {
 	*bubble.Poll
@@ -140,7 +142,7 @@ func (s *site) prepare(p *poll, serial int) func(context.Context) error {
 			if err != nil {
 				return err
 			}
-			made, err := c.MakeChangeOfLast(client.WithCastTrace(ctx, trace), opened, pass, code, answers)
+			made, err := c.MakeChangeOfLast(client.WithCastTrace(ctx, trace), opened, client.ChangeOfLast{Pass: pass, Code: code, Answers: answers, Notice: new(client.Notice)})
 			if err != nil {
 				return err
 			}
@@ -201,8 +203,12 @@ func (s story) play(t *testing.T) {
 			events = append(events, event{b.from, func() { heal = b.strike(at) }}, event{b.until, func() { heal() }})
 			begins, ends, notice = min(begins, b.from), max(ends, b.until), min(notice, b.from-time.Second/2)
 		}
-		closes := time.Now().Add(7*time.Second - begins).Truncate(time.Millisecond)
-		polls := []*poll{at.open(closes, longWindow, s.early, voters), at.open(closes, shortWindow, s.early, voters), at.open(closes, longWindow, s.early, elsewhere)}
+		closes := time.Now().Add(11*time.Second - begins).Truncate(time.Millisecond)
+		polls := []*poll{
+			at.open(closes, longWindow, s.early, voters), at.open(closes, shortWindow, s.early, voters),
+			at.open(closes, longWindow, s.early, notifiers), at.open(closes, shortWindow, s.early, notifiers),
+			at.open(closes, longWindow, s.early, elsewhere),
+		}
 		at.leads = int(must(n.Ledger.Status(n.Context())).Leader) - 1
 
 		ctx, cancel := context.WithDeadline(t.Context(), closes.Add(ends+bubble.Patience))
@@ -217,8 +223,12 @@ func (s story) play(t *testing.T) {
 				})
 			}
 			if s.early {
+				moves := notice
+				if way := p.voters[0].way; way == byNotice || way == byLookUp {
+					moves -= time.Second / 2 // one chair's writes take turns
+				}
 				move := &api.Write{Action: &api.Write_Move{Move: &api.Move{Job: p.ID, Number: 1, ClosesMs: closes.UnixMilli()}}}
-				events = append(events, event{notice, func() { must(n.Client.Settle(ctx, must(n.Client.Sign(ctx, n.Treasury, move)))) }})
+				events = append(events, event{moves, func() { must(n.Client.Settle(ctx, must(n.Client.Sign(ctx, n.Treasury, move)))) }})
 			}
 		}
 		if time.Until(closes) < -min(begins, notice) {
@@ -269,10 +279,8 @@ func (s story) judge(at *site, p *poll, works time.Time) {
 	if counted != record.Turnout.GetBallots() {
 		fail("%d voters have receipts, and %d are counted", counted, record.Turnout.GetBallots())
 	}
-	// A look-up that the keepers held up is logged against the gateway that was asked.
-	mayMiss := p.voters[0].way == byLookUp && s.strikes("ledger", "leader", "boxes")
 	for _, trouble := range sealed.GetTroubles() {
-		if index := at.indexOf(trouble); (trouble.Absent || (trouble.Unreachable && !mayMiss)) && index >= s.spoils() {
+		if index := at.indexOf(trouble); (trouble.Absent || trouble.Unreachable) && index >= s.spoils() {
 			fail("the sound gateway %d is blamed", index+1)
 		}
 	}

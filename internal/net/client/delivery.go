@@ -13,6 +13,7 @@ import (
 	policy "github.com/quorumglass/quorumglass/internal/net/casting"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
+	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
 // errRerouted means that a poll's gateways are no longer those that a delivery began with.
@@ -39,7 +40,9 @@ func (c *Client) deliver(ctx context.Context, data []byte, stub ballot.Stub, to 
 	}
 	for {
 		d := &delivery{confirmed: confirmed, client: c, data: data, stub: stub, route: to, urls: c.urlsOf(to), trace: trace, tickets: kept, reports: make(chan report)}
-		if receipt, err := d.run(ctx); !errors.Is(err, errRerouted) {
+		receipt, err := d.run(ctx)
+		// A notice never gives up, since the voter's look-ups say that it is being given.
+		if !errors.Is(err, errRerouted) && (!stub.IsNotice() || sleep.For(ctx, time.Second) != nil) {
 			return receipt, err
 		}
 		confirmed = d.confirmed
@@ -89,8 +92,8 @@ func (d *delivery) run(ctx context.Context) (*api.Receipt, error) {
 	link := d.client.link.estimate(len(d.data))
 	d.hangUps, d.refusals = map[policy.Request]context.CancelFunc{}, map[int]error{}
 	d.policy = policy.New(policy.Config{
-		Order:  policy.Order(d.stub.Poll, d.stub.Credential.Serial, d.route.stripe, len(d.urls)),
 		Own:    d.route.ownAmong(d.urls),
+		Order:  d.order(),
 		Closes: d.route.earliestClose, Voters: int(d.route.request.Spec().GetMaxVoters()),
 		RoundTrip: link.RoundTrip, Lag: d.client.lags.Usual(time.Now()), Upload: link.Upload, Withheld: d.confirmed != nil,
 	})
@@ -98,6 +101,8 @@ func (d *delivery) run(ctx context.Context) (*api.Receipt, error) {
 		relisted := d.client.listing.nextChange()
 		step := d.policy.Step(time.Now())
 		switch {
+		case step.Done && d.stub.IsNotice():
+			return nil, d.lastErr
 		case step.Done:
 			return d.conclude(ctx, step.Refusal)
 		case d.rerouted():
@@ -126,6 +131,19 @@ func (d *delivery) run(ctx context.Context) (*api.Receipt, error) {
 		}
 	}
 	return nil, interrupted(ctx, d.lastErr)
+}
+
+// order has a change go first where its notice is awaited. Gateways of version 3.0 would hold it as late, while those gave it up.
+func (d *delivery) order() []int {
+	var givers, rest []int
+	for _, gateway := range policy.Order(d.stub.Poll, d.stub.Credential.Serial, d.route.stripe, len(d.urls)) {
+		if d.stub.Turn > 0 && slices.Contains(d.tickets.givers, d.urls[gateway]) {
+			givers = append(givers, gateway)
+		} else {
+			rest = append(rest, gateway)
+		}
+	}
+	return append(givers, rest...)
 }
 
 func (d *delivery) rerouted() bool { return !slices.Equal(d.urls, d.client.urlsOf(d.route)) }
@@ -194,6 +212,8 @@ func (d *delivery) hear(ctx context.Context, r report) {
 		d.policy.Lied(r.from.Gateway)
 	case unreached(r.err):
 		d.policy.Broke(r.from, now)
+	case r.err != nil && d.stub.IsNotice() && !api.ReasonOf(r.err).Retryable():
+		d.policy.Lied(r.from.Gateway) // version 3.0 takes it for a second first ballot, which is no verdict
 	case r.err != nil:
 		d.policy.Refused(r.from, api.ReasonOf(r.err), now)
 		d.noteRefusal(ctx, r.from.Gateway, r.err)
@@ -206,7 +226,7 @@ func (d *delivery) hear(ctx context.Context, r report) {
 	default:
 		d.policy.Held(r.from, now)
 	}
-	if r.outOfTouch {
+	if r.outOfTouch || (r.held == rpc.Late && d.stub.IsNotice()) { // as version 3.0 holds one that it cannot yet refuse
 		d.policy.OutOfTouch(r.from.Gateway)
 	}
 	if r.held == rpc.InLine && d.trace.InLine != nil {

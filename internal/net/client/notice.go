@@ -1,7 +1,10 @@
 package client
 
 import (
+	"bytes"
 	"context"
+	"crypto/rand"
+	"errors"
 	"sync"
 	"time"
 
@@ -14,40 +17,71 @@ import (
 // noticeAfter is how long a change waits for its parent before it asks for a ticket without it.
 const noticeAfter = 200 * time.Millisecond
 
+// A Notice is what a change keeps between tries, until it is made. The zero value is for a first try.
+type Notice struct {
+	Salt    string   `json:"salt"`
+	Digest  []byte   `json:"digest"`
+	Tickets []string `json:"tickets"`
+}
+
+// A ChangeOfLast replaces whichever ballot is a voter's last.
+type ChangeOfLast struct {
+	Pass    Pass
+	Code    ChangeCode
+	Answers []Answer
+	// Known may be a checked receipt from [WithStub]. If it is still the last, no box is needed.
+	Known *api.Receipt
+	// Notice is brought up to date before the context's [CastTrace] hears of a ticket. One of another change is replaced.
+	Notice *Notice
+}
+
 // MakeChangeOfLast is [Client.Replaceable] and then [Poll.MakeChange]. If the parent is slow to come, as while the
-// ledger is out, it gets the change its tickets meanwhile, and gives them to the context's [CastTrace]. Cast it at once, with those.
-func (c *Client) MakeChangeOfLast(ctx context.Context, poll *Poll, pass Pass, code ChangeCode, answers []Answer) (*Ballot, error) {
+// ledger is out, it gets the change its tickets meanwhile. Cast it at once, with those of its [Notice].
+func (c *Client) MakeChangeOfLast(ctx context.Context, poll *Poll, change ChangeOfLast) (*Ballot, error) {
+	pass, kept := change.Pass, change.Notice
 	var parent ballot.Stub
 	var unfetched error
 	fetched := make(chan struct{})
 	go func() {
-		parent, unfetched = c.awaitReplaceable(rpc.WithNotice(ctx), poll, pass.Serial)
+		parent, unfetched = c.awaitReplaceable(rpc.WithNotice(ctx), poll, pass.Serial, change.Known)
 		close(fetched)
 	}()
-	finish := func(parent ballot.Stub) ([]byte, ballot.Opening, error) {
-		return poll.crypto.MakeChange(pass, code, parent, answers)
-	}
-	select {
-	case <-fetched:
-	case <-time.After(noticeAfter):
-		notice, ofNotice, err := poll.crypto.MakeNotice(pass, code, answers)
-		if err != nil {
-			return nil, err
+	makeBy := func(finish func(ballot.Stub) ([]byte, ballot.Opening, error)) (*Ballot, error) {
+		if <-fetched; unfetched != nil {
+			return nil, unfetched
 		}
-		finish = ofNotice
-		defer c.giveNotice(ctx, notice)()
-		<-fetched
+		return poll.makeChange(pass, func() ([]byte, ballot.Opening, error) { return finish(parent) })
 	}
-	if unfetched != nil {
-		return nil, unfetched
+	if kept.Salt == "" {
+		select {
+		case <-fetched:
+			return makeBy(func(parent ballot.Stub) ([]byte, ballot.Opening, error) {
+				return poll.crypto.MakeChange(pass, change.Code, parent, change.Answers)
+			})
+		case <-time.After(noticeAfter):
+			kept.Salt = rand.Text()
+		}
 	}
-	return poll.makeChange(pass, func() ([]byte, ballot.Opening, error) { return finish(parent) })
+	notice, finish, err := poll.crypto.MakeNotice(pass, change.Code, change.Answers, kept.Salt)
+	if err != nil {
+		return nil, err
+	}
+	if digest := notice.NoticeDigest(); !bytes.Equal(digest[:], kept.Digest) {
+		kept.Digest, kept.Tickets = digest[:], nil
+	}
+	stop := c.giveNotice(ctx, notice, kept)
+	made, err := makeBy(finish)
+	// Only these refusals rest on no gateway's word: the code is wrong, or the last turn has its receipt.
+	if told := stop(); errors.Is(err, ballot.ErrBadChange) || errors.As(err, new(noTurnLeft)) {
+		c.withdrawNotice(ctx, notice.Withdrawal(pass), told)
+	}
+	return made, err
 }
 
 // awaitReplaceable also waits out boxes that are down, as a ballot would.
-func (c *Client) awaitReplaceable(ctx context.Context, poll *Poll, serial uint32) (ballot.Stub, error) {
+func (c *Client) awaitReplaceable(ctx context.Context, poll *Poll, serial uint32, known *api.Receipt) (ballot.Stub, error) {
 	for {
-		parent, err := c.Replaceable(ctx, poll, serial)
+		parent, err := c.replaceable(ctx, poll, serial, known)
 		if !api.ReasonOf(err).Retryable() || sleep.For(ctx, time.Second) != nil {
 			return parent, err
 		}
@@ -57,12 +91,24 @@ func (c *Client) awaitReplaceable(ctx context.Context, poll *Poll, serial uint32
 	}
 }
 
-// giveNotice keeps a voter awaited until it is stopped. If gateways refuse, the change still has its own chance.
-func (c *Client) giveNotice(ctx context.Context, notice ballot.Stub) (stop func()) {
+// giveNotice keeps a voter awaited until it is stopped. That returns the gateways which may have had the notice.
+func (c *Client) giveNotice(ctx context.Context, notice ballot.Stub, kept *Notice) (stop func() (told map[string]bool)) {
 	trace, _ := ctx.Value(castTraceKey{}).(CastTrace)
 	trace.Confirm = func(ctx context.Context) error { // there is nothing to upload
 		<-ctx.Done()
 		return ctx.Err()
+	}
+	ticketed := trace.Ticketed
+	trace.Tickets, trace.Ticketed = kept.Tickets, func(tickets []string) {
+		if kept.Tickets = tickets; ticketed != nil {
+			ticketed(tickets)
+		}
+	}
+	told, sent := map[string]bool{}, trace.Sent
+	trace.Sent = func(url string) {
+		if told[url] = true; sent != nil {
+			sent(url)
+		}
 	}
 	ctx, cancel := context.WithCancel(WithCastTrace(ctx, trace))
 	var sending sync.WaitGroup
@@ -72,8 +118,21 @@ func (c *Client) giveNotice(ctx context.Context, notice ballot.Stub) (stop func(
 			_, _ = c.deliver(ctx, nil, notice, to)
 		}
 	})
-	return func() {
+	return func() map[string]bool {
 		cancel()
 		sending.Wait()
+		return told
 	}
+}
+
+// withdrawNotice keeps gateways from reporting a voter as given up. If it fails, the result may warn.
+func (c *Client) withdrawNotice(ctx context.Context, withdrawal ballot.Stub, urls map[string]bool) {
+	ctx, cancel := context.WithTimeout(ctx, witnessWait)
+	defer cancel()
+	post := rpc.Post{Path: rpc.StubPath, Body: withdrawal.Bytes()}
+	var sending sync.WaitGroup
+	for url := range urls {
+		sending.Go(func() { _, _ = post.To(ctx, c.http, url) })
+	}
+	sending.Wait()
 }

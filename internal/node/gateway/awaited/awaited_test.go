@@ -443,3 +443,47 @@ func TestALateVoterIsRememberedWhileAnExtensionMayBeUnread(t *testing.T) {
 	s.want(s.stub(ann) == Timely, "she came before the new close")
 	s.want(s.Sightings(bob) == nil, "one who fell silent is forgotten")
 }
+
+func TestAWithdrawalEndsOnlyItsOwnNotice(t *testing.T) {
+	s, who := usual(t).until(-20_000), Voter{Poll: 1, Serial: 7, Turn: AnyChange}
+	send := func(notice, withdraws byte) {
+		s.Enter(who, Sighting{Digest: Digest{notice, withdraws}, Notice: Digest{notice}, Withdraws: withdraws == 1, HereMs: closeMs + s.now, FirstMs: Never})
+		s.Leave(who)
+	}
+	send(1, 0)
+	send(2, 1)
+	send(2, 0) // which its withdrawal has overtaken
+	s.until(0).says(0, 1)
+	send(1, 1)
+	send(3, 0) // which is late
+	s.says(0, 0)
+
+	s = usual(t).until(-20_000)
+	for notice := range byte(mostSightings + 1) {
+		if send(notice+1, 0); notice != mostSightings-1 { // the one that is forgotten
+			send(notice+1, 1)
+		}
+	}
+	s.until(0).says(0, 1)
+}
+
+func TestAChangeEndsOnlyItsOwnNotice(t *testing.T) {
+	s := usual(t).until(-1000)
+	send := func(turn uint32, notice byte) {
+		who := Voter{Poll: 1, Serial: 7, Turn: turn}
+		s.Enter(who, Sighting{Digest: Digest{notice}, Notice: Digest{notice}, HereMs: closeMs + s.now, FirstMs: closeMs - 1000})
+		s.Leave(who)
+	}
+	send(AnyChange, 1)
+	send(AnyChange, 2)
+	send(1, 1)
+	s.Taken(1, 7, 1, false)
+	s.until(0).says(1, 0)
+	s.until(w).says(0, 0) // the second may have gone through another gateway
+	send(AnyChange, 2)
+	s.until(3*w).says(0, 1)
+	send(2, 2)
+	s.Taken(1, 7, 2, false)
+	send(AnyChange, 2) // a copy that was slow
+	s.says(0, 0)
+}

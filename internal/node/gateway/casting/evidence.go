@@ -139,8 +139,12 @@ func (p *Path) probeShards(ctx context.Context) {
 		d.mu.Lock()
 		shards := d.closedShards(p.env.Retry)
 		maps.DeleteFunc(d.silentShards, func(shard uint32, _ bool) bool { return !slices.Contains(shards, shard) })
+		d.lacksSigners = d.lacksSigners && len(shards) > 0
 		d.mu.Unlock()
 		var probes sync.WaitGroup
+		if len(shards) > 0 {
+			probes.Go(func() { p.probeSigners(ctx) })
+		}
 		for _, shard := range shards {
 			probes.Go(func() {
 				silent := !p.bundler.InReach(ctx, shard)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
@@ -206,5 +207,27 @@ func TestAURLThatDiesLongBeforeTheCloseLosesNoTicket(t *testing.T) {
 		p.at(10 * time.Second)
 		startProxy()
 		r.cast(0, data, ticket).receipt()
+	})
+}
+
+func TestAChangeWhoseTurnIsTakenLeavesAWarningInAnOutage(t *testing.T) {
+	run(t, bubble.Config{}, func(r *rig) {
+		p := r.poll(open, withAnHourToDecrypt, func(spec *api.JobSpec) { spec.Changes = 2 })
+		code, answers := ballot.NewChangeCode(), []client.Answer{{1}}
+		first := must(p.MakeChangeable(p.pass(0), code, answers)).Data
+		change := func() []byte { return must(p.MakeChange(p.pass(0), code, must(ballot.StubOf(first)), answers)).Data }
+		r.cast(0, first).receipt()
+		r.cast(0, change()).receipt()
+		p.at(-2 * time.Second)
+		for _, replica := range r.Replicas {
+			replica.Kill()
+		}
+		voter := r.cast(0, change())
+		p.at(2 * time.Second)
+		r.Start()
+		voter.refused(api.Reason_REASON_ALREADY_VOTED)
+		if troubles := p.sealed(1, 0, intake.V); len(troubles) != 1 || troubles[0].GivenUp != 1 || troubles[0].Unreachable {
+			t.Errorf("the seal warns of %v; want one voter given up", troubles)
+		}
 	})
 }

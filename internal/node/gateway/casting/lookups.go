@@ -25,11 +25,15 @@ type doubt struct {
 }
 
 // lookUp notes that a voter may be waiting for the ledger's word on a poll or a roll, and returns what takes the outcome.
-func (d *desk) lookUp(number uint64) (end func(error)) {
+func (d *desk) lookUp(need Need, number uint64) (end func(error)) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.tick()
-	l := d.book.LookUp(number)
+	begin := d.book.LookUp
+	if need == ToChange {
+		begin = d.book.LookUpBallot
+	}
+	l := begin(number)
 	d.doubt(number, nil)
 	return func(err error) {
 		d.mu.Lock()
@@ -183,5 +187,15 @@ func (p *Path) LookUp(need Need, number uint64) (end func(error)) {
 	case need != ToChange || record.Spec().GetChanges() == 0:
 		return func(error) {}
 	}
-	return p.desk.lookUp(number)
+	return p.desk.lookUp(need, number)
+}
+
+// probeSigners finds out whether look-ups must fail for want of Q replicas, while fewer still take beats.
+func (p *Path) probeSigners(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, intake.W)
+	defer cancel()
+	_, err := p.env.follower.Latest(ctx)
+	p.desk.mu.Lock()
+	defer p.desk.mu.Unlock()
+	p.desk.lacksSigners = err != nil
 }

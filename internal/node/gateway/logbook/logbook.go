@@ -34,7 +34,7 @@ type Book struct {
 	hitches []hitch
 	doors   map[Door]*door
 	lookUps map[*LookUp]struct{}
-	misses  map[uint64]span
+	misses  map[topic]span
 }
 
 type span struct{ fromMs, untilMs int64 }
@@ -53,7 +53,7 @@ type gap struct {
 
 // New returns the book of a run that does not serve yet.
 func New(cfg Config) *Book {
-	return &Book{cfg: cfg, doors: map[Door]*door{}, lookUps: map[*LookUp]struct{}{}, misses: map[uint64]span{}}
+	return &Book{cfg: cfg, doors: map[Door]*door{}, lookUps: map[*LookUp]struct{}{}, misses: map[topic]span{}}
 }
 
 // Advance moves time on. It must be called several times in each Standstill.
@@ -89,8 +89,14 @@ func withGap(gaps []gap, next gap) []gap {
 
 // A LookUp is a question that a voter must have answered before they can ask for a ticket.
 type LookUp struct {
-	number  uint64
+	topic
 	beganMs int64
+}
+
+type topic struct {
+	number uint64
+	// ofChange is set for the ballot that a change replaces.
+	ofChange bool
 }
 
 // BeganMs is when it was put.
@@ -98,9 +104,25 @@ func (l *LookUp) BeganMs() int64 { return l.beganMs }
 
 // LookUp notes that the ledger is being asked one about a poll or a roll, until [Book.LookedUp].
 func (b *Book) LookUp(number uint64) *LookUp {
-	l := &LookUp{number, b.nowMs}
+	l := &LookUp{topic{number: number}, b.nowMs}
 	b.lookUps[l] = struct{}{}
 	return l
+}
+
+// LookUpBallot is for the one that a change replaces. No gateway keeps that, so a miss is no lapse of service, but one of [Book.MissedChanges].
+func (b *Book) LookUpBallot(poll uint64) *LookUp {
+	l := b.LookUp(poll)
+	l.ofChange = true
+	return l
+}
+
+// MissedChanges tells, for each poll, when the first such look-up began and the last was missed.
+func (b *Book) MissedChanges(tell func(poll uint64, fromMs, untilMs int64)) {
+	for t, missed := range b.misses {
+		if t.ofChange {
+			tell(t.number, missed.fromMs, missed.untilMs)
+		}
+	}
 }
 
 // LookedUp ends a look-up. Missed says that it has failed for want of the ledger.
@@ -127,7 +149,9 @@ func (b *Book) HeldUp(number uint64, byMs int64) {
 }
 
 // MissedSince reports whether a look-up of some number has missed after a time.
-func (b *Book) MissedSince(number uint64, ms int64) bool { return b.misses[number].untilMs > ms }
+func (b *Book) MissedSince(number uint64, ms int64) bool {
+	return max(b.misses[topic{number, false}].untilMs, b.misses[topic{number, true}].untilMs) > ms
+}
 
 // Asked returns the numbers that are being looked up.
 func (b *Book) Asked() map[uint64]bool {
@@ -140,7 +164,7 @@ func (b *Book) Asked() map[uint64]bool {
 
 func (b *Book) miss(l *LookUp) {
 	missed := span{l.beganMs, b.nowMs}
-	b.misses[l.number] = missed.join(cmp.Or(b.misses[l.number], missed))
+	b.misses[l.topic] = missed.join(cmp.Or(b.misses[l.topic], missed))
 }
 
 // Forget drops what cannot bear on a poll that closes at some time, or later.
@@ -150,7 +174,7 @@ func (b *Book) Forget(closesMs int64) {
 		return g.untilMs < owedMs || (!g.isLong() && g.untilMs < closesMs-intake.W.Milliseconds())
 	})
 	// A voter whose look-up failed earlier has had time to repeat it. Anybody can make one in an outage.
-	maps.DeleteFunc(b.misses, func(_ uint64, missed span) bool { return missed.untilMs < closesMs-intake.W.Milliseconds() })
+	maps.DeleteFunc(b.misses, func(_ topic, missed span) bool { return missed.untilMs < closesMs-intake.W.Milliseconds() })
 }
 
 // Service returns the evidence as it stands, without the shards.
@@ -165,8 +189,11 @@ func (b *Book) Service() *api.Service {
 	for _, g := range gaps {
 		service.Breaks = append(service.Breaks, &api.Service_Break{Gateway: []byte(g.gateway), FromMs: g.fromMs, UntilMs: g.untilMs})
 	}
-	for _, number := range slices.Sorted(maps.Keys(b.misses)) {
-		service.Misses = append(service.Misses, &api.Service_Miss{Number: number, FromMs: b.misses[number].fromMs, UntilMs: b.misses[number].untilMs})
+	for t, missed := range b.misses {
+		if !t.ofChange {
+			service.Misses = append(service.Misses, &api.Service_Miss{Number: t.number, FromMs: missed.fromMs, UntilMs: missed.untilMs})
+		}
 	}
+	slices.SortFunc(service.Misses, func(a, b *api.Service_Miss) int { return cmp.Compare(a.Number, b.Number) })
 	return service
 }

@@ -1,0 +1,135 @@
+package closes
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httputil"
+	"net/url"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
+	"github.com/quorumglass/quorumglass/internal/lab/bubble"
+	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/rpc"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
+	"github.com/quorumglass/quorumglass/internal/sys/sleep"
+)
+
+// front serves a gateway's URL. It passes on the requests that meet has not answered.
+func (s *site) front(index int, meet func(w http.ResponseWriter, r *http.Request, isNotice bool) (answered bool)) {
+	host, address := s.Net.NewHost(), addressOf(s.Genesis.Gateways[index].URL)
+	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: behind(address)})
+	proxy.Transport = &http.Transport{DialContext: func(ctx context.Context, _, to string) (net.Conn, error) { return host.Dial(ctx, to) }}
+	proxy.ErrorHandler = func(w http.ResponseWriter, _ *http.Request, _ error) { w.WriteHeader(http.StatusBadGateway) }
+	go http.Serve(must(host.Listen(address)), http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		r.Body = io.NopCloser(bytes.NewReader(body))
+		if stub, err := ballot.ParseStub(body); !meet(w, r, err == nil && stub.IsNotice()) {
+			proxy.ServeHTTP(w, r)
+		}
+	}))
+}
+
+// changeAcross has four voters change from other devices 5 s before their closes, in a fault that lasts until some time after. All are owed a receipt.
+func (s *site) changeAcross(f fault, until time.Duration) {
+	closes := time.Now().Add(12 * time.Second).Truncate(time.Millisecond)
+	var voting sync.WaitGroup
+	for range 4 {
+		p := s.open(closes, longWindow, false, slices.Repeat([]voter{{way: byNotice}}, 2))
+		vote := s.prepare(p, int(p.ID/4%2)) // so that each begins at another gateway
+		voting.Go(func() {
+			time.Sleep(time.Until(closes.Add(-5 * time.Second)))
+			if err := vote(s.Context()); err != nil {
+				s.t.Errorf("the change in poll %d is lost: %v", p.ID, err)
+			}
+		})
+	}
+	time.Sleep(time.Until(closes.Add(-6 * time.Second)))
+	heal := f.strike(s)
+	time.Sleep(time.Until(closes.Add(until)))
+	heal()
+	voting.Wait()
+}
+
+// Version 3.0 takes a notice for a second first ballot, and its ticket for another ballot's.
+func TestANoticeGetsPastGatewaysOfVersion3(t *testing.T) {
+	for name, answer := range map[string]func(*rpc.Reply, *http.Request){
+		"which refuse it": func(reply *rpc.Reply, _ *http.Request) {
+			reply.End(nil, api.Refuse(api.Reason_REASON_ALREADY_VOTED, "another ballot has been counted"))
+		},
+		"which await the ledger": func(reply *rpc.Reply, r *http.Request) {
+			for sleep.For(r.Context(), 400*time.Millisecond) == nil {
+				reply.Hold(rpc.Late, "")
+				reply.Alive()
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			config := bubble.Config{Replicas: 3, Gateways: 4, Shards: 1, RoundTrip: roundTrip, GatewayAddress: behind, Stopped: true}
+			bubble.Run(t, config, func(t *testing.T, n *bubble.Network) {
+				at := &site{Network: n, t: t}
+				for index := range n.Gateways {
+					at.front(index, func(w http.ResponseWriter, r *http.Request, isNotice bool) bool {
+						if index == 0 {
+							return false
+						}
+						if r.URL.RawQuery = ""; isNotice {
+							answer(rpc.NewReply(w, r), r)
+						}
+						return isNotice
+					})
+				}
+				n.Start()
+				at.changeAcross(boxesDown, 5*time.Second)
+			})
+		})
+	}
+}
+
+func TestANoticeOutlastsALongOutage(t *testing.T) {
+	signerDown := fault{"a signer killed", 0, func(s *site) func() { return s.kill(s.Replicas[2:]) }}
+	for _, f := range []fault{boxesDown, signerDown} {
+		t.Run(f.name, func(t *testing.T) {
+			t.Parallel()
+			config := bubble.Config{Replicas: 3, Gateways: 2, Shards: 1, RoundTrip: roundTrip, Genesis: func(g *genesis.Genesis) { g.Signers = 3 }}
+			bubble.Run(t, config, func(t *testing.T, n *bubble.Network) { (&site{Network: n, t: t}).changeAcross(f, 45*time.Second) })
+		})
+	}
+}
+
+func TestAChangeThatIsRightlyRefusedLeavesNoWarning(t *testing.T) {
+	t.Parallel()
+	bubble.Run(t, bubble.Config{Replicas: 3, Gateways: 2, RoundTrip: 200 * time.Millisecond}, func(t *testing.T, n *bubble.Network) {
+		p := (&site{Network: n, t: t}).open(time.Now().Add(45*time.Second), longWindow, false, nil)
+		pass, code, answers := n.Client.PassFor(n.Treasury, p.Job, client.Voter{Weight: 1}), ballot.NewChangeCode(), []client.Answer{{1}}
+		with := func(code client.ChangeCode) client.ChangeOfLast {
+			return client.ChangeOfLast{Pass: pass, Code: code, Answers: answers, Notice: new(client.Notice)}
+		}
+		refused := func(code client.ChangeCode) {
+			ticketed := false
+			ctx := client.WithCastTrace(n.Context(), client.CastTrace{Ticketed: func([]string) { ticketed = true }})
+			if _, err := n.Client.MakeChangeOfLast(ctx, p.Poll.Poll, with(code)); api.ReasonOf(err) != api.Reason_REASON_NOT_ALLOWED || !ticketed {
+				t.Fatalf("got %v, and a ticket: %t; want a notice, and then NotAllowed", err, ticketed)
+			}
+		}
+		must(n.Client.Cast(n.Context(), must(p.MakeChangeable(pass, code, answers)).Data))
+		must(n.Client.Cast(n.Context(), must(n.Client.MakeChangeOfLast(n.Context(), p.Poll.Poll, with(code))).Data))
+		refused(code) // no change is left
+		pass = n.Client.PassFor(n.Treasury, p.Job, client.Voter{Serial: 1, Weight: 1})
+		must(n.Client.Cast(n.Context(), must(p.MakeChangeable(pass, code, answers)).Data))
+		for range 6 { // which is more than a gateway remembers
+			refused(ballot.NewChangeCode())
+		}
+		if troubles := n.AwaitStage(p.ID, api.Stage_STAGE_DECRYPTING).Sealed.Troubles; troubles != nil {
+			t.Errorf("the seal warns of %v", troubles)
+		}
+	})
+}
