@@ -8,6 +8,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 
 - [Faults across a close lose voters, or leave no warning](faults-across-a-close.md)
 - [A change from another device was lost unwarned](change-from-another-device.md)
+- [A voter with a ticket who falls silent early leaves no warning](silent-ticket-holder.md)
 - [A kill just after a payment's report made the same command pay again](paid-twice-after-the-report.md)
 - [A snapshot that nobody declares is not counted as a lost disk](undeclared-snapshot.md)
 - [Nodes that are short of processors fail polls whose ballots they acknowledged](overload-fails-polls.md)

@@ -8,6 +8,6 @@
 
 **Fix.** The module then asks for each turn's receipt, as Go does. The page keeps the later receipt.
 
-**Left.** A device that first returns when even the receipts are gone still shows its own, which "counts unless a later one replaces it".
+**Left.** A device that first returns when even the receipts are gone still shows its own, which "counts unless a later one replaces it". No node can then tell it more. `TestBugADeviceThatReturnsAfterTheReceiptsShowsAReplacedBallot` is expected to fail.
 
 **Test.** "A vote stays replaced after the retention", in `web/browsertest`

@@ -6,8 +6,8 @@
 
 **Cause.** A run knew only the drops that it had seen, and the gateways of the poll's request.
 
-**Fix.** Replicas list recent drops beside the settings, and a starting gateway takes those that all Q signers give. A replica that lies can still hide one. The result then warns, as before.
+**Fix.** Replicas list recent drops beside the settings, and a starting gateway takes those that all Q signers give. A liar among those could hide one, so it then asks every replica, and takes what any Q give. If fewer honest ones answer, the result warns, as before.
 
-**Test.** `TestARestartedGatewayHonoursOneThatCameAndWentDuringThePoll`.
+**Test.** `TestARestartedGatewayHonoursOneThatCameAndWentDuringThePoll`, `TestNoOneReplicaHidesADropFromARestartedGateway`.
 
-**Cost.** One more field in `GetSettingsResponse`.
+**Cost.** One more field in `GetSettingsResponse`, and one more question to each replica at a start.

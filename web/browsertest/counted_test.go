@@ -9,7 +9,12 @@ import (
 	"github.com/chromedp/chromedp/kb"
 
 	library "github.com/quorumglass/quorumglass/client"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 )
+
+// without has every gateway answer Gone to a METHOD.
+const without = `{ const inner = fetch;
+	globalThis.fetch = (url, options) => String(url).endsWith("/METHOD") ? Promise.resolve(Response.json({ message: "Gone: it is", details: [{}] }, { status: 400 })) : inner(url, options); }`
 
 func TestCountedIsSaidOnlyOfTheseAnswers(t *testing.T) {
 	inBrowser(t)
@@ -62,8 +67,6 @@ func TestCountedIsSaidOnlyOfTheseAnswers(t *testing.T) {
 		page.wantReceipt("replaced", second)
 	})
 	t.Run("a vote stays replaced after the retention", func(t *testing.T) {
-		const without = `{ const inner = fetch;
-			globalThis.fetch = (url, options) => String(url).endsWith("/METHOD") ? Promise.resolve(Response.json({ message: "Gone: it is", details: [{}] }, { status: 400 })) : inner(url, options); }`
 		page, _ := vote(t, 9)
 		other := borrow(t, 9, page.text("#code"))
 		second := other.castOption(1)
@@ -155,4 +158,31 @@ func TestAStandingLinkTellsWhatItCanVoteIn(t *testing.T) {
 	busy.wantReceipt("counted", busy.castOption(0))
 	busy.click("#also-open")
 	busy.await("main:has("+input("q0", 1)+":checked)", "The week's survey")
+}
+
+func TestBugADeviceThatReturnsAfterTheReceiptsShowsAReplacedBallot(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	inBrowser(t)
+	b, m := startBrowser(t), startNetwork(t, "toy", 3, 2).convene(t, 3)
+	_, links, err := m.chair.Create(t.Context(), m.Treasury, library.Poll{
+		Title: "Lunch", Questions: []library.Question{{Options: []string{"Soup", "Salad"}}}, Voters: m.members, Committee: 3, MinBallots: 1,
+		Closes: time.Now().Add(time.Hour), Changes: 3,
+	})
+	must(t, err)
+	page := b.incognito(t, "").open(t, phone, links[0])
+	first := page.castOption(0)
+	page.wantReceipt("counted", first)
+	other := b.incognito(t, "").open(t, phone, links[0])
+	other.click("#change-vote")
+	other.press("#given-code", page.text("#code")+kb.Enter)
+	other.wantReceipt("counted", other.castOption(1))
+
+	page.reopen(strings.Replace(without, "METHOD", "GetReceipt", 1), links[0])
+	page.awaitScreen("counted")
+	time.Sleep(time.Second) // for it to ask what became of the ballot
+	if page.text(".fingerprint code") == first && evaluate[string](page, "document.querySelector('main').dataset.screen") == "counted" {
+		t.Error("the page calls a ballot counted that was replaced")
+	}
 }

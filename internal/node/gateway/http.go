@@ -8,6 +8,7 @@ import (
 	"github.com/quorumglass/quorumglass/api/apiconnect"
 	"github.com/quorumglass/quorumglass/internal/net/limit"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
+	"github.com/quorumglass/quorumglass/internal/node/gateway/casting"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/web"
 )
@@ -46,6 +47,7 @@ func (g *gateway) handler(serving context.Context) http.Handler {
 	g.routePath(serving, mux)
 	call(rpc.StubPath, limit.Route{Serve: refuseMethod})
 	mux.Handle("HEAD "+rpc.CastPath, l.crossOrigin(l.knocks, limit.Route{Serve: g.path.AnswerKnock}))
+	call("POST "+casting.DroppedPath, limit.Route{MaxBody: maxWrite, Serve: g.path.HearOfDrop})
 	call(rpc.CastPath, limit.Route{Serve: refuseMethod})
 	mux.Handle("/", l.charge(l.pages, limit.Route{Serve: limit.Bodiless(web.Handler(g.genesis.Brief(), g.key))}))
 

@@ -37,7 +37,8 @@ func (ps *polls) versionOf(record *api.Job) version {
 // answer returns what a voter needs to open a poll that takes ballots here, or nil.
 func (ps *polls) answer(ctx context.Context, id uint64) *api.GetJobResponse {
 	record := ps.env.follower.Known(id)
-	if !takesBallots(record) || !ps.serves(record) {
+	// A gateway that has been dropped still gives its copy, with the settings that lead to the others.
+	if !takesBallots(record) || (!ps.serves(record) && ps.latestCopy(record) == nil) {
 		return nil
 	}
 	// A copy from before the close was moved has the same key, and is better than none.

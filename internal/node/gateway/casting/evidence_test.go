@@ -13,6 +13,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/protocol/intake"
@@ -213,9 +214,9 @@ func TestAURLThatDiesLongBeforeTheCloseLosesNoTicket(t *testing.T) {
 func TestAChangeWhoseTurnIsTakenLeavesAWarningInAnOutage(t *testing.T) {
 	run(t, bubble.Config{}, func(r *rig) {
 		p := r.poll(open, withAnHourToDecrypt, func(spec *api.JobSpec) { spec.Changes = 2 })
-		code, answers := ballot.NewChangeCode(), []client.Answer{{1}}
-		first := must(p.MakeChangeable(p.pass(0), code, answers)).Data
-		change := func() []byte { return must(p.MakeChange(p.pass(0), code, must(ballot.StubOf(first)), answers)).Data }
+		pass, code, answers := p.pass(0), ballot.NewChangeCode(), []client.Answer{{1}}
+		first := must(p.MakeChangeable(pass, code, answers)).Data
+		change := func() []byte { return must(p.MakeChange(pass, code, must(ballot.StubOf(first)), answers)).Data }
 		r.cast(0, first).receipt()
 		r.cast(0, change()).receipt()
 		p.at(-2 * time.Second)
@@ -228,6 +229,19 @@ func TestAChangeWhoseTurnIsTakenLeavesAWarningInAnOutage(t *testing.T) {
 		voter.refused(api.Reason_REASON_ALREADY_VOTED)
 		if troubles := p.sealed(1, 0, intake.V); len(troubles) != 1 || troubles[0].GivenUp != 1 || troubles[0].Unreachable {
 			t.Errorf("the seal warns of %v; want one voter given up", troubles)
+		}
+	})
+}
+
+func TestBugAVoterWithATicketWhoFallsSilentEarlyLeavesNoWarning(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	run(t, bubble.Config{}, func(r *rig) {
+		p := r.poll(intake.Lead + 10*time.Second)
+		r.cast(0, p.ballot(0)).receipt()
+		if ticket := r.stub(0, p.ballot(1)).room(); ticket != "" && p.sealed(1, 0, prompt) == nil {
+			r.t.Error("a voter with a ticket is not counted, and the seal does not warn")
 		}
 	})
 }

@@ -43,6 +43,7 @@ type polls struct {
 	copies   *cache.Cache[version, *api.GetJobResponse]
 	checkers *cache.Cache[uint64, *ballot.Poll]
 	agendas  *agenda.Board
+	peers    *peers
 	copying  *semaphore.Weighted
 	rate     *limit.Rate
 	budget   *limit.Budget
@@ -70,7 +71,7 @@ type polls struct {
 func newPolls(e *env) *polls {
 	return &polls{
 		env: e, copies: cache.New[version, *api.GetJobResponse](copyBytes), checkers: cache.New[uint64, *ballot.Poll](checkerBytes),
-		copying: semaphore.NewWeighted(mostCopying), agendas: agenda.New(), discovered: new(atomic.Bool),
+		copying: semaphore.NewWeighted(mostCopying), agendas: agenda.New(), peers: newPeers(), discovered: new(atomic.Bool),
 		rate: limit.NewRate(searchesPerSecond, searchesPerSecond), budget: limit.NewBudget(mostSearches, mostSearches),
 		settings: &evidence.Settings{Settings: e.Genesis.Settings}, searches: map[uint64]*search{}, own: map[uint64]int64{}, ownFromMs: awaited.Never,
 		sites: map[uint64]string{}, unwatched: map[uint64]bool{}, droppedMs: map[string]int64{},
@@ -106,6 +107,7 @@ func (ps *polls) amend(settings evidence.Settings, proof *api.LogProof) (news, j
 	for _, gateway := range ps.settings.Gateways {
 		ps.droppedMs[string(gateway.Key)] = nowMs // unless it is still among them
 	}
+	ps.peers.noteListed(ps.settings.Gateways)
 	ps.settings = &settings
 	for id := range ps.sites {
 		ps.checkWatched(id)
@@ -173,6 +175,7 @@ func (ps *polls) wantBeats(nowMs int64) bool {
 // note takes a poll's record when it is first known, and whenever it has changed.
 func (ps *polls) note(record *api.Job) {
 	ps.agendas.Note(func() *api.Job { return cmp.Or(ps.env.follower.Known(record.Id), record) })
+	ps.peers.notePoll(record)
 	if ps.isOwn(record) {
 		ps.mu.Lock()
 		record = cmp.Or(ps.env.follower.Known(record.Id), record)

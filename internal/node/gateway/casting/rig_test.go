@@ -112,12 +112,16 @@ func (r *rig) keeper(replica *bubble.Node) ed25519.PrivateKey {
 }
 
 func (r *rig) amend(number uint64, settings genesis.Settings) {
+	must(0, r.Client.Amend(r.Context(), r.sign(number, settings)))
+}
+
+func (r *rig) sign(number uint64, settings genesis.Settings) *api.Amendment {
 	amendment := &api.Amendment{Number: number, Settings: settings.Text()}
 	for i, replica := range r.Replicas {
 		signature := ed25519.Sign(r.keeper(replica), records.AmendmentMessage(r.Genesis.ID(), amendment))
 		amendment.Signatures = append(amendment.Signatures, &api.Amendment_Signature{Replica: uint32(i + 1), Signature: signature})
 	}
-	must(0, r.Client.Amend(r.Context(), amendment))
+	return amendment
 }
 
 func say(w http.ResponseWriter, response proto.Message) {
