@@ -71,9 +71,18 @@ type Options struct {
 }
 
 // Live audits a poll that is complete or has failed. An error means that the
-// audit could not be made; what it finds wrong is in the report.
-func Live(ctx context.Context, network Network, id uint64, options Options) (*Report, error) {
+// audit could not be made; what it finds wrong is in the report. It begins
+// again if the network enters another era meanwhile.
+func Live(ctx context.Context, network Network, id uint64, options Options) (report *Report, err error) {
 	c := client.Of(network)
+	err = client.InOneEra(ctx, c, func() (err error) {
+		report, err = auditLive(ctx, c, id, options)
+		return err
+	})
+	return report, err
+}
+
+func auditLive(ctx context.Context, c *client.Client, id uint64, options Options) (*Report, error) {
 	source, err := openLive(ctx, c, id, options)
 	if err != nil {
 		return nil, err

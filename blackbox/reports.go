@@ -26,10 +26,6 @@ func (w *world) report(p *Poll) {
 		began := now()
 		args = slices.Concat(strings.Fields(name), args, []string{"--timeout", "20s"})
 		says, code := w.cli(args...)
-		if code == notKnownYet && w.handsOver && !w.calm.Load() && strings.Contains(says, "another era meanwhile; begin again") {
-			w.count("readings that a handover made begin again")
-			says, code = w.cli(args...)
-		}
 		r := Report{Command: name, Exit: code, At: now(), Took: now() - began, Eras: eras, Warns: strings.Contains(says, "may have been shut out")}
 		if code != 0 {
 			r.Says = strings.Join(strings.Fields(says), " ")

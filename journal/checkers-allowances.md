@@ -25,7 +25,7 @@ That last reason is right: voters enough may have been waiting, and `TooFewBallo
 | simulation | A slow voter's stub takes no time | Its windows are under a minute, where the seal has no time for doubt |
 | simulation | A close is put off by only 1 s beside a struck gateway; the organiser asks again after `Stale` | A request cannot pass a cut sooner, and the real client asks again too |
 | outside | A handover's pause | An open bug |
-| outside | An audit begins again in a new era; `Underpaid` while a keeper is added | The product still does both |
+| outside | `Underpaid` while a keeper is added | The product [still does that](bugs/audit-stopped-at-a-handover.md) |
 | outside | A floor is deleted before a reset after a liar | The runbook still says to |
 | outside | A liar may hold a poll, and accuse any gateway | No rule can tell it from an honest one |
 | outside | `unavailable` after the retention; any fault excuses a club's poll; a keeper's syncs count | No bug was behind them |

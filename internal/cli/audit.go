@@ -314,9 +314,11 @@ The network keeps ballots only for its retention period; an archive lasts.`,
 func (s *session) export(ctx context.Context, c *client.Client, id uint64, path string) (unavailable []string, err error) {
 	report, clear := s.progress("Fetching ballots")
 	defer clear()
-	err = streamToNewFile(path, func(w io.Writer) (err error) {
-		unavailable, err = audit.Export(ctx, c, id, w, s.auditOptions(report))
-		return err
+	err = client.InOneEra(ctx, c, func() error {
+		return streamToNewFile(path, func(w io.Writer) (err error) {
+			unavailable, err = audit.Export(ctx, c, id, w, s.auditOptions(report))
+			return err
+		})
 	})
 	return unavailable, err
 }

@@ -781,6 +781,8 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [A replica that ran on 2.0 after the upgrade went astray](late-replica-of-version-2.md)
 - [A lone replica's fast clock does lasting harm (open for a boot with no time service)](lone-replicas-fast-clock.md)
 - [Read errors were taken for absence](read-errors-taken-for-absence.md)
+- [A liar could log a total that the others had swept away](held-total-was-swept.md)
+- [An audit stopped at a handover, and a quote is refused (the latter open)](audit-stopped-at-a-handover.md)
 - [Suspects in the ledger](suspects-in-the-ledger.md)
 - [More suspects in the nodes and the rules](more-suspects-in-nodes.md)
 - [Two restores and one move passed for a move (open if they agree)](restores-passed-for-a-move.md)

@@ -27,7 +27,7 @@
 | With `firstWord`, a pass that voted and was then replaced can be called revoked | It was. That option takes one gateway's word that there is no receipt, so that a voter waits for no second |
 | A liar leaves bundles out of a page of the log | `audit log` does not read bundles. A poll's audit holds its rows to the seal |
 | A busy account's balance can be one gateway's word | It changes between any two answers. Nothing is paid on it |
-| As an era begins, an audit exits with 4, or a request is refused as `Underpaid` | Both are true, cost nothing, and pass when run again. To pay a charge above the quote unasked would be worse |
+| As an era begins, an audit exits with 4, or a request is refused as `Underpaid` | Both were true. [The first is mended](audit-stopped-at-a-handover.md) |
 | The second verifier does not check that a dealing is under 8 MiB | That protects the nodes, and bears on no result |
 | No audit shows a revoked pass in a carried poll, or who was left out of a registry; retired keys can forge a receipt offline | Each takes a quorum of liars, past or present. Nothing was tried |
 | An address changes hands before its voter first signs in | The roll knows a voter only by address, and their invitation would go to the same person |

@@ -1,6 +1,6 @@
 # More suspects in the nodes and the rules
 
-**Found by.** Reviews and independent tests, by reading or once. Those that were shown have their own files. Of these, only the first was run.
+**Found by.** Reviews and independent tests, by reading or once. Those that were shown have their own files. Of these, only the first was run, and those that name a test, which is expected to fail.
 
 ## They do not happen
 
@@ -15,12 +15,12 @@
 
 | Suspect | Why |
 |---|---|
-| A member keeps a failed poll's secret after the ledger's time leaps | It erases once its own clock has reached the end too, so the delay is the leap's length. Otherwise wrong clocks at the replicas could have needed secrets erased |
-| A lying replica hides an early close from members who have under 30 s to decrypt | Heartbeats tell them within that time. One liar can fail any poll anyway, by stopping the ledger |
-| A liar holds a total's attestation back until the blob is swept, or slows a dealer | The same. Boxes that run send the total again, which stores it anew |
-| Liars keep honest heartbeats out of the log for three days | The rules cannot tell that from death, and dead stake would otherwise stop every poll for good. SECURITY.md says so |
+| A member keeps a failed poll's secret after the ledger's time leaps | It erases once its own clock has reached the end too, so the delay is the leap's length. Otherwise wrong clocks at the replicas could have needed secrets erased. `TestBugAMemberKeepsAFailedPollsSecretAfterALeap` |
+| A lying replica hides an early close from members who have under 30 s to decrypt | Heartbeats tell them within that time. One liar can fail any poll anyway, by stopping the ledger. `TestBugAWatchHidesAMovedCloseThroughAShortWindow` |
+| A liar slows a dealer | It looks like the dealer's own slow link, on which [a second copy would make both late](slow-dealing-sent-to-all.md). `TestBugALiarThatReadsSlowlyTakesADealersTime` |
+| Liars keep honest heartbeats out of the log for three days | The rules cannot tell that from death, and dead stake would otherwise stop every poll for good. SECURITY.md says so. `TestBugHeartbeatsThatAreKeptOutTakeMostOfTheStakeFromTheDraw`, of the rules alone |
 | Q retired keys forge a receipt that is checked offline | With no later record, nothing tells them from the present keys |
-| A box that never returns holds a leaver's stake | Until the retention ends. The leaver may have pieces that the box's successor needs |
+| A box that never returns holds a leaver's stake | Until the retention ends. The leaver may have pieces that the box's successor needs. `TestBugABoxThatNeverReturnsHoldsALeaversStake` |
 | A large box takes minutes to be level | It must copy and check every ballot |
 | A gateway that keeps restarting, or lies, holds a seal | [Edition 4](../edition-4.md) waits in doubt on purpose, until a last moment |
 
@@ -31,4 +31,3 @@
 | A flood over HTTP/2 holds seals | It looks like a proxy with a crowd behind it. The result warns |
 | Ballots that boxes refuse keep other polls' waiting for 3 s | It was never measured |
 | TCP backs off after a cut, off Linux or beyond a proxy | The kernel's count of retransmissions is out of reach there, and pings end the connection after 30 s |
-| 1,300 operators on the replicas' cores keep a slow ledger down | It was last measured in version 2.1 |

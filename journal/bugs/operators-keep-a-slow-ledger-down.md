@@ -16,3 +16,5 @@ A swamped replica answers for its status at once, and a late answer is still hea
 In one more run on those cores the operators joined in 66 s, there was no election, and 69 polls got keys; three cores cannot make 300 in time. The machine's speed varied between the two.
 `HEAVY=1 go test ./internal/node/ledger -run SlowLedgerDown -replica-cores 2` slows the replicas for 15 s beside 1,000 operators. All was calm again after 2.6 s, against 31 s, in one run each.
 With 1,300 on those cores it took 47 s before, and 54 s with all of the fix but some of the fewer wakings: so many, if they share the replicas' processors, can still keep them down for most of a minute.
+
+**Open.** In version 3.1, on two cores of a crowded machine, 1,300 operators were calm after 5.7 s in each of two runs, and 2,000 after 16.6 s in one. `TestBugMoreOperatorsKeepASlowLedgerDown`, which is heavy, has the latter, and allows 10 s.

@@ -13,6 +13,7 @@
 | Record it only in memory | A restart forgets it, and a restart is the usual cure for a disk that has gone read-only |
 | Record it in the data folder | That is mostly on the same disk, and operators may delete it. The secret would outlive its record |
 | Take the ledger's word that there was no earlier answer | The record exists for when that word is false |
+| Answer unrecorded once every replica shows the same total | That outlasts liars, but not a restore of every replica, or of the only one. The same folder would have no `log-head` to show that up |
 
 The member sends no heartbeats meanwhile, so it is not drawn again, and it tries its share until the deadline.
 

@@ -2,6 +2,7 @@ package bubble_test
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
@@ -130,4 +131,38 @@ func TestAGatewayWhoseBeatsAreAnsweredLateKeepsThem(t *testing.T) {
 			t.Errorf("%v beats were lost, and the vote ended with %v", lost()-before, err)
 		}
 	})
+}
+
+// dealOverThinLinks has each replica need some time to send a dealing to another. Only one member deals.
+func dealOverThinLinks(t *testing.T, takes time.Duration) {
+	bubble.Run(t, withLargeDealings(2), func(t *testing.T, n *bubble.Network) {
+		_, size := newDealing(n)
+		time.Sleep(5 * time.Second)
+		for _, node := range n.Operators[1:] {
+			node.Kill()
+		}
+		thinLink(n, n.Replicas[0], size, takes)
+		spec := n.Spec(time.Hour)
+		spec.KeygenWindowMs = (10 * time.Minute).Milliseconds()
+		id := must(n.Client.Request(n.Context(), n.Treasury, spec))
+		n.Await(func(ctx context.Context) error {
+			job, err := n.Client.Job(ctx, id)
+			if len(job.GetDealings()) == 0 {
+				return errors.Join(errors.New("the ledger has taken no dealing"), err)
+			}
+			return nil
+		})
+	})
+}
+
+func TestAReplicaSendsADealingOverAThinLink(t *testing.T) {
+	t.Parallel()
+	dealOverThinLinks(t, 6*time.Second)
+}
+
+func TestBugAReplicaGivesUpADealingThatItIsStillSending(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	dealOverThinLinks(t, 40*time.Second)
 }

@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/lab/memnet"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 	"github.com/quorumglass/quorumglass/internal/net/transport"
@@ -56,6 +57,8 @@ type farServers struct {
 	*Pool
 	t      *testing.T
 	copies atomic.Int64
+	// liar, if set, serves the first copy.
+	liar http.HandlerFunc
 }
 
 // behind returns a server behind each link. One link may be given for several.
@@ -88,8 +91,9 @@ func behind(t *testing.T, links ...*rate.Limiter) *farServers {
 }
 
 func (f *farServers) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if r.ContentLength > 0 {
-		f.copies.Add(1)
+	if r.ContentLength > 0 && f.copies.Add(1) == 1 && f.liar != nil {
+		f.liar(w, r)
+		return
 	}
 	rpc.ReportProgress(w, r)
 	io.Copy(io.Discard, r.Body)
@@ -148,4 +152,23 @@ func TestSharesPassDealingsOnASlowUplink(t *testing.T) {
 			dealings.Wait()
 		})
 	}
+}
+
+// Any honest server would have the dealing in 34 s of the 120.
+func TestBugALiarThatReadsSlowlyTakesADealersTime(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		f := behind(t, kbit(160), kbit(160), kbit(160))
+		f.liar = func(w http.ResponseWriter, r *http.Request) {
+			rpc.ReportProgress(w, r)
+			for range 89 {
+				io.CopyN(io.Discard, r.Body, dealingSize/90)
+				time.Sleep(time.Second)
+			}
+			<-r.Context().Done()
+		}
+		f.deliver("the dealing", dealingSize, 2*time.Minute)
+	})
 }

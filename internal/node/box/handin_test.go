@@ -14,6 +14,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/audit"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/lab/recordings"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/node/box"
@@ -307,6 +308,29 @@ func TestALeaverWhoseDiskIsFullStillHandsOver(t *testing.T) {
 		must(u.Ledger.Write(u.Context(), identity, &api.Write{Action: &api.Write_Leave{Leave: new(api.Leave)}}, nil))
 		if time.Sleep(3 * time.Minute); record().KeepsUntilMs != 0 {
 			u.t.Error("it has not handed over")
+		}
+	})
+}
+
+func TestBugABoxThatNeverReturnsHoldsALeaversStake(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	runUpgraded(t, func(u upgraded) {
+		leaver := u.signers(u.ended)[0]
+		identity := must(leaver.Identity())
+		u.Replicas[3].Cut()
+		for _, node := range u.Operators {
+			node.Start()
+		}
+		leaver.MayEnd()
+		u.awaitAllBatches(1, 2, 3)
+		must(u.Ledger.Write(u.Context(), identity, &api.Write{Action: &api.Write_Leave{Leave: new(api.Leave)}}, nil))
+		u.Open(u.grouped.ID).Result()
+		u.Open(u.long.ID).Result()
+		time.Sleep(time.Minute)
+		if until := must(u.Client.Operator(u.Context(), []byte(identity[32:]))).KeepsUntilMs; until != 0 {
+			u.t.Errorf("three boxes of four have every ballot, and the stake is held for %v more", time.Until(time.UnixMilli(until)))
 		}
 	})
 }

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/leap"
 )
 
@@ -46,4 +48,27 @@ func TestALoneReplicaThatRestartsOnAFastClockStampsNothing(t *testing.T) {
 	}
 	synchronised.Store(true)
 	await("believed its time service", func() bool { return n.healthy() == nil })
+}
+
+func TestBugAMemberKeepsAFailedPollsSecretAfterALeap(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	c := newCluster(t, 3, nil)
+	keys := c.runOperator()
+	c.runOperator()
+	c.runOperator()
+	id := c.accept(c.signed(c.treasury, &api.Write{Action: &api.Write_Request{Request: c.spec(c.now().Add(time.Hour))}}, nil)).Job
+	isKept := func() bool { return exists(filepath.Join(keys, fmt.Sprintf("poll-%d.key", id))) }
+	eventually(t, "the member has the poll's secret", isKept)
+	c.skipped.Add(int64(24 * time.Hour)) // at the replicas alone
+	eventually(t, "the poll has failed", func() bool {
+		response, _ := c.client.GetJob(c.ctx, &api.GetJobRequest{Id: id})
+		return response.GetJob().GetFinal() != nil
+	})
+	for ended := time.Now(); isKept(); time.Sleep(50 * time.Millisecond) {
+		if time.Since(ended) > 10*time.Second {
+			t.Fatal("the member still has the secret")
+		}
+	}
 }

@@ -238,7 +238,19 @@ func slowDown(replicas []*devnet.Node, spell time.Duration) {
 // about a slow ledger slows it more.
 func TestOperatorsDoNotKeepASlowLedgerDown(t *testing.T) {
 	bugtest.Heavy(t)
-	operators, metrics := 500**replicaCores, newCensus()
+	slowTheLedgerBeside(t, 500**replicaCores)
+}
+
+func TestBugMoreOperatorsKeepASlowLedgerDown(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	bugtest.Heavy(t)
+	slowTheLedgerBeside(t, 1000**replicaCores)
+}
+
+func slowTheLedgerBeside(t *testing.T, operators int) {
+	metrics := newCensus()
 	_, network := startConfined(t, devnet.Config{Stakes: devnet.EqualStakes(operators), Flags: metrics.flags})
 	calm := func() bool {
 		time.Sleep(250 * time.Millisecond)

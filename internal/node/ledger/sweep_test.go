@@ -44,8 +44,8 @@ func (c *cluster) takeOver(i int) (n *node, stop func()) {
 	return n, stop
 }
 
-// runOperator runs a real operator.
-func (c *cluster) runOperator() {
+// runOperator runs a real operator, and returns its keys folder.
+func (c *cluster) runOperator() string {
 	key, dir := newKey(), c.t.TempDir()
 	keys := filepath.Join(dir, "keys")
 	if err := os.Mkdir(keys, 0o700); err != nil {
@@ -69,6 +69,7 @@ func (c *cluster) runOperator() {
 		_, err := c.client.GetOperator(c.ctx, &api.GetOperatorRequest{Identity: ed25519.PublicKey(keyfile.Public(key))})
 		return err == nil
 	})
+	return keys
 }
 
 // One replica has an accomplice's epoch key attested, and commits the registration only

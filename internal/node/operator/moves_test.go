@@ -12,6 +12,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/api/apiconnect"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 	"github.com/quorumglass/quorumglass/internal/net/transport"
 )
@@ -60,9 +61,22 @@ func TestMembersAndObserversFollowAMovedClose(t *testing.T) {
 	})
 }
 
-func TestAWatchCannotHideAMovedClose(t *testing.T) {
-	inEdition3(t, bubble.Config{}, 0, func(t *testing.T, r *rig) {
-		p, replica, host := r.voted(time.Hour, movable), r.Genesis.Replicas[0], r.Net.NewHost()
+func TestAWatchCannotHideAMovedClose(t *testing.T) { hideAMovedClose(t, bubble.Config{}, movable) }
+
+// Each member hears at its next heartbeat, within ten seconds. Hardly ever do all twelve hear within six.
+func TestBugAWatchHidesAMovedCloseThroughAShortWindow(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	hideAMovedClose(t, bubble.Config{Operators: 12}, func(spec *api.JobSpec) {
+		movable(spec)
+		spec.Threshold, spec.DecryptWindowMs = spec.Committee, 2000
+	})
+}
+
+func hideAMovedClose(t *testing.T, config bubble.Config, edit func(*api.JobSpec)) {
+	inEdition3(t, config, 0, func(t *testing.T, r *rig) {
+		p, replica, host := r.voted(time.Hour, edit), r.Genesis.Replicas[0], r.Net.NewHost()
 		http := transport.Dialer{Network: host.Dial}.Client(ed25519.PublicKey(replica.Key))
 		behind := apiconnect.NewLedgerServiceClient(http, "https://"+replica.Address, rpc.ClientOptions())
 		_, handler := apiconnect.NewLedgerServiceHandler(stuckWatch{behind, r.job(p).Revision}, rpc.HandlerOptions())

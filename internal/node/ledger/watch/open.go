@@ -16,6 +16,8 @@ type openJobs struct {
 	// busy has those that are not voting, or close by horizonMs.
 	busy      map[uint64]*api.Job
 	horizonMs int64
+	// unsummed has the time of the seal of each job that awaits its total.
+	unsummed map[uint64]int64
 
 	byMember, byGateway index[string, uint64]
 	// moved is byMember for the jobs whose close has been moved.
@@ -24,7 +26,7 @@ type openJobs struct {
 
 func newOpenJobs() openJobs {
 	return openJobs{
-		byID: map[uint64]Update{}, busy: map[uint64]*api.Job{},
+		byID: map[uint64]Update{}, busy: map[uint64]*api.Job{}, unsummed: map[uint64]int64{},
 		byMember: index[string, uint64]{}, byGateway: index[string, uint64]{}, moved: index[string, uint64]{},
 	}
 }
@@ -34,6 +36,9 @@ func (o *openJobs) put(update Update) {
 	job, before := update.Job, o.byID[update.Job.Id].Job
 	o.byID[job.Id] = update
 	delete(o.busy, job.Id)
+	if delete(o.unsummed, job.Id); job.Sealed != nil && job.Stage == api.Stage_STAGE_VOTING {
+		o.unsummed[job.Id] = job.Sealed.TimeMs
+	}
 	note := index[string, uint64].add
 	if job.Stage.Final() {
 		delete(o.byID, job.Id)
