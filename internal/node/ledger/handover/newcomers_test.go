@@ -68,3 +68,20 @@ func TestNewcomersCopiesFromBeforeTheirEraCountAsLostOnceItHasBegun(t *testing.T
 		k.requireClosed(k.Replicas...)
 	})
 }
+
+func TestCopiedNewcomersNeedNoWordFromALeaverThatIsGone(t *testing.T) {
+	withKeepers(t, 3, 4, func(k *crew) {
+		open := openPoll(k.t, k.Network, time.Hour)
+		h := k.PrepareWish(handover.Wish{Signers: 5}, 4, 5, 6, 7)
+		k.Replicas[3].Cut()
+		k.Replicas[3].Kill()
+		for _, node := range h.Newcomers {
+			home := filepath.Dir(node.KeysDir)
+			copyOver(home, copyOver(k.t.TempDir(), home))
+		}
+		h.Begin()
+		start(k.Replicas...)
+		open.vote()
+		open.requireAll()
+	})
+}
