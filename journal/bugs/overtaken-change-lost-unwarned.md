@@ -10,4 +10,4 @@
 
 **Test.** `TestAChangeOfOneMadeElsewhereNeedsNoLedgerUntilAfterTheClose`, `TestAChangeWhoseTurnIsTakenLeavesAWarningInAnOutage`.
 
-**Cost.** A change from the first folder takes one more question, and in an outage its ticket comes 0.2 s later. A counted change that is sent again in an outage at the close can make the result warn.
+**Cost.** A change from the first folder takes one more question, which waits some seconds for a gateway that is down or cut off. In an outage its ticket comes 0.2 s later. A counted change that is sent again in an outage at the close can make the result warn.

@@ -57,6 +57,10 @@ func (u *upload) admit() error {
 		return err
 	}
 	go u.keepAwaited(who)
+	if who.Turn > 0 { // only its notice may have come so far
+		who.Turn = awaited.AnyChange
+		go u.keepAwaited(who)
+	}
 	return nil
 }
 

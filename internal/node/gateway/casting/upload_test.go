@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
+	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 	"github.com/quorumglass/quorumglass/internal/protocol/intake"
 )
@@ -50,4 +52,45 @@ func TestAnUploadThatIsHeldUpKeepsItsVoterAwaited(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestASlowVoterWhoIsCountedElsewhereLeavesNoWarning(t *testing.T) {
+	run(t, bubble.Config{}, func(r *rig) {
+		p := r.poll(open, withAnHourToDecrypt)
+		data := p.ballot(0)
+		p.at(-prompt)
+		r.stub(1, data).room()
+		r.stub(0, data).room()
+		p.at(2 * time.Second)
+		r.stub(0, data).room()
+		r.Gateways[1].Host.SetLag(2 * roundTrip)
+		p.at(intake.W + time.Second)
+		r.cast(0, data).receipt()
+		p.sealedCleanly(1, intake.W, 2*intake.W)
+	})
+}
+
+func TestAChangesUploadKeepsItsNoticeAwaited(t *testing.T) {
+	run(t, bubble.Config{}, func(r *rig) {
+		p := r.poll(open, withAnHourToDecrypt, func(spec *api.JobSpec) { spec.Changes = 1 })
+		pass, code, answers := p.pass(0), ballot.NewChangeCode(), []client.Answer{{1}}
+		first := must(p.MakeChangeable(pass, code, answers)).Data
+		r.cast(0, first).receipt()
+		notice, finish, err := p.Crypto().MakeNotice(pass, code, answers, "salt")
+		must(0, err)
+		data, _, err := finish(must(ballot.StubOf(first)))
+		must(0, err)
+		p.at(-time.Second)
+		url := r.Genesis.Gateways[0].URL
+		ticket := r.post(url, rpc.StubPath, notice.Bytes()).room()
+		body, pipe := io.Pipe()
+		go func() {
+			defer pipe.Close()
+			pipe.Write(data[:len(data)/2])
+			time.Sleep(2 * intake.W)
+			pipe.Write(data[len(data)/2:])
+		}()
+		must(r.http.Post(url+rpc.CastPath+"?ticket="+ticket, "", body)).Body.Close()
+		p.sealedCleanly(1, intake.W, 2*intake.W)
+	})
 }
