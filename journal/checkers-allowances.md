@@ -17,6 +17,7 @@ That last reason is right: voters enough may have been waiting, and `TooFewBallo
 | Checker | Allowance | Why |
 |---|---|---|
 | lab | The seal is 15 s later if every gateway was out | It is the rule for short windows, and saves voters |
+| lab | That wait counts only time with a quorum, and applies to gateways that all came back under 3 s before the close | The promise has always said so, and the checker was wrong. Seeds 44047036 and 43020536 showed it |
 | lab | `TooEarly` for a change whose parent has no receipt; voters keep their tickets | The checker was wrong. Real clients do so |
 | lab | A replaced keeper may go unpaid; Q lost disks excuse all of a poll's ballots | No bug was behind them. They are gaps in the checker |
 | trials | `loss` trusts the last box's list | Nothing else knows what that box had synced |

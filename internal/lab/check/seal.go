@@ -13,7 +13,7 @@ const (
 	maxGrace = 300.0
 	// The seal is due so long after the last thing that could hold it up.
 	sealWithin, sealWithinIfStruck = 2.0, 4.0
-	// If every gateway has failed, it waits until one has been back for steadyAfter, or for longestAbsence from the close.
+	// If every gateway has failed, it waits until one has been back for steadyAfter, or for longestAbsence with a quorum.
 	steadyAfter, longestAbsence = 3.0, 15.0
 	// A gateway that is paused or cut off for no longer than blink stays steady.
 	blink = 1.0
@@ -61,8 +61,10 @@ func (j *judge) sealDue(p *Poll) float64 {
 	}
 	for _, troubled := range j.troubled {
 		if troubled.touches(inDoubt) {
-			struck := able.firstStretch(settled, sealWithinIfStruck+p.doubt())
-			return min(max(struck, able.firstStretch(j.awaitsGatewaysUntil(p), sealWithin)), last)
+			due = max(due, able.firstStretch(settled, sealWithinIfStruck+p.doubt()))
+		}
+		if troubled.touches(inDoubt) || troubled.touches(Span{p.Closes - steadyAfter, p.Closes}) {
+			due = max(due, able.firstStretch(j.awaitsGatewaysUntil(p), sealWithin))
 		}
 	}
 	return min(due, last)
@@ -70,14 +72,15 @@ func (j *judge) sealDue(p *Poll) float64 {
 
 // awaitsGatewaysUntil returns the close, unless every gateway was out then, or only just back.
 func (j *judge) awaitsGatewaysUntil(p *Poll) float64 {
-	until := p.Closes + longestAbsence
+	able := j.able(p)
+	until := able.after(p.Closes, longestAbsence)
 	if p.doubt() > 0 {
 		until = p.Deadline()
 	}
 	for gateway := range j.troubled {
 		for _, live := range j.beating(gateway) {
-			// One that fails again before a seal is due may not have cleared the poll.
-			if steady := max(p.Closes, live.From+steadyAfter); steady+sealWithin <= live.To {
+			// One that fails again before a seal is due may not have cleared the poll, and none can while the ledger is out.
+			if steady := max(p.Closes, live.From+steadyAfter); able.firstStretch(steady, sealWithin) <= live.To {
 				until = min(until, steady)
 			}
 		}

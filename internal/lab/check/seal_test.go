@@ -153,6 +153,20 @@ func TestWhenTheSealIsDue(t *testing.T) {
 			w.strike(workload.Slow, gateways[2:], 39, 41)
 			w.tooFewAt(x)
 		}},
+		{"even if all were back by the close", 46.5, 46.4, func(w *world, x float64) {
+			w.strike(workload.Pause, gateways, 36, 39.5)
+			w.tooFewAt(x)
+		}},
+		{"but not if one was never out", 44, 43.9, func(w *world, x float64) {
+			w.strike(workload.Pause, gateways[1:], 36, 39.5)
+			w.tooFewAt(x)
+		}},
+		{"after 15 s with a quorum, if they were up only while there was none", 62, 61.9, func(w *world, x float64) {
+			w.workload.Polls[0].Windows.Decrypt = 60
+			w.strike(workload.Pause, replicas, 39.999, 43)
+			w.strike(workload.Pause, gateways, 42.5, 70)
+			w.tooFewAt(x)
+		}},
 		{"but not if they only blinked", 46, 45.9, func(w *world, x float64) {
 			w.strike(workload.Pause, gateways, 39.4, 39.5)
 			w.strike(workload.Slow, gateways[2:], 39, 41)
