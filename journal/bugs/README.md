@@ -39,6 +39,7 @@ These have no test yet:
 - [A poll's own gateways behind shared proxies are both named](own-gateways-behind-one-proxy.md)
 - [A handover to copied folders closes a serving ledger](copied-newcomers-close-the-ledger.md)
 - [What liars can still do, and other leads that now have tests](what-liars-can-still-do.md)
+- [A vote for a motion that ended unseen was counted in another](guess-missed-an-ended-motion.md)
 
 ## Mended since, or only in earlier versions
 

@@ -10,6 +10,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
 	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
+	"github.com/quorumglass/quorumglass/internal/lab/memnet"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 	"github.com/quorumglass/quorumglass/internal/sys/sleep"
@@ -84,6 +85,82 @@ func TestTheWaitForAWitnessCostsAStandingLinkNoVote(t *testing.T) {
 	})
 }
 
+func replicasOf(n *bubble.Network) (hosts []*memnet.Host) {
+	for _, replica := range n.Replicas {
+		hosts = append(hosts, replica.Host)
+	}
+	return hosts
+}
+
+func through(t *testing.T, n *bubble.Network, gateway int) *client.Client {
+	c := must(client.New(client.Config{Genesis: n.Genesis, Gateways: []string{n.Genesis.Gateways[gateway].URL}, HTTPClient: n.NewHTTPClient()}))
+	t.Cleanup(c.Close)
+	return c
+}
+
+// voteDuringAnUnseenMotion votes at a gateway that is cut off from before a motion opens until after it has ended.
+func voteDuringAnUnseenMotion(t *testing.T, mend func(*bubble.Node)) {
+	bubble.Run(t, bubble.Config{Gateways: 2}, func(t *testing.T, n *bubble.Network) {
+		long, chair := motions(n, n.Spec(time.Hour))[0], through(t, n, 1)
+		must(through(t, n, 0).Open(n.Context(), long.ID))
+		n.Gateways[0].Host.Shun(replicasOf(n)...)
+		must(chair.RequestOnRoll(n.Context(), n.Treasury, n.Treasury, must(chair.GetRoll(n.Context(), long.Job.RollID())), n.Spec(10*time.Second)))
+		time.Sleep(3 * time.Second)
+		verdict := make(chan error)
+		go func() { verdict <- voteByLink(n, through(t, n, 0), long, 0) }()
+		time.Sleep(20 * time.Second)
+		n.Gateways[0].Host.Shun()
+		mend(n.Gateways[0])
+		err := <-verdict
+		if _, ok := errors.AsType[*client.ChoiceError](err); !ok {
+			t.Errorf("got %v; want a choice of two polls", err)
+		}
+	})
+}
+
+func TestAVoteForAMotionThatEndedUnseenGoesToNoOther(t *testing.T) {
+	voteDuringAnUnseenMotion(t, func(*bubble.Node) {})
+}
+
+func TestARestartHidesNoMotionThatEndedUnseen(t *testing.T) {
+	voteDuringAnUnseenMotion(t, func(gateway *bubble.Node) {
+		gateway.Kill()
+		gateway.Start()
+	})
+}
+
+func TestAGatewayThatIsCutOffHoldsUpNoVoteAndStillShowsUpALiar(t *testing.T) {
+	bubble.Run(t, bubble.Config{Gateways: 2}, func(t *testing.T, n *bubble.Network) {
+		changeable := n.Spec(time.Hour)
+		changeable.Changes = 1
+		polls := motions(n, changeable, n.Spec(time.Hour))
+		for _, poll := range polls {
+			must(through(t, n, 1).Open(n.Context(), poll.ID))
+		}
+		n.Gateways[1].Host.Shun(replicasOf(n)...)
+		time.Sleep(3 * time.Second)
+		misled := behind(t, n, nil, func(link http.RoundTripper, urls []string) http.RoundTripper {
+			return forger{link, urls[0], editing("GetAgenda", func(r *api.GetAgendaResponse) { r.Items = r.Items[:1] })}
+		})
+		if err := voteByLink(n, misled, polls[0], 0); !errors.As(err, new(*client.ChoiceError)) {
+			t.Errorf("beside a liar: got %v; want a choice of two polls", err)
+		}
+
+		noError(t, through(t, n, 0).Cancel(n.Context(), n.Treasury, polls[1].ID))
+		time.Sleep(time.Second)
+		began := time.Now()
+		noError(t, voteByLink(n, n.NewClient(), polls[0], 1))
+		if took := time.Since(began); took > 6*time.Second {
+			t.Errorf("the vote took %v", took)
+		}
+		began = time.Now()
+		must(n.NewClient().Receipt(n.Context(), polls[0].ID, 1))
+		if took := time.Since(began); took > 12*time.Second {
+			t.Errorf("looking it up took %v", took)
+		}
+	})
+}
+
 func TestBugAClosedMotionIsCalledOpenUntilItsSeal(t *testing.T) {
 	if bugtest.Open(t) {
 		return
@@ -97,6 +174,22 @@ func TestBugAClosedMotionIsCalledOpenUntilItsSeal(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		if err := voteByLink(n, n.NewClient(), polls[1], 0); err != nil {
 			t.Error(err)
+		}
+	})
+}
+
+func TestBugAGatewayThatIsCutOffStallsANewMotion(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	bubble.Run(t, bubble.Config{Gateways: 2}, func(t *testing.T, n *bubble.Network) {
+		roll := motions(n, n.Spec(time.Hour))[0].Job.RollID()
+		n.Gateways[0].Host.Shun(replicasOf(n)...)
+		time.Sleep(3 * time.Second)
+		began := time.Now()
+		must(n.Client.RequestOnRoll(n.Context(), n.Treasury, n.Treasury, must(n.Client.GetRoll(n.Context(), roll)), n.Spec(time.Hour)))
+		if took := time.Since(began); took > 12*time.Second {
+			t.Errorf("it took %v", took)
 		}
 	})
 }

@@ -124,6 +124,7 @@ func (c *Client) StandingOf(ctx context.Context, id uint64, serial, turn uint32)
 func (c *Client) latestFates(ctx context.Context, job *api.Job, serial uint32) (*evidence.BoxedFates, error) {
 	return ask(ctx, c, question[*evidence.BoxedFates]{
 		first: rand.Uint64(),
+		mild:  true, // a gateway awaits a change only for V
 		put: func(ctx context.Context, g *gateway) (*evidence.BoxedFates, error) {
 			return c.boxedFatesFrom(ctx, g, job, serial)
 		},
