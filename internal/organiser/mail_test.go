@@ -23,6 +23,7 @@ func TestEachMessageGoesOnce(t *testing.T) {
 		"an unconfirmed message goes twice at most": neverConfirmed,
 		"unconfirmed messages use the daily limit":  unconfirmedUseTheLimit,
 		"a new display name needs no test":          renamedSender,
+		"a closed connection is opened again":       closedBetweenMessages,
 	})
 }
 
@@ -159,6 +160,21 @@ func unconfirmedUseTheLimit(o *office) {
 		if o.sendFor(o.reopen(), 5*time.Minute); len(copies) != settings.PerDay {
 			o.Fatalf("the server has taken %d", len(copies))
 		}
+	}
+}
+
+func closedBetweenMessages(o *office) {
+	o.open()
+	o.stop()
+	box := o.mailbox(takeAll)
+	o.must(o.Invite(o.id))
+	s := &sender{Desk: o.Desk}
+	defer s.hangUp()
+	s.step(o.Context())
+	s.connection.Close()
+	s.step(o.Context())
+	if trouble := o.status().MailTrouble; trouble != "" || len(box.Messages()) != 1+2 {
+		o.Errorf("%d messages went: %s", len(box.Messages()), trouble)
 	}
 }
 

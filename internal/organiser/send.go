@@ -262,7 +262,13 @@ func (s *sender) deliver(ctx context.Context, server post.Server, m post.Message
 		}
 	}
 	s.carried++
-	return s.connection.Send(ctx, m)
+	err = s.connection.Send(ctx, m)
+	// A server may close a connection between two messages, and has then taken nothing of this one.
+	if failure, ok := errors.AsType[*post.Error](err); ok && failure.Blame == post.Outage && s.carried > 1 && ctx.Err() == nil {
+		s.hangUp()
+		return s.deliver(ctx, server, m)
+	}
+	return err
 }
 
 func (s *sender) refused(p *Poll, m waiting, failure *post.Error) error {

@@ -10,6 +10,7 @@
 | After a restore, turnout was of 8 where 9 had links | It counted only those whom the store can name | It adds those whom the ledger shows | `TestTurnoutAfterARestoreIsOfAllWhoHaveALink` |
 | While a gateway's note was missing, a console never noticed a release that another copy had made | The two looks shared one timer, and that for notes came first | Each has its own | `TestALookForNotesPutsOffNoLookForTheRelease` |
 | A leaver's address was "a voter already" | Leavers were looked up like members | It was mended with the rolls, and lacked a test | `TestALeaversAddressIsNotCalledAVoters` |
+| `poll invite` exited with 1 if the mail server closed an idle connection | That was taken for an outage | A message that a used connection did not take goes on a new one | `TestEachMessageGoesOnce` |
 | `poll create --voters 0 --callback` lost the URL | A new register with no voters was removed as empty | One that has a callback is kept | `TestAPollsFileNamesItsCallback` |
 | A backup of version 2, from just after a launch, would have had first invitations speak of a new link | With no record of the poll, its size was taken for 0, so every shuffled number passed for a replacement | Such a poll has none | `TestAnOldPollThatWasNeverReadHasNoReplacedLinks` |
 | After the retention, `poll release -o` with a mistyped name said nothing of it | A missing file was passed over | It warns | None |
