@@ -743,7 +743,7 @@ Read by a model that wrote none of them. **Two changes are weaker, both in the l
 | outside: `troubles` | Stricter. With no other gateway struck the condition is the same, and beside one it now fails a false `unreachable`. Read, and not played |
 | `lab/check`: `LedgerUnavailable` below the minimum | Stricter. It needs a replica's fault, and a planted history shows each side |
 | `sim/judge`: a sound gateway beside a cut one | Stricter. The excuse is gone |
-| `sim`: another replica stands in for the leader's draw | **Weaker, as a model.** It follows `drawing.Table.Proposes`, and shares its half second. But it reads its peers' progress from their memory, so it cannot show a part that is lost or late. `TestALaggingLeaderLeavesAShortPollItsDraw` keeps its seeds, but passes by this copy, and would pass without the product's mend. Only `TestAPollIsDrawnThoughItsLeaderTakesNoPart`, on real replicas, was seen to hold that |
+| `sim`: another replica stands in for the leader's draw | **Weaker, as a model.** It follows `drawing.Table.Proposes`, and shares its half second. But it reads its peers' progress from their memory, so it cannot show a part that is lost or late. `TestALaggingLeaderLeavesAShortPollItsDraw` keeps its seeds, but passes by this copy, and would pass without the product's mend. Only `TestAPollIsDrawnThoughItsLeaderTakesNoPart`, on real replicas, was seen to hold that. Since then the simulation [runs the table itself](simulation.md#the-last-sweeps) |
 | `closes`: CI's 32 stories | **Weaker, for the old faults.** The seed is the same, but one more draw and six more faults give other stories, and a third of them have one replica. The sweep as a whole is wider. Polls also close 2 s later. The three old files, unchanged, pass on 5544b77a, so no failure of CI's was drawn away |
 | `closes`: two voters with notices join each poll | **Not comparable.** They are owed as much as the others. But one warning covers a whole poll, so one that they cause could hide another voter's unwarned loss. Those who look their vote up have a poll of their own for that reason |
 | `closes`: `unreachable` in the look-up poll, under a keeper's fault | New poll, so nothing is looser. But it excuses a sound gateway, against P51, and does not ask that a look-up was in fact held up |

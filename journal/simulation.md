@@ -170,3 +170,8 @@ None gave a wrong sum, a fork or an unwarned loss. Version 3.0's failed seeds we
 
 On whole nodes, 6 of seeds 1 to 250 named a sound gateway. In five, [all or most replicas fell silent](bugs/gateways-cut-and-silent-keepers.md), with their boxes inside them. The sixth was a brief cut of another gateway, which is in the same entry.
 Seeds did not replay there, nor did seed 10 of version 3.0 on the same busy machine. Two runs made the same system calls until two goroutines swapped places, and we did not find why.
+
+### The last sweeps
+
+Two stand-ins had drifted from the product. The draw was a copy of the rule, and now feeds `drawing.Table` with parts that a cut loses: seed 42014980 catches the mutant in which only the leader proposes. A beat's answer was dropped after a second, and is now awaited for W.
+With the new timings an idle seal at 80 ms took 60 ms, against a limit of 50. The old runs had passed by their phase: a beat in the last 20 ms before a close put off the next. The product's beat now waits for the close.

@@ -13,7 +13,7 @@ import (
 
 func simulateCommand() *cobra.Command {
 	var first, count uint64
-	var trace, harsh bool
+	var trace, harsh, long bool
 	cmd := &cobra.Command{
 		Use:   "simulate",
 		Short: "Run the whole network under seeded faults, in simulated time",
@@ -30,6 +30,9 @@ plays out in the same way. To see why one fails, run it alone with --trace.`,
 			draw := sim.Draw
 			if harsh {
 				draw = sim.DrawHarsh
+			}
+			if long {
+				draw = sim.WithLongWindows(draw)
 			}
 			if trace {
 				schedule := draw(first)
@@ -56,6 +59,9 @@ plays out in the same way. To see why one fails, run it alone with --trace.`,
 	// keeps the faults that it has always had. Turn it on for a second run, after a change to a core
 	// (journal/simulating-the-fixes.md).
 	cmd.Flags().BoolVar(&harsh, "harsh", false, "add long faults, hung disks, lagging replicas, wrong clocks and false answers")
+	// Only such windows leave a seal time for doubt. Off, so that a seed keeps its poll. Turn it on after a change
+	// to the seal (journal/simulation.md).
+	cmd.Flags().BoolVar(&long, "long-windows", false, "give polls from 90 s to an hour to decrypt, and not 30 s at most")
 	cmd.MarkFlagsMutuallyExclusive("count", "trace")
 	return cmd
 }

@@ -27,6 +27,6 @@ Harsh seeds 44000355, 44006166, 44008735 and 51009100 are alike: the draw comes 
 None of 40 draws of harsh seed 4114 fails (`TestAHungLeaderLeavesAShortPollItsDraw`).
 
 **Alike, and mended too.** A leader that stops applying still stamps, and drew nothing. It is replaced after nearly 4 s, so a poll that closed 3 s after its request failed as `RandomnessTimeout`. But any replica may propose a draw. If the leader has given no part of a beacon half a second after it was made, the first replica that did now proposes it. Behind a leader that lags, a draw may so be logged twice, to no effect.
-`TestAPollIsDrawnThoughItsLeaderTakesNoPart` shows it on real replicas. `TestALaggingLeaderLeavesAShortPollItsDraw` has the two schedules, with the simulation's driver changed to match.
+`TestAPollIsDrawnThoughItsLeaderTakesNoPart` shows it on real replicas. `TestALaggingLeaderLeavesAShortPollItsDraw` has the two schedules, and fails with that rule taken out.
 
 **Test.** `STRICT=1 go test ./internal/lab/sim -run TestBugAnElectionTakes`, which is expected to fail. `go test ./internal/protocol/rules -run TestAnOutageLeavesAPollUndrawn` has the last second.

@@ -10,7 +10,7 @@
 
 **Cost.** One more read of the ledger for each vote that was guessed in an outage.
 
-**Left.** After such a restart, a motion that another account requested on the roll is still missed.
+**Left.** After such a restart, a motion that another account requested on the roll is still missed: `TestBugARestartHidesAnotherAccountsMotionThatEndedUnseen`. So is any, if that read runs out of time. The ledger lists no polls by roll, and each voter would have to fetch the proof of every poll that had just ended.
 
 **Tests.** `TestAVoteForAMotionThatEndedUnseenGoesToNoOther`, `TestARestartHidesNoMotionThatEndedUnseen`
 

@@ -176,6 +176,15 @@ func (s *Schedule) drawPath(random *rand.Rand) {
 // replicas that lag, wrong clocks, a replica that answers falsely, or too much weight.
 func DrawHarsh(seed uint64) *Schedule { return Draw(seed).harshened() }
 
+// WithLongWindows gives schedules such windows as real polls have, in which a seal awaits a failed gateway's voters.
+func WithLongWindows(draw func(seed uint64) *Schedule) func(seed uint64) *Schedule {
+	return func(seed uint64) *Schedule {
+		s := draw(seed)
+		s.Workload.Polls[0].Windows.Decrypt = pick(rand.New(rand.NewPCG(seed, 5)), 90.0, 200, 600, 3600)
+		return s
+	}
+}
+
 func (s *Schedule) harshened() *Schedule {
 	random := rand.New(rand.NewPCG(s.Seed, 3))
 	if random.IntN(2) == 0 {

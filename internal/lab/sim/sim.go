@@ -124,7 +124,7 @@ func (w *world) play() {
 }
 
 func (w *world) finish() {
-	const patience = 2 * time.Minute
+	patience := max(2*time.Minute, 2*time.Duration(w.Workload.Polls[0].Windows.Decrypt)*time.Second)
 	if !w.runUntil(patience, func() bool { return w.unfinished() == "" }) {
 		w.violate("after %v, %s", patience, w.unfinished())
 	}

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"crypto/ed25519"
 	"errors"
 	"net/http"
 	"syscall"
@@ -99,18 +100,26 @@ func through(t *testing.T, n *bubble.Network, gateway int) *client.Client {
 }
 
 // voteDuringAnUnseenMotion votes at a gateway that is cut off from before a motion opens until after it has ended.
-func voteDuringAnUnseenMotion(t *testing.T, mend func(*bubble.Node)) {
+func voteDuringAnUnseenMotion(t *testing.T, restarts, byAnother bool) {
 	bubble.Run(t, bubble.Config{Gateways: 2}, func(t *testing.T, n *bubble.Network) {
 		long, chair := motions(n, n.Spec(time.Hour))[0], through(t, n, 1)
+		requester := n.Treasury
+		if byAnother {
+			_, requester, _ = ed25519.GenerateKey(nil)
+			noError(t, chair.Transfer(n.Context(), n.Treasury, keyfile.Public(requester), 1_000_000))
+		}
 		must(through(t, n, 0).Open(n.Context(), long.ID))
 		n.Gateways[0].Host.Shun(replicasOf(n)...)
-		must(chair.RequestOnRoll(n.Context(), n.Treasury, n.Treasury, must(chair.GetRoll(n.Context(), long.Job.RollID())), n.Spec(10*time.Second)))
+		must(chair.RequestOnRoll(n.Context(), requester, n.Treasury, must(chair.GetRoll(n.Context(), long.Job.RollID())), n.Spec(10*time.Second)))
 		time.Sleep(3 * time.Second)
 		verdict := make(chan error)
 		go func() { verdict <- voteByLink(n, through(t, n, 0), long, 0) }()
 		time.Sleep(20 * time.Second)
 		n.Gateways[0].Host.Shun()
-		mend(n.Gateways[0])
+		if restarts {
+			n.Gateways[0].Kill()
+			n.Gateways[0].Start()
+		}
 		err := <-verdict
 		if _, ok := errors.AsType[*client.ChoiceError](err); !ok {
 			t.Errorf("got %v; want a choice of two polls", err)
@@ -119,14 +128,18 @@ func voteDuringAnUnseenMotion(t *testing.T, mend func(*bubble.Node)) {
 }
 
 func TestAVoteForAMotionThatEndedUnseenGoesToNoOther(t *testing.T) {
-	voteDuringAnUnseenMotion(t, func(*bubble.Node) {})
+	voteDuringAnUnseenMotion(t, false, false)
 }
 
 func TestARestartHidesNoMotionThatEndedUnseen(t *testing.T) {
-	voteDuringAnUnseenMotion(t, func(gateway *bubble.Node) {
-		gateway.Kill()
-		gateway.Start()
-	})
+	voteDuringAnUnseenMotion(t, true, false)
+}
+
+func TestBugARestartHidesAnotherAccountsMotionThatEndedUnseen(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	voteDuringAnUnseenMotion(t, true, true)
 }
 
 func TestAGatewayThatIsCutOffHoldsUpNoVoteAndStillShowsUpALiar(t *testing.T) {
