@@ -22,6 +22,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [The tally takes three or four round trips more than in version 2](tally-waits-for-the-boxes.md)
 - [Two limits on a receipt are missed by up to a fifth of a second](receipts-past-their-limits.md)
 - [Ballots in line are lost to an outage that lasts until the close + G](outage-that-outlasts-the-seal.md)
+- [A voter whose ticket is slow to come can be lost with its gateway](slow-ticket.md)
 - [A replica that restarts while another is down may wait for it](restart-while-another-is-down.md)
 - [A liar and a replica that is down keep a restarted gateway from learning the time](liar-hides-the-time.md)
 - [A lone replica that outlives every gateway and member blames nobody](lone-replica-outlives-everybody.md)
@@ -97,7 +98,6 @@ These have no test yet:
 
 ## Gone with version 2's holds
 
-- [A voter whose ticket is slow to come can be lost with its gateway](slow-ticket.md)
 - [A gateway that was cut off from the replicas named nobody, and lost its slow voters](cut-off-gateway-names-nobody.md)
 - [A replica that restarts forgets which voters are missing](restart-forgets-named-voters.md)
 - [A seal that waited for tickets names gateways that had released the poll](seal-lacks-releases.md)

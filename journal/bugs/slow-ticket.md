@@ -19,3 +19,15 @@ To wait for both would make that seal 11 s overdue. The voter was not told "in l
 the ballot came 27 ms before its gateway was cut off, and the ticket 3.9 s later.
 
 **Gone with version 2's holds.** [These tests](../old-path-tests-ledger.md) guard against the same harm.
+
+## Still there in version 3.1
+
+**Found by** the outside check's `gateway`. A gateway was stopped 4 ms before a close, for 3 s. The seal came at 2,929 ms, and from 3,005 ms the gateway gave tickets for eight ballots that had been sent 3 to 26 ms before the close.
+The other gateway had not dated them in time. Their voters were told `NotCounted`, and both results warn.
+
+The simulation's seed passes since version 3, and that was taken for a mend. But a run still lapses after W, and a window of up to a minute adds nothing to that.
+
+**No fix.** The seal cannot wait for ever, and any wait has a longer pause. The gateway could give no tickets after a pause, but then it would lose the voters whom a longer window saves. Nor could it take back one that is on its way.
+The outside check has no allowance for this.
+
+**Test.** `TestBugATicketThatAPauseHoldsBackComesAfterTheSeal` in `gateway/casting` is expected to fail. `TestALongWindowWaitsForATicketThatAPauseHoldsBack` is the same story with ten minutes to decrypt, and passes.
