@@ -6,6 +6,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/protocol/authority"
 	"github.com/quorumglass/quorumglass/internal/protocol/intake"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules"
@@ -29,6 +30,12 @@ func (s *script) complete(id uint64) {
 	s.accept(s.write("thief", &api.Write{Action: &api.Write_Publish{Publish: &api.Publish{Job: id}}}))
 }
 
+func (s *script) openLocked() uint64 {
+	return s.open(s.write("alice", s.requestV3(func(spec *api.JobSpec) {
+		spec.LockKey, spec.MinBallots = must(bfv.GenerateOperatorSecret(bfv.Toy, s.machine.network)).PublicFor(bfv.V3).Bytes(), 1
+	})))
+}
+
 // playLocked sends releases at each stage of two locked polls. The second's comes too late.
 func playLocked(t testing.TB) *script {
 	s := newBoxedScript(t, rules.ThirdEdition)
@@ -41,9 +48,7 @@ func playLocked(t testing.TB) *script {
 		}
 	}
 	hold := func() uint64 {
-		id := s.open(s.write("alice", s.requestV3(func(spec *api.JobSpec) {
-			spec.LockKey, spec.MinBallots = must(bfv.GenerateOperatorSecret(bfv.Toy, s.machine.network)).PublicFor(bfv.V3).Bytes(), 1
-		})))
+		id := s.openLocked()
 		send(id, "true", api.Reason_REASON_TOO_EARLY, 0)
 		s.complete(id)
 		return id
@@ -61,4 +66,25 @@ func playLocked(t testing.TB) *script {
 	send(first, "true", accepted, 0)
 	s.pass(time.Hour)
 	return s
+}
+
+func releaseAfterAnUpgrade(t *testing.T, upgradesAfter time.Duration) {
+	s := newBoxedScript(t, rules.ThirdEdition)
+	id := s.openLocked()
+	s.complete(id)
+	s.pass(upgradesAfter)
+	s.accept(s.edition(rules.FourthEdition, rules.FourthEdition, 1, 2, 3, 4))
+	s.pass(s.genesis.Retention())
+	s.accept(s.unlock(id, "true", 1, 2, 3))
+}
+
+func TestALockedResultOfEdition3OutlivesItsRetentionInEdition4(t *testing.T) {
+	releaseAfterAnUpgrade(t, time.Second)
+}
+
+func TestBugALockedResultExpiresBeforeEdition4(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	releaseAfterAnUpgrade(t, 31*24*time.Hour)
 }
