@@ -804,6 +804,7 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [A poll's own gateway vouched for its URL after it had left the settings](dropped-own-gateway-vouches.md)
 - [A restarted gateway did not learn of a handover](restarted-gateway-misses-a-handover.md)
 - [A restarted gateway refused a dropped gateway's tickets](restarted-gateway-refuses-tickets.md)
+- [A change that outran its notice's ticket was late](notice-without-its-ticket.md)
 - [A slow voter who was counted left a warning](counted-slow-voter-warns.md)
 - [A change that is rightly refused makes the result warn](refused-change-warns.md)
 - [A change with a ticket is given up 30 s into an outage](notice-given-up-in-an-outage.md)

@@ -72,14 +72,7 @@ func TestASlowVoterWhoIsCountedElsewhereLeavesNoWarning(t *testing.T) {
 
 func TestAChangesUploadKeepsItsNoticeAwaited(t *testing.T) {
 	run(t, bubble.Config{}, func(r *rig) {
-		p := r.poll(open, withAnHourToDecrypt, func(spec *api.JobSpec) { spec.Changes = 1 })
-		pass, code, answers := p.pass(0), ballot.NewChangeCode(), []client.Answer{{1}}
-		first := must(p.MakeChangeable(pass, code, answers)).Data
-		r.cast(0, first).receipt()
-		notice, finish, err := p.Crypto().MakeNotice(pass, code, answers, "salt")
-		must(0, err)
-		data, _, err := finish(must(ballot.StubOf(first)))
-		must(0, err)
+		p, notice, data := r.noticeAndChange()
 		p.at(-time.Second)
 		url := r.Genesis.Gateways[0].URL
 		ticket := r.post(url, rpc.StubPath, notice.Bytes()).room()
@@ -92,5 +85,28 @@ func TestAChangesUploadKeepsItsNoticeAwaited(t *testing.T) {
 		}()
 		must(r.http.Post(url+rpc.CastPath+"?ticket="+ticket, "", body)).Body.Close()
 		p.sealedCleanly(1, intake.W, 2*intake.W)
+	})
+}
+
+func (r *rig) noticeAndChange() (*poll, ballot.Stub, []byte) {
+	p := r.poll(open, withAnHourToDecrypt, func(spec *api.JobSpec) { spec.Changes = 1 })
+	pass, code, answers := p.pass(0), ballot.NewChangeCode(), []client.Answer{{1}}
+	first := must(p.MakeChangeable(pass, code, answers)).Data
+	r.cast(0, first).receipt()
+	notice, finish, err := p.Crypto().MakeNotice(pass, code, answers, "salt")
+	must(0, err)
+	data, _, err := finish(must(ballot.StubOf(first)))
+	must(0, err)
+	return p, notice, data
+}
+
+func TestAChangeIsDatedByItsNoticeThoughTheTicketNeverCame(t *testing.T) {
+	run(t, bubble.Config{}, func(r *rig) {
+		p, notice, data := r.noticeAndChange()
+		p.at(-prompt)
+		r.post(r.Genesis.Gateways[0].URL, rpc.StubPath, notice.Bytes()).room()
+		p.at(prompt)
+		r.cast(0, data).receipt()
+		p.sealedCleanly(1, prompt, intake.W)
 	})
 }
