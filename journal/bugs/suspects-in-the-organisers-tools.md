@@ -6,7 +6,7 @@
 
 | What happened | Cause | Fix | Test |
 |---|---|---|---|
-| A POST of bad JSON got an error with no reason | Connect decoded it before any interceptor | It is decoded where binary bodies are, and refused as `Malformed`. A bad message in a GET or a stream still gets Connect's own error | `TestBadJSONIsRefusedByName` |
+| A POST of bad JSON got an error with no reason | Connect decoded it before any interceptor | It is decoded where binary bodies are, and refused as `Malformed`. A GET and a stream [came later](bad-message-had-no-reason.md) | `TestBadJSONIsRefusedByName` |
 | After a restore, turnout was of 8 where 9 had links | It counted only those whom the store can name | It adds those whom the ledger shows | `TestTurnoutAfterARestoreIsOfAllWhoHaveALink` |
 | While a gateway's note was missing, a console never noticed a release that another copy had made | The two looks shared one timer, and that for notes came first | Each has its own | `TestALookForNotesPutsOffNoLookForTheRelease` |
 | A leaver's address was "a voter already" | Leavers were looked up like members | It was mended with the rolls, and lacked a test | `TestALeaversAddressIsNotCalledAVoters` |

@@ -160,6 +160,9 @@ func Decoded(next http.Handler) func(http.ResponseWriter, *http.Request, []byte)
 		if size <= maxUnmeasured {
 			err = t.grow(unmeasuredGrowth*size + stringCopies*inStrings)
 		}
+		if err == nil && r.Method == http.MethodGet {
+			r, err = rpc.GiveQuery(r)
+		}
 		if err != nil {
 			rpc.Refuse(w, r, err)
 			return

@@ -76,7 +76,7 @@ func (g given) decode(m proto.Message) (err error) {
 		err = unmarshalInPlace(g.data, m)
 	}
 	if err != nil {
-		return api.Refuse(api.Reason_REASON_MALFORMED, "the request does not decode: %v", err)
+		return undecodable(err)
 	}
 	return nil
 }
