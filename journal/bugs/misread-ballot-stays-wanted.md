@@ -10,6 +10,8 @@
 
 The test's first draft stopped the box before it knew of the poll's end, and so showed a hole in that earlier mend. The box fetched the ciphertext, misread its own record once more with no error from the disk, and deleted its only proof. A record that fails its checksum in a tail is now kept until the store is level, and is read again at each start.
 
-**Cost.** One failed read at each try, for a ballot under a lasting bad sector that no other box gives. A box with no room to fetch makes no such tries. A proof that was misread with no error, and whose ciphertext has been fetched, waits for a restart or another box.
+That left such a proof missing until a restart. So while the store lacks any ballot, the tail is also read again after 5 s, and then twice as long each time, up to 85 minutes.
 
-**Test.** `TestABoxThatMisreadTheLastCopyIsLevelOnceItReadsRightly`, `TestACiphertextThatIsFetchedDuringAMisreadCostsNoProof`.
+**Cost.** One failed read at each try, for a ballot under a lasting bad sector that no other box gives. A box with no room to fetch makes no such tries. A tail with lasting damage is read some 26 times in its first day.
+
+**Test.** `TestABoxThatMisreadTheLastCopyIsLevelOnceItReadsRightly`, `TestACiphertextThatIsFetchedDuringAMisreadCostsNoProof`, `TestAMisreadProofReturnsWithNoRestart`.

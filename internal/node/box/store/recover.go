@@ -133,7 +133,9 @@ func (s *Store) recoverTail(number uint64, from, end int64) error {
 			c.index(number, r.offset, r.header, r.damage)
 		}
 		segment := c.segment(number)
-		segment.Size = end
+		if segment.Size = end; left != nil && segment.unread != nil {
+			left.waited = segment.unread.waited
+		}
 		if segment.unread == nil || segment.unread.from >= from { // or an earlier record was displaced meanwhile
 			c.setUnread(number, left)
 		}

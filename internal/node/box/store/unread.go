@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"maps"
+	"math/bits"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -13,11 +14,22 @@ import (
 type unreadTail struct {
 	// from is where a record begins.
 	from int64
-	// mayReturn says that another reading may give more. Any other tail is read again only at the next start.
+	// mayReturn says that another reading may give more. Any other tail gave no error, but may have been misread.
 	mayReturn bool
 	// failed has the blocks that gave errors, if they are known, and probes counts the tries at them.
 	failed blockRuns
 	probes int64
+	// waited counts the tidyings at which the store has lacked some ballot, and had this tail.
+	waited uint
+}
+
+// mostWaited is the most tidyings between two readings of a tail that may have been misread.
+const mostWaited = 1 << 10
+
+// wait reports whether such a reading is due. Each waits twice as long as the last, since most damage lasts.
+func (t *unreadTail) wait() bool {
+	t.waited++
+	return bits.OnesCount(t.waited) == 1 || t.waited%mostWaited == 0
 }
 
 // setUnread takes nil for a segment that has no such tail.
@@ -38,13 +50,13 @@ func (c *change) displace(at place) {
 	c.setUnread(at.Segment, tail)
 }
 
-// rereadTails indexes the tails of which some error has passed.
+// rereadTails indexes the tails of which some error has passed, or may have.
 func (s *Store) rereadTails() (err error) {
-	tails := map[uint64]*unreadTail{}
+	tails, lacks := map[uint64]*unreadTail{}, s.Progress().Missing > 0
 	s.mu.Lock()
 	for number, segment := range s.segments {
-		if segment.unread != nil && segment.unread.mayReturn && !segment.growing {
-			tails[number] = segment.unread
+		if tail := segment.unread; tail != nil && !segment.growing && (tail.mayReturn || (lacks && tail.wait())) {
+			tails[number] = tail
 		}
 	}
 	s.mu.Unlock()

@@ -103,6 +103,25 @@ func TestACiphertextThatIsFetchedDuringAMisreadCostsNoProof(t *testing.T) {
 	r.want(true, "once it reads rightly", ballot)
 }
 
+func TestAMisreadProofReturnsWithNoRestart(t *testing.T) {
+	ballot := sample(1, 1)
+	r, file := holding(t, ballot)
+	flip := func() { r.disk.Flip(file, headerSize) }
+	r.openOn(r.disk, flip)
+	r.Mark()
+	must(0, r.Fill(t.Context(), []Ballot{bareOf(ballot)}))
+	for range 10 {
+		r.tidyAt(20)
+	}
+	flip()
+	r.tidyAt(30)
+	r.want(false, "between two readings", ballot)
+	for range 10 {
+		r.tidyAt(30)
+	}
+	r.want(true, "at the next reading", ballot)
+}
+
 func TestAReadErrorCostsNoBallotThatALossTookFromTheLog(t *testing.T) {
 	r, ballot := newRig(t), sample(1, 1)
 	r.keep(10, ballot)
