@@ -41,6 +41,7 @@ These have no test yet:
 - [A handover to copied folders closes a serving ledger](copied-newcomers-close-the-ledger.md)
 - [What liars can still do, and other leads that now have tests](what-liars-can-still-do.md)
 - [A vote for a motion that ended unseen was counted in another](guess-missed-an-ended-motion.md)
+- [Four waits at gateways and boxes](waits-at-gateways-and-boxes.md)
 
 ## Mended since, or only in earlier versions
 
@@ -801,6 +802,7 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [Slight packet loss named sound gateways](lost-packets-name-sound-gateways.md)
 - [A poll's own gateways behind shared proxies were both named](own-gateways-behind-one-proxy.md)
 - [A gateway that was cut off for a moment named sound ones](brief-cut-names-sound-gateways.md)
+- [A bad message in a GET or a stream was not refused as `Malformed`](bad-message-had-no-reason.md)
 - [A poll's own gateway vouched for its URL after it had left the settings](dropped-own-gateway-vouches.md)
 - [A restarted gateway did not learn of a handover](restarted-gateway-misses-a-handover.md)
 - [A restarted gateway refused a dropped gateway's tickets](restarted-gateway-refuses-tickets.md)

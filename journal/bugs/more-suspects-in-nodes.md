@@ -26,6 +26,8 @@
 
 ## Not tried
 
+These [now have tests](waits-at-gateways-and-boxes.md).
+
 | Suspect | What is known |
 |---|---|
 | A flood over HTTP/2 holds seals | It looks like a proxy with a crowd behind it. The result warns |

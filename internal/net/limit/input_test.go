@@ -12,25 +12,32 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 )
 
-func TestBytesAreDatedBeforeTheirTurn(t *testing.T) {
+// connectToACrowd returns both ends of a connection to a process that has no room.
+func connectToACrowd(t *testing.T) (*Input, net.Conn, *Conn) {
 	inner, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer inner.Close()
+	t.Cleanup(func() { inner.Close() })
 	input := NewInput(&Queue{room: func() int { return 0 }})
 	caller, err := net.Dial("tcp", inner.Addr().String())
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer caller.Close()
+	t.Cleanup(func() { caller.Close() })
 	accepted, err := ListenWith(inner, NewBudget(1, 1), input).Accept()
 	if err != nil {
 		t.Fatal(err)
 	}
-	conn := accepted.(*Conn)
+	return input, caller, accepted.(*Conn)
+}
+
+func TestBytesAreDatedBeforeTheirTurn(t *testing.T) {
+	input, caller, conn := connectToACrowd(t)
 	read := func(want string) time.Time {
 		t.Helper()
 		got := make([]byte, len(want))
@@ -86,4 +93,30 @@ func TestAMomentsCrowdDoesNotKeepIdleProcessorsFromReading(t *testing.T) {
 		}
 		time.Sleep(2 * lookEvery) // for the queue's last look
 	})
+}
+
+// A gateway clears no poll that closed after its oldest bytes came.
+func TestBugAStrangersFloodOverHTTP2PassesForWaitingVoters(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	const requests = 500
+	input, stranger, conn := connectToACrowd(t)
+	defer conn.Close()
+	request := httptest.NewRequestWithContext(WithConn(t.Context(), conn), http.MethodGet, "/", nil)
+	request.ProtoMajor = 2
+	pages := &Allowance{Memory: NewBudget(Bulky, Bulky)}
+	serve := func() {
+		conn.Read(make([]byte, 1))
+		pages.Serve(httptest.NewRecorder(), request, conn.caller, Route{Serve: Bodiless(http.NotFoundHandler())})
+	}
+	stranger.Write(make([]byte, requests+1))
+	for range requests {
+		serve()
+	}
+	closes := time.Now()
+	time.Sleep(time.Second)
+	if serve(); input.Oldest().Before(closes) {
+		t.Errorf("a seal waits for a connection that has had no voter in %d requests", requests)
+	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/api/apiconnect"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 	"github.com/quorumglass/quorumglass/internal/node/box"
 	"github.com/quorumglass/quorumglass/internal/node/gateway"
@@ -80,6 +81,27 @@ func TestBallotsThatAreNeverTakenStopNoOtherPoll(t *testing.T) {
 		}
 		time.Sleep(2 * intake.HeldLife)
 		r.cast(0, p.ballot(1)).receipt()
+	})
+}
+
+func TestBugBallotsThatBoxesRefuseKeepOtherPollsWaiting(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	small := func(_ *bubble.Node, c *box.Config) { c.Tunables = box.Defaults(); c.Tunables.Quota = 1 }
+	run(t, bubble.Config{Gateways: 1, Box: small}, func(r *rig) {
+		hostile, p := r.poll(time.Hour), r.poll(time.Minute)
+		for serial := range uint32(3) {
+			r.cast(0, hostile.ballot(1000+serial)).end() // beyond the roll, so these fill the quota
+		}
+		for serial := range uint32(300) {
+			r.cast(0, hostile.ballot(2000+serial))
+			time.Sleep(2 * time.Millisecond)
+		}
+		began := time.Now()
+		if r.cast(0, p.ballot(1)).receipt(); time.Since(began) > time.Second {
+			r.t.Errorf("another poll's receipt took %v", time.Since(began))
+		}
 	})
 }
 

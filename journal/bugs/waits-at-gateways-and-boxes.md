@@ -1,0 +1,23 @@
+# Four waits at gateways and boxes
+
+**Open.** Reviews had found the first three by reading, and a large run showed the last. Each now has a test that is expected to fail. The options were weighed, and none was built.
+
+## A flood over HTTP/2 holds seals
+
+A gateway clears no poll while bytes from before its close wait to be parsed, for up to V. `TestBugAStrangersFloodOverHTTP2PassesForWaitingVoters` shows that this holds for a connection with no voter in 500 requests. It tests the reader alone: a whole gateway also has to be short of processors, which simulated time cannot be. That 32 such connections use up the memory for reading ahead has no test.
+
+Not waiting for such a connection would lose the first voter behind a proxy, with no warning.
+
+## Ballots that boxes refuse keep others waiting
+
+A store that every box refuses is repeated for W, and keeps its part of the gateway's window. In `TestBugBallotsThatBoxesRefuseKeepOtherPollsWaiting`, 300 ballots of a poll that had filled the quota made another poll's receipt take 2.9 s.
+
+To free the window at the first refusal would lift its bound just when boxes lag and refuse for a moment. To drop the ballots at once would lose those whose voters have left, since a box's `Overloaded` does not say whether it will last.
+
+## Calls wait after a cut
+
+[The fix for TCP's backoff](calls-wait-for-tcp-backoff.md) needs the kernel's count of resends. Without that, calls failed for 31 s in `TestBugCallsWaitOnACutConnectionThatTheKernelDoesNotReport`. Quicker pings would also end connections that are only slow, and their uploads.
+
+## A large box is slow to be level
+
+It must fetch and check every ballot, and the promise allows only 30 s and the reading of its own disk. No code can keep that on every link. In `TestBugABoxWithMuchToFetchIsNotLevelInThePromisedTime`, ballots that need 40 s of the link took 76 s. The ciphertexts may be fetched first, and so twice.
