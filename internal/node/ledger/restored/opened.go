@@ -31,8 +31,11 @@ func (f Folders) opening() string {
 // doubtOpening withdraws the note if a backup may have gone over the very files that it names.
 func (f Folders) doubtOpening() error {
 	note := f.data().beside(openedName)
-	if originOf(note) == (origin{}) || !originOf(string(f.data())).datedBack() {
+	if originOf(note) == (origin{}) {
 		return nil
+	}
+	if found, err := f.data().origin(); err != nil || !found.datedBack() {
+		return err
 	}
 	return errors.Join(os.Remove(note), durable.SyncDir(f.Data))
 }

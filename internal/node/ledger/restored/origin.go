@@ -25,7 +25,7 @@ type origin struct {
 	unique           bool // no later file has the same birth
 }
 
-// unknown is the origin of a file that may be there, and so may be a copy.
+// unknown is the origin of a file that may be there.
 var unknown = origin{birth: "unknown"}
 
 // unseen is the origin of a file whose status could not be read.
@@ -38,7 +38,7 @@ func unseen(err error) origin {
 
 func (o origin) note() string { return fmt.Sprintln(o.birth, o.changed.UnixMicro()) }
 
-func (o origin) datedBack() bool { return o == unknown || o.changed.After(o.written) }
+func (o origin) datedBack() bool { return o.changed.After(o.written) }
 
 // A tracer is the path of a file that is written in place with every promise, and so stands for its folder.
 type tracer string
@@ -47,13 +47,21 @@ func (t tracer) beside(name string) string { return filepath.Join(filepath.Dir(s
 
 func (t tracer) notePath() string { return t.beside(noteName) }
 
-// noted is empty for a new folder, and for one of version 3.0. A note that cannot be read may be that of a copy.
-func (t tracer) noted() string {
+// noted is empty for a new folder, and for one of version 3.0.
+func (t tracer) noted() (string, error) {
 	text, err := os.ReadFile(t.notePath())
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return copyNote
+	if errors.Is(err, fs.ErrNotExist) {
+		return "", nil
 	}
-	return string(text)
+	return string(text), err
+}
+
+func (t tracer) origin() (origin, error) {
+	found := originOf(string(t))
+	if found == unknown {
+		return found, fmt.Errorf("cannot read the status of %s", t)
+	}
+	return found, nil
 }
 
 // textOf is only for files whose absence excuses nothing.
@@ -65,10 +73,15 @@ func textOf(path string) string {
 func (t tracer) exists() bool { return originOf(string(t)).birth != "" }
 
 // isCopy holds for a file that was born anew, and for one that was dated back, as copying tools do.
-func (t tracer) isCopy() bool {
-	noted, found := t.noted(), originOf(string(t))
+// It is true beside an error too, since the file may then be one.
+func (t tracer) isCopy() (bool, error) {
+	noted, unread := t.noted()
+	found, err := t.origin()
+	if err := errors.Join(unread, err); err != nil {
+		return true, err
+	}
 	reborn := noted != "" && !strings.HasPrefix(noted, found.birth+" ")
-	return reborn || (noted != found.note() && found.datedBack())
+	return reborn || (noted != found.note() && found.datedBack()), nil
 }
 
 func (t tracer) note(text string) error {
@@ -80,19 +93,20 @@ func (t tracer) note(text string) error {
 
 // adopt takes the present file for the original.
 func (t tracer) adopt() error {
-	if !t.isCopy() && (t.noted() != "" || !t.exists()) {
-		return nil
+	found, err := t.origin()
+	if err != nil {
+		return err
 	}
-	found := originOf(string(t))
-	if found == unknown {
-		return fmt.Errorf("cannot read the status of %s", t)
+	isCopy, _ := t.isCopy() // a note that cannot be read is replaced
+	if !isCopy && (textOf(t.notePath()) != "" || found.birth == "") {
+		return nil
 	}
 	return t.note(found.note())
 }
 
-// follow is adopt, unless the folder has been found to be a copy.
+// follow is adopt, unless the folder has been found to be a copy, or may have been.
 func (t tracer) follow() error {
-	if t.noted() == copyNote {
+	if noted, err := t.noted(); err != nil || noted == copyNote {
 		return nil
 	}
 	return t.adopt()

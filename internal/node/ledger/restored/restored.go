@@ -10,7 +10,9 @@
 package restored
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -36,21 +38,28 @@ var copiedDate = time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC)
 type Folders struct{ Keys, Data string }
 
 // Check notes each folder that is a copy, and marks the replica once both are. It must come before any write to them.
+// A read error may pass, so it leaves no note. It is returned unless one folder is surely the original.
 func (f Folders) Check() error {
 	if err := errors.Join(f.data().resume(), f.doubtOpening()); err != nil {
 		return err
 	}
 	markedFor, birth := filepath.Join(f.Keys, markedForName), originOf(string(f.data())).birth
-	keys, data := f.keys().isCopy(), f.HasData() && f.data().isCopy()
-	if data {
+	keys, keysErr := f.keys().isCopy()
+	data, dataErr := f.data().isCopy()
+	if data = data && f.HasData(); data {
 		head, _ := floor.Read(f.Keys)
 		keys = keys || (head.N == 0 && textOf(markedFor) != birth) // an offline copy from the founding has no floor
+	}
+	if err := cmp.Or(keysErr, dataErr); err != nil && keys && data {
+		return fmt.Errorf("cannot tell whether the folders were restored; if this lasts, see the runbook on restoring a machine: %w", err)
+	}
+	if data && dataErr == nil {
 		if err := f.data().note(copyNote); err != nil {
 			return err
 		}
 	}
 	switch {
-	case !keys:
+	case !keys || keysErr != nil:
 		return nil
 	case !data:
 		return f.keys().note(copyNote)
@@ -94,8 +103,8 @@ func (f Folders) Note() error { return errors.Join(NoteFloor(f.Keys), f.data().f
 
 // NoteFounding takes a new data folder for the original, so that any copy of it is seen.
 func (f Folders) NoteFounding() error {
-	if f.data().noted() != "" {
-		return nil
+	if noted, err := f.data().noted(); err != nil || noted != "" {
+		return err
 	}
 	return f.data().adopt()
 }
@@ -114,8 +123,11 @@ func (f Folders) Settle() error {
 // HasData reports whether the data folder has ever been written to.
 func (f Folders) HasData() bool { return f.data().exists() }
 
-// HasCopiedKeys reports whether the keys folder is a copy that has yet to settle.
-func (f Folders) HasCopiedKeys() bool { return f.keys().isCopy() }
+// HasCopiedKeys reports whether the keys folder is, or may be, a copy that has yet to settle.
+func (f Folders) HasCopiedKeys() bool {
+	isCopy, _ := f.keys().isCopy()
+	return isCopy
+}
 
 func (f Folders) keys() tracer { return tracer(filepath.Join(f.Keys, floor.Name)) }
 func (f Folders) data() tracer { return tracer(filepath.Join(f.Data, store.PromisesName)) }

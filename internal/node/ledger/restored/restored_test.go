@@ -67,8 +67,30 @@ func TestAReadErrorHidesNoCopy(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if err := f.Check(); !f.Marked() {
-			t.Errorf("the copy is not marked if %s cannot be read: %v", name, err)
+		if f.Check() == nil {
+			t.Errorf("the copy may start if %s cannot be read", name)
+		}
+	}
+}
+
+func TestAReadErrorMakesNoOriginalACopy(t *testing.T) {
+	f := Folders{Keys: t.TempDir(), Data: t.TempDir()}
+	var signed floor.Contents
+	signed.Head.N = 1
+	err := errors.Join(floor.Replace(f.Keys, signed), os.WriteFile(string(f.data()), nil, 0o600), f.Note())
+	for _, failing := range [][]tracer{{f.keys()}, {f.data()}, {f.keys(), f.data()}} {
+		for _, folder := range failing {
+			err = errors.Join(err, os.Rename(folder.notePath(), folder.beside("aside")), os.Symlink(folder.notePath(), folder.notePath()))
+		}
+		if refusal := f.Check(); (refusal != nil) != (len(failing) == 2) {
+			t.Errorf("without the notes of %v, a start gives %v", failing, refusal)
+		}
+		for _, folder := range failing {
+			_, replaced := os.Readlink(folder.notePath())
+			err = errors.Join(err, replaced, os.Rename(folder.beside("aside"), folder.notePath()))
+		}
+		if err := errors.Join(err, f.Check()); err != nil || f.Marked() || f.HasCopiedKeys() {
+			t.Fatalf("after the error in %v has passed, marked: %t, %v", failing, f.Marked(), err)
 		}
 	}
 }
