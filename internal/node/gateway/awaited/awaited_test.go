@@ -487,3 +487,16 @@ func TestAChangeEndsOnlyItsOwnNotice(t *testing.T) {
 	send(AnyChange, 2) // a copy that was slow
 	s.says(0, 0)
 }
+
+func TestAChangeThatComesAfterItsRowEndsItsNotice(t *testing.T) {
+	s := usual(t).until(-100)
+	send := func(turn uint32) {
+		who := Voter{Poll: 1, Serial: 7, Turn: turn}
+		s.Enter(who, Sighting{Notice: Digest{1}, HereMs: closeMs + s.now, FirstMs: Never})
+		s.Leave(who)
+	}
+	send(AnyChange)
+	s.Taken(1, 7, 1, false)
+	send(1)
+	s.until(0).says(0, 0)
+}
