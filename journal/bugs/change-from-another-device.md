@@ -16,7 +16,7 @@
 
 **Cost.** A change whose parent takes over 200 ms is proved twice. Both proofs are of one ciphertext, and nothing of the first is sent. A seal may wait for the gateway's questions, a quarter of a second and four round trips at most. One silent box can make the result warn, if any other client's look-up is slow in the last seconds.
 
-**A regression, mended.** An independent test paused one replica of three at a close, and the result said that a sound gateway could not be reached. The property test had excused that. A held-up look-up of a ballot now counts as one voter given up, which is all that the gateway knows, and the excuse is gone. It may still warn of a change that was counted.
+**A regression, mended.** An independent test paused one replica of three at a close, and the result said that a sound gateway could not be reached. The property test had excused that. A held-up look-up of a ballot now counts as one voter given up, which is all that the gateway knows, and the excuse is gone. It may still warn of a change that was counted, or of a mere reader: `TestBugAReceiptThatIsReadInABriefStallLeavesAWarning` is expected to fail. That is the likely cause of one false warning in the outside check, at a handover 3 s before a close. Excusing look-ups that were answered in the end was not chosen, since a slow device would then be lost unwarned.
 
 **Still open.** The page and the module send no notice. The page learns that a link has voted only from the ledger, so it would need a new screen. Their changes are lost, with a warning.
 

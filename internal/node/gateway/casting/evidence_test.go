@@ -245,3 +245,20 @@ func TestBugAVoterWithATicketWhoFallsSilentEarlyLeavesNoWarning(t *testing.T) {
 		}
 	})
 }
+
+func TestBugAReceiptThatIsReadInABriefStallLeavesAWarning(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	run(t, bubble.Config{}, func(r *rig) {
+		p := r.poll(open, func(spec *api.JobSpec) { spec.Changes = 1 })
+		r.cast(0, p.ballot(0)).receipt()
+		p.at(-2900 * time.Millisecond)
+		for _, host := range r.replicaHosts() {
+			host.SetPaused(true)
+			time.AfterFunc(700*time.Millisecond, func() { host.SetPaused(false) })
+		}
+		must(r.Client.Receipt(r.Context(), p.ID, 0))
+		p.sealedCleanly(1, 0, prompt)
+	})
+}
