@@ -24,7 +24,7 @@ import (
 // and a poll's number may be another's after a reset.
 
 // These are of an archive's layout, which docs/auditors.md has.
-const pollFile, proofFile, checkpointFile, unavailableSuffix = "poll.json", "proof.json", "checkpoint.json", ".unavailable"
+const pollFile, proofFile, checkpointFile, releaseFile, unavailableSuffix = "poll.json", "proof.json", "checkpoint.json", "release", ".unavailable"
 
 func archivePrefix(p *Poll) string { return fmt.Sprintf("poll-%d-", p.Number) }
 

@@ -32,8 +32,8 @@ func (d *Desk) listArchives() (paths []string, err error) {
 		return nil, nil
 	}
 	for _, entry := range entries {
-		if filepath.Ext(entry.Name()) == ".zip" && !entry.IsDir() {
-			paths = append(paths, d.inArchives(entry.Name()))
+		if path := d.inArchives(entry.Name()); filepath.Ext(path) == ".zip" && !entry.IsDir() && exists(path) { // a link may dangle
+			paths = append(paths, path)
 		}
 	}
 	return paths, err
@@ -130,14 +130,15 @@ func (d *Desk) archiveOnDisk(p *Poll) Archive {
 	if noted.Path != "" {
 		noted.Path = d.bringHere(noted.Path)
 	}
-	switch best, missing := d.bestArchive(p, noted.Path, paths); best {
-	case noted.Path:
+	switch best := d.bestArchive(p, noted.Path, paths); {
+	case best.Path == noted.Path && best.Missing == noted.Missing:
 		return noted
-	case "":
-		return Archive{Lost: true, UntilMs: noted.UntilMs}
+	case best.Path == "":
+		return Archive{Lost: true, UntilMs: noted.UntilMs, Trouble: archiveLost}
 	default:
-		mayLackNotes := p.notesIn(client.ShutOut{}) > 0
-		return Archive{Path: best, Missing: missing, UntilMs: noted.UntilMs, Stale: mayLackNotes}
+		best.UntilMs = noted.UntilMs
+		best.Stale = p.notesIn(client.ShutOut{}) > 0 && !d.isOutlived(p) // it may lack a gateway's late count
+		return best
 	}
 }
 
@@ -158,8 +159,8 @@ func (d *Desk) bringHere(path string) string {
 	return here
 }
 
-// bestArchive returns the noted file, unless that is another poll's, or is damaged, or a sound one has all of it and more.
-func (d *Desk) bestArchive(p *Poll, noted string, others []string) (path string, missing int) {
+// bestArchive returns the noted file, unless that is another poll's, or is damaged, or a sound one has more.
+func (d *Desk) bestArchive(p *Poll, noted string, others []string) (found Archive) {
 	var best *zip.ReadCloser
 	for _, other := range slices.Insert(others, 0, noted) {
 		rival, err := zip.OpenReader(other)
@@ -170,15 +171,21 @@ func (d *Desk) bestArchive(p *Poll, noted string, others []string) (path string,
 		if job, err := recordIn(rival); (err != nil && other != noted) || (err == nil && d.checkSameEnd(p, job) != nil) {
 			continue
 		}
-		if best == nil || (other != path && isBetter(rival, best)) {
-			best, path, missing = rival, other, countMissing(rival.File)
+		if best == nil || (other != found.Path && isBetter(rival, best)) {
+			_, lacksRelease := fs.Stat(rival, releaseFile)
+			best, found = rival, Archive{Path: other, Missing: countMissing(rival.File), Released: lacksRelease == nil}
 		}
 	}
-	return path, missing
+	return found
 }
 
+// isBetter counts parts, and does not compare their names, since a file of a later era has one that no earlier has.
 func isBetter(one, other *zip.ReadCloser) bool {
-	hasMore := len(partsBeyond(one, other)) > 0 && len(partsBeyond(other, one)) == 0
+	lacks, otherLacks := countMissing(one.File), countMissing(other.File)
+	hasMore := len(one.File)-lacks > len(other.File)-otherLacks
+	if (lacks == 0) != (otherLacks == 0) {
+		hasMore = lacks == 0
+	}
 	return (hasMore || !isSound(other)) && isSound(one)
 }
 

@@ -1,7 +1,9 @@
 package organiser
 
 import (
+	"archive/zip"
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -68,6 +70,7 @@ func TestNoBackupOrRestoreLosesTheOnlyArchive(t *testing.T) {
 				clear(changed[len(changed)/2:][:1000])
 				restoreOver(changed)
 			}},
+			{"a link that dangles", func() { o.must(os.Symlink("unplugged", o.inArchives("old.zip"))) }},
 			{"a backup from before the close", func() { o.restoreFrom(early.Bytes()) }},
 		} {
 			c.do()
@@ -80,6 +83,51 @@ func TestNoBackupOrRestoreLosesTheOnlyArchive(t *testing.T) {
 			if has, _ := os.ReadFile(got.Path); got.Audit != audit.OK || !bytes.Equal(has, want) {
 				o.Fatalf("after %s, the archive has %d of %d bytes: %+v", c.name, len(has), len(want), got)
 			}
+		}
+	})
+}
+
+// hollow is an archive as a later era gives it after the retention.
+func (o *office) hollow(archive []byte) []byte {
+	archive = o.without(archive, ".dealing")
+	from, err := zip.NewReader(bytes.NewReader(archive), int64(len(archive)))
+	o.must(err)
+	var data bytes.Buffer
+	to := zip.NewWriter(&data)
+	for _, part := range from.File {
+		o.must(to.Copy(part))
+	}
+	_, err = to.Create("eras.json")
+	o.must(errors.Join(err, to.Close()))
+	return data.Bytes()
+}
+
+func TestAWholeArchiveBeatsAHollowOne(t *testing.T) {
+	pastRetention(t, func(o *office, _ *bubble.Network, _ *bytes.Buffer) {
+		o.must(o.Release(o.Context(), o.id))
+		path := o.await(func(s Status) bool { return s.Archive.Released && !s.Resaving && s.Archive.Audit == audit.OK }).Archive.Path
+		o.stop()
+		whole, backup := o.contentsOf(path), o.backedUp()
+		startWith := func(file []byte) Archive {
+			o.must(os.WriteFile(path, file, 0o600))
+			o.reopen()
+			o.keep(o.Context(), o.poll())
+			return o.poll().Archive
+		}
+		o.gone.Store(nil)
+		if got := startWith(nil); got.Path != "" || got.Trouble != archiveLost {
+			o.Errorf("with no file it is %+v", got)
+		}
+		if got := startWith(o.hollow(whole)); got.Missing == 0 || got.Audit == audit.OK {
+			o.Errorf("a hollow file is %+v", got)
+		}
+		if got := startWith(whole); got.Missing > 0 || got.Audit != audit.OK {
+			o.Errorf("the file that was put back is %+v", got)
+		}
+		startWith(o.hollow(whole))
+		o.restoreFrom(backup)
+		if got := o.poll().Archive; !bytes.Equal(o.contentsOf(got.Path), whole) || !got.Released || got.Stale {
+			o.Errorf("after a restore it is %+v", got)
 		}
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
@@ -69,6 +70,8 @@ func (d *Desk) keep(ctx context.Context, p *Poll) {
 		if isFinal(err) {
 			archive.TriedMs = now
 		}
+	case archive.Lost && client.Outlived(c.Genesis(), p.job): // one that was saved now would have no ballots
+		return
 	case whole, now < archive.TriedMs+deferral.Milliseconds():
 		return
 	default:
@@ -76,8 +79,8 @@ func (d *Desk) keep(ctx context.Context, p *Poll) {
 		err = d.saveArchive(ctx, c, p, &archive)
 	}
 	archive.Trouble = Explain(err)
-	if archive.Lost = archive.Lost && archive.Path == ""; archive.Lost && err != nil {
-		archive.Trouble = archiveLost + " " + archive.Trouble
+	if archive.Lost = archive.Lost && archive.Path == ""; archive.Lost {
+		archive.Trouble = strings.TrimSpace(archiveLost + " " + archive.Trouble)
 	}
 	if ctx.Err() == nil {
 		d.noteArchive(p, archive)

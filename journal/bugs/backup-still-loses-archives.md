@@ -23,3 +23,14 @@ A relative path alone was rejected, since it mends only the first two ways.
 **Cost.** A backup also has the archives of deleted polls, and damaged files, until somebody removes them from the folder. A start opens each archive's list of parts, and reads whole only those that have a rival.
 
 **Test.** `TestNoBackupOrRestoreLosesTheOnlyArchive` and `TestAnArchiveThatHasGoneIsNotShownAsPassed`.
+
+## What the fix broke
+
+An independent test of it found four faults. `TestAWholeArchiveBeatsAHollowOne` shows the first three, and the test above the last.
+
+| Showed | Fix |
+|---|---|
+| A missing archive was saved again after the retention, with no ballots. After a handover it had one part that the backup's lacked, and so was kept over that | None is saved then. A whole file beats an incomplete one, and otherwise parts are counted |
+| A file that was put back under the same name kept the other's verdict | It is audited again if it lacks more parts, or fewer |
+| A restored archive that had its release was said to lack it | That is read from the file |
+| A link that dangled in the folder stopped every backup | It is passed over, like a file that was taken away |
