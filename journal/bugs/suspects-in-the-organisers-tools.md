@@ -10,6 +10,7 @@
 | After a restore, turnout was of 8 where 9 had links | It counted only those whom the store can name | It adds those whom the ledger shows | `TestTurnoutAfterARestoreIsOfAllWhoHaveALink` |
 | While a gateway's note was missing, a console never noticed a release that another copy had made | The two looks shared one timer, and that for notes came first | Each has its own | `TestALookForNotesPutsOffNoLookForTheRelease` |
 | A leaver's address was "a voter already" | Leavers were looked up like members | It was mended with the rolls, and lacked a test | `TestALeaversAddressIsNotCalledAVoters` |
+| One crowded run in 209 found a closed dialog's wording in the next | Most likely, a dialog stayed in the page until its close event, so two had the same ids | It is removed as it closes | `TestAChairCanEndEveryMotion` |
 | `poll invite` exited with 1 if the mail server closed an idle connection | That was taken for an outage | A message that a used connection did not take goes on a new one | `TestEachMessageGoesOnce` |
 | `poll create --voters 0 --callback` lost the URL | A new register with no voters was removed as empty | One that has a callback is kept | `TestAPollsFileNamesItsCallback` |
 | A backup of version 2, from just after a launch, would have had first invitations speak of a new link | With no record of the poll, its size was taken for 0, so every shuffled number passed for a replacement | Such a poll has none | `TestAnOldPollThatWasNeverReadHasNoReplacedLinks` |
@@ -20,7 +21,7 @@
 | Suspect | What was found |
 |---|---|
 | Raw errors reach the console's page | Of 950 calls with bad bodies, on a draft, a poll, a roll and no poll, one kind gave one: asking for a link with no voter's number. The page never does |
-| In one run of `TestAChairCanEndEveryMotion`, the chair's tab stopped answering | 44 more passed, 36 of them three at a time on three crowded cores. Reading found no endless loop. A tab whose process is killed would look the same, so the tests now report a crash |
+| In one run of `TestAChairCanEndEveryMotion`, the chair's tab stopped answering | It did not in 253 more, of which 245 ran two to four at a time on two or three crowded cores. Reading found no endless loop. A tab whose process is killed would look the same, so the tests now report a crash |
 | Counting 100 seats among 1,000 candidates takes gigabytes, or never ends | For 3,000 random rankings of ten, on three crowded cores: 9 s by the Scottish rule, 18 s by Meek's, and at most 310 MB. The first report's own ballots were not tried |
 
 ## Not changed, after reading

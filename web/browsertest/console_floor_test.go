@@ -13,6 +13,10 @@ import (
 func TestAChairCanEndEveryMotion(t *testing.T) {
 	o := newSmallOffice(t, devnet.Config{})
 	links := o.makeRoll(11)
+	o.await("#wording", "")
+	if evaluate[bool](o.tab, `["#wording", "#close"].forEach(id => document.querySelector(id).click()), !!document.querySelector("dialog")`) {
+		t.Error("a closed dialog stays in the page")
+	}
 	o.click("#wording")
 	o.fill("invitation-subject", "Abandoned")
 	o.click("#close", "#wording")

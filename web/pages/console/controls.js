@@ -119,7 +119,9 @@ export function editing(object, prefix, changed = () => {}) {
 }
 
 export function closeDialog() {
-  document.querySelector("dialog[open]")?.close();
+  const box = document.querySelector("dialog[open]");
+  box?.close();
+  box?.remove(); // its close event waits for a frame, and until then its ids would hide those of the next dialog
 }
 
 export function dialog(title, ...contents) {
