@@ -360,3 +360,20 @@ func TestBugASpellAwayUnderVersion3PassesForTwoReplacedLinks(t *testing.T) {
 	}
 	inClub(t, func(o *office, _ *bubble.Network) { o.wantListWithoutAReturner(2) })
 }
+
+func TestACopyThatMissedTheMarksStillListsVersion3sLeavers(t *testing.T) {
+	inClub(t, func(o *office, _ *bubble.Network) {
+		front := o.makeRollCalmly()
+		o.openMotionWith(front, 0)
+		o.must(o.CloseNow(o.Context(), o.id))
+		o.await(func(Status) bool { return o.poll().isOver() })
+		o.removeAsVersion3(front, "bo@example.org")
+		o.stop()
+		o.must(o.set(front, func(p *Poll) { p.Standing.LeaversDated = false }))
+		old := o.elsewhere()
+		o.must(errors.Join(o.Launch(o.Context(), o.motion(front), funds), old.Refresh(o.Context(), front)))
+		if voters, err := old.Voters(o.id, "all", ""); len(voters) != 3 {
+			o.Errorf("%+v, %v", voters, err)
+		}
+	})
+}

@@ -58,11 +58,15 @@ func (p *Poll) dateLeavers(tx *sql.Tx, proved *client.VoterRoll) error {
 		return err
 	}
 	for _, v := range gone {
-		if records.IsVacant(v.Generation) || v.Generation != proved.Generations[v.Serial] {
+		left := client.Raise{Generation: proved.Generations[v.Serial], Revision: proved.RaisedAt[v.Serial]}
+		if records.IsVacant(left.Generation) { // another copy of the store has marked them since
+			left = proved.Previous[v.Serial]
+		}
+		if records.IsVacant(v.Generation) || v.Generation != left.Generation {
 			continue
 		}
 		_, err := tx.Exec("INSERT OR IGNORE INTO history VALUES (?, ?, 0, ?, ?, ?)",
-			p.job.Spec().GetRegistrar(), v.ID, int64(proved.RaisedAt[v.Serial]), int64(p.Standing.Decimals.One()), v.Group)
+			p.job.Spec().GetRegistrar(), v.ID, int64(left.Revision), int64(p.Standing.Decimals.One()), v.Group)
 		if err != nil {
 			return err
 		}

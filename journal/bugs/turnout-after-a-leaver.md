@@ -13,6 +13,8 @@ An independent test of the upgrade found 12 names for 13 voters: a closed poll's
 
 Public turnout still counted them, since to the ledger they looked like replaced links, and a console has no `roll update`. The roll's next poll now marks them first, at a write's charge each, which its price includes. That write keeps the ledger's digest and changes no member, so it needs no saved state, and another copy of the store takes it up. An ordinary amendment was rejected: one that was cut short would have blocked every poll until a command that nobody had run was run again. `TestPublicTurnoutLeavesOutThoseWhomVersion3Removed` shows it. Polls that were requested earlier keep their signed figures.
 
+An independent test of that found 12 names for 14 voters, in a backup of version 3.0 that was restored afterwards: the mark hid the revision that had ended each link. The raise before the mark is now read too. `TestACopyThatMissedTheMarksStillListsVersion3sLeavers` shows it.
+
 One who left under 3.0 and came back was listed in the polls between, since a spell away looks like two replaced links. A console knows how many voters each poll had. So if just so many too many have had three links and did not vote, those were away, and are left out. `TestAMotionDoesNotListOneWhoWasAwayUnderVersion3` shows it.
 
 ## One who returns

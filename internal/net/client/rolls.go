@@ -24,6 +24,14 @@ type VoterRoll struct {
 	Generations map[uint32]uint32
 	// RaisedAt has the revision at which each of those last was.
 	RaisedAt map[uint32]uint64
+	// Previous has the raise before that, for those that have had several.
+	Previous map[uint32]Raise
+}
+
+// A Raise is the generation that a revision gave to a voter number.
+type Raise struct {
+	Generation uint32
+	Revision   uint64
 }
 
 // HadLeftBy reports whether a voter number was withdrawn at or before a revision. One that left later may have voted in a poll of that revision.
@@ -54,7 +62,7 @@ func (c *Client) UpdateRoll(ctx context.Context, known *VoterRoll) (*VoterRoll, 
 }
 
 func (c *Client) rollFrom(ctx context.Context, g *gateway, known *VoterRoll) (*VoterRoll, error) {
-	roll := &VoterRoll{proto.CloneOf(known.VoterRoll), map[uint32]uint32{}, maps.Clone(known.RaisedAt)}
+	roll := &VoterRoll{proto.CloneOf(known.VoterRoll), map[uint32]uint32{}, maps.Clone(known.RaisedAt), maps.Clone(known.Previous)}
 	maps.Copy(roll.Generations, known.Generations)
 	for {
 		request := &api.GetRollRequest{Id: roll.Id, AfterRevision: roll.Revision}
@@ -87,6 +95,12 @@ func (r *VoterRoll) apply(change *api.RollChanged) {
 	r.Raised += min(raised, ^r.Raised)
 	r.Prepaid -= min(max(raised, 1), r.Prepaid)
 	for _, g := range change.Generations {
+		if at, wasRaised := r.RaisedAt[g.GetSerial()]; wasRaised {
+			if r.Previous == nil {
+				r.Previous = map[uint32]Raise{}
+			}
+			r.Previous[g.GetSerial()] = Raise{r.Generations[g.GetSerial()], at}
+		}
 		r.Generations[g.GetSerial()] = g.GetGeneration()
 		if r.RaisedAt == nil {
 			r.RaisedAt = map[uint32]uint64{}
@@ -100,7 +114,7 @@ func (r *VoterRoll) After(change *api.ChangeRoll) *VoterRoll {
 	if change == nil {
 		return r
 	}
-	next := &VoterRoll{proto.CloneOf(r.VoterRoll), maps.Clone(r.Generations), maps.Clone(r.RaisedAt)}
+	next := &VoterRoll{proto.CloneOf(r.VoterRoll), maps.Clone(r.Generations), maps.Clone(r.RaisedAt), maps.Clone(r.Previous)}
 	next.apply(&api.RollChanged{Revision: r.Revision + 1, Size: max(r.Size, change.Size), ListDigest: change.ListDigest, Generations: change.Generations})
 	return next
 }
