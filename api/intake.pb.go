@@ -1322,7 +1322,9 @@ type GetBoxStatusResponse struct {
 	// It is not level only for ballots that every other box of the shard lacks too.
 	Lost bool `protobuf:"varint,22,opt,name=lost,proto3" json:"lost,omitempty"`
 	// With that: a box of the last era may have them, and has not answered.
-	LeaverSilent  bool `protobuf:"varint,23,opt,name=leaver_silent,json=leaverSilent,proto3" json:"leaver_silent,omitempty"`
+	LeaverSilent bool `protobuf:"varint,23,opt,name=leaver_silent,json=leaverSilent,proto3" json:"leaver_silent,omitempty"`
+	// The latest edition of the rules that it can run. Zero stands for 3.
+	LatestEdition uint32 `protobuf:"varint,24,opt,name=latest_edition,json=latestEdition,proto3" json:"latest_edition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1418,6 +1420,13 @@ func (x *GetBoxStatusResponse) GetLeaverSilent() bool {
 		return x.LeaverSilent
 	}
 	return false
+}
+
+func (x *GetBoxStatusResponse) GetLatestEdition() uint32 {
+	if x != nil {
+		return x.LatestEdition
+	}
+	return 0
 }
 
 type Beat_Poll struct {
@@ -1759,7 +1768,7 @@ const file_quorumglass_v1_intake_proto_rawDesc = "" +
 	"\rFetchResponse\x12\x18\n" +
 	"\aballots\x18\x01 \x03(\fR\aballots\x12\x14\n" +
 	"\x05level\x18\x02 \x01(\bR\x05level\"\x15\n" +
-	"\x13GetBoxStatusRequest\"\x82\x02\n" +
+	"\x13GetBoxStatusRequest\"\xa9\x02\n" +
 	"\x14GetBoxStatusResponse\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06keeper\x18\x02 \x01(\rR\x06keeper\x12\x19\n" +
@@ -1770,7 +1779,8 @@ const file_quorumglass_v1_intake_proto_rawDesc = "" +
 	"oldMissing\x12\x17\n" +
 	"\acut_off\x18\x15 \x01(\tR\x06cutOff\x12\x12\n" +
 	"\x04lost\x18\x16 \x01(\bR\x04lost\x12#\n" +
-	"\rleaver_silent\x18\x17 \x01(\bR\fleaverSilent2\xcb\x03\n" +
+	"\rleaver_silent\x18\x17 \x01(\bR\fleaverSilent\x12%\n" +
+	"\x0elatest_edition\x18\x18 \x01(\rR\rlatestEdition2\xcb\x03\n" +
 	"\rIntakeService\x12Y\n" +
 	"\fSubmitBundle\x12#.quorumglass.v1.SubmitBundleRequest\x1a$.quorumglass.v1.SubmitBundleResponse\x12S\n" +
 	"\n" +

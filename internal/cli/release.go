@@ -32,7 +32,7 @@ func openLocked(ctx context.Context, s *session, c *client.Client, locked *clien
 	defer cancel()
 	result, err := c.ResultFor(ctx, key, id)
 	if locked, still := errors.AsType[*client.LockedError](err); still && locked.Lost {
-		return nil, withHint(locked, `the network dropped what opens it before version 3.1; you can still read an archive, with "quorumglass audit --unlock"`)
+		return nil, withHint(locked, `the network dropped what opens it before it was wholly upgraded to version 3.1; you can still read an archive, with "quorumglass audit --unlock"`)
 	} else if still {
 		return nil, explained
 	}

@@ -785,6 +785,7 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [Read errors were taken for absence](read-errors-taken-for-absence.md)
 - [A liar could log a total that the others had swept away](held-total-was-swept.md)
 - [An audit stopped at a handover, and a quote is refused (the latter open)](audit-stopped-at-a-handover.md)
+- [Edition 4 began beside boxes that could not run it](edition-ignored-old-boxes.md)
 - [Suspects in the ledger](suspects-in-the-ledger.md)
 - [More suspects in the nodes and the rules](more-suspects-in-nodes.md)
 - [Two restores and one move passed for a move (open if they agree)](restores-passed-for-a-move.md)

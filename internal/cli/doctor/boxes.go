@@ -26,17 +26,20 @@ func (e examination) boxes(ctx context.Context) []Finding {
 	defer boxes.Close()
 	boxes.SetSettings(settings)
 
+	replica, _ := e.ledger.Status(reading) // one that is silent is a finding of its own
 	keepers := len(e.Genesis.Replicas)
 	findings := make([]Finding, len(settings.AllShards())*keepers)
 	var asking sync.WaitGroup
 	for i := range findings {
-		asking.Go(func() { findings[i] = e.boxStatus(ctx, boxes, uint32(i/keepers), uint32(i%keepers+1), settings) })
+		asking.Go(func() {
+			findings[i] = e.boxStatus(ctx, boxes, uint32(i/keepers), uint32(i%keepers+1), settings, replica.GetLatestEdition())
+		})
 	}
 	asking.Wait()
 	return findings
 }
 
-func (e examination) boxStatus(ctx context.Context, boxes *boxclient.Client, number, keeper uint32, settings genesis.Settings) Finding {
+func (e examination) boxStatus(ctx context.Context, boxes *boxclient.Client, number, keeper uint32, settings genesis.Settings, edition uint32) Finding {
 	check := fmt.Sprintf("box %d of shard %d", keeper, number)
 	shard, _ := boxes.Shard(number) // the settings list it
 	switch status, err := settledStatus(ctx, shard, keeper); {
@@ -44,6 +47,8 @@ func (e examination) boxStatus(ctx context.Context, boxes *boxclient.Client, num
 		return well(check, "not serving, which is right only once this closed shard's last poll is past its retention: %v", err)
 	case err != nil:
 		return ill(check, "check that it is running and within reach, and that its disk has room", "takes no ballots: %v", err)
+	case max(status.LatestEdition, genesis.BoxEdition) < edition:
+		return ill(check, "upgrade it", "it cannot run edition %d of the rules, as a replica can", edition)
 	case status.CutOff != "":
 		return ill(check, "it must be able to dial the replicas and the other boxes of its shard", "cut off: %.200q", status.CutOff)
 	case status.Lost:

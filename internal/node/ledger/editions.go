@@ -3,12 +3,15 @@ package ledger
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/quorumglass/quorumglass/internal/net/boxclient"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/edition"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
 )
@@ -20,6 +23,9 @@ const editionTopic = "edition"
 type upgrader struct {
 	*node
 	behindLogs, waitLogs rate.Sometimes
+	// boxesRun is the last edition for which the keeper's boxes are awaited no more. Silent ones are until boxesDue.
+	boxesRun uint32
+	boxesDue time.Time
 
 	mu      sync.Mutex
 	reports *edition.Reports
@@ -69,12 +75,53 @@ func (u *upgrader) run(ctx context.Context) {
 		if inForce >= rules.LatestEdition || !u.sound() {
 			return
 		}
+		if inForce >= rules.ThirdEdition && u.awaitsBoxes(ctx, inForce+1) {
+			return
+		}
 		// Edition 3 may follow either of those before it, and a leader of version 2 would never propose it.
 		command := u.report(max(inForce+1, rules.ThirdEdition))
 		if command != nil && (u.leads() || command.Number == rules.ThirdEdition) {
 			u.proposeAwaited(ctx, &rulespb.Command{Kind: &rulespb.Command_Edition{Edition: command}}) // or at the next telling
 		}
 	})
+}
+
+// boxPatience is how long an edition waits for a box that does not answer, and may be starting.
+const boxPatience = 30 * time.Second
+
+// awaitsBoxes reports whether one of the keeper's boxes that run apart is too old for an
+// edition. The replica then says nothing, like one that has not been upgraded.
+func (u *upgrader) awaitsBoxes(ctx context.Context, number uint32) bool {
+	if u.boxesRun >= number {
+		return false
+	}
+	old, silent := u.askBoxesEdition(ctx, number)
+	if old || u.boxesDue.IsZero() {
+		u.boxesDue = time.Now().Add(boxPatience)
+	}
+	if old || (silent && time.Now().Before(u.boxesDue)) {
+		u.waitLogs.Do(func() { u.log.Info("waiting for this keeper's ballot boxes to be upgraded", "edition", number) })
+		return true
+	}
+	u.boxesRun, u.boxesDue = number, time.Time{}
+	return false
+}
+
+func (n *node) askBoxesEdition(ctx context.Context, number uint32) (anyOld, anySilent bool) {
+	ctx, cancel := context.WithTimeout(ctx, touchTimeout)
+	defer cancel()
+	var old, silent atomic.Bool
+	n.eachShard(func(_ int, listed genesis.Shard, shard *boxclient.Shard) {
+		if listed.Inner() {
+			return
+		}
+		if own, err := shard.Status(ctx, uint32(n.replica.Status().Self+1)); err != nil {
+			silent.Store(true)
+		} else if max(own.LatestEdition, rules.ThirdEdition) < number {
+			old.Store(true)
+		}
+	})
+	return old.Load(), silent.Load()
 }
 
 // sound reports whether the replica has recovered from its upgrade, and so may speak for it.

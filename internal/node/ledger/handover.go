@@ -151,24 +151,29 @@ func (s *succession) level(leaversGone bool) (wanting uint64, first error) {
 func (s *succession) askBoxes() []error {
 	n := s.node
 	answers, _, _ := n.inFlight.Do("level", func() (any, error) {
-		settings := n.state.Settings()
-		boxes := boxclient.New(n.genesis, n.dialer, nil)
-		defer boxes.Close()
-		boxes.SetSettings(settings)
-		errs := make([]error, len(settings.AllShards()))
-		var asking sync.WaitGroup
-		for number, listed := range settings.AllShards() {
-			shard, _ := boxes.Shard(uint32(number)) // the settings list it
-			asking.Go(func() {
-				if err := s.boxLevel(shard, listed); err != nil && !s.isRetired(uint32(number), listed) {
-					errs[number] = fmt.Errorf("its box in shard %d: %w", number, err)
-				}
-			})
-		}
-		asking.Wait()
+		errs := make([]error, genesis.MaxShards)
+		n.eachShard(func(number int, listed genesis.Shard, shard *boxclient.Shard) {
+			if err := s.boxLevel(shard, listed); err != nil && !s.isRetired(uint32(number), listed) {
+				errs[number] = fmt.Errorf("its box in shard %d: %w", number, err)
+			}
+		})
 		return errs, nil
 	})
 	return answers.([]error)
+}
+
+// eachShard calls ask for all shards at once, and waits.
+func (n *node) eachShard(ask func(number int, listed genesis.Shard, shard *boxclient.Shard)) {
+	settings := n.state.Settings()
+	boxes := boxclient.New(n.genesis, n.dialer, nil)
+	defer boxes.Close()
+	boxes.SetSettings(settings)
+	var asking sync.WaitGroup
+	for number, listed := range settings.AllShards() {
+		shard, _ := boxes.Shard(uint32(number)) // the settings list it
+		asking.Go(func() { ask(number, listed, shard) })
+	}
+	asking.Wait()
 }
 
 func (s *succession) boxLevel(shard *boxclient.Shard, listed genesis.Shard) error {

@@ -1,0 +1,62 @@
+package handover_test
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/api/apiconnect"
+	"github.com/quorumglass/quorumglass/internal/lab/bubble"
+	"github.com/quorumglass/quorumglass/internal/net/rpc"
+	"github.com/quorumglass/quorumglass/internal/net/transport"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules"
+)
+
+// An oldBox gives its status as version 3.0 does.
+type oldBox struct {
+	apiconnect.UnimplementedBoxServiceHandler
+}
+
+func (oldBox) GetBoxStatus(context.Context, *api.GetBoxStatusRequest) (*api.GetBoxStatusResponse, error) {
+	return &api.GetBoxStatusResponse{Keeper: 1, Level: true}, nil
+}
+
+// upgradedButForItsBox starts all else of a network that is in edition 3.
+func upgradedButForItsBox(t *testing.T, test func(t *testing.T, n *bubble.Network, wantAfter func(time.Duration, uint32))) {
+	t.Parallel()
+	config := bubble.Config{Shards: 1, Stopped: true, Genesis: func(g *genesis.Genesis) { g.Edition = rules.ThirdEdition }}
+	bubble.Run(t, config, func(t *testing.T, n *bubble.Network) {
+		each(slices.Concat(n.Replicas, n.Gateways, n.Operators), (*bubble.Node).Start)
+		test(t, n, func(wait time.Duration, edition uint32) {
+			t.Helper()
+			time.Sleep(wait)
+			if got := must(n.Ledger.Status(n.Context())).Edition; got != edition {
+				t.Fatalf("the edition is %d, and not %d", got, edition)
+			}
+		})
+	})
+}
+
+func TestAnEditionWaitsForAnOldBox(t *testing.T) {
+	upgradedButForItsBox(t, func(t *testing.T, n *bubble.Network, wantAfter func(time.Duration, uint32)) {
+		wantAfter(15*time.Second, rules.ThirdEdition)
+		_, handler := apiconnect.NewBoxServiceHandler(oldBox{}, rpc.HandlerOptions())
+		server := transport.NewServer(handler, must(n.Boxes[0].Identity()))
+		defer server.Close()
+		go server.ServeTLS(must(n.Net.NewHost().Listen(n.Genesis.Shards[0].Boxes[0].Address)), "", "")
+		wantAfter(time.Minute, rules.ThirdEdition)
+		requireFinding(t, n, "box 1 of shard 0: it cannot run edition")
+		server.Close()
+		start(n.Boxes[0])
+		wantAfter(10*time.Second, rules.LatestEdition)
+	})
+}
+
+func TestAnEditionDoesNotWaitLongForABoxThatIsDown(t *testing.T) {
+	upgradedButForItsBox(t, func(_ *testing.T, _ *bubble.Network, wantAfter func(time.Duration, uint32)) {
+		wantAfter(time.Minute, rules.LatestEdition)
+	})
+}
