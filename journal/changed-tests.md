@@ -764,3 +764,13 @@ Read by a model that wrote none of them. **Two changes are weaker, both in the l
 | `counted_test.go` has ten members; `loneword_test.go`, `organiser_liar_test.go` and `tab_test.go` | Stricter. They only add cases, and a crashed tab is reported |
 | Costs as `int64`; `FuzzTicket` and a `Sighting`; the helpers `hide` and `auditTwice`; the cluster's `machine` | The same values and assertions |
 | `slow.txt` | Only new tests were added to it |
+
+## The organiser's tests since 59448e17
+
+Read by a model that wrote none of them, and not played. None is weaker.
+
+| Change | Verdict |
+|---|---|
+| `TestPublicTurnoutLeavesOutThoseWhomVersion3Removed` was an expected failure | Stricter. It wants the same count, from a copy of the console too, with one change of the roll and no more paid than the price |
+| `TestAPollsFileNamesItsCallback`, `TestNoPassOutlivesAResetWithLoss` | Stricter. One has another case, and the other checks a message |
+| The payment's `others` and the booth's `keptTickets` return errors; `pastRetentionOn` and `voteFor` | The same values and assertions. The old callers keep one replica and 20 s |
