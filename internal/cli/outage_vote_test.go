@@ -101,6 +101,18 @@ func TestAChangeThatIsRunAgainAfterTheCloseKeepsItsTicket(t *testing.T) {
 	})
 }
 
+func TestTheFirstFolderRefusesAWrongCodeWithNoLedger(t *testing.T) {
+	inAssembly(t, func(t *testing.T, a assembly) {
+		home := booth{dir: t.TempDir()}
+		a.open(time.Hour, 2)
+		_, err := a.vote(home, "red")
+		a.must(err)
+		a.Replicas[0].Cut()
+		home.code = ballot.NewChangeCode()
+		a.wantRefusal("not the code", home, "green")
+	})
+}
+
 func TestAVoterInLineWaitsUntilThePollsDeadline(t *testing.T) {
 	inAssembly(t, func(t *testing.T, a assembly) {
 		spec := a.Spec(20 * time.Second)

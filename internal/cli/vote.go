@@ -43,9 +43,12 @@ type booth struct {
 	code   client.ChangeCode
 	turn   uint8
 	parent ballot.Stub
-	// change takes the place of a parent, if it is to be cast. notice has the tickets that it got while that was fetched.
+	// change takes the place of a parent that had to be fetched. notice has the tickets that it got meanwhile.
 	change *client.Ballot
 	notice client.Notice
+	// fallback is set if the parent is the folder's. isOvertaken says that the ledger has a later one.
+	fallback    *client.ChangeOfLast
+	isOvertaken bool
 }
 
 func voteCommand() *cobra.Command {
@@ -229,7 +232,7 @@ func (b *booth) keptBallot(ctx context.Context) ([]byte, []answerView, error) {
 			return nil, nil, err
 		}
 		os.Remove(b.path(ticketsExtension)) // any are of a ballot that was moved away, and would keep this one from getting its own
-		if b.notice.Tickets != nil {
+		if b.change != nil && b.notice.Tickets != nil {
 			b.keepTickets(b.notice.Tickets)
 		}
 		if err := b.keepMarks(made); err != nil {
@@ -264,6 +267,9 @@ func (b *booth) send(ctx context.Context, data []byte) (*api.Receipt, error) {
 	}
 	ctx, stop := b.awaitingGateways(ctx, trace)
 	defer stop()
+	if b.fallback != nil {
+		return b.client.CastOrGiveNotice(ctx, b.poll, data, *b.fallback, b.keepNotice)
+	}
 	return b.client.Cast(ctx, data)
 }
 
@@ -346,7 +352,7 @@ func (b *booth) cast(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	if b.turn > 0 {
+	if b.change != nil {
 		os.Remove(b.noticePath()) // the ballot has its tickets now
 	}
 	var unchecked bool
@@ -359,8 +365,15 @@ func (b *booth) cast(ctx context.Context) (err error) {
 		}
 	}
 	receipt, err := b.send(ctx, data)
+	if b.wasOvertaken(data, err) {
+		b.settlePending(err)
+		return b.cast(ctx)
+	}
 	var movedOn *client.MovedOnError
 	if err == nil {
+		if b.turn > 0 {
+			os.Remove(b.noticePath())
+		}
 		if movedOn, err = b.movedOn(ctx); err != nil {
 			return err
 		}

@@ -40,15 +40,20 @@ func (b *booth) chooseTurn(ctx context.Context) error {
 		return err
 	}
 	answers, unread := parseAnswers(newQuestionViews(poll.Job.Spec()), b.args) // booth.make explains that
+	if text, err := os.ReadFile(b.noticePath()); err == nil && json.Unmarshal(text, &b.notice) != nil {
+		b.notice = client.Notice{}
+	}
+	change := client.ChangeOfLast{Pass: b.pass, Code: b.code, Answers: answers, Notice: &b.notice}
 	switch kept := b.lastCounted(); {
+	case kept != nil && !b.isOvertaken:
+		b.parent, err = b.client.ParentOf(asking, poll, kept)
+		b.fallback = &change
 	case unread == nil && !b.challenge:
-		if err = b.changeLast(ctx, poll, answers, kept); err == nil || errors.Is(err, ballot.ErrBadChange) || errors.Is(err, client.ErrInvalidAnswer) {
+		if err = b.changeLast(ctx, poll, change); err == nil || errors.Is(err, ballot.ErrBadChange) || errors.Is(err, client.ErrInvalidAnswer) {
 			return b.explainUnmade(err)
 		} else if b.notice.Tickets != nil && api.ReasonOf(err).Retryable() {
 			return withHint(err, "the change came in time, but has yet to be cast; run the same command again, now, until there is a receipt")
 		}
-	case kept != nil:
-		b.parent, err = b.client.ParentOf(asking, poll, kept)
 	default:
 		b.parent, err = b.client.Replaceable(asking, poll, b.pass.Serial)
 	}
@@ -61,14 +66,10 @@ func (b *booth) chooseTurn(ctx context.Context) error {
 
 func (b *booth) noticePath() string { return b.pathOf(0, ".notice") }
 
-// changeLast asks even if the folder has a ballot, since that may have been replaced elsewhere. It needs no ledger for its ticket.
-func (b *booth) changeLast(ctx context.Context, poll *client.Poll, answers []client.Answer, kept *api.Receipt) (err error) {
-	if text, err := os.ReadFile(b.noticePath()); err != nil || json.Unmarshal(text, &b.notice) != nil {
-		b.notice = client.Notice{}
-	}
-	ctx, stop := b.awaitingGateways(ctx, client.CastTrace{Ticketed: func([]string) { b.keepNotice() }})
+// changeLast makes the change of a ballot that the folder lacks. That needs no ledger for its ticket either.
+func (b *booth) changeLast(ctx context.Context, poll *client.Poll, change client.ChangeOfLast) (err error) {
+	ctx, stop := b.awaitingGateways(ctx, client.CastTrace{Ticketed: b.keepNotice})
 	defer stop()
-	change := client.ChangeOfLast{Pass: b.pass, Code: b.code, Answers: answers, Known: kept, Notice: &b.notice}
 	if b.change, err = b.client.MakeChangeOfLast(ctx, poll, change); err != nil {
 		return err
 	}
@@ -77,14 +78,14 @@ func (b *booth) changeLast(ctx context.Context, poll *client.Poll, answers []cli
 	return err
 }
 
-func (b *booth) keepNotice() {
+func (b *booth) keepNotice([]string) {
 	text, _ := json.Marshal(b.notice) // it has no field that can fail
 	if err := durable.WriteFile(b.noticePath(), text, 0o600); err != nil {
 		b.note("The change's ticket could not be saved, so let this command run to its end: %v", err)
 	}
 }
 
-// lastCounted returns the receipt of the folder's last ballot that has one, or nil.
+// lastCounted returns the receipt of the folder's last ballot that has one, or nil. A change of that needs no ledger for its ticket.
 func (b *booth) lastCounted() *api.Receipt {
 	for turn := int(b.turn); turn >= 0; turn-- {
 		data, unread := os.ReadFile(b.pathOf(uint8(turn), ".ballot"))
@@ -94,6 +95,17 @@ func (b *booth) lastCounted() *api.Receipt {
 		}
 	}
 	return nil
+}
+
+// wasOvertaken reports whether a change has failed because the folder's last ballot is not the voter's, as after a change
+// on another machine. That change can never be counted, so it makes way for one of the ballot that the ledger shows.
+func (b *booth) wasOvertaken(data []byte, err error) bool {
+	if b.fallback == nil || api.ReasonOf(err) != api.Reason_REASON_ALREADY_VOTED {
+		return false
+	}
+	b.discard(data)
+	b.fallback, b.isOvertaken = nil, true
+	return true
 }
 
 // encrypt saves a first ballot's change code before that ballot can be sent.

@@ -6,8 +6,10 @@
 
 **Cause.** `vote --change` built on the folder's last ballot, so its turn was taken. Only the ledger could prove that, and only then did the command begin again.
 
-**Fix.** The command always asks for the last ballot, and gives notice if that is slow. The folder's only saves the boxes' part. For clients that send no notice, a change whose turn is taken counts as a look-up, so the result warns if the keepers hold its answer up.
+**Fix.** Once a gateway holds such a change as late, the command gives notice beside it. It uses the tickets after `AlreadyVoted`, and withdraws the notice after a receipt. For clients that send no notice, a change whose turn is taken counts as a look-up, so the result warns if the keepers hold its answer up.
 
-**Test.** `TestAChangeOfOneMadeElsewhereNeedsNoLedgerUntilAfterTheClose`, `TestAChangeWhoseTurnIsTakenLeavesAWarningInAnOutage`.
+**A first fix was worse.** It had every change ask for the last ballot. An independent test showed that gateways of 3.0 then lost the first folder's changes to an outage, and that a wrong code was refused only after it. Both were unwarned.
 
-**Cost.** A change from the first folder takes one more question, which waits some seconds for a gateway that is down or cut off. In an outage its ticket comes 0.2 s later. A counted change that is sent again in an outage at the close can make the result warn.
+**Test.** `TestTheFirstFolderRefusesAWrongCodeWithNoLedger`, `TestAChangeOfOneMadeElsewhereNeedsNoLedgerUntilAfterTheClose`, `TestAChangeWhoseTurnIsTakenLeavesAWarningInAnOutage`.
+
+**Cost.** In an outage at the close, the result warns of such a change even if it is then counted. So it can of a counted change that is sent again. If the command is stopped and run again, it only sends the overtaken change again, so the vote may be lost with a warning.

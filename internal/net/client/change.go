@@ -37,21 +37,11 @@ func (p *Poll) makeChange(pass Pass, encrypt func() ([]byte, ballot.Opening, err
 // Replaceable fetches a voter's last ballot from the poll's boxes, for [Poll.MakeChange].
 // If gateways show an earlier one, the change is for a turn that is taken, and is refused.
 func (c *Client) Replaceable(ctx context.Context, poll *Poll, serial uint32) (ballot.Stub, error) {
-	return c.replaceable(ctx, poll, serial, nil)
-}
-
-func (c *Client) replaceable(ctx context.Context, poll *Poll, serial uint32, known *api.Receipt) (ballot.Stub, error) {
 	if poll.Job.Spec().GetChanges() == 0 {
 		return ballot.Stub{}, api.Refuse(api.Reason_REASON_NOT_ALLOWED, "poll %d lets no vote be changed", poll.Job.Id)
 	}
-	knownTurn := known.GetRow().GetRow().GetTurn()
-	if knownTurn >= poll.Job.Spec().GetChanges() {
-		return c.ParentOf(ctx, poll, known)
-	}
 	last, err := c.lastReceipt(ctx, poll.Job, serial)
-	if known != nil && (err == nil || api.ReasonOf(err) == api.Reason_REASON_NOT_FOUND) && last.GetRow().GetRow().GetTurn() <= knownTurn {
-		last = known
-	} else if err != nil {
+	if err != nil {
 		return ballot.Stub{}, err
 	}
 	return c.ParentOf(ctx, poll, last)

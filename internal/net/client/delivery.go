@@ -232,6 +232,9 @@ func (d *delivery) hear(ctx context.Context, r report) {
 	if r.held == rpc.InLine && d.trace.InLine != nil {
 		d.trace.InLine(url)
 	}
+	if r.held == rpc.Late && d.tickets.texts == nil && d.trace.late != nil {
+		d.trace.late()
+	}
 	if r.ticket != "" {
 		d.noteTicket(url, r.ticket)
 	}

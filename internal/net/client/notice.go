@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -29,8 +30,6 @@ type ChangeOfLast struct {
 	Pass    Pass
 	Code    ChangeCode
 	Answers []Answer
-	// Known may be a checked receipt from [WithStub]. If it is still the last, no box is needed.
-	Known *api.Receipt
 	// Notice is brought up to date before the context's [CastTrace] hears of a ticket. One of another change is replaced.
 	Notice *Notice
 }
@@ -43,7 +42,7 @@ func (c *Client) MakeChangeOfLast(ctx context.Context, poll *Poll, change Change
 	var unfetched error
 	fetched := make(chan struct{})
 	go func() {
-		parent, unfetched = c.awaitReplaceable(rpc.WithNotice(ctx), poll, pass.Serial, change.Known)
+		parent, unfetched = c.awaitReplaceable(rpc.WithNotice(ctx), poll, pass.Serial)
 		close(fetched)
 	}()
 	makeBy := func(finish func(ballot.Stub) ([]byte, ballot.Opening, error)) (*Ballot, error) {
@@ -59,15 +58,11 @@ func (c *Client) MakeChangeOfLast(ctx context.Context, poll *Poll, change Change
 				return poll.crypto.MakeChange(pass, change.Code, parent, change.Answers)
 			})
 		case <-time.After(noticeAfter):
-			kept.Salt = rand.Text()
 		}
 	}
-	notice, finish, err := poll.crypto.MakeNotice(pass, change.Code, change.Answers, kept.Salt)
+	notice, finish, err := change.makeNotice(poll)
 	if err != nil {
 		return nil, err
-	}
-	if digest := notice.NoticeDigest(); !bytes.Equal(digest[:], kept.Digest) {
-		kept.Digest, kept.Tickets = digest[:], nil
 	}
 	stop := c.giveNotice(ctx, notice, kept)
 	made, err := makeBy(finish)
@@ -78,10 +73,43 @@ func (c *Client) MakeChangeOfLast(ctx context.Context, poll *Poll, change Change
 	return made, err
 }
 
+func (change ChangeOfLast) makeNotice(poll *Poll) (ballot.Stub, func(ballot.Stub) ([]byte, ballot.Opening, error), error) {
+	kept := change.Notice
+	kept.Salt = cmp.Or(kept.Salt, rand.Text())
+	notice, finish, err := poll.crypto.MakeNotice(change.Pass, change.Code, change.Answers, kept.Salt)
+	if digest := notice.NoticeDigest(); err == nil && !bytes.Equal(digest[:], kept.Digest) {
+		kept.Digest, kept.Tickets = digest[:], nil
+	}
+	return notice, finish, err
+}
+
+// CastOrGiveNotice is [Client.Cast] for a change whose parent may have been replaced elsewhere. In an outage a gateway
+// can only hold that as late, so notice is then given of a fallback. After AlreadyVoted, give that to [Client.MakeChangeOfLast].
+// The trace's InLine may then be called from two goroutines.
+func (c *Client) CastOrGiveNotice(ctx context.Context, poll *Poll, data []byte, fallback ChangeOfLast, noticed func([]string)) (*api.Receipt, error) {
+	trace, _ := ctx.Value(castTraceKey{}).(CastTrace)
+	end := func(error) {}
+	trace.late = sync.OnceFunc(func() {
+		notice, _, err := fallback.makeNotice(poll)
+		if err != nil {
+			return // which cannot be, of answers that the change was made from
+		}
+		stop := c.giveNotice(WithCastTrace(ctx, CastTrace{Ticketed: noticed, InLine: trace.InLine}), notice, fallback.Notice)
+		end = func(err error) {
+			if told := stop(); err == nil {
+				c.withdrawNotice(ctx, notice.Withdrawal(fallback.Pass), told)
+			}
+		}
+	})
+	receipt, err := c.Cast(WithCastTrace(ctx, trace), data)
+	end(err)
+	return receipt, err
+}
+
 // awaitReplaceable also waits out boxes that are down, as a ballot would.
-func (c *Client) awaitReplaceable(ctx context.Context, poll *Poll, serial uint32, known *api.Receipt) (ballot.Stub, error) {
+func (c *Client) awaitReplaceable(ctx context.Context, poll *Poll, serial uint32) (ballot.Stub, error) {
 	for {
-		parent, err := c.replaceable(ctx, poll, serial, known)
+		parent, err := c.Replaceable(ctx, poll, serial)
 		if !api.ReasonOf(err).Retryable() || sleep.For(ctx, time.Second) != nil {
 			return parent, err
 		}
