@@ -53,5 +53,5 @@ So `brownout` passes three of three only with the whole machine, and `crush` onl
 **A fresh machine's first run is slow, with little steal to show it.** Version 3.0's three failures were first runs too. In the second series, 24 processes each wrote to 4 GiB: that took 31 s the first time, and 3.7 s the next.
 Most likely the host supplies a page only when it is first used, and a surge takes new pages. That explains a slow machine. It does not excuse the loss.
 
-**Not traced.** In the last failure no ballot was refused as `NotCounted`, and 13,019 were as `TooLate`, against 735 and 1,068. So those voters did not run out of time in a line: they were dated after the close. The lab itself lagged by 5 s, and we do not know whether their bytes waited in it or at the gateways.
+**Not traced then,** though [like failures were later](bugs/ballots-waited-in-the-lab.md). In the last failure no ballot was refused as `NotCounted`, and 13,019 were as `TooLate`, against 735 and 1,068. So those voters did not run out of time in a line: they were dated after the close. The lab itself lagged by 5 s, and we do not know whether their bytes waited in it or at the gateways.
 Nor were the second series' `brownout`s traced. A copy with 22 smaller polls passed three times of three on five cores.

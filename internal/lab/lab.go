@@ -64,6 +64,8 @@ func Run(ctx context.Context, w *workload.Workload, options Options) (err error)
 			return err
 		}
 		defer takeBack()
+	} else if s.crowd() > 0 {
+		s.nodeNiceness = crowdNiceness
 	}
 	n := w.Network
 	if err := s.makeScratch(map[devnet.Kind]int{devnet.Ledger: n.Ledgers, devnet.Box: n.Shards * n.Ledgers, devnet.Operator: n.Operators}); err != nil {
@@ -90,6 +92,7 @@ func Run(ctx context.Context, w *workload.Workload, options Options) (err error)
 	if err := p.prepareScript(); err != nil {
 		return err
 	}
+	defer s.warmHeap()()
 	s.begin("run", time.Now().Add(lead))
 	return s.play(ctx, p)
 }

@@ -1,11 +1,14 @@
 package lab
 
 import (
+	"context"
 	"net"
 	"net/http"
 	"net/url"
 	"sync/atomic"
 	"time"
+
+	"github.com/quorumglass/quorumglass/internal/net/transport"
 )
 
 const (
@@ -46,6 +49,15 @@ func newSharedLines(proxy *url.URL) *sharedLines {
 		t.Protocols.SetUnencryptedHTTP2(true)
 		// This bounds only the dialling: a connection that is full makes room for another.
 		t.MaxConnsPerHost = 1
+		// A request that makes its own system calls does so with its connection locked, and thousands queue behind it.
+		dial := t.DialContext
+		t.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+			conn, err := dial(ctx, network, address)
+			if err != nil {
+				return nil, err
+			}
+			return transport.Gathering(conn), nil
+		}
 		s.lines[i] = t
 	}
 	return s

@@ -14,16 +14,10 @@ import (
 	"github.com/quorumglass/quorumglass/internal/lab/history"
 	"github.com/quorumglass/quorumglass/internal/lab/plan"
 	"github.com/quorumglass/quorumglass/internal/lab/relay"
-	"github.com/quorumglass/quorumglass/internal/lab/usage"
 	"github.com/quorumglass/quorumglass/internal/lab/voters"
 	"github.com/quorumglass/quorumglass/internal/lab/workload"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
-)
-
-const (
-	// The memory for ballots that are made ahead is a share of what is free.
-	leastBallotMemory, mostBallotMemory = 256 << 20, 4 << 30
 )
 
 // A player is one session's share of the people who use the network.
@@ -72,7 +66,7 @@ func (p *player) play(ctx context.Context) {
 	crowd := voters.New(voters.Config{
 		Client: p.voting, Cast: p.cast(), Gateways: p.gatewayNames(), Registrar: p.registrar,
 		Log: p.log, Part: p.part, Parts: p.parts, Busy: p.tracker.Busy,
-		Memory: int64(min(max(usage.FreeMemory()/8, leastBallotMemory), mostBallotMemory)),
+		Memory: int64(ballotMemory()),
 	})
 	stop := make(chan struct{})
 	defer close(stop)

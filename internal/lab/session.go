@@ -40,6 +40,8 @@ type session struct {
 	listenAnywhere bool
 	// nodeCores, if set, are the only cores that the nodes may use.
 	nodeCores []int
+	// nodeNiceness, if set, has the nodes give way to the lab.
+	nodeNiceness int
 
 	registrar  ed25519.PrivateKey
 	requesters []ed25519.PrivateKey // one for each poll, so that each fee can be seen to move
@@ -72,8 +74,8 @@ func (s *session) open(dir string, address func(*devnet.Node) (string, error)) (
 	s.network, err = devnet.New(devnet.Config{
 		Binary: s.Binary, Dir: dir, Retention: s.Retention, Address: address, Flags: s.flags,
 		Profile: w.Profile, Ledgers: w.Network.Ledgers, Gateways: w.Network.Gateways, Stakes: s.plan.Stakes(),
-		Shards: w.Network.Shards,
-		Cores:  s.nodeCores, Priced: true, FoundFlags: append(s.priceFlags(), "--signers", strconv.Itoa(w.Network.Quorum())),
+		Shards: w.Network.Shards, Niceness: s.nodeNiceness,
+		Cores: s.nodeCores, Priced: true, FoundFlags: append(s.priceFlags(), "--signers", strconv.Itoa(w.Network.Quorum())),
 	})
 	if err != nil {
 		return err

@@ -31,3 +31,6 @@ func (n *Node) reap(options int) {
 		}
 	}
 }
+
+// renice goes by a node's process group, which has all of its threads. It fails only if the node has ended, or is nicer already.
+func renice(pid, niceness int) { syscall.Setpriority(syscall.PRIO_PGRP, pid, niceness) }

@@ -14,3 +14,5 @@ func childAttributes() *syscall.SysProcAttr { return nil }
 func startOn(*exec.Cmd, []int) error        { return host.ErrNoNodes }
 func kill(int, syscall.Signal)              {}
 func (n *Node) reap(int)                    {}
+
+func renice(int, int) {}

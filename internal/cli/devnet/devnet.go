@@ -62,6 +62,8 @@ type Config struct {
 	Flags func(*Node) []string
 	// Cores, if set, are the only ones that nodes may run on. It needs Linux.
 	Cores []int
+	// Niceness, if set, is that of the nodes' processes. Windows ignores it.
+	Niceness int
 }
 
 // EqualStakes returns Config.Stakes for n like operators.

@@ -138,6 +138,9 @@ func (n *Node) Start() error {
 	if err := startOn(cmd, n.config.Cores); err != nil {
 		return fmt.Errorf("starting %s: %w", n.Name, err)
 	}
+	if n.config.Niceness != 0 {
+		renice(cmd.Process.Pid, n.config.Niceness)
+	}
 	n.pid, n.stopping, n.crash = cmd.Process.Pid, false, nil
 	return cmd.Process.Release()
 }

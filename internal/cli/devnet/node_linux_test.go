@@ -1,6 +1,8 @@
 package devnet
 
 import (
+	"os"
+	"syscall"
 	"testing"
 	"time"
 )
@@ -24,5 +26,19 @@ func TestOnlyAnExpectedCrashIsHidden(t *testing.T) {
 	}
 	if run(); n.Crashed() == nil {
 		t.Error("the next crash was hidden too")
+	}
+}
+
+func TestANodeHasItsNiceness(t *testing.T) {
+	// It repeats a node's arguments for ever, and takes none of them for its own flags.
+	t.Setenv("POSIXLY_CORRECT", "1")
+	n := &Node{Kind: Gateway, LogPath: os.DevNull, config: &Config{Binary: "yes", Niceness: 19}}
+	if err := n.Start(); err != nil {
+		t.Fatal(err)
+	}
+	defer n.Kill()
+	// The system call gives 20 less the niceness.
+	if priority, err := syscall.Getpriority(syscall.PRIO_PROCESS, n.Pid()); priority != 1 {
+		t.Errorf("its niceness is %d (%v)", 20-priority, err)
 	}
 }

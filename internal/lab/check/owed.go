@@ -41,7 +41,11 @@ func (j *judge) owedReceipts(p *Poll) {
 		}
 		if j.cameInTime(p, cast) && j.hadItsChance(p, cast, works) {
 			p.LostOwed++
-			lost.add("valid ballots that were owed a receipt and never acknowledged", cast.Serial)
+			what := "valid ballots that were owed a receipt and never acknowledged"
+			if cast.Left > p.Closes-j.plan.Workload.Network.RoundTripMs/2000 {
+				what += ", and that left the lab too late to arrive by the close"
+			}
+			lost.add(what, cast.Serial)
 		}
 	}
 	j.violateAll(p, Receipts, &lost)

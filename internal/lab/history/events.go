@@ -148,6 +148,8 @@ type Cast struct {
 	Scheduled float64 `json:"scheduled"`
 	Sent      float64 `json:"sent"`
 	Answered  float64 `json:"answered"`
+	// Left is when its first request had been written to a connection, if that is known. It excuses nothing.
+	Left float64 `json:"left,omitempty"`
 	// Size is in bytes.
 	Size int `json:"size,omitempty"`
 	// Tries has one entry for each gateway that was tried, in the order of trying.

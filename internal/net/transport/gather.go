@@ -30,6 +30,9 @@ type gatheringConn struct {
 	err  error         // some bytes have been lost, so no later ones may be sent
 }
 
+// Gathering returns a connection, for HTTP/2 alone, that joins small writes.
+func Gathering(conn net.Conn) net.Conn { return &gatheringConn{Conn: conn} }
+
 func (c *gatheringConn) Write(p []byte) (int, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -1,0 +1,42 @@
+# A crowd's ballots waited in the lab until after the close
+
+**Found by.** [The runs of `crush` and `brownout`](../what-the-fixes-cost.md#crush-and-brownout) that measured version 3.1.
+
+**Showed.** Some runs lost thousands of owed ballots as `TooLate`: the first on a fresh machine, and many of `brownout` on 16 cores.
+
+**Cause.** The lab's, and not the nodes'. A build made for the purpose timed each request at both ends. These are the lost voters of the first runs below, by the request that a gateway dated first. Times are medians, in seconds after the history says that the ballot was sent.
+
+| | Had a connection | Written | Dated by the gateway |
+|---|--:|--:|--:|
+| `crush` | 2.1 | 3.6 | 3.6 |
+| `brownout` | 2.5 | 3.3 | 3.4 |
+
+So the sockets were not full, and the requests had queued for their connections' locks, in a process with up to 14,000 goroutines ready to run. Voters took that for silence, and sent more.
+In `crush` the stall came as the lab's heap grew into memory that the host had yet to supply. In `brownout` the nodes left the lab about three cores.
+
+**Fix.** No workload changed, and the checker owes the same ballots as before.
+
+- *Warm.* The lab writes to its own heap before the run, and keeps it. The nodes still meet fresh memory.
+- *Joined.* Its connections join small writes, as the nodes' do.
+- *Nice.* Nodes that share its cores give way to it. Those of `crush` have their own.
+
+A history now has when each ballot's first request left, and a violation says if that was too late. To owe nothing for such a ballot was not chosen: a gateway that stopped reading would be excused.
+
+**Test.** The runs below, since only a real shortage shows it. `TestAWarmHeapKeepsItsGoalUntilItIsReleased` and `TestANodeHasItsNiceness` test the parts.
+
+Each series had a fresh virtual machine of 32 AMD EPYC cores, and played two workloads side by side, on 16 each, with the timing built in. Every run is here, in order. **Bold runs failed.**
+
+| Series | | The lab | Steal, % | Lost | Of those, owed | Worst tally, s |
+|---|---|---|--:|--:|--:|--:|
+| 1 | `crush` | as it was | **1.2**, 0, 0 | **10,226**, 577, 44 | **4,970**, 0, 0 | **50**, 39, 33 |
+| | `brownout` | as it was | **1.0, 0.1**, 0 | **3,691, 662**, 345 | **1,105, 6**, 0 | **16, 11**, 12 |
+| 2 | `crush` | warm | 3.8, 10.2, 3.4 | 74, 39, 54 | 0, 0, 0 | 49, 48, 50 |
+| | `brownout` | warm, nice 10 | **4.9, 16, 6.4** | **4,597, 1,523, 2,395** | **1,095, 3, 247** | **27, 16, 30** |
+| 3 | `crush` | warm, joined | 0.2, 0.2, 0.1 | 64, 43, 86 | 0, 0, 0 | 45, 43, 42 |
+| | `brownout` | warm, joined | **0.2, 0.3, 0.1** | **3,410, 1,197, 1,191** | **342, 43, 410** | **14, 9, 8** |
+| 4 | `brownout` | warm, joined, nice 19 | 0.6, 0.7, 0.7 | 234, 341, 385 | 0, 0, 0 | 23, 27, 30 |
+| | a copy with `node_cores` of 10 | warm, joined | 0.5, 0.6, 0.7 | 17, 16, 15 | 0, 0, 0 | 31, 22, 21 |
+
+Four of the failed `brownout`s also lost 8 to 18 voters who had tickets, as `NotCounted`. Those were not traced. No run that passed lost any.
+
+**Cost.** Up to 8 GiB. On 16 cores the nodes of `brownout` now get less of the processors, and all of the load on time, so its worst tally takes over twice as long. Other workloads with such a surge were not measured again.
