@@ -479,9 +479,7 @@ func TestAChangeEndsOnlyItsOwnNotice(t *testing.T) {
 	send(1, 1)
 	s.Taken(1, 7, 1, false)
 	s.until(0).says(1, 0)
-	s.until(w).says(0, 0) // the second may have gone through another gateway
-	send(AnyChange, 2)
-	s.until(3*w).says(0, 1)
+	s.until(w).says(0, 1)
 	send(2, 2)
 	s.Taken(1, 7, 2, false)
 	send(AnyChange, 2) // a copy that was slow
@@ -499,4 +497,18 @@ func TestAChangeThatComesAfterItsRowEndsItsNotice(t *testing.T) {
 	s.Taken(1, 7, 1, false)
 	send(1)
 	s.until(0).says(0, 0)
+}
+
+func TestANoticeMayBeThatOfAChangeWhichWentElsewhere(t *testing.T) {
+	s := usual(t).until(-20_000)
+	notifier := func(serial uint32) Voter { return Voter{Poll: 1, Serial: serial, Turn: AnyChange} }
+	s.stub(notifier(1))
+	for serial := range uint32(4) {
+		s.Taken(1, serial, 1, false)
+	}
+	s.until(-19_800).stub(notifier(2)) // which its row has overtaken
+	s.stub(notifier(3))
+	s.until(-18_800).stub(notifier(3)) // who goes on, and so has another change
+	s.until(-10_000).stub(notifier(0)) // as has one who comes so much later
+	s.until(0).says(0, 2)
 }
