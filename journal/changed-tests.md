@@ -774,3 +774,22 @@ Read by a model that wrote none of them, and not played. None is weaker.
 | `TestPublicTurnoutLeavesOutThoseWhomVersion3Removed` was an expected failure | Stricter. It wants the same count, from a copy of the console too, with one change of the roll and no more paid than the price |
 | `TestAPollsFileNamesItsCallback`, `TestNoPassOutlivesAResetWithLoss` | Stricter. One has another case, and the other checks a message |
 | The payment's `others` and the booth's `keptTickets` return errors; `pastRetentionOn` and `voteFor` | The same values and assertions. The old callers keep one replica and 20 s |
+
+## From 59448e17 to a0ff7c4b
+
+Read by a model that wrote none of them, and so without its own changes to the organiser's tests. **One test is narrower, and one checker allows more.** No workload, trial or test vector changed, and no existing test gained a skip.
+
+| Change | Verdict |
+|---|---|
+| `TestHowLongASealWaitsForAnUpload`: the stranger has an address of its own | **Narrower.** The old case was run, and fails: the seal comes after 10.3 s, for a limit of 3.3. A gateway cannot tell that stranger from the voter on a full link, whom it must await, so the case cannot be restored. It is now a known issue, with `TestBugAStrangerAtAVanishedVotersAddressHoldsTheSeal` |
+| promises.md: "one whose upload stalls" | **Slightly weaker in effect.** A voter who vanishes with an upload open now costs 30 s, and not 3. The changelog says so |
+| `lab/check`: the wait for absent gateways | **Allows more,** in three cases: 15 s count only with a quorum; all gateways came back just before the close; one was up only while the ledger was out. Each is within the words that the promise had before, so the checker was wrong. Planted histories pin the new limits to 0.1 s |
+| `closes`: the old 32 stories run too, notices have their own polls, and no sound gateway is excused | Stricter. Polls open 4 s earlier, to make room. The look-up poll's early close is asked for 0.5 s sooner, which is slightly easier; the two main polls' is not |
+| outside: a callback's `shut_out` | Stricter. The field is documented, and must now match the seal. Both lies are planted |
+| outside: `genesis fetch` is repeated after a handover | Stricter. It must exit with 0 each time, and now add the era within a handover's limit |
+| outside: no second try at a reading that meets an era | Stricter |
+| `sim`: the product's drawing table; a beat's answer is awaited for W | Nearer to the product, with one more mutant. No limit or judge changed |
+| `sim`: a run's patience is twice the window, if that is more | The same for the old schedules, whose windows are at most 30 s |
+| `TestBugAGatewayThatHasNotHeardOfItsDropLosesVotersWithNoWarning` cuts more | As strict. Its old case is mended, and has an ordinary test |
+| `loss_test.go`, `payment_test.go`, `vote_test.go`, `ballot/change_test.go` | Stricter. They check new errors, words and cases |
+| Helpers that were taken out of tests, for new ones to share | The same values and assertions |

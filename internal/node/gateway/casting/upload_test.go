@@ -9,6 +9,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 	"github.com/quorumglass/quorumglass/internal/protocol/intake"
@@ -108,5 +109,20 @@ func TestAChangeIsDatedByItsNoticeThoughTheTicketNeverCame(t *testing.T) {
 		p.at(prompt)
 		r.cast(0, data).receipt()
 		p.sealedCleanly(1, prompt, intake.W)
+	})
+}
+
+func TestBugAStrangerAtAVanishedVotersAddressHoldsTheSeal(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	run(t, bubble.Config{}, func(r *rig) {
+		p := r.poll(open, withAnHourToDecrypt)
+		r.cast(0, p.ballot(0)).receipt()
+		data := p.ballot(1)
+		p.at(-prompt)
+		r.stub(0, data).room()
+		r.trickle(data, "", 40*time.Second)
+		p.sealed(1, intake.W-2*prompt, intake.W+3*prompt)
 	})
 }
