@@ -12,6 +12,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/lab/trial"
+	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/protocol/intake"
 	"github.com/quorumglass/quorumglass/internal/sys/sleep"
@@ -63,6 +64,9 @@ func (t *town) refuseFalsely(ctx context.Context) error {
 	return nil
 }
 
+// A gateway passes by a leader that has lied about a bundle. So after promptVoters, each waits until it has forgotten that.
+const promptVoters = 20
+
 // voteUntil has one voter after another vote in the long poll, until the liars have had their chance.
 func (t *town) voteUntil(ctx context.Context, enough func() bool) (voters int, err error) {
 	for ; err == nil && !enough(); voters++ {
@@ -70,7 +74,11 @@ func (t *town) voteUntil(ctx context.Context, enough func() bool) (voters int, e
 			return voters, errors.New("the liars were not asked")
 		}
 		// On a crowded machine a liar may lose the lead, or be shunned for some seconds.
-		sleep.For(ctx, time.Duration(voters)*lookAgain)
+		pause := time.Duration(voters) * lookAgain
+		if voters >= promptVoters {
+			pause = ledgerclient.DistrustLife
+		}
+		sleep.For(ctx, pause)
 		if _, _, err = t.takePlace(ctx); err == nil {
 			err = t.voteInLongPoll(ctx)
 		}

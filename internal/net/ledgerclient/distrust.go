@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// distrustLife is short, since an honest leader can lose a bundle too, and any other replica costs a hop.
-const distrustLife = 10 * time.Second
+// DistrustLife is short, since an honest leader can lose a bundle too, and any other replica costs a hop.
+const DistrustLife = 10 * time.Second
 
 // Distrust has new bundles begin past the replicas whose answers the log has lately belied. It reads no clock, so the simulation runs it too.
 type Distrust struct {
@@ -29,5 +29,5 @@ func (d *Distrust) Steps(now time.Time) int {
 func (d *Distrust) Belied(now time.Time, steps int) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.steps, d.until = steps+1, now.Add(distrustLife)
+	d.steps, d.until = steps+1, now.Add(DistrustLife)
 }
