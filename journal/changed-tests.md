@@ -793,3 +793,13 @@ Read by a model that wrote none of them, and so without its own changes to the o
 | `TestBugAGatewayThatHasNotHeardOfItsDropLosesVotersWithNoWarning` cuts more | As strict. Its old case is mended, and has an ordinary test |
 | `loss_test.go`, `payment_test.go`, `vote_test.go`, `ballot/change_test.go` | Stricter. They check new errors, words and cases |
 | Helpers that were taken out of tests, for new ones to share | The same values and assertions |
+
+## The outside check and the trials on version 3.1
+
+These are their author's verdicts.
+
+| Change | Verdict |
+|---|---|
+| outside: a callback may have `shut_out` | Stricter. It must have it just if the log's seal is cut short or has troubles. Any other new field still fails, and a planted lie shows each side |
+| outside: `genesis fetch` after a handover | **Stricter, and for a first handover also looser.** It had only to exit with 0, which it did at any later handover with no era added. Now the file must gain the era. But the command may be run again for the 2.7 s of a pause, if it says that it added none |
+| `liar`: from the 21st on, each voter waits 10 s | As strict. The same lies must be told, to no more voters. Without the wait a gateway passed the liar by, so only three of six were told |
