@@ -10,6 +10,6 @@
 
 A second independent test found two gaps. A gateway that had seen the change excused the silence of other notices too, which hid a loss. And a notice that reached a far gateway just after its own row left a false warning, so such rows are now remembered for W at least.
 
-**Test.** `TestANoticeMayBeThatOfAChangeWhichWentElsewhere`, `TestAChangeEndsOnlyItsOwnNotice`, `TestAChangeThatComesAfterItsRowEndsItsNotice`.
+**Test.** `TestANoticeThatItsOwnChangeHasOvertakenIsNoLoss`, `TestANoticeMayBeThatOfAChangeWhichWentElsewhere`, `TestAChangeEndsOnlyItsOwnNotice`, `TestAChangeThatComesAfterItsRowEndsItsNotice`.
 
 **Cost.** Such a gateway holds the seal for W more. With no fault, that happened in one run of three in which twelve far voters changed in the last half second. Two changes that are made from one parent still race, and the loser is told `AlreadyVoted`.

@@ -512,3 +512,18 @@ func TestANoticeMayBeThatOfAChangeWhichWentElsewhere(t *testing.T) {
 	s.until(-10_000).stub(notifier(0)) // as has one who comes so much later
 	s.until(0).says(0, 2)
 }
+
+func TestANoticeThatItsOwnChangeHasOvertakenIsNoLoss(t *testing.T) {
+	s := usual(t).until(-20_000)
+	send := func(serial, turn uint32, notice byte) {
+		who := Voter{Poll: 1, Serial: serial, Turn: turn}
+		s.Enter(who, Sighting{Notice: Digest{notice}, HereMs: closeMs + s.now, FirstMs: Never})
+		s.Leave(who)
+	}
+	for serial := range uint32(2) {
+		send(serial, 1, 1)
+		s.Taken(1, serial, 1, false)
+		send(serial, AnyChange, byte(1+serial)) // the second voter's is of another change
+	}
+	s.until(0).says(0, 1)
+}
