@@ -180,6 +180,7 @@ With the new timings an idle seal at 80 ms took 60 ms, against a limit of 50. Th
 |---|--:|--:|--:|
 | `--harsh` 71000001 | 20,000 | 0 | 0 |
 | `--harsh` 72000001, with long windows by a patch | 13,000 | 1 | 0 |
+| `--harsh --long-windows` 74000001 | 30,000 | 1 | 0 |
 | 73000001 | 30,000 | 2 | 0 |
 | `--harsh` 44000001 again, where 29 had failed | 100,000 | 24 | 7 |
 
@@ -188,7 +189,7 @@ None gave a wrong sum, a fork or an unwarned loss. Each was read in its trace.
 | Kind | Count | Such as | |
 |---|--:|---|---|
 | A replica falls silent, lags or restarts, and a poll has 3 s or less from its draw to its close | 13 | 44000355, 44064208, 73028185 | [known](bugs/election-after-a-late-draw.md), and pinned |
-| A replica lies while another has a fault | 7 | 44001725, 44064393 | pinned. Bundles, shares or a gateway's start wait for seconds. Three lost five voters between them, when a further fault then lasted until the last moment. One named live members in a window of 8 s |
+| A replica lies while another has a fault | 8 | 44001725, 44064393, 74020524 | pinned. Bundles, shares or a gateway's start wait for seconds. Three lost five voters between them, when a further fault then lasted until the last moment. One named live members in a window of 8 s |
 | A lone replica outlives everybody | 5 | 44014298 | [known](bugs/lone-replica-outlives-everybody.md) |
 | A dead shard's ballots fill a gateway that has room for six | 1 | 44077101 | new, and pinned. They hold it for W, and the other shard then died too. Room that is shared out by shard might mend it, and was not tried |
 | Gateways are up only while the ledger is out | 1 | 44010075 | [the checker was wrong](checkers-allowances.md), as in 44047036 |
