@@ -6,10 +6,10 @@
 
 **Cause.** Replicas waited for gateways and operators, and asked no box.
 
-**Fix.** A box's status has its latest edition. A replica does not report itself upgraded while one of its keeper's boxes gives an older one, so no edition begins without Q keepers' running boxes. `doctor` names an old box.
+**Fix.** A box's status has its latest edition. A replica does not report itself upgraded while one of its keeper's boxes gives an older one, so no edition begins without Q keepers' running boxes. `doctor` names an old box. A first try stopped asking once it was content, and an independent test slipped a paused box past that. They are now asked each second until the edition begins.
 
-**Left.** A box that is silent for 30 s is not waited for, since it may be gone for good. If it returns on 3.0, it is as good as down for such polls.
+**Left.** A box that is silent for 30 s is not waited for, since it may be gone for good. If it returns on 3.0 after the edition has begun, it is as good as down for such polls.
 
 **Cost.** Those 30 s, once.
 
-**Test.** `TestAnEditionWaitsForAnOldBox` and `TestAnEditionDoesNotWaitLongForABoxThatIsDown`.
+**Test.** `TestAnEditionWaitsForAnOldBox`, `TestAnEditionWaitsForAnOldBoxThatWasLongSilent` and `TestAnEditionDoesNotWaitLongForABoxThatIsDown`.

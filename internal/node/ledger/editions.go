@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,9 +24,8 @@ const editionTopic = "edition"
 type upgrader struct {
 	*node
 	behindLogs, waitLogs rate.Sometimes
-	// boxesRun is the last edition for which the keeper's boxes are awaited no more. Silent ones are until boxesDue.
-	boxesRun uint32
-	boxesDue time.Time
+	// boxesRun is the last edition for which the keeper's boxes are not awaited.
+	boxesRun atomic.Uint32
 
 	mu      sync.Mutex
 	reports *edition.Reports
@@ -66,6 +66,9 @@ func (u *upgrader) hear(from int, data []byte) {
 }
 
 func (u *upgrader) run(ctx context.Context) {
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	asking.Go(func() { u.mindBoxes(ctx) })
 	var inForce uint32
 	every(ctx, edition.TellEvery, func() {
 		if now := u.state.Summary().Edition; now != inForce {
@@ -75,7 +78,7 @@ func (u *upgrader) run(ctx context.Context) {
 		if inForce >= rules.LatestEdition || !u.sound() {
 			return
 		}
-		if inForce >= rules.ThirdEdition && u.awaitsBoxes(ctx, inForce+1) {
+		if inForce >= rules.ThirdEdition && u.awaitsBoxes(inForce+1) {
 			return
 		}
 		// Edition 3 may follow either of those before it, and a leader of version 2 would never propose it.
@@ -91,20 +94,29 @@ const boxPatience = 30 * time.Second
 
 // awaitsBoxes reports whether one of the keeper's boxes that run apart is too old for an
 // edition. The replica then says nothing, like one that has not been upgraded.
-func (u *upgrader) awaitsBoxes(ctx context.Context, number uint32) bool {
-	if u.boxesRun >= number {
-		return false
-	}
-	old, silent := u.askBoxesEdition(ctx, number)
-	if old || u.boxesDue.IsZero() {
-		u.boxesDue = time.Now().Add(boxPatience)
-	}
-	if old || (silent && time.Now().Before(u.boxesDue)) {
-		u.waitLogs.Do(func() { u.log.Info("waiting for this keeper's ballot boxes to be upgraded", "edition", number) })
-		return true
-	}
-	u.boxesRun, u.boxesDue = number, time.Time{}
-	return false
+func (u *upgrader) awaitsBoxes(number uint32) bool {
+	runsApart := func(shard genesis.Shard) bool { return !shard.Inner() }
+	return u.boxesRun.Load() < number && slices.ContainsFunc(u.state.Settings().AllShards(), runsApart)
+}
+
+// mindBoxes keeps boxesRun up to date. It runs beside the reports, which a silent box must not make late.
+func (u *upgrader) mindBoxes(ctx context.Context) {
+	var due time.Time // until when silent boxes are awaited
+	every(ctx, edition.TellEvery, func() {
+		inForce := u.state.Summary().Edition
+		if inForce < rules.ThirdEdition || inForce >= rules.LatestEdition || !u.sound() {
+			return
+		}
+		old, silent := u.askBoxesEdition(ctx, inForce+1)
+		if old || due.IsZero() {
+			due = time.Now().Add(boxPatience)
+		}
+		if old || (silent && time.Now().Before(due)) {
+			u.boxesRun.Store(inForce)
+		} else {
+			u.boxesRun.Store(inForce + 1)
+		}
+	})
 }
 
 func (n *node) askBoxesEdition(ctx context.Context, number uint32) (anyOld, anySilent bool) {

@@ -41,12 +41,27 @@ func upgradedButForItsBox(t *testing.T, test func(t *testing.T, n *bubble.Networ
 }
 
 func TestAnEditionWaitsForAnOldBox(t *testing.T) {
-	upgradedButForItsBox(t, func(t *testing.T, n *bubble.Network, wantAfter func(time.Duration, uint32)) {
+	startAnOldBox(t, func(_ *bubble.Network, wantAfter func(time.Duration, uint32)) {
 		wantAfter(15*time.Second, rules.ThirdEdition)
+	})
+}
+
+func TestAnEditionWaitsForAnOldBoxThatWasLongSilent(t *testing.T) {
+	startAnOldBox(t, func(n *bubble.Network, wantAfter func(time.Duration, uint32)) {
+		n.Gateways[0].Kill()
+		wantAfter(time.Minute, rules.ThirdEdition)
+	})
+}
+
+func startAnOldBox(t *testing.T, before func(n *bubble.Network, wantAfter func(time.Duration, uint32))) {
+	upgradedButForItsBox(t, func(t *testing.T, n *bubble.Network, wantAfter func(time.Duration, uint32)) {
+		before(n, wantAfter)
 		_, handler := apiconnect.NewBoxServiceHandler(oldBox{}, rpc.HandlerOptions())
 		server := transport.NewServer(handler, must(n.Boxes[0].Identity()))
 		defer server.Close()
 		go server.ServeTLS(must(n.Net.NewHost().Listen(n.Genesis.Shards[0].Boxes[0].Address)), "", "")
+		time.Sleep(10 * time.Second)
+		n.Gateways[0].Start()
 		wantAfter(time.Minute, rules.ThirdEdition)
 		requireFinding(t, n, "box 1 of shard 0: it cannot run edition")
 		server.Close()

@@ -38,7 +38,7 @@ var copiedDate = time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC)
 type Folders struct{ Keys, Data string }
 
 // Check notes each folder that is a copy, and marks the replica once both are. It must come before any write to them.
-// A read error may pass, so it leaves no note. It is returned unless one folder is surely the original.
+// It fails at a read error, since a guess either way would be noted for good.
 func (f Folders) Check() error {
 	if err := errors.Join(f.data().resume(), f.doubtOpening()); err != nil {
 		return err
@@ -46,20 +46,18 @@ func (f Folders) Check() error {
 	markedFor, birth := filepath.Join(f.Keys, markedForName), originOf(string(f.data())).birth
 	keys, keysErr := f.keys().isCopy()
 	data, dataErr := f.data().isCopy()
+	if err := cmp.Or(keysErr, dataErr); err != nil {
+		return fmt.Errorf("cannot tell whether the folders were restored; if this lasts, see the runbook on restoring a machine: %w", err)
+	}
 	if data = data && f.HasData(); data {
 		head, _ := floor.Read(f.Keys)
 		keys = keys || (head.N == 0 && textOf(markedFor) != birth) // an offline copy from the founding has no floor
-	}
-	if err := cmp.Or(keysErr, dataErr); err != nil && keys && data {
-		return fmt.Errorf("cannot tell whether the folders were restored; if this lasts, see the runbook on restoring a machine: %w", err)
-	}
-	if data && dataErr == nil {
 		if err := f.data().note(copyNote); err != nil {
 			return err
 		}
 	}
 	switch {
-	case !keys || keysErr != nil:
+	case !keys:
 		return nil
 	case !data:
 		return f.keys().note(copyNote)

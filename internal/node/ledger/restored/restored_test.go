@@ -82,8 +82,8 @@ func TestAReadErrorMakesNoOriginalACopy(t *testing.T) {
 		for _, folder := range failing {
 			err = errors.Join(err, os.Rename(folder.notePath(), folder.beside("aside")), os.Symlink(folder.notePath(), folder.notePath()))
 		}
-		if refusal := f.Check(); (refusal != nil) != (len(failing) == 2) {
-			t.Errorf("without the notes of %v, a start gives %v", failing, refusal)
+		if f.Check() == nil {
+			t.Errorf("it may start without the notes of %v, and would then adopt a copy", failing)
 		}
 		for _, folder := range failing {
 			_, replaced := os.Readlink(folder.notePath())
