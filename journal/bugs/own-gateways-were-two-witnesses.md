@@ -8,6 +8,6 @@
 
 **Fix.** In Go and JavaScript those count as one, until every gateway has refused. The module's reads count them as one too. A first try excused a poll all of whose gateways are its own, but an organiser can name the network's as well.
 
-**Cost.** A false ballot may go to more gateways.
+**Cost.** A false ballot may go to more gateways. If only a poll's own gateways answer, the module's `findReceipt` gives `Unavailable`, and not null, for one who has not voted.
 
 **Tests.** `TestAnOrganisersGatewaysTurnNoVoterAway`, and a case of that name in `gateways.test.js`
