@@ -19,3 +19,11 @@
 **Cost.** A voter who vanishes in the middle of an upload, with no end to the connection, now counts as one who stalls, and holds the seal for V in place of W. So can a stranger who shares a vanished voter's address. A gateway keeps one address for each ballot that it awaits.
 
 **Test.** `TestAnUploadThatIsHeldUpKeepsItsVoterAwaited`. The stranger in `TestHowLongASealWaitsForAnUpload` used the voter's own connection, and did just what a real voter does. It now has an address of its own, and the same limits.
+
+## What is left
+
+An independent test of this fix, with three gateways and links of 32 to 64 kbit/s, still lost 4 voters of 12 over plain HTTP, and 16 of 24 over TLS. Half of those tried were changes. Every result warned.
+Its packets show why. The client has asked every gateway for the poll, so the link is full of answers that it no longer wants, and of handshakes. The first upload then goes to a gateway that the stub has yet to reach, and the one that gave the ticket hears nothing for W.
+
+Tried: any open upload holds its poll, until W after it ends. That lost 2 of 12 over plain HTTP, and 8 of 12 over TLS, where a run beside it without the change lost 9. It would also let a stranger hold any seal, so it was not kept.
+What is left to try is in the client: fetch one copy of the poll while its bytes move, and upload only where the stub has been answered. The test is `TestBugAnUploadAheadOfItsStubKeepsNoVoterAwaited`.
