@@ -6,8 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 )
 
@@ -67,18 +69,24 @@ func TestAChangeReplacesOneThatWasMadeElsewhere(t *testing.T) {
 
 func TestAChangeOfOneMadeElsewhereNeedsNoLedgerUntilAfterTheClose(t *testing.T) {
 	inAssembly(t, func(t *testing.T, a assembly) {
-		home := booth{dir: t.TempDir()}
-		poll := a.open(20*time.Second, 2)
-		first, err := a.vote(home, "red")
-		a.must(err)
-		home.code, _ = ballot.ParseChangeCode(first.ChangeCode)
-		_, err = a.vote(booth{dir: t.TempDir(), code: home.code}, "green")
-		a.must(err)
-		a.cutOffAcross(poll, 3*time.Second)
-		if got, err := a.vote(home, "red"); err != nil || got.Turn != 2 {
-			t.Errorf("got %+v, %v", got, err)
-		}
+		a.changeOvertakenAcrossAClose()
 	})
+}
+
+func (a assembly) changeOvertakenAcrossAClose() *bubble.Poll {
+	t := a.t
+	home := booth{dir: t.TempDir()}
+	poll := a.open(20*time.Second, 2)
+	first, err := a.vote(home, "red")
+	a.must(err)
+	home.code, _ = ballot.ParseChangeCode(first.ChangeCode)
+	_, err = a.vote(booth{dir: t.TempDir(), code: home.code}, "green")
+	a.must(err)
+	a.cutOffAcross(poll, 3*time.Second)
+	if got, err := a.vote(home, "red"); err != nil || got.Turn != 2 {
+		t.Errorf("got %+v, %v", got, err)
+	}
+	return poll
 }
 
 func TestAChangeThatIsRunAgainAfterTheCloseKeepsItsTicket(t *testing.T) {
@@ -110,6 +118,18 @@ func TestTheFirstFolderRefusesAWrongCodeWithNoLedger(t *testing.T) {
 		a.Replicas[0].Cut()
 		home.code = ballot.NewChangeCode()
 		a.wantRefusal("not the code", home, "green")
+	})
+}
+
+func TestBugAnOvertakenChangeThatIsCountedLeavesAWarning(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	inAssembly(t, func(t *testing.T, a assembly) {
+		poll := a.changeOvertakenAcrossAClose()
+		if troubles := a.AwaitStage(poll.ID, api.Stage_STAGE_DECRYPTING).Sealed.Troubles; troubles != nil && troubles[0].GivenUp > 0 {
+			t.Error("the seal says that a voter was given up")
+		}
 	})
 }
 

@@ -10,6 +10,8 @@
 
 **A first fix was worse.** It had every change ask for the last ballot. An independent test showed that gateways of 3.0 then lost the first folder's changes to an outage, and that a wrong code was refused only after it. Both were unwarned.
 
-**Test.** `TestTheFirstFolderRefusesAWrongCodeWithNoLedger`, `TestAChangeOfOneMadeElsewhereNeedsNoLedgerUntilAfterTheClose`, `TestAChangeWhoseTurnIsTakenLeavesAWarningInAnOutage`.
+**Open in part.** A third independent test restarted the gateways between the two changes. They then gave the overtaken one a ticket, so no notice was sent, and it was lost unwarned. It is still lost, but a gateway that learns after the close that another change had the turn now reports a voter given up. Giving notice in every outage would count it. That was not tried, for want of time.
+
+**Test.** `TestBugAnOvertakenChangeThatIsCountedLeavesAWarning` is expected to fail. These pass: `TestAChangeWhoseTurnWasTakenBeforeARestartLeavesAWarning`, `TestTheFirstFolderRefusesAWrongCodeWithNoLedger`, `TestAChangeOfOneMadeElsewhereNeedsNoLedgerUntilAfterTheClose`, `TestAChangeWhoseTurnIsTakenLeavesAWarningInAnOutage`.
 
 **Cost.** In an outage at the close, the result warns of such a change even if it is then counted. So it can of a counted change that is sent again. If the command is stopped and run again, it only sends the overtaken change again, so the vote may be lost with a warning.

@@ -212,20 +212,37 @@ func TestAURLThatDiesLongBeforeTheCloseLosesNoTicket(t *testing.T) {
 }
 
 func TestAChangeWhoseTurnIsTakenLeavesAWarningInAnOutage(t *testing.T) {
+	changeATakenTurn(t, open, func(*rig) {})
+}
+
+func TestAChangeWhoseTurnWasTakenBeforeARestartLeavesAWarning(t *testing.T) {
+	changeATakenTurn(t, open+intake.Lead+intake.V, func(r *rig) { r.Gateways[0].Restart() })
+}
+
+func changeATakenTurn(t *testing.T, closesIn time.Duration, meanwhile func(*rig)) {
 	run(t, bubble.Config{}, func(r *rig) {
-		p := r.poll(open, withAnHourToDecrypt, func(spec *api.JobSpec) { spec.Changes = 2 })
+		p := r.poll(closesIn, withAnHourToDecrypt, func(spec *api.JobSpec) { spec.Changes = 2 })
 		pass, code, answers := p.pass(0), ballot.NewChangeCode(), []client.Answer{{1}}
 		first := must(p.MakeChangeable(pass, code, answers)).Data
 		change := func() []byte { return must(p.MakeChange(pass, code, must(ballot.StubOf(first)), answers)).Data }
 		r.cast(0, first).receipt()
 		r.cast(0, change()).receipt()
+		meanwhile(r)
 		p.at(-2 * time.Second)
 		for _, replica := range r.Replicas {
 			replica.Kill()
 		}
-		voter := r.cast(0, change())
+		overtaken, last := change(), make(chan *call)
+		go func() {
+			voter := r.stub(0, overtaken).end()
+			for ; voter.err == nil; voter = r.stub(0, overtaken).end() {
+				time.Sleep(time.Second)
+			}
+			last <- voter
+		}()
 		p.at(2 * time.Second)
 		r.Start()
+		voter := <-last
 		voter.refused(api.Reason_REASON_ALREADY_VOTED)
 		if troubles := p.sealed(1, 0, intake.V); len(troubles) != 1 || troubles[0].GivenUp != 1 || troubles[0].Unreachable {
 			t.Errorf("the seal warns of %v; want one voter given up", troubles)
