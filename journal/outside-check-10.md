@@ -13,6 +13,8 @@ The whole script ran with seed 4101 and an upgrade, on 32 cores that had a load 
 | `handovers`, `handovers-apart` | P4, P10, P17: twelve ballots | [Known](bugs/slow-restart-loses-voters.md). Replicas took up to 3.4 s to read their folders, at a close with 10 s to decrypt. Both results warn | as above |
 | `misuse` | P4: a seal 4.8 s after its close | An election took 2.5 s, amid slow syncs. We infer that a run of the liar's then had to lapse | passes |
 
+Last, on b4391c4a, with a load of about 40, ten runs passed with the same seed: `handovers`, `crash`, `liar`, `gateway-mix`, `all-gateways`, `proxies`, `calm`, `gateway`, `gateway-cut` and `gateway-term`.
+
 ## Is a handover slower than in 3.0?
 
 `handovers` was played alternately, each version by its own harness, on three shared cores. 3.1 was 440ad615 with the mend of `genesis fetch`.
