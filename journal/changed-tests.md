@@ -775,9 +775,9 @@ Read by a model that wrote none of them, and not played. None is weaker.
 | `TestAPollsFileNamesItsCallback`, `TestNoPassOutlivesAResetWithLoss` | Stricter. One has another case, and the other checks a message |
 | The payment's `others` and the booth's `keptTickets` return errors; `pastRetentionOn` and `voteFor` | The same values and assertions. The old callers keep one replica and 20 s |
 
-## From 59448e17 to a0ff7c4b
+## From 59448e17 to 75c1ce52
 
-Read by a model that wrote none of them, and so without its own changes to the organiser's tests. **One test is narrower, and one checker allows more.** No workload, trial or test vector changed, and no existing test gained a skip.
+Read by a model that wrote none of them, and so without its own changes to the organiser's tests. **One test is narrower, one checker allows more, and the lab plays crowds and one trial otherwise.** No workload or test vector changed, and no existing test gained a skip.
 
 | Change | Verdict |
 |---|---|
@@ -792,6 +792,10 @@ Read by a model that wrote none of them, and so without its own changes to the o
 | `sim`: a run's patience is twice the window, if that is more | The same for the old schedules, whose windows are at most 30 s |
 | `TestBugAGatewayThatHasNotHeardOfItsDropLosesVotersWithNoWarning` cuts more | As strict. Its old case is mended, and has an ordinary test |
 | `loss_test.go`, `payment_test.go`, `vote_test.go`, `ballot/change_test.go` | Stricter. They check new errors, words and cases |
+| The lab warms its heap for a crowd, joins its writes, and lowers the priority of nodes on its cores | **Not comparable.** It followed failed runs of `crush` and `brownout`, and changes their timing. The same ballots are owed, and the nodes get them sooner, with less processor. But the failed runs also lost voters who had tickets, which is not traced, and the new runs do not show that mended. Read, and not played |
+| The liar's trial waits out a gateway's distrust, after 20 voters | As strict. Every lie must still be told, and every voter counted. Only the wait for the liar's turn is longer. Read, and not played |
+| promises.md: a voter whose link is full for W | One more known miss. The promise stands |
+| Tests of notices and of unread origins changed again | They are new since 59448e17, so nothing older is looser |
 | Helpers that were taken out of tests, for new ones to share | The same values and assertions |
 
 ## The outside check and the trials on version 3.1
