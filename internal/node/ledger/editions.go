@@ -79,6 +79,7 @@ func (u *upgrader) run(ctx context.Context) {
 			return
 		}
 		if inForce >= rules.ThirdEdition && u.awaitsBoxes(inForce+1) {
+			u.waitLogs.Do(func() { u.log.Info("waiting for this keeper's ballot boxes to be upgraded", "edition", inForce+1) })
 			return
 		}
 		// Edition 3 may follow either of those before it, and a leader of version 2 would never propose it.
