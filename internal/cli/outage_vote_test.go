@@ -73,7 +73,11 @@ func TestAChangeOfOneMadeElsewhereNeedsNoLedgerUntilAfterTheClose(t *testing.T) 
 	})
 }
 
-func (a assembly) changeOvertakenAcrossAClose() *bubble.Poll {
+func TestAChangeOfOneMadeElsewhereOutlastsItsGatewaysRestart(t *testing.T) {
+	inAssembly(t, func(t *testing.T, a assembly) { a.changeOvertakenAcrossAClose(a.Gateways...) })
+}
+
+func (a assembly) changeOvertakenAcrossAClose(restarted ...*bubble.Node) *bubble.Poll {
 	t := a.t
 	home := booth{dir: t.TempDir()}
 	poll := a.open(20*time.Second, 2)
@@ -82,6 +86,9 @@ func (a assembly) changeOvertakenAcrossAClose() *bubble.Poll {
 	home.code, _ = ballot.ParseChangeCode(first.ChangeCode)
 	_, err = a.vote(booth{dir: t.TempDir(), code: home.code}, "green")
 	a.must(err)
+	for _, gateway := range restarted {
+		gateway.Restart()
+	}
 	a.cutOffAcross(poll, 3*time.Second)
 	if got, err := a.vote(home, "red"); err != nil || got.Turn != 2 {
 		t.Errorf("got %+v, %v", got, err)

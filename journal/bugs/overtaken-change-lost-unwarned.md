@@ -10,8 +10,8 @@
 
 **A first fix was worse.** It had every change ask for the last ballot. An independent test showed that gateways of 3.0 then lost the first folder's changes to an outage, and that a wrong code was refused only after it. Both were unwarned.
 
-**Open in part.** A third independent test restarted the gateways between the two changes. They then gave the overtaken one a ticket, so no notice was sent, and it was lost unwarned. It is still lost, but a gateway that learns after the close that another change had the turn now reports a voter given up. Giving notice in every outage would count it. That was not tried, for want of time.
+**Open in part.** A third independent test restarted the gateways between the two changes. They then gave the overtaken one a ticket, so no notice was sent, and it was lost unwarned. The command now gives notice whenever a gateway is out of touch, too. For other clients, a gateway that learns after the close that another change had the turn now reports a voter given up. The false warning below is open.
 
-**Test.** `TestBugAnOvertakenChangeThatIsCountedLeavesAWarning` is expected to fail. These pass: `TestAChangeWhoseTurnWasTakenBeforeARestartLeavesAWarning`, `TestTheFirstFolderRefusesAWrongCodeWithNoLedger`, `TestAChangeOfOneMadeElsewhereNeedsNoLedgerUntilAfterTheClose`, `TestAChangeWhoseTurnIsTakenLeavesAWarningInAnOutage`.
+**Test.** `TestBugAnOvertakenChangeThatIsCountedLeavesAWarning` is expected to fail. These pass: `TestAChangeOfOneMadeElsewhereOutlastsItsGatewaysRestart`, `TestAChangeWhoseTurnWasTakenBeforeARestartLeavesAWarning`, `TestTheFirstFolderRefusesAWrongCodeWithNoLedger`, `TestAChangeOfOneMadeElsewhereNeedsNoLedgerUntilAfterTheClose`, `TestAChangeWhoseTurnIsTakenLeavesAWarningInAnOutage`.
 
-**Cost.** In an outage at the close, the result warns of such a change even if it is then counted. So it can of a counted change that is sent again. If the command is stopped and run again, it only sends the overtaken change again, so the vote may be lost with a warning.
+**Cost.** In an outage at the close, the result warns of such a change even if it is then counted. So it can of a counted change that is sent again. If the command is stopped and run again, it only sends the overtaken change again, so the vote may be lost with a warning. Nor does it then withdraw its notice, so any such change in an outage at the close warns.

@@ -56,8 +56,8 @@ type CastTrace struct {
 	// Confirm is called on a goroutine of its own. Until it returns, only the ballot's stub is sent,
 	// which gets tickets and cannot be counted. Its error ends the casting.
 	Confirm func(context.Context) error
-	// late is called whenever a gateway holds a ballot that has no ticket as late.
-	late func()
+	// inDoubt is called whenever a gateway is out of touch, or holds a ballot that has no ticket as late.
+	inDoubt func()
 }
 
 type castTraceKey struct{}

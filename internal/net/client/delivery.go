@@ -232,8 +232,8 @@ func (d *delivery) hear(ctx context.Context, r report) {
 	if r.held == rpc.InLine && d.trace.InLine != nil {
 		d.trace.InLine(url)
 	}
-	if r.held == rpc.Late && d.tickets.texts == nil && d.trace.late != nil {
-		d.trace.late()
+	if (r.outOfTouch || (r.held == rpc.Late && d.tickets.texts == nil)) && d.trace.inDoubt != nil {
+		d.trace.inDoubt()
 	}
 	if r.ticket != "" {
 		d.noteTicket(url, r.ticket)

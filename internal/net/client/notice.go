@@ -84,12 +84,12 @@ func (change ChangeOfLast) makeNotice(poll *Poll) (ballot.Stub, func(ballot.Stub
 }
 
 // CastOrGiveNotice is [Client.Cast] for a change whose parent may have been replaced elsewhere. In an outage a gateway
-// can only hold that as late, so notice is then given of a fallback. After AlreadyVoted, give that to [Client.MakeChangeOfLast].
+// cannot prove that, or may not know it, so notice is then given of a fallback. After AlreadyVoted, give that to [Client.MakeChangeOfLast].
 // The trace's InLine may then be called from two goroutines.
 func (c *Client) CastOrGiveNotice(ctx context.Context, poll *Poll, data []byte, fallback ChangeOfLast, noticed func([]string)) (*api.Receipt, error) {
 	trace, _ := ctx.Value(castTraceKey{}).(CastTrace)
 	end := func(error) {}
-	trace.late = sync.OnceFunc(func() {
+	trace.inDoubt = sync.OnceFunc(func() {
 		notice, _, err := fallback.makeNotice(poll)
 		if err != nil {
 			return // which cannot be, of answers that the change was made from
