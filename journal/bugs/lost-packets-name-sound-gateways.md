@@ -12,3 +12,5 @@ The whole request is repeated, and not only the dial, since a packet of DNS or T
 **Test.** `TestLostPacketsNameNoGateway`. On real processes, no result of 20 then warned at 1%, and one of 80 at 2%. That one closed while a load test and a build shared its four cores, and was not traced.
 
 **Cost.** Up to three handshakes for each knock at a slow or dead URL. A cut that ends within a round trip and 40 ms of a knock is not seen by it.
+
+On starved cores the further tries may make a false warning come sooner. An independent test behind nginx counted two to three times the knocks there. Sound gateways were named in 27 polls of 56, against none before this fix, and under more load in 32 of 38, against 24. Five lighter runs named none. It was not traced.
