@@ -2,7 +2,10 @@ package cli
 
 import (
 	"context"
+	"net"
+	"net/http"
 	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
@@ -170,6 +173,45 @@ func TestAVoteThatNamesItsPollLeavesAnothersPending(t *testing.T) {
 		a.must(err)
 		if got, err := a.vote(home, "red"); err != nil || got.Poll != first.ID {
 			t.Errorf("got %+v, %v", got, err)
+		}
+	})
+}
+
+func TestBugTheEarlierOfTwoChangesInAnOutageReplacesTheLater(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	inAssembly(t, func(t *testing.T, a assembly) {
+		home := booth{dir: t.TempDir()}
+		a.open(time.Hour, 2)
+		first, err := a.vote(home, "red")
+		a.must(err)
+		home.code, _ = ballot.ParseChangeCode(first.ChangeCode)
+		phone := a.Net.NewHost()
+		phone.SetLag(time.Second)
+		dial := func(ctx context.Context, _, address string) (net.Conn, error) { return phone.Dial(ctx, address) }
+		away := booth{dir: t.TempDir(), code: home.code, id: first.Poll}
+		away.client, err = client.New(client.Config{Genesis: a.Genesis, Gateways: []string{a.Genesis.Gateways[0].URL},
+			HTTPClient: &http.Client{Transport: &http.Transport{DialContext: dial}}})
+		a.must(err)
+		defer away.client.Close()
+
+		a.Replicas[0].Cut()
+		time.AfterFunc(25*time.Second, a.Replicas[0].Heal)
+		time.AfterFunc(25*time.Second, phone.Reset) // so that it asks again once the other change is counted
+		var earlier printedReceipt
+		var voting sync.WaitGroup
+		voting.Go(func() {
+			var refusal error // which would be right
+			earlier, refusal = a.voteFor(time.Minute, away, "green")
+			t.Log("the earlier change gives", refusal)
+		})
+		time.Sleep(20 * time.Second)
+		later, err := a.voteFor(time.Minute, home, "blue")
+		voting.Wait()
+		a.must(err)
+		if earlier.Turn > later.Turn {
+			t.Errorf("the earlier change has turn %d, and the later %d", earlier.Turn, later.Turn)
 		}
 	})
 }

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"encoding/json"
@@ -66,7 +67,7 @@ func (a assembly) vote(b booth, answers ...string) (printedReceipt, error) {
 
 func (a assembly) voteFor(life time.Duration, b booth, answers ...string) (printed printedReceipt, err error) {
 	var out bytes.Buffer
-	b.session, b.client, b.args = &session{json: true, timeout: time.Minute}, a.NewClient(), answers
+	b.session, b.client, b.args = &session{json: true, timeout: time.Minute}, cmp.Or(b.client, a.NewClient()), answers
 	b.out, b.notes = &out, io.Discard
 	b.pass = ballot.DerivePass(a.Treasury, a.Genesis.ID(), ballot.Terms{Roll: a.roll.Id, Weight: 1})
 	ctx, kill := context.WithTimeout(a.Context(), life)

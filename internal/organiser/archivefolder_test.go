@@ -8,9 +8,11 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/quorumglass/quorumglass/audit"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 )
 
 func (o *office) folder() string { return filepath.Dir(o.config.Path) }
@@ -140,6 +142,30 @@ func TestAnArchiveThatHasGoneIsNotShownAsPassed(t *testing.T) {
 		o.run()
 		if got := o.await(func(s Status) bool { return s.Archive.Trouble != "" }).Archive; got.Audit != "" || !strings.Contains(got.Trouble, "Restore a backup") {
 			o.Errorf("it is shown as %+v", got)
+		}
+	})
+}
+
+func TestBugAnArchiveWithAFlippedBitIsShownAsPassed(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	pastRetention(t, func(o *office, _ *bubble.Network, _ *bytes.Buffer) {
+		o.stop()
+		path := o.poll().Archive.Path
+		data, err := os.ReadFile(path)
+		o.must(err)
+		parts, err := zip.NewReader(bytes.NewReader(data), int64(len(data)))
+		o.must(err)
+		start, err := parts.File[0].DataOffset()
+		o.must(err)
+		data[start+int64(parts.File[0].CompressedSize64/2)] ^= 1
+		o.must(os.WriteFile(path, data, 0o600))
+		o.moveTo(os.Rename)
+		o.run()
+		time.Sleep(time.Minute)
+		if got := o.poll().Archive; got.Audit == audit.OK && got.Trouble == "" {
+			o.Errorf("its %s is damaged, and it is shown as %+v", parts.File[0].Name, got)
 		}
 	})
 }

@@ -42,6 +42,8 @@ These have no test yet:
 - [What liars can still do, and other leads that now have tests](what-liars-can-still-do.md)
 - [A vote for a motion that ended unseen was counted in another](guess-missed-an-ended-motion.md)
 - [Four waits at gateways and boxes](waits-at-gateways-and-boxes.md)
+- [Of two changes that wait out an outage, the earlier can replace the later](earlier-change-replaces-the-later.md)
+- [Settings that an open wide poll forbids are reported as unsettled](refused-settings-called-unsettled.md)
 
 ## Mended since, or only in earlier versions
 
@@ -550,6 +552,7 @@ These have no test yet:
 - [A ledger that had no time for its callers blamed the members](swamped-ledger-blames-members.md)
 - [A swamped ledger excused a dead committee](swamped-ledger-excuses-a-committee.md)
 - [A swept epoch key sank every later poll that drew its owner](swept-epoch-key.md)
+- [A test of the console's mail clicked behind a dialog](test-clicked-behind-a-dialog.md)
 - [Seven tests failed now and then, since they asserted the machine's speed](tests-that-asserted-speed.md)
 - [A ballot that had been in line was called late, if its pass was revoked meanwhile](ticket-for-a-spent-pass.md)
 - [A voter whose link had seemed slow showed its ticket only after the seal](ticket-shown-after-the-seal.md)

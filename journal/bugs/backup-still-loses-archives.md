@@ -34,3 +34,7 @@ An independent test of it found four faults. `TestAWholeArchiveBeatsAHollowOne` 
 | A file that was put back under the same name kept the other's verdict | It is audited again if it lacks more parts, or fewer |
 | A restored archive that had its release was said to lack it | That is read from the file |
 | A link that dangled in the folder stopped every backup | It is passed over, like a file that was taken away |
+
+## What is left
+
+A lone file is not read whole at a start, so one with a flipped bit keeps its verdict. An independent test of storage found that. No fix was tried, and `TestBugAnArchiveWithAFlippedBitIsShownAsPassed` is expected to fail.

@@ -11,3 +11,5 @@
 **Test.** `TestABadMessageInAGETIsRefusedByName`, `TestABadMessageInAStreamIsRefusedByName`.
 
 **Cost.** None.
+
+**What is left.** An independent test of the fix found GETs that still get 400 with no `Refusal`. By reading, a missing or empty message is left to Connect, and a refusal that quotes bytes which are not UTF-8 cannot be encoded. No fix was tried, and `TestBugAGETWithNoTextForAMessageGetsNoRefusal` is expected to fail.

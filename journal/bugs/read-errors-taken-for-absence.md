@@ -20,6 +20,6 @@
 
 **Left on purpose.** An operator's `log-head`, a lone replica's `CLOCK`, saved records of eras, a snapshot's parity and agreed claim, and a box's two stamps are treated as damaged if they cannot be read: a bad block there must not keep a node down. A leaver that cannot write `leaving` still erases its secrets. Killed before it can, it rejoins.
 
-**Cost.** None on a sound disk. A bad block in `ORIGIN` keeps a replica down until its keeper marks it and deletes that file.
+**Cost.** None on a sound disk. A bad block in `ORIGIN` keeps a replica down until its keeper marks it and deletes that file, even beside sound peers. `TestBugAnUnreadableOriginKeepsAReplicaDownBesideSoundPeers` is expected to fail.
 
 **Test.** `TestALeaverThatCannotReadItsNoteDoesNotRejoin`, `TestALeaverStaysUntilItHasNotedThatItLeft`, `TestAReadErrorHidesNoCopy`, `TestFinishingAHandoverFailsWhileAnOldShareCannotBeRead`, and `internal/cli/misread_test.go`. The table's fourth row and the change code have none.

@@ -3,6 +3,9 @@ package bubble_test
 import (
 	"context"
 	"crypto/ed25519"
+	"errors"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -10,6 +13,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
 	"github.com/quorumglass/quorumglass/internal/net/transport"
 	"github.com/quorumglass/quorumglass/internal/node/ledger"
@@ -121,5 +125,21 @@ func TestAGatewayPassesOnWhatTheLogHasOfRows(t *testing.T) {
 		if len(listed) != 1 || len(changes) != 1 || fates.Voters[5].Turns != 1 || !fates.Voters[6].Revokes(0) || fates.Ended {
 			t.Errorf("got the rows %v, the changes %v and the fates %+v", listed, changes, fates)
 		}
+	})
+}
+
+func TestBugAnUnreadableOriginKeepsAReplicaDownBesideSoundPeers(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	bubble.Run(t, bubble.Config{Replicas: 3}, func(t *testing.T, n *bubble.Network) {
+		replica := n.Replicas[0]
+		replica.Stop()
+		path := filepath.Join(replica.DataDir, "ORIGIN")
+		if err := errors.Join(os.Remove(path), os.Symlink(path, path)); err != nil { // not even root can read a link to itself
+			t.Fatal(err)
+		}
+		replica.Start()
+		replica.AwaitReady()
 	})
 }

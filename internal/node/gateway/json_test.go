@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/quorumglass/quorumglass/api/apiconnect"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 )
 
 func TestBadJSONIsRefusedByName(t *testing.T) {
@@ -42,6 +43,19 @@ func TestABadMessageInAStreamIsRefusedByName(t *testing.T) {
 			defer response.Body.Close()
 			if text := string(must(io.ReadAll(response.Body))); !strings.Contains(text, `"message":"Malformed`) || !strings.Contains(text, "v1.Refusal") {
 				t.Errorf("bad %s gets %q", encoding, text)
+			}
+		}
+	})
+}
+
+func TestBugAGETWithNoTextForAMessageGetsNoRefusal(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	run(t, 0, func(t *testing.T, f *fixture) {
+		for _, query := range []string{"json", "json&message=", "json&message=%FF"} {
+			if _, text := f.ask(aCaller, http.MethodGet, apiconnect.LedgerServiceGetJobProcedure+"?encoding="+query, ""); !strings.Contains(text, "v1.Refusal") {
+				t.Errorf("%s gets %s", query, text)
 			}
 		}
 	})
