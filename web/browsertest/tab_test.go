@@ -198,9 +198,13 @@ func (page *tab) await(selector, text string) {
 	}
 }
 
+// withinReach finds an element, unless a dialog covers it. One stays open until its request is answered,
+// which may be after the test has seen the effect.
+const withinReach = `(document.querySelector("dialog[open]") ?? document).querySelector(%q)`
+
 // middleOf scrolls to an element, clear of the dock, and gives its middle; or nothing, if it is not shown.
 const middleOf = `{
-	const element = document.querySelector(%q);
+	const element = ` + withinReach + `;
 	element?.scrollIntoView({block: "center"});
 	const box = element?.getClientRects()[0];
 	box ? [box.x + box.width / 2, box.y + box.height / 2] : [];
@@ -221,6 +225,19 @@ func (page *tab) click(selectors ...string) {
 			page.t.Fatalf("%s is not shown; the page says: %s", selector, page.text("body"))
 		}
 		page.do(chromedp.MouseClickXY(at[0], at[1]))
+	}
+}
+
+// clickMoving is click for buttons that a redraw may move before the mouse gets there.
+func (page *tab) clickMoving(selectors ...string) {
+	page.t.Helper()
+	for _, selector := range selectors {
+		page.await(selector, "")
+		page.lookAgain()
+		script := fmt.Sprintf(`{const element = `+withinReach+`; element?.checkVisibility() ? (element.click(), true) : false}`, selector)
+		if !eventually(func() bool { return evaluate[bool](page, script) }) {
+			page.t.Fatalf("%s is not shown; the page says: %s", selector, page.text("body"))
+		}
 	}
 }
 
