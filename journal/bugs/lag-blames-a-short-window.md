@@ -19,7 +19,7 @@ Of 40 simulated runs for each window from 2 s to 10 s, with two of three hanging
 **A window of 1 s** is over before a lag can be told from a round trip and a sync, so the log still shows under half of it as out. But nobody had read the call either, and the rules took the gateways' silence for their death.
 From edition 4, an outage in the second half of the members' time explains that silence, and the poll fails as `LedgerUnavailable`. The cost: a dead committee goes unnamed if no gateway read its call and the ledger was out too. It got no miss before.
 
-**What is left.** In a window of 2 s, a single replica that stops applying can still [keep its members too long](stopped-replica-holds-dealings.md). With a starved leader it is as before.
+**What is left.** In a window of 2 s, a single replica that stops applying can still [keep its members too long](stopped-replica-holds-dealings.md). `TestBugAReplicaThatStopsApplyingInAWindowOfTwoSecondsHasMembersNamed` shows that, and is expected to fail. With a starved leader it is as before.
 A network's least window is 10 s by default, and no miss is counted for one of under a minute.
 
 **Test.** `go test ./internal/lab/sim -run 'TestBugReplicasThatHangInAShortWindow|InAShortWindowOnAFarNetwork'`. The first fails without the fix. So does `TestReplicasThatHangInAWindowOfASecondBlameNoMember`.

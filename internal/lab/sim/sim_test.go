@@ -535,6 +535,20 @@ func TestDealingsGetPastAReplicaThatHasJustStoppedApplying(t *testing.T) {
 	passes(t, drawFaults(9115193).harshened())
 }
 
+func TestBugAReplicaThatStopsApplyingInAWindowOfTwoSecondsHasMembersNamed(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	for seed := range uint64(60) {
+		s := Quiet(seed, 2, 3, 40, 2)
+		s.Workload.Polls[0].Requested, s.Workload.Polls[0].Windows.KeyGen = workload.Range{0.2, 0.2}, 2
+		s.Faults = []Fault{{At: 0.25 + float64(seed%10)*0.015, For: 8, Do: Lag, Whom: Replicas, Count: 1, Number: int(seed%3) + 1}}
+		if r := Run(s, nil).Polls[0].Record; r.Failure == "KeyGenTimeout" && len(r.Absent) > 0 {
+			t.Fatalf("%vthe poll failed, naming %v", s, r.Absent)
+		}
+	}
+}
+
 // gatewayServesAt reports whether the voters' first one does.
 func gatewayServesAt(s *Schedule, seconds float64) bool {
 	w := newWorld(s, nil)
