@@ -124,19 +124,18 @@ func TestTheConsoleTellsOnlyOfMailThatWent(t *testing.T) {
 	}
 	o.launchAsItIs()
 	o.fill("mail-from", "polls@example.org", "mail-host", "127.0.0.1", "mail-port", fmt.Sprint(box.Port), "mail-per_minute", "6000", "test-to", "clerk@example.org")
-	o.click("#send-test")
-	o.clickMoving("#remind", "#confirm")
+	o.click("#send-test", "#remind", "#confirm")
 	if !eventually(func() bool { return len(received("Reminder")) == 5 }) {
 		t.Fatalf("%d of 5 were reminded", len(received("Reminder")))
 	}
 	o.await("#invite", "Send 5 invitations")
-	o.clickMoving("#invite.primary", "#confirm") // Pause comes and goes beside it, and only the primary button asks
+	o.click("#invite.primary", "#confirm") // only the primary button asks
 	o.await("#sent", "5 of 5 sent")
 	if invited := received("Your vote"); len(invited) != 5 {
 		t.Fatalf("the page says that 5 invitations were sent, and %d came", len(invited))
 	}
 
-	o.clickMoving("#remind-later")
+	o.click("#remind-later")
 	o.fill("reminder-at", "2020-01-01T09:00")
 	o.click("#set-reminder")
 	o.await("dialog", "That time has passed")
@@ -148,7 +147,7 @@ func TestTheConsoleTellsOnlyOfMailThatWent(t *testing.T) {
 		t.Fatal("sending could not be paused")
 	}
 	o.await("#resume", "")
-	o.clickMoving("#remind", "#confirm")
+	o.click("#remind", "#confirm")
 	o.await("#reminders", "5 reminders are waiting, because sending is paused")
 	o.await("#sent", "5 of 5 sent")
 	o.inspectAtBothWidths("console-paused")

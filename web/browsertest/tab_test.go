@@ -203,11 +203,25 @@ func (page *tab) await(selector, text string) {
 const withinReach = `(document.querySelector("dialog[open]") ?? document).querySelector(%q)`
 
 // middleOf scrolls to an element, clear of the dock, and gives its middle; or nothing, if it is not shown.
+// A redraw may move the element before the mouse gets there. A click that misses for that reason is passed on to it.
 const middleOf = `{
-	const element = ` + withinReach + `;
-	element?.scrollIntoView({block: "center"});
-	const box = element?.getClientRects()[0];
-	box ? [box.x + box.width / 2, box.y + box.height / 2] : [];
+	const find = () => ` + withinReach + `;
+	const middle = () => {
+		const box = find()?.getClientRects()[0];
+		return box ? [box.x + box.width / 2, box.y + box.height / 2] : [];
+	};
+	find()?.scrollIntoView({block: "center"});
+	const aim = middle();
+	const offAim = ([x, y]) => Math.hypot(x - aim[0], y - aim[1]);
+	removeEventListener("click", window.passOn, true);
+	addEventListener("click", window.passOn = (click) => {
+		if (offAim([click.clientX, click.clientY]) < 2 && offAim(middle()) >= 2 && !find().contains(click.target)) {
+			click.preventDefault();
+			click.stopImmediatePropagation();
+			find().click();
+		}
+	}, {capture: true, once: true});
+	aim;
 }`
 
 // click finds each element and its place in one script. A page may redraw at any time, so
@@ -225,19 +239,6 @@ func (page *tab) click(selectors ...string) {
 			page.t.Fatalf("%s is not shown; the page says: %s", selector, page.text("body"))
 		}
 		page.do(chromedp.MouseClickXY(at[0], at[1]))
-	}
-}
-
-// clickMoving is click for buttons that a redraw may move before the mouse gets there.
-func (page *tab) clickMoving(selectors ...string) {
-	page.t.Helper()
-	for _, selector := range selectors {
-		page.await(selector, "")
-		page.lookAgain()
-		script := fmt.Sprintf(`{const element = `+withinReach+`; element?.checkVisibility() ? (element.click(), true) : false}`, selector)
-		if !eventually(func() bool { return evaluate[bool](page, script) }) {
-			page.t.Fatalf("%s is not shown; the page says: %s", selector, page.text("body"))
-		}
 	}
 }
 
