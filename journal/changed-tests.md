@@ -807,3 +807,16 @@ These are their author's verdicts.
 | outside: a callback may have `shut_out` | Stricter. It must have it just if the log's seal is cut short or has troubles. Any other new field still fails, and a planted lie shows each side |
 | outside: `genesis fetch` after a handover | **Stricter, and for a first handover also looser.** It had only to exit with 0, which it did at any later handover with no era added. Now the file must gain the era. But the command may be run again for the 2.7 s of a pause, if it says that it added none |
 | `liar`: from the 21st on, each voter waits 10 s | As strict. The same lies must be told, to no more voters. Without the wait a gateway passed the liar by, so only three of six were told |
+
+## The browser tests' clicks
+
+Read by a model that wrote neither change, and not played. Both followed [failures in CI](bugs/test-clicked-behind-a-dialog.md). No assertion, limit or page changed.
+
+| Change | Verdict |
+|---|---|
+| 5b64ed5b: `click` waits until no dialog covers its element | As strict. Such a click was lost before, and a dialog that stays still fails the test |
+| 5b64ed5b: `#invite.primary` for `#invite` | Slightly stricter. The button must become the primary one |
+| 5b64ed5b: `clickMoving` | Weaker, since a script's click reaches a covered button. 381eb5a3 removed it |
+| 381eb5a3: a click that misses an element that has moved is passed on to it | **Slightly weaker, in every browser test.** It hides a control that moves under the mouse, and cancels the click on whatever took its place. But the old helper caught that only by a race of milliseconds, and no test was meant to. A covered control that stays put still fails, and the double taps do not use `click` |
+
+The second failure showed something real, which is unchanged: an error that appears in the console's dialog moves "Restore" by 45 pixels, so a person can miss it too.

@@ -30,20 +30,17 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [A second answer was told that it was counted](second-answer-said-counted.md)
 - [Ordinary input was refused or garbled](ordinary-input-refused-or-garbled.md)
 - [A member whose keys folder is read-only gives no share](read-only-keys-give-no-share.md)
-
-These have no test yet:
-
-- [Two gateways of version 3.0 end a notice](notice-meets-old-gateways.md)
-- [A change with a ticket is given up 30 s into an outage](notice-given-up-in-an-outage.md)
-- [A change that is rightly refused makes the result warn](refused-change-warns.md)
-- [Slight packet loss names sound gateways](lost-packets-name-sound-gateways.md)
-- [A poll's own gateways behind shared proxies are both named](own-gateways-behind-one-proxy.md)
-- [A handover to copied folders closes a serving ledger](copied-newcomers-close-the-ledger.md)
 - [What liars can still do, and other leads that now have tests](what-liars-can-still-do.md)
 - [A vote for a motion that ended unseen was counted in another](guess-missed-an-ended-motion.md)
 - [Four waits at gateways and boxes](waits-at-gateways-and-boxes.md)
 - [Of two changes that wait out an outage, the earlier can replace the later](earlier-change-replaces-the-later.md)
 - [Settings that an open wide poll forbids are reported as unsettled](refused-settings-called-unsettled.md)
+
+These have no test yet:
+
+- [A gateway that is partly cut off or slow has a sound one named](faulty-gateway-has-a-sound-one-named.md)
+- [Seals come late amid replicas' faults](seals-late-amid-replicas-faults.md)
+- [Sound replicas of a closed ledger log several lines a second](closed-ledger-fills-the-log.md)
 
 ## Mended since, or only in earlier versions
 
@@ -109,6 +106,7 @@ These have no test yet:
 
 ## Mended
 
+- [A handover to copied folders closes a serving ledger](copied-newcomers-close-the-ledger.md)
 - [Four gaps in a gateway's new evidence](gaps-in-a-gateways-evidence.md)
 - [A gateway took its own cut for the keepers' silence, and the reverse](gateways-cut-and-silent-keepers.md)
 - [Two late seals after an outage](late-seals-after-an-outage.md)
