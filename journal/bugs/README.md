@@ -38,6 +38,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 
 These have no test yet:
 
+- [Three changes that began just before a close were lost with no warning](late-commands-lost-unwarned.md)
 - [A gateway that is partly cut off or slow has a sound one named](faulty-gateway-has-a-sound-one-named.md)
 - [Seals come late amid replicas' faults](seals-late-amid-replicas-faults.md)
 - [Sound replicas of a closed ledger log several lines a second](closed-ledger-fills-the-log.md)
