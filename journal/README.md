@@ -188,6 +188,6 @@ before this repository and is not in it.
 | [suspects-on-disks](suspects-on-disks.md) | what was suspected of boxes and members, and what came of each |
 | [a-line-of-polls](a-line-of-polls.md) | why 3,000 polls at one close all ran late, and how they now end one after another |
 | [the-final-figures](the-final-figures.md) | every run of one late build, beside 2.1 and in overload |
-| [what-the-fixes-cost](what-the-fixes-cost.md) | every run of `rush` and `rush-4`, in versions 3.0 and 3.1 |
+| [what-the-fixes-cost](what-the-fixes-cost.md) | the runs of `rush` and the overloads, in versions 3.0 and 3.1 |
 | [a-newcomer-to-version-3](a-newcomer-to-version-3.md) | version 2's programs, an upgrade by hand, and which commands and pages got slower |
 | [last-schedules-of-version-3](last-schedules-of-version-3.md) | 200,000 new schedules, and why 68 failed |

@@ -37,7 +37,7 @@ Each series had a fresh virtual machine of 32 AMD EPYC cores, and played two wor
 | 4 | `brownout` | warm, joined, nice 19 | 0.6, 0.7, 0.7 | 234, 341, 385 | 0, 0, 0 | 23, 27, 30 |
 | | a copy with `node_cores` of 10 | warm, joined | 0.5, 0.6, 0.7 | 17, 16, 15 | 0, 0, 0 | 31, 22, 21 |
 
-Then 11038071 played each alone on a fresh machine, and [both passed three times of three](../../docs/performance.md#overload-and-distance). Of `brownout`'s 100 results, 1, 77 and none warned. It slows a gateway at the close, so that is allowed, but the spread was not traced.
+Then 11038071 played each alone on a fresh machine, and [both passed three times of three](../what-the-fixes-cost.md#with-the-mended-lab). Of `brownout`'s 100 results, 1, 77 and none warned. It slows a gateway at the close, so that is allowed, but the spread was not traced.
 
 Four of the failed `brownout`s also lost 8 to 18 voters who had tickets, as `NotCounted`. Those were not traced. No run that passed lost any.
 
