@@ -12,7 +12,7 @@ All ran once, on 8f6264f1. They shared one machine of 32 cores, whose load was m
 | Workloads | 27 | 23 pass |
 | Upgrades from 2.1 and 3.0 | three kinds from each | all pass |
 | The independent tests' scripts | 146 | 143 hold |
-| Trials | `threshold` and `upgrade`, in both profiles | pass. The others had not ended when this was written |
+| Trials | `threshold` and `upgrade`, in both profiles, and the siege | pass. The others had not ended when this was written |
 
 ## The record of requests
 
@@ -76,7 +76,7 @@ Each failure was played again, and read in its trace.
 
 These passed: `anchors`, `backlog`, `combiners`, `deadlines-80`, `deadlines-200`, `disks`, `gateway-at-close`, `gateways-hung`, `kinds`, `mixed-4-of-5`, `mixed-5-of-7`, `power-cuts`, `quiet`, `replace`, `replica-at-close`, `rush-follower`, `small-crush`, `small-rush`, `smoke`, `split-at-close`, `storm`, `survey` and `whale`.
 
-Four failed. They ran three at a time on twelve cores, beside CI. Every poll completed, and each that lost an owed ballot warns.
+Four failed. They ran three at a time on twelve cores, beside CI. They had not been played again when this was written. Every poll completed, and each that lost an owed ballot warns.
 
 | | The lab's worst lag, s | Owed ballots lost | Of those, left the lab too late | Had a ticket |
 |---|--:|--:|--:|--:|
