@@ -9,10 +9,10 @@ All ran once, on 8f6264f1. They shared one machine of 32 cores, whose load was m
 | The record of requests | 14 mixes. Without `eras`: 1,684 polls, 70,548 ballots, 1,743 faults | three had no alarm, ten had some, and `eras` stopped. All 1,402 results were right |
 | The outside check, seed 4102 | 52 runs: 1,503 polls, 71,838 ballots, 305 faults | 49 pass. All 124 planted lies were caught |
 | The simulation | 200,000 schedules | 19 fail |
-| Workloads | 27 | 23 pass |
+| Workloads | 27 | 23 pass, and the other four when repeated with less load |
 | Upgrades from 2.1 and 3.0 | three kinds from each | all pass |
 | The independent tests' scripts | 146 | 143 hold |
-| Trials | `threshold` and `upgrade`, in both profiles, and the siege | pass. The others had not ended when this was written |
+| Trials | all of `make test-trials` | pass |
 
 ## The record of requests
 
@@ -76,7 +76,7 @@ Each failure was played again, and read in its trace.
 
 These passed: `anchors`, `backlog`, `combiners`, `deadlines-80`, `deadlines-200`, `disks`, `gateway-at-close`, `gateways-hung`, `kinds`, `mixed-4-of-5`, `mixed-5-of-7`, `power-cuts`, `quiet`, `replace`, `replica-at-close`, `rush-follower`, `small-crush`, `small-rush`, `smoke`, `split-at-close`, `storm`, `survey` and `whale`.
 
-Four failed. They ran three at a time on twelve cores, beside CI. They had not been played again when this was written. Every poll completed, and each that lost an owed ballot warns.
+Four failed. They ran three at a time on twelve cores, beside CI. Every poll completed, and each that lost an owed ballot warns.
 
 | | The lab's worst lag, s | Owed ballots lost | Of those, left the lab too late | Had a ticket |
 |---|--:|--:|--:|--:|
@@ -87,7 +87,9 @@ Four failed. They ran three at a time on twelve cores, beside CI. They had not b
 
 In `trickle` a gateway gave up each of the three with tickets, which fits voters who stood still in the lab. One of those gateways then said `TooLate` to a voter who had its ticket, though others said `NotCounted`. **That was not traced, nor were the 236.**
 
-No other workload was played on this build, so none of `crush`, `brownout`, `rush-4` and `noon` was.
+Each was then repeated once, alone on eight or twelve cores. All four passed, and lost no owed ballot.
+
+[The overloads](what-the-fixes-cost.md#the-final-build) were played on another machine, where four runs of 20 failed.
 
 ## The scripts
 
