@@ -552,6 +552,7 @@ These have no test yet:
 - [A swamped ledger excused a dead committee](swamped-ledger-excuses-a-committee.md)
 - [A swept epoch key sank every later poll that drew its owner](swept-epoch-key.md)
 - [A test of the console's mail clicked behind a dialog](test-clicked-behind-a-dialog.md)
+- [The console told of a draft's failure to save inside unrelated dialogs](failed-save-in-a-dialog.md)
 - [Seven tests failed now and then, since they asserted the machine's speed](tests-that-asserted-speed.md)
 - [A ballot that had been in line was called late, if its pass was revoked meanwhile](ticket-for-a-spent-pass.md)
 - [A voter whose link had seemed slow showed its ticket only after the seal](ticket-shown-after-the-seal.md)

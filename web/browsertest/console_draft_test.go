@@ -3,7 +3,10 @@ package browsertest
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
+
+	"github.com/chromedp/chromedp/kb"
 
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 )
@@ -49,5 +52,17 @@ func TestADraftKeepsWhatWasWritten(t *testing.T) {
 	o.await("#import", "region: C")
 	if groups := evaluate[int](o.tab, `document.querySelectorAll("#import select").length`); groups != 5 {
 		t.Errorf("one merge leaves %d groups of 6", groups)
+	}
+}
+
+func TestADraftsFailureToSaveStaysOutOfDialogs(t *testing.T) {
+	o := newSmallOffice(t, devnet.Config{})
+	o.press("#delete", kb.Enter)
+	o.await("dialog[open]", "Delete this poll?")
+	o.fill("poll-spare", "5000000000")
+	const failure = "could not be saved"
+	o.await("#outcome, .outcome", failure)
+	if text := o.text("dialog"); strings.Contains(text, failure) {
+		t.Errorf("the dialog says: %s", text)
 	}
 }

@@ -7,17 +7,17 @@ export const zone = Intl.DateTimeFormat().resolvedOptions().timeZone.replaceAll(
 
 const goodNewsMs = 6000;
 
-/** Shows a message in the open dialog, or else at the foot of the window. With no text, it clears that. */
-export function say(tone, text) {
-  const inDialog = document.querySelector("dialog[open] .outcome");
+/** Shows a message in the open dialog, or at the foot of the window if there is none or atFoot is set. With no text, it clears that. */
+export function say(tone, text, { atFoot = false } = {}) {
+  const inDialog = atFoot ? null : document.querySelector("dialog[open] .outcome");
   const message = text && h("div", notice(tone, text), !inDialog && h("button", { onclick: () => message.remove() }, "Dismiss"));
   fill(inDialog ?? document.getElementById("outcome"), message);
   if (tone === "good") setTimeout(() => message.remove(), goodNewsMs);
 }
 
-export function report(error) {
+export function report(error, where) {
   if (!(error instanceof Problem)) console.error(error);
-  say("bad", error.message);
+  say("bad", error.message, where);
 }
 
 const busy = new WeakSet();

@@ -22,7 +22,7 @@ async function drain() {
     try {
       await work();
     } catch (error) {
-      if (!shownDraft() || draft === shownDraft()) report(error);
+      if (!shownDraft() || draft === shownDraft()) report(error, { atFoot: true }); // no dialog edits a draft
       // Unless a later change has taken its place, this one is tried again.
       if (!wanted.has(draft)) failed.set(draft, work);
       setTimeout(() => failed.get(draft) === work && saveSoon(work, draft), retryMs);
