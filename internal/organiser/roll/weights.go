@@ -11,22 +11,32 @@ import (
 
 // Distinctive counts the voters whose weight too few of their cell have. Weights are public,
 // and a total of distinctive ones can often be taken apart again.
-func (r Roll) Distinctive() int {
+func (r Roll) Distinctive() int { return r.crowds().Exposed() }
+
+func (r Roll) crowds() client.Crowds {
 	crowds := client.Crowds{}
 	for _, v := range r {
-		crowds[client.Crowd{Group: v.Group, Weight: v.Weight}]++
+		crowds[v.crowd()]++
 	}
-	return crowds.Exposed()
+	return crowds
 }
 
-// ExposedBy reports whether adding these voters brings distinctive weights to a roll that has none.
+func (v Voter) crowd() client.Crowd { return client.Crowd{Group: v.Group, Weight: v.Weight} }
+
+// ExposedBy reports whether adding these voters brings distinctive weights to a roll that has none,
+// or more of them to a poll that does not say that votes may show.
 func (r Roll) ExposedBy(added Roll, spec *api.JobSpec) bool {
 	all := slices.Concat(r, added)
 	for i, v := range all {
 		_, cell, _ := v.In(spec)
 		all[i].Group = fmt.Sprint(cell)
 	}
-	return r.Distinctive() == 0 && all.Distinctive() > 0
+	crowds := all.crowds()
+	if r.Distinctive() == 0 {
+		return crowds.Exposed() > 0
+	}
+	isRare := func(v Voter) bool { return crowds[v.crowd()] < client.LeastHolders }
+	return !spec.GetVotesMayShow() && slices.ContainsFunc(all[len(r):], isRare)
 }
 
 // Rounded returns the roll with each weight rounded to so many significant digits, at least 1.

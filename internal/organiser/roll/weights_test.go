@@ -53,3 +53,15 @@ func TestAWeightNeedsFiveHoldersInItsGroup(t *testing.T) {
 		t.Error("latecomers are not judged by the crowd that they join")
 	}
 }
+
+func TestOneDistinctiveVoterAdmitsNoOther(t *testing.T) {
+	r := append(slices.Repeat(Roll{{Weight: 100}, {Weight: 200}}, 5), Voter{Weight: 300})
+	for weight, want := range map[uint64]bool{37: true, 300: true, 200: false} {
+		if got := r.ExposedBy(Roll{{Weight: weight}}, new(api.JobSpec)); got != want {
+			t.Errorf("a newcomer of weight %d is exposed: %t", weight, got)
+		}
+	}
+	if r.ExposedBy(Roll{{Weight: 37}}, &api.JobSpec{VotesMayShow: true}) {
+		t.Error("a poll that was made with such weights asks again")
+	}
+}
