@@ -107,6 +107,7 @@ These have no test yet:
 
 ## Mended
 
+- [One mistyped weight had the others' thousands read as decimals](one-typo-divided-the-weights.md)
 - [One consent to a rare weight let in every later one](one-consent-exposed-later-voters.md)
 - [A handover to copied folders closes a serving ledger](copied-newcomers-close-the-ledger.md)
 - [Four gaps in a gateway's new evidence](gaps-in-a-gateways-evidence.md)

@@ -29,9 +29,11 @@ func (s *Sheet) Decimals(layout Layout) count.Decimals {
 
 // fractions also returns the decimal mark, if the weights show it, as 0.75 does and 1.200 does not. Whoever writes
 // 1,5 does not pad 12 to 12,000, so a few of the first kind say nothing of many of the second.
+// Nor does one weight that may be mistyped, as 1234,567 may, decide for several.
 func (s *Sheet) fractions(layout Layout) (most count.Decimals, mark Mark) {
-	showing, padded, padsToThree := map[Mark]int{}, 0, false
-	ruledOut := map[Mark]bool{}
+	showing, ruledOut := map[Mark]int{}, map[Mark]bool{}
+	var doubtful, padded int
+	var isSure, padsToThree bool
 	for _, row := range s.body(layout) {
 		if strings.Trim(row.Cell(layout.Weight), "0123456789") == "" {
 			continue
@@ -47,18 +49,22 @@ func (s *Sheet) fractions(layout Layout) (most count.Decimals, mark Mark) {
 		case known != "": // beside 1,200,000, the comma of 1,200 is no decimal one
 			ruledOut[known.other()] = true
 		case thousandsOrDecimals.MatchString(text):
-			if decimals < 3 {
+			if doubtful++; decimals < 3 {
 				padded++
 			}
 		case decimals > 0:
-			mark, padsToThree = Mark(match[2]), padsToThree || len(match[3]) == 3
+			mark = Mark(match[2])
 			showing[mark]++
+			if match[1] == "0" || notDigits.MatchString(match[1]) { // which no slip makes of thousands
+				isSure, padsToThree = true, padsToThree || len(match[3]) == 3
+			}
 		}
 	}
 	if len(showing) == 0 && layout.ExpectsThousandths {
 		mark, padsToThree = s.localMark(layout), true
 	}
-	if len(showing) > 1 || ruledOut[mark] || (showing[mark] < padded && !padsToThree) {
+	mayBeMistyped := showing[mark] == 1 && !isSure && doubtful > 1
+	if len(showing) > 1 || ruledOut[mark] || mayBeMistyped || (showing[mark] < padded && !padsToThree) {
 		return most, ""
 	}
 	return most, mark
