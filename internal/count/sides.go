@@ -28,7 +28,7 @@ var openers = strings.Fields("against abstain gegen contre tegen")
 // CheckSides refuses a motion's options if one of them names another side than it would count as.
 func CheckSides(options []string) error {
 	for place, option := range options[:min(len(options), len(Sides))] {
-		if side := sideOf(option); side >= 0 && side != place {
+		if side := sideOf(option); (side >= 0 && side != place) || (place == 1 && areSwapped(options[0], option)) {
 			return fmt.Errorf("would count %q as %s: a motion's options go in the order for, against, abstain", option, Sides[place])
 		}
 		if slices.Contains(options[:place], option) {
@@ -38,16 +38,33 @@ func CheckSides(options []string) error {
 	return nil
 }
 
-// sideOf goes by an option's first clause, so "No, keep it" is against and "No objection" is not known, which is -1.
+// areSwapped reports whether two options differ only in their first words, which are against and for, as in "No to it" and "Yes to it".
+func areSwapped(first, second string) bool {
+	no, subject, _ := strings.Cut(gist(first), " ")
+	yes, same, _ := strings.Cut(gist(second), " ")
+	return subject == same && sideNamed(no) == 1 && sideNamed(yes) == 0
+}
+
+// sideOf goes by an option's gist, so "No, keep it" is against and "No objection" is not known, which is -1.
 func sideOf(option string) int {
+	name := gist(option)
+	if first, _, _ := strings.Cut(name, " "); slices.Contains(openers, first) {
+		name = first
+	}
+	return sideNamed(name)
+}
+
+func sideNamed(name string) int {
+	return slices.IndexFunc(SideNames[:], func(names string) bool { return slices.Contains(strings.Split(names, "|"), name) })
+}
+
+// gist is an option's first clause that has more than a letter, without its fillers.
+func gist(option string) string {
 	for clause := range strings.FieldsFuncSeq(norm.NFC.String(strings.ToLower(option)), unicode.IsPunct) {
 		words := strings.FieldsFunc(clause, func(c rune) bool { return !unicode.IsLetter(c) })
 		if name := strings.Join(slices.DeleteFunc(words, func(word string) bool { return slices.Contains(fillers, word) }), " "); len(name) > 1 {
-			if first, _, _ := strings.Cut(name, " "); slices.Contains(openers, first) {
-				name = first
-			}
-			return slices.IndexFunc(SideNames[:], func(names string) bool { return slices.Contains(strings.Split(names, "|"), name) })
+			return name
 		}
 	}
-	return -1
+	return ""
 }

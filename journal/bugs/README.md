@@ -107,6 +107,7 @@ These have no test yet:
 
 ## Mended
 
+- [A motion whose sides were whole phrases was carried by its noes](motion-carried-by-its-noes.md)
 - [One mistyped weight had the others' thousands read as decimals](one-typo-divided-the-weights.md)
 - [One consent to a rare weight let in every later one](one-consent-exposed-later-voters.md)
 - [A handover to copied folders closes a serving ledger](copied-newcomers-close-the-ledger.md)

@@ -11,6 +11,10 @@ func TestAMotionInAnotherOrderIsRefusedAsInGo(t *testing.T) {
 	isRefused := map[[3]string]bool{
 		{"Against the sale", "For the sale", "Abstain"}: true,
 		{"B) I vote no, keep it", "Sell", "Pass"}:       true,
+		{"Reject the bid", "Accept the bid", "Pass"}:    true,
+		{"No to the sale", "Yes to the sale", "Pass"}:   true,
+		{"Accept the bid", "Reject the bid", "Pass"}:    false,
+		{"Reject the bid", "Accept another", "Pass"}:    false,
 		{"Sell", "Sell", "Pass"}:                        true,
 		{"For the sale", "Against the sale", "Abstain"}: false,
 		{"No objection", "For another way", "Pass"}:     false,

@@ -12,20 +12,35 @@ const sideNames = [
 const fillers = "i vote of the this motion resolution proposal amendment".split(" ");
 const openers = "against abstain gegen contre tegen".split(" ");
 
-/** Goes by an option's first clause, and gives -1 if that is not known. @param {string} option */
-function sideOf(option) {
+/** Gives the words of an option's first clause that has more than a letter. @param {string} option */
+function gist(option) {
   for (const clause of option.toLowerCase().normalize("NFC").split(/\p{P}/u)) {
     const words = clause.split(/\P{L}/u).filter((word) => word && !fillers.includes(word));
-    const name = openers.includes(words[0]) ? words[0] : words.join(" ");
-    if (!/^[a-z]?$/.test(name)) return sideNames.findIndex((names) => names.includes(name));
+    if (!/^[a-z]?$/.test(words.join(" "))) return words;
   }
-  return -1;
+  return [];
+}
+
+/** @param {string} name */
+const sideNamed = (name) => sideNames.findIndex((names) => names.includes(name));
+
+/** Gives -1 if that is not known. @param {string} option */
+function sideOf(option) {
+  const words = gist(option);
+  return sideNamed(openers.includes(words[0]) ? words[0] : words.join(" "));
+}
+
+/** Is true of "No to it" and "Yes to it". @param {string} first @param {string} second */
+function areSwapped(first, second) {
+  const [[no, ...subject], [yes, ...same]] = [gist(first), gist(second)];
+  return subject.join(" ") === same.join(" ") && sideNamed(no) === 1 && sideNamed(yes) === 0;
 }
 
 /** Refuses a motion's options if one of them names another side than it would count as. @param {string[]} options */
 export function checkSides(options) {
   for (const [place, option] of options.slice(0, sides.length).entries()) {
-    if (![-1, place].includes(sideOf(option))) throw new RangeError(`a motion would count "${option}" as ${sides[place]}: its options go in the order for, against, abstain`);
+    const isMisplaced = ![-1, place].includes(sideOf(option)) || (place === 1 && areSwapped(options[0], option));
+    if (isMisplaced) throw new RangeError(`a motion would count "${option}" as ${sides[place]}: its options go in the order for, against, abstain`);
     if (options.indexOf(option) < place) throw new RangeError(`a motion has the option "${option}" twice`);
   }
 }
