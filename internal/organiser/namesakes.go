@@ -2,6 +2,7 @@ package organiser
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
@@ -22,13 +23,16 @@ type Consent struct {
 type FormerKeys map[string]uint32
 
 func (f *FormerKeys) note(before Voter, after roll.Voter) {
-	if before.Key() == "" || before.Key() == after.Key() {
-		return
+	if before.Key() != "" && before.Key() != after.Key() {
+		f.add(FormerKeys{before.Key(): before.ID})
 	}
+}
+
+func (f *FormerKeys) add(more FormerKeys) {
 	if *f == nil {
 		*f = FormerKeys{}
 	}
-	(*f)[before.Key()] = before.ID
+	maps.Copy(*f, more)
 }
 
 // suspects finds the members whom a list may repeat: it has a former address of theirs, or somebody who resembles them.
@@ -112,7 +116,7 @@ func (c census) checkNamesakes(a Addition, newcomers roll.Roll) error {
 	}
 	s := newSuspects(a.Voters, c.Corrected)
 	for _, v := range c.voters {
-		s.see(v)
+		s.compare(v)
 	}
 	for _, v := range c.Recalled {
 		s.see(Voter{ID: c.job.Spec().GetMaxVoters(), Voter: v}) // which is nobody's id
@@ -150,9 +154,7 @@ func (e *editor) checkNewcomers(open []*Poll, a *Amendment) error {
 			return RollError{Obstacle: MayBeBack, Voter: first.Voter, Count: p.Number}
 		}
 	}
-	if e.IsWhole {
-		e.compareListed(len(open) > 0)
-	}
+	e.compareListed(len(open) > 0)
 	if a.Remakes { // any of the newcomers may be a member whom this store has missed
 		for _, c := range e.changes {
 			e.suspects.compare(c.after)
@@ -167,7 +169,7 @@ func (e *editor) checkNewcomers(open []*Poll, a *Amendment) error {
 	return nil
 }
 
-// compareListed is for a whole roll, which has a member's address whether or not it repeats them.
+// compareListed is for the members whose addresses the list has, since it may repeat them all the same.
 // One whose address passes to a successor loses their link, and so matters only while a poll is open.
 func (e *editor) compareListed(isPollOpen bool) {
 	for _, v := range e.Join {

@@ -107,6 +107,7 @@ These have no test yet:
 
 ## Mended
 
+- [`roll add` gave a member a second link, unasked](roll-add-gave-a-second-link.md)
 - [A motion whose sides were whole phrases was carried by its noes](motion-carried-by-its-noes.md)
 - [One mistyped weight had the others' thousands read as decimals](one-typo-divided-the-weights.md)
 - [One consent to a rare weight let in every later one](one-consent-exposed-later-voters.md)

@@ -11,7 +11,7 @@ import (
 // Two may be one person if a sign of one is a sign or an alias of the other. Two aliases say nothing, since
 // Ann M. Berg is not Ann K. Berg, and a household tells its members apart by the tags of one mailbox.
 func (v Voter) Signs() (signs, aliases []string) {
-	address := fold(v.Email)
+	address := Voter{Email: v.Email}.looseKey()
 	local, domain, _ := strings.Cut(address, "@")
 	untagged, _, isTagged := strings.Cut(local, "+")
 	if isTagged {
