@@ -54,3 +54,18 @@ func TestALeaversAddressIsNotCalledAVoters(t *testing.T) {
 		o.must(o.adding("", "ann@example.org"))
 	})
 }
+
+func TestARestoreKeepsThoseWhoJoinedDuringAMotion(t *testing.T) {
+	inClub(t, func(o *office, _ *bubble.Network) {
+		front := o.makeRollCalmly()
+		o.openMotionWith(front, 0)
+		o.stop()
+		restore := o.backUp()
+		o.must(o.AddVoter(o.Context(), front, member("Di", "di@example.org")))
+		restore()
+		o.must(o.Refresh(o.Context(), front))
+		if got := o.status().Voters; got != 4 {
+			o.Errorf("four have a link, and turnout is of %d", got)
+		}
+	})
+}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 )
 
@@ -54,6 +55,9 @@ type holders struct {
 	voters   []Voter
 	recalled roll.Roll
 	replaced []uint32
+	// former has the addresses that they had, and admitted is the room that they take in a standing roll's poll.
+	former   FormerKeys
+	admitted client.Size
 }
 
 // spareHolders returns them by their poll's passKey.
@@ -63,13 +67,15 @@ func spareHolders(s source) (map[string]holders, error) {
 	all := map[string]holders{}
 	for _, p := range polls {
 		if err == nil && p.IsRoll && p.Number != 0 {
-			var h holders
+			h := holders{former: p.Standing.Former}
 			h.voters, err = p.holders(s, "AND (generation > 0 OR serial = id)") // those who joined later are not shuffled
 			all[p.passKey()] = h
 		} else if err == nil && p.job.Spec() != nil && p.Standing == nil {
-			h := holders{recalled: p.Recalled, replaced: p.Replaced}
+			h := holders{recalled: p.Recalled, replaced: p.Replaced, former: p.Corrected}
 			h.voters, err = queryVoters(s, p.ID, "AND (v.serial >= ? OR generation > 0)", p.job.Spec().GetRollSize())
 			all[p.passKey()] = h
+		} else if p.Number != 0 {
+			all[p.passKey()] = holders{admitted: p.Admitted}
 		}
 	}
 	return all, err
@@ -77,8 +83,11 @@ func spareHolders(s source) (map[string]holders, error) {
 
 func keepHolders(tx *sql.Tx, p *Poll, h holders) error {
 	if p.Standing != nil {
+		p.Standing.Former.add(h.former)
+		p.Admitted = client.Size{Voters: max(p.Admitted.Voters, h.admitted.Voters), Weight: max(p.Admitted.Weight, h.admitted.Weight)}
 		return p.keepMembers(tx, h.voters)
 	}
+	p.Corrected.add(h.former)
 	// A voter whom only the backup has recalled may be one of the holders, under another name, and would then count twice.
 	mayBeRecalled := slices.ContainsFunc(p.Recalled, func(v roll.Voter) bool { return !slices.Contains(h.recalled, v) })
 	if !mayBeRecalled {

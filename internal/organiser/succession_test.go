@@ -110,3 +110,38 @@ func TestBugAMemberUnderAnUnlikeNameAndAddressVotesAgain(t *testing.T) {
 		}
 	})
 }
+
+func TestAnAdditionThatRepeatsAMemberIsAskedAbout(t *testing.T) {
+	inClub(t, func(o *office, _ *bubble.Network) {
+		front := o.makeRollCalmly()
+		o.stop()
+		o.refused(o.adding("", "'bo@example.org'"), "has a link already")
+		edit := Edit{Join: clubWith("Ann Berg", member("Ann Berg", "ann@work.example")).Join}
+		o.refused(o.Amend(o.Context(), front, edit), "has a link already")
+		edit.DifferentPeople = true
+		o.must(o.Amend(o.Context(), front, edit))
+	})
+}
+
+// inPollAndRoll runs a test on the club's open poll, and on its standing roll. The desk is not running.
+func inPollAndRoll(t *testing.T, test func(*office, *bubble.Network)) {
+	t.Parallel()
+	for name, launch := range map[string]func(*office){"poll": (*office).open, "roll": func(o *office) { o.makeRollCalmly() }} {
+		t.Run(name, func(t *testing.T) {
+			inClub(t, func(o *office, n *bubble.Network) {
+				launch(o)
+				o.stop()
+				test(o, n)
+			})
+		})
+	}
+}
+
+func TestARestoreKeepsFormerAddresses(t *testing.T) {
+	inPollAndRoll(t, func(o *office, _ *bubble.Network) {
+		restore := o.backUp()
+		o.must(o.Replace(o.Context(), o.id, 1, "moved@example.org"))
+		restore()
+		o.refused(o.adding("", "bo@example.org"), "has a link already")
+	})
+}
