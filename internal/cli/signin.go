@@ -61,6 +61,8 @@ added, at your provider. It reads a register, or with --console a console's fold
 			return err
 		}
 		defer door.Close()
+		stopFollowing := door.FollowSites(ctx)
+		defer stopFollowing()
 		config.Admit, config.Log = door.Admit, slog.New(slog.NewTextHandler(s.notes, nil))
 		site, err := signin.New(ctx, config)
 		if err != nil {

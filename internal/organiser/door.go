@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -51,6 +52,8 @@ const (
 type Door struct {
 	desk *Desk
 	id   string
+	// sites is nil until the network has told them. The store's are only as new as the last command that ran.
+	sites atomic.Pointer[[]string]
 }
 
 // OpenDoor opens that of a poll in a console's store.
@@ -95,7 +98,7 @@ func (d *Desk) door(id string) (*Door, error) {
 	if _, err := d.db.Exec(doorIndexes); err != nil {
 		return nil, err
 	}
-	return &Door{d, id}, nil
+	return &Door{desk: d, id: id}, nil
 }
 
 // Close closes the store.
@@ -130,6 +133,9 @@ func (d *Door) admit(c *client.Client, visitor Visitor, unvoted *lastNumber) (ad
 		p, err := getPoll(tx, d.id)
 		if err != nil {
 			return err
+		}
+		if sites := d.sites.Load(); sites != nil {
+			p.Sites = *sites
 		}
 		i, err := d.desk.issuerOf(c, p)
 		if err != nil {

@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
 	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
@@ -176,5 +178,25 @@ func TestAnAccountWhoseVoteNobodyHasReadGetsNoOtherNumber(t *testing.T) {
 		n.Gateways[1].Kill()
 		o.bars(door, ann, ErrHasVoted)
 		o.admits(door, bo, 3)
+	})
+}
+
+func TestADoorsLinksFollowTheGateways(t *testing.T) {
+	inPollAndRoll(t, func(o *office, n *bubble.Network) {
+		running, restarted := o.doorTo(o.path), o.doorTo(o.path)
+		defer running.FollowSites(o.Context())()
+		settings := n.Genesis.Settings
+		settings.Gateways = settings.Gateways[1:]
+		n.Amend(1, settings)
+		time.Sleep(2 * patience)
+		defer restarted.FollowSites(o.Context())()
+		o.cut.Store(true)
+		time.Sleep(2 * patience)
+		for _, door := range []*Door{running, restarted} {
+			got, err := door.Admit(visitor("ann", "ann@example.org"))
+			if err != nil || !strings.HasPrefix(got.Link, settings.Gateways[0].URL+"/") || strings.HasPrefix(got.SecondLink, n.Genesis.Gateways[0].URL+"/") {
+				o.Errorf("the links are %.40s and %.40s: %v", got.Link, got.SecondLink, err)
+			}
+		}
 	})
 }

@@ -5,6 +5,8 @@ import (
 	"database/sql"
 	"slices"
 	"strings"
+	"sync"
+	"time"
 
 	"github.com/quorumglass/quorumglass/internal/net/client"
 )
@@ -30,6 +32,53 @@ func (d *Desk) noteSites(ctx context.Context, c *client.Client, p *Poll) error {
 		return err
 	}
 	return d.set(p.ID, func(p *Poll) { p.Sites = sites })
+}
+
+// FollowSites keeps a door's links to the present gateways until stop is called. It waits a moment for the first answer.
+func (d *Door) FollowSites(ctx context.Context) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	d.learnSites(ctx, 2*pace)
+	var following sync.WaitGroup
+	following.Go(func() {
+		for rest(ctx, 5*pace); ctx.Err() == nil; rest(ctx, 5*pace) {
+			d.learnSites(ctx, patience)
+		}
+	})
+	return func() {
+		cancel()
+		following.Wait()
+	}
+}
+
+// learnSites keeps what is known if the network is out of reach, since signing in does not need that.
+func (d *Door) learnSites(ctx context.Context, limit time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	if sites, err := d.desk.presentSites(ctx, d.id); err == nil && ctx.Err() == nil && len(sites) > 0 {
+		d.sites.Store(&sites)
+	}
+}
+
+func (d *Desk) presentSites(ctx context.Context, id string) (sites []string, err error) {
+	c, err := d.connect()
+	if err != nil {
+		return nil, err
+	}
+	p, err := getPoll(d.db, id)
+	if err != nil {
+		return nil, err
+	}
+	settings, err := c.Settings(ctx) // without which a poll's gateways would be those that it began with
+	if err != nil {
+		return nil, err
+	}
+	if !p.IsRoll {
+		return c.Gateways(ctx, p.Number)
+	}
+	for _, url := range c.NetworkURLs(settings) {
+		sites = append(sites, strings.TrimRight(url, "/"))
+	}
+	return sites, nil
 }
 
 // keepGateways has a console itself use those that the keepers have listed since it joined, as the first ones may all go.

@@ -107,6 +107,7 @@ These have no test yet:
 
 ## Mended
 
+- [The sign-in site gave links to gateways that were dropped](sign-in-led-to-dropped-gateways.md)
 - [A restore forgot corrected addresses, and a motion's joiners](restore-forgot-former-addresses.md)
 - [`roll add` gave a member a second link, unasked](roll-add-gave-a-second-link.md)
 - [A motion whose sides were whole phrases was carried by its noes](motion-carried-by-its-noes.md)

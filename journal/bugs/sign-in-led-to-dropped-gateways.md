@@ -1,0 +1,13 @@
+# The sign-in site gave links to gateways that were dropped
+
+**Found by.** An independent test of the organiser's tools, on real processes.
+
+**Showed.** The keepers replaced the gateways. Forty seconds later, a standing roll's site still linked only to the old ones. A poll's site did so even after a restart.
+
+**Cause.** The site took the gateways from its store, which only other commands bring up to date.
+
+**Fix.** It asks the network as it starts, and every 10 s. It keeps the answer in memory, since a command may be using the store. With no answer it goes by what it knew.
+
+**Cost.** A read or two every 10 s, and a start that takes 4 s longer if the network is out of reach.
+
+**Test.** `TestADoorsLinksFollowTheGateways` in internal/organiser.
