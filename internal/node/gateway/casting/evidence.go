@@ -97,6 +97,12 @@ func (d *desk) roundTrip(door logbook.Door) time.Duration {
 	return d.book.RoundTrip(door)
 }
 
+func (d *desk) suspectsLink(troubled logbook.Door) (link logbook.Door, suspect bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.book.SuspectsLink(troubled)
+}
+
 func (d *desk) doubtsLink(link logbook.Door) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()

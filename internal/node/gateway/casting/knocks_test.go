@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -146,6 +147,43 @@ func TestAGatewayThatIsFarFromTheKeepersAndBrieflyCutOffNamesOnlyItself(t *testi
 			}
 		}
 	})
+}
+
+// The last knock at the link is answered 220 ms before the close, and those at the URLs leave 60 ms before it.
+func TestACutAfterTheLastKnockAtTheLinkNamesOnlyTheGatewayThatWasCutOff(t *testing.T) {
+	for _, fault := range []string{"silence", "no route"} {
+		t.Run(fault, func(t *testing.T) {
+			var noRoute atomic.Bool
+			route := func(node *bubble.Node, c *gateway.Config) {
+				dial := c.Network
+				c.Network = func(ctx context.Context, address string) (net.Conn, error) {
+					if node.Index == 0 && noRoute.Load() && address != c.Listener.Addr().String() {
+						return nil, syscall.ENETUNREACH
+					}
+					return dial(ctx, address)
+				}
+			}
+			run(t, bubble.Config{Gateways: 3, Gateway: route, Stopped: true}, func(r *rig) {
+				for _, replica := range r.Replicas {
+					replica.Host.SetLag(100 * time.Millisecond)
+				}
+				r.Start()
+				p := r.poll(2 * open)
+				r.cast(0, p.ballot(0)).receipt()
+				if p.at(-150 * time.Millisecond); fault == "silence" {
+					r.Gateways[0].Cut()
+				} else {
+					noRoute.Store(true)
+				}
+				time.Sleep(600 * time.Millisecond)
+				r.Net.Heal(r.Gateways[0].Host)
+				noRoute.Store(false)
+				if troubles := p.sealed(1, 0, intake.W); len(troubles) != 1 || troubles[0].Url != r.Genesis.Gateways[0].URL {
+					r.t.Errorf("the seal warns of %v", troubles)
+				}
+			})
+		})
+	}
 }
 
 // startCrossed returns two running gateways that are not in the settings. Each one's URL leads to the other.

@@ -33,6 +33,19 @@ func (b *Book) isLink(at Door) bool {
 	return at == toAny || (at.URL == "" && b.doors[toAny] == nil)
 }
 
+// SuspectsLink returns this gateway's link if that may be the cause of new trouble at another's URL, and no knock at it is under way to show so.
+func (b *Book) SuspectsLink(troubled Door) (link Door, suspect bool) {
+	if d := b.doors[troubled]; d == nil || d.failingMs != 0 || troubled.URL == "" || b.isOwnURL(troubled) {
+		return Door{}, false
+	}
+	for at, d := range b.doors {
+		if b.isLink(at) {
+			return at, len(d.unanswered) == 0
+		}
+	}
+	return Door{}, false
+}
+
 // ownUp makes those gaps at other gateways this one's own that its link explains.
 func (b *Book) ownUp(gaps []gap) {
 	hitches := slices.Clone(b.hitches)
