@@ -43,6 +43,20 @@ export interface Casting extends Retrying {
   tickets?: string[];
 }
 
+/** What a change keeps between tries, until it is made. It shows nothing of the vote without the pass and the code. */
+export interface Notice {
+  salt: string;
+  digest: string;
+  tickets: string[];
+}
+
+export interface Changing extends Retrying {
+  code: string;
+  /** Called before a notice is sent, and when it gains a ticket. To try the same change again with those tickets, pass it as notice. */
+  onNotice?(notice: Notice): void;
+  notice?: Notice;
+}
+
 export interface Following extends Retrying {
   /** Asks this often, and holds no connection in between. */
   everyMs?: number;
@@ -87,6 +101,12 @@ export interface Network {
   isWithdrawn(pass: string, options?: Retrying): Promise<boolean>;
   /** Fetches a receipt's sealed ballot from the poll's boxes, so that any device with the pass and the code can replace it. */
   ballotOf(receipt: Receipt, options?: Retrying): Promise<string>;
+  /**
+   * Makes and seals a change of a voter's last ballot, wherever that was cast. Cast it at once, with these tickets.
+   * Unlike findReceipt and ballotOf, it gets the change its tickets while the ledger or the boxes are out.
+   * The reason is NotAllowed for a wrong code or if no change is left, and NotFound if the voter has not voted.
+   */
+  makeChangeOfLast(poll: Poll, pass: string, answers: number[][], options: Changing): Promise<{ ballot: string; tickets: string[] }>;
   /** Checks a receipt's file, offline. Only currentReceipt tells whether a reset has lost it since. */
   checkReceipt(file: string): Receipt;
   /**
@@ -167,7 +187,7 @@ export interface Poll {
   /** Checks that the poll was open and that its organiser issued the pass. It sends nothing. */
   checkPass(pass: string): Voter;
   /** Checks too that this pass and code can replace a sealed ballot. If not, the reason is NotAllowed or Malformed. */
-  checkChange(pass: string, change: { code: string; replaces: string }): void;
+  checkChange(pass: string, change: { code: string; replaces?: string }): void;
   /**
    * Whether a sealed ballot or a receipt that you have kept is of this poll. After a reset of the
    * network with loss, it may be of an earlier one that had the same number. It sends nothing.

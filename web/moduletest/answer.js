@@ -5,6 +5,7 @@ import { readFileSync } from "node:fs";
 import { requestedQuestion } from "../module/asking.js";
 import { fromBase64, toBase64 } from "../module/bytes.js";
 import { decide } from "../module/count/decide.js";
+import { noticeOf } from "../module/crypto/notice.js";
 import { isLegal, kinds } from "../module/crypto/question.js";
 import { isSignedBy } from "../module/crypto/signature.js";
 import { Evidence } from "../module/log/evidence.js";
@@ -29,6 +30,7 @@ const methods = {
   room: ({ Size, Places }) => ({ Own: withSpare(Size, spareOf(Size.voters)), Standing: withSpare(Size, standingSpareOf(Size.voters, Places)), MinBallots: minBallotsOf(Size.voters) }),
   motion: (options) => requestedQuestion({ kind: "motion", options }).options,
   links: ({ sites, pass, ...voter }) => Object.values(linksOf(sites, voter, pass)),
+  notice: ({ ballot, pass }) => Object.values(noticeOf(fromBase64(ballot), pass)).map((stub) => toBase64(stub)),
   decode: (bytes) => decode("Event", fromBase64(bytes)),
   signature: ({ Key, Message, Signature }) => isSignedBy(fromBase64(Key), fromBase64(Message), fromBase64(Signature)),
   receipt: ({ genesis, receipt }) => new Evidence(genesis).receipt(receipt).fingerprint,

@@ -11,7 +11,7 @@ export class Changer {
   #pass;
   /** @type {string | undefined} The one that this page has used, in case the drawer cannot keep it. */
   #code;
-  /** @type {{sealed: string, turn: number, code: string} | undefined} Set while a change is being made. */
+  /** @type {{sealed?: string, turn: number, code: string} | undefined} Set while a change is being made. Of a ballot that has not come, the turn is the least that it can be. */
   #parent;
 
   /**
@@ -64,6 +64,20 @@ export class Changer {
       return false;
     }
     this.#parent = { sealed, turn: last.turn ?? 0, code };
+    return true;
+  }
+
+  /**
+   * Begins to replace a last ballot that the network has yet to show. Only the code's form can be checked.
+   * @type {(poll: Poll, turn: number, code: string) => boolean}
+   */
+  startUnseen(poll, turn, code) {
+    try {
+      poll.checkChange(this.#pass, { code });
+    } catch {
+      return false;
+    }
+    this.#parent = { turn, code };
     return true;
   }
 

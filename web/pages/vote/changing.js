@@ -2,7 +2,7 @@
 
 import { h, notice } from "../common/dom.js";
 import { say } from "../common/say.js";
-import { show } from "./frame.js";
+import { live, show } from "./frame.js";
 
 /**
  * @typedef {object} Offer is how a ballot that has a receipt may yet be replaced.
@@ -21,6 +21,11 @@ async function pressed(button, action) {
   button.ariaDisabled = "false";
 }
 
+/** For a voter whose last ballot the network is slow to show. @param {{goOn?: () => void}} way */
+export function unseenOffer({ goOn }) {
+  return goOn && notice("plain", say("change.unseen"), say("change.unseen.text"), h("p", h("button", { id: "go-on", type: "button", onclick: () => goOn() }, say("change.unseen.go"))));
+}
+
 /** @param {Offer} offer */
 export function changeCard({ isFinal, isOpen, begin, code, forgetCode }) {
   if (isFinal || !isOpen) return h("p.muted.small", { id: "standing" }, say(isFinal ? "change.final" : "change.unless"));
@@ -28,6 +33,7 @@ export function changeCard({ isFinal, isOpen, begin, code, forgetCode }) {
   return h("section.card.stack.tight",
     h("p.small", { id: "standing" }, say("change.unless"), " ", say("change.checkLater")),
     begin ? button : h("p.muted.small", say("change.needsLink")),
+    live(unseenOffer),
     begin && code && [
       h("h2", say("change.code")),
       h("code.command.change-code", { id: "code" }, code),
@@ -62,7 +68,7 @@ export function askForCode(attempt, keep) {
     };
     return [
       { heading: say("change.ask"), lead: say("change.ask.text") },
-      h("form.card.stack", { onsubmit }, h("label.field", say("change.code"), field), problem, button),
+      h("form.card.stack", { onsubmit }, h("label.field", say("change.code"), field), problem, button, live(unseenOffer)),
       h("button.wide", { id: "keep", onclick: keep }, say("change.keep")),
     ];
   });

@@ -4,7 +4,7 @@
 import { digits, download, facts, h, notice, quoted } from "../common/dom.js";
 import { canSay, say, sayDate } from "../common/say.js";
 import { answerList, ballotForm } from "../form/form.js";
-import { changeCard, changingNotice } from "./changing.js";
+import { changeCard, changingNotice, unseenOffer } from "./changing.js";
 import { live, show } from "./frame.js";
 import { resultCard } from "./meeting.js";
 import { isFinal, wordsFor } from "./refusals.js";
@@ -54,14 +54,14 @@ function timing({ stage = "Voting", opensMs, closesMs, earliestCloseMs, moves = 
 const outcome = ({ hall, result, isCounting, isLocked }) => hall && (result ? resultCard(result) : isCounting && notice("busy", say(isLocked ? "locked" : "counting")));
 
 export function unreachable() {
-  show("unreachable", () => [{ heading: say("refused.Unavailable") }, notice("busy", say("stillTrying"), say("checkConnection"))]);
+  show("unreachable", () => [{ heading: say("refused.Unavailable") }, notice("busy", say("stillTrying"), say("checkConnection")), live(unseenOffer)]);
 }
 
 export function aboutToOpen(poll) {
   show("waiting", () => [{ above: eyebrow(titleOf(poll)), heading: say("waiting") }, notice("busy", say("waiting.text"))]);
 }
 
-export function questions(poll, voter, draft, { onSubmit, keep, ...handlers }) {
+export function questions(poll, voter, draft, { onSubmit, keep, goOn, ...handlers }) {
   const weight = poll.weightOf(voter);
   const isRanked = poll.questions.some(({ kind }) => kind === "stv");
   const secrecy = isRanked ? "questions.secretRanked" : poll.groups.length > 0 ? "questions.secretInGroups" : "questions.secret";
@@ -75,7 +75,7 @@ export function questions(poll, voter, draft, { onSubmit, keep, ...handlers }) {
     return [
       { above: eyebrow(say("questions.step")), heading: titleOf(poll) },
       poll.description && h("p.description", { dir: "auto" }, poll.description),
-      keep && changingNotice(keep),
+      keep ? changingNotice(keep) : unseenOffer({ goOn }),
       live(({ poll: latest = poll }) => [
         facts(
           ...organiserOf(poll),
@@ -95,11 +95,11 @@ export function questions(poll, voter, draft, { onSubmit, keep, ...handlers }) {
   });
 }
 
-/** A preview has no ballot. */
+/** A preview has no ballot, and nothing to cast. Nor is there a ballot yet of a change whose parent has not come. */
 export function review(poll, answers, ballot, { cast, change, challenge, changesLeft = poll.changes }) {
   show("review", () => {
     const button = h("button.primary", { id: "cast", "aria-disabled": "true", onclick: () => button.ariaDisabled === "true" || cast() }, say("review.cast"));
-    if (ballot) setTimeout(() => (button.ariaDisabled = "false"), settleMs);
+    if (cast) setTimeout(() => (button.ariaDisabled = "false"), settleMs);
     return [
       { above: eyebrow(say("review.step")), heading: say("review"), lead: say(changesLeft > 0 ? "review.changeable" : "review.text", { changesLeft }) },
       live(({ poll: latest = poll }) => timing(latest)),

@@ -4,22 +4,35 @@
 import { newDraft } from "../form/form.js";
 
 /** @import { Poll, Receipt } from "../../module/quorumglass.js" */
+/**
+ * @typedef {{turn: number, code: string, notice?: import("../../module/quorumglass.js").Notice}} Unseen is a change of a ballot that has yet to come. It has a notice once it is cast.
+ * @typedef {{turn?: number, draft?: object[], isTouched?: boolean, unseen?: Unseen}} State
+ */
 
 export class Sheet {
   #drawer;
-  /** @type {{turn?: number, draft?: object[], isTouched?: boolean}} The turn is that of the ballot which the draft is for. */
+  /** @type {State} The turn is that of the ballot which the draft is for. */
   #state;
 
   /** @param {import("./storage.js").Drawer} drawer */
   constructor(drawer) {
     this.#drawer = drawer;
-    const { turn, draft, isTouched } = drawer.readSheet() ?? {};
-    this.#state = { turn, draft, isTouched };
+    const { turn, draft, isTouched, unseen } = drawer.readSheet() ?? {};
+    this.#state = { turn, draft, isTouched, unseen };
   }
 
   /** The form edits it in place. */
   get draft() {
     return this.#state.draft;
+  }
+
+  get unseen() {
+    return this.#state.unseen;
+  }
+
+  /** @param {Unseen} [unseen] */
+  keepUnseen(unseen) {
+    this.#write({ ...this.#state, unseen });
   }
 
   get isTouched() {
@@ -33,7 +46,7 @@ export class Sheet {
 
   /** Carries on with the draft, if there is one. @type {(poll: Poll, turn: number) => void} */
   begin(poll, turn) {
-    this.#write({ turn, draft: this.draft ?? newDraft(poll), isTouched: Boolean(this.draft) && this.isTouched });
+    this.#write({ turn, draft: this.draft ?? newDraft(poll), isTouched: Boolean(this.draft) && this.isTouched, unseen: this.unseen });
   }
 
   /** @param {Poll} poll */
@@ -71,7 +84,7 @@ export class Sheet {
     return this.isTouched ? "unsent" : undefined;
   }
 
-  /** @param {{turn?: number, draft?: object[], isTouched?: boolean}} state */
+  /** @param {State} state */
   #write(state) {
     this.#state = state;
     this.#drawer.writeSheet(state);

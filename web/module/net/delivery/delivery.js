@@ -28,6 +28,8 @@ const [leastProofGapMs, longestProofGapMs] = [1000, 300_000];
 const verdictWaitMs = 5000;
 /** How long a verdict that is in doubt waits for any gateway's proof. */
 const lastProofWaitMs = 20_000;
+/** How soon a notice that every gateway has refused is given again, and how long its withdrawal may take. */
+const [noticeAgainMs, withdrawalWaitMs] = [1000, 5000];
 
 /** @param {string} reason */
 const canLogShow = (reason) => ["AlreadyVoted", "Revoked", "TooLate", "NotCounted"].includes(reason);
@@ -47,7 +49,22 @@ export async function deliver(ballot, route, network, options = {}) {
   }
 }
 
-/** One ballot on its way to one list of gateways. */
+/**
+ * Keeps a voter awaited until the signal aborts. What it then returns tells the same gateways that the change will not come.
+ * @type {(stub: Uint8Array, route: Route, network: Network, options: Options) => Promise<(withdrawal: Uint8Array) => Promise<void>>}
+ */
+export async function giveNotice(stub, route, network, options) {
+  /** @type {Set<string>} */
+  const told = new Set();
+  const parcel = { stub, told, voter: termsOf(stub), tickets: new Tickets(options.tickets), loneVerdicts: 0 };
+  while (!options.signal?.aborted) await new Delivery(parcel, route, network, options).run().catch(() => pause(noticeAgainMs, options.signal));
+  return (withdrawal) => within(withdrawalWaitMs, undefined, async (/** @type {AbortSignal} */ signal) => {
+    const unheeded = { onHeld() {}, onLate() {}, onRenewed() {} };
+    await Promise.allSettled([...told].map((url) => sendBallot(url, withdrawal, { isStub: true, tickets: [], signal, link: network.link, ...unheeded })));
+  });
+}
+
+/** One ballot on its way to one list of gateways. A notice has only a stub, and nothing that the log has of the voter's first ballot ends it. */
 class Delivery {
   #parcel;
   #route;
@@ -62,7 +79,7 @@ class Delivery {
   #isRetrying = false;
 
   /**
-   * @param {{ballot: Uint8Array, stub: Uint8Array, voter: import("../../crypto/ballot.js").Turn, tickets: Tickets, loneVerdicts: number}} parcel
+   * @param {{ballot?: Uint8Array, stub: Uint8Array, told?: Set<string>, voter: import("../../crypto/ballot.js").Turn, tickets: Tickets, loneVerdicts: number}} parcel
    * @param {Route} route
    * @param {Network} network
    * @param {Options} options
@@ -75,8 +92,11 @@ class Delivery {
     this.#urls = network.listing.urlsOf(route);
     const closes = Math.round(performance.now()) + Number(route.spec.earliestCloseMs ?? route.spec.closesMs) - Date.now();
     const order = orderOf(parcel.voter.poll, parcel.voter.serial, route.stripe, this.#urls.length);
+    // A change goes first where its notice is awaited. Gateways of version 3.0 would hold it as late, while those gave it up.
+    const hasGivenTicket = (/** @type {number} */ gateway) => Number(parcel.tickets.hasOneFrom(this.#urls[gateway]));
+    if (parcel.voter.turn > 0) order.sort((a, b) => hasGivenTicket(b) - hasGivenTicket(a));
     const own = order.filter((gateway) => route.own?.includes(this.#urls[gateway]));
-    this.#policy = new Policy(order, { own, closes, voters: Number(route.spec.maxVoters ?? 0), roundTrip: network.link.roundTrip, upload: network.link.uploadOf(parcel.ballot.length) });
+    this.#policy = new Policy(order, { own, closes, voters: Number(route.spec.maxVoters ?? 0), roundTrip: network.link.roundTrip, upload: network.link.uploadOf(parcel.ballot?.length ?? 0), isWithheld: !parcel.ballot });
   }
 
   /** Returns nothing if it is to be begun again, as when the poll's gateways have changed. The word of one that the keepers have dropped counts for nothing. */
@@ -120,7 +140,8 @@ class Delivery {
 
   /** @type {(name: Name, driver: Driver, signal: AbortSignal, report: Report) => Promise<void>} */
   async #send(name, driver, signal, report) {
-    const [url, { ballot, stub, voter, tickets }] = [this.#urls[name.gateway], this.#parcel];
+    const [url, { ballot, stub, told, voter, tickets }] = [this.#urls[name.gateway], this.#parcel];
+    told?.add(url);
     const onHeld = (ticket = "", isOutOfTouch = false) => report((now) => {
       this.#policy.held(name, now);
       if (isOutOfTouch) this.#passBy(name);
@@ -128,9 +149,14 @@ class Delivery {
       this.#policy.ticketed();
       this.#options.onTickets?.(tickets.saved);
     });
-    const listeners = { onHeld, onRenewed: (isOutOfTouch = false) => onHeld("", isOutOfTouch), onLate: () => report((now) => this.#policy.late(name, now)) };
+    const onLate = () => report((now) => {
+      this.#policy.late(name, now);
+      if (!ballot) this.#passBy(name); // as version 3.0 holds a notice that it cannot yet refuse
+    });
+    const listeners = { onHeld, onRenewed: (isOutOfTouch = false) => onHeld("", isOutOfTouch), onLate };
     try {
       const { receipt, room, pauseMs, outOfTouch } = await sendBallot(url, name.isStub ? stub : ballot, { isStub: name.isStub, tickets: tickets.shown, signal, link: this.#network.link, ...listeners });
+      if (receipt && !ballot) return report(() => this.#policy.lied(name));
       if (receipt) return driver.resolve({ fate: checked(() => this.#network.evidence.receiptOf(voter, receipt)) });
       report((now) => {
         if (room) this.#policy.room(name, now);
@@ -138,7 +164,7 @@ class Delivery {
         if (outOfTouch) this.#passBy(name);
       });
     } catch (error) {
-      const fate = this.#provedBy(asItsFault(error));
+      const fate = ballot && this.#provedBy(asItsFault(error));
       if (fate) driver.resolve({ fate });
       else report((now) => this.#hear(name, asItsFault(error), now, driver));
     }
@@ -156,7 +182,7 @@ class Delivery {
   /** @type {(name: Name, error: Refusal & {isSilence?: boolean}, now: number, driver: Driver) => void} */
   #hear(name, error, now, driver) {
     this.#lastError = error;
-    if (error.reason === "FalseAnswer") return this.#policy.lied(name);
+    if (error.reason === "FalseAnswer" || (!this.#parcel.ballot && !isRetryable(error.reason))) return this.#policy.lied(name);
     if (error.isSilence) return this.#policy.broke(name, now);
     this.#policy.refused(name, now, error.reason);
     if (isRetryable(error.reason) || this.#refusals.has(name.gateway)) return;

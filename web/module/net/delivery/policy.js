@@ -75,6 +75,7 @@ export class Policy {
   #silence;
   #nearAt;
   #isLarge;
+  #isWithheld;
   /** @type {Gateway | undefined} The one whose upload is being waited for. */
   #current;
   #wait = leastWaitMs;
@@ -90,10 +91,11 @@ export class Policy {
 
   /**
    * @param {number[]} order has the poll's gateways as this voter tries them
-   * @param {{closes: number, voters: number, roundTrip: number, upload: number, own?: number[]}} terms The first two are the poll's earliest close, and the most that it can count.
-   * The last has the gateways that its organiser named, which are one witness between them while any is left.
+   * @param {{closes: number, voters: number, roundTrip: number, upload: number, own?: number[], isWithheld?: boolean}} terms The first two are the poll's earliest close, and the most that it can count.
+   * Own has the gateways that its organiser named, which are one witness between them while any is left. Of a ballot that is withheld, only stubs are sent.
    */
-  constructor(order, { closes, voters, roundTrip, upload, own = [] }) {
+  constructor(order, { closes, voters, roundTrip, upload, own = [], isWithheld = false }) {
+    this.#isWithheld = isWithheld;
     this.#own = own;
     this.#gateways = order.map(() => new Gateway());
     this.#untried = [...order];
@@ -221,7 +223,7 @@ export class Policy {
       this.#tryNext(now);
       this.#moveAt = now + this.#wait + this.#delay;
       // The usual ballot takes one request. But where a crowd may be racing the close, no upload must be in a stub's way.
-      if (now < this.#nearAt || !this.#isLarge) uploads.push(this.#upload(this.#tried[0], now));
+      if (!this.#isWithheld && (now < this.#nearAt || !this.#isLarge)) uploads.push(this.#upload(this.#tried[0], now));
       if (now >= this.#nearAt) this.#gateways[this.#tried[0]].stubAt = now;
     }
     const hasMovedOn = this.#moveOn(now);
@@ -291,6 +293,7 @@ export class Policy {
    * @type {(now: number) => number | undefined}
    */
   #best(now) {
+    if (this.#isWithheld) return undefined;
     // An upload with no answer may still be on its way, sharing a slow link with all the others.
     const patience = lostAfter * this.#uploads * this.#silence;
     const ready = this.#tried.filter((number) => {
