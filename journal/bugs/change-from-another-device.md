@@ -18,6 +18,26 @@
 
 **A regression, mended.** An independent test paused one replica of three at a close, and the result said that a sound gateway could not be reached. The property test had excused that. A held-up look-up of a ballot now counts as one voter given up, which is all that the gateway knows, and the excuse is gone. It may still warn of a change that was counted, or of a mere reader: `TestBugAReceiptThatIsReadInABriefStallLeavesAWarning` is expected to fail. That is the likely cause of one false warning in the outside check, at a handover 3 s before a close. Excusing look-ups that were answered in the end was not chosen, since a slow device would then be lost unwarned.
 
-**Still open.** The page and the module send no notice. The page learns that a link has voted only from the ledger, so it would need a new screen. Their changes are lost, with a warning.
+**Test.** `go test ./internal/lab/closes ./internal/cli ./client ./web/... -run 'AnotherDevice|Notice|LookUpThat|WithNoReceipt'`.
 
-**Test.** `go test ./internal/lab/closes ./internal/cli ./client -run 'AnotherDevice|Notice|LookUpThat|WithNoReceipt'`.
+## The page and the module
+
+They sent no notice at first. The module now has `makeChangeOfLast`. The page learns that a link has voted only from the ledger, so once a look-up has taken a second it offers to go on with a change without it.
+
+On real processes, with three gateways, every replica was out from 18 s before a close until 10 s after it: paused in one run, and killed in another.
+
+| A change that began in the outage | Both runs |
+|---|---|
+| `findReceipt`, `ballotOf` and `makeBallot`, as the page did | `TooLate` |
+| `makeChangeOfLast` | Counted |
+| The page, in Chromium | Counted |
+
+| Not chosen | Why |
+|---|---|
+| The page goes on by itself | On any slow link, a mistyped code would show only after the answers were cast, and no change could be challenged |
+| Send `Quorumglass-Notice`, as Go does | Gateways' preflight answers do not list it, so a browser's look-ups would fail at every gateway of 3.0 but the page's own |
+| Keep the notice on the device, like a ballot | It is of no use without the answers, which must not outlast the tab |
+
+**Cost.** Without that header, the result can warn of such a change though it is counted. Its review has no fingerprint and no challenge, since the ballot does not exist yet. The answers and the code stay in the tab's session until it does.
+
+**Still open.** A program that looks the last ballot up itself has no answers yet to give notice of: `TestBugAChangeThatGivesNoNoticeNeedsTheLedger`. And by reading, the page gives none for a ballot that it has at hand, which [may have been replaced elsewhere](overtaken-change-lost-unwarned.md). Both are lost with a warning.
