@@ -41,7 +41,6 @@ These have no test yet:
 - [Three changes that began just before a close were lost with no warning](late-commands-lost-unwarned.md)
 - [A gateway that is partly cut off or slow has a sound one named](faulty-gateway-has-a-sound-one-named.md)
 - [Seals come late amid replicas' faults](seals-late-amid-replicas-faults.md)
-- [Sound replicas of a closed ledger log several lines a second](closed-ledger-fills-the-log.md)
 
 ## Mended since, or only in earlier versions
 
@@ -49,6 +48,7 @@ These have no test yet:
 - [With one replica lying and another out, a poll is late to fail](liar-and-absent-replica-delay-a-failure.md)
 - [A lasting refusal had no proof](refusal-had-no-proof.md)
 - [Replicas that restarted kept dead operators in the draw](restarts-kept-dead-operators.md)
+- [Sound replicas of a closed ledger logged several lines a second](closed-ledger-fills-the-log.md)
 - [A change to a roll rewrote each of its open polls](roll-change-rewrote-polls.md)
 - [The seal came while voters with tickets were on their way](seal-came-too-soon.md)
 - [The seal left out true troubles, and named sound gateways](seal-forgot-its-troubles.md)

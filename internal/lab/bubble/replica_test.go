@@ -4,8 +4,12 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"io"
+	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -141,5 +145,43 @@ func TestBugAnUnreadableOriginKeepsAReplicaDownBesideSoundPeers(t *testing.T) {
 		}
 		replica.Start()
 		replica.AwaitReady()
+	})
+}
+
+// A lineCounter counts the lines of a log that have some words.
+type lineCounter struct {
+	words string
+	count atomic.Int32
+}
+
+func (c *lineCounter) Write(line []byte) (int, error) {
+	if strings.Contains(string(line), c.words) {
+		c.count.Add(1)
+	}
+	return len(line), nil
+}
+
+func TestAReplicaThatWaitsForAResetDoesNotBuryTheReason(t *testing.T) {
+	t.Parallel()
+	all, reasons := new(lineCounter), &lineCounter{words: "see the runbook on a reset"}
+	config := bubble.Config{Replicas: 3, Replica: func(node *bubble.Node, config *ledger.Config) {
+		if node.Index == 0 {
+			config.Log = slog.New(slog.NewTextHandler(io.MultiWriter(all, reasons, t.Output()), nil))
+		}
+	}}
+	bubble.Run(t, config, func(t *testing.T, n *bubble.Network) {
+		n.Kill()
+		n.Replicas[1].Wipe()
+		n.Replicas[2].Wipe()
+		for _, node := range n.Replicas {
+			node.Start()
+		}
+		time.Sleep(5 * time.Second)
+		all.count.Store(0)
+		reasons.count.Store(0)
+		time.Sleep(30 * time.Second)
+		if all, reasons := all.count.Load(), reasons.count.Load(); 2*reasons <= all {
+			t.Errorf("of %d lines, %d say why it waits", all, reasons)
+		}
 	})
 }

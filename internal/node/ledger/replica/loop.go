@@ -34,6 +34,8 @@ type loop struct {
 	losePace     context.CancelFunc
 	snapshotsOut atomic.Int32
 	reportAt     time.Duration
+	// loggedBlobs lasts until the replica opens. A gate that cannot open copies them again at each attempt.
+	loggedBlobs atomic.Bool
 
 	mu        sync.Mutex
 	published view
@@ -213,6 +215,7 @@ func (l *loop) publish(now core.Instant) {
 	status := l.node.Status()
 	if status.Waiting == "" || l.reportAt == 0 {
 		l.reportAt = now.Mono + core.ComplainEvery
+		l.loggedBlobs.Store(false)
 	} else if now.Mono >= l.reportAt {
 		l.reportAt = now.Mono + core.ComplainEvery
 		l.r.cfg.Logger.Warn("replica is not serving yet", "why", status.Waiting)

@@ -82,7 +82,9 @@ func (l *loop) fetchBlobs(ctx context.Context, from []int) event {
 	if err != nil {
 		return l.fetchFailed(err)
 	}
-	l.r.cfg.Logger.Info("holds every blob that its peers do", "took", time.Since(start).Round(time.Millisecond))
+	if !l.loggedBlobs.Swap(true) {
+		l.r.cfg.Logger.Info("holds every blob that its peers do", "took", time.Since(start).Round(time.Millisecond))
+	}
 	return func(n *core.Node) { n.BlobsCopied(boots) }
 }
 
