@@ -8,6 +8,8 @@ import (
 	"strings"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	policy "github.com/quorumglass/quorumglass/internal/net/casting"
@@ -64,6 +66,7 @@ type delivery struct {
 	trace     CastTrace
 	tickets   *tickets
 	policy    *policy.Policy
+	http      connect.HTTPClient
 	hangUps   map[policy.Request]context.CancelFunc
 	// refusals has each gateway's lasting one.
 	refusals map[int]error
@@ -91,11 +94,14 @@ func (d *delivery) run(ctx context.Context) (*api.Receipt, error) {
 	defer hangUp()
 	link := d.client.link.estimate(len(d.data))
 	d.hangUps, d.refusals = map[policy.Request]context.CancelFunc{}, map[int]error{}
+	if d.http = d.client.http; link.isThin() {
+		d.http = frontFirst{d.client.http}
+	}
 	d.policy = policy.New(policy.Config{
 		Own:    d.route.ownAmong(d.urls),
 		Order:  d.order(),
 		Closes: d.route.earliestClose, Voters: int(d.route.request.Spec().GetMaxVoters()),
-		RoundTrip: link.RoundTrip, Lag: d.client.lags.Usual(time.Now()), Upload: link.Upload, Withheld: d.confirmed != nil,
+		RoundTrip: link.RoundTrip, Lag: d.client.lags.Usual(time.Now()), Upload: link.Upload, ThinLink: link.isThin(), Withheld: d.confirmed != nil,
 	})
 	for ctx.Err() == nil {
 		relisted := d.client.listing.nextChange()
@@ -173,7 +179,7 @@ func (d *delivery) send(ctx context.Context, request policy.Request) {
 		post.Path, post.Body = rpc.StubPath, d.stub.Bytes()
 	}
 	go func() {
-		answer, err := post.To(ctx, d.client.http, url)
+		answer, err := post.To(ctx, d.http, url)
 		r := report{from: request, room: answer.GetRoom(), pause: time.Duration(answer.GetPauseMs()) * time.Millisecond, outOfTouch: answer.GetOutOfTouch(), err: err}
 		r.fate = d.provedBy(err)
 		if receipt := answer.GetReceipt(); receipt != nil {

@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"sync"
 	"time"
+
+	"github.com/quorumglass/quorumglass/internal/protocol/intake"
 )
 
 const (
@@ -15,6 +17,8 @@ const (
 	// One read of an answer asks for what has been coming in readTime, within these bounds.
 	readTime           = 100 * time.Millisecond
 	leastRead, maxRead = 256, 32 << 10
+	// frontSize is more than any ballot's header, and fits one packet.
+	frontSize = 1 << 10
 )
 
 // A linkMeter measures the client's connection by the calls that pass through it.
@@ -53,6 +57,21 @@ func (m *linkMeter) keepLeast(least *time.Duration, measured time.Duration) {
 }
 
 type linkEstimate struct{ RoundTrip, Upload time.Duration }
+
+// isThin reports whether an upload may outlast the time for which a gateway awaits a silent voter.
+func (e linkEstimate) isThin() bool { return e.Upload > intake.W }
+
+// frontFirst writes the start of each body apart from the rest. A gateway knows whose an upload is by its
+// first bytes, and over TLS or HTTP/2 it would get none of them until 16 KiB had come.
+type frontFirst struct{ client *http.Client }
+
+func (f frontFirst) Do(request *http.Request) (*http.Response, error) {
+	request.Body = struct {
+		io.Reader
+		io.Closer
+	}{io.MultiReader(io.LimitReader(request.Body, frontSize), request.Body), request.Body}
+	return f.client.Do(request)
+}
 
 // estimate returns the link as it is for a ballot of some size.
 func (m *linkMeter) estimate(size int) linkEstimate {
