@@ -357,7 +357,9 @@ func (b *booth) cast(ctx context.Context) (err error) {
 	}
 	var unchecked bool
 	if answers == nil {
-		if unchecked, err = b.checkKeptAnswers(ctx, data); err != nil {
+		if unchecked, err = b.checkKeptAnswers(ctx, data); b.wasOvertaken(err) {
+			return b.cast(ctx)
+		} else if err != nil {
 			return err
 		}
 		if !b.json {
@@ -365,7 +367,8 @@ func (b *booth) cast(ctx context.Context) (err error) {
 		}
 	}
 	receipt, err := b.send(ctx, data)
-	if b.wasOvertaken(data, err) {
+	if b.wasOvertaken(err) {
+		b.discard(data)
 		b.settlePending(err)
 		return b.cast(ctx)
 	}

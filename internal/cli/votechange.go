@@ -97,13 +97,12 @@ func (b *booth) lastCounted() *api.Receipt {
 	return nil
 }
 
-// wasOvertaken reports whether a change has failed because the folder's last ballot is not the voter's, as after a change
-// on another machine. That change can never be counted, so it makes way for one of the ballot that the ledger shows.
-func (b *booth) wasOvertaken(data []byte, err error) bool {
+// wasOvertaken reports whether a change has failed because the folder's last receipt is not the voter's, as after a change on
+// another machine, or one whose receipt never came. It then makes way for a change of the ballot that the ledger shows.
+func (b *booth) wasOvertaken(err error) bool {
 	if b.fallback == nil || api.ReasonOf(err) != api.Reason_REASON_ALREADY_VOTED {
 		return false
 	}
-	b.discard(data)
 	b.fallback, b.isOvertaken = nil, true
 	return true
 }

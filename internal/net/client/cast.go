@@ -56,7 +56,7 @@ type CastTrace struct {
 	// Confirm is called on a goroutine of its own. Until it returns, only the ballot's stub is sent,
 	// which gets tickets and cannot be counted. Its error ends the casting.
 	Confirm func(context.Context) error
-	// inDoubt is called whenever a gateway is out of touch, or holds a ballot that has no ticket as late.
+	// inDoubt is called whenever a gateway says AlreadyVoted, is out of touch, or holds a ballot that has no ticket as late.
 	inDoubt func()
 }
 

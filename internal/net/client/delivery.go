@@ -238,7 +238,8 @@ func (d *delivery) hear(ctx context.Context, r report) {
 	if r.held == rpc.InLine && d.trace.InLine != nil {
 		d.trace.InLine(url)
 	}
-	if (r.outOfTouch || (r.held == rpc.Late && d.tickets.texts == nil)) && d.trace.inDoubt != nil {
+	isTaken := api.ReasonOf(r.err) == api.Reason_REASON_ALREADY_VOTED
+	if (isTaken || r.outOfTouch || (r.held == rpc.Late && d.tickets.texts == nil)) && d.trace.inDoubt != nil {
 		d.trace.inDoubt()
 	}
 	if r.ticket != "" {
