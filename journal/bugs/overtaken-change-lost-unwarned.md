@@ -12,6 +12,8 @@
 
 **Open in part.** A third independent test restarted the gateways between the two changes. They then gave the overtaken one a ticket, so no notice was sent, and it was lost unwarned. The command now gives notice whenever a gateway is out of touch, too. For other clients, a gateway that learns after the close that another change had the turn now reports a voter given up. The false warning below is open.
 
+**One more gap.** An independent check of clients' records began the outage just after the gateways' `AlreadyVoted`, and before its proof. No gateway was yet late or out of touch, so no notice was sent, and the change was lost unwarned. The command now gives notice at that refusal too. One lying gateway can so cost a voter one more proof. The test is `TestAChangeThatIsRefusedAsOvertakenGivesNoticeBeforeItHasProof`.
+
 **Test.** `TestBugAnOvertakenChangeThatIsCountedLeavesAWarning` is expected to fail. These pass: `TestAChangeOfOneMadeElsewhereOutlastsItsGatewaysRestart`, `TestAChangeWhoseTurnWasTakenBeforeARestartLeavesAWarning`, `TestTheFirstFolderRefusesAWrongCodeWithNoLedger`, `TestAChangeOfOneMadeElsewhereNeedsNoLedgerUntilAfterTheClose`, `TestAChangeWhoseTurnIsTakenLeavesAWarningInAnOutage`.
 
 **Cost.** In an outage at the close, the result warns of such a change even if it is then counted. So it can of a counted change that is sent again. If the command is stopped and run again, it only sends the overtaken change again, so the vote may be lost with a warning. Nor does it then withdraw its notice, so any such change in an outage at the close warns.

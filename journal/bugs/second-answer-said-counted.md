@@ -13,4 +13,14 @@ Keeping the answers, or a plain hash, would show the vote to whoever reads the f
 **Left.** An independent list of the promises counts that as a leak by default. The command itself is the leak: it must give a receipt for the same answers and refuse others, so whoever can run it in that folder can guess.
 Deleting the marks once there is a receipt would end that. But a script that lost the output would then be told that a counted vote was refused. So they stay, readable only by their owner. `TestBugAVotersFolderAndPassShowTheirVote` stands for it.
 
+**Tried.** Each of these was built, and run against the command's twelve tests of votes and standing links.
+
+| Change | Does it hide the vote? | What broke |
+|---|---|---|
+| Delete the marks at the receipt, and refuse any answers after it | Yes | Two tests: a counted vote that is run again exits with 3 |
+| The same, and give any answers the receipt | Yes | One test: other answers are told that they were counted, which was this bug |
+| Key the marks with a secret that is kept outside the folder | Only from somebody who has the folder and not the account | One test: a run that lacks the secret does not send a saved ballot for the very same answers |
+
+No fix keeps both promises. If the same answers get the receipt and others do not, whoever has all that the command reads can run it once for each answer.
+
 **Test.** `go test ./internal/cli -run TestASecondAnswer`.

@@ -26,4 +26,31 @@ An independent test of this fix, with three gateways and links of 32 to 64 kbit/
 Its packets show why. The client has asked every gateway for the poll, so the link is full of answers that it no longer wants, and of handshakes. The first upload then goes to a gateway that the stub has yet to reach, and the one that gave the ticket hears nothing for W.
 
 Tried: any open upload holds its poll, until W after it ends. That lost 2 of 12 over plain HTTP, and 8 of 12 over TLS, where a run beside it without the change lost 9. It would also let a stranger hold any seal, so it was not kept.
-What is left to try is in the client: fetch one copy of the poll while its bytes move, and upload only where the stub has been answered. The test is `TestBugAnUploadAheadOfItsStubKeepsNoVoterAwaited`.
+The test is `TestBugAnUploadAheadOfItsStubKeepsNoVoterAwaited`.
+
+## In the client
+
+Four changes were tried in the Go client, with real nodes on simulated time. The machine's kernel had no `netem`, so **the link was a model**: one queue each way at 32, 48 or 64 kbit/s, a round trip of 0.5 s, ten segments in flight for each connection, and no loss. HTTP/2 had a TLS handshake's bytes, but no TLS. There were three gateways, and the chair closed each poll once its voter had a ticket. Half of the voters changed a vote from another device.
+
+- **A.** Ask no other gateway while an answer's bytes move, for up to 15 s.
+- **B.** On a slow link, upload only where the stub has been answered.
+- **C.** Ask no other gateway in a question's first 4 s. A probe fails after 0.85 s, before any byte has come.
+- **D.** Write an upload's first KiB apart. This was a cause that nobody had seen: a frame of HTTP/2 is read only once it is whole, and 16 KiB take over W at 43 kbit/s or less. Until then the gateway cannot tell whose upload it is.
+
+| Lost, of 12 first votes; and of 12 changes | HTTP/1.1 | HTTP/2 |
+|---|---|---|
+| Before | 0; 12 | 4; 12 |
+| A | 0; 8 | 3; 12 |
+| B | 0; 12 | 10; 12 |
+| A and B, which was the plan | 0; 10 | 12; 12 |
+| A, B and C | 0; 0 | 4; 12 |
+| A and C | not run | 0; 9 |
+| D, with or without A | not run | 3; 12 |
+| **B and D, which were kept** | not run | 0; 12 |
+| A, C and D, with or without B | not run | 0; 4 |
+
+B and D apply where the measured link needs over W for the ballot. With first votes alone, the kept code lost 0 of 48 over each protocol, against 2 and 11 before. Its test is `TestAnUploadOnAThinLinkKeepsItsVoterAwaitedFromItsStart`, and it costs such a voter one round trip near a close.
+
+A and C were not kept, though they save most changes. They let one gateway hold a reader: with them seven tests of the client failed, among them `TestAReadGetsPastThreeHungGateways` and the tricklers of `TestASlowLinkCostsOnlyTime`.
+
+So a change from another device is still lost: it fetches a whole ballot after it has its ticket, and its notices wait for answers that are queued behind that. Fetching only that ballot's stub would take a new message. A browser does not let the page do D, and B alone is worse, so the page is unchanged.
