@@ -81,7 +81,9 @@ func (b *booth) choosePoll(ctx context.Context) error {
 		if b.id, err = parsePoll(string(text)); err != nil {
 			return fmt.Errorf("%s: %w", b.pendingPath(), err)
 		}
-		b.note("Carrying on with poll %d, whose ballot has no receipt yet. For another, give --poll.", b.id)
+		if !b.json {
+			b.note("Carrying on with poll %d, whose ballot has no receipt yet. For another, give --poll.", b.id)
+		}
 		b.carriesOn = true
 		return nil
 	} else if !errors.Is(err, fs.ErrNotExist) {

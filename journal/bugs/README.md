@@ -827,6 +827,7 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [A voter's earlier change ended their later notice](earlier-change-ends-a-notice.md)
 - [A change that was tried again lost the tickets of its notice](retry-dropped-a-notice.md)
 - [A change whose receipt never came blocked every later one](change-after-a-lost-receipt.md)
+- [A vote that was run again put a note before its JSON error](note-before-a-json-error.md)
 - [An early close called a poll's own gateway absent](early-close-blames-own-gateway.md)
 - [A gateway that has not heard of its drop gives tickets](dropped-gateway-gives-tickets.md)
 - [A new genesis file had only the first gateway's eras](new-genesis-lacks-eras.md)
