@@ -72,6 +72,33 @@ func TestAnEmptyDiskBesideARestoredMachineKeepsTheLedgerClosed(t *testing.T) {
 	})
 }
 
+func TestAnEmptyDiskBesideOldDataWithATrueFloorKeepsTheLedgerClosed(t *testing.T) {
+	withKeepers(t, 2, 3, func(k *crew) {
+		k.loseTwoOfThree(func(node *bubble.Node) func() {
+			backup := k.CopyLedger()
+			return func() { copyOver(node.DataDir, backup) }
+		})
+		k.replaceMachine(k.Replicas[1], false)
+		k.requireClosed(k.Replicas...)
+	})
+}
+
+// Version 3.0 notes no origin, and its writes take the backup's dates off the files.
+func TestBugARestoredMachineThatFirstRanVersion3IsNotCounted(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	withKeepers(t, 2, 3, func(k *crew) {
+		k.loseTwoOfThree(k.backUp)
+		node := k.Replicas[0]
+		for _, path := range []string{filepath.Join(node.KeysDir, floor.Name), filepath.Join(node.DataDir, "PROMISES")} {
+			must(0, errors.Join(os.Remove(filepath.Join(filepath.Dir(path), "ORIGIN")), os.WriteFile(path, must(os.ReadFile(path)), 0o600)))
+		}
+		k.set(func() { k.barred = k.Replicas[1] })
+		k.requireClosed(node, k.Replicas[2])
+	})
+}
+
 func TestANetworkThatIsMovedByCopyingServes(t *testing.T) {
 	for _, replicas := range []int{1, 3} {
 		t.Run(fmt.Sprint("replicas=", replicas), func(t *testing.T) {

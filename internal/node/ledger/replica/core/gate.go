@@ -31,7 +31,8 @@ import (
 // notes as committed, so the loss of anything cosigned keeps Q replicas here.
 // A barred member is not asked, and counts as blank. So does one that was restored with its
 // floor, until it has been through the gate, though its log is copied if it is the best. One
-// that has lost its database counts as blank only if the best log is behind the one that it had.
+// that has lost its database counts as blank only if the best log is behind the one that it had,
+// and one with old data beside a true floor only if the best log lacks what it has signed.
 
 const (
 	pollInterval = 100 * time.Millisecond
@@ -217,6 +218,8 @@ func (n *Node) status(id uint64) *peerpb.Status {
 	}
 	if n.copied {
 		status.Applied = n.applied.wire()
+	} else if n.lacksSigned(n.log.last) {
+		status.Applied = n.signed().wire()
 	}
 	return status
 }
@@ -363,8 +366,13 @@ func (n *Node) concludePoll() {
 
 // lacksSigned reports whether a log that ends at last lacks an entry that this replica has signed
 // for. Its length alone does not show that: it may end with a deposed leader's entries.
-func (n *Node) lacksSigned(last Position) bool {
-	return last.Index < n.cfg.SignedThrough || last.Term < n.cfg.SignedTerm
+func (n *Node) lacksSigned(last Position) bool { return last.shortOf(n.signed()) }
+
+// signed has an index and a term that the floor shows to be committed. They need not be one entry's.
+func (n *Node) signed() Position { return Position{Term: n.cfg.SignedTerm, Index: n.cfg.SignedThrough} }
+
+func (p Position) shortOf(signed Position) bool {
+	return p.Index < signed.Index || p.Term < signed.Term
 }
 
 // awaitLongerLog keeps a replica from voting for a log that lacks what it has signed. Whatever
@@ -390,6 +398,9 @@ func (n *Node) blankMembers() (members []int) {
 // countsAsBlank spares a member that lost its database, but knows that its log ended no later than the best.
 func (n *Node) countsAsBlank(member int, best Position) bool {
 	answer := n.gate.answers[member]
+	if !answer.GetCopied() && best.shortOf(position(answer.GetApplied())) {
+		return true
+	}
 	return n.barred(member) || (answer.GetBlank() && !n.gate.allCopied() && !n.gate.allAsFounded()) || best.Behind(position(answer.GetOwed()))
 }
 
