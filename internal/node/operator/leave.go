@@ -30,8 +30,7 @@ func (m *membership) hasLeft() (bool, error) {
 	if !m.me.GetLeft() {
 		return false, nil
 	}
-	text, _, err := m.readNote(rejoinedFile)
-	if rejoined, _ := strconv.ParseUint(text, 10, 64); err != nil || m.me.Key.Epoch < rejoined { // most have none
+	if undone, err := m.isBeforeRejoining(); err != nil || undone {
 		return false, err
 	}
 	if held := m.keys.Epochs(); m.leaving || m.registered.Load() || (len(held) > 0 && held[0] <= m.me.Key.Epoch) {
@@ -39,6 +38,13 @@ func (m *membership) hasLeft() (bool, error) {
 	}
 	_, found, err := m.readNote(leavingFile)
 	return found, err
+}
+
+// isBeforeRejoining reports whether the operator's record has an earlier key than the one with which it last rejoined.
+func (m *membership) isBeforeRejoining() (bool, error) {
+	text, _, err := m.readNote(rejoinedFile)
+	rejoined, _ := strconv.ParseUint(text, 10, 64) // most have none
+	return m.me.GetKey().GetEpoch() < rejoined, err
 }
 
 // noteLeaving may fail, and secrets are erased all the same: that matters more than a stake, and frees room.

@@ -87,3 +87,23 @@ func TestALeaverStaysUntilItHasNotedThatItLeft(t *testing.T) {
 		}
 	})
 }
+
+func TestALeaverDoesNotStakeAgainAfterALossThatUndidARejoin(t *testing.T) {
+	withLeaver(t, func(l leaver) {
+		old := l.n.CopyLedger()
+		for range 2 { // so that its epoch is two ahead of the copy's
+			l.leave()
+			l.awaitLeft()
+			l.Start()
+			l.AwaitReady()
+		}
+		l.n.ResetTo(old)
+		l.n.Replicas[0].Start()
+		time.Sleep(time.Minute) // for it to learn of the loss, and register a key
+		l.leave()
+		l.awaitLeft()
+		if l.hasStaked() {
+			l.t.Error("it has rejoined")
+		}
+	})
+}
