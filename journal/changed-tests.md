@@ -820,3 +820,12 @@ Read by a model that wrote neither change, and not played. Both followed [failur
 | 381eb5a3: a click that misses an element that has moved is passed on to it | **Slightly weaker, in every browser test.** It hides a control that moves under the mouse, and cancels the click on whatever took its place. But the old helper caught that only by a race of milliseconds, and no test was meant to. A covered control that stays put still fails, and the double taps do not use `click` |
 
 The second failure showed something real, which is unchanged: an error that appears in the console's dialog moves "Restore" by 45 pixels, so a person can miss it too.
+
+## Two waits that raced the machine
+
+Both followed [failures in a loop](bugs/two-tests-raced-the-machine.md). These verdicts are their author's.
+
+| Change | Verdict |
+|---|---|
+| `outrun` writes up to four times the state before its minute's wait for a snapshot | **Looser about the time of that set-up,** which no test claims. No assertion changed |
+| `TestOnlyAPresentOperatorsOwnPulseCounts` moved to `lab/bubble` | The same steps, limits and assertions, with the key of a real operator that was killed. CI no longer runs it under the race detector |

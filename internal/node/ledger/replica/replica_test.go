@@ -138,6 +138,10 @@ func (c *cluster) outrun(members ...int) {
 	c.t.Helper()
 	c.write(members[0], 50, 10_000)
 	behind := c.processes[members[0]].Status().Applied
+	// A savepoint is due only once the log is four times the state. Those writes take as long as the disk needs.
+	for left := 4 * len(c.notes); left > 0 && c.processes[members[0]].Status().Snapshot <= behind; left-- {
+		c.write(members[0], 1, 10_000)
+	}
 	for _, i := range members {
 		c.eventually("waiting for a later snapshot", func() error {
 			c.write(members[0], 1, 10_000)
