@@ -48,6 +48,9 @@ These have no test yet:
 - [With one replica lying and another out, a poll is late to fail](liar-and-absent-replica-delay-a-failure.md)
 - [A lasting refusal had no proof](refusal-had-no-proof.md)
 - [Replicas that restarted kept dead operators in the draw](restarts-kept-dead-operators.md)
+- [Old data beside a true floor counted as a sound disk](old-data-beside-a-true-floor.md)
+- [After a loss that undid a rejoin, a leaver staked again](undone-rejoin-stakes-again.md)
+- [Two waits in the ledger's tests raced the machine](two-tests-raced-the-machine.md)
 - [Sound replicas of a closed ledger logged several lines a second](closed-ledger-fills-the-log.md)
 - [A change to a roll rewrote each of its open polls](roll-change-rewrote-polls.md)
 - [The seal came while voters with tickets were on their way](seal-came-too-soon.md)

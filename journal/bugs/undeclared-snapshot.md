@@ -11,3 +11,11 @@
 **Cost.** Confirmed writes are lost. Only a node or a receipt that holds a later checkpoint shows it.
 
 **Test.** `STRICT=1 go test ./internal/node/ledger/handover -run TestBugASnapshotThatNobodyDeclaresIsNotCounted` fails, as expected.
+
+## Two more ways
+
+An independent test of the runbook found both, and lost six ballots and a payment in each.
+
+- **A replica goes back to the folders that it was moved from.** They are the originals, as in the test above, so the disks cannot tell. The runbook did not ask for a mark there, and now does.
+- **A restored machine first starts on version 3.0,** which came back with its backup. That version ignores the mark and calls itself sound. Its writes also take the backup's dates off files that have no `ORIGIN`, so 3.1 later sees no copy. `TestBugARestoredMachineThatFirstRanVersion3IsNotCounted` shows the second half.
+  A gate in edition 4 could count a peer of 3.0 as blank, and a folder in edition 4 with no `ORIGIN` could get the mark. Neither was tried, for want of time to test upgrades. The second would also mark a sound replica that was upgraded late.
