@@ -4,7 +4,7 @@
 
 **Showed.** `TestAPoisonedSnapshotIsRefused` and `TestSnapshots` each failed once with "waiting for a later snapshot". `TestOnlyAPresentOperatorsOwnPulseCounts` failed once under the race detector, when pulse 273 was refused.
 
-**Cause.** By reading. A savepoint is due only once the log is four times the state, so the minute's wait for a snapshot had to hold hundreds of writes, each with its syncs. In the other test, 3 s of real time without a pulse rightly mark the operator away, and that run took 67 s.
+**Cause.** A savepoint is due only once the log is four times the state, so the minute's wait for a snapshot had to hold about 185 writes, or 810 in `TestSnapshots`, each with its syncs. We infer that they ran out of time. In the other test, 3 s of real time without a pulse rightly mark the operator away, and that run took 67 s.
 
 **Fix.** `outrun` makes those writes first, and bounds their number. The test of pulses runs on simulated time.
 
