@@ -829,3 +829,8 @@ Both followed [failures in a loop](bugs/two-tests-raced-the-machine.md). These v
 |---|---|
 | `outrun` writes up to four times the state before its minute's wait for a snapshot | **Looser about the time of that set-up,** which no test claims. No assertion changed |
 | `TestOnlyAPresentOperatorsOwnPulseCounts` moved to `lab/bubble` | The same steps, limits and assertions, with the key of a real operator that was killed. CI no longer runs it under the race detector |
+
+## Four browser tests that raced a close
+
+In a loop on a crowded machine, `TestBugAVoterWhoWasInLineIsToldThatNoBallotCame` failed with "the page has kept no ticket". Its poll closed 25 s after its request, whether or not two tabs had cast by then, and a late voter rightly gets none.
+Its poll is now closed by the chair once the voters are ready. So are those of `TestBugOrganiserPageDeniesACountedBallot`, `TestBugOneGatewayTellsACountedVoterThatNothingWasCounted` and `TestOneGatewaysWordRefusesNoResult`, which had 15 or 25 s. Their faults, windows and assertions are unchanged.

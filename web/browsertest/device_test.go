@@ -84,8 +84,9 @@ func TestOddDevicesAndOneLiar(t *testing.T) {
 func TestOneGatewaysWordRefusesNoResult(t *testing.T) {
 	inBrowser(t)
 	b, n := startBrowser(t), startNetwork(t, "toy", 5, 2)
-	poll := n.open(t, townMeeting(25*time.Second))
+	poll := n.open(t, chaired())
 	n.voteInTownMeeting(t, poll)
+	n.closeNow(t, poll)
 	n.awaitResult(t, poll)
 	var isChecking atomic.Bool
 	reasons := map[string]string{n.GatewayURLs()[0]: "Unavailable", n.GatewayURLs()[1]: "TooEarly"}

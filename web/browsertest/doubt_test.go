@@ -182,8 +182,9 @@ func TestALiarsReasonDoesNotStandAgainstOneThatIsNotProved(t *testing.T) {
 func TestBugOneGatewayTellsACountedVoterThatNothingWasCounted(t *testing.T) {
 	inBrowser(t)
 	b, n := startBrowser(t), startNetwork(t, "toy", 5, 2)
-	poll := n.open(t, townMeeting(15*time.Second))
+	poll := n.open(t, chaired())
 	n.voteInTownMeeting(t, poll) // voter 30 is counted
+	n.closeNow(t, poll)
 	n.awaitResult(t, poll)
 	honest := n.GatewayURLs()[0]
 	page := meddledBooth(t, b, honest, n.pass(poll, 30), func(gateway, call string, w http.ResponseWriter) bool {
@@ -257,7 +258,7 @@ func TestTheExplorerChecksAResultOverASlowLink(t *testing.T) {
 func TestBugAVoterWhoWasInLineIsToldThatNoBallotCame(t *testing.T) {
 	inBrowser(t)
 	b, n := startBrowser(t), startNetwork(t, "toy", 5, 2)
-	spec := townMeeting(25 * time.Second)
+	spec := chaired()
 	spec.DecryptWindowMs, spec.MinBallots = 20_000, 1
 	poll := n.open(t, spec)
 	n.voteInTownMeeting(t, poll)
@@ -273,6 +274,7 @@ func TestBugAVoterWhoWasInLineIsToldThatNoBallotCame(t *testing.T) {
 	}
 	watcher, leaver := pages[0], pages[1]
 	leaver.do(chromedp.Navigate("about:blank"))
+	n.closeNow(t, poll)
 	watcher.awaitRefusal("Your ballot could not be counted")
 	link.set("cast", nil)
 	n.awaitResult(t, poll)
@@ -300,7 +302,7 @@ func TestBugOrganiserPageDeniesACountedBallot(t *testing.T) {
 	must(t, err)
 	defer n.client.Close()
 	browser := startBrowser(t)
-	poll := n.open(t, townMeeting(25*time.Second))
+	poll := n.open(t, chaired())
 	n.voteInTownMeeting(t, poll)
 
 	phone, pass := browser.newDevice(t, n.gateway), n.pass(poll, 0)
@@ -319,6 +321,7 @@ func TestBugOrganiserPageDeniesACountedBallot(t *testing.T) {
 	phone.set("cast", nil)
 	phone.set("stub", nil)
 
+	n.closeNow(t, poll)
 	eventually(func() bool {
 		job, _ := n.client.Job(t.Context(), pass.RollID())
 		return job.GetFinal() != nil

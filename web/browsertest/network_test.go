@@ -59,6 +59,19 @@ func townMeeting(open time.Duration) *api.JobSpec {
 	}
 }
 
+// chaired returns a town meeting that is open until closeNow, so that no test races a close.
+func chaired() *api.JobSpec {
+	spec := townMeeting(time.Hour)
+	spec.EarliestCloseMs = time.Now().UnixMilli()
+	return spec
+}
+
+func (n *network) closeNow(t testing.TB, poll *client.Poll) {
+	t.Helper()
+	_, err := n.client.CloseNow(t.Context(), n.Treasury, poll.Job.Id)
+	must(t, err)
+}
+
 func (n *network) open(t testing.TB, spec *api.JobSpec) *client.Poll {
 	t.Helper()
 	spec.Registrar = keyfile.Public(n.Treasury)
