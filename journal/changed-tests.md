@@ -819,7 +819,7 @@ Read by a model that wrote neither change, and not played. Both followed [failur
 | 5b64ed5b: `clickMoving` | Weaker, since a script's click reaches a covered button. 381eb5a3 removed it |
 | 381eb5a3: a click that misses an element that has moved is passed on to it | **Slightly weaker, in every browser test.** It hides a control that moves under the mouse, and cancels the click on whatever took its place. But the old helper caught that only by a race of milliseconds, and no test was meant to. A covered control that stays put still fails, and the double taps do not use `click` |
 
-The second failure showed something real, which is unchanged: an error that appears in the console's dialog moves "Restore" by 45 pixels, so a person can miss it too.
+The second failure showed something real, which is [mended since](bugs/failed-save-in-a-dialog.md): a draft's error appeared in the console's dialog and moved "Restore" by 45 pixels, so a person could miss it too.
 
 ## Two waits that raced the machine
 
@@ -834,3 +834,5 @@ Both followed [failures in a loop](bugs/two-tests-raced-the-machine.md). These v
 
 In a loop on a crowded machine, `TestBugAVoterWhoWasInLineIsToldThatNoBallotCame` failed with "the page has kept no ticket". Its poll closed 25 s after its request, whether or not two tabs had cast by then, and a late voter rightly gets none.
 Its poll is now closed by the chair once the voters are ready. So are those of `TestBugOrganiserPageDeniesACountedBallot`, `TestBugOneGatewayTellsACountedVoterThatNothingWasCounted` and `TestOneGatewaysWordRefusesNoResult`, which had 15 or 25 s. Their faults, windows and assertions are unchanged.
+
+A model that did not write that change read it, and found it as strict. The four now meet an early close, and not one by the clock. Each passed 42 more runs.

@@ -164,6 +164,25 @@ Looped on crowded cores, `TestVotesAreChangedAndACloseMoved` failed at once: two
 Both came late, and were rightly refused. The lab then sent each voter's next change, and `TooEarly` is the documented answer to a change of a ballot that was not counted.
 So the checker was wrong. It now allows that answer just when the ballot before has no receipt. Whether that ballot was owed one is judged as before.
 
+## The organiser's tests, crowded
+
+We looped the tests of the organiser's tools for an hour on six cores, with 2, 4 and 32 processors. The machine's load was 60 to 480. No test failed.
+
+| What ran | Runs |
+|---|--:|
+| the command line's new tests of changed votes | 50 |
+| its other new tests | 5 |
+| the organiser's new tests | 18 |
+| the three browser tests that had failed or hung before | 16 |
+| `audit`, `web/verifiertest` and eight packages of `internal/net`, whole | 2 |
+| `internal/organiser`, `internal/cli` and `web/browsertest`, whole | 1 |
+| those three and `audit`, with `-race -short` | 1 or 2 |
+
+So few runs say little of a failure that comes once in a hundred. One more run of `web/browsertest` was cut off by the loop's own limit of 15 minutes; the whole one took 977 s.
+
+Another loop saw two failures. One test [raced a close](changed-tests.md#four-browser-tests-that-raced-a-close). And `TestConsole` got fewer than the 500 messages in two minutes that it asks for.
+We infer that the disk stalled: ten minutes later some task was waiting for it 85% of the time, and a run that passed sent nine messages a second. That limit stays.
+
 ## Three trials on starved cores
 
 With four packages and other people's builds on four cores, `TestTrials` failed three ways in one run.
