@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/spf13/pflag"
 	"go.yaml.in/yaml/v3"
@@ -242,11 +243,16 @@ var shownKeys = []string{"title", "description", "organiser", "contact", "text",
 // restOfAText is a comment with no space after its mark, as in "Accept offer #2".
 var restOfAText = regexp.MustCompile(`^#+[^\s#]`)
 
-// checkNotCut refuses a text for voters whose end YAML has taken for a comment. The node is the value of key.
+// checkNotCut refuses a text for voters that YAML has cut at a # or a comma. The node is the value of key.
 func checkNotCut(node *yaml.Node, key string) error {
 	isShown := slices.Contains(shownKeys, key) || key == "options" || key == "labels"
 	if isShown && node.Kind == yaml.ScalarNode && node.Style == 0 && restOfAText.MatchString(node.LineComment) {
 		return fmt.Errorf("line %d: %q would be left out as a comment; put the whole text in quotes, or a space after the # of a comment", node.Line, node.LineComment)
+	}
+	if isShown && node.Kind == yaml.SequenceNode {
+		if err := checkNoSplitNumber(node.Content); err != nil {
+			return err
+		}
 	}
 	for i, child := range node.Content {
 		if node.Kind == yaml.MappingNode && i%2 == 0 {
@@ -254,6 +260,32 @@ func checkNotCut(node *yaml.Node, key string) error {
 		}
 		if err := checkNotCut(child, key); err != nil {
 			return err
+		}
+	}
+	return nil
+}
+
+var (
+	inThousands = regexp.MustCompile(`(^|\D)\d{1,3},\d{3}(\D|$)`)
+	twoNumbers  = regexp.MustCompile(`^-?[\d.]+,[1-9]`)
+)
+
+// checkNoSplitNumber refuses a list such as [$1,500, $2,750]. One of bare numbers with no space after any comma, as [100,200], means what it says.
+func checkNoSplitNumber(items []*yaml.Node) error {
+	var tight []int
+	hasSpaces := false
+	for i := 1; i < len(items); i++ {
+		switch left, right := items[i-1], items[i]; {
+		case left.Line != right.Line || left.Style != 0 || right.Style != 0:
+		case right.Column == left.Column+utf8.RuneCountInString(left.Value)+1:
+			tight = append(tight, i)
+		default:
+			hasSpaces = true
+		}
+	}
+	for _, i := range tight {
+		if text := items[i-1].Value + "," + items[i].Value; inThousands.MatchString(text) && (hasSpaces || !twoNumbers.MatchString(text)) {
+			return fmt.Errorf("line %d: %q would be split at its comma; put the whole text in quotes, or a space after a comma between two", items[i].Line, text)
 		}
 	}
 	return nil

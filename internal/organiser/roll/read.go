@@ -83,6 +83,7 @@ func (r *reading) voter(row Row) Voter {
 	if !r.checkCells(row) {
 		return v
 	}
+	earlier := len(r.problems)
 	r.checkIdentity(v)
 	if r.layout.Weight != 0 {
 		v.Weight = r.weight(row)
@@ -93,6 +94,9 @@ func (r *reading) voter(row Row) Voter {
 		r.above = min(r.above+v.Weight, math.MaxInt64)
 	}
 	v.Group = r.cell(row)
+	if len(r.problems) > earlier && r.rowOf[v.looseKey()] == v.Row {
+		delete(r.rowOf, v.looseKey()) // a bad row may be left out, so a later one is no repeat of it
+	}
 	return v
 }
 

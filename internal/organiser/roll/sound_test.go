@@ -1,6 +1,7 @@
 package roll_test
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -132,7 +133,15 @@ func TestNotesAndSummariesBesideAddressesAreNoSecondRoll(t *testing.T) {
 		}
 		return "<w>" + rows + "</w>"
 	}
-	for second, isDoubted := range map[string]bool{"Branch,Count,Share;North,1,50;South,1,50": false, "Member,Street;Bob,High Street": true} {
+	for second, isDoubted := range map[string]bool{
+		"Branch,Count,Share;North,1,50;South,1,50":         false,
+		"Branch name,Count;North,1;South,1":                false,
+		"Company name,Acme;Registered address,High Street": false,
+		"Member,Street;Bob,High Street":                    true,
+		"Member name,Postal address;Bob,High Street":       true,
+		"Tenant name,Address;Bob,High Street":              true,
+		"Surname,Town;Lee,York":                            true,
+	} {
 		_, doubts := examine(t, zipOf(map[string]string{
 			"xl/workbook.xml":            `<w><sheets><sheet id="1" name="One"/><sheet id="2" name="Two"/></sheets></w>`,
 			"xl/_rels/workbook.xml.rels": `<r><Relationship Id="1" Target="1.xml"/><Relationship Id="2" Target="2.xml"/></r>`,
@@ -142,5 +151,17 @@ func TestNotesAndSummariesBesideAddressesAreNoSecondRoll(t *testing.T) {
 		if (doubts != nil) != isDoubted {
 			t.Errorf("%s gives %v", second, []roll.Problem(doubts))
 		}
+	}
+}
+
+func TestASoundRowIsNoRepeatOfABadOne(t *testing.T) {
+	_, err := read("email,weight\na@x.org,\nb@x.org,1\na@x.org,1\na@x.org,\na@x.org,1\n", roll.Choice{})
+	problems, _ := errors.AsType[roll.Problems](err)
+	var rows []int
+	for _, problem := range problems {
+		rows = append(rows, problem.Row)
+	}
+	if fmt.Sprint(rows) != "[2 5 5 6]" {
+		t.Errorf("rows %v are bad: %v", rows, err)
 	}
 }

@@ -278,7 +278,7 @@ func (w *workbook) findRival(archive *zip.Reader, others []tab) string {
 			if len(filled(cells)) == len(headings) && !hasAddresses {
 				asWide++
 			}
-			found = found || asWide == leastTable || suggestsVoters(cells)
+			found = found || asWide == leastTable || suggestsVoters(cells) || headsPeople(cells)
 			if rows++; found || rows == nearTop {
 				return errEnough
 			}
@@ -289,6 +289,20 @@ func (w *workbook) findRival(archive *zip.Reader, others []tab) string {
 		}
 	}
 	return ""
+}
+
+var (
+	personHeading  = regexp.MustCompile(`(?i)^((member|voter|owner|(share)?holder|first|last|given|family)(['’]?s)?[ _-]?names?|(sur|fore)names?|name of (member|voter|owner|(share)?holder))[.:*]?$`)
+	nameHeading    = regexp.MustCompile(`(?i)^(\S+[ _-]){0,2}names?[.:*]?$`)
+	addressHeading = regexp.MustCompile(`(?i)^(\S+[ _-]){0,2}address(es|( line)? ?1)?[.:*]?$`)
+)
+
+// headsPeople reports whether a row has the heading of people's names, or those of any names and their addresses.
+func headsPeople(cells []string) bool {
+	has := func(heading *regexp.Regexp) bool {
+		return slices.ContainsFunc(cells, func(cell string) bool { return len(cell) <= longText && heading.MatchString(tidy(cell)) })
+	}
+	return has(personHeading) || (has(nameHeading) && has(addressHeading))
 }
 
 // widestNearTop returns the filled cells of the first row that has the most, which are the headings if there are any.
