@@ -503,6 +503,8 @@ These have no test yet:
 - [The module agreed to any charge](module-paid-any-charge.md)
 - [A payment looked abandoned while its command was exiting](finished-payment-looked-abandoned.md)
 - [Heavier links shut other members out, and a withdrawn link was given](heavier-links-shut-members-out.md)
+- [A member was turned away for their weight, and nothing warned](turned-away-with-no-warning.md)
+- [A postal sheet, a price and a sound row were misread](three-small-misreadings.md)
 - [The module refused weights that a paid poll had listed](listed-weights-were-not-issued.md)
 - [A motion was carried by 1 to 4](motion-carried-by-its-opponents.md)
 - [Questions, statements and groups were changed in silence](draft-changed-in-silence.md)

@@ -98,6 +98,8 @@ func (p *Poll) sized(size client.Size, spare uint32, decimals count.Decimals) (*
 		return nil, fmt.Errorf("the tie-break can only be %s, not %q", ByLot, p.TieBreak)
 	case p.MaxWeight > math.MaxUint64/decimals.One():
 		return nil, fmt.Errorf("no poll holds a weight of %d", p.MaxWeight)
+	case p.MaxWeight > 0 && p.MaxWeight*decimals.One() < size.Weight:
+		return nil, fmt.Errorf("the voters weigh %s, which is above the max-weight of %d: whoever voted last would be turned away", count.Format(size.Weight, decimals), p.MaxWeight)
 	}
 	room := size.WithSpare(spare)
 	threshold := p.Threshold

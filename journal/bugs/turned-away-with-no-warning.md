@@ -1,0 +1,32 @@
+# A member was turned away for their weight, and nothing warned
+
+**Found by.** An independent test of the clients.
+
+**Showed.** Nine members weigh 10 and one 500, and votes may show. The heavy one votes last, against, and is refused as `OverWeight`. The motion is carried, and neither the result nor the audit warns. There were two ways to it.
+
+## A cap below the roll's weight
+
+**Cause.** `poll create --max-weight 500` was sold for that roll of 590. Only the module compared the two.
+
+**Fix.** The command refuses it unpaid, for a standing roll too.
+
+**Cost.** An organiser can no longer count on a low turnout to fit a lower cap.
+
+**Test.** `TestACapBelowTheRollsWeightIsRefused`
+
+## A latecomer with no list: still open
+
+**Cause.** The module gave a spare number a weight of 100, where 59 was left. Both libraries check the room only against a list, and ask for none if votes may show. A result is called full only if the turnout meets a cap exactly.
+
+These options were weighed by reading. None was built.
+
+| Option | Verdict |
+|---|---|
+| Always ask for the list | No: version 3.0's changelog says that none is needed if votes may show, so such programs would stop |
+| Refuse a weight above the spare numbers' share of the cap | No: the request does not have the first roll's weight. It would refuse a heavy member's replacement, and a latecomer for whom a higher cap was bought |
+| Remember the first list in the program that made the poll | Covers only the module's `createPoll`, and would refuse the replacement of a link that was withdrawn elsewhere |
+| Warn from the poll's record | It is the same whether the heavy member was refused or a light one stayed away. To miss nothing, it would warn of most weighted polls |
+| Read the log's `Refused` leaves | Exact from edition 4, but nothing lists them by poll, so each result would read the whole network's log for the poll's length |
+| Count the refusals in the seal | The right fix: results and both audits would see it. It changes a signed format and the rules, and there was no time to do that safely |
+
+**Test.** `TestBugAVoterWhoOutweighsTheRoomLeftCausesNoWarning` is expected to fail.
