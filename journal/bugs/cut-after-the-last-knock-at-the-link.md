@@ -20,3 +20,5 @@ The test means to cut a second before the close. But with such slow keepers its 
 A sweep took lags of 0 to 150 ms, and cuts of 0.2 to 1.2 s that began up to 2 s before the close. A sound gateway was named in 6 polls of 242 before the fix, and in 1 of 432 after it. In that one, with a lag of 150 ms, no knock was late enough for a break.
 
 **Cost.** At most one more connection to each keeper for each knock that is late or first fails. If that is just before a close, the seal can wait up to one more round trip to the nearest keeper.
+
+**Not mended.** With lags of 140 to 190 ms, 6 polls of 144 still named a gateway that was never cut off. Each had a missed look-up, and no break of that gateway: opening the poll had taken seconds, and the keepers had not answered within [the time allowed](../../docs/ballot-path.md#its-evidence). The one poll above is most likely the same. With the test's lag of 100 ms they answered with 70 ms to spare, in each of 24 checks that were timed, and the test passed 1,050 times in a row.

@@ -46,6 +46,7 @@ func (d *desk) review(serving, current bool, unwatched []uint64) {
 	}
 	if serving && d.beganMs == 0 {
 		d.beganMs, d.tookOver = d.nowMs(), d.core.FirstCloseMs() < d.nowMs()+intake.Lead.Milliseconds()
+		time.AfterFunc(intake.W+d.env.Beat/2, d.promptSeals) // the log hears of a run a little after it begins
 	}
 	// Voters who hold the last run's tickets cannot have come back yet, so the seal must not count on this one.
 	isUnreached := d.tookOver && d.book.NeverReached() && d.nowMs() < d.beganMs+intake.Lead.Milliseconds()
@@ -54,6 +55,16 @@ func (d *desk) review(serving, current bool, unwatched []uint64) {
 	}
 	// A close may have been moved in a leaf that is on its way.
 	d.book.Forget(min(d.core.FirstCloseMs(), d.env.keepers().Ledger.Now().Add(-intake.W).UnixMilli()))
+}
+
+// promptSeals asks for a beat with news. A seal may have waited for this run to serve for W, and the rules see that only when something is logged.
+func (d *desk) promptSeals() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if closesMs := d.core.FirstCloseMs(); closesMs <= d.attestedMs {
+		d.attestedMs = closesMs - 1
+		sleep.Wake(d.stirred)
+	}
 }
 
 // watch reports whether some doors should be knocked at now, and returns the closes that are about to come.

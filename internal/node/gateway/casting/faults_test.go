@@ -143,6 +143,27 @@ func TestARestartAtTheCloseLosesNoTicketAndLetsNoStrangerHoldThePoll(t *testing.
 	})
 }
 
+// The restarts are spread over the time between two ordinary beats.
+func TestASealThatAwaitsARestartedGatewayDoesNotAlsoAwaitItsNextBeat(t *testing.T) {
+	for i := range time.Duration(5) {
+		back := time.Second + i*50*time.Millisecond
+		t.Run(back.String(), func(t *testing.T) {
+			run(t, bubble.Config{Gateways: 1}, func(r *rig) {
+				p := r.poll(open)
+				owed := p.ballot(0)
+				p.at(-prompt)
+				ticket := r.stub(0, owed).room()
+				r.Gateways[0].Kill()
+				p.at(back)
+				r.Gateways[0].Start()
+				time.Sleep(time.Millisecond)
+				r.cast(0, owed, ticket).receipt()
+				p.sealed(1, back+intake.W, back+intake.W+450*time.Millisecond)
+			})
+		})
+	}
+}
+
 func TestAGatewayBehindADeadProxyIsNamed(t *testing.T) {
 	run(t, bubble.Config{Gateways: 1}, func(r *rig) {
 		r.detours.Store(strings.TrimPrefix(r.Genesis.Gateways[0].URL, "http://"), "127.254.0.1:80")
