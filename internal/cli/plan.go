@@ -266,11 +266,11 @@ func checkNotCut(node *yaml.Node, key string) error {
 }
 
 var (
-	inThousands = regexp.MustCompile(`(^|\D)\d{1,3},\d{3}(\D|$)`)
-	twoNumbers  = regexp.MustCompile(`^-?[\d.]+,[1-9]`)
+	oneNumber  = regexp.MustCompile(`((^|\D)\d{1,3},\d{3}|\p{Sc} ?\d+,\d\d)(\D|$)`)
+	twoNumbers = regexp.MustCompile(`^[-–\d.]+,[1-9]`)
 )
 
-// checkNoSplitNumber refuses a list such as [$1,500, $2,750]. One of bare numbers with no space after any comma, as [100,200], means what it says.
+// checkNoSplitNumber refuses a list such as [$1,500, $2,750]. One of bare numbers or ranges with no space after any comma, as [100,200], means what it says.
 func checkNoSplitNumber(items []*yaml.Node) error {
 	var tight []int
 	hasSpaces := false
@@ -284,7 +284,7 @@ func checkNoSplitNumber(items []*yaml.Node) error {
 		}
 	}
 	for _, i := range tight {
-		if text := items[i-1].Value + "," + items[i].Value; inThousands.MatchString(text) && (hasSpaces || !twoNumbers.MatchString(text)) {
+		if text := items[i-1].Value + "," + items[i].Value; oneNumber.MatchString(text) && (hasSpaces || !twoNumbers.MatchString(text)) {
 			return fmt.Errorf("line %d: %q would be split at its comma; put the whole text in quotes, or a space after a comma between two", items[i].Line, text)
 		}
 	}

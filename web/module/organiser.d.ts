@@ -201,7 +201,7 @@ export interface Issuer {
    * however many passes it has. The second link, if the poll has another gateway, is for when the first is down.
    */
   issue(serial: number, terms?: Terms): { pass: string; link: string; secondLink?: string };
-  /** In a weighted poll, `issue` gives out a spare number only through this. List everybody, old and new: it refuses a weight that few of them share, or for which the poll has no room. */
+  /** In a weighted poll, `issue` gives out a spare number only through this, unless votes may show. List everybody, old and new: it refuses a weight that few of them share, or for which the poll has no room. */
   withVoters(voters: Terms[]): Issuer;
   /** Withdraws a voter number, in public and for good. If it has voted, the reason is AlreadyVoted. Its voter can then have a spare one. */
   revoke(serial: number, options?: Retrying): Promise<void>;

@@ -140,6 +140,7 @@ func TestNotesAndSummariesBesideAddressesAreNoSecondRoll(t *testing.T) {
 		"Member,Street;Bob,High Street":                    true,
 		"Member name,Postal address;Bob,High Street":       true,
 		"Tenant name,Address;Bob,High Street":              true,
+		"Owner,Address;Bob,High Street":                    true,
 		"Surname,Town;Lee,York":                            true,
 	} {
 		_, doubts := examine(t, zipOf(map[string]string{

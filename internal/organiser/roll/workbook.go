@@ -293,7 +293,7 @@ func (w *workbook) findRival(archive *zip.Reader, others []tab) string {
 
 var (
 	personHeading  = regexp.MustCompile(`(?i)^((member|voter|owner|(share)?holder|first|last|given|family)(['’]?s)?[ _-]?names?|(sur|fore)names?|name of (member|voter|owner|(share)?holder))[.:*]?$`)
-	nameHeading    = regexp.MustCompile(`(?i)^(\S+[ _-]){0,2}names?[.:*]?$`)
+	nameHeading    = regexp.MustCompile(`(?i)^((\S+[ _-]){0,2}name|member|voter|owner|(share)?holder)s?[.:*]?$`)
 	addressHeading = regexp.MustCompile(`(?i)^(\S+[ _-]){0,2}address(es|( line)? ?1)?[.:*]?$`)
 )
 
