@@ -13,6 +13,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [A snapshot that nobody declares is not counted as a lost disk](undeclared-snapshot.md)
 - [Nodes that are short of processors fail polls whose ballots they acknowledged](overload-fails-polls.md)
 - [Gateways that lag get more requests, and so lag more](lag-feeds-itself.md)
+- [Voters who came in a handover's pause got no ticket](handover-stops-tickets.md)
 - [Replicas that restart together can take over 2 s to serve, and voters in line are lost](slow-restart-loses-voters.md)
 - [Shares were put off in a rush that was no overload](shares-put-off-without-an-overload.md)
 - [An election takes the key window of a late draw](election-after-a-late-draw.md)

@@ -21,7 +21,10 @@ import (
 	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
-var errOldRecord = errors.New("the record lacks a milestone that the log has")
+var (
+	errOldRecord = errors.New("the record lacks a milestone that the log has")
+	errPastCopy  = errors.New("the copy is from before a handover")
+)
 
 // A version is a poll as it is between two moves of its close, as one era proves it.
 type version struct {
@@ -41,14 +44,14 @@ func (ps *polls) answer(ctx context.Context, id uint64) *api.GetJobResponse {
 	if !takesBallots(record) || (!ps.serves(record) && ps.latestCopy(record) == nil) {
 		return nil
 	}
-	// A copy from before the close was moved has the same key, and is better than none.
+	// A copy from before the close was moved, or from before a handover, has the same key, and is better than none.
 	kept := ps.latestCopy(record)
 	if kept != nil {
 		var cancel func()
 		ctx, cancel = context.WithTimeout(ctx, ps.env.Alive)
 		defer cancel()
 	}
-	if len(kept.GetJob().GetMoves()) < len(record.Moves) || kept == nil {
+	if len(kept.GetJob().GetMoves()) < len(record.Moves) || !ps.isOfPresentEra(kept) {
 		fetched := make(chan *api.GetJobResponse, 1)
 		go func() { fetched <- ps.copyOf(ctx, record) }()
 		select {
@@ -61,15 +64,35 @@ func (ps *polls) answer(ctx context.Context, id uint64) *api.GetJobResponse {
 		return nil // the voter's question is passed on, and gets its own error
 	}
 	answer := &api.GetJobResponse{Job: kept.Job, Proof: kept.Proof, Key: kept.Key}
-	if proof := ps.settingsProof(); len(proof.GetLeaves()) > 0 && proof.Leaves[0].Index > record.Leaves[0] {
+	if proof := ps.settingsProof(); len(proof.GetLeaves()) > 0 && proof.Leaves[0].Index > record.Leaves[0] && ps.isOfPresentEra(kept) {
 		answer.Settings = proof
 	}
 	return answer
 }
 
-// latestCopy never waits, and returns nil if there is none.
+// latestCopy never waits, and returns nil if there is none. It looks back past handovers, whose
+// logs go on from the last, but not past a loss.
 func (ps *polls) latestCopy(record *api.Job) *api.GetJobResponse {
-	for v := ps.versionOf(record); v.moves >= 0; v.moves-- {
+	v := ps.versionOf(record)
+	kept := ps.latestInEra(v)
+	if kept != nil {
+		return kept
+	}
+	lineage, _ := ps.env.Network.Eras().Lineage(v.era) // without one, no earlier era is known to be of this log
+	for i := 1; kept == nil && i < len(lineage) && !v.era.IsLoss(); i++ {
+		v.era = lineage[i]
+		kept = ps.latestInEra(v)
+	}
+	return kept
+}
+
+func (ps *polls) isOfPresentEra(kept *api.GetJobResponse) bool {
+	signedIn, _ := ps.env.Network.Eras().Of(kept.GetProof().GetCheckpoint()) // an unknown one is not the present
+	return kept != nil && signedIn == ps.env.Network.Era()
+}
+
+func (ps *polls) latestInEra(v version) *api.GetJobResponse {
+	for ; v.moves >= 0; v.moves-- {
 		if answer, kept := ps.copies.Peek(v); kept {
 			return answer
 		}

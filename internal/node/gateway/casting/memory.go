@@ -50,8 +50,17 @@ func (p *Path) Agenda(ctx context.Context, request *api.GetAgendaRequest) (*api.
 // Settings returns the proof of the latest that the gateway has read.
 func (p *Path) Settings() (*api.LogProof, error) { return p.polls.settingsProof(), p.Ready() }
 
-// HasCopy reports whether [Path.OpenPoll] can do without the ledger.
+// HasCopy reports whether [Path.OpenPoll] can satisfy every voter without the ledger.
 func (p *Path) HasCopy(id uint64) bool {
 	record := p.env.follower.Known(id)
-	return takesBallots(record) && p.polls.latestCopy(record) != nil
+	return takesBallots(record) && p.polls.isOfPresentEra(p.polls.latestCopy(record))
+}
+
+// CheckEra fails if [Path.OpenPoll] gave a copy from before a handover. A voter who knows
+// of the handover cannot use that, so the error must end their [Path.LookUp].
+func (p *Path) CheckEra(given *api.GetJobResponse) error {
+	if given != nil && !p.polls.isOfPresentEra(given) {
+		return errPastCopy
+	}
+	return nil
 }

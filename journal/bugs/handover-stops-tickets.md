@@ -1,0 +1,26 @@
+# Voters who came in a handover's pause got no ticket
+
+**Found by** an independent check of a record of clients' requests, on real processes.
+
+**Showed.** The replicas stood still for 6 s as an era began. All who came 0.9 to 4.9 s before their close were told `TooLate`, with 300 s of grace unused. The results warned, and named the gateways.
+The same outage with no handover lost nobody. With no fault the pause was 0.5 to 0.9 s, and 3 of 12 polls that lost nobody named a gateway.
+
+**Cause.** A gateway kept its copies of open polls by era. Once it knew of the next it found none, and a new one needs that era's first checkpoint. So a voter could not open the poll.
+
+**Fix, in part.** The gateway waits 0.4 s for a new copy, and then gives its last one. It looks back past handovers, and never past a reset with loss. It checks stubs with that copy's key too.
+No client has changed. One that has yet to hear of the handover takes the copy, as it would have a moment before, and learns of the era from its receipt.
+In the same case, those who came 2.4 and 4.4 s early with the founding genesis file were counted. One who came 0.4 s early was not.
+
+**Cost.** Until the gateway has a new copy, opening a poll takes 0.4 s more, and a client that refuses the old one downloads it at each try.
+
+**Still open.** A client that knows of an era [acts on no earlier checkpoint](../../docs/eras.md), so it refuses the copy, and tries again until the pause ends.
+That is true of a page that is loaded in the pause, and of a command or a program that fetches its genesis then.
+The gateway cannot tell which kind it has answered. So it logs each such answer as a missed look-up, and a result whose close was within 3 s names it, even if nobody was lost.
+
+**Options that were weighed, and not built.**
+
+- Clients take the last era's proof of a poll. Q retired keys and one gateway could then, at any later time, give a voter a key of their own and read the vote.
+- Gateways hand out the last era's genesis until the pause ends. Each page that was loaded then would believe the retired keys, which today it refuses.
+- Clients make a ballot from the old copy, and send only its stub until the present era proves the same key and questions. The vote stays secret. It needs a new state in every client, and a review, for which there was no time. This is the one to try.
+
+**Tests.** `TestAVoterWhoComesInAHandoversPauseIsCounted` fails without the fix. `TestAVoterWhoRefusesTheLastErasCopyIsNotLostUnwarned` guards the warning. `TestBugAVoterWhoKnowsOfAHandoverGetsNoTicketInItsPause` shows the rest.
