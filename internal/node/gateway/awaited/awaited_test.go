@@ -527,3 +527,24 @@ func TestANoticeThatItsOwnChangeHasOvertakenIsNoLoss(t *testing.T) {
 	}
 	s.until(0).says(0, 1)
 }
+
+func TestALateNoticeKeepsItsDateIfTheCloseIsPutOff(t *testing.T) {
+	terms := Terms{Whole: true, LatestMs: closeMs + 500}
+	s := newStory(t, &terms).until(-2000)
+	send := func(notice byte) Standing {
+		who, seen := s.SetApart(Voter{Poll: 1, Serial: 7, Turn: AnyChange}, Sighting{Digest: Digest{notice}, Notice: Digest{notice}, HereMs: closeMs + s.now, FirstMs: Never})
+		seen, _ = s.Enter(who, seen)
+		defer s.Leave(who)
+		return s.Standing(who, seen.FirstMs)
+	}
+	send(1)
+	s.until(100)
+	s.want(send(2) == Late && send(1) == Timely, "only the second notice is late")
+	s.until(2000)
+	send(2)
+	s.until(1500+w).says(0, 1)
+	terms.ClosesMs = terms.LatestMs
+	s.SetTerms(1, terms)
+	s.want(send(2) == Timely, "it came before the new close")
+	s.says(1, 0)
+}

@@ -112,6 +112,31 @@ func TestAChangeIsDatedByItsNoticeThoughTheTicketNeverCame(t *testing.T) {
 	})
 }
 
+func TestALateNoticeDoesNotKeepACountedOneAwaited(t *testing.T) {
+	run(t, bubble.Config{}, func(r *rig) {
+		p := r.poll(open, withAnHourToDecrypt, func(spec *api.JobSpec) { spec.Changes = 2 })
+		pass, code, answers := p.pass(0), ballot.NewChangeCode(), []client.Answer{{1}}
+		first := must(p.MakeChangeable(pass, code, answers)).Data
+		r.cast(0, first).receipt()
+		timely, finish, err := p.Crypto().MakeNotice(pass, code, answers, "timely")
+		must(0, err)
+		change, _, err := finish(must(ballot.StubOf(first)))
+		must(0, err)
+		late, _, err := p.Crypto().MakeNotice(pass, code, answers, "late")
+		must(0, err)
+
+		url := r.Genesis.Gateways[0].URL
+		p.at(-prompt)
+		ticket := r.post(url, rpc.StubPath, timely.Bytes()).room()
+		p.at(prompt)
+		r.cast(1, change, ticket).receipt()
+		p.at(time.Second)
+		held := r.post(url, rpc.StubPath, late.Bytes())
+		p.sealedCleanly(1, prompt, 2*intake.W)
+		held.refused(api.Reason_REASON_TOO_LATE)
+	})
+}
+
 func TestBugAStrangerAtAVanishedVotersAddressHoldsTheSeal(t *testing.T) {
 	if bugtest.Open(t) {
 		return
