@@ -53,7 +53,7 @@ type Door struct {
 	desk *Desk
 	id   string
 	// sites is nil until the network has told them. The store's are only as new as the last command that ran.
-	sites atomic.Pointer[[]string]
+	sites atomic.Pointer[heardSites]
 }
 
 // OpenDoor opens that of a poll in a console's store.
@@ -134,8 +134,8 @@ func (d *Door) admit(c *client.Client, visitor Visitor, unvoted *lastNumber) (ad
 		if err != nil {
 			return err
 		}
-		if sites := d.sites.Load(); sites != nil {
-			p.Sites = *sites
+		if heard := d.sites.Load(); heard != nil && slices.Equal(heard.stored, p.sites()) {
+			p.Sites = heard.present
 		}
 		i, err := d.desk.issuerOf(c, p)
 		if err != nil {

@@ -200,3 +200,22 @@ func TestADoorsLinksFollowTheGateways(t *testing.T) {
 		}
 	})
 }
+
+func TestADoorThatIsCutOffGoesByANewerStore(t *testing.T) {
+	inPollAndRoll(t, func(o *office, n *bubble.Network) {
+		door := o.doorTo(o.path)
+		door.FollowSites(o.Context())()
+		settings := n.Genesis.Settings
+		settings.Gateways = settings.Gateways[1:]
+		n.Amend(1, settings)
+		time.Sleep(2 * patience)
+		o.must(o.Refresh(o.Context(), o.id))
+		o.cut.Store(true)
+		defer door.FollowSites(o.Context())()
+		time.Sleep(2 * patience)
+		got, err := door.Admit(visitor("ann", "ann@example.org"))
+		if err != nil || !strings.HasPrefix(got.Link, settings.Gateways[0].URL+"/") || strings.HasPrefix(got.SecondLink, n.Genesis.Gateways[0].URL+"/") {
+			o.Errorf("the links are %.40s and %.40s: %v", got.Link, got.SecondLink, err)
+		}
+	})
+}

@@ -34,6 +34,9 @@ func (d *Desk) noteSites(ctx context.Context, c *client.Client, p *Poll) error {
 	return d.set(p.ID, func(p *Poll) { p.Sites = sites })
 }
 
+// heardSites has the network's answer, and what the store had before it. A store that has changed since may know better.
+type heardSites struct{ present, stored []string }
+
 // FollowSites keeps a door's links to the present gateways until stop is called. It waits a moment for the first answer.
 func (d *Door) FollowSites(ctx context.Context) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
@@ -54,17 +57,17 @@ func (d *Door) FollowSites(ctx context.Context) (stop func()) {
 func (d *Door) learnSites(ctx context.Context, limit time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
-	if sites, err := d.desk.presentSites(ctx, d.id); err == nil && ctx.Err() == nil && len(sites) > 0 {
-		d.sites.Store(&sites)
+	p, err := getPoll(d.desk.db, d.id)
+	if err != nil {
+		return
+	}
+	if sites, err := d.desk.presentSites(ctx, p); err == nil && ctx.Err() == nil && len(sites) > 0 {
+		d.sites.Store(&heardSites{present: sites, stored: p.sites()})
 	}
 }
 
-func (d *Desk) presentSites(ctx context.Context, id string) (sites []string, err error) {
+func (d *Desk) presentSites(ctx context.Context, p *Poll) (sites []string, err error) {
 	c, err := d.connect()
-	if err != nil {
-		return nil, err
-	}
-	p, err := getPoll(d.db, id)
 	if err != nil {
 		return nil, err
 	}
