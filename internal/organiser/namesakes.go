@@ -47,6 +47,11 @@ type suspects struct {
 
 func newSuspects(list roll.Roll, former FormerKeys) *suspects {
 	s := &suspects{map[string]bool{}, map[string][]string{}, map[string][]string{}, map[uint32][]string{}, map[string]roll.Voter{}}
+	heldBy := map[string][]uint32{}
+	for key, id := range former {
+		loose := roll.Loosen(key)
+		heldBy[loose] = append(heldBy[loose], id)
+	}
 	for _, v := range list {
 		key := v.Key()
 		s.isListed[key] = true
@@ -57,7 +62,7 @@ func newSuspects(list roll.Roll, former FormerKeys) *suspects {
 		for _, alias := range aliases {
 			s.byAlias[alias] = append(s.byAlias[alias], key)
 		}
-		if id, isFormer := former[key]; isFormer {
+		for _, id := range heldBy[roll.Loosen(key)] {
 			s.byID[id] = append(s.byID[id], key)
 		}
 	}

@@ -145,3 +145,12 @@ func TestARestoreKeepsFormerAddresses(t *testing.T) {
 		o.refused(o.adding("", "bo@example.org"), "has a link already")
 	})
 }
+
+func TestAFormerAddressIsKnownWithOrWithoutQuotes(t *testing.T) {
+	inPollAndRoll(t, func(o *office, _ *bubble.Network) {
+		o.must(o.Replace(o.Context(), o.id, 1, "'moved@example.org'"))
+		o.must(o.Replace(o.Context(), o.id, 1, "settled@example.org"))
+		o.refused(o.adding("", "'bo@example.org'"), "has a link already")
+		o.refused(o.adding("", "moved@example.org"), "has a link already")
+	})
+}

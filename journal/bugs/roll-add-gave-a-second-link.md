@@ -11,3 +11,9 @@
 **Cost.** More additions take `--different-people`.
 
 **Test.** `TestAnAdditionThatRepeatsAMemberIsAskedAbout` in internal/organiser.
+
+## Former addresses
+
+An independent test of the fix corrected a member's address, and added the former one in quotes. Both links voted, since former addresses were still looked up as written. Both sides of that comparison now lose their quotes. The store is unchanged, and each addition reads through its former addresses once.
+
+**Test.** `TestAFormerAddressIsKnownWithOrWithoutQuotes` in internal/organiser.

@@ -139,8 +139,10 @@ func (v Voter) Checked() (Voter, error) {
 	return read[0], nil
 }
 
-// looseKey also sees through full-width letters, and the quotes that mail programs put around an address. Registers store Key, so that cannot.
-func (v Voter) looseKey() string { return strings.Trim(width.Fold.String(v.Key()), "'") }
+// Loosen has a key see through full-width letters, and the quotes that mail programs put around an address. Registers store [Voter.Key], so that cannot.
+func Loosen(key string) string { return strings.Trim(width.Fold.String(key), "'") }
+
+func (v Voter) looseKey() string { return Loosen(v.Key()) }
 
 func (r *reading) checkIdentity(v Voter) {
 	earlier, repeated := r.rowOf[v.looseKey()]
