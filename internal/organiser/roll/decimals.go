@@ -29,11 +29,12 @@ func (s *Sheet) Decimals(layout Layout) count.Decimals {
 
 // fractions also returns the decimal mark, if the weights show it, as 0.75 does and 1.200 does not. Whoever writes
 // 1,5 does not pad 12 to 12,000, so a few of the first kind say nothing of many of the second.
-// Nor does one weight that may be mistyped, as 1234,567 may, decide for several.
+// A few weights may also be mistyped, as 1234,567 may. One is outweighed by one sign of thousands, and a few by two signs:
+// padded weights, whole ones such as 350, and a mark that is unusual in such a file.
 func (s *Sheet) fractions(layout Layout) (most count.Decimals, mark Mark) {
 	showing, ruledOut := map[Mark]int{}, map[Mark]bool{}
-	var doubtful, padded int
-	var isSure, padsToThree bool
+	var doubtful, padded, withThree int
+	var isSure, padsToThree, hasTenths bool
 	for _, row := range s.body(layout) {
 		if strings.Trim(row.Cell(layout.Weight), "0123456789") == "" {
 			continue
@@ -55,6 +56,12 @@ func (s *Sheet) fractions(layout Layout) (most count.Decimals, mark Mark) {
 		case decimals > 0:
 			mark = Mark(match[2])
 			showing[mark]++
+			switch len(match[3]) {
+			case 1: // which takes two slips to make of thousands
+				hasTenths = true
+			case 3:
+				withThree++
+			}
 			if match[1] == "0" || notDigits.MatchString(match[1]) { // which no slip makes of thousands
 				isSure, padsToThree = true, padsToThree || len(match[3]) == 3
 			}
@@ -63,16 +70,38 @@ func (s *Sheet) fractions(layout Layout) (most count.Decimals, mark Mark) {
 	if len(showing) == 0 && layout.ExpectsThousandths {
 		mark, padsToThree = s.localMark(layout), true
 	}
-	mayBeMistyped := showing[mark] == 1 && !isSure && doubtful > 1
+	var mayBeMistyped bool
+	if shown := showing[mark]; shown > 0 && shown <= doubtful && !isSure {
+		signs := min(padded, 1)
+		if s.wholesSuggestThousands(layout) {
+			signs++
+		}
+		if !hasTenths && mark != cmp.Or(markBySeparator[s.Separator], Point) {
+			signs++
+		}
+		isLone, areFew := shown == 1 && doubtful > 1, shown <= max(3, doubtful/20)
+		mayBeMistyped = (isLone && signs > 0) || (areFew && signs > 1)
+		padsToThree = signs == 1 && 2*withThree >= padded // as in a column with three fixed decimals
+	}
 	if len(showing) > 1 || ruledOut[mark] || mayBeMistyped || (showing[mark] < padded && !padsToThree) {
 		return most, ""
 	}
 	return most, mark
 }
 
-// localMark is the decimal mark of the spreadsheets that write this file's separator. There is none if the whole weights
-// suggest thousands, as 350 does beside 1.234, 50 beside 1.200, and 5 beside 1.000.
+// markBySeparator has the decimal mark of the spreadsheets that write each separator.
+var markBySeparator = map[string]Mark{",": Point, ";": Comma}
+
+// localMark is that of this file's separator. There is none if the whole weights suggest thousands.
 func (s *Sheet) localMark(layout Layout) Mark {
+	if s.wholesSuggestThousands(layout) {
+		return ""
+	}
+	return markBySeparator[s.Separator]
+}
+
+// wholesSuggestThousands is true of 350 beside 1.234, 50 beside 1.200, and 5 beside 1.000.
+func (s *Sheet) wholesSuggestThousands(layout Layout) bool {
 	var digits, zeros int
 	for _, row := range s.body(layout) {
 		switch text := inDigits(row.Cell(layout.Weight)); {
@@ -82,10 +111,7 @@ func (s *Sheet) localMark(layout Layout) Mark {
 			digits = max(digits, len(text))
 		}
 	}
-	if digits == 3 || digits+zeros > 3 {
-		return ""
-	}
-	return map[string]Mark{",": Point, ";": Comma}[s.Separator]
+	return digits == 3 || digits+zeros > 3
 }
 
 // A Mark stands between a number's whole part and its decimals.

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/quorumglass/quorumglass/internal/count"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 )
 
@@ -50,5 +51,62 @@ func TestWeightsWithDecimals(t *testing.T) {
 		if got := fmt.Sprint(weights, err); !strings.Contains(got, test.want) {
 			t.Errorf("%s gives %s, want %s", test.weights, got, test.want)
 		}
+	}
+}
+
+// readWithNoFlag returns a file's weights and its problems, as text.
+func readWithNoFlag(t *testing.T, separator, weights string) string {
+	t.Helper()
+	file := "name" + separator + "weight\n"
+	for i, weight := range strings.Fields(weights) {
+		file += fmt.Sprintf("Flat %d%s%q\n", i, separator, weight)
+	}
+	sheet, err := roll.Parse([]byte(file))
+	if err != nil {
+		t.Fatal(err)
+	}
+	voters, err := sheet.Read(roll.Layout{Header: true, Name: 1, Weight: 2, Decimals: 3})
+	var read []string
+	for _, v := range voters {
+		read = append(read, count.Format(v.Weight, 3))
+	}
+	return fmt.Sprint(read, err)
+}
+
+func TestPlainDecimalsAreToldFromMistypedThousands(t *testing.T) {
+	const unclear = "thousands or decimals"
+	for _, test := range []struct{ separator, weights, want string }{
+		{",", "12.5 33.333 33.333 20.834", "[12.5 33.333 33.333 20.834]"},
+		{";", "12.5 33.333 20.834", "[12.5 33.333 20.834]"},
+		{"\t", "12,5 33,333 20,834", "[12.5 33.333 20.834]"},
+		{",", "1.25 1.125 2.375 3 4", "[1.25 1.125 2.375 3 4]"},
+		{";", "1,125 1,375 1,25", "[1.125 1.375 1.25]"},
+		{",", "12.5 3.25 33.333 20.834 1.125 120", "[12.5 3.25 33.333 20.834 1.125 120]"},
+		{",", "1234.567 2500.125 10.500 20.000 35.250 100.000", "[1234.567 2500.125 10.5 20 35.25 100]"},
+		{",", "25,000 25,000 350 1234,567", unclear},
+		{";", "25,000 25,000 1234,567", unclear},
+		{",", "25.000 25.000 1234.567", unclear},
+		{",", "12,345 7,891 1234,567", unclear},
+		{"\t", "12,345 7,891 1,23", unclear},
+		{",", "12.345 7.891 350 1.2", unclear},
+		{",", "25,000 350 1234,567", unclear},
+		{",", "25,000 12,000 350 1234,567 2345,678", unclear},
+		{",", "12,345 7,891 23,456 350 1234,567 2345,678", unclear},
+		{",", "12.345 7.891 12.000 350 1.20 3.40", unclear},
+		{",", "25.000 25.000 25.000 25.000 25.000 1234.567 2345.678", unclear},
+	} {
+		if got := readWithNoFlag(t, test.separator, test.weights); !strings.Contains(got, test.want) {
+			t.Errorf("%s between %q gives %s, want %s", test.weights, test.separator, got, test.want)
+		}
+	}
+}
+
+func TestBugMistypedThousandsThatLookLikeDecimalsDivideTheRest(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	// The last two have each lost a digit.
+	if got := readWithNoFlag(t, ",", "12.345 7.891 23.456 1.23 4.56"); strings.HasPrefix(got, "[12.345 ") {
+		t.Errorf("12,345 shares and the rest are read as %s", got)
 	}
 }
