@@ -25,6 +25,9 @@ var fillers = strings.Fields("i vote of the this motion resolution proposal amen
 // openers name their side whatever follows, as in "Against the sale". "For" is none, since both sides may be for something.
 var openers = strings.Fields("against abstain gegen contre tegen")
 
+// contractions are spelt out, since an apostrophe would end the clause.
+var contractions = strings.NewReplacer("don't", "do not", "don’t", "do not")
+
 // CheckSides refuses a motion's options if one of them names another side than it would count as.
 func CheckSides(options []string) error {
 	for place, option := range options[:min(len(options), len(Sides))] {
@@ -39,10 +42,12 @@ func CheckSides(options []string) error {
 }
 
 // areSwapped reports whether two options differ only in their first words, which are against and for, as in "No to it" and "Yes to it".
+// So they are if the first denies the second's word for, as in "Do not approve it" and "Approve it".
 func areSwapped(first, second string) bool {
-	no, subject, _ := strings.Cut(gist(first), " ")
+	no, subject, _ := strings.Cut(strings.TrimPrefix(gist(first), "do "), " ")
+	denied, _, _ := strings.Cut(subject, " ")
 	yes, same, _ := strings.Cut(gist(second), " ")
-	return subject == same && sideNamed(no) == 1 && sideNamed(yes) == 0
+	return sideNamed(yes) == 0 && ((subject == same && sideNamed(no) == 1) || (no == "not" && denied == yes))
 }
 
 // sideOf goes by an option's gist, so "No, keep it" is against and "No objection" is not known, which is -1.
@@ -60,7 +65,7 @@ func sideNamed(name string) int {
 
 // gist is an option's first clause that has more than a letter, without its fillers.
 func gist(option string) string {
-	for clause := range strings.FieldsFuncSeq(norm.NFC.String(strings.ToLower(option)), unicode.IsPunct) {
+	for clause := range strings.FieldsFuncSeq(norm.NFC.String(contractions.Replace(strings.ToLower(option))), unicode.IsPunct) {
 		words := strings.FieldsFunc(clause, func(c rune) bool { return !unicode.IsLetter(c) })
 		if name := strings.Join(slices.DeleteFunc(words, func(word string) bool { return slices.Contains(fillers, word) }), " "); len(name) > 1 {
 			return name

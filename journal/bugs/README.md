@@ -37,6 +37,7 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [Of two changes that wait out an outage, the earlier can replace the later](earlier-change-replaces-the-later.md)
 - [Settings that an open wide poll forbids are reported as unsettled](refused-settings-called-unsettled.md)
 - [One mistyped weight had the others' thousands read as decimals](one-typo-divided-the-weights.md)
+- [A motion whose sides were whole phrases was carried by its noes](motion-carried-by-its-noes.md)
 
 These have no test yet:
 
@@ -115,7 +116,6 @@ These have no test yet:
 - [The sign-in site gave links to gateways that were dropped](sign-in-led-to-dropped-gateways.md)
 - [A restore forgot corrected addresses, and a motion's joiners](restore-forgot-former-addresses.md)
 - [`roll add` gave a member a second link, unasked](roll-add-gave-a-second-link.md)
-- [A motion whose sides were whole phrases was carried by its noes](motion-carried-by-its-noes.md)
 - [One consent to a rare weight let in every later one](one-consent-exposed-later-voters.md)
 - [A handover to copied folders closes a serving ledger](copied-newcomers-close-the-ledger.md)
 - [Four gaps in a gateway's new evidence](gaps-in-a-gateways-evidence.md)

@@ -13,3 +13,11 @@
 **Not changed.** We did not judge each option by its first word, since "No objection" is a vote for. No list of words knows every wording, so a poll's terms say what each option counts as.
 
 **Test.** `TestAMotionInAnotherOrderIsRefusedAsInGo` in web/moduletest.
+
+## Denials
+
+An independent test of the fix found that "Do not approve the sale" before "Approve the sale" still passed. A first option that begins with "not", "do not" or "don't", and then the word for with which the second begins, is now refused too. The same test shows it.
+
+## What is left
+
+Sides in words that the lists lack, such as "Keep the hall" or "Do not sell" before "Sell the hall", count by their places. So do denials in other languages. Which of them is for depends on the motion's text, so the same options can be in the right order. `TestBugAMotionInUnknownWordsCanHaveItsSidesSwapped` in internal/count is expected to fail.

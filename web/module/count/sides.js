@@ -14,7 +14,7 @@ const openers = "against abstain gegen contre tegen".split(" ");
 
 /** Gives the words of an option's first clause that has more than a letter. @param {string} option */
 function gist(option) {
-  for (const clause of option.toLowerCase().normalize("NFC").split(/\p{P}/u)) {
+  for (const clause of option.toLowerCase().replace(/don['’]t/g, "do not").normalize("NFC").split(/\p{P}/u)) {
     const words = clause.split(/\P{L}/u).filter((word) => word && !fillers.includes(word));
     if (!/^[a-z]?$/.test(words.join(" "))) return words;
   }
@@ -30,10 +30,11 @@ function sideOf(option) {
   return sideNamed(openers.includes(words[0]) ? words[0] : words.join(" "));
 }
 
-/** Is true of "No to it" and "Yes to it". @param {string} first @param {string} second */
+/** Is true of "No to it" and "Yes to it", and of "Do not approve it" and "Approve it". @param {string} first @param {string} second */
 function areSwapped(first, second) {
-  const [[no, ...subject], [yes, ...same]] = [gist(first), gist(second)];
-  return subject.join(" ") === same.join(" ") && sideNamed(no) === 1 && sideNamed(yes) === 0;
+  const words = gist(first);
+  const [[no, ...subject], [yes, ...same]] = [words[0] === "do" ? words.slice(1) : words, gist(second)];
+  return sideNamed(yes) === 0 && ((subject.join(" ") === same.join(" ") && sideNamed(no) === 1) || (no === "not" && subject[0] === yes));
 }
 
 /** Refuses a motion's options if one of them names another side than it would count as. @param {string[]} options */
