@@ -819,6 +819,7 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [A poll's own gateways behind shared proxies were both named](own-gateways-behind-one-proxy.md)
 - [A gateway that was cut off for a moment named sound ones](brief-cut-names-sound-gateways.md)
 - [A cut just before a close had the gateway that was cut off name sound ones](cut-after-the-last-knock-at-the-link.md)
+- [Far keepers have a sound gateway named](far-keepers-name-a-sound-gateway.md)
 - [A seal that awaited a restarted gateway also awaited its next beat](seal-after-a-restart-waits-for-a-beat.md)
 - [A crowd's ballots waited in the lab until after the close](ballots-waited-in-the-lab.md)
 - [A bad message in a GET or a stream was not refused as `Malformed`](bad-message-had-no-reason.md)

@@ -21,4 +21,4 @@ A sweep took lags of 0 to 150 ms, and cuts of 0.2 to 1.2 s that began up to 2 s 
 
 **Cost.** At most one more connection to each keeper for each knock that is late or first fails. If that is just before a close, the seal can wait up to one more round trip to the nearest keeper.
 
-**Not mended.** With lags of 140 to 190 ms, 6 polls of 144 still named a gateway that was never cut off. Each had a missed look-up, and no break of that gateway: opening the poll had taken seconds, and the keepers had not answered within [the time allowed](../../docs/ballot-path.md#its-evidence). The one poll above is most likely the same. With the test's lag of 100 ms they answered with 70 ms to spare, in each of 24 checks that were timed, and the test passed 1,050 times in a row.
+**Not mended.** With lags of 140 to 190 ms, 6 polls of 144 still named a gateway that was never cut off. Each had a missed look-up, and no break of that gateway: opening the poll had taken seconds, and the keepers had not answered within [the time allowed](../../docs/ballot-path.md#its-evidence). The one poll above is most likely the same. With the test's lag of 100 ms they answered with 70 ms to spare, in each of 24 checks that were timed, and the test passed 1,050 times in a row. It has [a file of its own](far-keepers-name-a-sound-gateway.md).
