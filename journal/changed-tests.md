@@ -823,12 +823,12 @@ The second failure showed something real, which is [mended since](bugs/failed-sa
 
 ## Two waits that raced the machine
 
-Both followed [failures in a loop](bugs/two-tests-raced-the-machine.md). These verdicts are their author's.
+Both followed [failures in a loop](bugs/two-tests-raced-the-machine.md). A model that did not write them agreed that the old tests were wrong. `TestSnapshots` still fails without savepoints, and the test of pulses caught three planted faults of three.
 
 | Change | Verdict |
 |---|---|
 | `outrun` writes up to four times the state before its minute's wait for a snapshot | **Looser about the time of that set-up,** which no test claims. No assertion changed |
-| `TestOnlyAPresentOperatorsOwnPulseCounts` moved to `lab/bubble` | The same steps, limits and assertions, with the key of a real operator that was killed. CI no longer runs it under the race detector |
+| `TestOnlyAPresentOperatorsOwnPulseCounts` moved to `lab/bubble` | The same steps, limits and assertions, with the key of a real operator that was killed. `-short` skips it there, so CI names it for the race detector |
 
 ## Four browser tests that raced a close
 
@@ -836,3 +836,4 @@ In a loop on a crowded machine, `TestBugAVoterWhoWasInLineIsToldThatNoBallotCame
 Its poll is now closed by the chair once the voters are ready. So are those of `TestBugOrganiserPageDeniesACountedBallot`, `TestBugOneGatewayTellsACountedVoterThatNothingWasCounted` and `TestOneGatewaysWordRefusesNoResult`, which had 15 or 25 s. Their faults, windows and assertions are unchanged.
 
 A model that did not write that change read it, and found it as strict. The four now meet an early close, and not one by the clock. Each passed 42 more runs.
+Another undid their fixes, and three failed, as they should. `TestBugOrganiserPageDeniesACountedBallot` passed, in its old form too; `TestGatewaysThatHangOrLie` is what guards that fix.
