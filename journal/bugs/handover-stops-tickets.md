@@ -14,8 +14,10 @@ In the same case, those who came 2.4 and 4.4 s early with the founding genesis f
 **Cost.** Until the gateway has a new copy, opening a poll takes 0.4 s more, and a client that refuses the old one downloads it at each try.
 
 **Still open.** A client that knows of an era [acts on no earlier checkpoint](../../docs/eras.md), so it refuses the copy, and tries again until the pause ends.
-That is true of a page that is loaded in the pause, and of a command or a program that fetches its genesis then.
+That is true of a command or a program that fetches its genesis then: an independent test of the fix lost 5 of 5, with a warning.
+We had thought it true of the page too, but the page's genesis has no eras, and 20 of 20 that were loaded in a pause were counted.
 The gateway cannot tell which kind it has answered. So it logs each such answer as a missed look-up, and a result whose close was within 3 s names it, even if nobody was lost.
+In that test, on a crowded machine, 12 of 12 results named it though their closes came 5 to 15 s after the pages were loaded. That was not traced.
 
 **Options that were weighed, and not built.**
 
