@@ -405,6 +405,7 @@ These have no test yet:
 - [An old register of a poll that began with no voters gave out a pass again](old-register-with-no-roll.md)
 - [Old settings made a gateway the only witness](old-settings-dropped-the-witness.md)
 - [One gateway could pass old settings off as the latest](old-settings-shown-as-the-latest.md)
+- [An old tab cast its change over a later vote, and a lost change was not told](old-tab-recasts-an-earlier-change.md)
 - [A gateway passed off an older poll as the one just requested](older-poll-passed-off.md)
 - [One broken connection let a liar's refusal beat an honest download](one-broken-download-let-a-liar-win.md)
 - [One gateway chose the next voter number](one-gateway-chose-voter-numbers.md)

@@ -96,16 +96,18 @@ export function questions(poll, voter, draft, { onSubmit, keep, goOn, ...handler
 }
 
 /** A preview has no ballot, and nothing to cast. Nor is there a ballot yet of a change whose parent has not come. */
-export function review(poll, answers, ballot, { cast, change, challenge, changesLeft = poll.changes }) {
+export function review(poll, answers, ballot, { cast, change, challenge, doubt, keep, changesLeft = poll.changes }) {
   show("review", () => {
     const button = h("button.primary", { id: "cast", "aria-disabled": "true", onclick: () => button.ariaDisabled === "true" || cast() }, say("review.cast"));
     if (cast) setTimeout(() => (button.ariaDisabled = "false"), settleMs);
     return [
       { above: eyebrow(say("review.step")), heading: say("review"), lead: say(changesLeft > 0 ? "review.changeable" : "review.text", { changesLeft }) },
-      live(({ poll: latest = poll }) => timing(latest)),
+      doubt && notice("warn", say(doubt === "first" ? "notCast" : "change.notCast"), say(doubt === "first" ? "change.first" : "change.overtaken")),
+      live(({ poll: latest = poll }) => (doubt === "first" && latest.closesMs <= Date.now() ? notice("warn", say("refused.TooLate")) : timing(latest))),
       h("div.card.stack", h("h2", titleOf(poll)), answerList(poll.questions, answers)),
       dock(notCast(poll, changesLeft < poll.changes), button),
       h("button.wide", { id: "change", onclick: change }, say("review.change")),
+      doubt === "overtaken" && h("button.wide", { id: "keep", onclick: keep }, say("change.keep")),
       ballot && folded(say("review.doubt"),
         fingerprint(ballot.fingerprint, say("review.fingerprint")),
         h("p.small", say("review.challenge.text")),

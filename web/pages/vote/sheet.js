@@ -5,7 +5,7 @@ import { newDraft } from "../form/form.js";
 
 /** @import { Poll, Receipt } from "../../module/quorumglass.js" */
 /**
- * @typedef {{turn: number, code: string, notice?: import("../../module/quorumglass.js").Notice}} Unseen is a change of a ballot that has yet to come. It has a notice once it is cast.
+ * @typedef {{turn: number, code: string, castMs?: number, notice?: import("../../module/quorumglass.js").Notice}} Unseen is a change of a ballot that has yet to come. It has a time while it is cast, and may then replace no later turn than its own.
  * @typedef {{turn?: number, draft?: object[], isTouched?: boolean, unseen?: Unseen}} State
  */
 
@@ -35,6 +35,18 @@ export class Sheet {
     this.#write({ ...this.#state, unseen });
   }
 
+  /** Its turn is not known, so until this device hands in a ballot, no receipt is its own. @param {Poll} poll */
+  castUnseen({ changes }) {
+    this.keepUnseen(this.unseen && { ...this.unseen, castMs: Date.now() });
+    this.#drawer.writeBegun(changes + 1);
+  }
+
+  /** Keeps a change's answers for a link that has not voted. */
+  makeFirst() {
+    this.#write({ ...this.#state, turn: 0, unseen: undefined });
+    this.#drawer.writeBegun(undefined);
+  }
+
   get isTouched() {
     return Boolean(this.#state.isTouched);
   }
@@ -62,8 +74,9 @@ export class Sheet {
 
   /** Gives the answers up to a ballot. What it returns takes them back. */
   handIn() {
-    const before = this.#state;
+    const before = { ...this.#state, unseen: undefined };
     this.#write({});
+    this.#drawer.writeBegun(before.turn || undefined);
     return () => this.#write(before);
   }
 
@@ -78,9 +91,14 @@ export class Sheet {
     this.#drawer.writeBegun(undefined);
   }
 
+  /** Whether this device has begun a change that a receipt does not show. @param {Receipt} receipt */
+  hasChangeAfter({ turn = 0 }) {
+    return this.#drawer.readBegun() > turn;
+  }
+
   /** Says why a receipt is not that of the voter's latest answers, unless it is. @param {Receipt} receipt */
-  shortfallOf({ turn = 0 }) {
-    if (this.#drawer.readBegun() > turn) return "unchanged";
+  shortfallOf(receipt) {
+    if (this.hasChangeAfter(receipt)) return "unchanged";
     return this.isTouched ? "unsent" : undefined;
   }
 

@@ -1,0 +1,25 @@
+# An old tab cast its change over a later vote, and a lost change was not told
+
+**Found by.** An independent test of [the page's notice](change-from-another-device.md), on real processes in Chromium. No release had it.
+
+**Showed.** Each began with *Go on with my change*.
+
+| The voter | Before | After |
+|---|---|---|
+| Left the tab, changed their vote in another, and opened the link in the first | The old answers were cast with no click: 3-2 was published as 2-3 | The page shows them and asks: 3-2 |
+| Lost the signal, and came back after the seal | "This link has already voted" | "Your change was not counted" |
+| Had not voted | The answers were wiped, and an open form shown even after the close | They are offered as a first vote, or the close is told |
+
+**Cause.** A sealed ballot is bound to its turn, but a kept notice replaced whichever ballot was last. And only a receipt with the green tick was compared with the change that the device had begun.
+
+**Fix.** A click holds for one turn: that of the last receipt which the page had seen, or else the first. If the last ballot is a later one, the answers go back under review, with their tickets. A tab that is loaded again also asks if that ballot was counted after the click, which alone shows a first ballot cast later with the same code. The device remembers a change that has no ballot yet, and no receipt passes for it.
+
+| Not chosen | Why |
+|---|---|
+| Compare times only | A device's clock can be fast |
+| Look in the device's own receipts | They know nothing of another device |
+| Ask at every reload, and only then | A tab that sleeps through a later vote is never reloaded |
+
+**Cost.** One who had already changed their vote elsewhere must click once more when the network is back, and before the seal. A device that lost a change goes on saying so after a change from another device. A notice that is left is not withdrawn, so the result can warn of it.
+
+**Test.** `TestAChangeOfAnUnseenBallotReplacesNoLaterVoteAndItsLossIsTold`.

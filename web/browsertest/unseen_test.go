@@ -1,0 +1,125 @@
+package browsertest
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
+
+	library "github.com/quorumglass/quorumglass/client"
+)
+
+func TestAChangeOfAnUnseenBallotReplacesNoLaterVoteAndItsLossIsTold(t *testing.T) {
+	inBrowser(t)
+	// With one gateway, the page is never behind what the test has seen.
+	b, m := startBrowser(t), startNetwork(t, "toy", 3, 1).convene(t, 6)
+	lunch := library.Poll{
+		Title: "Lunch", Questions: []library.Question{{Options: []string{"Soup", "Salad"}}}, Voters: m.members, Committee: 3, MinBallots: 1,
+		Closes: time.Now().Add(time.Hour), EarliestClose: time.Now(), Changes: 2,
+	}
+	poll, links, err := m.chair.Create(t.Context(), m.Treasury, lunch)
+	must(t, err)
+	code := library.NewChangeCode()
+	vote := func(t *testing.T, member int) {
+		_, err := m.chair.Cast(t.Context(), library.Ballot{Link: links[member], Answers: [][]int{{0}}, Code: code})
+		must(t, err)
+	}
+	change := func(t *testing.T, member int) {
+		_, err := m.chair.ChangeLast(t.Context(), library.Ballot{Link: links[member], Answers: [][]int{{0}}, Code: code})
+		must(t, err)
+	}
+	// goOn casts a change on a device that is shown no receipt.
+	goOn := func(t *testing.T, member int) (*browser, *tab, *wire) {
+		link := newWire(t, m.gateway)
+		link.set("GetReceipt", loseRequest)
+		device := b.incognito(t, link.address)
+		page := device.open(t, phone, links[member])
+		page.click("#go-on")
+		page.press("#given-code", code+kb.Enter)
+		page.await("main[data-screen=questions]", "You are changing your vote")
+		page.click(input("q0", 1), "#encrypt")
+		page.cast()
+		if !eventually(func() bool { return strings.Contains(page.stored(), "digest") }) {
+			t.Fatalf("no notice was kept; the page says: %s", page.text("body"))
+		}
+		return device, page, link
+	}
+	wantAsked := func(t *testing.T, page *tab, link *wire, why string) {
+		page.await("main[data-screen=review]", why)
+		wantAll(t, page.text("main"), "Salad")
+		if slices.Contains(link.methods(), "cast") {
+			t.Error("a ballot was sent")
+		}
+	}
+	leave := func(page *tab) { page.do(chromedp.Navigate("about:blank")) }
+	comeBack := func(page *tab, link *wire, member int) {
+		link.set("GetReceipt", nil)
+		page.do(chromedp.Navigate(links[member]))
+	}
+
+	t.Run("a tab that was left", func(t *testing.T) {
+		vote(t, 0)
+		_, page, link := goOn(t, 0)
+		leave(page)
+		change(t, 0)
+		comeBack(page, link, 0)
+		wantAsked(t, page, link, "may be newer")
+		page.click("#keep")
+		page.awaitScreen("used")
+	})
+	t.Run("a tab that stays open", func(t *testing.T) {
+		vote(t, 1)
+		_, page, link := goOn(t, 1)
+		change(t, 1)
+		link.set("GetReceipt", nil)
+		wantAsked(t, page, link, "may be newer")
+		page.cast()
+		page.await("h1", "Your vote was changed")
+	})
+	t.Run("a link that has not voted", func(t *testing.T) {
+		_, page, link := goOn(t, 2)
+		link.set("GetReceipt", nil)
+		wantAsked(t, page, link, "has not voted")
+		page.cast()
+		page.awaitScreen("counted")
+	})
+	t.Run("a first ballot that comes later", func(t *testing.T) {
+		_, page, link := goOn(t, 5)
+		leave(page)
+		vote(t, 5)
+		comeBack(page, link, 5)
+		wantAsked(t, page, link, "may be newer")
+	})
+	t.Run("a standing link", func(t *testing.T) {
+		_, err := m.roll.Create(t.Context(), lunch)
+		must(t, err)
+		member := len(links)
+		links = append(links, m.gateway+m.pathOf(0))
+		vote(t, member)
+		_, page, link := goOn(t, member)
+		change(t, member)
+		link.set("GetReceipt", nil)
+		wantAsked(t, page, link, "may be newer")
+		page.cast()
+		page.await("h1", "Your vote was changed")
+	})
+	t.Run("after the seal", func(t *testing.T) {
+		vote(t, 3)
+		change(t, 3)
+		device, page, link := goOn(t, 3)
+		leave(page)
+		_, unvoted, unvotedLink := goOn(t, 4)
+		must(t, m.chair.CloseEarly(t.Context(), m.Treasury, poll))
+		_, err := m.chair.Result(t.Context(), poll)
+		must(t, err)
+
+		comeBack(page, link, 3)
+		page.awaitScreen("unchanged")
+		device.open(t, phone, links[3]).awaitScreen("unchanged")
+		unvotedLink.set("GetReceipt", nil)
+		unvoted.awaitScreen("refused")
+	})
+}
