@@ -8,6 +8,8 @@
 
 **Fix.** An operator that finds itself registered with an earlier key than that note's removes the note.
 
-**Cost.** One more read of a file at each start. If that fails, the note stays until the next. One that is told to leave after the loss, and has left before it has registered a new key, still rejoins: its record is like that of the old leaving. That was seen only by reading.
+**Cost.** One more read of a file at each start. If that fails, the note stays until the next.
 
 **Test.** `TestALeaverDoesNotStakeAgainAfterALossThatUndidARejoin`.
+
+**Still open.** One that is told to leave after the loss, and has left before it has registered a new key, still rejoins: its record is like that of the old leaving. No fix was tried. `TestBugAnOperatorThatLeavesWhileOffAfterAnUndoneRejoinStakesAgain` failed, as expected, in 5 runs of 5.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
@@ -102,6 +103,35 @@ func TestALeaverDoesNotStakeAgainAfterALossThatUndidARejoin(t *testing.T) {
 		time.Sleep(time.Minute) // for it to learn of the loss, and register a key
 		l.leave()
 		l.awaitLeft()
+		if l.hasStaked() {
+			l.t.Error("it has rejoined")
+		}
+	})
+}
+
+func TestBugAnOperatorThatLeavesWhileOffAfterAnUndoneRejoinStakesAgain(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	withLeaver(t, func(l leaver) {
+		old := l.n.CopyLedger()
+		l.leave()
+		l.awaitLeft()
+		l.Start()
+		l.AwaitReady()
+		l.Stop()
+		l.n.ResetTo(old)
+		l.n.Replicas[0].Start()
+		time.Sleep(time.Minute)
+		identity, err := l.Identity()
+		l.check(err, l.n.Client.Leave(l.n.Context(), identity))
+		time.Sleep(time.Minute)
+		if l.hasStaked() {
+			l.t.Fatal("the test missed its case: it has not left")
+		}
+		l.Start()
+		l.MayEnd()
+		time.Sleep(time.Minute)
 		if l.hasStaked() {
 			l.t.Error("it has rejoined")
 		}

@@ -125,3 +125,34 @@ func TestCopiesCountAsBlankOnlyOnceTheNetworkMayHaveRun(t *testing.T) {
 		}
 	}
 }
+
+// The gate is that of the blank replica, which knows the edition only from its peers.
+func TestVersion3CountsAsBlankOnlyWhereTheLedgerAwaitsItsUpgrade(t *testing.T) {
+	statusOf := func(last Position, upgraded bool) *peerpb.Status {
+		n := &Node{cfg: Config{SignedThrough: last.Index, Upgraded: func() bool { return upgraded }}, blank: last.Index == 0}
+		n.log = &log{last: last}
+		return n.status(0)
+	}
+	end := Position{Term: 2, Index: 9}
+	old := &peerpb.Status{Term: 2, Last: &peerpb.Position{Term: 2, Index: 5}}
+	for name, c := range map[string]struct {
+		second   *peerpb.Status
+		upgraded bool
+		barred   []int
+		want     []int
+	}{
+		"beside a bar":        {old, true, []int{0}, []int{0, 1, 3}},
+		"before edition 4":    {old, false, []int{0}, []int{0, 3}},
+		"beside Q that sign":  {old, true, nil, []int{3}},
+		"once it is upgraded": {statusOf(position(old.Last), false), true, []int{0}, []int{0, 3}},
+	} {
+		answers := []*peerpb.Status{statusOf(end, c.upgraded), c.second, statusOf(end, c.upgraded), statusOf(Position{}, false)}
+		n := &Node{cfg: Config{Self: 3, Members: 4, Signers: 3, Barred: c.barred}, gate: &gate{answers: answers, target: end}}
+		for _, member := range c.barred {
+			answers[member] = nil
+		}
+		if blank := n.blankMembers(); !slices.Equal(blank, c.want) {
+			t.Errorf("%s: %v count as blank, and not %v", name, blank, c.want)
+		}
+	}
+}

@@ -548,18 +548,20 @@ func (x *MarkerRequest) GetId() uint64 {
 
 // Status is sent only when all that it reports is durable.
 type Status struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`     // of the request
-	Boot          uint64                 `protobuf:"fixed64,2,opt,name=boot,proto3" json:"boot,omitempty"` // random for each start of the process
-	Term          uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
-	Last          *Position              `protobuf:"bytes,4,opt,name=last,proto3" json:"last,omitempty"`
-	Blank         bool                   `protobuf:"varint,5,opt,name=blank,proto3" json:"blank,omitempty"`                           // never founded, and never through the gate
-	Open          bool                   `protobuf:"varint,6,opt,name=open,proto3" json:"open,omitempty"`                             // through the gate since it started
-	Owed          *Position              `protobuf:"bytes,7,opt,name=owed,proto3" json:"owed,omitempty"`                              // where its log ended before it lost its database, if it knows
-	Condemned     bool                   `protobuf:"varint,8,opt,name=condemned,proto3" json:"condemned,omitempty"`                   // its database will be given up, and until then can only be copied
-	FencedFor     uint64                 `protobuf:"fixed64,9,opt,name=fenced_for,json=fencedFor,proto3" json:"fenced_for,omitempty"` // the last of the asker's processes for which it has raised a fence
-	Copied        bool                   `protobuf:"varint,10,opt,name=copied,proto3" json:"copied,omitempty"`                        // its folders are copies that nobody has called old, and it has had no leader since
-	Applied       *Position              `protobuf:"bytes,11,opt,name=applied,proto3" json:"applied,omitempty"`                       // set only beside copied
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Id        uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`     // of the request
+	Boot      uint64                 `protobuf:"fixed64,2,opt,name=boot,proto3" json:"boot,omitempty"` // random for each start of the process
+	Term      uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	Last      *Position              `protobuf:"bytes,4,opt,name=last,proto3" json:"last,omitempty"`
+	Blank     bool                   `protobuf:"varint,5,opt,name=blank,proto3" json:"blank,omitempty"`                           // never founded, and never through the gate
+	Open      bool                   `protobuf:"varint,6,opt,name=open,proto3" json:"open,omitempty"`                             // through the gate since it started
+	Owed      *Position              `protobuf:"bytes,7,opt,name=owed,proto3" json:"owed,omitempty"`                              // where its log ended before it lost its database, if it knows
+	Condemned bool                   `protobuf:"varint,8,opt,name=condemned,proto3" json:"condemned,omitempty"`                   // its database will be given up, and until then can only be copied
+	FencedFor uint64                 `protobuf:"fixed64,9,opt,name=fenced_for,json=fencedFor,proto3" json:"fenced_for,omitempty"` // the last of the asker's processes for which it has raised a fence
+	Copied    bool                   `protobuf:"varint,10,opt,name=copied,proto3" json:"copied,omitempty"`                        // its folders are copies that nobody has called old, and it has had no leader since
+	// Beside copied, the last entry that it applied. Otherwise what its floor shows to be committed, if its log
+	// lacks that or it is in edition 4 or later, and else zero. Version 3.0 leaves it out.
+	Applied       *Position `protobuf:"bytes,11,opt,name=applied,proto3" json:"applied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
