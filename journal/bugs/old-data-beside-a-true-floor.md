@@ -12,3 +12,5 @@ To call every such replica blank would be simpler, but would close a ledger in w
 **Cost.** Such a ledger now waits for a reset.
 
 **Test.** `TestAnEmptyDiskBesideOldDataWithATrueFloorKeepsTheLedgerClosed`.
+
+**Still open.** An independent test of the fix lost the payment in 7 runs of 7 in which A or B ran version 3.0, which neither reports its floor nor heeds another's. In the first case nobody can know. In the second, C would have to wait on one replica's word, as above. `TestBugASignerOfVersion3HidesOldDataBesideATrueFloor` shows the second. With faults within the allowance, all 101 ledgers of that test reopened whole.

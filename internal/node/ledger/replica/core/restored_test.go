@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/cosign"
 
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/peerpb"
@@ -154,5 +155,21 @@ func TestVersion3CountsAsBlankOnlyWhereTheLedgerAwaitsItsUpgrade(t *testing.T) {
 		if blank := n.blankMembers(); !slices.Equal(blank, c.want) {
 			t.Errorf("%s: %v count as blank, and not %v", name, blank, c.want)
 		}
+	}
+}
+
+// The first replica had an empty disk, but runs version 3.0, which heeds no peer's floor. So it has copied the laggard's log, and calls itself sound.
+func TestBugASignerOfVersion3HidesOldDataBesideATrueFloor(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	end := Position{Term: 2, Index: 5}
+	statusOf := func(signed uint64) *peerpb.Status {
+		return (&Node{cfg: Config{SignedThrough: signed}, log: &log{last: end}}).status(0)
+	}
+	answers := []*peerpb.Status{{Term: 2, Last: end.wire()}, statusOf(9), statusOf(5)}
+	n := &Node{cfg: Config{Self: 2, Members: 3, Signers: 2}, gate: &gate{answers: answers, target: end}}
+	if blank := n.blankMembers(); len(blank) < n.majority() {
+		t.Errorf("only %v count as blank, so the laggard opens without entries 6 to 9", blank)
 	}
 }
