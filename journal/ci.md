@@ -190,3 +190,21 @@ With four packages and other people's builds on four cores, `TestTrials` failed 
 - `loss` wanted the audit to name ballots 0, 2 and 23, and it verified ballot 0. The trial took a ballot's two signers to be the only boxes that had it. But a gateway that finds one slow sends it to the third as well.
   We infer that cause; the run's folders were gone. The trial now asks the last box which of those ballots it has, and wants the audit to name exactly the rest, and at least one.
 - In `dishonest-gateway` an act outlasted its poll's 15 s. In `upgrade` the restarts took 101 s, and outlasted the polls. Neither history broke a promise, and both are left as they are.
+
+## How near the gateways' tests come to their limits
+
+Two tests of `casting` had failed once in 12 runs and once in 300. To find others, a scratch build logged both sides of each `<` or `>` that directly guards a test's error, in `casting`, `gateway`, `closes`, `bubble` and `net/client`. Their tests ran a few times each, and those that varied near a limit were then looped, with 2 or 6 processors. None of some 3,500 runs of single tests failed, so nothing was changed.
+
+| Test | Runs | Limit, ms | Least to spare, ms |
+|---|--:|--:|--:|
+| `TestASealThatAwaitsARestartedGatewayDoesNotAlsoAwaitItsNextBeat` | 236 | 4,450 to 4,650 | 25 |
+| `TestStubsOfSomePollsShutNoOtherOut` | 411 | 100 | 31 |
+| `TestAPollsOwnGatewayVouchesOnlyForAURLThatItChecks` | 236 | 100 | 38 |
+| `TestARestartAtTheCloseLosesNoTicketAndLetsNoStrangerHoldThePoll` | 211 | 4,500 | 75 |
+| `TestReceiptsOutliveOneBoxAndVotersOutwaitTwo`, cut off | 36 | 500 | 100 |
+| `TestAGatewayThatHangsIsWaitedForOnce` | 31 | 3,800 | 418 |
+| `TestALiarBesideASlowGatewayNeitherFakesNorChoosesAClose` | 32 | 6,000 | 420 |
+
+The worst times look like ceilings, and not like tails: the first test's was the same after 3 runs as after 236.
+
+This says nothing of a check with no number in it, such as who is named. The two tests of random faults at a close ran 70 times each, and `TestSomeFaultsAcrossAClose` 7 times. Most others ran a dozen times or fewer.
