@@ -32,7 +32,7 @@ var contractions = strings.NewReplacer("don't", "do not", "don’t", "do not")
 func CheckSides(options []string) error {
 	for place, option := range options[:min(len(options), len(Sides))] {
 		if side := sideOf(option); (side >= 0 && side != place) || (place == 1 && areSwapped(options[0], option)) {
-			return fmt.Errorf("would count %q as %s: a motion's options go in the order for, against, abstain", option, Sides[place])
+			return fmt.Errorf(`would count %q as %s: a motion's options go in the order for, against, abstain; if the order is right, begin the first with "Yes," and the second with "No,"`, option, Sides[place])
 		}
 		if slices.Contains(options[:place], option) {
 			return fmt.Errorf("has the option %q twice", option)

@@ -1,6 +1,7 @@
 package moduletest
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -41,5 +42,19 @@ func TestAMotionInAnotherOrderIsRefusedAsInGo(t *testing.T) {
 		if want, inGo := isRefused[cases[i]], count.CheckSides(cases[i][:]); (got.Value == nil) != want || (inGo != nil) != want {
 			t.Errorf("%q gives %v in Go, and %+v in JavaScript", cases[i], inGo, got)
 		}
+	}
+}
+
+func TestARefusedMotionIsToldHowToKeepItsOrder(t *testing.T) {
+	const advice = `if the order is right, begin the first with "Yes," and the second with "No,"`
+	refused, advised := []string{"Not for profit", "For profit", "Abstain"}, []string{"Yes, Not for profit", "No, For profit", "Abstain"}
+	got := ask[[]string](t, "motion", [][]string{refused, advised})
+	for _, refusal := range []any{count.CheckSides(refused), got[0]} {
+		if !strings.Contains(fmt.Sprint(refusal), advice) {
+			t.Errorf("the refusal is %v", refusal)
+		}
+	}
+	if err := count.CheckSides(advised); err != nil || got[1].Value == nil {
+		t.Errorf("%q gives %v in Go, and %+v in JavaScript", advised, err, got[1])
 	}
 }

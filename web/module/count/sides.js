@@ -41,7 +41,7 @@ function areSwapped(first, second) {
 export function checkSides(options) {
   for (const [place, option] of options.slice(0, sides.length).entries()) {
     const isMisplaced = ![-1, place].includes(sideOf(option)) || (place === 1 && areSwapped(options[0], option));
-    if (isMisplaced) throw new RangeError(`a motion would count "${option}" as ${sides[place]}: its options go in the order for, against, abstain`);
+    if (isMisplaced) throw new RangeError(`a motion would count "${option}" as ${sides[place]}: its options go in the order for, against, abstain; if the order is right, begin the first with "Yes," and the second with "No,"`);
     if (options.indexOf(option) < place) throw new RangeError(`a motion has the option "${option}" twice`);
   }
 }
