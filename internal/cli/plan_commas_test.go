@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 )
 
 func TestAnOptionIsNotSplitAtItsThousands(t *testing.T) {
@@ -26,6 +28,17 @@ func TestAnOptionIsNotSplitAtItsThousands(t *testing.T) {
 			if (err != nil) != isSplit || strings.Contains(fmt.Sprint(err), "split at its comma") != isSplit {
 				t.Errorf("%s: %s gives %v", key, list, err)
 			}
+		}
+	}
+}
+
+func TestBugCommasBesideACurrencySignAreMisjudged(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	for list, isSplit := range map[string]bool{"[1,50 €, 2,75 €]": true, "[$10,20,50]": false, "[$50-100,100-200]": false} {
+		if err := new(pollFlags).decode([]byte("questions:\n  - options: " + list)); (err != nil) != isSplit {
+			t.Errorf("%s gives %v", list, err)
 		}
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
 	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 )
 
 func TestDoor(t *testing.T) {
@@ -216,6 +217,31 @@ func TestADoorThatIsCutOffGoesByANewerStore(t *testing.T) {
 		got, err := door.Admit(visitor("ann", "ann@example.org"))
 		if err != nil || !strings.HasPrefix(got.Link, settings.Gateways[0].URL+"/") || strings.HasPrefix(got.SecondLink, n.Genesis.Gateways[0].URL+"/") {
 			o.Errorf("the links are %.40s and %.40s: %v", got.Link, got.SecondLink, err)
+		}
+	})
+}
+
+func TestBugADoorThatIsCutOffKeepsAGatewayThatCameAndWent(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	inPollAndRoll(t, func(o *office, n *bubble.Network) {
+		with, without := n.Genesis.Settings, n.Genesis.Settings
+		without.Gateways = with.Gateways[1:]
+		door := o.doorTo(o.path)
+		for i, settings := range []genesis.Settings{without, with, without} {
+			n.Amend(uint64(i+1), settings)
+			time.Sleep(2 * patience)
+			if i == 1 {
+				door.FollowSites(o.Context())() // the last answer that it gets
+			}
+			o.must(o.Refresh(o.Context(), o.id))
+		}
+		o.cut.Store(true)
+		got, err := door.Admit(visitor("ann", "ann@example.org"))
+		o.must(err)
+		if dropped := with.Gateways[0].URL + "/"; strings.HasPrefix(got.Link, dropped) || strings.HasPrefix(got.SecondLink, dropped) {
+			o.Errorf("a link leads to %s, which was dropped", dropped)
 		}
 	})
 }

@@ -38,6 +38,11 @@ These are the [known issues](../../docs/known-issues.md), in its order.
 - [Settings that an open wide poll forbids are reported as unsettled](refused-settings-called-unsettled.md)
 - [One mistyped weight had the others' thousands read as decimals](one-typo-divided-the-weights.md)
 - [A motion whose sides were whole phrases was carried by its noes](motion-carried-by-its-noes.md)
+- [A sign-in site that is cut off keeps a dropped gateway](cut-off-sign-in-keeps-a-gateway.md)
+- [A motion in the right order is refused if its "for" is a denial](right-motion-refused.md)
+- [Commas beside a currency sign are misjudged](commas-beside-a-currency-sign.md)
+- [A summary of members by address is taken for a second roll](summary-sheet-taken-for-a-roll.md)
+- [The console's errors of saving outlive their cause](save-errors-outlive-their-cause.md)
 
 These have no test yet:
 

@@ -9,6 +9,7 @@ import (
 	"github.com/chromedp/chromedp/kb"
 
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 )
 
 func TestADraftKeepsWhatWasWritten(t *testing.T) {
@@ -64,5 +65,31 @@ func TestADraftsFailureToSaveStaysOutOfDialogs(t *testing.T) {
 	o.await("#outcome, .outcome", failure)
 	if text := o.text("dialog"); strings.Contains(text, failure) {
 		t.Errorf("the dialog says: %s", text)
+	}
+}
+
+func TestBugAFailureToSaveOutlivesItsCause(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	o := newSmallOffice(t, devnet.Config{})
+	const failure = "could not be saved"
+	isSaved := func() bool {
+		return evaluate[bool](o.tab, `dispatchEvent(new Event("beforeunload", { cancelable: true }))`)
+	}
+	o.fill("poll-spare", "5000000000")
+	o.await("#outcome", failure)
+	o.fill("poll-spare", "5")
+	if !eventually(isSaved) {
+		t.Fatal("a sound draft is not saved")
+	}
+	if text := o.text("#outcome"); strings.Contains(text, failure) {
+		t.Errorf("a saved draft says: %s", text)
+	}
+	o.fill("poll-spare", "5000000000")
+	o.click("#delete", "#confirm")
+	o.await("#new-poll", "")
+	if !isSaved() {
+		t.Error("a deleted draft still waits to be saved")
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 )
 
@@ -164,5 +165,20 @@ func TestASoundRowIsNoRepeatOfABadOne(t *testing.T) {
 	}
 	if fmt.Sprint(rows) != "[2 5 5 6]" {
 		t.Errorf("rows %v are bad: %v", rows, err)
+	}
+}
+
+func TestBugASummaryOfMembersByAddressPassesForASecondRoll(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	_, doubts := examine(t, zipOf(map[string]string{
+		"xl/workbook.xml":            `<w><sheets><sheet id="1" name="One"/><sheet id="2" name="Two"/></sheets></w>`,
+		"xl/_rels/workbook.xml.rels": `<r><Relationship Id="1" Target="1.xml"/><Relationship Id="2" Target="2.xml"/></r>`,
+		"xl/1.xml":                   "<w><row>" + cells("Name", "Email") + "</row><row>" + cells("Ann", "a@x.org") + "</row></w>",
+		"xl/2.xml":                   "<w><row>" + cells("Branch", "Address", "Members") + "</row><row>" + cells("North", "High Street", "1") + "</row></w>",
+	}), roll.Decisions{})
+	if doubts != nil {
+		t.Error([]roll.Problem(doubts))
 	}
 }
