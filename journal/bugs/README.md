@@ -146,6 +146,7 @@ These have no test yet:
 - [Large polls took nodes past their memory](large-polls-fill-memory.md)
 - [A voter on a full link was given up in the middle of an upload](voter-on-a-full-link.md)
 - [A thin link was taken for dead boxes](slow-link-taken-for-dead.md)
+- [A quick store overrated a thin link](quick-store-overrated-a-thin-link.md)
 - [Relayed reads, blobs, hand-ins and beats were given up while they moved](fixed-waits-on-thin-links.md)
 - [A voter needed the ledger before they could ask for a ticket](tickets-needed-the-ledger.md)
 - [Voters with tickets were lost while a sound gateway stood idle](sound-gateway-never-tried.md)

@@ -18,6 +18,8 @@ const (
 type uplink struct {
 	mu               sync.Mutex
 	allowed, carried int
+	// slow counts the stores that crawled for longer than uplinkTime.
+	slow int
 }
 
 // begin notes that a store sets out. Call signed if Q boxes sign for it, with whether its bytes were seen
@@ -25,18 +27,22 @@ type uplink struct {
 func (u *uplink) begin(ballots int) (signed func(crawled bool) int) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	began, before := time.Now(), u.carried
+	began, before, slowBefore := time.Now(), u.carried, u.slow
 	return func(crawled bool) int {
 		u.mu.Lock()
 		defer u.mu.Unlock()
 		u.carried += ballots
 		took, meanwhile := max(time.Since(began), time.Millisecond), u.carried-before
 		shown := int(time.Duration(meanwhile) * uplinkTime / took)
-		if crawled && took > uplinkTime {
+		switch {
+		case crawled && took > uplinkTime:
 			u.allowed = max(shown, 2)
-		} else if crawled {
+			u.slow++
+		case u.slow != slowBefore:
+			// A slow store has ended meanwhile, and most of its ballots may have crossed before this one set out.
+		case crawled:
 			u.allowed = max(u.allowed, shown)
-		} else {
+		default:
 			u.allowed = max(u.allowed, shown, 2*meanwhile)
 		}
 		return u.allowed
