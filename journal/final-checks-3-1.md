@@ -1,6 +1,6 @@
 # The final checks of version 3.1
 
-All ran once, on 8f6264f1. They shared one machine of 32 cores, whose load was mostly 100 to 200, and reached 338. A model that wrote none of the product read each alarm.
+All ran once, on 8f6264f1, and three [again on 452cef02](#after-the-last-fixes). They shared one machine of 32 cores, whose load was mostly 100 to 200, and reached 338. A model that wrote none of the product read each alarm.
 
 **None found a wrong sum or a lost receipt, but not all passed. [Three changes of vote were lost with no warning](bugs/late-commands-lost-unwarned.md),** most likely to the crowded machine. Three small bugs are new, and open.
 
@@ -94,3 +94,22 @@ Each was then repeated once, alone on eight or twelve cores. All four passed, an
 ## The scripts
 
 Two show known issues: [a payment that is killed in its last instant](bugs/paid-twice-after-the-report.md), and [a death as a handover begins](bugs/death-in-a-handover.md). One could not run, and so shows nothing: it needs an added voter who is told `NotCounted`, and none was.
+
+## After the last fixes
+
+These ran on 452cef02. After it came a longer message, [a fix for thin links](bugs/quick-store-overrated-a-thin-link.md), and one line moved into a method.
+The outside check, the 200,000 schedules, the workloads and the trials were **not repeated**.
+
+| Check | Outcome |
+|---|---|
+| Upgrades from 2.1 and 3.0, with and without faults | pass |
+| The scripts | 144 of 146 hold, two of them once they were given the right path to the old releases. A death in a handover shows, and the same one as before could not run. The payment's last instant did not show, and is still open |
+| A record of requests, by a new rig: six mixes, 436 polls, 7,535 ballots, 376 faults | All 359 results were right, and no receipt was lost |
+
+| The record's alarms | |
+|---|---|
+| P38: a replica exited with 1 when it was told to stop | The rig had just damaged its database, which it was giving up. Its next start began an empty one |
+| P19, ten times: the rerun of an overtaken change was refused | Open, with no test. The voter is told |
+| P17, nine times: a command sent nothing until the last second | The six that were read began under 0.2 s before the close |
+| P10: a voter was lost with no gateway at the close. P34, twice: a restart while another replica was down | Known |
+| P34: no reads for 5 s while every replica was slow. P51: a sound gateway was named | Not traced |

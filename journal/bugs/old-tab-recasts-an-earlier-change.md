@@ -23,3 +23,10 @@
 **Cost.** One who had already changed their vote elsewhere must click once more when the network is back, and before the seal. A device that lost a change goes on saying so after a change from another device. A notice that is left is not withdrawn, so the result can warn of it.
 
 **Test.** `TestAChangeOfAnUnseenBallotReplacesNoLaterVoteAndItsLossIsTold`.
+
+## Still open
+
+An independent test of this fix found that the notice ends when the page asks. So after a close the seal comes about 3 s later, and a click after 10 s was too late: the voter was told, and the result warned.
+Before the page gave notice, every such change was lost. Holding the notice while the page asks was not tried. `TestBugAChangeAfterAnOlderOneElsewhereNeedsASecondClick` shows that an older change makes it ask.
+
+By reading, one case still needs no second click. A tab goes on with a change for a link that has not voted, and stays open while that link's first ballot is cast elsewhere with the same code.

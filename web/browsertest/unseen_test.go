@@ -10,16 +10,37 @@ import (
 	"github.com/chromedp/chromedp/kb"
 
 	library "github.com/quorumglass/quorumglass/client"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 )
+
+func changeableLunch(voters []library.Voter) library.Poll {
+	return library.Poll{
+		Title: "Lunch", Questions: []library.Question{{Options: []string{"Soup", "Salad"}}}, Voters: voters, Committee: 3, MinBallots: 1,
+		Closes: time.Now().Add(time.Hour), EarliestClose: time.Now(), Changes: 2,
+	}
+}
+
+// changeUnseen casts a change on a device that is shown no receipt.
+func changeUnseen(t *testing.T, b *browser, link *wire, url, code string) (*browser, *tab, *wire) {
+	link.set("GetReceipt", loseRequest)
+	device := b.incognito(t, link.address)
+	page := device.open(t, phone, url)
+	page.click("#go-on")
+	page.press("#given-code", code+kb.Enter)
+	page.await("main[data-screen=questions]", "You are changing your vote")
+	page.click(input("q0", 1), "#encrypt")
+	page.cast()
+	if !eventually(func() bool { return strings.Contains(page.stored(), "digest") }) {
+		t.Fatalf("no notice was kept; the page says: %s", page.text("body"))
+	}
+	return device, page, link
+}
 
 func TestAChangeOfAnUnseenBallotReplacesNoLaterVoteAndItsLossIsTold(t *testing.T) {
 	inBrowser(t)
 	// With one gateway, the page is never behind what the test has seen.
 	b, m := startBrowser(t), startNetwork(t, "toy", 3, 1).convene(t, 6)
-	lunch := library.Poll{
-		Title: "Lunch", Questions: []library.Question{{Options: []string{"Soup", "Salad"}}}, Voters: m.members, Committee: 3, MinBallots: 1,
-		Closes: time.Now().Add(time.Hour), EarliestClose: time.Now(), Changes: 2,
-	}
+	lunch := changeableLunch(m.members)
 	poll, links, err := m.chair.Create(t.Context(), m.Treasury, lunch)
 	must(t, err)
 	code := library.NewChangeCode()
@@ -31,21 +52,8 @@ func TestAChangeOfAnUnseenBallotReplacesNoLaterVoteAndItsLossIsTold(t *testing.T
 		_, err := m.chair.ChangeLast(t.Context(), library.Ballot{Link: links[member], Answers: [][]int{{0}}, Code: code})
 		must(t, err)
 	}
-	// goOn casts a change on a device that is shown no receipt.
 	goOn := func(t *testing.T, member int) (*browser, *tab, *wire) {
-		link := newWire(t, m.gateway)
-		link.set("GetReceipt", loseRequest)
-		device := b.incognito(t, link.address)
-		page := device.open(t, phone, links[member])
-		page.click("#go-on")
-		page.press("#given-code", code+kb.Enter)
-		page.await("main[data-screen=questions]", "You are changing your vote")
-		page.click(input("q0", 1), "#encrypt")
-		page.cast()
-		if !eventually(func() bool { return strings.Contains(page.stored(), "digest") }) {
-			t.Fatalf("no notice was kept; the page says: %s", page.text("body"))
-		}
-		return device, page, link
+		return changeUnseen(t, b, newWire(t, m.gateway), links[member], code)
 	}
 	wantAsked := func(t *testing.T, page *tab, link *wire, why string) {
 		page.await("main[data-screen=review]", why)
@@ -122,4 +130,26 @@ func TestAChangeOfAnUnseenBallotReplacesNoLaterVoteAndItsLossIsTold(t *testing.T
 		unvotedLink.set("GetReceipt", nil)
 		unvoted.awaitScreen("refused")
 	})
+}
+
+func TestBugAChangeAfterAnOlderOneElsewhereNeedsASecondClick(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	inBrowser(t)
+	b, m, code := startBrowser(t), startNetwork(t, "toy", 3, 1).convene(t, 6), library.NewChangeCode()
+	_, links, err := m.chair.Create(t.Context(), m.Treasury, changeableLunch(m.members))
+	must(t, err)
+	ballot := library.Ballot{Link: links[0], Answers: [][]int{{0}}, Code: code}
+	_, err = m.chair.Cast(t.Context(), ballot)
+	must(t, err)
+	_, err = m.chair.ChangeLast(t.Context(), ballot)
+	must(t, err)
+
+	_, page, link := changeUnseen(t, b, newWire(t, m.gateway), links[0], code)
+	link.set("GetReceipt", nil)
+	wasSent := func() bool { return slices.Contains(link.methods(), "cast") }
+	if eventually(func() bool { return wasSent() || strings.Contains(page.text("main"), "may be newer") }); !wasSent() {
+		t.Errorf("the voter's latest answers were not sent; the page says: %s", page.text("main"))
+	}
 }
