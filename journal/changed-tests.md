@@ -837,3 +837,8 @@ Its poll is now closed by the chair once the voters are ready. So are those of `
 
 A model that did not write that change read it, and found it as strict. The four now meet an early close, and not one by the clock. Each passed 42 more runs.
 Another undid their fixes, and three failed, as they should. `TestBugOrganiserPageDeniesACountedBallot` passed, in its old form too; `TestGatewaysThatHangOrLie` is what guards that fix.
+
+## The browser tests' proxy
+
+`TestOutages/TicketedAtTheClose` failed once, because an answer to `GetSettings` had no `Access-Control-Allow-Origin`. A gateway sets that before it serves any call.
+We infer that the answer was the test's own proxy's 502, for a request that it could not pass on. That was not reproduced. The proxy now gives its 502 that header, and gateways' answers pass as before. Nobody else has read this change.

@@ -65,6 +65,11 @@ func newWire(t testing.TB, gateway string) *wire {
 		}
 	}}
 	proxy.ErrorLog = log.New(io.Discard, "", 0)
+	// The wire's own answer must not pass for a gateway's that is closed to other sites.
+	proxy.ErrorHandler = func(out http.ResponseWriter, _ *http.Request, _ error) {
+		out.Header().Set("Access-Control-Allow-Origin", "*")
+		out.WriteHeader(http.StatusBadGateway)
+	}
 	w := &wire{faults: map[string]fault{}}
 	server := httptest.NewServer(http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
 		if r.URL.Host != "" && r.URL.Hostname() != target.Hostname() {
