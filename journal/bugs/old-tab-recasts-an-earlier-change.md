@@ -30,3 +30,10 @@ An independent test of this fix found that the notice ends when the page asks. S
 Before the page gave notice, every such change was lost. Holding the notice while the page asks was not tried. `TestBugAChangeAfterAnOlderOneElsewhereNeedsASecondClick` shows that an older change makes it ask.
 
 By reading, one case still needs no second click. A tab goes on with a change for a link that has not voted, and stays open while that link's first ballot is cast elsewhere with the same code.
+
+The same test showed that this fix brought in the 3 s: without it that change was counted. It saw four more things, which have no test:
+
+- An old tab casts with no click after *Keep my vote as it is* in another tab.
+- A device that lost a change says so even after another device's change has counted.
+- A reload at the question drops its warning, and the button that keeps the vote.
+- A change that is counted after an outage at the close still leaves one voter given up in the seal.

@@ -40,3 +40,5 @@ Three more were not built:
 The chosen rule holds only where too few could sign anyway. It needs no new field: version 3.1 always sets a status's `applied`, and in edition 4 puts its floor there, so a blank replica learns the edition from a peer. `TestVersion3CountsAsBlankOnlyWhereTheLedgerAwaitsItsUpgrade` shows it.
 
 **Still open.** An unmarked machine. By reading, also a marked one while it runs 3.0 beside Q upgraded replicas, as when the lost signer is replaced and not barred, or if every peer in edition 4 is itself a copy or short of its floor.
+
+An independent test of the partial fix lost the writes though the machine was marked, in 2 runs of 2, when the lost signer was replaced and not barred.
