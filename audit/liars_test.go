@@ -37,7 +37,7 @@ func failedWhileDecrypting(t *testing.T) (*site, uint64, *api.Receipt) {
 	return s, id, receipt
 }
 
-func TestBugAGatewayHidesThatAFailedPollHadATotal(t *testing.T) {
+func TestAGatewayHidesThatAFailedPollHadATotal(t *testing.T) {
 	t.Parallel()
 	s, id, _ := failedWhileDecrypting(t)
 	liar := s.omitting(func(e *api.Event) bool { return e.GetClosed() != nil })
@@ -49,7 +49,7 @@ func TestBugAGatewayHidesThatAFailedPollHadATotal(t *testing.T) {
 }
 
 // auditors.md: "A gateway that lies can make a full audit unavailable, but not faulty."
-func TestBugAGatewayCanCutMilestonesOutOfAFailedPoll(t *testing.T) {
+func TestAGatewayCanCutMilestonesOutOfAFailedPoll(t *testing.T) {
 	t.Parallel()
 	s, id, receipt := failedWhileDecrypting(t)
 	options := audit.Options{Receipt: receipt}
@@ -70,7 +70,7 @@ func TestBugAGatewayCanCutMilestonesOutOfAFailedPoll(t *testing.T) {
 }
 
 // web/verifier: what gateways say against the log "by themselves make no poll faulty".
-func TestBugOneGatewayMakesTheSecondVerifiersQuickCheckFaulty(t *testing.T) {
+func TestOneGatewayMakesTheSecondVerifiersQuickCheckFaulty(t *testing.T) {
 	t.Parallel()
 	s := startSite(t, devnet.Config{Gateways: 2, Stakes: devnet.EqualStakes(3)})
 	id, _ := s.vote(spec(s.Network, 3, 10, voting), 0, 0)
@@ -104,7 +104,7 @@ func TestBugOneGatewayMakesTheSecondVerifiersQuickCheckFaulty(t *testing.T) {
 }
 
 // An export holds only what was compared with the log, so no gateway can plant a finding in it.
-func TestBugAGatewayCanPlantAFindingInAnExport(t *testing.T) {
+func TestAGatewayCanPlantAFindingInAnExport(t *testing.T) {
 	t.Parallel()
 	s := startSite(t, devnet.Config{Gateways: 1, Stakes: devnet.EqualStakes(3)})
 	ctx := t.Context()
@@ -127,7 +127,7 @@ func TestBugAGatewayCanPlantAFindingInAnExport(t *testing.T) {
 }
 
 // Request "returns the poll's number once the log shows the request".
-func TestBugAGatewayCanPassOffAnOlderPollAsTheNewOne(t *testing.T) {
+func TestAGatewayCanPassOffAnOlderPollAsTheNewOne(t *testing.T) {
 	t.Parallel()
 	s := startSite(t, devnet.Config{Gateways: 1, Stakes: devnet.EqualStakes(3)})
 	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
@@ -146,7 +146,7 @@ func TestBugAGatewayCanPassOffAnOlderPollAsTheNewOne(t *testing.T) {
 }
 
 // A gateway of version 2 lapsed, and then logged that it had left 7 voters in line.
-func TestBugTheWarningOfVotersLeftInLineIsLost(t *testing.T) {
+func TestTheWarningOfVotersLeftInLineIsLost(t *testing.T) {
 	t.Parallel()
 	archive, network := loneArchive(t, "left-in-line.zip")
 	signs := must(audit.Archive(t.Context(), network.Genesis, openZip(must(os.ReadFile(archive))), audit.Options{})).ShutOut

@@ -18,7 +18,7 @@ import (
 )
 
 // "poll show" and the console warn of a poll whose members have lost their keys. Nobody lies here.
-func TestBugTheClientDropsTheMembersThatLostTheirKeys(t *testing.T) {
+func TestTheClientDropsTheMembersThatLostTheirKeys(t *testing.T) {
 	t.Parallel()
 	binary := devnettest.Binary(t)
 	s := startSite(t, devnet.Config{Binary: binary, Gateways: 1, Stakes: devnet.EqualStakes(3)})

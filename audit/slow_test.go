@@ -19,7 +19,7 @@ import (
 )
 
 // Nothing fails here, and nobody lies.
-func TestBugAnAuditorOnATenMegabitLinkFindsTheBallotsUnavailable(t *testing.T) {
+func TestAnAuditorOnATenMegabitLinkFindsTheBallotsUnavailable(t *testing.T) {
 	bugtest.Heavy(t)
 	const voters = 3000
 	s := startSite(t, devnet.Config{Profile: "standard", Gateways: 1, Stakes: devnet.EqualStakes(3)})

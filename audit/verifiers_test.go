@@ -13,7 +13,7 @@ import (
 )
 
 // Nobody has touched these polls, and no file of their archives is changed.
-func TestBugTheSecondVerifierRefusesHonestArchives(t *testing.T) {
+func TestTheSecondVerifierRefusesHonestArchives(t *testing.T) {
 	t.Parallel()
 	compare := func(t *testing.T, s *site, archive string) {
 		files := os.DirFS(archive)
@@ -49,7 +49,7 @@ func TestBugTheSecondVerifierRefusesHonestArchives(t *testing.T) {
 
 // archives.md lists what an audit checks, and says that the two verifiers refuse the same archives.
 // Each of these is signed into the log by the replicas.
-func TestBugTheAuditLeavesOutChecksThatTheDocumentsList(t *testing.T) {
+func TestTheAuditLeavesOutChecksThatTheDocumentsList(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, "plain")
 	genesis := f.network.GenesisPath

@@ -479,7 +479,7 @@ No rule of the checker had changed, and no workload's seed or load.
 | The watch that resumes across a reset | Stricter: a real reset, and it must pass. It has one poll, and the old one many | |
 | Split floors are joined with `--accept-loss` | The product changed: three floors of five, where Q is four, now make a loss. That claims less than before, but fails open polls unless the keepers delete the stray floor | |
 | Four tests that refused an old floor file became `TestAnOldReportHidesNoLoss` | The harm is kept: the shortened log is never served. But the plan first says that it loses nothing, and the keepers learn better only when the replicas do not start | |
-| `TestBugAGatewayClosesPollsByItsOwnClock` allows the clock a minute, where it had a second | Weaker, and in no table | restored |
+| `TestAGatewayClosesPollsByItsOwnClock` allows the clock a minute, where it had a second | Weaker, and in no table | restored |
 | Voters whose ticket needs 8 s to reach a second gateway | Weaker by design: version 2 counted them, and now only W is promised | |
 | With `-short`, one seed in thirteen | Right: CI's plain run takes all | |
 
@@ -543,7 +543,7 @@ By the same reader. Changes that only add cases, or follow a rename or a move, a
 | "A crowd, and one dead": 38 stubs for 11 | **Looser:** a real cost of [a mend](bugs/review-of-the-seal-under-overload.md). The count is exact, and the receipt comes when it did |
 | The tests of putting shares off, of word of an overload, and of turns to anchor are deleted; the seat's scenarios follow | They pinned rules that are gone |
 | `TestBugASpareThatIsLive…` takes member t + 3 | As strict. Member t + 1 would now pass without waiting |
-| `TestBugASlowUploadGoesToEveryServerAtOnce` | Stricter in its limit, one copy for three. Its servers now report progress, which is the mend. Nothing bounds the copies to servers that report none |
+| `TestASlowUploadGoesToEveryServerAtOnce` | Stricter in its limit, one copy for three. Its servers now report progress, which is the mend. Nothing bounds the copies to servers that report none |
 | The reminder that is cut short is killed | Stricter: it can tidy nothing up |
 | `TestEdition3`'s forged change | Stricter. The forgery is one that a registrar could make |
 | The liars answer pings and repeat fences | As strict. They are stronger liars, and the assertions are the same |
@@ -728,8 +728,8 @@ No `t.Skip` or `bugtest.Heavy` was added or removed. Seven tests gained `bugtest
 | `bugtest.Open` | Tests |
 |---|---|
 | Added | `TestBugALiarAndAnAbsentReplicaMakeAPollFailLate`, `TestBugALaggingLeaderTakesAShortPollsDraw`, `TestBugTheLedgersFaultHasASoundGatewayNamed`, `TestBugALiarFillsALoneGatewaysQueue`, `TestBugVotersSendEverMoreToGatewaysThatLag`, `TestBugAPollsTurnComesAfterItsMembersFiveSeconds`, `TestBugAnOldStoreOfACarriedPollWithNoRollGivesASecondPass` |
-| Removed, so CI needs a pass | `TestBugTheBalanceOfABusyAccountCannotBeRead`, `TestBugAnUpgradedDeskAsksAboutItsOwnReplacementAfterAnAddition` |
-| Removed, but heavy, so CI runs neither | `TestBugThreeThousandPollsAtOneCloseMissTheirDeadline`, `TestBugASlowRestartLosesVotersInTheSoak` |
+| Removed, so CI needs a pass | `TestTheBalanceOfABusyAccountCannotBeRead`, `TestAnUpgradedDeskAsksAboutItsOwnReplacementAfterAnAddition` |
+| Removed, but heavy, so CI runs neither | `TestThreeThousandPollsAtOneCloseMissTheirDeadline`, `TestASlowRestartLosesVotersInTheSoak` |
 | Removed with the test, which others replace | `TestBugTwoDesksAtOnce…`, `TestBugAStatusCountsEveryVoterAgain` |
 
 ## From 85b605f7 to 5544b77a
@@ -832,11 +832,11 @@ Both followed [failures in a loop](bugs/two-tests-raced-the-machine.md). A model
 
 ## Four browser tests that raced a close
 
-In a loop on a crowded machine, `TestBugAVoterWhoWasInLineIsToldThatNoBallotCame` failed with "the page has kept no ticket". Its poll closed 25 s after its request, whether or not two tabs had cast by then, and a late voter rightly gets none.
-Its poll is now closed by the chair once the voters are ready. So are those of `TestBugOrganiserPageDeniesACountedBallot`, `TestBugOneGatewayTellsACountedVoterThatNothingWasCounted` and `TestOneGatewaysWordRefusesNoResult`, which had 15 or 25 s. Their faults, windows and assertions are unchanged.
+In a loop on a crowded machine, `TestAVoterWhoWasInLineIsToldThatNoBallotCame` failed with "the page has kept no ticket". Its poll closed 25 s after its request, whether or not two tabs had cast by then, and a late voter rightly gets none.
+Its poll is now closed by the chair once the voters are ready. So are those of `TestOrganiserPageDeniesACountedBallot`, `TestOneGatewayTellsACountedVoterThatNothingWasCounted` and `TestOneGatewaysWordRefusesNoResult`, which had 15 or 25 s. Their faults, windows and assertions are unchanged.
 
 A model that did not write that change read it, and found it as strict. The four now meet an early close, and not one by the clock. Each passed 42 more runs.
-Another undid their fixes, and three failed, as they should. `TestBugOrganiserPageDeniesACountedBallot` passed, in its old form too; `TestGatewaysThatHangOrLie` is what guards that fix.
+Another undid their fixes, and three failed, as they should. `TestOrganiserPageDeniesACountedBallot` passed, in its old form too; `TestGatewaysThatHangOrLie` is what guards that fix.
 
 ## The browser tests' proxy
 

@@ -78,9 +78,9 @@ The trials `race`, `orphan`, `threshold`, `repair`, `loss`, `secrecy`, `dishones
 |---|---|---|---|
 | `TestRunbook` | four on two cores | 4 of 4 fail | not run; a first mend, which only bounded the polls under way, failed 4 of 4 |
 | | one on one core | 1 of 1 fails | passes 1 of 1. That first mend failed; so did a second, which left the minute for the replay |
-| `TestBugDensePollsStopEveryWatchForGood`, with `-race` | three to five processes on two cores | 2 of 2 fail | passes 3 of 3. With only a longer wait, one of two was still starting over after four minutes |
+| `TestDensePollsStopEveryWatchForGood`, with `-race` | three to five processes on two cores | 2 of 2 fail | passes 3 of 3. With only a longer wait, one of two was still starting over after four minutes |
 | `TestHistoryResumesFromPeersOfVersionTwo`, with `-race` | the same | one passed in 165 s, and three were stopped unfinished | passes 3 of 3, in up to 319 s |
-| `TestBugALongOutageNeverEnds`, with `-race` | the same | 2 of 2 fail | passes 2 of 2 |
+| `TestALongOutageNeverEnds`, with `-race` | the same | 2 of 2 fail | passes 2 of 2 |
 | `TestRealPolls` | two on one core | | passes 2 of 2, unchanged |
 
 With half a core for its fifteen nodes, `TestRunbook`'s polls failed as `LedgerUnavailable`, while every replica kept proposing the same seals.

@@ -36,7 +36,7 @@ Seeds and limits are as they were, unless a row says otherwise. [adversary.md](a
 | act `refusals` | herded gateways get false refusals and a false seal | false verdicts from a box. From a leader also on bundles, and a false seal. Gateways need honest boxes, so they are not herded, and a follower tells only the first |
 | act `rows` | | new: false rows in the log's stream |
 | act `seal` | false lapses | forged and altered beats; false tickets |
-| act `censorship`, and `TestBugOneLiarSealsOnTwoHonestGatewaysLinesWithNoMark` | batches are dropped, and a seal forged or brought about | bundles are dropped, and the beats that await them. The result must warn, though only the first is `cut_short` |
+| act `censorship`, and `TestOneLiarSealsOnTwoHonestGatewaysLinesWithNoMark` | batches are dropped, and a seal forged or brought about | bundles are dropped, and the beats that await them. The result must warn, though only the first is `cut_short` |
 | `TestAnOperatorThatNeverReachesTheGatewaysIsSetAside` | | merged into the next, with an operator that only sends heartbeats |
 | `TestAnOrganiserAndAGatewayCanSetAsideOnlyWhoMissesItsWork` | releases name every member | beats hold a poll until it is cut short |
 

@@ -11,15 +11,15 @@ Porting found [one old bug again](bugs/stale-search-refuses-a-ballot.md). The te
 | … or with their gateway | most of `failing`, `line/tickets` | `TestOnlyItsOwnTicketLetsABallotInAfterTheClose`, `TestHowLongASealWaitsForAnUpload`, `TestARestartAtTheCloseLosesNoTicketAndLetsNoStrangerHoldThePoll`, `TestAGatewayThatIsToldToStopFinishesWhatItHas`; `sim`'s `TestOneGatewaysFailureLosesNobodyInLine`, `TestOneGatewaysFailureLosesNoSlowVoter`, `TestAGatewayThatIsCutOffFromTheReplicasLosesNoSlowVoter` |
 | Voters are lost, and the result does not say so | `TestBugAResultDoesNotSayThatAGatewayDiedWithItsLine`, `TestGatewaysThatStoodStillAtTheCloseSaySo`, `paused`, `pulse` | `TestASealNamesAGatewayThatDiedWithABallot`, `TestAPollThatIsCutShortSaysSo`; `sim`'s `TestAGatewayThatStoodStillAtTheCloseLeavesAWarning`, `TestAGatewayThatStoodStillPromisesNothing` |
 | A dead or flapping gateway holds a seal | `TestADeadGatewaysHoldLapses`, `TestALoneReplicaSealsWithEveryGatewayDead`, `TestBugAGatewayThatKeepsRestartingHoldsTheSeal` | `sim`'s `TestWithNobodyMissingADeadGatewayDelaysTheSealByUnderFourSeconds`, `TestALoneReplicaSealsWithNoGatewayLeft`, `TestAGatewayThatKeepsRestartingCostsNoVoterAndLittleTime` |
-| The ledger does not hear a working gateway | `holds`, `moved` | `TestAFalseLeaderCannotEndAGatewaysRun`; `awaited`'s `TestEveryBeatSaysAllAndIsLaterThanTheLast`; `gateway`'s `TestBugOneHeaderFromAStrangerStallsWhatAGatewayRelays`. None has replicas that have moved, or round trips of 4 s |
+| The ledger does not hear a working gateway | `holds`, `moved` | `TestAFalseLeaderCannotEndAGatewaysRun`; `awaited`'s `TestEveryBeatSaysAllAndIsLaterThanTheLast`; `gateway`'s `TestOneHeaderFromAStrangerStallsWhatAGatewayRelays`. None has replicas that have moved, or round trips of 4 s |
 | A bad ballot costs other voters | `Test…CostsNobodyElse`, `heavy`, `line/heavy`, the clashes of `line/line` and `line/batch` | `TestRefusedBallotsCostNobodyElse`, `TestClashesCostNobodyElse`, `TestABallotThatNoBoxKeepsHoldsUpNoOther` |
-| A counted ballot is refused, or a refusal has the wrong name | `TestRefusalsAndResending`, `TestAVoterWhoWasInLineIsNeverTooLate` | `TestABallotGetsItsReceiptAtAnyGatewayAtAnyTime`, `TestJunkIsRefusedByNameAndHoldsNothing`, `TestBugACountedBallotIsRefusedOnceItsPollIsOld`, `TestHowLongASealWaitsForAnUpload` |
+| A counted ballot is refused, or a refusal has the wrong name | `TestRefusalsAndResending`, `TestAVoterWhoWasInLineIsNeverTooLate` | `TestABallotGetsItsReceiptAtAnyGatewayAtAnyTime`, `TestJunkIsRefusedByNameAndHoldsNothing`, `TestACountedBallotIsRefusedOnceItsPollIsOld`, `TestHowLongASealWaitsForAnUpload` |
 | Too few disks acknowledge a ballot | `TestBallotWaitsForAThreshold`, `TestNoBatchGoesToFewerThanAThreshold` | `TestReceiptsOutliveOneBoxAndVotersOutwaitTwo` |
 | One replica has a ballot refused, or hides a poll or the settings | `polls`, `follow`, `hint`, `swamped`, `TestNoRefusalIsBelieved` | `TestALyingKeeperCostsOnlyTime`; `follow`'s `TestALyingReplicaCostsOnlyTime`; `sim`'s `TestAFalseRefusalReachesNoVoter`, `TestALiarAndADeadReplicaHideNoPoll` |
 | False polls or a hung replica hold up a true poll | `fetch`, `strangers`, `TestBallotsThatWaitForAPollAreSharedByCaller` | `TestABallotIsNotRefusedOnAnAnswerFromBeforeItCame`; `gateway`'s `TestBallotsForUnknownPollsUseUpOnlyTheirSendersShare`; `sim`'s `TestAReplicaThatHasJustStoppedApplyingKeepsNoPollShut`. None evicts an upload that waits for its poll |
 | Some polls keep another's voters out | `room`, `line/room`, `line/lobby`, `line/marks` | `TestStubsOfSomePollsShutNoOtherOut`, `TestBallotsThatAreNeverTakenStopNoOtherPoll`; `queue`'s `TestPollsTakeTurnsAndClosedOnesEveryOther`, `TestWhyAnUploadIsRefusedUnread`; `awaited`'s `TestOnePollCannotFillTheMemoryForVoters` |
 | An overload wastes work, and loses voters | `line/pace`, `line/press`, `line/slow`, `slow`, `knock` | `TestACrowdAtTheCloseIsCountedThroughFullQueues`; `queue`'s `TestACrowdKeepsTheBoxesBusyAndTheQueueShort`; `bundler`'s `TestTheWindowFindsTheBoxesPace`; `sim`'s `TestVotersWhoFindTheQueueFullAreCounted`. None has boxes on thin links |
-| A wrong clock misjudges a close | `TestAnEarlyArrivalIsJudgedByLedgerTime`, `TestBugAStepBackOfTheClockHangsTheGateway` | `gateway`'s `TestBugAGatewayClosesPollsByItsOwnClock`; `awaited`'s `TestAClockThatGoesBackReopensNoPoll`. None has a ballot come before a wrong clock is set |
+| A wrong clock misjudges a close | `TestAnEarlyArrivalIsJudgedByLedgerTime`, `TestBugAStepBackOfTheClockHangsTheGateway` | `gateway`'s `TestAGatewayClosesPollsByItsOwnClock`; `awaited`'s `TestAClockThatGoesBackReopensNoPoll`. None has a ballot come before a wrong clock is set |
 | Gateways cannot be replaced | `settings` | `TestReplacingEveryGateway` |
 | Answered ballots stay in memory; late ones crowd out look-ups | `line/memory`, `line/fates` | `TestLateVotersHoldUpNoTimelyOne`. `TestRefusedBallotsCostNobodyElse` reads the gateway's own count, and not its heap |
 

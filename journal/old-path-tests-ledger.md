@@ -22,7 +22,7 @@ Now: Who is awaited is now in the log, so no replica can forget it. Simulation: 
 
 Gone: `TestTheSealWaitsForASlowVoterWhomNoGatewayCouldName`, `TestBugASlowVoterWhomNoGatewayCouldNameIsLost`, `TestTheSealWaitsForAVoterWhoseTicketIsSlowToCome`, `TestBugAVoterWhoseTicketIsSlowToComeIsLost`, `TestWithEveryGatewaySilentTheSealWaitsLongOnlyForAMissingVoter`, `TestAGatewayThatIsHeardAgainIsNotSealedOver`.
 
-Now: Simulation: `TestOneGatewaysFailureLosesNoSlowVoter`, `TestAGatewayThatIsCutOffFromTheReplicasLosesNoSlowVoter`, `TestBugATicketThatACutHoldsBackComesAfterTheSeal`.
+Now: Simulation: `TestOneGatewaysFailureLosesNoSlowVoter`, `TestAGatewayThatIsCutOffFromTheReplicasLosesNoSlowVoter`, `TestATicketThatACutHoldsBackComesAfterTheSeal`.
 
 ## One gateway keeps a voter out, or a rush falls on one gateway
 
@@ -46,7 +46,7 @@ Now: Replicas press no gateway now. The nearest is the simulation's `TestLimitsI
 
 Gone: `TestBatchesGoRoundTheReplicasOnlyWhileTheLeaderIsBusy`, `TestABatchLeavesAHungLeaderAfterASecond`, `TestALookUpLeavesAHungLeaderAfterASecond`, `TestABatchIsNotSentTwiceToALoadedLedger`, `TestOnlySoManyBatchesAreUnderWay`.
 
-Now: `TestALookUpLeavesAHungLeaderAfterASecond`, `TestALookUpIsNotSentTwiceToALoadedLedger`, `TestBugInARushABundleWaitsOutAHungLeader`, `TestAReplicaWorksOnASecondsWorthOfBundles`, and the simulation's `TestLimitsWithALeaderWhoseDiskHangs`. **Not replaced:** the client neither spreads nor bounds bundles, and sends one to a second replica after a second, whatever the load.
+Now: `TestALookUpLeavesAHungLeaderAfterASecond`, `TestALookUpIsNotSentTwiceToALoadedLedger`, `TestInARushABundleWaitsOutAHungLeader`, `TestAReplicaWorksOnASecondsWorthOfBundles`, and the simulation's `TestLimitsWithALeaderWhoseDiskHangs`. **Not replaced:** the client neither spreads nor bounds bundles, and sends one to a second replica after a second, whatever the load.
 
 ## A false or repeated ballot is counted
 

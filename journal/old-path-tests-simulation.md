@@ -15,7 +15,7 @@ network, polls and faults, though they play out differently. [Somebody else has 
 | `TestADeadCommitteeIsNamedInAShortWindowOnAFarNetwork` | **weaker:** a window of 5 s, where it was 3 | at 300 ms the boxes take over half of 3 s, which is [the ledger's fault by rule](bugs/dead-committee-is-excused.md) |
 | The limits on the seal and the tally | **weaker:** by 60 ms; the tally by 3.5 round trips too, and by 0.4 s more across an election | [a known issue](bugs/tally-waits-for-the-boxes.md), whose test has the old limit. Those on keys and receipts are unchanged |
 | `TestBugAReceiptWaitsBehindAnAnchor`, `TestBugAPollsFirstReceiptWaitsForItsKey` | gone; `TestLimitsWithNobodyInLine` has their limit | no receipt waits for a member |
-| `TestBugAFalseReleaseLeavesTheResultUnmarked`, `TestBugATicketThatACutHoldsBackComesAfterTheSeal`, three of `TestBugStarvedReplicasSealLate…` | must pass; they were expected to fail | their causes went with the holds |
+| `TestAFalseReleaseLeavesTheResultUnmarked`, `TestATicketThatACutHoldsBackComesAfterTheSeal`, three of `TestBugStarvedReplicasSealLate…` | must pass; they were expected to fail | their causes went with the holds |
 | Mutants of holds, lapses and tickets | those named `seal/`, `awaited/` and `signatures/` | |
 | Mutants of clashes | `rows/` and `total/` | nothing is subtracted, or skipped, at the ledger |
 | The mutant that believed `Gone` | none; lying replicas' refusals are still drawn | a gateway's cores get no replica's word |

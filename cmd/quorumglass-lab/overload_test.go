@@ -39,7 +39,7 @@ func TestBugACrushOnFourCoresLosesVoters(t *testing.T) {
 }
 
 // It needs 32 quiet cores, 100 GB of memory and 40 GB of disk.
-func TestBugThreeThousandPollsAtOneCloseMissTheirDeadline(t *testing.T) {
+func TestThreeThousandPollsAtOneCloseMissTheirDeadline(t *testing.T) {
 	bugtest.Heavy(t)
 	report := filepath.Join(t.TempDir(), "noon.json")
 	if err := command(t.Context(), t, "run", "../../workloads/noon.json", "--bin", product(t), "--dir", t.TempDir(), "--report", report); err != nil {
@@ -48,7 +48,7 @@ func TestBugThreeThousandPollsAtOneCloseMissTheirDeadline(t *testing.T) {
 }
 
 // It takes 31 minutes, and five cores.
-func TestBugASlowRestartLosesVotersInTheSoak(t *testing.T) {
+func TestASlowRestartLosesVotersInTheSoak(t *testing.T) {
 	bugtest.Heavy(t)
 	report := filepath.Join(t.TempDir(), "soak.json")
 	err := command(t.Context(), t, "soak", "--seed", "208368124", "--bin", product(t), "--dir", t.TempDir(), "--report", report)

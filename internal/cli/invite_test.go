@@ -36,7 +36,7 @@ func (s *shell) waitingReminder(at string) *exec.Cmd {
 }
 
 // The terminal of a waiting reminder is closed. A kill or a power cut does the same.
-func TestBugOrganiserInviteHangsAfterAKilledReminder(t *testing.T) {
+func TestOrganiserInviteHangsAfterAKilledReminder(t *testing.T) {
 	t.Parallel()
 	s := newShell(t)
 	s.run(createPoll)
@@ -52,7 +52,7 @@ func TestBugOrganiserInviteHangsAfterAKilledReminder(t *testing.T) {
 }
 
 // A voter is added, and votes, while "poll remind --at" or a long "poll invite" is running.
-func TestBugOrganiserVoteOfAnAddedVoterIsNeverMarked(t *testing.T) {
+func TestOrganiserVoteOfAnAddedVoterIsNeverMarked(t *testing.T) {
 	t.Parallel()
 	s := newShell(t)
 	s.run(createPoll)
@@ -68,7 +68,7 @@ func TestBugOrganiserVoteOfAnAddedVoterIsNeverMarked(t *testing.T) {
 	}
 }
 
-func TestBugAWaitingReminderSendsTheRevokedLinkToTheWrongAddress(t *testing.T) {
+func TestAWaitingReminderSendsTheRevokedLinkToTheWrongAddress(t *testing.T) {
 	t.Parallel()
 	s := newShell(t)
 	s.run(createPoll)

@@ -16,7 +16,7 @@ import (
 )
 
 // With the defaults, a roll of up to ten has one spare number.
-func TestBugOrganiserReplaceCannotBeFinishedAfterALostReply(t *testing.T) {
+func TestOrganiserReplaceCannotBeFinishedAfterALostReply(t *testing.T) {
 	t.Parallel()
 	s := newShell(t)
 	s.run(createPoll)
@@ -31,7 +31,7 @@ func TestBugOrganiserReplaceCannotBeFinishedAfterALostReply(t *testing.T) {
 }
 
 // Any poll with groups or weights will do.
-func TestBugOrganiserAddCannotBeFinishedAfterALostReply(t *testing.T) {
+func TestOrganiserAddCannotBeFinishedAfterALostReply(t *testing.T) {
 	t.Parallel()
 	s := newShell(t)
 	s.run(createPoll)
@@ -47,7 +47,7 @@ func TestBugOrganiserAddCannotBeFinishedAfterALostReply(t *testing.T) {
 }
 
 // A missing folder is found before paying. A poll that is paid for and has no files gets them from its roll.
-func TestBugOrganiserPaidPollWithGroupsGetsNoPasses(t *testing.T) {
+func TestOrganiserPaidPollWithGroupsGetsNoPasses(t *testing.T) {
 	t.Parallel()
 	s := newShell(t)
 	created, err := s.try(createPoll + "--credentials no-such-folder/all.csv")
@@ -61,7 +61,7 @@ func TestBugOrganiserPaidPollWithGroupsGetsNoPasses(t *testing.T) {
 }
 
 // "poll create --credentials passes/all.csv" puts the register in passes/, where "poll issue" does not look.
-func TestBugOrganiserIssueWithoutTheRegisterGivesASecondPass(t *testing.T) {
+func TestOrganiserIssueWithoutTheRegisterGivesASecondPass(t *testing.T) {
 	t.Parallel()
 	s := newShell(t)
 	os.Mkdir(filepath.Join(s.dir, "passes"), 0o700)
@@ -76,7 +76,7 @@ func TestBugOrganiserIssueWithoutTheRegisterGivesASecondPass(t *testing.T) {
 	t.Errorf("Ann was given a second pass, and both were counted. The command said only:\n%s\nFrom then on \"poll voters\" knows only her:\n%s", output, s.run("poll voters 1"))
 }
 
-func TestBugOrganiserTwoIssuesAtOnceGiveOnePass(t *testing.T) {
+func TestOrganiserTwoIssuesAtOnceGiveOnePass(t *testing.T) {
 	t.Parallel()
 	s := newShell(t)
 	s.run(createPoll + "--spare 5")
@@ -98,7 +98,7 @@ func TestBugOrganiserTwoIssuesAtOnceGiveOnePass(t *testing.T) {
 }
 
 // The honest gateway is slow only to take luck out of the test: the first to be asked is drawn at random.
-func TestBugOneGatewayFalsifiesTheSignedTurnout(t *testing.T) {
+func TestOneGatewayFalsifiesTheSignedTurnout(t *testing.T) {
 	t.Parallel()
 	s := newShell(t)
 	s.run(createPoll + "--spare 20 --closes " + closes)
@@ -117,7 +117,7 @@ func TestBugOneGatewayFalsifiesTheSignedTurnout(t *testing.T) {
 	}
 }
 
-func TestBugReplaceGivesAPassToAnotherVotersAddress(t *testing.T) {
+func TestReplaceGivesAPassToAnotherVotersAddress(t *testing.T) {
 	t.Parallel()
 	s := newShell(t)
 	s.run(createPoll + "--spare 20")
@@ -190,7 +190,7 @@ func TestTwoRegistersDoNotShareANumber(t *testing.T) {
 }
 
 // The network keeps no count of the numbers of a poll that began with no voters, so no register can show that it is the latest.
-func TestBugAnOldRegisterOfAPollWithNoRollGivesAPassTwice(t *testing.T) {
+func TestAnOldRegisterOfAPollWithNoRollGivesAPassTwice(t *testing.T) {
 	t.Parallel()
 	s := newShell(t)
 	s.run("poll create --option For --option Against --spare 5 --closes 3h")

@@ -71,7 +71,7 @@ func TestARegisterSeesARevocationThatHasTakenALostOnesPlace(t *testing.T) {
 	s.refused(exitUsage, `--recall --replace "#`+s.serial(1)+`"`, "poll issue 1 --roll bob.csv")
 }
 
-func TestBugAnOldRegisterOfAPollWithNoRollGivesAVoterASecondPass(t *testing.T) {
+func TestAnOldRegisterOfAPollWithNoRollGivesAVoterASecondPass(t *testing.T) {
 	t.Parallel()
 	s := newShell(t)
 	s.run("poll create --option For --option Against --spare 5 --closes 3h")

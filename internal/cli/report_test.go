@@ -8,7 +8,7 @@ import (
 )
 
 // One option with a min of 0 is how plan.checkChoice says to ask for approval. All three voters withhold it.
-func TestBugOrganiserReportNamesAnOptionThatNobodyPicked(t *testing.T) {
+func TestOrganiserReportNamesAnOptionThatNobodyPicked(t *testing.T) {
 	t.Parallel()
 	s := newShell(t)
 	s.run("poll create --title Chair --option Ada --min 0 --voters 3 --closes " + closes)

@@ -68,7 +68,7 @@ func TestAFilesLongCellsAreNotAllSentToThePage(t *testing.T) {
 }
 
 // A list with no headings loses its first voter, unlisted, unless that row has a good address.
-func TestBugOrganiserImportDropsTheFirstVoter(t *testing.T) {
+func TestOrganiserImportDropsTheFirstVoter(t *testing.T) {
 	t.Parallel()
 	for name, file := range map[string]string{
 		"a mistyped address": "ann at example.org\nbob@example.org\ncy@example.org\n",

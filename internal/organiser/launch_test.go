@@ -28,7 +28,7 @@ import (
 
 // One gateway of two sees the draft's registrar in the quote, requests a poll of its own
 // with that registrar, and lists it as the organiser's. The console then issues links for it.
-func TestBugOrganiserLaunchTakesAGatewaysPoll(t *testing.T) {
+func TestOrganiserLaunchTakesAGatewaysPoll(t *testing.T) {
 	t.Parallel()
 	o, network := newLoneOffice(t)
 	direct := o.config.Client
@@ -80,7 +80,7 @@ func TestBugOrganiserLaunchTakesAGatewaysPoll(t *testing.T) {
 
 // The launch's reply is lost, and the console is next started after the request has expired.
 // One gateway of two then says that the account has no polls.
-func TestBugOrganiserLaunchPaysTwiceOnOneGatewaysWord(t *testing.T) {
+func TestOrganiserLaunchPaysTwiceOnOneGatewaysWord(t *testing.T) {
 	t.Parallel()
 	o, network := newLoneOffice(t)
 	direct := o.config.Client
@@ -119,7 +119,7 @@ func (h emptyLists) RoundTrip(r *http.Request) (*http.Response, error) {
 
 // docs/organisers.md: "If your connection or your computer fails during the launch, start the
 // console again: it finishes the launch, and you pay once." One gateway of two lies.
-func TestBugOneGatewayMakesTheOrganiserPayTwice(t *testing.T) {
+func TestOneGatewayMakesTheOrganiserPayTwice(t *testing.T) {
 	t.Parallel()
 	network := devnettest.Start(t, devnet.Config{Gateways: 2, Stakes: devnet.EqualStakes(4)})
 	for round := range 10 { // the client picks the gateway that it asks at random
@@ -161,7 +161,7 @@ func TestBugOneGatewayMakesTheOrganiserPayTwice(t *testing.T) {
 }
 
 // The address that was typed is another name of a gateway that the genesis lists. The honest gateway is well.
-func TestBugAGatewayIsItsOwnWitnessInTheConsole(t *testing.T) {
+func TestAGatewayIsItsOwnWitnessInTheConsole(t *testing.T) {
 	t.Parallel()
 	o, network := newLoneOffice(t)
 	_, err := o.db.Exec(`UPDATE settings SET value = seal(json_set(CAST(unseal(value) AS TEXT), '$.gateways', json('[]'))) WHERE name = 'network'`)
@@ -241,7 +241,7 @@ func TestANewDraftIsLaunchedWithOneGatewayDown(t *testing.T) {
 }
 
 // The second looks for the draft's poll while the first one's request is on its way.
-func TestBugTwoConsolesThatLaunchOneDraftAtOncePayTwice(t *testing.T) {
+func TestTwoConsolesThatLaunchOneDraftAtOncePayTwice(t *testing.T) {
 	t.Parallel()
 	o, network := newLoneOffice(t)
 	other := o.elsewhere()

@@ -22,7 +22,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 )
 
-func TestBugOneGatewayUsesUpAllOfAPollsSpareLinks(t *testing.T) {
+func TestOneGatewayUsesUpAllOfAPollsSpareLinks(t *testing.T) {
 	t.Parallel()
 	onCarriedPoll(t, func(t *testing.T, o *office, network *devnet.Network) {
 		before, _ := o.Status(o.id)
@@ -39,7 +39,7 @@ func TestBugOneGatewayUsesUpAllOfAPollsSpareLinks(t *testing.T) {
 	})
 }
 
-func TestBugOneGatewayGivesAnAddedVoterAnothersLink(t *testing.T) {
+func TestOneGatewayGivesAnAddedVoterAnothersLink(t *testing.T) {
 	t.Parallel()
 	onCarriedPoll(t, func(t *testing.T, o *office, network *devnet.Network) {
 		restored := o.elsewhere()
@@ -60,7 +60,7 @@ func TestBugOneGatewayGivesAnAddedVoterAnothersLink(t *testing.T) {
 	})
 }
 
-func TestBugAVoterAddedAgainAfterARestoreVotesTwice(t *testing.T) {
+func TestAVoterAddedAgainAfterARestoreVotesTwice(t *testing.T) {
 	t.Parallel()
 	o, _ := newLoneOffice(t)
 	o.open()
@@ -98,7 +98,7 @@ func wantALiveLink(o *office, voter uint32, told string) {
 }
 
 // The liar passes the revocation on, and says that it was refused. The other gateway is down for that while.
-func TestBugOneGatewayLeavesAVoterWithNoLinkForGood(t *testing.T) {
+func TestOneGatewayLeavesAVoterWithNoLinkForGood(t *testing.T) {
 	t.Parallel()
 	o, network := newLoneOffice(t)
 	o.open()
@@ -127,7 +127,7 @@ func TestBugOneGatewayLeavesAVoterWithNoLinkForGood(t *testing.T) {
 }
 
 // Nobody lies. The reply to a revocation is lost, and the computer next starts with its clock six minutes slow.
-func TestBugAWrongClockLeavesAVoterWithNoLinkForGood(t *testing.T) {
+func TestAWrongClockLeavesAVoterWithNoLinkForGood(t *testing.T) {
 	t.Parallel()
 	o, network := newLoneOffice(t)
 	o.open()
@@ -140,7 +140,7 @@ func TestBugAWrongClockLeavesAVoterWithNoLinkForGood(t *testing.T) {
 
 // After a restore, added voters no longer enlarge the network's roll. So the roll is
 // too small, and after the next restore a new voter gets the link of an earlier one.
-func TestBugOrganiserRestoredDeskGivesTwoVotersOneLink(t *testing.T) {
+func TestOrganiserRestoredDeskGivesTwoVotersOneLink(t *testing.T) {
 	t.Parallel()
 	o, _ := newLoneOffice(t)
 	written := draft("1h")
@@ -172,7 +172,7 @@ func TestBugOrganiserRestoredDeskGivesTwoVotersOneLink(t *testing.T) {
 }
 
 // The console tells the organiser of a failed poll to "Duplicate the poll, and launch the copy".
-func TestBugOrganiserDuplicateUndoesCorrections(t *testing.T) {
+func TestOrganiserDuplicateUndoesCorrections(t *testing.T) {
 	t.Parallel()
 	o, _ := newLoneOffice(t)
 	o.open()
@@ -243,7 +243,7 @@ func TestAnAddedVoterHasNoLinkUntilTheNetworkHasCountedIt(t *testing.T) {
 }
 
 // Two computers run one backup. Each adds a voter, and the second has read the roll before the first has raised it.
-func TestBugTwoConsolesAtOnceGiveTwoVotersOneLink(t *testing.T) {
+func TestTwoConsolesAtOnceGiveTwoVotersOneLink(t *testing.T) {
 	t.Parallel()
 	onCarriedPoll(t, func(t *testing.T, o *office, network *devnet.Network) {
 		other := o.elsewhere()
@@ -316,7 +316,7 @@ func TestWithOneGatewayDownTheOrganiserIsToldSo(t *testing.T) {
 	})
 }
 
-func TestBugTwoConsolesThatReplaceLinksAtOnceLeaveAVoterWithNone(t *testing.T) {
+func TestTwoConsolesThatReplaceLinksAtOnceLeaveAVoterWithNone(t *testing.T) {
 	t.Parallel()
 	onCarriedPoll(t, func(t *testing.T, o *office, network *devnet.Network) {
 		other := o.elsewhere()
@@ -408,7 +408,7 @@ func TestThreeConsolesAtOnceEachGiveLinksOfTheirOwn(t *testing.T) {
 	}
 }
 
-func TestBugTheLoserOfARaceForTheLastSpareNumberHasNoLink(t *testing.T) {
+func TestTheLoserOfARaceForTheLastSpareNumberHasNoLink(t *testing.T) {
 	t.Parallel()
 	onCarriedPoll(t, func(t *testing.T, o *office, network *devnet.Network) {
 		o.leaveOneSpare()

@@ -18,7 +18,7 @@ import (
 )
 
 // The desk's file is private, but SQLite's log beside it is not, and holds the same secrets.
-func TestBugOrganiserSecretsAreInAFileThatOthersCanRead(t *testing.T) {
+func TestOrganiserSecretsAreInAFileThatOthersCanRead(t *testing.T) {
 	t.Parallel()
 	dir := filepath.Join(t.TempDir(), "polls")
 	if err := os.Mkdir(dir, 0o755); err != nil { // as "mkdir polls; quorumglass console --dir polls"

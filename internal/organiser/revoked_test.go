@@ -107,7 +107,7 @@ func TestADeskSeesARevocationThatHasTakenALostOnesPlace(t *testing.T) {
 	})
 }
 
-func TestBugAnUpgradedDeskAsksAboutItsOwnReplacementAfterAnAddition(t *testing.T) {
+func TestAnUpgradedDeskAsksAboutItsOwnReplacementAfterAnAddition(t *testing.T) {
 	t.Parallel()
 	onCarriedPoll(t, func(t *testing.T, o *office, _ *devnet.Network) {
 		o.must(o.Replace(t.Context(), o.id, 5, address(5)))

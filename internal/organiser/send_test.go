@@ -13,7 +13,7 @@ import (
 )
 
 // Nobody lies. The poll closes in an hour, and the computer starts once with its clock two hours fast, as after a change of time zone.
-func TestBugAFastClockDropsAllInvitationsForGood(t *testing.T) {
+func TestAFastClockDropsAllInvitationsForGood(t *testing.T) {
 	t.Parallel()
 	o, network := newLoneOffice(t)
 	o.open()
@@ -33,7 +33,7 @@ func TestBugAFastClockDropsAllInvitationsForGood(t *testing.T) {
 }
 
 // The session broke at one message while the clock was 200 s fast. Its second try is due at once, and the clock is now right.
-func TestBugAMessageWaitsForAsLongAsTheClockWasFast(t *testing.T) {
+func TestAMessageWaitsForAsLongAsTheClockWasFast(t *testing.T) {
 	t.Parallel()
 	o, _ := newLoneOffice(t)
 	o.open()
@@ -54,7 +54,7 @@ func TestBugAMessageWaitsForAsLongAsTheClockWasFast(t *testing.T) {
 }
 
 // The mail server is well, but ends the session whenever it is given one message.
-func TestBugOneMessageHoldsUpAllTheMail(t *testing.T) {
+func TestOneMessageHoldsUpAllTheMail(t *testing.T) {
 	t.Parallel()
 	o, _ := newLoneOffice(t)
 	o.open()
@@ -94,7 +94,7 @@ func TestAReminderIsUnfinishedHoweverOftenTheServerHangsUp(t *testing.T) {
 }
 
 // The console was shut with reminders waiting. At its next start the mail server is in reach, and the network not yet.
-func TestBugThoseWhoHaveVotedAreToldThatTheyHaveNot(t *testing.T) {
+func TestThoseWhoHaveVotedAreToldThatTheyHaveNot(t *testing.T) {
 	t.Parallel()
 	o, _ := newLoneOffice(t)
 	o.open()

@@ -10,5 +10,5 @@ archive's stray slices are ignored. The second verifier passes over the unknown 
 
 **Cost.** None.
 
-**Test.** `go test ./audit -run TestBugTheAuditLeavesOutChecksThatTheDocumentsList`. `TestGroupsAreWorkedOutAgain` has the same
+**Test.** `go test ./audit -run TestTheAuditLeavesOutChecksThatTheDocumentsList`. `TestGroupsAreWorkedOutAgain` has the same
 cases, and calls the check where it now is.

@@ -11,5 +11,5 @@ In one run at 2 Mbit/s, with three gateways and the default timeout, an audit of
 **Cost.** Fewer ballots in flight, which will slow an audit over a link that is both fast and long. That was not measured.
 With eight gateways over real connections it took [another fix](download-seemed-to-stand-still.md).
 
-**Test.** `HEAVY=1 go test ./audit -run TestBugAnAuditorOnATenMegabitLinkFindsTheBallotsUnavailable`, and `go test
+**Test.** `HEAVY=1 go test ./audit -run TestAnAuditorOnATenMegabitLinkFindsTheBallotsUnavailable`, and `go test
 ./internal/net/client -run TestAStallTimeout`.

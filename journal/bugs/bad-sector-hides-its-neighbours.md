@@ -9,4 +9,4 @@ They were still on the disk. It takes pieces of under 8 KB.
 
 **Cost.** None. It was tested on a stand-in for the disk.
 
-**Test.** `go test ./internal/node/operator/piecestore -run TestBugABadSectorHidesASoundPieceAfterIt`.
+**Test.** `go test ./internal/node/operator/piecestore -run TestABadSectorHidesASoundPieceAfterIt`.

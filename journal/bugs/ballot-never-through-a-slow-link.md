@@ -8,4 +8,4 @@
 
 **Cost.** If m gateways all hang at once, each is sent the ballot again after 4m s, and not 4. One that refuses or breaks the connection is tried as often as before.
 
-**Test.** `HEAVY=1 go test ./web/browsertest -run TestBugABallotNeverGetsThroughALinkThatHasSlowed`, and for 1 to 16 gateways and links down to 7 kbit/s, `go test ./internal/net/voter -run TestABallotGetsThrough`.
+**Test.** `HEAVY=1 go test ./web/browsertest -run TestABallotNeverGetsThroughALinkThatHasSlowed`, and for 1 to 16 gateways and links down to 7 kbit/s, `go test ./internal/net/voter -run TestABallotGetsThrough`.

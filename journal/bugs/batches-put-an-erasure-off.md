@@ -9,4 +9,4 @@ key stays until that is done.
 
 **Cost.** Once in an epoch, a batch can wait behind that work for one poll. The work no longer spreads over several processors.
 
-**Test.** `go test ./internal/node/operator -run TestBugAFloodOfBatchesDoesNotPutAnErasureOff`.
+**Test.** `go test ./internal/node/operator -run TestAFloodOfBatchesDoesNotPutAnErasureOff`.

@@ -16,4 +16,4 @@
 
 **Left.** Two gateways still give different balances. So the client takes 4.4 s, at 100 transfers a second on simulated time, and may label the figure as one gateway's word. It was not run again on real processes.
 
-**Test.** `TestTheBalanceOfAnAccountThatIsPaidAHundredTimesASecond` in `net/client`, on whole nodes. `TestBugTheBalanceOfABusyAccountCannotBeRead` in `gateway` passes too, now that its stand-in answers the new question.
+**Test.** `TestTheBalanceOfAnAccountThatIsPaidAHundredTimesASecond` in `net/client`, on whole nodes. `TestTheBalanceOfABusyAccountCannotBeRead` in `gateway` passes too, now that its stand-in answers the new question.

@@ -9,4 +9,4 @@ a checkpoint with nothing but true signatures.
 
 **Cost.** The copy that voters get has no turnout. It was already allowed to be old.
 
-**Test.** `go test ./internal/lab/liar -run TestBugOneAnswerOfAFollowerKeepsAPollShutAfterTheLiarHasGone`
+**Test.** `go test ./internal/lab/liar -run TestOneAnswerOfAFollowerKeepsAPollShutAfterTheLiarHasGone`

@@ -6,4 +6,4 @@
 
 **Fix.** One reader for both kinds of leaf, and calls of 256.
 
-**Test.** `go test ./internal/net/client -run TestBugAVoteAfterTheUpgradeHidesAPollsRevocations`.
+**Test.** `go test ./internal/net/client -run TestAVoteAfterTheUpgradeHidesAPollsRevocations`.

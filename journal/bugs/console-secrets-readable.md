@@ -12,4 +12,4 @@ anything else is written, since a change of mode would not stop somebody who has
 **Cost.** None. What was read before cannot be taken back: the changelog says to take a new account and change the password.
 On Windows a file still takes its permissions from its folder, which by default is the user's own.
 
-**Test.** `go test ./internal/organiser -run 'TestBugOrganiserSecretsAreInAFileThatOthersCanRead|TestAReadableLogIsRetired'`
+**Test.** `go test ./internal/organiser -run 'TestOrganiserSecretsAreInAFileThatOthersCanRead|TestAReadableLogIsRetired'`

@@ -12,4 +12,4 @@ saved request is settled by sending the same bytes, and becomes a draft again on
 
 **Test.** These fail on version 2.0:
 
-    go test ./internal/organiser -run 'TestBugOrganiserLaunchTakesAGatewaysPoll|TestBugOrganiserLaunchPaysTwiceOnOneGatewaysWord|TestBugOneGatewayMakesTheOrganiserPayTwice'
+    go test ./internal/organiser -run 'TestOrganiserLaunchTakesAGatewaysPoll|TestOrganiserLaunchPaysTwiceOnOneGatewaysWord|TestOneGatewayMakesTheOrganiserPayTwice'

@@ -8,5 +8,5 @@
 
 **Cost.** One more call for such a ballot. A program that posts to `/cast` by itself must do the same; casting.md says so.
 
-**Test.** `go test ./internal/node/gateway -run TestBugACountedBallotIsRefusedOnceItsPollIsOld`, whose poll is open for 15 s and not 5, for crowded machines.
-`go test ./web/browsertest -run TestBugOrganiserPageDeniesACountedBallot`.
+**Test.** `go test ./internal/node/gateway -run TestACountedBallotIsRefusedOnceItsPollIsOld`, whose poll is open for 15 s and not 5, for crowded machines.
+`go test ./web/browsertest -run TestOrganiserPageDeniesACountedBallot`.

@@ -8,5 +8,5 @@
 
 **Cost.** None.
 
-**Test.** `go test ./internal/node/ledger/replica -run TestBugACrashAfterInstallingDeletesTheSnapshot`. A reset now works without a snapshot, so the test also requires
+**Test.** `go test ./internal/node/ledger/replica -run TestACrashAfterInstallingDeletesTheSnapshot`. A reset now works without a snapshot, so the test also requires
 that there is a signed one.

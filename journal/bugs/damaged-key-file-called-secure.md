@@ -10,4 +10,4 @@ A poll's file that was damaged there also kept the epoch key from being erased.
 
 **Cost.** 16 KB more are read for each batch, from the kernel's cache. Damage that the cache hides, or that comes while the operator is stopped, still costs the key.
 
-**Test.** `go test ./internal/node/operator/keyring -run TestBugAKeyThatWouldNotSurviveARestartIsCalledSecure`.
+**Test.** `go test ./internal/node/operator/keyring -run TestAKeyThatWouldNotSurviveARestartIsCalledSecure`.

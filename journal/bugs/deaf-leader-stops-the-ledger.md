@@ -8,5 +8,5 @@
 
 **Cost.** An election if a majority stands still for 1.2 s while the leader runs, where that took 1.5 to 3 s. Followers bear only 0.8 s of a leader's silence.
 
-**Test.** `go test ./internal/node/ledger/replica/core -run 'Deaf|KeepTheirLeader'`: `TestBugADeafLeaderStopsTheLedgerForOverTwoSeconds`,
+**Test.** `go test ./internal/node/ledger/replica/core -run 'Deaf|KeepTheirLeader'`: `TestADeafLeaderStopsTheLedgerForOverTwoSeconds`,
 and `TestTheLedgerGoesOnWithinTwoSecondsOfItsLeaderGoingDeaf` at 80 ms round trips.

@@ -10,5 +10,5 @@ refused, and asked for again.
 
 **Cost.** A message with several polls is encoded once more. Not measured.
 
-**Test.** `TestBugDensePollsStopEveryWatchForGood`, `TestBugDensePollsMakeListsUnreadable`, `TestPagesOfDensePollsLeaveNoneOut` and `TestAPageOfBatchesEndsAtItsBytes`:
+**Test.** `TestDensePollsStopEveryWatchForGood`, `TestDensePollsMakeListsUnreadable`, `TestPagesOfDensePollsLeaveNoneOut` and `TestAPageOfBatchesEndsAtItsBytes`:
 `go test ./internal/node/ledger -run 'Dense|PageOfBatches'`. A request whose close, two seconds off, has passed on a crowded machine is now made again.

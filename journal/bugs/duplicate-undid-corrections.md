@@ -10,4 +10,4 @@
 
 **Test.** It no longer takes a warning for a cure.
 
-    go test ./internal/organiser -run 'TestBugOrganiserDuplicateUndoesCorrections'
+    go test ./internal/organiser -run 'TestOrganiserDuplicateUndoesCorrections'

@@ -10,5 +10,5 @@ opening was kept asks Q replicas for its anchor. If they show none it sends one,
 
 **Cost.** One call to each replica for each such poll, and none if the key goes in time.
 
-**Test.** `go test ./internal/node/operator -run TestBugOneReplicaKeepsEpochKeysOnTheDisk`, without its run that had no lie; and the last
+**Test.** `go test ./internal/node/operator -run TestOneReplicaKeepsEpochKeysOnTheDisk`, without its run that had no lie; and the last
 scenario in seat/testdata/epochs.txt.

@@ -6,4 +6,4 @@
 
 **Fix.** `Final` counts the milestones before it, and every reader holds a record to that. It also covers a poll that a reset ended, and a move that is left out.
 
-**Test.** `go test ./audit -run TestBugAGatewayHidesThatAFailedPollHadATotal`.
+**Test.** `go test ./audit -run TestAGatewayHidesThatAFailedPollHadATotal`.

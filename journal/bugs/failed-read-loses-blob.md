@@ -9,4 +9,4 @@ copy replaces it. A sweep keeps its segment meanwhile.
 
 **Cost.** A second read of what is damaged.
 
-**Test.** `go test ./internal/node/ledger/replica -run TestBugOneFailedReadLosesALoneReplicasBlob`, which now also fails ten reads in a row.
+**Test.** `go test ./internal/node/ledger/replica -run TestOneFailedReadLosesALoneReplicasBlob`, which now also fails ten reads in a row.

@@ -9,4 +9,4 @@ disagree. If it reaches only one, it tells its caller whose word that is.
 
 **Cost.** A second call, or up to five seconds if no second gateway answers.
 
-**Test.** `go test ./internal/net/client -run TestBugOneGatewayOfTwoIsBelievedAboutABalance`
+**Test.** `go test ./internal/net/client -run TestOneGatewayOfTwoIsBelievedAboutABalance`

@@ -12,5 +12,5 @@ true one.
 **Cost.** One more round trip or two. A client that had only one gateway could still be [shown old settings](old-settings-shown-as-the-latest.md). If
 the poll's end is within nine minutes of a whole number of days away, such a gateway can add one day's fee.
 
-**Test.** `go test ./internal/net/client -run TestBugOneGatewaysQuoteEmptiesTheAccount`, and `TestTheModulePaysOnNobodysWord` in
+**Test.** `go test ./internal/net/client -run TestOneGatewaysQuoteEmptiesTheAccount`, and `TestTheModulePaysOnNobodysWord` in
 `web/browsertest`.

@@ -24,4 +24,4 @@ If it checked each ballot's proof and serial first, its note would give no stran
 - No proof shows that there is no note, and this one would come after the seal, and often after the result. So the liar could [keep it back](note-kept-back.md), and a saved result would lack it. That is why the warning now follows from the seal alone.
 - Every reader of every result would have to ask two gateways for notes, where now only one with a warning does.
 
-**Test.** `go test ./internal/lab/sim -run FalseRelease`. `TestBugAFalseReleaseLeavesTheResultUnmarked` passes.
+**Test.** `go test ./internal/lab/sim -run FalseRelease`. `TestAFalseReleaseLeavesTheResultUnmarked` passes.

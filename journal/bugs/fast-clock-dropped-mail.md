@@ -11,4 +11,4 @@ of a retry, of a message or of the archive, that only a fast clock can have writ
 
 **Test.** These fail on version 2.0:
 
-    go test ./internal/organiser -run 'TestBugAFastClockDropsAllInvitationsForGood'
+    go test ./internal/organiser -run 'TestAFastClockDropsAllInvitationsForGood'

@@ -9,4 +9,4 @@ verifier.
 
 **Cost.** None.
 
-**Test.** `go test ./audit -run TestBugAGatewayCanPlantAFindingInAnExport`
+**Test.** `go test ./audit -run TestAGatewayCanPlantAFindingInAnExport`

@@ -8,5 +8,5 @@
 
 **Cost.** One more block under the same sync.
 
-**Test.** `go test ./internal/node/ledger/floor -run TestBugOneFlippedBitLowersTheFloor`, which now flips a bit in each byte of each line, and no longer accepts a refusal
+**Test.** `go test ./internal/node/ledger/floor -run TestOneFlippedBitLowersTheFloor`, which now flips a bit in each byte of each line, and no longer accepts a refusal
 to start. The helper that tears a write now tears both copies.

@@ -35,4 +35,4 @@ The second build had cgo, and the first did not. Pebble's memory is then outside
 
 **Cost.** Eight more bytes for each blob in a list. Peers of version 2 give the old list, whose blobs have no dates.
 
-**Test.** `go test ./internal/node/ledger/replica -run 'AGateCopies|ACopyLasts|KeepsItsDate'`. `HEAVY=1 go test -timeout 1h ./cmd/quorumglass-lab -run TestBugASlowRestartLosesVotersInTheSoak` plays the soak.
+**Test.** `go test ./internal/node/ledger/replica -run 'AGateCopies|ACopyLasts|KeepsItsDate'`. `HEAVY=1 go test -timeout 1h ./cmd/quorumglass-lab -run TestASlowRestartLosesVotersInTheSoak` plays the soak.

@@ -8,4 +8,4 @@
 
 **Cost.** A gateway that starts with fewer than k replicas in reach takes no ballots until it has k.
 
-**Test.** `go test ./internal/node/gateway -run TestBugAGatewayClosesPollsByItsOwnClock`
+**Test.** `go test ./internal/node/gateway -run TestAGatewayClosesPollsByItsOwnClock`

@@ -15,4 +15,4 @@ after 15 s. With two gateways, one can deny those by disagreeing.
 
 **Test.** `go test ./internal/net/client -run
 'TestWitnessesAreCountedByKey|TestOneGatewaysWordIsOnlyShown|TestOneGatewayDecidesNoRollAndNoLaunch'`, and
-`TestBugAGatewayIsItsOwnWitnessInTheConsole` in `internal/organiser`.
+`TestAGatewayIsItsOwnWitnessInTheConsole` in `internal/organiser`.

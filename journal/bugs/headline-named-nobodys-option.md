@@ -10,5 +10,5 @@
 
 **Test.** It now wants the right words, and its poll is open for a minute, for crowded machines.
 
-    go test ./internal/cli -run 'TestBugOrganiserReportNamesAnOptionThatNobodyPicked'
+    go test ./internal/cli -run 'TestOrganiserReportNamesAnOptionThatNobodyPicked'
     go test ./web/browsertest -run TestAnOptionWithNoVoteIsNotTheAnswer

@@ -17,5 +17,5 @@ silent replica.
 The fix first made `doctor` call a moved replica unreachable, since it did not wait for that handshake. Now it does (`TestAMoveIsKnownAfterOneRound`).
 
 **Test.** `go test ./internal/net/ledgerclient -run 'Candidate|Tunnel|MovesNoRoute'`. The first was rewritten, since it read the old route's
-fields. With `HEAVY=1`: `TestBugOneLiarSealsOnTwoHonestGatewaysLinesWithNoMark` in `internal/lab/liar`, and
+fields. With `HEAVY=1`: `TestOneLiarSealsOnTwoHonestGatewaysLinesWithNoMark` in `internal/lab/liar`, and
 `TestBugAStrangerEndsAGatewaysHoldsOnceReplicasHaveMoved` in `internal/node/gateway`.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `go test ./audit -run TestBugTheSecondVerifierRefusesHonestArchives`
+**Test.** `go test ./audit -run TestTheSecondVerifierRefusesHonestArchives`

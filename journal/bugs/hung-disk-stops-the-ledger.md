@@ -11,6 +11,6 @@ its log, its database, its blobs or its floor, or whose loop has stood that long
 
 **Cost.** A disk that stalls for over 5 s now ends that replica's watches and calls, which go elsewhere.
 
-**Test.** `TestBugALeaderWithAHungDiskIsReplacedWhileReplicasRead`, `TestAReplicaWhoseDiskHangsSaysSoAndTheRestGoOn` and `TestSimulationOfDisksThatHang` in `replica/core`, and `TestALeaderWhoseBlobsHangSaysSoAndHandsOver` in `replica`.
-On real processes: `go test ./internal/node/ledger ./internal/node/operator -run 'DiskHangs'`, which are `TestBugTwoReplicasOfThreeServeWhileTheLeadersDiskHangs`,
-with a check of `doctor` added, and `TestBugAPollCompletesWhileOneFollowersDiskHangs`. In one run of that the key took 162 ms, against 7 s before.
+**Test.** `TestALeaderWithAHungDiskIsReplacedWhileReplicasRead`, `TestAReplicaWhoseDiskHangsSaysSoAndTheRestGoOn` and `TestSimulationOfDisksThatHang` in `replica/core`, and `TestALeaderWhoseBlobsHangSaysSoAndHandsOver` in `replica`.
+On real processes: `go test ./internal/node/ledger ./internal/node/operator -run 'DiskHangs'`, which are `TestTwoReplicasOfThreeServeWhileTheLeadersDiskHangs`,
+with a check of `doctor` added, and `TestAPollCompletesWhileOneFollowersDiskHangs`. In one run of that the key took 162 ms, against 7 s before.

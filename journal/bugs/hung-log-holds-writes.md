@@ -8,4 +8,4 @@
 
 **Cost.** If Q cannot be had without a slow replica, a refusal may be "not known yet" until that has caught up. A read at such a replica, and a draw if it leads, still wait up to 5 s.
 
-**Test.** `go test ./internal/node/ledger -run TestBugAPaymentWaitsOutAHungLog`
+**Test.** `go test ./internal/node/ledger -run TestAPaymentWaitsOutAHungLog`

@@ -8,4 +8,4 @@
 
 **Cost.** A flipped bit in the comment also stops the file being read, until the keeper restores it or deletes that line.
 
-**Test.** `go test ./internal/sys/keyfile`: `TestBugAFlippedBitGivesAnotherIdentity` and `TestAKeyFileNeedsNoPublicKey`.
+**Test.** `go test ./internal/sys/keyfile`: `TestAFlippedBitGivesAnotherIdentity` and `TestAKeyFileNeedsNoPublicKey`.

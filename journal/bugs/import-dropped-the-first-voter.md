@@ -11,4 +11,4 @@ it was taken.
 
 **Test.** These fail on version 2.0:
 
-    go test ./internal/organiser -run 'TestBugOrganiserImportDropsTheFirstVoter'
+    go test ./internal/organiser -run 'TestOrganiserImportDropsTheFirstVoter'

@@ -15,4 +15,4 @@ finished by running it again. A replacement that version 2.0 left half done is f
 **Test.** The third would now pass by its early return, so it wants the refusal before paying, and then kills a `poll create` and gets the passes from
 the roll.
 
-    go test ./internal/cli -run 'TestBugOrganiserReplaceCannotBeFinished|TestBugOrganiserAddCannotBeFinished|TestBugOrganiserPaidPollWithGroupsGetsNoPasses|TestAnotherIssueFinishes'
+    go test ./internal/cli -run 'TestBugOrganiserReplaceCannotBeFinished|TestBugOrganiserAddCannotBeFinished|TestOrganiserPaidPollWithGroupsGetsNoPasses|TestAnotherIssueFinishes'

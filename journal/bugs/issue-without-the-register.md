@@ -14,4 +14,4 @@ those who were added since. A spare number whose voter the register lacks is nev
 
 **Test.** These fail on version 2.0:
 
-    go test ./internal/cli -run 'TestBugOrganiserIssueWithoutTheRegisterGivesASecondPass|TestAnOldRegisterAddsNobody'
+    go test ./internal/cli -run 'TestOrganiserIssueWithoutTheRegisterGivesASecondPass|TestAnOldRegisterAddsNobody'

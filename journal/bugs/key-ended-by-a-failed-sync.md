@@ -10,4 +10,4 @@ before.
 
 **Cost.** Until the next restart, each answer on that key takes two writes and a sync of its own.
 
-**Test.** `go test ./internal/node/operator/keyring -run TestBugOneFailedSyncDoesNotEndAKeysUse`.
+**Test.** `go test ./internal/node/operator/keyring -run TestOneFailedSyncDoesNotEndAKeysUse`.

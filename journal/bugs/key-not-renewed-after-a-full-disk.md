@@ -11,5 +11,5 @@ whole key, and shreds anything less.
 
 **Cost.** None.
 
-**Test.** `go test ./internal/node/operator -run 'TestBugKeysAreRenewedAgainAfterAFullDisk|TestBugAnOperatorRenewsItsKeyOnce'`, and
+**Test.** `go test ./internal/node/operator -run 'TestKeysAreRenewedAgainAfterAFullDisk|TestBugAnOperatorRenewsItsKeyOnce'`, and
 `TestWhatAFailedTryLeftDoesNotStopTheNext` in keyring.

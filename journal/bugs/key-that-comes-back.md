@@ -11,7 +11,7 @@ must list no open poll that was drawn with it, except those whose anchors the me
 **Cost.** Each erasure of an epoch key lists the operator's open polls at every replica, and waits while fewer than Q answer. A damaged file
 stays until its polls end, since it may only have been misread. The poll's page goes on showing the member as having lost its key.
 
-**Test.** `go test ./internal/node/operator -run TestBugAKeyThatComesBackIsUsed`. The scenario in seat/testdata/losses.txt said that the
+**Test.** `go test ./internal/node/operator -run TestAKeyThatComesBackIsUsed`. The scenario in seat/testdata/losses.txt said that the
 refusal stands if the key comes back. That was the bug, and it now says the opposite.
 The test as first written failed if the key went at all. It may go once the poll's own secret is kept and anchored, as any epoch key
 must. So the test now fails if it goes without that, and restarts the member again, so that the share must come from its disk.

@@ -12,6 +12,6 @@ The cosigner remembers 1,024 marks, which is several times that lag.
 
 **Cost.** With no replica to spare, the ledger runs at the pace of its slowest signer. A leader that lags as much hands over.
 
-**Test.** `TestBugASignerThatLagsStopsAllCheckpoints` in `cosign`. In `replica/core`: `TestBugDeadlinesRunWhileANeededReplicaAppliesWhatItMissed`,
+**Test.** `TestASignerThatLagsStopsAllCheckpoints` in `cosign`. In `replica/core`: `TestDeadlinesRunWhileANeededReplicaAppliesWhatItMissed`,
 `TestTheLedgerWaitsForASignerThatItNeeds` and `TestTimeWithASignerThatGetsNoEntriesIsAnOutage`. Run `go test ./internal/node/ledger/cosign ./internal/node/ledger/replica/core`.
 `TestALiarFillsNoMemory` has the new bound.

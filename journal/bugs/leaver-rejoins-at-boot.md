@@ -10,5 +10,5 @@ before, and removes the file.
 
 **Cost.** To rejoin under the unit, remove the file. A crash between erasing the last key and writing it led to a rejoining, [until later](leaver-that-was-off-rejoins.md).
 
-**Test.** `go test ./internal/node/operator -run TestBugALeaversUnitDoesNotRejoinAtBoot`, which reads the unit's condition. It was not run
+**Test.** `go test ./internal/node/operator -run TestALeaversUnitDoesNotRejoinAtBoot`, which reads the unit's condition. It was not run
 under systemd.

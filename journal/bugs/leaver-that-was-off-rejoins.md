@@ -10,4 +10,4 @@
 
 **Cost.** One more file, which version 2.0 ignores.
 
-**Test.** `go test ./internal/node/operator -run TestBugAnOperatorThatLeftWhileItWasOffRejoins`.
+**Test.** `go test ./internal/node/operator -run TestAnOperatorThatLeftWhileItWasOffRejoins`.

@@ -12,5 +12,5 @@ compare ages, so their clocks need not agree. An honest replica that is only beh
 **Cost.** Two fields in `GetCheckpoint`. If a reset leaves only Q running, and one of them has lost that file ([and cannot learn it again](replaced-replica-forgets-a-reset.md)) or had its clock set forward, a gateway exits only once the new log is as long as the lost one.
 A liar that does fork the log still stops those who see both sides, as it should.
 
-**Test.** `go test ./internal/node/gateway -run 'TestBugALiarAndAReplicaThatItKeepsBehindStopAGateway|TestABareMajorityStopsAGatewayOnlyAfterAReset'`, and on real processes
+**Test.** `go test ./internal/node/gateway -run 'TestALiarAndAReplicaThatItKeepsBehindStopAGateway|TestABareMajorityStopsAGatewayOnlyAfterAReset'`, and on real processes
 `go test ./internal/node/operator -run TestAResetThatLeavesABareMajorityStopsThoseWhoSawTheLostLog`.

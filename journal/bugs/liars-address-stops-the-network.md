@@ -10,5 +10,5 @@ address is not loaded. The text of a peer's refusal, which can reach a status to
 
 **Cost.** None.
 
-**Test.** `go test ./internal/node/ledger -run TestBugALiarsAddress` runs `TestBugALiarsAddressOutlastsTheBarAndTheReset` and `TestBugALiarsAddressBreaksGetStatusForGood`.
+**Test.** `go test ./internal/node/ledger -run TestBugALiarsAddress` runs `TestALiarsAddressOutlastsTheBarAndTheReset` and `TestALiarsAddressBreaksGetStatusForGood`.
 `TestOnlyPlainAddressesAreKept`, in `replica/peer`, covers a database that already has a bad one.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `go test ./internal/node/operator -run TestBugAFlippedBitInTheHeadFileStopsTheOperator`.
+**Test.** `go test ./internal/node/operator -run TestAFlippedBitInTheHeadFileStopsTheOperator`.

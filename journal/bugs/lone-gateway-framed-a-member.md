@@ -8,4 +8,4 @@
 
 **Cost.** A quick audit whose shares fail, or cannot be had, also fetches the dealings.
 
-**Test.** `go test ./audit -run TestBugOneGatewayMakesTheSecondVerifiersQuickCheckFaulty`, whose last case fails without the fix.
+**Test.** `go test ./audit -run TestOneGatewayMakesTheSecondVerifiersQuickCheckFaulty`, whose last case fails without the fix.

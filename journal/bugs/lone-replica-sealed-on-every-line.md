@@ -9,4 +9,4 @@ It sealed the poll, and 37 of 40 ballots that were owed a receipt got none.
 
 **Cost.** None beyond the [wait for tickets](gateway-lost-its-line.md), which is longer than the second that this takes.
 
-**Test.** `go test ./internal/lab/sim -run TestBugALoneReplicaThatIsCutOffStillSealsOnEveryLine`. It has a second, longer cut, so that the wait for tickets cannot hide the bug.
+**Test.** `go test ./internal/lab/sim -run TestALoneReplicaThatIsCutOffStillSealsOnEveryLine`. It has a second, longer cut, so that the wait for tickets cannot hide the bug.

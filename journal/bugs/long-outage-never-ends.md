@@ -11,6 +11,6 @@ And a pong now says whether its sender hears enough signers. A leader hands over
 
 **Cost.** One field in the pong. An older build leaves it out, and is handed the lead as before.
 
-**Test.** `TestBugALongOutageNeverEnds` and `TestBugALiarsEmptyEntriesOutlastTheBarAndTheReset` (`go test ./internal/node/ledger/replica -run 'Outage|EmptyEntries'`).
+**Test.** `TestALongOutageNeverEnds` and `TestALiarsEmptyEntriesOutlastTheBarAndTheReset` (`go test ./internal/node/ledger/replica -run 'Outage|EmptyEntries'`).
 The first used to measure the rate of empty entries. That is now zero, so it writes them at the highest rate that the old build showed. In the second the liar now waits for each acknowledgement, and not for fixed times.
-In `replica/core`: `TestAnOutageAddsNothingToTheLog`, and `TestBugOneSlowDiskWithNoSpareMakesAnElectionStorm`, which now allows no election where it allowed 20.
+In `replica/core`: `TestAnOutageAddsNothingToTheLog`, and `TestOneSlowDiskWithNoSpareMakesAnElectionStorm`, which now allows no election where it allowed 20.

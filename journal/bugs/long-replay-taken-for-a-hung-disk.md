@@ -10,4 +10,4 @@ That test's log of 4,270 entries took 1.43 s of processor time in one piece, and
 
 **Cost.** More, and smaller, unsynced commits when a replica is over 128 entries behind. A starved replica is still slow to replay; the failure itself was not reproduced.
 
-**Test.** `go test ./internal/node/ledger/replica -run TestBugALongReplayIsTakenForAHungDisk`
+**Test.** `go test ./internal/node/ledger/replica -run TestALongReplayIsTakenForAHungDisk`

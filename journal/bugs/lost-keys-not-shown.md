@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `go test ./audit -run TestBugTheClientDropsTheMembersThatLostTheirKeys`
+**Test.** `go test ./audit -run TestTheClientDropsTheMembersThatLostTheirKeys`

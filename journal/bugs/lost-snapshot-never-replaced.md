@@ -10,4 +10,4 @@ leader that asks or a follower with a slow disk.
 
 **Cost.** A liar that asks for ever could make an honest replica [wait that long](liar-spaces-out-savepoints.md) for its new snapshot.
 
-**Test.** `go test ./internal/node/ledger/replica -run TestBugALeaderThatLosesItsSnapshotNeverGetsAnother`.
+**Test.** `go test ./internal/node/ledger/replica -run TestALeaderThatLosesItsSnapshotNeverGetsAnother`.

@@ -12,4 +12,4 @@ With 11 members and 3 replicas on three cores, the last member was back 0.6 to 0
 **Cost.** Five to ten tries a second from each such operator while the ledger is out, or a sixth of that if the replicas are swamped. Newcomers, and operators that kept running, ask as seldom as before.
 A member that had waited for over a minute was again up to 2 s late, which [has been mended since](member-late-after-a-long-wait.md).
 
-**Test.** `go test ./internal/net/ledgerclient -run TestBugAReturningMemberFindsTheLedgerAtOnce`.
+**Test.** `go test ./internal/net/ledgerclient -run TestAReturningMemberFindsTheLedgerAtOnce`.

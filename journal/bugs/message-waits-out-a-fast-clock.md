@@ -9,4 +9,4 @@ It was started again with the right time, and a minute later that message was st
 
 **Cost.** A clock that is set back can bring a try forward.
 
-**Test.** `go test ./internal/organiser -run TestBugAMessageWaitsForAsLongAsTheClockWasFast`. Its steps are as they were when it was expected to fail.
+**Test.** `go test ./internal/organiser -run TestAMessageWaitsForAsLongAsTheClockWasFast`. Its steps are as they were when it was expected to fail.

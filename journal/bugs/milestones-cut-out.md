@@ -11,6 +11,6 @@ audit asks a second gateway.
 
 **Cost.** None.
 
-**Test.** `go test ./audit -run TestBugAGatewayCanCutMilestonesOutOfAFailedPoll`. `TestAudit/receipt` forged a record that no
+**Test.** `go test ./audit -run TestAGatewayCanCutMilestonesOutOfAFailedPoll`. `TestAudit/receipt` forged a record that no
 ledger makes, and now dates its seal at the last deadline.
 This test and its neighbours have longer windows than when they first showed their bugs, to pass side by side on two cores.

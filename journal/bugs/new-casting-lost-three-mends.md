@@ -6,4 +6,4 @@
 
 **Fix.** Each is as it was. The first and the third are in both clients, and the second in the module.
 
-**Test.** `TestBugALiarsReasonStandsWhenTheTrueOneIsNotProved` in internal/net/client, `TestBugOneRefusalAndALostSignalMakeThePageGiveUp` in web/browsertest, and "a receipt outlasts its poll" in web/moduletest.
+**Test.** `TestALiarsReasonStandsWhenTheTrueOneIsNotProved` in internal/net/client, `TestOneRefusalAndALostSignalMakeThePageGiveUp` in web/browsertest, and "a receipt outlasts its poll" in web/moduletest.

@@ -15,6 +15,6 @@ its author had seen. That changes the format of every write, and needs the leaf 
 **Cost.** A refusal needs Q replicas in place of k, and one signature from each. Strangers can add 16 entries a second at each replica,
 with no leaf, and can so delay a newcomer's refusal until the write expires. Until Q replicas are upgraded, every refusal of a write is `Unavailable`.
 
-**Test.** `go test ./internal/net/client -run TestBugARefusedTransferIsMadeLaterByAGateway`,
+**Test.** `go test ./internal/net/client -run TestARefusedTransferIsMadeLaterByAGateway`,
 `go test ./internal/lab/liar -run TestBugOneLeaderHasKReplicasRefuse`, and `go test ./internal/node/ledger -run 'TestRefusalsThat|TestStrangersShare'`.
 The first used to offer the refused write to two gateways. One signed refusal now settles it, so the test gives it to the gateway that keeps the copy.

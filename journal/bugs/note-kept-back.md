@@ -10,4 +10,4 @@ The count of voters left in line is then not known. The warning itself follows f
 **Cost.** A call to every replica for each [read of the notes](missing-note-held-reads-up.md) of a poll whose gateway never logged one. With fewer than Q in reach the best answer is still given, since the result itself is proved, and the count may then show as not known.
 The test's seal now has the hold that a real one has, and its record matches its proof.
 
-**Test.** `go test ./internal/node/gateway -run TestBugAReplicaKeepsAGatewaysNoteBack`
+**Test.** `go test ./internal/node/gateway -run TestAReplicaKeepsAGatewaysNoteBack`

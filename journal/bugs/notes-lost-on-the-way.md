@@ -12,5 +12,5 @@ is given twice is a false answer. The second verifier prints the warning.
 **Cost.** After a lapse, one or two more calls; a second's wait if no other gateway is up; and up to 15 s if one is up and does
 not answer.
 
-**Test.** `go test ./audit -run TestBugTheWarningOfVotersLeftInLineIsLost`. It now wants the count as well as the warning, and
+**Test.** `go test ./audit -run TestTheWarningOfVotersLeftInLineIsLost`. It now wants the count as well as the warning, and
 tries an export and the second verifier.

@@ -8,4 +8,4 @@
 
 **Cost.** A bug in the module's own checks now shows as `FalseAnswer`, with its message.
 
-**Test.** `go test ./web/browsertest -run TestBugOneGatewayStopsEveryVoterOfAPollWithNull`, and the odd shapes in `web/moduletest/gateways.test.js`.
+**Test.** `go test ./web/browsertest -run TestOneGatewayStopsEveryVoterOfAPollWithNull`, and the odd shapes in `web/moduletest/gateways.test.js`.

@@ -12,4 +12,4 @@ A new pass is refused under a number that the register has.
 
 **Test.** It was expected to fail. It now wants the refusal, and that all three later passes are counted.
 
-    go test ./internal/cli -run TestBugAnOldRegisterOfAPollWithNoRollGivesAPassTwice
+    go test ./internal/cli -run TestAnOldRegisterOfAPollWithNoRollGivesAPassTwice

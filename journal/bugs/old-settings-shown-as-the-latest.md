@@ -11,4 +11,4 @@ A gateway takes from each replica only its own signature, of settings or of a re
 
 **Cost.** A signature at each replica for each quote. Through a single gateway, a network whose gateway or replicas still run version 2.0 gives no quote unless its polls are free or the organiser sets the fee.
 
-**Test.** `go test ./internal/net/client -run 'TestBugALoneGatewayQuotesByOldPrices|CannotReplay|GatherNoSignatures|TheOnlyGatewayInReach'`, and `TestTheModuleQuotesByNoOldPrices` in `web/browsertest`. `TestALiarThatPassesOnAnothersSignatureDisplacesNobodys` is in `net/ledgerclient`.
+**Test.** `go test ./internal/net/client -run 'TestALoneGatewayQuotesByOldPrices|CannotReplay|GatherNoSignatures|TheOnlyGatewayInReach'`, and `TestTheModuleQuotesByNoOldPrices` in `web/browsertest`. `TestALiarThatPassesOnAnothersSignatureDisplacesNobodys` is in `net/ledgerclient`.

@@ -10,4 +10,4 @@ poll 1, whose links the second roll would have been given.
 **Cost.** None.
 
 **Test.** `go test ./audit ./web/browsertest -run
-'TestBugAGatewayCanPassOffAnOlderPollAsTheNewOne|TestBugAGatewayPassesOffAnOlderPollToTheModule'`
+'TestAGatewayCanPassOffAnOlderPollAsTheNewOne|TestAGatewayPassesOffAnOlderPollToTheModule'`

@@ -11,5 +11,5 @@ for a roll of four.
 
 **Test.** The last one's poll is open for a minute in place of 25 s, for crowded machines, and has groups.
 
-    go test ./internal/organiser -run 'TestBugOneGatewayUsesUpAllOfAPollsSpareLinks|TestBugOneGatewayGivesAnAddedVoterAnothersLink'
-    go test ./internal/cli -run 'TestBugOneGatewayFalsifiesTheSignedTurnout'
+    go test ./internal/organiser -run 'TestOneGatewayUsesUpAllOfAPollsSpareLinks|TestOneGatewayGivesAnAddedVoterAnothersLink'
+    go test ./internal/cli -run 'TestOneGatewayFalsifiesTheSignedTurnout'

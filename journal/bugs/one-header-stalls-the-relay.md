@@ -9,5 +9,5 @@
 
 **Cost.** As for [the page that a replica served](replica-serves-a-page.md).
 
-**Test.** `go test ./internal/node/gateway -run TestBugOneHeaderFromAStrangerStallsWhatAGatewayRelays`. It first compared times, which CI
+**Test.** `go test ./internal/node/gateway -run TestOneHeaderFromAStrangerStallsWhatAGatewayRelays`. It first compared times, which CI
 cannot. It now counts the connections to the replica, which must be one, and checks that no header arrives.

@@ -11,4 +11,4 @@ never given up for that, since the server may be at fault.
 
 **Test.** These fail on version 2.0:
 
-    go test ./internal/organiser -run 'TestBugOneMessageHoldsUpAllTheMail'
+    go test ./internal/organiser -run 'TestOneMessageHoldsUpAllTheMail'

@@ -13,5 +13,5 @@ and the fates of voter numbers. A watch that finds a synced replica behind its r
 **Cost.** Each such call goes to every replica, and its caller is charged for that. With fewer than Q replicas in reach it ends as
 `Unavailable`. Not timed.
 
-**Test.** `go test ./internal/lab/liar -run TestBugOneFollowerIsBothOfTheTwoGateways`, `go test ./internal/node/gateway -run
+**Test.** `go test ./internal/lab/liar -run TestOneFollowerIsBothOfTheTwoGateways`, `go test ./internal/node/gateway -run
 'TestARefusalIsRelayed|TestWhatClientsActOn'`, and `go test ./internal/net/ledgerclient -run TestOneReplicaCannotEndAWatch`

@@ -14,4 +14,4 @@ digest in place of signatures. No peer can bring that about. The history is chec
 **Cost.** Each snapshot is read once more, and its parity takes 4 KiB and a thousandth of its size. In the second case nothing signed is left against which to check balances
 and running sums, so the keepers trust the source's for those, and the plan says so.
 
-**Test.** `go test ./internal/node/ledger/... -run 'TestBugOneFlippedBitInTheOnlySnapshot|TestAnyOneBadBlock|TestTheOnlySnapshotIsLost|TestAResetFromASoundDatabase'`
+**Test.** `go test ./internal/node/ledger/... -run 'TestOneFlippedBitInTheOnlySnapshot|TestAnyOneBadBlock|TestTheOnlySnapshotIsLost|TestAResetFromASoundDatabase'`

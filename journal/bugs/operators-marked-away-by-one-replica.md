@@ -11,5 +11,5 @@ turn within the away time, and a replica that is truly slow has as long as befor
 
 **Cost.** While replicas are slow, an operator has two heartbeats under way at the default settings, and not one.
 
-**Test.** `HEAVY=1 go test ./internal/lab/liar -run TestBugOneLiarHasLiveOperatorsMarkedAway`. This always runs:
+**Test.** `HEAVY=1 go test ./internal/lab/liar -run TestOneLiarHasLiveOperatorsMarkedAway`. This always runs:
 `go test ./internal/node/operator -run TestNoReplicaKeepsHeartbeatsFromTheOthers`.

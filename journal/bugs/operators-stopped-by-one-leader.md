@@ -11,5 +11,5 @@ are the latest.
 
 **Cost.** After a true rollback an operator stops only once Q replicas answer. Until then its watch passes nothing on.
 
-**Test.** `HEAVY=1 go test ./internal/lab/liar -run TestBugOneLeaderStopsHonestOperatorsWithNoFork`. These always run:
+**Test.** `HEAVY=1 go test ./internal/lab/liar -run TestOneLeaderStopsHonestOperatorsWithNoFork`. These always run:
 `go test ./internal/node/operator -run 'TestFewerThanQReplicasCannotStopAnOperator|TestOneReplicaCannotStopARegistration'`.

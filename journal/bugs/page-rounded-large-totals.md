@@ -8,4 +8,4 @@
 
 **Cost.** A program that uses the module may meet a string there, with such weights only.
 
-**Test.** `go test ./web/moduletest -run TestBugThePageRoundsATotalBeyond2To53`.
+**Test.** `go test ./web/moduletest -run TestThePageRoundsATotalBeyond2To53`.

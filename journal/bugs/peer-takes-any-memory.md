@@ -9,4 +9,4 @@ an honest one waits and is not refused. A list of blobs or a snapshot holds the 
 
 **Cost.** Pushes to one slow peer wait once 128 MiB are unanswered. Not measured.
 
-**Test.** `TestBugALiarsPushesTakeAnyAmountOfMemory` and `TestUnreadBlobsHoldLittleMemory`: `go test ./internal/node/ledger/replica -run Memory`. On real processes, the act `memory` of `dishonest-replica`.
+**Test.** `TestALiarsPushesTakeAnyAmountOfMemory` and `TestUnreadBlobsHoldLittleMemory`: `go test ./internal/node/ledger/replica -run Memory`. On real processes, the act `memory` of `dishonest-replica`.

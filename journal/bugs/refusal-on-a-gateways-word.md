@@ -13,6 +13,6 @@ and the same bytes can be sent at any time.
 write has overtaken has no proof, and stays so until two gateways have answered.
 
 **Test.** `go test ./internal/net/client -run
-'TestBugOneGatewayRefusesATransferThatItMade|TestBugATransferThatWasMadeIsRefusedAsExpired|TestOnlyASignedRefusalIsFinal'`, and
+'TestOneGatewayRefusesATransferThatItMade|TestATransferThatWasMadeIsRefusedAsExpired|TestOnlyASignedRefusalIsFinal'`, and
 `TestTheModulePaysOnNobodysWord` in `web/browsertest`. The second has a new part, since its slow clock is now stopped before
 anything is sent.

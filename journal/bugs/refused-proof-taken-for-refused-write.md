@@ -11,4 +11,4 @@ The module does the same.
 **Cost.** None.
 
 **Test.** `go test ./internal/net/client -run TestARefusedProofIsNoRefusedWrite`, and
-`TestBugOneFollowerHasHonestGatewaysRefuseAWriteThatWasMade` in `internal/lab/liar`.
+`TestOneFollowerHasHonestGatewaysRefuseAWriteThatWasMade` in `internal/lab/liar`.

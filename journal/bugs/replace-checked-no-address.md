@@ -11,4 +11,4 @@ address that cannot exist.
 
 **Test.** These fail on version 2.0:
 
-    go test ./internal/cli -run 'TestBugReplaceGivesAPassToAnotherVotersAddress'
+    go test ./internal/cli -run 'TestReplaceGivesAPassToAnotherVotersAddress'

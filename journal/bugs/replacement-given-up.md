@@ -12,4 +12,4 @@ the log proves. After any other error it stays written down and is tried again. 
 
 **Test.** These fail on version 2.0:
 
-    go test ./internal/organiser -run 'TestBugAWrongClockLeavesAVoterWithNoLinkForGood|TestBugOneGatewayLeavesAVoterWithNoLinkForGood'
+    go test ./internal/organiser -run 'TestAWrongClockLeavesAVoterWithNoLinkForGood|TestOneGatewayLeavesAVoterWithNoLinkForGood'

@@ -13,5 +13,5 @@ fixes, a gateway used 73 s of processor time against 71, and peaked at 1,069 MiB
 siege's limit on a receipt's p99, at 3.1 s and 3.3 s. A worker that was
 installed before stays in its browser.
 
-**Test.** `go test ./web/browsertest -run TestBugOneReplicaTakesOverAnHonestGatewaysVotingPage`, and `go test ./internal/node/gateway -run
+**Test.** `go test ./web/browsertest -run TestOneReplicaTakesOverAnHonestGatewaysVotingPage`, and `go test ./internal/node/gateway -run
 TestAReplicaChoosesNoHeaderAndServesNoPage`

@@ -19,4 +19,4 @@ Nothing between the two should have made the disk smaller, so **its pass is with
 **Both runs failed the checker.** The first dropped history, so the lab could not list expired polls' ballots; the lab now keeps it.
 In the second, all three replicas were killed 15 s after one had come back wiped. They took 6.7 s from their start to serve, which lost 38 owed ballots and failed polls. That was [a gate copying expired blobs](gate-copies-expired-blobs.md).
 
-**Test.** `HEAVY=1 STRICT=1 go test -timeout 1h ./cmd/quorumglass-lab -run TestBugASlowRestartLosesVotersInTheSoak` plays that soak.
+**Test.** `HEAVY=1 STRICT=1 go test -timeout 1h ./cmd/quorumglass-lab -run TestASlowRestartLosesVotersInTheSoak` plays that soak.

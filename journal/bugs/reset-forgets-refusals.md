@@ -11,4 +11,4 @@ The floor keeps its note through a reset that loses nothing. The gate compares t
 **Cost.** Such a reset cannot end within ten minutes of the last refusal. A refusal waits up to 25 ms for the floor more often. The floor's last two blocks have a third form.
 A source that lies about its copy is [caught as that is applied](new-disk-undoes-a-refusal.md). A reset that had to wait leaves no room for a liar, who could date the write from before its expiry. The plan says so: as with anything else that Q have signed off the copy.
 
-**Test.** `go test ./internal/node/ledger -run 'TestBugAResetThatLosesNothingUndoesASignedRefusal|TestAResetWaitsUntil|TestAResetThatKeepsARefusal'`, and `TestALongLogOfAnEarlierTermDoesNotOpenTheGate` in `replica/core`.
+**Test.** `go test ./internal/node/ledger -run 'TestAResetThatLosesNothingUndoesASignedRefusal|TestAResetWaitsUntil|TestAResetThatKeepsARefusal'`, and `TestALongLogOfAnEarlierTermDoesNotOpenTheGate` in `replica/core`.

@@ -10,6 +10,6 @@ added as a new voter, with a second link. For the voter it had only the revoked 
 **Cost.** None. A console on another computer cannot know the corrected address, and [asks for it](missed-replacement-gave-a-second-pass.md).
 
 **Test.** Two tests needed a desk that does not know of a replacement. They now restore on another desk, and check what they did before:
-`TestDesk/a_restored_desk_gives_nobody_two_links` and `TestBugOneGatewayGivesAnAddedVoterAnothersLink`.
+`TestDesk/a_restored_desk_gives_nobody_two_links` and `TestOneGatewayGivesAnAddedVoterAnothersLink`.
 
     go test ./internal/organiser -run TestARestoreKeepsTheLinksThatWereReplacedSince

@@ -16,4 +16,4 @@ replace it.
 
 **Test.** The second no longer takes a warning for a cure.
 
-    go test ./internal/organiser -run 'TestBugOrganiserRestoredDeskGivesTwoVotersOneLink|TestBugAVoterAddedAgainAfterARestoreVotesTwice|TestADeskFromAnOldBackup|TestAnAddedVoterHasNoLink'
+    go test ./internal/organiser -run 'TestOrganiserRestoredDeskGivesTwoVotersOneLink|TestAVoterAddedAgainAfterARestoreVotesTwice|TestADeskFromAnOldBackup|TestAnAddedVoterHasNoLink'

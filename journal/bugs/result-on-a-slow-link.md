@@ -14,4 +14,4 @@ Since the oldest may be sending junk, one other's second try runs to its end. `r
 [did not work at first](download-seemed-to-stand-still.md).
 
 **Test.** `go test ./internal/net/client -run 'TestASlowLinkCostsOnlyTime|TestAStallTimeout'`, and with `HEAVY=1`
-`TestBugAResultNeverArrivesOverASlowLink`.
+`TestAResultNeverArrivesOverASlowLink`.

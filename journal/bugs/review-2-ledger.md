@@ -15,7 +15,7 @@ Run on four cores of a busy machine: `rush-4` cut to 170 polls; `deadlines-80` a
 - A replica whose commits take over a second stays at 128 batches at a time. Gateways' batches grow instead. No slow disk was tried.
 
 **Changed tests.**
-- `TestBugASwampedLedgerExcusesADeadCommittee`: as strict. Real replicas that say "swamped" throughout must name all three members.
+- `TestASwampedLedgerExcusesADeadCommittee`: as strict. Real replicas that say "swamped" throughout must name all three members.
 - `TestASwampedLedgerBlamesNoMember`: rightly changed, since it demanded that a dead committee be excused. But it no longer had a ledger that is only slow, and so missed the jam. `TestARushThatTheLedgerCannotDrainBlamesNoMember` has one.
 - `TestBugInARushABatchWaitsOutAHungLeader`: it lost its limit of 5 s, and gained real replicas. It demands the refusal that only an outpaced replica gives, and the core's test holds that to a second. Together they are as strict.
 

@@ -16,7 +16,7 @@ a replica whose keys folder hangs for one that cannot answer the gate, and so se
 - As strict: `loseARefusal`, the outvoted replica's, the gateway's stand-ins, and the operators' reset, which stops them where it killed them and checks the same. The simulated machine now draws more.
 - The two tests of a long outage wait six minutes, where they waited 20 or 45 s. Their bugs never ended, so they still show them. They no longer notice a slow start.
 - `TestRunbook` waits five minutes for a node, where it waited one, and offers less load on a machine that is behind. Its checks of outcomes are the same, but it would not now notice a slow replay.
-- `TestBugASwampedLedgerExcusesADeadCommittee` moved to real replicas, and was not judged here.
+- `TestASwampedLedgerExcusesADeadCommittee` moved to real replicas, and was not judged here.
 
 **Flakiness.** Thirteen of the new tests passed nine times each, three runs at once on three busy cores, in 25 s at most. Ten of them passed once with `-race -short`. `TestRunbook` passed twice, in 160 and 209 s.
 

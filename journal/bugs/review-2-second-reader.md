@@ -21,4 +21,4 @@ By somebody who wrote none of it. It is a reading: only the piece store and one 
 - `FuzzScan` demands another thing, as strictly. It does not append, and so missed the bug above.
 - `resend.txtar` rightly no longer expects code 4 with the ledger out, and demands a place in line instead.
 - As strict as before: the stand-ins in `relay_test.go`, `TestARestartedGatewayWaitsForItsVoters` (one more case), and `InLineAtTheClose`, which tries only its preparation again.
-- `seat/overload_test.go` keeps its load and limits. `TestBugAMemberThatIsLiveForFiveSecondsOfAnOverloadGivesItsShare` is an expected failure again, and a known issue.
+- `seat/overload_test.go` keeps its load and limits. `TestAMemberThatIsLiveForFiveSecondsOfAnOverloadGivesItsShare` is an expected failure again, and a known issue.

@@ -8,7 +8,7 @@ By somebody who wrote none of them. **Found and mended:** [a certificate given u
 | A replica may be at its gate for 2 s after a leader's loss | **Looser; narrowed** to a loss within the gate's own second. It had excused a replica that was stuck for any time before. Seed 20233 needs what is left, and rightly: the gate waits for a commit, so there was no quorum. `AtGate` equals the old false kill |
 | The seal is due at the close + G with a gateway that holds for ever | As strict: G was set to 4 s, which gave the same instant. The clause that it added to promise 4 is out again; SECURITY.md has always said this |
 | A second processor for anchors | **A changed workload; undone,** but for one run of one limit. The miss is [an open bug](receipts-past-their-limits.md) |
-| `TestBugLongFaultsBreakAPromise` | As strict. Its seed 10482 has an expected failure of its own |
+| `TestLongFaultsBreakAPromise` | As strict. Its seed 10482 has an expected failure of its own |
 | 400 draws of an outage need `HEAVY=1` | Right: they take 40 s, and the old test is unchanged. The last receipt's miss now has its test and its line |
 | Harsh seed 111516 | Allowed: a liar of three comes to lead while another's disk hangs, and the promises have always needed that none lies for a poll to end in time |
 | `CommitteeUnreachable`, `TooLate` after a restart, charges, weights | Stricter, or only for new workloads |

@@ -34,6 +34,6 @@ Every test, golden file and checker that was changed or deleted between e0b4910e
 **New skips.** None under CI but the operator's new tests under `-short`, as all that start processes there. Three tests of cuts skip without socket filters, which CI makes a failure. One test is no longer heavy.
 
 **Failures by chance.** An expected failure that passes is only logged, so none can fail CI that way. 34 tests that start processes or use the real clock ran 1 to 15 times, seven packages at once on one core, and all passed. The browser's were only read.
-- `TestBugACrashAfterInstallingDeletesTheSnapshot`, an old test, failed a run of CI with `open db/000023.sst: no such file`. It copied the folder of a stopped replica whose database still deleted files. It now holds the disk still for the copy. What it checks is unchanged.
+- `TestACrashAfterInstallingDeletesTheSnapshot`, an old test, failed a run of CI with `open db/000023.sst: no such file`. It copied the folder of a stopped replica whose database still deleted files. It now holds the disk still for the copy. What it checks is unchanged.
 - `TestWhoHasVotedIsReadAgain…` gave a gateway that lags 100 tries with no pause. It now has a minute.
 - `TestBugAnOperatorStaysWithGatewaysThatHang` spent part of each try's 5 s on listing the batch. It lists it beforehand.

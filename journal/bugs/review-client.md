@@ -7,7 +7,7 @@ refusal against a slow download; and each failure of a poll at each stage, forge
 [an operator told that it had left](operator-told-it-had-left.md), [a quick "no"](quick-no-beat-a-slow-download.md),
 [verifiers that differed](verifiers-differed-on-failed-polls.md) and [a trickle](quick-check-held-by-a-trickle.md).
 
-**Open then, and since mended.** A liar that is the only gateway in reach can show settings that are out of date: `TestBugALoneGatewayQuotesByOldPrices`. Wanting two gateways had hidden that, at the
+**Open then, and since mended.** A liar that is the only gateway in reach can show settings that are out of date: `TestALoneGatewayQuotesByOldPrices`. Wanting two gateways had hidden that, at the
 price of every poll while one was down. A cure needs the ledger: it could take no more than the least fee when a request says so.
 
 **By reading only.** An answer is at most 8 MiB, so one liar takes about 320 MiB of an audit. Where the honest gateway has only a refusal to give, a liar that sends 1 KB a second

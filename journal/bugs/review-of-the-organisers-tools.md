@@ -40,7 +40,7 @@ Version 2.1's Go and JavaScript examples, and its members' site, ran against the
 **Left.**
 
 - The errors' names in other languages are from memory, and no list of them is whole.
-- "500 ordinary shares" went unread, since it has the form of "1 High Street". A column now raises a doubt if every cell has the same words, or they end in shares or votes. `TestBugWeightsWithAUnitOfTwoWordsGoUnread`
+- "500 ordinary shares" went unread, since it has the form of "1 High Street". A column now raises a doubt if every cell has the same words, or they end in shares or votes. `TestWeightsWithAUnitOfTwoWordsGoUnread`
 - A deleted poll's addresses stay in a `before-restore` copy that was made while it existed, as in any backup.
 - `can_decrypt` in `poll show --json` [counted members who were away](can-decrypt-counted-the-absent.md).
 - In edition 2, Go's `Create` on a network of 7 operators made a poll that failed at once as `NotEnoughOperators`.

@@ -13,10 +13,10 @@ A key that comes back does not know what its poll's own secret answered meanwhil
 
 **Changed tests.**
 - `TestRolledBackLedgerGetsNoSecondDecryption` failed, because a gateway now exits at a rollback. It now starts the gateway again. Its checks are the same.
-- `TestBugAKeyThatComesBackIsUsed` is right to let the key go once the poll's own secret is kept, or that key would open other polls for months. But it passed with the fix taken out,
+- `TestAKeyThatComesBackIsUsed` is right to let the key go once the poll's own secret is kept, or that key would open other polls for months. But it passed with the fix taken out,
   since the key could come back before the log had freed it. It now waits for that, and failed three times of three without the fix. It also checks that both secrets go in the end.
 - seat/testdata/losses.txt is right to say "yes". It did not show the share, and now does.
-- `TestBugOneReplicaChoosesEveryHeir` and `TestBugOneReplicaKeepsEpochKeysOnTheDisk` are as strict without their controls. Each fails with its fix taken out.
+- `TestBugOneReplicaChoosesEveryHeir` and `TestOneReplicaKeepsEpochKeysOnTheDisk` are as strict without their controls. Each fails with its fix taken out.
 - The operator's four heavy tests check what they did before, and passed once with `HEAVY=1`. The other first tests differ only in their helpers' names, or are stricter.
 
 **Not tried.** A start of 2,000 operators, `rush-4` with the narrower rule for shares, a real failing disk, systemd itself ([its units were checked](units-and-signals.md)), and a mix with the binaries of version 2.

@@ -17,10 +17,10 @@
 - A liar could space savepoints out to 34 minutes, which [has been mended](liar-spaces-out-savepoints.md). After a reset that lost entries it can stop the others with an old checkpoint, until it is barred.
 
 **Changed tests.** All are as strict, or stricter.
-- `TestAReplicaSignsNothingOffItsFloor`, `tear`, `TestBugOneFlippedBitLowersTheFloor` and the election storm's ask for more. `TestALiarFillsNoMemory` follows the new bound.
-- The waits of a minute are for outcomes that never came. `TestBugALongOutageNeverEnds` writes the old build's rate, and another test holds the new one at zero.
+- `TestAReplicaSignsNothingOffItsFloor`, `tear`, `TestOneFlippedBitLowersTheFloor` and the election storm's ask for more. `TestALiarFillsNoMemory` follows the new bound.
+- The waits of a minute are for outcomes that never came. `TestALongOutageNeverEnds` writes the old build's rate, and another test holds the new one at zero.
 - The swept key's test waits 25 sweeps in place of two. The split act changes only its staging.
 - `TestAReplicaFetchesOnlyTheHistoryThatItLacks` failed two runs of three under load, since its link gave a resumed transfer more history. That is mended, and its checks are the same.
 - `TestOneSoundCopyBringsANetworkBack` failed under load when a slow start came after another's floor, which a plan now refuses. Its keepers now all stop before any writes one.
 
-**Not tried.** A starved rush on real processes. A whole run with `-race`: one was stopped at a load of over 200, with no race reported, after `TestBugALongOutageNeverEnds` had missed its 45 s.
+**Not tried.** A starved rush on real processes. A whole run with `-race`: one was stopped at a load of over 200, with no race reported, after `TestALongOutageNeverEnds` had missed its 45 s.

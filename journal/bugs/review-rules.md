@@ -23,5 +23,5 @@ In 20346 a member that a replica has lied to still has its seat 78 s after the p
 **Not tried.** A replica that lies at the gate while others have lost their data. A real flood of members through other polls. `rush-4`, or any rush, with these changes. The capacity for batches against a run.
 Strangers can still use up the ration of never-funded keys, which only delays a newcomer's refusal until its write expires.
 
-**Flaky.** The new tests of replicas passed nine times each, three at once on three cores. With `-race -short` on a very crowded machine, `TestBugDensePollsStopEveryWatchForGood` once missed its 20 s,
+**Flaky.** The new tests of replicas passed nine times each, three at once on three cores. With `-race -short` on a very crowded machine, `TestDensePollsStopEveryWatchForGood` once missed its 20 s,
 though the watch was not refused. Alone with `-race` it passed twice, in 11 and 13 s. Its limit was left as it is.

@@ -6,4 +6,4 @@
 
 **Fix.** Without a final poll's key it says `Gone`, on which every client asks for the receipt. Without the fates it asks for that itself.
 
-**Test.** `go test ./web/browsertest -run TestBugOrganiserPageDeniesACountedBallot`.
+**Test.** `go test ./web/browsertest -run TestOrganiserPageDeniesACountedBallot`.

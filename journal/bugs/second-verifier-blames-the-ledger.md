@@ -9,5 +9,5 @@ verifiers now sum them from the dealings, where they used to say `unavailable`.
 
 **Cost.** That quick audit downloads the dealings; in Go it becomes a full one.
 
-**Test.** `go test ./audit -run TestBugOneGatewayMakesTheSecondVerifiersQuickCheckFaulty`.
+**Test.** `go test ./audit -run TestOneGatewayMakesTheSecondVerifiersQuickCheckFaulty`.
 `TestRealPolls` in `web/verifiertest` expected `unavailable` with a liar and one honest gateway, and now expects `ok`.

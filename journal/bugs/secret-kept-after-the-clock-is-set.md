@@ -8,4 +8,4 @@
 
 **Cost.** None to speak of.
 
-**Test.** `go test ./internal/node/operator -run TestBugASecretIsErasedOnceTheTimeIsRightAgain`, in which the clock that is wrong is the ledger's.
+**Test.** `go test ./internal/node/operator -run TestASecretIsErasedOnceTheTimeIsRightAgain`, in which the clock that is wrong is the ledger's.

@@ -9,4 +9,4 @@ The keyring did not list it, so nothing erased it when the poll ended.
 
 **Cost.** None.
 
-**Test.** `go test ./internal/node/operator/keyring -run TestBugAPollsSecretIsLeftIfItsSyncFailed`.
+**Test.** `go test ./internal/node/operator/keyring -run TestAPollsSecretIsLeftIfItsSyncFailed`.

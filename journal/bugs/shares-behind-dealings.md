@@ -14,5 +14,5 @@ or after 0.6 s if no replica has asked for it. So a share has one dealing ahead 
 
 **Cost.** An operator that is far away sends one dealing in each two round trips or more.
 
-**Test.** `HEAVY=1 go test ./internal/node/operator -run TestBugSharesWaitBehindOtherPollsDealingsOnASlowUplink`, and in `internal/net/hedge`,
-`TestBugAnUrgentCallWaitsBehindUploadsThatHaveTime` and `TestSharesPassDealingsOnASlowUplink`.
+**Test.** `HEAVY=1 go test ./internal/node/operator -run TestSharesWaitBehindOtherPollsDealingsOnASlowUplink`, and in `internal/net/hedge`,
+`TestAnUrgentCallWaitsBehindUploadsThatHaveTime` and `TestSharesPassDealingsOnASlowUplink`.

@@ -7,7 +7,7 @@ A dozen more would have skipped for want of Node, a file in `/proc` or some call
 
 **Fix.** `bugtest.Lack` and `bugtest.Tool` skip, but fail where `CI=true`. `.ci/run` installs `promtool` and `systemd-analyze`. A failed build, another Go and a file that takes no lease are failures.
 `TestNoPieceIsDroppedUntilTheLedgerHasToldTheTime` stops its member while the poll is open, and lets two others end it, so it no longer races the retention; its checks are the same.
-`TestBugAKeyFoundAtTheStartIsNotSynced` writes its file again if the kernel was quicker.
+`TestAKeyFoundAtTheStartIsNotSynced` writes its file again if the kernel was quicker.
 
 **Cost.** CI installs Debian's `prometheus`, of 19 MB.
 

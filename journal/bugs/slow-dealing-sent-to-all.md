@@ -23,5 +23,5 @@ and each then called for the body. Every later dealing took three times as long.
 **Cost.** A path that is slow, but fast enough, is kept: at 160 kbit/s and with two minutes, a dealing takes 34 s though another replica is near. Two paths of 16 kbit/s cost 10 s of
 two minutes, or 3 s of 20. A replica that reports falsely can take three quarters of one dealer's time.
 
-**Test.** `go test ./internal/net/hedge -run Upload`. The old `TestBugASlowUploadGoesToEveryServerAtOnce` had servers that never read the body, which no client could tell from paused ones.
+**Test.** `go test ./internal/net/hedge -run Upload`. The old `TestASlowUploadGoesToEveryServerAtOnce` had servers that never read the body, which no client could tell from paused ones.
 It now uses HTTP/2 over a shared link, with the same body, servers and deadline, and allows one copy where it allowed three. `TestPathsThatTrickleKeepNoDealingFromAQuickOne`, in `ledgerclient`, has the case that the first fix broke.

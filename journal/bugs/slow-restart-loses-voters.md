@@ -29,5 +29,5 @@ Fewer syncs would only move that bound: a vote, an entry and a floor must each b
 
 **Cost.** After a split vote, the next campaign is later by as long as the vote took to write, and at most 0.8 s. A candidate's is later by three times that.
 
-**Test.** `TestBugReplicasThatRestartOnSlowDisksLoseVoters` in `internal/lab/sim`, `TestSlowDisksElectALeaderAtTheFirstTry` and `TestAQuickDiskVoidsNoElection` in `replica/core`, and `go test ./internal/node/ledger/replica/store -run AStart`.
+**Test.** `TestReplicasThatRestartOnSlowDisksLoseVoters` in `internal/lab/sim`, `TestSlowDisksElectALeaderAtTheFirstTry` and `TestAQuickDiskVoidsNoElection` in `replica/core`, and `go test ./internal/node/ledger/replica/store -run AStart`.
 `TestBugReplicasThatRestartOnVerySlowDisksLoseVoters` is expected to fail.

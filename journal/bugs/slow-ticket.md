@@ -15,7 +15,7 @@ After 2 s that one [takes the name back](seal-overdue-for-tickets.md), and the v
 To wait for both would make that seal 11 s overdue. The voter was not told "in line", and the result has the warning.
 
 **Test.** `go test ./internal/node/ledger/holds -run 'TestTheSealWaitsForA(Slow)?Voter'`. Both fail without the fix. They are the two former expected failures, which took the voter's 1.4 s as given, and now ask the voter's policy.
-`TestBugAVoterWhoseTicketIsSlowToComeIsLost` now has a ticket that takes 4 s, and is expected to fail. So is `TestBugATicketThatACutHoldsBackComesAfterTheSeal`, which is seed 700797 of the simulation:
+`TestBugAVoterWhoseTicketIsSlowToComeIsLost` now has a ticket that takes 4 s, and is expected to fail. So is `TestATicketThatACutHoldsBackComesAfterTheSeal`, which is seed 700797 of the simulation:
 the ballot came 27 ms before its gateway was cut off, and the ticket 3.9 s later.
 
 **Gone with version 2's holds.** [These tests](../old-path-tests-ledger.md) guard against the same harm.

@@ -1,6 +1,6 @@
 # A starved replica never finished the beginning of a resumed watch
 
-**Showed.** In `TestBugDensePollsStopEveryWatchForGood`, under the race detector on crowded cores, a watch was still starting over after four minutes.
+**Showed.** In `TestDensePollsStopEveryWatchForGood`, under the race detector on crowded cores, a watch was still starting over after four minutes.
 
 **Cause.** The replica read the polls that its reader had missed in silence, until it had 256 KiB to send. If that took longer than a keepalive, the reader left
 and asked again from the same revision. The replica found that out only when it next sent, so the abandoned readings slowed the new one.

@@ -9,4 +9,4 @@ The digest of the whole is checked before it is used, so a false part only costs
 
 **Cost.** The file is read once more. An older peer ignores the offset, which fails that check, and the next attempt starts from nothing. So does one after a new savepoint.
 
-**Test.** `go test ./internal/node/ledger/replica -run TestBugTheStateOfASnapshotDoesNotResume`, and `TestATransferGoesOnAfterARestartAndAFalsePartIsDropped` in `replica/snapshot`.
+**Test.** `go test ./internal/node/ledger/replica -run TestTheStateOfASnapshotDoesNotResume`, and `TestATransferGoesOnAfterARestartAndAFalsePartIsDropped` in `replica/snapshot`.

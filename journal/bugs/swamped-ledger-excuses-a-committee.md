@@ -11,5 +11,5 @@ each took over 2 s, which is what "out of touch" means elsewhere. Callers take t
 **Cost.** One barrier a second while swamped. A ledger that is slow, but passes an errand in 2 s now and then, names the members whose work came too late, unless it is [jammed](jam-blames-members.md).
 A dead committee is still excused if k replicas really serve nobody for half its window, as it is by any outage.
 
-**Test.** `go test ./internal/node/ledger -run 'Swamped|Spell'`. `TestBugASwampedLedgerExcusesADeadCommittee` gave the rules a spell that no replica now attests, so it is staged with real replicas.
+**Test.** `go test ./internal/node/ledger -run 'Swamped|Spell'`. `TestASwampedLedgerExcusesADeadCommittee` gave the rules a spell that no replica now attests, so it is staged with real replicas.
 `TestASwampedLedgerBlamesNoMember` had a dead committee, and so demanded this bug. Its members now send shares, which get no processor.

@@ -11,5 +11,5 @@ This covers dealings, anchors and shares too.
 
 **Cost.** An unused blob stays for at least ten and a half minutes after a sweep finds it. At the default that is one more sweep; with a short retention it was one minute.
 
-**Test.** `go test ./internal/node/ledger -run TestBugASweptEpochKeySinksEveryLaterPoll`. It now sweeps five times a second and holds the write back for 25 sweeps,
+**Test.** `go test ./internal/node/ledger -run TestASweptEpochKeySinksEveryLaterPoll`. It now sweeps five times a second and holds the write back for 25 sweeps,
 where it waited minutes for two.

@@ -7,9 +7,9 @@
 **Fix.**
 - `TestRunbook` began a poll every 0.6 s whatever became of the last, so a machine that fell behind never caught up. No poll now starts while a key, a receipt or a tally has been awaited for 3 s.
   And a blank replica had a minute to replay the log, with a fifteenth of a core. That wait now only catches a hang, and the poll that must outlast the outage is sized by it.
-- `TestBugDensePollsStopEveryWatchForGood`: the starved replica took longer than a keepalive over a watch's first message, so the client left, and it began again. That was [a bug](slow-watch-starts-over.md), and is mended.
+- `TestDensePollsStopEveryWatchForGood`: the starved replica took longer than a keepalive over a watch's first message, so the client left, and it began again. That was [a bug](slow-watch-starts-over.md), and is mended.
   The test also reads a resumed watch to its end, which shows the bug with no wait.
-- `TestBugALongOutageNeverEnds` had 45 s to copy up to 172,800 entries. It took up to 195. It, and the liar's empty entries beside it, now have six minutes.
+- `TestALongOutageNeverEnds` had 45 s to copy up to 172,800 entries. It took up to 195. It, and the liar's empty entries beside it, now have six minutes.
 - `TestHistoryResumesFromPeersOfVersionTwo` had one minute for dozens of turns, and shared its process with that watch. Each turn now has a minute, and there may be a thousand.
 - `threshold` wants five members to deal within 2 s. `make test` keeps its run with 6 s, and the other is in `make test-trials`.
 - `upgrade` needs some twenty restarts before a close that is fixed ahead. `make test` plays it once, with more polls that go on until 90 s. `make test-trials` has the 45 s.

@@ -6,4 +6,4 @@
 
 **Fix.** Boxes let sealed polls through [a line](../a-line-of-polls.md), and an observer bounds its reads of late polls.
 
-**Test.** `go test ./internal/node/box/... ./internal/net/client -run 'WaitsForAPlace|FallShort|EveryLatePoll'`, and the heavy `TestBugThreeThousandPollsAtOneCloseMissTheirDeadline`.
+**Test.** `go test ./internal/node/box/... ./internal/net/client -run 'WaitsForAPlace|FallShort|EveryLatePoll'`, and the heavy `TestThreeThousandPollsAtOneCloseMissTheirDeadline`.

@@ -11,4 +11,4 @@ shared text counts at each use.
 
 **Test.** These fail on version 2.0:
 
-    go test ./internal/organiser/roll -run 'TestBugATinyWorkbookTakesGigabytes|TestHostileWorkbooks'
+    go test ./internal/organiser/roll -run 'TestATinyWorkbookTakesGigabytes|TestHostileWorkbooks'

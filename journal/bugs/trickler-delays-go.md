@@ -11,4 +11,4 @@ A flat two minutes would have let a liar's refusal beat a result at 64 kbit/s.
 **Cost.** If a liar refuses a download, and the link is then much slower than [it has been](link-misjudged-for-a-liar.md), the refusal is given as that gateway's word.
 On a link that is really slow, a trickler still delays the true refusal of a download for as long as the largest could take.
 
-**Test.** `go test ./internal/net/client -run 'TestBugATricklerHoldsARefusalBack|SecondWord'` and `node --test web/verifiertest/gateways.test.js`. The cases with a trickler fail without the fix.
+**Test.** `go test ./internal/net/client -run 'TestATricklerHoldsARefusalBack|SecondWord'` and `node --test web/verifiertest/gateways.test.js`. The cases with a trickler fail without the fix.

@@ -13,5 +13,5 @@ adds nobody. Replacements have [a fix of their own](two-replacements-at-once.md)
 
 **Test.** The first fails without `Claim`:
 
-    go test ./internal/organiser -run TestBugTwoConsolesAtOnceGiveTwoVotersOneLink
+    go test ./internal/organiser -run TestTwoConsolesAtOnceGiveTwoVotersOneLink
     go test ./internal/cli -run TestTwoRegistersDoNotShareANumber

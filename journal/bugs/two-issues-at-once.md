@@ -12,5 +12,5 @@ network has counted further than its own numbers.
 
 **Test.** The first now wants both commands to succeed, and has a slow gateway so that they always overlap.
 
-    go test ./internal/cli -run 'TestBugOrganiserTwoIssuesAtOnceGiveOnePass'
+    go test ./internal/cli -run 'TestOrganiserTwoIssuesAtOnceGiveOnePass'
     go test ./internal/sys/lockfile -run 'TestOneHolderAtATime'

@@ -11,5 +11,5 @@ a write lives ten at most, so a later one finds the poll. The copy that is refus
 **Cost.** One more remembered answer for each poll. Until a network has begun edition 2, both still pay. A copy in which the draft has another
 roll has another registrar, and so makes another poll.
 
-**Test.** `go test ./internal/organiser -run TestBugTwoConsolesThatLaunchOneDraftAtOncePayTwice`, and
+**Test.** `go test ./internal/organiser -run TestTwoConsolesThatLaunchOneDraftAtOncePayTwice`, and
 `go test ./internal/protocol/rules -run TestOnlyTheFirstRequestWithANonceIsMade`.

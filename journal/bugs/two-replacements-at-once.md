@@ -11,5 +11,5 @@ paid for. A console or `poll issue` that finds the count beyond its plan reads i
 **Cost.** A few bytes in those leaves, and one more read in such a race. In edition 1 the copy that loses still refuses, and says what to do.
 The race for a poll's [very last spare number](last-spare-number.md) was mended later.
 
-**Test.** `go test ./internal/organiser -run 'TestBugTwoConsolesThatReplaceLinksAtOnceLeaveAVoterWithNone|TestTwoConsolesThat'`, and
+**Test.** `go test ./internal/organiser -run 'TestTwoConsolesThatReplaceLinksAtOnceLeaveAVoterWithNone|TestTwoConsolesThat'`, and
 `go test ./internal/cli -run TestARegisterThatIsOvertaken`. The first now also votes with the other copy's link.

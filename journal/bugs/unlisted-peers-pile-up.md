@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `go test ./internal/node/ledger/replica/core -run TestBugAPeerThatOnceFailedToListItsBlobsIsNeverHeardAgain`
+**Test.** `go test ./internal/node/ledger/replica/core -run TestAPeerThatOnceFailedToListItsBlobsIsNeverHeardAgain`

@@ -12,5 +12,5 @@ and a watch no longer compares each of its ids with each open poll. Relayed call
 **Cost.** The public's costly reads get half of a replica's processors at most. A gateway charges its callers' rates for replies only: for the rest they pay in turns.
 
 **Test.** `go test ./internal/node/ledger -run TestCostlyReadsAreChargedAndWaitTheirTurn`, and `TestCallersTakeTurnsInALane` in `net/limit`. With `HEAVY=1`, the attacks themselves:
-`TestBugAStrangersReadsStarveDealings`, `TestBugAStrangersEmptyReadsStarveDealings` and `TestBugAStrangersListsMakePollsMissTheirDeadlines`. In one run of each, keys took under 0.4 s
+`TestAStrangersReadsStarveDealings`, `TestAStrangersEmptyReadsStarveDealings` and `TestAStrangersListsMakePollsMissTheirDeadlines`. In one run of each, keys took under 0.4 s
 during the attack. `siege` now makes such reads too, as strangers and as an operator.

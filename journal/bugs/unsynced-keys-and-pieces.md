@@ -10,5 +10,5 @@ off, so that repair finds them missing.
 
 **Cost.** A sync of the file and its folder at each opening. A file whose sync fails then is not read.
 
-**Test.** `go test ./internal/node/operator/keyring -run TestBugAKeyFoundAtTheStartIsNotSynced`, and
+**Test.** `go test ./internal/node/operator/keyring -run TestAKeyFoundAtTheStartIsNotSynced`, and
 `go test ./internal/node/operator/piecestore -run 'TestPiecesAreSynced|TestAPieceWhoseSyncFailed'`.

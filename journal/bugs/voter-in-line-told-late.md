@@ -8,5 +8,5 @@
 
 **Cost.** Such a ballot stays on the device. `vote` writes one more small file while it waits.
 
-**Test.** `go test ./web/browsertest -run TestBugAVoterWhoWasInLineIsToldThatNoBallotCame`. It restarts the gateways where it waited a minute for them to forget, which forgets more.
+**Test.** `go test ./web/browsertest -run TestAVoterWhoWasInLineIsToldThatNoBallotCame`. It restarts the gateways where it waited a minute for them to forget, which forgets more.
 `TestScripts/resend` in `internal/cli` shows the command's file.

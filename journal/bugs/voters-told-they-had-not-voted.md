@@ -10,4 +10,4 @@
 
 **Test.** These fail on version 2.0:
 
-    go test ./internal/organiser -run 'TestBugThoseWhoHaveVotedAreToldThatTheyHaveNot'
+    go test ./internal/organiser -run 'TestThoseWhoHaveVotedAreToldThatTheyHaveNot'

@@ -11,4 +11,4 @@ refused if three digits follow the weight after a comma.
 
 **Test.** These fail on version 2.0:
 
-    go test ./internal/organiser/roll -run 'TestBugAWeightWithACommaIsReadAsOne'
+    go test ./internal/organiser/roll -run 'TestAWeightWithACommaIsReadAsOne'

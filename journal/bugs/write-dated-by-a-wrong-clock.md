@@ -12,5 +12,5 @@ and so is reported as not known yet.
 **Cost.** One round trip before a write; in Go at most once in ten seconds. A clock that is four to five minutes off used to work.
 
 **Test.** `go test ./internal/net/client -run
-'TestBugATransferThatWasRefusedForAFastClockIsMadeLater|TestAWrongClockCostsOnlyAMessage'`, and `TestTheModulePaysOnNobodysWord`
+'TestATransferThatWasRefusedForAFastClockIsMadeLater|TestAWrongClockCostsOnlyAMessage'`, and `TestTheModulePaysOnNobodysWord`
 in `web/browsertest`.

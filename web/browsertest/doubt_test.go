@@ -81,7 +81,7 @@ func gatewayOrder(n *network, poll *client.Poll, serial uint32) (urls []string) 
 }
 
 // The page comes from an honest gateway, three of the four are honest, and nothing is down.
-func TestBugOneGatewayStopsEveryVoterOfAPollWithNull(t *testing.T) {
+func TestOneGatewayStopsEveryVoterOfAPollWithNull(t *testing.T) {
 	inBrowser(t)
 	b, n := startBrowser(t), startNetwork(t, "toy", 5, 4)
 	poll := n.open(t, townMeeting(time.Hour))
@@ -133,7 +133,7 @@ func TestThePageSaysWhenARefusalIsOneGatewaysWord(t *testing.T) {
 }
 
 // One gateway of two lies, and the phone has no signal for ten seconds just after that.
-func TestBugOneRefusalAndALostSignalMakeThePageGiveUp(t *testing.T) {
+func TestOneRefusalAndALostSignalMakeThePageGiveUp(t *testing.T) {
 	inBrowser(t)
 	b, n := startBrowser(t), startNetwork(t, "toy", 5, 2)
 	poll := n.open(t, townMeeting(time.Hour))
@@ -179,7 +179,7 @@ func TestALiarsReasonDoesNotStandAgainstOneThatIsNotProved(t *testing.T) {
 }
 
 // The page's own gateway is honest, and takes three seconds to answer. The other lies.
-func TestBugOneGatewayTellsACountedVoterThatNothingWasCounted(t *testing.T) {
+func TestOneGatewayTellsACountedVoterThatNothingWasCounted(t *testing.T) {
 	inBrowser(t)
 	b, n := startBrowser(t), startNetwork(t, "toy", 5, 2)
 	poll := n.open(t, chaired())
@@ -203,7 +203,7 @@ func TestBugOneGatewayTellsACountedVoterThatNothingWasCounted(t *testing.T) {
 }
 
 // The form is loaded on a good link, and the ballot is cast on one of 64 kbit/s. Nobody lies, and nothing is down.
-func TestBugABallotNeverGetsThroughALinkThatHasSlowed(t *testing.T) {
+func TestABallotNeverGetsThroughALinkThatHasSlowed(t *testing.T) {
 	bugtest.Heavy(t)
 	inBrowser(t)
 	b, n := startBrowser(t), startNetwork(t, "standard", 5, 8)
@@ -255,7 +255,7 @@ func TestTheExplorerChecksAResultOverASlowLink(t *testing.T) {
 
 // Only their stubs get through before the seal. One voter watches, and later opens the link again.
 // The other shuts the page once it has a ticket, and comes back after the end.
-func TestBugAVoterWhoWasInLineIsToldThatNoBallotCame(t *testing.T) {
+func TestAVoterWhoWasInLineIsToldThatNoBallotCame(t *testing.T) {
 	inBrowser(t)
 	b, n := startBrowser(t), startNetwork(t, "toy", 5, 2)
 	spec := chaired()
@@ -292,7 +292,7 @@ func TestBugAVoterWhoWasInLineIsToldThatNoBallotCame(t *testing.T) {
 
 // A voter casts, and leaves the page before the receipt comes. The ballot is counted.
 // They open their link again, as the page told them to, but after the network's retention.
-func TestBugOrganiserPageDeniesACountedBallot(t *testing.T) {
+func TestOrganiserPageDeniesACountedBallot(t *testing.T) {
 	inBrowser(t)
 	n := &network{binary: devnettest.Binary(t)}
 	n.Network = devnettest.Start(t, devnet.Config{Binary: n.binary, Gateways: 2, Stakes: devnet.EqualStakes(5), Retention: 2 * time.Second})

@@ -70,7 +70,7 @@ func liarTakesReplica(t *testing.T, n *network, loot string) {
 }
 
 // SECURITY.md trusts a gateway for the code of its page, and one replica for nothing of the kind.
-func TestBugOneReplicaTakesOverAnHonestGatewaysVotingPage(t *testing.T) {
+func TestOneReplicaTakesOverAnHonestGatewaysVotingPage(t *testing.T) {
 	n := startNetwork(t, "toy", 5, 1)
 	poll := n.open(t, townMeeting(time.Hour))
 

@@ -40,7 +40,7 @@ func (n *network) organise(t testing.TB, gateway string, alone bool, script stri
 	return strings.TrimSpace(string(output))
 }
 
-func TestBugAGatewayPassesOffAnOlderPollToTheModule(t *testing.T) {
+func TestAGatewayPassesOffAnOlderPollToTheModule(t *testing.T) {
 	n := startNetwork(t, "toy", 5, 1)
 	liar := newWire(t, n.gateway)
 	var first []byte

@@ -18,7 +18,7 @@ import (
 )
 
 // Any gateway can add a line to a true checkpoint. The voter's saved receipt must then still be good for "receipt check" and "audit --receipt".
-func TestBugThePageTakesReceiptsThatTheAuditRefuses(t *testing.T) {
+func TestThePageTakesReceiptsThatTheAuditRefuses(t *testing.T) {
 	g := genesis.New("test", "toy")
 	keys := checkpointtest.Enrol(g, 2, 3)
 	format := must(checkpoint.NewFormat(g.ID(), g.Roster()))
@@ -59,7 +59,7 @@ func TestASavedReceiptHasOnlyWhatWasChecked(t *testing.T) {
 	}
 }
 
-func TestBugThePageRoundsATotalBeyond2To53(t *testing.T) {
+func TestThePageRoundsATotalBeyond2To53(t *testing.T) {
 	const weight = 1<<50 - 1
 	q := question.Question{Kind: question.Scale, Options: 1, Min: 254, Max: 255}
 	must(bfv.NewParams(bfv.Spec{Profile: bfv.Standard, Members: 11, Threshold: 6, MaxBallots: 100, MaxWeight: weight, Questions: []question.Question{q}}))

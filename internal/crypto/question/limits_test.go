@@ -184,7 +184,7 @@ func FuzzCheck(f *testing.F) {
 }
 
 // Anybody can have replicas check questions, so the check must stop long before 256 of the widest.
-func TestBugTheCheckStopsAtFarMoreOptionsThanFit(t *testing.T) {
+func TestTheCheckStopsAtFarMoreOptionsThanFit(t *testing.T) {
 	questions := slices.Repeat([]Question{{Options: question.MaxOptions, Max: 1}}, question.MaxQuestions)
 	if err := question.Check(questions); !errors.Is(err, question.ErrInvalid) || !strings.Contains(err.Error(), "question 5 ") {
 		t.Errorf("got %v", err)

@@ -45,7 +45,7 @@ func silentAddresses(t *testing.T, count int) (addresses []string) {
 
 // The liar reports a new false address for every other replica each time that it is asked. It drops
 // a voter's bundles, and the beats that await that voter, so that the gateways seem to have gone.
-func TestBugOneLiarSealsOnTwoHonestGatewaysLinesWithNoMark(t *testing.T) {
+func TestOneLiarSealsOnTwoHonestGatewaysLinesWithNoMark(t *testing.T) {
 	bugtest.Heavy(t)
 	town, ctx := townWithOneLiar(t, Cast{1, 5, 4, true}, 3)
 	const favoured, unwanted = 0, 1
@@ -124,7 +124,7 @@ func TestBugOneLiarSealsOnTwoHonestGatewaysLinesWithNoMark(t *testing.T) {
 }
 
 // A client believes a refusal on the word of two gateways. Each passes on one replica's, and it may be the same one.
-func TestBugOneFollowerIsBothOfTheTwoGateways(t *testing.T) {
+func TestOneFollowerIsBothOfTheTwoGateways(t *testing.T) {
 	town, ctx := townWithOneLiar(t, Cast{1, 3, 2, false}, 11)
 	id, err := town.request(ctx, shortPoll)
 	staged(t, err)
@@ -169,7 +169,7 @@ func TestBugOneFollowerIsBothOfTheTwoGateways(t *testing.T) {
 }
 
 // A gateway checks the proof and the key in a replica's answer, and serves voters the whole of it.
-func TestBugOneAnswerOfAFollowerKeepsAPollShutAfterTheLiarHasGone(t *testing.T) {
+func TestOneAnswerOfAFollowerKeepsAPollShutAfterTheLiarHasGone(t *testing.T) {
 	town, ctx := townWithOneLiar(t, Cast{1, 5, 4, false}, 3)
 	var lies atomic.Int64
 	stop := tell(&town.lies.toCallers, func(_ context.Context, request any, truth func() (any, error)) error {

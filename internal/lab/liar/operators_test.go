@@ -34,7 +34,7 @@ func keepInThePast(town *town, mute *atomic.Bool, pass func(message) bool) {
 }
 
 // Stale reads make k replicas seem to have lost the log.
-func TestBugOneLeaderStopsHonestOperatorsWithNoFork(t *testing.T) {
+func TestOneLeaderStopsHonestOperatorsWithNoFork(t *testing.T) {
 	bugtest.Heavy(t)
 	town, ctx := townWithOneLiar(t, Cast{1, 7, 5, true}, 7)
 	old, err := town.ledger.GetCheckpoint(town.truthfully(ctx), new(api.GetCheckpointRequest))
@@ -77,7 +77,7 @@ func TestBugOneLeaderStopsHonestOperatorsWithNoFork(t *testing.T) {
 }
 
 // The liar says that it is swamped, and sits on the heartbeats that it is sent.
-func TestBugOneLiarHasLiveOperatorsMarkedAway(t *testing.T) {
+func TestOneLiarHasLiveOperatorsMarkedAway(t *testing.T) {
 	bugtest.Heavy(t)
 	town, ctx := townWithOneLiar(t, Cast{1, 5, 4, true}, 16)
 	// For some seconds it answers no follower's reads. They end their watches, and operators move to it.

@@ -9,7 +9,7 @@ import (
 )
 
 // The liar lets the write through. It refuses the read with which the client would prove it.
-func TestBugOneFollowerHasHonestGatewaysRefuseAWriteThatWasMade(t *testing.T) {
+func TestOneFollowerHasHonestGatewaysRefuseAWriteThatWasMade(t *testing.T) {
 	town, ctx := townWithOneLiar(t, Cast{1, 7, 5, false}, 3)
 	tell(&town.lies.toCallers, func(_ context.Context, request any, _ func() (any, error)) error {
 		switch r := request.(type) {

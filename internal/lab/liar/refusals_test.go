@@ -30,7 +30,7 @@ func trueBalance(ctx context.Context, t *testing.T, town *town, account []byte) 
 func isCalledFinal(err error) bool { return err != nil && !api.ReasonOf(err).Retryable() }
 
 // A follower's "linearizable" read is the leader's word. So k replicas can agree on what one has told them.
-func TestBugOneLeaderHasKReplicasRefuseATransferThatItThenMakes(t *testing.T) {
+func TestOneLeaderHasKReplicasRefuseATransferThatItThenMakes(t *testing.T) {
 	town, ctx := townWithOneLiar(t, Cast{1, 7, 5, true}, 3)
 	payer, payee := freshKey(), keyfile.Public(freshKey())
 	var holdBack atomic.Bool
@@ -72,7 +72,7 @@ func TestBugOneLeaderHasKReplicasRefuseATransferThatItThenMakes(t *testing.T) {
 var stockClient = flag.Bool("liar-stock-client", false, "hold time back for the five minutes that the stock client's writes need")
 
 // A leader may stamp entries early. Then every honest replica refuses a good write, and none remembers that.
-func TestBugOneLeaderHasEveryReplicaRefuseATransferByItsStamps(t *testing.T) {
+func TestOneLeaderHasEveryReplicaRefuseATransferByItsStamps(t *testing.T) {
 	town, ctx := townWithOneLiar(t, Cast{1, 5, 4, true}, 3)
 	payee := keyfile.Public(freshKey())
 	var (

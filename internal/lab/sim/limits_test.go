@@ -300,7 +300,7 @@ func TestLimitsWithOneMemberTooFew(t *testing.T) {
 // Every replica loses power, and is started 0.2 s before the close. G is 5 s.
 var cutBeforeTheClose = Fault{At: 17, For: 2.8, Do: PowerCut, Whom: Replicas, Count: 5}
 
-func TestBugReplicasThatRestartOnSlowDisksLoseVoters(t *testing.T) {
+func TestReplicasThatRestartOnSlowDisksLoseVoters(t *testing.T) {
 	t.Parallel()
 	losesNobody(t, 500*time.Millisecond, cutBeforeTheClose)
 }

@@ -102,7 +102,7 @@ func TestSilenceDuringAnOutageDoesNotCount(t *testing.T) {
 }
 
 // docs/promises.md: LedgerUnavailable "is the only right reason for a window with no quorum in it".
-func TestBugALoneReplicaThatIsCutOffBlamesEveryMember(t *testing.T) {
+func TestALoneReplicaThatIsCutOffBlamesEveryMember(t *testing.T) {
 	t.Parallel()
 	s := Quiet(1, 1, 1, 10, 10)
 	s.Faults = []Fault{{At: 5.9, For: 30, Do: Cut, Whom: Leader, Count: 1}}
@@ -183,7 +183,7 @@ func wantNoneToBegin(t *testing.T, s *Schedule) {
 }
 
 // Each of these once broke a promise. See journal/bugs/long-faults.md.
-func TestBugLongFaultsBreakAPromise(t *testing.T) {
+func TestLongFaultsBreakAPromise(t *testing.T) {
 	t.Parallel()
 	for _, seed := range []uint64{20346, 2010018, 2013654, 2014228} {
 		passes(t, drawFaults(seed).lengthened())
@@ -347,7 +347,7 @@ func TestAReplicaThatHasJustStoppedApplyingKeepsNoPollShut(t *testing.T) {
 }
 
 // A replica returns, and another loses its power between answering it and listing its blobs.
-func TestBugAPeerThatFailsKeepsAReplicaAtTheGateForThreeSeconds(t *testing.T) {
+func TestAPeerThatFailsKeepsAReplicaAtTheGateForThreeSeconds(t *testing.T) {
 	t.Parallel()
 	for seed := range seeds(10) {
 		s := Quiet(seed, 4, 5, 80, 40)
@@ -454,7 +454,7 @@ func TestBugALiarAndACutKeepARestartedGatewayFromLearningTheTime(t *testing.T) {
 }
 
 // No proof of the draw can be had, or of the seal. The replicas used to take 2.5 s to know that they lag.
-func TestBugReplicasThatHangInAShortWindowBlameItsMembers(t *testing.T) {
+func TestReplicasThatHangInAShortWindowBlameItsMembers(t *testing.T) {
 	t.Parallel()
 	for _, window := range []float64{2, 3, 4, 5} {
 		wantNoBlame(t, hangingAtTheDraw(window))

@@ -7,7 +7,7 @@ import (
 )
 
 // A gateway that has restarted at the close is paused while the seal waits for its voters.
-func TestBugStarvedReplicasSealLateAfterAGatewayFallsSilent(t *testing.T) {
+func TestStarvedReplicasSealLateAfterAGatewayFallsSilent(t *testing.T) {
 	t.Parallel()
 	for seed := range seeds(20) {
 		s := Quiet(seed, 5, 7, 40, 2)
@@ -23,7 +23,7 @@ func TestBugStarvedReplicasSealLateAfterAGatewayFallsSilent(t *testing.T) {
 }
 
 // A gateway is paused across the close, wakes for too short a time to release the poll, and is paused again.
-func TestBugStarvedReplicasSealLateAfterAGatewayFallsSilentTwice(t *testing.T) {
+func TestStarvedReplicasSealLateAfterAGatewayFallsSilentTwice(t *testing.T) {
 	t.Parallel()
 	for seed := range seeds(40) {
 		s := Quiet(seed, 2, 3, 40, 4)
@@ -38,7 +38,7 @@ func TestBugStarvedReplicasSealLateAfterAGatewayFallsSilentTwice(t *testing.T) {
 }
 
 // A gateway is out across the close. The leader stops applying and hands over, and the replicas count the silence anew.
-func TestBugStarvedReplicasSealLateAfterAChangeOfLeader(t *testing.T) {
+func TestStarvedReplicasSealLateAfterAChangeOfLeader(t *testing.T) {
 	t.Parallel()
 	for seed := range seeds(20) {
 		s := Quiet(seed, 4, 5, 40, 2)
@@ -53,7 +53,7 @@ func TestBugStarvedReplicasSealLateAfterAChangeOfLeader(t *testing.T) {
 }
 
 // The gateway restarts just before its hold would have lapsed, and the seal then waits for its voters.
-func TestBugStarvedReplicasSealLateAfterAGatewayRestarts(t *testing.T) {
+func TestStarvedReplicasSealLateAfterAGatewayRestarts(t *testing.T) {
 	t.Parallel()
 	passesInManyDraws(t, 60, func() *Schedule { return drawFaults(62001395) })
 }

@@ -105,7 +105,7 @@ func TestAGatewayThatIsCutOffFromTheReplicasLosesNoSlowVoter(t *testing.T) {
 }
 
 // A gateway takes a ballot and is cut off as it answers. Its ticket comes 3.9 s later, when the seal is on its way.
-func TestBugATicketThatACutHoldsBackComesAfterTheSeal(t *testing.T) {
+func TestATicketThatACutHoldsBackComesAfterTheSeal(t *testing.T) {
 	t.Parallel()
 	passesInManyDraws(t, 20, func() *Schedule { return drawFaults(700797) })
 }
@@ -174,7 +174,7 @@ func TestAFalseReleaseLosesNobodyWhoWasToldInLine(t *testing.T) {
 }
 
 // The shard is well, so the poll is sealed at its close, before the last voters have reached a second gateway.
-func TestBugAFalseReleaseLeavesTheResultUnmarked(t *testing.T) {
+func TestAFalseReleaseLeavesTheResultUnmarked(t *testing.T) {
 	t.Parallel()
 	for seed := range seeds(10) {
 		s := releasingFalsely(seed)
@@ -205,7 +205,7 @@ func TestAGatewayThatStoodStillPromisesNothing(t *testing.T) {
 
 // As TestALoneReplicaThatIsCutOffLosesNobody, but the gateways were out of touch for a moment just
 // before the replica's own cut. One call from a member in that moment once vouched for all the silence after it.
-func TestBugALoneReplicaThatIsCutOffStillSealsOnEveryLine(t *testing.T) {
+func TestALoneReplicaThatIsCutOffStillSealsOnEveryLine(t *testing.T) {
 	t.Parallel()
 	for seed := range seeds(20) {
 		for _, cut := range []float64{5, 8} { // the second outlasts the wait for tickets
@@ -250,7 +250,7 @@ func TestTicketsInLineAreCountedOrThePollIsCutShort(t *testing.T) {
 }
 
 // Every gateway restarts across the close, and a voter's second ballot then comes by its ticket.
-func TestBugARefusedBallotWithATicketMakesTheSealOverdue(t *testing.T) {
+func TestARefusedBallotWithATicketMakesTheSealOverdue(t *testing.T) {
 	t.Parallel()
 	passes(t, drawFaults(5004128).harshened())
 }

@@ -147,7 +147,7 @@ func TestOldSettingsDoNotMakeAGatewayTheOnlyWitness(t *testing.T) {
 	}
 }
 
-func TestBugALoneGatewayQuotesByOldPrices(t *testing.T) {
+func TestALoneGatewayQuotesByOldPrices(t *testing.T) {
 	t.Parallel()
 	w, ctx := startWorld(t, devnet.Config{Gateways: 1, Stakes: devnet.EqualStakes(3), Priced: true}), t.Context()
 	liar := w.lowerPrices(t)

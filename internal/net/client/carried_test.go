@@ -141,7 +141,7 @@ func TestAGatewayDoesNotEndTheBatchesBeforeASlowerOneShowsThem(t *testing.T) {
 	})
 }
 
-func TestBugAVoteAfterTheUpgradeHidesAPollsRevocations(t *testing.T) {
+func TestAVoteAfterTheUpgradeHidesAPollsRevocations(t *testing.T) {
 	afterTheUpgrade(t, "stopped", func(t *testing.T, u upgraded) {
 		p, c, ctx := u.poll("anchored"), u.Client, u.Context()
 		voter, other := p.Unused[0], p.Unused[1]

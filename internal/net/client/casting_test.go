@@ -52,7 +52,7 @@ func TestALiarCannotWithholdTheProofOfARefusal(t *testing.T) {
 }
 
 // The honest gateway says Revoked, and the proof of that is not to be had in time.
-func TestBugALiarsReasonStandsWhenTheTrueOneIsNotProved(t *testing.T) {
+func TestALiarsReasonStandsWhenTheTrueOneIsNotProved(t *testing.T) {
 	inThirdEdition(t, 2, func(t *testing.T, n *bubble.Network) {
 		p := n.Request(n.Spec(time.Hour))
 		liar, honest := n.Genesis.Gateways[firstOf(n, p)].URL, n.Genesis.Gateways[1-firstOf(n, p)].URL

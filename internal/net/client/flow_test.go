@@ -193,7 +193,7 @@ func TestALiarsQuickNoDoesNotBeatASlowDownload(t *testing.T) {
 }
 
 // One gateway refuses, and the other never comes to an end. The JavaScript module waits two minutes for such a one.
-func TestBugATricklerHoldsARefusalBack(t *testing.T) {
+func TestATricklerHoldsARefusalBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := connectTo(new(Client), honest, honest)
 		c.link.client = &http.Client{Transport: slowlink.New(1_000_000, senders{{}, {rate: 2 * leastRate, floods: true}})}

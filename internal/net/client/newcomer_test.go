@@ -17,7 +17,7 @@ import (
 
 // A newcomer pays before the account is funded, is refused, funds it and pays again.
 // No replica lies. The gateway tells no lie either: it only sends the first write once more.
-func TestBugARefusedTransferIsMadeLaterByAGateway(t *testing.T) {
+func TestARefusedTransferIsMadeLaterByAGateway(t *testing.T) {
 	t.Parallel()
 	w, ctx := &world{Network: devnettest.Start(t, devnet.Config{Ledgers: 3, Gateways: 1, Stakes: devnet.EqualStakes(3)})}, t.Context()
 	w.honest = w.GatewayURLs()[0]

@@ -15,7 +15,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/client"
 )
 
-func TestBugAnObserverAsksForEveryLatePollAtOnce(t *testing.T) {
+func TestAnObserverAsksForEveryLatePollAtOnce(t *testing.T) {
 	bubble.Run(t, bubble.Config{}, func(t *testing.T, n *bubble.Network) {
 		poll := n.Request(n.Spec(30 * time.Second))
 		must(poll.Vote(1, client.Answer{0}))

@@ -14,7 +14,7 @@ import (
 )
 
 // The default committee, four honest gateways, a link of 400 kbit/s, and the console's two minutes.
-func TestBugAResultNeverArrivesOverASlowLink(t *testing.T) {
+func TestAResultNeverArrivesOverASlowLink(t *testing.T) {
 	bugtest.Heavy(t)
 	w := startWorld(t, devnet.Config{Profile: "standard", Gateways: 4, Stakes: devnet.EqualStakes(11)})
 	spec := w.spec(40 * time.Second)

@@ -14,7 +14,7 @@ import (
 )
 
 // The client has only the liar, or also a gateway that is down.
-func TestBugOneGatewaysQuoteEmptiesTheAccount(t *testing.T) {
+func TestOneGatewaysQuoteEmptiesTheAccount(t *testing.T) {
 	t.Parallel()
 	const funds = 1_000_000
 	w := startWorld(t, devnet.Config{Gateways: 1, Stakes: devnet.EqualStakes(3), Priced: true})
@@ -35,7 +35,7 @@ func TestBugOneGatewaysQuoteEmptiesTheAccount(t *testing.T) {
 }
 
 // README.md: "The CLI and the Go client trust none."
-func TestBugOneGatewayOfTwoIsBelievedAboutABalance(t *testing.T) {
+func TestOneGatewayOfTwoIsBelievedAboutABalance(t *testing.T) {
 	t.Parallel()
 	w := startWorld(t, devnet.Config{Ledgers: 3, Gateways: 1, Stakes: devnet.EqualStakes(3)})
 	empty := keyfile.Public(newKey())

@@ -44,7 +44,7 @@ func deadGateway(t *testing.T) string {
 }
 
 // No replica lies. The client's other gateway is down.
-func TestBugOneGatewayRefusesATransferThatItMade(t *testing.T) {
+func TestOneGatewayRefusesATransferThatItMade(t *testing.T) {
 	t.Parallel()
 	w := startWorld(t, devnet.Config{Gateways: 1, Stakes: devnet.EqualStakes(3)})
 	liar, _ := w.liar(t, lie{"Submit", func(out http.ResponseWriter, r *http.Request, honest http.Handler) {
@@ -72,7 +72,7 @@ func (w *world) transferWithClockOff(t *testing.T, by time.Duration, gateway str
 }
 
 // Nobody lies. The clock is slow by just under five minutes, and the first reply is lost after six seconds.
-func TestBugATransferThatWasMadeIsRefusedAsExpired(t *testing.T) {
+func TestATransferThatWasMadeIsRefusedAsExpired(t *testing.T) {
 	t.Parallel()
 	w := startWorld(t, devnet.Config{Gateways: 1, Stakes: devnet.EqualStakes(3)})
 	var lost atomic.Bool
@@ -104,7 +104,7 @@ func TestBugATransferThatWasMadeIsRefusedAsExpired(t *testing.T) {
 }
 
 // The clock is over five minutes fast. The payer is told to check it, does, and pays. A gateway has kept the first write.
-func TestBugATransferThatWasRefusedForAFastClockIsMadeLater(t *testing.T) {
+func TestATransferThatWasRefusedForAFastClockIsMadeLater(t *testing.T) {
 	t.Parallel()
 	w := startWorld(t, devnet.Config{Gateways: 1, Stakes: devnet.EqualStakes(3)})
 	kept := make(chan []byte, 10)

@@ -12,7 +12,7 @@ import (
 )
 
 // Eight dealings have minutes, and a share that follows them has 20 s. The uplink carries a megabit a second, in the order of writing.
-func TestBugAnUrgentCallWaitsBehindUploadsThatHaveTime(t *testing.T) {
+func TestAnUrgentCallWaitsBehindUploadsThatHaveTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		uplink := make(chan struct{}, 1)
 		carry := func(r *http.Request) (*http.Response, error) {

@@ -118,7 +118,7 @@ func (f *farServers) deliver(what string, size int, within time.Duration) {
 	f.t.Logf("%s took %v", what, time.Since(began))
 }
 
-func TestBugASlowUploadGoesToEveryServerAtOnce(t *testing.T) {
+func TestASlowUploadGoesToEveryServerAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := behind(t, slices.Repeat([]*rate.Limiter{kbit(160)}, 7)...)
 		f.deliver("the dealing", 1<<20, 2*time.Minute)

@@ -87,7 +87,7 @@ func outliveTheLedger(t *testing.T, returning bool) {
 }
 
 // After a power cut a member is back before the ledger. It knows nothing of its polls until its watch begins.
-func TestBugAReturningMemberFindsTheLedgerAtOnce(t *testing.T) {
+func TestAReturningMemberFindsTheLedgerAtOnce(t *testing.T) {
 	returnsAtOnce(t, 2*time.Second, time.Minute)
 }
 

@@ -31,7 +31,7 @@ func (l firstConn) Accept() (net.Conn, error) {
 }
 
 // The old connection's packets are lost, as they are to a kernel that will not send them again for many seconds.
-func TestBugCallsWaitOnAConnectionThatACutHasBackedOff(t *testing.T) {
+func TestCallsWaitOnAConnectionThatACutHasBackedOff(t *testing.T) {
 	t.Parallel()
 	public, private, _ := ed25519.GenerateKey(nil)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")

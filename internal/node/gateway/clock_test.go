@@ -36,7 +36,7 @@ func (r *teller) GetStatus(context.Context, *api.GetStatusRequest) (*api.GetStat
 }
 
 // A gateway starts with its clock an hour fast. For its first half second it reaches one replica of three.
-func TestBugAGatewayClosesPollsByItsOwnClock(t *testing.T) {
+func TestAGatewayClosesPollsByItsOwnClock(t *testing.T) {
 	replicas := []*teller{{number: 1}, {number: 2}, {number: 3}}
 	var handlers []http.Handler
 	for _, replica := range replicas {

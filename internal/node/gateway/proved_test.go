@@ -111,7 +111,7 @@ func outlastsLies[Request, Response any](
 	}
 }
 
-func TestBugAGatewayPassesOnOneReplicasFalseAnswer(t *testing.T) {
+func TestAGatewayPassesOnOneReplicasFalseAnswer(t *testing.T) {
 	t.Parallel()
 	type client = apiconnect.LedgerServiceClient
 	h, voting := history, &api.Job{Stage: api.Stage_STAGE_VOTING}
@@ -165,7 +165,7 @@ func TestBugAGatewayPassesOnOneReplicasFalseAnswer(t *testing.T) {
 }
 
 // The second verifier asks for a total alone, and blames the gateway for a false one.
-func TestBugAValueThatIsAskedForWithoutProofIsNotChecked(t *testing.T) {
+func TestAValueThatIsAskedForWithoutProofIsNotChecked(t *testing.T) {
 	t.Parallel()
 	voting, milestones := &api.Job{Stage: api.Stage_STAGE_VOTING}, history.prove(requested, drawn, keyed)
 	truth := &api.GetJobResponse{Job: voting, Proof: milestones, Key: history.key}
@@ -178,7 +178,7 @@ func TestBugAValueThatIsAskedForWithoutProofIsNotChecked(t *testing.T) {
 }
 
 // Readers look at the record to see whether its proof is worth checking.
-func TestBugARecordThatIsBehindItsProofIsPassedOn(t *testing.T) {
+func TestARecordThatIsBehindItsProofIsPassedOn(t *testing.T) {
 	t.Parallel()
 	milestones := history.prove(requested, drawn, keyed)
 	outlastsLies(t, apiconnect.LedgerServiceClient.GetJob, &api.GetJobRequest{Id: 1, WithProof: true},
@@ -188,7 +188,7 @@ func TestBugARecordThatIsBehindItsProofIsPassedOn(t *testing.T) {
 		})
 }
 
-func TestBugACallerThatNamesNoStageIsShownAnOldRecord(t *testing.T) {
+func TestACallerThatNamesNoStageIsShownAnOldRecord(t *testing.T) {
 	t.Parallel()
 	outlastsLies(t, apiconnect.LedgerServiceClient.GetJob, &api.GetJobRequest{Id: 1, WithProof: true},
 		&api.GetJobResponse{Job: &api.Job{Stage: api.Stage_STAGE_VOTING}, Proof: history.prove(requested, drawn, keyed)}, map[string]*api.GetJobResponse{
@@ -215,7 +215,7 @@ func notedLog() (log *signedLog, milestones, notes *api.LogProof) {
 	return log, log.prove(requested, drawn, keyed, seal, closed), log.prove(note)
 }
 
-func TestBugAReplicaKeepsAGatewaysNoteBack(t *testing.T) {
+func TestAReplicaKeepsAGatewaysNoteBack(t *testing.T) {
 	t.Parallel()
 	log, milestones, notes := notedLog()
 	job := log.record(milestones)

@@ -60,7 +60,7 @@ func refusing(reason api.Reason) http.HandlerFunc {
 }
 
 // All callers share one connection to the replica, so whatever ends it stalls them all.
-func TestBugOneHeaderFromAStrangerStallsWhatAGatewayRelays(t *testing.T) {
+func TestOneHeaderFromAStrangerStallsWhatAGatewayRelays(t *testing.T) {
 	var connections sync.Map
 	url := publicURL(t, standIns(t, 1, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		connections.Store(r.RemoteAddr, true)
@@ -226,7 +226,7 @@ func (s payee) GetAccount(_ context.Context, request *api.GetAccountRequest) (*a
 	return response, nil
 }
 
-func TestBugTheBalanceOfABusyAccountCannotBeRead(t *testing.T) {
+func TestTheBalanceOfABusyAccountCannotBeRead(t *testing.T) {
 	_, handler := apiconnect.NewLedgerServiceHandler(payee{balance: new(atomic.Uint64)}, rpc.HandlerOptions())
 	public := apiconnect.NewLedgerServiceClient(http.DefaultClient, publicURL(t, history.at(standIns(t, 2, handler, handler, handler))), rpc.ClientOptions())
 	if _, err := public.GetAccount(t.Context(), new(api.GetAccountRequest)); err != nil {

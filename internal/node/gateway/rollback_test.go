@@ -78,7 +78,7 @@ func TestAGatewayStopsOnlyIfQReplicasLackItsLog(t *testing.T) {
 }
 
 // The leader need not let the third answer.
-func TestBugALiarAndAReplicaThatItKeepsBehindStopAGateway(t *testing.T) {
+func TestALiarAndAReplicaThatItKeepsBehindStopAGateway(t *testing.T) {
 	if kept, err := isKeptBy(t, 2, 5, 5, 0); !kept && err == nil {
 		t.Error("nothing is lost, and the gateway exits")
 	}

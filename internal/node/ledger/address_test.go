@@ -47,7 +47,7 @@ func (k *keepers) lieAboutAddress(address string) {
 	k.start(0, 1)
 }
 
-func TestBugALiarsAddressOutlastsTheBarAndTheReset(t *testing.T) {
+func TestALiarsAddressOutlastsTheBarAndTheReset(t *testing.T) {
 	for name, length := range map[string]int{"short": 20, "long": 20_000} {
 		t.Run(name, func(t *testing.T) {
 			k := newKeepers(t, 3, 2)
@@ -69,7 +69,7 @@ func TestBugALiarsAddressOutlastsTheBarAndTheReset(t *testing.T) {
 	}
 }
 
-func TestBugALiarsAddressBreaksGetStatusForGood(t *testing.T) {
+func TestALiarsAddressBreaksGetStatusForGood(t *testing.T) {
 	k := newKeepers(t, 3, 2)
 	k.lieAboutAddress("\xff:7400")
 	time.Sleep(3 * time.Second)

@@ -119,7 +119,7 @@ func starveDealings(t *testing.T, polls int, committee, threshold uint32, width 
 
 // Promise 4: a poll completes if t members respond. The cache of whole dealings holds three of
 // these large polls, and refilling it was Urgent work, which always goes before a dealing.
-func TestBugAStrangersReadsStarveDealings(t *testing.T) {
+func TestAStrangersReadsStarveDealings(t *testing.T) {
 	bugtest.Heavy(t)
 	starveDealings(t, 24, 32, 32, 24, func(job uint64) *api.GetSlicesRequest {
 		return &api.GetSlicesRequest{Job: job, Members: []uint32{1}, Dealt: true}
@@ -128,7 +128,7 @@ func TestBugAStrangersReadsStarveDealings(t *testing.T) {
 
 // The same with only ordinary polls, of which the cache of sums holds about 600. A call that names
 // no member has an empty reply, so it cost its caller next to nothing. This needs over 3 GB of disk.
-func TestBugAStrangersEmptyReadsStarveDealings(t *testing.T) {
+func TestAStrangersEmptyReadsStarveDealings(t *testing.T) {
 	bugtest.Heavy(t)
 	starveDealings(t, 1000, 11, 6, 300, func(job uint64) *api.GetSlicesRequest { return &api.GetSlicesRequest{Job: job} })
 }
@@ -138,7 +138,7 @@ func TestBugAStrangersEmptyReadsStarveDealings(t *testing.T) {
 //
 // The replica, the gateway and the operators are real processes. In the control the stranger
 // has as many calls under way, of a kind that is cheap.
-func TestBugAStrangersListsMakePollsMissTheirDeadlines(t *testing.T) {
+func TestAStrangersListsMakePollsMissTheirDeadlines(t *testing.T) {
 	bugtest.Heavy(t)
 	network := devnettest.Start(t, devnet.Config{Gateways: 1, Stakes: devnet.EqualStakes(11), FoundFlags: []string{"--away-after=1h"}})
 	c := &cluster{world: worldOf(t, network)}

@@ -34,7 +34,7 @@ func requestDense(c *cluster, polls int) {
 }
 
 // Package wire refused what an honest replica then sent. The watch is the one that every gateway keeps.
-func TestBugDensePollsStopEveryWatchForGood(t *testing.T) {
+func TestDensePollsStopEveryWatchForGood(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1, func(g *genesis.Genesis) { g.Profile = "standard" })
 	c.register(11)
@@ -68,7 +68,7 @@ func TestBugDensePollsStopEveryWatchForGood(t *testing.T) {
 }
 
 // The same polls spoil the list from which a member learns what to repair and to hand over.
-func TestBugDensePollsMakeListsUnreadable(t *testing.T) {
+func TestDensePollsMakeListsUnreadable(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1, func(g *genesis.Genesis) { g.Profile = "standard" })
 	member := keyfile.Public(c.register(11)[0].key)

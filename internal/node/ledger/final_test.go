@@ -23,7 +23,7 @@ import (
 
 // docs/ledger.md: a refusal that could later turn into an acceptance goes through the log, so
 // that no late copy can succeed.
-func TestBugARefusedRequestIsTakenAfterAChangeOfSettings(t *testing.T) {
+func TestARefusedRequestIsTakenAfterAChangeOfSettings(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1, func(g *genesis.Genesis) { g.MinCommittee = 4 })
 	c.register(4)
@@ -42,7 +42,7 @@ func TestBugARefusedRequestIsTakenAfterAChangeOfSettings(t *testing.T) {
 }
 
 // writes.proto: sending the same bytes again gets the first answer until the write expires.
-func TestBugAnAcceptedRevocationIsRefusedWhenSentAgain(t *testing.T) {
+func TestAnAcceptedRevocationIsRefusedWhenSentAgain(t *testing.T) {
 	t.Parallel()
 	c := newOldCluster(t, 1, 3, nil)
 	spec := c.spec(c.now().Add(time.Minute))
@@ -227,7 +227,7 @@ func TestOldDisksDoNotUndoASignedRefusal(t *testing.T) {
 	}
 }
 
-func TestBugAResetThatLosesNothingUndoesASignedRefusal(t *testing.T) {
+func TestAResetThatLosesNothingUndoesASignedRefusal(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1, nil)
 	payer, payment := c.loseARefusal(records.MaxLifetime / 2)
@@ -393,7 +393,7 @@ func TestAReplicaWithANewDiskComesToTheGroundsOfItsRefusals(t *testing.T) {
 
 // A deposed leader's copy can end with a write that was never committed, and that the others then refused.
 // Here that copy is of a run which is afterwards undone, floor and all.
-func TestBugAResetFromADeposedLeadersCopyMakesARefusedWrite(t *testing.T) {
+func TestAResetFromADeposedLeadersCopyMakesARefusedWrite(t *testing.T) {
 	t.Parallel()
 	c, payer := newCluster(t, 1, nil), newKey()
 	c.accept(c.signed(c.treasury, transfer(payer, 1), nil))

@@ -13,7 +13,7 @@ import (
 )
 
 // "A leader whose disk hangs for 5 s falls silent." There is no reader or writer here until it has had 15.
-func TestBugTwoReplicasOfThreeServeWhileTheLeadersDiskHangs(t *testing.T) {
+func TestTwoReplicasOfThreeServeWhileTheLeadersDiskHangs(t *testing.T) {
 	if testing.Short() {
 		t.Skip("starts processes")
 	}

@@ -39,7 +39,7 @@ func newHangingCluster(t *testing.T) (*cluster, *[3]atomic.Bool) {
 
 // In a rush a gateway waits for the replica that it has asked, so that must send it on.
 // How soon it does is for the test of the core.
-func TestBugInARushABundleWaitsOutAHungLeader(t *testing.T) {
+func TestInARushABundleWaitsOutAHungLeader(t *testing.T) {
 	t.Parallel()
 	c, hung := newHangingCluster(t)
 	p := c.request(c.spec(time.Now().Add(time.Hour))).makeKey()
@@ -81,7 +81,7 @@ func TestAReplicaWhoseDiskHasJustHungSendsADealingOn(t *testing.T) {
 	must(c.client.Submit(c.at(leader), dealing))
 }
 
-func TestBugAPaymentWaitsOutAHungLog(t *testing.T) {
+func TestAPaymentWaitsOutAHungLog(t *testing.T) {
 	t.Parallel()
 	c, hung := newHangingCluster(t)
 	payee := newKey()

@@ -17,7 +17,7 @@ import (
 
 // Replica 3 is a little behind when the power fails. Replica 1's database does not survive,
 // and replica 2's machine is replaced as the runbook says. Nobody lies, and nobody resets.
-func TestBugAPowerCutLeadsToTwoSignedHistories(t *testing.T) {
+func TestAPowerCutLeadsToTwoSignedHistories(t *testing.T) {
 	t.Parallel()
 	for _, name := range []string{"control, a clean stop", "a power cut"} {
 		t.Run(name, func(t *testing.T) {

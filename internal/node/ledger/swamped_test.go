@@ -38,7 +38,7 @@ func newSwampedCluster(t *testing.T) (c *cluster, nodes []*node) {
 }
 
 // The ledger is busy, yet would take a dealing at once. No member ever sends one.
-func TestBugASwampedLedgerExcusesADeadCommittee(t *testing.T) {
+func TestASwampedLedgerExcusesADeadCommittee(t *testing.T) {
 	c, _ := newSwampedCluster(t)
 	c.register(3)
 	spec := c.spec(c.now().Add(votingTime))

@@ -75,7 +75,7 @@ func (c *cluster) runOperator() string {
 // One replica has an accomplice's epoch key attested, and commits the registration only
 // once the others have swept the key away. Then it goes, for good. Three honest members
 // of a committee of four, with a threshold of three, must still get their poll its key.
-func TestBugASweptEpochKeySinksEveryLaterPoll(t *testing.T) {
+func TestASweptEpochKeySinksEveryLaterPoll(t *testing.T) {
 	const sweepEvery = 200 * time.Millisecond
 	for _, name := range []string{"control", "held back"} {
 		t.Run(name, func(t *testing.T) {

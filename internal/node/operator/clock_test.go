@@ -41,7 +41,7 @@ func fastBinary(t *testing.T) string {
 
 // Every replica is honest. A member starts with a wrong clock, and for its first
 // five seconds reaches only one replica of the three.
-func TestBugAWrongClockAloneStopsNoRenewal(t *testing.T) {
+func TestAWrongClockAloneStopsNoRenewal(t *testing.T) {
 	bugtest.Heavy(t)
 	fast := fastBinary(t)
 	n := start(t, devnet.Config{Ledgers: 3}, 2)

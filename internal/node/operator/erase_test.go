@@ -79,7 +79,7 @@ func (l *shiftingLedger) GetStatus(ctx context.Context, request *api.GetStatusRe
 	return status, err
 }
 
-func TestBugASecretIsErasedOnceTheTimeIsRightAgain(t *testing.T) {
+func TestASecretIsErasedOnceTheTimeIsRightAgain(t *testing.T) {
 	g, dir := genesis.New("test", "toy"), t.TempDir()
 	ledger := &shiftingLedger{skewedLedger: skewedLedger{network: g.ID()}}
 	_, handler := apiconnect.NewLedgerServiceHandler(ledger)

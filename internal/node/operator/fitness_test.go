@@ -12,7 +12,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
-func TestBugAnOperatorThatCannotWriteItsKeysIsNotDrawn(t *testing.T) {
+func TestAnOperatorThatCannotWriteItsKeysIsNotDrawn(t *testing.T) {
 	t.Parallel()
 	for _, edition := range []uint32{2, 3} {
 		config := bubble.Config{Genesis: func(g *genesis.Genesis) { g.Edition, g.AwayAfterMs = edition, 3000 }}

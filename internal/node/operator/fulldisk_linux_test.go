@@ -21,7 +21,7 @@ func limitFiles(n *network, node *devnet.Node, size uint64) {
 
 // For three seconds, in which its key is due to be renewed, the operator can make
 // files and cannot make them grow. That is how a full disk behaves.
-func TestBugKeysAreRenewedAgainAfterAFullDisk(t *testing.T) {
+func TestKeysAreRenewedAgainAfterAFullDisk(t *testing.T) {
 	n := start(t, devnet.Config{}, 2, "--epoch", "2s")
 	node := n.Operators[0]
 	n.eventually("it renewed its key", func() bool { return n.record(node).Key.Epoch > 1 })
@@ -39,7 +39,7 @@ func TestBugKeysAreRenewedAgainAfterAFullDisk(t *testing.T) {
 }
 
 // The disk is full when a new epoch key is due, and is then freed.
-func TestBugAnOperatorRenewsItsKeyOnceItsFullDiskIsFreed(t *testing.T) {
+func TestAnOperatorRenewsItsKeyOnceItsFullDiskIsFreed(t *testing.T) {
 	n := start(t, devnet.Config{}, 1, "--epoch", "2s")
 	node := n.Operators[0]
 	limitFiles(n, node, 0)

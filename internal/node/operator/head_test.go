@@ -28,7 +28,7 @@ func TestTheHeadFile(t *testing.T) {
 	}
 }
 
-func TestBugAFlippedBitInTheHeadFileStopsTheOperator(t *testing.T) {
+func TestAFlippedBitInTheHeadFileStopsTheOperator(t *testing.T) {
 	path, tree := filepath.Join(t.TempDir(), headFile), tlog.Tree{N: 7, Hash: tlog.Hash{1}}
 	for bit := range 8 * len(formatHead(tree)) {
 		text := []byte(formatHead(tree))

@@ -53,7 +53,7 @@ func rewriteWatch(
 
 // The members watch a liar, and can call the two honest replicas throughout. One of their
 // polls has ended, and another is open for an hour. Their epochs last a second.
-func TestBugOneReplicaKeepsEpochKeysOnTheDisk(t *testing.T) {
+func TestOneReplicaKeepsEpochKeysOnTheDisk(t *testing.T) {
 	for name, change := range map[string]func(*api.Job){
 		"you have an anchor": func(job *api.Job) {
 			job.Anchors = []*api.Anchor{{Member: 1, Hash: make([]byte, 32)}, {Member: 2, Hash: make([]byte, 32)}}
@@ -245,7 +245,7 @@ func (n *network) watchAMute(flags ...string) {
 }
 
 // A member that does not know of a long poll sets no anchor, so the log never frees its key.
-func TestBugAPollThatOneReplicaHidesKeepsNoEpochKey(t *testing.T) {
+func TestAPollThatOneReplicaHidesKeepsNoEpochKey(t *testing.T) {
 	n := start(t, devnet.Config{Ledgers: 3}, 2)
 	member := n.open(2, 2, time.Hour, patience).members[0]
 	n.watchAMute("--epoch", "3s")

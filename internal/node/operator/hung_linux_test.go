@@ -14,7 +14,7 @@ import (
 
 // Every member and gateway is sound, and so are the leader and one follower, which make a quorum.
 // Each operator has a replica of its own, at random. The poll needs all ten, so that one is likely to have the hung one.
-func TestBugAPollCompletesWhileOneFollowersDiskHangs(t *testing.T) {
+func TestAPollCompletesWhileOneFollowersDiskHangs(t *testing.T) {
 	if testing.Short() {
 		t.Skip("starts processes")
 	}

@@ -197,7 +197,7 @@ func TestRolledBackLedgerGetsNoSecondDecryption(t *testing.T) {
 
 // Both members of 2 of 2 hold their keys from long before the close, and reach the ledger.
 // One of them was once started without its key file, as on a disk that was not mounted.
-func TestBugAKeyThatComesBackIsUsed(t *testing.T) {
+func TestAKeyThatComesBackIsUsed(t *testing.T) {
 	n := start(t, devnet.Config{}, 2)
 	p := n.open(2, 2, briefly, 10*time.Second)
 	p.vote(1, 2)
@@ -225,7 +225,7 @@ func TestBugAKeyThatComesBackIsUsed(t *testing.T) {
 }
 
 // A crash, or a full disk, between making a key's file and writing it leaves the file empty.
-func TestBugAnEmptyKeyFileDoesNotKeepALeaverForEver(t *testing.T) {
+func TestAnEmptyKeyFileDoesNotKeepALeaverForEver(t *testing.T) {
 	n := start(t, devnet.Config{FoundFlags: quickHeartbeats}, 2, "--epoch", "1h")
 	node := n.Operators[0]
 	*n.flags = []string{"--epoch", "2s"}
@@ -247,7 +247,7 @@ func TestBugAnEmptyKeyFileDoesNotKeepALeaverForEver(t *testing.T) {
 }
 
 // An empty file is what a kill between creating an epoch's key and writing it leaves, and a full disk too.
-func TestBugAHalfMadeEpochKeyDoesNotKeepAnOperatorFromLeavingOrRejoining(t *testing.T) {
+func TestAHalfMadeEpochKeyDoesNotKeepAnOperatorFromLeavingOrRejoining(t *testing.T) {
 	n := start(t, devnet.Config{FoundFlags: []string{"--stake-delay=1s"}}, 1)
 	node := n.Operators[0]
 	n.restart(func(*devnet.Node) {

@@ -37,7 +37,7 @@ func (n *network) seeOff(nodes ...*devnet.Node) {
 }
 
 // The unit is enabled, so every boot starts it unless its condition fails.
-func TestBugALeaversUnitDoesNotRejoinAtBoot(t *testing.T) {
+func TestALeaversUnitDoesNotRejoinAtBoot(t *testing.T) {
 	n := start(t, devnet.Config{FoundFlags: quickHeartbeats}, 1)
 	node := n.Operators[0]
 	unit, err := os.ReadFile("../../../deploy/quorumglass-operator.service")
@@ -65,7 +65,7 @@ func TestBugALeaversUnitDoesNotRejoinAtBoot(t *testing.T) {
 }
 
 // A poll's key is erased only some time after the epoch keys. Here that is never, until the test removes it.
-func TestBugAnOperatorThatLeftWhileItWasOffRejoins(t *testing.T) {
+func TestAnOperatorThatLeftWhileItWasOffRejoins(t *testing.T) {
 	n := start(t, devnet.Config{FoundFlags: quickHeartbeats}, 1)
 	node := n.Operators[0]
 	node.Stop()

@@ -41,7 +41,7 @@ func (s stuffer) WatchJobs(ctx context.Context, request *api.WatchJobsRequest, o
 	return s.relay.WatchJobs(ctx, request, out)
 }
 
-func TestBugOneReplicaCannotTakeAnOperatorsMemory(t *testing.T) {
+func TestOneReplicaCannotTakeAnOperatorsMemory(t *testing.T) {
 	bugtest.Heavy(t)
 	n := start(t, devnet.Config{Ledgers: 3}, 2)
 	victim := n.Operators[0]

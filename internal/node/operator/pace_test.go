@@ -49,7 +49,7 @@ func (n *network) slowUplink(slow *atomic.Bool) string {
 }
 
 // With no other polls, the same links decrypt it in about 3 s.
-func TestBugSharesWaitBehindOtherPollsDealingsOnASlowUplink(t *testing.T) {
+func TestSharesWaitBehindOtherPollsDealingsOnASlowUplink(t *testing.T) {
 	bugtest.Heavy(t)
 	n := start(t, devnet.Config{Profile: "standard", Ledgers: 3}, 11)
 	var slow atomic.Bool

@@ -59,7 +59,7 @@ func closeWithTotal(w *worker, job *api.Job) {
 
 // A share that is kept is sent at the next try, whatever total that try records.
 // After a fork that may be another, and the member would have answered both.
-func TestBugAShareIsNotKeptUnlessItsTotalIsRecorded(t *testing.T) {
+func TestAShareIsNotKeptUnlessItsTotalIsRecorded(t *testing.T) {
 	dir := t.TempDir()
 	w, job := preparedWorker(dir)
 	closeWithTotal(w, job)
@@ -77,7 +77,7 @@ func TestBugAShareIsNotKeptUnlessItsTotalIsRecorded(t *testing.T) {
 
 // In a fork, one number can name two draws. An answer is recorded under the draw of the
 // latest record, so one that was made with the other draw's secret would leave that free to answer again.
-func TestBugOneDrawsSecretAnswersNoOtherDrawsTotal(t *testing.T) {
+func TestOneDrawsSecretAnswersNoOtherDrawsTotal(t *testing.T) {
 	w, job := preparedWorker(t.TempDir())
 	w.network = new(evidence.Network)
 	job.Drawn.JobDigest[0]++

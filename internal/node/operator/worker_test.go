@@ -52,7 +52,7 @@ func TestTrueSharesAndTotalsAreNotTooLongToKeep(t *testing.T) {
 }
 
 // Any organiser's gateway can keep batches coming, and the epoch key stays until the poll's secret is kept.
-func TestBugAFloodOfBatchesDoesNotPutAnErasureOff(t *testing.T) {
+func TestAFloodOfBatchesDoesNotPutAnErasureOff(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := &node{cpu: sched.New(1, func(int) {}), metrics: newMetrics(prometheus.NewRegistry())}
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)

@@ -99,7 +99,7 @@ func TestEachDoubtStandsUntilItIsDecided(t *testing.T) {
 	}
 }
 
-func TestBugWeightsWithAUnitOfTwoWordsGoUnread(t *testing.T) {
+func TestWeightsWithAUnitOfTwoWordsGoUnread(t *testing.T) {
 	for _, rows := range []string{"Ada,500 ordinary shares\nBram,20 preference shares\n", "Ada,80 square metres\nBram,1 square metre\n"} {
 		if _, doubts := examine(t, "name,Holding\n"+rows, roll.Decisions{}); doubts == nil {
 			t.Errorf("everyone weighs 1, and nothing is asked of %q", rows)

@@ -218,7 +218,7 @@ func FuzzRead(f *testing.F) {
 }
 
 // The weight is 1,200, with no quotes.
-func TestBugAWeightWithACommaIsReadAsOne(t *testing.T) {
+func TestAWeightWithACommaIsReadAsOne(t *testing.T) {
 	t.Parallel()
 	voters, err := read("email,weight,notes\nann@example.org,1,200,\nbob@example.org,800,\n", roll.Choice{})
 	if err == nil {

@@ -57,7 +57,7 @@ func FuzzWorkbook(f *testing.F) {
 	})
 }
 
-func TestBugATinyWorkbookTakesGigabytes(t *testing.T) {
+func TestATinyWorkbookTakesGigabytes(t *testing.T) {
 	data := workbookOf("<s/>", "<w><sheetData><row>"+strings.Repeat("<c/>", 2<<20)+"</row></sheetData></w>")
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)

@@ -231,7 +231,7 @@ func TestARefusalOfARegistrarsWriteKeepsItsReasonOnceThePollHasEnded(t *testing.
 	}
 }
 
-func TestBugARefusedRevocationIsAnsweredAsDoneOnceAnotherHasDoneIt(t *testing.T) {
+func TestARefusedRevocationIsAnsweredAsDoneOnceAnotherHasDoneIt(t *testing.T) {
 	w := newWorld(t, newGenesis(bfv.Toy, 4))
 	id := w.must(w.request("alice", w.spec())).Job
 	replace := w.revoke("registrar", id, []uint64{1})

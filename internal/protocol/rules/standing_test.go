@@ -173,7 +173,7 @@ func TestAPollThatItsCommitteeFailedSaysSo(t *testing.T) {
 }
 
 // The least window is 10 s. A close that comes sooner cuts the key window short all the same.
-func TestBugAKeyWindowOf100msIsAcceptedAndBlamesLiveMembers(t *testing.T) {
+func TestAKeyWindowOf100msIsAcceptedAndBlamesLiveMembers(t *testing.T) {
 	w := newWorkplace(t)
 	spec := w.spec()
 	spec.ClosesMs = w.now.Add(100 * time.Millisecond).UnixMilli()
@@ -193,7 +193,7 @@ func TestBugAKeyWindowOf100msIsAcceptedAndBlamesLiveMembers(t *testing.T) {
 
 // Two members of four keep their streams and sign nothing, so each poll fails with voters in
 // line. Both gateways name them each time. They must not go on being drawn for ever.
-func TestBugMembersThatSinkEveryPollAreNeverSetAside(t *testing.T) {
+func TestMembersThatSinkEveryPollAreNeverSetAside(t *testing.T) {
 	w := newWorkplace(t, "a", "b")
 	const polls = 20
 	for range polls {
@@ -219,7 +219,7 @@ func TestBugMembersThatSinkEveryPollAreNeverSetAside(t *testing.T) {
 // docs/jobs.md: a miss is counted only if the poll waited a minute or more for the member, "so no
 // organiser can make a miss with a short poll or window". Here the window is ten seconds, and the
 // ledger is out from its sixth second, for a minute. That minute is taken for waiting.
-func TestBugAnOutageMakesAMissOfAShortWindow(t *testing.T) {
+func TestAnOutageMakesAMissOfAShortWindow(t *testing.T) {
 	w := newWorkplace(t)
 	for range 3 {
 		spec := w.spec() // its key window is ten seconds

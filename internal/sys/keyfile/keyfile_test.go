@@ -11,7 +11,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
-func TestBugAFlippedBitGivesAnotherIdentity(t *testing.T) {
+func TestAFlippedBitGivesAnotherIdentity(t *testing.T) {
 	path, key := filepath.Join(t.TempDir(), "key"), ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	if err := keyfile.Write(path, key); err != nil {
 		t.Fatal(err)

@@ -63,7 +63,7 @@ func TestASealNamesAGatewayThatDiedWithABallot(t *testing.T) {
 	}
 }
 
-func TestBugACountedBallotIsRefusedOnceItsPollIsOld(t *testing.T) {
+func TestACountedBallotIsRefusedOnceItsPollIsOld(t *testing.T) {
 	brief := func(g *genesis.Genesis) { g.RetentionMs = 2000 }
 	run(t, bubble.Config{Gateways: 1, Genesis: brief}, func(r *rig) {
 		p := r.poll(open)

@@ -14,7 +14,7 @@ import (
 )
 
 // Replica 3 lies. It begins many pushes of a blob, and finishes none.
-func TestBugALiarsPushesTakeAnyAmountOfMemory(t *testing.T) {
+func TestALiarsPushesTakeAnyAmountOfMemory(t *testing.T) {
 	c := newCluster(t, 3, quiet)
 	c.stop(2)
 	before := heap()

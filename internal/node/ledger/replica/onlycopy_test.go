@@ -73,7 +73,7 @@ func (c *cluster) lostNotes(i int) (lost int) {
 
 // Replica 3 is a few entries behind when the power fails. Replica 1's database does
 // not survive that, and replica 2 gets a new disk. The gate must wait for a reset.
-func TestBugAPowerCutMakesALostDatabaseOweTooLittle(t *testing.T) {
+func TestAPowerCutMakesALostDatabaseOweTooLittle(t *testing.T) {
 	t.Parallel()
 	for _, name := range []string{"control, a clean stop", "a power cut"} {
 		t.Run(name, func(t *testing.T) {
@@ -109,7 +109,7 @@ func TestBugAPowerCutMakesALostDatabaseOweTooLittle(t *testing.T) {
 
 // Only replica 1 has the last notes, since 3 was down and 2 has lost its disk. Its
 // database is sound, but one read fails, once, as it starts.
-func TestBugOneFailedReadGivesUpTheOnlyCopy(t *testing.T) {
+func TestOneFailedReadGivesUpTheOnlyCopy(t *testing.T) {
 	t.Parallel()
 	for name, failures := range map[string]int32{"control": 0, "one failed read": 1} {
 		t.Run(name, func(t *testing.T) {
@@ -162,7 +162,7 @@ func (u unloadable) Load(db *pebble.DB) error {
 
 // As in TestDamageThatApplyingMeetsLosesNothing, but the bad block is one that Load reads.
 // The log, which is all that the others need, is sound.
-func TestBugDamageThatLoadingMeetsGivesUpTheOnlyLog(t *testing.T) {
+func TestDamageThatLoadingMeetsGivesUpTheOnlyLog(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3)
 	c.stop(2)
@@ -191,7 +191,7 @@ func TestBugDamageThatLoadingMeetsGivesUpTheOnlyLog(t *testing.T) {
 }
 
 // A lone replica reads a confirmed blob. Reads fail for a moment; the bytes on the disk are sound.
-func TestBugOneFailedReadLosesALoneReplicasBlob(t *testing.T) {
+func TestOneFailedReadLosesALoneReplicasBlob(t *testing.T) {
 	t.Parallel()
 	var left atomic.Int32
 	c := newCluster(t, 1, func(cfg *Config) {
@@ -222,7 +222,7 @@ func TestBugOneFailedReadLosesALoneReplicasBlob(t *testing.T) {
 }
 
 // For a moment a lone replica's reads of a confirmed blob are wrong, and do not fail.
-func TestBugAMisreadLosesALoneReplicasBlob(t *testing.T) {
+func TestAMisreadLosesALoneReplicasBlob(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1)
 	data := randomBytes(50_000)
@@ -243,7 +243,7 @@ func TestBugAMisreadLosesALoneReplicasBlob(t *testing.T) {
 }
 
 // The replica dies after the database has taken a snapshot in, and before the file has its name.
-func TestBugACrashAfterInstallingDeletesTheSnapshot(t *testing.T) {
+func TestACrashAfterInstallingDeletesTheSnapshot(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, smallLog)
 	c.stop(2)
@@ -295,7 +295,7 @@ func newStrandedCluster(t *testing.T) *cluster {
 	return c
 }
 
-func TestBugOneFlippedBitInTheOnlySnapshot(t *testing.T) {
+func TestOneFlippedBitInTheOnlySnapshot(t *testing.T) {
 	t.Parallel()
 	c := newStrandedCluster(t)
 	flipMiddleByte(t, c.configs[0].Dir+"/SNAPSHOT")

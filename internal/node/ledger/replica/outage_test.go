@@ -56,7 +56,7 @@ func (c *cluster) allServe(limit time.Duration) (err error) {
 
 // Two replicas of five are down, and four must sign. Under version 2.0 the other three passed the lead
 // round, and each new leader logged one empty entry. The test writes those of a long outage, and starts all five.
-func TestBugALongOutageNeverEnds(t *testing.T) {
+func TestALongOutageNeverEnds(t *testing.T) {
 	const perHour = 2880 // the most that was measured
 	for _, hours := range []uint64{12, 60} {
 		t.Run(fmt.Sprint(hours, " hours"), func(t *testing.T) {
@@ -103,7 +103,7 @@ func TestBugALongOutageNeverEnds(t *testing.T) {
 }
 
 // Replica 3 lies. It leads two terms, and gives each of the others a run of empty entries. Then it is gone, and barred.
-func TestBugALiarsEmptyEntriesOutlastTheBarAndTheReset(t *testing.T) {
+func TestALiarsEmptyEntriesOutlastTheBarAndTheReset(t *testing.T) {
 	for _, count := range []uint64{50_000, 150_000} {
 		t.Run(fmt.Sprint(count), func(t *testing.T) {
 			c := newCluster(t, 3, quiet)
@@ -219,7 +219,7 @@ func TestBugALiarsEmptyEntriesOutlastTheBarAndTheReset(t *testing.T) {
 }
 
 // Applying that takes core.StuckAfter with no report is taken for a disk that hangs.
-func TestBugALongReplayIsTakenForAHungDisk(t *testing.T) {
+func TestALongReplayIsTakenForAHungDisk(t *testing.T) {
 	c := newCluster(t, 3, quiet)
 	var proposing sync.WaitGroup
 	for range core.MaxApply {

@@ -42,7 +42,7 @@ func (f slowFile) Write(p []byte) (int, error) {
 }
 
 // The state takes the three disks 3 to 4 s to write out. One bit of one replica's SNAPSHOT flips.
-func TestBugALeaderThatLosesItsSnapshotNeverGetsAnother(t *testing.T) {
+func TestALeaderThatLosesItsSnapshotNeverGetsAnother(t *testing.T) {
 	for name, offset := range map[string]int{"follower": 1, "leader": 0} {
 		t.Run(name, func(t *testing.T) {
 			var slow atomic.Bool
@@ -96,7 +96,7 @@ func (l flakyLink) RoundTrip(r *http.Request) (*http.Response, error) {
 }
 
 // The leaves of a snapshot resumed, but the state before them, which grows with every poll, did not.
-func TestBugTheStateOfASnapshotDoesNotResume(t *testing.T) {
+func TestTheStateOfASnapshotDoesNotResume(t *testing.T) {
 	c := newCluster(t, 3, quiet, smallLog)
 	c.outrun(0, 1)
 	c.stop(2)

@@ -176,7 +176,7 @@ func TestAFileOfALaterVersionIsRefused(t *testing.T) {
 }
 
 // One fdatasync fails. Then the disk is sound again; in the end it is even a new one.
-func TestBugOneFailedSyncDoesNotEndAKeysUse(t *testing.T) {
+func TestOneFailedSyncDoesNotEndAKeysUse(t *testing.T) {
 	ring := open(t.TempDir())
 	key := must(ring.Generate(bfv.V2, 1, time.Now()))
 	key.syncs.Sync(func() error { return syscall.EIO }) // as in answer, for some earlier poll
@@ -207,7 +207,7 @@ func TestWhatAFailedTryLeftDoesNotStopTheNext(t *testing.T) {
 
 // After a failed sync the kernel may go on showing a page that is not on the disk, take
 // it for clean, and drop it later. The operator is restarted in between.
-func TestBugAnAnswerFoundInTheFileIsWrittenAgain(t *testing.T) {
+func TestAnAnswerFoundInTheFileIsWrittenAgain(t *testing.T) {
 	dir := t.TempDir()
 	first := open(dir)
 	key := must(first.Generate(bfv.V2, 1, time.Now()))
@@ -235,7 +235,7 @@ func TestAnswersThatAreRepeatedTakeNoMoreRoom(t *testing.T) {
 }
 
 // The member still has the key in memory, and goes on signing ballots on the strength of Secure.
-func TestBugAKeyThatWouldNotSurviveARestartIsCalledSecure(t *testing.T) {
+func TestAKeyThatWouldNotSurviveARestartIsCalledSecure(t *testing.T) {
 	damages := map[string]func(now, earlier []byte) []byte{
 		"a bit of the secret":    func(b, _ []byte) []byte { b[80] ^= 1; return b },
 		"a bit of an answer":     func(b, _ []byte) []byte { b[slotSize+3] ^= 1; return b },

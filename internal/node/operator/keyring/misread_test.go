@@ -11,7 +11,7 @@ import (
 )
 
 // The file is sound, and for a while each read of it has two other bits flipped.
-func TestBugAMisreadCondemnsAKey(t *testing.T) {
+func TestAMisreadCondemnsAKey(t *testing.T) {
 	ring := open(t.TempDir())
 	made := must(ring.Generate(bfv.V2, 1, time.Now()))
 	for lasts, want := range map[time.Duration]error{time.Nanosecond: nil, 5 * time.Second: nil, time.Hour: errUnsteady} {

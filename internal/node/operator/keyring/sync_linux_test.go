@@ -40,7 +40,7 @@ func writeUnsynced(t *testing.T, path string, data []byte) {
 }
 
 // The last process wrote a key, and was killed before it synced that. The next one offers it to the ledger.
-func TestBugAKeyFoundAtTheStartIsNotSynced(t *testing.T) {
+func TestAKeyFoundAtTheStartIsNotSynced(t *testing.T) {
 	made, dir := must(open(t.TempDir()).Generate(bfv.V2, 1, time.Now())), t.TempDir()
 	path := filepath.Join(dir, filepath.Base(made.path))
 	writeUnsynced(t, path, must(os.ReadFile(made.path)))
@@ -79,7 +79,7 @@ func withFailing(t *testing.T, work func(), calls ...uint32) {
 }
 
 // A member erases, at a poll's end, what Polls lists.
-func TestBugAPollsSecretIsLeftIfItsSyncFailed(t *testing.T) {
+func TestAPollsSecretIsLeftIfItsSyncFailed(t *testing.T) {
 	ring := open(t.TempDir())
 	seat := seatOf(must(ring.Generate(bfv.V2, 1, time.Now())), 9)
 	var err error
@@ -96,7 +96,7 @@ func TestBugAPollsSecretIsLeftIfItsSyncFailed(t *testing.T) {
 }
 
 // The files are sound. The disk fails for a moment, and the member stops before it has looked again.
-func TestBugAMendingOnAFailingDiskDestroysASoundKey(t *testing.T) {
+func TestAMendingOnAFailingDiskDestroysASoundKey(t *testing.T) {
 	ring := open(t.TempDir())
 	seat := seatOf(must(ring.Generate(bfv.V2, 1, time.Now())), 9)
 	check(t, ring.Keep(seat, testOpening()))

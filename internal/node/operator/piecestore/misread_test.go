@@ -49,7 +49,7 @@ func TestReadsThatFailForAMomentHideNoPiece(t *testing.T) {
 	}
 }
 
-func TestBugABadSectorCostsAPollsWholeFile(t *testing.T) {
+func TestABadSectorCostsAPollsWholeFile(t *testing.T) {
 	const pieces, sector = 6, 4096
 	contents := fileOf(pieces, 11_000)
 	size := int64(len(contents))
@@ -67,7 +67,7 @@ func TestBugABadSectorCostsAPollsWholeFile(t *testing.T) {
 	}
 }
 
-func TestBugABadSectorHidesASoundPieceAfterIt(t *testing.T) {
+func TestABadSectorHidesASoundPieceAfterIt(t *testing.T) {
 	const pieces, sector = 20, 4096
 	contents := fileOf(pieces, 1500)
 	size := int64(len(contents))

@@ -59,7 +59,7 @@ func seatInRush(member int) *seat.Seat {
 
 const polls = 300
 
-func TestBugPollsSealedTogetherAreDecryptedIfProcessorsSuffice(t *testing.T) {
+func TestPollsSealedTogetherAreDecryptedIfProcessorsSuffice(t *testing.T) {
 	if missed, most := decryptTogether(1.5); missed > 0 {
 		t.Errorf("%d of %d polls missed their deadline, and %d shares were being made at once", missed, polls, most)
 	}
@@ -158,7 +158,7 @@ func shareWait(member int, job *api.Job, sealed time.Time) time.Duration {
 }
 
 // The promise is kept if a threshold of members are each live for 5 s after the seal.
-func TestBugAMemberThatIsLiveForFiveSecondsOfAnOverloadGivesItsShare(t *testing.T) {
+func TestAMemberThatIsLiveForFiveSecondsOfAnOverloadGivesItsShare(t *testing.T) {
 	job, sealed := sealedLast(0)
 	if wait := shareWait(1, job, sealed); wait > 4*time.Second {
 		t.Errorf("the first member in line does nothing until %v after the seal", wait)
@@ -180,7 +180,7 @@ func TestASpareThatIsNeverCalledGoesWithinFiveSeconds(t *testing.T) {
 }
 
 // The promise holds for a spare too, if those before it are dead. This poll was sealed at its close, and the ledger would call the spare at once.
-func TestBugASpareThatIsLiveForFiveSecondsOfAnOverloadGivesItsShare(t *testing.T) {
+func TestASpareThatIsLiveForFiveSecondsOfAnOverloadGivesItsShare(t *testing.T) {
 	job := record(api.Stage_STAGE_DECRYPTING)
 	job.Requested.Spec.DecryptWindowMs = time.Minute.Milliseconds()
 	sealed := time.UnixMilli(job.Closed.TimeMs)

@@ -93,7 +93,7 @@ func firstShare(s *seat.Seat, now time.Time, first seat.Event, answer func(seat.
 
 // The seat has proof of the draw and not of the key. Its
 // fetches are refused until the close, and from then on every one would be answered.
-func TestBugRefusalsDoNotPutASeatWithNoProofOfTheKeyToSleep(t *testing.T) {
+func TestRefusalsDoNotPutASeatWithNoProofOfTheKeyToSleep(t *testing.T) {
 	s, closed := newSeat(1, &seat.Secrets{Key: true}, 0, 1), record(api.Stage_STAGE_DECRYPTING)
 	closes := time.UnixMilli(closed.Spec().ClosesMs)
 	news := seat.News{Proved: record(api.Stage_STAGE_KEYGEN), Heard: record(api.Stage_STAGE_VOTING)}
@@ -110,7 +110,7 @@ func TestBugRefusalsDoNotPutASeatWithNoProofOfTheKeyToSleep(t *testing.T) {
 }
 
 // The share is refused for 13 s of the window, and for the last 7 s it would be taken.
-func TestBugRefusalsOfItsShareDoNotPutASeatToSleep(t *testing.T) {
+func TestRefusalsOfItsShareDoNotPutASeatToSleep(t *testing.T) {
 	s, closed := newSeat(1, &seat.Secrets{Key: true}, 0, 1), record(api.Stage_STAGE_DECRYPTING)
 	closes, last := time.UnixMilli(closed.Spec().ClosesMs), time.Time{}
 	news := seat.News{Heard: closed, Proved: closed}
@@ -127,7 +127,7 @@ func TestBugRefusalsOfItsShareDoNotPutASeatToSleep(t *testing.T) {
 }
 
 // As TestRefusalsDoNotPutASeatToSleepWhileItsShareIsDue, for a seat that has proof only of the draw.
-func TestBugASeatWithNoProofOfTheKeySleepsThroughItsWindow(t *testing.T) {
+func TestASeatWithNoProofOfTheKeySleepsThroughItsWindow(t *testing.T) {
 	job := record(api.Stage_STAGE_KEYGEN)
 	closes := time.UnixMilli(job.Spec().ClosesMs)
 	end := closes.Add(time.Duration(job.Spec().DecryptWindowMs) * time.Millisecond)

@@ -97,7 +97,7 @@ func TestADeafLeaderIsReplaced(t *testing.T) {
 }
 
 // Its heartbeats once kept its followers loyal until raft found that it had no quorum. A poll's end must be seen within 2 s.
-func TestBugADeafLeaderStopsTheLedgerForOverTwoSeconds(t *testing.T) {
+func TestADeafLeaderStopsTheLedgerForOverTwoSeconds(t *testing.T) {
 	scenario(t, 5, func(w *world) {
 		w.run(2*recoveryTime + w.upTo(quorumCheckInterval))
 		deaf, began := w.leader(), w.now

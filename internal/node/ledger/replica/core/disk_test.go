@@ -7,7 +7,7 @@ import (
 
 // This is TestLeaderWithAHungDiskIsReplaced with the reads that every real replica
 // makes unasked: keepInTouch in package ledger passes a barrier every 250 ms.
-func TestBugALeaderWithAHungDiskIsReplacedWhileReplicasRead(t *testing.T) {
+func TestALeaderWithAHungDiskIsReplacedWhileReplicasRead(t *testing.T) {
 	for _, members := range []int{3, 7} {
 		scenario(t, members, func(w *world) {
 			leader, follower := w.leader(), w.follower()
@@ -122,7 +122,7 @@ func TestAReplicaRestartsWhileOthersCannotListTheirBlobs(t *testing.T) {
 }
 
 // Five can do without one peer's list, and not without two.
-func TestBugAPeerThatOnceFailedToListItsBlobsIsNeverHeardAgain(t *testing.T) {
+func TestAPeerThatOnceFailedToListItsBlobsIsNeverHeardAgain(t *testing.T) {
 	scenario(t, 5, func(w *world) {
 		m, once, always := w.machines[0], w.machines[1], w.machines[2]
 		once.listHangs, always.listHangs = true, true

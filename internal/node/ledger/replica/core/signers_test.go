@@ -237,7 +237,7 @@ func TestABarredMemberCountsAsBlank(t *testing.T) {
 
 // TestALeaderThatHearsAllKeepsTheLead, with no replica to spare: two are down, and one disk of the
 // other five is slow. The leader hears every replica that is running, so no other would do better.
-func TestBugOneSlowDiskWithNoSpareMakesAnElectionStorm(t *testing.T) {
+func TestOneSlowDiskWithNoSpareMakesAnElectionStorm(t *testing.T) {
 	for name, barred := range map[string][]int{"two down": nil, "two barred": {5, 6}} {
 		t.Run(name, func(t *testing.T) {
 			w := size{5, 7}.world(1)
@@ -269,7 +269,7 @@ func TestBugOneSlowDiskWithNoSpareMakesAnElectionStorm(t *testing.T) {
 
 // As TestAReplicaThatIsCatchingUpNeitherCountsNorLeads, but the replica fell behind in a partition
 // and not at a restart. It signs only what it has applied, so no checkpoint can be had meanwhile.
-func TestBugDeadlinesRunWhileANeededReplicaAppliesWhatItMissed(t *testing.T) {
+func TestDeadlinesRunWhileANeededReplicaAppliesWhatItMissed(t *testing.T) {
 	const lasts = 20 * time.Second
 	size{2, 3}.scenario(t, func(w *world) {
 		leader := w.leader()

@@ -49,7 +49,7 @@ func TestALostDatabaseOwesAllThatItHadWrittenAtAPowerCut(t *testing.T) {
 
 // A blank replica installs a snapshot and goes on working. Then one bit of its manifest flips, each byte in turn.
 // The database must open with the snapshot's keys, or be known for damaged.
-func TestBugAFlippedManifestLosesTheFirstSnapshotUnnoticed(t *testing.T) {
+func TestAFlippedManifestLosesTheFirstSnapshotUnnoticed(t *testing.T) {
 	source, _ := mustOpen(t, config(vfs.NewMem(), "source"))
 	defer source.Close()
 	fill(source, "new", core.Position{Term: 4, Index: 50})
@@ -206,7 +206,7 @@ func (f cutShortFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 	return f.FS.Create(name, category)
 }
 
-func TestBugAResetThatIsCutShortAndRepeatedKeepsTheOldDatabase(t *testing.T) {
+func TestAResetThatIsCutShortAndRepeatedKeepsTheOldDatabase(t *testing.T) {
 	dir := t.TempDir()
 	s, _ := mustOpen(t, config(vfs.Default, dir))
 	fill(s, "state", core.Position{Term: 1, Index: 8})
