@@ -40,7 +40,7 @@ func wantTheCrowdsResult(t *testing.T, n *bubble.Network, poll *bubble.Poll) *cl
 
 func TestAQuietPoll(t *testing.T) {
 	t.Parallel()
-	for _, edition := range []uint32{1, 2} {
+	for _, edition := range []uint32{1, 2, genesis.FifthEdition} {
 		t.Run(fmt.Sprint("edition ", edition), func(t *testing.T) {
 			config := bubble.Config{Genesis: func(g *genesis.Genesis) { g.Edition = edition }}
 			bubble.Run(t, config, func(t *testing.T, n *bubble.Network) {
