@@ -1412,9 +1412,13 @@ type ListJobsRequest struct {
 	// Leave out the jobs that ask to be unlisted.
 	ListedOnly bool `protobuf:"varint,20,opt,name=listed_only,json=listedOnly,proto3" json:"listed_only,omitempty"`
 	// If set, only the jobs whose title has this text, in either case. A page may then be empty, and not the last.
-	Title         string `protobuf:"bytes,21,opt,name=title,proto3" json:"title,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Title string `protobuf:"bytes,21,opt,name=title,proto3" json:"title,omitempty"`
+	// If set, the list is of this standing roll's polls that have been unsealed at any time since
+	// unsealed_since_ms. It is brief, comes in one page, and goes by no other field.
+	Roll            uint64 `protobuf:"varint,22,opt,name=roll,proto3" json:"roll,omitempty"`
+	UnsealedSinceMs int64  `protobuf:"varint,23,opt,name=unsealed_since_ms,json=unsealedSinceMs,proto3" json:"unsealed_since_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ListJobsRequest) Reset() {
@@ -1510,13 +1514,30 @@ func (x *ListJobsRequest) GetTitle() string {
 	return ""
 }
 
+func (x *ListJobsRequest) GetRoll() uint64 {
+	if x != nil {
+		return x.Roll
+	}
+	return 0
+}
+
+func (x *ListJobsRequest) GetUnsealedSinceMs() int64 {
+	if x != nil {
+		return x.UnsealedSinceMs
+	}
+	return 0
+}
+
 type ListJobsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Jobs  []*Job                 `protobuf:"bytes,1,rep,name=jobs,proto3" json:"jobs,omitempty"`
 	// The next page's before, or zero on the last page.
-	Next          uint64 `protobuf:"varint,2,opt,name=next,proto3" json:"next,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Next uint64 `protobuf:"varint,2,opt,name=next,proto3" json:"next,omitempty"`
+	// For a roll: no poll is left out that has been unsealed since this time. It is later than the time
+	// that was asked for if that was too long ago. Version 3.1 leaves it zero, and ignores the roll.
+	CompleteSinceMs int64 `protobuf:"varint,3,opt,name=complete_since_ms,json=completeSinceMs,proto3" json:"complete_since_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ListJobsResponse) Reset() {
@@ -1559,6 +1580,13 @@ func (x *ListJobsResponse) GetJobs() []*Job {
 func (x *ListJobsResponse) GetNext() uint64 {
 	if x != nil {
 		return x.Next
+	}
+	return 0
+}
+
+func (x *ListJobsResponse) GetCompleteSinceMs() int64 {
+	if x != nil {
+		return x.CompleteSinceMs
 	}
 	return 0
 }
@@ -3222,7 +3250,7 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"\aserials\x18\x05 \x01(\fR\aserials\x12.\n" +
 	"\x05notes\x18\t \x01(\v2\x18.quorumglass.v1.LogProofR\x05notes\x120\n" +
 	"\akeepers\x18( \x03(\v2\x16.quorumglass.v1.KeeperR\akeepers\x124\n" +
-	"\bsettings\x18x \x01(\v2\x18.quorumglass.v1.LogProofR\bsettings\"\x81\x02\n" +
+	"\bsettings\x18x \x01(\v2\x18.quorumglass.v1.LogProofR\bsettings\"\xc1\x02\n" +
 	"\x0fListJobsRequest\x12\x16\n" +
 	"\x06before\x18\x01 \x01(\x04R\x06before\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x1b\n" +
@@ -3233,10 +3261,13 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"\tentrusted\x18( \x01(\bR\tentrusted\x12\x1f\n" +
 	"\vlisted_only\x18\x14 \x01(\bR\n" +
 	"listedOnly\x12\x14\n" +
-	"\x05title\x18\x15 \x01(\tR\x05title\"O\n" +
+	"\x05title\x18\x15 \x01(\tR\x05title\x12\x12\n" +
+	"\x04roll\x18\x16 \x01(\x04R\x04roll\x12*\n" +
+	"\x11unsealed_since_ms\x18\x17 \x01(\x03R\x0funsealedSinceMs\"{\n" +
 	"\x10ListJobsResponse\x12'\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x13.quorumglass.v1.JobR\x04jobs\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\x04R\x04next\"\xb0\x02\n" +
+	"\x04next\x18\x02 \x01(\x04R\x04next\x12*\n" +
+	"\x11complete_since_ms\x18\x03 \x01(\x03R\x0fcompleteSinceMs\"\xb0\x02\n" +
 	"\x10WatchJobsRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x04R\x03ids\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\fR\boperator\x12%\n" +

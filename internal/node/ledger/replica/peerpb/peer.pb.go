@@ -559,9 +559,12 @@ type Status struct {
 	Condemned bool                   `protobuf:"varint,8,opt,name=condemned,proto3" json:"condemned,omitempty"`                   // its database will be given up, and until then can only be copied
 	FencedFor uint64                 `protobuf:"fixed64,9,opt,name=fenced_for,json=fencedFor,proto3" json:"fenced_for,omitempty"` // the last of the asker's processes for which it has raised a fence
 	Copied    bool                   `protobuf:"varint,10,opt,name=copied,proto3" json:"copied,omitempty"`                        // its folders are copies that nobody has called old, and it has had no leader since
-	// Beside copied, the last entry that it applied. Otherwise what its floor shows to be committed, if its log
-	// lacks that or it is in edition 4 or later, and else zero. Version 3.0 leaves it out.
-	Applied       *Position `protobuf:"bytes,11,opt,name=applied,proto3" json:"applied,omitempty"`
+	// Beside copied, the last entry that it applied. Otherwise what its floor shows to be committed.
+	// Version 3.0 leaves it out, and its status then counts as no answer.
+	Applied *Position `protobuf:"bytes,11,opt,name=applied,proto3" json:"applied,omitempty"`
+	// Any log that reaches leaves_by has at least so many leaves. Version 3.1 leaves both out.
+	Leaves        uint64    `protobuf:"varint,12,opt,name=leaves,proto3" json:"leaves,omitempty"`
+	LeavesBy      *Position `protobuf:"bytes,13,opt,name=leaves_by,json=leavesBy,proto3" json:"leaves_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -669,6 +672,20 @@ func (x *Status) GetCopied() bool {
 func (x *Status) GetApplied() *Position {
 	if x != nil {
 		return x.Applied
+	}
+	return nil
+}
+
+func (x *Status) GetLeaves() uint64 {
+	if x != nil {
+		return x.Leaves
+	}
+	return 0
+}
+
+func (x *Status) GetLeavesBy() *Position {
+	if x != nil {
+		return x.LeavesBy
 	}
 	return nil
 }
@@ -1140,7 +1157,7 @@ const file_quorumglass_peer_v1_peer_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1b\n" +
 	"\tfence_for\x18\x02 \x01(\x06R\bfenceFor\"\x1f\n" +
 	"\rMarkerRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x06R\x02id\"\xde\x02\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\"\xb2\x03\n" +
 	"\x06Status\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04boot\x18\x02 \x01(\x06R\x04boot\x12\x12\n" +
@@ -1154,7 +1171,9 @@ const file_quorumglass_peer_v1_peer_proto_rawDesc = "" +
 	"fenced_for\x18\t \x01(\x06R\tfencedFor\x12\x16\n" +
 	"\x06copied\x18\n" +
 	" \x01(\bR\x06copied\x127\n" +
-	"\aapplied\x18\v \x01(\v2\x1d.quorumglass.peer.v1.PositionR\aapplied\"2\n" +
+	"\aapplied\x18\v \x01(\v2\x1d.quorumglass.peer.v1.PositionR\aapplied\x12\x16\n" +
+	"\x06leaves\x18\f \x01(\x04R\x06leaves\x12:\n" +
+	"\tleaves_by\x18\r \x01(\v2\x1d.quorumglass.peer.v1.PositionR\bleavesBy\"2\n" +
 	"\n" +
 	"LogRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
@@ -1236,15 +1255,16 @@ var file_quorumglass_peer_v1_peer_proto_depIdxs = []int32{
 	4,  // 12: quorumglass.peer.v1.Status.last:type_name -> quorumglass.peer.v1.Position
 	4,  // 13: quorumglass.peer.v1.Status.owed:type_name -> quorumglass.peer.v1.Position
 	4,  // 14: quorumglass.peer.v1.Status.applied:type_name -> quorumglass.peer.v1.Position
-	4,  // 15: quorumglass.peer.v1.LogChunk.last:type_name -> quorumglass.peer.v1.Position
-	4,  // 16: quorumglass.peer.v1.LogChunk.previous:type_name -> quorumglass.peer.v1.Position
-	10, // 17: quorumglass.peer.v1.LogChunk.entries:type_name -> quorumglass.peer.v1.Entry
-	12, // 18: quorumglass.peer.v1.Pong.ping:type_name -> quorumglass.peer.v1.Ping
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	4,  // 15: quorumglass.peer.v1.Status.leaves_by:type_name -> quorumglass.peer.v1.Position
+	4,  // 16: quorumglass.peer.v1.LogChunk.last:type_name -> quorumglass.peer.v1.Position
+	4,  // 17: quorumglass.peer.v1.LogChunk.previous:type_name -> quorumglass.peer.v1.Position
+	10, // 18: quorumglass.peer.v1.LogChunk.entries:type_name -> quorumglass.peer.v1.Entry
+	12, // 19: quorumglass.peer.v1.Pong.ping:type_name -> quorumglass.peer.v1.Ping
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_quorumglass_peer_v1_peer_proto_init() }
