@@ -57,7 +57,6 @@ These have no test yet:
 - [A lasting refusal had no proof](refusal-had-no-proof.md)
 - [Replicas that restarted kept dead operators in the draw](restarts-kept-dead-operators.md)
 - [Old data beside a true floor counted as a sound disk](old-data-beside-a-true-floor.md)
-- [After a loss that undid a rejoin, a leaver staked again](undone-rejoin-stakes-again.md)
 - [Two waits in the ledger's tests raced the machine](two-tests-raced-the-machine.md)
 - [Sound replicas of a closed ledger logged several lines a second](closed-ledger-fills-the-log.md)
 - [A change to a roll rewrote each of its open polls](roll-change-rewrote-polls.md)
@@ -333,6 +332,8 @@ These have no test yet:
 - [With one of two gateways down, the console launched nothing](launch-with-one-gateway-down.md)
 - [A leaver that could not pay for its hand-over did not say so](leaver-cannot-pay.md)
 - [An operator that had left rejoined at the next boot](leaver-rejoins-at-boot.md)
+- [After a loss that undid a rejoin, a leaver staked again](undone-rejoin-stakes-again.md)
+- [A member kept a failed poll's secret after the ledger's time leapt](secret-kept-after-a-leap.md)
 - [An operator that left while it was off registered again at its next start](leaver-that-was-off-rejoins.md)
 - [A leaver waited for seats that nobody could fill](leaver-waits-for-dead-seats.md)
 - [A liar could still have a live operator marked away](liar-has-two-heartbeats-running.md)

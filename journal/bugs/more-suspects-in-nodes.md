@@ -15,7 +15,7 @@
 
 | Suspect | Why |
 |---|---|
-| A member keeps a failed poll's secret after the ledger's time leaps | It erases once its own clock has reached the end too, so the delay is the leap's length. Otherwise wrong clocks at the replicas could have needed secrets erased. `TestBugAMemberKeepsAFailedPollsSecretAfterALeap` |
+| A member keeps a failed poll's secret after the ledger's time leaps | [Mended in version 4](secret-kept-after-a-leap.md). It had erased only once its own clock reached the end too |
 | A lying replica hides an early close from members who have under 30 s to decrypt | Heartbeats tell them within that time. One liar can fail any poll anyway, by stopping the ledger. `TestBugAWatchHidesAMovedCloseThroughAShortWindow` |
 | A liar slows a dealer | It looks like the dealer's own slow link, on which [a second copy would make both late](slow-dealing-sent-to-all.md). `TestBugALiarThatReadsSlowlyTakesADealersTime` |
 | Liars keep honest heartbeats out of the log for three days | The rules cannot tell that from death, and dead stake would otherwise stop every poll for good. SECURITY.md says so. `TestBugHeartbeatsThatAreKeptOutTakeMostOfTheStakeFromTheDraw`, of the rules alone |

@@ -12,4 +12,14 @@
 
 **Test.** `TestALeaverDoesNotStakeAgainAfterALossThatUndidARejoin`.
 
-**Still open.** One that is told to leave after the loss, and has left before it has registered a new key, still rejoins: its record is like that of the old leaving. No fix was tried. `TestBugAnOperatorThatLeavesWhileOffAfterAnUndoneRejoinStakesAgain` failed, as expected, in 5 runs of 5.
+**What that left.** One that was told to leave after the loss, and had left before it registered a new key, still rejoined: by its epoch, its record was that of the old leaving.
+
+**The fix in version 4.** Epochs cannot name a leaving, since a loss takes them back. Its `staked_until_ms` can, since time goes on. An operator that finishes leaving writes that to `keys/last-leaving`.
+A start rejoins only if the ledger shows that very leaving, or if the folder has neither a note nor a key from before it. `keys/rejoined` and the comparison of epochs are gone.
+
+- Naming a leaving by its era too was rejected: a handover changes the era and not the leaving.
+- `keys/leaving` stays. Without it, a crash between the last erasure and the note would rejoin.
+- A loss used to write `leaving` before it erased the keys. That would now keep out one whose rejoining the loss undid, so it writes an empty `last-leaving` if there is none.
+- One that rejoined under version 3.1 has no note. If a loss undoes that rejoining, it exits once as a leaver, and rejoins when it is next started. That errs towards not staking.
+
+`TestAnOperatorThatLeavesWhileOffAfterAnUndoneRejoinDoesNotStakeAgain` had failed in 5 runs of 5, and now passes.

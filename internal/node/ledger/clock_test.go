@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/leap"
 )
 
@@ -50,10 +49,7 @@ func TestALoneReplicaThatRestartsOnAFastClockStampsNothing(t *testing.T) {
 	await("believed its time service", func() bool { return n.healthy() == nil })
 }
 
-func TestBugAMemberKeepsAFailedPollsSecretAfterALeap(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
+func TestAMemberErasesAFailedPollsSecretAfterALeap(t *testing.T) {
 	c := newCluster(t, 3, nil)
 	keys := c.runOperator()
 	c.runOperator()

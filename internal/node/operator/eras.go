@@ -81,12 +81,8 @@ func headPath(dir string, lossMs int64) string {
 func (n *node) eraseLost() error {
 	// The loss may have freed a leaver's stake. Without its keys it would look like one that is started in order to rejoin.
 	if len(n.keys.Epochs()) > 0 && n.keys.LossMs() < n.era.LossMs {
-		_, rejoins, err := n.readNote(leftFile)
-		if err != nil {
+		if err := n.noteMembership(); err != nil {
 			return err
-		}
-		if !rejoins {
-			_ = n.noteLeaving() // if it has left, finishLeaving tries again, and reports
 		}
 	}
 	erased, err := n.keys.EraseBefore(n.era.LossMs)

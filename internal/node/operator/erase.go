@@ -80,15 +80,11 @@ func withAnchors(freed *api.Freed, anchors []*api.Freed_Anchored) *api.Freed {
 }
 
 // eraseFreed erases each epoch key that the log has freed, and that this member
-// can do without. It reports whether one is waiting for the clock alone.
-func (n *node) eraseFreed(ctx context.Context, leaves []*api.Freed) (early bool, err error) {
+// can do without. It consults no clock: a job whose end is cosigned never reopens.
+func (n *node) eraseFreed(ctx context.Context, leaves []*api.Freed) (err error) {
 	for _, epoch := range n.keys.Epochs() {
 		freed := wholeFreed(leaves, epoch)
 		if freed == nil {
-			continue
-		}
-		if !n.passed(freed.TimeMs) {
-			early = true
 			continue
 		}
 		failure := n.eraseKey(ctx, freed)
@@ -96,7 +92,7 @@ func (n *node) eraseFreed(ctx context.Context, leaves []*api.Freed) (early bool,
 			err = errors.Join(err, fmt.Errorf("epoch %d: %w", epoch, failure))
 		}
 	}
-	return early, err
+	return err
 }
 
 // wholeFreed joins the leaves that free an epoch, and returns nil if any is missing.
@@ -108,7 +104,7 @@ func wholeFreed(leaves []*api.Freed, epoch uint64) *api.Freed {
 			continue
 		}
 		if whole == nil {
-			whole = &api.Freed{TimeMs: leaf.TimeMs, Epoch: epoch, AnchorsInAll: leaf.AnchorsInAll}
+			whole = &api.Freed{Epoch: epoch, AnchorsInAll: leaf.AnchorsInAll}
 		}
 		for _, anchor := range leaf.Anchors {
 			if !named[anchor.Job] {
@@ -143,7 +139,7 @@ func (n *node) checkAnchored(ctx context.Context, logged *api.Freed_Anchored) er
 	switch {
 	case err != nil:
 		return err
-	case job.Stage.Final() && n.passed(job.Final.TimeMs):
+	case job.Stage.Final():
 		return nil
 	case job.MemberNumber(n.public) == 0:
 		return fmt.Errorf("the replica did not prove the draw of job %d", logged.Job)

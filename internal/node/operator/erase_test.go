@@ -7,7 +7,6 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -31,7 +30,7 @@ func (l skewedLedger) GetStatus(context.Context, *api.GetStatusRequest) (*api.Ge
 	return &api.GetStatusResponse{Network: l.network[:], Open: true, Leader: 1, TimeMs: time.Now().Add(l.ahead).UnixMilli()}, nil
 }
 
-func TestErasingWaitsForBothClocksAndEveryLeaf(t *testing.T) {
+func TestErasingWaitsForEveryLeafAndNoClock(t *testing.T) {
 	const day = 24 * time.Hour
 	at := func(d time.Duration) int64 { return time.Now().Add(d).UnixMilli() }
 	part := &api.Freed{Epoch: 1, Anchors: []*api.Freed_Anchored{{Job: 1}}, AnchorsInAll: 2}
@@ -42,8 +41,8 @@ func TestErasingWaitsForBothClocksAndEveryLeaf(t *testing.T) {
 	}{
 		"freed":                           {0, []*api.Freed{{Epoch: 1, TimeMs: at(-time.Hour)}}, true},
 		"another epoch is freed":          {0, []*api.Freed{{Epoch: 2}}, false},
-		"the ledger's time was pushed on": {day, []*api.Freed{{Epoch: 1, TimeMs: at(time.Hour)}}, false},
-		"this machine's clock runs ahead": {-day, []*api.Freed{{Epoch: 1, TimeMs: at(-time.Hour)}}, false},
+		"the ledger's time was pushed on": {day, []*api.Freed{{Epoch: 1, TimeMs: at(time.Hour)}}, true},
+		"this machine's clock runs ahead": {-day, []*api.Freed{{Epoch: 1, TimeMs: at(-time.Hour)}}, true},
 		"one leaf of two is shown twice":  {0, []*api.Freed{part, part}, false},
 	} {
 		g := genesis.New("test", "toy")
@@ -58,31 +57,16 @@ func TestErasingWaitsForBothClocksAndEveryLeaf(t *testing.T) {
 		if _, err := n.keys.Generate(bfv.V2, 1, time.Now()); err != nil {
 			t.Fatal(err)
 		}
-		_, err := n.eraseFreed(t.Context(), test.leaves)
+		err := n.eraseFreed(t.Context(), test.leaves)
 		if erased := n.keys.Key(1) == nil; erased != test.erased || err != nil {
 			t.Errorf("%s: erased is %v, with error %v", name, erased, err)
 		}
 	}
 }
 
-// A shiftingLedger's time can be set.
-type shiftingLedger struct {
-	skewedLedger
-	behind atomic.Bool
-}
-
-func (l *shiftingLedger) GetStatus(ctx context.Context, request *api.GetStatusRequest) (*api.GetStatusResponse, error) {
-	status, err := l.skewedLedger.GetStatus(ctx, request)
-	if l.behind.Load() {
-		status.TimeMs -= time.Hour.Milliseconds()
-	}
-	return status, err
-}
-
-func TestASecretIsErasedOnceTheTimeIsRightAgain(t *testing.T) {
+func TestASecretIsErasedThoughItsPollEndedInTheFuture(t *testing.T) {
 	g, dir := genesis.New("test", "toy"), t.TempDir()
-	ledger := &shiftingLedger{skewedLedger: skewedLedger{network: g.ID()}}
-	_, handler := apiconnect.NewLedgerServiceHandler(ledger)
+	_, handler := apiconnect.NewLedgerServiceHandler(skewedLedger{network: g.ID()})
 	server := httptest.NewServer(handler)
 	defer server.Close()
 	n := &node{log: slog.New(slog.DiscardHandler), ledger: ledgerclient.ViaGateways(g, []string{server.URL}, http.DefaultClient)}
@@ -91,14 +75,8 @@ func TestASecretIsErasedOnceTheTimeIsRightAgain(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 
-	ledger.behind.Store(true)
-	n.ledger.Status(ctx)
-	time.AfterFunc(100*time.Millisecond, func() {
-		ledger.behind.Store(false)
-		n.ledger.Status(ctx)
-	})
 	w := &worker{seats: &seats{node: n, released: func() {}}, id: 1}
-	err := w.forget(ctx, seat.Action{Job: &api.Job{Final: &api.Final{TimeMs: time.Now().UnixMilli()}}})
+	err := w.forget(ctx, seat.Action{Job: &api.Job{Final: &api.Final{TimeMs: time.Now().Add(24 * time.Hour).UnixMilli()}}})
 	if _, found := os.Stat(filepath.Join(dir, "poll-1.key")); err != nil || found == nil {
 		t.Errorf("the secret is still there: %v", err)
 	}

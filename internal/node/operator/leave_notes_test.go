@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
-	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
@@ -109,10 +108,7 @@ func TestALeaverDoesNotStakeAgainAfterALossThatUndidARejoin(t *testing.T) {
 	})
 }
 
-func TestBugAnOperatorThatLeavesWhileOffAfterAnUndoneRejoinStakesAgain(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
+func TestAnOperatorThatLeavesWhileOffAfterAnUndoneRejoinDoesNotStakeAgain(t *testing.T) {
 	withLeaver(t, func(l leaver) {
 		old := l.n.CopyLedger()
 		l.leave()
