@@ -172,7 +172,7 @@ func (d *Desk) putResult(p *Poll, result *client.Result) error {
 		}
 		p.HasResult, p.Notes = true, notes
 		for extension, content := range forms {
-			err = errors.Join(err, putFile(tx, p.ID, "result."+extension, content))
+			err = errors.Join(err, putResult(tx, p.ID, extension, content))
 		}
 		return err
 	})
@@ -194,7 +194,7 @@ func (d *Desk) Result(id, extension string) ([]byte, error) {
 	if p.Stage() == Failed { // a reset can fail a poll whose result was saved
 		return nil, problemf("This poll has no result. %s", p.summary().Failure)
 	}
-	content, err := getFile(d.db, id, "result."+extension)
+	content, err := getResult(d.db, id, extension)
 	if err == nil && content == nil {
 		return nil, Problem("This poll has no result yet.")
 	}

@@ -21,18 +21,35 @@ import (
 
 // Versions 2.0 and 2.1 wrote format 1: a write-ahead log, voters that belonged to a poll, and secrets in plain text.
 
-// tidyFormat1 folds the log into the file, and drops the stale copies of secrets in its unused space.
-// It comes before the migration, which overwrites the live ones, so no crash can leave any behind in format 2.
-const tidyFormat1 = "PRAGMA journal_mode = DELETE; VACUUM"
+// Versions 3.0 and 3.1 wrote format 2, which had results in plain text among the files.
+
+// tidy folds format 1's log into the file, and drops the stale copies of secrets and results in its unused space.
+// It comes before the migration, which overwrites the live ones, so no crash can leave any behind in the present format.
+func tidy(db *sql.DB, found int) (err error) {
+	isNeeded := found == 1
+	if found == 2 { // a register has no result, and may be large and in use
+		err = db.QueryRow("SELECT EXISTS (SELECT 1 FROM files WHERE name GLOB 'result.*')").Scan(&isNeeded)
+	}
+	if isNeeded {
+		_, err = db.Exec("PRAGMA journal_mode = DELETE; VACUUM")
+	}
+	return err
+}
+
+// copyFiles leaves the old table to be dropped whole, since deleting rows can leave copies of them in its pages.
+const copyFiles = `
+	INSERT INTO files SELECT * FROM old_files WHERE name NOT GLOB 'result.*';
+	INSERT INTO results SELECT poll, substr(name, length('result.') + 1), seal(content) FROM old_files WHERE name GLOB 'result.*';`
+
+const migrateFormat2 = "ALTER TABLE files RENAME TO old_files;" + filesSchema + copyFiles + "DROP TABLE old_files; PRAGMA user_version = 3"
 
 const setFormat1Aside = `
 	DROP INDEX messages_by_voter; DROP INDEX messages_by_state;
 	ALTER TABLE settings RENAME TO old_settings; ALTER TABLE polls RENAME TO old_polls; ALTER TABLE files RENAME TO old_files;
 	ALTER TABLE voters RENAME TO old_voters; ALTER TABLE messages RENAME TO old_messages;`
 
-const copyFormat1 = `
+const copyFormat1 = copyFiles + `
 	INSERT INTO settings SELECT name, seal(value) FROM old_settings;
-	INSERT INTO files SELECT * FROM old_files;
 	INSERT INTO turnout SELECT poll, serial FROM old_voters WHERE voted;
 	INSERT INTO messages (id, poll, voter, serial, kind, state, detail, tries, time_ms) SELECT * FROM old_messages;
 	DROP TABLE old_messages; DROP TABLE old_voters; DROP TABLE old_files; DROP TABLE old_polls; DROP TABLE old_settings;`
@@ -101,7 +118,7 @@ func migratePoll(tx *sql.Tx, record []byte) error {
 	return putPoll(tx, p)
 }
 
-// sealOldCopies sees to the other files in the store's folder in which version 2 left plain secrets:
+// sealOldCopies sees to the other files in the store's folder in which an earlier version left plain secrets or results:
 // what it saved before a restore, and the scratch files of a backup or a restore that was killed.
 func (s *store) sealOldCopies() error {
 	if s.key == nil {
