@@ -127,6 +127,7 @@ func (o *outreach) openRegister(ctx context.Context, s *session, c *client.Clien
 func (o *outreach) addMailFlags(cmd *cobra.Command, flags *pflag.FlagSet) {
 	addPaceFlags(flags, &o.mail)
 	flags.IntVar(&o.mail.Port, "smtp-port", post.DefaultPort, "the mail server's port")
+	flags.BoolVar(&o.mail.ImplicitTLS, "smtp-implicit-tls", false, "speak TLS from the first byte, and not STARTTLS, as is always done on ports 465 and 2465")
 	flags.StringVar(&o.mail.Hello, "smtp-hello", "", "the `name` to greet it with (default the sender's domain)")
 	flags.StringVar(&o.mail.Password, "smtp-password", "", "your password; set QUORUMGLASS_SMTP_PASSWORD, which other users cannot see")
 	flags.StringVar(&o.mail.From, "sender", "", `the `+"`address`"+` that messages come from, such as "Our Club <polls@example.org>"`)

@@ -18,7 +18,7 @@ func notifyCommand() *cobra.Command {
 		Use:   "notify POLL",
 		Short: "Wait for a poll to end, and tell your server with a signed callback",
 		Long: `Wait for a poll to end, with a result or without, and then post a signed callback until
-your server answers with 2xx. Any library for Standard Webhooks checks it.
+your server answers with 2xx, or with 410 to refuse it. Any library for Standard Webhooks checks it.
 
 If it is cut short, run it again: a repeat has the same webhook-id.`,
 		Args:              cobra.ExactArgs(1),

@@ -1,12 +1,14 @@
 package organiser
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"database/sql"
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/quorumglass/quorumglass/internal/net/callback"
 )
@@ -39,6 +41,7 @@ func (d *Desk) SetCallback(url string) error {
 			p.CallbackTrouble = ""
 			err = errors.Join(err, putPoll(tx, p))
 		}
+		err = errors.Join(err, putSetting(tx, "callback-hold", callbackHold{}))
 		if url == "" {
 			return errors.Join(err, putSetting(tx, "callback", callback.Receiver{}))
 		}
@@ -77,6 +80,31 @@ func (p *Poll) checkCalled(s source) error {
 	return err
 }
 
+// A callbackHold is what the receiver has asked of all calls. Setting the callback again ends it.
+type callbackHold struct {
+	Gone  bool      `json:"gone,omitempty"`
+	Until time.Time `json:"until,omitzero"`
+	// Why is shown with each poll whose call is held.
+	Why string `json:"why,omitempty"`
+}
+
+func holdAfter(err error) callbackHold {
+	switch wait := callback.RetryAfter(err); {
+	case callback.IsGone(err):
+		return callbackHold{Gone: true, Why: err.Error() + ". Save the callback again under Settings to go on."}
+	case wait > 0:
+		until := time.Now().Add(wait)
+		return callbackHold{Until: until, Why: fmt.Sprintf("%v, and asked for no call before %s.", err, until.Format(dateFormat))}
+	}
+	return callbackHold{}
+}
+
+// holds takes a time that is too far off for the work of a wrong clock.
+func (h callbackHold) holds() bool {
+	wait := time.Until(h.Until)
+	return h.Gone || (wait > 0 && wait <= callback.LongestWait)
+}
+
 // A caller notes a call only after it is taken, so a crash can repeat one, and can lose none.
 type caller struct {
 	desk     *Desk
@@ -103,6 +131,11 @@ func (c *caller) call(ctx context.Context, p *Poll) {
 	if receiver.URL == "" || c.tried.within(p.ID, callback.Wait(c.tries[p.ID])) {
 		return
 	}
+	var hold callbackHold
+	if getSetting(c.desk.db, "callback-hold", &hold) == nil && hold.holds() {
+		c.desk.set(p.ID, func(p *Poll) { p.CallbackTrouble = hold.Why }) // or else the next visit does
+		return
+	}
 	err = receiver.Try(ctx, ending)
 	c.tries[p.ID]++
 	c.tried.note(p.ID)
@@ -111,7 +144,9 @@ func (c *caller) call(ctx context.Context, p *Poll) {
 		if err == nil {
 			p.Called, p.CallbackTrouble = ending.ID(), ""
 		} else if ctx.Err() == nil && now == receiver {
-			p.CallbackTrouble = err.Error() + "."
+			hold := holdAfter(err)
+			p.CallbackTrouble = cmp.Or(hold.Why, err.Error()+".")
+			return putSetting(tx, "callback-hold", hold)
 		}
 		return unread
 	})

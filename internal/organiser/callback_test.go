@@ -3,7 +3,10 @@ package organiser
 import (
 	"fmt"
 	"net/http"
+	"net/http/httptest"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/quorumglass/quorumglass/internal/lab/callbacktest"
@@ -14,6 +17,7 @@ func TestCallbacks(t *testing.T) {
 	inOffices(t, map[string]func(*office){
 		"it is tried until it is taken":  calledUntilTaken,
 		"other trouble holds no call up": calledDespiteTrouble,
+		"the receiver can hold it off":   heldOffByTheReceiver,
 		"earlier polls are not told":     notCalledForThePast,
 	})
 }
@@ -47,6 +51,36 @@ func calledUntilTaken(o *office) {
 	o.restart()
 	moved.WantNone(pace)
 	o.must(o.Delete(o.id))
+}
+
+func heldOffByTheReceiver(o *office) {
+	var calls, status atomic.Int32
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		calls.Add(1)
+		if status.Load() == http.StatusTooManyRequests {
+			w.Header().Set("Retry-After", "3600")
+		}
+		w.WriteHeader(int(status.Load()))
+	}))
+	defer server.Close()
+	o.must(o.SetCallback(server.URL))
+	o.open()
+	o.stop()
+	o.must(o.Cancel(o.Context(), o.id))
+	for o.poll().Stage() != Failed {
+		o.must(o.Refresh(o.Context(), o.id))
+	}
+	for answer, want := range map[int32]int32{http.StatusTooManyRequests: 1, http.StatusGone: 1, http.StatusBadGateway: 3} {
+		calls.Store(0)
+		status.Store(answer)
+		o.must(o.SetCallback(server.URL))
+		for range 3 {
+			(&caller{desk: o.Desk}).call(o.Context(), o.poll()) // a new one, as after a restart
+		}
+		if trouble := o.poll().CallbackTrouble; calls.Load() != want || !strings.Contains(trouble, fmt.Sprint(answer)) {
+			o.Errorf("status %d got %d calls, and left %q", answer, calls.Load(), trouble)
+		}
+	}
 }
 
 func notCalledForThePast(o *office) {

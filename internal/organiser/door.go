@@ -7,6 +7,7 @@ import (
 	"database/sql"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"sync/atomic"
 
@@ -27,7 +28,8 @@ const signinsSchema = `
 // doorIndexes are made only in a store that has a door, since they slow every launch.
 const doorIndexes = `
 	CREATE INDEX IF NOT EXISTS members_by_email ON members (roll, email COLLATE NOCASE, id);
-	CREATE INDEX IF NOT EXISTS members_by_name ON members (roll, name, id)`
+	CREATE INDEX IF NOT EXISTS members_by_folded_name ON members (roll, name COLLATE NOCASE, id);
+	DROP INDEX IF EXISTS members_by_name`
 
 // A Visitor is somebody for whom an identity provider vouches.
 type Visitor struct {
@@ -229,15 +231,21 @@ func (n lastNumber) checkUnvoted(c *client.Client) error {
 	return asking.Wait()
 }
 
+// A uuid, such as Microsoft's oid, is the same in capitals. Any other claim may not be.
+var uuid = regexp.MustCompile(`^[[:xdigit:]]{8}(-[[:xdigit:]]{4}){3}-[[:xdigit:]]{12}$`)
+
 // findMember ignores the case of ASCII letters only. Unicode's rules would let the Kelvin sign pass for somebody's k.
 func (i *issuer) findMember(tx *sql.Tx, visitor Visitor) (Voter, error) {
 	condition, value := "email = ? COLLATE NOCASE", visitor.Email
 	if value == "" {
-		condition, value = "name = ?", visitor.Name
+		condition, value = "name = ? COLLATE NOCASE", visitor.Name
 	}
 	found, err := queryVoters(tx, i.ID, "AND v.id IN (SELECT id FROM members WHERE roll = ? AND "+condition+")", i.rollID, value)
 	if err != nil {
 		return Voter{}, err
+	}
+	if visitor.Email == "" && !uuid.MatchString(value) {
+		found = slices.DeleteFunc(found, func(v Voter) bool { return v.Name != value })
 	}
 	if value == "" || len(found) != 1 {
 		return Voter{}, ErrNotAMember

@@ -20,10 +20,11 @@ import (
 
 func TestDoor(t *testing.T) {
 	inOffices(t, map[string]func(*office){
-		"an address takes no other's link":  addressesChange,
-		"it follows the organiser's roll":   doorFollowsTheRoll,
-		"a race has one winner":             doorsRace,
-		"a crash at any write does no harm": doorCrashes,
+		"an address takes no other's link":     addressesChange,
+		"it follows the organiser's roll":      doorFollowsTheRoll,
+		"a member is known in other spellings": otherSpellings,
+		"a race has one winner":                doorsRace,
+		"a crash at any write does no harm":    doorCrashes,
 	})
 }
 
@@ -75,6 +76,13 @@ func addressesChange(o *office) {
 		o.bars(door, visitor("heir", address(1)), ErrOtherAccount)
 		o.admits(door, visitor("bob", address(2)), 2)
 	}
+}
+
+func otherSpellings(o *office) {
+	const oid = "0f8fad5b-d9cb-469f-a165-70867728950e"
+	o.open()
+	o.must(o.AddVoter(o.Context(), o.id, roll.Voter{Name: strings.ToUpper(oid), Weight: 1}))
+	o.admits(o.doorTo(o.path), Visitor{Subject: "kate", Name: oid}, 30)
 }
 
 func doorFollowsTheRoll(o *office) {

@@ -3,6 +3,7 @@ package organiser
 import (
 	"strings"
 	"testing"
+	"time"
 )
 
 func TestARollCannotAddMarkup(t *testing.T) {
@@ -14,5 +15,12 @@ func TestARollCannotAddMarkup(t *testing.T) {
 		if strings.Count(got, part) != want {
 			t.Errorf("want %s %d times in %s", part, want, got)
 		}
+	}
+}
+
+func TestADateInMailHasItsOffset(t *testing.T) {
+	shanghai := time.Date(2027, time.March, 1, 4, 27, 0, 0, time.FixedZone("CST", 8*3600))
+	if got := shanghai.Format(dateFormat); got != "Monday 1 March 2027 at 04:27 (UTC+08:00)" {
+		t.Error(got)
 	}
 }

@@ -117,6 +117,8 @@ These have no test yet:
 
 ## Mended
 
+- [Mail and sign-in providers differ from what our tests assumed](providers-differ-from-our-mocks.md)
+- [The console stored a locked result in plain text](locked-result-in-plain-text.md)
 - [The sign-in site gave links to gateways that were dropped](sign-in-led-to-dropped-gateways.md)
 - [A restore forgot corrected addresses, and a motion's joiners](restore-forgot-former-addresses.md)
 - [`roll add` gave a member a second link, unasked](roll-add-gave-a-second-link.md)

@@ -7,6 +7,24 @@ import { pause, within } from "./net/gateways.js";
 /** @typedef {{ network: string, poll: number, outcome: string, shut_out?: boolean }} Ending */
 
 const patienceMs = 15_000;
+/** Bounds what a receiver can ask for with Retry-After. */
+const longestWaitMs = 24 * 3600_000;
+const gone = 410;
+
+/** A receiver's answer other than 2xx. */
+class Declined extends Error {
+  /**
+   * @param {string} host
+   * @param {Response} response
+   */
+  constructor(host, { status, headers }) {
+    super(`${host} answered the callback with status ${status}${status === gone ? ", which asks for no more calls" : ""}`);
+    this.status = status;
+    const asked = headers.get("retry-after") ?? "";
+    const ms = /^\d+$/.test(asked) ? 1000 * Number(asked) : Date.parse(asked) - Date.now();
+    this.retryAfterMs = Math.min(ms || 0, longestWaitMs);
+  }
+}
 
 export class Receiver {
   #url;
@@ -24,19 +42,24 @@ export class Receiver {
   }
 
   /**
-   * Calls until the call is taken.
+   * Calls until the call is taken, or the receiver asks for no more.
    * @param {Ending} ending
    * @param {{ signal?: AbortSignal, onRetry?: (error: unknown) => void }} [options]
    */
   async tell(ending, { signal, onRetry } = {}) {
     for (let tries = 1; ; tries++) {
+      let waitMs = 1000 * 2 ** Math.min(tries, 8);
       try {
         return await within(patienceMs, signal, (/** @type {AbortSignal} */ limited) => this.#try(ending, limited));
       } catch (error) {
         signal?.throwIfAborted();
+        if (error instanceof Declined) {
+          if (error.status === gone) throw error;
+          waitMs = Math.max(waitMs, error.retryAfterMs);
+        }
         onRetry?.(error);
       }
-      await pause(1000 * 2 ** Math.min(tries, 8), signal);
+      await pause(waitMs, signal);
     }
   }
 
@@ -52,6 +75,6 @@ export class Receiver {
     const headers = { "content-type": "application/json", "webhook-id": id, "webhook-timestamp": timestamp, "webhook-signature": signature };
     const response = await fetch(this.#url.href, { method: "POST", headers, body, redirect: "manual", signal });
     await response.body?.cancel();
-    if (!response.ok) throw new Error(`${this.#url.host} answered the callback with status ${response.status}`);
+    if (!response.ok) throw new Declined(this.#url.host, response);
   }
 }

@@ -65,6 +65,8 @@ func TestGatewaysThatHangOrLie(t *testing.T) { runTests(t, "gateways.test.js") }
 
 func TestALiarCannotSizeACommittee(t *testing.T) { runTests(t, "committee.test.js") }
 
+func TestAReceiverCanSlowTheCallsAndStopThem(t *testing.T) { runTests(t, "callback.test.js") }
+
 func TestASlowLinkCostsOnlyTime(t *testing.T) { runTests(t, "slow.test.js") }
 
 func runTests(t *testing.T, file string) {

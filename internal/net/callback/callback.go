@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"strconv"
 	"strings"
 	"time"
 
@@ -26,6 +27,9 @@ import (
 const (
 	// SecretPrefix comes before a secret's base64.
 	SecretPrefix = "whsec_"
+
+	// LongestWait bounds what a receiver can ask for with Retry-After.
+	LongestWait = 24 * time.Hour
 
 	leastSecretBytes, mostSecretBytes = 24, 64
 )
@@ -102,15 +106,53 @@ func (r Receiver) Try(ctx context.Context, e Ending) error {
 	}
 	response.Body.Close()
 	if response.StatusCode/100 != 2 {
-		return fmt.Errorf("%s answered the callback with status %d", request.URL.Host, response.StatusCode)
+		return &refusal{request.URL.Host, response.StatusCode, parseRetryAfter(response.Header.Get("Retry-After"))}
 	}
 	return nil
+}
+
+// A refusal is a receiver's answer other than 2xx.
+type refusal struct {
+	host       string
+	status     int
+	retryAfter time.Duration
+}
+
+func (r *refusal) Error() string {
+	text := fmt.Sprintf("%s answered the callback with status %d", r.host, r.status)
+	if IsGone(r) {
+		text += ", which asks for no more calls"
+	}
+	return text
+}
+
+// IsGone reports whether [Receiver.Try] was told to make no more calls to that URL.
+func IsGone(err error) bool {
+	r, ok := errors.AsType[*refusal](err)
+	return ok && r.status == http.StatusGone
+}
+
+// RetryAfter is how long [Receiver.Try] was asked to wait, if at all, and at most [LongestWait].
+func RetryAfter(err error) time.Duration {
+	if r, ok := errors.AsType[*refusal](err); ok {
+		return r.retryAfter
+	}
+	return 0
+}
+
+// parseRetryAfter takes seconds or a date.
+func parseRetryAfter(header string) time.Duration {
+	if date, err := http.ParseTime(header); err == nil {
+		return min(max(time.Until(date), 0), LongestWait)
+	}
+	seconds, _ := strconv.ParseUint(header, 10, 32) // zero if it is no number, and the greatest if it is too large
+	return min(time.Duration(seconds)*time.Second, LongestWait)
 }
 
 // Wait is how long to wait after so many tries have failed: from two seconds to some four minutes.
 func Wait(tries int) time.Duration { return time.Second << min(tries, 8) }
 
-// Notify waits for a poll to end, and then calls until the receiver takes it. It tells failed of each try that does not do.
+// Notify waits for a poll to end, and then calls until the receiver takes it, or asks for no more calls. It tells failed of each try that does not do.
 func (r Receiver) Notify(ctx context.Context, c *client.Client, poll uint64, failed func(error)) (Ending, error) {
 	if err := r.Check(); err != nil {
 		return Ending{}, err
@@ -120,14 +162,18 @@ func (r Receiver) Notify(ctx context.Context, c *client.Client, poll uint64, fai
 		return Ending{}, err
 	}
 	ending := EndingOf(c, job)
+	return ending, r.tell(ctx, ending, failed)
+}
+
+func (r Receiver) tell(ctx context.Context, ending Ending, failed func(error)) error {
 	for tries := 1; ; tries++ {
 		err := r.Try(ctx, ending)
-		if err == nil {
-			return ending, nil
+		if err == nil || IsGone(err) {
+			return err
 		}
 		failed(err)
-		if stopped := sleep.For(ctx, Wait(tries)); stopped != nil {
-			return ending, fmt.Errorf("%v: %w", err, stopped)
+		if stopped := sleep.For(ctx, max(Wait(tries), RetryAfter(err))); stopped != nil {
+			return fmt.Errorf("%v: %w", err, stopped)
 		}
 	}
 }

@@ -35,7 +35,7 @@ func (c *Connection) greet(s Server) error {
 
 // secure does STARTTLS itself, since the library's always begins with "EHLO localhost", at which Google's relay hangs up.
 func secure(conn net.Conn, s Server) (net.Conn, error) {
-	if s.Port == tlsPort {
+	if s.ImplicitTLS || s.Port == tlsPort || s.Port == amazonTLSPort {
 		return tls.Client(conn, &tls.Config{ServerName: s.Host}), nil
 	}
 	const mostBytes = 64 << 10

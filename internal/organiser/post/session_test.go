@@ -70,3 +70,31 @@ func TestAServerHasTenMinutesToConfirmAMessage(t *testing.T) {
 		})
 	}
 }
+
+func TestADailyLimitIsNotTheAddresssFault(t *testing.T) {
+	for reply, want := range map[string]Blame{
+		"554 5.2.0 STOREDRV.Submission.Exception:SubmissionQuotaExceededException": Busy,
+		"550 5.4.5 Daily user sending limit exceeded":                              Busy,
+		"554 5.2.0 That mailbox is closed":                                         Rejected,
+	} {
+		c := scripted(t, []string{"250 hello", "250 sender", "250 recipient", "354 go on"}, func(server *textproto.Conn, _ []string) {
+			server.ReadDotBytes()
+			server.PrintfLine("%s", reply)
+		})
+		err := c.Send(t.Context(), Message{ID: "1", To: mail.Address{Address: "ann@example.org"}})
+		if failure, ok := errors.AsType[*Error](err); !ok || failure.Blame != want {
+			t.Errorf("%s gives %#v", reply, err)
+		}
+	}
+}
+
+func TestABounceIsAskedToLeaveTheLinkOut(t *testing.T) {
+	for hello, want := range map[string]string{"250-hello\r\n250 DSN": " RET=HDRS", "250 hello": ""} {
+		c := scripted(t, []string{hello, "550 no"}, func(_ *textproto.Conn, heard []string) {
+			if heard[1] != "MAIL FROM:<polls@example.org>"+want {
+				t.Errorf("the server heard %q", heard)
+			}
+		})
+		c.Send(t.Context(), Message{ID: "1", To: mail.Address{Address: "ann@example.org"}})
+	}
+}

@@ -22,14 +22,14 @@ func TestTLSChecksTheServersName(t *testing.T) {
 	}
 	t.Setenv("SSL_CERT_FILE", roots)
 
-	for _, port := range []int{DefaultPort, tlsPort} {
+	for _, at := range []Server{{Port: DefaultPort}, {Port: 465}, {Port: 2465}, {Port: 8465, ImplicitTLS: true}} {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		if err != nil {
 			t.Fatal(err)
 		}
 		server := smtp.NewServer(smtp.BackendFunc(func(*smtp.Conn) (smtp.Session, error) { return nil, nil }))
 		server.TLSConfig = &tls.Config{Certificates: site.TLS.Certificates}
-		if port == tlsPort {
+		if at.Port != DefaultPort {
 			listener = tls.NewListener(listener, server.TLSConfig)
 		}
 		defer server.Close()
@@ -39,10 +39,11 @@ func TestTLSChecksTheServersName(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			err = (&Connection{conn: conn}).greet(Server{Hello: "example.org", Host: host, Port: port})
+			at.Hello, at.Host = "example.org", host
+			err = (&Connection{conn: conn}).greet(at)
 			conn.Close()
 			if (err == nil) != want {
-				t.Errorf("%s at port %d: %v", host, port, err)
+				t.Errorf("%s at port %d: %v", host, at.Port, err)
 			}
 		}
 	}

@@ -25,6 +25,8 @@ type provider struct {
 	service  *oidc.Provider
 	verifier *oidc.IDTokenVerifier
 	oauth    oauth2.Config
+	// anotherAccount is the prompt that lets somebody who is signed in use another account.
+	anotherAccount string
 }
 
 func discover(ctx context.Context, config Config) (*provider, error) {
@@ -42,14 +44,32 @@ func discover(ctx context.Context, config Config) (*provider, error) {
 		ClientID: config.ClientID, ClientSecret: config.ClientSecret, Endpoint: service.Endpoint(),
 		RedirectURL: strings.TrimRight(config.URL, "/") + callbackPath, Scopes: append([]string{oidc.ScopeOpenID, "email"}, config.Scopes...),
 	}
-	return &provider{config, service, service.Verifier(&oidc.Config{ClientID: config.ClientID}), oauth}, outside.CheckURL(oauth.Endpoint.TokenURL)
+	if config.Claim == "oid" && !slices.Contains(oauth.Scopes, "profile") { // Microsoft sends it only then
+		oauth.Scopes = append(oauth.Scopes, "profile")
+	}
+	var settings claims
+	if err := service.Claims(&settings); err != nil {
+		return nil, err
+	}
+	verifier := service.Verifier(&oidc.Config{ClientID: config.ClientID})
+	return &provider{config, service, verifier, oauth, promptForAnotherAccount(settings)}, outside.CheckURL(oauth.Endpoint.TokenURL)
+}
+
+// promptForAnotherAccount goes by a provider's settings. Some refuse or ignore select_account,
+// while Google, whose settings list no prompts, documents that and not login.
+func promptForAnotherAccount(settings claims) string {
+	const choose = "select_account"
+	if settings["issuer"] == "https://accounts.google.com" || slices.Contains(settings.texts("prompt_values_supported"), choose) {
+		return choose
+	}
+	return "login"
 }
 
 // pageFor returns where to sign in. One who was turned away does so anew, or the provider would send the same account straight back.
 func (p *provider) pageFor(a attempt, anew bool) string {
 	options := []oauth2.AuthCodeOption{oidc.Nonce(a.nonce()), oauth2.S256ChallengeOption(a.verifier())}
 	if anew {
-		options = append(options, oauth2.SetAuthURLParam("prompt", "login"))
+		options = append(options, oauth2.SetAuthURLParam("prompt", p.anotherAccount))
 	}
 	return p.oauth.AuthCodeURL(a.state(), options...)
 }
@@ -79,17 +99,19 @@ func (p *provider) identify(ctx context.Context, a attempt, answer url.Values) (
 	if err := p.complete(ctx, token, said); err != nil {
 		return nobody, err
 	}
-	if p.config.Group != "" && !said.isIn(p.config.Group) {
-		return nobody, organiser.Problem("This account is not in the group that may vote.")
+	if p.config.Group != "" {
+		if err := said.checkIn(p.config.Group); err != nil {
+			return nobody, err
+		}
 	}
 	// A provider may give each client other subjects.
 	visitor := organiser.Visitor{Provider: p.config.Issuer + " " + p.config.ClientID, Subject: identity.Subject}
 	if p.config.Claim != "" {
-		visitor.Name, _ = said[p.config.Claim].(string)
+		visitor.Name, err = said.one(p.config.Claim)
 	} else if verified := said["email_verified"]; verified == true || verified == "true" { // Apple and Cognito quote it
 		visitor.Email, _ = said["email"].(string)
 	}
-	return visitor, nil
+	return visitor, err
 }
 
 // complete asks for the claims that are needed and that the ID token lacks, as the standard lets it.
@@ -121,12 +143,4 @@ func (p *provider) complete(ctx context.Context, token *oauth2.Token, said claim
 		said[name] = more[name]
 	}
 	return err
-}
-
-// claims is no struct, whose fields would also take a claim that is spelt in other capitals.
-type claims map[string]any
-
-func (c claims) isIn(group string) bool {
-	groups, _ := c["groups"].([]any)
-	return slices.Contains(groups, any(group)) || c["groups"] == group // some providers give a lone group as a string
 }

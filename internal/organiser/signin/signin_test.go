@@ -21,7 +21,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/organiser"
 )
 
-const pass = "qg3-secret"
+const pass, longNumber = "qg3-secret", "90071992547409930"
 
 func must[T any](value T, err error) T {
 	if err != nil {
@@ -37,33 +37,46 @@ type trial struct {
 	token, info                      claims
 	otherKey, otherBrowser, noCookie bool
 	admitted                         bool
+	// says is in the page, and logs in the log.
+	says, logs string
 }
 
 func TestWhoIsAdmitted(t *testing.T) {
 	thin := claims{"email": nil, "email_verified": nil}
 	for name, test := range map[string]trial{
-		"a verified address":         {admitted: true},
-		"an unverified one":          {token: claims{"email_verified": false}},
-		"unverified, in quotes":      {token: claims{"email_verified": "false"}},
-		"not said to be verified":    {token: claims{"email_verified": nil, "EMAIL_VERIFIED": true}, info: claims{"sub": "7"}},
-		"another address verified":   {token: claims{"email_verified": nil}, info: claims{"sub": "7", "email": "x@example.org", "email_verified": true}},
-		"a thin token":               {token: thin, info: claims{"sub": "7", "email": "ann@example.org", "email_verified": true}, admitted: true},
-		"another account described":  {token: thin, info: claims{"sub": "8", "email": "ann@example.org", "email_verified": true}},
-		"another nonce":              {token: claims{"nonce": "other"}},
-		"another client":             {token: claims{"aud": "other"}},
-		"another issuer":             {token: claims{"iss": "other"}},
-		"no subject":                 {token: claims{"sub": nil}},
-		"an expired token":           {token: claims{"exp": 1000}},
-		"another key":                {otherKey: true},
-		"another browser":            {otherBrowser: true},
-		"no cookie":                  {noCookie: true},
-		"by subject":                 {config: Config{Claim: "sub"}, token: thin, admitted: true},
-		"by subject, with no match":  {config: Config{Claim: "sub"}, token: claims{"sub": "8"}},
-		"in the group":               {config: Config{Group: "paid"}, info: claims{"sub": "7", "groups": []any{[]any{}, "paid"}}, admitted: true},
-		"in a lone group":            {config: Config{Group: "paid"}, token: claims{"groups": "paid"}, admitted: true},
-		"in another lone group":      {config: Config{Group: "paid"}, token: claims{"groups": "unpaid"}},
-		"not in the group":           {config: Config{Group: "paid"}, token: claims{"groups": []string{"unpaid"}}},
-		"in the group, off the roll": {config: Config{Group: "paid"}, token: claims{"groups": []string{"paid"}, "email": "x@example.org"}},
+		"a verified address":          {admitted: true},
+		"an unverified one":           {token: claims{"email_verified": false}},
+		"unverified, in quotes":       {token: claims{"email_verified": "false"}},
+		"not said to be verified":     {token: claims{"email_verified": nil, "EMAIL_VERIFIED": true}, info: claims{"sub": "7"}},
+		"another address verified":    {token: claims{"email_verified": nil}, info: claims{"sub": "7", "email": "x@example.org", "email_verified": true}},
+		"a thin token":                {token: thin, info: claims{"sub": "7", "email": "ann@example.org", "email_verified": true}, admitted: true},
+		"another account described":   {token: thin, info: claims{"sub": "8", "email": "ann@example.org", "email_verified": true}},
+		"another nonce":               {token: claims{"nonce": "other"}},
+		"another client":              {token: claims{"aud": "other"}},
+		"another issuer":              {token: claims{"iss": "other"}},
+		"no subject":                  {token: claims{"sub": nil}},
+		"an expired token":            {token: claims{"exp": 1000}},
+		"another key":                 {otherKey: true},
+		"another browser":             {otherBrowser: true},
+		"no cookie":                   {noCookie: true},
+		"by subject":                  {config: Config{Claim: "sub"}, token: thin, admitted: true},
+		"by subject, with no match":   {config: Config{Claim: "sub"}, token: claims{"sub": "8"}},
+		"in the group":                {config: Config{Group: "paid"}, info: claims{"sub": "7", "groups": []any{[]any{}, "paid"}}, admitted: true},
+		"in a lone group":             {config: Config{Group: "paid"}, token: claims{"groups": "paid"}, admitted: true},
+		"in another lone group":       {config: Config{Group: "paid"}, token: claims{"groups": "unpaid"}},
+		"not in the group":            {config: Config{Group: "paid"}, token: claims{"groups": []string{"unpaid"}}},
+		"by Microsoft's object ID":    {config: Config{Claim: "oid"}, admitted: true},
+		"by a claim that is not sent": {config: Config{Claim: "member"}, info: claims{"sub": "7"}, says: "did not send the claim “member”", logs: "[aud email email_verified exp iss nonce sub]"},
+		"by a number":                 {config: Config{Claim: "member"}, token: claims{"member": 7}, admitted: true},
+		"by a long number":            {config: Config{Claim: "member"}, token: claims{"member": json.Number(longNumber)}, admitted: true},
+		"by the next long number":     {config: Config{Claim: "member"}, token: claims{"member": json.Number("90071992547409931")}, says: "not on the list"},
+		"by a list of one":            {config: Config{Claim: "member"}, token: claims{"member": []string{"7"}}, admitted: true},
+		"by a list of two":            {config: Config{Claim: "member"}, token: claims{"member": []string{"7", "8"}}, says: "several values"},
+		"in the group, by its path":   {config: Config{Group: "paid"}, token: claims{"groups": []string{"/paid"}}, admitted: true},
+		"in a subgroup of that name":  {config: Config{Group: "paid"}, token: claims{"groups": []string{"/staff/paid"}}, says: "not in the group"},
+		"in too many groups to list":  {config: Config{Group: "paid"}, token: claims{"_claim_names": claims{"groups": "src1"}, "_claim_sources": claims{"src1": claims{}}}, info: claims{"sub": "7"}, says: "so many groups"},
+		"with no groups sent":         {config: Config{Group: "paid"}, info: claims{"sub": "7"}, says: "did not send the claim “groups”"},
+		"in the group, off the roll":  {config: Config{Group: "paid"}, token: claims{"groups": []string{"paid"}, "email": "x@example.org"}},
 	} {
 		t.Run(name, test.run)
 	}
@@ -90,6 +103,9 @@ func (test trial) startProvider(t *testing.T, asked url.Values) string {
 				t.Error("the code came with another verifier")
 			}
 			said := claims{"iss": issuer, "aud": "site", "sub": "7", "exp": time.Now().Unix() + 600, "nonce": asked.Get("nonce"), "email": "ann@example.org", "email_verified": true}
+			if strings.Contains(asked.Get("scope"), "profile") {
+				said["oid"] = "7"
+			}
 			maps.Copy(said, test.token)
 			reply = claims{"access_token": "a", "id_token": oidctest.SignIDToken(key, "1", oidc.ES256, string(must(json.Marshal(said))))}
 		}
@@ -105,7 +121,7 @@ func (test trial) run(t *testing.T) {
 	config, asked := test.config, url.Values{}
 	config.URL, config.ClientID, config.Issuer, config.Log = "http://localhost", "site", test.startProvider(t, asked), slog.New(slog.NewTextHandler(&log, nil))
 	config.Admit = func(v organiser.Visitor) (organiser.Admission, error) {
-		if v.Email != "ann@example.org" && v.Name != "7" {
+		if v.Email != "ann@example.org" && v.Name != "7" && v.Name != longNumber {
 			return organiser.Admission{}, organiser.ErrNotAMember
 		}
 		return organiser.Admission{Title: "<i>", Link: "http://localhost/vote#" + pass}, nil
@@ -131,6 +147,9 @@ func (test trial) run(t *testing.T) {
 	if body := page.Body.String(); strings.Contains(body, pass) != test.admitted || (page.Code == http.StatusOK) != test.admitted || strings.Contains(body, "<i>") {
 		t.Errorf("%d %s%s", page.Code, &log, body)
 	}
+	if !strings.Contains(page.Body.String(), test.says) || !strings.Contains(log.String(), test.logs) {
+		t.Errorf("want %q in the page and %q in the log: %s%s", test.says, test.logs, &log, page.Body)
+	}
 	page.Header().Write(&log)
 	if seen := log.String(); strings.Contains(seen, pass) || !strings.Contains(seen, "no-store") || !strings.Contains(seen, "no-referrer") {
 		t.Errorf("the log and the headers have: %s", seen)
@@ -140,6 +159,23 @@ func (test trial) run(t *testing.T) {
 func TestAClaimThatPeopleChooseIsRefused(t *testing.T) {
 	if _, err := New(t.Context(), Config{Claim: "preferred_username"}); err == nil || !strings.Contains(err.Error(), "pass for another") {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestSigningInAgainUsesAPromptThatTheProviderKnows(t *testing.T) {
+	for _, test := range []struct {
+		settings claims
+		want     string
+	}{
+		{claims{"issuer": "https://accounts.google.com"}, "select_account"},
+		{claims{"prompt_values_supported": []any{"none", "login", "select_account"}}, "select_account"},
+		{claims{"prompt_values_supported": []any{"none", "login"}}, "login"},
+		{claims{}, "login"},
+	} {
+		p := provider{anotherAccount: promptForAnotherAccount(test.settings)}
+		if got := must(url.Parse(p.pageFor(attempt{}, true))).Query().Get("prompt"); got != test.want {
+			t.Errorf("%v gives the prompt %q", test.settings, got)
+		}
 	}
 }
 

@@ -24,6 +24,7 @@ export function mailFields(mail) {
       edit.number("port", "Port", "Usually 587, or 465."),
       edit.text("hello", "Name to greet it with", "If empty: the sender's domain."),
     ),
+    edit.tick("implicit_tls", "TLS from the first byte", "Only if your provider says so of another port than 465 or 2465."),
     h("div.fields",
       edit.number("per_minute", "Messages a minute", "Keep within your provider's limit."),
       edit.number("per_day", "Messages a day", "If empty: Google's or Microsoft's limit at their servers, and otherwise none."),
