@@ -85,7 +85,9 @@ func (x *ShowCheckpointRequest) GetSettings() *LogProof {
 }
 
 type ShowCheckpointResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The replica is through its gate, so the next request needs no eras or settings.
+	Open          bool `protobuf:"varint,1,opt,name=open,proto3" json:"open,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -120,6 +122,13 @@ func (*ShowCheckpointResponse) Descriptor() ([]byte, []int) {
 	return file_quorumglass_v1_witness_proto_rawDescGZIP(), []int{1}
 }
 
+func (x *ShowCheckpointResponse) GetOpen() bool {
+	if x != nil {
+		return x.Open
+	}
+	return false
+}
+
 var File_quorumglass_v1_witness_proto protoreflect.FileDescriptor
 
 const file_quorumglass_v1_witness_proto_rawDesc = "" +
@@ -130,8 +139,9 @@ const file_quorumglass_v1_witness_proto_rawDesc = "" +
 	"checkpoint\x18\x01 \x01(\tR\n" +
 	"checkpoint\x12,\n" +
 	"\x04eras\x18\x02 \x03(\v2\x18.quorumglass.v1.LogProofR\x04eras\x124\n" +
-	"\bsettings\x18\x03 \x01(\v2\x18.quorumglass.v1.LogProofR\bsettings\"\x18\n" +
-	"\x16ShowCheckpointResponse2q\n" +
+	"\bsettings\x18\x03 \x01(\v2\x18.quorumglass.v1.LogProofR\bsettings\",\n" +
+	"\x16ShowCheckpointResponse\x12\x12\n" +
+	"\x04open\x18\x01 \x01(\bR\x04open2q\n" +
 	"\x0eWitnessService\x12_\n" +
 	"\x0eShowCheckpoint\x12%.quorumglass.v1.ShowCheckpointRequest\x1a&.quorumglass.v1.ShowCheckpointResponseB(Z&github.com/quorumglass/quorumglass/apib\x06proto3"
 

@@ -565,6 +565,7 @@ type Status struct {
 	// Any log that reaches leaves_by has at least so many leaves. Version 3.1 leaves both out.
 	Leaves        uint64    `protobuf:"varint,12,opt,name=leaves,proto3" json:"leaves,omitempty"`
 	LeavesBy      *Position `protobuf:"bytes,13,opt,name=leaves_by,json=leavesBy,proto3" json:"leaves_by,omitempty"`
+	Served        bool      `protobuf:"varint,14,opt,name=served,proto3" json:"served,omitempty"` // it has served in this era before, so gateways may have a checkpoint of it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -688,6 +689,13 @@ func (x *Status) GetLeavesBy() *Position {
 		return x.LeavesBy
 	}
 	return nil
+}
+
+func (x *Status) GetServed() bool {
+	if x != nil {
+		return x.Served
+	}
+	return false
 }
 
 type LogRequest struct {
@@ -1157,7 +1165,7 @@ const file_quorumglass_peer_v1_peer_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1b\n" +
 	"\tfence_for\x18\x02 \x01(\x06R\bfenceFor\"\x1f\n" +
 	"\rMarkerRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x06R\x02id\"\xb2\x03\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\"\xca\x03\n" +
 	"\x06Status\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04boot\x18\x02 \x01(\x06R\x04boot\x12\x12\n" +
@@ -1173,7 +1181,8 @@ const file_quorumglass_peer_v1_peer_proto_rawDesc = "" +
 	" \x01(\bR\x06copied\x127\n" +
 	"\aapplied\x18\v \x01(\v2\x1d.quorumglass.peer.v1.PositionR\aapplied\x12\x16\n" +
 	"\x06leaves\x18\f \x01(\x04R\x06leaves\x12:\n" +
-	"\tleaves_by\x18\r \x01(\v2\x1d.quorumglass.peer.v1.PositionR\bleavesBy\"2\n" +
+	"\tleaves_by\x18\r \x01(\v2\x1d.quorumglass.peer.v1.PositionR\bleavesBy\x12\x16\n" +
+	"\x06served\x18\x0e \x01(\bR\x06served\"2\n" +
 	"\n" +
 	"LogRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
