@@ -22,12 +22,15 @@ type openJobs struct {
 	byMember, byGateway index[string, uint64]
 	// moved is byMember for the jobs whose close has been moved.
 	moved index[string, uint64]
+	// byRoll has only those of standing rolls.
+	byRoll index[uint64, uint64]
 }
 
 func newOpenJobs() openJobs {
 	return openJobs{
 		byID: map[uint64]Update{}, busy: map[uint64]*api.Job{}, unsummed: map[uint64]int64{},
 		byMember: index[string, uint64]{}, byGateway: index[string, uint64]{}, moved: index[string, uint64]{},
+		byRoll: index[uint64, uint64]{},
 	}
 }
 
@@ -39,15 +42,18 @@ func (o *openJobs) put(update Update) {
 	if delete(o.unsummed, job.Id); job.Sealed != nil && job.Stage == api.Stage_STAGE_VOTING {
 		o.unsummed[job.Id] = job.Sealed.TimeMs
 	}
-	note := index[string, uint64].add
+	note, noteRoll := index[string, uint64].add, index[uint64, uint64].add
 	if job.Stage.Final() {
 		delete(o.byID, job.Id)
-		note = index[string, uint64].remove
+		note, noteRoll = index[string, uint64].remove, index[uint64, uint64].remove
 	} else {
 		o.noteIfBusy(job)
 	}
 	if before.GetStage() == job.Stage && len(before.GetMoves()) == len(job.Moves) {
 		return // as after nearly every entry
+	}
+	if roll := job.Spec().GetRoll(); roll != 0 {
+		noteRoll(o.byRoll, roll, job.Id)
 	}
 	for _, gateway := range job.GetRequested().GetGateways() {
 		note(o.byGateway, string(gateway.Key), job.Id)

@@ -1,0 +1,46 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+)
+
+// mixedWait is how long the others have to agree, once a replica has answered as version 3.1 does.
+const mixedWait = 500 * time.Millisecond
+
+// passPollsOfRoll agrees on which polls a roll has had, since a vote may land in the wrong one if another is left out.
+// While too many replicas run version 3.1, which ignores the roll, the answer is empty and claims nothing.
+func (g *gateway) passPollsOfRoll(ctx context.Context, request *api.ListJobsRequest) (*api.ListJobsResponse, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var mixed atomic.Bool
+	ask := func(ctx context.Context, request *api.ListJobsRequest) (*api.ListJobsResponse, error) {
+		list, err := g.relayed.ListJobs(ctx, request)
+		if err != nil || list.CompleteSinceMs != 0 {
+			return list, err
+		}
+		if !mixed.Swap(true) {
+			time.AfterFunc(mixedWait, cancel)
+		}
+		return new(api.ListJobsResponse), nil
+	}
+	question := &api.ListJobsRequest{Roll: request.Roll, UnsealedSinceMs: request.UnsealedSinceMs, Brief: true, Limit: 1}
+	list, err := passAgreedInTurn(ctx, g, ask, question, func(list *api.ListJobsResponse) string {
+		if list.CompleteSinceMs > max(request.UnsealedSinceMs, 1) {
+			return "cut short" // each stops where its effort ran out
+		}
+		var ids []uint64
+		for _, job := range list.Jobs {
+			ids = append(ids, job.Id)
+		}
+		return fmt.Sprint(list.CompleteSinceMs, ids)
+	})
+	if err != nil && mixed.Load() {
+		return new(api.ListJobsResponse), nil
+	}
+	return list, err
+}
