@@ -101,9 +101,11 @@ func TestKnownIssuesAreTheExpectedFailures(t *testing.T) {
 	var open []string
 	for _, path := range filesEndingIn(t, "_test.go") {
 		for function := range strings.SplitSeq(prose(t, path), "\nfunc ") {
+			name, _, _ := strings.Cut(function, "(")
 			if strings.Contains(function, "\tif bugtest.Open(t) {\n") {
-				name, _, _ := strings.Cut(function, "(")
 				open = append(open, name)
+			} else if strings.HasPrefix(name, "TestBug") {
+				t.Errorf("%s: %s is not expected to fail, and only open bugs' tests have such a name", path, name)
 			}
 		}
 	}

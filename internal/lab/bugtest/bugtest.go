@@ -19,8 +19,8 @@ import (
 //		return
 //	}
 //
-// Open runs the test in a process of its own, logs what it said, and returns true.
-// Some bugs do not show in every run, so a test that passes there is only logged.
+// Open runs the test in a process of its own, logs what it said, and returns true. It fails t if the
+// bug does not show. Some bugs do not show in every run, so it tries [maxRuns] times before it says so.
 // With STRICT=1 in the environment Open returns false, and the test fails like any other.
 //
 // STRICT so lists the open bugs; there is no gain to measure. It is off because CI must pass with them.
@@ -30,19 +30,28 @@ func Open(t *testing.T) bool {
 	if os.Getenv("STRICT") == "1" {
 		return false
 	}
-	output, err := alone(t).CombinedOutput()
-	switch {
-	case !strings.Contains(string(output), "=== RUN   "+t.Name()+"\n"):
-		t.Errorf("the test did not run: %v\n%s", err, output)
-	case err != nil:
-		t.Logf("failed as expected:\n%s", quoted(output))
-	case strings.Contains(string(output), "--- SKIP: "+t.Name()+" "):
-		t.Skip(quoted(output))
-	default:
-		t.Log("the bug did not show in this run; if it is mended, take bugtest.Open out of the test")
+	for range maxRuns {
+		output, err := alone(t).CombinedOutput()
+		switch text := string(output); {
+		case !strings.Contains(text, "=== RUN   "+t.Name()+"\n"):
+			t.Errorf("the test did not run: %v\n%s", err, quoted(output))
+		case strings.Contains(text, "panic: test timed out"):
+			t.Errorf("the test hung, which shows no bug:\n%s", quoted(output))
+		case err != nil:
+			t.Logf("failed as expected:\n%s", quoted(output))
+		case strings.Contains(text, "--- SKIP: "+t.Name()+" "):
+			t.Skip(quoted(output))
+		default:
+			continue
+		}
+		return true
 	}
+	t.Errorf("the bug did not show in %d runs. If it is mended, take out bugtest.Open, the Bug in the test's name, and its known issue", maxRuns)
 	return true
 }
+
+// maxRuns is how often an open bug's test may pass before the bug is taken to be mended.
+const maxRuns = 5
 
 // alone returns the command that runs only t, strictly.
 func alone(t *testing.T) *exec.Cmd {

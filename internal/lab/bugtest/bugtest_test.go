@@ -23,3 +23,17 @@ func TestAnOpenBugFailsOnlyWhenStrict(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOpenBugThatDoesNotShowFails(t *testing.T) {
+	const inner = "BUGTEST_INNER"
+	if os.Getenv(inner) != "" {
+		Open(t)
+		return
+	}
+	cmd := alone(t)
+	cmd.Env = append(cmd.Env, inner+"=1", "STRICT=0")
+	output, err := cmd.CombinedOutput()
+	if err == nil || !strings.Contains(string(output), "the bug did not show") {
+		t.Errorf("the test ended with %v:\n%s", err, output)
+	}
+}
