@@ -25,11 +25,15 @@ const (
 // A request that has been parsed takes a goroutine and tens of kilobytes. With thousands under way, the process's own
 // work waits seconds for a processor. As bytes in a buffer, it has its date for a microsecond's work, and can wait.
 type Input struct {
+	// Proxied says that any connection may be a reverse proxy's. It must be set before the input is used.
+	Proxied bool
+
 	queue *Queue
 	// idle reports whether no goroutine waits for a processor.
 	idle   func() bool
 	ahead  atomic.Int64
 	trunks *semaphore.Weighted
+	delays delays
 
 	mu sync.Mutex
 	// Each has the oldest of the bytes that waited in some stretch of time. The second began with the first.
@@ -115,15 +119,20 @@ func (c *Conn) Read(buffer []byte) (n int, err error) {
 	if behind {
 		c.readAhead()
 	}
+	var inTurn time.Duration
 	if turn != nil {
+		joined := time.Now()
 		<-turn
+		inTurn = time.Since(joined)
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.came = came; behind && came.Before(c.answered) {
-		in.waited(c.answered)
-	} else if behind {
+	if c.came = came; came.Before(c.answered) {
+		came = c.answered
+	}
+	if behind {
 		in.waited(came)
+		c.noteDelay(time.Since(came), inTurn)
 	}
 	return n, err
 }

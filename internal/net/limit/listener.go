@@ -45,6 +45,9 @@ func Listen(inner net.Listener, strangers *Budget) net.Listener {
 
 // ListenWith is [Listen] with connections that are read through an [Input].
 func ListenWith(inner net.Listener, strangers *Budget, input *Input) net.Listener {
+	if input != nil {
+		input.delays.watch(acceptQueueOf(inner))
+	}
 	return &listener{inner, strangers, NewRate(strangersPerSecond, strangersPerSecond), input}
 }
 
@@ -61,6 +64,9 @@ func (l *listener) Accept() (net.Conn, error) {
 		inner, err := l.Listener.Accept()
 		if err != nil {
 			return nil, err
+		}
+		if l.input != nil {
+			l.input.delays.accepted()
 		}
 		caller := Remote(inner.RemoteAddr().String())
 		if l.handshakes.Take(caller, 1) > 0 {

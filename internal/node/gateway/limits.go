@@ -74,6 +74,7 @@ func newLimits(config Config) *limits {
 
 		public: whole(8192), voters: whole(16384),
 	}
+	l.input.Proxied = config.ClientHeader != ""
 	limit.FitDescriptors(l.public, l.voters)
 	return l
 }

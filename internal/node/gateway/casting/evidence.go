@@ -137,6 +137,15 @@ func (d *desk) mindReach() {
 	}
 }
 
+// mindDelay tells the logbook how long callers have waited to be read.
+func (d *desk) mindDelay() {
+	delay := d.env.TakeDelay(time.Since(d.env.input.Since()))
+	if d.book.Delayed(delay) && time.Since(d.delayLogged) >= intake.V {
+		d.delayLogged = time.Now()
+		d.env.Log.Warn("this gateway is too busy to read its voters in time, so the results of polls that close now will warn; give it more processors, or add a gateway", "delay", delay)
+	}
+}
+
 // failsStores reports whether a shard has lately let ballots be dropped, and none has been counted since. A voter who waits uploads again well within V.
 func (d *desk) failsStores(shard uint32) bool { return time.Since(d.droppedAt[shard]) < intake.V }
 

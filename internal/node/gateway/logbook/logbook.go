@@ -64,6 +64,27 @@ func (b *Book) Advance(nowMs int64) {
 	b.nowMs = max(b.nowMs, nowMs)
 }
 
+// longestDelay is the wait that a voter can afford at each step. One who began W early has three: a handshake, a look-up, and a stub.
+const longestDelay = intake.W / 3
+
+// Delayed takes how long a caller has just waited to be read, and reports whether that is a break. Such a caller
+// may be a voter of any poll, even one that the gateway has yet to hear of, and has no ticket.
+func (b *Book) Delayed(wait time.Duration) (isBreak bool) {
+	if wait < longestDelay {
+		return false
+	}
+	next := gap{string(b.cfg.Key), span{b.nowMs - wait.Milliseconds(), b.nowMs}}
+	for i, g := range slices.Backward(b.breaks) {
+		// Many short delays must not pass for a long one, which would count against a whole minute's closes.
+		if joined := g.join(next.span); g.gateway == next.gateway && g.untilMs >= next.fromMs && joined.isLong() == next.isLong() {
+			b.breaks[i].span = joined
+			return true
+		}
+	}
+	b.breaks = withGap(b.breaks, next)
+	return true
+}
+
 // SetServing says whether the run knows its polls, and beats.
 func (b *Book) SetServing(serving bool) {
 	if b.sinceMs = cmp.Or(b.sinceMs, b.nowMs); !serving {

@@ -120,3 +120,20 @@ func TestAShortGapIsThisGatewaysOwnOnlyIfItsLinkLostTimeToo(t *testing.T) {
 		w.wantBreaks(t, want)
 	}
 }
+
+func TestDelaysOfASecondAreBreaksAndDoNotAddUpToALongOne(t *testing.T) {
+	w := newWatch()
+	delay := func(fromMs, untilMs int64, wait time.Duration) {
+		for ms := fromMs; ms <= untilMs; ms += 100 {
+			w.at(ms).Delayed(wait)
+		}
+	}
+	delay(10_000, 20_000, 999*time.Millisecond)
+	w.wantBreaks(t, "")
+	delay(50_000, 53_000, time.Second)
+	w.wantBreaks(t, "own 49000-51900;own 51000-53000;")
+	delay(60_000, 70_000, intake.W)
+	delay(97_000, 97_000, time.Second)
+	w.Forget(closesMs)
+	w.wantBreaks(t, "own 57000-70000;own 96000-97000;")
+}
