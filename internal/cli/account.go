@@ -4,17 +4,17 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
-	"errors"
 	"fmt"
 	"io"
-	"io/fs"
-	"os"
 	"strconv"
 	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/quorumglass/quorumglass/internal/cli/command"
+	"github.com/quorumglass/quorumglass/internal/cli/paying"
+	"github.com/quorumglass/quorumglass/internal/display"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
 	"github.com/quorumglass/quorumglass/internal/protocol/era"
@@ -23,86 +23,55 @@ import (
 )
 
 type keyView struct {
-	PublicKey hexBytes `json:"public_key"`
+	PublicKey display.HexBytes `json:"public_key"`
 }
 
-func (v keyView) writeText(w io.Writer) { fmt.Fprintln(w, v.PublicKey) }
+func (v keyView) WriteText(w io.Writer) { fmt.Fprintln(w, v.PublicKey) }
 
 func keyCommand() *cobra.Command {
-	create := userCommand(&cobra.Command{
+	create := command.User(&cobra.Command{
 		Use:   "new FILE",
 		Short: "Make a key, and print its public half, which names its account",
 		Args:  cobra.ExactArgs(1),
-	}, func(_ context.Context, s *session, args []string) error {
+	}, func(_ context.Context, s *command.Session, args []string) error {
 		key, err := keyfile.Generate(args[0])
 		if err != nil {
-			return explainExisting(err, args[0])
+			return command.ExplainExisting(err, args[0])
 		}
-		return s.print(keyView{hexBytes(keyfile.Public(key))})
+		return s.Print(keyView{display.HexBytes(keyfile.Public(key))})
 	})
-	show := userCommand(&cobra.Command{
+	show := command.User(&cobra.Command{
 		Use:   "show [FILE]",
 		Short: "Print a key's public half",
 		Args:  cobra.MaximumNArgs(1),
-	}, func(_ context.Context, s *session, args []string) error {
+	}, func(_ context.Context, s *command.Session, args []string) error {
 		if len(args) == 1 {
-			s.keyPath = args[0]
+			s.KeyPath = args[0]
 		}
-		key, err := s.key()
+		key, err := s.Key()
 		if err != nil {
 			return err
 		}
-		return s.print(keyView{hexBytes(keyfile.Public(key))})
+		return s.Print(keyView{display.HexBytes(keyfile.Public(key))})
 	})
-	return group("key", "Make and show the keys of accounts, registrars and operators", create, show)
-}
-
-// explainExisting rewords the refusal to replace a file that cannot be made again.
-func explainExisting(err error, path string) error {
-	if errors.Is(err, fs.ErrExist) {
-		return withHint(fmt.Errorf("%s exists already", path), "name another file, or move that one away")
-	}
-	return err
-}
-
-func checkAbsent(path string) error {
-	if _, err := os.Lstat(path); err == nil {
-		return explainExisting(fs.ErrExist, path)
-	}
-	return nil
-}
-
-// publicKey returns the key that args name or, if they name none, the session's.
-func (s *session) publicKey(args []string) (ed25519.PublicKey, error) {
-	if len(args) == 0 {
-		key, err := s.key()
-		if err != nil {
-			return nil, err
-		}
-		return keyfile.Public(key), nil
-	}
-	key, err := keyfile.ParsePublic(args[0])
-	if err != nil {
-		return nil, usageError{err}
-	}
-	return key, nil
+	return command.Group("key", "Make and show the keys of accounts, registrars and operators", create, show)
 }
 
 type balanceView struct {
-	Account hexBytes `json:"account"`
-	Balance uint64   `json:"balance"`
+	Account display.HexBytes `json:"account"`
+	Balance uint64           `json:"balance"`
 }
 
-func (v balanceView) writeText(w io.Writer) { fmt.Fprintln(w, v.Balance) }
+func (v balanceView) WriteText(w io.Writer) { fmt.Fprintln(w, v.Balance) }
 
 func balanceCommand() *cobra.Command {
-	return networkCommand(&cobra.Command{
+	return command.Network(&cobra.Command{
 		Use:               "balance [ACCOUNT]",
 		Short:             "Print what an account holds; by default that of --key",
 		Args:              cobra.MaximumNArgs(1),
 		ValidArgsFunction: cobra.NoFileCompletions,
-	}, func(ctx context.Context, s *session, c *client.Client, args []string) error {
-		account, err := s.publicKey(args)
+	}, func(ctx context.Context, s *command.Session, c *client.Client, args []string) error {
+		account, err := s.PublicKey(args)
 		if err != nil {
 			return err
 		}
@@ -110,23 +79,23 @@ func balanceCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return s.print(balanceView{hexBytes(account), balance})
+		return s.Print(balanceView{display.HexBytes(account), balance})
 	})
 }
 
 type transferView struct {
-	To     hexBytes `json:"to"`
-	Amount uint64   `json:"amount"`
+	To     display.HexBytes `json:"to"`
+	Amount uint64           `json:"amount"`
 	// Resumed says that an earlier run of the command had begun it.
 	Resumed bool `json:"resumed,omitempty"`
 }
 
-func (v transferView) writeText(w io.Writer) {
+func (v transferView) WriteText(w io.Writer) {
 	fmt.Fprintf(w, "Transferred %d to %s\n", v.Amount, v.To)
 }
 
 func transferCommand() *cobra.Command {
-	var paying paymentFlags
+	var flags paying.Flags
 	cmd := &cobra.Command{
 		Use:   "transfer ACCOUNT AMOUNT",
 		Short: "Pay an account from that of --key",
@@ -137,79 +106,79 @@ same command again: it settles the first transfer, and does not make a second.`,
 		Args:              cobra.ExactArgs(2),
 		ValidArgsFunction: cobra.NoFileCompletions,
 	}
-	paying.add(cmd.Flags())
-	return userCommand(cmd, func(ctx context.Context, s *session, args []string) error {
-		to, err := s.publicKey(args)
+	flags.Add(cmd.Flags())
+	return command.User(cmd, func(ctx context.Context, s *command.Session, args []string) error {
+		to, err := s.PublicKey(args)
 		if err != nil {
 			return err
 		}
 		amount, err := strconv.ParseUint(args[1], 10, 64)
 		if err != nil {
-			return usagef("%q is not an amount: want a whole number", args[1])
+			return command.Usagef("%q is not an amount: want a whole number", args[1])
 		}
-		return transfer(ctx, s, paying, to, amount)
+		return transfer(ctx, s, flags, to, amount)
 	})
 }
 
-func transfer(ctx context.Context, s *session, paying paymentFlags, to ed25519.PublicKey, amount uint64) error {
-	c, err := s.connect()
+func transfer(ctx context.Context, s *command.Session, flags paying.Flags, to ed25519.PublicKey, amount uint64) error {
+	c, err := s.Connect()
 	if err != nil {
 		return err
 	}
-	key, err := s.key()
+	key, err := s.Key()
 	if err != nil {
 		return err
 	}
-	paying.about = to
-	payment, err := s.beginPayment(ctx, c, key, paying, "transfer", to, amount)
+	flags.About = to
+	payment, err := paying.Begin(ctx, s, c, key, flags, "transfer", to, amount)
 	if err != nil {
 		return err
 	}
-	defer payment.unlock()
-	_, err = payment.pay(ctx, s, c, func() ([]byte, error) {
-		ctx, cancel := s.limit(ctx)
+	defer payment.Unlock()
+	_, err = payment.Pay(ctx, s, c, func() ([]byte, error) {
+		ctx, cancel := s.Limit(ctx)
 		defer cancel()
 		return c.SignTransfer(ctx, key, to, amount)
 	})
 	if err != nil {
 		return err
 	}
-	if err := s.print(transferView{hexBytes(to), amount, payment.resumed}); err != nil {
+	if err := s.Print(transferView{display.HexBytes(to), amount, payment.Resumed}); err != nil {
 		return err
 	}
-	return payment.conclude(ctx)
+	return payment.Conclude(ctx)
 }
 
 type genesisView struct {
-	ID      hexBytes `json:"id"`
-	Name    string   `json:"name"`
-	Profile string   `json:"profile"`
+	ID      display.HexBytes `json:"id"`
+	Name    string           `json:"name"`
+	Profile string           `json:"profile"`
 	// Unchanged says that a fetch found no era that the file lacked.
 	Unchanged bool `json:"unchanged,omitempty"`
 }
 
 func newGenesisView(g *client.Genesis) genesisView {
 	id := g.ID()
-	return genesisView{ID: id[:], Name: plain(g.Name), Profile: g.Profile}
+	return genesisView{ID: id[:], Name: display.Plain(g.Name), Profile: g.Profile}
 }
 
-func (v genesisView) writeText(w io.Writer) {
+func (v genesisView) WriteText(w io.Writer) {
 	fmt.Fprintf(w, "Network %q, %s profile\n%s\n", v.Name, v.Profile, v.ID)
 }
 
 func genesisCommand() *cobra.Command {
-	show := userCommand(&cobra.Command{
+	show := command.User(&cobra.Command{
 		Use:   "show",
 		Short: "Print the name and id of the network that --genesis founds",
 		Args:  cobra.NoArgs,
-	}, func(_ context.Context, s *session, _ []string) error {
-		g, err := s.genesis()
+	}, func(_ context.Context, s *command.Session, _ []string) error {
+		g, err := s.Genesis()
 		if err != nil {
 			return err
 		}
-		return s.print(newGenesisView(g))
+		return s.Print(newGenesisView(g))
 	})
-	fetch := userCommand(&cobra.Command{
+	fetch := command.User(&cobra.Command{
 		Use:   "fetch [ID]",
 		Short: "Download a gateway's genesis file to the path in --genesis",
 		Long: `Download a gateway's genesis file to the path in --genesis. Everything else is
@@ -219,55 +188,55 @@ If the file is there already, this adds the records of the network's later eras 
 		Args:              cobra.MaximumNArgs(1),
 		ValidArgsFunction: cobra.NoFileCompletions,
 	}, fetchGenesis)
-	update := userCommand(&cobra.Command{
+	update := command.User(&cobra.Command{
 		Use:   "update FILE",
 		Short: "Add the records of later eras to the genesis file, from a replica's or an archive's eras.json",
 		Args:  cobra.ExactArgs(1),
 	}, updateGenesis)
-	return group("genesis", "Get and show the one file that you must trust", show, fetch, update)
+	return command.Group("genesis", "Get and show the one file that you must trust", show, fetch, update)
 }
 
-func fetchGenesis(ctx context.Context, s *session, args []string) error {
-	if len(s.gateways) == 0 {
-		return errNoGateway
+func fetchGenesis(ctx context.Context, s *command.Session, args []string) error {
+	if len(s.Gateways) == 0 {
+		return command.ErrNoGateway
 	}
-	g, err := s.genesisFromAny(ctx, args)
+	g, err := genesisFromAny(ctx, s, args)
 	if err != nil {
 		return err
 	}
-	s.gatherEras(ctx, g)
-	if had, err := s.genesis(); err == nil && had.ID() == g.ID() {
-		return s.addOfferedEras(had, g.Eras)
+	gatherEras(ctx, s, g)
+	if had, err := s.Genesis(); err == nil && had.ID() == g.ID() {
+		return addOfferedEras(s, had, g.Eras)
 	}
 	eras, err := era.Open(g)
 	if err != nil {
-		return checkError{err}
+		return command.CheckError{Err: err}
 	}
-	if err := durable.CreateFile(s.genesisPath, eras.Published().Marshal(), 0o644); err != nil {
-		return explainExisting(err, s.genesisPath)
+	if err := durable.CreateFile(s.GenesisPath, eras.Published().Marshal(), 0o644); err != nil {
+		return command.ExplainExisting(err, s.GenesisPath)
 	}
 	if len(args) == 0 {
-		s.note("This is only the gateway's word. Compare the id with one from a source that you trust.")
+		s.Note("This is only the gateway's word. Compare the id with one from a source that you trust.")
 	}
-	return s.print(newGenesisView(g))
+	return s.Print(newGenesisView(g))
 }
 
 // genesisFromAny asks the gateways in their order, and the next as well if one is slow.
-func (s *session) genesisFromAny(ctx context.Context, args []string) (g *client.Genesis, err error) {
-	health, left := hedge.NewHealth(len(s.gateways), nil), len(s.gateways)
+func genesisFromAny(ctx context.Context, s *command.Session, args []string) (g *client.Genesis, err error) {
+	health, left := hedge.NewHealth(len(s.Gateways), nil), len(s.Gateways)
 	ended := hedge.Run(ctx, hedge.Call[*client.Genesis]{
 		Peers:    health.From(0),
 		Health:   health,
-		Patience: min(quietFor, s.timeout/time.Duration(2*left)),
+		Patience: min(command.QuietFor, s.Timeout/time.Duration(2*left)),
 		Ask: func(ctx context.Context, i int) (*client.Genesis, error) {
-			return s.genesisFrom(ctx, s.gateways[i], args)
+			return genesisFrom(ctx, s, s.Gateways[i], args)
 		},
 		Weigh: func(_ int, offered *client.Genesis, failure error) hedge.Verdict {
 			if g, err = offered, failure; err == nil {
 				return hedge.Done
 			}
 			if left--; left > 0 {
-				s.warn("%v; trying another gateway", err)
+				s.Warn("%v; trying another gateway", err)
 			}
 			return hedge.Drop
 		},
@@ -276,14 +245,14 @@ func (s *session) genesisFromAny(ctx context.Context, args []string) (g *client.
 }
 
 // gatherEras gives g the true eras that any gateway has. Just after a handover, some have yet to learn of it.
-func (s *session) gatherEras(ctx context.Context, g *client.Genesis) {
-	ctx, cancel := context.WithTimeout(ctx, quietFor)
+func gatherEras(ctx context.Context, s *command.Session, g *client.Genesis) {
+	ctx, cancel := context.WithTimeout(ctx, command.QuietFor)
 	defer cancel()
 	id := []string{newGenesisView(g).ID.String()}
-	offers := make([]*client.Genesis, len(s.gateways))
+	offers := make([]*client.Genesis, len(s.Gateways))
 	var asking sync.WaitGroup
-	for i, gateway := range s.gateways {
-		asking.Go(func() { offers[i], _ = s.genesisFrom(ctx, gateway, id) }) // one has answered already
+	for i, gateway := range s.Gateways {
+		asking.Go(func() { offers[i], _ = genesisFrom(ctx, s, gateway, id) }) // one has answered already
 	}
 	asking.Wait()
 	var sound [][]byte
@@ -300,15 +269,15 @@ func (s *session) gatherEras(ctx context.Context, g *client.Genesis) {
 }
 
 // genesisFrom wants the network whose id is in args, if one is.
-func (s *session) genesisFrom(ctx context.Context, gateway string, args []string) (*client.Genesis, error) {
-	ctx, cancel := s.limit(ctx)
+func genesisFrom(ctx context.Context, s *command.Session, gateway string, args []string) (*client.Genesis, error) {
+	ctx, cancel := s.Limit(ctx)
 	defer cancel()
 	g, err := client.FetchGenesis(ctx, gateway)
 	if err != nil {
 		return nil, err
 	}
 	if id := newGenesisView(g).ID; len(args) == 1 && args[0] != id.String() {
-		return nil, checkError{fmt.Errorf("the gateway offers network %s, not %s", id, args[0])}
+		return nil, command.CheckError{Err: fmt.Errorf("the gateway offers network %s, not %s", id, args[0])}
 	}
 	return g, nil
 }

@@ -14,8 +14,12 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/audit"
+	"github.com/quorumglass/quorumglass/internal/cli/auditcmd"
+	"github.com/quorumglass/quorumglass/internal/cli/command"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
+	"github.com/quorumglass/quorumglass/internal/display"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/resultview"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
@@ -33,7 +37,7 @@ const (
 
 // A demo runs one poll on a network of its own, and tells what happens.
 type demo struct {
-	*session
+	*command.Session
 	host   string
 	port   int
 	voters int
@@ -59,7 +63,7 @@ a mailbox for polls of your own. Nothing is left behind.
 This one machine is every party and holds every key, so it could read any ballot.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			d.session = &session{out: cmd.OutOrStdout(), notes: cmd.ErrOrStderr()}
+			d.Session = &command.Session{Out: cmd.OutOrStdout(), Notes: cmd.ErrOrStderr()}
 			return d.run(cmd.Context())
 		},
 	}
@@ -76,7 +80,7 @@ This one machine is every party and holds every key, so it could read any ballot
 func (d *demo) say(format string, args ...any) {
 	d.saying.Lock()
 	defer d.saying.Unlock()
-	fmt.Fprintf(d.out, "%5.1fs  %s\n", time.Since(d.began).Seconds(), fmt.Sprintf(format, args...))
+	fmt.Fprintf(d.Out, "%5.1fs  %s\n", time.Since(d.began).Seconds(), fmt.Sprintf(format, args...))
 }
 
 func (d *demo) run(ctx context.Context) error {
@@ -101,7 +105,7 @@ func (d *demo) run(ctx context.Context) error {
 	if err := d.runPoll(ctx); err != nil {
 		return err
 	}
-	if !d.stay && !isTerminal(d.out) {
+	if !d.stay && !command.IsTerminal(d.Out) {
 		return nil
 	}
 	return d.play(ctx)
@@ -138,8 +142,8 @@ func (d *demo) found(dir string) error {
 	if err != nil {
 		return err
 	}
-	d.gateways = d.network.GatewayURLs()
-	d.client, err = client.New(client.Config{Genesis: d.network.Genesis, Gateways: d.gateways})
+	d.Gateways = d.network.GatewayURLs()
+	d.client, err = client.New(client.Config{Genesis: d.network.Genesis, Gateways: d.Gateways})
 	return err
 }
 
@@ -186,7 +190,7 @@ func (d *demo) runPoll(ctx context.Context) error {
 		return err
 	}
 	if !slices.Equal(result.Counts, sent) {
-		return checkError{fmt.Errorf("the tally is %v, and the voters' own count is %v", result.Counts, sent)}
+		return command.CheckError{Err: fmt.Errorf("the tally is %v, and the voters' own count is %v", result.Counts, sent)}
 	}
 	d.say("The tally equals the simulated voters' own count")
 
@@ -195,11 +199,11 @@ func (d *demo) runPoll(ctx context.Context) error {
 		return err
 	}
 	if !report.Established {
-		return d.printAudit(report, false)
+		return auditcmd.PrintAudit(d.Session, report, false)
 	}
 	d.say("The poll passes. A full audit has checked every ballot and proof, and establishes this result:")
-	v := newResultView(result)
-	v.writeQuestions(d.out, v.Questions)
+	v := resultview.New(result)
+	v.WriteQuestions(d.Out, v.Questions)
 	return nil
 }
 
@@ -215,7 +219,7 @@ func (d *demo) narrate(ctx context.Context, id uint64) error {
 		if stage != lastStage {
 			d.say("%-10s  %s", stage.Name(), announce(job))
 		} else if quarter != lastQuarter {
-			d.say("%-10s  %s", stage.Name(), describeProgress(job))
+			d.say("%-10s  %s", stage.Name(), resultview.DescribeProgress(job))
 		}
 		lastStage, lastQuarter = stage, quarter
 	}
@@ -230,9 +234,9 @@ func announce(job *api.Job) string {
 	case api.Stage_STAGE_VOTING:
 		return "each ballot is encrypted to that key, with a proof that it is valid"
 	case api.Stage_STAGE_DECRYPTING:
-		return fmt.Sprintf("the sum of %s is fixed; any %d members can open that, and only that", count(job.GetTurnout().GetBallots(), "ballot"), t)
+		return fmt.Sprintf("the sum of %s is fixed; any %d members can open that, and only that", display.Count(job.GetTurnout().GetBallots(), "ballot"), t)
 	}
-	return describeProgress(job)
+	return resultview.DescribeProgress(job)
 }
 
 // simulateVoters spreads the ballots over most of the voting time, kills a

@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/quorumglass/quorumglass/internal/cli/mailbox"
+	"github.com/quorumglass/quorumglass/internal/cli/pollcmd"
 	"github.com/quorumglass/quorumglass/internal/crypto/question/questiontest"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/organiser"
@@ -83,7 +84,7 @@ func (d *demo) serveConsole(ctx context.Context) error {
 		return err
 	}
 	keys := vault.Keeper{Store: new(vault.Memory)}.Key // this console ends with the demo
-	return withDesk(filepath.Join(d.network.Dir, "console"), keys, func(desk *organiser.Desk, _ string) error {
+	return pollcmd.WithDesk(filepath.Join(d.network.Dir, "console"), keys, func(desk *organiser.Desk, _ string) error {
 		if err := d.furnish(ctx, desk, box.Port); err != nil {
 			return err
 		}
@@ -91,14 +92,14 @@ func (d *demo) serveConsole(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		fmt.Fprintf(d.out, "Now run a poll of your own, in a browser. Ctrl-C stops everything.\n\n  A sample roll  %s\n  The mailbox    %s\n  The console    %s\n",
+		fmt.Fprintf(d.Out, "Now run a poll of your own, in a browser. Ctrl-C stops everything.\n\n  A sample roll  %s\n  The mailbox    %s\n  The console    %s\n",
 			rollPath, offer.Mailbox, app.URL())
 		return app.Serve(ctx)
 	})
 }
 
 func (d *demo) furnish(ctx context.Context, desk *organiser.Desk, smtpPort int) error {
-	if err := desk.Join(ctx, d.gateways[0], fmt.Sprintf("%x", d.network.Genesis.ID())); err != nil {
+	if err := desk.Join(ctx, d.Gateways[0], fmt.Sprintf("%x", d.network.Genesis.ID())); err != nil {
 		return err
 	}
 	network, err := desk.Network()

@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/quorumglass/quorumglass/internal/cli/command"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/sys/durable"
 	"github.com/quorumglass/quorumglass/internal/sys/lockfile"
@@ -43,7 +44,7 @@ This one machine is every party and holds every key, so it could read any ballot
 			defer unlock()
 			network, err := devnet.New(config)
 			if errors.Is(err, fs.ErrExist) {
-				return withHint(err, "an earlier founding there did not finish: delete what it left, or name another --dir")
+				return command.WithHint(err, "an earlier founding there did not finish: delete what it left, or name another --dir")
 			}
 			if err != nil {
 				return err
@@ -75,7 +76,7 @@ func lockDevnet(ctx context.Context, dir string) (unlock func(), err error) {
 	}
 	path := filepath.Join(dir, "devnet")
 	if lockfile.IsHeld(path) {
-		return nil, withHint(fmt.Errorf("the network in %s is running already", dir), "stop it, or name another --dir")
+		return nil, command.WithHint(fmt.Errorf("the network in %s is running already", dir), "stop it, or name another --dir")
 	}
 	return lockfile.Lock(ctx, path)
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/quorumglass/quorumglass/internal/cli/clitest"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 )
@@ -62,10 +63,10 @@ func TestDocumentedCommandsRun(t *testing.T) {
 		}
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			t.Parallel()
-			_, settings := networkEnv(t, binary, client.SmallCommittee)
+			_, settings := clitest.NetworkEnv(t, binary, client.SmallCommittee)
 			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 			defer cancel()
-			shell := exec.CommandContext(ctx, "sh", "-exc", closingTime.ReplaceAllString(script, "${1}"+closes))
+			shell := exec.CommandContext(ctx, "sh", "-exc", closingTime.ReplaceAllString(script, "${1}"+clitest.Closes))
 			shell.Dir, shell.Env, shell.WaitDelay = t.TempDir(), append(os.Environ(), settings...), time.Second
 			output, err := shell.CombinedOutput()
 			if t.Logf("%s", output); err != nil {

@@ -6,13 +6,14 @@ import (
 	"os"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/cli/command"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/protocol/era"
 	"github.com/quorumglass/quorumglass/internal/sys/durable"
 )
 
-func updateGenesis(_ context.Context, s *session, args []string) error {
-	g, err := s.genesis()
+func updateGenesis(_ context.Context, s *command.Session, args []string) error {
+	g, err := s.Genesis()
 	if err != nil {
 		return err
 	}
@@ -24,37 +25,37 @@ func updateGenesis(_ context.Context, s *session, args []string) error {
 	if err := api.FromJSON(text, given); err != nil {
 		return fmt.Errorf("%s is not a list of eras' records: %w", args[0], err)
 	}
-	return s.addEras(g, given.Records...)
+	return addEras(s, g, given.Records...)
 }
 
 // addOfferedEras says if the gateways had nothing new. They learn of an era only once it is open, which is after "handover submit" returns.
-func (s *session) addOfferedEras(g *client.Genesis, offered [][]byte) error {
+func addOfferedEras(s *command.Session, g *client.Genesis, offered [][]byte) error {
 	before, err := era.Open(g)
 	if err != nil {
-		return checkError{err}
+		return command.CheckError{Err: err}
 	}
 	known := len(before.Records())
 	g.Eras = append(g.Eras, offered...)
 	if after, err := era.Open(g); err == nil && len(after.Records()) == known {
-		s.warn(`no era was added to %s, since no gateway offers a later one. If one has just begun, run this again in a moment, or use "quorumglass genesis update"`, s.genesisPath)
+		s.Warn(`no era was added to %s, since no gateway offers a later one. If one has just begun, run this again in a moment, or use "quorumglass genesis update"`, s.GenesisPath)
 		view := newGenesisView(g)
 		view.Unchanged = true
-		return s.print(view)
+		return s.Print(view)
 	}
-	return s.addEras(g)
+	return addEras(s, g)
 }
 
 // addEras writes the genesis file again. It loses none of g's records, and takes only those that follow from them.
-func (s *session) addEras(g *client.Genesis, records ...*api.LogProof) error {
+func addEras(s *command.Session, g *client.Genesis, records ...*api.LogProof) error {
 	eras, err := era.Open(g)
 	if err == nil {
 		_, err = eras.Take(records...)
 	}
 	if err != nil {
-		return checkError{err}
+		return command.CheckError{Err: err}
 	}
-	if err := durable.WriteFile(s.genesisPath, eras.Published().Marshal(), 0o644); err != nil {
+	if err := durable.WriteFile(s.GenesisPath, eras.Published().Marshal(), 0o644); err != nil {
 		return err
 	}
-	return s.print(newGenesisView(g))
+	return s.Print(newGenesisView(g))
 }

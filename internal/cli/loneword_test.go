@@ -5,38 +5,41 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+
+	"github.com/quorumglass/quorumglass/internal/cli/clitest"
+	"github.com/quorumglass/quorumglass/internal/cli/command"
 )
 
 func TestOneGatewayOfTwoIsMarkedAndIssuesNothing(t *testing.T) {
 	t.Parallel()
-	s := newShell(t)
-	s.run(createPoll)
-	both := " --gateway " + strings.Join(s.network.GatewayURLs(), ",")
-	if output := s.run("balance --json" + both); strings.Contains(output, "lone_word") {
+	s := clitest.New(t)
+	s.Run(clitest.CreatePoll)
+	both := " --gateway " + strings.Join(s.Network.GatewayURLs(), ",")
+	if output := s.Run("balance --json" + both); strings.Contains(output, "lone_word") {
 		t.Errorf("with two gateways: %s", output)
 	}
-	s.run("roll create members.csv")
-	s.network.Gateways[1].Kill()
-	s.refused(exitUnavailable, "no pass was issued", "roll replace 2 ann@example.org"+both)
-	s.says("balance --json"+both, `{"lone_word":true,"`)
-	s.refused(exitUnavailable, "no pass was issued", "poll issue 1 --replace ann@example.org"+both)
-	s.run("poll issue 1 --replace ann@example.org --gateway " + s.network.GatewayURLs()[0])
+	s.Run("roll create members.csv")
+	s.Network.Gateways[1].Kill()
+	s.Refused(command.ExitUnavailable, "no pass was issued", "roll replace 2 ann@example.org"+both)
+	s.Says("balance --json"+both, `{"lone_word":true,"`)
+	s.Refused(command.ExitUnavailable, "no pass was issued", "poll issue 1 --replace ann@example.org"+both)
+	s.Run("poll issue 1 --replace ann@example.org --gateway " + s.Network.GatewayURLs()[0])
 }
 
 func TestAnUpdateThatOnlyRemovesNeedsNoSecondGateway(t *testing.T) {
 	t.Parallel()
-	s := newShell(t)
-	s.write("three.csv", "email\nann@example.org\nbo@example.org\ncy@example.org\n")
-	s.write("two.csv", "email\nann@example.org\nbo@example.org\n")
-	s.run("roll create three.csv")
-	s.network.Gateways[1].Kill()
-	s.says("roll update 1 two.csv --many --gateway "+strings.Join(s.network.GatewayURLs(), ","), "0 joined, 1 left")
+	s := clitest.New(t)
+	s.Write("three.csv", "email\nann@example.org\nbo@example.org\ncy@example.org\n")
+	s.Write("two.csv", "email\nann@example.org\nbo@example.org\n")
+	s.Run("roll create three.csv")
+	s.Network.Gateways[1].Kill()
+	s.Says("roll update 1 two.csv --many --gateway "+strings.Join(s.Network.GatewayURLs(), ","), "0 joined, 1 left")
 }
 
 func TestAFirstGatewayThatHangsDoesNotHoldUpTheGenesis(t *testing.T) {
 	t.Parallel()
-	s := newShell(t)
+	s := clitest.New(t)
 	hung := httptest.NewUnstartedServer(http.NotFoundHandler())
 	defer hung.Close()
-	s.run("genesis fetch --timeout 1h --genesis fetched.json --gateway http://" + hung.Listener.Addr().String() + "," + s.network.GatewayURLs()[0])
+	s.Run("genesis fetch --timeout 1h --genesis fetched.json --gateway http://" + hung.Listener.Addr().String() + "," + s.Network.GatewayURLs()[0])
 }

@@ -26,11 +26,11 @@ func (d *demo) play(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	fmt.Fprintln(d.out)
-	writeExports(d.out, d.network)
-	fmt.Fprintf(d.out, "  export PATH=%s:$PATH\n\n", filepath.Dir(binary))
+	fmt.Fprintln(d.Out)
+	writeExports(d.Out, d.network)
+	fmt.Fprintf(d.Out, "  export PATH=%s:$PATH\n\n", filepath.Dir(binary))
 	if d.host == loopback {
-		fmt.Fprintf(d.out, "To vote from a phone, start again with: quorumglass demo --host %s\n\n", localAddress())
+		fmt.Fprintf(d.Out, "To vote from a phone, start again with: quorumglass demo --host %s\n\n", localAddress())
 		return d.serveConsole(ctx)
 	}
 	if err := d.invitePhone(ctx); err != nil {
@@ -45,12 +45,12 @@ func (d *demo) invitePhone(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	code, err := qrcode.New(client.Link(d.gateways[0], d.client.Issue(d.network.Treasury, id, 0, 1)), qrcode.Low)
+	code, err := qrcode.New(client.Link(d.Gateways[0], d.client.Issue(d.network.Treasury, id, 0, 1)), qrcode.Low)
 	if err != nil {
 		return err
 	}
 	// White on black whatever the terminal's colours: some cameras cannot read a negative.
-	fmt.Fprintf(d.out, "\x1b[97;40m%s\x1b[0m\nScan this within %.0f minutes to vote from your phone.\n\n", code.ToSmallString(false), maxDemoVoting.Minutes())
+	fmt.Fprintf(d.Out, "\x1b[97;40m%s\x1b[0m\nScan this within %.0f minutes to vote from your phone.\n\n", code.ToSmallString(false), maxDemoVoting.Minutes())
 	return nil
 }
 

@@ -8,16 +8,17 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quorumglass/quorumglass/internal/cli/clitest"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
 	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 )
 
 // awaitOutput runs a command until it says all these words.
-func (s *shell) awaitOutput(line string, words ...string) {
+func awaitOutput(s *clitest.Shell, line string, words ...string) {
 	s.Helper()
 	for deadline := time.Now().Add(2 * time.Minute); len(words) > 0; time.Sleep(200 * time.Millisecond) {
-		if output := s.run(line); strings.Contains(output, words[0]) {
+		if output := s.Run(line); strings.Contains(output, words[0]) {
 			words = words[1:]
 		} else if time.Now().After(deadline) {
 			s.Fatalf("%s never said %q:\n%s", line, words[0], output)
@@ -26,7 +27,7 @@ func (s *shell) awaitOutput(line string, words ...string) {
 }
 
 // move runs the manual's commands for moving a stopped operator. The new machine is another folder.
-func (s *shell) move(node *devnet.Node) {
+func move(s *clitest.Shell, node *devnet.Node) {
 	manual, err := os.ReadFile("../../docs/operators.md")
 	_, section, found := strings.Cut(string(manual), "## Move to another machine")
 	if err != nil || !found {
@@ -48,28 +49,28 @@ func (s *shell) move(node *devnet.Node) {
 func TestACommitteeThatMovesIsShownAwayAndThenDecrypts(t *testing.T) {
 	t.Parallel()
 	bugtest.Tool(t, "shred")
-	s := &shell{T: t, binary: devnettest.Binary(t), dir: t.TempDir()}
-	s.network = devnettest.Start(t, devnet.Config{Binary: s.binary, Gateways: 2, Stakes: devnet.EqualStakes(3), FoundFlags: []string{"--away-after=8s"}})
-	s.env = envOf(s.network, s.binary)
+	s := &clitest.Shell{T: t, Binary: devnettest.Binary(t), Dir: t.TempDir()}
+	s.Network = devnettest.Start(t, devnet.Config{Binary: s.Binary, Gateways: 2, Stakes: devnet.EqualStakes(3), FoundFlags: []string{"--away-after=8s"}})
+	s.Env = clitest.EnvOf(s.Network, s.Binary)
 	const create = "poll create --title Ferry --option Yes --option No --voters 3 --min-ballots 1 --committee 3 --closes "
-	s.run(create + "1h")
-	s.run(create + closes + " --decrypt-window 10m")
-	s.run("vote " + s.pass("poll-2-credentials.csv") + " Yes")
-	s.awaitOutput("poll show 1", "3 of 3 are present")
+	s.Run(create + "1h")
+	s.Run(create + clitest.Closes + " --decrypt-window 10m")
+	s.Run("vote " + s.Pass("poll-2-credentials.csv") + " Yes")
+	awaitOutput(s, "poll show 1", "3 of 3 are present")
 
-	for _, node := range s.network.Operators {
+	for _, node := range s.Network.Operators {
 		node.Stop()
 	}
-	s.awaitOutput("poll show 1", "0 of 3 are present", "Warning: 3 members are away, which leaves too few")
-	s.awaitOutput("poll show 1 --json", `"present":0`, `"away":true`)
-	for _, node := range s.network.Operators {
-		s.move(node)
+	awaitOutput(s, "poll show 1", "0 of 3 are present", "Warning: 3 members are away, which leaves too few")
+	awaitOutput(s, "poll show 1 --json", `"present":0`, `"away":true`)
+	for _, node := range s.Network.Operators {
+		move(s, node)
 		if err := node.Start(); err != nil {
 			t.Fatal(err)
 		}
 	}
-	s.awaitOutput("poll show 1", "3 of 3 are present")
-	s.run("vote " + s.pass("poll-1-credentials.csv") + " No")
-	s.awaitOutput("results 2 --wait --csv", "Ferry,Yes,1,")
-	s.run("audit 2")
+	awaitOutput(s, "poll show 1", "3 of 3 are present")
+	s.Run("vote " + s.Pass("poll-1-credentials.csv") + " No")
+	awaitOutput(s, "results 2 --wait --csv", "Ferry,Yes,1,")
+	s.Run("audit 2")
 }

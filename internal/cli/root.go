@@ -11,11 +11,18 @@ import (
 
 	"github.com/inconshreveable/mousetrap"
 	"github.com/spf13/cobra"
+
+	"github.com/quorumglass/quorumglass/internal/cli/auditcmd"
+	"github.com/quorumglass/quorumglass/internal/cli/command"
+	"github.com/quorumglass/quorumglass/internal/cli/nodecmd"
+	"github.com/quorumglass/quorumglass/internal/cli/pollcmd"
+	"github.com/quorumglass/quorumglass/internal/cli/votecmd"
+	"github.com/quorumglass/quorumglass/internal/display"
 )
 
 // Main runs the command line and returns the exit code, with which the process must end at once.
 func Main() int {
-	ctx, end := withEnding(untilSignalled())
+	ctx, end := command.WithEnding(untilSignalled())
 
 	root := newRoot()
 	// On Windows, a double click opens the console, where cobra would send the person to a terminal.
@@ -27,7 +34,7 @@ func Main() int {
 	noteRun(root, &ran)
 	explainArgs(root)
 	cmd, err := root.ExecuteContextC(ctx)
-	if ended := end.finish(); err == nil {
+	if ended := end.Finish(); err == nil {
 		err = ended
 	}
 	if err == nil {
@@ -35,13 +42,13 @@ func Main() int {
 	}
 	if !ran {
 		// Cobra's suggestions come on lines of their own.
-		err = withHint(usagef("%s", strings.Join(strings.Fields(err.Error()), " ")), `see "%s --help"`, cmd.CommandPath())
+		err = command.WithHint(command.Usagef("%s", strings.Join(strings.Fields(err.Error()), " ")), `see "%s --help"`, cmd.CommandPath())
 	}
-	v := judge(err)
-	if asJSON, _ := cmd.Flags().GetBool(jsonFlag); asJSON {
-		writeJSON(os.Stderr, v)
+	v := command.Judge(err)
+	if asJSON, _ := cmd.Flags().GetBool(command.JsonFlag); asJSON {
+		command.WriteJSON(os.Stderr, v)
 	} else {
-		v.writeText(os.Stderr)
+		v.WriteText(os.Stderr)
 	}
 	return v.Code
 }
@@ -81,7 +88,7 @@ func explainArgs(cmd *cobra.Command) {
 	if check := cmd.Args; check != nil && !cmd.HasSubCommands() {
 		cmd.Args = func(cmd *cobra.Command, args []string) error {
 			if check(cmd, args) != nil {
-				return usagef("got %s; the usage is: %s", count(len(args), "argument"), cmd.UseLine())
+				return command.Usagef("got %s; the usage is: %s", display.Count(len(args), "argument"), cmd.UseLine())
 			}
 			return nil
 		}
@@ -113,20 +120,20 @@ func newRoot() *cobra.Command {
 		Use:   "quorumglass",
 		Short: "Polls over encrypted ballots, tallied by a committee of strangers",
 		Long: "Polls over encrypted ballots, tallied by a committee of strangers.\n\n" +
-			settingsHelp + "\n\n" + exitHelp,
+			command.SettingsHelp + "\n\n" + command.ExitHelp,
 		Version:           version(),
 		SilenceUsage:      true,
 		SilenceErrors:     true,
-		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error { return applySettings(cmd) },
+		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error { return command.ApplySettings(cmd) },
 	}
-	root.PersistentFlags().String(configFlag, "", "read settings from this `file`")
+	root.PersistentFlags().String(command.ConfigFlag, "", "read settings from this `file`")
 	addSection(root, "Try it:", demoCommand(), devnetCommand())
-	addSection(root, "Run a poll:", consoleCommand(), rollCommand(), pollCommand(), signinCommand(), resultsCommand(), countCommand(), oddsCommand())
-	addSection(root, "Vote:", voteCommand(), receiptCommand(), ballotCommand())
-	addSection(root, "Audit:", auditCommand(), exportCommand(), checkpointCommand())
+	addSection(root, "Run a poll:", pollcmd.ConsoleCommand(), pollcmd.RollCommand(), pollcmd.PollCommand(), pollcmd.SigninCommand(), pollcmd.ResultsCommand(), pollcmd.CountCommand(), pollcmd.OddsCommand())
+	addSection(root, "Vote:", votecmd.VoteCommand(), votecmd.ReceiptCommand(), votecmd.BallotCommand())
+	addSection(root, "Audit:", auditcmd.AuditCommand(), auditcmd.ExportCommand(), auditcmd.CheckpointCommand())
 	addSection(root, "Keys and money:", genesisCommand(), keyCommand(), balanceCommand(), transferCommand())
-	addSection(root, "Run a network:", foundCommand(), amendCommand(), handoverCommand(), withResetTools(ledgerCommand()), boxCommand(), withOperatorTools(operatorCommand()), gatewayCommand(), doctorCommand())
-	readInBaseTen(root)
+	addSection(root, "Run a network:", nodecmd.FoundCommand(), nodecmd.AmendCommand(), nodecmd.HandoverCommand(), nodecmd.WithResetTools(nodecmd.LedgerCommand()), nodecmd.BoxCommand(), nodecmd.WithOperatorTools(nodecmd.OperatorCommand()), nodecmd.GatewayCommand(), nodecmd.DoctorCommand())
+	command.ReadInBaseTen(root)
 	return root
 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/csv"
 	"errors"
-	"flag"
 	"fmt"
 	"math"
 	"os"
@@ -20,31 +19,13 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quorumglass/quorumglass/api"
-
+	"github.com/quorumglass/quorumglass/internal/cli/clitest"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
 	"github.com/quorumglass/quorumglass/internal/cli/mailbox"
 )
 
-// closes is how long the tests' polls stay open: enough for a few dozen commands
-// on a slow machine.
-const closes = "1m"
-
-func TestMain(m *testing.M) {
-	// These tests mostly wait for polls to close, so overlap them even on two cores.
-	flag.Set("test.parallel", "12")
-	os.Exit(m.Run())
-}
-
-// networkEnv starts a network, and returns the settings with which commands reach it.
-func networkEnv(t testing.TB, binary string, operators int) (*devnet.Network, []string) {
-	network := devnettest.Start(t, devnet.Config{Binary: binary, Gateways: 2, Stakes: devnet.EqualStakes(operators)})
-	return network, envOf(network, binary)
-}
-
-func envOf(network *devnet.Network, binary string) []string {
-	return append(network.Env(), "PATH="+filepath.Dir(binary)+string(os.PathListSeparator)+os.Getenv("PATH"))
-}
+func TestMain(m *testing.M) { clitest.Main(m) }
 
 // TestScripts runs each file of testdata against a network of its own.
 func TestScripts(t *testing.T) {
@@ -54,12 +35,12 @@ func TestScripts(t *testing.T) {
 	for _, script := range scripts {
 		t.Run(filepath.Base(script), func(t *testing.T) {
 			t.Parallel()
-			network, settings := networkEnv(t, binary, 4)
+			network, settings := clitest.NetworkEnv(t, binary, 4)
 			testscript.Run(t, testscript.Params{
 				Files: []string{script},
 				Setup: func(env *testscript.Env) error {
 					env.Vars = append(env.Vars, settings...)
-					env.Vars = append(env.Vars, "QUORUMGLASS_COMMITTEE=3", "CLOSES="+closes, "TZ=UTC",
+					env.Vars = append(env.Vars, "QUORUMGLASS_COMMITTEE=3", "CLOSES="+clitest.Closes, "TZ=UTC",
 						"OPERATOR_KEYS="+network.Operators[0].KeysDir, "KEEPER_KEY="+filepath.Join(network.Dir, "replica-1", "keeper.key"))
 					return nil
 				},
@@ -75,10 +56,10 @@ func TestScripts(t *testing.T) {
 						ts.Check(loseBallots(t.Context(), network, args))
 					},
 					"back-up": func(ts *testscript.TestScript, _ bool, _ []string) {
-						ts.Check(whileStopped(t.Context(), network, func(dir string) error { return copyFolder(dir, dir+".copy") }))
+						ts.Check(whileStopped(t.Context(), network, func(dir string) error { return clitest.CopyFolder(dir, dir+".copy") }))
 					},
 					"restore": func(ts *testscript.TestScript, _ bool, _ []string) {
-						ts.Check(whileStopped(t.Context(), network, func(dir string) error { return copyFolder(dir+".copy", dir) }))
+						ts.Check(whileStopped(t.Context(), network, func(dir string) error { return clitest.CopyFolder(dir+".copy", dir) }))
 					},
 					"stop-ledger": func(*testscript.TestScript, bool, []string) {
 						network.Ledgers[0].Stop()
@@ -102,10 +83,6 @@ func whileStopped(ctx context.Context, network *devnet.Network, do func(dir stri
 		err = errors.Join(err, do(node.KeysDir))
 	}
 	return errors.Join(err, network.Start(ctx))
-}
-
-func copyFolder(from, to string) error {
-	return errors.Join(os.RemoveAll(to), exec.Command("cp", "-Rp", from, to).Run())
 }
 
 // lose-ballots wipes every box.

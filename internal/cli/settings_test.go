@@ -6,6 +6,9 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/quorumglass/quorumglass/internal/cli/clitest"
+	"github.com/quorumglass/quorumglass/internal/cli/command"
 )
 
 func TestSettings(t *testing.T) {
@@ -18,7 +21,7 @@ func TestSettings(t *testing.T) {
 		if err := cmd.ParseFlags([]string{"--config", path, "--listen", "flag"}); err != nil {
 			t.Fatal(err)
 		}
-		return func(name string) string { return cmd.Flag(name).Value.String() }, applySettings(cmd)
+		return func(name string) string { return cmd.Flag(name).Value.String() }, command.ApplySettings(cmd)
 	}
 	t.Setenv("QUORUMGLASS_LISTEN", "environment")
 	t.Setenv("QUORUMGLASS_LOG_LEVEL", "environment")
@@ -39,12 +42,12 @@ func TestSettings(t *testing.T) {
 
 func TestAGatewayIsNamedByItsKeyAndURL(t *testing.T) {
 	t.Parallel()
-	s := newShell(t)
-	old := s.network.Genesis.Gateways[0]
+	s := clitest.New(t)
+	old := s.Network.Genesis.Gateways[0]
 	replace := fmt.Sprintf("settings propose change.json --drop-gateway %s --add-gateway %x,https://new.example.org", old.URL, []byte(old.Key))
-	s.refused(exitUsage, "want KEY,URL", replace+",a,b")
-	s.run(replace)
-	s.run(strings.Replace(replace, "change.json", "as-in-version-2.json", 1) + ",new.example.org:7402")
+	s.Refused(command.ExitUsage, "want KEY,URL", replace+",a,b")
+	s.Run(replace)
+	s.Run(strings.Replace(replace, "change.json", "as-in-version-2.json", 1) + ",new.example.org:7402")
 }
 
 // A node does not start on a settings file that names what it does not know.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/quorumglass/quorumglass/internal/cli/clitest"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
 )
@@ -21,40 +22,40 @@ import (
 func TestEveryCommandKeepsItsTimeoutWithTooFewSigners(t *testing.T) {
 	t.Parallel()
 	binary := devnettest.Binary(t)
-	s := shellOn(t, binary, devnettest.Start(t, devnet.Config{Binary: binary, Ledgers: 3, Gateways: 2, Stakes: devnet.EqualStakes(4), FoundFlags: []string{"--signers=3"}}))
-	s.write("members.csv", "email\nann@example.org\nbob@example.org\ncy@example.org\n")
-	s.run(createPoll + "--closes " + closes)
-	ended := s.pass("poll-1-credentials.csv")
-	s.run("vote " + ended + " For")
-	s.run(createPoll + "--spare 5")
-	s.run(createPoll + "--spare 6")
-	s.run(createPoll + "--spare 7")
-	s.run(createPoll + "--spare 8")
+	s := clitest.On(t, binary, devnettest.Start(t, devnet.Config{Binary: binary, Ledgers: 3, Gateways: 2, Stakes: devnet.EqualStakes(4), FoundFlags: []string{"--signers=3"}}))
+	s.Write("members.csv", "email\nann@example.org\nbob@example.org\ncy@example.org\n")
+	s.Run(clitest.CreatePoll + "--closes " + clitest.Closes)
+	ended := s.Pass("poll-1-credentials.csv")
+	s.Run("vote " + ended + " For")
+	s.Run(clitest.CreatePoll + "--spare 5")
+	s.Run(clitest.CreatePoll + "--spare 6")
+	s.Run(clitest.CreatePoll + "--spare 7")
+	s.Run(clitest.CreatePoll + "--spare 8")
 	for range 4 { // each command waits for its turn at a roll
-		s.run("roll create members.csv")
+		s.Run("roll create members.csv")
 	}
-	open := s.pass("poll-2-credentials.csv")
-	challenge := strings.Fields(s.run("vote " + open + " For --challenge"))
-	s.write("early.json", s.run("checkpoint get --json"))
-	s.run("settings propose next.json --draw-charge 2")
+	open := s.Pass("poll-2-credentials.csv")
+	challenge := strings.Fields(s.Run("vote " + open + " For --challenge"))
+	s.Write("early.json", s.Run("checkpoint get --json"))
+	s.Run("settings propose next.json --draw-charge 2")
 	for _, replica := range []string{"1", "2", "3"} {
-		s.run("settings sign next.json --key " + s.network.Dir + "/replica-" + replica + "/keeper.key")
+		s.Run("settings sign next.json --key " + s.Network.Dir + "/replica-" + replica + "/keeper.key")
 	}
-	account := s.run("key new other.key")
-	seat := " --seat 3=" + s.network.Ledgers[2].Address
-	s.run("handover plan roster" + seat)
+	account := s.Run("key new other.key")
+	seat := " --seat 3=" + s.Network.Ledgers[2].Address
+	s.Run("handover plan roster" + seat)
 	for range 3 {
-		for _, n := range s.network.Ledgers[:2] {
-			s.try(fmt.Sprintf("handover join roster --number %d --keys %s --data %s", n.Index+1, n.KeysDir, n.DataDir))
+		for _, n := range s.Network.Ledgers[:2] {
+			s.Try(fmt.Sprintf("handover join roster --number %d --keys %s --data %s", n.Index+1, n.KeysDir, n.DataDir))
 		}
-		s.try("handover join roster --number 3 --keys new-keys --data new-data --keeper " + account[:64]) // whoever has finished is refused
+		s.Try("handover join roster --number 3 --keys new-keys --data new-data --keeper " + account[:64]) // whoever has finished is refused
 	}
 	for _, replica := range []string{"1", "2", "3"} {
-		s.run("handover sign roster/charter.json --key " + s.network.Dir + "/replica-" + replica + "/keeper.key")
+		s.Run("handover sign roster/charter.json --key " + s.Network.Dir + "/replica-" + replica + "/keeper.key")
 	}
-	s.run("results 1 --wait")
-	s.write("late.json", s.run("checkpoint get --json"))
-	s.network.Ledgers[2].Stop()
+	s.Run("results 1 --wait")
+	s.Write("late.json", s.Run("checkpoint get --json"))
+	s.Network.Ledgers[2].Stop()
 
 	site := httptest.NewServer(http.NotFoundHandler())
 	defer site.Close()
@@ -62,14 +63,14 @@ func TestEveryCommandKeepsItsTimeoutWithTooFewSigners(t *testing.T) {
 		"poll notify 99 --callback " + site.URL + " --callback-secret " + strings.Repeat("A", 44),
 		"signin --poll 99 --oidc-client-id polls --url " + site.URL + " --oidc-issuer " + site.URL,
 		"results 1", "results 2", "audit 1", "audit 1 --quick", "audit log", "export 1", "odds", "balance", "transfer " + account[:64] + " 1",
-		createPoll, createPoll + "--quote", "poll draft copy.yaml --copy 1", "poll show 2", "poll list", "poll cancel 3", "poll watch 99",
+		clitest.CreatePoll, clitest.CreatePoll + "--quote", "poll draft copy.yaml --copy 1", "poll show 2", "poll list", "poll cancel 3", "poll watch 99",
 		"poll issue 2 --voters 1", "poll invite 3", "poll remind 4", "poll voters 5", "poll extend 2 --closes 4h", "poll close 2", "poll release 99",
 		"roll create members.csv", "roll add 6 members.csv", "roll remove 7 ann@example.org", "roll replace 8 ann@example.org", "roll update 9 members.csv", "roll invite 6", "roll voters 7",
-		"vote " + ended + " For", "vote " + ended + " Against", "vote " + open + " For --challenge --save-in again", "ballot check " + challenge[len(challenge)-1], "receipt get 1 " + s.serial(0),
+		"vote " + ended + " For", "vote " + ended + " Against", "vote " + open + " For --challenge --save-in again", "ballot check " + challenge[len(challenge)-1], "receipt get 1 " + s.Serial(0),
 		"checkpoint get", "checkpoint compare early.json late.json", "genesis fetch --genesis fetched.json",
 		"settings show", "settings propose other.json", "settings submit next.json",
 		"handover plan later" + seat, "handover submit roster/charter.json",
-		"operator status --keys " + s.network.Operators[0].KeysDir, "operator leave --keys " + s.network.Operators[1].KeysDir,
+		"operator status --keys " + s.Network.Operators[0].KeysDir, "operator leave --keys " + s.Network.Operators[1].KeysDir,
 	}
 	var running sync.WaitGroup
 	for _, line := range lines {
@@ -78,7 +79,7 @@ func TestEveryCommandKeepsItsTimeoutWithTooFewSigners(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), 45*time.Second)
 			defer cancel()
 			began := time.Now()
-			cmd := s.command(ctx, line+" --timeout 2s")
+			cmd := s.Command(ctx, line+" --timeout 2s")
 			output, _ := cmd.CombinedOutput()
 			t.Logf("%.1f s, exit %d: %.30s", time.Since(began).Seconds(), cmd.ProcessState.ExitCode(), line)
 			if ctx.Err() != nil || strings.Contains(string(output), "--help") {

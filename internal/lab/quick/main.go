@@ -22,6 +22,7 @@ import (
 
 // starters are the functions through which tests come to run other programs.
 var starters = []string{
+	"clitest.New", "clitest.NewThirdEdition", "clitest.NetworkEnv",
 	"devnettest.Binary", "devnettest.Start", "bugtest.Open", "bugtest.Tool",
 	"exec.Command", "exec.CommandContext", "exec.LookPath", "testscript.Run",
 }

@@ -27,7 +27,7 @@ type Settings struct {
 	// StakeDelayMs is the least time from an operator's leaving to the return of its stake.
 	StakeDelayMs int64 `json:"stake_delay_ms"`
 	// Capacity is the ballots a second that the network takes at a close. Zero is unlimited.
-	// Both capacities are off by default: see --capacity in internal/cli.
+	// Both capacities are off by default: see --capacity in internal/cli/nodecmd.
 	Capacity uint64 `json:"capacity"`
 	// BatchCapacity is the batches a second that the ledger takes. Zero is unlimited, and
 	// is left out, since the first edition of the rules does not know this setting.

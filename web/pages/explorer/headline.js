@@ -1,5 +1,5 @@
 // A question's result in a few lines. One that decides nothing gets figures, and no verdict.
-// The printed report has the same rule, in internal/cli/headline.go.
+// The printed report has the same rule, in internal/resultview/headline.go.
 
 import { count, decimal, number, percent } from "./format.js";
 

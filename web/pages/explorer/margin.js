@@ -1,4 +1,4 @@
-// How close a result is, so that a reader can tell whether missing ballots could matter. internal/cli/margin.go has the same rule.
+// How close a result is, so that a reader can tell whether missing ballots could matter. internal/resultview/margin.go has the same rule.
 
 import { parseShare } from "../../module/numbers.js";
 import { weighed } from "./format.js";

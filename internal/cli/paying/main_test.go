@@ -1,0 +1,9 @@
+package paying
+
+import (
+	"testing"
+
+	"github.com/quorumglass/quorumglass/internal/cli/clitest"
+)
+
+func TestMain(m *testing.M) { clitest.Main(m) }

@@ -1,0 +1,515 @@
+package pollcmd
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/cli/command"
+	"github.com/quorumglass/quorumglass/internal/display"
+	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/organiser"
+	"github.com/quorumglass/quorumglass/internal/organiser/plan"
+	"github.com/quorumglass/quorumglass/internal/organiser/post"
+	"github.com/quorumglass/quorumglass/internal/resultview"
+	"github.com/quorumglass/quorumglass/internal/sys/durable"
+)
+
+// An outreach is a command that follows a poll by its register, which remembers what was sent to whom.
+type outreach struct {
+	// isForRoll says that the number is a standing roll's.
+	isForRoll    bool
+	issuer       issuer
+	registerPath string
+	mail         organiser.Mail
+	text         organiser.Text
+	bodyPath     string
+}
+
+// A lentDesk is a register's desk, and the id of its one poll.
+type lentDesk struct {
+	*organiser.Desk
+	id string
+}
+
+func (o *outreach) command(cmd *cobra.Command, run func(ctx context.Context, s *command.Session, desk *lentDesk) error) *cobra.Command {
+	return o.bareCommand(cmd, func(ctx context.Context, s *command.Session, poll string) error {
+		return o.withDesk(ctx, s, poll, func(desk *lentDesk) error { return run(ctx, s, desk) })
+	})
+}
+
+// bareCommand is for one that opens the desk by itself.
+func (o *outreach) bareCommand(cmd *cobra.Command, run func(ctx context.Context, s *command.Session, poll string) error) *cobra.Command {
+	cmd.Args, cmd.ValidArgsFunction = cobra.ExactArgs(1), command.CompletePolls
+	cmd.Flags().SortFlags = false
+	cmd.Flags().StringVar(&o.registerPath, "register", "", "the poll's register `file` (default the one in this folder)")
+	cmd.Flags().StringVar(&o.issuer.registrarPath, "registrar", "", registrarHelp)
+	return command.User(cmd, func(ctx context.Context, s *command.Session, args []string) error { return run(ctx, s, args[0]) })
+}
+
+func (o *outreach) withDesk(ctx context.Context, s *command.Session, poll string, use func(*lentDesk) error) error {
+	c, err := s.Connect()
+	if err != nil {
+		return err
+	}
+	o.mail.Tested = o.mail.Host != ""
+	desk, err := o.openRegister(ctx, s, c, poll, &o.mail)
+	if err != nil {
+		return err
+	}
+	defer desk.Close()
+	lent := &lentDesk{desk.Desk, desk.ID}
+	// A reminder lasts only as long as its command, which may have been killed.
+	if err := desk.DropReminders(lent.id); err != nil {
+		return err
+	}
+	refreshing, cancel := s.LimitStall(ctx)
+	err = desk.Refresh(refreshing, lent.id)
+	cancel()
+	if err != nil {
+		return err
+	}
+	if err := lent.warnIfBehind(s, desk.File); err != nil {
+		return err
+	}
+	return use(lent)
+}
+
+func (d *lentDesk) warnIfBehind(s *command.Session, file string) error {
+	voters, err := d.Voters(d.id, "all", "")
+	revoked := slices.DeleteFunc(voters, func(v organiser.Voter) bool { return !v.Revoked })
+	if len(revoked) > 0 {
+		s.Warn(`%s lists %s whose pass has been revoked since, so they get no link from it, and it cannot tell if they have voted; name the latest register with --register, or see "poll issue --recall"`,
+			file, display.Count(len(revoked), "voter"))
+	}
+	return err
+}
+
+func (o *outreach) openRegister(ctx context.Context, s *command.Session, c *client.Client, number string, mail *organiser.Mail) (*organiser.Register, error) {
+	if err := o.issuer.readKey(s); err != nil {
+		return nil, err
+	}
+	config := organiser.RegisterConfig{Client: c, File: o.registerPath, Mail: mail}
+	if o.isForRoll {
+		id, err := parseRoll(number)
+		if err != nil {
+			return nil, err
+		}
+		standing, err := o.issuer.openStanding(ctx, s, id, config)
+		return standing.Register, err
+	}
+	poll, err := command.ParsePoll(number)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := s.Limit(ctx)
+	defer cancel()
+	job, err := c.AnyRecord(ctx, poll)
+	if err != nil {
+		return nil, err
+	}
+	return o.issuer.openRegister(ctx, s, job, config)
+}
+
+func (o *outreach) addMailFlags(cmd *cobra.Command, flags *pflag.FlagSet) {
+	addPaceFlags(flags, &o.mail)
+	flags.IntVar(&o.mail.Port, "smtp-port", post.DefaultPort, "the mail server's port")
+	flags.BoolVar(&o.mail.ImplicitTLS, "smtp-implicit-tls", false, "speak TLS from the first byte, and not STARTTLS, as is always done on ports 465 and 2465")
+	flags.StringVar(&o.mail.Hello, "smtp-hello", "", "the `name` to greet it with (default the sender's domain)")
+	flags.StringVar(&o.mail.Password, "smtp-password", "", "your password; set QUORUMGLASS_SMTP_PASSWORD, which other users cannot see")
+	flags.StringVar(&o.mail.From, "sender", "", `the `+"`address`"+` that messages come from, such as "Our Club <polls@example.org>"`)
+	addOAuthFlags(flags, &o.mail.OAuth)
+	flags.StringVar(&o.mail.RefreshToken, "smtp-refresh-token", "", `what "poll mail-token" printed; set QUORUMGLASS_SMTP_REFRESH_TOKEN`)
+	flags.StringVar(&o.text.Subject, "subject", "", "a subject of your own")
+	flags.StringVar(&o.bodyPath, "body", "", "a text `file` of your own, with {link}, and if you like {name}, {title}, {closes} and {second_link}")
+	cmd.MarkFlagRequired("smtp-host")
+	cmd.MarkFlagRequired("sender")
+}
+
+// reword changes one of a poll's texts, as far as the flags say. The desk keeps the change.
+func (o *outreach) reword(desk *organiser.Desk, id string, which func(*organiser.Wording) *organiser.Text) error {
+	status, err := desk.Status(id)
+	if err != nil {
+		return err
+	}
+	text := which(&status.Wording)
+	if o.text.Subject != "" {
+		text.Subject = o.text.Subject
+	}
+	if o.bodyPath != "" {
+		body, err := os.ReadFile(o.bodyPath)
+		if err != nil {
+			return err
+		}
+		body, _, err = transform.Bytes(unicode.BOMOverride(encoding.UTF8Validator), body)
+		if err != nil {
+			return command.UsageError{Err: fmt.Errorf("%s is not in UTF-8, so its accents would be garbled; save it as UTF-8", o.bodyPath)}
+		}
+		text.Body = strings.ReplaceAll(string(body), "\r\n", "\n")
+	}
+	return desk.SetWording(id, status.Wording)
+}
+
+func inviteCommand(kind string) *cobra.Command {
+	o := outreach{isForRoll: kind == ofRoll}
+	var testTo string
+	cmd := &cobra.Command{
+		Use:   "invite " + strings.ToUpper(kind),
+		Short: "Send each voter their link by email",
+		Long: `Send each voter their link by email. Try it first with --test.
+
+Run it again after a crash, or after adding voters or replacing a pass: it sends only
+what has not been sent. "` + kind + ` voters" shows what became of each message.`,
+		Example: `  quorumglass ` + kind + ` invite 7 --smtp-host smtp.example.org --smtp-user polls --sender polls@example.org --test me@example.org`,
+	}
+	o.addMailFlags(cmd, cmd.Flags())
+	cmd.Flags().StringVar(&testTo, "test", "", "send only one message, with no real link, to this `address`")
+	return o.command(cmd, func(ctx context.Context, s *command.Session, desk *lentDesk) error {
+		id := desk.id
+		if err := o.reword(desk.Desk, id, func(w *organiser.Wording) *organiser.Text { return &w.Invitation }); err != nil {
+			return err
+		}
+		if testTo != "" {
+			if err := desk.SendTest(ctx, id, testTo); err != nil {
+				return err
+			}
+			return s.Print(testedView{testTo})
+		}
+		if err := desk.Invite(id); err != nil {
+			return err
+		}
+		return sendAll(ctx, s, desk)
+	})
+}
+
+type testedView struct {
+	To string `json:"test_sent_to"`
+}
+
+func (v testedView) WriteText(w io.Writer) {
+	fmt.Fprintf(w, "The test message was sent to %s. If it arrives, run this again without --test.\n", v.To)
+}
+
+func remindCommand() *cobra.Command {
+	var o outreach
+	var at string
+	var anew bool
+	cmd := &cobra.Command{
+		Use:   "remind POLL",
+		Short: "Send their link again to those who have not voted",
+		Long: `Send their link again to those who have not voted.
+
+If it is cut short, run it again: it finishes that reminder, and begins no other.`,
+	}
+	o.addMailFlags(cmd, cmd.Flags())
+	cmd.Flags().StringVar(&at, "at", "0s", "wait until this `time`, such as 2d or \"2030-05-01 09:00\"")
+	// Gets past a message that never goes; there is no gain to measure. Off, because a server that was only down
+	// looks the same, and all would be reminded twice. Turn it on if one message fails at every run
+	// (journal/bugs/reminder-repeated-after-three-tries.md).
+	cmd.Flags().BoolVar(&anew, "anew", false, "begin a new reminder, even if an earlier one is unfinished")
+	return o.bareCommand(cmd, func(ctx context.Context, s *command.Session, poll string) error {
+		now := time.Now()
+		due, err := plan.ParseTime(at, now)
+		if err != nil {
+			return command.UsageError{Err: err}
+		}
+		var isSet bool
+		var set organiser.Status
+		err = o.withDesk(ctx, s, poll, func(desk *lentDesk) (err error) {
+			if set, err = desk.Status(desk.id); err == nil {
+				isSet, err = o.remindOrSet(ctx, s, desk, due, now, anew)
+			}
+			return err
+		})
+		if err != nil || !isSet {
+			return err
+		}
+		return o.remindWhenDue(ctx, s, poll, due, len(set.Moves))
+	})
+}
+
+// remindWhenDue follows any moves of the close but the first few, which were known. The desk is shut
+// while it waits, so other commands can use it, and the register is read anew.
+func (o *outreach) remindWhenDue(ctx context.Context, s *command.Session, poll string, due time.Time, known int) (err error) {
+	for putOff := true; putOff && err == nil; {
+		if !s.JSON {
+			s.Note("Waiting until %s. Leave this running; Ctrl-C calls the reminder off.", display.LocalTime(due))
+		}
+		remind := func(desk *lentDesk) error {
+			status, err := desk.Status(desk.id)
+			if err != nil {
+				return err
+			}
+			due, known = organiser.FollowMoves(due, status.Moves[min(known, len(status.Moves)):]), len(status.Moves)
+			if putOff = time.Until(due.Round(0)) > 0; putOff {
+				return nil
+			}
+			return o.remind(ctx, s, desk, due)
+		}
+		err = whenDue(ctx, due, func() error { return o.withDesk(ctx, s, poll, remind) })
+	}
+	return err
+}
+
+func (o *outreach) rewordReminder(desk *lentDesk) error {
+	return o.reword(desk.Desk, desk.id, func(w *organiser.Wording) *organiser.Text { return &w.Reminder })
+}
+
+func (o *outreach) setReminder(desk *lentDesk, due time.Time) error {
+	if err := o.rewordReminder(desk); err != nil {
+		return err
+	}
+	return desk.Remind(desk.id, due)
+}
+
+func (o *outreach) remind(ctx context.Context, s *command.Session, desk *lentDesk, due time.Time) error {
+	if err := o.setReminder(desk, due); err != nil {
+		return err
+	}
+	return sendOn(ctx, s, desk, true)
+}
+
+// remindOrSet sets a reminder that is not due yet. It begins none while one is unfinished, since this is then most likely the same command again.
+func (o *outreach) remindOrSet(ctx context.Context, s *command.Session, desk *lentDesk, due, asked time.Time, anew bool) (isSet bool, err error) {
+	unfinished, err := desk.IsReminding(desk.id)
+	unfinished = unfinished && !anew
+	switch past := organiser.CheckReminderTime(due, asked); {
+	case err != nil:
+		return false, err
+	case !unfinished && past != nil:
+		return false, command.UsageError{Err: past}
+	case !unfinished && time.Until(due) > 0:
+		return true, o.setReminder(desk, due)
+	case !unfinished:
+		return false, o.remind(ctx, s, desk, due)
+	}
+	s.Warn("an earlier reminder was cut short, so this only finishes it, and at once; for a new reminder, run this again afterwards, or with --anew")
+	if err := o.rewordReminder(desk); err != nil {
+		return false, err
+	}
+	return false, sendOn(ctx, s, desk, false)
+}
+
+// sendOn is sendAll after any pause, for a reminder that this run may have begun.
+func sendOn(ctx context.Context, s *command.Session, desk *lentDesk, begun bool) error {
+	if err := desk.Pause(desk.id, false); err != nil {
+		return err
+	}
+	start := time.Now()
+	err := sendAll(ctx, s, desk)
+	return cmp.Or(err, desk.KeepLastRefusals(desk.id, start, begun))
+}
+
+// whenDue calls do at a time by the wall clock, and again for as long as the desk is in use or the network is out of reach.
+func whenDue(ctx context.Context, due time.Time, do func() error) error {
+	ticker := time.NewTicker(time.Second)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-ticker.C:
+		}
+		if time.Now().Before(due.Round(0)) {
+			continue
+		}
+		err := do()
+		if !command.Is[organiser.InUseError](err) && !api.ReasonOf(err).Retryable() && !errors.Is(err, context.DeadlineExceeded) {
+			return err
+		}
+	}
+}
+
+// sendAll runs the desk until it has nothing more to send, or the mail server gives trouble. One that asks for patience gets it.
+func sendAll(ctx context.Context, s *command.Session, desk *lentDesk) error {
+	before, err := desk.Status(desk.id)
+	if err != nil {
+		return err
+	}
+	if before.MailWarning != "" && before.Progress.Inviting > 0 {
+		s.Warn("%s", before.MailWarning)
+	}
+	var toldOfDelay time.Time
+	var unheard error
+	var running sync.WaitGroup
+	defer running.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	running.Go(func() { desk.RunMailing(ctx, desk.id) })
+	report, clear := s.Progress("Sending")
+	for ctx.Err() == nil {
+		status, err := desk.Sending(desk.id)
+		switch {
+		case err != nil:
+			return err
+		case status.MailTrouble != "":
+			clear()
+			return command.WithHint(organiser.Problem(status.MailTrouble), goesOn)
+		case !status.HasMailToSend():
+			clear()
+			if status, err = desk.Status(desk.id); err != nil {
+				return err
+			}
+			return cmp.Or(s.Print(turnoutView{status: status}), checkAllSent(before, status))
+		case unheard != nil:
+			clear()
+			return command.WithHint(unheard, goesOn)
+		case status.MailDelay != "" && time.Since(toldOfDelay) > time.Hour:
+			toldOfDelay = time.Now()
+			s.Warn("mail is waiting, and will go on by itself; leave this running, or run it again later. %s", display.Plain(status.MailDelay))
+		}
+		report(max(before.Voters-status.Messages["waiting"], 0), before.Voters)
+		time.Sleep(time.Second / 2)
+		unheard = desk.awaitTurnoutIfReminding(ctx, s, status)
+	}
+	return ctx.Err()
+}
+
+const goesOn = "nobody is lost: the same command goes on from here"
+
+// awaitTurnoutIfReminding waits no longer than the timeout. Invitations need no network.
+func (d *lentDesk) awaitTurnoutIfReminding(ctx context.Context, s *command.Session, status organiser.Status) error {
+	reminding, err := d.IsReminding(d.id)
+	if err != nil || (!reminding && status.Messages["waiting"] > 0) {
+		return err
+	}
+	ctx, cancel := s.Limit(ctx)
+	defer cancel()
+	return d.AwaitTurnout(ctx, d.id)
+}
+
+// checkAllSent is for when no message is waiting any more.
+func checkAllSent(before, after organiser.Status) error {
+	isMissed := func(r organiser.Reminder) bool { return r.Missed }
+	if after.Unsent > before.Unsent || slices.ContainsFunc(after.Reminders, isMissed) {
+		return api.Refuse(api.Reason_REASON_TOO_LATE, "the poll closed before all the messages were sent")
+	}
+	if refused := after.Messages["failed"] - before.Messages["failed"]; refused > 0 && after.IsRoll {
+		return command.WithHint(fmt.Errorf("the mail server refused %s", display.Count(refused, "message")), `"quorumglass roll voters %d --only failed" says why`, after.Number)
+	} else if refused > 0 {
+		return command.WithHint(fmt.Errorf("the mail server refused %s", display.Count(refused, "message")),
+			`"quorumglass poll voters %d --only failed" says why; "poll invite" tries them again, and "poll issue --replace" with --address corrects an address`, after.Number)
+	}
+	return nil
+}
+
+func votersCommand(kind string) *cobra.Command {
+	o := outreach{isForRoll: kind == ofRoll}
+	var selection, linksPath, lettersPath string
+	var asCSV bool
+	cmd := &cobra.Command{
+		Use:   "voters POLL",
+		Short: "Show turnout by group and who has voted, or write letters or a mail merge",
+		Example: `  quorumglass poll voters 7 --only not-voted
+  quorumglass poll voters 7 --only no-address --letters letters.html`,
+	}
+	if o.isForRoll {
+		cmd.Use, cmd.Short, cmd.Example = "voters ROLL", "List a standing roll's members, or write letters or a mail merge", "  quorumglass roll voters 7 --csv"
+	}
+	cmd.Flags().StringVar(&selection, "only", "all", "list these voters: all, voted, not-voted, no-address, or failed, whose message was refused")
+	// Gives a file for a spreadsheet. Off, because a terminal wants text. Turn it on to save the list. Not
+	// measured, and no journal entry.
+	cmd.Flags().BoolVar(&asCSV, "csv", false, "list them as CSV")
+	cmd.Flags().StringVar(&linksPath, "links", "", "write their links to this new CSV `file`, for a mail merge")
+	cmd.Flags().StringVar(&lettersPath, "letters", "", "write letters with QR codes to this new HTML `file`, to print")
+	cmd.MarkFlagsMutuallyExclusive("csv", "links", "letters")
+	return o.command(cmd, func(_ context.Context, s *command.Session, desk *lentDesk) error {
+		id := desk.id
+		voters, err := desk.Voters(id, selection, "")
+		write, path := desk.WriteLinks, linksPath
+		switch {
+		case err != nil:
+			return command.UsageError{Err: err}
+		case asCSV:
+			return desk.WriteVoters(s.Out, id, voters)
+		case lettersPath != "":
+			write, path = desk.WriteLetters, lettersPath
+		case linksPath == "":
+			status, err := desk.Status(id)
+			if err != nil {
+				return err
+			}
+			if !cmd.Flags().Changed("only") {
+				voters = nil
+			}
+			return s.Print(turnoutView{status, voters})
+		}
+		var text bytes.Buffer
+		if err := write(&text, id, voters); err != nil {
+			return err
+		}
+		return command.ExplainExisting(durable.CreateFile(path, text.Bytes(), 0o600), path)
+	})
+}
+
+type turnoutView struct {
+	status organiser.Status
+	listed []organiser.Voter
+}
+
+func (v turnoutView) MarshalJSON() ([]byte, error) {
+	var text bytes.Buffer
+	s := v.status
+	fields := map[string]any{"poll": s.Number, "voters": s.Voters, "voted": s.Voted, "groups": s.Groups, "messages": s.Messages, "reminders": s.Reminders}
+	if v.listed != nil {
+		type voter struct {
+			organiser.Voter
+			Weight json.Number `json:"weight"`
+		}
+		listed := make([]voter, len(v.listed))
+		for i, one := range v.listed {
+			listed[i] = voter{one, resultview.Weighed(one.Weight, s.Decimals)}
+		}
+		fields["listed"] = listed
+	}
+	err := command.WriteJSON(&text, fields)
+	return text.Bytes(), err
+}
+
+func (v turnoutView) WriteText(w io.Writer) {
+	s := v.status
+	if len(v.listed) > 0 {
+		display.Table(w, func(w io.Writer) {
+			fmt.Fprintln(w, "NAME\tEMAIL\tGROUP\tVOTED\tLATEST MESSAGE")
+			for _, voter := range v.listed {
+				m := voter.Message
+				fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s %s %s\n", display.Plain(voter.Name), display.Plain(voter.Email), display.Plain(voter.Group), voter.HasVoted(), m.Kind, m.State, display.Plain(m.Detail))
+			}
+		})
+		fmt.Fprintln(w)
+	}
+	if s.IsRoll {
+		fmt.Fprintf(w, "Roll %d has %s.\n", s.Number, display.Count(s.Voters, "member"))
+		s.Groups = nil
+	} else {
+		fmt.Fprintf(w, "%d of %d have voted in poll %d.\n", s.Voted, s.Voters, s.Number)
+	}
+	display.Table(w, func(w io.Writer) {
+		for _, g := range s.Groups {
+			fmt.Fprintf(w, "  %s\t%d of %d\t%s\n", resultview.GroupLabel(g.Breakdown, g.Group), g.Voted, g.Voters, display.Bar(float64(g.Voted), float64(g.Voters)))
+		}
+	})
+	m := s.Messages
+	fmt.Fprintf(w, "Messages: %d sent, %d waiting, %d failed. Voters without an address: %d.\n", m["sent"], m["waiting"], m["failed"], m["no-address"])
+	for _, r := range s.Reminders {
+		if r.Done && !r.Missed {
+			fmt.Fprintf(w, "The reminder of %s was for %s.\n", display.LocalTime(time.UnixMilli(cmp.Or(r.QueuedMs, r.DueMs))), display.Count(int(r.Messages), "voter"))
+		}
+	}
+}

@@ -1,0 +1,69 @@
+package pollcmd
+
+import (
+	"slices"
+
+	"github.com/spf13/pflag"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/cli/command"
+	"github.com/quorumglass/quorumglass/internal/organiser"
+	"github.com/quorumglass/quorumglass/internal/organiser/plan"
+	"github.com/quorumglass/quorumglass/internal/organiser/roll"
+)
+
+// follow has the file read as the first of a register's roll was, but for what the flags say.
+func (r *rollSource) follow(register *organiser.Register, spec *api.JobSpec) (err error) {
+	r.first, err = register.Columns()
+	r.GroupsAsWritten = r.GroupsAsWritten || roll.KeepsSpellings(spec)
+	if !r.roundsAnew {
+		r.RoundWeights = r.first.RoundWeights
+	}
+	return err
+}
+
+// readLater reads a file of members for a standing roll that exists. It refuses to weigh or group them otherwise
+// than the others only because of what its columns are called.
+func (r *rollSource) readLater(register standingRegister, flags *pflag.FlagSet) (rollView, error) {
+	r.roundsAnew = flags.Changed("round-weights")
+	if err := r.follow(register.Register, register.spec); err != nil {
+		return rollView{}, err
+	}
+	list, err := r.readWhole(longFile)
+	if err != nil {
+		return list, err
+	}
+	isWeighted, err := register.IsWeighted()
+	switch {
+	case err != nil:
+		return list, err
+	case !isWeighted && list.isWeighted() && r.WeightColumn == "" && r.first.Weight == "":
+		return list, command.WithHint(command.Usagef("each of roll %s's members has weight 1, and %s gives others", register.ID, list.File),
+			"give --weight-column none for a weight of 1, or --weight-column %d for those in the file", list.Columns.Weight)
+	}
+	if err := r.checkGrouped(list, register.spec); err != nil {
+		return list, err
+	}
+	err = list.conform(roll.Form{Breakdowns: roll.FormOf(register.spec).Breakdowns, Decimals: register.Decimals()})
+	return list, err
+}
+
+// checkGrouped refuses a file with no column of groups, all of whose voters would be counted under no group.
+func (r *rollSource) checkGrouped(list rollView, spec *api.JobSpec) error {
+	isDivided := len(spec.GetGroups()) > 0 || plan.Dividing(spec.GetBreakdowns()) != nil
+	if _, _, takesBlanks := (roll.Voter{}).In(spec); !isDivided || !takesBlanks || list.Columns.Group != 0 || len(r.GroupColumns) > 0 {
+		return nil
+	}
+	return command.WithHint(command.Usagef("the roll has groups, and %s gives none", list.File),
+		"name its column with --group-column, or give --group-column none if these voters are in no group")
+}
+
+func (v rollView) isWeighted() bool {
+	return slices.ContainsFunc(v.Roll, func(voter roll.Voter) bool { return voter.Weight != v.Decimals.One() })
+}
+
+func addDifferentPeopleFlag(flags *pflag.FlagSet, to *bool) {
+	// Admits namesakes; there is no gain to measure. Off, because one person under two addresses would count
+	// twice. Turn it on when you have checked whom a refusal names (journal/bugs/one-person-got-two-links.md).
+	flags.BoolVar(to, "different-people", false, "go on even if a newcomer looks like somebody who has had a link")
+}

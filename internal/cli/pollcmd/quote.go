@@ -1,0 +1,53 @@
+package pollcmd
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/quorumglass/quorumglass/internal/display"
+	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/organiser/plan"
+)
+
+type quoteView struct {
+	Terms   []plan.Term `json:"terms"`
+	Skipped []int       `json:"skipped_rows,omitempty"`
+	Fee     uint64      `json:"fee"`
+	Charge  uint64      `json:"charge"`
+	Total   uint64      `json:"total"`
+	// ForExtension is the part of the total that pays for the time from the close to the LatestClose.
+	ForExtension uint64    `json:"for_extension"`
+	LatestClose  time.Time `json:"latest_close,omitzero"`
+	Odds         string    `json:"-"`
+}
+
+func newQuoteView(ctx context.Context, c *client.Client, quote *client.Quote, voters client.Size) (v quoteView, err error) {
+	v = quoteView{Fee: quote.Fee, Charge: quote.Charge, Total: quote.Total()}
+	v.Terms = append(plan.Terms(quote.Spec, voters), plan.Term{Name: "Voters", Text: fmt.Sprint(voters.Voters)})
+	if opens := quote.Spec.GetOpensMs(); opens != 0 {
+		v.Terms = append(v.Terms, plan.Term{Name: "Opens", Text: display.LocalTime(display.LedgerTime(opens))})
+	}
+	v.Terms = append(v.Terms, plan.Term{Name: "Closes", Text: display.LocalTime(display.LedgerTime(quote.Spec.GetClosesMs()))})
+	if _, latest := quote.Spec.CloseRange(); latest > quote.Spec.GetClosesMs() {
+		v.LatestClose = display.LedgerTime(latest)
+	}
+	v.ForExtension, err = c.PriceOfExtension(ctx, quote)
+	return v, err
+}
+
+func (v quoteView) WriteText(w io.Writer) {
+	display.Table(w, func(w io.Writer) {
+		for _, term := range v.Terms {
+			fmt.Fprintf(w, "%s\t%s\n", term.Name, display.Plain(term.Text))
+		}
+	})
+	fmt.Fprintf(w, "This poll costs %d: a fee of %d, which comes back if it fails, and a charge of %d, which does not.\n", v.Total, v.Fee, v.Charge)
+	if !v.LatestClose.IsZero() {
+		fmt.Fprintf(w, "It can be extended until %s (--latest-close), which accounts for %d of that.\n", display.LocalTime(v.LatestClose), v.ForExtension)
+	}
+	if v.Odds != "" {
+		fmt.Fprintln(w, v.Odds)
+	}
+}

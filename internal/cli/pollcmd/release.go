@@ -1,0 +1,135 @@
+package pollcmd
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/audit"
+	"github.com/quorumglass/quorumglass/internal/cli/auditcmd"
+	"github.com/quorumglass/quorumglass/internal/cli/command"
+	"github.com/quorumglass/quorumglass/internal/display"
+	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/organiser"
+)
+
+// openLocked opens a result for its organiser, and explains the lock to anybody else.
+func openLocked(ctx context.Context, s *command.Session, c *client.Client, locked *client.LockedError) (*client.Result, error) {
+	id, explained := locked.Job.GetId(), command.WithHint(locked, `its organiser can read it with --key, and release it`)
+	if s.KeyPath == "" {
+		return nil, explained
+	}
+	key, err := s.Key()
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := s.LimitStall(ctx)
+	defer cancel()
+	result, err := c.ResultFor(ctx, key, id)
+	if locked, still := errors.AsType[*client.LockedError](err); still && locked.Lost {
+		return nil, command.WithHint(locked, `the network dropped what opens it before it was wholly upgraded to version 3.1; you can still read an archive, with "quorumglass audit --unlock"`)
+	} else if still {
+		return nil, explained
+	}
+	if err == nil && result.Private {
+		s.Warn(`this result is locked, so nobody else can read or check it until "quorumglass poll release %d"`, id)
+	}
+	return result, err
+}
+
+func releaseCommand() *cobra.Command {
+	var path string
+	cmd := &cobra.Command{
+		Use:   "release POLL",
+		Short: "Make a locked result public, for good",
+		Long: `Save an archive of a locked poll, and then make its result public, for good. It needs
+the --key that created the poll. It is free, and safe to run again. After the network's
+retention there is nothing to save: name your archive with --output, and it gets the release.`,
+		Args:              cobra.ExactArgs(1),
+		ValidArgsFunction: command.CompletePolls,
+	}
+	cmd.Flags().StringVarP(&path, "output", "o", "", "the archive's `file` (default poll-N-locked.zip)")
+	return command.User(cmd, func(ctx context.Context, s *command.Session, args []string) error {
+		id, err := command.ParsePoll(args[0])
+		if err != nil {
+			return err
+		}
+		key, err := s.Key()
+		if err != nil {
+			return err
+		}
+		c, err := s.Connect()
+		if err != nil {
+			return err
+		}
+		checking, cancel := s.Limit(ctx)
+		defer cancel()
+		job, err := c.CheckReleasable(checking, key, id)
+		if err != nil {
+			return err
+		}
+		v := releasedView{Poll: id}
+		if !client.Outlived(c.Genesis(), job) { // or else there is nothing left to save
+			v.Archive = cmp.Or(path, fmt.Sprintf("poll-%d-locked.zip", id))
+			if err := keepArchive(ctx, s, c, key, job, v.Archive); err != nil {
+				return err
+			}
+		}
+		releasing, cancel := s.LimitStall(ctx)
+		defer cancel()
+		if err := c.Release(releasing, key, id); err != nil {
+			return err
+		}
+		if v.Archive == "" && path != "" && command.CheckAbsent(path) != nil {
+			if err := keepArchive(ctx, s, c, key, job, path); err != nil {
+				return command.WithHint(err, "the result is released all the same")
+			}
+			if err := organiser.AddRelease(ctx, c, path); err != nil {
+				return command.WithHint(err, "the result is released, and %s is unchanged", path)
+			}
+			s.Note("%s now has the release.", path)
+		} else if v.Archive == "" && path != "" {
+			s.Warn("no archive has the release: %s is not there, and it is too late to save one", path)
+		}
+		return s.Print(v)
+	})
+}
+
+// keepArchive saves the ballots and proofs, which may be near the end of their retention. An earlier run's file will do, if it opens.
+func keepArchive(ctx context.Context, s *command.Session, c *client.Client, key ed25519.PrivateKey, job *api.Job, path string) error {
+	if command.CheckAbsent(path) == nil {
+		unavailable, err := auditcmd.Export(ctx, s, c, job.GetId(), path)
+		if len(unavailable) > 0 {
+			s.Warn("%s lacks %s, which could not be had", path, display.Count(len(unavailable), "part"))
+		}
+		return err
+	}
+	saved, err := auditcmd.AuditArchive(ctx, s, path, audit.Options{Depth: audit.Quick, Organiser: key})
+	if err != nil || !bytes.Equal(saved.Job.GetRequested().GetDigest(), job.GetRequested().GetDigest()) {
+		return command.Usagef("%s is there already, and is no archive of poll %d; name another file with --output", path, job.GetId())
+	}
+	if !slices.ContainsFunc(saved.Checks, func(check audit.Check) bool { return check.Name == "result" && check.Verdict == audit.OK }) {
+		return command.Usagef("%s is there already, but the result cannot be read from it; name another file with --output", path)
+	}
+	return nil
+}
+
+type releasedView struct {
+	Poll    uint64 `json:"released"`
+	Archive string `json:"archive,omitempty"`
+}
+
+func (v releasedView) WriteText(w io.Writer) {
+	fmt.Fprintf(w, "The result of poll %d is released. Anybody can now read and check it.\n", v.Poll)
+	if v.Archive != "" {
+		fmt.Fprintf(w, "%s was saved first. For an archive that has the release: quorumglass export %d\n", v.Archive, v.Poll)
+	}
+}

@@ -1,0 +1,117 @@
+package pollcmd
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/cli/command"
+	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/resultview"
+)
+
+func ResultsCommand() *cobra.Command {
+	var wait, asCSV, asHTML, asBLT bool
+	cmd := &cobra.Command{
+		Use:   "results POLL",
+		Short: "Check a poll's decryption, and print its result",
+		Long: `Print a poll's result, having checked that it is in the signed log and is proved to
+be the decryption of the total committed at the close. That total is taken on the
+word of the signers that it names. To check it too, ballot by ballot, use
+"quorumglass audit". Once the proofs have outlived the network's retention, it says
+so, and checks only the log. A locked result needs its organiser's --key.`,
+		Aliases:           []string{"result"},
+		Args:              cobra.ExactArgs(1),
+		ValidArgsFunction: command.CompletePolls,
+	}
+	// Saves asking again. Off, because a poll may be open for weeks. Turn it on near the close, or in a script.
+	// Not measured, and no journal entry.
+	cmd.Flags().BoolVar(&wait, "wait", false, "wait for the poll to end")
+	// These give a file for a spreadsheet or a printer. Off, because a terminal wants text. Turn one on to save
+	// the result. Not measured, and no journal entry.
+	cmd.Flags().BoolVar(&asCSV, "csv", false, "print CSV")
+	cmd.Flags().BoolVar(&asHTML, "html", false, "print a report, as HTML for printing")
+	cmd.Flags().BoolVar(&asBLT, "blt", false, `print the ballots of a transferable vote, for "quorumglass count" or another program`)
+	cmd.MarkFlagsMutuallyExclusive("blt", "csv")
+	cmd.MarkFlagsMutuallyExclusive("blt", "html")
+	return command.User(cmd, func(ctx context.Context, s *command.Session, args []string) error {
+		c, err := s.Connect()
+		if err != nil {
+			return err
+		}
+		id, err := s.FindPoll(ctx, c, args[0])
+		if err != nil {
+			return err
+		}
+		result, err := fetchResult(ctx, s, c, id, wait)
+		if locked, ok := errors.AsType[*client.LockedError](err); ok {
+			result, err = openLocked(ctx, s, c, locked)
+		}
+		if err != nil {
+			return err
+		}
+		if asHTML {
+			return resultview.WriteReport(s.Out, result)
+		}
+		v := resultview.New(result)
+		if asBLT {
+			return printBLT(v, s, result)
+		}
+		if asCSV {
+			warnBesideFile(v, s)
+			return v.WriteCSV(s.Out)
+		}
+		v.Locked = result.Private
+		return s.Print(v)
+	})
+}
+
+func fetchResult(ctx context.Context, s *command.Session, c *client.Client, id uint64, wait bool) (*client.Result, error) {
+	if wait {
+		observer := c.NewObserver()
+		defer observer.Close()
+		return observer.Await(ctx, id)
+	}
+	ctx, cancel := s.LimitStall(ctx)
+	defer cancel()
+	result, err := c.Result(ctx, id)
+	if api.ReasonOf(err) == api.Reason_REASON_TOO_EARLY {
+		err = command.WithHint(err, "add --wait to wait for it")
+	}
+	return result, err
+}
+
+// warnBesideFile says on standard error what the text would have said of how far to trust the figures.
+func warnBesideFile(v resultview.Result, s *command.Session) {
+	signers := "members " + resultview.MemberNumbers(v.Signers)
+	if v.Boxed {
+		signers = "the keepers' boxes"
+	}
+	s.Warn(`the ballots were taken on the word of %s; "quorumglass audit %d" checks them`, signers, v.Poll)
+	if v.Unproved {
+		s.Warn("the proofs have outlived the network's retention, so these figures are only the signed log's word")
+	}
+	if v.QuorumMet != nil && !*v.QuorumMet {
+		fmt.Fprintln(s.Notes, strings.TrimSpace(v.QuorumNote()))
+	}
+	v.WriteShutOut(s.Notes)
+}
+
+// printBLT also says what such a file has no room for.
+func printBLT(v resultview.Result, s *command.Session, result *client.Result) error {
+	if err := resultview.WriteBLT(s.Out, result); errors.Is(err, resultview.ErrNoBallots) {
+		return command.Usagef("%w", err)
+	} else if err != nil {
+		return err
+	}
+	warnBesideFile(v, s)
+	if slices.ContainsFunc(v.Questions, func(q resultview.QuestionResult) bool { return q.Stages != nil && q.ByLot }) {
+		s.Warn("a tie was broken by lot; to count as the poll did, give --lot %x", result.Job.GetDrawn().GetBeacon().GetSignature())
+	}
+	return nil
+}

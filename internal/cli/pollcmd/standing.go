@@ -1,0 +1,117 @@
+package pollcmd
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/cli/command"
+	"github.com/quorumglass/quorumglass/internal/display"
+	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/organiser"
+	"github.com/quorumglass/quorumglass/internal/organiser/plan"
+	"github.com/quorumglass/quorumglass/internal/organiser/roll"
+)
+
+const standingRegisterHelp = "the standing roll's register `file` (default the one in this folder)"
+
+// A standingRegister is open at a standing roll's own row.
+type standingRegister struct {
+	*organiser.Register
+	made *api.VoterRoll
+	spec *api.JobSpec
+}
+
+func parseRoll(text string) (uint64, error) {
+	id, err := strconv.ParseUint(text, 10, 64)
+	if err != nil || id == 0 {
+		return 0, command.Usagef(`%q is not a roll's number, which "roll create" gave`, text)
+	}
+	return id, nil
+}
+
+// openStanding is openRegister for a standing roll. It also settles which gateways the links name.
+func (i *issuer) openStanding(ctx context.Context, s *command.Session, id uint64, config organiser.RegisterConfig) (r standingRegister, err error) {
+	ctx, cancel := s.Limit(ctx)
+	defer cancel()
+	if r.made, config.Nonce, err = config.Client.StandingRollAsMade(ctx, id); err != nil {
+		return r, err
+	}
+	if config.Job, err = organiser.RollRecord(ctx, config.Client, r.made); err != nil {
+		return r, err
+	}
+	if r.spec = config.Job.Spec(); len(i.sites) == 0 {
+		for _, gateway := range config.Job.GetRequested().GetGateways() {
+			i.sites = append(i.sites, gateway.GetUrl())
+		}
+	}
+	if len(i.sites) == 0 {
+		i.sites = s.Gateways
+	}
+	r.Register, err = i.openRegisterOf(ctx, s, config)
+	return r, err
+}
+
+// standingWords take the place of obstacleWords.
+var standingWords = map[organiser.Obstacle]struct{ what, hint string }{
+	organiser.StaleRoll: {"{file} is out of date: roll {roll} has been changed from another copy",
+		nameLatest + `; if that is lost, give "roll update" the present members, with those who joined since in the order of their joining`},
+	organiser.BeingAmended:   {"a change to roll {roll} was cut short", "run that command again"},
+	organiser.OtherFirstRoll: {"these are not the members that roll {roll} began with", "give the same members in the same order, with the same weights and groups"},
+	organiser.WeightUnknown:  {"roll {roll}'s members have weights, and this file gives none", "name its column with --weight-column, or give --weight-column none for a weight of 1"},
+	organiser.HasNumber:      {"{voter} is a member already, with another name, weight or group", `change those with "roll replace" or "roll update"`},
+	organiser.NotListed:      {`"{voter}" is not a member of roll {roll}`, "give their address, or their name if they have none"},
+	organiser.AddressTaken:   {"{voter} is another member's address", ""},
+	organiser.LeaversAddress: {"{voter} was another member's address", `"roll add" brings that member back`},
+	organiser.InNoGroup:      {"{voter} is in none of the roll's groups", "those are fixed: {groups}"},
+	organiser.EndsMany:       {"this would end {count} members' links, so nothing was changed", "see that it is the right file, and give --many"},
+	organiser.MayHaveMoved: {"some leave and some join while poll {count} is open, and one whose address has changed could vote twice",
+		`change an address with "roll replace --address"; if no newcomer is one of those who leave, give --different-people`},
+	organiser.Namesake: {"a newcomer has a name or address like that of the member {voter}, who could get a second link",
+		`if it is one person, use "roll replace --address"; if they are two, give --different-people`},
+	organiser.MayBeBack: {"{voter} has left and may have voted in poll {count}, which is open, so under another address they could vote twice",
+		`if a newcomer is that person, add them as they were and use "roll replace --address"; if none is, give --different-people`},
+	organiser.RemakeMustWait: {"{file} is out of date, and cannot tell which numbers these members have, so one could vote twice in poll {count}",
+		nameLatest + "; if that is lost, run this command again once the poll has closed"},
+	organiser.RemakeEndsLinks: {"{file} is out of date, and cannot tell which numbers these members have, so nothing was changed",
+		nameLatest + "; if that is lost, give --many: it ends {count} links, and gives new ones to those of their holders who are in the file"},
+	organiser.OpenPollFull: {"poll {count} is open, and has no room for so many more voters or so much more weight", "wait for its close; a poll gets more room with --spare and --max-weight"},
+	organiser.Exposed:      obstacleWords[organiser.Exposed],
+	organiser.Overtaken:    obstacleWords[organiser.Overtaken],
+}
+
+// explain is explainObstacle for a standing roll.
+func (r standingRegister) explain(err error) error {
+	refusal, ok := errors.AsType[organiser.RollError](err)
+	words, hasWords := standingWords[refusal.Obstacle]
+	if !ok || !hasWords {
+		return err
+	}
+	values := []string{"{file}", r.File, "{roll}", fmt.Sprint(r.made.GetId()), "{groups}", groupChoices(r.spec)}
+	return command.WithHint(command.Usagef("%s", refusal.Fill(words.what, values...)), "%s", display.Plain(refusal.Fill(words.hint, values...)))
+}
+
+// prepareOnRoll is creation.prepare for a poll of a standing roll. The register stays open, so that the roll does not change meanwhile.
+func (cr *creation) prepareOnRoll(ctx context.Context, s *command.Session, c *client.Client) (spec *api.JobSpec, err error) {
+	p := &cr.plan
+	p.Unweighted, p.Ungrouped = p.WeightColumn == roll.None, slices.Equal(p.GroupColumns, []string{roll.None})
+	readsFile := p.Roll != "" || p.RoundWeights > 0 || p.WeightDecimals.Given || (p.WeightColumn != "" && !p.Unweighted) || (len(p.GroupColumns) > 0 && !p.Ungrouped)
+	if readsFile || p.Voters > 0 || cr.issuer.path != "" {
+		return nil, command.WithHint(command.Usagef("a poll of a standing roll takes its voters, weights, groups and passes from that roll"),
+			"with --roll-id, give only --weight-column none to count each member once, or --group-column none for no results by group")
+	}
+	cr.standing, err = cr.issuer.openStanding(ctx, s, p.RollID, organiser.RegisterConfig{Client: c, File: cr.registerPath})
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, s.Timeout)
+	defer cancel()
+	cr.electorate = new(plan.Electorate)
+	if *cr.electorate, err = cr.standing.Electorate(ctx); err != nil {
+		return nil, cr.standing.explain(err)
+	}
+	return p.specBy(func() (*api.JobSpec, error) { return p.SpecOn(*cr.electorate) })
+}

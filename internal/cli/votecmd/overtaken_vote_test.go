@@ -1,0 +1,75 @@
+package votecmd
+
+import (
+	"net/http"
+	"os"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
+	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/rpc"
+	"github.com/quorumglass/quorumglass/internal/sys/sleep"
+)
+
+// votedAtHome returns a folder that has cast a first ballot, with its code.
+func (a assembly) votedAtHome(poll uint64) booth {
+	home := booth{dir: a.t.TempDir(), id: poll}
+	first, err := a.vote(home, "1")
+	a.must(err)
+	home.code, err = ballot.ParseChangeCode(first.ChangeCode)
+	a.must(err)
+	return home
+}
+
+func (a assembly) wantTurn(turn uint32, b booth, answer string) {
+	a.t.Helper()
+	if got, err := a.vote(b, answer); err != nil || got.Turn != turn {
+		a.t.Fatalf("want turn %d, and got %+v, %v", turn, got, err)
+	}
+}
+
+func TestAChangeWhoseReceiptNeverCameCanBeChanged(t *testing.T) {
+	inAssembly(t, func(t *testing.T, a assembly) {
+		home := a.votedAtHome(a.open(time.Hour, 3).ID)
+		a.wantTurn(1, home, "2")
+		a.must(os.Remove(receiptName(home.dir, home.id, 0, 1) + receiptExtension))
+		a.wantTurn(2, home, "3")
+		a.wantTurn(2, home, "3")
+	})
+}
+
+// noProofs holds back all but ballots and stubs, from the first of those until some time.
+type noProofs struct {
+	http.RoundTripper
+	until    time.Time
+	hasBegun atomic.Bool
+}
+
+func (n *noProofs) RoundTrip(request *http.Request) (*http.Response, error) {
+	if path := request.URL.Path; path == rpc.CastPath || path == rpc.StubPath {
+		n.hasBegun.Store(true)
+	} else if n.hasBegun.Load() {
+		if err := sleep.For(request.Context(), time.Until(n.until)); err != nil {
+			return nil, err
+		}
+	}
+	return n.RoundTripper.RoundTrip(request)
+}
+
+func TestAChangeThatIsRefusedAsOvertakenGivesNoticeBeforeItHasProof(t *testing.T) {
+	inAssembly(t, func(t *testing.T, a assembly) {
+		poll := a.open(30*time.Second, 3)
+		home := a.votedAtHome(poll.ID)
+		a.wantTurn(1, booth{dir: t.TempDir(), id: home.id, code: home.code}, "2")
+
+		link := &http.Client{Transport: &noProofs{RoundTripper: a.NewHTTPClient().Transport, until: poll.Closes.Add(5 * time.Second)}}
+		var err error
+		home.client, err = client.New(client.Config{Genesis: a.Genesis, Gateways: []string{a.Genesis.Gateways[0].URL}, HTTPClient: link})
+		a.must(err)
+		defer home.client.Close()
+		time.Sleep(time.Until(poll.Closes.Add(-6 * time.Second)))
+		a.wantTurn(2, home, "3")
+	})
+}

@@ -1,0 +1,151 @@
+package votecmd
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/cli/command"
+	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
+	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/resultview"
+	"github.com/quorumglass/quorumglass/internal/sys/durable"
+)
+
+// chooseTurn decides which of the voter's ballots a run with --change is about. If the folder's last has these answers,
+// the command is a repeat, and only sends that again. A new one could undo a change made elsewhere since.
+func (b *booth) chooseTurn(ctx context.Context) error {
+	if b.code == (client.ChangeCode{}) {
+		return nil
+	}
+	for b.turn = math.MaxUint8; b.turn > 0 && !b.hasBallot(); {
+		b.turn--
+	}
+	if b.turn > 0 && !b.challenge {
+		data, err := os.ReadFile(b.path(".ballot"))
+		if err != nil {
+			return err
+		}
+		if _, err := b.compareKeptAnswers(ctx, data); !errors.Is(err, errOtherAnswers) {
+			return err
+		}
+	}
+	asking, cancel := b.LimitStall(ctx)
+	defer cancel()
+	poll, err := b.open(asking)
+	if err != nil {
+		return err
+	}
+	answers, unread := parseAnswers(resultview.Questions(poll.Job.Spec()), b.args) // booth.make explains that
+	if text, err := os.ReadFile(b.noticePath()); err == nil && json.Unmarshal(text, &b.notice) != nil {
+		b.notice = client.Notice{}
+	}
+	change := client.ChangeOfLast{Pass: b.pass, Code: b.code, Answers: answers, Notice: &b.notice}
+	switch kept := b.lastCounted(); {
+	case kept != nil && !b.isOvertaken:
+		b.parent, err = b.client.ParentOf(asking, poll, kept)
+		b.fallback = &change
+	case unread == nil && !b.challenge:
+		if err = b.changeLast(ctx, poll, change); err == nil || errors.Is(err, ballot.ErrBadChange) || errors.Is(err, client.ErrInvalidAnswer) {
+			return b.explainUnmade(err)
+		} else if b.notice.Tickets != nil && api.ReasonOf(err).Retryable() {
+			return command.WithHint(err, "the change came in time, but has yet to be cast; run the same command again, now, until there is a receipt")
+		}
+	default:
+		b.parent, err = b.client.Replaceable(asking, poll, b.pass.Serial)
+	}
+	if err != nil {
+		return command.WithHint(err, "nothing was cast; --change is for a vote that has been counted, in a poll that allows changes")
+	}
+	b.turn = b.parent.Turn + 1
+	return nil
+}
+
+func (b *booth) noticePath() string { return b.pathOf(0, ".notice") }
+
+// changeLast makes the change of a ballot that the folder lacks. That needs no ledger for its ticket either.
+func (b *booth) changeLast(ctx context.Context, poll *client.Poll, change client.ChangeOfLast) (err error) {
+	ctx, stop := b.awaitingGateways(ctx, client.CastTrace{Ticketed: b.keepNotice})
+	defer stop()
+	if b.change, err = b.client.MakeChangeOfLast(ctx, poll, change); err != nil {
+		return err
+	}
+	header, err := ballot.PeekHeader(b.change.Data)
+	b.turn = header.Turn
+	return err
+}
+
+func (b *booth) keepNotice([]string) {
+	text, _ := json.Marshal(b.notice) // it has no field that can fail
+	if err := durable.WriteFile(b.noticePath(), text, 0o600); err != nil {
+		b.Note("The change's ticket could not be saved, so let this command run to its end: %v", err)
+	}
+}
+
+// lastCounted returns the receipt of the folder's last ballot that has one, or nil. A change of that needs no ledger for its ticket.
+func (b *booth) lastCounted() *api.Receipt {
+	for turn := int(b.turn); turn >= 0; turn-- {
+		data, unread := os.ReadFile(b.pathOf(uint8(turn), ".ballot"))
+		receipt, err := command.LoadReceipt(receiptName(b.dir, b.id, b.pass.Serial, uint32(turn)) + receiptExtension)
+		if digest := client.BallotDigest(data); unread == nil && err == nil && bytes.Equal(digest[:], receipt.BallotDigest) {
+			return client.WithStub(receipt, data)
+		}
+	}
+	return nil
+}
+
+// wasOvertaken reports whether a change has failed because the folder's last receipt is not the voter's, as after a change on
+// another machine, or one whose receipt never came. It then makes way for a change of the ballot that the ledger shows.
+func (b *booth) wasOvertaken(err error) bool {
+	if b.fallback == nil || api.ReasonOf(err) != api.Reason_REASON_ALREADY_VOTED {
+		return false
+	}
+	b.fallback, b.isOvertaken = nil, true
+	return true
+}
+
+// encrypt saves a first ballot's change code before that ballot can be sent.
+func (b *booth) encrypt(poll *client.Poll, answers []client.Answer) (*client.Ballot, error) {
+	switch {
+	case b.change != nil:
+		return b.change, nil
+	case b.turn > 0:
+		return poll.MakeChange(b.pass, b.code, b.parent, answers)
+	case poll.Job.Spec().GetChanges() == 0:
+		return poll.Make(b.pass, answers)
+	}
+	code := ballot.NewChangeCode()
+	made, err := poll.MakeChangeable(b.pass, code, answers)
+	if err != nil || b.challenge {
+		return made, err
+	}
+	return made, durable.WriteFile(b.codePath(made.Data), []byte(code.Text()), 0o600)
+}
+
+// codePath names the ballot's digest, as [booth.marksPath] does.
+func (b *booth) codePath(data []byte) string {
+	return b.path(fmt.Sprintf("-%.4x.code", client.BallotDigest(data)))
+}
+
+// describeChanges adds to a ballot's receipt what its voter must know if it can be replaced. One of an earlier run may have been.
+func (b *booth) describeChanges(ctx context.Context, v *receiptView, data []byte, isEarlier bool) (err error) {
+	if header, err := ballot.PeekHeader(data); err != nil || !header.Changeable() {
+		return nil
+	}
+	code, unread := os.ReadFile(b.codePath(data)) // a change has none: its voter has just given it
+	if command.IsMisread(unread) {
+		b.Note("The change code could not be read, so run this command again to see it: %v", unread)
+	}
+	v.ChangeCode, v.Standing = string(code), client.Latest
+	if isEarlier {
+		ctx, cancel := b.Limit(ctx)
+		defer cancel()
+		v.Standing, err = b.client.StandingOf(ctx, v.Poll, v.Serial, v.Turn)
+	}
+	return err
+}

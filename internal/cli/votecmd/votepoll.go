@@ -1,0 +1,152 @@
+package votecmd
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/cli/command"
+	"github.com/quorumglass/quorumglass/internal/display"
+	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/sys/durable"
+)
+
+// A standing roll's pass serves many polls. By the time that a command is run again, the next may be the open one,
+// and the same answers would be cast there. So a file names the poll until its ballot has a verdict.
+// Before the poll is known, another file has the time of the first try.
+
+func (b *booth) pendingPath() string {
+	return filepath.Join(b.dir, fmt.Sprintf("roll-%d-serial-%d.pending", b.pass.RollID(), b.pass.Serial))
+}
+
+// notePending keeps an earlier poll's note. A vote that names its poll must not have that one's answers cast in another.
+func (b *booth) notePending() error {
+	if _, err := os.Stat(b.pendingPath()); err == nil || b.id == b.pass.RollID() {
+		return nil
+	} else if command.IsMisread(err) {
+		return err
+	}
+	return durable.WriteFile(b.pendingPath(), fmt.Append(nil, b.id), 0o600)
+}
+
+func (b *booth) triedPath() string { return strings.TrimSuffix(b.pendingPath(), ".pending") + ".tried" }
+
+func (b *booth) isCasting() bool { return len(b.args) > 0 && !b.challenge }
+
+// noteTry keeps the time of a vote's first try, and returns it if that was an earlier run.
+func (b *booth) noteTry() (first time.Time, err error) {
+	if !b.isCasting() {
+		return first, nil
+	}
+	text, err := os.ReadFile(b.triedPath())
+	if errors.Is(err, fs.ErrNotExist) {
+		return first, durable.WriteFile(b.triedPath(), time.Now().AppendFormat(nil, time.RFC3339Nano), 0o600)
+	}
+	if err == nil {
+		err = first.UnmarshalText(text)
+	}
+	return first, command.WithHint(err, "%s cannot be read; name the poll with --poll", b.triedPath())
+}
+
+// settleTry is given how a run ended. It keeps the time only if the command is to be run again.
+func (b *booth) settleTry(ctx context.Context, err error) {
+	isCutShort := err != nil && (ctx.Err() != nil || api.ReasonOf(err).Retryable() || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, client.ErrFalseAnswer))
+	if b.isCasting() && !isCutShort {
+		os.Remove(b.triedPath()) // if it stays, a later run only asks for --poll
+	}
+}
+
+// settlePending is given how casting ended.
+func (b *booth) settlePending(err error) {
+	reason := api.ReasonOf(err)
+	if err != nil && (reason.Retryable() || reason == api.Reason_REASON_UNSPECIFIED) {
+		return
+	}
+	if text, _ := os.ReadFile(b.pendingPath()); string(text) == fmt.Sprint(b.id) {
+		os.Remove(b.pendingPath()) // if it stays, the next run only repeats this one
+	}
+}
+
+// choosePoll needs no network if there is a ballot to send again, so that nothing delays that.
+func (b *booth) choosePoll(ctx context.Context) error {
+	if b.id != 0 {
+		return nil
+	}
+	text, err := os.ReadFile(b.pendingPath())
+	if err == nil {
+		if b.id, err = command.ParsePoll(string(text)); err != nil {
+			return fmt.Errorf("%s: %w", b.pendingPath(), err)
+		}
+		if !b.JSON {
+			b.Note("Carrying on with poll %d, whose ballot has no receipt yet. For another, give --poll.", b.id)
+		}
+		b.carriesOn = true
+		return nil
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if b.id = b.pass.RollID(); b.hasBallot() {
+		return nil
+	}
+	firstTried, err := b.noteTry()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := b.LimitStall(ctx)
+	defer cancel()
+	b.poll, err = b.client.OpenFor(ctx, b.pass)
+	if err == nil && !firstTried.IsZero() {
+		err = b.client.CheckMeant(ctx, b.poll.Job, firstTried)
+	}
+	if movedOn, ok := errors.AsType[*client.MovedOnError](err); ok {
+		return explainMovedOn(movedOn)
+	}
+	if _, ok := errors.AsType[*client.ChoiceError](err); ok {
+		return command.WithHint(command.UsageError{Err: err}, "nothing was cast; name a poll with --poll")
+	} else if err != nil {
+		return err
+	}
+	if b.id = b.poll.Job.Id; b.id != b.pass.RollID() && len(b.args) > 0 && !b.JSON {
+		b.Note("Voting in poll %d: %s", b.id, display.Plain(b.poll.Job.Spec().GetTitle()))
+	}
+	return nil
+}
+
+func explainMovedOn(err *client.MovedOnError) error {
+	return command.WithHint(command.UsageError{Err: err}, "if these answers are for that poll, give --poll %d", err.Open.GetId())
+}
+
+// movedOn is for a ballot that is counted. If an earlier run chose its poll, this run's answers may be meant for a later one.
+func (b *booth) movedOn(ctx context.Context) (*client.MovedOnError, error) {
+	if !b.carriesOn || !b.isCasting() {
+		return nil, nil
+	}
+	ctx, cancel := b.Limit(ctx)
+	defer cancel()
+	err := b.client.CheckNoneSince(ctx, b.pass.RollID(), b.id, func(poll uint64) bool {
+		return (&booth{dir: b.dir, pass: b.pass, id: poll}).hasBallot()
+	})
+	if movedOn, ok := errors.AsType[*client.MovedOnError](err); ok {
+		return movedOn, nil
+	}
+	return nil, command.WithHint(err, "the ballot is counted in poll %d, but a later poll may be open; run the same command again", b.id)
+}
+
+func (b *booth) hasBallot() bool {
+	_, err := os.Stat(b.path(".ballot"))
+	return err == nil
+}
+
+// open fetches the chosen poll, once.
+func (b *booth) open(ctx context.Context) (_ *client.Poll, err error) {
+	if b.poll == nil {
+		b.poll, err = b.client.Open(ctx, b.id)
+	}
+	return b.poll, err
+}

@@ -1,0 +1,118 @@
+package resultview
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/count/blt"
+	"github.com/quorumglass/quorumglass/internal/crypto/question"
+	"github.com/quorumglass/quorumglass/internal/display"
+	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+)
+
+// A DecisionView is what a question decides. It is zero for one that only counts, and for any group's results.
+type DecisionView struct {
+	records.Declaration
+	Majority string `json:"majority,omitempty"`
+	Seats    uint32 `json:"seats,omitempty"`
+	Funds    uint64 `json:"funds,omitempty"`
+	Rule     string `json:"rule,omitempty"`
+	// Moves says what each stage of a transferable vote did.
+	Moves []string `json:"moves,omitempty"`
+
+	decision    client.Decision
+	stages      StageTable
+	LacksQuorum bool `json:"-"`
+}
+
+func newDecisionViews(job *api.Job, decisions []client.Decision) (views []DecisionView) {
+	questions := Questions(job.Spec())
+	for i, d := range decisions {
+		q := questions[i]
+		stages := StageTable{q.Options, d.Stages}
+		views = append(views, DecisionView{
+			Declaration: d.Declare(q.Options), Majority: q.Majority, Seats: q.Seats, Funds: q.Funds, Rule: q.Rule, Moves: stages.steps(),
+			decision: d, stages: stages, LacksQuorum: !records.QuorumMet(job),
+		})
+	}
+	return views
+}
+
+// Verdict puts the decision in a few lines, or in none if there is none.
+func (v DecisionView) Verdict() (lines []string) {
+	switch {
+	case v.Carried == nil && v.Winners == nil:
+		return nil
+	case v.LacksQuorum && v.Carried != nil:
+		return []string{"Not carried: the quorum was not met"}
+	case v.LacksQuorum:
+		return []string{"Nobody wins: the quorum was not met"}
+	case v.Carried != nil:
+		return []string{v.motionVerdict()}
+	case v.Funds > 0:
+		lines = append(lines, fmt.Sprintf("Funded: %s, for %d of %d", display.Count(len(v.Winners), "option"), v.Spent, v.Funds))
+	case v.Spent > 0:
+		lines = append(lines, "Funded: "+strings.Join(v.Winners, "; "))
+	case len(v.Winners) > 0:
+		lines = append(lines, "Elected: "+strings.Join(v.Winners, "; "))
+	}
+	switch {
+	case v.TooManyTies:
+		lines = append(lines, "Undecided, among too many ties to follow: "+strings.Join(v.Tied, "; "))
+	case len(v.Tied) > 0:
+		lines = append(lines, "Tied: "+strings.Join(v.Tied, "; "))
+	case v.ByLot:
+		lines = append(lines, "A tie was broken by lot")
+	}
+	return lines
+}
+
+func (v DecisionView) motionVerdict() string {
+	verdict := "Not carried"
+	if *v.Carried {
+		verdict = "Carried"
+	}
+	if v.Majority == "" {
+		return verdict
+	}
+	return fmt.Sprintf("%s: it needed a majority of %s", verdict, v.Majority)
+}
+
+// fate says in a word what became of an option, if it won or tied.
+func (v DecisionView) fate(option int) string {
+	won := slices.Contains(v.decision.Winners, option)
+	switch {
+	case v.Carried != nil && option == 0 && *v.Carried:
+		return "carried"
+	case v.Carried != nil && option == 0:
+		return "not carried"
+	case won && v.Funds > 0:
+		return "funded"
+	case won:
+		return "elected"
+	case slices.Contains(v.decision.Tied, option):
+		return "tied"
+	}
+	return ""
+}
+
+// ErrNoBallots is why [WriteBLT] has nothing to write for a poll.
+var ErrNoBallots = errors.New("has no question of the kind stv, and no other kind opens ballots")
+
+// WriteBLT writes the ballots of a poll's question by transferable vote.
+func WriteBLT(w io.Writer, result *client.Result) error {
+	spec := result.Job.Spec()
+	index := question.IndexSTV(records.Questions(spec))
+	if index < 0 {
+		return fmt.Errorf("poll %d %w", result.Job.GetId(), ErrNoBallots)
+	}
+	q := spec.Questions[index]
+	file := blt.File{Election: records.Election(q, result.Precincts), Names: q.Options, Title: q.Text}
+	_, err := w.Write(file.Bytes())
+	return err
+}

@@ -1,0 +1,132 @@
+package resultview
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/quorumglass/quorumglass/internal/organiser"
+)
+
+// The column of counts lists a scale's steps from the lowest, or a ranking's row of the pairwise matrix, for programs.
+// For people, each of those figures also has a labelled column after these.
+var csvHeader = []string{"question", "option", "total", "mean", "median", "variance", "answered", "place", "counts", "group"}
+
+// A resultSheet gains a column for each label, as that is first used.
+type resultSheet struct {
+	labels []string
+	rows   []resultRow
+}
+
+type resultRow struct {
+	cells    []string
+	labelled map[string]string
+}
+
+func (v Result) WriteCSV(w io.Writer) error {
+	var sheet resultSheet
+	sheet.addGroup(groupResult{Questions: v.Questions})
+	for _, g := range v.Groups {
+		sheet.addGroup(g)
+	}
+	inUTC := func(t time.Time) string { return t.UTC().Format(time.DateTime + " MST") } // so that the file is the same for everybody
+	for i, move := range v.Moves.sentencesWith(inUTC) {
+		sheet.addColumn(fmt.Sprint("move ", i+1), move)
+	}
+	if v.QuorumMet != nil {
+		sheet.addColumn("quorum", map[bool]string{true: "met", false: "not met, so nothing is decided"}[*v.QuorumMet])
+	}
+	if v.ShutOut != nil || v.Full {
+		sheet.addColumn("warning", "Voters who came in time may have been shut out.")
+	}
+	rows := [][]string{slices.Concat(csvHeader, sheet.labels)}
+	for _, row := range sheet.rows {
+		for _, label := range sheet.labels {
+			row.cells = append(row.cells, row.labelled[label])
+		}
+		rows = append(rows, row.cells)
+	}
+	return organiser.WriteCSV(w, rows)
+}
+
+// addColumn is for what is true of the whole poll. A row of its own would be taken for an option.
+func (s *resultSheet) addColumn(label, text string) {
+	s.labels = append(s.labels, label)
+	for _, row := range s.rows {
+		if row.labelled != nil {
+			row.labelled[label] = text
+		}
+	}
+}
+
+func (s *resultSheet) addGroup(g groupResult) {
+	if g.Withheld {
+		s.rows = append(s.rows, resultRow{cells: []string{1: "(withheld)", 9: organiser.Cell(g.label())}})
+		return
+	}
+	for _, q := range g.Questions {
+		for i, o := range q.rows() {
+			place, counts := "", strings.Trim(fmt.Sprint(slices.Concat(o.Counts, o.Beats)), "[]")
+			if o.Place > 0 {
+				place = fmt.Sprint(o.Place)
+			}
+			cells := []string{organiser.Cell(q.Text), organiser.Cell(o.Option), fmt.Sprint(o.Total),
+				ifAny(o.Mean), ifAny(o.Median), ifAny(o.Variance), string(o.Answered), place, counts, organiser.Cell(g.label())}
+			s.rows = append(s.rows, resultRow{cells, s.label(q, i, o)})
+		}
+	}
+}
+
+// label names the figures of a question's option that the fixed columns do not explain.
+func (s *resultSheet) label(q QuestionResult, option int, o optionResult) map[string]string {
+	labelled := map[string]string{}
+	add := func(label string, figure any) {
+		label = organiser.Cell(label)
+		labelled[label] = fmt.Sprint(figure)
+		if !slices.Contains(s.labels, label) {
+			s.labels = append(s.labels, label)
+		}
+	}
+	if o.Place > 0 {
+		add("Borda points", o.Total)
+	}
+	if o.Cost != nil {
+		add("cost", *o.Cost)
+	}
+	if q.Verdict() != nil && (!q.onlyOrders() || q.ByLot) {
+		add("outcome", q.fate(option))
+	}
+	for stage, totals := range q.Stages {
+		if option < len(totals) { // and is not the blank votes
+			add(fmt.Sprint("stage ", stage+1), totals[option])
+		}
+	}
+	if q.Stages != nil {
+		add("quota", q.Quota)
+	}
+	for step, weight := range o.Counts {
+		add("gave "+q.Steps[step], weight)
+	}
+	for other, weight := range o.Beats {
+		var figure any = weight
+		if other == option {
+			figure = ""
+		}
+		add(fmt.Sprintf("above option %d (%s)", other+1, q.Options[other].Option), figure)
+	}
+	if q.ByLot {
+		add("ties", "broken by lot")
+	} else if q.TooManyTies {
+		add("ties", "too many to follow")
+	}
+	return labelled
+}
+
+func ifAny[T any](value *T) string {
+	if value == nil {
+		return ""
+	}
+	return fmt.Sprint(*value)
+}
