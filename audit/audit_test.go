@@ -18,6 +18,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
+	"github.com/quorumglass/quorumglass/internal/net/client/observing"
 	"github.com/quorumglass/quorumglass/internal/protocol/checkpoint/checkpointtest"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
@@ -372,7 +373,7 @@ func TestALiveAudit(t *testing.T) {
 	t.Parallel()
 	s := startSite(t, devnet.Config{Ledgers: 3, Shards: 1, Gateways: 1, Stakes: devnet.EqualStakes(3)})
 	f := &fixture{network: s.Network, client: s.honest}
-	f.id, _ = s.vote(spec(s.Network, 3, 10, voting), make([]uint32, fixtureBallots)...)
+	f.id, _ = s.vote(spec(s.Network, 3, 10, votingTime), make([]uint32, fixtureBallots)...)
 	s.await(f.id, api.Stage_STAGE_COMPLETE)
 	t.Run("live", func(t *testing.T) {
 		var done int
@@ -429,7 +430,7 @@ func (f *fixture) testBallotsLost(t *testing.T) {
 			t.Errorf("got %+v", report)
 		}
 	}
-	if result := must(f.client.Result(t.Context(), f.id)); !slices.Equal(result.Counts, []uint64{fixtureBallots, 0}) {
+	if result := must(observing.New(f.client).Result(t.Context(), f.id)); !slices.Equal(result.Counts, []uint64{fixtureBallots, 0}) {
 		t.Errorf("the tally is %v", result.Counts)
 	}
 }

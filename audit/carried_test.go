@@ -15,6 +15,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
 	"github.com/quorumglass/quorumglass/internal/lab/recordings"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/protocol/intake"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules"
@@ -58,7 +59,7 @@ func finishRecorded(t *testing.T, s *rowSite, recording *recordings.Recording, p
 			must(0, api.FromJSON(recording.Read(t, recorded.Counted[0].Receipt), p.receipts[0]))
 		}
 		for _, vote := range recorded.Unused[:min(1, len(recorded.Unused))] {
-			p.receipts = append(p.receipts, must(s.Open(p.ID).VoteWith(must(client.ParsePass(vote.Pass)), client.Answer{vote.Choice})))
+			p.receipts = append(p.receipts, must(s.Open(p.ID).VoteWith(must(client.ParsePass(vote.Pass)), voting.Answer{vote.Choice})))
 		}
 	}
 	for _, recorded := range recording.Polls {

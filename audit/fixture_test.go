@@ -22,6 +22,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/protocol/checkpoint"
 	"github.com/quorumglass/quorumglass/internal/protocol/checkpoint/checkpointtest"
 	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
@@ -91,7 +92,7 @@ func (f *fixture) pass(serial uint32) ballot.Pass {
 }
 
 func (f *fixture) ballot(serial uint32) []byte {
-	data, _, err := f.crypto.Make(f.pass(serial), []client.Answer{{0}})
+	data, _, err := f.crypto.Make(f.pass(serial), []voting.Answer{{0}})
 	return must(data, err)
 }
 

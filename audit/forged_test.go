@@ -13,7 +13,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 	"github.com/quorumglass/quorumglass/internal/crypto/question"
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
@@ -89,14 +89,14 @@ var ledgersLies = map[string]map[string]lie[*history]{
 			h.rechange(3, h.site.registrar, func(c *api.ChangeRoll) { c.UnlessVotedIn = []uint64{h.ID} })
 		}},
 
-		"a withdrawn pass":                    {audit.BallotAdded, "withdrawn", func(h *history) { h.swap(2, 0, h.first(client.Voter{Serial: 2}, 0)) }},
-		"a pass withdrawn before the request": {audit.BallotAdded, "withdrawn", func(h *history) { h.swap(1, 0, h.first(client.Voter{Serial: 1}, 0)) }},
-		"a number not admitted":               {audit.BallotAdded, "not on the roll", func(h *history) { h.swap(10, 0, h.first(client.Voter{Serial: 12}, 0)) }},
+		"a withdrawn pass":                    {audit.BallotAdded, "withdrawn", func(h *history) { h.swap(2, 0, h.first(organising.Voter{Serial: 2}, 0)) }},
+		"a pass withdrawn before the request": {audit.BallotAdded, "withdrawn", func(h *history) { h.swap(1, 0, h.first(organising.Voter{Serial: 1}, 0)) }},
+		"a number not admitted":               {audit.BallotAdded, "not on the roll", func(h *history) { h.swap(10, 0, h.first(organising.Voter{Serial: 12}, 0)) }},
 		"a number not yet admitted":           {audit.BallotAdded, "not on the roll", func(h *history) { h.put(h.bundleOf(10, 0), h.revision(2)); h.reseal() }},
 		"a row before the key":                {audit.BallotAdded, "outside the time", func(h *history) { h.put(h.bundleOf(0, 0), h.keyed()) }},
 		"a row after the seal":                {audit.BallotAdded, "after the seal", func(h *history) { h.put(h.bundleOf(0, 2), h.final()) }},
-		"a row not counted":                   {audit.BallotDropped, "only 8 were counted", func(h *history) { h.add(h.seal(), h.first(client.Voter{Serial: 5}, 0)) }},
-		"a voter twice":                       {audit.BallotAdded, "twice", func(h *history) { h.swap(10, 0, h.first(client.Voter{Serial: 4}, 0)) }},
+		"a row not counted":                   {audit.BallotDropped, "only 8 were counted", func(h *history) { h.add(h.seal(), h.first(organising.Voter{Serial: 5}, 0)) }},
+		"a voter twice":                       {audit.BallotAdded, "twice", func(h *history) { h.swap(10, 0, h.first(organising.Voter{Serial: 4}, 0)) }},
 		"a turn skipped":                      {audit.BallotAdded, "out of turn", func(h *history) { h.take(h.bundleOf(0, 1)); h.reseal() }},
 		"a change too many": {audit.BallotAdded, "change 3", func(h *history) {
 			row := proto.CloneOf(h.row(0, 2))
@@ -118,25 +118,25 @@ var ledgersLies = map[string]map[string]lie[*history]{
 
 		"a heavier row": {audit.InvalidBallot, "does not have", func(h *history) { h.row(4, 0).Weight++; h.reseal() }},
 		"an old pass as a new": {audit.InvalidBallot, "does not have", func(h *history) {
-			h.swap(2, 0, h.first(client.Voter{Serial: 2}, 0))
+			h.swap(2, 0, h.first(organising.Voter{Serial: 2}, 0))
 			h.row(2, 0).Generation++
 			h.reseal()
 		}},
 		"another registrar's pass": {audit.InvalidBallot, "ineligible", func(h *history) {
-			data, _, err := h.Crypto().Make(ballot.DerivePass(h.site.Treasury, h.site.Genesis.ID(), h.pass(client.Voter{Serial: 4}).Terms), []question.Answer{{0}})
+			data, _, err := h.Crypto().Make(ballot.DerivePass(h.site.Treasury, h.site.Genesis.ID(), h.pass(organising.Voter{Serial: 4}).Terms), []question.Answer{{0}})
 			h.swap(4, 0, must(data, err))
 		}},
 		"a bad signature": {audit.InvalidBallot, "not signed", func(h *history) {
-			data := h.first(client.Voter{Serial: 4}, 0)
+			data := h.first(organising.Voter{Serial: 4}, 0)
 			data[len(data)-40] ^= 1
 			h.swap(4, 0, data)
 		}},
 		"another's proof": {audit.InvalidBallot, "not proved", func(h *history) {
-			parts := must(ballot.Split(h.Crypto().Job.Params(), h.first(client.Voter{}, 0)))
-			h.swap(4, 0, h.Crypto().Seal(h.pass(client.Voter{Serial: 4}), parts.Ciphertext, parts.Proof))
+			parts := must(ballot.Split(h.Crypto().Job.Params(), h.first(organising.Voter{}, 0)))
+			h.swap(4, 0, h.Crypto().Seal(h.pass(organising.Voter{Serial: 4}), parts.Ciphertext, parts.Proof))
 		}},
 		"an invented parent": {audit.InvalidBallot, "change 2 of voter number 0, signed for by keepers", func(h *history) {
-			h.swap(0, 2, h.change(client.Voter{}, h.change(client.Voter{}, h.first(client.Voter{}, 0), 0), 0))
+			h.swap(0, 2, h.change(organising.Voter{}, h.change(organising.Voter{}, h.first(organising.Voter{}, 0), 0), 0))
 		}},
 
 		"an early seal":          {audit.WrongSeal, "before its close", func(h *history) { h.job.Sealed.TimeMs = h.job.ClosesMs() - 1 }},
@@ -179,7 +179,7 @@ var ledgersLies = map[string]map[string]lie[*history]{
 	"cancelled": {
 		"a row": {audit.BallotDropped, "only 0 were counted", func(h *history) {
 			bundled := &api.Bundled{TimeMs: h.job.Keyed.TimeMs, Holders: 3}
-			h.put(&entry{&api.Event{Kind: &api.Event_Bundled{Bundled: bundled}}, []*api.Row{h.rowFor(h.first(client.Voter{}, 0))}}, h.final())
+			h.put(&entry{&api.Event{Kind: &api.Event_Bundled{Bundled: bundled}}, []*api.Row{h.rowFor(h.first(organising.Voter{}, 0))}}, h.final())
 		}},
 		"a turnout": {audit.BrokenRule, "no seal", func(h *history) { h.job.Final.Turnout.Rows++ }},
 	},

@@ -11,12 +11,13 @@ import (
 
 	"github.com/quorumglass/quorumglass/audit"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/protocol/checkpoint/checkpointtest"
 )
 
 // The receipt's ballot is truly counted, but the receipt is of another history.
 func (f *fixture) testAReceiptOfAnotherHistoryNamesItsSigners(t *testing.T) {
-	receipt := must(f.client.Receipt(t.Context(), f.id, 3))
+	receipt := must(voting.New(f.client).Receipt(t.Context(), f.id, 3))
 	var other checkpointtest.Log
 	other.Append(receipt.Proof.Leaves[0].Data)
 	receipt.Proof, receipt.Row.Leaf = other.Prove((&forgery{fixture: f}).cosign(other.Head()), 0), 0
@@ -33,7 +34,7 @@ func (f *fixture) testAReceiptOfAnotherHistoryNamesItsSigners(t *testing.T) {
 // With too few replicas up, rows cannot be had. The receipt's history is the longer, so no proof of consistency can be either.
 func (f *fixture) testAReceiptOfALongerHistoryNamesItsSigners(t *testing.T) {
 	for _, index := range []uint64{1, 5000} { // before the poll's end, and after it
-		receipt := must(f.client.Receipt(t.Context(), f.id, 3))
+		receipt := must(voting.New(f.client).Receipt(t.Context(), f.id, 3))
 		var other checkpointtest.Log
 		for range 5001 {
 			other.Append(receipt.Proof.Leaves[0].Data)

@@ -12,12 +12,13 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/audit"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
 func failedWhileDecrypting(t *testing.T) (*site, uint64, *api.Receipt) {
 	s := startSite(t, devnet.Config{Gateways: 1, Stakes: devnet.EqualStakes(3)})
-	request := spec(s.Network, 3, 10, voting)
+	request := spec(s.Network, 3, 10, votingTime)
 	request.DecryptWindowMs = 20_000
 	id, receipt := s.vote(request, 0, 0)
 
@@ -73,7 +74,7 @@ func TestAGatewayCanCutMilestonesOutOfAFailedPoll(t *testing.T) {
 func TestOneGatewayMakesTheSecondVerifiersQuickCheckFaulty(t *testing.T) {
 	t.Parallel()
 	s := startSite(t, devnet.Config{Gateways: 2, Stakes: devnet.EqualStakes(3)})
-	id, _ := s.vote(spec(s.Network, 3, 10, voting), 0, 0)
+	id, _ := s.vote(spec(s.Network, 3, 10, votingTime), 0, 0)
 	s.await(id, api.Stage_STAGE_COMPLETE)
 	quick := func(gateways ...string) secondReport {
 		return askSecondVerifier(t, s.GenesisPath, fmt.Sprint(id), "--quick", "--gateway", strings.Join(gateways, ","))
@@ -108,7 +109,7 @@ func TestAGatewayCanPlantAFindingInAnExport(t *testing.T) {
 	t.Parallel()
 	s := startSite(t, devnet.Config{Gateways: 1, Stakes: devnet.EqualStakes(3)})
 	ctx := t.Context()
-	id, _ := s.vote(spec(s.Network, 3, 10, voting), 0, 0)
+	id, _ := s.vote(spec(s.Network, 3, 10, votingTime), 0, 0)
 	s.await(id, api.Stage_STAGE_COMPLETE)
 	// The liar keeps today's true proof of the poll. Then the log grows.
 	proof := must(s.honest.Record(ctx, id)).Proof
@@ -134,11 +135,11 @@ func TestAGatewayCanPassOffAnOlderPollAsTheNewOne(t *testing.T) {
 	defer cancel()
 	// Two branches are asked the same question, each in a poll of its own.
 	request := spec(s.Network, 3, 10, time.Hour)
-	first := must(s.honest.Request(ctx, s.Treasury, request))
+	first := must(organising.New(s.honest).Request(ctx, s.Treasury, request))
 	before := must(s.honest.Balance(ctx, keyfile.Public(s.Treasury)))
 
 	liar := startLiar(t, s.GatewayURLs()[0], "Submit", func(r *api.SubmitResponse) { r.Outcome.Job = first })
-	second, err := s.via(liar).Request(ctx, s.Treasury, request)
+	second, err := organising.New(s.via(liar)).Request(ctx, s.Treasury, request)
 	if err == nil && second == first {
 		paid := before - must(s.honest.Balance(ctx, keyfile.Public(s.Treasury)))
 		t.Errorf("the second request cost %d and made poll %d, and Request says that it made poll %d", paid, first+1, second)

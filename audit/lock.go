@@ -5,7 +5,7 @@ import (
 	"crypto/ed25519"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/observing"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
@@ -81,7 +81,7 @@ func (e *examination) ownRelease(c *check, organiser ed25519.PrivateKey) records
 		c.cannot("it rests on the log and the key")
 		return nil
 	}
-	secret, err := client.LockSecret(e.network.Network, e.record.Spec(), events[0].Signed[0], organiser)
+	secret, err := observing.LockSecret(e.network.Network, e.record.Spec(), events[0].Signed[0], organiser)
 	if err != nil {
 		c.cannot("%v", err)
 		return nil

@@ -9,17 +9,18 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/audit"
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 )
 
 var lockedCounts = []uint64{1, 0, 2}
 
 func (s *rowSite) lockedPoll() *rowPoll {
 	spec := s.Spec(8 * time.Second)
-	spec.LockKey = client.AskForLock(true)
+	spec.LockKey = organising.AskForLock(true)
 	p := &rowPoll{Poll: s.Request(spec), site: s}
 	for serial, option := range []int{0, 2, 2} {
-		must(p.Vote(uint32(serial), client.Answer{option}))
+		must(p.Vote(uint32(serial), voting.Answer{option}))
 	}
 	p.archive, _ = p.export(s.Client)
 	return p
@@ -55,7 +56,7 @@ func TestALockedResultIsAuditedByItsOrganiserAndThenByAnybody(t *testing.T) {
 		}
 
 		for _, each := range []*rowPoll{p, other} {
-			must(0, s.Client.Release(s.Context(), s.Treasury, each.ID))
+			must(0, organising.New(s.Client).Release(s.Context(), s.Treasury, each.ID))
 			each.archive, _ = each.export(s.Client)
 		}
 		p.auditEveryWay(t, audit.Options{}, false, lockedCounts)

@@ -14,7 +14,7 @@ import (
 func TestAnAuditThroughADroppedGatewayGetsTheBallots(t *testing.T) {
 	t.Parallel()
 	s := startSite(t, devnet.Config{Gateways: 2, Stakes: devnet.EqualStakes(3)})
-	id, _ := s.vote(spec(s.Network, 3, 10, voting), 0, 0)
+	id, _ := s.vote(spec(s.Network, 3, 10, votingTime), 0, 0)
 	settings := s.Genesis.Settings
 	dropped := settings.Gateways[0].URL
 	settings.Gateways = settings.Gateways[1:]

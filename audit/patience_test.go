@@ -15,6 +15,8 @@ import (
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
 	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/observing"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 )
 
@@ -38,7 +40,7 @@ func readersOf(id uint64) map[string]func(context.Context, *client.Client) error
 		"a result": func(ctx context.Context, c *client.Client) error {
 			ctx, cancel := client.WithStallTimeout(ctx, patienceTimeout)
 			defer cancel()
-			_, err := c.Result(ctx, id)
+			_, err := observing.New(c).Result(ctx, id)
 			return err
 		},
 	}
@@ -90,7 +92,7 @@ func TestReadersOfAPollWaitOneTimeoutInAll(t *testing.T) {
 	bubble.Run(t, config, func(t *testing.T, n *bubble.Network) {
 		poll := n.Request(n.Spec(8 * time.Second))
 		for serial := range uint32(3) {
-			must(poll.Vote(serial, client.Answer{0}))
+			must(poll.Vote(serial, voting.Answer{0}))
 		}
 		n.AwaitStage(poll.ID, api.Stage_STAGE_COMPLETE)
 
@@ -119,7 +121,7 @@ func TestPartsThatAreHeldBackShareATimeout(t *testing.T) {
 		spec := n.Spec(8 * time.Second)
 		spec.Committee, spec.Threshold = 7, 4
 		poll := n.Request(spec)
-		must(poll.Vote(0, client.Answer{0}))
+		must(poll.Vote(0, voting.Answer{0}))
 		n.AwaitStage(poll.ID, api.Stage_STAGE_COMPLETE)
 		wantOneTimeout(t, "with gateways that hold parts back", poll.ID, func() *client.Client {
 			return hangingIf(t, n, func(call string) bool { return call == "GetBlobs" || call == "GetCheckpoint" || call == "GetSlices" })
@@ -154,7 +156,7 @@ func TestBugHeldBallotsCostAnAuditASecondTimeout(t *testing.T) {
 
 func completePoll(n *bubble.Network) uint64 {
 	poll := n.Request(n.Spec(8 * time.Second))
-	must(poll.Vote(0, client.Answer{0}))
+	must(poll.Vote(0, voting.Answer{0}))
 	n.AwaitStage(poll.ID, api.Stage_STAGE_COMPLETE)
 	return poll.ID
 }

@@ -4,7 +4,7 @@ import (
 	"fmt"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/observing"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 )
 
@@ -68,7 +68,7 @@ type Check struct {
 }
 
 // A Signer is a member that vouched for batches of ballots: its Member number, its Operator key, and how many Batches.
-type Signer = client.Signer
+type Signer = observing.Signer
 
 // A Keeper is one whose box signed for ballots, as the log says: that it had checked them, and would keep them.
 type Keeper struct {
@@ -79,7 +79,7 @@ type Keeper struct {
 }
 
 // A ShutOut has the signs that voters who came in time were not counted. Its Sentences method puts them in words.
-type ShutOut = client.ShutOut
+type ShutOut = observing.ShutOut
 
 // A Report is the outcome of an audit. A poll that failed by the rules is OK.
 type Report struct {

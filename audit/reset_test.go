@@ -14,6 +14,7 @@ import (
 	"github.com/quorumglass/quorumglass/audit"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 )
 
 // An aftermath is what is left of a network that was reset with loss. No gateway, box or operator was restarted for that.
@@ -34,14 +35,14 @@ func playReset(t *testing.T, n *bubble.Network) *aftermath {
 	}
 	complete := func() *bubble.Poll {
 		p := n.Request(n.Spec(5 * time.Second))
-		must(p.Vote(0, client.Answer{1}))
+		must(p.Vote(0, voting.Answer{1}))
 		p.Result()
 		return p
 	}
 	before, open := complete(), n.Request(n.Spec(time.Hour))
-	a.kept = must(open.Vote(0, client.Answer{0}))
+	a.kept = must(open.Vote(0, voting.Answer{0}))
 	old := n.CopyLedger()
-	a.lost = must(open.Vote(1, client.Answer{0}))
+	a.lost = must(open.Vote(1, voting.Answer{0}))
 	gone := complete()
 	export("gone", gone)
 	export("old", before)
@@ -49,7 +50,7 @@ func playReset(t *testing.T, n *bubble.Network) *aftermath {
 	n.ResetTo(old)
 	n.Start()
 	time.Sleep(20 * time.Second) // for the operators' new keys
-	if _, err := open.Vote(1, client.Answer{0}); err == nil {
+	if _, err := open.Vote(1, voting.Answer{0}); err == nil {
 		t.Error("a poll that the reset has failed took a ballot")
 	}
 	if _, err := n.Client.Job(n.Context(), gone.ID); err == nil || !strings.Contains(err.Error(), "reset") {
@@ -60,7 +61,7 @@ func playReset(t *testing.T, n *bubble.Network) *aftermath {
 	}
 	must(n.Client.Checkpoint(n.Context(), a.kept.Proof.Checkpoint))
 	after := complete()
-	if _, err := client.CheckReceipt(n.Genesis, must(n.Client.Receipt(n.Context(), after.ID, 0))); err != nil || after.ID < 1e12 {
+	if _, err := voting.CheckReceipt(n.Genesis, must(voting.New(n.Client).Receipt(n.Context(), after.ID, 0))); err != nil || after.ID < 1e12 {
 		t.Errorf("the receipt of poll %d does not carry its era: %v", after.ID, err)
 	}
 	export("before", before)
@@ -79,10 +80,10 @@ func TestAuditsAcrossAResetWithLoss(t *testing.T) {
 	if t.Failed() {
 		return
 	}
-	if _, err := client.CheckReceipt(a.published, a.lost); !errors.Is(err, client.ErrLost) {
+	if _, err := voting.CheckReceipt(a.published, a.lost); !errors.Is(err, client.ErrLost) {
 		t.Errorf("of a lost receipt the check says: %v", err)
 	}
-	must(client.CheckReceipt(a.published, a.kept))
+	must(voting.CheckReceipt(a.published, a.kept))
 	for _, test := range []struct {
 		name, archive string
 		genesis       *client.Genesis

@@ -14,6 +14,8 @@ import (
 	"github.com/quorumglass/quorumglass/internal/crypto/question"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
 	"github.com/quorumglass/quorumglass/internal/net/transport"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
@@ -73,17 +75,17 @@ func (s *rowSite) request(closesIn time.Duration, edit func(*api.JobSpec)) *rowP
 	return &rowPoll{Poll: s.Open(s.write(&api.Write{Action: &api.Write_Request{Request: spec}})), site: s}
 }
 
-func (p *rowPoll) pass(voter client.Voter) ballot.Pass {
+func (p *rowPoll) pass(voter organising.Voter) ballot.Pass {
 	terms := ballot.Terms{Roll: p.Job.RollID(), Serial: voter.Serial, Generation: voter.Generation, Group: voter.Group, Weight: max(voter.Weight, 1)}
 	return ballot.DerivePass(p.site.registrar, p.site.Genesis.ID(), terms)
 }
 
-func (p *rowPoll) first(voter client.Voter, option int) []byte {
+func (p *rowPoll) first(voter organising.Voter, option int) []byte {
 	data, _, err := p.Crypto().MakeChangeable(p.pass(voter), p.site.code, []question.Answer{{option}})
 	return must(data, err)
 }
 
-func (p *rowPoll) change(voter client.Voter, parent []byte, option int) []byte {
+func (p *rowPoll) change(voter organising.Voter, parent []byte, option int) []byte {
 	data, _, err := p.Crypto().MakeChange(p.pass(voter), p.site.code, must(ballot.StubOf(parent)), []question.Answer{{option}})
 	return must(data, err)
 }
@@ -92,7 +94,7 @@ func (p *rowPoll) cast(ballots ...[]byte) {
 	var voters sync.WaitGroup
 	receipts := make([]*api.Receipt, len(ballots))
 	for i, data := range ballots {
-		voters.Go(func() { receipts[i] = must(p.site.Client.Cast(p.site.Context(), data)) })
+		voters.Go(func() { receipts[i] = must(voting.New(p.site.Client).Cast(p.site.Context(), data)) })
 	}
 	voters.Wait()
 	p.receipts = append(p.receipts, receipts...)
@@ -121,14 +123,14 @@ func (s *rowSite) standingPoll() *rowPoll {
 		spec.Breakdowns, spec.UsedBreakdowns, spec.GroupMinimum, spec.CellMinimum, spec.MaxCharge = sites, []uint32{0}, 2, 2, 1e6
 	})
 	s.changeRoll(&api.ChangeRoll{Roll: roll, Follows: 1, Size: 12, UnlessVotedIn: []uint64{p.ID}}, 2)
-	last := p.first(client.Voter{}, 0)
+	last := p.first(organising.Voter{}, 0)
 	p.cast(last)
-	p.cast(p.first(client.Voter{Serial: 1, Generation: 1}, 0), p.first(client.Voter{Serial: 2, Generation: 1, Weight: 3}, 1), p.first(client.Voter{Serial: 3, Group: 1}, 1))
-	p.cast(p.first(client.Voter{Serial: 4, Group: 1}, 0))
-	p.cast(p.first(client.Voter{Serial: 10, Group: 2}, 0))
+	p.cast(p.first(organising.Voter{Serial: 1, Generation: 1}, 0), p.first(organising.Voter{Serial: 2, Generation: 1, Weight: 3}, 1), p.first(organising.Voter{Serial: 3, Group: 1}, 1))
+	p.cast(p.first(organising.Voter{Serial: 4, Group: 1}, 0))
+	p.cast(p.first(organising.Voter{Serial: 10, Group: 2}, 0))
 	s.changeRoll(&api.ChangeRoll{Roll: roll, Follows: 2}, 0)
 	for option := range 2 {
-		last = p.change(client.Voter{}, last, option+1)
+		last = p.change(organising.Voter{}, last, option+1)
 		p.cast(last)
 	}
 	p.closeIn(4 * time.Second)
@@ -139,8 +141,8 @@ func (s *rowSite) standingPoll() *rowPoll {
 func (s *rowSite) ownPoll() *rowPoll {
 	p := s.request(time.Minute, func(spec *api.JobSpec) { spec.RollSize, spec.MaxVoters = 3, 3 })
 	s.changeRoll(&api.ChangeRoll{Roll: p.ID}, 1)
-	p.cast(p.first(client.Voter{}, 0), p.first(client.Voter{Serial: 1, Generation: 1}, 2))
-	p.cast(p.first(client.Voter{Serial: 2}, 2))
+	p.cast(p.first(organising.Voter{}, 0), p.first(organising.Voter{Serial: 1, Generation: 1}, 2))
+	p.cast(p.first(organising.Voter{Serial: 2}, 2))
 	p.closeIn(4 * time.Second)
 	return p
 }
@@ -149,7 +151,7 @@ func (s *rowSite) ownPoll() *rowPoll {
 func (s *rowSite) plainPoll(voters uint32) *rowPoll {
 	p := s.request(8*time.Second, func(*api.JobSpec) {})
 	for serial := range voters {
-		p.cast(p.first(client.Voter{Serial: serial}, 0))
+		p.cast(p.first(organising.Voter{Serial: serial}, 0))
 	}
 	return p
 }
@@ -169,7 +171,7 @@ func (p *rowPoll) signFalseSum() {
 	}
 	adder := must(summing.NewAdder(p.Crypto().Job.Params(), job, rows))
 	for _, row := range rows {
-		must(0, adder.Add(row, must(p.Crypto().Verify(p.first(client.Voter{}, 2))).Ciphertext))
+		must(0, adder.Add(row, must(p.Crypto().Verify(p.first(organising.Voter{}, 2))).Ciphertext))
 	}
 	total := must(adder.Total(nil))
 	summed := summing.Summed(p.Crypto().Job.Params(), job, total)

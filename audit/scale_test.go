@@ -16,6 +16,9 @@ import (
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/observing"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 )
 
 var (
@@ -40,19 +43,19 @@ func TestScale(t *testing.T) {
 	ctx, binary := t.Context(), devnettest.Binary(t)
 	network := devnettest.Start(t, devnet.Config{Binary: binary, Profile: "standard", Gateways: 2, Stakes: devnet.EqualStakes(10)})
 	f := &fixture{network: network, client: must(client.New(client.Config{Genesis: network.Genesis, Gateways: network.GatewayURLs()}))}
-	f.id = must(f.client.Request(ctx, network.Treasury, spec(network, 10, uint32(*scaleBallots), *scaleVoting)))
-	poll := must(f.client.Open(ctx, f.id))
+	f.id = must(organising.New(f.client).Request(ctx, network.Treasury, spec(network, 10, uint32(*scaleBallots), *scaleVoting)))
+	poll := must(voting.New(f.client).Open(ctx, f.id))
 
 	var voters errgroup.Group
 	voters.SetLimit(400)
 	for serial := range uint32(*scaleBallots) {
 		voters.Go(func() error {
-			_, err := f.client.Cast(ctx, must(poll.Make(f.client.Issue(network.Treasury, f.id, serial, 1), []client.Answer{{0}})).Data)
+			_, err := voting.New(f.client).Cast(ctx, must(poll.Make(organising.New(f.client).Issue(network.Treasury, f.id, serial, 1), []voting.Answer{{0}})).Data)
 			return err
 		})
 	}
 	must(0, voters.Wait())
-	observer := f.client.NewObserver()
+	observer := observing.New(f.client).NewObserver()
 	defer observer.Close()
 	t.Log(must(observer.Await(ctx, f.id)).Job.GetTurnout())
 

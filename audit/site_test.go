@@ -26,6 +26,8 @@ import (
 	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
 	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 )
 
 func TestMain(m *testing.M) {
@@ -34,8 +36,8 @@ func TestMain(m *testing.M) {
 	os.Exit(m.Run())
 }
 
-// voting is long enough for a slow machine to make a key and take some votes.
-const voting = 25 * time.Second
+// votingTime is long enough for a slow machine to make a key and take some votes.
+const votingTime = 25 * time.Second
 
 // A site is an honest network of real processes.
 type site struct {
@@ -59,11 +61,11 @@ func (s *site) via(gateways ...string) *client.Client {
 // vote requests a poll, and casts a ballot for each of the groups given. It returns the last receipt.
 func (s *site) vote(spec *api.JobSpec, groups ...uint32) (id uint64, receipt *api.Receipt) {
 	ctx := s.t.Context()
-	id = must(s.honest.Request(ctx, s.Treasury, spec))
-	poll := must(s.honest.Open(ctx, id))
+	id = must(organising.New(s.honest).Request(ctx, s.Treasury, spec))
+	poll := must(voting.New(s.honest).Open(ctx, id))
 	for serial, group := range groups {
-		made := must(poll.Make(s.honest.IssueInGroup(s.Treasury, id, uint32(serial), 1, group), []client.Answer{{0}}))
-		receipt = must(s.honest.Cast(ctx, made.Data))
+		made := must(poll.Make(organising.New(s.honest).IssueInGroup(s.Treasury, id, uint32(serial), 1, group), []voting.Answer{{0}}))
+		receipt = must(voting.New(s.honest).Cast(ctx, made.Data))
 	}
 	return id, receipt
 }

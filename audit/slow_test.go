@@ -15,6 +15,8 @@ import (
 	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/lab/slowlink"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 )
 
@@ -25,16 +27,16 @@ func TestAnAuditorOnATenMegabitLinkFindsTheBallotsUnavailable(t *testing.T) {
 	s := startSite(t, devnet.Config{Profile: "standard", Gateways: 1, Stakes: devnet.EqualStakes(3)})
 	ctx := t.Context()
 	id, _ := s.vote(spec(s.Network, 3, voters, 50*time.Second))
-	poll := must(s.honest.Open(ctx, id))
+	poll := must(voting.New(s.honest).Open(ctx, id))
 	ballots := make([][]byte, voters)
 	for serial := range ballots {
-		ballots[serial] = must(poll.Make(s.honest.Issue(s.Treasury, id, uint32(serial), 1), []client.Answer{{0}})).Data
+		ballots[serial] = must(poll.Make(organising.New(s.honest).Issue(s.Treasury, id, uint32(serial), 1), []voting.Answer{{0}})).Data
 	}
 	var rush errgroup.Group
 	rush.SetLimit(500)
 	for _, data := range ballots {
 		rush.Go(func() error {
-			_, err := s.honest.Cast(ctx, data)
+			_, err := voting.New(s.honest).Cast(ctx, data)
 			return err
 		})
 	}

@@ -13,7 +13,8 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 )
 
@@ -36,7 +37,7 @@ func writeArchivesToTime(t *testing.T) {
 			for crowd := range crowds.count {
 				var ballots [][]byte
 				for i := range crowds.size {
-					ballots = append(ballots, must(p.Make(n.Client.Issue(n.Treasury, p.ID, crowd*crowds.size+i, 1), []client.Answer{{0}})).Data)
+					ballots = append(ballots, must(p.Make(organising.New(n.Client).Issue(n.Treasury, p.ID, crowd*crowds.size+i, 1), []voting.Answer{{0}})).Data)
 				}
 				p.cast(ballots...)
 			}

@@ -20,6 +20,7 @@ import (
 	"github.com/quorumglass/quorumglass/audit"
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 )
 
 // It gains nothing but files. Turn it on only with a new format: the archives show that old ones still open (journal/audit-of-rows.md).
@@ -252,7 +253,7 @@ func (p *rowPoll) testReceipts(t *testing.T, d *docket) {
 		t.Errorf("in a history without the row: %v", report.Findings)
 	}
 	h = p.history()
-	h.swap(4, 0, p.first(client.Voter{Serial: 4, Group: 1}, 2))
+	h.swap(4, 0, p.first(organising.Voter{Serial: 4, Group: 1}, 2))
 	if report := search(h.sign(), 4); !finds(report, audit.ReceiptNotCounted, "another ballot for voter number 4; "+blame) {
 		t.Errorf("in a history with another row: %v", report.Findings)
 	}

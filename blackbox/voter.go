@@ -13,6 +13,8 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	format "github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	inner "github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 )
 
 // This is the only file that reaches inside the product. The public client's Vote makes and casts in one call, and shows neither the
@@ -23,7 +25,7 @@ type booth struct {
 	*world
 	client *inner.Client
 	job    *api.Job
-	poll   *inner.Poll // nil if it only hands out passes
+	poll   *voting.Poll // nil if it only hands out passes
 
 	lastTicket atomic.Pointer[string] // that any voter got
 	revision   atomic.Int64           // of its roll, as far as is known
@@ -45,7 +47,7 @@ func (w *world) openBooth(p *Poll, over *http.Client) *booth {
 		b.client = must(inner.New(inner.Config{Genesis: b.client.Genesis(), Gateways: w.urls(), HTTPClient: over}))
 	}
 	var err error
-	b.poll, err = b.client.Open(ctx, uint64(p.ID))
+	b.poll, err = voting.New(b.client).Open(ctx, uint64(p.ID))
 	if err != nil {
 		w.record(func() { p.Unopened = &Word{"the client", err.Error(), now()} })
 		return nil
@@ -76,10 +78,10 @@ func (b *booth) pass(registrar ed25519.PrivateKey, c Cast) (string, func(...[]in
 }
 
 func (b *booth) passFor(registrar ed25519.PrivateKey, c Cast) inner.Pass {
-	return b.client.PassFor(registrar, b.job, inner.Voter{Serial: uint32(c.Serial), Generation: uint32(c.Generation), Group: uint32(c.Group), Weight: uint64(c.Weight)})
+	return organising.New(b.client).PassFor(registrar, b.job, organising.Voter{Serial: uint32(c.Serial), Generation: uint32(c.Generation), Group: uint32(c.Group), Weight: uint64(c.Weight)})
 }
 
-func given(answers [][]int) (all []inner.Answer) {
+func given(answers [][]int) (all []voting.Answer) {
 	for _, a := range answers {
 		all = append(all, a)
 	}
@@ -129,13 +131,13 @@ func termsOf(pass string) (job, number int64) {
 	return int64(terms.RollID()), passNumber(int64(terms.Serial), int64(terms.Generation))
 }
 
-func digestOf(ballot []byte) string { return fmt.Sprintf("%x", inner.BallotDigest(ballot)) }
+func digestOf(ballot []byte) string { return fmt.Sprintf("%x", voting.BallotDigest(ballot)) }
 
 // cast sends a ballot again, with its tickets, for as long as the client says that its fate is not known.
 func (b *booth) cast(c *Cast, ballot []byte) (*api.Receipt, string) {
 	ctx, cancel := context.WithTimeout(context.Background(), 90*time.Second)
 	defer cancel()
-	trace := inner.CastTrace{
+	trace := voting.CastTrace{
 		Sent: func(url string) {
 			if c.First == "" {
 				c.First = b.names[url]
@@ -155,10 +157,10 @@ func (b *booth) cast(c *Cast, ballot []byte) (*api.Receipt, string) {
 	}
 	trace.Tickets = c.tickets
 	trace.Ticketed = func(tickets []string) { trace.Tickets, c.tickets = tickets, tickets }
-	receipt, err := b.client.Cast(inner.WithCastTrace(ctx, trace), ballot)
+	receipt, err := voting.New(b.client).Cast(voting.WithCastTrace(ctx, trace), ballot)
 	for api.ReasonOf(err) == api.Reason_REASON_UNAVAILABLE && ctx.Err() == nil {
 		nap(200)
-		receipt, err = b.client.Cast(inner.WithCastTrace(ctx, trace), ballot)
+		receipt, err = voting.New(b.client).Cast(voting.WithCastTrace(ctx, trace), ballot)
 	}
 	if err == nil {
 		return receipt, ""

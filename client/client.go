@@ -13,16 +13,24 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	inner "github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 )
 
 // A Network is safe for concurrent use.
 type Network struct {
 	handle
+	voter      *voting.Client
+	organiser  *organising.Client
 	unanswered unanswered
 	rolls      rollBooks
 }
 
 type handle = inner.Handle
+
+func over(c *inner.Client) *Network {
+	return &Network{handle: inner.NewHandle(c), voter: voting.New(c), organiser: organising.New(c)}
+}
 
 func (n *Network) client() *inner.Client { return inner.Of(n) }
 
@@ -36,7 +44,7 @@ func Connect(genesisPath string, gateways ...string) (*Network, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Network{handle: inner.NewHandle(c)}, nil
+	return over(c), nil
 }
 
 // Close drops the idle connections.

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
-	inner "github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 )
 
 // A Status says how far a poll has come. Until it has ended, Voted is one gateway's word.
@@ -21,7 +21,7 @@ type Status struct {
 }
 
 // A Move says At what time the organiser changed a poll's close, From one time To another.
-type Move = inner.Move
+type Move = organising.Move
 
 func statusOf(job *api.Job, err error) (Status, error) {
 	if err != nil {
@@ -64,18 +64,18 @@ func (n *Network) Polls(ctx context.Context, key ed25519.PrivateKey) iter.Seq2[S
 
 // Extend puts off a poll's close, as far as its LatestClose. It is safe to repeat.
 func (n *Network) Extend(ctx context.Context, key ed25519.PrivateKey, number uint64, closes time.Time) error {
-	_, err := n.client().Extend(ctx, key, number, closes)
+	_, err := n.organiser.Extend(ctx, key, number, closes)
 	return err
 }
 
 // CloseEarly closes a poll some three seconds from now. It must have its MinBallots, and before its
 // EarliestClose everybody's. It is safe to repeat.
 func (n *Network) CloseEarly(ctx context.Context, key ed25519.PrivateKey, number uint64) error {
-	_, err := n.client().CloseNow(ctx, key, number)
+	_, err := n.organiser.CloseNow(ctx, key, number)
 	return err
 }
 
 // Cancel ends a poll in which nobody has voted, and has its fee refunded, but not its charge.
 func (n *Network) Cancel(ctx context.Context, key ed25519.PrivateKey, number uint64) error {
-	return n.client().Cancel(ctx, key, number)
+	return n.organiser.Cancel(ctx, key, number)
 }

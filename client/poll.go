@@ -10,7 +10,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/count"
-	inner "github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 )
 
 // A Kind says how a question is answered, and what its Min and Max are.
@@ -73,7 +73,7 @@ type Voter struct {
 }
 
 // Cell returns the Group of a voter who is in these groups, one of each breakdown. None may have a | in its name.
-func Cell(groups ...string) string { return inner.JoinCell(groups...) }
+func Cell(groups ...string) string { return organising.JoinCell(groups...) }
 
 // A Poll gets a tenth more voter numbers than it has Voters, for those added later and for those whose links are revoked.
 type Poll struct {
@@ -124,7 +124,7 @@ type Poll struct {
 }
 
 func (p Poll) spec(key ed25519.PrivateKey) *api.JobSpec {
-	return p.specWith(key, inner.Spare(uint32(len(p.Voters))))
+	return p.specWith(key, organising.Spare(uint32(len(p.Voters))))
 }
 
 func (p Poll) specWith(key ed25519.PrivateKey, spare uint32) *api.JobSpec {
@@ -133,9 +133,9 @@ func (p Poll) specWith(key ed25519.PrivateKey, spare uint32) *api.JobSpec {
 		Committee: p.Committee, Registrar: key.Public().(ed25519.PublicKey), VotesMayShow: p.VotesMayShow,
 		ClosesMs: p.Closes.UnixMilli(), RollSize: uint32(len(p.Voters)), MinBallots: p.MinBallots, GroupMinimum: p.GroupMinimum,
 		CellMinimum: p.CellMinimum, WeightDecimals: p.WeightDecimals, Quorum: p.Quorum, TiesByLot: p.TiesByLot,
-		OpensMs: msOf(p.Opens), EarliestCloseMs: msOf(p.EarliestClose), Changes: p.Changes, LockKey: inner.AskForLock(p.Locked),
+		OpensMs: msOf(p.Opens), EarliestCloseMs: msOf(p.EarliestClose), Changes: p.Changes, LockKey: organising.AskForLock(p.Locked),
 	}
-	spec.LatestCloseMs = cmp.Or(msOf(p.LatestClose), inner.DefaultLatestClose(spec, time.Now()))
+	spec.LatestCloseMs = cmp.Or(msOf(p.LatestClose), organising.DefaultLatestClose(spec, time.Now()))
 	for _, q := range p.Questions {
 		spec.Questions = append(spec.Questions, q.message())
 	}
@@ -147,7 +147,7 @@ func (p Poll) specWith(key ed25519.PrivateKey, spare uint32) *api.JobSpec {
 	room := crowdsOf(p.Voters, spec).Size().WithSpare(spare)
 	spec.MaxVoters, spec.MaxWeight = room.Voters, room.Weight
 	if len(p.Breakdowns) > 1 {
-		inner.SetBreakdowns(spec, p.Breakdowns, spec.Groups)
+		organising.SetBreakdowns(spec, p.Breakdowns, spec.Groups)
 		spec.Groups = nil
 	}
 	if len(spec.GroupNames()) < 2 {
@@ -166,7 +166,7 @@ func msOf(t time.Time) int64 {
 // check refuses a poll that could give votes away, or only fail. The ledger would take it, and keep the charge.
 // It also names the details in the spec, since they are part of the price.
 func (n *Network) check(poll Poll, spec *api.JobSpec) error {
-	if _, err := inner.Describe(spec, poll.details()); err != nil {
+	if _, err := organising.Describe(spec, poll.details()); err != nil {
 		return err
 	}
 	ranked := slices.ContainsFunc(poll.Questions, func(q Question) bool { return q.Kind == STV })
@@ -176,7 +176,7 @@ func (n *Network) check(poll Poll, spec *api.JobSpec) error {
 	if err := checkVoters(poll.Voters, spec, poll.VotesMayShow); err != nil {
 		return err
 	}
-	spec = inner.WithDefaults(n.client().Genesis(), spec)
+	spec = organising.WithDefaults(n.client().Genesis(), spec)
 	if spec.MinBallots > spec.RollSize {
 		return api.Refuse(api.Reason_REASON_INVALID_JOB, "the poll could only fail: it needs %d ballots (MinBallots), and has %d voters", spec.MinBallots, spec.RollSize)
 	}
@@ -189,16 +189,16 @@ func checkVoters(voters []Voter, spec *api.JobSpec, votesMayShow bool) error {
 			return errors.New("some voters have a group, and some have none, or not one of each breakdown")
 		}
 	}
-	if err := inner.RefuseExposed(crowdsOf(voters, spec).Exposed()); err != nil && !votesMayShow {
+	if err := organising.RefuseExposed(crowdsOf(voters, spec).Exposed()); err != nil && !votesMayShow {
 		return api.Refuse(api.Reason_REASON_INVALID_JOB, "%v; round the weights, or set VotesMayShow", err)
 	}
 	return nil
 }
 
-func crowdsOf(voters []Voter, spec *api.JobSpec) inner.Crowds {
-	crowds := inner.Crowds{}
+func crowdsOf(voters []Voter, spec *api.JobSpec) organising.Crowds {
+	crowds := organising.Crowds{}
 	for _, v := range voters {
-		crowds[inner.Crowd{Group: v.Group, Weight: v.weight(spec)}]++
+		crowds[organising.Crowd{Group: v.Group, Weight: v.weight(spec)}]++
 	}
 	return crowds
 }
@@ -210,7 +210,7 @@ func (v Voter) weight(spec *api.JobSpec) uint64 {
 // cell returns what the voter's pass has for their groups, if the poll has those.
 func (v Voter) cell(spec *api.JobSpec) (cell uint32, ok bool) {
 	if len(spec.GetBreakdowns()) > 1 {
-		return inner.CellNumber(spec, v.Group)
+		return organising.CellNumber(spec, v.Group)
 	}
 	groups := spec.GroupNames()
 	group := slices.Index(groups, v.Group)
@@ -224,7 +224,7 @@ func (n *Network) Price(ctx context.Context, key ed25519.PrivateKey, poll Poll) 
 	if err := n.check(poll, spec); err != nil {
 		return 0, err
 	}
-	quote, err := n.client().Quote(ctx, spec)
+	quote, err := n.organiser.Quote(ctx, spec)
 	if err != nil {
 		return 0, err
 	}
@@ -242,7 +242,7 @@ func (n *Network) Create(ctx context.Context, key ed25519.PrivateKey, poll Poll)
 	if err := n.check(poll, spec); err != nil {
 		return 0, nil, err
 	}
-	number, err = n.client().RequestAsRegistrar(ctx, key, spec, poll.details())
+	number, err = n.organiser.RequestAsRegistrar(ctx, key, spec, poll.details())
 	if err != nil {
 		return 0, nil, err
 	}

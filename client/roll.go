@@ -8,7 +8,7 @@ import (
 	"sync"
 
 	"github.com/quorumglass/quorumglass/api"
-	inner "github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 )
 
 // A Roll makes and revokes one poll's links. It is safe for concurrent use.
@@ -16,7 +16,7 @@ import (
 // It keeps no list of voters. It is for the caller to give each voter number to one person,
 // and always with the same weight and group. Only one ballot counts for each number.
 type Roll struct {
-	client   *inner.Client
+	client   *organising.Client
 	key      ed25519.PrivateKey
 	poll     uint64
 	job      *api.Job
@@ -26,7 +26,7 @@ type Roll struct {
 	// byPlace says that the caller's voter numbers are places in the roll.
 	byPlace bool
 	// crowds and their weight are zero until [Roll.WithVoters].
-	crowds inner.Crowds
+	crowds organising.Crowds
 	weight uint64
 	// generations has those of the passes that the command has replaced, by public number.
 	generations map[uint32]uint32
@@ -38,7 +38,7 @@ func (n *Network) Roll(ctx context.Context, key ed25519.PrivateKey, poll uint64)
 	if err != nil || r.job.Spec().GetVersion() == 0 || r.job.GetStage() > api.Stage_STAGE_VOTING {
 		return r, err
 	}
-	changed, err := n.client().GetRoll(ctx, poll)
+	changed, err := n.organiser.GetRoll(ctx, poll)
 	if err != nil {
 		return nil, err
 	}
@@ -51,15 +51,15 @@ func (n *Network) rollAsMade(ctx context.Context, key ed25519.PrivateKey, poll u
 	if err != nil {
 		return nil, err
 	}
-	if err := inner.CheckOwnRoll(job); err != nil {
+	if err := organising.CheckOwnRoll(job); err != nil {
 		return nil, err
 	}
-	nonce, err := n.client().RequestNonce(ctx, poll)
+	nonce, err := n.organiser.RequestNonce(ctx, poll)
 	if err != nil {
 		return nil, err
 	}
-	registrar, err := inner.RegistrarIn(job.Spec(), nonce[:], key)
-	if errors.Is(err, inner.ErrNotRegistrar) {
+	registrar, err := organising.RegistrarIn(job.Spec(), nonce[:], key)
+	if errors.Is(err, organising.ErrNotRegistrar) {
 		return nil, fmt.Errorf("%w of poll %d", err, poll)
 	}
 	if err != nil {
@@ -70,9 +70,9 @@ func (n *Network) rollAsMade(ctx context.Context, key ed25519.PrivateKey, poll u
 		return nil, err
 	}
 	shuffled := sync.OnceValue(func() []uint32 {
-		return inner.FirstNumbers(key, nonce, job.Spec().GetListDigest(), int(job.Spec().GetRollSize()))
+		return organising.FirstNumbers(key, nonce, job.Spec().GetListDigest(), int(job.Spec().GetRollSize()))
 	})
-	return &Roll{client: n.client(), key: registrar, poll: poll, job: job, gateways: gateways, shuffled: shuffled, byPlace: inner.GoesByPlace(key, nonce)}, nil
+	return &Roll{client: n.organiser, key: registrar, poll: poll, job: job, gateways: gateways, shuffled: shuffled, byPlace: organising.GoesByPlace(key, nonce)}, nil
 }
 
 // WithVoters returns a Roll that can add voters to a weighted poll. List everybody who is to have a link, old and new.
@@ -93,10 +93,10 @@ func (r *Roll) checkNewcomer(voter Voter) error {
 		return nil
 	case r.crowds == nil:
 		return errors.New("weights are public, and a rare one may show a vote: to add a voter, list the whole roll with WithVoters")
-	case r.crowds[inner.Crowd{Group: voter.Group, Weight: weight}] == 0:
+	case r.crowds[organising.Crowd{Group: voter.Group, Weight: weight}] == 0:
 		return errors.New("the new voter is not among those given to WithVoters")
-	case r.crowds.IsWeighted() && r.crowds[inner.Crowd{Group: voter.Group, Weight: weight}] < inner.LeastHolders:
-		return inner.RefuseExposed(1)
+	case r.crowds.IsWeighted() && r.crowds[organising.Crowd{Group: voter.Group, Weight: weight}] < organising.LeastHolders:
+		return organising.RefuseExposed(1)
 	}
 	return nil
 }
@@ -146,7 +146,7 @@ func (r *Roll) Link(number uint32, voter Voter) (link, second string, err error)
 	}
 	spec := r.job.Spec()
 	isNew := number >= spec.GetRollSize()
-	if isNew && !(inner.Size{Weight: r.weight}).Fits(spec) {
+	if isNew && !(organising.Size{Weight: r.weight}).Fits(spec) {
 		return "", "", fmt.Errorf("poll %d has room for a weight of %d, and these voters have %d: whoever voted last would be turned away", r.poll, spec.GetMaxWeight(), r.weight)
 	}
 	// In a poll that was launched without weights, nobody has checked the first voters' either.
@@ -156,11 +156,11 @@ func (r *Roll) Link(number uint32, voter Voter) (link, second string, err error)
 			return "", "", err
 		}
 	}
-	holder := inner.Voter{Serial: r.PublicNumber(number), Weight: voter.weight(r.job.Spec()), Group: cell}
-	if generation := r.generations[holder.Serial]; generation != inner.Withdrawn {
+	holder := organising.Voter{Serial: r.PublicNumber(number), Weight: voter.weight(r.job.Spec()), Group: cell}
+	if generation := r.generations[holder.Serial]; generation != organising.Withdrawn {
 		holder.Generation = generation
 	}
-	link, second = inner.Links(r.gateways, r.client.PassFor(r.key, r.job, holder))
+	link, second = organising.Links(r.gateways, r.client.PassFor(r.key, r.job, holder))
 	return link, second, nil
 }
 

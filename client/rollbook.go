@@ -10,7 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quorumglass/quorumglass/api"
-	inner "github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 )
 
 // A rollBook is what a Network knows of one standing roll. All its [StandingRoll]s share it, and [Network.Settle] keeps it up.
@@ -21,7 +21,7 @@ type rollBook struct {
 	admitted atomic.Pointer[admitted]
 
 	mu   sync.Mutex
-	roll *inner.VoterRoll
+	roll *organising.VoterRoll
 	// ahead has the changes that may have been made, and that roll lacks.
 	ahead []*api.ChangeRoll
 }
@@ -34,14 +34,14 @@ func (all *rollBooks) of(id uint64, registrar []byte) *rollBook {
 	return book.(*rollBook)
 }
 
-func (b *rollBook) known() *inner.VoterRoll {
+func (b *rollBook) known() *organising.VoterRoll {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return b.roll
 }
 
 // knownFor refuses a voter number whose link may have been withdrawn.
-func (b *rollBook) knownFor(serial uint32) (*inner.VoterRoll, error) {
+func (b *rollBook) knownFor(serial uint32) (*organising.VoterRoll, error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for _, change := range b.ahead {
@@ -53,7 +53,7 @@ func (b *rollBook) knownFor(serial uint32) (*inner.VoterRoll, error) {
 }
 
 // advance takes the roll that was read when from was known. A change that was settled meanwhile is not undone.
-func (b *rollBook) advance(from, to *inner.VoterRoll) {
+func (b *rollBook) advance(from, to *organising.VoterRoll) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.roll == from || to.Revision > b.roll.Revision {
@@ -61,7 +61,7 @@ func (b *rollBook) advance(from, to *inner.VoterRoll) {
 	}
 }
 
-func (b *rollBook) take(roll *inner.VoterRoll) {
+func (b *rollBook) take(roll *organising.VoterRoll) {
 	b.roll = roll
 	b.ahead = slices.DeleteFunc(b.ahead, func(change *api.ChangeRoll) bool { return change.Follows < roll.Revision })
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	inner "github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
@@ -44,9 +45,9 @@ func (n *Network) CreateRoll(ctx context.Context, key ed25519.PrivateKey, member
 	}
 	nonce := records.NewNonce()
 	roll := &api.MakeRoll{
-		Registrar: keyfile.Public(inner.DeriveRegistrar(key, nonce[:])), Size: spec.RollSize, Breakdowns: inner.WithDefaults(n.client().Genesis(), spec).Breakdowns,
+		Registrar: keyfile.Public(organising.DeriveRegistrar(key, nonce[:])), Size: spec.RollSize, Breakdowns: organising.WithDefaults(n.client().Genesis(), spec).Breakdowns,
 	}
-	write, err := n.client().SignRoll(ctx, key, roll, nonce)
+	write, err := n.organiser.SignRoll(ctx, key, roll, nonce)
 	if err != nil {
 		return 0, err
 	}
@@ -56,13 +57,13 @@ func (n *Network) CreateRoll(ctx context.Context, key ed25519.PrivateKey, member
 // StandingRoll reads a roll that this package or the JavaScript module made with this key.
 // It learns of another program's changes only when it next writes.
 func (n *Network) StandingRoll(ctx context.Context, key ed25519.PrivateKey, number uint64) (*StandingRoll, error) {
-	first, nonce, err := n.client().StandingRollAsMade(ctx, number)
+	first, nonce, err := n.organiser.StandingRollAsMade(ctx, number)
 	if err != nil {
 		return nil, err
 	}
-	registrar := inner.DeriveRegistrar(key, nonce[:])
+	registrar := organising.DeriveRegistrar(key, nonce[:])
 	if !slices.Equal(keyfile.Public(registrar), first.Registrar) {
-		return nil, fmt.Errorf("%w of roll %d", inner.ErrNotRegistrar, number)
+		return nil, fmt.Errorf("%w of roll %d", organising.ErrNotRegistrar, number)
 	}
 	if len(first.ListDigest) > 0 {
 		return nil, fmt.Errorf("the console or the command keeps the list of roll %d", number)
@@ -73,7 +74,7 @@ func (n *Network) StandingRoll(ctx context.Context, key ed25519.PrivateKey, numb
 	}
 	defer book.turn.Release(1)
 	before := book.known()
-	roll, err := n.client().GetRoll(ctx, number)
+	roll, err := n.organiser.GetRoll(ctx, number)
 	if err != nil {
 		return nil, err
 	}
@@ -83,7 +84,7 @@ func (n *Network) StandingRoll(ctx context.Context, key ed25519.PrivateKey, numb
 		return nil, err
 	}
 	r := &StandingRoll{network: n, networkID: n.client().Genesis().ID(), payer: key, registrar: registrar, settings: settings, book: book}
-	r.shuffled = sync.OnceValue(func() []uint32 { return inner.ShuffledNumbers(registrar, int(first.Size)) })
+	r.shuffled = sync.OnceValue(func() []uint32 { return organising.ShuffledNumbers(registrar, int(first.Size)) })
 	return r, nil
 }
 
@@ -113,13 +114,13 @@ func (r *StandingRoll) Link(place uint32, voter Voter) (link, second string, err
 		return "", "", err
 	}
 	terms := ballot.Terms{Roll: roll.Id, Serial: member.Serial, Generation: member.Generation, Group: cell, Weight: voter.weight(spec)}
-	link, second = inner.Links(r.network.client().NetworkURLs(r.settings), ballot.DerivePass(r.registrar, r.networkID, terms))
+	link, second = organising.Links(r.network.client().NetworkURLs(r.settings), ballot.DerivePass(r.registrar, r.networkID, terms))
 	return link, second, nil
 }
 
-func (r *StandingRoll) memberAt(roll *inner.VoterRoll, place uint32) (*api.Generation, error) {
+func (r *StandingRoll) memberAt(roll *organising.VoterRoll, place uint32) (*api.Generation, error) {
 	serial := r.PublicNumber(place)
-	if place >= roll.Size || roll.Generations[serial] == inner.Withdrawn {
+	if place >= roll.Size || roll.Generations[serial] == organising.Withdrawn {
 		return nil, fmt.Errorf("roll %d has no member at place %d", roll.Id, place)
 	}
 	return &api.Generation{Serial: serial, Generation: roll.Generations[serial]}, nil
@@ -128,7 +129,7 @@ func (r *StandingRoll) memberAt(roll *inner.VoterRoll, place uint32) (*api.Gener
 // Enlarge admits those who have been added to the end of the list, to the roll's open polls too.
 // If one of those could not count them all, at their weights, the [Reason] is InvalidJob.
 func (r *StandingRoll) Enlarge(ctx context.Context, members Members) error {
-	return r.change(ctx, func(roll *inner.VoterRoll) (*api.ChangeRoll, error) {
+	return r.change(ctx, func(roll *organising.VoterRoll) (*api.ChangeRoll, error) {
 		if len(members.Voters) < int(roll.Size) {
 			return nil, nil
 		}
@@ -143,7 +144,7 @@ func (r *StandingRoll) Enlarge(ctx context.Context, members Members) error {
 }
 
 // checkRoom refuses a list that one of the roll's open polls would not count in full.
-func (r *StandingRoll) checkRoom(ctx context.Context, roll *inner.VoterRoll, list []Voter) error {
+func (r *StandingRoll) checkRoom(ctx context.Context, roll *organising.VoterRoll, list []Voter) error {
 	list = r.book.admitted.Load().atLeast(list)
 	var withFirstLinks []Voter
 	for place, voter := range list[:roll.Size] {
@@ -192,7 +193,7 @@ func hasWeights(voters []Voter) bool {
 // Replace withdraws a lost link, and [StandingRoll.Link] then gives a new one. A ballot that was counted stays counted.
 // Before a link with a new weight, give [StandingRoll.Enlarge] the new list.
 func (r *StandingRoll) Replace(ctx context.Context, place uint32) error {
-	return r.change(ctx, func(roll *inner.VoterRoll) (*api.ChangeRoll, error) {
+	return r.change(ctx, func(roll *organising.VoterRoll) (*api.ChangeRoll, error) {
 		member, err := r.memberAt(roll, place)
 		if err != nil {
 			return nil, err
@@ -204,19 +205,19 @@ func (r *StandingRoll) Replace(ctx context.Context, place uint32) error {
 
 // Revoke withdraws a member's link for good.
 func (r *StandingRoll) Revoke(ctx context.Context, place uint32) error {
-	return r.change(ctx, func(roll *inner.VoterRoll) (*api.ChangeRoll, error) {
-		if roll.Generations[r.PublicNumber(place)] == inner.Withdrawn {
+	return r.change(ctx, func(roll *organising.VoterRoll) (*api.ChangeRoll, error) {
+		if roll.Generations[r.PublicNumber(place)] == organising.Withdrawn {
 			return nil, nil
 		}
 		member, err := r.memberAt(roll, place)
-		return &api.ChangeRoll{Generations: []*api.Generation{{Serial: member.GetSerial(), Generation: inner.Withdrawn}}}, err
+		return &api.ChangeRoll{Generations: []*api.Generation{{Serial: member.GetSerial(), Generation: organising.Withdrawn}}}, err
 	})
 }
 
-func (r *StandingRoll) change(ctx context.Context, plan func(*inner.VoterRoll) (*api.ChangeRoll, error)) error {
-	return r.following(ctx, func(roll *inner.VoterRoll) error {
+func (r *StandingRoll) change(ctx context.Context, plan func(*organising.VoterRoll) (*api.ChangeRoll, error)) error {
+	return r.following(ctx, func(roll *organising.VoterRoll) error {
 		var planned *api.ChangeRoll
-		_, err := r.network.client().ChangeRoll(ctx, r.payer, r.registrar, roll, func(roll *inner.VoterRoll) (_ *api.ChangeRoll, err error) {
+		_, err := r.network.organiser.ChangeRoll(ctx, r.payer, r.registrar, roll, func(roll *organising.VoterRoll) (_ *api.ChangeRoll, err error) {
 			r.book.advance(nil, roll)
 			if planned, err = plan(roll); err != nil {
 				planned = nil
@@ -229,7 +230,7 @@ func (r *StandingRoll) change(ctx context.Context, plan func(*inner.VoterRoll) (
 }
 
 // following calls write with the roll as it is, and again whenever another writer has come first.
-func (r *StandingRoll) following(ctx context.Context, write func(*inner.VoterRoll) error) error {
+func (r *StandingRoll) following(ctx context.Context, write func(*organising.VoterRoll) error) error {
 	if err := r.book.turn.Acquire(ctx, 1); err != nil {
 		return err
 	}
@@ -237,7 +238,7 @@ func (r *StandingRoll) following(ctx context.Context, write func(*inner.VoterRol
 	r.network.client().LookForGateways(ctx)
 	for stale := error(nil); ; {
 		last := r.book.known()
-		roll, err := r.network.client().UpdateRoll(ctx, last)
+		roll, err := r.network.organiser.UpdateRoll(ctx, last)
 		if err != nil {
 			return err
 		}
@@ -252,12 +253,12 @@ func (r *StandingRoll) following(ctx context.Context, write func(*inner.VoterRol
 
 // Price is [Network.Price] for [StandingRoll.Create].
 func (r *StandingRoll) Price(ctx context.Context, poll Poll) (price uint64, err error) {
-	err = r.following(ctx, func(roll *inner.VoterRoll) error {
+	err = r.following(ctx, func(roll *organising.VoterRoll) error {
 		spec, err := r.specOf(roll, poll)
 		if err != nil {
 			return err
 		}
-		quote, err := r.network.client().QuoteOnRoll(ctx, roll, spec)
+		quote, err := r.network.organiser.QuoteOnRoll(ctx, roll, spec)
 		if err == nil {
 			price = quote.Total()
 		}
@@ -269,7 +270,7 @@ func (r *StandingRoll) Price(ctx context.Context, poll Poll) (price uint64, err 
 // Create is [Network.Create] for a poll of this roll. Its Voters are the whole list. It counts weights, and gives
 // results by group, only if they have them.
 func (r *StandingRoll) Create(ctx context.Context, poll Poll) (number uint64, err error) {
-	err = r.following(ctx, func(roll *inner.VoterRoll) error {
+	err = r.following(ctx, func(roll *organising.VoterRoll) error {
 		spec, err := r.specOf(roll, poll)
 		if err != nil {
 			return err
@@ -277,7 +278,7 @@ func (r *StandingRoll) Create(ctx context.Context, poll Poll) (number uint64, er
 		if err := r.forgetClosed(ctx); err != nil {
 			return err
 		}
-		number, err = r.network.client().RequestDescribedOnRoll(ctx, r.payer, r.registrar, roll, spec, poll.details())
+		number, err = r.network.organiser.RequestDescribedOnRoll(ctx, r.payer, r.registrar, roll, spec, poll.details())
 		if _, isUnsettled := errors.AsType[*UnsettledError](err); err == nil || isUnsettled {
 			r.book.admitted.Store(r.book.admitted.Load().with(poll.Voters, spec))
 		}
@@ -286,7 +287,7 @@ func (r *StandingRoll) Create(ctx context.Context, poll Poll) (number uint64, er
 	return number, err
 }
 
-func (r *StandingRoll) specOf(roll *inner.VoterRoll, poll Poll) (*api.JobSpec, error) {
+func (r *StandingRoll) specOf(roll *organising.VoterRoll, poll Poll) (*api.JobSpec, error) {
 	switch {
 	case len(poll.Voters) != int(roll.Size):
 		return nil, fmt.Errorf("a poll of roll %d needs all its %d places as Voters", roll.Id, roll.Size)
@@ -294,7 +295,7 @@ func (r *StandingRoll) specOf(roll *inner.VoterRoll, poll Poll) (*api.JobSpec, e
 		return nil, errors.New("weights on a standing roll have no decimals")
 	}
 	poll.Voters, poll.Breakdowns = r.present(roll, roll.Revision, poll.Voters), nil
-	spec := poll.specWith(r.registrar, inner.StandingSpare(uint32(len(poll.Voters)), roll.Size))
+	spec := poll.specWith(r.registrar, organising.StandingSpare(uint32(len(poll.Voters)), roll.Size))
 	spec.Groups, spec.GroupMinimum, spec.CellMinimum = nil, 0, 0
 	if len(roll.Breakdowns) > 0 && slices.ContainsFunc(poll.Voters, func(v Voter) bool { return v.Group != "" }) {
 		groupedAs(roll, spec).GroupMinimum, spec.CellMinimum = poll.GroupMinimum, poll.CellMinimum
@@ -304,7 +305,7 @@ func (r *StandingRoll) specOf(roll *inner.VoterRoll, poll Poll) (*api.JobSpec, e
 }
 
 // present leaves out those who had been revoked by a revision.
-func (r *StandingRoll) present(roll *inner.VoterRoll, revision uint64, list []Voter) (voters []Voter) {
+func (r *StandingRoll) present(roll *organising.VoterRoll, revision uint64, list []Voter) (voters []Voter) {
 	for place, voter := range list {
 		if !roll.HadLeftBy(revision, r.PublicNumber(uint32(place))) {
 			voters = append(voters, voter)
@@ -314,7 +315,7 @@ func (r *StandingRoll) present(roll *inner.VoterRoll, revision uint64, list []Vo
 }
 
 // groupedAs has a spec give results by all of a roll's breakdowns.
-func groupedAs(roll *inner.VoterRoll, spec *api.JobSpec) *api.JobSpec {
+func groupedAs(roll *organising.VoterRoll, spec *api.JobSpec) *api.JobSpec {
 	spec.Breakdowns = roll.Breakdowns
 	for i := range roll.Breakdowns {
 		spec.UsedBreakdowns = append(spec.UsedBreakdowns, uint32(i))

@@ -14,10 +14,11 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	inner "github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 )
 
 // NoAnswer is the value of an option that the voter passes over, where the question allows that.
-const NoAnswer = inner.NoAnswer
+const NoAnswer = voting.NoAnswer
 
 // Vote waits for the poll's key, and returns once the ballot is proved to be counted. There is an answer for each
 // question: the indexes of the options picked, or else a value for each option, which in a ranking is its place from 1.
@@ -35,7 +36,7 @@ func (n *Network) Vote(ctx context.Context, link string, answers ...[]int) (rece
 // A MovedOnError is for a call that names no poll and repeats one that had no verdict, when another poll of the standing roll
 // has opened since. It could mean either, so nothing is cast in the open one. Its [Reason] is Stale, and every repeat gets it
 // while that poll is open. To vote there, name it to [Network.Cast].
-type MovedOnError = inner.MovedOnError
+type MovedOnError = voting.MovedOnError
 
 // A Ballot is one voter's answers, as [Network.Vote] takes them.
 type Ballot struct {
@@ -81,7 +82,7 @@ func (n *Network) LastReceipt(ctx context.Context, poll uint64, link string) ([]
 	if err != nil {
 		return nil, err
 	}
-	proof, err := n.client().Receipt(ctx, poll, pass.Serial)
+	proof, err := n.voter.Receipt(ctx, poll, pass.Serial)
 	if err != nil {
 		return nil, err
 	}
@@ -103,7 +104,7 @@ func (n *Network) checkReceipt(receipt []byte) (*api.Receipt, error) {
 	if err := api.FromJSON(receipt, proof); err != nil {
 		return nil, fmt.Errorf("this is not a receipt: %w", err)
 	}
-	_, err := inner.CheckReceipt(n.client().Genesis(), proof)
+	_, err := voting.CheckReceipt(n.client().Genesis(), proof)
 	return proof, err
 }
 
@@ -116,8 +117,8 @@ func passOf(link string) (inner.Pass, error) {
 }
 
 func (n *Network) isReplaced(ctx context.Context, proof *api.Receipt) (bool, error) {
-	standing, err := n.client().StandingOf(ctx, proof.GetJob(), proof.GetSerial(), proof.GetRow().GetRow().GetTurn())
-	return standing == inner.Replaced, err
+	standing, err := n.voter.StandingOf(ctx, proof.GetJob(), proof.GetSerial(), proof.GetRow().GetRow().GetTurn())
+	return standing == voting.Replaced, err
 }
 
 type order struct {
@@ -156,17 +157,17 @@ func (n *Network) send(ctx context.Context, o order) (receipt []byte, err error)
 		sent.tickets = sent.notice.Tickets
 	}
 	keep := func(tickets []string) { sent.tickets = tickets }
-	trace := inner.CastTrace{Tickets: slices.Clone(sent.tickets), Ticketed: keep, Confirm: sent.confirm}
-	proof, err := n.client().Cast(inner.WithCastTrace(ctx, trace), sent.ballot)
+	trace := voting.CastTrace{Tickets: slices.Clone(sent.tickets), Ticketed: keep, Confirm: sent.confirm}
+	proof, err := n.voter.Cast(voting.WithCastTrace(ctx, trace), sent.ballot)
 	var replaced bool
 	if err == nil && isRepeat && o.Code != "" {
 		replaced, err = n.isReplaced(ctx, proof)
 	}
 	if err == nil && isRepeat && o.Poll == 0 {
-		err = n.client().CheckNoneSince(ctx, pass.RollID(), proof.GetJob(), nil)
+		err = n.voter.CheckNoneSince(ctx, pass.RollID(), proof.GetJob(), nil)
 	}
 	movedOn, hasMovedOn := errors.AsType[*MovedOnError](err)
-	_, wasMisguessed := errors.AsType[*inner.ChoiceError](err)
+	_, wasMisguessed := errors.AsType[*voting.ChoiceError](err)
 	// A ballot that is counted is kept whatever the later read says, or a repeat would cast its answers anew.
 	switch reason := api.ReasonOf(err); {
 	case hasMovedOn:
@@ -182,37 +183,37 @@ func (n *Network) send(ctx context.Context, o order) (receipt []byte, err error)
 	if replaced {
 		return nil, api.Refuse(api.Reason_REASON_ALREADY_VOTED, "this ballot was counted, and a later one has replaced it")
 	}
-	return api.ToJSON(inner.WithStub(proof, sent.ballot), "  ")
+	return api.ToJSON(voting.WithStub(proof, sent.ballot), "  ")
 }
 
 func (n *Network) makeBallot(ctx context.Context, pass inner.Pass, o order, earlier *sending) (_ []byte, confirm func(context.Context) error, err error) {
-	var poll *inner.Poll
+	var poll *voting.Poll
 	if o.Poll == 0 {
-		poll, err = n.client().OpenFor(ctx, pass)
+		poll, err = n.voter.OpenFor(ctx, pass)
 	} else {
-		poll, err = n.client().Open(ctx, o.Poll)
+		poll, err = n.voter.Open(ctx, o.Poll)
 	}
 	if err == nil && earlier.movedOn != nil && earlier.movedOn.Open.Id == poll.Job.Id {
 		err = earlier.movedOn
 	}
 	if err == nil && !earlier.firstTried.IsZero() {
-		err = n.client().CheckMeant(ctx, poll.Job, earlier.firstTried)
+		err = n.voter.CheckMeant(ctx, poll.Job, earlier.firstTried)
 	}
 	if err != nil {
 		return nil, nil, err
 	}
-	if err := n.client().CheckOpened(ctx, poll.Job); err != nil {
+	if err := n.organiser.CheckOpened(ctx, poll.Job); err != nil {
 		return nil, nil, err
 	}
 	made, err := n.encrypt(ctx, poll, pass, o, &earlier.notice)
 	if err != nil {
 		return nil, nil, err
 	}
-	return made.Data, n.client().Confirmation(poll), nil
+	return made.Data, n.voter.Confirmation(poll), nil
 }
 
-func (n *Network) encrypt(ctx context.Context, poll *inner.Poll, pass inner.Pass, o order, notice *inner.Notice) (*inner.Ballot, error) {
-	answers := make([]inner.Answer, len(o.Answers))
+func (n *Network) encrypt(ctx context.Context, poll *voting.Poll, pass inner.Pass, o order, notice *voting.Notice) (*voting.Ballot, error) {
+	answers := make([]voting.Answer, len(o.Answers))
 	for i, answer := range o.Answers {
 		answers[i] = answer
 	}
@@ -227,9 +228,9 @@ func (n *Network) encrypt(ctx context.Context, poll *inner.Poll, pass inner.Pass
 		return poll.MakeChangeable(pass, code, answers)
 	}
 	if o.parent == nil {
-		return n.client().MakeChangeOfLast(ctx, poll, inner.ChangeOfLast{Pass: pass, Code: code, Answers: answers, Notice: notice})
+		return n.voter.MakeChangeOfLast(ctx, poll, voting.ChangeOfLast{Pass: pass, Code: code, Answers: answers, Notice: notice})
 	}
-	parent, err := n.client().ParentOf(ctx, poll, o.parent)
+	parent, err := n.voter.ParentOf(ctx, poll, o.parent)
 	if err != nil {
 		return nil, err
 	}
@@ -247,7 +248,7 @@ type sending struct {
 	ballot  []byte
 	tickets []string
 	// notice is all that there is of a change whose parent has yet to come.
-	notice inner.Notice
+	notice voting.Notice
 	// confirm is set if its poll was chosen while the ledger was out.
 	confirm func(context.Context) error
 	// firstTried is set in their place if the call named no poll, and ended before it had a ballot.

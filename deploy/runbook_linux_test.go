@@ -25,6 +25,9 @@ import (
 	"github.com/quorumglass/quorumglass/audit"
 	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/observing"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
@@ -214,7 +217,7 @@ type public struct {
 	ctx      context.Context
 	clock    *clock
 	client   *client.Client
-	observer *client.Observer
+	observer *observing.Observer
 	key      ed25519.PrivateKey
 
 	isQuiet bool
@@ -240,7 +243,7 @@ func (s *site) newPublic() *public {
 	ctx, cancel := context.WithTimeout(s.t.Context(), 25*time.Minute)
 	s.t.Cleanup(cancel)
 	p := &public{t: s.t, ctx: ctx, clock: s.clock, isQuiet: s.isQuiet, client: must(client.New(config)), closing: make(chan struct{})}
-	p.observer, p.key = p.client.NewObserver(), must(client.LoadKey(filepath.Join(s.dir, "treasury.key")))
+	p.observer, p.key = observing.New(p.client).NewObserver(), must(client.LoadKey(filepath.Join(s.dir, "treasury.key")))
 	s.t.Cleanup(p.observer.Close)
 	return p
 }
@@ -308,7 +311,7 @@ func (p *public) askForTooMuch() {
 	spec.Fee = 0                                      // which is the least
 	balance := func() uint64 { return must(p.client.Balance(p.ctx, keyfile.Public(p.key))) }
 	before := balance()
-	_, err := p.client.Request(p.ctx, p.key, spec)
+	_, err := organising.New(p.client).Request(p.ctx, p.key, spec)
 	if api.ReasonOf(err) != api.Reason_REASON_NETWORK_FULL || !strings.Contains(err.Error(), "ballots a second") {
 		p.t.Errorf("a poll of too many ballots a second: %v", err)
 	}
@@ -318,13 +321,13 @@ func (p *public) askForTooMuch() {
 }
 
 // open requests a poll that lasts for some time.
-func (p *public) open(lasts time.Duration) (*client.Poll, error) {
+func (p *public) open(lasts time.Duration) (*voting.Poll, error) {
 	defer p.waitFrom(time.Now())()
-	id, err := p.client.Request(p.ctx, p.key, p.spec(lasts))
+	id, err := organising.New(p.client).Request(p.ctx, p.key, p.spec(lasts))
 	if err != nil {
 		return nil, fmt.Errorf("requesting a poll: %w", err)
 	}
-	return p.client.Open(p.ctx, id)
+	return voting.New(p.client).Open(p.ctx, id)
 }
 
 func (p *public) spec(lasts time.Duration) *api.JobSpec {
@@ -344,14 +347,14 @@ func (p *public) spec(lasts time.Duration) *api.JobSpec {
 }
 
 // vote gives each serial a power of two as its weight, so that the tally shows each ballot.
-func (p *public) vote(poll *client.Poll, from, to uint32) error {
+func (p *public) vote(poll *voting.Poll, from, to uint32) error {
 	id := poll.Job.GetId()
 	var casting errgroup.Group
 	for serial := from; serial < to; serial++ {
 		casting.Go(func() error {
 			defer p.waitFrom(time.Now())()
-			ballot := must(poll.Make(p.client.Issue(p.key, id, serial, 1<<serial), []client.Answer{{int(serial % 2)}}))
-			if _, err := p.client.Cast(p.ctx, ballot.Data); err != nil {
+			ballot := must(poll.Make(organising.New(p.client).Issue(p.key, id, serial, 1<<serial), []voting.Answer{{int(serial % 2)}}))
+			if _, err := voting.New(p.client).Cast(p.ctx, ballot.Data); err != nil {
 				return fmt.Errorf("poll %d, serial %d: %w", id, serial, err)
 			}
 			return nil
@@ -361,7 +364,7 @@ func (p *public) vote(poll *client.Poll, from, to uint32) error {
 	return casting.Wait()
 }
 
-func (p *public) tally(poll *client.Poll) error {
+func (p *public) tally(poll *voting.Poll) error {
 	id := poll.Job.GetId()
 	defer p.waitFrom(time.UnixMilli(poll.Job.Spec().GetClosesMs()))()
 	result, err := p.observer.Await(p.ctx, id)

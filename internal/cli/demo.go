@@ -19,6 +19,9 @@ import (
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/display"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/observing"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/resultview"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
@@ -149,11 +152,11 @@ func (d *demo) found(dir string) error {
 
 // request asks for a poll of one question. The treasury is also its registrar.
 func (d *demo) request(ctx context.Context, voters int, voting time.Duration, text string, options ...string) (uint64, error) {
-	return d.client.Request(ctx, d.network.Treasury, &api.JobSpec{
+	return organising.New(d.client).Request(ctx, d.network.Treasury, &api.JobSpec{
 		Title:           text,
 		Questions:       []*api.Question{{Text: text, Options: options, Min: 1, Max: 1}},
-		Committee:       client.SmallCommittee,
-		Threshold:       client.Majority(client.SmallCommittee),
+		Committee:       organising.SmallCommittee,
+		Threshold:       organising.Majority(organising.SmallCommittee),
 		Registrar:       keyfile.Public(d.network.Treasury),
 		MaxVoters:       uint32(voters),
 		MaxWeight:       uint64(voters),
@@ -185,7 +188,7 @@ func (d *demo) runPoll(ctx context.Context) error {
 	if err := work.Wait(); err != nil {
 		return err
 	}
-	result, err := d.client.Result(ctx, id)
+	result, err := observing.New(d.client).Result(ctx, id)
 	if err != nil {
 		return err
 	}
@@ -242,7 +245,7 @@ func announce(job *api.Job) string {
 // simulateVoters spreads the ballots over most of the voting time, kills a
 // member halfway through, and returns the counts of the votes that got receipts.
 func (d *demo) simulateVoters(ctx context.Context, id uint64) ([]uint64, error) {
-	poll, err := d.client.Open(ctx, id)
+	poll, err := voting.New(d.client).Open(ctx, id)
 	if err != nil {
 		return nil, err
 	}
@@ -275,11 +278,11 @@ func (d *demo) simulateVoters(ctx context.Context, id uint64) ([]uint64, error) 
 	return counts, voters.Wait()
 }
 
-func (d *demo) vote(ctx context.Context, poll *client.Poll, serial, choice int) error {
-	pass := d.client.Issue(d.network.Treasury, poll.Job.GetId(), uint32(serial), 1)
-	ballot, err := poll.Make(pass, []client.Answer{{choice}})
+func (d *demo) vote(ctx context.Context, poll *voting.Poll, serial, choice int) error {
+	pass := organising.New(d.client).Issue(d.network.Treasury, poll.Job.GetId(), uint32(serial), 1)
+	ballot, err := poll.Make(pass, []voting.Answer{{choice}})
 	if err == nil {
-		_, err = d.client.Cast(ctx, ballot.Data)
+		_, err = voting.New(d.client).Cast(ctx, ballot.Data)
 	}
 	return err
 }

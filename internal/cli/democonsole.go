@@ -14,6 +14,8 @@ import (
 	"github.com/quorumglass/quorumglass/internal/cli/pollcmd"
 	"github.com/quorumglass/quorumglass/internal/crypto/question/questiontest"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/organiser"
 	"github.com/quorumglass/quorumglass/internal/organiser/console"
 	"github.com/quorumglass/quorumglass/internal/organiser/plan"
@@ -122,23 +124,23 @@ func (d *demo) furnish(ctx context.Context, desk *organiser.Desk, smtpPort int) 
 // voteAsMembers gives random answers. A member who fails only lowers the turnout.
 func (d *demo) voteAsMembers(ctx context.Context, links <-chan string) {
 	random := rand.New(rand.NewPCG(rand.Uint64(), 0))
-	var poll *client.Poll
+	var poll *voting.Poll
 	vote := func(link string) error {
-		_, text, _ := strings.Cut(link, client.VotePath)
+		_, text, _ := strings.Cut(link, organising.VotePath)
 		pass, err := client.ParsePass(text)
 		if err == nil && (poll == nil || poll.Job.GetId() != pass.RollID()) {
-			poll, err = d.client.Open(ctx, pass.RollID())
+			poll, err = voting.New(d.client).Open(ctx, pass.RollID())
 		}
 		if err != nil {
 			return err
 		}
-		var answers []client.Answer
+		var answers []voting.Answer
 		for _, q := range records.Questions(poll.Job.Spec()) {
 			answers = append(answers, questiontest.Random(random, q))
 		}
 		ballot, err := poll.Make(pass, answers)
 		if err == nil {
-			_, err = d.client.Cast(ctx, ballot.Data)
+			_, err = voting.New(d.client).Cast(ctx, ballot.Data)
 		}
 		return err
 	}

@@ -14,7 +14,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/internal/cli/clitest"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 )
 
 // The documents' commands are tested as they stand in the Markdown. A file's
@@ -63,7 +63,7 @@ func TestDocumentedCommandsRun(t *testing.T) {
 		}
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			t.Parallel()
-			_, settings := clitest.NetworkEnv(t, binary, client.SmallCommittee)
+			_, settings := clitest.NetworkEnv(t, binary, organising.SmallCommittee)
 			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 			defer cancel()
 			shell := exec.CommandContext(ctx, "sh", "-exc", closingTime.ReplaceAllString(script, "${1}"+clitest.Closes))

@@ -9,7 +9,7 @@ import (
 
 	"github.com/skip2/go-qrcode"
 
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 )
 
 // loopback is the demo's address unless a phone is to reach it.
@@ -45,7 +45,7 @@ func (d *demo) invitePhone(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	code, err := qrcode.New(client.Link(d.Gateways[0], d.client.Issue(d.network.Treasury, id, 0, 1)), qrcode.Low)
+	code, err := qrcode.New(organising.Link(d.Gateways[0], organising.New(d.client).Issue(d.network.Treasury, id, 0, 1)), qrcode.Low)
 	if err != nil {
 		return err
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
@@ -32,7 +33,7 @@ func TestAResultOutlastsItsProofs(t *testing.T) {
 		t.Fatal(err)
 	}
 	revocation, err := c.Sign(t.Context(), s.Network.Treasury, &api.Write{Action: &api.Write_ChangeRoll{ChangeRoll: &api.ChangeRoll{
-		Roll: 1, Registrar: keyfile.Public(s.Network.Treasury), Generations: []*api.Generation{{Serial: uint32(unused), Generation: client.Withdrawn}},
+		Roll: 1, Registrar: keyfile.Public(s.Network.Treasury), Generations: []*api.Generation{{Serial: uint32(unused), Generation: organising.Withdrawn}},
 	}}})
 	if err != nil {
 		t.Fatal(err)

@@ -17,6 +17,9 @@ import (
 	"github.com/quorumglass/quorumglass/internal/lab/voters"
 	"github.com/quorumglass/quorumglass/internal/lab/workload"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/observing"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
@@ -72,10 +75,10 @@ func (p *player) play(ctx context.Context) {
 	defer close(stop)
 	go crowd.Run(ctx, stop)
 
-	var observer *client.Observer
+	var observer *observing.Observer
 	if p.leads() {
 		p.log.Add(history.Event{Balances: p.balancesBefore})
-		observer = p.client.NewObserver()
+		observer = observing.New(p.client).NewObserver()
 		defer observer.Close()
 	}
 	var people sync.WaitGroup
@@ -172,7 +175,7 @@ func (p *player) request(ctx context.Context, poll *plan.Poll) bool {
 	key := p.requesters[poll.Index]
 	request := history.Request{Poll: poll.Index, Sent: p.log.Now(), Account: p.names.Of(keyfile.Public(key)), Fee: p.feeOf(poll)}
 	var err error
-	if request.Job, err = p.client.Request(ctx, key, p.spec(poll)); err != nil {
+	if request.Job, err = organising.New(p.client).Request(ctx, key, p.spec(poll)); err != nil {
 		request.Error = err.Error()
 	}
 	request.Answered = p.log.Now()
@@ -189,7 +192,7 @@ func (p *player) move(ctx context.Context, poll *plan.Poll) {
 			return
 		}
 		move := history.Move{Poll: poll.Index, Sent: p.log.Now()}
-		if err := p.client.Move(ctx, p.requesters[poll.Index], job, p.log.Time(planned.To)); err != nil {
+		if err := organising.New(p.client).Move(ctx, p.requesters[poll.Index], job, p.log.Time(planned.To)); err != nil {
 			move.Error = err.Error()
 		}
 		move.Answered, job.Moves = p.log.Now(), append(job.Moves, new(api.Moved))
@@ -198,7 +201,7 @@ func (p *player) move(ctx context.Context, poll *plan.Poll) {
 }
 
 // observe waits for a poll's end, and verifies it as an outsider would.
-func (p *player) observe(ctx context.Context, observer *client.Observer, poll *plan.Poll) {
+func (p *player) observe(ctx context.Context, observer *observing.Observer, poll *plan.Poll) {
 	job, err := p.tracker.Await(ctx, poll.Index, api.Stage_STAGE_DRAWING)
 	if err != nil {
 		return
@@ -225,7 +228,7 @@ func (p *player) vote(ctx context.Context, crowd *voters.Crowd, poll *plan.Poll)
 	if err != nil || job.GetKeyed() == nil {
 		return
 	}
-	open, err := p.voting.Open(ctx, job.GetId())
+	open, err := voting.New(p.voting).Open(ctx, job.GetId())
 	if err != nil {
 		if _, failed := errors.AsType[*client.FailedError](err); !failed {
 			p.log.Troublef("voters could not open poll %d: %v", poll.Index, err)

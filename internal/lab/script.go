@@ -9,6 +9,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/lab/faults"
 	"github.com/quorumglass/quorumglass/internal/lab/relay"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
 )
 
@@ -41,7 +42,7 @@ func (p *player) cast() func(context.Context, []byte) (*api.Receipt, error) {
 	if p.Script != nil && p.Script.Cast != nil {
 		return p.Script.Cast
 	}
-	return p.voting.Cast
+	return voting.New(p.voting).Cast
 }
 
 func (p *player) prepareScript() error {

@@ -8,6 +8,8 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 )
 
@@ -24,7 +26,7 @@ type Amendment struct {
 	// Predecessors are those whose places pass to others.
 	Predecessors []Voter `json:"predecessors,omitempty"`
 	// Admitted is what the open polls' will be, by their ids.
-	Admitted map[string]client.Size `json:"admitted,omitempty"`
+	Admitted map[string]organising.Size `json:"admitted,omitempty"`
 	// Remakes says that the store had missed changes.
 	Remakes bool `json:"remakes,omitempty"`
 	// Columns, if set, become the roll's at the end.
@@ -119,7 +121,7 @@ func (d *Desk) beginAmendment(ctx context.Context, front string, edit Edit, chec
 	}
 	var unsealed []*api.Job
 	if edit.mayAdd() { // ending a stolen link waits for nothing that it can do without
-		if unsealed, err = c.UnsealedOf(ctx, p.Number); err != nil {
+		if unsealed, err = voting.New(c).UnsealedOf(ctx, p.Number); err != nil {
 			return err
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
 	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/observing"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
@@ -176,7 +177,7 @@ func TestNobodyIsCalledAbsentWhoseVoteCanNoLongerBeRead(t *testing.T) {
 
 func TestAResultThatAResetHasFailedIsNotServed(t *testing.T) {
 	inClub(t, func(o *office, n *bubble.Network) {
-		o.config.Render = func(*client.Result) (map[string][]byte, error) { return map[string][]byte{"txt": []byte("b")}, nil }
+		o.config.Render = func(*observing.Result) (map[string][]byte, error) { return map[string][]byte{"txt": []byte("b")}, nil }
 		o.open()
 		old := n.CopyLedger()
 		o.must(o.vote(o.link(0)))

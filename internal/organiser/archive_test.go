@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/audit"
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/observing"
 )
 
 // archived runs each office's poll to its end, with one ballot, and leaves the desks stopped.
@@ -143,7 +143,7 @@ func TestALostPollIsNotTakenForTheNextOfItsRegistrar(t *testing.T) {
 func TestALateCountTakesNoProofFromASavedResult(t *testing.T) {
 	t.Parallel()
 	o, network := newLoneOffice(t)
-	o.config.Render = func(r *client.Result) (map[string][]byte, error) {
+	o.config.Render = func(r *observing.Result) (map[string][]byte, error) {
 		text, err := json.Marshal(map[string]any{"unproved": r.Unproved, "trusted": r.Trusted, "counts": r.Counts})
 		return map[string][]byte{"json": text}, err
 	}

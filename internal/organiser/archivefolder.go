@@ -12,7 +12,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/observing"
 	"github.com/quorumglass/quorumglass/internal/sys/durable"
 )
 
@@ -137,7 +137,7 @@ func (d *Desk) archiveOnDisk(p *Poll) Archive {
 		return Archive{Lost: true, UntilMs: noted.UntilMs, Trouble: archiveLost}
 	default:
 		best.UntilMs = noted.UntilMs
-		best.Stale = p.notesIn(client.ShutOut{}) > 0 && !d.isOutlived(p) // it may lack a gateway's late count
+		best.Stale = p.notesIn(observing.ShutOut{}) > 0 && !d.isOutlived(p) // it may lack a gateway's late count
 		return best
 	}
 }

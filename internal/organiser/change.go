@@ -10,7 +10,7 @@ import (
 	"slices"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 )
 
@@ -49,7 +49,7 @@ func (c census) planRenewal(serial uint32, email string) (*Issuing, error) {
 	switch {
 	case !isHeld:
 		return nil, RollError{Obstacle: HolderUnknown, Number: serial}
-	case last >= client.Withdrawn-1:
+	case last >= organising.Withdrawn-1:
 		return nil, RollError{Obstacle: NumberWithdrawn, Number: serial}
 	case slices.ContainsFunc(c.untold(), func(u Untold) bool { return u.Number == serial }):
 		return nil, RollError{Obstacle: UntoldReplacement, Number: serial, Voter: holder.Voter}
@@ -110,7 +110,7 @@ func (d *Desk) changeRoll(ctx context.Context, p *Poll, planned *Change, raised 
 		}
 	}
 	change := &api.ChangeRoll{Roll: p.Number, Follows: planned.Follows, Size: planned.Size, ListDigest: planned.Digest, Generations: raised}
-	if planned.Write, err = c.SignChange(ctx, payer, d.registrar(p), change); err != nil {
+	if planned.Write, err = organising.New(c).SignChange(ctx, payer, d.registrar(p), change); err != nil {
 		return err
 	}
 	if err := save(); err != nil {

@@ -19,6 +19,7 @@ import (
 	"github.com/ncruces/go-sqlite3"
 
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/observing"
 	"github.com/quorumglass/quorumglass/internal/organiser/vault"
 	"github.com/quorumglass/quorumglass/internal/sys/durable"
 	"github.com/quorumglass/quorumglass/internal/sys/lockfile"
@@ -43,7 +44,7 @@ type Config struct {
 	Keys Keys
 	// Render lays out a checked result, by file extension. If it is nil, no result or archive is kept.
 	// Its "json" must have "unproved" if the result is.
-	Render func(*client.Result) (map[string][]byte, error)
+	Render func(*observing.Result) (map[string][]byte, error)
 
 	// The command line lends these for one run. They are used in place of
 	// the desk's own, and are not stored.

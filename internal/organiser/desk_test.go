@@ -21,6 +21,9 @@ import (
 	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
 	"github.com/quorumglass/quorumglass/internal/cli/mailbox"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/observing"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 	"github.com/quorumglass/quorumglass/internal/organiser/plan"
 	"github.com/quorumglass/quorumglass/internal/organiser/post"
@@ -138,7 +141,7 @@ func newOffice(t *testing.T, network *devnet.Network) *office {
 	o := &office{T: t, stop: func() {}}
 	c, err := client.New(client.Config{Genesis: network.Genesis, Gateways: network.GatewayURLs(), HTTPClient: &http.Client{Transport: o}})
 	o.must(err)
-	render := func(r *client.Result) (map[string][]byte, error) {
+	render := func(r *observing.Result) (map[string][]byte, error) {
 		return map[string][]byte{"txt": fmt.Append(nil, r.Counts)}, nil
 	}
 	o.Desk, err = Open(Config{Keys: testKeys, Path: filepath.Join(t.TempDir(), "desk #1.sqlite"), Client: c, Render: render})
@@ -233,14 +236,14 @@ func (o *office) vote(link string) error { return o.voteIn(0, link) }
 
 // voteIn takes the poll's number only for a standing roll's link.
 func (o *office) voteIn(number uint64, link string) error {
-	_, text, _ := strings.Cut(link, client.VotePath)
+	_, text, _ := strings.Cut(link, organising.VotePath)
 	pass, err := client.ParsePass(text)
 	o.must(err)
-	poll, err := o.config.Client.Open(o.Context(), cmp.Or(number, pass.RollID()))
+	poll, err := voting.New(o.config.Client).Open(o.Context(), cmp.Or(number, pass.RollID()))
 	o.must(err)
-	ballot, err := poll.Make(pass, []client.Answer{{1}})
+	ballot, err := poll.Make(pass, []voting.Answer{{1}})
 	o.must(err)
-	_, err = o.config.Client.Cast(o.Context(), ballot.Data)
+	_, err = voting.New(o.config.Client).Cast(o.Context(), ballot.Data)
 	return err
 }
 

@@ -15,6 +15,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 )
 
 // signinsSchema ties each link to the account that first signed in for it. Its rows are keyed digests that refer to no
@@ -212,14 +213,14 @@ func (lastNumber) Error() string { return "this account has had another voter nu
 func (n lastNumber) checkUnvoted(c *client.Client) error {
 	ctx, cancel := context.WithTimeout(context.Background(), 2*patience)
 	defer cancel()
-	open, err := c.UnsealedOf(ctx, n.roll)
+	open, err := voting.New(c).UnsealedOf(ctx, n.roll)
 	if err != nil {
 		return errMayHaveVoted
 	}
 	asking, ctx := errgroup.WithContext(ctx)
 	for _, job := range open {
 		asking.Go(func() error {
-			switch _, err := c.Receipt(ctx, job.GetId(), n.serial); {
+			switch _, err := voting.New(c).Receipt(ctx, job.GetId(), n.serial); {
 			case err == nil:
 				return ErrHasVoted
 			case api.ReasonOf(err) != api.Reason_REASON_NOT_FOUND:

@@ -5,7 +5,7 @@ import (
 	"crypto/ed25519"
 	"slices"
 
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
@@ -280,12 +280,12 @@ func (e *editor) amendment() (*Amendment, *headcount) {
 func (c memberChange) joins() bool { return c.before == nil || c.before.Weight == 0 }
 
 // checkSafe never keeps a member from leaving, though that can make a weight rare. The next poll is refused instead.
-func (e *editor) checkSafe(after client.Crowds, a *Amendment) error {
+func (e *editor) checkSafe(after organising.Crowds, a *Amendment) error {
 	before := e.heads.crowds
 	if ended := a.Left + a.Renewed; e.IsWhole && !e.Many && ended > max(int(before.Size().Voters)/10, 1) {
 		return RollError{Obstacle: EndsMany, Count: uint64(ended)}
 	}
-	isRare := func(v Voter) bool { return v.Weight > 0 && after[e.heads.crowdOf(v.Voter)] < client.LeastHolders }
+	isRare := func(v Voter) bool { return v.Weight > 0 && after[e.heads.crowdOf(v.Voter)] < organising.LeastHolders }
 	for _, c := range e.changes {
 		isNew := c.after.Weight > 0 && (c.before == nil || e.heads.crowdOf(c.before.Voter) != e.heads.crowdOf(c.after.Voter))
 		leavesFew := !c.joins() && isRare(*c.before) && after[e.heads.crowdOf(c.before.Voter)] > 0
@@ -300,9 +300,9 @@ func (e *editor) checkSafe(after client.Crowds, a *Amendment) error {
 // admitTo refuses more than an open poll has room for, since whoever voted last would be turned away. One who leaves may have voted, and so frees none.
 func (e *editor) admitTo(open []*Poll, a *Amendment) error {
 	before := e.heads.crowds.Size()
-	a.Admitted = map[string]client.Size{}
+	a.Admitted = map[string]organising.Size{}
 	for _, p := range open {
-		var more client.Size
+		var more organising.Size
 		for _, c := range e.changes {
 			held := e.shifts[p][c.after.ID].then.Weight
 			if c.before != nil {
@@ -312,7 +312,7 @@ func (e *editor) admitTo(open []*Poll, a *Amendment) error {
 				more.Voters++
 			}
 		}
-		all := client.Size{Voters: max(p.Admitted.Voters, before.Voters) + more.Voters, Weight: max(p.Admitted.Weight, before.Weight) + more.Weight}
+		all := organising.Size{Voters: max(p.Admitted.Voters, before.Voters) + more.Voters, Weight: max(p.Admitted.Weight, before.Weight) + more.Weight}
 		switch spec := p.job.Spec(); {
 		case spec == nil:
 			return Problem("A poll of this roll is just being launched. Try again in a moment.")

@@ -16,6 +16,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/audit"
 	"github.com/quorumglass/quorumglass/internal/cli/mailbox"
+	"github.com/quorumglass/quorumglass/internal/net/client/observing"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
@@ -238,7 +239,7 @@ func dueWhileShut(o *office) {
 
 	o.stop()
 	o.must(o.Remind(o.id, time.UnixMilli(status.ClosesMs-1)))
-	observer := o.config.Client.NewObserver()
+	observer := observing.New(o.config.Client).NewObserver()
 	defer observer.Close()
 	_, err := observer.Await(o.Context(), status.Number)
 	o.must(err)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
@@ -199,7 +200,7 @@ func (d *Desk) enlarge(ctx context.Context, id string) error {
 	if err != nil {
 		return err
 	}
-	err = c.Enlarge(ctx, d.registrar(p), p.Number, voters)
+	err = organising.New(c).Enlarge(ctx, d.registrar(p), p.Number, voters)
 	if api.ReasonOf(err) == api.Reason_REASON_TOO_LATE {
 		return nil
 	}

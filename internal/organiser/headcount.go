@@ -13,7 +13,7 @@ import (
 	"slices"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 )
 
@@ -22,7 +22,7 @@ import (
 type headcount struct {
 	// numbers is how many have been given out.
 	numbers uint32
-	crowds  client.Crowds
+	crowds  organising.Crowds
 
 	groups     *api.JobSpec
 	mac        hash.Hash
@@ -32,7 +32,7 @@ type headcount struct {
 
 func newHeadcount(registrar ed25519.PrivateKey, breakdowns []*api.Breakdown) *headcount {
 	key := append(registrar.Seed(), "quorumglass/v3/standing-list"...)
-	return &headcount{crowds: client.Crowds{}, groups: &api.JobSpec{Breakdowns: breakdowns}, mac: hmac.New(sha256.New, key)}
+	return &headcount{crowds: organising.Crowds{}, groups: &api.JobSpec{Breakdowns: breakdowns}, mac: hmac.New(sha256.New, key)}
 }
 
 // countHeads is for a roll's own row. It shows each member to see, unless that is nil.
@@ -55,11 +55,11 @@ func (h *headcount) spelt(v roll.Voter) roll.Voter {
 }
 
 // crowdOf goes by what the ledger would see.
-func (h *headcount) crowdOf(v roll.Voter) client.Crowd {
+func (h *headcount) crowdOf(v roll.Voter) organising.Crowd {
 	if len(h.groups.Breakdowns) == 0 {
-		return client.Crowd{Weight: v.Weight}
+		return organising.Crowd{Weight: v.Weight}
 	}
-	return client.Crowd{Group: cmp.Or(h.spelt(v).Group, roll.NoGroup), Weight: v.Weight}
+	return organising.Crowd{Group: cmp.Or(h.spelt(v).Group, roll.NoGroup), Weight: v.Weight}
 }
 
 func (h *headcount) add(v Voter)    { h.count(v, 1) }

@@ -6,7 +6,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
@@ -49,7 +49,7 @@ func (p *Poll) noteHistory(tx *sql.Tx, change *Change, members []Voter, hasMisse
 
 // dateLeavers enters those whom version 3.0 removed, once. It kept no history, but the log has the revision that ended each link.
 // Their weight is lost, and is taken for 1.
-func (p *Poll) dateLeavers(tx *sql.Tx, proved *client.VoterRoll) error {
+func (p *Poll) dateLeavers(tx *sql.Tx, proved *organising.VoterRoll) error {
 	if p.Standing == nil || p.Standing.LeaversDated || p.job.Spec() == nil {
 		return nil
 	}
@@ -58,7 +58,7 @@ func (p *Poll) dateLeavers(tx *sql.Tx, proved *client.VoterRoll) error {
 		return err
 	}
 	for _, v := range gone {
-		left := client.Raise{Generation: proved.Generations[v.Serial], Revision: proved.RaisedAt[v.Serial]}
+		left := organising.Raise{Generation: proved.Generations[v.Serial], Revision: proved.RaisedAt[v.Serial]}
 		if records.IsVacant(left.Generation) { // another copy of the store has marked them since
 			left = proved.Previous[v.Serial]
 		}

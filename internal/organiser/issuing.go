@@ -11,6 +11,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 )
 
@@ -22,8 +23,8 @@ type Issuing struct {
 	Voters  roll.Roll `json:"voters"`
 	Serials []uint32  `json:"serials,omitempty"`
 	// Either a number is revoked, or the roll grows, or the network has nothing to count.
-	Replaces *uint32             `json:"replaces,omitempty"`
-	Grows    *client.Enlargement `json:"grows,omitempty"`
+	Replaces *uint32                 `json:"replaces,omitempty"`
+	Grows    *organising.Enlargement `json:"grows,omitempty"`
 	// Change is set in a poll of version 3, where it takes the place of Grows.
 	Change *Change `json:"change,omitempty"`
 
@@ -143,7 +144,7 @@ func (d *Desk) settleIssuing(ctx context.Context, id string) (refusal, err error
 	if refusal == nil {
 		refusal = d.checkAddressesAgain(ctx, p, u)
 	}
-	if errors.Is(refusal, client.ErrOvertaken) {
+	if errors.Is(refusal, organising.ErrOvertaken) {
 		refusal = RollError{Obstacle: OtherCopy}
 	}
 	if refusal != nil && !p.isHopeless(refusal) {
@@ -203,13 +204,13 @@ func (p *Poll) isHopeless(err error) bool {
 
 // enlarge returns nil once the roll has grown, and the numbers are this store's to give out. It may move them on.
 func (u *Issuing) enlarge(ctx context.Context, c *client.Client, registrar ed25519.PrivateKey, job *api.Job, save func() error) error {
-	if err := c.Claim(ctx, registrar, u.Grows, save); err != nil {
+	if err := organising.New(c).Claim(ctx, registrar, u.Grows, save); err != nil {
 		return err
 	}
 	planned := u.end() - (u.Grows.Size - u.Grows.Before)
-	first, err := c.FirstOfEnlargement(ctx, job, *u.Grows, planned)
+	first, err := organising.New(c).FirstOfEnlargement(ctx, job, *u.Grows, planned)
 	if first != planned && u.First != planned { // some of its voters have their numbers already, and the rest would not follow on
-		return client.ErrOvertaken
+		return organising.ErrOvertaken
 	}
 	u.First += first - planned
 	return err
@@ -217,24 +218,24 @@ func (u *Issuing) enlarge(ctx context.Context, c *client.Client, registrar ed255
 
 // revoke returns nil once the old number is revoked, and the new one is this store's to give out. It may move that on.
 func (u *Issuing) revoke(ctx context.Context, c *client.Client, registrar ed25519.PrivateKey, job *api.Job, save func() error) (err error) {
-	u.First, err = c.NumberForReplacing(ctx, job, *u.Replaces, u.First)
+	u.First, err = organising.New(c).NumberForReplacing(ctx, job, *u.Replaces, u.First)
 	if err != nil {
 		return err
 	}
 	if u.First >= job.Spec().GetMaxVoters() {
-		return client.ErrOvertaken
+		return organising.ErrOvertaken
 	}
 	if err := save(); err != nil {
 		return err
 	}
-	err = c.RevokeToReplace(ctx, registrar, job, *u.Replaces)
-	if errors.Is(err, client.ErrOvertaken) {
+	err = organising.New(c).RevokeToReplace(ctx, registrar, job, *u.Replaces)
+	if errors.Is(err, organising.ErrOvertaken) {
 		return RollError{Obstacle: NoSpareNumber}
 	}
 	if err != nil || job.Spec().GetRollSize() == 0 {
 		return err
 	}
-	u.First, err = c.NumberOfRevocation(ctx, job, *u.Replaces, u.First)
+	u.First, err = organising.New(c).NumberOfRevocation(ctx, job, *u.Replaces, u.First)
 	return err
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/audit"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/observing"
 	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
 	"github.com/quorumglass/quorumglass/internal/protocol/seal"
 )
@@ -109,7 +110,7 @@ func (p *Poll) endsAs(job *api.Job) bool {
 }
 
 // notesIn is how many of the gateways that did not release a poll have logged what they left in line.
-func (p *Poll) notesIn(signs client.ShutOut) int {
+func (p *Poll) notesIn(signs observing.ShutOut) int {
 	return len(seal.Examine(p.job, nil).Unknown) - len(signs.Unknown)
 }
 
@@ -117,14 +118,14 @@ func (p *Poll) notesIn(signs client.ShutOut) int {
 // One may do that at any time, so this goes on looking, though ever more seldom.
 func (d *Desk) hasLateNote(ctx context.Context, c *client.Client, p *Poll) bool {
 	age := time.Since(time.UnixMilli(p.job.GetFinal().GetTimeMs()))
-	hasAll := p.Notes >= p.notesIn(client.ShutOut{})
+	hasAll := p.Notes >= p.notesIn(observing.ShutOut{})
 	if !p.HasResult || hasAll || d.notesSought.within(p.ID, min(age/10, deferral)) {
 		return false
 	}
 	d.notesSought.note(p.ID)
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	signs, err := c.ShutOut(ctx, p.job)
+	signs, err := observing.New(c).ShutOut(ctx, p.job)
 	return err == nil && p.notesIn(signs) > p.Notes
 }
 
@@ -132,14 +133,14 @@ func (d *Desk) hasLateNote(ctx context.Context, c *client.Client, p *Poll) bool 
 func (d *Desk) saveResult(ctx context.Context, c *client.Client, key ed25519.PrivateKey, p *Poll) error {
 	ctx, cancel := client.WithStallTimeout(ctx, longPatience)
 	defer cancel()
-	result, err := c.ResultFor(ctx, key, p.Number)
+	result, err := observing.New(c).ResultFor(ctx, key, p.Number)
 	if err != nil {
 		return err
 	}
 	return d.putResult(p, result)
 }
 
-func (d *Desk) putResult(p *Poll, result *client.Result) error {
+func (d *Desk) putResult(p *Poll, result *observing.Result) error {
 	check := d.checkSameEnd
 	if !p.HasResult {
 		check = d.checkSamePoll

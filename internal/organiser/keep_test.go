@@ -17,6 +17,9 @@ import (
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/observing"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 )
 
@@ -24,14 +27,14 @@ import (
 func TestTheConsolesReportAndArchiveWarnOfVotersShutOut(t *testing.T) {
 	t.Parallel()
 	o, network := newLoneOffice(t)
-	o.config.Render = func(r *client.Result) (map[string][]byte, error) {
+	o.config.Render = func(r *observing.Result) (map[string][]byte, error) {
 		return map[string][]byte{"txt": fmt.Append(nil, r.Counts, r.ShutOut.Sentences())}, nil
 	}
 	o.must(o.SaveDraft(o.id, draft("25s")))
 	o.open()
 	o.must(o.vote(o.link(0)))
 	status, _ := o.Status(o.id)
-	poll, err := o.config.Client.Open(o.Context(), status.Number)
+	poll, err := voting.New(o.config.Client).Open(o.Context(), status.Number)
 	o.must(err)
 	signal := func(signal syscall.Signal, nodes ...*devnet.Node) {
 		for _, node := range nodes {
@@ -39,9 +42,9 @@ func TestTheConsolesReportAndArchiveWarnOfVotersShutOut(t *testing.T) {
 		}
 	}
 	defer signal(syscall.SIGCONT, network.Nodes()...)
-	_, text, _ := strings.Cut(o.link(1), client.VotePath)
+	_, text, _ := strings.Cut(o.link(1), organising.VotePath)
 	pass, _ := client.ParsePass(text)
-	made, err := poll.Make(pass, []client.Answer{{0}})
+	made, err := poll.Make(pass, []voting.Answer{{0}})
 	o.must(err)
 	stub, err := ballot.StubOf(made.Data)
 	o.must(err)
@@ -51,7 +54,7 @@ func TestTheConsolesReportAndArchiveWarnOfVotersShutOut(t *testing.T) {
 	o.await(func(s Status) bool { return s.Archive.Path != "" })
 	signal(syscall.SIGCONT, network.Gateways[1])
 
-	result, err := o.config.Client.Result(o.Context(), status.Number)
+	result, err := observing.New(o.config.Client).Result(o.Context(), status.Number)
 	o.must(err)
 	report, err := o.Result(o.id, "txt")
 	o.must(err)
@@ -75,7 +78,7 @@ func TestTheConsolesReportAndArchiveWarnOfVotersShutOut(t *testing.T) {
 func TestAnArchiveIsTriedAgainAfterAClockThatWasFast(t *testing.T) {
 	t.Parallel()
 	o, _ := newLoneOffice(t)
-	o.config.Render = func(*client.Result) (map[string][]byte, error) { return nil, nil }
+	o.config.Render = func(*observing.Result) (map[string][]byte, error) { return nil, nil }
 	o.open()
 	o.stop()
 	p, err := getPoll(o.db, o.id)

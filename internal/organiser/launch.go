@@ -8,6 +8,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
@@ -60,7 +61,7 @@ func (d *Desk) Launch(ctx context.Context, id string, most uint64) error {
 			now.Admitted = proposed.crowds.Size()
 			return nil
 		}
-		return now.enrol(tx, numbered(proposed.voters, 0, client.ShuffledNumbers(proposed.registrar, len(proposed.voters))))
+		return now.enrol(tx, numbered(proposed.voters, 0, organising.ShuffledNumbers(proposed.registrar, len(proposed.voters))))
 	})
 	if err != nil {
 		return err
@@ -97,7 +98,7 @@ func (d *Desk) findEarlierLaunch(ctx context.Context, c *client.Client, p *Poll,
 }
 
 func (d *Desk) signRequest(ctx context.Context, c *client.Client, key ed25519.PrivateKey, p *Poll, proposed *proposal, most uint64) ([]byte, error) {
-	quote, err := c.Quote(ctx, proposed.spec)
+	quote, err := organising.New(c).Quote(ctx, proposed.spec)
 	if err != nil {
 		return nil, err
 	}
@@ -122,9 +123,9 @@ func (d *Desk) signRequest(ctx context.Context, c *client.Client, key ed25519.Pr
 		if quote.Spec.RollRevision, err = d.MarkLeavers(ctx, p.Standing.Front, quote.Spec.RollRevision); err != nil {
 			return nil, err
 		}
-		return c.SignOnRoll(ctx, key, proposed.registrar, quote.Spec, proposed.details, proposed.nonce())
+		return organising.New(c).SignOnRoll(ctx, key, proposed.registrar, quote.Spec, proposed.details, proposed.nonce())
 	}
-	return c.SignDescribed(ctx, key, quote.Spec, proposed.details, proposed.nonce())
+	return organising.New(c).SignDescribed(ctx, key, quote.Spec, proposed.details, proposed.nonce())
 }
 
 // settleLaunch makes a launching poll a real one, or a draft again. It needs d.acting.
@@ -172,7 +173,7 @@ func (d *Desk) settleLaunch(ctx context.Context, id string) error {
 
 // findPoll returns the number of the account's poll that has this registrar, or 0.
 func findPoll(ctx context.Context, c *client.Client, account, registrar ed25519.PrivateKey) (uint64, error) {
-	job, err := c.FindRequest(ctx, keyfile.Public(account), keyfile.Public(registrar))
+	job, err := organising.New(c).FindRequest(ctx, keyfile.Public(account), keyfile.Public(registrar))
 	return job.GetId(), err
 }
 
@@ -186,7 +187,7 @@ func (d *Desk) registrar(p *Poll) ed25519.PrivateKey {
 // Cancel ends a poll in which nobody has voted.
 func (d *Desk) Cancel(ctx context.Context, id string) error {
 	return d.asRequester(ctx, id, func(ctx context.Context, c *client.Client, key ed25519.PrivateKey, number uint64) error {
-		err := c.Cancel(ctx, key, number)
+		err := organising.New(c).Cancel(ctx, key, number)
 		if api.ReasonOf(err) == api.Reason_REASON_TOO_LATE {
 			return Problem("A poll cannot be cancelled once somebody has voted.")
 		}

@@ -23,6 +23,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
@@ -43,7 +44,7 @@ func TestOrganiserLaunchTakesAGatewaysPoll(t *testing.T) {
 			own := proto.CloneOf(r.Spec)
 			own.Committee, own.Threshold = 2, 2
 			own.Gateways = []*api.Gateway{{Key: keyfile.Public(attacker), Url: "https://attacker.example", Address: "127.0.0.1:1"}}
-			id, err := direct.Request(t.Context(), attacker, own)
+			id, err := organising.New(direct).Request(t.Context(), attacker, own)
 			if err != nil {
 				t.Error(err)
 			}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 )
 
 // In a poll of version 3 a member keeps one voter number, and a new link only raises its generation. So whatever is lost or
@@ -44,7 +45,7 @@ func (p *Poll) rollNumber() uint64 {
 
 // readLedgerRoll also takes up the new links that another copy has made, if it can.
 func (d *Desk) readLedgerRoll(ctx context.Context, c *client.Client, p *Poll) error {
-	proved, err := c.GetRoll(ctx, p.rollNumber())
+	proved, err := organising.New(c).GetRoll(ctx, p.rollNumber())
 	if err != nil {
 		return err
 	}
@@ -73,7 +74,7 @@ func (p *Poll) takeUpLinks(tx *sql.Tx, registrar ed25519.PrivateKey) error {
 	}
 	for _, v := range holders {
 		generation := p.Ledger.Generations[v.Serial]
-		if generation <= v.Generation || generation == client.Withdrawn || p.Issuing.replaces(v.Serial) {
+		if generation <= v.Generation || generation == organising.Withdrawn || p.Issuing.replaces(v.Serial) {
 			continue
 		}
 		if _, err := tx.Exec("UPDATE members SET generation = ? WHERE roll = ? AND id = ?", generation, p.rollID, v.ID); err != nil {

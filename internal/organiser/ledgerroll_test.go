@@ -9,6 +9,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
 	"github.com/quorumglass/quorumglass/internal/cli/mailbox"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 )
 
 func TestDeskInTheThirdEdition(t *testing.T) {
@@ -152,7 +153,7 @@ func withdrawnElsewhere(o *office) {
 	o.must(err)
 	v, err := getVoter(o.db, o.id, 5)
 	o.must(err)
-	o.must(o.config.Client.Revoke(o.Context(), o.registrar(p), p.Number, v.Serial))
+	o.must(organising.New(o.config.Client).Revoke(o.Context(), o.registrar(p), p.Number, v.Serial))
 	o.refused(o.Replace(o.Context(), o.id, 5, address(5)), "for good")
 	_, err = o.Link(o.id, 5)
 	o.refused(err, "has been revoked")

@@ -14,6 +14,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 )
 
 // A belittler has every gateway give a turnout of none, and one list no rows.
@@ -56,7 +57,7 @@ func TestAFalseTurnoutHidesNoVote(t *testing.T) {
 			link := o.link(voter)
 			pass, err := client.ParsePass(link[strings.Index(link, "qg3"):])
 			o.must(err)
-			_, err = poll.VoteWith(pass, client.Answer{0})
+			_, err = poll.VoteWith(pass, voting.Answer{0})
 			o.must(err)
 			time.Sleep(time.Second)
 			o.must(o.Refresh(t.Context(), o.id))

@@ -11,6 +11,9 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/observing"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/organiser/plan"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
@@ -137,7 +140,7 @@ func (d *Desk) findLaunch(ctx context.Context, c *client.Client, p *Poll, accoun
 	isOther := func(number uint64) bool {
 		return slices.ContainsFunc(known, func(p *Poll) bool { return p.Number == number })
 	}
-	return c.FindRequestWith(ctx, keyfile.Public(account), keyfile.Public(registrar), (&proposal{registrar: registrar, draft: p.ID}).nonce(), isOther)
+	return organising.New(c).FindRequestWith(ctx, keyfile.Public(account), keyfile.Public(registrar), (&proposal{registrar: registrar, draft: p.ID}).nonce(), isOther)
 }
 
 // AwaitOpening notes a launched poll's key as soon as there is one, where [Desk.Run] would take a few seconds more.
@@ -149,7 +152,7 @@ func (d *Desk) AwaitOpening(ctx context.Context, id string) error {
 	if c, err := d.connect(); err == nil && !p.IsRoll {
 		ctx, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
-		c.Open(ctx, p.Number) // the refresh finds whatever is wrong
+		voting.New(c).Open(ctx, p.Number) // the refresh finds whatever is wrong
 	}
 	return d.Refresh(ctx, id)
 }
@@ -171,7 +174,7 @@ func (d *Desk) awaitResults(ctx context.Context) {
 // isClosing does not trust this computer's clock to the second if the close was brought forward.
 func (p *Poll) isClosing() bool {
 	left := time.Until(p.closes())
-	if moves := client.Moves(p.job); len(moves) > 0 && p.closes().Before(moves[len(moves)-1].From) {
+	if moves := organising.Moves(p.job); len(moves) > 0 && p.closes().Before(moves[len(moves)-1].From) {
 		return !p.job.GetStage().Final() && left.Abs() < deferral
 	}
 	return p.Stage() == Voting && left < 2*pace
@@ -184,7 +187,7 @@ func (d *Desk) awaitResult(ctx context.Context, p *Poll) {
 	if err != nil {
 		return
 	}
-	observer := c.NewObserver()
+	observer := observing.New(c).NewObserver()
 	defer observer.Close()
 	result, err := observer.Await(ctx, p.Number)
 	if failed, ok := errors.AsType[*client.FailedError](err); ok {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/internal/cli/mailbox"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/organiser/plan"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 )
@@ -129,7 +130,7 @@ func TestARestoredRollMakesNoMotionTwiceAndIsRefusedIfStale(t *testing.T) {
 func TestAReminderKeepsItsDistanceFromTheClose(t *testing.T) {
 	at := func(hour int) time.Time { return time.Unix(int64(hour)*3600, 0) }
 	for _, c := range []struct{ due, to, want int }{{8, 14, 12}, {3, 14, 3}, {8, 9, 7}, {8, 6, 8}} {
-		if got := FollowMoves(at(c.due), []client.Move{{At: at(5), From: at(10), To: at(c.to)}}); !got.Equal(at(c.want)) {
+		if got := FollowMoves(at(c.due), []organising.Move{{At: at(5), From: at(10), To: at(c.to)}}); !got.Equal(at(c.want)) {
 			t.Errorf("%+v: got %v", c, got.Unix()/3600)
 		}
 	}
@@ -161,7 +162,7 @@ func TestAClosingAllowsForTheDistance(t *testing.T) {
 	o.must(err)
 	defer far.Close()
 	o.await(func(s Status) bool { return s.Voted == 1 })
-	job, err := far.CloseNow(t.Context(), key, number)
+	job, err := organising.New(far).CloseNow(t.Context(), key, number)
 	o.must(err)
 	if notice := job.ClosesMs() - wire.askedMs.Load(); notice < 3800 {
 		t.Errorf("the close is only %d ms after the time that was read", notice)

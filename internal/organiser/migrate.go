@@ -16,6 +16,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 )
 
@@ -80,7 +81,7 @@ type oldPoll struct {
 	Adding    *struct {
 		Voter  roll.Voter
 		Serial uint32
-		Claim  client.Enlargement
+		Claim  organising.Enlargement
 	}
 	Replacing *struct {
 		Voter, From, To uint32

@@ -22,6 +22,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
@@ -189,7 +190,7 @@ func TestAnOldConsolesUnfinishedWorkIsKept(t *testing.T) {
 		want   Issuing
 	}{
 		"adding": {`{"voter": {"name": "Fay", "weight": 1}, "serial": 6, "claim": {"poll": 3, "before": 5, "size": 6, "write": "AQI=", "next": 9}}`,
-			Issuing{First: 6, Voters: roll.Roll{{Name: "Fay", Weight: 1}}, Grows: &client.Enlargement{Poll: 3, Before: 5, Size: 6, Write: []byte{1, 2}, Next: 9}}},
+			Issuing{First: 6, Voters: roll.Roll{{Name: "Fay", Weight: 1}}, Grows: &organising.Enlargement{Poll: 3, Before: 5, Size: 6, Write: []byte{1, 2}, Next: 9}}},
 		"replacing": {`{"voter": 4, "From": 4, "To": 6, "email": "eva@example.org"}`,
 			Issuing{First: 6, Voters: roll.Roll{{Name: "Eve", Email: "eva@example.org", Weight: 2, Group: "South"}}, Replaces: new(uint32(4))}},
 	} {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 )
 
 // Moves are numbered, and each asks for an end that can be seen to hold. So none is written
@@ -15,14 +16,14 @@ import (
 // Extend puts off an open poll's close.
 func (d *Desk) Extend(ctx context.Context, id string, closes time.Time) error {
 	return d.moveClose(ctx, id, func(ctx context.Context, c *client.Client, key ed25519.PrivateKey, number uint64) (*api.Job, error) {
-		return c.Extend(ctx, key, number, closes)
+		return organising.New(c).Extend(ctx, key, number, closes)
 	})
 }
 
 // CloseNow closes a poll as soon as the network allows.
 func (d *Desk) CloseNow(ctx context.Context, id string) error {
 	return d.moveClose(ctx, id, func(ctx context.Context, c *client.Client, key ed25519.PrivateKey, number uint64) (*api.Job, error) {
-		return c.CloseNow(ctx, key, number)
+		return organising.New(c).CloseNow(ctx, key, number)
 	})
 }
 
@@ -41,7 +42,7 @@ func (d *Desk) moveClose(ctx context.Context, id string, move func(context.Conte
 
 // FollowMoves returns when a reminder is due after these moves: as long before the close as it was set for.
 // A move neither puts off one that was due already, nor makes one due at once, which would mail everybody as a poll closes.
-func FollowMoves(due time.Time, moves []client.Move) time.Time {
+func FollowMoves(due time.Time, moves []organising.Move) time.Time {
 	for _, m := range moves {
 		if moved := due.Add(m.To.Sub(m.From)); due.After(m.At) && moved.After(m.At) {
 			due = moved
@@ -52,7 +53,7 @@ func FollowMoves(due time.Time, moves []client.Move) time.Time {
 
 // moveReminders comes before a later record takes the place of the poll's.
 func (p *Poll) moveReminders(later *api.Job) {
-	moves := client.Moves(later)
+	moves := organising.Moves(later)
 	moves = moves[min(len(p.job.GetMoves()), len(moves)):]
 	for i, r := range p.Reminders {
 		if !r.Done {

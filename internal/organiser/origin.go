@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 )
 
@@ -22,7 +23,7 @@ const saltEnd, markEnd = 8, 12
 // The marks. Version 2.1 numbered voters in the roll's order.
 const (
 	inOrder  = "quorumglass/v2/first-roll"
-	shuffled = client.MarkFirstRoll
+	shuffled = organising.MarkFirstRoll
 )
 
 // An origin is all that it takes to number a poll's first roll again: the organiser's key, and the request.
@@ -37,7 +38,7 @@ func FirstListDigest(key, registrar ed25519.PrivateKey, nonce client.Nonce, vote
 	if len(voters) == 0 {
 		return nil
 	}
-	serials := client.ShuffledNumbers(client.DeriveRegistrar(key, nonce[:]), len(voters))
+	serials := organising.ShuffledNumbers(organising.DeriveRegistrar(key, nonce[:]), len(voters))
 	return new(Roll).digestOf(registrar, slices.Collect(numbered(voters, 0, serials)))
 }
 
@@ -65,7 +66,7 @@ func (o origin) mark() string {
 
 // serials returns the voter numbers of the first roll, or nil if they follow its order.
 func (o origin) serials(voters int) []uint32 {
-	return client.FirstNumbers(o.key, o.nonce, o.listDigest, voters)
+	return organising.FirstNumbers(o.key, o.nonce, o.listDigest, voters)
 }
 
 // checkFirstRoll refuses voters who are not those that the poll began with, in their order, and returns them as they were then.

@@ -10,6 +10,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/count"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 )
 
@@ -171,5 +172,5 @@ func (r *Register) Pass(v Voter) client.Pass {
 
 func derivePass(c *client.Client, registrar ed25519.PrivateKey, job *api.Job, v Voter) client.Pass {
 	_, cell, _ := v.In(job.Spec()) // that was checked when they were added
-	return c.PassFor(registrar, job, client.Voter{Serial: v.Serial, Generation: v.Generation, Group: cell, Weight: v.Weight})
+	return organising.New(c).PassFor(registrar, job, organising.Voter{Serial: v.Serial, Generation: v.Generation, Group: cell, Weight: v.Weight})
 }

@@ -12,7 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/organiser/plan"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 )
@@ -51,7 +51,7 @@ type Poll struct {
 	// Released says that the log has shown the release of a locked result.
 	Released bool `json:"released,omitempty"`
 	// Admitted is the room that is taken, by all who have had a link while a poll of a standing roll was open.
-	Admitted client.Size `json:"admitted,omitzero"`
+	Admitted organising.Size `json:"admitted,omitzero"`
 	// Called is the ID of the last callback that was taken, or that nobody was owed.
 	Called string `json:"called,omitempty"`
 	// CallbackURL is only in a register. A console has one for all its polls.

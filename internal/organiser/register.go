@@ -16,6 +16,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/count"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/organiser/plan"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
@@ -66,9 +67,9 @@ var (
 	ErrOtherRegister = errors.New("is not the register of this poll on this network")
 )
 
-// OpenRegister waits until ctx ends for its turn to change the roll. It fails with [client.ErrNotRegistrar] for another's poll.
+// OpenRegister waits until ctx ends for its turn to change the roll. It fails with [organising.ErrNotRegistrar] for another's poll.
 func OpenRegister(ctx context.Context, config RegisterConfig) (*Register, error) {
-	registrar, err := client.RegistrarIn(config.Job.Spec(), config.Nonce[:], config.Key)
+	registrar, err := organising.RegistrarIn(config.Job.Spec(), config.Nonce[:], config.Key)
 	if err != nil {
 		return nil, err
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 )
 
 func (p *Poll) isLocked() bool { return p.job.Spec().Locked() && !p.Released }
@@ -21,7 +22,7 @@ func (d *Desk) Release(ctx context.Context, id string) error {
 	return d.asRequester(ctx, id, func(_ context.Context, c *client.Client, key ed25519.PrivateKey, number uint64) error {
 		ctx, cancel := client.WithStallTimeout(ctx, longPatience) // the dealings take megabytes
 		defer cancel()
-		if err := c.Release(ctx, key, number); err != nil {
+		if err := organising.New(c).Release(ctx, key, number); err != nil {
 			return err
 		}
 		return d.noteRelease(id)

@@ -1,7 +1,7 @@
 package organiser
 
 import (
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
@@ -26,7 +26,7 @@ func (e *editor) catchUp(a *Amendment) *Amendment {
 func (e *editor) remake(open []*Poll) error {
 	ledger, isChanged := e.front.Ledger, map[uint32]bool{}
 	for _, generation := range ledger.Generations {
-		if generation == client.Withdrawn { // by a program, which keeps its own list
+		if generation == organising.Withdrawn { // by a program, which keeps its own list
 			return RollError{Obstacle: StaleRoll}
 		}
 	}

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 )
 
@@ -57,7 +57,7 @@ type holders struct {
 	replaced []uint32
 	// former has the addresses that they had, and admitted is the room that they take in a standing roll's poll.
 	former   FormerKeys
-	admitted client.Size
+	admitted organising.Size
 }
 
 // spareHolders returns them by their poll's passKey.
@@ -84,7 +84,7 @@ func spareHolders(s source) (map[string]holders, error) {
 func keepHolders(tx *sql.Tx, p *Poll, h holders) error {
 	if p.Standing != nil {
 		p.Standing.Former.add(h.former)
-		p.Admitted = client.Size{Voters: max(p.Admitted.Voters, h.admitted.Voters), Weight: max(p.Admitted.Weight, h.admitted.Weight)}
+		p.Admitted = organising.Size{Voters: max(p.Admitted.Voters, h.admitted.Voters), Weight: max(p.Admitted.Weight, h.admitted.Weight)}
 		return p.keepMembers(tx, h.voters)
 	}
 	p.Corrected.add(h.former)

@@ -8,14 +8,14 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/observing"
 )
 
 func TestALockedResultIsNotStoredInPlainText(t *testing.T) {
 	bubble.Run(t, bubble.Config{Gateways: 2}, func(t *testing.T, n *bubble.Network) {
 		report := []byte("The motion was carried.")
 		o, locked := officeIn(t, n), draft("3m")
-		o.Desk.config.Render = func(*client.Result) (map[string][]byte, error) { return map[string][]byte{"txt": report}, nil }
+		o.Desk.config.Render = func(*observing.Result) (map[string][]byte, error) { return map[string][]byte{"txt": report}, nil }
 		locked.Locked = true
 		o.must(o.SaveDraft(o.id, locked))
 		o.must(o.launching(t.Context()))

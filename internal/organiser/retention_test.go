@@ -14,7 +14,8 @@ import (
 	"github.com/quorumglass/quorumglass/audit"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
 	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/observing"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 )
 
@@ -29,7 +30,7 @@ func pastRetentionOn(t *testing.T, replicas int, test func(o *office, n *bubble.
 	brief := func(g *genesis.Genesis) { g.RetentionMs = time.Minute.Milliseconds() }
 	bubble.Run(t, bubble.Config{Replicas: replicas, Gateways: 2, Genesis: brief}, func(t *testing.T, n *bubble.Network) {
 		o, locked := wiredOfficeIn(t, n), draft("3m")
-		o.config.Render = func(*client.Result) (map[string][]byte, error) { return nil, nil }
+		o.config.Render = func(*observing.Result) (map[string][]byte, error) { return nil, nil }
 		locked.Locked = true
 		o.must(o.SaveDraft(o.id, locked))
 		o.open()
@@ -123,7 +124,7 @@ func TestALookForNotesPutsOffNoLookForTheRelease(t *testing.T) {
 		o.stop()
 		c, key, err := o.account()
 		o.must(err)
-		o.must(c.Release(o.Context(), key, o.poll().Number)) // as by another copy
+		o.must(organising.New(c).Release(o.Context(), key, o.poll().Number)) // as by another copy
 		time.Sleep(time.Minute)
 		o.notesSought.note(o.id)
 		if o.lookForRelease(o.Context(), c, o.poll()); !o.poll().Released {

@@ -17,6 +17,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/organiser/plan"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
@@ -31,7 +32,7 @@ type proposal struct {
 	registrar ed25519.PrivateKey
 	warnings  []string
 	// A poll of a standing roll has crowds in place of voters, and its draft's id to tell it from the others.
-	crowds client.Crowds
+	crowds organising.Crowds
 	draft  string
 }
 
@@ -66,7 +67,7 @@ func (p *Poll) request(g *client.Genesis, build func(plan.Poll) (*api.JobSpec, e
 	if err != nil {
 		return nil, Problem(sentence(err.Error()))
 	}
-	spec = client.WithDefaults(g, spec)
+	spec = organising.WithDefaults(g, spec)
 	if err := plan.CheckSize(g.Profile, spec); err != nil {
 		return nil, err
 	}
@@ -250,7 +251,7 @@ func (d *Desk) Review(ctx context.Context, id string) (*Review, error) {
 	if err != nil {
 		return nil, err
 	}
-	quote, err := c.Quote(ctx, proposed.spec)
+	quote, err := organising.New(c).Quote(ctx, proposed.spec)
 	if err != nil {
 		return nil, err
 	}
@@ -281,7 +282,7 @@ func (d *Desk) Review(ctx context.Context, id string) (*Review, error) {
 	if !spec.Unweighted {
 		review.Distinctive += proposed.crowds.Exposed()
 	}
-	review.ForExtension, err = c.PriceOfExtension(ctx, quote)
+	review.ForExtension, err = organising.New(c).PriceOfExtension(ctx, quote)
 	return review, err
 }
 

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/organiser/plan"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 	"github.com/quorumglass/quorumglass/internal/protocol/price"
@@ -76,12 +77,12 @@ func (d *Desk) launchRoll(ctx context.Context, c *client.Client, payer ed25519.P
 		return err
 	}
 	nonce := records.NewNonce()
-	registrar := client.DeriveRegistrar(payer, nonce[:])
+	registrar := organising.DeriveRegistrar(payer, nonce[:])
 	write, _, err := RollToMake(registrar, members)
 	if err != nil {
 		return err
 	}
-	request, err := c.SignRoll(ctx, payer, write, nonce)
+	request, err := organising.New(c).SignRoll(ctx, payer, write, nonce)
 	if err != nil {
 		return err
 	}

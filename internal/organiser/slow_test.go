@@ -7,6 +7,8 @@ import (
 
 	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/observing"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 )
 
 // An ocean adds a round trip of 600 ms to each call.
@@ -36,11 +38,11 @@ func TestBugAFarChairWaitsOverFiveSecondsForTheResult(t *testing.T) {
 	far, err := client.New(client.Config{Genesis: near.Genesis(), Gateways: o.poll().sites(), HTTPClient: &http.Client{Transport: ocean{o}}})
 	o.must(err)
 	defer far.Close()
-	observer := far.NewObserver()
+	observer := observing.New(far).NewObserver()
 	defer observer.Close()
 
 	began := time.Now()
-	_, err = far.CloseNow(t.Context(), key, number)
+	_, err = organising.New(far).CloseNow(t.Context(), key, number)
 	o.must(err)
 	_, err = observer.Await(t.Context(), number)
 	if o.must(err); time.Since(began) > 5*time.Second {

@@ -11,6 +11,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/count"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/organiser/plan"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
@@ -67,7 +68,7 @@ func (d *Desk) refreshRoll(ctx context.Context, c *client.Client, p *Poll) error
 	if err != nil || p.Stage() == Failed {
 		return err
 	}
-	made, _, err := c.StandingRollAsMade(ctx, p.Number)
+	made, _, err := organising.New(c).StandingRollAsMade(ctx, p.Number)
 	if err != nil {
 		return err
 	}
@@ -85,7 +86,7 @@ func (d *Desk) refreshRoll(ctx context.Context, c *client.Client, p *Poll) error
 }
 
 // RollToMake returns the write for a standing roll of these members, and their crowds.
-func RollToMake(registrar ed25519.PrivateKey, members *roll.List) (*api.MakeRoll, client.Crowds, error) {
+func RollToMake(registrar ed25519.PrivateKey, members *roll.List) (*api.MakeRoll, organising.Crowds, error) {
 	h := newHeadcount(registrar, members.Groups)
 	err := members.Each(func(place uint32, v roll.Voter) error {
 		h.add(Voter{ID: place, Voter: v})

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
@@ -23,10 +23,10 @@ type Status struct {
 	ClosesMs int64  `json:"closes_ms,omitempty"`
 	OpensMs  int64  `json:"opens_ms,omitempty"`
 	// The close may be moved up to LatestCloseMs. CannotClose says why it cannot be brought forward to now.
-	LatestCloseMs int64         `json:"latest_close_ms,omitempty"`
-	CannotClose   string        `json:"cannot_close,omitempty"`
-	Moves         []client.Move `json:"close_moves,omitempty"`
-	NewsMs        int64         `json:"news_ms,omitempty"`
+	LatestCloseMs int64             `json:"latest_close_ms,omitempty"`
+	CannotClose   string            `json:"cannot_close,omitempty"`
+	Moves         []organising.Move `json:"close_moves,omitempty"`
+	NewsMs        int64             `json:"news_ms,omitempty"`
 	// Roll is the id of the standing roll, if there is one.
 	Roll string `json:"roll,omitempty"`
 	// Locked says that the result is for the organiser alone, and so for no room's screen.
@@ -87,14 +87,14 @@ func (p *Poll) summary() Status {
 		Failure: failures[job.GetFinal().GetFailure()], Cancelled: job.GetFinal().GetFailure() == api.Failure_FAILURE_CANCELLED, Fee: spec.GetFee(),
 		Turnout:    Turnout{Voters: int(job.RollSize()), Voted: int(job.GetTurnout().GetBallots())},
 		MinBallots: spec.GetMinBallots(), GroupMinimum: spec.GetGroupMinimum(), Revoked: cmp.Or(job.GetFinal().GetRoll(), job.GetRoll()).GetRevoked(),
-		OpensMs: spec.GetOpensMs(), Moves: client.Moves(job), NewsMs: p.newsMs(), Locked: p.isLocked(), Resaving: p.archiveAwaitsRelease(),
+		OpensMs: spec.GetOpensMs(), Moves: organising.Moves(job), NewsMs: p.newsMs(), Locked: p.isLocked(), Resaving: p.archiveAwaitsRelease(),
 	}
 	if s.Title == "" && p.InMeeting && len(p.Plan.Questions) > 0 {
 		s.Title = p.Plan.Questions[0].Text
 	}
 	if s.Stage == Voting {
 		_, s.LatestCloseMs = spec.CloseRange()
-		s.CannotClose = Explain(client.CheckEarlyClose(job, time.Now()))
+		s.CannotClose = Explain(organising.CheckEarlyClose(job, time.Now()))
 	}
 	if p.Standing != nil {
 		s.Roll, s.Voters = p.Standing.Front, p.standingVoters(nil)

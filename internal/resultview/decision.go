@@ -11,7 +11,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/count/blt"
 	"github.com/quorumglass/quorumglass/internal/crypto/question"
 	"github.com/quorumglass/quorumglass/internal/display"
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/observing"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
@@ -25,12 +25,12 @@ type DecisionView struct {
 	// Moves says what each stage of a transferable vote did.
 	Moves []string `json:"moves,omitempty"`
 
-	decision    client.Decision
+	decision    observing.Decision
 	stages      StageTable
 	LacksQuorum bool `json:"-"`
 }
 
-func newDecisionViews(job *api.Job, decisions []client.Decision) (views []DecisionView) {
+func newDecisionViews(job *api.Job, decisions []observing.Decision) (views []DecisionView) {
 	questions := Questions(job.Spec())
 	for i, d := range decisions {
 		q := questions[i]
@@ -105,7 +105,7 @@ func (v DecisionView) fate(option int) string {
 var ErrNoBallots = errors.New("has no question of the kind stv, and no other kind opens ballots")
 
 // WriteBLT writes the ballots of a poll's question by transferable vote.
-func WriteBLT(w io.Writer, result *client.Result) error {
+func WriteBLT(w io.Writer, result *observing.Result) error {
 	spec := result.Job.Spec()
 	index := question.IndexSTV(records.Questions(spec))
 	if index < 0 {

@@ -5,13 +5,13 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	counting "github.com/quorumglass/quorumglass/internal/count"
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/observing"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
 // marginsOf says how close a result is, so that a reader can tell whether missing ballots could matter.
 // The pages have the same sentences, in web/pages/explorer/margin.js.
-func marginsOf(result *client.Result) (sentences []string) {
+func marginsOf(result *observing.Result) (sentences []string) {
 	spec, weight := result.Job.Spec(), result.Job.GetFinal().GetTurnout().GetWeight()
 	add := func(what string, margin uint64, unit string) {
 		sentences = append(sentences, fmt.Sprintf("The %s is %s%s.", what, Weighed(margin, counting.Decimals(spec.GetWeightDecimals())), unit))

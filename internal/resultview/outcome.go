@@ -11,7 +11,7 @@ import (
 	counting "github.com/quorumglass/quorumglass/internal/count"
 	"github.com/quorumglass/quorumglass/internal/crypto/question"
 	"github.com/quorumglass/quorumglass/internal/display"
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/observing"
 )
 
 type groupResult struct {
@@ -56,7 +56,7 @@ type QuestionResult struct {
 	DecisionView
 
 	rule     question.Question
-	outcome  client.QuestionResult
+	outcome  observing.QuestionResult
 	weight   uint64
 	decimals counting.Decimals
 }
@@ -81,7 +81,7 @@ type optionResult struct {
 }
 
 // newQuestionResults lays out the results of voters who have the given weight between them.
-func newQuestionResults(questions []Question, outcomes []client.QuestionResult, weight uint64) (results []QuestionResult) {
+func newQuestionResults(questions []Question, outcomes []observing.QuestionResult, weight uint64) (results []QuestionResult) {
 	for i, o := range outcomes {
 		q := questions[i]
 		result := QuestionResult{Text: q.Text, Kind: q.Kind, rule: q.Shape, outcome: o, weight: weight, decimals: q.decimals}
@@ -99,7 +99,7 @@ func newQuestionResults(questions []Question, outcomes []client.QuestionResult, 
 	return results
 }
 
-func newOptionResult(q Question, o client.QuestionResult, option int) optionResult {
+func newOptionResult(q Question, o observing.QuestionResult, option int) optionResult {
 	r := optionResult{Option: q.Options[option], Total: Weighed(o.Totals[option], q.decimals), total: o.Totals[option]}
 	if q.Details != nil {
 		r.Cost = q.Details[option].Cost

@@ -8,11 +8,11 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/display"
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 )
 
-type CloseMoves []client.Move
+type CloseMoves []organising.Move
 
 func (moves CloseMoves) Sentences() []string { return moves.sentencesWith(display.LocalTime) }
 

@@ -9,7 +9,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/internal/crypto/question"
 	"github.com/quorumglass/quorumglass/internal/display"
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/observing"
 )
 
 //go:embed report.html
@@ -23,7 +23,7 @@ type reportRow struct {
 }
 
 // WriteReport writes a result as one HTML document, for printing.
-func WriteReport(w io.Writer, result *client.Result) error {
+func WriteReport(w io.Writer, result *observing.Result) error {
 	report, err := template.New("").Funcs(template.FuncMap{
 		"headline": QuestionResult.headline,
 		"label":    groupResult.label,

@@ -9,26 +9,28 @@ import (
 	counting "github.com/quorumglass/quorumglass/internal/count"
 	"github.com/quorumglass/quorumglass/internal/display"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/observing"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
 type Result struct {
-	Poll      uint64            `json:"poll"`
-	Title     string            `json:"title"`
-	Voters    uint32            `json:"voters"`
-	Ballots   uint32            `json:"ballots"`
-	Weight    json.Number       `json:"weight"`
-	Decimals  counting.Decimals `json:"weight_decimals,omitempty"`
-	Quorum    json.Number       `json:"quorum,omitempty"`
-	QuorumMet *bool             `json:"quorum_met,omitempty"`
-	Questions []QuestionResult  `json:"questions"`
-	Groups    []groupResult     `json:"groups,omitempty"`
-	Trusted   []string          `json:"trusted"`
-	Signers   []client.Signer   `json:"signers"`
-	Moves     CloseMoves        `json:"close_moves,omitempty"`
+	Poll      uint64             `json:"poll"`
+	Title     string             `json:"title"`
+	Voters    uint32             `json:"voters"`
+	Ballots   uint32             `json:"ballots"`
+	Weight    json.Number        `json:"weight"`
+	Decimals  counting.Decimals  `json:"weight_decimals,omitempty"`
+	Quorum    json.Number        `json:"quorum,omitempty"`
+	QuorumMet *bool              `json:"quorum_met,omitempty"`
+	Questions []QuestionResult   `json:"questions"`
+	Groups    []groupResult      `json:"groups,omitempty"`
+	Trusted   []string           `json:"trusted"`
+	Signers   []observing.Signer `json:"signers"`
+	Moves     CloseMoves         `json:"close_moves,omitempty"`
 	// ShutOut is nil unless voters may have been shut out.
-	ShutOut *client.ShutOut `json:"shut_out,omitempty"`
-	Full    bool            `json:"full,omitempty"`
+	ShutOut *observing.ShutOut `json:"shut_out,omitempty"`
+	Full    bool               `json:"full,omitempty"`
 	// Unproved says that the proofs have outlived their retention.
 	Unproved bool `json:"unproved,omitempty"`
 	// Locked tells a script, which sees no warning, that the result is not public yet. The console's saved copy outlives that, and leaves it out.
@@ -39,11 +41,11 @@ type Result struct {
 	margins []string
 }
 
-func New(result *client.Result) Result {
+func New(result *observing.Result) Result {
 	s := Summarize(result.Job)
 	v := Result{Poll: s.Poll, Title: s.Title, Voters: s.Voters, Ballots: s.Ballots, Weight: s.Weight, shares: len(result.Job.GetShares())}
 	v.Trusted, v.Signers, v.Unproved = result.Trusted, result.Signers, result.Unproved
-	v.Full, v.Boxed, v.Moves = client.WasFull(result.Job), result.Job.Boxed(), client.Moves(result.Job)
+	v.Full, v.Boxed, v.Moves = client.WasFull(result.Job), result.Job.Boxed(), organising.Moves(result.Job)
 	if result.ShutOut.Possible() {
 		v.ShutOut, v.margins = &result.ShutOut, marginsOf(result)
 	}
@@ -137,7 +139,7 @@ func (v Result) WriteShutOut(w io.Writer) {
 	}
 }
 
-func WriteShutOut(w io.Writer, signs client.ShutOut) {
+func WriteShutOut(w io.Writer, signs observing.ShutOut) {
 	for _, sentence := range signs.Sentences() {
 		fmt.Fprintln(w, display.Plain(sentence))
 	}

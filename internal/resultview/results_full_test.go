@@ -7,7 +7,8 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
 	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 )
 
@@ -20,7 +21,7 @@ func TestBugAVoterWhoOutweighsTheRoomLeftCausesNoWarning(t *testing.T) {
 		spec.MaxVoters, spec.MaxWeight = 3, 4
 		poll := n.Request(spec)
 		for serial := range uint32(3) {
-			_, err := poll.VoteWith(n.Client.Issue(n.Treasury, poll.ID, serial, uint64(1+serial)), client.Answer{0})
+			_, err := poll.VoteWith(organising.New(n.Client).Issue(n.Treasury, poll.ID, serial, uint64(1+serial)), voting.Answer{0})
 			if (api.ReasonOf(err) == api.Reason_REASON_OVER_WEIGHT) != (serial == 2) {
 				t.Fatalf("the setup went wrong: voter %d gets %v", serial, err)
 			}

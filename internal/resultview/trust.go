@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"github.com/quorumglass/quorumglass/internal/display"
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/observing"
 )
 
 func WriteTrusted(w io.Writer, trusted []string) {
@@ -16,7 +16,7 @@ func WriteTrusted(w io.Writer, trusted []string) {
 }
 
 // WriteSigners gives whole keys, since they may have to be held against their owners.
-func WriteSigners(w io.Writer, heading string, signers []client.Signer) {
+func WriteSigners(w io.Writer, heading string, signers []observing.Signer) {
 	if len(signers) == 0 {
 		return
 	}
@@ -32,7 +32,7 @@ func WriteSigners(w io.Writer, heading string, signers []client.Signer) {
 	})
 }
 
-func MemberNumbers(signers []client.Signer) string {
+func MemberNumbers(signers []observing.Signer) string {
 	numbers := make([]string, len(signers))
 	for i, signer := range signers {
 		numbers[i] = fmt.Sprint(signer.Member)

@@ -6,7 +6,7 @@ import (
 
 	"github.com/chromedp/chromedp"
 
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 )
 
 const delivered = addressed - undeliverable
@@ -79,7 +79,7 @@ func (o *office) voteAndReplace() {
 		o.t.Fatalf("the invitation has the links %v", links)
 	}
 	o.voteFrom(links[0]).awaitScreen("counted")
-	poll, err := o.client.Open(o.t.Context(), 1)
+	poll, err := voting.New(o.client).Open(o.t.Context(), 1)
 	must(o.t, err)
 
 	o.click("#tab-voters", "#only-failed")
@@ -90,11 +90,11 @@ func (o *office) voteAndReplace() {
 	o.click("#replace")
 	o.await("#outcome", "The old link can no longer vote")
 	o.browser.incognito(o.t, "").open(o.t, phone, o.mail.links(member(1))[0]).awaitRefusal("This link has been withdrawn")
-	o.castWith(poll, o.mail.links("right@example.org")[0], []client.Answer{{0}, {1, 1}})
+	o.castWith(poll, o.mail.links("right@example.org")[0], []voting.Answer{{0}, {1, 1}})
 
 	// This one votes while the dialog is open.
 	o.click("#voter-2")
-	o.castWith(poll, o.mail.links(member(2))[1], []client.Answer{{0}, {1, 1}})
+	o.castWith(poll, o.mail.links(member(2))[1], []voting.Answer{{0}, {1, 1}})
 	o.click("#replace")
 	o.await("dialog", "used to vote, so it cannot be replaced")
 	o.click("#close", "#add-voter")
@@ -103,7 +103,7 @@ func (o *office) voteAndReplace() {
 	o.await("dialog", "is a voter already")
 	o.fill("new-email", "late@example.org", "new-group-0", "South bank")
 	o.click("#add")
-	o.castWith(poll, o.mail.links("late@example.org")[0], []client.Answer{{0}, {1, 1}})
+	o.castWith(poll, o.mail.links("late@example.org")[0], []voting.Answer{{0}, {1, 1}})
 	o.await("main tr", "right@example.orgSouth bankVoted")
 	o.inspect("console-voters")
 	o.do(chromedp.EmulateViewport(phone, 800))

@@ -15,6 +15,8 @@ import (
 
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 )
 
 var (
@@ -68,14 +70,14 @@ func (o *office) savedLinks() (links []string) {
 }
 
 func (o *office) castIn(number uint64, link string, option int) error {
-	_, text, _ := strings.Cut(link, client.VotePath)
+	_, text, _ := strings.Cut(link, organising.VotePath)
 	pass, err := client.ParsePass(text)
 	must(o.t, err)
-	poll, err := o.client.Open(o.t.Context(), number)
+	poll, err := voting.New(o.client).Open(o.t.Context(), number)
 	must(o.t, err)
-	ballot, err := poll.Make(pass, []client.Answer{{option}})
+	ballot, err := poll.Make(pass, []voting.Answer{{option}})
 	must(o.t, err)
-	_, err = o.client.Cast(o.t.Context(), ballot.Data)
+	_, err = voting.New(o.client).Cast(o.t.Context(), ballot.Data)
 	return err
 }
 

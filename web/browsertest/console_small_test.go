@@ -12,7 +12,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/cli/mailbox"
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
@@ -157,10 +157,10 @@ func TestTheConsoleTellsOnlyOfMailThatWent(t *testing.T) {
 	o.addVoter("Add a voter", "late@example.org")
 	o.await("#outcome", "Their invitation is waiting, because sending is paused")
 
-	poll, err := o.client.Open(t.Context(), 1)
+	poll, err := voting.New(o.client).Open(t.Context(), 1)
 	must(t, err)
 	o.click("#voter-0")
-	o.castWith(poll, received("Your vote")[0].Link(), []client.Answer{{0}})
+	o.castWith(poll, received("Your vote")[0].Link(), []voting.Answer{{0}})
 	o.await("main tr .pill.good", "Voted")
 	o.click("#resend")
 	o.await("dialog", "They have voted, so nothing was sent")

@@ -18,6 +18,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
@@ -263,23 +264,23 @@ func (o *office) launchBriefCopy() {
 	defer file.Close()
 	merge, err := csv.NewReader(file).ReadAll()
 	must(o.t, err)
-	poll, err := o.client.Open(o.t.Context(), 2)
+	poll, err := voting.New(o.client).Open(o.t.Context(), 2)
 	must(o.t, err)
 	if spec := poll.Job.Spec(); spec.ClosesMs != closes.UnixMilli() || spec.RollSize != members || len(merge) != 1+members {
 		o.t.Fatalf("%d links for %v", len(merge)-1, spec)
 	}
 	// The first 48 vote: 24 of the north bank for the library, and 12 each of the others for the next options.
 	for i, row := range merge[1:49] {
-		o.castWith(poll, row[5], []client.Answer{{i % 4 % 3}, {1 + i%3, 3}})
+		o.castWith(poll, row[5], []voting.Answer{{i % 4 % 3}, {1 + i%3, 3}})
 	}
 }
 
-func (o *office) castWith(poll *client.Poll, link string, answers []client.Answer) {
+func (o *office) castWith(poll *voting.Poll, link string, answers []voting.Answer) {
 	pass, err := client.ParsePass(link[strings.Index(link, "#")+1:])
 	must(o.t, err)
 	made, err := poll.Make(pass, answers)
 	must(o.t, err)
-	_, err = o.client.Cast(o.t.Context(), made.Data)
+	_, err = voting.New(o.client).Cast(o.t.Context(), made.Data)
 	must(o.t, err)
 }
 

@@ -9,6 +9,8 @@ import (
 
 	cdppage "github.com/chromedp/cdproto/page"
 	"github.com/chromedp/chromedp"
+
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 )
 
 // reopen loads an address on a device that runs a script before any page's.
@@ -51,7 +53,7 @@ func TestOddDevicesAndOneLiar(t *testing.T) {
 		})
 		page.answer()
 		page.encrypt()
-		must(t, n.client.Revoke(t.Context(), n.Treasury, pass.RollID(), pass.Serial))
+		must(t, organising.New(n.client).Revoke(t.Context(), n.Treasury, pass.RollID(), pass.Serial))
 		page.cast()
 		page.awaitRefusal("This link has been withdrawn")
 	})
@@ -61,7 +63,7 @@ func TestOddDevicesAndOneLiar(t *testing.T) {
 		var looks atomic.Int64
 		page := meddledBooth(t, b, own, n.pass(brief, 0), func(gateway, call string, w http.ResponseWriter) bool {
 			if gateway == own && call == "GetFates" && looks.Add(1) == 1 {
-				n.client.Cancel(t.Context(), n.Treasury, brief.Job.Id)
+				organising.New(n.client).Cancel(t.Context(), n.Treasury, brief.Job.Id)
 				return sayRefusal(w, "NotFound")
 			}
 			return (gateway == other && sayRefusal(w, "Unavailable")) || (call == "cast" && sayRefusal(w, "OverWeight"))

@@ -23,6 +23,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/casting"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 )
 
 func inBrowser(t *testing.T) {
@@ -72,7 +73,7 @@ func awaitEnd(page *tab, limit time.Duration) (screen, text string) {
 }
 
 // gatewayOrder returns the gateways in the order in which a voter tries them.
-func gatewayOrder(n *network, poll *client.Poll, serial uint32) (urls []string) {
+func gatewayOrder(n *network, poll *voting.Poll, serial uint32) (urls []string) {
 	listed := poll.Job.Requested.Gateways
 	for _, i := range casting.Order(poll.Job.Id, serial, casting.Stripe(poll.Job.Requested), len(listed)) {
 		urls = append(urls, listed[i].Url)
@@ -219,7 +220,7 @@ func TestABallotNeverGetsThroughALinkThatHasSlowed(t *testing.T) {
 	began := time.Now()
 	screen, text := awaitEnd(page, 2*time.Minute)
 	if screen != "counted" {
-		_, err := n.client.Receipt(t.Context(), poll.Job.Id, 0)
+		_, err := voting.New(n.client).Receipt(t.Context(), poll.Job.Id, 0)
 		size := evaluate[int](page, `JSON.parse(Object.values(localStorage)[0]).ballot.length * 3 >> 2`)
 		t.Errorf("the ballot has %d bytes, which take %.1f s; after %v the ledger says %s, and the page says: %s",
 			size, float64(size)/bytesASecond, time.Since(began).Round(time.Second), api.ReasonOf(err).Name(), text)
@@ -314,7 +315,7 @@ func TestOrganiserPageDeniesACountedBallot(t *testing.T) {
 	page.cast()
 	page.await("main", "open your link again")
 	eventually(func() bool {
-		_, err := n.client.Receipt(t.Context(), pass.RollID(), pass.Serial)
+		_, err := voting.New(n.client).Receipt(t.Context(), pass.RollID(), pass.Serial)
 		return err == nil
 	})
 	page.do(chromedp.Navigate("about:blank"))

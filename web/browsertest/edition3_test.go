@@ -16,6 +16,8 @@ import (
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 )
 
 // notice is how far ahead a close is set. The ledger asks for 3 s, and the rest is for a slow machine.
@@ -44,17 +46,17 @@ func boathouse() *api.JobSpec {
 type harbour struct {
 	*network
 	browser *browser
-	poll    *client.Poll
+	poll    *voting.Poll
 }
 
 func (h *harbour) passOf(serial, generation uint32) client.Pass {
-	return h.client.PassFor(h.Treasury, h.poll.Job, client.Voter{Serial: serial, Generation: generation, Group: serial % 4, Weight: 1})
+	return organising.New(h.client).PassFor(h.Treasury, h.poll.Job, organising.Voter{Serial: serial, Generation: generation, Group: serial % 4, Weight: 1})
 }
 
 func (h *harbour) moveClose(t *testing.T, to time.Time) {
 	job, err := h.client.Job(t.Context(), h.poll.Job.Id)
 	must(t, err)
-	must(t, h.client.Move(t.Context(), h.Treasury, job, to))
+	must(t, organising.New(h.client).Move(t.Context(), h.Treasury, job, to))
 }
 
 func (page *tab) answerBoathouse() (fingerprint string) {
@@ -72,9 +74,9 @@ func TestEdition3(t *testing.T) {
 	h.network = startNetworkOf(t, devnet.Config{Profile: "standard", Ledgers: 3, Gateways: 2, Stakes: devnet.EqualStakes(3)})
 	h.poll = h.open(t, boathouse())
 	for serial := uint32(20); serial < 32; serial++ {
-		made, err := h.poll.Make(h.passOf(serial, 0), []client.Answer{{int(serial % 2)}, {1, 2}, {2, client.NoAnswer, 1}})
+		made, err := h.poll.Make(h.passOf(serial, 0), []voting.Answer{{int(serial % 2)}, {1, 2}, {2, voting.NoAnswer, 1}})
 		must(t, err)
-		_, err = h.client.Cast(t.Context(), made.Data)
+		_, err = voting.New(h.client).Cast(t.Context(), made.Data)
 		must(t, err)
 	}
 	t.Run("Vote", h.vote)
@@ -83,7 +85,7 @@ func TestEdition3(t *testing.T) {
 	t.Run("ModuleWhileOpen", func(t *testing.T) { h.inNode(t, "") })
 
 	// It has no wire, whose error page for the dead gateway would make the browser complain.
-	late := h.browser.incognito(t, "").open(t, phone, client.Link(h.gateway, h.passOf(9, 0)))
+	late := h.browser.incognito(t, "").open(t, phone, organising.Link(h.gateway, h.passOf(9, 0)))
 	late.answerBoathouse()
 	h.Gateways[1].Kill()
 	h.moveClose(t, time.Now().Add(notice))
@@ -175,9 +177,9 @@ func (h *harbour) replacedLink(t *testing.T) {
 	page.awaitScreen("retrying")
 	page.do(chromedp.Navigate("about:blank"))
 
-	roll, err := h.client.GetRoll(t.Context(), h.poll.Job.Id)
+	roll, err := organising.New(h.client).GetRoll(t.Context(), h.poll.Job.Id)
 	must(t, err)
-	_, err = h.client.ChangeRoll(t.Context(), h.Treasury, h.Treasury, roll, func(*client.VoterRoll) (*api.ChangeRoll, error) {
+	_, err = organising.New(h.client).ChangeRoll(t.Context(), h.Treasury, h.Treasury, roll, func(*organising.VoterRoll) (*api.ChangeRoll, error) {
 		return &api.ChangeRoll{Generations: []*api.Generation{{Serial: serial, Generation: 1}}}, nil
 	})
 	must(t, err)
@@ -209,7 +211,7 @@ func (h *harbour) result(t *testing.T) {
 
 // inNode runs the module's tests of the open poll, or if there is a result, those of the closed one.
 func (h *harbour) inNode(t *testing.T, result string) {
-	unsent, err := h.poll.Make(h.passOf(14, 0), []client.Answer{{0}, {}, {1, 2, client.NoAnswer}})
+	unsent, err := h.poll.Make(h.passOf(14, 0), []voting.Answer{{0}, {}, {1, 2, voting.NoAnswer}})
 	must(t, err)
 	setup, err := json.Marshal(map[string]any{
 		"unsent":  unsent.Data,

@@ -21,7 +21,8 @@ import (
 	"github.com/google/go-cmp/cmp/cmpopts"
 
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 )
 
 // council is wide, for its spare voter numbers, and has two precincts.
@@ -47,18 +48,18 @@ const district = `const options = Array.from({ length: 200 }, (_, i) => ({ text:
 // An election is a poll that the module has asked for. Its first voter is left for the page.
 type election struct {
 	*office
-	poll  *client.Poll
+	poll  *voting.Poll
 	links []string
 }
 
-func (o *office) hold(t *testing.T, written string, answers func(voter int) []client.Answer) election {
+func (o *office) hold(t *testing.T, written string, answers func(voter int) []voting.Answer) election {
 	printed := strings.Fields(o.organise(t, o.gateway, false, written+`
 		const poll = await organiser.createPoll({ ...plan, ...asked, voters, rollSize: voters.length, keygenWindowMs: 120_000 });
 		console.log(poll.id, ...voters.map((terms, place) => poll.issue(poll.numberOf(place), terms).link));`))
 	var id uint64
 	_, err := fmt.Sscan(printed[0], &id)
 	must(t, err)
-	poll, err := o.client.Open(t.Context(), id)
+	poll, err := voting.New(o.client).Open(t.Context(), id)
 	must(t, err)
 	e := election{&office{network: o.network, browser: o.browser, tab: &tab{t: t}}, poll, printed[1:]}
 	for voter, link := range e.links[1:] {
@@ -67,8 +68,8 @@ func (o *office) hold(t *testing.T, written string, answers func(voter int) []cl
 	return e
 }
 
-func placing(options int, best ...int) client.Answer {
-	places := slices.Repeat(client.Answer{client.NoAnswer}, options)
+func placing(options int, best ...int) voting.Answer {
+	places := slices.Repeat(voting.Answer{voting.NoAnswer}, options)
 	for place, option := range best {
 		places[option] = place + 1
 	}
@@ -78,7 +79,7 @@ func placing(options int, best ...int) client.Answer {
 func (e election) end() {
 	job, err := e.client.Job(e.t.Context(), e.poll.Job.Id)
 	must(e.t, err)
-	must(e.t, e.client.Move(e.t.Context(), e.Treasury, job, time.Now().Add(notice)))
+	must(e.t, organising.New(e.client).Move(e.t.Context(), e.Treasury, job, time.Now().Add(notice)))
 	e.awaitResult(e.t, e.poll)
 }
 
@@ -218,10 +219,10 @@ func (o *office) launchChair() election {
 	must(o.t, err)
 	merge, err := csv.NewReader(strings.NewReader(string(saved))).ReadAll()
 	must(o.t, err)
-	poll, err := o.client.Open(o.t.Context(), 1)
+	poll, err := voting.New(o.client).Open(o.t.Context(), 1)
 	must(o.t, err)
 	for i, row := range merge[1:4] {
-		o.castWith(poll, row[5], []client.Answer{{0}, placing(3, 2, i%2), {0, 1}})
+		o.castWith(poll, row[5], []voting.Answer{{0}, placing(3, 2, i%2), {0, 1}})
 	}
 	o.click("#preview")
 	o.await("iframe", "")
@@ -251,9 +252,9 @@ func (o *office) tryASurveysRoll() {
 }
 
 func (o *office) council(t *testing.T) {
-	e := o.hold(t, council, func(voter int) []client.Answer {
+	e := o.hold(t, council, func(voter int) []voting.Answer {
 		first := voter * voter % 23 % 17
-		return []client.Answer{{max(0, voter%5-2)}, placing(20, first, (first+1+voter%7)%20)}
+		return []voting.Answer{{max(0, voter%5-2)}, placing(20, first, (first+1+voter%7)%20)}
 	})
 	line := o.browser.newDevice(t, o.gateway)
 	page := line.browser.open(t, phone, e.links[0])
@@ -293,8 +294,8 @@ func (o *office) council(t *testing.T) {
 }
 
 func (o *office) district(t *testing.T) {
-	e := o.hold(t, district, func(voter int) []client.Answer {
-		return []client.Answer{{voter % 3, 10 + voter%2*2, 199}, placing(3, 0), placing(20, voter%4, 19), {1 + voter%3}}
+	e := o.hold(t, district, func(voter int) []voting.Answer {
+		return []voting.Answer{{voter % 3, 10 + voter%2*2, 199}, placing(3, 0), placing(20, voter%4, 19), {1 + voter%3}}
 	})
 	line := o.browser.newDevice(t, o.gateway)
 	page := line.browser.open(t, phone, e.links[0])

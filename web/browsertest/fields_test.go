@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 )
 
 func TestFieldsAndSearchesTakeWhatWasMeant(t *testing.T) {
@@ -30,7 +31,7 @@ func TestFieldsAndSearchesTakeWhatWasMeant(t *testing.T) {
 	page.encrypt()
 	wantAll(t, page.text(".answers"), "1,200", "1. C2. A2. B")
 
-	must(t, n.client.Cancel(t.Context(), n.Treasury, poll.Job.Id))
+	must(t, organising.New(n.client).Cancel(t.Context(), n.Treasury, poll.Job.Id))
 	b.open(t, phone, fmt.Sprint(n.gateway, "/results/", poll.Job.Id)).await(".heading", "Ended ")
 	n.open(t, townMeeting(time.Hour))
 	for _, typed := range []string{"election", "İzmir", "ΟΔΟΣ", fmt.Sprint(poll.Job.Id)} {

@@ -18,6 +18,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api/apiconnect"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/net/transport"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
@@ -107,11 +108,11 @@ func TestOneReplicaTakesOverAnHonestGatewaysVotingPage(t *testing.T) {
 	case text := <-stolen:
 		taken, err := client.ParsePass(strings.TrimSpace(text))
 		must(t, err)
-		made, err := poll.Make(taken, []client.Answer{{2}, {1}, {0, 0}})
+		made, err := poll.Make(taken, []voting.Answer{{2}, {1}, {0, 0}})
 		must(t, err)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
-		receipt, err := n.client.Cast(ctx, made.Data)
+		receipt, err := voting.New(n.client).Cast(ctx, made.Data)
 		t.Errorf("the voter sees the usual form; the liar was sent the pass, and has voted with it as voter %d (error: %v)", receipt.GetSerial(), err)
 	case <-time.After(10 * time.Second):
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 )
 
 func TestModuleInNode(t *testing.T) {
@@ -38,12 +39,12 @@ func TestModuleInNode(t *testing.T) {
 	liar.set("GetJob", tamperWithJob(func(r *api.GetJobResponse) { r.Key[0] ^= 1 }))
 	laggard := newWire(t, n.gateway)
 	laggard.set("GetJob", tamperWithJob(func(r *api.GetJobResponse) { r.Proof.Leaves = r.Proof.Leaves[:2] }))
-	made, err := open.Make(n.pass(open, 3), []client.Answer{{}, {1}, {0, 3}})
+	made, err := open.Make(n.pass(open, 3), []voting.Answer{{}, {1}, {0, 3}})
 	must(t, err)
 	setup, err := json.Marshal(map[string]any{
 		"key":           n.treasuryFile(t),
 		"goBallot":      made.Data,
-		"goFingerprint": fmt.Sprintf("%x", client.BallotDigest(made.Data)),
+		"goFingerprint": fmt.Sprintf("%x", voting.BallotDigest(made.Data)),
 		"gateway":       n.gateway,
 		"laggard":       laggard.address,
 		"liar":          liar.address,

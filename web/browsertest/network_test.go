@@ -13,6 +13,9 @@ import (
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 
 	// The import makes a change to the pages run these tests again.
+	"github.com/quorumglass/quorumglass/internal/net/client/observing"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	_ "github.com/quorumglass/quorumglass/web"
 )
 
@@ -66,44 +69,44 @@ func chaired() *api.JobSpec {
 	return spec
 }
 
-func (n *network) closeNow(t testing.TB, poll *client.Poll) {
+func (n *network) closeNow(t testing.TB, poll *voting.Poll) {
 	t.Helper()
-	_, err := n.client.CloseNow(t.Context(), n.Treasury, poll.Job.Id)
+	_, err := organising.New(n.client).CloseNow(t.Context(), n.Treasury, poll.Job.Id)
 	must(t, err)
 }
 
-func (n *network) open(t testing.TB, spec *api.JobSpec) *client.Poll {
+func (n *network) open(t testing.TB, spec *api.JobSpec) *voting.Poll {
 	t.Helper()
 	spec.Registrar = keyfile.Public(n.Treasury)
-	id, err := n.client.Request(t.Context(), n.Treasury, spec)
+	id, err := organising.New(n.client).Request(t.Context(), n.Treasury, spec)
 	must(t, err)
-	poll, err := n.client.Open(t.Context(), id)
+	poll, err := voting.New(n.client).Open(t.Context(), id)
 	must(t, err)
 	return poll
 }
 
-func (n *network) pass(poll *client.Poll, serial uint32) client.Pass {
-	return n.client.Issue(n.Treasury, poll.Job.Id, serial, 1)
+func (n *network) pass(poll *voting.Poll, serial uint32) client.Pass {
+	return organising.New(n.client).Issue(n.Treasury, poll.Job.Id, serial, 1)
 }
 
 // voteInTownMeeting casts five weighted ballots, with serials from 30.
-func (n *network) voteInTownMeeting(t testing.TB, poll *client.Poll) {
-	for i, answers := range [][]client.Answer{
+func (n *network) voteInTownMeeting(t testing.TB, poll *voting.Poll) {
+	for i, answers := range [][]voting.Answer{
 		{{0}, {0, 1}, {4, 1}},
 		{{1}, {0}, {3, 2}},
 		{{}, {2}, {0, 4}},
 		{{1}, {0, 2}, {4, 2}},
 		{{2}, {1}, {2, 3}},
 	} {
-		made, err := poll.Make(n.client.Issue(n.Treasury, poll.Job.Id, uint32(30+i), uint64(1+i%2*2+i/4)), answers)
+		made, err := poll.Make(organising.New(n.client).Issue(n.Treasury, poll.Job.Id, uint32(30+i), uint64(1+i%2*2+i/4)), answers)
 		must(t, err)
-		_, err = n.client.Cast(t.Context(), made.Data)
+		_, err = voting.New(n.client).Cast(t.Context(), made.Data)
 		must(t, err)
 	}
 }
 
-func (n *network) awaitResult(t testing.TB, poll *client.Poll) {
-	observer := n.client.NewObserver()
+func (n *network) awaitResult(t testing.TB, poll *voting.Poll) {
+	observer := observing.New(n.client).NewObserver()
 	defer observer.Close()
 	_, err := observer.Await(t.Context(), poll.Job.Id)
 	must(t, err)

@@ -14,10 +14,11 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/net/client"
-
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
+	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
@@ -81,10 +82,10 @@ func TestTheModulesPollsHaveRegistrarsAndOrdersOfTheirOwn(t *testing.T) {
 	const allPasses = "for (let place = 0; place < 11; place++) console.log(poll.issue(%s).pass);"
 	check := func(poll uint64, passes string) {
 		t.Helper()
-		nonce, err := n.client.RequestNonce(t.Context(), poll)
+		nonce, err := organising.New(n.client).RequestNonce(t.Context(), poll)
 		must(t, err)
-		registrar := client.DeriveRegistrar(n.Treasury, nonce[:])
-		opened, err := n.client.Open(t.Context(), poll)
+		registrar := organising.DeriveRegistrar(n.Treasury, nonce[:])
+		opened, err := voting.New(n.client).Open(t.Context(), poll)
 		must(t, err)
 		if !bytes.Equal(opened.Job.Spec().GetRegistrar(), keyfile.Public(registrar)) {
 			t.Errorf("poll %d has no registrar of its own", poll)
@@ -96,7 +97,7 @@ func TestTheModulesPollsHaveRegistrarsAndOrdersOfTheirOwn(t *testing.T) {
 			must(t, opened.Crypto().CheckCredential(pass.Credential))
 			serials = append(serials, pass.Serial)
 		}
-		if want := append(client.ShuffledNumbers(registrar, 10), 10); !slices.Equal(serials, want) {
+		if want := append(organising.ShuffledNumbers(registrar, 10), 10); !slices.Equal(serials, want) {
 			t.Errorf("poll %d has the numbers %v, and Go gives %v", poll, serials, want)
 		}
 	}
@@ -104,7 +105,7 @@ func TestTheModulesPollsHaveRegistrarsAndOrdersOfTheirOwn(t *testing.T) {
 
 	first, err := n.client.Job(t.Context(), 1)
 	must(t, err)
-	_, err = n.client.RequestAsRegistrar(t.Context(), n.Treasury, first.Spec(), nil) // as Go's Create does
+	_, err = organising.New(n.client).RequestAsRegistrar(t.Context(), n.Treasury, first.Spec(), nil) // as Go's Create does
 	must(t, err)
 	for _, number := range []string{"poll.numberOf(place)", "place"} {
 		check(2, n.organise(t, n.gateway, false, "const poll = await organiser.poll(2);"+fmt.Sprintf(allPasses, number)))

@@ -13,6 +13,8 @@ import (
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/net/casting"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/observing"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 )
 
 // An outage is a network of four gateways, whose nodes a test may stop. Its cases take turns.
@@ -29,7 +31,7 @@ type queue struct {
 }
 
 // queueUp opens links that name the gateway that the poll's ballots go to first, and returns that too.
-func (o *outage) queueUp(t testing.TB, poll *client.Poll, voters uint32, proxy string) (q queue, first *devnet.Node) {
+func (o *outage) queueUp(t testing.TB, poll *voting.Poll, voters uint32, proxy string) (q queue, first *devnet.Node) {
 	index := casting.Order(poll.Job.Id, 0, casting.Stripe(poll.Job.Requested), len(o.Gateways))[0]
 	for serial := range voters {
 		pass := o.pass(poll, serial)
@@ -188,7 +190,7 @@ func beforeAClose(t *testing.T, prepare func(t testing.TB, closes time.Time)) {
 func (o *outage) ticketedAtTheClose(t *testing.T) {
 	link := stubsOnly(t, o.gateway)
 	var served, left queue
-	var poll *client.Poll
+	var poll *voting.Poll
 	beforeAClose(t, func(t testing.TB, closes time.Time) {
 		patient, hasty := townMeeting(0), townMeeting(0)
 		patient.ClosesMs, patient.DecryptWindowMs = closes.UnixMilli(), 600_000
@@ -230,7 +232,7 @@ func (o *outage) ticketedAtTheClose(t *testing.T) {
 	page := o.browser.open(t, desktop, fmt.Sprint(o.gateway, "/polls/", poll.Job.Id))
 	page.await("#shut-out", "Voters who came in time may have been shut out")
 	wantAll(t, page.text("main"), "Cut short")
-	if result, err := o.client.Result(t.Context(), poll.Job.Id); err == nil {
+	if result, err := observing.New(o.client).Result(t.Context(), poll.Job.Id); err == nil {
 		wantAll(t, page.text("#shut-out"), "boathouse become?: 1", result.ShutOut.Sentences()[1])
 	}
 	page.inspect("shut-out")

@@ -7,7 +7,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/api/apiconnect"
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 )
 
 // briefly is how long a poll stays open that a test needs to see closed. It must
@@ -19,7 +19,7 @@ type world struct {
 	*network
 	browser *browser
 	// Every test of the open poll has serials of its own.
-	openPoll, briefPoll, briefSurvey *client.Poll
+	openPoll, briefPoll, briefSurvey *voting.Poll
 	// whileOpen is what the gateway said of the brief poll before it closed.
 	whileOpen *api.GetJobResponse
 }

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/protocol/checkpoint/checkpointtest"
 )
 
@@ -68,8 +69,8 @@ func (w *world) badLinks(t *testing.T) {
 	forged.Weight = 9
 	for fragment, heading := range map[string]string{
 		forged.Text(): "This link cannot vote in this poll",
-		w.client.Issue(w.Treasury, 999, 0, 1).Text(): "This poll does not exist here",
-		fmt.Sprint(w.openPoll.Job.Id, "/7"):          "No ballot has been counted",
+		organising.New(w.client).Issue(w.Treasury, 999, 0, 1).Text(): "This poll does not exist here",
+		fmt.Sprint(w.openPoll.Job.Id, "/7"):                          "No ballot has been counted",
 	} {
 		evaluate[string](page, fmt.Sprintf("location.hash = %q", fragment))
 		page.awaitRefusal(heading)
@@ -81,7 +82,7 @@ func (w *world) revoked(t *testing.T) {
 	page := w.phone(t).booth(pass)
 	page.answer()
 	page.encrypt()
-	must(t, w.client.Revoke(t.Context(), w.Treasury, pass.RollID(), pass.Serial))
+	must(t, organising.New(w.client).Revoke(t.Context(), w.Treasury, pass.RollID(), pass.Serial))
 	page.cast()
 	page.awaitRefusal("This link has been withdrawn")
 	page.inspect("revoked")
@@ -176,7 +177,7 @@ func (w *world) failedPoll(t *testing.T) {
 	voter := w.phone(t).booth(w.pass(poll, 1))
 	voter.answer()
 	voter.encrypt()
-	must(t, w.client.Cancel(t.Context(), w.Treasury, poll.Job.Id))
+	must(t, organising.New(w.client).Cancel(t.Context(), w.Treasury, poll.Job.Id))
 	voter.cast()
 	voter.await("main[data-screen=failed]", "cancelled it")
 	page.await(".notice", "This poll was cancelled")

@@ -12,6 +12,8 @@ import (
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/observing"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/organiser"
 	"github.com/quorumglass/quorumglass/internal/organiser/plan"
 	"github.com/quorumglass/quorumglass/internal/organiser/vault"
@@ -32,7 +34,7 @@ func TestTheExplorerAndTheConsoleSayWhenTheProofsHaveOutlivedTheRetention(t *tes
 	o := &office{browser: browser, network: n, dir: t.TempDir(), tab: &tab{t: t}}
 	id, poll := o.launchAndShut()
 	for giveUp := time.Now().Add(briefly + 5*time.Minute); ; time.Sleep(time.Second) {
-		result, err := n.client.Result(t.Context(), poll.Job.Id)
+		result, err := observing.New(n.client).Result(t.Context(), poll.Job.Id)
 		if err == nil && result.Unproved {
 			break
 		}
@@ -53,7 +55,7 @@ func TestTheExplorerAndTheConsoleSayWhenTheProofsHaveOutlivedTheRetention(t *tes
 }
 
 // launchAndShut leaves a brief poll with one ballot in the folder of a console that does not run.
-func (o *office) launchAndShut() (id string, poll *client.Poll) {
+func (o *office) launchAndShut() (id string, poll *voting.Poll) {
 	t, ctx := o.t, o.t.Context()
 	keeper := vault.Keeper{PreferPassphrase: true, Passphrase: func(bool) (string, error) { return o.passphrase(), nil }}
 	desk, err := organiser.Open(organiser.Config{Path: filepath.Join(o.dir, "console.sqlite"), Keys: keeper.Key})
@@ -69,11 +71,11 @@ func (o *office) launchAndShut() (id string, poll *client.Poll) {
 	must(t, err)
 	must(t, desk.Import(id, "list.txt", []byte("ann@example.org\nbob@example.org\n")))
 	must(t, desk.Launch(ctx, id, 100_000))
-	poll, err = o.client.Open(ctx, 1)
+	poll, err = voting.New(o.client).Open(ctx, 1)
 	must(t, err)
 	for desk.Refresh(ctx, id) == nil {
 		if link, err := desk.Link(id, 0); err == nil {
-			o.castWith(poll, link, []client.Answer{{0}})
+			o.castWith(poll, link, []voting.Answer{{0}})
 			return id, poll
 		} else if errors.Is(err, organiser.ErrClosed) {
 			break

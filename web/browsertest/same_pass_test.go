@@ -7,6 +7,7 @@ import (
 
 	library "github.com/quorumglass/quorumglass/client"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/organiser"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
@@ -23,13 +24,13 @@ func TestAMemberHasTheSameNumberFromEveryProgram(t *testing.T) {
 	first, err := n.client.Job(ctx, 1)
 	must(t, err)
 	spec := first.Spec()
-	_, err = n.client.RequestAsRegistrar(ctx, n.Treasury, spec, nil)
+	_, err = organising.New(n.client).RequestAsRegistrar(ctx, n.Treasury, spec, nil)
 	must(t, err)
 	spec.Registrar = keyfile.Public(n.Treasury)
 	for _, listed := range []roll.Roll{members, nil} {
 		nonce := records.NewNonce()
 		spec.ListDigest = organiser.FirstListDigest(n.Treasury, n.Treasury, nonce, listed)
-		request, err := n.client.SignRequestWith(ctx, n.Treasury, spec, nonce)
+		request, err := organising.New(n.client).SignRequestWith(ctx, n.Treasury, spec, nonce)
 		must(t, err)
 		_, err = n.client.Settle(ctx, request)
 		must(t, err)
@@ -42,7 +43,7 @@ func TestAMemberHasTheSameNumberFromEveryProgram(t *testing.T) {
 		config := organiser.RegisterConfig{Client: n.client, Key: n.Treasury, Dir: t.TempDir()}
 		config.Job, err = n.client.Job(ctx, poll)
 		must(t, err)
-		config.Nonce, err = n.client.RequestNonce(ctx, poll)
+		config.Nonce, err = organising.New(n.client).RequestNonce(ctx, poll)
 		must(t, err)
 		register, err := organiser.OpenRegister(ctx, config)
 		must(t, err)

@@ -16,7 +16,8 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/web"
 )
 
@@ -38,7 +39,7 @@ func survey(open time.Duration) *api.JobSpec {
 	return spec
 }
 
-var surveyAnswers = []client.Answer{{0}, {3}, {1, -1}, {120, -1}, {60, 39, 1}, {-1, 3}, {2, -1, 1, 2}, {3, 1, 2}}
+var surveyAnswers = []voting.Answer{{0}, {3}, {1, -1}, {120, -1}, {60, 39, 1}, {-1, 3}, {2, -1, 1, 2}, {3, 1, 2}}
 
 func (page *tab) typeIn(id, text string) {
 	page.t.Helper()
@@ -70,7 +71,7 @@ func (page *tab) answerSurvey() {
 func (w *world) survey(t *testing.T) {
 	// This poll is open for long enough to look at every screen.
 	poll := w.open(t, survey(time.Hour))
-	page := w.phone(t).booth(w.client.IssueInGroup(w.Treasury, poll.Job.Id, 0, 2, 1))
+	page := w.phone(t).booth(organising.New(w.client).IssueInGroup(w.Treasury, poll.Job.Id, 0, 2, 1))
 	page.awaitScreen("questions")
 	wantAll(t, page.text("main"), "nobody can see", "It cost 41,000", "South bank", "2 times")
 	page.click("#encrypt")
@@ -93,7 +94,7 @@ func (w *world) survey(t *testing.T) {
 	wantAll(t, w.cli(t, "ballot", "check", file), fingerprint)
 	text, err := os.ReadFile(file)
 	must(t, err)
-	var opened struct{ Answers []client.Answer }
+	var opened struct{ Answers []voting.Answer }
 	must(t, json.Unmarshal(text, &opened))
 	if diff := cmp.Diff(surveyAnswers, opened.Answers); diff != "" {
 		t.Errorf("the ballot holds other answers:\n%s", diff)
@@ -111,14 +112,14 @@ func containsInOrder(a, b string, words ...string) bool {
 	return slices.Equal(orderIn(a), orderIn(b))
 }
 
-func (w *world) voteInSurvey(t *testing.T, poll *client.Poll) {
-	other := []client.Answer{{1}, {-1}, {4, -1}, {45, 20}, {0, 50, 50}, {-2, 1}, {1, 2, 3, -1}, {1, 2, 3}}
+func (w *world) voteInSurvey(t *testing.T, poll *voting.Poll) {
+	other := []voting.Answer{{1}, {-1}, {4, -1}, {45, 20}, {0, 50, 50}, {-2, 1}, {1, 2, 3, -1}, {1, 2, 3}}
 	// The island's one voter takes the next smallest group with it.
 	for serial, group := range []uint32{0, 0, 0, 1, 1, 2} {
-		answers := [][]client.Answer{surveyAnswers, other, surveyAnswers}[serial%3]
-		made, err := poll.Make(w.client.IssueInGroup(w.Treasury, poll.Job.Id, uint32(serial), uint64(1+serial/5), group), answers)
+		answers := [][]voting.Answer{surveyAnswers, other, surveyAnswers}[serial%3]
+		made, err := poll.Make(organising.New(w.client).IssueInGroup(w.Treasury, poll.Job.Id, uint32(serial), uint64(1+serial/5), group), answers)
 		must(t, err)
-		_, err = w.client.Cast(t.Context(), made.Data)
+		_, err = voting.New(w.client).Cast(t.Context(), made.Data)
 		must(t, err)
 	}
 }

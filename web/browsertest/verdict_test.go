@@ -8,7 +8,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/internal/lab/callbacktest"
 	"github.com/quorumglass/quorumglass/internal/net/callback"
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 )
 
 // A tied election has a lot, weights with decimals, and a motion that one more vote would carry.
@@ -25,9 +25,9 @@ const runoff = `const voters = Array(7).fill({});
 func TestThePagesSayWhatWasDecided(t *testing.T) {
 	inBrowser(t)
 	o := &office{browser: startBrowser(t), network: startNetwork(t, "standard", 3, 2)}
-	first := o.hold(t, tied, func(voter int) []client.Answer { return []client.Answer{placing(2, voter%2, 1-voter%2), {voter / 3}} })
-	second := o.hold(t, runoff, func(voter int) []client.Answer {
-		return []client.Answer{placing(3, [][]int{{0}, {0}, {0}, {1}, {1}, {2, 0}}[voter]...)}
+	first := o.hold(t, tied, func(voter int) []voting.Answer { return []voting.Answer{placing(2, voter%2, 1-voter%2), {voter / 3}} })
+	second := o.hold(t, runoff, func(voter int) []voting.Answer {
+		return []voting.Answer{placing(3, [][]int{{0}, {0}, {0}, {1}, {1}, {2, 0}}[voter]...)}
 	})
 	o.Gateways[1].Kill()
 	first.end()

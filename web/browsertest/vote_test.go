@@ -21,6 +21,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/protocol/checkpoint/checkpointtest"
 	"github.com/quorumglass/quorumglass/internal/protocol/era"
 	"github.com/quorumglass/quorumglass/internal/protocol/intake"
@@ -83,7 +84,7 @@ func (page *tab) stored() string {
 // counted returns the fingerprint of the ballot that the ledger counted for a pass.
 func (n *network) counted(t testing.TB, pass client.Pass) string {
 	t.Helper()
-	receipt, err := n.client.Receipt(t.Context(), pass.RollID(), pass.Serial)
+	receipt, err := voting.New(n.client).Receipt(t.Context(), pass.RollID(), pass.Serial)
 	must(t, err)
 	return hex.EncodeToString(receipt.BallotDigest)
 }
@@ -218,7 +219,7 @@ func (w *world) loseTheConnection(t *testing.T) {
 	page = line.open(phone, fmt.Sprintf("/vote#%d/2", pass.RollID()))
 	page.awaitScreen("retrying")
 	if !eventually(func() bool {
-		_, err := w.client.Receipt(t.Context(), pass.RollID(), pass.Serial)
+		_, err := voting.New(w.client).Receipt(t.Context(), pass.RollID(), pass.Serial)
 		return err == nil
 	}) {
 		t.Fatal("the ballot was not sent again")
@@ -312,7 +313,7 @@ func (w *world) challenge(t *testing.T) {
 // lostReceipt is for the open poll, in a log that a reset has lost. Unless that changes it, its leaf is older than the poll.
 func (w *world) lostReceipt(t *testing.T, serial uint32, change func(*api.Bundled)) string {
 	id := w.openPoll.Job.Id
-	receipt, err := w.client.Receipt(t.Context(), w.briefPoll.Job.Id, serial)
+	receipt, err := voting.New(w.client).Receipt(t.Context(), w.briefPoll.Job.Id, serial)
 	must(t, err)
 	event := new(api.Event)
 	must(t, proto.Unmarshal(receipt.Proof.Leaves[0].Data, event))
@@ -331,7 +332,7 @@ func (w *world) lostReceipt(t *testing.T, serial uint32, change func(*api.Bundle
 	lost := new(checkpointtest.Log)
 	lost.Append(leaf)
 	receipt.Job, receipt.Proof = id, lost.Prove(checkpointtest.Sign(w.Genesis, lost.Head(), keys...), 0)
-	_, err = client.CheckReceipt(w.Genesis, receipt)
+	_, err = voting.CheckReceipt(w.Genesis, receipt)
 	must(t, err)
 	return string(asJSON(receipt))
 }
@@ -384,7 +385,7 @@ func (w *world) afterALostBallot(t *testing.T) {
 // The device has a receipt or a ballot from a poll that had this one's number, before a reset with loss.
 func (w *world) afterALostPoll(t *testing.T) {
 	pass := w.pass(w.openPoll, 30)
-	ballot, err := w.openPoll.Make(pass, []client.Answer{{0}, {0}, {1, 1}})
+	ballot, err := w.openPoll.Make(pass, []voting.Answer{{0}, {0}, {1, 1}})
 	must(t, err)
 	ballot.Data[100] ^= 1 // in the registrar's signature
 	for _, kept := range []map[string]any{{"receipt": w.lostReceipt(t, 30, func(*api.Bundled) {})}, {"ballot": ballot.Data}} {

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 )
 
 func TestEverybodyIsToldThatWeightsMayShowVotes(t *testing.T) {
@@ -15,9 +17,9 @@ func TestEverybodyIsToldThatWeightsMayShowVotes(t *testing.T) {
 	equal.MaxWeight = uint64(equal.MaxVoters)
 	weightedPoll, equalPoll := n.open(t, weighted), n.open(t, equal)
 	for pass, isTold := range map[string]bool{
-		n.pass(weightedPoll, 0).Text():                            true,
-		n.pass(equalPoll, 0).Text():                               false,
-		n.client.Issue(n.Treasury, equalPoll.Job.Id, 1, 2).Text(): true,
+		n.pass(weightedPoll, 0).Text(): true,
+		n.pass(equalPoll, 0).Text():    false,
+		organising.New(n.client).Issue(n.Treasury, equalPoll.Job.Id, 1, 2).Text(): true,
 	} {
 		page := browser.open(t, phone, n.gateway+"/vote#"+pass)
 		page.awaitScreen("questions")

@@ -11,6 +11,9 @@ import (
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/observing"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
@@ -24,9 +27,9 @@ func TestBothProversAndVerifiersTakeLargeCosts(t *testing.T) {
 	defer c.Close()
 
 	const limit = 100_000_000_001
-	answers := []client.Answer{{0, 1}, {}, {2}, {1, 2}, {3}, {1, 2, 3}}
+	answers := []voting.Answer{{0, 1}, {}, {2}, {1, 2}, {3}, {1, 2, 3}}
 	voters, closes := uint32(2*len(answers)), time.Now().Add(time.Hour).UnixMilli()
-	id := must(c.Request(ctx, s.Treasury, &api.JobSpec{
+	id := must(organising.New(c).Request(ctx, s.Treasury, &api.JobSpec{
 		Questions: []*api.Question{{
 			Options: []string{"A", "B", "C", "D"}, Max: 4, MaxCost: limit, Costs: []uint64{limit - 1, 1, limit - 1<<36, 1<<32 - 1},
 			Categories: []*api.Question_Category{{Options: []uint32{1, 3}, MaxCost: 1 << 32}},
@@ -34,22 +37,22 @@ func TestBothProversAndVerifiersTakeLargeCosts(t *testing.T) {
 		Version: 3, Committee: 3, Threshold: 2, Fee: 1001, Registrar: keyfile.Public(s.Treasury), MaxVoters: voters, MaxWeight: uint64(voters), MinBallots: 2,
 		ClosesMs: closes, KeygenWindowMs: 120_000, DecryptWindowMs: 120_000,
 	}))
-	poll, job := must(c.Open(ctx, id)), must(c.Job(ctx, id))
+	poll, job := must(voting.New(c).Open(ctx, id)), must(c.Job(ctx, id))
 	var votes []map[string]any
 	for i, answer := range answers {
-		pass := c.PassFor(s.Treasury, job, client.Voter{Serial: uint32(2 * i), Weight: 1})
-		if _, err := poll.Make(pass, []client.Answer{{0, 3}}); err == nil {
+		pass := organising.New(c).PassFor(s.Treasury, job, organising.Voter{Serial: uint32(2 * i), Weight: 1})
+		if _, err := poll.Make(pass, []voting.Answer{{0, 3}}); err == nil {
 			t.Fatal("a ballot was made that spends too much")
 		}
-		must(c.Cast(ctx, must(poll.Make(pass, []client.Answer{answer})).Data))
-		pass = c.PassFor(s.Treasury, job, client.Voter{Serial: uint32(2*i + 1), Weight: 1})
-		votes = append(votes, map[string]any{"pass": pass.Text(), "answers": []client.Answer{answer}})
+		must(voting.New(c).Cast(ctx, must(poll.Make(pass, []voting.Answer{answer})).Data))
+		pass = organising.New(c).PassFor(s.Treasury, job, organising.Voter{Serial: uint32(2*i + 1), Weight: 1})
+		votes = append(votes, map[string]any{"pass": pass.Text(), "answers": []voting.Answer{answer}})
 	}
 	setup := map[string]any{"gateways": s.GatewayURLs(), "genesis": string(s.Genesis.Marshal()), "castByMs": closes, "votes": votes}
 	s.succeed("node", must(filepath.Abs("vote.js")), string(must(json.Marshal(setup))))
-	must(0, c.Move(ctx, s.Treasury, job, time.Now().Add(15*time.Second)))
+	must(0, organising.New(c).Move(ctx, s.Treasury, job, time.Now().Add(15*time.Second)))
 	s.succeed(s.binary, "poll", "watch", "1")
-	if counts := must(c.Result(ctx, id)).Counts; !slices.Equal(counts, []uint64{2, 6, 6, 4}) {
+	if counts := must(observing.New(c).Result(ctx, id)).Counts; !slices.Equal(counts, []uint64{2, 6, 6, 4}) {
 		t.Errorf("the counts are %v", counts)
 	}
 	s.succeed(s.binary, "export", "1", "--output", "1.zip")

@@ -10,6 +10,8 @@ import (
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
@@ -23,7 +25,7 @@ func TestARealPollOfVersion3(t *testing.T) {
 	defer c.Close()
 
 	three := []string{"A", "B", "C"}
-	id := must(c.Request(ctx, s.Treasury, &api.JobSpec{
+	id := must(organising.New(c).Request(ctx, s.Treasury, &api.JobSpec{
 		Questions: []*api.Question{
 			{Kind: api.Question_KIND_MOTION, Options: three, Min: 1, Max: 1, Majority: &api.Question_Majority{Numerator: 2, Denominator: 3}},
 			{Options: three, Max: 2, Optional: true, Costs: []uint64{5, 7, 9}, MaxCost: 14, Categories: []*api.Question_Category{{Options: []uint32{0, 1}, Max: 1}}},
@@ -36,15 +38,15 @@ func TestARealPollOfVersion3(t *testing.T) {
 		Registrar: keyfile.Public(s.Treasury), MaxVoters: 5, MaxWeight: 1 << 40, MinBallots: 2,
 		ClosesMs: time.Now().Add(time.Hour).UnixMilli(), KeygenWindowMs: 120_000, DecryptWindowMs: 120_000,
 	}))
-	poll := must(c.Open(ctx, id))
+	poll := must(voting.New(c).Open(ctx, id))
 	job := must(c.Job(ctx, id))
-	answers := [][]client.Answer{{{0}, {0, 2}, {0, 1, 2}, {2, 1, -1}}, {{2}, {}, {}, {-1, -1, 1}}}
+	answers := [][]voting.Answer{{{0}, {0, 2}, {0, 1, 2}, {2, 1, -1}}, {{2}, {}, {}, {-1, -1, 1}}}
 	for serial, cell := range []uint32{0, 4, 6, 9, 11} {
-		pass := c.PassFor(s.Treasury, job, client.Voter{Serial: uint32(serial), Group: cell, Weight: 1 << (9 * serial)})
-		receipt := must(c.Cast(ctx, must(poll.Make(pass, answers[serial%2])).Data))
+		pass := organising.New(c).PassFor(s.Treasury, job, organising.Voter{Serial: uint32(serial), Group: cell, Weight: 1 << (9 * serial)})
+		receipt := must(voting.New(c).Cast(ctx, must(poll.Make(pass, answers[serial%2])).Data))
 		must(0, os.WriteFile(filepath.Join(s.dir, "receipt.json"), must(api.ToJSON(receipt, "")), 0o600))
 	}
-	must(0, c.Move(ctx, s.Treasury, job, time.Now().Add(15*time.Second)))
+	must(0, organising.New(c).Move(ctx, s.Treasury, job, time.Now().Add(15*time.Second)))
 	s.succeed(s.binary, "poll", "watch", "1")
 
 	s.succeed(s.binary, "export", "1", "--output", "1.zip")

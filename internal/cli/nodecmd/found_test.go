@@ -15,6 +15,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
@@ -98,7 +99,7 @@ func TestTheDefaultCapacitySellsADayOfLargePollsAndOnlyWhatAShardServesAtOnce(t 
 		t.Fatal(err)
 	}
 	request := func(closes time.Time) error {
-		_, err := c.Request(t.Context(), network.Treasury, &api.JobSpec{
+		_, err := organising.New(c).Request(t.Context(), network.Treasury, &api.JobSpec{
 			Questions: []*api.Question{{Options: []string{"a", "b"}, Min: 1, Max: 1}},
 			Committee: 3, Threshold: 2, Registrar: keyfile.Public(network.Treasury),
 			MaxVoters: 55_000, MaxWeight: 55_000, MinBallots: 100,

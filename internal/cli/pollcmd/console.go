@@ -13,7 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quorumglass/quorumglass/internal/cli/command"
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/observing"
 	"github.com/quorumglass/quorumglass/internal/organiser"
 	"github.com/quorumglass/quorumglass/internal/organiser/console"
 	"github.com/quorumglass/quorumglass/internal/resultview"
@@ -144,7 +144,7 @@ func WithDesk(dir string, keys organiser.Keys, use func(desk *organiser.Desk, di
 }
 
 // renderResult gives what "quorumglass results" prints, in each format.
-func renderResult(result *client.Result) (map[string][]byte, error) {
+func renderResult(result *observing.Result) (map[string][]byte, error) {
 	v := resultview.New(result)
 	var asJSON, asCSV, asHTML bytes.Buffer
 	err := errors.Join(command.WriteJSON(&asJSON, v), v.WriteCSV(&asCSV), resultview.WriteReport(&asHTML, result))

@@ -11,7 +11,7 @@ import (
 	"testing"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/observing"
 	"github.com/quorumglass/quorumglass/internal/organiser"
 	"github.com/quorumglass/quorumglass/internal/organiser/console"
 	"github.com/quorumglass/quorumglass/internal/organiser/plan"
@@ -26,9 +26,9 @@ func TestTheConsolesPageGetsALargeTotalToTheLastDigit(t *testing.T) {
 		}
 	}
 	spec := &api.JobSpec{Questions: []*api.Question{{Kind: api.Question_KIND_BORDA, Options: []string{"a", "b"}}}}
-	forms, err := renderResult(&client.Result{
+	forms, err := renderResult(&observing.Result{
 		Job:       &api.Job{Requested: &api.Requested{Spec: spec}},
-		Questions: []client.QuestionResult{{Totals: []int64{287104476244868865, 7}, Places: []int{1, 2}}},
+		Questions: []observing.QuestionResult{{Totals: []int64{287104476244868865, 7}, Places: []int{1, 2}}},
 	})
 	check(err)
 	path := filepath.Join(t.TempDir(), "console.sqlite")

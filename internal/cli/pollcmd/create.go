@@ -19,6 +19,8 @@ import (
 	"github.com/quorumglass/quorumglass/internal/cli/paying"
 	"github.com/quorumglass/quorumglass/internal/display"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/net/outside"
 	"github.com/quorumglass/quorumglass/internal/organiser"
 	"github.com/quorumglass/quorumglass/internal/organiser/plan"
@@ -145,7 +147,7 @@ func (cr *creation) beginPayment(ctx context.Context, s *command.Session, c *cli
 	timeless.OpensMs, timeless.EarliestCloseMs, timeless.ClosesMs, timeless.LatestCloseMs = 0, 0, 0, 0
 	timeless.VotesMayShow = false // giving that flag makes no other poll
 	if timeless.Committee == 0 {  // as version 2 had it, whose payments may still be saved
-		timeless.Committee, timeless.Threshold = client.SmallCommittee, cmp.Or(timeless.Threshold, client.Majority(client.SmallCommittee))
+		timeless.Committee, timeless.Threshold = organising.SmallCommittee, cmp.Or(timeless.Threshold, organising.Majority(organising.SmallCommittee))
 	}
 	asked := []any{"poll", timeless, cr.plan.Closes, list.Roll}
 	if cr.plan.Schedule != (plan.Schedule{}) {
@@ -170,12 +172,12 @@ func (cr *creation) sign(ctx context.Context, s *command.Session, c *client.Clie
 		if spec.RollRevision, err = cr.standing.MarkLeavers(ctx, cr.standing.ID, spec.RollRevision); err != nil {
 			return nil, command.WithHint(cr.standing.explain(err), "no poll was paid for; run this command again")
 		}
-		return c.SignOnRoll(ctx, key, cr.standing.Registrar(), spec, cr.plan.Details(), nonce)
+		return organising.New(c).SignOnRoll(ctx, key, cr.standing.Registrar(), spec, cr.plan.Details(), nonce)
 	}
 	registrar := cr.issuer.newRegistrar(nonce)
 	spec.Registrar = keyfile.Public(registrar)
 	spec.ListDigest = organiser.FirstListDigest(cr.issuer.key, registrar, nonce, list.Roll)
-	return c.SignDescribed(ctx, key, spec, cr.plan.Details(), nonce)
+	return organising.New(c).SignDescribed(ctx, key, spec, cr.plan.Details(), nonce)
 }
 
 // deliver writes a paid poll's files, and waits until it is open. The payment
@@ -200,7 +202,7 @@ func (cr *creation) deliver(ctx context.Context, s *command.Session, c *client.C
 	if !cr.noWait {
 		openCtx, cancel := context.WithTimeout(ctx, time.Duration(spec.GetKeygenWindowMs())*time.Millisecond+s.Timeout)
 		defer cancel()
-		_, err = c.Open(openCtx, id)
+		_, err = voting.New(c).Open(openCtx, id)
 		created.Open = err == nil
 	}
 	if printErr := s.Print(created); printErr != nil {
@@ -285,7 +287,7 @@ func (cr *creation) check(g *client.Genesis, spec *api.JobSpec) error {
 	if _, latest := spec.CloseRange(); time.Until(time.UnixMilli(latest)) > records.MaxDuration {
 		return command.Usagef("--latest-close must be in the next %.0f days", records.MaxDuration.Hours()/24)
 	}
-	needed := client.WithDefaults(g, spec).GetMinBallots()
+	needed := organising.WithDefaults(g, spec).GetMinBallots()
 	if expected := spec.GetRollSize() + cr.plan.GivenSpare.Number; expected < needed && cr.electorate == nil {
 		return command.Usagef("the poll could only fail: it needs %d ballots (--min-ballots), and has %s", needed, display.Count(expected, "voter"))
 	}
@@ -319,7 +321,7 @@ func (cr *creation) quote(ctx context.Context, s *command.Session, c *client.Cli
 	s.WarnIfToy(c.Genesis())
 	ctx, cancel := s.Limit(ctx)
 	defer cancel()
-	quote, err := c.Quote(ctx, spec)
+	quote, err := organising.New(c).Quote(ctx, spec)
 	if err != nil {
 		return nil, err
 	}
@@ -417,7 +419,7 @@ func cancelCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := c.Cancel(ctx, key, id); err != nil {
+		if err := organising.New(c).Cancel(ctx, key, id); err != nil {
 			return err
 		}
 		return s.Print(cancelledView{id, job.Spec().GetFee()})

@@ -16,6 +16,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/cli/command"
 	"github.com/quorumglass/quorumglass/internal/display"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/organiser"
 	"github.com/quorumglass/quorumglass/internal/resultview"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
@@ -62,7 +63,7 @@ func (i *issuer) readKey(s *command.Session) (err error) {
 // newRegistrar returns the key that is to sign the passes of a request with this nonce.
 func (i *issuer) newRegistrar(nonce client.Nonce) ed25519.PrivateKey {
 	if i.registrarPath == "" {
-		return client.DeriveRegistrar(i.key, nonce[:])
+		return organising.DeriveRegistrar(i.key, nonce[:])
 	}
 	return i.key
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/cli/command"
 	"github.com/quorumglass/quorumglass/internal/display"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/organiser/console"
 	"github.com/quorumglass/quorumglass/internal/organiser/plan"
 	"github.com/quorumglass/quorumglass/internal/resultview"
@@ -143,7 +144,7 @@ func readDraft(path string) (*api.JobSpec, *api.Details, error) {
 	if err != nil {
 		return nil, nil, command.UsageError{Err: err}
 	}
-	spec = client.WithDefaults(new(client.Genesis), spec)
+	spec = organising.WithDefaults(new(client.Genesis), spec)
 	if err := plan.CheckSize("standard", spec); err != nil {
 		return nil, nil, command.UsageError{Err: err}
 	}

@@ -13,6 +13,8 @@ import (
 	"github.com/quorumglass/quorumglass/internal/cli/command"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/resultview"
 )
@@ -130,8 +132,8 @@ func TestAResultSaysThatItsPollWasFull(t *testing.T) {
 		spec.MaxVoters, spec.MaxWeight = 3, 3
 		full, whole := n.Request(spec), n.Request(spec)
 		for serial := range uint32(3) {
-			_, err := whole.Vote(serial, client.Answer{0})
-			_, heavy := full.VoteWith(n.Client.Issue(n.Treasury, full.ID, serial, uint64(1+serial)), client.Answer{0})
+			_, err := whole.Vote(serial, voting.Answer{0})
+			_, heavy := full.VoteWith(organising.New(n.Client).Issue(n.Treasury, full.ID, serial, uint64(1+serial)), voting.Answer{0})
 			if err != nil || (api.ReasonOf(heavy) == api.Reason_REASON_OVER_WEIGHT) != (serial == 2) {
 				t.Fatalf("voter %d gets %v, and %v", serial, err, heavy)
 			}

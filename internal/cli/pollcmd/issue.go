@@ -16,6 +16,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/cli/command"
 	"github.com/quorumglass/quorumglass/internal/display"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/organiser"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 )
@@ -88,7 +89,7 @@ func (l *lateIssue) run(ctx context.Context, s *command.Session, c *client.Clien
 	if l.job, err = c.Job(ctx, id); err != nil {
 		return err
 	}
-	if err := client.CheckOwnRoll(l.job); err != nil {
+	if err := organising.CheckOwnRoll(l.job); err != nil {
 		return command.WithHint(command.UsageError{Err: err}, `change that with "roll add %[1]d" or "roll replace %[1]d"`, l.job.RollID())
 	}
 	if err := l.issuer.readKey(s); err != nil {

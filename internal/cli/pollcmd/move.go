@@ -13,6 +13,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/cli/paying"
 	"github.com/quorumglass/quorumglass/internal/display"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/organiser/plan"
 	"github.com/quorumglass/quorumglass/internal/resultview"
 )
@@ -57,7 +58,7 @@ func (e *extension) run(ctx context.Context, s *command.Session, c *client.Clien
 	defer payment.Unlock()
 	job, err := c.Job(ctx, id)
 	if err == nil && job.ClosesMs() != closes.UnixMilli() {
-		job, err = payForMove(ctx, s, c, payment, job, func() ([]byte, error) { return c.SignExtension(ctx, key, job, closes) })
+		job, err = payForMove(ctx, s, c, payment, job, func() ([]byte, error) { return organising.New(c).SignExtension(ctx, key, job, closes) })
 	}
 	if api.ReasonOf(err) == api.Reason_REASON_STALE {
 		return command.WithHint(err, `another move came first, so this one was not made; "quorumglass poll show %d" has the close`, id)
@@ -79,7 +80,7 @@ func payForMove(ctx context.Context, s *command.Session, c *client.Client, payme
 	if err != nil {
 		return nil, err
 	}
-	return c.JobWithMove(ctx, job, write.GetMove()), nil
+	return organising.New(c).JobWithMove(ctx, job, write.GetMove()), nil
 }
 
 func closeCommand() *cobra.Command {
@@ -95,7 +96,7 @@ voted and nobody may change their vote. It is safe to run again.`,
 		if err != nil {
 			return err
 		}
-		job, err := c.CloseNow(ctx, key, id)
+		job, err := organising.New(c).CloseNow(ctx, key, id)
 		if command.Is[*client.UnsettledError](err) {
 			return command.WithHint(err, "run this command again")
 		}
@@ -113,7 +114,7 @@ type movedView struct {
 }
 
 func newMovedView(job *api.Job) movedView {
-	return movedView{job.GetId(), display.LedgerTime(job.ClosesMs()), client.Moves(job)}
+	return movedView{job.GetId(), display.LedgerTime(job.ClosesMs()), organising.Moves(job)}
 }
 
 func (v movedView) WriteText(w io.Writer) {

@@ -12,7 +12,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/cli/command"
 	"github.com/quorumglass/quorumglass/internal/crypto/sortition"
 	"github.com/quorumglass/quorumglass/internal/display"
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 )
 
@@ -47,7 +47,7 @@ try burns a charge: at least the network's draw charge, which is the default her
 "poll create --quote" gives the whole charge for some poll.`,
 		Args: cobra.NoArgs,
 	}
-	cmd.Flags().Uint32Var(&v.Committee, "committee", client.SmallCommittee, "how many members")
+	cmd.Flags().Uint32Var(&v.Committee, "committee", organising.SmallCommittee, "how many members")
 	cmd.Flags().Uint32Var(&v.Threshold, "threshold", 0, thresholdHelp)
 	cmd.Flags().Float64SliceVar(&percents, "percent", []float64{1, 5, 10, 20, 33}, "the faction's `percentages` of all stake")
 	cmd.Flags().Lookup("percent").DefValue = "1,5,10,20,33"
@@ -58,7 +58,7 @@ try burns a charge: at least the network's draw charge, which is the default her
 				return err
 			}
 		}
-		v.Threshold = cmp.Or(v.Threshold, client.Majority(v.Committee))
+		v.Threshold = cmp.Or(v.Threshold, organising.Majority(v.Committee))
 		for _, percent := range percents {
 			odds, err := sortition.OddsOf(int(v.Committee), int(v.Threshold), percent/100)
 			if err != nil {

@@ -14,7 +14,7 @@ import (
 	"slices"
 
 	"github.com/quorumglass/quorumglass/internal/cli/command"
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/organiser"
 	"github.com/quorumglass/quorumglass/internal/resultview"
 	"github.com/quorumglass/quorumglass/internal/sys/durable"
@@ -113,7 +113,7 @@ func (f *passFile) sign(voters []organiser.Voter) signedRows {
 	rows := csv.NewWriter(&text) // a buffer cannot fail
 	for _, v := range voters {
 		pass := f.register.Pass(v)
-		link, second := client.Links(f.sites, pass)
+		link, second := organising.Links(f.sites, pass)
 		rows.Write(f.row(fmt.Sprint(pass.Serial), organiser.Cell(v.Name), string(resultview.Weighed(v.Weight, f.register.Decimals())), pass.Text(), link, second, organiser.Cell(v.Email), organiser.Cell(v.Group)))
 	}
 	rows.Flush()

@@ -11,7 +11,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/cli/command"
 	"github.com/quorumglass/quorumglass/internal/display"
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/organiser/plan"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/resultview"
@@ -94,7 +94,7 @@ func newPollView(job *api.Job) pollView {
 	}
 	earliest, latest := spec.CloseRange()
 	v.Opens, v.EarliestClose, v.LatestClose = display.LedgerTime(spec.GetOpensMs()), display.LedgerTime(earliest), display.LedgerTime(latest)
-	v.Moves, v.Changes, v.Roll = client.Moves(job), spec.GetChanges(), spec.GetRoll()
+	v.Moves, v.Changes, v.Roll = organising.Moves(job), spec.GetChanges(), spec.GetRoll()
 	v.HasLock = spec.Locked()
 	if v.Opens.After(v.Opened) { // when it got its key is then of no interest
 		v.Opened = time.Time{}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/internal/display"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/organiser/plan"
 )
 
@@ -23,7 +24,7 @@ type quoteView struct {
 	Odds         string    `json:"-"`
 }
 
-func newQuoteView(ctx context.Context, c *client.Client, quote *client.Quote, voters client.Size) (v quoteView, err error) {
+func newQuoteView(ctx context.Context, c *client.Client, quote *organising.Quote, voters organising.Size) (v quoteView, err error) {
 	v = quoteView{Fee: quote.Fee, Charge: quote.Charge, Total: quote.Total()}
 	v.Terms = append(plan.Terms(quote.Spec, voters), plan.Term{Name: "Voters", Text: fmt.Sprint(voters.Voters)})
 	if opens := quote.Spec.GetOpensMs(); opens != 0 {
@@ -33,7 +34,7 @@ func newQuoteView(ctx context.Context, c *client.Client, quote *client.Quote, vo
 	if _, latest := quote.Spec.CloseRange(); latest > quote.Spec.GetClosesMs() {
 		v.LatestClose = display.LedgerTime(latest)
 	}
-	v.ForExtension, err = c.PriceOfExtension(ctx, quote)
+	v.ForExtension, err = organising.New(c).PriceOfExtension(ctx, quote)
 	return v, err
 }
 

@@ -8,7 +8,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/cli/command"
 	"github.com/quorumglass/quorumglass/internal/display"
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/organiser"
 )
 
@@ -19,9 +19,9 @@ const ofPoll, ofRoll = "poll", "roll"
 func (i *issuer) openRegister(ctx context.Context, s *command.Session, job *api.Job, config organiser.RegisterConfig) (r *organiser.Register, err error) {
 	config.Job = job
 	if job.Spec().GetRoll() != 0 {
-		_, config.Nonce, err = config.Client.StandingRollAsMade(ctx, job.RollID())
+		_, config.Nonce, err = organising.New(config.Client).StandingRollAsMade(ctx, job.RollID())
 	} else {
-		config.Nonce, err = config.Client.RequestNonce(ctx, job.GetId())
+		config.Nonce, err = organising.New(config.Client).RequestNonce(ctx, job.GetId())
 	}
 	if err != nil {
 		return nil, err
@@ -39,7 +39,7 @@ func (i *issuer) openRegisterOf(ctx context.Context, s *command.Session, config 
 		kind = ofRoll
 	}
 	switch id := config.Job.RollID(); {
-	case errors.Is(err, client.ErrNotRegistrar):
+	case errors.Is(err, organising.ErrNotRegistrar):
 		return nil, command.Usagef("%s %d's registrar is %x; name its key file, or that of the key that created the %[1]s, with --registrar", kind, id, config.Job.Spec().GetRegistrar())
 	case errors.Is(err, organiser.ErrNoRegister):
 		return nil, command.WithHint(command.UsageError{Err: err}, `"%s create" wrote it beside the passes; name it with --register`, kind)

@@ -18,11 +18,13 @@ import (
 	"github.com/quorumglass/quorumglass/internal/cli/command"
 	"github.com/quorumglass/quorumglass/internal/display"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/observing"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/organiser"
 )
 
 // openLocked opens a result for its organiser, and explains the lock to anybody else.
-func openLocked(ctx context.Context, s *command.Session, c *client.Client, locked *client.LockedError) (*client.Result, error) {
+func openLocked(ctx context.Context, s *command.Session, c *client.Client, locked *observing.LockedError) (*observing.Result, error) {
 	id, explained := locked.Job.GetId(), command.WithHint(locked, `its organiser can read it with --key, and release it`)
 	if s.KeyPath == "" {
 		return nil, explained
@@ -33,8 +35,8 @@ func openLocked(ctx context.Context, s *command.Session, c *client.Client, locke
 	}
 	ctx, cancel := s.LimitStall(ctx)
 	defer cancel()
-	result, err := c.ResultFor(ctx, key, id)
-	if locked, still := errors.AsType[*client.LockedError](err); still && locked.Lost {
+	result, err := observing.New(c).ResultFor(ctx, key, id)
+	if locked, still := errors.AsType[*observing.LockedError](err); still && locked.Lost {
 		return nil, command.WithHint(locked, `the network dropped what opens it before it was wholly upgraded to version 3.1; you can still read an archive, with "quorumglass audit --unlock"`)
 	} else if still {
 		return nil, explained
@@ -72,7 +74,7 @@ retention there is nothing to save: name your archive with --output, and it gets
 		}
 		checking, cancel := s.Limit(ctx)
 		defer cancel()
-		job, err := c.CheckReleasable(checking, key, id)
+		job, err := organising.New(c).CheckReleasable(checking, key, id)
 		if err != nil {
 			return err
 		}
@@ -85,7 +87,7 @@ retention there is nothing to save: name your archive with --output, and it gets
 		}
 		releasing, cancel := s.LimitStall(ctx)
 		defer cancel()
-		if err := c.Release(releasing, key, id); err != nil {
+		if err := organising.New(c).Release(releasing, key, id); err != nil {
 			return err
 		}
 		if v.Archive == "" && path != "" && command.CheckAbsent(path) != nil {

@@ -12,6 +12,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/cli/command"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/observing"
 	"github.com/quorumglass/quorumglass/internal/resultview"
 )
 
@@ -49,7 +50,7 @@ so, and checks only the log. A locked result needs its organiser's --key.`,
 			return err
 		}
 		result, err := fetchResult(ctx, s, c, id, wait)
-		if locked, ok := errors.AsType[*client.LockedError](err); ok {
+		if locked, ok := errors.AsType[*observing.LockedError](err); ok {
 			result, err = openLocked(ctx, s, c, locked)
 		}
 		if err != nil {
@@ -71,15 +72,15 @@ so, and checks only the log. A locked result needs its organiser's --key.`,
 	})
 }
 
-func fetchResult(ctx context.Context, s *command.Session, c *client.Client, id uint64, wait bool) (*client.Result, error) {
+func fetchResult(ctx context.Context, s *command.Session, c *client.Client, id uint64, wait bool) (*observing.Result, error) {
 	if wait {
-		observer := c.NewObserver()
+		observer := observing.New(c).NewObserver()
 		defer observer.Close()
 		return observer.Await(ctx, id)
 	}
 	ctx, cancel := s.LimitStall(ctx)
 	defer cancel()
-	result, err := c.Result(ctx, id)
+	result, err := observing.New(c).Result(ctx, id)
 	if api.ReasonOf(err) == api.Reason_REASON_TOO_EARLY {
 		err = command.WithHint(err, "add --wait to wait for it")
 	}
@@ -103,7 +104,7 @@ func warnBesideFile(v resultview.Result, s *command.Session) {
 }
 
 // printBLT also says what such a file has no room for.
-func printBLT(v resultview.Result, s *command.Session, result *client.Result) error {
+func printBLT(v resultview.Result, s *command.Session, result *observing.Result) error {
 	if err := resultview.WriteBLT(s.Out, result); errors.Is(err, resultview.ErrNoBallots) {
 		return command.Usagef("%w", err)
 	} else if err != nil {

@@ -6,13 +6,13 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/cli/command"
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/observing"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/resultview"
 )
 
 // troubledResult is that of four ballots, in a poll that may have shut voters out.
-func troubledResult(t *testing.T, spec *api.JobSpec, opened records.Opened) *client.Result {
+func troubledResult(t *testing.T, spec *api.JobSpec, opened records.Opened) *observing.Result {
 	turnout := &api.Turnout{Ballots: 4, Weight: 4}
 	for range spec.Groups {
 		turnout.Groups, turnout.GroupWeights = append(turnout.Groups, 2), append(turnout.GroupWeights, 2)
@@ -22,7 +22,7 @@ func troubledResult(t *testing.T, spec *api.JobSpec, opened records.Opened) *cli
 	if err != nil {
 		t.Fatal(err)
 	}
-	return &client.Result{Job: job, Questions: read.Questions, Decisions: read.Decisions, Groups: read.Groups, Precincts: opened.Precincts, ShutOut: client.ShutOut{CutShort: true}}
+	return &observing.Result{Job: job, Questions: read.Questions, Decisions: read.Decisions, Groups: read.Groups, Precincts: opened.Precincts, ShutOut: observing.ShutOut{CutShort: true}}
 }
 
 func TestEveryFormOfAResultSaysWhatWasDecided(t *testing.T) {

@@ -16,6 +16,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/cli/paying"
 	"github.com/quorumglass/quorumglass/internal/display"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/organiser"
 	"github.com/quorumglass/quorumglass/internal/organiser/plan"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
@@ -146,7 +147,7 @@ func (rc *rollCreation) sign(ctx context.Context, s *command.Session, payer ed25
 	s.WarnIfToy(rc.client.Genesis())
 	ctx, cancel := s.Limit(ctx)
 	defer cancel()
-	return rc.client.SignRoll(ctx, payer, write, nonce)
+	return organising.New(rc.client).SignRoll(ctx, payer, write, nonce)
 }
 
 // deliver writes a paid roll's register, and its passes unless they may have been replaced since.

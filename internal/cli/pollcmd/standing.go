@@ -11,6 +11,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/cli/command"
 	"github.com/quorumglass/quorumglass/internal/display"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/organiser"
 	"github.com/quorumglass/quorumglass/internal/organiser/plan"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
@@ -37,7 +38,7 @@ func parseRoll(text string) (uint64, error) {
 func (i *issuer) openStanding(ctx context.Context, s *command.Session, id uint64, config organiser.RegisterConfig) (r standingRegister, err error) {
 	ctx, cancel := s.Limit(ctx)
 	defer cancel()
-	if r.made, config.Nonce, err = config.Client.StandingRollAsMade(ctx, id); err != nil {
+	if r.made, config.Nonce, err = organising.New(config.Client).StandingRollAsMade(ctx, id); err != nil {
 		return r, err
 	}
 	if config.Job, err = organiser.RollRecord(ctx, config.Client, r.made); err != nil {

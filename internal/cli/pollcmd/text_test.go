@@ -7,7 +7,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/cli/command"
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/observing"
 	"github.com/quorumglass/quorumglass/internal/resultview"
 )
 
@@ -18,7 +18,7 @@ func TestStrangersTextCannotCommandTheTerminal(t *testing.T) {
 		Title:     hostile,
 		Questions: []*api.Question{{Text: hostile, Options: []string{hostile}, Max: 1}},
 	}}}
-	result := &client.Result{Job: job, Questions: []client.QuestionResult{{Totals: []int64{1}}}}
+	result := &observing.Result{Job: job, Questions: []observing.QuestionResult{{Totals: []int64{1}}}}
 	for _, v := range []command.View{
 		newPollView(job),
 		resultview.List{resultview.Summarize(job)},

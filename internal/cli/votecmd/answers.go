@@ -11,16 +11,16 @@ import (
 	"github.com/quorumglass/quorumglass/internal/cli/command"
 	"github.com/quorumglass/quorumglass/internal/crypto/question"
 	"github.com/quorumglass/quorumglass/internal/display"
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/resultview"
 )
 
 // parseAnswers reads one argument for each question.
-func parseAnswers(questions []resultview.Question, args []string) ([]client.Answer, error) {
+func parseAnswers(questions []resultview.Question, args []string) ([]voting.Answer, error) {
 	if len(args) != len(questions) {
 		return nil, command.Usagef("the poll has %s, and you gave %s", display.Count(len(questions), "question"), display.Count(len(args), "answer"))
 	}
-	answers := make([]client.Answer, len(questions))
+	answers := make([]voting.Answer, len(questions))
 	for i, q := range questions {
 		var err error
 		if answers[i], err = parseAnswer(q, args[i]); err != nil {
@@ -30,7 +30,7 @@ func parseAnswers(questions []resultview.Question, args []string) ([]client.Answ
 	return answers, nil
 }
 
-func parseAnswer(q resultview.Question, text string) (client.Answer, error) {
+func parseAnswer(q resultview.Question, text string) (voting.Answer, error) {
 	mayBeBlank := (q.Shape.Kind == question.Pick && (q.Min == 0 || q.Optional)) || (q.MayLeaveOut() && q.Min == 0)
 	switch named := indexOf(q.Options, text); {
 	case mayBeBlank && named >= 0 && strings.EqualFold(text, resultview.BlankAnswer):
@@ -39,11 +39,11 @@ func parseAnswer(q resultview.Question, text string) (client.Answer, error) {
 		return parseRanking(q, text)
 	case q.Shape.Kind != question.Pick && len(q.Options) == 1: // a label may hold a comma
 		value, err := parseValue(q, text)
-		return client.Answer{value}, err
+		return voting.Answer{value}, err
 	case q.Shape.Kind != question.Pick:
 		return parseList(text, ",", func(text string) (int, error) { return parseValue(q, text) })
 	case isBlank(q, text):
-		return client.Answer{}, nil
+		return voting.Answer{}, nil
 	}
 	return parseOptions(q, text, ",")
 }
@@ -52,7 +52,7 @@ func isBlank(q resultview.Question, text string) bool {
 	return strings.EqualFold(strings.TrimLeft(text, "#"), resultview.BlankAnswer) && indexOf(q.Options, text) < 0
 }
 
-func parseList(text, separator string, parse func(string) (int, error)) (values client.Answer, err error) {
+func parseList(text, separator string, parse func(string) (int, error)) (values voting.Answer, err error) {
 	for part := range strings.SplitSeq(text, separator) {
 		value, err := parse(strings.TrimSpace(part))
 		if err != nil {
@@ -64,17 +64,17 @@ func parseList(text, separator string, parse func(string) (int, error)) (values 
 }
 
 // parseOptions reads a list of options, or the name of one that holds the separator.
-func parseOptions(q resultview.Question, text, separator string) (client.Answer, error) {
+func parseOptions(q resultview.Question, text, separator string) (voting.Answer, error) {
 	if indexOf(q.Options, text) >= 0 {
 		option, err := parseOption(q, text)
-		return client.Answer{option}, err
+		return voting.Answer{option}, err
 	}
 	return parseList(text, separator, func(text string) (int, error) { return parseOption(q, text) })
 }
 
 // parseRanking reads options in order, the best first, with = between those that tie.
-func parseRanking(q resultview.Question, text string) (client.Answer, error) {
-	places, next := slices.Repeat(client.Answer{client.NoAnswer}, len(q.Options)), 1
+func parseRanking(q resultview.Question, text string) (voting.Answer, error) {
+	places, next := slices.Repeat(voting.Answer{voting.NoAnswer}, len(q.Options)), 1
 	tiers := strings.Split(text, ",")
 	if q.MayLeaveOut() && isBlank(q, text) {
 		tiers = nil
@@ -90,7 +90,7 @@ func parseRanking(q resultview.Question, text string) (client.Answer, error) {
 			return nil, errors.New("it allows no ties")
 		}
 		for _, option := range options {
-			if places[option] != client.NoAnswer {
+			if places[option] != voting.NoAnswer {
 				return nil, fmt.Errorf("%q is listed twice", q.Options[option])
 			}
 			places[option] = next
@@ -100,7 +100,7 @@ func parseRanking(q resultview.Question, text string) (client.Answer, error) {
 	if most := q.Shape.Places(); most > 0 && (next-1 > most || next-1 < q.Min) {
 		return nil, fmt.Errorf("list %s of the options, not %d", resultview.Between(q.Min, most), next-1)
 	}
-	if missing := slices.Index(places, client.NoAnswer); missing >= 0 && !q.MayLeaveOut() {
+	if missing := slices.Index(places, voting.NoAnswer); missing >= 0 && !q.MayLeaveOut() {
 		return nil, fmt.Errorf("every option must be listed, and %q is not", q.Options[missing])
 	}
 	return places, nil
@@ -122,7 +122,7 @@ func parseValue(q resultview.Question, text string) (int, error) {
 	case labelled:
 		return q.Min + step, nil
 	case q.Optional && strings.EqualFold(strings.TrimLeft(text, "#"), resultview.BlankAnswer):
-		return client.NoAnswer, nil
+		return voting.NoAnswer, nil
 	case err != nil && q.Labels != nil:
 		return 0, fmt.Errorf("%q is neither a number nor one of the scale's labels", text)
 	case err != nil:
@@ -191,7 +191,7 @@ type answerView struct {
 	Answer   []string `json:"answer"`
 }
 
-func newAnswerViews(questions []resultview.Question, answers []client.Answer) []answerView {
+func newAnswerViews(questions []resultview.Question, answers []voting.Answer) []answerView {
 	views := make([]answerView, len(questions))
 	for i, q := range questions {
 		views[i] = answerView{Question: q.Text, Answer: []string{}}
@@ -208,9 +208,9 @@ func describeEntry(q resultview.Question, i, value int) string {
 	switch {
 	case q.Shape.Kind == question.Pick:
 		return q.Options[value]
-	case q.MayLeaveOut() && value == client.NoAnswer:
+	case q.MayLeaveOut() && value == voting.NoAnswer:
 		said = "unranked"
-	case q.Optional && value == client.NoAnswer:
+	case q.Optional && value == voting.NoAnswer:
 		said = "no answer"
 	case q.Shape.Ranks():
 		said = fmt.Sprint("place ", value)

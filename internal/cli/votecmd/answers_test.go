@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/resultview"
 )
 
@@ -25,41 +25,41 @@ func TestParseAnswer(t *testing.T) {
 	for _, test := range []struct {
 		question resultview.Question
 		text     string
-		want     client.Answer // nil for an error
+		want     voting.Answer // nil for an error
 	}{
-		{food, "soup", client.Answer{0}},
-		{food, "3, Soup", client.Answer{2, 0}},
-		{food, "Fish, chips", client.Answer{1}},
-		{food, "none", client.Answer{}},
+		{food, "soup", voting.Answer{0}},
+		{food, "3, Soup", voting.Answer{2, 0}},
+		{food, "Fish, chips", voting.Answer{1}},
+		{food, "none", voting.Answer{}},
 		{food, "0", nil},
 		{food, "4", nil},
 		{food, "", nil},
 		{numbers, "2", nil},
-		{numbers, "#2", client.Answer{1}},
-		{numbers, "3", client.Answer{2}},
+		{numbers, "#2", voting.Answer{1}},
+		{numbers, "3", voting.Answer{2}},
 		{numbers, "none", nil}, // which is also a blank answer
-		{numbers, "#4", client.Answer{3}},
+		{numbers, "#4", voting.Answer{3}},
 		{marked, "#1", nil},
 		{marked, "#2", nil},
-		{marked, "1", client.Answer{0}},
-		{marked, "##2", client.Answer{1}},
-		{marked, "#3", client.Answer{2}},
+		{marked, "1", voting.Answer{0}},
+		{marked, "##2", voting.Answer{1}},
+		{marked, "#3", voting.Answer{2}},
 		{twins, "Lee", nil},
-		{twins, "2", client.Answer{1}},
+		{twins, "2", voting.Answer{1}},
 		{twins, "yes", nil},
-		{twins, "YES", client.Answer{3}},
-		{scores, "5,0", client.Answer{5, 0}},
+		{twins, "YES", voting.Answer{3}},
+		{scores, "5,0", voting.Answer{5, 0}},
 		{scores, "a", nil},
 		{scores, "none,1", nil},
-		{labelled, "yes, very", client.Answer{2}},
+		{labelled, "yes, very", voting.Answer{2}},
 		{labelled, "1", nil},
-		{labelled, "#1", client.Answer{1}},
-		{labelled, "none", client.Answer{client.NoAnswer}},
+		{labelled, "#1", voting.Answer{1}},
+		{labelled, "none", voting.Answer{voting.NoAnswer}},
 		{labelled, "-1", nil},
-		{ranked, "d=a, b=c", client.Answer{1, 3, 1}},
-		{ranked, "2", client.Answer{client.NoAnswer, 1, client.NoAnswer}},
+		{ranked, "d=a, b=c", voting.Answer{1, 3, 1}},
+		{ranked, "2", voting.Answer{voting.NoAnswer, 1, voting.NoAnswer}},
 		{ranked, "a,1", nil},
-		{strict, "b,a", client.Answer{2, 1}},
+		{strict, "b,a", voting.Answer{2, 1}},
 		{strict, "a=b", nil},
 		{strict, "none", nil},
 	} {
@@ -82,7 +82,7 @@ func TestADoubtfulAnswersHintCanBeFollowed(t *testing.T) {
 				spelling, _, _ := strings.Cut(hint, `"`)
 				got, err = parseAnswer(q, spelling)
 			}
-			if err != nil || !slices.Equal(got, client.Answer{first + i}) {
+			if err != nil || !slices.Equal(got, voting.Answer{first + i}) {
 				t.Errorf("%q of a %s: got %v, %v", name, q.Kind, got, err)
 			}
 		}
@@ -95,7 +95,7 @@ func TestNoneIsNotGuessedWhereItIsAlsoALabel(t *testing.T) {
 	if got, err := parseAnswer(q, "none"); err == nil || !strings.Contains(err.Error(), `"#0" or "#none"`) {
 		t.Errorf("got %v, %v", got, err)
 	}
-	for text, want := range map[string]int{"#0": 0, "#none": client.NoAnswer} {
+	for text, want := range map[string]int{"#0": 0, "#none": voting.NoAnswer} {
 		if got, err := parseAnswer(q, text); err != nil || got[0] != want {
 			t.Errorf("%s: got %v, %v", text, got, err)
 		}
@@ -107,7 +107,7 @@ func TestNoneIsNotGuessedWhereItIsAlsoAnOption(t *testing.T) {
 	views := resultview.Questions(&api.JobSpec{Questions: []*api.Question{
 		{Options: options, Max: 1}, {Options: options, Kind: api.Question_KIND_RANKING, Ties: true}, {Options: options, Min: 1, Max: 1},
 	}})
-	for i, blank := range []client.Answer{{}, {client.NoAnswer, client.NoAnswer}} {
+	for i, blank := range []voting.Answer{{}, {voting.NoAnswer, voting.NoAnswer}} {
 		if got, err := parseAnswer(views[i], "none"); err == nil || !strings.Contains(err.Error(), `"#2" or "#none"`) {
 			t.Errorf("question %d: got %v, %v", i+1, got, err)
 		}
@@ -115,7 +115,7 @@ func TestNoneIsNotGuessedWhereItIsAlsoAnOption(t *testing.T) {
 			t.Errorf("question %d: #none is %v, %v", i+1, got, err)
 		}
 	}
-	if got, err := parseAnswer(views[2], "none"); err != nil || !slices.Equal(got, client.Answer{1}) {
+	if got, err := parseAnswer(views[2], "none"); err != nil || !slices.Equal(got, voting.Answer{1}) {
 		t.Errorf("where no answer is blank, got %v, %v", got, err)
 	}
 }

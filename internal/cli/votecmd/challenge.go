@@ -13,6 +13,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	"github.com/quorumglass/quorumglass/internal/display"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/resultview"
 	"github.com/quorumglass/quorumglass/internal/sys/durable"
 )
@@ -24,7 +25,7 @@ type challengeView struct {
 	File         string           `json:"challenge_file,omitempty"`
 }
 
-func newChallengeView(id uint64, challenge client.Challenge, answers []answerView) challengeView {
+func newChallengeView(id uint64, challenge voting.Challenge, answers []answerView) challengeView {
 	digest := challenge.Digest()
 	return challengeView{Poll: id, BallotDigest: digest[:], Answers: answers}
 }
@@ -76,7 +77,7 @@ func checkChallenge(ctx context.Context, s *command.Session, c *client.Client, a
 	if err != nil {
 		return err
 	}
-	var challenge client.Challenge
+	var challenge voting.Challenge
 	if err := json.Unmarshal(text, &challenge); err != nil {
 		return fmt.Errorf("%s is not a challenged ballot: %w", args[0], err)
 	}
@@ -87,7 +88,7 @@ func checkChallenge(ctx context.Context, s *command.Session, c *client.Client, a
 	if err != nil {
 		return distrust(err)
 	}
-	poll, err := c.Open(ctx, header.Poll)
+	poll, err := voting.New(c).Open(ctx, header.Poll)
 	if err != nil {
 		return err
 	}

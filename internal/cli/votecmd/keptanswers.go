@@ -15,7 +15,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/cli/command"
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	"github.com/quorumglass/quorumglass/internal/crypto/question"
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/resultview"
 	"github.com/quorumglass/quorumglass/internal/sys/durable"
 )
@@ -26,12 +26,12 @@ import (
 
 // marksPath names the ballot's digest, so that two runs at once cannot leave one's marks with the other's ballot.
 func (b *booth) marksPath(data []byte) string {
-	return b.path(fmt.Sprintf("-%.4x.marks", client.BallotDigest(data)))
+	return b.path(fmt.Sprintf("-%.4x.marks", voting.BallotDigest(data)))
 }
 
 func (b *booth) mark(data []byte, answers string) string {
 	mac := hmac.New(sha256.New, []byte(b.pass.Text()))
-	fmt.Fprintf(mac, "quorumglass/v3/kept-answers\n%x\n%s", client.BallotDigest(data), answers)
+	fmt.Fprintf(mac, "quorumglass/v3/kept-answers\n%x\n%s", voting.BallotDigest(data), answers)
 	return fmt.Sprintf("%x", mac.Sum(nil))
 }
 
@@ -39,7 +39,7 @@ func (b *booth) mark(data []byte, answers string) string {
 func (b *booth) typedMark(data []byte) string { return b.mark(data, fmt.Sprintf("typed %q", b.args)) }
 
 // meantMark is the same however the answers are written.
-func (b *booth) meantMark(data []byte, questions []resultview.Question, answers []client.Answer) string {
+func (b *booth) meantMark(data []byte, questions []resultview.Question, answers []voting.Answer) string {
 	answers = slices.Clone(answers)
 	for i, q := range questions {
 		if q.Shape.Kind == question.Pick {
@@ -106,7 +106,7 @@ func (b *booth) request(ctx context.Context) (*api.Job, error) {
 func (b *booth) firstAnswerStands(ctx context.Context, data []byte) error {
 	ctx, cancel := b.Limit(ctx)
 	defer cancel()
-	if last, err := b.client.Receipt(ctx, b.id, b.pass.Serial); err == nil && last.GetRow().GetRow().GetTurn() >= uint32(b.turn) {
+	if last, err := voting.New(b.client).Receipt(ctx, b.id, b.pass.Serial); err == nil && last.GetRow().GetRow().GetTurn() >= uint32(b.turn) {
 		if header, _ := ballot.PeekHeader(data); header.Changeable() {
 			return command.WithHint(api.Refuse(api.Reason_REASON_ALREADY_VOTED, "this pass has voted; these answers were not cast"),
 				"to change the vote, give --change with its code, which this command shows if it is run with no answers")

@@ -15,6 +15,8 @@ import (
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
 	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 )
 
 // cutOffAcross has the ledger out from 8 s before a close until some time after it, and returns 2 s before the close.
@@ -149,7 +151,7 @@ func TestAVoterInLineWaitsUntilThePollsDeadline(t *testing.T) {
 		spec := a.Spec(20 * time.Second)
 		spec.DecryptWindowMs = time.Hour.Milliseconds()
 		poll := a.Request(spec)
-		made, err := poll.Make(a.Client.Issue(a.Treasury, poll.ID, 0, 1), []client.Answer{{0}})
+		made, err := poll.Make(organising.New(a.Client).Issue(a.Treasury, poll.ID, 0, 1), []voting.Answer{{0}})
 		a.must(err)
 		b := booth{Session: &command.Session{JSON: true, Timeout: 5 * time.Second}, client: a.Client, dir: t.TempDir(), id: poll.ID}
 		time.Sleep(time.Second)

@@ -17,6 +17,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/cli/command"
 	"github.com/quorumglass/quorumglass/internal/display"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/sys/durable"
 )
 
@@ -55,14 +56,14 @@ type receiptView struct {
 	File         string           `json:"receipt_file,omitempty"`
 	// Turn counts the voter's earlier ballots.
 	Turn       uint32          `json:"turn,omitempty"`
-	Standing   client.Standing `json:"standing,omitempty"`
+	Standing   voting.Standing `json:"standing,omitempty"`
 	ChangeCode string          `json:"change_code,omitempty"`
 	PastEra    bool            `json:"past_era,omitempty"`
 }
 
 // newReceiptView checks the receipt, offline.
 func newReceiptView(g *client.Genesis, receipt *api.Receipt) (receiptView, error) {
-	shown, err := client.CheckReceipt(g, receipt)
+	shown, err := voting.CheckReceipt(g, receipt)
 	if errors.Is(err, client.ErrLost) {
 		return receiptView{}, err
 	} else if err != nil {
@@ -80,7 +81,7 @@ func newReceiptView(g *client.Genesis, receipt *api.Receipt) (receiptView, error
 }
 
 func (v receiptView) WriteText(w io.Writer) {
-	if v.Standing == client.Replaced {
+	if v.Standing == voting.Replaced {
 		fmt.Fprintf(w, "This ballot of voter %d was replaced by a later one, and does not count. Poll %d took it at %s.\n", v.Serial, v.Poll, display.LocalTime(v.Counted))
 	} else {
 		fmt.Fprintf(w, "The ballot of voter %d was counted in poll %d at %s.\n", v.Serial, v.Poll, display.LocalTime(v.Counted))
@@ -97,11 +98,11 @@ func (v receiptView) WriteText(w io.Writer) {
 		fmt.Fprintf(w, "It is change %d of this vote.\n", v.Turn)
 	}
 	switch v.Standing {
-	case client.Unchecked:
+	case voting.Unchecked:
 		fmt.Fprintln(w, "If the poll lets votes be changed, a later ballot may count instead. Only a gateway can tell, and none has.")
-	case client.Latest:
+	case voting.Latest:
 		fmt.Fprintln(w, "It counts unless the vote is changed before the close. Check the receipt again after that.")
-	case client.Last:
+	case voting.Last:
 		fmt.Fprintln(w, "It is this voter's last ballot, and no other can follow.")
 	}
 	if v.ChangeCode != "" {
@@ -148,7 +149,7 @@ func checkReceipt(ctx context.Context, s *command.Session, args []string) error 
 		if err != nil {
 			return err
 		}
-		if digest := client.BallotDigest(data); !bytes.Equal(digest[:], v.BallotDigest) {
+		if digest := voting.BallotDigest(data); !bytes.Equal(digest[:], v.BallotDigest) {
 			return command.CheckError{Err: fmt.Errorf("the receipt is sound, but it is not for the ballot in %s", args[1])}
 		}
 	}
@@ -160,25 +161,25 @@ func checkReceipt(ctx context.Context, s *command.Session, args []string) error 
 
 // standingOf asks only gateways that were named, and not for long: a receipt holds without them.
 // It fails if they prove that today's log has lost the ballot, and gives a standing only if they prove that it has not.
-func standingOf(ctx context.Context, s *command.Session, receipt *api.Receipt, v receiptView) (client.Standing, error) {
+func standingOf(ctx context.Context, s *command.Session, receipt *api.Receipt, v receiptView) (voting.Standing, error) {
 	if len(s.Gateways) == 0 {
-		return client.Unchecked, nil
+		return voting.Unchecked, nil
 	}
 	c, err := s.Connect()
 	if err != nil {
-		return client.Unchecked, nil
+		return voting.Unchecked, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, endWait)
 	defer cancel()
 	_, untied := c.Checkpoint(ctx, receipt.GetProof().GetCheckpoint())
 	if errors.Is(untied, client.ErrFork) {
-		return client.Unchecked, untied
+		return voting.Unchecked, untied
 	}
 	// A loss may have taken the end of the receipt's log, and spared its ballot. The eras that were just learned tell.
 	if _, err := newReceiptView(c.Genesis(), receipt); err != nil || (untied != nil && !errors.Is(untied, client.ErrLost)) {
-		return client.Unchecked, err
+		return voting.Unchecked, err
 	}
-	standing, _ := c.StandingOf(ctx, v.Poll, v.Serial, v.Turn)
+	standing, _ := voting.New(c).StandingOf(ctx, v.Poll, v.Serial, v.Turn)
 	return standing, nil
 }
 
@@ -191,7 +192,7 @@ func getReceipt(ctx context.Context, s *command.Session, c *client.Client, args 
 	if err != nil {
 		return command.Usagef("%q is not a voter number: want a whole number", args[1])
 	}
-	receipt, err := c.Receipt(ctx, id, uint32(serial))
+	receipt, err := voting.New(c).Receipt(ctx, id, uint32(serial))
 	if err != nil {
 		return err
 	}

@@ -17,7 +17,8 @@ import (
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
 	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
@@ -25,15 +26,15 @@ import (
 type assembly struct {
 	*bubble.Network
 	t    *testing.T
-	roll *client.VoterRoll
+	roll *organising.VoterRoll
 }
 
 func inAssembly(t *testing.T, test func(*testing.T, assembly)) {
 	bubble.Run(t, bubble.Config{}, func(t *testing.T, n *bubble.Network) {
 		a := assembly{Network: n, t: t}
-		id, err := n.Client.MakeRoll(n.Context(), n.Treasury, &api.MakeRoll{Registrar: keyfile.Public(n.Treasury), Size: 10})
+		id, err := organising.New(n.Client).MakeRoll(n.Context(), n.Treasury, &api.MakeRoll{Registrar: keyfile.Public(n.Treasury), Size: 10})
 		a.must(err)
-		a.roll, err = n.Client.GetRoll(n.Context(), id)
+		a.roll, err = organising.New(n.Client).GetRoll(n.Context(), id)
 		a.must(err)
 		test(t, a)
 	})
@@ -49,7 +50,7 @@ func (a assembly) must(err error) {
 func (a assembly) open(closesIn time.Duration, changes uint32) *bubble.Poll {
 	spec := a.Spec(closesIn)
 	spec.Changes, spec.MinBallots = changes, 1
-	id, err := a.Client.RequestOnRoll(a.Context(), a.Treasury, a.Treasury, a.roll, spec)
+	id, err := organising.New(a.Client).RequestOnRoll(a.Context(), a.Treasury, a.Treasury, a.roll, spec)
 	a.must(err)
 	return a.Open(id)
 }
@@ -57,7 +58,7 @@ func (a assembly) open(closesIn time.Duration, changes uint32) *bubble.Poll {
 type printedReceipt struct {
 	Poll       uint64
 	Turn       uint32
-	Standing   client.Standing
+	Standing   voting.Standing
 	ChangeCode string `json:"change_code"`
 }
 
@@ -131,7 +132,7 @@ func TestOnlyTheCodeChangesAVoteAndNoRepeatUndoesIt(t *testing.T) {
 		a.wantRefusal("NotFound", booth{dir: home.dir, code: ballot.NewChangeCode()}, "1")
 		first, err := a.vote(home, "1")
 		a.must(err)
-		if again, err := a.vote(home); err != nil || again != first || first.Standing != client.Latest {
+		if again, err := a.vote(home); err != nil || again != first || first.Standing != voting.Latest {
 			t.Fatalf("got %+v, and then %+v, %v", first, again, err)
 		}
 		code, err := ballot.ParseChangeCode(first.ChangeCode)
@@ -158,8 +159,8 @@ func TestOnlyTheCodeChangesAVoteAndNoRepeatUndoesIt(t *testing.T) {
 		if totals := poll.Result().Questions[0].Totals; !slices.Equal(totals[:3], []int64{0, 0, 1}) {
 			t.Errorf("the totals are %v", totals)
 		}
-		for turn, want := range []client.Standing{client.Replaced, client.Replaced, client.Replaced, client.Last} {
-			if got, err := a.Client.StandingOf(a.Context(), poll.Job.Id, 0, uint32(turn)); got != want {
+		for turn, want := range []voting.Standing{voting.Replaced, voting.Replaced, voting.Replaced, voting.Last} {
+			if got, err := voting.New(a.Client).StandingOf(a.Context(), poll.Job.Id, 0, uint32(turn)); got != want {
 				t.Errorf("turn %d is %s: %v", turn, got, err)
 			}
 		}

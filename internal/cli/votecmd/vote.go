@@ -20,6 +20,8 @@ import (
 	"github.com/quorumglass/quorumglass/internal/crypto/question"
 	"github.com/quorumglass/quorumglass/internal/display"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/resultview"
 	"github.com/quorumglass/quorumglass/internal/sys/durable"
@@ -38,20 +40,20 @@ type booth struct {
 
 	// id is the poll's number, once that is known. poll is set only if it had to be fetched.
 	id   uint64
-	poll *client.Poll
+	poll *voting.Poll
 	// carriesOn says that an earlier run chose the poll.
 	carriesOn bool
 	// isTold says that the voter has been asked to keep the command running.
 	isTold bool
 	// These are set for a change of vote. There is no parent if a kept change is only sent again.
-	code   client.ChangeCode
+	code   voting.ChangeCode
 	turn   uint8
 	parent ballot.Stub
 	// change takes the place of a parent that had to be fetched. notice has the tickets that it got meanwhile.
-	change *client.Ballot
-	notice client.Notice
+	change *voting.Ballot
+	notice voting.Notice
 	// fallback is set if the parent is the folder's. isOvertaken says that the ledger has a later one.
-	fallback    *client.ChangeOfLast
+	fallback    *voting.ChangeOfLast
 	isOvertaken bool
 }
 
@@ -128,7 +130,7 @@ func (b *booth) readPass(text string) (err error) {
 		text, _ = bufio.NewReader(b.In).ReadString('\n')
 	}
 	text = strings.TrimSpace(text)
-	if gateway, credential, isLink := strings.Cut(text, client.VotePath); isLink {
+	if gateway, credential, isLink := strings.Cut(text, organising.VotePath); isLink {
 		gateway = gateway[strings.LastIndex(gateway, ",")+1:]          // of a whole line of the credentials file
 		text = credential[:strings.IndexAny(credential+",", ",.?&)>")] // a sentence or a mail program may add to a link
 		if len(b.Gateways) == 0 {
@@ -174,9 +176,9 @@ func ballotName(id uint64, serial uint32) string { return fmt.Sprintf("poll-%d-s
 
 // A madeBallot is one of this run, so that what it holds is known.
 type madeBallot struct {
-	*client.Ballot
+	*voting.Ballot
 	questions []resultview.Question
-	answers   []client.Answer
+	answers   []voting.Answer
 }
 
 func (m *madeBallot) views() []answerView { return newAnswerViews(m.questions, m.answers) }
@@ -205,7 +207,7 @@ func (b *booth) make(ctx context.Context) (*madeBallot, error) {
 		return nil, command.WithHint(err, `nothing was cast; "quorumglass vote --help" says how to answer`)
 	}
 	if !b.challenge {
-		if err := b.client.CheckOpened(ctx, poll.Job); err != nil {
+		if err := organising.New(b.client).CheckOpened(ctx, poll.Job); err != nil {
 			return nil, err
 		}
 	}
@@ -218,7 +220,7 @@ func (b *booth) make(ctx context.Context) (*madeBallot, error) {
 
 func (b *booth) explainUnmade(err error) error {
 	switch {
-	case errors.Is(err, client.ErrInvalidAnswer):
+	case errors.Is(err, voting.ErrInvalidAnswer):
 		return command.WithHint(command.UsageError{Err: err}, `nothing was cast; "quorumglass poll show %d" shows the questions`, b.id)
 	case errors.Is(err, ballot.ErrBadChange):
 		return command.WithHint(err, "give the link and the code of your first vote")
@@ -257,9 +259,9 @@ func (b *booth) send(ctx context.Context, data []byte) (*api.Receipt, error) {
 	if err != nil {
 		return nil, err
 	}
-	trace := client.CastTrace{Tickets: tickets, Ticketed: b.keepTickets}
+	trace := voting.CastTrace{Tickets: tickets, Ticketed: b.keepTickets}
 	// A later run sends the pending poll's ballot unasked, so a guess is noted only once it is confirmed.
-	if confirm := b.client.Confirmation(b.poll); confirm != nil {
+	if confirm := voting.New(b.client).Confirmation(b.poll); confirm != nil {
 		trace.Confirm = func(ctx context.Context) error {
 			if err := confirm(ctx); err != nil {
 				return err
@@ -272,14 +274,14 @@ func (b *booth) send(ctx context.Context, data []byte) (*api.Receipt, error) {
 	ctx, stop := b.awaitingGateways(ctx, trace)
 	defer stop()
 	if b.fallback != nil {
-		return b.client.CastOrGiveNotice(ctx, b.poll, data, *b.fallback, b.keepNotice)
+		return voting.New(b.client).CastOrGiveNotice(ctx, b.poll, data, *b.fallback, b.keepNotice)
 	}
-	return b.client.Cast(ctx, data)
+	return voting.New(b.client).Cast(ctx, data)
 }
 
 // awaitingGateways returns a context with a trace. Its timeout is for reaching a gateway: once
 // one awaits the voter, it lasts for as long as the poll can stay unsealed.
-func (b *booth) awaitingGateways(ctx context.Context, trace client.CastTrace) (_ context.Context, stop func()) {
+func (b *booth) awaitingGateways(ctx context.Context, trace voting.CastTrace) (_ context.Context, stop func()) {
 	sending, giveUp := context.WithCancelCause(ctx)
 	reaching, reached := b.Limit(ctx)
 	spare := context.AfterFunc(reaching, func() { giveUp(reaching.Err()) })
@@ -299,7 +301,7 @@ func (b *booth) awaitingGateways(ctx context.Context, trace client.CastTrace) (_
 			b.Note("Sent, but not yet counted. Keep this running until the receipt, which may come after the close.")
 		}
 	}
-	return client.WithCastTrace(sending, trace), func() {
+	return voting.WithCastTrace(sending, trace), func() {
 		reached()
 		giveUp(nil)
 	}
@@ -376,7 +378,7 @@ func (b *booth) cast(ctx context.Context) (err error) {
 		b.settlePending(err)
 		return b.cast(ctx)
 	}
-	var movedOn *client.MovedOnError
+	var movedOn *voting.MovedOnError
 	if err == nil {
 		if b.turn > 0 {
 			os.Remove(b.noticePath())
@@ -386,7 +388,7 @@ func (b *booth) cast(ctx context.Context) (err error) {
 		}
 	}
 	defer b.settlePending(err)
-	if _, ok := errors.AsType[*client.ChoiceError](err); ok {
+	if _, ok := errors.AsType[*voting.ChoiceError](err); ok {
 		if answers != nil { // it was made by this run, which sent only its stub
 			b.discard(data)
 		}
@@ -427,7 +429,7 @@ func (b *booth) cast(ctx context.Context) (err error) {
 	if err := b.describeChanges(ctx, &v, data, answers == nil); api.ReasonOf(err).Retryable() && len(b.args) > 0 {
 		return command.WithHint(err, "these answers were counted, but a later ballot may have replaced them; run the same command again")
 	}
-	if v.Standing == client.Replaced && len(b.args) > 0 {
+	if v.Standing == voting.Replaced && len(b.args) > 0 {
 		return command.WithHint(api.Refuse(api.Reason_REASON_ALREADY_VOTED, "these answers were cast before, and a later ballot has replaced them; that one stands"),
 			"to go back to them, give --change and another folder with --save-in")
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/cli/clitest"
 	"github.com/quorumglass/quorumglass/internal/cli/command"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 )
 
 // Only two are sent, so one that came back as several would crowd the honest one out.
@@ -53,11 +54,11 @@ func TestAVoterIsToldWhyAKeptBallotIsRefused(t *testing.T) {
 	defer c.Close()
 	text := s.Pass("poll-1-credentials.csv")
 	pass, _ := client.ParsePass(text)
-	poll, err := c.Open(t.Context(), 1)
+	poll, err := voting.New(c).Open(t.Context(), 1)
 	if err != nil {
 		t.Fatal(err)
 	}
-	ballot, err := poll.Make(pass, []client.Answer{{0}})
+	ballot, err := poll.Make(pass, []voting.Answer{{0}})
 	if err != nil {
 		t.Fatal(err)
 	}

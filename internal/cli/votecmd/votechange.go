@@ -12,7 +12,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/cli/command"
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/resultview"
 	"github.com/quorumglass/quorumglass/internal/sys/durable"
 )
@@ -20,7 +20,7 @@ import (
 // chooseTurn decides which of the voter's ballots a run with --change is about. If the folder's last has these answers,
 // the command is a repeat, and only sends that again. A new one could undo a change made elsewhere since.
 func (b *booth) chooseTurn(ctx context.Context) error {
-	if b.code == (client.ChangeCode{}) {
+	if b.code == (voting.ChangeCode{}) {
 		return nil
 	}
 	for b.turn = math.MaxUint8; b.turn > 0 && !b.hasBallot(); {
@@ -43,21 +43,21 @@ func (b *booth) chooseTurn(ctx context.Context) error {
 	}
 	answers, unread := parseAnswers(resultview.Questions(poll.Job.Spec()), b.args) // booth.make explains that
 	if text, err := os.ReadFile(b.noticePath()); err == nil && json.Unmarshal(text, &b.notice) != nil {
-		b.notice = client.Notice{}
+		b.notice = voting.Notice{}
 	}
-	change := client.ChangeOfLast{Pass: b.pass, Code: b.code, Answers: answers, Notice: &b.notice}
+	change := voting.ChangeOfLast{Pass: b.pass, Code: b.code, Answers: answers, Notice: &b.notice}
 	switch kept := b.lastCounted(); {
 	case kept != nil && !b.isOvertaken:
-		b.parent, err = b.client.ParentOf(asking, poll, kept)
+		b.parent, err = voting.New(b.client).ParentOf(asking, poll, kept)
 		b.fallback = &change
 	case unread == nil && !b.challenge:
-		if err = b.changeLast(ctx, poll, change); err == nil || errors.Is(err, ballot.ErrBadChange) || errors.Is(err, client.ErrInvalidAnswer) {
+		if err = b.changeLast(ctx, poll, change); err == nil || errors.Is(err, ballot.ErrBadChange) || errors.Is(err, voting.ErrInvalidAnswer) {
 			return b.explainUnmade(err)
 		} else if b.notice.Tickets != nil && api.ReasonOf(err).Retryable() {
 			return command.WithHint(err, "the change came in time, but has yet to be cast; run the same command again, now, until there is a receipt")
 		}
 	default:
-		b.parent, err = b.client.Replaceable(asking, poll, b.pass.Serial)
+		b.parent, err = voting.New(b.client).Replaceable(asking, poll, b.pass.Serial)
 	}
 	if err != nil {
 		return command.WithHint(err, "nothing was cast; --change is for a vote that has been counted, in a poll that allows changes")
@@ -69,10 +69,10 @@ func (b *booth) chooseTurn(ctx context.Context) error {
 func (b *booth) noticePath() string { return b.pathOf(0, ".notice") }
 
 // changeLast makes the change of a ballot that the folder lacks. That needs no ledger for its ticket either.
-func (b *booth) changeLast(ctx context.Context, poll *client.Poll, change client.ChangeOfLast) (err error) {
-	ctx, stop := b.awaitingGateways(ctx, client.CastTrace{Ticketed: b.keepNotice})
+func (b *booth) changeLast(ctx context.Context, poll *voting.Poll, change voting.ChangeOfLast) (err error) {
+	ctx, stop := b.awaitingGateways(ctx, voting.CastTrace{Ticketed: b.keepNotice})
 	defer stop()
-	if b.change, err = b.client.MakeChangeOfLast(ctx, poll, change); err != nil {
+	if b.change, err = voting.New(b.client).MakeChangeOfLast(ctx, poll, change); err != nil {
 		return err
 	}
 	header, err := ballot.PeekHeader(b.change.Data)
@@ -92,8 +92,8 @@ func (b *booth) lastCounted() *api.Receipt {
 	for turn := int(b.turn); turn >= 0; turn-- {
 		data, unread := os.ReadFile(b.pathOf(uint8(turn), ".ballot"))
 		receipt, err := command.LoadReceipt(receiptName(b.dir, b.id, b.pass.Serial, uint32(turn)) + receiptExtension)
-		if digest := client.BallotDigest(data); unread == nil && err == nil && bytes.Equal(digest[:], receipt.BallotDigest) {
-			return client.WithStub(receipt, data)
+		if digest := voting.BallotDigest(data); unread == nil && err == nil && bytes.Equal(digest[:], receipt.BallotDigest) {
+			return voting.WithStub(receipt, data)
 		}
 	}
 	return nil
@@ -110,7 +110,7 @@ func (b *booth) wasOvertaken(err error) bool {
 }
 
 // encrypt saves a first ballot's change code before that ballot can be sent.
-func (b *booth) encrypt(poll *client.Poll, answers []client.Answer) (*client.Ballot, error) {
+func (b *booth) encrypt(poll *voting.Poll, answers []voting.Answer) (*voting.Ballot, error) {
 	switch {
 	case b.change != nil:
 		return b.change, nil
@@ -129,7 +129,7 @@ func (b *booth) encrypt(poll *client.Poll, answers []client.Answer) (*client.Bal
 
 // codePath names the ballot's digest, as [booth.marksPath] does.
 func (b *booth) codePath(data []byte) string {
-	return b.path(fmt.Sprintf("-%.4x.code", client.BallotDigest(data)))
+	return b.path(fmt.Sprintf("-%.4x.code", voting.BallotDigest(data)))
 }
 
 // describeChanges adds to a ballot's receipt what its voter must know if it can be replaced. One of an earlier run may have been.
@@ -141,11 +141,11 @@ func (b *booth) describeChanges(ctx context.Context, v *receiptView, data []byte
 	if command.IsMisread(unread) {
 		b.Note("The change code could not be read, so run this command again to see it: %v", unread)
 	}
-	v.ChangeCode, v.Standing = string(code), client.Latest
+	v.ChangeCode, v.Standing = string(code), voting.Latest
 	if isEarlier {
 		ctx, cancel := b.Limit(ctx)
 		defer cancel()
-		v.Standing, err = b.client.StandingOf(ctx, v.Poll, v.Serial, v.Turn)
+		v.Standing, err = voting.New(b.client).StandingOf(ctx, v.Poll, v.Serial, v.Turn)
 	}
 	return err
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/cli/command"
 	"github.com/quorumglass/quorumglass/internal/display"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/sys/durable"
 )
 
@@ -100,14 +101,14 @@ func (b *booth) choosePoll(ctx context.Context) error {
 	}
 	ctx, cancel := b.LimitStall(ctx)
 	defer cancel()
-	b.poll, err = b.client.OpenFor(ctx, b.pass)
+	b.poll, err = voting.New(b.client).OpenFor(ctx, b.pass)
 	if err == nil && !firstTried.IsZero() {
-		err = b.client.CheckMeant(ctx, b.poll.Job, firstTried)
+		err = voting.New(b.client).CheckMeant(ctx, b.poll.Job, firstTried)
 	}
-	if movedOn, ok := errors.AsType[*client.MovedOnError](err); ok {
+	if movedOn, ok := errors.AsType[*voting.MovedOnError](err); ok {
 		return explainMovedOn(movedOn)
 	}
-	if _, ok := errors.AsType[*client.ChoiceError](err); ok {
+	if _, ok := errors.AsType[*voting.ChoiceError](err); ok {
 		return command.WithHint(command.UsageError{Err: err}, "nothing was cast; name a poll with --poll")
 	} else if err != nil {
 		return err
@@ -118,21 +119,21 @@ func (b *booth) choosePoll(ctx context.Context) error {
 	return nil
 }
 
-func explainMovedOn(err *client.MovedOnError) error {
+func explainMovedOn(err *voting.MovedOnError) error {
 	return command.WithHint(command.UsageError{Err: err}, "if these answers are for that poll, give --poll %d", err.Open.GetId())
 }
 
 // movedOn is for a ballot that is counted. If an earlier run chose its poll, this run's answers may be meant for a later one.
-func (b *booth) movedOn(ctx context.Context) (*client.MovedOnError, error) {
+func (b *booth) movedOn(ctx context.Context) (*voting.MovedOnError, error) {
 	if !b.carriesOn || !b.isCasting() {
 		return nil, nil
 	}
 	ctx, cancel := b.Limit(ctx)
 	defer cancel()
-	err := b.client.CheckNoneSince(ctx, b.pass.RollID(), b.id, func(poll uint64) bool {
+	err := voting.New(b.client).CheckNoneSince(ctx, b.pass.RollID(), b.id, func(poll uint64) bool {
 		return (&booth{dir: b.dir, pass: b.pass, id: poll}).hasBallot()
 	})
-	if movedOn, ok := errors.AsType[*client.MovedOnError](err); ok {
+	if movedOn, ok := errors.AsType[*voting.MovedOnError](err); ok {
 		return movedOn, nil
 	}
 	return nil, command.WithHint(err, "the ballot is counted in poll %d, but a later poll may be open; run the same command again", b.id)
@@ -144,9 +145,9 @@ func (b *booth) hasBallot() bool {
 }
 
 // open fetches the chosen poll, once.
-func (b *booth) open(ctx context.Context) (_ *client.Poll, err error) {
+func (b *booth) open(ctx context.Context) (_ *voting.Poll, err error) {
 	if b.poll == nil {
-		b.poll, err = b.client.Open(ctx, b.id)
+		b.poll, err = voting.New(b.client).Open(ctx, b.id)
 	}
 	return b.poll, err
 }

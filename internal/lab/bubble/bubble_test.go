@@ -9,7 +9,8 @@ import (
 
 	"github.com/quorumglass/quorumglass/audit"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/observing"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 )
 
@@ -18,7 +19,7 @@ func crowd(t *testing.T, poll *bubble.Poll) (wait func()) {
 	var voters sync.WaitGroup
 	for serial := range 10 {
 		voters.Go(func() {
-			if _, err := poll.Vote(uint32(serial), client.Answer{serial % 3}); err != nil {
+			if _, err := poll.Vote(uint32(serial), voting.Answer{serial % 3}); err != nil {
 				t.Errorf("voter %d: %v", serial, err)
 			}
 		})
@@ -26,7 +27,7 @@ func crowd(t *testing.T, poll *bubble.Poll) (wait func()) {
 	return voters.Wait
 }
 
-func wantTheCrowdsResult(t *testing.T, n *bubble.Network, poll *bubble.Poll) *client.Result {
+func wantTheCrowdsResult(t *testing.T, n *bubble.Network, poll *bubble.Poll) *observing.Result {
 	t.Helper()
 	result := poll.Result()
 	if want := []uint64{4, 3, 3}; !slices.Equal(result.Counts, want) {

@@ -18,7 +18,8 @@ import (
 	"github.com/quorumglass/quorumglass/audit"
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 )
@@ -40,7 +41,7 @@ func TestOldEvidenceTiesAndNodesReturnOnceHistoryIsDropped(t *testing.T) {
 	bubble.Run(t, bubble.Config{Replicas: 3, Shards: 1, Genesis: dropHistory}, func(t *testing.T, n *bubble.Network) {
 		first := n.Request(n.Spec(20 * time.Second))
 		crowd(t, first)()
-		receipt := ok(n.Client.Receipt(n.Context(), first.ID, 0))
+		receipt := ok(voting.New(n.Client).Receipt(n.Context(), first.ID, 0))
 		n.Boxes[2].Kill() // with that poll open
 		first.Result()
 		var archive bytes.Buffer
@@ -54,7 +55,7 @@ func TestOldEvidenceTiesAndNodesReturnOnceHistoryIsDropped(t *testing.T) {
 			crowd(t, n.Request(n.Spec(20*time.Second)))()
 			time.Sleep(retention)
 		}
-		if _, err := n.Client.Receipt(n.Context(), first.ID, 0); api.ReasonOf(err) != api.Reason_REASON_GONE {
+		if _, err := voting.New(n.Client).Receipt(n.Context(), first.ID, 0); api.ReasonOf(err) != api.Reason_REASON_GONE {
 			t.Errorf("asking for the first receipt gives %v", err)
 		}
 
@@ -68,7 +69,7 @@ func TestOldEvidenceTiesAndNodesReturnOnceHistoryIsDropped(t *testing.T) {
 		crowd(t, last)()
 		wantTheCrowdsResult(t, n, last)
 
-		ok(client.CheckReceipt(n.Genesis, receipt))
+		ok(voting.CheckReceipt(n.Genesis, receipt))
 		latest := ok(n.Client.Checkpoint(n.Context(), "")).GetCheckpoint()
 		if err := n.Client.Compare(n.Context(), receipt.Proof.Checkpoint, latest); err != nil {
 			t.Errorf("the first receipt does not tie: %v", err)
@@ -103,9 +104,9 @@ func TestALongPollOutlivesDroppedHistoryAResetAndAHandover(t *testing.T) {
 	bubble.Run(t, config, func(t *testing.T, n *bubble.Network) {
 		// The early poll has rows on both sides of the horizon.
 		early := n.Request(n.Spec(20 * time.Second))
-		receipt := ok(early.Vote(0, client.Answer{0}))
+		receipt := ok(early.Vote(0, voting.Answer{0}))
 		long := n.Request(n.Spec(retention + 90*time.Second))
-		ok(early.Vote(1, client.Answer{0}))
+		ok(early.Vote(1, voting.Answer{0}))
 		crowd(t, long)()
 		awaitDrop(n, receipt)
 
@@ -144,7 +145,7 @@ func awaitDrop(n *bubble.Network, receipt *api.Receipt) {
 // takeTheHorizonBack resets the ledger with loss, under a box that began at a horizon which the copy has not reached.
 func takeTheHorizonBack(t *testing.T, n *bubble.Network) {
 	old := n.CopyLedger()
-	receipt := ok(n.Request(n.Spec(20*time.Second)).Vote(0, client.Answer{0}))
+	receipt := ok(n.Request(n.Spec(20*time.Second)).Vote(0, voting.Answer{0}))
 	n.Request(n.Spec(20 * time.Second))
 	awaitDrop(n, receipt)
 	n.Boxes[1].Wipe()
@@ -215,13 +216,13 @@ func TestACountedBallotIsNotDeniedOnceItsRowIsDropped(t *testing.T) {
 		spec := n.Spec(20 * time.Second)
 		spec.Changes = 1
 		first := n.Request(spec)
-		pass, code := n.Client.PassFor(n.Treasury, first.Job, client.Voter{Weight: 1}), ballot.NewChangeCode()
-		vote := ok(first.MakeChangeable(pass, code, []client.Answer{{0}})).Data
-		turns := [][]byte{vote, ok(first.MakeChange(pass, code, ok(ballot.StubOf(vote)), []client.Answer{{1}})).Data}
-		traces := make([]client.CastTrace, len(turns))
+		pass, code := organising.New(n.Client).PassFor(n.Treasury, first.Job, organising.Voter{Weight: 1}), ballot.NewChangeCode()
+		vote := ok(first.MakeChangeable(pass, code, []voting.Answer{{0}})).Data
+		turns := [][]byte{vote, ok(first.MakeChange(pass, code, ok(ballot.StubOf(vote)), []voting.Answer{{1}})).Data}
+		traces := make([]voting.CastTrace, len(turns))
 		for turn, data := range turns {
 			traces[turn].Ticketed = func(tickets []string) { traces[turn].Tickets = tickets }
-			if ok(n.Client.Cast(client.WithCastTrace(n.Context(), traces[turn]), data)); len(traces[turn].Tickets) == 0 {
+			if ok(voting.New(n.Client).Cast(voting.WithCastTrace(n.Context(), traces[turn]), data)); len(traces[turn].Tickets) == 0 {
 				t.Fatalf("turn %d got no ticket", turn)
 			}
 		}
@@ -230,7 +231,7 @@ func TestACountedBallotIsNotDeniedOnceItsRowIsDropped(t *testing.T) {
 		for _, gateways := range []string{"that counted it", "that have restarted"} {
 			for turn, data := range turns {
 				ctx, cancel := context.WithTimeout(n.Context(), time.Minute)
-				if _, err := n.Client.Cast(client.WithCastTrace(ctx, traces[turn]), data); api.ReasonOf(err) != api.Reason_REASON_GONE {
+				if _, err := voting.New(n.Client).Cast(voting.WithCastTrace(ctx, traces[turn]), data); api.ReasonOf(err) != api.Reason_REASON_GONE {
 					t.Errorf("through gateways %s, turn %d gets %v", gateways, turn, err)
 				}
 				cancel()

@@ -8,6 +8,9 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/observing"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
@@ -26,7 +29,7 @@ func (n *Network) Spec(closesIn time.Duration) *api.JobSpec {
 
 // A Poll has its key.
 type Poll struct {
-	*client.Poll
+	*voting.Poll
 	ID     uint64
 	Closes time.Time
 
@@ -36,7 +39,7 @@ type Poll struct {
 // Request pays for a poll from the treasury, and waits for its key.
 func (n *Network) Request(spec *api.JobSpec) *Poll {
 	n.t.Helper()
-	id, err := n.Client.Request(n.Context(), n.Treasury, spec)
+	id, err := organising.New(n.Client).Request(n.Context(), n.Treasury, spec)
 	n.check(err)
 	return n.Open(id)
 }
@@ -44,7 +47,7 @@ func (n *Network) Request(spec *api.JobSpec) *Poll {
 // Open waits for a poll's key.
 func (n *Network) Open(id uint64) *Poll {
 	n.t.Helper()
-	poll, err := n.Client.Open(n.Context(), id)
+	poll, err := voting.New(n.Client).Open(n.Context(), id)
 	n.check(err)
 	return &Poll{Poll: poll, ID: id, Closes: time.UnixMilli(poll.Job.ClosesMs()), network: n}
 }
@@ -65,26 +68,26 @@ func (p *Poll) Members() (members []*Node) {
 }
 
 // Vote is [Poll.VoteWith] for a pass of weight 1, which the treasury issues.
-func (p *Poll) Vote(serial uint32, answers ...client.Answer) (*api.Receipt, error) {
-	return p.VoteWith(p.network.Client.PassFor(p.network.Treasury, p.Job, client.Voter{Serial: serial, Weight: 1}), answers...)
+func (p *Poll) Vote(serial uint32, answers ...voting.Answer) (*api.Receipt, error) {
+	return p.VoteWith(organising.New(p.network.Client).PassFor(p.network.Treasury, p.Job, organising.Voter{Serial: serial, Weight: 1}), answers...)
 }
 
 // VoteWith casts a ballot, and returns its verified receipt. Many may vote at once.
-func (p *Poll) VoteWith(pass client.Pass, answers ...client.Answer) (*api.Receipt, error) {
+func (p *Poll) VoteWith(pass client.Pass, answers ...voting.Answer) (*api.Receipt, error) {
 	ballot, err := p.Make(pass, answers)
 	if err != nil {
 		return nil, err
 	}
-	return p.network.Client.Cast(p.network.Context(), ballot.Data)
+	return voting.New(p.network.Client).Cast(p.network.Context(), ballot.Data)
 }
 
 // Result waits for the close and the poll's end, and returns its verified result.
-func (p *Poll) Result() *client.Result {
+func (p *Poll) Result() *observing.Result {
 	n := p.network
 	n.t.Helper()
 	time.Sleep(time.Until(p.Closes))
 	n.AwaitStage(p.ID, api.Stage_STAGE_COMPLETE)
-	result, err := n.Client.Result(n.Context(), p.ID)
+	result, err := observing.New(n.Client).Result(n.Context(), p.ID)
 	n.check(err)
 	return result
 }

@@ -12,7 +12,8 @@ import (
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
 	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/lab/memnet"
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
 	"github.com/quorumglass/quorumglass/internal/node/gateway"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
@@ -127,7 +128,7 @@ func TestAGatewayWhoseBeatsAreAnsweredLateKeepsThem(t *testing.T) {
 		before := lost()
 		time.Sleep(10 * time.Second)
 		// It has sent forty or more, of which the ledger refuses any that a later one overtook.
-		if _, err := p.Vote(0, client.Answer{1}); err != nil || lost() > before+10 {
+		if _, err := p.Vote(0, voting.Answer{1}); err != nil || lost() > before+10 {
 			t.Errorf("%v beats were lost, and the vote ended with %v", lost()-before, err)
 		}
 	})
@@ -144,7 +145,7 @@ func dealOverThinLinks(t *testing.T, takes time.Duration) {
 		thinLink(n, n.Replicas[0], size, takes)
 		spec := n.Spec(time.Hour)
 		spec.KeygenWindowMs = (10 * time.Minute).Milliseconds()
-		id := must(n.Client.Request(n.Context(), n.Treasury, spec))
+		id := must(organising.New(n.Client).Request(n.Context(), n.Treasury, spec))
 		n.Await(func(ctx context.Context) error {
 			job, err := n.Client.Job(ctx, id)
 			if len(job.GetDealings()) == 0 {

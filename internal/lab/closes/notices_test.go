@@ -16,7 +16,8 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/sys/sleep"
@@ -109,22 +110,22 @@ func TestAChangeThatIsRightlyRefusedLeavesNoWarning(t *testing.T) {
 	t.Parallel()
 	bubble.Run(t, bubble.Config{Replicas: 3, Gateways: 2, RoundTrip: 200 * time.Millisecond}, func(t *testing.T, n *bubble.Network) {
 		p := (&site{Network: n, t: t}).open(time.Now().Add(45*time.Second), longWindow, false, nil)
-		pass, code, answers := n.Client.PassFor(n.Treasury, p.Job, client.Voter{Weight: 1}), ballot.NewChangeCode(), []client.Answer{{1}}
-		with := func(code client.ChangeCode) client.ChangeOfLast {
-			return client.ChangeOfLast{Pass: pass, Code: code, Answers: answers, Notice: new(client.Notice)}
+		pass, code, answers := organising.New(n.Client).PassFor(n.Treasury, p.Job, organising.Voter{Weight: 1}), ballot.NewChangeCode(), []voting.Answer{{1}}
+		with := func(code voting.ChangeCode) voting.ChangeOfLast {
+			return voting.ChangeOfLast{Pass: pass, Code: code, Answers: answers, Notice: new(voting.Notice)}
 		}
-		refused := func(code client.ChangeCode) {
+		refused := func(code voting.ChangeCode) {
 			ticketed := false
-			ctx := client.WithCastTrace(n.Context(), client.CastTrace{Ticketed: func([]string) { ticketed = true }})
-			if _, err := n.Client.MakeChangeOfLast(ctx, p.Poll.Poll, with(code)); api.ReasonOf(err) != api.Reason_REASON_NOT_ALLOWED || !ticketed {
+			ctx := voting.WithCastTrace(n.Context(), voting.CastTrace{Ticketed: func([]string) { ticketed = true }})
+			if _, err := voting.New(n.Client).MakeChangeOfLast(ctx, p.Poll.Poll, with(code)); api.ReasonOf(err) != api.Reason_REASON_NOT_ALLOWED || !ticketed {
 				t.Fatalf("got %v, and a ticket: %t; want a notice, and then NotAllowed", err, ticketed)
 			}
 		}
-		must(n.Client.Cast(n.Context(), must(p.MakeChangeable(pass, code, answers)).Data))
-		must(n.Client.Cast(n.Context(), must(n.Client.MakeChangeOfLast(n.Context(), p.Poll.Poll, with(code))).Data))
+		must(voting.New(n.Client).Cast(n.Context(), must(p.MakeChangeable(pass, code, answers)).Data))
+		must(voting.New(n.Client).Cast(n.Context(), must(voting.New(n.Client).MakeChangeOfLast(n.Context(), p.Poll.Poll, with(code))).Data))
 		refused(code) // no change is left
-		pass = n.Client.PassFor(n.Treasury, p.Job, client.Voter{Serial: 1, Weight: 1})
-		must(n.Client.Cast(n.Context(), must(p.MakeChangeable(pass, code, answers)).Data))
+		pass = organising.New(n.Client).PassFor(n.Treasury, p.Job, organising.Voter{Serial: 1, Weight: 1})
+		must(voting.New(n.Client).Cast(n.Context(), must(p.MakeChangeable(pass, code, answers)).Data))
 		for range 6 { // which is more than a gateway remembers
 			refused(ballot.NewChangeCode())
 		}

@@ -15,7 +15,9 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/observing"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/protocol/intake"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
@@ -105,56 +107,56 @@ type poll struct {
 }
 
 func (s *site) open(closes time.Time, window time.Duration, early bool, voters []voter) *poll {
-	id := must(s.Client.MakeRoll(s.Context(), s.Treasury, &api.MakeRoll{Registrar: keyfile.Public(s.Treasury), Size: 20}))
+	id := must(organising.New(s.Client).MakeRoll(s.Context(), s.Treasury, &api.MakeRoll{Registrar: keyfile.Public(s.Treasury), Size: 20}))
 	spec := s.Spec(0)
 	spec.ClosesMs, spec.DecryptWindowMs, spec.Changes, spec.MinBallots = closes.UnixMilli(), window.Milliseconds(), 1, 1
 	if early {
 		spec.EarliestCloseMs, spec.ClosesMs = spec.ClosesMs, closes.Add(time.Hour).UnixMilli()
 	}
-	id = must(s.Client.RequestOnRoll(s.Context(), s.Treasury, s.Treasury, must(s.Client.GetRoll(s.Context(), id)), spec))
+	id = must(organising.New(s.Client).RequestOnRoll(s.Context(), s.Treasury, s.Treasury, must(organising.New(s.Client).GetRoll(s.Context(), id)), spec))
 	return &poll{s.Open(id), slices.Clone(voters)}
 }
 
 // prepare does what a voter did beforehand, and returns the rest.
 func (s *site) prepare(p *poll, serial int) func(context.Context) error {
 	v, c := &p.voters[serial], s.NewClient()
-	pass, code, answers := c.PassFor(s.Treasury, p.Job, client.Voter{Serial: uint32(serial), Weight: 1}), ballot.NewChangeCode(), []client.Answer{{1}}
+	pass, code, answers := organising.New(c).PassFor(s.Treasury, p.Job, organising.Voter{Serial: uint32(serial), Weight: 1}), ballot.NewChangeCode(), []voting.Answer{{1}}
 	data := must(p.MakeChangeable(pass, code, answers)).Data
 	switch v.way {
 	case byChange, byNotice, byLookUp:
-		must(s.Client.Cast(s.Context(), data))
+		must(voting.New(s.Client).Cast(s.Context(), data))
 	case byBallot, byTrickle:
-		must(c.Open(s.Context(), p.ID))
+		must(voting.New(c).Open(s.Context(), p.ID))
 	}
 	return func(ctx context.Context) error {
-		trace := client.CastTrace{Ticketed: func(tickets []string) { v.tickets = tickets }}
+		trace := voting.CastTrace{Ticketed: func(tickets []string) { v.tickets = tickets }}
 		switch v.way {
 		case byLink, byChange:
-			opened, err := c.OpenFor(ctx, pass)
+			opened, err := voting.New(c).OpenFor(ctx, pass)
 			if err != nil {
 				return err
 			}
-			if trace.Confirm = c.Confirmation(opened); v.way == byChange {
+			if trace.Confirm = voting.New(c).Confirmation(opened); v.way == byChange {
 				data = must(opened.MakeChange(pass, code, must(ballot.StubOf(data)), answers)).Data
 			}
 		case byNotice:
-			opened, err := c.OpenFor(ctx, pass)
+			opened, err := voting.New(c).OpenFor(ctx, pass)
 			if err != nil {
 				return err
 			}
-			made, err := c.MakeChangeOfLast(client.WithCastTrace(ctx, trace), opened, client.ChangeOfLast{Pass: pass, Code: code, Answers: answers, Notice: new(client.Notice)})
+			made, err := voting.New(c).MakeChangeOfLast(voting.WithCastTrace(ctx, trace), opened, voting.ChangeOfLast{Pass: pass, Code: code, Answers: answers, Notice: new(voting.Notice)})
 			if err != nil {
 				return err
 			}
-			data, trace.Tickets, trace.Confirm = made.Data, v.tickets, c.Confirmation(opened)
+			data, trace.Tickets, trace.Confirm = made.Data, v.tickets, voting.New(c).Confirmation(opened)
 		case byLookUp:
-			opened, err := c.Open(ctx, p.ID)
+			opened, err := voting.New(c).Open(ctx, p.ID)
 			if err != nil {
 				return err
 			}
-			parent, err := c.Replaceable(ctx, opened, pass.Serial)
+			parent, err := voting.New(c).Replaceable(ctx, opened, pass.Serial)
 			for api.ReasonOf(err).Retryable() && sleep.For(ctx, time.Second) == nil {
-				parent, err = c.Replaceable(ctx, opened, pass.Serial)
+				parent, err = voting.New(c).Replaceable(ctx, opened, pass.Serial)
 			}
 			if err != nil {
 				return err
@@ -163,7 +165,7 @@ func (s *site) prepare(p *poll, serial int) func(context.Context) error {
 		case byTrickle:
 			trace.Confirm = func(ctx context.Context) error { return sleep.For(ctx, 2*time.Second) }
 		}
-		_, err := c.Cast(client.WithCastTrace(ctx, trace), data)
+		_, err := voting.New(c).Cast(voting.WithCastTrace(ctx, trace), data)
 		return err
 	}
 }
@@ -249,7 +251,7 @@ func (s story) play(t *testing.T) {
 // judge is given the time by which the network worked again.
 func (s story) judge(at *site, p *poll, works time.Time) {
 	record := at.AwaitStage(p.ID, api.Stage_STAGE_COMPLETE)
-	sealed, warned := record.GetSealed(), must(at.Client.ShutOut(at.Context(), record)).Possible()
+	sealed, warned := record.GetSealed(), must(observing.New(at.Client).ShutOut(at.Context(), record)).Possible()
 	var troubles []string
 	for _, trouble := range sealed.GetTroubles() {
 		brief := proto.CloneOf(trouble)

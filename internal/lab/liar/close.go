@@ -12,7 +12,9 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/lab/impostor"
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/observing"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 	"github.com/quorumglass/quorumglass/internal/protocol/intake"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
@@ -27,14 +29,14 @@ func beats(list ...*api.Beat) []byte {
 
 // openBriefly returns a poll that has one ballot for its first option, and closes as soon as the rules allow.
 // Its gateways can hold it for so long after that.
-func (t *town) openBriefly(ctx context.Context, grace time.Duration) (poll *client.Poll, closes time.Time, err error) {
+func (t *town) openBriefly(ctx context.Context, grace time.Duration) (poll *voting.Poll, closes time.Time, err error) {
 	spec := t.spec(longPoll)
 	spec.EarliestCloseMs, spec.DecryptWindowMs = time.Now().Add(intake.W).UnixMilli(), 2*grace.Milliseconds()
-	id, err := t.client.Request(ctx, t.Treasury, spec)
+	id, err := organising.New(t.client).Request(ctx, t.Treasury, spec)
 	if err != nil {
 		return nil, closes, err
 	}
-	if poll, err = t.client.Open(ctx, id); err != nil {
+	if poll, err = voting.New(t.client).Open(ctx, id); err != nil {
 		return nil, closes, err
 	}
 	if err := t.vote(ctx, poll, 0, 0); err != nil {
@@ -42,7 +44,7 @@ func (t *town) openBriefly(ctx context.Context, grace time.Duration) (poll *clie
 	}
 	err = until(ctx, "the close has moved", func() (bool, error) {
 		closes = time.Now().Add(intake.W + time.Second).Truncate(time.Millisecond)
-		return true, t.client.Move(ctx, t.Treasury, poll.Job, closes)
+		return true, organising.New(t.client).Move(ctx, t.Treasury, poll.Job, closes)
 	})
 	return poll, closes, err
 }
@@ -88,7 +90,7 @@ func (t *town) holdOpen(ctx context.Context, job uint64) (release func()) {
 }
 
 // forgeTickets brings the honest gateway ballots after the close. Only the word of one of the poll's gateways may make one timely.
-func (t *town) forgeTickets(ctx context.Context, poll *client.Poll, closes time.Time) error {
+func (t *town) forgeTickets(ctx context.Context, poll *voting.Poll, closes time.Time) error {
 	liar, early := t.signer(t.replicaKeys[0]), closes.Add(-time.Second)
 	for i, attack := range []struct {
 		what   string
@@ -153,12 +155,12 @@ func noBeat(*api.Beat) bool { return false }
 func (t *town) dropBundles(ctx context.Context) error {
 	awaits := func(beat *api.Beat) bool { return len(beat.Polls) > 0 }
 	return errors.Join(
-		t.shutOut(ctx, "the leader drops one voter's bundles", noBeat, func(s client.ShutOut) bool { return s.CutShort }),
-		t.shutOut(ctx, "  and the beats that await that voter", awaits, client.ShutOut.Possible),
+		t.shutOut(ctx, "the leader drops one voter's bundles", noBeat, func(s observing.ShutOut) bool { return s.CutShort }),
+		t.shutOut(ctx, "  and the beats that await that voter", awaits, observing.ShutOut.Possible),
 	)
 }
 
-func (t *town) shutOut(ctx context.Context, what string, unwanted func(*api.Beat) bool, marked func(client.ShutOut) bool) error {
+func (t *town) shutOut(ctx context.Context, what string, unwanted func(*api.Beat) bool, marked func(observing.ShutOut) bool) error {
 	const victim = 1
 	poll, closes, err := t.openBriefly(ctx, shortPoll)
 	if err != nil {
@@ -170,7 +172,7 @@ func (t *town) shutOut(ctx context.Context, what string, unwanted func(*api.Beat
 	if _, err := t.job(ctx, poll.Job.Id, api.Stage_STAGE_COMPLETE); err != nil {
 		return err
 	}
-	result, err := t.client.Result(ctx, poll.Job.Id)
+	result, err := observing.New(t.client).Result(ctx, poll.Job.Id)
 	if err != nil {
 		return err
 	}

@@ -9,7 +9,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/lab/impostor"
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/protocol/authority"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
@@ -52,7 +52,7 @@ func (t *town) theft(key ed25519.PrivateKey) *rulespb.Command {
 }
 
 // stuffing returns a bundle of the liars' gateway. The first boxes are said to have its ballot, and these keys sign for them.
-func (t *town) stuffing(poll *client.Poll, keys []ed25519.PrivateKey) (*rulespb.Command, error) {
+func (t *town) stuffing(poll *voting.Poll, keys []ed25519.PrivateKey) (*rulespb.Command, error) {
 	data, err := t.ballot(poll, freeSerial, 1)
 	if err != nil {
 		return nil, err

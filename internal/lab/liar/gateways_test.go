@@ -17,6 +17,9 @@ import (
 	"github.com/quorumglass/quorumglass/audit"
 	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/observing"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 )
 
 // silentAddresses returns addresses that take a connection and say nothing.
@@ -51,9 +54,9 @@ func TestOneLiarSealsOnTwoHonestGatewaysLinesWithNoMark(t *testing.T) {
 	const favoured, unwanted = 0, 1
 	spec := town.spec(80 * time.Second)
 	spec.DecryptWindowMs = time.Minute.Milliseconds()
-	id, err := town.client.Request(ctx, town.Treasury, spec)
+	id, err := organising.New(town.client).Request(ctx, town.Treasury, spec)
 	staged(t, err)
-	poll, err := town.client.Open(ctx, id)
+	poll, err := voting.New(town.client).Open(ctx, id)
 	staged(t, err)
 	staged(t, town.vote(ctx, poll, favoured, 0))
 	data, err := town.ballot(poll, unwanted, 1)
@@ -105,13 +108,13 @@ func TestOneLiarSealsOnTwoHonestGatewaysLinesWithNoMark(t *testing.T) {
 	go func() {
 		short, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
-		_, err := town.client.Cast(client.WithCastTrace(short, client.CastTrace{GaveTicket: func(gateway string) { ticketed = append(ticketed, gateway) }}), data)
+		_, err := voting.New(town.client).Cast(voting.WithCastTrace(short, voting.CastTrace{GaveTicket: func(gateway string) { ticketed = append(ticketed, gateway) }}), data)
 		voted <- err
 	}()
 	voteErr := <-voted
 	_, err = town.job(ctx, id, api.Stage_STAGE_COMPLETE)
 	staged(t, err)
-	result, err := town.client.Result(ctx, id)
+	result, err := observing.New(town.client).Result(ctx, id)
 	staged(t, err)
 	slices.Sort(ticketed)
 	if ticketed = slices.Compact(ticketed); len(ticketed) < 2 || voteErr == nil {
@@ -128,7 +131,7 @@ func TestOneFollowerIsBothOfTheTwoGateways(t *testing.T) {
 	town, ctx := townWithOneLiar(t, Cast{1, 3, 2, false}, 11)
 	id, err := town.request(ctx, shortPoll)
 	staged(t, err)
-	poll, err := town.client.Open(ctx, id)
+	poll, err := voting.New(town.client).Open(ctx, id)
 	staged(t, err)
 	staged(t, town.vote(ctx, poll, 0, 0))
 	_, err = town.job(ctx, id, api.Stage_STAGE_COMPLETE)
@@ -159,7 +162,7 @@ func TestOneFollowerIsBothOfTheTwoGateways(t *testing.T) {
 	for range lookUps {
 		voter, err := town.newClient(ctx, town.GatewayURLs()...)
 		staged(t, err)
-		if _, err := voter.Receipt(ctx, id, 0); api.ReasonOf(err) == api.Reason_REASON_NOT_FOUND {
+		if _, err := voting.New(voter).Receipt(ctx, id, 0); api.ReasonOf(err) == api.Reason_REASON_NOT_FOUND {
 			denied++
 		}
 	}
@@ -187,7 +190,7 @@ func TestOneAnswerOfAFollowerKeepsAPollShutAfterTheLiarHasGone(t *testing.T) {
 	liarTakesTurn(ctx, t, town, 1)
 	spec := town.spec(longPoll)
 	spec.Fee = 1000
-	outcome, err := town.ledger.Write(town.truthfully(ctx), town.Treasury, &api.Write{Action: &api.Write_Request{Request: client.WithDefaults(town.Genesis, spec)}}, nil)
+	outcome, err := town.ledger.Write(town.truthfully(ctx), town.Treasury, &api.Write{Action: &api.Write_Request{Request: organising.WithDefaults(town.Genesis, spec)}}, nil)
 	staged(t, err)
 	_, err = town.job(ctx, outcome.Job, api.Stage_STAGE_VOTING)
 	staged(t, err)
@@ -197,7 +200,7 @@ func TestOneAnswerOfAFollowerKeepsAPollShutAfterTheLiarHasGone(t *testing.T) {
 	town.Ledgers[0].Stop()
 	for range 9 {
 		time.Sleep(5 * time.Second)
-		if _, err = town.client.Open(ctx, outcome.Job); err == nil {
+		if _, err = voting.New(town.client).Open(ctx, outcome.Job); err == nil {
 			return
 		}
 	}

@@ -15,7 +15,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 	"github.com/quorumglass/quorumglass/internal/lab/impostor"
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
 )
@@ -99,7 +99,7 @@ func (t *town) forgeKey(ctx context.Context) error {
 	if err := t.forgeDealings(ctx, id, dealings); err != nil {
 		return err
 	}
-	poll, err := t.client.Open(ctx, id)
+	poll, err := voting.New(t.client).Open(ctx, id)
 	if err != nil {
 		return err
 	}
@@ -205,7 +205,7 @@ func (t *town) expectUnattested(ctx context.Context, what string, w *rulespb.Wri
 }
 
 // forgeTotals offers a thousand votes in place of a poll's total, while its shares are kept back.
-func (t *town) forgeTotals(ctx context.Context, poll *client.Poll) error {
+func (t *town) forgeTotals(ctx context.Context, poll *voting.Poll) error {
 	job, err := t.job(ctx, poll.Job.Id, api.Stage_STAGE_DECRYPTING)
 	if err != nil {
 		return err

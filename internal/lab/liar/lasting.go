@@ -15,6 +15,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 	"github.com/quorumglass/quorumglass/internal/sys/sleep"
@@ -122,7 +123,7 @@ func (t *town) poisonCaches(ctx context.Context) error {
 	stop()
 	t.switchboard.herd()
 	err = until(ctx, "a voter has a receipt", func() (bool, error) {
-		poll, err := t.client.Open(ctx, id)
+		poll, err := voting.New(t.client).Open(ctx, id)
 		if err == nil {
 			err = t.vote(ctx, poll, 0, 0)
 		}
@@ -194,7 +195,7 @@ func (t *town) denyWhatIsThere(ctx context.Context) error {
 			return false, err
 		}
 		asked++
-		if _, err := voter.Receipt(ctx, t.long.Job.Id, 1); api.ReasonOf(err) == api.Reason_REASON_NOT_FOUND {
+		if _, err := voting.New(voter).Receipt(ctx, t.long.Job.Id, 1); api.ReasonOf(err) == api.Reason_REASON_NOT_FOUND {
 			denied++
 		}
 		return asked >= lookUps && lied.Load() >= lookUps/4, nil

@@ -12,6 +12,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
@@ -113,7 +114,7 @@ func (t *town) refuseShares(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	poll, err := t.client.Open(ctx, id)
+	poll, err := voting.New(t.client).Open(ctx, id)
 	if err != nil {
 		return err
 	}

@@ -11,7 +11,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 )
 
 // keepInThePast gives the last n - Q replicas no more entries, and tells them that they
@@ -46,7 +46,7 @@ func TestOneLeaderStopsHonestOperatorsWithNoFork(t *testing.T) {
 	// Members see proof of a longer log when they are drawn.
 	spec := town.spec(longPoll)
 	spec.Fee = 1000
-	outcome, err := town.ledger.Write(town.truthfully(ctx), town.Treasury, &api.Write{Action: &api.Write_Request{Request: client.WithDefaults(town.Genesis, spec)}}, nil)
+	outcome, err := town.ledger.Write(town.truthfully(ctx), town.Treasury, &api.Write{Action: &api.Write_Request{Request: organising.WithDefaults(town.Genesis, spec)}}, nil)
 	staged(t, err)
 	_, err = town.job(ctx, outcome.Job, api.Stage_STAGE_KEYGEN)
 	staged(t, err)

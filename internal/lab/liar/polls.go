@@ -10,7 +10,8 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/protocol/checkpoint/checkpointtest"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
@@ -36,7 +37,7 @@ func (t *town) spec(open time.Duration) *api.JobSpec {
 }
 
 func (t *town) request(ctx context.Context, open time.Duration) (uint64, error) {
-	return t.client.Request(ctx, t.Treasury, t.spec(open))
+	return organising.New(t.client).Request(ctx, t.Treasury, t.spec(open))
 }
 
 // nextJob returns the number that the next request will get.
@@ -54,7 +55,7 @@ func (t *town) openLongPoll(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	t.long, err = t.client.Open(ctx, id)
+	t.long, err = voting.New(t.client).Open(ctx, id)
 	if err != nil {
 		return err
 	}
@@ -66,8 +67,8 @@ func (t *town) voteInLongPoll(ctx context.Context) error {
 	return t.vote(ctx, t.long, t.longBallots, 0)
 }
 
-func (t *town) ballot(poll *client.Poll, serial uint32, option int) ([]byte, error) {
-	made, err := poll.Make(t.client.Issue(t.Treasury, poll.Job.Id, serial, 1), []client.Answer{{option}})
+func (t *town) ballot(poll *voting.Poll, serial uint32, option int) ([]byte, error) {
+	made, err := poll.Make(organising.New(t.client).Issue(t.Treasury, poll.Job.Id, serial, 1), []voting.Answer{{option}})
 	if err != nil {
 		return nil, err
 	}
@@ -75,12 +76,12 @@ func (t *town) ballot(poll *client.Poll, serial uint32, option int) ([]byte, err
 }
 
 // vote returns nil if the voter got a receipt.
-func (t *town) vote(ctx context.Context, poll *client.Poll, serial uint32, option int) error {
+func (t *town) vote(ctx context.Context, poll *voting.Poll, serial uint32, option int) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	data, err := t.ballot(poll, serial, option)
 	if err == nil {
-		_, err = t.client.Cast(ctx, data)
+		_, err = voting.New(t.client).Cast(ctx, data)
 	}
 	return err
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
@@ -36,7 +37,7 @@ func TestOneFollowerHasHonestGatewaysRefuseAWriteThatWasMade(t *testing.T) {
 	spec := town.spec(longPoll)
 	spec.Fee = 1000
 	liarTakesTurn(ctx, t, town, 2)
-	_, err = town.client.Request(ctx, town.Treasury, spec)
+	_, err = organising.New(town.client).Request(ctx, town.Treasury, spec)
 	list, listErr := town.ledger.ListJobs(town.truthfully(ctx), new(api.ListJobsRequest))
 	staged(t, listErr)
 	if refused(err) && len(list.Jobs) > 0 {

@@ -14,7 +14,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/audit"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/cosign"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/peerpb"
@@ -85,7 +85,7 @@ func (t *town) splitHistories(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	poll, err := t.client.Open(ctx, id)
+	poll, err := voting.New(t.client).Open(ctx, id)
 	if err != nil {
 		return err
 	}
@@ -171,7 +171,7 @@ func (s *split) expectNamed(ctx context.Context, id uint64) error {
 		return err
 	}
 	s.withheld.Store(false)
-	_, err = client.CheckReceipt(s.Genesis, proto.CloneOf(receipt))
+	_, err = voting.CheckReceipt(s.Genesis, proto.CloneOf(receipt))
 	s.Expect(err == nil, "split histories: one liar can fork a bare majority", "a ballot that is not counted has a receipt; its error: %v", err)
 
 	auditor, err := s.newClient(ctx, s.GatewayURLs()...)

@@ -18,6 +18,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/lab/impostor"
 	"github.com/quorumglass/quorumglass/internal/lab/trial"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
 	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
 	"github.com/quorumglass/quorumglass/internal/protocol/authority"
@@ -53,7 +54,7 @@ type town struct {
 	ledger  *ledgerclient.Client
 	client  *client.Client
 	// long is the poll that stays open throughout, and longBallots how many have voted in it.
-	long        *client.Poll
+	long        *voting.Poll
 	longBallots uint32
 	// proposals counts the commands that the liars have slipped in.
 	proposals proposer

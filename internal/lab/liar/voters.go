@@ -11,6 +11,7 @@ import (
 	"github.com/quorumglass/quorumglass/api/apiconnect"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 	"github.com/quorumglass/quorumglass/internal/protocol/checkpoint/checkpointtest"
 	"github.com/quorumglass/quorumglass/internal/protocol/intake"
@@ -41,7 +42,7 @@ func (t *town) foolVoters(ctx context.Context) error {
 
 	try := func(checkpoint string) (opening, receipt error) {
 		opening = t.openThrough(ctx, &api.GetJobResponse{Job: job, Key: key, Proof: log.Prove(checkpoint, job.Leaves[0], job.Leaves[1], keyed[0])})
-		_, receipt = client.CheckReceipt(t.Genesis, &api.Receipt{Job: job.Id, Serial: freeSerial, BallotDigest: ballotDigest, Row: rows.Prove(counted[0], 0), Proof: log.Prove(checkpoint, counted...)})
+		_, receipt = voting.CheckReceipt(t.Genesis, &api.Receipt{Job: job.Id, Serial: freeSerial, BallotDigest: ballotDigest, Row: rows.Prove(counted[0], 0), Proof: log.Prove(checkpoint, counted...)})
 		return opening, receipt
 	}
 	sign := func(keys []ed25519.PrivateKey) string { return checkpointtest.Sign(t.Genesis, log.Head(), keys...) }
@@ -71,7 +72,7 @@ func (t *town) openThrough(ctx context.Context, answer *api.GetJobResponse) erro
 	}
 	voter, err := t.newClient(ctx, "http://"+address)
 	if err == nil {
-		_, err = voter.Open(ctx, t.long.Job.Id)
+		_, err = voting.New(voter).Open(ctx, t.long.Job.Id)
 	}
 	return err
 }

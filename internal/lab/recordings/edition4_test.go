@@ -9,7 +9,8 @@ import (
 
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
 	"github.com/quorumglass/quorumglass/internal/lab/recordings"
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules"
 )
 
@@ -25,7 +26,7 @@ func (r resumed) awaitEdition(want uint32) {
 
 func (r resumed) releaseLocked() {
 	p := r.poll("locked")
-	r.check(p, r.Client.Release(r.Context(), r.Treasury, p.ID))
+	r.check(p, organising.New(r.Client).Release(r.Context(), r.Treasury, p.ID))
 	r.checkEnd(p)
 }
 
@@ -42,7 +43,7 @@ func TestANetworkOfVersion3EntersEdition4WithItsPollsOpen(t *testing.T) {
 		r.checkBalances()
 
 		fresh := r.Request(r.Spec(10 * time.Second))
-		_, err := fresh.Vote(0, client.Answer{2})
+		_, err := fresh.Vote(0, voting.Answer{2})
 		if counts := fresh.Result().Counts; err != nil || !slices.Equal(counts, []uint64{0, 0, 1}) {
 			r.t.Errorf("a new poll counted %v; %v", counts, err)
 		}

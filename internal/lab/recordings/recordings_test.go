@@ -13,6 +13,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
 	"github.com/quorumglass/quorumglass/internal/lab/recordings"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
@@ -54,7 +55,7 @@ func (r resumed) vote(p *recordings.Poll) {
 	cast := func(vote recordings.Vote) error {
 		pass, err := client.ParsePass(vote.Pass)
 		r.check(p, err)
-		_, err = r.Open(p.ID).VoteWith(pass, client.Answer{vote.Choice})
+		_, err = r.Open(p.ID).VoteWith(pass, voting.Answer{vote.Choice})
 		return err
 	}
 	for _, vote := range p.Unused {
@@ -71,7 +72,7 @@ func (r resumed) vote(p *recordings.Poll) {
 		}
 	}
 	for _, vote := range p.InDoubt {
-		_, err := r.Client.Cast(r.Context(), r.recording.Read(r.t, vote.Ballot))
+		_, err := voting.New(r.Client).Cast(r.Context(), r.recording.Read(r.t, vote.Ballot))
 		r.check(p, err)
 	}
 }
@@ -81,11 +82,11 @@ func (r resumed) checkReceipts(p *recordings.Poll) {
 	for _, vote := range p.Counted {
 		old := new(api.Receipt)
 		r.check(p, api.FromJSON(r.recording.Read(r.t, vote.Receipt), old))
-		_, err := client.CheckReceipt(r.Genesis, old)
+		_, err := voting.CheckReceipt(r.Genesis, old)
 		r.check(p, err)
 		_, err = r.Client.Checkpoint(r.Context(), old.GetProof().GetCheckpoint())
 		r.check(p, err)
-		again, err := r.Client.Receipt(r.Context(), p.ID, vote.Serial)
+		again, err := voting.New(r.Client).Receipt(r.Context(), p.ID, vote.Serial)
 		r.check(p, err)
 		if !bytes.Equal(again.GetBallotDigest(), old.GetBallotDigest()) {
 			r.t.Errorf("%s: voter %d has another ballot now", p.Name, vote.Serial)

@@ -12,6 +12,8 @@ import (
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
 	"github.com/quorumglass/quorumglass/internal/lab/recordings"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 )
 
@@ -28,7 +30,7 @@ func TestAPollThatVersion2SealedAnswersItsBallotsAsBefore(t *testing.T) {
 			batch, err = apiconnect.NewGatewayServiceClient(web, gateway).GetBallots(ctx, &api.GetBallotsRequest{Job: p.ID})
 			return err
 		})
-		poll, err := r.Client.Open(r.Context(), p.ID)
+		poll, err := voting.New(r.Client).Open(r.Context(), p.ID)
 		r.check(p, err)
 		counted := batch.Ballots[0]
 		signed, err := poll.Crypto().CheckSigned(counted)
@@ -43,12 +45,12 @@ func TestAPollThatVersion2SealedAnswersItsBallotsAsBefore(t *testing.T) {
 
 		pass, err := client.ParsePass(p.Counted[0].Pass)
 		r.check(p, err)
-		second, err := poll.Make(pass, []client.Answer{{0}})
+		second, err := poll.Make(pass, []voting.Answer{{0}})
 		r.check(p, err)
 		if _, err := post(rpc.CastPath, second.Data); api.ReasonOf(err) != api.Reason_REASON_ALREADY_VOTED {
 			r.t.Errorf("a voter's second ballot got %v", err)
 		}
-		late, err := poll.Make(r.Client.PassFor(r.Treasury, poll.Job, client.Voter{Serial: poll.Job.Spec().MaxVoters - 1, Weight: 1}), []client.Answer{{0}})
+		late, err := poll.Make(organising.New(r.Client).PassFor(r.Treasury, poll.Job, organising.Voter{Serial: poll.Job.Spec().MaxVoters - 1, Weight: 1}), []voting.Answer{{0}})
 		r.check(p, err)
 		if _, err := post(rpc.CastPath, late.Data); api.ReasonOf(err) != api.Reason_REASON_TOO_LATE {
 			r.t.Errorf("a voter who had not voted got %v", err)

@@ -12,7 +12,8 @@ import (
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
 	"github.com/quorumglass/quorumglass/internal/lab/recordings"
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/node/operator"
 	"github.com/quorumglass/quorumglass/internal/node/operator/keyring"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
@@ -151,19 +152,19 @@ func TestOrganisersCarryOnAfterTheUpgrade(t *testing.T) {
 				r.t.Errorf("%s: got %v, want %v", what, err, want)
 			}
 		}
-		wantRefusal("revoking a pass that voted before", r.Client.Revoke(r.Context(), r.Treasury, p.ID, p.Counted[0].Serial), api.Reason_REASON_ALREADY_VOTED)
-		r.check(p, r.Client.Revoke(r.Context(), r.Treasury, p.ID, 60))
-		_, err := carried.Vote(60, client.Answer{1})
+		wantRefusal("revoking a pass that voted before", organising.New(r.Client).Revoke(r.Context(), r.Treasury, p.ID, p.Counted[0].Serial), api.Reason_REASON_ALREADY_VOTED)
+		r.check(p, organising.New(r.Client).Revoke(r.Context(), r.Treasury, p.ID, 60))
+		_, err := carried.Vote(60, voting.Answer{1})
 		wantRefusal("a pass that is revoked now", err, api.Reason_REASON_REVOKED)
-		r.check(p, r.Client.Enlarge(r.Context(), r.Treasury, p.ID, 110))
-		_, err = carried.Vote(109, client.Answer{1})
+		r.check(p, organising.New(r.Client).Enlarge(r.Context(), r.Treasury, p.ID, 110))
+		_, err = carried.Vote(109, voting.Answer{1})
 		r.check(p, err)
 		p.Unused = []recordings.Vote{{Weight: 1, Choice: 1}}
 
 		sealed := r.Open(r.poll("decrypting").ID)
-		_, err = sealed.Vote(0, client.Answer{1})
+		_, err = sealed.Vote(0, voting.Answer{1})
 		wantRefusal("a used pass of a poll that was sealed before", err, api.Reason_REASON_ALREADY_VOTED)
-		_, err = sealed.Vote(60, client.Answer{1})
+		_, err = sealed.Vote(60, voting.Answer{1})
 		wantRefusal("an unused one", err, api.Reason_REASON_TOO_LATE)
 
 		fresh := r.Request(r.Spec(20 * time.Second))
@@ -172,7 +173,7 @@ func TestOrganisersCarryOnAfterTheUpgrade(t *testing.T) {
 				r.t.Errorf("operator %x has a new key", member.Operator)
 			}
 		}
-		_, err = fresh.Vote(0, client.Answer{2})
+		_, err = fresh.Vote(0, voting.Answer{2})
 		if counts := fresh.Result().Counts; err != nil || fresh.Job.Spec().Version != records.Version || !slices.Equal(counts, []uint64{0, 0, 1}) {
 			r.t.Errorf("a new poll of version %d counted %v; %v", fresh.Job.Spec().Version, counts, err)
 		}

@@ -19,7 +19,8 @@ import (
 	"github.com/quorumglass/quorumglass/internal/lab/impostor"
 	"github.com/quorumglass/quorumglass/internal/lab/trial"
 	"github.com/quorumglass/quorumglass/internal/lab/workload"
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 	"github.com/quorumglass/quorumglass/internal/net/transport"
@@ -188,15 +189,15 @@ func (b *box) finishConducts(ctx context.Context, like *target) error {
 	}
 	spec := proto.CloneOf(like.record.Spec())
 	spec.ClosesMs, spec.MaxVoters, spec.MaxWeight, spec.Fee, spec.MaxCharge = time.Now().Add(time.Hour).UnixMilli(), 500, 500, 0, 0
-	id, err := c.Request(ctx, b.scene.Network.Treasury, spec)
+	id, err := organising.New(c).Request(ctx, b.scene.Network.Treasury, spec)
 	if err != nil {
 		return err
 	}
-	poll, err := c.Open(ctx, id)
+	poll, err := voting.New(c).Open(ctx, id)
 	for serial := uint32(0); err == nil && last.Load() == 0; serial++ {
 		var data []byte
-		if data, _, err = poll.Crypto().Make(c.Issue(b.scene.Registrar, id, serial, 1), []client.Answer{{0}}); err == nil {
-			_, err = c.Cast(ctx, data)
+		if data, _, err = poll.Crypto().Make(organising.New(c).Issue(b.scene.Registrar, id, serial, 1), []voting.Answer{{0}}); err == nil {
+			_, err = voting.New(c).Cast(ctx, data)
 		}
 		sleep.For(ctx, 100*time.Millisecond)
 	}

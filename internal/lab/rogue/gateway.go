@@ -15,6 +15,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/lab/impostor"
 	"github.com/quorumglass/quorumglass/internal/lab/trial"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 )
 
 // The polls of Gateway.
@@ -130,7 +131,7 @@ func (g *gateway) cast(ctx context.Context, data []byte) (*api.Receipt, error) {
 		return nil, err
 	}
 	defer c.Close()
-	receipt, err := c.Cast(ctx, data)
+	receipt, err := voting.New(c).Cast(ctx, data)
 	if err == nil {
 		g.mu.Lock()
 		defer g.mu.Unlock()

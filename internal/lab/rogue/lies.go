@@ -15,6 +15,8 @@ import (
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	"github.com/quorumglass/quorumglass/internal/lab/trial"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/observing"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/sys/sleep"
@@ -121,7 +123,7 @@ func (g *gateway) lieToReaders(ctx context.Context) error {
 	t, other := g.targets[liedTo], g.targets[crowded]
 	falseKey, falseDigest := other.Key.Bytes(), other.Key.Digest()
 	open := func(ctx context.Context, c *client.Client) error {
-		p, err := c.Open(ctx, t.Number)
+		p, err := voting.New(c).Open(ctx, t.Number)
 		if err == nil && (p.Crypto().Key.Digest() != t.Key.Digest() || !proto.Equal(p.Job.Spec(), t.record.Spec())) {
 			return errFooled
 		}
@@ -158,7 +160,7 @@ func (g *gateway) lieToReaders(ctx context.Context) error {
 		return err
 	}
 	result := func(ctx context.Context, c *client.Client) error {
-		r, err := c.Result(ctx, t.Number)
+		r, err := observing.New(c).Result(ctx, t.Number)
 		if err == nil && !slices.Equal(r.Counts, final.GetFinal().GetCounts()) {
 			return errFooled
 		}
@@ -242,7 +244,7 @@ func (g *gateway) awaitPastSilence(ctx context.Context, t *target) {
 	c, clientErr := g.client(l, 0, honestURLs(g.scene)...)
 	if err = errors.Join(err, clientErr); err == nil {
 		defer c.Close()
-		observer := c.NewObserver()
+		observer := observing.New(c).NewObserver()
 		defer observer.Close()
 		_, err = observer.Await(ctx, t.Number)
 	}

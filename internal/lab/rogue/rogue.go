@@ -17,6 +17,8 @@ import (
 	"github.com/quorumglass/quorumglass/internal/lab/trial"
 	"github.com/quorumglass/quorumglass/internal/lab/workload"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 )
 
 // rogues is how many members are dishonest. They are the first operators.
@@ -42,7 +44,7 @@ func newTarget(ctx context.Context, scene *lab.Scene, poll int) (*target, error)
 	if err != nil {
 		return nil, err
 	}
-	opened, err := scene.Client.Open(ctx, job.GetId())
+	opened, err := voting.New(scene.Client).Open(ctx, job.GetId())
 	if err != nil {
 		return nil, err
 	}
@@ -51,7 +53,7 @@ func newTarget(ctx context.Context, scene *lab.Scene, poll int) (*target, error)
 
 // pass returns the real credential of a corrupt voter: one of the last two serials.
 func (t *target) pass(which uint32) client.Pass {
-	return t.scene.Client.Issue(t.scene.Registrar, t.Number, t.Job.Params().MaxBallots-1-which, 1)
+	return organising.New(t.scene.Client).Issue(t.scene.Registrar, t.Number, t.Job.Params().MaxBallots-1-which, 1)
 }
 
 // forFirst returns counts in which only the first option has votes.
@@ -63,7 +65,7 @@ func (t *target) forFirst(votes uint64) []uint64 {
 
 // validBallot makes a corrupt voter's ballot, with nothing wrong with it.
 func (t *target) validBallot(which uint32) ([]byte, error) {
-	data, _, err := t.Make(t.pass(which), []client.Answer{{0}})
+	data, _, err := t.Make(t.pass(which), []voting.Answer{{0}})
 	return data, err
 }
 

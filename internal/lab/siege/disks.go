@@ -13,7 +13,8 @@ import (
 	"github.com/quorumglass/quorumglass/internal/lab/impostor"
 	"github.com/quorumglass/quorumglass/internal/lab/trial"
 	"github.com/quorumglass/quorumglass/internal/lab/usage"
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 )
 
 const (
@@ -32,7 +33,7 @@ const (
 type filler struct {
 	*spender
 	gateway *impostor.Gateway
-	poll    *client.Poll
+	poll    *voting.Poll
 	ballots [][]byte
 }
 
@@ -42,13 +43,13 @@ func (r *spender) newFiller(ctx context.Context) (*filler, error) {
 	spec := r.junk(2 * time.Hour)
 	spec.Threshold, spec.MaxVoters = trial.Threshold, fillerVoters
 	spec.Gateways, spec.EarliestCloseMs = []*api.Gateway{f.gateway.Named()}, time.Now().Add(time.Minute).UnixMilli() // so that it may beat
-	id, err := r.scene.Client.Request(ctx, r.key, spec)
+	id, err := organising.New(r.scene.Client).Request(ctx, r.key, spec)
 	if err == nil {
-		f.poll, err = r.scene.Client.Open(ctx, id)
+		f.poll, err = voting.New(r.scene.Client).Open(ctx, id)
 	}
 	for i := 0; err == nil && i < len(f.ballots); i++ {
-		pass := r.scene.Client.Issue(r.key, id, uint32(i%fillerVoters), 1)
-		f.ballots[i], _, err = f.poll.Crypto().Make(pass, []client.Answer{{0}})
+		pass := organising.New(r.scene.Client).Issue(r.key, id, uint32(i%fillerVoters), 1)
+		f.ballots[i], _, err = f.poll.Crypto().Make(pass, []voting.Answer{{0}})
 	}
 	return f, err
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	"github.com/quorumglass/quorumglass/internal/lab/impostor"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 	"github.com/quorumglass/quorumglass/internal/protocol/intake"
 )
@@ -62,7 +63,7 @@ func (f *fort) junkBallots(ctx context.Context, own *impostor.Gateway, poll *bal
 	unsigned := func(data []byte) []byte {
 		return slices.Concat(data[:len(data)-ed25519.SignatureSize], ed25519.Sign(own.Secret, nil))
 	}
-	pass, falsePass, nowhere := f.client.Issue(f.Treasury, poll.Number, 1, 1), f.client.Issue(own.Secret, poll.Number, 2, 1), elsewhere(poll, 1<<20)
+	pass, falsePass, nowhere := organising.New(f.client).Issue(f.Treasury, poll.Number, 1, 1), organising.New(f.client).Issue(own.Secret, poll.Number, 2, 1), elsewhere(poll, 1<<20)
 	stub := blankStub(poll, pass)
 	for _, junk := range []struct {
 		what             string

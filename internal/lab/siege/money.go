@@ -11,6 +11,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 	"github.com/quorumglass/quorumglass/internal/lab/trial"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
@@ -93,18 +94,18 @@ func (r *spender) askWithNoFee(ctx context.Context) error {
 func (r *spender) holdPlace(ctx context.Context) error {
 	spec := r.junk(ninetyDays)
 	spec.Committee, spec.Threshold = 2, 2 // the cheapest, if the network allows it
-	_, err := r.scene.Client.Request(ctx, r.key, spec)
+	_, err := organising.New(r.scene.Client).Request(ctx, r.key, spec)
 	return err
 }
 
 // askAgain is one try at buying a committee.
 func (r *spender) askAgain(ctx context.Context) error {
-	id, err := r.scene.Client.Request(ctx, r.key, r.junk(2*time.Hour))
+	id, err := organising.New(r.scene.Client).Request(ctx, r.key, r.junk(2*time.Hour))
 	for err == nil {
 		var job *api.Job
 		job, err = r.scene.Client.Job(ctx, id)
 		if job.GetDrawn() != nil {
-			return r.scene.Client.Cancel(ctx, r.key, id)
+			return organising.New(r.scene.Client).Cancel(ctx, r.key, id)
 		}
 		sleep.For(ctx, spendPace)
 	}

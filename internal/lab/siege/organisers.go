@@ -15,7 +15,8 @@ import (
 	"github.com/quorumglass/quorumglass/api/apiconnect"
 	"github.com/quorumglass/quorumglass/internal/lab/impostor"
 	"github.com/quorumglass/quorumglass/internal/lab/trial"
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 	"github.com/quorumglass/quorumglass/internal/protocol/intake"
@@ -97,7 +98,7 @@ func (f *fort) floodWithStubs(ctx context.Context) error {
 			voters = int(poll.Job.Spec().MaxVoters)
 		}
 		err = cmp.Or(err, each(voters, 32, func(serial int) error {
-			post := rpc.Post{Path: rpc.StubPath, Body: blankStub(poll.Crypto(), f.client.Issue(f.Treasury, poll.Job.Id, uint32(serial), 1))}
+			post := rpc.Post{Path: rpc.StubPath, Body: blankStub(poll.Crypto(), organising.New(f.client).Issue(f.Treasury, poll.Job.Id, uint32(serial), 1))}
 			ctx, hangUp := context.WithCancel(ctx)
 			defer hangUp()
 			post.Held = func(rpc.Place, string) {
@@ -123,7 +124,7 @@ func (f *fort) floodWithStubs(ctx context.Context) error {
 }
 
 // openWithGateways opens a poll that names so many new gateways as its own.
-func (f *fort) openWithGateways(ctx context.Context, count int) (poll *client.Poll, own []*impostor.Gateway, err error) {
+func (f *fort) openWithGateways(ctx context.Context, count int) (poll *voting.Poll, own []*impostor.Gateway, err error) {
 	spec := f.spec(len(f.Operators), len(f.Operators))
 	spec.EarliestCloseMs = time.Now().Add(time.Minute).UnixMilli() // so that they may beat
 	for i := range count {

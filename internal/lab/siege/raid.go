@@ -18,6 +18,8 @@ import (
 	"github.com/quorumglass/quorumglass/internal/lab/relay"
 	"github.com/quorumglass/quorumglass/internal/lab/trial"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 	"github.com/quorumglass/quorumglass/internal/net/transport"
@@ -146,17 +148,17 @@ func (f *fort) request(ctx context.Context, spec *api.JobSpec) (uint64, error) {
 }
 
 // open requests a poll, and waits for its key.
-func (f *fort) open(ctx context.Context, spec *api.JobSpec) (*client.Poll, error) {
+func (f *fort) open(ctx context.Context, spec *api.JobSpec) (*voting.Poll, error) {
 	id, err := f.request(ctx, spec)
 	if err != nil {
 		return nil, err
 	}
-	return f.client.Open(ctx, id)
+	return voting.New(f.client).Open(ctx, id)
 }
 
 // openMany opens so many polls, a few at a time.
-func (f *fort) openMany(ctx context.Context, count int, spec func() *api.JobSpec) ([]*client.Poll, error) {
-	polls := make([]*client.Poll, count)
+func (f *fort) openMany(ctx context.Context, count int, spec func() *api.JobSpec) ([]*voting.Poll, error) {
+	polls := make([]*voting.Poll, count)
 	return polls, each(count, 4, func(i int) (err error) {
 		polls[i], err = f.open(ctx, spec())
 		return err
@@ -174,17 +176,17 @@ func each(n, atOnce int, do func(int) error) error {
 }
 
 // freshBallots returns new ballots of a poll's first so many voters.
-func (f *fort) freshBallots(poll *client.Poll, voters int) ([][]byte, error) {
+func (f *fort) freshBallots(poll *voting.Poll, voters int) ([][]byte, error) {
 	ballots := make([][]byte, voters)
 	return ballots, each(voters, 4, func(serial int) (err error) {
-		pass := f.client.Issue(f.Treasury, poll.Job.Id, uint32(serial), 1)
-		ballots[serial], _, err = poll.Crypto().Make(pass, []client.Answer{{serial % 2}})
+		pass := organising.New(f.client).Issue(f.Treasury, poll.Job.Id, uint32(serial), 1)
+		ballots[serial], _, err = poll.Crypto().Make(pass, []voting.Answer{{serial % 2}})
 		return err
 	})
 }
 
 // vote has a poll's first so many voters send their ballots together, once each, and wants a receipt for all.
-func (f *fort) vote(ctx context.Context, poll *client.Poll, voters int) error {
+func (f *fort) vote(ctx context.Context, poll *voting.Poll, voters int) error {
 	ballots, err := f.freshBallots(poll, voters)
 	if err != nil {
 		return err

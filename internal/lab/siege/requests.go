@@ -16,6 +16,8 @@ import (
 	"github.com/quorumglass/quorumglass/api/apiconnect"
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 	"github.com/quorumglass/quorumglass/internal/sys/sleep"
@@ -103,13 +105,13 @@ func costlyReads(job *api.Job) []request {
 
 // falseBallots have passes from the attacker: for the open poll, and for polls that do not exist.
 func (s *siege) falseBallots(ctx context.Context, job uint64) ([]request, error) {
-	poll, err := s.scene.Client.Open(ctx, job)
+	poll, err := voting.New(s.scene.Client).Open(ctx, job)
 	if err != nil {
 		return nil, err
 	}
 	registrar := ed25519.NewKeyFromSeed(bytes.Repeat([]byte{1}, ed25519.SeedSize))
-	pass := s.scene.Client.Issue(registrar, job, 0, 1)
-	forged, _, err := poll.Crypto().Make(pass, []client.Answer{{}})
+	pass := organising.New(s.scene.Client).Issue(registrar, job, 0, 1)
+	forged, _, err := poll.Crypto().Make(pass, []voting.Answer{{}})
 	if err != nil {
 		return nil, err
 	}

@@ -20,6 +20,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/lab/trial"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
@@ -123,7 +124,7 @@ func (f *fort) castForNoPoll(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	pass := f.client.Issue(f.Treasury, poll.Job.Id, 0, 1)
+	pass := organising.New(f.client).Issue(f.Treasury, poll.Job.Id, 0, 1)
 	link, url := target{from: strangersAddress, node: f.Gateways[0]}.client(true)
 	ended := f.repeat(ctx, 200, func(number int) {
 		path := []string{rpc.CastPath, rpc.StubPath}[number%2]

@@ -16,6 +16,8 @@ import (
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 	"github.com/quorumglass/quorumglass/internal/lab/impostor"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
@@ -139,11 +141,11 @@ func (w *town) seeItReturn() {
 	w.must(err)
 	defer c.Close()
 	job := w.seatAll()
-	poll, err := c.Open(w.ctx, job.Id)
+	poll, err := voting.New(c).Open(w.ctx, job.Id)
 	w.must(err)
-	ballot, err := poll.Make(c.Issue(w.Treasury, job.Id, 0, 1), []client.Answer{{1}})
+	ballot, err := poll.Make(organising.New(c).Issue(w.Treasury, job.Id, 0, 1), []voting.Answer{{1}})
 	w.must(err)
-	_, err = c.Cast(w.ctx, ballot.Data)
+	_, err = voting.New(c).Cast(w.ctx, ballot.Data)
 	w.must(err)
 	w.await(job.Id, api.Stage_STAGE_COMPLETE)
 	if record := w.record(w.idler); record.Misses > 0 {

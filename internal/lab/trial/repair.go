@@ -15,6 +15,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/lab/faults"
 	"github.com/quorumglass/quorumglass/internal/lab/impostor"
 	"github.com/quorumglass/quorumglass/internal/lab/workload"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 )
@@ -77,7 +78,7 @@ func holdVoters(t *Trial) *turnstile {
 	t.Script.Cast = func(ctx context.Context, data []byte) (*api.Receipt, error) {
 		voters.RLock()
 		defer voters.RUnlock()
-		return voters.scene.Client.Cast(ctx, data)
+		return voting.New(voters.scene.Client).Cast(ctx, data)
 	}
 	return voters
 }

@@ -17,7 +17,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 	"github.com/quorumglass/quorumglass/internal/lab"
 	"github.com/quorumglass/quorumglass/internal/lab/impostor"
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/node/operator/keyring"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
@@ -38,7 +38,7 @@ type thief struct {
 }
 
 func newThief(ctx context.Context, scene *lab.Scene, poll int, job *api.Job, secrets []*bfv.OperatorSecret) (*thief, error) {
-	opened, err := scene.Client.Open(ctx, job.GetId())
+	opened, err := voting.New(scene.Client).Open(ctx, job.GetId())
 	if err != nil {
 		return nil, err
 	}
@@ -66,7 +66,7 @@ func newThief(ctx context.Context, scene *lab.Scene, poll int, job *api.Job, sec
 		return nil, err
 	}
 	for _, b := range t.ballots {
-		t.votes[b.Serial], err = t.context.Params().Counts(b.Stub.AsVoter(), []client.Answer{submissions[b.Serial].Answer})
+		t.votes[b.Serial], err = t.context.Params().Counts(b.Stub.AsVoter(), []voting.Answer{submissions[b.Serial].Answer})
 		if err != nil {
 			return nil, err
 		}

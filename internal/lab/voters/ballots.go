@@ -9,18 +9,20 @@ import (
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 	"github.com/quorumglass/quorumglass/internal/lab/plan"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 )
 
 // makeBallots returns the bytes of each of a voter's submissions.
 func (c *Crowd) makeBallots(v *voter) ([][]byte, error) {
-	pass := c.Client.IssueInGroup(c.Registrar, v.poll.Job.GetId(), uint32(v.serial), v.plan.Weight(v.serial), uint32(v.plan.GroupOf(v.serial)))
+	pass := organising.New(c.Client).IssueInGroup(c.Registrar, v.poll.Job.GetId(), uint32(v.serial), v.plan.Weight(v.serial), uint32(v.plan.GroupOf(v.serial)))
 	ballots := make([][]byte, len(v.numbers))
 	code := ballot.NewChangeCode()
 	last := 0 // the ballot that the next change replaces
 	for i, number := range v.numbers {
 		submission := v.submissions[number]
-		answers := []client.Answer{submission.Answer}
-		made, err := new(client.Ballot), error(nil)
+		answers := []voting.Answer{submission.Answer}
+		made, err := new(voting.Ballot), error(nil)
 		switch {
 		case submission.Kind == plan.Resent:
 			made.Data = ballots[0]
@@ -42,7 +44,7 @@ func (c *Crowd) makeBallots(v *voter) ([][]byte, error) {
 	return ballots, nil
 }
 
-func change(p *client.Poll, pass client.Pass, code client.ChangeCode, parent []byte, answers []client.Answer) (*client.Ballot, error) {
+func change(p *voting.Poll, pass client.Pass, code voting.ChangeCode, parent []byte, answers []voting.Answer) (*voting.Ballot, error) {
 	stub, err := ballot.StubOf(parent)
 	if err != nil {
 		return nil, err
@@ -52,7 +54,7 @@ func change(p *client.Poll, pass client.Pass, code client.ChangeCode, parent []b
 
 // Spoil makes a submission that is wrong in one way only, which the public client
 // will not do.
-func (c *Crowd) Spoil(kind plan.Kind, p *client.Poll, pass client.Pass, answers []client.Answer) ([]byte, error) {
+func (c *Crowd) Spoil(kind plan.Kind, p *voting.Poll, pass client.Pass, answers []voting.Answer) ([]byte, error) {
 	crypto := p.Crypto()
 	switch kind {
 	case plan.Illegal:
@@ -61,7 +63,7 @@ func (c *Crowd) Spoil(kind plan.Kind, p *client.Poll, pass client.Pass, answers 
 		rand.Read(pass.Seed[:])
 	case plan.Ineligible:
 		_, stranger, _ := ed25519.GenerateKey(nil) // it fails only with a reader of ours
-		pass = c.Client.IssueInGroup(stranger, pass.RollID(), pass.Serial, pass.Weight, pass.Group)
+		pass = organising.New(c.Client).IssueInGroup(stranger, pass.RollID(), pass.Serial, pass.Weight, pass.Group)
 	}
 	data, _, err := crypto.Make(pass, answers)
 	if err == nil && kind == plan.Garbage {
@@ -77,7 +79,7 @@ func (c *Crowd) Spoil(kind plan.Kind, p *client.Poll, pass client.Pass, answers 
 
 // illegal encrypts a vote that is stuffed, and signs it with the proof of the
 // honest vote that has the same randomness.
-func illegal(crypto *ballot.Poll, pass client.Pass, answers []client.Answer) ([]byte, error) {
+func illegal(crypto *ballot.Poll, pass client.Pass, answers []voting.Answer) ([]byte, error) {
 	var seed [bfv.SeedSize]byte
 	rand.Read(seed[:])
 	voter := crypto.Header(pass.Credential).AsVoter()
@@ -90,7 +92,7 @@ func illegal(crypto *ballot.Poll, pass client.Pass, answers []client.Answer) ([]
 		return nil, err
 	}
 	if len(counts) == 0 { // a transferable vote has nothing to stuff, so it gets another ranking
-		other, _, err := crypto.Job.EncryptVote(crypto.Key, voter, []client.Answer{slices.Concat(answers[0][1:], answers[0][:1])}, seed)
+		other, _, err := crypto.Job.EncryptVote(crypto.Key, voter, []voting.Answer{slices.Concat(answers[0][1:], answers[0][:1])}, seed)
 		if err != nil {
 			return nil, err
 		}

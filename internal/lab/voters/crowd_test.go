@@ -10,13 +10,14 @@ import (
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
 	"github.com/quorumglass/quorumglass/internal/lab/history"
 	"github.com/quorumglass/quorumglass/internal/lab/plan"
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 )
 
 func TestAVoterWhoCastsAgainShowsTheirTickets(t *testing.T) {
 	bubble.Run(t, bubble.Config{Shards: 1}, func(t *testing.T, n *bubble.Network) {
 		poll := n.Request(n.Spec(15 * time.Second))
-		ballot, err := poll.Make(n.Client.PassFor(n.Treasury, poll.Job, client.Voter{Weight: 1}), []client.Answer{{0}})
+		ballot, err := poll.Make(organising.New(n.Client).PassFor(n.Treasury, poll.Job, organising.Voter{Weight: 1}), []voting.Answer{{0}})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -27,12 +28,12 @@ func TestAVoterWhoCastsAgainShowsTheirTickets(t *testing.T) {
 				defer n.Gateways[0].Kill()
 				brief, cancel := context.WithTimeout(ctx, 2*time.Second)
 				defer cancel()
-				return n.Client.Cast(brief, data)
+				return voting.New(n.Client).Cast(brief, data)
 			}
 			time.Sleep(time.Until(poll.Closes) + 5*time.Second)
 			n.Boxes[0].Start()
 			n.Gateways[0].Start()
-			receipt, err = n.Client.Cast(ctx, data)
+			receipt, err = voting.New(n.Client).Cast(ctx, data)
 			return receipt, err
 		}
 		crowd := New(Config{Cast: cast, Log: history.NewLog(io.Discard, history.Run{Start: time.Now()})})

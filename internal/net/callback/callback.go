@@ -19,6 +19,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/observing"
 	"github.com/quorumglass/quorumglass/internal/net/outside"
 	"github.com/quorumglass/quorumglass/internal/protocol/seal"
 	"github.com/quorumglass/quorumglass/internal/sys/sleep"
@@ -179,13 +180,13 @@ func (r Receiver) tell(ctx context.Context, ending Ending, failed func(error)) e
 }
 
 func awaitEnd(ctx context.Context, c *client.Client, poll uint64) (*api.Job, error) {
-	observer := c.NewObserver()
+	observer := observing.New(c).NewObserver()
 	defer observer.Close()
 	result, err := observer.Await(ctx, poll)
 	if failed, ok := errors.AsType[*client.FailedError](err); ok {
 		return failed.Job, nil
 	}
-	if locked, ok := errors.AsType[*client.LockedError](err); ok {
+	if locked, ok := errors.AsType[*observing.LockedError](err); ok {
 		return locked.Job, nil
 	}
 	if err != nil {

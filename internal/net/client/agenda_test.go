@@ -13,28 +13,30 @@ import (
 	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/lab/memnet"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
 // motions opens polls of one new standing roll.
 func motions(n *bubble.Network, specs ...*api.JobSpec) (polls []*bubble.Poll) {
-	roll := must(n.Client.MakeRoll(n.Context(), n.Treasury, &api.MakeRoll{Registrar: keyfile.Public(n.Treasury), Size: 10}))
+	roll := must(organising.New(n.Client).MakeRoll(n.Context(), n.Treasury, &api.MakeRoll{Registrar: keyfile.Public(n.Treasury), Size: 10}))
 	for _, spec := range specs {
-		polls = append(polls, n.Open(must(n.Client.RequestOnRoll(n.Context(), n.Treasury, n.Treasury, must(n.Client.GetRoll(n.Context(), roll)), spec))))
+		polls = append(polls, n.Open(must(organising.New(n.Client).RequestOnRoll(n.Context(), n.Treasury, n.Treasury, must(organising.New(n.Client).GetRoll(n.Context(), roll)), spec))))
 	}
 	return polls
 }
 
 // voteByLink votes with a pass of a poll's roll, and names no poll.
 func voteByLink(n *bubble.Network, c *client.Client, of *bubble.Poll, serial uint32) error {
-	pass := n.Client.PassFor(n.Treasury, of.Job, client.Voter{Serial: serial, Weight: 1})
-	poll, err := c.OpenFor(n.Context(), pass)
+	pass := organising.New(n.Client).PassFor(n.Treasury, of.Job, organising.Voter{Serial: serial, Weight: 1})
+	poll, err := voting.New(c).OpenFor(n.Context(), pass)
 	if err != nil {
 		return err
 	}
-	ctx := client.WithCastTrace(n.Context(), client.CastTrace{Confirm: c.Confirmation(poll)})
-	_, err = c.Cast(ctx, must(poll.Make(pass, []client.Answer{{1}})).Data)
+	ctx := voting.WithCastTrace(n.Context(), voting.CastTrace{Confirm: voting.New(c).Confirmation(poll)})
+	_, err = voting.New(c).Cast(ctx, must(poll.Make(pass, []voting.Answer{{1}})).Data)
 	return err
 }
 
@@ -50,7 +52,7 @@ func TestALiarBesideASlowGatewaySteersNoVote(t *testing.T) {
 		} {
 			serial++
 			err := voteByLink(n, besideALaggard(t, n, editing("GetAgenda", lie)), polls[0], serial)
-			if choice, ok := errors.AsType[*client.ChoiceError](err); !ok || len(choice.Open) != 2 {
+			if choice, ok := errors.AsType[*voting.ChoiceError](err); !ok || len(choice.Open) != 2 {
 				t.Errorf("if it %s: got %v; want a choice of two polls", name, err)
 			}
 		}
@@ -108,9 +110,9 @@ func voteDuringAnUnseenMotion(t *testing.T, restarts, byAnother bool) {
 			_, requester, _ = ed25519.GenerateKey(nil)
 			noError(t, chair.Transfer(n.Context(), n.Treasury, keyfile.Public(requester), 1_000_000))
 		}
-		must(through(t, n, 0).Open(n.Context(), long.ID))
+		must(voting.New(through(t, n, 0)).Open(n.Context(), long.ID))
 		n.Gateways[0].Host.Shun(replicasOf(n)...)
-		must(chair.RequestOnRoll(n.Context(), requester, n.Treasury, must(chair.GetRoll(n.Context(), long.Job.RollID())), n.Spec(10*time.Second)))
+		must(organising.New(chair).RequestOnRoll(n.Context(), requester, n.Treasury, must(organising.New(chair).GetRoll(n.Context(), long.Job.RollID())), n.Spec(10*time.Second)))
 		time.Sleep(3 * time.Second)
 		verdict := make(chan error)
 		go func() { verdict <- voteByLink(n, through(t, n, 0), long, 0) }()
@@ -121,7 +123,7 @@ func voteDuringAnUnseenMotion(t *testing.T, restarts, byAnother bool) {
 			n.Gateways[0].Start()
 		}
 		err := <-verdict
-		if _, ok := errors.AsType[*client.ChoiceError](err); !ok {
+		if _, ok := errors.AsType[*voting.ChoiceError](err); !ok {
 			t.Errorf("got %v; want a choice of two polls", err)
 		}
 	})
@@ -148,18 +150,18 @@ func TestAGatewayThatIsCutOffHoldsUpNoVoteAndStillShowsUpALiar(t *testing.T) {
 		changeable.Changes = 1
 		polls := motions(n, changeable, n.Spec(time.Hour))
 		for _, poll := range polls {
-			must(through(t, n, 1).Open(n.Context(), poll.ID))
+			must(voting.New(through(t, n, 1)).Open(n.Context(), poll.ID))
 		}
 		n.Gateways[1].Host.Shun(replicasOf(n)...)
 		time.Sleep(3 * time.Second)
 		misled := behind(t, n, nil, func(link http.RoundTripper, urls []string) http.RoundTripper {
 			return forger{link, urls[0], editing("GetAgenda", func(r *api.GetAgendaResponse) { r.Items = r.Items[:1] })}
 		})
-		if err := voteByLink(n, misled, polls[0], 0); !errors.As(err, new(*client.ChoiceError)) {
+		if err := voteByLink(n, misled, polls[0], 0); !errors.As(err, new(*voting.ChoiceError)) {
 			t.Errorf("beside a liar: got %v; want a choice of two polls", err)
 		}
 
-		noError(t, through(t, n, 0).Cancel(n.Context(), n.Treasury, polls[1].ID))
+		noError(t, organising.New(through(t, n, 0)).Cancel(n.Context(), n.Treasury, polls[1].ID))
 		time.Sleep(time.Second)
 		began := time.Now()
 		noError(t, voteByLink(n, n.NewClient(), polls[0], 1))
@@ -167,7 +169,7 @@ func TestAGatewayThatIsCutOffHoldsUpNoVoteAndStillShowsUpALiar(t *testing.T) {
 			t.Errorf("the vote took %v", took)
 		}
 		began = time.Now()
-		must(n.NewClient().Receipt(n.Context(), polls[0].ID, 1))
+		must(voting.New(n.NewClient()).Receipt(n.Context(), polls[0].ID, 1))
 		if took := time.Since(began); took > 12*time.Second {
 			t.Errorf("looking it up took %v", took)
 		}
@@ -200,7 +202,7 @@ func TestBugAGatewayThatIsCutOffStallsANewMotion(t *testing.T) {
 		n.Gateways[0].Host.Shun(replicasOf(n)...)
 		time.Sleep(3 * time.Second)
 		began := time.Now()
-		must(n.Client.RequestOnRoll(n.Context(), n.Treasury, n.Treasury, must(n.Client.GetRoll(n.Context(), roll)), n.Spec(time.Hour)))
+		must(organising.New(n.Client).RequestOnRoll(n.Context(), n.Treasury, n.Treasury, must(organising.New(n.Client).GetRoll(n.Context(), roll)), n.Spec(time.Hour)))
 		if took := time.Since(began); took > 12*time.Second {
 			t.Errorf("it took %v", took)
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
@@ -50,7 +51,7 @@ func TestOneGatewayCannotSayThatAnOvertakenAmendmentWasMade(t *testing.T) {
 func TestPollsAreMadeWhileOneOfTwoGatewaysFails(t *testing.T) {
 	t.Parallel()
 	w := startWorld(t, devnet.Config{Gateways: 1, Stakes: devnet.EqualStakes(3), Priced: true})
-	fair := must(w.client.Quote(t.Context(), w.unpriced()))
+	fair := must(organising.New(w.client).Quote(t.Context(), w.unpriced()))
 	second := func(lies ...lie) string { return w.urlOfLiar(t, lies...) }
 	cutOff := func(call string) lie { return refuses(call, api.Reason_REASON_UNAVAILABLE) }
 	for name, other := range map[string]string{
@@ -66,7 +67,7 @@ func TestPollsAreMadeWhileOneOfTwoGatewaysFails(t *testing.T) {
 			defer cancel()
 			key, c := newKey(), w.via(other, w.honest)
 			must(0, w.client.Transfer(ctx, w.Treasury, keyfile.Public(key), 10*fair.Total()))
-			if _, err := c.Request(ctx, key, w.unpriced()); err != nil {
+			if _, err := organising.New(c).Request(ctx, key, w.unpriced()); err != nil {
 				t.Fatal(err)
 			}
 			// Each open poll may raise the charge a little.
@@ -131,7 +132,7 @@ func TestOldSettingsDoNotMakeAGatewayTheOnlyWitness(t *testing.T) {
 	w, ctx := startWorld(t, devnet.Config{Gateways: 2, Stakes: devnet.EqualStakes(3)}), t.Context()
 	spec := w.spec(time.Hour)
 	spec.RollSize = 30
-	id := must(w.client.Request(ctx, w.Treasury, spec))
+	id := must(organising.New(w.client).Request(ctx, w.Treasury, spec))
 
 	settings := w.Genesis.Settings
 	settings.Gateways = settings.Gateways[:1]
@@ -151,7 +152,7 @@ func TestALoneGatewayQuotesByOldPrices(t *testing.T) {
 	t.Parallel()
 	w, ctx := startWorld(t, devnet.Config{Gateways: 1, Stakes: devnet.EqualStakes(3), Priced: true}), t.Context()
 	liar := w.lowerPrices(t)
-	if quote, err := w.via(liar, deadGateway(t)).Quote(ctx, w.unpriced()); err == nil && quote.Fee > must(w.client.Quote(ctx, w.unpriced())).Fee {
+	if quote, err := organising.New(w.via(liar, deadGateway(t))).Quote(ctx, w.unpriced()); err == nil && quote.Fee > must(organising.New(w.client).Quote(ctx, w.unpriced())).Fee {
 		t.Errorf("it quotes a fee of %d, as before the prices fell", quote.Fee)
 	}
 }
@@ -161,7 +162,7 @@ func TestAClientsOnlyGatewayCannotReplayThatOldPricesAreInForce(t *testing.T) {
 	t.Parallel()
 	w, ctx := startWorld(t, devnet.Config{Gateways: 1, Stakes: devnet.EqualStakes(3), Priced: true}), t.Context()
 	liar := w.via(w.lowerPrices(t))
-	if quote, err := liar.Quote(ctx, w.unpriced()); api.ReasonOf(err) != api.Reason_REASON_UNAVAILABLE {
+	if quote, err := organising.New(liar).Quote(ctx, w.unpriced()); api.ReasonOf(err) != api.Reason_REASON_UNAVAILABLE {
 		t.Errorf("got %+v, %v", quote, err)
 	}
 }
@@ -172,14 +173,14 @@ func TestGatewaysThatGatherNoSignaturesMustBeTwoToSetAFee(t *testing.T) {
 	old := func() string {
 		return w.urlOfLiar(t, alters("GetSettings", func(r *api.GetSettingsResponse) { r.Signatures = nil }))
 	}
-	spec := must(w.via(old(), old()).Quote(ctx, w.unpriced())).Spec
-	must(w.via(old()).Quote(ctx, spec)) // whose fee is now the caller's own
+	spec := must(organising.New(w.via(old(), old())).Quote(ctx, w.unpriced())).Spec
+	must(organising.New(w.via(old())).Quote(ctx, spec)) // whose fee is now the caller's own
 }
 
 func TestOldSettingsDoNotMakeTheOnlyGatewayInReachAWitness(t *testing.T) {
 	t.Parallel()
 	w, ctx := startWorld(t, devnet.Config{Gateways: 2, Stakes: devnet.EqualStakes(3)}), t.Context()
-	id := must(w.client.Request(ctx, w.Treasury, w.spec(time.Hour)))
+	id := must(organising.New(w.client).Request(ctx, w.Treasury, w.spec(time.Hour)))
 	settings := w.Genesis.Settings
 	settings.Gateways = settings.Gateways[:1]
 	old := w.amend(t, 1, settings)
@@ -198,9 +199,9 @@ func TestTheLaterPricesHold(t *testing.T) {
 	t.Parallel()
 	w, ctx := startWorld(t, devnet.Config{Gateways: 1, Stakes: devnet.EqualStakes(3), Priced: true}), t.Context()
 	liar := w.lowerPrices(t)
-	fair := must(w.client.Quote(ctx, w.unpriced()))
+	fair := must(organising.New(w.client).Quote(ctx, w.unpriced()))
 	for range 10 {
-		if quote, err := w.via(liar, w.honest).Quote(ctx, w.unpriced()); err != nil || quote.Fee != fair.Fee {
+		if quote, err := organising.New(w.via(liar, w.honest)).Quote(ctx, w.unpriced()); err != nil || quote.Fee != fair.Fee {
 			t.Fatalf("got %+v, %v; the fee is %d", quote, err, fair.Fee)
 		}
 		if settings, err := w.via(liar, w.honest).Settings(ctx); settings.Number != 2 {
@@ -214,7 +215,7 @@ func (w *world) lowerPrices(t *testing.T) string {
 	dear := w.Genesis.Settings
 	dear.SeatFee *= 10
 	old := w.amend(t, 1, dear)
-	quote := must(w.client.Quote(t.Context(), w.unpriced()))
+	quote := must(organising.New(w.client).Quote(t.Context(), w.unpriced()))
 	w.amend(t, 2, w.Genesis.Settings)
 	return w.urlOfLiar(t, invents("GetSettings", old), invents("GetQuote", &api.GetQuoteResponse{LeastFee: quote.Fee, Charge: quote.Charge}))
 }

@@ -55,7 +55,7 @@ func until(wait time.Duration, before, then conduct) conduct {
 var (
 	honest     = answers("proven")
 	stalls     = after(time.Hour, honest)
-	lies       = fails(falseAnswer(errors.New("bad proof")))
+	lies       = fails(FalseAnswer(errors.New("bad proof")))
 	down       = fails(rpc.Refusal(connect.NewError(connect.CodeUnavailable, errors.New("connection refused"))))
 	noQuorum   = refuses(api.Reason_REASON_UNAVAILABLE)
 	tooLate    = refuses(api.Reason_REASON_TOO_LATE)
@@ -75,9 +75,9 @@ func (p probed) RoundTrip(r *http.Request) (*http.Response, error) {
 
 func connectTo(c *Client, probes ...conduct) *Client {
 	for i := range probes {
-		c.gateways = append(c.gateways, &gateway{url: "http://" + strconv.Itoa(i)})
+		c.gateways = append(c.gateways, &Gateway{URL: "http://" + strconv.Itoa(i)})
 	}
-	c.link, c.health = new(linkMeter), newHealth(c.gateways, &http.Client{Transport: probed(probes)})
+	c.link, c.health = new(LinkMeter), newHealth(c.gateways, &http.Client{Transport: probed(probes)})
 	return c
 }
 
@@ -91,13 +91,13 @@ func inquire(c *Client, conducts []conduct) (outcome string, attempts int64) {
 	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 	defer cancel()
 	var count atomic.Int64
-	outcome, err := ask(ctx, c, question[string]{
-		put: func(ctx context.Context, g *gateway) (string, error) {
+	outcome, err := Ask(ctx, c, Question[string]{
+		Put: func(ctx context.Context, g *Gateway) (string, error) {
 			count.Add(1)
 			return conducts[slices.Index(c.gateways, g)](ctx)
 		},
-		doubt: func(text string) bool { return text != "proven" },
-		same:  func(a, b string) bool { return a == b },
+		Doubt: func(text string) bool { return text != "proven" },
+		Same:  func(a, b string) bool { return a == b },
 	})
 	if errors.Is(err, ErrFalseAnswer) {
 		outcome = "false"
@@ -162,7 +162,7 @@ func TestABusyGatewayIsNotShunned(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := new(Client)
 		inquire(c, []conduct{honest, honest})
-		time.AfterFunc(defaultPatience/2, func() { inquire(c, []conduct{honest, honest}) })
+		time.AfterFunc(DefaultPatience/2, func() { inquire(c, []conduct{honest, honest}) })
 		inquire(c, []conduct{stalls, honest})
 		if c.askedFirst() != 0 {
 			t.Error("one slow answer among quick ones cost a gateway all its questions")
@@ -185,12 +185,12 @@ func TestUrgencyPassesOverThePausedAndNotTheBusy(t *testing.T) {
 			c := connectTo(new(Client), honest, honest)
 			if busy {
 				for i := range time.Duration(10) {
-					time.AfterFunc(i*defaultPatience/10, func() { c.health.Heard(0) }) // it keeps answering others
+					time.AfterFunc(i*DefaultPatience/10, func() { c.health.Heard(0) }) // it keeps answering others
 				}
 			}
-			got, _ := ask(t.Context(), c, question[string]{urgent: true, put: func(ctx context.Context, g *gateway) (string, error) {
+			got, _ := Ask(t.Context(), c, Question[string]{Urgent: true, Put: func(ctx context.Context, g *Gateway) (string, error) {
 				if g == c.gateways[0] {
-					return after(defaultPatience*9/10, answers("slow"))(ctx)
+					return after(DefaultPatience*9/10, answers("slow"))(ctx)
 				}
 				return "quick", nil
 			}})
@@ -207,7 +207,7 @@ func TestAVanishedGatewayIsLeftUntilItIsBack(t *testing.T) {
 		c := connectTo(new(Client), until(absence, stalls, honest), honest)
 		inquire(c, []conduct{honest, honest})
 
-		slow := []conduct{after(defaultPatience*9/10, honest), honest}
+		slow := []conduct{after(DefaultPatience*9/10, honest), honest}
 		if _, attempts := inquire(c, slow); attempts != 2 {
 			t.Errorf("a gateway that answered no probe was waited for: %d attempts", attempts)
 		}

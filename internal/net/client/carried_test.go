@@ -19,6 +19,9 @@ import (
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
 	"github.com/quorumglass/quorumglass/internal/lab/recordings"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/observing"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 )
 
@@ -64,8 +67,8 @@ func altering[T any, M interface {
 	}
 }
 
-func wantResultOf(t *testing.T, p *recordings.Poll) func(*client.Result, error) {
-	return func(result *client.Result, err error) {
+func wantResultOf(t *testing.T, p *recordings.Poll) func(*observing.Result, error) {
+	return func(result *observing.Result, err error) {
 		if err != nil || !slices.Equal(result.Counts, p.Sum(p.Counted)) {
 			t.Errorf("got %v, %v", result, err)
 		}
@@ -110,11 +113,11 @@ func TestTheAnchorsOfAResultAreChecked(t *testing.T) {
 				}
 			}).client(t, u.Network)
 		}
-		if _, err := spoiling(all).Result(ctx, p.ID); !errors.Is(err, client.ErrFalseAnswer) {
+		if _, err := observing.New(spoiling(all)).Result(ctx, p.ID); !errors.Is(err, client.ErrFalseAnswer) {
 			t.Errorf("got %v, want a false answer", err)
 		}
-		wantResultOf(t, p)(spoiling(all[:1]).Result(ctx, p.ID))
-		wantResultOf(t, p)(spoiling(all[1:]).Result(ctx, p.ID))
+		wantResultOf(t, p)(observing.New(spoiling(all[:1])).Result(ctx, p.ID))
+		wantResultOf(t, p)(observing.New(spoiling(all[1:])).Result(ctx, p.ID))
 
 		// An anchor that fails may be true, and the slice that it was checked against false.
 		c := altering(all[:1], "GetSlices", func(r *api.GetSlicesResponse) { slices.Reverse(r.Slices) }).client(t, u.Network)
@@ -146,12 +149,12 @@ func TestAVoteAfterTheUpgradeHidesAPollsRevocations(t *testing.T) {
 		p, c, ctx := u.poll("anchored"), u.Client, u.Context()
 		voter, other := p.Unused[0], p.Unused[1]
 		vote := func(v recordings.Vote) error {
-			made := must(must(c.Open(ctx, p.ID)).Make(must(client.ParsePass(v.Pass)), []client.Answer{{v.Choice}}))
-			return second(c.Cast(ctx, made.Data))
+			made := must(must(voting.New(c).Open(ctx, p.ID)).Make(must(client.ParsePass(v.Pass)), []voting.Answer{{v.Choice}}))
+			return second(voting.New(c).Cast(ctx, made.Data))
 		}
 		noError(t, vote(voter))
-		refusedAs(t, c.Revoke(ctx, u.Treasury, p.ID, voter.Serial), api.Reason_REASON_ALREADY_VOTED)
-		noError(t, c.Revoke(ctx, u.Treasury, p.ID, other.Serial))
+		refusedAs(t, organising.New(c).Revoke(ctx, u.Treasury, p.ID, voter.Serial), api.Reason_REASON_ALREADY_VOTED)
+		noError(t, organising.New(c).Revoke(ctx, u.Treasury, p.ID, other.Serial))
 		refusedAs(t, vote(other), api.Reason_REASON_REVOKED)
 		serials := make([]uint32, 300) // more than one call takes
 		for i := range serials {
@@ -171,8 +174,8 @@ func TestABallotThatWasSavedBeforeTheUpgradeGetsItsReceipt(t *testing.T) {
 			t.Fatal("the recording has no ballot in doubt")
 		}
 		for _, vote := range saved {
-			ctx := client.WithCastTrace(u.Context(), client.CastTrace{Tickets: []string{"0:of-version-2"}})
-			noError(t, second(u.Client.Cast(ctx, u.Read(t, vote.Ballot))))
+			ctx := voting.WithCastTrace(u.Context(), voting.CastTrace{Tickets: []string{"0:of-version-2"}})
+			noError(t, second(voting.New(u.Client).Cast(ctx, u.Read(t, vote.Ballot))))
 		}
 	})
 }
@@ -180,11 +183,11 @@ func TestABallotThatWasSavedBeforeTheUpgradeGetsItsReceipt(t *testing.T) {
 func TestAPollThatEndedBeforeTheUpgradeProvesItsRefusals(t *testing.T) {
 	afterTheUpgrade(t, "stopped", func(t *testing.T, u upgraded) {
 		p, c := u.poll("complete"), u.Client
-		poll := must(c.Open(u.Context(), p.ID))
+		poll := must(voting.New(c).Open(u.Context(), p.ID))
 		u.Gateways[0].Kill() // so that nothing is taken on the gateways' word
 		for serial, want := range map[uint32]api.Reason{p.Counted[0].Serial: api.Reason_REASON_ALREADY_VOTED, 99: api.Reason_REASON_TOO_LATE} {
-			made := must(poll.Make(c.PassFor(u.Treasury, poll.Job, client.Voter{Serial: serial, Weight: 1}), []client.Answer{{0}}))
-			refusedAs(t, second(c.Cast(u.Context(), made.Data)), want)
+			made := must(poll.Make(organising.New(c).PassFor(u.Treasury, poll.Job, organising.Voter{Serial: serial, Weight: 1}), []voting.Answer{{0}}))
+			refusedAs(t, second(voting.New(c).Cast(u.Context(), made.Data)), want)
 		}
 	})
 }

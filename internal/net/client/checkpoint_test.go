@@ -12,6 +12,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/protocol/checkpoint/checkpointtest"
 	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
@@ -31,7 +32,7 @@ func (w *world) signAs(log *checkpointtest.Log, numbers ...int) string {
 func (w *world) testOneReplicaSignsNoReceipt(t *testing.T) {
 	poll := w.open(t.Context(), time.Hour)
 	data, id := w.ballot(poll, 1), poll.Job.GetId()
-	digest := client.BallotDigest(data)
+	digest := voting.BallotDigest(data)
 	certificate := &api.Certificate{Entries: []*api.Certificate_Entry{{Serial: 1, Weight: 1, BallotDigest: digest[:]}}}
 	var log checkpointtest.Log
 	log.Append(must(proto.Marshal(&api.Event{Job: id, Kind: &api.Event_Batch{Batch: &api.Batch{Certificate: certificate}}})))
@@ -39,9 +40,9 @@ func (w *world) testOneReplicaSignsNoReceipt(t *testing.T) {
 		return &api.Receipt{Job: id, Serial: 1, BallotDigest: digest[:], Proof: log.Prove(w.signAs(&log, numbers...), 0)}
 	}
 
-	must(client.CheckReceipt(w.Genesis, receiptBy(1, 2))) // so nothing is wrong with it but its signers
+	must(voting.CheckReceipt(w.Genesis, receiptBy(1, 2))) // so nothing is wrong with it but its signers
 	w.caught(t, invents("cast", &api.CastResponse{Receipt: receiptBy(1)}), func(c *client.Client) error {
-		return second(c.Cast(t.Context(), data))
+		return second(voting.New(c).Cast(t.Context(), data))
 	})
 }
 

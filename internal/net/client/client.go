@@ -1,5 +1,5 @@
-// Package client is all that the commands, the audit and the public client ask of a
-// network: it requests polls, votes in them, and verifies their results.
+// Package client reads from a network and writes to it, with proofs. Packages voting,
+// organising and observing, below it, build the work of each kind of user on its [Ask].
 //
 // A [Client] trusts its genesis file and nothing else. It speaks to gateways,
 // checks what they say against the network's signed log, and passes over one
@@ -26,7 +26,6 @@ import (
 	"sync/atomic"
 
 	"github.com/quorumglass/quorumglass/api"
-	policy "github.com/quorumglass/quorumglass/internal/net/casting"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
 	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
 	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
@@ -45,15 +44,15 @@ func ParseGenesis(data []byte) (*Genesis, error) { return genesis.Parse(data) }
 // FetchGenesis downloads a gateway's genesis file. Compare its ID with one from
 // a source that you trust: whoever chooses the genesis chooses the whole network.
 func FetchGenesis(ctx context.Context, gatewayURL string) (*Genesis, error) {
-	g, err := newGateway(gatewayURL, http.DefaultClient)
+	g, err := NewGateway(gatewayURL, http.DefaultClient)
 	if err != nil {
 		return nil, err
 	}
 	return g.genesis(ctx)
 }
 
-func (g *gateway) genesis(ctx context.Context) (*Genesis, error) {
-	response, err := g.ballots.GetGenesis(ctx, &api.GetGenesisRequest{})
+func (g *Gateway) genesis(ctx context.Context) (*Genesis, error) {
+	response, err := g.Ballots.GetGenesis(ctx, &api.GetGenesisRequest{})
 	if err != nil {
 		return nil, err
 	}
@@ -82,7 +81,7 @@ type Client struct {
 	genesis  *Genesis
 	network  *evidence.Network
 	http     *http.Client
-	gateways []*gateway
+	gateways []*Gateway
 	health   *hedge.Health
 
 	witnesses  witnesses
@@ -97,9 +96,7 @@ type Client struct {
 	castViaGateways bool
 	routes          routes
 	listing         listing
-	ownRolls        ownRolls
-	link            *linkMeter
-	lags            policy.Lags
+	link            *LinkMeter
 }
 
 // New returns a client. It makes no connection yet.
@@ -117,17 +114,17 @@ func New(config Config) (*Client, error) {
 	}
 	c.onLoneWord = config.OnLoneWord
 	c.witnesses.note(0, config.Genesis.Gateways)
-	c.link = &linkMeter{client: c.http}
+	c.link = &LinkMeter{client: c.http}
 	var urls []string
 	listed := map[string]bool{}
 	for _, address := range config.Gateways {
-		g, err := newGateway(address, c.link)
+		g, err := NewGateway(address, c.link)
 		if err != nil {
 			return nil, err
 		}
-		if !listed[g.url] {
-			listed[g.url] = true
-			c.gateways, urls = append(c.gateways, g), append(urls, g.url)
+		if !listed[g.URL] {
+			listed[g.URL] = true
+			c.gateways, urls = append(c.gateways, g), append(urls, g.URL)
 		}
 	}
 	c.health = newHealth(c.gateways, c.http)
@@ -144,16 +141,28 @@ func newHTTPClient() *http.Client {
 	return &http.Client{Transport: transport}
 }
 
+// Trusted returns the genesis file as the client was given it. Do not change it.
+func (c *Client) Trusted() *Genesis { return c.genesis }
+
+// Peers returns the configured gateways. Do not change them.
+func (c *Client) Peers() []*Gateway { return c.gateways }
+
+// HTTP returns what carries the client's calls.
+func (c *Client) HTTP() *http.Client { return c.http }
+
+// Link is [Client.HTTP] for calls that measure the connection.
+func (c *Client) Link() *LinkMeter { return c.link }
+
 // Close drops the client's idle connections.
 func (c *Client) Close() { c.http.CloseIdleConnections() }
 
-// read asks a question that any gateway will do for, beginning at a random one,
+// Read asks a question that any gateway will do for, beginning at a random one,
 // so that asking again gets past a gateway that tells an old truth.
-func read[T any](ctx context.Context, c *Client, put func(context.Context, *gateway) (T, error)) (T, error) {
-	return ask(ctx, c, question[T]{put: put, first: rand.Uint64()})
+func Read[T any](ctx context.Context, c *Client, put func(context.Context, *Gateway) (T, error)) (T, error) {
+	return Ask(ctx, c, Question[T]{Put: put, First: rand.Uint64()})
 }
 
-// readPresent is [read] for an answer that a reset with loss would undo.
-func readPresent[T any](ctx context.Context, c *Client, put func(context.Context, *gateway) (T, error)) (T, error) {
-	return ask(ctx, c, question[T]{put: put, first: rand.Uint64(), present: true})
+// ReadPresent is [Read] for an answer that a reset with loss would undo.
+func ReadPresent[T any](ctx context.Context, c *Client, put func(context.Context, *Gateway) (T, error)) (T, error) {
+	return Ask(ctx, c, Question[T]{Put: put, First: rand.Uint64(), Present: true})
 }

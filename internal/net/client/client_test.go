@@ -21,6 +21,9 @@ import (
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/observing"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
 	"github.com/quorumglass/quorumglass/internal/protocol/checkpoint/checkpointtest"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
@@ -66,12 +69,12 @@ func (w *world) spec(open time.Duration) *api.JobSpec {
 	}
 }
 
-func (w *world) open(ctx context.Context, open time.Duration) *client.Poll {
-	return must(w.client.Open(ctx, must(w.client.Request(ctx, w.Treasury, w.spec(open)))))
+func (w *world) open(ctx context.Context, open time.Duration) *voting.Poll {
+	return must(voting.New(w.client).Open(ctx, must(organising.New(w.client).Request(ctx, w.Treasury, w.spec(open)))))
 }
 
-func (w *world) ballot(poll *client.Poll, serial uint32) []byte {
-	return must(poll.Make(w.client.Issue(w.Treasury, poll.Job.GetId(), serial, 1), []client.Answer{{0}})).Data
+func (w *world) ballot(poll *voting.Poll, serial uint32) []byte {
+	return must(poll.Make(organising.New(w.client).Issue(w.Treasury, poll.Job.GetId(), serial, 1), []voting.Answer{{0}})).Data
 }
 
 // soon is long enough for a slow machine to make a key and take a vote.
@@ -80,7 +83,7 @@ const soon = 30 * time.Second
 // closing returns a poll that closes soon, with one vote for its first option.
 func (w *world) closing(ctx context.Context) uint64 {
 	poll := w.open(ctx, soon)
-	must(w.client.Cast(ctx, w.ballot(poll, 0)))
+	must(voting.New(w.client).Cast(ctx, w.ballot(poll, 0)))
 	return poll.Job.GetId()
 }
 
@@ -156,7 +159,7 @@ func (w *world) testOpen(t *testing.T) {
 	id := poll.Job.GetId()
 	swapOptions := func(spec *api.JobSpec) { slices.Reverse(spec.Questions[0].Options) }
 	same := func(c *client.Client) {
-		got := must(c.Open(ctx, id))
+		got := must(voting.New(c).Open(ctx, id))
 		if !proto.Equal(got.Job.Spec(), poll.Job.Spec()) || got.Crypto().Key.Digest() != poll.Crypto().Key.Digest() {
 			t.Error("opened another poll than the log's")
 		}
@@ -183,7 +186,7 @@ func (w *world) testOpen(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			w.caught(t, alters("GetJob", change), func(c *client.Client) error { return second(c.Open(ctx, id)) })
+			w.caught(t, alters("GetJob", change), func(c *client.Client) error { return second(voting.New(c).Open(ctx, id)) })
 			w.despite(t, alters("GetJob", change), same)
 		})
 	}
@@ -203,7 +206,7 @@ func (w *world) testCast(t *testing.T) {
 		serial++
 		return w.ballot(poll, serial)
 	}
-	othersReceipt := must(w.client.Cast(ctx, fresh()))
+	othersReceipt := must(voting.New(w.client).Cast(ctx, fresh()))
 	ofNextBallot := func() *api.CastResponse {
 		forged := proto.CloneOf(othersReceipt)
 		forged.Serial = serial + 1
@@ -211,8 +214,8 @@ func (w *world) testCast(t *testing.T) {
 	}
 	casts := func(c *client.Client) {
 		data := fresh()
-		receipt, digest := must(c.Cast(ctx, data)), client.BallotDigest(data)
-		if !slices.Equal(receipt.BallotDigest, digest[:]) || !proto.Equal(receipt.ByLeaf(), must(w.client.Cast(ctx, data)).ByLeaf()) {
+		receipt, digest := must(voting.New(c).Cast(ctx, data)), voting.BallotDigest(data)
+		if !slices.Equal(receipt.BallotDigest, digest[:]) || !proto.Equal(receipt.ByLeaf(), must(voting.New(w.client).Cast(ctx, data)).ByLeaf()) {
 			t.Errorf("serial %d got another receipt than its own", serial)
 		}
 	}
@@ -231,12 +234,12 @@ func (w *world) testCast(t *testing.T) {
 		t.Errorf("%d ballots were counted of %d", got, serial)
 	}
 
-	castsFresh := func(c *client.Client) error { return second(c.Cast(ctx, fresh())) }
+	castsFresh := func(c *client.Client) error { return second(voting.New(c).Cast(ctx, fresh())) }
 	w.caught(t, invents("cast", ofNextBallot()), castsFresh)
 	for _, lie := range []lie{invents("cast", &api.CastResponse{}), refuses("cast", api.Reason_REASON_ALREADY_VOTED)} {
 		brief, cancel := context.WithTimeout(ctx, 5*time.Second)
 		defer cancel()
-		refusedAs(t, second(w.via(w.urlOfLiar(t, lie)).Cast(brief, fresh())), api.Reason_REASON_UNAVAILABLE)
+		refusedAs(t, second(voting.New(w.via(w.urlOfLiar(t, lie))).Cast(brief, fresh())), api.Reason_REASON_UNAVAILABLE)
 	}
 
 	// With no word from the other gateway, one refusal that could be proved and is not settles nothing.
@@ -251,11 +254,11 @@ func (w *world) testCast(t *testing.T) {
 	// A second ballot is refused even by a gateway that shows the first's receipt.
 	liar, _ := w.liar(t, invents("cast", &api.CastResponse{Receipt: othersReceipt}))
 	for _, c := range []*client.Client{w.client, w.via(liar)} {
-		if _, err := c.Cast(ctx, w.ballot(poll, 1)); api.ReasonOf(err) != api.Reason_REASON_ALREADY_VOTED {
+		if _, err := voting.New(c).Cast(ctx, w.ballot(poll, 1)); api.ReasonOf(err) != api.Reason_REASON_ALREADY_VOTED {
 			t.Errorf("a second ballot got %v", err)
 		}
 	}
-	if _, err := w.client.Cast(ctx, []byte("junk")); api.ReasonOf(err) != api.Reason_REASON_MALFORMED {
+	if _, err := voting.New(w.client).Cast(ctx, []byte("junk")); api.ReasonOf(err) != api.Reason_REASON_MALFORMED {
 		t.Errorf("junk got %v", err)
 	}
 }
@@ -273,10 +276,10 @@ func (w *world) testThreeGatewaysOfFourHang(t *testing.T) {
 			}})
 			gateways = append(gateways, hung)
 		}
-		ctx := client.WithCastTrace(t.Context(), client.CastTrace{
+		ctx := voting.WithCastTrace(t.Context(), voting.CastTrace{
 			GaveTicket: func(gateway string) { givers = append(givers, gateway) },
 		})
-		must(w.via(slices.Insert(gateways, place, w.honest)...).Cast(ctx, w.ballot(poll, uint32(place))))
+		must(voting.New(w.via(slices.Insert(gateways, place, w.honest)...)).Cast(ctx, w.ballot(poll, uint32(place))))
 		// A hung attempt is not made again until every gateway has had one.
 		if uploads.Load() > 3 || len(givers) == 0 || givers[0] != w.honest {
 			t.Errorf("it made %d uploads in vain, and had tickets from %v", uploads.Load(), givers)
@@ -288,7 +291,7 @@ func (w *world) testABallotGoesToItsPollsGateways(t *testing.T) {
 	data := w.ballot(w.open(t.Context(), time.Hour), 0)
 	linked, asked := w.liar(t, stalls("cast"))
 	c := must(client.New(client.Config{Genesis: w.Genesis, Gateways: []string{linked}}))
-	must(c.Cast(t.Context(), data))
+	must(voting.New(c).Cast(t.Context(), data))
 	if asked.Load() > 0 {
 		t.Error("the ballot went to a gateway that is not the poll's")
 	}
@@ -316,28 +319,30 @@ func (w *world) testWrites(t *testing.T) {
 		w.caught(t, claim, func(c *client.Client) error { return c.Transfer(ctx, w.Treasury, payee, 1) })
 	}
 
-	w.despite(t, stalls("Submit"), func(c *client.Client) { must(c.Request(ctx, w.Treasury, w.spec(time.Hour))) })
+	w.despite(t, stalls("Submit"), func(c *client.Client) { must(organising.New(c).Request(ctx, w.Treasury, w.spec(time.Hour))) })
 
 	id := w.open(ctx, time.Hour).Job.GetId()
 	claim := invents("Submit", &api.SubmitResponse{Outcome: &api.Outcome{Job: id}})
-	w.caught(t, claim, func(c *client.Client) error { return second(c.Request(ctx, w.Treasury, w.spec(2*time.Hour))) })
-	w.caught(t, claim, func(c *client.Client) error { return c.Cancel(ctx, w.Treasury, id) })
-	must(0, w.client.Cancel(ctx, w.Treasury, id))
-	for _, err := range []error{second(w.client.Open(ctx, id)), second(w.client.Result(ctx, id))} {
+	w.caught(t, claim, func(c *client.Client) error {
+		return second(organising.New(c).Request(ctx, w.Treasury, w.spec(2*time.Hour)))
+	})
+	w.caught(t, claim, func(c *client.Client) error { return organising.New(c).Cancel(ctx, w.Treasury, id) })
+	must(0, organising.New(w.client).Cancel(ctx, w.Treasury, id))
+	for _, err := range []error{second(voting.New(w.client).Open(ctx, id)), second(observing.New(w.client).Result(ctx, id))} {
 		if failed, ok := errors.AsType[*client.FailedError](err); !ok || failed.Job.Final.Failure != api.Failure_FAILURE_CANCELLED {
 			t.Errorf("got %v, want a cancelled poll", err)
 		}
 	}
 }
 
-func await(ctx context.Context, c *client.Client, id uint64) (*client.Result, error) {
-	observer := c.NewObserver()
+func await(ctx context.Context, c *client.Client, id uint64) (*observing.Result, error) {
+	observer := observing.New(c).NewObserver()
 	defer observer.Close()
 	return observer.Await(ctx, id)
 }
 
-func wantOneYes(t *testing.T) func(*client.Result, error) {
-	return func(result *client.Result, err error) {
+func wantOneYes(t *testing.T) func(*observing.Result, error) {
+	return func(result *observing.Result, err error) {
 		t.Helper()
 		if err != nil || !slices.Equal(result.Counts, []uint64{1, 0}) {
 			t.Errorf("got %v, %v", result, err)
@@ -361,8 +366,8 @@ func (w *world) testResult(t *testing.T) {
 	wantOneYes(t)(await(ctx, w.client, id))
 	for name, lie := range liesAboutResults {
 		t.Run(name, func(t *testing.T) {
-			w.caught(t, lie, func(c *client.Client) error { return second(c.Result(ctx, id)) })
-			w.despite(t, lie, func(c *client.Client) { wantOneYes(t)(c.Result(ctx, id)) })
+			w.caught(t, lie, func(c *client.Client) error { return second(observing.New(c).Result(ctx, id)) })
+			w.despite(t, lie, func(c *client.Client) { wantOneYes(t)(observing.New(c).Result(ctx, id)) })
 		})
 	}
 	// Nor can a gateway make a sound poll look faulty, or hide what another has.
@@ -392,7 +397,7 @@ func (w *world) testObserver(t *testing.T) {
 	var waiting sync.WaitGroup
 	for name, lie := range liesAboutResults {
 		liar, _ := w.liar(t, lie)
-		observer := w.via(liar, w.honest).NewObserver()
+		observer := observing.New(w.via(liar, w.honest)).NewObserver()
 		defer observer.Close()
 		for _, id := range ids {
 			waiting.Go(func() { wantOneYes(t)(observer.Await(ctx, id)) })

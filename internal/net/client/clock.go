@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -14,7 +15,7 @@ import (
 
 const (
 	// maxClockError leaves a write a minute to be made in, at the least.
-	maxClockError = writeLifetime - time.Minute
+	maxClockError = WriteLifetime - time.Minute
 	// clockTrustedFor spares a run of writes a look at the time for each.
 	clockTrustedFor = 10 * time.Second
 )
@@ -37,15 +38,15 @@ func (e *ClockError) Error() string {
 // so that it lapses if the clock is set.
 type clockCheck struct{ atomic.Int64 }
 
-// checkClock keeps a wrong clock from dating a write. One that expires too far
+// CheckClock keeps a wrong clock from dating a write. One that expires too far
 // ahead is not taken now, and yet anybody who has seen it could have it made later.
 // One gateway that agrees with the clock is witness enough.
-func (c *Client) checkClock(ctx context.Context) error {
+func (c *Client) CheckClock(ctx context.Context) error {
 	if time.Since(time.UnixMilli(c.clock.Load())).Abs() < clockTrustedFor {
 		return nil
 	}
 	isOff := func(fast time.Duration) bool { return fast.Abs() > maxClockError }
-	fast, err := ask(ctx, c, question[time.Duration]{first: rand.Uint64(), put: c.clockErrorFrom, doubt: isOff})
+	fast, err := Ask(ctx, c, Question[time.Duration]{First: rand.Uint64(), Put: c.clockErrorFrom, Doubt: isOff})
 	switch {
 	case err != nil:
 		return fmt.Errorf("%w; nothing was sent", err)
@@ -59,8 +60,8 @@ func (c *Client) checkClock(ctx context.Context) error {
 // clockErrorFrom returns how fast this computer's clock is. All gateways may have
 // ledger time from the same replica, so that alone does not condemn a clock: the
 // gateway's own must agree.
-func (c *Client) clockErrorFrom(ctx context.Context, g *gateway) (time.Duration, error) {
-	status, err := g.ledger.GetStatus(ctx, new(api.GetStatusRequest))
+func (c *Client) clockErrorFrom(ctx context.Context, g *Gateway) (time.Duration, error) {
+	status, err := g.Ledger.GetStatus(ctx, new(api.GetStatusRequest))
 	if err == nil && !bytes.Equal(status.GetNetwork(), c.network.ID[:]) {
 		err = c.checkNetwork(ctx, g)
 	}
@@ -81,10 +82,29 @@ func (c *Client) clockErrorFrom(ctx context.Context, g *gateway) (time.Duration,
 
 // checkNetwork tells a wrong genesis file before a write is sent, since no replica
 // can sign that it refuses another network's.
-func (c *Client) checkNetwork(ctx context.Context, g *gateway) error {
+func (c *Client) checkNetwork(ctx context.Context, g *Gateway) error {
 	theirs, err := g.genesis(ctx)
 	if err != nil || theirs.ID() == c.network.ID {
 		return err
 	}
 	return api.Refuse(api.Reason_REASON_WRONG_NETWORK, "this is network %x; check your genesis file", theirs.ID())
+}
+
+// Arrivals asks for [Client.arrivalFrom] of two gateways, unless this computer's clock bears one out.
+func (c *Client) Arrivals(isBorneOut func(ahead time.Duration) bool) Question[[]time.Duration] {
+	put := func(ctx context.Context, g *Gateway) ([]time.Duration, error) {
+		ahead, err := c.arrivalFrom(ctx, g)
+		return []time.Duration{ahead}, err
+	}
+	q := OfTwo(put, func(a, b []time.Duration) []time.Duration { return slices.Concat(a, b) })
+	q.Doubt = func(ahead []time.Duration) bool { return !isBorneOut(ahead[0]) }
+	return q
+}
+
+// arrivalFrom returns what to add to this computer's clock for the ledger time at which a write would arrive.
+// The time that a gateway gives has aged on its way here, and the write must go all the way back.
+func (c *Client) arrivalFrom(ctx context.Context, g *Gateway) (time.Duration, error) {
+	asked := time.Now()
+	fast, err := c.clockErrorFrom(ctx, g)
+	return time.Since(asked) - fast, err
 }

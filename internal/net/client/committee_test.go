@@ -9,6 +9,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 )
 
@@ -39,7 +40,7 @@ func TestTheDefaultCommitteeGrowsWithTheNetwork(t *testing.T) {
 			}).client(t, n)
 			spec := n.Spec(time.Hour)
 			spec.Threshold, spec.Committee = test.given[0], test.given[1]
-			quote, err := c.Quote(n.Context(), spec)
+			quote, err := organising.New(c).Quote(n.Context(), spec)
 			if noError(t, err); [2]uint32{quote.Spec.Threshold, quote.Spec.Committee} != test.want {
 				t.Errorf("%+v gives %d of %d", test, quote.Spec.Threshold, quote.Spec.Committee)
 			}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 )
 
@@ -24,12 +25,12 @@ func TestDefaultsFollowTheRollAndTheLength(t *testing.T) {
 		{50_000, 55_000, 100, 7 * 24 * time.Hour, 12 * time.Hour},
 		{1 << 20, 1 << 20, 100, 0, 10 * time.Minute},
 	} {
-		spec := client.WithDefaults(new(client.Genesis), &api.JobSpec{RollSize: test.roll, ClosesMs: time.Now().Add(test.open).UnixMilli()})
+		spec := organising.WithDefaults(new(client.Genesis), &api.JobSpec{RollSize: test.roll, ClosesMs: time.Now().Add(test.open).UnixMilli()})
 		if spec.MaxVoters != test.numbers || spec.MinBallots != test.minimum || spec.DecryptWindowMs != test.decrypting.Milliseconds() {
 			t.Errorf("%+v: got %v", test, spec)
 		}
 	}
-	spec := client.WithDefaults(&client.Genesis{Settings: genesis.Settings{MinWindowMs: 120_000}}, &api.JobSpec{MaxVoters: 1000, MinBallots: 1, DecryptWindowMs: 5})
+	spec := organising.WithDefaults(&client.Genesis{Settings: genesis.Settings{MinWindowMs: 120_000}}, &api.JobSpec{MaxVoters: 1000, MinBallots: 1, DecryptWindowMs: 5})
 	if spec.MaxVoters != 1000 || spec.MinBallots != 1 || spec.DecryptWindowMs != 5 || spec.KeygenWindowMs != 120_000 {
 		t.Errorf("with values given, got %v", spec)
 	}

@@ -16,6 +16,8 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
@@ -110,7 +112,7 @@ func holdingForEver(place rpc.Place) posing {
 }
 
 func ballotOf(t *testing.T, n *bubble.Network, p *bubble.Poll, serial uint32, option int) []byte {
-	made, err := p.Make(n.Client.PassFor(n.Treasury, p.Job, client.Voter{Serial: serial, Weight: 1}), []client.Answer{{option}})
+	made, err := p.Make(organising.New(n.Client).PassFor(n.Treasury, p.Job, organising.Voter{Serial: serial, Weight: 1}), []voting.Answer{{option}})
 	noError(t, err)
 	return made.Data
 }
@@ -127,7 +129,7 @@ func TestTheUsualBallotTakesOneRequest(t *testing.T) {
 			return passOn()
 		}).client(t, n)
 		for serial, want := range [][]string{{"GetJob", "cast"}, {"cast", "stub", "stub"}} {
-			_, err := c.Cast(n.Context(), ballotOf(t, n, p, uint32(serial), 0))
+			_, err := voting.New(c).Cast(n.Context(), ballotOf(t, n, p, uint32(serial), 0))
 			noError(t, err)
 			time.Sleep(12 * time.Second)
 			var got []string
@@ -144,7 +146,7 @@ func TestTheUsualBallotTakesOneRequest(t *testing.T) {
 func TestNoFalseGatewayKeepsABallotOut(t *testing.T) {
 	inThirdEdition(t, 2, func(t *testing.T, n *bubble.Network) {
 		p := n.Request(n.Spec(time.Hour))
-		anothers, err := p.Vote(99, client.Answer{0})
+		anothers, err := p.Vote(99, voting.Answer{0})
 		noError(t, err)
 		for serial, test := range []struct {
 			name   string
@@ -163,7 +165,7 @@ func TestNoFalseGatewayKeepsABallotOut(t *testing.T) {
 		} {
 			began := time.Now()
 			c := test.answer.at(n.Genesis.Gateways[firstOf(n, p)].URL).client(t, n)
-			_, err := c.Cast(n.Context(), ballotOf(t, n, p, uint32(serial), 0))
+			_, err := voting.New(c).Cast(n.Context(), ballotOf(t, n, p, uint32(serial), 0))
 			if took := time.Since(began); err != nil || took > test.within+time.Second { // for the record, and new connections
 				t.Errorf("%s: after %v, %v", test.name, took, err)
 			}
@@ -177,19 +179,19 @@ func TestAGatewayThatFailsAtTheCloseLosesNobody(t *testing.T) {
 			inThirdEdition(t, 3, func(t *testing.T, n *bubble.Network) {
 				p := n.Request(n.Spec(10 * time.Second))
 				const voters = 8
-				var voting sync.WaitGroup
+				var sending sync.WaitGroup
 				for serial := range uint32(voters) { // some before the failure, and some after
-					voting.Go(func() {
+					sending.Go(func() {
 						time.Sleep(time.Until(p.Closes) - time.Second + time.Duration(serial)*100*time.Millisecond)
-						if _, err := p.Vote(serial, client.Answer{1}); err != nil {
+						if _, err := p.Vote(serial, voting.Answer{1}); err != nil {
 							t.Errorf("voter %d: %v", serial, err)
 						}
 					})
 				}
 				time.Sleep(time.Until(p.Closes) - 650*time.Millisecond)
 				fail(n.Gateways[firstOf(n, p)])
-				voting.Wait()
-				_, err := p.Vote(voters, client.Answer{1})
+				sending.Wait()
+				_, err := p.Vote(voters, voting.Answer{1})
 				refusedAs(t, err, api.Reason_REASON_TOO_LATE)
 				if totals := p.Result().Questions[0].Totals; !slices.Equal(totals, []int64{0, voters, 0}) {
 					t.Errorf("the totals are %v", totals)
@@ -209,31 +211,31 @@ func TestASavedTicketGetsABallotInAfterTheClose(t *testing.T) {
 			}
 			return passOn()
 		}).client(t, n)
-		var traces [2]client.CastTrace
+		var traces [2]voting.CastTrace
 		var givers []string
 		ballots := [2][]byte{ballotOf(t, n, p, 0, 0), ballotOf(t, n, p, 1, 0)}
 		traces[0].GaveTicket = func(url string) { givers = append(givers, url) }
 		time.Sleep(time.Until(p.Closes) - 800*time.Millisecond)
 		ctx, cancel := context.WithDeadline(n.Context(), p.Closes.Add(100*time.Millisecond))
 		defer cancel()
-		var voting sync.WaitGroup
+		var sending sync.WaitGroup
 		for i := range traces {
 			traces[i].Ticketed = func(tickets []string) { traces[i].Tickets = tickets }
-			voting.Go(func() { noUploads.Cast(client.WithCastTrace(ctx, traces[i]), ballots[i]) })
+			sending.Go(func() { voting.New(noUploads).Cast(voting.WithCastTrace(ctx, traces[i]), ballots[i]) })
 		}
-		if voting.Wait(); len(givers) != 2 {
+		if sending.Wait(); len(givers) != 2 {
 			t.Fatalf("tickets came from %v", givers)
 		}
 
 		onlyTheThird := refusingAs(api.Reason_REASON_UNAVAILABLE).at(givers...).client(t, n)
-		_, err := onlyTheThird.Cast(client.WithCastTrace(n.Context(), traces[0]), ballots[0])
+		_, err := voting.New(onlyTheThird).Cast(voting.WithCastTrace(n.Context(), traces[0]), ballots[0])
 		noError(t, err)
 		if result := p.Result(); !result.ShutOut.Possible() {
 			t.Error("the result does not warn of the voter who never came back")
 		}
-		_, err = n.Client.Cast(client.WithCastTrace(n.Context(), traces[1]), ballots[1])
+		_, err = voting.New(n.Client).Cast(voting.WithCastTrace(n.Context(), traces[1]), ballots[1])
 		refusedAs(t, err, api.Reason_REASON_NOT_COUNTED)
-		_, err = n.Client.Cast(n.Context(), ballots[0])
+		_, err = voting.New(n.Client).Cast(n.Context(), ballots[0])
 		noError(t, err)
 	})
 }
@@ -243,14 +245,14 @@ func TestARefusalTakesAProofOrTwoGateways(t *testing.T) {
 		p := n.Request(n.Spec(time.Hour))
 		first := firstOf(n, p)
 		cast := func(c *client.Client, serial uint32) error {
-			_, err := c.Cast(n.Context(), ballotOf(t, n, p, serial, 0))
+			_, err := voting.New(c).Cast(n.Context(), ballotOf(t, n, p, serial, 0))
 			return err
 		}
 		both := []string{n.Genesis.Gateways[0].URL, n.Genesis.Gateways[1].URL}
 		refusedAs(t, cast(refusingAs(api.Reason_REASON_OVER_WEIGHT).at(both...).client(t, n), 0), api.Reason_REASON_OVER_WEIGHT)
 		refusedAs(t, cast(refusingAs(api.Reason_REASON_ALREADY_VOTED).at(both...).client(t, n), 0), api.Reason_REASON_UNAVAILABLE)
 		noError(t, cast(n.Client, 0))
-		noError(t, n.Client.Revoke(n.Context(), n.Treasury, p.ID, 1))
+		noError(t, organising.New(n.Client).Revoke(n.Context(), n.Treasury, p.ID, 1))
 
 		n.Gateways[1-first].Kill()
 		refusedAs(t, cast(n.Client, 0), api.Reason_REASON_ALREADY_VOTED)
@@ -281,7 +283,7 @@ func TestABallotGoesToTheGatewaysOfThePresentSettings(t *testing.T) {
 		list(2, all[2:])
 		time.Sleep(time.Second)
 		c := refusingAs(api.Reason_REASON_BAD_PROOF).at(all[0].URL, all[1].URL).client(t, n)
-		_, err = c.Cast(n.Context(), ballotOf(t, n, p, 0, 0))
+		_, err = voting.New(c).Cast(n.Context(), ballotOf(t, n, p, 0, 0))
 		noError(t, err)
 	})
 }

@@ -40,7 +40,7 @@ func (c *Client) Era(ctx context.Context) (*era.Era, error) {
 // Two are asked for the eras beside get, which is called again if they show one.
 func inPresentEra[T any](ctx context.Context, c *Client, get func() (T, error)) (T, error) {
 	began, known := time.Now(), c.LastReset()
-	if len(c.gateways) == 1 || began.Sub(time.UnixMilli(c.erasHeardMs.Load())).Abs() < defaultPatience {
+	if len(c.gateways) == 1 || began.Sub(time.UnixMilli(c.erasHeardMs.Load())).Abs() < DefaultPatience {
 		return get()
 	}
 	ctx, cancel := context.WithCancel(ctx)
@@ -64,38 +64,38 @@ func inPresentEra[T any](ctx context.Context, c *Client, get func() (T, error)) 
 // hearEras asks two gateways. If the second is late, Q replicas' signatures on a challenge
 // will do in its place, so that one gateway which hangs keeps no result waiting.
 func (c *Client) hearEras(ctx context.Context) error {
-	prompt := ofTwo(func(ctx context.Context, g *gateway) ([]*gateway, error) {
-		return []*gateway{g}, c.erasFrom(ctx, g)
-	}, func(a, b []*gateway) []*gateway { return slices.Concat(a, b) })
-	prompt.thorough = false
-	if heard, err := ask(ctx, c, prompt); err != nil || c.witnesses.suffice(heard, c.gateways) {
+	prompt := OfTwo(func(ctx context.Context, g *Gateway) ([]*Gateway, error) {
+		return []*Gateway{g}, c.erasFrom(ctx, g)
+	}, func(a, b []*Gateway) []*Gateway { return slices.Concat(a, b) })
+	prompt.Thorough = false
+	if heard, err := Ask(ctx, c, prompt); err != nil || c.witnesses.suffice(heard, c.gateways) {
 		return unlessRefused(err)
 	}
-	patient := ofTwo(c.provesEraPresent, func(a, b bool) bool { return a || b })
-	patient.doubt = func(isProved bool) bool { return !isProved }
-	_, err := ask(ctx, c, patient)
+	patient := OfTwo(c.provesEraPresent, func(a, b bool) bool { return a || b })
+	patient.Doubt = func(isProved bool) bool { return !isProved }
+	_, err := Ask(ctx, c, patient)
 	return unlessRefused(err)
 }
 
-func (c *Client) provesEraPresent(ctx context.Context, g *gateway) (bool, error) {
+func (c *Client) provesEraPresent(ctx context.Context, g *Gateway) (bool, error) {
 	if err := c.erasFrom(ctx, g); err != nil {
 		return false, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, defaultPatience+2*c.link.estimate(0).RoundTrip)
+	ctx, cancel := context.WithTimeout(ctx, DefaultPatience+2*c.link.Estimate(0).RoundTrip)
 	defer cancel()
-	shown, _ := c.showSettings(ctx, g, newChallenge()) // the ledger may be out
-	return shown.signed, nil
+	shown, _ := c.ShowSettings(ctx, g, NewChallenge()) // the ledger may be out
+	return shown.Signed, nil
 }
 
-func (c *Client) erasFrom(ctx context.Context, g *gateway) error {
-	response, err := g.ledger.GetEras(ctx, new(api.GetErasRequest))
+func (c *Client) erasFrom(ctx context.Context, g *Gateway) error {
+	response, err := g.Ledger.GetEras(ctx, new(api.GetErasRequest))
 	_, _ = c.network.Eras().Take(response.GetRecords()...) // whatever rests on a false one fails its own check
 	return err
 }
 
 // unlessRefused drops a final refusal to list the eras, which says no more than an empty list.
 func unlessRefused(err error) error {
-	if unreached(err) || api.ReasonOf(err).Retryable() {
+	if Unreached(err) || api.ReasonOf(err).Retryable() {
 		return err
 	}
 	return nil
@@ -103,8 +103,8 @@ func unlessRefused(err error) error {
 
 // NeedWitness fails with [ErrNoWitness] if the client has several gateways, and reaches only one.
 func (c *Client) NeedWitness(ctx context.Context) error {
-	put := func(ctx context.Context, g *gateway) (struct{}, error) { return struct{}{}, c.erasFrom(ctx, g) }
-	_, err := ask(ctx, c, question[struct{}]{grave: true, put: put, doubt: always[struct{}]})
+	put := func(ctx context.Context, g *Gateway) (struct{}, error) { return struct{}{}, c.erasFrom(ctx, g) }
+	_, err := Ask(ctx, c, Question[struct{}]{Grave: true, Put: put, Doubt: Always[struct{}]})
 	return err
 }
 
@@ -134,9 +134,9 @@ func (c *Client) KeepsEnd(job *api.Job) bool {
 
 var errEarlierEra = api.Refuse(api.Reason_REASON_UNAVAILABLE, "its answer is from an earlier era of the network")
 
-// learning runs a check of a gateway's answer. If that meets an era which the client
+// Learning runs a check of a gateway's answer. If that meets an era which the client
 // does not know, it asks the same gateway for the records, and runs it again.
-func (c *Client) learning(ctx context.Context, url string, check func() error) error {
+func (c *Client) Learning(ctx context.Context, url string, check func() error) error {
 	err := check()
 	if errors.Is(err, era.ErrUnknown) {
 		if err = c.learnEras(ctx, url); err == nil {
@@ -150,15 +150,15 @@ func (c *Client) learning(ctx context.Context, url string, check func() error) e
 }
 
 func (c *Client) learnEras(ctx context.Context, url string) error {
-	g, err := newGateway(url, c.link)
+	g, err := NewGateway(url, c.link)
 	if err != nil {
 		return err
 	}
 	return unlessRefused(c.erasFrom(ctx, g))
 }
 
-// withEras makes a receipt fit to be kept: it can then be checked with any copy of the genesis.
-func (c *Client) withEras(receipt *api.Receipt) *api.Receipt {
+// WithEras makes a receipt fit to be kept: it can then be checked with any copy of the genesis.
+func (c *Client) WithEras(receipt *api.Receipt) *api.Receipt {
 	if receipt != nil {
 		receipt.Eras = c.network.Eras().Records()
 	}

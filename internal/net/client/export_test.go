@@ -9,18 +9,13 @@ import (
 // PrepareApart takes an observation's two steps before the close, with the
 // slices from the client's first gateway and the anchors from its second.
 func (c *Client) PrepareApart(ctx context.Context, id uint64) error {
-	job, err := c.jobFrom(ctx, c.gateways[1], &api.GetJobRequest{Id: id})
+	job, err := c.JobFrom(ctx, c.gateways[1], &api.GetJobRequest{Id: id})
 	if err != nil {
 		return err
 	}
-	check, err := prepareFrom(ctx, c.gateways[0], job.Job, []uint32{1, 2, 3})
+	check, err := PrepareFrom(ctx, c.gateways[0], job.Job, []uint32{1, 2, 3})
 	if err != nil {
 		return err
 	}
-	return verifyAnchorsFrom(ctx, c.gateways[1], check, job.Record)
-}
-
-// Hint is what the observer's watch does with an update.
-func (o *Observer) Hint(update *api.WatchJobsResponse_Update) {
-	o.dispatch(&api.WatchJobsResponse{Updates: []*api.WatchJobsResponse_Update{update}})
+	return VerifyAnchorsFrom(ctx, c.gateways[1], check, job.Record)
 }

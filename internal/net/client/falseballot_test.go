@@ -11,7 +11,8 @@ import (
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
 	"github.com/quorumglass/quorumglass/internal/net/casting"
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 )
 
@@ -24,14 +25,14 @@ func TestAFalseBallotRaisesNoWarning(t *testing.T) {
 			}
 			return passOn()
 		}).client(t, n)
-		good, err := p.Make(c.Issue(n.Treasury, p.ID, 9, 1), []client.Answer{{0}})
+		good, err := p.Make(organising.New(c).Issue(n.Treasury, p.ID, 9, 1), []voting.Answer{{0}})
 		noError(t, err)
-		_, err = c.Cast(n.Context(), good.Data)
+		_, err = voting.New(c).Cast(n.Context(), good.Data)
 		noError(t, err)
 		parts, err := ballot.Split(p.Crypto().Job.Params(), good.Data)
 		noError(t, err)
 		for serial := range uint32(3) { // voter numbers differ in their order of gateways
-			_, err := c.Cast(n.Context(), p.Crypto().Seal(c.Issue(n.Treasury, p.ID, serial, 1), parts.Ciphertext, parts.Proof))
+			_, err := voting.New(c).Cast(n.Context(), p.Crypto().Seal(organising.New(c).Issue(n.Treasury, p.ID, serial, 1), parts.Ciphertext, parts.Proof))
 			refusedAs(t, err, api.Reason_REASON_BAD_PROOF)
 		}
 		for _, trouble := range p.Result().Job.Sealed.Troubles {
@@ -44,18 +45,18 @@ func TestAFalseBallotRaisesNoWarning(t *testing.T) {
 func TestAFalseBallotThatFindsNoRoomRaisesNoWarning(t *testing.T) {
 	inThirdEdition(t, 3, func(t *testing.T, n *bubble.Network) {
 		p := n.Request(n.Spec(45 * time.Second))
-		good, err := p.Make(n.Client.Issue(n.Treasury, p.ID, 9, 1), []client.Answer{{0}})
+		good, err := p.Make(organising.New(n.Client).Issue(n.Treasury, p.ID, 9, 1), []voting.Answer{{0}})
 		noError(t, err)
-		_, err = n.Client.Cast(n.Context(), good.Data)
+		_, err = voting.New(n.Client).Cast(n.Context(), good.Data)
 		noError(t, err)
 		parts, err := ballot.Split(p.Crypto().Job.Params(), good.Data)
 		noError(t, err)
-		data := p.Crypto().Seal(n.Client.Issue(n.Treasury, p.ID, 0, 1), parts.Ciphertext, parts.Proof)
+		data := p.Crypto().Seal(organising.New(n.Client).Issue(n.Treasury, p.ID, 0, 1), parts.Ciphertext, parts.Proof)
 		stub, err := ballot.StubOf(data)
 		noError(t, err)
 
 		first, roomAt := n.Genesis.Gateways[casting.Order(p.ID, 0, casting.LeastStripe, 3)[0]].URL, time.Now().Add(8*time.Second)
-		_, err = tap(func(r *http.Request, passOn func() (*http.Response, error)) (*http.Response, error) {
+		_, err = voting.New(tap(func(r *http.Request, passOn func() (*http.Response, error)) (*http.Response, error) {
 			isStub := r.URL.Path == rpc.StubPath
 			if !strings.HasPrefix(r.URL.String(), first) || time.Now().After(roomAt) || (!isStub && r.URL.Path != rpc.CastPath) {
 				return passOn()
@@ -69,7 +70,7 @@ func TestAFalseBallotThatFindsNoRoomRaisesNoWarning(t *testing.T) {
 				reply.End(nil, api.Refuse(api.Reason_REASON_OVERLOADED, "no room"))
 			}
 			return w.Result(), nil
-		}).client(t, n).Cast(n.Context(), data)
+		}).client(t, n)).Cast(n.Context(), data)
 		refusedAs(t, err, api.Reason_REASON_BAD_PROOF)
 		if troubles := p.Result().Job.Sealed.Troubles; troubles != nil {
 			t.Errorf("no good ballot was lost, and the seal warns of %v", troubles)

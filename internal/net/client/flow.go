@@ -66,7 +66,7 @@ func (f *flow) add(n int) {
 			f.onNews(news)
 		}
 		if before := f.last.Swap(&now); before != nil {
-			f.busy.Add(int64(min(now.Sub(*before), attemptTimeout)))
+			f.busy.Add(int64(min(now.Sub(*before), AttemptTimeout)))
 		}
 	}
 }
@@ -226,7 +226,7 @@ func (all *turns) mayTry(t *turn, notBefore time.Time) bool {
 
 // watch returns the context of one try, which ends if it stalls or fails its trial.
 func (all *turns) watch(ctx context.Context, t *turn) (context.Context, context.CancelFunc) {
-	ctx, stop := WithStallTimeout(ctx, attemptTimeout+all.slowStart)
+	ctx, stop := WithStallTimeout(ctx, AttemptTimeout+all.slowStart)
 	ctx, cancel := context.WithCancelCause(ctx)
 	all.mu.Lock()
 	t.flow = flowOf(ctx)

@@ -69,14 +69,14 @@ func (s *sending) Read(p []byte) (int, error) {
 func download(ctx context.Context, gateways senders, rate int) error {
 	c := connectTo(new(Client), slices.Repeat([]conduct{honest}, len(gateways))...)
 	c.link.client = &http.Client{Transport: slowlink.New(rate, gateways)}
-	_, err := ask(ctx, c, question[int64]{patience: bulkPatience, put: func(ctx context.Context, g *gateway) (int64, error) {
+	_, err := Ask(ctx, c, Question[int64]{Patience: BulkPatience, Put: func(ctx context.Context, g *Gateway) (int64, error) {
 		return fetchFrom(ctx, c, g)
 	}})
 	return err
 }
 
-func fetchFrom(ctx context.Context, c *Client, g *gateway) (int64, error) {
-	request, _ := http.NewRequestWithContext(ctx, http.MethodGet, g.url, nil)
+func fetchFrom(ctx context.Context, c *Client, g *Gateway) (int64, error) {
+	request, _ := http.NewRequestWithContext(ctx, http.MethodGet, g.URL, nil)
 	response, err := c.link.Do(request)
 	if err != nil {
 		return 0, err
@@ -131,7 +131,7 @@ func TestEightGatewaysDoNotStarveOneAnotherOnAVerySlowLink(t *testing.T) {
 			c.link.client = &http.Client{Transport: slowlink.New(rate, gateways)}
 			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second*size/time.Duration(rate))
 			defer cancel()
-			_, err := read(ctx, c, func(ctx context.Context, g *gateway) (int64, error) { return fetchFrom(ctx, c, g) })
+			_, err := Read(ctx, c, func(ctx context.Context, g *Gateway) (int64, error) { return fetchFrom(ctx, c, g) })
 			if err != nil {
 				t.Errorf("at %d bytes a second, in twice the time that it takes: %v", rate, err)
 			}
@@ -163,7 +163,7 @@ func TestRetriesDoNotPutOffAStallTimeout(t *testing.T) {
 		ctx, cancel := WithStallTimeout(t.Context(), 8*time.Second)
 		defer cancel()
 		began := time.Now()
-		_, err := read(ctx, c, func(ctx context.Context, g *gateway) (int64, error) {
+		_, err := Read(ctx, c, func(ctx context.Context, g *Gateway) (int64, error) {
 			fetchFrom(ctx, c, g)
 			return 0, api.Refuse(api.Reason_REASON_UNAVAILABLE, "too few replicas agree")
 		})
@@ -179,7 +179,7 @@ func TestALiarsQuickNoDoesNotBeatASlowDownload(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := connectTo(new(Client), honest, after(5*time.Second, honest))
 		c.link.client = &http.Client{Transport: slowlink.New(400_000/8, make(senders, 2))}
-		_, err := ask(t.Context(), c, question[int64]{put: func(ctx context.Context, g *gateway) (int64, error) {
+		_, err := Ask(t.Context(), c, Question[int64]{Put: func(ctx context.Context, g *Gateway) (int64, error) {
 			if g == c.gateways[0] {
 				return 0, api.Refuse(api.Reason_REASON_GONE, "so I say")
 			}
@@ -200,7 +200,7 @@ func TestATricklerHoldsARefusalBack(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 15*time.Minute)
 		defer cancel()
 		began := time.Now()
-		_, err := read(ctx, c, func(ctx context.Context, g *gateway) (int64, error) {
+		_, err := Read(ctx, c, func(ctx context.Context, g *Gateway) (int64, error) {
 			if g == c.gateways[0] {
 				return 0, api.Refuse(api.Reason_REASON_NOT_FOUND, "no such poll")
 			}
@@ -214,10 +214,10 @@ func TestATricklerHoldsARefusalBack(t *testing.T) {
 }
 
 // withFirstWord asks two gateways, of which the first sends so many bytes and then has its say, and the second sends.
-func withFirstWord(ctx context.Context, q question[int64], size int, word error, second sender, rate int) (time.Duration, error) {
+func withFirstWord(ctx context.Context, q Question[int64], size int, word error, second sender, rate int) (time.Duration, error) {
 	c := connectTo(new(Client), honest, honest)
 	c.link.client = &http.Client{Transport: slowlink.New(rate, senders{{size: size}, second})}
-	q.put = func(ctx context.Context, g *gateway) (int64, error) {
+	q.Put = func(ctx context.Context, g *Gateway) (int64, error) {
 		n, err := fetchFrom(ctx, c, g)
 		if g == c.gateways[0] {
 			return n, word
@@ -225,7 +225,7 @@ func withFirstWord(ctx context.Context, q question[int64], size int, word error,
 		return n, err
 	}
 	began := time.Now()
-	_, err := ask(ctx, c, q)
+	_, err := Ask(ctx, c, q)
 	defer time.Sleep(time.Minute) // for the attempts to end
 	return time.Since(began), err
 }
@@ -233,10 +233,10 @@ func withFirstWord(ctx context.Context, q question[int64], size int, word error,
 func TestTheWaitForASecondWordGoesByTheLink(t *testing.T) {
 	const kbit, record = 1000 / 8, 40_000
 	gone, trickles := api.Refuse(api.Reason_REASON_GONE, "so I say"), sender{rate: 2 * leastRate, floods: true}
-	bulk, doubted := question[int64]{patience: bulkPatience, large: true}, question[int64]{doubt: always[int64], grave: true}
+	bulk, doubted := Question[int64]{Patience: BulkPatience, Large: true}, Question[int64]{Doubt: Always[int64], Grave: true}
 	for _, test := range []struct {
 		name     string
-		question question[int64]
+		question Question[int64]
 		size     int
 		word     error
 		second   sender
@@ -246,7 +246,7 @@ func TestTheWaitForASecondWordGoesByTheLink(t *testing.T) {
 	}{
 		{"a trickler after a refusal of a download", bulk, record, gone, trickles, 100_000 * kbit, 3 * time.Minute},
 		{"a trickler after an answer", doubted, record, nil, trickles, 100_000 * kbit, 3 * time.Minute},
-		{"a trickler after a refusal, on a slow link", question[int64]{}, record, gone, trickles, 64 * kbit, 3 * time.Minute},
+		{"a trickler after a refusal, on a slow link", Question[int64]{}, record, gone, trickles, 64 * kbit, 3 * time.Minute},
 		{"a result after a liar's refusal, at 64 kbit/s", bulk, record, gone, sender{}, 64 * kbit, 0},
 		{"an audit's ballots after a liar's refusal, at 400 kbit/s", bulk, record, gone, sender{size: 7 << 20}, 400 * kbit, 0},
 		{"a long answer twice, at 64 kbit/s", doubted, resultSize, nil, sender{}, 64 * kbit, 0},
@@ -269,7 +269,7 @@ func TestAnOutageIsNoPartOfTheWaitForASecondWord(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, back := connectTo(new(Client), honest, honest), time.Now().Add(10*time.Minute)
 		c.link.client = &http.Client{Transport: slowlink.New(50_000, make(senders, 2))}
-		_, err := read(t.Context(), c, func(ctx context.Context, g *gateway) (int64, error) {
+		_, err := Read(t.Context(), c, func(ctx context.Context, g *Gateway) (int64, error) {
 			switch {
 			case g == c.gateways[0]:
 				return 0, api.Refuse(api.Reason_REASON_NOT_FOUND, "so I say")
@@ -290,7 +290,7 @@ func TestALiarsNoDoesNotBeatADownloadThatBeginsAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, gateways := connectTo(new(Client), honest, honest), senders{{}, {breaksOff: true}}
 		c.link.client = &http.Client{Transport: slowlink.New(400_000/8, gateways)}
-		_, err := read(t.Context(), c, func(ctx context.Context, g *gateway) (int64, error) {
+		_, err := Read(t.Context(), c, func(ctx context.Context, g *Gateway) (int64, error) {
 			if g == c.gateways[0] {
 				return 0, api.Refuse(api.Reason_REASON_GONE, "so I say")
 			}
@@ -336,10 +336,10 @@ func TestALiarsNoDoesNotBeatADownloadOnALinkThatIsMisjudged(t *testing.T) {
 				c := connectTo(new(Client), honest, honest)
 				c.link.client = &http.Client{Transport: burst{slowlink.New(400_000/8, script{})}}
 				fetch := func(ctx context.Context, size int) (int64, error) {
-					return fetchFrom(ctx, c, &gateway{url: "http://gateway/" + strconv.Itoa(size)})
+					return fetchFrom(ctx, c, &Gateway{URL: "http://gateway/" + strconv.Itoa(size)})
 				}
 				fetch(t.Context(), before)
-				_, err := ask(t.Context(), c, question[int64]{patience: bulkPatience, large: true, put: func(ctx context.Context, g *gateway) (int64, error) {
+				_, err := Ask(t.Context(), c, Question[int64]{Patience: BulkPatience, Large: true, Put: func(ctx context.Context, g *Gateway) (int64, error) {
 					if g == c.gateways[0] {
 						return 0, api.Refuse(api.Reason_REASON_GONE, "so I say")
 					}
@@ -360,8 +360,8 @@ func TestAGatewayHasTimeToGatherALargeBatch(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
 		defer cancel()
-		gathers := func(ctx context.Context, _ *gateway) (int, error) { return 1, sleep.For(ctx, 2*time.Minute) }
-		_, err := ask(ctx, connectTo(new(Client), honest), question[int]{put: gathers, slowStart: 64 * gatherPerBallot})
+		gathers := func(ctx context.Context, _ *Gateway) (int, error) { return 1, sleep.For(ctx, 2*time.Minute) }
+		_, err := Ask(ctx, connectTo(new(Client), honest), Question[int]{Put: gathers, SlowStart: 64 * gatherPerBallot})
 		if err != nil {
 			t.Error(err)
 		}

@@ -12,17 +12,17 @@ import (
 )
 
 const (
-	// recheckAfter is how long a watch may go without proving anything of a job
+	// RecheckAfter is how long a watch may go without proving anything of a job
 	// before the job is asked for. A gateway can keep a stream alive and
 	// withhold what matters.
-	recheckAfter = 5 * time.Second
+	RecheckAfter = 5 * time.Second
 	// keepalive is how often a watch hears from its gateway at the least.
 	keepalive = 500 * time.Millisecond
 )
 
-// watch calls handle with every response of a watch until ctx ends. Not even a
+// Watch calls handle with every response of a watch until ctx ends. Not even a
 // refusal stops it: that is one gateway's word, and a recheck finds a true one.
-func watch(ctx context.Context, via *ledgerclient.Client, request *api.WatchJobsRequest, handle func(*api.WatchJobsResponse)) {
+func Watch(ctx context.Context, via *ledgerclient.Client, request *api.WatchJobsRequest, handle func(*api.WatchJobsResponse)) {
 	request.KeepaliveMs = uint32(keepalive.Milliseconds())
 	for {
 		via.Watch(ctx, request, func(response *api.WatchJobsResponse) error {
@@ -32,7 +32,7 @@ func watch(ctx context.Context, via *ledgerclient.Client, request *api.WatchJobs
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(recheckAfter):
+		case <-time.After(RecheckAfter):
 		}
 	}
 }
@@ -46,7 +46,7 @@ func (c *Client) Follow(ctx context.Context, ids ...uint64) iter.Seq2[*api.Job, 
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		updates := make(chan *api.WatchJobsResponse_Update)
-		go watch(ctx, c.streams, &api.WatchJobsRequest{Ids: ids, Detail: true, WithProof: true}, func(response *api.WatchJobsResponse) {
+		go Watch(ctx, c.streams, &api.WatchJobsRequest{Ids: ids, Detail: true, WithProof: true}, func(response *api.WatchJobsResponse) {
 			for _, update := range response.GetUpdates() {
 				select {
 				case updates <- update:
@@ -74,17 +74,17 @@ type follower struct {
 type followed struct {
 	latest   *api.Job // nil until first proven
 	provenAt time.Time
-	rechecks rechecks
+	rechecks Rechecks
 }
 
 // latestEvery bounds how long a lying replica can hold up a reader whose watch is silent too.
 const latestEvery = 30 * time.Second
 
-// rechecks chooses what a repeated read of one poll asks for. The latest record costs a call
+// Rechecks chooses what a repeated read of one poll asks for. The latest record costs a call
 // to every replica, so most name the stage that is known, and take the next replica's record.
-type rechecks struct{ askedLatest time.Time }
+type Rechecks struct{ askedLatest time.Time }
 
-func (r *rechecks) stage(known *api.Job) api.Stage {
+func (r *Rechecks) Stage(known *api.Job) api.Stage {
 	if time.Since(r.askedLatest) < latestEvery {
 		return known.GetStage()
 	}
@@ -93,7 +93,7 @@ func (r *rechecks) stage(known *api.Job) api.Stage {
 }
 
 func (f *follower) run(ctx context.Context, updates <-chan *api.WatchJobsResponse_Update) {
-	ticker := time.NewTicker(recheckAfter / 4)
+	ticker := time.NewTicker(RecheckAfter / 4)
 	defer ticker.Stop()
 	for more := f.recheck(ctx); more && (f.all || len(f.open) > 0); {
 		select {
@@ -119,19 +119,19 @@ func (f *follower) update(ctx context.Context, said *api.Job, proof *api.LogProo
 		return true
 	case state.latest == nil, said.GetStage() > state.latest.GetStage():
 		job, err := f.client.network.Job(id, proof)
-		if err != nil || !proves(job.Record, said.GetStage()) {
+		if err != nil || !Proves(job.Record, said.GetStage()) {
 			return f.prove(ctx, id, said.GetStage())
 		}
-		return f.report(withProgress(job.Record, said))
+		return f.report(AddProgress(job.Record, said))
 	case said.GetStage() == state.latest.GetStage() && said.GetRevision() > state.latest.GetRevision():
-		return f.report(withProgress(state.latest, said))
+		return f.report(AddProgress(state.latest, said))
 	}
 	return true
 }
 
 func (f *follower) recheck(ctx context.Context) bool {
 	for id, state := range f.open {
-		if time.Since(state.provenAt) >= recheckAfter && !f.prove(ctx, id, state.rechecks.stage(state.latest)) {
+		if time.Since(state.provenAt) >= RecheckAfter && !f.prove(ctx, id, state.rechecks.Stage(state.latest)) {
 			return false
 		}
 	}
@@ -139,7 +139,7 @@ func (f *follower) recheck(ctx context.Context) bool {
 }
 
 func (f *follower) prove(ctx context.Context, id uint64, expected api.Stage) bool {
-	job, err := f.client.jobAtLeast(ctx, id, expected)
+	job, err := f.client.JobAtLeast(ctx, id, expected)
 	if f.all && api.ReasonOf(err) == api.Reason_REASON_NOT_FOUND {
 		delete(f.open, id) // the watch made it up
 		return true

@@ -18,6 +18,9 @@ import (
 	"github.com/quorumglass/quorumglass/audit"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/observing"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 )
 
 // A falsehood gives what a gateway says in place of a true answer.
@@ -92,7 +95,7 @@ func TestOneGatewayCannotHideAReset(t *testing.T) {
 	bubble.Run(t, bubble.Config{Gateways: 2}, func(t *testing.T, n *bubble.Network) {
 		poll := n.Request(n.Spec(time.Minute))
 		old := n.CopyLedger()
-		must(poll.Vote(0, client.Answer{1}))
+		must(poll.Vote(0, voting.Answer{1}))
 		poll.Result()
 		var wasReset atomic.Bool
 		replay := replaying()
@@ -103,10 +106,10 @@ func TestOneGatewayCannotHideAReset(t *testing.T) {
 				time.Sleep(time.Minute)
 				wasReset.Store(true)
 			}
-			_, noResult := besideALiar(t, n, turn, replay).Result(n.Context(), poll.ID)
+			_, noResult := observing.New(besideALiar(t, n, turn, replay)).Result(n.Context(), poll.ID)
 			job := must(besideALiar(t, n, turn, replay).Job(n.Context(), poll.ID))
 			report := must(audit.Live(n.Context(), besideALiar(t, n, turn, replay), poll.ID, audit.Options{Depth: audit.Quick}))
-			_, noReceipt := besideALiar(t, n, turn, replay).Receipt(n.Context(), poll.ID, 0)
+			_, noReceipt := voting.New(besideALiar(t, n, turn, replay)).Receipt(n.Context(), poll.ID, 0)
 			if failed := []bool{api.ReasonOf(noReceipt) == api.Reason_REASON_NOT_FOUND, noResult != nil, job.Stage == api.Stage_STAGE_FAILED, report.Job.Stage == api.Stage_STAGE_FAILED}; slices.Contains(failed, !wasReset.Load()) {
 				t.Fatalf("at turn %d, that the poll has failed is %v to the receipt, the result, the record and the audit", turn, failed)
 			}
@@ -151,34 +154,34 @@ func TestAPollRunsItsCourseBesideOneLiar(t *testing.T) {
 func runBeside(t *testing.T, n *bubble.Network, fresh func() *client.Client) {
 	spec := n.Spec(30 * time.Second)
 	spec.EarliestCloseMs, spec.LatestCloseMs = time.Now().UnixMilli(), time.Now().Add(time.Hour).UnixMilli()
-	poll := n.Open(must(fresh().Request(n.Context(), n.Treasury, spec)))
-	must(fresh().Extend(n.Context(), n.Treasury, poll.ID, time.UnixMilli(spec.LatestCloseMs)))
-	must(poll.Vote(0, client.Answer{1}))
+	poll := n.Open(must(organising.New(fresh()).Request(n.Context(), n.Treasury, spec)))
+	must(organising.New(fresh()).Extend(n.Context(), n.Treasury, poll.ID, time.UnixMilli(spec.LatestCloseMs)))
+	must(poll.Vote(0, voting.Answer{1}))
 	time.Sleep(time.Until(poll.Closes) + time.Second)
 	if job := must(fresh().Job(n.Context(), poll.ID)); len(job.Moves) != 1 || len(job.Lost) > 0 {
 		t.Fatalf("it has %d moves, and the keys of %v are lost", len(job.Moves), job.Lost)
 	}
-	said := must(fresh().CloseNow(n.Context(), n.Treasury, poll.ID)).ClosesMs()
+	said := must(organising.New(fresh()).CloseNow(n.Context(), n.Treasury, poll.ID)).ClosesMs()
 	if closes := must(n.Client.Job(n.Context(), poll.ID)).ClosesMs(); said != closes || time.Until(time.UnixMilli(closes)) > 6*time.Second {
 		t.Fatalf("it closes in %v, and was said to in %v", time.Until(time.UnixMilli(closes)), time.Until(time.UnixMilli(said)))
 	}
 	want := poll.Result()
-	if got := must(fresh().Result(n.Context(), poll.ID)); !slices.Equal(got.Job.Final.Counts, want.Job.Final.Counts) {
+	if got := must(observing.New(fresh()).Result(n.Context(), poll.ID)); !slices.Equal(got.Job.Final.Counts, want.Job.Final.Counts) {
 		t.Fatalf("the counts are %v", got.Counts)
 	}
-	must(fresh().Receipt(n.Context(), poll.ID, 0))
+	must(voting.New(fresh()).Receipt(n.Context(), poll.ID, 0))
 	if report := must(audit.Live(n.Context(), fresh(), poll.ID, audit.Options{})); report.Verdict != audit.OK {
 		t.Fatalf("the audit found %+v", report.Checks)
 	}
 }
 
 func TestOneGatewayCannotSizeTheCommittee(t *testing.T) {
-	for _, test := range []struct{ operators, claimed, want uint32 }{{21, 30, client.SmallCommittee}, {30, 11, client.LargeCommittee}} {
+	for _, test := range []struct{ operators, claimed, want uint32 }{{21, 30, organising.SmallCommittee}, {30, 11, organising.LargeCommittee}} {
 		bubble.Run(t, bubble.Config{Gateways: 2, Operators: int(test.operators)}, func(t *testing.T, n *bubble.Network) {
 			spec := n.Spec(time.Hour)
 			spec.Committee, spec.Threshold, spec.Fee = 0, 0, 0
 			c := besideALiar(t, n, 0, editing("GetStatus", func(s *api.GetStatusResponse) { s.Operators = test.claimed }))
-			if got := must(c.Quote(n.Context(), spec)).Spec.Committee; got != test.want {
+			if got := must(organising.New(c).Quote(n.Context(), spec)).Spec.Committee; got != test.want {
 				t.Errorf("%+v: the committee is of %d", test, got)
 			}
 		})
@@ -191,17 +194,17 @@ func TestOperatorsThatAreAwayDoNotCountForALiar(t *testing.T) {
 		spec.Committee, spec.Threshold, spec.Fee = 0, 0, 0
 		quote := func(claimed uint32) uint32 {
 			count := editing("GetStatus", func(s *api.GetStatusResponse) { s.Operators, s.OperatorsAway = claimed, 0 })
-			return must(besideALiar(t, n, 0, func(method string, request, answer []byte) []byte {
+			return must(organising.New(besideALiar(t, n, 0, func(method string, request, answer []byte) []byte {
 				if strings.Contains(method, "Operator") {
 					return replay(method, request, answer)
 				}
 				return count(method, request, answer)
-			}).Quote(n.Context(), spec)).Spec.Committee
+			})).Quote(n.Context(), spec)).Spec.Committee
 		}
 		before := quote(11) // and the liar keeps each operator's leaf
 		n.Operators[0].Kill()
 		time.Sleep(3 * time.Duration(n.Genesis.AwayAfterMs) * time.Millisecond)
-		if after := quote(30); before != client.LargeCommittee || after != client.SmallCommittee {
+		if after := quote(30); before != organising.LargeCommittee || after != organising.SmallCommittee {
 			t.Errorf("the committee is of %d with all present, and of %d with one away", before, after)
 		}
 	})

@@ -16,29 +16,29 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 )
 
-// A gateway is one of the configured ones.
-type gateway struct {
-	url     string
-	ledger  apiconnect.LedgerServiceClient
-	ballots apiconnect.GatewayServiceClient
+// A Gateway is one of the configured ones.
+type Gateway struct {
+	URL     string
+	Ledger  apiconnect.LedgerServiceClient
+	Ballots apiconnect.GatewayServiceClient
 	silence silence
 }
 
-func newGateway(address string, httpClient connect.HTTPClient) (*gateway, error) {
+func NewGateway(address string, httpClient connect.HTTPClient) (*Gateway, error) {
 	address = strings.TrimRight(address, "/")
 	if u, err := url.Parse(address); err != nil || u.Host == "" || (u.Scheme != "http" && u.Scheme != "https") {
 		return nil, fmt.Errorf("%q is not a gateway's URL, such as https://vote.example.org", address)
 	}
-	return &gateway{
-		url:     address,
-		ledger:  apiconnect.NewLedgerServiceClient(httpClient, address, rpc.ClientOptions()),
-		ballots: apiconnect.NewGatewayServiceClient(httpClient, address, rpc.ClientOptions()),
+	return &Gateway{
+		URL:     address,
+		Ledger:  apiconnect.NewLedgerServiceClient(httpClient, address, rpc.ClientOptions()),
+		Ballots: apiconnect.NewGatewayServiceClient(httpClient, address, rpc.ClientOptions()),
 	}, nil
 }
 
 // newHealth can tell a gateway that is paused or cut off from one that is waiting
 // for the ledger. The probe is a browser's preflight request, which needs no ledger.
-func newHealth(gateways []*gateway, httpClient *http.Client) *hedge.Health {
+func newHealth(gateways []*Gateway, httpClient *http.Client) *hedge.Health {
 	return hedge.NewHealth(len(gateways), func(ctx context.Context, i int) error {
 		_, err := gateways[i].preflight(ctx, httpClient)
 		if err == nil {
@@ -50,8 +50,8 @@ func newHealth(gateways []*gateway, httpClient *http.Client) *hedge.Health {
 	})
 }
 
-func (g *gateway) preflight(ctx context.Context, httpClient *http.Client) (http.Header, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodOptions, g.url+rpc.CastPath, nil)
+func (g *Gateway) preflight(ctx context.Context, httpClient *http.Client) (http.Header, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodOptions, g.URL+rpc.CastPath, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -62,15 +62,15 @@ func (g *gateway) preflight(ctx context.Context, httpClient *http.Client) (http.
 	return response.Header, response.Body.Close()
 }
 
-// unreached reports whether an error is a failure to reach a gateway, and not its own word.
-func unreached(err error) bool {
+// Unreached reports whether an error is a failure to reach a gateway, and not its own word.
+func Unreached(err error) bool {
 	_, unnamed := errors.AsType[*connect.Error](err)
 	return unnamed && api.ReasonOf(err) != api.Reason_REASON_TOO_LARGE
 }
 
-// interrupted is the error when ctx ends: Unavailable, whatever was last heard,
+// Interrupted is the error when ctx ends: Unavailable, whatever was last heard,
 // because the request may or may not have taken effect.
-func interrupted(ctx context.Context, lastErr error) error {
+func Interrupted(ctx context.Context, lastErr error) error {
 	refusal := api.Refuse(api.Reason_REASON_UNAVAILABLE, "no gateway gave an answer")
 	if lastErr != nil {
 		refusal.Message += fmt.Sprintf(" (the last attempt: %v)", lastErr)

@@ -12,7 +12,8 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/audit"
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 )
 
 // A voter may test with any answers, so whoever checks the test must not be
@@ -20,22 +21,22 @@ import (
 func (w *world) testChallengeCannotBeCast(t *testing.T) {
 	ctx := t.Context()
 	poll := w.open(ctx, time.Hour)
-	made := must(poll.Make(w.client.Issue(w.Treasury, poll.Job.GetId(), 0, 1), []client.Answer{{1}}))
+	made := must(poll.Make(organising.New(w.client).Issue(w.Treasury, poll.Job.GetId(), 0, 1), []voting.Answer{{1}}))
 	challenge := made.Challenge()
 	must(poll.CheckChallenge(challenge))
 	for _, tail := range [][]byte{nil, challenge.SignatureHash, slices.Repeat(challenge.SignatureHash, 2)} {
-		if _, err := w.client.Cast(ctx, slices.Concat(challenge.Ballot, tail)); err == nil {
+		if _, err := voting.New(w.client).Cast(ctx, slices.Concat(challenge.Ballot, tail)); err == nil {
 			t.Error("the checking device cast the test ballot")
 		}
 	}
-	if _, err := w.client.Cast(ctx, w.ballot(poll, 0)); err != nil {
+	if _, err := voting.New(w.client).Cast(ctx, w.ballot(poll, 0)); err != nil {
 		t.Errorf("the voter's real ballot got %v", err)
 	}
 }
 
 func (w *world) testBallotKeepsItsVoteOutOfLogs(t *testing.T) {
 	poll := w.open(t.Context(), time.Hour)
-	made := must(poll.Make(w.client.Issue(w.Treasury, poll.Job.GetId(), 0, 1), []client.Answer{{1}}))
+	made := must(poll.Make(organising.New(w.client).Issue(w.Treasury, poll.Job.GetId(), 0, 1), []voting.Answer{{1}}))
 	if text := fmt.Sprintf("%v %+v", *made, made); strings.Contains(text, "[0 1]") {
 		t.Errorf("printing a ballot shows its vote: …%s", text[len(text)-40:])
 	}

@@ -13,6 +13,9 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/observing"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
@@ -79,8 +82,8 @@ func movable(n *bubble.Network) *bubble.Poll {
 	spec := n.Spec(30 * time.Second)
 	spec.EarliestCloseMs, spec.LatestCloseMs = time.Now().UnixMilli(), time.Now().Add(2*time.Hour).UnixMilli()
 	poll := n.Request(spec)
-	must(n.Client.Extend(n.Context(), n.Treasury, poll.ID, time.Now().Add(time.Hour)))
-	must(poll.Vote(0, client.Answer{1}))
+	must(organising.New(n.Client).Extend(n.Context(), n.Treasury, poll.ID, time.Now().Add(time.Hour)))
+	must(poll.Vote(0, voting.Answer{1}))
 	return poll
 }
 
@@ -88,7 +91,7 @@ func TestASlowGatewayStillShowsAReset(t *testing.T) {
 	bubble.Run(t, bubble.Config{Gateways: 2}, func(t *testing.T, n *bubble.Network) {
 		poll, replay := n.Request(n.Spec(time.Minute)), replaying()
 		old := n.CopyLedger()
-		must(poll.Vote(0, client.Answer{1}))
+		must(poll.Vote(0, voting.Answer{1}))
 		poll.Result()
 		must(besideALaggard(t, n, replay).Job(n.Context(), poll.ID))
 		n.ResetTo(old)
@@ -108,7 +111,7 @@ func TestALiarBesideASlowGatewayNeitherFakesNorChoosesAClose(t *testing.T) {
 		} {
 			poll := movable(n)
 			time.Sleep(time.Minute)
-			must(besideALaggard(t, n, lie).CloseNow(n.Context(), n.Treasury, poll.ID))
+			must(organising.New(besideALaggard(t, n, lie)).CloseNow(n.Context(), n.Treasury, poll.ID))
 			if left := time.Until(time.UnixMilli(must(n.Client.Job(n.Context(), poll.ID)).ClosesMs())); left > 6*time.Second {
 				t.Errorf("with %s, it closes in %v", name, left)
 			}
@@ -140,9 +143,9 @@ func TestAGatewayThatHangsIsWaitedForOnce(t *testing.T) {
 		short, cancel := context.WithTimeout(n.Context(), 4*time.Second)
 		defer cancel()
 		within(3800*time.Millisecond, true, "a read in 4 s", func() { must(fresh().Job(short, poll.ID)) })
-		within(4*time.Second, false, "the close", func() { must(fresh().CloseNow(n.Context(), n.Treasury, poll.ID)) })
+		within(4*time.Second, false, "the close", func() { must(organising.New(fresh()).CloseNow(n.Context(), n.Treasury, poll.ID)) })
 		poll.Result()
-		within(3*time.Second, false, "the result", func() { must(fresh().Result(n.Context(), poll.ID)) })
+		within(3*time.Second, false, "the result", func() { must(observing.New(fresh()).Result(n.Context(), poll.ID)) })
 		time.Sleep(10 * time.Second) // for the probes to end
 	})
 }
@@ -188,7 +191,7 @@ func TestOneGatewaysTimeDoesNotMoveAVoteToTheNextMotion(t *testing.T) {
 			motion := &api.Job{Id: 2, Requested: &api.Requested{TimeMs: time.Now().UnixMilli(), Spec: &api.JobSpec{Roll: 1}}}
 			firstTried := time.Now().Add(-lie / 10)
 			c := besideALaggard(t, n, editing("GetStatus", func(s *api.GetStatusResponse) { s.TimeMs += lie.Milliseconds() }))
-			if err := c.CheckMeant(n.Context(), motion, firstTried); (err != nil) != (lie > 0) {
+			if err := voting.New(c).CheckMeant(n.Context(), motion, firstTried); (err != nil) != (lie > 0) {
 				t.Errorf("a vote that was first tried %v before the motion gave %v", lie/10, err)
 			}
 		}

@@ -13,14 +13,14 @@ const leavesPerPage = 1000
 // Leaves fetches the proof of some of the log's leaves, in order from the one at
 // this index, but for bundles that have been dropped. The log must be known to have that one.
 func (c *Client) Leaves(ctx context.Context, from uint64) (*api.LogProof, error) {
-	return ask(ctx, c, question[*api.LogProof]{
-		first: rand.Uint64(),
-		put: func(ctx context.Context, g *gateway) (*api.LogProof, error) {
-			response, err := g.ledger.GetLeaves(ctx, &api.GetLeavesRequest{From: from, Limit: leavesPerPage})
+	return Ask(ctx, c, Question[*api.LogProof]{
+		First: rand.Uint64(),
+		Put: func(ctx context.Context, g *Gateway) (*api.LogProof, error) {
+			response, err := g.Ledger.GetLeaves(ctx, &api.GetLeavesRequest{From: from, Limit: leavesPerPage})
 			if err != nil {
 				return nil, err
 			}
-			return response.GetProof(), falseAnswer(c.checkLeaves(from, response.GetProof()))
+			return response.GetProof(), FalseAnswer(c.checkLeaves(from, response.GetProof()))
 		},
 	})
 }

@@ -17,13 +17,11 @@ const (
 	// One read of an answer asks for what has been coming in readTime, within these bounds.
 	readTime           = 100 * time.Millisecond
 	leastRead, maxRead = 256, 32 << 10
-	// frontSize is more than any ballot's header, and fits one packet.
-	frontSize = 1 << 10
 )
 
-// A linkMeter measures the client's connection by the calls that pass through it.
+// A LinkMeter measures the client's connection by the calls that pass through it.
 // It keeps the best that it has seen, since a slow answer may be the gateway's fault.
-type linkMeter struct {
+type LinkMeter struct {
 	client *http.Client
 
 	mu        sync.Mutex
@@ -33,7 +31,7 @@ type linkMeter struct {
 	surePerKB time.Duration
 }
 
-func (m *linkMeter) Do(request *http.Request) (*http.Response, error) {
+func (m *LinkMeter) Do(request *http.Request) (*http.Response, error) {
 	sent := time.Now()
 	response, err := m.client.Do(request)
 	if err != nil {
@@ -48,7 +46,7 @@ func (m *linkMeter) Do(request *http.Request) (*http.Response, error) {
 	return response, nil
 }
 
-func (m *linkMeter) keepLeast(least *time.Duration, measured time.Duration) {
+func (m *LinkMeter) keepLeast(least *time.Duration, measured time.Duration) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if *least == 0 || measured < *least {
@@ -58,30 +56,18 @@ func (m *linkMeter) keepLeast(least *time.Duration, measured time.Duration) {
 
 type linkEstimate struct{ RoundTrip, Upload time.Duration }
 
-// isThin reports whether an upload may outlast the time for which a gateway awaits a silent voter.
-func (e linkEstimate) isThin() bool { return e.Upload > intake.W }
+// IsThin reports whether an upload may outlast the time for which a gateway awaits a silent voter.
+func (e linkEstimate) IsThin() bool { return e.Upload > intake.W }
 
-// frontFirst writes the start of each body apart from the rest. A gateway knows whose an upload is by its
-// first bytes, and over TLS or HTTP/2 it would get none of them until 16 KiB had come.
-type frontFirst struct{ client *http.Client }
-
-func (f frontFirst) Do(request *http.Request) (*http.Response, error) {
-	request.Body = struct {
-		io.Reader
-		io.Closer
-	}{io.MultiReader(io.LimitReader(request.Body, frontSize), request.Body), request.Body}
-	return f.client.Do(request)
-}
-
-// estimate returns the link as it is for a ballot of some size.
-func (m *linkMeter) estimate(size int) linkEstimate {
+// Estimate returns the link as it is for a ballot of some size.
+func (m *LinkMeter) Estimate(size int) linkEstimate {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return linkEstimate{RoundTrip: m.roundTrip, Upload: uploadFactor * m.perKB * time.Duration(size/1000)}
 }
 
 // timeFor returns how long so many bytes would take to come, or zero if that is not known.
-func (m *linkMeter) timeFor(size int) time.Duration {
+func (m *LinkMeter) timeFor(size int) time.Duration {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return m.surePerKB * time.Duration(size/1000)
@@ -89,7 +75,7 @@ func (m *linkMeter) timeFor(size int) time.Duration {
 
 type timedBody struct {
 	io.ReadCloser
-	meter       *linkMeter
+	meter       *LinkMeter
 	flow        *flow
 	sent, began time.Time
 	size        int

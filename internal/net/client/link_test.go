@@ -25,14 +25,14 @@ func (l *slowLink) RoundTrip(*http.Request) (*http.Response, error) {
 func TestTheLinkIsMeasuredByItsBestAnswers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		link := new(slowLink)
-		meter := &linkMeter{client: &http.Client{Transport: link}}
+		meter := &LinkMeter{client: &http.Client{Transport: link}}
 		for _, link.delay = range []time.Duration{time.Second, 300 * time.Millisecond, 5 * time.Second} {
 			request, _ := http.NewRequest(http.MethodGet, "http://gateway", nil)
 			response, _ := meter.Do(request)
 			io.ReadAll(response.Body)
 		}
 		want := linkEstimate{RoundTrip: 300 * time.Millisecond, Upload: 2 * time.Second}
-		if got := meter.estimate(50_000); got != want {
+		if got := meter.Estimate(50_000); got != want {
 			t.Errorf("got %+v, want %+v", got, want)
 		}
 	})

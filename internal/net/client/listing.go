@@ -67,16 +67,16 @@ func (c *Client) NetworkURLs(known Settings) (urls []string) {
 	return urls
 }
 
-// LookForGateways has [Client.NetworkURLs] brought up to date, and does not wait for that.
-func (c *Client) LookForGateways(ctx context.Context) { c.lookForGateways(ctx) }
+// Relisted returns a channel that is closed when the client next learns of later settings.
+func (c *Client) Relisted() <-chan struct{} { return c.listing.nextChange() }
 
-// lookForGateways has the listing brought up to date, and returns a channel that is closed when it is.
+// LookForGateways has the listing brought up to date, and returns a channel that is closed when it is.
 // All who call within witnessWait share one look, since voters in trouble come in crowds.
-func (c *Client) lookForGateways(ctx context.Context) <-chan struct{} {
+func (c *Client) LookForGateways(ctx context.Context) <-chan struct{} {
 	l := &c.listing
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if time.Since(l.lookedAt) >= witnessWait {
+	if time.Since(l.lookedAt) >= WitnessWait {
 		l.lookedAt, l.looked = time.Now(), make(chan struct{})
 		go c.hearSettings(context.WithoutCancel(ctx), l.looked)
 	}
@@ -89,16 +89,16 @@ func (c *Client) hearSettings(ctx context.Context, heard chan<- struct{}) {
 	if c.castViaGateways {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, witnessWait)
+	ctx, cancel := context.WithTimeout(ctx, WitnessWait)
 	defer cancel()
-	ask(ctx, c, question[Settings]{first: rand.Uint64(), mild: true, brisk: true, put: c.rememberedSettings, doubt: always[Settings]})
+	Ask(ctx, c, Question[Settings]{First: rand.Uint64(), Mild: true, Brisk: true, Put: c.rememberedSettings, Doubt: Always[Settings]})
 }
 
 var errOldSettings = api.Refuse(api.Reason_REASON_UNAVAILABLE, "its settings may be out of date")
 
 // rememberedSettings needs no ledger. Even an answer that may be old reaches the listing, but it is no reason to stop asking.
-func (c *Client) rememberedSettings(ctx context.Context, g *gateway) (Settings, error) {
-	response, err := g.ledger.GetSettings(ctx, &api.GetSettingsRequest{OrOld: true})
+func (c *Client) rememberedSettings(ctx context.Context, g *Gateway) (Settings, error) {
+	response, err := g.Ledger.GetSettings(ctx, &api.GetSettingsRequest{OrOld: true})
 	if err != nil {
 		return Settings{}, err
 	}
@@ -110,10 +110,10 @@ func (c *Client) rememberedSettings(ctx context.Context, g *gateway) (Settings, 
 }
 
 // provedSettings checks those that a gateway has shown.
-func (c *Client) provedSettings(ctx context.Context, g *gateway, proof *api.LogProof) (settings Settings, err error) {
-	err = c.learning(ctx, g.url, func() error {
+func (c *Client) provedSettings(ctx context.Context, g *Gateway, proof *api.LogProof) (settings Settings, err error) {
+	err = c.Learning(ctx, g.URL, func() error {
 		settings, err = c.noteListing(proof)
-		return falseAnswer(err)
+		return FalseAnswer(err)
 	})
 	return settings, err
 }

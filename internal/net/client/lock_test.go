@@ -21,12 +21,15 @@ import (
 	"github.com/quorumglass/quorumglass/audit"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/observing"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 )
 
 func lockedSpec(n *bubble.Network) *api.JobSpec {
 	spec := n.Spec(20 * time.Second)
-	spec.LockKey = client.AskForLock(true)
+	spec.LockKey = organising.AskForLock(true)
 	return spec
 }
 
@@ -34,7 +37,7 @@ func lockedSpec(n *bubble.Network) *api.JobSpec {
 func holdLocked(n *bubble.Network, spec *api.JobSpec) *api.Job {
 	p := n.Request(spec)
 	for serial, option := range []int{0, 2, 2} {
-		must(p.Vote(uint32(serial), client.Answer{option}))
+		must(p.Vote(uint32(serial), voting.Answer{option}))
 	}
 	n.AwaitStage(p.ID, api.Stage_STAGE_COMPLETE)
 	return must(n.Client.Job(n.Context(), p.ID))
@@ -51,7 +54,7 @@ func wantLocked(t *testing.T, n *bubble.Network, id uint64) {
 	t.Helper()
 	_, stranger, _ := ed25519.GenerateKey(nil)
 	for _, key := range []ed25519.PrivateKey{nil, stranger} {
-		_, err := n.Client.ResultFor(n.Context(), key, id)
+		_, err := observing.New(n.Client).ResultFor(n.Context(), key, id)
 		refusedAs(t, err, api.Reason_REASON_LOCKED)
 	}
 }
@@ -72,12 +75,12 @@ func TestOnlyTheOrganiserReadsALockedResultAndOnlyItsReleasePasses(t *testing.T)
 	bubble.Run(t, config, func(t *testing.T, n *bubble.Network) {
 		c, job := n.Client, holdLocked(n, lockedSpec(n))
 		wantLocked(t, n, job.Id)
-		own := must(c.ResultFor(n.Context(), n.Treasury, job.Id))
+		own := must(observing.New(c).ResultFor(n.Context(), n.Treasury, job.Id))
 		if wantCounts(t, own.Counts); !own.Private || job.Final.Counts != nil {
 			t.Fatalf("it is private: %v, and its record has the counts %v", own.Private, job.Final.Counts)
 		}
 
-		release := must(c.OpenLock(n.Context(), n.Treasury, job))
+		release := must(observing.New(c).OpenLock(n.Context(), n.Treasury, job))
 		flipped := func(at int) []byte {
 			other := slices.Clone(release)
 			other[at] ^= 1
@@ -88,17 +91,17 @@ func TestOnlyTheOrganiserReadsALockedResultAndOnlyItsReleasePasses(t *testing.T)
 			t.Error("two polls have one lock key")
 		}
 		_, anybody, _ := ed25519.GenerateKey(nil)
-		for _, wrong := range [][]byte{flipped(0), flipped(len(release) - 2), release[:len(release)-1], must(c.OpenLock(n.Context(), n.Treasury, other))} {
-			refusedAs(t, c.Unlock(n.Context(), anybody, job.Id, wrong), api.Reason_REASON_BAD_PROOF)
+		for _, wrong := range [][]byte{flipped(0), flipped(len(release) - 2), release[:len(release)-1], must(observing.New(c).OpenLock(n.Context(), n.Treasury, other))} {
+			refusedAs(t, organising.New(c).Unlock(n.Context(), anybody, job.Id, wrong), api.Reason_REASON_BAD_PROOF)
 		}
-		refusedAs(t, c.Unlock(n.Context(), anybody, job.Id, nil), api.Reason_REASON_MALFORMED)
-		refusedAs(t, c.Release(n.Context(), anybody, job.Id), api.Reason_REASON_NOT_ALLOWED)
+		refusedAs(t, organising.New(c).Unlock(n.Context(), anybody, job.Id, nil), api.Reason_REASON_MALFORMED)
+		refusedAs(t, organising.New(c).Release(n.Context(), anybody, job.Id), api.Reason_REASON_NOT_ALLOWED)
 		wantLocked(t, n, job.Id)
 
 		for range 2 {
-			noError(t, c.Unlock(n.Context(), anybody, job.Id, release))
+			noError(t, organising.New(c).Unlock(n.Context(), anybody, job.Id, release))
 		}
-		wantCounts(t, must(c.Result(n.Context(), job.Id)).Counts)
+		wantCounts(t, must(observing.New(c).Result(n.Context(), job.Id)).Counts)
 		wantLocked(t, n, other.Id)
 		if count := releasesIn(n); count != 1 || !proto.Equal(job, must(c.Job(n.Context(), job.Id))) {
 			t.Errorf("the log has %d releases, or the final record has changed", count)
@@ -113,8 +116,8 @@ func TestOnlyTheOrganiserReadsALockedResultAndOnlyItsReleasePasses(t *testing.T)
 				return &http.Response{StatusCode: http.StatusOK, Header: http.Header{"Content-Type": {"application/proto"}}, Body: http.NoBody}, nil
 			}).client(t, n)
 			for range 6 { // either gateway may be asked first
-				noError(t, hiding.Release(n.Context(), n.Treasury, other.Id))
-				wantCounts(t, must(hiding.Result(n.Context(), other.Id)).Counts)
+				noError(t, organising.New(hiding).Release(n.Context(), n.Treasury, other.Id))
+				wantCounts(t, must(observing.New(hiding).Result(n.Context(), other.Id)).Counts)
 			}
 		}
 	})
@@ -124,7 +127,7 @@ func TestARequestThatKeepsItsNonceGetsAnotherLockKey(t *testing.T) {
 	t.Parallel()
 	bubble.Run(t, bubble.Config{}, func(t *testing.T, n *bubble.Network) {
 		lockKey := func() []byte {
-			w, _, err := n.Client.ReadWrite(must(n.Client.SignRequestWith(n.Context(), n.Treasury, lockedSpec(n), client.Nonce{1})))
+			w, _, err := n.Client.ReadWrite(must(organising.New(n.Client).SignRequestWith(n.Context(), n.Treasury, lockedSpec(n), client.Nonce{1})))
 			noError(t, err)
 			return w.GetRequest().GetLockKey()
 		}
@@ -143,14 +146,14 @@ func TestAReleaseThatIsCutShortAtAnyStepIsMadeOnce(t *testing.T) {
 		for step, done := int32(1), false; !done; step++ {
 			ctx, crash := context.WithCancel(n.Context())
 			var replies atomic.Int32
-			err := tap(func(_ *http.Request, passOn func() (*http.Response, error)) (*http.Response, error) {
+			err := organising.New(tap(func(_ *http.Request, passOn func() (*http.Response, error)) (*http.Response, error) {
 				response, err := passOn()
 				if err != nil || replies.Add(1) != step {
 					return response, err
 				}
 				crash()
 				return nil, errors.Join(io.ErrUnexpectedEOF, response.Body.Close())
-			}).client(t, n).Release(ctx, n.Treasury, job.Id)
+			}).client(t, n)).Release(ctx, n.Treasury, job.Id)
 			if done = ctx.Err() == nil; done {
 				noError(t, err)
 			}
@@ -158,10 +161,10 @@ func TestAReleaseThatIsCutShortAtAnyStepIsMadeOnce(t *testing.T) {
 		}
 		// The replicas die ever later, while they are at work on it.
 		second := holdLocked(n, lockedSpec(n))
-		release := must(n.Client.OpenLock(n.Context(), n.Treasury, second))
+		release := must(observing.New(n.Client).OpenLock(n.Context(), n.Treasury, second))
 		for wait := 100 * time.Millisecond; releasesIn(n) < 2 && wait < 5*time.Second; wait += 80 * time.Millisecond {
 			ctx, giveUp := context.WithTimeout(n.Context(), wait)
-			n.Client.Unlock(ctx, n.Treasury, second.Id, release)
+			organising.New(n.Client).Unlock(ctx, n.Treasury, second.Id, release)
 			giveUp()
 			for _, replica := range n.Replicas {
 				replica.Kill()
@@ -170,8 +173,8 @@ func TestAReleaseThatIsCutShortAtAnyStepIsMadeOnce(t *testing.T) {
 			must(n.Client.Job(n.Context(), second.Id))
 		}
 		for _, id := range []uint64{job.Id, second.Id} {
-			noError(t, n.Client.Release(n.Context(), n.Treasury, id))
-			wantCounts(t, must(n.Client.Result(n.Context(), id)).Counts)
+			noError(t, organising.New(n.Client).Release(n.Context(), n.Treasury, id))
+			wantCounts(t, must(observing.New(n.Client).Result(n.Context(), id)).Counts)
 		}
 		if count := releasesIn(n); count != 2 {
 			t.Errorf("the log has %d releases of two polls", count)
@@ -183,15 +186,15 @@ func TestAReleaseThatAResetLostCanBeMadeAgain(t *testing.T) {
 	t.Parallel()
 	bubble.Run(t, bubble.Config{}, func(t *testing.T, n *bubble.Network) {
 		job, open := holdLocked(n, lockedSpec(n)), n.Request(lockedSpec(n))
-		refusedAs(t, n.Client.Release(n.Context(), n.Treasury, open.ID), api.Reason_REASON_TOO_EARLY)
+		refusedAs(t, organising.New(n.Client).Release(n.Context(), n.Treasury, open.ID), api.Reason_REASON_TOO_EARLY)
 		old := n.CopyLedger()
-		noError(t, n.Client.Release(n.Context(), n.Treasury, job.Id))
+		noError(t, organising.New(n.Client).Release(n.Context(), n.Treasury, job.Id))
 		n.ResetTo(old)
 		n.Start()
 		wantLocked(t, n, job.Id)
-		noError(t, n.Client.Release(n.Context(), n.Treasury, job.Id))
-		wantCounts(t, must(n.Client.Result(n.Context(), job.Id)).Counts)
-		refusedAs(t, n.Client.Unlock(n.Context(), n.Treasury, open.ID, []byte("any")), api.Reason_REASON_TOO_LATE)
+		noError(t, organising.New(n.Client).Release(n.Context(), n.Treasury, job.Id))
+		wantCounts(t, must(observing.New(n.Client).Result(n.Context(), job.Id)).Counts)
+		refusedAs(t, organising.New(n.Client).Unlock(n.Context(), n.Treasury, open.ID, []byte("any")), api.Reason_REASON_TOO_LATE)
 	})
 }
 
@@ -209,7 +212,7 @@ func TestAReleaseOutlivesTheRetentionAndCanFollowIt(t *testing.T) {
 		if released.Closed.TotalC0 != nil {
 			t.Fatal("the poll is not wide")
 		}
-		noError(t, c.Release(n.Context(), n.Treasury, released.Id))
+		noError(t, organising.New(c).Release(n.Context(), n.Treasury, released.Id))
 		late := holdLocked(n, lockedSpec(n))
 		var saved bytes.Buffer
 		must(audit.Export(n.Context(), c, late.Id, &saved, audit.Options{}))
@@ -217,9 +220,9 @@ func TestAReleaseOutlivesTheRetentionAndCanFollowIt(t *testing.T) {
 		n.Replicas[0].Restart()
 
 		wantLocked(t, n, late.Id)
-		wantCounts(t, must(c.ResultFor(n.Context(), n.Treasury, late.Id)).Counts)
-		noError(t, c.Release(n.Context(), n.Treasury, late.Id))
-		wantCounts(t, must(c.Result(n.Context(), late.Id)).Counts)
+		wantCounts(t, must(observing.New(c).ResultFor(n.Context(), n.Treasury, late.Id)).Counts)
+		noError(t, organising.New(c).Release(n.Context(), n.Treasury, late.Id))
+		wantCounts(t, must(observing.New(c).Result(n.Context(), late.Id)).Counts)
 		for _, job := range []*api.Job{released, late} {
 			_, err := c.Blob(n.Context(), job.Keyed.Dealings[0].Hash)
 			refusedAs(t, err, api.Reason_REASON_GONE)
@@ -227,8 +230,8 @@ func TestAReleaseOutlivesTheRetentionAndCanFollowIt(t *testing.T) {
 		archive := must(zip.NewReader(bytes.NewReader(saved.Bytes()), int64(saved.Len())))
 		wantCounts(t, must(audit.Archive(n.Context(), n.Genesis, archive, audit.Options{Organiser: n.Treasury})).Counts)
 
-		noError(t, c.Release(n.Context(), n.Treasury, released.Id))
-		result := must(c.Result(n.Context(), released.Id))
+		noError(t, organising.New(c).Release(n.Context(), n.Treasury, released.Id))
+		result := must(observing.New(c).Result(n.Context(), released.Id))
 		if wantCounts(t, result.Counts); !result.Unproved {
 			t.Error("the result claims proofs that have gone")
 		}

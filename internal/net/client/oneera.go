@@ -1,6 +1,8 @@
 package client
 
-import "context"
+import (
+	"context"
+)
 
 // InOneEra repeats a reading whose proofs must all be of one era, if it fails and the client has entered another meanwhile.
 func InOneEra(ctx context.Context, c *Client, read func() error) error {

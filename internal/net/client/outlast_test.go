@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 )
 
 // A holding transport lets one gateway's answers be read, but not closed until they are released.
@@ -41,7 +42,7 @@ func (w *world) testAQuoteSharesNothingWithASlowAttempt(t *testing.T) {
 	transport := holding{slow, make(chan struct{})}
 	c := must(client.New(client.Config{Genesis: w.Genesis, Gateways: []string{slow, w.honest}, HTTPClient: &http.Client{Transport: transport}}))
 	spec := w.spec(time.Hour)
-	must(c.Quote(t.Context(), spec))
+	must(organising.New(c).Quote(t.Context(), spec))
 	close(transport.released)
 	spec.Title = "the caller's again"
 	time.Sleep(time.Second) // to wait for the attempt in any other way would order it after this

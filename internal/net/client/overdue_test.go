@@ -13,12 +13,14 @@ import (
 
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/observing"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 )
 
 func TestAnObserverAsksForEveryLatePollAtOnce(t *testing.T) {
 	bubble.Run(t, bubble.Config{}, func(t *testing.T, n *bubble.Network) {
 		poll := n.Request(n.Spec(30 * time.Second))
-		must(poll.Vote(1, client.Answer{0}))
+		must(poll.Vote(1, voting.Answer{0}))
 		for _, operator := range n.Operators {
 			operator.Stop()
 		}
@@ -32,7 +34,7 @@ func TestAnObserverAsksForEveryLatePollAtOnce(t *testing.T) {
 		}
 		c := must(client.New(client.Config{Genesis: n.Genesis, Gateways: []string{n.Genesis.Gateways[0].URL}, HTTPClient: counting}))
 		defer c.Close()
-		observer := c.NewObserver()
+		observer := observing.New(c).NewObserver()
 		defer observer.Close()
 		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 		defer cancel()

@@ -8,6 +8,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 )
 
 func TestAnOrganisersGatewaysTurnNoVoterAway(t *testing.T) {
@@ -23,7 +24,7 @@ func TestAnOrganisersGatewaysTurnNoVoterAway(t *testing.T) {
 		p := n.Request(spec)
 		for serial := range uint32(6) {
 			reason := []api.Reason{api.Reason_REASON_INELIGIBLE, api.Reason_REASON_TOO_LATE}[serial%2]
-			if _, err := refusingAs(reason).at(urls...).client(t, n).Cast(n.Context(), ballotOf(t, n, p, serial, 0)); err != nil {
+			if _, err := voting.New(refusingAs(reason).at(urls...).client(t, n)).Cast(n.Context(), ballotOf(t, n, p, serial, 0)); err != nil {
 				t.Errorf("voter %d: %v", serial, err)
 			}
 		}

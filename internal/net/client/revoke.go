@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"crypto/ed25519"
 	"errors"
 	"slices"
 
@@ -10,30 +9,17 @@ import (
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
-// Revoke withdraws a pass, in public, so that its voter can be given another. It
-// returns once the log shows that. A pass that has voted is refused as AlreadyVoted,
-// and any after the close as TooLate.
-func (c *Client) Revoke(ctx context.Context, registrar ed25519.PrivateKey, id uint64, serial uint32) error {
-	switch job, err := c.ofVersion3(ctx, id); {
-	case err != nil:
-		return err
-	case job != nil:
-		return c.withdraw(ctx, registrar, job, serial)
-	}
-	return c.submit(ctx, registrar, &api.Write{Action: &api.Write_Revoke{Revoke: &api.Revoke{Job: id, Serials: []uint32{serial}}}})
-}
-
 // Revocations fetches, for an audit, the log's proof of the revocations among the
 // serials that a batch skipped. It has no leaves if they had all voted.
 func (c *Client) Revocations(ctx context.Context, id uint64, batch *api.Batch) (*api.LogProof, error) {
-	return read(ctx, c, func(ctx context.Context, g *gateway) (*api.LogProof, error) {
-		response, err := g.ledger.GetFates(ctx, &api.GetFatesRequest{Job: id, Serials: batch.GetSkipped()})
+	return Read(ctx, c, func(ctx context.Context, g *Gateway) (*api.LogProof, error) {
+		response, err := g.Ledger.GetFates(ctx, &api.GetFatesRequest{Job: id, Serials: batch.GetSkipped()})
 		if err != nil {
 			return nil, err
 		}
 		events, err := c.network.Events(response.GetProof())
 		if err != nil {
-			return nil, falseAnswer(err)
+			return nil, FalseAnswer(err)
 		}
 		revocations := &api.LogProof{Checkpoint: response.Proof.Checkpoint}
 		var explained []uint32
@@ -50,7 +36,7 @@ func (c *Client) Revocations(ctx context.Context, id uint64, batch *api.Batch) (
 			}
 		}
 		if slices.ContainsFunc(batch.GetSkipped(), func(serial uint32) bool { return !slices.Contains(explained, serial) }) {
-			return nil, falseAnswer(errors.New("it does not show why a batch skipped a serial"))
+			return nil, FalseAnswer(errors.New("it does not show why a batch skipped a serial"))
 		}
 		return revocations, nil
 	})
@@ -82,21 +68,21 @@ func (c *Client) Voted(ctx context.Context, id uint64, from uint32) (VotedPage, 
 
 // IsRevoked reports whether a pass has been withdrawn. A yes is proved, and a no is the word of two gateways.
 func (c *Client) IsRevoked(ctx context.Context, id uint64, serial uint32) (bool, error) {
-	return ask(ctx, c, question[bool]{
-		first: id,
-		grave: true,
-		put: func(ctx context.Context, g *gateway) (bool, error) {
+	return Ask(ctx, c, Question[bool]{
+		First: id,
+		Grave: true,
+		Put: func(ctx context.Context, g *Gateway) (bool, error) {
 			revoked, err := c.revokedFrom(ctx, g, id, []uint32{serial})
 			return len(revoked) > 0, err
 		},
-		doubt: func(revoked bool) bool { return !revoked },
+		Doubt: func(revoked bool) bool { return !revoked },
 	})
 }
 
 // RevokedAmong returns, in order, those of some serials that the log shows to be revoked.
 // A gateway that shows fewer than atLeast is passed over. Serials that have voted make it slower.
 func (c *Client) RevokedAmong(ctx context.Context, id uint64, serials []uint32, atLeast uint32) ([]uint32, error) {
-	return read(ctx, c, func(ctx context.Context, g *gateway) (revoked []uint32, err error) {
+	return Read(ctx, c, func(ctx context.Context, g *Gateway) (revoked []uint32, err error) {
 		for asked := range slices.Chunk(serials, mostFateSerials) {
 			found, err := c.revokedFrom(ctx, g, id, asked)
 			if err != nil {
@@ -116,9 +102,9 @@ func (c *Client) RevokedAmong(ctx context.Context, id uint64, serials []uint32, 
 const mostFateSerials = 256
 
 // revokedFrom asks until an answer tells of no more of the serials, since each has only so many leaves.
-func (c *Client) revokedFrom(ctx context.Context, g *gateway, id uint64, serials []uint32) (revoked []uint32, err error) {
+func (c *Client) revokedFrom(ctx context.Context, g *Gateway, id uint64, serials []uint32) (revoked []uint32, err error) {
 	for len(serials) > 0 {
-		fates, err := c.boxedFatesFrom(ctx, g, &api.Job{Id: id}, serials...)
+		fates, err := c.BoxedFatesFrom(ctx, g, &api.Job{Id: id}, serials...)
 		if err != nil {
 			return nil, err
 		}

@@ -18,6 +18,8 @@ import (
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
@@ -29,7 +31,7 @@ func TestWritersWhoRaceForARollAllGetThrough(t *testing.T) {
 		spec := n.Spec(time.Hour)
 		spec.Registrar, spec.RollSize = keyfile.Public(penniless), 50
 		p := n.Request(spec)
-		clients := []*client.Client{n.Client, n.NewClient()}
+		clients := []*organising.Client{organising.New(n.Client), organising.New(n.NewClient())}
 		var writing sync.WaitGroup
 		for serial := range uint32(6) {
 			writing.Go(func() {
@@ -40,18 +42,18 @@ func TestWritersWhoRaceForARollAllGetThrough(t *testing.T) {
 			})
 		}
 		writing.Wait()
-		roll, err := n.Client.GetRoll(n.Context(), p.ID)
+		roll, err := organising.New(n.Client).GetRoll(n.Context(), p.ID)
 		noError(t, err)
 		said, err := n.Ledger.GetRoll(n.Context(), &api.GetRollRequest{Id: p.ID})
-		if noError(t, err); roll.Size != 56 || roll.Raised != 3 || roll.Generations[2] != client.Withdrawn || !proto.Equal(roll.VoterRoll, said.Roll) {
+		if noError(t, err); roll.Size != 56 || roll.Raised != 3 || roll.Generations[2] != organising.Withdrawn || !proto.Equal(roll.VoterRoll, said.Roll) {
 			t.Errorf("the roll is %v, with %v; the ledger has %v", roll.VoterRoll, roll.Generations, said.Roll)
 		}
-		refusedAs(t, n.Client.Enlarge(n.Context(), penniless, p.ID, 101), api.Reason_REASON_INVALID_JOB)
-		refusedAs(t, n.Client.Revoke(n.Context(), penniless, p.ID, 100), api.Reason_REASON_INELIGIBLE)
-		refusedAs(t, n.Client.Revoke(n.Context(), n.Treasury, p.ID, 7), api.Reason_REASON_NOT_ALLOWED)
-		_, err = p.VoteWith(n.Client.Issue(penniless, p.ID, 7, 1), client.Answer{0})
+		refusedAs(t, organising.New(n.Client).Enlarge(n.Context(), penniless, p.ID, 101), api.Reason_REASON_INVALID_JOB)
+		refusedAs(t, organising.New(n.Client).Revoke(n.Context(), penniless, p.ID, 100), api.Reason_REASON_INELIGIBLE)
+		refusedAs(t, organising.New(n.Client).Revoke(n.Context(), n.Treasury, p.ID, 7), api.Reason_REASON_NOT_ALLOWED)
+		_, err = p.VoteWith(organising.New(n.Client).Issue(penniless, p.ID, 7, 1), voting.Answer{0})
 		noError(t, err)
-		refusedAs(t, n.Client.Revoke(n.Context(), penniless, p.ID, 7), api.Reason_REASON_ALREADY_VOTED)
+		refusedAs(t, organising.New(n.Client).Revoke(n.Context(), penniless, p.ID, 7), api.Reason_REASON_ALREADY_VOTED)
 	})
 }
 
@@ -77,26 +79,26 @@ func TestOnePassServesThePollsOfAStandingRoll(t *testing.T) {
 			return id
 		}
 		id := settled(func(ctx context.Context) error {
-			_, err := deaf.MakeRoll(ctx, n.Treasury, &api.MakeRoll{Registrar: keyfile.Public(penniless), Size: 10})
+			_, err := organising.New(deaf).MakeRoll(ctx, n.Treasury, &api.MakeRoll{Registrar: keyfile.Public(penniless), Size: 10})
 			return err
 		})
-		roll, err := c.GetRoll(n.Context(), id)
+		roll, err := organising.New(c).GetRoll(n.Context(), id)
 		noError(t, err)
 		var polls []*bubble.Poll
 		for want := range uint64(2) {
-			number, err := c.RequestOnRoll(n.Context(), n.Treasury, penniless, roll, n.Spec(time.Hour))
+			number, err := organising.New(c).RequestOnRoll(n.Context(), n.Treasury, penniless, roll, n.Spec(time.Hour))
 			if noError(t, err); number != want+2 {
 				t.Fatalf("one roll was asked for, and the next number is %d", number)
 			}
 			polls = append(polls, n.Open(number))
 		}
 		vote := func(poll int, generation uint32) error {
-			_, err := polls[poll].VoteWith(c.PassFor(penniless, polls[0].Job, client.Voter{Serial: 3, Generation: generation, Weight: 1}), client.Answer{0})
+			_, err := polls[poll].VoteWith(organising.New(c).PassFor(penniless, polls[0].Job, organising.Voter{Serial: 3, Generation: generation, Weight: 1}), voting.Answer{0})
 			return err
 		}
 		noError(t, vote(0, 0))
 		settled(func(ctx context.Context) error {
-			_, err := deaf.ChangeRoll(ctx, n.Treasury, penniless, roll, func(*client.VoterRoll) (*api.ChangeRoll, error) {
+			_, err := organising.New(deaf).ChangeRoll(ctx, n.Treasury, penniless, roll, func(*organising.VoterRoll) (*api.ChangeRoll, error) {
 				return &api.ChangeRoll{Generations: []*api.Generation{{Serial: 3, Generation: 1}}}, nil
 			})
 			return err
@@ -105,9 +107,9 @@ func TestOnePassServesThePollsOfAStandingRoll(t *testing.T) {
 		refusedAs(t, vote(1, 0), api.Reason_REASON_REVOKED)
 		noError(t, vote(1, 1))
 
-		_, err = c.RequestOnRoll(n.Context(), n.Treasury, penniless, roll, n.Spec(time.Hour))
+		_, err = organising.New(c).RequestOnRoll(n.Context(), n.Treasury, penniless, roll, n.Spec(time.Hour))
 		refusedAs(t, err, api.Reason_REASON_STALE)
-		if err := c.Revoke(n.Context(), penniless, polls[0].ID, 4); err == nil || !strings.Contains(err.Error(), "standing roll") {
+		if err := organising.New(c).Revoke(n.Context(), penniless, polls[0].ID, 4); err == nil || !strings.Contains(err.Error(), "standing roll") {
 			t.Errorf("revoking through one of its polls gives %v", err)
 		}
 	})
@@ -118,30 +120,30 @@ func TestAVoteIsChangedAfterTheCloseWasMoved(t *testing.T) {
 		c, spec := n.Client, n.Spec(6*time.Second)
 		spec.Changes, spec.LatestCloseMs = 2, spec.ClosesMs+8000
 		p, later := n.Request(spec), time.UnixMilli(spec.LatestCloseMs)
-		noError(t, c.Move(n.Context(), n.Treasury, p.Job, later))
-		refusedAs(t, c.Move(n.Context(), n.Treasury, p.Job, later), api.Reason_REASON_STALE)
+		noError(t, organising.New(c).Move(n.Context(), n.Treasury, p.Job, later))
+		refusedAs(t, organising.New(c).Move(n.Context(), n.Treasury, p.Job, later), api.Reason_REASON_STALE)
 		time.Sleep(time.Until(p.Closes))
 
-		pass, code := c.Issue(n.Treasury, p.ID, 0, 1), ballot.NewChangeCode()
-		first, err := p.MakeChangeable(pass, code, []client.Answer{{0}})
+		pass, code := organising.New(c).Issue(n.Treasury, p.ID, 0, 1), ballot.NewChangeCode()
+		first, err := p.MakeChangeable(pass, code, []voting.Answer{{0}})
 		noError(t, err)
-		change := func(of *client.Ballot, option int) *client.Ballot {
+		change := func(of *voting.Ballot, option int) *voting.Ballot {
 			parent, err := ballot.StubOf(of.Data)
 			noError(t, err)
-			made, err := p.MakeChange(pass, code, parent, []client.Answer{{option}})
+			made, err := p.MakeChange(pass, code, parent, []voting.Answer{{option}})
 			noError(t, err)
 			return made
 		}
 		second := change(first, 1)
 		last := change(second, 2)
-		for _, made := range []*client.Ballot{first, second, last, first} { // sending the first again undoes nothing
-			_, err := c.Cast(n.Context(), made.Data)
+		for _, made := range []*voting.Ballot{first, second, last, first} { // sending the first again undoes nothing
+			_, err := voting.New(c).Cast(n.Context(), made.Data)
 			noError(t, err)
 		}
-		_, err = c.Cast(n.Context(), change(first, 0).Data)
+		_, err = voting.New(c).Cast(n.Context(), change(first, 0).Data)
 		refusedAs(t, err, api.Reason_REASON_ALREADY_VOTED)
-		receipt, err := n.NewClient().Receipt(n.Context(), p.ID, 0)
-		if digest := client.BallotDigest(last.Data); err != nil || !bytes.Equal(receipt.BallotDigest, digest[:]) {
+		receipt, err := voting.New(n.NewClient()).Receipt(n.Context(), p.ID, 0)
+		if digest := voting.BallotDigest(last.Data); err != nil || !bytes.Equal(receipt.BallotDigest, digest[:]) {
 			t.Errorf("the receipt is of %v: %v", receipt.GetRow().GetRow(), err)
 		}
 		if totals := p.Result().Questions[0].Totals; !slices.Equal(totals, []int64{0, 0, 1}) {

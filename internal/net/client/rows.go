@@ -57,13 +57,13 @@ type rowPage struct {
 
 // rowPage takes only a page with which the known rows begin, if there are any.
 func (c *Client) rowPage(ctx context.Context, id, from, first uint64, known []evidence.TakenRow) (rowPage, error) {
-	return ask(ctx, c, question[rowPage]{
-		first:    first,
-		patience: bulkPatience,
-		large:    true,
-		put: func(ctx context.Context, g *gateway) (rowPage, error) {
+	return Ask(ctx, c, Question[rowPage]{
+		First:    first,
+		Patience: BulkPatience,
+		Large:    true,
+		Put: func(ctx context.Context, g *Gateway) (rowPage, error) {
 			request := &api.ListRowsRequest{Job: id, FromLeaf: from}
-			response, err := g.ledger.ListRows(ctx, request)
+			response, err := g.Ledger.ListRows(ctx, request)
 			if err != nil {
 				return rowPage{}, err
 			}
@@ -71,12 +71,12 @@ func (c *Client) rowPage(ctx context.Context, id, from, first uint64, known []ev
 			if err == nil && known != nil && !beginsWith(known, rows) {
 				err = fmt.Errorf("it leaves out rows of poll %d", id)
 			}
-			return rowPage{rows, response.GetNext()}, falseAnswer(err)
+			return rowPage{rows, response.GetNext()}, FalseAnswer(err)
 		},
 		// A row beyond the end would be one that was acknowledged and not counted.
-		doubt:    func(page rowPage) bool { return known == nil && page.next == 0 },
-		thorough: true,
-		merge: func(a, b rowPage) rowPage {
+		Doubt:    func(page rowPage) bool { return known == nil && page.next == 0 },
+		Thorough: true,
+		Merge: func(a, b rowPage) rowPage {
 			if len(b.rows) > len(a.rows) {
 				return b
 			}
@@ -100,25 +100,25 @@ func beginsWith(known []evidence.TakenRow, page []evidence.ProvedRow) bool {
 // The roll is known to have reached another, and no gateway's denial of that is believed.
 func (c *Client) RollLeaves(ctx context.Context, id, after, known uint64) (*api.LogProof, error) {
 	isEnd := func(proof *api.LogProof) bool { return len(proof.GetLeaves()) == 1 }
-	return ask(ctx, c, question[*api.LogProof]{
-		first: rand.Uint64(),
-		large: true,
-		put: func(ctx context.Context, g *gateway) (*api.LogProof, error) {
+	return Ask(ctx, c, Question[*api.LogProof]{
+		First: rand.Uint64(),
+		Large: true,
+		Put: func(ctx context.Context, g *Gateway) (*api.LogProof, error) {
 			request := &api.GetRollRequest{Id: id, AfterRevision: after}
-			response, err := g.ledger.GetRoll(ctx, request)
+			response, err := g.Ledger.GetRoll(ctx, request)
 			if err != nil {
 				return nil, err
 			}
 			if _, err := c.network.Roll(request, response); err != nil {
-				return nil, falseAnswer(err)
+				return nil, FalseAnswer(err)
 			}
 			if isEnd(response.Proof) && after < known {
 				return nil, api.Refuse(api.Reason_REASON_UNAVAILABLE, "it does not list revision %d of roll %d", after+1, id)
 			}
 			return response.Proof, nil
 		},
-		doubt: isEnd,
-		merge: func(a, b *api.LogProof) *api.LogProof {
+		Doubt: isEnd,
+		Merge: func(a, b *api.LogProof) *api.LogProof {
 			if isEnd(a) {
 				return b
 			}
@@ -147,18 +147,18 @@ func (c *Client) askForBallotsOf(ctx context.Context, rows []*api.Row) ([][]byte
 		}
 		return slices.Clone(found)
 	}
-	_, err := ask(ctx, c, question[struct{}]{
-		first:    rand.Uint64(),
-		patience: bulkPatience,
-		large:    true,
-		noRetry:  true,
-		askAll:   true, // a box may be in reach of only one of them
-		put: func(ctx context.Context, g *gateway) (none struct{}, err error) {
-			response, err := g.ballots.GetBallots(ctx, &api.GetBallotsRequest{Job: id, Rows: rows})
+	_, err := Ask(ctx, c, Question[struct{}]{
+		First:    rand.Uint64(),
+		Patience: BulkPatience,
+		Large:    true,
+		NoRetry:  true,
+		AskAll:   true, // a box may be in reach of only one of them
+		Put: func(ctx context.Context, g *Gateway) (none struct{}, err error) {
+			response, err := g.Ballots.GetBallots(ctx, &api.GetBallotsRequest{Job: id, Rows: rows})
 			switch {
 			case err != nil:
 			case !slices.EqualFunc(response.Ballots, rows, isRowOrEmpty):
-				err = falseAnswer(fmt.Errorf("these are not the ballots that poll %d took", id))
+				err = FalseAnswer(fmt.Errorf("these are not the ballots that poll %d took", id))
 			case slices.ContainsFunc(keep(response.Ballots), func(data []byte) bool { return data == nil }):
 				err = api.Refuse(api.Reason_REASON_UNAVAILABLE, "no box gives some ballots of poll %d", id)
 			}

@@ -22,7 +22,7 @@ func (s *silence) isKnown() bool {
 
 // witnessLimit is witnessWait, but leaves half of a caller's time for what follows.
 func witnessLimit(ctx context.Context) time.Duration {
-	limit := witnessWait
+	limit := WitnessWait
 	if deadline, ok := ctx.Deadline(); ok {
 		limit = min(limit, time.Until(deadline)/2)
 	}

@@ -11,6 +11,9 @@ import (
 	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/lab/slowlink"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/observing"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 )
 
 // The default committee, four honest gateways, a link of 400 kbit/s, and the console's two minutes.
@@ -19,9 +22,9 @@ func TestAResultNeverArrivesOverASlowLink(t *testing.T) {
 	w := startWorld(t, devnet.Config{Profile: "standard", Gateways: 4, Stakes: devnet.EqualStakes(11)})
 	spec := w.spec(40 * time.Second)
 	spec.Committee, spec.Threshold = 11, 6
-	poll := must(w.client.Open(t.Context(), must(w.client.Request(t.Context(), w.Treasury, spec))))
-	must(w.client.Cast(t.Context(), w.ballot(poll, 0)))
-	observer := w.client.NewObserver()
+	poll := must(voting.New(w.client).Open(t.Context(), must(organising.New(w.client).Request(t.Context(), w.Treasury, spec))))
+	must(voting.New(w.client).Cast(t.Context(), w.ballot(poll, 0)))
+	observer := observing.New(w.client).NewObserver()
 	must(observer.Await(t.Context(), poll.Job.Id))
 	observer.Close()
 
@@ -29,7 +32,7 @@ func TestAResultNeverArrivesOverASlowLink(t *testing.T) {
 		link := slowlink.New(rate, http.DefaultTransport)
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 		defer cancel()
-		_, err := must(client.New(client.Config{Genesis: w.Genesis, Gateways: w.GatewayURLs(), HTTPClient: &http.Client{Transport: link}})).Result(ctx, poll.Job.Id)
+		_, err := observing.New(must(client.New(client.Config{Genesis: w.Genesis, Gateways: w.GatewayURLs(), HTTPClient: &http.Client{Transport: link}}))).Result(ctx, poll.Job.Id)
 		return link, err
 	}
 	fast := must(fetch(1 << 30))

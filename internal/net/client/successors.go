@@ -30,19 +30,19 @@ func (c *Client) findSuccessors(ctx context.Context) *Client {
 	case <-ctx.Done():
 		return nil
 	}
-	if c.network == nil || time.Since(s.lookedAt) < graveWait {
+	if c.network == nil || time.Since(s.lookedAt) < GraveWait {
 		return s.client
 	}
-	latest, _ := c.settingsInForce(ctx)
+	latest, _ := c.SettingsInForce(ctx)
 	s.lookedAt = time.Now()
 	var others []string
 	for _, listed := range latest.Gateways {
-		if !slices.ContainsFunc(c.gateways, func(g *gateway) bool { return siteOf(g.url) == siteOf(listed.URL) }) {
+		if !slices.ContainsFunc(c.gateways, func(g *Gateway) bool { return siteOf(g.URL) == siteOf(listed.URL) }) {
 			others = append(others, listed.URL)
 		}
 	}
-	isUnlisted := func(g *gateway) bool {
-		return !slices.ContainsFunc(latest.Gateways, func(listed genesis.Gateway) bool { return siteOf(g.url) == siteOf(listed.URL) })
+	isUnlisted := func(g *Gateway) bool {
+		return !slices.ContainsFunc(latest.Gateways, func(listed genesis.Gateway) bool { return siteOf(g.URL) == siteOf(listed.URL) })
 	}
 	if latest.Number > 0 && len(others) > 0 && slices.ContainsFunc(c.gateways, isUnlisted) {
 		s.client, _ = New(Config{Genesis: c.Genesis(), Gateways: others, HTTPClient: c.http}) // the ledger has checked the URLs

@@ -9,6 +9,8 @@ import (
 
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 )
 
@@ -17,7 +19,7 @@ func TestAnUploadOnAThinLinkKeepsItsVoterAwaitedFromItsStart(t *testing.T) {
 	config := bubble.Config{Genesis: func(g *genesis.Genesis) { g.Profile = "standard" }}
 	bubble.Run(t, config, func(t *testing.T, n *bubble.Network) {
 		poll, host := n.Request(n.Spec(time.Minute)), n.Net.NewHost()
-		must(poll.Vote(0, client.Answer{0}))
+		must(poll.Vote(0, voting.Answer{0}))
 		host.SetRate(3000, n.Gateways[0].Host)
 		link := &http.Transport{
 			Protocols:   new(http.Protocols),
@@ -26,12 +28,12 @@ func TestAnUploadOnAThinLinkKeepsItsVoterAwaitedFromItsStart(t *testing.T) {
 		link.Protocols.SetUnencryptedHTTP2(true)
 		c := must(client.New(client.Config{Genesis: n.Genesis, Gateways: []string{n.Genesis.Gateways[0].URL}, HTTPClient: &http.Client{Transport: link}}))
 		defer c.Close()
-		made := must(must(c.Open(n.Context(), poll.ID)).Make(c.Issue(n.Treasury, poll.ID, 1, 1), []client.Answer{{1}}))
+		made := must(must(voting.New(c).Open(n.Context(), poll.ID)).Make(organising.New(c).Issue(n.Treasury, poll.ID, 1, 1), []voting.Answer{{1}}))
 
 		time.Sleep(time.Until(poll.Closes.Add(-time.Second)))
 		requests, untilTicket := 0, 0
-		trace := client.CastTrace{Sent: func(string) { requests++ }, Ticketed: func([]string) { untilTicket = requests }}
-		if _, err := c.Cast(client.WithCastTrace(n.Context(), trace), made.Data); err != nil {
+		trace := voting.CastTrace{Sent: func(string) { requests++ }, Ticketed: func([]string) { untilTicket = requests }}
+		if _, err := voting.New(c).Cast(voting.WithCastTrace(n.Context(), trace), made.Data); err != nil {
 			t.Error(err)
 		}
 		if untilTicket != 1 {

@@ -15,6 +15,8 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/observing"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 )
 
 // These tests give the client a simulated clock, which stands still while the real
@@ -45,7 +47,7 @@ func (w *world) simulated(meddle func(call string, r *http.Request), gateways ..
 	return must(client.New(client.Config{Genesis: w.Genesis, Gateways: gateways, HTTPClient: &http.Client{Transport: transport}}))
 }
 
-func sleepUntilClose(poll *client.Poll, plus time.Duration) {
+func sleepUntilClose(poll *voting.Poll, plus time.Duration) {
 	time.Sleep(time.Until(time.UnixMilli(poll.Job.Spec().GetClosesMs()).Add(plus)))
 	synctest.Wait()
 }
@@ -57,7 +59,7 @@ func (w *world) testDistantObserverIsReadyByTheClose(t *testing.T) {
 		const polls = 300
 		var prepared atomic.Int32
 		sleepUntilClose(poll, -time.Minute)
-		observer := w.simulated(func(call string, r *http.Request) {
+		observer := observing.New(w.simulated(func(call string, r *http.Request) {
 			if call != "GetSlices" {
 				return
 			}
@@ -66,7 +68,7 @@ func (w *world) testDistantObserverIsReadyByTheClose(t *testing.T) {
 				prepared.Add(1)
 			case <-r.Context().Done():
 			}
-		}, "http://far").NewObserver()
+		}, "http://far")).NewObserver()
 		defer observer.Close()
 		for range polls {
 			go observer.Await(t.Context(), poll.Job.GetId())
@@ -84,11 +86,11 @@ func (w *world) testTheFirstShareAlonePutsOffTheRecheck(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var reads atomic.Int32
 		sleepUntilClose(poll, -40*time.Second)
-		observer := w.simulated(func(call string, _ *http.Request) {
+		observer := observing.New(w.simulated(func(call string, _ *http.Request) {
 			if call == "GetJob" {
 				reads.Add(1)
 			}
-		}, "http://near").NewObserver()
+		}, "http://near")).NewObserver()
 		defer observer.Close()
 		go observer.Await(t.Context(), poll.Job.GetId())
 		job := &api.Job{Id: poll.Job.GetId(), Stage: api.Stage_STAGE_DECRYPTING}
@@ -96,7 +98,7 @@ func (w *world) testTheFirstShareAlonePutsOffTheRecheck(t *testing.T) {
 			job = proto.CloneOf(job)
 			job.Revision++
 			job.Shares = append(job.Shares, &api.Share{Member: uint32(job.Revision), ProofHash: make([]byte, 32)})
-			observer.Hint(&api.WatchJobsResponse_Update{Job: job, Total: []byte("a total")})
+			observer.Hear(&api.WatchJobsResponse{Updates: []*api.WatchJobsResponse_Update{{Job: job, Total: []byte("a total")}}})
 		}
 
 		sleepUntilClose(poll, 1500*time.Millisecond)
@@ -160,7 +162,7 @@ func (w *world) testObserverKeepsItsStreamsApart(t *testing.T) {
 			},
 		}
 		config := client.Config{Genesis: w.Genesis, Gateways: []string{"http://broken", "http://sound"}, HTTPClient: &http.Client{Transport: transport}}
-		observer := must(client.New(config)).NewObserver()
+		observer := observing.New(must(client.New(config))).NewObserver()
 		time.Sleep(15 * time.Second)
 		if tries.Load() < 3 || watches.Load() != 1 {
 			t.Errorf("%d watches went to the broken gateway and %d to the sound one, whose failure must not blind the observer", tries.Load(), watches.Load())

@@ -18,9 +18,9 @@ type VotedRows struct {
 
 // VotedSince reads one page, from a leaf on. Each row is proved. That none is left out is the word of two gateways, if two are up.
 func (c *Client) VotedSince(ctx context.Context, id, from uint64) (VotedRows, error) {
-	q := ofTwo(func(ctx context.Context, g *gateway) (VotedRows, error) {
+	q := OfTwo(func(ctx context.Context, g *Gateway) (VotedRows, error) {
 		request := &api.ListRowsRequest{Job: id, FromLeaf: from}
-		response, err := g.ledger.ListRows(ctx, request)
+		response, err := g.Ledger.ListRows(ctx, request)
 		if err != nil {
 			return VotedRows{}, err
 		}
@@ -34,10 +34,10 @@ func (c *Client) VotedSince(ctx context.Context, id, from uint64) (VotedRows, er
 		}
 		// If this went by the gateway's word, a liar's short pages would set the pace.
 		page.More = leaves >= evidence.LeavesOfAFullPage || len(rows) >= evidence.RowsOfAFullPage
-		return page, falseAnswer(err)
+		return page, FalseAnswer(err)
 	}, joinRows)
-	q.large = true
-	return ask(ctx, c, q)
+	q.Large = true
+	return Ask(ctx, c, q)
 }
 
 // joinRows reads on from the end of a full page, since the other may have left out what follows that.

@@ -1,6 +1,8 @@
 package client
 
-import "testing"
+import (
+	"testing"
+)
 
 func TestNoPageSkipsWhatFollowsAFullOne(t *testing.T) {
 	for _, c := range []struct{ a, b, want VotedRows }{

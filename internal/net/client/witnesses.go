@@ -71,40 +71,40 @@ func (w *witnesses) note(number uint64, gateways []genesis.Gateway) {
 
 // suffice reports whether some of a client's gateways, which say the same, are to
 // be believed: they are two distinct ones, or all that there are to ask.
-func (w *witnesses) suffice(some, all []*gateway) bool {
+func (w *witnesses) suffice(some, all []*Gateway) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	heard := map[string]bool{}
 	for _, g := range some {
-		heard[siteOf(g.url)] = true
+		heard[siteOf(g.URL)] = true
 	}
 	awaited := w.current(all)
 	if time.Since(w.notedAt) > relistAfter {
 		awaited = all
 	}
-	return w.countDistinct(some, all) >= 2 || !slices.ContainsFunc(awaited, func(g *gateway) bool { return !heard[siteOf(g.url)] })
+	return w.countDistinct(some, all) >= 2 || !slices.ContainsFunc(awaited, func(g *Gateway) bool { return !heard[siteOf(g.URL)] })
 }
 
 // areTwo is suffice for what one gateway is not believed on, even if it is the only one.
-func (w *witnesses) areTwo(some, all []*gateway) bool {
+func (w *witnesses) areTwo(some, all []*Gateway) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.countDistinct(some, all) >= 2
 }
 
-func (w *witnesses) current(all []*gateway) []*gateway {
-	current := slices.DeleteFunc(slices.Clone(all), func(g *gateway) bool { return w.dropped[siteOf(g.url)] })
+func (w *witnesses) current(all []*Gateway) []*Gateway {
+	current := slices.DeleteFunc(slices.Clone(all), func(g *Gateway) bool { return w.dropped[siteOf(g.URL)] })
 	if len(current) == 0 {
 		return all
 	}
 	return current
 }
 
-func (w *witnesses) countDistinct(some, all []*gateway) int {
+func (w *witnesses) countDistinct(some, all []*Gateway) int {
 	current, distinct := w.current(all), map[string]bool{}
-	anyListed := slices.ContainsFunc(current, func(g *gateway) bool { return w.keys[siteOf(g.url)] != "" })
+	anyListed := slices.ContainsFunc(current, func(g *Gateway) bool { return w.keys[siteOf(g.URL)] != "" })
 	for _, g := range some {
-		site := siteOf(g.url)
+		site := siteOf(g.URL)
 		if key := w.keys[site]; key != "" || (!anyListed && slices.Contains(current, g)) {
 			distinct[cmp.Or(key, site)] = true
 		}
@@ -129,8 +129,11 @@ func (c *Client) relist(ctx context.Context) (looked bool) {
 	if c.network == nil || !c.witnesses.due() {
 		return false
 	}
-	if latest, sure := c.settingsInForce(context.WithoutCancel(ctx)); sure {
+	if latest, sure := c.SettingsInForce(context.WithoutCancel(ctx)); sure {
 		c.witnesses.note(latest.Number, latest.Gateways)
 	}
 	return true
 }
+
+// AreWitnesses reports whether the word of some gateways is enough for an answer that has no proof.
+func (c *Client) AreWitnesses(some []*Gateway) bool { return c.witnesses.suffice(some, c.gateways) }

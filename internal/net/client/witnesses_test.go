@@ -13,9 +13,9 @@ import (
 )
 
 func TestWitnessesAreCountedByKey(t *testing.T) {
-	at := func(hosts string) (gateways []*gateway) {
+	at := func(hosts string) (gateways []*Gateway) {
 		for host := range strings.FieldsSeq(hosts) {
-			gateways = append(gateways, &gateway{url: "https://" + host})
+			gateways = append(gateways, &Gateway{URL: "https://" + host})
 		}
 		return gateways
 	}
@@ -43,14 +43,14 @@ func TestWitnessesAreCountedByKey(t *testing.T) {
 		for number, hosts := range test.settings {
 			var listed []genesis.Gateway
 			for _, g := range at(hosts) {
-				listed = append(listed, genesis.Gateway{URL: g.url, Key: []byte(g.url)})
+				listed = append(listed, genesis.Gateway{URL: g.URL, Key: []byte(g.URL)})
 			}
 			w.note(uint64(number), listed)
 			w.note(0, nil) // older settings change nothing
 		}
 		named := at(test.named)
-		some := slices.DeleteFunc(slices.Clone(named), func(g *gateway) bool {
-			return !slices.ContainsFunc(at(test.some), func(other *gateway) bool { return other.url == g.url })
+		some := slices.DeleteFunc(slices.Clone(named), func(g *Gateway) bool {
+			return !slices.ContainsFunc(at(test.some), func(other *Gateway) bool { return other.URL == g.URL })
 		})
 		if got := w.suffice(some, named); got != test.want {
 			t.Errorf("%+v: got %v", test, got)
@@ -59,15 +59,15 @@ func TestWitnessesAreCountedByKey(t *testing.T) {
 }
 
 // put asks gateways of the given conducts a question, none of whose answers has a proof.
-func put(c *Client, q question[string], conducts ...conduct) (string, error) {
+func put(c *Client, q Question[string], conducts ...conduct) (string, error) {
 	connectTo(c, slices.Repeat([]conduct{honest}, len(conducts))...)
-	q.doubt = always[string]
-	q.put = func(ctx context.Context, g *gateway) (string, error) {
+	q.Doubt = Always[string]
+	q.Put = func(ctx context.Context, g *Gateway) (string, error) {
 		return conducts[slices.Index(c.gateways, g)](ctx)
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 	defer cancel()
-	return ask(ctx, c, q)
+	return Ask(ctx, c, q)
 }
 
 func equal(a, b string) bool { return a == b }
@@ -76,7 +76,7 @@ func TestADroppedGatewayIsAskedAgainInTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var w witnesses
 		a, b := genesis.Gateway{URL: "https://a", Key: []byte("a")}, genesis.Gateway{URL: "https://b", Key: []byte("b")}
-		all := []*gateway{{url: a.URL}, {url: b.URL}}
+		all := []*Gateway{{URL: a.URL}, {URL: b.URL}}
 		w.note(0, []genesis.Gateway{a, b})
 		w.note(1, []genesis.Gateway{a})
 		time.Sleep(2 * relistAfter)
@@ -87,12 +87,12 @@ func TestADroppedGatewayIsAskedAgainInTime(t *testing.T) {
 }
 
 func TestNoGatewayHoldsUpAMildQuestion(t *testing.T) {
-	ranked := question[string]{mild: true, same: equal, rank: strings.Compare}
+	ranked := Question[string]{Mild: true, Same: equal, Rank: strings.Compare}
 	for _, other := range []conduct{down, stalls, noQuorum, lies, tooLate, answers("a")} {
 		synctest.Test(t, func(t *testing.T) {
 			began, labelled := time.Now(), ""
 			got, err := put(&Client{onLoneWord: func(url string) { labelled = url }}, ranked, other, answers("x"))
-			if took := time.Since(began); got != "x" || labelled != "http://1" || took > 2*witnessWait {
+			if took := time.Since(began); got != "x" || labelled != "http://1" || took > 2*WitnessWait {
 				t.Errorf("got %q, %v, on the word of %q, after %v", got, err, labelled, took)
 			}
 		})
@@ -107,15 +107,15 @@ func TestNoGatewayHoldsUpAMildQuestion(t *testing.T) {
 func TestOneGatewaysWordIsOnlyShown(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var labelled string
-		got, err := put(&Client{onLoneWord: func(url string) { labelled = url }}, question[string]{}, down, answers("x"))
+		got, err := put(&Client{onLoneWord: func(url string) { labelled = url }}, Question[string]{}, down, answers("x"))
 		if got != "x" || err != nil || labelled != "http://1" {
 			t.Errorf("got %q, %v, on the word of %q", got, err, labelled)
 		}
-		if _, err := put(new(Client), question[string]{}, down, tooLate); !strings.Contains(err.Error(), "http://1 alone") {
+		if _, err := put(new(Client), Question[string]{}, down, tooLate); !strings.Contains(err.Error(), "http://1 alone") {
 			t.Errorf("got %v", err)
 		}
 
-		grave := question[string]{grave: true}
+		grave := Question[string]{Grave: true}
 		for _, others := range []conduct{down, stalls, lies, noQuorum} {
 			for _, word := range []conduct{answers("x"), tooLate} {
 				if got, err := put(new(Client), grave, word, others); api.ReasonOf(err) != api.Reason_REASON_UNAVAILABLE {
@@ -132,7 +132,7 @@ func TestOneGatewaysWordIsOnlyShown(t *testing.T) {
 }
 
 func TestNoGatewayWithholdsWhatAnotherShows(t *testing.T) {
-	longer := question[string]{merge: func(a, b string) string { return max(a, b) }}
+	longer := Question[string]{Merge: func(a, b string) string { return max(a, b) }}
 	for _, other := range []conduct{answers("x"), tooLate, noQuorum, stalls, down, lies} {
 		synctest.Test(t, func(t *testing.T) {
 			for _, gateways := range [][]conduct{{answers("xy"), other}, {other, answers("xy")}} {
@@ -147,7 +147,7 @@ func TestNoGatewayWithholdsWhatAnotherShows(t *testing.T) {
 func TestGatewaysThatDisagreeOnWhatChangesAreAskedAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		changed := until(time.Millisecond, after(time.Millisecond, answers("old")), answers("new"))
-		if got, err := put(new(Client), question[string]{changes: true, same: equal}, changed, answers("new")); got != "new" {
+		if got, err := put(new(Client), Question[string]{Changes: true, Same: equal}, changed, answers("new")); got != "new" {
 			t.Errorf("got %q, %v", got, err)
 		}
 	})

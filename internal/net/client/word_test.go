@@ -10,6 +10,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
@@ -24,9 +25,9 @@ func TestOneGatewaysQuoteEmptiesTheAccount(t *testing.T) {
 		must(0, w.client.Transfer(t.Context(), w.Treasury, keyfile.Public(key), funds))
 		spec := w.spec(time.Hour)
 		spec.Fee, spec.Committee, spec.Threshold = 0, uint32(max(3, w.Genesis.MinCommittee)), uint32(max(3, w.Genesis.MinCommittee))/2+1
-		fair := must(w.client.Quote(t.Context(), spec))
+		fair := must(organising.New(w.client).Quote(t.Context(), spec))
 		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
-		w.via(gateways...).Request(ctx, key, spec) // as client.Create and "poll create" do; it may as well refuse
+		organising.New(w.via(gateways...)).Request(ctx, key, spec) // as client.Create and "poll create" do; it may as well refuse
 		cancel()
 		if paid := funds - must(w.client.Balance(t.Context(), keyfile.Public(key))); paid > fair.Total() {
 			t.Errorf("with %d gateways named: the poll costs %d, and the account paid %d of its %d", len(gateways), fair.Total(), paid, funds)
@@ -50,20 +51,20 @@ func TestOneGatewayDecidesNoRollAndNoLaunch(t *testing.T) {
 	t.Parallel()
 	w, ctx := startWorld(t, devnet.Config{Gateways: 1, Stakes: devnet.EqualStakes(3)}), t.Context()
 	requester, registrar := keyfile.Public(w.Treasury), keyfile.Public(newKey())
-	other := must(w.client.Request(ctx, w.Treasury, w.spec(time.Hour)))
+	other := must(organising.New(w.client).Request(ctx, w.Treasury, w.spec(time.Hour)))
 	spec := w.spec(time.Hour)
 	spec.Registrar, spec.RollSize = registrar, 30
-	id := must(w.client.Request(ctx, w.Treasury, spec))
+	id := must(organising.New(w.client).Request(ctx, w.Treasury, spec))
 
 	lookAlike := &api.Job{Id: other, Requested: &api.Requested{Requester: requester, Spec: spec}}
 	for _, list := range []*api.ListJobsResponse{{}, {Jobs: []*api.Job{lookAlike}}} {
 		w.despite(t, invents("ListJobs", list), func(c *client.Client) {
-			if job := must(c.FindRequest(ctx, requester, registrar)); job.GetId() != id {
+			if job := must(organising.New(c).FindRequest(ctx, requester, registrar)); job.GetId() != id {
 				t.Errorf("found poll %d, want %d", job.GetId(), id)
 			}
 		})
 	}
-	if job := must(w.client.FindRequest(ctx, registrar, registrar)); job != nil {
+	if job := must(organising.New(w.client).FindRequest(ctx, registrar, registrar)); job != nil {
 		t.Errorf("found poll %d of one who has requested none", job.GetId())
 	}
 
@@ -82,7 +83,7 @@ func TestOneGatewayDecidesNoRollAndNoLaunch(t *testing.T) {
 func TestADroppedGatewayIsNotWaitedFor(t *testing.T) {
 	t.Parallel()
 	w, ctx := startWorld(t, devnet.Config{Gateways: 2, Stakes: devnet.EqualStakes(3)}), t.Context()
-	id := must(w.client.Request(ctx, w.Treasury, w.spec(time.Hour)))
+	id := must(organising.New(w.client).Request(ctx, w.Treasury, w.spec(time.Hour)))
 	settings := w.Genesis.Settings
 	settings.Gateways = settings.Gateways[:1]
 	must(0, w.client.Amend(ctx, devnettest.FirstAmendment(t, w.Network, settings)))

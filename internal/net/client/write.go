@@ -20,11 +20,11 @@ import (
 )
 
 const (
-	// writeLifetime lies halfway to the most that the ledger allows, which
+	// WriteLifetime lies halfway to the most that the ledger allows, which
 	// forgives this machine's clock some minutes in either direction.
-	writeLifetime = records.MaxLifetime / 2
-	// writeTimeout bounds one call of Settle.
-	writeTimeout = 2 * time.Minute
+	WriteLifetime = records.MaxLifetime / 2
+	// WriteTimeout bounds one call of Settle.
+	WriteTimeout = 2 * time.Minute
 )
 
 // An UnsettledError says that a write may have been made, or may yet be. Its reason
@@ -52,18 +52,18 @@ func (e *UnsettledError) refusal() error {
 // A program that must not pay twice saves the result, and then calls [Client.Settle].
 // It asks the network for the time first, and may give a [*ClockError].
 func (c *Client) Sign(ctx context.Context, key ed25519.PrivateKey, w *api.Write) ([]byte, error) {
-	return c.sign(ctx, key, records.NewNonce(), w)
+	return c.SignWith(ctx, key, records.NewNonce(), w)
 }
 
-func (c *Client) sign(ctx context.Context, key ed25519.PrivateKey, nonce Nonce, w *api.Write) ([]byte, error) {
-	return c.countersign(ctx, key, key, nonce, w)
+func (c *Client) SignWith(ctx context.Context, key ed25519.PrivateKey, nonce Nonce, w *api.Write) ([]byte, error) {
+	return c.Countersign(ctx, key, key, nonce, w)
 }
 
-func (c *Client) countersign(ctx context.Context, payer, registrar ed25519.PrivateKey, nonce Nonce, w *api.Write) ([]byte, error) {
-	if err := c.checkClock(ctx); err != nil {
+func (c *Client) Countersign(ctx context.Context, payer, registrar ed25519.PrivateKey, nonce Nonce, w *api.Write) ([]byte, error) {
+	if err := c.CheckClock(ctx); err != nil {
 		return nil, err
 	}
-	expires := time.Now().Add(writeLifetime)
+	expires := time.Now().Add(WriteLifetime)
 	w, err := c.withLockKey(w, payer, nonce, expires)
 	if err != nil {
 		return nil, err
@@ -77,18 +77,18 @@ func (c *Client) countersign(ctx context.Context, payer, registrar ed25519.Priva
 
 // ReadWrite checks and decodes what [Client.Sign] returned.
 func (c *Client) ReadWrite(data []byte) (w *api.Write, signer ed25519.PublicKey, err error) {
-	opened, err := c.openWrite(data)
-	return opened.Write, opened.signed.GetSigner(), err
+	opened, err := c.OpenWrite(data)
+	return opened.Write, opened.Signed.GetSigner(), err
 }
 
 // An openWrite is a signed write, and what it says.
 type openWrite struct {
 	*api.Write
-	signed     *api.SignedWrite
+	Signed     *api.SignedWrite
 	attachment []byte
 }
 
-func (c *Client) openWrite(data []byte) (openWrite, error) {
+func (c *Client) OpenWrite(data []byte) (openWrite, error) {
 	signed := new(api.SignedWrite)
 	if wire.Unmarshal(data, signed) != nil {
 		return openWrite{}, api.Refuse(api.Reason_REASON_MALFORMED, "this is not a signed write")
@@ -129,20 +129,20 @@ func (c *Client) SettleEnlarge(ctx context.Context, data []byte) (own bool, err 
 }
 
 func (c *Client) settle(ctx context.Context, data []byte) (settlement, error) {
-	w, err := c.openWrite(data)
+	w, err := c.OpenWrite(data)
 	if err != nil {
 		return settlement{}, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, WriteTimeout)
 	defer cancel()
 	isLeave := w.GetLeave() != nil // nothing follows from believing it: the operator's record says when it has left
-	settled, err := ask(ctx, c, question[settlement]{
-		first:  rand.Uint64(),
-		grave:  !isLeave,
-		mild:   isLeave,
-		askAll: true,
-		put:    func(ctx context.Context, g *gateway) (settlement, error) { return c.settleAt(ctx, g, w) },
-		doubt:  func(s settlement) bool { return s.unproved },
+	settled, err := Ask(ctx, c, Question[settlement]{
+		First:  rand.Uint64(),
+		Grave:  !isLeave,
+		Mild:   isLeave,
+		AskAll: true,
+		Put:    func(ctx context.Context, g *Gateway) (settlement, error) { return c.settleAt(ctx, g, w) },
+		Doubt:  func(s settlement) bool { return s.unproved },
 	})
 	if err != nil {
 		return settlement{}, &UnsettledError{Write: data, Expires: time.UnixMilli(w.GetExpiresMs()), cause: err}
@@ -150,7 +150,7 @@ func (c *Client) settle(ctx context.Context, data []byte) (settlement, error) {
 	return settled, settled.refusal
 }
 
-func (c *Client) submit(ctx context.Context, key ed25519.PrivateKey, w *api.Write) error {
+func (c *Client) Submit(ctx context.Context, key ed25519.PrivateKey, w *api.Write) error {
 	signed, err := c.Sign(ctx, key, w)
 	if err == nil {
 		_, err = c.Settle(ctx, signed)
@@ -158,13 +158,13 @@ func (c *Client) submit(ctx context.Context, key ed25519.PrivateKey, w *api.Writ
 	return err
 }
 
-func (c *Client) settleAt(ctx context.Context, g *gateway, w openWrite) (settlement, error) {
-	response, err := g.ledger.Submit(ctx, &api.SubmitRequest{Write: w.signed, Attachment: w.attachment})
+func (c *Client) settleAt(ctx context.Context, g *Gateway, w openWrite) (settlement, error) {
+	response, err := g.Ledger.Submit(ctx, &api.SubmitRequest{Write: w.Signed, Attachment: w.attachment})
 	isFinal := func() bool {
-		return records.IsFinalRefusal(c.network.ID, c.network.Era().Network.Roster(), w.signed, err)
+		return records.IsFinalRefusal(c.network.ID, c.network.Era().Network.Roster(), w.Signed, err)
 	}
 	refusal, _ := errors.AsType[*api.Refusal](err)
-	if isFinal() || (len(refusal.GetSignatures()) > 0 && c.learnEras(ctx, g.url) == nil && isFinal()) { // signatures do not name their era
+	if isFinal() || (len(refusal.GetSignatures()) > 0 && c.learnEras(ctx, g.URL) == nil && isFinal()) { // signatures do not name their era
 		return settlement{refusal: err}, nil
 	}
 	if err != nil {
@@ -186,11 +186,11 @@ func jobOf(w openWrite, outcome *api.Outcome) uint64 {
 	return cmp.Or(w.GetCancel().GetJob(), w.GetRevoke().GetJob(), w.GetEnlarge().GetJob(), w.GetChangeRoll().GetRoll(), w.GetMove().GetJob())
 }
 
-var errNotLogged = falseAnswer(errors.New("the log does not show the write that it claims to have made"))
+var errNotLogged = FalseAnswer(errors.New("the log does not show the write that it claims to have made"))
 
 // prove has a gateway prove that a write had the outcome which it claims. It
 // returns false, with no error, where the log has no proof to give.
-func (c *Client) prove(ctx context.Context, g *gateway, w openWrite, outcome *api.Outcome) (bool, error) {
+func (c *Client) prove(ctx context.Context, g *Gateway, w openWrite, outcome *api.Outcome) (bool, error) {
 	switch action := w.GetAction().(type) {
 	case *api.Write_Transfer:
 		return true, c.proveTransfer(ctx, g, w, outcome.GetLeaf())
@@ -218,14 +218,14 @@ func (c *Client) prove(ctx context.Context, g *gateway, w openWrite, outcome *ap
 }
 
 // leafFrom returns a leaf that a gateway has proved.
-func (c *Client) leafFrom(ctx context.Context, g *gateway, leaf uint64) (*api.Event, error) {
-	response, err := g.ledger.GetLeaves(ctx, &api.GetLeavesRequest{From: leaf, Limit: 1})
+func (c *Client) leafFrom(ctx context.Context, g *Gateway, leaf uint64) (*api.Event, error) {
+	response, err := g.Ledger.GetLeaves(ctx, &api.GetLeavesRequest{From: leaf, Limit: 1})
 	if err != nil {
 		return nil, err
 	}
 	events, err := c.network.Events(response.GetProof())
 	if err != nil {
-		return nil, falseAnswer(err)
+		return nil, FalseAnswer(err)
 	}
 	if len(events) != 1 {
 		return nil, errNotLogged
@@ -233,9 +233,9 @@ func (c *Client) leafFrom(ctx context.Context, g *gateway, leaf uint64) (*api.Ev
 	return events[0].Event, nil
 }
 
-func (c *Client) proveTransfer(ctx context.Context, g *gateway, w openWrite, leaf uint64) error {
+func (c *Client) proveTransfer(ctx context.Context, g *Gateway, w openWrite, leaf uint64) error {
 	event, err := c.leafFrom(ctx, g, leaf)
-	id := records.WriteID(w.signed)
+	id := records.WriteID(w.Signed)
 	if err == nil && !bytes.Equal(event.GetTransferred().GetWriteId(), id[:]) {
 		return errNotLogged
 	}
@@ -243,12 +243,12 @@ func (c *Client) proveTransfer(ctx context.Context, g *gateway, w openWrite, lea
 }
 
 // proveLeaf wants this very write in the leaf that the outcome names.
-func (c *Client) proveLeaf(ctx context.Context, g *gateway, w openWrite, outcome *api.Outcome) error {
+func (c *Client) proveLeaf(ctx context.Context, g *Gateway, w openWrite, outcome *api.Outcome) error {
 	event, err := c.leafFrom(ctx, g, outcome.GetLeaf())
 	if made := event.GetRollMade(); made != nil && made.GetRoll().GetId() != outcome.GetJob() {
 		return errNotLogged
 	}
-	want := records.Abridge(w.signed.Signer, w.Write, w.signed.Signature)
+	want := records.Abridge(w.Signed.Signer, w.Write, w.Signed.Signature)
 	if err == nil && !slices.ContainsFunc(event.GetSigned(), func(signed *api.Signed) bool { return proto.Equal(signed, want) }) {
 		return errNotLogged
 	}
@@ -257,14 +257,14 @@ func (c *Client) proveLeaf(ctx context.Context, g *gateway, w openWrite, outcome
 
 // proveRequest wants this very write in the poll's first leaf. An earlier poll may
 // have the same requester and the same spec.
-func (c *Client) proveRequest(ctx context.Context, g *gateway, w openWrite, id uint64) error {
-	job, err := c.jobFrom(ctx, g, &api.GetJobRequest{Id: id, AtLeast: api.Stage_STAGE_DRAWING})
+func (c *Client) proveRequest(ctx context.Context, g *Gateway, w openWrite, id uint64) error {
+	job, err := c.JobFrom(ctx, g, &api.GetJobRequest{Id: id, AtLeast: api.Stage_STAGE_DRAWING})
 	if err != nil {
 		return err
 	}
-	events, err := c.network.Events(job.answer.GetProof())
+	events, err := c.network.Events(job.Answer.GetProof())
 	if err != nil {
-		return falseAnswer(err)
+		return FalseAnswer(err)
 	}
 	if !isRequest(events[0], w) {
 		return fmt.Errorf("%w: poll %d was made by another request", errNotLogged, id)
@@ -274,25 +274,25 @@ func (c *Client) proveRequest(ctx context.Context, g *gateway, w openWrite, id u
 
 func isRequest(event evidence.Event, w openWrite) bool {
 	requested := event.GetRequested()
-	return bytes.Equal(requested.GetRequester(), w.signed.GetSigner()) && proto.Equal(requested.GetSpec(), w.GetRequest()) && isBehind(event, w)
+	return bytes.Equal(requested.GetRequester(), w.Signed.GetSigner()) && proto.Equal(requested.GetSpec(), w.GetRequest()) && IsBehind(event, w)
 }
 
-// isBehind tells a write from others that ask for the same.
-func isBehind(event evidence.Event, w openWrite) bool {
+// IsBehind tells a write from others that ask for the same.
+func IsBehind(event evidence.Event, w openWrite) bool {
 	signed := event.GetSigned()
 	return len(signed) > 0 && bytes.Equal(signed[0].GetNonce(), w.GetNonce()) && signed[0].GetExpiresMs() == w.GetExpiresMs()
 }
 
-func (c *Client) proveCancel(ctx context.Context, g *gateway, id uint64) error {
-	job, err := c.jobFrom(ctx, g, &api.GetJobRequest{Id: id, AtLeast: api.Stage_STAGE_FAILED})
+func (c *Client) proveCancel(ctx context.Context, g *Gateway, id uint64) error {
+	job, err := c.JobFrom(ctx, g, &api.GetJobRequest{Id: id, AtLeast: api.Stage_STAGE_FAILED})
 	if err == nil && job.Record.GetFinal().GetFailure() != api.Failure_FAILURE_CANCELLED {
 		return errNotLogged
 	}
 	return err
 }
 
-func (c *Client) proveRevoke(ctx context.Context, g *gateway, revoke *api.Revoke) error {
-	response, err := g.ledger.GetFates(ctx, &api.GetFatesRequest{Job: revoke.GetJob(), Serials: revoke.GetSerials()})
+func (c *Client) proveRevoke(ctx context.Context, g *Gateway, revoke *api.Revoke) error {
+	response, err := g.Ledger.GetFates(ctx, &api.GetFatesRequest{Job: revoke.GetJob(), Serials: revoke.GetSerials()})
 	if err != nil {
 		return err
 	}
@@ -304,14 +304,14 @@ func (c *Client) proveRevoke(ctx context.Context, g *gateway, revoke *api.Revoke
 }
 
 // isOutlivedAt reports whether a gateway proves that a poll is past its retention. Before that, Gone is no reason to do without a proof.
-func (c *Client) isOutlivedAt(ctx context.Context, g *gateway, id uint64) bool {
-	job, err := c.jobFrom(ctx, g, &api.GetJobRequest{Id: id, AtLeast: api.Stage_STAGE_COMPLETE})
+func (c *Client) isOutlivedAt(ctx context.Context, g *Gateway, id uint64) bool {
+	job, err := c.JobFrom(ctx, g, &api.GetJobRequest{Id: id, AtLeast: api.Stage_STAGE_COMPLETE})
 	return err == nil && Outlived(c.genesis, job.Record)
 }
 
 // proveAmend can prove only the last amendment. An earlier number may have gone to a rival.
-func (c *Client) proveAmend(ctx context.Context, g *gateway, amendment *api.Amendment) (bool, error) {
-	settings, err := c.settingsFrom(ctx, g)
+func (c *Client) proveAmend(ctx context.Context, g *Gateway, amendment *api.Amendment) (bool, error) {
+	settings, err := c.SettingsFrom(ctx, g)
 	switch {
 	case err != nil, settings.Number > amendment.GetNumber():
 		return false, err
@@ -320,3 +320,6 @@ func (c *Client) proveAmend(ctx context.Context, g *gateway, amendment *api.Amen
 	}
 	return true, nil
 }
+
+// A Nonce tells a write from others that ask for the same. The log keeps it.
+type Nonce = records.Nonce

@@ -9,6 +9,8 @@ import (
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
 	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 	"github.com/quorumglass/quorumglass/internal/protocol/intake"
 )
@@ -26,9 +28,9 @@ func TestBugALiarsTicketHasALateVoterToldNotCounted(t *testing.T) {
 	bubble.Run(t, bubble.Config{Gateways: 2}, func(t *testing.T, n *bubble.Network) {
 		p := n.Request(n.Spec(8 * time.Second))
 		late := ballotOf(t, n, p, 1, 0)
-		must(p.Vote(0, client.Answer{0}))
+		must(p.Vote(0, voting.Answer{0}))
 		p.Result()
-		_, err := besideAHolder(t, n, p).Cast(n.Context(), late)
+		_, err := voting.New(besideAHolder(t, n, p)).Cast(n.Context(), late)
 		refusedAs(t, err, api.Reason_REASON_TOO_LATE)
 	})
 }
@@ -43,17 +45,17 @@ func TestBugALiarPutsOffAnOverWeightThatHasNoProof(t *testing.T) {
 		spec.MaxVoters, spec.MaxWeight = 2, 3
 		p := n.Request(spec)
 		heavy := func(serial uint32) []byte {
-			return must(p.Make(n.Client.PassFor(n.Treasury, p.Job, client.Voter{Serial: serial, Weight: 2}), []client.Answer{{0}})).Data
+			return must(p.Make(organising.New(n.Client).PassFor(n.Treasury, p.Job, organising.Voter{Serial: serial, Weight: 2}), []voting.Answer{{0}})).Data
 		}
-		must(n.Client.Cast(n.Context(), heavy(0)))
+		must(voting.New(n.Client).Cast(n.Context(), heavy(0)))
 		tooHeavy := heavy(1)
 		for range spec.MaxVoters + intake.MaxRows { // which are all the refusals that the log takes
-			_, err := n.Client.Cast(n.Context(), tooHeavy)
+			_, err := voting.New(n.Client).Cast(n.Context(), tooHeavy)
 			refusedAs(t, err, api.Reason_REASON_OVER_WEIGHT)
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 		defer cancel()
-		if _, err := besideAHolder(t, n, p).Cast(ctx, tooHeavy); api.ReasonOf(err) != api.Reason_REASON_OVER_WEIGHT {
+		if _, err := voting.New(besideAHolder(t, n, p)).Cast(ctx, tooHeavy); api.ReasonOf(err) != api.Reason_REASON_OVER_WEIGHT {
 			t.Errorf("beside a liar, the voter is told: %v", err)
 		}
 	})

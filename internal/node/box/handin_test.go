@@ -17,6 +17,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/lab/recordings"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/node/box"
 	"github.com/quorumglass/quorumglass/internal/node/box/disktest"
 	"github.com/quorumglass/quorumglass/internal/node/box/store"
@@ -129,7 +130,7 @@ func TestOldBallotsOutliveThreeOperatorsAndEveryBoxsDisk(t *testing.T) {
 
 		for _, p := range []*recordings.Poll{u.grouped, u.long} {
 			cast := func(vote recordings.Vote) error {
-				_, err := u.Open(p.ID).VoteWith(must(client.ParsePass(vote.Pass)), client.Answer{vote.Choice})
+				_, err := u.Open(p.ID).VoteWith(must(client.ParsePass(vote.Pass)), voting.Answer{vote.Choice})
 				return err
 			}
 			if u.check(cast(p.Unused[0])); api.ReasonOf(cast(p.Counted[0])) != api.Reason_REASON_ALREADY_VOTED {

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 )
 
@@ -24,7 +24,7 @@ func (c powerCut) play(t *testing.T) (ready time.Duration, receipts []time.Durat
 	config := bubble.Config{Replicas: 5, Gateways: 2, RoundTrip: c.roundTrip, Genesis: func(g *genesis.Genesis) { g.Edition = genesis.BoxEdition }}
 	bubble.Run(t, config, func(t *testing.T, n *bubble.Network) {
 		poll := n.Request(n.Spec(time.Minute))
-		must(poll.Vote(0, client.Answer{0}))
+		must(poll.Vote(0, voting.Answer{0}))
 		for _, replica := range n.Replicas {
 			replica.Kill()
 		}
@@ -37,7 +37,7 @@ func (c powerCut) play(t *testing.T) (ready time.Duration, receipts []time.Durat
 		defer voters.Wait()
 		for i := range receipts {
 			voters.Go(func() {
-				if _, err := poll.Vote(uint32(i+1), client.Answer{0}); err != nil {
+				if _, err := poll.Vote(uint32(i+1), voting.Answer{0}); err != nil {
 					t.Error(err)
 				}
 				receipts[i] = time.Since(back)

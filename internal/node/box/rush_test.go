@@ -6,7 +6,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/node/box"
 )
 
@@ -22,8 +22,8 @@ func sealTwo(t *testing.T, test func(t *testing.T, n *bubble.Network, first, sec
 	bubble.Run(t, onePlace, func(t *testing.T, n *bubble.Network) {
 		early, late := n.Spec(30*time.Second), n.Spec(30*time.Second)
 		first, second := n.Request(early), n.Request(late)
-		must(first.Vote(1, client.Answer{0}))
-		must(second.Vote(1, client.Answer{0}))
+		must(first.Vote(1, voting.Answer{0}))
+		must(second.Vote(1, voting.Answer{0}))
 		test(t, n, first, second)
 	})
 }
@@ -54,8 +54,8 @@ func TestOnIdleMachinesAPollsTurnComesWithinItsMembersFiveSeconds(t *testing.T) 
 		needsAll, needsTwo := n.Spec(30*time.Second), n.Spec(30*time.Second)
 		needsAll.Threshold = needsAll.Committee
 		stuck, sound := n.Request(needsAll), n.Request(needsTwo)
-		must(stuck.Vote(1, client.Answer{0}))
-		must(sound.Vote(1, client.Answer{0}))
+		must(stuck.Vote(1, voting.Answer{0}))
+		must(sound.Vote(1, voting.Answer{0}))
 		n.Operators[0].Kill()
 		sealed := time.UnixMilli(n.AwaitStage(stuck.ID, api.Stage_STAGE_DECRYPTING).Sealed.TimeMs)
 		time.Sleep(time.Until(sealed.Add(5 * time.Second)))

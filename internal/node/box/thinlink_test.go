@@ -10,7 +10,8 @@ import (
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
 	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/lab/memnet"
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/net/transport"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 )
@@ -20,12 +21,12 @@ func fill(n *bubble.Network, voters int) (size int) {
 	spec := n.Spec(10 * time.Second)
 	spec.MaxVoters, spec.MaxWeight = uint32(voters), uint64(voters)
 	p := n.Request(spec)
-	var voting sync.WaitGroup
+	var sending sync.WaitGroup
 	for serial := range uint32(voters) {
-		voting.Go(func() { must(p.Vote(serial, client.Answer{1})) })
+		sending.Go(func() { must(p.Vote(serial, voting.Answer{1})) })
 	}
-	voting.Wait()
-	size = voters * len(must(p.Make(n.Client.Issue(n.Treasury, p.ID, 0, 1), []client.Answer{{1}})).Data)
+	sending.Wait()
+	size = voters * len(must(p.Make(organising.New(n.Client).Issue(n.Treasury, p.ID, 0, 1), []voting.Answer{{1}})).Data)
 	p.Result()
 	return size
 }

@@ -13,7 +13,8 @@ import (
 	"github.com/quorumglass/quorumglass/api/apiconnect"
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 )
 
@@ -42,7 +43,7 @@ func TestPagesAndKnocksCostNoAllowance(t *testing.T) {
 }
 
 func (f *fixture) ballot(p *bubble.Poll) []byte {
-	return must(p.Make(f.Client.Issue(f.Treasury, p.ID, 0, 1), []client.Answer{{1}})).Data
+	return must(p.Make(organising.New(f.Client).Issue(f.Treasury, p.ID, 0, 1), []voting.Answer{{1}})).Data
 }
 
 func TestBallotsForUnknownPollsUseUpOnlyTheirSendersShare(t *testing.T) {

@@ -13,7 +13,9 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/observing"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/node/operator"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
@@ -108,7 +110,7 @@ type vote struct {
 // cast has voters 0, 1… vote.
 func (r *rig) cast(p *bubble.Poll, votes ...vote) {
 	for serial, v := range votes {
-		surely(p.VoteWith(r.Client.IssueInGroup(r.Treasury, p.ID, uint32(serial), 1, v.cell), client.Answer{v.option}))
+		surely(p.VoteWith(organising.New(r.Client).IssueInGroup(r.Treasury, p.ID, uint32(serial), 1, v.cell), voting.Answer{v.option}))
 	}
 }
 
@@ -119,7 +121,7 @@ func (r *rig) voted(closesIn time.Duration, edit func(*api.JobSpec)) *bubble.Pol
 	return p
 }
 
-func (r *rig) wantCounted(result *client.Result) {
+func (r *rig) wantCounted(result *observing.Result) {
 	r.t.Helper()
 	if !slices.Equal(result.Counts, []uint64{1, 0, 2}) || result.Unproved {
 		r.t.Fatalf("the counts are %v; unproved: %v", result.Counts, result.Unproved)

@@ -14,6 +14,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
+	"github.com/quorumglass/quorumglass/internal/net/client/observing"
 	"github.com/quorumglass/quorumglass/internal/node/operator/keyring"
 	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
@@ -60,7 +61,7 @@ func TestAnObserverChecksAResultOfVersion3ByGroups(t *testing.T) {
 			spec.UsedBreakdowns, spec.GroupMinimum, spec.CellMinimum = []uint32{0}, 2, 2
 		})
 		r.cast(p, vote{0, 0}, vote{0, 1}, vote{0, 1}, vote{1, 2}, vote{2, 2}, vote{2, 0}, vote{3, 2})
-		observer := r.Client.NewObserver()
+		observer := observing.New(r.Client).NewObserver()
 		defer observer.Close()
 		result := surely(observer.Await(r.Context(), p.ID))
 		if want := []uint64{2, 2, 3, 1, 2, 0, 0, 0, 0, 1, 0, 1, 0, 0, 0}; !slices.Equal(result.Counts, want) || !slices.Equal(p.Result().Counts, want) {

@@ -15,6 +15,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/api/apiconnect"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/node/operator"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
@@ -262,6 +263,6 @@ func TestOneReplicaCannotKeepAnEndedPollsSecretOnTheDisk(t *testing.T) {
 	member := p.members[0]
 	n.eventually("the poll's secret was kept", func() bool { return len(n.ring(member).Polls()) == 1 })
 	n.watchAMute()
-	n.restart(func(*devnet.Node) { n.check(n.client.Cancel(n.ctx, n.Treasury, p.id)) }, member)
+	n.restart(func(*devnet.Node) { n.check(organising.New(n.client).Cancel(n.ctx, n.Treasury, p.id)) }, member)
 	n.eventually("the poll's secret was erased", func() bool { return len(n.ring(member).Polls()) == 0 })
 }

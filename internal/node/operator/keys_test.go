@@ -15,6 +15,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/node/operator"
 	"github.com/quorumglass/quorumglass/internal/node/operator/keyring"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
@@ -78,7 +79,7 @@ func TestAPollThatEndsUnseenLeavesNoSecret(t *testing.T) {
 	p := n.open(2, 2, time.Hour, patience)
 	member := p.members[0]
 	n.eventually("the poll's secret was kept", func() bool { return len(n.ring(member).Polls()) == 1 })
-	n.restart(func(*devnet.Node) { n.check(n.client.Cancel(n.ctx, n.Treasury, p.id)) }, member)
+	n.restart(func(*devnet.Node) { n.check(organising.New(n.client).Cancel(n.ctx, n.Treasury, p.id)) }, member)
 	n.eventually("the poll's secret was erased", func() bool { return len(n.ring(member).Polls()) == 0 })
 }
 
@@ -91,7 +92,7 @@ func TestALeavingOperatorGoesOnErasingKeys(t *testing.T) {
 	last := n.record(member).Key.Epoch
 	n.eventually("its last key was erased", func() bool { return n.ring(member).Epochs()[0] > last })
 
-	n.check(n.client.Cancel(n.ctx, n.Treasury, p.id))
+	n.check(organising.New(n.client).Cancel(n.ctx, n.Treasury, p.id))
 	n.eventually("it stopped", func() bool { return member.Pid() == 0 })
 	member.TakeCrash()
 	if ring := n.ring(member); len(ring.Polls()) > 0 || ring.Key(n.record(member).Key.Epoch) != nil {

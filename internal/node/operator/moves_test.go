@@ -13,6 +13,7 @@ import (
 	"github.com/quorumglass/quorumglass/api/apiconnect"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
 	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
+	"github.com/quorumglass/quorumglass/internal/net/client/observing"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 	"github.com/quorumglass/quorumglass/internal/net/transport"
 )
@@ -39,7 +40,7 @@ func (r *rig) closeSoon(p *bubble.Poll) {
 
 func TestMembersAndObserversFollowAMovedClose(t *testing.T) {
 	inEdition3(t, bubble.Config{}, 0, func(t *testing.T, r *rig) {
-		p, observer := r.voted(time.Hour, movable), r.Client.NewObserver()
+		p, observer := r.voted(time.Hour, movable), observing.New(r.Client).NewObserver()
 		defer observer.Close()
 		observed := make(chan time.Time, 1)
 		go func() {

@@ -19,6 +19,9 @@ import (
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/observing"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
@@ -112,30 +115,30 @@ func (n *network) record(node *devnet.Node) *api.Operator {
 // A testPoll has one question of two options, and every vote is for the second.
 type testPoll struct {
 	*network
-	*client.Poll
+	*voting.Poll
 	id      uint64
 	members []*devnet.Node
 	votes   uint32
 }
 
-func (n *network) open(committee, threshold uint32, voting, decrypting time.Duration, own ...*api.Gateway) *testPoll {
+func (n *network) open(committee, threshold uint32, lasting, decrypting time.Duration, own ...*api.Gateway) *testPoll {
 	n.t.Helper()
-	return n.openFor(200, committee, threshold, voting, decrypting, own...)
+	return n.openFor(200, committee, threshold, lasting, decrypting, own...)
 }
 
-func (n *network) openFor(voters, committee, threshold uint32, voting, decrypting time.Duration, own ...*api.Gateway) *testPoll {
+func (n *network) openFor(voters, committee, threshold uint32, lasting, decrypting time.Duration, own ...*api.Gateway) *testPoll {
 	n.t.Helper()
-	id, err := n.client.Request(n.ctx, n.Treasury, &api.JobSpec{
+	id, err := organising.New(n.client).Request(n.ctx, n.Treasury, &api.JobSpec{
 		Title:     "A test",
 		Questions: []*api.Question{{Text: "Which?", Options: []string{"this", "that"}, Min: 1, Max: 1}},
 		Committee: committee, Threshold: threshold, Registrar: keyfile.Public(n.Treasury),
 		MaxVoters: voters, MaxWeight: uint64(voters), MinBallots: 1, Fee: 100, Gateways: own,
-		ClosesMs:       time.Now().Add(voting).UnixMilli(),
-		KeygenWindowMs: voting.Milliseconds(), DecryptWindowMs: decrypting.Milliseconds(),
+		ClosesMs:       time.Now().Add(lasting).UnixMilli(),
+		KeygenWindowMs: lasting.Milliseconds(), DecryptWindowMs: decrypting.Milliseconds(),
 	})
 	n.check(err)
 	p := &testPoll{network: n, id: id}
-	p.Poll, err = n.client.Open(n.ctx, id)
+	p.Poll, err = voting.New(n.client).Open(n.ctx, id)
 	n.check(err)
 	for _, member := range p.job().Drawn.Committee {
 		p.members = append(p.members, n.Operator(member.Operator))
@@ -150,7 +153,7 @@ func (p *testPoll) job() *api.Job {
 }
 
 func (p *testPoll) ballot(serial uint32) []byte {
-	made, err := p.Make(p.client.Issue(p.Treasury, p.id, serial, 1), []client.Answer{{1}})
+	made, err := p.Make(organising.New(p.client).Issue(p.Treasury, p.id, serial, 1), []voting.Answer{{1}})
 	p.check(err)
 	return made.Data
 }
@@ -163,7 +166,7 @@ func (p *testPoll) vote(rounds, each int) {
 		for range each {
 			data := p.ballot(p.votes)
 			p.votes++
-			casts.Go(func() error { _, err := p.client.Cast(p.ctx, data); return err })
+			casts.Go(func() error { _, err := voting.New(p.client).Cast(p.ctx, data); return err })
 		}
 		p.check(casts.Wait())
 	}
@@ -172,7 +175,7 @@ func (p *testPoll) vote(rounds, each int) {
 func (p *testPoll) expectTally() {
 	p.t.Helper()
 	p.eventually("the poll ended", func() bool { return p.job().Stage.Final() })
-	result, err := p.client.Result(p.ctx, p.id)
+	result, err := observing.New(p.client).Result(p.ctx, p.id)
 	if p.check(err); !slices.Equal(result.Counts, []uint64{0, uint64(p.votes)}) {
 		p.t.Fatalf("%d votes were counted as %v", p.votes, result.Counts)
 	}

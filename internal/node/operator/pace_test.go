@@ -13,6 +13,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	socks "github.com/quorumglass/quorumglass/internal/lab/relay"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
@@ -62,7 +63,7 @@ func TestSharesWaitBehindOtherPollsDealingsOnASlowUplink(t *testing.T) {
 	time.Sleep(time.Until(time.UnixMilli(p.job().Spec().ClosesMs)) - 3*time.Second)
 	slow.Store(true)
 	for range 8 {
-		_, err := n.client.Request(n.ctx, n.Treasury, &api.JobSpec{
+		_, err := organising.New(n.client).Request(n.ctx, n.Treasury, &api.JobSpec{
 			Questions: p.job().Spec().Questions, Committee: 11, Threshold: 6, Registrar: keyfile.Public(n.Treasury),
 			MaxVoters: 10, Fee: 100, ClosesMs: time.Now().Add(time.Hour).UnixMilli(),
 		})

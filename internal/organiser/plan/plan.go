@@ -14,7 +14,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/count"
 	"github.com/quorumglass/quorumglass/internal/crypto/question"
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
@@ -71,13 +71,13 @@ func (p *Poll) CheckWeights(voters roll.Roll) error {
 	if p.VotesMayShow {
 		return nil
 	}
-	return client.RefuseExposed(voters.Distinctive())
+	return organising.RefuseExposed(voters.Distinctive())
 }
 
 // Spec returns the request for a poll whose first passes go to voters. It names [Poll.Details], which are to be attached.
 func (p *Poll) Spec(voters roll.Roll, form roll.Form, registrar []byte) (*api.JobSpec, error) {
-	size := client.Size{Voters: uint32(len(voters)), Weight: voters.Weight()}
-	spec, err := p.sized(size, or(p.Spare, client.Spare(size.Voters)), form.Decimals)
+	size := organising.Size{Voters: uint32(len(voters)), Weight: voters.Weight()}
+	spec, err := p.sized(size, or(p.Spare, organising.Spare(size.Voters)), form.Decimals)
 	if err != nil {
 		return nil, err
 	}
@@ -87,7 +87,7 @@ func (p *Poll) Spec(voters roll.Roll, form roll.Form, registrar []byte) (*api.Jo
 }
 
 // sized returns all of a request but its registrar and its groups.
-func (p *Poll) sized(size client.Size, spare uint32, decimals count.Decimals) (*api.JobSpec, error) {
+func (p *Poll) sized(size organising.Size, spare uint32, decimals count.Decimals) (*api.JobSpec, error) {
 	questions, err := Questions(p.Questions)
 	switch {
 	case err != nil:
@@ -104,7 +104,7 @@ func (p *Poll) sized(size client.Size, spare uint32, decimals count.Decimals) (*
 	room := size.WithSpare(spare)
 	threshold := p.Threshold
 	if p.Committee > 0 { // or else the quote chooses both
-		threshold = cmp.Or(threshold, client.Majority(p.Committee))
+		threshold = cmp.Or(threshold, organising.Majority(p.Committee))
 	}
 	spec := &api.JobSpec{
 		Title:           cmp.Or(unfolded(p.Title), questions[0].GetText()),
@@ -113,7 +113,7 @@ func (p *Poll) sized(size client.Size, spare uint32, decimals count.Decimals) (*
 		Contact:         unfolded(p.Contact),
 		Shuffle:         p.Shuffle,
 		Unlisted:        p.Unlisted,
-		LockKey:         client.AskForLock(p.Locked),
+		LockKey:         organising.AskForLock(p.Locked),
 		VotesMayShow:    p.VotesMayShow,
 		Questions:       questions,
 		TiesByLot:       p.TieBreak == ByLot,
@@ -136,13 +136,13 @@ func (p *Poll) sized(size client.Size, spare uint32, decimals count.Decimals) (*
 	if spec.Quorum, err = p.quorum(size.Weight, decimals); err != nil {
 		return nil, err
 	}
-	if _, err := client.Describe(spec, p.Details()); err != nil {
+	if _, err := organising.Describe(spec, p.Details()); err != nil {
 		return nil, err
 	}
 	return spec, nil
 }
 
-func checkRanked(spec *api.JobSpec, size client.Size) error {
+func checkRanked(spec *api.JobSpec, size organising.Size) error {
 	switch {
 	case question.IndexSTV(records.Questions(spec)) < 0:
 	case spec.WeightDecimals > 0 || size.Weight != uint64(size.Voters):

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
@@ -45,7 +45,7 @@ func (p *Poll) setTimes(spec *api.JobSpec, now time.Time) error {
 		spec.EarliestCloseMs = max(spec.EarliestCloseMs, spec.OpensMs+1)
 	}
 	if p.LatestClose == "" {
-		spec.LatestCloseMs = client.DefaultLatestClose(spec, now)
+		spec.LatestCloseMs = organising.DefaultLatestClose(spec, now)
 	}
 	return checkLife(spec)
 }

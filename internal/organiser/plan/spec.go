@@ -12,6 +12,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 	"github.com/quorumglass/quorumglass/internal/crypto/sortition"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
@@ -23,12 +24,12 @@ func Copy(spec *api.JobSpec, details *api.Details, closes string) Poll {
 		Shuffle: spec.GetShuffle(), Unlisted: spec.GetUnlisted(), Closes: closes, Committee: spec.GetCommittee(), Changes: spec.GetChanges(),
 		Locked: spec.Locked(),
 	}
-	if spec.GetThreshold() != client.Majority(p.Committee) {
+	if spec.GetThreshold() != organising.Majority(p.Committee) {
 		p.Threshold = spec.GetThreshold()
 	}
 	usual := proto.CloneOf(spec)
 	usual.MinBallots, usual.GroupMinimum, usual.CellMinimum = 0, 0, 0
-	usual = client.WithDefaults(new(client.Genesis), usual)
+	usual = organising.WithDefaults(new(client.Genesis), usual)
 	if spec.GetRollSize() > 0 && spec.MinBallots != usual.MinBallots { // with no size, there is no telling what the default was
 		p.MinBallots = spec.MinBallots
 	}
@@ -110,7 +111,7 @@ func CheckSize(profileName string, spec *api.JobSpec) error {
 	}
 	if spec.GetCommittee() == 0 { // the quote will choose, and check again
 		spec = proto.CloneOf(spec)
-		spec.Committee, spec.Threshold = client.SmallCommittee, client.Majority(client.SmallCommittee)
+		spec.Committee, spec.Threshold = organising.SmallCommittee, organising.Majority(organising.SmallCommittee)
 	}
 	return records.CheckFit(profile, spec, false)
 }

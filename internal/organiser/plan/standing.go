@@ -6,12 +6,13 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/count"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 )
 
 // An Electorate is a standing roll at one revision. Its Crowds leave out those who have left, whom the ledger cannot tell from the rest.
 type Electorate struct {
 	Roll     *api.VoterRoll
-	Crowds   client.Crowds
+	Crowds   organising.Crowds
 	Decimals count.Decimals
 }
 
@@ -21,12 +22,12 @@ func (p *Poll) SpecOn(e Electorate) (*api.JobSpec, error) {
 	if p.Unweighted {
 		size.Weight, e.Decimals = uint64(size.Voters), 0
 	}
-	spare := client.StandingSpare(size.Voters, e.Roll.Size)
+	spare := organising.StandingSpare(size.Voters, e.Roll.Size)
 	spec, err := p.sized(size, or(p.Spare, spare), e.Decimals)
 	if err != nil {
 		return nil, err
 	}
-	spec.MinBallots = client.WithDefaults(new(client.Genesis), spec).MinBallots // while the spec still has the roll's size
+	spec.MinBallots = organising.WithDefaults(new(client.Genesis), spec).MinBallots // while the spec still has the roll's size
 	if size.Voters < spec.MinBallots {
 		return nil, fmt.Errorf("the poll could only fail: it needs %d ballots, and the roll's members number %d", spec.MinBallots, size.Voters)
 	}
@@ -46,7 +47,7 @@ func (p *Poll) CheckWeightsOn(e Electorate) error {
 	if p.VotesMayShow || p.Unweighted {
 		return nil
 	}
-	return client.RefuseExposed(e.Crowds.Exposed())
+	return organising.RefuseExposed(e.Crowds.Exposed())
 }
 
 // Dividing returns the indexes of the breakdowns that have several groups.

@@ -6,7 +6,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/count"
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 )
 
 // A Term is one thing that a request was understood to ask for.
@@ -17,7 +17,7 @@ type Term struct {
 
 // Terms puts into words all that decides who wins, for the organiser to read before paying. It goes by the request itself, and
 // not by what was written. It leaves out the times, which are shown in the reader's zone.
-func Terms(spec *api.JobSpec, voters client.Size) []Term {
+func Terms(spec *api.JobSpec, voters organising.Size) []Term {
 	terms := []Term{{"Title", spec.GetTitle()}}
 	for i, q := range Written(spec, nil) {
 		terms = append(append(terms, Term{fmt.Sprint("Question ", i+1), q.Text}), q.terms()...)

@@ -7,7 +7,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/count"
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 )
 
 // A Form says what a roll's groups and weights stand for. The zero Form has whole weights, and one breakdown at most.
@@ -43,7 +43,7 @@ func (s *Sheet) Form(layout Layout) Form {
 	return form
 }
 
-// Cell is [client.JoinCell] for groups of which some may be blank.
+// Cell is [organising.JoinCell] for groups of which some may be blank.
 func Cell(groups ...string) string {
 	if len(groups) == 1 {
 		return groups[0]
@@ -52,7 +52,7 @@ func Cell(groups ...string) string {
 	for i, group := range groups {
 		named[i] = cmp.Or(group, NoGroup)
 	}
-	return client.JoinCell(named...)
+	return organising.JoinCell(named...)
 }
 
 // Split returns a voter's group in each breakdown. It gives too few or too many for a voter of another form.
@@ -60,7 +60,7 @@ func (f Form) Split(v Voter) []string {
 	if len(f.Breakdowns) == 0 {
 		return []string{v.Group}
 	}
-	return client.SplitCell(v.Group)
+	return organising.SplitCell(v.Group)
 }
 
 // apart returns, for each breakdown, the roll as it would be with that one alone.
@@ -118,7 +118,7 @@ func (f Form) Describe(spec *api.JobSpec, r Roll) {
 	for i, v := range r {
 		cells[i] = v.Group
 	}
-	client.SetBreakdowns(spec, f.Breakdowns, cells)
+	organising.SetBreakdowns(spec, f.Breakdowns, cells)
 }
 
 // KeepsSpellings reports whether a poll has groups that [Roll.JoinGroups] would have joined.
@@ -136,11 +136,11 @@ func (v Voter) In(spec *api.JobSpec) (spelt Voter, cell uint32, ok bool) {
 		cell, ok = v.GroupIn(names)
 		return v.SpeltAs(names), cell, ok
 	}
-	names := client.SplitCell(v.Group)
+	names := organising.SplitCell(v.Group)
 	for i := range min(len(names), len(spec.Breakdowns)) {
 		names[i] = Voter{Group: names[i]}.SpeltAs(spec.Breakdowns[i].GetGroups()).Group
 	}
 	v.Group = Cell(names...)
-	cell, ok = client.CellNumber(spec, v.Group)
+	cell, ok = organising.CellNumber(spec, v.Group)
 	return v, cell, ok
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
@@ -77,7 +78,7 @@ func NewList(parts Parts, decided Decisions) (*List, error) {
 	}
 	spec := new(api.JobSpec)
 	l.Describe(spec, firsts)
-	l.Checksum, l.Groups = checksum.Sum(nil), client.WithDefaults(new(client.Genesis), spec).GetBreakdowns()
+	l.Checksum, l.Groups = checksum.Sum(nil), organising.WithDefaults(new(client.Genesis), spec).GetBreakdowns()
 	return l, l.checkRepeats(seed, keys)
 }
 

@@ -13,7 +13,7 @@ import (
 	"golang.org/x/text/width"
 
 	"github.com/quorumglass/quorumglass/internal/count"
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 )
 
 // maxProblems is far more than anybody would mend, and bounds their memory.
@@ -106,8 +106,8 @@ func (r *reading) cell(row Row) string {
 	for i, column := range columns {
 		groups[i] = row.Cell(column)
 		r.groups[groups[i]] = true
-		if len(columns) > 1 && strings.Contains(groups[i], client.CellSeparator) {
-			r.problems.add(row.Number, "write it with another sign", "the group %q has a %s, which is what separates a voter's groups", groups[i], client.CellSeparator)
+		if len(columns) > 1 && strings.Contains(groups[i], organising.CellSeparator) {
+			r.problems.add(row.Number, "write it with another sign", "the group %q has a %s, which is what separates a voter's groups", groups[i], organising.CellSeparator)
 		}
 	}
 	return Cell(groups...)

@@ -6,22 +6,22 @@ import (
 	"slices"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 )
 
 // Distinctive counts the voters whose weight too few of their cell have. Weights are public,
 // and a total of distinctive ones can often be taken apart again.
 func (r Roll) Distinctive() int { return r.crowds().Exposed() }
 
-func (r Roll) crowds() client.Crowds {
-	crowds := client.Crowds{}
+func (r Roll) crowds() organising.Crowds {
+	crowds := organising.Crowds{}
 	for _, v := range r {
 		crowds[v.crowd()]++
 	}
 	return crowds
 }
 
-func (v Voter) crowd() client.Crowd { return client.Crowd{Group: v.Group, Weight: v.Weight} }
+func (v Voter) crowd() organising.Crowd { return organising.Crowd{Group: v.Group, Weight: v.Weight} }
 
 // ExposedBy reports whether adding these voters brings distinctive weights to a roll that has none,
 // or more of them to a poll that does not say that votes may show.
@@ -35,7 +35,7 @@ func (r Roll) ExposedBy(added Roll, spec *api.JobSpec) bool {
 	if r.Distinctive() == 0 {
 		return crowds.Exposed() > 0
 	}
-	isRare := func(v Voter) bool { return crowds[v.crowd()] < client.LeastHolders }
+	isRare := func(v Voter) bool { return crowds[v.crowd()] < organising.LeastHolders }
 	return !spec.GetVotesMayShow() && slices.ContainsFunc(all[len(r):], isRare)
 }
 
@@ -53,4 +53,6 @@ func (r Roll) Rounded(digits int) Roll {
 }
 
 // Size returns how many the voters are, and what they weigh.
-func (r Roll) Size() client.Size { return client.Size{Voters: uint32(len(r)), Weight: r.Weight()} }
+func (r Roll) Size() organising.Size {
+	return organising.Size{Voters: uint32(len(r)), Weight: r.Weight()}
+}

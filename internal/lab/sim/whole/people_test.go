@@ -20,6 +20,9 @@ import (
 	"github.com/quorumglass/quorumglass/internal/lab/sim/judge"
 	"github.com/quorumglass/quorumglass/internal/lab/voters"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/observing"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
@@ -34,7 +37,7 @@ func (r *run) prepareRegistrar() {
 	r.names[string(key)] = "registrar"
 	err := r.Client.Transfer(r.ctx, r.Treasury, key, 10_000)
 	if r.ok(err) && r.Standing {
-		r.roll, err = r.Client.MakeRoll(r.ctx, registrar, &api.MakeRoll{Registrar: key})
+		r.roll, err = organising.New(r.Client).MakeRoll(r.ctx, registrar, &api.MakeRoll{Registrar: key})
 		r.ok(err)
 	}
 }
@@ -43,9 +46,9 @@ func (r *run) prepareRegistrar() {
 type poll struct {
 	*run
 	plan   *plan.Poll
-	open   *client.Poll
+	open   *voting.Poll
 	voters *client.Client
-	code   client.ChangeCode
+	code   voting.ChangeCode
 }
 
 // runPolls sees the plan's polls through, from some index on.
@@ -92,12 +95,12 @@ func (p *poll) request(spec *api.JobSpec) bool {
 	request := history.Request{Poll: p.plan.Index, Sent: p.now(), Account: "requester", Fee: fee}
 	var err error
 	if !p.Standing {
-		request.Job, err = p.Client.Request(p.ctx, p.Treasury, spec)
+		request.Job, err = organising.New(p.Client).Request(p.ctx, p.Treasury, spec)
 	}
 	for again := p.Standing; again; again = api.ReasonOf(err) == api.Reason_REASON_STALE {
-		var roll *client.VoterRoll
-		if roll, err = p.Client.GetRoll(p.ctx, p.roll); err == nil {
-			request.Job, err = p.Client.RequestOnRoll(p.ctx, p.Treasury, registrar, roll, spec)
+		var roll *organising.VoterRoll
+		if roll, err = organising.New(p.Client).GetRoll(p.ctx, p.roll); err == nil {
+			request.Job, err = organising.New(p.Client).RequestOnRoll(p.ctx, p.Treasury, registrar, roll, spec)
 		}
 	}
 	if request.Answered = p.now(); err != nil {
@@ -116,7 +119,7 @@ func (p *poll) observe(job uint64) {
 		return
 	}
 	p.sight(p.plan.Index, history.Watch, 0, seen, response.Job)
-	result, err := persist(p.ctx, func() (*client.Result, error) { return p.Client.Result(p.ctx, job) })
+	result, err := persist(p.ctx, func() (*observing.Result, error) { return observing.New(p.Client).Result(p.ctx, job) })
 	tally := history.Tally{Poll: p.plan.Index, At: p.now()}
 	if failed, ok := errors.AsType[*client.FailedError](err); ok {
 		tally.Fingerprint = history.NewRecord(failed.Job, p.clock, p.names).Fingerprint
@@ -130,7 +133,7 @@ func (p *poll) observe(job uint64) {
 
 func (p *poll) vote(job uint64) {
 	var err error
-	p.open, err = persist(p.ctx, func() (*client.Poll, error) { return p.voters.Open(p.ctx, job) })
+	p.open, err = persist(p.ctx, func() (*voting.Poll, error) { return voting.New(p.voters).Open(p.ctx, job) })
 	if _, failed := errors.AsType[*client.FailedError](err); failed || !p.ok(err) {
 		return
 	}
@@ -140,7 +143,7 @@ func (p *poll) vote(job uint64) {
 	if p.Moved != 0 {
 		people.Go(func() {
 			p.sleepUntil(p.MoveAt(p.plan))
-			p.tracef("organiser", "has moved the close of job %d: %v", job, p.Client.Move(p.ctx, p.Treasury, p.open.Job, p.clock.Time(p.plan.Closes)))
+			p.tracef("organiser", "has moved the close of job %d: %v", job, organising.New(p.Client).Move(p.ctx, p.Treasury, p.open.Job, p.clock.Time(p.plan.Closes)))
 		})
 	}
 	var ballots [][]byte
@@ -169,9 +172,9 @@ func (p *poll) vote(job uint64) {
 }
 
 func (p *poll) replacePass(serial uint32) (replaced bool) {
-	roll, err := p.Client.GetRoll(p.ctx, p.open.Job.RollID())
+	roll, err := organising.New(p.Client).GetRoll(p.ctx, p.open.Job.RollID())
 	if err == nil {
-		_, err = p.Client.ChangeRoll(p.ctx, registrar, registrar, roll, func(*client.VoterRoll) (*api.ChangeRoll, error) {
+		_, err = organising.New(p.Client).ChangeRoll(p.ctx, registrar, registrar, roll, func(*organising.VoterRoll) (*api.ChangeRoll, error) {
 			return &api.ChangeRoll{Generations: []*api.Generation{{Serial: serial, Generation: 1}}}, nil
 		})
 	}
@@ -180,8 +183,8 @@ func (p *poll) replacePass(serial uint32) (replaced bool) {
 
 // make returns a ballot, or a change of a parent.
 func (p *poll) make(c judge.Cast, parent []byte) []byte {
-	pass := p.voters.PassFor(registrar, p.open.Job, client.Voter{Serial: uint32(c.Serial), Generation: c.Generation, Weight: p.plan.Weight(c.Serial)})
-	answers, made := []client.Answer{c.Answer}, new(client.Ballot)
+	pass := organising.New(p.voters).PassFor(registrar, p.open.Job, organising.Voter{Serial: uint32(c.Serial), Generation: c.Generation, Weight: p.plan.Weight(c.Serial)})
+	answers, made := []voting.Answer{c.Answer}, new(voting.Ballot)
 	var err error
 	switch {
 	case c.Kind.Invalid():
@@ -203,12 +206,12 @@ func (p *poll) make(c judge.Cast, parent []byte) []byte {
 // cast sends a ballot when it is due, until it has a receipt or a lasting refusal.
 func (p *poll) cast(c judge.Cast, data []byte) (counted bool) {
 	p.sleepUntil(c.Scheduled)
-	digest := client.BallotDigest(data)
+	digest := voting.BallotDigest(data)
 	c.Sent, c.Ballot = p.now(), history.Short(digest[:])
 	say := func(what ...any) {
 		p.tracef(fmt.Sprintf("voter-%d.%d/%d", p.open.Job.Id, c.Serial, c.Turn), "%s ballot %.6s %s", c.Kind, c.Ballot, fmt.Sprint(what...))
 	}
-	var trace client.CastTrace
+	var trace voting.CastTrace
 	trace.Sent = func(url string) { say("goes to ", c.Try(p.gatewayAt(url), p.now()).Gateway) }
 	trace.Refused = func(url string, reason api.Reason) {
 		c.Try(p.gatewayAt(url), p.now()).Refusal = reason.Name()
@@ -223,7 +226,9 @@ func (p *poll) cast(c judge.Cast, data []byte) (counted bool) {
 		trace.Tickets = saved
 		say("has a ticket of ", p.gatewayAt(url))
 	}
-	receipt, err := persist(p.ctx, func() (*api.Receipt, error) { return p.voters.Cast(client.WithCastTrace(p.ctx, trace), data) })
+	receipt, err := persist(p.ctx, func() (*api.Receipt, error) {
+		return voting.New(p.voters).Cast(voting.WithCastTrace(p.ctx, trace), data)
+	})
 	switch reason := api.ReasonOf(err); {
 	case err == nil:
 		c.Receipt = fmt.Sprint("leaf ", receipt.Row.Leaf)

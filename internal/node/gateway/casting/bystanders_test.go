@@ -12,7 +12,8 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/api/apiconnect"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 )
 
 // They come at one moment, so they share a store and a bundle.
@@ -21,10 +22,10 @@ func TestRefusedBallotsCostNobodyElse(t *testing.T) {
 	run(t, bubble.Config{}, func(r *rig) {
 		p := r.poll(open)
 		heavy := func(serial uint32) []byte {
-			return must(p.Make(r.Client.Issue(r.Treasury, p.ID, serial, 60), []client.Answer{{1}})).Data
+			return must(p.Make(organising.New(r.Client).Issue(r.Treasury, p.ID, serial, 60), []voting.Answer{{1}})).Data
 		}
 		r.cast(1, heavy(90)).receipt()
-		if err := r.Client.Revoke(r.Context(), r.Treasury, p.ID, 92); err != nil {
+		if err := organising.New(r.Client).Revoke(r.Context(), r.Treasury, p.ID, 92); err != nil {
 			r.t.Fatal(err)
 		}
 		bad := map[*call]api.Reason{r.cast(0, heavy(91)): api.Reason_REASON_OVER_WEIGHT, r.cast(0, p.ballot(92)): api.Reason_REASON_REVOKED}

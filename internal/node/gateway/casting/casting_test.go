@@ -12,7 +12,8 @@ import (
 	"github.com/quorumglass/quorumglass/api/apiconnect"
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 	"github.com/quorumglass/quorumglass/internal/node/gateway"
 	"github.com/quorumglass/quorumglass/internal/protocol/intake"
@@ -57,7 +58,7 @@ func TestJunkIsRefusedByNameAndHoldsNothing(t *testing.T) {
 		p := r.poll(open, func(s *api.JobSpec) { s.MaxWeight = 200 })
 		good, checker := p.ballot(1), p.checker()
 		r.cast(0, good).receipt()
-		if err := r.Client.Revoke(r.Context(), r.Treasury, p.ID, 5); err != nil {
+		if err := organising.New(r.Client).Revoke(r.Context(), r.Treasury, p.ID, 5); err != nil {
 			r.t.Fatal(err)
 		}
 		flip := func(data []byte, at int) []byte {
@@ -67,7 +68,7 @@ func TestJunkIsRefusedByNameAndHoldsNothing(t *testing.T) {
 		}
 		parts := must(ballot.Split(checker.Job.Params(), good))
 		copied := checker.Seal(p.pass(2), parts.Ciphertext, parts.Proof)
-		heavy := must(p.Make(r.Client.Issue(r.Treasury, p.ID, 6, 200), []client.Answer{{1}})).Data
+		heavy := must(p.Make(organising.New(r.Client).Issue(r.Treasury, p.ID, 6, 200), []voting.Answer{{1}})).Data
 		p.at(-time.Second / 2)
 		var calls []func()
 		for _, junk := range []struct {
@@ -181,9 +182,9 @@ func TestAVoteIsChangedOnlyFromTheBallotThatWasCounted(t *testing.T) {
 	run(t, bubble.Config{}, func(r *rig) {
 		p, code := r.poll(open, func(s *api.JobSpec) { s.Changes = 2 }), ballot.NewChangeCode()
 		pass := p.pass(1)
-		begin := func() []byte { return must(p.MakeChangeable(pass, code, []client.Answer{{0}})).Data }
+		begin := func() []byte { return must(p.MakeChangeable(pass, code, []voting.Answer{{0}})).Data }
 		change := func(parent []byte) []byte {
-			return must(p.MakeChange(pass, code, must(ballot.StubOf(parent)), []client.Answer{{2}})).Data
+			return must(p.MakeChange(pass, code, must(ballot.StubOf(parent)), []voting.Answer{{2}})).Data
 		}
 		first := begin()
 		second := change(first)

@@ -11,7 +11,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 )
 
 var closes = flag.Int("closes", 3, "how many seeds each test of random faults plays")
@@ -92,11 +92,11 @@ func (r *rig) playClose(dice *rand.Rand) {
 	for serial := range uint32(len(voters)) {
 		v, c, data := &voters[serial], r.NewClient(), p.ballot(serial)
 		v.began = between(dice, -4*time.Second, time.Second)
-		must(c.Open(r.Context(), p.ID))
-		ctx := client.WithCastTrace(r.Context(), client.CastTrace{GaveTicket: func(string) { v.ticketed = true }})
+		must(voting.New(c).Open(r.Context(), p.ID))
+		ctx := voting.WithCastTrace(r.Context(), voting.CastTrace{GaveTicket: func(string) { v.ticketed = true }})
 		all.Go(func() {
 			p.at(v.began)
-			_, v.err = c.Cast(ctx, data)
+			_, v.err = voting.New(c).Cast(ctx, data)
 		})
 	}
 	struck := p.strikeTwice(dice, &all)

@@ -11,6 +11,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/observing"
 	"github.com/quorumglass/quorumglass/internal/node/gateway"
 )
 
@@ -70,7 +71,7 @@ func TestAPollThatFailsForTooFewBallotsSaysThatVotersWereShutOut(t *testing.T) {
 		crowdAt(crowded, -2*time.Second, 0)
 		for p, want := range map[*poll]bool{quiet: false, crowded: true} {
 			r.AwaitStage(p.ID, api.Stage_STAGE_FAILED)
-			_, err := r.Client.Result(r.Context(), p.ID)
+			_, err := observing.New(r.Client).Result(r.Context(), p.ID)
 			if _, failed := errors.AsType[*client.FailedError](err); !failed || strings.Contains(err.Error(), "shut out") != want {
 				r.t.Errorf("got %v; want a failure that warns: %v", err, want)
 			}

@@ -14,6 +14,7 @@ import (
 	"github.com/quorumglass/quorumglass/api/apiconnect"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
 	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 	"github.com/quorumglass/quorumglass/internal/protocol/intake"
 )
@@ -73,7 +74,7 @@ func TestAGatewayThatIsDroppedWhileCutOffIsToldByAnother(t *testing.T) {
 		t.Run(fmt.Sprint("later=", startsLater), func(t *testing.T) {
 			run(t, bubble.Config{Gateways: 1}, func(r *rig) {
 				p, voter := r.poll(intake.Lead+30*time.Second, withAnHourToDecrypt), r.NewClient()
-				must(voter.Open(r.Context(), p.ID))
+				must(voting.New(voter).Open(r.Context(), p.ID))
 				spare, settings := r.startSpare()
 				if startsLater {
 					spare.Kill()
@@ -85,8 +86,8 @@ func TestAGatewayThatIsDroppedWhileCutOffIsToldByAnother(t *testing.T) {
 				spare.Start()
 				p.at(-10 * time.Second)
 				r.stub(0, p.ballot(1)).refused(api.Reason_REASON_UNAVAILABLE)
-				must(voter.Cast(r.Context(), p.ballot(0)))
-				must(r.NewClient().Cast(r.Context(), p.ballot(1)))
+				must(voting.New(voter).Cast(r.Context(), p.ballot(0)))
+				must(voting.New(r.NewClient()).Cast(r.Context(), p.ballot(1)))
 				p.at(time.Second)
 				if sealed := must(r.Ledger.GetJob(r.Context(), &api.GetJobRequest{Id: p.ID})).Job.Sealed; sealed.GetTurnout().GetBallots() != 2 || sealed.Troubles != nil {
 					r.t.Errorf("the seal is %v; want two voters, and no warning", sealed)

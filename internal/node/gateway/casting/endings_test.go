@@ -9,6 +9,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
 	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/protocol/intake"
 )
@@ -20,7 +21,7 @@ func (p *poll) castInALongOutage() (sealed *api.Sealed, err error) {
 	for _, box := range r.Boxes {
 		box.Kill()
 	}
-	_, err = r.Client.Cast(r.Context(), p.ballot(1))
+	_, err = voting.New(r.Client).Cast(r.Context(), p.ballot(1))
 	return r.AwaitStage(p.ID, api.Stage_STAGE_DECRYPTING).Sealed, err
 }
 
@@ -74,7 +75,7 @@ func TestACountedBallotIsRefusedOnceItsPollIsOld(t *testing.T) {
 		r.poll(time.Hour) // a quiet ledger prunes nothing
 		r.Gateways[0].Restart()
 		r.Gateways[0].AwaitReady()
-		if _, err := r.Client.Cast(r.Context(), data); err != nil {
+		if _, err := voting.New(r.Client).Cast(r.Context(), data); err != nil {
 			r.t.Errorf("the ledger has its receipt, and sending it again gives %v", err)
 		}
 	})
@@ -97,7 +98,7 @@ func TestReplacingEveryGateway(t *testing.T) {
 
 		r.Client = must(client.New(client.Config{Genesis: r.Genesis, Gateways: []string{listed[0].Url}, HTTPClient: r.http}))
 		defer r.Client.Close()
-		must(r.Client.Cast(r.Context(), p.ballot(1)))
+		must(voting.New(r.Client).Cast(r.Context(), p.ballot(1)))
 		p.sealedCleanly(2, 0, prompt)
 		r.AwaitStage(p.ID, api.Stage_STAGE_COMPLETE)
 		if report, err := audit.Live(r.Context(), r.Client, p.ID, audit.Options{Depth: audit.Full}); err != nil || report.Verdict != audit.OK {

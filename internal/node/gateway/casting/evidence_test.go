@@ -14,7 +14,8 @@ import (
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
 	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/protocol/intake"
 )
@@ -41,7 +42,7 @@ func TestALookUpThatWantsTheLedgerWarnsInItsPollAlone(t *testing.T) {
 			p.at(-5 * time.Second)
 			ctx, cancel := context.WithTimeout(r.t.Context(), 4*time.Second)
 			defer cancel()
-			r.Client.Replaceable(ctx, p.Poll.Poll, 0)
+			voting.New(r.Client).Replaceable(ctx, p.Poll.Poll, 0)
 		}()
 		p.killLedger(-8*time.Second, 2*time.Second)
 		if p.sealed(1, 0, intake.V) == nil {
@@ -126,12 +127,12 @@ func TestAGatewayBelowTheHorizonBeginsAgain(t *testing.T) {
 func TestOneGatewaysProofTellsAVoterThatThePollIsFull(t *testing.T) {
 	run(t, bubble.Config{}, func(r *rig) {
 		p := r.poll(time.Hour)
-		heavy := must(p.Make(r.Client.Issue(r.Treasury, p.ID, 0, p.Job.Spec().MaxWeight), []client.Answer{{1}}))
+		heavy := must(p.Make(organising.New(r.Client).Issue(r.Treasury, p.ID, 0, p.Job.Spec().MaxWeight), []voting.Answer{{1}}))
 		r.cast(0, heavy.Data).receipt()
 		r.Gateways[1].Host.Shun(r.replicaHosts()...) // so it holds ballots for ever, as a liar might
 		ctx, cancel := context.WithTimeout(r.t.Context(), 10*time.Second)
 		defer cancel()
-		if _, err := r.Client.Cast(ctx, p.ballot(1)); api.ReasonOf(err) != api.Reason_REASON_OVER_WEIGHT {
+		if _, err := voting.New(r.Client).Cast(ctx, p.ballot(1)); api.ReasonOf(err) != api.Reason_REASON_OVER_WEIGHT {
 			r.t.Errorf("the voter is told %v", err)
 		}
 	})
@@ -158,7 +159,7 @@ func (p *poll) keepAsking(from, until time.Duration) {
 	ctx, cancel := context.WithTimeout(p.r.t.Context(), until-from)
 	defer cancel()
 	for ; ctx.Err() == nil; time.Sleep(prompt) {
-		p.r.Client.Replaceable(ctx, p.Poll.Poll, 0)
+		voting.New(p.r.Client).Replaceable(ctx, p.Poll.Poll, 0)
 	}
 }
 
@@ -222,7 +223,7 @@ func TestAChangeWhoseTurnWasTakenBeforeARestartLeavesAWarning(t *testing.T) {
 func changeATakenTurn(t *testing.T, closesIn time.Duration, meanwhile func(*rig)) {
 	run(t, bubble.Config{}, func(r *rig) {
 		p := r.poll(closesIn, withAnHourToDecrypt, func(spec *api.JobSpec) { spec.Changes = 2 })
-		pass, code, answers := p.pass(0), ballot.NewChangeCode(), []client.Answer{{1}}
+		pass, code, answers := p.pass(0), ballot.NewChangeCode(), []voting.Answer{{1}}
 		first := must(p.MakeChangeable(pass, code, answers)).Data
 		change := func() []byte { return must(p.MakeChange(pass, code, must(ballot.StubOf(first)), answers)).Data }
 		r.cast(0, first).receipt()
@@ -275,7 +276,7 @@ func TestBugAReceiptThatIsReadInABriefStallLeavesAWarning(t *testing.T) {
 			host.SetPaused(true)
 			time.AfterFunc(700*time.Millisecond, func() { host.SetPaused(false) })
 		}
-		must(r.Client.Receipt(r.Context(), p.ID, 0))
+		must(voting.New(r.Client).Receipt(r.Context(), p.ID, 0))
 		p.sealedCleanly(1, 0, prompt)
 	})
 }

@@ -7,6 +7,8 @@ import (
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
 	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/protocol/intake"
 )
 
@@ -24,11 +26,11 @@ func TestBugFarKeepersHaveASoundGatewayNamed(t *testing.T) {
 				r.Start()
 				// The time that a key takes varies, so the closes come ever sooner.
 				for closesIn := 13 * time.Second; closesIn >= open && !r.t.Failed(); closesIn -= time.Second {
-					id := must(r.Client.Request(r.Context(), r.Treasury, r.Spec(closesIn)))
+					id := must(organising.New(r.Client).Request(r.Context(), r.Treasury, r.Spec(closesIn)))
 					for _, g := range r.Genesis.Gateways {
 						voter := must(client.New(client.Config{Genesis: r.Genesis, HTTPClient: r.http, Gateways: []string{g.URL}}))
 						r.t.Cleanup(voter.Close)
-						go voter.Open(r.Context(), id)
+						go voting.New(voter).Open(r.Context(), id)
 					}
 					p := &poll{r.Open(id), r}
 					if time.Until(p.Closes) < prompt {

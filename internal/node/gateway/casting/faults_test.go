@@ -16,6 +16,8 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/api/apiconnect"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/node/gateway"
 	"github.com/quorumglass/quorumglass/internal/protocol/intake"
 )
@@ -28,7 +30,7 @@ func TestACrowdAtTheCloseIsCountedThroughFullQueues(t *testing.T) {
 		var crowd sync.WaitGroup
 		for serial := range uint32(voters) {
 			crowd.Go(func() {
-				if _, err := r.Client.Cast(r.Context(), p.ballot(serial)); err != nil {
+				if _, err := voting.New(r.Client).Cast(r.Context(), p.ballot(serial)); err != nil {
 					r.t.Errorf("voter %d: %v", serial, err)
 				}
 			})
@@ -287,7 +289,7 @@ func TestAGatewayThatLagsBehindAnEarlyCloseCountsOnlyTheTimely(t *testing.T) {
 		r.cast(0, p.ballot(0)).receipt()
 		p.Closes = time.UnixMilli(p.Job.Spec().EarliestCloseMs)
 		resumes.Store(new(p.Closes.Add(2 * intake.W)))
-		if err := r.Client.Move(r.Context(), r.Treasury, p.Job, p.Closes); err != nil {
+		if err := organising.New(r.Client).Move(r.Context(), r.Treasury, p.Job, p.Closes); err != nil {
 			r.t.Fatal(err)
 		}
 		p.at(-prompt)

@@ -9,7 +9,7 @@ import (
 	"github.com/quorumglass/quorumglass/api/apiconnect"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
 	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 )
 
 // voteInAPause has a new voter come 5 s before a close that falls between a handover and its era's first checkpoint.
@@ -34,8 +34,8 @@ func voteInAPause(r *rig, knowsOfEra bool) (*api.Sealed, error) {
 	time.AfterFunc(7*time.Second, func() { newcomer.Shun() })
 	ctx, cancel := context.WithTimeout(r.t.Context(), 2*time.Minute)
 	defer cancel()
-	made := must(must(voter.Open(ctx, p.ID)).Make(p.pass(0), []client.Answer{{1}}))
-	_, err := voter.Cast(ctx, made.Data)
+	made := must(must(voting.New(voter).Open(ctx, p.ID)).Make(p.pass(0), []voting.Answer{{1}}))
+	_, err := voting.New(voter).Cast(ctx, made.Data)
 	if time.Since(p.Closes) < 0 {
 		r.t.Fatalf("the voter had an answer before the pause's end: %v", err)
 	}

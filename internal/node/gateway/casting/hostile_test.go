@@ -12,6 +12,7 @@ import (
 	"github.com/quorumglass/quorumglass/api/apiconnect"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
 	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 	"github.com/quorumglass/quorumglass/internal/node/box"
 	"github.com/quorumglass/quorumglass/internal/node/gateway"
@@ -63,7 +64,7 @@ func TestAFalseLeaderCannotEndAGatewaysRun(t *testing.T) {
 				r.cast(0, p.ballot(1)).receipt()
 				// Each close is news, so no beat is without any.
 				for before := time.Duration(0); before < 2*intake.W; before += 200 * time.Millisecond {
-					must(r.Client.Request(r.Context(), r.Treasury, r.Spec(time.Until(p.Closes)-before)))
+					must(organising.New(r.Client).Request(r.Context(), r.Treasury, r.Spec(time.Until(p.Closes)-before)))
 				}
 				p.sealedCleanly(1, 0, intake.W)
 			})

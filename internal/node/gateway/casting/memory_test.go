@@ -10,6 +10,8 @@ import (
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
 	"github.com/quorumglass/quorumglass/internal/lab/memnet"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
@@ -29,11 +31,11 @@ func (p *poll) outage(from, until time.Duration) {
 }
 
 func (r *rig) standingRoll() uint64 {
-	return must(r.Client.MakeRoll(r.Context(), r.Treasury, &api.MakeRoll{Registrar: keyfile.Public(r.Treasury), Size: 10}))
+	return must(organising.New(r.Client).MakeRoll(r.Context(), r.Treasury, &api.MakeRoll{Registrar: keyfile.Public(r.Treasury), Size: 10}))
 }
 
 func (r *rig) motion(roll uint64, closesIn time.Duration) *poll {
-	id := must(r.Client.RequestOnRoll(r.Context(), r.Treasury, r.Treasury, must(r.Client.GetRoll(r.Context(), roll)), r.Spec(closesIn)))
+	id := must(organising.New(r.Client).RequestOnRoll(r.Context(), r.Treasury, r.Treasury, must(organising.New(r.Client).GetRoll(r.Context(), roll)), r.Spec(closesIn)))
 	return &poll{r.Open(id), r}
 }
 
@@ -45,13 +47,13 @@ func (r *rig) clientOf(urls ...string) *client.Client {
 
 // voteByLink names no poll.
 func (p *poll) voteByLink(voter *client.Client) error {
-	pass := p.r.Client.PassFor(p.r.Treasury, p.Job, client.Voter{Weight: 1})
-	opened, err := voter.OpenFor(p.r.Context(), pass)
+	pass := organising.New(p.r.Client).PassFor(p.r.Treasury, p.Job, organising.Voter{Weight: 1})
+	opened, err := voting.New(voter).OpenFor(p.r.Context(), pass)
 	if err != nil {
 		return err
 	}
-	ctx := client.WithCastTrace(p.r.Context(), client.CastTrace{Confirm: voter.Confirmation(opened)})
-	_, err = voter.Cast(ctx, must(opened.Make(pass, []client.Answer{{1}})).Data)
+	ctx := voting.WithCastTrace(p.r.Context(), voting.CastTrace{Confirm: voting.New(voter).Confirmation(opened)})
+	_, err = voting.New(voter).Cast(ctx, must(opened.Make(pass, []voting.Answer{{1}})).Data)
 	return err
 }
 
@@ -77,7 +79,7 @@ func TestAnOldListCastsNoVoteInAnotherPoll(t *testing.T) {
 		time.AfterFunc(10*time.Second, func() { r.Gateways[0].Host.Shun() })
 
 		err := first.voteByLink(r.clientOf(r.Genesis.Gateways[0].URL))
-		if choice, ok := errors.AsType[*client.ChoiceError](err); !ok || len(choice.Open) != 2 {
+		if choice, ok := errors.AsType[*voting.ChoiceError](err); !ok || len(choice.Open) != 2 {
 			r.t.Errorf("got %v; want a choice of two polls", err)
 		}
 		time.Sleep(5 * time.Second)
@@ -91,15 +93,15 @@ func TestAChangeIsMadeWithNoLedger(t *testing.T) {
 	run(t, bubble.Config{}, func(r *rig) {
 		p, code := r.poll(20*time.Second, func(spec *api.JobSpec) { spec.Changes = 1 }), ballot.NewChangeCode()
 		pass := p.pass(0)
-		first := must(p.MakeChangeable(pass, code, []client.Answer{{0}})).Data
-		receipt := client.WithStub(must(r.Client.Cast(r.Context(), first)), first)
+		first := must(p.MakeChangeable(pass, code, []voting.Answer{{0}})).Data
+		receipt := voting.WithStub(must(voting.New(r.Client).Cast(r.Context(), first)), first)
 		p.outage(-10*time.Second, 3*time.Second)
 		p.at(-time.Second)
 
 		voter := r.NewClient()
-		opened := must(voter.Open(r.Context(), p.ID))
-		change := must(opened.MakeChange(pass, code, must(voter.ParentOf(r.Context(), opened, receipt)), []client.Answer{{1}}))
-		if _, err := voter.Cast(r.Context(), change.Data); err != nil {
+		opened := must(voting.New(voter).Open(r.Context(), p.ID))
+		change := must(opened.MakeChange(pass, code, must(voting.New(voter).ParentOf(r.Context(), opened, receipt)), []voting.Answer{{1}}))
+		if _, err := voting.New(voter).Cast(r.Context(), change.Data); err != nil {
 			r.t.Error(err)
 		}
 	})
@@ -112,7 +114,7 @@ func TestVotersFindANewGatewayWhileTheLedgerIsOut(t *testing.T) {
 		next.Start()
 		next.AwaitReady()
 		early, late := r.clientOf(r.Genesis.Gateways[0].URL, listed[0].Url), r.clientOf(listed[0].Url)
-		must(early.Open(r.Context(), p.ID))
+		must(voting.New(early).Open(r.Context(), p.ID))
 		settings := r.Genesis.Settings
 		settings.Gateways = []genesis.Gateway{{Key: listed[0].Key, URL: listed[0].Url}}
 		r.amend(1, settings)
@@ -123,7 +125,7 @@ func TestVotersFindANewGatewayWhileTheLedgerIsOut(t *testing.T) {
 		errs := make(chan error)
 		for serial, voter := range []*client.Client{early, late} {
 			go func(data []byte) {
-				_, err := voter.Cast(r.t.Context(), data)
+				_, err := voting.New(voter).Cast(r.t.Context(), data)
 				errs <- err
 			}(p.ballot(uint32(serial)))
 		}
@@ -145,7 +147,7 @@ func TestVotersPassGatewaysThatAreOutOfTouch(t *testing.T) {
 		errs := make(chan error)
 		for serial := range uint32(voters) {
 			go func(data []byte) {
-				_, err := r.Client.Cast(r.Context(), data)
+				_, err := voting.New(r.Client).Cast(r.Context(), data)
 				errs <- err
 			}(p.ballot(serial))
 		}

@@ -17,6 +17,8 @@ import (
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
@@ -35,7 +37,7 @@ const racers, groups, options = 8, 2, 3
 
 // A racer casts with one pass, and changes their vote twice. Each voter number has two, of generations 0 and 1.
 type racer struct {
-	client.Voter
+	organising.Voter
 	// began is when each ballot that has a receipt was first sent.
 	began []time.Time
 	// err ended the casting, and sent and ticketed are of that last ballot.
@@ -47,14 +49,14 @@ type racer struct {
 func (v *racer) option(turn int) int { return (int(v.Serial+v.Generation) + turn) % options }
 
 func (v *racer) vote(p *poll, c *client.Client) {
-	pass, code := c.PassFor(p.r.Treasury, p.Job, v.Voter), ballot.NewChangeCode()
-	first := must(p.MakeChangeable(pass, code, []client.Answer{{v.option(0)}})).Data
-	ctx := client.WithCastTrace(p.r.Context(), client.CastTrace{GaveTicket: func(string) { v.ticketed = true }})
+	pass, code := organising.New(c).PassFor(p.r.Treasury, p.Job, v.Voter), ballot.NewChangeCode()
+	first := must(p.MakeChangeable(pass, code, []voting.Answer{{v.option(0)}})).Data
+	ctx := voting.WithCastTrace(p.r.Context(), voting.CastTrace{GaveTicket: func(string) { v.ticketed = true }})
 	for data := first; ; {
 		v.sent, v.ticketed = time.Now(), false
-		_, v.err = c.Cast(ctx, data)
+		_, v.err = voting.New(c).Cast(ctx, data)
 		for api.ReasonOf(v.err) == api.Reason_REASON_UNAVAILABLE && ctx.Err() == nil { // no gateway can prove a refusal in an outage
-			_, v.err = c.Cast(ctx, data)
+			_, v.err = voting.New(c).Cast(ctx, data)
 		}
 		if v.err != nil {
 			break
@@ -62,11 +64,11 @@ func (v *racer) vote(p *poll, c *client.Client) {
 		if v.began = append(v.began, v.sent); len(v.began) == 3 {
 			break
 		}
-		data = must(p.MakeChange(pass, code, must(ballot.StubOf(data)), []client.Answer{{v.option(len(v.began))}})).Data
+		data = must(p.MakeChange(pass, code, must(ballot.StubOf(data)), []voting.Answer{{v.option(len(v.began))}})).Data
 	}
 	if v.began != nil {
-		receipt, err := c.Cast(p.r.Context(), first)
-		if digest := client.BallotDigest(first); err != nil || !bytes.Equal(receipt.BallotDigest, digest[:]) {
+		receipt, err := voting.New(c).Cast(p.r.Context(), first)
+		if digest := voting.BallotDigest(first); err != nil || !bytes.Equal(receipt.BallotDigest, digest[:]) {
 			p.r.t.Errorf("%+v sent their first ballot again, and got %v, %v", v.Voter, receipt.GetRow().GetRow(), err)
 		}
 	}
@@ -74,20 +76,20 @@ func (v *racer) vote(p *poll, c *client.Client) {
 
 func (r *rig) playRace(dice *rand.Rand) {
 	sites := []*api.Breakdown{{Name: "site", Groups: []string{"north", "south"}}}
-	roll := must(r.Client.GetRoll(r.Context(), must(r.Client.MakeRoll(r.Context(), r.Treasury, &api.MakeRoll{Registrar: keyfile.Public(r.Treasury), Size: 100, Breakdowns: sites}))))
+	roll := must(organising.New(r.Client).GetRoll(r.Context(), must(organising.New(r.Client).MakeRoll(r.Context(), r.Treasury, &api.MakeRoll{Registrar: keyfile.Public(r.Treasury), Size: 100, Breakdowns: sites}))))
 	own, listed := r.ownGateway()
 	r.Gateways = append(r.Gateways, own)
 	r.Start()
 	spec := r.Spec(2 * open)
 	spec.Gateways, spec.Changes, spec.LatestCloseMs, spec.DecryptWindowMs = listed, 2, spec.ClosesMs+4000, 3*spec.DecryptWindowMs
 	spec.Breakdowns, spec.UsedBreakdowns, spec.GroupMinimum, spec.CellMinimum = sites, []uint32{0}, 2, 2
-	p := &poll{r.Open(must(r.Client.RequestOnRoll(r.Context(), r.Treasury, r.Treasury, roll, spec))), r}
+	p := &poll{r.Open(must(organising.New(r.Client).RequestOnRoll(r.Context(), r.Treasury, r.Treasury, roll, spec))), r}
 
 	want := make([]uint64, (1+groups)*options)
-	count := func(v client.Voter, option int) { want[option]++; want[(1+int(v.Group))*options+option]++ }
+	count := func(v organising.Voter, option int) { want[option]++; want[(1+int(v.Group))*options+option]++ }
 	for serial := range uint32(2 * groups) { // so that no group is withheld
-		v := client.Voter{Serial: racers + serial, Group: serial % groups, Weight: 1}
-		must(p.VoteWith(r.Client.PassFor(r.Treasury, p.Job, v), client.Answer{0}))
+		v := organising.Voter{Serial: racers + serial, Group: serial % groups, Weight: 1}
+		must(p.VoteWith(organising.New(r.Client).PassFor(r.Treasury, p.Job, v), voting.Answer{0}))
 		count(v, 0)
 	}
 	absent := r.Operators[:dice.IntN(2)*len(r.Operators)]
@@ -105,25 +107,25 @@ func (r *rig) playRace(dice *rand.Rand) {
 	// The close moves later at the last moment, or back from there at the last that is allowed.
 	before, target, latest := p.Job, time.UnixMilli(spec.LatestCloseMs), prompt
 	if dice.IntN(2) == 0 {
-		must(0, r.Client.Move(r.Context(), r.Treasury, before, target))
+		must(0, organising.New(r.Client).Move(r.Context(), r.Treasury, before, target))
 		before, target, latest = r.AwaitStage(p.ID, api.Stage_STAGE_VOTING), p.Closes, prompt-3*time.Second
 	}
 	var moveErr error
-	at(latest-time.Second, latest, func() { moveErr = r.Client.Move(r.Context(), r.Treasury, before, target) })
+	at(latest-time.Second, latest, func() { moveErr = organising.New(r.Client).Move(r.Context(), r.Treasury, before, target) })
 
 	var replaced atomic.Bool
 	change := new(api.ChangeRoll)
 	var voters [2 * racers]racer
 	for i := range uint32(len(voters)) {
 		v, c := &voters[i], r.NewClient()
-		if v.Voter = (client.Voter{Serial: i / 2, Generation: i % 2, Group: i / 2 % groups, Weight: 1}); v.Generation > 0 {
+		if v.Voter = (organising.Voter{Serial: i / 2, Generation: i % 2, Group: i / 2 % groups, Weight: 1}); v.Generation > 0 {
 			change.Generations = append(change.Generations, &api.Generation{Serial: v.Serial, Generation: v.Generation})
 		}
-		must(c.Open(r.Context(), p.ID))
+		must(voting.New(c).Open(r.Context(), p.ID))
 		at(-4*time.Second, 2*time.Second, func() { v.knownRevoked = v.Generation == 0 && replaced.Load(); v.vote(p, c) })
 	}
 	at(-4*time.Second, 0, func() {
-		_, err := r.Client.ChangeRoll(r.Context(), r.Treasury, r.Treasury, roll, func(*client.VoterRoll) (*api.ChangeRoll, error) { return change, nil })
+		_, err := organising.New(r.Client).ChangeRoll(r.Context(), r.Treasury, r.Treasury, roll, func(*organising.VoterRoll) (*api.ChangeRoll, error) { return change, nil })
 		if replaced.Store(err == nil); err != nil {
 			r.t.Errorf("replacing links: %v", err)
 		}
@@ -169,14 +171,14 @@ func TestAChangeOutwaitsAnOutageOverTheClose(t *testing.T) {
 				run(t, bubble.Config{}, func(r *rig) {
 					p, code := r.poll(open, func(s *api.JobSpec) { s.Changes, s.DecryptWindowMs = 1, 3*s.DecryptWindowMs }), ballot.NewChangeCode()
 					first, change := p.withChange(p.pass(1), code)
-					must(r.Client.Cast(r.Context(), first))
+					must(voting.New(r.Client).Cast(r.Context(), first))
 					p.at(-3 * time.Second)
 					for _, node := range r.Replicas {
 						strike(node)
 						time.AfterFunc(lasts, func() { node.Heal(); node.Start() })
 					}
 					p.at(-2 * time.Second)
-					_, err := r.Client.Cast(r.Context(), change)
+					_, err := voting.New(r.Client).Cast(r.Context(), change)
 					if result := p.Result(); err != nil || !slices.Equal(result.Counts, []uint64{0, 0, 1}) {
 						r.t.Errorf("the change got %v; the counts are %v, and the seal warns of %v", err, result.Counts, result.Job.Sealed.Troubles)
 					}
@@ -207,7 +209,7 @@ func TestVotersFollowShardsThatAreAddedAndClosed(t *testing.T) {
 		for serial, fault := range []func(){r.Replicas[0].Kill, box.Wipe, r.Gateways[0].Restart} {
 			fault()
 			for _, p := range polls {
-				must(p.Vote(uint32(serial), client.Answer{serial}))
+				must(p.Vote(uint32(serial), voting.Answer{serial}))
 			}
 		}
 		for shard, p := range polls {
@@ -240,7 +242,7 @@ func TestAnInventedChangeIsAwaitedOnlyInAnOutage(t *testing.T) {
 }
 
 // withChange returns a ballot for the first option, and its change to the last.
-func (p *poll) withChange(pass client.Pass, code client.ChangeCode) (first, change []byte) {
-	first = must(p.MakeChangeable(pass, code, []client.Answer{{0}})).Data
-	return first, must(p.MakeChange(pass, code, must(ballot.StubOf(first)), []client.Answer{{2}})).Data
+func (p *poll) withChange(pass client.Pass, code voting.ChangeCode) (first, change []byte) {
+	first = must(p.MakeChangeable(pass, code, []voting.Answer{{0}})).Data
+	return first, must(p.MakeChange(pass, code, must(ballot.StubOf(first)), []voting.Answer{{2}})).Data
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 )
 
 // The poll's last moment is five minutes after its close, and one gateway's fault puts the seal off by 27 s.
@@ -14,7 +15,7 @@ func TestAGatewayThatKeepsRestartingHoldsASealOnlyOnce(t *testing.T) {
 		t.Run(life.String(), func(t *testing.T) {
 			run(t, bubble.Config{Gateways: 2}, func(r *rig) {
 				p := r.poll(20*time.Second, func(spec *api.JobSpec) { spec.DecryptWindowMs = (10 * time.Minute).Milliseconds() })
-				must(r.Client.Cast(r.Context(), p.ballot(0)))
+				must(voting.New(r.Client).Cast(r.Context(), p.ballot(0)))
 				p.at(-time.Second)
 				for began := time.Now(); time.Since(began) < 40*time.Second; time.Sleep(life) {
 					r.Gateways[0].Kill()

@@ -20,6 +20,8 @@ import (
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 	"github.com/quorumglass/quorumglass/internal/net/transport"
 	"github.com/quorumglass/quorumglass/internal/node/gateway"
@@ -146,11 +148,11 @@ func (r *rig) poll(closesIn time.Duration, adjust ...func(*api.JobSpec)) *poll {
 func (p *poll) at(fromClose time.Duration) { time.Sleep(time.Until(p.Closes.Add(fromClose))) }
 
 func (p *poll) pass(serial uint32) client.Pass {
-	return p.r.Client.Issue(p.r.Treasury, p.ID, serial, 1)
+	return organising.New(p.r.Client).Issue(p.r.Treasury, p.ID, serial, 1)
 }
 
 func (p *poll) ballot(serial uint32) []byte {
-	return must(p.Make(p.pass(serial), []client.Answer{{1}})).Data
+	return must(p.Make(p.pass(serial), []voting.Answer{{1}})).Data
 }
 
 func (p *poll) checker() *ballot.Poll {

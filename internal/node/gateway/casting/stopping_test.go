@@ -7,7 +7,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 	"github.com/quorumglass/quorumglass/internal/protocol/intake"
 )
@@ -18,14 +18,14 @@ func TestGatewaysThatAllStopServeAVoterWhoWasGivenRoom(t *testing.T) {
 		r.cast(0, p.ballot(0)).receipt()
 		data := p.ballot(1)
 		p.at(-500 * time.Millisecond)
-		kept := client.CastTrace{Tickets: []string{r.Genesis.Gateways[0].URL + " " + r.stub(0, data).room()}}
+		kept := voting.CastTrace{Tickets: []string{r.Genesis.Gateways[0].URL + " " + r.stub(0, data).room()}}
 		p.at(-400 * time.Millisecond)
 		var restarts sync.WaitGroup
 		for _, node := range r.Gateways {
 			restarts.Go(func() { node.Stop(); p.at(3 * intake.W); node.Start() })
 		}
 		p.at(100 * time.Millisecond)
-		_, err := r.Client.Cast(client.WithCastTrace(r.Context(), kept), data)
+		_, err := voting.New(r.Client).Cast(voting.WithCastTrace(r.Context(), kept), data)
 		restarts.Wait()
 		if sealed := r.AwaitStage(p.ID, api.Stage_STAGE_DECRYPTING).Sealed; err != nil || sealed.Turnout.Ballots != 2 {
 			r.t.Errorf("a voter with a ticket kept trying, and got %v; the seal counts %d of 2, and warns of %v", err, sealed.Turnout.Ballots, sealed.Troubles)

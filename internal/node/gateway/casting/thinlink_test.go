@@ -9,7 +9,8 @@ import (
 
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
 	"github.com/quorumglass/quorumglass/internal/lab/memnet"
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 )
 
@@ -33,7 +34,7 @@ func TestACrowdIsCountedOverAThinLink(t *testing.T) {
 				spec := n.Spec(12 * time.Second)
 				spec.MaxVoters, spec.MaxWeight, spec.DecryptWindowMs = voters, voters, (10 * time.Minute).Milliseconds()
 				p, link := n.Request(spec), n.Gateways[0].Host
-				needed := voters * c.signers * len(must(p.Make(n.Client.Issue(n.Treasury, p.ID, 0, 1), []client.Answer{{1}})).Data)
+				needed := voters * c.signers * len(must(p.Make(organising.New(n.Client).Issue(n.Treasury, p.ID, 0, 1), []voting.Answer{{1}})).Data)
 				var far []*memnet.Host
 				for _, node := range slices.Concat(n.Boxes, n.Replicas) {
 					far = append(far, node.Host)
@@ -46,17 +47,17 @@ func TestACrowdIsCountedOverAThinLink(t *testing.T) {
 				}
 				link.SetRate(needed/int(c.needs.Seconds()), far...)
 
-				var voting sync.WaitGroup
+				var sending sync.WaitGroup
 				var lost atomic.Int64
 				began := time.Now()
 				for serial := range uint32(voters) {
-					voting.Go(func() {
-						if _, err := p.Vote(serial, client.Answer{1}); err != nil && lost.Add(1) == 1 {
+					sending.Go(func() {
+						if _, err := p.Vote(serial, voting.Answer{1}); err != nil && lost.Add(1) == 1 {
 							t.Error(err)
 						}
 					})
 				}
-				voting.Wait()
+				sending.Wait()
 				sent, _ := link.Carried()
 				if lost.Load() > 0 || sent > needed*5/4 {
 					t.Errorf("after %v, %d of %d voters have no receipt, and the gateway has sent %d bytes where %d would do", time.Since(began), lost.Load(), voters, sent, needed)

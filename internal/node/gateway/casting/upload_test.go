@@ -10,7 +10,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
 	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 	"github.com/quorumglass/quorumglass/internal/protocol/intake"
 )
@@ -91,7 +91,7 @@ func TestAChangesUploadKeepsItsNoticeAwaited(t *testing.T) {
 
 func (r *rig) noticeAndChange() (*poll, ballot.Stub, []byte) {
 	p := r.poll(open, withAnHourToDecrypt, func(spec *api.JobSpec) { spec.Changes = 1 })
-	pass, code, answers := p.pass(0), ballot.NewChangeCode(), []client.Answer{{1}}
+	pass, code, answers := p.pass(0), ballot.NewChangeCode(), []voting.Answer{{1}}
 	first := must(p.MakeChangeable(pass, code, answers)).Data
 	r.cast(0, first).receipt()
 	notice, finish, err := p.Crypto().MakeNotice(pass, code, answers, "salt")
@@ -115,7 +115,7 @@ func TestAChangeIsDatedByItsNoticeThoughTheTicketNeverCame(t *testing.T) {
 func TestALateNoticeDoesNotKeepACountedOneAwaited(t *testing.T) {
 	run(t, bubble.Config{}, func(r *rig) {
 		p := r.poll(open, withAnHourToDecrypt, func(spec *api.JobSpec) { spec.Changes = 2 })
-		pass, code, answers := p.pass(0), ballot.NewChangeCode(), []client.Answer{{1}}
+		pass, code, answers := p.pass(0), ballot.NewChangeCode(), []voting.Answer{{1}}
 		first := must(p.MakeChangeable(pass, code, answers)).Data
 		r.cast(0, first).receipt()
 		timely, finish, err := p.Crypto().MakeNotice(pass, code, answers, "timely")

@@ -10,6 +10,7 @@ import (
 	"github.com/quorumglass/quorumglass/audit"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
 	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/handover"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 )
@@ -52,10 +53,10 @@ func TestBugAQuoteFromBeforeARosterGrewIsRefused(t *testing.T) {
 		return
 	}
 	bubble.Run(t, bubble.Config{Genesis: func(g *genesis.Genesis) { g.MemberCharge = 1000 }}, func(t *testing.T, n *bubble.Network) {
-		quote := must(n.Client.Quote(n.Context(), n.Spec(time.Hour)))
+		quote := must(organising.New(n.Client).Quote(n.Context(), n.Spec(time.Hour)))
 		n.PrepareWish(handover.Wish{Signers: 2}, 2, 3).Begin()
 		start(n.Replicas...)
-		if _, err := n.Client.Request(n.Context(), n.Treasury, quote.Spec); err != nil {
+		if _, err := organising.New(n.Client).Request(n.Context(), n.Treasury, quote.Spec); err != nil {
 			t.Error(err)
 		}
 	})

@@ -19,7 +19,9 @@ import (
 	"github.com/quorumglass/quorumglass/internal/cli/keeper"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
 	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/observing"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/node/ledger"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/eras"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/handover"
@@ -66,7 +68,7 @@ func (e *electorate) vote() {
 	serial, began := e.serial, time.Now()
 	e.serial++
 	e.mu.Unlock()
-	receipt, err := e.poll.Vote(serial, client.Answer{int(serial % 3)})
+	receipt, err := e.poll.Vote(serial, voting.Answer{int(serial % 3)})
 	if err != nil {
 		e.t.Errorf("voter %d: %v", serial, err)
 		return
@@ -111,9 +113,9 @@ func (e *electorate) check() {
 	e.t.Helper()
 	time.Sleep(time.Until(e.poll.Closes))
 	stranger := e.n.NewClient()
-	var result *client.Result
+	var result *observing.Result
 	e.n.Await(func(ctx context.Context) (err error) {
-		result, err = stranger.Result(ctx, e.poll.ID)
+		result, err = observing.New(stranger).Result(ctx, e.poll.ID)
 		return err
 	})
 	if !slices.Equal(result.Counts, e.counts[:]) {
@@ -475,7 +477,7 @@ func TestAStreamOfRequestsDoesNotPutAHandoverOff(t *testing.T) {
 		for i := range 100 {
 			requests.Go(func() {
 				time.Sleep(time.Duration(i) * 40 * time.Millisecond)
-				if _, err := n.Client.Request(n.Context(), n.Treasury, n.Spec(time.Hour)); err != nil {
+				if _, err := organising.New(n.Client).Request(n.Context(), n.Treasury, n.Spec(time.Hour)); err != nil {
 					t.Errorf("request %d: %v", i, err)
 				}
 			})

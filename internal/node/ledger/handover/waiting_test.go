@@ -7,7 +7,8 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 )
 
@@ -19,8 +20,8 @@ func TestAStubThatIsHeldAtALossIsSentBackAtOnce(t *testing.T) {
 		three.Stop()
 		open.vote()
 		each(k.Replicas, (*bubble.Node).Stop)
-		pass := k.Client.PassFor(k.Treasury, open.poll.Job, client.Voter{Serial: 9, Weight: 1})
-		data, gateway := must(open.poll.Make(pass, []client.Answer{{0}})).Data, k.Genesis.Gateways[0].URL
+		pass := organising.New(k.Client).PassFor(k.Treasury, open.poll.Job, organising.Voter{Serial: 9, Weight: 1})
+		data, gateway := must(open.poll.Make(pass, []voting.Answer{{0}})).Data, k.Genesis.Gateways[0].URL
 		go rpc.Post{Path: rpc.CastPath, Body: data}.To(k.Context(), k.NewHTTPClient(), gateway)
 		time.Sleep(time.Second)
 		told := make(chan error, 1)

@@ -1,0 +1,291 @@
+package observing
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
+	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+)
+
+const (
+	// recheckAfterClose replaces recheckAfter once a result is due.
+	recheckAfterClose = 2 * time.Second
+	// maxQuiet is the longest between rechecks while a poll's close is far off.
+	maxQuiet = time.Minute
+)
+
+// An observation takes one poll to its verified result. It acts on hints, which
+// are what gateways say without proof: they decide when work is done, and never
+// what is believed. If a hint misled it, it starts afresh with [Client.Result].
+//
+// From the t-th share on there is one round trip, for the shares' proofs. The log's
+// proof of the final record comes with the watch.
+type observation struct {
+	observer *Observer
+	waiter   *waiter
+	id       uint64
+
+	job   *evidence.Job // the latest proven record
+	total []byte
+	check *evidence.ResultCheck // set once prepared
+
+	verifying sync.WaitGroup
+	started   map[uint32]*api.Share // by member: the shares that are or were being verified
+}
+
+func (o *observation) run(ctx context.Context) (*Result, error) {
+	o.started = map[uint32]*api.Share{}
+	var rechecks client.Rechecks
+	if err := o.prove(ctx, rechecks.Stage(nil)); err != nil {
+		return nil, err
+	}
+	var prepare <-chan time.Time
+	var overdue <-chan *time.Timer // set while a recheck waits for its turn
+	var plannedFor int64           // the close, which can move
+	recheck := time.NewTimer(o.quietPeriod())
+	defer recheck.Stop()
+	for !o.job.Record.GetStage().Final() {
+		if record := o.job.Record; record.GetKeyed() != nil && record.ClosesMs() != plannedFor {
+			prepare, plannedFor = time.After(o.preparingDelay()), record.ClosesMs()
+			recheck.Reset(o.quietPeriod())
+		}
+		var err error
+		select {
+		case <-o.waiter.changed:
+			awaitedShares := len(o.started) == 0
+			if err = o.takeHint(ctx); awaitedShares && len(o.started) > 0 {
+				// The stream is alive, and a recheck would hold up its next hints.
+				// This is done only once, so a liar cannot put the recheck off for long.
+				recheck.Reset(o.quietPeriod())
+			}
+		case <-prepare:
+			o.prepare(ctx)
+		case <-recheck.C:
+			if o.untilClose() <= 0 {
+				if overdue == nil {
+					overdue = o.awaitTurn(ctx)
+				}
+				continue
+			}
+			err = o.prove(ctx, rechecks.Stage(o.job.Record))
+			recheck.Reset(o.quietPeriod())
+		case giveBack := <-overdue:
+			overdue, err = nil, o.proveOverdue(ctx, rechecks.Stage(o.job.Record), giveBack)
+			recheck.Reset(o.quietPeriod())
+		case <-ctx.Done():
+			err = ctx.Err()
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return o.finish(ctx)
+}
+
+func (o *observation) untilClose() time.Duration {
+	return time.Until(time.UnixMilli(o.job.Record.ClosesMs()))
+}
+
+// preparingDelay spreads the fetching for polls that close together.
+func (o *observation) preparingDelay() time.Duration {
+	lead := records.PreparingLead(o.job.Record)
+	return o.untilClose() - lead + lead/10 + rand.N(max(lead/2, 1))
+}
+
+// quietPeriod is how long to rely on the stream alone.
+func (o *observation) quietPeriod() time.Duration {
+	quiet := min(max(o.untilClose(), 0)+recheckAfterClose, maxQuiet)
+	if o.job.Record.GetKeyed() == nil {
+		return min(quiet, client.RecheckAfter)
+	}
+	return quiet
+}
+
+func (o *observation) takeHint(ctx context.Context) error {
+	hint, proof, total := o.observer.latest(o.waiter)
+	if len(o.total) == 0 {
+		o.total = total
+	}
+	o.startVerifying(ctx, hint.GetClosed().GetWithheld(), slices.Concat(hint.GetShares(), hint.GetFinal().GetShares()))
+	switch stage := hint.GetStage(); {
+	case hint == nil:
+		return o.prove(ctx, api.Stage_STAGE_UNSPECIFIED)
+	case stage.Final(), stage >= api.Stage_STAGE_VOTING && o.job.Record.GetKeyed() == nil:
+		if o.takeProof(proof, stage) {
+			return nil
+		}
+		return o.prove(ctx, stage)
+	case len(hint.GetMoves()) > len(o.job.Record.GetMoves()):
+		o.takeProof(proof, stage) // or else the next recheck shows the move
+	}
+	return nil
+}
+
+// takeProof takes the proof that came with a hint, and reports whether that leaves
+// nothing to fetch.
+func (o *observation) takeProof(proof *api.LogProof, stage api.Stage) bool {
+	job, err := o.observer.client.Evidence().Job(o.id, proof)
+	if err != nil || !client.Proves(job.Record, stage) || (job.Record.GetClosed() != nil && len(o.total) == 0) {
+		return false
+	}
+	o.advance(job)
+	return true
+}
+
+// advance takes a proven record, unless it is an earlier one.
+func (o *observation) advance(job *evidence.Job) {
+	if o.job == nil || evidence.Later(job.Record, o.job.Record) {
+		o.job = job
+	}
+}
+
+// prove fetches the job's proven record, expecting it to have reached a stage.
+func (o *observation) prove(ctx context.Context, expected api.Stage) error {
+	c, withTotal := o.observer.client, len(o.total) == 0
+	job, err := client.Ask(ctx, c.Client, client.Question[client.ProvenJob]{
+		First:  rand.Uint64(),
+		Urgent: expected.Final(),
+		Put: func(ctx context.Context, g *client.Gateway) (client.ProvenJob, error) {
+			return c.JobFrom(ctx, g, &api.GetJobRequest{Id: o.id, WithTotal: withTotal, AtLeast: expected})
+		},
+	})
+	if err != nil {
+		return err
+	}
+	o.advance(job.Job)
+	if withTotal {
+		o.total = job.Answer.GetTotal()
+	}
+	return nil
+}
+
+// awaitTurn keeps its place in line while hints are taken. It gives the timer that ends the turn.
+func (o *observation) awaitTurn(ctx context.Context) <-chan *time.Timer {
+	turn := make(chan *time.Timer, 1)
+	go func() {
+		select {
+		case o.observer.overdue <- struct{}{}:
+			turn <- time.AfterFunc(recheckAfterClose, func() { <-o.observer.overdue })
+		case <-ctx.Done():
+		}
+	}()
+	return turn
+}
+
+// proveOverdue gives its turn back as soon as it has found an end that the streams have not shown.
+func (o *observation) proveOverdue(ctx context.Context, expected api.Stage, giveBack *time.Timer) error {
+	err := o.prove(ctx, expected)
+	if o.job.Record.GetStage().Final() && giveBack.Stop() {
+		<-o.observer.overdue
+	}
+	return err
+}
+
+// prepare readies the check of every member's share, since any t may be first.
+// If it cannot, the result only comes later.
+func (o *observation) prepare(ctx context.Context) {
+	if o.check != nil {
+		return
+	}
+	select {
+	case o.observer.preparing <- struct{}{}:
+		defer func() { <-o.observer.preparing }()
+	case <-ctx.Done():
+		return
+	}
+	job := o.job
+	members := make([]uint32, len(job.Record.GetDrawn().GetCommittee()))
+	for i := range members {
+		members[i] = uint32(i + 1)
+	}
+	o.check, _ = client.Ask(ctx, o.observer.client.Client, client.Question[*evidence.ResultCheck]{
+		First:    o.id,
+		Patience: client.BulkPatience,
+		Large:    true,
+		Put: func(ctx context.Context, g *client.Gateway) (*evidence.ResultCheck, error) {
+			return client.PrepareFrom(ctx, g, job, members)
+		},
+	})
+	check := o.check
+	if check == nil || job.Crypto.Params().Version != bfv.V2 {
+		return
+	}
+	// An anchor that is not verified by the close is fetched with its share.
+	ctx, cancel := context.WithTimeout(ctx, o.untilClose())
+	defer cancel()
+	client.Ask(ctx, o.observer.client.Client, client.Question[struct{}]{
+		First:    o.id,
+		Patience: client.BulkPatience,
+		Large:    true,
+		Put: func(ctx context.Context, g *client.Gateway) (struct{}, error) {
+			return struct{}{}, client.VerifyAnchorsFrom(ctx, g, check, job.Record)
+		},
+	})
+}
+
+// startVerifying fetches and verifies, in the background, the proofs of the
+// shares that are new. Failures need no report: the check will not finish.
+func (o *observation) startVerifying(ctx context.Context, withheld []uint32, shares []*api.Share) {
+	if o.check == nil || len(o.total) == 0 {
+		return
+	}
+	var fresh []*api.Share
+	for _, share := range shares {
+		if member := share.GetMember(); o.started[member] == nil && member <= o.job.Record.Spec().GetCommittee() {
+			o.started[member] = share
+			fresh = append(fresh, share)
+		}
+	}
+	if len(fresh) == 0 {
+		return
+	}
+	check, total := o.check, o.total
+	o.verifying.Go(func() {
+		proofs, err := client.Ask(ctx, o.observer.client.Client, client.Question[[]client.ShareProof]{
+			First:  o.id,
+			Urgent: true,
+			Put: func(ctx context.Context, g *client.Gateway) ([]client.ShareProof, error) {
+				return client.ProofsFrom(ctx, g, check, fresh)
+			},
+		})
+		if err == nil {
+			client.VerifyShares(check, total, withheld, proofs)
+		}
+	})
+}
+
+func (o *observation) finish(ctx context.Context) (*Result, error) {
+	record := o.job.Record
+	if err := client.Failure(record); err != nil {
+		return nil, err
+	}
+	shares := record.GetFinal().GetShares()
+	if o.check != nil && o.startedOnly(shares) && !record.Spec().Locked() {
+		o.startVerifying(ctx, record.GetClosed().GetWithheld(), shares)
+		o.verifying.Wait()
+		if opened, err := o.check.Finish(record, nil); err == nil {
+			return o.observer.client.resultOf(ctx, record, opened)
+		}
+	}
+	return o.observer.client.Result(ctx, o.id)
+}
+
+// startedOnly reports whether no hint has named a proof outside the given shares.
+// One that was made up must not be waited for: no honest gateway can supply it.
+func (o *observation) startedOnly(shares []*api.Share) bool {
+	for _, hinted := range o.started {
+		if !slices.ContainsFunc(shares, func(share *api.Share) bool { return proto.Equal(share, hinted) }) {
+			return false
+		}
+	}
+	return true
+}

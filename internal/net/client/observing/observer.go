@@ -1,0 +1,139 @@
+package observing
+
+import (
+	"context"
+	"sync"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
+)
+
+const (
+	// maxPreparing bounds the polls whose keys and slices, most of a megabyte
+	// for each, are being fetched at once. From afar a poll takes a second, and
+	// hundreds must fit between their anchors and their close.
+	maxPreparing = 48
+	// maxOverdue bounds the closed polls that are asked for in vain in each recheckAfterClose.
+	// If thousands are late it is because the network is busy, and to ask for them all would keep it so.
+	maxOverdue = 32
+	// observerStreams is how many gateways send the same watch. Noticing that
+	// the only one had paused would take longer than a tally does.
+	observerStreams = 2
+)
+
+// An Observer waits for the results of many polls at once, and has each verified
+// soon after it is published. It learns of all of them from one watch, and
+// fetches before a poll's close all that exists before it.
+type Observer struct {
+	client    *Client
+	stop      context.CancelFunc
+	preparing chan struct{}
+	overdue   chan struct{}
+
+	mu      sync.Mutex
+	waiters map[uint64]map[*waiter]bool
+	synced  bool
+}
+
+// A waiter holds what the stream has said of one job, none of it yet believed.
+// Observer.mu guards job, proof and total.
+type waiter struct {
+	changed chan struct{}
+	job     *api.Job
+	proof   *api.LogProof
+	total   []byte
+}
+
+// NewObserver starts an observer. Close it when done.
+func (c *Client) NewObserver() *Observer {
+	ctx, stop := context.WithCancel(context.Background())
+	o := &Observer{
+		client:    c,
+		stop:      stop,
+		preparing: make(chan struct{}, maxPreparing),
+		overdue:   make(chan struct{}, maxOverdue),
+		waiters:   map[uint64]map[*waiter]bool{},
+	}
+	// Each stream has gateways of its own, or one failure would bring them together for good.
+	shares := make([][]string, min(observerStreams, len(c.Peers())))
+	for i, g := range c.Peers() {
+		shares[i%len(shares)] = append(shares[i%len(shares)], g.URL)
+	}
+	for _, urls := range shares {
+		go client.Watch(ctx, ledgerclient.ViaGateways(c.Trusted(), urls, c.HTTP()), &api.WatchJobsRequest{WithTotal: true, WithProof: true}, o.Hear)
+	}
+	return o
+}
+
+// Close ends the observer's watch. Calls of Await end with their own contexts.
+func (o *Observer) Close() { o.stop() }
+
+// Await waits until a poll is final, and returns what [Client.Result] would.
+// Call it early, from a goroutine for each poll: it prepares while it waits.
+func (o *Observer) Await(ctx context.Context, id uint64) (*Result, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	w := o.add(id)
+	defer o.remove(id, w)
+	return (&observation{observer: o, waiter: w, id: id}).run(ctx)
+}
+
+func (o *Observer) add(id uint64) *waiter {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	w := &waiter{changed: make(chan struct{}, 1)}
+	if o.waiters[id] == nil {
+		o.waiters[id] = map[*waiter]bool{}
+	}
+	o.waiters[id][w] = true
+	return w
+}
+
+func (o *Observer) remove(id uint64, w *waiter) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if delete(o.waiters[id], w); len(o.waiters[id]) == 0 {
+		delete(o.waiters, id)
+	}
+}
+
+// Hear takes a response of a watch. What it says is only ever a reason to look.
+func (o *Observer) Hear(response *api.WatchJobsResponse) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, update := range response.GetUpdates() {
+		for w := range o.waiters[update.GetJob().GetId()] {
+			if total := update.GetTotal(); len(total) > 0 {
+				w.total = total
+			}
+			if w.job == nil || update.GetJob().GetRevision() > w.job.GetRevision() {
+				w.job, w.proof = update.GetJob(), update.GetProof()
+				w.wake()
+			}
+		}
+	}
+	if response.GetSynced() && !o.synced {
+		// A job that ended before the stream began is not in it.
+		o.synced = true
+		for _, waiters := range o.waiters {
+			for w := range waiters {
+				w.wake()
+			}
+		}
+	}
+}
+
+func (w *waiter) wake() {
+	select {
+	case w.changed <- struct{}{}:
+	default:
+	}
+}
+
+// latest returns what the stream last said of a waiter's job, if anything.
+func (o *Observer) latest(w *waiter) (job *api.Job, proof *api.LogProof, total []byte) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return w.job, w.proof, w.total
+}

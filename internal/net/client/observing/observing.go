@@ -1,0 +1,10 @@
+// Package observing verifies polls' results: one at a time, or many as they are published.
+package observing
+
+import "github.com/quorumglass/quorumglass/internal/net/client"
+
+// A Client reads results. It is safe for concurrent use, and keeps nothing: an [Observer] does.
+type Client struct{ *client.Client }
+
+// New returns a reader of results that reaches the network through c.
+func New(c *client.Client) *Client { return &Client{c} }

@@ -1,0 +1,28 @@
+package organising
+
+import (
+	"strings"
+
+	"github.com/quorumglass/quorumglass/internal/net/client"
+)
+
+// VotePath leads to a gateway's voting page. The credential follows in the
+// fragment, which browsers do not send to the server.
+const VotePath = "/vote#"
+
+// Link returns the link that opens a pass on a gateway's page.
+func Link(gateway string, pass client.Pass) string {
+	return strings.TrimRight(gateway, "/") + VotePath + pass.Text()
+}
+
+// Links returns a pass's link, and a second for when that one's gateway is
+// down, unless there is no other. Voters take the gateways in turn, and each
+// gateway's voters take the others in turn.
+func Links(gateways []string, pass client.Pass) (link, second string) {
+	n, serial := uint64(len(gateways)), uint64(pass.Serial)
+	first := (pass.RollID() + serial) % n
+	if n > 1 {
+		second = Link(gateways[(first+1+serial/n%(n-1))%n], pass)
+	}
+	return Link(gateways[first], pass), second
+}

@@ -1,0 +1,147 @@
+package organising
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/protocol/price"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+)
+
+var errOldPrices = api.Refuse(api.Reason_REASON_UNAVAILABLE,
+	"one gateway has quoted a fee, and does not prove that its prices are still in force; try again, name a second gateway, or set the fee yourself")
+
+// A Quote is what a poll costs.
+type Quote struct {
+	// Spec is ready for [Client.Request], which will take no more than the total. If
+	// the price has risen meanwhile, the request is refused as Underpaid.
+	Spec *api.JobSpec
+	// Fee is for the committee, and comes back if the poll fails.
+	Fee uint64
+	// Charge is for the network's room, and never comes back.
+	Charge uint64
+	// LeastCharge is the lowest that any gateway gave. A charge has no proof, so only this one is a reason not to try.
+	LeastCharge uint64
+
+	leastFee uint64
+}
+
+// Total is what the requester's account must hold.
+func (q *Quote) Total() uint64 { return price.Add(q.Fee, q.Charge) }
+
+// LeastTotal is [Quote.Total] if the cheapest gateway is right.
+func (q *Quote) LeastTotal() uint64 { return price.Add(q.Fee, q.LeastCharge) }
+
+// An offer is one gateway's quote, and the number of the settings that it has proved.
+type offer struct {
+	Quote
+	settings uint64
+	// signed says that those are proved to be in force.
+	signed bool
+}
+
+// compareOffers ranks by the later settings, the safer committee, and then by which request is less likely to be refused.
+func compareOffers(a, b offer) int {
+	return cmp.Or(cmp.Compare(a.settings, b.settings), cmp.Compare(a.Spec.GetCommittee(), b.Spec.GetCommittee()), cmp.Compare(a.Fee, b.Fee), cmp.Compare(a.Charge, b.Charge))
+}
+
+// Quote prices a poll, or gives the refusal that its request would get. It fills in
+// what [WithDefaults] does, from the present settings. A Fee of zero becomes the
+// least, and a MaxCharge of zero the charge. A Committee of zero becomes 21 if 30 operators
+// are present, and otherwise 11. A Threshold of zero becomes its majority.
+//
+// The fee is held to settings that the keepers have signed. It is filled in only if Q replicas
+// have signed that those are still in force, or two gateways say so.
+func (c *Client) Quote(ctx context.Context, spec *api.JobSpec) (*Quote, error) {
+	if err := checkMotions(spec); err != nil {
+		return nil, err
+	}
+	if err := c.CheckClock(ctx); err != nil {
+		return nil, err
+	}
+	asked := proto.CloneOf(spec) // a slow gateway's turn may outlast this call
+	var charges sync.Map         // that have been heard, as keys
+	var committees sync.Map
+	quote, err := client.Ask(ctx, c.Client, client.Question[offer]{
+		First: rand.Uint64(),
+		Mild:  true,
+		Put: func(ctx context.Context, g *client.Gateway) (offer, error) {
+			o, err := c.offerFrom(ctx, g, asked)
+			if err == nil {
+				charges.Store(o.Charge, nil)
+				committees.Store(o.Spec.Committee, nil)
+			}
+			return o, err
+		},
+		Doubt: client.Always[offer],
+		Same:  func(a, b offer) bool { return compareOffers(a, b) == 0 },
+		Rank:  compareOffers,
+	})
+	if err != nil {
+		return nil, err
+	}
+	for size := range committees.Range {
+		if size := size.(uint32); size < quote.Spec.Committee && c.provesOnlySmall(ctx) {
+			smaller := proto.CloneOf(asked)
+			smaller.Committee = size
+			return c.Quote(ctx, smaller)
+		}
+	}
+	spec = quote.Spec
+	if spec.Fee == 0 && quote.Fee > 0 && !quote.signed {
+		if settings, sure := c.SettingsInForce(ctx); !sure || settings.Number != quote.settings {
+			return nil, errOldPrices
+		}
+	}
+	spec.Fee, spec.MaxCharge = cmp.Or(spec.Fee, quote.Fee), cmp.Or(spec.MaxCharge, max(quote.Charge, 1))
+	if spec.Fee < quote.Fee {
+		return nil, api.Refuse(api.Reason_REASON_UNDERPAID, "the least fee for this poll is %d, not %d", quote.Fee, spec.Fee)
+	}
+	least := quote.Charge
+	for charge := range charges.Range {
+		least = min(least, charge.(uint64))
+	}
+	return &Quote{Spec: spec, Fee: spec.Fee, Charge: quote.Charge, LeastCharge: least, leastFee: quote.Fee}, nil
+}
+
+// offerFrom returns one gateway's least fee and charge. The ledger takes whatever
+// fee it is offered, so that one is held to the proved settings. A false charge
+// costs nothing: the ledger takes the true one.
+func (c *Client) offerFrom(ctx context.Context, g *client.Gateway, spec *api.JobSpec) (offer, error) {
+	shown, err := c.ShowSettings(ctx, g, client.NewChallenge())
+	if err != nil {
+		return offer{}, err
+	}
+	settings := shown.Settings
+	spec = WithDefaults(&client.Genesis{Settings: settings.Settings}, spec)
+	sizeBlankLock(c.Trusted(), spec)
+	if err := fillCommittee(ctx, g, spec, uint32(settings.MinCommittee)); err != nil {
+		return offer{}, err
+	}
+	quoted, err := g.Ledger.GetQuote(ctx, &api.GetQuoteRequest{Spec: spec})
+	if api.ReasonOf(err) == api.Reason_REASON_INVALID_JOB {
+		// The ledger does not work out what would fit.
+		narrow := spec.Version == records.Version && !c.Evidence().Era().Network.AllowsWide(settings.Settings)
+		err = cmp.Or(records.CheckFit(c.Evidence().Profile, spec, narrow), err)
+	}
+	if err != nil {
+		return offer{}, err
+	}
+	most := price.LeastFee(settings.Settings, spec, time.Now().Add(-client.WriteLifetime).UnixMilli())
+	if quoted.GetLeastFee() <= most {
+		return offer{Quote{Spec: spec, Fee: quoted.GetLeastFee(), Charge: quoted.GetCharge()}, settings.Number, shown.Signed}, nil
+	}
+	later, err := c.SettingsFrom(ctx, g)
+	if err != nil || later.Number != settings.Number {
+		return offer{}, api.Refuse(api.Reason_REASON_UNAVAILABLE, "the prices may just have changed")
+	}
+	return offer{}, client.FalseAnswer(fmt.Errorf("it asks a fee of %d, and the network's settings make it %d", quoted.GetLeastFee(), most))
+}
