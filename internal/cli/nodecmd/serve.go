@@ -141,6 +141,8 @@ polls that name that key, which is all of them if the network names it.`,
 	flags.StringVar(&config.Certificate.KeyFile, "tls-key", "", "the certificate's key `file`")
 	flags.StringVar(&config.Certificate.Host, "acme-host", "", "serve HTTPS for this host `name`, with a certificate that the gateway gets and renews; this accepts the authority's terms")
 	flags.StringVar(&config.Certificate.Directory, "acme-directory", "", "the `URL` of an authority other than Let's Encrypt")
+	flags.StringVar(&config.Certificate.BindingID, "acme-eab-kid", "", "the key `ID` of the external account binding, if that authority demands one")
+	flags.StringVar(&config.Certificate.BindingKeyFile, "acme-eab-key", "", "a `file` that has the binding's HMAC key")
 	flags.IntVar(&config.Line, "line", gateway.DefaultLine, "the most ballots that may wait at once, at some 35 KB each; one poll may have half")
 	flags.Float64Var(&config.Rate, "rate", gateway.DefaultRate, "calls a second that all clients share, counting each 16 KiB of a reply as one; 0 for no limit")
 	// Gives each client behind a reverse proxy its own limits. Off, because anyone can write the header. Turn it

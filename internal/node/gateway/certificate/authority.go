@@ -3,12 +3,17 @@ package certificate
 import (
 	"bytes"
 	"context"
+	"encoding/base64"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 
+	"golang.org/x/crypto/acme"
 	"golang.org/x/crypto/acme/autocert"
 
 	"github.com/quorumglass/quorumglass/internal/sys/durable"
@@ -19,6 +24,22 @@ type folder struct{ autocert.DirCache }
 
 func (f folder) Put(_ context.Context, name string, data []byte) error {
 	return durable.WriteFile(filepath.Join(string(f.DirCache), filepath.Base(name)), data, 0o600)
+}
+
+// binding returns nil if there is none.
+func (c Config) binding() (*acme.ExternalAccountBinding, error) {
+	if c.BindingID == "" {
+		return nil, nil
+	}
+	text, err := os.ReadFile(c.BindingKeyFile)
+	if err != nil { // which would print a key that was given in place of its file
+		return nil, fmt.Errorf("acme-eab-key must name a file that has the key: %w", errors.Unwrap(err))
+	}
+	key, err := base64.RawURLEncoding.DecodeString(strings.TrimRight(strings.TrimSpace(string(text)), "="))
+	if err != nil || len(key) == 0 {
+		return nil, fmt.Errorf("acme-eab-key: %s must have only the HMAC key that the authority gave, in base64url", c.BindingKeyFile)
+	}
+	return &acme.ExternalAccountBinding{KID: c.BindingID, Key: key}, nil
 }
 
 // maxRefusal bounds what is read of one of the authority's refusals.

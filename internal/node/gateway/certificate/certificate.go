@@ -29,6 +29,8 @@ type Config struct {
 	Host string
 	// Directory is the authority's URL. If empty, that is Let's Encrypt's.
 	Directory string
+	// BindingID and BindingKeyFile are for an authority that demands an external account binding. It gives the key in base64url.
+	BindingID, BindingKeyFile string
 	// Folder keeps the account's key and the certificate, so that a restart asks for neither.
 	Folder string
 	// Client, if set, calls the authority.
@@ -55,6 +57,10 @@ func New(config Config) (*Source, error) {
 	switch files := config.CertFile != "" || config.KeyFile != ""; {
 	case files && config.Host != "":
 		return nil, errors.New("give either acme-host, or tls-cert and tls-key")
+	case (config.BindingID == "") != (config.BindingKeyFile == ""):
+		return nil, errors.New("give both acme-eab-kid and acme-eab-key, or neither")
+	case config.BindingID != "" && (config.Host == "" || config.Directory == ""):
+		return nil, errors.New("acme-eab-kid needs acme-host, and the acme-directory of the authority that gave it")
 	case files:
 		s := fromFiles(config)
 		return s, s.refresh()
@@ -75,6 +81,10 @@ func fromFiles(config Config) *Source {
 }
 
 func fromAuthority(config Config) (*Source, error) {
+	binding, err := config.binding()
+	if err != nil {
+		return nil, err
+	}
 	// With no folder, restarts would use up the name's quota.
 	if err := os.MkdirAll(config.Folder, 0o700); err != nil {
 		return nil, fmt.Errorf("acme-host needs a folder for its certificate: %w", err)
@@ -87,6 +97,8 @@ func fromAuthority(config Config) (*Source, error) {
 		Cache:      s.cache,
 		HostPolicy: autocert.HostWhitelist(config.Host),
 		Client:     &acme.Client{DirectoryURL: config.Directory, HTTPClient: &client},
+
+		ExternalAccountBinding: binding,
 	}
 	// Only this hello ever orders a certificate, so no stranger's can. The manager renews what it has given out.
 	hello := &tls.ClientHelloInfo{ServerName: config.Host, CipherSuites: []uint16{tls.TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256}}

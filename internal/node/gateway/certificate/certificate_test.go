@@ -61,7 +61,7 @@ func ownIP() string {
 	return fmt.Sprintf("127.%d.%d.%d", 128|pid>>16, byte(pid>>8), byte(pid))
 }
 
-func startAuthority(t *testing.T, gateway *net.TCPAddr, validity time.Duration) authority {
+func startAuthority(t *testing.T, gateway *net.TCPAddr, validity time.Duration, bindingKeys map[string]string) authority {
 	lender := httptest.NewTLSServer(nil) // of a certificate for example.com, and a client that trusts it
 	lender.Close()
 	a, dir, pair := authority{gateway.IP.String(), lender.Client()}, t.TempDir(), lender.TLS.Certificates[0]
@@ -72,6 +72,7 @@ func startAuthority(t *testing.T, gateway *net.TCPAddr, validity time.Duration) 
 	}
 	settings := map[string]any{
 		"listenAddress": a.ip + ":14000", "managementListenAddress": a.ip + ":15000", "tlsPort": gateway.Port,
+		"externalAccountBindingRequired": bindingKeys != nil, "externalAccountMACKeys": bindingKeys,
 		"certificateValidityPeriod": validity.Seconds(),
 		"certificate":               save("cert.pem", pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: pair.Certificate[0]})),
 		"privateKey":                save("key.pem", pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: must(x509.MarshalPKCS8PrivateKey(pair.PrivateKey))})),
@@ -100,18 +101,22 @@ func (a authority) served(gateway net.Addr) string {
 	return conn.ConnectionState().PeerCertificates[0].SerialNumber.String()
 }
 
+func serve(t *testing.T, config certificate.Config, listener net.Listener) {
+	source := must(certificate.New(config))
+	server := &http.Server{TLSConfig: source.TLS(), ErrorLog: slog.NewLogLogger(slog.DiscardHandler, slog.LevelInfo)}
+	t.Cleanup(func() { server.Close() })
+	go server.ServeTLS(listener, "", "")
+	go source.Run(t.Context(), slog.Default())
+}
+
 func TestACertificateIsOrderedRenewedAndKept(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it starts an authority, and waits for a certificate to age")
 	}
 	listener := must(net.Listen("tcp", ownIP()+":0"))
-	a := startAuthority(t, listener.Addr().(*net.TCPAddr), 45*time.Second)
+	a := startAuthority(t, listener.Addr().(*net.TCPAddr), 45*time.Second, nil)
 	config := certificate.Config{Host: host, Directory: "https://" + a.ip + ":14000/dir", Folder: t.TempDir(), Client: a.client}
-	source := must(certificate.New(config))
-	server := &http.Server{TLSConfig: source.TLS(), ErrorLog: slog.NewLogLogger(slog.DiscardHandler, slog.LevelInfo)}
-	defer server.Close()
-	go server.ServeTLS(listener, "", "")
-	go source.Run(t.Context(), slog.Default())
+	serve(t, config, listener)
 
 	var first string
 	eventually(t, "a trusted certificate is served", func() bool { first = a.served(listener.Addr()); return first != "" })
@@ -121,6 +126,42 @@ func TestACertificateIsOrderedRenewedAndKept(t *testing.T) {
 	restarted := must(certificate.New(config))
 	go restarted.Run(t.Context(), slog.Default())
 	eventually(t, "a restart finds it without the authority", func() bool { return restarted.Expiry().After(time.Now()) })
+}
+
+const bindingKey = "a-_-a2V5IHRoYXQgaXMgb25seSBmb3IgdGVzdHMhISE"
+
+func keyFile(t *testing.T, text string) string {
+	path := filepath.Join(t.TempDir(), "eab.key")
+	must(0, os.WriteFile(path, []byte(text), 0o600))
+	return path
+}
+
+func TestAnAuthorityThatDemandsABindingGivesACertificate(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it starts an authority")
+	}
+	listener := must(net.Listen("tcp", ownIP()+":0"))
+	a := startAuthority(t, listener.Addr().(*net.TCPAddr), time.Hour, map[string]string{"keeper": bindingKey})
+	serve(t, certificate.Config{
+		Host: host, Directory: "https://" + a.ip + ":14000/dir", Folder: t.TempDir(), Client: a.client,
+		BindingID: "keeper", BindingKeyFile: keyFile(t, bindingKey+"=\r\n"),
+	}, listener)
+	eventually(t, "a trusted certificate is served", func() bool { return a.served(listener.Addr()) != "" })
+}
+
+func TestABindingThatCannotWorkIsRefusedAtOnce(t *testing.T) {
+	const directory = "https://authority.example.test"
+	for remedy, config := range map[string]certificate.Config{
+		"give both":      {Directory: directory, BindingID: "keeper"},
+		"acme-directory": {BindingID: "keeper", BindingKeyFile: keyFile(t, bindingKey)},
+		"name a file":    {Directory: directory, BindingID: "keeper", BindingKeyFile: bindingKey},
+		"only the HMAC":  {Directory: directory, BindingID: "keeper", BindingKeyFile: keyFile(t, "key: "+bindingKey)},
+	} {
+		config.Host, config.Folder = host, t.TempDir()
+		if _, err := certificate.New(config); err == nil || !strings.Contains(err.Error(), remedy) || strings.Contains(err.Error(), bindingKey) {
+			t.Errorf("got %v; want %q, and no key", err, remedy)
+		}
+	}
 }
 
 func TestFilesAndAHostTogetherAreRefused(t *testing.T) {
