@@ -172,3 +172,22 @@ func TestAPollIsWatchedAndVotedInThroughNginx(t *testing.T) {
 		t.Error("an nginx with its default settings would buffer a watch")
 	}
 }
+
+func TestNginxDropsADomainsLargeCookies(t *testing.T) {
+	t.Parallel()
+	gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { fmt.Fprint(w, len(r.Cookies())) }))
+	t.Cleanup(gateway.Close)
+	nginx := startNginx(t, gateway.Listener.Addr().String())
+	for _, http2 := range []bool{false, true} {
+		request := must(http.NewRequest(http.MethodGet, nginx.url()+"/vote", nil))
+		for i := range 15 {
+			request.AddCookie(&http.Cookie{Name: fmt.Sprint("session", i), Value: strings.Repeat("x", 4000)})
+		}
+		response, err := nginx.clientAt("127.0.0.2", http2).Do(request)
+		check(t, err)
+		defer response.Body.Close()
+		if cookies, _ := io.ReadAll(response.Body); string(cookies) != "0" {
+			t.Errorf("over %s came %s: %.100s", response.Proto, response.Status, cookies)
+		}
+	}
+}

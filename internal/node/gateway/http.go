@@ -14,6 +14,8 @@ import (
 )
 
 const (
+	// maxHeaders has room for the cookies of an organisation's whole domain, which browsers send with a page though it uses none.
+	maxHeaders = 64 << 10
 	// maxQuestion bounds a request that is not a write or a ballot.
 	maxQuestion = 64 << 10
 	// maxWrite is ample for what the public writes, with details in base64. Operators send dealings to the replicas.

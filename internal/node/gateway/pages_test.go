@@ -2,8 +2,10 @@ package gateway_test
 
 import (
 	"encoding/binary"
+	"fmt"
 	"net/http"
 	"regexp"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -95,6 +97,22 @@ func TestAVoterOpensAPollWhateverItsAddressHasUsed(t *testing.T) {
 		}
 		if _, err = ledger.GetJob(f.Context(), &api.GetJobRequest{Id: f.poll.ID, WithProof: true, WithKey: true, AtLeast: api.Stage_STAGE_VOTING}); err != nil {
 			t.Errorf("a voter who opens the poll got %v", err)
+		}
+	})
+}
+
+// A gateway under an organisation's domain is sent all of that domain's cookies.
+func TestAPageOpensWithADomainsLargeCookies(t *testing.T) {
+	run(t, 0, func(t *testing.T, f *fixture) {
+		for cookies, want := range map[int]int{15: http.StatusOK, 20: http.StatusRequestHeaderFieldsTooLarge} {
+			request := must(http.NewRequest(http.MethodGet, f.url+"/vote", nil))
+			for i := range cookies {
+				request.AddCookie(&http.Cookie{Name: fmt.Sprint("session", i), Value: strings.Repeat("x", 4000)})
+			}
+			response := must(f.http.Do(request))
+			if response.Body.Close(); response.StatusCode != want {
+				t.Errorf("with %d cookies of 4 KB, got %s", cookies, response.Status)
+			}
 		}
 	})
 }
