@@ -13,6 +13,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/organiser/post"
 	"github.com/quorumglass/quorumglass/internal/organiser/roll"
+	"github.com/quorumglass/quorumglass/internal/protocol/seal"
 )
 
 // A Problem says in whole sentences what is wrong, and what to do.
@@ -110,6 +111,15 @@ func notBegun(err error) error {
 func isFinal(err error) bool {
 	reason := api.ReasonOf(err)
 	return reason != api.Reason_REASON_UNSPECIFIED && !reason.Retryable() && !errors.Is(err, client.ErrFalseAnswer)
+}
+
+// whyFailed is empty unless a poll has.
+func whyFailed(job *api.Job) string {
+	why := failures[job.GetFinal().GetFailure()]
+	if why != "" && seal.Examine(job, nil).Possible() {
+		why += " Voters who came in time may have been shut out."
+	}
+	return why
 }
 
 var failures = map[api.Failure]string{

@@ -1,6 +1,11 @@
 package organiser
 
-import "testing"
+import (
+	"strings"
+	"testing"
+
+	"github.com/quorumglass/quorumglass/api"
+)
 
 func TestOurWordsLeaveNamesAlone(t *testing.T) {
 	for refusal, want := range map[string]string{
@@ -12,6 +17,15 @@ func TestOurWordsLeaveNamesAlone(t *testing.T) {
 	} {
 		if got := InOurWords(refusal); got != want {
 			t.Errorf("got %q, want %q", got, want)
+		}
+	}
+}
+
+func TestAFailureSaysIfVotersMayHaveBeenShutOut(t *testing.T) {
+	for _, cutShort := range []bool{false, true} {
+		job := &api.Job{Sealed: &api.Sealed{CutShort: cutShort}, Final: &api.Final{Failure: api.Failure_FAILURE_TOO_FEW_BALLOTS}}
+		if why := whyFailed(job); strings.Contains(why, "shut out") != cutShort {
+			t.Errorf("cut short: %v, and the organiser reads %q", cutShort, why)
 		}
 	}
 }

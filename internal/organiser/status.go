@@ -84,7 +84,7 @@ func (p *Poll) summary() Status {
 	job, spec := p.job, p.job.Spec()
 	s := Status{
 		Public: p.Public, Stage: p.Stage(), Title: cmp.Or(spec.GetTitle(), p.Plan.Title), ClosesMs: job.ClosesMs(),
-		Failure: failures[job.GetFinal().GetFailure()], Cancelled: job.GetFinal().GetFailure() == api.Failure_FAILURE_CANCELLED, Fee: spec.GetFee(),
+		Failure: whyFailed(job), Cancelled: job.GetFinal().GetFailure() == api.Failure_FAILURE_CANCELLED, Fee: spec.GetFee(),
 		Turnout:    Turnout{Voters: int(job.RollSize()), Voted: int(job.GetTurnout().GetBallots())},
 		MinBallots: spec.GetMinBallots(), GroupMinimum: spec.GetGroupMinimum(), Revoked: cmp.Or(job.GetFinal().GetRoll(), job.GetRoll()).GetRevoked(),
 		OpensMs: spec.GetOpensMs(), Moves: organising.Moves(job), NewsMs: p.newsMs(), Locked: p.isLocked(), Resaving: p.archiveAwaitsRelease(),

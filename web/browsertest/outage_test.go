@@ -142,6 +142,27 @@ func TestOutages(t *testing.T) {
 		o.wantReceipts(t, q)
 	})
 	t.Run("TicketedAtTheClose", o.ticketedAtTheClose)
+	t.Run("TooFewWithAGatewayDown", o.tooFewWithAGatewayDown)
+}
+
+// tooFewWithAGatewayDown has a poll fail that may have lacked only the voters who were shut out.
+func (o *outage) tooFewWithAGatewayDown(t *testing.T) {
+	var poll *voting.Poll
+	kill(t, o.Gateways[len(o.Gateways)-1])
+	beforeAClose(t, func(t testing.TB, closes time.Time) {
+		spec := townMeeting(0)
+		spec.ClosesMs, spec.DecryptWindowMs = closes.UnixMilli(), 60_000
+		poll = o.open(t, spec)
+	})
+	time.Sleep(time.Until(time.UnixMilli(poll.Job.Spec().ClosesMs)))
+	if !eventually(func() bool {
+		job, _ := o.client.Job(t.Context(), poll.Job.Id)
+		return job.GetFinal() != nil
+	}) {
+		t.Fatal("the poll did not end")
+	}
+	o.browser.open(t, desktop, fmt.Sprint(o.gateway, "/results/", poll.Job.Id)).await("#shut-out", "may have been shut out")
+	o.browser.open(t, phone, o.gateway+"/vote#"+o.pass(poll, 0).Text()).await("main", "may have been unable to vote")
 }
 
 // A preparation must end before a poll's close. It is given up if it fails after that, and fails its test before.

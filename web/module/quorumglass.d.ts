@@ -179,6 +179,8 @@ export interface Poll {
   readonly stage: "Drawing" | "KeyGen" | "Voting" | "Decrypting" | "Complete" | "Failed";
   /** Why the poll failed, such as "TooFewBallots". */
   readonly failure?: string;
+  /** Set if the poll is sealed, and voters who came in time may not have been counted. */
+  readonly shutOut?: true;
 
   /** Names the groups in whose results a voter is counted. */
   groupsOf(voter: Voter): string[];
@@ -387,6 +389,8 @@ export class Refusal extends Error {
   readonly reasons?: Reason[];
   /** With PollFailed from result: why, as in Poll.failure. */
   readonly failure?: string;
+  /** With PollFailed from result: as in Poll.shutOut. */
+  readonly shutOut?: true;
   /** With AlreadyVoted: the receipt of the ballot that counts. */
   readonly receipt?: Receipt;
 }

@@ -34,11 +34,18 @@ export async function releaseFrom(call, evidence, { id, requested }) {
   return blobFrom(call, checked(() => evidence.releaseHash(Number(id), response)));
 }
 
+function failureOf(id, record) {
+  const { failure } = record.final;
+  const shutOut = record.sealed && shutOutOf(record);
+  const message = `poll ${id} failed: ${failure}${shutOut ? "; voters who came in time may have been shut out" : ""}`;
+  return Object.assign(provedRefusal("PollFailed", message), { failure }, shutOut && { shutOut: true });
+}
+
 /** read(ask) puts a question to one gateway after another. */
 export async function readResult(read, evidence, id, signal) {
   const { record, open } = await read(async (call) => {
     const record = await endedFrom(call, evidence, id);
-    if (record.final.failure) throw Object.assign(provedRefusal("PollFailed", `poll ${id} failed: ${record.final.failure}`), { failure: record.final.failure });
+    if (record.final.failure) throw failureOf(id, record);
     return { record, open: await fetchToOpen(record, evidence.genesis.profile, call, await releaseFrom(call, evidence, record)) };
   });
   return resultOf(record, await open(), signal);

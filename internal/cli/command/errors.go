@@ -12,6 +12,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/display"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/organiser"
+	"github.com/quorumglass/quorumglass/internal/protocol/seal"
 )
 
 const (
@@ -99,6 +100,8 @@ type verdict struct {
 	Reason string `json:"reason,omitempty"`
 	Hint   string `json:"hint,omitempty"`
 	Code   int    `json:"exit_code"`
+	// ShutOut is nil unless a poll has failed, and its voters may have been shut out.
+	ShutOut *seal.ShutOut `json:"shut_out,omitempty"`
 }
 
 // socketWords are what Go adds to the cause of a failed call.
@@ -138,6 +141,9 @@ func Judge(err error) verdict {
 		failure := failed.Job.GetFinal().GetFailure()
 		v.Code, v.Reason, v.Hint = ExitPollFailed, failure.Name(), FailureHints[failure]
 		v.Hint += fmt.Sprintf("; the fee was refunded (%s), but not the charge", display.Count(failed.Job.Spec().GetFee(), "coin"))
+		if signs := failed.ShutOut(); signs.Possible() {
+			v.ShutOut = &signs
+		}
 	case errors.Is(err, client.ErrNoWitness):
 		v.Code, v.Reason = ExitUnavailable, reason.Name()
 		v.Hint = "try again when a second gateway is up; or give --gateway only one, if you trust it"

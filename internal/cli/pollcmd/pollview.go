@@ -14,11 +14,13 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/organiser/plan"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
+	"github.com/quorumglass/quorumglass/internal/protocol/seal"
 	"github.com/quorumglass/quorumglass/internal/resultview"
 )
 
 type pollView struct {
 	resultview.Summary
+	ShutOut         bool                  `json:"shut_out,omitempty"`
 	Requester       display.HexBytes      `json:"requester"`
 	Registrar       display.HexBytes      `json:"registrar"`
 	Requested       time.Time             `json:"requested"`
@@ -106,6 +108,9 @@ func newPollView(job *api.Job) pollView {
 	v.Quorum, v.TieBreak = json.Number(written.Quorum), written.TieBreak
 	if v.Failure != "" {
 		v.explanation = command.FailureHints[job.GetFinal().GetFailure()]
+	}
+	if v.ShutOut = seal.Examine(job, nil).Possible(); v.ShutOut {
+		v.explanation += "; voters who came in time may have been shut out"
 	}
 	for i := range job.GetDrawn().GetCommittee() {
 		v.Committee = append(v.Committee, newMemberView(job, i))

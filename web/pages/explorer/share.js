@@ -1,6 +1,7 @@
 // A poll's page for its voters and the public: the answer, and nothing of the machinery.
 
 import { closesMsOf, isBoxed, movesOf, nameOf, rollSizeOf } from "../../module/records.js";
+import { shutOutOf } from "../../module/seal.js";
 import { h, notice, patch, quoted } from "../common/dom.js";
 import { answersCard, breakdown } from "./answers.js";
 import { check } from "./check.js";
@@ -10,6 +11,7 @@ import { card } from "./parts.js";
 import { notesOn } from "./poll.js";
 import { fetchResult, lockedNotice } from "./result.js";
 import { movesNotice, openingNotice } from "./schedule.js";
+import { shutOutNotice } from "./seal.js";
 import { explainFailure, titleOf } from "./words.js";
 
 export function sharePage(main, id) {
@@ -45,7 +47,7 @@ function shareView(job, view, draw) {
 const checking = () => notice("busy", "Checking", "Fetching the proofs.");
 
 function outcome(job, view, draw) {
-  if (job.final?.failure) return notice("bad", "This poll has no result", explainFailure(nameOf(job.final.failure)));
+  if (job.final?.failure) return [notice("bad", "This poll has no result", explainFailure(nameOf(job.final.failure))), job.sealed && shutOutNotice(shutOutOf(job))];
   if (!job.final) return notice("busy", "No result yet", `So far ${number(job.turnout?.ballots)} of ${number(rollSizeOf(job))} have voted. The votes stay encrypted until the close.`);
   if (job.isLocked) return lockedNotice();
   if (!job.result) return notice("busy", "Counting", "This browser is working out the result. A large poll takes some seconds.");

@@ -20,7 +20,7 @@ const eyebrow = (text) => h("p.eyebrow", text);
 const titleOf = (poll) => quoted(poll.title || say("poll.numbered", { poll: String(poll.id ?? "") }));
 const pollLink = (id, key) => h("a.button", { href: `/results/${id}` }, say(key));
 const dock = (status, button) => h("div.dock", h("p", status), button);
-const whyFailed = ({ failure }) => say(canSay(`failed.${failure}`) ? `failed.${failure}` : "failed.network");
+const whyFailed = ({ failure, shutOut }) => say(canSay(`failed.${failure}`) ? `failed.${failure}` : "failed.network") + (shutOut ? ` ${say("result.shutOut")}.` : "");
 const notCast = (poll, isChange) => say(poll.isPreview ? "preview" : isChange ? "change.notCast" : "notCast");
 
 function folded(summary, ...contents) {
