@@ -78,6 +78,7 @@ These have no test yet:
 - [A new link went to an address that had been emptied](emptied-address-got-the-link.md)
 - [`roll replace` replaced twice after a signal](replaced-twice-after-a-signal.md)
 - [One person got two links that both counted](one-person-got-two-links.md)
+- [One person in a first roll, under two spellings of a mailbox, got two votes](one-mailbox-voted-twice.md)
 - [An update of a roll gave a second vote](update-gave-a-second-vote.md)
 - [A member can have a second pass that no register or console sees](second-pass-that-no-register-sees.md)
 - [One `--reference` paid for two polls](reference-pays-twice.md)

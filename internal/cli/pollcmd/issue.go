@@ -28,8 +28,8 @@ type lateIssue struct {
 	replace, registerPath string
 	group, address        string
 	// first is nil unless --first was given.
-	first                                 *uint32
-	recall, votesMayShow, differentPeople bool
+	first                *uint32
+	recall, votesMayShow bool
 
 	// run sets these.
 	client   *client.Client
@@ -61,7 +61,6 @@ If one exits with 4, or is cut short, run it again: it finishes the work.`,
 	flags.StringVar(&l.address, "address", "", "with --replace: the voter's right `address`, if the old one was wrong")
 	l.source.addFlags(flags)
 	addVotesMayShowFlag(flags, &l.votesMayShow)
-	addDifferentPeopleFlag(flags, &l.differentPeople)
 	flags.StringVar(&l.group, "group", "", "the `group` of the new voters, in a poll that has groups, unless their roll says; with several breakdowns, the likes of \"North | 18-34\"")
 	first := flags.Uint32("first", 0, "the first voter `number`; one that was given out before gets the same pass again (default the next free one, if the poll began with a roll)")
 	flags.StringVar(&l.registerPath, "register", "", "the poll's register `file` (default the one in this folder)")
@@ -179,11 +178,11 @@ func (l *lateIssue) begin(ctx context.Context, s *command.Session) (err error) {
 	case l.recall:
 		return l.tell(ctx, s)
 	case l.replace != "":
-		err = l.register.ReplacePass(ctx, l.replace, l.address, l.first, l.differentPeople, l.destination)
+		err = l.register.ReplacePass(ctx, l.replace, l.address, l.first, l.source.DifferentPeople, l.destination)
 	default:
 		err = l.register.Add(ctx, organiser.Addition{
 			Voters: l.list.Roll, First: l.first, HasWeights: l.list.Columns.Weight != 0, HasGroups: l.list.Columns.Group != 0,
-			VotesMayShow: l.votesMayShow, DifferentPeople: l.differentPeople, Check: l.checkWeighed,
+			VotesMayShow: l.votesMayShow, DifferentPeople: l.source.DifferentPeople, Check: l.checkWeighed,
 		}, l.destination)
 	}
 	if err != nil {

@@ -61,9 +61,3 @@ func (r *rollSource) checkGrouped(list rollView, spec *api.JobSpec) error {
 func (v rollView) isWeighted() bool {
 	return slices.ContainsFunc(v.Roll, func(voter roll.Voter) bool { return voter.Weight != v.Decimals.One() })
 }
-
-func addDifferentPeopleFlag(flags *pflag.FlagSet, to *bool) {
-	// Admits namesakes; there is no gain to measure. Off, because one person under two addresses would count
-	// twice. Turn it on when you have checked whom a refusal names (journal/bugs/one-person-got-two-links.md).
-	flags.BoolVar(to, "different-people", false, "go on even if a newcomer looks like somebody who has had a link")
-}

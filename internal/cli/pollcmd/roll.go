@@ -83,6 +83,7 @@ func (r *rollSource) addColumnFlags(flags *pflag.FlagSet) {
 	flags.BoolVar(&r.FirstSheet, "first-sheet", false, "a workbook's other sheets have no voters")
 	flags.BoolVar(&r.NoTotals, "no-totals", false, "the rows that may be totals are voters")
 	flags.BoolVar(&r.GroupsAsWritten, "groups-as-written", false, "each spelling of a group's name is a group of its own")
+	flags.BoolVar(&r.DifferentPeople, "different-people", false, "go on even if a voter looks like another in the file, or like somebody who has had a link")
 }
 
 func addVotesMayShowFlag(flags *pflag.FlagSet, given *bool) {
@@ -97,6 +98,7 @@ var settling = map[roll.Doubt]string{
 	roll.HiddenRows:    "give --hidden-rows skip to leave such rows out, or --hidden-rows keep if they are voters",
 	roll.UnreadNumbers: "name the column of weights with --weight-column, or give --weight-column none for a weight of 1",
 	roll.MayBeTotals:   "delete any row of totals, and give --no-totals if those that are left are voters",
+	roll.SameMailbox:   "delete one of the rows, or give --different-people if they are two people",
 	roll.SimilarGroups: "write the name in one way, or give --groups-as-written if they are two groups",
 }
 
@@ -206,16 +208,15 @@ func (r *rollSource) roundDecimals() *uint32 {
 func (r *rollSource) doubts(sheet *roll.Sheet, layout roll.Layout, voters roll.Roll) roll.Problems {
 	decided := r.Decisions
 	decided.WeightChosen = r.WeightColumn != "" || r.first.LeftUnread(sheet.Columns(layout).Unread)
-	doubts := sheet.Doubts(layout, voters, decided)
-	for i, doubt := range doubts {
-		doubts[i].Fix = settling[doubt.Doubt]
-	}
-	return doubts
+	return sheet.Doubts(layout, voters, decided)
 }
 
 // refusal gives the first problem and its remedy. "roll check" lists the others.
 func (r *rollSource) refusal(err error, flags string) error {
 	problems, _ := errors.AsType[roll.Problems](err)
+	for i, problem := range problems {
+		problems[i].Fix = cmp.Or(problem.Fix, settling[problem.Doubt])
+	}
 	return command.WithHint(command.Usagef("%s, %w", r.Roll, err), "%s%s", problems[0].Fix, flags)
 }
 

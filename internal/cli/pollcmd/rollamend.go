@@ -137,7 +137,6 @@ func (rc *rollChange) fromFile(cmd *cobra.Command) *cobra.Command {
 	var source rollSource
 	cmd.Args = cobra.ExactArgs(2)
 	source.addColumnFlags(cmd.Flags())
-	addDifferentPeopleFlag(cmd.Flags(), &rc.edit.DifferentPeople)
 	addVotesMayShowFlag(cmd.Flags(), &rc.edit.VotesMayShow)
 	return rc.command(cmd, func(args []string) error {
 		source.Roll = args[0]
@@ -148,6 +147,7 @@ func (rc *rollChange) fromFile(cmd *cobra.Command) *cobra.Command {
 		if rc.edit.IsWhole {
 			rc.columns = &list.read
 		}
+		rc.edit.DifferentPeople = source.DifferentPeople
 		rc.edit.Join, rc.edit.NoWeights = list.Roll, list.Columns.Weight == 0 && source.WeightColumn != roll.None
 		return err
 	})

@@ -22,6 +22,7 @@ const (
 	UnreadNumbers Doubt = "unread_numbers"
 	MayBeTotals   Doubt = "may_be_totals"
 	SimilarGroups Doubt = "similar_groups"
+	SameMailbox   Doubt = "same_mailbox"
 	// UnclearMark comes from [Sheet.Read], since no weight can be given until it is settled. Its row is no bad one, to be left out.
 	UnclearMark Doubt = "unclear_mark"
 )
@@ -39,6 +40,8 @@ type Decisions struct {
 	NoTotals bool `yaml:"no-totals,omitempty" json:"no_totals,omitempty"`
 	// GroupsAsWritten makes a group of each spelling.
 	GroupsAsWritten bool `yaml:"groups-as-written,omitempty" json:"groups_as_written,omitempty"`
+	// DifferentPeople says that voters who share a mailbox are not one person.
+	DifferentPeople bool `yaml:"different-people,omitempty" json:"different_people,omitempty"`
 }
 
 // A Verdict says whether some rows are voters. It is empty until one is given.
@@ -95,6 +98,9 @@ func (s *Sheet) Doubts(layout Layout, voters Roll, decided Decisions) (doubts Pr
 	}
 	if !decided.GroupsAsWritten {
 		doubts = append(doubts, s.Form(layout).doubts(voters)...)
+	}
+	if !decided.DifferentPeople {
+		doubts = append(doubts, voters.sameMailboxes()...)
 	}
 	return doubts
 }

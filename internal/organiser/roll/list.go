@@ -55,7 +55,7 @@ func NewList(parts Parts, decided Decisions) (*List, error) {
 		l.Size, l.Breakdowns, l.Decimals = l.Size+len(voters), form.Breakdowns, max(l.Decimals, form.Decimals)
 		for _, v := range voters {
 			key := v.Key()
-			keys = append(keys, maphash.String(seed, v.looseKey()))
+			keys = append(keys, maphash.String(seed, v.inbox()))
 			fmt.Fprintln(checksum, len(key), key, v.Weight, form.Decimals, v.Group)
 			if !isSeen[v.Group] {
 				firsts, isSeen[v.Group] = append(firsts, v), true
@@ -72,21 +72,20 @@ func NewList(parts Parts, decided Decisions) (*List, error) {
 	if !decided.GroupsAsWritten {
 		firsts = l.Regroup(firsts, Roll.JoinGroups)
 		if doubts := l.doubts(firsts); doubts != nil {
-			doubts[0].Fix = "write the name in one way, or have the groups taken as written"
 			return nil, doubts
 		}
 	}
 	spec := new(api.JobSpec)
 	l.Describe(spec, firsts)
 	l.Checksum, l.Groups = checksum.Sum(nil), organising.WithDefaults(new(client.Genesis), spec).GetBreakdowns()
-	return l, l.checkRepeats(seed, keys)
+	return l, l.checkRepeats(seed, keys, decided)
 }
 
-// checkRepeats reads the list again only if two keys have one hash.
-func (l *List) checkRepeats(seed maphash.Seed, keys []uint64) error {
+// checkRepeats reads the list again only if two voters' inboxes have one hash.
+func (l *List) checkRepeats(seed maphash.Seed, keys []uint64, decided Decisions) error {
 	slices.Sort(keys)
 	suspect := map[uint64]bool{}
-	for i := 1; i < len(keys) && len(suspect) < maxProblems; i++ {
+	for i := 1; i < len(keys); i++ {
 		if keys[i] == keys[i-1] {
 			suspect[keys[i]] = true
 		}
@@ -95,9 +94,13 @@ func (l *List) checkRepeats(seed maphash.Seed, keys []uint64) error {
 		return nil
 	}
 	r := reading{sheet: new(Sheet), rowOf: map[string]int{}}
+	seen := households{}
 	return l.Each(func(_ uint32, v Voter) error {
-		if suspect[maphash.String(seed, v.looseKey())] {
-			r.checkIdentity(v)
+		if !suspect[maphash.String(seed, v.inbox())] {
+			return nil
+		}
+		if r.checkIdentity(v); r.problems == nil && !decided.DifferentPeople {
+			seen.check(v, &r.problems)
 		}
 		if r.problems != nil {
 			return r.problems

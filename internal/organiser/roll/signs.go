@@ -12,12 +12,11 @@ import (
 // Ann M. Berg is not Ann K. Berg, and a household tells its members apart by the tags of one mailbox.
 func (v Voter) Signs() (signs, aliases []string) {
 	address := Voter{Email: v.Email}.looseKey()
-	local, domain, _ := strings.Cut(address, "@")
-	untagged, _, isTagged := strings.Cut(local, "+")
-	if isTagged {
-		aliases = append(aliases, untagged+"@"+domain)
+	local, _, _ := strings.Cut(address, "@")
+	if account, tag, domain := splitAddress(address); tag != "" {
+		signs, aliases = append(signs, account+tag+domain), append(aliases, account+domain)
 	} else if address != "" {
-		signs = append(signs, address)
+		signs = append(signs, account+domain)
 	}
 	name, spelt := v.Likeness(), ""
 	if strings.ContainsAny(local, "._") {

@@ -145,6 +145,7 @@ const answers = {
   unread_numbers: ["If they are, choose that column under Weight.", ["They are not weights", "weight_chosen", true]],
   may_be_totals: ["If so, delete it from the file, and choose that again.", ["No row is one of totals", "no_totals", true]],
   similar_groups: ["If so, merge them under Groups.", ["Each spelling is a group of its own", "groups_as_written", true]],
+  same_mailbox: ["", ["They are different people", "different_people", true]],
 };
 
 const decisions = Object.values(answers).map(([, [, key]]) => key);
@@ -159,10 +160,14 @@ function doubtsCard(doubts, reading, apply) {
     reading[key] = value;
     return apply();
   });
+  const leaveOut = (some) => button("leave-out-doubted", "", "Keep only the earlier row of each", () => {
+    reading.left_out.push(...some.map(({ row }) => row));
+    return apply();
+  });
   const sentence = ({ row, problem }) => h("p", quoted(row ? `Row ${row}: ${problem}.` : `${problem[0].toUpperCase()}${problem.slice(1)}.`));
   return card("Decide this before you launch", null, Object.entries(answers).map(([kind, [advice, ...choices]]) => {
     const some = doubts.filter(({ doubt }) => doubt === kind);
-    return some.length > 0 && h("div.stack.tight", some.map(sentence), advice && h("p.muted.small", advice), h("div.actions", choices.map(answer)));
+    return some.length > 0 && h("div.stack.tight", some.map(sentence), advice && h("p.muted.small", advice), h("div.actions", kind === "same_mailbox" && leaveOut(some), choices.map(answer)));
   }));
 }
 

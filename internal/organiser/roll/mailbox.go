@@ -1,0 +1,113 @@
+package roll
+
+import (
+	"cmp"
+	"strings"
+	"unicode/utf8"
+
+	"golang.org/x/net/idna"
+)
+
+// Mailbox is the same for spellings of an address that are sure to be one account's. They may differ in capitals, and in
+// whether the domain is in Punycode; and at Gmail, in dots, in a +tag, and by googlemail.com. Elsewhere a tag is kept,
+// since some servers give ann+work to another person than ann.
+func Mailbox(address string) string {
+	account, tag, domain := splitAddress(address)
+	if domain == gmail {
+		return account + domain
+	}
+	return account + tag + domain
+}
+
+const gmail = "@gmail.com"
+
+// splitAddress returns the parts in their usual spelling, such as "ann", "+work" and "@example.org".
+func splitAddress(address string) (account, tag, domain string) {
+	address = fold(address)
+	at := strings.LastIndexByte(address, '@')
+	if at < 0 {
+		return address, "", ""
+	}
+	account, domain = address[:at], address[at:]
+	if plus := strings.IndexByte(account, '+'); plus > 0 {
+		account, tag = account[:plus], account[plus:]
+	}
+	if utf8.RuneCountInString(domain) < len(domain) { // it is not all ASCII
+		if ascii, err := idna.Lookup.ToASCII(domain[1:]); err == nil {
+			domain = "@" + ascii
+		}
+	}
+	if domain == gmail || domain == "@googlemail.com" {
+		return strings.ReplaceAll(account, ".", ""), tag, gmail
+	}
+	return account, tag, domain
+}
+
+// inbox is the same for voters whose mail probably arrives in one place. For one with no address, it is their key.
+func (v Voter) inbox() string {
+	if v.Email == "" {
+		return v.looseKey()
+	}
+	account, _, domain := splitAddress(v.looseKey())
+	return account + domain
+}
+
+// A household tells its members apart by the tags of one inbox, and by their names. So two voters of an inbox may be
+// one person if they have the same tag or a like name, or if one has no tag and either has no name.
+type household struct {
+	byTag, byName map[string]Voter
+	last          Voter
+}
+
+// add returns an earlier member who may be the same person.
+func (h *household) add(v Voter) (earlier Voter, found bool) {
+	_, tag, _ := splitAddress(v.looseKey())
+	name := cmp.Or(fullName(v.Likeness()), v.Likeness())
+	earlier = h.byTag[tag]
+	if name != "" {
+		earlier = cmp.Or(earlier, h.byName[name])
+	}
+	if tag == "" {
+		earlier = cmp.Or(earlier, h.byName[""])
+	}
+	if untagged := h.byTag[""]; name == "" || untagged.Name == "" {
+		earlier = cmp.Or(earlier, untagged)
+	}
+	if tag == "" && name == "" {
+		earlier = cmp.Or(earlier, h.last)
+	}
+	h.byTag[tag], h.byName[name], h.last = v, v, v
+	return earlier, earlier.Email != ""
+}
+
+// households has them by inbox.
+type households map[string]*household
+
+// check adds a doubt if the voter may have been seen under another spelling of their address.
+func (all households) check(v Voter, doubts *Problems) {
+	inbox := v.inbox()
+	if all[inbox] == nil {
+		all[inbox] = &household{byTag: map[string]Voter{}, byName: map[string]Voter{}}
+	}
+	if earlier, found := all[inbox].add(v); found {
+		doubts.add(v.Row, "", "%s is the same mailbox as %s in row %d, so one person may vote twice", v.Email, earlier.Email, earlier.Row)
+		(*doubts)[len(*doubts)-1].Doubt = SameMailbox
+	}
+}
+
+// sameMailboxes returns a doubt for each of the first few voters who may be in an earlier row too.
+func (r Roll) sameMailboxes() (doubts Problems) {
+	const most = 50
+	inboxes, voters := make([]string, len(r)), map[string]int{}
+	for i, v := range r {
+		inboxes[i] = v.inbox()
+		voters[inboxes[i]]++
+	}
+	seen := households{}
+	for i, v := range r {
+		if voters[inboxes[i]] > 1 && len(doubts) < most {
+			seen.check(v, &doubts)
+		}
+	}
+	return doubts
+}
