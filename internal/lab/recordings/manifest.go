@@ -20,9 +20,39 @@ type Manifest struct {
 	// Edition is that of the rules in force.
 	Edition  uint32
 	Accounts []Account
-	// The treasury requested every poll, and its key is their registrar.
+	// The treasury requested every poll that has no Owner, and its key is their registrar.
 	Polls []*Poll
+	// Home is what a user's computer held, in a recording that has one.
+	Home *Home `json:",omitempty"`
 }
+
+// A Home describes the folder of package home.
+type Home struct {
+	// Each of the Payments is the arguments of a command that has left a note, and must not pay again.
+	Payments [][]string
+	// Once they have all been run again, the Payee has its balance, and LastPoll is the latest poll.
+	Payee    Account
+	LastPoll uint64
+	// Roll is the number of the command line's standing roll.
+	Roll string
+	// Console has what each row of the console showed, by its title.
+	Console map[string]ConsoleRow
+}
+
+// A ConsoleRow is a draft, a poll or a standing roll.
+type ConsoleRow struct {
+	ID, Stage string
+	// Links are the voters' present ones, by address.
+	Links map[string]string `json:",omitempty"`
+	// Voted has the addresses of those whom it showed to have voted.
+	Voted []string `json:",omitempty"`
+}
+
+// The owners of polls.
+const (
+	CommandLine = "command line"
+	Console     = "console"
+)
 
 // An Account is a key file and its balance.
 type Account struct {
@@ -36,6 +66,7 @@ type Poll struct {
 	Name   string
 	ID     uint64
 	Groups int
+	Owner  string `json:",omitempty"`
 
 	// Stage and Failure are the names of the API's values.
 	Stage, Failure                     string
@@ -43,6 +74,8 @@ type Poll struct {
 
 	// Counted votes have receipts. Those in doubt were on their way, and may have been counted or not.
 	Counted, InDoubt []Vote `json:",omitempty"`
+	// Changed is how many more ballots were counted, and then replaced by their voters.
+	Changed int `json:",omitempty"`
 	// Unused passes may still vote, and have a choice for the purpose. Revoked ones may not.
 	Unused, Revoked []Vote `json:",omitempty"`
 	// Archive is the export of a poll that had ended.
@@ -57,6 +90,10 @@ type Vote struct {
 	Choice        int
 	// Receipt is the file of a vote that was counted, and Ballot of one in doubt.
 	Receipt, Ballot string `json:",omitempty"`
+	// Code lets the voter change their vote.
+	Code string `json:",omitempty"`
+	// Ranking answers a wide poll's second question, with a place for each option.
+	Ranking []int `json:",omitempty"`
 }
 
 // Sum returns the counts that some votes make: everyone's, and then each group's.

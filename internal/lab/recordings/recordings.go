@@ -51,11 +51,26 @@ const Wide = "2.1-wide"
 // "voting", "unsealed", "decrypting" and "publishing". It also has "locked", which awaits its release, and "troubled", whose seal warns.
 const Boxed = "3.0-edition3-killed"
 
+// WithHome names the recording of version 3.1, whose retention is an hour. It has the polls of [Boxed], and "drawing". Its keepers began a
+// second era after "earlier era" had ended, and while "across eras" was open. Beside it is [Manifest.Home], which owns these:
+//
+//	changes           voting, with groups, weights, a changed vote, a replaced link, and a ballot that was saved and not sent
+//	motion            complete, on a standing roll that has since had a link replaced and a member removed
+//	open motion       voting, on that roll
+//	console complete  with its archive
+//	console locked    likewise, and it awaits its release
+//	console voting    with a replaced link and a late voter
+//	console motion    voting, on the console's standing roll, which has a replaced link
+const WithHome = "3.1-edition4-killed"
+
+// Ranked names version 3.1's recording at the standard profile. Its polls are "complete" and "voting", and are both wide.
+const Ranked = "3.1-wide"
+
 // Names lists the recordings of version 2, but for [Wide]. Each is named for its version, its edition, and how it ended.
 func Names() (names []string) {
 	entries, _ := packed.ReadDir("testdata")
 	for _, entry := range entries {
-		if name := strings.TrimSuffix(entry.Name(), suffix); name != Wide && name != Boxed {
+		if name := strings.TrimSuffix(entry.Name(), suffix); strings.HasPrefix(name, "2.") && name != Wide {
 			names = append(names, name)
 		}
 	}

@@ -55,16 +55,20 @@ func (r resumed) vote(p *recordings.Poll) {
 	cast := func(vote recordings.Vote) error {
 		pass, err := client.ParsePass(vote.Pass)
 		r.check(p, err)
-		_, err = r.Open(p.ID).VoteWith(pass, voting.Answer{vote.Choice})
+		answers := []voting.Answer{{vote.Choice}}
+		if vote.Ranking != nil {
+			answers = append(answers, vote.Ranking)
+		}
+		_, err = r.Open(p.ID).VoteWith(pass, answers...)
 		return err
-	}
-	for _, vote := range p.Unused {
-		r.check(p, cast(vote))
 	}
 	for _, vote := range p.Revoked {
 		if err := cast(vote); api.ReasonOf(err) != api.Reason_REASON_REVOKED {
 			r.t.Errorf("%s: a revoked pass got %v", p.Name, err)
 		}
+	}
+	for _, vote := range p.Unused {
+		r.check(p, cast(vote))
 	}
 	if len(p.Unused) > 0 && len(p.Counted) > 0 {
 		if err := cast(p.Counted[0]); api.ReasonOf(err) != api.Reason_REASON_ALREADY_VOTED {
@@ -134,7 +138,7 @@ func (r resumed) checkAudits(p *recordings.Poll) {
 	wantOK := func(report *audit.Report, err error) {
 		r.t.Helper()
 		r.check(p, err)
-		if report.Verdict != audit.OK || report.Ballots != len(p.Counted)+len(p.InDoubt)+len(p.Unused) {
+		if report.Verdict != audit.OK || report.Ballots != p.Changed+len(p.Counted)+len(p.InDoubt)+len(p.Unused) {
 			r.t.Errorf("%s: the audit of %d ballots gave %+v", p.Name, report.Ballots, report.Checks)
 		}
 	}

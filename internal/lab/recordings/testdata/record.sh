@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Makes the named recordings again, or all of them, from the commits of versions 2.0, 2.1 and 3.0.
+# Makes the named recordings again, or all of them, from the commits of versions 2.0, 2.1, 3.0 and 3.1.
 # Each takes a minute. It needs Linux, git, Go, GNU tar and zstd. Run the package's tests afterwards.
 set -euo pipefail
 cd "$(dirname "$0")"
@@ -15,6 +15,7 @@ unpack() {
 unpack 2.0 0762436
 unpack 2.1 9bda0fe7
 unpack 3.0 00e7411c
+unpack 3.1 71e4a018
 
 record2() {
 	for version in 2.0 2.1; do
@@ -28,13 +29,26 @@ record2() {
 	HOME=$work "$bin/recorder" "${flags[@]}"
 }
 
-record3() {
+record30() {
 	TMPDIR=$work go test -C "$work/3.0" -trimpath ./internal/lab/recordings/recorder3 -dir "$work/$name"
 }
 
-[ $# -gt 0 ] || set -- 2.0-edition1-stopped 2.1-edition1-killed 2.1-edition2-{stopped,killed} 2.1-wide 3.0-edition3-killed
+record31() {
+	local tree=$work/3.1 test=TestWithHome
+	[[ $name != *-wide ]] || test=TestWide
+	cp -r ../home "$tree/internal/lab/recordings"
+	for file in recorder31/*; do cp "$file" "$tree/internal/lab/recordings/recorder3/v31_${file##*/}"; done
+	printf 'package cli\n\nvar RenderResult = renderResult\n' >"$tree/internal/cli/recorder.go"
+	TMPDIR=$work go test -C "$tree" -trimpath ./internal/lab/recordings/recorder3 -run "^$test\$" -dir "$work/$name"
+}
+
+[ $# -gt 0 ] || set -- 2.0-edition1-stopped 2.1-edition1-killed 2.1-edition2-{stopped,killed} 2.1-wide 3.0-edition3-killed 3.1-edition4-killed 3.1-wide
 for name; do
-	"record${name%%.*}"
+	case $name in
+	2.*) record2 ;;
+	3.0-*) record30 ;;
+	3.1-*) record31 ;;
+	esac
 	# The long window finds what the replicas have in common.
 	tar -c -C "$work/$name" --sort=name --owner=0 --group=0 --numeric-owner . | zstd -19 --long=26 --force -o "$name.tar.zst"
 done

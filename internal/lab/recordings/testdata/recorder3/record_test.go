@@ -49,14 +49,15 @@ func TestRecord(t *testing.T) {
 	}
 	bubble.Run(t, config, func(t *testing.T, n *bubble.Network) {
 		r := &recorder{Network: n}
-		r.play()
+		r.play(func() {})
 		r.manifest.Stopped, r.manifest.Edition = time.Now().UTC(), n.Genesis.Edition
 		r.save(recordings.ManifestFile, must(json.MarshalIndent(r.manifest, "", "  ")))
 		must(0, os.Rename(n.Dir, *dir))
 	})
 }
 
-func (r *recorder) play() {
+// play calls last just before it kills the network.
+func (r *recorder) play(last func()) {
 	const soon, long = 10 * time.Second, 2 * time.Minute
 	r.export(r.vote(r.request(r.spec("complete", most, soon)), 3))
 	demanding := r.spec("too few", most, soon)
@@ -96,6 +97,13 @@ func (r *recorder) play() {
 	r.Gateways[0].Kill()
 	r.Gateways[1].Kill()
 	r.await(unsealed, func(job *api.Job) bool { return job.DeadlineMs > job.ClosesMs() })
+	r.note()
+	last()
+	r.Kill()
+}
+
+// note puts the polls' stages and the operators' balances in the manifest.
+func (r *recorder) note() {
 	for _, p := range r.manifest.Polls {
 		job := r.AwaitStage(p.ID, api.Stage_STAGE_DRAWING)
 		p.Stage, p.Failure, p.Dealings, p.Shares = job.Stage.String(), job.Final.GetFailure().String(), len(job.Dealings), len(job.Shares)
@@ -104,7 +112,6 @@ func (r *recorder) play() {
 		balance := must(r.Ledger.GetAccount(r.Context(), &api.GetAccountRequest{Account: keyfile.Public(must(node.Identity()))})).Balance
 		r.manifest.Accounts = append(r.manifest.Accounts, recordings.Account{KeyFile: node.Name + "/keys/identity.key", Balance: balance})
 	}
-	r.Kill()
 }
 
 func (r *recorder) spec(name string, threshold uint32, closesIn time.Duration) *api.JobSpec {
@@ -139,12 +146,19 @@ func (r *recorder) leavePasses(p *recordings.Poll) {
 
 func (r *recorder) vote(p *recordings.Poll, voters uint32) *recordings.Poll {
 	for serial := range voters {
-		open, vote := r.Open(p.ID), r.issue(p, serial)
-		receipt := must(open.VoteWith(must(client.ParsePass(vote.Pass)), client.Answer{vote.Choice}))
-		vote.Receipt = r.save(fmt.Sprintf("voters/%d-%d.receipt.json", p.ID, serial), must(api.ToJSON(receipt, "  ")))
-		p.Counted = append(p.Counted, vote)
+		r.cast(p, r.issue(p, serial))
 	}
 	return p
+}
+
+func (r *recorder) cast(p *recordings.Poll, vote recordings.Vote) {
+	answers := []client.Answer{{vote.Choice}}
+	if vote.Ranking != nil {
+		answers = append(answers, vote.Ranking)
+	}
+	receipt := must(r.Open(p.ID).VoteWith(must(client.ParsePass(vote.Pass)), answers...))
+	vote.Receipt = r.save(fmt.Sprintf("voters/%d-%d.receipt.json", p.ID, vote.Serial), must(api.ToJSON(receipt, "  ")))
+	p.Counted = append(p.Counted, vote)
 }
 
 func (r *recorder) export(p *recordings.Poll) {
