@@ -110,6 +110,30 @@ func (s *JobSpec) CloseRange() (earliestMs, latestMs int64) {
 	return cmp.Or(s.GetEarliestCloseMs(), s.GetClosesMs()), cmp.Or(s.GetLatestCloseMs(), s.GetClosesMs())
 }
 
+// fifthEdition is the first whose jobs say which they were requested under.
+const fifthEdition = 5
+
+// EarliestMs returns the earliest that a job's close may now be moved to, until everybody has voted.
+func (j *Job) EarliestMs() int64 { return j.EarliestFrom(j.ClosesMs()) }
+
+// EarliestFrom is [Job.EarliestMs] for a time at which the job had another close. From edition 5,
+// one that names no earliest close keeps to any later close that it has announced.
+func (j *Job) EarliestFrom(closesMs int64) int64 {
+	if j.GetEdition() < fifthEdition {
+		closesMs = j.Spec().GetClosesMs()
+	}
+	return cmp.Or(j.Spec().GetEarliestCloseMs(), closesMs)
+}
+
+// NeedsCurrentPass reports whether a job refuses this turn of a pass that has been replaced or withdrawn.
+// Before edition 5 such a pass could still change the vote that it had cast.
+func (j *Job) NeedsCurrentPass(turn uint32) bool { return turn == 0 || j.GetEdition() >= fifthEdition }
+
+// WasSetAside reports whether a job's requester cancelled it after it had counted ballots.
+func (j *Job) WasSetAside() bool {
+	return j.Spec().GetMaySetAside() && j.GetSealed() != nil && j.GetFinal().GetFailure() == Failure_FAILURE_CANCELLED
+}
+
 // GroupNames returns the groups by which a job gives results, in the order of its turnout and counts.
 func (s *JobSpec) GroupNames() []string {
 	names := slices.Clip(s.GetGroups())

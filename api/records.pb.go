@@ -329,7 +329,12 @@ type Job struct {
 	// A milestone, at any place before sealed.
 	Carried *Carried `protobuf:"bytes,103,opt,name=carried,proto3" json:"carried,omitempty"`
 	// Until the seal: how many of its rows the log shows as refused.
-	Refusals      uint32 `protobuf:"varint,200,opt,name=refusals,proto3" json:"refusals,omitempty"`
+	Refusals uint32 `protobuf:"varint,200,opt,name=refusals,proto3" json:"refusals,omitempty"`
+	// The edition of the rules that it was requested under, if that is 5 or later. Event.job_edition proves it.
+	// An archive's record leaves it out, since version 3.1 faults a field that it does not know there.
+	Edition uint32 `protobuf:"varint,300,opt,name=edition,proto3" json:"edition,omitempty"`
+	// From edition 5, until the seal: how many of its rows were refused as OverWeight, up to max_voters.
+	OverWeight    uint32 `protobuf:"varint,301,opt,name=over_weight,json=overWeight,proto3" json:"over_weight,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -553,6 +558,20 @@ func (x *Job) GetRefusals() uint32 {
 	return 0
 }
 
+func (x *Job) GetEdition() uint32 {
+	if x != nil {
+		return x.Edition
+	}
+	return 0
+}
+
+func (x *Job) GetOverWeight() uint32 {
+	if x != nil {
+		return x.OverWeight
+	}
+	return 0
+}
+
 // Roll is how many may vote, as the registrar last said.
 type Roll struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -764,8 +783,10 @@ type JobSpec struct {
 	// The organiser knows that the weights may show how people voted.
 	VotesMayShow bool `protobuf:"varint,116,opt,name=votes_may_show,json=votesMayShow,proto3" json:"votes_may_show,omitempty"`
 	// The hash and size of a Details, which is attached to the request, and kept for the retention.
-	DetailsHash   []byte `protobuf:"bytes,117,opt,name=details_hash,json=detailsHash,proto3" json:"details_hash,omitempty"`
-	DetailsSize   uint32 `protobuf:"varint,118,opt,name=details_size,json=detailsSize,proto3" json:"details_size,omitempty"`
+	DetailsHash []byte `protobuf:"bytes,117,opt,name=details_hash,json=detailsHash,proto3" json:"details_hash,omitempty"`
+	DetailsSize uint32 `protobuf:"varint,118,opt,name=details_size,json=detailsSize,proto3" json:"details_size,omitempty"`
+	// Its requester may cancel it even after ballots, while it is open and short of its minimum.
+	MaySetAside   bool `protobuf:"varint,300,opt,name=may_set_aside,json=maySetAside,proto3" json:"may_set_aside,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1099,6 +1120,13 @@ func (x *JobSpec) GetDetailsSize() uint32 {
 		return x.DetailsSize
 	}
 	return 0
+}
+
+func (x *JobSpec) GetMaySetAside() bool {
+	if x != nil {
+		return x.MaySetAside
+	}
+	return false
 }
 
 // Question is a question as people see it. docs/cryptography.md says what
@@ -3419,6 +3447,8 @@ type Event struct {
 	// So many leaves just before this one are Bundled, so nothing else can be passed off as
 	// dropped history. A Bundled leaf leaves it out.
 	BundlesBefore uint64 `protobuf:"varint,107,opt,name=bundles_before,json=bundlesBefore,proto3" json:"bundles_before,omitempty"`
+	// Beside a Requested: the edition in force, if that is 5 or later. It is here, where version 3.1 passes over it.
+	JobEdition    uint32 `protobuf:"varint,300,opt,name=job_edition,json=jobEdition,proto3" json:"job_edition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3736,6 +3766,13 @@ func (x *Event) GetSigned() []*Signed {
 func (x *Event) GetBundlesBefore() uint64 {
 	if x != nil {
 		return x.BundlesBefore
+	}
+	return 0
+}
+
+func (x *Event) GetJobEdition() uint32 {
+	if x != nil {
+		return x.JobEdition
 	}
 	return 0
 }
@@ -5522,7 +5559,7 @@ var File_quorumglass_v1_records_proto protoreflect.FileDescriptor
 
 const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\n" +
-	"\x1cquorumglass/v1/records.proto\x12\x0equorumglass.v1\x1a\x19quorumglass/v1/eras.proto\x1a\x1aquorumglass/v1/rolls.proto\x1a\x19quorumglass/v1/rows.proto\"\xdb\b\n" +
+	"\x1cquorumglass/v1/records.proto\x12\x0equorumglass.v1\x1a\x19quorumglass/v1/eras.proto\x1a\x1aquorumglass/v1/rolls.proto\x1a\x19quorumglass/v1/rows.proto\"\x98\t\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12+\n" +
@@ -5552,7 +5589,10 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\x06stored\x18e \x03(\rR\x06stored\x124\n" +
 	"\bunlocked\x18f \x01(\v2\x18.quorumglass.v1.UnlockedR\bunlocked\x121\n" +
 	"\acarried\x18g \x01(\v2\x17.quorumglass.v1.CarriedR\acarried\x12\x1b\n" +
-	"\brefusals\x18\xc8\x01 \x01(\rR\brefusals\"i\n" +
+	"\brefusals\x18\xc8\x01 \x01(\rR\brefusals\x12\x19\n" +
+	"\aedition\x18\xac\x02 \x01(\rR\aedition\x12 \n" +
+	"\vover_weight\x18\xad\x02 \x01(\rR\n" +
+	"overWeight\"i\n" +
 	"\x04Roll\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\rR\x04size\x12\x18\n" +
 	"\arevoked\x18\x02 \x01(\rR\arevoked\x12\x1a\n" +
@@ -5561,7 +5601,7 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\aGateway\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x18\n" +
-	"\aaddress\x18\x03 \x01(\tR\aaddress\"\xaa\v\n" +
+	"\aaddress\x18\x03 \x01(\tR\aaddress\"\xcf\v\n" +
 	"\aJobSpec\x12\x14\n" +
 	"\x05title\x18\x01 \x01(\tR\x05title\x126\n" +
 	"\tquestions\x18\x02 \x03(\v2\x18.quorumglass.v1.QuestionR\tquestions\x12\x1c\n" +
@@ -5616,7 +5656,8 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\x0fweight_decimals\x18s \x01(\rR\x0eweightDecimals\x12$\n" +
 	"\x0evotes_may_show\x18t \x01(\bR\fvotesMayShow\x12!\n" +
 	"\fdetails_hash\x18u \x01(\fR\vdetailsHash\x12!\n" +
-	"\fdetails_size\x18v \x01(\rR\vdetailsSize\"\xd7\a\n" +
+	"\fdetails_size\x18v \x01(\rR\vdetailsSize\x12#\n" +
+	"\rmay_set_aside\x18\xac\x02 \x01(\bR\vmaySetAside\"\xd7\a\n" +
 	"\bQuestion\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12\x18\n" +
 	"\aoptions\x18\x02 \x03(\tR\aoptions\x12\x10\n" +
@@ -5852,7 +5893,7 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\x06refund\x18\x02 \x01(\x04R\x06refund\x1a:\n" +
 	"\x06Payout\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\fR\aaccount\x12\x16\n" +
-	"\x06amount\x18\x02 \x01(\x04R\x06amount\"\xf6\f\n" +
+	"\x06amount\x18\x02 \x01(\x04R\x06amount\"\x98\r\n" +
 	"\x05Event\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x129\n" +
 	"\trequested\x18\x02 \x01(\v2\x19.quorumglass.v1.RequestedH\x00R\trequested\x12-\n" +
@@ -5887,7 +5928,9 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\arefused\x18\xc8\x01 \x01(\v2\x17.quorumglass.v1.RefusedH\x00R\arefused\x12.\n" +
 	"\x06charge\x185 \x01(\v2\x16.quorumglass.v1.ChargeR\x06charge\x12.\n" +
 	"\x06signed\x18\x1e \x03(\v2\x16.quorumglass.v1.SignedR\x06signed\x12%\n" +
-	"\x0ebundles_before\x18k \x01(\x04R\rbundlesBeforeB\x06\n" +
+	"\x0ebundles_before\x18k \x01(\x04R\rbundlesBefore\x12 \n" +
+	"\vjob_edition\x18\xac\x02 \x01(\rR\n" +
+	"jobEditionB\x06\n" +
 	"\x04kind\"[\n" +
 	"\x06Charge\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\fR\aaccount\x12\x16\n" +

@@ -208,7 +208,7 @@ func (x *Breakdown) GetGroups() []string {
 	return nil
 }
 
-// Generation says that a voter number's passes of any lower generation cast no first ballot.
+// Generation says that a voter number's passes of any lower generation cast no first ballot, and in a job of edition 5 no change.
 // One whose low 16 bits are all set has no pass: the number is vacant, since its member has left.
 type Generation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`

@@ -197,7 +197,8 @@ func (x *Bundled) GetRoot() []byte {
 }
 
 // Refused shows that the ledger will never take some rows of a bundle, nor any others of their
-// passes. They are first ballots, without their digests. Edition 4 logs it before that bundle's Bundled.
+// passes and turns. They have no digests, and before edition 5 are first ballots.
+// Edition 4 logs it before that bundle's Bundled.
 type Refused struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	TimeMs        int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
@@ -415,7 +416,8 @@ func (x *TurnProof) GetPath() [][]byte {
 	return nil
 }
 
-// Trouble is why one of a job's gateways may have shut voters out.
+// Trouble is why one of a job's gateways may have shut voters out. From edition 5 the last may
+// have no gateway or URL, and only given_up: the ballots that the ledger refused as OverWeight.
 type Trouble struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Gateway []byte                 `protobuf:"bytes,1,opt,name=gateway,proto3" json:"gateway,omitempty"`

@@ -97,7 +97,7 @@ func (e *examination) checkBoxedFailure(c *check) {
 // checkMoves leaves to the replay what the turnout was at each.
 func (e *examination) checkMoves(c *check) {
 	spec := e.record.Spec()
-	earliest, latest := spec.CloseRange()
+	_, latest := spec.CloseRange()
 	since, closes := e.record.GetKeyed().GetTimeMs(), spec.GetClosesMs()
 	for i, move := range e.record.GetMoves() {
 		switch at, to := move.GetTimeMs(), move.GetClosesMs(); {
@@ -107,7 +107,7 @@ func (e *examination) checkMoves(c *check) {
 			c.find(BrokenRule, "move %d was made before the key or the last move, or after the close", i+1)
 		case to < at+intake.W.Milliseconds():
 			c.find(BrokenRule, "move %d gave voters less than %v of notice", i+1, intake.W)
-		case to > latest || (to < earliest && spec.GetChanges() > 0):
+		case to > latest || (to < e.record.EarliestFrom(closes) && spec.GetChanges() > 0):
 			c.find(BrokenRule, "move %d is to a close that the request does not allow", i+1)
 		case to < closes && records.TooFew(e.record.GetFinal().GetTurnout(), spec):
 			c.find(BrokenRule, "move %d closed early a poll that never had its minimum", i+1)
@@ -121,7 +121,7 @@ func (e *examination) checkBoxedSeal(c *check) {
 	spec, sealed, final := e.record.Spec(), e.record.GetSealed(), e.record.GetFinal()
 	carried, last := isVersion2(e.record), records.LoggedLastMoment(e.record)
 	switch closes, tooFew := e.record.ClosesMs(), records.TooFew(sealed.Turnout, spec); {
-	case sealed.TimeMs < closes:
+	case sealed.TimeMs < closes && !e.record.WasSetAside():
 		c.find(WrongSeal, "the poll was sealed %d ms before its close", closes-sealed.TimeMs)
 	case last < records.LastMoment(e.record, 0) || last > records.LatestSeal(e.record):
 		c.find(WrongSeal, "the seal's last moment is %d ms after the close, which the poll's window does not allow", last-closes)
@@ -151,6 +151,10 @@ func (e *examination) checkBoxedSeal(c *check) {
 	}
 	r := e.report
 	r.ShutOut, r.CountedAfterClose, r.Revoked = seal.Examine(e.record, nil), final.GetTurnout().GetAfterClose(), final.GetRoll().GetRevoked()
+	if e.record.WasSetAside() {
+		c.show("the poll was sealed when it was set aside")
+		return
+	}
 	c.show("the poll was sealed %d ms after its close; gateways in trouble: %d; ballots counted after the close: %d",
 		sealed.TimeMs-e.record.ClosesMs(), len(sealed.Troubles), r.CountedAfterClose)
 }

@@ -90,8 +90,8 @@ func (r *replay) checkMove() {
 	if r.moved > 0 {
 		from = r.record.Moves[r.moved-1].GetClosesMs()
 	}
-	switch earliest, _ := spec.CloseRange(); {
-	case to < earliest && !r.everybodyHasVoted():
+	switch {
+	case to < r.record.EarliestFrom(from) && !r.everybodyHasVoted():
 		r.check.find(BrokenRule, "move %d went before the earliest close, and not everybody had voted", r.moved+1)
 	case to < from && records.TooFew(r.turnout, spec):
 		r.check.find(BrokenRule, "move %d closed the poll early, before it had its minimum", r.moved+1)
@@ -129,9 +129,9 @@ func (r *replay) take(row evidence.TakenRow) {
 		r.check.find(BallotAdded, "%s is out of turn, or is more changes than the poll allows", ballotOf(row.Row))
 	case !records.Admits(spec, r.rollSize, row.Serial):
 		r.check.find(BallotAdded, "voter number %d was not on the roll", row.Serial)
-	case row.Turn > 0:
-	case row.Generation < r.generations[row.Serial]:
+	case r.record.NeedsCurrentPass(row.Turn) && row.Generation < r.generations[row.Serial]:
 		r.check.find(BallotAdded, "voter number %d voted with a pass that had been withdrawn", row.Serial)
+	case row.Turn > 0:
 	case r.turnout.Ballots >= spec.MaxVoters || r.census.Weight(row.Row) > spec.MaxWeight-r.turnout.Weight:
 		r.check.find(BrokenRule, "%s took the poll beyond its most voters or weight", ballotOf(row.Row))
 	}

@@ -34,8 +34,12 @@ type rowSite struct {
 }
 
 func withRowSite(t *testing.T, test func(*testing.T, *rowSite)) {
+	withSiteOfEdition(t, genesis.BoxEdition, test)
+}
+
+func withSiteOfEdition(t *testing.T, edition uint32, test func(*testing.T, *rowSite)) {
 	config := bubble.Config{Replicas: 3, Gateways: 2, Shards: 1, RoundTrip: 20 * time.Millisecond, Genesis: func(g *genesis.Genesis) {
-		g.Edition, g.Settings.MemberCharge = genesis.BoxEdition, 30_000
+		g.Edition, g.Settings.MemberCharge = edition, 30_000
 	}}
 	bubble.Run(t, config, func(t *testing.T, n *bubble.Network) {
 		test(t, &rowSite{n, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), ballot.NewChangeCode()})

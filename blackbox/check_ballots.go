@@ -45,7 +45,8 @@ func (c *checker) ballots(p *Poll, casts []*Cast) {
 		c.fail("P3: job %d has not %d different members", p.ID, p.N)
 	}
 	if job.Final.Failure != api.Failure_FAILURE_CANCELLED {
-		c.uncounted(p, slices.DeleteFunc(slices.Clone(casts), func(cast *Cast) bool {
+		keptOut := slices.ContainsFunc(casts, func(cast *Cast) bool { return !cast.Bad && !b.hasTurn(cast) && b.isFull(p, cast) })
+		c.uncounted(p, keptOut, slices.DeleteFunc(slices.Clone(casts), func(cast *Cast) bool {
 			return cast.Bad || cast.Again || b.hasTurn(cast) || b.revokes(cast) || b.isFull(p, cast) || !c.admits(p, cast.Serial)
 		}))
 	}
@@ -59,7 +60,7 @@ func sealsBy(p *Poll) int64 {
 }
 
 // uncounted judges the good ballots of voters who were not counted: P10, P17, P21, P22 and P38.
-func (c *checker) uncounted(p *Poll, lost []*Cast) {
+func (c *checker) uncounted(p *Poll, keptOut bool, lost []*Cast) {
 	end, found, shutOut := sealsBy(p), map[string][]string{}, 0
 	sealed, hasVanished := cmp.Or(p.Job.Sealed.GetTimeMs(), end), false
 	cameBack := c.works(p, end-tick, end) > 0 // so the outage did not outlast the seal
@@ -141,7 +142,7 @@ func (c *checker) uncounted(p *Poll, lost []*Cast) {
 	if p.Job.Stage == api.Stage_STAGE_COMPLETE {
 		c.warning(p, shutOut)
 	}
-	c.troubles(p, hasVanished)
+	c.troubles(p, hasVanished || keptOut) // one whom the cap kept out is given up too
 	disturbed := slices.ContainsFunc(slices.Concat(c.keepersNodes(p), c.Gateways), func(n string) bool { return c.faulty(n, p.Job.Requested.TimeMs-3000, sealed) })
 	if p.Job.Sealed.GetCutShort() && !disturbed && !p.Held {
 		c.fail("P21: job %d was cut short with no fault, under %s", p.ID, c.context(p.Close))

@@ -6,16 +6,12 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
-	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 )
 
-func TestBugAVoterWhoOutweighsTheRoomLeftCausesNoWarning(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
+func TestAVoterWhoOutweighsTheRoomLeftCausesAWarning(t *testing.T) {
 	bubble.Run(t, bubble.Config{Genesis: func(g *genesis.Genesis) { g.Edition = genesis.BoxEdition }}, func(t *testing.T, n *bubble.Network) {
 		spec := n.Spec(5 * time.Second)
 		spec.MaxVoters, spec.MaxWeight = 3, 4
@@ -26,7 +22,7 @@ func TestBugAVoterWhoOutweighsTheRoomLeftCausesNoWarning(t *testing.T) {
 				t.Fatalf("the setup went wrong: voter %d gets %v", serial, err)
 			}
 		}
-		if !New(poll.Result()).Full {
+		if New(poll.Result()).ShutOut == nil {
 			t.Error("half of the weight was turned away, and the result does not say so")
 		}
 	})

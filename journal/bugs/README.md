@@ -6,6 +6,8 @@ One file for each: how it showed, what caused it, the fix and its cost, and the 
 
 These are the [known issues](../../docs/known-issues.md), in its order.
 
+- [A removed member's link could still change its vote](ended-link-changes-its-vote.md)
+- [A member was turned away for their weight, and nothing warned](turned-away-with-no-warning.md)
 - [Faults across a close lose voters, or leave no warning](faults-across-a-close.md)
 - [A change from another device was lost unwarned](change-from-another-device.md)
 - [A voter with a ticket who falls silent early leaves no warning](silent-ticket-holder.md)
@@ -515,7 +517,6 @@ These have no test yet:
 - [The module agreed to any charge](module-paid-any-charge.md)
 - [A payment looked abandoned while its command was exiting](finished-payment-looked-abandoned.md)
 - [Heavier links shut other members out, and a withdrawn link was given](heavier-links-shut-members-out.md)
-- [A member was turned away for their weight, and nothing warned](turned-away-with-no-warning.md)
 - [A postal sheet, a price and a sound row were misread](three-small-misreadings.md)
 - [The module refused weights that a paid poll had listed](listed-weights-were-not-issued.md)
 - [A motion was carried by 1 to 4](motion-carried-by-its-opponents.md)

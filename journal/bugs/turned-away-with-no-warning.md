@@ -14,11 +14,11 @@
 
 **Test.** `TestACapBelowTheRollsWeightIsRefused`
 
-## A latecomer with no list: still open
+## A latecomer with no list
 
 **Cause.** The module gave a spare number a weight of 100, where 59 was left. Both libraries check the room only against a list, and ask for none if votes may show. A result is called full only if the turnout meets a cap exactly.
 
-These options were weighed by reading. None was built.
+These options were weighed by reading.
 
 | Option | Verdict |
 |---|---|
@@ -27,6 +27,12 @@ These options were weighed by reading. None was built.
 | Remember the first list in the program that made the poll | Covers only the module's `createPoll`, and would refuse the replacement of a link that was withdrawn elsewhere |
 | Warn from the poll's record | It is the same whether the heavy member was refused or a light one stayed away. To miss nothing, it would warn of most weighted polls |
 | Read the log's `Refused` leaves | Exact from edition 4, but nothing lists them by poll, so each result would read the whole network's log for the poll's length |
-| Count the refusals in the seal | The right fix: results and both audits would see it. It changes a signed format and the rules, and there was no time to do that safely |
+| Index those leaves by poll, and send them beside the record | A gateway could leave them out, archives would need a new file, and no tool of 3.1 would warn |
+| A new count in the seal | Both audits of 3.1 fault a milestone with a field that they do not know |
+| **Gateways count the voter as given up** | **Built.** It needs no edition, and every output of every version already warns of that. It also covers a voter who was refused on a stub, and so left no leaf |
+| **The ledger adds a `Trouble` that names no gateway** | **Built, for edition 5.** It outlives the gateways, and says why. Tools of 3.1 warn of it as of any other |
 
-**Test.** `TestBugAVoterWhoOutweighsTheRoomLeftCausesNoWarning` is expected to fail.
+**What is left.** Before edition 5 the warning says "given up", and not why. It is lost if every gateway that saw the refusal restarts more than a minute before the close.
+In edition 5 that holds only for a voter whose ballot never reached the ledger.
+
+**Tests.** `TestAResultWarnsOfAVoterWhomItsCapKeptOut` and `TestTheWarningOfTheCapOutlivesEveryGateway`. `TestBugRestartsLoseTheWarningOfTheCapInEdition4` is expected to fail.

@@ -368,6 +368,8 @@ export interface ShutOut {
   unreachable?: string[];
   given_up?: number;
   given_up_by?: string[];
+  /** From edition 5: the ballots that the poll's cap kept out. Their voters may be in given_up too. */
+  over_weight?: number;
   awaited?: number;
   awaited_by?: string[];
 }

@@ -59,6 +59,7 @@ async function audit(network, log, record, source, { quick, receipt }) {
   const poll = new Poll(network, log, record, source, version);
   const proved = await poll.proved().catch(() => {}); // the check of the log reports that
   restoreLeftInLine(record, proved);
+  poll.edition = proved?.events.requested.jobEdition ?? 0;
   const report = new Report();
   const run = (name, check) => report.check(name, () => check(poll, report));
 

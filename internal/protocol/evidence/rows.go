@@ -118,7 +118,7 @@ type Fate struct {
 	Withdrawn bool
 }
 
-// Revokes reports whether the passes of a generation can no longer cast a first ballot. One that
+// Revokes reports whether the passes of a generation have ended: see [api.Job.NeedsCurrentPass]. A ballot that
 // was counted earlier stays counted, and only a standing roll allows that: look at Turns first.
 func (f *Fate) Revokes(generation uint32) bool { return f.Withdrawn || generation < f.Generation }
 

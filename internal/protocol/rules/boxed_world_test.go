@@ -188,7 +188,7 @@ func (w *world) checkRows(j *api.Job) {
 	w.require(int(turnout.Ballots) == len(next) && turnout.Weight == weight && bytes.Equal(turnout.RowsDigest, digest), "job %d has the wrong turnout", j.Id)
 	w.require(turnout.Ballots <= spec.MaxVoters && weight <= spec.MaxWeight, "job %d has more than its sums have room for", j.Id)
 	if j.Sealed != nil {
-		w.require(j.Sealed.TimeMs >= j.ClosesMs() && bytes.Equal(j.Sealed.Turnout.RowsDigest, digest), "job %d was sealed early, or took a row since", j.Id)
+		w.require((j.Sealed.TimeMs >= j.ClosesMs() || j.WasSetAside()) && bytes.Equal(j.Sealed.Turnout.RowsDigest, digest), "job %d was sealed early, or took a row since", j.Id)
 	}
 	w.require(j.Closed == nil || (j.Sealed != nil && !records.TooFew(turnout, spec)), "job %d must not be decrypted", j.Id)
 	w.require(j.Closed != nil || len(j.Shares) == 0, "job %d took a share with no total", j.Id)

@@ -80,16 +80,24 @@ func (s *State) logRefusals(rows []*api.Row) {
 			list = &leaf.Revoked
 		case api.Reason_REASON_OVER_WEIGHT:
 			list = &leaf.OverWeight
+			s.noteOverWeight(s.open[row.Job])
 		default:
 			continue
 		}
 		if j := s.open[row.Job]; j.record.Refusals < j.record.Spec().MaxVoters+intake.MaxRows {
 			s.edit(j).Refusals++
-			*list = append(*list, &api.Row{Job: row.Job, Serial: row.Serial, Generation: row.Generation, Cell: row.Cell, Weight: row.Weight})
+			*list = append(*list, &api.Row{Job: row.Job, Serial: row.Serial, Generation: row.Generation, Turn: row.Turn, Cell: row.Cell, Weight: row.Weight})
 		}
 	}
 	if len(leaf.Revoked)+len(leaf.OverWeight) > 0 {
 		s.log(&api.Event{Kind: &api.Event_Refused{Refused: leaf}})
+	}
+}
+
+// noteOverWeight has a job's seal warn. Before edition 5 that rests on its gateways, which forget at a restart.
+func (s *State) noteOverWeight(j *openJob) {
+	if s.edition >= FifthEdition && j.record.OverWeight < j.record.Spec().MaxVoters {
+		s.edit(j).OverWeight++
 	}
 }
 
@@ -129,15 +137,18 @@ func (j *openJob) judgeRow(row *api.Row) api.Reason {
 		return api.Reason_REASON_INELIGIBLE
 	case row.Turn > 0 && !j.turns.Has(row.Serial, row.Turn-1):
 		return api.Reason_REASON_TOO_EARLY
-	case row.Turn > 0:
-		// The boxes have checked that it has its parent's pass. So it adds no weight, and a new link cannot freeze it.
-		return taken
-	case j.revoked.has(row.Serial) || (j.roll != nil && row.Generation < j.roll.generations[row.Serial]):
+	case j.record.NeedsCurrentPass(row.Turn) && j.hasRevoked(row):
 		return api.Reason_REASON_REVOKED
+	case row.Turn > 0: // the boxes have checked that it has its parent's pass, so it adds no weight
+		return taken
 	case turnout.Ballots >= spec.MaxVoters || j.census.Weight(row) > spec.MaxWeight-turnout.Weight:
 		return api.Reason_REASON_OVER_WEIGHT
 	}
 	return taken
+}
+
+func (j *openJob) hasRevoked(row *api.Row) bool {
+	return j.revoked.has(row.Serial) || (j.roll != nil && row.Generation < j.roll.generations[row.Serial])
 }
 
 // awaitRows readies a job that has its key, and is not sealed, to take rows.

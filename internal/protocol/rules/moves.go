@@ -37,7 +37,8 @@ func (s *State) planMove(signer []byte, move *api.Move, now int64) (plan, error)
 func (j *openJob) checkMove(signer []byte, move *api.Move, now int64) error {
 	const invalid = api.Reason_REASON_INVALID_JOB
 	record, spec := j.record, j.record.Spec()
-	switch earliest, latest := spec.CloseRange(); {
+	_, latest := spec.CloseRange()
+	switch earliest := record.EarliestMs(); {
 	case !bytes.Equal(signer, record.Requested.Requester):
 		return api.Refuse(api.Reason_REASON_NOT_ALLOWED, "only its requester may move the close of job %d", record.Id)
 	case spec.Version == 0:

@@ -17,6 +17,9 @@ func signedPart(w *rulespb.Write) *api.Signed {
 // logSignature gives a write's signature to the first of the leaves that it has
 // caused. Those of dealings and shares wait in the record for a leaf of them all.
 func logSignature(w *rulespb.Write, caused []*api.Event) {
+	if len(caused) > 0 && caused[0].GetSealed() != nil { // a cancellation's goes with the job's end
+		caused = caused[1:]
+	}
 	waits := w.GetWrite().GetDeal() != nil || w.GetWrite().GetGiveShare() != nil
 	// An amendment has the signatures that matter.
 	if w != nil && !waits && w.Write.GetAmend() == nil && len(caused) > 0 {

@@ -17,10 +17,16 @@ type Troubles struct {
 	GivenUpBy []string `json:"given_up_by,omitempty"`
 	Awaited   uint64   `json:"awaited,omitempty"`
 	AwaitedBy []string `json:"awaited_by,omitempty"`
+	// OverWeight counts the ballots that the poll's cap kept out, from edition 5. Their voters may be in GivenUp too.
+	OverWeight uint64 `json:"over_weight,omitempty"`
 }
 
 func troublesOf(sealed *api.Sealed) (t Troubles) {
 	for _, trouble := range sealed.GetTroubles() {
+		if len(trouble.Gateway) == 0 && trouble.Url == "" {
+			t.OverWeight += uint64(trouble.GivenUp)
+			continue
+		}
 		name := func(when bool, list *[]string) {
 			if when {
 				*list = append(*list, trouble.Url)
@@ -46,5 +52,8 @@ func (t Troubles) sentences() (sentences []string) {
 	say(t.Unreachable, "These gateways could not be reached at some time from a minute before the close")
 	say(t.GivenUpBy, "Voters who came in time and were given up, up to %d in all, at these gateways", t.GivenUp)
 	say(t.AwaitedBy, "Voters who were still awaited at the seal, up to %d in all, at these gateways", t.Awaited)
+	if t.OverWeight > 0 {
+		sentences = append(sentences, fmt.Sprintf("Ballots refused because the poll had reached its cap on voters or weight: %d.", t.OverWeight))
+	}
 	return sentences
 }

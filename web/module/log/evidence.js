@@ -132,7 +132,7 @@ export class Evidence {
 
   /** Reads the proof that came with a refusal. It shows "revoked" or "full" of this very pass, or nothing. */
   refusalOf({ poll, serial, generation = 0, group, weight, turn }, proof) {
-    const isOwn = (row) => String([row.job, row.serial ?? 0, row.generation ?? 0, row.cell ?? 0, row.weight, 0]) === String([poll, serial, generation, group, weight, turn]);
+    const isOwn = (row) => String([row.job, row.serial ?? 0, row.generation ?? 0, row.cell ?? 0, row.weight, row.turn ?? 0]) === String([poll, serial, generation, group, weight, turn]);
     const leaves = this.eras.events(proof).map(({ refused }) => refused ?? {});
     if (leaves.some(({ revoked }) => revoked?.some(isOwn))) return "revoked";
     return leaves.some(({ overWeight }) => overWeight?.some(isOwn)) ? "full" : undefined;
@@ -203,6 +203,7 @@ function assemble(id, all) {
   if (!isInOrder || events.length !== expected.length || !events.every((event, i) => event[expected[i]])) throw new Error(`these are not the milestones of poll ${id}`);
 
   const record = { id, leaf: Number(events[0].index), stage: course[passed.at(-1)], ...Object.fromEntries(expected.map((name, i) => [name, events[i][name]])) };
+  if (events[0].jobEdition) record.edition = events[0].jobEdition;
   addMoves(record, all);
   if (!record.final) return record;
   const { failure } = record.final;

@@ -107,6 +107,7 @@ function failureAllowed(poll, reached) {
     case "DecryptionTimeout":
       return reached === 4 && late && stalled;
     case "Cancelled":
+      if (poll.wasSetAside) return reached === 3 && !enoughBallots(poll) && final.timeMs < poll.closesMs && nobody;
       return reached <= 2 && poll.turnout.ballots === 0 && nobody;
     case "LedgerUnavailable":
       // A poll whose ballots went to boxes may lack some just because the ledger was out until its deadline.

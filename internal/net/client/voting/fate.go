@@ -132,7 +132,7 @@ func (d *delivery) fateFrom(ctx context.Context, g *client.Gateway) (fate, error
 		return fate{receipt: voter.Last}, nil
 	case voter.Turns > turn:
 		return byReceipt()
-	case turn == 0 && unvoted && voter.Revokes(d.stub.Credential.Generation):
+	case d.route.Request.NeedsCurrentPass(turn) && unvoted && voter.Revokes(d.stub.Credential.Generation):
 		return fate{revoked: true}, nil
 	case fates.EndedWithout(serial, turn):
 		return fate{}, nil

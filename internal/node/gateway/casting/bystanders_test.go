@@ -46,7 +46,7 @@ func TestRefusedBallotsCostNobodyElse(t *testing.T) {
 		for c, reason := range bad {
 			c.refused(reason)
 		}
-		p.sealedCleanly(1+voters, 0, prompt)
+		p.sealedWithOneTooHeavy(1+voters, 0, prompt)
 		if kept := r.metric(0, "line_ballots"); kept > 0 {
 			r.t.Errorf("%v ballots that were answered are still in hand", kept)
 		}

@@ -96,7 +96,7 @@ func TestJunkIsRefusedByNameAndHoldsNothing(t *testing.T) {
 			check()
 		}
 		r.stub(0, copied).end()
-		p.sealedCleanly(1, 0, prompt)
+		p.sealedWithOneTooHeavy(1, 0, prompt)
 	})
 }
 

@@ -205,7 +205,7 @@ func (f finder) find(ctx context.Context, record *api.Job, voters []awaited.Vote
 			if findings[i].receipt, err = f.receipt(ctx, who); err != nil {
 				return nil, err
 			}
-		case who.Turn == 0 && fate.Revokes(who.Generation):
+		case record.NeedsCurrentPass(who.Turn) && fate.Revokes(who.Generation):
 			findings[i].bar = api.Reason_REASON_REVOKED
 		case shown.Ended || record.Final != nil:
 			findings[i].bar = api.Reason_REASON_TOO_LATE

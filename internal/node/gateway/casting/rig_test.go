@@ -9,6 +9,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -176,6 +177,15 @@ func (p *poll) sealed(voters uint32, from, by time.Duration) []*api.Trouble {
 func (p *poll) sealedCleanly(voters uint32, from, by time.Duration) {
 	p.r.t.Helper()
 	if troubles := p.sealed(voters, from, by); troubles != nil {
+		p.r.t.Errorf("the seal warns of %v", troubles)
+	}
+}
+
+// sealedWithOneTooHeavy is sealedCleanly for a poll whose cap has kept out one voter, of whom alone it must warn.
+func (p *poll) sealedWithOneTooHeavy(voters uint32, from, by time.Duration) {
+	p.r.t.Helper()
+	troubles := p.sealed(voters, from, by)
+	if len(troubles) == 0 || slices.ContainsFunc(troubles, func(t *api.Trouble) bool { return t.GivenUp != 1 || t.Awaited > 0 || t.Absent || t.Unreachable }) {
 		p.r.t.Errorf("the seal warns of %v", troubles)
 	}
 }

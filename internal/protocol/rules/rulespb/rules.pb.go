@@ -1444,8 +1444,6 @@ type Counters struct {
 	JobsBeforeFourth uint64 `protobuf:"varint,200,opt,name=jobs_before_fourth,json=jobsBeforeFourth,proto3" json:"jobs_before_fourth,omitempty"`
 	// When edition 4 began, unless the network did so in it.
 	FourthEditionMs int64 `protobuf:"varint,201,opt,name=fourth_edition_ms,json=fourthEditionMs,proto3" json:"fourth_edition_ms,omitempty"`
-	// The jobs up to this number were requested before edition 5.
-	JobsBeforeFifth uint64 `protobuf:"varint,300,opt,name=jobs_before_fifth,json=jobsBeforeFifth,proto3" json:"jobs_before_fifth,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1546,13 +1544,6 @@ func (x *Counters) GetJobsBeforeFourth() uint64 {
 func (x *Counters) GetFourthEditionMs() int64 {
 	if x != nil {
 		return x.FourthEditionMs
-	}
-	return 0
-}
-
-func (x *Counters) GetJobsBeforeFifth() uint64 {
-	if x != nil {
-		return x.JobsBeforeFifth
 	}
 	return 0
 }
@@ -2310,7 +2301,7 @@ const file_quorumglass_rules_v1_rules_proto_rawDesc = "" +
 	"\x06losses\x18e \x03(\v2\".quorumglass.rules.v1.Amended.LossR\x06losses\x1a3\n" +
 	"\x04Loss\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x12\n" +
-	"\x04jobs\x18\x02 \x01(\x04R\x04jobs\"\xc3\x04\n" +
+	"\x04jobs\x18\x02 \x01(\x04R\x04jobs\"\x96\x04\n" +
 	"\bCounters\x12\x12\n" +
 	"\x04jobs\x18\x01 \x01(\x04R\x04jobs\x12\x16\n" +
 	"\x06leaves\x18\x02 \x01(\x04R\x06leaves\x12\x14\n" +
@@ -2321,8 +2312,7 @@ const file_quorumglass_rules_v1_rules_proto_rawDesc = "" +
 	"\x11second_edition_ms\x184 \x01(\x03R\x0fsecondEditionMs\x12\x18\n" +
 	"\abundles\x18d \x01(\x04R\abundles\x12-\n" +
 	"\x12jobs_before_fourth\x18\xc8\x01 \x01(\x04R\x10jobsBeforeFourth\x12+\n" +
-	"\x11fourth_edition_ms\x18\xc9\x01 \x01(\x03R\x0ffourthEditionMs\x12+\n" +
-	"\x11jobs_before_fifth\x18\xac\x02 \x01(\x04R\x0fjobsBeforeFifth\x1a(\n" +
+	"\x11fourth_edition_ms\x18\xc9\x01 \x01(\x03R\x0ffourthEditionMs\x1a(\n" +
 	"\x04Loss\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x0e\n" +
 	"\x02ms\x18\x02 \x01(\x03R\x02ms\x1aa\n" +

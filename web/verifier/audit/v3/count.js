@@ -75,8 +75,9 @@ export class Count {
 
     notAdded(turn === earlier.length && turn <= spec.changes, `voter number ${serial} had no turn ${turn} to take`);
     notAdded(serial < Math.max(spec.maxVoters, this.#roll.size), `voter number ${serial} is not on the roll`);
+    const mayBeOld = turn > 0 && this.#poll.edition < 5;
+    notAdded(mayBeOld || row.generation >= this.#roll.generationOf(serial), `voter number ${serial} voted with a pass that had been replaced`);
     if (turn > 0) return;
-    notAdded(row.generation >= this.#roll.generationOf(serial), `voter number ${serial} voted with a pass that had been replaced`);
     rule(this.turnout.ballots <= spec.maxVoters && this.turnout.weight <= spec.maxWeight, `voter number ${serial} took the poll beyond its cap`);
   }
 
@@ -109,7 +110,8 @@ export class Count {
     const { spec, record } = this.#poll;
     const before = (record.moves[number - 2] ?? spec).closesMs;
     rule(closesMs >= before || enoughBallots({ spec, turnout: this.turnout }), `move ${number} brought the close forward before there were enough ballots`);
-    rule(closesMs >= closeRange(spec).earliest || this.#everybodyVoted(), `move ${number} ended the poll early, before everybody had voted`);
+    const earliest = this.#poll.edition >= 5 && !spec.earliestCloseMs ? before : closeRange(spec).earliest;
+    rule(closesMs >= earliest || this.#everybodyVoted(), `move ${number} ended the poll early, before everybody had voted`);
   }
 
   #everybodyVoted() {

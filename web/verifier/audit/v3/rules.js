@@ -22,7 +22,8 @@ function checkMoves(poll) {
     const { number, timeMs, closesMs } = move;
     rule(record.keyed && timeMs >= before.timeMs && timeMs < before.closesMs, `move ${number} was made while the poll was not open to it`);
     rule(closesMs >= timeMs + leastNoticeMs, `move ${number} gave too little notice`);
-    rule(closesMs <= latest && (closesMs >= earliest || spec.changes === 0), `move ${number} is outside the request's range`);
+    const promised = poll.edition >= 5 && !spec.earliestCloseMs ? before.closesMs : earliest;
+    rule(closesMs <= latest && (closesMs >= promised || spec.changes === 0), `move ${number} is outside the request's range`);
     rule(closesMs >= before.closesMs || enoughBallots(poll), `move ${number} brought forward the close of a poll with too few ballots`);
     before = move;
   }

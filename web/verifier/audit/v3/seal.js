@@ -26,7 +26,7 @@ export function sealDigest({ record: { drawn, keyed, sealed } }) {
 export function checkSeal(poll) {
   const { sealed, final } = poll.record;
   const { timeMs, cutShort, planDigest, withheld, troubles } = sealed;
-  sealing(timeMs >= poll.closesMs, "the poll was sealed before its close");
+  sealing(timeMs >= poll.closesMs || poll.wasSetAside, "the poll was sealed before its close");
   const lastMoment = sealed.lastMomentMs || poll.sealsBy;
   const reserve = poll.sealsBy - poll.closesMs;
   sealing(lastMoment >= poll.sealsBy && lastMoment <= poll.closesMs + poll.spec.decryptWindowMs - reserve, "the poll's window does not allow the seal's last moment");
@@ -59,6 +59,7 @@ export function shutOut({ record: { sealed } }) {
     cutShort && "Time ran out before every gateway had cleared the poll.",
     naming("These gateways were down near the close:", troubles.filter(({ absent }) => absent)),
     naming("These gateways could not be reached near the close:", troubles.filter(({ unreachable }) => unreachable)),
-    ...troubles.map(({ url, givenUp, awaited }) => givenUp + awaited > 0 && `Voters that ${url} gave up: ${givenUp}; that it still awaited: ${awaited}.`),
+    ...troubles.map(({ url, givenUp, awaited }) => url && givenUp + awaited > 0 && `Voters that ${url} gave up: ${givenUp}; that it still awaited: ${awaited}.`),
+    ...troubles.map(({ url, givenUp }) => !url && `Ballots refused because the poll had reached its cap on voters or weight: ${givenUp}.`),
   ].filter(Boolean);
 }

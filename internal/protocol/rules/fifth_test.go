@@ -1,0 +1,104 @@
+package rules_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
+)
+
+func worldOfEdition(t failer, edition uint32) *world {
+	g := boxedGenesis()
+	g.Edition = edition
+	return boxedWorld(t, g)
+}
+
+func beginEdition(number uint32) *rulespb.Command {
+	return &rulespb.Command{Kind: &rulespb.Command_Edition{Edition: &rulespb.Edition{Number: number}}}
+}
+
+// acrossTheUpgrade brings one poll to its voting in edition 4, and another in edition 5.
+func (w *world) acrossTheUpgrade(spec func() *api.JobSpec) (old, fifth uint64) {
+	old = w.keyed(spec())
+	w.must(beginEdition(rules.FifthEdition))
+	return old, w.keyed(spec())
+}
+
+func TestAReplacedPassChangesNoVoteOfAPollOfEdition5(t *testing.T) {
+	w := worldOfEdition(t, rules.FourthEdition)
+	roll := w.must(w.write(keyOf("alice"), &api.Write{Action: &api.Write_MakeRoll{MakeRoll: &api.MakeRoll{Registrar: keyOf("registrar"), Size: 5}}})).Job
+	old, fifth := w.acrossTheUpgrade(func() *api.JobSpec {
+		spec := w.specV3()
+		spec.Roll, spec.Changes = roll, 2
+		return spec
+	})
+	w.expectVerdicts(w.bundle("a", rowOf(old, 0, 0), rowOf(fifth, 0, 0), rowOf(fifth, 1, 0)), "", "", "")
+	w.must(w.changeRoll("alice", raising(roll, 0, 0, 1)))
+	w.expectVerdicts(w.bundle("a", rowOf(old, 0, 1), rowOf(fifth, 0, 1), rowOf(fifth, 1, 1), rowOf(fifth, 0, 0)), "", "Revoked", "", "AlreadyVoted")
+	if refused := w.log[len(w.log)-2].GetRefused().GetRevoked(); len(refused) != 1 || refused[0].Turn != 1 {
+		t.Errorf("the log refuses %v", refused)
+	}
+	for id, want := range map[uint64]uint32{old: 0, fifth: rules.FifthEdition} {
+		if job := w.disk.job(id); job.Edition != want || w.log[job.Leaves[0]].JobEdition != want {
+			t.Errorf("poll %d is of edition %d, and its request of %d", id, job.Edition, w.log[job.Leaves[0]].JobEdition)
+		}
+	}
+}
+
+func TestAnExtensionExtendsThePromiseInEdition5(t *testing.T) {
+	w := worldOfEdition(t, rules.FourthEdition)
+	old, fifth := w.acrossTheUpgrade(func() *api.JobSpec {
+		spec := w.specV3()
+		spec.RollSize, spec.LatestCloseMs = 3, spec.ClosesMs+time.Hour.Milliseconds()
+		return spec
+	})
+	for _, id := range []uint64{old, fifth} {
+		w.expectVerdicts(w.bundle("a", rowOf(id, 0, 0), rowOf(id, 1, 0)), "", "")
+		w.must(w.move(id, 1, time.Hour))
+	}
+	w.pass(time.Minute, "a", "b")
+	w.must(w.move(old, 2, 5*time.Second))
+	w.expectRefusal(w.move(fifth, 2, 5*time.Second), "InvalidJob")
+	w.expectVerdicts(w.bundle("a", rowOf(fifth, 2, 0)), "")
+	w.must(w.move(fifth, 2, 5*time.Second))
+}
+
+func TestAPollIsSetAsideOnlyIfItSaidSoAndIsShort(t *testing.T) {
+	w := worldOfEdition(t, rules.FourthEdition)
+	spec := func(maySetAside bool) *api.JobSpec {
+		spec := w.specV3()
+		spec.MaySetAside = maySetAside
+		return spec
+	}
+	w.expectRefusal(w.request("alice", spec(true)), "Malformed")
+	w.must(beginEdition(rules.FifthEdition))
+	plain, enough, closed, short := w.keyed(spec(false)), w.keyed(spec(true)), w.keyed(spec(true)), w.keyed(spec(true))
+	w.expectVerdicts(w.bundle("a", rowOf(plain, 0, 0), rowOf(enough, 0, 0), rowOf(enough, 1, 0), rowOf(closed, 0, 0), rowOf(short, 0, 0)), "", "", "", "", "")
+	w.expectRefusal(w.cancel("alice", plain), "TooLate")
+	w.expectRefusal(w.cancel("alice", enough), "TooLate")
+	w.expectRefusal(w.cancel("bob", short), "NotAllowed")
+	w.must(w.cancel("alice", short))
+	if job := w.disk.job(short); !job.WasSetAside() || job.Sealed.Turnout.Ballots != 1 || job.Closed != nil || job.Payment.Refund != job.Spec().Fee {
+		t.Errorf("it ended as %v", job)
+	}
+	if end := w.log[len(w.log)-2]; end.GetFinal() == nil || len(end.Signed) != 1 {
+		t.Errorf("the cancellation is not signed in %v", end)
+	}
+	w.expectVerdicts(w.bundle("a", rowOf(short, 1, 0)), "TooLate")
+	w.passTo(closed, 0)
+	w.expectRefusal(w.cancel("alice", closed), "TooLate")
+}
+
+func TestASealOfEdition5CountsWhomTheCapKeptOut(t *testing.T) {
+	w := worldOfEdition(t, rules.FifthEdition)
+	id := w.keyed(w.specV3())
+	heavy := rowOf(id, 2, 0)
+	heavy.Weight = 19
+	w.expectVerdicts(w.bundle("a", rowOf(id, 0, 0), rowOf(id, 1, 0), heavy), "", "", "OverWeight")
+	w.passTo(id, time.Second, "a", "b")
+	if job := w.decrypt(id); len(job.Sealed.Troubles) != 1 || job.Sealed.Troubles[0].GivenUp != 1 || job.Sealed.Troubles[0].Gateway != nil || job.OverWeight != 0 {
+		t.Errorf("the seal has %v, and the record still counts %d", job.Sealed.Troubles, job.OverWeight)
+	}
+}
