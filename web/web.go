@@ -18,6 +18,7 @@ import (
 	"io/fs"
 	"net/http"
 	"path"
+	"regexp"
 	"strings"
 	"sync"
 
@@ -41,13 +42,29 @@ func Handler(briefGenesis, key []byte) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET "+StaticPath, Static())
 	given := map[string]any{"genesis": string(briefGenesis), "key": hex.EncodeToString(key)}
-	mux.Handle("GET /vote", lazily(func() *file { return page("vote", "'none'", given) }))
+	vote := lazily(func() *file { return page("vote", "'none'", given) })
+	mux.Handle("GET /vote", vote)
 	explorer := lazily(func() *file { return page("explorer", "'none'", nil) })
 	for _, pattern := range []string{"/{$}", "/polls/{id}", "/results/{id}", "/operators", "/operators/{identity}", "/network"} {
 		mux.Handle("GET "+pattern, explorer)
 	}
-	return mux
+	for _, pattern := range []string{"/polls/{id}/{$}", "/results/{id}/{$}", "/operators/{$}", "/network/{$}"} {
+		mux.HandleFunc("GET "+pattern, func(w http.ResponseWriter, r *http.Request) {
+			http.Redirect(w, r, strings.TrimSuffix(r.URL.EscapedPath(), "/"), http.StatusMovedPermanently)
+		})
+	}
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodGet && manglesVote.MatchString(r.URL.Path) {
+			vote(w, r)
+			return
+		}
+		mux.ServeHTTP(w, r)
+	})
 }
+
+// manglesVote matches a voting link to which a mail filter or an app has added a slash, or whose "#" it has
+// escaped. The path then holds the pass, so it must never be logged, nor redirected: proxies log headers.
+var manglesVote = regexp.MustCompile(`^/vote(/$|/?(#|%(25)*23))`)
 
 // Console serves the page of the organiser's console, whose site must also serve [Static].
 func Console() http.Handler {

@@ -53,6 +53,19 @@ func TestEncodingsAndCaching(t *testing.T) {
 	}
 }
 
+func TestMangledAddresses(t *testing.T) {
+	handler := Handler([]byte("{}"), nil)
+	page := get(handler, "/vote", nil).Body.String()
+	for _, target := range []string{"/vote/", "/vote%23qg3secret", "/vote/%23qg3secret&name=A%2FB", "/vote%2523qg3secret"} {
+		if response := get(handler, target, nil); response.Body.String() != page || response.Header().Get("Location") != "" {
+			t.Errorf("%s: got status %d, and not the voting page", target, response.Code)
+		}
+	}
+	if to := get(handler, "/results/1/", nil).Header().Get("Location"); to != "/results/1" {
+		t.Errorf("a result's address with a slash leads to %q", to)
+	}
+}
+
 func TestGivenDataCannotBecomeMarkup(t *testing.T) {
 	const markup = "</script><img>"
 	preview := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

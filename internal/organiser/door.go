@@ -1,6 +1,7 @@
 package organiser
 
 import (
+	"cmp"
 	"context"
 	"crypto/hmac"
 	"crypto/sha256"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 )
 
@@ -111,7 +113,11 @@ func (d *Door) Close() error { return d.desk.Close() }
 type Admission struct {
 	Title, Voter     string
 	Link, SecondLink string
+	holder           string
 }
+
+// Named returns one of its links as a button should have it.
+func (a Admission) Named(link string) string { return organising.NamedLink(link, a.holder) }
 
 // Admit returns a member's present links. The first account that asks for a link keeps it, whatever becomes of its address.
 // It gets no other, and no other account gets this one, until the organiser replaces the link.
@@ -151,7 +157,7 @@ func (d *Door) admit(c *client.Client, visitor Visitor, unvoted *lastNumber) (ad
 		if p.lacksLink(v) || (p.Issuing.replaces(v.Serial) && !p.Issuing.Entered) {
 			return ErrLinkWithdrawn
 		}
-		admission = Admission{Title: p.summary().Title, Voter: v.Label()}
+		admission = Admission{Title: p.summary().Title, Voter: v.Label(), holder: cmp.Or(v.Name, v.Email)}
 		admission.Link, admission.SecondLink = i.links(v)
 		return nil
 	})

@@ -17,6 +17,7 @@ import (
 	"github.com/skip2/go-qrcode"
 
 	"github.com/quorumglass/quorumglass/internal/count"
+	"github.com/quorumglass/quorumglass/internal/net/client/organising"
 )
 
 // formula finds where one could begin. In many countries a spreadsheet splits CSV at semicolons, even within our quotes.
@@ -120,7 +121,7 @@ func (d *Desk) WriteLetters(w io.Writer, id string, voters []Voter) error {
 	if err != nil {
 		return err
 	}
-	letters, err := template.New("").Funcs(template.FuncMap{"code": codeImage}).Parse(lettersHTML)
+	letters, err := template.New("").Funcs(template.FuncMap{"code": codeImage, "named": organising.NamedLink}).Parse(lettersHTML)
 	if err != nil {
 		return err
 	}

@@ -22,6 +22,17 @@ func TestTheConsoleSaysWhatIsSo(t *testing.T) {
 				o.Error(body)
 			}
 		},
+		"a mail's button has the voter's name, and its text a plain link": func(o *office) {
+			o.open()
+			i, err := o.issuer(o.id)
+			o.must(err)
+			var v Voter
+			v.Name = "Zoë #1 & Co."
+			m := i.fill(Text{Body: "{link}"}, v, "https://a.example/vote#one", "")
+			if m.Body != "https://a.example/vote#one" || !strings.Contains(m.HTML, `"https://a.example/vote#one&amp;name=Zo%C3%AB%20%231%20%26%20Co."`) {
+				o.Error(m.Body, m.HTML)
+			}
+		},
 		"a replacement that was never begun": func(o *office) {
 			o.open()
 			o.cut.Store(true)

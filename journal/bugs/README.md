@@ -120,6 +120,8 @@ These have no test yet:
 
 ## Mended
 
+- [A shared phone voted as another member](shared-phone-voted-as-another.md)
+- [Older browsers, no storage, a slow clock and escaped links kept voters out](odd-browsers-and-links.md)
 - [Mail and sign-in providers differ from what our tests assumed](providers-differ-from-our-mocks.md)
 - [The console stored a locked result in plain text](locked-result-in-plain-text.md)
 - [The sign-in site gave links to gateways that were dropped](sign-in-led-to-dropped-gateways.md)

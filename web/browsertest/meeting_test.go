@@ -113,6 +113,8 @@ func TestAMeeting(t *testing.T) {
 	keen.await("h1", "Adjourn")
 	keen.prefer("ar")
 	keen.click("#to-agenda")
+	keen.awaitScreen("agenda")
+	keen.do(chromedp.Reload())
 	keen.await("[dir=rtl] .agenda", "لقد صوّتّ")
 	wantAll(t, keen.text(".agenda"), "Buy the boathouse") // which this gateway has forgotten
 	keen.inspect("meeting-list-arabic")

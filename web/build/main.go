@@ -25,7 +25,8 @@ var bundles = []esbuild.EntryPoint{
 	{OutputPath: "console", InputPath: "pages/console/console.css"},
 }
 
-// oldestBrowsers have all that the voting page uses: modules in workers, and Object.hasOwn.
+// oldestBrowsers have modules in workers, and Object.hasOwn. esbuild lowers the syntax to theirs, but
+// adds no functions: those are in polyfill.js.
 var oldestBrowsers = []esbuild.Engine{
 	{Name: esbuild.EngineChrome, Version: "93"},
 	{Name: esbuild.EngineSafari, Version: "15.4"},
@@ -67,6 +68,7 @@ func bundle(web string) (map[string][]byte, error) {
 		Bundle:              true,
 		Format:              esbuild.FormatESModule,
 		Engines:             oldestBrowsers,
+		Inject:              []string{"pages/common/polyfill.js"},
 		Charset:             esbuild.CharsetUTF8,
 		MinifyWhitespace:    true,
 		MinifyIdentifiers:   true,

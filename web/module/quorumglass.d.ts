@@ -3,7 +3,7 @@
 /** Settles which network to believe. */
 export function connect(options: ConnectOptions): Promise<Network>;
 
-/** Says whom a pass claims to be for, unchecked. A pass is what follows "#" in a voting link. */
+/** Says whom a pass claims to be for, unchecked. A pass is what follows "#" in a voting link, up to any "&". */
 export function readPass(pass: string): Voter;
 
 /** Draws the secret with which a voter may change their vote. Only they must have it: the organiser knows their pass. */

@@ -22,7 +22,7 @@ export function preferredLanguage() {
 /** Changes the page's language, and leaves it as it was if the words do not arrive. */
 export async function speak(code) {
   try {
-    const fetchWords = async () => (await fetch(new URL(`${code}.json`, import.meta.url), { signal: AbortSignal.timeout?.(fetchTimeoutMs) })).json();
+    const fetchWords = async () => (await fetch(new URL(`${code}.json`, import.meta.url), { signal: AbortSignal.timeout(fetchTimeoutMs) })).json();
     words = code === "en" ? english : await fetchWords();
   } catch {
     return;

@@ -9,6 +9,10 @@ const main = document.querySelector("main");
 
 let network;
 let present;
+/** A screen that hides the present one until it is answered, and whether it is on view. */
+let covering;
+let isCovered = false;
+let drawBanner;
 let isWaitingForWords = false;
 /** What has been learnt since the screen was chosen, and the parts of it that show that. */
 const news = {};
@@ -49,8 +53,25 @@ function drawFrame() {
 export function show(name, screen) {
   if (name === "unreachable" && present?.name === name) return;
   present = { name, screen };
+  if (!isWaitingForWords && !(isCovered && mayCover())) draw();
+}
+
+/** Puts a screen in front of all others, or with none takes it away. What is behind carries on. */
+export function cover(screen) {
+  covering = screen;
   if (!isWaitingForWords) draw();
 }
+
+/** A ballot on its way stays in view, since its page must be kept open. */
+const isBusySending = () => isShowing("sending") || isShowing("retrying");
+const mayCover = () => Boolean(covering) && !isBusySending();
+
+/** Sets the function that makes the line above every screen. */
+export function setBanner(make) {
+  drawBanner = make;
+}
+
+export const banner = (isBrief) => drawBanner?.(isBrief);
 
 export const isShowing = (name) => present?.name === name;
 
@@ -78,11 +99,12 @@ const wayOut = ({ hall }) => hall?.address && h("a.button", { id: "to-agenda", h
 function draw() {
   if (!present) return;
   liveParts = [];
-  const [{ above, heading, lead }, ...contents] = present.screen();
+  isCovered = mayCover();
+  const [{ above, heading, lead }, ...contents] = isCovered ? covering() : present.screen();
   const h1 = h("h1", { tabindex: "-1" }, heading);
-  const mayLeave = news.hall && !isShowing("sending") && !isShowing("retrying");
-  fill(main, mayLeave && live(alsoOpen), h("div.stack.tight", above, h1, lead && h("p.lead", lead)), news.hall && live(cutOff), contents, mayLeave && live(wayOut));
-  main.dataset.screen = present.name;
+  const mayLeave = news.hall && !isBusySending() && !isCovered;
+  fill(main, mayLeave && live(alsoOpen), !isCovered && banner(), h("div.stack.tight", above, h1, lead && h("p.lead", lead)), news.hall && live(cutOff), contents, mayLeave && live(wayOut));
+  main.dataset.screen = isCovered ? "who" : present.name;
   document.title = `${h1.textContent} · Quorumglass`;
   scrollTo(0, 0);
   h1.focus({ preventScroll: true });

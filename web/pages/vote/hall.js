@@ -1,10 +1,12 @@
 // One link's way through the polls of a standing roll. Each has a booth, which the hall opens when that disturbs nobody.
 
 import { Booth } from "./booth.js";
+import { checkClock, now } from "./clock.js";
 import { setHall } from "./frame.js";
 import { agenda } from "./meeting.js";
 import { followWhileShown } from "./news.js";
-import { addressOf, Drawer, forgetPass, offeredPolls, rememberOffered, stateAt, withPastPolls } from "./storage.js";
+import { opening } from "./screens.js";
+import { addressOf, Drawer, offeredPolls, rememberOffered, stateAt, withPastPolls } from "./storage.js";
 
 /** @import { AgendaItem, Network, Poll, Voter } from "../../module/quorumglass.js" */
 
@@ -15,6 +17,7 @@ export class Hall {
   #network;
   #holder;
   #pass;
+  #person;
   /** @type {AgendaItem[] | undefined} */
   #items;
   /** The polls that this tab has shown, or listed as open. None takes over the page twice. @type {Set<number>} */
@@ -32,19 +35,18 @@ export class Hall {
    * @param {Network} network
    * @param {Voter} holder as the pass has it, with the roll's number for the poll's
    * @param {string} pass
+   * @param {import("./holder.js").Holder} person
    */
-  constructor(network, holder, pass) {
+  constructor(network, holder, pass, person) {
     this.#network = network;
     this.#holder = holder;
     this.#pass = pass;
+    this.#person = person;
   }
 
-  /**
-   * @param {Poll} [poll] the one that the address names, if any
-   * @param {boolean} [isRevisited]
-   */
-  async enter(poll, isRevisited) {
-    if (poll) this.#open(poll.id, { poll, isRevisited });
+  /** @param {Poll} [poll] the one that the address names, if any */
+  async enter(poll) {
+    if (poll) this.#open(poll.id, { poll });
     this.#draw();
     const onRetry = () => {
       this.#isCutOff = true;
@@ -55,7 +57,30 @@ export class Hall {
       [this.#items, this.#isCutOff] = [withPastPolls(this.#network, this.#holder.poll, items), false];
       this.#booth?.hear(items);
       this.#offer(isLive);
+      if (items.some(({ stage, opensMs }) => stage === "Voting" && opensMs > 0)) checkClock().then(() => this.#offer(isLive));
     });
+  }
+
+  /**
+   * Follows the address to the list or one of its polls, and reports whether it is such a one.
+   * @param {{poll: number, serial: number} | null} voter
+   */
+  goTo(voter) {
+    const isList = voter?.poll === this.#holder.poll;
+    if (voter?.serial !== this.#holder.serial || !(isList || this.#items?.some(({ id }) => id === voter.poll))) return false;
+    this.#leaveBooth();
+    history.replaceState(stateAt(history.state?.step), "");
+    if (!isList) {
+      this.#person.askIfShared();
+      this.#open(voter.poll, {});
+    }
+    this.#offer();
+    return true;
+  }
+
+  #leaveBooth() {
+    this.#booth?.leave();
+    this.#booth = undefined;
   }
 
   /**
@@ -66,29 +91,34 @@ export class Hall {
     const voting = (this.#items ?? []).filter(({ stage }) => stage === "Voting");
     const fresh = this.#due().filter(({ id }) => !this.#offered.has(id));
     if (fresh.some((item) => !this.#booth?.isBusy || (isLive && this.#booth.yieldsTo(item)))) {
-      this.#booth?.leave();
-      this.#booth = undefined;
+      this.#leaveBooth();
+      if (isLive) this.#person.askIfShared();
       this.#note(fresh.map(({ id }) => id));
       history.replaceState(stateAt(0), "", this.#addressOf(fresh.length === 1 ? fresh[0].id : this.#holder.poll));
       if (fresh.length === 1) this.#open(fresh[0].id, { isNew: isLive });
     }
     this.#draw();
     clearTimeout(this.#nextOpening);
-    const waitMs = Math.min(...voting.map(({ opensMs }) => opensMs - Date.now()).filter((ms) => ms > 0));
+    const waitMs = Math.min(...voting.map(({ opensMs }) => opensMs - now()).filter((ms) => ms > 0));
     if (waitMs < longestTimerMs) this.#nextOpening = setTimeout(() => this.#offer(true), waitMs);
   }
 
-  /** @type {(id: number, known: {poll?: Poll, isNew?: boolean, isRevisited?: boolean}) => void} */
+  /** @type {(id: number, known: {poll?: Poll, isNew?: boolean}) => void} */
   #open(id, known) {
     this.#note([id]);
     this.#boothPoll = id;
-    this.#booth = new Booth(this.#network, { ...this.#holder, poll: id }, this.#pass, { ...known, isInHall: true });
+    const onWithdrawn = () => {
+      this.#isWithdrawn = true;
+      this.#draw();
+    };
+    this.#booth = new Booth(this.#network, { ...this.#holder, poll: id }, this.#pass, { ...known, isInHall: true, onWithdrawn });
+    opening(); // the last poll's screen must not stay, with its buttons dead
     this.#booth.enter();
   }
 
   /** The polls that await this link's vote. */
   #due() {
-    return (this.#items ?? []).filter(({ id, stage, opensMs }) => !this.#isWithdrawn && stage === "Voting" && opensMs <= Date.now() && !this.#hasVoted(id));
+    return (this.#items ?? []).filter(({ id, stage, opensMs }) => !this.#isWithdrawn && stage === "Voting" && opensMs <= now() && !this.#hasVoted(id));
   }
 
   /** A booth learns this from its poll. The list has only the roll to go by. */
@@ -121,10 +151,6 @@ export class Hall {
     setHall({ address: this.#booth && this.#addressOf(this.#holder.poll), due, isCutOff: this.#isCutOff, isWithdrawn: this.#isWithdrawn });
     if (this.#booth) return;
     this.#checkLink();
-    const leave = () => {
-      forgetPass();
-      location.replace("/vote");
-    };
-    agenda(this.#items?.map((item) => ({ ...item, address: this.#addressOf(item.id), hasVoted: this.#hasVoted(item.id) })), leave);
+    agenda(this.#items?.map((item) => ({ ...item, address: this.#addressOf(item.id), hasVoted: this.#hasVoted(item.id) })), () => this.#person.leave());
   }
 }

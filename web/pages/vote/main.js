@@ -3,17 +3,21 @@ import { dropStrayTaps } from "../common/taps.js";
 import { Booth } from "./booth.js";
 import { isShowing, startFrame } from "./frame.js";
 import { Hall } from "./hall.js";
+import { Holder } from "./holder.js";
 import { preview } from "./preview.js";
 import * as screens from "./screens.js";
-import { addressOf, Drawer, forgetPass, readAddress, rememberLink, stateAt } from "./storage.js";
+import { addressOf, Drawer, forgetPass, readAddress, rememberLink, stateAt, voterInAddress } from "./storage.js";
 
 // The page came from the gateway, so it may as well bring the genesis, and save a request.
 const given = JSON.parse(document.getElementById("given").textContent);
 
 dropStrayTaps();
 
+// These are set once the page is using a pass, and once that is known to be a standing roll's.
+let person, hall;
+
 async function start() {
-  const { voter, pass } = readAddress();
+  const { voter, pass, opened } = readAddress();
   const [loaded] = performance.getEntriesByType("navigation");
   const roundTripMs = loaded && loaded.responseEnd - loaded.requestStart;
   // This gateway can be reached where the page came from, whatever URL it is listed at.
@@ -25,17 +29,28 @@ async function start() {
   const named = voter ?? holder;
   if (holder) rememberLink(holder);
   // Back may have led here from another voter's link at another gateway, of which this site knows nothing.
-  const isRevisited = loaded?.type === "back_forward" || history.state?.isRevisited;
+  const cameBack = loaded?.type === "back_forward";
+  const isRevisited = cameBack || history.state?.isRevisited;
   history.replaceState({ ...stateAt(history.state?.step), isRevisited }, "", addressOf(named));
   // The tab's pass may be for another voter than the one being looked up, or for another roll.
   if (!holder || holder.serial !== named.serial) return new Booth(network, named, null, { isRevisited }).enter();
   // The form does not wait for the prover. But it is fetched now, while this gateway is known to be up.
   network.prepare();
-  const hall = new Hall(network, holder, pass);
-  const onStandingRoll = (roll) => (roll.hasIssued(pass) ? hall.enter() : Promise.reject(new Refusal("Ineligible", `roll ${roll.id} has no such pass`)));
-  if (holder.poll === named.poll) return new Booth(network, holder, pass, { onStandingRoll }).enter();
+  const usePass = () => (person = new Holder(network, holder, opened, cameBack));
+  const enterHall = (poll) => {
+    person.watchForOthers(Boolean(opened) && !cameBack);
+    hall = new Hall(network, holder, pass, person);
+    return hall.enter(poll);
+  };
+  const onStandingRoll = (roll) => (roll.hasIssued(pass) ? enterHall() : Promise.reject(new Refusal("Ineligible", `roll ${roll.id} has no such pass`)));
+  if (holder.poll === named.poll) {
+    usePass();
+    return new Booth(network, holder, pass, { onStandingRoll }).enter();
+  }
   const poll = await network.poll(named.poll, { onRetry: screens.unreachable });
-  return poll.roll === holder.roll ? hall.enter(poll, isRevisited) : new Booth(network, named, null, { poll, isRevisited }).enter();
+  if (poll.roll !== holder.roll) return new Booth(network, named, null, { poll, isRevisited }).enter();
+  usePass();
+  return enterHall(poll);
 }
 
 function holderOf(pass) {
@@ -47,10 +62,13 @@ function holderOf(pass) {
   }
 }
 
-// Opening another voting link in this tab changes only the fragment.
-addEventListener("hashchange", () => location.reload());
+// Opening another voting link in this tab changes only the fragment. So does a move between
+// a roll's polls, which needs no reload: that would lose the pass where nothing can be stored.
+addEventListener("hashchange", () => hall?.goTo(voterInAddress()) || location.reload());
+// The browser may keep the whole page, and show it again to whoever presses Back.
+addEventListener("pagehide", ({ persisted }) => persisted && person?.ask());
 addEventListener("pageshow", ({ persisted }) => {
-  if (!persisted || !isShowing("counted")) return;
+  if (!persisted || hall || !isShowing("counted")) return;
   history.replaceState({ ...history.state, isRevisited: true }, "");
   location.reload();
 });

@@ -2,6 +2,7 @@
 
 import { facts, h, notice, quoted } from "../common/dom.js";
 import { canSay, say, sayDate, sayNumber } from "../common/say.js";
+import { now } from "./clock.js";
 import { isShowing, live, show, tell } from "./frame.js";
 
 /** @import { AgendaItem, QuestionResult, Result } from "../../module/quorumglass.js" */
@@ -10,14 +11,14 @@ import { isShowing, live, show, tell } from "./frame.js";
 /** @param {Entry} entry */
 function stateOf({ stage, opensMs, closesMs }) {
   if (stage === "Drawing" || stage === "KeyGen") return say("waiting");
-  if (stage === "Voting") return opensMs > Date.now() ? say("poll.opens", { date: sayDate(opensMs) }) : `${say("poll.closes")}: ${sayDate(closesMs)}`;
+  if (stage === "Voting") return opensMs > now() ? say("poll.opens", { date: sayDate(opensMs) }) : `${say("poll.closes")}: ${sayDate(closesMs)}`;
   return say(stage === "Complete" ? "result" : stage === "Failed" ? "failed" : "counting");
 }
 
 /** @type {(entry: Entry, isWithdrawn?: boolean) => HTMLElement} */
 function line(entry, isWithdrawn) {
   const { id, title, stage, opensMs, address, hasVoted } = entry;
-  const isDue = stage === "Voting" && opensMs <= Date.now() && !hasVoted && !isWithdrawn;
+  const isDue = stage === "Voting" && opensMs <= now() && !hasVoted && !isWithdrawn;
   return h("li", h("a.card.stack.tight", { href: address },
     h("strong", quoted(title || say("poll.numbered", { poll: String(id) }))),
     h("span.muted.small", stateOf(entry), hasVoted && ` · ${say("agenda.voted")}`),

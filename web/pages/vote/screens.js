@@ -5,7 +5,8 @@ import { digits, download, facts, h, notice, quoted } from "../common/dom.js";
 import { canSay, say, sayDate } from "../common/say.js";
 import { answerList, ballotForm } from "../form/form.js";
 import { changeCard, changingNotice, unseenOffer } from "./changing.js";
-import { live, show } from "./frame.js";
+import { now } from "./clock.js";
+import { banner, live, show } from "./frame.js";
 import { resultCard } from "./meeting.js";
 import { isFinal, wordsFor } from "./refusals.js";
 import { addressOf } from "./storage.js";
@@ -19,7 +20,7 @@ const settleMs = 500;
 const eyebrow = (text) => h("p.eyebrow", text);
 const titleOf = (poll) => quoted(poll.title || say("poll.numbered", { poll: String(poll.id ?? "") }));
 const pollLink = (id, key) => h("a.button", { href: `/results/${id}` }, say(key));
-const dock = (status, button) => h("div.dock", h("p", status), button);
+const dock = (status, ...contents) => h("div.dock", h("p", status), contents);
 const whyFailed = ({ failure, shutOut }) => say(canSay(`failed.${failure}`) ? `failed.${failure}` : "failed.network") + (shutOut ? ` ${say("result.shutOut")}.` : "");
 const notCast = (poll, isChange) => say(poll.isPreview ? "preview" : isChange ? "change.notCast" : "notCast");
 
@@ -42,9 +43,9 @@ function organiserOf({ organiser, contact } = {}) {
 /** What a voter must know of when their ballot can come. */
 function timing({ stage = "Voting", opensMs, closesMs, earliestCloseMs, moves = [] }) {
   if (stage !== "Voting") return notice("warn", say("refused.TooLate"));
-  const isAnyTime = earliestCloseMs <= Math.max(Date.now(), opensMs);
+  const isAnyTime = earliestCloseMs <= Math.max(now(), opensMs);
   return [
-    opensMs > Date.now() && notice("warn", say("refused.TooEarly"), say("poll.opens", { date: sayDate(opensMs) })),
+    opensMs > now() && notice("warn", say("refused.TooEarly"), say("poll.opens", { date: sayDate(opensMs) })),
     moves.length > 0 && notice("warn", say("poll.moved"), say("poll.moved.text", { date: sayDate(closesMs) })),
     earliestCloseMs < closesMs && notice("plain", isAnyTime ? say("poll.voteNow") : say("poll.voteBy", { date: sayDate(earliestCloseMs) }), say(isAnyTime ? "poll.voteNow.text" : "poll.voteBy.text")),
   ];
@@ -55,6 +56,10 @@ const outcome = ({ hall, result, isCounting, isLocked }) => hall && (result ? re
 
 export function unreachable() {
   show("unreachable", () => [{ heading: say("refused.Unavailable") }, notice("busy", say("stillTrying"), say("checkConnection")), live(unseenOffer)]);
+}
+
+export function opening() {
+  show("opening", () => [{ heading: say("opening") }]);
 }
 
 export function aboutToOpen(poll) {
@@ -103,9 +108,9 @@ export function review(poll, answers, ballot, { cast, change, challenge, doubt, 
     return [
       { above: eyebrow(say("review.step")), heading: say("review"), lead: say(changesLeft > 0 ? "review.changeable" : "review.text", { changesLeft }) },
       doubt && notice("warn", say(doubt === "first" ? "notCast" : "change.notCast"), say(doubt === "first" ? "change.first" : "change.overtaken")),
-      live(({ poll: latest = poll }) => (doubt === "first" && latest.closesMs <= Date.now() ? notice("warn", say("refused.TooLate")) : timing(latest))),
+      live(({ poll: latest = poll }) => (doubt === "first" && latest.closesMs <= now() ? notice("warn", say("refused.TooLate")) : timing(latest))),
       h("div.card.stack", h("h2", titleOf(poll)), answerList(poll.questions, answers)),
-      dock(notCast(poll, changesLeft < poll.changes), button),
+      dock(notCast(poll, changesLeft < poll.changes), banner(true), button),
       h("button.wide", { id: "change", onclick: change }, say("review.change")),
       doubt === "overtaken" && h("button.wide", { id: "keep", onclick: keep }, say("change.keep")),
       ballot && folded(say("review.doubt"),
@@ -146,7 +151,8 @@ const saveReceipt = (poll, { serial, turn, file }) => download(`poll-${poll.id}-
 export const isGood = (kind) => kind === "counted" || kind === "found";
 
 /** If this is not the ballot of the voter's latest answers, the kind is "used", "replaced", "unchanged" or "unsent".
- * It is "stands" if it is too late to begin a change, and "earlier" if the reader may be another voter. */
+ * It is "stands" if it is too late to begin a change, and "earlier" if the reader may be another voter.
+ * It is "relinked" if a link that this one replaced cast it, and "withdrawn" if this link can no longer change it. */
 export function receipt(kind, poll, { serial, turn, countedMs, fingerprint: hex, file }, { offer, isInHall }) {
   const save = () => saveReceipt(poll, { serial, turn, file });
   const address = location.origin + addressOf({ poll: poll.id, serial });

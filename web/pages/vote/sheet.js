@@ -10,6 +10,7 @@ import { newDraft } from "../form/form.js";
  */
 
 export class Sheet {
+  /** @type {import("./storage.js").Drawer | undefined} */
   #drawer;
   /** @type {State} The turn is that of the ballot which the draft is for. */
   #state;
@@ -38,13 +39,13 @@ export class Sheet {
   /** Its turn is not known, so until this device hands in a ballot, no receipt is its own. @param {Poll} poll */
   castUnseen({ changes }) {
     this.keepUnseen(this.unseen && { ...this.unseen, castMs: Date.now() });
-    this.#drawer.writeBegun(changes + 1);
+    this.#drawer?.writeBegun(changes + 1);
   }
 
   /** Keeps a change's answers for a link that has not voted. */
   makeFirst() {
     this.#write({ ...this.#state, turn: 0, unseen: undefined });
-    this.#drawer.writeBegun(undefined);
+    this.#drawer?.writeBegun(undefined);
   }
 
   get isTouched() {
@@ -69,14 +70,14 @@ export class Sheet {
   /** Saves what the voter has done. That a change was begun outlasts the tab, since its old receipt does. */
   touch() {
     this.#write({ ...this.#state, isTouched: true });
-    if (this.#state.turn) this.#drawer.writeBegun(this.#state.turn);
+    if (this.#state.turn) this.#drawer?.writeBegun(this.#state.turn);
   }
 
   /** Gives the answers up to a ballot. What it returns takes them back. */
   handIn() {
     const before = { ...this.#state, unseen: undefined };
     this.#write({});
-    this.#drawer.writeBegun(before.turn || undefined);
+    this.#drawer?.writeBegun(before.turn || undefined);
     return () => this.#write(before);
   }
 
@@ -85,15 +86,20 @@ export class Sheet {
     this.#write({ isTouched: this.isTouched || undefined });
   }
 
+  /** Leaves what is saved to the next sheet for this poll. */
+  detach() {
+    this.#drawer = undefined;
+  }
+
   /** For a voter who has chosen to keep their last ballot. */
   abandon() {
     this.#write({});
-    this.#drawer.writeBegun(undefined);
+    this.#drawer?.writeBegun(undefined);
   }
 
   /** Whether this device has begun a change that a receipt does not show. @param {Receipt} receipt */
   hasChangeAfter({ turn = 0 }) {
-    return this.#drawer.readBegun() > turn;
+    return (this.#drawer?.readBegun() ?? 0) > turn;
   }
 
   /** Says why a receipt is not that of the voter's latest answers, unless it is. @param {Receipt} receipt */
@@ -105,6 +111,6 @@ export class Sheet {
   /** @param {State} state */
   #write(state) {
     this.#state = state;
-    this.#drawer.writeSheet(state);
+    this.#drawer?.writeSheet(state);
   }
 }

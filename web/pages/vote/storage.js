@@ -10,6 +10,7 @@ const languageKey = "quorumglass/language";
 const parentsKey = "quorumglass/parents";
 const mostPastPolls = 50;
 const mostParents = 8;
+const mostSeenLinks = 20;
 const addressPattern = /^(\d{1,15})\/(\d{1,9})$/;
 
 /** Storage throws when it is full or turned off. The page then makes do without. */
@@ -37,16 +38,26 @@ function voterAt(address) {
   return match && { poll: Number(match[1]), serial: Number(match[2]) };
 }
 
-/** Returns the tab's pass and the voter in the address, and moves a pass out of the address bar. */
+/** Some mail filters and apps escape a link's "#", which puts the rest of it in the path. */
+function fragmentOfAddress() {
+  const escaped = /^\/vote\/?%(?:25)*23(.*)/.exec(location.pathname)?.[1];
+  return escaped ? escaped.replace(/%(?:25)*(26|3D)/gi, (_, code) => decodeURIComponent(`%${code}`)) : location.hash.slice(1);
+}
+
+/** Returns the tab's pass and the voter in the address, and moves a pass out of the address bar. With a link that has just been opened, it gives {name} too. */
 export function readAddress() {
-  const fragment = location.hash.slice(1).replace(/^(qg[\w-]+).*/, "$1"); // a sentence or a mail program may add to a link
+  const fragment = fragmentOfAddress();
   const voter = voterAt(fragment);
   if (voter || !fragment) return { voter: successor() ?? voter, pass: attempt(() => sessionStorage.getItem(passKey)) };
-  keepPass(fragment);
+  const pass = fragment.replace(/^(qg[\w-]+).*/, "$1"); // a sentence or a mail program may add to a link
+  keepPass(pass);
   attempt(() => sessionStorage.removeItem(offeredKey));
   history.replaceState(null, "", "/vote");
-  return { voter: null, pass: fragment };
+  return { voter: null, pass, opened: { name: new URLSearchParams(fragment).get("name") } };
 }
+
+/** Returns the voter that the address names, unless it has a pass, or is left from an earlier link. */
+export const voterInAddress = () => (successor() ? null : voterAt(location.hash.slice(1)));
 
 /** Back must not lead from the tab's latest link to the receipt of an earlier one. If it has, this returns the latest's voter. */
 function successor() {
@@ -104,6 +115,62 @@ export function chosenLanguage() {
 
 export function rememberLanguage(code) {
   attempt(() => localStorage.setItem(languageKey, code));
+}
+
+/** The last few links of one roll that this device has opened, and what it knows of one of them. Only a name that was typed outlasts the tab. */
+export class SeenLinks {
+  #key;
+  #serial;
+
+  constructor(network, roll, serial) {
+    [this.#key, this.#serial] = [`quorumglass/links/${network.id}/${roll}`, serial];
+  }
+
+  #all(storage) {
+    return attempt(() => JSON.parse(window[storage].getItem(this.#key))) ?? [];
+  }
+
+  #own(storage) {
+    return this.#all(storage).find(({ serial }) => serial === this.#serial);
+  }
+
+  #note(storage, more) {
+    const others = this.#all(storage).filter(({ serial }) => serial !== this.#serial);
+    store(storage, this.#key, [{ ...this.#own(storage), ...more, serial: this.#serial }, ...others].slice(0, mostSeenLinks));
+  }
+
+  /** Returns {name, openedMs, isInDoubt}, as far as they are known. */
+  read() {
+    return { ...this.#own("localStorage"), ...this.#own("sessionStorage") };
+  }
+
+  open(name) {
+    this.#note("sessionStorage", { openedMs: Date.now(), isInDoubt: undefined, ...(name && { name }) });
+  }
+
+  /** Tells the device's other tabs, and its later ones. */
+  leaveTrace() {
+    this.#note("localStorage", { openedMs: Date.now() });
+  }
+
+  /** That the page has asked who is voting must outlast a reload. */
+  keepDoubt(isInDoubt) {
+    this.#note("sessionStorage", { isInDoubt });
+  }
+
+  keepName(name) {
+    if (name || this.#own("localStorage")) this.#note("localStorage", { name });
+    this.#note("sessionStorage", { name });
+  }
+
+  hasOthers() {
+    return this.#all("localStorage").some(({ serial }) => serial !== this.#serial);
+  }
+
+  /** Calls back when another tab opens a link of the roll. */
+  watch(callback) {
+    addEventListener("storage", ({ key }) => key === this.#key && callback());
+  }
 }
 
 /** A Drawer holds one voter's draft until it is cast, the {ballot, tickets} until that is answered, and then the {receipt}. A change waits beside the last receipt. */

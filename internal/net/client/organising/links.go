@@ -1,6 +1,7 @@
 package organising
 
 import (
+	"net/url"
 	"strings"
 
 	"github.com/quorumglass/quorumglass/internal/net/client"
@@ -13,6 +14,19 @@ const VotePath = "/vote#"
 // Link returns the link that opens a pass on a gateway's page.
 func Link(gateway string, pass client.Pass) string {
 	return strings.TrimRight(gateway, "/") + VotePath + pass.Text()
+}
+
+// NamedLink adds the holder's name to a link, for the voting page to show. Like the pass it is in the fragment, so no
+// server gets it. It is for buttons and QR codes: a link that is given as text may go to a program, and stays plain.
+func NamedLink(link, name string) string {
+	const longest = 60 // as much as the page shows
+	if letters := []rune(name); len(letters) > longest {
+		name = string(letters[:longest])
+	}
+	if name == "" || !strings.Contains(link, VotePath) {
+		return link
+	}
+	return link + "&name=" + strings.ReplaceAll(url.QueryEscape(name), "+", "%20")
 }
 
 // Links returns a pass's link, and a second for when that one's gateway is

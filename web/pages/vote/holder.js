@@ -1,0 +1,102 @@
+// Whose link the page is using. Every screen says so, and where a device may have changed hands
+// the page asks before it shows more. A name comes from the link or is typed, and never leaves the device.
+
+import { h, notice, quoted } from "../common/dom.js";
+import { say, sayDate } from "../common/say.js";
+import { cover, setBanner } from "./frame.js";
+import { forgetPass, SeenLinks } from "./storage.js";
+
+/** @import { Network, Voter } from "../../module/quorumglass.js" */
+
+const longestName = 60;
+
+export class Holder {
+  #serial;
+  #seen;
+  /** @type {string | undefined} */
+  #name;
+  #isStanding = false;
+
+  /**
+   * @param {Network} network
+   * @param {Pick<Voter, "poll" | "serial">} voter as the pass has it, with the roll's number for the poll's
+   * @param {{name?: string}} [opened] if the link itself has just been opened
+   * @param {boolean} [cameBack] whether Back led here, perhaps from another voter's link at another gateway, of which this site knows nothing
+   */
+  constructor(network, { poll, serial }, opened, cameBack) {
+    this.#serial = serial;
+    this.#seen = new SeenLinks(network, poll, serial);
+    const name = opened?.name && [...opened.name].slice(0, longestName).join("");
+    if (opened) this.#seen.open(name);
+    this.#name = name || this.#seen.read().name;
+    setBanner((/** @type {boolean} */ isBrief) => this.#banner(isBrief));
+    if (cameBack || this.#seen.read().isInDoubt) this.ask();
+  }
+
+  /** A page cannot know of links that were opened at another gateway's site, so anybody may give a name. @param {boolean} isBrief */
+  #banner(isBrief) {
+    if (this.#name) return h("p.holder", h("strong", quoted(this.#name)), " · ", this.#number());
+    const onclick = () => cover(() => this.#askForName(true));
+    return h("p.holder", h("strong", this.#number()), this.#isStanding && !isBrief && h("button", { id: "add-name", onclick }, say("holder.addName")));
+  }
+
+  #number() {
+    return say("holder.number", { serial: String(this.#serial) });
+  }
+
+  /** For a standing link, which stays in the page from one poll to the next. @param {boolean} isJustOpened */
+  watchForOthers(isJustOpened) {
+    this.#isStanding = true;
+    if (isJustOpened) this.#seen.leaveTrace();
+    // Opening a link says who is voting. But later a bare number would not tell its holder from the others.
+    if (!isJustOpened) this.askIfShared();
+    else if (!this.#name && this.#seen.hasOthers()) cover(() => this.#askForName());
+    this.#seen.watch(() => this.askIfShared());
+    document.addEventListener("visibilitychange", () => document.hidden && this.askIfShared());
+  }
+
+  askIfShared() {
+    if (this.#seen.hasOthers()) this.ask();
+  }
+
+  ask() {
+    this.#seen.keepDoubt(true);
+    cover(() => {
+      const { openedMs } = this.#seen.read();
+      const onclick = () => {
+        this.#seen.keepDoubt(undefined);
+        cover();
+      };
+      return [
+        { heading: say("who"), lead: say("who.text") },
+        !this.#name && notice("warn", say("who.unnamed"), openedMs && say("who.opened", { date: sayDate(openedMs) })),
+        h(this.#name ? "button.primary" : "button.wide", { id: "it-is-me", onclick }, h("span", say("who.me"), " ", this.#name ? quoted(this.#name) : this.#number())),
+        notice("plain", say("who.other"), say("who.other.text")),
+        h("button.wide", { id: "leave", onclick: () => this.leave() }, say("who.leave")),
+      ];
+    });
+  }
+
+  /** @param {boolean} [isOptional] */
+  #askForName(isOptional) {
+    const field = /** @type {HTMLInputElement} */ (h("input", { id: "given-name", required: true, pattern: ".*\\S.*", maxlength: longestName, autocomplete: "off", dir: "auto" }));
+    /** @param {Event} event */
+    const onsubmit = (event) => {
+      event.preventDefault();
+      this.#name = field.value.trim();
+      this.#seen.keepName(this.#name);
+      cover();
+    };
+    return [
+      { heading: say("who"), lead: say("who.name.text") },
+      h("form.card.stack", { onsubmit }, h("label.field", say("who.name"), field), h("button.primary", say("who.go"))),
+      isOptional && h("button.wide", { onclick: () => cover() }, say("who.noName")),
+    ];
+  }
+
+  leave() {
+    forgetPass();
+    this.#seen.keepName(undefined);
+    location.replace("/vote");
+  }
+}
