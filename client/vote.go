@@ -197,7 +197,7 @@ func (n *Network) makeBallot(ctx context.Context, pass inner.Pass, o order, earl
 		err = earlier.movedOn
 	}
 	if err == nil && !earlier.firstTried.IsZero() {
-		err = n.voter.CheckMeant(ctx, poll.Job, earlier.firstTried)
+		err = n.voter.CheckMeant(ctx, poll, earlier.firstTried)
 	}
 	if err != nil {
 		return nil, nil, err

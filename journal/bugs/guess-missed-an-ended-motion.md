@@ -6,13 +6,20 @@
 
 **Cause.** A guess from an old list was held only against the polls that were unsealed when a fresh list came.
 
-**Fix.** It is held against each poll that was open when it was made. A gateway lists those whose end it saw. That alone failed when the gateway was restarted to heal it, so the requester's last 50 polls are read too, if that can be done in half of the grace.
+**First fix.** It was held against each poll that was open when it was made, as far as a gateway had seen those end. That failed when the gateway was restarted to heal it, so the requester's last 50 polls were read too, for half of the grace.
+That still missed another account's motion, and any motion if the read ran out of time. So a guess stood when nothing was known.
 
-**Cost.** One more read of the ledger for each vote that was guessed in an outage.
+**Fix.** Replicas list every poll of a roll that has been unsealed since a time. Only the stub is sent until one gateway has given that list whole, however long that takes, and a second has half of the grace to add to it.
+The ballot goes only if no other was open *at the guess*. "Exactly one poll since then" was the first proposal, and would refuse good votes whenever the next motion is scheduled or opens.
 
-**Left.** After such a restart, a motion that another account requested on the roll is still missed: `TestBugARestartHidesAnotherAccountsMotionThatEndedUnseen`. So is any, if that read runs out of time. The ledger lists no polls by roll, and each voter would have to fetch the proof of every poll that had just ended.
+A vote that is run again, after a first try that reached nobody, had the same hole with no cut at all: its motion had ended, and a long poll was the only open one. It is now a guess as of that first try.
 
-**Tests.** `TestAVoteForAMotionThatEndedUnseenGoesToNoOther`, `TestARestartHidesNoMotionThatEndedUnseen`
+**Cost.** One read of the ledger for each vote that was guessed.
+
+**Left.** A list has no proof that it is whole, so a voter who reaches only a liar can be misled. Nodes of 3.1 cannot give one, and beside them the first fix applies, with no limit on its time.
+The JavaScript module and the page guess nothing: a program names its poll, and the page shows the question.
+
+**Tests.** `TestAVoteForAMotionThatEndedUnseenGoesToNoOther`, `TestARestartHidesNoMotionOfAnotherAccount`, `TestAGuessIsNotUploadedOnAListThatIsCutShort`, `TestAVoteRunAgainAfterItsMotionHasEndedGoesToNoOther`
 
 ## The same cut lost changes at the sound gateway
 

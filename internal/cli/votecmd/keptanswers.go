@@ -106,7 +106,7 @@ func (b *booth) request(ctx context.Context) (*api.Job, error) {
 func (b *booth) firstAnswerStands(ctx context.Context, data []byte) error {
 	ctx, cancel := b.Limit(ctx)
 	defer cancel()
-	if last, err := voting.New(b.client).Receipt(ctx, b.id, b.pass.Serial); err == nil && last.GetRow().GetRow().GetTurn() >= uint32(b.turn) {
+	if last, err := b.client.Receipt(ctx, b.id, b.pass.Serial); err == nil && last.GetRow().GetRow().GetTurn() >= uint32(b.turn) {
 		if header, _ := ballot.PeekHeader(data); header.Changeable() {
 			return command.WithHint(api.Refuse(api.Reason_REASON_ALREADY_VOTED, "this pass has voted; these answers were not cast"),
 				"to change the vote, give --change with its code, which this command shows if it is run with no answers")

@@ -153,7 +153,7 @@ func TestAVoterInLineWaitsUntilThePollsDeadline(t *testing.T) {
 		poll := a.Request(spec)
 		made, err := poll.Make(organising.New(a.Client).Issue(a.Treasury, poll.ID, 0, 1), []voting.Answer{{0}})
 		a.must(err)
-		b := booth{Session: &command.Session{JSON: true, Timeout: 5 * time.Second}, client: a.Client, dir: t.TempDir(), id: poll.ID}
+		b := booth{Session: &command.Session{JSON: true, Timeout: 5 * time.Second}, client: voting.New(a.Client), dir: t.TempDir(), id: poll.ID}
 		time.Sleep(time.Second)
 		a.Replicas[0].Kill()
 		ctx, cancel := context.WithTimeout(t.Context(), 6*time.Minute)
@@ -194,24 +194,25 @@ func TestBugTheEarlierOfTwoChangesInAnOutageReplacesTheLater(t *testing.T) {
 		phone.SetLag(time.Second)
 		dial := func(ctx context.Context, _, address string) (net.Conn, error) { return phone.Dial(ctx, address) }
 		away := booth{dir: t.TempDir(), code: home.code, id: first.Poll}
-		away.client, err = client.New(client.Config{Genesis: a.Genesis, Gateways: []string{a.Genesis.Gateways[0].URL},
+		reader, err := client.New(client.Config{Genesis: a.Genesis, Gateways: []string{a.Genesis.Gateways[0].URL},
 			HTTPClient: &http.Client{Transport: &http.Transport{DialContext: dial}}})
 		a.must(err)
+		away.client = voting.New(reader)
 		defer away.client.Close()
 
 		a.Replicas[0].Cut()
 		time.AfterFunc(25*time.Second, a.Replicas[0].Heal)
 		time.AfterFunc(25*time.Second, phone.Reset) // so that it asks again once the other change is counted
 		var earlier printedReceipt
-		var voting sync.WaitGroup
-		voting.Go(func() {
+		var sending sync.WaitGroup
+		sending.Go(func() {
 			var refusal error // which would be right
 			earlier, refusal = a.voteFor(time.Minute, away, "green")
 			t.Log("the earlier change gives", refusal)
 		})
 		time.Sleep(20 * time.Second)
 		later, err := a.voteFor(time.Minute, home, "blue")
-		voting.Wait()
+		sending.Wait()
 		a.must(err)
 		if earlier.Turn > later.Turn {
 			t.Errorf("the earlier change has turn %d, and the later %d", earlier.Turn, later.Turn)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/client/voting"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
@@ -65,9 +66,9 @@ func TestAChangeThatIsRefusedAsOvertakenGivesNoticeBeforeItHasProof(t *testing.T
 		a.wantTurn(1, booth{dir: t.TempDir(), id: home.id, code: home.code}, "2")
 
 		link := &http.Client{Transport: &noProofs{RoundTripper: a.NewHTTPClient().Transport, until: poll.Closes.Add(5 * time.Second)}}
-		var err error
-		home.client, err = client.New(client.Config{Genesis: a.Genesis, Gateways: []string{a.Genesis.Gateways[0].URL}, HTTPClient: link})
+		reader, err := client.New(client.Config{Genesis: a.Genesis, Gateways: []string{a.Genesis.Gateways[0].URL}, HTTPClient: link})
 		a.must(err)
+		home.client = voting.New(reader)
 		defer home.client.Close()
 		time.Sleep(time.Until(poll.Closes.Add(-6 * time.Second)))
 		a.wantTurn(2, home, "3")

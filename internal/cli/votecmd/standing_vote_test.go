@@ -69,7 +69,7 @@ func (a assembly) vote(b booth, answers ...string) (printedReceipt, error) {
 
 func (a assembly) voteFor(life time.Duration, b booth, answers ...string) (printed printedReceipt, err error) {
 	var out bytes.Buffer
-	b.Session, b.client, b.args = &command.Session{JSON: true, Timeout: time.Minute}, cmp.Or(b.client, a.NewClient()), answers
+	b.Session, b.client, b.args = &command.Session{JSON: true, Timeout: time.Minute}, cmp.Or(b.client, voting.New(a.NewClient())), answers
 	b.Out, b.Notes = &out, io.Discard
 	b.pass = ballot.DerivePass(a.Treasury, a.Genesis.ID(), ballot.Terms{Roll: a.roll.Id, Weight: 1})
 	ctx, kill := context.WithTimeout(a.Context(), life)
@@ -227,6 +227,24 @@ func TestBugAVotersFolderAndPassShowTheirVote(t *testing.T) {
 		_, right := a.vote(home, "red")
 		if _, wrong := a.vote(home, "green"); (right == nil) != (wrong == nil) {
 			t.Errorf("a right guess gets %v, and a wrong one %v", right, wrong)
+		}
+	})
+}
+
+func TestAVoteRunAgainAfterItsMotionHasEndedGoesToNoOther(t *testing.T) {
+	inAssembly(t, func(t *testing.T, a assembly) {
+		home, long, motion := booth{dir: t.TempDir()}, a.open(time.Hour, 0), a.open(30*time.Second, 0)
+		for _, gateway := range a.Gateways {
+			gateway.Kill()
+		}
+		a.wantRefusal("Unavailable", home, "red")
+		for _, gateway := range a.Gateways {
+			gateway.Start()
+		}
+		a.AwaitStage(motion.ID, api.Stage_STAGE_FAILED)
+		a.wantRefusal("2 open polls", home, "red")
+		if got, err := a.vote(booth{dir: home.dir, id: long.ID}, "green"); err != nil || got.Poll != long.ID {
+			t.Errorf("with the poll named, got %+v, %v", got, err)
 		}
 	})
 }

@@ -34,7 +34,7 @@ type booth struct {
 	dir       string
 	challenge bool
 
-	client *client.Client
+	client *voting.Client
 	pass   client.Pass
 	args   []string // the answers
 
@@ -110,9 +110,11 @@ With --change and the same link, on any machine, new answers replace the last.`,
 				return command.WithHint(command.UsageError{Err: err}, "nothing was cast; the code was shown with your first receipt")
 			}
 		}
-		if b.client, err = s.Connect(); err != nil {
+		reader, err := s.Connect()
+		if err != nil {
 			return err
 		}
+		b.client = voting.New(reader)
 		s.WarnIfToy(b.client.Genesis())
 		if err := durable.MkdirAll(b.dir); err != nil {
 			return err
@@ -199,7 +201,7 @@ func (b *booth) make(ctx context.Context) (*madeBallot, error) {
 	questions := resultview.Questions(poll.Job.Spec())
 	if len(b.args) == 0 {
 		b.Note("Poll %d: %s", b.id, display.Plain(poll.Job.Spec().GetTitle()))
-		resultview.WriteQuestions(b.Notes, resultview.DescribeQuestions(poll.Job.Spec(), b.Details(ctx, b.client, poll.Job)))
+		resultview.WriteQuestions(b.Notes, resultview.DescribeQuestions(poll.Job.Spec(), b.Details(ctx, b.client.Client, poll.Job)))
 		b.Note("")
 	}
 	answers, err := parseAnswers(questions, b.args)
@@ -207,7 +209,7 @@ func (b *booth) make(ctx context.Context) (*madeBallot, error) {
 		return nil, command.WithHint(err, `nothing was cast; "quorumglass vote --help" says how to answer`)
 	}
 	if !b.challenge {
-		if err := organising.New(b.client).CheckOpened(ctx, poll.Job); err != nil {
+		if err := organising.New(b.client.Client).CheckOpened(ctx, poll.Job); err != nil {
 			return nil, err
 		}
 	}
@@ -261,7 +263,7 @@ func (b *booth) send(ctx context.Context, data []byte) (*api.Receipt, error) {
 	}
 	trace := voting.CastTrace{Tickets: tickets, Ticketed: b.keepTickets}
 	// A later run sends the pending poll's ballot unasked, so a guess is noted only once it is confirmed.
-	if confirm := voting.New(b.client).Confirmation(b.poll); confirm != nil {
+	if confirm := b.client.Confirmation(b.poll); confirm != nil {
 		trace.Confirm = func(ctx context.Context) error {
 			if err := confirm(ctx); err != nil {
 				return err
@@ -274,9 +276,9 @@ func (b *booth) send(ctx context.Context, data []byte) (*api.Receipt, error) {
 	ctx, stop := b.awaitingGateways(ctx, trace)
 	defer stop()
 	if b.fallback != nil {
-		return voting.New(b.client).CastOrGiveNotice(ctx, b.poll, data, *b.fallback, b.keepNotice)
+		return b.client.CastOrGiveNotice(ctx, b.poll, data, *b.fallback, b.keepNotice)
 	}
-	return voting.New(b.client).Cast(ctx, data)
+	return b.client.Cast(ctx, data)
 }
 
 // awaitingGateways returns a context with a trace. Its timeout is for reaching a gateway: once

@@ -104,8 +104,8 @@ func TestASecondAnswerDoesNotCastAFirstThatWasNeverSent(t *testing.T) {
 	s.Run(clitest.CreatePoll)
 	pass := s.Pass("poll-1-credentials.csv")
 	first := &booth{id: 1, dir: s.Dir, args: []string{"For"}, Session: &command.Session{GenesisPath: s.Network.GenesisPath, Gateways: s.Network.GatewayURLs(), Timeout: time.Minute, JSON: true}}
-	var err error
-	first.client, err = first.Connect()
+	reader, err := first.Connect()
+	first.client = voting.New(reader)
 	if err := cmp.Or(err, first.readPass(pass)); err != nil {
 		t.Fatal(err)
 	}

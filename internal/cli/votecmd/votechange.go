@@ -48,7 +48,7 @@ func (b *booth) chooseTurn(ctx context.Context) error {
 	change := voting.ChangeOfLast{Pass: b.pass, Code: b.code, Answers: answers, Notice: &b.notice}
 	switch kept := b.lastCounted(); {
 	case kept != nil && !b.isOvertaken:
-		b.parent, err = voting.New(b.client).ParentOf(asking, poll, kept)
+		b.parent, err = b.client.ParentOf(asking, poll, kept)
 		b.fallback = &change
 	case unread == nil && !b.challenge:
 		if err = b.changeLast(ctx, poll, change); err == nil || errors.Is(err, ballot.ErrBadChange) || errors.Is(err, voting.ErrInvalidAnswer) {
@@ -57,7 +57,7 @@ func (b *booth) chooseTurn(ctx context.Context) error {
 			return command.WithHint(err, "the change came in time, but has yet to be cast; run the same command again, now, until there is a receipt")
 		}
 	default:
-		b.parent, err = voting.New(b.client).Replaceable(asking, poll, b.pass.Serial)
+		b.parent, err = b.client.Replaceable(asking, poll, b.pass.Serial)
 	}
 	if err != nil {
 		return command.WithHint(err, "nothing was cast; --change is for a vote that has been counted, in a poll that allows changes")
@@ -72,7 +72,7 @@ func (b *booth) noticePath() string { return b.pathOf(0, ".notice") }
 func (b *booth) changeLast(ctx context.Context, poll *voting.Poll, change voting.ChangeOfLast) (err error) {
 	ctx, stop := b.awaitingGateways(ctx, voting.CastTrace{Ticketed: b.keepNotice})
 	defer stop()
-	if b.change, err = voting.New(b.client).MakeChangeOfLast(ctx, poll, change); err != nil {
+	if b.change, err = b.client.MakeChangeOfLast(ctx, poll, change); err != nil {
 		return err
 	}
 	header, err := ballot.PeekHeader(b.change.Data)
@@ -145,7 +145,7 @@ func (b *booth) describeChanges(ctx context.Context, v *receiptView, data []byte
 	if isEarlier {
 		ctx, cancel := b.Limit(ctx)
 		defer cancel()
-		v.Standing, err = voting.New(b.client).StandingOf(ctx, v.Poll, v.Serial, v.Turn)
+		v.Standing, err = b.client.StandingOf(ctx, v.Poll, v.Serial, v.Turn)
 	}
 	return err
 }

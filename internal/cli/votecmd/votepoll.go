@@ -101,9 +101,9 @@ func (b *booth) choosePoll(ctx context.Context) error {
 	}
 	ctx, cancel := b.LimitStall(ctx)
 	defer cancel()
-	b.poll, err = voting.New(b.client).OpenFor(ctx, b.pass)
+	b.poll, err = b.client.OpenFor(ctx, b.pass)
 	if err == nil && !firstTried.IsZero() {
-		err = voting.New(b.client).CheckMeant(ctx, b.poll.Job, firstTried)
+		err = b.client.CheckMeant(ctx, b.poll, firstTried)
 	}
 	if movedOn, ok := errors.AsType[*voting.MovedOnError](err); ok {
 		return explainMovedOn(movedOn)
@@ -130,7 +130,7 @@ func (b *booth) movedOn(ctx context.Context) (*voting.MovedOnError, error) {
 	}
 	ctx, cancel := b.Limit(ctx)
 	defer cancel()
-	err := voting.New(b.client).CheckNoneSince(ctx, b.pass.RollID(), b.id, func(poll uint64) bool {
+	err := b.client.CheckNoneSince(ctx, b.pass.RollID(), b.id, func(poll uint64) bool {
 		return (&booth{dir: b.dir, pass: b.pass, id: poll}).hasBallot()
 	})
 	if movedOn, ok := errors.AsType[*voting.MovedOnError](err); ok {
@@ -147,7 +147,7 @@ func (b *booth) hasBallot() bool {
 // open fetches the chosen poll, once.
 func (b *booth) open(ctx context.Context) (_ *voting.Poll, err error) {
 	if b.poll == nil {
-		b.poll, err = voting.New(b.client).Open(ctx, b.id)
+		b.poll, err = b.client.Open(ctx, b.id)
 	}
 	return b.poll, err
 }

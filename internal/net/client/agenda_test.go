@@ -51,7 +51,9 @@ func TestALiarBesideASlowGatewaySteersNoVote(t *testing.T) {
 			"dates its list before both": func(r *api.GetAgendaResponse) { r.Items, r.Old, r.TimeMs = r.Items[:1], true, 1 },
 		} {
 			serial++
-			err := voteByLink(n, besideALaggard(t, n, editing("GetAgenda", lie)), polls[0], serial)
+			err := voteByLink(n, besideALaggard(t, n, func(method string, request, answer []byte) []byte {
+				return editing("GetAgenda", lie)(method, request, editing("ListJobs", func(r *api.ListJobsResponse) { r.Jobs = nil })(method, request, answer))
+			}), polls[0], serial)
 			if choice, ok := errors.AsType[*voting.ChoiceError](err); !ok || len(choice.Open) != 2 {
 				t.Errorf("if it %s: got %v; want a choice of two polls", name, err)
 			}
@@ -102,7 +104,7 @@ func through(t *testing.T, n *bubble.Network, gateway int) *client.Client {
 }
 
 // voteDuringAnUnseenMotion votes at a gateway that is cut off from before a motion opens until after it has ended.
-func voteDuringAnUnseenMotion(t *testing.T, restarts, byAnother bool) {
+func voteDuringAnUnseenMotion(t *testing.T, restarts, byAnother bool, lie falsehood) {
 	bubble.Run(t, bubble.Config{Gateways: 2}, func(t *testing.T, n *bubble.Network) {
 		long, chair := motions(n, n.Spec(time.Hour))[0], through(t, n, 1)
 		requester := n.Treasury
@@ -115,7 +117,11 @@ func voteDuringAnUnseenMotion(t *testing.T, restarts, byAnother bool) {
 		must(organising.New(chair).RequestOnRoll(n.Context(), requester, n.Treasury, must(organising.New(chair).GetRoll(n.Context(), long.Job.RollID())), n.Spec(10*time.Second)))
 		time.Sleep(3 * time.Second)
 		verdict := make(chan error)
-		go func() { verdict <- voteByLink(n, through(t, n, 0), long, 0) }()
+		voter := through(t, n, 0)
+		if lie != nil {
+			voter.HTTP().Transport = forger{voter.HTTP().Transport, n.Genesis.Gateways[0].URL, lie}
+		}
+		go func() { verdict <- voteByLink(n, voter, long, 0) }()
 		time.Sleep(20 * time.Second)
 		n.Gateways[0].Host.Shun()
 		if restarts {
@@ -130,18 +136,35 @@ func voteDuringAnUnseenMotion(t *testing.T, restarts, byAnother bool) {
 }
 
 func TestAVoteForAMotionThatEndedUnseenGoesToNoOther(t *testing.T) {
-	voteDuringAnUnseenMotion(t, false, false)
+	voteDuringAnUnseenMotion(t, false, false, nil)
 }
 
 func TestARestartHidesNoMotionThatEndedUnseen(t *testing.T) {
-	voteDuringAnUnseenMotion(t, true, false)
+	voteDuringAnUnseenMotion(t, true, false, nil)
 }
 
-func TestBugARestartHidesAnotherAccountsMotionThatEndedUnseen(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
-	voteDuringAnUnseenMotion(t, true, true)
+func TestARestartHidesNoMotionOfAnotherAccount(t *testing.T) {
+	voteDuringAnUnseenMotion(t, true, true, nil)
+}
+
+func TestNodesThatCannotListARollsPollsHideNoMotionOfItsRequester(t *testing.T) {
+	voteDuringAnUnseenMotion(t, true, false, editing("ListJobs", func(r *api.ListJobsResponse) {
+		if r.CompleteSinceMs != 0 {
+			r.Reset() // as a gateway answers beside replicas of version 3.1
+		}
+	}))
+}
+
+func TestAGuessIsNotUploadedOnAListThatIsCutShort(t *testing.T) {
+	bubble.Run(t, bubble.Config{Gateways: 2}, func(t *testing.T, n *bubble.Network) {
+		poll, voter := motions(n, n.Spec(time.Minute))[0], through(t, n, 0)
+		voter.HTTP().Transport = forger{voter.HTTP().Transport, n.Genesis.Gateways[0].URL, editing("ListJobs", func(r *api.ListJobsResponse) { r.CompleteSinceMs++ })}
+		must(voting.New(voter).Open(n.Context(), poll.ID))
+		n.Gateways[0].Host.Shun(replicasOf(n)...)
+		time.Sleep(3 * time.Second)
+		time.AfterFunc(5*time.Second, func() { n.Gateways[0].Host.Shun() })
+		refusedAs(t, voteByLink(n, voter, poll, 0), api.Reason_REASON_NOT_COUNTED)
+	})
 }
 
 func TestAGatewayThatIsCutOffHoldsUpNoVoteAndStillShowsUpALiar(t *testing.T) {

@@ -108,3 +108,28 @@ func (c *Client) arrivalFrom(ctx context.Context, g *Gateway) (time.Duration, er
 	fast, err := c.clockErrorFrom(ctx, g)
 	return time.Since(asked) - fast, err
 }
+
+// A skew is the least and the most that a gateway's ledger time can be ahead of this computer's clock.
+type skew struct{ least, most time.Duration }
+
+// IsLater reports whether a ledger time is later than a time of this computer's. That clock must do, unless all the
+// gateways that answer rule its verdict out. It also returns how far the first of them is surely ahead, or behind.
+func (c *Client) IsLater(ctx context.Context, ledgerMs int64, than time.Time) (isLater bool, ahead time.Duration) {
+	verdict := func(ahead time.Duration) bool { return ledgerMs > than.Add(ahead).UnixMilli() }
+	allows := func(s skew) bool { return verdict(s.least) == verdict(0) || verdict(s.most) == verdict(0) }
+	q := OfTwo(func(ctx context.Context, g *Gateway) ([]skew, error) {
+		asked := time.Now()
+		fast, err := c.clockErrorFrom(ctx, g)
+		return []skew{{-fast, time.Since(asked) - fast}}, err
+	}, func(a, b []skew) []skew { return slices.Concat(a, b) })
+	q.Doubt = func(heard []skew) bool { return !allows(heard[0]) }
+
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer time.AfterFunc(WitnessWait, cancel).Stop() // a deadline would halve a witness's time
+	heard, _ := Ask(ctx, c, q)
+	if len(heard) == 0 {
+		return verdict(0), 0
+	}
+	return verdict(0) == slices.ContainsFunc(heard, allows), min(max(0, heard[0].least), heard[0].most)
+}

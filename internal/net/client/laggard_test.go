@@ -191,7 +191,7 @@ func TestOneGatewaysTimeDoesNotMoveAVoteToTheNextMotion(t *testing.T) {
 			motion := &api.Job{Id: 2, Requested: &api.Requested{TimeMs: time.Now().UnixMilli(), Spec: &api.JobSpec{Roll: 1}}}
 			firstTried := time.Now().Add(-lie / 10)
 			c := besideALaggard(t, n, editing("GetStatus", func(s *api.GetStatusResponse) { s.TimeMs += lie.Milliseconds() }))
-			if err := voting.New(c).CheckMeant(n.Context(), motion, firstTried); (err != nil) != (lie > 0) {
+			if err := voting.New(c).CheckMeant(n.Context(), &voting.Poll{Job: motion}, firstTried); (err != nil) != (lie > 0) {
 				t.Errorf("a vote that was first tried %v before the motion gave %v", lie/10, err)
 			}
 		}

@@ -15,6 +15,8 @@ import (
 // mostListed is twice the rules' limit on a roll's open polls, since a list has a few that have ended too.
 const mostListed = 512
 
+var errListTooLong = client.FalseAnswer(errors.New("it lists more polls than a roll can have open"))
+
 type agendaItem = api.GetAgendaResponse_Item
 
 // UnsealedOf returns the proved records of a roll's polls that have yet to be sealed, oldest first.
@@ -31,10 +33,8 @@ func (c *Client) UnsealedOf(ctx context.Context, roll uint64) ([]*api.Job, error
 type agendaQuery struct {
 	roll  uint64
 	orOld bool
-	// sinceMs, if set, adds those that were to close after it, though they have ended.
-	sinceMs int64
-	// doubted adds some polls whether they are listed or not.
-	doubted []uint64
+	// guessed, if set, asks instead for the roll's other polls that have been unsealed at any time since that one was guessed.
+	guessed *Poll
 }
 
 // An agenda has the polls that were asked for, once for each gateway that has shown them.
@@ -134,27 +134,29 @@ type claim struct {
 }
 
 func claimOf(ctx context.Context, g *client.Gateway, query agendaQuery) (claim, error) {
-	claimed := claim{from: g}
+	if query.guessed != nil {
+		return rivalsClaimedBy(ctx, g, query.guessed)
+	}
+	claimed, err := listedBy(ctx, g, query.roll, query.orOld)
+	claimed.items = slices.DeleteFunc(claimed.items, func(item *agendaItem) bool { return item.GetStage() > api.Stage_STAGE_VOTING })
+	return claimed, err
+}
+
+// listedBy returns a gateway's own list, which it has in memory. That has the last few polls that it saw end too.
+func listedBy(ctx context.Context, g *client.Gateway, roll uint64, orOld bool) (claim, error) {
 	// A gateway that had to refuse would take it that a voter was shut out.
-	list, err := g.Ballots.GetAgenda(ctx, &api.GetAgendaRequest{Roll: query.roll, OrOld: true})
+	list, err := g.Ballots.GetAgenda(ctx, &api.GetAgendaRequest{Roll: roll, OrOld: true})
 	switch {
 	case err != nil:
 		return claim{}, err
-	case list.Old && !query.orOld:
+	case len(list.Items) > mostListed:
+		return claim{}, errListTooLong
+	case !list.Old:
+		return claim{from: g, items: list.Items}, nil
+	case !orOld:
 		return claim{}, api.Refuse(api.Reason_REASON_UNAVAILABLE, "its list of polls may be out of date")
-	case list.Old:
-		claimed.oldMs = max(list.TimeMs, 1)
 	}
-	claimed.items = slices.DeleteFunc(list.Items, func(item *agendaItem) bool {
-		return item.GetStage() > api.Stage_STAGE_VOTING && (query.sinceMs == 0 || item.GetClosesMs() < query.sinceMs)
-	})
-	if len(claimed.items) > mostListed {
-		return claim{}, client.FalseAnswer(errors.New("it lists more open polls than a roll can have"))
-	}
-	for _, id := range query.doubted {
-		claimed.items = append(claimed.items, &agendaItem{Id: id, Stage: api.Stage_STAGE_DECRYPTING})
-	}
-	return claimed, nil
+	return claim{g, list.Items, max(list.TimeMs, 1)}, nil
 }
 
 func (c *Client) agendaFrom(ctx context.Context, g *client.Gateway, query agendaQuery) (agenda, error) {
@@ -173,9 +175,10 @@ func (c *Client) proveClaim(ctx context.Context, query agendaQuery, claimed clai
 		switch {
 		case err != nil:
 			return agenda{}, err
+		case job.Record.RollID() != query.roll && query.guessed != nil: // a requester's list has other rolls' too
 		case job.Record.RollID() != query.roll:
 			return agenda{}, client.FalseAnswer(fmt.Errorf("poll %d is not of roll %d", item.GetId(), query.roll))
-		case job.Record.Stage <= api.Stage_STAGE_VOTING || query.sinceMs != 0:
+		case job.Record.Stage <= api.Stage_STAGE_VOTING || query.guessed != nil:
 			shown.polls = append(shown.polls, job)
 		}
 	}

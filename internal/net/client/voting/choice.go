@@ -4,13 +4,13 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/client"
-	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
 // A ChoiceError says that a standing roll has no open poll, or several.
@@ -93,76 +93,12 @@ func (c *Client) openListed(ctx context.Context, list agenda, id uint64) (*Poll,
 	if list.oldMs != 0 || !c.AreWitnesses(list.from) {
 		own := time.Now().UnixMilli()
 		theirs := cmp.Or(list.oldMs, own)
-		poll.guess = &guess{list, min(own, theirs), max(own, theirs)}
+		poll.guess = &guess{fromMs: min(own, theirs), toMs: max(own, theirs), doubted: list.doubted}
+		if list.oldMs == 0 {
+			poll.guess.fresh = &list
+		}
 	}
 	return poll, nil
-}
-
-// A guess is the choice of a poll from a list that may have been old, or was one gateway's word.
-type guess struct {
-	list agenda
-	// It was made between these times. A liar could misdate its list, and the voter's clock may be wrong.
-	fromMs, toMs int64
-}
-
-// mayMean reports whether a poll may have been open at the time, whatever has become of it since.
-func (g *guess) mayMean(job *api.Job) bool {
-	endedMs := cmp.Or(job.GetSealed().GetTimeMs(), job.GetFinal().GetTimeMs(), g.fromMs)
-	return max(job.Requested.TimeMs, job.Spec().GetOpensMs()) <= g.toMs && endedMs >= g.fromMs
-}
-
-// Confirmation returns the Confirm of a [CastTrace], which is nil unless [Client.OpenFor] had to guess the poll.
-// It waits for a list that is up to date, and for a slow gateway's. It gives a [*ChoiceError] if another poll was open too.
-func (c *Client) Confirmation(poll *Poll) func(context.Context) error {
-	if poll == nil || poll.guess == nil {
-		return nil
-	}
-	return func(ctx context.Context) (err error) {
-		roll, list := poll.Job.RollID(), poll.guess.list
-		query := agendaQuery{roll: roll, sinceMs: poll.guess.fromMs, doubted: list.doubted}
-		if list.oldMs != 0 {
-			if list, err = c.firstAgendaOf(ctx, query); err != nil {
-				return err
-			}
-		}
-		// The poll may close at any moment, and then awaits this voter only for its grace.
-		grace := time.Duration(records.GraceMs(poll.Job.Spec())) * time.Millisecond
-		asking, cancel := context.WithTimeout(ctx, min(grace/2, client.GraveWait))
-		defer cancel()
-		ended := make(chan agenda, 1)
-		go func() { ended <- c.endedUnseen(asking, poll) }()
-		list = c.withWitness(asking, query, list).join(<-ended)
-		rivals := slices.DeleteFunc(list.records(), func(job *api.Job) bool { return job.Id == poll.Job.Id || !poll.guess.mayMean(job) })
-		if len(rivals) > 0 {
-			return &ChoiceError{roll, append([]*api.Job{poll.Job}, rivals...)}
-		}
-		return ctx.Err()
-	}
-}
-
-// endedUnseen looks among a requester's latest polls for those of a roll that have ended since a guess from an old list.
-// A gateway that has restarted lists none of them. It finds none if ctx ends first.
-func (c *Client) endedUnseen(ctx context.Context, poll *Poll) (found agenda) {
-	if !poll.guess.list.isOld() {
-		return found
-	}
-	const latest = 50
-	found, _ = client.Read(ctx, c.Client, func(ctx context.Context, g *client.Gateway) (shown agenda, err error) {
-		page, err := g.Ledger.ListJobs(ctx, &api.ListJobsRequest{Requester: poll.Job.Requested.Requester, Limit: latest, Brief: true})
-		for _, listed := range page.GetJobs() {
-			if listed.GetFinal().GetTimeMs() < poll.guess.fromMs {
-				continue
-			}
-			job, err := c.JobFrom(ctx, g, &api.GetJobRequest{Id: listed.GetId(), AtLeast: listed.GetStage()})
-			if err != nil {
-				return agenda{}, err
-			} else if job.Record.RollID() == poll.Job.RollID() {
-				shown.polls = append(shown.polls, job)
-			}
-		}
-		return shown, err
-	})
-	return found
 }
 
 // A MovedOnError says that answers were first given before a standing roll's open poll had opened, so they may be meant for another.
@@ -181,25 +117,19 @@ func (e *MovedOnError) Error() string {
 }
 
 // CheckMeant is for a vote that is tried again, and whose first try never learnt which poll was open. It may give a [*MovedOnError].
-func (c *Client) CheckMeant(ctx context.Context, open *api.Job, firstTried time.Time) error {
+// Otherwise the poll becomes a guess as of that try, since the one that was meant may have ended meanwhile.
+func (c *Client) CheckMeant(ctx context.Context, poll *Poll, firstTried time.Time) error {
+	open := poll.Job
 	if open.RollID() == open.GetId() {
 		return nil
 	}
-	isLater := func(ahead time.Duration) bool {
-		return max(open.GetRequested().GetTimeMs(), open.Spec().GetOpensMs()) > firstTried.Add(ahead).UnixMilli()
-	}
-	agrees := func(ahead time.Duration) bool { return isLater(ahead) == isLater(0) }
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	defer time.AfterFunc(client.WitnessWait, cancel).Stop() // a deadline would halve a witness's time
-	// This computer's clock must do, unless all the gateways that answer say otherwise.
-	var ahead time.Duration
-	if heard, _ := client.Ask(ctx, c.Client, c.Arrivals(agrees)); len(heard) > 0 && !slices.ContainsFunc(heard, agrees) {
-		ahead = heard[0]
-	}
-	if isLater(ahead) {
+	isLater, ahead := c.IsLater(ctx, max(open.GetRequested().GetTimeMs(), open.Spec().GetOpensMs()), firstTried)
+	if isLater {
 		return &MovedOnError{Open: open}
 	}
+	g := cmp.Or(poll.guess, &guess{fromMs: math.MaxInt64, toMs: time.Now().Add(max(ahead, 0)).UnixMilli()})
+	g.fromMs, g.fresh = min(g.fromMs, firstTried.Add(min(ahead, 0)).UnixMilli()), nil
+	poll.guess = g
 	return nil
 }
 

@@ -1,0 +1,117 @@
+package voting
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+)
+
+// A guess is the choice of a poll from a list that may have been old, or was one gateway's word, or came after the voter first tried.
+// Its ballot is uploaded only once no other poll turns out to have been open then (journal/bugs/guess-missed-an-ended-motion.md).
+type guess struct {
+	// It was made between these times. A liar could misdate its list, and the voter's clock may be wrong.
+	fromMs, toMs int64
+	// fresh is the list, if all that it lacks is a witness.
+	fresh *agenda
+	// doubted polls must be proved to have ended, whether they are listed or not.
+	doubted []uint64
+}
+
+// mayMean reports whether a poll may have been open at the time, whatever has become of it since.
+func (g *guess) mayMean(job *api.Job) bool {
+	endedMs := cmp.Or(job.GetSealed().GetTimeMs(), job.GetFinal().GetTimeMs(), g.fromMs)
+	return max(job.Requested.TimeMs, job.Spec().GetOpensMs()) <= g.toMs && endedMs >= g.fromMs
+}
+
+// Confirmation returns the Confirm of a [CastTrace], which is nil unless the poll was guessed. It waits for one gateway's
+// list for as long as that takes, and a while for a second's. It gives a [*ChoiceError] if another poll was open too.
+func (c *Client) Confirmation(poll *Poll) func(context.Context) error {
+	if poll == nil || poll.guess == nil {
+		return nil
+	}
+	return func(ctx context.Context) error {
+		query, list := agendaQuery{roll: poll.Job.RollID(), guessed: poll}, poll.guess.fresh
+		if list == nil {
+			first, err := c.firstAgendaOf(ctx, query)
+			if err != nil {
+				return err
+			}
+			list = &first
+		}
+		// The poll may close at any moment, and then awaits this voter only for its grace.
+		grace := time.Duration(records.GraceMs(poll.Job.Spec())) * time.Millisecond
+		asking, cancel := context.WithTimeout(ctx, min(grace/2, client.GraveWait))
+		defer cancel()
+		rivals := slices.DeleteFunc(c.withWitness(asking, query, *list).records(), func(job *api.Job) bool {
+			return job.Id == poll.Job.Id || !poll.guess.mayMean(job)
+		})
+		if len(rivals) > 0 {
+			return &ChoiceError{query.roll, append([]*api.Job{poll.Job}, rivals...)}
+		}
+		return ctx.Err()
+	}
+}
+
+// rivalsClaimedBy asks the replicas, through one gateway, for the roll's other polls that have been unsealed since a guess.
+func rivalsClaimedBy(ctx context.Context, g *client.Gateway, guessed *Poll) (claim, error) {
+	sinceMs := max(guessed.guess.fromMs, 1)
+	var seen claim
+	var list *api.ListJobsResponse
+	// A gateway that has lost the replicas would hold the one call, but its own list says so at once.
+	both, asking := errgroup.WithContext(ctx)
+	both.Go(func() (err error) {
+		seen, err = listedBy(asking, g, guessed.Job.RollID(), false)
+		return err
+	})
+	both.Go(func() (err error) {
+		list, err = g.Ledger.ListJobs(asking, &api.ListJobsRequest{Roll: guessed.Job.RollID(), UnsealedSinceMs: sinceMs, Limit: 1, Brief: true})
+		return err
+	})
+	claimed := claim{from: g}
+	switch err := both.Wait(); {
+	case err != nil:
+		return claim{}, err
+	case list.CompleteSinceMs > sinceMs:
+		return claim{}, api.Refuse(api.Reason_REASON_UNAVAILABLE, "it cannot tell which polls were open at %s, so name the poll", time.UnixMilli(sinceMs).Format(time.RFC3339))
+	case len(list.Jobs) > mostListed:
+		return claim{}, errListTooLong
+	case list.CompleteSinceMs == 0:
+		if claimed.items, err = rivalsInVersion31(ctx, seen, guessed); err != nil {
+			return claim{}, err
+		}
+	default:
+		claimed.items = itemsOf(list.Jobs)
+	}
+	for _, id := range guessed.guess.doubted {
+		claimed.items = append(claimed.items, &agendaItem{Id: id, Stage: api.Stage_STAGE_DECRYPTING})
+	}
+	claimed.items = slices.DeleteFunc(claimed.items, func(item *agendaItem) bool { return item.GetId() == guessed.Job.Id })
+	return claimed, nil
+}
+
+// rivalsInVersion31 is for nodes that cannot list a roll's polls. A gateway knows of those that it saw end, and
+// the requester's latest make up for its restart. Another account's can still be missed.
+func rivalsInVersion31(ctx context.Context, seen claim, guessed *Poll) ([]*agendaItem, error) {
+	const latest = 50
+	sinceMs := guessed.guess.fromMs
+	items := slices.DeleteFunc(seen.items, func(item *agendaItem) bool {
+		return item.GetStage() > api.Stage_STAGE_VOTING && item.GetClosesMs() < sinceMs
+	})
+	page, err := seen.from.Ledger.ListJobs(ctx, &api.ListJobsRequest{Requester: guessed.Job.Requested.Requester, Limit: latest, Brief: true})
+	ended := slices.DeleteFunc(page.GetJobs(), func(job *api.Job) bool { return job.GetFinal().GetTimeMs() < sinceMs })
+	return append(items, itemsOf(ended)...), err
+}
+
+func itemsOf(jobs []*api.Job) (items []*agendaItem) {
+	for _, job := range jobs {
+		items = append(items, &agendaItem{Id: job.GetId(), Stage: job.GetStage()})
+	}
+	return items
+}
