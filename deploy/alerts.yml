@@ -50,6 +50,15 @@ groups:
         expr: increase(quorumglass_ledger_state_disputes_total[1h]) > 0
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} and another replica hold different states."}
+      - alert: ConfirmedWritesMissing
+        expr: quorumglass_ledger_conflicting_checkpoint > 0
+        labels: {severity: critical}
+        annotations: {summary: "A gateway has shown {{ $labels.instance }} a checkpoint that its log does not extend."}
+      - alert: GatewayCannotSave
+        expr: rate(quorumglass_gateway_checkpoint_save_failures_total[5m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} cannot write to its keys folder, so a restart would leave it no witness."}
       - alert: ReplicaLacksBlobs
         expr: quorumglass_ledger_missing_blobs > 0
         for: 10m

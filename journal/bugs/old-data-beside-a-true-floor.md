@@ -13,4 +13,4 @@ To call every such replica blank would be simpler, but would close a ledger in w
 
 **Test.** `TestAnEmptyDiskBesideOldDataWithATrueFloorKeepsTheLedgerClosed`.
 
-**Still open.** An independent test of the fix lost the payment in 7 runs of 7 in which A or B ran version 3.0, which neither reports its floor nor heeds another's. In the first case nobody can know. In the second, C would have to wait on one replica's word, as above. `TestBugASignerOfVersion3HidesOldDataBesideATrueFloor` shows the second. With faults within the allowance, all 101 ledgers of that test reopened whole.
+**What 3.1 left open.** An independent test of the fix lost the payment in 7 runs of 7 in which A or B ran version 3.0, which neither reports its floor nor heeds another's. In the first case nobody can know. In the second, C would have to wait on one replica's word, as above. Version 4 [takes a replica of 3.0 for down](../witnesses.md#version-30), and `TestAReplicaOfVersion30CountsAsUnheard` has the second case. With faults within the allowance, all 101 ledgers of that test reopened whole.

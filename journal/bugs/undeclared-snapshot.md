@@ -1,4 +1,4 @@
-# A snapshot that nobody declares is not counted as a lost disk (open)
+# A snapshot that nobody declares is not counted as a lost disk
 
 **Found by.** The developer who mended [the bar](bar-beside-a-restored-machine.md).
 
@@ -6,18 +6,18 @@
 
 **Cause.** The machine is then exactly as it would be had it been switched off when the snapshot was taken, and in that case the ledger must open.
 
-**Fix.** None can be made from the replicas' own disks. [The options](../restored-machines.md) all rest on the keeper's word, which the runbook asks for, or on a witness outside.
+**Fix.** None can be made from the replicas' own disks. [The options](../restored-machines.md) all rest on the keeper's word, which the runbook asks for, or on a witness outside. Version 4 makes [the gateways such witnesses](../witnesses.md). The rest of this file is of version 3.1.
 
 **Cost.** Confirmed writes are lost. Only a node or a receipt that holds a later checkpoint shows it.
 
-**Test.** `STRICT=1 go test ./internal/node/ledger/handover -run TestBugASnapshotThatNobodyDeclaresIsNotCounted` fails, as expected.
+**Test.** `TestASnapshotThatNobodyDeclaresKeepsTheLedgerClosed`, `TestARestoreOfEveryReplicaKeepsTheLedgerClosed`.
 
 ## Two more ways
 
 An independent test of the runbook found both, and lost six ballots and a payment in each.
 
 - **A replica goes back to the folders that it was moved from.** They are the originals, as in the test above, so the disks cannot tell. The runbook did not ask for a mark there, and now does.
-- **A restored machine first starts on version 3.0,** which came back with its backup. That version ignores the mark and calls itself sound. Its writes also take the backup's dates off files that have no `ORIGIN`, so 3.1 later sees no copy. `TestBugARestoredMachineThatFirstRanVersion3IsNotCounted` shows the second half.
+- **A restored machine first starts on version 3.0,** which came back with its backup. That version ignores the mark and calls itself sound. Its writes also take the backup's dates off files that have no `ORIGIN`, so 3.1 later sees no copy. `TestARestoredMachineThatFirstRanVersion30KeepsTheLedgerClosed` has the second half.
 
 ## What was tried against version 3.0
 
@@ -37,8 +37,8 @@ Three more were not built:
 - A gate could refuse to answer 3.0, which might then leave the date on `PROMISES`. But a poll does not show its sender's version.
 - The files' times of change could be compared with the ledger time of the floor's entry. That needs the log, which is opened only after the check. It is the likeliest to work.
 
-The chosen rule holds only where too few could sign anyway. It needs no new field: version 3.1 always sets a status's `applied`, and in edition 4 puts its floor there, so a blank replica learns the edition from a peer. `TestVersion3CountsAsBlankOnlyWhereTheLedgerAwaitsItsUpgrade` shows it.
+The chosen rule holds only where too few could sign anyway. It needs no new field: version 3.1 always sets a status's `applied`, and in edition 4 puts its floor there, so a blank replica learns the edition from a peer.
 
-**Still open.** An unmarked machine. By reading, also a marked one while it runs 3.0 beside Q upgraded replicas, as when the lost signer is replaced and not barred, or if every peer in edition 4 is itself a copy or short of its floor.
+**What 3.1 left open.** An unmarked machine. By reading, also a marked one while it runs 3.0 beside Q upgraded replicas, as when the lost signer is replaced and not barred, or if every peer in edition 4 is itself a copy or short of its floor.
 
 An independent test of the partial fix lost the writes though the machine was marked, in 2 runs of 2, when the lost signer was replaced and not barred.

@@ -64,6 +64,9 @@ It has a ballot box inside it, with a folder of its own.`,
 	// (journal/bugs/restart-while-another-is-down.md).
 	flags.IntSliceVar(&config.Barred, "bar", nil, "treat the replicas with these `numbers` as gone for good; read the runbook first")
 	flags.StringVar(&config.BarredIn, "bar-era", "", "the `era` whose numbers --bar goes by (default the genesis file's)")
+	// Opens a ledger that waits for a dead gateway up to a minute sooner, or one that a stray checkpoint keeps shut. Off, because
+	// the ledger can then open without confirmed writes. Turn it on for one start, as the runbook says (journal/witnesses.md).
+	flags.BoolVar(&config.WaiveWitnesses, "waive-witnesses", false, "open without waiting for the gateways, even if one has seen a longer log; read the runbook first")
 	flags.Uint64Var(&config.LogMiB, "log-mib", replica.DefaultLogBytes>>20, "how much recent log to keep; a replica that lags by more needs a snapshot")
 	flags.DurationVar(&config.ScrubRest, "scrub-rest", replica.DefaultScrubRest, "the least time between two checks of the whole data folder")
 	return serveNode(cmd, ":7400", func(ctx context.Context, n node) error {
@@ -121,8 +124,11 @@ func GatewayCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "gateway",
 		Short: "Run a gateway, which serves the API and the web pages to the public",
-		Long: `Run a gateway. It keeps nothing but its identity key. It takes the ballots of the
-polls that name that key, which is all of them if the network names it.`,
+		Long: `Run a gateway. It takes the ballots of the polls that name its identity key, which
+is all of them if the network names it.
+
+Beside that key it keeps the last checkpoint that it has seen, so that the ledger
+cannot start from old disks unnoticed.`,
 	}
 	flags := cmd.Flags()
 	flags.StringSliceVar(&config.Ledgers, "ledgers", nil, ledgersHelp)
@@ -157,6 +163,7 @@ polls that name that key, which is all of them if the network names it.`,
 		}
 		config.Genesis, config.Listener, config.Proxy = n.genesis, n.listener, n.proxy
 		config.Log, config.Metrics, config.Ready = n.log, n.metrics, n.readyAndThrifty(ctx)
+		config.KeysDir = keys
 		config.Certificate.Folder = filepath.Join(keys, "acme")
 		return gateway.Run(ctx, config)
 	})

@@ -174,7 +174,7 @@ func (n *Network) BoxAt(address string) Program {
 
 func (n *Network) runGateway(ctx context.Context, p *Process) (err error) {
 	config := gateway.Config{
-		Genesis: n.Genesis, Line: gateway.DefaultLine, Rate: gateway.DefaultRate,
+		Genesis: n.Genesis, KeysDir: p.KeysDir, Line: gateway.DefaultLine, Rate: gateway.DefaultRate,
 		Network: p.Dial, Log: p.Log, Metrics: p.Metrics, Ready: p.SetReady,
 	}
 	if config.Identity, err = p.Identity(); err != nil {

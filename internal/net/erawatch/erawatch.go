@@ -31,6 +31,9 @@ type Storage interface {
 	Save([]byte) error
 }
 
+// FileName is what nodes call the records in their keys folders.
+const FileName = "eras.json"
+
 // A File is storage at a path.
 type File string
 

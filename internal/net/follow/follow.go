@@ -77,30 +77,38 @@ func (f *Follower) Read() uint64 { return uint64(f.read.Load().N) }
 
 // Latest returns a cosigned log that has all that Q replicas had signed when it was called. Its errors may pass.
 func (f *Follower) Latest(ctx context.Context) (tlog.Tree, error) {
+	tree, _, err := f.LatestSigned(ctx)
+	return tree, err
+}
+
+// LatestSigned is [Follower.Latest], with the checkpoint of that log.
+func (f *Follower) LatestSigned(ctx context.Context) (tlog.Tree, string, error) {
 	var mu sync.Mutex
 	var longest tlog.Tree
+	var signed string
 	ledger := f.jobs.ledger.Load()
 	ask := func(ctx context.Context) (bool, error) {
-		tree, err := f.checkpoint(ctx, ledger)
+		tree, text, err := f.checkpoint(ctx, ledger)
 		mu.Lock()
 		defer mu.Unlock()
 		if tree.N > longest.N {
-			longest = tree
+			longest, signed = tree, text
 		}
 		return true, err
 	}
 	_, err := ledgerclient.Agreed(ctx, ledger, ask, func(answered bool) bool { return answered })
 	mu.Lock()
 	defer mu.Unlock()
-	return longest, err
+	return longest, signed, err
 }
 
-func (f *Follower) checkpoint(ctx context.Context, ledger *ledgerclient.Client) (tlog.Tree, error) {
+func (f *Follower) checkpoint(ctx context.Context, ledger *ledgerclient.Client) (tlog.Tree, string, error) {
 	response, err := ledger.GetCheckpoint(ctx, new(api.GetCheckpointRequest))
 	if err != nil {
-		return tlog.Tree{}, err
+		return tlog.Tree{}, "", err
 	}
-	return f.cfg.Network.Checkpoint(response.Checkpoint)
+	tree, err := f.cfg.Network.Checkpoint(response.Checkpoint)
+	return tree, response.Checkpoint, err
 }
 
 // Run gives handle every leaf after from, once and in order. From is zero, or from [Follower.Latest], or some run's

@@ -41,7 +41,7 @@ func (f *Follower) signedAt(ctx context.Context, ledger *ledgerclient.Client, re
 	if status, _ := ledger.Status(ctx); status.GetHead().GetSize() <= f.Read() {
 		return 0
 	}
-	tree, _ := f.checkpoint(ctx, ledger) // one that fails has no length
+	tree, _, _ := f.checkpoint(ctx, ledger) // one that fails has no length
 	return uint64(tree.N)
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
 	"github.com/quorumglass/quorumglass/internal/net/transport"
 	"github.com/quorumglass/quorumglass/internal/node/gateway/casting"
+	"github.com/quorumglass/quorumglass/internal/node/gateway/witness"
 	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules"
 	"github.com/quorumglass/quorumglass/internal/sys/admin"
@@ -27,6 +28,7 @@ type lasting struct {
 	// life outlives any one request, as a bundle must: it holds many voters' ballots.
 	life    context.Context
 	eras    *erawatch.Watch
+	witness *witness.Witness
 	key     ed25519.PublicKey
 	log     *slog.Logger
 	limits  *limits
@@ -56,6 +58,7 @@ func (s *succession) begin(ctx context.Context, g *gateway, config Config, halt 
 	go g.trackLedger(g.relayed)
 	go g.trackLedger(g.watched)
 	go g.tend()
+	go g.witness.Show(g.ctx, g.era, g.ledger)
 	go func() {
 		if g.era.AwaitEnd(g.ctx, g.ledger); !g.era.Ended() && context.Cause(g.ctx) != errStranded {
 			return

@@ -191,6 +191,3 @@ func (n *node) upgradedStake() float64 {
 	others := n.others(n.state.Summary().Edition + 1)
 	return float64(others.AbleStake) / float64(max(others.Stake, 1))
 }
-
-// upgraded reports whether the state is in an edition that version 3.0 cannot run.
-func (n *node) upgraded() bool { return n.state.Summary().Edition > rules.ThirdEdition }

@@ -330,7 +330,7 @@ func (c *cluster) refuseAt(replica int, request *api.SubmitRequest) floor.Refusa
 		refusal, _ := errors.AsType[*api.Refusal](err)
 		return len(refusal.GetSignatures()) > 0
 	})
-	return must(floor.Refused(c.path(replica, "keys")))
+	return must(floor.ReadAll(c.path(replica, "keys"))).Refusals
 }
 
 // A liar can give a replica that has lost its data any entries that extend its floor's head.

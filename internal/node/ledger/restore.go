@@ -115,7 +115,7 @@ func (n *node) settle(ctx context.Context) {
 		return true
 	}
 	if await(func() bool { return n.healthy() == nil }) {
-		err = n.folders.Note() // a blank folder had nothing to note
+		err = errors.Join(n.panel.NoteServing(), n.folders.Note()) // a blank folder had nothing to note
 		size := n.state.Summary().Head.GetSize()
 		signed := func() bool {
 			head, _ := floor.Read(n.folders.Keys)
@@ -127,7 +127,7 @@ func (n *node) settle(ctx context.Context) {
 		}
 	}
 	if err != nil {
-		n.log.Warn("cannot note whether the folders are copies", "error", err)
+		n.log.Warn("cannot note whether the folders are copies, or that they have served", "error", err)
 	}
 }
 

@@ -37,8 +37,8 @@ func TestTheFloorTakesTheChartersEntryIfThatIsKnown(t *testing.T) {
 		if err := book.Enter(passage); err != nil {
 			t.Fatal(err)
 		}
-		if entry, err := floor.Entry(dir); err != nil || entry != want {
-			t.Errorf("given entry %d, the floor has %d (%v)", known, entry, err)
+		if found, err := floor.ReadAll(dir); err != nil || found.Entry != want {
+			t.Errorf("given entry %d, the floor has %d (%v)", known, found.Entry, err)
 		}
 	}
 }

@@ -36,6 +36,7 @@ type crew struct {
 	mu        sync.Mutex
 	published *genesis.Genesis
 	barred    *bubble.Node
+	waived    bool
 	moved     map[*bubble.Node]string
 	moves     int
 }
@@ -58,6 +59,7 @@ func (k *crew) configure(node *bubble.Node, cfg *ledger.Config) {
 	if k.published != nil {
 		cfg.Genesis = k.published
 	}
+	cfg.WaiveWitnesses = k.waived
 	if k.barred != nil {
 		cfg.Barred, cfg.BarredIn = []int{k.barred.Index + 1}, eras.Name(k.present().EraID())
 	}

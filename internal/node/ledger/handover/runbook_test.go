@@ -14,7 +14,6 @@ import (
 
 	"github.com/quorumglass/quorumglass/internal/cli/keeper"
 	"github.com/quorumglass/quorumglass/internal/lab/bubble"
-	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/floor"
 )
 
@@ -83,22 +82,6 @@ func TestAnEmptyDiskBesideOldDataWithATrueFloorKeepsTheLedgerClosed(t *testing.T
 	})
 }
 
-// Version 3.0 notes no origin, and its writes take the backup's dates off the files.
-func TestBugARestoredMachineThatFirstRanVersion3IsNotCounted(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
-	withKeepers(t, 2, 3, func(k *crew) {
-		k.loseTwoOfThree(k.backUp)
-		node := k.Replicas[0]
-		for _, path := range []string{filepath.Join(node.KeysDir, floor.Name), filepath.Join(node.DataDir, "PROMISES")} {
-			must(0, errors.Join(os.Remove(filepath.Join(filepath.Dir(path), "ORIGIN")), os.WriteFile(path, must(os.ReadFile(path)), 0o600)))
-		}
-		k.set(func() { k.barred = k.Replicas[1] })
-		k.requireClosed(node, k.Replicas[2])
-	})
-}
-
 func TestANetworkThatIsMovedByCopyingServes(t *testing.T) {
 	for _, replicas := range []int{1, 3} {
 		t.Run(fmt.Sprint("replicas=", replicas), func(t *testing.T) {
@@ -127,24 +110,13 @@ func snapshot(node *bubble.Node) (restore func()) {
 	return func() { must(0, errors.Join(os.RemoveAll(home), os.Rename(home+".image", home))) }
 }
 
-func barBesideASnapshot(t *testing.T, declared bool) {
+func TestABarBesideADeclaredSnapshotKeepsTheLedgerClosed(t *testing.T) {
 	withKeepers(t, 2, 3, func(k *crew) {
 		k.loseTwoOfThree(snapshot)
-		if declared {
-			must(0, os.WriteFile(filepath.Join(k.Replicas[0].KeysDir, "restored"), nil, 0o600))
-		}
+		must(0, os.WriteFile(filepath.Join(k.Replicas[0].KeysDir, "restored"), nil, 0o600))
 		k.set(func() { k.barred = k.Replicas[1] })
 		k.requireClosed(k.Replicas[0], k.Replicas[2])
 	})
-}
-
-func TestABarBesideADeclaredSnapshotKeepsTheLedgerClosed(t *testing.T) { barBesideASnapshot(t, true) }
-
-func TestBugASnapshotThatNobodyDeclaresIsNotCounted(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
-	barBesideASnapshot(t, false)
 }
 
 func TestABroughtFloorNeverFalls(t *testing.T) {

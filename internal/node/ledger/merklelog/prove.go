@@ -138,3 +138,15 @@ func (r *hashReader) subtree(level int, n uint64) (tlog.Hash, error) {
 	}
 	return tlog.Hash(roots[level*tlog.HashSize:]), nil
 }
+
+// Begins reports whether the whole of a stored log begins with a tree.
+func Begins(db pebble.Reader, earlier tlog.Tree) (bool, error) {
+	log, err := Open(db)
+	if err != nil || log.Size() < uint64(earlier.N) {
+		return false, err
+	}
+	if earlier.N == 0 {
+		return true, nil
+	}
+	return Joins(db, earlier, log.Tree())
+}

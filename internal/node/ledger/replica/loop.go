@@ -161,6 +161,7 @@ func (l *loop) advance() core.Instant {
 	l.node.WritingBlobs(l.r.blobs.Writing())
 	l.node.SetAstray(l.r.astray.Load())
 	l.node.SetStrict(l.r.strict.Load())
+	l.node.SetWitnesses(l.r.cfg.shown())
 	if l.snapshotsOut.Load() > 0 {
 		l.node.HoldLog()
 	}
@@ -184,6 +185,9 @@ func (l *loop) carryOut(out core.Output) {
 	l.applies.add(out.Applies)
 	if out.Snapshot != nil {
 		l.tasks.Go(func() { l.report(l.fetchSnapshot(*out.Snapshot)) })
+	}
+	if out.Rehearse != nil {
+		l.tasks.Go(func() { l.report(l.rehearse(*out.Rehearse)) })
 	}
 	if out.CallOffBlobs && l.callOffBlobs != nil {
 		l.callOffBlobs()

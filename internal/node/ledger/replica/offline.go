@@ -169,26 +169,6 @@ func writeUnsigned(cfg Config, shelf snapshot.Config, s *store.Store, state *Uns
 	return snapshot.WriteAgreed(context.Background(), shelf, state.claim(), cut)
 }
 
-// rehearse applies entries to a transaction that is never committed.
-func rehearse(app Application, s *store.Store, unapplied []core.Entry, look func(pebble.Reader) error) (results []any, err error) {
-	if err := app.Load(s.DB()); err != nil {
-		return nil, err
-	}
-	defer app.Unload()
-	tx := &Tx{Batch: s.DB().NewIndexedBatch()}
-	defer tx.Close()
-	var entries []Entry
-	for _, e := range unapplied {
-		entries = append(entries, entryOf(e))
-	}
-	if len(entries) > 0 {
-		if results, err = app.Apply(tx, entries); err != nil {
-			return nil, err
-		}
-	}
-	return results, look(tx)
-}
-
 // Reset readies a stopped replica to start again from the copy that Inspect described,
 // which is its own if source is set. Otherwise it sets its database aside, and takes
 // that copy at the gate as if it had acknowledged nothing else.

@@ -34,6 +34,11 @@ func (s *State) Extends(earlier, later tlog.Tree) bool {
 	return joined && err == nil
 }
 
+// Begins reports whether the log begins with a tree.
+func (s *State) Begins(earlier tlog.Tree) (bool, error) {
+	return read(s, func(db pebble.Reader) (bool, error) { return merklelog.Begins(db, earlier) })
+}
+
 // Checkpoint returns a checkpoint, and what the request asks of its earlier sizes.
 func (s *State) Checkpoint(under Cosigned, request *api.GetCheckpointRequest) (*api.GetCheckpointResponse, error) {
 	response := &api.GetCheckpointResponse{Checkpoint: under.Checkpoint}

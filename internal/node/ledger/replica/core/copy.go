@@ -107,7 +107,11 @@ func (n *Node) awaitBlobs() {
 		n.copyBlobs(g.answers)
 		g.waiting = fmt.Sprintf("copying blobs from replicas %v", fromOne(g.witnesses))
 	}
-	if g.hasBlobs {
+	switch {
+	case !g.hasBlobs:
+	case g.wantsRehearsal:
+		n.rehearse()
+	default:
 		n.spendVote()
 	}
 }

@@ -33,7 +33,7 @@ import (
 // floor, until it has been through the gate, though its log is copied if it is the best. One
 // that has lost its database counts as blank only if the best log is behind the one that it had,
 // and one with old data beside a true floor only if the best log lacks what it has signed.
-// One that runs version 3.0 after the network has left it counts as blank while under Q others could sign.
+// The gateways may also keep the gate shut, as witness.go explains.
 
 const (
 	pollInterval = 100 * time.Millisecond
@@ -53,6 +53,7 @@ const (
 	needingSnapshot // until the outstanding Writes and Applies are done
 	fetchingSnapshot
 	awaitingBlobs
+	rehearsing
 	spendingVote
 )
 
@@ -67,6 +68,8 @@ type gate struct {
 	first, answers []*peerpb.Status // the first poll's and the current one's, by member
 
 	wantsMarker, wantsFences bool
+	// wantsRehearsal marks an attempt that copies the best log only in order to try it.
+	wantsRehearsal bool
 
 	// What the gate has learned.
 	term   uint64
@@ -216,12 +219,14 @@ func (n *Node) status(id uint64) *peerpb.Status {
 
 		Condemned: n.condemned,
 		Copied:    n.copied,
-		Applied:   Position{}.wire(),
+		Applied:   n.signed().wire(),
+
+		Leaves:   n.reach().Leaves,
+		LeavesBy: n.reach().Entry.wire(),
+		Served:   n.cfg.Served,
 	}
 	if n.copied {
 		status.Applied = n.applied.wire()
-	} else if n.lacksSigned(n.log.last) || (n.cfg.Upgraded != nil && n.cfg.Upgraded()) {
-		status.Applied = n.signed().wire()
 	}
 	return status
 }
@@ -352,15 +357,14 @@ func (n *Node) concludePoll() {
 		}
 	}
 	if blank := n.blankMembers(); len(blank) >= n.majority() {
-		remedy := "bring back a barred one"
-		if slices.ContainsFunc(g.answers, n.awaitsUpgrade) {
-			remedy = "upgrade any that runs version 3.0, which counts as restored until then"
-		}
-		n.restartGate(fmt.Sprintf("replicas %v are blank or barred, or were restored from copies, so confirmed entries may be lost; %s, or see the runbook on a reset, and on keys/restored", fromOne(blank), remedy))
+		n.restartGate(fmt.Sprintf("replicas %v are blank or barred, or were restored from copies, so confirmed entries may be lost; bring back a barred one, or see the runbook on a reset, and on keys/restored", fromOne(blank)))
 		return
 	}
 	if n.lacksSigned(g.target) {
 		n.awaitLongerLog(g.target)
+		return
+	}
+	if !n.witnessesAllow() {
 		return
 	}
 	n.raiseFirstFence()
@@ -404,31 +408,10 @@ func (n *Node) blankMembers() (members []int) {
 // countsAsBlank spares a member that lost its database, but knows that its log ended no later than the best.
 func (n *Node) countsAsBlank(member int, best Position) bool {
 	answer := n.gate.answers[member]
-	if n.awaitsUpgrade(answer) || (!answer.GetCopied() && best.shortOf(position(answer.GetApplied()))) {
+	if !answer.GetCopied() && best.shortOf(position(answer.GetApplied())) {
 		return true
 	}
 	return n.barred(member) || (answer.GetBlank() && !n.gate.allCopied() && !n.gate.allAsFounded()) || best.Behind(position(answer.GetOwed()))
-}
-
-// awaitsUpgrade reports whether an answer is from version 3.0, which cannot say that it was restored, in a network
-// that cannot serve until such a member is upgraded. It then costs no time to doubt that answer.
-func (n *Node) awaitsUpgrade(answer *peerpb.Status) bool {
-	able, upgraded := 0, false
-	for member, other := range n.gate.answers {
-		if !n.barred(member) && !isOfVersion3(other) {
-			able++
-		}
-		upgraded = upgraded || isUpgraded(other)
-	}
-	return isOfVersion3(answer) && upgraded && able < n.cfg.Signers
-}
-
-func isOfVersion3(answer *peerpb.Status) bool { return answer != nil && answer.GetApplied() == nil }
-
-// isUpgraded goes by a floor that the log reaches, which is reported only once [Config.Upgraded] holds.
-func isUpgraded(answer *peerpb.Status) bool {
-	signed := position(answer.GetApplied())
-	return !answer.GetCopied() && signed.Index > 0 && !position(answer.GetLast()).shortOf(signed)
 }
 
 // allCopied reports whether the network was moved as a whole, as a lone replica always is.

@@ -112,6 +112,12 @@ type SnapshotFetch struct {
 	AtLeast uint64
 }
 
+// A Rehearsal asks for the log to be applied up to its last entry, in a transaction that is thrown away.
+type Rehearsal struct {
+	From Progress
+	Last uint64
+}
+
 // An Outcome ends a proposal or a read.
 type Outcome struct {
 	ID  uint64
@@ -126,6 +132,8 @@ type Output struct {
 	// Snapshot is asked for only while no Write or Apply is outstanding. It is
 	// reported with SnapshotInstalled or FetchFailed.
 	Snapshot *SnapshotFetch
+	// Rehearse is asked for only while nothing else is outstanding. It is reported with Rehearsed.
+	Rehearse *Rehearsal
 	// BlobsFrom names peers all of whose blobs are to be made durable here. It
 	// is reported with BlobsCopied or FetchFailed, before any further fetch.
 	BlobsFrom []int

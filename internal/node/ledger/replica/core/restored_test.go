@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/cosign"
 
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/peerpb"
@@ -124,52 +123,5 @@ func TestCopiesCountAsBlankOnlyOnceTheNetworkMayHaveRun(t *testing.T) {
 		if blank := n.blankMembers(); len(blank) != c.blank {
 			t.Errorf("%s: %v count as blank", name, blank)
 		}
-	}
-}
-
-// The gate is that of the blank replica, which knows the edition only from its peers.
-func TestVersion3CountsAsBlankOnlyWhereTheLedgerAwaitsItsUpgrade(t *testing.T) {
-	statusOf := func(last Position, upgraded bool) *peerpb.Status {
-		n := &Node{cfg: Config{SignedThrough: last.Index, Upgraded: func() bool { return upgraded }}, blank: last.Index == 0}
-		n.log = &log{last: last}
-		return n.status(0)
-	}
-	end := Position{Term: 2, Index: 9}
-	old := &peerpb.Status{Term: 2, Last: &peerpb.Position{Term: 2, Index: 5}}
-	for name, c := range map[string]struct {
-		second   *peerpb.Status
-		upgraded bool
-		barred   []int
-		want     []int
-	}{
-		"beside a bar":        {old, true, []int{0}, []int{0, 1, 3}},
-		"before edition 4":    {old, false, []int{0}, []int{0, 3}},
-		"beside Q that sign":  {old, true, nil, []int{3}},
-		"once it is upgraded": {statusOf(position(old.Last), false), true, []int{0}, []int{0, 3}},
-	} {
-		answers := []*peerpb.Status{statusOf(end, c.upgraded), c.second, statusOf(end, c.upgraded), statusOf(Position{}, false)}
-		n := &Node{cfg: Config{Self: 3, Members: 4, Signers: 3, Barred: c.barred}, gate: &gate{answers: answers, target: end}}
-		for _, member := range c.barred {
-			answers[member] = nil
-		}
-		if blank := n.blankMembers(); !slices.Equal(blank, c.want) {
-			t.Errorf("%s: %v count as blank, and not %v", name, blank, c.want)
-		}
-	}
-}
-
-// The first replica had an empty disk, but runs version 3.0, which heeds no peer's floor. So it has copied the laggard's log, and calls itself sound.
-func TestBugASignerOfVersion3HidesOldDataBesideATrueFloor(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
-	end := Position{Term: 2, Index: 5}
-	statusOf := func(signed uint64) *peerpb.Status {
-		return (&Node{cfg: Config{SignedThrough: signed}, log: &log{last: end}}).status(0)
-	}
-	answers := []*peerpb.Status{{Term: 2, Last: end.wire()}, statusOf(9), statusOf(5)}
-	n := &Node{cfg: Config{Self: 2, Members: 3, Signers: 2}, gate: &gate{answers: answers, target: end}}
-	if blank := n.blankMembers(); len(blank) < n.majority() {
-		t.Errorf("only %v count as blank, so the laggard opens without entries 6 to 9", blank)
 	}
 }

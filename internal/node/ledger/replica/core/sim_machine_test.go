@@ -89,6 +89,9 @@ func (m *machine) boot() {
 
 		SignedThrough: m.floorEntries[m.floor].Index,
 		SignedTerm:    m.floorEntries[m.floor].Term,
+		SignedLeaves:  uint64(m.floor.N),
+		Served:        m.floor.N > 0,
+		Witnesses:     w.witnesses(),
 	}, m.disk.State, w.judge.deadlineAfter(m.disk.Applied), m.instant())
 	if w.notary != nil {
 		m.startCosigner()
@@ -218,6 +221,7 @@ func (m *machine) step(event func(*Node)) {
 	} else {
 		n.WritingBlobs(0)
 	}
+	n.SetWitnesses(w.witnesses())
 	event(n)
 	if w.tamper != nil {
 		w.tamper(m)
@@ -245,6 +249,9 @@ func (m *machine) step(event func(*Node)) {
 	m.apply(out.Applies)
 	if out.Snapshot != nil {
 		m.fetchSnapshot(*out.Snapshot)
+	}
+	if out.Rehearse != nil {
+		m.rehearse(*out.Rehearse)
 	}
 	if out.BlobsFrom != nil {
 		m.fetchBlobs(out.BlobsFrom)

@@ -44,7 +44,8 @@ type world struct {
 	// shortLog makes a random schedule's log so short that even a peer for which it is held falls out.
 	shortLog  bool
 	logAge    time.Duration
-	notary    *notary // if set, the machines cosign
+	notary    *notary  // if set, the machines cosign
+	gateway   *gateway // if set, it is a witness of what they cosign
 	signers   int
 	rot       bool // random schedules damage disks too
 	condemns  bool // and some of that damage is run into

@@ -95,6 +95,10 @@ func (n *Network) serveStream(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "a stream must name its process and the members' addresses", http.StatusBadRequest)
 		return
 	}
+	if err := checkProtocol(r.Header, leastProtocol); err != nil {
+		http.Error(w, err.Error(), http.StatusPreconditionFailed)
+		return
+	}
 	if status := in.check(boot); status != 0 {
 		http.Error(w, "another process is running with your identity", status)
 		return

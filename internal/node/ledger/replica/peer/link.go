@@ -158,6 +158,9 @@ func (l *link) stream(address string, opening time.Duration) (accepted bool, err
 	if s.boot, err = bootOf(response.Header); err != nil {
 		return false, err
 	}
+	if err := checkProtocol(response.Header, leastProtocol); err != nil {
+		return false, err
+	}
 	l.n.book.learn(l.member, response.Header.Values(addressesHeader))
 	l.session.Store(s)
 	defer l.session.Store(nil)

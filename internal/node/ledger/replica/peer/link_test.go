@@ -91,3 +91,14 @@ func TestASlowHandshakeIsGivenLongerEachTime(t *testing.T) {
 		})
 	}
 }
+
+func TestAPeerIsRefusedOnlyBelowTheLeastProtocol(t *testing.T) {
+	ours, ofVersion31 := http.Header{}, http.Header{}
+	(&Network{book: new(book)}).introduce(ours)
+	if err := errors.Join(checkProtocol(ours, protocol), checkProtocol(ofVersion31, leastProtocol)); err != nil {
+		t.Error(err)
+	}
+	if checkProtocol(ours, protocol+1) == nil || checkProtocol(ofVersion31, protocol) == nil {
+		t.Error("an earlier protocol is accepted")
+	}
+}

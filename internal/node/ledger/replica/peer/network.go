@@ -7,10 +7,12 @@
 package peer
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"encoding/hex"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math/bits"
 	"net/http"
@@ -32,6 +34,24 @@ const (
 	bootHeader      = "Quorumglass-Boot"      // random for each process
 	addressesHeader = "Quorumglass-Addresses" // where the sender believes each member to be
 )
+
+// Each end of a stream gives the number of its protocol. Version 3.1 gives none, which counts as zero.
+// Raise protocol when replicas come to rely on something new in each other, and leastProtocol only when
+// to work beside an earlier one would be unsafe.
+const (
+	protocolHeader = "Quorumglass-Protocol"
+
+	protocol, leastProtocol = 1, 0
+)
+
+// checkProtocol refuses a peer whose number is below the least.
+func checkProtocol(header http.Header, least int) error {
+	number, err := strconv.Atoi(cmp.Or(header.Get(protocolHeader), "0"))
+	if err != nil || number < least {
+		return fmt.Errorf("replicas must speak protocol %d or later, and one speaks %q; upgrade it", least, header.Get(protocolHeader))
+	}
+	return nil
+}
 
 // maxRequests bounds those of one peer that are being served. It is two connections' worth.
 const maxRequests = 4096
@@ -222,5 +242,6 @@ func (n *Network) Caller(r *http.Request) int {
 // introduce adds what both ends of a stream say about themselves.
 func (n *Network) introduce(header http.Header) {
 	header.Set(bootHeader, n.boot)
+	header.Set(protocolHeader, strconv.Itoa(protocol))
 	header[addressesHeader] = n.book.current()
 }

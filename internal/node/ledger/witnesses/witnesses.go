@@ -1,0 +1,267 @@
+// Package witnesses is a replica's side of the WitnessService. It keeps, in memory, the last checkpoint
+// that each of the network's gateways has shown, for the recovery gate to hold the best log to.
+//
+// Once the replica is open, a checkpoint stops nothing here, since whoever held a stray one could then stop
+// the network. One that the log does not extend is kept as evidence, for the keeper.
+package witnesses
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/eras"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/merklelog"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/replica"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/state"
+	"github.com/quorumglass/quorumglass/internal/protocol/authority"
+	"github.com/quorumglass/quorumglass/internal/protocol/checkpoint"
+	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
+	"github.com/quorumglass/quorumglass/internal/sys/durable"
+	"github.com/quorumglass/quorumglass/internal/sys/sleep"
+)
+
+// Names in the keys folder. Neither file is secret.
+const (
+	// ConflictName holds the first checkpoint that was shown to an open replica, and that its log does not extend.
+	ConflictName = "conflicting-checkpoint"
+	// servedName holds the name of the last era in which the replica has served.
+	servedName = "served"
+)
+
+// hold is how long an open replica keeps a caller, who thus learns of its death at once.
+const hold = time.Second
+
+// Config describes one replica's [Panel].
+type Config struct {
+	Eras    *eras.Book
+	KeysDir string
+	State   *state.State
+	// Waived has the gate pay the gateways no heed.
+	Waived bool
+	// Open reports whether the replica is through its gate.
+	Open func() bool
+	// CatchUp returns nil once it has applied all that was committed before the call.
+	CatchUp func(context.Context) error
+	Log     *slog.Logger
+}
+
+// A Panel is [replica.Witnesses]. It is safe for concurrent use.
+type Panel struct {
+	cfg    Config
+	own    *genesis.Genesis
+	format *checkpoint.Format
+	// summary is made from listed and shown, so that the consensus goroutine takes no lock.
+	summary atomic.Pointer[summary]
+	// unsaved is set if a conflicting checkpoint could only be logged.
+	unsaved atomic.Bool
+
+	mu     sync.Mutex
+	listed []genesis.Gateway
+	shown  map[string]showing // by key
+}
+
+// A showing is what one gateway last showed.
+type showing struct {
+	text string
+	// head is zero unless that is a checkpoint of this era.
+	head      tlog.Tree
+	objection string
+}
+
+type summary struct {
+	replica.Shown
+	longest tlog.Tree
+}
+
+// New returns a panel that awaits some gateway until [Panel.List] has said which there are. A lone replica would not wait even for that.
+func New(cfg Config) (*Panel, error) {
+	own := cfg.Eras.Own()
+	format, err := checkpoint.NewFormat(own.ID(), own.Roster())
+	p := &Panel{cfg: cfg, own: own, format: format, shown: map[string]showing{}}
+	p.summary.Store(&summary{Shown: replica.Shown{Silent: 1}})
+	return p, err
+}
+
+// List says which gateways are the network's, by the replica's own state.
+func (p *Panel) List(gateways []genesis.Gateway) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.listed = gateways
+	p.summarize()
+}
+
+func (p *Panel) summarize() {
+	var s summary
+	for _, gateway := range p.listed {
+		if _, heard := p.shown[string(gateway.Key)]; !heard {
+			s.Silent++
+		}
+	}
+	for _, shown := range p.shown {
+		if s.Objection = max(s.Objection, shown.objection); shown.head.N > s.longest.N {
+			s.longest, s.Leaves = shown.head, uint64(shown.head.N)
+		}
+	}
+	p.summary.Store(&s)
+}
+
+// Shown implements [replica.Witnesses].
+func (p *Panel) Shown() replica.Shown {
+	if p.cfg.Waived {
+		return replica.Shown{}
+	}
+	return p.summary.Load().Shown
+}
+
+// Understudy implements [replica.Witnesses].
+func (p *Panel) Understudy() (replica.Application, error) {
+	checker, err := authority.New(p.own)
+	return state.New(p.own, checker, func(replica.Entry, error) {}), err
+}
+
+// Extends implements [replica.Witnesses].
+func (p *Panel) Extends(db pebble.Reader) (leaves uint64, extends bool, err error) {
+	longest := p.summary.Load().longest
+	extends, err = merklelog.Begins(db, longest)
+	return uint64(longest.N), extends, err
+}
+
+var errUnlisted = api.Refuse(api.Reason_REASON_NOT_ALLOWED, "only the network's own gateways are witnesses")
+
+// Hear answers a caller, who has proved its key.
+func (p *Panel) Hear(ctx context.Context, caller ed25519.PublicKey, request *api.ShowCheckpointRequest) (*api.ShowCheckpointResponse, error) {
+	open := p.cfg.Open()
+	p.mu.Lock()
+	shown, heard := p.shown[string(caller)]
+	listed := lists(p.listed, caller)
+	p.mu.Unlock()
+	if !listed && (open || (!heard && !p.listedSince(caller, request))) {
+		return nil, errUnlisted
+	}
+	if shown.text != request.Checkpoint {
+		shown = p.read(request)
+	}
+	p.mu.Lock()
+	p.shown[string(caller)] = shown
+	p.summarize()
+	p.mu.Unlock()
+	if !open {
+		return new(api.ShowCheckpointResponse), nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, hold)
+	defer cancel()
+	if p.lacks(ctx, shown.head) {
+		p.keepConflict(shown)
+	} else {
+		sleep.For(ctx, hold)
+	}
+	return &api.ShowCheckpointResponse{Open: true}, nil
+}
+
+func lists(gateways []genesis.Gateway, key []byte) bool {
+	return slices.ContainsFunc(gateways, func(g genesis.Gateway) bool { return bytes.Equal(g.Key, key) })
+}
+
+// listedSince reports whether a request proves settings that list its caller, and are later than any on this disk.
+func (p *Panel) listedSince(caller []byte, request *api.ShowCheckpointRequest) bool {
+	founded := *p.own.Origin()
+	founded.Eras = nil
+	network, err := evidence.NewNetwork(&founded)
+	if err != nil {
+		return false
+	}
+	_, _ = network.Eras().Take(slices.Concat(p.cfg.Eras.Records(), request.Eras)...) // any that is false is passed over
+	settings, err := network.Settings(request.Settings)
+	if err != nil { // it may be from before the last charter, which has settings of its own
+		settings, err = network.Settings(nil)
+	}
+	applied := p.cfg.State.Summary()
+	isLater := network.Era().TimeMs() > applied.Era.TimeMs || settings.Number > applied.Settings
+	return err == nil && isLater && lists(settings.Gateways, caller)
+}
+
+// read takes a checkpoint that is false, or of an earlier era, for none.
+func (p *Panel) read(request *api.ShowCheckpointRequest) showing {
+	shown := showing{text: request.Checkpoint}
+	if opened, err := p.format.Open(shown.text); err == nil {
+		if shown.head = opened.Head; p.contradicts(shown.head) {
+			shown.objection = fmt.Sprintf("a gateway has a checkpoint of %d events, which are not those of this log", shown.head.N)
+		}
+		return shown
+	}
+	chain, err := p.cfg.Eras.With(request.Eras...)
+	if err != nil {
+		return shown
+	}
+	if its, err := chain.Of(shown.text); err == nil && its.TimeMs() > p.own.Charter().GetTimeMs() {
+		if _, err := its.Format.Open(shown.text); err == nil {
+			shown.objection = fmt.Sprintf("a gateway has a checkpoint of era %s, which is later than this replica's", eras.Name(its.ID))
+		}
+	}
+	return shown
+}
+
+// contradicts reports whether the replica has applied as many leaves as a head has, and other ones.
+// A database from before a loss does not count, since the gate gives that up.
+func (p *Panel) contradicts(head tlog.Tree) bool {
+	applied := p.cfg.State.Summary()
+	if applied.Era.ID != p.own.EraID() || applied.Head.GetSize() < uint64(head.N) {
+		return false
+	}
+	begins, err := p.cfg.State.Begins(head)
+	return err == nil && !begins
+}
+
+// lacks reports whether an open replica is sure that its log does not extend a head, and is not merely behind.
+func (p *Panel) lacks(ctx context.Context, head tlog.Tree) bool {
+	isShort := func() bool { return p.cfg.State.Summary().Head.GetSize() < uint64(head.N) }
+	return (isShort() && p.cfg.CatchUp(ctx) == nil && isShort()) || p.contradicts(head)
+}
+
+func (p *Panel) keepConflict(shown showing) {
+	if p.HasConflict() {
+		return
+	}
+	path := filepath.Join(p.cfg.KeysDir, ConflictName)
+	p.cfg.Log.Error(`a gateway has a checkpoint that this log does not extend, so confirmed writes are missing; see the runbook on "A gateway has seen more"`,
+		"events", shown.head.N, "file", path)
+	if err := durable.CreateFile(path, []byte(shown.text), 0o600); err != nil && !errors.Is(err, os.ErrExist) {
+		p.unsaved.Store(true)
+		p.cfg.Log.Error("cannot save that checkpoint", "error", err, "checkpoint", shown.text)
+	}
+}
+
+// HasConflict reports whether a conflicting checkpoint has been shown, and its keeper has yet to take it away.
+func (p *Panel) HasConflict() bool {
+	_, err := os.Stat(filepath.Join(p.cfg.KeysDir, ConflictName))
+	return err == nil || p.unsaved.Load()
+}
+
+// HasServed reports whether [Panel.NoteServing] has been called in this era, by any process.
+func (p *Panel) HasServed() bool {
+	text, _ := os.ReadFile(filepath.Join(p.cfg.KeysDir, servedName)) // without it the others' word will do
+	return string(text) == eras.Name(p.own.EraID())
+}
+
+// NoteServing has later starts in this era wait for the gateways.
+func (p *Panel) NoteServing() error {
+	if p.HasServed() {
+		return nil
+	}
+	return durable.WriteFile(filepath.Join(p.cfg.KeysDir, servedName), []byte(eras.Name(p.own.EraID())), 0o600)
+}
